@@ -1,0 +1,29 @@
+// Package limit gathers every bound in the system.
+//
+// The limits in protocol.go decide what is valid. Every replica must agree on
+// them for ever, so changing one needs a new format version. The quotas in
+// quota.go are local: they may delay an operation, and never judge it.
+package limit
+
+import "math"
+
+// Operations.
+const (
+	OpBytes  = 1 << 20       // one encoded operation, signatures included
+	Parents  = 1024          // parents of one operation
+	Uses     = 64            // grants that one operation uses
+	Founders = 16            // founder keys, and so co-signatures
+	Time     = math.MaxInt64 // any claimed time, in Unix milliseconds
+)
+
+// Bodies.
+const (
+	Changes     = 10_000    // row changes in one operation
+	Grants      = 4096      // grants made, or revoked, by one operation
+	NameBytes   = 128       // a role, scope, table or column name
+	ValueBytes  = 512 << 10 // one TEXT or BLOB
+	SchemaBytes = 256 << 10 // the text in a genesis or a schema change
+	Tables      = 4096      // a table's number is below this
+	Columns     = 1024      // a column's number is below this
+	KeyColumns  = 16        // columns in a primary key
+)

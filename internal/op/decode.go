@@ -1,0 +1,260 @@
+package op
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/wire"
+)
+
+// Parse reads an operation's full form. Whatever it accepts encodes to the
+// same bytes. It does not keep b.
+func Parse(b []byte) (*Op, error) {
+	if len(b) > limit.OpBytes {
+		return nil, errOpSize(len(b))
+	}
+	r := wire.NewReader(b)
+	if v := r.Byte(); v != version {
+		r.Failf("format version %d; this build reads version %d", v, version)
+	}
+	var db ID
+	var author Key
+	r.Fill(db[:])
+	r.Fill(author[:])
+	seq := uint32(r.AtMost(math.MaxUint32, "seq"))
+	parents := make([]ID, r.Count(limit.Parents, len(ID{}), "the number of parents"))
+	for i := range parents {
+		r.Fill(parents[i][:])
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return Assemble(db, author, seq, parents, bytes.Clone(r.Take(r.Len())))
+}
+
+func errOpSize(n int) error {
+	return fmt.Errorf("%w: the operation has %d bytes, and may have %d", ErrTooLarge, n, limit.OpBytes)
+}
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Assemble is Parse for an operation that arrives in pieces: see Op.Rest.
+// The parents must be sorted. It keeps parents and rest.
+func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
+	o := &Op{Draft: Draft{DB: db, Author: author, Seq: seq, Parents: parents}, rest: rest}
+	if o.Size() > limit.OpBytes {
+		return nil, errOpSize(o.Size())
+	}
+	d := decoder{Reader: wire.NewReader(rest), parents: len(parents), ids: parents}
+	for i := 1; i < len(parents); i++ {
+		if !less(&parents[i-1], &parents[i]) {
+			d.Failf("parents out of order")
+		}
+	}
+	d.tail(&o.Draft)
+	tail := rest[:len(rest)-d.Len()]
+	d.seal(o)
+	if genesis := o.Body != nil && o.Body.Kind() == KindGenesis; genesis != (db == ID{}) ||
+		genesis != (len(parents) == 0) || genesis != (len(o.Uses) == 0) {
+		d.Failf("the genesis, and only the genesis, has no database, parents or grants")
+	}
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	buf := scratch.Get().(*[]byte)
+	*buf = append(appendHead((*buf)[:0], db, author, seq, parents), tail...)
+	o.ID = sha256.Sum256(*buf)
+	scratch.Put(buf)
+	return o, nil
+}
+
+// ReadRows returns the time and row changes in the Rest of an operation that
+// is known to be well formed, without the cost of finding its parents' ids.
+// Other kinds of operation have no changes.
+func ReadRows(seq uint32, rest []byte) (time int64, rows Rows, err error) {
+	d := decoder{Reader: wire.NewReader(rest), parents: limit.Parents}
+	draft := Draft{Seq: seq}
+	d.tail(&draft)
+	rows, _ = draft.Body.(Rows)
+	return draft.Time, rows, d.Err()
+}
+
+func less(a, b *ID) bool {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return x < y
+	}
+	return bytes.Compare(a[:], b[:]) < 0
+}
+
+type decoder struct {
+	wire.Reader
+	parents int
+	ids     []ID // nil in ReadRows
+}
+
+func (d *decoder) tail(o *Draft) {
+	if o.Seq == 0 || d.parents > limit.Parents {
+		d.Failf("seq %d with %d parents", o.Seq, d.parents)
+	}
+	if o.Seq > 1 {
+		o.Prev = d.id(d.parent())
+	}
+	o.Time = int64(d.AtMost(limit.Time, "time"))
+	o.Uses = d.grantRefs(limit.Uses)
+	switch kind := Kind(d.Byte()); kind {
+	case KindMerge:
+		o.Body = Merge{}
+	case KindRows:
+		o.Body = d.rows(o.Time)
+	case KindGrants:
+		o.Body = d.grants()
+	case KindRevocation:
+		o.Body = d.revocation()
+	case KindWithdrawal:
+		o.Body = Withdrawal{d.id(d.parent())}
+	case KindSchema:
+		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length")}
+	case KindGenesis:
+		o.Body = d.genesis()
+	default:
+		d.Failf("unknown kind %d", uint8(kind))
+	}
+}
+
+func (d *decoder) seal(o *Op) {
+	d.Fill(o.Sig[:])
+	for i := range d.Count(limit.Founders, len(Key{})+len(Signature{}), "the number of co-signatures") {
+		var c Cosignature
+		d.Fill(c.Key[:])
+		d.Fill(c.Sig[:])
+		if c.Key == o.Author || i > 0 && o.Cosigs[i-1].Key.Compare(c.Key) >= 0 {
+			d.Failf("co-signers must be sorted, and differ from each other and from the author")
+		}
+		o.Cosigs = append(o.Cosigs, c)
+	}
+}
+
+func (d *decoder) parent() int {
+	i := d.Uvarint()
+	if i >= uint64(d.parents) {
+		d.Failf("mentions parent %d of %d", i, d.parents)
+		return 0
+	}
+	return int(i)
+}
+
+func (d *decoder) id(parent int) ID {
+	if parent >= len(d.ids) {
+		return ID{}
+	}
+	return d.ids[parent]
+}
+
+// some is Count for a list that may not be empty.
+func (d *decoder) some(most, size int, what string) int {
+	n := d.Count(most, size, what)
+	if n == 0 {
+		d.Failf("%s is zero", what)
+	}
+	return n
+}
+
+func (d *decoder) text(most int, what string) string {
+	s := string(d.Take(d.some(most, 1, what)))
+	if !isText(s) {
+		d.Failf("text must be UTF-8 without NUL")
+	}
+	return s
+}
+
+func (d *decoder) grantRefs(most int) []GrantRef {
+	refs := make([]GrantRef, d.Count(most, 2, "the number of grants named"))
+	last := -1
+	for i := range refs {
+		parent, index := d.parent(), int(d.AtMost(limit.Grants-1, "a grant's place"))
+		order := parent*limit.Grants + index
+		if order <= last {
+			d.Failf("grants out of order")
+		}
+		refs[i], last = GrantRef{d.id(parent), uint32(index)}, order
+	}
+	return refs
+}
+
+func (d *decoder) rows(time int64) Rows {
+	rows := make(Rows, d.some(limit.Changes, 5, "the number of changes"))
+	for i := range rows {
+		c := &rows[i]
+		head := d.AtMost(limit.Tables<<2-1, "a change's header")
+		c.Table, c.Verb = int(head>>2), Verb(head&3)
+		c.Lift = int64(d.AtMost(uint64(limit.Time-time), "a change's lift"))
+		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
+		for k := range c.Key {
+			c.Key[k] = ReadValue(&d.Reader)
+		}
+		c.Sets = d.sets()
+		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
+			d.Failf("verb %d with %d columns", uint8(c.Verb), len(c.Sets))
+		}
+	}
+	return rows
+}
+
+func (d *decoder) sets() []Set {
+	sets := make([]Set, d.Count(limit.Columns, 2, "the number of columns"))
+	for i := range sets {
+		head := d.AtMost(limit.Columns<<1-1, "a column's header")
+		sets[i] = Set{Column: int(head >> 1), Add: head&1 != 0, Value: ReadValue(&d.Reader)}
+		if i > 0 && sets[i-1].Column >= sets[i].Column {
+			d.Failf("columns out of order")
+		}
+	}
+	return sets
+}
+
+func (d *decoder) grants() Grants {
+	grants := make(Grants, d.some(limit.Grants, len(Key{}), "the number of grants"))
+	for i := range grants {
+		g := &grants[i]
+		d.Fill(g.Key[:])
+		g.Role = d.text(limit.NameBytes, "a role's length")
+		g.Scope = d.text(limit.NameBytes, "a scope's length")
+	}
+	return grants
+}
+
+func (d *decoder) revocation() Revocation {
+	r := Revocation{Grants: d.grantRefs(limit.Grants)}
+	if len(r.Grants) == 0 {
+		d.Failf("revokes no grant")
+	}
+	last := -1
+	for range d.Count(limit.Parents, 1, "the length of the cut") {
+		parent := d.parent()
+		if parent <= last {
+			d.Failf("cut out of order")
+		}
+		r.Cut, last = append(r.Cut, d.id(parent)), parent
+	}
+	return r
+}
+
+func (d *decoder) genesis() Genesis {
+	var g Genesis
+	d.Fill(g.Nonce[:])
+	g.Founders = make([]Key, d.some(limit.Founders, len(Key{}), "the number of founders"))
+	for i := range g.Founders {
+		d.Fill(g.Founders[i][:])
+		if i > 0 && g.Founders[i-1].Compare(g.Founders[i]) >= 0 {
+			d.Failf("founders out of order")
+		}
+	}
+	g.Threshold = d.some(len(g.Founders), 0, "the founders' threshold")
+	g.Schema = d.text(limit.SchemaBytes, "the schema's length")
+	return g
+}

@@ -1,0 +1,222 @@
+// Package op defines operations: their one canonical encoding, their ids and
+// their signatures. docs/protocol.md is the specification.
+//
+// Types show how far an operation has been checked. A Draft is being written.
+// An *Op is well formed. A Verified is also correctly signed. Whether it is
+// valid depends on its causal past, which is package ledger's business.
+package op
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+)
+
+// An ID is the SHA-256 of an operation's signed bytes. It does not cover the
+// signatures, so a bad signature says nothing about the ID.
+type ID [32]byte
+
+// A Key is a device's Ed25519 public key.
+type Key [32]byte
+
+// A Signature is an Ed25519 signature of an ID.
+type Signature [64]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+func (k Key) String() string { return hex.EncodeToString(k[:]) }
+
+// Short is a prefix for messages.
+func (id ID) Short() string { return hex.EncodeToString(id[:6]) }
+
+// Short is a prefix for messages.
+func (k Key) Short() string { return hex.EncodeToString(k[:6]) }
+
+// Compare orders ids as byte strings.
+func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
+
+// Compare orders keys as byte strings.
+func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
+
+func (id ID) MarshalText() ([]byte, error)  { return hex.AppendEncode(nil, id[:]), nil }
+func (k Key) MarshalText() ([]byte, error)  { return hex.AppendEncode(nil, k[:]), nil }
+func (id *ID) UnmarshalText(s []byte) error { return unhex(id[:], s) }
+func (k *Key) UnmarshalText(s []byte) error { return unhex(k[:], s) }
+
+// ParseID reads 64 hex digits.
+func ParseID(s string) (id ID, err error) {
+	err = unhex(id[:], []byte(s))
+	return id, err
+}
+
+// ParseKey reads 64 hex digits.
+func ParseKey(s string) (k Key, err error) {
+	err = unhex(k[:], []byte(s))
+	return k, err
+}
+
+func unhex(dst, s []byte) error {
+	if len(s) == 2*len(dst) {
+		if _, err := hex.Decode(dst, s); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%.80q is not %d hex digits", s, 2*len(dst))
+}
+
+// A GrantRef names a grant by the operation that made it and its place there.
+// The founders' own grant is place 0 of the genesis.
+type GrantRef struct {
+	Op    ID
+	Index uint32
+}
+
+// ID is the name that people see for the grant.
+func (g GrantRef) ID() ID {
+	return sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tidewatch grant\x00"), g.Op[:]...), g.Index))
+}
+
+// Compare orders grants by operation, then place.
+func (g GrantRef) Compare(other GrantRef) int {
+	if c := g.Op.Compare(other.Op); c != 0 {
+		return c
+	}
+	return int(int64(g.Index) - int64(other.Index))
+}
+
+// A Draft is everything in an operation that its author signs.
+//
+// Every operation that it mentions (Prev, Uses, and those in the Body) is also
+// one of its Parents. Sign adds them and sorts the lists.
+type Draft struct {
+	DB      ID // zero in the genesis, whose own id names the database
+	Author  Key
+	Seq     uint32 // 1 for an author's first operation, else Prev's plus 1
+	Prev    ID     // zero when Seq is 1
+	Parents []ID
+	Time    int64 // Unix milliseconds by the author's clock
+	Uses    []GrantRef
+	Body    Body
+}
+
+// An Op is a well-formed operation whose signatures have not been checked.
+// It is immutable.
+type Op struct {
+	Draft
+	ID     ID
+	Sig    Signature
+	Cosigs []Cosignature // sorted by key
+
+	rest []byte
+}
+
+// A Cosignature is a founder's approval of an operation by another key.
+type Cosignature struct {
+	Key Key
+	Sig Signature
+}
+
+// Rest is the encoding of everything after the list of parents, signatures
+// included. The log and the links name the author and the parents in shorter
+// ways of their own, carry Rest as it is, and call Assemble.
+func (o *Op) Rest() []byte { return o.rest }
+
+// A Kind says which Body an operation has.
+type Kind uint8
+
+const (
+	KindMerge Kind = iota
+	KindRows
+	KindGrants
+	KindRevocation
+	KindWithdrawal
+	KindSchema
+	KindGenesis
+)
+
+func (k Kind) String() string {
+	return [...]string{"merge", "rows", "grants", "revocation", "withdrawal", "schema", "genesis"}[k]
+}
+
+// A Body is one of Merge, Rows, Grants, Revocation, Withdrawal, Schema and
+// Genesis, by value.
+type Body interface {
+	Kind() Kind
+	appendTo(b []byte, parents []ID) []byte
+}
+
+// A Merge does nothing but descend from its parents.
+type Merge struct{}
+
+// Rows is one transaction's row changes, in order.
+type Rows []Change
+
+// Grants gives roles to keys.
+type Grants []Grant
+
+// A Grant gives one key a role within a scope; "*" is every scope.
+type Grant struct {
+	Key   Key
+	Role  string // as named by the schema in the operation's own past
+	Scope string
+}
+
+// A Revocation ends grants. Of the operations that use them, only those on a
+// prev-chain that ends at one of Cut stay live.
+type Revocation struct {
+	Grants []GrantRef
+	Cut    []ID
+}
+
+// A Withdrawal takes back a revocation.
+type Withdrawal struct{ Revocation ID }
+
+// A Schema changes the schema. Package schema gives the text its meaning.
+type Schema struct{ Text string }
+
+// A Genesis founds a database.
+type Genesis struct {
+	Nonce     [16]byte // tells apart databases that are otherwise alike
+	Founders  []Key
+	Threshold int // how many founders must sign to act as "founder"
+	Schema    string
+}
+
+func (Merge) Kind() Kind      { return KindMerge }
+func (Rows) Kind() Kind       { return KindRows }
+func (Grants) Kind() Kind     { return KindGrants }
+func (Revocation) Kind() Kind { return KindRevocation }
+func (Withdrawal) Kind() Kind { return KindWithdrawal }
+func (Schema) Kind() Kind     { return KindSchema }
+func (Genesis) Kind() Kind    { return KindGenesis }
+
+// A Verb is what a Change does to its row.
+type Verb uint8
+
+const (
+	Insert Verb = iota
+	Update
+	Delete
+)
+
+func (v Verb) String() string { return [...]string{"insert", "update", "delete"}[v] }
+
+// A Change writes one row. Tables and columns are numbered by the schema in
+// the operation's own past.
+type Change struct {
+	Table int
+	Verb  Verb
+	// Lift raises this change's time above the operation's, to reach the
+	// greatest time ever written to the row.
+	Lift int64
+	Key  []Value // in the primary key's order
+	Sets []Set   // by ascending column; none in a Delete, some in an Update
+}
+
+// A Set writes one column outside the primary key.
+type Set struct {
+	Column int
+	Add    bool // add Value to a counter, instead of recounting it
+	Value  Value
+}
