@@ -1,0 +1,48 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+)
+
+var (
+	// ErrConstraint marks a change that does not fit its table.
+	ErrConstraint = errors.New("constraint failed")
+	// ErrForbidden marks a change that its author may not make.
+	ErrForbidden = errors.New("forbidden")
+)
+
+// An Error says where schema text is wrong, and what to write instead.
+type Error struct {
+	Line, Column int // from 1; Column counts characters
+	Message      string
+	Hint         string
+
+	offset int
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("line %d, column %d: %s; %s", e.Line, e.Column, e.Message, e.Hint)
+}
+
+// refuse abandons the text being compiled, blaming the byte at offset. Like
+// the standard library's parsers it unwinds by panicking; every entry point
+// defers catch.
+func refuse(offset int, hint, format string, args ...any) {
+	panic(&Error{offset: offset, Message: fmt.Sprintf(format, args...), Hint: hint})
+}
+
+func catch(text string, err *error) {
+	switch e := recover().(type) {
+	case nil:
+	case *Error:
+		before := text[:e.offset]
+		e.Line = 1 + strings.Count(before, "\n")
+		e.Column = 1 + utf8.RuneCountInString(before[strings.LastIndexByte(before, '\n')+1:])
+		*err = e
+	default:
+		panic(e)
+	}
+}
