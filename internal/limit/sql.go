@@ -1,0 +1,14 @@
+package limit
+
+// The page store. Like those in quota.go, these limits are local.
+const (
+	PageCacheBytes   = 2 << 20   // saved pages kept for all readers
+	WriterCacheBytes = 4 << 20   // SQLite's cache in the writer
+	WriterHeapBytes  = 256 << 20 // all of SQLite's memory in the writer
+	WriterSpillBytes = 32 << 20  // unpublished pages kept in memory
+	ConnCacheBytes   = 512 << 10 // SQLite's cache in any other connection
+	ConnHeapBytes    = 64 << 20  // all of SQLite's memory there
+	ConnSpillBytes   = 4 << 20   // pages of an overlay or a temporary file kept in memory
+	OverlayBytes     = 2 << 30   // all of such an overlay or file
+	ReadSetPages     = 4096      // a query that reads more depends on every page
+)
