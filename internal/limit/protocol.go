@@ -27,3 +27,16 @@ const (
 	Columns     = 1024      // a column's number is below this
 	KeyColumns  = 16        // columns in a primary key
 )
+
+// Schemas. Each is judged in the catalog of a schema change's own past, so
+// concurrent changes can add up to more: hence the room below Tables, Columns
+// and NameBytes.
+const (
+	IdentifierBytes = 64   // a name as written, before any suffix
+	SchemaTables    = 1000 // tables
+	SchemaRoles     = 256  // roles, founder included
+	TableColumns    = 250  // columns of one table
+	TableParts      = 64   // foreign keys, indexes and policies of one table, each
+	RuleNesting     = 32   // parentheses, CASEs, NOTs and signs inside one another
+	RuleCost        = 8192 // tokens and pattern bytes in all of one table's rules
+)
