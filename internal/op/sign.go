@@ -45,19 +45,41 @@ func (s *Signer) sign(id ID) Signature { return Signature(ed25519.Sign(s.private
 // Sign makes d an operation by s. It goes through the decoder, so it refuses
 // exactly what a peer would refuse as malformed.
 func (s *Signer) Sign(d Draft) (Verified, error) {
-	d.Author = s.key
-	d = d.normalized()
-	if rows, ok := d.Body.(Rows); ok && len(rows) > limit.Changes {
-		return Verified{}, fmt.Errorf("%w: the operation changes %d rows, and may change %d", ErrTooLarge, len(rows), limit.Changes)
-	}
-	tail := d.appendTail(nil)
-	o, err := Assemble(d.DB, d.Author, d.Seq, d.Parents, appendSeal(tail, Signature{}, nil))
+	u, err := s.Prepare(d)
 	if err != nil {
 		return Verified{}, err
 	}
-	o.Sig = s.sign(o.ID)
-	copy(o.rest[len(tail):], o.Sig[:])
-	return Verified{o}, nil
+	return u.Sign(), nil
+}
+
+// An Unsigned is an operation whose id is known, and whose signature, the
+// costly part, can be made later or on another core.
+type Unsigned struct {
+	op     *Op
+	signer *Signer
+	sigAt  int // in the operation's Rest
+}
+
+// Prepare is the first half of Sign.
+func (s *Signer) Prepare(d Draft) (Unsigned, error) {
+	d.Author = s.key
+	d = d.normalized()
+	if rows, ok := d.Body.(Rows); ok && len(rows) > limit.Changes {
+		return Unsigned{}, fmt.Errorf("%w: the operation changes %d rows, and may change %d", ErrTooLarge, len(rows), limit.Changes)
+	}
+	tail := d.appendTail(nil)
+	o, err := Assemble(d.DB, d.Author, d.Seq, d.Parents, appendSeal(tail, Signature{}, nil))
+	return Unsigned{o, s, len(tail)}, err
+}
+
+// ID is the id that the operation will have.
+func (u Unsigned) ID() ID { return u.op.ID }
+
+// Sign is the second half of Signer.Sign. Call it once.
+func (u Unsigned) Sign() Verified {
+	u.op.Sig = u.signer.sign(u.op.ID)
+	copy(u.op.rest[u.sigAt:], u.op.Sig[:])
+	return Verified{u.op}
 }
 
 // Cosign returns v with s's signature added. The id stays the same.
