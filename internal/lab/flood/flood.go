@@ -1,0 +1,125 @@
+// Package flood makes up the traffic of a flood response, for examples/flood.sql.
+//
+// It says what clients ask for in plain terms of its own, and imports nothing
+// from the engine, so that package oracle can judge the engine by it.
+package flood
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Groups is how many groups take part.
+const Groups = 600
+
+// GroupName is a group's org, and the scope of its members' grants. Group 0 is
+// the busiest.
+func GroupName(group int) string { return fmt.Sprintf("g%03d", group) }
+
+// A Table is one of the schema's tables, in the order in which it declares them.
+type Table int
+
+const (
+	Shelters Table = iota
+	Supplies
+	Tasks
+	Assignments
+	Tables // how many there are
+)
+
+// A Layout lists a table's columns. The first KeyLen are the primary key.
+type Layout struct {
+	Name    string
+	Columns []string
+	KeyLen  int
+}
+
+var layouts = [Tables]Layout{
+	{"shelters", strings.Fields("org id name lat lon capacity closed occupancy note"), 2},
+	{"supplies", strings.Fields("org shelter_org shelter item quantity note"), 4},
+	{"tasks", strings.Fields("org id title priority status shelter_org shelter"), 2},
+	{"assignments", strings.Fields("org task volunteer status note"), 3},
+}
+
+// Layout describes t.
+func (t Table) Layout() Layout { return layouts[t] }
+
+func (t Table) String() string { return layouts[t].Name }
+
+// A Row names a row. Key is the primary key's columns, joined by slashes.
+type Row struct {
+	Table Table
+	Key   string
+}
+
+func (r Row) String() string { return r.Table.String() + " " + r.Key }
+
+// KeyColumns is the primary key's values.
+func (r Row) KeyColumns() []string { return strings.Split(r.Key, "/") }
+
+// A Verb is what a Change does.
+type Verb uint8
+
+const (
+	Insert Verb = iota
+	Update
+	Delete
+)
+
+// A Change is one statement, which writes one row.
+type Change struct {
+	Row
+	Verb Verb
+	Sets []Set // by ascending column; an Insert has every column outside the key
+}
+
+// A Set gives a column a value (an int64, a float64 or a string), or adds to a counter.
+type Set struct {
+	Column int
+	Add    bool
+	Value  any
+}
+
+// A Write is one transaction within one group.
+type Write struct {
+	Group       int
+	Coordinator bool // a volunteer may not make it
+	Changes     []Change
+	// Retired rows are never written again after this Write.
+	Retired []Row
+}
+
+// SQL spells the change as an app would.
+func (c Change) SQL() (sql string, params []any) {
+	layout := c.Table.Layout()
+	var key, values []any
+	for _, k := range c.KeyColumns() {
+		key = append(key, k)
+	}
+	var assignments []string
+	for _, s := range c.Sets {
+		name := layout.Columns[s.Column]
+		if s.Add {
+			assignments = append(assignments, name+" = "+name+" + ?")
+		} else {
+			assignments = append(assignments, name+" = ?")
+		}
+		values = append(values, s.Value)
+	}
+	where := " WHERE " + strings.Join(layout.Columns[:layout.KeyLen], " = ? AND ") + " = ?"
+	switch c.Verb {
+	case Insert:
+		return "INSERT INTO " + layout.Name + " (" + strings.Join(layout.Columns, ", ") + ") VALUES (?" +
+			strings.Repeat(", ?", len(layout.Columns)-1) + ")", append(key, values...)
+	case Update:
+		return "UPDATE " + layout.Name + " SET " + strings.Join(assignments, ", ") + where, append(values, key...)
+	}
+	return "DELETE FROM " + layout.Name + where, key
+}
+
+// Board is the query that a group's devices keep open: its 50 busiest supplies.
+func Board(group int) (sql string, params []any) {
+	org := GroupName(group)
+	return "SELECT item, quantity, note FROM supplies WHERE org = ? AND shelter_org = ? AND shelter = ? ORDER BY item",
+		[]any{org, org, shelterName(0)}
+}
