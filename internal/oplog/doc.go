@@ -1,0 +1,30 @@
+// Package oplog is a replica's durable log of operations, and the indexes that
+// find things in it.
+//
+// The log is in causal order, and an operation is known by its position there.
+// Append stages operations, and Sync saves all that are staged or none.
+//
+// # Files
+//
+//	ops.log         the only truth: checksummed frames of records (frame.go, record.go)
+//	ops.index       an Entry for each position, in checksummed blocks (index.go)
+//	ops.ids.A-B     positions A to B, sorted by id (runs.go)
+//	ops.checkpoint  what is kept in memory, as of some position (checkpoint.go)
+//	ops.damaged     exists from the discovery of damage until its repair
+//	salvage         operations rescued from beyond damage (salvage.go)
+//
+// Only ops.log is fsynced on the write path. Open loads the checkpoint and
+// replays the log from there, or from the start if any cache is missing,
+// damaged or belongs to another log.
+//
+// Memory holds the recent past, bounded caches, and what there is to know of
+// each author, head and special operation. Beyond that it grows by about a
+// sixth of a byte an operation.
+//
+// # Errors
+//
+// Lookups return no error, for they are called a hundred times an operation.
+// One that fails returns zeros and sets Err for good. From then on Sync fails,
+// so nothing that was decided on a wrong answer is saved, and the owner closes
+// the log and opens it again, which repairs it.
+package oplog

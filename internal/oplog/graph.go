@@ -1,0 +1,182 @@
+package oplog
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A chain is what is known of one author's tree of prev links.
+type chain struct {
+	tips []Pos // ascending
+	// top is the earliest operation with the greatest seq. Every seq's earliest
+	// operation was once the top, and is an ancestor of the first anchor at or
+	// above it, or else of top. An anchor is left where the top moves to another
+	// branch, and at special operations, whose names stay in use.
+	top     anchor
+	anchors []anchor
+
+	undoneTo Pos  // the chain is in Log.undo if this is past Saved
+	ownsTips bool // nobody else holds tips, so it may be changed in place
+}
+
+type anchor struct {
+	seq uint32
+	pos Pos
+}
+
+type chainUndo struct {
+	author Author
+	before chain
+}
+
+func (c *chain) add(p Pos, e *Entry) {
+	if i, wasTip := slices.BinarySearch(c.tips, e.Prev); wasTip {
+		if !c.ownsTips {
+			c.tips, c.ownsTips = slices.Clone(c.tips), true
+		}
+		c.tips = slices.Delete(c.tips, i, i+1)
+	}
+	c.tips = append(c.tips, p)
+	if e.Seq <= c.top.seq {
+		return
+	}
+	if e.Prev != c.top.pos {
+		c.anchorTop()
+	}
+	c.top = anchor{e.Seq, p}
+	if isSpecial(e.Kind) {
+		c.anchorTop()
+	}
+}
+
+func (c *chain) anchorTop() {
+	if n := len(c.anchors); n == 0 || c.anchors[n-1] != c.top {
+		c.anchors = append(c.anchors, c.top)
+	}
+}
+
+// chain returns an author's chain, or an empty one.
+func (l *Log) chain(a Author) *chain {
+	if uint64(a) >= uint64(len(l.chains)) {
+		return &chain{}
+	}
+	return &l.chains[a]
+}
+
+// Tips are the leaves of the author's tree of prev links, ascending. More than
+// one means that it has forked. The result is read-only, and never changes.
+func (l *Log) Tips(a Author) []Pos {
+	c := l.chain(a)
+	c.ownsTips = false
+	return slices.Clip(c.tips)
+}
+
+// Forked reports whether the author has more than one tip.
+func (l *Log) Forked(a Author) bool { return len(l.chain(a).tips) > 1 }
+
+// Top is the author's greatest seq.
+func (l *Log) Top(a Author) uint32 { return l.chain(a).top.seq }
+
+// At is the earliest of the author's operations with that seq, or 0.
+func (l *Log) At(a Author, seq uint32) Pos {
+	c := l.chain(a)
+	if seq > c.top.seq {
+		return 0
+	}
+	from := c.top
+	if n := len(c.anchors); n > 0 && seq <= c.anchors[n-1].seq {
+		i, _ := slices.BinarySearchFunc(c.anchors, seq, func(a anchor, seq uint32) int { return cmp.Compare(a.seq, seq) })
+		from = c.anchors[i]
+	}
+	if from.seq == seq {
+		return from.pos
+	}
+	return l.Ancestor(from.pos, seq)
+}
+
+// Heads are the operations with no child, ascending, in a new slice.
+func (l *Log) Heads() []Pos { return slices.Clone(l.heads.all()) }
+
+// IsHead reports whether the operation at p has no child.
+func (l *Log) IsHead(p Pos) bool { return l.heads.has(p) }
+
+// Specials are the operations that are neither rows nor merges, ascending. The
+// result is read-only.
+func (l *Log) Specials() []Pos { return slices.Clip(l.specials) }
+
+// Marked are the operations whose Mark is odd, ascending. They should be few.
+// The result is read-only.
+func (l *Log) Marked() []Pos { return slices.Clip(l.marked) }
+
+// A headSet is the set of heads, in which adding or covering one is O(1).
+type headSet struct {
+	bitmap  []uint64
+	count   int
+	list    []Pos // ascending: the heads, and some that no longer are
+	covered []Pos // since the last commit
+}
+
+func (h *headSet) has(p Pos) bool {
+	return int(p/64) < len(h.bitmap) && h.bitmap[p/64]&(1<<(p%64)) != 0
+}
+
+func (h *headSet) add(p Pos) {
+	if short := int(p/64) + 1 - len(h.bitmap); short > 0 {
+		h.bitmap = append(h.bitmap, make([]uint64, short)...)
+	}
+	h.bitmap[p/64] |= 1 << (p % 64)
+	h.list = append(h.list, p)
+	h.count++
+}
+
+func (h *headSet) remove(p Pos) bool {
+	was := h.has(p)
+	if was {
+		h.bitmap[p/64] &^= 1 << (p % 64)
+		h.count--
+	}
+	return was
+}
+
+func (h *headSet) cover(p Pos) {
+	if h.remove(p) {
+		h.covered = append(h.covered, p)
+	}
+}
+
+func (h *headSet) all() []Pos {
+	if len(h.list) > h.count {
+		h.list = slices.DeleteFunc(h.list, func(p Pos) bool { return !h.has(p) })
+	}
+	return h.list
+}
+
+func (h *headSet) commit() {
+	h.covered = h.covered[:0]
+	if len(h.list) > 2*h.count {
+		h.all()
+	}
+}
+
+func (h *headSet) rollback(saved Pos) {
+	for _, p := range above(h.list, saved) {
+		h.remove(p)
+	}
+	h.all()
+	for _, p := range h.covered {
+		if p <= saved {
+			h.add(p)
+		}
+	}
+	slices.Sort(h.list)
+	h.covered = h.covered[:0]
+}
+
+// above is the part of an ascending list that is past p.
+func above(list []Pos, p Pos) []Pos {
+	i, _ := slices.BinarySearch(list, p+1)
+	return list[i:]
+}
+
+// through is the rest of it. Appending to that leaves list as it is.
+func through(list []Pos, p Pos) []Pos { return slices.Clip(list[:len(list)-len(above(list, p))]) }
