@@ -27,3 +27,19 @@ const (
 	// LogCheckBytes is the largest log whose every checksum is tested at startup.
 	LogCheckBytes = 32 << 20
 )
+
+// Links.
+const (
+	FrameBytes      = OpBytes + 64<<10 // one frame on a link; a larger one ends the link
+	NoteBytes       = 8 << 10          // one message of peer exchange
+	EnrolBytes      = 64 << 10         // an enrolment request, or its reply
+	LinkQueueBytes  = 32 << 20         // unsent on one link before it is closed: a backstop, as callers watch the queue
+	LinkQueueFrames = 1 << 16          // likewise
+	Handshakes      = 64               // incoming connections that are not yet links, enrolments among them
+	InboundLinks    = 128              // with discovery off; with it on, see package peering
+	StrangerLinks   = 32               // of those, with keys that are not known to be members'
+	MuxedConns      = 128              // incoming multiplexed connections
+	MuxedFreeBytes  = 768 << 10        // receive windows that any multiplexed connection may have
+	MuxedConnBytes  = 8 << 20          // those that a member's may have
+	MuxedPoolBytes  = 16 << 20         // all that members have beyond the free share
+)

@@ -1,0 +1,72 @@
+package sock
+
+import (
+	"io"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// direct reads and writes by raw system calls. They cannot block, so the
+// runtime need not be told of them; telling it wakes its monitor thread, which
+// in a process that sleeps between frames costs more than the call.
+type direct struct{ reading, writing call }
+
+// A call holds the arguments and results of one system call, so that the
+// function handed to the poller is allocated only once.
+type call struct {
+	buf   []byte
+	n     int
+	errno unix.Errno
+	try   func(fd uintptr) (done bool)
+}
+
+func (c *call) do(trap, fd uintptr) {
+	for {
+		n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buf))), uintptr(len(c.buf)))
+		if c.n, c.errno = int(n), errno; errno != unix.EINTR {
+			return
+		}
+	}
+}
+
+func (c *Conn) prepare() {
+	c.reading.try = func(fd uintptr) bool {
+		c.reading.do(unix.SYS_READ, fd)
+		return c.reading.errno != unix.EAGAIN
+	}
+	c.writing.try = func(fd uintptr) bool {
+		c.writing.do(unix.SYS_WRITE, fd)
+		return true
+	}
+}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	r := &c.reading
+	r.buf = b
+	err := c.raw.Read(r.try)
+	r.buf = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case r.errno != 0:
+		return 0, os.NewSyscallError("read", r.errno)
+	case r.n == 0 && len(b) > 0:
+		return 0, io.EOF
+	}
+	return r.n, nil
+}
+
+// tryWrite returns how much of b the kernel took. After an error that is
+// nothing, and Flush fails in its turn.
+func (c *Conn) tryWrite(b []byte) int {
+	w := &c.writing
+	w.buf = b
+	err := c.raw.Write(w.try)
+	w.buf = nil
+	if err != nil || w.errno != 0 {
+		return 0
+	}
+	return w.n
+}

@@ -1,0 +1,5 @@
+//go:build !linux && !darwin && !windows
+
+package sock
+
+func (Tuning) tune(uintptr) {}
