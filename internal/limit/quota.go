@@ -43,3 +43,13 @@ const (
 	MuxedConnBytes  = 8 << 20          // those that a member's may have
 	MuxedPoolBytes  = 16 << 20         // all that members have beyond the free share
 )
+
+// The ledger's caches. A miss costs time, and changes no answer.
+const (
+	CachedCatalogs = 32  // merged from sets of schema changes other than the latest
+	CachedPasts    = 256 // sets of barriers that have gaps, at one bit a barrier
+
+	// NotedBars is how many of the operations that a policy change cancels are
+	// listed with it in the log. If there are more, each start searches again.
+	NotedBars = 4 << 20
+)

@@ -77,11 +77,17 @@ func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, er
 // is known to be well formed, without the cost of finding its parents' ids.
 // Other kinds of operation have no changes.
 func ReadRows(seq uint32, rest []byte) (time int64, rows Rows, err error) {
+	time, body, err := ReadBody(seq, rest)
+	rows, _ = body.(Rows)
+	return time, rows, err
+}
+
+// ReadBody is ReadRows for any kind of body. The ids in it are left zero.
+func ReadBody(seq uint32, rest []byte) (time int64, body Body, err error) {
 	d := decoder{Reader: wire.NewReader(rest), parents: limit.Parents}
 	draft := Draft{Seq: seq}
 	d.tail(&draft)
-	rows, _ = draft.Body.(Rows)
-	return draft.Time, rows, d.Err()
+	return draft.Time, draft.Body, d.Err()
 }
 
 func less(a, b *ID) bool {
@@ -94,7 +100,7 @@ func less(a, b *ID) bool {
 type decoder struct {
 	wire.Reader
 	parents int
-	ids     []ID // nil in ReadRows
+	ids     []ID // nil in ReadBody
 }
 
 func (d *decoder) tail(o *Draft) {

@@ -1,0 +1,250 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/authority"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/wire"
+)
+
+// A mark is what the ledger needs to know of an operation without reading it:
+// three flags, and a number that gives the barriers in its past, itself
+// included. Nearly every operation has no flag set, and then no note.
+//
+// Marks and notes are written in local numbers. They are part of the log's
+// format, and of nothing that is sent to a peer.
+type mark uint32
+
+const (
+	// markBarred: a policy change had already cancelled it when it arrived. The
+	// log lists the operations that have this bit.
+	markBarred mark = 1 << iota
+	// markCites: the note lists the grants that it uses. Otherwise it uses just
+	// the first grant that its author received.
+	markCites
+	// markGapped: its set of barriers has gaps, and is in the note of the operation
+	// so many places back. Otherwise the set is the first so many barriers.
+	markGapped
+
+	markFlags = iota
+	markMost  = math.MaxUint32 >> markFlags
+)
+
+func (m mark) number() int { return int(m >> markFlags) }
+
+// holder is where the set of a gapped mark is, given where the mark is.
+func (m mark) holder(p Pos) Pos { return p - Pos(m.number()) }
+
+// A past is a set of barriers, and where a note already spells it, if one does.
+// Sharing notes keeps a long run of operations from each repeating one set.
+type past struct {
+	authority.Barriers
+	holder Pos
+}
+
+// A note is a mark and a note, decoded.
+type note struct {
+	past     past
+	uses     []*authority.Grant
+	barredBy []*schemaOp    // the policy changes that cancelled it on arrival
+	act      *authority.Act // for a revocation or withdrawal, its references
+	bars     []Pos          // for a schema change, the earlier operations that it cancels, ascending
+	barsMore bool           // bars is only the first of them
+}
+
+func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
+	if count, whole := n.past.Prefix(); whole {
+		m = mark(count) << markFlags
+	} else if n.past.holder != 0 && p-n.past.holder <= markMost {
+		m = mark(p-n.past.holder)<<markFlags | markGapped
+	} else {
+		m, b = markGapped, n.past.Append(b)
+	}
+	if !slices.Equal(n.uses, l.firstGrant(author)) {
+		m, b = m|markCites, appendList(b, n.uses, grantNumber)
+	}
+	if len(n.barredBy) > 0 {
+		m, b = m|markBarred, appendList(b, n.barredBy, func(s *schemaOp) uint32 { return uint32(s.number) })
+	}
+	if n.act == nil {
+		return m, b
+	}
+	switch n.act.Kind {
+	case op.KindRevocation:
+		b = appendList(b, n.act.Revokes, grantNumber)
+		b = appendList(b, n.act.Cut, func(t authority.Tip) uint32 { return uint32(t.Pos) })
+	case op.KindWithdrawal:
+		b = wire.AppendInt(b, n.act.Withdraws.Pos)
+	case op.KindSchema:
+		var last Pos
+		b = wire.AppendInt(b, len(n.bars))
+		b = appendList(b, n.bars[:min(len(n.bars), l.notedBars)], func(p Pos) (gap uint32) {
+			gap, last = uint32(p-last), p
+			return gap
+		})
+	}
+	return m, b
+}
+
+func grantNumber(g *authority.Grant) uint32 { return g.Number }
+
+func appendList[T any](b []byte, list []T, number func(T) uint32) []byte {
+	b = wire.AppendInt(b, len(list))
+	for _, item := range list {
+		b = wire.AppendInt(b, number(item))
+	}
+	return b
+}
+
+// readList is the inverse of appendList. Find reports whether a number names anything.
+func readList[T any](r *wire.Reader, find func(uint64) (T, bool)) []T {
+	list := make([]T, r.Count(math.MaxInt32, 1, "the length of a list"))
+	for i := range list {
+		n := r.Uvarint()
+		var ok bool
+		if list[i], ok = find(n); !ok {
+			r.Failf("a note mentions %d, which is not in the log", n)
+			return nil
+		}
+	}
+	return list
+}
+
+// decode is the inverse of encode. It fills in act's references, unless act is nil.
+func (l *Ledger) decode(p Pos, rec oplog.Record, act *authority.Act) (n note) {
+	m, r := mark(rec.Mark), wire.NewReader(rec.Note)
+	if m&markGapped != 0 && m.holder(p) == p {
+		n.past = past{authority.ReadBarriers(&r), p}
+	} else {
+		n.past = l.pastOf(p, m)
+	}
+	if m&markCites != 0 {
+		n.uses = readList(&r, l.numberedGrant)
+	} else {
+		n.uses = l.firstGrant(l.log.KeyOf(rec.Author))
+	}
+	if m&markBarred != 0 {
+		n.barredBy = readList(&r, l.schemas.numbered)
+	}
+	if act != nil {
+		n.bars, n.barsMore = l.decodeAct(&r, p, act)
+	}
+	if r.Err() != nil {
+		l.fail(p, fmt.Errorf("%w: %w", oplog.ErrDamaged, r.Err()))
+	}
+	return n
+}
+
+func (l *Ledger) decodeAct(r *wire.Reader, p Pos, a *authority.Act) (bars []Pos, more bool) {
+	switch a.Kind {
+	case op.KindRevocation:
+		a.Revokes = readList(r, l.numberedGrant)
+		a.Cut = readList(r, func(tip uint64) (authority.Tip, bool) {
+			if tip == 0 || tip >= uint64(p) {
+				return authority.Tip{}, false
+			}
+			return l.tip(Pos(tip)), true
+		})
+	case op.KindWithdrawal:
+		if a.Withdraws = l.tree.ActAt(Pos(r.AtMost(uint64(p), "a position"))); a.Withdraws == nil {
+			r.Failf("a note withdraws nothing")
+		}
+	case op.KindSchema:
+		var last uint64
+		total := r.Uvarint()
+		bars = readList(r, func(gap uint64) (Pos, bool) {
+			last += gap
+			return Pos(last), last < uint64(p)
+		})
+		more = len(bars) > 0 && uint64(len(bars)) < total
+	}
+	return bars, more
+}
+
+func (l *Ledger) numberedGrant(n uint64) (*authority.Grant, bool) {
+	g := l.tree.Numbered(n)
+	return g, g != nil
+}
+
+func (l *Ledger) tip(p Pos) authority.Tip {
+	e := l.log.Entry(p)
+	return authority.Tip{Pos: p, ID: e.ID, Author: l.log.KeyOf(e.Author)}
+}
+
+// firstGrant is the uses of an operation by k that lacks markCites.
+func (l *Ledger) firstGrant(k op.Key) []*authority.Grant {
+	held := l.tree.GrantsOf(k)
+	return held[:min(len(held), 1)]
+}
+
+// usesOf is the grants that the operation at p uses.
+func (l *Ledger) usesOf(p Pos) []*authority.Grant {
+	switch e := l.log.Entry(p); {
+	case e.Kind == op.KindGenesis:
+		return nil
+	case mark(e.Mark)&markCites == 0:
+		return l.firstGrant(l.log.KeyOf(e.Author))
+	}
+	return l.decode(p, l.read(p), nil).uses
+}
+
+// pastOf is the barriers among the operation at p, whose mark is m, and its ancestors.
+func (l *Ledger) pastOf(p Pos, m mark) past {
+	if m&markGapped == 0 {
+		return past{Barriers: authority.First(m.number())}
+	}
+	holder := m.holder(p)
+	b, ok := l.pasts[holder]
+	if !ok {
+		var err error
+		b, err = heldSet(l.read(holder))
+		l.fail(holder, err)
+		if len(l.pasts) >= limit.CachedPasts {
+			clear(l.pasts)
+		}
+		l.pasts[holder] = b
+	}
+	return past{b, holder}
+}
+
+func heldSet(holder oplog.Record) (authority.Barriers, error) {
+	r := wire.NewReader(holder.Note)
+	b := authority.ReadBarriers(&r)
+	if r.Err() != nil {
+		return b, fmt.Errorf("%w: %w", oplog.ErrDamaged, r.Err())
+	}
+	return b, nil
+}
+
+// A union gathers the pasts of several operations.
+type union struct {
+	count  int   // the greatest among those without gaps
+	gapped []Pos // the holders of the others
+}
+
+func (u *union) add(p Pos, m mark) {
+	if m&markGapped == 0 {
+		u.count = max(u.count, m.number())
+	} else if holder := m.holder(p); len(u.gapped) == 0 || u.gapped[len(u.gapped)-1] != holder {
+		u.gapped = append(u.gapped, holder)
+	}
+}
+
+func (l *Ledger) sum(u union) past {
+	sum := past{Barriers: authority.First(u.count)}
+	slices.Sort(u.gapped)
+	for _, holder := range slices.Compact(u.gapped) {
+		next := l.pastOf(holder, markGapped)
+		if both := sum.Union(next.Barriers); both == next.Barriers {
+			sum = next
+		} else if both != sum.Barriers {
+			sum = past{Barriers: both}
+		}
+	}
+	return sum
+}
