@@ -12,3 +12,16 @@ const (
 	OverlayBytes     = 2 << 30   // all of such an overlay or file
 	ReadSetPages     = 4096      // a query that reads more depends on every page
 )
+
+// SQL from clients.
+const (
+	Queries          = 8        // running at once; others wait
+	Scratches        = 32       // open at once; others are refused
+	IdleConns        = 2        // connections kept for queries, and as many for writes
+	CachedStatements = 64       // prepared statements kept by one connection
+	CachedSQLBytes   = 4 << 10  // a longer statement is not kept
+	SQLBytes         = 2 << 20  // one statement's text
+	SQLValueBytes    = 16 << 20 // any value or row that a statement makes
+	SQLDepth         = 500      // the depth of an expression
+	ResultBytes      = 64 << 20 // one query's result in memory
+)
