@@ -29,10 +29,9 @@ const (
 )
 
 // Schemas. Each is judged in the catalog of a schema change's own past, so
-// concurrent changes can add up to more: hence the room below Tables, Columns
-// and NameBytes.
+// concurrent changes can add up to more: hence the room below Tables and Columns.
 const (
-	IdentifierBytes = 64   // a name as written, before any suffix
+	IdentifierBytes = 64   // a name in a schema
 	SchemaTables    = 1000 // tables
 	SchemaRoles     = 256  // roles, founder included
 	TableColumns    = 250  // columns of one table

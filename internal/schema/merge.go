@@ -3,9 +3,12 @@ package schema
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/hex"
+	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 
+	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
@@ -57,11 +60,11 @@ func Merge(versions []*Version) *Catalog {
 }
 
 // freeName is name, unless a concurrent version that sorts earlier took it.
-// Then it has a suffix from the id, and more in the rare case that that is
-// taken too.
+// Then it has a suffix from the id, and is still a name that one could write.
 func freeName(name string, id [16]byte, taken func(string) bool) string {
-	for n := 0; taken(name); n = (n + 4) % len(id) {
-		name += "_" + hex.EncodeToString(id[n:n+4])
+	stem := strings.ToValidUTF8(name[:min(len(name), limit.IdentifierBytes-len("_01234567"))], "")
+	for suffix := binary.BigEndian.Uint32(id[:]); taken(name); suffix++ {
+		name = fmt.Sprintf("%s_%08x", stem, suffix)
 	}
 	return name
 }

@@ -103,7 +103,7 @@ func checkNewName(t token) {
 		refuse(t.at, "choose another", "a name has 1 to %d bytes and no control characters", limit.IdentifierBytes)
 	}
 	for _, prefix := range enginePrefixes {
-		if strings.HasPrefix(fold(t.text), prefix) {
+		if strings.HasPrefix(fold(t.text)+"_", prefix) { // as it would with a suffix
 			refuse(t.at, "choose another", "names that begin with %s are the engine's", prefix)
 		}
 	}

@@ -1,0 +1,95 @@
+package schema
+
+import (
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/examples"
+)
+
+func editedFlood(t *testing.T, oldNew ...string) string {
+	t.Helper()
+	text := examples.Flood
+	for ; len(oldNew) > 0; oldNew = oldNew[2:] {
+		if !strings.Contains(text, oldNew[0]) {
+			t.Fatalf("the schema lacks %q", oldNew[0])
+		}
+		text = strings.Replace(text, oldNew[0], oldNew[1], 1)
+	}
+	return text
+}
+
+func TestDiffIgnoresSpelling(t *testing.T) {
+	flood := load(t, examples.Flood)
+	for _, text := range []string{
+		examples.Flood,
+		flood.SQL(),
+		editedFlood(t, "CREATE TABLE tasks", `create table "TASKS"`, "capacity >= 0", "Capacity>=0", "OF status, note", "OF note, status", "'volunteer'", "'Volunteer'"),
+	} {
+		if m, err := Diff(flood, text); err != nil || m.Text != "" || m.Steps != nil {
+			t.Errorf("%+v, %v", m, err)
+		}
+	}
+}
+
+func TestDiff(t *testing.T) {
+	flood := load(t, examples.Flood)
+	wanted := editedFlood(t,
+		"  title ", "  due INT CHECK (due > 0), title ",
+		"-500 AND 500", "-50 AND 50",
+		"CREATE POLICY manage ON tasks", "-- ",
+	) + `CREATE ROLE medic GRANTED BY lead;
+	CREATE TABLE visits (org TEXT, id TEXT, PRIMARY KEY (org, id), FOREIGN KEY (org, id) REFERENCES shelters);
+	CREATE POLICY visit ON visits USING (has_role('medic', org));
+	CREATE INDEX by_due ON tasks (due);`
+	m, err := Diff(flood, wanted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	same(t, "text", m.Text, `CREATE ROLE medic GRANTED BY lead;
+CREATE OR REPLACE POLICY report ON shelters FOR UPDATE OF note, occupancy
+  USING (has_role('volunteer', org))
+  WITH CHECK (occupancy BETWEEN -50 AND 50);
+ALTER TABLE tasks ADD COLUMN due INTEGER;
+ALTER TABLE tasks ADD CHECK (due > 0);
+CREATE INDEX by_due ON tasks (due);
+DROP POLICY manage ON tasks;
+CREATE TABLE visits (
+  org TEXT NOT NULL,
+  id TEXT NOT NULL,
+  PRIMARY KEY (org, id),
+  FOREIGN KEY (org, id) REFERENCES shelters (org, id) ON DELETE CASCADE
+);
+CREATE POLICY visit ON visits FOR ALL
+  USING (has_role('medic', org));
+`)
+	same(t, "steps", len(m.Steps), 8)
+	_, migrated := extend(t, flood, m.Text)
+	if m, err := Diff(migrated, wanted); err != nil || m.Text != "" {
+		t.Errorf("after migrating: %+v, %v", m, err)
+	}
+}
+
+func TestDiffRefusals(t *testing.T) {
+	flood := load(t, examples.Flood)
+	try := func(text string) error {
+		_, err := Diff(flood, text)
+		return err
+	}
+	for want, text := range map[string]string{
+		"role observer cannot be removed":   editedFlood(t, "CREATE ROLE observer", "-- ") + "^",
+		"who grants observer cannot change": editedFlood(t, "observer    GRANTED BY coordinator", "^observer GRANTED BY lead"),
+		"table assignments cannot be":       strings.ReplaceAll(examples.Flood, " assignments ", " jobs ") + "^",
+		"tasks.title cannot be removed":     editedFlood(t, "TABLE tasks", "TABLE ^tasks", "  title ", "  -- "),
+		"tasks.priority cannot change":      editedFlood(t, "priority    INTEGER NOT NULL DEFAULT 3", "^priority INTEGER NOT NULL DEFAULT 2"),
+		"primary key of assignments":        editedFlood(t, "TABLE assignments", "TABLE ^assignments", "(org, task, volunteer)", "(task, org, volunteer)"),
+		"foreign keys of assignments":       editedFlood(t, "TABLE assignments", "TABLE ^assignments", "REFERENCES tasks", "REFERENCES shelters"),
+		"CHECK (capacity >= 0) on shelters": editedFlood(t, "TABLE shelters", "TABLE ^shelters", "capacity >= 0", "capacity >= 1"),
+		"old column capacity":               editedFlood(t, "capacity >= 0)", "capacity >= 0) CHECK (^capacity < 9)"),
+		"no value for it":                   editedFlood(t, "  title ", "  ^due INT NOT NULL, title "),
+		"index tasks_by_shelter":            editedFlood(t, "TABLE tasks", "TABLE ^tasks", "CREATE INDEX tasks", "-- "),
+		"UNIQUE":                            editedFlood(t, "  title ", "  due INT ^UNIQUE, title "),
+	} {
+		refused(t, try, text, want)
+	}
+}
