@@ -53,3 +53,19 @@ const (
 	// listed with it in the log. If there are more, each start searches again.
 	NotedBars = 4 << 20
 )
+
+// Tables.
+const (
+	// TableCacheBytes is how much of the rows' merge state stays in memory. A
+	// large step may hold four times as much until the next checkpoint.
+	TableCacheBytes = 8 << 20
+	// A step, which is what is sorted by row in memory, ends at either bound.
+	TableStepChanges = 1 << 16
+	TableStepBytes   = 12 << 20
+	// TableTailBytes is how much history stays with a row before it is archived.
+	TableTailBytes = 200
+	// TableReplayOps is how many operations a long replay folds between checkpoints.
+	TableReplayOps = 1 << 19
+	// TableStatements is how many prepared statements are kept.
+	TableStatements = 512
+)

@@ -52,19 +52,21 @@ func (a rank) compare(b rank) int {
 	return cmp.Compare(a.depth, b.depth)
 }
 
-// After reports whether s follows t in the order of writes.
-func (s Stamp) After(t Stamp, log Log) bool {
-	if c := s.rank().compare(t.rank()); c != 0 {
-		return c > 0
+// Compare orders writes.
+func (s Stamp) Compare(t Stamp, log Log) int {
+	switch c := s.rank().compare(t.rank()); {
+	case c != 0:
+		return c
+	case s.Pos == t.Pos:
+		return cmp.Compare(s.Place, t.Place)
+	case s.Pos == 0 || t.Pos == 0:
+		return cmp.Compare(s.Pos, t.Pos)
 	}
-	switch t.Pos {
-	case s.Pos:
-		return s.Place > t.Place
-	case 0:
-		return true
-	}
-	return log.ID(s.Pos).Compare(log.ID(t.Pos)) > 0
+	return log.ID(s.Pos).Compare(log.ID(t.Pos))
 }
+
+// After reports whether s follows t in the order of writes.
+func (s Stamp) After(t Stamp, log Log) bool { return s.Compare(t, log) > 0 }
 
 // An Item is what one write does to one slot.
 type Item struct {

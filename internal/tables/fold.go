@@ -1,0 +1,227 @@
+package tables
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/merge"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/posset"
+	"tidewatch.example/tidewatch/internal/schema"
+	"tidewatch.example/tidewatch/internal/wire"
+)
+
+// A fold keeps one SQLite database, the replica's or a fork of it, equal to the
+// first position operations of the log, less the cancelled ones.
+type fold struct {
+	options Options
+	db      *db
+	rows    rowCache
+	archive archive
+
+	// What a checkpoint saves beside the rows: see meta.go.
+	position  Pos
+	cancelled posset.Set
+	hash      rowHash
+	layouts   []*layout
+
+	catalog  *schema.Catalog
+	tables   []*table // by the catalog's numbers
+	order    []*table // parents first
+	numbered map[uint16]*table
+	bindings map[*schema.Table]binding
+
+	log  *oplog.Reader
+	view ledger.View // says which catalog each operation was written under
+
+	// While verdicts are flipping, those up to flipped are as in next, and the
+	// rest still as in cancelled.
+	next    posset.Set
+	flipped Pos
+
+	// The current step: see settle.go.
+	edits     []edit
+	stepBytes int
+	wanted    []merge.Stamp
+	fetched   map[merge.Stamp][]merge.Item
+	scratch
+}
+
+func newFold(conn *sqlite3.Conn, o Options) *fold {
+	d := newDB(conn)
+	return &fold{options: o, db: d, rows: rowCache{db: d}, archive: archive{db: d}}
+}
+
+// A rowsOp is what the fold needs of an operation. Most kinds have no rows.
+type rowsOp struct {
+	pos     Pos
+	depth   uint32
+	time    int64
+	rows    op.Rows
+	catalog *schema.Catalog
+	bytes   int
+}
+
+// read is safe on several goroutines.
+func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
+	e := log.Entry(p)
+	if e.Kind != op.KindRows && e.Depth > 0 {
+		return rowsOp{pos: p}, nil
+	}
+	r, err := log.Read(p)
+	if err != nil {
+		return rowsOp{}, err
+	}
+	o := rowsOp{pos: p, depth: e.Depth, bytes: len(r.Rest)}
+	if o.time, o.rows, err = op.ReadRows(r.Seq, r.Rest); err == nil {
+		o.catalog, err = v.CatalogOf(log, p)
+	}
+	if err != nil {
+		return rowsOp{}, fmt.Errorf("read operation %d: %w", p, err)
+	}
+	return o, nil
+}
+
+// readEach visits operations in the order given, reading ahead on several cores.
+func (f *fold) readEach(positions []Pos, visit func(*rowsOp)) {
+	// Windows adapt, so that large operations do not fill memory.
+	const least, most, windowBytes = 32, 1024, 1 << 20
+	for window := least; len(positions) > 0 && f.db.err == nil; {
+		n := min(window, len(positions))
+		ops, errs := make([]rowsOp, n), make([]error, n)
+		inParallel(n, least, func(from, to int) {
+			for i := from; i < to; i++ {
+				ops[i], errs[i] = read(f.log, f.view, positions[i])
+			}
+		})
+		bytes := 1
+		for i := range ops {
+			if bytes += ops[i].bytes; f.db.ok(errs[i]) {
+				visit(&ops[i])
+			}
+		}
+		positions, window = positions[n:], max(least, min(most, 4*window, n*windowBytes/bytes))
+	}
+}
+
+// flip changes the verdicts on the operations already folded to those of next.
+// Both lists are ascending.
+func (f *fold) flip(next posset.Set, cancelled, revived []Pos) {
+	positions := slices.Concat(cancelled, revived)
+	slices.Sort(positions)
+	f.next = next
+	f.readEach(positions, func(o *rowsOp) {
+		if next.Has(o.pos) {
+			f.enqueue(o, cancel)
+		} else {
+			f.enqueue(o, apply)
+		}
+		if f.flipped = o.pos; f.stepFull() {
+			f.settle()
+		}
+	})
+	f.settle()
+	f.cancelled, f.next, f.flipped = next, posset.Set{}, 0
+}
+
+// flips is how next differs from the verdicts on the operations already folded.
+func (f *fold) flips(next posset.Set) (cancelled, revived []Pos) {
+	cancelled, revived = posset.Diff(f.cancelled, next)
+	folded := func(list []Pos) []Pos {
+		n, _ := slices.BinarySearch(list, f.position+1)
+		return list[:n]
+	}
+	return folded(cancelled), folded(revived)
+}
+
+// append adds the next operation of the log to the current step.
+func (f *fold) append(o *rowsOp) {
+	if f.cancelled.Has(o.pos) {
+		f.enqueue(o, record)
+	} else {
+		f.enqueue(o, record|apply)
+	}
+	if f.position = o.pos; f.stepFull() {
+		f.settle()
+	}
+}
+
+// replay folds the log up to a position.
+func (f *fold) replay(ctx context.Context, to Pos) {
+	for f.position < to && f.db.ok(ctx.Err()) {
+		f.readEach(span(f.position, f.position+min(stride, to-f.position)), f.append)
+	}
+}
+
+// stride is how many positions are listed at a time.
+const stride = 1 << 14
+
+// span lists the positions after from, up to and with to.
+func span(from, to Pos) []Pos {
+	positions := make([]Pos, to-from)
+	for i := range positions {
+		positions[i] = from + 1 + Pos(i)
+	}
+	return positions
+}
+
+// A fold is the merge.Log of its rows.
+
+func (f *fold) ID(p Pos) op.ID { return f.log.ID(p) }
+
+func (f *fold) Live(p Pos) bool {
+	if p <= f.flipped {
+		return !f.next.Has(p)
+	}
+	return !f.cancelled.Has(p)
+}
+
+// Value notes what it does not have, for fetchWanted. Reading at once would
+// decode an operation of 10,000 changes once for each of them.
+func (f *fold) Value(write merge.Stamp, slot int) (op.Value, error) {
+	items, ok := f.fetched[write]
+	if !ok {
+		f.wanted = append(f.wanted, write)
+		return op.Value{}, nil
+	}
+	for _, it := range items {
+		if it.Slot == slot {
+			return it.Value, nil
+		}
+	}
+	return op.Value{}, fmt.Errorf("%w: operation %d lacks a write that a row's history has", ErrDamaged, write.Pos)
+}
+
+func (f *fold) fetchWanted() {
+	wanted := f.wanted
+	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return int(int64(a.Pos) - int64(b.Pos)) })
+	positions := make([]Pos, len(wanted))
+	for i, w := range wanted {
+		positions[i] = w.Pos
+	}
+	f.wanted, f.fetched = nil, make(map[merge.Stamp][]merge.Item, len(wanted))
+	f.readEach(slices.Compact(positions), func(o *rowsOp) {
+		for ; len(wanted) > 0 && wanted[0].Pos == o.pos; wanted = wanted[1:] {
+			if w := wanted[0]; w.Place < len(o.rows) {
+				c := &o.rows[w.Place]
+				if b := f.bind(o.catalog.Tables[c.Table]); b.table != nil {
+					f.fetched[w] = appendItems(nil, c, b.slots)
+				}
+			}
+		}
+	})
+}
+
+// asDamage marks stored bytes that do not decode.
+func asDamage(err error) error {
+	if err != nil && errors.Is(err, wire.ErrMalformed) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package tables
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/merge"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+const (
+	getRow literal = `SELECT state FROM _tw_rows WHERE key = ?`
+	putRow literal = `INSERT INTO _tw_rows VALUES (?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
+)
+
+// A rowCache is a write-back cache of _tw_rows, so that a hot row's merge state
+// reaches SQLite once a checkpoint and not once a write.
+//
+// It has two generations. A row that is used moves to the young one; when that
+// is full, the old one is written out, in key order, and dropped.
+type rowCache struct {
+	db         *db
+	young, old generation
+	dirty      int // bytes
+}
+
+type generation struct {
+	rows  map[string]*cachedRow
+	bytes int
+}
+
+type cachedRow struct {
+	key   string
+	state []byte // an encoded merge.Row; empty if the row was never written
+	dirty bool
+}
+
+func (r *cachedRow) bytes() int {
+	const overhead = 100 // the struct and its place in the map
+	return overhead + len(r.key) + cap(r.state)
+}
+
+// get's result may be passed to put until the next trim.
+func (c *rowCache) get(key string) *cachedRow {
+	if r := c.young.rows[key]; r != nil {
+		return r
+	}
+	r := c.old.rows[key]
+	if r != nil {
+		delete(c.old.rows, key)
+		c.old.bytes -= r.bytes()
+	} else {
+		r = &cachedRow{key: key, state: c.db.blob(nil, getRow, blobOf(key))}
+	}
+	if c.young.rows == nil {
+		c.young.rows = map[string]*cachedRow{}
+	}
+	c.young.rows[key] = r
+	c.young.bytes += r.bytes()
+	return r
+}
+
+// peek reads a row's state and leaves the cache as it is.
+func (c *rowCache) peek(key string) []byte {
+	if r := c.young.rows[key]; r != nil {
+		return r.state
+	}
+	if r := c.old.rows[key]; r != nil {
+		return r.state
+	}
+	return c.db.blob(nil, getRow, blobOf(key))
+}
+
+func (c *rowCache) put(r *cachedRow, state []byte) {
+	if r.dirty {
+		c.dirty -= r.bytes()
+	}
+	c.young.bytes -= r.bytes()
+	r.state, r.dirty = append(r.state[:0], state...), true
+	c.young.bytes += r.bytes()
+	c.dirty += r.bytes()
+}
+
+// trim starts a new generation if the young one has more than most bytes.
+func (c *rowCache) trim(most int) {
+	if c.young.bytes > most {
+		c.write(c.old)
+		clear(c.old.rows)
+		c.young, c.old = generation{rows: c.old.rows}, c.young
+	}
+}
+
+// flush writes every changed row, and drops the old generation if a burst of
+// work has left it with more than most bytes.
+func (c *rowCache) flush(most int) {
+	c.write(c.young, c.old)
+	if c.old.bytes > most {
+		c.old = generation{}
+	}
+}
+
+func (c *rowCache) write(generations ...generation) {
+	var rows []*cachedRow
+	for _, g := range generations {
+		for _, r := range g.rows {
+			if r.dirty {
+				rows = append(rows, r)
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b *cachedRow) int { return strings.Compare(a.key, b.key) })
+	for _, r := range rows {
+		c.db.exec(putRow, blobOf(r.key), op.Blob(r.state))
+		r.dirty = false
+		c.dirty -= r.bytes()
+	}
+}
+
+const (
+	getChunk literal = `SELECT data FROM _tw_history WHERE id = ?`
+	putChunk literal = `INSERT INTO _tw_history (data) VALUES (?)`
+)
+
+// An archive is _tw_history as a merge.Archive. Chunks of all rows go to its
+// end, so they fill each page and dirty few.
+type archive struct {
+	db  *db
+	buf []byte
+}
+
+func (a *archive) Put(data []byte) (merge.Chunk, error) {
+	a.db.exec(putChunk, op.Blob(data))
+	return merge.Chunk(a.db.conn.LastInsertRowID()), a.db.err
+}
+
+func (a *archive) Get(c merge.Chunk) ([]byte, error) {
+	if a.buf = a.db.blob(a.buf[:0], getChunk, op.Int(int64(c))); len(a.buf) == 0 {
+		a.db.ok(fmt.Errorf("%w: history chunk %d is missing", ErrDamaged, c))
+	}
+	return a.buf, a.db.err
+}

@@ -1,0 +1,81 @@
+package tables
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/sqlbox"
+)
+
+// Recompute folds the log from nothing and returns the state hash. It works in
+// scratch, which must not be the replica's folder, and leaves no file there.
+// Progress, which may be nil, is told now and then how far it has come.
+func Recompute(ctx context.Context, scratch disk.FS, log *oplog.Reader, v ledger.View, progress func(Pos)) (hash [32]byte, err error) {
+	if err := Remove(scratch); err != nil {
+		return hash, err
+	}
+	t, err := Open(scratch, log, Options{})
+	if err != nil {
+		return hash, err
+	}
+	defer func() { err = errors.Join(err, t.Close(), Remove(scratch)) }()
+	for part := v; ; {
+		part.Len = t.Position() + min(v.Len-t.Position(), Pos(t.fold.options.StepChanges))
+		s, err := t.advance(ctx, log, part, ledger.Batch{})
+		if err != nil {
+			return hash, err
+		}
+		hash = s.Hash()
+		s.Release()
+		if progress != nil {
+			progress(part.Len)
+		}
+		if part.Len == v.Len {
+			return hash, nil
+		}
+		if err := t.Checkpoint()(); err != nil {
+			return hash, err
+		}
+	}
+}
+
+// Audit reads every row of the app's tables, and checks that they are the rows
+// that the state's hash stands for. It is safe on any goroutine.
+func (s *State) Audit(ctx context.Context) error {
+	if s.Catalog == nil {
+		return nil
+	}
+	conn, err := s.Snapshot.Store().NewConn()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	d := newDB(conn.Conn)
+	d.ok(conn.Attach(s.Snapshot))
+	conn.SetInterrupt(ctx)
+	var hash rowHash
+	var values []op.Value
+	for _, st := range s.Catalog.Tables {
+		t := &table{Table: st, hashOrder: columnsByID(st)}
+		d.guard(func() {
+			d.scan("SELECT * FROM "+sqlbox.Quote(t.Name), func(row *sqlite3.Stmt) {
+				values = readColumns(values[:0], row)
+				hash.note(t, values, true)
+			})
+		})
+	}
+	if d.err != nil {
+		return fmt.Errorf("audit the tables: %w", d.err)
+	}
+	if *hash.sum() != s.rows {
+		return fmt.Errorf("%w: the rows do not match the state hash", ErrDamaged)
+	}
+	return nil
+}
