@@ -66,6 +66,7 @@ type Reader struct {
 	r       *bufio.Reader
 	started bool
 	db      op.ID
+	headErr error
 	count   int
 	buf     []byte
 	err     error
@@ -78,12 +79,10 @@ func NewReader(r io.Reader) *Reader { return &Reader{r: bufio.NewReaderSize(r, 6
 func (r *Reader) DB() (op.ID, error) {
 	if !r.started {
 		r.started = true
-		r.err = r.header()
+		r.headErr = r.header()
+		r.err = r.headErr
 	}
-	if r.db == (op.ID{}) {
-		return r.db, r.err
-	}
-	return r.db, nil
+	return r.db, r.headErr
 }
 
 func (r *Reader) header() error {
