@@ -38,7 +38,7 @@ var connections atomic.Uint64
 func (s *Store) NewConn() (*Conn, error) { return s.connect(forkTuning) }
 
 func (s *Store) connect(t tuning) (*Conn, error) {
-	c := &Conn{file: &file{slots: s.slots, tuning: t}, vfs: fmt.Sprint("tidewatch-", connections.Add(1))}
+	c := &Conn{file: &file{slots: s.slots, tuning: t, fault: new(error)}, vfs: fmt.Sprint("tidewatch-", connections.Add(1))}
 	vfs.Register(c.vfs, system{c.file})
 	var err error
 	c.Conn, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), t.heapBytes), "file:"+mainName+"?vfs="+c.vfs)
@@ -109,6 +109,15 @@ func (c *Conn) Freeze() *Snapshot {
 	f.base, c.schema = snap.Retain(), snap.schema
 	f.readAll = true
 	return snap
+}
+
+// Cause gives the reason behind SQLite's bare "disk I/O error": ErrDamaged,
+// ErrOverlayFull or a full disk. Other errors come back as they are.
+func (c *Conn) Cause(err error) error {
+	if fault := *c.file.fault; fault != nil && errors.Is(err, sqlite3.IOERR) {
+		return fault
+	}
+	return err
 }
 
 // ReadSet is what has been read since Attach.

@@ -93,7 +93,8 @@ type file struct {
 	committed layer
 	pending   layer // its shape is the file's
 	temporary bool
-	unspilled int // pages that the writer failed to spill, and keeps in memory
+	fault     *error // the connection's last, as the driver loses it
+	unspilled int    // pages that the writer failed to spill, and keeps in memory
 
 	reads   []uint32
 	readAll bool
@@ -136,6 +137,11 @@ func (f *file) readPage(dst *page, n uint32) error {
 	return f.base.read(dst, n, !f.writer) // the writer has a cache of its own
 }
 
+func (f *file) fail(err error) error {
+	*f.fault = err
+	return err
+}
+
 func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 	want := len(b)
 	b = b[:max(0, min(int64(want), f.pending.size-off))]
@@ -150,7 +156,7 @@ func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 			buffers.Put(buf)
 		}
 		if err != nil {
-			return 0, err
+			return 0, f.fail(err)
 		}
 		done = min(len(b), done+Size-at)
 	}
@@ -162,7 +168,7 @@ func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 
 func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 	if err := f.makeRoom(); err != nil {
-		return 0, err
+		return 0, f.fail(err)
 	}
 	for done < len(b) {
 		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
@@ -171,7 +177,7 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 			buf = buffers.Get().(*page)
 			if at != 0 || len(b)-done < Size {
 				if err := f.readPage(buf, n); err != nil {
-					return done, err
+					return done, f.fail(err)
 				}
 			}
 			f.pending.set(f.slots, n, frame{buf: buf})
@@ -264,7 +270,8 @@ const mainName = "main"
 func (s system) Open(name string, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
 	switch {
 	case name == "":
-		return &file{slots: s.main.slots, tuning: tuning{spillBytes: limit.ConnSpillBytes, writer: s.main.writer}, temporary: true}, flags, nil
+		t := tuning{spillBytes: limit.ConnSpillBytes, writer: s.main.writer}
+		return &file{slots: s.main.slots, tuning: t, temporary: true, fault: s.main.fault}, flags, nil
 	case name == mainName && flags&vfs.OPEN_MAIN_DB != 0:
 		return s.main, flags, nil
 	}

@@ -89,6 +89,7 @@ func (s *Store) Close() error {
 }
 
 // Err is nil until a page fails to read back, and from then on wraps ErrDamaged.
+// SQLite reports only an I/O error, so ask after any failure of the writer.
 func (s *Store) Err() error { return s.slots.err() }
 
 // Writer is the one connection whose commits can be published. Like every Conn

@@ -9,7 +9,8 @@
 // SELECT, INSERT, UPDATE and DELETE is allowed, one statement at a time.
 //
 // Errors wrap ErrSyntax, ErrBusy, schema.ErrConstraint, schema.ErrForbidden,
-// op.ErrTooLarge, pages.ErrDamaged or the context's error.
+// op.ErrTooLarge, pages.ErrDamaged or the context's error, or else the disk's if
+// a large sort could not spill.
 package sqlbox
 
 import (

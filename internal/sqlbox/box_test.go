@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/disk/disktest"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
@@ -288,6 +289,17 @@ func TestDamageSurfaces(t *testing.T) {
 	}
 	if _, err := f.ask(`SELECT * FROM notes`); !errors.Is(err, pages.ErrDamaged) {
 		t.Error(err)
+	}
+}
+
+func TestASortOnAFullDiskIsAnError(t *testing.T) {
+	f := newFixture(t)
+	f.fs.SetLimit(1)
+	if _, err := f.ask(forever + `SELECT randomblob(5000) FROM n ORDER BY 1`); !disk.IsFull(err) {
+		t.Error(err)
+	}
+	if got, err := f.ask(`SELECT body FROM notes`); got != `[["one"]]` {
+		t.Error(got, err)
 	}
 }
 

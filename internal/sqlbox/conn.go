@@ -23,7 +23,6 @@ const swellTime = 20 * time.Millisecond
 // A conn is a sandboxed connection, for one goroutine at a time.
 type conn struct {
 	db      *pages.Conn
-	store   *pages.Store
 	scratch *Scratch // that it serves, if any; without one it cannot write
 
 	plans map[planKey]*plan
@@ -62,7 +61,7 @@ func dial(store *pages.Store) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{db: db, store: store, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
+	c := &conn{db: db, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
 	db.SetInterrupt(&c.stop)
 	db.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	db.Limit(sqlite3.LIMIT_LENGTH, limit.SQLValueBytes)
@@ -107,16 +106,16 @@ func (c *conn) explain(ctx context.Context, err error) error {
 	switch {
 	case code == sqlite3.INTERRUPT && ctx.Err() != nil:
 		return fmt.Errorf("the statement was interrupted: %w", ctx.Err())
-	case c.store.Err() != nil:
-		return c.store.Err()
 	case code == sqlite3.ERROR || code == sqlite3.RANGE || code == sqlite3.MISMATCH:
 		kind = ErrSyntax
 	case code == sqlite3.CONSTRAINT:
 		kind = schema.ErrConstraint
-	case code == sqlite3.TOOBIG || errors.Is(err, pages.ErrOverlayFull):
+	case code == sqlite3.TOOBIG:
 		kind = op.ErrTooLarge
+	case errors.Is(c.db.Cause(err), pages.ErrOverlayFull):
+		return fmt.Errorf("%w: %w", op.ErrTooLarge, pages.ErrOverlayFull)
 	default:
-		return err
+		return c.db.Cause(err)
 	}
 	message := strings.TrimPrefix(err.Error(), code.Error()+": ")
 	return fmt.Errorf("%w: %s", kind, strings.TrimPrefix(message, "sqlite3: "))
