@@ -1,8 +1,11 @@
 package schema
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -270,4 +273,27 @@ func changesOf(c *Catalog, s string, i int64) (changes []*op.Change) {
 		}
 	}
 	return changes
+}
+
+func TestTheReferencesExampleLoads(t *testing.T) {
+	page, err := os.ReadFile("../../docs/schema.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, example, _ := strings.Cut(string(page), "```sql")
+	example, _, _ = strings.Cut(example, "```")
+	same(t, "tables", len(load(t, example).Tables), 2)
+}
+
+// Ids, suffixes and the hash are part of the protocol.
+func TestIdsAreAsDocumented(t *testing.T) {
+	const text = "CREATE TABLE t (id INT PRIMARY KEY)"
+	genesis, base := extend(t, nil, "CREATE ROLE r GRANTED BY founder")
+	first, _ := Compile(base, op.ID{2}, 2, text)
+	second, _ := Compile(base, op.ID{1}, 3, text)
+	c := Merge([]*Version{second, first, genesis})
+	id := sha256.Sum256([]byte("tidewatch name\x00" + string(second.Op[:]) + "\x00\x00\x00\x0d"))
+	same(t, "id", c.Tables[1].ID, TableID(id[:16]))
+	same(t, "name", c.Tables[1].Name, fmt.Sprintf("t_%x", id[:4]))
+	same(t, "hash", c.Hash(), sha256.Sum256(slices.Concat([]byte("tidewatch catalog\x00"), genesis.Op[:], first.Op[:], second.Op[:])))
 }

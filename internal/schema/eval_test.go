@@ -115,7 +115,7 @@ func (o oracle) compare(t *testing.T, text string, values []op.Value) bool {
 // most parentheses, so that precedence is compared too.
 var grammar = map[rune]struct{ leaves, branches []string }{
 	'#': {
-		strings.Fields("i j r i j r NULL TRUE FALSE 0 1 2 3 -1 -2 0.5 2.0 1e300 9223372036854775807 -9223372036854775808 9223372036854775808"),
+		strings.Fields("i j r i j r NULL TRUE FALSE 0 1 2 3 -1 -2 0.5 2.0 1e300 9223372036854775807 -9223372036854775808 9223372036854775809"),
 		strings.Split("(#)|(#)|# + #|# - #|# * #|# / #|# % #|- #|+ #|NOT #|# AND #|# OR #|# = #|# != #|# < #|# <= #|# > #|# >= #|"+
 			"$ = $|$ < $|@ >= @|# IS NULL|$ IS NOT NULL|# BETWEEN # AND #|$ NOT BETWEEN $ AND $|# IN (1, 2.0)|# NOT IN (0, NULL)|$ IN ('a', '')|"+
 			"abs(#)|length($)|length(@)|instr($, $)|coalesce(#, #, #)|ifnull(#, #)|CASE WHEN # THEN # END|CASE # WHEN # THEN # WHEN # THEN # ELSE # END|"+
@@ -190,10 +190,15 @@ func FuzzEvaluator(f *testing.F) {
 	})
 }
 
-// A fused multiply-add, which arm64 compilers like, would give 2^-54 here.
-func TestEachOperationRounds(t *testing.T) {
-	r := op.Real(1 + 1.0/(1<<27))
-	if got, err := newOracle(t).ours("r * r - (1 + 1.0 / 67108864)", []op.Value{null, null, r}); err != nil || got != op.Real(0) {
-		t.Errorf("got %v, %v", got, err)
+func TestWhereSQLiteIsNoGuide(t *testing.T) {
+	o, r := newOracle(t), op.Real(1+1.0/(1<<27))
+	for text, want := range map[string]float64{
+		"r * r - (1 + 1.0 / 67108864)": 0,        // a fused multiply-add, which arm64 compilers like, gives 2^-54
+		"abs(-9223372036854775808)":    1 << 63,  // an error in SQLite
+		"-(9223372036854775808)":       -1 << 63, // SQLite's parser makes an INTEGER of it
+	} {
+		if got, err := o.ours(text, []op.Value{null, null, r}); err != nil || got != op.Real(want) {
+			t.Errorf("%s is %v, %v", text, got, err)
+		}
 	}
 }
