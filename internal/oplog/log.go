@@ -122,13 +122,15 @@ func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
 			e.Prev, e.jump = p, parent.jump
 		}
 	}
-	switch {
+	switch c := l.chain(author); {
 	case mismatch != 0:
 		return e, errors.New("the positions are not those of its parents")
 	case o.Seq > 1 && e.Prev == 0:
 		return e, errors.New("it does not follow its prev")
 	case jumpLength(o.Seq) <= 1:
 		e.jump = e.Prev
+	case e.Prev == c.top.pos && c.jumps[1] != 0:
+		e.jump = c.jumps[1]
 	default:
 		e.jump = l.entry(e.jump, &spare).jump
 	}
@@ -173,7 +175,7 @@ func (l *Log) stageEntry(e *entry, key op.Key, parents []Pos) {
 		l.undo = append(l.undo, chainUndo{e.Author, *c})
 		c.undoneTo = p
 	}
-	c.add(p, &e.Entry)
+	c.add(p, e)
 	for _, parent := range parents {
 		l.heads.cover(parent)
 	}
