@@ -14,9 +14,6 @@ type chain struct {
 	// branch, and at special operations, whose names stay in use.
 	top     anchor
 	anchors []anchor
-	// jumps are top's jump, that one's jump and so on, as far as they are known.
-	// They spare Append the read of an old entry.
-	jumps [8]Pos
 
 	undoneTo Pos  // the chain is in Log.undo if this is past Saved
 	ownsTips bool // nobody else holds tips, so it may be changed in place
@@ -32,7 +29,7 @@ type chainUndo struct {
 	before chain
 }
 
-func (c *chain) add(p Pos, e *entry) {
+func (c *chain) add(p Pos, e *Entry) {
 	if i, wasTip := slices.BinarySearch(c.tips, e.Prev); wasTip {
 		if !c.ownsTips {
 			c.tips, c.ownsTips = slices.Clone(c.tips), true
@@ -43,16 +40,10 @@ func (c *chain) add(p Pos, e *entry) {
 	if e.Seq <= c.top.seq {
 		return
 	}
-	jumps := [len(c.jumps)]Pos{e.jump}
-	switch {
-	case e.Prev != c.top.pos:
+	if e.Prev != c.top.pos {
 		c.anchorTop()
-	case e.jump == e.Prev:
-		copy(jumps[1:], c.jumps[:])
-	default:
-		copy(jumps[1:], c.jumps[2:])
 	}
-	c.top, c.jumps = anchor{e.Seq, p}, jumps
+	c.top = anchor{e.Seq, p}
 	if isSpecial(e.Kind) {
 		c.anchorTop()
 	}
@@ -67,7 +58,7 @@ func (c *chain) anchorTop() {
 // chain returns an author's chain, or an empty one.
 func (l *Log) chain(a Author) *chain {
 	if uint64(a) >= uint64(len(l.chains)) {
-		return new(chain)
+		return &chain{}
 	}
 	return &l.chains[a]
 }

@@ -122,15 +122,13 @@ func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
 			e.Prev, e.jump = p, parent.jump
 		}
 	}
-	switch c := l.chain(author); {
+	switch {
 	case mismatch != 0:
 		return e, errors.New("the positions are not those of its parents")
 	case o.Seq > 1 && e.Prev == 0:
 		return e, errors.New("it does not follow its prev")
 	case jumpLength(o.Seq) <= 1:
 		e.jump = e.Prev
-	case e.Prev == c.top.pos && c.jumps[1] != 0:
-		e.jump = c.jumps[1]
 	default:
 		e.jump = l.entry(e.jump, &spare).jump
 	}
@@ -175,7 +173,7 @@ func (l *Log) stageEntry(e *entry, key op.Key, parents []Pos) {
 		l.undo = append(l.undo, chainUndo{e.Author, *c})
 		c.undoneTo = p
 	}
-	c.add(p, e)
+	c.add(p, &e.Entry)
 	for _, parent := range parents {
 		l.heads.cover(parent)
 	}
