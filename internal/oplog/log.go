@@ -211,7 +211,8 @@ func (l *Log) Rollback() {
 }
 
 // Sync saves the staged operations, as received at nowMs. If it fails they are
-// rolled back, and unless Err is set the log can be used again.
+// rolled back, and unless Err is set the log can be used again. (If the disk
+// refuses the rollback too, a crash before the next Sync may bring them back.)
 func (l *Log) Sync(nowMs int64) error {
 	err := cmp.Or(l.Err(), l.refusal)
 	if err == nil && l.len == l.saved {

@@ -76,7 +76,7 @@ func open(folder disk.FS, o Options) (*Log, error) {
 	}
 	if old != nil && !suspect {
 		l, err := recoverLog(folder, o, old, true)
-		if !errors.Is(err, errCorrupt) && !errors.Is(err, ErrDamaged) {
+		if !errors.Is(err, ErrDamaged) {
 			return l, err
 		}
 	}
@@ -138,7 +138,7 @@ func (r *recovery) run() error {
 	indexed := r.indexedLen()
 	if r.resumed {
 		if err := r.resume(r.old); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 	}
 	if err := r.replay(); err != nil {
@@ -189,15 +189,14 @@ func (r *recovery) indexedLen() Pos {
 	return Pos(blocks * blockEntries)
 }
 
-// resume takes the state of a checkpoint. The error wraps errCorrupt or
-// ErrDamaged if that does not agree with the other files.
+// resume takes the state of a checkpoint, if that agrees with the other files.
 func (r *recovery) resume(c *checkpoint) error {
 	f, err := r.file.frame(c.lastFrame.offset)
 	if err != nil {
 		return err
 	}
 	if f.sum() != c.lastFrame.sum || c.lastFrame.offset+f.size() != c.end || f.first()+f.count()-1 != c.len {
-		return fmt.Errorf("%s is another log's: %w", checkpointFile, errCorrupt)
+		return errors.New("the checkpoint is another log's")
 	}
 	r.len, r.keys, r.chains, r.specials, r.marked = c.len, c.keys, c.chains, c.specials, c.marked
 	r.tail, r.written = []*block{c.lastBlock}, int(c.len/blockEntries)
@@ -238,7 +237,7 @@ func (r *recovery) checkIndex(c *checkpoint) error {
 		want = c.lastBlock.digest(blockEntries)
 	}
 	if raw.decode().digest(blockEntries) != want {
-		return fmt.Errorf("%s is another log's: %w", indexFile, errCorrupt)
+		return errors.New("the index is another log's")
 	}
 	return nil
 }
