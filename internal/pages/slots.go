@@ -20,10 +20,7 @@ type place struct {
 	sum  uint32
 }
 
-const (
-	firstSlot = 2 * rootBytes / Size // the roots come first
-	runPages  = 64 << 10 / Size      // adjacent slots written by one call
-)
+const firstSlot = 2 * rootBytes / Size // the roots come first
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -124,22 +121,19 @@ func (s *slots) read(dst *page, p place) error {
 }
 
 // write puts pages in free slots, without syncing. On failure it keeps none.
+//
+// It makes one call a page even where slots are adjacent. Linux caches a larger
+// write as one unit, and later counts all of it as dirty when one slot is reused.
 func (s *slots) write(bufs []*page) ([]place, error) {
 	places := s.allocate(len(bufs))
-	run := make([]byte, 0, min(len(bufs), runPages)*Size)
 	for i, buf := range bufs {
 		p := &places[i]
 		p.sum = crc32.Checksum(buf[:], castagnoli)
 		s.cache[int(p.slot)%len(s.cache)].evict(p.slot)
-		run = append(run, buf[:]...)
-		if i+1 < len(bufs) && places[i+1].slot == p.slot+1 && len(run) < cap(run) {
-			continue
-		}
-		if _, err := s.file.WriteAt(run, int64(p.slot+1)*Size-int64(len(run))); err != nil {
+		if _, err := s.file.WriteAt(buf[:], int64(p.slot)*Size); err != nil {
 			s.free(places...)
 			return nil, fmt.Errorf("write pages: %w", err)
 		}
-		run = run[:0]
 	}
 	return places, nil
 }
