@@ -39,3 +39,18 @@ const (
 	RuleNesting     = 32   // parentheses, CASEs, NOTs and signs inside one another
 	RuleCost        = 8192 // tokens and pattern bytes in all of one table's rules
 )
+
+// Peer messages. A peer that exceeds one of these is at fault.
+const (
+	SketchSymbols  = 8192    // in one Sync
+	ListedTips     = 16_384  // in one Tips
+	HaveEntries    = 1024    // in one Have; also routes, subscriptions and ranges in their messages
+	ReferenceDepth = 4096    // how far back in a feed an operation may name a parent by distance
+	FirstWindow    = 2048    // entries that a feed may announce before any Credit
+	LargestWindow  = 32_768  // entries that a Credit may allow beyond its head
+	AncestorIDs    = 1024    // ids in one WantAncestors
+	BundledOps     = 2048    // operations in one Ancestors
+	CredentialOps  = 64      // operations in one Credentials
+	ProofOps       = 16      // operations in one ForkProof
+	ReasonBytes    = 1 << 10 // a refusal's text
+)

@@ -1,0 +1,162 @@
+package gossip
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/ledger"
+)
+
+// reconsiderEvery is how often operations without standing are judged again.
+const reconsiderEvery = time.Second
+
+// admit stages every verified parcel that has standing and all its ancestors.
+func (g *Engine) admit() {
+	st := &g.standing
+	if st.reconsider = !g.now.Before(st.reconsidered.Add(reconsiderEvery)); st.reconsider {
+		st.reconsidered = g.now
+	}
+	for l := range g.inTurn {
+		for _, p := range l.source.parcels {
+			if p.verified.Op() != nil {
+				g.consider(p)
+			}
+		}
+	}
+	for _, l := range g.links {
+		l.source.parcels = slices.DeleteFunc(l.source.parcels, func(p *parcel) bool {
+			switch {
+			case p.gone:
+			case p.settled():
+				g.counters.duplicates++
+				g.pool.discard(p)
+			case !p.expires.IsZero() && g.reached(p.expires):
+				g.pool.discard(p)
+			}
+			return p.gone
+		})
+	}
+}
+
+// consider admits p if it can, along with any ancestors that it vouches for.
+// Ancestors that can stand by themselves go first, so p answers only for the rest.
+func (g *Engine) consider(p *parcel) {
+	if p.considered == g.step || p.refused && !g.standing.reconsider || p.self.pos != 0 {
+		return
+	}
+	p.considered = g.step
+	g.locate(p)
+	for _, w := range p.open {
+		if parent := w.verified(); w.pos == 0 && parent != nil {
+			g.consider(parent)
+		}
+	}
+	if p.gone {
+		return
+	}
+	p.refused, p.overdrawn = false, false
+	if p.sponsor == nil && !g.hasStanding(p) {
+		g.refuse(p)
+		return
+	}
+	var group []*parcel
+	if g.pool.walks++; !g.collectGroup(p, &group) {
+		return
+	}
+	if !g.afford(p, group) {
+		p.overdrawn = true
+		g.refuse(p)
+		return
+	}
+	for _, member := range group {
+		if !g.stage(member) {
+			return
+		}
+	}
+}
+
+// locate finds a full form's parents, as far as the first that is missing.
+func (g *Engine) locate(p *parcel) {
+	if p.compact {
+		return
+	}
+	if n := len(p.open); n > 0 && p.open[n-1].pos == 0 && p.open[n-1].verified() == nil {
+		return
+	}
+	for p.located < len(p.op.Parents) {
+		p.located++
+		if !g.addParentID(p, p.op.Parents[p.located-1]) {
+			return
+		}
+	}
+}
+
+// refuse leaves p in the pool, where a voucher may yet find it, and lets the
+// feeds that announced it move on.
+func (g *Engine) refuse(p *parcel) {
+	if p.self.passed == nil {
+		g.counters.refused[reasonStanding]++
+		g.gatherEvidence(p)
+	}
+	p.refused = true
+	p.self.passed, p.self.passedAt = p.self, g.now
+	if p.claim != nil {
+		p.claim.want.passed, p.claim.want.passedAt = p.self, g.now
+	}
+}
+
+// collectGroup lists p and its ancestors that are not in the log, parents first.
+// It reports false if one of them is not in the pool either.
+func (g *Engine) collectGroup(p *parcel, group *[]*parcel) bool {
+	if p.collected == g.pool.walks {
+		return true
+	}
+	if p.blocked == g.step {
+		return false
+	}
+	g.locate(p)
+	p.collected = g.pool.walks
+	for _, w := range p.open {
+		if w.pos != 0 {
+			continue
+		}
+		if parent := w.verified(); parent == nil || !g.collectGroup(parent, group) {
+			p.blocked = g.step
+			return false
+		}
+	}
+	*group = append(*group, p)
+	return true
+}
+
+// stage validates p and appends it to the ledger.
+func (g *Engine) stage(p *parcel) bool {
+	parents := p.known
+	for _, w := range p.open {
+		parents = append(parents, w.pos)
+	}
+	l, o := p.from, p.op
+	if g.holds(o) { // written or imported here since the last step
+		p.self.pos = g.log.Find(o.ID)
+		return true
+	}
+	valid, err := g.ledger.Check(p.verified, parents)
+	if err != nil {
+		if errors.Is(err, ledger.ErrInvalid) {
+			g.charge(l, wasteForgery, reasonInvalid, err)
+		}
+		g.fail(p)
+		return false
+	}
+	g.gatherEvidence(p)
+	at := g.ledger.Append(valid)
+	if p.claim != nil {
+		p.claim.want.pos = at
+	}
+	p.self.pos = at
+	g.counters.admitted++
+	l.source.delivered(g.now, p.size)
+	g.pool.discard(p)
+	return true
+}

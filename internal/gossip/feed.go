@@ -1,0 +1,305 @@
+package gossip
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/sketch"
+)
+
+// A feed is the half of a link on which we tell the peer of our log.
+type feed struct {
+	access      ledger.Access
+	credentials []op.Verified
+	shown       bool // the peer has used its one Credentials
+	syncs       bucket
+	listed      bucket
+
+	// Set by each reconciliation.
+	salt       sketch.Salt
+	listing    bool                  // part-way through a list of tips
+	started    bool                  // reconciled, and so announcing
+	assumed    map[oplog.Author]bool // the reader's tip is beyond ours, so we skip the author's backlog
+	disputed   map[oplog.Author]bool // the reader has a tip that we lack, where we have one too
+	cursor     pos                   // the log has been gone through up to here
+	backlogEnd pos                   // up to here, what the reader holds is skipped
+	levelled   bool                  // Level has been sent
+
+	told        ring[told]
+	head, limit uint64 // from the reader's Credit
+	numbers     map[*author]mention
+	announced   time.Time
+	branches    bucket
+
+	pulls     []pull // to be served, in order
+	ancestors *message.WantAncestors
+	served    bucket // of ancestors
+	shunned   pos    // the reader has found no standing in this
+	plea      plea
+}
+
+type told struct {
+	pos    pos
+	author oplog.Author
+	exact  bool // it was announced with its id
+}
+
+// A mention is an author's number on a link, and the seq of its last entry.
+type mention struct{ number, seq uint32 }
+
+type pull struct {
+	message.Range
+	full bool
+}
+
+// reset ends the feed, ready for a reconciliation. Authors keep their numbers
+// and entries go on counting, so messages still in flight keep their meaning.
+func (f *feed) reset(h *holdings) {
+	f.started, f.levelled, f.pulls = false, false, nil
+	f.assumed, f.disputed = map[oplog.Author]bool{}, map[oplog.Author]bool{}
+	f.told.forget(f.told.end)
+	f.head, f.limit = f.told.end, max(f.limit, f.told.end+limit.FirstWindow)
+	*h = holdings{}
+}
+
+func (f *feed) onCredit(m *message.Credit) error {
+	if m.Head > f.told.end {
+		return errors.New("Credit for entries never announced")
+	}
+	f.head, f.limit = max(f.head, m.Head), max(f.limit, m.Limit)
+	f.told.forget(minus(f.head, limit.ReferenceDepth))
+	return nil
+}
+
+// name returns the link's name for a, numbering it if this is its first mention.
+func (f *feed) name(a *author) (message.Author, mention) {
+	m, ok := f.numbers[a]
+	if ok {
+		return message.Author{Number: m.number}, m
+	}
+	m.number = uint32(len(f.numbers) + 1)
+	f.numbers[a] = m
+	return message.Author{Key: &a.key}, m
+}
+
+// announce tells the peer of the next part of the log, and pushes what it wants.
+func (g *Engine) announce(l *link) {
+	f := &l.feed
+	if !f.started || l.drop != nil {
+		return
+	}
+	g.offerVoucher(l)
+	last, stop := g.readable(l), f.cursor+limit.StepScanned
+	for f.cursor < last && f.told.end < f.limit {
+		if l.congested() {
+			g.wakeSoon()
+			return
+		}
+		if f.cursor >= stop {
+			g.wakeNow()
+			return
+		}
+		if f.cursor < f.backlogEnd {
+			g.announceUpTo(l, min(last, stop, f.backlogEnd))
+			continue
+		}
+		f.level(l)
+		g.announceUpTo(l, min(last, stop))
+	}
+	if f.cursor >= min(last, f.backlogEnd) {
+		f.level(l)
+	}
+}
+
+func (f *feed) level(l *link) {
+	if !f.levelled {
+		f.levelled = true
+		l.send(&message.Level{})
+	}
+}
+
+// announceUpTo sends one Have, and then the operations that go with it.
+func (g *Engine) announceUpTo(l *link, last pos) {
+	f := &l.feed
+	have := message.Have{Entries: make([]message.Entry, 0, min(last-f.cursor, limit.HaveEntries))}
+	var pushes []uint64
+	for f.cursor < last && f.told.end < f.limit && len(have.Entries) < limit.HaveEntries {
+		f.cursor++
+		e := g.log.Entry(f.cursor)
+		live, held := f.cursor > f.backlogEnd, l.holds.has(g.log, e.Author, f.cursor)
+		if !live && (held || f.assumed[e.Author] && !f.disputed[e.Author]) {
+			continue
+		}
+		a := g.authors.of(e.Author)
+		if live && !held && g.pushes(l, a, e) {
+			pushes = append(pushes, f.told.end)
+		}
+		exact := a.forked() || len(f.disputed) > 0 && f.disputed[e.Author]
+		have.Entries = append(have.Entries, f.entry(a, e, exact))
+		have.Sum += f.salt.Hash((*[32]byte)(&e.ID))
+		f.told.push(told{f.cursor, e.Author, exact})
+	}
+	if len(have.Entries) == 0 || g.log.Err() != nil {
+		return
+	}
+	l.send(&have)
+	f.announced = g.now
+	for _, n := range pushes {
+		if l.queued > g.pushLimit(l) {
+			break
+		}
+		g.sendOp(l, n, false)
+		g.counters.pushed++
+	}
+}
+
+// pushes reports whether the peer gets an operation without asking.
+func (g *Engine) pushes(*link, *author, oplog.Entry) bool { return true }
+
+func (g *Engine) pushLimit(*link) int { return limit.QueueBytes }
+
+func (f *feed) entry(a *author, e oplog.Entry, exact bool) (entry message.Entry) {
+	var last mention
+	if entry.Author, last = f.name(a); e.Seq != last.seq+1 {
+		entry.Seq = e.Seq
+	}
+	f.numbers[a] = mention{last.number, e.Seq}
+	if exact {
+		id := e.ID
+		entry.ID = &id
+	}
+	return entry
+}
+
+// sendOp sends the operation that is entry n.
+func (g *Engine) sendOp(l *link, n uint64, full bool) {
+	f := &l.feed
+	p := f.told.at(n).pos
+	if full {
+		for _, b := range g.encodeAll([]pos{p}, 0) {
+			l.send(&message.Full{Entry: n, Op: b})
+		}
+		return
+	}
+	r, err := g.log.Read(p)
+	if err != nil {
+		return // the log remembers, and fails its next Sync
+	}
+	m := message.Compact{Entry: n, Near: make([]uint32, 0, len(r.Parents)), Rest: r.Rest}
+	anyForks := len(g.forks.keys) > 0
+	for _, parent := range slices.Backward(r.Parents) {
+		at, ok := f.find(parent, n)
+		if ok && (!anyForks || f.told.at(at).exact || !g.authors.of(f.told.at(at).author).forked()) {
+			m.Near = append(m.Near, uint32(n-at))
+			continue
+		}
+		e := g.log.Entry(parent)
+		if a := g.authors.of(e.Author); a.forked() || f.disputed[e.Author] {
+			m.Exact = append(m.Exact, e.ID)
+		} else {
+			name, _ := f.name(a)
+			m.Far = append(m.Far, message.Name{Author: name, Seq: e.Seq})
+		}
+	}
+	l.send(&m)
+}
+
+// find returns the entry that announced p, if entry n may name it by distance.
+func (f *feed) find(p pos, n uint64) (uint64, bool) {
+	first := max(f.told.first, minus(n, limit.ReferenceDepth))
+	// Positions ascend, and have no gaps except in the backlog.
+	at := max(first, minus(n, uint64(f.told.at(n).pos-p)))
+	if f.told.at(at).pos < p {
+		at += uint64(sort.Search(int(n-at), func(i int) bool { return f.told.at(at+uint64(i)).pos >= p }))
+	}
+	return at, f.told.at(at).pos == p
+}
+
+func (g *Engine) onPull(l *link, m *message.Pull) error {
+	f := &l.feed
+	if len(f.pulls)+len(m.Ranges) > limit.LargestWindow {
+		return errors.New("too many pulls outstanding")
+	}
+	for _, r := range m.Ranges {
+		if r.From+r.Count > f.told.end {
+			return errors.New("Pull for entries never announced")
+		}
+		f.pulls = append(f.pulls, pull{r, m.Full})
+	}
+	return nil
+}
+
+// serve answers requests, sharing a budget among the links that have some.
+// It runs between steps too, so that a fast link is refilled as it drains.
+func (g *Engine) serve() {
+	waiting := 0
+	for _, l := range g.links {
+		if len(l.feed.pulls) > 0 {
+			waiting++
+		}
+	}
+	for l := range g.inTurn {
+		f := &l.feed
+		if f.ancestors != nil && !l.congested() {
+			g.serveAncestors(l)
+		}
+		if len(f.pulls) == 0 && f.ancestors == nil {
+			continue
+		}
+		share := limit.StepOpsPerLink
+		if !l.conduct.slowed(g.now) {
+			share = max(share, limit.StepServed/max(waiting, 1))
+		}
+		if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && !l.congested() {
+			g.wakeNow()
+		} else if len(f.pulls) > 0 || f.ancestors != nil {
+			g.wakeSoon()
+		}
+	}
+}
+
+func (g *Engine) servePulls(l *link, share int) {
+	f := &l.feed
+	for len(f.pulls) > 0 && share > 0 && !l.congested() {
+		next := &f.pulls[0]
+		if skipped := minus(f.told.first, next.From); skipped > 0 { // from before a reset
+			next.From, next.Count = f.told.first, minus(next.Count, skipped)
+		}
+		if next.Count == 0 {
+			f.pulls = f.pulls[1:]
+			continue
+		}
+		g.sendOp(l, next.From, next.full)
+		next.From, next.Count, share = next.From+1, next.Count-1, share-1
+		g.counters.served++
+	}
+	if len(f.pulls) == 0 {
+		f.pulls = nil
+	}
+}
+
+// expedite sends a barrier ahead of whatever a feed still has to get through.
+// The peer can use it if it does not descend from that.
+func (g *Engine) expedite(p pos, e oplog.Entry) {
+	var encoded [][]byte
+	for _, l := range g.links {
+		f := &l.feed
+		if !f.started || !f.access.Member || l.congested() || l.holds.has(g.log, e.Author, p) ||
+			f.told.end+minus(uint64(p), uint64(f.cursor)) <= f.head+limit.FirstWindow/2 {
+			continue
+		}
+		if encoded == nil {
+			encoded = g.encodeAll([]pos{p}, 0)
+		}
+		for _, b := range encoded {
+			l.send(&message.Offer{Op: b})
+		}
+	}
+}

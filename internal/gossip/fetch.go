@@ -1,0 +1,294 @@
+package gossip
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+)
+
+// How long a request is left with one peer before another is asked too.
+const (
+	patience     = 400 * time.Millisecond  // a peer that is answering nothing
+	bulkPatience = 1500 * time.Millisecond // the same, with a long queue to recover after a loss
+	longestAsk   = 4 * time.Second         // a peer that is answering, but slowly
+)
+
+// fetching is the state of a source's requests.
+type fetching struct {
+	asked    int       // requests unanswered, as of the last step
+	heard    time.Time // the last answer, or the first request since
+	recent   float64   // operations admitted from this link, fading over about a second
+	recentAt time.Time
+	streak   int    // good signatures since the last bad one
+	evicted  uint64 // the last step in which refused parcels were evicted
+
+	paceHead uint64 // the head when the current stretch began
+	paceAt   time.Time
+	slow     bool // the last stretch was too slow for a bulk source
+}
+
+func (f *fetching) rate(now time.Time) float64 {
+	if now != f.recentAt {
+		f.recent, f.recentAt = f.recent*math.Exp(-now.Sub(f.recentAt).Seconds()), now
+	}
+	return f.recent
+}
+
+func (s *source) delivered(now time.Time, size int) {
+	s.recent = s.rate(now) + 1
+	s.fetched++
+	s.earned = min(s.earned+4*size, limit.PoolBytesShared)
+}
+
+// stalled reports whether the peer has stopped answering.
+func (f *fetching) stalled(now time.Time) bool {
+	if f.asked > limit.PullsLeast/4 {
+		return now.Sub(f.heard) > bulkPatience
+	}
+	return f.asked > 0 && now.Sub(f.heard) > patience
+}
+
+// read moves every feed along, and asks for what is missing.
+func (g *Engine) read() {
+	for l := range g.inTurn {
+		g.advance(l)
+		g.checkPace(l)
+	}
+	for _, preferred := range []bool{true, false} {
+		for l := range g.inTurn {
+			if preferred == (l.conduct.clean(g.now) && !l.source.stalled(g.now)) {
+				g.pull(l)
+			}
+		}
+	}
+	for l := range g.inTurn {
+		g.rescueStep(l)
+		g.askVouch(l)
+		g.credit(l)
+		g.sync(l)
+	}
+}
+
+// advance moves a feed's head past the entries that are settled.
+func (g *Engine) advance(l *link) {
+	s := &l.source
+	for s.head < s.entries.end {
+		e := s.entries.at(s.head)
+		if e.claim != nil && e.claim.want.pos != 0 {
+			*e = entry{pos: e.claim.want.pos}
+		}
+		if e.claim == nil {
+			id := g.log.ID(e.pos)
+			s.sum += s.salt.Hash((*[32]byte)(&id))
+			s.settled = append(s.settled, e.pos)
+		} else if w := e.claim.want; w.passed != nil && !w.passedAt.Before(s.began) {
+			g.passOver(l, w.passed)
+		} else {
+			g.unblock(l, e.claim)
+			break
+		}
+		if s.head++; s.head == s.batches[0].end {
+			g.confirm(l)
+		}
+	}
+	s.entries.forget(minus(s.head, limit.ReferenceDepth))
+	s.passed = slices.DeleteFunc(s.passed, func(e passedEntry) bool { return e.want.pos != 0 })
+	if s.levelled && s.head >= s.level && len(s.passed) == 0 {
+		s.caughtUp = true
+	}
+}
+
+// confirm checks a Have against the operations that we took it to mean. If they
+// agree, the peer has acknowledged them. If not, a name stands for one operation
+// there and another here, and a reconciliation will find which.
+func (g *Engine) confirm(l *link) {
+	s := &l.source
+	if s.sum != s.batches[0].sum {
+		g.counters.mismatches++
+		s.resyncBy(g.now.Add(4 * Tick))
+	} else {
+		for _, p := range s.settled {
+			l.holds.add(g.log, g.log.Entry(p).Author, p)
+		}
+	}
+	s.batches, s.sum, s.settled = s.batches[1:], 0, s.settled[:0]
+}
+
+// unblock deals with the claim at a feed's head. If the peer is honest, we have
+// or have passed over all that it descends from, so waiting would not help.
+func (g *Engine) unblock(l *link, c *claim) {
+	for _, p := range slices.Clone(c.want.parcels) {
+		switch {
+		case p.op == nil:
+			// A parent named by id may be a branch that we took another for.
+			if i := slices.IndexFunc(p.open, (*want).unheard); i >= 0 {
+				g.spoil(p, !p.open[i].exact)
+			}
+		case p.from == l && p.blocked == g.step:
+			g.startRescue(l, p)
+		}
+	}
+}
+
+func (w *want) unheard() bool { return w.pos == 0 && w.passed == nil && w.verified() == nil }
+
+// pull asks the peer for the operations that it announced and nobody is sending.
+func (g *Engine) pull(l *link) {
+	s := &l.source
+	room := g.pullRoom(l)
+	var compact, full message.Pull
+	wasIdle := s.asked == 0
+	s.asked = 0
+	for n := s.head; n < s.entries.end; n++ {
+		c := s.entries.at(n).claim
+		if c == nil || c.want.pos != 0 {
+			continue
+		}
+		if !c.asked && c.parcel == nil && room > 0 && g.shouldAsk(l, c, n) {
+			m := &compact
+			if c.full {
+				m = &full
+			}
+			if !extend(m, n) {
+				continue
+			}
+			c.asked, c.want.askedOf, c.want.askedAt = true, l, g.now
+			g.counters.pulled++
+		}
+		if c.asked {
+			s.asked++
+		}
+		if c.asked || c.parcel != nil {
+			room--
+		}
+	}
+	if wasIdle {
+		s.heard = g.now
+	}
+	full.Full = true
+	for _, m := range []*message.Pull{&compact, &full} {
+		if len(m.Ranges) > 0 {
+			l.send(m)
+		}
+	}
+	if s.head < s.entries.end {
+		g.wakeSoon()
+	}
+	if s.asked > 0 && g.now.Sub(s.heard) > limit.Unanswered {
+		g.close(l, errors.New("the peer does not send what it announced"))
+	}
+}
+
+// pullRoom is how many operations may be on their way from a link: about two
+// seconds' worth, and no more than its part of the pool could hold at once.
+func (g *Engine) pullRoom(l *link) int {
+	s := &l.source
+	bytes := limit.PoolBytesPerLink + min(s.earned, limit.PoolBytesShared*3/4/(1+g.bulkSources(l)))
+	return max(1, min(limit.PullsLeast+int(2*s.rate(g.now)), limit.PullsMost, bytes/max(s.typical, 2*parcelBytes)))
+}
+
+// extend adds entry n to a Pull, if it fits.
+func extend(m *message.Pull, n uint64) bool {
+	if i := len(m.Ranges) - 1; i >= 0 && m.Ranges[i].From+m.Ranges[i].Count == n {
+		m.Ranges[i].Count++
+	} else if len(m.Ranges) < limit.HaveEntries {
+		m.Ranges = append(m.Ranges, message.Range{From: n, Count: 1})
+	} else {
+		return false
+	}
+	return true
+}
+
+// shouldAsk reports whether to pull entry n from this link now.
+func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
+	w, atHead := c.want, n == l.source.head
+	if w.passed != nil && !w.passedAt.Before(l.source.began) {
+		return false
+	}
+	if c.full {
+		return true
+	}
+	for _, p := range w.parcels {
+		if p.from.conduct.clean(g.now) && !(atHead && p.blocked == g.step) {
+			return false
+		}
+	}
+	if other := w.askedOf; other != nil && other != l && other.drop == nil && other.source.running {
+		return other.source.stalled(g.now) || g.now.Sub(w.askedAt) > longestAsk || w.askedAt.Before(other.source.began)
+	}
+	return true
+}
+
+// credit lets the feed announce more. The window grows with the backlog, but
+// only as the feed proves itself, since it is memory that the peer controls.
+func (g *Engine) credit(l *link) {
+	s := &l.source
+	if !s.running || s.parked {
+		return
+	}
+	window := uint64(limit.FirstWindow)
+	if s.behind() > limit.FirstWindow/2 {
+		window = min(window+4*s.fetched+minus(s.head, s.paceHead), limit.LargestWindow, window+g.spareWindow(l))
+	}
+	if s.head+window < s.limit+window/4 && s.head < s.told+limit.FirstWindow {
+		return
+	}
+	if s.unvouched.level(g.now, limit.Unvouched) < 0 || l.congested() {
+		g.wakeBy(g.now.Add(4 * Tick))
+		return
+	}
+	s.limit, s.told, s.widest = max(s.limit, s.head+window), s.head, max(s.widest, window)
+	l.send(&message.Credit{Head: s.head, Limit: s.limit})
+}
+
+// spareWindow is what the other feeds leave of the entries that all may have
+// beyond their first windows.
+func (g *Engine) spareWindow(except *link) uint64 {
+	spare := uint64(limit.BulkSources * limit.LargestWindow)
+	for _, l := range g.links {
+		if l != except && l.source.running {
+			spare = minus(spare, minus(l.source.limit, l.source.head+limit.FirstWindow))
+		}
+	}
+	return spare
+}
+
+// A bulk source must move this fast, or it gives up its place to a parked one.
+const (
+	paceStretch = 2 * time.Second
+	paceEntries = 500
+)
+
+// checkPace starts a parked feed again when there is room for it. Its backlog
+// is then what is still missing, so nothing is announced twice over.
+func (g *Engine) checkPace(l *link) {
+	s := &l.source
+	if s.paceAt.IsZero() || g.now.Sub(s.paceAt) >= paceStretch {
+		s.slow = !s.paceAt.IsZero() && s.head < s.paceHead+paceEntries
+		s.paceHead, s.paceAt = s.head, g.now
+	}
+	if !s.parked || !s.resync.IsZero() || s.syncing {
+		return
+	}
+	if g.bulkSources(l) < limit.BulkSources {
+		s.resyncBy(g.now)
+	} else {
+		g.wakeBy(g.now.Add(4 * Tick))
+	}
+}
+
+// bulkSources counts the other feeds that are bringing a backlog, or about to.
+func (g *Engine) bulkSources(except *link) (n int) {
+	for _, l := range g.links {
+		s := &l.source
+		returning := s.parked && (s.syncing || !s.resync.IsZero()) && !s.slow
+		if l != except && (returning || !s.parked && !s.slow && s.behind() > limit.BulkBacklog) {
+			n++
+		}
+	}
+	return n
+}

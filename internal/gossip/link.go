@@ -1,0 +1,175 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/sketch"
+)
+
+// A LinkID is the caller's name for a link. It is never reused.
+type LinkID uint64
+
+// frameTarget is where frames are cut, so that a peer can start on a long
+// answer before all of it has arrived.
+const frameTarget = 60 << 10
+
+type link struct {
+	id      LinkID
+	peer    op.Key
+	conduct *reputation
+
+	feed   feed     // what we tell the peer
+	source source   // what the peer tells us
+	holds  holdings // what the peer is known to have saved
+
+	frames [][]byte
+	queued int   // unsent bytes, frames included
+	drop   error // once set, the link only waits to be closed
+}
+
+// Connect adds an authenticated link to peer.
+func (g *Engine) Connect(now time.Time, id LinkID, peer op.Key) {
+	g.now = now
+	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer)}
+	l.feed.numbers = map[*author]mention{}
+	l.source.salt = sketch.Salt{g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64()}
+	l.source.resyncBy(now)
+	g.judge(l)
+	g.links, g.byID[id] = append(g.links, l), l
+	g.wakeNow()
+}
+
+// Disconnect forgets a link, and everything that came by it and was not admitted.
+func (g *Engine) Disconnect(now time.Time, id LinkID) {
+	g.now = now
+	l := g.byID[id]
+	if l == nil {
+		return
+	}
+	g.abandon(l)
+	delete(g.byID, id)
+	g.links = slices.DeleteFunc(g.links, func(other *link) bool { return other == l })
+	g.authors.sweep(g.links)
+	g.wakeSoon()
+}
+
+func (l *link) send(m message.Message) {
+	last := len(l.frames) - 1
+	if last < 0 {
+		l.frames, last = append(l.frames, make([]byte, 0, 512)), 0
+	}
+	before := len(l.frames[last])
+	frame := message.Append(l.frames[last], m)
+	l.queued += len(frame) - before
+	if l.frames[last] = frame; before > 0 && len(frame) > frameTarget {
+		l.frames[last] = frame[:before:before]
+		l.frames = append(l.frames, frame[before:])
+	}
+}
+
+func (l *link) congested() bool { return l.queued > limit.QueueBytes }
+
+// close drops a link without blaming the peer.
+func (g *Engine) close(l *link, why error) {
+	if l.drop == nil {
+		l.drop = why
+		g.counters.dropped++
+		g.Logger.Info("dropping a peer", "peer", l.peer.Short(), "reason", why)
+	}
+}
+
+// expel drops a link whose peer cannot be honest.
+func (g *Engine) expel(l *link, r reason, why error) {
+	g.counters.refused[r]++
+	g.close(l, fmt.Errorf("%w: %w", ErrMisbehaved, why))
+}
+
+// Points of waste. Only what no honest peer does is charged, and never what
+// an author did through an honest relay.
+const (
+	wasteForgery = 40 // a bad signature or an invalid operation
+	wasteRequest = 10 // a costly request beyond its rate
+	wasteSlowed  = 20 // a peer that owes this much is slowed
+)
+
+// charge counts something refused, and drops the peer when it has wasted enough.
+func (g *Engine) charge(l *link, points float64, r reason, why error) {
+	if l.conduct.waste.take(g.now, limit.Waste, points) {
+		g.counters.refused[r]++
+		g.Logger.Warn("refused", "peer", l.peer.Short(), "reason", why)
+		return
+	}
+	g.expel(l, r, why)
+}
+
+// A reputation is what a peer's key is remembered for, across its links.
+type reputation struct {
+	waste bucket
+	// doubtedUntil is set by what an honest peer may do too, such as sending an
+	// operation whose short names mean something else here. A doubted peer is
+	// asked last, and its operations are verified apart from the others'.
+	doubtedUntil time.Time
+}
+
+const doubtFor = 10 * time.Second
+
+func (g *Engine) doubt(l *link) { l.conduct.doubtedUntil = g.now.Add(doubtFor) }
+
+func (r *reputation) slowed(now time.Time) bool {
+	return r.waste.level(now, limit.Waste) < limit.Waste.Burst-wasteSlowed
+}
+
+func (r *reputation) clean(now time.Time) bool { return !now.Before(r.doubtedUntil) && !r.slowed(now) }
+
+func (g *Engine) reputationOf(k op.Key) *reputation {
+	if r := g.reputations[k]; r != nil {
+		return r
+	}
+	if len(g.reputations) >= limit.Reputations {
+		clear(g.reputations)
+		for _, l := range g.links {
+			g.reputations[l.peer] = l.conduct
+		}
+	}
+	g.reputations[k] = new(reputation)
+	return g.reputations[k]
+}
+
+// holdings is what a peer has shown, by id, that it has saved.
+type holdings struct {
+	latest []pos        // by author: the peer has the chain up to here
+	others map[pos]bool // tips of forked authors' other branches
+}
+
+func (h *holdings) add(log *oplog.Log, a oplog.Author, p pos) {
+	if int(a) >= len(h.latest) {
+		h.latest = append(h.latest, make([]pos, log.Authors()-len(h.latest))...)
+	}
+	other := min(p, h.latest[a])
+	h.latest[a] = max(p, h.latest[a])
+	if other != 0 && log.Forked(a) && !descends(log, h.latest[a], other) {
+		if h.others == nil {
+			h.others = map[pos]bool{}
+		}
+		h.others[other] = true
+	}
+}
+
+func (h *holdings) has(log *oplog.Log, a oplog.Author, p pos) bool {
+	if int(a) >= len(h.latest) || h.latest[a] < p {
+		return false
+	}
+	return !log.Forked(a) || h.others[p] || descends(log, h.latest[a], p)
+}
+
+// descends reports whether old is tip, or on its author's chain before it.
+func descends(log *oplog.Log, tip, old pos) bool {
+	seq := log.Entry(old).Seq
+	return seq <= log.Entry(tip).Seq && log.Ancestor(tip, seq) == old
+}

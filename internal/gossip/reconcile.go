@@ -1,0 +1,259 @@
+package gossip
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/sketch"
+)
+
+// Reconciling finds where a feed should start. The reader describes the tips
+// of the authors' chains, since holding a tip means holding its chain. Every
+// attempt stands alone, so neither side keeps anything for a peer that stalls.
+
+const (
+	firstSketch = 64 // symbols; decodes about 40 differing tips
+	// A symbol costs about one and a half listed tips, and a sketch may fail.
+	tipsPerSymbol = 2
+)
+
+var errTooManySyncs = errors.New("reconciles too often")
+
+// A tip is the last operation on a branch of an author's chain.
+type tip struct {
+	author oplog.Author
+	pos    pos
+}
+
+// tips yields every tip in the log.
+func (g *Engine) tips(salt *sketch.Salt) iter.Seq2[sketch.Item, tip] {
+	return func(yield func(sketch.Item, tip) bool) {
+		for a := range oplog.Author(g.log.Authors()) {
+			key := g.log.KeyOf(a)
+			it := sketch.Item{Author: salt.Hash((*[32]byte)(&key)), Seq: g.log.Top(a)}
+			tips := g.log.Tips(a)
+			for _, p := range tips {
+				if it.ID = salt.Hash((*[32]byte)(g.authors.tipID(a, p))); len(tips) > 1 {
+					it.Seq = g.log.Entry(p).Seq
+				}
+				if !yield(it, tip{a, p}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (g *Engine) tipItems(salt *sketch.Salt) iter.Seq[sketch.Item] {
+	return func(yield func(sketch.Item) bool) {
+		for it := range g.tips(salt) {
+			if !yield(it) {
+				return
+			}
+		}
+	}
+}
+
+// resyncBy asks for the feed to be started again, no later than t.
+func (s *source) resyncBy(t time.Time) {
+	if s.resync.IsZero() || t.Before(s.resync) {
+		s.resync = t
+	}
+}
+
+// sync sends the reader's side of a reconciliation, if one is due.
+func (g *Engine) sync(l *link) {
+	s := &l.source
+	if s.syncing || s.resync.IsZero() || !g.reached(s.resync) {
+		return
+	}
+	if l.congested() || !s.syncs.take(g.now, limit.SyncsSent, 1) {
+		g.wakeBy(g.now.Add(4 * Tick))
+		return
+	}
+	size := max(firstSketch, s.symbols)
+	if s.mustList || g.log.Authors() <= size*tipsPerSymbol && len(g.forks.keys) == 0 {
+		items := slices.Collect(g.tipItems(&s.salt))
+		for first := true; first || len(items) > 0; first = false {
+			n := min(len(items), limit.ListedTips)
+			l.send(&message.Tips{Salt: s.salt, First: first, Last: n == len(items), Items: items[:n]})
+			items = items[n:]
+		}
+	} else {
+		l.send(&message.Sync{Salt: s.salt, Sketch: sketch.Of(g.tipItems(&s.salt), size)})
+	}
+	s.syncing, s.resync, s.symbols, s.mustList = true, time.Time{}, 0, false
+	g.counters.syncs++
+}
+
+func (g *Engine) onRetry(l *link, m *message.Retry) error {
+	s := &l.source
+	if !s.syncing {
+		return errors.New("Retry without Sync")
+	}
+	s.syncing, s.symbols, s.mustList = false, m.Symbols, m.Symbols == 0
+	s.resyncBy(g.now)
+	return nil
+}
+
+// mayReconcile answers a reader that may not, and reports whether this one may.
+func (g *Engine) mayReconcile(l *link) bool {
+	if !l.feed.syncs.take(g.now, limit.SyncsServed, 1) {
+		g.charge(l, wasteRequest, reasonRate, errTooManySyncs)
+		return false
+	}
+	if g.judge(l); l.feed.access.Until == 0 && !l.feed.access.Member {
+		l.send(&message.Refuse{Reason: l.feed.access.Reason})
+		return false
+	}
+	return true
+}
+
+func (g *Engine) onSync(l *link, m *message.Sync) {
+	if !g.mayReconcile(l) {
+		return
+	}
+	size := len(m.Sketch)
+	d := m.Sketch.Subtract(g.tipItems(&m.Salt))
+	if !d.Complete {
+		if size = max(4*size, 2*d.Estimate+firstSketch); size > limit.SketchSymbols {
+			size = 0
+		}
+		l.send(&message.Retry{Symbols: size})
+		return
+	}
+	lacked := make(map[sketch.Item]bool, len(d.Ours))
+	for _, it := range d.Ours {
+		lacked[it] = true
+	}
+	l.feed.reset(&l.holds)
+	for it, t := range g.tips(&m.Salt) {
+		if !lacked[it] {
+			l.holds.add(g.log, t.author, t.pos)
+		}
+	}
+	g.learnTips(l, &m.Salt, d.Theirs)
+	g.startFeed(l, m.Salt)
+}
+
+func (g *Engine) onTips(l *link, m *message.Tips) {
+	f := &l.feed
+	switch {
+	case m.First && g.mayReconcile(l):
+		f.reset(&l.holds)
+		f.listing = true
+	case m.First:
+		return
+	case !f.listed.take(g.now, limit.ListedParts, 1):
+		g.charge(l, wasteRequest, reasonRate, errTooManySyncs)
+		return
+	case !f.listing:
+		return
+	}
+	if g.learnTips(l, &m.Salt, m.Items); m.Last {
+		g.startFeed(l, m.Salt)
+	}
+}
+
+// learnTips works out what the reader holds from some of its tips.
+func (g *Engine) learnTips(l *link, salt *sketch.Salt, items []sketch.Item) {
+	if len(items) == 0 {
+		return
+	}
+	numbers := make(map[uint64]oplog.Author, len(items))
+	for _, it := range items {
+		numbers[it.Author] = noAuthor
+	}
+	for a := range oplog.Author(g.log.Authors()) {
+		key := g.log.KeyOf(a)
+		if hash := salt.Hash((*[32]byte)(&key)); numbers[hash] == noAuthor {
+			numbers[hash] = a
+		}
+	}
+	forkedTips := g.forkedTips(salt)
+	for _, it := range items {
+		if p := forkedTips[it]; p != 0 {
+			l.holds.add(g.log, numbers[it.Author], p)
+		} else if a := numbers[it.Author]; a != noAuthor {
+			g.learnTip(l, salt, a, it)
+		}
+	}
+}
+
+const noAuthor = ^oplog.Author(0)
+
+func (g *Engine) forkedTips(salt *sketch.Salt) map[sketch.Item]pos {
+	tips := map[sketch.Item]pos{}
+	for _, a := range g.forks.keys {
+		if a.leaves < 2 {
+			continue
+		}
+		for _, p := range g.log.Tips(a.number) {
+			e := g.log.Entry(p)
+			tips[sketch.Item{Author: salt.Hash((*[32]byte)(&a.key)), ID: salt.Hash((*[32]byte)(&e.ID)), Seq: e.Seq}] = p
+		}
+	}
+	return tips
+}
+
+func (g *Engine) learnTip(l *link, salt *sketch.Salt, a oplog.Author, it sketch.Item) {
+	tips := g.log.Tips(a)
+	if it.Seq > g.log.Top(a) {
+		// The reader is ahead, unless it is on another branch. We will find out
+		// when we read its feed; see observeFork.
+		if len(tips) == 1 && !g.authors.of(a).forked() {
+			l.feed.assumed[a] = true
+		}
+		return
+	}
+	for _, tip := range tips[max(0, len(tips)-2*limit.Branches):] {
+		if len(tips) > 1 && g.log.Entry(tip).Seq < it.Seq || it.Seq == 0 {
+			continue
+		}
+		p, id := tip, *g.authors.tipID(a, tip)
+		if it.Seq < g.log.Top(a) {
+			p = g.log.Ancestor(tip, it.Seq)
+			id = g.log.ID(p)
+		}
+		if salt.Hash((*[32]byte)(&id)) == it.ID {
+			l.holds.add(g.log, a, p)
+			return
+		}
+	}
+	l.feed.disputed[a] = true
+}
+
+// startFeed finds the first operation that the reader lacks, and how many it does.
+func (g *Engine) startFeed(l *link, salt sketch.Salt) {
+	f := &l.feed
+	first, backlog := g.log.Saved()+1, uint64(0)
+	for a := range oplog.Author(g.log.Authors()) {
+		lacked := uint64(0)
+		for _, tip := range g.log.Tips(a) {
+			if f.assumed[a] && !f.disputed[a] || l.holds.has(g.log, a, tip) {
+				continue
+			}
+			held := uint32(0)
+			if int(a) < len(l.holds.latest) && l.holds.latest[a] != 0 && descends(g.log, tip, l.holds.latest[a]) {
+				held = g.log.Entry(l.holds.latest[a]).Seq
+			}
+			if first > 1 {
+				first = min(first, g.log.Ancestor(tip, held+1))
+			}
+			lacked = max(lacked+1, minus(uint64(g.log.Top(a)), uint64(held)))
+		}
+		backlog += lacked
+	}
+	f.salt, f.started, f.listing = salt, true, false
+	f.cursor, f.backlogEnd = max(first, 1)-1, g.log.Saved()
+	start := &message.Start{Backlog: min(backlog, uint64(g.log.Saved()))}
+	if !f.access.Member {
+		start.Notice = f.access.Reason
+	}
+	l.send(start)
+}

@@ -1,0 +1,314 @@
+package gossip
+
+import (
+	"errors"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/sketch"
+)
+
+// A source is the half of a link on which we read the peer's feed.
+type source struct {
+	salt     sketch.Salt
+	syncs    bucket
+	resync   time.Time // when to reconcile next; zero if there is no need
+	syncing  bool      // our Sync awaits its answer
+	symbols  int       // the size asked for by a Retry,
+	mustList bool      // or its request for a list
+	refusal  string
+	shown    bool // we have sent Credentials
+
+	numbered  []numbered // by the feeder's number for the author, less 1
+	strangers []*author  // those of them that were unknown here
+	widest    uint64     // the largest window ever allowed
+	lookups   bucket
+
+	entries ring[entry]
+	head    uint64 // the first entry that is not settled
+	limit   uint64 // the feed may announce entries below this
+	told    uint64 // the head in our last Credit
+
+	run // since the last Start
+	fetching
+	rescue *rescue
+
+	parcels  []*parcel // in order of arrival
+	offer    *parcel
+	bytes    int    // their size
+	typical  int    // the size of recent ones on arrival
+	earned   int    // the link's claim on the shared pool
+	fetched  uint64 // operations admitted from this link
+	caughtUp bool
+}
+
+// A run is the state of a feed from one Start to the next.
+type run struct {
+	running  bool // otherwise entries are counted and ignored
+	began    time.Time
+	level    uint64 // the entry that ends the backlog; an estimate until levelled
+	levelled bool
+	parked   bool // gets no credit, as enough other feeds bring the same backlog
+
+	batches []batch // Haves that the head has yet to pass
+	sum     uint64  // of the first batch's entries before the head
+	settled []pos   // the same entries
+
+	passed    []passedEntry // the latest entries passed over for want of standing
+	unvouched bucket
+	asks      int       // Vouch messages sent for them
+	askAt     time.Time // when to send the next
+}
+
+type numbered struct {
+	author *author
+	seq    uint32 // of its last entry
+}
+
+// An entry is an announced operation. One of its fields is set.
+type entry struct {
+	pos   pos    // it is in our log
+	claim *claim // it was not, when last we looked
+}
+
+// A claim is one peer's word that it has an operation that we want.
+type claim struct {
+	author *author
+	seq    uint32
+	want   *want
+	parcel *parcel // the peer's copy
+	asked  bool    // and not yet answered
+	full   bool    // only the full form will do
+	// spoiled is a hash of the Rest that came in a compact form that failed.
+	// The full form shows whether the peer or its short names were to blame.
+	spoiled uint64
+}
+
+type batch struct{ end, sum uint64 }
+
+var restSeed = maphash.MakeSeed()
+
+func hashRest(rest []byte) uint64 { return maphash.Bytes(restSeed, rest) | 1 }
+
+// behind estimates how many of the feed's entries are not settled.
+func (s *source) behind() uint64 {
+	if !s.running {
+		return 0
+	}
+	return minus(max(s.level, s.entries.end), s.head)
+}
+
+// abandon gives up everything outstanding on a feed, until its next Start.
+func (g *Engine) abandon(l *link) {
+	s := &l.source
+	for _, p := range s.parcels {
+		g.pool.discard(p)
+	}
+	s.entries.forget(s.entries.end)
+	s.parcels, s.rescue, s.head = nil, nil, s.entries.end
+	s.run, s.fetching = run{}, fetching{}
+}
+
+func (g *Engine) onStart(l *link, m *message.Start) error {
+	s := &l.source
+	if !s.syncing {
+		return errors.New("Start without Sync")
+	}
+	g.abandon(l)
+	if m.Notice != "" && s.refusal != m.Notice {
+		g.Logger.Warn("a peer will let this device read only so far", "peer", l.peer.Short(), "reason", m.Notice)
+	}
+	s.syncing, s.refusal = false, m.Notice
+	s.run = run{running: true, began: g.now, level: s.head + m.Backlog}
+	s.parked = m.Backlog > limit.BulkBacklog && g.bulkSources(l) >= limit.BulkSources
+	s.limit, s.told = max(s.limit, s.head+limit.FirstWindow), s.head
+	s.widest = max(s.widest, limit.FirstWindow)
+	return nil
+}
+
+func (s *source) onLevel() {
+	if !s.levelled {
+		s.level, s.levelled = s.entries.end, true
+	}
+}
+
+// author looks up the feeder's name for an author, or learns it.
+func (g *Engine) author(l *link, name message.Author) (*numbered, error) {
+	s := &l.source
+	if name.Number != 0 {
+		if int(name.Number) > len(s.numbered) {
+			return nil, errors.New("an author that was never introduced")
+		}
+		return &s.numbered[name.Number-1], nil
+	}
+	a := g.authors.named(*name.Key)
+	if s.numbered = append(s.numbered, numbered{author: a}); len(s.numbered) > len(g.authors.byKey) {
+		return nil, errors.New("an author introduced twice")
+	}
+	if !a.logged {
+		s.strangers = append(s.strangers, a)
+	}
+	if most := int(s.widest) + limit.Strangers; len(s.strangers) > most+most/4 {
+		s.strangers = slices.DeleteFunc(s.strangers, func(a *author) bool { return a.logged || g.ledger.Access(a.key).Member })
+		if len(s.strangers) > most {
+			g.close(l, errors.New("mentions too many keys that are unknown here"))
+		}
+	}
+	return &s.numbered[len(s.numbered)-1], nil
+}
+
+func (g *Engine) onHave(l *link, m *message.Have) error {
+	s := &l.source
+	if s.entries.end+uint64(len(m.Entries)) > s.limit {
+		return errors.New("entries beyond the credit given")
+	}
+	for _, e := range m.Entries {
+		n, err := g.author(l, e.Author)
+		if err != nil {
+			return err
+		}
+		if n.seq++; e.Seq != 0 {
+			n.seq = e.Seq
+		}
+		if !s.running {
+			s.entries.push(entry{})
+		} else if p := g.lookUp(n.author, n.seq, e.ID); p != 0 {
+			s.entries.push(entry{pos: p})
+		} else {
+			s.entries.push(entry{claim: &claim{author: n.author, seq: n.seq, want: g.pool.want(g.now, n.author, n.seq, e.ID)}})
+		}
+	}
+	if !s.running {
+		s.head = s.entries.end
+		s.entries.forget(s.head)
+		return nil
+	}
+	s.batches = append(s.batches, batch{s.entries.end, m.Sum})
+	return nil
+}
+
+// lookUp finds an operation in the log by its id if known, and else by its name.
+func (g *Engine) lookUp(a *author, seq uint32, id *op.ID) pos {
+	if id != nil {
+		return g.log.Find(*id) // whatever its name, which may be a lie
+	}
+	if !a.logged || seq == 0 {
+		return 0
+	}
+	return g.log.At(a.number, seq)
+}
+
+// answered returns the claim that entry n's bytes would satisfy, if any.
+func (g *Engine) answered(l *link, n uint64) (*claim, error) {
+	s := &l.source
+	if n >= s.entries.end {
+		return nil, errors.New("an operation that was never announced")
+	}
+	s.heard = g.now
+	if n >= s.head {
+		if c := s.entries.at(n).claim; c != nil && c.want.pos == 0 && c.parcel == nil {
+			if c.asked = false; c.want.askedOf == l {
+				c.want.askedOf = nil
+			}
+			return c, nil
+		}
+	}
+	g.counters.duplicates++
+	return nil, nil
+}
+
+func (g *Engine) onCompact(l *link, m *message.Compact) error {
+	s := &l.source
+	far := make([]*author, len(m.Far))
+	for i, name := range m.Far { // even if the operation is not needed, its introductions are
+		n, err := g.author(l, name.Author)
+		if err != nil {
+			return err
+		}
+		far[i] = n.author
+	}
+	c, err := g.answered(l, m.Entry)
+	if c == nil || c.full {
+		return err
+	}
+	size := parcelBytes + len(m.Rest) + nearBytes*len(m.Near) + wantBytes*(len(m.Far)+len(m.Exact))
+	if !g.makeRoom(l, size, m.Entry == s.head) {
+		return nil
+	}
+	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
+	p.known = make([]pos, 0, len(m.Near)+len(m.Far)+len(m.Exact))
+	for _, distance := range m.Near {
+		n := m.Entry - uint64(distance)
+		if !s.entries.holds(n) {
+			return errors.New("a parent from before the feed's start")
+		}
+		if e := s.entries.at(n); e.claim != nil {
+			p.addParent(e.claim.want)
+		} else {
+			p.known = append(p.known, e.pos)
+		}
+	}
+	for i, name := range m.Far {
+		if at := g.lookUp(far[i], name.Seq, nil); at != 0 {
+			p.known = append(p.known, at)
+		} else {
+			p.addParent(g.pool.want(g.now, far[i], name.Seq, nil))
+		}
+	}
+	for _, id := range m.Exact {
+		g.addParentID(p, id)
+	}
+	g.pool.add(p)
+	return nil
+}
+
+func (g *Engine) onFull(l *link, m *message.Full) error {
+	c, err := g.answered(l, m.Entry)
+	if c == nil {
+		return err
+	}
+	o, err := op.Parse(m.Op)
+	if err != nil {
+		return err
+	}
+	if o.Author != c.author.key || o.Seq != c.seq || c.want.exact && o.ID != c.want.id {
+		return errors.New("an operation other than the one announced")
+	}
+	if c.spoiled != 0 && c.spoiled != hashRest(o.Rest()) {
+		g.charge(l, wasteForgery, reasonSignature, errors.New("sent an operation corrupted"))
+	}
+	c.spoiled = 0
+	if g.makeRoom(l, fullSize(o), m.Entry == l.source.head) {
+		g.addFull(l, c, o)
+	}
+	return nil
+}
+
+func (g *Engine) onOffer(l *link, m *message.Offer) error {
+	o, err := op.Parse(m.Op)
+	if err != nil {
+		return err
+	}
+	s := &l.source
+	if !s.lookups.take(g.now, limit.Lookups, 1+float64(len(o.Parents))/16) || g.holds(o) {
+		return nil
+	}
+	// One offer at a time gets in even when the feed has filled the link's quota.
+	if g.makeRoom(l, fullSize(o), s.offer == nil || s.offer.gone) {
+		p := g.addFull(l, nil, o)
+		if p.expires = g.now.Add(limit.OfferLife); s.offer == nil || s.offer.gone {
+			s.offer = p
+		}
+	}
+	return nil
+}
+
+// holds reports whether o is in the log.
+func (g *Engine) holds(o *op.Op) bool {
+	a, ok := g.log.AuthorOf(o.Author)
+	return ok && o.Seq <= g.log.Top(a) && g.log.Find(o.ID) != 0
+}

@@ -1,0 +1,198 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+// Whatever one honest replica has admitted must reach every other at full
+// speed, because all its later writes descend from it. So floods are stopped
+// before an honest replica builds on them: an operation is admitted only if it
+// has standing, or is an ancestor of one that has. None of this is a verdict.
+// A refusal is never stored, and never charged to the peer that relayed it.
+
+type standing struct {
+	grants   buckets[grantLevel]
+	vouched  buckets[[2]op.Key] // by voucher and forker
+	branches buckets[op.Key]
+	trickle  buckets[op.Key]
+
+	reconsider   bool // in this step, judge again what was refused
+	reconsidered time.Time
+}
+
+// A grantLevel names the bucket for operations so many grants below this one.
+type grantLevel struct {
+	grant op.GrantRef
+	level int
+}
+
+// hasStanding reports whether p may be admitted, and vouch, on its own account.
+func (g *Engine) hasStanding(p *parcel) bool {
+	o := p.op
+	if len(o.Parents) == 0 {
+		return true // a genesis; the ledger knows which one it wants
+	}
+	if !g.ledger.Live(o) {
+		return false
+	}
+	if g.branchesOf(o.Author) > limit.Branches {
+		return p.from.peer == o.Author && g.standing.trickle.of(g.now, o.Author).covers(g.now, limit.TrickleOps, 1)
+	}
+	return true
+}
+
+// afford charges voucher p for admitting group, which ends with p, or else
+// reports false and charges nothing.
+func (g *Engine) afford(p *parcel, group []*parcel) bool {
+	if len(p.op.Parents) == 0 {
+		return true
+	}
+	var charges []charge
+	by := p.sponsor
+	if by == nil {
+		by = &sponsor{key: p.op.Author}
+		charges = g.grantCharges(p, group, make([]charge, 0, 4))
+		if g.branchesOf(by.key) > limit.Branches {
+			charges = append(charges, charge{g.standing.trickle.of(g.now, by.key), limit.TrickleOps, 1})
+		}
+	}
+	for _, member := range group {
+		by.meet(member.op.Author)
+	}
+	for _, b := range g.newBranches(group) {
+		over := min(b.count, g.branchesOf(b.key)+b.count-limit.Branches)
+		switch {
+		case over <= 0:
+		case b.key != by.key:
+			if !by.relayed {
+				charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{by.key, b.key}), limit.VouchedBranches, float64(over)})
+			}
+		case p.from.peer == by.key:
+			charges = append(charges, charge{g.standing.branches.of(g.now, by.key), limit.TrickleBranches, float64(over)})
+		default:
+			return false
+		}
+	}
+	for _, c := range charges {
+		if !c.bucket.covers(g.now, c.rate, c.cost) {
+			return false
+		}
+	}
+	for _, c := range charges {
+		c.bucket.spend(g.now, c.rate, c.cost)
+	}
+	return true
+}
+
+type charge struct {
+	bucket *bucket
+	rate   limit.Rate
+	cost   float64
+}
+
+// A sponsor is the key that answers for a group of operations.
+type sponsor struct {
+	key   op.Key
+	other op.Key // the first other author in the group
+	// relayed is set by a second other author. The sponsor may then be an honest
+	// replica that took a colluder's word, and must not be held up for it.
+	relayed bool
+}
+
+func (s *sponsor) meet(author op.Key) {
+	switch {
+	case author == s.key || author == s.other:
+	case s.other == op.Key{}:
+		s.other = author
+	default:
+		s.relayed = true
+	}
+}
+
+// grantCharges charges p's grant and those above it in its group, so that
+// minting puppet keys buys nothing. Ancestors under the same grants count too.
+func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []charge {
+	rate := limit.GrantOps
+	for level, grant := range g.ledger.Chain(p.op.Uses[0]) {
+		if level > 0 && g.ledger.GrantScope(grant) == "*" {
+			break
+		}
+		cost := 1.0
+		for _, member := range group[:len(group)-1] {
+			if len(member.op.Uses) == 0 {
+				continue
+			}
+			if chain := g.ledger.Chain(member.op.Uses[0]); level < len(chain) && chain[level] == grant {
+				cost++
+			}
+		}
+		charges = append(charges, charge{g.standing.grants.of(g.now, grantLevel{grant, level}), rate, cost})
+		rate = limit.Rate{Burst: 4 * rate.Burst, PerSecond: 4 * rate.PerSecond}
+	}
+	return charges
+}
+
+// branchesOf is how many branches a key is known to have, and at least 1.
+func (g *Engine) branchesOf(k op.Key) int {
+	n := 1
+	if a, ok := g.log.AuthorOf(k); ok && g.log.Forked(a) {
+		n = len(g.log.Tips(a))
+	}
+	if len(g.forks.keys) > 0 {
+		if a := g.authors.byKey[k]; a != nil {
+			n = max(n, a.proven)
+		}
+	}
+	return n
+}
+
+type branchCount struct {
+	key   op.Key
+	count int
+}
+
+// newBranches counts the branches that admitting group would add to each key.
+func (g *Engine) newBranches(group []*parcel) (counts []branchCount) {
+	var continued map[forkPoint]bool
+	if len(group) > 1 {
+		continued = map[forkPoint]bool{}
+	}
+	for _, p := range group {
+		point := forkPoint{p.op.Author, p.op.Prev}
+		if continued[point] || g.continued(p.op) {
+			i := slices.IndexFunc(counts, func(c branchCount) bool { return c.key == point.author })
+			if i < 0 {
+				i, counts = len(counts), append(counts, branchCount{key: point.author})
+			}
+			counts[i].count++
+		}
+		if continued != nil {
+			continued[point] = true
+		}
+	}
+	return counts
+}
+
+// A forkPoint is a place in a chain that should have one successor.
+type forkPoint struct {
+	author op.Key
+	prev   op.ID
+}
+
+// continued reports whether the log already has a successor to o's prev.
+func (g *Engine) continued(o *op.Op) bool {
+	a, ok := g.log.AuthorOf(o.Author)
+	if !ok || o.Seq > g.log.Top(a) {
+		return false
+	}
+	if o.Seq == 1 {
+		return true
+	}
+	prev := g.log.Find(o.Prev)
+	_, isTip := slices.BinarySearch(g.log.Tips(a), prev)
+	return prev != 0 && !isTip
+}

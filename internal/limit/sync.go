@@ -1,0 +1,79 @@
+package limit
+
+import "time"
+
+// The sync protocol's quotas. Like those in quota.go they are local: each may
+// delay an operation or drop a peer, and none judges an operation.
+
+// A Rate is a token bucket's size and refill.
+type Rate struct{ Burst, PerSecond float64 }
+
+// Work in one step, shared among the links.
+const (
+	StepOps        = 2048      // operations verified
+	StepOpsPerLink = 64        // every link's least share of those, and a doubted link's whole share
+	StepServed     = 4096      // pulled operations read from the log
+	StepScanned    = 64 << 10  // log entries examined for one link's backlog
+	QueueBytes     = 512 << 10 // unsent bytes above which a link gets nothing more that can wait
+	QueueDropBytes = 4 << 20   // unsent bytes at which a link is dropped
+	PushQueueBytes = 32 << 10  // unsent bytes above which operations are announced but not pushed
+)
+
+// Operations received and not yet admitted, in bytes of memory.
+const (
+	PoolBytesPerLink = 512 << 10 // always available to a link
+	PoolBytesShared  = 24 << 20  // over all links; a link earns its part by delivering
+	OfferLife        = 5 * time.Second
+)
+
+// Fetching.
+const (
+	BulkBacklog  = 8192   // a feed with more than this to go is a bulk source
+	BulkSources  = 4      // bulk sources read at once
+	PullsLeast   = 1024   // operations asked of one link and not yet admitted
+	PullsMost    = 16_384 // the same, for a link that has delivered as many in the last second
+	Strangers    = 1024   // keys unknown here that a feed may mention, beyond its window
+	Rescues      = 2      // links on which ancestors are being fetched backwards
+	RescueBytes  = 512 << 10
+	RescueLevels = 32 // places remembered on the way down
+	// Unanswered is how long a peer may leave every request unanswered.
+	Unanswered = 45 * time.Second
+)
+
+// Forks.
+const (
+	Branches     = 4        // a key with more has no standing
+	ProofOpBytes = 16 << 10 // larger operations are not kept as evidence
+	ProofKeys    = 64       // keys for which evidence is being gathered
+	Buckets      = 1 << 17  // token buckets of each kind; beyond it the full ones are forgotten
+	Reputations  = 1024     // peers whose conduct is remembered after they disconnect
+)
+
+// Rates.
+var (
+	// GrantOps is operations under one grant that nobody else has built on.
+	// The grants above it in its group share four times as much at each level.
+	GrantOps = Rate{250_000, 2500}
+	// VouchedBranches is new branches of one key that one other key brings in.
+	VouchedBranches = Rate{32, 2}
+	// TrickleBranches and TrickleOps are what a key with too many branches may
+	// still add over its own link.
+	TrickleBranches = Rate{1, 1.0 / 60}
+	TrickleOps      = Rate{64, 2}
+	// PushedBranches is operations of forked keys pushed on one link unasked.
+	PushedBranches = Rate{128, 1}
+	// Unvouched is entries of one feed that turn out to have no standing.
+	Unvouched = Rate{8192, 500}
+	// SyncsSent and SyncsServed are reconciliations on one link.
+	SyncsSent   = Rate{5, 1}
+	SyncsServed = Rate{10, 2}
+	// ListedParts is Tips messages after the first of a list.
+	ListedParts = Rate{32, 4}
+	// AncestorsServed is operations looked up for one link's rescues.
+	AncestorsServed = Rate{32_768, 16_384}
+	// Waste is what a peer may cost for nothing before it is dropped, in points:
+	// a forged or invalid operation is 40. It is slowed from 20 on.
+	Waste = Rate{100, 2}
+	// Lookups is ids that one link may have searched for in the log, unasked.
+	Lookups = Rate{4096, 512}
+)
