@@ -32,6 +32,7 @@ const (
 // concurrent changes can add up to more: hence the room below Tables and Columns.
 const (
 	IdentifierBytes = 64   // a name in a schema
+	NumberBytes     = 64   // a numeric literal, with its sign
 	SchemaTables    = 1000 // tables
 	SchemaRoles     = 256  // roles, founder included
 	TableColumns    = 250  // columns of one table

@@ -297,12 +297,9 @@ func (p *parser) literal() *node {
 	return n
 }
 
-// longestNumber keeps literals within what every correctly rounding parser agrees on.
-const longestNumber = 64
-
 func number(at int, digits string) op.Value {
 	f, err := strconv.ParseFloat(digits, 64)
-	if err != nil || len(digits) > longestNumber {
+	if err != nil || len(digits) > limit.NumberBytes {
 		refuse(at, "use a smaller one", "this number is too large or too long")
 	}
 	if i, err := strconv.ParseInt(digits, 10, 64); err == nil {
