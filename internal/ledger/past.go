@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,7 +25,7 @@ type Past struct {
 // differ from today's.
 func (l *Ledger) PastView(at, from []Pos) (*Past, error) {
 	if len(l.staged) > 0 {
-		panic("ledger: a past view was asked for while operations are staged")
+		return nil, errors.New("a past view was asked for while operations are staged")
 	}
 	for _, p := range slices.Concat(at, from) {
 		if p == 0 || p > l.view.Len {

@@ -71,8 +71,7 @@ func (l *Ledger) revocable(by, target op.Key) ([][]*authority.Grant, error) {
 	var all []*authority.Grant
 	groups := make([][]*authority.Grant, len(mine))
 	for _, g := range theirs {
-		i := slices.IndexFunc(mine, func(m *authority.Grant) bool { return c.Outranks(m.Role, g.Role) && c.Covers(m.Scope, g.Scope) })
-		if i >= 0 {
+		if i := firstOver(c, mine, g.Held); i >= 0 {
 			all, groups[i] = append(all, g), append(groups[i], g)
 		}
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -169,7 +170,9 @@ func (l *Ledger) cite(k op.Key, body op.Body) ([]*authority.Grant, error) {
 			return nil, err
 		}
 		allows = func(held []schema.Held) error { return allowAct(c, a, held) }
-		candidates = aboveAll(c, candidates, a)
+		if candidates, err = aboveAll(c, candidates, a); err != nil {
+			return nil, l.refusal(k, err)
+		}
 	}
 	if len(candidates) == 0 {
 		return nil, l.refusal(k, fmt.Errorf("%w: %s", schema.ErrForbidden, l.Access(k).whyNot()))
@@ -202,24 +205,44 @@ func (l *Ledger) rehearse(body op.Body) (*authority.Act, error) {
 	var err error
 	switch body := body.(type) {
 	case op.Grants:
+		if len(body) > limit.Grants {
+			return nil, fmt.Errorf("%w: the operation makes %d grants, and may make %d; split it", op.ErrTooLarge, len(body), limit.Grants)
+		}
 		err = checkGrantees(body)
 	case op.Schema:
-		_, err = schema.Compile(l.schemas.latest, op.ID{}, genesisDepth+1, body.Text)
+		_, err = schema.Compile(l.schemas.latest, op.ID{}, math.MaxUint32, body.Text)
 	}
 	return a, err
 }
 
-// aboveAll keeps the grants whose rank lets a use them. If there is none it
-// keeps the first, whose refusal will say why.
-func aboveAll(c *schema.Catalog, grants []*authority.Grant, a *authority.Act) []*authority.Grant {
+// aboveAll keeps the grants whose rank lets a use them, unless they cannot do.
+func aboveAll(c *schema.Catalog, grants []*authority.Grant, a *authority.Act) ([]*authority.Grant, error) {
+	if len(grants) == 0 {
+		return nil, nil
+	}
 	targets := managed(a)
 	above := slices.DeleteFunc(slices.Clone(grants), func(g *authority.Grant) bool {
 		return slices.ContainsFunc(targets, func(t schema.Held) bool { return !c.Outranks(g.Role, t.Role) })
 	})
-	if len(above) == 0 {
-		return grants[:min(len(grants), 1)]
+	for _, t := range targets {
+		if firstOver(c, grants, t) < 0 {
+			return nil, fmt.Errorf("%w: this device holds no role above %s in scope %q", schema.ErrForbidden, c.RoleName(t.Role), t.Scope)
+		}
 	}
-	return above
+	for _, t := range targets {
+		if firstOver(c, above, t) < 0 {
+			return nil, fmt.Errorf("%w: the grant that lets this device manage %s in scope %q is not above all the other roles here; use one operation for each role",
+				schema.ErrForbidden, c.RoleName(t.Role), t.Scope)
+		}
+	}
+	return above, nil
+}
+
+// firstOver is the index of the first of grants that could have made target, or -1.
+func firstOver(c *schema.Catalog, grants []*authority.Grant, target schema.Held) int {
+	return slices.IndexFunc(grants, func(g *authority.Grant) bool {
+		return c.Outranks(g.Role, target.Role) && c.Covers(g.Scope, target.Scope)
+	})
 }
 
 // earliestSufficient picks grants that allows accepts, of which the latest is as
