@@ -39,6 +39,7 @@ func atEveryWrite(folder *disktest.FS, crash func()) {
 }
 
 func TestACrashAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	h, folder, rng := newHistory(1, 6), disktest.New(), rand.New(rand.NewPCG(1, 2))
 	var saved Pos
 	atEveryWrite(folder, func() {
@@ -58,6 +59,7 @@ func TestACrashAtEveryPoint(t *testing.T) {
 }
 
 func TestACrashWhileRecoveringFromATornSync(t *testing.T) {
+	t.Parallel()
 	h, folder, rng := newHistory(2, 6), disktest.New(), rand.New(rand.NewPCG(1, 2))
 	l := mustOpen(t, folder, tiny)
 	h.grow(t, l, 5)
@@ -79,6 +81,7 @@ func TestACrashWhileRecoveringFromATornSync(t *testing.T) {
 
 // Each call fails in turn, alone or with the next two, and the log goes on.
 func TestAFailureAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	for _, burst := range []int{1, 3} {
 		for n, failed := 1, true; failed; n++ {
 			h, folder := newHistory(3, 6), disktest.New()
@@ -127,6 +130,7 @@ func expectLen(t *testing.T, folder *disktest.FS, want Pos) {
 
 // The frames read back from the page cache, but will never reach the disk.
 func TestAKillJustAfterAFailedFsync(t *testing.T) {
+	t.Parallel()
 	h, folder := newHistory(4, 6), disktest.New()
 	l := mustOpen(t, folder, tiny)
 	h.grow(t, l, 3)
@@ -149,6 +153,7 @@ func TestAKillJustAfterAFailedFsync(t *testing.T) {
 
 // Frames of a failed Sync must not be read as the end of a later, torn one.
 func TestFramesOfAFailedSyncNeverReturn(t *testing.T) {
+	t.Parallel()
 	h, folder := newHistory(5, 6), disktest.New()
 	l := mustOpen(t, folder, tiny)
 	h.grow(t, l, 1)
@@ -188,6 +193,7 @@ func TestFramesOfAFailedSyncNeverReturn(t *testing.T) {
 }
 
 func TestAFullDisk(t *testing.T) {
+	t.Parallel()
 	for room := int64(0); room < 12_000; room += 997 {
 		h, folder := newHistory(6, 6), disktest.New()
 		l := mustOpen(t, folder, tiny)
@@ -214,6 +220,7 @@ func TestAFullDisk(t *testing.T) {
 }
 
 func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
+	t.Parallel()
 	folder, future := disktest.New(), append(appendChecksum([]byte("tidewatch log 2\n"), 0, 0), "more"...)
 	check(t, disk.WriteFile(folder, logFile, future))
 	if _, err := Open(folder, tiny); err == nil || !strings.Contains(err.Error(), "newer") {

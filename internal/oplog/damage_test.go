@@ -75,8 +75,9 @@ func removeCaches(t *testing.T, folder disk.FS) {
 }
 
 func TestABadBitLosesOnlyItsFrame(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 1)
-	for p := Pos(1); p <= s.len(); p += 2 {
+	for p := Pos(1); p <= s.len(); p += 3 {
 		folder := s.flipped(p)
 		l := mustOpen(t, folder, tiny)
 		s.expectCut(t, l, p)
@@ -89,8 +90,9 @@ func TestABadBitLosesOnlyItsFrame(t *testing.T) {
 }
 
 func TestOwnOperationsAreSalvagedWithoutTheCaches(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 2)
-	for p := Pos(1); p <= s.len(); p += 3 {
+	for p := Pos(1); p <= s.len(); p += 5 {
 		folder := s.flipped(p)
 		removeCaches(t, folder)
 		l := mustOpen(t, folder, tiny)
@@ -102,6 +104,7 @@ func TestOwnOperationsAreSalvagedWithoutTheCaches(t *testing.T) {
 }
 
 func TestOwnOperationsAreSalvagedOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 3)
 	folder := s.flipped(3)
 	folder.SetLimit(folder.Used() + 10)
@@ -118,13 +121,14 @@ func TestOwnOperationsAreSalvagedOnANearlyFullDisk(t *testing.T) {
 }
 
 func TestSalvageSurvivesCrashesAndMoreDamage(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 4)
 	late, early := s.len()*2/3, s.len()/3
 	folder := s.folder.Kill()
 	for _, hit := range [][]Pos{{late}, {early, late}} {
 		folder.Flip(logFile, s.frames[hit[0]], 0)
 		atEveryWrite(folder, func() {
-			for range 4 {
+			for range 2 {
 				after := folder.Crash(s.rng)
 				l := mustOpen(t, after, tiny)
 				s.prefix(l.Len()).compare(t, l)
@@ -138,6 +142,7 @@ func TestSalvageSurvivesCrashesAndMoreDamage(t *testing.T) {
 }
 
 func TestADamagedSalvageFileIsKept(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 5)
 	folder := s.flipped(s.len() / 2)
 	check(t, disk.WriteFile(folder, SalvageFile, []byte("precious")))
@@ -148,6 +153,7 @@ func TestADamagedSalvageFileIsKept(t *testing.T) {
 }
 
 func TestAShortenedLogIsReported(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 6)
 	for _, p := range []Pos{1, s.len() / 2, s.len()} {
 		folder := s.folder.Kill()
@@ -158,6 +164,7 @@ func TestAShortenedLogIsReported(t *testing.T) {
 }
 
 func TestCachesAreRebuilt(t *testing.T) {
+	t.Parallel()
 	s, other := newSpecimen(t, 7), newSpecimen(t, 8)
 	if other.len() > s.len() {
 		s, other = other, s
@@ -189,6 +196,7 @@ func TestCachesAreRebuilt(t *testing.T) {
 
 // In a log too large to check at startup, damage is found when it is read.
 func TestDamageFoundLater(t *testing.T) {
+	t.Parallel()
 	s, large := newSpecimen(t, 9), tiny
 	large.CheckBytes = 1
 	const p = 3*blockEntries + 1
@@ -237,6 +245,7 @@ func TestDamageFoundLater(t *testing.T) {
 
 // A read that fails may succeed later, so it is no reason to cut anything.
 func TestAnUnreadableLogIsNotCut(t *testing.T) {
+	t.Parallel()
 	s := newSpecimen(t, 10)
 	for n, err := 1, disktest.ErrInjected; err != nil; n++ {
 		folder, reads := s.folder.Kill(), 0

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEveryLookupMatchesTheModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		h, folder, options := newHistory(seed, 2+5*int(seed)), disktest.New(), tiny
 		if options.Inline = seed%3 != 0; seed == 5 {
@@ -49,6 +50,7 @@ func TestEveryLookupMatchesTheModel(t *testing.T) {
 }
 
 func TestSnapshotsHoldStillWhileTheLogGoesOn(t *testing.T) {
+	t.Parallel()
 	h, options := newHistory(1, 6), tiny
 	options.Inline = false
 	l := mustOpen(t, disktest.New(), options)
@@ -69,6 +71,7 @@ func TestSnapshotsHoldStillWhileTheLogGoesOn(t *testing.T) {
 }
 
 func TestWhatALookupReturnedNeverChanges(t *testing.T) {
+	t.Parallel()
 	h, l := newHistory(1, 1), mustOpen(t, disktest.New(), tiny)
 	var held, copies [][]Pos
 	var rests [][]byte
@@ -98,6 +101,7 @@ func TestWhatALookupReturnedNeverChanges(t *testing.T) {
 }
 
 func TestDigestsTellPrefixesApart(t *testing.T) {
+	t.Parallel()
 	h := newHistory(1, 1)
 	h.add(signer(0), 0, nil, nil)
 	for n := range 40 {
@@ -118,6 +122,7 @@ func TestDigestsTellPrefixesApart(t *testing.T) {
 }
 
 func TestAnOperationThatDoesNotFitIsNeverSaved(t *testing.T) {
+	t.Parallel()
 	h, l := newHistory(1, 3), mustOpen(t, disktest.New(), tiny)
 	h.grow(t, l, 3)
 	foreign := newHistory(2, 1)
@@ -140,6 +145,7 @@ func TestAnOperationThatDoesNotFitIsNeverSaved(t *testing.T) {
 }
 
 func TestFiftyThousandSiblings(t *testing.T) {
+	t.Parallel()
 	const siblings = 50_000
 	h, folder := newHistory(1, 1), disktest.New()
 	l := mustOpen(t, folder, Options{})
@@ -164,6 +170,7 @@ func TestFiftyThousandSiblings(t *testing.T) {
 
 // A liar can grind ids that share their first bytes, and chance makes some too.
 func TestIDsThatShareAPrefix(t *testing.T) {
+	t.Parallel()
 	l := mustOpen(t, disktest.New(), tiny)
 	id := func(p Pos) op.ID { return op.ID{0: byte(p % 2), 20: byte(p), 21: byte(p >> 8)} }
 	for p := Pos(1); p <= 3*pageKeys; p++ {
@@ -182,4 +189,24 @@ func TestIDsThatShareAPrefix(t *testing.T) {
 	}
 	ids := []op.ID{id(4), id(1), id(2), id(3)}
 	equal(t, "sortedIDs", "", sortedIDs(ids), slices.SortedFunc(slices.Values(ids), op.ID.Compare))
+}
+
+func TestTipsOutliveARollback(t *testing.T) {
+	t.Parallel()
+	h, l := newHistory(1, 1), mustOpen(t, disktest.New(), tiny)
+	stageRoot := func(author int) {
+		it := h.add(signer(author), 0, nil, op.Merge{})
+		l.Append(it.v, it.parents, 0, nil)
+	}
+	for range 5 {
+		stageRoot(0)
+	}
+	check(t, h.sync(l))
+	stageRoot(0)
+	tips := l.Tips(0)
+	l.Rollback()
+	h.items = h.items[:l.Saved()]
+	stageRoot(1)
+	stageRoot(0)
+	equalLists(t, "the earlier Tips", 0, tips, []Pos{1, 2, 3, 4, 5, 6})
 }
