@@ -26,7 +26,11 @@ func (l *Ledger) Live(o *op.Op) bool {
 	if judge.Live(authority.Unwritten, uses) {
 		return true
 	}
-	p := l.log.Find(o.ID) // a cut may keep it
+	// If it is here already, a cut may keep it.
+	if author, ok := l.log.AuthorOf(o.Author); !ok || o.Seq > l.log.Top(author) {
+		return false
+	}
+	p := l.log.Find(o.ID)
 	return p != 0 && judge.Live(p, uses)
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -62,10 +61,10 @@ func (l *Ledger) check(v *Valid) (err error) {
 	if o.DB != l.DB() {
 		return fmt.Errorf("it belongs to database %s, not to %s", o.DB.Short(), l.DB().Short())
 	}
-	depth, err := l.checkParents(v)
-	if err != nil {
-		return err
+	if !l.chained(o, v.parents) {
+		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
 	}
+	v.past = l.pastOfAll(v.parents)
 	if v.uses, err = l.tree.Cited(o); err != nil {
 		return err
 	}
@@ -73,7 +72,7 @@ func (l *Ledger) check(v *Valid) (err error) {
 		return fmt.Errorf("%w: in the operation's own past, %s", schema.ErrForbidden, l.describe(cause))
 	}
 	v.catalog = l.schemas.under(v.past.Barriers)
-	return l.checkBody(v, depth)
+	return l.checkBody(v)
 }
 
 const genesisDepth = 1
@@ -101,27 +100,28 @@ func newAct(o *op.Op) *authority.Act {
 	return &authority.Act{ID: o.ID, Kind: o.Body.Kind(), Author: o.Author, Time: o.Time}
 }
 
-// checkParents finds the operation's past and depth, and checks its prev.
-func (l *Ledger) checkParents(v *Valid) (depth uint32, err error) {
-	o := v.Op()
-	var pasts union
-	chained := o.Seq == 1
-	for _, p := range v.parents {
+// chained reports whether o's prev, if it has one, is its author's previous operation.
+func (l *Ledger) chained(o *op.Op, parents []Pos) bool {
+	if o.Seq == 1 {
+		return true
+	}
+	author, ok := l.log.AuthorOf(o.Author)
+	isPrev := func(p Pos) bool {
 		e := l.log.Entry(p)
-		pasts.add(p, mark(e.Mark))
-		depth = max(depth, e.Depth+1)
-		if e.Seq == o.Seq-1 && e.ID == o.Prev {
-			chained = l.log.KeyOf(e.Author) == o.Author
-		}
+		return e.ID == o.Prev && e.Author == author && e.Seq == o.Seq-1
 	}
-	if !chained {
-		return 0, fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
-	}
-	v.past = l.sum(pasts)
-	return depth, nil
+	// Only on a fork is it not the first operation of that name.
+	return ok && (isPrev(l.log.At(author, o.Seq-1)) || slices.ContainsFunc(parents, isPrev))
 }
 
-func (l *Ledger) checkBody(v *Valid, depth uint32) (err error) {
+func (l *Ledger) depthAfter(parents []Pos) (depth uint32) {
+	for _, p := range parents {
+		depth = max(depth, l.log.Entry(p).Depth)
+	}
+	return depth + 1
+}
+
+func (l *Ledger) checkBody(v *Valid) (err error) {
 	o := v.Op()
 	var buf [4]schema.Held
 	held := authority.AppendHeld(buf[:0], v.uses)
@@ -146,7 +146,7 @@ func (l *Ledger) checkBody(v *Valid, depth uint32) (err error) {
 	case op.Grants:
 		return checkGrantees(body)
 	case op.Schema:
-		v.version, err = schema.Compile(v.catalog, o.ID, depth, body.Text)
+		v.version, err = schema.Compile(v.catalog, o.ID, l.depthAfter(v.parents), body.Text)
 	}
 	return err
 }
@@ -246,12 +246,10 @@ func managed(a *authority.Act) []schema.Held {
 	return slices.Compact(held)
 }
 
-var errNotFounders = errors.New("a schema change uses the founders' grant, and no other")
-
 func allowAct(c *schema.Catalog, a *authority.Act, held []schema.Held) error {
 	// Any other grant could be revoked, and take the schema down with it.
 	if a.Kind == op.KindSchema && (len(held) != 1 || held[0].Role != schema.Founder) {
-		return fmt.Errorf("%w: %w", schema.ErrForbidden, errNotFounders)
+		return fmt.Errorf("%w: a schema change uses the founders' grant, and no other", schema.ErrForbidden)
 	}
 	for _, target := range managed(a) {
 		if err := authority.MayManage(c, held, target); err != nil {

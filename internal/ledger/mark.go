@@ -221,24 +221,20 @@ func heldSet(holder oplog.Record) (authority.Barriers, error) {
 	return b, nil
 }
 
-// A union gathers the pasts of several operations.
-type union struct {
-	count  int   // the greatest among those without gaps
-	gapped []Pos // the holders of the others
-}
-
-func (u *union) add(p Pos, m mark) {
-	if m&markGapped == 0 {
-		u.count = max(u.count, m.number())
-	} else if holder := m.holder(p); len(u.gapped) == 0 || u.gapped[len(u.gapped)-1] != holder {
-		u.gapped = append(u.gapped, holder)
+// pastOfAll is the barriers among some operations and their ancestors.
+func (l *Ledger) pastOfAll(ops []Pos) past {
+	count := 0        // the greatest among the sets without gaps
+	var holders []Pos // of the others
+	for _, p := range ops {
+		if m := mark(l.log.Mark(p)); m&markGapped == 0 {
+			count = max(count, m.number())
+		} else if h := m.holder(p); len(holders) == 0 || holders[len(holders)-1] != h {
+			holders = append(holders, h)
+		}
 	}
-}
-
-func (l *Ledger) sum(u union) past {
-	sum := past{Barriers: authority.First(u.count)}
-	slices.Sort(u.gapped)
-	for _, holder := range slices.Compact(u.gapped) {
+	sum := past{Barriers: authority.First(count)}
+	slices.Sort(holders)
+	for _, holder := range slices.Compact(holders) {
 		next := l.pastOf(holder, markGapped)
 		if both := sum.Union(next.Barriers); both == next.Barriers {
 			sum = next

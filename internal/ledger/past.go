@@ -34,19 +34,10 @@ func (l *Ledger) PastView(at, from []Pos) (*Past, error) {
 	}
 	judged := l.view
 	if len(from) > 0 {
-		judged = l.rejudge(l.view, l.barriersIn(from))
+		judged = l.rejudge(l.view, l.pastOfAll(from).Barriers)
 	}
 	judged.Generation = ^l.view.Generation
-	return &Past{judged, l.log.Snapshot(), l.log.Heads(), slices.Clone(at), l.barriersIn(at)}, l.failure()
-}
-
-// barriersIn is the barriers among some operations and their ancestors.
-func (l *Ledger) barriersIn(version []Pos) authority.Barriers {
-	var pasts union
-	for _, p := range version {
-		pasts.add(p, mark(l.log.Entry(p).Mark))
-	}
-	return l.sum(pasts).Barriers
+	return &Past{judged, l.log.Snapshot(), l.log.Heads(), slices.Clone(at), l.pastOfAll(at).Barriers}, l.failure()
 }
 
 // View finishes the view, on any goroutine. It reads the log back as far as the

@@ -127,7 +127,7 @@ func (v View) CatalogOf(log *oplog.Reader, p Pos) (*schema.Catalog, error) {
 	if len(v.schemas.all) <= 1 {
 		return v.schemas.latest, nil
 	}
-	m := mark(log.Entry(p).Mark)
+	m := mark(log.Mark(p))
 	b, err := authority.First(m.number()), log.Err()
 	if err == nil && m&markGapped != 0 {
 		var holder oplog.Record

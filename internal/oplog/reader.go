@@ -69,6 +69,9 @@ func (r *Reader) Entry(p Pos) Entry { return r.entry(p, new(entry)).Entry }
 // ID is Entry(p).ID.
 func (r *Reader) ID(p Pos) op.ID { return r.entry(p, new(entry)).ID }
 
+// Mark is Entry(p).Mark.
+func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
+
 // block returns a block by number, bypassing the caches.
 func (r *Reader) block(number int) (*block, error) {
 	if number >= r.tailAt {
