@@ -1,0 +1,132 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/internal/lab/bench"
+	"tidewatch.example/tidewatch/internal/lab/history"
+)
+
+// seconds is a flag for a duration, given in seconds.
+type seconds time.Duration
+
+func (s *seconds) Type() string   { return "seconds" }
+func (s *seconds) String() string { return fmt.Sprint(time.Duration(*s).Seconds()) }
+
+func (s *seconds) Set(text string) error {
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(f >= 0 && f <= 86400) {
+		return errors.New("want a number of seconds, up to a day's")
+	}
+	*s = seconds(f * float64(time.Second))
+	return nil
+}
+
+func fieldCommand() *cobra.Command {
+	r := newRunner("field", "Time each write from its origin to every other replica", 100_000, "field")
+	f := bench.Field{Scenario: bench.Scenario{Warmup: 5 * time.Second, Length: 30 * time.Second, Settle: 40 * time.Second}}
+	flags := r.cmd.Flags()
+	flags.IntVar(&f.Nodes, "nodes", 100, "replicas, liars included")
+	flags.Float64Var(&f.Rate, "rate", 2000, "writes a second, in all; 0 measures idling")
+	flags.Var((*seconds)(&f.Length), "seconds", "how long to measure")
+	flags.Var((*seconds)(&f.Warmup), "warmup", "how long to write before measuring")
+	flags.Var((*seconds)(&f.Settle), "settle", "the most time for converging afterwards")
+	flags.Float64Var(&f.Churn, "churn", 0, "percent of replicas killed and restarted")
+	flags.StringVar(&f.Out, "out", "", "folder for the run's record, which the report command reads")
+	liars := flags.Float64("liars", 5, "percent of nodes that lie")
+	var s bench.Spread
+	flags.StringSliceVar(&s.Hosts, "hosts", nil, "run on these machines, over their real links")
+	flags.IntVar(&s.Index, "index", 0, "with --hosts: this machine's place in the list, from 0")
+	flags.IntVar(&s.Port, "port", 7000, "with --hosts: the first of one port for each node")
+	start := flags.Int64("start", 0, "with --hosts: when writing starts, in Unix seconds")
+
+	r.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if f.Rate < 0 || f.Length <= 0 || *liars < 0 || *liars > 90 || f.Churn < 0 || f.Churn > 100 {
+			return errors.New("--rate must not be negative, --seconds not 0, and --liars and --churn are percentages")
+		}
+		if f.Liar != nil {
+			f.Liars = int(math.Round(*liars * float64(f.Nodes) / 100))
+		} else if flags.Changed("liars") && *liars > 0 {
+			slog.Warn("this build has no liars: running with none")
+		}
+		if len(s.Hosts) > 0 {
+			s.Start = time.Unix(*start, 0)
+			return r.runSpread(cmd.Context(), f, s)
+		}
+		return r.run(cmd.Context(), func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+			f.Common = c
+			return f.Run(ctx)
+		})
+	}
+	return r.cmd
+}
+
+func (r *runner) runSpread(ctx context.Context, f bench.Field, s bench.Spread) error {
+	for _, flag := range []string{"index", "seed", "start", "binary", "data", "out"} {
+		if !r.cmd.Flags().Changed(flag) {
+			return fmt.Errorf("--hosts needs --%s too", flag)
+		}
+	}
+	switch {
+	case s.Index < 0 || s.Index >= len(s.Hosts) || len(s.Hosts) > f.Nodes:
+		return errors.New("--index must be a place in --hosts, and there must be a node for each host")
+	case s.Port < 1 || s.Port+history.Devices > math.MaxUint16:
+		return errors.New("--port leaves no room for every node's")
+	case r.repeat != 1 || r.cmd.Flags().Changed("link"):
+		return errors.New("--hosts takes neither --repeat nor --link")
+	}
+	f.Common = r.Common
+	f.Link, f.Dir = "real", filepath.Join(r.data, fmt.Sprint("run-", r.Seed, "-", s.Start.Unix(), "-", s.Index))
+	if !r.cmd.Flags().Changed("cache") {
+		f.Cache = filepath.Join(r.data, "cache")
+	}
+	result, err := f.RunSpread(ctx, s)
+	return show(r.outcome(r.Seed, result, err), r.json)
+}
+
+func rejoinCommand() *cobra.Command {
+	r := newRunner("rejoin", "Time two replicas that meet after days apart", 1_000_000, "field")
+	missing := r.cmd.Flags().Int("missing", 200_000, "operations that each holds and the other lacks")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if *missing < 1 {
+			return nil, errors.New("--missing must be at least 1")
+		}
+		return bench.Rejoin{Common: c, Missing: *missing}.Run(ctx)
+	})
+}
+
+func stormCommand() *cobra.Command {
+	r := newRunner("storm", "Time a late revocation, and its undoing, under load", 1_000_000, "none")
+	s := bench.Storm{Length: 9 * time.Second}
+	flags := r.cmd.Flags()
+	flags.IntVar(&s.Nodes, "nodes", 2, "replicas, which share the load")
+	flags.Float64Var(&s.Rate, "rate", 2000, "writes a second, in all")
+	flags.Var((*seconds)(&s.Length), "seconds", "how long to write around each of the two barriers")
+	flags.IntVar(&s.Cancelled, "cancelled", 50_000, "operations that the revocation cancels")
+	flags.IntVar(&s.Authors, "authors", 500, "keys that wrote them")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if s.Rate*s.Length.Seconds() < 1 || s.Cancelled < 1 || s.Authors < 1 {
+			return nil, errors.New("--rate, --seconds, --cancelled and --authors must each be at least 1")
+		}
+		s.Common = c
+		return s.Run(ctx)
+	})
+}
+
+func historyCommand() *cobra.Command {
+	r := newRunner("history", "Time an empty replica's joining, and its restart", 12_000_000, "none")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		return bench.Join{Common: c}.Run(ctx)
+	})
+}

@@ -1,0 +1,53 @@
+//go:build linux
+
+package cluster
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// The bounds on a replica's peers.
+const (
+	FewestPeers = 8
+	MostPeers   = 30
+)
+
+// An Edge is a link that From dials.
+type Edge struct{ From, To int }
+
+// Topology links nodes at random: each to 8 to 30 others, 16 on average, or to
+// all others in a network of 9 or fewer. Node i is on machine i%machines, and a
+// link stays within a machine only for want of another.
+func Topology(rng *rand.Rand, nodes, machines int) (edges []Edge) {
+	peers, wanted := make([][]int, nodes), make([]int, nodes)
+	for i := range wanted {
+		wanted[i] = FewestPeers + int((MostPeers-FewestPeers+1)*math.Pow(rng.Float64(), 1.7))
+	}
+	// fill gives a node peers up to its goal, from those that suit.
+	fill := func(a, goal int, suits func(b int) bool) {
+		for _, b := range rng.Perm(nodes) {
+			if len(peers[a]) >= goal {
+				return
+			}
+			if a != b && suits(b) && !slices.Contains(peers[a], b) {
+				peers[a], peers[b] = append(peers[a], b), append(peers[b], a)
+				edges = append(edges, []Edge{{a, b}, {b, a}}[rng.IntN(2)])
+			}
+		}
+	}
+	apart := func(a, b int) bool { return machines == 1 || a%machines != b%machines }
+	// In rounds, so that the last nodes are not left to link among themselves.
+	const rounds = 8
+	for round := 1; round <= rounds; round++ {
+		for a := range nodes {
+			fill(a, wanted[a]*round/rounds, func(b int) bool { return apart(a, b) && len(peers[b]) < wanted[b] })
+		}
+	}
+	for a := range nodes {
+		fill(a, FewestPeers, func(b int) bool { return apart(a, b) && len(peers[b]) < MostPeers })
+		fill(a, FewestPeers, func(b int) bool { return len(peers[b]) < MostPeers })
+	}
+	return edges
+}
