@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -19,7 +20,8 @@ import (
 var (
 	benchHistory = flag.Int("history", 1_000_000, "how many operations BenchmarkFlood folds first")
 	benchCache   = flag.Int("cache", 0, "its Options.CacheBytes")
-	benchSkew    = flag.Bool("skew", true, "whether its groups are as unequal as its rows")
+	benchBatch   = flag.Int("batch", 4000, "how many of them at a time")
+	benchLog     = flag.String("log", "", "a folder in which to keep its log between runs")
 )
 
 // traffic writes to the flood schema: Zipf 1.1 over 600 groups and over each
@@ -46,8 +48,11 @@ func (g *traffic) text(least, most int) op.Value {
 }
 
 func (g *traffic) hot(group, table int) []op.Value {
-	keys := g.keys[group][table]
-	return decodeKey(nil, []byte(keys[g.rank.Uint64()%uint64(len(keys))]))
+	for keys := g.keys[group][table]; ; {
+		if rank := g.rank.Uint64(); rank < uint64(len(keys)) {
+			return decodeKey(nil, []byte(keys[rank]))
+		}
+	}
 }
 
 func (g *traffic) change(table int, verb op.Verb, key []op.Value, sets ...op.Set) op.Change {
@@ -80,10 +85,7 @@ func (g *traffic) insert(group, table int) (c op.Change) {
 }
 
 func (g *traffic) next() op.Change {
-	group := g.rng.IntN(len(g.keys))
-	if *benchSkew {
-		group = int(g.group.Uint64())
-	}
+	group := int(g.group.Uint64())
 	if table := slices.IndexFunc(g.keys[group][:], func(keys []string) bool { return keys == nil }); table >= 0 {
 		return g.insert(group, table)
 	}
@@ -108,57 +110,72 @@ func (g *traffic) next() op.Change {
 	return g.change(table, op.Delete, decodeKey(nil, []byte(pick(g.rng, g.keys[group][table]...))))
 }
 
-// A flood is a replica on a real disk under that traffic.
-type flood struct {
-	*replica
-	traffic
-	saving chan error
-}
-
-// run folds ops operations in batches, with a checkpoint whenever 32 MB are
-// dirty, and returns the time that this took on the tables' own goroutine.
-func (f *flood) run(ops, batch int) (spent time.Duration) {
-	log := f.ledger.Log()
-	for ; ops > 0; ops -= batch {
-		// The author forks, so that signing can use several cores.
-		const lanes = 8
+// generate makes a log of at least that many operations.
+func (r *replica) generate(ops int) {
+	log, rng := r.ledger.Log(), rand.New(rand.NewPCG(1, 1))
+	if int(log.Len()) >= ops {
+		return
+	}
+	g := traffic{rng: rng, group: rand.NewZipf(rng, 1.1, 1, 599), rank: rand.NewZipf(rng, 1.1, 1, 1<<20)}
+	r.admit(genesis(examples.Flood))
+	for int(log.Len()) < ops {
+		const batch = 8000
 		signed, changes := make([]op.Verified, batch), make([]op.Change, batch)
 		for i := range changes {
-			changes[i] = f.next()
+			changes[i] = g.next()
 		}
-		top := log.Entry(log.Len())
-		inParallel(batch, batch/lanes, func(from, to int) {
+		top, db, now := log.Entry(log.Len()), r.ledger.DB(), 1.8e12+20*int64(log.Len())
+		inParallel(batch, 1, func(from, to int) { // the author forks, so that signing can use several cores
 			prev, seq := top.ID, top.Seq
 			for i := from; i < to; i++ {
-				signed[i] = must(founder.Sign(op.Draft{DB: log.DB(), Seq: seq + 1, Prev: prev, Uses: []op.GrantRef{{Op: log.DB()}},
-					Time: 1.8e12 + 20*(int64(log.Len())+int64(i)), Body: op.Rows{changes[i]}}))
+				signed[i] = must(founder.Sign(op.Draft{DB: db, Seq: seq + 1, Prev: prev, Uses: []op.GrantRef{{Op: db}},
+					Time: now + 20*int64(i), Body: op.Rows{changes[i]}}))
 				prev, seq = signed[i].Op().ID, seq+1
 			}
 		})
 		for _, v := range signed {
-			f.admit(v)
+			r.admit(v)
 		}
-		fresh := must(f.ledger.Commit(0))
+		must(r.ledger.Commit(0))
+	}
+}
+
+// A flood is a replica on a real disk under that traffic.
+type flood struct {
+	*replica
+	view   ledger.View
+	saving chan error
+}
+
+// run folds ops operations in batches, with a checkpoint whenever 32 MB are
+// dirty, and returns the microseconds that each took on the tables' own goroutine.
+func (f *flood) run(ops, batch int) float64 {
+	var spent time.Duration
+	for end := f.view.Len + Pos(ops); f.view.Len < end; {
+		fresh := ledger.Batch{From: f.view.Len, To: min(end, f.view.Len+Pos(batch))}
+		for p, record := range f.log().Scan(fresh.From+1, fresh.To) {
+			fresh.Ops = append(fresh.Ops, ledger.Applied{Op: must(f.log().Assemble(p, record)), Catalog: f.view.Catalog})
+		}
+		f.view.Len = fresh.To
 		spent += timed(func() {
-			f.advance(f.ledger.View(), fresh)
-			if f.tables.Dirty() > 32<<20 && len(f.saving) > 0 {
+			if f.advance(f.view, fresh); f.tables.Dirty() > 32<<20 {
 				f.checkpoint()
 			}
 		})
 	}
-	return spent
+	return spent.Seconds() * 1e6 / float64(ops)
 }
 
+// checkpoint starts one, unless the last is still being written.
 func (f *flood) checkpoint() {
-	check(f.t, <-f.saving)
-	save := f.tables.Checkpoint()
-	go func() { f.saving <- save() }()
+	if len(f.saving) > 0 {
+		check(f.t, <-f.saving)
+		save := f.tables.Checkpoint()
+		go func() { f.saving <- save() }()
+	}
 }
 
-func (f *flood) quiesce() {
-	f.checkpoint()
-	f.saving <- <-f.saving
-}
+func (f *flood) quiesce() { check(f.t, f.tables.Checkpoint()()) }
 
 func timed(work func()) time.Duration {
 	start := time.Now()
@@ -166,43 +183,52 @@ func timed(work func()) time.Duration {
 	return time.Since(start)
 }
 
-// BenchmarkFlood times a join, live traffic, 50,000 verdicts flipping and
-// flipping back, and a shelter with very many children going and coming back.
+// BenchmarkFlood times a join, live traffic, and 50,000 verdicts flipping and
+// flipping back.
 func BenchmarkFlood(b *testing.B) {
+	const live, flips = 100_000, 50_000
 	dir := b.TempDir()
-	fs, rng := must(disk.Dir(dir)), rand.New(rand.NewPCG(1, 1))
-	f := &flood{replica: newReplicaOn(b, fs, fs, Options{CacheBytes: *benchCache}), saving: make(chan error, 1)}
-	f.traffic = traffic{rng: rng, group: rand.NewZipf(rng, 1.1, 1, 599), rank: rand.NewZipf(rng, 1.1, 1, 1<<20)}
+	r := newReplicaOn(b, must(disk.Dir(cmp.Or(*benchLog, dir))), must(disk.Dir(dir)), Options{CacheBytes: *benchCache})
+	r.generate(*benchHistory + live)
+	f := &flood{r, r.ledger.View(), make(chan error, 1)}
+	f.view.Len = 0
 	f.saving <- nil
-	f.admit(genesis(examples.Flood))
-	f.commit()
+	defer func() { check(b, <-f.saving) }()
 
-	b.ReportMetric(f.run(*benchHistory, 4000).Seconds()*1e6/float64(*benchHistory), "bulk-us/op")
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(f.run(*benchHistory, *benchBatch), "bulk-us/op")
 	f.quiesce()
 	b.ReportMetric(float64(must(os.Stat(filepath.Join(dir, File))).Size())/float64(*benchHistory), "disk-B/op")
-	const live = 100_000
-	b.ReportMetric(f.run(live, 100).Seconds()*1e6/live, "live-us/op")
+	b.ReportMetric(f.run(live, 100), "live-us/op")
 
-	calm := f.ledger.View()
-	storm, out := calm, make([]Pos, 50_000)
-	for i := range out {
-		out[i] = 2 + Pos(rng.Uint32N(uint32(calm.Len-1)))
+	storm, out, rng := f.view, make([]Pos, flips), rand.New(rand.NewPCG(2, 2))
+	for i := range out { // the first operations insert rows that very many others point at
+		out[i] = 50_000 + Pos(rng.Uint32N(uint32(f.view.Len-50_000)))
 	}
 	slices.Sort(out)
 	storm.Cancelled = storm.Cancelled.With(out, nil)
-	for i, v := range []ledger.View{storm, calm} {
+	for i, v := range []ledger.View{storm, f.view} {
 		f.quiesce()
 		b.ReportMetric(timed(func() { f.advance(v, ledger.Batch{}) }).Seconds()*1e3, []string{"cancel-ms", "revive-ms"}[i])
 	}
+}
 
-	again := f.insert(0, shelters)
-	again.Key = decodeKey(nil, []byte(f.keys[0][shelters][0]))
-	took := timed(func() { f.write(founder, 0, op.Rows{f.change(shelters, op.Delete, again.Key)}) })
-	var hidden float64
-	fmt.Sscan(selectRows(b, f.state, `SELECT count(*) FROM _tw_waiting`)[0][1], &hidden)
-	b.ReportMetric(hidden, "hidden-rows")
-	b.ReportMetric(took.Seconds()*1e3, "hide-ms")
-	b.ReportMetric(timed(func() { f.write(founder, 0, op.Rows{again}) }).Seconds()*1e3, "show-ms")
-	f.quiesce()
-	b.ReportMetric(0, "ns/op")
+// BenchmarkBusyParent deletes and inserts again a row that 100,000 others point at.
+func BenchmarkBusyParent(b *testing.B) {
+	const children = 100_000
+	r, g := founded(b, examples.Flood), traffic{rng: rand.New(rand.NewPCG(1, 1))}
+	g.rank = rand.NewZipf(g.rng, 1.1, 1, 1)
+	parent := g.insert(0, shelters)
+	for range children / 5000 {
+		rows := op.Rows{parent}
+		for range 5000 {
+			rows = append(rows, g.insert(0, supplies))
+		}
+		r.write(founder, 0, rows)
+	}
+	for b.Loop() {
+		r.write(founder, 0, op.Rows{g.change(shelters, op.Delete, parent.Key)})
+		r.write(founder, 0, op.Rows{parent})
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(2*children*b.N), "us/child")
 }
