@@ -235,7 +235,7 @@ func (f *fold) complete(t *table) {
 func (f *fold) refill(t *table) {
 	f.rows.flush(f.options.CacheBytes)
 	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
-	f.db.scan(`SELECT key, state FROM _tw_rows WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
+	f.db.scan(`SELECT key, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
 		if state := s.ColumnRawBlob(1); merge.Shown(state) && f.db.ok(asDamage(f.row.Decode(state))) {
 			f.key = decodeKey(f.key[:0], s.ColumnRawBlob(0))
 			f.after = t.values(f.after, f.key, &f.row)

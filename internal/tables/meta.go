@@ -14,11 +14,12 @@ import (
 )
 
 // format changes whenever what is stored does. An older file is rebuilt.
-const format = 1
+const format = 2
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
-	CREATE TABLE _tw_rows (key BLOB PRIMARY KEY, state BLOB NOT NULL) WITHOUT ROWID;
+	CREATE TABLE _tw_keys (key BLOB PRIMARY KEY, id INTEGER NOT NULL) WITHOUT ROWID;
+	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, state BLOB NOT NULL);
 	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE _tw_waiting (parent BLOB, child BLOB, PRIMARY KEY (parent, child)) WITHOUT ROWID;`
 

@@ -106,6 +106,6 @@ func (f *fold) empty() {
 			f.db.script("DROP TABLE " + sqlbox.Quote(l.Name))
 		}
 	}
-	f.db.script(`DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
+	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
 	f.position, f.cancelled, f.hash, f.layouts, f.catalog = 0, posset.Set{}, rowHash{}, nil, nil
 }

@@ -1,24 +1,32 @@
 package tables
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/merge"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
+// Rows' states lie in the order of their first write, and _tw_keys finds them.
+// New rows then fill one page between them, and only the small index entry goes
+// to a random place.
 const (
-	getRow literal = `SELECT state FROM _tw_rows WHERE key = ?`
-	putRow literal = `INSERT INTO _tw_rows VALUES (?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
+	getRow    literal = `SELECT id, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key = ?`
+	addKey    literal = `INSERT INTO _tw_keys VALUES (?, ?)`
+	addRow    literal = `INSERT INTO _tw_rows (state) VALUES (?)`
+	changeRow literal = `UPDATE _tw_rows SET state = ? WHERE id = ?`
 )
 
 // A rowCache is a write-back cache of _tw_rows, so that a hot row's merge state
 // reaches SQLite once a checkpoint and not once a write.
 //
 // It has two generations. A row that is used moves to the young one; when that
-// is full, the old one is written out, in key order, and dropped.
+// is full, the old one is written out, in order, and dropped.
 type rowCache struct {
 	db         *db
 	young, old generation
@@ -32,6 +40,7 @@ type generation struct {
 
 type cachedRow struct {
 	key   string
+	id    int64  // in _tw_rows; zero if it is not there yet
 	state []byte // an encoded merge.Row; empty if the row was never written
 	dirty bool
 }
@@ -51,7 +60,7 @@ func (c *rowCache) get(key string) *cachedRow {
 		delete(c.old.rows, key)
 		c.old.bytes -= r.bytes()
 	} else {
-		r = &cachedRow{key: key, state: c.db.blob(nil, getRow, blobOf(key))}
+		r = c.load(key)
 	}
 	if c.young.rows == nil {
 		c.young.rows = map[string]*cachedRow{}
@@ -69,7 +78,13 @@ func (c *rowCache) peek(key string) []byte {
 	if r := c.old.rows[key]; r != nil {
 		return r.state
 	}
-	return c.db.blob(nil, getRow, blobOf(key))
+	return c.load(key).state
+}
+
+func (c *rowCache) load(key string) *cachedRow {
+	r := &cachedRow{key: key}
+	c.db.each(getRow, func(s *sqlite3.Stmt) { r.id, r.state = s.ColumnInt64(0), s.ColumnBlob(1, nil) }, blobOf(key))
+	return r
 }
 
 func (c *rowCache) put(r *cachedRow, state []byte) {
@@ -109,9 +124,20 @@ func (c *rowCache) write(generations ...generation) {
 			}
 		}
 	}
-	slices.SortFunc(rows, func(a, b *cachedRow) int { return strings.Compare(a.key, b.key) })
+	slices.SortFunc(rows, func(a, b *cachedRow) int {
+		if a.id != b.id {
+			return cmp.Compare(a.id, b.id)
+		}
+		return strings.Compare(a.key, b.key)
+	})
 	for _, r := range rows {
-		c.db.exec(putRow, blobOf(r.key), op.Blob(r.state))
+		if r.id != 0 {
+			c.db.exec(changeRow, op.Blob(r.state), op.Int(r.id))
+		} else {
+			c.db.exec(addRow, op.Blob(r.state))
+			r.id = c.db.conn.LastInsertRowID()
+			c.db.exec(addKey, blobOf(r.key), op.Int(r.id))
+		}
 		r.dirty = false
 		c.dirty -= r.bytes()
 	}
