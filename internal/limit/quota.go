@@ -64,8 +64,9 @@ const (
 	TableStepBytes   = 12 << 20
 	// TableTailBytes is how much history stays with a row before it is archived.
 	TableTailBytes = 200
-	// TableReplayOps is how many operations a long replay folds between checkpoints.
-	TableReplayOps = 1 << 19
+	// TableCrewRows is the fewest rows of one table in one step that repay
+	// opening more connections to merge them on several cores.
+	TableCrewRows = 256
 	// TableStatements is how many prepared statements are kept.
 	TableStatements = 512
 )

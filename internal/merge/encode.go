@@ -26,13 +26,18 @@ const (
 // Shown reads Row.Shown from an encoding, which may be empty.
 func Shown(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == 1 }
 
+// SetShown changes Row.Shown in an encoding.
+func SetShown(encoded []byte, shown bool) {
+	if encoded[0] = 0; shown {
+		encoded[0] = 1
+	}
+}
+
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
-	shown := byte(0)
-	if r.Shown {
-		shown = 1
-	}
-	b = appendStamp(append(b, shown), r.last, Stamp{})
+	b = append(b, 0)
+	SetShown(b[len(b)-1:], r.Shown)
+	b = appendStamp(b, r.last, Stamp{})
 	b = wire.AppendInt(b, r.latest-r.last.Time)
 	b = wire.AppendInt(wire.AppendInt(b, r.chunk), len(r.slots))
 	base := r.last

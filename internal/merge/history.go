@@ -73,11 +73,11 @@ func (r *Row) Record(write Stamp, items []Item) {
 	r.tail, r.last, r.latest = b, write, max(r.latest, write.Time)
 }
 
-// Spill moves the history held in the row to a chunk, if it exceeds most bytes.
-func (r *Row) Spill(a Archive, most int) error {
-	if len(r.tail) <= most {
-		return nil
-	}
+// Tail is how many bytes of history the row itself holds.
+func (r *Row) Tail() int { return len(r.tail) }
+
+// Spill moves the history that the row holds to a chunk.
+func (r *Row) Spill(a Archive) error {
 	var lanes []lane
 	var links []byte
 	const pending = ^Chunk(0)

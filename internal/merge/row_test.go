@@ -124,7 +124,9 @@ func TestAgreesWithReplay(t *testing.T) {
 			for range rng.IntN(4) {
 				w.flip(r, 1+posset.Pos(rng.IntN(int(pos))))
 			}
-			must(t, r.Spill(w, rng.IntN(200)))
+			if r.Tail() > rng.IntN(200) {
+				must(t, r.Spill(w))
+			}
 			if rng.IntN(3) == 0 {
 				continue
 			}
@@ -153,7 +155,9 @@ func TestFlipsDoNotReadTheHistory(t *testing.T) {
 	w.write(r, stamp(1), Item{name, false, op.Text("honest")})
 	for p := posset.Pos(2); p < n; p++ {
 		w.write(r, stamp(p), Item{count, true, op.Int(1)}, Item{note, false, op.Int(int64(p))})
-		must(t, r.Spill(w, 200))
+		if r.Tail() > 200 {
+			must(t, r.Spill(w))
+		}
 	}
 	w.write(r, stamp(n), Item{name, false, op.Text("thief")}, Item{count, false, op.Int(5)}, Item{note, false, op.Int(0)})
 	must(t, r.Resolve(w, w))
@@ -173,7 +177,7 @@ func TestFlipsDoNotReadTheHistory(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	w, r := &world{}, new(Row)
 	w.write(r, Stamp{5, 1, 1, 0}, Item{0, false, Present}, Item{1, true, op.Int(4)})
-	must(f, r.Spill(w, 0))
+	must(f, r.Spill(w))
 	w.write(r, Stamp{6, 2, 2, 1}, Item{1, false, op.Int(9)})
 	f.Add(r.Append(nil), w.chunks[0])
 	f.Fuzz(func(t *testing.T, row, chunk []byte) {
@@ -184,6 +188,6 @@ func FuzzDecode(f *testing.F) {
 		r.Cancel(r.Winner(1), []Item{{Slot: 1}}, w)
 		_ = r.Resolve(w, w)
 		_, _ = r.History(w, 100)
-		_ = r.Spill(w, 0)
+		_ = r.Spill(w)
 	})
 }

@@ -23,7 +23,7 @@ type fold struct {
 	options Options
 	db      *db
 	rows    rowCache
-	archive archive
+	own     *merger // on db
 
 	// What a checkpoint saves beside the rows: see meta.go.
 	position  Pos
@@ -48,14 +48,18 @@ type fold struct {
 	// The current step: see settle.go.
 	edits     []edit
 	stepBytes int
-	wanted    []merge.Stamp
 	fetched   map[merge.Stamp][]merge.Item
-	scratch
+	outcome   outcome
+	args      []op.Value
+	buf       []byte
+	crew      crew
 }
 
 func newFold(conn *sqlite3.Conn, o Options) *fold {
 	d := newDB(conn)
-	return &fold{options: o, db: d, rows: rowCache{db: d}, archive: archive{db: d}}
+	f := &fold{options: o, db: d, rows: rowCache{db: d}}
+	f.own = newMerger(f, d)
+	return f
 }
 
 // A rowsOp is what the fold needs of an operation. Most kinds have no rows.
@@ -126,7 +130,9 @@ func (f *fold) flip(next posset.Set, cancelled, revived []Pos) {
 			f.settle()
 		}
 	})
-	f.settle()
+	if len(f.edits) > 0 {
+		f.settle()
+	}
 	f.cancelled, f.next, f.flipped = next, posset.Set{}, 0
 }
 
@@ -171,41 +177,14 @@ func span(from, to Pos) []Pos {
 	return positions
 }
 
-// A fold is the merge.Log of its rows.
-
-func (f *fold) ID(p Pos) op.ID { return f.log.ID(p) }
-
-func (f *fold) Live(p Pos) bool {
-	if p <= f.flipped {
-		return !f.next.Has(p)
-	}
-	return !f.cancelled.Has(p)
-}
-
-// Value notes what it does not have, for fetchWanted. Reading at once would
-// decode an operation of 10,000 changes once for each of them.
-func (f *fold) Value(write merge.Stamp, slot int) (op.Value, error) {
-	items, ok := f.fetched[write]
-	if !ok {
-		f.wanted = append(f.wanted, write)
-		return op.Value{}, nil
-	}
-	for _, it := range items {
-		if it.Slot == slot {
-			return it.Value, nil
-		}
-	}
-	return op.Value{}, fmt.Errorf("%w: operation %d lacks a write that a row's history has", ErrDamaged, write.Pos)
-}
-
-func (f *fold) fetchWanted() {
-	wanted := f.wanted
+// fetch reads writes into f.fetched, decoding each operation once.
+func (f *fold) fetch(wanted []merge.Stamp) {
 	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return int(int64(a.Pos) - int64(b.Pos)) })
 	positions := make([]Pos, len(wanted))
 	for i, w := range wanted {
 		positions[i] = w.Pos
 	}
-	f.wanted, f.fetched = nil, make(map[merge.Stamp][]merge.Item, len(wanted))
+	f.fetched = make(map[merge.Stamp][]merge.Item, len(wanted))
 	f.readEach(slices.Compact(positions), func(o *rowsOp) {
 		for ; len(wanted) > 0 && wanted[0].Pos == o.pos; wanted = wanted[1:] {
 			if w := wanted[0]; w.Place < len(o.rows) {

@@ -14,7 +14,6 @@ import (
 type rowHash struct {
 	total   lthash.Sum
 	pending []hashChange
-	buf     []byte
 }
 
 type hashChange struct {
@@ -22,12 +21,12 @@ type hashChange struct {
 	shows bool
 }
 
-// note records that a row with these values, by column, now shows or no longer does.
+// element hashes a row with these values, by column. It overwrites *buf.
 //
 // Tables and columns go in by id, and a column at its default is left out, so
 // no schema change alters the hash of a row.
-func (h *rowHash) note(t *table, values []op.Value, shows bool) {
-	b := append(append(h.buf[:0], "tidewatch row\x00"...), t.ID[:]...)
+func (t *table) element(values []op.Value, buf *[]byte) lthash.Element {
+	b := append(append((*buf)[:0], "tidewatch row\x00"...), t.ID[:]...)
 	for _, c := range t.Key {
 		b = op.AppendValue(b, values[c])
 	}
@@ -36,7 +35,13 @@ func (h *rowHash) note(t *table, values []op.Value, shows bool) {
 			b = op.AppendValue(append(b, column.ID[:]...), values[c])
 		}
 	}
-	h.buf, h.pending = b, append(h.pending, hashChange{sha256.Sum256(b), shows})
+	*buf = b
+	return sha256.Sum256(b)
+}
+
+// note records that a row now shows, or no longer does.
+func (h *rowHash) note(row lthash.Element, shows bool) {
+	h.pending = append(h.pending, hashChange{row, shows})
 	if len(h.pending) >= 16*hashShare {
 		h.sum()
 	}

@@ -56,15 +56,13 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 }
 
 func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
-	row := &f.row
-	f.db.ok(asDamage(row.Decode(f.rows.peek(string(t.layout.appendKey(nil, key))))))
-	stamps, err := row.History(&f.archive, most+1)
+	row := f.own.decode(f.rows.peek(string(t.layout.appendKey(nil, key))))
+	stamps, err := row.History(&f.own.archive, most+1)
 	f.db.ok(asDamage(err))
 	h := RowHistory{Exists: row.Exists(), Shown: row.Shown, More: len(stamps) > most}
 	stamps = stamps[:min(most, len(stamps))]
-	f.wanted = slices.Clone(stamps)
-	f.fetchWanted()
-	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f) })
+	f.fetch(slices.Clone(stamps))
+	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })
 	for _, stamp := range stamps {
 		h.Writes = append(h.Writes, f.explain(t, row, stamp))
 	}
@@ -72,11 +70,11 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 }
 
 func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp) Write {
-	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.Live(stamp.Pos)}
+	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
 	for _, it := range f.fetched[stamp] {
 		won := row.Winner(it.Slot) == stamp
 		if it.Add {
-			won = w.Live && stamp.After(row.Winner(it.Slot), f)
+			won = w.Live && stamp.After(row.Winner(it.Slot), f.own)
 		}
 		switch {
 		case it.Slot != merge.Existence:

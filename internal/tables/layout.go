@@ -115,6 +115,9 @@ func (f *fold) describe(c *schema.Catalog) {
 		for i, fk := range t.ForeignKeys {
 			parent := f.tables[c.TableByID(fk.Parent).Number]
 			t.parents, parent.children = append(t.parents, parent), append(parent.children, reference{t, i})
+			for _, c := range fk.Columns {
+				t.foreign |= maskOf(c)
+			}
 		}
 	}
 	f.order = parentsFirst(f.tables)
@@ -235,11 +238,12 @@ func (f *fold) complete(t *table) {
 func (f *fold) refill(t *table) {
 	f.rows.flush(f.options.CacheBytes)
 	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
+	var key, values []op.Value
 	f.db.scan(`SELECT key, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
-		if state := s.ColumnRawBlob(1); merge.Shown(state) && f.db.ok(asDamage(f.row.Decode(state))) {
-			f.key = decodeKey(f.key[:0], s.ColumnRawBlob(0))
-			f.after = t.values(f.after, f.key, &f.row)
-			f.db.exec(insertRow{t}, f.after...)
+		if state := s.ColumnRawBlob(1); merge.Shown(state) {
+			key = decodeKey(key[:0], s.ColumnRawBlob(0))
+			values = t.values(values, key, f.own.decode(state))
+			f.db.exec(insertRow{t}, values...)
 		}
 	}, op.Blob(from), op.Blob(to))
 }

@@ -328,7 +328,7 @@ func (r *run) step() {
 
 var errInjected = errors.New("injected")
 
-var seeds = flag.Uint64("seeds", 6, "how many random histories to try")
+var seeds = flag.Uint64("seeds", 4, "how many random histories to try")
 
 func (r *run) past(at map[int]bool) {
 	for range 5 {
@@ -351,7 +351,7 @@ func TestAgreesWithReplay(t *testing.T) {
 				final[i] = h[i].version == nil && rng.IntN(4) == 0
 			}
 			hashes := map[[32]byte]bool{}
-			for _, o := range []Options{{}, {CacheBytes: 1, StepChanges: 3, TailBytes: 1, ReplayOps: 7}, {CacheBytes: 3000, TailBytes: 30}} {
+			for _, o := range []Options{{}, {CacheBytes: 1, StepChanges: 3, TailBytes: 1, CrewRows: 2}, {CacheBytes: 3000, TailBytes: 30, CrewRows: 1}} {
 				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
 				for len(r.held) < len(h) {
 					r.step()

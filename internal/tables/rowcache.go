@@ -31,6 +31,7 @@ type rowCache struct {
 	db         *db
 	young, old generation
 	dirty      int // bytes
+	writes     int // how many rows have been written out, ever
 }
 
 type generation struct {
@@ -50,8 +51,8 @@ func (r *cachedRow) bytes() int {
 	return overhead + len(r.key) + cap(r.state)
 }
 
-// get's result may be passed to put until the next trim.
-func (c *rowCache) get(key string) *cachedRow {
+// find returns a row if it is cached. It may be passed to put until the next trim.
+func (c *rowCache) find(key string) *cachedRow {
 	if r := c.young.rows[key]; r != nil {
 		return r
 	}
@@ -59,14 +60,26 @@ func (c *rowCache) get(key string) *cachedRow {
 	if r != nil {
 		delete(c.old.rows, key)
 		c.old.bytes -= r.bytes()
-	} else {
-		r = c.load(key)
+		c.add(r)
 	}
+	return r
+}
+
+// add caches a row that find lacked.
+func (c *rowCache) add(r *cachedRow) {
 	if c.young.rows == nil {
 		c.young.rows = map[string]*cachedRow{}
 	}
-	c.young.rows[key] = r
+	c.young.rows[r.key] = r
 	c.young.bytes += r.bytes()
+}
+
+func (c *rowCache) get(key string) *cachedRow {
+	r := c.find(key)
+	if r == nil {
+		r = loadRow(c.db, key)
+		c.add(r)
+	}
 	return r
 }
 
@@ -78,12 +91,12 @@ func (c *rowCache) peek(key string) []byte {
 	if r := c.old.rows[key]; r != nil {
 		return r.state
 	}
-	return c.load(key).state
+	return loadRow(c.db, key).state
 }
 
-func (c *rowCache) load(key string) *cachedRow {
+func loadRow(d *db, key string) *cachedRow {
 	r := &cachedRow{key: key}
-	c.db.each(getRow, func(s *sqlite3.Stmt) { r.id, r.state = s.ColumnInt64(0), s.ColumnBlob(1, nil) }, blobOf(key))
+	d.each(getRow, func(s *sqlite3.Stmt) { r.id, r.state = s.ColumnInt64(0), s.ColumnBlob(1, nil) }, blobOf(key))
 	return r
 }
 
@@ -139,6 +152,7 @@ func (c *rowCache) write(generations ...generation) {
 			c.db.exec(addKey, blobOf(r.key), op.Int(r.id))
 		}
 		r.dirty = false
+		c.writes++
 		c.dirty -= r.bytes()
 	}
 }

@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -40,14 +39,7 @@ type edit struct {
 type touch struct {
 	key         string
 	first, last int32
-}
-
-// scratch is memory that is reused from row to row.
-type scratch struct {
-	row                      merge.Row
-	items                    []merge.Item
-	key, before, after, args []op.Value
-	buf                      []byte
+	recheck     bool // a row that it points at has come or gone
 }
 
 // enqueue adds an operation to the current step.
@@ -70,7 +62,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 			t.index = map[string]int{}
 		}
 		key := string(f.buf)
-		t.index[key], t.touched = len(t.touched), append(t.touched, touch{key, n, n})
+		t.index[key], t.touched = len(t.touched), append(t.touched, touch{key: key, first: n, last: n})
 	}
 	f.stepBytes += o.bytes
 }
@@ -81,20 +73,14 @@ func (f *fold) stepFull() bool {
 
 // settle finishes the current step.
 func (f *fold) settle() {
+	defer f.crew.dismiss()
 	for _, t := range f.order {
 		if len(t.touched) == 0 {
 			continue
 		}
-		slices.SortFunc(t.touched, func(a, b touch) int {
-			if c := strings.Compare(a.key, b.key); c != 0 {
-				return c
-			}
-			return cmp.Compare(b.first, a.first) // keep the one with the edits
-		})
-		rows := slices.CompactFunc(t.touched, func(a, b touch) bool { return a.key == b.key })
-		if rows = f.visit(t, rows); len(rows) > 0 {
-			f.fetchWanted()
-			if len(f.visit(t, rows)) > 0 {
+		if again, wanted := f.visit(t, distinct(t.touched)); len(again) > 0 {
+			f.fetch(wanted)
+			if again, _ = f.visit(t, again); len(again) > 0 {
 				f.db.ok(fmt.Errorf("%w: a row of %s has a write that the log lacks", ErrDamaged, t.Name))
 			}
 		}
@@ -107,6 +93,20 @@ func (f *fold) settle() {
 	f.rows.trim(f.options.CacheBytes / 2)
 }
 
+// distinct sorts rows by key, and makes one touch of each row's.
+func distinct(rows []touch) []touch {
+	slices.SortFunc(rows, func(a, b touch) int { return strings.Compare(a.key, b.key) })
+	kept := rows[:1]
+	for _, r := range rows[1:] {
+		if last := &kept[len(kept)-1]; last.key == r.key {
+			last.first, last.recheck = max(last.first, r.first), true // only one has edits
+		} else {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
 // recycle empties a slice, and keeps its memory unless a burst made it large.
 func recycle[T any](s []T) []T {
 	if cap(s) > 8192 {
@@ -116,123 +116,78 @@ func recycle[T any](s []T) []T {
 	return s[:0]
 }
 
-// visit settles rows, and returns those that must first have f.wanted fetched.
-func (f *fold) visit(t *table, rows []touch) (unsettled []touch) {
-	for _, r := range rows {
-		if f.db.err != nil {
-			return nil
+// visit settles rows, but for those that must first have writes fetched.
+func (f *fold) visit(t *table, rows []touch) (again []touch, wanted []merge.Stamp) {
+	finish := func(o *outcome) {
+		if o.loaded {
+			f.rows.add(o.cached)
 		}
-		if !f.settleRow(t, r) {
-			unsettled = append(unsettled, r)
+		if len(o.wanted) > 0 {
+			again, wanted = append(again, o.touch), append(wanted, o.wanted...)
+		} else {
+			f.commit(t, o)
 		}
+	}
+	for len(rows) > 0 && f.db.err == nil {
+		n := f.crew.merge(f, t, rows, finish)
+		if n == 0 {
+			f.outcome.touch, f.outcome.cached = rows[0], f.rows.find(rows[0].key)
+			if n = 1; f.own.merge(t, &f.outcome) {
+				finish(&f.outcome)
+			}
+		}
+		rows = rows[n:]
 		f.rows.trim(2 * f.options.CacheBytes)
 	}
-	return unsettled
+	return again, wanted
 }
 
-// settleRow makes a row's edits and shows the result. It changes nothing, and
-// returns false, if it needs a value from the log.
-func (f *fold) settleRow(t *table, r touch) bool {
-	cached, row := f.rows.get(r.key), &f.row
-	f.db.ok(asDamage(row.Decode(cached.state)))
-	f.key = f.key[:0]
-	if r.first != 0 {
-		f.key = append(f.key, f.edits[r.first-1].change.Key...)
-	} else {
-		f.key = decodeKey(f.key, append(f.buf[:0], r.key...))
-	}
-	if row.Shown {
-		f.before = t.values(f.before, f.key, row)
-	}
-	wanted := len(f.wanted)
-	for n := r.first; n != 0; n = f.edits[n-1].next {
-		f.edit(row, &f.edits[n-1])
-	}
-	if !f.db.ok(asDamage(row.Resolve(&f.archive, f))) || len(f.wanted) > wanted {
-		return false
-	}
-	showed := row.Shown
-	if row.Shown = row.Exists(); row.Shown {
-		f.after = t.values(f.after, f.key, row)
-		row.Shown = f.parentsShow(t, r.key)
-	}
-	if r.first == 0 && showed == row.Shown {
-		return true
-	}
-	f.show(t, r.key, showed, row.Shown)
-	f.db.ok(row.Spill(&f.archive, f.options.TailBytes))
-	f.buf = row.Append(f.buf[:0])
-	f.rows.put(cached, f.buf)
-	return true
-}
-
-func (f *fold) edit(row *merge.Row, e *edit) {
-	f.items = appendItems(f.items[:0], e.change, e.slots)
-	if e.action&record != 0 {
-		row.Record(e.write, f.items)
-		f.db.ok(row.Spill(&f.archive, 5*f.options.TailBytes))
-	}
-	if e.action&apply != 0 {
-		row.Apply(e.write, f.items, f)
-	}
-	if e.action&cancel != 0 {
-		row.Cancel(e.write, f.items, f)
-	}
-}
-
-func appendItems(items []merge.Item, c *op.Change, slots []int) []merge.Item {
-	switch c.Verb {
-	case op.Insert:
-		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Present})
-	case op.Delete:
-		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Absent})
-	}
-	for _, s := range c.Sets {
-		items = append(items, merge.Item{Slot: slots[s.Column], Add: s.Add, Value: s.Value})
-	}
-	return items
-}
-
-// show brings the app's table and the hash from f.before to f.after.
-func (f *fold) show(t *table, key string, showed, shows bool) {
+// commit stores an outcome, and brings the app's table and the hash into line.
+func (f *fold) commit(t *table, o *outcome) {
+	sameParents := o.showed && !o.recheck && o.changed&t.foreign == 0
+	shows := o.exists && (sameParents || f.parentsShow(t, o))
 	switch {
-	case showed && shows:
-		f.update(t)
-	case showed:
-		f.db.exec(deleteRow{t}, f.key...)
-		f.hash.note(t, f.before, false)
+	case o.showed && shows:
+		f.update(t, o)
+	case o.showed:
+		f.db.exec(deleteRow{t}, o.primary...)
+		f.hash.note(o.was, false)
 		for _, child := range t.children {
-			child.recheckChildren(f.db, f.key)
+			child.recheckChildren(f.db, o.primary)
 		}
 	case shows:
-		f.db.exec(insertRow{t}, f.after...)
-		f.hash.note(t, f.after, true)
+		f.db.exec(insertRow{t}, o.values...)
+		f.hash.note(o.is, true)
 		if len(t.children) > 0 {
-			f.wake(key)
+			f.wake(o.key)
 		}
 	}
+	if o.first == 0 && o.showed == shows {
+		return
+	}
+	if o.tail > f.options.TailBytes {
+		row := f.own.decode(o.state)
+		f.db.ok(row.Spill(&f.own.archive))
+		o.state = row.Append(o.state[:0])
+	}
+	merge.SetShown(o.state, shows)
+	f.rows.put(o.cached, o.state)
 }
 
-func (f *fold) update(t *table) {
-	var changed columnMask
-	for _, c := range t.hashOrder {
-		if f.before[c] != f.after[c] {
-			changed |= maskOf(c)
-		}
-	}
-	if changed == 0 {
+func (f *fold) update(t *table, o *outcome) {
+	if o.changed == 0 {
 		return
 	}
 	f.args = f.args[:0]
 	for _, c := range t.hashOrder {
-		if changed&maskOf(c) != 0 {
-			f.args = append(f.args, f.after[c])
+		if o.changed&maskOf(c) != 0 {
+			f.args = append(f.args, o.values[c])
 		}
 	}
-	f.args = append(f.args, f.key...)
-	f.db.exec(updateRow{t, changed}, f.args...)
-	f.hash.note(t, f.before, false)
-	f.hash.note(t, f.after, true)
+	f.args = append(f.args, o.primary...)
+	f.db.exec(updateRow{t, o.changed}, f.args...)
+	f.hash.note(o.was, false)
+	f.hash.note(o.is, true)
 }
 
 // Children that show are found through the app's table. Every row that exists
@@ -244,20 +199,20 @@ const (
 	deleteWaiting literal = `DELETE FROM _tw_waiting WHERE parent = ?`
 )
 
-// parentsShow reports whether every row that f.after points at shows. If not,
-// the row waits for one that does not.
-func (f *fold) parentsShow(t *table, key string) bool {
+// parentsShow reports whether every row that a row points at shows. If not,
+// it waits for one that does not.
+func (f *fold) parentsShow(t *table, o *outcome) bool {
 	for i, fk := range t.ForeignKeys {
 		f.args = f.args[:0]
 		for _, c := range fk.Columns {
-			f.args = append(f.args, f.after[c])
+			f.args = append(f.args, o.values[c])
 		}
 		if slices.Contains(f.args, op.Value{}) {
 			continue
 		}
 		f.buf = t.parents[i].layout.appendKey(f.buf[:0], f.args)
 		if parent := f.rows.get(string(f.buf)); !merge.Shown(parent.state) {
-			f.db.exec(addWaiting, blobOf(parent.key), blobOf(key))
+			f.db.exec(addWaiting, blobOf(parent.key), blobOf(o.key))
 			return false
 		}
 	}

@@ -71,8 +71,8 @@ func (t *Tables) latest(id schema.TableID, key []op.Value) (k stampKey, time int
 	f := t.fold
 	k = stampKey{id, string(new(layout).appendKey(nil, key))}
 	if l := f.layoutOf(id); l != nil {
-		f.db.ok(asDamage(f.row.Decode(f.rows.peek(string(l.appendKey(nil, key))))))
-		time, held = f.row.Latest(), f.row.Written()
+		row := f.own.decode(f.rows.peek(string(l.appendKey(nil, key))))
+		time, held = row.Latest(), row.Written()
 	}
 	return k, time, held
 }

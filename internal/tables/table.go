@@ -19,8 +19,9 @@ import (
 type table struct {
 	*schema.Table
 	layout    *layout
-	slots     []int // by column; unused in the key
-	hashOrder []int // the columns outside the key, by id
+	slots     []int      // by column; unused in the key
+	hashOrder []int      // the columns outside the key, by id
+	foreign   columnMask // the columns of its foreign keys
 	parents   []*table
 	children  []reference
 
@@ -119,7 +120,7 @@ func (q selectChildren) sql() string {
 }
 
 // recheck has the current step look again at whether a row shows.
-func (t *table) recheck(key string) { t.touched = append(t.touched, touch{key: key}) }
+func (t *table) recheck(key string) { t.touched = append(t.touched, touch{key: key, recheck: true}) }
 
 // recheckChildren is recheck for every row that shows and points at a parent.
 func (r reference) recheckChildren(d *db, parentKey []op.Value) {

@@ -46,7 +46,7 @@ type Options struct {
 	CacheBytes  int
 	StepChanges int
 	TailBytes   int
-	ReplayOps   int
+	CrewRows    int // the fewest rows of a table that are merged on several goroutines
 }
 
 func (o Options) withDefaults() Options {
@@ -54,7 +54,7 @@ func (o Options) withDefaults() Options {
 		CacheBytes:  cmp.Or(o.CacheBytes, limit.TableCacheBytes),
 		StepChanges: cmp.Or(o.StepChanges, limit.TableStepChanges),
 		TailBytes:   cmp.Or(o.TailBytes, limit.TableTailBytes),
-		ReplayOps:   cmp.Or(o.ReplayOps, limit.TableReplayOps),
+		CrewRows:    cmp.Or(o.CrewRows, limit.TableCrewRows),
 	}
 }
 
@@ -176,13 +176,15 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 	if fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len {
 		fresh = ledger.Batch{From: v.Len}
 	}
+	t.summonCrew()
+	defer f.crew.dismiss()
 	t.transact(func() {
 		if v.Catalog != nil {
 			f.adopt(v.Catalog)
 		}
 		showAuthority(f.db, since, v)
 		f.flip(v.Cancelled, cancelled, revived)
-		for most := Pos(f.options.ReplayOps); fresh.From-f.position > most && f.db.err == nil; {
+		for most := Pos(f.options.StepChanges); fresh.From-f.position > most && f.db.err == nil; {
 			f.replay(ctx, f.position+most)
 			t.checkpointMidway()
 		}
@@ -221,15 +223,25 @@ func (t *Tables) commit() {
 	}
 }
 
+// summonCrew lets the next step use several cores. All must be committed.
+func (t *Tables) summonCrew() {
+	if f := t.fold; f.db.err == nil {
+		f.crew.summon(t.store.Publish(), f.rows.writes)
+	}
+}
+
+// checkpointMidway bounds the memory of a long replay. What it publishes is
+// given to no reader.
 func (t *Tables) checkpointMidway() {
 	f := t.fold
 	f.settle()
 	f.flush()
 	if t.commit(); f.db.err == nil {
 		snap := t.store.Publish()
-		_ = t.store.Checkpoint(snap) // it only saves work after a crash
+		_ = t.store.Checkpoint(snap) // if this fails, go on in memory
 		snap.Release()
 	}
+	t.summonCrew()
 	f.db.exec(literal(`BEGIN`))
 }
 

@@ -231,7 +231,7 @@ func TestDamageIsNeverShown(t *testing.T) {
 
 func TestGoesOnWithAFullDisk(t *testing.T) {
 	r := founded(t, stockSchema)
-	r.options = Options{CacheBytes: 1, ReplayOps: 1}
+	r.options = Options{CacheBytes: 1, StepChanges: 1}
 	fs := disktest.New()
 	fs.SetLimit(1)
 	r.reopen(fs)

@@ -62,12 +62,13 @@ func (s *State) Audit(ctx context.Context) error {
 	conn.SetInterrupt(ctx)
 	var hash rowHash
 	var values []op.Value
+	var buf []byte
 	for _, st := range s.Catalog.Tables {
 		t := &table{Table: st, hashOrder: columnsByID(st)}
 		d.guard(func() {
 			d.scan("SELECT * FROM "+sqlbox.Quote(t.Name), func(row *sqlite3.Stmt) {
 				values = readColumns(values[:0], row)
-				hash.note(t, values, true)
+				hash.note(t.element(values, &buf), true)
 			})
 		})
 	}

@@ -1,0 +1,142 @@
+package tables
+
+import (
+	"fmt"
+
+	"tidewatch.example/tidewatch/internal/lthash"
+	"tidewatch.example/tidewatch/internal/merge"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+// An outcome is what a step's edits make of one row. Working it out changes
+// nothing, so it can be done on any core; fold.commit does the rest.
+type outcome struct {
+	touch
+	cached *cachedRow
+	loaded bool          // cached came from SQLite, and is not in the cache yet
+	wanted []merge.Stamp // if any, the rest is void: fetch these and try again
+
+	showed, exists  bool
+	primary, values []op.Value // values only if it exists
+	changed         columnMask // if it showed and exists
+	was, is         lthash.Element
+	state           []byte
+	tail            int
+}
+
+// A merger works out outcomes. It only reads its fold, and is its rows' merge.Log.
+type merger struct {
+	fold    *fold
+	db      *db
+	archive archive
+
+	row    merge.Row
+	items  []merge.Item
+	before []op.Value
+	wanted []merge.Stamp
+	buf    []byte
+}
+
+func newMerger(f *fold, d *db) *merger { return &merger{fold: f, db: d, archive: archive{db: d}} }
+
+// decode's result is good until the next call.
+func (m *merger) decode(state []byte) *merge.Row {
+	m.db.ok(asDamage(m.row.Decode(state)))
+	return &m.row
+}
+
+// merge fills in an outcome that has its touch, and its row if that is cached.
+// It returns false after an error.
+func (m *merger) merge(t *table, o *outcome) bool {
+	if o.loaded = o.cached == nil; o.loaded {
+		o.cached = loadRow(m.db, o.key)
+	}
+	row, edits := m.decode(o.cached.state), m.fold.edits
+	if o.first != 0 {
+		o.primary = append(o.primary[:0], edits[o.first-1].change.Key...)
+	} else {
+		o.primary = decodeKey(o.primary[:0], []byte(o.key))
+	}
+	if o.showed = row.Shown; o.showed {
+		m.before = t.values(m.before, o.primary, row)
+	}
+	for n := o.first; n != 0; n = edits[n-1].next {
+		m.edit(row, &edits[n-1])
+	}
+	m.db.ok(asDamage(row.Resolve(&m.archive, m)))
+	if o.wanted, m.wanted = m.wanted, nil; o.wanted == nil {
+		m.describe(t, o, row)
+	}
+	return m.db.err == nil
+}
+
+func (m *merger) describe(t *table, o *outcome, row *merge.Row) {
+	o.state, o.tail, o.changed = row.Append(o.state[:0]), row.Tail(), 0
+	if o.exists = row.Exists(); o.exists {
+		o.values = t.values(o.values, o.primary, row)
+	}
+	if o.showed && o.exists {
+		for _, c := range t.hashOrder {
+			if m.before[c] != o.values[c] {
+				o.changed |= maskOf(c)
+			}
+		}
+	}
+	if o.showed {
+		o.was = t.element(m.before, &m.buf)
+	}
+	if o.exists && (!o.showed || o.changed != 0) {
+		o.is = t.element(o.values, &m.buf)
+	}
+}
+
+func (m *merger) edit(row *merge.Row, e *edit) {
+	m.items = appendItems(m.items[:0], e.change, e.slots)
+	if e.action&record != 0 {
+		row.Record(e.write, m.items)
+	}
+	if e.action&apply != 0 {
+		row.Apply(e.write, m.items, m)
+	}
+	if e.action&cancel != 0 {
+		row.Cancel(e.write, m.items, m)
+	}
+}
+
+func appendItems(items []merge.Item, c *op.Change, slots []int) []merge.Item {
+	switch c.Verb {
+	case op.Insert:
+		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Present})
+	case op.Delete:
+		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Absent})
+	}
+	for _, s := range c.Sets {
+		items = append(items, merge.Item{Slot: slots[s.Column], Add: s.Add, Value: s.Value})
+	}
+	return items
+}
+
+func (m *merger) ID(p Pos) op.ID { return m.fold.log.ID(p) }
+
+func (m *merger) Live(p Pos) bool {
+	if p <= m.fold.flipped {
+		return !m.fold.next.Has(p)
+	}
+	return !m.fold.cancelled.Has(p)
+}
+
+// Value only notes a write that has not been fetched. Reading it at once would
+// decode an operation of 10,000 changes once for each of them.
+func (m *merger) Value(write merge.Stamp, slot int) (op.Value, error) {
+	items, ok := m.fold.fetched[write]
+	if !ok {
+		m.wanted = append(m.wanted, write)
+		return op.Value{}, nil
+	}
+	for _, it := range items {
+		if it.Slot == slot {
+			return it.Value, nil
+		}
+	}
+	return op.Value{}, fmt.Errorf("%w: operation %d lacks a write that a row's history has", ErrDamaged, write.Pos)
+}
