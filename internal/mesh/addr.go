@@ -128,16 +128,22 @@ func (a *Addr) UnmarshalText(s []byte) (err error) {
 	return err
 }
 
-// spell writes a plain TCP address as HOST:PORT, and any other as a multiaddr.
+// spell writes HOST:PORT where that says the same as the multiaddr.
 func spell(at ma.Multiaddr) string {
 	if tcpPattern.Matches(at) {
-		return net.JoinHostPort(at[0].Value(), at[1].Value())
+		short := net.JoinHostPort(at[0].Value(), at[1].Value())
+		if long, _ := spellMultiaddr(short); long == at.String() {
+			return short
+		}
 	}
 	return at.String()
 }
 
 // ipOf is the address that packets for at go to: for a circuit, the relay's.
 func ipOf(at ma.Multiaddr) netip.Addr {
+	if len(at) == 0 {
+		return netip.Addr{}
+	}
 	ip, _ := manet.ToIP(at)
 	addr, _ := netip.AddrFromSlice(ip)
 	return addr.Unmap()

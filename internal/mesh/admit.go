@@ -116,8 +116,7 @@ func (m *Mesh) makeRoom(l *Link, described map[op.Key]peering.Peer) bool {
 	}
 	ok, evict := room.Admit(l.opened, peers, described[l.Peer()])
 	if evict >= 0 {
-		links[evict].sendNote([]byte{noteFull})
-		links[evict].Close(errSurplus)
+		links[evict].dismiss()
 	}
 	return ok
 }
@@ -145,11 +144,12 @@ func (m *Mesh) run(l, previous *Link) {
 
 	m.log.Debug("link down", "peer", l.Peer().Short(), "addr", l.Addr(), "reason", l.Err())
 	m.handler.Disconnected(l)
+	m.discovery.unlinked(l)
 	m.mu.Lock()
 	if m.links[l.Peer()] == l {
 		delete(m.links, l.Peer())
 	}
 	m.mu.Unlock()
 	close(l.done)
-	m.discovery.unlinked(l)
+	m.discovery.wake()
 }

@@ -56,6 +56,7 @@ type Link struct {
 	handling atomic.Bool  // in Handler.Received, so not listening
 	closing  atomic.Bool
 	useless  atomic.Bool
+	exchangeState
 
 	mu      sync.Mutex
 	queue   []message
@@ -260,13 +261,10 @@ func (l *Link) read() error {
 			l.handling.Store(true)
 			l.mesh.handler.Received(l, body)
 			l.handling.Store(false)
-		case len(body) > 0:
+		default:
 			if err := l.mesh.noted(l, body); err != nil {
 				return err
 			}
-		case l.unsent.Load() >= beatTicks-1:
-			// Our own beat is nearly due. Sent now, it carries the ACK for theirs.
-			l.sendNote(nil)
 		}
 	}
 }
@@ -280,6 +278,14 @@ func (r linkReader) Read(b []byte) (int, error) {
 	r.l.in.Add(uint64(n))
 	r.l.unheard.Store(0)
 	return n, err
+}
+
+// answerBeat sends our own beat early if it is nearly due, so that it carries
+// the ACK for theirs.
+func (l *Link) answerBeat() {
+	if l.unsent.Load() >= beatTicks-1 {
+		l.sendNote(nil)
+	}
 }
 
 // tick keeps the heartbeat. A beat is data, so TCP retries it and gives up on

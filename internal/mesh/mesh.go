@@ -130,7 +130,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 		m.add(a)
 	}
 	if m.discovery != nil {
-		m.spawn(m.discovery.run)
+		m.discovery.start()
 	}
 	return m, nil
 }
@@ -173,13 +173,18 @@ func (m *Mesh) spawn(f func()) bool {
 	return !m.closed
 }
 
+func (m *Mesh) isClosed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.closed
+}
+
 // beat is the one timer of an idle mesh.
 func (m *Mesh) beat() {
 	for sleep(m.ctx, tickTime) {
 		for _, l := range m.Links() {
 			l.tick()
 		}
-		m.discovery.wake()
 	}
 }
 
@@ -223,6 +228,13 @@ func (m *Mesh) Links() []*Link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.openLinks()
+}
+
+// allLinks includes those that are closing.
+func (m *Mesh) allLinks() []*Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.links))
 }
 
 // openLinks needs m.mu.

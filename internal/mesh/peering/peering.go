@@ -21,6 +21,9 @@ const (
 	Inbound = 18 // links that others make
 )
 
+// Regained is the source of a lost peer that was dialled only because it was lost.
+const Regained = "\x00regained"
+
 // strangerGrace is how long a stranger keeps its slot against other strangers:
 // enough to show a grant that has not reached us.
 const strangerGrace = 3 * time.Second
@@ -33,7 +36,7 @@ type Peer struct {
 	Outbound bool
 	Given    bool   // by the user, so never dropped
 	Useless  bool   // says the sync protocol
-	Source   string // the bucket that it was chosen from
+	Source   string // the bucket that it was chosen from, or Regained
 	Since    time.Time
 }
 
