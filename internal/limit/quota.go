@@ -1,5 +1,7 @@
 package limit
 
+import "time"
+
 // Verification.
 const (
 	// CachedKeys is how many decompressed public keys a verifier keeps, at 1.5 KB each.
@@ -69,4 +71,51 @@ const (
 	TableCrewRows = 256
 	// TableStatements is how many prepared statements are kept.
 	TableStatements = 512
+)
+
+// Clients of a running replica.
+const (
+	RequestBytes   = 8 << 20          // the JSON body of a call
+	RequestIDs     = 1 << 16          // how many are remembered, at 64 bytes on disk and about 150 in memory
+	QueuedWrites   = 4096             // waiting for their turn
+	GroupWrites    = 256              // sharing one fsync
+	Streams        = 4096             // live queries and change streams
+	ChangeBatch    = 1024             // changes in one batch of a stream
+	Listed         = 1000             // entries in any list of a report
+	RowWrites      = 1000             // in a row's history
+	SearchedOps    = 1 << 20          // looked at for one page of the log
+	StatementTime  = 10 * time.Second // one query, or one transaction's SQL
+	PastViewTime   = time.Minute      // building a past view's tables
+	AfterWait      = 10 * time.Second // for the operations named in "after"
+	ClientStall    = 30 * time.Second // a client that stops reading a stream, or sending a file
+	LockWait       = 2 * time.Second  // for another process to let go of the folder
+	ProgressGap    = 250 * time.Millisecond
+	QuickWriteTime = 25 * time.Millisecond // how long writes' SQL may hold up syncing
+
+	ImportBatchOps     = 4096
+	ImportBatchBytes   = 8 << 20
+	ImportWaitingBytes = 64 << 20 // operations that came before a parent
+)
+
+// The step loop, and upkeep.
+const (
+	InboxLinkBytes     = 512 << 10 // queued from one link before its reader blocks
+	InboxWakeBytes     = 64 << 10  // queued from all before a step is taken early
+	InboxFrameOverhead = 64        // what a frame is charged besides its length
+	InlineShowOps      = 512       // a larger batch is shown on another goroutine
+
+	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
+	CatchUpProgress = 100              // operations in that time that are more than a trickle
+	AwaitedPeers    = 256              // peers whose progress is tracked, or that are remembered
+	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
+
+	CheckpointBytes = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
+	CheckpointGap   = 20 * time.Second // on average, while the tables change
+	ScrubOps        = 16384            // checked at once
+	ScrubGap        = 10 * time.Second // between those
+	ScrubRest       = 24 * time.Hour   // between passes over the whole log
+
+	BanTime    = 30 * time.Second       // for a peer that misbehaved
+	FailureGap = 200 * time.Millisecond // from a failed save to the next step
+	RestartGap = time.Second            // between repairs
 )

@@ -92,8 +92,7 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	case !l.outbound && (old == nil || old.outbound) && !m.makeRoom(l, groups):
 		return nil, errFull
 	}
-	m.lastID++
-	l.id = m.lastID
+	l.id = lastLinkID.Add(1)
 	previous := m.links[p.peer]
 	m.links[p.peer] = l
 	m.running.Go(func() { m.run(l, previous) })

@@ -78,7 +78,10 @@ func (m message) appendHeader(b []byte) []byte {
 	return wire.AppendInt(b, len(m.body))
 }
 
-// ID tells this link from every other that the mesh has had.
+// lastLinkID is shared, as a replica that pauses and resumes has one mesh after another.
+var lastLinkID atomic.Uint64
+
+// ID tells this link from every other that the process has had.
 func (l *Link) ID() uint64 { return l.id }
 
 // Peer is the key that the other end proved it holds.

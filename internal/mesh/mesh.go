@@ -95,7 +95,6 @@ type Mesh struct {
 
 	mu      sync.Mutex
 	closed  bool
-	lastID  uint64
 	links   map[op.Key]*Link // until the handler has heard that it ended
 	claimed map[op.Key]bool  // keys that a dial of ours is about to link to
 	given   map[Addr]*givenPeer

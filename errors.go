@@ -1,0 +1,118 @@
+package tidewatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/schema"
+	"tidewatch.example/tidewatch/internal/sqlbox"
+)
+
+// A Code is a kind of failure, under the name that the HTTP API gives it. Test
+// for one with errors.Is.
+type Code string
+
+func (c Code) Error() string { return string(c) }
+
+// A write that fails with one of these has saved nothing.
+const (
+	ErrSyntax       Code = "syntax"       // the SQL or the schema does not compile
+	ErrBadRequest   Code = "bad_request"  // an argument makes no sense
+	ErrUnauthorized Code = "unauthorized" // over HTTP, a wrong token
+	ErrForbidden    Code = "forbidden"    // this device's grants do not allow it
+	ErrNotFound     Code = "not_found"    // no such operation, key or table here
+	ErrConstraint   Code = "constraint"   // a row breaks the schema
+	ErrTooLarge     Code = "too_large"    // beyond a size limit
+	ErrCatchingUp   Code = "catching_up"  // the replica lacks what its peers have; try again
+	ErrOverloaded   Code = "overloaded"   // too much is queued; try again
+	ErrTimeout      Code = "timeout"      // the context ended, or the SQL ran too long
+	ErrClosed       Code = "closed"       // the DB is closed
+	ErrLocked       Code = "locked"       // another process has the folder open
+)
+
+// A write that fails with one of these is not saved, but what reached the disk
+// may turn up after a crash. Retry it with the same request id.
+const (
+	ErrDiskFull Code = "disk_full"
+	ErrInternal Code = "internal" // anything else, such as an I/O error
+)
+
+// An Error is what every call in this package fails with.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+
+	cause error
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is matches the error's Code.
+func (e *Error) Is(target error) bool { return target == e.Code }
+
+// Unwrap returns the cause, such as context.Canceled, if there is one.
+func (e *Error) Unwrap() error { return e.cause }
+
+func errorf(code Code, format string, args ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// codes is searched in order, as an error may wrap several.
+var codes = []struct {
+	cause error
+	code  Code
+}{
+	{node.ErrStopped, ErrCatchingUp}, // it is being repaired; DB.wrap knows if it is closed
+	{node.ErrCatchingUp, ErrCatchingUp},
+	{node.ErrOverloaded, ErrOverloaded},
+	{sqlbox.ErrBusy, ErrOverloaded},
+	{replica.ErrSchemaChanged, ErrOverloaded},
+	{context.DeadlineExceeded, ErrTimeout},
+	{context.Canceled, ErrTimeout},
+	{disk.ErrLocked, ErrLocked},
+	{sqlbox.ErrSyntax, ErrSyntax},
+	{schema.ErrForbidden, ErrForbidden},
+	{op.ErrTooLarge, ErrTooLarge},
+	{schema.ErrConstraint, ErrConstraint},
+	{replica.ErrNotFound, ErrNotFound},
+	{replica.ErrBadRequest, ErrBadRequest},
+	{op.ErrMalformed, ErrBadRequest},
+	{op.ErrSignature, ErrBadRequest},
+	{ledger.ErrInvalid, ErrBadRequest},
+}
+
+func codeOf(err error) Code {
+	if disk.IsFull(err) {
+		return ErrDiskFull
+	}
+	if _, ok := errors.AsType[*schema.Error](err); ok {
+		return ErrSyntax
+	}
+	for _, c := range codes {
+		if errors.Is(err, c.cause) {
+			return c.code
+		}
+	}
+	return ErrInternal
+}
+
+// wrap gives an internal error its code.
+func wrap(err error) error {
+	if _, coded := err.(*Error); coded || err == nil {
+		return err
+	}
+	return &Error{codeOf(err), err.Error(), err}
+}
+
+func (db *DB) wrap(err error) error {
+	if err != nil && errors.Is(err, node.ErrStopped) && db.life.Err() != nil {
+		return errorf(ErrClosed, "the database is closed")
+	}
+	return wrap(err)
+}

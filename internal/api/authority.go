@@ -1,0 +1,182 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// actionOptions is what every call that makes an Action also takes.
+type actionOptions struct {
+	DryRun    bool   `json:"dry_run"`
+	After     opList `json:"after"`
+	RequestID string `json:"request_id"`
+}
+
+// dryRun is an Effect, shaped like the answer to a write that wrote nothing.
+type dryRun struct {
+	Op     *tidewatch.ID `json:"op"`
+	DryRun bool          `json:"dry_run"`
+	tidewatch.Effect
+}
+
+type written struct {
+	Op *tidewatch.ID `json:"op"`
+}
+
+func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ any, err error) {
+	if a.After, err = s.findOps(o.After); err != nil {
+		return nil, err
+	}
+	if o.DryRun {
+		effect, err := s.db.DryRun(r.Context(), a)
+		return dryRun{nil, true, effect}, err
+	}
+	a.RequestID = o.RequestID
+	result, err := s.db.Do(r.Context(), a)
+	return written{result.Op}, err
+}
+
+type grant struct {
+	Key   string `json:"key"`
+	Role  string `json:"role"`
+	Scope string `json:"scope"`
+}
+
+type grantRequest struct {
+	grant
+	Grants []grant `json:"grants"`
+	actionOptions
+}
+
+func (s *server) resolveGrants(in []grant) ([]tidewatch.Grant, error) {
+	var grants []tidewatch.Grant
+	for _, g := range in {
+		if g.Key == "" || g.Role == "" || g.Scope == "" {
+			return nil, badRequest(`a grant needs "key", "role" and "scope"`)
+		}
+		key, err := s.db.FindKey(g.Key)
+		if err != nil {
+			return nil, err
+		}
+		grants = append(grants, tidewatch.Grant{Key: key, Role: g.Role, Scope: g.Scope})
+	}
+	return grants, nil
+}
+
+func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
+	if in.grant != (grant{}) || len(in.Grants) == 0 {
+		in.Grants = append(in.Grants, in.grant)
+	}
+	grants, err := s.resolveGrants(in.Grants)
+	if err != nil {
+		return nil, err
+	}
+	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
+}
+
+type revocation struct {
+	Key         string    `json:"key"`
+	KeepThrough opList    `json:"keep_through"`
+	KeepNone    bool      `json:"keep_none"`
+	Since       time.Time `json:"since"`
+}
+
+type revokeRequest struct {
+	revocation
+	actionOptions
+}
+
+func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error) {
+	if in.KeepThrough != nil && len(in.KeepThrough) == 0 && !in.KeepNone {
+		return nil, badRequest(`"keep_through" names no operation; to keep nothing, give "keep_none": true`)
+	}
+	key, err := s.db.FindKey(in.Key)
+	if err != nil {
+		return nil, err
+	}
+	through, err := s.findOps(in.KeepThrough)
+	return &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, Since: in.Since}, err
+}
+
+func (s *server) revoke(r *http.Request, in revokeRequest) (any, error) {
+	revocation, err := s.resolveRevocation(in.revocation)
+	if err != nil {
+		return nil, err
+	}
+	return s.act(r, tidewatch.Action{Revoke: revocation}, in.actionOptions)
+}
+
+func (s *server) withdraw(r *http.Request) (any, error) {
+	id, err := s.db.FindOp(r.PathValue("op"))
+	if err != nil {
+		return nil, err
+	}
+	query := r.URL.Query()
+	o := actionOptions{RequestID: query.Get("request_id")}
+	if query.Has("dry_run") {
+		if o.DryRun, err = strconv.ParseBool(query.Get("dry_run")); err != nil {
+			return nil, badRequest("dry_run is true or false")
+		}
+	}
+	return s.act(r, tidewatch.Action{Withdraw: &id}, o)
+}
+
+type schemaText struct {
+	Schema string `json:"schema"`
+}
+
+func (s *server) schema(r *http.Request) (any, error) {
+	text, err := s.db.Schema(r.Context())
+	return schemaText{text}, err
+}
+
+type migrateRequest struct {
+	schemaText
+	actionOptions
+}
+
+func (s *server) migrate(r *http.Request, in migrateRequest) (any, error) {
+	if in.Schema == "" {
+		return nil, badRequest(`give the whole new schema as "schema"`)
+	}
+	return s.act(r, tidewatch.Action{Schema: in.Schema}, in.actionOptions)
+}
+
+type proposeRequest struct {
+	Grants   []grant     `json:"grants"`
+	Revoke   *revocation `json:"revoke"`
+	Withdraw string      `json:"withdraw"`
+	Schema   string      `json:"schema"`
+}
+
+func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) {
+	a := tidewatch.Action{Schema: in.Schema}
+	if a.Grants, err = s.resolveGrants(in.Grants); err != nil {
+		return nil, err
+	}
+	if in.Revoke != nil {
+		if a.Revoke, err = s.resolveRevocation(*in.Revoke); err != nil {
+			return nil, err
+		}
+	}
+	if in.Withdraw != "" {
+		id, err := s.db.FindOp(in.Withdraw)
+		if err != nil {
+			return nil, err
+		}
+		a.Withdraw = &id
+	}
+	return s.db.Propose(r.Context(), a)
+}
+
+type submitRequest struct {
+	File []byte `json:"file"`
+}
+
+func (s *server) submit(r *http.Request, in submitRequest) (any, error) {
+	result, err := s.db.Submit(r.Context(), in.File)
+	return written{result.Op}, err
+}

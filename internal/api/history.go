@@ -1,0 +1,136 @@
+package api
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/limit"
+)
+
+func (s *server) op(r *http.Request) (any, error) {
+	id, err := s.db.FindOp(r.PathValue("op"))
+	if err != nil {
+		return nil, err
+	}
+	return s.db.Op(r.Context(), id)
+}
+
+func (s *server) explain(r *http.Request) (any, error) {
+	id, err := s.db.FindOp(r.PathValue("op"))
+	if err != nil {
+		return nil, err
+	}
+	return s.db.Explain(r.Context(), id)
+}
+
+// rowKey reads a primary key from the URL's query, as a JSON list.
+func rowKey(r *http.Request) (key []tidewatch.Value, err error) {
+	if text := r.URL.Query().Get("row"); text != "" && json.Unmarshal([]byte(text), &key) != nil {
+		err = badRequest(`row is the primary key as a JSON list, such as ["north", 7]`)
+	}
+	return key, err
+}
+
+func (s *server) log(r *http.Request) (_ any, err error) {
+	query := r.URL.Query()
+	f := tidewatch.LogFilter{Table: query.Get("table"), Status: tidewatch.OpStatus(query.Get("status"))}
+	if f.Row, err = rowKey(r); err != nil {
+		return nil, err
+	}
+	if f.Before, err = number(r, "before", 0); err != nil {
+		return nil, err
+	}
+	if f.Limit, err = number(r, "limit", 0); err != nil {
+		return nil, err
+	}
+	if query.Has("author") {
+		author, err := s.db.FindKey(query.Get("author"))
+		if err != nil {
+			return nil, err
+		}
+		f.Author = &author
+	}
+	return s.db.Log(r.Context(), f)
+}
+
+// A History is the answer of GET /v1/history.
+type History struct {
+	Writes []tidewatch.RowWrite `json:"writes"`
+}
+
+func (s *server) history(r *http.Request) (any, error) {
+	key, err := rowKey(r)
+	if err != nil {
+		return nil, err
+	}
+	args := make([]any, len(key))
+	for i, v := range key {
+		args[i] = v
+	}
+	writes, err := s.db.History(r.Context(), r.URL.Query().Get("table"), args...)
+	return History{writes}, err
+}
+
+func (s *server) holdings(*http.Request) (any, error) { return s.db.Holdings() }
+
+func (s *server) export(w http.ResponseWriter, r *http.Request) error {
+	var except tidewatch.Holdings
+	if err := decode(w, r, &except); err != nil {
+		return err
+	}
+	out := newStream(w, "application/octet-stream")
+	err := s.db.Export(r.Context(), out, except)
+	if err != nil && out.begun {
+		s.Logger.Warn("an export broke off", "error", err)
+		panic(http.ErrAbortHandler) // so that the client cannot take the file for whole
+	}
+	return err
+}
+
+// A JobLine is one line of a long job's answer. The last has no Progress.
+type JobLine[Report any] struct {
+	Progress *tidewatch.Progress `json:"progress,omitempty"`
+	Result   *Report             `json:"result,omitempty"`
+	Error    *tidewatch.Error    `json:"error,omitempty"`
+}
+
+func runJob[Report any](out *stream, job func(func(tidewatch.Progress)) (Report, error)) error {
+	report, err := job(func(p tidewatch.Progress) { out.line(JobLine[Report]{Progress: &p}) })
+	last := JobLine[Report]{Result: &report}
+	if err != nil && !out.begun {
+		return err
+	} else if err != nil {
+		last.Error = failure(err).Error
+	}
+	out.line(last)
+	return nil
+}
+
+func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {
+	out := newStream(w, jsonLines)
+	out.control.EnableFullDuplex() // where it fails, it is on already
+	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.ImportReport, error) {
+		return s.db.Import(r.Context(), impatient{r.Body, out.control}, max(r.ContentLength, 0), progress)
+	})
+}
+
+// impatient is a body that fails if the client stops sending for long.
+type impatient struct {
+	body    io.Reader
+	control *http.ResponseController
+}
+
+func (r impatient) Read(b []byte) (int, error) {
+	r.control.SetReadDeadline(time.Now().Add(limit.ClientStall))
+	defer r.control.SetReadDeadline(time.Time{})
+	return r.body.Read(b)
+}
+
+func (s *server) verify(w http.ResponseWriter, r *http.Request) error {
+	return runJob(newStream(w, jsonLines), func(progress func(tidewatch.Progress)) (tidewatch.VerifyReport, error) {
+		return s.db.Verify(r.Context(), progress)
+	})
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"database/sql"
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"tidewatch.example/tidewatch"
+)
+
+// params is a statement's arguments: a list, or an object for named ones.
+type params []any
+
+func (p *params) UnmarshalJSON(b []byte) error {
+	if b[0] == '{' {
+		var named map[string]tidewatch.Value
+		err := json.Unmarshal(b, &named)
+		for name, v := range named {
+			*p = append(*p, sql.Named(strings.TrimLeft(name, ":@$"), v))
+		}
+		return err
+	}
+	var values []tidewatch.Value
+	err := json.Unmarshal(b, &values)
+	for _, v := range values {
+		*p = append(*p, v)
+	}
+	return err
+}
+
+// opList is ids of operations, or prefixes of them: one, or a list.
+type opList []string
+
+func (l *opList) UnmarshalJSON(b []byte) error {
+	if b[0] == '"' {
+		*l = make(opList, 1)
+		return json.Unmarshal(b, &(*l)[0])
+	}
+	return json.Unmarshal(b, (*[]string)(l))
+}
+
+func (s *server) findOps(prefixes opList) ([]tidewatch.ID, error) {
+	var ids []tidewatch.ID
+	for _, prefix := range prefixes {
+		id, err := s.db.FindOp(prefix)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
+
+type statement struct {
+	SQL    string `json:"sql"`
+	Params params `json:"params"`
+}
+
+type executeRequest struct {
+	Statements []statement `json:"statements"`
+	After      opList      `json:"after"`
+	RequestID  string      `json:"request_id"`
+}
+
+func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
+	if len(in.Statements) == 0 {
+		return nil, badRequest(`give "statements": [{"sql": "...", "params": [...]}]`)
+	}
+	after, err := s.findOps(in.After)
+	if err != nil {
+		return nil, err
+	}
+	t := tidewatch.Transaction{After: after, RequestID: in.RequestID}
+	for _, st := range in.Statements {
+		t.Statements = append(t.Statements, tidewatch.Statement{SQL: st.SQL, Args: st.Params})
+	}
+	return s.db.Write(r.Context(), t)
+}
+
+type queryRequest struct {
+	statement
+	After opList `json:"after"`
+	Stale bool   `json:"stale"`
+	At    opList `json:"at"`
+	From  opList `json:"from"`
+}
+
+func (s *server) resolveQuery(in queryRequest) (q tidewatch.Query, err error) {
+	if in.SQL == "" {
+		return q, badRequest(`give "sql": "SELECT ..."`)
+	}
+	q = tidewatch.Query{SQL: in.SQL, Args: in.Params, Stale: in.Stale}
+	if q.After, err = s.findOps(in.After); err != nil {
+		return q, err
+	}
+	if q.At, err = s.findOps(in.At); err != nil {
+		return q, err
+	}
+	q.From, err = s.findOps(in.From)
+	return q, err
+}
+
+func (s *server) query(r *http.Request, in queryRequest) (any, error) {
+	q, err := s.resolveQuery(in)
+	if err != nil {
+		return nil, err
+	}
+	return s.db.Read(r.Context(), q)
+}

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tidewatch.example/tidewatch"
+)
+
+func (s *server) status(*http.Request) (any, error) { return s.db.Status() }
+
+func (s *server) readyz(w http.ResponseWriter, _ *http.Request) error {
+	err := s.db.CatchingUp()
+	if err == nil {
+		writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
+	}
+	return err
+}
+
+type peerRequest struct {
+	Addr string `json:"addr"`
+}
+
+func (s *server) addPeer(_ *http.Request, in peerRequest) (any, error) {
+	return struct{}{}, s.db.AddPeer(in.Addr)
+}
+
+func (s *server) dropPeer(r *http.Request) (any, error) {
+	key, err := s.db.FindKey(r.PathValue("key"))
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.db.DropPeer(key)
+}
+
+func metricsHandler(db *tidewatch.DB) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{db}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
+}
+
+// collector describes nothing in advance, which Prometheus calls unchecked.
+type collector struct{ db *tidewatch.DB }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	for _, m := range c.db.Metrics() {
+		kind := prometheus.GaugeValue
+		if m.Counter {
+			kind = prometheus.CounterValue
+		}
+		var labels prometheus.Labels
+		if m.Label != "" {
+			labels = prometheus.Labels{"reason": m.Label}
+		}
+		desc := prometheus.NewDesc("tidewatch_"+m.Name, m.Help, nil, labels)
+		metric, err := prometheus.NewConstMetric(desc, kind, m.Value)
+		if err != nil {
+			metric = prometheus.NewInvalidMetric(desc, err)
+		}
+		out <- metric
+	}
+}

@@ -1,0 +1,148 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/limit"
+)
+
+const jsonLines = "application/x-ndjson"
+
+// A stream is an answer sent piece by piece. Until the first piece, a failure
+// can still be an ordinary error with its own status.
+type stream struct {
+	w           http.ResponseWriter
+	control     *http.ResponseController
+	contentType string
+	begun       bool
+}
+
+func newStream(w http.ResponseWriter, contentType string) *stream {
+	return &stream{w: w, control: http.NewResponseController(w), contentType: contentType}
+}
+
+// Write sends b at once. It fails if the client stops reading for long.
+func (s *stream) Write(b []byte) (int, error) {
+	if !s.begun {
+		s.begun = true
+		s.w.Header().Set("Content-Type", s.contentType)
+		s.w.Header().Set("Cache-Control", "no-store")
+	}
+	// Not every ResponseWriter has deadlines, and the connection may be reused.
+	s.control.SetWriteDeadline(time.Now().Add(limit.ClientStall))
+	defer s.control.SetWriteDeadline(time.Time{})
+	n, err := s.w.Write(b)
+	if err == nil {
+		err = s.control.Flush()
+	}
+	return n, err
+}
+
+// line sends v as one line of JSON.
+func (s *stream) line(v any) error { return json.NewEncoder(s).Encode(v) }
+
+// event sends v as a server-sent event.
+func (s *stream) event(name string, v any) error {
+	data, err := json.Marshal(v)
+	if err == nil {
+		_, err = fmt.Fprintf(s, "event: %s\ndata: %s\n\n", name, data)
+	}
+	return err
+}
+
+// fail ends the stream with err.
+func (s *stream) fail(err error) error {
+	switch {
+	case !s.begun:
+		return err
+	case s.contentType == jsonLines:
+		s.line(failure(err))
+	default:
+		s.event("error", failure(err))
+	}
+	return nil
+}
+
+type changeEvent struct {
+	Added    [][]tidewatch.Value `json:"added"`
+	Removed  [][]tidewatch.Value `json:"removed"`
+	Position int64               `json:"position"`
+}
+
+func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
+	var in queryRequest
+	if err := decode(w, r, &in); err != nil {
+		return err
+	}
+	q, err := s.resolveQuery(in)
+	if err != nil {
+		return err
+	}
+	out := newStream(w, "text/event-stream")
+	for u, err := range s.db.Subscribe(r.Context(), q) {
+		switch {
+		case err != nil:
+			return out.fail(err)
+		case u.Reset:
+			err = out.event("rows", u.Rows)
+		default:
+			err = out.event("change", changeEvent{u.Added, u.Removed, u.Position})
+		}
+		if err != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *server) changes(w http.ResponseWriter, r *http.Request) error {
+	after, err := number(r, "after", tidewatch.Now)
+	if err != nil {
+		return err
+	}
+	out := newStream(w, jsonLines)
+	var buf []byte
+	for batch, err := range s.db.Changes(r.Context(), after) {
+		if err != nil && out.begun {
+			break // every line is a change; the client learns why when it reconnects
+		} else if err != nil {
+			return err
+		}
+		buf = buf[:0]
+		for i := range batch {
+			buf = appendChange(buf, &batch[i])
+		}
+		if _, err := out.Write(buf); err != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// appendChange is written by hand, as every operation passes through it.
+func appendChange(b []byte, c *tidewatch.Change) []byte {
+	b = strconv.AppendInt(append(b, `{"position":`...), c.Position, 10)
+	b = hex.AppendEncode(append(b, `,"op":"`...), c.Op[:])
+	b = hex.AppendEncode(append(b, `","author":"`...), c.Author[:])
+	b = append(append(b, `","status":"`...), c.Status...)
+	return append(b, "\"}\n"...)
+}
+
+// number reads a count from the URL's query.
+func number(r *http.Request, name string, absent int64) (int64, error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return absent, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, badRequest("%s=%.40q is not a whole number from 0 to 4294967295", name, text)
+	}
+	return int64(n), nil
+}

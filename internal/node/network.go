@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/mesh"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/replica"
+)
+
+// changeNetwork runs f with the mesh, which is nil while paused.
+func (n *Node) changeNetwork(f func(*mesh.Mesh) error) error {
+	return n.do(context.Background(), func(context.Context) error {
+		n.networkMu.Lock()
+		defer n.networkMu.Unlock()
+		return f(n.mesh) // it changes only under both locks
+	})
+}
+
+// Resume joins the network, unless the node is on it.
+func (n *Node) Resume() error {
+	return n.changeNetwork(func(m *mesh.Mesh) error {
+		if m != nil {
+			return nil
+		}
+		c := &n.config
+		n.mu.Lock()
+		db, known := n.replica.Ledger.DB(), n.peers.addrs
+		n.mu.Unlock()
+		if db == (op.ID{}) {
+			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
+		}
+		m, err := mesh.Start(mesh.Config{
+			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group,
+			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion,
+		}, n.inbox)
+		if err != nil {
+			return fmt.Errorf("joining the network: %w", err)
+		}
+		c.Offline, c.Listen = false, samePort(c.Listen, m.Addrs())
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.mesh = m
+		return nil
+	})
+}
+
+// samePort replaces a first listening port of 0 by the one that it got, so that
+// peers find the replica again after a pause or a repair.
+func samePort(listen, got []string) []string {
+	if len(listen) == 0 || len(got) == 0 {
+		return listen
+	}
+	host, port, _ := net.SplitHostPort(listen[0])
+	if _, given, err := net.SplitHostPort(got[0]); err == nil && port == "0" {
+		return append([]string{net.JoinHostPort(host, given)}, listen[1:]...)
+	}
+	return listen
+}
+
+// Pause closes every socket.
+func (n *Node) Pause() error {
+	return n.changeNetwork(func(*mesh.Mesh) error {
+		n.config.Offline = true
+		return n.leaveNetwork()
+	})
+}
+
+func (n *Node) leaveNetwork() error {
+	n.mu.Lock()
+	m := n.mesh
+	if n.mesh = nil; m != nil {
+		n.peers.addrs = m.Known()
+	}
+	n.mu.Unlock()
+	if m == nil {
+		return nil
+	}
+	return m.Close() // waits for the links' goroutines, which may wait for a step
+}
+
+// AddPeer dials an address until DropPeer or Close.
+func (n *Node) AddPeer(addr string) error {
+	if _, err := mesh.ParseAddr(addr); err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
+	}
+	return n.changeNetwork(func(m *mesh.Mesh) error {
+		if m != nil {
+			if err := m.Add(addr); err != nil {
+				return fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
+			}
+		}
+		if c := &n.config; !slices.Contains(c.Peers, addr) {
+			c.Peers = append(slices.Clip(c.Peers), addr)
+		}
+		return nil
+	})
+}
+
+// DropPeer closes the link to a key, and forgets the peer.
+func (n *Node) DropPeer(k op.Key) error {
+	return n.changeNetwork(func(m *mesh.Mesh) error {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		_, known := n.peers.seen[k]
+		delete(n.peers.seen, k)
+		n.peers.unsaid = true
+		var at string
+		for id, link := range n.links {
+			if link.Peer() == k {
+				at = link.Addr()
+				n.forget(time.Now(), id)
+			}
+		}
+		n.config.Peers = slices.DeleteFunc(slices.Clone(n.config.Peers), func(given string) bool {
+			addr, _ := mesh.ParseAddr(given)
+			return addr.Key == k || given == at
+		})
+		err := mesh.ErrNoSuchPeer
+		if m != nil {
+			err = m.Drop(k)
+		}
+		if !errors.Is(err, mesh.ErrNoSuchPeer) {
+			return err
+		}
+		if !known {
+			return fmt.Errorf("%w: %s is not a peer", replica.ErrNotFound, k)
+		}
+		return nil
+	})
+}

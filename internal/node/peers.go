@@ -1,0 +1,158 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/mesh"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+const peersFile = "peers.json"
+
+// savedPeers is what a replica remembers of its peers from one run to the next.
+type savedPeers struct {
+	Keys  []op.Key    `json:"keys"`  // members it had links with, so it waits for them
+	Addrs []mesh.Addr `json:"addrs"` // for discovery to start from
+}
+
+// peerWatch is the node's view of its peers over time. The node's lock guards it.
+type peerWatch struct {
+	gate     *gate // nil once it has nothing more to decide
+	changed  bool  // a link has come or gone
+	reviewed time.Time
+
+	seen   map[op.Key]time.Time // when each member last had a link
+	addrs  []mesh.Addr
+	unsaid bool          // seen has changed since it was saved
+	saving chan struct{} // wakes rememberPeers
+}
+
+// watchPeers sets up the wait for peers, before the first step.
+func (n *Node) watchPeers(damaged bool) {
+	var saved savedPeers
+	text, err := disk.ReadFile(n.folder, peersFile)
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers) > 0
+	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, saving: make(chan struct{}, 1)}
+	for _, k := range saved.Keys {
+		n.peers.seen[k] = now
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
+		saved.Keys, knowsPeers = []op.Key{{}}, true
+	}
+	patience := limit.CatchUpPatience
+	if n.config.Offline {
+		patience = 0
+	}
+	n.peers.gate = newGate(now, patience, saved.Keys)
+	// An empty folder has yet to meet whoever has the database.
+	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
+	n.readiness.update(func(s *readyState) { s.damaged, s.synced = damaged, alone })
+	n.busy.Go(n.rememberPeers)
+}
+
+// reviewPeers ends a step. It returns when the next must be at the latest.
+func (n *Node) reviewPeers(now time.Time) (again time.Time) {
+	w := &n.peers
+	if w.gate == nil && !w.changed && now.Sub(w.reviewed) < time.Second {
+		return time.Time{}
+	}
+	peers := n.gossip.Peers()
+	w.changed, w.reviewed = false, now
+	n.notePeers(now, peers)
+	if w.gate == nil {
+		return time.Time{}
+	}
+	var unreached int
+	if n.mesh != nil {
+		unreached = n.mesh.Unreached()
+	}
+	held := int(n.replica.Log.Len())
+	again = w.gate.review(now, peers, unreached, held)
+	was := n.readiness.get()
+	waited, caughtUp := was.waited || again.IsZero() && held > 0, w.gate.synced
+	if (waited != was.waited || caughtUp != was.caughtUp) && n.projector.settle() == nil {
+		n.readiness.update(func(s *readyState) { s.waited, s.caughtUp, s.synced = waited, caughtUp, s.synced || caughtUp })
+		if waited {
+			n.logger.Info("ready", "position", held, "synced", n.synced())
+		}
+	}
+	if waited && caughtUp {
+		w.gate = nil
+	}
+	if waited {
+		return time.Time{}
+	}
+	return again
+}
+
+func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
+	w := &n.peers
+	linked := false
+	for _, p := range peers {
+		n.links[p.Link].SetUseless(p.Useless)
+		if _, member := n.members.group(p.Key); !member && !p.Member {
+			w.changed = true // it may yet show that it is one
+		} else if _, known := w.seen[p.Key]; known || len(w.seen) < limit.AwaitedPeers {
+			w.seen[p.Key], w.unsaid, linked = now, w.unsaid || !known, true
+		}
+	}
+	// A replica that is cut off forgets nobody.
+	for k, last := range w.seen {
+		if linked && now.Sub(last) > limit.PeerMemory {
+			delete(w.seen, k)
+			w.unsaid = true
+		}
+	}
+	if w.unsaid {
+		select {
+		case w.saving <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// rememberPeers saves the peers when they change, off the step.
+func (n *Node) rememberPeers() {
+	for running := true; running; running = n.sleep(time.Second) {
+		select {
+		case <-n.peers.saving:
+			n.savePeers()
+		case <-n.life.Done():
+		}
+	}
+	n.savePeers()
+}
+
+func (n *Node) savePeers() {
+	n.mu.Lock()
+	w := &n.peers
+	if n.mesh != nil {
+		addrs := n.mesh.Known()
+		w.unsaid, w.addrs = w.unsaid || !slices.Equal(addrs, w.addrs), addrs
+	}
+	unsaid, saved := w.unsaid, savedPeers{slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), w.addrs}
+	w.unsaid = false
+	n.mu.Unlock()
+	if !unsaid {
+		return
+	}
+	text, err := json.Marshal(saved)
+	if err == nil {
+		err = disk.WriteFile(n.folder, peersFile, text)
+	}
+	if err != nil {
+		n.logger.Warn("cannot save the list of peers", "error", err)
+	}
+}

@@ -1,0 +1,170 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/replica"
+)
+
+// A projector shows what was saved, and checkpoints the tables.
+//
+// The tables belong to whoever holds the node's lock and has called settle, or
+// else to the one goroutine that show has started. So at most one batch is saved
+// and not shown, besides the one that is being handed over.
+type projector struct {
+	node    *Node
+	showing chan struct{} // closed when the goroutine ends; nil if there is none
+
+	// These belong to the tables' owner.
+	generation    uint64
+	timer         *time.Timer   // non-nil while a checkpoint is scheduled
+	checkpointing chan struct{} // closed when the last checkpoint has ended
+
+	failing     atomic.Bool // the last checkpoint failed, so only the timer tries again
+	checkpoints atomic.Uint64
+	busyNanos   atomic.Int64
+}
+
+func newProjector(n *Node) *projector {
+	p := &projector{node: n, checkpointing: make(chan struct{}), generation: n.replica.Ledger.Generation()}
+	close(p.checkpointing)
+	return p
+}
+
+// settle waits until all that is saved is shown. The caller holds the node's lock.
+func (p *projector) settle() error {
+	if p.showing != nil {
+		<-p.showing
+		p.showing = nil
+	}
+	return context.Cause(p.node.life)
+}
+
+// show shows a small batch at once, which is cheaper than waking a goroutine.
+// One that is large, or may flip verdicts, is left to overlap with the next step.
+func (p *projector) show(saved replica.Saved) {
+	if p.settle() != nil {
+		return
+	}
+	slow := len(saved.Batch.Ops) > limit.InlineShowOps || saved.View.Generation != p.generation
+	p.generation = saved.View.Generation
+	if !slow {
+		p.advance(saved)
+		return
+	}
+	done := make(chan struct{})
+	p.showing = done
+	go func() {
+		defer close(done)
+		p.advance(saved)
+	}()
+}
+
+func (p *projector) advance(saved replica.Saved) {
+	start := time.Now()
+	snapshot, err := p.node.replica.Show(saved)
+	if err != nil {
+		p.node.fail(err)
+		return
+	}
+	p.node.shown.publish(snapshot)
+	p.busyNanos.Add(int64(time.Since(start)))
+	p.tend()
+}
+
+// tend bounds both the memory that the tables hold and what a restart replays.
+func (p *projector) tend() {
+	r := p.node.replica
+	if r.Dirty() > 2*limit.CheckpointBytes {
+		<-p.checkpointing
+	}
+	if r.Dirty() > limit.CheckpointBytes && !p.failing.Load() {
+		p.checkpoint()
+	}
+	if p.timer == nil && r.Dirty() > 0 {
+		// Replicas that started together should not write together.
+		p.timer = time.AfterFunc(limit.CheckpointGap/2+rand.N(limit.CheckpointGap), p.onTimer)
+	}
+}
+
+func (p *projector) onTimer() {
+	n := p.node
+	if n.enter() != nil {
+		return
+	}
+	defer n.busy.Done()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p.settle() != nil {
+		return
+	}
+	if p.timer = nil; n.replica.Dirty() > 0 {
+		p.checkpoint()
+		p.tend() // in case it fails
+	}
+}
+
+// checkpoint starts one, unless one is under way.
+func (p *projector) checkpoint() {
+	select {
+	case <-p.checkpointing:
+	default:
+		return
+	}
+	write, done := p.node.replica.Checkpoint(), make(chan struct{})
+	p.checkpointing = done
+	go func() {
+		defer close(done)
+		err := write()
+		p.failing.Store(err != nil)
+		switch {
+		case err == nil:
+			p.checkpoints.Add(1)
+		case replica.IsDamage(err):
+			p.node.fail(err)
+		default:
+			p.node.logger.Warn("cannot save the tables; they stay in memory, and the log has everything", "error", err)
+		}
+	}()
+}
+
+// close is called once nothing else runs. Sound tables are saved, so that the
+// next start replays nothing.
+func (p *projector) close(sound bool) {
+	p.settle()
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	<-p.checkpointing
+	if sound && p.node.replica.Dirty() > 0 {
+		p.checkpoint()
+		<-p.checkpointing
+	}
+}
+
+// withTables runs f with the latest snapshot, which shows the whole log. The
+// caller holds the node's lock.
+func (p *projector) withTables(f func(latest *replica.Snapshot) error) error {
+	if err := p.settle(); err != nil {
+		return err
+	}
+	latest := p.node.shown.current()
+	defer latest.Release()
+	return f(latest)
+}
+
+// flushed is the latest snapshot in the form that past views and row histories
+// need. The caller holds the node's lock.
+func (p *projector) flushed() (snapshot *replica.Snapshot, err error) {
+	err = p.withTables(func(latest *replica.Snapshot) error {
+		if snapshot, err = p.node.replica.Flush(latest); err != nil {
+			p.node.fail(err)
+		}
+		return err
+	})
+	return snapshot, err
+}

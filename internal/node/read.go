@@ -1,0 +1,219 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/sqlbox"
+)
+
+// A Query is a SELECT, and the version to run it on.
+type Query struct {
+	sqlbox.Statement
+	After    []op.ID
+	Stale    bool
+	At, From []op.ID
+}
+
+func (q *Query) past() bool { return len(q.At)+len(q.From) > 0 }
+
+// Rows is a query's answer.
+type Rows struct {
+	Columns []string     `json:"columns"`
+	Rows    [][]op.Value `json:"rows"`
+	// Position counts the operations that were visible.
+	Position int64 `json:"position"`
+	// Synced is false if the replica knows of peers, and has yet to catch up with one.
+	Synced bool `json:"synced"`
+}
+
+func newRows(r sqlbox.Result, position replica.Pos, synced bool) Rows {
+	if r.Rows == nil {
+		r.Rows = [][]op.Value{}
+	}
+	return Rows{r.Columns, r.Rows, int64(position), synced}
+}
+
+// Query runs a SELECT.
+func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
+	return call(ctx, n, func(ctx context.Context) (Rows, error) {
+		if err := n.prepare(ctx, q.After, q.Stale); err != nil {
+			return Rows{}, err
+		}
+		rows, _, err := n.run(ctx, &q)
+		return rows, err
+	})
+}
+
+// run answers q, and says which later snapshots might answer otherwise.
+func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
+	synced := n.synced() // before the snapshot is taken, so that it holds for it
+	snapshot, err := n.version(ctx, q)
+	if err != nil {
+		return Rows{}, nil, err
+	}
+	defer snapshot.Release()
+	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+	defer cancel()
+	result, reads, err := snapshot.Query(ctx, q.Statement)
+	if err != nil {
+		return Rows{}, nil, err
+	}
+	position, generation := snapshot.Position(), snapshot.View().Generation
+	return newRows(result, position, synced), func(s *replica.Snapshot) bool {
+		switch {
+		case s.Position() <= position:
+			return false
+		case len(q.At) > 0:
+			return len(q.From) == 0 && s.View().Generation != generation
+		}
+		return q.past() || s.Affects(reads)
+	}, nil
+}
+
+func (n *Node) synced() bool {
+	s := n.readiness.get()
+	return s.synced && s.waited && !s.damaged
+}
+
+// version returns the snapshot that q asks for.
+func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error) {
+	if !q.past() {
+		return n.shown.current(), nil
+	}
+	var past *ledger.Past
+	latest, err := locked(n, func() (*replica.Snapshot, error) {
+		named, err := n.replica.Positions(slices.Concat(q.At, q.From))
+		if err != nil {
+			return nil, err
+		}
+		if past, err = n.replica.Ledger.PastView(named[:len(q.At):len(q.At)], named[len(q.At):]); err != nil {
+			return nil, err
+		}
+		return n.projector.flushed()
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer latest.Release()
+	ctx, cancel := context.WithTimeout(ctx, limit.PastViewTime)
+	defer cancel()
+	return latest.Past(ctx, past)
+}
+
+// An Update is a live query's whole answer, and how it differs from the last.
+type Update struct {
+	Rows
+	// Reset marks the first answer, and one whose columns have changed.
+	Reset bool
+	// Added and Removed are the difference, unless Reset. A changed row is in both.
+	Added, Removed [][]op.Value
+}
+
+// A Subscription is a live query. It holds nothing between calls.
+type Subscription struct {
+	node     *Node
+	query    Query
+	last     Rows
+	outdated func(*replica.Snapshot) bool // nil before the first answer
+}
+
+// Subscribe makes a live query.
+func (n *Node) Subscribe(q Query) *Subscription { return &Subscription{node: n, query: q} }
+
+// Next returns the first answer, or waits for one that differs from the last.
+func (s *Subscription) Next(ctx context.Context) (Update, error) {
+	n := s.node
+	return call(ctx, n, func(ctx context.Context) (Update, error) {
+		for {
+			first := s.outdated == nil
+			var err error
+			if first {
+				err = n.prepare(ctx, s.query.After, s.query.Stale)
+			} else {
+				err = n.follow(ctx, s.outdated)
+			}
+			if err != nil {
+				return Update{}, err
+			}
+			last := s.last
+			if s.last, s.outdated, err = n.run(ctx, &s.query); err != nil {
+				return Update{}, err
+			}
+			if first || !slices.Equal(last.Columns, s.last.Columns) {
+				return Update{Rows: s.last, Reset: true}, nil
+			}
+			if added, removed := difference(last.Rows, s.last.Rows); len(added)+len(removed) > 0 {
+				return Update{s.last, false, added, removed}, nil
+			}
+		}
+	})
+}
+
+// follow is how a stream waits for a snapshot that concerns it.
+func (n *Node) follow(ctx context.Context, wants func(*replica.Snapshot) bool) error {
+	defer n.streams.Add(-1)
+	if n.streams.Add(1) > limit.Streams {
+		return fmt.Errorf("%w: %d streams are open", ErrOverloaded, limit.Streams)
+	}
+	return n.shown.await(ctx, wants)
+}
+
+// difference compares two results as multisets of rows.
+func difference(before, after [][]op.Value) (added, removed [][]op.Value) {
+	// Most changes leave both ends as they were.
+	for len(before) > 0 && len(after) > 0 && slices.Equal(before[0], after[0]) {
+		before, after = before[1:], after[1:]
+	}
+	for len(before) > 0 && len(after) > 0 && slices.Equal(before[len(before)-1], after[len(after)-1]) {
+		before, after = before[:len(before)-1], after[:len(after)-1]
+	}
+	var buf []byte
+	key := func(row []op.Value) []byte {
+		buf = buf[:0]
+		for _, v := range row {
+			buf = op.AppendValue(buf, v)
+		}
+		return buf
+	}
+	unmatched := make(map[string][]int, len(before))
+	for i, row := range before {
+		k := string(key(row))
+		unmatched[k] = append(unmatched[k], i)
+	}
+	kept := make([]bool, len(before))
+	added, removed = [][]op.Value{}, [][]op.Value{}
+	for _, row := range after {
+		if same := unmatched[string(key(row))]; len(same) == 0 {
+			added = append(added, row)
+		} else {
+			kept[same[0]] = true
+			unmatched[string(buf)] = same[1:]
+		}
+	}
+	for i, row := range before {
+		if !kept[i] {
+			removed = append(removed, row)
+		}
+	}
+	return added, removed
+}
+
+// Schema is the schema's text.
+func (n *Node) Schema(ctx context.Context) (string, error) {
+	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (string, error) { return s.View().Catalog.SQL(), nil })
+}
+
+// reading is call for an f that reads the latest snapshot of a ready replica.
+func reading[T any](ctx context.Context, n *Node, f func(context.Context, *replica.Snapshot) (T, error)) (T, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) (T, error) {
+		latest := n.shown.current()
+		defer latest.Release()
+		return f(ctx, latest)
+	})
+}

@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/replica"
+)
+
+var (
+	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
+	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
+	errDamaged    = fmt.Errorf("%w: the log was damaged, and what was lost has to come from a peer or an import; "+
+		"to go on without it, move the file %q out of the folder and start again", ErrCatchingUp, oplog.SalvageFile)
+)
+
+// A readyState only ever improves while a node runs.
+type readyState struct {
+	waited   bool // the gate has opened
+	synced   bool // it has had all that some peer had, or knows of none
+	caughtUp bool // the first of those
+	damaged  bool // operations that were cut from the log may still be missing
+}
+
+// readiness is whether the replica may answer.
+type readiness struct {
+	mu      sync.Mutex
+	state   readyState
+	changed chan struct{} // closed at the next change; made on demand
+}
+
+func (r *readiness) get() readyState {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+func (r *readiness) update(change func(*readyState)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.state)
+	if r.changed != nil {
+		close(r.changed)
+		r.changed = nil
+	}
+}
+
+// next returns a channel that is closed at the next change.
+func (r *readiness) next() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.changed == nil {
+		r.changed = make(chan struct{})
+	}
+	return r.changed
+}
+
+// CatchingUp says why the replica does not answer, or returns nil.
+func (n *Node) CatchingUp() error {
+	switch s := n.readiness.get(); {
+	case n.life.Err() != nil:
+		return context.Cause(n.life)
+	case s.damaged:
+		return errDamaged
+	case s.waited:
+		return nil
+	case n.shown.position() == 0:
+		return errNoDatabase
+	}
+	return errBehind
+}
+
+// WaitReady waits until CatchingUp is nil.
+func (n *Node) WaitReady(ctx context.Context) error { return n.do(ctx, n.waitReady) }
+
+func (n *Node) waitReady(ctx context.Context) error {
+	for {
+		changed := n.readiness.next()
+		if err := n.CatchingUp(); !errors.Is(err, ErrCatchingUp) {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ready is call for an f that needs the replica ready, and after visible.
+func ready[T any](ctx context.Context, n *Node, after []op.ID, f func(context.Context) (T, error)) (T, error) {
+	return call(ctx, n, func(ctx context.Context) (out T, err error) {
+		if err := n.prepare(ctx, after, false); err != nil {
+			return out, err
+		}
+		return f(ctx)
+	})
+}
+
+// prepare fails unless the replica may answer. A caller who waits for operations
+// anyway also waits, as long, for that.
+func (n *Node) prepare(ctx context.Context, after []op.ID, stale bool) error {
+	may := func() error {
+		if stale && n.shown.position() > 0 {
+			return nil
+		}
+		return n.CatchingUp()
+	}
+	if len(after) == 0 {
+		return may()
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit.AfterWait)
+	defer cancel()
+	err := n.waitVisible(ctx, after)
+	if err == nil && !stale {
+		n.waitReady(ctx)
+	}
+	if refusal := may(); refusal != nil {
+		return refusal
+	}
+	return err
+}
+
+func (n *Node) waitVisible(ctx context.Context, ids []op.ID) error {
+	var last replica.Pos
+	for {
+		n.mu.Lock()
+		log := n.replica.Log
+		for ; len(ids) > 0; ids = ids[1:] {
+			p := log.Find(ids[0])
+			if p == 0 {
+				last = log.Len() + 1
+				break
+			}
+			last = max(last, p)
+		}
+		n.mu.Unlock()
+		err := log.Err()
+		if err == nil {
+			err = n.shown.reach(ctx, last)
+		}
+		if len(ids) == 0 {
+			return err
+		}
+		if err != nil {
+			return fmt.Errorf("the operation %s has not reached this replica: %w", ids[0], err)
+		}
+	}
+}

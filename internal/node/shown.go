@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/replica"
+)
+
+// shown holds the latest snapshot, which is all that readers see, and wakes
+// those who wait for a later one. It has a lock of its own, so that a read
+// never waits for a step.
+type shown struct {
+	mu       sync.Mutex
+	latest   *replica.Snapshot
+	watchers map[*watcher]struct{}
+}
+
+// A watcher waits for the first snapshot that it wants. The publisher asks, so
+// a live query sleeps through the changes that do not concern it.
+type watcher struct {
+	shown *shown
+	wants func(*replica.Snapshot) bool // must be quick, and take no lock of the node's
+	got   chan *replica.Snapshot
+}
+
+// publish takes over the caller's reference to next.
+func (s *shown) publish(next *replica.Snapshot) {
+	s.mu.Lock()
+	old := s.latest
+	s.latest = next
+	for w := range s.watchers {
+		if w.wants(next) {
+			delete(s.watchers, w)
+			w.got <- next.Retain()
+		}
+	}
+	s.mu.Unlock()
+	if old != nil {
+		old.Release()
+	}
+}
+
+// current returns the latest snapshot, which the caller releases.
+func (s *shown) current() *replica.Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latest.Retain()
+}
+
+func (s *shown) position() replica.Pos {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latest.Position()
+}
+
+// watch begins waiting. The caller must call wait.
+func (s *shown) watch(wants func(*replica.Snapshot) bool) *watcher {
+	w := &watcher{s, wants, make(chan *replica.Snapshot, 1)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if wants(s.latest) {
+		w.got <- s.latest.Retain()
+	} else {
+		s.watchers[w] = struct{}{}
+	}
+	return w
+}
+
+// wait returns the snapshot, which the caller releases.
+func (w *watcher) wait(ctx context.Context) (*replica.Snapshot, error) {
+	select {
+	case snapshot := <-w.got:
+		return snapshot, nil
+	case <-ctx.Done():
+	}
+	w.shown.mu.Lock()
+	defer w.shown.mu.Unlock()
+	delete(w.shown.watchers, w)
+	select {
+	case snapshot := <-w.got:
+		return snapshot, nil
+	default:
+		return nil, context.Cause(ctx)
+	}
+}
+
+func reaches(p replica.Pos) func(*replica.Snapshot) bool {
+	return func(s *replica.Snapshot) bool { return s.Position() >= p }
+}
+
+// await waits until there has been a snapshot that is wanted.
+func (s *shown) await(ctx context.Context, wants func(*replica.Snapshot) bool) error {
+	snapshot, err := s.watch(wants).wait(ctx)
+	if err == nil {
+		snapshot.Release()
+	}
+	return err
+}
+
+// reach waits until p is visible.
+func (s *shown) reach(ctx context.Context, p replica.Pos) error { return s.await(ctx, reaches(p)) }

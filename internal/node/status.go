@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+// A Status describes a replica. Position, Cancelled, Heads and StateHash are of
+// one moment.
+type Status struct {
+	DB     op.ID  `json:"db"`
+	Key    op.Key `json:"key"`
+	Ready  bool   `json:"ready"`
+	Synced bool   `json:"synced"`
+	// Reason says why it is not ready.
+	Reason string `json:"reason,omitempty"`
+
+	Position  int64   `json:"position"`  // visible operations
+	Cancelled int     `json:"cancelled"` // those of them that have no effect
+	Waiting   int     `json:"waiting"`   // saved, and not visible yet
+	Orphans   int     `json:"orphans"`   // held in memory, short of a parent
+	Heads     []op.ID `json:"heads"`
+	StateHash op.ID   `json:"state_hash"`
+
+	// Behind is about how many operations the peers have that this replica lacks,
+	// and SecondsLeft how long they will take at the recent pace, or 0.
+	Behind      int     `json:"behind"`
+	SecondsLeft float64 `json:"seconds_left"`
+
+	Addrs  []string `json:"addrs"` // where peers can reach it; none while paused
+	Peers  []Peer   `json:"peers"`
+	Forked []op.Key `json:"forked"`
+}
+
+// A Peer is the other end of a link.
+type Peer struct {
+	Key      op.Key `json:"key"`
+	Addr     string `json:"addr"`
+	BytesIn  uint64 `json:"bytes_in"`
+	BytesOut uint64 `json:"bytes_out"`
+	Relayed  bool   `json:"relayed"`
+	Member   bool   `json:"member"`    // it may read here
+	CaughtUp bool   `json:"caught_up"` // this replica has had all that it had on connecting
+	Behind   int    `json:"behind"`    // about how many of its operations this replica lacks
+	// Refusal is why it does not let this replica read.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Status describes the replica.
+func (n *Node) Status() (Status, error) {
+	return call(context.Background(), n, func(ctx context.Context) (Status, error) {
+		s := Status{Key: n.key, Ready: true, Synced: n.synced(), Addrs: []string{}, Forked: []op.Key{}}
+		if err := n.CatchingUp(); err != nil {
+			s.Ready, s.Reason = false, err.Error()
+		}
+		n.mu.Lock()
+		s.DB, s.Heads, s.Orphans = n.replica.Ledger.DB(), n.replica.Heads(), n.gossip.Orphans()
+		s.Forked, s.Peers = append(s.Forked, n.gossip.Forked()...), n.describePeers()
+		if n.mesh != nil {
+			s.Addrs = append(s.Addrs, n.mesh.Addrs()...)
+		}
+		rate := n.saves.rate
+		// Every commit is shown in its turn, so this one matches the heads.
+		matching := n.shown.watch(reaches(n.replica.Log.Len()))
+		n.mu.Unlock()
+
+		snapshot, err := matching.wait(ctx)
+		if err != nil {
+			return Status{}, err
+		}
+		defer snapshot.Release()
+		s.Position, s.Cancelled, s.StateHash = int64(snapshot.Position()), snapshot.View().Cancelled.Len(), snapshot.Hash()
+		for _, p := range s.Peers {
+			s.Behind = max(s.Behind, p.Behind)
+		}
+		if rate > 0 {
+			s.SecondsLeft = float64(s.Behind) / rate
+		}
+		return s, snapshot.Log().Err()
+	})
+}
+
+func (n *Node) describePeers() []Peer {
+	peers := []Peer{}
+	for _, p := range n.gossip.Peers() {
+		link := n.links[p.Link]
+		in, out := link.Bytes()
+		peers = append(peers, Peer{p.Key, link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Refusal})
+	}
+	return peers
+}
+
+// A Metric is one number to export. Its Label, if any, is a reason.
+type Metric = gossip.Metric
+
+// Metrics reports the counters and the gauges. A stopped node has none.
+func (n *Node) Metrics() []Metric {
+	if n.enter() != nil {
+		return nil
+	}
+	defer n.busy.Done()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	metrics := n.gossip.Metrics()
+	gauge := func(name string, value int, help string) {
+		metrics = append(metrics, Metric{Name: name, Help: help, Value: float64(value)})
+	}
+	count := func(name string, value float64, help string) {
+		metrics = append(metrics, Metric{Name: name + "_total", Help: help, Counter: true, Value: value})
+	}
+	var unsent int
+	for _, link := range n.links {
+		unsent += link.Queued()
+	}
+	shown := n.shown.position()
+	gauge("ready", oneIf(n.CatchingUp() == nil), "1 if the replica answers, 0 while it is catching up.")
+	gauge("synced", oneIf(n.synced()), "1 if it has caught up with a peer, or knows of none.")
+	gauge("position", int(shown), "Visible operations.")
+	gauge("waiting_ops", int(n.replica.Log.Len()-shown), "Operations that are saved and not visible yet.")
+	gauge("cancelled_ops", n.replica.Ledger.Cancelled().Len(), "Operations that have no effect.")
+	gauge("heads", len(n.replica.Log.Heads()), "Operations that have no child.")
+	gauge("peers", len(n.links), "Open links.")
+	gauge("inbox_bytes", n.inbox.queued(), "Received from peers, and waiting for a step.")
+	gauge("unsent_bytes", unsent, "Queued for peers.")
+	gauge("queued_writes", n.writes.len(), "Local writes that are waiting for their turn.")
+	gauge("streams", int(n.streams.Load()), "Live queries and change streams that are waiting.")
+	count("steps", float64(n.saves.steps), "Steps taken.")
+	count("commits", float64(n.saves.commits), "Steps that saved operations.")
+	count("commit_failures", float64(n.saves.failures), "Steps that could not save.")
+	count("commit_seconds", n.saves.time.Seconds(), "Time spent admitting and saving operations.")
+	count("show_seconds", float64(n.projector.busyNanos.Load())/1e9, "Time spent bringing the tables up to date.")
+	count("checkpoints", float64(n.projector.checkpoints.Load()), "Checkpoints of the tables.")
+	return metrics
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,266 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/sqlbox"
+)
+
+// A write is a transaction in the queue.
+type write struct {
+	ctx        context.Context
+	statements []sqlbox.Statement
+	requestID  string
+	slow       bool // its SQL ran too long for a step
+
+	done   chan struct{} // closed once the fields below are final
+	result replica.Result
+	err    error
+}
+
+// A writeQueue makes group commit out of waiting: whoever gets the turn saves all
+// that is queued, and those who queue meanwhile share the next fsync.
+type writeQueue struct {
+	turn chan struct{} // holds a token while someone is writing
+
+	mu     sync.Mutex
+	writes []*write
+}
+
+func (q *writeQueue) push(w *write) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.writes) >= limit.QueuedWrites {
+		return fmt.Errorf("%w: %d writes are queued", ErrOverloaded, len(q.writes))
+	}
+	q.writes = append(q.writes, w)
+	return nil
+}
+
+// pop takes the first write, if there is one and it is as slow as asked.
+func (q *writeQueue) pop(slow bool) *write {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.writes) == 0 || q.writes[0].slow != slow {
+		return nil
+	}
+	w := q.writes[0]
+	q.writes[0], q.writes = nil, q.writes[1:]
+	return w
+}
+
+func (q *writeQueue) unpop(w *write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.writes = slices.Insert(q.writes, 0, w)
+}
+
+// remove reports whether w was still waiting.
+func (q *writeQueue) remove(w *write) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	i := slices.Index(q.writes, w)
+	if i >= 0 {
+		q.writes = slices.Delete(q.writes, i, i+1)
+	}
+	return i >= 0
+}
+
+func (q *writeQueue) len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.writes)
+}
+
+// Execute runs a transaction and saves it as one operation. If it succeeds, every
+// later read sees the write.
+func (n *Node) Execute(ctx context.Context, statements []sqlbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
+	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
+		if err := n.prepare(ctx, after, false); err != nil {
+			return replica.Result{}, err
+		}
+		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
+		if err := n.writes.push(w); err != nil {
+			return replica.Result{}, err
+		}
+		n.await(w)
+		return w.result, w.err
+	})
+}
+
+// await takes turns at writing until w is done. Once it has been staged, the end
+// of its context no longer matters: an error must mean that it was not saved.
+func (n *Node) await(w *write) {
+	for {
+		select {
+		case <-w.done:
+			return
+		case n.writes.turn <- struct{}{}:
+			n.takeTurn(w)
+			<-n.writes.turn
+		}
+		if w.ctx.Err() != nil && n.writes.remove(w) {
+			w.err = w.ctx.Err()
+			return
+		}
+	}
+}
+
+func (n *Node) takeTurn(own *write) {
+	select {
+	case <-own.done:
+		return
+	default:
+	}
+	if w := n.writes.pop(true); w != nil {
+		w.result, w.err = n.writeSlowly(w)
+		close(w.done)
+		return
+	}
+	var group []*write
+	err := n.save(func(now time.Time) error {
+		return n.projector.withTables(func(latest *replica.Snapshot) (err error) {
+			group, err = n.stageGroup(now, latest)
+			return err
+		})
+	})
+	if err != nil && len(group) == 0 && n.writes.remove(own) {
+		group = append(group, own)
+	}
+	for _, w := range group {
+		if err != nil && w.err == nil {
+			w.result, w.err = replica.Result{}, err
+		}
+		close(w.done)
+	}
+}
+
+// stageGroup runs queued transactions within the step, so each is exactly its
+// SQL run on its causal past. That holds up syncing, so it is done only briefly.
+func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (group []*write, err error) {
+	g, err := n.replica.NewGroup(latest)
+	if err != nil {
+		return nil, err
+	}
+	defer g.Close()
+	for start := time.Now(); len(group) < limit.GroupWrites && g.Err() == nil && time.Since(start) < limit.QuickWriteTime; {
+		w := n.writes.pop(false)
+		if w == nil {
+			break
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, limit.QuickWriteTime)
+		w.result, w.err = g.Stage(ctx, now, w.statements, w.requestID)
+		cancel()
+		if errors.Is(w.err, context.DeadlineExceeded) && w.ctx.Err() == nil {
+			w.slow, w.err = true, nil
+			n.writes.unpop(w)
+			break
+		}
+		group = append(group, w)
+	}
+	return group, nil
+}
+
+// writeSlowly runs w's SQL outside the step. It keeps the turn, so local writes
+// are still one after another.
+func (n *Node) writeSlowly(w *write) (replica.Result, error) {
+	draft, err := n.newDraft()
+	if err != nil {
+		return replica.Result{}, err
+	}
+	defer draft.Close()
+	ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
+	defer cancel()
+	if err := draft.ExecAll(ctx, w.statements); err != nil {
+		return replica.Result{}, err
+	}
+	return n.saveDraft(w.ctx, draft, w.requestID)
+}
+
+func (n *Node) newDraft() (*replica.Draft, error) {
+	latest := n.shown.current()
+	defer latest.Release()
+	return latest.NewDraft()
+}
+
+func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID string) (replica.Result, error) {
+	return n.saveOne(func(now time.Time) (replica.Result, error) {
+		if err := n.projector.settle(); err != nil {
+			return replica.Result{}, err
+		}
+		return draft.Stage(ctx, n.replica, now, requestID)
+	})
+}
+
+// save takes a step, and waits until what stage staged or saw is shown. If the
+// node stops first, it is saved all the same, and shown before the next read.
+func (n *Node) save(stage func(now time.Time) error) error {
+	var last replica.Pos
+	err := n.stepWith(func(now time.Time) error {
+		err := stage(now)
+		last = n.replica.Log.Len()
+		return err
+	})
+	if err == nil {
+		n.shown.reach(n.life, last)
+	}
+	return err
+}
+
+func (n *Node) saveOne(stage func(now time.Time) (replica.Result, error)) (result replica.Result, err error) {
+	err = n.save(func(now time.Time) (err error) {
+		result, err = stage(now)
+		return err
+	})
+	if err != nil {
+		return replica.Result{}, err
+	}
+	return result, nil
+}
+
+// inTurn runs f while no other local write is in progress.
+func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, err error) {
+	select {
+	case n.writes.turn <- struct{}{}:
+		defer func() { <-n.writes.turn }()
+		return f()
+	case <-ctx.Done():
+		return out, ctx.Err()
+	}
+}
+
+// Do carries out an action.
+func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
+	return ready(ctx, n, a.After, func(context.Context) (replica.Result, error) {
+		return n.saveOne(func(now time.Time) (replica.Result, error) { return n.replica.StageAction(now, a) })
+	})
+}
+
+// DryRun says what Do would do.
+func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, error) {
+	return ready(ctx, n, a.After, func(context.Context) (replica.Effect, error) {
+		return locked(n, func() (replica.Effect, error) { return n.replica.DryRun(time.Now(), a) })
+	})
+}
+
+// Propose drafts an action for the founders to sign.
+func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal, error) {
+	return ready(ctx, n, a.After, func(context.Context) (replica.Proposal, error) {
+		return locked(n, func() (replica.Proposal, error) { return n.replica.Propose(time.Now(), a) })
+	})
+}
+
+// Submit saves a proposal that they have signed.
+func (n *Node) Submit(ctx context.Context, v op.Verified) (replica.Result, error) {
+	return ready(ctx, n, nil, func(context.Context) (replica.Result, error) {
+		return n.saveOne(func(time.Time) (replica.Result, error) { return n.replica.StageProposal(v) })
+	})
+}

@@ -1,0 +1,240 @@
+// Package tidewatch keeps a SQL database on every device and trades changes
+// directly with peers, with no server in charge and no trust in the peers.
+//
+// One device founds a database with [Init], and lets others in with
+// [DB.Grant]. Each calls [Open] on a folder of its own, and then reads and
+// writes with ordinary SQL, online or not. A write returns once it is on this
+// device's disk, and reaches the others in the background.
+//
+// Every error is an [*Error], whose [Code] errors.Is can test for. A [DB] is
+// safe for concurrent use.
+package tidewatch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/replica"
+)
+
+type (
+	// An ID names an operation, a grant or a database.
+	ID = op.ID
+	// A Key is a device's public key.
+	Key = op.Key
+)
+
+// ParseID reads 64 hex digits.
+func ParseID(s string) (ID, error) { return op.ParseID(s) }
+
+// ParseKey reads 64 hex digits.
+func ParseKey(s string) (Key, error) { return op.ParseKey(s) }
+
+// DeviceKey returns the key of the device whose folder is dir, making both if
+// need be.
+func DeviceKey(dir string) (Key, error) {
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return Key{}, wrap(err)
+	}
+	signer, err := replica.ReadKey(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		var lock io.Closer
+		if lock, err = replica.Lock(dir); err == nil {
+			defer lock.Close()
+			signer, err = replica.EnsureKey(folder)
+		}
+	}
+	if err != nil {
+		return Key{}, wrap(err)
+	}
+	return signer.Key(), nil
+}
+
+// Init founds a database in dir, with this device as its only founder.
+func Init(dir, schema string) (ID, error) { return InitShared(dir, schema, nil, 1) }
+
+// InitShared founds a database whose founders are this device and others.
+// Acting as the founder then takes threshold of them: see [DB.Propose].
+func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
+	folder, lock, signer, err := claim(dir)
+	if err != nil {
+		return ID{}, wrap(err)
+	}
+	defer lock.Close()
+	genesis := op.Genesis{Founders: append([]Key{signer.Key()}, others...), Threshold: threshold, Schema: schema}
+	id, err := replica.Found(folder, signer, genesis, time.Now())
+	return id, wrap(err)
+}
+
+// claim locks a folder, and gives it a key if it has none.
+func claim(dir string) (disk.FS, io.Closer, *op.Signer, error) {
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	lock, err := replica.Lock(dir)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	signer, err := replica.EnsureKey(folder)
+	if err != nil {
+		return nil, nil, nil, errors.Join(err, lock.Close())
+	}
+	return folder, lock, signer, nil
+}
+
+// Options says how to join the network. The zero Options is fine for a folder
+// that holds its database.
+type Options struct {
+	// DB is the database to fetch, if the folder does not hold one yet.
+	DB ID
+	// Listen is where peers may connect: HOST:PORT or multiaddrs.
+	Listen []string
+	// Peers is whom to connect to: HOST:PORT, KEY@HOST:PORT or multiaddrs.
+	Peers []string
+	// NoDiscovery dials only the addresses given, never one that was learnt.
+	NoDiscovery bool
+	// Congestion is TCP's congestion control: "bbr", "cubic" or "auto".
+	Congestion string
+	// Offline opens the database as if paused, and does not wait for peers.
+	Offline bool
+	// Logger hears what the replica does. Nil discards it.
+	Logger *slog.Logger
+}
+
+// A DB is a running replica.
+type DB struct {
+	// node is replaced when it finds damage: repair is a restart, so that there
+	// is one way to recover. Calls in between fail with ErrCatchingUp.
+	node atomic.Pointer[node.Node]
+
+	life       context.Context
+	end        context.CancelFunc
+	supervised sync.WaitGroup
+	close      func() error
+}
+
+// Open runs the replica in dir until Close. Only one process may have a folder
+// open.
+//
+// A replica that knows of peers fails calls with [ErrCatchingUp] until it has
+// what they have, or has given up on them. [DB.Ready] waits for that.
+func Open(dir string, o Options) (*DB, error) {
+	if _, err := os.Stat(dir); err != nil && o.DB == (ID{}) {
+		return nil, errorf(ErrNotFound, "there is no replica in %s: found a database, or give the id of one to fetch", dir)
+	}
+	folder, lock, signer, err := claim(dir)
+	if err != nil {
+		return nil, wrap(err)
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	n, err := node.Start(node.Config{
+		Folder: folder, Scratch: filepath.Join(dir, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
+		Listen: o.Listen, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion,
+	})
+	if err != nil {
+		return nil, wrap(errors.Join(err, lock.Close()))
+	}
+	db := new(DB)
+	db.node.Store(n)
+	db.life, db.end = context.WithCancel(context.Background())
+	db.close = sync.OnceValue(func() error {
+		db.end()
+		db.supervised.Wait()
+		return wrap(errors.Join(db.node.Load().Close(), lock.Close()))
+	})
+	db.supervised.Go(func() { db.supervise(o.Logger) })
+	return db, nil
+}
+
+// supervise restarts the node whenever it stops itself.
+func (db *DB) supervise(logger *slog.Logger) {
+	for {
+		old := db.node.Load()
+		select {
+		case <-db.life.Done():
+			return
+		case <-old.Stopped():
+		}
+		n, err := old.Restart()
+		if err == nil {
+			db.node.Store(n)
+		} else {
+			logger.Error("cannot restart the replica; will try again", "error", err)
+		}
+		select {
+		case <-db.life.Done():
+		case <-time.After(limit.RestartGap):
+		}
+	}
+}
+
+// Close stops the replica. Calls in progress end with [ErrClosed].
+func (db *DB) Close() error { return db.close() }
+
+// Key is this device's key.
+func (db *DB) Key() Key { return db.node.Load().Key() }
+
+// Ready waits until the replica has stopped catching up.
+func (db *DB) Ready(ctx context.Context) error {
+	for {
+		err := db.node.Load().WaitReady(ctx)
+		if !errors.Is(err, node.ErrStopped) || db.life.Err() != nil {
+			return db.wrap(err)
+		}
+		select { // it is being repaired
+		case <-ctx.Done():
+			return wrap(ctx.Err())
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// CatchingUp says why the replica is not ready, or returns nil.
+func (db *DB) CatchingUp() error { return db.wrap(db.node.Load().CatchingUp()) }
+
+type (
+	// A Status describes the replica at one moment.
+	Status = node.Status
+	// A Peer is a device that this one has a link to.
+	Peer = node.Peer
+	// A Metric is one measurement, named as Prometheus would have it.
+	Metric = node.Metric
+)
+
+// Status reports the replica's position, state hash and peers.
+func (db *DB) Status() (Status, error) {
+	s, err := db.node.Load().Status()
+	return s, db.wrap(err)
+}
+
+// Metrics reports the replica's counters and gauges.
+func (db *DB) Metrics() []Metric { return db.node.Load().Metrics() }
+
+// AddPeer connects to an address, now and after every break, until Close.
+func (db *DB) AddPeer(addr string) error { return db.wrap(db.node.Load().AddPeer(addr)) }
+
+// DropPeer disconnects from a peer, and forgets its address.
+func (db *DB) DropPeer(k Key) error { return db.wrap(db.node.Load().DropPeer(k)) }
+
+// Pause closes every socket until Resume, as when an app goes into the
+// background. Reads and writes go on.
+func (db *DB) Pause() error { return db.wrap(db.node.Load().Pause()) }
+
+// Resume rejoins the network.
+func (db *DB) Resume() error { return db.wrap(db.node.Load().Resume()) }
