@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,18 +56,15 @@ func (t *traffic) batch(n, width int) []staged {
 		work <- func() { batch[i].v = unsigned.Sign() }
 	}
 	close(work)
-	done := make(chan bool)
+	var wg sync.WaitGroup
 	for range 6 {
-		go func() {
+		wg.Go(func() {
 			for sign := range work {
 				sign()
 			}
-			done <- true
-		}()
+		})
 	}
-	for range 6 {
-		<-done
-	}
+	wg.Wait()
 	return batch
 }
 
@@ -226,5 +224,16 @@ func benchmarkLookups(b *testing.B, l *Log) {
 			}
 		})
 	}
+	b.Run("Read/old/4-at-once", func(b *testing.B) {
+		var wg sync.WaitGroup
+		for range 4 {
+			wg.Go(func() {
+				for range b.N / 4 {
+					l.Snapshot().Read(1 + rand.N(l.Len()))
+				}
+			})
+		}
+		wg.Wait()
+	})
 	check(b, l.Err())
 }

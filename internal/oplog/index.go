@@ -183,33 +183,57 @@ func (s *store) readBlock(raw *rawBlock, number int) error {
 	return readChecked(s.index, indexFile, raw[:], number)
 }
 
-// load returns the entry at p, which must be among the first written in the index file.
+var rawBlocks = sync.Pool{New: func() any { return new(rawBlock) }}
+
+// load returns the entry at p, one of the written entries in the index file.
+// It reads without the lock, so that a slow disk holds up no other goroutine.
+//
+// A grant's operation is a parent again and again, and most others once. So
+// only a special entry may evict a special one, and a scan evicts no other.
 func (s *store) load(p Pos, written int) entry {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.entries) < min(written, s.cacheLimit) {
-		s.entries = make([]cachedEntry, 1<<bits.Len(uint(min(written, s.cacheLimit)-1)))
-		s.blocks = make([]cachedBlock, cachedBlocks)
-	}
-	slot := &s.entries[int(p)&(len(s.entries)-1)]
-	if slot.pos == p {
-		return slot.entry
+	if e, ok := s.cached(p, written); ok {
+		return e
 	}
 	number, place := locate(p)
-	b := &s.blocks[number%cachedBlocks]
-	scanning := b.filled && b.number == number
-	if !scanning {
-		err := s.readBlock(&b.raw, number)
-		if b.number, b.filled = number, err == nil; err != nil {
-			s.fail(err)
-			return noEntry
-		}
+	raw := rawBlocks.Get().(*rawBlock)
+	defer rawBlocks.Put(raw)
+	if err := s.readBlock(raw, number); err != nil {
+		s.fail(err)
+		return noEntry
 	}
-	// A grant's operation is a parent again and again, and most others once.
-	// So only a special entry may evict a special one, and a scan evicts nothing.
-	e := b.raw.entry(place)
-	if isSpecial(e.Kind) || !scanning && !isSpecial(slot.Kind) {
+	e := raw.entry(place)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := &s.blocks[number%cachedBlocks]
+	b.raw, b.number, b.filled = *raw, number, true
+	if slot := s.slot(p); isSpecial(e.Kind) || !isSpecial(slot.Kind) {
 		*slot = cachedEntry{e, p}
 	}
 	return e
+}
+
+func (s *store) slot(p Pos) *cachedEntry { return &s.entries[int(p)&(len(s.entries)-1)] }
+
+// cached looks in the caches, which it first grows to suit the index's size.
+func (s *store) cached(p Pos, written int) (entry, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if size := min(written, s.cacheLimit); len(s.entries) < size {
+		s.entries = make([]cachedEntry, 1<<bits.Len(uint(size-1)))
+		s.blocks = make([]cachedBlock, cachedBlocks)
+	}
+	slot := s.slot(p)
+	if slot.pos == p {
+		return slot.entry, true
+	}
+	number, place := locate(p)
+	b := &s.blocks[number%cachedBlocks]
+	if !b.filled || b.number != number {
+		return noEntry, false
+	}
+	e := b.raw.entry(place)
+	if isSpecial(e.Kind) {
+		*slot = cachedEntry{e, p}
+	}
+	return e, true
 }
