@@ -99,7 +99,7 @@ type Tree struct {
 	founders  []op.Key
 	threshold int
 
-	// Verdicts share the fronts of acts and grants, so no slot is written twice.
+	// Verdicts share the fronts of acts and grants.
 	acts     []*Act
 	grants   []*Grant
 	barriers []*Act
@@ -159,7 +159,8 @@ func (t *Tree) holders(g *Grant) []op.Key {
 	return []op.Key{g.Key}
 }
 
-// Truncate forgets the acts after that position.
+// Truncate forgets the acts after that position. Verdicts that judged any of
+// them must not be used again.
 func (t *Tree) Truncate(last Pos) {
 	for len(t.acts) > 0 && t.acts[len(t.acts)-1].Pos > last {
 		t.remove(t.acts[len(t.acts)-1])
@@ -198,8 +199,7 @@ func (t *Tree) remove(a *Act) {
 	}
 }
 
-// drop removes the last item, and makes the next append copy the rest.
-func drop[T any](s *[]T) { *s = slices.Clip((*s)[:len(*s)-1]) }
+func drop[T any](s *[]T) { *s = slices.Delete(*s, len(*s)-1, len(*s)) }
 
 // Founders is the founders' keys, sorted, and how many must sign to act as one.
 func (t *Tree) Founders() (keys []op.Key, threshold int) { return t.founders, t.threshold }
