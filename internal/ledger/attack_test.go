@@ -111,6 +111,21 @@ func TestThiefPlantsGrants(t *testing.T) {
 	wantCancelled(t, r, planted, spite)
 }
 
+// A known limit, which journal/authority.md discusses: citing the earliest grant
+// is no help once the thief has revoked it.
+func TestThiefSwapsAGrant(t *testing.T) {
+	g := newGroup()
+	kept := g.last()
+	r, thief := g.replica(t), g.coordinator.Signer
+	before := r.Do(g.volunteer.Signer, report("a", "1", 1))
+	spite := r.Do(thief, op.Revocation{Grants: g.volunteer.Uses, Cut: ledgertest.IDs(before)})
+	planted := r.Do(thief, grant("volunteer", "volunteer", "a"))
+	meanwhile := r.Do(g.volunteer.Signer, report("a", "1", 1))
+	r.Do(g.lead.Signer, op.Revocation{Grants: g.coordinator.Uses, Cut: ledgertest.IDs(kept)})
+	r.Do(g.volunteer.Signer, report("a", "1", 1))
+	wantCancelled(t, r, spite, planted, meanwhile)
+}
+
 func TestThiefKeepsCitingAReplacedPolicy(t *testing.T) {
 	g := newGroup()
 	seen := g.add(g.volunteer.Next(report("a", "1", 400)))

@@ -169,3 +169,20 @@ func (n *network) benchOpen(b *testing.B) {
 	b.ReportMetric(heap()-before, "MB")
 	runtime.KeepAlive(second)
 }
+
+// BenchmarkCheckAfterFlips is the worst case that is known: a thief has revoked
+// and restored one grant 10,000 times, and every check is under other barriers
+// than the last.
+func BenchmarkCheckAfterFlips(b *testing.B) {
+	g := newGroup()
+	var ops [2]op.Verified
+	for i := range 10_000 {
+		g.add(g.coordinator.Next(withdraw(g.add(g.coordinator.Revoke(g.volunteer)))))
+		ops[i%2] = with(g.volunteer).Next(op.Merge{}, g.last())
+	}
+	r := g.replica(b)
+	for i := 0; b.Loop(); i++ {
+		parents, _ := r.Resolve(ops[i%2].Op())
+		must(r.Check(ops[i%2], parents))
+	}
+}
