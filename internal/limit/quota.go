@@ -105,7 +105,8 @@ const (
 	InlineShowOps      = 512       // a larger batch is shown on another goroutine
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
-	CatchUpProgress = 100              // operations in that time that are more than a trickle
+	CatchUpOps      = 100              // operations in that time that are more than a trickle
+	CatchUpBytes    = 64 << 10         // and so are fewer that add up to this
 	AwaitedPeers    = 256              // peers whose progress is tracked, or that are remembered
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
 

@@ -16,73 +16,91 @@ type gate struct {
 	reachBy  time.Time            // when to give up on peers that have not connected
 	expected map[op.Key]struct{}  // peers of earlier runs that have not connected yet
 	waits    map[op.Key]*peerWait // by key, so that reconnecting buys no time
-	synced   bool                 // it has had all that some peer had
+	held     holding              // at the last review
+	synced   bool                 // it has had all that some member had
 }
 
-// A peerWait is where a peer stood when it last made progress.
+// A holding measures the log. Only differences of bytes mean anything.
+type holding struct{ ops, bytes int }
+
+// A peerWait is how things stood when a peer last made progress.
 type peerWait struct {
 	until   time.Time
 	behind  int
 	fetched uint64
-	held    int
+	held    holding
 	done    bool
 }
 
-func newGate(now time.Time, patience time.Duration, expected []op.Key) *gate {
-	g := &gate{patience: patience, reachBy: now.Add(patience), expected: map[op.Key]struct{}{}, waits: map[op.Key]*peerWait{}}
+func newGate(now time.Time, patience time.Duration, held holding, expected []op.Key) *gate {
+	g := &gate{patience: patience, reachBy: now.Add(patience), held: held, expected: map[op.Key]struct{}{}, waits: map[op.Key]*peerWait{}}
 	for _, k := range expected {
 		g.expected[k] = struct{}{}
 	}
 	return g
 }
 
-// review takes in the peers' states, the number of addresses not reached yet
-// and the number of operations held. It returns when to review again at the
-// latest, or zero if there is nobody left to wait for.
-func (g *gate) review(now time.Time, peers []gossip.PeerStatus, unreached, held int) (again time.Time) {
+// review takes in the peers' states and the number of addresses not reached yet.
+// It returns when to review again at the latest, or zero if there is nobody left
+// to wait for.
+func (g *gate) review(now time.Time, peers []gossip.PeerStatus, unreached int, held holding) (again time.Time) {
 	wait := func(until time.Time) {
-		if until.After(now) && (again.IsZero() || until.Before(again)) {
-			again = until
+		if until.After(now) {
+			again = earlier(again, until)
 		}
 	}
 	for _, p := range peers {
 		delete(g.expected, p.Key)
-		w := g.waits[p.Key]
-		if w == nil {
-			w = &peerWait{until: now.Add(g.patience), held: held}
-			if held > 0 && now.After(g.reachBy) {
-				w.until = now // or strangers could keep the gate shut by taking turns
-			}
-			if len(g.waits) < limit.AwaitedPeers {
-				g.waits[p.Key] = w
-			}
-		}
-		if g.progressed(w, p, held) {
-			*w = peerWait{until: now.Add(g.patience), behind: p.Behind, fetched: p.Fetched, held: held, done: w.done}
-		}
-		w.behind, w.fetched = max(w.behind, p.Behind), min(w.fetched, p.Fetched)
-		if p.CaughtUp && p.Refusal == "" && held > 0 {
-			w.done, g.synced = true, true
-		}
-		if !w.done && p.Refusal == "" {
+		// One that refuses may not have heard of this device's grant yet.
+		if w := g.track(now, p, held); !w.done && (p.Refusal == "" || !g.synced) {
 			wait(w.until)
 		}
 	}
 	for _, w := range g.waits {
-		if !w.done && !g.synced && w.fetched+uint64(w.behind) > 0 {
+		if !w.done && w.behind > 0 {
 			wait(w.until) // its link may have broken, and it may be back
 		}
 	}
 	if unreached > 0 || len(g.expected) > 0 {
 		wait(g.reachBy)
 	}
+	g.held = held
 	return again
+}
+
+func (g *gate) track(now time.Time, p gossip.PeerStatus, held holding) *peerWait {
+	w := g.waits[p.Key]
+	if w == nil {
+		// A latecomer gets no time until it delivers, or strangers could keep the
+		// gate shut by taking turns.
+		w = &peerWait{held: held}
+		if now.Before(g.reachBy) {
+			w.until = now.Add(g.patience)
+		}
+		if len(g.waits) < limit.AwaitedPeers {
+			g.waits[p.Key] = w
+		}
+	}
+	// Until the genesis comes there is nothing to serve, so no time is running.
+	if g.held.ops == 0 || g.progressed(w, p, held) {
+		*w = peerWait{now.Add(g.patience), p.Behind, p.Fetched, held, w.done}
+	}
+	w.behind, w.fetched = max(w.behind, p.Behind), min(w.fetched, p.Fetched)
+	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
+		w.done, g.synced = true, g.synced || p.Member
+	}
+	return w
 }
 
 // progressed tells a peer that delivers from one that stalls or trickles. What
 // it had may come from others. Merely relaying new writes stops counting once
 // another peer has shown that it is possible to catch up.
-func (g *gate) progressed(w *peerWait, p gossip.PeerStatus, held int) bool {
-	closer := w.behind-p.Behind >= limit.CatchUpProgress && held-w.held >= limit.CatchUpProgress
-	return closer || !g.synced && p.Fetched >= w.fetched+limit.CatchUpProgress
+func (g *gate) progressed(w *peerWait, p gossip.PeerStatus, held holding) bool {
+	ops, bytes := held.ops-w.held.ops, held.bytes-w.held.bytes
+	enough := limit.CatchUpOps
+	if bytes > 0 { // large operations come more slowly
+		enough = min(max(int(int64(ops)*limit.CatchUpBytes/int64(bytes)), 1), enough)
+	}
+	closer := w.behind-p.Behind >= enough && ops >= enough
+	return closer || !g.synced && p.Fetched >= w.fetched+uint64(enough)
 }

@@ -55,7 +55,7 @@ func (n *Node) watchPeers(damaged bool) {
 	if n.config.Offline {
 		patience = 0
 	}
-	n.peers.gate = newGate(now, patience, saved.Keys)
+	n.peers.gate = newGate(now, patience, n.holding(), saved.Keys)
 	// An empty folder has yet to meet whoever has the database.
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
 	n.readiness.update(func(s *readyState) { s.damaged, s.synced = damaged, alone })
@@ -69,6 +69,10 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		return time.Time{}
 	}
 	peers := n.gossip.Peers()
+	for i := range peers { // gossip may learn of a grant a step later
+		_, member := n.members.group(peers[i].Key)
+		peers[i].Member = peers[i].Member || member
+	}
 	w.changed, w.reviewed = false, now
 	n.notePeers(now, peers)
 	if w.gate == nil {
@@ -78,14 +82,14 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if n.mesh != nil {
 		unreached = n.mesh.Unreached()
 	}
-	held := int(n.replica.Log.Len())
+	held := n.holding()
 	again = w.gate.review(now, peers, unreached, held)
 	was := n.readiness.get()
-	waited, caughtUp := was.waited || again.IsZero() && held > 0, w.gate.synced
+	waited, caughtUp := was.waited || again.IsZero() && held.ops > 0, w.gate.synced
 	if (waited != was.waited || caughtUp != was.caughtUp) && n.projector.settle() == nil {
 		n.readiness.update(func(s *readyState) { s.waited, s.caughtUp, s.synced = waited, caughtUp, s.synced || caughtUp })
 		if waited {
-			n.logger.Info("ready", "position", held, "synced", n.synced())
+			n.logger.Info("ready", "position", held.ops, "synced", n.synced())
 		}
 	}
 	if waited && caughtUp {
@@ -97,12 +101,14 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	return again
 }
 
+func (n *Node) holding() holding { return holding{int(n.replica.Log.Len()), n.saves.bytes} }
+
 func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
 	w := &n.peers
 	linked := false
 	for _, p := range peers {
 		n.links[p.Link].SetUseless(p.Useless)
-		if _, member := n.members.group(p.Key); !member && !p.Member {
+		if !p.Member {
 			w.changed = true // it may yet show that it is one
 		} else if _, known := w.seen[p.Key]; known || len(w.seen) < limit.AwaitedPeers {
 			w.seen[p.Key], w.unsaid, linked = now, w.unsaid || !known, true

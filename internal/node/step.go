@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
 )
 
@@ -39,7 +40,7 @@ func (n *Node) stepWith(stage func(now time.Time) error) error {
 	now := time.Now()
 	n.gossip.Admit(now)
 	saved, err := n.replica.Commit(now)
-	n.noteSave(len(saved.Batch.Ops), time.Since(now), err)
+	n.noteSave(saved.Batch, time.Since(now), err)
 
 	var rest time.Time
 	if now = time.Now(); err != nil {
@@ -117,6 +118,7 @@ func (n *Node) send(now time.Time) {
 // saveCounts is what the steps have done, for metrics.
 type saveCounts struct {
 	steps, commits, failures uint64
+	bytes                    int
 	time                     time.Duration
 	failing                  bool
 
@@ -126,8 +128,11 @@ type saveCounts struct {
 }
 
 // noteSave logs only the first of a run of failures: a full disk makes many.
-func (n *Node) noteSave(ops int, took time.Duration, err error) {
-	s := &n.saves
+func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
+	s, ops := &n.saves, len(batch.Ops)
+	for _, a := range batch.Ops {
+		s.bytes += len(a.Op.Rest())
+	}
 	s.steps++
 	s.windowOps += ops
 	if window := time.Since(s.windowFrom); window > 2*time.Second {
