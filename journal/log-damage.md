@@ -1,0 +1,37 @@
+# Telling a torn write from damage, and what survives damage
+
+**Problem.** A crash leaves a torn tail, which must be dropped in silence. A bad bit in a saved operation looks
+the same, and must be reported: the replica may have lost its own write, and would fork if it wrote on. Also,
+records name their parents by distance, so one lost record makes its descendants unreadable.
+
+The alternatives below were reasoned about, not built.
+
+**Torn or damaged.** The usual rule is that a bad frame followed by a good one is damage. It is wrong twice. A
+Sync is several frames, and a disk may keep a later one and lose an earlier. And the last Sync has nothing after
+it. So each frame says how many operations were durable before it was written, and a gap is damage exactly when
+something shows that it had been saved: a later frame, the index, or the checkpoint. For the last Sync, an empty
+frame (the receipt) is written after the fsync, not synced itself, and overwritten by the next Sync. A second
+fsync would close the remaining gap and double the cost of every write. That gap is a power loss that drops the
+receipt, together with a bad bit in that very Sync.
+
+**A Sync is all or nothing.** Keeping the good prefix of a torn Sync would be valid, but could keep a flood's
+operations and lose the one that vouched for them.
+
+**After a failed fsync** Linux keeps the pages readable and never writes them. Three things follow. The tail is
+durably cut before the next write, or a crash could join new frames to old ones whose distances mean other
+operations. Open writes an unconfirmed last Sync again before it fsyncs. A checkpoint does the same for the index.
+The test disk behaves this way, and each of the three has a test that fails without it.
+
+**Salvage.** Open cuts the log at the damaged Sync, after writing all that it can rebuild from beyond there to
+an export file. The old index supplies the ids of the lost records, so one bad bit loses one frame, at most 2 KB
+or one large record. This device's own operations do not depend on that: each has a frame to itself, with its
+key, the database and its parents' ids, at about 90 bytes more and 32 a parent. Storing every operation so would
+cost 3 KB each at peak. If the disk is too full for the whole salvage, only the device's own operations are kept;
+if too full for those, Open fails and cuts nothing.
+
+**Not handled.** A sector of the log that returns an I/O error makes Open fail instead of cutting, since the
+error may pass. If it does not, copy the file with a tool that skips bad sectors, and Open repairs the rest.
+
+**Checked by** crashing before every write, fsync and rename (also during recovery and salvage), failing each of
+those calls in turn, and flipping bits in every file. Of 18 bugs planted by hand, 17 failed a test at once. The
+other, a slice shared across a rollback, has its own test now.
