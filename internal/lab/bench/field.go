@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -137,7 +138,8 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 	if r.Liars > 0 && r.field.Liar == nil || r.Nodes-r.Liars < 2 {
 		return errors.New("a run needs two honest replicas, and something to play its liars")
 	}
-	r.record.Common, r.record.Scenario, r.record.DB, r.record.Verify = r.Common, r.Scenario, r.Past.DB(), timeVerify()
+	r.record.Common, r.record.Scenario, r.record.DB = r.Common, r.Scenario, r.Past.DB()
+	r.record.Verify, _ = timeVerify()
 	r.writer = &load.Writer{Plan: r.plan(r.Common, r.Past), Name: fmt.Sprint(r.Seed), Replicas: map[int]*cluster.Replica{}}
 	var seats []cluster.Seat
 	honest := r.honest(r.Common)
@@ -185,7 +187,7 @@ func (r *Run) furnish(ctx context.Context, seats []cluster.Seat) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return r.Past.CopyTo(seat.Dir)
+		return errors.Join(os.RemoveAll(seat.Dir), r.Past.CopyTo(seat.Dir))
 	})
 }
 
@@ -223,7 +225,8 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	steady := max(0, slices.IndexFunc(r.record.Replicas, func(rr ReplicaRecord) bool { return !rr.Churned }))
 	defer r.profile(ctx, r.Replicas[steady], r.Length)()
 	cluster.Sleep(ctx, time.Until(end.Add(-r.Length/2)))
-	r.record.VerifyUnderLoad = timeVerify()
+	fastest, median := timeVerify()
+	r.record.Verify, r.record.VerifyUnderLoad = min(r.record.Verify, fastest), median
 	cluster.Sleep(ctx, time.Until(end))
 	r.record.Load = machine()
 

@@ -21,8 +21,9 @@ import (
 	"tidewatch.example/tidewatch/internal/lab/cluster"
 )
 
-// timeVerify is the CPU time of one crypto/ed25519 check, as the median of some batches.
-func timeVerify() time.Duration {
+// timeVerify is the CPU time of one crypto/ed25519 check, in the fastest of
+// some batches and in the median one. They differ on a busy machine.
+func timeVerify() (fastest, median time.Duration) {
 	const batches, each = 21, 50
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -38,7 +39,7 @@ func timeVerify() time.Duration {
 		times[i] = (threadTime() - began) / each
 	}
 	slices.Sort(times)
-	return times[batches/2]
+	return times[0], times[batches/2]
 }
 
 func threadTime() time.Duration {

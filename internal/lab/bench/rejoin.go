@@ -76,13 +76,17 @@ func (j Rejoin) join(ctx context.Context, rig *Rig, r *Result) error {
 	defer rig.profile(ctx, a, 5*time.Second)()
 	began := time.Now()
 	waits := make([]time.Duration, 2)
-	err := cluster.Each([]*cluster.Replica{a, b, nil}, 3, func(i int, replica *cluster.Replica) (err error) {
-		if replica == nil {
-			return a.AddPeer(ctx, b.Addr())
-		}
-		waits[i], err = firstFlow(ctx, replica, held)
-		return err
-	})
+	flowing := make(chan error, 1)
+	go func() {
+		flowing <- cluster.Each(rig.Replicas, 2, func(i int, replica *cluster.Replica) (err error) {
+			waits[i], err = firstFlow(ctx, replica, held)
+			return err
+		})
+	}()
+	err := a.AddPeer(ctx, b.Addr())
+	if err == nil {
+		err = <-flowing
+	}
 	if err == nil {
 		err = cluster.Converge(ctx, rig.Replicas, held+j.Missing)
 	}

@@ -298,15 +298,9 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	if s.Rate == 0 {
 		return 0
 	}
-	converged := 0.0
-	for _, m := range s.machines {
-		if converged = max(converged, (m.Converged - m.ahead - lastSaved).Seconds()); m.Unsettled {
-			converged = math.Inf(1)
-		}
-	}
 	r.Set("commit_p50_ms", commit.Quantile(0.5))
 	r.Set("commit_p99_ms", commit.Quantile(0.99))
-	r.Set("converge_s", converged)
+	r.Set("converge_s", s.converged(lastSaved))
 	r.Set("rate_reached", float64(ops)/max(s.Length, lastSaved-s.Warmup).Seconds())
 	r.Set("generator_late_p99_ms", late.Quantile(0.99))
 	r.Set("generator_late_max_ms", late.Quantile(1))
@@ -316,6 +310,17 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	r.Set("other_ops", s.records[0].Ops-s.records[0].Logged)
 	r.Set("parents_per_op", float64(s.records[0].Parents)/float64(s.records[0].Ops))
 	return ops
+}
+
+// converged is the seconds from the last write to one hash.
+func (s *Summary) converged(lastSaved time.Duration) (seconds float64) {
+	for _, r := range s.replicas {
+		if r.on.Unsettled || r.State.Hash != s.replicas[0].State.Hash {
+			return math.Inf(1)
+		}
+		seconds = max(seconds, (r.on.Converged - r.on.ahead - lastSaved).Seconds())
+	}
+	return seconds
 }
 
 // reportCosts averages over the replicas that stayed up.
