@@ -153,6 +153,7 @@ func (g *Engine) stage(p *parcel) bool {
 	at := g.ledger.Append(valid)
 	if p.claim != nil {
 		p.claim.want.pos = at
+		g.noteDelivery(p.claim, l)
 	}
 	p.self.pos = at
 	g.counters.admitted++

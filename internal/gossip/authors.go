@@ -12,6 +12,8 @@ type author struct {
 	logged bool         // it has a saved operation,
 	number oplog.Author // and so this number in the log
 
+	route *route // if any link has offered one or subscribed
+
 	leaves int // its branches in the log, if it has forked
 	proven int // its branches by any proof seen, if it has forked
 	spread int // its branches by the last proof that we passed on
@@ -80,7 +82,7 @@ func (s *authors) sweep(links []*link) {
 	}
 	kept := map[op.Key]*author{}
 	for k, a := range s.byKey {
-		if a.logged || a.forked() {
+		if a.logged || a.forked() || a.route != nil {
 			kept[k] = a
 		}
 	}
@@ -88,7 +90,7 @@ func (s *authors) sweep(links []*link) {
 		for _, m := range l.source.numbered {
 			kept[m.author.key] = m.author
 		}
-		for a := range l.feed.numbers {
+		for _, a := range l.feed.numbered {
 			kept[a.key] = a
 		}
 	}

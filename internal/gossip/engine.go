@@ -51,6 +51,8 @@ type Engine struct {
 	byID        map[LinkID]*link
 	reputations map[op.Key]*reputation
 	authors     authors
+	routed      []*author // those with a route
+	reroutes    []*author // those whose route is stale
 	pool        pool
 	standing    standing
 	forks       forks
@@ -85,6 +87,7 @@ func New(c Config, l *ledger.Ledger) *Engine {
 			g.observeFork(g.authors.of(a))
 		}
 	}
+	g.routeOf(g.authors.named(c.Signer.Key())).distance = 0
 	if own, ok := g.log.AuthorOf(c.Signer.Key()); ok {
 		g.vouching.covered = slices.Max(g.log.Tips(own))
 	}
@@ -170,6 +173,10 @@ func (g *Engine) handle(l *link, m message.Message) error {
 		return l.feed.onCredit(m)
 	case *message.Pull:
 		return g.onPull(l, m)
+	case *message.Subscribe:
+		return g.onSubscribe(l, m)
+	case *message.Routes:
+		return g.onRoutes(l, m)
 	case *message.Vouch:
 		g.onVouch(l, m)
 	case *message.WantAncestors:
@@ -227,14 +234,16 @@ func (g *Engine) Abort(now time.Time) {
 func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	g.now = now
 	for _, l := range g.links {
-		l.queued = queued(l.id)
+		l.unsent = queued(l.id)
+		l.queued = l.unsent
 	}
 	g.observe()
 	if g.stepping {
 		g.read()
+		g.reroute()
 		g.judgeAccess()
 		for _, l := range g.links {
-			g.announce(l)
+			g.tell(l)
 		}
 		g.sweep()
 		g.stepping = false
@@ -257,6 +266,7 @@ func (g *Engine) observe() {
 		if g.log.Forked(e.Author) {
 			g.observeFork(a)
 		}
+		g.hasten(a, e)
 		if a.key == g.Signer.Key() {
 			g.vouching.covered = g.seen
 		}

@@ -35,8 +35,15 @@ type feed struct {
 	told        ring[told]
 	head, limit uint64 // from the reader's Credit
 	numbers     map[*author]mention
-	announced   time.Time
-	branches    bucket
+	numbered    []*author // by number, less 1
+
+	announced    time.Time
+	eager        bool // something new is to be pushed
+	branches     bucket
+	routing      bool             // the reader has asked for routes
+	routes       []*author        // whose routes it has yet to be told,
+	queued       map[*author]bool // and the same as a set
+	routeChanges bucket
 
 	pulls     []pull // to be served, in order
 	ancestors *message.WantAncestors
@@ -85,17 +92,13 @@ func (f *feed) name(a *author) (message.Author, mention) {
 		return message.Author{Number: m.number}, m
 	}
 	m.number = uint32(len(f.numbers) + 1)
-	f.numbers[a] = m
+	f.numbers[a], f.numbered = m, append(f.numbered, a)
 	return message.Author{Key: &a.key}, m
 }
 
 // announce tells the peer of the next part of the log, and pushes what it wants.
 func (g *Engine) announce(l *link) {
 	f := &l.feed
-	if !f.started || l.drop != nil {
-		return
-	}
-	g.offerVoucher(l)
 	last, stop := g.readable(l), f.cursor+limit.StepScanned
 	for f.cursor < last && f.told.end < f.limit {
 		if l.congested() {
@@ -138,7 +141,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 			continue
 		}
 		a := g.authors.of(e.Author)
-		if live && !held && g.pushes(l, a, e) {
+		if live && !held && g.wanted(l, a, e) {
 			pushes = append(pushes, f.told.end)
 		}
 		exact := a.forked() || len(f.disputed) > 0 && f.disputed[e.Author]
@@ -151,19 +154,15 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	}
 	l.send(&have)
 	f.announced = g.now
+	// If the link is not keeping up, the reader does better to pull from another.
 	for _, n := range pushes {
-		if l.queued > g.pushLimit(l) {
+		if l.unsent > limit.PushQueueBytes || l.congested() {
 			break
 		}
 		g.sendOp(l, n, false)
 		g.counters.pushed++
 	}
 }
-
-// pushes reports whether the peer gets an operation without asking.
-func (g *Engine) pushes(*link, *author, oplog.Entry) bool { return true }
-
-func (g *Engine) pushLimit(*link) int { return limit.QueueBytes }
 
 func (f *feed) entry(a *author, e oplog.Entry, exact bool) (entry message.Entry) {
 	var last mention

@@ -60,7 +60,7 @@ func (g *Engine) read() {
 	}
 	for _, preferred := range []bool{true, false} {
 		for l := range g.inTurn {
-			if preferred == (l.conduct.clean(g.now) && !l.source.stalled(g.now)) {
+			if preferred == (l.conduct.clean(g.now) && !l.source.stalled(g.now) && l.conduct.shunned < 0.5) {
 				g.pull(l)
 			}
 		}
@@ -156,7 +156,7 @@ func (g *Engine) pull(l *link) {
 			if !extend(m, n) {
 				continue
 			}
-			c.asked, c.want.askedOf, c.want.askedAt = true, l, g.now
+			c.asked, c.pulled, c.want.askedOf, c.want.askedAt = true, true, l, g.now
 			g.counters.pulled++
 		}
 		if c.asked {
@@ -220,7 +220,7 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	if other := w.askedOf; other != nil && other != l && other.drop == nil && other.source.running {
 		return other.source.stalled(g.now) || g.now.Sub(w.askedAt) > longestAsk || w.askedAt.Before(other.source.began)
 	}
-	return true
+	return !c.live || c.author.upstream() == nil || g.now.Sub(w.since) >= pushGrace
 }
 
 // credit lets the feed announce more. The window grows with the backlog, but

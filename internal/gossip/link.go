@@ -29,7 +29,8 @@ type link struct {
 	holds  holdings // what the peer is known to have saved
 
 	frames [][]byte
-	queued int   // unsent bytes, frames included
+	unsent int   // bytes from earlier steps that have yet to leave
+	queued int   // those and frames
 	drop   error // once set, the link only waits to be closed
 }
 
@@ -37,7 +38,7 @@ type link struct {
 func (g *Engine) Connect(now time.Time, id LinkID, peer op.Key) {
 	g.now = now
 	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer)}
-	l.feed.numbers = map[*author]mention{}
+	l.feed.numbers, l.feed.queued = map[*author]mention{}, map[*author]bool{}
 	l.source.salt = sketch.Salt{g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64()}
 	l.source.resyncBy(now)
 	g.judge(l)
@@ -53,6 +54,7 @@ func (g *Engine) Disconnect(now time.Time, id LinkID) {
 		return
 	}
 	g.abandon(l)
+	g.dropRoutes(l)
 	delete(g.byID, id)
 	g.links = slices.DeleteFunc(g.links, func(other *link) bool { return other == l })
 	g.authors.sweep(g.links)
@@ -111,6 +113,7 @@ func (g *Engine) charge(l *link, points float64, r reason, why error) {
 // A reputation is what a peer's key is remembered for, across its links.
 type reputation struct {
 	waste bucket
+	reliance
 	// doubtedUntil is set by what an honest peer may do too, such as sending an
 	// operation whose short names mean something else here. A doubted peer is
 	// asked last, and its operations are verified apart from the others'.

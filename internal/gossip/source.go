@@ -28,6 +28,10 @@ type source struct {
 	widest    uint64     // the largest window ever allowed
 	lookups   bucket
 
+	wantsRoutes   bool
+	routeChanges  bucket
+	subscriptions []message.Subscription // to send in this step
+
 	entries ring[entry]
 	head    uint64 // the first entry that is not settled
 	limit   uint64 // the feed may announce entries below this
@@ -82,6 +86,8 @@ type claim struct {
 	want   *want
 	parcel *parcel // the peer's copy
 	asked  bool    // and not yet answered
+	pulled bool    // it has been asked for
+	live   bool    // it is not part of a backlog
 	full   bool    // only the full form will do
 	// spoiled is a hash of the Rest that came in a compact form that failed.
 	// The full form shows whether the peer or its short names were to blame.
@@ -179,7 +185,11 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		} else if p := g.lookUp(n.author, n.seq, e.ID); p != 0 {
 			s.entries.push(entry{pos: p})
 		} else {
-			s.entries.push(entry{claim: &claim{author: n.author, seq: n.seq, want: g.pool.want(g.now, n.author, n.seq, e.ID)}})
+			c := &claim{author: n.author, seq: n.seq, live: s.levelled, want: g.pool.want(g.now, n.author, n.seq, e.ID)}
+			if n.author.upstream() == l {
+				c.want.since = time.Time{} // it comes with this entry or not at all
+			}
+			s.entries.push(entry{claim: c})
 		}
 	}
 	if !s.running {

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/oplog"
@@ -27,7 +28,7 @@ func (g *Engine) Peers() []PeerStatus {
 		peers[i] = PeerStatus{
 			Link: l.id, Key: l.peer, CaughtUp: s.caughtUp, Behind: int(s.behind()), Fetched: s.fetched,
 			Refusal: s.refusal, Member: l.feed.access.Member,
-			Useless: s.refusal != "" || l.conduct.slowed(g.now),
+			Useless: s.refusal != "" || l.conduct.slowed(g.now) || l.conduct.holdoff > time.Minute,
 		}
 	}
 	return peers
@@ -73,8 +74,8 @@ var reasons = [...]string{"protocol", "signature", "invalid", "rate", "standing"
 type counters struct {
 	refused [len(reasons)]uint64
 
-	admitted, verified, batches, duplicates, spoiled, overflowed, evicted uint64
-	pushed, pulled, served, syncs, mismatches, rescues, merges, dropped   uint64
+	admitted, verified, batches, duplicates, spoiled, overflowed, evicted        uint64
+	pushed, pulled, served, syncs, mismatches, rescues, merges, dropped, shunned uint64
 }
 
 // A Metric is one number to export. Label, if set, is its reason.
@@ -116,6 +117,7 @@ func (g *Engine) Metrics() []Metric {
 		count("mismatches", c.mismatches, "Announcements whose checksum showed a fork or a lie."),
 		count("rescues", c.rescues, "Requests for ancestors."),
 		count("merges", c.merges, "Merges written to vouch for operations."),
+		count("upstreams_shunned", c.shunned, "Times that authors were moved off an upstream that missed pushes."),
 		count("dropped_peers", c.dropped, "Links closed by the sync protocol."),
 		gauge("pool_bytes", g.pool.bytes, "Memory held by operations not yet admitted."),
 		gauge("pool_operations", g.pool.count, "Operations not yet admitted."),
@@ -124,6 +126,7 @@ func (g *Engine) Metrics() []Metric {
 		gauge("entries_told", told, "Entries kept of our own feeds."),
 		gauge("pulls_queued", pulls, "Requests waiting to be served."),
 		gauge("link_names", names, "Authors numbered on links."),
+		gauge("routes", len(g.routed), "Authors with a route."),
 		gauge("authors", len(g.authors.byKey), "Keys known to the sync protocol."),
 		gauge("buckets", len(st.grants.all)+len(st.vouched.all)+len(st.branches.all)+len(st.trickle.all), "Token buckets."),
 		gauge("reputations", len(g.reputations), "Peers whose conduct is remembered."),

@@ -71,6 +71,9 @@ var (
 	ListedParts = Rate{32, 4}
 	// AncestorsServed is operations looked up for one link's rescues.
 	AncestorsServed = Rate{32_768, 16_384}
+	// RoutesSent and RoutesTaken are changes of route on one link.
+	RoutesSent  = Rate{8192, 512}
+	RoutesTaken = Rate{32_768, 1024}
 	// Waste is what a peer may cost for nothing before it is dropped, in points:
 	// a forged or invalid operation is 40. It is slowed from 20 on.
 	Waste = Rate{100, 2}

@@ -1,0 +1,340 @@
+package gossip
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
+)
+
+// Pulling costs three crossings of a link where pushing costs one, and pushing
+// to everyone costs a copy for each peer. So each replica subscribes to each
+// author from one peer, its upstream: the one nearest to that author's device,
+// by a distance-vector protocol. Every author's writes then go down a tree of
+// shortest paths, which is in place before it first writes.
+//
+// Routes are hints. A peer can lie about them, and whatever an upstream fails
+// to push is pulled from another peer, which in turn costs it its place.
+
+const (
+	// pushGrace is how long an upstream has, once another peer has announced an
+	// operation: about what TCP needs to make good one lost packet.
+	pushGrace = 150 * time.Millisecond
+	// lazyEvery is how often a link that carries no pushes is brought up to date.
+	lazyEvery = 250 * time.Millisecond
+
+	unreachable = 24 // a distance that means there is no route
+	detour      = 6  // hops worth adding to avoid an unreliable upstream
+)
+
+// A route is how one author's operations reach us and leave us.
+type route struct {
+	offers      []offer
+	upstream    *link
+	number      uint32 // the upstream's number for the author
+	since       time.Time
+	distance    uint8
+	subscribers []*link
+	stale       bool // it is in Engine.reroutes
+}
+
+type offer struct {
+	link     *link
+	number   uint32
+	distance uint8
+}
+
+// reliance is how far a peer is relied on as an upstream. The zero value is fully.
+type reliance struct {
+	shunned float64       // the share of authors that avoid it
+	holdoff time.Duration // between steps back towards full reliance
+	changed time.Time
+
+	pushed, missed int // in the current stretch
+	stretch        time.Time
+}
+
+func (g *Engine) routeOf(a *author) *route {
+	if a.route == nil {
+		a.route = &route{distance: unreachable}
+		g.routed = append(g.routed, a)
+	}
+	return a.route
+}
+
+func (a *author) upstream() *link {
+	if a.route == nil {
+		return nil
+	}
+	return a.route.upstream
+}
+
+func (g *Engine) onRoutes(l *link, m *message.Routes) error {
+	if !l.source.wantsRoutes {
+		return errors.New("Routes without Subscribe")
+	}
+	if !l.source.routeChanges.take(g.now, limit.RoutesTaken, float64(len(m.Routes))) {
+		g.close(l, errors.New("the peer changes its routes too fast"))
+		return nil
+	}
+	for _, r := range m.Routes {
+		n, err := g.author(l, r.Author)
+		if err != nil {
+			return err
+		}
+		o := offer{l, r.Author.Number, min(r.Hops, unreachable)}
+		if o.number == 0 {
+			o.number = uint32(len(l.source.numbered))
+		}
+		if n.author.key != l.peer {
+			o.distance = max(o.distance, 1)
+		}
+		g.setOffer(n.author, o)
+	}
+	return nil
+}
+
+func (g *Engine) setOffer(a *author, o offer) {
+	if a.key == g.Signer.Key() || a.route == nil && o.distance == unreachable {
+		return
+	}
+	r := g.routeOf(a)
+	r.offers = slices.DeleteFunc(r.offers, func(old offer) bool { return old.link == o.link })
+	if o.distance < unreachable {
+		r.offers = append(r.offers, o)
+	}
+	g.markStale(a)
+}
+
+func (g *Engine) markStale(a *author) {
+	if !a.route.stale {
+		a.route.stale, g.reroutes = true, append(g.reroutes, a)
+	}
+}
+
+// dropRoutes forgets a closed link's offers and subscriptions.
+func (g *Engine) dropRoutes(l *link) {
+	for _, a := range g.routed {
+		r := a.route
+		r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.link == l })
+		r.subscribers = slices.DeleteFunc(r.subscribers, func(s *link) bool { return s == l })
+		if r.upstream == l {
+			r.upstream = nil
+			g.markStale(a)
+		}
+	}
+	g.routed = slices.DeleteFunc(g.routed, func(a *author) bool {
+		r := a.route
+		if len(r.offers)+len(r.subscribers) == 0 && r.distance == unreachable && !r.stale {
+			a.route = nil
+		}
+		return a.route == nil
+	})
+}
+
+// reroute chooses upstreams anew wherever something has changed.
+func (g *Engine) reroute() {
+	for l := range g.inTurn {
+		s := &l.source
+		if s.levelled && s.head >= s.level && !s.wantsRoutes && s.refusal == "" {
+			s.wantsRoutes = true // by now the peer's authors are no strangers here
+			l.send(&message.Subscribe{})
+		}
+		if g.reviewReliance(l) {
+			for _, a := range g.routed {
+				g.markStale(a)
+			}
+		}
+	}
+	for _, a := range g.reroutes {
+		if a.route.stale = false; a.key != g.Signer.Key() {
+			g.chooseUpstream(a)
+		}
+	}
+	g.reroutes = g.reroutes[:0]
+	for l := range g.inTurn {
+		for changes := range slices.Chunk(l.source.subscriptions, limit.HaveEntries) {
+			l.send(&message.Subscribe{Changes: changes})
+		}
+		l.source.subscriptions = nil
+	}
+}
+
+func (g *Engine) chooseUpstream(a *author) {
+	r := a.route
+	best, least := offer{distance: unreachable}, float64(unreachable)
+	for _, o := range r.offers {
+		// A lot drawn for each pair spreads the load over equally near peers, and
+		// picks which authors leave a peer that is less relied on.
+		lot := float64(o.link.source.salt.Hash((*[32]byte)(&a.key))>>11) / (1 << 53)
+		if o.distance++; lot < o.link.conduct.shunned {
+			o.distance += detour
+		}
+		if cost := float64(o.distance) + (1-lot)/2; cost < least {
+			best, least = o, cost
+		}
+	}
+	if best.link != r.upstream {
+		if r.upstream != nil {
+			r.upstream.source.subscribe(r.number, false)
+		}
+		if r.upstream, r.number, r.since = best.link, best.number, g.now; best.link != nil {
+			best.link.source.subscribe(best.number, true)
+		}
+	}
+	if best.distance != r.distance {
+		r.distance = best.distance
+		for _, l := range g.links {
+			l.feed.queueRoute(a)
+		}
+	}
+}
+
+func (s *source) subscribe(number uint32, on bool) {
+	s.subscriptions = append(s.subscriptions, message.Subscription{Author: number, On: on})
+}
+
+// noteDelivery scores the author's upstream by how an operation reached us.
+func (g *Engine) noteDelivery(c *claim, from *link) {
+	up := c.author.upstream()
+	if up == nil || !c.live || c.author.forked() || g.now.Sub(c.author.route.since) < 2*lazyEvery {
+		return
+	}
+	if c.pulled {
+		up.conduct.missed++
+	} else if from == up {
+		up.conduct.pushed++
+	}
+}
+
+const (
+	relianceStretch = time.Second
+	shortestHoldoff = 2 * time.Second
+	longestHoldoff  = 10 * time.Minute
+)
+
+// reviewReliance moves authors away from an upstream in proportion to what it
+// misses, and back by stages. One that misses nearly everything is withholding
+// or cut off, and is left alone for long. It reports whether anything changed.
+func (g *Engine) reviewReliance(l *link) bool {
+	r := &l.conduct.reliance
+	if r.pushed+r.missed >= 4 && g.now.Sub(r.stretch) >= relianceStretch {
+		missed := float64(r.missed) / float64(r.pushed+r.missed)
+		r.pushed, r.missed, r.stretch = 0, 0, g.now
+		if missed > 0.25 {
+			if r.holdoff = max(r.holdoff, shortestHoldoff); missed > 0.9 {
+				missed, r.holdoff = 1, min(8*r.holdoff, longestHoldoff)
+			}
+			r.shunned, r.changed = 1-(1-r.shunned)*(1-missed), g.now
+			g.counters.shunned++
+			return true
+		}
+	}
+	if r.shunned == 0 || !g.reached(r.changed.Add(r.holdoff)) {
+		return false
+	}
+	if r.shunned, r.changed = max(0, r.shunned-0.125), g.now; r.shunned == 0 {
+		r.holdoff = 0
+	}
+	g.wakeSoon()
+	return true
+}
+
+func (g *Engine) onSubscribe(l *link, m *message.Subscribe) error {
+	f := &l.feed
+	if !f.routing {
+		f.routing = true
+		for _, a := range g.routed {
+			f.queueRoute(a)
+		}
+	}
+	for _, c := range m.Changes {
+		if c.Author == 0 || int(c.Author) > len(f.numbered) {
+			return errors.New("a subscription to an author that was never introduced")
+		}
+		r := g.routeOf(f.numbered[c.Author-1])
+		if r.subscribers = slices.DeleteFunc(r.subscribers, func(s *link) bool { return s == l }); c.On {
+			r.subscribers = append(r.subscribers, l)
+		}
+	}
+	return nil
+}
+
+func (f *feed) queueRoute(a *author) {
+	if f.routing && !f.queued[a] {
+		f.queued[a], f.routes = true, append(f.routes, a)
+	}
+}
+
+// advertise tells the peer of routes that have changed.
+func (g *Engine) advertise(l *link) {
+	f := &l.feed
+	for len(f.routes) > 0 && f.access.Member {
+		n := min(len(f.routes), limit.HaveEntries/4)
+		if l.queued > limit.PushQueueBytes || !f.routeChanges.take(g.now, limit.RoutesSent, float64(n)) {
+			g.wakeBy(g.now.Add(lazyEvery))
+			return
+		}
+		var m message.Routes
+		for _, a := range f.routes[:n] {
+			name, _ := f.name(a)
+			m.Routes = append(m.Routes, message.Route{Author: name, Hops: g.routeOf(a).distance})
+			delete(f.queued, a)
+		}
+		if f.routes = f.routes[n:]; len(f.routes) == 0 {
+			f.routes, f.queued = nil, map[*author]bool{}
+		}
+		l.send(&m)
+		f.announced = g.now
+	}
+}
+
+// wanted reports whether the peer should get an operation without asking.
+// Barriers go to everyone. So do a forked key's operations, within a quota:
+// they come from many places, and all that descends from them would wait.
+func (g *Engine) wanted(l *link, a *author, e oplog.Entry) bool {
+	switch {
+	case a.key == l.peer:
+		return false
+	case e.Kind == op.KindRevocation, e.Kind == op.KindWithdrawal, a.key == g.Signer.Key():
+		return true
+	case a.route != nil && slices.Contains(a.route.subscribers, l):
+		return true
+	}
+	return a.forked() && l.feed.branches.take(g.now, limit.PushedBranches, 1)
+}
+
+// hasten marks the links that must hear of an operation in this step.
+func (g *Engine) hasten(a *author, e oplog.Entry) {
+	links := g.links
+	if e.Kind != op.KindRevocation && e.Kind != op.KindWithdrawal && a.key != g.Signer.Key() && !a.forked() {
+		if links = nil; a.route != nil {
+			links = a.route.subscribers
+		}
+	}
+	for _, l := range links {
+		l.feed.eager = true
+	}
+}
+
+// tell brings a peer up to date, unless that would take a message of its own
+// and can wait: a message costs the same whatever it holds.
+func (g *Engine) tell(l *link) {
+	f := &l.feed
+	if !f.started || l.drop != nil {
+		return
+	}
+	g.offerVoucher(l)
+	if f.levelled && !f.eager && len(l.frames) == 0 {
+		if f.cursor >= g.readable(l) && len(f.routes) == 0 || !g.reached(f.announced.Add(lazyEvery)) {
+			return
+		}
+	}
+	g.announce(l)
+	g.advertise(l)
+	f.eager = f.cursor < g.readable(l)
+}
