@@ -71,6 +71,7 @@ func work(t *testing.T, s *Store, h *history, rounds int) (failed int) {
 }
 
 func TestPowerLossAtEveryCall(t *testing.T) {
+	t.Parallel()
 	fs, rng, h := disktest.New(), rand.New(rand.NewPCG(3, 4)), history{{}}
 	fs.SetHook(func(call disktest.Call) error {
 		if call.Kind != disktest.Read {
@@ -120,6 +121,7 @@ func TestKillThenPowerLoss(t *testing.T) {
 }
 
 func TestFailureAtEveryCall(t *testing.T) {
+	t.Parallel()
 	for n, hit := 1, true; hit; n++ {
 		fs, rng, h := disktest.New(), rand.New(rand.NewPCG(7, uint64(n))), history{{}}
 		s := open(t, fs)
@@ -168,6 +170,7 @@ func TestAFullDiskKeepsPagesInMemory(t *testing.T) {
 }
 
 func TestAMapOfSeveralPages(t *testing.T) {
+	t.Parallel()
 	fs, h := disktest.New(), history{{}}
 	s := open(t, fs)
 	commit(t, s, "%s; UPDATE t SET pad = zeroblob(%d)", fill(3*placesPerPage), Size-100).Release()
@@ -183,6 +186,7 @@ func TestAMapOfSeveralPages(t *testing.T) {
 }
 
 func TestDamageIsNeverRead(t *testing.T) {
+	t.Parallel()
 	fs := disktest.New()
 	s := open(t, fs)
 	var h history

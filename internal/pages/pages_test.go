@@ -117,6 +117,7 @@ func save(t testing.TB, s *Store) {
 }
 
 func TestSnapshotsNeverChange(t *testing.T) {
+	t.Parallel()
 	type held struct {
 		snap *Snapshot
 		want string
@@ -164,6 +165,7 @@ func TestSnapshotsNeverChange(t *testing.T) {
 }
 
 func TestReadersAndCheckpointsRunBesideTheWriter(t *testing.T) {
+	t.Parallel()
 	s := open(t, disktest.New())
 	commit(t, s, "%s", fill(1000)).Release()
 	snaps := make(chan *Snapshot, 8)
@@ -251,6 +253,7 @@ func TestAForksSchemaIsNotMistakenForTheWriters(t *testing.T) {
 }
 
 func TestLargeSortsSpillAndTheFileShrinks(t *testing.T) {
+	t.Parallel()
 	fs := disktest.New()
 	s := open(t, fs)
 	snap := commit(t, s, "%s", fill(100))
