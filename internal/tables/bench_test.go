@@ -147,7 +147,7 @@ type flood struct {
 	saving chan error
 }
 
-// run folds ops operations in batches, with a checkpoint whenever 32 MB are
+// run folds ops operations in batches, in bulk with a checkpoint whenever 32 MB are
 // dirty, and returns the microseconds that each took on the tables' own goroutine.
 func (f *flood) run(ops, batch int) float64 {
 	var spent time.Duration
@@ -158,7 +158,7 @@ func (f *flood) run(ops, batch int) float64 {
 		}
 		f.view.Len = fresh.To
 		spent += timed(func() {
-			if f.advance(f.view, fresh); f.tables.Dirty() > 32<<20 {
+			if f.advance(f.view, fresh); f.tables.Dirty() > 32<<20 && batch > 100 {
 				f.checkpoint()
 			}
 		})
@@ -199,7 +199,18 @@ func BenchmarkFlood(b *testing.B) {
 	b.ReportMetric(f.run(*benchHistory, *benchBatch), "bulk-us/op")
 	f.quiesce()
 	b.ReportMetric(float64(must(os.Stat(filepath.Join(dir, File))).Size())/float64(*benchHistory), "disk-B/op")
-	b.ReportMetric(f.run(live, 100), "live-us/op")
+	var spent float64
+	var written int
+	var stall time.Duration
+	for range live / 20_000 { // ten seconds at the peak rate
+		spent += f.run(20_000, 100) * 20_000
+		flush := timed(func() { must(f.tables.Flush()).Release() })
+		spent, stall, written = spent+flush.Seconds()*1e6, max(stall, flush), written+f.tables.Dirty()
+		f.quiesce()
+	}
+	b.ReportMetric(spent/live, "live-us/op")
+	b.ReportMetric(float64(written)/live, "live-written-B/op")
+	b.ReportMetric(stall.Seconds()*1e3, "live-flush-ms")
 
 	storm, out, rng := f.view, make([]Pos, flips), rand.New(rand.NewPCG(2, 2))
 	for i := range out { // the first operations insert rows that very many others point at

@@ -1,10 +1,12 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -92,26 +94,44 @@ func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 	return o, nil
 }
 
-// readEach visits operations in the order given, reading ahead on several cores.
+// readEach visits operations in the order given. Other cores read each window
+// of them while the one before is visited.
 func (f *fold) readEach(positions []Pos, visit func(*rowsOp)) {
 	// Windows adapt, so that large operations do not fill memory.
-	const least, most, windowBytes = 32, 1024, 1 << 20
-	for window := least; len(positions) > 0 && f.db.err == nil; {
-		n := min(window, len(positions))
-		ops, errs := make([]rowsOp, n), make([]error, n)
-		inParallel(n, least, func(from, to int) {
-			for i := from; i < to; i++ {
-				ops[i], errs[i] = read(f.log, f.view, positions[i])
-			}
-		})
-		bytes := 1
-		for i := range ops {
-			if bytes += ops[i].bytes; f.db.ok(errs[i]) {
-				visit(&ops[i])
-			}
+	const least, most, windowBytes = 32, 2048, 1 << 20
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	var ready window
+	for size := least; (len(positions) > 0 || len(ready.ops) > 0) && f.db.ok(ready.err); {
+		var ahead window
+		n := min(size, len(positions))
+		reading.Go(func() { ahead = readWindow(f.log, f.view, positions[:n], least) })
+		for i := range ready.ops {
+			visit(&ready.ops[i])
 		}
-		positions, window = positions[n:], max(least, min(most, 4*window, n*windowBytes/bytes))
+		reading.Wait()
+		ready, positions = ahead, positions[n:]
+		size = max(least, min(most, 4*size, n*windowBytes/(ready.bytes+1)))
 	}
+}
+
+type window struct {
+	ops   []rowsOp
+	bytes int
+	err   error
+}
+
+func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) window {
+	w, errs := window{ops: make([]rowsOp, len(positions))}, make([]error, len(positions))
+	inParallel(len(positions), share, func(from, to int) {
+		for i := from; i < to; i++ {
+			w.ops[i], errs[i] = read(log, v, positions[i])
+		}
+	})
+	for i := range w.ops {
+		w.bytes, w.err = w.bytes+w.ops[i].bytes, cmp.Or(w.err, errs[i])
+	}
+	return w
 }
 
 // flip changes the verdicts on the operations already folded to those of next.
@@ -119,7 +139,7 @@ func (f *fold) readEach(positions []Pos, visit func(*rowsOp)) {
 func (f *fold) flip(next posset.Set, cancelled, revived []Pos) {
 	positions := slices.Concat(cancelled, revived)
 	slices.Sort(positions)
-	f.next = next
+	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
 	f.readEach(positions, func(o *rowsOp) {
 		if next.Has(o.pos) {
 			f.enqueue(o, cancel)
@@ -179,7 +199,7 @@ func span(from, to Pos) []Pos {
 
 // fetch reads writes into f.fetched, decoding each operation once.
 func (f *fold) fetch(wanted []merge.Stamp) {
-	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return int(int64(a.Pos) - int64(b.Pos)) })
+	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return cmp.Compare(a.Pos, b.Pos) })
 	positions := make([]Pos, len(wanted))
 	for i, w := range wanted {
 		positions[i] = w.Pos
