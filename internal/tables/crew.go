@@ -14,10 +14,10 @@ import (
 // without it, so it changes no result.
 //
 // Its members read merge state from a snapshot taken before the step. That is
-// right for every row that is not cached, until the cache writes a row out.
+// right for every row that is not cached, until the cache drops rows.
 type crew struct {
 	snapshot *pages.Snapshot // nil if there is no crew
-	writes   int             // rowCache.writes at the snapshot
+	drops    int             // rowCache.drops at the snapshot
 	members  []member
 	outcomes []outcome
 }
@@ -35,9 +35,9 @@ const (
 
 // summon takes over a reference to the writer's present state. It costs nothing
 // unless the step turns out to be large.
-func (c *crew) summon(snapshot *pages.Snapshot, writes int) {
+func (c *crew) summon(snapshot *pages.Snapshot, drops int) {
 	c.dismiss()
-	c.snapshot, c.writes = snapshot, writes
+	c.snapshot, c.drops = snapshot, drops
 }
 
 func (c *crew) dismiss() {
@@ -54,58 +54,77 @@ func (c *crew) dismiss() {
 
 // merge passes the outcomes of the first n rows to finish, in order. N is zero if
 // the caller should do the work itself.
+//
+// A crew gives up if a member fails or the rows are too large to hold. The caller
+// then works alone, and meets for itself any error that matters.
 func (c *crew) merge(f *fold, t *table, rows []touch, finish func(*outcome)) (n int) {
-	if len(rows) < f.options.CrewRows || c.snapshot == nil || c.writes != f.rows.writes {
+	if len(rows) < f.options.CrewRows || c.snapshot == nil || c.drops != f.rows.drops || runtime.GOMAXPROCS(0) == 1 {
 		return 0
 	}
 	if c.members == nil {
 		c.members = make([]member, min(crewSize, runtime.GOMAXPROCS(0)-1))
 	}
-	if len(c.members) == 0 {
-		return 0
-	}
-	n = min(len(rows), crewShift)
-	c.outcomes = slices.Grow(c.outcomes[:0], n)[:n]
-	for i, r := range rows[:n] {
+	rows = rows[:min(len(rows), crewShift)]
+	c.outcomes = slices.Grow(c.outcomes[:0], len(rows))[:len(rows)]
+	for i, r := range rows {
 		c.outcomes[i].touch, c.outcomes[i].cached = r, f.rows.find(r.key)
 	}
-	blocks := slices.Collect(slices.Chunk(c.outcomes, crewBlock))
-	done := make([]chan error, len(blocks))
-	for i := range done {
-		done[i] = make(chan error, 1)
-	}
-	var taken atomic.Int32
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	for i := range c.members {
-		wg.Go(func() {
-			for b := int(taken.Add(1)) - 1; b < len(blocks); b = int(taken.Add(1)) - 1 {
-				done[b] <- c.members[i].work(f, c.snapshot, t, blocks[b])
-			}
-		})
-	}
-	for b := 0; b < len(blocks) && f.db.ok(<-done[b]); b++ {
-		for i := range blocks[b] {
-			finish(&blocks[b][i])
-		}
+	if n = c.shift(f, t, finish); n < len(rows) {
+		c.dismiss()
 	}
 	return n
 }
 
-func (m *member) work(f *fold, snapshot *pages.Snapshot, t *table, block []outcome) error {
-	if m.conn == nil {
-		conn, err := snapshot.Store().NewConn()
-		if err != nil {
-			return err
-		}
-		m.conn, m.merger = conn, newMerger(f, newDB(conn.Conn))
-		m.db.ok(conn.Attach(snapshot))
-		m.db.script(`BEGIN`) // or every query would start by checking the file
+func (c *crew) shift(f *fold, t *table, finish func(*outcome)) (n int) {
+	blocks := slices.Collect(slices.Chunk(c.outcomes, crewBlock))
+	done := make([]chan bool, len(blocks))
+	for i := range done {
+		done[i] = make(chan bool, 1)
 	}
+	var taken, room atomic.Int64
+	room.Store(int64(f.options.StepBytes))
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for i := range c.members {
+		wg.Go(func() {
+			m := &c.members[i]
+			for b := int(taken.Add(1)) - 1; b < len(blocks); b = int(taken.Add(1)) - 1 {
+				done[b] <- m.join(f, c.snapshot) && m.work(t, blocks[b], &room)
+			}
+		})
+	}
+	for b := 0; b < len(blocks) && <-done[b]; b++ {
+		for i := range blocks[b] {
+			finish(&blocks[b][i])
+		}
+		n += len(blocks[b])
+	}
+	return n
+}
+
+func (m *member) join(f *fold, snapshot *pages.Snapshot) bool {
+	if m.conn != nil {
+		return true
+	}
+	conn, err := snapshot.Store().NewConn()
+	if err != nil {
+		return false
+	}
+	m.conn, m.merger = conn, newMerger(f, newDB(conn.Conn))
+	m.db.ok(conn.Attach(snapshot))
+	m.db.script(`BEGIN`) // or every query would start by checking the file
+	return true
+}
+
+func (m *member) work(t *table, block []outcome, room *atomic.Int64) (finished bool) {
 	m.db.guard(func() {
 		for i := range block {
-			m.merge(t, &block[i])
+			if room.Load() < 0 || !m.merge(t, &block[i]) {
+				return
+			}
+			room.Add(-int64(len(block[i].state)))
 		}
+		finished = true
 	})
-	return m.db.err
+	return finished
 }

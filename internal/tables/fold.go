@@ -94,9 +94,9 @@ func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 	return o, nil
 }
 
-// readEach visits operations in the order given. Other cores read each window
-// of them while the one before is visited.
-func (f *fold) readEach(positions []Pos, visit func(*rowsOp)) {
+// readEach visits operations in the order given, until visit returns false.
+// Other cores read each window of them while the one before is visited.
+func (f *fold) readEach(positions []Pos, visit func(*rowsOp) bool) {
 	// Windows adapt, so that large operations do not fill memory.
 	const least, most, windowBytes = 32, 2048, 1 << 20
 	var reading sync.WaitGroup
@@ -107,7 +107,9 @@ func (f *fold) readEach(positions []Pos, visit func(*rowsOp)) {
 		n := min(size, len(positions))
 		reading.Go(func() { ahead = readWindow(f.log, f.view, positions[:n], least) })
 		for i := range ready.ops {
-			visit(&ready.ops[i])
+			if !visit(&ready.ops[i]) {
+				return
+			}
 		}
 		reading.Wait()
 		ready, positions = ahead, positions[n:]
@@ -140,7 +142,7 @@ func (f *fold) flip(next posset.Set, cancelled, revived []Pos) {
 	positions := slices.Concat(cancelled, revived)
 	slices.Sort(positions)
 	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
-	f.readEach(positions, func(o *rowsOp) {
+	f.readEach(positions, func(o *rowsOp) bool {
 		if next.Has(o.pos) {
 			f.enqueue(o, cancel)
 		} else {
@@ -149,6 +151,7 @@ func (f *fold) flip(next posset.Set, cancelled, revived []Pos) {
 		if f.flipped = o.pos; f.stepFull() {
 			f.settle()
 		}
+		return true
 	})
 	if len(f.edits) > 0 {
 		f.settle()
@@ -178,10 +181,17 @@ func (f *fold) append(o *rowsOp) {
 	}
 }
 
+func (f *fold) appendEach(positions []Pos) {
+	f.readEach(positions, func(o *rowsOp) bool {
+		f.append(o)
+		return true
+	})
+}
+
 // replay folds the log up to a position.
 func (f *fold) replay(ctx context.Context, to Pos) {
 	for f.position < to && f.db.ok(ctx.Err()) {
-		f.readEach(span(f.position, f.position+min(stride, to-f.position)), f.append)
+		f.appendEach(span(f.position, f.position+min(stride, to-f.position)))
 	}
 }
 
@@ -197,23 +207,29 @@ func span(from, to Pos) []Pos {
 	return positions
 }
 
-// fetch reads writes into f.fetched, decoding each operation once.
-func (f *fold) fetch(wanted []merge.Stamp) {
+// fetch adds writes to f.fetched until it has about most bytes of them. It sorts
+// wanted, so as to decode each operation once.
+func (f *fold) fetch(wanted []merge.Stamp, most int) {
 	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return cmp.Compare(a.Pos, b.Pos) })
 	positions := make([]Pos, len(wanted))
 	for i, w := range wanted {
 		positions[i] = w.Pos
 	}
-	f.fetched = make(map[merge.Stamp][]merge.Item, len(wanted))
-	f.readEach(slices.Compact(positions), func(o *rowsOp) {
+	f.readEach(slices.Compact(positions), func(o *rowsOp) bool {
 		for ; len(wanted) > 0 && wanted[0].Pos == o.pos; wanted = wanted[1:] {
-			if w := wanted[0]; w.Place < len(o.rows) {
-				c := &o.rows[w.Place]
-				if b := f.bind(o.catalog.Tables[c.Table]); b.table != nil {
-					f.fetched[w] = appendItems(nil, c, b.slots)
-				}
+			w := wanted[0]
+			if w.Place >= len(o.rows) {
+				continue
+			}
+			c := &o.rows[w.Place]
+			if b := f.bind(o.catalog.Tables[c.Table]); b.table != nil {
+				f.fetched[w] = appendItems(nil, c, b.slots)
+			}
+			for _, s := range c.Sets {
+				most -= len(s.Value.Text())
 			}
 		}
+		return most > 0
 	})
 }
 

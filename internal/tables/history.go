@@ -3,6 +3,7 @@ package tables
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/merge"
@@ -61,7 +62,8 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	f.db.ok(asDamage(err))
 	h := RowHistory{Exists: row.Exists(), Shown: row.Shown, More: len(stamps) > most}
 	stamps = stamps[:min(most, len(stamps))]
-	f.fetch(slices.Clone(stamps))
+	f.fetched = map[merge.Stamp][]merge.Item{}
+	f.fetch(slices.Clone(stamps), math.MaxInt)
 	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })
 	for _, stamp := range stamps {
 		h.Writes = append(h.Writes, f.explain(t, row, stamp))

@@ -33,7 +33,8 @@ type merger struct {
 	row    merge.Row
 	items  []merge.Item
 	before []op.Value
-	wanted []merge.Stamp
+	wanted []merge.Stamp // all that Value was asked for
+	lacks  bool          // some of them were not fetched
 	buf    []byte
 }
 
@@ -63,8 +64,10 @@ func (m *merger) merge(t *table, o *outcome) bool {
 	for n := o.first; n != 0; n = edits[n-1].next {
 		m.edit(row, &edits[n-1])
 	}
-	m.db.ok(asDamage(row.Resolve(&m.archive, m)))
-	if o.wanted, m.wanted = m.wanted, nil; o.wanted == nil {
+	m.wanted, m.lacks, o.wanted = nil, false, nil
+	if m.db.ok(asDamage(row.Resolve(&m.archive, m))); m.lacks {
+		o.wanted = m.wanted
+	} else {
 		m.describe(t, o, row)
 	}
 	return m.db.err == nil
@@ -128,9 +131,10 @@ func (m *merger) Live(p Pos) bool {
 // Value only notes a write that has not been fetched. Reading it at once would
 // decode an operation of 10,000 changes once for each of them.
 func (m *merger) Value(write merge.Stamp, slot int) (op.Value, error) {
+	m.wanted = append(m.wanted, write)
 	items, ok := m.fold.fetched[write]
 	if !ok {
-		m.wanted = append(m.wanted, write)
+		m.lacks = true
 		return op.Value{}, nil
 	}
 	for _, it := range items {

@@ -40,7 +40,7 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 	if f.db.ok(log.Err()) {
 		return nil
 	}
-	return cmp.Or(ctx.Err(), f.db.err)
+	return cmp.Or(ctx.Err(), conn.Cause(f.db.err))
 }
 
 // Past is the database as another view of the same log has it: the operations up
@@ -94,7 +94,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 				live = append(live, p)
 			}
 		}
-		f.readEach(live, f.append)
+		f.appendEach(live)
 	}
 	f.settle()
 }

@@ -351,7 +351,11 @@ func TestAgreesWithReplay(t *testing.T) {
 				final[i] = h[i].version == nil && rng.IntN(4) == 0
 			}
 			hashes := map[[32]byte]bool{}
-			for _, o := range []Options{{}, {CacheBytes: 1, StepChanges: 3, TailBytes: 1, CrewRows: 2}, {CacheBytes: 3000, TailBytes: 30, CrewRows: 1}} {
+			for _, o := range []Options{
+				{},
+				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, CrewRows: 2},
+				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, CrewRows: 1},
+			} {
 				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
 				for len(r.held) < len(h) {
 					r.step()

@@ -31,7 +31,7 @@ type rowCache struct {
 	db         *db
 	young, old generation
 	dirty      int // bytes
-	writes     int // how many rows have been written out, ever
+	drops      int // how many generations have been dropped, ever
 }
 
 type generation struct {
@@ -116,6 +116,7 @@ func (c *rowCache) trim(most int) {
 		c.write(c.old)
 		clear(c.old.rows)
 		c.young, c.old = generation{rows: c.old.rows}, c.young
+		c.drops++
 	}
 }
 
@@ -125,6 +126,7 @@ func (c *rowCache) flush(most int) {
 	c.write(c.young, c.old)
 	if c.old.bytes > most {
 		c.old = generation{}
+		c.drops++
 	}
 }
 
@@ -144,17 +146,20 @@ func (c *rowCache) write(generations ...generation) {
 		return strings.Compare(a.key, b.key)
 	})
 	for _, r := range rows {
-		if r.id != 0 {
-			c.db.exec(changeRow, op.Blob(r.state), op.Int(r.id))
-		} else {
-			c.db.exec(addRow, op.Blob(r.state))
-			r.id = c.db.conn.LastInsertRowID()
-			c.db.exec(addKey, blobOf(r.key), op.Int(r.id))
-		}
-		r.dirty = false
-		c.writes++
-		c.dirty -= r.bytes()
+		c.save(r)
 	}
+}
+
+func (c *rowCache) save(r *cachedRow) {
+	if r.id != 0 {
+		c.db.exec(changeRow, op.Blob(r.state), op.Int(r.id))
+	} else {
+		c.db.exec(addRow, op.Blob(r.state))
+		r.id = c.db.conn.LastInsertRowID()
+		c.db.exec(addKey, blobOf(r.key), op.Int(r.id))
+	}
+	r.dirty = false
+	c.dirty -= r.bytes()
 }
 
 const (

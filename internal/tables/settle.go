@@ -3,12 +3,12 @@ package tables
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/merge"
 	"tidewatch.example/tidewatch/internal/op"
 )
@@ -68,7 +68,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 }
 
 func (f *fold) stepFull() bool {
-	return len(f.edits) >= f.options.StepChanges || f.stepBytes >= limit.TableStepBytes
+	return len(f.edits) >= f.options.StepChanges || f.stepBytes >= f.options.StepBytes
 }
 
 // settle finishes the current step.
@@ -78,12 +78,7 @@ func (f *fold) settle() {
 		if len(t.touched) == 0 {
 			continue
 		}
-		if again, wanted := f.visit(t, distinct(t.touched)); len(again) > 0 {
-			f.fetch(wanted)
-			if again, _ = f.visit(t, again); len(again) > 0 {
-				f.db.ok(fmt.Errorf("%w: a row of %s has a write that the log lacks", ErrDamaged, t.Name))
-			}
-		}
+		f.settleTable(t)
 		if t.touched = recycle(t.touched); t.touched == nil {
 			t.index = nil
 		}
@@ -91,6 +86,21 @@ func (f *fold) settle() {
 	}
 	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
 	f.rows.trim(f.options.CacheBytes / 2)
+}
+
+// settleTable visits the touched rows, and then again those that lost a winner
+// and need the next one's value from the log.
+func (f *fold) settleTable(t *table) {
+	rows, wanted := f.visit(t, distinct(t.touched))
+	for len(rows) > 0 && f.db.err == nil {
+		f.fetched = map[merge.Stamp][]merge.Item{}
+		f.fetch(wanted[0], math.MaxInt) // so that every round settles a row
+		f.fetch(slices.Concat(wanted[1:]...), f.options.StepBytes)
+		before := len(rows)
+		if rows, wanted = f.visit(t, rows); len(rows) == before {
+			f.db.ok(fmt.Errorf("%w: a row of %s has a write that the log lacks", ErrDamaged, t.Name))
+		}
+	}
 }
 
 // distinct sorts rows by key, and makes one touch of each row's.
@@ -117,15 +127,21 @@ func recycle[T any](s []T) []T {
 }
 
 // visit settles rows, but for those that must first have writes fetched.
-func (f *fold) visit(t *table, rows []touch) (again []touch, wanted []merge.Stamp) {
+func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.Stamp) {
+	// A row that was not cached will probably not be written again soon. In a
+	// small step it is saved while its pages are at hand, which costs the same
+	// as later and keeps flushes short. A large step gains more by sorting.
+	writeThrough := len(rows) < f.options.CrewRows
 	finish := func(o *outcome) {
 		if o.loaded {
 			f.rows.add(o.cached)
 		}
 		if len(o.wanted) > 0 {
-			again, wanted = append(again, o.touch), append(wanted, o.wanted...)
-		} else {
-			f.commit(t, o)
+			again, wanted = append(again, o.touch), append(wanted, o.wanted)
+			return
+		}
+		if f.commit(t, o); writeThrough && o.loaded && o.cached.dirty {
+			f.rows.save(o.cached)
 		}
 	}
 	for len(rows) > 0 && f.db.err == nil {

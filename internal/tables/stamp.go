@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"fmt"
 
 	"tidewatch.example/tidewatch/internal/op"
@@ -27,7 +28,7 @@ func (t *Tables) Stamp(c *schema.Catalog, rows op.Rows, timeMs int64) (undo func
 		}
 		keys[i], times[i], held[i] = t.latest(c.Tables[rows[i].Table].ID, rows[i].Key)
 	}
-	if err := t.fold.db.err; err != nil {
+	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return nil, fmt.Errorf("read the tables: %w", err)
 	}
 	before := make(map[stampKey]int64)

@@ -46,6 +46,7 @@ type Options struct {
 	CacheBytes  int
 	StepChanges int
 	TailBytes   int
+	StepBytes   int
 	CrewRows    int // the fewest rows of a table that are merged on several goroutines
 }
 
@@ -53,6 +54,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		CacheBytes:  cmp.Or(o.CacheBytes, limit.TableCacheBytes),
 		StepChanges: cmp.Or(o.StepChanges, limit.TableStepChanges),
+		StepBytes:   cmp.Or(o.StepBytes, limit.TableStepBytes),
 		TailBytes:   cmp.Or(o.TailBytes, limit.TableTailBytes),
 		CrewRows:    cmp.Or(o.CrewRows, limit.TableCrewRows),
 	}
@@ -133,10 +135,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 func Remove(fs disk.FS) error { return pages.Remove(fs, File) }
 
 // Close does not checkpoint.
-func (t *Tables) Close() error {
-	t.fold.db.forget()
-	return t.store.Close()
-}
+func (t *Tables) Close() error { return t.store.Close() }
 
 // Position is how much of the log has been folded.
 func (t *Tables) Position() Pos { return t.fold.position }
@@ -226,7 +225,7 @@ func (t *Tables) commit() {
 // summonCrew lets the next step use several cores. All must be committed.
 func (t *Tables) summonCrew() {
 	if f := t.fold; f.db.err == nil {
-		f.crew.summon(t.store.Publish(), f.rows.writes)
+		f.crew.summon(t.store.Publish(), f.rows.drops)
 	}
 }
 
