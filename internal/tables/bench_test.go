@@ -243,3 +243,21 @@ func BenchmarkBusyParent(b *testing.B) {
 	}
 	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(2*children*b.N), "us/child")
 }
+
+// BenchmarkRestart opens tables that have 40,000 grants to check.
+func BenchmarkRestart(b *testing.B) {
+	r := founded(b, stockSchema)
+	for range 40 {
+		grants := make(op.Grants, 1000)
+		for i := range grants {
+			grants[i] = op.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "*"}
+		}
+		r.write(founder, 1, grants)
+	}
+	check(b, r.tables.Checkpoint()())
+	for b.Loop() {
+		r.reopen(r.fs)
+		r.commit()
+	}
+	b.ReportMetric(float64(r.tables.Dirty()), "dirty-B")
+}

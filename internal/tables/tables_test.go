@@ -2,6 +2,8 @@ package tables
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/disk/disktest"
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/lthash"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
@@ -264,4 +267,21 @@ func TestPastStopsWithItsContext(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	r.expect(`SELECT count(*) FROM stock`, `10`)
+}
+
+// This spells out what docs/protocol.md says, as replicas compare their hashes.
+func TestStateHashIsAsSpecified(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.write(founder, 1, stock(op.Insert, "a", add(0), note("b")))
+	db := r.ledger.DB()
+	name := func(s string) string {
+		id := sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tidewatch name\x00"), db[:]...), uint32(strings.Index(stockSchema, s))))
+		return string(id[:16])
+	}
+	var rows lthash.Accumulator
+	rows.Add(sha256.Sum256([]byte("tidewatch row\x00" + name("stock") + "\x0ba" + name("note") + "\x0bb")))
+	catalog, authority := sha256.Sum256(append([]byte("tidewatch catalog\x00"), db[:]...)), r.ledger.View().AuthorityHash
+	if r.state.Hash() != sha256.Sum256(slices.Concat([]byte("tidewatch state\x00"), catalog[:], authority[:], rows.Sum[:])) {
+		t.Error("the state hash is not the specified one")
+	}
 }
