@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -27,6 +28,7 @@ type childConfig struct {
 	Peers      []string
 	Discovery  bool
 	Congestion string
+	Hold       bool          // between bursts
 	Greeting   int           // bytes to send on every new link
 	Chatter    time.Duration // between bursts of one frame on every link
 }
@@ -41,6 +43,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	flag.Set("test.parallel", "12") // the parallel tests mostly wait for timeouts
 	m.Run()
 }
 
@@ -63,9 +66,11 @@ func runChild(config string) error {
 	go func() {
 		frame := randomBytes(600)
 		for range time.Tick(c.Chatter) {
+			m.Collect()
 			for _, l := range m.Links() {
 				l.Send(frame)
 			}
+			m.Hold(c.Hold)
 		}
 	}()
 	_, err = io.Copy(io.Discard, os.Stdin)

@@ -27,6 +27,7 @@ func settled(all []*replica) func() bool {
 }
 
 func TestDiscoveryFromOneAddress(t *testing.T) {
+	t.Parallel()
 	seed := start(t, Config{Discovery: true, Group: ownGroup})
 	all := []*replica{seed}
 	for range 49 {

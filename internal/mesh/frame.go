@@ -2,9 +2,12 @@ package mesh
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	pool "github.com/libp2p/go-buffer-pool"
 
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/wire"
@@ -12,6 +15,9 @@ import (
 
 // A link carries frames, each a uvarint length and that many bytes. An empty
 // frame says that the next one is a note: a message for the mesh itself.
+
+// pieceBytes is the most that is set aside for bytes that have not arrived.
+const pieceBytes = 16 << 10
 
 // readMessage returns the next frame or note, in memory of its own.
 func readMessage(r *bufio.Reader) (body []byte, isNote bool, err error) {
@@ -23,7 +29,6 @@ func readMessage(r *bufio.Reader) (body []byte, isNote bool, err error) {
 	return body, true, err
 }
 
-// readFrame allocates only in proportion to the bytes that have arrived.
 func readFrame(r *bufio.Reader, most int) ([]byte, error) {
 	claimed, err := binary.ReadUvarint(r)
 	if err != nil {
@@ -32,15 +37,30 @@ func readFrame(r *bufio.Reader, most int) ([]byte, error) {
 	if claimed > uint64(most) {
 		return nil, fmt.Errorf("%w: a frame of %d bytes is above the limit of %d", wire.ErrMalformed, claimed, most)
 	}
-	var frame []byte
-	for size := int(claimed); len(frame) < size; {
-		have := len(frame)
-		grown := make([]byte, min(size, max(4*have, 2*readBufferBytes)))
-		copy(grown, frame)
-		if _, err := io.ReadFull(r, grown[have:]); err != nil {
-			return nil, fmt.Errorf("in the middle of a frame: %w", err)
-		}
-		frame = grown
+	size := int(claimed)
+	if size <= pieceBytes {
+		frame := make([]byte, size)
+		return frame, fill(r, frame)
 	}
-	return frame, nil
+	// Growing one buffer would leave garbage, and reserve more than has come.
+	var pieces [][]byte
+	defer func() {
+		for _, p := range pieces {
+			pool.Put(p)
+		}
+	}()
+	for ; size > 0; size -= pieceBytes {
+		pieces = append(pieces, pool.Get(min(size, pieceBytes)))
+		if err := fill(r, pieces[len(pieces)-1]); err != nil {
+			return nil, err
+		}
+	}
+	return bytes.Join(pieces, nil), nil
+}
+
+func fill(r io.Reader, b []byte) error {
+	if _, err := io.ReadFull(r, b); err != nil {
+		return fmt.Errorf("in the middle of a frame: %w", err)
+	}
+	return nil
 }

@@ -58,6 +58,10 @@ type Link struct {
 	useless  atomic.Bool
 	exchangeState
 
+	// Hold and Collect own these.
+	held     bool
+	inAtHold uint64
+
 	mu      sync.Mutex
 	queue   []message
 	writing bool // a writer goroutine owns the pipe's writing half

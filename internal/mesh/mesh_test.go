@@ -181,6 +181,7 @@ func TestSendNeverBlocksAndQueuedTellsOfIt(t *testing.T) {
 }
 
 func TestEndlessQueueEndsTheLink(t *testing.T) {
+	t.Parallel()
 	a := start(t, Config{})
 	l := start(t, Config{Peers: a.Addrs()}).await(a.key)
 	for frame, i := make([]byte, 1<<20), 0; i < 200; i++ {
@@ -393,6 +394,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 }
 
 func TestEnrolment(t *testing.T) {
+	t.Parallel()
 	joiner := op.GenerateSigner()
 	a := start(t, Config{
 		Listen: []string{"127.0.0.1:0", "/ip4/127.0.0.1/udp/0/quic-v1"},

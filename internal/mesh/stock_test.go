@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 
 	"github.com/libp2p/go-libp2p"
@@ -131,6 +132,7 @@ func TestStrangerGetsFewStreams(t *testing.T) {
 }
 
 func TestStalledHandshakesDoNotKeepOutAPeer(t *testing.T) {
+	t.Parallel()
 	a := start(t, Config{})
 	closed := make(chan struct{}, 4*limit.Handshakes)
 	for range cap(closed) {
@@ -173,14 +175,14 @@ func TestStrangersCannotCrowdOutAMember(t *testing.T) {
 
 func TestClaimedLengthAllocatesNothing(t *testing.T) {
 	claim := append(binary.AppendUvarint(nil, limit.FrameBytes), "short"...)
-	r := bufio.NewReader(nil)
-	result := testing.Benchmark(func(b *testing.B) {
-		for b.Loop() {
-			r.Reset(bytes.NewReader(claim))
-			readMessage(r)
-		}
-	})
-	if n := result.AllocedBytesPerOp(); n > 4*readBufferBytes {
+	r := bufio.NewReader(bytes.NewReader(claim))
+	var before, after runtime.MemStats
+	runtime.GC() // twice, to empty the pools
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	readMessage(r)
+	runtime.ReadMemStats(&after)
+	if n := after.TotalAlloc - before.TotalAlloc; n > limit.FrameBytes/4 {
 		t.Fatalf("%d bytes were allocated for 5", n)
 	}
 }

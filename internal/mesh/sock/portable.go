@@ -13,4 +13,10 @@ type direct struct{}
 
 func (c *Conn) prepare() {}
 
+// Hold does nothing here: data wakes the reader as it comes.
+func (c *Conn) Hold(bool) {}
+
+// Collect has nothing to wait for.
+func (c *Conn) Collect(done *func()) { (*done)() }
+
 func (c *Conn) tryWrite([]byte) int { return 0 }
