@@ -53,7 +53,6 @@ func (m *Mesh) listen(s string) (loop func(), err error) {
 		return nil, err
 	}
 	m.listening = append(m.listening, at)
-	m.sources = append(m.sources, l.Addr().(*net.TCPAddr))
 	return func() { m.acceptAll(l) }, nil
 }
 

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -148,6 +149,8 @@ func ipOf(at ma.Multiaddr) netip.Addr {
 	addr, _ := netip.AddrFromSlice(ip)
 	return addr.Unmap()
 }
+
+func portOf(at ma.Multiaddr) uint16 { return binary.BigEndian.Uint16(at[1].RawValue()) }
 
 func isRelayed(at ma.Multiaddr) bool {
 	_, err := at.ValueForProtocol(ma.P_CIRCUIT)

@@ -39,7 +39,7 @@ func parsePeer(s string) (Addr, error) {
 	if err != nil {
 		return a, err
 	}
-	if at := a.multiaddr(); at[1].Value() == "0" {
+	if at := a.multiaddr(); portOf(at) == 0 {
 		return a, fmt.Errorf("address %q: port 0 cannot be dialled", s)
 	} else if isRelayed(at) && a.Key == (op.Key{}) {
 		return a, fmt.Errorf("address %q: a relayed address must name the peer's key", s)

@@ -32,8 +32,7 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 	switch {
 	case !l.notes.Allow():
 		return errNoteFlood
-	case len(note) == 0:
-		l.answerBeat()
+	case len(note) == 0: // a beat
 	case note[0] == noteFull:
 		return errFull
 	case d == nil:

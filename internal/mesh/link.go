@@ -287,14 +287,6 @@ func (r linkReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// answerBeat sends our own beat early if it is nearly due, so that it carries
-// the ACK for theirs.
-func (l *Link) answerBeat() {
-	if l.unsent.Load() >= beatTicks-1 {
-		l.sendNote(nil)
-	}
-}
-
 // tick keeps the heartbeat. A beat is data, so TCP retries it and gives up on
 // it like any other, and a peer that has forgotten the link answers with a reset.
 func (l *Link) tick() {

@@ -3,7 +3,6 @@ package mesh
 import (
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	ma "github.com/multiformats/go-multiaddr"
@@ -53,8 +52,7 @@ func (d *discovery) announce(service string, addrs []ma.Multiaddr) (stop func())
 	for _, at := range addrs[:min(len(addrs), addrsForPeer)] {
 		spelt = append(spelt, Addr{d.mesh.key, string(at.Bytes())}.String())
 	}
-	port, _ := strconv.Atoi(addrs[0][1].Value())
-	stop, err := lan.Announce(service, ipOf(addrs[0]), port, spelt)
+	stop, err := lan.Announce(service, ipOf(addrs[0]), int(portOf(addrs[0])), spelt)
 	if err != nil {
 		d.mesh.log.Info("replicas on the local network will not find this one", "err", err)
 		return func() {}

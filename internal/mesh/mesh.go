@@ -43,6 +43,7 @@ type Config struct {
 	Signer *op.Signer
 	DB     op.ID
 	// Listen is HOST:PORT for TCP, or a TCP or QUIC multiaddr. Port 0 takes any.
+	// No host is every IPv4 interface, and [::] every IPv6 one.
 	Listen []string
 	// Peers are dialled for ever. See ParseAddr.
 	Peers []string
@@ -85,7 +86,6 @@ type Mesh struct {
 	host      *muxed.Host
 	discovery *discovery // nil if it is off
 	listeners []io.Closer
-	listening []ma.Multiaddr
 	lobby     lobby
 
 	ctx     context.Context
@@ -184,6 +184,7 @@ func (m *Mesh) beat() {
 		for _, l := range m.Links() {
 			l.tick()
 		}
+		m.host.Sweep(3 * handshakeTime)
 	}
 }
 

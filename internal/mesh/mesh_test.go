@@ -372,10 +372,12 @@ func TestDialsComeFromTheListenAddress(t *testing.T) {
 	} else {
 		l.Close()
 	}
-	a := start(t, Config{})
-	b := start(t, Config{Listen: []string{"127.0.0.7:0"}, Peers: a.Addrs()})
-	if from := a.await(b.key).Addr(); !strings.HasPrefix(from, "127.0.0.7:") {
-		t.Fatalf("the link came from %s", from)
+	for _, transport := range []string{"/tcp/0", "/udp/0/quic-v1"} {
+		a := start(t, Config{Listen: []string{"/ip4/127.0.0.1" + transport}})
+		b := start(t, Config{Listen: []string{"/ip4/127.0.0.7" + transport}, Peers: a.Addrs()})
+		if from := a.await(b.key).Addr(); !strings.Contains(from, "127.0.0.7") {
+			t.Errorf("the link came from %s", from)
+		}
 	}
 }
 

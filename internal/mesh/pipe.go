@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -16,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 	ma "github.com/multiformats/go-multiaddr"
+	mafmt "github.com/multiformats/go-multiaddr-fmt"
 	manet "github.com/multiformats/go-multiaddr/net"
 	mss "github.com/multiformats/go-multistream"
 
@@ -87,7 +89,8 @@ type endpoint struct {
 	tuning  sock.Tuning
 	muxer   *muxed.Muxer
 	quic    lazyQUIC
-	sources []*net.TCPAddr // the TCP addresses listened on
+
+	listening []ma.Multiaddr // fixed before the first dial
 }
 
 func newEndpoint(s *op.Signer, congestion string) (*endpoint, error) {
@@ -209,22 +212,25 @@ func (e *endpoint) connect(ctx context.Context, at ma.Multiaddr, sharePort bool)
 	if err != nil {
 		return nil, err
 	}
-	target := ipOf(at)
-	for _, s := range e.sources {
-		from := &net.TCPAddr{IP: s.IP}
-		if sharePort {
-			from.Port = s.Port
-		}
-		if s.IP.IsUnspecified() {
-			if from.IP = nil; !sharePort {
-				break
-			}
-		} else if target.Is4() != (s.IP.To4() != nil) || target.IsLoopback() != s.IP.IsLoopback() {
-			continue
-		}
-		return e.tuning.Dial(ctx, family, address, from)
+	source := e.sourceFor(ipOf(at), tcpPattern)
+	if !sharePort {
+		source = netip.AddrPortFrom(source.Addr(), 0)
 	}
-	return e.tuning.Dial(ctx, family, address, nil)
+	if !source.IsValid() || source.Addr().IsUnspecified() && !sharePort {
+		return e.tuning.Dial(ctx, family, address, nil)
+	}
+	return e.tuning.Dial(ctx, family, address, net.TCPAddrFromAddrPort(source))
+}
+
+// sourceFor is the first listening address of a kind that can reach target, if any.
+func (e *endpoint) sourceFor(target netip.Addr, kind mafmt.Pattern) netip.AddrPort {
+	for _, at := range e.listening {
+		ip := ipOf(at)
+		if kind.Matches(at) && ip.Is4() == target.Is4() && (ip.IsUnspecified() || ip.IsLoopback() == target.IsLoopback()) {
+			return netip.AddrPortFrom(ip, portOf(at))
+		}
+	}
+	return netip.AddrPort{}
 }
 
 // proposing is a socket whose first write is preceded by a protocol proposal.

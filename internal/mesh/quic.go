@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"crypto/rand"
+	"net"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/protocol"
@@ -28,11 +29,17 @@ func (e *endpoint) quicTransport() (transport.Transport, error) {
 		var resetKey, tokenKey [32]byte
 		rand.Read(resetKey[:])
 		rand.Read(tokenKey[:])
-		if q.sockets, q.err = quicreuse.NewConnManager(resetKey, tokenKey); q.err == nil {
+		source := quicreuse.OverrideSourceIPSelector(func() (quicreuse.SourceIPSelector, error) { return e, nil })
+		if q.sockets, q.err = quicreuse.NewConnManager(resetKey, tokenKey, source); q.err == nil {
 			q.transport, q.err = libp2pquic.NewTransport(e.private, q.sockets, nil, nil, nil)
 		}
 	})
 	return q.transport, q.err
+}
+
+// PreferredSourceIPForDestination makes QUIC dial from the address that it listens on.
+func (e *endpoint) PreferredSourceIPForDestination(to *net.UDPAddr) (net.IP, error) {
+	return e.sourceFor(to.AddrPort().Addr().Unmap(), quicPattern).Addr().AsSlice(), nil
 }
 
 func (e *endpoint) dialQUIC(ctx context.Context, at ma.Multiaddr, proto protocol.ID, check func(op.Key) error) (*pipe, error) {

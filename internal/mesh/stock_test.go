@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/libp2p/go-libp2p"
@@ -202,5 +203,21 @@ func FuzzFrames(f *testing.F) {
 				t.Fatalf("%x came back as %x, %v", body, got, err)
 			}
 		}
+	})
+}
+
+func TestIdleStrangersAreEvicted(t *testing.T) {
+	t.Parallel()
+	r := start(t, Config{Group: func(op.Key) (string, bool) { return "", false }})
+	var hosts []host.Host
+	for range limit.StrangerLinks + 3 {
+		h, _ := stockHost(t)
+		if err := h.Connect(t.Context(), infoOf(t, r.key, r.Addrs()[0])); err != nil {
+			t.Fatal(err)
+		}
+		hosts = append(hosts, h)
+	}
+	eventually(t, "the oldest three being closed", func() bool {
+		return slices.IndexFunc(hosts, func(h host.Host) bool { return len(h.Network().Conns()) > 0 }) == 3
 	})
 }

@@ -162,6 +162,17 @@ func (h *Host) forget(id peer.ID) {
 	}
 }
 
+// Sweep closes the connections that this host made at least age ago and has no
+// use for: to a relay that it no longer goes through, for instance.
+func (h *Host) Sweep(age time.Duration) {
+	for _, c := range h.swarm.Conns() {
+		_, reserved := h.nat.reserved.Load(c)
+		if s := c.Stat(); s.Direction == network.DirOutbound && s.NumStreams == 0 && !reserved && time.Since(s.Opened) >= age {
+			c.Close()
+		}
+	}
+}
+
 // Relayed reports whether c runs through a relay.
 func Relayed(c network.ConnMultiaddrs) bool {
 	_, err := c.RemoteMultiaddr().ValueForProtocol(ma.P_CIRCUIT)

@@ -38,6 +38,8 @@ const (
 )
 
 type natState struct {
+	reserved sync.Map // the connections to our relays
+
 	mu       sync.Mutex
 	closed   bool
 	relay    *relay.Relay
@@ -125,6 +127,8 @@ func (h *Host) Reserve(ctx context.Context, via peer.AddrInfo, ready func()) err
 		return err
 	}
 	defer conn.Close()
+	h.nat.reserved.Store(conn, true)
+	defer h.nat.reserved.Delete(conn)
 	// No stream is held open, so look now and then whether the connection is.
 	check := time.NewTicker(relayTime)
 	defer check.Stop()
