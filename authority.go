@@ -21,6 +21,8 @@ type (
 	Effect = replica.Effect
 	// A Proposal is an Action that is gathering the founders' signatures.
 	Proposal = replica.Proposal
+	// A Catalog lists the schema's tables, with their columns and keys, and its roles.
+	Catalog = replica.Catalog
 )
 
 // Grant gives roles to devices, as one operation.
@@ -50,6 +52,12 @@ func (db *DB) DryRun(ctx context.Context, a Action) (Effect, error) {
 func (db *DB) Schema(ctx context.Context) (string, error) {
 	text, err := db.node.Load().Schema(ctx)
 	return text, db.wrap(err)
+}
+
+// Catalog outlines the schema, as it stands.
+func (db *DB) Catalog(ctx context.Context) (Catalog, error) {
+	catalog, err := db.node.Load().Catalog(ctx)
+	return catalog, db.wrap(err)
 }
 
 // Propose drafts an Action that takes several founders, signed by this device

@@ -70,6 +70,7 @@ func (s *server) routes() []route {
 		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
 		{"GET /v1/schema", get(s.schema)},
 		{"POST /v1/schema", call(s.migrate)},
+		{"GET /v1/catalog", get(s.catalog)},
 		{"POST /v1/proposals", call(s.propose)},
 		{"POST /v1/proposals/submit", call(s.submit)},
 

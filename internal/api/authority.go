@@ -133,6 +133,8 @@ func (s *server) schema(r *http.Request) (any, error) {
 	return schemaText{text}, err
 }
 
+func (s *server) catalog(r *http.Request) (any, error) { return s.db.Catalog(r.Context()) }
+
 type migrateRequest struct {
 	schemaText
 	actionOptions

@@ -209,6 +209,11 @@ func (n *Node) Schema(ctx context.Context) (string, error) {
 	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (string, error) { return s.View().Catalog.SQL(), nil })
 }
 
+// Catalog outlines the schema.
+func (n *Node) Catalog(ctx context.Context) (replica.Catalog, error) {
+	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (replica.Catalog, error) { return s.Catalog(), nil })
+}
+
 // reading is call for an f that reads the latest snapshot of a ready replica.
 func reading[T any](ctx context.Context, n *Node, f func(context.Context, *replica.Snapshot) (T, error)) (T, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (T, error) {
