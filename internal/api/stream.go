@@ -90,9 +90,9 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 		case err != nil:
 			return out.fail(err)
 		case u.Reset:
-			err = out.event("rows", u.Rows)
+			err = out.event("rows", u.Answer)
 		default:
-			err = out.event("change", changeEvent{u.Added, u.Removed, u.Position})
+			err = out.event("change", changeEvent{u.Added, u.Removed, u.Answer.Position})
 		}
 		if err != nil {
 			break

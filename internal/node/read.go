@@ -108,7 +108,7 @@ func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error)
 
 // An Update is a live query's whole answer, and how it differs from the last.
 type Update struct {
-	Rows
+	Answer Rows
 	// Reset marks the first answer, and one whose columns have changed.
 	Reset bool
 	// Added and Removed are the difference, unless Reset. A changed row is in both.
@@ -146,7 +146,7 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 				return Update{}, err
 			}
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
-				return Update{Rows: s.last, Reset: true}, nil
+				return Update{Answer: s.last, Reset: true}, nil
 			}
 			if added, removed := difference(last.Rows, s.last.Rows); len(added)+len(removed) > 0 {
 				return Update{s.last, false, added, removed}, nil

@@ -50,6 +50,9 @@ func (r *Replica) plan(a Action) (bodies []op.Body, steps []string, err error) {
 	case len(a.Grants) > 0:
 		grants := make(op.Grants, len(a.Grants))
 		for i, g := range a.Grants {
+			if _, ok := r.Ledger.Catalog().Role(g.Role); !ok {
+				return nil, nil, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
+			}
 			grants[i] = op.Grant(g)
 		}
 		return []op.Body{grants}, nil, nil
@@ -130,7 +133,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 
 func (r *Replica) stageAll(now time.Time, bodies []op.Body) (last Pos, err error) {
 	for _, body := range bodies {
-		if last, err = r.Ledger.Write(r.Signer, millis(now), body); err != nil {
+		if last, err = r.Ledger.Write(r.Signer, r.claim(now), body); err != nil {
 			r.Ledger.Abort()
 			return 0, err
 		}

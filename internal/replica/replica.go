@@ -65,6 +65,8 @@ type Replica struct {
 
 	requests *requests
 	answers  []answer // to the staged writes
+	claimed  int64    // the time in the last local operation
+	spent    int64    // that, when a Commit last failed
 
 	tables *tables.Tables
 	box    *sqlbox.Box
@@ -155,6 +157,17 @@ func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.I
 // millis is a time that an operation can claim, however wrong the clock.
 func millis(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
+// claim is the time for a local operation. It avoids that of one whose Commit
+// failed: another request for the same change would otherwise make the very same
+// operation, and so make the first one's saved answer look true.
+func (r *Replica) claim(now time.Time) int64 {
+	r.claimed = millis(now)
+	if r.claimed <= r.spent && r.claimed > r.spent-1000 {
+		r.claimed = r.spent + 1
+	}
+	return r.claimed
+}
+
 // Saved is the log and its verdicts just after a Commit.
 type Saved struct {
 	Batch ledger.Batch
@@ -171,11 +184,13 @@ func (r *Replica) saved(b ledger.Batch) Saved { return Saved{b, r.Ledger.View(),
 func (r *Replica) Commit(now time.Time) (Saved, error) {
 	if err := r.requests.save(r.answers); err != nil {
 		r.Abort()
+		r.spent = r.claimed
 		return Saved{}, fmt.Errorf("saving request ids: %w", err)
 	}
 	r.answers = nil
 	batch, err := r.Ledger.Commit(millis(now))
 	if err != nil {
+		r.spent = r.claimed
 		return Saved{}, err
 	}
 	return r.saved(batch), nil

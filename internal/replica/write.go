@@ -110,7 +110,8 @@ func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows
 	if len(rows) == 0 {
 		return 0, nil
 	}
-	undo, err := r.tables.Stamp(catalog, rows, millis(now))
+	at := r.claim(now)
+	undo, err := r.tables.Stamp(catalog, rows, at)
 	if err != nil {
 		return 0, err
 	}
@@ -120,7 +121,7 @@ func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows
 			set.Add = catalog.Tables[rows[i].Table].Columns[set.Column].Counter
 		}
 	}
-	p, err := r.Ledger.Write(r.Signer, millis(now), rows)
+	p, err := r.Ledger.Write(r.Signer, at, rows)
 	if err != nil {
 		undo()
 	}

@@ -1,0 +1,271 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/disk/disktest"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/tables"
+)
+
+const testSchema = `
+CREATE ROLE clerk GRANTED BY founder;
+CREATE TABLE notes (id TEXT NOT NULL, body BLOB, PRIMARY KEY (id));
+CREATE POLICY anything ON notes FOR ALL USING (has_role('clerk', id));`
+
+const logFile = "ops.log"
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A host is a node on a disk in memory, with real links on loopback.
+type host struct {
+	*Node
+	t  *testing.T
+	fs *disktest.FS
+}
+
+func startHost(t *testing.T, fs *disktest.FS, c Config) *host {
+	c.Folder, c.Scratch, c.Listen, c.Logger = fs, t.TempDir(), []string{"127.0.0.1:0"}, slog.New(slog.NewTextHandler(t.Output(), nil))
+	h := &host{must(Start(c)), t, fs}
+	t.Cleanup(func() { h.Close() })
+	return h
+}
+
+func foundHost(t *testing.T) *host {
+	t.Parallel()
+	fs, signer := disktest.New(), op.GenerateSigner()
+	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: testSchema}, time.Now()))
+	return startHost(t, fs, Config{Signer: signer})
+}
+
+func (h *host) ctx() context.Context {
+	ctx, cancel := context.WithTimeout(h.t.Context(), time.Minute)
+	h.t.Cleanup(cancel)
+	return ctx
+}
+
+func (h *host) enrol() *host {
+	signer, s := op.GenerateSigner(), must(h.Status())
+	must(h.Do(h.ctx(), replica.Action{Grants: []replica.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
+	other := startHost(h.t, disktest.New(), Config{Signer: signer, DB: s.DB, Peers: s.Addrs})
+	must(0, other.WaitReady(h.ctx()))
+	return other
+}
+
+func (h *host) tryNote(id string) (replica.Result, error) {
+	return h.Execute(h.ctx(), []sqlbox.Statement{{SQL: `INSERT INTO notes VALUES (?, zeroblob(100))`, Params: []op.Value{op.Text(id)}}}, nil, "")
+}
+
+func (h *host) note(id string) op.ID { return *must(h.tryNote(id)).Op }
+
+func (h *host) notes(after ...op.ID) (string, error) {
+	rows, err := h.Query(h.ctx(), Query{Statement: sqlbox.Statement{SQL: `SELECT group_concat(id, '') FROM notes`}, After: after})
+	if err != nil {
+		return "", err
+	}
+	return rows.Rows[0][0].Text(), nil
+}
+
+func (h *host) wantNotes(want string, after ...op.ID) {
+	h.t.Helper()
+	if got, err := h.notes(after...); got != want || err != nil {
+		h.t.Fatalf("notes are %q, %v; want %q", got, err, want)
+	}
+}
+
+func (h *host) size(name string) int64 { return int64(len(must(disk.ReadFile(h.fs, name)))) }
+
+func (h *host) eventually(what string, holds func() bool) {
+	h.t.Helper()
+	for ctx := h.ctx(); !holds(); time.Sleep(10 * time.Millisecond) {
+		if ctx.Err() != nil {
+			h.t.Fatalf("never: %s", what)
+		}
+	}
+}
+
+func (h *host) failures() uint64 {
+	return must(locked(h.Node, func() (uint64, error) { return h.saves.failures, nil }))
+}
+
+func TestAFullDisk(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("a", a.note("a"))
+	b.fs.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Write {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	if _, err := b.tryNote("x"); !disk.IsFull(err) {
+		t.Fatal(err)
+	}
+	unsaved := a.note("b")
+	b.eventually("b fails to save what a sent", func() bool { return b.failures() >= 2 })
+	b.wantNotes("a")
+	if acked := must(a.Op(a.ctx(), unsaved)).AckedBy; len(acked) > 0 {
+		t.Error("b acknowledged what it could not save")
+	}
+
+	// A restart writes the log's end again, but needs no more room.
+	b.fs.SetLimit(b.fs.Used())
+	b.fs.SetHook(nil)
+	b.Node = must(b.Restart())
+	must(b.Query(b.ctx(), Query{Statement: sqlbox.Statement{SQL: `SELECT * FROM notes`}, Stale: true}))
+	b.fs.SetLimit(0)
+	b.wantNotes("ab", unsaved)
+	a.wantNotes("abx", b.note("x"))
+}
+
+func TestNothingLeavesBeforeItsFsync(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	var failed atomic.Bool
+	b.fs.SetHook(func(c disktest.Call) error {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) && !failed.Swap(true) {
+			time.Sleep(200 * time.Millisecond) // time for a leak to travel
+			b.wantNotes("")
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	if _, err := b.tryNote("x"); !errors.Is(err, disktest.ErrInjected) {
+		t.Fatal(err)
+	}
+	a.wantNotes("y", b.note("y"))
+	if forked := must(a.Status()).Forked; len(forked) > 0 {
+		t.Error("the failed write forked the key")
+	}
+	c := startHost(t, b.fs.Crash(nil), Config{Signer: b.config.Signer, Offline: true})
+	c.wantNotes("y")
+}
+
+func TestDamagedTablesAreRebuilt(t *testing.T) {
+	a := foundHost(t)
+	for i := range 200 {
+		a.note(fmt.Sprint(i))
+	}
+	want := must(a.notes())
+	a.Node = must(a.Restart())
+	for offset := int64(100); offset < a.size(tables.File); offset += 4096 {
+		a.fs.Flip(tables.File, offset, 0)
+	}
+	if _, err := a.notes(); !errors.Is(err, ErrStopped) {
+		t.Fatalf("reading damaged tables: %v", err)
+	}
+	a.Node = must(a.Restart())
+	a.wantNotes(want)
+
+	a.Close()
+	must(0, a.fs.Remove(tables.File))
+	a.Node = must(a.Restart())
+	a.wantNotes(want)
+}
+
+func TestADamagedLogIsFetchedAgain(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	start := b.size(logFile)
+	b.wantNotes("a", a.note("a"))
+	end := b.size(logFile)
+	b.wantNotes("ab", a.note("b"))
+	must(0, a.Pause())
+	only := b.note("c") // no other replica has it
+
+	b.fs.Flip(logFile, (start+end)/2, 3)
+	if report := must(b.Verify(b.ctx(), nil)); report.OK {
+		t.Fatal("verify finds nothing wrong")
+	}
+	<-b.Stopped()
+	for range 2 { // the damage is remembered
+		b.Node = must(b.Restart())
+	}
+	b.eventually("b gives up on a", func() bool { return b.readiness.get().waited })
+	if notes, err := b.notes(); !errors.Is(err, ErrCatchingUp) || !strings.Contains(err.Error(), "damaged") {
+		t.Fatalf("before the repair: %q, %v", notes, err)
+	}
+
+	must(0, a.Resume())
+	must(0, b.WaitReady(b.ctx()))
+	b.wantNotes("abc")
+	a.wantNotes("abc", only)
+	if must(replica.NeedsRepair(b.fs)) || !must(b.Verify(b.ctx(), nil)).OK {
+		t.Error("the repair is not complete")
+	}
+}
+
+func TestALostDiskCarriesOnItsChain(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	a.wantNotes("a", b.note("a"))
+	b.Close()
+	b = startHost(t, disktest.New(), b.config)
+	must(0, b.WaitReady(b.ctx()))
+	if id := b.note("b"); must(b.Op(b.ctx(), id)).Seq != 2 {
+		t.Error("it forked")
+	}
+}
+
+func TestARunawayWriteHoldsUpNeitherSyncNorClose(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	failed := make(chan error)
+	go func() {
+		const endless = `INSERT INTO notes WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n) SELECT max(i), NULL FROM n`
+		_, err := b.Execute(b.ctx(), []sqlbox.Statement{{SQL: endless}}, nil, "")
+		failed <- err
+	}()
+	b.eventually("the write starts", func() bool { return len(b.writes.turn) == 1 })
+	b.wantNotes("a", a.note("a"))
+	must(b.Begin(b.ctx())) // never ended
+	b.Close()
+	if err := <-failed; !errors.Is(err, ErrStopped) {
+		t.Fatal(err)
+	}
+}
+
+func TestAnIdleNodeTakesNoSteps(t *testing.T) {
+	a := foundHost(t)
+	a.note("a")
+	steps := func() uint64 { return must(locked(a.Node, func() (uint64, error) { return a.saves.steps, nil })) }
+	a.eventually("a second passes with no step", func() bool {
+		before := steps()
+		time.Sleep(time.Second)
+		return steps() == before
+	})
+}
+
+func TestDifference(t *testing.T) {
+	rows := func(s string) (out [][]op.Value) {
+		for _, c := range s {
+			out = append(out, []op.Value{op.Int(int64(c - '0'))})
+		}
+		return out
+	}
+	for _, test := range [][3]string{
+		{"123", "321", "[] []"},
+		{"1223", "123", "[] [[2]]"},
+		{"", "11", "[[1] [1]] []"},
+		{"12245", "32226", "[[3] [2] [6]] [[1] [4] [5]]"},
+	} {
+		if added, removed := difference(rows(test[0]), rows(test[1])); fmt.Sprint(added, removed) != test[2] {
+			t.Errorf("%q: %v %v", test, added, removed)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+func TestGate(t *testing.T) {
+	type status = gossip.PeerStatus
+	a, b := op.Key{1}, op.Key{2}
+	done := status{Key: a, Member: true, CaughtUp: true}
+	// delivering is a peer that has total operations and brings rate a second.
+	delivering := func(k op.Key, s, rate, total int) status {
+		got := min(s*rate, total)
+		return status{Key: k, Member: true, CaughtUp: got == total, Behind: total - got, Fetched: uint64(got)}
+	}
+	for _, test := range []struct {
+		name      string
+		expected  []op.Key
+		unreached int
+		at        func(second int) ([]status, holding)
+		opens     int
+		synced    bool
+	}{
+		{name: "no peers", at: func(int) ([]status, holding) { return nil, holding{1, 0} }},
+		{name: "an unreachable address", unreached: 1, opens: 5,
+			at: func(int) ([]status, holding) { return nil, holding{1, 0} }},
+		{name: "a peer of the last run stays away", expected: []op.Key{a, b}, opens: 5, synced: true,
+			at: func(int) ([]status, holding) { return []status{done}, holding{1, 0} }},
+		{name: "it comes back", expected: []op.Key{a}, synced: true,
+			at: func(int) ([]status, holding) { return []status{done}, holding{1, 0} }},
+		{name: "a stranger is no evidence",
+			at: func(int) ([]status, holding) { return []status{{Key: a, CaughtUp: true}}, holding{1, 0} }},
+		{name: "a long catch-up outlasts a peer that had nothing", opens: 30, synced: true,
+			at: func(s int) ([]status, holding) {
+				return []status{done, delivering(b, s, 1000, 30_000)}, holding{1 + s*1000, s * 100_000}
+			}},
+		{name: "a trickle", opens: 5,
+			at: func(s int) ([]status, holding) {
+				return []status{delivering(b, s, 10, 30_000)}, holding{1 + s*10, s * 1000}
+			}},
+		{name: "few large operations", opens: 30, synced: true,
+			at: func(s int) ([]status, holding) {
+				return []status{delivering(b, s, 1, 30)}, holding{1 + s, s * 200_000}
+			}},
+		{name: "a liar relays new writes, and never what it claims", opens: 5, synced: true,
+			at: func(s int) ([]status, holding) {
+				return []status{done, {Key: b, Member: true, Behind: 1e6, Fetched: uint64(s * 2000)}}, holding{1 + s*2000, s * 200_000}
+			}},
+		{name: "strangers take turns", opens: 9,
+			at: func(s int) ([]status, holding) { return []status{{Key: op.Key{byte(s)}, Behind: 9}}, holding{1, 0} }},
+		{name: "an empty replica is let in late, and the genesis comes alone", opens: 23, synced: true,
+			at: func(s int) ([]status, holding) {
+				p := delivering(b, max(s-21, 0), 1000, 2000)
+				return []status{p}, holding{min(max(s-19, 0), 1) + int(p.Fetched), 0}
+			}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			start := time.Unix(1e9, 0)
+			_, held := test.at(0)
+			g := newGate(start, 5*time.Second, held, test.expected)
+			second := 0
+			for ; second < 100; second++ {
+				peers, held := test.at(second)
+				if g.review(start.Add(time.Duration(second)*time.Second), peers, test.unreached, held).IsZero() && held.ops > 0 {
+					break
+				}
+			}
+			if second != test.opens || g.synced != test.synced {
+				t.Errorf("opens after %d s with synced %v, want %d s and %v", second, g.synced, test.opens, test.synced)
+			}
+		})
+	}
+}

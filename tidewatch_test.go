@@ -1,0 +1,106 @@
+package tidewatch_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func foundPantry(t *testing.T) (*tidewatch.DB, string) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, pantry))
+	db := must(tidewatch.Open(dir, tidewatch.Options{}))
+	t.Cleanup(func() { db.Close() })
+	return db, dir
+}
+
+func wantRows(t *testing.T, want string, rows tidewatch.Rows) {
+	t.Helper()
+	if got := fmt.Sprint(rows.Rows); got != want {
+		t.Fatalf("%s, want %s", got, want)
+	}
+}
+
+func wantCode(t *testing.T, want tidewatch.Code, err error) {
+	t.Helper()
+	if e, ok := errors.AsType[*tidewatch.Error](err); !ok || !errors.Is(err, want) || e.Code != want {
+		t.Fatalf("%v, want %s", err, want)
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestArguments(t *testing.T) {
+	db, _ := foundPantry(t)
+	type grams uint16
+	rows := must(db.Query(t.Context(), `SELECT ?, ?, ?, ?, ?, ?, ?, :x`,
+		grams(7), float32(0.5), true, []byte{1}, (*int)(nil), time.Unix(0, 0), sql.NullString{}, sql.Named("x", "y")))
+	wantRows(t, `[[7 0.5 1 x'01' NULL "1970-01-01T00:00:00Z" NULL "y"]]`, rows)
+	wantCode(t, tidewatch.ErrBadRequest, second(db.Query(t.Context(), `SELECT ?`, struct{}{})))
+}
+
+func TestFolders(t *testing.T) {
+	db, dir := foundPantry(t)
+	wantCode(t, tidewatch.ErrLocked, second(tidewatch.Open(dir, tidewatch.Options{})))
+	if key := must(tidewatch.DeviceKey(dir)); key != db.Key() {
+		t.Errorf("the key is %s and %s", key, db.Key())
+	}
+	time.AfterFunc(100*time.Millisecond, func() { db.Close() }) // a brief holder is waited for
+	wantCode(t, tidewatch.ErrBadRequest, second(tidewatch.Init(dir, pantry)))
+	wantCode(t, tidewatch.ErrClosed, second(db.Query(t.Context(), `SELECT 1`)))
+	wantCode(t, tidewatch.ErrBadRequest, second(tidewatch.Open(dir, tidewatch.Options{DB: tidewatch.ID{1}})))
+	wantCode(t, tidewatch.ErrNotFound, second(tidewatch.Open(t.TempDir(), tidewatch.Options{})))
+	wantCode(t, tidewatch.ErrSyntax, second(tidewatch.Init(t.TempDir(), `CREATE TABLE`)))
+}
+
+func TestInteractiveTransactions(t *testing.T) {
+	db, _ := foundPantry(t)
+	ctx := t.Context()
+	const all = `SELECT name, count FROM items`
+	must(db.Exec(ctx, `INSERT INTO items VALUES ('home', 'rice', 1)`))
+
+	tx := must(db.Begin(ctx))
+	must(tx.Exec(ctx, `UPDATE items SET count = count + 10`))
+	must(db.Exec(ctx, `UPDATE items SET count = count + 100`)) // it holds nobody up
+	wantRows(t, `[["rice" 11]]`, must(tx.Query(ctx, all)))
+	wantRows(t, `[["rice" 101]]`, must(db.Query(ctx, all)))
+	must(tx.Commit())
+	wantRows(t, `[["rice" 111]]`, must(db.Query(ctx, all)))
+	wantCode(t, tidewatch.ErrBadRequest, second(tx.Commit()))
+
+	brief, cancel := context.WithCancel(ctx)
+	tx = must(db.Begin(brief))
+	must(tx.Exec(ctx, `DELETE FROM items`))
+	cancel()
+	wantCode(t, tidewatch.ErrTimeout, second(tx.Commit()))
+	wantRows(t, `[["rice" 111]]`, must(db.Query(ctx, all)))
+}
+
+func TestItRepairsItselfWhileOpen(t *testing.T) {
+	db, dir := foundPantry(t)
+	ctx := t.Context()
+	must(db.Exec(ctx, `INSERT INTO items WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 2000) SELECT 'home', i, 1 FROM n`))
+	must(0, db.Close())
+	db = must(tidewatch.Open(dir, tidewatch.Options{}))
+	defer db.Close()
+
+	must(0, os.Truncate(filepath.Join(dir, "tables.db"), 0))
+	wantCode(t, tidewatch.ErrCatchingUp, second(db.Query(ctx, `SELECT sum(count) FROM items`)))
+	must(0, db.Ready(ctx))
+	wantRows(t, `[[2000]]`, must(db.Query(ctx, `SELECT sum(count) FROM items`)))
+}
