@@ -211,6 +211,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	end := r.Began.Add(r.Warmup + r.Length)
 	limited, cancel := context.WithDeadlineCause(ctx, end.Add(r.Settle), errors.New("out of time"))
 	defer cancel()
+	defer cluster.Hurry()()
 	slog.Info("writing", "rate", r.Rate, "warmup", r.Warmup, "for", r.Length)
 	var busy sync.WaitGroup
 	r.writer.Start = r.Began

@@ -70,6 +70,7 @@ func (j Rejoin) Run(ctx context.Context) (*Result, error) {
 func (j Rejoin) join(ctx context.Context, rig *Rig, r *Result) error {
 	ctx, cancel := context.WithTimeout(ctx, guardLimit)
 	defer cancel()
+	defer cluster.Hurry()()
 	a, b := rig.Replicas[0], rig.Replicas[1]
 	held := rig.Past.Len() + j.Missing
 	memoryA, memoryB, machine := a.WatchMemory(ctx), b.WatchMemory(ctx), meterLoad()

@@ -58,6 +58,7 @@ func (s Storm) Run(ctx context.Context) (*Result, error) {
 	r.Set("rate", figure(s.Rate))
 	r.Set("cancelled", s.Cancelled)
 	r.Set("authors", s.Authors)
+	defer cluster.Hurry()()
 	machine := meterLoad()
 	revoked, err := run.half(ctx, 0, "apply", run.theft.Revocation)
 	if err != nil {

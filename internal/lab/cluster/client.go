@@ -235,5 +235,21 @@ func (c *Client) Import(ctx context.Context, o *op.Op) error {
 	if err := errors.Join(w.Write(o), w.Close()); err != nil {
 		return err
 	}
-	return c.Call(ctx, http.MethodPost, "/v1/import", &file, nil)
+	body, err := c.Stream(ctx, http.MethodPost, "/v1/import", &file)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for lines := json.NewDecoder(body); ; { // of progress, and then the outcome
+		var line struct {
+			Result json.RawMessage
+			Error  *Refusal
+		}
+		switch err := lines.Decode(&line); {
+		case line.Error != nil:
+			return line.Error
+		case err != nil || line.Result != nil:
+			return err
+		}
+	}
 }

@@ -12,14 +12,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"tidewatch.example/tidewatch/internal/op"
 )
@@ -126,42 +124,6 @@ func (r *Replica) spawn() error {
 		close(p.exited)
 	}()
 	return nil
-}
-
-// startOn starts cmd confined to some CPUs, which it inherits from this thread.
-func startOn(cmd *exec.Cmd, cpus []int) error {
-	if len(cpus) == 0 {
-		return cmd.Start()
-	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var all, some unix.CPUSet
-	for _, cpu := range cpus {
-		some.Set(cpu)
-	}
-	if err := errors.Join(unix.SchedGetaffinity(0, &all), unix.SchedSetaffinity(0, &some)); err != nil {
-		return err
-	}
-	return errors.Join(cmd.Start(), unix.SchedSetaffinity(0, &all))
-}
-
-// CPUs picks count of the usable CPUs, after skipping some. A small machine
-// gives fewer, or the same ones again.
-func CPUs(skip, count int) (cpus []int) {
-	var set unix.CPUSet
-	if unix.SchedGetaffinity(0, &set) != nil {
-		return nil
-	}
-	var usable []int
-	for cpu := 0; len(usable) < set.Count(); cpu++ {
-		if set.IsSet(cpu) {
-			usable = append(usable, cpu)
-		}
-	}
-	for i := range min(count, len(usable)) {
-		cpus = append(cpus, usable[(skip+i)%len(usable)])
-	}
-	return cpus
 }
 
 // Kill ends the process as a crash would. It does nothing if none is running.

@@ -4,7 +4,6 @@ package link
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"time"
 	"unsafe"
 
@@ -76,13 +75,6 @@ type worker struct {
 func newWorker(l *Link, fd int) *worker { return &worker{Link: l, fd: fd} }
 
 func (w *worker) run() {
-	// Wires do not slow down when devices are busy. Without the right to a
-	// higher priority, Stats.Late tells whether this one did.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -15)
-	defer unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 0)
-
 	for !w.closed.Load() {
 		now := time.Since(w.epoch)
 		w.cross(now)
