@@ -18,6 +18,7 @@ import (
 	"tidewatch.example/tidewatch/internal/lab/cluster"
 	"tidewatch.example/tidewatch/internal/lab/flood"
 	"tidewatch.example/tidewatch/internal/lab/history"
+	"tidewatch.example/tidewatch/internal/lab/link"
 	"tidewatch.example/tidewatch/internal/lab/load"
 )
 
@@ -274,7 +275,14 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 		return costs
 	}
 	before := read()
+	var packets link.Stats
+	if r.link != nil {
+		packets = r.link.Stats()
+	}
 	return func() {
+		if r.link != nil {
+			r.record.Link = new(r.link.Stats().Since(packets))
+		}
 		for i, c := range read() {
 			c.CPU, c.DiskWritten = c.CPU-before[i].CPU, c.DiskWritten-before[i].DiskWritten
 			c.Received, c.Span = c.Received-before[i].Received, c.Span-before[i].Span
@@ -305,9 +313,6 @@ func (r *Run) converge(ctx context.Context) error {
 // finish completes the record with what the replicas show, and what one has in its log.
 func (r *Run) finish(ctx context.Context) {
 	slog.Info("checking every answer")
-	if r.link != nil {
-		r.record.Link = new(r.link.Stats())
-	}
 	if !r.record.Unsettled {
 		r.problem(cluster.Each(r.boards, len(r.boards), func(_ int, b *load.Board) error { return b.Check(ctx) }))
 	}

@@ -118,6 +118,12 @@ func (l *Link) Stats() Stats {
 	return Stats{l.packets.Load(), l.lost.Load(), l.overflowed.Load(), l.stray.Load(), l.late.Load(), kernelDrops()}
 }
 
+// Since is what happened after an earlier reading.
+func (s Stats) Since(earlier Stats) Stats {
+	return Stats{s.Packets - earlier.Packets, s.Lost - earlier.Lost, s.Overflowed - earlier.Overflowed,
+		s.Stray - earlier.Stray, s.Late - earlier.Late, s.Unread - earlier.Unread}
+}
+
 // device finds the owner of the IPv4 address in b.
 func (l *Link) device(b []byte) (d *device, known bool) {
 	unknown := len(l.devices) - 1

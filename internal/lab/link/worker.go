@@ -24,6 +24,7 @@ const (
 type packet struct {
 	next *packet
 	due  time.Duration
+	late bool
 	size int
 	data [MTU]byte
 }
@@ -121,7 +122,7 @@ func (w *worker) send(p *packet, now time.Duration) bool {
 	if !known {
 		w.stray.Add(1)
 	}
-	leaves, ok := from.up.pass(now, p.size)
+	leaves, ok := w.through(&from.up, now, p.size)
 	if !ok {
 		w.overflowed.Add(1)
 		return false
@@ -135,11 +136,21 @@ func (w *worker) send(p *packet, now time.Duration) bool {
 	return true
 }
 
+// through is pipe.pass. To a worker that is running late, what others have put
+// through since would look like a queue, so it looks again before it drops.
+func (w *worker) through(p *pipe, at time.Duration, size int) (time.Duration, bool) {
+	if leaves, ok := p.pass(at, size); ok {
+		return leaves, true
+	}
+	return p.pass(time.Since(w.epoch), size)
+}
+
 func (w *worker) cross(now time.Duration) {
 	for p := w.crossing.pop(now); p != nil; p = w.crossing.pop(now) {
 		to, _ := w.device(p.data[16:20])
+		p.late = now-p.due > lateAfter
 		var ok bool
-		if p.due, ok = to.down.pass(p.due, p.size); ok {
+		if p.due, ok = w.through(&to.down, p.due, p.size); ok {
 			w.landing.push(p)
 		} else {
 			w.overflowed.Add(1)
@@ -154,7 +165,7 @@ func (w *worker) land(now time.Duration) {
 		if to, _ := w.device(p.data[16:20]); errno == 0 {
 			to.received.Add(int64(p.size))
 		}
-		if now-p.due > lateAfter {
+		if p.late || now-p.due > lateAfter {
 			w.late.Add(1)
 		}
 		w.release(p)
