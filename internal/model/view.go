@@ -13,7 +13,8 @@ import (
 // A View is the operations of one version, judged by the barriers of another.
 type View struct {
 	Catalog   *schema.Catalog
-	Cancelled map[op.ID]bool // among the version's operations
+	Live      map[op.ID]bool // each of the version's operations is in this,
+	Cancelled map[op.ID]bool // or in this
 	Grants    []op.GrantRef  // the live ones, the founders' too, ascending
 	Tables    []*Table       // as in Catalog
 }
@@ -40,12 +41,12 @@ func (h *History) View(at, from []op.ID) *View {
 	if len(from) > 0 {
 		fromHeads = h.lookup(from)
 	}
-	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Cancelled: map[op.ID]bool{}}
+	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Live: map[op.ID]bool{}, Cancelled: map[op.ID]bool{}}
 	j, shown := h.judge(barriersOf(fromHeads)), closure(atHeads)
 	var live []*node
 	for _, n := range h.nodes {
 		if shown[n.ID] && j.live(n) {
-			live = append(live, n)
+			live, v.Live[n.ID] = append(live, n), true
 		} else if shown[n.ID] {
 			v.Cancelled[n.ID] = true
 		}
