@@ -28,7 +28,7 @@ func main() {
 	benchmarks := &cobra.Command{Use: "bench", Short: "Run a benchmark", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	benchmarks.AddCommand(fieldCommand(), rejoinCommand(), stormCommand(), historyCommand())
-	root.AddCommand(benchmarks, reportCommand())
+	root.AddCommand(benchmarks, reportCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

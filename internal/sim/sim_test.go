@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+var seed = flag.Uint64("seed", 0, "run only this seed")
+
+func TestChaos(t *testing.T) {
+	var seeds []uint64
+	for i := range uint64(40) {
+		seeds = append(seeds, i+1)
+	}
+	for range 8 {
+		seeds = append(seeds, rand.Uint64())
+	}
+	if *seed != 0 {
+		seeds = []uint64{*seed}
+	}
+	for _, s := range seeds {
+		t.Run(fmt.Sprint(s), func(t *testing.T) {
+			t.Parallel()
+			if _, err := Chaos(s); err != nil {
+				t.Fatalf("%v\nreplay with: go test ./internal/sim -run TestChaos -seed %d", err, s)
+			}
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for s := range uint64(6) {
+		first, _ := Chaos(100 + s)
+		if second, _ := Chaos(100 + s); first.Trace != second.Trace || first.Trace == 0 {
+			t.Errorf("seed %d gave traces %x and %x", 100+s, first.Trace, second.Trace)
+		}
+	}
+}
+
+func TestEveryWriteIsFetchedAboutOnce(t *testing.T) {
+	d, err := Latency(1, Load{Replicas: 40, Writers: 40, Rate: 200, Length: 3 * time.Second, Links: FieldLinks})
+	if err != nil || d.Missing > 0 || d.DuplicateShare > 0.2 || d.PulledShare > 0.2 {
+		t.Errorf("%+v, %v", d, err)
+	}
+}
