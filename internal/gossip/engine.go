@@ -88,9 +88,6 @@ func New(c Config, l *ledger.Ledger) *Engine {
 		}
 	}
 	g.routeOf(g.authors.named(c.Signer.Key())).distance = 0
-	if own, ok := g.log.AuthorOf(c.Signer.Key()); ok {
-		g.vouching.covered = slices.Max(g.log.Tips(own))
-	}
 	return g
 }
 
@@ -225,7 +222,7 @@ func (g *Engine) Abort(now time.Time) {
 		g.abandon(l)
 		l.source.resyncBy(now.Add(time.Second))
 	}
-	g.pool = newPool()
+	g.pool, g.vouching.covered = newPool(), 0
 	g.wakeSoon()
 }
 
@@ -267,9 +264,6 @@ func (g *Engine) observe() {
 			g.observeFork(a)
 		}
 		g.hasten(a, e)
-		if a.key == g.Signer.Key() {
-			g.vouching.covered = g.seen
-		}
 		if e.Kind == op.KindRevocation || e.Kind == op.KindWithdrawal {
 			g.expedite(g.seen, e)
 		}

@@ -270,3 +270,15 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+// Operations that a restored device gets back under its own key come late in
+// its log, and yet do not cover what it admitted before them.
+func TestRestoredDeviceVouchesForWhatItAdmittedFirst(t *testing.T) {
+	n := newNet(t)
+	thief := n.enrol("thief")
+	nodes := n.members(2)
+	nodes[1].Add(nodes[0].write(), n.founder.Revoke(thief))
+	restored := n.start(nodes[0].author, append(slices.Clone(n.base), writes(thief, 1)...)...)
+	n.chain(restored, nodes[1])
+	n.converge(restored, nodes[1])
+}

@@ -27,7 +27,9 @@ type passedEntry struct {
 }
 
 type vouching struct {
-	covered pos // our own last operation, which descends from all before it
+	// covered is our last merge, which descends from all before it. Another
+	// operation under our key need not: it may be from before a restore.
+	covered pos
 	merged  time.Time
 	asked   time.Time // when we last asked anyone
 }
@@ -131,7 +133,8 @@ func (g *Engine) vouch() {
 				continue
 			}
 			v.merged = g.now
-			if _, err := g.ledger.Write(g.Signer, g.now.UnixMilli(), op.Merge{}); err == nil {
+			if at, err := g.ledger.Write(g.Signer, g.now.UnixMilli(), op.Merge{}); err == nil {
+				v.covered = at
 				g.counters.merges++
 			}
 		}
