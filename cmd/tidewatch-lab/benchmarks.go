@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"path/filepath"
 	"strconv"
@@ -55,11 +54,7 @@ func fieldCommand() *cobra.Command {
 		if f.Rate < 0 || f.Length <= 0 || *liars < 0 || *liars > 90 || f.Churn < 0 || f.Churn > 100 {
 			return errors.New("--rate must not be negative, --seconds not 0, and --liars and --churn are percentages")
 		}
-		if f.Liar != nil {
-			f.Liars = int(math.Round(*liars * float64(f.Nodes) / 100))
-		} else if flags.Changed("liars") && *liars > 0 {
-			slog.Warn("this build has no liars: running with none")
-		}
+		f.Liars = int(math.Round(*liars * float64(f.Nodes) / 100))
 		if len(s.Hosts) > 0 {
 			s.Start = time.Unix(*start, 0)
 			return r.runSpread(cmd.Context(), f, s)
@@ -128,5 +123,41 @@ func historyCommand() *cobra.Command {
 	r := newRunner("history", "Time an empty replica's joining, and its restart", 12_000_000, "none")
 	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
 		return bench.Join{Common: c}.Run(ctx)
+	})
+}
+
+// attackFlags are those of a benchmark that is calm for a while, and then attacked.
+func attackFlags(r *runner, a *bench.Attacked) {
+	flags := r.cmd.Flags()
+	flags.IntVar(&a.Nodes, "nodes", a.Nodes, "honest replicas")
+	flags.Float64Var(&a.Rate, "rate", 500, "honest writes a second, in all")
+	flags.Var((*seconds)(&a.Calm), "calm", "how long to measure before the attack")
+	flags.Var((*seconds)(&a.Attack), "seconds", "how long the attack lasts")
+}
+
+func hostileCommand() *cobra.Command {
+	r := newRunner("hostile", "Measure one replica while its peers try to exhaust it", 100_000, "field")
+	h := bench.Hostile{Attacked: bench.Attacked{Nodes: 10, Calm: 20 * time.Second, Attack: time.Minute}}
+	attackFlags(r, &h.Attacked)
+	r.cmd.Flags().IntVar(&h.Peers, "peers", 30, "hostile peers; two in five have no member's key")
+	r.cmd.Flags().StringSliceVar(&h.Only, "attacks", nil, "make only these attacks (default: all)")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		h.Common = c
+		return h.Run(ctx)
+	})
+}
+
+func equivocateCommand() *cobra.Command {
+	r := newRunner("equivocate", "Measure a network while one key floods it with branches", 100_000, "field")
+	e := bench.Equivocate{Attacked: bench.Attacked{Nodes: 100, Calm: 15 * time.Second, Attack: 30 * time.Second}}
+	attackFlags(r, &e.Attacked)
+	flags := r.cmd.Flags()
+	flags.IntVar(&e.Branches, "branches", 50_000, "branches that the key signs")
+	flags.IntVar(&e.Links, "links", 30, "replicas that the key, and each colluder, is linked to")
+	flags.IntVar(&e.Colluders, "colluders", 0, "keys that vouch for the branches")
+	flags.StringVar(&e.Style, "style", "both", "how they do: direct, hidden (one behind another) or both, a run each")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		e.Common = c
+		return e.Run(ctx)
 	})
 }

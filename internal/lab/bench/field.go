@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
 	"runtime"
@@ -20,6 +21,7 @@ import (
 	"tidewatch.example/tidewatch/internal/lab/history"
 	"tidewatch.example/tidewatch/internal/lab/link"
 	"tidewatch.example/tidewatch/internal/lab/load"
+	"tidewatch.example/tidewatch/internal/op"
 )
 
 // A Scenario is what all machines in a run of Field agree on. With the seed and
@@ -57,12 +59,15 @@ type Field struct {
 	Scenario
 	Out string // if set, a folder for the Record
 
-	// Liar takes a seat in a replica's place. It runs until ctx ends, must dial
-	// the seat's peers and accept the others, and writes no rows. The seat's
-	// folder holds the history.
-	Liar func(ctx context.Context, seat cluster.Seat) error
+	// Outsiders is how many seats there are after the nodes', for During to use.
+	// What their keys write must change no row that shows.
+	Outsiders int
+	// Before, if set, runs once the replicas are linked, before any write.
+	Before func(ctx context.Context, run *Run) error
 	// During, if set, runs beside the measured load, which waits for it.
 	During func(ctx context.Context, run *Run) error
+	// After, if set, runs once the replicas have converged, or failed to.
+	After func(ctx context.Context, run *Run) error
 }
 
 // A Run is this machine's part in a Field, while it goes on.
@@ -94,7 +99,7 @@ func (f Field) Run(ctx context.Context) (*Result, error) {
 
 // Measure is Run, for benchmarks that work out figures of their own.
 func (f Field) Measure(ctx context.Context) (*Summary, error) {
-	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes)
+	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes+f.Outsiders)
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +111,15 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 	if err := r.AwaitLinks(ctx); err != nil {
 		return nil, err
 	}
+	if f.Before != nil {
+		if err := f.Before(ctx, r); err != nil {
+			return nil, err
+		}
+	}
 	r.Began = time.Now().Add(500 * time.Millisecond)
-	r.drive(ctx, r.converge)
+	if r.drive(ctx, r.converge); f.After != nil && ctx.Err() == nil {
+		r.problem(f.After(ctx, r))
+	}
 	r.finish(ctx)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -136,8 +148,8 @@ func (r *Run) problem(err error) {
 
 // prepare fills and starts the seats that are on this machine, and their clients.
 func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
-	if r.Liars > 0 && r.field.Liar == nil || r.Nodes-r.Liars < 2 {
-		return errors.New("a run needs two honest replicas, and something to play its liars")
+	if r.Nodes-r.Liars < 2 {
+		return errors.New("a run needs two honest replicas")
 	}
 	r.record.Common, r.record.Scenario, r.record.DB = r.Common, r.Scenario, r.Past.DB()
 	r.record.Verify, _ = timeVerify()
@@ -163,7 +175,7 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 	slog.Info("starting", "replicas", len(seats), "liars", len(r.liars))
 	for _, seat := range r.liars {
 		r.helpers.Go(func() {
-			if err := r.field.Liar(ctx, seat); ctx.Err() == nil {
+			if err := r.lie(ctx, seat); ctx.Err() == nil {
 				r.crashed(fmt.Errorf("the liar in seat %d ended early: %w", seat.Index, err))
 			}
 		})
@@ -325,6 +337,10 @@ func (r *Run) finish(ctx context.Context) {
 	log, err := r.ReadLog(r.Past.Len())
 	if r.problem(err); log == nil {
 		log = new(check.Log)
+	}
+	for i := range r.field.Outsiders {
+		outsider := r.Past.Device(r.Nodes + i).Key()
+		maps.DeleteFunc(log.Writes, func(_ op.ID, w check.Logged) bool { return w.Author == outsider })
 	}
 	r.record.Logged, r.record.Ops, r.record.Parents = len(log.Writes), log.Ops, log.Parents
 	r.mu.Lock()

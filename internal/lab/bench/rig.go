@@ -47,6 +47,7 @@ const (
 	streamPlan
 	streamBoards
 	streamChurn
+	streamAttack
 )
 
 func (c Common) rng(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, stream)) }
