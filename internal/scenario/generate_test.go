@@ -28,6 +28,7 @@ type generator struct {
 	ops     []op.Verified    // valid or not, in a causal order
 	refused map[*op.Op]error // the model's verdicts
 	byID    map[op.ID]*op.Op
+	twins   int
 }
 
 // A kind guesses a body, or returns nil.
@@ -105,7 +106,10 @@ func (g *generator) step() {
 	}
 	for attempt := range 12 {
 		// Every invalid guess that is kept costs a check in each order, so most are dropped.
-		if v, ok := t.sign(kind(t)); ok && g.try(a, v, attempt == 0 && g.chance(0.4)) || len(t.usable) == 0 {
+		if v, ok := t.sign(kind(t)); ok && g.try(a, v, attempt == 0 && g.chance(0.4)) {
+			t.twin(v.Op())
+			return
+		} else if len(t.usable) == 0 {
 			return
 		}
 	}
@@ -281,4 +285,22 @@ func (t *turn) withdrawal() op.Body {
 		targets = t.past
 	}
 	return op.Withdrawal{Revocation: pick(t.rng, targets...).ID}
+}
+
+// twin sometimes writes other values to o's rows, at the same time and depth, so
+// that only the ids decide between them. Chance alone hardly ever does.
+func (t *turn) twin(o *op.Op) {
+	rows, ok := o.Body.(op.Rows)
+	if !ok || !t.chance(0.15) {
+		return
+	}
+	d, others := o.Draft, make(op.Rows, len(rows))
+	for i, c := range rows {
+		others[i] = t.changeOf(t.catalog.Tables[c.Table])
+		others[i].Key, others[i].Lift = c.Key, c.Lift
+	}
+	if d.Body = others; t.try(t.actor, must(t.Sign(d)), false) {
+		t.heads = append(t.heads, o.ID)
+		t.twins++
+	}
 }

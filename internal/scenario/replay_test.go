@@ -70,8 +70,10 @@ func (w *world) replayIn(order []op.Verified, batchSize int, o replica.Options) 
 func (w *world) importShuffled(rng *rand.Rand) {
 	var file bytes.Buffer
 	out := opfile.NewWriter(&file, w.ops[0].Op().ID)
-	for _, i := range rng.Perm(len(w.ops)) {
-		check(out.Write(w.ops[i].Op()))
+	shuffled := w.history.Ops()
+	rng.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	for _, o := range shuffled {
+		check(out.Write(o))
 	}
 	check(out.Close())
 
@@ -86,7 +88,9 @@ func (w *world) importShuffled(rng *rand.Rand) {
 		check(importer.Stage(batch))
 	}
 	d.show(must(d.Commit(w.now)))
-	w.referee.current(d, &w.history)
+	if w.referee.current(d, &w.history); len(shuffled) <= longScript {
+		w.referee.current(d, must(model.Of(shuffled))) // nor may the order matter to the model
+	}
 }
 
 // before is a replica with the first n operations, checkpointed.

@@ -19,13 +19,14 @@ import (
 // offline. The clock gains a second at each command.
 //
 //	found SCHEMA by [K of] NAME...     SCHEMA is flood, or a file in testdata
-//	copy NAME to NAME [at LABEL]       an offline device with the same key, and all that it holds or just that version
+//	cast                               found flood, and enrol the usual people: see usualCast
+//	copy NAME to NAME [at LABEL]       an offline device with the first one's key, and its
+//	                                   operations or just that version
 //	offline NAME..., online NAME...
 //	clock NAME max|DURATION            pin a clock at its end, or set it off by so much
 //	cancelled                          list what is, given every operation so far
 //	history TABLE KEY...               every write to a row, and which count
 //	[at LABEL] [from LABEL] SELECT ... query every operation so far, or a past view
-//	cast                               the usual people: see usualCast
 //	repeat N COMMAND [; then COMMAND]...
 //	crash at every call while receiving LABEL
 //	flips while receiving everything after LABEL
@@ -51,6 +52,9 @@ func TestScripts(t *testing.T) {
 	for _, path := range must(filepath.Glob("testdata/*.txt")) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
 			t.Parallel()
+			if racing && filepath.Base(path) == "flipping.txt" {
+				t.Skip("it takes a minute under the race detector")
+			}
 			w := newWorld(t)
 			defer w.close()
 			defer blame(t, func() string { return path + ": " + w.doing })

@@ -1,0 +1,8 @@
+//go:build !race
+
+package scenario
+
+const (
+	racing     = false
+	usualSeeds = enoughSeeds
+)
