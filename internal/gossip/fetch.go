@@ -12,15 +12,15 @@ import (
 
 // How long a request is left with one peer before another is asked too.
 const (
-	patience     = 400 * time.Millisecond  // a peer that is answering nothing
+	patience     = 300 * time.Millisecond  // for live traffic, or a peer that is answering nothing
 	bulkPatience = 1500 * time.Millisecond // the same, with a long queue to recover after a loss
 	longestAsk   = 4 * time.Second         // a peer that is answering, but slowly
 )
 
 // fetching is the state of a source's requests.
 type fetching struct {
-	asked    int       // requests unanswered, as of the last step
-	heard    time.Time // the last answer, or the first request since
+	requests []request // unanswered, in the order in which answers are due
+	heard    time.Time // the last answer
 	recent   float64   // operations admitted from this link, fading over about a second
 	recentAt time.Time
 	streak   int    // good signatures since the last bad one
@@ -29,6 +29,26 @@ type fetching struct {
 	paceHead uint64 // the head when the current stretch began
 	paceAt   time.Time
 	slow     bool // the last stretch was too slow for a bulk source
+}
+
+type request struct {
+	entry uint64
+	at    time.Time
+}
+
+// strike notes the answer to the oldest request, if entry n is that.
+func (f *fetching) strike(now time.Time, n uint64) {
+	if len(f.requests) > 0 && f.requests[0].entry == n {
+		f.requests, f.heard = f.requests[1:], now
+	}
+}
+
+// silence is how long the peer has owed an answer and given none.
+func (f *fetching) silence(now time.Time) time.Duration {
+	if len(f.requests) == 0 {
+		return 0
+	}
+	return min(now.Sub(f.requests[0].at), now.Sub(f.heard))
 }
 
 func (f *fetching) rate(now time.Time) float64 {
@@ -46,10 +66,15 @@ func (s *source) delivered(now time.Time, size int) {
 
 // stalled reports whether the peer has stopped answering.
 func (f *fetching) stalled(now time.Time) bool {
-	if f.asked > limit.PullsLeast/4 {
-		return now.Sub(f.heard) > bulkPatience
+	if len(f.requests) > limit.PullsLeast/4 {
+		return f.silence(now) > bulkPatience
 	}
-	return f.asked > 0 && now.Sub(f.heard) > patience
+	return f.silence(now) > patience
+}
+
+// preferred links are asked first, and given time to answer.
+func (g *Engine) preferred(l *link) bool {
+	return l.conduct.clean(g.now) && !l.source.stalled(g.now) && l.conduct.shunned < 0.5 && !g.now.Before(l.conduct.laggingUntil)
 }
 
 // read moves every feed along, and asks for what is missing.
@@ -60,7 +85,7 @@ func (g *Engine) read() {
 	}
 	for _, preferred := range []bool{true, false} {
 		for l := range g.inTurn {
-			if preferred == (l.conduct.clean(g.now) && !l.source.stalled(g.now) && l.conduct.shunned < 0.5) {
+			if preferred == g.preferred(l) {
 				g.pull(l)
 			}
 		}
@@ -141,8 +166,9 @@ func (g *Engine) pull(l *link) {
 	s := &l.source
 	room := g.pullRoom(l)
 	var compact, full message.Pull
-	wasIdle := s.asked == 0
-	s.asked = 0
+	for len(s.requests) > 0 && s.requests[0].entry+limit.ReferenceDepth < s.told {
+		s.requests = s.requests[1:] // our Credit lets the feeder forget these
+	}
 	for n := s.head; n < s.entries.end; n++ {
 		c := s.entries.at(n).claim
 		if c == nil || c.want.pos != 0 {
@@ -159,26 +185,25 @@ func (g *Engine) pull(l *link) {
 			c.asked, c.pulled, c.want.askedOf, c.want.askedAt = true, true, l, g.now
 			g.counters.pulled++
 		}
-		if c.asked {
-			s.asked++
-		}
 		if c.asked || c.parcel != nil {
 			room--
 		}
-	}
-	if wasIdle {
-		s.heard = g.now
 	}
 	full.Full = true
 	for _, m := range []*message.Pull{&compact, &full} {
 		if len(m.Ranges) > 0 {
 			l.send(m)
 		}
+		for _, r := range m.Ranges {
+			for n := range r.Count {
+				s.requests = append(s.requests, request{r.From + n, g.now})
+			}
+		}
 	}
 	if s.head < s.entries.end {
 		g.wakeSoon()
 	}
-	if s.asked > 0 && g.now.Sub(s.heard) > limit.Unanswered {
+	if s.silence(g.now) > limit.Unanswered || len(s.requests) > 2*limit.LargestWindow {
 		g.close(l, errors.New("the peer does not send what it announced"))
 	}
 }
@@ -217,11 +242,23 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 			return false
 		}
 	}
-	if other := w.askedOf; other != nil && other != l && other.drop == nil && other.source.running {
-		return other.source.stalled(g.now) || g.now.Sub(w.askedAt) > longestAsk || w.askedAt.Before(other.source.began)
+	if c.live && !w.overdue && c.author.upstream() != nil && g.now.Sub(c.since) < pushGrace {
+		return false
 	}
-	return !c.live || c.author.upstream() == nil || g.now.Sub(w.since) >= pushGrace
+	other := w.askedOf
+	switch {
+	case other == nil || other == l || !other.source.running || w.askedAt.Before(other.source.began):
+		return true
+	case !c.live || len(other.source.requests) > limit.PullsLeast/4:
+		return other.source.stalled(g.now) || g.now.Sub(w.askedAt) > longestAsk
+	case g.now.Sub(w.askedAt) > patience:
+		other.conduct.laggingUntil = g.now.Add(laggingFor)
+		return true
+	}
+	return g.preferred(l) && !g.preferred(other)
 }
+
+const laggingFor = 5 * time.Second
 
 // credit lets the feed announce more. The window grows with the backlog, but
 // only as the feed proves itself, since it is memory that the peer controls.

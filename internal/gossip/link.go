@@ -114,6 +114,7 @@ func (g *Engine) charge(l *link, points float64, r reason, why error) {
 type reputation struct {
 	waste bucket
 	reliance
+	laggingUntil time.Time // set when it is slow to answer a pull
 	// doubtedUntil is set by what an honest peer may do too, such as sending an
 	// operation whose short names mean something else here. A doubted peer is
 	// asked last, and its operations are verified apart from the others'.

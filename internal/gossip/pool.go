@@ -24,7 +24,7 @@ type want struct {
 	passed   *want
 	passedAt time.Time
 
-	since   time.Time // when it was first announced
+	overdue bool // its push has failed, so there is no point in waiting for it
 	askedOf *link
 	askedAt time.Time
 
@@ -83,22 +83,22 @@ type pool struct {
 
 func newPool() pool { return pool{byName: map[name]*want{}, byID: map[op.ID]*want{}} }
 
-func (pl *pool) want(now time.Time, a *author, seq uint32, id *op.ID) *want {
+func (pl *pool) want(a *author, seq uint32, id *op.ID) *want {
 	if id != nil {
-		return pl.wantID(now, *id)
+		return pl.wantID(*id)
 	}
 	w := pl.byName[name{a, seq}]
 	if w == nil {
-		w = &want{since: now}
+		w = new(want)
 		pl.byName[name{a, seq}] = w
 	}
 	return w
 }
 
-func (pl *pool) wantID(now time.Time, id op.ID) *want {
+func (pl *pool) wantID(id op.ID) *want {
 	w := pl.byID[id]
 	if w == nil {
-		w = &want{exact: true, id: id, since: now}
+		w = &want{exact: true, id: id}
 		pl.byID[id] = w
 	}
 	return w
@@ -132,7 +132,7 @@ func (g *Engine) addParentID(p *parcel, id op.ID) bool {
 			p.known = append(p.known, at)
 			return true
 		}
-		w = g.pool.wantID(g.now, id)
+		w = g.pool.wantID(id)
 	}
 	p.addParent(w)
 	return w.pos != 0 || w.verified() != nil
@@ -161,7 +161,7 @@ func fullSize(o *op.Op) int { return parcelBytes + 2*o.Size() }
 func (g *Engine) addFull(l *link, c *claim, o *op.Op) *parcel {
 	p := &parcel{from: l, claim: c, size: fullSize(o)}
 	g.pool.add(p)
-	g.pool.identify(g.now, p, o)
+	g.pool.identify(p, o)
 	return p
 }
 
@@ -177,8 +177,8 @@ func (pl *pool) add(p *parcel) {
 }
 
 // identify records what operation a parcel turned out to hold.
-func (pl *pool) identify(now time.Time, p *parcel, o *op.Op) {
-	p.op, p.self = o, pl.wantID(now, o.ID)
+func (pl *pool) identify(p *parcel, o *op.Op) {
+	p.op, p.self = o, pl.wantID(o.ID)
 	if p.claim == nil || p.claim.want != p.self {
 		p.self.parcels = append(p.self.parcels, p)
 	}

@@ -84,6 +84,7 @@ type claim struct {
 	author *author
 	seq    uint32
 	want   *want
+	since  time.Time
 	parcel *parcel // the peer's copy
 	asked  bool    // and not yet answered
 	pulled bool    // it has been asked for
@@ -185,9 +186,9 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		} else if p := g.lookUp(n.author, n.seq, e.ID); p != 0 {
 			s.entries.push(entry{pos: p})
 		} else {
-			c := &claim{author: n.author, seq: n.seq, live: s.levelled, want: g.pool.want(g.now, n.author, n.seq, e.ID)}
+			c := &claim{author: n.author, seq: n.seq, live: s.levelled, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)}
 			if n.author.upstream() == l {
-				c.want.since = time.Time{} // it comes with this entry or not at all
+				c.want.overdue = true // it comes with this entry or not at all
 			}
 			s.entries.push(entry{claim: c})
 		}
@@ -218,7 +219,7 @@ func (g *Engine) answered(l *link, n uint64) (*claim, error) {
 	if n >= s.entries.end {
 		return nil, errors.New("an operation that was never announced")
 	}
-	s.heard = g.now
+	s.strike(g.now, n)
 	if n >= s.head {
 		if c := s.entries.at(n).claim; c != nil && c.want.pos == 0 && c.parcel == nil {
 			if c.asked = false; c.want.askedOf == l {
@@ -266,7 +267,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		if at := g.lookUp(far[i], name.Seq, nil); at != 0 {
 			p.known = append(p.known, at)
 		} else {
-			p.addParent(g.pool.want(g.now, far[i], name.Seq, nil))
+			p.addParent(g.pool.want(far[i], name.Seq, nil))
 		}
 	}
 	for _, id := range m.Exact {

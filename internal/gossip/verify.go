@@ -3,7 +3,6 @@ package gossip
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
@@ -127,7 +126,7 @@ func (g *Engine) expand(p *parcel, batch *[]*parcel) bool {
 		return false
 	}
 	g.pool.grow(p, len(ids)*len(op.ID{}))
-	g.pool.identify(g.now, p, o)
+	g.pool.identify(p, o)
 	return true
 }
 
@@ -221,7 +220,7 @@ func (g *Engine) spoil(p *parcel, suspect bool) {
 // fail discards a bad copy, and lets any other peer's be fetched at once.
 func (g *Engine) fail(p *parcel) {
 	if p.claim != nil {
-		p.claim.want.since = time.Time{}
+		p.claim.want.overdue = true
 	}
 	g.pool.discard(p)
 	g.wakeSoon()
