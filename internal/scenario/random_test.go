@@ -106,10 +106,7 @@ func (d *delivery) stage(batch []op.Verified) {
 func (d *delivery) batch(batch []op.Verified) {
 	switch d.rng.IntN(16) {
 	case 0:
-		d.reached.add("a batch abandoned")
-		d.stage(batch)
-		d.Abort()
-		batch = randomTail(d.rng, batch) // so that positions are reused differently
+		d.abandon()
 	case 1:
 		d.crashDuring(batch)
 	}
@@ -122,13 +119,13 @@ func (d *delivery) batch(batch []op.Verified) {
 	}
 }
 
-// randomTail moves one operation as late in a batch as causality lets it.
-func randomTail(rng *rand.Rand, batch []op.Verified) []op.Verified {
-	batch = slices.Clone(batch)
-	for i := rng.IntN(len(batch)); i+1 < len(batch) && !slices.Contains(batch[i+1].Op().Parents, batch[i].Op().ID); i++ {
-		batch[i], batch[i+1] = batch[i+1], batch[i]
-	}
-	return batch
+// abandon stages what might have come next in some other order, and forgets it.
+// Its positions are then reused, so anything remembered of it is wrong.
+func (d *delivery) abandon() {
+	other := slices.DeleteFunc(randomOrder(d.rng, d.g.ops), d.holds)
+	d.stage(other[:d.rng.IntN(len(other)+1)])
+	d.Abort()
+	d.reached.add("a batch abandoned")
 }
 
 // crashDuring loses power at some call to the disk while a batch is saved, shown
