@@ -78,7 +78,7 @@ func (f *feed) reset(h *holdings) {
 
 func (f *feed) onCredit(m *message.Credit) error {
 	if m.Head > f.told.end {
-		return errors.New("Credit for entries never announced")
+		return errors.New("a Credit for entries never announced")
 	}
 	f.head, f.limit = max(f.head, m.Head), max(f.limit, m.Limit)
 	f.told.forget(minus(f.head, limit.ReferenceDepth))
@@ -228,7 +228,7 @@ func (g *Engine) onPull(l *link, m *message.Pull) error {
 	}
 	for _, r := range m.Ranges {
 		if r.From+r.Count > f.told.end {
-			return errors.New("Pull for entries never announced")
+			return errors.New("a Pull for entries never announced")
 		}
 		f.pulls = append(f.pulls, pull{r, m.Full})
 	}

@@ -94,7 +94,7 @@ func (g *Engine) sync(l *link) {
 func (g *Engine) onRetry(l *link, m *message.Retry) error {
 	s := &l.source
 	if !s.syncing {
-		return errors.New("Retry without Sync")
+		return errors.New("a Retry without Sync")
 	}
 	s.syncing, s.symbols, s.mustList = false, m.Symbols, m.Symbols == 0
 	s.resyncBy(g.now)

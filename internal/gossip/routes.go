@@ -75,7 +75,7 @@ func (a *author) upstream() *link {
 
 func (g *Engine) onRoutes(l *link, m *message.Routes) error {
 	if !l.source.wantsRoutes {
-		return errors.New("Routes without Subscribe")
+		return errors.New("got Routes without Subscribe")
 	}
 	if !l.source.routeChanges.take(g.now, limit.RoutesTaken, float64(len(m.Routes))) {
 		g.close(l, errors.New("the peer changes its routes too fast"))

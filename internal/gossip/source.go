@@ -123,7 +123,7 @@ func (g *Engine) abandon(l *link) {
 func (g *Engine) onStart(l *link, m *message.Start) error {
 	s := &l.source
 	if !s.syncing {
-		return errors.New("Start without Sync")
+		return errors.New("a Start without Sync")
 	}
 	g.abandon(l)
 	if m.Notice != "" && s.refusal != m.Notice {
