@@ -97,6 +97,13 @@ func (in *inbox) schedule(due, rest time.Time) {
 	in.arm(due)
 }
 
+// hasten brings the next step forward to due, unless that is zero.
+func (in *inbox) hasten(due time.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.arm(earlier(in.due, due))
+}
+
 func (in *inbox) arm(due time.Time) {
 	if len(in.events) > 0 {
 		now := time.Now()

@@ -4,20 +4,20 @@
 //
 // Everything that changes the log does so in a step (step.go), under one lock:
 //
-//	receive   the frames that the links have queued
-//	stage     local writes, or a batch of an import
-//	admit     what peers have sent
-//	commit    with one fsync
-//	send      and so acknowledge
-//	show      in the tables, and wake whoever waits for that
+//	stage    what peers have sent, or local writes, or a batch of an import
+//	commit   with one fsync
+//	send     and so acknowledge
+//	show     in the tables, and wake whoever waits for that
 //
-// So nothing is sent, shown or answered before it is durable. Local writes are
-// staged first because they descend from the whole log, and must have seen it.
+// So nothing is sent, shown or answered before it is durable. A step stages only
+// one kind of thing: a local write descends from the whole log, so it must have
+// seen it all in the tables.
 //
-// One goroutine takes a step when gossip's deadline comes. A writer takes one
-// itself, for all who are queued behind it, so a write wakes nobody and waits for
-// no tick. A large batch is shown on another goroutine, while the next is
-// verified. Readers use immutable snapshots, and never take the step's lock.
+// One goroutine takes the peers' steps, when gossip's deadline comes. A writer
+// takes a step itself, for all who are queued behind it, so a write wakes nobody
+// and waits for no tick.
+// A large batch is shown on another goroutine, while the next is verified.
+// Readers use immutable snapshots, and do not take the step's lock.
 //
 // # Faults
 //
@@ -154,9 +154,7 @@ func (n *Node) begin() error {
 		}
 	}
 	// The first step settles readiness, if there is nobody to wait for.
-	if err := n.stepWith(nil); err != nil {
-		return err
-	}
+	n.stepForPeers()
 	n.busy.Go(n.loop)
 	n.busy.Go(n.scrub)
 	if damaged {

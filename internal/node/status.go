@@ -129,7 +129,7 @@ func (n *Node) Metrics() []Metric {
 	count("steps", float64(n.saves.steps), "Steps taken.")
 	count("commits", float64(n.saves.commits), "Steps that saved operations.")
 	count("commit_failures", float64(n.saves.failures), "Steps that could not save.")
-	count("commit_seconds", n.saves.time.Seconds(), "Time spent admitting and saving operations.")
+	count("commit_seconds", n.saves.time.Seconds(), "Time spent saving operations.")
 	count("show_seconds", float64(n.projector.busyNanos.Load())/1e9, "Time spent bringing the tables up to date.")
 	count("checkpoints", float64(n.projector.checkpoints.Load()), "Checkpoints of the tables.")
 	return metrics

@@ -8,47 +8,81 @@ import (
 	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/mesh"
 )
 
 // loop takes the steps that gossip and the inbox ask for. When idle it sleeps.
 func (n *Node) loop() {
+	var holding *mesh.Mesh
 	for {
 		select {
 		case <-n.life.Done():
 			return
 		case <-n.inbox.timer.C:
-			n.stepWith(nil) // it has logged any failure, and gossip will fetch again
 		}
+		if holding != nil {
+			holding.Collect()
+		}
+		holding = n.stepForPeers()
 	}
 }
 
-// stepWith takes a step. Stage, if there is one, is called with nothing staged;
-// if it fails, what it staged is dropped. No error means that all is saved.
+// stepForPeers saves what peers have sent. If that fails, gossip fetches it again.
+//
+// While frames keep coming, the next step is a tick away, and they are left in the
+// kernel until then. It returns the mesh to collect them from.
+func (n *Node) stepForPeers() *mesh.Mesh {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.life.Err() != nil {
+		return nil
+	}
+	start := time.Now()
+	heard := n.receive(start)
+	n.gossip.Admit(start)
+	var rest time.Time
+	if n.commit(n.gossip.Abort) != nil {
+		rest = time.Now().Add(limit.FailureGap)
+	}
+	due := earlier(n.reviewPeers(time.Now()), n.gossip.Deadline())
+	if heard {
+		due = earlier(due, start.Add(gossip.Tick))
+	}
+	if n.mesh != nil {
+		n.mesh.Hold(heard)
+	}
+	n.inbox.schedule(due, rest)
+	return n.mesh
+}
+
+// stepWith saves what stage stages, or nothing if it fails. It admits nothing from
+// peers, so a write never waits for signatures to be checked in its own step.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
 		return context.Cause(n.life)
 	}
-	n.receive(time.Now())
-	var stageErr error
-	if stage != nil {
-		if stageErr = stage(time.Now()); stageErr != nil {
-			n.replica.Abort()
-		}
+	if err := stage(time.Now()); err != nil {
+		n.replica.Abort()
+		return err
 	}
-	now := time.Now()
-	n.gossip.Admit(now)
-	saved, err := n.replica.Commit(now)
-	n.noteSave(saved.Batch, time.Since(now), err)
+	err := n.commit(func(time.Time) {})
+	n.inbox.hasten(earlier(n.reviewPeers(time.Now()), n.gossip.Deadline()))
+	return err
+}
 
-	var rest time.Time
-	if now = time.Now(); err != nil {
-		n.gossip.Abort(now)
-		rest = now.Add(limit.FailureGap)
+// commit saves what is staged, and only then tells anyone of it.
+func (n *Node) commit(onFailure func(now time.Time)) error {
+	start := time.Now()
+	saved, err := n.replica.Commit(start)
+	now := time.Now()
+	n.noteSave(saved.Batch, now.Sub(start), err)
+	if err != nil {
+		onFailure(now)
 	}
-	if err := n.replica.Log.Err(); err != nil {
-		n.fail(err)
+	if damage := n.replica.Log.Err(); damage != nil {
+		n.fail(damage)
 		return err
 	}
 	n.members.update(n.replica.Ledger)
@@ -56,8 +90,7 @@ func (n *Node) stepWith(stage func(now time.Time) error) error {
 	if len(saved.Batch.Ops) > 0 {
 		n.projector.show(saved)
 	}
-	n.inbox.schedule(earlier(n.reviewPeers(time.Now()), n.gossip.Deadline()), rest)
-	return errors.Join(stageErr, err)
+	return err
 }
 
 // earlier takes the zero time for never.
@@ -68,7 +101,8 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-func (n *Node) receive(now time.Time) {
+// receive reports whether any frame had come.
+func (n *Node) receive(now time.Time) (heard bool) {
 	n.events = n.inbox.take(n.events)
 	for _, e := range n.events {
 		id := gossip.LinkID(e.link.ID())
@@ -80,12 +114,14 @@ func (n *Node) receive(now time.Time) {
 		case received:
 			if n.links[id] != nil {
 				n.gossip.Receive(now, id, e.frame)
+				heard = true
 			}
 		case disconnected:
 			n.forget(now, id)
 		}
 	}
 	clear(n.events)
+	return heard
 }
 
 func (n *Node) forget(now time.Time, id gossip.LinkID) {
