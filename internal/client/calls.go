@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/schema"
+)
+
+// A Statement is SQL and its parameters.
+type Statement struct {
+	SQL    string `json:"sql"`
+	Params []any  `json:"params,omitempty"`
+}
+
+// A Query is a SELECT and the version to run it on. Operations may be named by prefixes.
+type Query struct {
+	Statement
+	After []string `json:"after,omitempty"`
+	Stale bool     `json:"stale,omitempty"`
+	At    []string `json:"at,omitempty"`
+	From  []string `json:"from,omitempty"`
+}
+
+// Query runs a SELECT.
+func (c *Client) Query(ctx context.Context, q Query) (tidewatch.Rows, error) {
+	return Post[tidewatch.Rows](ctx, c, "/v1/query", q)
+}
+
+// Execute saves statements as one transaction, once the operations in after are visible.
+func (c *Client) Execute(ctx context.Context, after []string, statements ...Statement) (tidewatch.Result, error) {
+	return Post[tidewatch.Result](ctx, c, "/v1/execute", Object{"statements": statements, "after": after})
+}
+
+// Status describes the replica.
+func (c *Client) Status(ctx context.Context) (tidewatch.Status, error) {
+	return Get[tidewatch.Status](ctx, c, "/v1/status")
+}
+
+// Schema is the schema's text, as it stands.
+func (c *Client) Schema(ctx context.Context) (string, error) {
+	answer, err := Get[struct{ Schema string }](ctx, c, "/v1/schema")
+	return answer.Schema, err
+}
+
+// Catalog is Schema, compiled for its names and types.
+func (c *Client) Catalog(ctx context.Context) (*schema.Catalog, error) {
+	text, err := c.Schema(ctx)
+	if err != nil {
+		return nil, err
+	}
+	version, err := schema.Compile(nil, op.ID{}, 1, text)
+	if err != nil {
+		return nil, fmt.Errorf("reading the replica's schema: %w", err)
+	}
+	return schema.Merge([]*schema.Version{version}), nil
+}

@@ -1,0 +1,88 @@
+package shell
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+
+	"github.com/peterh/liner"
+)
+
+// Interact runs what a person types at the terminal, until they leave. A failure
+// is shown, and ends only its statement.
+func (s *Shell) Interact(ctx context.Context, historyFile string) error {
+	if err := s.attach(ctx); err != nil {
+		return err
+	}
+	editor := liner.NewLiner()
+	defer editor.Close()
+	editor.SetCtrlCAborts(true)
+	editor.SetMultiLineMode(true)
+	if history, err := os.ReadFile(historyFile); err == nil {
+		editor.ReadHistory(bytes.NewReader(history))
+	}
+	defer s.saveHistory(editor, historyFile)
+
+	fmt.Fprintln(s.Notes, "End a statement with a semicolon. Type .help for more, and Ctrl-D to leave.")
+	var entry []string // the lines of one statement, which are recalled together
+	for ctx.Err() == nil {
+		if err := s.detach(); err != nil {
+			return err
+		}
+		line, err := editor.Prompt(s.prompt())
+		switch {
+		case errors.Is(err, liner.ErrPromptAborted):
+			s.pending, entry = "", nil
+			continue
+		case err == nil:
+			err = s.feedInterruptibly(ctx, line+"\n")
+		case err != io.EOF:
+			return err
+		}
+		if entry = append(entry, strings.TrimSpace(line)); s.pending == "" {
+			if text := strings.TrimSpace(strings.Join(entry, " ")); text != "" {
+				editor.AppendHistory(text)
+			}
+			entry = nil
+		}
+		if err == io.EOF || err == errQuit {
+			break
+		} else if err != nil {
+			fmt.Fprintln(s.Notes, "error:", err)
+		}
+	}
+	fmt.Fprintln(s.Notes)
+	if s.begun {
+		fmt.Fprintln(s.Notes, "The open transaction was not saved.")
+	}
+	return s.detach()
+}
+
+func (s *Shell) feedInterruptibly(ctx context.Context, line string) error {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
+	return s.feed(ctx, line)
+}
+
+func (s *Shell) prompt() string {
+	switch {
+	case s.pending != "":
+		return "      ...> "
+	case s.begun:
+		return "tidewatch* "
+	}
+	return "tidewatch> "
+}
+
+func (s *Shell) saveHistory(editor *liner.State, file string) {
+	var history bytes.Buffer
+	editor.WriteHistory(&history)
+	if err := os.WriteFile(file, history.Bytes(), 0o600); err != nil {
+		fmt.Fprintln(s.Notes, "cannot save the history:", err)
+	}
+}
