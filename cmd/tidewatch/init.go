@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -16,11 +17,15 @@ func initCommand(g *globals) *cobra.Command {
 		threshold  int
 	)
 	cmd := &cobra.Command{
-		Use:     "init --schema FILE",
-		Short:   "Found a database, with this device as founder",
-		Example: "  tidewatch init --schema flood.sql\n  tidewatch init --schema flood.sql --founder KEY1 --founder KEY2 --threshold 2",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Use:   "init --schema FILE",
+		Short: "Found a database, with this device as founder",
+		Long: `Found a database, with this device as founder. A founder may write any row and grant any
+role, and cannot be revoked or replaced, so guard its key. With other founders and a
+threshold, it takes that many of them to act: see propose.`,
+		Example: `  tidewatch init --schema flood.sql
+  tidewatch init --schema flood.sql --founder KEY2 --founder KEY3 --threshold 2    any 2 of 3`,
+		Args: takes(0, 0),
+		RunE: func(*cobra.Command, []string) error {
 			schema, err := os.ReadFile(schemaFile)
 			if err != nil {
 				return err
@@ -32,18 +37,20 @@ func initCommand(g *globals) *cobra.Command {
 				}
 			}
 			db, err := tidewatch.InitShared(g.dir, string(schema), others, threshold)
-			if err != nil {
+			if errors.Is(err, tidewatch.ErrSyntax) {
+				return fmt.Errorf("%s: %w", schemaFile, err)
+			} else if err != nil {
 				return err
 			}
 			key, err := tidewatch.DeviceKey(g.dir)
 			if err != nil {
 				return err
 			}
-			return g.print(cmd, map[string]any{"db": db, "key": key}, "database %s\nfounder  %s\n", db, key)
+			return g.showf(map[string]any{"db": db, "key": key}, "database %s\nfounder  %s\n", db, key)
 		},
 	}
-	cmd.Flags().StringVar(&schemaFile, "schema", "", "the schema's file")
-	cmd.Flags().StringArrayVar(&founders, "founder", nil, "another founder's key; may be repeated")
+	cmd.Flags().StringVar(&schemaFile, "schema", "", "the schema's `file`")
+	cmd.Flags().StringArrayVar(&founders, "founder", nil, "another founder's `key`, as its id command prints it; may be repeated")
 	cmd.Flags().IntVar(&threshold, "threshold", 1, "how many founders must sign to act as the founder")
 	cobra.CheckErr(cmd.MarkFlagRequired("schema"))
 	return cmd
@@ -51,15 +58,16 @@ func initCommand(g *globals) *cobra.Command {
 
 func idCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
-		Use:   "id",
-		Short: "Print this device's key, making one if it has none",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Use:     "id",
+		Short:   "Print this device's key, making one if it has none",
+		Example: "  tidewatch id --dir phone",
+		Args:    takes(0, 0),
+		RunE: func(*cobra.Command, []string) error {
 			key, err := tidewatch.DeviceKey(g.dir)
 			if err != nil {
 				return err
 			}
-			return g.print(cmd, map[string]any{"key": key}, "%s\n", key)
+			return g.showf(map[string]any{"key": key}, "%s\n", key)
 		},
 	}
 }

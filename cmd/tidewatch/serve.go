@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,12 +17,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/client"
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/replica"
 )
-
-// addrFile holds the API's HOST:PORT while serve runs. A crash leaves it behind.
-const addrFile = "api-addr"
 
 type serveFlags struct {
 	options  tidewatch.Options
@@ -29,6 +28,7 @@ type serveFlags struct {
 	api      string
 	apiHosts []string
 	logLevel string
+	attended bool
 }
 
 func serveCommand(g *globals) *cobra.Command {
@@ -36,13 +36,16 @@ func serveCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run the replica",
-		Example: "  tidewatch serve --listen 0.0.0.0:7400 --api 127.0.0.1:7401\n" +
-			"  tidewatch serve --dir phone --db ID --peer 192.0.2.7:7400",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return serve(cmd, g, &f) },
+		Long: `Sync with peers and serve the HTTP API, until interrupted. With no flags it listens where
+it did last time, and looks for the peers that it knew and for others on the local network.`,
+		Example: `  tidewatch serve
+  tidewatch serve --listen 0.0.0.0:7400 --api 127.0.0.1:7401
+  tidewatch serve --dir phone --db ID --peer 192.0.2.7:7400`,
+		Args: takes(0, 0),
+		RunE: interruptible(func(ctx context.Context, _ []string) error { return serve(ctx, g, &f) }),
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&f.options.Listen, "listen", []string{"0.0.0.0:0"}, "where peers connect: HOST:PORT or a multiaddr; may be repeated")
+	flags.StringArrayVar(&f.options.Listen, "listen", nil, "where peers connect: `HOST:PORT` or a multiaddr; may be repeated")
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "where the HTTP API listens; with no host, on loopback")
 	flags.StringArrayVar(&f.apiHosts, "api-host", nil, "another name by which clients may reach the API; may be repeated")
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
@@ -50,6 +53,9 @@ func serveCommand(g *globals) *cobra.Command {
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&f.attended, "until-stdin-closes", false, "stop when standard input ends, so as not to outlive a parent process")
+	choices(cmd, "congestion", "auto", "bbr", "cubic")
+	choices(cmd, "log-level", "debug", "info", "warn", "error")
 	return cmd
 }
 
@@ -58,14 +64,22 @@ func (f *serveFlags) parse(g *globals) (err error) {
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return fmt.Errorf("--log-level: %w", err)
 	}
-	f.options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	f.options.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: level}))
 	if g.json {
-		f.options.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+		f.options.Logger = slog.New(slog.NewJSONHandler(g.notes, &slog.HandlerOptions{Level: level}))
 	}
 	if f.db != "" {
 		if f.options.DB, err = tidewatch.ParseID(f.db); err != nil {
 			return fmt.Errorf("--db: %w", err)
 		}
+	}
+	if f.db == "" {
+		if err := g.needKey(); err != nil {
+			return err
+		}
+	}
+	if len(f.options.Listen) == 0 {
+		f.options.Listen = []string{usualListen(g.dir)}
 	}
 	host, port, err := net.SplitHostPort(f.api)
 	if err != nil {
@@ -81,13 +95,20 @@ func (f *serveFlags) parse(g *globals) (err error) {
 	return nil
 }
 
-func serve(cmd *cobra.Command, g *globals, f *serveFlags) error {
+func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.parse(g); err != nil {
 		return err
 	}
 	logger := f.options.Logger
-	ctx, stop := context.WithCancel(cmd.Context())
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if f.attended {
+		go func() {
+			io.Copy(io.Discard, os.Stdin)
+			stop()
+		}()
+	}
+	client.ClearStale(g.dir) // if it fails, Open says why
 
 	db, err := tidewatch.Open(g.dir, f.options)
 	if errors.Is(err, tidewatch.ErrLocked) {
@@ -119,10 +140,10 @@ func serve(cmd *cobra.Command, g *globals, f *serveFlags) error {
 	defer server.Close()
 
 	addr := listener.Addr().String()
-	if err := disk.WriteFile(folder, addrFile, []byte(addr+"\n")); err != nil {
+	if err := disk.WriteFile(folder, client.AddrFile, []byte(addr+"\n")); err != nil {
 		logger.Warn("cannot write the API's address; other commands will not find this process", "error", err)
 	}
-	if err := announce(cmd, g, db, addr); err != nil {
+	if err := announce(g, db, f.options.Listen[0], addr); err != nil {
 		return err
 	}
 	select {
@@ -130,7 +151,7 @@ func serve(cmd *cobra.Command, g *globals, f *serveFlags) error {
 	case <-ctx.Done():
 	}
 	logger.Info("stopping")
-	os.Remove(filepath.Join(g.dir, addrFile))
+	os.Remove(filepath.Join(g.dir, client.AddrFile))
 	grace, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	server.Shutdown(grace) // lets answers to saved writes go out
@@ -138,7 +159,7 @@ func serve(cmd *cobra.Command, g *globals, f *serveFlags) error {
 	return errors.Join(err, db.Close())
 }
 
-func announce(cmd *cobra.Command, g *globals, db *tidewatch.DB, addr string) error {
+func announce(g *globals, db *tidewatch.DB, listen, addr string) error {
 	s, err := db.Status()
 	if errors.Is(err, tidewatch.ErrCatchingUp) { // it has found damage already, and is restarting
 		s, err = tidewatch.Status{Key: db.Key()}, nil
@@ -146,6 +167,9 @@ func announce(cmd *cobra.Command, g *globals, db *tidewatch.DB, addr string) err
 	if err != nil {
 		return err
 	}
-	return g.print(cmd, map[string]any{"db": s.DB, "key": s.Key, "listen": s.Addrs, "api": addr},
-		"database %s\nkey      %s\npeers    %s\napi      http://%s\n", s.DB, s.Key, strings.Join(s.Addrs, " "), addr)
+	if err := rememberListen(g.dir, listen, s.Addrs); err != nil {
+		fmt.Fprintln(g.notes, "cannot note the port for next time:", err)
+	}
+	return g.showf(map[string]any{"db": s.DB, "key": s.Key, "listen": s.Addrs, "api": addr},
+		"database %s\nkey      %s\nlisten   %s\napi      http://%s\n", s.DB, s.Key, strings.Join(s.Addrs, " "), addr)
 }

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/internal/demo"
+	"tidewatch.example/tidewatch/internal/terminal"
+)
+
+func demoCommand(g *globals) *cobra.Command {
+	var once bool
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a local network of replicas, and show it at work",
+		Long: `Start five replicas on this machine, in a temporary folder. They share data, heal a
+partition, refuse a forbidden write, and undo a theft. On a terminal they then keep
+running until Ctrl-C, for you to try commands on. Nothing is left behind.`,
+		Example: "  tidewatch demo\n  tidewatch demo --once",
+		Args:    takes(0, 0),
+		RunE: interruptible(func(ctx context.Context, _ []string) error {
+			// A terminal or a pipe that closes must not cut the cleaning up short.
+			signal.Ignore(syscall.SIGPIPE)
+			ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stop()
+			return g.demo(ctx, !once && !g.json && terminal.Is(os.Stdin) && terminal.Is(os.Stdout))
+		}),
+	}
+	cmd.Flags().BoolVar(&once, "once", false, "do not pause, and stop at the end of the story")
+	return cmd
+}
+
+func (g *globals) demo(ctx context.Context, attended bool) (err error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	network, err := demo.StartFlood(ctx, binary)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, network.Close()) }()
+
+	out, pause := g.out, time.Duration(0)
+	if g.json {
+		out = io.Discard
+	} else if attended {
+		pause = 2 * time.Second
+	}
+	summary, err := demo.Story(ctx, network, out, pause)
+	if err != nil {
+		return err
+	}
+	if !attended {
+		return g.showf(summary, "\nThat is all. The processes stop now, and their folders are removed.\n")
+	}
+	g.printf(`
+The devices are still running. In another terminal, try:
+
+  export TIDEWATCH_DIR=%s
+  go run ./cmd/tidewatch sql "SELECT * FROM shelters"
+  go run ./cmd/tidewatch log
+  go run ./cmd/tidewatch history shelters north gym
+
+Ctrl-C stops them, and removes their folders.
+`, network.Device("lena").Dir)
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/opfile"
+	"tidewatch.example/tidewatch/internal/terminal"
+)
+
+// standard is the file name for standard input or output.
+const standard = "-"
+
+// replaceFile leaves the old contents or all of the new, and returns once they
+// are on the device, which may be a stick that is about to be pulled out.
+func replaceFile(path string, fill func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file", path)
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return err
+	}
+	folder, err := disk.Dir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return disk.Replace(folder, filepath.Base(path), fill)
+}
+
+func writeFile(path string, data []byte) error {
+	return replaceFile(path, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+func holdingsCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:     "holdings",
+		Short:   "Sum up what this replica has, for another's export --except",
+		Example: "  tidewatch holdings > /media/stick/phone.json",
+		Args:    takes(0, 0),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+			h, err := client.Get[tidewatch.Holdings](ctx, c, "/v1/holdings")
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(g.out).Encode(h)
+		}),
+	}
+}
+
+func exportCommand(g *globals) *cobra.Command {
+	var holdingsFile string
+	cmd := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write operations to a file",
+		Long: `Write every operation to a file, or with --except just those that another device lacks.
+The file holds no private key, and is not encrypted. '-' is standard output.`,
+		Example: `  tidewatch export backup.ops
+
+  tidewatch holdings > stick/phone.json                     on the phone
+  tidewatch export stick/new.ops --except stick/phone.json  here
+  tidewatch import stick/new.ops                            on the phone`,
+		Args: takes(1, 1),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+			except, err := readHoldings(holdingsFile)
+			if err != nil {
+				return err
+			}
+			return g.export(ctx, c, args[0], except)
+		}),
+	}
+	cmd.Flags().StringVar(&holdingsFile, "except", "", "leave out what is in this `file`, from the other device's holdings command")
+	return cmd
+}
+
+func readHoldings(file string) (h tidewatch.Holdings, err error) {
+	if file == "" {
+		return h, nil
+	}
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return h, err
+	}
+	if err := json.Unmarshal(text, &h); err != nil {
+		return h, fmt.Errorf("%s is not what the holdings command prints: %w", file, err)
+	}
+	return h, nil
+}
+
+func (g *globals) export(ctx context.Context, c *client.Client, file string, except tidewatch.Holdings) error {
+	if file == standard && terminal.Is(os.Stdout) {
+		return errors.New("an export is not text; name a file, or redirect it")
+	}
+	body, err := c.Open(ctx, http.MethodPost, "/v1/export", except)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if file == standard {
+		g.answered = true
+		_, err := copyOps(os.Stdout, body)
+		return err
+	}
+	var ops int64
+	err = replaceFile(file, func(w io.Writer) (err error) {
+		ops, err = copyOps(w, body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.showf(client.Object{"file": file, "ops": ops}, "Wrote %s to %s.\n", terminal.Count(ops, "operation"), file)
+}
+
+// copyOps reads what it copies, so a file that it completes is whole.
+func copyOps(w io.Writer, r io.Reader) (ops int64, err error) {
+	bar := terminal.NewBar("exporting")
+	defer bar.Clear()
+	for file := opfile.NewReader(io.TeeReader(r, w)); ; ops++ {
+		if _, err := file.Next(); err == io.EOF {
+			return ops, nil
+		} else if err != nil {
+			return ops, fmt.Errorf("the export broke off: %w", err)
+		}
+		if ops%20_000 == 19_999 {
+			bar.Show(ops+1, 0, 0)
+		}
+	}
+}
+
+func importCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "import FILE",
+		Short: "Take operations from a file",
+		Long: `Take the operations in an exported file, checking each like anything from a peer. It
+fails if any is refused, and keeps the rest. Importing a file twice does no harm, and an
+empty folder gets the whole database. '-' is standard input.`,
+		Example: "  tidewatch import backup.ops",
+		Args:    takes(1, 1),
+		RunE: interruptible(func(ctx context.Context, args []string) error {
+			file, size, err := openInput(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if _, err := tidewatch.DeviceKey(g.dir); err != nil {
+				return err
+			}
+			c, err := g.attach(ctx)
+			if err != nil {
+				return err
+			}
+			report, err := runJob[tidewatch.ImportReport](ctx, c, "importing", "/v1/import", file, size)
+			return errors.Join(g.imported(report, err), c.Close())
+		}),
+	}
+}
+
+// openInput also gives the file's size, or 0 if that is unknown.
+func openInput(name string) (file *os.File, size int64, err error) {
+	if name == standard {
+		return os.Stdin, 0, nil
+	}
+	if file, err = os.Open(name); err != nil {
+		return nil, 0, err
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		size = info.Size()
+	}
+	return file, size, nil
+}
+
+func runJob[Report any](ctx context.Context, c *client.Client, label, path string, input io.Reader, size int64) (*Report, error) {
+	bar := terminal.NewBar(label)
+	defer bar.Clear()
+	return client.Job[Report](ctx, c, path, input, size, func(p tidewatch.Progress) { bar.Show(p.Ops, p.Fraction, p.SecondsLeft) })
+}
+
+func (g *globals) imported(r *tidewatch.ImportReport, failure error) error {
+	if r == nil || failure != nil && g.json {
+		return failure
+	}
+	if failure == nil && r.Refused > 0 {
+		failure = fmt.Errorf("refused %s; the rest is saved", terminal.Count(r.Refused, "operation"))
+	}
+	return errors.Join(failure, g.show(r, func() {
+		g.printf("Imported %s; %s already here.\n", terminal.Count(r.Imported, "operation"), terminal.Number(r.Known))
+		t := terminal.NewTable()
+		for _, refusal := range r.Refusals[:min(len(r.Refusals), sampleOps)] {
+			t.Add("refused", refusal.Op.Short(), refusal.Reason)
+		}
+		t.Print(g.out, "  ")
+	}))
+}
+
+func verifyCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify",
+		Short: "Check every signature, hash and rule again",
+		Long: `Check every signature, hash and rule in the log again, and recompute the state hash from
+nothing. It needs about as much free disk as the replica takes.`,
+		Example: "  tidewatch verify",
+		Args:    takes(0, 0),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+			r, err := runJob[tidewatch.VerifyReport](ctx, c, "verifying", "/v1/verify", nil, 0)
+			if err != nil {
+				return err
+			}
+			if r.OK {
+				return g.showf(r, "Checked %s. All is well, and the state hash is %s.\n", terminal.Count(r.Ops, "operation"), r.StateHash)
+			}
+			return errors.Join(fmt.Errorf("found %s", terminal.Count(len(r.Problems), "problem")), g.show(r, func() {
+				for _, problem := range r.Problems {
+					g.printf("%s\n", terminal.Line(problem))
+				}
+			}))
+		}),
+	}
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/terminal"
+)
+
+func statusCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show the replica's state and its peers",
+		Long:    "Show the replica's state and its peers. Replicas that hold the same operations show the same state hash.",
+		Example: "  tidewatch status\n  tidewatch status --json | jq -r .state_hash",
+		Args:    takes(0, 0),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+			s, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			return g.show(s, func() { g.printStatus(s, c.Local == nil) })
+		}),
+	}
+}
+
+func (g *globals) printStatus(s tidewatch.Status, served bool) {
+	t := terminal.NewTable()
+	if s.DB != (tidewatch.ID{}) {
+		t.Add("database", s.DB.String())
+	}
+	t.Add("key", s.Key.String())
+	t.Add("state", stateOf(s, served))
+	if s.Behind > 0 {
+		t.Add("syncing", terminal.Progress(s.Position, syncedShare(s), s.SecondsLeft))
+	}
+	t.Add("operations", fmt.Sprintf("%s, of which %s cancelled", terminal.Number(s.Position), terminal.Number(s.Cancelled)))
+	if s.Waiting+s.Orphans > 0 {
+		t.Add("not visible", fmt.Sprintf("%d saved, %d short of a parent", s.Waiting, s.Orphans))
+	}
+	t.Add("heads", shorts(s.Heads))
+	t.Add("state hash", s.StateHash.String())
+	if len(s.Forked) > 0 {
+		t.Add("forked keys", shorts(s.Forked))
+	}
+	for _, addr := range s.Addrs {
+		t.Add("listening", addr)
+	}
+	if served {
+		t.Add("peers", fmt.Sprint(len(s.Peers)))
+	}
+	t.Print(g.out, "")
+	if len(s.Peers) > 0 {
+		peers := terminal.NewTable("key", "address", "received", "sent", "state")
+		for _, p := range s.Peers {
+			peers.Add(p.Key.Short(), p.Addr, terminal.Bytes(p.BytesIn), terminal.Bytes(p.BytesOut), peerState(p))
+		}
+		peers.Print(g.out, "  ")
+	}
+}
+
+func syncedShare(s tidewatch.Status) float64 {
+	return float64(s.Position) / float64(max(s.Position+int64(s.Behind), 1))
+}
+
+func stateOf(s tidewatch.Status, served bool) string {
+	switch {
+	case !s.Ready:
+		return s.Reason
+	case !served:
+		return "offline: serve is not running"
+	case !s.Synced:
+		return "ready, but it has caught up with no peer"
+	}
+	return "ready"
+}
+
+func peerState(p tidewatch.Peer) (state string) {
+	switch {
+	case p.Refusal != "":
+		state = "refuses this device: " + p.Refusal
+	case !p.Member:
+		state = "not a member"
+	case !p.CaughtUp:
+		state = "has about " + terminal.Count(p.Behind, "more operation")
+	default:
+		state = "caught up"
+	}
+	if p.Relayed {
+		state += " (by relay)"
+	}
+	return state
+}
