@@ -108,7 +108,7 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 	if err := r.prepare(ctx, func(int) bool { return true }); err != nil {
 		return nil, err
 	}
-	if err := r.AwaitLinks(ctx); err != nil {
+	if err := r.AwaitLinks(ctx, r.liars...); err != nil {
 		return nil, err
 	}
 	if f.Before != nil {

@@ -48,7 +48,7 @@ type Record struct {
 	Verify, VerifyUnderLoad time.Duration
 	Load                    Load
 	Link                    *link.Stats
-	InterfaceBytes          int64 // received from other machines while costs were read, if known
+	InterfaceBytes          int64 // a seat's share of what came from other machines while costs were read, if known
 	Problems                check.Problems
 }
 

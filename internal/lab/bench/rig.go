@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -185,14 +187,27 @@ func (r *Rig) Start(ctx context.Context) error {
 	return cluster.Each(r.Replicas, runtime.NumCPU(), func(_ int, replica *cluster.Replica) error { return replica.Start(ctx) })
 }
 
-// AwaitLinks waits until every replica is ready, and has as many peers as its seat.
-func (r *Rig) AwaitLinks(ctx context.Context) error {
+// AwaitLinks waits until every replica is ready, and linked to each of its
+// seat's peers that is not a liar's.
+func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
 	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
-		err := replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool { return s.Ready && len(s.Peers) >= len(replica.Peers) })
+		wanted := map[op.Key]bool{}
+		for _, peer := range replica.Peers {
+			if !slices.ContainsFunc(liars, func(liar cluster.Seat) bool { return liar.Index == peer }) {
+				wanted[r.Past.Device(peer).Key()] = true
+			}
+		}
+		err := replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool {
+			missing := maps.Clone(wanted)
+			for _, peer := range s.Peers {
+				delete(missing, peer.Key)
+			}
+			return s.Ready && len(missing) == 0
+		})
 		if err != nil {
-			return fmt.Errorf("%v did not get its %d peers: %w\n%s", replica, len(replica.Peers), err, replica.LogTail())
+			return fmt.Errorf("%v did not get its %d peers: %w\n%s", replica, len(wanted), err, replica.LogTail())
 		}
 		return nil
 	})

@@ -94,8 +94,8 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 	time.AfterFunc(time.Until(r.Began.Add(r.Warmup)), func() { n, _ := cluster.InterfaceReceived(other); bytesBefore <- n })
 	r.drive(ctx, func(ctx context.Context) error {
 		err := r.awaitQuiet(ctx)
-		if n, ok := cluster.InterfaceReceived(other); ok && err == nil && len(r.liars) == 0 {
-			r.record.InterfaceBytes = n - <-bytesBefore
+		if n, ok := cluster.InterfaceReceived(other); ok && err == nil {
+			r.record.InterfaceBytes = (n - <-bytesBefore) / int64(len(r.Replicas)+len(r.liars))
 		}
 		return err
 	})

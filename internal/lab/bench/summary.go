@@ -335,7 +335,7 @@ func (s *Summary) reportCosts(r *Result, ops int) {
 			continue
 		}
 		if m := replica.on; m.InterfaceBytes > 0 {
-			c.Received = m.InterfaceBytes / int64(len(m.Replicas))
+			c.Received = m.InterfaceBytes
 		}
 		steady, busiest = steady+1, max(busiest, float64(c.CPU))
 		sum.CPU, sum.DiskWritten, sum.Received, sum.Span = sum.CPU+c.CPU, sum.DiskWritten+c.DiskWritten, sum.Received+c.Received, sum.Span+c.Span

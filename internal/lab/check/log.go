@@ -97,10 +97,11 @@ func (l *Log) Audit(plan []load.Planned, answers []load.Answer, keys map[int]op.
 			continue
 		}
 		write := plan[a.N]
-		times, ok := logged.times(history.Rows(write.Write))
+		asked := history.Rows(write.Write)
+		times, ok := logged.times(asked)
 		if !ok || logged.Author != keys[write.Origin] || int(a.Rows) != len(write.Changes) {
 			problems.Addf("write %d asked replica %d for %v, and was told of %d rows, but %s has %v by %s",
-				a.N, write.Origin, write.Changes, a.Rows, a.Op.Short(), logged.Rows, logged.Author.Short())
+				a.N, write.Origin, asked, a.Rows, a.Op.Short(), logged.Rows, logged.Author.Short())
 			continue
 		}
 		facts[i].Depth, facts[i].Times = logged.Depth, times

@@ -5,6 +5,8 @@ package check
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/lab/cluster"
@@ -73,14 +75,16 @@ func Read(ctx context.Context, r *cluster.Replica) (s State, err error) {
 
 // Compare checks that the states, by seat, have one hash and the wanted tables.
 func Compare(states map[int]State, want oracle.Digests, problems *Problems) {
-	hashes := map[string]int{}
-	for seat, s := range states {
-		hashes[s.Hash]++
-		for table, got := range s.Tables {
-			if got != want[table] {
-				problems.Addf("replica %d has the wrong %v: %d rows, where the model has %d", seat, flood.Table(table), got.Rows, want[table].Rows)
-			}
+	for table := range flood.Tables {
+		wrong := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(seat int) bool { return states[seat].Tables[table] == want[table] })
+		if len(wrong) > 0 {
+			problems.Addf("replica %d has the wrong %v: its %d rows are not the model's %d (wrong on %d replicas)",
+				wrong[0], table, states[wrong[0]].Tables[table].Rows, want[table].Rows, len(wrong))
 		}
+	}
+	hashes := map[string]int{}
+	for _, s := range states {
+		hashes[s.Hash]++
 	}
 	if len(hashes) != 1 || hashes[""] > 0 {
 		problems.Addf("%d replicas have %d state hashes", len(states), len(hashes))

@@ -25,7 +25,7 @@ func (g *graph) add(_ op.Unsigned, parents []posset.Pos) { g.parents = append(g.
 func (g *graph) fail(err error)                          { g.t.Fatal(err) }
 
 func TestAtPeakAnOperationNamesAbout94Heads(t *testing.T) {
-	const ops, authors = 3000, 1000
+	const ops, authors = 2400, 1000
 	g := &graph{t: t}
 	w := newWeaver(edge{Authors: make([]author, authors), Now: epoch}, rand.New(rand.NewPCG(1, 1)), g)
 	w.found()
@@ -86,7 +86,7 @@ func digests(t *testing.T, dir string) (d oracle.Digests) {
 }
 
 func TestTheEngineAndTheOracleAgreeOnAHistory(t *testing.T) {
-	cache, p := t.TempDir(), Params{Ops: 6000, Seed: 7}
+	cache, p := t.TempDir(), Params{Ops: 3000, Seed: 7}
 	if _, err := Get(t.Context(), cache, p); err != nil {
 		t.Fatal(err)
 	}

@@ -133,6 +133,7 @@ func BenchmarkPackets(b *testing.B) {
 			b.ReportMetric(float64(stats.Packets)/took.Seconds(), "packets/s")
 			b.ReportMetric(100*float64(stats.Late)/float64(stats.Packets), "%late")
 			b.ReportMetric(float64(stats.Unread), "unread")
+			b.ReportMetric(float64(stats.Overflowed), "overflowed")
 		})
 	}
 }

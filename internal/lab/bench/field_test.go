@@ -1,0 +1,37 @@
+//go:build linux
+
+package bench
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestFieldOnRealReplicas(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the product")
+	}
+	dir := t.TempDir()
+	binary := filepath.Join(dir, "tidewatch")
+	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	f := Field{
+		Common:   Common{Seed: 1, Link: "none", Binary: binary, Cache: dir, Dir: filepath.Join(dir, "run")},
+		Scenario: Scenario{Nodes: 4, Liars: 1, Rate: 100, Churn: 1, Length: 2 * time.Second, Settle: time.Minute},
+	}
+	r, err := f.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK() || r.Get("churned") != 1 || r.Get("pairs_missing") != 0 || r.Get("pairs") == 0 {
+		r.Print(t.Output())
+		t.Fail()
+	}
+	if _, err := os.Stat(f.Dir); err == nil {
+		t.Error("the replicas' folders are still there")
+	}
+}
