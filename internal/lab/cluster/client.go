@@ -21,8 +21,9 @@ import (
 
 // A Client calls one replica's HTTP API, across its restarts.
 type Client struct {
-	calls, streams http.Client
-	at             atomic.Pointer[endpoint] // nil while the replica is down
+	// Writes have connections of their own, or reads would queue here behind stalled ones.
+	writes, calls, streams http.Client
+	at                     atomic.Pointer[endpoint] // nil while the replica is down
 }
 
 type endpoint struct{ url, token string }
@@ -30,7 +31,9 @@ type endpoint struct{ url, token string }
 var errDown = errors.New("the replica is down")
 
 func (c *Client) init(connections int) {
-	c.calls.Transport = &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true}
+	for _, pool := range []*http.Client{&c.writes, &c.calls} {
+		pool.Transport = &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true}
+	}
 	c.streams.Transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true, ReadBufferSize: 32 << 10}
 }
 
@@ -115,7 +118,11 @@ func (c *Client) open(ctx context.Context, via *http.Client, method, path string
 
 // Call sends a request and decodes the answer into out, unless that is nil.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
-	body, err := c.open(ctx, &c.calls, method, path, in)
+	return c.call(ctx, &c.calls, method, path, in, out)
+}
+
+func (c *Client) call(ctx context.Context, via *http.Client, method, path string, in, out any) error {
+	body, err := c.open(ctx, via, method, path, in)
 	if err != nil {
 		return err
 	}
@@ -153,7 +160,7 @@ func (c *Client) Execute(ctx context.Context, requestID string, write flood.Writ
 		Op   op.ID
 		Rows int `json:"rows_affected"`
 	}
-	err = c.Call(ctx, http.MethodPost, "/v1/execute", in, &out)
+	err = c.call(ctx, &c.writes, http.MethodPost, "/v1/execute", in, &out)
 	return out.Op, out.Rows, err
 }
 

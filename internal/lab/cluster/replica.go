@@ -42,7 +42,7 @@ type Program struct {
 	Binary      string
 	Congestion  string
 	CPUs        []int       // all, if empty
-	Connections int         // the most calls in flight to one replica
+	Connections int         // the most writes in flight to one replica, and the most other calls
 	Crashed     func(error) // hears when a process ends unasked
 }
 
@@ -149,6 +149,7 @@ func (r *Replica) end(signal syscall.Signal) error {
 	_ = p.cmd.Process.Signal(signal) // fails only if it has ended already
 	<-p.exited
 	r.calls.CloseIdleConnections()
+	r.writes.CloseIdleConnections()
 	return p.outcome
 }
 
