@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/console"
 	"tidewatch.example/tidewatch/internal/limit"
 )
 
@@ -32,8 +33,9 @@ type Config struct {
 
 type server struct {
 	Config
-	db  *tidewatch.DB
-	mux *http.ServeMux
+	db     *tidewatch.DB
+	mux    *http.ServeMux
+	logins logins
 }
 
 // A handler that has not begun its answer returns its error.
@@ -49,13 +51,25 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &server{c, db, http.NewServeMux()}
+	s := &server{Config: c, db: db, mux: http.NewServeMux()}
 	for _, r := range s.routes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
 	}
-	s.mux.Handle("GET /readyz", s.answering(s.readyz))
-	s.mux.Handle("GET /metrics", metricsHandler(db))
+	for _, r := range s.openRoutes() {
+		s.mux.Handle(r.pattern, s.answering(r.handle))
+	}
 	return s.answering(s.guarded)
+}
+
+// openRoutes need no token.
+func (s *server) openRoutes() []route {
+	return []route{
+		{"GET /readyz", s.readyz},
+		{"GET /metrics", plain(metricsHandler(s.db).ServeHTTP)},
+		{"POST /login", call(s.login)},
+		{"GET " + console.Path, plain(console.Handler().ServeHTTP)},
+		{"GET /{$}", plain(http.RedirectHandler(console.Path, http.StatusFound).ServeHTTP)},
+	}
 }
 
 func (s *server) routes() []route {
@@ -86,6 +100,7 @@ func (s *server) routes() []route {
 		{"GET /v1/status", get(s.status)},
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
+		{"POST /v1/logins", get(s.newLogin)},
 
 		{"/debug/pprof/", plain(pprof.Index)},
 		{"/debug/pprof/profile", plain(pprof.Profile)},

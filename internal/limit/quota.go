@@ -120,3 +120,9 @@ const (
 	FailureGap = 200 * time.Millisecond // from a failed save to the next step
 	RestartGap = time.Second            // between repairs
 )
+
+// The console's one-time links.
+const (
+	Logins    = 256 // made and not used yet
+	LoginLife = 5 * time.Minute
+)

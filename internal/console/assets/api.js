@@ -1,0 +1,67 @@
+// Calls to the HTTP API, and the token that they need.
+
+/** An Exact is a number that JavaScript would change: a REAL, or an INTEGER beyond 53 bits. */
+export class Exact {
+  constructor(text) { this.text = text; }
+  toString() { return this.text; }
+  valueOf() { return Number(this.text); }
+}
+
+const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/gi;
+
+function parse(json) {
+  const marked = json.replace(stringOrNumber, (token) =>
+    token[0] === '"' || /^-?\d{1,15}$/.test(token) ? token : `{"$exact":"${token}"}`);
+  return JSON.parse(marked, (_, value) => value?.$exact ? new Exact(value.$exact) : value);
+}
+
+/** rowKey writes a primary key as the API takes it in a URL. */
+export const rowKey = (values) => `[${values.map((v) => v instanceof Exact ? v.text : JSON.stringify(v))}]`;
+
+// sessionStorage belongs to one tab and one port. A cookie would go to every port of the host.
+export const session = {
+  get token() { return sessionStorage.getItem("token"); },
+  set token(token) { token ? sessionStorage.setItem("token", token) : sessionStorage.removeItem("token"); },
+};
+
+/** takeSecret removes #name=... from the address bar, and returns its value. */
+export function takeSecret(name) {
+  const secret = new URLSearchParams(location.hash.slice(1)).get(name);
+  if (secret) history.replaceState(null, "", location.pathname);
+  return secret;
+}
+
+/** call fails with an Error whose code is the API's, or "unreachable". */
+export async function call(method, path, body) {
+  let response, answer;
+  try {
+    response = await fetch(path, {
+      method,
+      body: body && JSON.stringify(body),
+      headers: { Authorization: `Bearer ${session.token ?? ""}` },
+      cache: "no-store",
+    });
+    answer = parse(await response.text());
+  } catch {
+    throw Object.assign(new Error("The replica does not answer."), { code: "unreachable" });
+  }
+  if (!response.ok) throw Object.assign(new Error(answer.error.message), { code: answer.error.code });
+  return answer;
+}
+
+export const get = (path, query) => call("GET", query ? `${path}?${new URLSearchParams(query)}` : path);
+
+export const post = (path, body = {}) => call("POST", path, body);
+
+export const query = (sql, params = []) => post("/v1/query", { sql, params });
+
+/** records is query, with each row as an object. */
+export async function records(sql, params) {
+  const { columns, rows } = await query(sql, params);
+  return rows.map((row) => Object.fromEntries(columns.map((name, i) => [name, row[i]])));
+}
+
+/** requestID names a write, so that sending it twice saves it once. */
+export const requestID = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+export const quote = (name) => `"${name.replaceAll('"', '""')}"`;

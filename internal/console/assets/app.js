@@ -1,0 +1,131 @@
+// The console's frame: signing in, the sections, and the replica's state.
+
+import { activity } from "./activity.js";
+import { get, post, session, takeSecret } from "./api.js";
+import { field, fill, form, h, painter, problem } from "./dom.js";
+import { badge, count, duration, plural, tag } from "./format.js";
+import { grants } from "./grants.js";
+import { onPoll, pollStatus, replica } from "./live.js";
+import { peers } from "./peers.js";
+import { sqlBox } from "./sql.js";
+import { tables } from "./tables.js";
+
+// A view takes a signal that aborts when it is left, and the rest of the address.
+const sections = [
+  { path: "tables", title: "Tables", view: tables },
+  { path: "sql", title: "SQL", view: sqlBox },
+  { path: "activity", title: "Activity", view: activity },
+  { path: "grants", title: "Grants", view: grants },
+  { path: "peers", title: "Peers", view: peers },
+];
+
+const [nav, summary, notices, view] = ["nav", "summary", "notices", "view"].map((id) => document.getElementById(id));
+
+let visit = new AbortController();
+
+function leave() {
+  visit.abort();
+  visit = new AbortController();
+  document.querySelectorAll("dialog").forEach((d) => d.close());
+}
+
+function route() {
+  leave();
+  const [, path, argument = ""] = location.hash.split("/");
+  const current = sections.find((s) => s.path === path) ?? sections[0];
+  document.title = `${current.title} · Tidewatch`;
+  fill(nav, sections.map((s) =>
+    h("a", { href: `#/${s.path}`, "data-key": s.path, "aria-current": s === current && "page" }, s.title)));
+  fill(view, current.view(visit.signal, decodeURIComponent(argument)));
+}
+
+function condition({ status, error }) {
+  if (error) return badge(error.code === "catching_up" ? "repairing" : "no answer", "bad");
+  if (!status.ready || status.behind >= farBehind) return badge("catching up", "warn");
+  if (!status.peers.length) return badge("no peers", "warn");
+  return status.synced ? badge(plural(status.peers.length, "peer"), "good") : badge("not synced", "warn");
+}
+
+function drawSummary() {
+  const { status } = replica;
+  return status && [
+    h("span.wide", h("span.label", "operations"), count(status.position)),
+    h("span", h("span.label", "state"), tag(status.state_hash)),
+    condition(replica),
+  ];
+}
+
+// A busy network always has some operations in flight, which is not worth a notice.
+const farBehind = 2000;
+
+function progress({ position, behind, seconds_left: left, reason }) {
+  return h("div.notice.warn",
+    behind ? `Catching up: about ${plural(behind, "operation")} to go` : `Not ready: ${reason}`,
+    left > 0 && `, ${duration(left)} left`,
+    h("progress", { "aria-label": "Catching up", max: position + behind, value: behind ? position : null }));
+}
+
+function drawNotices() {
+  const { status, error } = replica;
+  if (error) return h("p.notice.bad", error.message, " What is shown may be out of date.");
+  return status && [
+    (!status.ready || status.behind >= farBehind) && progress(status),
+    status.ready && !status.synced && h("p.notice.warn", "No peer has been reached since the start, so this may be out of date."),
+  ];
+}
+
+/** signIn asks for the token, and returns once it has one that works. */
+function signIn(error) {
+  leave();
+  [nav, summary, notices].forEach((part) => fill(part));
+  const input = h("input", { type: "password", autocomplete: "off", required: true });
+  return new Promise((resolve) => {
+    const submit = async () => {
+      session.token = input.value.trim();
+      await get("/v1/status").catch((error) => {
+        throw error.code === "unauthorized" ? new Error("That is not this replica's token.") : error;
+      });
+      resolve();
+    };
+    fill(view, form("form.card.signin", submit,
+      h("h1", "Sign in"),
+      error && problem(error),
+      h("p", "Run ", h("code", "tidewatch console"), " on this device, or paste what is in the file ", h("code", "api-token"), " in the replica's folder."),
+      field("Token", input),
+      h("button.primary", "Sign in")));
+  });
+}
+
+/** redeem trades the login code in the address for the token, and returns the error if it cannot. */
+async function redeem() {
+  const code = takeSecret("code");
+  try {
+    if (code) session.token = (await post("/login", { code })).token;
+  } catch (error) {
+    return error;
+  }
+}
+
+async function showUntilSignedOut() {
+  const signedIn = new AbortController();
+  const paintSummary = painter(summary, drawSummary), paintNotices = painter(notices, drawNotices);
+  replica.error = null;
+  onPoll(signedIn.signal, () => {
+    const { status: s, error } = replica;
+    paintSummary([s?.position, s?.state_hash, s && condition(replica).textContent]);
+    paintNotices([error?.message, s?.ready, s?.synced, s?.reason, (!s?.ready || s.behind >= farBehind) && s?.behind]);
+  });
+  addEventListener("hashchange", route, { signal: signedIn.signal });
+  route();
+  await pollStatus();
+  signedIn.abort();
+  session.token = null;
+}
+
+// A new link pasted into this tab changes only the fragment.
+addEventListener("hashchange", () => location.hash.startsWith("#code=") && location.reload());
+
+for (let error = await redeem(); ; error = null) {
+  if (!session.token) await signIn(error);
+  await showUntilSignedOut();
+}

@@ -1,0 +1,115 @@
+// The grant tree. It asks only for the branches that are open, a page of each,
+// so its size on the page does not depend on how many grants there are.
+
+import { get, post, records, requestID } from "./api.js";
+import { dialog, empty, field, form, h, searchBox } from "./dom.js";
+import { badge, count, plural, tag, time } from "./format.js";
+import { drawGrant, keyLink, opLink } from "./history.js";
+import { live, replica } from "./live.js";
+import { revoke, withdraw } from "./revoke.js";
+
+const pageGrants = 50;
+
+// The page is cut first, so that one more pass counts what its keys have granted.
+const branchSQL = (where) => `
+  WITH page AS MATERIALIZED (
+    SELECT *, count(*) OVER () AS total FROM tidewatch_grants WHERE ${where} ORDER BY scope, role, key, id LIMIT :most),
+  made AS (
+    SELECT granted_by AS key, count(*) AS made FROM tidewatch_grants WHERE granted_by IN (SELECT key FROM page) GROUP BY 1)
+  SELECT id, op, key, role, scope, granted_by, status, total, coalesce(made, 0) AS made
+  FROM page LEFT JOIN made USING (key) ORDER BY scope, role, key, id`;
+
+// What several founders sign has a one-time key as its author, which holds no grant.
+const roots = "instr(:founders, granted_by) OR granted_by NOT IN (SELECT key FROM tidewatch_grants)";
+const children = "granted_by = :key";
+const matches = "substr(key, 1, length(:text)) = lower(:text) OR instr(lower(role || ' ' || scope || ' ' || status), lower(:text))";
+
+function grantForm() {
+  const key = h("input", { required: true, pattern: "\\s*[0-9a-f]{64}\\s*", title: "64 hex digits, from tidewatch id", spellcheck: "false" });
+  const role = h("select", { required: true }), scope = h("input", { required: true, placeholder: "a group, or * for all" });
+  get("/v1/catalog").then(({ roles }) => role.append(...roles.slice(1).reverse().map((r) => h("option", { value: r.name }, r.name))));
+  const submit = async () => {
+    await post("/v1/grants", { key: key.value.trim(), role: role.value, scope: scope.value.trim(), request_id: requestID() });
+    close();
+  };
+  const { close } = dialog("Grant a role",
+    form("form.stack", submit, field("The device's key", key), field("Role", role), field("Scope", scope), h("button.primary", "Grant")));
+}
+
+function tree(signal, view) {
+  const open = new Map([["", pageGrants]]); // by path of grant ids, how many to show beneath
+  let founders;
+
+  async function loadBranch(path, where, params) {
+    const grants = await records(branchSQL(where), { ...params, most: open.get(path) });
+    for (const g of grants) {
+      g.path = `${path}/${g.id}`;
+      if (open.has(g.path)) g.branch = await loadBranch(g.path, children, { key: g.key });
+    }
+    return { path, grants };
+  }
+
+  async function load() {
+    if (view.search) return loadBranch("", matches, { text: view.search });
+    founders ??= (await get(`/v1/ops/${(await get("/v1/status")).db}/explain`)).founders;
+    return loadBranch("", roots, { founders: founders.join() });
+  }
+
+  function show(path, most) {
+    most ? open.set(path, most) : open.delete(path);
+    element.reload();
+  }
+
+  function drawNode(g) {
+    const toggle = { "aria-expanded": String(Boolean(g.branch)), "data-key": g.path, onclick: () => show(g.path, g.branch ? 0 : pageGrants) };
+    return h("li",
+      h("div.entry",
+        g.made ? h("button.twisty", toggle, h("span.offscreen", `Grants made by ${g.key.slice(0, 8)}`)) : h("span.twisty"),
+        h("span.line.grow",
+          tag(g.key), h(g.status === "live" ? "span" : "del", drawGrant(g)),
+          g.status !== "live" && badge(g.status), g.key === replica.status?.key && badge("this device"),
+          g.made > 0 && h("span.muted", `made ${plural(g.made, "grant")}`),
+          view.search && h("span.muted", "from ", keyLink(g.granted_by))),
+        h("span.line.tools",
+          h("a", { href: `#/activity/${g.key}`, "data-key": `activity ${g.path}` }, "Activity"),
+          g.status !== "cancelled" && h("button.link.danger", {
+            "data-key": `revoke ${g.path}`, "aria-label": `Revoke ${g.key.slice(0, 8)}`, onclick: () => revoke(g.key),
+          }, "Revoke"))),
+      g.branch && h("ul", drawBranch(g.branch)));
+  }
+
+  function drawBranch({ path, grants }) {
+    const rest = grants.length && grants[0].total - grants.length;
+    return [grants.map(drawNode), rest > 0 && h("li.entry", h("span.twisty"),
+      h("button.link", { "data-key": `more ${path}`, onclick: () => show(path, open.get(path) + 4 * pageGrants) }, `Show more (${count(rest)} left)`))];
+  }
+
+  const element = live(signal, load, (root) => root.grants.length ? h("ul.card.list.tree", drawBranch(root))
+    : empty(view.search ? "No grant matches. A founder needs none." : "The founders have made no grants yet."));
+  return element;
+}
+
+function revocations(signal) {
+  const load = () => records(`
+    SELECT op, key, revoked_by, time, status FROM tidewatch_revocations GROUP BY op ORDER BY time DESC LIMIT ${pageGrants}`);
+  return live(signal, load, (list) => list.length > 0 && [
+    h("h2", "Latest revocations"),
+    h("ul.card.list", list.map((r) => h("li.entry",
+      h("span.line.grow", keyLink(r.key), "revoked by", keyLink(r.revoked_by), h("span.muted", time(r.time)), r.status !== "live" && badge(r.status)),
+      h("span.line.tools", opLink(r.op, "Details"),
+        r.status === "live" && h("button.link.danger", { "data-key": `withdraw ${r.op}`, onclick: () => withdraw(r.op) }, "Withdraw"))))),
+  ]);
+}
+
+export function grants(signal, search) {
+  const view = { search };
+  const branches = tree(signal, view);
+  const find = (text) => {
+    view.search = text;
+    branches.reload();
+  };
+  return [
+    h("div.toolbar", h("h1", "Grants"), searchBox("Key, role, scope or status", find, search), h("button", { onclick: grantForm }, "Grant a role")),
+    branches, revocations(signal),
+  ];
+}

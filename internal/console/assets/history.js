@@ -1,0 +1,95 @@
+// What happened to a row, and what an operation did.
+
+import { get, rowKey } from "./api.js";
+import { dialog, empty, facts, h } from "./dom.js";
+import { badge, joined, lines, plural, tag, time, value } from "./format.js";
+import { live } from "./live.js";
+
+const longValue = 4000;
+const shownItems = 200;
+
+export const opLink = (op, text = h("code", op.slice(0, 8))) =>
+  h("button.link", { type: "button", "data-key": `op ${op}`, onclick: () => showOp(op) }, text);
+
+export const keyLink = (key, digits) => h("a.key", { href: `#/grants/${key}`, "data-key": `key ${key}` }, tag(key, digits));
+
+const rowName = (table, key) => [table, " (", joined(key.map((v) => value(v))), ")"];
+
+function liveDialog(title, load, draw) {
+  const content = h("div");
+  content.append(live(dialog(title, content).signal, load, draw));
+}
+
+function sets(list, lost = () => false) {
+  return h("dl.sets", list.map((set) => {
+    const shown = [set.add && set.value >= 0 && "+", set.value === "" ? h("span.special", "empty") : value(set.value, longValue)];
+    return [h("dt", set.column), h("dd", lost(set) ? h("del", shown) : shown)];
+  }));
+}
+
+function verdict(write) {
+  if (write.status !== "live") return badge(write.status);
+  const won = write.sets.filter((s) => s.won).length;
+  if (!won && !write.won) return badge("overwritten");
+  return badge(won < write.sets.length ? "partly in effect" : "in effect", "good");
+}
+
+function drawWrite(write) {
+  return h("li.card",
+    h("div.line", h("strong", write.verb), verdict(write), h("span.push.muted", time(write.time_ms))),
+    sets(write.sets, (set) => !set.won),
+    h("div.line.muted", "by", keyLink(write.author), opLink(write.op, write.status === "cancelled" ? "Why is it cancelled?" : "Details")));
+}
+
+/** showRow opens every write to a row, those that lost or were cancelled too. */
+export function showRow(table, key) {
+  liveDialog("Row history", () => get("/v1/history", { table, row: rowKey(key) }), ({ writes }) => [
+    h("p", rowName(table, key)),
+    writes.length ? h("ol.stack", writes.map(drawWrite)) : empty("Nobody has written this row."),
+    h("p.muted", "A value that is struck out no longer counts. Times are by each author's own clock."),
+  ]);
+}
+
+function some(items, draw) {
+  return [items.slice(0, shownItems).map(draw), items.length > shownItems && h("li.muted", `and ${items.length - shownItems} more`)];
+}
+
+export const drawGrant = (g) => [h("strong", g.role), " in ", h("bdi", g.scope === "*" ? "every scope" : g.scope)];
+
+function drawChange(c) {
+  return h("li.card",
+    h("div.line", h("strong", c.verb), h("span", rowName(c.table, c.row)),
+      h("button.link.push", { onclick: () => showRow(c.table, c.row) }, "History")),
+    sets(c.sets));
+}
+
+function drawChain(chain) {
+  return h("ol.chain", chain.map((g, i) => i === chain.length - 1 ? h("li", h("strong", "the founders"))
+    : h("li", keyLink(g.key), " ", drawGrant(g), " ", g.status !== "live" && badge(g.status))));
+}
+
+const section = (title, content) => content && [h("h3", title), content];
+
+function drawOp(e) {
+  const ops = (ids) => ids?.length && h("span.line", some(ids, (id) => opLink(id)));
+  return [
+    e.reason && h("p.notice.bad", e.reason, " ", e.by && opLink(e.by, "See it")),
+    facts(
+      ["Id", h("code", e.op)], ["Kind", [e.kind, " ", badge(e.status)]],
+      ["Author", [keyLink(e.author), `, its operation number ${e.seq}`]],
+      ["Written", [time(e.time_ms), " by the author's clock"]], ["Saved here", time(e.received_ms)],
+      ["Also saved by", plural(e.acked_by.length, "connected peer")], ["Parents", ops(e.parents)],
+      ["Ends", e.revokes && plural(e.revokes.length, "grant")], ["Keeps through", ops(e.cut)],
+      ["Withdraws", e.withdraws && opLink(e.withdraws)],
+      ["Founders", e.founders && [joined(e.founders.map((key) => tag(key))), `, of whom ${e.threshold} must sign`]]),
+    section("Changes", e.changes && h("ol.stack", some(e.changes, drawChange))),
+    section("Grants", e.grants && h("ul.chain", some(e.grants, (g) => h("li", keyLink(g.key), " ", drawGrant(g))))),
+    section("Schema", e.schema && lines(e.schema)),
+    section("By whose authority", e.chains.length > 0 && e.chains.map(drawChain)),
+  ];
+}
+
+/** showOp opens what an operation did, by whose authority, and why it is cancelled if it is. */
+export function showOp(op) {
+  liveDialog("Operation", () => get(`/v1/ops/${op}/explain`), drawOp);
+}

@@ -1,0 +1,79 @@
+// This replica, and its links.
+
+import { call, post } from "./api.js";
+import { empty, facts, field, fill, form, h, painter, problem } from "./dom.js";
+import { badge, bytes, count, joined, plural, tag } from "./format.js";
+import { keyLink } from "./history.js";
+import { onPoll, replica } from "./live.js";
+
+const rateWindowMs = 4000;
+
+/** meter returns a function that adds to a status's peers their recent bytes a second. */
+function meter() {
+  let samples = [];
+  return (peers) => {
+    const now = performance.now();
+    samples = [...samples.filter((s) => now - s.time < rateWindowMs), { time: now, peers }];
+    const [first] = samples;
+    return peers.map((peer) => {
+      const before = first.peers.find((p) => p.key === peer.key) ?? peer;
+      const rate = (name) => Math.max(0, peer[name] - before[name]) * 1000 / Math.max(1, now - first.time);
+      return { ...peer, rate_in: rate("bytes_in"), rate_out: rate("bytes_out") };
+    }).sort((a, b) => a.key.localeCompare(b.key));
+  };
+}
+
+function standing(peer) {
+  if (peer.refusal) return badge("refuses this device", "bad");
+  if (!peer.member) return badge("not a member", "bad");
+  if (peer.behind) return badge(`${plural(peer.behind, "operation")} ahead`, "warn");
+  return peer.caught_up ? badge("caught up", "good") : badge("comparing", "warn");
+}
+
+function drawPeer(peer, drop) {
+  const traffic = (total, rate) => [bytes(total), h("span.muted", ` · ${bytes(rate)}/s`)];
+  return h("li.card",
+    h("div.line", keyLink(peer.key), standing(peer),
+      h("button.link.push", { "data-key": `drop ${peer.key}`, onclick: () => drop(peer.key) }, "Drop")),
+    facts(
+      ["Address", [h("code", peer.addr), peer.relayed && [" ", badge("relayed")]]],
+      ["Received", traffic(peer.bytes_in, peer.rate_in)], ["Sent", traffic(peer.bytes_out, peer.rate_out)],
+      ["It says", peer.refusal && h("bdi", peer.refusal)]));
+}
+
+function drawSelf(s) {
+  const figure = (n, name) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));
+  return [
+    h("div.figures", figure(s.position, "operations"), figure(s.cancelled, "cancelled"),
+      figure(s.behind, "still to fetch"), figure(s.orphans, "short of a parent")),
+    h("div.card.padded", facts(
+      ["Key", keyLink(s.key, 64)], ["Database", tag(s.db, 64)], ["State hash", tag(s.state_hash, 64)],
+      ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
+      ["Forked keys", s.forked.length && h("span.line", s.forked.slice(0, 100).map((key) => keyLink(key)))])),
+  ];
+}
+
+export function peers(signal) {
+  const self = h("div"), list = h("div"), failure = h("div");
+  const drop = (key) => call("DELETE", `/v1/peers/${key}`).then(() => fill(failure), (e) => fill(failure, problem(e)));
+  const measure = meter();
+  const paintSelf = painter(self, drawSelf);
+  const paintList = painter(list, (peers) =>
+    peers.length ? h("ul.cards", peers.map((p) => drawPeer(p, drop))) : empty("No peer is connected."));
+  onPoll(signal, () => {
+    if (!replica.status) return;
+    paintSelf({ ...replica.status, peers: null });
+    paintList(measure(replica.status.peers));
+  });
+
+  const addr = h("input", { required: true, placeholder: "HOST:PORT", autocapitalize: "off", spellcheck: "false" });
+  const add = async () => {
+    await post("/v1/peers", { addr: addr.value.trim() });
+    addr.value = "";
+  };
+  return [
+    h("h1", "Peers"), failure, list,
+    form("form.inline", add, field("Add a peer", addr), h("button", "Connect")),
+    h("h2", "This replica"), self,
+  ];
+}

@@ -1,0 +1,95 @@
+// Revoking a key, and taking that back. Neither can be confirmed before its dry run is on the screen.
+
+import { call, get, post, requestID } from "./api.js";
+import { dialog, fill, form, h, problem } from "./dom.js";
+import { badge, count, plural, tag } from "./format.js";
+import { drawGrant, opLink } from "./history.js";
+
+const shownGrants = 8, shownOps = 5;
+
+const andMore = (n, capped) => n > 0 && h("li.muted", `and ${capped ? "at least " : ""}${count(n)} more`);
+
+async function drawOps(ids, total, fate) {
+  const ops = await Promise.all(ids.slice(0, shownOps).map((id) => get(`/v1/ops/${id}`)));
+  return total > 0 && [
+    h("h3", `${plural(total, "operation")} would be ${fate}`),
+    h("ul.chain", ops.map((o) => h("li", opLink(o.op, h("bdi", o.summary)))), andMore(total - ops.length)),
+  ];
+}
+
+async function drawEffect(e) {
+  const { grants, revocations } = e;
+  return [
+    revocations.length > 0 && [
+      h("h3", "Revocations that would change"),
+      h("ul.chain", revocations.map((r) =>
+        h("li", "of ", r.keys.slice(0, shownGrants).map((key) => tag(key)), " by ", tag(r.author), " would be ", badge(r.status)))),
+    ],
+    grants.length > 0 && [
+      h("h3", "Grants that would change"),
+      h("ul.chain", grants.slice(0, shownGrants).map((g) => h("li", tag(g.key), " ", drawGrant(g), " would be ", badge(g.status))),
+        andMore(grants.length - shownGrants, grants.length >= 1000)),
+    ],
+    await drawOps(e.cancelled_ops, e.cancelled, "cancelled"),
+    await drawOps(e.revived_ops, e.revived, "back in effect"),
+    !e.cancelled && !e.revived && h("h3", "No operation that is here now would be affected"),
+  ];
+}
+
+/**
+ * confirm opens a dialog that shows act({dry_run: true}), anew whenever its
+ * inputs change, and on confirmation calls act({request_id}).
+ */
+function confirm(title, verb, act, ...inputs) {
+  const effect = h("div.card.padded.effect", { "aria-live": "polite" }), button = h("button.primary.danger", verb);
+  let latest = 0, id;
+
+  async function preview() {
+    const turn = ++latest;
+    id = requestID();
+    button.disabled = true;
+    fill(effect, h("p.muted", "Working out what would happen…"));
+    const { shown, error } = await act({ dry_run: true }).then(drawEffect).then((shown) => ({ shown }), (error) => ({ error }));
+    if (turn !== latest) return;
+    fill(effect, error ? problem(error) : shown);
+    button.disabled = Boolean(error);
+  }
+
+  const submit = async () => {
+    await act({ request_id: id });
+    close();
+  };
+  const body = form("form.stack", submit, inputs, effect, button);
+  body.addEventListener("input", preview);
+  const { close } = dialog(title, body);
+  preview();
+}
+
+const localTime = (ms) => new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
+
+export function revoke(key) {
+  const radio = (value) => h("input", { type: "radio", name: "cut", value, checked: value === "all" });
+  const [all, until, none] = ["all", "until", "none"].map(radio);
+  const since = h("input", {
+    type: "datetime-local", step: 1, value: localTime(Date.now() - 3_600_000), "aria-label": "When it was lost",
+    oninput: () => { until.checked = true; },
+  });
+
+  async function act(options) {
+    if (until.checked && !since.value) throw new Error("Give the time when the device was lost.");
+    const cut = until.checked ? { since: new Date(since.value).toISOString() } : { keep_none: none.checked };
+    return post("/v1/revocations", { key, ...cut, ...options });
+  }
+
+  confirm("Revoke a device", "Revoke", act,
+    h("p", tag(key, 64)),
+    h("fieldset", h("legend", "Which of its work stays?"),
+      h("label", all, "All that has arrived so far"),
+      h("label", until, h("span.line", "What had arrived here by", since)),
+      h("label", none, "Nothing")));
+}
+
+export function withdraw(op) {
+  confirm("Withdraw a revocation", "Withdraw", (options) => call("DELETE", `/v1/revocations/${op}?${new URLSearchParams(options)}`),
+    h("p", "The device gets its rights back, and what the revocation cancelled counts again."));
+}

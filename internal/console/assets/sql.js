@@ -1,0 +1,84 @@
+// The SQL box.
+
+import { post, query, requestID } from "./api.js";
+import { empty, fill, form, grid, h } from "./dom.js";
+import { cell, count, plural } from "./format.js";
+import { opLink } from "./history.js";
+import { live } from "./live.js";
+
+const shownRows = 500;
+
+const sqlToken = /--.*|\/\*[^]*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|\w+|\S/g;
+const verbs = /^(?:(INSERT|UPDATE|DELETE|REPLACE)|SELECT|VALUES)$/i;
+
+/** split finds a script's statements, and which of them write. The replica judges the rest. */
+function split(script) {
+  const statements = [];
+  let current, depth;
+  for (const { 0: token, index } of script.matchAll(sqlToken)) {
+    if (token === ";") current = null;
+    if (token === ";" || /^(--|\/\*)/.test(token)) continue;
+    if (!current) {
+      statements.push(current = { start: index });
+      depth = 0;
+    }
+    current.sql = script.slice(current.start, index + token.length);
+    depth += (token === "(") - (token === ")");
+    const verb = depth === 0 && verbs.exec(token);
+    if (verb) current.writes ??= Boolean(verb[1]);
+  }
+  return statements;
+}
+
+function results(signal, sql) {
+  const load = async () => {
+    const { columns, rows } = await query(sql);
+    return { columns, rows: rows.slice(0, shownRows), total: rows.length };
+  };
+  return live(signal, load, ({ columns, rows, total }) => [
+    total ? grid(columns, rows.map((row) => h("tr", row.map(cell)))) : empty("No rows."),
+    h("p.muted", total > shownRows && `The first ${count(shownRows)} of `, plural(total, "row"), ". This answer updates by itself."),
+  ]);
+}
+
+// A write that got no answer keeps its id, so that running it again is safe.
+let unanswered = null;
+
+async function write(statements) {
+  const text = JSON.stringify(statements);
+  if (unanswered?.text !== text) unanswered = { text, id: requestID() };
+  const { op, rows_affected: rows } = await post("/v1/execute", { statements, request_id: unanswered.id });
+  unanswered = null;
+  return op ? h("p.notice.good", { role: "status" }, `Saved: ${plural(rows, "row")}, as operation `, opLink(op))
+    : h("p.notice", { role: "status" }, "No row was written.");
+}
+
+export function sqlBox(signal) {
+  const output = h("div.output");
+  let answer = new AbortController();
+  signal.addEventListener("abort", () => answer.abort());
+
+  async function run() {
+    answer.abort();
+    answer = new AbortController();
+    fill(output);
+    const statements = split(input.value);
+    if (statements.length === 1 && !statements[0].writes) return fill(output, results(answer.signal, statements[0].sql));
+    if (!statements.length || statements.some((s) => !s.writes)) throw new Error("Give one SELECT, or any number of writes.");
+    fill(output, await write(statements.map(({ sql }) => ({ sql }))));
+  }
+
+  const input = h("textarea", {
+    rows: 6, spellcheck: "false", autocapitalize: "off", "aria-label": "Statements", placeholder: "SELECT * FROM tidewatch_grants",
+    oninput: () => sessionStorage.setItem("sql", input.value),
+    onkeydown: (e) => e.key === "Enter" && (e.ctrlKey || e.metaKey) && input.form.requestSubmit(),
+  });
+  input.value = sessionStorage.getItem("sql") ?? "";
+  return [
+    h("h1.offscreen", "SQL"),
+    form("form", run, input, h("div.actions",
+      h("button.primary", "Run"),
+      h("span.muted", "One SELECT, or writes that are saved together.", h("span.wide", " Ctrl+Enter runs it.")))),
+    output,
+  ];
+}
