@@ -53,7 +53,7 @@ Five bugs were planted in the product, one at a time, and each failed a run of a
 ## What I got wrong
 
 `storm` at first sent reads and writes through one pool of connections. Writes that waited for the revocation took them
-all, and it reported a read p99 of 991 ms, much of which may have been spent inside the lab. Reads now have their own pool.
+all, and it reported a read p99 of 991 ms that was spent inside the lab. With a pool of their own, reads had 5 ms.
 
 I first took `verify_us` as the median of some batches. On a shared machine it came out at 72 µs before a run and 47 µs
 during it, which would have moved the CPU bar by half. The fastest batch gave 38 to 41 µs in most later runs, and is the
