@@ -21,6 +21,7 @@ type Valid struct {
 	uses    []*authority.Grant
 	act     *authority.Act  // nil for row changes and merges
 	version *schema.Version // for the genesis and schema changes
+	memo    []byte          // see WriteRows
 }
 
 // Op is the operation.

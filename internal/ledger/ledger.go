@@ -119,7 +119,7 @@ func (l *Ledger) Append(v Valid) Pos {
 		panic("ledger: the operation was checked against a log that has been rolled back")
 	}
 	o, p := v.op.Op(), l.log.Len()+1
-	n := note{past: v.past, uses: v.uses}
+	n := note{past: v.past, uses: v.uses, memo: v.memo}
 	switch body := o.Body.(type) {
 	case op.Rows:
 		n.barredBy = l.barAsLate(p, v, body)

@@ -55,6 +55,7 @@ type note struct {
 	act      *authority.Act // for a revocation or withdrawal, its references
 	bars     []Pos          // for a schema change, the earlier operations that it cancels, ascending
 	barsMore bool           // bars is only the first of them
+	memo     []byte         // for row changes, the writer's own bytes: all that follows the rest
 }
 
 func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
@@ -72,7 +73,7 @@ func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
 		m, b = m|markBarred, appendList(b, n.barredBy, func(s *schemaOp) uint32 { return uint32(s.number) })
 	}
 	if n.act == nil {
-		return m, b
+		return m, append(b, n.memo...)
 	}
 	switch n.act.Kind {
 	case op.KindRevocation:
@@ -133,6 +134,8 @@ func (l *Ledger) decode(p Pos, rec oplog.Record, act *authority.Act) (n note) {
 	}
 	if act != nil {
 		n.bars, n.barsMore = l.decodeAct(&r, p, act)
+	} else {
+		n.memo = r.Take(r.Len())
 	}
 	if r.Err() != nil {
 		l.fail(p, fmt.Errorf("%w: %w", oplog.ErrDamaged, r.Err()))

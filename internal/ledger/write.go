@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/authority"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
 	"tidewatch.example/tidewatch/internal/schema"
 )
 
@@ -21,6 +22,24 @@ var ErrQuorum = errors.New("this takes several founders' signatures")
 // If the log has more heads than one operation can name, merges go first. A
 // body that is refused stages nothing.
 func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
+	return l.write(s, nowMs, body, nil)
+}
+
+// WriteRows is Write for row changes, with a memo: bytes that are saved with the
+// operation, in this log only. Memo reads them back.
+func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, memo []byte) (Pos, error) {
+	return l.write(s, nowMs, rows, memo)
+}
+
+// Memo is what WriteRows was given for the operation at p, whose record is rec.
+func (l *Ledger) Memo(p Pos, rec oplog.Record) []byte {
+	if len(rec.Note) == 0 || l.log.Entry(p).Kind != op.KindRows {
+		return nil
+	}
+	return l.decode(p, rec, nil).memo
+}
+
+func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Pos, error) {
 	if body == nil {
 		body = op.Merge{}
 	}
@@ -30,7 +49,7 @@ func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
 			return 0, fmt.Errorf("%w: this folder already holds database %s", schema.ErrConstraint, l.DB())
 		}
 		d.Seq = 1
-		return l.stage(s, d, nil)
+		return l.stage(s, d, nil, nil)
 	}
 	if l.log.Len() == 0 {
 		return 0, ErrNoDatabase
@@ -49,7 +68,7 @@ func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
 		return 0, err
 	}
 	d, parents := l.place(s.Key(), d, l.log.Heads())
-	return l.stage(s, d, parents)
+	return l.stage(s, d, parents, memo)
 }
 
 // narrow writes merges until d can name every head.
@@ -69,7 +88,7 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft) error {
 	d.Body = op.Merge{}
 	for heads := l.log.Heads(); len(heads) > max(room, 1) || room == 0 && heads[0] != l.ownTip(s.Key()); heads = l.log.Heads() {
 		merge, parents := l.place(s.Key(), d, heads[:min(len(heads), limit.Parents-len(d.Uses)-1)])
-		if _, err := l.stage(s, merge, parents); err != nil {
+		if _, err := l.stage(s, merge, parents, nil); err != nil {
 			return err
 		}
 	}
@@ -128,7 +147,7 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 }
 
 // stage signs d, and takes it down the same path as a peer's operation.
-func (l *Ledger) stage(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
+func (l *Ledger) stage(s *op.Signer, d op.Draft, parents []Pos, memo []byte) (Pos, error) {
 	signed, err := s.Sign(d)
 	if err != nil {
 		return 0, err
@@ -139,6 +158,7 @@ func (l *Ledger) stage(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
 	} else if err != nil {
 		return 0, err
 	}
+	valid.memo = memo
 	return l.Append(valid), nil
 }
 

@@ -77,6 +77,7 @@ const (
 const (
 	RequestBytes   = 8 << 20          // the JSON body of a call
 	RequestIDs     = 1 << 16          // how many are remembered, at 64 bytes on disk and about 150 in memory
+	RequestLag     = 8192             // operations by which their file may be behind the log; never lower it, as Open reads this far back
 	QueuedWrites   = 4096             // waiting for their turn
 	GroupWrites    = 256              // sharing one fsync
 	Streams        = 4096             // live queries and change streams

@@ -133,7 +133,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 
 func (r *Replica) stageAll(now time.Time, bodies []op.Body) (last Pos, err error) {
 	for _, body := range bodies {
-		if last, err = r.Ledger.Write(r.Signer, r.claim(now), body); err != nil {
+		if last, err = r.Ledger.Write(r.Signer, millis(now), body); err != nil {
 			r.Ledger.Abort()
 			return 0, err
 		}

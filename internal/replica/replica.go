@@ -52,7 +52,7 @@ func IsDamage(err error) bool {
 type Options struct {
 	DB            op.ID // zero to take the log's, or the first to be imported
 	RebuildTables bool
-	Requests      int // how many request ids to remember
+	RequestLag    Pos // see limit.RequestLag
 	Log           oplog.Options
 	Tables        tables.Options
 }
@@ -65,8 +65,6 @@ type Replica struct {
 
 	requests *requests
 	answers  []answer // to the staged writes
-	claimed  int64    // the time in the last local operation
-	spent    int64    // that, when a Commit last failed
 
 	tables *tables.Tables
 	box    *sqlbox.Box
@@ -92,7 +90,7 @@ func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 
 func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err error) {
 	r := &Replica{Signer: signer}
-	if r.requests, err = openRequests(folder, cmp.Or(o.Requests, limit.RequestIDs)); err != nil {
+	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
 		return nil, err
 	}
 	o.Log.Own = signer.Key()
@@ -103,6 +101,9 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 		err = fmt.Errorf("%w: the folder holds the database %s, not %s", ErrBadRequest, held, o.DB)
 	} else {
 		r.Ledger, err = ledger.Open(r.Log, o.DB)
+	}
+	if err == nil {
+		err = r.requests.recover(r.Ledger)
 	}
 	if err != nil {
 		r.Log.Close()
@@ -157,17 +158,6 @@ func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.I
 // millis is a time that an operation can claim, however wrong the clock.
 func millis(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
-// claim is the time for a local operation. It avoids that of one whose Commit
-// failed: another request for the same change would otherwise make the very same
-// operation, and so make the first one's saved answer look true.
-func (r *Replica) claim(now time.Time) int64 {
-	r.claimed = millis(now)
-	if r.claimed <= r.spent && r.claimed > r.spent-1000 {
-		r.claimed = r.spent + 1
-	}
-	return r.claimed
-}
-
 // Saved is the log and its verdicts just after a Commit.
 type Saved struct {
 	Batch ledger.Batch
@@ -178,21 +168,18 @@ type Saved struct {
 func (r *Replica) saved(b ledger.Batch) Saved { return Saved{b, r.Ledger.View(), r.Log.Snapshot()} }
 
 // Commit makes all that is staged durable, or forgets it.
-//
-// Answers go first: an operation that is saved without its answer would be
-// written twice by a retry, while an answer without its operation is ignored.
 func (r *Replica) Commit(now time.Time) (Saved, error) {
-	if err := r.requests.save(r.answers); err != nil {
+	if err := r.requests.beforeCommit(r.answers, r.Log.Len()); err != nil {
 		r.Abort()
-		r.spent = r.claimed
 		return Saved{}, fmt.Errorf("saving request ids: %w", err)
 	}
+	answers := r.answers
 	r.answers = nil
 	batch, err := r.Ledger.Commit(millis(now))
 	if err != nil {
-		r.spent = r.claimed
 		return Saved{}, err
 	}
+	r.requests.afterCommit(answers)
 	return r.saved(batch), nil
 }
 

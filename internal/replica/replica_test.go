@@ -28,11 +28,10 @@ CREATE TABLE stock (org TEXT NOT NULL, item TEXT NOT NULL, n COUNTER NOT NULL DE
 CREATE POLICY own ON stock FOR ALL USING (has_role('clerk', org)) WITH CHECK (n <= 100);`
 
 var (
-	founder  = ledgertest.Signer("founder")
-	clerk    = ledgertest.Signer("clerk")
-	epoch    = time.UnixMilli(1_800_000_000_000)
-	restarts time.Duration
-	small    = Options{Log: oplog.Options{Inline: true, CheckpointOps: 4}}
+	founder = ledgertest.Signer("founder")
+	clerk   = ledgertest.Signer("clerk")
+	epoch   = time.UnixMilli(1_800_000_000_000)
+	small   = Options{RequestLag: 5, Log: oplog.Options{Inline: true, CheckpointOps: 4}}
 )
 
 // A device drives a replica as a node's steps do.
@@ -41,7 +40,6 @@ type device struct {
 	t      *testing.T
 	fs     *disktest.FS
 	latest *Snapshot
-	now    time.Time // stands still, but a restart takes a while
 }
 
 func must[T any](v T, err error) T {
@@ -57,8 +55,7 @@ func openDevice(t *testing.T, fs *disktest.FS, signer *op.Signer) *device {
 	if err != nil {
 		t.Fatalf("Open: %v", err)
 	}
-	restarts++
-	return &device{r, t, fs, latest, epoch.Add(restarts * time.Second)}
+	return &device{r, t, fs, latest}
 }
 
 func foundDevice(t *testing.T) *device {
@@ -101,7 +98,7 @@ func (d *device) group(txns ...*txn) error {
 		for sql := range strings.SplitSeq(x.sql, ";") {
 			statements = append(statements, sqlbox.Statement{SQL: sql})
 		}
-		x.result, x.err = g.Stage(d.t.Context(), d.now, statements, x.id)
+		x.result, x.err = g.Stage(d.t.Context(), epoch, statements, x.id)
 	}
 	g.Close()
 	return d.commit()
@@ -185,11 +182,11 @@ func TestARetryGetsTheFirstAnswer(t *testing.T) {
 
 func TestRequestIDsAreBounded(t *testing.T) {
 	fs := disktest.New()
-	r := must(openRequests(fs, 4))
+	r := must(openRequests(fs, 4, 1))
 	for _, id := range strings.Split("abcdaefg", "") { // "a" is answered twice, as after a failed Commit
-		must(0, r.save([]answer{{key: keyOfRequest(id)}}))
+		must(0, r.beforeCommit([]answer{{key: keyOfRequest(id)}}, 1))
 	}
-	for _, r := range []*requests{r, must(openRequests(fs.Crash(nil), 4))} {
+	for _, r := range []*requests{r, must(openRequests(fs.Crash(nil), 4, 1))} {
 		var known string
 		for _, id := range strings.Split("abcdefg", "") {
 			if _, ok := r.byKey[keyOfRequest(id)]; ok {
@@ -207,7 +204,7 @@ func FuzzRequests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		fs := disktest.New()
 		must(0, disk.WriteFile(fs, requestsFile, b))
-		r := must(openRequests(fs, 4))
+		r := must(openRequests(fs, 4, 1))
 		if len(r.byKey) > 4 {
 			t.Fatalf("remembers %d of 4", len(r.byKey))
 		}

@@ -35,8 +35,8 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 	return a.result(), true
 }
 
-// answer makes the result of a write that staged the operation at p, or none if
-// p is zero, and has Commit remember it.
+// answer makes the result of an action that staged the operation at p, or of any
+// write that staged none if p is zero, and has Commit remember it.
 func (r *Replica) answer(requestID string, p Pos, rowsAffected int64) Result {
 	a := answer{wrote: p != 0, rowsAffected: uint32(rowsAffected)}
 	if !a.wrote {
@@ -89,13 +89,11 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sqlbox.St
 	if err != nil {
 		return Result{}, err
 	}
-	p, err := r.stageRows(now, d.base.view.Catalog, rows, nil)
-	if err != nil {
-		return Result{}, err
+	result, err := r.stageRows(now, d.base.view.Catalog, rows, nil, requestID, d.rowsAffected)
+	if err == nil {
+		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}
-	// Later transactions must see this one, or not run at all.
-	d.err = d.scratch.Keep()
-	return r.answer(requestID, p, d.rowsAffected), nil
+	return result, err
 }
 
 // Err is why no further transaction can join the group, or nil.
@@ -106,14 +104,13 @@ func (g *Group) Close() { g.draft.Close() }
 
 // stageRows stages rows as an operation, unless there are none. The inserts at
 // the places in first add to their counters, whatever the tables hold.
-func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows, first []int) (Pos, error) {
+func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows, first []int, requestID string, rowsAffected int64) (Result, error) {
 	if len(rows) == 0 {
-		return 0, nil
+		return r.answer(requestID, 0, rowsAffected), nil
 	}
-	at := r.claim(now)
-	undo, err := r.tables.Stamp(catalog, rows, at)
+	undo, err := r.tables.Stamp(catalog, rows, millis(now))
 	if err != nil {
-		return 0, err
+		return Result{}, err
 	}
 	for _, i := range first {
 		for j := range rows[i].Sets {
@@ -121,11 +118,20 @@ func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows
 			set.Add = catalog.Tables[rows[i].Table].Columns[set.Column].Counter
 		}
 	}
-	p, err := r.Ledger.Write(r.Signer, at, rows)
-	if err != nil {
-		undo()
+	a := answer{wrote: true, rowsAffected: uint32(rowsAffected)}
+	var memo []byte
+	if requestID != "" {
+		a.key = keyOfRequest(requestID)
+		memo = a.memo()
 	}
-	return p, err
+	if a.inLog, err = r.Ledger.WriteRows(r.Signer, millis(now), rows, memo); err != nil {
+		undo()
+		return Result{}, err
+	}
+	if a.witness = r.Log.ID(a.inLog); memo != nil {
+		r.answers = append(r.answers, a)
+	}
+	return a.result(), nil
 }
 
 // A Draft is a transaction on a private copy of a snapshot. Until Stage it needs
@@ -224,11 +230,7 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 		return Result{}, err
 	}
 	r.tables.Forget()
-	p, err := r.stageRows(now, catalog, rows, first)
-	if err != nil {
-		return Result{}, err
-	}
-	return r.answer(requestID, p, d.rowsAffected), nil
+	return r.stageRows(now, catalog, rows, first, requestID, d.rowsAffected)
 }
 
 // firstInserts finds the inserts of rows that nobody had written when the draft
