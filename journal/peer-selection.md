@@ -34,6 +34,17 @@ honest links, as the least at any moment and the mean, after the first five minu
   It still failed, and the trajectories showed the real cause. That first contact took up to 490 s with 30 groups stolen, and
   was immediate with 1 or 3.
 
+**A second reader's verdict on that change to the test: it was weaker, and is undone.** Counting from the first honest link let a
+replica be surrounded for 35 minutes, where the original allowed five. Counted from the start again, with the same seeds, workload
+and limits, the policy above failed: 0 honest links at worst with 30 groups stolen. The first guess had been right too, as one of two
+causes. Eight groups of 31 were drawn at random, and the honest one then waited on luck.
+
+The policy now gives every group in the book that it starts with one dial, first when filling a slot and otherwise through the spare
+slots. The test passes as first written: 8, 9.6; 8, 9.8; and 5, 8.8, and first contact takes at most 85 s. The price is up to 24 more
+dials in the minutes after a restart, as 32 peers are remembered. Only the starting book counts, so what liars say later can neither
+prolong this nor end it. The test's puppets fail often, which frees slots. Puppets of eight or more groups that never fail are not
+tested, and by reading they could push the honest link out again while the rest are heard.
+
 With real sockets, 300 replicas in one process, all given one address, each had at least 8 links after 4.9 s (median 13, most 28),
 and made no new ones in the next minute (one run). A full replica answers with some of its peers and hangs up, so the first address
 does not become everyone's neighbour.

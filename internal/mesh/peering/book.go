@@ -55,6 +55,9 @@ type Book[A comparable] struct {
 	buckets [][]*entry[A] // none is empty
 	dials   map[op.Key]Peer
 	shunned map[op.Key]time.Time
+	// unheard is the groups that were in the book at the first Plan, and have yet
+	// to be dialled. Nothing that peers say later adds to it.
+	unheard map[string]bool
 
 	nextTrial, nextRotation time.Time
 }

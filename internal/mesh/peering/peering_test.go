@@ -153,15 +153,14 @@ func TestPuppetsCannotSurroundAReplica(t *testing.T) {
 				n := count(s.links, func(p Peer) bool { return !puppet(p.Key) })
 				if n == 0 && met == step {
 					met++
-				} else if step >= met+60 {
+				}
+				if step >= 60 {
 					fewest, sum, samples = min(fewest, n), sum+n, samples+1
 				}
 			}
-			if slowest = max(slowest, met); met > 360 {
-				t.Errorf("seed %d: no honest link in half an hour", seed)
-			}
+			slowest = max(slowest, met)
 		}
-		t.Logf("%d stolen groups: an honest link within %d s, and from five minutes later at least %d, %.1f on average",
+		t.Logf("%d stolen groups: an honest link within %d s, and after the first five minutes at least %d, %.1f on average",
 			c.stolen, 5*slowest, fewest, float64(sum)/float64(samples))
 		if fewest < c.fewestHonest {
 			t.Errorf("want at least %d", c.fewestHonest)

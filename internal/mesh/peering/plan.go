@@ -41,11 +41,15 @@ func good(p Peer) bool { return p.Member && !p.Useless && !regained(p) }
 // Plan compares the links with what they should be. Call it when they or the
 // book change, and every few seconds.
 func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
+	if b.unheard == nil {
+		b.unheard = b.groups()
+	}
 	c := chooser[A]{Book: b, now: now, alone: len(links) == 0, taken: map[op.Key]bool{}}
 	for _, p := range links {
 		c.taken[p.Key] = true
 		if p.Outbound || p.Given {
 			c.own = append(c.own, p)
+			delete(b.unheard, p.Group)
 		}
 	}
 	for k, p := range b.dials {
@@ -67,11 +71,23 @@ func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
 		p := Peer{Key: e.Key, Outbound: true, Source: e.Source, Since: now}
 		p.Group, p.Member = b.group(e.Key)
 		b.dials[e.Key], c.taken[e.Key], c.own = p, true, append(c.own, p)
+		delete(b.unheard, p.Group)
 		plan.Dial = append(plan.Dial, *e)
 	}
 	_, crowd := groupSizes(c.own, good)
 	plan.Wanting = count(c.own, good) < Own || crowd > 1
 	return plan
+}
+
+// groups is the set of the members' groups in the book.
+func (b *Book[A]) groups() map[string]bool {
+	groups := map[string]bool{}
+	for e := range b.entries {
+		if group, member := b.group(e.Key); member {
+			groups[group] = true
+		}
+	}
+	return groups
 }
 
 // A chooser is one run of Plan. Dials under way count among its own links.
@@ -107,15 +123,20 @@ func (c *chooser[A]) surplus() int {
 // A prospect is an entry with what the links so far make of it.
 type prospect struct {
 	member    bool
+	unheard   bool
 	sameGroup int // own links that lead to its group
 }
 
-func anyMember(p prospect) bool { return p.member }
+func anyMember(p prospect) bool     { return p.member }
+func unheardMember(p prospect) bool { return p.member && p.unheard }
 
 // next is the candidate to dial next, or nil.
 func (c *chooser[A]) next() *Candidate[A] {
 	if count(c.own, good) < Own {
-		e := c.best(anyMember)
+		e := c.best(unheardMember)
+		if e == nil {
+			e = c.best(anyMember)
+		}
 		if e == nil && count(c.own, func(p Peer) bool { return !p.Member && !p.Given }) < ownStrangers {
 			e = c.best(func(prospect) bool { return true })
 		}
@@ -136,6 +157,13 @@ func (c *chooser[A]) next() *Candidate[A] {
 	if count(c.own, regained) <= regainedLinks {
 		if e := c.bestOf(c.lost, anyMember); e != nil {
 			return &Candidate[A]{e.Key, e.Addrs, Regained}
+		}
+	}
+	// At the start nothing tells one honest group from thirty stolen ones, so each
+	// gets a hearing. One slot stays free for lost peers.
+	if count(c.own, good) < Own+Spare-1 {
+		if e := c.best(unheardMember); e != nil {
+			return e
 		}
 	}
 	if c.now.Before(c.nextRotation) {
@@ -173,7 +201,7 @@ func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) b
 			continue
 		}
 		group, member := c.group(e.Key)
-		if !wanted(prospect{member, groups[group]}) {
+		if !wanted(prospect{member, c.unheard[group], groups[group]}) {
 			continue
 		}
 		if _, ok := luck[group]; !ok {
