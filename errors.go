@@ -63,6 +63,13 @@ func errorf(code Code, format string, args ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+func badRequest(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Error{ErrBadRequest, err.Error(), err}
+}
+
 // codes is searched in order, as an error may wrap several.
 var codes = []struct {
 	cause error

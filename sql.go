@@ -18,16 +18,19 @@ type (
 	Value = op.Value
 	// A Result is what a write did. Its Op is nil if no row was written.
 	Result = replica.Result
-	// Rows is a query's answer, from one snapshot.
+	// Rows is a query's answer, from one snapshot: its Columns, its Rows of
+	// Values, the snapshot's Position, and whether the replica had Synced.
 	Rows = node.Rows
-	// An Update is a live query's first answer, or the difference from its last.
+	// An Update is a live query's whole Answer, and the rows Added and Removed
+	// since the last. With Reset, as on the first, there is only the Answer.
 	Update = node.Update
 	// A Change says that an operation became visible, or that its status flipped.
 	Change = node.Change
 )
 
 // A Statement is SQL and its arguments. An argument is whatever database/sql
-// takes, sql.Named included, or a Value, an ID or a Key.
+// takes, sql.Named included, or a Value, an ID or a Key. A time.Time becomes
+// RFC 3339 text, in UTC and with nine decimals, which sorts in order of time.
 type Statement struct {
 	SQL  string
 	Args []any
@@ -200,6 +203,9 @@ func bind(text string, args []any) (sqlbox.Statement, error) {
 	return s, nil
 }
 
+// sortableTime keeps the trailing zeros that time.RFC3339Nano drops.
+const sortableTime = "2006-01-02T15:04:05.000000000Z"
+
 func valueOf(arg any) (Value, error) {
 	switch arg := arg.(type) {
 	case Value:
@@ -218,9 +224,12 @@ func valueOf(arg any) (Value, error) {
 	case string:
 		return op.Text(plain), nil
 	case []byte:
+		if plain == nil {
+			return Value{}, nil
+		}
 		return op.Blob(plain), nil
 	case time.Time:
-		return op.Text(plain.UTC().Format(time.RFC3339Nano)), nil
+		return op.Text(plain.UTC().Format(sortableTime)), nil
 	case bool:
 		if plain {
 			return op.Int(1), nil

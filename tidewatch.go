@@ -8,6 +8,9 @@
 //
 // Every error is an [*Error], whose [Code] errors.Is can test for. A [DB] is
 // safe for concurrent use.
+//
+// Package sqldriver puts a DB behind database/sql, and package mobile offers it
+// to Android and iOS.
 package tidewatch
 
 import (
@@ -37,10 +40,16 @@ type (
 )
 
 // ParseID reads 64 hex digits.
-func ParseID(s string) (ID, error) { return op.ParseID(s) }
+func ParseID(s string) (ID, error) {
+	id, err := op.ParseID(s)
+	return id, badRequest(err)
+}
 
 // ParseKey reads 64 hex digits.
-func ParseKey(s string) (Key, error) { return op.ParseKey(s) }
+func ParseKey(s string) (Key, error) {
+	key, err := op.ParseKey(s)
+	return key, badRequest(err)
+}
 
 // DeviceKey returns the key of the device whose folder is dir, making both if
 // need be.

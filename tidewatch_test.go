@@ -50,7 +50,9 @@ func TestArguments(t *testing.T) {
 	type grams uint16
 	rows := must(db.Query(t.Context(), `SELECT ?, ?, ?, ?, ?, ?, ?, :x`,
 		grams(7), float32(0.5), true, []byte{1}, (*int)(nil), time.Unix(0, 0), sql.NullString{}, sql.Named("x", "y")))
-	wantRows(t, `[[7 0.5 1 x'01' NULL "1970-01-01T00:00:00Z" NULL "y"]]`, rows)
+	wantRows(t, `[[7 0.5 1 x'01' NULL "1970-01-01T00:00:00.000000000Z" NULL "y"]]`, rows)
+	wantRows(t, `[[1 NULL]]`, must(db.Query(t.Context(), `SELECT ? < ?, ?`, time.Unix(1, 0), time.Unix(1, 5e8), []byte(nil))))
+	wantCode(t, tidewatch.ErrBadRequest, second(tidewatch.ParseKey("12")))
 	wantCode(t, tidewatch.ErrBadRequest, second(db.Query(t.Context(), `SELECT ?`, struct{}{})))
 }
 
