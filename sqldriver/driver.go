@@ -1,0 +1,103 @@
+// Package sqldriver puts a replica behind database/sql, and so behind sqlx and
+// the like. Either wrap a replica that is already open, with [Wrap], or let
+// database/sql own one:
+//
+//	db, err := sql.Open("tidewatch", "path/to/folder?listen=:7400&peer=10.0.0.2:7400")
+//
+// The options after the folder are db, listen, peer (both may be repeated),
+// discovery=off and offline=on, as in [tidewatch.Options].
+//
+// Parameters are ?, ?NNN, :name, @name and $name. The replica's errors are
+// [*tidewatch.Error]s. Rather than fail with [tidewatch.ErrCatchingUp], a call
+// waits for the replica for as long as its context allows.
+//
+// # Transactions
+//
+// A transaction reads the tables as they were when it began, with its own
+// writes on top. It holds no lock. Commit checks the policies and saves every
+// write as one operation, which other replicas show whole or not at all.
+//
+// Transactions do not conflict: they merge, as writes on different devices do.
+// So a transaction cannot keep another from acting on what both have read, and
+// levels of isolation that promise that are refused. Use a COUNTER for a number
+// that several writers change.
+package sqldriver
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"tidewatch.example/tidewatch"
+)
+
+// Name is the driver's name in database/sql.
+const Name = "tidewatch"
+
+func init() { sql.Register(Name, folderDriver{}) }
+
+// Wrap returns a sql.DB that uses db. Closing it leaves db open.
+func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db}) }
+
+type connector struct{ db *tidewatch.DB }
+
+func (c connector) Connect(context.Context) (driver.Conn, error) { return &conn{db: c.db}, nil }
+func (c connector) Driver() driver.Driver                        { return folderDriver{} }
+
+// An owner is a connector whose replica closes with its sql.DB.
+type owner struct{ connector }
+
+func (o owner) Close() error { return o.db.Close() }
+
+type folderDriver struct{}
+
+// Open is never called by database/sql, which prefers OpenConnector.
+func (folderDriver) Open(string) (driver.Conn, error) {
+	return nil, badRequest("connections share one replica: use sql.Open or sqldriver.Wrap")
+}
+
+func (folderDriver) OpenConnector(source string) (driver.Connector, error) {
+	dir, options, err := parseSource(source)
+	if err != nil {
+		return nil, err
+	}
+	db, err := tidewatch.Open(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	return owner{connector{db}}, nil
+}
+
+func parseSource(source string) (dir string, o tidewatch.Options, err error) {
+	dir, query, _ := strings.Cut(source, "?")
+	options, err := url.ParseQuery(query)
+	if err != nil {
+		return "", o, badRequest("the options after the folder: %v", err)
+	}
+	for name, values := range options {
+		switch last := values[len(values)-1]; {
+		case name == "listen":
+			o.Listen = values
+		case name == "peer":
+			o.Peers = values
+		case name == "db":
+			if o.DB, err = tidewatch.ParseID(last); err != nil {
+				return "", o, err
+			}
+		case name == "discovery" && (last == "on" || last == "off"):
+			o.NoDiscovery = last == "off"
+		case name == "offline" && (last == "on" || last == "off"):
+			o.Offline = last == "on"
+		default:
+			return "", o, badRequest("%s=%s is not an option: use db, listen, peer, discovery=off or offline=on", name, last)
+		}
+	}
+	return dir, o, nil
+}
+
+func badRequest(format string, args ...any) error {
+	return &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: fmt.Sprintf(format, args...)}
+}
