@@ -1,0 +1,159 @@
+// Package mobile is package tidewatch for Java, Kotlin, Swift and Objective-C,
+// in the few types that gomobile can export. docs/platforms.md shows its use.
+//
+// Keys and ids are hex strings. Parameters, rows and the status are JSON, as in
+// the HTTP API: parameters are an array, an object of named ones, or "" for none.
+//
+// Only an error's message crosses into other languages, so each begins with its
+// code and a colon, as in "forbidden: ...". Calls block, and so belong off the
+// main thread. Any thread may make them.
+package mobile
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// DeviceKey returns the key of the device whose folder is dir, making both if
+// need be.
+func DeviceKey(dir string) (string, error) { return hex(tidewatch.DeviceKey(dir)) }
+
+// Found founds a database in dir, and returns its id.
+func Found(dir, schema string) (string, error) { return hex(tidewatch.Init(dir, schema)) }
+
+// Options says how to join the network.
+type Options struct {
+	// Database is the id of the database to fetch, if the folder holds none yet.
+	Database string
+	// Listen is where peers may connect, and Peers is whom to connect to. Each
+	// is addresses with spaces between them.
+	Listen, Peers string
+	// NoDiscovery dials only the addresses given.
+	NoDiscovery bool
+	// Paused stays off the network until Resume.
+	Paused bool
+}
+
+// NewOptions returns the defaults.
+func NewOptions() *Options { return new(Options) }
+
+// A Replica is an open database.
+type Replica struct{ db *tidewatch.DB }
+
+// Open runs the replica in dir until Close. The options may be null.
+func Open(dir string, options *Options) (*Replica, error) {
+	if options == nil {
+		options = NewOptions()
+	}
+	o := tidewatch.Options{
+		Listen: strings.Fields(options.Listen), Peers: strings.Fields(options.Peers),
+		NoDiscovery: options.NoDiscovery, Offline: options.Paused,
+	}
+	var err error
+	if options.Database != "" {
+		if o.DB, err = tidewatch.ParseID(options.Database); err != nil {
+			return nil, coded(err)
+		}
+	}
+	db, err := tidewatch.Open(dir, o)
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Replica{db}, nil
+}
+
+// Close stops the replica, and ends its subscriptions.
+func (r *Replica) Close() error { return coded(r.db.Close()) }
+
+// Pause closes every socket, as an app should on going into the background.
+// Reads, writes and subscriptions go on. Every finished write is already on
+// disk, so the system may end the process at any time.
+func (r *Replica) Pause() error { return coded(r.db.Pause()) }
+
+// Resume rejoins the network, and trades what was written meanwhile.
+func (r *Replica) Resume() error { return coded(r.db.Resume()) }
+
+// AwaitReady waits until the replica has stopped catching up.
+func (r *Replica) AwaitReady(timeoutMillis int64) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeoutMillis)*time.Millisecond)
+	defer cancel()
+	return coded(r.db.Ready(ctx))
+}
+
+// Key is this device's key.
+func (r *Replica) Key() string { return r.db.Key().String() }
+
+// Status describes the replica and its peers, in JSON.
+func (r *Replica) Status() (string, error) { return toJSON(r.db.Status()) }
+
+// AddPeer connects to an address, now and after every break, until Close.
+func (r *Replica) AddPeer(addr string) error { return coded(r.db.AddPeer(addr)) }
+
+// Grant gives a device a role within a scope, and returns the operation's id.
+func (r *Replica) Grant(key, role, scope string) (string, error) {
+	k, err := tidewatch.ParseKey(key)
+	if err != nil {
+		return "", coded(err)
+	}
+	result, err := r.db.Grant(context.Background(), tidewatch.Grant{Key: k, Role: role, Scope: scope})
+	return opOf(result), coded(err)
+}
+
+// Revoke ends a device's grants, and returns the operation's id. It cancels the
+// device's writes that had not reached this one by sinceMillis, a Unix time, or
+// with 0, by now.
+func (r *Replica) Revoke(key string, sinceMillis int64) (string, error) {
+	k, err := tidewatch.ParseKey(key)
+	if err != nil {
+		return "", coded(err)
+	}
+	revocation := tidewatch.Revocation{Key: k}
+	if sinceMillis != 0 {
+		revocation.Since = time.UnixMilli(sinceMillis)
+	}
+	result, err := r.db.Revoke(context.Background(), revocation)
+	return opOf(result), coded(err)
+}
+
+func opOf(r tidewatch.Result) string {
+	if r.Op == nil {
+		return ""
+	}
+	return r.Op.String()
+}
+
+func hex(id fmt.Stringer, err error) (string, error) {
+	if err != nil {
+		return "", coded(err)
+	}
+	return id.String(), nil
+}
+
+func toJSON(v any, err error) (string, error) {
+	if err != nil {
+		return "", coded(err)
+	}
+	b, err := json.Marshal(v)
+	return string(b), coded(err)
+}
+
+func codeOf(err error) tidewatch.Code {
+	if e, ok := errors.AsType[*tidewatch.Error](err); ok {
+		return e.Code
+	}
+	return tidewatch.ErrInternal
+}
+
+// coded puts an error's code at the start of its message.
+func coded(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", string(codeOf(err)), err)
+}

@@ -1,0 +1,167 @@
+package mobile_test
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/mobile"
+)
+
+const pantry = `
+CREATE ROLE cook GRANTED BY founder;
+CREATE TABLE items (
+  kitchen TEXT NOT NULL,
+  name    TEXT NOT NULL,
+  count   COUNTER NOT NULL DEFAULT 0,
+  PRIMARY KEY (kitchen, name)
+);
+CREATE POLICY stock ON items FOR ALL USING (has_role('cook', kitchen));`
+
+const stock = `SELECT name, count FROM items ORDER BY name`
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func second[T any](_ T, err error) error { return err }
+
+type status struct {
+	Addrs []string
+	Peers []any
+}
+
+func statusOf(r *mobile.Replica) (s status) {
+	must(0, json.Unmarshal([]byte(must(r.Status())), &s))
+	return s
+}
+
+func rowsOf(answer string) string {
+	var a struct{ Rows json.RawMessage }
+	must(0, json.Unmarshal([]byte(answer), &a))
+	return string(a.Rows)
+}
+
+// newPair opens a founder, and a cook that has yet to catch up with it.
+func newPair(t *testing.T) (laptop, phone *mobile.Replica) {
+	t.Parallel()
+	laptopDir, phoneDir := t.TempDir(), t.TempDir()
+	id := must(mobile.Found(laptopDir, pantry))
+	laptop = must(mobile.Open(laptopDir, &mobile.Options{Listen: "127.0.0.1:0", NoDiscovery: true}))
+	must(laptop.Grant(must(mobile.DeviceKey(phoneDir)), "cook", "home"))
+	phone = must(mobile.Open(phoneDir, &mobile.Options{Database: id, Peers: statusOf(laptop).Addrs[0], NoDiscovery: true}))
+	t.Cleanup(func() { must(0, errors.Join(phone.Close(), laptop.Close())) })
+	return laptop, phone
+}
+
+// A screen is a listener that passes on rows, and errors' codes.
+type screen chan string
+
+func (s screen) OnRows(answer string)   { s <- rowsOf(answer) }
+func (s screen) OnError(code, _ string) { s <- code }
+
+func watch(r *mobile.Replica, query string) (screen, *mobile.Subscription) {
+	s := make(screen, 16)
+	return s, must(r.Subscribe(query, "", s))
+}
+
+func (s screen) shows(t *testing.T, want string) {
+	t.Helper()
+	select {
+	case got := <-s:
+		if got != want {
+			t.Fatalf("%s, want %s", got, want)
+		}
+	case <-time.After(time.Minute):
+		t.Fatalf("never heard %s", want)
+	}
+}
+
+func TestLiveQueryLastsThroughAPause(t *testing.T) {
+	laptop, phone := newPair(t)
+	onPhone, _ := watch(phone, stock)
+	onPhone.shows(t, `[]`)
+	must(laptop.Execute(`INSERT INTO items VALUES ('home', ?, ?)`, `["eggs", 12]`))
+	onPhone.shows(t, `[["eggs",12]]`)
+
+	must(0, phone.Pause())
+	onLaptop, _ := watch(laptop, stock)
+	onLaptop.shows(t, `[["eggs",12]]`)
+	must(laptop.Execute(`UPDATE items SET count = count - 3`, ""))
+	onLaptop.shows(t, `[["eggs",9]]`)
+	must(phone.Execute(`UPDATE items SET count = count - :n`, `{"n": 2}`))
+	onPhone.shows(t, `[["eggs",10]]`)
+	if s := statusOf(phone); len(s.Addrs) > 0 {
+		t.Errorf("paused, and listening on %v", s.Addrs)
+	}
+
+	must(0, phone.Resume())
+	onPhone.shows(t, `[["eggs",7]]`)
+	onLaptop.shows(t, `[["eggs",7]]`)
+	must(0, phone.Close())
+	onPhone.shows(t, "closed")
+}
+
+func TestTransactionAndRevocation(t *testing.T) {
+	laptop, phone := newPair(t)
+	must(0, phone.AwaitReady(60_000))
+	onLaptop, _ := watch(laptop, stock)
+	onLaptop.shows(t, `[]`)
+	stolen := time.Now().Add(-time.Minute)
+
+	tx := must(phone.Begin())
+	must(tx.Execute(`INSERT INTO items VALUES ('home', 'jam', 1)`, ""))
+	tx.Rollback()
+	tx = must(phone.Begin())
+	must(tx.Execute(`INSERT INTO items VALUES ('home', 'eggs', ?)`, `[9007199254740993]`))
+	must(tx.Execute(`INSERT INTO items VALUES ('home', 'tea', 1)`, ""))
+	const both = `[["eggs",9007199254740993],["tea",1]]`
+	if inside, outside := rowsOf(must(tx.Query(stock, ""))), rowsOf(must(phone.Query(stock, ""))); inside != both || outside != `[]` {
+		t.Errorf("%s inside the transaction, and %s outside", inside, outside)
+	}
+	if result := must(tx.Commit()); len(result.Op) != 64 || result.RowsAffected != 2 {
+		t.Errorf("%+v", result)
+	}
+	onLaptop.shows(t, both)
+	must(laptop.Revoke(phone.Key(), stolen.UnixMilli()))
+	onLaptop.shows(t, `[]`)
+}
+
+func TestCancelledSubscriptionIsSilent(t *testing.T) {
+	laptop, _ := newPair(t)
+	cancelled, subscription := watch(laptop, stock)
+	cancelled.shows(t, `[]`)
+	subscription.Cancel()
+	must(laptop.Execute(`INSERT INTO items VALUES ('home', 'tea', 1)`, ""))
+	later, _ := watch(laptop, stock)
+	if later.shows(t, `[["tea",1]]`); len(cancelled) > 0 {
+		t.Errorf("heard %s", <-cancelled)
+	}
+}
+
+func TestErrorsBeginWithTheirCode(t *testing.T) {
+	_, phone := newPair(t)
+	must(0, phone.AwaitReady(60_000))
+	for _, c := range []struct {
+		code string
+		err  error
+	}{
+		{"forbidden", second(phone.Execute(`INSERT INTO items VALUES ('work', 'tea', 1)`, ""))},
+		{"syntax", second(phone.Query(`SELEC 1`, ""))},
+		{"bad_request", second(phone.Query(`SELECT ?`, `[[1]]`))},
+		{"bad_request", second(phone.Grant("nobody", "cook", "home"))},
+		{"bad_request", second(phone.Subscribe(stock, "", nil))},
+		{"not_found", second(mobile.Open(t.TempDir(), nil))},
+	} {
+		if c.err == nil || !strings.HasPrefix(c.err.Error(), c.code+": ") {
+			t.Errorf("%v, want %s", c.err, c.code)
+		}
+	}
+	broken, _ := watch(phone, `SELEC 1`)
+	broken.shows(t, "syntax")
+}
