@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/invite"
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/op"
@@ -41,6 +42,13 @@ const (
 const (
 	ErrDiskFull Code = "disk_full"
 	ErrInternal Code = "internal" // anything else, such as an I/O error
+)
+
+// Why a ticket does not work.
+const (
+	ErrTicketWrong   Code = "ticket_wrong"   // it is mistyped, or its inviter does not know it
+	ErrTicketUsed    Code = "ticket_used"    // another device has joined with it
+	ErrTicketExpired Code = "ticket_expired" // its time is up
 )
 
 // An Error is what every call in this package fails with.
@@ -80,6 +88,13 @@ var codes = []struct {
 	{node.ErrOverloaded, ErrOverloaded},
 	{sqlbox.ErrBusy, ErrOverloaded},
 	{replica.ErrSchemaChanged, ErrOverloaded},
+	{invite.ErrWrong, ErrTicketWrong},
+	{invite.ErrUsed, ErrTicketUsed},
+	{invite.ErrExpired, ErrTicketExpired},
+	{invite.ErrRefused, ErrForbidden},
+	{invite.ErrUnavailable, ErrCatchingUp},
+	{invite.ErrTooMany, ErrOverloaded},
+	{node.ErrUnreachable, ErrTimeout},
 	{context.DeadlineExceeded, ErrTimeout},
 	{context.Canceled, ErrTimeout},
 	{disk.ErrLocked, ErrLocked},

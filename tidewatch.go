@@ -83,6 +83,9 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 		return ID{}, wrap(err)
 	}
 	defer lock.Close()
+	if node.HasJoined(folder) {
+		return ID{}, errorf(ErrBadRequest, "the folder has joined a database already; found this one in another")
+	}
 	genesis := op.Genesis{Founders: append([]Key{signer.Key()}, others...), Threshold: threshold, Schema: schema}
 	id, err := replica.Found(folder, signer, genesis, time.Now())
 	return id, wrap(err)

@@ -80,6 +80,8 @@ func (s *server) routes() []route {
 		{"GET /v1/changes", s.changes},
 
 		{"POST /v1/grants", call(s.grant)},
+		{"POST /v1/invites", call(s.invite)},
+		{"POST /v1/join", call(s.join)},
 		{"POST /v1/revocations", call(s.revoke)},
 		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
 		{"GET /v1/schema", get(s.schema)},
@@ -219,18 +221,21 @@ func writeJSON(w http.ResponseWriter, status int, v any) {
 }
 
 var statuses = map[tidewatch.Code]int{
-	tidewatch.ErrSyntax:       http.StatusBadRequest,
-	tidewatch.ErrBadRequest:   http.StatusBadRequest,
-	tidewatch.ErrUnauthorized: http.StatusUnauthorized,
-	tidewatch.ErrForbidden:    http.StatusForbidden,
-	tidewatch.ErrNotFound:     http.StatusNotFound,
-	tidewatch.ErrConstraint:   http.StatusConflict,
-	tidewatch.ErrTooLarge:     http.StatusRequestEntityTooLarge,
-	tidewatch.ErrCatchingUp:   http.StatusServiceUnavailable,
-	tidewatch.ErrOverloaded:   http.StatusServiceUnavailable,
-	tidewatch.ErrTimeout:      http.StatusServiceUnavailable,
-	tidewatch.ErrDiskFull:     http.StatusInsufficientStorage,
-	tidewatch.ErrInternal:     http.StatusInternalServerError,
+	tidewatch.ErrSyntax:        http.StatusBadRequest,
+	tidewatch.ErrBadRequest:    http.StatusBadRequest,
+	tidewatch.ErrUnauthorized:  http.StatusUnauthorized,
+	tidewatch.ErrForbidden:     http.StatusForbidden,
+	tidewatch.ErrNotFound:      http.StatusNotFound,
+	tidewatch.ErrConstraint:    http.StatusConflict,
+	tidewatch.ErrTooLarge:      http.StatusRequestEntityTooLarge,
+	tidewatch.ErrCatchingUp:    http.StatusServiceUnavailable,
+	tidewatch.ErrOverloaded:    http.StatusServiceUnavailable,
+	tidewatch.ErrTimeout:       http.StatusServiceUnavailable,
+	tidewatch.ErrDiskFull:      http.StatusInsufficientStorage,
+	tidewatch.ErrTicketWrong:   http.StatusForbidden,
+	tidewatch.ErrTicketUsed:    http.StatusForbidden,
+	tidewatch.ErrTicketExpired: http.StatusForbidden,
+	tidewatch.ErrInternal:      http.StatusInternalServerError,
 }
 
 // A Failure is the body of every answer that is not a success.

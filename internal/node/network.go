@@ -36,7 +36,7 @@ func (n *Node) Resume() error {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
 		m, err := mesh.Start(mesh.Config{
-			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group,
+			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Enrol: n.enrol,
 			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion,
 		}, n.inbox)
 		if err != nil {

@@ -37,6 +37,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/invite"
 	"tidewatch.example/tidewatch/internal/mesh"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/replica"
@@ -67,6 +68,7 @@ type Config struct {
 	Congestion string
 
 	rebuildTables bool
+	inviter       []mesh.Addr
 }
 
 // A Node is a running replica. Its methods are safe on any goroutine.
@@ -98,6 +100,7 @@ type Node struct {
 	readiness readiness
 	writes    writeQueue
 	members   members
+	invites   *invite.Book
 	streams   atomic.Int64
 	verifying sync.Mutex
 
@@ -108,6 +111,7 @@ type Node struct {
 
 // Start opens the folder, shows all that it holds, and joins the network.
 func Start(c Config) (*Node, error) {
+	c.recallJoin()
 	r, snapshot, err := replica.Open(c.Folder, c.Signer, replica.Options{DB: c.DB, RebuildTables: c.rebuildTables})
 	if err != nil {
 		return nil, err
@@ -123,7 +127,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	c.rebuildTables = false
 	n := &Node{
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
-		replica: r, links: map[gossip.LinkID]*mesh.Link{}, inbox: newInbox(),
+		replica: r, links: map[gossip.LinkID]*mesh.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
 		shown:  shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
 		writes: writeQueue{turn: make(chan struct{}, 1)},
 	}

@@ -42,7 +42,10 @@ func (n *Node) watchPeers(damaged bool) {
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
 	}
-	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers) > 0
+	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers)+len(n.config.inviter) > 0
+	if len(saved.Addrs) == 0 {
+		saved.Addrs = n.config.inviter
+	}
 	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, saving: make(chan struct{}, 1)}
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now

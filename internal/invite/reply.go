@@ -1,0 +1,59 @@
+package invite
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Why an inviter cannot honour a good ticket.
+var (
+	ErrRefused     = errors.New("the inviter may no longer grant that role")
+	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
+)
+
+// A request is the secret's bytes, and a reply is this as JSON.
+type reply struct {
+	Enrolment *Enrolment `json:"enrolment,omitempty"`
+	Refusal   string     `json:"refusal,omitempty"`
+}
+
+// Anyone may ask, so a refusal is one of these words and gives nothing else away.
+var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "expired": ErrExpired, "refused": ErrRefused}
+
+// Reply is the inviter's answer, given what Redeem returned.
+func Reply(e Enrolment, err error) []byte {
+	r := reply{Enrolment: &e}
+	if err != nil {
+		r = reply{Refusal: "unavailable"}
+	}
+	for word, refusal := range refusals {
+		if errors.Is(err, refusal) {
+			r.Refusal = word
+		}
+	}
+	text, _ := json.Marshal(r)
+	return text
+}
+
+// ReadReply reads the inviter's answer to t.
+func (t Ticket) ReadReply(now time.Time, text []byte) (Enrolment, error) {
+	var r reply
+	if err := json.Unmarshal(text, &r); err != nil {
+		return Enrolment{}, fmt.Errorf("reading the inviter's reply: %w", err)
+	}
+	switch err := refusals[r.Refusal]; {
+	case r.Enrolment != nil:
+		return *r.Enrolment, nil
+	case err == ErrExpired, err == ErrWrong && now.After(t.Expires): // it may have been forgotten
+		return Enrolment{}, t.Expired()
+	case err == ErrWrong:
+		return Enrolment{}, fmt.Errorf("%w: the inviter knows no such ticket; ask for a new one", err)
+	case err == ErrUsed:
+		return Enrolment{}, fmt.Errorf("%w: another device has joined with it; ask for a new one, and have the inviter check who that was", err)
+	case err != nil:
+		return Enrolment{}, err
+	}
+	return Enrolment{}, ErrUnavailable
+}
