@@ -6,32 +6,62 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/replica"
 )
 
 // listenFile holds where the replica last listened for peers. It goes back there
 // unless told otherwise, as that is the address that peers and tickets have.
 const listenFile = "listen"
 
-// usualListen is the last address if it is free, or else any port.
+// usualListen is the last address if it is free, or else a new port. It is chosen
+// and noted under the folder's lock, so that a serve and an invite that start
+// together agree.
 func usualListen(dir string) string {
-	if text, err := os.ReadFile(filepath.Join(dir, listenFile)); err == nil {
-		last := strings.TrimSpace(string(text))
-		if probe, err := net.Listen("tcp", last); err == nil && probe.Close() == nil {
-			return last
+	fresh := cmp.Or(os.Getenv("TIDEWATCH_LISTEN"), "0.0.0.0:0")
+	claim := disk.Lock
+	if lastListen(dir) == "" {
+		claim = replica.Lock // whoever has it may be choosing, so wait
+	}
+	lock, err := claim(dir)
+	if err != nil {
+		return cmp.Or(lastListen(dir), fresh)
+	}
+	defer lock.Close()
+	for _, addr := range []string{cmp.Or(lastListen(dir), fresh), fresh} {
+		if probe, err := net.Listen("tcp", addr); err == nil {
+			probe.Close()
+			rememberListen(dir, addr, []string{probe.Addr().String()}) // on a full disk, the port just changes
+			return cmp.Or(withPort(addr, probe.Addr().String()), addr)
 		}
 	}
-	return cmp.Or(os.Getenv("TIDEWATCH_LISTEN"), "0.0.0.0:0")
+	return fresh
+}
+
+func lastListen(dir string) string {
+	text, _ := os.ReadFile(filepath.Join(dir, listenFile))
+	return strings.TrimSpace(string(text))
 }
 
 // rememberListen notes the host that was asked for, and the port that it got.
 func rememberListen(dir, asked string, got []string) error {
-	host, _, err := net.SplitHostPort(asked)
-	if err != nil || len(got) == 0 {
-		return nil // a multiaddr has to be given each time
-	}
-	_, port, err := net.SplitHostPort(got[0])
-	if err != nil {
+	if len(got) == 0 {
 		return nil
 	}
-	return writeFile(filepath.Join(dir, listenFile), []byte(net.JoinHostPort(host, port)+"\n"))
+	addr := withPort(asked, got[0])
+	if addr == "" || addr == lastListen(dir) {
+		return nil
+	}
+	return writeFile(filepath.Join(dir, listenFile), []byte(addr+"\n"))
+}
+
+// withPort joins one address's host to another's port. It is "" for a multiaddr.
+func withPort(hostOf, portOf string) string {
+	host, _, err1 := net.SplitHostPort(hostOf)
+	_, port, err2 := net.SplitHostPort(portOf)
+	if err1 != nil || err2 != nil {
+		return ""
+	}
+	return net.JoinHostPort(host, port)
 }

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/disk"
+)
+
+// patience is for what should take a moment, on a machine that may be very busy.
+const patience = time.Minute
+
+// TestMain puts this binary on the PATH as tidewatch.
+func TestMain(m *testing.M) {
+	os.Setenv("TIDEWATCH_LISTEN", "127.0.0.1:0") // so that no test leaves the machine
+	os.Setenv("GORACE", "atexit_sleep_ms=0")     // or the race detector adds a second to each command
+	testscript.Main(m, map[string]func(){"tidewatch": main})
+}
+
+// TestScripts runs the scripts in testdata. Each has flood.sql, and these commands:
+//
+//	capture NAME REGEXP        set $NAME to the group in the last output
+//	serving DIR                wait until a serve in the background answers
+//	until REGEXP COMMAND...    run a command until its output matches
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:  "testdata",
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "serving": serving, "until": until},
+		Setup: func(env *testscript.Env) error {
+			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
+				env.Setenv(name, os.Getenv(name))
+			}
+			return os.WriteFile(filepath.Join(env.WorkDir, "flood.sql"), []byte(examples.Flood), 0o600)
+		},
+	})
+}
+
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	found := regexp.MustCompile("(?m)" + args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+	if found == nil {
+		ts.Fatalf("nothing matches %s", args[1])
+	}
+	ts.Setenv(args[0], found[1])
+}
+
+func serving(ts *testscript.TestScript, _ bool, args []string) {
+	if !eventually(func() bool { return isServed(ts.MkAbs(args[0])) }) {
+		ts.Fatalf("%s is not served", args[0])
+	}
+}
+
+func isServed(dir string) bool {
+	if _, err := os.Stat(filepath.Join(dir, client.AddrFile)); err != nil {
+		return false
+	}
+	lock, err := disk.Lock(dir)
+	if err == nil {
+		lock.Close()
+	}
+	return err != nil
+}
+
+func until(ts *testscript.TestScript, _ bool, args []string) {
+	want := regexp.MustCompile("(?m)" + args[0])
+	if !eventually(func() bool { return ts.Exec(args[1], args[2:]...) == nil && want.MatchString(ts.ReadFile("stdout")) }) {
+		ts.Fatalf("%s never printed %s", strings.Join(args[1:], " "), want)
+	}
+}
+
+func eventually(holds func() bool) bool {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if holds() {
+			return true
+		}
+	}
+	return false
+}
+
+func TestParseTime(t *testing.T) {
+	now := time.Date(2027, 1, 4, 18, 0, 0, 0, time.FixedZone("", 3600))
+	for _, text := range []string{"14:00", "14:00:00.000", "2027-01-04 14:00", "2027-01-04T14:00", "2027-01-04T13:00:00Z", "4h"} {
+		if got, err := parseTime(text, now); err != nil || !got.Equal(now.Add(-4*time.Hour)) {
+			t.Errorf("%s: %v, %v", text, got, err)
+		}
+	}
+	for _, text := range []string{"", "23:00", "-4h", "two", "2027-01-05"} {
+		if got, err := parseTime(text, now); err == nil {
+			t.Errorf("%q was taken as %v", text, got)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+//go:build unix
+
+package main
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/creack/pty"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/disk"
+)
+
+// A screen is the program on a terminal.
+type screen struct {
+	t   *testing.T
+	cmd *exec.Cmd
+	tty *os.File
+
+	mu     sync.Mutex
+	unread string
+}
+
+func command(dir string, args ...string) *exec.Cmd {
+	cmd := exec.Command("tidewatch", args...)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TERM=xterm", "TMPDIR="+dir, "TIDEWATCH_DIR=")
+	return cmd
+}
+
+func run(t *testing.T, dir string, args ...string) string {
+	t.Helper()
+	out, err := command(dir, args...).Output()
+	if err != nil {
+		t.Fatalf("%q: %v\n%s", args, err, out)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+func founded(t *testing.T) (dir string) {
+	t.Parallel()
+	dir = t.TempDir()
+	if err := os.WriteFile(dir+"/flood.sql", []byte(examples.Flood), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run(t, dir, "init", "--schema", "flood.sql")
+	return dir
+}
+
+func onScreen(t *testing.T, dir string, args ...string) *screen {
+	s := &screen{t: t, cmd: command(dir, args...)}
+	var err error
+	if s.tty, err = pty.StartWithSize(s.cmd, &pty.Winsize{Rows: 50, Cols: 200}); err != nil {
+		t.Skip("needs a pseudo-terminal:", err)
+	}
+	t.Cleanup(func() {
+		s.cmd.Process.Kill()
+		s.cmd.Wait()
+		s.tty.Close()
+	})
+	go func() {
+		for b := make([]byte, 4096); ; {
+			n, err := s.tty.Read(b)
+			if err != nil {
+				return
+			}
+			s.mu.Lock()
+			s.unread += string(b[:n])
+			s.mu.Unlock()
+		}
+	}()
+	return s
+}
+
+// see waits for a match, and returns what was printed up to its end.
+func (s *screen) see(pattern string) (text string) {
+	s.t.Helper()
+	want := regexp.MustCompile(pattern)
+	if !eventually(func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		text = s.unread
+		at := want.FindStringIndex(text)
+		if at != nil {
+			text, s.unread = text[:at[1]], text[at[1]:]
+		}
+		return at != nil
+	}) {
+		s.t.Fatalf("never saw %s in %q", pattern, text)
+	}
+	return text
+}
+
+// answer types keys once the prompt shows.
+func (s *screen) answer(prompt, keys string) {
+	s.t.Helper()
+	s.see(prompt)
+	s.tty.WriteString(keys)
+}
+
+func TestShell(t *testing.T) {
+	dir := founded(t)
+	s := onScreen(t, dir, "sql")
+	s.answer("tidewatch> ", "SELECT 6 *\r")
+	s.answer(`\.\.\.> `, "7 AS answer;\r")
+	s.see(`42\r\n`)
+	run(t, dir, "status") // an idle shell keeps nobody out
+	s.answer("tidewatch> ", "SELEC;\r")
+	s.see("error: ")
+	s.answer("tidewatch> ", "DELETE FROM\r")
+	s.answer(`\.\.\.> `, "\x03")
+	s.answer("tidewatch> ", ".mode csv\r")
+	s.answer(`\ntidewatch> `, "SELECT char(27) || '[2J' AS x;\r")
+	s.see(`\\u001b\[2J`)
+	s.answer("tidewatch> ", "\x04")
+	if err := s.cmd.Wait(); err != nil {
+		t.Fatal(err)
+	}
+
+	s = onScreen(t, dir, "sql")
+	s.answer("tidewatch> ", strings.Repeat("\x1b[A", 4)+"\r")
+	s.see(`42\r\n`)
+}
+
+func TestRevokeAsks(t *testing.T) {
+	dir := founded(t)
+	phone := run(t, dir, "id", "--dir", "phone")
+	run(t, dir, "grant", phone, "coordinator", "north")
+	run(t, dir, "export", "ops")
+	run(t, dir, "import", "ops", "--dir", "phone")
+	onScreen(t, dir, "serve").see("api +http")
+
+	s := onScreen(t, dir, "revoke", phone[:8])
+	s.answer(`(?s)coordinator +north +revoked.*\[y/N\]`, "\r")
+	if s.cmd.Wait() == nil || run(t, dir, "sql", "--format", "csv", "SELECT count(*) AS n FROM tidewatch_revocations") != "n\n0" {
+		t.Fatal("it went ahead without a yes")
+	}
+
+	// What the thief writes while the question is on the screen is not kept.
+	s = onScreen(t, dir, "revoke", phone[:8])
+	s.see(`\[y/N\]`)
+	run(t, dir, "sql", "--dir", "phone", "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'pier', 'Pier', 1, 2, 3)")
+	run(t, dir, "export", "ops", "--dir", "phone")
+	run(t, dir, "import", "ops")
+	s.answer("", "y\r")
+	s.see("Revoked")
+	if got := run(t, dir, "sql", "SELECT name FROM shelters"); strings.Contains(got, "Pier") {
+		t.Errorf("kept:\n%s", got)
+	}
+}
+
+func TestInviteShowsACode(t *testing.T) {
+	onScreen(t, founded(t), "invite", "volunteer", "north").see(`(?s)█▀▀▀▀▀█.*tw1\w+`)
+}
+
+func TestDemoEndsWithItsParent(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			s := onScreen(t, dir, "demo")
+			s.see(`1\. Each writes`)
+			folders, _ := filepath.Glob(dir + "/*/*/key")
+			s.cmd.Process.Signal(signal)
+			s.cmd.Wait()
+			if left, _ := os.ReadDir(dir); len(folders) != 5 || len(left) > 0 && signal != syscall.SIGKILL {
+				t.Errorf("ran %v, and left %v", folders, left)
+			}
+			for _, key := range folders {
+				if !eventually(func() bool { return !errors.Is(client.ClearStale(filepath.Dir(key)), disk.ErrLocked) }) {
+					t.Errorf("%s is still running", filepath.Dir(key))
+				}
+			}
+		})
+	}
+}
