@@ -100,7 +100,7 @@ func (g *Engine) verifyBundle(encoded [][]byte, most int) ([]op.Verified, error)
 	ops := make([]*op.Op, len(encoded))
 	for i, b := range encoded {
 		var err error
-		if ops[i], err = op.Parse(b); err != nil {
+		if ops[i], err = op.Skim(b); err != nil {
 			return nil, err
 		}
 	}

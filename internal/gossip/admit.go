@@ -158,6 +158,7 @@ func (g *Engine) stage(p *parcel) bool {
 	p.self.pos = at
 	g.counters.admitted++
 	l.source.delivered(g.now, p.size)
+	l.earnings += earningsPerByte * o.Size()
 	g.pool.discard(p)
 	return true
 }

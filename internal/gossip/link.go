@@ -28,6 +28,8 @@ type link struct {
 	source source   // what the peer tells us
 	holds  holdings // what the peer is known to have saved
 
+	earnings int // see Earnings
+
 	frames [][]byte
 	unsent int   // bytes from earlier steps that have yet to leave
 	queued int   // those and frames
@@ -72,6 +74,20 @@ func (l *link) send(m message.Message) {
 	if l.frames[last] = frame; before > 0 && len(frame) > frameTarget {
 		l.frames[last] = frame[:before:before]
 		l.frames = append(l.frames, frame[before:])
+	}
+}
+
+const earningsPerByte = 4
+
+// Earnings yields how many bytes each link has earned the right to be read at
+// full speed since the last call, by bringing operations that were admitted.
+func (g *Engine) Earnings(yield func(LinkID, int) bool) {
+	for _, l := range g.links {
+		if bytes := l.earnings; bytes > 0 {
+			if l.earnings = 0; !yield(l.id, bytes) {
+				return
+			}
+		}
 	}
 }
 

@@ -161,7 +161,7 @@ func (g *Engine) descend(tops []op.ID, encoded [][]byte) (segment []*op.Op, belo
 		needed[id] = true
 	}
 	for _, b := range encoded {
-		o, err := op.Parse(b)
+		o, err := op.Skim(b)
 		if err != nil {
 			return nil, nil, err
 		}

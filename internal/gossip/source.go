@@ -282,7 +282,7 @@ func (g *Engine) onFull(l *link, m *message.Full) error {
 	if c == nil {
 		return err
 	}
-	o, err := op.Parse(m.Op)
+	o, err := op.Skim(m.Op)
 	if err != nil {
 		return err
 	}
@@ -300,7 +300,7 @@ func (g *Engine) onFull(l *link, m *message.Full) error {
 }
 
 func (g *Engine) onOffer(l *link, m *message.Offer) error {
-	o, err := op.Parse(m.Op)
+	o, err := op.Skim(m.Op)
 	if err != nil {
 		return err
 	}

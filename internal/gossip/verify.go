@@ -120,7 +120,7 @@ func (g *Engine) expand(p *parcel, batch *[]*parcel) bool {
 	if len(ids) == 0 {
 		db = op.ID{}
 	}
-	o, err := op.Assemble(db, p.claim.author.key, p.claim.seq, ids, p.rest)
+	o, err := op.SkimParts(db, p.claim.author.key, p.claim.seq, ids, p.rest)
 	if err != nil || p.claim.want.exact && o.ID != p.claim.want.id {
 		g.spoil(p, !g.restsOnUnverified(p))
 		return false

@@ -32,7 +32,7 @@ func (v Valid) Op() *op.Op { return v.op.Op() }
 // unchanged until Append. An error that does not wrap ErrInvalid is a failure to
 // read the log, and says nothing about the operation.
 func (l *Ledger) Check(v op.Verified, parents []Pos) (Valid, error) {
-	valid := Valid{op: v, parents: parents, aborts: l.aborts}
+	valid := Valid{op: v.Whole(), parents: parents, aborts: l.aborts}
 	err := l.check(&valid)
 	if err == nil {
 		err = l.tree.CheckSigners(v.Op())
@@ -44,6 +44,15 @@ func (l *Ledger) Check(v op.Verified, parents []Pos) (Valid, error) {
 		return Valid{}, invalid{err}
 	}
 	return valid, nil
+}
+
+// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
+// They are outside the id, so another copy of the same operation may be right.
+func (l *Ledger) CheckSigners(o *op.Op) error {
+	if o.DB != l.DB() || l.log.Len() == 0 {
+		return nil
+	}
+	return l.tree.CheckSigners(o)
 }
 
 // invalid wraps both ErrInvalid and the reason.

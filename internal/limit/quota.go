@@ -46,6 +46,13 @@ const (
 	MuxedPoolBytes  = 16 << 20         // all that members have beyond the free share
 )
 
+// How fast links are read, in bytes.
+const EarnedBytes = 4 << 20 // the most that a link can have earned, by bringing operations, and not spent
+var (
+	FreeBytes     = Rate{64 << 10, 16 << 10} // for each link
+	UnearnedBytes = Rate{2 << 20, 1 << 20}   // beyond that, for all links together
+)
+
 // The ledger's caches. A miss costs time, and changes no answer.
 const (
 	CachedCatalogs = 32  // merged from sets of schema changes other than the latest

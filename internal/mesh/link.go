@@ -56,6 +56,7 @@ type Link struct {
 	handling atomic.Bool  // in Handler.Received, so not listening
 	closing  atomic.Bool
 	useless  atomic.Bool
+	meter    meter
 	exchangeState
 
 	// Hold and Collect own these.
@@ -284,6 +285,7 @@ func (r linkReader) Read(b []byte) (int, error) {
 	n, err := r.l.pipe.Read(b)
 	r.l.in.Add(uint64(n))
 	r.l.unheard.Store(0)
+	r.l.pace(n)
 	return n, err
 }
 

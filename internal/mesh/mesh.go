@@ -23,6 +23,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+	"golang.org/x/time/rate"
 
 	"tidewatch.example/tidewatch/internal/mesh/muxed"
 	"tidewatch.example/tidewatch/internal/op"
@@ -54,7 +55,9 @@ type Config struct {
 	Known []Addr
 	// Congestion is "auto" (the default), "bbr" or "cubic".
 	Congestion string
-	Logger     *slog.Logger
+	// Metered limits reading to what links Earn, and an allowance that they share.
+	Metered bool
+	Logger  *slog.Logger
 	// Group says whether a key is a member, and the scope of its grant. It is
 	// called often, from any goroutine, and must be quick. Nil makes every key a member.
 	Group func(op.Key) (scope string, member bool)
@@ -87,6 +90,7 @@ type Mesh struct {
 	discovery *discovery // nil if it is off
 	listeners []io.Closer
 	lobby     lobby
+	allowance *rate.Limiter // nil unless links are metered
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -121,6 +125,9 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	if config.Metered {
+		m.allowance = newAllowance()
+	}
 	if err := m.start(); err != nil {
 		m.Close()
 		return nil, err

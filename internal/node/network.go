@@ -37,7 +37,7 @@ func (n *Node) Resume() error {
 		}
 		m, err := mesh.Start(mesh.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Enrol: n.enrol,
-			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion,
+			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
 		}, n.inbox)
 		if err != nil {
 			return fmt.Errorf("joining the network: %w", err)

@@ -133,6 +133,9 @@ func (n *Node) forget(now time.Time, id gossip.LinkID) {
 }
 
 func (n *Node) send(now time.Time) {
+	for id, bytes := range n.gossip.Earnings {
+		n.links[id].Earn(bytes)
+	}
 	queued := func(id gossip.LinkID) int { return n.links[id].Queued() }
 	for _, out := range n.gossip.Flush(now, queued) {
 		link := n.links[out.Link]

@@ -14,7 +14,9 @@ import (
 
 // Parse reads an operation's full form. Whatever it accepts encodes to the
 // same bytes. It does not keep b.
-func Parse(b []byte) (*Op, error) {
+func Parse(b []byte) (*Op, error) { return parse(b, false) }
+
+func parse(b []byte, skim bool) (*Op, error) {
 	if len(b) > limit.OpBytes {
 		return nil, errOpSize(len(b))
 	}
@@ -34,7 +36,7 @@ func Parse(b []byte) (*Op, error) {
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
-	return Assemble(db, author, seq, parents, bytes.Clone(r.Take(r.Len())))
+	return assemble(db, author, seq, parents, bytes.Clone(r.Take(r.Len())), skim)
 }
 
 func errOpSize(n int) error {
@@ -46,11 +48,15 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 // Assemble is Parse for an operation that arrives in pieces: see Op.Rest.
 // The parents must be sorted. It keeps parents and rest.
 func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
+	return assemble(db, author, seq, parents, rest, false)
+}
+
+func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim bool) (*Op, error) {
 	o := &Op{Draft: Draft{DB: db, Author: author, Seq: seq, Parents: parents}, rest: rest}
 	if o.Size() > limit.OpBytes {
 		return nil, errOpSize(o.Size())
 	}
-	d := decoder{Reader: wire.NewReader(rest), parents: len(parents), ids: parents}
+	d := decoder{Reader: wire.NewReader(rest), parents: len(parents), ids: parents, skim: skim}
 	for i := 1; i < len(parents); i++ {
 		if !less(&parents[i-1], &parents[i]) {
 			d.Failf("parents out of order")
@@ -101,6 +107,7 @@ type decoder struct {
 	wire.Reader
 	parents int
 	ids     []ID // nil in ReadBody
+	skim    bool
 }
 
 func (d *decoder) tail(o *Draft) {
@@ -193,9 +200,13 @@ func (d *decoder) grantRefs(most int) []GrantRef {
 }
 
 func (d *decoder) rows(time int64) Rows {
-	rows := make(Rows, d.some(limit.Changes, 5, "the number of changes"))
-	for i := range rows {
-		c := &rows[i]
+	count, room := d.some(limit.Changes, 5, "the number of changes"), math.MaxInt
+	if d.skim {
+		room = d.Len() + skimSlack
+	}
+	rows := make(Rows, 0, min(count, room/changeBytes))
+	for range count {
+		var c Change
 		head := d.AtMost(limit.Tables<<2-1, "a change's header")
 		c.Table, c.Verb = int(head>>2), Verb(head&3)
 		c.Lift = int64(d.AtMost(uint64(limit.Time-time), "a change's lift"))
@@ -206,6 +217,11 @@ func (d *decoder) rows(time int64) Rows {
 		c.Sets = d.sets()
 		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
 			d.Failf("verb %d with %d columns", uint8(c.Verb), len(c.Sets))
+		}
+		if room -= c.footprint(); room < 0 {
+			rows = nil
+		} else {
+			rows = append(rows, c)
 		}
 	}
 	return rows

@@ -1,0 +1,52 @@
+package mesh
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewatch.example/tidewatch/internal/limit"
+)
+
+// Refusing a frame after it has arrived is too late: by then a few dozen peers
+// have filled the device's downlink, and honest packets queue behind theirs. So
+// a metered link is read only as fast as it proves useful, and the transport
+// holds its peer back. Whatever a link has not earned comes from an allowance
+// that all share, which in quiet times lets anything through at once.
+
+// A meter is what one link may read without waiting.
+type meter struct {
+	earned atomic.Int64
+	free   float64 // only the link's goroutine touches these
+	at     time.Time
+}
+
+func newAllowance() *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(limit.UnearnedBytes.PerSecond), int(limit.UnearnedBytes.Burst))
+}
+
+// Earn lets a metered link read n more bytes at full speed.
+func (l *Link) Earn(n int) {
+	l.meter.earned.Add(min(int64(n), limit.EarnedBytes-l.meter.earned.Load()))
+}
+
+// pay accounts for n bytes read, and returns how many the link could not cover.
+func (m *meter) pay(now time.Time, n int) (owed int) {
+	m.free, m.at = min(m.free+now.Sub(m.at).Seconds()*limit.FreeBytes.PerSecond, limit.FreeBytes.Burst), now
+	free := min(n, int(m.free))
+	earned := min(int64(n-free), m.earned.Load())
+	m.free -= float64(free)
+	m.earned.Add(-earned)
+	return n - free - int(earned)
+}
+
+// pace waits until n bytes that were just read are paid for.
+func (l *Link) pace(n int) {
+	if l.mesh.allowance == nil {
+		return
+	}
+	if owed := l.meter.pay(time.Now(), n); owed > 0 {
+		_ = l.mesh.allowance.WaitN(l.mesh.ctx, owed) // it fails only once the mesh is closed
+	}
+}
