@@ -30,6 +30,12 @@ func (g *Engine) judgeAccess() {
 		return
 	}
 	g.generation = g.ledger.Generation()
+	for _, a := range g.routed {
+		if a.route.upstream == nil && len(a.route.offers) > 0 { // perhaps for want of a grant
+			g.markStale(a)
+			g.wakeSoon()
+		}
+	}
 	for _, l := range g.links {
 		if g.judge(l) {
 			l.send(&message.Again{})

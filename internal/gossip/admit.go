@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/limit"
 )
 
 // reconsiderEvery is how often operations without standing are judged again.
@@ -14,6 +15,7 @@ const reconsiderEvery = time.Second
 // admit stages every verified parcel that has standing and all its ancestors.
 func (g *Engine) admit() {
 	st := &g.standing
+	st.walked = 0
 	if st.reconsider = !g.now.Before(st.reconsidered.Add(reconsiderEvery)); st.reconsider {
 		st.reconsidered = g.now
 	}
@@ -57,6 +59,17 @@ func (g *Engine) consider(p *parcel) {
 	}
 	p.refused, p.overdrawn = false, false
 	if p.sponsor == nil && !g.hasStanding(p) {
+		// To pass over a copy with the wrong co-signers would be to pass over the right one too.
+		if err := g.ledger.CheckSigners(p.op); err != nil {
+			g.charge(p.from, wasteForgery, reasonSignature, err)
+			g.fail(p)
+			return
+		}
+		g.refuse(p)
+		return
+	}
+	if g.standing.walked > limit.StepWalked && followsOverdrawn(p) {
+		p.overdrawn = true
 		g.refuse(p)
 		return
 	}
@@ -65,7 +78,7 @@ func (g *Engine) consider(p *parcel) {
 		return
 	}
 	if !g.afford(p, group) {
-		p.overdrawn = true
+		p.overdrawn, g.standing.walked = true, g.standing.walked+len(group)
 		g.refuse(p)
 		return
 	}
@@ -74,6 +87,15 @@ func (g *Engine) consider(p *parcel) {
 			return
 		}
 	}
+}
+
+// followsOverdrawn reports whether p's author could not afford the operation
+// before it. Each link of such a chain would walk all the others to find the same.
+func followsOverdrawn(p *parcel) bool {
+	return slices.ContainsFunc(p.open, func(w *want) bool {
+		prev := w.verified()
+		return w.pos == 0 && w.id == p.op.Prev && prev != nil && prev.overdrawn
+	})
 }
 
 // locate finds a full form's parents, as far as the first that is missing.

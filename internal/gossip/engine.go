@@ -144,6 +144,9 @@ func (g *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 	}
 	for len(frame) > 0 && l.drop == nil {
 		m, rest, err := message.Next(frame)
+		if len(frame)-len(rest) < limit.ChatterBytes && !l.chatter.take(now, limit.Chatter, 1) {
+			err = errors.New("a flood of short messages")
+		}
 		if err == nil {
 			err = g.handle(l, m)
 		}

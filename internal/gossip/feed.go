@@ -49,6 +49,7 @@ type feed struct {
 	ancestors *message.WantAncestors
 	served    bucket // of ancestors
 	shunned   pos    // the reader has found no standing in this
+	offered   pos    // what was last sent ahead to vouch for it
 	plea      plea
 }
 
@@ -253,7 +254,7 @@ func (g *Engine) serve() {
 			continue
 		}
 		share := limit.StepOpsPerLink
-		if !l.conduct.slowed(g.now) {
+		if !l.conduct.slowed(g.now) && l.conduct.reads.covers(g.now, g.rereads(l), limit.StepServed) {
 			share = max(share, limit.StepServed/max(waiting, 1))
 		}
 		if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && !l.congested() {
@@ -278,6 +279,7 @@ func (g *Engine) servePulls(l *link, share int) {
 		g.sendOp(l, next.From, next.full)
 		next.From, next.Count, share = next.From+1, next.Count-1, share-1
 		g.counters.served++
+		l.conduct.reads.take(g.now, g.rereads(l), 1)
 	}
 	if len(f.pulls) == 0 {
 		f.pulls = nil

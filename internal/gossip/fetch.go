@@ -274,12 +274,19 @@ func (g *Engine) credit(l *link) {
 	if s.head+window < s.limit+window/4 && s.head < s.told+limit.FirstWindow {
 		return
 	}
-	if s.unvouched.level(g.now, limit.Unvouched) < 0 || l.congested() {
+	if g.heldBack(l) || l.congested() {
 		g.wakeBy(g.now.Add(4 * Tick))
 		return
 	}
 	s.limit, s.told, s.widest = max(s.limit, s.head+window), s.head, max(s.widest, window)
 	l.send(&message.Credit{Head: s.head, Limit: s.limit})
+}
+
+// heldBack reports whether a feed has had its fill of entries that bring nothing.
+func (g *Engine) heldBack(l *link) bool {
+	s := &l.source
+	return s.unvouched.level(g.now, limit.Unvouched) < 0 || l.conduct.echoes.level(g.now, g.rereads(l)) < 0 ||
+		len(s.strangers) > s.strangersShare() && g.countStrangers(l) > s.strangersShare()
 }
 
 // spareWindow is what the other feeds leave of the entries that all may have

@@ -58,7 +58,8 @@ func (g *Engine) observeFork(a *author) {
 // a chain in the log.
 func (g *Engine) gatherEvidence(p *parcel) {
 	o := p.op
-	if !g.continued(o) {
+	// A key may well sign in another database, and a proof that mixed the two would get us dropped.
+	if o.DB != g.ledger.DB() || !g.continued(o) {
 		return
 	}
 	n, _ := g.log.AuthorOf(o.Author)
@@ -70,7 +71,7 @@ func (g *Engine) gatherEvidence(p *parcel) {
 		if g.log.Entry(tip).Seq < o.Seq {
 			continue
 		}
-		if rival, err := g.log.Op(g.log.Ancestor(tip, o.Seq)); err == nil && rival.Prev == o.Prev {
+		if rival, err := g.log.Op(g.log.Ancestor(tip, o.Seq)); err == nil && rival.Prev == o.Prev && rival.DB == o.DB {
 			g.addEvidence(g.authors.of(n), []*op.Op{rival, o}, nil)
 			return
 		}

@@ -29,6 +29,7 @@ type link struct {
 	holds  holdings // what the peer is known to have saved
 
 	earnings int // see Earnings
+	chatter  bucket
 
 	frames [][]byte
 	unsent int   // bytes from earlier steps that have yet to leave
@@ -129,12 +130,23 @@ func (g *Engine) charge(l *link, points float64, r reason, why error) {
 // A reputation is what a peer's key is remembered for, across its links.
 type reputation struct {
 	waste bucket
+	// Work that an honest peer causes about once for each operation or author.
+	echoes, reads, tips bucket
 	reliance
 	laggingUntil time.Time // set when it is slow to answer a pull
 	// doubtedUntil is set by what an honest peer may do too, such as sending an
 	// operation whose short names mean something else here. A doubted peer is
 	// asked last, and its operations are verified apart from the others'.
 	doubtedUntil time.Time
+}
+
+// rereads is the rate at which a peer may go through our log, by announcing or
+// by pulling it: twice at full speed, and after that at about the peak rate.
+func (g *Engine) rereads(l *link) limit.Rate {
+	if !l.feed.access.Member && l.source.fetched == 0 {
+		return limit.Lookups
+	}
+	return limit.Rate{Burst: limit.Rereads.Burst + 2*float64(g.seen), PerSecond: limit.Rereads.PerSecond}
 }
 
 const doubtFor = 10 * time.Second

@@ -156,6 +156,9 @@ func (p *parcel) settled() bool {
 	return p.claim.want.pos != 0
 }
 
+// rescued reports whether p came in answer to a rescue that has not ended.
+func (p *parcel) rescued() bool { return p.claim == nil && p.expires.IsZero() }
+
 func fullSize(o *op.Op) int { return parcelBytes + 2*o.Size() }
 
 func (g *Engine) addFull(l *link, c *claim, o *op.Op) *parcel {
@@ -220,7 +223,7 @@ func (g *Engine) makeRoom(l *link, size int, essential bool) bool {
 	if !g.fits(l, size) && s.evicted != g.step {
 		s.evicted = g.step
 		for _, p := range s.parcels {
-			if p.refused {
+			if p.refused && (s.rescue == nil || !p.rescued()) {
 				g.pool.discard(p)
 				g.counters.evicted++
 			}

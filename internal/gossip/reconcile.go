@@ -217,6 +217,10 @@ func (g *Engine) learnTip(l *link, salt *sketch.Salt, a oplog.Author, it sketch.
 		}
 		p, id := tip, *g.authors.tipID(a, tip)
 		if it.Seq < g.log.Top(a) {
+			if !l.conduct.tips.take(g.now, limit.OldTips, 1) {
+				g.close(l, errTooManySyncs)
+				return
+			}
 			p = g.log.Ancestor(tip, it.Seq)
 			id = g.log.ID(p)
 		}

@@ -3,6 +3,7 @@ package gossip
 import (
 	"container/heap"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,13 +27,16 @@ type rescue struct {
 	asked   bool      // and not answered
 	staged  []*parcel // the tops of the segment being admitted
 	since   time.Time // the last progress
+	// held is the tops that could not be afforded by themselves. They wait in the
+	// pool, with all that they need, for the segments above.
+	held map[op.ID]*parcel
 }
 
 const rescuePatience = 10 * time.Second
 
 func (g *Engine) startRescue(l *link, voucher *parcel) {
 	if l.source.rescue == nil {
-		l.source.rescue = &rescue{voucher: voucher, sponsor: sponsor{key: voucher.op.Author}, most: 4}
+		l.source.rescue = &rescue{voucher: voucher, sponsor: sponsor{key: voucher.op.Author}, most: 4, held: map[op.ID]*parcel{}}
 	}
 }
 
@@ -62,9 +66,7 @@ func (g *Engine) rescueStep(l *link) {
 		return
 	}
 	g.wakeSoon()
-	if r.staged = slices.DeleteFunc(r.staged, func(p *parcel) bool { return p.gone }); len(r.staged) == 0 {
-		r.staged = nil
-	}
+	g.reviewStaged(l)
 	switch waiting := r.asked || r.staged != nil; {
 	case waiting && g.now.Sub(r.since) > limit.Unanswered:
 		g.close(l, errors.New("the peer does not send an operation's ancestors"))
@@ -76,15 +78,36 @@ func (g *Engine) rescueStep(l *link) {
 	}
 }
 
-// endRescue drops what the rescue brought and nobody admitted.
+// reviewStaged finishes with the tops that were admitted, or that can be held.
+func (g *Engine) reviewStaged(l *link) {
+	r := l.source.rescue
+	r.sponsor.crowded = l.source.bytes > limit.RescueHeldBytes && g.pool.bytes > limit.PoolBytesShared
+	r.staged = slices.DeleteFunc(r.staged, func(p *parcel) bool {
+		if !p.gone && (!p.refused || r.sponsor.crowded) {
+			return false
+		}
+		if r.since = g.now; !p.gone {
+			r.held[p.op.ID] = p
+		}
+		return true
+	})
+	if len(r.staged) == 0 {
+		r.staged = nil
+	}
+}
+
+func (r *rescue) holds(id op.ID) bool { return r.held[id] != nil && !r.held[id].gone }
+
+// endRescue leaves what the rescue brought and nobody admitted for a short
+// while, as an honest voucher for it may be close behind.
 func (g *Engine) endRescue(l *link) {
 	s := &l.source
 	if !s.rescue.voucher.gone && !s.rescue.voucher.refused {
 		g.refuse(s.rescue.voucher)
 	}
 	for _, p := range s.parcels {
-		if !p.gone && p.claim == nil && p.expires.IsZero() {
-			p.expires = g.now
+		if !p.gone && p.rescued() {
+			p.expires = g.now.Add(limit.OfferLife)
 		}
 	}
 	s.rescue = nil
@@ -92,14 +115,15 @@ func (g *Engine) endRescue(l *link) {
 
 func (g *Engine) askAncestors(l *link) {
 	r := l.source.rescue
+	maps.DeleteFunc(r.held, func(_ op.ID, p *parcel) bool { return p.gone })
 	var missing []op.ID
 	for len(missing) == 0 && len(r.levels) > 0 {
-		if missing = g.lacking(r.levels[len(r.levels)-1]); len(missing) == 0 {
+		if missing = g.lacking(r, r.levels[len(r.levels)-1]); len(missing) == 0 {
 			r.levels = r.levels[:len(r.levels)-1]
 		}
 	}
 	if len(r.levels) == 0 {
-		if missing = g.lacking(r.voucher.op.Parents); len(missing) == 0 {
+		if missing = g.lacking(r, r.voucher.op.Parents); len(missing) == 0 {
 			return // the voucher is admitted in the next step
 		}
 		r.levels = append(r.levels, nil)
@@ -109,10 +133,10 @@ func (g *Engine) askAncestors(l *link) {
 	g.counters.rescues++
 }
 
-// lacking returns as many of the ids that the log lacks as one request can name.
-func (g *Engine) lacking(ids []op.ID) (missing []op.ID) {
+// lacking returns as many of the ids that are neither saved nor held as one request can name.
+func (g *Engine) lacking(r *rescue, ids []op.ID) (missing []op.ID) {
 	for _, id := range ids {
-		if len(missing) < limit.AncestorIDs && g.log.Find(id) == 0 {
+		if len(missing) < limit.AncestorIDs && !r.holds(id) && g.log.Find(id) == 0 {
 			missing = append(missing, id)
 		}
 	}
@@ -126,7 +150,7 @@ func (g *Engine) onAncestors(l *link, m *message.Ancestors) error {
 	}
 	r.asked, r.since, r.most = false, g.now, min(8*r.most, limit.BundledOps)
 	tops := r.levels[len(r.levels)-1]
-	segment, below, err := g.descend(tops, m.Ops)
+	segment, below, err := g.descend(r, tops, m.Ops)
 	if err != nil {
 		return err
 	}
@@ -134,7 +158,7 @@ func (g *Engine) onAncestors(l *link, m *message.Ancestors) error {
 		r.sponsor.meet(o.Author)
 	}
 	if len(segment) == 0 {
-		if len(g.lacking(tops)) > 0 {
+		if len(g.lacking(r, tops)) > 0 {
 			g.endRescue(l)
 		}
 		return nil
@@ -155,7 +179,7 @@ func (g *Engine) onAncestors(l *link, m *message.Ancestors) error {
 
 // descend keeps the operations that hash links lead to from tops, and returns
 // what those in turn need and the log lacks.
-func (g *Engine) descend(tops []op.ID, encoded [][]byte) (segment []*op.Op, below []op.ID, err error) {
+func (g *Engine) descend(r *rescue, tops []op.ID, encoded [][]byte) (segment []*op.Op, below []op.ID, err error) {
 	needed, order := map[op.ID]bool{}, slices.Clone(tops)
 	for _, id := range tops {
 		needed[id] = true
@@ -168,7 +192,7 @@ func (g *Engine) descend(tops []op.ID, encoded [][]byte) (segment []*op.Op, belo
 		if !needed[o.ID] {
 			continue
 		}
-		if needed[o.ID] = false; g.holds(o) {
+		if needed[o.ID] = false; r.holds(o.ID) || g.holds(o) {
 			continue
 		}
 		segment = append(segment, o)
@@ -185,7 +209,7 @@ func (g *Engine) descend(tops []op.ID, encoded [][]byte) (segment []*op.Op, belo
 			isParent[id] = true
 		}
 	}
-	return segment, g.lacking(slices.DeleteFunc(order, func(id op.ID) bool { return !needed[id] || !isParent[id] })), nil
+	return segment, g.lacking(r, slices.DeleteFunc(order, func(id op.ID) bool { return !needed[id] || !isParent[id] })), nil
 }
 
 // thinned makes room for another level by forgetting every other one in the
@@ -220,6 +244,9 @@ func (g *Engine) serveAncestors(l *link) {
 		}
 	}
 	for _, id := range m.IDs {
+		if g.readable(l) == 0 {
+			break
+		}
 		if p := g.log.Find(id); p != 0 && p <= g.readable(l) {
 			visit(p)
 		}

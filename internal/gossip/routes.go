@@ -167,7 +167,11 @@ func (g *Engine) reroute() {
 func (g *Engine) chooseUpstream(a *author) {
 	r := a.route
 	best, least := offer{distance: unreachable}, float64(unreachable)
-	for _, o := range r.offers {
+	offers := r.offers
+	if !g.known(a) {
+		offers = nil // passing on a made-up key would get us dropped
+	}
+	for _, o := range offers {
 		// A lot drawn for each pair spreads the load over equally near peers, and
 		// picks which authors leave a peer that is less relied on.
 		lot := float64(o.link.source.salt.Hash((*[32]byte)(&a.key))>>11) / (1 << 53)
@@ -275,7 +279,7 @@ func (g *Engine) advertise(l *link) {
 	f := &l.feed
 	for len(f.routes) > 0 && f.access.Member {
 		n := min(len(f.routes), limit.HaveEntries/4)
-		if l.queued > limit.PushQueueBytes || !f.routeChanges.take(g.now, limit.RoutesSent, float64(n)) {
+		if l.queued > limit.PushQueueBytes || !f.routeChanges.take(g.now, limit.RoutesSent, f.routesCost(n)) {
 			g.wakeBy(g.now.Add(lazyEvery))
 			return
 		}
@@ -291,6 +295,17 @@ func (g *Engine) advertise(l *link) {
 		l.send(&m)
 		f.announced = g.now
 	}
+}
+
+// routesCost is higher for introducing a key that has not written. Its grant may
+// be so new that the peer takes it for a stranger, and it allows only so many.
+func (f *feed) routesCost(n int) (cost float64) {
+	for _, a := range f.routes[:n] {
+		if cost++; !a.logged && f.numbers[a].number == 0 {
+			cost += 2
+		}
+	}
+	return cost
 }
 
 // wanted reports whether the peer should get an operation without asking.

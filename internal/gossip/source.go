@@ -159,20 +159,30 @@ func (g *Engine) author(l *link, name message.Author) (*numbered, error) {
 	if !a.logged {
 		s.strangers = append(s.strangers, a)
 	}
-	if most := int(s.widest) + limit.Strangers; len(s.strangers) > most+most/4 {
-		s.strangers = slices.DeleteFunc(s.strangers, func(a *author) bool { return a.logged || g.ledger.Access(a.key).Member })
-		if len(s.strangers) > most {
-			g.close(l, errors.New("mentions too many keys that are unknown here"))
-		}
+	// An honest feed gets no credit beyond one share, and has another in flight.
+	if most := 2 * s.strangersShare(); len(s.strangers) > most+most/4 && l.drop == nil && g.countStrangers(l) > most {
+		g.close(l, errors.New("mentions too many keys that are unknown here"))
 	}
 	return &s.numbered[len(s.numbered)-1], nil
 }
+
+func (s *source) strangersShare() int { return int(s.widest) + limit.Strangers }
+
+// countStrangers counts the keys that a feed has mentioned and are still unknown.
+func (g *Engine) countStrangers(l *link) int {
+	s := &l.source
+	s.strangers = slices.DeleteFunc(s.strangers, g.known)
+	return len(s.strangers)
+}
+
+func (g *Engine) known(a *author) bool { return a.logged || g.ledger.Access(a.key).Member }
 
 func (g *Engine) onHave(l *link, m *message.Have) error {
 	s := &l.source
 	if s.entries.end+uint64(len(m.Entries)) > s.limit {
 		return errors.New("entries beyond the credit given")
 	}
+	held := 0
 	for _, e := range m.Entries {
 		n, err := g.author(l, e.Author)
 		if err != nil {
@@ -185,6 +195,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 			s.entries.push(entry{})
 		} else if p := g.lookUp(n.author, n.seq, e.ID); p != 0 {
 			s.entries.push(entry{pos: p})
+			held++
 		} else {
 			c := &claim{author: n.author, seq: n.seq, live: s.levelled, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)}
 			if n.author.upstream() == l {
@@ -198,6 +209,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		s.entries.forget(s.head)
 		return nil
 	}
+	l.conduct.echoes.spend(g.now, g.rereads(l), float64(held))
 	s.batches = append(s.batches, batch{s.entries.end, m.Sum})
 	return nil
 }
@@ -245,6 +257,10 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	c, err := g.answered(l, m.Entry)
 	if c == nil || c.full {
 		return err
+	}
+	if s.lookups.level(g.now, limit.Lookups) < 0 { // see spoil
+		c.full = true
+		return nil
 	}
 	size := parcelBytes + len(m.Rest) + nearBytes*len(m.Near) + wantBytes*(len(m.Far)+len(m.Exact))
 	if !g.makeRoom(l, size, m.Entry == s.head) {

@@ -19,6 +19,9 @@ type standing struct {
 	vouched  buckets[[2]op.Key] // by voucher and forker
 	branches buckets[op.Key]
 	trickle  buckets[op.Key]
+	bare     buckets[op.Key]
+
+	walked int // in this step, the operations in groups that were not afforded
 
 	reconsider   bool // in this step, judge again what was refused
 	reconsidered time.Time
@@ -67,6 +70,14 @@ func (g *Engine) afford(p *parcel, group []*parcel) bool {
 		over := min(b.count, g.branchesOf(b.key)+b.count-limit.Branches)
 		switch {
 		case over <= 0:
+		case b.key != by.key && b.key == p.op.Author:
+			// A rescue has come to the forker's own operations, and what covers them
+			// may never follow. Our next write would then carry them in as a colluder's
+			// does, and be held up everywhere. So they wait in memory while they can.
+			if !by.crowded {
+				return false
+			}
+			charges = append(charges, charge{g.standing.bare.of(g.now, b.key), limit.BareBranches, float64(over)})
 		case b.key != by.key:
 			if !by.relayed {
 				charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{by.key, b.key}), limit.VouchedBranches, float64(over)})
@@ -101,6 +112,7 @@ type sponsor struct {
 	// relayed is set by a second other author. The sponsor may then be an honest
 	// replica that took a colluder's word, and must not be held up for it.
 	relayed bool
+	crowded bool // its rescue has no room to hold what cannot be afforded
 }
 
 func (s *sponsor) meet(author op.Key) {
@@ -121,13 +133,13 @@ func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []ch
 		if level > 0 && g.ledger.GrantScope(grant) == "*" {
 			break
 		}
-		cost := 1.0
+		cost := weight(p.op)
 		for _, member := range group[:len(group)-1] {
 			if len(member.op.Uses) == 0 {
 				continue
 			}
 			if chain := g.ledger.Chain(member.op.Uses[0]); level < len(chain) && chain[level] == grant {
-				cost++
+				cost += weight(member.op)
 			}
 		}
 		charges = append(charges, charge{g.standing.grants.of(g.now, grantLevel{grant, level}), rate, cost})
@@ -135,6 +147,9 @@ func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []ch
 	}
 	return charges
 }
+
+// weight is how many operations o counts as, so that large ones cannot fill a disk.
+func weight(o *op.Op) float64 { return max(1, float64(len(o.Rest()))/limit.GrantOpBytes) }
 
 // branchesOf is how many branches a key is known to have, and at least 1.
 func (g *Engine) branchesOf(k op.Key) int {

@@ -212,6 +212,9 @@ func (g *Engine) spoil(p *parcel, suspect bool) {
 	if suspect {
 		p.claim.spoiled = hashRest(p.rest)
 		p.from.source.streak = 0
+		// Two bytes can name a parent that takes several reads to find. While the
+		// link owes for those, it is asked for full forms.
+		p.from.source.lookups.spend(g.now, limit.Lookups, float64(len(p.known)))
 		g.doubt(p.from)
 	}
 	g.fail(p)

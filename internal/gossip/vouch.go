@@ -105,11 +105,14 @@ func (g *Engine) offerVoucher(l *link) {
 	q, last := f.cursor+1, min(g.readable(l), f.cursor+16*limit.StepScanned)
 	for ; q <= last; q++ {
 		e := g.log.Entry(q)
-		if e.Author != shunned.Author && e.Depth > shunned.Depth && !cancelled.Has(q) && !l.holds.has(g.log, e.Author, q) {
+		if e.Author != shunned.Author && e.Depth > shunned.Depth && !cancelled.Has(q) && !g.log.Forked(e.Author) && !l.holds.has(g.log, e.Author, q) {
 			break
 		}
 	}
-	if q <= last && q > f.cursor+limit.StepOpsPerLink {
+	if q == f.offered || q > last { // the guess was no help, and our own is sure to be
+		q, last = g.vouching.covered, g.readable(l)
+	}
+	if f.offered = q; q <= last && q > f.cursor && (q > f.cursor+limit.StepOpsPerLink || f.told.end >= f.limit) {
 		for _, b := range g.encodeAll([]pos{q}, 0) {
 			l.send(&message.Offer{Op: b})
 		}

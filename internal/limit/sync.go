@@ -12,6 +12,7 @@ type Rate struct{ Burst, PerSecond float64 }
 const (
 	StepOps        = 2048      // operations verified
 	StepOpsPerLink = 64        // every link's least share of those, and a doubted link's whole share
+	StepWalked     = 64 << 10  // operations walked for vouchers that cannot afford them, before short cuts are taken
 	StepServed     = 4096      // pulled operations read from the log
 	StepScanned    = 64 << 10  // log entries examined for one link's backlog
 	QueueBytes     = 512 << 10 // unsent bytes above which a link gets nothing more that can wait
@@ -28,14 +29,16 @@ const (
 
 // Fetching.
 const (
-	BulkBacklog  = 8192   // a feed with more than this to go is a bulk source
-	BulkSources  = 4      // bulk sources read at once
-	PullsLeast   = 1024   // operations asked of one link and not yet admitted
-	PullsMost    = 16_384 // the same, for a link that has delivered as many in the last second
-	Strangers    = 1024   // keys unknown here that a feed may mention, beyond its window
-	Rescues      = 2      // links on which ancestors are being fetched backwards
-	RescueBytes  = 512 << 10
-	RescueLevels = 32 // places remembered on the way down
+	BulkBacklog = 8192   // a feed with more than this to go is a bulk source
+	BulkSources = 4      // bulk sources read at once
+	PullsLeast  = 1024   // operations asked of one link and not yet admitted
+	PullsMost   = 16_384 // the same, for a link that has delivered as many in the last second
+	Strangers   = 1024   // keys unknown here that a feed may mention, beyond its window
+	Rescues     = 2      // links on which ancestors are being fetched backwards
+	RescueBytes = 512 << 10
+	// RescueHeldBytes is what a rescue may always hold for a voucher yet to come.
+	RescueHeldBytes = 3 << 19
+	RescueLevels    = 32 // places remembered on the way down
 	// Unanswered is how long a peer may leave every request unanswered.
 	Unanswered = 45 * time.Second
 )
@@ -49,6 +52,12 @@ const (
 	Reputations  = 1024     // peers whose conduct is remembered after they disconnect
 )
 
+// Sizes at which something is counted differently.
+const (
+	GrantOpBytes = 512 // an operation counts against GrantOps once for each so many bytes
+	ChatterBytes = 32  // a shorter message counts against Chatter
+)
+
 // Rates.
 var (
 	// GrantOps is operations under one grant that nobody else has built on.
@@ -56,6 +65,9 @@ var (
 	GrantOps = Rate{250_000, 2500}
 	// VouchedBranches is new branches of one key that one other key brings in.
 	VouchedBranches = Rate{32, 2}
+	// BareBranches is new branches of one key that a rescue with no room left admits
+	// ahead of what covers them. It is below VouchedBranches, which we then pay.
+	BareBranches = Rate{16, 1}
 	// TrickleBranches and TrickleOps are what a key with too many branches may
 	// still add over its own link.
 	TrickleBranches = Rate{1, 1.0 / 60}
@@ -77,6 +89,13 @@ var (
 	// Waste is what a peer may cost for nothing before it is dropped, in points:
 	// a forged or invalid operation is 40. It is slowed from 20 on.
 	Waste = Rate{100, 2}
+	// Chatter is short messages on one link, each of which costs more than its bytes.
+	Chatter = Rate{32_768, 8192}
+	// Rereads is operations that one member announces and we have, and likewise
+	// those that it pulls at full speed. The burst grows by twice the log's length.
+	Rereads = Rate{65_536, 4096}
+	// OldTips is one member's tips that are behind ours, each of which is looked up.
+	OldTips = Rate{131_072, 2048}
 	// Lookups is ids that one link may have searched for in the log, unasked.
 	Lookups = Rate{4096, 512}
 )
