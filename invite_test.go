@@ -1,7 +1,11 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -20,8 +24,7 @@ func onLoopback(t *testing.T, dir string, o tidewatch.Options) *tidewatch.DB {
 	return db
 }
 
-func newInviter(t *testing.T) (*tidewatch.DB, tidewatch.Ticket) {
-	dir := t.TempDir()
+func newInviter(t *testing.T, dir string) (*tidewatch.DB, tidewatch.Ticket) {
 	if _, err := tidewatch.Init(dir, examples.Flood); err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +37,7 @@ func newInviter(t *testing.T) (*tidewatch.DB, tidewatch.Ticket) {
 }
 
 func TestDevicesRaceForATicket(t *testing.T) {
-	inviter, ticket := newInviter(t)
+	inviter, ticket := newInviter(t, t.TempDir())
 	winners := make(chan tidewatch.Key, 6)
 	var racers sync.WaitGroup
 	for range cap(winners) {
@@ -55,7 +58,7 @@ func TestDevicesRaceForATicket(t *testing.T) {
 }
 
 func TestJoinCutBeforeAnythingArrives(t *testing.T) {
-	_, ticket := newInviter(t)
+	_, ticket := newInviter(t, t.TempDir())
 	dir := t.TempDir()
 	db := onLoopback(t, dir, tidewatch.Options{DB: ticket.DB, Offline: true})
 	enrolment, err := db.Join(t.Context(), ticket)
@@ -72,7 +75,7 @@ func TestJoinCutBeforeAnythingArrives(t *testing.T) {
 }
 
 func TestTicketNeedsItsSecretAndItsInviter(t *testing.T) {
-	_, ticket := newInviter(t)
+	_, ticket := newInviter(t, t.TempDir())
 	db := onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB})
 	guessed, misled := ticket, ticket
 	guessed.Secret[0]++
@@ -86,5 +89,27 @@ func TestTicketNeedsItsSecretAndItsInviter(t *testing.T) {
 	}
 	if _, err := db.Join(t.Context(), ticket); err != nil {
 		t.Errorf("after those: %v", err)
+	}
+}
+
+// The inviter stops after saving the grant, and before noting that in its book.
+func TestJoinRetriedAfterTheInviterForgot(t *testing.T) {
+	dir := t.TempDir()
+	inviter, ticket := newInviter(t, dir)
+	db := onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB, Offline: true})
+	first, err := db.Join(t.Context(), ticket)
+	if err := errors.Join(err, inviter.Close()); err != nil {
+		t.Fatal(err)
+	}
+	file := filepath.Join(dir, "invites.json")
+	book, _ := os.ReadFile(file)
+	before, after, found := bytes.Cut(book, fmt.Appendf(nil, `,"op":"%s"`, first.Op))
+	if err := os.WriteFile(file, append(before, after...), 0o600); err != nil || !found {
+		t.Fatalf("editing %s: %v", book, err)
+	}
+	status, _ := onLoopback(t, dir, tidewatch.Options{}).Status()
+	ticket.Addrs = status.Addrs
+	if again, err := db.Join(t.Context(), ticket); err != nil || again != first {
+		t.Errorf("got %v, %v; the first time, %v", again, err, first)
 	}
 }

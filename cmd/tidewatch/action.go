@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,10 +88,11 @@ func direct(g *globals, define func() action) *cobra.Command {
 			}
 			return g.show(effect, func() { printEffect(ctx, g.out, c, effect.Effect) })
 		}
-		if err := g.confirm(ctx, c, r, a.caution, yes); err != nil {
-			return err
+		var result written
+		needed, err := g.confirm(ctx, c, r, a.caution, yes)
+		if err == nil && needed {
+			result, err = r.send(ctx, c)
 		}
-		result, err := r.send(ctx, c)
 		switch {
 		case err != nil:
 			return err
@@ -101,18 +104,18 @@ func direct(g *globals, define func() action) *cobra.Command {
 	return a.cmd
 }
 
-// confirm shows what r would do, and fails unless it should go ahead.
-func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) error {
+// confirm shows what r would do, and says whether to go ahead.
+func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) (bool, error) {
 	asking := !yes && !g.json && terminal.CanAsk()
 	if level == goAhead || g.json && (yes || level == askIfAble) {
-		return nil
+		return true, nil
 	}
 	if asking {
 		r.pinCut(time.Now())
 	}
 	effect, err := r.dryRun(ctx, c)
 	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
-		return err
+		return false, err
 	}
 	shown := g.out
 	if asking || g.json {
@@ -120,12 +123,19 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	}
 	printEffect(ctx, shown, c, effect.Effect)
 	switch {
-	case asking && !terminal.Ask(ctx, "Go ahead?"):
-		return errors.New("nothing was changed")
 	case !asking && !yes && level == askOrRefuse:
-		return errors.New("nothing was changed; add --yes to go ahead")
+		return false, errors.New("nothing was changed; add --yes to go ahead")
+	case !asking:
+		return true, nil
+	case !terminal.Ask(ctx, "Go ahead?"):
+		return false, errors.New("nothing was changed")
+	case level == askOrRefuse:
+		// Against a schema that has changed meanwhile, the same file could drop a policy.
+		if now, err := r.dryRun(ctx, c); err != nil || !slices.Equal(now.Steps, effect.Steps) {
+			return false, cmp.Or(err, errors.New("another device has just changed the schema, so nothing was changed; run this again"))
+		}
 	}
-	return nil
+	return true, nil
 }
 
 // pinCut makes a revocation that names no cut keep what is here now, and not what

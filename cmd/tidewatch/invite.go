@@ -76,7 +76,7 @@ func (g *globals) printInvite(invite api.Invite, served bool) {
 		printCode(os.Stdout, code)
 	}
 	g.printf("%s\n", invite.Ticket)
-	fmt.Fprintf(g.notes, "\nOn the new device, run: tidewatch join TICKET\nIt works once, until %s, and leads to %s.\n",
+	fmt.Fprintf(g.notes, "On the new device, run: tidewatch join TICKET\nIt works once, until %s, and leads to %s.\n",
 		invite.Expires.Local().Format(time.DateTime), strings.Join(invite.Addrs, " or "))
 	if !served {
 		fmt.Fprintln(g.notes, "Before that, start tidewatch serve here, without --listen.")
@@ -141,6 +141,9 @@ func (g *globals) join(ctx context.Context, t tidewatch.Ticket, addrs []string) 
 	if err != nil {
 		return fmt.Errorf("this device is enrolled, and has yet to get everything; run join again, or serve: %w", err)
 	}
+	if err := stillLive(ctx, c, e.Op); err != nil {
+		return err
+	}
 	return g.show(e, func() {
 		g.printf("Joined the database %s as %s in %s, with the key %s. It holds %s.\n",
 			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), e.Key.Short(), terminal.Count(s.Position, "operation"))
@@ -159,6 +162,17 @@ func (g *globals) enrol(ctx context.Context, c *client.Client, body client.Objec
 			return e, err
 		}
 	}
+}
+
+// stillLive keeps a repeated join from reporting a grant that has since been revoked.
+func stillLive(ctx context.Context, c *client.Client, grant tidewatch.ID) error {
+	const sql = "SELECT status FROM tidewatch_grants WHERE op = ? AND status <> 'live'"
+	ended, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql, Params: []any{grant}}, Stale: true})
+	if err == nil && len(ended.Rows) > 0 {
+		return &tidewatch.Error{Code: tidewatch.ErrTicketUsed,
+			Message: "used ticket: this device has joined with it, and its grant has since been " + ended.Rows[0][0].Text()}
+	}
+	return err
 }
 
 // awaitGrant shows the sync's progress until the grant is visible. That descends
