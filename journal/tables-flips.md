@@ -44,8 +44,8 @@ other work kept busy, so differences under 20% mean nothing. Milliseconds:
 | and the log read ahead (20c96e3) | 524, 475 | |
 | as it is now (d2d4b7e) | | 810, 818 |
 
-The aim was 300 ms, and it is missed. On the lab's history of 1M, five runs took 430 to 630 ms to cancel. A traced
-one had about 25,000 distinct rows, and spent a third of its time reading the log and nearly all the rest on those rows.
+The aim was 300 ms, and it is missed. On the lab's history of 1M, five runs took 430 to 630 ms to cancel; on its 12M,
+one run took 623 ms, and 589 to revive. A traced run at 1M had about 25,000 distinct rows, and spent a third of its time reading the log and nearly all the rest on those rows.
 Writing them to SQLite is serial, and is the floor.
 
 ## What still follows the history

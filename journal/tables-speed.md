@@ -51,6 +51,7 @@ only when someone asks, could save about a microsecond an operation. Not built.
 | --- | --- | --- | --- | --- |
 | 100,000 | 6 to 7 | 17 | 500 | 66 |
 | 1M | 12.7 | 25 | 2,340 | 110 |
+| 12M, the lab's history, batches of 8,000 | 20.9 | 35 | 4,770 | 75 |
 | 12M | 28.7 (36.2 at 43afea9) | 26 | 5,530 | 80 |
 
 "Written" is with a checkpoint every 20,000 operations. The file includes the free slots that copy-on-write leaves,

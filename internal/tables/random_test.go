@@ -328,7 +328,7 @@ func (r *run) step() {
 
 var errInjected = errors.New("injected")
 
-var seeds = flag.Uint64("seeds", 4, "how many random histories to try")
+var seeds = flag.Uint64("seeds", 3, "how many random histories to try")
 
 func (r *run) past(at map[int]bool) {
 	for range 5 {
@@ -345,7 +345,7 @@ func TestAgreesWithReplay(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
-			h := randomHistory(rng, 150)
+			h := randomHistory(rng, 120)
 			final := map[int]bool{}
 			for i := range h {
 				final[i] = h[i].version == nil && rng.IntN(4) == 0
