@@ -38,7 +38,7 @@ type Delays struct {
 func Latency(seed uint64, load Load) (Delays, error) {
 	w := newWorld(seed, load.Links)
 	writers, honest := w.build(load)
-	const warmup = 3 * time.Second
+	const warmup = 5 * time.Second
 	w.run(8 * time.Second)
 
 	written := map[op.ID]time.Time{}
