@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -105,11 +106,11 @@ func setRow(ctx context.Context, c *client.Client, query url.Values, words []str
 	if err != nil {
 		return err
 	}
-	t := catalog.Table(query.Get("table"))
+	types := keyTypes(catalog, query.Get("table"))
 	key := make([]tidewatch.Value, len(words))
 	for i, word := range words {
-		if key[i] = op.Text(word); t != nil && i < len(t.Key) { // otherwise the replica says what is wrong
-			key[i] = parseValue(word, t.Columns[t.Key[i]].Type)
+		if key[i] = op.Text(word); i < len(types) { // otherwise the replica says what is wrong
+			key[i] = parseValue(word, types[i])
 		}
 	}
 	text, err := json.Marshal(key)
@@ -117,15 +118,28 @@ func setRow(ctx context.Context, c *client.Client, query url.Values, words []str
 	return err
 }
 
+func keyTypes(catalog tidewatch.Catalog, table string) (types []string) {
+	for _, t := range catalog.Tables {
+		if !strings.EqualFold(t.Name, table) {
+			continue
+		}
+		for _, name := range t.Key {
+			i := slices.IndexFunc(t.Columns, func(c replica.Column) bool { return c.Name == name })
+			types = append(types, t.Columns[i].Type)
+		}
+	}
+	return types
+}
+
 // parseValue leaves as text a word that is not of the type.
-func parseValue(word string, as op.Type) tidewatch.Value {
-	if i, err := strconv.ParseInt(word, 10, 64); err == nil && as == op.TypeInt {
+func parseValue(word, as string) tidewatch.Value {
+	if i, err := strconv.ParseInt(word, 10, 64); err == nil && as == "INTEGER" {
 		return op.Int(i)
 	}
-	if f, err := strconv.ParseFloat(word, 64); err == nil && as == op.TypeReal {
+	if f, err := strconv.ParseFloat(word, 64); err == nil && as == "REAL" {
 		return op.Real(f)
 	}
-	if b, err := hex.DecodeString(word); err == nil && as == op.TypeBlob {
+	if b, err := hex.DecodeString(word); err == nil && as == "BLOB" {
 		return op.Blob(b)
 	}
 	return op.Text(word)
@@ -209,7 +223,11 @@ func (g *globals) printExplanation(e tidewatch.Explanation) {
 	t.Add("parents", shorts(e.Parents))
 	t.Add("acked by", shorts(e.AckedBy))
 	t.Print(g.out, "")
-	printContent(g.out, e.Content)
+	if e.Kind == op.KindMerge.String() {
+		g.printf("It is a merge: it joins its parents, and changes nothing.\n")
+	} else {
+		printContent(g.out, e.Content)
+	}
 	for _, chain := range e.Chains {
 		g.printf("under the grants:\n")
 		grants := terminal.NewTable()

@@ -70,7 +70,7 @@ func (f *serveFlags) parse(g *globals) (err error) {
 	}
 	if f.db != "" {
 		if f.options.DB, err = tidewatch.ParseID(f.db); err != nil {
-			return fmt.Errorf("--db: %w", err)
+			return fmt.Errorf("--db: %w; give the whole id, as status shows it on a member", err)
 		}
 	}
 	if f.db == "" {

@@ -69,6 +69,8 @@ func syncedShare(s tidewatch.Status) float64 {
 
 func stateOf(s tidewatch.Status, served bool) string {
 	switch {
+	case s.Position == 0 && !served:
+		return "empty: get a database with init, join, import or serve --db"
 	case !s.Ready:
 		return s.Reason
 	case !served:

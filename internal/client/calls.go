@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/schema"
 )
 
 // A Statement is SQL and its parameters.
@@ -45,15 +42,7 @@ func (c *Client) Schema(ctx context.Context) (string, error) {
 	return answer.Schema, err
 }
 
-// Catalog is Schema, compiled for its names and types.
-func (c *Client) Catalog(ctx context.Context) (*schema.Catalog, error) {
-	text, err := c.Schema(ctx)
-	if err != nil {
-		return nil, err
-	}
-	version, err := schema.Compile(nil, op.ID{}, 1, text)
-	if err != nil {
-		return nil, fmt.Errorf("reading the replica's schema: %w", err)
-	}
-	return schema.Merge([]*schema.Version{version}), nil
+// Catalog outlines the schema's tables and roles.
+func (c *Client) Catalog(ctx context.Context) (tidewatch.Catalog, error) {
+	return Get[tidewatch.Catalog](ctx, c, "/v1/catalog")
 }

@@ -184,13 +184,26 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 		return errQuit
 	case ".mode":
 		return s.Format.Set(strings.Join(words[1:], " "))
-	case ".schema", ".tables":
-		return s.describe(ctx, words[0] == ".schema")
+	case ".schema":
+		return s.printSchema(ctx)
+	case ".tables":
+		return s.printTables(ctx)
 	}
 	return fmt.Errorf("there is no command %s; try .help", words[0])
 }
 
-func (s *Shell) describe(ctx context.Context, whole bool) error {
+func (s *Shell) printSchema(ctx context.Context) error {
+	if err := s.attach(ctx); err != nil {
+		return err
+	}
+	text, err := s.replica.Schema(ctx)
+	if err == nil {
+		_, err = io.WriteString(s.Out, text)
+	}
+	return err
+}
+
+func (s *Shell) printTables(ctx context.Context) error {
 	if err := s.attach(ctx); err != nil {
 		return err
 	}
@@ -198,14 +211,9 @@ func (s *Shell) describe(ctx context.Context, whole bool) error {
 	if err != nil {
 		return err
 	}
-	text := catalog.SQL()
-	if !whole {
-		text = ""
-		for _, t := range catalog.Tables {
-			text += t.Name + "\n"
-		}
-		text += "tidewatch_forks\ntidewatch_grants\ntidewatch_revocations\n"
+	for _, t := range catalog.Tables {
+		fmt.Fprintln(s.Out, t.Name)
 	}
-	_, err = io.WriteString(s.Out, text)
+	_, err = io.WriteString(s.Out, "tidewatch_forks\ntidewatch_grants\ntidewatch_revocations\n")
 	return err
 }
