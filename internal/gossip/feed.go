@@ -28,6 +28,8 @@ type feed struct {
 	started    bool                  // reconciled, and so announcing
 	assumed    map[oplog.Author]bool // the reader's tip is beyond ours, so we skip the author's backlog
 	disputed   map[oplog.Author]bool // the reader has a tip that we lack, where we have one too
+	lags       map[oplog.Author]lag  // while listing: the chains on which the reader is behind
+	opening    int                   // entries of the backlog that are yet to be pushed unasked
 	cursor     pos                   // the log has been gone through up to here
 	backlogEnd pos                   // up to here, what the reader holds is skipped
 	levelled   bool                  // Level has been sent
@@ -72,6 +74,7 @@ type pull struct {
 func (f *feed) reset(h *holdings) {
 	f.started, f.levelled, f.pulls = false, false, nil
 	f.assumed, f.disputed = map[oplog.Author]bool{}, map[oplog.Author]bool{}
+	f.lags = map[oplog.Author]lag{}
 	f.told.forget(f.told.end)
 	f.head, f.limit = f.told.end, max(f.limit, f.told.end+limit.FirstWindow)
 	*h = holdings{}
@@ -134,7 +137,11 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	f := &l.feed
 	have := message.Have{Entries: make([]message.Entry, 0, min(last-f.cursor, limit.HaveEntries))}
 	var pushes []uint64
-	for f.cursor < last && f.told.end < f.limit && len(have.Entries) < limit.HaveEntries {
+	most, opening := limit.HaveEntries, f.opening > 0 && f.cursor < f.backlogEnd
+	if opening {
+		most = f.opening
+	}
+	for f.cursor < last && f.told.end < f.limit && len(have.Entries) < most {
 		f.cursor++
 		e := g.log.Entry(f.cursor)
 		live, held := f.cursor > f.backlogEnd, l.holds.has(g.log, e.Author, f.cursor)
@@ -142,7 +149,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 			continue
 		}
 		a := g.authors.of(e.Author)
-		if live && !held && g.wanted(l, a, e) {
+		if live && !held && g.wanted(l, a, e) || opening && !a.forked() {
 			pushes = append(pushes, f.told.end)
 		}
 		exact := a.forked() || len(f.disputed) > 0 && f.disputed[e.Author]
@@ -155,13 +162,18 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	}
 	l.send(&have)
 	f.announced = g.now
+	before := l.queued
 	// If the link is not keeping up, the reader does better to pull from another.
 	for _, n := range pushes {
-		if l.unsent > limit.PushQueueBytes || l.congested() {
+		if l.unsent > limit.PushQueueBytes && !opening || l.congested() || opening && l.queued > before+limit.OpeningBytes {
 			break
 		}
 		g.sendOp(l, n, false)
 		g.counters.pushed++
+	}
+	if opening {
+		f.opening -= len(have.Entries)
+		l.sealed = true // so that these do not wait for the long Haves that follow
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	firstSketch = 64 // symbols; decodes about 40 differing tips
 	// A symbol costs about one and a half listed tips, and a sketch may fail.
 	tipsPerSymbol = 2
+	// A list goes in parts, so that the feeder works on one while the next travels.
+	tipsPerPart = 4096
 )
 
 var errTooManySyncs = errors.New("reconciles too often")
@@ -80,7 +82,7 @@ func (g *Engine) sync(l *link) {
 	if s.mustList || g.log.Authors() <= size*tipsPerSymbol && len(g.forks.keys) == 0 {
 		items := slices.Collect(g.tipItems(&s.salt))
 		for first := true; first || len(items) > 0; first = false {
-			n := min(len(items), limit.ListedTips)
+			n := min(len(items), tipsPerPart)
 			l.send(&message.Tips{Salt: s.salt, First: first, Last: n == len(items), Items: items[:n]})
 			items = items[n:]
 		}
@@ -149,7 +151,7 @@ func (g *Engine) onTips(l *link, m *message.Tips) {
 		f.listing = true
 	case m.First:
 		return
-	case !f.listed.take(g.now, limit.ListedParts, 1):
+	case !f.listed.take(g.now, limit.ListedParts, float64(max(len(m.Items), tipsPerPart))/limit.ListedTips):
 		g.charge(l, wasteRequest, reasonRate, errTooManySyncs)
 		return
 	case !f.listing:
@@ -211,6 +213,10 @@ func (g *Engine) learnTip(l *link, salt *sketch.Salt, a oplog.Author, it sketch.
 		}
 		return
 	}
+	if len(tips) == 1 && it.Seq > 0 && it.Seq < g.log.Top(a) {
+		g.learnLag(l, salt, a, it)
+		return
+	}
 	for _, tip := range tips[max(0, len(tips)-2*limit.Branches):] {
 		if len(tips) > 1 && g.log.Entry(tip).Seq < it.Seq || it.Seq == 0 {
 			continue
@@ -232,11 +238,34 @@ func (g *Engine) learnTip(l *link, salt *sketch.Salt, a oplog.Author, it sketch.
 	l.feed.disputed[a] = true
 }
 
+// A lag is how far the reader is behind on one chain.
+type lag struct {
+	next  pos // the first operation that it lacks
+	count uint32
+}
+
+// learnLag is learnTip for an unforked chain on which the reader is behind. One
+// walk finds its tip and what comes next, which spares startFeed another.
+func (g *Engine) learnLag(l *link, salt *sketch.Salt, a oplog.Author, it sketch.Item) {
+	next := g.log.At(a, it.Seq+1)
+	p := g.log.Entry(next).Prev
+	if id := g.log.ID(p); salt.Hash((*[32]byte)(&id)) != it.ID {
+		l.feed.disputed[a] = true
+		return
+	}
+	l.holds.add(g.log, a, p)
+	l.feed.lags[a] = lag{next, g.log.Top(a) - it.Seq}
+}
+
 // startFeed finds the first operation that the reader lacks, and how many it does.
 func (g *Engine) startFeed(l *link, salt sketch.Salt) {
 	f := &l.feed
 	first, backlog := g.log.Saved()+1, uint64(0)
 	for a := range oplog.Author(g.log.Authors()) {
+		if lag, known := f.lags[a]; known && !g.log.Forked(a) {
+			first, backlog = min(first, lag.next), backlog+uint64(lag.count)
+			continue
+		}
 		lacked := uint64(0)
 		for _, tip := range g.log.Tips(a) {
 			if f.assumed[a] && !f.disputed[a] || l.holds.has(g.log, a, tip) {
@@ -253,7 +282,10 @@ func (g *Engine) startFeed(l *link, salt sketch.Salt) {
 		}
 		backlog += lacked
 	}
-	f.salt, f.started, f.listing = salt, true, false
+	f.salt, f.started, f.listing, f.lags = salt, true, false, nil
+	if f.opening = 0; f.access.Member {
+		f.opening = limit.OpeningOps
+	}
 	f.cursor, f.backlogEnd = max(first, 1)-1, g.log.Saved()
 	start := &message.Start{Backlog: min(backlog, uint64(g.log.Saved()))}
 	if !f.access.Member {

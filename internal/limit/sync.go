@@ -38,7 +38,9 @@ const (
 	RescueBytes = 512 << 10
 	// RescueHeldBytes is what a rescue may always hold for a voucher yet to come.
 	RescueHeldBytes = 3 << 19
-	RescueLevels    = 32 // places remembered on the way down
+	RescueLevels    = 32      // places remembered on the way down
+	OpeningOps      = 32      // of a backlog, pushed unasked to save a round trip
+	OpeningBytes    = 8 << 10 // and about the most that they may add up to
 	// Unanswered is how long a peer may leave every request unanswered.
 	Unanswered = 45 * time.Second
 )
@@ -79,7 +81,8 @@ var (
 	// SyncsSent and SyncsServed are reconciliations on one link.
 	SyncsSent   = Rate{5, 1}
 	SyncsServed = Rate{10, 2}
-	// ListedParts is Tips messages after the first of a list.
+	// ListedParts is Tips messages after the first of a list. One of at most a
+	// quarter of the largest size counts as a quarter.
 	ListedParts = Rate{32, 4}
 	// AncestorsServed is operations looked up for one link's rescues.
 	AncestorsServed = Rate{32_768, 16_384}
