@@ -123,7 +123,7 @@ func (g *Engine) onSync(l *link, m *message.Sync) {
 	size := len(m.Sketch)
 	d := m.Sketch.Subtract(g.tipItems(&m.Salt))
 	if !d.Complete {
-		if size = max(4*size, 2*d.Estimate+firstSketch); size > limit.SketchSymbols {
+		if size = max(2*size, 2*d.Estimate+firstSketch); size > limit.SketchSymbols {
 			size = 0
 		}
 		l.send(&message.Retry{Symbols: size})
