@@ -223,8 +223,7 @@ func (g *Engine) learnTip(l *link, salt *sketch.Salt, a oplog.Author, it sketch.
 		}
 		p, id := tip, *g.authors.tipID(a, tip)
 		if it.Seq < g.log.Top(a) {
-			if !l.conduct.tips.take(g.now, limit.OldTips, 1) {
-				g.close(l, errTooManySyncs)
+			if !g.mayLookBack(l) {
 				return
 			}
 			p = g.log.Ancestor(tip, it.Seq)
@@ -238,6 +237,15 @@ func (g *Engine) learnTip(l *link, salt *sketch.Salt, a oplog.Author, it sketch.
 	l.feed.disputed[a] = true
 }
 
+// mayLookBack charges for finding an old operation, and ends a link that cannot pay.
+func (g *Engine) mayLookBack(l *link) bool {
+	paid := l.conduct.tips.take(g.now, limit.OldTips, 1)
+	if !paid {
+		g.close(l, errTooManySyncs)
+	}
+	return paid
+}
+
 // A lag is how far the reader is behind on one chain.
 type lag struct {
 	next  pos // the first operation that it lacks
@@ -247,6 +255,9 @@ type lag struct {
 // learnLag is learnTip for an unforked chain on which the reader is behind. One
 // walk finds its tip and what comes next, which spares startFeed another.
 func (g *Engine) learnLag(l *link, salt *sketch.Salt, a oplog.Author, it sketch.Item) {
+	if !g.mayLookBack(l) {
+		return
+	}
 	next := g.log.At(a, it.Seq+1)
 	p := g.log.Entry(next).Prev
 	if id := g.log.ID(p); salt.Hash((*[32]byte)(&id)) != it.ID {

@@ -1,0 +1,98 @@
+package gossip
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+// behind starts count members, of which all but the first hold a backlog. Its
+// authors are too many for the first sketch.
+func (n *testNet) behind(count, backlog int) []*testNode {
+	authors := make([]*ledgertest.Author, 200)
+	for i := range authors {
+		authors[i] = n.enrol([]int{i})
+		n.base = append(n.base, writes(authors[i], 1)...)
+	}
+	nodes := n.members(count)
+	var missed []op.Verified
+	for _, a := range authors {
+		missed = append(missed, writes(a, backlog/len(authors))...)
+	}
+	for _, node := range nodes[1:] {
+		node.Add(missed...)
+	}
+	return nodes
+}
+
+// until runs until the node holds that many operations, and returns how long that took.
+func (n *testNet) until(node *testNode, held pos) time.Duration {
+	n.t.Helper()
+	start := n.now
+	for node.Log().Len() < held {
+		if n.run(5 * time.Millisecond); n.now.Sub(start) > 30*time.Second {
+			n.t.Fatalf("%d operations after 30 s, want %d", node.Log().Len(), held)
+		}
+	}
+	return n.now.Sub(start)
+}
+
+func TestOperationsFlowOnTheSecondRoundTrip(t *testing.T) {
+	n := newNet(t)
+	nodes := n.behind(2, 20_000)
+	n.chain(nodes...)
+	first := n.until(nodes[0], nodes[0].Log().Len()+1)
+	t.Log("the first after", first, "and the rest after another", n.converge(nodes...))
+	if first >= 5*testDelay {
+		t.Errorf("the first operation took %v", first)
+	}
+}
+
+func TestRejoinResumesWhereItStopped(t *testing.T) {
+	const backlog = 10_000
+	for _, crash := range []bool{false, true} {
+		n := newNet(t)
+		nodes := n.behind(2, backlog)
+		rejoiner, peer := nodes[0], nodes[1]
+		id := n.link(rejoiner, peer)
+		n.until(rejoiner, rejoiner.Log().Len()+backlog/4)
+		n.cut(rejoiner, id)
+		n.run(time.Second)
+		if crash { // all that is left is the log
+			rejoiner.Engine = New(rejoiner.Config, rejoiner.Replica.Ledger)
+		}
+		lacked, before := uint64(peer.Log().Len()-rejoiner.Log().Len()), peer.counters
+		n.link(rejoiner, peer)
+		n.converge(nodes...)
+		if sent := peer.counters.served + peer.counters.pushed - before.served - before.pushed; lacked == 0 || sent != lacked {
+			t.Errorf("crash %v: it lacked %d operations, and was sent %d", crash, lacked, sent)
+		}
+		innocent(t, nodes...)
+	}
+}
+
+func TestServingARejoinDelaysNoLiveTraffic(t *testing.T) {
+	n := newNet(t)
+	nodes := n.behind(4, 20_000)
+	rejoiner, writer, server, reader := nodes[0], nodes[1], nodes[2], nodes[3]
+	n.chain(writer, server, reader)
+	n.run(3 * time.Second)
+	relay := func() time.Duration {
+		writer.write()
+		return n.until(reader, writer.Log().Len())
+	}
+	calm := slices.Max([]time.Duration{relay(), relay(), relay(), relay()})
+	n.link(rejoiner, server)
+	for range 5 {
+		if took := relay(); took > calm+Tick {
+			t.Errorf("a write took %v to cross the server, and %v before", took, calm)
+		}
+	}
+	if server.counters.served == 0 {
+		t.Error("no rejoin was being served")
+	}
+	n.converge(nodes...)
+}
