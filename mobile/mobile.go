@@ -22,10 +22,10 @@ import (
 
 // DeviceKey returns the key of the device whose folder is dir, making both if
 // need be.
-func DeviceKey(dir string) (string, error) { return hex(tidewatch.DeviceKey(dir)) }
+func DeviceKey(dir string) (string, error) { return spell(tidewatch.DeviceKey(dir)) }
 
 // Found founds a database in dir, and returns its id.
-func Found(dir, schema string) (string, error) { return hex(tidewatch.Init(dir, schema)) }
+func Found(dir, schema string) (string, error) { return spell(tidewatch.Init(dir, schema)) }
 
 // Options says how to join the network.
 type Options struct {
@@ -81,7 +81,7 @@ func (r *Replica) Resume() error { return coded(r.db.Resume()) }
 
 // AwaitReady waits until the replica has stopped catching up.
 func (r *Replica) AwaitReady(timeoutMillis int64) error {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeoutMillis)*time.Millisecond)
+	ctx, cancel := within(timeoutMillis)
 	defer cancel()
 	return coded(r.db.Ready(ctx))
 }
@@ -94,6 +94,29 @@ func (r *Replica) Status() (string, error) { return toJSON(r.db.Status()) }
 
 // AddPeer connects to an address, now and after every break, until Close.
 func (r *Replica) AddPeer(addr string) error { return coded(r.db.AddPeer(addr)) }
+
+// Invite returns a ticket for a role within a scope, to show as a QR code. It
+// works once, within an hour, while this replica is on the network.
+func (r *Replica) Invite(role, scope string) (string, error) {
+	return spell(r.db.Invite(context.Background(), tidewatch.Invitation{Role: role, Scope: scope}))
+}
+
+// DatabaseOf is the id of the database that a ticket is for, to Open before Join.
+func DatabaseOf(ticket string) (string, error) {
+	t, err := tidewatch.ParseTicket(ticket)
+	return spell(t.DB, err)
+}
+
+// Join uses a ticket, and starts to sync with the device that issued it.
+func (r *Replica) Join(ticket string, timeoutMillis int64) error {
+	t, err := tidewatch.ParseTicket(ticket)
+	if err == nil {
+		ctx, cancel := within(timeoutMillis)
+		defer cancel()
+		_, err = r.db.Join(ctx, t)
+	}
+	return coded(err)
+}
 
 // Grant gives a device a role within a scope, and returns the operation's id.
 func (r *Replica) Grant(key, role, scope string) (string, error) {
@@ -121,6 +144,10 @@ func (r *Replica) Revoke(key string, sinceMillis int64) (string, error) {
 	return opOf(result), coded(err)
 }
 
+func within(millis int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), time.Duration(millis)*time.Millisecond)
+}
+
 func opOf(r tidewatch.Result) string {
 	if r.Op == nil {
 		return ""
@@ -128,11 +155,11 @@ func opOf(r tidewatch.Result) string {
 	return r.Op.String()
 }
 
-func hex(id fmt.Stringer, err error) (string, error) {
+func spell(v fmt.Stringer, err error) (string, error) {
 	if err != nil {
 		return "", coded(err)
 	}
-	return id.String(), nil
+	return v.String(), nil
 }
 
 func toJSON(v any, err error) (string, error) {

@@ -132,6 +132,19 @@ func TestTransactionAndRevocation(t *testing.T) {
 	onLaptop.shows(t, `[]`)
 }
 
+func TestJoinByTicket(t *testing.T) {
+	laptop, _ := newPair(t)
+	ticket := must(laptop.Invite("cook", "work"))
+	tablet := must(mobile.Open(t.TempDir(), &mobile.Options{Database: must(mobile.DatabaseOf(ticket)), NoDiscovery: true}))
+	defer tablet.Close()
+	onTablet, _ := watch(tablet, stock)
+	must(0, tablet.Join(ticket, 60_000))
+	onTablet.shows(t, `[]`)
+	must(laptop.Execute(`INSERT INTO items VALUES ('work', 'tea', 1)`, ""))
+	onTablet.shows(t, `[["tea",1]]`)
+	must(tablet.Execute(`DELETE FROM items`, ""))
+}
+
 func TestCancelledSubscriptionIsSilent(t *testing.T) {
 	laptop, _ := newPair(t)
 	cancelled, subscription := watch(laptop, stock)
