@@ -108,12 +108,9 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 			stop()
 		}()
 	}
-	client.ClearStale(g.dir) // if it fails, Open says why
 
-	db, err := tidewatch.Open(g.dir, f.options)
-	if errors.Is(err, tidewatch.ErrLocked) {
-		return fmt.Errorf("%s: %w; is another serve running on it?", g.dir, err)
-	} else if err != nil {
+	db, err := g.open(ctx, f.options)
+	if err != nil {
 		return err
 	}
 	defer db.Close()
@@ -157,6 +154,20 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	server.Shutdown(grace) // lets answers to saved writes go out
 	server.Close()
 	return errors.Join(err, db.Close())
+}
+
+// open waits for another command to let go of the folder, but not for another serve.
+func (g *globals) open(ctx context.Context, o tidewatch.Options) (*tidewatch.DB, error) {
+	for deadline := time.Now().Add(g.wait); ; {
+		client.ClearStale(g.dir) // if it fails, Open says why
+		db, err := tidewatch.Open(g.dir, o)
+		if !errors.Is(err, tidewatch.ErrLocked) {
+			return db, err
+		}
+		if _, missing := os.Stat(filepath.Join(g.dir, client.AddrFile)); missing == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("%s: %w; is another serve running on it?", g.dir, err)
+		}
+	}
 }
 
 func announce(g *globals, db *tidewatch.DB, listen, addr string) error {

@@ -12,12 +12,14 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/creack/pty"
 
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/client"
 	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/limit"
 )
 
 // A screen is the program on a terminal.
@@ -181,4 +183,16 @@ func TestDemoEndsWithItsParent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestServeWaitsForACommand(t *testing.T) {
+	dir := founded(t)
+	lock, err := disk.Lock(filepath.Join(dir, "tidewatch-data"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := onScreen(t, dir, "serve", "--listen", "127.0.0.1:0", "--wait", "1m")
+	time.Sleep(limit.LockWait + time.Second) // longer than one Open waits
+	lock.Close()
+	s.see("api +http")
 }

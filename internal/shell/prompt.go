@@ -45,9 +45,7 @@ func (s *Shell) Interact(ctx context.Context, historyFile string) error {
 			return err
 		}
 		if entry = append(entry, strings.TrimSpace(line)); s.pending == "" {
-			if text := strings.TrimSpace(strings.Join(entry, " ")); text != "" {
-				editor.AppendHistory(text)
-			}
+			remember(editor, entry)
 			entry = nil
 		}
 		if err == io.EOF || err == errQuit {
@@ -61,6 +59,19 @@ func (s *Shell) Interact(ctx context.Context, historyFile string) error {
 		fmt.Fprintln(s.Notes, "The open transaction was not saved.")
 	}
 	return s.detach()
+}
+
+// remember joins a statement's lines, unless a comment could then swallow the
+// rest of it, such as its WHERE.
+func remember(editor *liner.State, lines []string) {
+	if joined := strings.Join(lines, " "); !strings.Contains(joined, "--") {
+		lines = []string{strings.TrimSpace(joined)}
+	}
+	for _, line := range lines {
+		if line != "" {
+			editor.AppendHistory(line)
+		}
+	}
 }
 
 func (s *Shell) feedInterruptibly(ctx context.Context, line string) error {

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 
+	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/client"
 	"tidewatch.example/tidewatch/internal/sqlbox"
 )
@@ -128,7 +129,9 @@ func (s *Shell) execute(ctx context.Context, statements ...client.Statement) err
 		return err
 	}
 	result, err := s.replica.Execute(ctx, s.Version.After, statements...)
-	if err != nil {
+	if _, answered := errors.AsType[*tidewatch.Error](err); err != nil && !answered {
+		return fmt.Errorf("%w; the write may have been saved, so look at the log before you repeat it", err)
+	} else if err != nil {
 		return err
 	}
 	return s.printResult(result)
