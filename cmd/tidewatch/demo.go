@@ -22,7 +22,7 @@ func demoCommand(g *globals) *cobra.Command {
 		Short: "Start a local network of replicas, and show it at work",
 		Long: `Start five replicas on this machine, in a temporary folder. They share data, heal a
 partition, refuse a forbidden write, and undo a theft. On a terminal they then keep
-running until Ctrl-C, for you to try commands on. Nothing is left behind.`,
+running until Ctrl-C, with a picture in the browser to play with. Nothing is left behind.`,
 		Example: "  tidewatch demo\n  tidewatch demo --once",
 		Args:    takes(0, 0),
 		RunE: interruptible(func(ctx context.Context, _ []string) error {
@@ -61,8 +61,17 @@ func (g *globals) demo(ctx context.Context, attended bool) (err error) {
 	if !attended {
 		return g.showf(summary, "\nThat is all. The processes stop now, and their folders are removed.\n")
 	}
+	picture, err := demo.ServePicture(network)
+	if err != nil {
+		return err
+	}
+	defer picture.Close()
 	g.printf(`
-The devices are still running. In another terminal, try:
+The devices are still running. Cut their links and steal them yourself, at
+
+  %s
+
+Or in another terminal, try:
 
   export TIDEWATCH_DIR=%s
   go run ./cmd/tidewatch sql "SELECT * FROM shelters"
@@ -70,7 +79,8 @@ The devices are still running. In another terminal, try:
   go run ./cmd/tidewatch history shelters north gym
 
 Ctrl-C stops them, and removes their folders.
-`, network.Device("lena").Dir)
+`, picture.URL, network.Device("lena").Dir)
+	openBrowser(picture.URL)
 	<-ctx.Done()
 	return nil
 }

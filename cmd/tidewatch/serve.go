@@ -182,5 +182,6 @@ func announce(g *globals, db *tidewatch.DB, listen, addr string) error {
 		fmt.Fprintln(g.notes, "cannot note the port for next time:", err)
 	}
 	return g.showf(map[string]any{"db": s.DB, "key": s.Key, "listen": s.Addrs, "api": addr},
-		"database %s\nkey      %s\nlisten   %s\napi      http://%s\n", s.DB, s.Key, strings.Join(s.Addrs, " "), addr)
+		"database %s\nkey      %s\nlisten   %s\napi      http://%s\nconsole  run: tidewatch console --dir %q\n",
+		s.DB, s.Key, strings.Join(s.Addrs, " "), addr, g.dir)
 }

@@ -107,6 +107,20 @@ func local(db *tidewatch.DB) *Client {
 	return c
 }
 
+// Serve offers db's API on a loopback port, under a token of its own, until the
+// client that it returns is closed.
+func Serve(db *tidewatch.DB) (*Client, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	c := New(listener.Addr().String(), rand.Text())
+	server := &http.Server{Handler: api.New(db, api.Config{Token: c.token}), ReadHeaderTimeout: 10 * time.Second}
+	go server.Serve(listener)
+	c.close = server.Close
+	return c, nil
+}
+
 type pipeListener struct {
 	conns  chan net.Conn
 	closed chan struct{}

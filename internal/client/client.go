@@ -14,6 +14,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/console"
 )
 
 // retryGap is the pause before asking again a replica that is catching up.
@@ -45,6 +46,12 @@ func (c *Client) Close() error {
 		return nil
 	}
 	return c.close()
+}
+
+// ConsoleURL makes a link that opens the replica's console, once.
+func (c *Client) ConsoleURL(ctx context.Context) (string, error) {
+	login, err := Post[api.Login](ctx, c, "/v1/logins", nil)
+	return console.URL(c.addr, login.Code), err
 }
 
 // An Object is the body of a call.

@@ -81,7 +81,7 @@ func TestWriteThenRevoke(t *testing.T) {
 	lead := hq.enrol("lead")
 	stolen := lead.enrol("coordinator")
 	stolen.enrol("volunteer")
-	short := stolen.Key().Short()[:8]
+	short := stolen.Key().Short()
 
 	page.open(stolen.link()).press("SQL")
 	page.enter("Statements", `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'pier', 'The old; pier', 1, 2, 900); -- a ; remark
@@ -134,7 +134,7 @@ func TestWriteThenRevoke(t *testing.T) {
 	watcher.see("revoke grant", "cancelled")
 	watcher.look("activity")
 	watcher.press("Peers")
-	watcher.see(lead.Key().Short()[:8]+" caught up", must(hq.Status()).StateHash.String())
+	watcher.see(lead.Key().Short()+" caught up", must(hq.Status()).StateHash.String())
 	watcher.look("peers")
 
 	page.front().press("Withdraw")
@@ -267,7 +267,7 @@ func TestFortyThousandGrants(t *testing.T) {
 	last := grants[len(grants)-1].Key.String()
 	page.enter("Key, role", last[:12])
 	page.seeNo("39,750 left")
-	page.press("Revoke " + last[:8])
+	page.press("Revoke " + last[:12])
 	page.see("volunteer in north would be revoked")
 	t.Log("milliseconds for each query:", page.eval(`performance.getEntriesByType("resource").filter((e) => e.name.endsWith("/query")).map((e) => Math.round(e.duration))`))
 }

@@ -1,5 +1,6 @@
 // Package demo runs a small network of real replica processes on this machine
-// ([Network]), and tells a story with it ([Story]).
+// ([Network]), tells a story with it ([Story]), and draws it in a browser
+// ([ServePicture]).
 package demo
 
 import (
@@ -174,17 +175,44 @@ func (n *Network) Stolen(d *Device) (since time.Time, stolen bool) {
 	return since, stolen
 }
 
-// Revoke has a stolen device's sponsor cancel all that it did since the theft.
+// superior is the nearest device above d that is not stolen, or nil.
+func (n *Network) superior(d *Device) *Device {
+	for d = d.Sponsor; d != nil; d = d.Sponsor {
+		if _, stolen := n.Stolen(d); !stolen {
+			break
+		}
+	}
+	return d
+}
+
+// Recover puts a stolen device back in its owner's hands, with a new grant. What
+// a revocation cancelled stays cancelled.
+func (n *Network) Recover(ctx context.Context, d *Device) error {
+	superior := n.superior(d)
+	if superior == nil {
+		return fmt.Errorf("nobody is left to grant %s a role", d.Name)
+	}
+	if _, err := client.Post[tidewatch.Result](ctx, superior.API, "/v1/grants", tidewatch.Grant{Key: d.Key, Role: d.Role, Scope: d.Scope}); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.thefts, d)
+	return nil
+}
+
+// Revoke has a stolen device's superior cancel all that it did since the theft.
 func (n *Network) Revoke(ctx context.Context, d *Device) (tidewatch.Effect, error) {
 	since, stolen := n.Stolen(d)
-	if !stolen || d.Sponsor == nil {
+	superior := n.superior(d)
+	if !stolen || superior == nil {
 		return tidewatch.Effect{}, fmt.Errorf("%s was not stolen, or is the founder, whom nobody can revoke", d.Name)
 	}
 	body := client.Object{"key": d.Key, "since": since, "dry_run": true}
-	effect, err := client.Post[tidewatch.Effect](ctx, d.Sponsor.API, "/v1/revocations", body)
+	effect, err := client.Post[tidewatch.Effect](ctx, superior.API, "/v1/revocations", body)
 	if err == nil {
 		body["dry_run"] = false
-		_, err = client.Post[tidewatch.Result](ctx, d.Sponsor.API, "/v1/revocations", body)
+		_, err = client.Post[tidewatch.Result](ctx, superior.API, "/v1/revocations", body)
 	}
 	return effect, err
 }

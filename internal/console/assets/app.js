@@ -50,7 +50,7 @@ function drawSummary() {
   const { status } = replica;
   return status && [
     h("span.wide", h("span.label", "operations"), count(status.position)),
-    h("span", h("span.label", "state"), tag(status.state_hash)),
+    h("span", h("span.label", "state"), tag(status.state_hash, 8)),
     condition(replica),
   ];
 }

@@ -108,7 +108,7 @@ export const empty = (...text) => h("p.empty", text);
 /** grid makes a table that scrolls sideways. */
 export function grid(headings, rows) {
   return h("div.scroll.card", { tabindex: 0, "data-key": "grid" },
-    h("table", h("thead", h("tr", headings.map((x) => x?.tagName === "TH" ? x : h("th", x)))), h("tbody", rows)));
+    h("table", h("thead", h("tr", headings)), h("tbody", rows)));
 }
 
 /** facts lists [name, value] pairs, leaving out those with no value. */

@@ -1,7 +1,7 @@
 // How values, ids and times look.
 
 import { Exact } from "./api.js";
-import { h } from "./dom.js";
+import { grid, h } from "./dom.js";
 
 export const count = (n) => Number(n).toLocaleString("en");
 
@@ -29,7 +29,7 @@ export function colour(hex) {
 }
 
 /** tag shows a key or a hash by its colour and first digits. Pass all of them where a look-alike would do harm. */
-export function tag(hex, digits = 8) {
+export function tag(hex, digits = 12) {
   const swatch = h("i");
   swatch.style.background = colour(hex);
   return h("code.tag", { title: hex }, swatch, hex.slice(0, digits));
@@ -49,7 +49,13 @@ export function value(v, most = 200) {
   return h("bdi", v.length > most ? v.slice(0, most).replace(/[\ud800-\udbff]$/, "") + "…" : v);
 }
 
-export const cell = (v) => h("td", { class: isNumber(v) && "right" }, value(v));
+export const cell = (v) => h("td", { class: isNumber(v) && "right", dir: typeof v === "string" && "auto" }, value(v));
+
+/** resultGrid shows a query's answer. */
+export function resultGrid(columns, rows) {
+  const headings = columns.map((name, i) => h("th", { class: isNumber(rows[0]?.[i]) && "right" }, name));
+  return grid(headings, rows.map((row) => h("tr", row.map(cell))));
+}
 
 /** joined puts a separator between items. */
 export const joined = (items, separator = ", ") => items.flatMap((item, i) => i ? [separator, item] : [item]);

@@ -64,7 +64,7 @@ function tree(signal, view) {
     const toggle = { "aria-expanded": String(Boolean(g.branch)), "data-key": g.path, onclick: () => show(g.path, g.branch ? 0 : pageGrants) };
     return h("li",
       h("div.entry",
-        g.made ? h("button.twisty", toggle, h("span.offscreen", `Grants made by ${g.key.slice(0, 8)}`)) : h("span.twisty"),
+        g.made ? h("button.twisty", toggle, h("span.offscreen", `Grants made by ${g.key.slice(0, 12)}`)) : h("span.twisty"),
         h("span.line.grow",
           tag(g.key), h(g.status === "live" ? "span" : "del", drawGrant(g)),
           g.status !== "live" && badge(g.status), g.key === replica.status?.key && badge("this device"),
@@ -73,7 +73,7 @@ function tree(signal, view) {
         h("span.line.tools",
           h("a", { href: `#/activity/${g.key}`, "data-key": `activity ${g.path}` }, "Activity"),
           g.status !== "cancelled" && h("button.link.danger", {
-            "data-key": `revoke ${g.path}`, "aria-label": `Revoke ${g.key.slice(0, 8)}`, onclick: () => revoke(g.key),
+            "data-key": `revoke ${g.path}`, "aria-label": `Revoke ${g.key.slice(0, 12)}`, onclick: () => revoke(g.key),
           }, "Revoke"))),
       g.branch && h("ul", drawBranch(g.branch)));
   }

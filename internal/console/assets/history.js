@@ -8,7 +8,7 @@ import { live } from "./live.js";
 const longValue = 4000;
 const shownItems = 200;
 
-export const opLink = (op, text = h("code", op.slice(0, 8))) =>
+export const opLink = (op, text = h("code", op.slice(0, 12))) =>
   h("button.link", { type: "button", "data-key": `op ${op}`, onclick: () => showOp(op) }, text);
 
 export const keyLink = (key, digits) => h("a.key", { href: `#/grants/${key}`, "data-key": `key ${key}` }, tag(key, digits));
@@ -22,7 +22,7 @@ function liveDialog(title, load, draw) {
 
 function sets(list, lost = () => false) {
   return h("dl.sets", list.map((set) => {
-    const shown = [set.add && set.value >= 0 && "+", set.value === "" ? h("span.special", "empty") : value(set.value, longValue)];
+    const shown = [set.add && set.value > 0 && "+", set.value === "" ? h("span.special", "empty") : value(set.value, longValue)];
     return [h("dt", set.column), h("dd", lost(set) ? h("del", shown) : shown)];
   }));
 }
@@ -73,7 +73,7 @@ const section = (title, content) => content && [h("h3", title), content];
 function drawOp(e) {
   const ops = (ids) => ids?.length && h("span.line", some(ids, (id) => opLink(id)));
   return [
-    e.reason && h("p.notice.bad", e.reason, " ", e.by && opLink(e.by, "See it")),
+    e.reason && h("p.notice.bad", e.reason.replace(/\b([0-9a-f]{12})[0-9a-f]{52}\b/g, "$1"), ". ", e.by && opLink(e.by, "See it")),
     facts(
       ["Id", h("code", e.op)], ["Kind", [e.kind, " ", badge(e.status)]],
       ["Author", [keyLink(e.author), `, its operation number ${e.seq}`]],

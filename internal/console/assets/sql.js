@@ -1,8 +1,8 @@
 // The SQL box.
 
 import { post, query, requestID } from "./api.js";
-import { empty, fill, form, grid, h } from "./dom.js";
-import { cell, count, plural } from "./format.js";
+import { empty, fill, form, h } from "./dom.js";
+import { count, plural, resultGrid } from "./format.js";
 import { opLink } from "./history.js";
 import { live } from "./live.js";
 
@@ -36,7 +36,7 @@ function results(signal, sql) {
     return { columns, rows: rows.slice(0, shownRows), total: rows.length };
   };
   return live(signal, load, ({ columns, rows, total }) => [
-    total ? grid(columns, rows.map((row) => h("tr", row.map(cell)))) : empty("No rows."),
+    total ? resultGrid(columns, rows) : empty("No rows."),
     h("p.muted", total > shownRows && `The first ${count(shownRows)} of `, plural(total, "row"), ". This answer updates by itself."),
   ]);
 }

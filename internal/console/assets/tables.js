@@ -64,7 +64,7 @@ export function tables(signal, name) {
     const body = rows.map((values) => row(table, values));
     seen = new Set(rows.map(rowKey));
     return [
-      rows.length ? grid([...table.columns.map((c) => heading(table, c)), h("span.offscreen", "History")], body)
+      rows.length ? grid([...table.columns.map((c) => heading(table, c)), h("th", h("span.offscreen", "History"))], body)
         : empty(view.search ? "No row matches." : "No rows here. They will appear as they arrive."),
       pager(rows.length, more),
     ];

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/terminal"
+)
+
+func consoleCommand(g *globals) *cobra.Command {
+	var noOpen bool
+	cmd := &cobra.Command{
+		Use:   "console",
+		Short: "Open the replica in a browser",
+		Long: `Open the web console: live tables, SQL, history, grants and peers. The link signs in one
+browser tab, once. If serve is not running, the replica is shown offline until Ctrl-C.`,
+		Example: "  tidewatch console\n  tidewatch console --no-open",
+		Args:    takes(0, 0),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+			offline := c.Local != nil
+			if offline {
+				served, err := client.Serve(c.Local)
+				if err != nil {
+					return err
+				}
+				defer served.Close()
+				c = served
+			}
+			url, err := c.ConsoleURL(ctx)
+			if err != nil {
+				return err
+			}
+			if err := g.showf(map[string]string{"url": url}, "This link works once, within %.0f minutes:\n\n  %s\n\n", limit.LoginLife.Minutes(), url); err != nil {
+				return err
+			}
+			if !noOpen && !g.json && terminal.Is(os.Stdout) {
+				openBrowser(url)
+			}
+			if offline {
+				fmt.Fprintln(g.notes, "serve is not running, so nothing syncs, and other commands must wait until you press Ctrl-C.")
+				<-ctx.Done()
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the link")
+	return cmd
+}
+
+// openBrowser does its best. The caller has printed the address.
+func openBrowser(url string) {
+	var opener *exec.Cmd
+	switch {
+	case runtime.GOOS == "darwin":
+		opener = exec.Command("open", url)
+	case runtime.GOOS == "windows":
+		opener = exec.Command("rundll32", "url.dll,FileProtocolHandler", url)
+	case os.Getenv("DISPLAY") != "" || os.Getenv("WAYLAND_DISPLAY") != "":
+		opener = exec.Command("xdg-open", url)
+	default:
+		return
+	}
+	if opener.Start() == nil {
+		go opener.Wait()
+	}
+}
