@@ -18,7 +18,8 @@ import (
 // A meter is what one link may read without waiting.
 type meter struct {
 	earned atomic.Int64
-	free   float64 // only the link's goroutine touches these
+	narrow atomic.Bool // the receive window is kept small
+	free   float64     // only the link's goroutine touches these
 	at     time.Time
 }
 
@@ -29,6 +30,9 @@ func newAllowance() *rate.Limiter {
 // Earn lets a metered link read n more bytes at full speed.
 func (l *Link) Earn(n int) {
 	l.meter.earned.Add(min(int64(n), limit.EarnedBytes-l.meter.earned.Load()))
+	if l.meter.narrow.Swap(false) {
+		l.pipe.socket.Narrow(false)
+	}
 }
 
 // pay accounts for n bytes read, and returns how many the link could not cover.
@@ -46,7 +50,14 @@ func (l *Link) pace(n int) {
 	if l.mesh.allowance == nil {
 		return
 	}
-	if owed := l.meter.pay(time.Now(), n); owed > 0 {
-		_ = l.mesh.allowance.WaitN(l.mesh.ctx, owed) // it fails only once the mesh is closed
+	now := time.Now()
+	owed := l.meter.pay(now, n)
+	if owed == 0 {
+		return
 	}
+	if l.pipe.socket != nil && l.mesh.allowance.TokensAt(now) < limit.UnearnedBytes.Burst/2 {
+		l.meter.narrow.Store(true)
+		l.pipe.socket.Narrow(true) // each time, as the kernel's own tuning undoes it
+	}
+	_ = l.mesh.allowance.WaitN(l.mesh.ctx, owed) // it fails only once the mesh is closed
 }

@@ -66,6 +66,16 @@ func (c *Conn) Hold(on bool) {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark) })
 }
 
+// Narrow says whether to keep the receive window small. Left alone it grows to
+// megabytes, which a peer may send however slowly they are read.
+func (c *Conn) Narrow(on bool) {
+	window := 1 << 30
+	if on {
+		window = 32 << 10
+	}
+	_ = c.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, window) })
+}
+
 // Collect wakes the reader if data is waiting, and calls done once it has come
 // back for more, which it may never do. The read deadline is used for this.
 func (c *Conn) Collect(done *func()) {

@@ -16,6 +16,9 @@ func (c *Conn) prepare() {}
 // Hold does nothing here: data wakes the reader as it comes.
 func (c *Conn) Hold(bool) {}
 
+// Narrow does nothing here: the receive window stays as the system sized it.
+func (c *Conn) Narrow(bool) {}
+
 // Collect has nothing to wait for.
 func (c *Conn) Collect(done *func()) { (*done)() }
 
