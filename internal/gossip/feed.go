@@ -19,6 +19,7 @@ type feed struct {
 	access      ledger.Access
 	credentials []op.Verified
 	shown       bool // the peer has used its one Credentials
+	prepaid     bool // it has been allowed the bytes of one list of tips
 	syncs       bucket
 	listed      bucket
 

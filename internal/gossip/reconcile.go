@@ -20,6 +20,7 @@ const (
 	firstSketch = 64 // symbols; decodes about 40 differing tips
 	// A symbol costs about one and a half listed tips, and a sketch may fail.
 	tipsPerSymbol = 2
+	tipBytes      = 24 // a listed tip, and its share of the sketches that failed
 	// A list goes in parts, so that the feeder works on one while the next travels.
 	tipsPerPart = 4096
 )
@@ -112,6 +113,9 @@ func (g *Engine) mayReconcile(l *link) bool {
 	if g.judge(l); l.feed.access.Until == 0 && !l.feed.access.Member {
 		l.send(&message.Refuse{Reason: l.feed.access.Reason})
 		return false
+	}
+	if !l.feed.prepaid { // a rejoiner's peers all list their tips at once
+		l.feed.prepaid, l.earnings = true, l.earnings+tipBytes*g.log.Authors()
 	}
 	return true
 }

@@ -55,7 +55,8 @@ func (l *Link) pace(n int) {
 	if owed == 0 {
 		return
 	}
-	if l.pipe.socket != nil && l.mesh.allowance.TokensAt(now) < limit.UnearnedBytes.Burst/2 {
+	// No sooner than this, as BBR takes a narrow window for a slow path and is slow to recover.
+	if l.pipe.socket != nil && l.mesh.allowance.TokensAt(now) < float64(owed) {
 		l.meter.narrow.Store(true)
 		l.pipe.socket.Narrow(true) // each time, as the kernel's own tuning undoes it
 	}
