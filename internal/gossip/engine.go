@@ -14,11 +14,6 @@ import (
 	"tidewatch.example/tidewatch/internal/oplog"
 )
 
-// Tick is the least time between steps, except when moving a backlog. A
-// message, an fsync and a small batch of signatures each cost nearly the same
-// whatever they carry, so a longer tick trades delay for CPU.
-const Tick = 50 * time.Millisecond
-
 // ErrMisbehaved marks the dropping of a peer that no honest one could be.
 var ErrMisbehaved = errors.New("peer misbehaved")
 
@@ -57,6 +52,7 @@ type Engine struct {
 	standing    standing
 	forks       forks
 	vouching    vouching
+	pace        pace
 	counters    counters
 
 	now        time.Time
@@ -79,7 +75,7 @@ func New(c Config, l *ledger.Ledger) *Engine {
 	g := &Engine{
 		Config: c, ledger: l, log: l.Log(), rand: rand.New(rand.NewChaCha8(c.Seed)),
 		byID: map[LinkID]*link{}, reputations: map[op.Key]*reputation{},
-		authors: newAuthors(l.Log()), pool: newPool(),
+		authors: newAuthors(l.Log()), pool: newPool(), pace: pace{stretch: 1},
 		seen: l.Log().Saved(), generation: l.Generation(),
 	}
 	for a := range oplog.Author(g.log.Authors()) {
@@ -100,7 +96,7 @@ func Urgent(frame []byte) bool { return message.OpensFeed(frame) }
 
 // wakeBy asks for a step at t, or at the next tick if that is later.
 func (g *Engine) wakeBy(t time.Time) {
-	if tick := g.stepped.Add(Tick); t.Before(tick) {
+	if tick := g.stepped.Add(g.Tick()); t.Before(tick) {
 		t = tick
 	}
 	if g.wake.IsZero() || t.Before(g.wake) {
@@ -241,6 +237,7 @@ func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	if g.stepping {
 		g.read()
 		g.reroute()
+		g.reviewPace()
 		g.judgeAccess()
 		for _, l := range g.links {
 			g.tell(l)

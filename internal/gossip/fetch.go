@@ -10,10 +10,9 @@ import (
 	"tidewatch.example/tidewatch/internal/message"
 )
 
-// How long a request is left with one peer before another is asked too.
+// How long a backlog's requests are left with one peer before another is asked.
 const (
-	patience     = 300 * time.Millisecond  // for live traffic, or a peer that is answering nothing
-	bulkPatience = 1500 * time.Millisecond // the same, with a long queue to recover after a loss
+	bulkPatience = 1500 * time.Millisecond // a peer that is answering nothing
 	longestAsk   = 4 * time.Second         // a peer that is answering, but slowly
 )
 
@@ -65,16 +64,17 @@ func (s *source) delivered(now time.Time, size int) {
 }
 
 // stalled reports whether the peer has stopped answering.
-func (f *fetching) stalled(now time.Time) bool {
+func (g *Engine) stalled(l *link) bool {
+	f, now := &l.source.fetching, g.now
 	if len(f.requests) > limit.PullsLeast/4 {
-		return f.silence(now) > bulkPatience
+		return f.silence(now) > max(bulkPatience, g.pace.of(patience))
 	}
-	return f.silence(now) > patience
+	return f.silence(now) > g.pace.of(patience)
 }
 
 // preferred links are asked first, and given time to answer.
 func (g *Engine) preferred(l *link) bool {
-	return l.conduct.clean(g.now) && !l.source.stalled(g.now) && l.conduct.shunned < 0.5 && !g.now.Before(l.conduct.laggingUntil)
+	return l.conduct.clean(g.now) && !g.stalled(l) && l.conduct.shunned < 0.5 && !g.now.Before(l.conduct.laggingUntil)
 }
 
 // read moves every feed along, and asks for what is missing.
@@ -86,7 +86,7 @@ func (g *Engine) read() {
 	for _, preferred := range []bool{true, false} {
 		for l := range g.inTurn {
 			if preferred == g.preferred(l) {
-				g.pull(l)
+				g.pull(l, preferred)
 			}
 		}
 	}
@@ -162,7 +162,7 @@ func (g *Engine) unblock(l *link, c *claim) {
 func (w *want) unheard() bool { return w.pos == 0 && w.passed == nil && w.verified() == nil }
 
 // pull asks the peer for the operations that it announced and nobody is sending.
-func (g *Engine) pull(l *link) {
+func (g *Engine) pull(l *link, preferred bool) {
 	s := &l.source
 	room := g.pullRoom(l)
 	var compact, full message.Pull
@@ -183,6 +183,7 @@ func (g *Engine) pull(l *link) {
 				continue
 			}
 			c.asked, c.pulled, c.want.askedOf, c.want.askedAt = true, true, l, g.now
+			c.want.late = c.want.late || preferred
 			g.counters.pulled++
 		}
 		if c.asked || c.parcel != nil {
@@ -242,7 +243,7 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 			return false
 		}
 	}
-	if c.live && !w.overdue && c.author.upstream() != nil && g.now.Sub(c.since) < pushGrace {
+	if c.live && !w.overdue && c.author.upstream() != nil && g.now.Sub(c.since) < g.pace.of(pushGrace) {
 		return false
 	}
 	other := w.askedOf
@@ -250,8 +251,8 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	case other == nil || other == l || !other.source.running || w.askedAt.Before(other.source.began):
 		return true
 	case !c.live || len(other.source.requests) > limit.PullsLeast/4:
-		return other.source.stalled(g.now) || g.now.Sub(w.askedAt) > longestAsk
-	case g.now.Sub(w.askedAt) > patience:
+		return g.stalled(other) || g.now.Sub(w.askedAt) > longestAsk
+	case g.now.Sub(w.askedAt) > g.pace.of(patience):
 		other.conduct.laggingUntil = g.now.Add(laggingFor)
 		return true
 	}

@@ -24,6 +24,7 @@ type want struct {
 	passed   *want
 	passedAt time.Time
 
+	late    bool // a peer that does not boast had it so long ago that we pulled it
 	overdue bool // its push has failed, so there is no point in waiting for it
 	askedOf *link
 	askedAt time.Time

@@ -21,12 +21,6 @@ import (
 // to push is pulled from another peer, which in turn costs it its place.
 
 const (
-	// pushGrace is how long an upstream has, once another peer has announced an
-	// operation: about what TCP needs to make good one lost packet.
-	pushGrace = 150 * time.Millisecond
-	// lazyEvery is how often a link that carries no pushes is brought up to date.
-	lazyEvery = 250 * time.Millisecond
-
 	unreachable = 24 // a distance that means there is no route
 	detour      = 6  // hops worth adding to avoid an unreliable upstream
 )
@@ -56,6 +50,7 @@ type reliance struct {
 
 	pushed, missed int // in the current stretch
 	stretch        time.Time
+	lateness       float64 // the share missed in the last
 }
 
 func (g *Engine) routeOf(a *author) *route {
@@ -205,10 +200,10 @@ func (s *source) subscribe(number uint32, on bool) {
 // noteDelivery scores the author's upstream by how an operation reached us.
 func (g *Engine) noteDelivery(c *claim, from *link) {
 	up := c.author.upstream()
-	if up == nil || !c.live || c.author.forked() || g.now.Sub(c.author.route.since) < 2*lazyEvery {
+	if up == nil || !c.live || c.author.forked() || g.now.Sub(c.author.route.since) < g.pace.of(2*lazyEvery) {
 		return
 	}
-	if c.pulled {
+	if c.pulled || c.want.late {
 		up.conduct.missed++
 	} else if from == up {
 		up.conduct.pushed++
@@ -221,16 +216,17 @@ const (
 	longestHoldoff  = 10 * time.Minute
 )
 
-// reviewReliance moves authors away from an upstream in proportion to what it
-// misses, and back by stages. One that misses nearly everything is withholding
-// or cut off, and is left alone for long. It reports whether anything changed.
+// reviewReliance moves authors away from an upstream that misses clearly more
+// than the others, and back by stages. One that alone misses nearly everything
+// is withholding or cut off, and is left alone for long. It reports whether
+// anything changed.
 func (g *Engine) reviewReliance(l *link) bool {
 	r := &l.conduct.reliance
-	if r.pushed+r.missed >= 4 && g.now.Sub(r.stretch) >= relianceStretch {
+	if (r.pushed+r.missed >= 8 || r.pushed == 0 && r.missed >= 4) && g.now.Sub(r.stretch) >= relianceStretch {
 		missed := float64(r.missed) / float64(r.pushed+r.missed)
-		r.pushed, r.missed, r.stretch = 0, 0, g.now
-		if missed > 0.25 {
-			if r.holdoff = max(r.holdoff, shortestHoldoff); missed > 0.9 {
+		r.pushed, r.missed, r.stretch, r.lateness = 0, 0, g.now, missed
+		if missed > 0.25+g.pace.lateness {
+			if r.holdoff = max(r.holdoff, shortestHoldoff); missed > 0.9 && g.pace.lateness < 0.25 {
 				missed, r.holdoff = 1, min(8*r.holdoff, longestHoldoff)
 			}
 			r.shunned, r.changed = 1-(1-r.shunned)*(1-missed), g.now
@@ -345,7 +341,7 @@ func (g *Engine) tell(l *link) {
 	}
 	g.offerVoucher(l)
 	if f.levelled && !f.eager && len(l.frames) == 0 {
-		if f.cursor >= g.readable(l) && len(f.routes) == 0 || !g.reached(f.announced.Add(lazyEvery)) {
+		if f.cursor >= g.readable(l) && len(f.routes) == 0 || !g.reached(f.announced.Add(g.pace.of(lazyEvery))) {
 			return
 		}
 	}

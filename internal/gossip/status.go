@@ -126,6 +126,7 @@ func (g *Engine) Metrics() []Metric {
 		gauge("entries_told", told, "Entries kept of our own feeds."),
 		gauge("pulls_queued", pulls, "Requests waiting to be served."),
 		gauge("link_names", names, "Authors numbered on links."),
+		gauge("pace_percent", int(100*g.pace.stretch), "How far the protocol's delays are stretched, as most upstreams are late."),
 		gauge("routes", len(g.routed), "Authors with a route."),
 		gauge("authors", len(g.authors.byKey), "Keys known to the sync protocol."),
 		gauge("buckets", len(st.grants.all)+len(st.vouched.all)+len(st.branches.all)+len(st.trickle.all)+len(st.bare.all), "Token buckets."),

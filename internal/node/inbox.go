@@ -35,10 +35,11 @@ type inbox struct {
 	events []event
 	bytes  int
 	byLink map[*mesh.Link]int
-	urgent bool      // an event should not wait
-	inStep bool      // the step in progress will call schedule
-	due    time.Time // zero if no step is scheduled
-	rest   time.Time // no step is scheduled before this
+	urgent bool          // an event should not wait
+	inStep bool          // the step in progress will call schedule
+	due    time.Time     // zero if no step is scheduled
+	rest   time.Time     // no step is scheduled before this
+	tick   time.Duration // how long a frame may wait for a step that is due anyway
 	closed bool
 }
 
@@ -89,10 +90,10 @@ func (in *inbox) take(spare []event) []event {
 
 // schedule ends a step. The next is at due, or sooner for what is queued, but
 // not before rest. Either may be zero.
-func (in *inbox) schedule(due, rest time.Time) {
+func (in *inbox) schedule(due, rest time.Time, tick time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.inStep, in.rest = false, rest
+	in.inStep, in.rest, in.tick = false, rest, tick
 	in.timer.Stop()
 	in.arm(due)
 }
@@ -107,7 +108,7 @@ func (in *inbox) hasten(due time.Time) {
 func (in *inbox) arm(due time.Time) {
 	if len(in.events) > 0 {
 		now := time.Now()
-		if due.IsZero() || due.Sub(now) > gossip.Tick || in.urgent && due.After(now) {
+		if due.IsZero() || due.Sub(now) > in.tick || in.urgent && due.After(now) {
 			due = now
 		}
 	}

@@ -46,12 +46,12 @@ func (n *Node) stepForPeers() *mesh.Mesh {
 	}
 	due := earlier(n.reviewPeers(time.Now()), n.gossip.Deadline())
 	if heard {
-		due = earlier(due, start.Add(gossip.Tick))
+		due = earlier(due, start.Add(n.gossip.Tick()))
 	}
 	if n.mesh != nil {
 		n.mesh.Hold(heard)
 	}
-	n.inbox.schedule(due, rest)
+	n.inbox.schedule(due, rest, n.gossip.Tick())
 	return n.mesh
 }
 

@@ -1,0 +1,63 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+)
+
+// The protocol's delays, at full pace.
+const (
+	// Tick is the least time between steps, except when moving a backlog. A
+	// message, an fsync and a small batch of signatures each cost nearly the same
+	// whatever they carry, so a longer tick trades delay for CPU and headers.
+	Tick = 50 * time.Millisecond
+	// pushGrace is how long an upstream has, once another peer has announced an
+	// operation: about what TCP needs to make good one lost packet.
+	pushGrace = 150 * time.Millisecond
+	// lazyEvery is how often a link that carries no pushes is brought up to date.
+	lazyEvery = 250 * time.Millisecond
+	// patience is how long a pull is left with one peer before another is asked.
+	patience = 300 * time.Millisecond
+)
+
+// A pace stretches those delays when most upstreams are late. That means slow
+// links or busy devices, and then pulling what is merely late would double the
+// load that made it late. It goes by the median, so a few liars cannot move it.
+type pace struct {
+	stretch  float64 // 1 or more
+	lateness float64 // the share of its pushes that the median upstream is late with
+	reviewed time.Time
+}
+
+const (
+	longestStretch = 8
+	longestTick    = 4 * Tick
+)
+
+func (p *pace) of(d time.Duration) time.Duration { return time.Duration(float64(d) * p.stretch) }
+
+// Tick is the present time between steps.
+func (g *Engine) Tick() time.Duration { return min(g.pace.of(Tick), longestTick) }
+
+func (g *Engine) reviewPace() {
+	p := &g.pace
+	if g.now.Sub(p.reviewed) < relianceStretch {
+		return
+	}
+	var late []float64
+	for _, l := range g.links {
+		if r := &l.conduct.reliance; g.now.Sub(r.stretch) < 4*relianceStretch {
+			late = append(late, r.lateness)
+		}
+	}
+	slices.Sort(late)
+	if p.reviewed, p.lateness = g.now, 0; len(late) > 0 {
+		p.lateness = late[(len(late)-1)/2]
+	}
+	switch {
+	case p.lateness > 0.25:
+		p.stretch = min(p.stretch*(1.25+p.lateness), longestStretch)
+	case p.lateness < 0.125:
+		p.stretch = max(p.stretch*0.9, 1)
+	}
+}
