@@ -20,6 +20,7 @@ import (
 	"tidewatch.example/tidewatch/internal/client"
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/thrift"
 )
 
 type serveFlags struct {
@@ -108,6 +109,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 			stop()
 		}()
 	}
+	governor := thrift.Start()
 
 	db, err := g.open(ctx, f.options)
 	if err != nil {
@@ -127,7 +129,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		return fmt.Errorf("--api: %w", err)
 	}
 	server := &http.Server{
-		Handler:           api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Logger: logger}),
+		Handler:           api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Logger: logger, Crowded: governor.Hurry}),
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return ctx }, // ends the streams
@@ -159,7 +161,6 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 // open waits for another command to let go of the folder, but not for another serve.
 func (g *globals) open(ctx context.Context, o tidewatch.Options) (*tidewatch.DB, error) {
 	for deadline := time.Now().Add(g.wait); ; {
-		client.ClearStale(g.dir) // if it fails, Open says why
 		db, err := tidewatch.Open(g.dir, o)
 		if !errors.Is(err, tidewatch.ErrLocked) {
 			return db, err

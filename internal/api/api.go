@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/console"
@@ -29,13 +30,16 @@ type Config struct {
 	// and IP addresses.
 	Hosts  []string
 	Logger *slog.Logger
+	// Crowded, if set, is called when a query starts while two others are running.
+	Crowded func()
 }
 
 type server struct {
 	Config
-	db     *tidewatch.DB
-	mux    *http.ServeMux
-	logins logins
+	db      *tidewatch.DB
+	mux     *http.ServeMux
+	queries atomic.Int32 // running
+	logins  logins
 }
 
 // A handler that has not begun its answer returns its error.

@@ -1,0 +1,108 @@
+// Package thrift fits the Go runtime to a process that is nearly always lightly
+// loaded, on a small device, and now and then has a backlog to clear.
+//
+// At rest it runs on two threads, since every further one is woken to look for
+// work and finds none, and it keeps little garbage. Under load it takes every core
+// and more room. Load shows as collections in quick succession, so nothing polls.
+//
+// The settings are the whole process's, so only a command should call Start.
+package thrift
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	restThreads = 2
+	restRoom    = 10 << 20 // bytes of garbage between collections
+	busyRoom    = 64 << 20
+	leastRoom   = 25 // percent of the live heap, so that a large one is not scanned too often
+
+	busyRate = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
+	busyTime = 2 * time.Second
+)
+
+// A Governor holds the runtime's settings.
+type Governor struct {
+	threads, room bool // which of them it may change
+
+	mu        sync.Mutex
+	busy      bool
+	busySince time.Time
+	calm      *time.Timer
+	collected time.Time
+	samples   [2]metrics.Sample
+}
+
+// Start governs the runtime from now on. GOMAXPROCS and GOGC, if set, still hold.
+func Start() *Governor {
+	g := &Governor{
+		threads: os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > restThreads,
+		room:    os.Getenv("GOGC") == "",
+		// Opening a folder may be a long job.
+		busy: true, busySince: time.Now(),
+		samples: [2]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}},
+	}
+	g.mu.Lock()
+	g.calm = time.AfterFunc(busyTime, g.rest)
+	g.mu.Unlock()
+	g.afterCollection()
+	return g
+}
+
+// Hurry says that there is work for more cores, of a kind that makes no garbage.
+func (g *Governor) Hurry() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hurry()
+}
+
+func (g *Governor) hurry() {
+	if !g.busy {
+		if g.busy, g.busySince = true, time.Now(); g.threads {
+			runtime.SetDefaultGOMAXPROCS()
+		}
+	}
+	g.calm.Reset(busyTime)
+}
+
+func (g *Governor) rest() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.busy = false; g.threads {
+		runtime.GOMAXPROCS(restThreads)
+	}
+	g.fitRoom()
+}
+
+func (g *Governor) afterCollection() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var before uint64
+	if !g.collected.IsZero() {
+		before = g.samples[0].Value.Uint64()
+	}
+	metrics.Read(g.samples[:])
+	if float64(g.samples[0].Value.Uint64()-before) > busyRate*time.Since(g.collected).Seconds() {
+		g.hurry()
+	}
+	g.collected = time.Now()
+	g.fitRoom()
+	runtime.AddCleanup(new([64]byte), (*Governor).afterCollection, g) // the next collection frees it
+}
+
+func (g *Governor) fitRoom() {
+	room := uint64(restRoom)
+	// A burst, such as a checkpoint, gets the cores but not the memory.
+	if g.busy && time.Since(g.busySince) > 2*busyTime {
+		room = busyRoom
+	}
+	if g.room {
+		debug.SetGCPercent(int(min(max(100*room/(g.samples[1].Value.Uint64()+1), leastRoom), 100)))
+	}
+}
