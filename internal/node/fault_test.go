@@ -35,11 +35,11 @@ func must[T any](v T, err error) T {
 // A host is a node on a disk in memory, with real links on loopback.
 type host struct {
 	*Node
-	t  *testing.T
+	t  testing.TB
 	fs *disktest.FS
 }
 
-func startHost(t *testing.T, fs *disktest.FS, c Config) *host {
+func startHost(t testing.TB, fs *disktest.FS, c Config) *host {
 	c.Folder, c.Scratch, c.Listen, c.Logger = fs, t.TempDir(), []string{"127.0.0.1:0"}, slog.New(slog.NewTextHandler(t.Output(), nil))
 	h := &host{must(Start(c)), t, fs}
 	t.Cleanup(func() { h.Close() })
@@ -48,6 +48,10 @@ func startHost(t *testing.T, fs *disktest.FS, c Config) *host {
 
 func foundHost(t *testing.T) *host {
 	t.Parallel()
+	return newDatabase(t)
+}
+
+func newDatabase(t testing.TB) *host {
 	fs, signer := disktest.New(), op.GenerateSigner()
 	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: testSchema}, time.Now()))
 	return startHost(t, fs, Config{Signer: signer})
