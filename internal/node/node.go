@@ -9,8 +9,8 @@
 //	send     and so acknowledge
 //	show     in the tables, and wake whoever waits for that
 //
-// So nothing is sent, shown or answered before it is durable. A step stages only
-// one kind of thing: a local write descends from the whole log, so it must have
+// So nothing is sent, shown or answered before it is durable. Local writes are
+// staged before anything else: one descends from the whole log, so it must have
 // seen it all in the tables.
 //
 // One goroutine takes the peers' steps, when gossip's deadline comes. A writer

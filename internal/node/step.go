@@ -39,9 +39,14 @@ func (n *Node) stepForPeers() *mesh.Mesh {
 	}
 	start := time.Now()
 	heard := n.receive(start)
+	// Writes that are waiting for the lock may as well share this fsync. If they
+	// cannot be staged, they stay queued, and their own step says why.
+	riders, _ := n.stageQueued(start)
 	n.gossip.Admit(start)
+	err := n.commit(n.gossip.Abort)
+	riders.finish(err)
 	var rest time.Time
-	if n.commit(n.gossip.Abort) != nil {
+	if err != nil {
 		rest = time.Now().Add(limit.FailureGap)
 	}
 	due := earlier(n.reviewPeers(time.Now()), n.gossip.Deadline())

@@ -24,6 +24,7 @@ type write struct {
 	done   chan struct{} // closed once the fields below are final
 	result replica.Result
 	err    error
+	seen   replica.Pos // what must be shown before the answer
 }
 
 // A writeQueue makes group commit out of waiting: whoever gets the turn saves all
@@ -33,6 +34,7 @@ type writeQueue struct {
 
 	mu     sync.Mutex
 	writes []*write
+	held   bool // a slow write is running, and the rest must wait to see it
 }
 
 func (q *writeQueue) push(w *write) error {
@@ -45,16 +47,33 @@ func (q *writeQueue) push(w *write) error {
 	return nil
 }
 
-// pop takes the first write, if there is one and it is as slow as asked.
+// offers reports whether there is a write that may start, and is as slow as asked.
+func (q *writeQueue) offers(slow bool) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.offersLocked(slow)
+}
+
+func (q *writeQueue) offersLocked(slow bool) bool {
+	return !q.held && len(q.writes) > 0 && q.writes[0].slow == slow
+}
+
+// pop takes such a write, or returns nil. A slow one holds the rest until resume.
 func (q *writeQueue) pop(slow bool) *write {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.writes) == 0 || q.writes[0].slow != slow {
+	if !q.offersLocked(slow) {
 		return nil
 	}
 	w := q.writes[0]
-	q.writes[0], q.writes = nil, q.writes[1:]
+	q.writes[0], q.writes, q.held = nil, q.writes[1:], slow
 	return w
+}
+
+func (q *writeQueue) resume() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.held = false
 }
 
 func (q *writeQueue) unpop(w *write) {
@@ -91,7 +110,9 @@ func (n *Node) Execute(ctx context.Context, statements []sqlbox.Statement, after
 		if err := n.writes.push(w); err != nil {
 			return replica.Result{}, err
 		}
-		n.await(w)
+		if n.await(w); w.err == nil {
+			n.shown.reach(n.life, w.seen) // see save
+		}
 		return w.result, w.err
 	})
 }
@@ -114,28 +135,44 @@ func (n *Node) await(w *write) {
 	}
 }
 
-func (n *Node) takeTurn(own *write) {
+func (w *write) finished() bool {
 	select {
-	case <-own.done:
-		return
+	case <-w.done:
+		return true
 	default:
+		return false
+	}
+}
+
+func (n *Node) takeTurn(own *write) {
+	if own.finished() {
+		return
 	}
 	if w := n.writes.pop(true); w != nil {
 		w.result, w.err = n.writeSlowly(w)
+		n.writes.resume()
 		close(w.done)
 		return
 	}
-	var group []*write
-	err := n.save(func(now time.Time) error {
-		return n.projector.withTables(func(latest *replica.Snapshot) (err error) {
-			group, err = n.stageGroup(now, latest)
-			return err
-		})
+	var g group
+	err := n.stepWith(func(now time.Time) (err error) {
+		if !own.finished() { // the peers' step may have taken it along
+			g, err = n.stageQueued(now)
+		}
+		return err
 	})
-	if err != nil && len(group) == 0 && n.writes.remove(own) {
-		group = append(group, own)
+	if err != nil && len(g) == 0 && n.writes.remove(own) {
+		g = group{own}
 	}
-	for _, w := range group {
+	g.finish(err)
+}
+
+// A group is the writes that share a step.
+type group []*write
+
+// finish answers them, given the outcome of the step's commit.
+func (g group) finish(err error) {
+	for _, w := range g {
 		if err != nil && w.err == nil {
 			w.result, w.err = replica.Result{}, err
 		}
@@ -143,15 +180,27 @@ func (n *Node) takeTurn(own *write) {
 	}
 }
 
+// stageQueued stages the writes at the front of the queue. Nothing may be staged.
+func (n *Node) stageQueued(now time.Time) (g group, err error) {
+	if !n.writes.offers(false) {
+		return nil, nil
+	}
+	err = n.projector.withTables(func(latest *replica.Snapshot) (err error) {
+		g, err = n.stageGroup(now, latest)
+		return err
+	})
+	return g, err
+}
+
 // stageGroup runs queued transactions within the step, so each is exactly its
 // SQL run on its causal past. That holds up syncing, so it is done only briefly.
-func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (group []*write, err error) {
+func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group, err error) {
 	g, err := n.replica.NewGroup(latest)
 	if err != nil {
 		return nil, err
 	}
 	defer g.Close()
-	for start := time.Now(); len(group) < limit.GroupWrites && g.Err() == nil && time.Since(start) < limit.QuickWriteTime; {
+	for start := time.Now(); len(staged) < limit.GroupWrites && g.Err() == nil && time.Since(start) < limit.QuickWriteTime; {
 		w := n.writes.pop(false)
 		if w == nil {
 			break
@@ -164,15 +213,21 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (group []*wri
 			n.writes.unpop(w)
 			break
 		}
-		group = append(group, w)
+		w.seen = n.replica.Log.Len()
+		staged = append(staged, w)
 	}
-	return group, nil
+	return staged, nil
 }
 
-// writeSlowly runs w's SQL outside the step. It keeps the turn, so local writes
+// writeSlowly runs w's SQL outside the step. It holds the queue, so local writes
 // are still one after another.
 func (n *Node) writeSlowly(w *write) (replica.Result, error) {
-	draft, err := n.newDraft()
+	draft, err := locked(n, func() (*replica.Draft, error) {
+		if err := n.projector.settle(); err != nil { // it must see every earlier write
+			return nil, err
+		}
+		return n.newDraft()
+	})
 	if err != nil {
 		return replica.Result{}, err
 	}
