@@ -82,6 +82,7 @@ func (g *Engine) consider(p *parcel) {
 		g.refuse(p)
 		return
 	}
+	g.standing.carried += uint64(len(group) - 1)
 	for _, member := range group {
 		if !g.stage(member) {
 			return

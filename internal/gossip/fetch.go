@@ -286,6 +286,9 @@ func (g *Engine) credit(l *link) {
 // heldBack reports whether a feed has had its fill of entries that bring nothing.
 func (g *Engine) heldBack(l *link) bool {
 	s := &l.source
+	// What was passed over may have been vouched for since, and the feed honest.
+	s.unvouched.spend(g.now, limit.Unvouched, -float64(g.standing.carried-s.refunded))
+	s.refunded = g.standing.carried
 	return s.unvouched.level(g.now, limit.Unvouched) < 0 || l.conduct.echoes.level(g.now, g.rereads(l)) < 0 ||
 		len(s.strangers) > s.strangersShare() && g.countStrangers(l) > s.strangersShare()
 }

@@ -147,7 +147,9 @@ func TestAdmittedChainLongerThanAnyQuotaReachesEveryone(t *testing.T) {
 	nodes[1].Add(revocation)
 	nodes[2].Add(revocation)
 	n.chain(nodes...)
-	t.Log(n.converge(nodes...), nodes[1].counters)
+	if took := n.converge(nodes...); took > 15*time.Second {
+		t.Errorf("two hops took %v of simulated time", took)
+	}
 	innocent(t, nodes...)
 }
 

@@ -132,7 +132,7 @@ func (g *Engine) charge(l *link, points float64, r reason, why error) {
 type reputation struct {
 	waste bucket
 	// Work that an honest peer causes about once for each operation or author.
-	echoes, reads, tips bucket
+	echoes, reads, tips, descents bucket
 	reliance
 	laggingUntil time.Time // set when it is slow to answer a pull
 	// doubtedUntil is set by what an honest peer may do too, such as sending an

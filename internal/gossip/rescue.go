@@ -154,8 +154,14 @@ func (g *Engine) onAncestors(l *link, m *message.Ancestors) error {
 	if err != nil {
 		return err
 	}
+	size := 0
 	for _, o := range segment {
 		r.sponsor.meet(o.Author)
+		size += o.Size()
+	}
+	// The way down admits nothing, and would be read no faster than a flood is.
+	if l.conduct.descents.take(g.now, limit.PeerDescents, float64(size)) && g.standing.descents.take(g.now, limit.Descents, float64(size)) {
+		l.earnings += size
 	}
 	if len(segment) == 0 {
 		if len(g.lacking(r, tops)) > 0 {

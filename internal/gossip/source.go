@@ -64,6 +64,7 @@ type run struct {
 
 	passed    []passedEntry // the latest entries passed over for want of standing
 	unvouched bucket
+	refunded  uint64    // standing.carried, when that bucket was last credited
 	asks      int       // Vouch messages sent for them
 	askAt     time.Time // when to send the next
 }
@@ -130,7 +131,7 @@ func (g *Engine) onStart(l *link, m *message.Start) error {
 		g.Logger.Warn("a peer will let this device read only so far", "peer", l.peer.Short(), "reason", m.Notice)
 	}
 	s.syncing, s.refusal = false, m.Notice
-	s.run = run{running: true, began: g.now, level: s.head + m.Backlog}
+	s.run = run{running: true, began: g.now, refunded: g.standing.carried, level: s.head + m.Backlog}
 	s.parked = m.Backlog > limit.BulkBacklog && g.bulkSources(l) >= limit.BulkSources
 	s.limit, s.told = max(s.limit, s.head+limit.FirstWindow), s.head
 	s.widest = max(s.widest, limit.FirstWindow)

@@ -21,7 +21,9 @@ type standing struct {
 	trickle  buckets[op.Key]
 	bare     buckets[op.Key]
 
-	walked int // in this step, the operations in groups that were not afforded
+	descents bucket
+	carried  uint64 // operations ever admitted on another's account
+	walked   int    // in this step, the operations in groups that were not afforded
 
 	reconsider   bool // in this step, judge again what was refused
 	reconsidered time.Time

@@ -86,6 +86,10 @@ var (
 	ListedParts = Rate{32, 4}
 	// AncestorsServed is operations looked up for one link's rescues.
 	AncestorsServed = Rate{32_768, 16_384}
+	// Descents is bytes of ancestors that rescues may read ahead of the links' shared
+	// allowance, and PeerDescents is one peer's part of them.
+	Descents     = Rate{2 << 20, 2 << 20}
+	PeerDescents = Rate{16 << 20, 64 << 10}
 	// RoutesSent and RoutesTaken are changes of route on one link.
 	RoutesSent  = Rate{8192, 512}
 	RoutesTaken = Rate{32_768, 1024}
