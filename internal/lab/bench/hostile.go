@@ -34,11 +34,36 @@ type siege struct {
 	pens    []liar.Pen
 	arsenal *liar.Arsenal
 
-	drops         atomic.Int64
+	drops             atomic.Int64
+	victim, bystander strain
+	received          int64
+	grown             []int64 // each replica's folder
+}
+
+// A strain is what one replica used while the attack lasted.
+type strain struct {
 	before, after cluster.Usage
-	peak          cluster.Memory
-	received      int64
-	grown         []int64 // each replica's folder
+	sampled       cluster.Memory
+}
+
+// watch begins the measurement, and returns what ends it.
+func (s *strain) watch(ctx context.Context, r *cluster.Replica) (end func()) {
+	s.before, _ = r.Usage() // a crash is reported anyway
+	greatest := r.WatchMemory(ctx)
+	return func() {
+		s.after, _ = r.Usage()
+		s.sampled = greatest()
+	}
+}
+
+// growth is the most resident memory that the replica had, less what it began with.
+func (s *strain) growth() int64 {
+	// The kernel's peak covers the whole run, and the samples may miss a spike.
+	peak := s.sampled.Anonymous + s.sampled.Mapped
+	if s.after.Peak > s.before.Peak {
+		peak = s.after.Peak
+	}
+	return peak - s.before.Anonymous - s.before.Mapped
 }
 
 // Run runs it.
@@ -79,17 +104,17 @@ func (s *siege) attack(ctx context.Context, r *Run) error {
 	for _, replica := range r.Replicas {
 		s.grown = append(s.grown, -replica.DiskUsed())
 	}
-	s.before, _ = victim.Usage() // a crash is reported anyway
 	s.received = -r.Received(ctx, victim)
-	peak := victim.WatchMemory(ctx)
+	endVictim, endBystander := s.victim.watch(ctx, victim), s.bystander.watch(ctx, r.Replicas[1])
 
 	var attackers sync.WaitGroup
 	for i := range s.Peers {
 		attackers.Go(func() { r.problem(s.flood(during, r, i)) })
 	}
 	<-during.Done()
-	s.after, _ = victim.Usage()
-	s.peak, s.received = peak(), s.received+r.Received(ctx, victim)
+	endVictim()
+	endBystander()
+	s.received += r.Received(ctx, victim)
 	for i, replica := range r.Replicas {
 		s.grown[i] += replica.DiskUsed()
 	}
@@ -127,15 +152,11 @@ func (s *siege) report(summary *Summary) *Result {
 	r.Set("p99_ms", attacked.ByReplica[0].Quantile(0.99))
 	r.Set("network_calm_p99_ms", calm.Steady.Quantile(0.99))
 	r.Set("network_p99_ms", attacked.Steady.Quantile(0.99))
-	// The kernel's peak covers the whole run, and the samples may miss a spike.
-	peak := s.peak.Anonymous + s.peak.Mapped
-	if s.after.Peak > s.before.Peak {
-		peak = s.after.Peak
-	}
-	r.Set("rss_growth_mb", megabytes(peak-s.before.Anonymous-s.before.Mapped))
+	r.Set("rss_growth_mb", megabytes(s.victim.growth()))
+	r.Set("bystander_rss_growth_mb", megabytes(s.bystander.growth()))
 	r.Set("disk_growth_mb", megabytes(s.diskGrowth(summary)))
 	r.Set("disk_growth_with_honest_mb", megabytes(s.grown[0]))
-	r.Set("cpu_percent", 100*float64(s.after.CPU-s.before.CPU)/float64(s.Attack))
+	r.Set("cpu_percent", 100*float64(s.victim.after.CPU-s.victim.before.CPU)/float64(s.Attack))
 	r.Set("received_mb", megabytes(s.received))
 	r.Set("drops", s.drops.Load())
 	return r.Judge(summary.Problems)
