@@ -156,13 +156,22 @@ func (s *server) authorized(next handler) handler {
 
 func (s *server) answering(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := h(w, r); err != nil {
+		if err := stopping(r, h(w, r)); err != nil {
 			if code := failure(err).Error.Code; code == tidewatch.ErrInternal {
 				s.Logger.Error("a call failed", "method", r.Method, "path", r.URL.Path, "error", err)
 			}
 			WriteError(w, err)
 		}
 	}
+}
+
+// stopping corrects the error of a call whose context has ended. If the client is
+// still there to hear it, the server is shutting down, and a retry may work.
+func stopping(r *http.Request, err error) error {
+	if r.Context().Err() != nil && errors.Is(err, tidewatch.ErrTimeout) {
+		return &tidewatch.Error{Code: tidewatch.ErrClosed}
+	}
+	return err
 }
 
 // call adapts a function from a JSON body to a JSON answer.

@@ -88,7 +88,7 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 	for u, err := range s.db.Subscribe(r.Context(), q) {
 		switch {
 		case err != nil:
-			return out.fail(err)
+			return out.fail(stopping(r, err))
 		case u.Reset:
 			err = out.event("rows", u.Answer)
 		default:
