@@ -51,6 +51,7 @@ func newBrowser(t *testing.T) *tab {
 	if path == "" {
 		t.Skip("this test drives a real browser, and there is no chromium on PATH")
 	}
+	t.Parallel()
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // as root, it does not start with one

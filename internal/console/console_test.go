@@ -28,7 +28,7 @@ type replica struct {
 	foreign     atomic.Int32 // requests that came from evil.test
 }
 
-func start(t *testing.T, dir string, o tidewatch.Options) *replica {
+func serve(t *testing.T, dir string, o tidewatch.Options) *replica {
 	o.Listen, o.NoDiscovery = []string{"127.0.0.1:0"}, true
 	r := &replica{DB: must(tidewatch.Open(dir, o)), t: t, token: rand.Text()}
 	handler := api.New(r.DB, api.Config{Token: r.token})
@@ -43,6 +43,11 @@ func start(t *testing.T, dir string, o tidewatch.Options) *replica {
 	}))
 	t.Cleanup(func() { must(0, r.Close()); server.Close() })
 	r.addr = server.Listener.Addr().String()
+	return r
+}
+
+func start(t *testing.T, dir string, o tidewatch.Options) *replica {
+	r := serve(t, dir, o)
 	must(0, r.Ready(t.Context()))
 	return r
 }
@@ -143,6 +148,59 @@ func TestWriteThenRevoke(t *testing.T) {
 	page.see("withdrawn")
 	watcher.front().press("Tables")
 	watcher.see("The old; pier")
+}
+
+func TestBrowsingAndGranting(t *testing.T) {
+	page := newBrowser(t)
+	r := found(t, examples.Flood)
+	r.exec(`WITH RECURSIVE n(i) AS (SELECT 100 UNION ALL SELECT i + 1 FROM n WHERE i < 169)
+		INSERT INTO shelters (org, id, name, lat, lon, capacity) SELECT 'north', i, 'Hall ' || i, 1, 2, i FROM n`)
+	page.open(r.link()).see("Hall 100", "Rows 1 to 50")
+	page.press("Next")
+	page.see("Hall 169", "Rows 51 to 70")
+	page.press("capacity")
+	page.see("Rows 1 to 50")
+	page.press("capacity")
+	page.see("Hall 169")
+	page.seeNo("Hall 100")
+	page.enter("Search rows", "hALL 10")
+	page.see("Hall 100", "Rows 1 to 10")
+	page.press("supplies")
+	page.see("No rows here")
+
+	key := op.GenerateSigner().Key()
+	page.press("Grants")
+	page.press("Grant a role")
+	page.see("observer")
+	page.enter("The device's key", key.String())
+	page.enter("Scope", "east")
+	page.look("grant")
+	page.press("Grant")
+	page.see(key.Short() + " observer in east")
+}
+
+func TestCatchingUp(t *testing.T) {
+	page := newBrowser(t)
+	hq := found(t, examples.Flood)
+	hq.exec(addShelter, "gym", "School gym", "")
+	dir, s := t.TempDir(), must(hq.Status())
+	must(hq.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "observer", Scope: "*"}))
+	page.open(serve(t, dir, tidewatch.Options{DB: s.DB}).link()).see("Not ready")
+	page.press("Peers")
+	page.enter("Add a peer", s.Addrs[0])
+	page.press("Connect")
+	page.see("caught up")
+	page.press("Tables")
+	page.see("School gym")
+	page.seeNo("Not ready")
+
+	// A real catch-up is over too soon to be sure of seeing, so the status is doctored.
+	page.eval(`((real) => window.fetch = async (path, init) => path !== "/v1/status" ? real(path, init) :
+		Response.json({...await (await real(path, init)).json(), position: 100000, behind: 200000, seconds_left: 8.5}))(fetch)`)
+	page.see("about 200,000 operations to go, 9 s left")
+	page.look("catching-up")
+	page.eval(`window.fetch = () => Promise.reject()`)
+	page.see("does not answer", "School gym")
 }
 
 func TestHostileRowsStayInert(t *testing.T) {
