@@ -1,0 +1,165 @@
+import { TidewatchError } from "./errors.js";
+import { decode, encode, type Params, type Value } from "./json.js";
+import { LiveAnswer, named } from "./live.js";
+import { type Connection, type Request, Transport } from "./transport.js";
+import type * as T from "./types.js";
+
+const segment = encodeURIComponent;
+
+function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
+  if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
+  const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
+  return { method: "POST", path, body: { ...body, ...extra, after } };
+}
+
+/**
+ * A client of one replica. Calls are retried while the replica is away or busy,
+ * and a write is saved once however often it is tried. They fail with a
+ * {@link TidewatchError}.
+ */
+export class Tidewatch {
+  readonly #transport: Transport;
+
+  constructor(connection: Connection) {
+    this.#transport = new Transport(connection);
+  }
+
+  #get<A>(path: string, { signal }: T.CallOptions = {}, query?: Request["query"]): Promise<A> {
+    return this.#transport.call({ method: "GET", path, query, signal });
+  }
+
+  /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
+  execute(sql: string, params?: Params, options?: T.WriteOptions): Promise<T.Executed> {
+    return this.transaction([{ sql, params }], options);
+  }
+
+  /** Saves all of the statements as one operation, or none of them. */
+  transaction(statements: T.Statement[], { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Executed> {
+    requestId ||= crypto.randomUUID();
+    const body = { statements, after, request_id: requestId };
+    return this.#transport.call({ method: "POST", path: "/v1/execute", body, signal, requestId });
+  }
+
+  /** Runs a SELECT. Each row is an object, so give the columns distinct names. `R` is not checked. */
+  async query<R = T.Row>(sql: string, params?: Params, { signal, ...options }: T.QueryOptions = {}): Promise<T.Answer<R>> {
+    const body = { sql, params, ...options };
+    const answer = await this.#transport.call<T.Answer<Value[]>>({ method: "POST", path: "/v1/query", body, signal });
+    return { ...answer, rows: named(answer.columns, answer.rows) };
+  }
+
+  /**
+   * Yields a SELECT's answer at once, whenever it changes, and after each
+   * reconnection. It goes on until the loop is left or the signal aborts.
+   */
+  subscribe<R = T.Row>(sql: string, params?: Params, { signal, ...options }: T.QueryOptions = {}): AsyncGenerator<T.Update<R>, void> {
+    const answer = new LiveAnswer<R>();
+    const request: Request = { method: "POST", path: "/v1/subscribe", body: { sql, params, ...options }, signal };
+    return this.#transport.follow(() => request, (lines) => answer.read(lines));
+  }
+
+  /**
+   * Yields each operation after a position as it becomes visible, and again if its
+   * status flips. It resumes where a connection broke, and may then repeat a status.
+   * For "from now", pass the `position` from `status()`.
+   */
+  changes(after: number, { signal }: T.CallOptions = {}): AsyncGenerator<T.Change, void> {
+    // Lines can share a position, so the last one is fetched again, less what was seen of it.
+    const seen = new Map<T.Id, T.OpStatus>();
+    const next = (): Request => ({ method: "GET", path: "/v1/changes", query: { after }, signal });
+    return this.#transport.follow(next, async function* (lines) {
+      for await (const line of lines) {
+        const change = decode<T.Change>(line);
+        if (change.position - 1 !== after) seen.clear();
+        after = change.position - 1;
+        if (seen.get(change.op) !== change.status) yield change;
+        seen.set(change.op, change.status);
+      }
+    });
+  }
+
+  #act(action: T.Action, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
+    requestId ||= crypto.randomUUID();
+    return this.#transport.call({ ...actionRequest(action, { request_id: requestId }, after), signal, requestId });
+  }
+
+  /** Gives roles to devices, as one operation. */
+  grant(grants: T.Grant | T.Grant[], options?: T.WriteOptions): Promise<T.Written> {
+    return this.#act({ grants: [grants].flat() }, options);
+  }
+
+  /** Ends a device's grants, and cancels what it did beyond the cut. */
+  revoke(revocation: T.Revocation, options?: T.WriteOptions): Promise<T.Written> {
+    return this.#act({ revoke: revocation }, options);
+  }
+
+  /** Takes a revocation back. */
+  withdraw(revocation: T.Id, options?: Omit<T.WriteOptions, "after">): Promise<T.Written> {
+    return this.#act({ withdraw: revocation }, options);
+  }
+
+  /** Changes the schema to this whole new text, if that is safe. */
+  migrate(schema: string, options?: T.WriteOptions): Promise<T.Written> {
+    return this.#act({ schema }, options);
+  }
+
+  /** Says what an action would do now, and writes nothing. */
+  dryRun(action: T.Action, { signal }: T.CallOptions = {}): Promise<T.Effect> {
+    return this.#transport.call({ ...actionRequest(action, { dry_run: true }), signal });
+  }
+
+  /** Makes a ticket with which one new device can join. A retry may leave another, unused, to expire. */
+  invite(invitation: T.Invitation, { signal }: T.CallOptions = {}): Promise<T.Ticket> {
+    return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+  }
+
+  async schema(options?: T.CallOptions): Promise<string> {
+    return (await this.#get<{ schema: string }>("/v1/schema", options)).schema;
+  }
+
+  /** Lists the tables, with their columns and keys, and the roles. */
+  catalog(options?: T.CallOptions): Promise<T.Catalog> {
+    return this.#get("/v1/catalog", options);
+  }
+
+  /** Says where an operation stands here, and which peers have saved it. */
+  op(op: T.Id, options?: T.CallOptions): Promise<T.Op> {
+    return this.#get(`/v1/ops/${segment(op)}`, options);
+  }
+
+  /** Says what an operation did, by whose authority, and why it is cancelled if it is. */
+  explain(op: T.Id, options?: T.CallOptions): Promise<T.Explanation> {
+    return this.#get(`/v1/ops/${segment(op)}/explain`, options);
+  }
+
+  /** Yields the operations that match, newest first. */
+  async *log({ row, ...filter }: T.LogFilter = {}, options?: T.CallOptions): AsyncGenerator<T.Entry, void> {
+    for (let before: number | undefined; before !== 0;) {
+      const page: { ops: T.Entry[]; next: number } = await this.#get("/v1/log", options, { ...filter, row: row && encode(row), before });
+      yield* page.ops;
+      before = page.next;
+    }
+  }
+
+  /** Lists the writes to the row with that primary key, those that lost or were cancelled too. */
+  async history(table: string, key: Value[], options?: T.CallOptions): Promise<T.RowWrite[]> {
+    return (await this.#get<{ writes: T.RowWrite[] }>("/v1/history", options, { table, row: encode(key) })).writes;
+  }
+
+  status(options?: T.CallOptions): Promise<T.Status> {
+    return this.#get("/v1/status", options);
+  }
+
+  /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
+  async addPeer(addr: string, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/v1/peers", body: { addr }, signal });
+  }
+
+  /** Closes the link to a peer, and forgets it. It is no error if there is none. */
+  async dropPeer(key: T.Key, { signal }: T.CallOptions = {}): Promise<void> {
+    try {
+      await this.#transport.call({ method: "DELETE", path: `/v1/peers/${segment(key)}`, signal });
+    } catch (error) {
+      if (!(error instanceof TidewatchError && error.code === "not_found")) throw error;
+    }
+  }
+}

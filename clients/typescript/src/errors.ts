@@ -1,0 +1,22 @@
+/** The API's codes, and two of the client's own: `unreachable` and `aborted`. */
+export type ErrorCode =
+  | "syntax" | "bad_request" | "unauthorized" | "forbidden" | "not_found" | "constraint" | "too_large"
+  | "ticket_wrong" | "ticket_used" | "ticket_expired"
+  | "catching_up" | "overloaded" | "timeout" | "disk_full" | "internal"
+  | "unreachable" | "aborted";
+
+/** What every call fails with. */
+export class TidewatchError extends Error {
+  override readonly name = "TidewatchError";
+
+  /**
+   * True if a write may have been saved all the same, as when an answer was lost.
+   * To find out, repeat it with this error's `requestId`.
+   */
+  maybeSaved = false;
+  requestId?: string;
+
+  constructor(readonly code: ErrorCode, message: string, options?: ErrorOptions) {
+    super(message, options);
+  }
+}

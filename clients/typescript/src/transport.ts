@@ -1,0 +1,138 @@
+// Requests, streams and retries.
+
+import { type ErrorCode, TidewatchError } from "./errors.js";
+import { decode, encode } from "./json.js";
+
+export interface Connection {
+  /** Such as `http://127.0.0.1:7401`. A function is asked before each try. */
+  url: string | (() => string | Promise<string>);
+  /** The content of the replica's `api-token`. */
+  token: string;
+  /** For how long a call is retried while the replica is away or busy. The default is 30,000. Streams never give up. */
+  retryForMs?: number;
+  /** Hears of each failure that will be retried, so that an app can show that it is offline. */
+  onRetry?: (error: TidewatchError) => void;
+  fetch?: typeof fetch;
+}
+
+export interface Request {
+  method: "GET" | "POST" | "DELETE";
+  path: string;
+  query?: Record<string, string | number | boolean | undefined>;
+  body?: object;
+  signal?: AbortSignal;
+  /** Set for a write, which must also carry it in its body or its query. */
+  requestId?: string;
+}
+
+const passing: ErrorCode[] = ["unreachable", "catching_up", "overloaded"];
+
+/** After any other failure of a write, that try is known to have saved nothing. */
+const inDoubt: ErrorCode[] = ["unreachable", "aborted", "internal", "disk_full"];
+
+export const failure = (json: string): TidewatchError => {
+  const { error } = decode<{ error: { code: ErrorCode; message: string } }>(json);
+  return new TidewatchError(error.code, error.message);
+};
+
+function classify(cause: unknown, signal?: AbortSignal): TidewatchError {
+  if (cause instanceof TidewatchError) return cause;
+  if (signal?.aborted) return new TidewatchError("aborted", "the call was aborted", { cause });
+  return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
+}
+
+/** Waits longer after each failure, up to 2 s, or until the signal aborts. */
+function backOff(failures: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, Math.min(2000, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
+    signal?.addEventListener("abort", wake);
+  });
+}
+
+/** Yields whole lines. One that a broken connection cuts short is dropped. */
+async function* lines(response: Response): AsyncGenerator<string> {
+  const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    let begun = "";
+    for (let chunk; !(chunk = await reader.read()).done;) {
+      const parts = chunk.value.split("\n");
+      parts[0] = begun + parts[0];
+      begun = parts.pop()!;
+      yield* parts;
+    }
+  } finally {
+    await reader.cancel().catch(() => {});
+  }
+}
+
+export class Transport {
+  // Private, so that logging a client does not print the token.
+  readonly #connection: Connection;
+
+  constructor(connection: Connection) {
+    if (typeof connection.url === "string") new URL("/", connection.url); // fail now, and not after every retry
+    this.#connection = connection;
+  }
+
+  async #send({ method, path, query = {}, signal }: Request, body?: string): Promise<Response> {
+    const { url: base, token, fetch: send = fetch } = this.#connection;
+    const url = new URL(path, typeof base === "string" ? base : await base());
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) url.searchParams.set(name, String(value));
+    }
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    const response = await send(url, { method, headers, body, signal, redirect: "error" });
+    if (!response.ok) throw failure(await response.text());
+    return response;
+  }
+
+  /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
+  async call<T>(request: Request): Promise<T> {
+    const { retryForMs = 30_000, onRetry } = this.#connection;
+    const body = request.body && encode(request.body);
+    const deadline = performance.now() + retryForMs;
+    let maybeSaved = false;
+    for (let failures = 0; ; failures++) {
+      try {
+        return decode<T>(await (await this.#send(request, body)).text());
+      } catch (cause) {
+        const error = classify(cause, request.signal);
+        // A refusal of this try says nothing about an earlier one that got no answer.
+        maybeSaved ||= request.requestId !== undefined && inDoubt.includes(error.code);
+        Object.assign(error, { maybeSaved, requestId: request.requestId });
+        if (!passing.includes(error.code) || performance.now() >= deadline) throw error;
+        onRetry?.(error);
+        await backOff(failures, request.signal);
+      }
+    }
+  }
+
+  /**
+   * Keeps a stream open, and yields what read makes of each connection's lines.
+   * It ends when the signal aborts, and throws only what a retry cannot cure.
+   */
+  async *follow<T>(next: () => Request, read: (lines: AsyncIterable<string>) => AsyncIterable<T>): AsyncGenerator<T, void> {
+    for (let failures = 0; ; failures++) {
+      const request = next();
+      let error = new TidewatchError("unreachable", "the replica ended the stream");
+      try {
+        for await (const item of read(lines(await this.#send(request, request.body && encode(request.body))))) {
+          if (request.signal?.aborted) return;
+          failures = 0;
+          yield item;
+        }
+      } catch (cause) {
+        error = classify(cause, request.signal);
+      }
+      if (request.signal?.aborted) return;
+      if (!passing.includes(error.code)) throw error;
+      this.#connection.onRetry?.(error);
+      await backOff(failures, request.signal);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+// Requests and answers. Answers keep the API's own field names; see docs/api.md.
+
+import type { Params, Value } from "./json.js";
+
+/** An operation's id, a grant's id or a hash: 64 hex digits. A request may give a prefix. */
+export type Id = string;
+/** A device's public key: 64 hex digits. */
+export type Key = string;
+
+export type Row = Record<string, Value>;
+
+export interface Statement {
+  sql: string;
+  params?: Params;
+}
+
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+export interface WriteOptions extends CallOptions {
+  /** Waits up to 10 seconds until these operations are visible at this replica. */
+  after?: Id | Id[];
+  /** Names the write, so that a repeat saves nothing more. By default it is random, and covers this call's own retries. */
+  requestId?: string;
+}
+
+export interface QueryOptions extends CallOptions {
+  after?: Id | Id[];
+  /** Reads at once, even while the replica is catching up. */
+  stale?: boolean;
+  /** A past view: these operations and their ancestors, */
+  at?: Id | Id[];
+  /** judged by the revocations among these and their ancestors. */
+  from?: Id | Id[];
+}
+
+export interface Answer<R> {
+  columns: string[];
+  rows: R[];
+  position: number;
+  synced: boolean;
+}
+
+/** A live query's whole answer, and how it differs from the one before. */
+export interface Update<R> {
+  columns: string[];
+  /** Rows that were added later come last, whatever the ORDER BY. */
+  rows: R[];
+  added: R[];
+  removed: R[];
+  position: number;
+}
+
+export interface Written {
+  /** Null if there was nothing to write. */
+  op: Id | null;
+}
+
+export interface Executed extends Written {
+  rows_affected: number;
+}
+
+export type OpStatus = "live" | "cancelled" | "waiting";
+
+export interface Change {
+  position: number;
+  op: Id;
+  author: Key;
+  status: OpStatus;
+}
+
+export interface Grant {
+  key: Key;
+  role: string;
+  /** `*` is every scope. */
+  scope: string;
+}
+
+/** Which of a revoked key's operations stay. With none of these, all that are at this replica now. */
+export type Cut =
+  | { keep_through?: Id | Id[]; since?: never; keep_none?: never }
+  | { since: Date | string; keep_through?: never; keep_none?: never }
+  | { keep_none: true; keep_through?: never; since?: never };
+
+export type Revocation = { key: Key } & Cut;
+
+export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
+
+export interface GrantState extends Grant {
+  id: Id;
+  op: Id;
+  granter: Key;
+  status: "live" | "revoked" | "cancelled";
+}
+
+/** What an action would do. Each list stops at 1,000 entries. */
+export interface Effect {
+  revocations: { op: Id; author: Key; keys: Key[]; status: "live" | "withdrawn" | "cancelled" }[];
+  grants: GrantState[];
+  cancelled: number;
+  cancelled_ops: Id[];
+  revived: number;
+  revived_ops: Id[];
+  steps?: string[];
+}
+
+export interface Entry {
+  op: Id;
+  author: Key;
+  seq: number;
+  kind: "rows" | "grants" | "revocation" | "withdrawal" | "schema" | "merge" | "genesis";
+  status: OpStatus;
+  position: number;
+  /** What the author claims, which may be anything. */
+  time_ms: number | bigint;
+  received_ms: number;
+  summary: string;
+}
+
+export interface Op extends Entry {
+  parents: Id[];
+  reason: string;
+  acked_by: Key[];
+}
+
+export type Verb = "insert" | "update" | "delete";
+
+export interface ColumnSet {
+  column: string;
+  value: Value;
+  /** The value was added to a counter. */
+  add?: boolean;
+}
+
+export interface Explanation extends Op {
+  changes?: { table: string; verb: Verb; row: Value[]; sets: ColumnSet[] }[];
+  grants?: Grant[];
+  revokes?: Id[];
+  cut?: Id[];
+  withdraws?: Id;
+  schema?: string;
+  founders?: Key[];
+  threshold?: number;
+  chains: GrantState[][];
+  by?: Id;
+}
+
+export interface RowWrite extends Entry {
+  verb: Verb;
+  won: boolean;
+  sets: (ColumnSet & { won: boolean })[];
+}
+
+export interface LogFilter {
+  author?: Key;
+  table?: string;
+  /** A primary key. It needs `table`. */
+  row?: Value[];
+  status?: OpStatus;
+}
+
+export interface Catalog {
+  tables: {
+    name: string;
+    columns: { name: string; type: "INTEGER" | "REAL" | "TEXT" | "BLOB" | "COUNTER"; not_null: boolean }[];
+    key: string[];
+  }[];
+  roles: { name: string; granted_by: string[] }[];
+}
+
+export interface Peer {
+  key: Key;
+  addr: string;
+  bytes_in: number;
+  bytes_out: number;
+  relayed: boolean;
+  member: boolean;
+  caught_up: boolean;
+  behind: number;
+  refusal?: string;
+}
+
+export interface Status {
+  db: Id;
+  key: Key;
+  ready: boolean;
+  synced: boolean;
+  reason?: string;
+  position: number;
+  cancelled: number;
+  waiting: number;
+  orphans: number;
+  heads: Id[];
+  state_hash: Id;
+  behind: number;
+  seconds_left: number;
+  addrs: string[];
+  peers: Peer[];
+  forked: Key[];
+}
+
+export interface Invitation {
+  role: string;
+  scope: string;
+  /** How long the ticket works: an hour by default. */
+  seconds?: number;
+  addrs?: string[];
+}
+
+export interface Ticket {
+  ticket: string;
+  expires: string;
+  addrs: string[];
+}

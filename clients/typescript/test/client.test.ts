@@ -1,0 +1,220 @@
+import assert from "node:assert/strict";
+import { test as nodeTest, type TestContext } from "node:test";
+import { inspect } from "node:util";
+
+import { type Change, real, Tidewatch, TidewatchError } from "../src/index.js";
+import { Replica, schema } from "./replica.js";
+
+// The limit only keeps a failing test from hanging.
+const test = (name: string, body: (t: TestContext) => Promise<void>) => nodeTest(name, { timeout: 120_000 }, body);
+
+const add = "INSERT INTO items (org, id, name) VALUES ('north', ?, ?)";
+const restock = "UPDATE items SET stock = stock + 1";
+
+const stock = async (db: Tidewatch) => (await db.query<{ stock: number }>("SELECT stock FROM items")).rows[0]?.stock;
+
+async function next<T>(stream: AsyncGenerator<T, void>): Promise<T> {
+  const { value } = await stream.next();
+  assert.ok(value, "the stream ended");
+  return value;
+}
+
+async function failureOf(call: Promise<unknown>): Promise<TidewatchError> {
+  const error = await call.then(() => "success", (error) => error);
+  assert.ok(error instanceof TidewatchError, String(error));
+  return error;
+}
+
+test("every kind of value reaches another replica unchanged", async (t) => {
+  const a = await Replica.found(t), b = await a.enrol();
+  const rows = [
+    { id: -(2n ** 63n), name: "", weight: 2 ** 60, photo: new Uint8Array() },
+    { id: 7, name: null, weight: 2, photo: null },
+    { id: 2n ** 63n - 1n, name: '"12345678901234567890" 🌊\n', weight: 0.1 + 0.2, photo: Uint8Array.from({ length: 20_000 }, (_, i) => i) },
+  ];
+  const sql = "INSERT INTO items (org, id, name, weight, photo) VALUES ('north', :id, :name, :weight, :photo)";
+  const { op, rows_affected } = await a.db.transaction(rows.map((params) => ({ sql, params })));
+  assert.equal(rows_affected, 3);
+  assert.deepEqual((await b.db.query("SELECT id, name, weight, photo FROM items ORDER BY id", [], { after: op! })).rows, rows);
+  assert.deepEqual((await b.db.query("SELECT 7 / ? AS whole, 7 / ? AS half, ? AS yes", [2, real(2), true])).rows, [{ whole: 3, half: 3.5, yes: 1 }]);
+  assert.equal((await b.db.history("items", ["north", 2n ** 63n - 1n]))[0]?.op, op);
+});
+
+test("errors have codes, and a refusal is not retried", async (t) => {
+  const a = await Replica.found(t), b = await a.enrol();
+  await b.db.execute(add, [1, "rope"]);
+  const db = await b.client({ onRetry: (error) => assert.fail(error) });
+  const calls = {
+    syntax: () => db.query("SELEC"),
+    constraint: () => db.execute(add, [1, "rope"]),
+    forbidden: () => db.execute("INSERT INTO items (org, id) VALUES ('south', 1)"),
+    not_found: () => db.op("0".repeat(64)),
+    bad_request: () => db.execute(add, [2n ** 64n, "rope"]),
+    unauthorized: () => new Tidewatch({ url: b.url, token: "wrong" }).status(),
+    aborted: () => db.status({ signal: AbortSignal.abort() }),
+  };
+  for (const [code, call] of Object.entries(calls)) {
+    const error = await failureOf(call());
+    assert.deepEqual([error.code, error.maybeSaved], [code, false]);
+  }
+  assert.equal((await failureOf(db.subscribe("SELECT * FROM nothing").next())).code, "syntax");
+  assert.ok(!inspect(db, { depth: null, showHidden: true }).includes(b.token));
+});
+
+test("a write whose answer is lost in a crash is saved once", async (t) => {
+  const a = await Replica.found(t);
+  await a.db.execute(add, [1, "rope"]);
+  let tries = 0;
+  const db = await a.client({
+    async fetch(url, init) {
+      const response = await fetch(url, init);
+      if (tries++ > 0) return response;
+      await a.kill();
+      await a.start();
+      throw new TypeError("the answer was lost");
+    },
+  });
+  assert.equal((await db.execute(restock)).rows_affected, 1);
+  assert.ok(tries > 1);
+  assert.equal(await stock(a.db), 1);
+});
+
+test("a write that is given up says that it may be saved, and can be repeated", async (t) => {
+  const a = await Replica.found(t);
+  await a.db.execute(add, [1, "rope"]);
+  let tries = 0;
+  const db = await a.client({
+    async fetch(url, init) {
+      if (tries++ > 0) return fetch(url, { ...init, headers: {} }); // refused, which says nothing of the first
+      await fetch(url, init);
+      throw new TypeError("the answer was lost");
+    },
+  });
+  const { code, maybeSaved, requestId } = await failureOf(db.execute(restock));
+  assert.deepEqual([code, maybeSaved], ["unauthorized", true]);
+  await a.db.execute(restock, [], { requestId });
+  assert.equal(await stock(a.db), 1);
+
+  const impatient = await a.client({ retryForMs: 100 });
+  await a.kill();
+  assert.equal((await failureOf(impatient.status())).code, "unreachable");
+});
+
+test("writes under repeated crashes all count, once each", async (t) => {
+  const a = await Replica.found(t);
+  await a.db.execute(add, [1, "rope"]);
+  const db = await a.client({ retryForMs: 100_000 });
+  let saved = 0, crashes = 0;
+  const writers = Array.from({ length: 8 }, async () => {
+    while (crashes < 4) {
+      await db.execute(restock);
+      saved++;
+    }
+  });
+  for (; crashes < 4; crashes++) {
+    for (const goal = saved + 30; saved < goal;) await db.status();
+    await a.kill();
+    await a.start();
+  }
+  await Promise.all(writers);
+  assert.equal(await stock(db), saved);
+});
+
+for (const signal of ["SIGKILL", "SIGTERM"] as const) {
+  test(`a live query carries on after ${signal}, with what it missed`, async (t) => {
+    const a = await Replica.found(t), b = await a.enrol();
+    const stop = new AbortController();
+    t.after(() => stop.abort());
+    const [rope, tent, pump] = ["rope", "tent", "pump"].map((name) => ({ name }));
+    const live = b.db.subscribe<{ name: string }>("SELECT name FROM items", [], { signal: stop.signal });
+    const expect = async (want: object) => {
+      const { rows, added, removed } = await next(live);
+      assert.deepEqual({ rows, added, removed }, want);
+    };
+    await expect({ rows: [], added: [], removed: [] });
+    await a.db.execute("INSERT INTO items (org, id, name) VALUES ('north', 1, 'rope'), ('north', 2, 'rope'), ('north', 3, 'rope')");
+    await expect({ rows: [rope, rope, rope], added: [rope, rope, rope], removed: [] });
+    await a.db.execute("UPDATE items SET name = 'tent' WHERE id = 3");
+    await expect({ rows: [rope, rope, tent], added: [tent], removed: [rope] });
+
+    await b.kill(signal);
+    const resumed = expect({ rows: [rope, pump, tent], added: [pump], removed: [rope] });
+    await a.db.execute("UPDATE items SET name = 'pump' WHERE id = 2");
+    await b.start();
+    await resumed;
+
+    const waiting = live.next();
+    stop.abort();
+    assert.equal((await waiting).done, true);
+  });
+}
+
+/** Cuts a stream's connection in the middle of its nth line, where n grows with each connection. */
+function choppy(): typeof fetch {
+  let connections = 0;
+  return async (url, init) => {
+    const { body } = await fetch(url, init);
+    let lines = connections++;
+    return new Response(body!.pipeThrough(new TransformStream<Uint8Array, Uint8Array>({
+      transform(chunk, out) {
+        const end = chunk.findIndex((byte) => byte === 10 && lines-- === 0);
+        out.enqueue(end < 0 ? chunk : chunk.subarray(0, Math.max(0, end - 20)));
+        if (end >= 0) out.terminate();
+      },
+    })));
+  };
+}
+
+test("a theft is undone, and the change stream tells of it over a broken connection", async (t) => {
+  const a = await Replica.found(t), b = await a.enrol();
+  const ops: string[] = [];
+  for (const id of [1, 2, 3, 4]) ops.push((await b.db.execute(add, [id, "rope"])).op!);
+  const count = async (options = {}) => (await a.db.query("SELECT count(*) AS n FROM items", [], options)).rows[0]?.n;
+  assert.equal(await count({ after: ops }), 4);
+
+  const { position } = await a.db.status();
+  const revoke = { key: b.key, keep_through: ops[0]! };
+  assert.equal((await a.db.dryRun({ revoke })).cancelled, 3);
+  assert.equal((await a.db.dryRun({ revoke: { key: b.key, since: new Date(Date.now() + 1000) } })).cancelled, 0);
+  const revocation = (await a.db.revoke(revoke)).op!;
+  assert.equal(await count(), 1);
+  assert.equal(await count({ at: ops[3], from: ops[3] }), 4);
+  assert.equal((await a.db.explain(ops[1]!)).by, revocation);
+  const last = (await a.db.execute(restock)).op!;
+
+  const read = async (db: Tidewatch) => {
+    const changes: Change[] = [];
+    for await (const change of db.changes(position)) if (changes.push(change) && change.op === last) break;
+    return changes;
+  };
+  const whole = await read(a.db);
+  assert.equal(whole.filter((c) => c.position === whole.find((c) => c.op === revocation)?.position).length, 4);
+  assert.deepEqual(await read(await a.client({ fetch: choppy() })), whole);
+
+  assert.equal((await a.db.dryRun({ withdraw: revocation })).revived, 3);
+  await a.db.withdraw(revocation);
+  assert.equal(await count(), 4);
+});
+
+test("the schema, the log, invites and peers", async (t) => {
+  const a = await Replica.found(t), b = await a.enrol();
+  const wider = `${schema} CREATE TABLE notes (id TEXT NOT NULL, PRIMARY KEY (id));`;
+  assert.equal((await a.db.dryRun({ schema: wider })).steps?.length, 1);
+  await a.db.migrate(wider);
+  assert.match(await a.db.schema(), /notes/);
+  assert.deepEqual((await a.db.catalog()).tables.map((table) => table.key), [["org", "id"], ["id"]]);
+
+  await a.db.execute(add, [1, "rope"]);
+  await Promise.all(Array.from({ length: 60 }, () => a.db.execute(restock)));
+  let entries = 0;
+  for await (const _ of a.db.log({ table: "items", row: ["north", 1] })) entries++;
+  assert.equal(entries, 61);
+
+  assert.match((await a.db.invite({ role: "member", scope: "north" })).ticket, /^tw1/);
+
+  await b.db.dropPeer(a.key);
+  await b.db.dropPeer(a.key);
+  const { op } = await a.db.execute(restock);
+  await b.db.addPeer((await a.db.status()).addrs[0]!);
+  await b.db.query("SELECT 1", [], { after: op! });
+});

@@ -1,0 +1,25 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { decode, encode } from "../src/json.js";
+
+test("digits and escapes inside strings are left alone", () => {
+  const values = ['9007199254740993', '"9007199254740993', "\\", 9007199254740993n, '\\"', '{"blob":"AA=="}', -9007199254740993n];
+  assert.deepEqual(decode(encode(values)), values);
+});
+
+test("only integers that a number cannot hold become bigints", () => {
+  assert.deepEqual(decode("[9007199254740991,9007199254740992,9007199254740992.0,0.12345678901234567,1e+21,-9e999]"),
+    [9007199254740991, 9007199254740992n, 2 ** 53, 0.12345678901234567, 1e21, -Infinity]);
+});
+
+test("a string of millions of escapes decodes", () => {
+  const values = ["\n".repeat(5_000_000), 2n ** 62n];
+  assert.deepEqual(decode(encode(values)), values);
+});
+
+test("what would arrive changed is refused", () => {
+  for (const value of [NaN, 2n ** 63n, -(2n ** 63n) - 1n, "\ud800", undefined, () => 1]) {
+    assert.throws(() => encode([value]), { code: "bad_request" });
+  }
+});
