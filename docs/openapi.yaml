@@ -1,0 +1,862 @@
+openapi: 3.0.3
+info:
+  title: Tidewatch
+  version: "1"
+  description: >-
+    The HTTP API of one replica. api.md, beside this file, says what each call promises. A request with an unknown
+    field is refused, and answers may gain fields. Where an answer is a stream, x-item is the shape of each line of
+    JSON in it, or of each event's data. Go's profiler, under /debug/pprof/, is not described here.
+servers:
+  - url: "http://{address}"
+    variables:
+      address: {default: "127.0.0.1:7401", description: "What is in the file api-addr, in the replica's folder."}
+security:
+  - token: []
+
+paths:
+  /v1/execute:
+    post:
+      operationId: execute
+      summary: Save statements as one operation. The answer comes after the fsync.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExecuteRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Executed"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/query:
+    post:
+      operationId: query
+      summary: Run a SELECT on one snapshot.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/subscribe:
+    post:
+      operationId: subscribe
+      summary: Follow a SELECT's answer.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}
+      responses:
+        "200":
+          description: A rows event, then change events. An error event ends it.
+          content:
+            text/event-stream:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/LiveEvent"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: Follow operations as they become visible, or their status flips.
+      parameters:
+        - {name: after, in: query, schema: {type: integer, minimum: 0}, description: "A position. The default is now."}
+      responses:
+        "200":
+          description: An open stream.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/Change"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/grants:
+    post:
+      operationId: grant
+      summary: Give roles to devices.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GrantRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/invites:
+    post:
+      operationId: invite
+      summary: Issue a ticket with which one device can join.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/InviteRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Invitation"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/join:
+    post:
+      operationId: join
+      summary: Redeem a ticket for this device.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JoinRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Enrolment"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/revocations:
+    post:
+      operationId: revoke
+      summary: End a key's grants, and cancel what it did beyond a cut.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/revocations/{op}:
+    delete:
+      operationId: withdraw
+      summary: Withdraw a revocation.
+      parameters:
+        - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+        - {name: request_id, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/schema:
+    get:
+      operationId: schema
+      summary: Read the schema's text.
+      responses:
+        "200": {$ref: "#/components/responses/SchemaText"}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: migrate
+      summary: Change the schema to this whole new text.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MigrateRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/catalog:
+    get:
+      operationId: catalog
+      summary: Outline the schema's tables and roles.
+      responses:
+        "200": {$ref: "#/components/responses/Catalog"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/proposals:
+    post:
+      operationId: propose
+      summary: Draft an action that several founders must sign. It saves nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProposeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Proposal"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/proposals/submit:
+    post:
+      operationId: submit
+      summary: Save a proposal that enough founders have signed.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/ops/{op}:
+    get:
+      operationId: op
+      summary: Say where an operation stands here.
+      parameters:
+        - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+      responses:
+        "200": {$ref: "#/components/responses/Op"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/ops/{op}/explain:
+    get:
+      operationId: explain
+      summary: Say what an operation did, and by whose authority.
+      parameters:
+        - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+      responses:
+        "200": {$ref: "#/components/responses/Explanation"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/log:
+    get:
+      operationId: log
+      summary: List operations, newest first.
+      parameters:
+        - {name: author, in: query, schema: {$ref: "#/components/schemas/Prefix"}}
+        - {name: table, in: query, schema: {type: string}}
+        - {name: row, in: query, schema: {type: string}, description: "A primary key, as a JSON list."}
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/OpStatus"}}
+        - {name: before, in: query, schema: {type: integer, minimum: 0}, description: "The last page's next."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 50}}
+      responses:
+        "200": {$ref: "#/components/responses/LogPage"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/history:
+    get:
+      operationId: history
+      summary: List a row's writes, with those that lost or were cancelled.
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string}}
+        - {name: row, in: query, required: true, schema: {type: string}, description: "A primary key, as a JSON list."}
+      responses:
+        "200": {$ref: "#/components/responses/History"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/holdings:
+    get:
+      operationId: holdings
+      summary: Sum up what this replica has, for another's export.
+      responses:
+        "200": {$ref: "#/components/responses/Holdings"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/export:
+    post:
+      operationId: export
+      summary: Get the operations that a replica with these holdings lacks.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}
+      responses:
+        "200":
+          description: A file of operations.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/import:
+    post:
+      operationId: import
+      summary: Check and save the operations in a file.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: Progress, and then the result.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/ImportLine"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/verify:
+    post:
+      operationId: verify
+      summary: Check the whole history again.
+      responses:
+        "200":
+          description: Progress, and then the result.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/VerifyLine"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Describe the replica and its peers.
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/peers:
+    post:
+      operationId: addPeer
+      summary: Dial a peer, and keep redialling it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PeerRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/peers/{key}:
+    delete:
+      operationId: dropPeer
+      summary: Close the link to a peer, and forget it.
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/logins:
+    post:
+      operationId: newLogin
+      summary: Make a code that signs a browser in, once.
+      responses:
+        "200": {$ref: "#/components/responses/Login"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /login:
+    post:
+      operationId: login
+      summary: Trade a login code for the token.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Login"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /readyz:
+    get:
+      operationId: ready
+      summary: Succeed if the replica answers reads and writes.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Ready"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Report metrics in Prometheus's format.
+      security: []
+      responses:
+        "200":
+          description: The metrics.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /console/:
+    get:
+      operationId: console
+      summary: Load the web console.
+      security: []
+      responses:
+        "200":
+          description: The page. Its other files are beneath this path.
+          content:
+            text/html:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /:
+    get:
+      operationId: home
+      summary: Go to the web console.
+      security: []
+      responses:
+        "302": {description: To /console/.}
+        default: {$ref: "#/components/responses/Failure"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "What is in the file api-token, in the replica's folder."}
+
+  responses:
+    Failure:
+      description: A write that gets a 4xx or a 503 has saved nothing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+    Executed: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Executed"}}}}
+    Rows: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Rows"}}}}
+    Acted: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Acted"}}}}
+    Invitation: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}}
+    Enrolment: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Enrolment"}}}}
+    SchemaText: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SchemaText"}}}}
+    Catalog: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
+    Proposal: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}}
+    Written: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+    Op: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Op"}}}}
+    Explanation: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
+    LogPage: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/LogPage"}}}}
+    History: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
+    Holdings: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}}
+    Status: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+    Empty: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+    Login: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Login"}}}}
+    Token: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+    Ready: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Ready"}}}}
+
+  schemas:
+    Hex: {type: string, pattern: "^[0-9a-f]{64}$", description: "A key, an id or a hash."}
+    Hexes: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+    Prefix: {type: string, pattern: "^[0-9a-f]{1,64}$", description: "A key or an id, or enough of its digits."}
+    Prefixes:
+      oneOf:
+        - {$ref: "#/components/schemas/Prefix"}
+        - {type: array, items: {$ref: "#/components/schemas/Prefix"}}
+    Value:
+      description: >-
+        A SQL value. An INTEGER has all 64 bits, and neither a point nor an exponent. A REAL always has one. A request
+        may give a boolean for 1 or 0.
+      nullable: true
+      oneOf:
+        - {type: number}
+        - {type: string, nullable: true}
+        - {type: boolean}
+        - {type: object, required: [blob], properties: {blob: {type: string, format: byte}}}
+    Row: {type: array, items: {$ref: "#/components/schemas/Value"}}
+    Params:
+      description: A list for positional parameters, or an object for named ones.
+      oneOf:
+        - {$ref: "#/components/schemas/Row"}
+        - {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+    OpStatus: {type: string, enum: [live, cancelled, waiting]}
+    Verb: {type: string, enum: [insert, update, delete]}
+    Empty: {type: object}
+    LiveEvent:
+      oneOf:
+        - {$ref: "#/components/schemas/Rows"}
+        - {$ref: "#/components/schemas/RowsChange"}
+        - {$ref: "#/components/schemas/Failure"}
+    Failure:
+      type: object
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
+        message: {type: string}
+
+    # Requests
+    Statement:
+      type: object
+      required: [sql]
+      properties:
+        sql: {type: string}
+        params: {$ref: "#/components/schemas/Params"}
+    WriteOptions:
+      type: object
+      properties:
+        after: {$ref: "#/components/schemas/Prefixes"}
+        request_id: {type: string, description: "A retry with the same id gets the first answer, and writes nothing."}
+    ActionOptions:
+      allOf:
+        - {$ref: "#/components/schemas/WriteOptions"}
+        - type: object
+          properties:
+            dry_run: {type: boolean, description: "Say what would happen, and write nothing."}
+    ExecuteRequest:
+      allOf:
+        - {$ref: "#/components/schemas/WriteOptions"}
+        - type: object
+          required: [statements]
+          properties:
+            statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
+    QueryRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Statement"}
+        - type: object
+          properties:
+            after: {$ref: "#/components/schemas/Prefixes"}
+            stale: {type: boolean, description: "Read at once, even while catching up."}
+            at: {$ref: "#/components/schemas/Prefixes"}
+            from: {$ref: "#/components/schemas/Prefixes"}
+    NewGrant:
+      type: object
+      required: [key, role, scope]
+      properties:
+        key: {$ref: "#/components/schemas/Prefix"}
+        role: {type: string}
+        scope: {type: string}
+    GrantRequest:
+      description: One grant as key, role and scope, or several as grants.
+      allOf:
+        - {$ref: "#/components/schemas/ActionOptions"}
+        - type: object
+          properties:
+            key: {$ref: "#/components/schemas/Prefix"}
+            role: {type: string}
+            scope: {type: string}
+            grants: {type: array, items: {$ref: "#/components/schemas/NewGrant"}}
+    Revocation:
+      description: At most one cut is given. With none, all that is here now stays.
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Prefix"}
+        keep_through: {$ref: "#/components/schemas/Prefixes"}
+        keep_none: {type: boolean}
+        since: {type: string, format: date-time, description: "Keep what this replica had received by then."}
+    RevokeRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Revocation"}
+        - {$ref: "#/components/schemas/ActionOptions"}
+    MigrateRequest:
+      allOf:
+        - {$ref: "#/components/schemas/SchemaText"}
+        - {$ref: "#/components/schemas/ActionOptions"}
+    ProposeRequest:
+      description: Exactly one field is given.
+      type: object
+      properties:
+        grants: {type: array, items: {$ref: "#/components/schemas/NewGrant"}}
+        revoke: {$ref: "#/components/schemas/Revocation"}
+        withdraw: {$ref: "#/components/schemas/Prefix"}
+        schema: {type: string}
+    SubmitRequest:
+      type: object
+      required: [file]
+      properties:
+        file: {type: string, format: byte}
+    InviteRequest:
+      type: object
+      required: [role, scope]
+      properties:
+        role: {type: string}
+        scope: {type: string}
+        seconds: {type: integer, format: int64, description: "An hour by default, and at most 30 days."}
+        addrs: {type: array, items: {type: string}}
+    JoinRequest:
+      type: object
+      required: [ticket]
+      properties:
+        ticket: {type: string}
+        addrs: {type: array, items: {type: string}, description: "Replaces the ticket's."}
+    PeerRequest:
+      type: object
+      required: [addr]
+      properties:
+        addr: {type: string, description: "HOST:PORT, KEY@HOST:PORT or a multiaddr."}
+
+    # Reads and writes
+    Written:
+      type: object
+      required: [op]
+      properties:
+        op: {type: string, pattern: "^[0-9a-f]{64}$", nullable: true, description: "Null if nothing was written."}
+    Executed:
+      allOf:
+        - {$ref: "#/components/schemas/Written"}
+        - type: object
+          required: [rows_affected]
+          properties:
+            rows_affected: {type: integer, format: int64}
+    Rows:
+      type: object
+      required: [columns, rows, position, synced]
+      properties:
+        columns: {type: array, items: {type: string}}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        position: {type: integer, format: int64, description: "How many operations are visible here."}
+        synced: {type: boolean}
+    RowsChange:
+      type: object
+      required: [added, removed, position]
+      properties:
+        added: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        removed: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        position: {type: integer, format: int64}
+    Change:
+      type: object
+      required: [position, op, author, status]
+      properties:
+        position: {type: integer, format: int64}
+        op: {$ref: "#/components/schemas/Hex"}
+        author: {$ref: "#/components/schemas/Hex"}
+        status: {$ref: "#/components/schemas/OpStatus"}
+
+    # Authority
+    Acted:
+      description: All but op comes only from a dry run. Each list stops at 1,000 entries.
+      allOf:
+        - {$ref: "#/components/schemas/Written"}
+        - type: object
+          properties:
+            dry_run: {type: boolean}
+            revocations: {type: array, items: {$ref: "#/components/schemas/RevocationState"}}
+            grants: {type: array, items: {$ref: "#/components/schemas/GrantState"}}
+            cancelled: {type: integer, format: int64}
+            cancelled_ops: {$ref: "#/components/schemas/Hexes"}
+            revived: {type: integer, format: int64}
+            revived_ops: {$ref: "#/components/schemas/Hexes"}
+            steps: {type: array, items: {type: string}, description: "What a schema change does."}
+    Grant:
+      type: object
+      required: [key, role, scope]
+      properties:
+        key: {$ref: "#/components/schemas/Hex"}
+        role: {type: string}
+        scope: {type: string}
+    GrantState:
+      allOf:
+        - {$ref: "#/components/schemas/Grant"}
+        - type: object
+          required: [id, op, granter, status]
+          properties:
+            id: {$ref: "#/components/schemas/Hex"}
+            op: {$ref: "#/components/schemas/Hex"}
+            granter: {$ref: "#/components/schemas/Hex"}
+            status: {type: string, enum: [live, revoked, cancelled]}
+    RevocationState:
+      type: object
+      required: [op, author, keys, status]
+      properties:
+        op: {$ref: "#/components/schemas/Hex"}
+        author: {$ref: "#/components/schemas/Hex"}
+        keys: {$ref: "#/components/schemas/Hexes"}
+        status: {type: string, enum: [live, withdrawn, cancelled]}
+    SchemaText:
+      type: object
+      required: [schema]
+      properties:
+        schema: {type: string}
+    Catalog:
+      type: object
+      required: [tables, roles]
+      properties:
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        roles: {type: array, items: {$ref: "#/components/schemas/Role"}}
+    Table:
+      type: object
+      required: [name, columns, key]
+      properties:
+        name: {type: string}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        key: {type: array, items: {type: string}, description: "The primary key's columns."}
+    Column:
+      type: object
+      required: [name, type, not_null]
+      properties:
+        name: {type: string}
+        type: {type: string, enum: [INTEGER, REAL, TEXT, BLOB, COUNTER]}
+        not_null: {type: boolean}
+    Role:
+      type: object
+      required: [name, granted_by]
+      properties:
+        name: {type: string}
+        granted_by: {type: array, items: {type: string}}
+    Proposal:
+      allOf:
+        - {$ref: "#/components/schemas/Content"}
+        - type: object
+          required: [file, op, db, signers]
+          properties:
+            file: {type: string, format: byte}
+            op: {$ref: "#/components/schemas/Hex"}
+            db: {$ref: "#/components/schemas/Hex"}
+            signers: {$ref: "#/components/schemas/Hexes"}
+            need: {type: integer, format: int64}
+    Invitation:
+      type: object
+      required: [ticket, expires, addrs]
+      properties:
+        ticket: {type: string}
+        expires: {type: string, format: date-time}
+        addrs: {type: array, items: {type: string}}
+    Enrolment:
+      allOf:
+        - {$ref: "#/components/schemas/Grant"}
+        - type: object
+          required: [db, op]
+          properties:
+            db: {$ref: "#/components/schemas/Hex"}
+            op: {$ref: "#/components/schemas/Hex"}
+
+    # History
+    Entry:
+      type: object
+      required: [op, author, seq, kind, status, position, time_ms, received_ms, summary]
+      properties:
+        op: {$ref: "#/components/schemas/Hex"}
+        author: {$ref: "#/components/schemas/Hex"}
+        seq: {type: integer, format: int64}
+        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis]}
+        status: {$ref: "#/components/schemas/OpStatus"}
+        position: {type: integer, format: int64}
+        time_ms: {type: integer, format: int64, description: "What the author claims, which may be anything."}
+        received_ms: {type: integer, format: int64}
+        summary: {type: string}
+    Op:
+      allOf:
+        - {$ref: "#/components/schemas/Entry"}
+        - type: object
+          required: [parents, reason, acked_by]
+          properties:
+            parents: {$ref: "#/components/schemas/Hexes"}
+            reason: {type: string}
+            acked_by: {$ref: "#/components/schemas/Hexes"}
+    Content:
+      description: An operation's body. Which fields come depends on its kind.
+      type: object
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/RowChange"}}
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        revokes: {$ref: "#/components/schemas/Hexes"}
+        cut: {$ref: "#/components/schemas/Hexes"}
+        withdraws: {$ref: "#/components/schemas/Hex"}
+        schema: {type: string}
+        founders: {$ref: "#/components/schemas/Hexes"}
+        threshold: {type: integer, format: int64}
+    Explanation:
+      allOf:
+        - {$ref: "#/components/schemas/Op"}
+        - {$ref: "#/components/schemas/Content"}
+        - type: object
+          required: [chains]
+          properties:
+            chains: {type: array, items: {type: array, items: {$ref: "#/components/schemas/GrantState"}}, description: "For each grant used, the grants from it up to the founders'."}
+            by: {$ref: "#/components/schemas/Hex"}
+    RowChange:
+      type: object
+      required: [table, verb, row, sets]
+      properties:
+        table: {type: string}
+        verb: {$ref: "#/components/schemas/Verb"}
+        row: {$ref: "#/components/schemas/Row"}
+        sets: {type: array, items: {$ref: "#/components/schemas/Set"}}
+    Set:
+      type: object
+      required: [column, value]
+      properties:
+        column: {type: string}
+        value: {$ref: "#/components/schemas/Value"}
+        add: {type: boolean, description: "The value was added to a counter."}
+    LogPage:
+      type: object
+      required: [ops, next]
+      properties:
+        ops: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        next: {type: integer, format: int64, description: "The following page's before, or 0 at the end."}
+    History:
+      type: object
+      required: [writes]
+      properties:
+        writes: {type: array, items: {$ref: "#/components/schemas/RowWrite"}}
+    RowWrite:
+      allOf:
+        - {$ref: "#/components/schemas/Entry"}
+        - type: object
+          required: [verb, won, sets]
+          properties:
+            verb: {$ref: "#/components/schemas/Verb"}
+            won: {type: boolean, description: "It decides whether the row exists."}
+            sets: {type: array, items: {$ref: "#/components/schemas/RowSet"}}
+    RowSet:
+      allOf:
+        - {$ref: "#/components/schemas/Set"}
+        - type: object
+          required: [won]
+          properties:
+            won: {type: boolean, description: "It counts toward the column's value."}
+
+    # Files
+    Holdings:
+      type: object
+      properties:
+        heads: {$ref: "#/components/schemas/Hexes"}
+        tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
+    Tip:
+      type: object
+      required: [author, seq, op]
+      properties:
+        author: {$ref: "#/components/schemas/Hex"}
+        seq: {type: integer, format: int64}
+        op: {$ref: "#/components/schemas/Hex"}
+    Progress:
+      type: object
+      required: [ops, fraction, seconds_left]
+      properties:
+        ops: {type: integer, format: int64}
+        fraction: {type: number}
+        seconds_left: {type: number}
+    ImportLine:
+      type: object
+      properties:
+        progress: {$ref: "#/components/schemas/Progress"}
+        result: {$ref: "#/components/schemas/ImportReport"}
+        error: {$ref: "#/components/schemas/Error"}
+    ImportReport:
+      type: object
+      required: [imported, known, refused, refusals]
+      properties:
+        imported: {type: integer, format: int64}
+        known: {type: integer, format: int64}
+        refused: {type: integer, format: int64}
+        refusals: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
+    Refusal:
+      type: object
+      required: [op, reason]
+      properties:
+        op: {$ref: "#/components/schemas/Hex"}
+        reason: {type: string}
+    VerifyLine:
+      type: object
+      properties:
+        progress: {$ref: "#/components/schemas/Progress"}
+        result: {$ref: "#/components/schemas/VerifyReport"}
+        error: {$ref: "#/components/schemas/Error"}
+    VerifyReport:
+      type: object
+      required: [ok, ops, state_hash, recomputed, problems]
+      properties:
+        ok: {type: boolean}
+        ops: {type: integer, format: int64}
+        state_hash: {$ref: "#/components/schemas/Hex"}
+        recomputed: {$ref: "#/components/schemas/Hex"}
+        problems: {type: array, items: {type: string}}
+
+    # The replica
+    Status:
+      type: object
+      required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, addrs, peers, forked]
+      properties:
+        db: {$ref: "#/components/schemas/Hex"}
+        key: {$ref: "#/components/schemas/Hex"}
+        ready: {type: boolean}
+        synced: {type: boolean}
+        reason: {type: string, description: "Why it is not ready."}
+        position: {type: integer, format: int64}
+        cancelled: {type: integer, format: int64}
+        waiting: {type: integer, format: int64}
+        orphans: {type: integer, format: int64}
+        heads: {$ref: "#/components/schemas/Hexes"}
+        state_hash: {$ref: "#/components/schemas/Hex"}
+        behind: {type: integer, format: int64, description: "About how many operations the peers have that it lacks."}
+        seconds_left: {type: number}
+        addrs: {type: array, items: {type: string}}
+        peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        forked: {$ref: "#/components/schemas/Hexes"}
+    Peer:
+      type: object
+      required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]
+      properties:
+        key: {$ref: "#/components/schemas/Hex"}
+        addr: {type: string}
+        bytes_in: {type: integer, format: int64}
+        bytes_out: {type: integer, format: int64}
+        relayed: {type: boolean}
+        member: {type: boolean}
+        caught_up: {type: boolean}
+        behind: {type: integer, format: int64}
+        refusal: {type: string, description: "Why it does not let this device read."}
+    Ready:
+      type: object
+      required: [ready]
+      properties:
+        ready: {type: boolean}
+    Login:
+      type: object
+      required: [code]
+      properties:
+        code: {type: string}
+    Token:
+      type: object
+      required: [token]
+      properties:
+        token: {type: string}

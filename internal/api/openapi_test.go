@@ -1,0 +1,314 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"mime"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/api"
+)
+
+// A contract holds calls to docs/openapi.yaml.
+type contract struct {
+	t          *testing.T
+	doc        *openapi3.T
+	operations map[string]*openapi3.Operation // by the server's pattern
+	router     *http.ServeMux
+	// untried is the calls that have yet to succeed, and each of their parameters
+	// and fields that has yet to be in a call that did.
+	untried map[string]bool
+}
+
+func loadContract(t *testing.T) *contract {
+	doc := must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml"))
+	if err := doc.Validate(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c := &contract{t, doc, map[string]*openapi3.Operation{}, http.NewServeMux(), map[string]bool{}}
+	for path, item := range doc.Paths.Map() {
+		for method, o := range item.Operations() {
+			pattern := method + " " + path
+			if path == "/" {
+				pattern += "{$}"
+			}
+			c.operations[pattern], c.untried[pattern] = o, true
+			c.router.Handle(pattern, http.NotFoundHandler())
+			for _, p := range o.Parameters {
+				c.untried[pattern+" "+p.Value.Name] = p.Value.In == "query"
+			}
+			for name := range fields(bodySchema(o)) {
+				c.untried[pattern+" "+name] = true
+			}
+		}
+	}
+	return c
+}
+
+func bodySchema(o *openapi3.Operation) *openapi3.Schema {
+	if o.RequestBody == nil || o.RequestBody.Value.Content["application/json"] == nil {
+		return nil
+	}
+	return o.RequestBody.Value.Content["application/json"].Schema.Value
+}
+
+func fields(s *openapi3.Schema) openapi3.Schemas {
+	all := openapi3.Schemas{}
+	if s != nil {
+		maps.Copy(all, s.Properties)
+		for _, part := range slices.Concat(s.AllOf, s.OneOf) {
+			maps.Copy(all, fields(part.Value))
+		}
+	}
+	return all
+}
+
+// check validates some JSON. It is stricter than the file, which lets answers gain fields.
+func (c *contract) check(what string, s *openapi3.Schema, text []byte) (v any) {
+	c.t.Helper()
+	must(0, json.Unmarshal(text, &v))
+	if err := s.VisitJSON(v); err != nil {
+		c.t.Errorf("%s: %.400v\nin %.400s", what, err, text)
+	}
+	for _, name := range undescribed(s, v) {
+		c.t.Errorf("%s: the field %q is not described", what, name)
+	}
+	return v
+}
+
+func undescribed(s *openapi3.Schema, v any) (names []string) {
+	if list, ok := v.([]any); ok && s.Items != nil {
+		for _, item := range list {
+			names = append(names, undescribed(s.Items.Value, item)...)
+		}
+	}
+	object, _ := v.(map[string]any)
+	isMap := slices.ContainsFunc(s.OneOf, func(s *openapi3.SchemaRef) bool { return s.Value.AdditionalProperties.Schema != nil })
+	for name, value := range object {
+		if field := fields(s)[name]; field != nil {
+			names = append(names, undescribed(field.Value, value)...)
+		} else if !isMap {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// open makes a call, checks its request, and returns what its answer must be like.
+func (c *contract) open(r *replica, status int, call, body string) (io.ReadCloser, *openapi3.MediaType) {
+	c.t.Helper()
+	req := r.request(call, body)
+	_, pattern := c.router.Handler(req)
+	o := c.operations[pattern]
+	if o.Security != nil {
+		req.Header.Del("Authorization")
+	}
+	resp := must(http.DefaultTransport.RoundTrip(req))
+	c.t.Cleanup(func() { resp.Body.Close() })
+	if resp.StatusCode != status {
+		c.t.Fatalf("%s %.200s: %s: %s", call, body, resp.Status, must(io.ReadAll(resp.Body)))
+	}
+	described := o.Responses.Default()
+	if status < 400 {
+		described = o.Responses.Status(status)
+		c.tried(pattern, req, body)
+	}
+	kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
+	if content := described.Value.Content; len(content) > 0 && content[kind] == nil {
+		c.t.Fatalf("%s: an answer of type %q is not described", call, kind)
+	}
+	return resp.Body, described.Value.Content[kind]
+}
+
+func (c *contract) tried(pattern string, req *http.Request, body string) {
+	c.t.Helper()
+	o := c.operations[pattern]
+	c.untried[pattern] = false
+	for name := range req.URL.Query() {
+		if o.Parameters.GetByInAndName("query", name) == nil {
+			c.t.Errorf("%s: the parameter %q is not described", pattern, name)
+		}
+		c.untried[pattern+" "+name] = false
+	}
+	if s := bodySchema(o); s != nil && body != "" {
+		for name := range c.check("the request of "+pattern, s, []byte(body)).(map[string]any) {
+			c.untried[pattern+" "+name] = false
+		}
+	}
+}
+
+// call checks a whole answer, and returns it if it is JSON.
+func (c *contract) call(r *replica, status int, call, format string, args ...any) answer {
+	c.t.Helper()
+	body, media := c.open(r, status, call, fmt.Sprintf(format, args...))
+	text := must(io.ReadAll(body))
+	if media == nil || media.Schema.Value.Type.Is("string") {
+		return answer{string(text)}
+	}
+	c.check("the answer of "+call, media.Schema.Value, text)
+	return parse(text)
+}
+
+// stream returns a function that reads and checks a stream's next item, and
+// reports whether there was one.
+func (c *contract) stream(r *replica, call, request string) func() bool {
+	c.t.Helper()
+	body, media := c.open(r, http.StatusOK, call, request)
+	item := c.doc.Components.Schemas[path.Base(media.Extensions["x-item"].(map[string]any)["$ref"].(string))]
+	lines := bufio.NewScanner(body)
+	return func() bool {
+		c.t.Helper()
+		defer time.AfterFunc(patience, func() { body.Close() }).Stop()
+		for lines.Scan() {
+			if text := bytes.TrimPrefix(lines.Bytes(), []byte("data: ")); bytes.HasPrefix(text, []byte("{")) {
+				c.check("the stream of "+call, item.Value, text)
+				return true
+			}
+		}
+		must(0, lines.Err())
+		return false
+	}
+}
+
+func (c *contract) drain(r *replica, call, request string) {
+	c.t.Helper()
+	for next := c.stream(r, call, request); next(); {
+	}
+}
+
+func TestOpenAPIDescribesEveryRoute(t *testing.T) {
+	r, c := found(t), loadContract(t)
+	for _, pattern := range api.Patterns() {
+		o := c.operations[pattern]
+		delete(c.operations, pattern)
+		if o == nil {
+			if pattern != "/" && !strings.HasPrefix(pattern, "/debug/pprof/") {
+				t.Errorf("docs/openapi.yaml does not describe %s", pattern)
+			}
+			continue
+		}
+		req := r.request(strings.Replace(pattern, "{$}", "", 1), "")
+		req.Header.Del("Authorization")
+		resp := must(http.DefaultTransport.RoundTrip(req))
+		resp.Body.Close()
+		if demanded := resp.Header.Get("WWW-Authenticate") != ""; demanded != (o.Security == nil) {
+			t.Errorf("docs/openapi.yaml is wrong about whether %s needs the token", pattern)
+		}
+	}
+	for pattern := range c.operations {
+		t.Errorf("docs/openapi.yaml describes %s, which the server does not have", pattern)
+	}
+}
+
+func TestOpenAPIFitsRealCalls(t *testing.T) {
+	a, c := found(t), loadContract(t)
+	b := c.tourJoining(a)
+	written := c.tourRows(a, b)
+	c.tourReplica(a, b)
+	c.tourAuthority(a, b.key, written)
+	c.tourHistory(a, b.key)
+	for _, what := range slices.Sorted(maps.Keys(c.untried)) {
+		if c.untried[what] {
+			t.Errorf("described, and never tried by this test: %s", what)
+		}
+	}
+}
+
+func (c *contract) tourJoining(a *replica) *replica {
+	s := must(a.db.Status())
+	b := newDevice(c.t).start(tidewatch.Options{DB: s.DB})
+	c.call(b, 200, "GET /v1/status", "")
+	c.call(b, 503, "GET /readyz", "")
+	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).at("ticket")
+	c.call(b, 200, "POST /v1/join", `{"ticket": %q, "addrs": [%q]}`, ticket, s.Addrs[0])
+	c.call(newDevice(c.t).start(tidewatch.Options{DB: s.DB}), 403, "POST /v1/join", `{"ticket": %q}`, ticket)
+	must(0, b.db.Ready(c.t.Context()))
+	return b
+}
+
+// tourRows returns b's first write, of two.
+func (c *contract) tourRows(a, b *replica) string {
+	live, changes := c.stream(a, "POST /v1/subscribe", `{"sql": "SELECT * FROM shelters"}`), c.stream(a, "GET /v1/changes?after=0", "")
+	first := b.addShelter("hall")
+	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1"}`, arrive, first).at("op")
+	c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": "DELETE FROM tasks"}]}`).want(c.t, "op", "null")
+	c.call(b, 400, "POST /v1/execute", `{"statements": [{"sql": "DELET"}]}`)
+	query := fmt.Sprintf(`{"sql": "SELECT 1, 1.5, 'a', NULL, :b", "params": {"b": {"blob": "AA=="}}, "stale": true, "after": [%q], "at": %[1]q, "from": %[1]q}`, second)
+	c.call(a, 200, "POST /v1/query", "%s", query)
+	for _, next := range []func() bool{live, live, changes, c.stream(a, "POST /v1/subscribe", query)} {
+		if !next() {
+			c.t.Error("a stream ended")
+		}
+	}
+	return first
+}
+
+func (c *contract) tourReplica(a, b *replica) {
+	c.call(a, 200, "GET /v1/status", "")
+	c.call(b, 200, "POST /v1/peers", `{"addr": %q}`, a.key+"@"+a.asPeer().Peers[0])
+	c.call(b, 200, "DELETE /v1/peers/"+a.key, "")
+	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", "").at("code"))
+	c.call(a, 401, "POST /login", `{"code": "guess"}`)
+	c.call(a, 302, "GET /", "")
+	for _, path := range []string{"/readyz", "/metrics", "/console/", "/v1/schema", "/v1/catalog"} {
+		c.call(a, 200, "GET "+path, "")
+	}
+
+	c.call(a, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(b, 200, "GET /v1/holdings", "").v)))
+	file := c.call(a, 200, "POST /v1/export", "").v.(string)
+	c.drain(b, "POST /v1/import", file)
+	stranger := newDevice(c.t)
+	must(tidewatch.Init(stranger.dir, examples.Flood))
+	stranger.start(tidewatch.Options{})
+	c.call(stranger, 400, "POST /v1/import", "%s", file)
+	c.drain(a, "POST /v1/verify", "")
+}
+
+func (c *contract) tourAuthority(a *replica, key, keep string) {
+	grant := fmt.Sprintf(`"key": %q, "role": "volunteer", "scope": "south"`, newDevice(c.t).key)
+	schema := examples.Flood + "CREATE TABLE notes (id TEXT NOT NULL, PRIMARY KEY (id));"
+	act := func(call, format string, args ...any) string {
+		c.t.Helper()
+		body := fmt.Sprintf(format, args...)
+		c.call(a, 200, call, `{%s, "dry_run": true}`, body)
+		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).at("op")
+	}
+	act("POST /v1/grants", "%s", grant)
+	c.call(a, 200, "POST /v1/grants", `{"grants": [{%s}]}`, grant)
+	act("POST /v1/schema", `"schema": %q`, schema)
+	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
+	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q`, key, keep)
+
+	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)
+	c.call(a, 200, "POST /v1/proposals", `{"grants": [{%s}]}`, grant)
+	c.call(a, 200, "POST /v1/proposals", `{"schema": %q}`, schema+"CREATE ROLE guest GRANTED BY lead;")
+	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true", "")
+	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2", "")
+	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).at("file")
+	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q}`, file)
+}
+
+func (c *contract) tourHistory(a *replica, author string) {
+	const row = `table=shelters&row=["north","hall"]`
+	c.call(a, 200, "GET /v1/history?"+row, "").want(c.t, "writes.len", "2")
+	c.call(a, 200, "GET /v1/log?status=cancelled&before=1000&limit=5&author="+author+"&"+row, "").want(c.t, "ops.len", "1")
+	c.call(a, 404, "GET /v1/ops/"+strings.Repeat("0", 64), "")
+	for _, entry := range must(a.db.Log(c.t.Context(), tidewatch.LogFilter{})).Ops {
+		c.call(a, 200, "GET /v1/ops/"+entry.Op.String(), "")
+		c.call(a, 200, "GET /v1/ops/"+entry.Op.String()+"/explain", "")
+	}
+}
