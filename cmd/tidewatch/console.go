@@ -58,6 +58,8 @@ browser tab, once. If serve is not running, the replica is shown offline until C
 func openBrowser(url string) {
 	var opener *exec.Cmd
 	switch {
+	case os.Getenv("BROWSER") != "":
+		opener = exec.Command(os.Getenv("BROWSER"), url)
 	case runtime.GOOS == "darwin":
 		opener = exec.Command("open", url)
 	case runtime.GOOS == "windows":

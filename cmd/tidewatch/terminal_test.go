@@ -34,7 +34,7 @@ type screen struct {
 
 func command(dir string, args ...string) *exec.Cmd {
 	cmd := exec.Command("tidewatch", args...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TERM=xterm", "TMPDIR="+dir, "TIDEWATCH_DIR=")
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TERM=xterm", "TMPDIR="+dir, "TIDEWATCH_DIR=", "BROWSER=true")
 	return cmd
 }
 
