@@ -202,6 +202,8 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	withdrawal := a.ok("DELETE /v1/revocations/"+revocation, "").at("op")
 	wantEvent("change", `{"added":[[401]],"removed":[[1]],"position":7}`)
 	wantChanges(changes, "7 "+withdrawal+" live", "7 "+theft+" live")
+	// A reader who resumes may have heard of the flip that has since been undone.
+	wantChanges(a.stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" live", "7 "+withdrawal+" live")
 	a.wantRows("[[402]]", occupancy, b.exec(arrive))
 }
 

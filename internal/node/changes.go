@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/posset"
@@ -62,16 +64,11 @@ func (c *Cursor) begin(ctx context.Context) (err error) {
 	c.to = c.node.shown.current()
 	c.to.Release()
 	c.told, c.cancelled = c.to.Position(), c.to.View().Cancelled
-	if c.after < 0 {
-		return nil
+	if c.after >= 0 {
+		c.told = replica.Pos(min(c.after, int64(^replica.Pos(0))))
+		c.flips, err = c.node.flippedSince(ctx, c.told, c.to)
 	}
-	if c.told = replica.Pos(min(c.after, int64(^replica.Pos(0)))); c.told > 0 && c.told < c.to.Position() {
-		if c.cancelled, err = c.node.cancelledAsOf(ctx, c.told, c.cancelled); err != nil {
-			return err
-		}
-	}
-	c.aim()
-	return nil
+	return err
 }
 
 // aim moves the goal to the latest snapshot.
@@ -79,10 +76,7 @@ func (c *Cursor) aim() {
 	c.to = c.node.shown.current()
 	c.to.Release()
 	now := c.to.View().Cancelled
-	added, removed := posset.Diff(c.cancelled, now)
-	c.flips = slices.DeleteFunc(append(added, removed...), func(p replica.Pos) bool { return p > c.told })
-	slices.Sort(c.flips)
-	c.cancelled = now
+	c.flips, c.cancelled = differing(c.cancelled, now, c.told), now
 }
 
 // fill puts the flips right after the first new operation that can cause any, so
@@ -112,28 +106,46 @@ func isBarrier(k op.Kind) bool {
 	return k == op.KindRevocation || k == op.KindWithdrawal || k == op.KindSchema
 }
 
-// cancelledAsOf is what was cancelled when the log ended at p. If no barrier has
-// come since, that is among what was cancelled at any later time.
-func (n *Node) cancelledAsOf(ctx context.Context, p replica.Pos, later posset.Set) (posset.Set, error) {
-	n.mu.Lock()
-	log := n.replica.Log
-	from, stale := []replica.Pos{1}, false
-	for _, special := range log.Specials() {
-		if barrier := isBarrier(log.Entry(special).Kind); barrier && special <= p {
-			from = append(from, special)
-		} else if barrier {
-			stale = true
+// flippedSince is the operations up to p that have had another status than they
+// have in s, at any time since the log ended at p. The net difference would not do:
+// a reader who resumes at p may have been told of a flip that was undone later.
+func (n *Node) flippedSince(ctx context.Context, p replica.Pos, s *replica.Snapshot) ([]replica.Pos, error) {
+	if p == 0 || p >= s.Position() {
+		return nil, nil
+	}
+	specials, _ := locked(n, func() ([]replica.Pos, error) { return slices.Clone(n.replica.Log.Specials()), nil })
+	var flipped posset.Set
+	from := []replica.Pos{1}
+	for _, barrier := range specials {
+		if barrier > s.Position() || !isBarrier(s.Log().Entry(barrier).Kind) {
+			continue
 		}
+		if barrier > p {
+			before, err := n.cancelledBy(ctx, from)
+			if err != nil {
+				return nil, err
+			}
+			flipped = flipped.With(differing(before, s.View().Cancelled, p), nil)
+		}
+		from = append(from, barrier)
 	}
-	if !stale {
-		n.mu.Unlock()
-		return later, log.Err()
-	}
-	past, err := n.replica.Ledger.PastView(nil, from)
-	n.mu.Unlock()
+	return slices.Collect(flipped.All()), s.Log().Err()
+}
+
+// cancelledBy is what would be cancelled if there were no barriers but these.
+func (n *Node) cancelledBy(ctx context.Context, from []replica.Pos) (posset.Set, error) {
+	past, err := locked(n, func() (*ledger.Past, error) { return n.replica.Ledger.PastView(nil, from) })
 	if err != nil {
-		return later, err
+		return posset.Set{}, err
 	}
 	view, err := past.View(ctx)
-	return view.Cancelled, err
+	return view.Cancelled, cmp.Or(err, ctx.Err())
+}
+
+// differing is the positions up to last that are in just one of the sets, ascending.
+func differing(a, b posset.Set, last replica.Pos) []replica.Pos {
+	added, removed := posset.Diff(a, b)
+	both := slices.DeleteFunc(append(added, removed...), func(p replica.Pos) bool { return p > last })
+	slices.Sort(both)
+	return both
 }
