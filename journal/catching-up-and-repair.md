@@ -1,0 +1,40 @@
+# When a replica may answer, and how it repairs itself
+
+None of the alternatives here was built. The choices rest on argument, and on the tests in internal/node.
+
+## Repair is a restart
+
+Damage can show at the start, in a query, in a step, in a checkpoint or in the background scrub. Mending the tables or the log in place would
+have to deal with every snapshot, stream and half-received batch that refers to them. Instead, whoever finds damage stops the node, and the
+root package starts another on the same folder and port. Opening a folder has to cope with all of it anyway, so there is one path and the crash
+tests cover it. The price is that links and streams break, and calls get `catching_up` meanwhile.
+
+After a cut of the log, five seconds' patience would let reads go back. So the replica does not answer until it has caught up with a member, or
+is as long as it was with nothing salvaged left over. The `salvage` file is the mark, and so lasts through further crashes. With no peer and no
+backup that is for ever, and the error says which file to move to accept the loss.
+
+## Waiting for peers
+
+- **All of them, not the first.** A peer that has itself lost its disk is caught up with at once.
+- **Peers of the last run count**, by key, though they were never dialled. Otherwise the replica that everyone dials would answer at once from an
+  old backup. One that has been gone for ten minutes, while others stayed, is forgotten.
+- **Only a member makes it `synced`.** In the first version (8d590d3) any stranger with an empty log did, and could have ended a repair (9b257ab).
+- **A trickle** is under 100 operations and 64 KiB in five seconds. Counting only operations gave up on an honest peer with large transactions.
+  Counting bytes received would let a liar hold the gate with junk, so it is bytes saved.
+- **Relaying is not delivering.** A liar can claim a million operations and pass on the live traffic. Once another peer has been caught up with, a
+  peer gets more time only while what it claims shrinks. Counting only operations dated before our start would be tighter, but a replica whose
+  clock is far behind would then give up on every honest peer.
+
+A liar that lowers its claim in step with the live traffic can still keep a starting replica waiting. `stale` reads work meanwhile.
+
+## The change stream has no queue
+
+A cursor holds a position and the set of cancelled operations that its reader knows, and compares those with the latest snapshot, so a slow
+reader costs no memory. My first replay from `after` sent the net difference between then and now. That is wrong: a reader who had heard of a
+cancellation, and resumed from just before it, never heard that it had been withdrawn. A replay now covers the verdicts before every barrier since.
+
+## A full disk
+
+A restart on a full disk works if the file system overwrites in place, as opening the log writes its last batch again. With every write refused,
+as a full copy-on-write file system may do, a running replica keeps reading but a stopped one does not start. The test first demanded both, and now
+demands the first and the in-place restart.

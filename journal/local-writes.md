@@ -1,0 +1,52 @@
+# Where a local write runs, and what it waits for
+
+## The problem
+
+A write has 50 ms at the 99th percentile from being due to being saved, on a replica that is also taking 2,000 operations a
+second from its peers. And it has to mean what its parents say. An operation descends from the whole log, so:
+
+- its time must be lifted above every earlier write to its rows, or a write with a wrong clock beats one that follows it;
+- an insert must add to its counters if the row was unknown to the SQL, and recount if it was known.
+
+The first plan was to admit the peers' operations, then stage local writes whose SQL had run elsewhere on a snapshot. Reading
+the rules against it, before building it, showed two wrong answers. The tables have not seen what was just admitted, so the lift
+is too small. And if the same row's insert arrives between the snapshot and the staging, the local insert becomes a recount, and
+erases an addition that its author never saw: an upsert of `quantity + 5` loses someone's supplies.
+
+## Options
+
+1. **SQL on a snapshot, again if the log has moved.** Only reasoned about. A statement longer than a tick would never win.
+2. **Parents as of the snapshot.** Only reasoned about. It needs the ledger and the tables to write against an old version.
+3. **SQL inside the step**, before anything is admitted. Then the operation is exactly its SQL run on its causal past. But a
+   runaway statement stops the replica's syncing.
+4. **3 for 25 ms, and otherwise again outside the step.** Chosen (8d590d3). The slow path keeps other local writes waiting, so they
+   stay serial. It asks the row's history whether an insert was the first as of its snapshot, and if so keeps it an addition: the
+   result is then one that concurrent writes could have had. Interactive transactions take the same path.
+
+There is no writer goroutine. Whoever gets the turn takes a step for everyone who is queued, which is group commit without a wake-up.
+
+## What it waits for
+
+A sample of one replica among 42 at 2,000 writes/s, on a disk shared with other work, spent 16.2 s of about 26 in 953 commits:
+17 ms each. Alone, a test of 100 files, each appended to and synced 40 times a second, gave medians of 4.0 and 4.5 ms. Writing into
+zeroed space gave 3.0 and 3.4, and `fallocate` 3.3 and 5.2, so neither was built. What is left is to wait for fewer fsyncs.
+
+| step | commit | |
+| --- | --- | --- |
+| A writer's step also admits what peers have sent | 8d590d3 | The write waits for their signatures, and in a rejoin for a whole batch |
+| It admits nothing | 82fe879 | But a write that comes behind the peers' step waits for that fsync, and then its own |
+| The peers' step takes waiting writes along | c2995c4 | Kept |
+
+`BenchmarkCommitLatency`, 600 writes, three runs each, the last two designs side by side:
+
+| fsync | apart (b854f22): p50, p99 in ms | taken along (c2995c4) |
+| --- | --- | --- |
+| 4 ms | 5.1 to 5.2, 10.9 to 11.8 | 5.1, 10.3 to 11.2 |
+| 16 ms | 24.5 to 25.6, 49.3 to 50.2 | 23.4 to 23.9, 34.6 to 35.3 |
+
+I first guessed that this would matter to one write in a hundred and skipped it. That is true on a fast disk, and phones do not have one.
+The first two designs were run one after the other in `bench field`, but the machine's other load drowned any difference.
+
+## Left
+
+A write waits while a large revocation is applied to the tables, since its SQL has to see the outcome.
