@@ -32,12 +32,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/invite"
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/mesh"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/replica"
@@ -116,6 +118,7 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Ledger.Narrow(os.Getenv(ledger.FrontierVariable))
 	n := newNode(c, r, snapshot)
 	if err := n.begin(); err != nil {
 		return nil, errors.Join(err, n.Close())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -85,7 +86,9 @@ func (n *node) start(history ...op.Verified) {
 	if n.ledger, err = ledger.Open(n.log, w.genesis.Op().ID); !n.must(err) {
 		return
 	}
-	if n.shows {
+	if !n.shows {
+		n.ledger.Narrow(os.Getenv(ledger.FrontierVariable))
+	} else {
 		if n.tables, err = tables.Open(n.fs, n.log.Snapshot(), tables.Options{}); !n.must(err) {
 			return
 		}
@@ -154,6 +157,9 @@ func (n *node) schedule() {
 	if due := n.gossip.Deadline(); !due.IsZero() {
 		n.stepBy(due.Add(-n.skew))
 	}
+	if due := n.ledger.ShowBy(); !due.IsZero() {
+		n.stepBy(due.Add(-n.skew))
+	}
 	if n.relay != nil && !n.relay.Deadline().IsZero() {
 		n.stepBy(n.relay.Deadline().Add(-n.skew))
 	}
@@ -192,7 +198,12 @@ func (n *node) step(stage func()) bool {
 		n.gossip.Abort(now)
 	}
 	for _, a := range saved.Ops {
-		w.onSave(n, a.Op)
+		if !saved.Reordered {
+			w.onSave(n, a.Op)
+		}
+	}
+	for _, s := range saved.Shown {
+		w.onSave(n, s.Op)
 	}
 	out := n.gossip.Flush(now, func(id gossip.LinkID) int { return n.open[id].queued })
 	if n.relay != nil {
@@ -236,7 +247,12 @@ func (n *node) write(s *op.Signer, body op.Body) (p oplog.Pos) {
 		return 0
 	}
 	// A write is refused if the device lacks the database or has been revoked.
-	if !n.step(func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) }) {
+	stage := func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) }
+	if rows, ok := body.(op.Rows); ok && n.ledger.Narrows() {
+		ms, _ := n.ledger.ChooseWidth(n.clock().UnixMilli(), n.w.rand.Float64())
+		stage = func() { p, _ = n.ledger.WriteRows(s, ms, rows, nil) }
+	}
+	if !n.step(stage) {
 		return 0
 	}
 	return p

@@ -181,6 +181,27 @@ func (f *fold) append(o *rowsOp) {
 	}
 }
 
+// reorder folds operations as they become visible, which is not in the log's
+// order. The position then passes over those that still wait.
+func (f *fold) reorder(shown []ledger.Shown, cancelled, revived []Pos) {
+	before := f.position
+	fold := func(old bool) {
+		for _, s := range shown {
+			if s.Pos <= before == old {
+				rows, _ := s.Op.Body.(op.Rows)
+				f.append(&rowsOp{s.Pos, f.log.Entry(s.Pos).Depth, s.Op.Time, rows, s.Catalog, len(s.Op.Rest())})
+			}
+		}
+	}
+	if fold(true); len(cancelled)+len(revived) > 0 {
+		f.settle()
+	}
+	f.flip(f.view.Cancelled, cancelled, revived)
+	fold(false)
+	f.settle()
+	f.position = f.view.Len
+}
+
 func (f *fold) appendEach(positions []Pos) {
 	f.readEach(positions, func(o *rowsOp) bool {
 		f.append(o)
