@@ -26,6 +26,13 @@ func (v Verified) Op() *Op { return v.op }
 // crypto/ed25519 answers differently on crafted signatures.
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
+// zip215Usable is the same for a usable key, and refuses any other.
+var zip215Usable = func() *ed25519.Options {
+	rules := *ed25519.VerifyOptionsZIP_215
+	rules.AllowSmallOrderA, rules.AllowNonCanonicalA = false, false
+	return &ed25519.Options{Verify: &rules}
+}()
+
 // Usable reports whether k may sign or be granted anything: it must be the
 // canonical encoding of a curve point, and not one of small order, for which
 // anyone can sign.
@@ -94,18 +101,34 @@ func (v *Verifier) Verify(ops []*Op) []Verified {
 	return out
 }
 
+// Start is Verify in the background. Call the result at most once, to wait for it.
+func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
+	done := make(chan []Verified, 1)
+	go func() { done <- v.Verify(ops) }()
+	return func() []Verified { return <-done }
+}
+
 func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
 	batch := ed25519.NewBatchVerifierWithCapacity(len(ops))
 	owners := make([]int, 0, len(ops))
+	// A full batch is summed by a method that has no use for a key's precomputed
+	// form, which costs three times as much as only decompressing it.
+	full := len(ops) == batchSize
+	if full {
+		batch.ForceNoPublicKeyExpansion()
+	}
 	for i, o := range ops {
 		out[i] = Verified{o}
 		for key, sig := range o.signatures {
-			expanded := v.expand(*key)
-			if expanded == nil {
-				out[i] = Verified{}
-				break
+			expanded := v.cached(*key)
+			if expanded == nil && !full {
+				expanded = v.expand(*key)
 			}
-			batch.AddExpandedWithOptions(expanded, message(o.ID), sig[:], zip215)
+			if expanded != nil {
+				batch.AddExpandedWithOptions(expanded, message(o.ID), sig[:], zip215)
+			} else {
+				batch.AddWithOptions(key[:], message(o.ID), sig[:], zip215Usable)
+			}
 			owners = append(owners, i)
 		}
 	}
@@ -117,13 +140,16 @@ func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
 	}
 }
 
-// expand returns k's precomputed form, or nil if k is not usable.
-func (v *Verifier) expand(k Key) *ed25519.ExpandedPublicKey {
+func (v *Verifier) cached(k Key) *ed25519.ExpandedPublicKey {
 	v.mu.Lock()
-	expanded := v.keys[k]
-	v.mu.Unlock()
-	if expanded != nil || !k.Usable() {
-		return expanded
+	defer v.mu.Unlock()
+	return v.keys[k]
+}
+
+// expand caches and returns k's precomputed form, or nil if k is not usable.
+func (v *Verifier) expand(k Key) *ed25519.ExpandedPublicKey {
+	if !k.Usable() {
+		return nil
 	}
 	expanded, err := ed25519.NewExpandedPublicKey(k[:])
 	if err != nil {

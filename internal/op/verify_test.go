@@ -145,6 +145,8 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, o := range slices.Concat(good, bad) {
 		check([]*Op{o})
+		v.keys = nil // a full batch has its own way with keys that are not cached
+		check(append(slices.Repeat(good[:1], batchSize-1), o))
 		check(slices.Insert(slices.Clone(good), rng.IntN(len(good)+1), o))
 	}
 	for _, size := range []int{batchSize - 1, batchSize, batchSize + 1, 4*batchSize + 3} {
