@@ -54,6 +54,8 @@ type Engine struct {
 	vouching    vouching
 	pace        pace
 	counters    counters
+	checking    checking
+	verifyLater func([]*op.Op) func() []op.Verified
 
 	now        time.Time
 	step       uint64    // counts steps
@@ -69,14 +71,19 @@ func New(c Config, l *ledger.Ledger) *Engine {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
+	verifyLater := func(ops []*op.Op) func() []op.Verified {
+		return func() []op.Verified { return c.Verify(ops) }
+	}
 	if c.Verify == nil {
-		c.Verify = new(op.Verifier).Verify
+		verifier := new(op.Verifier)
+		c.Verify, verifyLater = verifier.Verify, verifier.Start
 	}
 	g := &Engine{
 		Config: c, ledger: l, log: l.Log(), rand: rand.New(rand.NewChaCha8(c.Seed)),
 		byID: map[LinkID]*link{}, reputations: map[op.Key]*reputation{},
 		authors: newAuthors(l.Log()), pool: newPool(), pace: pace{stretch: 1},
-		seen: l.Log().Saved(), generation: l.Generation(),
+		verifyLater: verifyLater,
+		seen:        l.Log().Saved(), generation: l.Generation(),
 	}
 	for a := range oplog.Author(g.log.Authors()) {
 		if g.log.Forked(a) {

@@ -16,6 +16,7 @@ import (
 // verify assembles and checks as many parcels as one step allows.
 func (g *Engine) verify() {
 	g.pool.fresh = 0
+	g.finishChecking()
 	busy := 0
 	for _, l := range g.links {
 		if len(l.source.parcels) > 0 {
@@ -28,7 +29,11 @@ func (g *Engine) verify() {
 			g.gather(l, &shared, max(limit.StepOpsPerLink, (limit.StepOps-len(shared))/min(max(busy, 1), limit.BulkSources)))
 		}
 	}
-	g.check(shared)
+	if len(shared) >= limit.StepOpsAhead {
+		g.startChecking(shared)
+	} else {
+		g.check(shared)
+	}
 	for l := range g.inTurn {
 		if !g.trusted(l) {
 			var own []*parcel
@@ -175,21 +180,48 @@ func sortIDs(ids []op.ID) {
 
 // check verifies a batch, in which parents come before their children.
 func (g *Engine) check(batch []*parcel) {
-	if len(batch) == 0 {
-		return
+	if len(batch) > 0 {
+		g.noteVerdicts(batch, g.Verify(g.countBatch(batch)))
 	}
+}
+
+// A checking is a large batch that other cores verify while this step admits
+// and saves the one before. The next step always waits for it, so no outcome
+// depends on timing.
+type checking struct {
+	batch   []*parcel
+	verdict func() []op.Verified
+}
+
+func (g *Engine) startChecking(batch []*parcel) {
+	g.checking = checking{batch, g.verifyLater(g.countBatch(batch))}
+	g.wakeNow()
+}
+
+func (g *Engine) finishChecking() {
+	c := g.checking
+	if g.checking = (checking{}); c.verdict != nil {
+		g.noteVerdicts(c.batch, c.verdict())
+	}
+}
+
+func (g *Engine) countBatch(batch []*parcel) []*op.Op {
 	ops := make([]*op.Op, len(batch))
 	for i, p := range batch {
 		ops[i] = p.op
 	}
 	g.counters.batches++
 	g.counters.verified += uint64(len(ops))
-	for i, v := range g.Verify(ops) {
-		p := batch[i]
-		switch s := &p.from.source; {
+	return ops
+}
+
+func (g *Engine) noteVerdicts(batch []*parcel, verdicts []op.Verified) {
+	for i, v := range verdicts {
+		switch p := batch[i]; {
+		case p.gone:
 		case v.Op() != nil:
 			p.verified = v
-			s.streak++
+			p.from.source.streak++
 		case p.compact:
 			g.spoil(p, !g.restsOnUnverified(p))
 		default:

@@ -11,6 +11,7 @@ type Rate struct{ Burst, PerSecond float64 }
 // Work in one step, shared among the links.
 const (
 	StepOps        = 2048      // operations verified
+	StepOpsAhead   = 1024      // so many are verified in the background, and admitted in the next step
 	StepOpsPerLink = 64        // every link's least share of those, and a doubted link's whole share
 	StepWalked     = 64 << 10  // operations walked for vouchers that cannot afford them, before short cuts are taken
 	StepServed     = 4096      // pulled operations read from the log
