@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,14 +14,20 @@ import (
 // A projector shows what was saved, and checkpoints the tables.
 //
 // The tables belong to whoever holds the node's lock and has called settle, or
-// else to the one goroutine that show has started. So at most one batch is saved
-// and not shown, besides the one that is being handed over.
+// else to the one goroutine that show has started. Batches that are saved while
+// that is busy become one, so the further the tables fall behind, the larger their
+// steps are, and the less each operation costs them.
 type projector struct {
-	node    *Node
-	showing chan struct{} // closed when the goroutine ends; nil if there is none
+	node       *Node
+	generation uint64 // of the last batch; guarded by the node's lock
+
+	mu      sync.Mutex
+	taken   sync.Cond // the goroutine has taken next, or ended
+	running bool
+	next    *replica.Saved // the last of the batches that wait for the goroutine
+	waiting int            // the operations in all of them
 
 	// These belong to the tables' owner.
-	generation    uint64
 	timer         *time.Timer   // non-nil while a checkpoint is scheduled
 	checkpointing chan struct{} // closed when the last checkpoint has ended
 
@@ -31,15 +38,17 @@ type projector struct {
 
 func newProjector(n *Node) *projector {
 	p := &projector{node: n, checkpointing: make(chan struct{}), generation: n.replica.Ledger.Generation()}
+	p.taken.L = &p.mu
 	close(p.checkpointing)
 	return p
 }
 
 // settle waits until all that is saved is shown. The caller holds the node's lock.
 func (p *projector) settle() error {
-	if p.showing != nil {
-		<-p.showing
-		p.showing = nil
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.running {
+		p.taken.Wait()
 	}
 	return context.Cause(p.node.life)
 }
@@ -47,24 +56,50 @@ func (p *projector) settle() error {
 // show shows a small batch at once, which is cheaper than waking a goroutine.
 // One that is large, or may flip verdicts, is left to overlap with the next step.
 func (p *projector) show(saved replica.Saved) {
-	if p.settle() != nil {
-		return
-	}
 	slow := len(saved.Batch.Ops) > limit.InlineShowOps || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
-	if !slow {
+	if !p.enqueue(saved, slow) {
 		p.advance(saved)
-		return
 	}
-	done := make(chan struct{})
-	p.showing = done
-	go func() {
-		defer close(done)
-		p.advance(saved)
-	}()
+}
+
+// enqueue leaves a batch to the goroutine, if it is slow or that is running.
+// Only the last batch is kept: the tables read the others back from the log.
+func (p *projector) enqueue(saved replica.Saved, slow bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.next != nil && p.waiting+len(saved.Batch.Ops) > limit.UnshownOps {
+		p.taken.Wait()
+	}
+	if !p.running && !slow {
+		return false
+	}
+	if !p.running {
+		go p.run()
+	}
+	p.running, p.next, p.waiting = true, new(saved), p.waiting+len(saved.Batch.Ops)
+	return true
+}
+
+func (p *projector) run() {
+	for saved := p.take(); saved != nil; saved = p.take() {
+		p.advance(*saved)
+	}
+}
+
+func (p *projector) take() *replica.Saved {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := p.next
+	p.running, p.next, p.waiting = next != nil, nil, 0
+	p.taken.Broadcast()
+	return next
 }
 
 func (p *projector) advance(saved replica.Saved) {
+	if p.node.life.Err() != nil {
+		return
+	}
 	start := time.Now()
 	snapshot, err := p.node.replica.Show(saved)
 	if err != nil {
