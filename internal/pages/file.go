@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -65,24 +63,6 @@ func (l *layer) discard(s *slots) {
 	l.forget()
 }
 
-// spill moves the layer's pages from memory to free slots. No root points at
-// those, so a crash frees them. If the pages are published, a checkpoint finds
-// them already written.
-func (l *layer) spill(s *slots) error {
-	var numbers []uint32
-	var bufs []*page
-	for _, n := range slices.Sorted(maps.Keys(l.frames)) {
-		if buf := l.frames[n].buf; buf != nil {
-			numbers, bufs = append(numbers, n), append(bufs, buf)
-		}
-	}
-	places, err := s.write(bufs)
-	for i, p := range places {
-		l.set(s, numbers[i], frame{place: p})
-	}
-	return err
-}
-
 // A file is what SQLite sees: a snapshot, under what this connection has
 // committed, under its open transaction. Dropping the top layer is a rollback,
 // so no journal is needed. A temporary file is the same with no snapshot.
@@ -91,7 +71,8 @@ type file struct {
 	tuning
 	base      *Snapshot
 	committed layer
-	pending   layer // its shape is the file's
+	pending   layer  // its shape is the file's
+	leaving   *spill // the writer's pending pages that are on their way to disk
 	temporary bool
 	fault     *error // the connection's last, as the driver loses it
 	unspilled int    // pages that the writer failed to spill, and keeps in memory
@@ -108,6 +89,7 @@ func (f *file) reset(base *Snapshot) {
 	if base != nil {
 		sh = base.Retain().shape
 	}
+	_ = f.land()
 	f.pending.discard(f.slots)
 	f.committed.discard(f.slots)
 	if f.base != nil {
@@ -119,6 +101,9 @@ func (f *file) reset(base *Snapshot) {
 
 func (f *file) readPage(dst *page, n uint32) error {
 	fr, ok := f.pending.frames[n]
+	if !ok && f.leaving != nil {
+		fr.buf, ok = f.leaving.bufs[n]
+	}
 	if !ok {
 		fr, ok = f.committed.frames[n]
 	}
@@ -191,26 +176,8 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 	return done, nil
 }
 
-// makeRoom keeps the layers within their bounds. The writer must go on even when
-// the disk is full, so it alone may outgrow them.
-func (f *file) makeRoom() error {
-	if !f.writer && len(f.pending.frames)+len(f.committed.frames) > limit.OverlayBytes/Size {
-		return ErrOverlayFull
-	}
-	buffered := f.pending.buffered + f.committed.buffered
-	f.unspilled = min(f.unspilled, buffered)
-	if buffered-f.unspilled < f.spillBytes/Size {
-		return nil
-	}
-	err := errors.Join(f.committed.spill(f.slots), f.pending.spill(f.slots))
-	if f.writer {
-		f.unspilled = f.pending.buffered + f.committed.buffered
-		return nil
-	}
-	return err
-}
-
 func (f *file) Truncate(size int64) error {
+	_ = f.land()
 	for n := range f.pending.frames {
 		if int64(n)*Size >= size {
 			f.pending.remove(f.slots, n)
@@ -225,6 +192,7 @@ func (f *file) CommitPhaseTwo() error {
 	if f.temporary {
 		return nil
 	}
+	_ = f.land()
 	if len(f.committed.frames) == 0 {
 		f.committed, f.pending = f.pending, f.committed
 		f.pending.shape = f.committed.shape
@@ -241,6 +209,7 @@ func (f *file) CommitPhaseTwo() error {
 // Unlock ends a transaction. What it wrote and did not commit is rolled back.
 func (f *file) Unlock(vfs.LockLevel) error {
 	if !f.temporary {
+		_ = f.land()
 		f.pending.discard(f.slots)
 		f.pending.shape = f.committed.shape
 	}
