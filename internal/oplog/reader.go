@@ -72,6 +72,25 @@ func (r *Reader) ID(p Pos) op.ID { return r.entry(p, new(entry)).ID }
 // Mark is Entry(p).Mark.
 func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
 
+// Entries yields the entries at from through to, both included, as far as the log
+// has them. It disturbs no cache. If it cannot read one it stops early and sets Err.
+func (r *Reader) Entries(from, to Pos) iter.Seq2[Pos, Entry] {
+	return func(yield func(Pos, Entry) bool) {
+		for p, to := max(from, 1), min(to, r.len); p <= to; {
+			number, place := locate(p)
+			b, err := r.block(number)
+			if err != nil {
+				return
+			}
+			for ; place < blockEntries && p <= to; p, place = p+1, place+1 {
+				if !yield(p, b.entries[place].Entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // block returns a block by number, bypassing the caches.
 func (r *Reader) block(number int) (*block, error) {
 	if number >= r.tailAt {

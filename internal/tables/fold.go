@@ -84,7 +84,11 @@ func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 	if err != nil {
 		return rowsOp{}, err
 	}
-	o := rowsOp{pos: p, depth: e.Depth, bytes: len(r.Rest)}
+	return decode(log, v, p, e.Depth, &r)
+}
+
+func decode(log *oplog.Reader, v ledger.View, p Pos, depth uint32, r *oplog.Record) (o rowsOp, err error) {
+	o = rowsOp{pos: p, depth: depth, bytes: len(r.Rest)}
 	if o.time, o.rows, err = op.ReadRows(r.Seq, r.Rest); err == nil {
 		o.catalog, err = v.CatalogOf(log, p)
 	}
@@ -94,11 +98,50 @@ func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 	return o, nil
 }
 
-// readEach visits operations in the order given, until visit returns false.
+// readAll fills ops from ascending positions. Where those are close together, one
+// scan is cheaper than two reads for each.
+func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (err error) {
+	const dense = 6
+	from, to := positions[0], positions[len(positions)-1]
+	if int(to-from) >= dense*len(positions) {
+		for i := 0; i < len(positions) && err == nil; i++ {
+			ops[i], err = read(log, v, positions[i])
+		}
+		return err
+	}
+	i := 0
+	for p, e := range log.Entries(from, to) {
+		if p == positions[i] {
+			if ops[i].pos = p; e.Kind == op.KindRows {
+				ops[i].depth = e.Depth
+			}
+			i++
+		}
+	}
+	found := i
+	i = 0
+	for p, r := range log.Scan(from, to) {
+		if p != positions[i] {
+			continue
+		}
+		if ops[i].depth > 0 {
+			if ops[i], err = decode(log, v, p, ops[i].depth, &r); err != nil {
+				return err
+			}
+		}
+		i++
+	}
+	if min(found, i) < len(positions) {
+		return cmp.Or(log.Err(), fmt.Errorf("the log ends before position %d", to))
+	}
+	return nil
+}
+
+// readEach visits operations at ascending positions, until visit returns false.
 // Other cores read each window of them while the one before is visited.
 func (f *fold) readEach(positions []Pos, visit func(*rowsOp) bool) {
 	// Windows adapt, so that large operations do not fill memory.
-	const least, most, windowBytes = 32, 2048, 1 << 20
+	const least, most, windowBytes = 32, 4096, 1 << 20
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	var ready window
@@ -126,9 +169,7 @@ type window struct {
 func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) window {
 	w, errs := window{ops: make([]rowsOp, len(positions))}, make([]error, len(positions))
 	inParallel(len(positions), share, func(from, to int) {
-		for i := from; i < to; i++ {
-			w.ops[i], errs[i] = read(log, v, positions[i])
-		}
+		errs[from] = readAll(log, v, positions[from:to], w.ops[from:to])
 	})
 	for i := range w.ops {
 		w.bytes, w.err = w.bytes+w.ops[i].bytes, cmp.Or(w.err, errs[i])
@@ -217,7 +258,7 @@ func (f *fold) replay(ctx context.Context, to Pos) {
 }
 
 // stride is how many positions are listed at a time.
-const stride = 1 << 14
+const stride = 1 << 16
 
 // span lists the positions after from, up to and with to.
 func span(from, to Pos) []Pos {
