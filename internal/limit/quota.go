@@ -107,11 +107,13 @@ const (
 
 // The step loop, and upkeep.
 const (
-	InboxLinkBytes     = 512 << 10 // queued from one link before its reader blocks
-	InboxWakeBytes     = 64 << 10  // queued from all before a step is taken early
-	InboxFrameOverhead = 64        // what a frame is charged besides its length
-	InlineShowOps      = 512       // a larger batch is shown on another goroutine
-	UnshownOps         = 60_000    // saved and waiting for the tables; a little less than one of their steps
+	InboxLinkBytes     = 512 << 10              // queued from one link before its reader blocks
+	InboxWakeBytes     = 64 << 10               // queued from all before a step is taken early
+	InboxFrameOverhead = 64                     // what a frame is charged besides its length
+	InlineShowOps      = 512                    // a larger batch is shown on another goroutine
+	UnshownOps         = 60_000                 // saved and waiting for the tables; a little less than one of their steps
+	ShowGap            = time.Second            // a backlog is shown at least this often,
+	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle

@@ -26,6 +26,7 @@ type projector struct {
 	running bool
 	next    *replica.Saved // the last of the batches that wait for the goroutine
 	waiting int            // the operations in all of them
+	hurry   chan struct{}  // holds a token if the goroutine should not wait for more
 
 	// These belong to the tables' owner.
 	timer         *time.Timer   // non-nil while a checkpoint is scheduled
@@ -38,7 +39,7 @@ type projector struct {
 
 func newProjector(n *Node) *projector {
 	p := &projector{node: n, checkpointing: make(chan struct{}), generation: n.replica.Ledger.Generation()}
-	p.taken.L = &p.mu
+	p.taken.L, p.hurry = &p.mu, make(chan struct{}, 1)
 	close(p.checkpointing)
 	return p
 }
@@ -48,6 +49,7 @@ func (p *projector) settle() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.running {
+		p.hasten()
 		p.taken.Wait()
 	}
 	return context.Cause(p.node.life)
@@ -56,7 +58,7 @@ func (p *projector) settle() error {
 // show shows a small batch at once, which is cheaper than waking a goroutine.
 // One that is large, or may flip verdicts, is left to overlap with the next step.
 func (p *projector) show(saved replica.Saved) {
-	slow := len(saved.Batch.Ops) > limit.InlineShowOps || saved.View.Generation != p.generation
+	slow := isBacklog(saved) || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
 	if !p.enqueue(saved, slow) {
 		p.advance(saved)
@@ -69,6 +71,7 @@ func (p *projector) enqueue(saved replica.Saved, slow bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.next != nil && p.waiting+len(saved.Batch.Ops) > limit.UnshownOps {
+		p.hasten()
 		p.taken.Wait()
 	}
 	if !p.running && !slow {
@@ -76,6 +79,8 @@ func (p *projector) enqueue(saved replica.Saved, slow bool) bool {
 	}
 	if !p.running {
 		go p.run()
+	} else if !isBacklog(saved) {
+		p.hasten()
 	}
 	p.running, p.next, p.waiting = true, new(saved), p.waiting+len(saved.Batch.Ops)
 	return true
@@ -83,7 +88,37 @@ func (p *projector) enqueue(saved replica.Saved, slow bool) bool {
 
 func (p *projector) run() {
 	for saved := p.take(); saved != nil; saved = p.take() {
-		p.advance(*saved)
+		began, backlog := time.Now(), isBacklog(*saved)
+		if p.advance(*saved); backlog {
+			p.linger(began.Add(limit.ShowGap))
+		}
+	}
+}
+
+func isBacklog(saved replica.Saved) bool { return len(saved.Batch.Ops) > limit.InlineShowOps }
+
+// linger lets a backlog gather, for as long as it keeps coming and nobody waits.
+func (p *projector) linger(until time.Time) {
+	for had := -1; time.Now().Before(until); {
+		p.mu.Lock()
+		has := p.waiting
+		p.mu.Unlock()
+		if has == had {
+			return
+		}
+		select {
+		case <-p.hurry:
+			return
+		case <-time.After(limit.ShowPause):
+			had = has
+		}
+	}
+}
+
+func (p *projector) hasten() {
+	select {
+	case p.hurry <- struct{}{}:
+	default:
 	}
 }
 
@@ -92,6 +127,10 @@ func (p *projector) take() *replica.Saved {
 	defer p.mu.Unlock()
 	next := p.next
 	p.running, p.next, p.waiting = next != nil, nil, 0
+	select {
+	case <-p.hurry:
+	default:
+	}
 	p.taken.Broadcast()
 	return next
 }
