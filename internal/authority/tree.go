@@ -68,6 +68,7 @@ type Grant struct {
 	Act    *Act
 	Index  uint32 // in Act.Made
 	Number uint32 // in order of arrival; the founders' is 0
+	First  bool   // its key had no grant before it
 
 	usedBy  []*Act
 	endings []ending
@@ -135,7 +136,7 @@ func (t *Tree) Add(a *Act) {
 	for i := range a.Made {
 		g := &a.Made[i]
 		g.Act, g.Index, g.Number = a, uint32(i), uint32(len(t.grants))
-		t.grants = append(t.grants, g)
+		t.grants, g.First = append(t.grants, g), g.Number != 0 && len(t.byKey[g.Key]) == 0
 		for _, k := range t.holders(g) {
 			t.byKey[k] = append(t.byKey[k], g)
 		}

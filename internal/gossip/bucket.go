@@ -45,22 +45,36 @@ func (b *bucket) take(now time.Time, r limit.Rate, cost float64) bool {
 	return ok
 }
 
+func (b *bucket) idle(now time.Time) bool { return now.Sub(b.at) > time.Minute }
+
 // buckets keeps a bounded number of buckets by name.
-type buckets[K comparable] struct{ all map[K]*bucket }
+type buckets[K comparable] struct {
+	all    map[K]*bucket
+	sweeps int // how often some have been forgotten
+}
 
 func (s *buckets[K]) of(now time.Time, name K) *bucket {
 	if b := s.all[name]; b != nil {
 		return b
 	}
 	if len(s.all) >= limit.Buckets {
-		maps.DeleteFunc(s.all, func(_ K, b *bucket) bool { return now.Sub(b.at) > time.Minute })
-		if len(s.all) > limit.Buckets*3/4 {
-			s.all = nil
-		}
+		s.sweeps++
 	}
-	if s.all == nil {
-		s.all = map[K]*bucket{}
-	}
+	s.all = withRoom(s.all, func(b *bucket) bool { return b.idle(now) })
 	s.all[name] = new(bucket)
 	return s.all[name]
+}
+
+// withRoom returns a map that can take one more. A full one loses what is idle,
+// or everything if that is little.
+func withRoom[K comparable, V any](m map[K]V, idle func(V) bool) map[K]V {
+	if len(m) >= limit.Buckets {
+		if maps.DeleteFunc(m, func(_ K, v V) bool { return idle(v) }); len(m) > limit.Buckets*3/4 {
+			m = nil
+		}
+	}
+	if m == nil {
+		m = map[K]V{}
+	}
+	return m
 }

@@ -15,6 +15,7 @@ import (
 // A refusal is never stored, and never charged to the peer that relayed it.
 
 type standing struct {
+	accounts map[op.GrantRef]*account
 	grants   buckets[grantLevel]
 	vouched  buckets[[2]op.Key] // by voucher and forker
 	branches buckets[op.Key]
@@ -33,6 +34,37 @@ type standing struct {
 type grantLevel struct {
 	grant op.GrantRef
 	level int
+}
+
+// An account is the buckets that operations under one grant are charged to.
+// Finding those anew took an eighth of the time of a join.
+type account struct {
+	own    bucket
+	above  []*bucket // in standing.grants, from level 1,
+	sweeps int       // as of this many sweeps of those
+}
+
+// accountOf returns nil for the founders' grant, which has no limit.
+func (g *Engine) accountOf(grant op.GrantRef) *account {
+	st := &g.standing
+	a := st.accounts[grant]
+	if a != nil && a.sweeps == st.grants.sweeps {
+		return a
+	}
+	chain := g.ledger.Chain(grant)
+	if len(chain) == 0 {
+		return nil
+	}
+	if a == nil {
+		a = new(account)
+		st.accounts = withRoom(st.accounts, func(a *account) bool { return a.own.idle(g.now) })
+		st.accounts[grant] = a
+	}
+	a.above, a.sweeps = a.above[:0], st.grants.sweeps
+	for level := 1; level < len(chain) && g.ledger.GrantScope(chain[level]) != "*"; level++ {
+		a.above = append(a.above, st.grants.of(g.now, grantLevel{chain[level], level}))
+	}
+	return a
 }
 
 // hasStanding reports whether p may be admitted, and vouch, on its own account.
@@ -130,22 +162,30 @@ func (s *sponsor) meet(author op.Key) {
 // grantCharges charges p's grant and those above it in its group, so that
 // minting puppet keys buys nothing. Ancestors under the same grants count too.
 func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []charge {
+	a, first := g.accountOf(p.op.Uses[0]), len(charges)
+	if a == nil {
+		return charges
+	}
 	rate := limit.GrantOps
-	for level, grant := range g.ledger.Chain(p.op.Uses[0]) {
-		if level > 0 && g.ledger.GrantScope(grant) == "*" {
-			break
-		}
-		cost := weight(p.op)
-		for _, member := range group[:len(group)-1] {
-			if len(member.op.Uses) == 0 {
-				continue
-			}
-			if chain := g.ledger.Chain(member.op.Uses[0]); level < len(chain) && chain[level] == grant {
-				cost += weight(member.op)
-			}
-		}
-		charges = append(charges, charge{g.standing.grants.of(g.now, grantLevel{grant, level}), rate, cost})
+	charges = append(charges, charge{&a.own, rate, weight(p.op)})
+	for _, b := range a.above {
 		rate = limit.Rate{Burst: 4 * rate.Burst, PerSecond: 4 * rate.PerSecond}
+		charges = append(charges, charge{b, rate, weight(p.op)})
+	}
+	if len(group) == 1 {
+		return charges
+	}
+	own := g.ledger.Chain(p.op.Uses[0])
+	for _, member := range group[:len(group)-1] {
+		if len(member.op.Uses) == 0 {
+			continue
+		}
+		chain := g.ledger.Chain(member.op.Uses[0])
+		for level := range min(len(chain), len(own), 1+len(a.above)) {
+			if chain[level] == own[level] {
+				charges[first+level].cost += weight(member.op)
+			}
+		}
 	}
 	return charges
 }

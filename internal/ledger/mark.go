@@ -66,7 +66,7 @@ func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
 	} else {
 		m, b = markGapped, n.past.Append(b)
 	}
-	if !slices.Equal(n.uses, l.firstGrant(author)) {
+	if usual := len(n.uses) == 1 && n.uses[0].First; !usual && !slices.Equal(n.uses, l.firstGrant(author)) {
 		m, b = m|markCites, appendList(b, n.uses, grantNumber)
 	}
 	if len(n.barredBy) > 0 {
