@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"container/heap"
+
 	"tidewatch.example/tidewatch/internal/authority"
 )
 
@@ -10,9 +12,7 @@ import (
 func (l *Ledger) rejudge(old View, b authority.Barriers) View {
 	verdicts, shifts := l.tree.Revise(old.authority(), b)
 	f := flips{l: l, judge: l.tree.Under(b), under: b, old: old}
-	for _, s := range shifts {
-		f.follow(s)
-	}
+	f.follow(shifts)
 	for i, s := range l.staged {
 		if p := l.view.Len + 1 + Pos(i); !f.judge.Live(p, s.uses) {
 			f.cancel = append(f.cancel, p)
@@ -54,33 +54,57 @@ func (f *flips) set(p Pos, live bool) {
 	}
 }
 
-// follow judges each branch of a key's chain, from its tip back to where the
-// shift ends. For an operation that uses its author's first grant, that takes
-// only its entry in the log's index.
-func (f *flips) follow(s *authority.Shift) {
+// A branch is a walk from one of a key's tips back to where its shift ends.
+type branch struct {
+	at    Pos
+	shift *authority.Shift
+	first []*authority.Grant
+	// A cut that keeps an operation keeps all before it, so once one is live under
+	// the first grant, the rest of the branch need not be asked about.
+	firstIsLive bool
+}
+
+// branches is a heap, with the latest position on top.
+type branches []*branch
+
+func (h branches) Len() int           { return len(h) }
+func (h branches) Less(i, j int) bool { return h[i].at > h[j].at }
+func (h branches) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *branches) Push(b any)        { *h = append(*h, b.(*branch)) }
+func (h *branches) Pop() any {
+	b := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return b
+}
+
+// follow judges every branch of the keys that have shifted. For an operation that
+// uses its author's first grant, that takes only its entry in the log's index.
+// All walk back together, so that each block of the index is read once.
+func (f *flips) follow(shifts []*authority.Shift) {
 	log := f.l.log
-	author, ok := log.AuthorOf(s.Key)
-	if !ok {
-		return
-	}
-	first, forked := f.l.firstGrant(s.Key), log.Forked(author)
-	seen := map[Pos]bool{}
-	for _, p := range log.Tips(author) {
-		// A cut that keeps an operation keeps all before it, so once one is live
-		// under the first grant, the rest of the branch need not be asked about.
-		firstIsLive := false
-		for s.Reaches(p) && !seen[p] {
-			e := log.Entry(p)
-			if mark(e.Mark)&markCites != 0 {
-				f.set(p, f.judge.Live(p, f.l.usesOf(p)))
-			} else {
-				firstIsLive = firstIsLive || f.judge.Live(p, first)
-				f.set(p, firstIsLive)
+	var walks branches
+	for _, s := range shifts {
+		if author, ok := log.AuthorOf(s.Key); ok {
+			for _, tip := range log.Tips(author) {
+				walks = append(walks, &branch{at: tip, shift: s, first: f.l.firstGrant(s.Key)})
 			}
-			if forked {
-				seen[p] = true
-			}
-			p = e.Prev
 		}
+	}
+	heap.Init(&walks)
+	for last := Pos(0); len(walks) > 0; {
+		b := walks[0]
+		if b.at == last || !b.shift.Reaches(b.at) { // it has met another branch, or its end
+			heap.Pop(&walks)
+			continue
+		}
+		e := log.Entry(b.at)
+		if mark(e.Mark)&markCites != 0 {
+			f.set(b.at, f.judge.Live(b.at, f.l.usesOf(b.at)))
+		} else {
+			b.firstIsLive = b.firstIsLive || f.judge.Live(b.at, b.first)
+			f.set(b.at, b.firstIsLive)
+		}
+		last, b.at = b.at, e.Prev
+		heap.Fix(&walks, 0)
 	}
 }
