@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -18,12 +19,14 @@ const (
 
 // fetching is the state of a source's requests.
 type fetching struct {
-	requests []request // unanswered, in the order in which answers are due
-	heard    time.Time // the last answer
-	recent   float64   // operations admitted from this link, fading over about a second
-	recentAt time.Time
-	streak   int    // good signatures since the last bad one
-	evicted  uint64 // the last step in which refused parcels were evicted
+	requests  []request     // unanswered, in the order in which answers are due
+	heard     time.Time     // the last answer
+	roundTrip time.Duration // of a short pull, smoothed
+	timed     time.Time     // when the last one measured was sent
+	recent    float64       // operations admitted from this link, fading over about a second
+	recentAt  time.Time
+	streak    int    // good signatures since the last bad one
+	evicted   uint64 // the last step in which refused parcels were evicted
 
 	paceHead uint64 // the head when the current stretch began
 	paceAt   time.Time
@@ -38,6 +41,10 @@ type request struct {
 // strike notes the answer to the oldest request, if entry n is that.
 func (f *fetching) strike(now time.Time, n uint64) {
 	if len(f.requests) > 0 && f.requests[0].entry == n {
+		if asked := f.requests[0].at; asked.After(f.timed) && len(f.requests) <= limit.PullsLeast/4 {
+			took := now.Sub(asked)
+			f.roundTrip, f.timed = (cmp.Or(f.roundTrip, took)*3+took)/4, asked
+		}
 		f.requests, f.heard = f.requests[1:], now
 	}
 }
@@ -83,8 +90,11 @@ func (g *Engine) read() {
 		g.advance(l)
 		g.checkPace(l)
 	}
+	quickest := slices.SortedStableFunc(g.inTurn, func(a, b *link) int {
+		return cmp.Compare(a.source.roundTrip/(2*patience), b.source.roundTrip/(2*patience))
+	})
 	for _, preferred := range []bool{true, false} {
-		for l := range g.inTurn {
+		for _, l := range quickest {
 			if preferred == g.preferred(l) {
 				g.pull(l, preferred)
 			}

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -20,7 +21,7 @@ const (
 	patience = 300 * time.Millisecond
 )
 
-// A pace stretches those delays when most upstreams are late. That means slow
+// A pace stretches those delays when most peers are late. That means slow
 // links or busy devices, and then pulling what is merely late would double the
 // load that made it late. It goes by the median, so a few liars cannot move it.
 type pace struct {
@@ -45,19 +46,31 @@ func (g *Engine) reviewPace() {
 		return
 	}
 	var late []float64
+	var roundTrips []time.Duration
 	for _, l := range g.links {
 		if r := &l.conduct.reliance; g.now.Sub(r.stretch) < 4*relianceStretch {
 			late = append(late, r.lateness)
 		}
+		if s := &l.source; g.now.Sub(s.timed) < 4*relianceStretch {
+			roundTrips = append(roundTrips, s.roundTrip)
+		}
 	}
-	slices.Sort(late)
-	if p.reviewed, p.lateness = g.now, 0; len(late) > 0 {
-		p.lateness = late[(len(late)-1)/2]
-	}
+	p.reviewed, p.lateness = g.now, median(late)
 	switch {
 	case p.lateness > 0.25:
-		p.stretch = min(p.stretch*(1.25+p.lateness), longestStretch)
+		p.stretch *= 1.25 + p.lateness
 	case p.lateness < 0.125:
-		p.stretch = max(p.stretch*0.9, 1)
+		p.stretch *= 0.9
 	}
+	if len(roundTrips) >= min(3, len(g.links)) {
+		p.stretch = max(p.stretch, float64(median(roundTrips))/float64(patience))
+	}
+	p.stretch = min(max(p.stretch, 1), longestStretch)
+}
+
+func median[T cmp.Ordered](values []T) (middle T) {
+	if slices.Sort(values); len(values) > 0 {
+		middle = values[(len(values)-1)/2]
+	}
+	return middle
 }

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 
 const (
 	unreachable = 24 // a distance that means there is no route
-	detour      = 6  // hops worth adding to avoid an unreliable upstream
+	detour      = 6  // hops worth adding to avoid an upstream that withholds
 )
 
 // A route is how one author's operations reach us and leave us.
@@ -98,7 +99,15 @@ func (g *Engine) setOffer(a *author, o offer) {
 		return
 	}
 	r := g.routeOf(a)
-	r.offers = slices.DeleteFunc(r.offers, func(old offer) bool { return old.link == o.link })
+	if i := slices.IndexFunc(r.offers, func(old offer) bool { return old.link == o.link }); i >= 0 {
+		if r.offers[i].distance == 1 {
+			o.link.source.neighbours--
+		}
+		r.offers = slices.Delete(r.offers, i, i+1)
+	}
+	if o.distance == 1 {
+		o.link.source.neighbours++
+	}
 	if o.distance < unreachable {
 		r.offers = append(r.offers, o)
 	}
@@ -139,7 +148,11 @@ func (g *Engine) reroute() {
 			s.wantsRoutes = true // by now the peer's authors are no strangers here
 			l.send(&message.Subscribe{})
 		}
-		if g.reviewReliance(l) {
+		reweigh := s.neighbours > s.weighed*5/4 && s.weighed < 64
+		if reweigh {
+			s.weighed = min(s.neighbours, 64)
+		}
+		if g.reviewReliance(l) || reweigh {
 			for _, a := range g.routed {
 				g.markStale(a)
 			}
@@ -167,13 +180,7 @@ func (g *Engine) chooseUpstream(a *author) {
 		offers = nil // passing on a made-up key would get us dropped
 	}
 	for _, o := range offers {
-		// A lot drawn for each pair spreads the load over equally near peers, and
-		// picks which authors leave a peer that is less relied on.
-		lot := float64(o.link.source.salt.Hash((*[32]byte)(&a.key))>>11) / (1 << 53)
-		if o.distance++; lot < o.link.conduct.shunned {
-			o.distance += detour
-		}
-		if cost := float64(o.distance) + (1-lot)/2; cost < least {
+		if o, cost := o.through(a); cost < least {
 			best, least = o, cost
 		}
 	}
@@ -191,6 +198,28 @@ func (g *Engine) chooseUpstream(a *author) {
 			l.feed.queueRoute(a)
 		}
 	}
+}
+
+// through returns the offer as seen from here, and a cost that also breaks ties.
+//
+// Two lots are drawn for each author and peer. One picks the authors that leave
+// a peer that is less relied on. The other spreads authors over equally near
+// peers. It favours those with few links: the rest are on so many shortest paths
+// that their uplinks would fill first.
+func (o offer) through(a *author) (offer, float64) {
+	s, r := &o.link.source, &o.link.conduct.reliance
+	lots := s.salt.Hash((*[32]byte)(&a.key))
+	leaves, draw := float64(lots>>32)/(1<<32) < r.shunned, float64(uint32(lots))/(1<<32)
+	links := float64(max(s.weighed, 1)) / 16
+	tie := (1 - math.Pow(draw, links*links*links)) / 2
+	switch o.distance++; {
+	case !leaves || a.key == o.link.peer:
+	case r.holdoff > shortestHoldoff:
+		o.distance += detour
+	default:
+		o.distance, tie = o.distance+1, tie+0.5
+	}
+	return o, float64(o.distance) + tie
 }
 
 func (s *source) subscribe(number uint32, on bool) {

@@ -28,6 +28,8 @@ type source struct {
 	widest    uint64     // the largest window ever allowed
 	lookups   bucket
 
+	neighbours    int // authors that it says are one hop from it,
+	weighed       int // and the count that routes were last chosen by
 	wantsRoutes   bool
 	routeChanges  bucket
 	subscriptions []message.Subscription // to send in this step
