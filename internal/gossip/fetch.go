@@ -137,6 +137,8 @@ func (g *Engine) advance(l *link) {
 	}
 }
 
+const longestMismatchWait = 6 // doublings, to 6.4 s
+
 // confirm checks a Have against the operations that we took it to mean. If they
 // agree, the peer has acknowledged them. If not, a name stands for one operation
 // there and another here, and a reconciliation will find which.
@@ -144,8 +146,15 @@ func (g *Engine) confirm(l *link) {
 	s := &l.source
 	if s.sum != s.batches[0].sum {
 		g.counters.mismatches++
-		s.resyncBy(g.now.Add(4 * Tick))
+		// A liar can send wrong sums for ever, so each costs it a longer wait.
+		if s.resync.IsZero() {
+			s.mismatches = min(s.mismatches+1, longestMismatchWait)
+		}
+		s.resyncBy(g.now.Add(2 * Tick << s.mismatches))
 	} else {
+		if s.levelled && s.head > s.level+limit.HaveEntries {
+			s.mismatches = 0
+		}
 		for _, p := range s.settled {
 			l.holds.add(g.log, g.log.Entry(p).Author, p)
 		}

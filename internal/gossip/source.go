@@ -14,14 +14,15 @@ import (
 
 // A source is the half of a link on which we read the peer's feed.
 type source struct {
-	salt     sketch.Salt
-	syncs    bucket
-	resync   time.Time // when to reconcile next; zero if there is no need
-	syncing  bool      // our Sync awaits its answer
-	symbols  int       // the size asked for by a Retry,
-	mustList bool      // or its request for a list
-	refusal  string
-	shown    bool // we have sent Credentials
+	salt       sketch.Salt
+	syncs      bucket
+	resync     time.Time // when to reconcile next; zero if there is no need
+	syncing    bool      // our Sync awaits its answer
+	symbols    int       // the size asked for by a Retry,
+	mustList   bool      // or its request for a list
+	mismatches int       // reconciliations in a row that a wrong sum has caused
+	refusal    string
+	shown      bool // we have sent Credentials
 
 	numbered  []numbered // by the feeder's number for the author, less 1
 	strangers []*author  // those of them that were unknown here
@@ -200,7 +201,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 			s.entries.push(entry{pos: p})
 			held++
 		} else {
-			c := &claim{author: n.author, seq: n.seq, live: s.levelled, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)}
+			c := &claim{author: n.author, seq: n.seq, live: s.levelled || s.caughtUp && s.behind() < limit.FirstWindow, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)}
 			if n.author.upstream() == l {
 				c.want.overdue = true // it comes with this entry or not at all
 			}
