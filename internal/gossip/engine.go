@@ -53,6 +53,9 @@ type Engine struct {
 	forks       forks
 	vouching    vouching
 	pace        pace
+	shardsAt    uint64
+	roots       [16]*author
+	cameFrom    *[256][256]LinkID
 	counters    counters
 	checking    checking
 	verifyLater func([]*op.Op) func() []op.Verified
@@ -91,6 +94,9 @@ func New(c Config, l *ledger.Ledger) *Engine {
 		}
 	}
 	g.routeOf(g.authors.named(c.Signer.Key())).distance = 0
+	if dissemination == "shards" {
+		g.cameFrom = new([256][256]LinkID)
+	}
 	return g
 }
 
