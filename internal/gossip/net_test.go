@@ -16,7 +16,7 @@ import (
 // A testNet joins engines by lossless links of one delay, in simulated time.
 // Faults and scale are the simulator's business; this is for single cases.
 type testNet struct {
-	t       *testing.T
+	t       testing.TB
 	now     time.Time
 	nodes   []*testNode
 	flight  []delivery // in order of arrival
@@ -46,7 +46,7 @@ type delivery struct {
 
 const testDelay = 50 * time.Millisecond
 
-func newNet(t *testing.T) *testNet {
+func newNet(t testing.TB) *testNet {
 	founder := ledgertest.Signer("founder")
 	genesis := ledgertest.Genesis(examples.Flood, 1, founder)
 	return &testNet{t: t, now: time.Unix(1e9, 0), genesis: genesis, founder: ledgertest.Founder(founder, genesis), base: []op.Verified{genesis}}
