@@ -77,9 +77,10 @@ type pool struct {
 	byID   map[op.ID]*want
 	bytes  int
 	count  int
-	fresh  int    // parcels added since the last step
-	live   int    // wants that survived the last sweep
-	walks  uint64 // counts walks and sweeps
+	fresh  int     // parcels added since the last step
+	live   int     // wants that survived the last sweep
+	walks  uint64  // counts walks and sweeps
+	ids    []op.ID // scratch for expand
 }
 
 func newPool() pool { return pool{byName: map[name]*want{}, byID: map[op.ID]*want{}} }

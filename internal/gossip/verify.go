@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/limit"
@@ -113,14 +112,11 @@ func (g *Engine) expand(p *parcel, batch *[]*parcel) bool {
 	for _, w := range open {
 		p.addParent(g.identified(w, p, batch))
 	}
-	ids := make([]op.ID, 0, len(p.known)+len(p.open))
-	for _, at := range p.known {
-		ids = append(ids, g.log.ID(at))
-	}
+	g.pool.ids = g.log.AppendIDs(g.pool.ids[:0], p.known)
 	for _, w := range p.open {
-		ids = append(ids, w.id)
+		g.pool.ids = append(g.pool.ids, w.id)
 	}
-	sortIDs(ids)
+	ids := op.SortedIDs(g.pool.ids)
 	db := g.ledger.DB()
 	if len(ids) == 0 {
 		db = op.ID{}
@@ -152,30 +148,6 @@ func (g *Engine) identified(w *want, child *parcel, batch *[]*parcel) *want {
 		}
 	}
 	return w.passed
-}
-
-// sortIDs sorts by the first seven bytes packed in a word with the index, which
-// is several times faster than comparing and swapping whole ids.
-func sortIDs(ids []op.ID) {
-	const room = 256
-	if len(ids) > room {
-		slices.SortFunc(ids, op.ID.Compare)
-		return
-	}
-	var words [room]uint64
-	var unsorted [room]op.ID
-	for i := range copy(unsorted[:], ids) {
-		words[i] = binary.BigEndian.Uint64(ids[i][:])&^0xff | uint64(i)
-	}
-	slices.Sort(words[:len(ids)])
-	tied := false
-	for i := range ids {
-		ids[i] = unsorted[words[i]&0xff]
-		tied = tied || i > 0 && words[i]>>8 == words[i-1]>>8
-	}
-	if tied {
-		slices.SortFunc(ids, op.ID.Compare)
-	}
 }
 
 // check verifies a batch, in which parents come before their children.

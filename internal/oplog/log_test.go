@@ -187,8 +187,6 @@ func TestIDsThatShareAPrefix(t *testing.T) {
 		equal(t, "Find", p, l.Find(id(p)), p)
 		equalLists(t, "FindPrefix", p, l.FindPrefix(id(p).String()[:50]), []Pos{p})
 	}
-	ids := []op.ID{id(4), id(1), id(2), id(3)}
-	equal(t, "sortedIDs", "", sortedIDs(ids), slices.SortedFunc(slices.Values(ids), op.ID.Compare))
 }
 
 func TestTipsOutliveARollback(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/op"
@@ -68,6 +69,17 @@ func (r *Reader) Entry(p Pos) Entry { return r.entry(p, new(entry)).Entry }
 
 // ID is Entry(p).ID.
 func (r *Reader) ID(p Pos) op.ID { return r.entry(p, new(entry)).ID }
+
+// AppendIDs appends the id of each position, with less copying than ID.
+func (r *Reader) AppendIDs(ids []op.ID, positions []Pos) []op.ID {
+	var spare entry
+	from := len(ids)
+	ids = slices.Grow(ids, len(positions))[:from+len(positions)]
+	for i, p := range positions {
+		ids[from+i] = r.entry(p, &spare).ID
+	}
+	return ids
+}
 
 // Mark is Entry(p).Mark.
 func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }

@@ -1,7 +1,6 @@
 package oplog
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -182,27 +181,7 @@ func (r *Record) assemble(db op.ID, author op.Key, id func(Pos) op.ID) (*op.Op, 
 	for i, p := range r.Parents {
 		parents[i] = id(p)
 	}
-	return op.Assemble(db, author, r.Seq, sortedIDs(parents), slices.Clone(r.Rest))
-}
-
-// sortedIDs sorts integers made of each id's start and place, which is several
-// times faster than moving and comparing the ids themselves.
-func sortedIDs(ids []op.ID) []op.ID {
-	const placeBits = 16
-	keys := make([]uint64, len(ids))
-	for i := range ids {
-		keys[i] = binary.BigEndian.Uint64(ids[i][:])>>placeBits<<placeBits | uint64(i)
-	}
-	slices.Sort(keys)
-	sorted, tied := make([]op.ID, len(ids)), false
-	for i, key := range keys {
-		sorted[i] = ids[uint16(key)]
-		tied = tied || i > 0 && key>>placeBits == keys[i-1]>>placeBits
-	}
-	if tied {
-		slices.SortFunc(sorted, op.ID.Compare)
-	}
-	return sorted
+	return op.Assemble(db, author, r.Seq, op.SortedIDs(parents), slices.Clone(r.Rest))
 }
 
 // standalone rebuilds the operation of a record that has its key and ids.
