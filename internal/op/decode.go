@@ -3,7 +3,6 @@ package op
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"sync"
@@ -57,8 +56,9 @@ func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim boo
 		return nil, errOpSize(o.Size())
 	}
 	d := decoder{Reader: wire.NewReader(rest), parents: len(parents), ids: parents, skim: skim}
-	for i := 1; i < len(parents); i++ {
-		if !less(&parents[i-1], &parents[i]) {
+	for i := range parents {
+		o.parentsSum += parents[i].Word()
+		if i > 0 && !less(&parents[i-1], &parents[i]) {
 			d.Failf("parents out of order")
 		}
 	}
@@ -97,7 +97,7 @@ func ReadBody(seq uint32, rest []byte) (time int64, body Body, err error) {
 }
 
 func less(a, b *ID) bool {
-	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+	if x, y := a.Word(), b.Word(); x != y {
 		return x < y
 	}
 	return bytes.Compare(a[:], b[:]) < 0

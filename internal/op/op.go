@@ -33,6 +33,9 @@ func (id ID) Short() string { return hex.EncodeToString(id[:6]) }
 // Short is a prefix for messages.
 func (k Key) Short() string { return hex.EncodeToString(k[:6]) }
 
+// Word is the first eight bytes.
+func (id *ID) Word() uint64 { return binary.BigEndian.Uint64(id[:]) }
+
 // Compare orders ids as byte strings.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 
@@ -108,7 +111,8 @@ type Op struct {
 	Sig    Signature
 	Cosigs []Cosignature // sorted by key
 
-	rest []byte
+	rest       []byte
+	parentsSum uint64
 }
 
 // A Cosignature is a founder's approval of an operation by another key.
@@ -121,6 +125,10 @@ type Cosignature struct {
 // included. The log and the links name the author and the parents in shorter
 // ways of their own, carry Rest as it is, and call Assemble.
 func (o *Op) Rest() []byte { return o.rest }
+
+// ParentsSum is the sum of each parent's Word. It lets a caller check a list of
+// parents cheaply, in any order, against mistakes but not against liars.
+func (o *Op) ParentsSum() uint64 { return o.parentsSum }
 
 // A Kind says which Body an operation has.
 type Kind uint8

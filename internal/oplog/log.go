@@ -113,10 +113,10 @@ func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
 		return e, errors.New("the positions are not those of its parents")
 	}
 	var spare entry
-	var mismatch uint64 // catches a caller's mistake, which would be saved for ever
-	for i, p := range parents {
+	mismatch := o.ParentsSum() // catches a caller's mistake, which would be saved for ever
+	for _, p := range parents {
 		parent := l.entry(p, &spare)
-		mismatch ^= le.Uint64(parent.ID[:]) ^ le.Uint64(o.Parents[i][:])
+		mismatch -= parent.ID.Word()
 		e.Depth = max(e.Depth, parent.Depth+1)
 		if parent.Author == author && parent.Seq+1 == o.Seq && parent.ID == o.Prev {
 			e.Prev, e.jump = p, parent.jump
