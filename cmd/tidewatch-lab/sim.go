@@ -79,6 +79,7 @@ func latencyCommand() *cobra.Command {
 	flags.IntVar(&load.Replicas, "nodes", 1000, "replicas, liars included")
 	flags.IntVar(&load.Writers, "writers", 1000, "the most replicas that write, up to 4096")
 	flags.Float64Var(&load.Rate, "rate", 100, "writes a second, in all")
+	flags.DurationVar(&load.Cooldown, "cooldown", 0, "simulated time for which writing goes on afterwards")
 	flags.DurationVar(&load.Length, "length", 5*time.Second, "simulated time to measure")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		load.Liars, load.Writers = *liars/100, min(load.Writers, load.Replicas)

@@ -20,7 +20,10 @@ type Load struct {
 	Liars   float64 // a share of the replicas
 	Rate    float64 // writes a second, in all
 	Length  time.Duration
-	Links   Links
+	// Cooldown is how long writing goes on, unmeasured, after Length. The last
+	// writes of all have no wide operation to cover them.
+	Cooldown time.Duration
+	Links    Links
 }
 
 // Delays is what Latency found. A step takes the same time whatever it does,
@@ -48,19 +51,22 @@ func Latency(seed uint64, load Load) (Delays, error) {
 		at, ok := written[o.ID]
 		if ok && n.honest {
 			histogram[min(int(w.now.Sub(at).Milliseconds()), len(histogram)-1)]++
-		} else if o.Author == n.author.Key() && !w.now.Before(from) {
+		} else if o.Author == n.author.Key() && !w.now.Before(from) && !w.now.After(end) {
 			written[o.ID], parents = w.now, parents+len(o.Parents)
 		}
 	}
-	w.poisson(load.Rate, end, func() {
+	w.poisson(load.Rate, end.Add(load.Cooldown), func() {
 		n := pick(w, writers)
 		rows := ledgertest.Report(group, fmt.Sprintf("a shelter with a name of typical length %06d", w.rand.IntN(1e6)), 1)
 		n.write(n.author.Signer, rows)
 	})
 	w.run(warmup)
 	before := totals(honest)
-	w.run(load.Length + 4*time.Second)
+	w.run(load.Length)
 	after := totals(honest)
+	if w.run(4 * time.Second); load.Cooldown == 0 {
+		after = totals(honest)
+	}
 
 	pairs := len(written) * (len(honest) - 1)
 	arrived := 0
