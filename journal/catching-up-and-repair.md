@@ -35,6 +35,6 @@ cancellation, and resumed from just before it, never heard that it had been with
 
 ## A full disk
 
-A restart on a full disk works if the file system overwrites in place, as opening the log writes its last batch again. With every write refused,
-as a full copy-on-write file system may do, a running replica keeps reading but a stopped one does not start. The test first demanded both, and now
-demands the first and the in-place restart.
+A replica that is restarted on a full disk comes up and serves reads, even where overwriting and truncating are refused, as on a copy-on-write
+file system. At first it did not, as opening the log writes its last batch again, and the test was loosened to allow writes in place. The test
+was right and the log was wrong: see [review.md](review.md).

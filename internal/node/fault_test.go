@@ -127,12 +127,16 @@ func TestAFullDisk(t *testing.T) {
 		t.Error("b acknowledged what it could not save")
 	}
 
-	// A restart writes the log's end again, but needs no more room.
-	b.fs.SetLimit(b.fs.Used())
+	// Every write is still refused, even in place, as on a copy-on-write file system.
+	for range 2 {
+		b.Node = must(b.Restart())
+		must(0, b.WaitReady(b.ctx()))
+		b.wantNotes("a")
+		if _, err := b.tryNote("x"); !disk.IsFull(err) {
+			t.Fatal(err)
+		}
+	}
 	b.fs.SetHook(nil)
-	b.Node = must(b.Restart())
-	must(b.Query(b.ctx(), Query{Statement: sqlbox.Statement{SQL: `SELECT * FROM notes`}, Stale: true}))
-	b.fs.SetLimit(0)
 	b.wantNotes("ab", unsaved)
 	a.wantNotes("abx", b.note("x"))
 }

@@ -153,7 +153,7 @@ func (l *Log) forgetSealed() {
 
 func (l *Log) finalCheckpoint() {
 	l.awaitCheckpoint()
-	if l.checkpointer.done < l.saved && l.Err() == nil {
+	if l.checkpointer.done < l.saved && l.doubtful == 0 && l.Err() == nil {
 		l.startCheckpoint()
 		l.awaitCheckpoint()
 	}

@@ -219,6 +219,45 @@ func TestAFullDisk(t *testing.T) {
 	}
 }
 
+// A full copy-on-write disk refuses to overwrite and to truncate. The log opens all
+// the same, and makes sure of its last Sync before another follows it.
+func TestOpensOnADiskThatRefusesEveryChange(t *testing.T) {
+	t.Parallel()
+	h, folder := newHistory(7, 6), disktest.New()
+	l := mustOpen(t, folder, tiny)
+	h.grow(t, l, 3)
+	h.stage(t, l, 10)
+	var killed *disktest.FS
+	var whole *history
+	folder.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Truncate && killed == nil {
+			killed, whole = folder.Kill(), h.prefix(h.len()) // the last frames read back, and are not on the disk
+		}
+		if c.Kind == disktest.Sync {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	if h.sync(l) == nil {
+		t.Fatal("the failure was not injected")
+	}
+	killed.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Write || c.Kind == disktest.Truncate {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	l = mustOpen(t, killed, tiny)
+	whole.compare(t, l)
+	whole.stage(t, l, 1)
+	if err := whole.sync(l); !disk.IsFull(err) {
+		t.Fatal(err)
+	}
+	killed.SetHook(nil)
+	whole.grow(t, l, 1)
+	expectIntact(t, killed.Crash(nil), whole, whole.len())
+}
+
 func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	folder, future := disktest.New(), append(appendChecksum([]byte("tidewatch log 2\n"), 0, 0), "more"...)

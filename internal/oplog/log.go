@@ -41,7 +41,8 @@ type Log struct {
 	refusal   error // why the next Sync must fail
 	openFrame int64 // the offset of the last staged frame, if it may take more
 	lastFrame frameID
-	dirtyTail bool // a failed Sync may have left frames past end
+	dirtyTail bool  // a failed Sync may have left frames past end
+	doubtful  int64 // if not zero, the frames from here to end may have been dropped by a failed fsync
 
 	written      int // how many blocks the index file has
 	checkpointer checkpointer
@@ -262,13 +263,18 @@ func (l *Log) save(nowMs int64) error {
 // written until it has: a crash could mix old frames with new ones, in which
 // the same positions mean other operations.
 func (l *Log) cutTail() error {
+	if l.doubtful != 0 {
+		if err := rewrite(l.log, l.doubtful, l.end); err != nil {
+			return err
+		}
+	}
 	if err := l.log.Truncate(l.end); err != nil {
 		return err
 	}
 	if err := l.log.Sync(); err != nil {
 		return err
 	}
-	l.dirtyTail = false
+	l.dirtyTail, l.doubtful = false, 0
 	l.writeReceipt()
 	return nil
 }

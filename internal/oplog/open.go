@@ -155,9 +155,10 @@ func (r *recovery) run() error {
 	}
 	// The last Sync may have been killed before its fsync, or just after one that failed.
 	if known < r.saved && r.lastSync != 0 {
-		if err := rewrite(r.log, r.lastSync, r.end); err != nil {
+		if err := r.log.Sync(); err != nil {
 			return err
 		}
+		r.doubtful = r.lastSync
 	}
 	return r.settle()
 }
@@ -347,11 +348,17 @@ func (r *recovery) settle() error {
 	if err := r.fs.Sync(); err != nil {
 		return err
 	}
-	if err := r.cutTail(); err != nil {
+	// A full disk may refuse even to overwrite or truncate. Reads must not wait for
+	// that, so it is left to the next Sync.
+	r.dirtyTail = true
+	if err := r.cutTail(); err != nil && (!disk.IsFull(err) || r.damage != nil) {
 		return err
 	}
 	if err := r.fs.Remove(damagedFile); err != nil {
 		return err
+	}
+	if r.dirtyTail {
+		return r.Err()
 	}
 	r.writeIndex(1)
 	if int(r.saved-r.checkpointer.done) >= r.opts.CheckpointOps {
