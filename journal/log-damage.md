@@ -29,8 +29,9 @@ key, the database and its parents' ids, at about 90 bytes more and 32 a parent. 
 cost 3 KB each at peak. If the disk is too full for the whole salvage, only the device's own operations are kept;
 if too full for those, Open fails and cuts nothing.
 
-**Not handled.** A sector of the log that returns an I/O error makes Open fail instead of cutting, since the
-error may pass. If it does not, copy the file with a tool that skips bad sectors, and Open repairs the rest.
+**Unreadable sectors.** At first an I/O error made Open fail, since the error may pass. One bad sector then kept a replica
+down for good. Now a sector that fails three times reads as zeros, and is damage like any other. If more than 64 do, or all, the
+fault is more likely the device's: Open fails and cuts nothing.
 
 **Checked by** crashing before every write, fsync and rename (also during recovery and salvage), failing each of
 those calls in turn, and flipping bits in every file. Of 18 bugs planted by hand, 17 failed a test at once. The

@@ -28,6 +28,8 @@ const (
 	LogCheckpointOps = 1 << 15
 	// LogCheckBytes is the largest log whose every checksum is tested at startup.
 	LogCheckBytes = 32 << 20
+	// LogBadSectors is the most unreadable sectors that are taken for damage, and not for a failing device.
+	LogBadSectors = 64
 )
 
 // Links.

@@ -262,3 +262,66 @@ func TestAnUnreadableLogIsNotCut(t *testing.T) {
 		expectLen(t, folder.Kill(), s.len())
 	}
 }
+
+// A badDisk cannot read part of the log until that has been cut off.
+type badDisk struct {
+	disk.FS
+	from, to int64
+}
+
+type badFile struct {
+	disk.File
+	*badDisk
+}
+
+func (d *badDisk) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	if name == logFile {
+		f = badFile{f, d}
+	}
+	return f, err
+}
+
+func (f badFile) Sync() error { return f.File.Sync() }
+
+func (f badFile) ReadAt(b []byte, at int64) (int, error) {
+	if at < f.to && at+int64(len(b)) > f.from {
+		return 0, disktest.ErrInjected
+	}
+	return f.File.ReadAt(b, at)
+}
+
+func (f badFile) Truncate(size int64) error {
+	if size <= f.from {
+		f.from, f.to = 0, 0
+	}
+	return f.File.Truncate(size)
+}
+
+func TestAnUnreadableSectorIsDamage(t *testing.T) {
+	t.Parallel()
+	s := newSpecimen(t, 8)
+	end := s.frames[len(s.frames)-1]
+	for from := int64(0); from < end; from += sectorBytes {
+		folder := s.folder.Kill()
+		if from+sectorBytes >= end {
+			removeCaches(t, folder) // so nothing shows that the last Sync was saved
+		}
+		l, err := Open(&badDisk{folder, from, from + sectorBytes}, tiny)
+		check(t, err)
+		if l.Damage() == nil || l.end > max(from, logHeader) {
+			t.Fatalf("a bad sector at %d of %d was reported as: %v", from, end, l.Damage())
+		}
+		s.prefix(l.Len()).compare(t, l)
+		for _, own := range s.where(func(p Pos) bool { return s.isOwn(p) && s.frames[p] >= from+sectorBytes }) {
+			expectAmong(t, salvaged(t, folder), []op.ID{s.op(own).ID})
+		}
+		expectLen(t, folder.Crash(nil), l.Len())
+	}
+
+	folder := s.folder.Kill()
+	if _, err := Open(&badDisk{folder, 0, 1 << 40}, tiny); !errors.Is(err, disktest.ErrInjected) {
+		t.Fatalf("with nothing readable, Open returned %v", err)
+	}
+	expectLen(t, folder, s.len())
+}

@@ -87,9 +87,10 @@ func open(folder disk.FS, o Options) (*Log, error) {
 type recovery struct {
 	*Log
 	file     frameReader
-	old      *checkpoint // may be nil, or another log's
-	resumed  bool        // from old; otherwise the caches are being rebuilt
-	lastSync int64       // the offset of the last Sync that was replayed, if any
+	sectors  *sectorReader // what file reads through
+	old      *checkpoint   // may be nil, or another log's
+	resumed  bool          // from old; otherwise the caches are being rebuilt
+	lastSync int64         // the offset of the last Sync that was replayed, if any
 }
 
 func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, error) {
@@ -127,14 +128,15 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 }
 
 func (r *recovery) run() error {
-	if err := r.checkHeader(); err != nil {
-		return err
-	}
 	size, err := r.log.Size()
 	if err != nil {
 		return err
 	}
-	r.file = frameReader{file: r.log, end: size}
+	r.sectors = &sectorReader{file: r.log, size: size, bad: map[int64]bool{}}
+	r.file = frameReader{file: r.sectors, end: size}
+	if err := r.checkHeader(); err != nil {
+		return err
+	}
 	indexed := r.indexedLen()
 	if r.resumed {
 		if err := r.resume(r.old); err != nil {
@@ -147,6 +149,9 @@ func (r *recovery) run() error {
 	known, err := r.knownSaved(indexed)
 	if err != nil {
 		return err
+	}
+	if r.resumed && len(r.sectors.bad) > 0 {
+		return fmt.Errorf("%w: a sector cannot be read", ErrDamaged) // it may lie before the checkpoint
 	}
 	if known > r.saved {
 		if r.damage, err = r.salvage(known); err != nil {
@@ -166,17 +171,26 @@ func (r *recovery) run() error {
 // checkHeader refuses a log of another version, and mends a missing or damaged
 // header, on which no frame depends.
 func (r *recovery) checkHeader() error {
-	want, got := appendChecksum([]byte(logMagic), 0, 0), make([]byte, logHeader)
-	if _, err := r.log.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
+	got := make([]byte, logHeader)
+	if _, err := r.sectors.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if bytes.Equal(got, want) {
+	if bytes.Equal(got, header()) {
 		return nil
 	}
 	if magic, ok := checked(got, 0); ok {
 		return fmt.Errorf("%s is a %q, which this build cannot read; use a newer one", logFile, bytes.TrimSpace(magic))
 	}
-	_, err := r.log.WriteAt(want, 0)
+	if r.sectors.bad[0] {
+		return nil // settle writes it, once what follows has been salvaged
+	}
+	return r.writeHeader()
+}
+
+func header() []byte { return appendChecksum([]byte(logMagic), 0, 0) }
+
+func (r *recovery) writeHeader() error {
+	_, err := r.log.WriteAt(header(), 0)
 	return err
 }
 
@@ -330,6 +344,9 @@ func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
 		known = max(known, f.saved())
 		return nil
 	})
+	if r.sectors.hides(r.end) { // what cannot be read is never taken for a torn write
+		known = max(known, r.saved+1)
+	}
 	return known, err
 }
 
@@ -347,6 +364,11 @@ func (r *recovery) settle() error {
 	}
 	if err := r.fs.Sync(); err != nil {
 		return err
+	}
+	if r.sectors.bad[0] && r.saved == 0 {
+		if err := errors.Join(r.log.Truncate(0), r.writeHeader()); err != nil {
+			return err
+		}
 	}
 	// A full disk may refuse even to overwrite or truncate. Reads must not wait for
 	// that, so it is left to the next Sync.
