@@ -167,7 +167,9 @@ func sweep(data string) {
 
 func build(ctx context.Context, to string) error {
 	slog.Info("building tidewatch")
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", to, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
+	compiler := exec.CommandContext(ctx, "go", "build", "-o", to, "tidewatch.example/tidewatch/cmd/tidewatch")
+	compiler.Env = append(os.Environ(), "CGO_ENABLED=0") // as the README installs it
+	if out, err := compiler.CombinedOutput(); err != nil {
 		return fmt.Errorf("build tidewatch (run from a checkout, or pass --binary): %w\n%s", err, out)
 	}
 	return nil

@@ -41,6 +41,7 @@ type Governor struct {
 
 // Start governs the runtime from now on. GOMAXPROCS and GOGC, if set, still hold.
 func Start() *Governor {
+	loosenTimers()
 	g := &Governor{
 		threads: os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > restThreads,
 		room:    os.Getenv("GOGC") == "",
