@@ -55,7 +55,8 @@ func (g *Engine) readable(l *link) pos {
 // cannot fetch them from us if we have not heard of its own.
 func (g *Engine) onRefuse(l *link, m *message.Refuse) {
 	s := &l.source
-	s.syncing, s.refusal = false, m.Reason
+	g.answeredSync(l)
+	s.depth, s.refusal = 0, m.Reason
 	g.abandon(l)
 	if s.shown {
 		return

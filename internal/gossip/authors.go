@@ -31,9 +31,12 @@ type authors struct {
 }
 
 type tipID struct {
-	pos pos
-	id  op.ID
+	pos        pos
+	id         op.ID
+	seq, depth uint32
 }
+
+func (t *tipID) entry() oplog.Entry { return oplog.Entry{ID: t.id, Seq: t.seq, Depth: t.depth} }
 
 func newAuthors(log *oplog.Log) authors {
 	return authors{log: log, saved: oplog.Author(log.Authors()), byKey: map[op.Key]*author{}}
@@ -65,14 +68,17 @@ func (s *authors) of(n oplog.Author) *author {
 }
 
 // tipID is log.ID(p), for a tip p of author n.
-func (s *authors) tipID(n oplog.Author, p pos) *op.ID {
+func (s *authors) tipID(n oplog.Author, p pos) *op.ID { return &s.tip(n, p).id }
+
+func (s *authors) tip(n oplog.Author, p pos) *tipID {
 	if int(n) >= len(s.tipIDs) {
 		s.tipIDs = append(s.tipIDs, make([]tipID, s.log.Authors()-len(s.tipIDs))...)
 	}
 	if s.tipIDs[n].pos != p {
-		s.tipIDs[n] = tipID{p, s.log.ID(p)}
+		e := s.log.Entry(p)
+		s.tipIDs[n] = tipID{p, e.ID, e.Seq, e.Depth}
 	}
-	return &s.tipIDs[n].id
+	return &s.tipIDs[n]
 }
 
 // sweep forgets keys that only closed links mentioned.

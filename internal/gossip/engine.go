@@ -26,6 +26,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Verify replaces op.Verifier, so that simulated replicas can share answers.
 	Verify func([]*op.Op) []op.Verified
+	// AlwaysCut makes small differences take the path meant for large ones, in
+	// small steps, so that a simulated network exercises it.
+	AlwaysCut bool
 }
 
 // An Output is a frame to send on a link, or the reason to close it.
@@ -53,6 +56,7 @@ type Engine struct {
 	forks       forks
 	vouching    vouching
 	pace        pace
+	cut         *cut // the one being made
 	shardsAt    uint64
 	roots       [16]*author
 	cameFrom    *[256][256]LinkID
@@ -173,7 +177,15 @@ func (g *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 func (g *Engine) handle(l *link, m message.Message) error {
 	switch m := m.(type) {
 	case *message.Sync:
-		g.onSync(l, m)
+		g.onSync(l, m, nil)
+	case *message.Locate:
+		g.onSync(l, &m.Sync, m.Marks)
+	case *message.Landmarks:
+		return g.onLandmarks(l, m)
+	case *message.SyncBelow:
+		g.onSyncBelow(l, m)
+	case *message.Had:
+		g.onHad(l, m)
 	case *message.Tips:
 		g.onTips(l, m)
 	case *message.Credentials:
@@ -249,6 +261,7 @@ func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	g.observe()
 	if g.stepping {
 		g.read()
+		g.makeCuts()
 		g.reroute()
 		g.reviewPace()
 		g.judgeAccess()

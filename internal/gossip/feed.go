@@ -22,6 +22,7 @@ type feed struct {
 	prepaid     bool // it has been allowed the bytes of one list of tips
 	syncs       bucket
 	listed      bucket
+	below       *message.SyncBelow // waiting for our own cut
 
 	// Set by each reconciliation.
 	salt       sketch.Salt

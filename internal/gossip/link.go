@@ -59,6 +59,8 @@ func (g *Engine) Disconnect(now time.Time, id LinkID) {
 	}
 	g.abandon(l)
 	g.dropRoutes(l)
+	g.dropCut(l, true)
+	g.dropCut(l, false)
 	delete(g.byID, id)
 	g.links = slices.DeleteFunc(g.links, func(other *link) bool { return other == l })
 	g.authors.sweep(g.links)
@@ -132,7 +134,7 @@ func (g *Engine) charge(l *link, points float64, r reason, why error) {
 type reputation struct {
 	waste bucket
 	// Work that an honest peer causes about once for each operation or author.
-	echoes, reads, tips, descents bucket
+	echoes, reads, tips, cuts, descents bucket
 	reliance
 	laggingUntil time.Time // set when it is slow to answer a pull
 	// doubtedUntil is set by what an honest peer may do too, such as sending an

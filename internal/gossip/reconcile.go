@@ -15,6 +15,7 @@ import (
 // Reconciling finds where a feed should start. The reader describes the tips
 // of the authors' chains, since holding a tip means holding its chain. Every
 // attempt stands alone, so neither side keeps anything for a peer that stalls.
+// When very many tips differ, landmarks.go finds a cheaper thing to describe.
 
 const (
 	firstSketch = 64 // symbols; decodes about 40 differing tips
@@ -52,9 +53,9 @@ func (g *Engine) tips(salt *sketch.Salt) iter.Seq2[sketch.Item, tip] {
 	}
 }
 
-func (g *Engine) tipItems(salt *sketch.Salt) iter.Seq[sketch.Item] {
+func itemsOf(tips iter.Seq2[sketch.Item, tip]) iter.Seq[sketch.Item] {
 	return func(yield func(sketch.Item) bool) {
-		for it := range g.tips(salt) {
+		for it := range tips {
 			if !yield(it) {
 				return
 			}
@@ -79,19 +80,34 @@ func (g *Engine) sync(l *link) {
 		g.wakeBy(g.now.Add(4 * Tick))
 		return
 	}
-	size := max(firstSketch, s.symbols)
-	if s.mustList || g.log.Authors() <= size*tipsPerSymbol && len(g.forks.keys) == 0 {
-		items := slices.Collect(g.tipItems(&s.salt))
+	s.syncing, s.resync, s.unsaid = true, time.Time{}, 0
+	g.counters.syncs++
+	size, tips := max(firstSketch, s.symbols), itemsOf(g.tips(&s.salt))
+	list := s.mustList || g.log.Authors() <= size*tipsPerSymbol && len(g.forks.keys) == 0 && !g.AlwaysCut
+	if s.cutting = s.depth != 0 && !list && s.mismatches == 0; s.cutting {
+		return // makeCuts sends it
+	}
+	switch s.locating = g.mayLocate(s); {
+	case s.locating:
+		l.send(&message.Locate{Sync: message.Sync{Salt: s.salt, Sketch: sketch.Of(tips, size)}, Marks: g.roughLandmarks(&s.salt)})
+	case list:
+		items := slices.Collect(tips)
 		for first := true; first || len(items) > 0; first = false {
 			n := min(len(items), tipsPerPart)
 			l.send(&message.Tips{Salt: s.salt, First: first, Last: n == len(items), Items: items[:n]})
 			items = items[n:]
 		}
-	} else {
-		l.send(&message.Sync{Salt: s.salt, Sketch: sketch.Of(g.tipItems(&s.salt), size)})
+	default:
+		l.send(&message.Sync{Salt: s.salt, Sketch: sketch.Of(tips, size)})
 	}
-	s.syncing, s.resync, s.symbols, s.mustList = true, time.Time{}, 0, false
-	g.counters.syncs++
+	s.symbols, s.mustList, s.depth = 0, false, 0
+}
+
+// answeredSync ends the reader's wait for an answer.
+func (g *Engine) answeredSync(l *link) {
+	s := &l.source
+	s.syncing, s.locating, s.cutting = false, false, false
+	g.dropCut(l, false)
 }
 
 func (g *Engine) onRetry(l *link, m *message.Retry) error {
@@ -99,13 +115,15 @@ func (g *Engine) onRetry(l *link, m *message.Retry) error {
 	if !s.syncing {
 		return errors.New("a Retry without Sync")
 	}
-	s.syncing, s.symbols, s.mustList = false, m.Symbols, m.Symbols == 0
+	g.answeredSync(l)
+	s.symbols, s.mustList = m.Symbols, m.Symbols == 0
 	s.resyncBy(g.now)
 	return nil
 }
 
 // mayReconcile answers a reader that may not, and reports whether this one may.
 func (g *Engine) mayReconcile(l *link) bool {
+	g.declineCut(l)
 	if !l.feed.syncs.take(g.now, limit.SyncsServed, 1) {
 		g.charge(l, wasteRequest, reasonRate, errTooManySyncs)
 		return false
@@ -120,31 +138,45 @@ func (g *Engine) mayReconcile(l *link) bool {
 	return true
 }
 
-func (g *Engine) onSync(l *link, m *message.Sync) {
-	if !g.mayReconcile(l) {
+func (g *Engine) onSync(l *link, m *message.Sync, marks []message.Landmark) {
+	if !g.mayReconcile(l) || g.AlwaysCut && g.sendLandmarks(l, &m.Salt, marks) {
 		return
 	}
-	size := len(m.Sketch)
-	d := m.Sketch.Subtract(g.tipItems(&m.Salt))
-	if !d.Complete {
-		if size = max(2*size, 2*d.Estimate+firstSketch); size > limit.SketchSymbols {
-			size = 0
-		}
+	tips := g.tips(&m.Salt)
+	d := m.Sketch.Subtract(itemsOf(tips))
+	if d.Complete {
+		g.learnDifference(l, &m.Salt, tips, d)
+		g.startFeed(l, m.Salt)
+		return
+	}
+	size := retrySize(len(m.Sketch), d)
+	if small := size != 0 && size <= locateSymbols; small || !g.sendLandmarks(l, &m.Salt, marks) {
 		l.send(&message.Retry{Symbols: size})
-		return
 	}
+}
+
+// retrySize is the sketch to ask for after one that failed, or 0 for a list.
+func retrySize(failed int, d sketch.Difference) int {
+	if size := max(2*failed, 2*d.Estimate+firstSketch); size <= limit.SketchSymbols {
+		return size
+	}
+	return 0
+}
+
+// learnDifference resets the feed, and works out what the reader holds from how
+// its tips differ from ours.
+func (g *Engine) learnDifference(l *link, salt *sketch.Salt, ours iter.Seq2[sketch.Item, tip], d sketch.Difference) {
 	lacked := make(map[sketch.Item]bool, len(d.Ours))
 	for _, it := range d.Ours {
 		lacked[it] = true
 	}
 	l.feed.reset(&l.holds)
-	for it, t := range g.tips(&m.Salt) {
+	for it, t := range ours {
 		if !lacked[it] {
 			l.holds.add(g.log, t.author, t.pos)
 		}
 	}
-	g.learnTips(l, &m.Salt, d.Theirs)
-	g.startFeed(l, m.Salt)
+	g.learnTips(l, salt, d.Theirs)
 }
 
 func (g *Engine) onTips(l *link, m *message.Tips) {
@@ -171,16 +203,7 @@ func (g *Engine) learnTips(l *link, salt *sketch.Salt, items []sketch.Item) {
 	if len(items) == 0 {
 		return
 	}
-	numbers := make(map[uint64]oplog.Author, len(items))
-	for _, it := range items {
-		numbers[it.Author] = noAuthor
-	}
-	for a := range oplog.Author(g.log.Authors()) {
-		key := g.log.KeyOf(a)
-		if hash := salt.Hash((*[32]byte)(&key)); numbers[hash] == noAuthor {
-			numbers[hash] = a
-		}
-	}
+	numbers := g.numbersOf(salt, items)
 	forkedTips := g.forkedTips(salt)
 	for _, it := range items {
 		if p := forkedTips[it]; p != 0 {
@@ -192,6 +215,21 @@ func (g *Engine) learnTips(l *link, salt *sketch.Salt, items []sketch.Item) {
 }
 
 const noAuthor = ^oplog.Author(0)
+
+// numbersOf finds the items' authors by their hashes, or else gives noAuthor.
+func (g *Engine) numbersOf(salt *sketch.Salt, items []sketch.Item) map[uint64]oplog.Author {
+	numbers := make(map[uint64]oplog.Author, len(items))
+	for _, it := range items {
+		numbers[it.Author] = noAuthor
+	}
+	for a := range oplog.Author(g.log.Authors()) {
+		key := g.log.KeyOf(a)
+		if hash := salt.Hash((*[32]byte)(&key)); numbers[hash] == noAuthor {
+			numbers[hash] = a
+		}
+	}
+	return numbers
+}
 
 func (g *Engine) forkedTips(salt *sketch.Salt) map[sketch.Item]pos {
 	tips := map[sketch.Item]pos{}

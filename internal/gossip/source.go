@@ -20,6 +20,10 @@ type source struct {
 	syncing    bool      // our Sync awaits its answer
 	symbols    int       // the size asked for by a Retry,
 	mustList   bool      // or its request for a list
+	locating   bool      // it carried landmarks
+	depth, gap uint32    // where to cut the log for the next, if not 0, and the room for error
+	cutting    bool      // it has yet to be sent, as it waits for that cut
+	unsaid     pos       // up to here the log may hold what it left out
 	mismatches int       // reconciliations in a row that a wrong sum has caused
 	refusal    string
 	shown      bool // we have sent Credentials
@@ -133,7 +137,8 @@ func (g *Engine) onStart(l *link, m *message.Start) error {
 	if m.Notice != "" && s.refusal != m.Notice {
 		g.Logger.Warn("a peer will let this device read only so far", "peer", l.peer.Short(), "reason", m.Notice)
 	}
-	s.syncing, s.refusal = false, m.Notice
+	g.answeredSync(l)
+	s.depth, s.refusal = 0, m.Notice
 	s.run = run{running: true, began: g.now, refunded: g.standing.carried, level: s.head + m.Backlog}
 	s.parked = m.Backlog > limit.BulkBacklog && g.bulkSources(l) >= limit.BulkSources
 	s.limit, s.told = max(s.limit, s.head+limit.FirstWindow), s.head
@@ -214,6 +219,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		return nil
 	}
 	l.conduct.echoes.spend(g.now, g.rereads(l), float64(held))
+	g.acknowledge(l, s.entries.end-uint64(len(m.Entries)))
 	s.batches = append(s.batches, batch{s.entries.end, m.Sum})
 	return nil
 }

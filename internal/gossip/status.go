@@ -74,8 +74,8 @@ var reasons = [...]string{"protocol", "signature", "invalid", "rate", "standing"
 type counters struct {
 	refused [len(reasons)]uint64
 
-	admitted, verified, batches, duplicates, spoiled, overflowed, evicted        uint64
-	pushed, pulled, served, syncs, mismatches, rescues, merges, dropped, shunned uint64
+	admitted, verified, batches, duplicates, spoiled, overflowed, evicted              uint64
+	pushed, pulled, served, syncs, cuts, mismatches, rescues, merges, dropped, shunned uint64
 }
 
 // A Metric is one number to export. Label, if set, is its reason.
@@ -114,6 +114,7 @@ func (g *Engine) Metrics() []Metric {
 		count("pulled", c.pulled, "Operations asked for."),
 		count("served", c.served, "Operations sent on request."),
 		count("reconciliations", c.syncs, "Sketches and lists of tips sent."),
+		count("cuts", c.cuts, "Feeds started from the depth at which two logs part."),
 		count("mismatches", c.mismatches, "Announcements whose checksum showed a fork or a lie."),
 		count("rescues", c.rescues, "Requests for ancestors."),
 		count("merges", c.merges, "Merges written to vouch for operations."),

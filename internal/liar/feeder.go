@@ -63,6 +63,8 @@ func (f *feeder) handle(m message.Message) {
 	switch m := m.(type) {
 	case *message.Sync:
 		f.start(m.Salt)
+	case *message.Locate:
+		f.start(m.Salt)
 	case *message.Tips:
 		if m.Last {
 			f.start(m.Salt)

@@ -45,6 +45,7 @@ const (
 const (
 	SketchSymbols  = 8192    // in one Sync
 	ListedTips     = 16_384  // in one Tips
+	Landmarks      = 256     // in one message
 	HaveEntries    = 1024    // in one Have; also routes, subscriptions and ranges in their messages
 	ReferenceDepth = 4096    // how far back in a feed an operation may name a parent by distance
 	FirstWindow    = 2048    // entries that a feed may announce before any Credit

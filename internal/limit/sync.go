@@ -16,6 +16,7 @@ const (
 	StepWalked     = 64 << 10  // operations walked for vouchers that cannot afford them, before short cuts are taken
 	StepServed     = 4096      // pulled operations read from the log
 	StepScanned    = 64 << 10  // log entries examined for one link's backlog
+	StepCut        = 512 << 10 // log entries scanned for cuts, or the like in other work
 	QueueBytes     = 512 << 10 // unsent bytes above which a link gets nothing more that can wait
 	QueueDropBytes = 4 << 20   // unsent bytes at which a link is dropped
 	PushQueueBytes = 32 << 10  // unsent bytes above which operations are announced but not pushed
@@ -104,6 +105,9 @@ var (
 	Rereads = Rate{65_536, 4096}
 	// OldTips is one member's tips that are behind ours, each of which is looked up.
 	OldTips = Rate{131_072, 2048}
+	// Cuts is work on one member's cuts, in the units of StepCut. The burst grows
+	// by four times the log's length. Beyond it, tips are listed.
+	Cuts = Rate{8 << 20, 64 << 10}
 	// Lookups is ids that one link may have searched for in the log, unasked.
 	Lookups = Rate{4096, 512}
 )

@@ -156,6 +156,55 @@ func (m *Tips) read(r *wire.Reader) {
 	*m = Tips{salt, flags&1 != 0, flags&2 != 0, readList(r, limit.ListedTips, 17, readItem)}
 }
 
+func appendLandmarks(b []byte, marks []Landmark) []byte {
+	return appendList(b, marks, func(b []byte, m Landmark) []byte { return wire.AppendInt(appendItem(b, m.Item), m.Gap) })
+}
+
+func readLandmarks(r *wire.Reader) []Landmark {
+	return readList(r, limit.Landmarks, 18, func(r *wire.Reader) Landmark {
+		return Landmark{readItem(r), uint32(r.AtMost(math.MaxUint32, "a gap"))}
+	})
+}
+
+func (m *Landmarks) appendTo(b []byte) []byte { return appendLandmarks(b, m.Marks) }
+func (m *Landmarks) read(r *wire.Reader)      { m.Marks = readLandmarks(r) }
+
+func (m *Locate) appendTo(b []byte) []byte { return appendLandmarks(m.Sync.appendTo(b), m.Marks) }
+
+func (m *Locate) read(r *wire.Reader) {
+	m.Sync.read(r)
+	m.Marks = readLandmarks(r)
+}
+
+func (m *SyncBelow) appendTo(b []byte) []byte {
+	return appendList(wire.AppendInt(m.Sync.appendTo(b), m.Depth), m.Beyond, appendItem)
+}
+
+func (m *SyncBelow) read(r *wire.Reader) {
+	m.Sync.read(r)
+	m.Depth = uint32(r.AtMost(math.MaxUint32, "a depth"))
+	m.Beyond = readList(r, limit.Landmarks, 17, readItem)
+}
+
+func (m *Had) appendTo(b []byte) []byte {
+	next := uint64(0)
+	return le.AppendUint64(appendList(b, m.Entries, func(b []byte, n uint64) []byte {
+		b, next = wire.AppendInt(b, n-next), n+1
+		return b
+	}), m.Sum)
+}
+
+func (m *Had) read(r *wire.Reader) {
+	next := uint64(0)
+	m.Entries = readList(r, limit.HaveEntries, 1, func(r *wire.Reader) uint64 {
+		if next += readEntryNumber(r) + 1; next > lastEntry {
+			r.Failf("an entry's number is too large")
+		}
+		return next - 1
+	})
+	m.Sum = r.Uint64()
+}
+
 func (m *Credit) appendTo(b []byte) []byte {
 	return wire.AppendInt(wire.AppendInt(b, m.Head), m.Limit-m.Head)
 }

@@ -32,6 +32,25 @@ type (
 		First, Last bool
 		Items       []sketch.Item
 	}
+	// Locate is Sync from a reader that can reconcile a cut instead, with
+	// landmarks from all over its log.
+	Locate struct {
+		Sync
+		Marks []Landmark
+	}
+	// SyncBelow is Sync for only the operations no deeper than Depth. Beyond
+	// are a few deeper ones that the reader also has.
+	SyncBelow struct {
+		Sync
+		Depth  uint32
+		Beyond []sketch.Item
+	}
+	// Had says that the reader had already saved some entries, given in
+	// ascending order. Sum adds up their ids' salted hashes.
+	Had struct {
+		Entries []uint64
+		Sum     uint64
+	}
 	// Credentials are the grant operations that make the reader a member.
 	Credentials struct{ Ops [][]byte }
 	// Credit says that entries below Head are done with, and allows the feed
@@ -58,6 +77,9 @@ type (
 type (
 	// Retry answers a Sync that did not decode. Symbols 0 asks for Tips.
 	Retry struct{ Symbols int }
+	// Landmarks answers a Locate that did not decode, with landmarks from
+	// where the two logs seem to part.
+	Landmarks struct{ Marks []Landmark }
 	// Refuse answers a reader who may not read.
 	Refuse struct{ Reason string }
 	// Start answers a Sync or Tips by starting the feed anew. A Notice says
@@ -124,6 +146,13 @@ type Entry struct {
 	ID *op.ID
 }
 
+// A Landmark is an operation in the sender's log, and how many places on from
+// it the next landmark is.
+type Landmark struct {
+	sketch.Item
+	Gap uint32
+}
+
 // A Range is Count entries, starting at From.
 type Range struct{ From, Count uint64 }
 
@@ -160,6 +189,10 @@ const (
 	tagAncestors
 	tagOffer
 	tagForkProof
+	tagLocate
+	tagLandmarks
+	tagSyncBelow
+	tagHad
 )
 
 var blank = [...]func() Message{
@@ -183,6 +216,10 @@ var blank = [...]func() Message{
 	tagAncestors:     func() Message { return new(Ancestors) },
 	tagOffer:         func() Message { return new(Offer) },
 	tagForkProof:     func() Message { return new(ForkProof) },
+	tagLocate:        func() Message { return new(Locate) },
+	tagLandmarks:     func() Message { return new(Landmarks) },
+	tagSyncBelow:     func() Message { return new(SyncBelow) },
+	tagHad:           func() Message { return new(Had) },
 }
 
 func (*Sync) tag() byte          { return tagSync }
@@ -205,6 +242,10 @@ func (*Routes) tag() byte        { return tagRoutes }
 func (*Ancestors) tag() byte     { return tagAncestors }
 func (*Offer) tag() byte         { return tagOffer }
 func (*ForkProof) tag() byte     { return tagForkProof }
+func (*Locate) tag() byte        { return tagLocate }
+func (*Landmarks) tag() byte     { return tagLandmarks }
+func (*SyncBelow) tag() byte     { return tagSyncBelow }
+func (*Had) tag() byte           { return tagHad }
 
 // Append adds m to a frame.
 func Append(frame []byte, m Message) []byte { return m.appendTo(append(frame, m.tag())) }
@@ -225,4 +266,6 @@ func Next(frame []byte) (m Message, rest []byte, err error) {
 }
 
 // OpensFeed reports whether a frame begins with a step in starting a feed.
-func OpensFeed(frame []byte) bool { return len(frame) > 0 && frame[0] <= tagStart }
+func OpensFeed(frame []byte) bool {
+	return len(frame) > 0 && (frame[0] <= tagStart || tagLocate <= frame[0] && frame[0] <= tagSyncBelow)
+}

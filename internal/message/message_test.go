@@ -14,9 +14,11 @@ import (
 )
 
 var (
-	newcomer = Author{Key: &op.Key{7}}
-	someOps  = [][]byte{{1, 2}, {3}}
-	samples  = []Message{
+	newcomer  = Author{Key: &op.Key{7}}
+	someOps   = [][]byte{{1, 2}, {3}}
+	someSync  = Sync{sketch.Salt{1}, sketch.Sketch{{Check: 8, Count: 9}}}
+	someMarks = []Landmark{{sketch.Item{Author: 5, ID: 6, Seq: 7}, 200}}
+	samples   = []Message{
 		&Sync{sketch.Salt{1, 2, 3, 4}, sketch.Sketch{{Item: sketch.Item{Author: 5, ID: 6, Seq: 7}, Check: 8, Count: 9}}},
 		&Tips{sketch.Salt{1}, false, true, []sketch.Item{{Author: 5, ID: 6, Seq: 7}}},
 		&Retry{100}, &Start{5, "revoked"}, &Credentials{someOps}, &Credit{10, 500},
@@ -25,6 +27,8 @@ var (
 		&Have{[]Entry{{Name{newcomer, 0}, nil}, {Name{Author{Number: 900}, 77}, &op.ID{2}}}, 12345}, &Level{},
 		&Compact{5000, []uint32{1, 2, 40, 4096}, []Name{{newcomer, 3}}, []op.ID{{9}}, []byte("rest")},
 		&Full{3, []byte("op")}, &Routes{[]Route{{newcomer, 2}}}, &Ancestors{someOps}, &Offer{[]byte("op")}, &ForkProof{someOps},
+		&Locate{someSync, someMarks}, &Landmarks{someMarks}, &SyncBelow{someSync, 70_000, []sketch.Item{{Author: 1, ID: 2, Seq: 3}}},
+		&Had{[]uint64{300, 301, 900}, 12345},
 	}
 )
 

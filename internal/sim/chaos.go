@@ -46,8 +46,14 @@ type chaos struct {
 // Chaos runs a random network through writes, revocations, faults and liars,
 // checking the promises throughout. Then it heals the network, with the liars
 // still in it, and demands convergence.
-func Chaos(seed uint64) (out Outcome, err error) {
+func Chaos(seed uint64) (Outcome, error) { return runChaos(seed, false) }
+
+// ChaosWithCuts is Chaos in which replicas reconcile as they would after days apart.
+func ChaosWithCuts(seed uint64) (Outcome, error) { return runChaos(seed, true) }
+
+func runChaos(seed uint64, alwaysCut bool) (out Outcome, err error) {
 	w := newWorld(seed, Links{})
+	w.alwaysCut = alwaysCut
 	w.links = Links{
 		Delay: time.Millisecond + w.upTo(80*time.Millisecond), Spread: w.upTo(100 * time.Millisecond),
 		Loss: w.rand.Float64() * 0.05, Uplink: pick(w, []float64{0.75e6, 10e6, 50e6}) / 8,

@@ -93,7 +93,7 @@ func (n *node) start(history ...op.Verified) {
 			return
 		}
 	}
-	config := gossip.Config{Signer: n.author.Signer, Verify: w.verify}
+	config := gossip.Config{Signer: n.author.Signer, Verify: w.verify, AlwaysCut: w.alwaysCut}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	n.gossip, n.open, n.due = gossip.New(config, n.ledger), map[gossip.LinkID]*pipe{}, time.Time{}
 	n.step(func() { n.submit(history) })

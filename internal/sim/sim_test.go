@@ -31,6 +31,17 @@ func TestChaos(t *testing.T) {
 	}
 }
 
+func TestChaosWithCuts(t *testing.T) {
+	for s := range uint64(8) {
+		t.Run(fmt.Sprint(s+1), func(t *testing.T) {
+			t.Parallel()
+			if _, err := ChaosWithCuts(s + 1); err != nil {
+				t.Fatalf("%v\nreplay with: tidewatch-lab sim chaos --cuts", err)
+			}
+		})
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for s := range uint64(6) {
 		first, _ := Chaos(100 + s)

@@ -30,6 +30,8 @@ type world struct {
 	trace  uint64 // a hash of every frame and when it was sent
 	err    error  // the first broken promise
 
+	alwaysCut bool // see gossip.Config
+
 	links  Links
 	nodes  []*node
 	lastID gossip.LinkID
