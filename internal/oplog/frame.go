@@ -134,6 +134,7 @@ func (f frame) record(p Pos) []byte {
 type frameReader struct {
 	file   io.ReaderAt
 	end    int64  // of the part of the file that may be read
+	until  int64  // the last frame that will be wanted, if known; it only limits reading ahead
 	spare  []byte // a buffer for the first read, if any
 	window []byte
 	at     int64 // of window
@@ -167,6 +168,9 @@ func (r *frameReader) peek(offset, size int64) ([]byte, error) {
 	}
 	if offset < r.at || offset+size > r.at+int64(len(r.window)) {
 		ahead := int64(min(max(4*len(r.window), frameBytes), maxReadAhead))
+		if r.until >= offset {
+			ahead = min(r.until-offset+frameBytes, maxReadAhead)
+		}
 		want := int(min(max(size, ahead), r.end-offset))
 		b := slices.Grow(r.spare, want)[:want]
 		n, err := r.file.ReadAt(b, offset)

@@ -88,16 +88,22 @@ func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
 // has them. It disturbs no cache. If it cannot read one it stops early and sets Err.
 func (r *Reader) Entries(from, to Pos) iter.Seq2[Pos, Entry] {
 	return func(yield func(Pos, Entry) bool) {
-		for p, to := max(from, 1), min(to, r.len); p <= to; {
-			number, place := locate(p)
-			b, err := r.block(number)
-			if err != nil {
-				return
-			}
-			for ; place < blockEntries && p <= to; p, place = p+1, place+1 {
-				if !yield(p, b.entries[place].Entry) {
-					return
+		var raw rawBlock
+		for p, to := max(from, 1), min(to, r.len); p <= to; p++ {
+			var e Entry
+			if number, place := locate(p); number >= r.tailAt {
+				e = r.tail[number-r.tailAt].entries[place].Entry
+			} else {
+				if place == 0 || p == from {
+					if err := r.readBlock(&raw, number); err != nil {
+						r.fail(err)
+						return
+					}
 				}
+				e = raw.entry(place).Entry
+			}
+			if !yield(p, e) {
+				return
 			}
 		}
 	}
@@ -243,7 +249,7 @@ func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
 			return
 		}
 		// The loop's body may append to the log, or save it.
-		view, file := *r, frameReader{file: r.log, end: r.end}
+		view, file := *r, frameReader{file: r.log, end: r.end, until: r.entry(to, new(entry)).frame}
 		for {
 			f, err := view.frame(&file, offset)
 			if err == nil && (f.first() > next || f.first()+f.count() <= next) {

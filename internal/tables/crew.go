@@ -28,7 +28,7 @@ type member struct {
 }
 
 const (
-	crewSize  = 4
+	crewSize  = 5
 	crewShift = 4096 // rows between chances to trim the cache
 	crewBlock = 32   // rows that a member takes at a time
 )

@@ -51,6 +51,15 @@ func (l *layout) slots(t *schema.Table) []int {
 	return slots
 }
 
+// knownSlots appends what slots gives for a table whose columns all have one. It
+// changes nothing, so it is safe on a crew.
+func (l *layout) knownSlots(slots []int, t *schema.Table) []int {
+	for _, c := range t.Columns {
+		slots = append(slots, slices.Index(l.Slots, c.ID)+1)
+	}
+	return slots
+}
+
 // A binding relates a table in some operation's own catalog to the current one.
 type binding struct {
 	table *table

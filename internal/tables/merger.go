@@ -33,9 +33,14 @@ type merger struct {
 	row    merge.Row
 	items  []merge.Item
 	before []op.Value
-	wanted []merge.Stamp // all that Value was asked for
+	wanted []merge.Stamp // all that Value needs from fold.fetched
 	lacks  bool          // some of them were not fetched
 	buf    []byte
+
+	layout    *layout     // of the row's table
+	read      merge.Stamp // the write that was last read from the log
+	readItems []merge.Item
+	slots     []int
 }
 
 func newMerger(f *fold, d *db) *merger { return &merger{fold: f, db: d, archive: archive{db: d}} }
@@ -64,7 +69,7 @@ func (m *merger) merge(t *table, o *outcome) bool {
 	for n := o.first; n != 0; n = edits[n-1].next {
 		m.edit(row, &edits[n-1])
 	}
-	m.wanted, m.lacks, o.wanted = nil, false, nil
+	m.layout, m.wanted, m.lacks, o.wanted = t.layout, nil, false, nil
 	if m.db.ok(asDamage(row.Resolve(&m.archive, m))); m.lacks {
 		o.wanted = m.wanted
 	} else {
@@ -128,11 +133,30 @@ func (m *merger) Live(p Pos) bool {
 	return !m.fold.cancelled.Has(p)
 }
 
-// Value only notes a write that has not been fetched. Reading it at once would
-// decode an operation of 10,000 changes once for each of them.
+// directPlaces is how many of an operation's changes are each read on the spot.
+// Doing so for all would decode an operation of 10,000 changes 10,000 times.
+const directPlaces = 2
+
+// itemsOf reports false for a write that has to be fetched first.
+func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
+	if write.Place >= directPlaces {
+		m.wanted = append(m.wanted, write)
+		items, ok := m.fold.fetched[write]
+		return items, ok
+	}
+	if write != m.read {
+		m.read, m.readItems = write, m.readItems[:0]
+		if o, err := read(m.fold.log, m.fold.view, write.Pos); m.db.ok(err) && write.Place < len(o.rows) {
+			c := &o.rows[write.Place]
+			m.slots = m.layout.knownSlots(m.slots[:0], o.catalog.Tables[c.Table])
+			m.readItems = appendItems(m.readItems, c, m.slots)
+		}
+	}
+	return m.readItems, true
+}
+
 func (m *merger) Value(write merge.Stamp, slot int) (op.Value, error) {
-	m.wanted = append(m.wanted, write)
-	items, ok := m.fold.fetched[write]
+	items, ok := m.itemsOf(write)
 	if !ok {
 		m.lacks = true
 		return op.Value{}, nil

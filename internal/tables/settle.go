@@ -89,7 +89,7 @@ func (f *fold) settle() {
 }
 
 // settleTable visits the touched rows, and then again those that lost a winner
-// and need the next one's value from the log.
+// and need the next one's value from a large operation.
 func (f *fold) settleTable(t *table) {
 	rows, wanted := f.visit(t, distinct(t.touched))
 	for len(rows) > 0 && f.db.err == nil {
