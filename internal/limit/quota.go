@@ -116,6 +116,8 @@ const (
 	UnshownOps         = 60_000                 // saved and waiting for the tables; a little less than one of their steps
 	ShowGap            = time.Second            // a backlog is shown at least this often,
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
+	StormOps           = 4096                   // verdicts that flip at once and call for every core
+	StormRespite       = 2 * time.Second        // from the start of such a flip, in which a checkpoint can wait
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle

@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/thrift"
 )
 
 // A projector shows what was saved, and checkpoints the tables.
@@ -29,6 +30,8 @@ type projector struct {
 	hurry   chan struct{}  // holds a token if the goroutine should not wait for more
 
 	// These belong to the tables' owner.
+	cancelled     int           // how many operations were, when last shown
+	respite       time.Time     // the writes that queued during a storm go before its checkpoint
 	timer         *time.Timer   // non-nil while a checkpoint is scheduled
 	checkpointing chan struct{} // closed when the last checkpoint has ended
 
@@ -39,6 +42,7 @@ type projector struct {
 
 func newProjector(n *Node) *projector {
 	p := &projector{node: n, checkpointing: make(chan struct{}), generation: n.replica.Ledger.Generation()}
+	p.cancelled = n.replica.Ledger.Cancelled().Len()
 	p.taken.L, p.hurry = &p.mu, make(chan struct{}, 1)
 	close(p.checkpointing)
 	return p
@@ -140,6 +144,14 @@ func (p *projector) advance(saved replica.Saved) {
 		return
 	}
 	start := time.Now()
+	cancelled := saved.View.Cancelled.Len()
+	if change := cancelled - p.cancelled; max(change, -change) > limit.StormOps {
+		thrift.Surge()
+		if start.After(p.respite.Add(limit.StormRespite)) {
+			p.respite = start.Add(limit.StormRespite)
+		}
+	}
+	p.cancelled = cancelled
 	snapshot, err := p.node.replica.Show(saved)
 	if err != nil {
 		p.node.fail(err)
@@ -152,11 +164,11 @@ func (p *projector) advance(saved replica.Saved) {
 
 // tend bounds both the memory that the tables hold and what a restart replays.
 func (p *projector) tend() {
-	r := p.node.replica
-	if r.Dirty() > 2*limit.CheckpointBytes {
+	r, due := p.node.replica, time.Now().After(p.respite)
+	if due && r.Dirty() > 2*limit.CheckpointBytes {
 		<-p.checkpointing
 	}
-	if r.Dirty() > limit.CheckpointBytes && !p.failing.Load() {
+	if due && r.Dirty() > limit.CheckpointBytes && !p.failing.Load() {
 		p.checkpoint()
 	}
 	if p.timer == nil && r.Dirty() > 0 {

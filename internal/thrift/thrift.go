@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -53,6 +54,7 @@ func Start() *Governor {
 	g.calm = time.AfterFunc(busyTime, g.rest)
 	g.mu.Unlock()
 	g.afterCollection()
+	started.Store(g)
 	return g
 }
 
@@ -61,6 +63,22 @@ func (g *Governor) Hurry() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.hurry()
+}
+
+var started atomic.Pointer[Governor]
+
+// Surge says that a large job is starting which others wait for, and that it should
+// have the cores and the memory at once. It does nothing unless Start was called.
+func Surge() {
+	g := started.Load()
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hurry()
+	g.busySince = time.Time{}
+	g.fitRoom()
 }
 
 func (g *Governor) hurry() {
