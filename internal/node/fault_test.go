@@ -12,6 +12,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/disk/disktest"
+	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/replica"
 	"tidewatch.example/tidewatch/internal/sqlbox"
@@ -274,6 +275,38 @@ func TestDifference(t *testing.T) {
 	} {
 		if added, removed := difference(rows(test[0]), rows(test[1])); fmt.Sprint(added, removed) != test[2] {
 			t.Errorf("%q: %v %v", test, added, removed)
+		}
+	}
+}
+
+// Each batch is large enough to be shown off the step, together with the next.
+func TestStatusIsOfOneMoment(t *testing.T) {
+	a := foundHost(t)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 6 {
+			must(0, a.stepWith(func(now time.Time) error {
+				for range limit.InlineShowOps + 1 {
+					must(a.replica.Ledger.Write(a.replica.Signer, now.UnixMilli(), op.Merge{}))
+				}
+				return nil
+			}))
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	var seen []Status
+	for running := true; running; time.Sleep(time.Millisecond) {
+		seen = append(seen, must(a.Status()))
+		select {
+		case <-done:
+			running = false
+		default:
+		}
+	}
+	for _, s := range seen {
+		if head := must(a.Op(a.ctx(), s.Heads[0])); head.Position != s.Position {
+			t.Errorf("the head is at %d, and the hash at %d", head.Position, s.Position)
 		}
 	}
 }

@@ -56,22 +56,23 @@ func (n *Node) Status() (Status, error) {
 			s.Ready, s.Reason = false, err.Error()
 		}
 		n.mu.Lock()
-		s.DB, s.Heads, s.Orphans = n.replica.Ledger.DB(), n.replica.Heads(), n.gossip.Orphans()
+		s.DB, s.Orphans = n.replica.Ledger.DB(), n.gossip.Orphans()
 		s.Forked, s.Peers = append(s.Forked, n.gossip.Forked()...), n.describePeers()
 		if n.mesh != nil {
 			s.Addrs = append(s.Addrs, n.mesh.Addrs()...)
 		}
 		rate := n.saves.rate
-		// Every commit is shown in its turn, so this one matches the heads.
-		matching := n.shown.watch(reaches(n.replica.Log.Len()))
+		// Commits may be shown together, so this can be later than the log is now.
+		whole := n.shown.watch(reaches(n.replica.Log.Len()))
 		n.mu.Unlock()
 
-		snapshot, err := matching.wait(ctx)
+		snapshot, err := whole.wait(ctx)
 		if err != nil {
 			return Status{}, err
 		}
 		defer snapshot.Release()
 		s.Position, s.Cancelled, s.StateHash = int64(snapshot.Position()), snapshot.View().Cancelled.Len(), snapshot.Hash()
+		s.Heads = snapshot.Heads()
 		for _, p := range s.Peers {
 			s.Behind = max(s.Behind, p.Behind)
 		}

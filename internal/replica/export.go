@@ -24,9 +24,6 @@ type Holdings struct {
 	Tips  []Tip   `json:"tips"`
 }
 
-// Heads is the operations that have no child.
-func (r *Replica) Heads() []op.ID { return mapped(r.Log.Heads(), r.Log.ID) }
-
 // Holdings sums up the log by its tips. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {
 	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}}

@@ -65,6 +65,8 @@ type Replica struct {
 
 	requests *requests
 	answers  []answer // to the staged writes
+	heads    []Pos    // of the saved log
+	headsAt  Pos      // its length then
 
 	tables *tables.Tables
 	box    *sqlbox.Box
@@ -163,9 +165,15 @@ type Saved struct {
 	Batch ledger.Batch
 	View  ledger.View
 	log   *oplog.Reader
+	heads []Pos
 }
 
-func (r *Replica) saved(b ledger.Batch) Saved { return Saved{b, r.Ledger.View(), r.Log.Snapshot()} }
+func (r *Replica) saved(b ledger.Batch) Saved {
+	if r.headsAt != r.Log.Len() {
+		r.heads, r.headsAt = r.Log.Heads(), r.Log.Len()
+	}
+	return Saved{b, r.Ledger.View(), r.Log.Snapshot(), r.heads}
+}
 
 // Commit makes all that is staged durable, or forgets it.
 func (r *Replica) Commit(now time.Time) (Saved, error) {
@@ -196,7 +204,7 @@ func (r *Replica) Show(s Saved) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{state, s.View, s.log, r.box}, nil
+	return &Snapshot{state, s.View, s.log, s.heads, r.box}, nil
 }
 
 // Flush returns the latest snapshot again, in the form that Past and History need.
@@ -205,7 +213,7 @@ func (r *Replica) Flush(latest *Snapshot) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{state, latest.view, latest.log, r.box}, nil
+	return &Snapshot{state, latest.view, latest.log, latest.heads, r.box}, nil
 }
 
 // Dirty is how many bytes of the tables are in memory only.

@@ -353,7 +353,7 @@ func TestExportLeavesOutWhatTheOtherHas(t *testing.T) {
 	a, b := pair(t)
 	b.exec(`INSERT INTO stock VALUES ('north', 'shared', 1)`)
 	a.pull(b)
-	heads := Holdings{Heads: b.Heads()}
+	heads := Holdings{Heads: b.latest.Heads()}
 	a.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
 	b.exec(`INSERT INTO stock VALUES ('north', 'b', 1)`)
 	for want, ops := range map[string][]*op.Op{"tips": a.export(must(b.Holdings())), "heads": a.export(heads)} {

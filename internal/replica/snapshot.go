@@ -16,6 +16,7 @@ type Snapshot struct {
 	state *tables.State
 	view  ledger.View
 	log   *oplog.Reader
+	heads []Pos
 	box   *sqlbox.Box
 }
 
@@ -36,6 +37,9 @@ func (s *Snapshot) View() *ledger.View { return &s.view }
 
 // Log is the operations themselves.
 func (s *Snapshot) Log() *oplog.Reader { return s.log }
+
+// Heads is the operations that have no child. A past view has none.
+func (s *Snapshot) Heads() []op.ID { return mapped(s.heads, s.log.ID) }
 
 // Hash is the state hash.
 func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
@@ -59,7 +63,7 @@ func (s *Snapshot) Past(ctx context.Context, past *ledger.Past) (*Snapshot, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{state, view, s.log, s.box}, nil
+	return &Snapshot{state, view, s.log, nil, s.box}, nil
 }
 
 // A Status is where an operation stands on this replica.
