@@ -9,9 +9,10 @@ have to deal with every snapshot, stream and half-received batch that refers to 
 root package starts another on the same folder and port. Opening a folder has to cope with all of it anyway, so there is one path and the crash
 tests cover it. The price is that links and streams break, and calls get `catching_up` meanwhile.
 
-After a cut of the log, five seconds' patience would let reads go back. So the replica does not answer until it has caught up with a member, or
-is as long as it was with nothing salvaged left over. The `salvage` file is the mark, and so lasts through further crashes. With no peer and no
-backup that is for ever, and the error says which file to move to accept the loss.
+After a cut of the log, five seconds' patience lets reads go back. So at first the replica did not answer until it had caught up with a member,
+which with no peer was for ever. But a volunteer with no signal is better served by most of the data than by none, and an old backup gets
+that already. Now it waits as any replica does, and says `"synced": false` until it has caught up, or is as long as it was with nothing
+salvaged left over. The `salvage` file is the mark, and so lasts through further crashes.
 
 ## Waiting for peers
 
@@ -25,7 +26,9 @@ backup that is for ever, and the error says which file to move to accept the los
   peer gets more time only while what it claims shrinks. Counting only operations dated before our start would be tighter, but a replica whose
   clock is far behind would then give up on every honest peer.
 
-A liar that lowers its claim in step with the live traffic can still keep a starting replica waiting. `stale` reads work meanwhile.
+A liar could still lower its claim in step with the live traffic. So operations dated after our start and within five seconds of now are
+no progress. A wrong clock then misjudges a few seconds of history at most. A member that signs 20 back-dated operations a second of its own
+is really delivering, and cannot be told from an honest one: it holds the gate until it is revoked or dropped. `stale` reads work meanwhile.
 
 ## The change stream has no queue
 

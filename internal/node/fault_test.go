@@ -205,17 +205,37 @@ func TestADamagedLogIsFetchedAgain(t *testing.T) {
 	for range 2 { // the damage is remembered
 		b.Node = must(b.Restart())
 	}
-	b.eventually("b gives up on a", func() bool { return b.readiness.get().waited })
-	if notes, err := b.notes(); !errors.Is(err, ErrCatchingUp) || !strings.Contains(err.Error(), "damaged") {
-		t.Fatalf("before the repair: %q, %v", notes, err)
+	must(0, b.WaitReady(b.ctx())) // it gives up on a
+	if s := must(b.Status()); s.Synced || !strings.Contains(s.Reason, "damaged") || must(b.Verify(b.ctx(), nil)).OK {
+		t.Fatalf("before the repair: %+v", s)
 	}
+	b.wantNotes("")
 
 	must(0, a.Resume())
-	must(0, b.WaitReady(b.ctx()))
+	b.eventually("b is synced", b.synced)
 	b.wantNotes("abc")
 	a.wantNotes("abc", only)
 	if must(replica.NeedsRepair(b.fs)) || !must(b.Verify(b.ctx(), nil)).OK {
 		t.Error("the repair is not complete")
+	}
+}
+
+func TestADamagedLogWithNoPeerIsServedAsNotSynced(t *testing.T) {
+	a := foundHost(t)
+	a.note("a")
+	start := a.size(logFile)
+	a.note("b")
+	a.Close()
+	a.fs.Flip(logFile, start+10, 3)
+	a.Node = must(a.Restart())
+	must(0, a.WaitReady(a.ctx()))
+	for _, id := range "xyz" { // which make it as long as it was
+		a.note(string(id))
+	}
+	a.wantNotes("axyz")
+	time.Sleep(500 * time.Millisecond) // for a wrong end of the repair
+	if a.synced() || !must(replica.NeedsRepair(a.fs)) {
+		t.Error("the loss is forgotten")
 	}
 }
 

@@ -20,8 +20,21 @@ type gate struct {
 	synced   bool                 // it has had all that some member had
 }
 
-// A holding measures the log. Only differences of bytes mean anything.
+// A holding measures the log, but for fresh operations. It is zero only if the log is
+// empty, and otherwise only differences mean anything.
 type holding struct{ ops, bytes int }
+
+// A span is the claimed times, in milliseconds, from one to another.
+type span struct{ from, to int64 }
+
+func (s span) holds(ms int64) bool { return s.from <= ms && ms <= s.to }
+
+// freshSpan is the times of operations that are being written now. Those are no part of
+// any backlog, or a liar could pass off the live traffic as its own delivery. The span is
+// short, so a wrong clock mistakes at most a few seconds of history for it.
+func freshSpan(start, now time.Time) span {
+	return span{max(start.UnixMilli(), now.Add(-limit.CatchUpPatience).UnixMilli()), now.Add(limit.CatchUpPatience).UnixMilli()}
+}
 
 // A peerWait is how things stood when a peer last made progress.
 type peerWait struct {
@@ -101,6 +114,5 @@ func (g *gate) progressed(w *peerWait, p gossip.PeerStatus, held holding) bool {
 	if bytes > 0 { // large operations come more slowly
 		enough = min(max(int(int64(ops)*limit.CatchUpBytes/int64(bytes)), 1), enough)
 	}
-	closer := w.behind-p.Behind >= enough && ops >= enough
-	return closer || !g.synced && p.Fetched >= w.fetched+uint64(enough)
+	return ops >= enough && (w.behind-p.Behind >= enough || !g.synced && p.Fetched >= w.fetched+uint64(enough))
 }

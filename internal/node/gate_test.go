@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
@@ -74,4 +75,37 @@ func TestGate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A liar's claim shrinks in step with the live traffic, and it delivers nothing else.
+func TestLiveTrafficIsNoBacklog(t *testing.T) {
+	start := time.Now()
+	for name, test := range map[string]struct {
+		age   time.Duration
+		waits bool
+	}{"live": {0, false}, "old": {time.Hour, true}, "our clock is behind": {-time.Hour, true}} {
+		h := newDatabase(t)
+		h.mu.Lock()
+		g := newGate(start, 5*time.Second, h.holding(), nil)
+		var again time.Time
+		for s := range 7 {
+			batch := ledger.Batch{}
+			for o := h.mergeAt(time.Now().Add(-test.age)); len(batch.Ops) < 200; {
+				batch.Ops = append(batch.Ops, ledger.Applied{Op: o})
+			}
+			h.noteSave(batch, 0, nil)
+			liar := gossip.PeerStatus{Key: op.Key{2}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}
+			again = g.review(start.Add(time.Duration(s)*time.Second), []gossip.PeerStatus{liar}, 0, h.holding())
+		}
+		h.mu.Unlock()
+		if again.IsZero() == test.waits {
+			t.Errorf("%s: waits is %v", name, !test.waits)
+		}
+	}
+}
+
+// mergeAt makes an operation, and saves nothing. The caller holds the node's lock.
+func (h *host) mergeAt(t time.Time) *op.Op {
+	defer h.replica.Abort()
+	return must(h.replica.Log.Op(must(h.replica.Ledger.Write(h.replica.Signer, t.UnixMilli(), op.Merge{}))))
 }

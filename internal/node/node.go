@@ -35,6 +35,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/gossip"
@@ -132,6 +133,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
 		replica: r, links: map[gossip.LinkID]*mesh.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
 		shown:  shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
+		saves:  saveCounts{since: time.Now()},
 		writes: writeQueue{turn: make(chan struct{}, 1)},
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())

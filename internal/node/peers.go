@@ -92,7 +92,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if (waited != was.waited || caughtUp != was.caughtUp) && n.projector.settle() == nil {
 		n.readiness.update(func(s *readyState) { s.waited, s.caughtUp, s.synced = waited, caughtUp, s.synced || caughtUp })
 		if waited {
-			n.logger.Info("ready", "position", held.ops, "synced", n.synced())
+			n.logger.Info("ready", "position", n.replica.Log.Len(), "synced", n.synced())
 		}
 	}
 	if waited && caughtUp {
@@ -104,7 +104,12 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	return again
 }
 
-func (n *Node) holding() holding { return holding{int(n.replica.Log.Len()), n.saves.bytes} }
+func (n *Node) holding() holding {
+	if n.replica.Log.Len() == 0 {
+		return holding{}
+	}
+	return holding{1 + n.saves.backlog.ops, n.saves.backlog.bytes}
+}
 
 func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
 	w := &n.peers

@@ -15,8 +15,9 @@ import (
 var (
 	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
-	errDamaged    = fmt.Errorf("%w: the log was damaged, and what was lost has to come from a peer or an import; "+
-		"to go on without it, move the file %q out of the folder and start again", ErrCatchingUp, oplog.SalvageFile)
+	errRepairing  = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again", ErrCatchingUp)
+	errDamaged    = fmt.Errorf("the log was damaged, and what was lost has to come from a peer or an import; "+
+		"to accept the loss, move the file %q out of the folder and start again", oplog.SalvageFile)
 )
 
 // A readyState only ever improves while a node runs.
@@ -25,6 +26,7 @@ type readyState struct {
 	synced   bool // it has had all that some peer had, or knows of none
 	caughtUp bool // the first of those
 	damaged  bool // operations that were cut from the log may still be missing
+	salvaged bool // all the same, it has tried the salvage file since the gate opened
 }
 
 // readiness is whether the replica may answer.
@@ -65,8 +67,8 @@ func (n *Node) CatchingUp() error {
 	switch s := n.readiness.get(); {
 	case n.life.Err() != nil:
 		return context.Cause(n.life)
-	case s.damaged:
-		return errDamaged
+	case s.damaged && !s.salvaged:
+		return errRepairing
 	case s.waited:
 		return nil
 	case n.shown.position() == 0:

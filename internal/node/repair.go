@@ -39,9 +39,10 @@ func (n *Node) scrub() {
 // repair follows a cut of the log. Peers bring back what they have, and the
 // salvage file the rest, such as this device's writes that had reached nobody.
 //
-// The replica answers again once it has caught up with a peer, or is as long as
-// it was. Salvaged operations whose parents are still missing then stay in the
-// file, and are tried again as the log grows.
+// The replica waits for its peers like one with an old disk, and then answers. It is
+// synced only once it has caught up with one, or is as long as it was. Salvaged
+// operations whose parents are still missing stay in the file, and are tried again as
+// the log grows.
 func (n *Node) repair() {
 	var had replica.Pos // zero if the cut was made in an earlier run
 	if damage := n.replica.Log.Damage(); damage != nil {
@@ -53,7 +54,7 @@ func (n *Node) repair() {
 		if replica.IsDamage(err) {
 			n.fail(err)
 		}
-		whole := state.caughtUp && state.waited || had > 0 && n.shown.position() >= had && stranded == 0
+		whole := state.caughtUp && state.waited || stranded == 0 && n.regained(had)
 		if err == nil && whole && stranded == 0 {
 			err = replica.EndRepair(n.folder)
 		}
@@ -64,11 +65,22 @@ func (n *Node) repair() {
 			n.logger.Info("the log is repaired", "position", n.shown.position(), "stranded", stranded)
 			n.readiness.update(func(s *readyState) { s.damaged = false })
 		}
+		if state.waited && !state.salvaged {
+			n.readiness.update(func(s *readyState) { s.salvaged = true })
+		}
 		if err == nil && whole && stranded == 0 || !n.awaitNews(changed, before, pause, err != nil) {
 			return
 		}
 		pause = min(2*pause, time.Minute)
 	}
+}
+
+// regained reports whether the log has its old length again, not counting what this
+// device has written since the start.
+func (n *Node) regained(had replica.Pos) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return had > 0 && int(n.shown.position())-n.saves.written >= int(had)
 }
 
 // awaitNews waits for a change of readiness, or for a pause and then for the log

@@ -14,7 +14,7 @@ type Status struct {
 	Key    op.Key `json:"key"`
 	Ready  bool   `json:"ready"`
 	Synced bool   `json:"synced"`
-	// Reason says why it is not ready.
+	// Reason says why it is not ready, or that it lacks what was cut from a damaged log.
 	Reason string `json:"reason,omitempty"`
 
 	Position  int64   `json:"position"`  // visible operations
@@ -54,6 +54,8 @@ func (n *Node) Status() (Status, error) {
 		s := Status{Key: n.key, Ready: true, Synced: n.synced(), Addrs: []string{}, Forked: []op.Key{}}
 		if err := n.CatchingUp(); err != nil {
 			s.Ready, s.Reason = false, err.Error()
+		} else if n.readiness.get().damaged {
+			s.Reason = errDamaged.Error()
 		}
 		n.mu.Lock()
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.gossip.Orphans()

@@ -176,10 +176,12 @@ func (n *Node) send(now time.Time) {
 	}
 }
 
-// saveCounts is what the steps have done, for metrics.
+// saveCounts is what the steps have done, for the gate and for metrics.
 type saveCounts struct {
+	since                    time.Time // the node's start
 	steps, commits, failures uint64
-	bytes                    int
+	backlog                  struct{ ops, bytes int } // all but the fresh operations
+	written                  int                      // the fresh ones that are this device's
 	time                     time.Duration
 	failing                  bool
 
@@ -191,8 +193,13 @@ type saveCounts struct {
 // noteSave logs only the first of a run of failures: a full disk makes many.
 func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 	s, ops := &n.saves, len(batch.Ops)
+	fresh := freshSpan(s.since, time.Now())
 	for _, a := range batch.Ops {
-		s.bytes += len(a.Op.Rest())
+		if !fresh.holds(a.Op.Time) {
+			s.backlog.ops, s.backlog.bytes = s.backlog.ops+1, s.backlog.bytes+len(a.Op.Rest())
+		} else if a.Op.Author == n.key {
+			s.written++
+		}
 	}
 	s.steps++
 	s.windowOps += ops
