@@ -160,7 +160,7 @@ func (g *Engine) onAncestors(l *link, m *message.Ancestors) error {
 		size += o.Size()
 	}
 	// The way down admits nothing, and would be read no faster than a flood is.
-	if l.conduct.descents.take(g.now, limit.PeerDescents, float64(size)) && g.standing.descents.take(g.now, limit.Descents, float64(size)) {
+	if l.conduct.descents.take(g.now, limit.PeerDescentBytes, float64(size)) && g.standing.descents.take(g.now, limit.DescentBytes, float64(size)) {
 		l.earnings += size
 	}
 	if len(segment) == 0 {

@@ -4,9 +4,9 @@ import "time"
 
 // Invites.
 const (
-	Tickets         = 1024 // that one replica remembers having issued
-	TicketAddrs     = 8
-	TicketAddrBytes = 255
-	TicketLife      = time.Hour // unless the inviter asks for another
-	LongestTicket   = 30 * 24 * time.Hour
+	Tickets         = 1024                // that one replica remembers having issued
+	TicketAddrs     = 8                   // addresses in one ticket
+	TicketAddrBytes = 255                 // one of those
+	TicketLife      = time.Hour           // unless the inviter asks for another
+	LongestTicket   = 30 * 24 * time.Hour // how long a ticket may stay good
 )

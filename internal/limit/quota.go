@@ -72,7 +72,7 @@ const (
 	TableCacheBytes = 8 << 20
 	// A step, which is what is sorted by row in memory, ends at either bound.
 	TableStepChanges = 1 << 16
-	TableStepBytes   = 12 << 20
+	TableStepBytes   = 12 << 20 // the other bound
 	// TableTailBytes is how much history stays with a row before it is archived.
 	TableTailBytes = 200
 	// TableCrewRows is the fewest rows of one table in one step that repay
@@ -84,26 +84,26 @@ const (
 
 // Clients of a running replica.
 const (
-	RequestBytes   = 8 << 20          // the JSON body of a call
-	RequestIDs     = 1 << 16          // how many are remembered, at 64 bytes on disk and about 150 in memory
-	RequestLag     = 8192             // operations by which their file may be behind the log; never lower it, as Open reads this far back
-	QueuedWrites   = 4096             // waiting for their turn
-	GroupWrites    = 256              // sharing one fsync
-	Streams        = 4096             // live queries and change streams
-	ChangeBatch    = 1024             // changes in one batch of a stream
-	Listed         = 1000             // entries in any list of a report
-	RowWrites      = 1000             // in a row's history
-	SearchedOps    = 1 << 20          // looked at for one page of the log
-	StatementTime  = 10 * time.Second // one query, or one transaction's SQL
-	PastViewTime   = time.Minute      // building a past view's tables
-	AfterWait      = 10 * time.Second // for the operations named in "after"
-	ClientStall    = 30 * time.Second // a client that stops reading a stream, or sending a file
-	LockWait       = 2 * time.Second  // for another process to let go of the folder
-	ProgressGap    = 250 * time.Millisecond
-	QuickWriteTime = 25 * time.Millisecond // how long writes' SQL may hold up syncing
+	RequestBytes   = 8 << 20                // the JSON body of a call
+	RequestIDs     = 1 << 16                // how many are remembered, at 64 bytes on disk and about 150 in memory
+	RequestLag     = 8192                   // operations by which their file may be behind the log; never lower it, as Open reads this far back
+	QueuedWrites   = 4096                   // waiting for their turn
+	GroupWrites    = 256                    // sharing one fsync
+	Streams        = 4096                   // live queries and change streams
+	ChangeBatch    = 1024                   // changes in one batch of a stream
+	Listed         = 1000                   // entries in any list of a report
+	RowWrites      = 1000                   // in a row's history
+	SearchedOps    = 1 << 20                // looked at for one page of the log
+	StatementTime  = 10 * time.Second       // one query, or one transaction's SQL
+	PastViewTime   = time.Minute            // building a past view's tables
+	AfterWait      = 10 * time.Second       // for the operations named in "after"
+	ClientStall    = 30 * time.Second       // a client that stops reading a stream, or sending a file
+	LockWait       = 2 * time.Second        // for another process to let go of the folder
+	ProgressGap    = 250 * time.Millisecond // between reports of progress
+	QuickWriteTime = 25 * time.Millisecond  // how long writes' SQL may hold up syncing
 
-	ImportBatchOps     = 4096
-	ImportBatchBytes   = 8 << 20
+	ImportBatchOps     = 4096     // operations of a file that are saved together
+	ImportBatchBytes   = 8 << 20  // and their size
 	ImportWaitingBytes = 64 << 20 // operations that came before a parent
 )
 
@@ -138,6 +138,6 @@ const (
 
 // The console's one-time links.
 const (
-	Logins    = 256 // made and not used yet
-	LoginLife = 5 * time.Minute
+	Logins    = 256             // made and not used yet
+	LoginLife = 5 * time.Minute // until one expires
 )

@@ -24,20 +24,20 @@ const (
 
 // Operations received and not yet admitted, in bytes of memory.
 const (
-	PoolBytesPerLink = 512 << 10 // always available to a link
-	PoolBytesShared  = 24 << 20  // over all links; a link earns its part by delivering
-	OfferLife        = 5 * time.Second
+	PoolBytesPerLink = 512 << 10       // always available to a link
+	PoolBytesShared  = 24 << 20        // over all links; a link earns its part by delivering
+	OfferLife        = 5 * time.Second // how long an offer waits for its parents
 )
 
 // Fetching.
 const (
-	BulkBacklog = 8192   // a feed with more than this to go is a bulk source
-	BulkSources = 4      // bulk sources read at once
-	PullsLeast  = 1024   // operations asked of one link and not yet admitted
-	PullsMost   = 16_384 // the same, for a link that has delivered as many in the last second
-	Strangers   = 1024   // keys unknown here that a feed may mention, beyond its window
-	Rescues     = 2      // links on which ancestors are being fetched backwards
-	RescueBytes = 512 << 10
+	BulkBacklog = 8192      // a feed with more than this to go is a bulk source
+	BulkSources = 4         // bulk sources read at once
+	PullsLeast  = 1024      // operations asked of one link and not yet admitted
+	PullsMost   = 16_384    // the same, for a link that has delivered as many in the last second
+	Strangers   = 1024      // keys unknown here that a feed may mention, beyond its window
+	Rescues     = 2         // links on which ancestors are being fetched backwards
+	RescueBytes = 512 << 10 // one answer to a request for ancestors
 	// RescueHeldBytes is what a rescue may always hold for a voucher yet to come.
 	RescueHeldBytes = 3 << 19
 	RescueLevels    = 32      // places remembered on the way down
@@ -75,26 +75,26 @@ var (
 	// TrickleBranches and TrickleOps are what a key with too many branches may
 	// still add over its own link.
 	TrickleBranches = Rate{1, 1.0 / 60}
-	TrickleOps      = Rate{64, 2}
+	TrickleOps      = Rate{64, 2} // the operations
 	// PushedBranches is operations of forked keys pushed on one link unasked.
 	PushedBranches = Rate{128, 1}
 	// Unvouched is entries of one feed that turn out to have no standing.
 	Unvouched = Rate{8192, 500}
 	// SyncsSent and SyncsServed are reconciliations on one link.
 	SyncsSent   = Rate{5, 1}
-	SyncsServed = Rate{10, 2}
+	SyncsServed = Rate{10, 2} // those answered
 	// ListedParts is Tips messages after the first of a list. One of at most a
 	// quarter of the largest size counts as a quarter.
 	ListedParts = Rate{32, 4}
 	// AncestorsServed is operations looked up for one link's rescues.
 	AncestorsServed = Rate{32_768, 16_384}
-	// Descents is bytes of ancestors that rescues may read ahead of the links' shared
-	// allowance, and PeerDescents is one peer's part of them.
-	Descents     = Rate{2 << 20, 2 << 20}
-	PeerDescents = Rate{16 << 20, 64 << 10}
+	// DescentBytes is bytes of ancestors that rescues may read ahead of the links' shared
+	// allowance.
+	DescentBytes     = Rate{2 << 20, 2 << 20}
+	PeerDescentBytes = Rate{16 << 20, 64 << 10} // one peer's part
 	// RoutesSent and RoutesTaken are changes of route on one link.
 	RoutesSent  = Rate{8192, 512}
-	RoutesTaken = Rate{32_768, 1024}
+	RoutesTaken = Rate{32_768, 1024} // those accepted
 	// Waste is what a peer may cost for nothing before it is dropped, in points:
 	// a forged or invalid operation is 40. It is slowed from 20 on.
 	Waste = Rate{100, 2}
