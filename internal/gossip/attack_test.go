@@ -342,3 +342,40 @@ func TestListingOldTipsOverAndOverEndsTheLink(t *testing.T) {
 		t.Errorf("dropped: %v", node.dropped)
 	}
 }
+
+func TestOnePeerIsAskedForAVouchersAncestors(t *testing.T) {
+	n := newNet(t)
+	forker, inner, outer := n.enrol("forker"), n.enrol("inner"), n.enrol("outer")
+	nodes := n.members(7)
+	flood := branches(forker, 1000)
+	hidden := inner.Next(op.Merge{}, flood...)
+	voucher := outer.Next(op.Merge{}, hidden)
+	victim := nodes[0]
+	var peers []*puppet
+	for _, node := range nodes[1:] {
+		peers = append(peers, n.puppet(node.author.Key(), victim))
+	}
+	for _, p := range peers {
+		p.feed(voucher.Op())
+	}
+	if asked := victim.counters.rescues; asked != 1 {
+		t.Errorf("asked %d peers at once", asked)
+	}
+	if n.run(2 * time.Second); victim.counters.rescues < 2 {
+		t.Error("one silent peer held the others up")
+	}
+}
+
+func TestPullingTheSameEntriesForEverIsPaced(t *testing.T) {
+	n := newNet(t)
+	member := n.enrol("member")
+	node := n.members(1)[0]
+	liar := n.puppet(member.Key(), node)
+	liar.say(&message.Tips{First: true, Last: true})
+	for range 30 {
+		liar.say(&message.Pull{Full: true, Ranges: slices.Repeat([]message.Range{{From: 1, Count: 2}}, 500)})
+	}
+	if most := (limit.Rereads.Burst + 4*limit.Rereads.PerSecond) / fullReads; float64(node.counters.served) > most {
+		t.Errorf("served %d", node.counters.served)
+	}
+}

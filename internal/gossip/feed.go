@@ -268,10 +268,10 @@ func (g *Engine) serve() {
 			continue
 		}
 		share := limit.StepOpsPerLink
-		if !l.conduct.slowed(g.now) && l.conduct.reads.covers(g.now, g.rereads(l), limit.StepServed) {
+		if !l.conduct.slowed(g.now) {
 			share = max(share, limit.StepServed/max(waiting, 1))
 		}
-		if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && !l.congested() {
+		if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && g.mayServe(l) {
 			g.wakeNow()
 		} else if len(f.pulls) > 0 || f.ancestors != nil {
 			g.wakeSoon()
@@ -279,9 +279,17 @@ func (g *Engine) serve() {
 	}
 }
 
+func (g *Engine) mayServe(l *link) bool {
+	return !l.congested() && l.conduct.reads.level(g.now, g.rereads(l)) >= 1
+}
+
+// fullReads is what a pull in full form counts as: it takes a read for each
+// parent, and several times the bytes.
+const fullReads = 8
+
 func (g *Engine) servePulls(l *link, share int) {
 	f := &l.feed
-	for len(f.pulls) > 0 && share > 0 && !l.congested() {
+	for len(f.pulls) > 0 && share > 0 && g.mayServe(l) {
 		next := &f.pulls[0]
 		if skipped := minus(f.told.first, next.From); skipped > 0 { // from before a reset
 			next.From, next.Count = f.told.first, minus(next.Count, skipped)
@@ -293,7 +301,9 @@ func (g *Engine) servePulls(l *link, share int) {
 		g.sendOp(l, next.From, next.full)
 		next.From, next.Count, share = next.From+1, next.Count-1, share-1
 		g.counters.served++
-		l.conduct.reads.take(g.now, g.rereads(l), 1)
+		if l.conduct.reads.spend(g.now, g.rereads(l), 1); next.full {
+			l.conduct.reads.spend(g.now, g.rereads(l), fullReads-1)
+		}
 	}
 	if len(f.pulls) == 0 {
 		f.pulls = nil

@@ -77,7 +77,7 @@ func (l *link) send(m message.Message) {
 	l.queued += len(frame) - before
 	if l.frames[last] = frame; before > 0 && len(frame) > frameTarget {
 		l.frames[last] = frame[:before:before]
-		l.frames = append(l.frames, frame[before:])
+		l.frames = append(l.frames, append(make([]byte, 0, frameTarget+frameTarget/16), frame[before:]...)) // more is likely to follow
 	}
 }
 
@@ -146,7 +146,7 @@ type reputation struct {
 // rereads is the rate at which a peer may go through our log, by announcing or
 // by pulling it: twice at full speed, and after that at about the peak rate.
 func (g *Engine) rereads(l *link) limit.Rate {
-	if !l.feed.access.Member && l.source.fetched == 0 {
+	if !l.feed.access.Member && l.feed.access.Until == 0 && l.source.fetched == 0 {
 		return limit.Lookups
 	}
 	return limit.Rate{Burst: limit.Rereads.Burst + 2*float64(g.seen), PerSecond: limit.Rereads.PerSecond}

@@ -26,17 +26,21 @@ type rescue struct {
 	most    int       // operations to ask for; starts small, as most rescues are
 	asked   bool      // and not answered
 	staged  []*parcel // the tops of the segment being admitted
+	began   time.Time
 	since   time.Time // the last progress
 	// held is the tops that could not be afforded by themselves. They wait in the
 	// pool, with all that they need, for the segments above.
 	held map[op.ID]*parcel
 }
 
-const rescuePatience = 10 * time.Second
+const (
+	rescuePatience = 10 * time.Second
+	firstAncestors = 4
+)
 
 func (g *Engine) startRescue(l *link, voucher *parcel) {
 	if l.source.rescue == nil {
-		l.source.rescue = &rescue{voucher: voucher, sponsor: sponsor{key: voucher.op.Author}, most: 4, held: map[op.ID]*parcel{}}
+		l.source.rescue = &rescue{voucher: voucher, sponsor: sponsor{key: voucher.op.Author}, most: firstAncestors, began: g.now, held: map[op.ID]*parcel{}}
 	}
 }
 
@@ -50,6 +54,17 @@ func (g *Engine) rescuing() (n int) {
 	}
 	return n
 }
+
+// rescuedElsewhere reports whether r should wait a little before it begins. The
+// same voucher soon heads every feed, and one peer's answer is enough.
+func (g *Engine) rescuedElsewhere(r *rescue) bool {
+	return !r.begun() && g.now.Sub(r.began) < bulkPatience && slices.ContainsFunc(g.links, func(l *link) bool {
+		other := l.source.rescue
+		return other != nil && other.begun() && other.voucher.self == r.voucher.self && g.preferred(l)
+	})
+}
+
+func (r *rescue) begun() bool { return r.asked || r.most > firstAncestors }
 
 // rescueStep asks for the next segment, once the last has been dealt with.
 func (g *Engine) rescueStep(l *link) {
@@ -73,6 +88,7 @@ func (g *Engine) rescueStep(l *link) {
 	case r.asked:
 	case r.voucher.gone || r.voucher.refused || waiting && g.now.Sub(r.since) > rescuePatience:
 		g.endRescue(l)
+	case g.rescuedElsewhere(r):
 	case !waiting && (r.most <= limit.StepOpsPerLink || g.rescuing() < limit.Rescues):
 		g.askAncestors(l)
 	}

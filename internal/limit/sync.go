@@ -101,7 +101,7 @@ var (
 	// Chatter is short messages on one link, each of which costs more than its bytes.
 	Chatter = Rate{32_768, 8192}
 	// Rereads is operations that one member announces and we have, and likewise
-	// those that it pulls at full speed. The burst grows by twice the log's length.
+	// those that it pulls, a full form counting as eight. The burst grows by twice the log's length.
 	Rereads = Rate{65_536, 4096}
 	// OldTips is one member's tips that are behind ours, each of which is looked up.
 	OldTips = Rate{131_072, 2048}

@@ -205,6 +205,7 @@ func (d *decoder) rows(time int64) Rows {
 		room = d.Len() + skimSlack
 	}
 	rows := make(Rows, 0, min(count, room/changeBytes))
+	var spare []Set // of a change that was left out
 	for range count {
 		var c Change
 		head := d.AtMost(limit.Tables<<2-1, "a change's header")
@@ -214,12 +215,12 @@ func (d *decoder) rows(time int64) Rows {
 		for k := range c.Key {
 			c.Key[k] = ReadValue(&d.Reader)
 		}
-		c.Sets = d.sets()
+		c.Sets = d.sets(spare)
 		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
 			d.Failf("verb %d with %d columns", uint8(c.Verb), len(c.Sets))
 		}
 		if room -= c.footprint(); room < 0 {
-			rows = nil
+			rows, spare = nil, c.Sets
 		} else {
 			rows = append(rows, c)
 		}
@@ -227,8 +228,12 @@ func (d *decoder) rows(time int64) Rows {
 	return rows
 }
 
-func (d *decoder) sets() []Set {
-	sets := make([]Set, d.Count(limit.Columns, 2, "the number of columns"))
+func (d *decoder) sets(spare []Set) []Set {
+	count := d.Count(limit.Columns, 2, "the number of columns")
+	if spare == nil || count > cap(spare) {
+		spare = make([]Set, count)
+	}
+	sets := spare[:count]
 	for i := range sets {
 		head := d.AtMost(limit.Columns<<1-1, "a column's header")
 		sets[i] = Set{Column: int(head >> 1), Add: head&1 != 0, Value: ReadValue(&d.Reader)}
