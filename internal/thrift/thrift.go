@@ -26,6 +26,7 @@ const (
 
 	busyRate = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
 	busyTime = 2 * time.Second
+	busyGap  = 400 * time.Millisecond // between collections, at the least, while there is room
 )
 
 // A Governor holds the runtime's settings.
@@ -35,6 +36,7 @@ type Governor struct {
 	mu        sync.Mutex
 	busy      bool
 	busySince time.Time
+	busyFrom  uint64 // bytes allocated by then
 	calm      *time.Timer
 	collected time.Time
 	samples   [2]metrics.Sample
@@ -83,7 +85,7 @@ func Surge() {
 
 func (g *Governor) hurry() {
 	if !g.busy {
-		if g.busy, g.busySince = true, time.Now(); g.threads {
+		if g.busy, g.busySince, g.busyFrom = true, time.Now(), g.samples[0].Value.Uint64(); g.threads {
 			runtime.SetDefaultGOMAXPROCS()
 		}
 	}
@@ -118,8 +120,10 @@ func (g *Governor) afterCollection() {
 func (g *Governor) fitRoom() {
 	room := uint64(restRoom)
 	// A burst, such as a checkpoint, gets the cores but not the memory.
-	if g.busy && time.Since(g.busySince) > 2*busyTime {
-		room = busyRoom
+	if long := time.Since(g.busySince); g.busy && long > 2*busyTime {
+		// Nor does a load that is only just busy, which hostile peers can keep up.
+		rate := float64(g.samples[0].Value.Uint64()-g.busyFrom) / long.Seconds()
+		room = min(max(uint64(rate*busyGap.Seconds()), restRoom), busyRoom)
 	}
 	if g.room {
 		debug.SetGCPercent(int(min(max(100*room/(g.samples[1].Value.Uint64()+1), leastRoom), 100)))
