@@ -51,8 +51,8 @@ const (
 // How fast links are read, in bytes.
 const EarnedBytes = 4 << 20 // the most that a link can have earned, by bringing operations, and not spent
 var (
-	FreeBytes     = Rate{64 << 10, 16 << 10} // for each link
-	UnearnedBytes = Rate{2 << 20, 1 << 20}   // beyond that, for all links together
+	FreeBytes     = Rate{16 << 10, 16 << 10} // for each link
+	UnearnedBytes = Rate{5 << 18, 1 << 20}   // beyond that, for all links together
 )
 
 // The ledger's caches. A miss costs time, and changes no answer.

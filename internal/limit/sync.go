@@ -90,7 +90,7 @@ var (
 	AncestorsServed = Rate{32_768, 16_384}
 	// DescentBytes is bytes of ancestors that rescues may read ahead of the links' shared
 	// allowance.
-	DescentBytes     = Rate{2 << 20, 2 << 20}
+	DescentBytes     = Rate{1 << 20, 2 << 20}
 	PeerDescentBytes = Rate{16 << 20, 64 << 10} // one peer's part
 	// RoutesSent and RoutesTaken are changes of route on one link.
 	RoutesSent  = Rate{8192, 512}
