@@ -1,0 +1,281 @@
+// Package agent looks after one replica: it starts and kills it, runs its
+// clients and its liar, and records all that they see. It judges nothing that
+// takes more than one answer to tell.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// A Config describes an agent.
+type Config struct {
+	World  *app.World
+	Index  int
+	Folder replica.Folder
+	Out    string // for the record and the replica's log
+	Listen string
+	Peers  []string
+	Rate   float64 // writes a second
+	Clock  func() time.Duration
+
+	// KeepRows records the rows of each read, and not just their digest.
+	KeepRows bool
+	// Latest, if set, is where the agents of one process share an operation to name in "after".
+	Latest *atomic.Pointer[string]
+	// Tamper, if set, comes between the clients and the replica.
+	Tamper func(http.RoundTripper) http.RoundTripper
+}
+
+// An Agent's methods that start and stop the replica are for one goroutine at a time.
+type Agent struct {
+	Config
+	Record *record.Writer
+	Liar   *liar.Liar
+
+	log        *os.File
+	process    *replica.Process
+	killed     *atomic.Bool // of process
+	era        int
+	current    atomic.Pointer[session]
+	cursor     int // the last position on the change stream in this era
+	archived   map[wire.ID]bool
+	unfinished []app.Request // of the previous boot
+	saved      atomic.Pointer[[]string]
+}
+
+// A session lasts while neither the process nor the era changes.
+type session struct {
+	context.Context
+	end      context.CancelFunc
+	watchers sync.WaitGroup
+	liar.Target
+	era    int
+	served atomic.Bool   // it has answered a read
+	synced atomic.Bool   // it has answered one after catching up with a peer
+	live   atomic.Uint32 // the digest of the live query's result
+	status atomic.Pointer[replica.Status]
+	stream atomic.Int64 // the last position on the change stream
+}
+
+// New opens the record, and carries on from it if it is not empty.
+func New(c Config) (*Agent, error) {
+	earlier, err := record.Load(c.Out)
+	if err != nil {
+		return nil, err
+	}
+	a := &Agent{Config: c, archived: map[wire.ID]bool{}}
+	if a.Record, err = record.Create(c.Out, c.Clock); err != nil {
+		return nil, err
+	}
+	if a.log, err = os.OpenFile(filepath.Join(c.Out, "serve.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644); err != nil {
+		return nil, err
+	}
+	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
+	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index})
+	if !a.resume(earlier) {
+		return a, a.found()
+	}
+	a.inspect(false)
+	return a, nil
+}
+
+func (a *Agent) rand(purpose ...any) *rand.Rand {
+	return rand.New(rand.NewChaCha8(wire.DeriveKey(a.World.Seed, a.Index, a.Record.Boot, purpose).ID()))
+}
+
+// resume picks up from an earlier record, and reports whether the replica had ever started.
+func (a *Agent) resume(earlier []record.Event) (started bool) {
+	last := map[int]record.Event{} // of each client
+	for _, e := range earlier {
+		switch e.Kind {
+		case record.Start:
+			started = true
+		case record.Line:
+			a.cursor = e.Position
+		case record.Op:
+			if op, err := wire.Decode(e.Bytes); err == nil {
+				a.archived[op.ID()] = true
+			}
+		case record.Write:
+			if r, err := app.ParseRequest(e.Name); err == nil && r.Boot == a.Record.Boot-1 && r.Client < writers {
+				last[r.Client] = e
+			}
+		}
+	}
+	// Each client's next request may have been sent, with no chance to say so.
+	for _, e := range last {
+		r, _ := app.ParseRequest(e.Name)
+		next := r
+		next.N++
+		a.Record.Add(record.Event{Kind: record.Write, Name: next.String(), Begin: e.Begin, End: e.End})
+		a.unfinished = append(a.unfinished, r, next)
+	}
+	return started
+}
+
+func (a *Agent) found() error {
+	file := filepath.Join(a.Out, "founding.ops")
+	defer os.Remove(file)
+	if err := os.WriteFile(file, wire.Export(a.World.DB, a.World.Founding[0].Bytes(), a.World.Founding[1].Bytes()), 0o644); err != nil {
+		return err
+	}
+	if err := a.Folder.WriteKey(a.World.Replicas[a.Index]); err != nil {
+		return err
+	}
+	return a.Folder.Run("import", file)
+}
+
+// Start starts the replica.
+func (a *Agent) Start(ctx context.Context) error {
+	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen}
+	for _, peer := range a.Peers {
+		args = append(args, "--peer", peer)
+	}
+	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
+	a.Record.Add(record.Event{Kind: record.Start, Era: a.era})
+	p, err := a.Folder.Serve(ctx, a.log, args...)
+	if err != nil {
+		if ctx.Err() == nil {
+			a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: err.Error()})
+		}
+		return err
+	}
+	if a.Tamper != nil {
+		p.API.Transport = a.Tamper(p.API.Transport)
+	}
+	killed, era := new(atomic.Bool), a.era
+	a.process, a.killed = p, killed
+	go func() {
+		if <-p.Exited; !killed.Load() {
+			a.Record.Add(record.Event{Kind: record.Died, Era: era, Detail: "serve ended by itself: see " + a.log.Name()})
+		}
+	}()
+	a.attach()
+	return nil
+}
+
+func (a *Agent) attach() {
+	s := &session{era: a.era, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.World.Replicas[a.Index].ID()}}
+	s.Context, s.end = context.WithCancel(context.Background())
+	for _, watch := range []func(*session){a.followChanges, a.followQuery, a.followStatus, a.followAcks} {
+		s.watchers.Go(func() {
+			for ok := true; ok; ok = sleep(s, 20*time.Millisecond) {
+				watch(s)
+			}
+		})
+	}
+	a.current.Store(s)
+}
+
+func (a *Agent) detach() {
+	if s := a.current.Swap(nil); s != nil {
+		s.end()
+		s.watchers.Wait()
+	}
+}
+
+// Process is the running replica, or nil.
+func (a *Agent) Process() *replica.Process { return a.process }
+
+// Addr is where the replica listens for peers, or "" while it is down.
+func (a *Agent) Addr() string {
+	if s := a.current.Load(); s != nil {
+		return s.Listen
+	}
+	return ""
+}
+
+// Target is the replica, once it has caught up with an honest peer. A liar that
+// came sooner could be the peer that it catches up with.
+func (a *Agent) Target() (liar.Target, bool) {
+	if s := a.current.Load(); s != nil && s.synced.Load() {
+		return s.Target, true
+	}
+	return liar.Target{}, false
+}
+
+// Serving reports whether the replica has answered a read since its start.
+func (a *Agent) Serving() bool {
+	s := a.current.Load()
+	return s != nil && s.served.Load()
+}
+
+// Status is the replica's latest status, or nil.
+func (a *Agent) Status() *replica.Status {
+	if s := a.current.Load(); s != nil {
+		return s.status.Load()
+	}
+	return nil
+}
+
+// Stop kills the replica.
+func (a *Agent) Stop() {
+	if a.process != nil {
+		a.killed.Store(true)
+		a.process.Kill()
+		a.process = nil
+	}
+	a.detach()
+}
+
+// Crash kills the replica, and records what its disk holds.
+func (a *Agent) Crash() {
+	a.Stop()
+	a.inspect(false)
+}
+
+// NewEra says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
+func (a *Agent) NewEra(suspect bool) {
+	a.detach()
+	a.era, a.cursor = a.era+1, 0
+	a.Record.Add(record.Event{Kind: record.Era, Era: a.era, Suspect: suspect})
+	if a.process != nil {
+		a.attach()
+	}
+}
+
+// Verify has the replica check its own files, and repair them.
+func (a *Agent) Verify(ctx context.Context) error {
+	type answer struct {
+		Result struct {
+			OK       bool
+			Problems []string
+		}
+	}
+	got, err := replica.Call[answer](ctx, a.process.API, "POST /v1/verify", nil)
+	if err == nil && !got.Result.OK {
+		err = fmt.Errorf("verify is not ok: %q", got.Result.Problems)
+	}
+	return err
+}
+
+// Close kills the replica, and ends the record.
+func (a *Agent) Close() error {
+	a.Stop()
+	return errors.Join(a.Record.Close(), a.log.Close())
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}

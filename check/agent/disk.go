@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// inspect records what the stopped replica's folder holds, before any peer can
+// add to it. It also copies into the record the operations that no other agent
+// answers for. The replicas' own signatures are checked only if thorough, as
+// there are many.
+func (a *Agent) inspect(thorough bool) {
+	event := record.Event{Kind: record.Disk, Era: a.era, Begin: a.Record.Now()}
+	ops, err := a.Folder.Holdings()
+	if err != nil {
+		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "the folder cannot be exported: " + err.Error()})
+		return
+	}
+	isHead := map[wire.ID]bool{}
+	for _, op := range ops {
+		id, author := op.ID(), a.World.Replica(op.Author)
+		for _, parent := range op.Parents {
+			if _, held := isHead[parent]; !held {
+				event.Detail = fmt.Sprintf("%s is stored before its parent %s, or without it", id, parent)
+			}
+			isHead[parent] = false
+		}
+		isHead[id] = true
+		fresh := !a.archived[id] && (author < 0 || author == a.Index)
+		if (thorough || fresh && author < 0) && !(op.WellSigned() && a.rightSigners(op)) {
+			event.Detail = fmt.Sprintf("%s is stored without the signatures that it needs", id)
+		}
+		if fresh {
+			a.archived[id] = true
+			a.Record.Add(record.Event{Kind: record.Op, Bytes: op.Bytes()})
+		}
+	}
+	for id, head := range isHead {
+		if head {
+			event.Heads = append(event.Heads, record.Short(id.String()))
+		}
+	}
+	event.Count = len(isHead)
+	a.Record.Add(event)
+}
+
+// rightSigners applies the protocol's rule on co-signatures.
+func (a *Agent) rightSigners(op *wire.Op) bool {
+	if !slices.Contains(op.Uses, wire.Ref{Op: a.World.DB}) {
+		return len(op.CoSignatures) == 0
+	}
+	genesis, founders := a.World.Founding[0], map[wire.ID]bool{}
+	if slices.Contains(genesis.Founders, op.Author) {
+		founders[op.Author] = true
+	}
+	for _, co := range op.CoSignatures {
+		if !slices.Contains(genesis.Founders, co.Key) {
+			return false
+		}
+		founders[co.Key] = true
+	}
+	return uint64(len(founders)) >= genesis.Threshold
+}

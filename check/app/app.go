@@ -1,0 +1,105 @@
+// Package app is the application that the checker's clients run: a schema,
+// a database founded from a seed, and the transactions and queries. It has few
+// rows, so that writes clash and one query can read them all.
+package app
+
+import (
+	_ "embed"
+	"slices"
+
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// Schema is the text in the genesis.
+//
+//go:embed schema.sql
+var Schema string
+
+// The tables' numbers.
+const (
+	Shelters = iota
+	Tasks
+	Assignments
+	Receipts
+	Diary
+)
+
+// The numbers of the columns of shelters.
+const (
+	Name = 2 + iota
+	Lat
+	Beds
+	Reserved
+	Occupancy
+	Note
+)
+
+// A Table repeats what Schema says of one. No column has a default.
+type Table struct {
+	Name    string
+	Columns []string
+	Key     int // how many columns, from the first, are the primary key
+	Counter int // the column that is a counter, or 0
+	Parent  int // the table that Foreign points at
+	Foreign []int
+}
+
+// Tables lists the tables by number. Parents come before their children.
+var Tables = []Table{
+	{Name: "shelters", Columns: []string{"org", "id", "name", "lat", "beds", "reserved", "occupancy", "note"}, Key: 2, Counter: Occupancy},
+	{Name: "tasks", Columns: []string{"org", "id", "shelter_org", "shelter"}, Key: 2, Parent: Shelters, Foreign: []int{2, 3}},
+	{Name: "assignments", Columns: []string{"org", "task", "volunteer", "status"}, Key: 3, Parent: Tasks, Foreign: []int{0, 1}},
+	{Name: "receipts", Columns: []string{"org", "client", "request", "writes"}, Key: 2, Counter: 3},
+	{Name: "diary", Columns: []string{"org", "id", "body"}, Key: 2},
+}
+
+// Org is the group that a replica leads. Org(replica+1) is the other one.
+func Org(replica int) string { return []string{"north", "south"}[replica%2] }
+
+// A World is a database and its keys. It follows from the seed alone, so
+// machines that share nothing else agree on it.
+type World struct {
+	Seed     uint64
+	DB       wire.ID
+	Founders []wire.Key // any two may act
+	Replicas []wire.Key
+	Founding []*wire.Op // the genesis, and the replicas' grants
+}
+
+// NewWorld founds a database.
+func NewWorld(seed uint64, replicas int) *World {
+	w := &World{Seed: seed}
+	genesis := &wire.Op{Version: 1, Seq: 1, Kind: wire.Genesis, Threshold: 2, Text: Schema}
+	for i := range 3 {
+		w.Founders = append(w.Founders, wire.DeriveKey(seed, "founder", i))
+		genesis.Founders = append(genesis.Founders, w.Founders[i].ID())
+	}
+	slices.SortFunc(genesis.Founders, wire.Compare)
+	w.DB = Sign(genesis, w.Founders[0]).ID()
+
+	grants := &wire.Op{Version: 1, DB: w.DB, Seq: 1, Kind: wire.Grants, Uses: []wire.Ref{{Op: w.DB}}}
+	for i := range replicas {
+		w.Replicas = append(w.Replicas, wire.DeriveKey(seed, "replica", i))
+		grants.Grants = append(grants.Grants, wire.Grant{Key: w.Replicas[i].ID(), Role: "lead", Scope: Org(i)})
+	}
+	grants.Link()
+	w.Founding = []*wire.Op{genesis, Sign(grants, w.Founders[0], w.Founders[1])}
+	return w
+}
+
+// Replica is the number of the replica that has this key, or -1.
+func (w *World) Replica(key wire.ID) int {
+	return slices.IndexFunc(w.Replicas, func(k wire.Key) bool { return k.ID() == key })
+}
+
+// Sign makes author the author of op, signs it and returns it.
+func Sign(op *wire.Op, author wire.Key, cosigners ...wire.Key) *wire.Op {
+	op.Author = author.ID()
+	id := op.ID()
+	op.Signature, op.CoSignatures = author.Sign(id), nil
+	for _, key := range cosigners {
+		op.CoSignatures = append(op.CoSignatures, wire.CoSignature{Key: key.ID(), Signature: key.Sign(id)})
+	}
+	slices.SortFunc(op.CoSignatures, func(a, b wire.CoSignature) int { return wire.Compare(a.Key, b.Key) })
+	return op
+}

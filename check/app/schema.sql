@@ -1,0 +1,56 @@
+CREATE ROLE lead        GRANTED BY founder;
+CREATE ROLE coordinator GRANTED BY lead;
+CREATE ROLE volunteer   GRANTED BY coordinator;
+CREATE ROLE observer    GRANTED BY coordinator;
+
+CREATE TABLE shelters (
+  org TEXT, id TEXT,
+  name      TEXT NOT NULL CHECK (length(name) BETWEEN 1 AND 120),
+  lat       REAL NOT NULL,
+  beds      INTEGER NOT NULL,
+  reserved  INTEGER NOT NULL,
+  occupancy COUNTER,
+  note      TEXT,
+  PRIMARY KEY (org, id),
+  CHECK (reserved BETWEEN 0 AND beds)
+);
+
+CREATE TABLE tasks (
+  org TEXT, id TEXT,
+  shelter_org TEXT NOT NULL,
+  shelter     TEXT NOT NULL,
+  PRIMARY KEY (org, id),
+  FOREIGN KEY (shelter_org, shelter) REFERENCES shelters
+);
+
+CREATE TABLE assignments (
+  org TEXT, task TEXT, volunteer TEXT,
+  status TEXT NOT NULL CHECK (status IN ('assigned', 'accepted', 'done')),
+  PRIMARY KEY (org, task, volunteer),
+  FOREIGN KEY (org, task) REFERENCES tasks
+);
+
+-- Every transaction leaves its request's id in its client's row.
+CREATE TABLE receipts (
+  org TEXT, client TEXT,
+  request TEXT NOT NULL,
+  writes  COUNTER,
+  PRIMARY KEY (org, client)
+);
+
+-- The one table that grows.
+CREATE TABLE diary (
+  org TEXT, id TEXT,
+  body TEXT NOT NULL,
+  PRIMARY KEY (org, id)
+);
+
+CREATE POLICY manage ON shelters USING (has_role('coordinator', org));
+CREATE POLICY report ON shelters FOR UPDATE OF occupancy, note
+  USING (has_role('volunteer', org)) WITH CHECK (occupancy BETWEEN -500 AND 500);
+CREATE POLICY manage ON tasks USING (has_role('coordinator', org));
+CREATE POLICY manage ON assignments USING (has_role('coordinator', org));
+CREATE POLICY respond ON assignments FOR UPDATE OF status
+  USING (volunteer = author() AND has_role('volunteer', org)) WITH CHECK (status <> 'assigned');
+CREATE POLICY manage ON receipts USING (has_role('lead', org));
+CREATE POLICY manage ON diary USING (has_role('volunteer', org));

@@ -1,0 +1,43 @@
+//go:build unix
+
+package check
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/check/local"
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+func TestImportsNoneOfTheEngine(t *testing.T) {
+	const module = "tidewatch.example/tidewatch"
+	out, err := exec.Command("go", "list", "-deps", "-test", "./...").Output()
+	if err != nil || !strings.Contains(string(out), module+"/check/judge") {
+		t.Fatalf("listing the imports: %v\n%s", err, out)
+	}
+	for line := range strings.Lines(string(out)) {
+		if strings.HasPrefix(line, module) && !strings.HasPrefix(line, module+"/check") {
+			t.Errorf("the checker imports %s", line)
+		}
+	}
+}
+
+// The short form: every attack and every fault once, under load.
+func TestPromises(t *testing.T) {
+	binary, err := replica.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := local.Run(t.Context(), local.Config{
+		Binary: binary, Out: t.ArtifactDir(), Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1, Log: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Print(t.Output()); !report.OK() {
+		t.Error("a promise was broken; -artifacts keeps the records")
+	}
+}

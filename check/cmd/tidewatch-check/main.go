@@ -1,0 +1,177 @@
+// Command tidewatch-check tests Tidewatch's promises from outside. See docs/promises.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/judge"
+	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/local"
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+const usage = `usage:
+  tidewatch-check run [flags]       run replicas, load, liars and faults on this machine, and judge them
+  tidewatch-check machine [flags]   be one of several machines, with faults from outside
+  tidewatch-check judge FOLDER...   judge the records of a run, one folder for each replica
+  tidewatch-check plants [flags]    plant bugs from outside, and see each caught
+Give -h after a command for its flags.`
+
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{"run": run, "machine": machine, "judge": judgeFolders, "plants": plants}
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
+		fmt.Fprintln(os.Stderr, usage)
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := commands[os.Args[1]](ctx, flag.NewFlagSet(os.Args[1], flag.ExitOnError), os.Args[2:])
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "tidewatch-check:", err)
+		os.Exit(1)
+	}
+}
+
+// localFlags parses the flags of a check on one machine, and makes the folder and binary that they leave out.
+func localFlags(flags *flag.FlagSet, args []string, c *local.Config) (cleanUp func(), err error) {
+	flags.StringVar(&c.Binary, "binary", "", "the tidewatch binary (default: build ./cmd/tidewatch)")
+	flags.StringVar(&c.Out, "out", "", "a new folder for the records (default: a temporary one, which is kept after a failure)")
+	flags.Uint64Var(&c.Seed, "seed", 1, "decides the keys, transactions, attacks and faults")
+	flags.Parse(args)
+	scratch, err := os.MkdirTemp("", "tidewatch-check")
+	if err != nil {
+		return nil, err
+	}
+	if c.Out == "" {
+		c.Out = filepath.Join(scratch, "records")
+	}
+	if c.Binary == "" {
+		c.Binary, err = replica.Build(scratch)
+	} else {
+		c.Binary, err = exec.LookPath(c.Binary)
+	}
+	return func() { os.RemoveAll(scratch) }, err
+}
+
+func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	c := local.Config{Log: os.Stderr}
+	flags.IntVar(&c.Replicas, "replicas", 6, "how many replicas")
+	flags.Float64Var(&c.Rate, "rate", 60, "writes a second at each replica, at most")
+	flags.DurationVar(&c.Duration, "duration", 90*time.Second, "how long faults go on")
+	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
+	flags.IntVar(&c.Carriers, "carriers", len(liar.Carriers), "in how many ways each attack is made before the faults; 0 for no liars")
+	flags.Func("faults", "only these, with commas between: none, "+strings.Join(local.FaultNames(), ", "), func(s string) error {
+		c.Faults = slices.DeleteFunc(strings.Split(s, ","), func(name string) bool { return name == "none" })
+		return nil
+	})
+	cleanUp, err := localFlags(flags, args, &c)
+	if err != nil {
+		return err
+	}
+	if err := verdict(local.Run(ctx, c)); err != nil {
+		return fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, err)
+	}
+	cleanUp()
+	return nil
+}
+
+func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Faults: []string{}, Carriers: 1, Log: io.Discard}
+	only := flags.String("only", "", "just the bugs whose names contain this")
+	cleanUp, err := localFlags(flags, args, &c)
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
+	out, missed := c.Out, 0
+	for _, c.Plant = range local.Plants {
+		if !strings.Contains(c.Plant.Name, *only) {
+			continue
+		}
+		c.Out = filepath.Join(out, strings.ReplaceAll(c.Plant.Name, " ", "-"))
+		report, err := local.Run(ctx, c)
+		if err != nil {
+			return fmt.Errorf("%s: %w", c.Plant.Name, err)
+		}
+		for _, promise := range c.Plant.Breaks {
+			if evidence := report.Broken[promise]; len(evidence) > 0 {
+				fmt.Printf("caught  %-32s %-13s %.110s\n", c.Plant.Name, promise, evidence[0])
+			} else {
+				fmt.Printf("MISSED  %-32s %s\n", c.Plant.Name, promise)
+				missed++
+			}
+		}
+	}
+	if missed > 0 {
+		return fmt.Errorf("%d planted bugs were missed", missed)
+	}
+	return nil
+}
+
+func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error) {
+	var c agent.Config
+	hosts := flags.String("hosts", "", "every machine, as HOST or HOST:PORT, with commas between; the port is 7400 unless given")
+	seed := flags.Uint64("seed", 1, "the same on every machine")
+	start := flags.Int64("start", 0, "when the load begins, in Unix seconds; the same on every machine")
+	duration := flags.Duration("duration", 2*time.Minute, "how long the load lasts; the faults must end by then, and the check ends 35 s later")
+	flags.IntVar(&c.Index, "index", -1, "this machine's place in -hosts, from 0")
+	flags.Float64Var(&c.Rate, "rate", 50, "writes a second on this machine, at most")
+	flags.StringVar(&c.Folder.Binary, "binary", "", "the tidewatch binary")
+	flags.StringVar(&c.Folder.Dir, "data", "", "the replica's folder, on the disk under test")
+	flags.StringVar(&c.Out, "out", "", "the folder for the record, which must keep all that is written to it")
+	flags.Parse(args)
+	addrs := strings.Split(*hosts, ",")
+	if len(addrs) < 2 || c.Index < 0 || c.Index >= len(addrs) || *start == 0 || c.Folder.Binary == "" || c.Folder.Dir == "" || c.Out == "" {
+		return errors.New("machine needs -hosts (two or more), -index, -start, -binary, -data and -out")
+	}
+	for i, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			addrs[i] = net.JoinHostPort(addr, "7400")
+		}
+	}
+	for _, peer := range agent.Neighbours(c.Index, len(addrs)) {
+		c.Peers = append(c.Peers, addrs[peer])
+	}
+	host, port, _ := net.SplitHostPort(addrs[c.Index])
+	if host != "127.0.0.1" {
+		host = "0.0.0.0"
+	}
+	c.World, c.Listen = app.NewWorld(*seed, len(addrs)), net.JoinHostPort(host, port)
+	if c.Clock, err = agent.SteadyClock(c.Out, time.Unix(*start, 0)); err != nil {
+		return err
+	}
+	return agent.RunMachine(ctx, c, *duration)
+}
+
+func judgeFolders(_ context.Context, flags *flag.FlagSet, args []string) error {
+	if flags.Parse(args); flags.NArg() == 0 {
+		return errors.New("judge needs the folder of each replica's record")
+	}
+	return verdict(judge.Folders(flags.Args()...))
+}
+
+func verdict(report *judge.Report, err error) error {
+	if err != nil {
+		return err
+	}
+	if report.Print(os.Stdout); !report.OK() {
+		return errBroken
+	}
+	return nil
+}

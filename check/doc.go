@@ -1,0 +1,16 @@
+// Package check tests Tidewatch's promises from outside. It was written from the
+// project's documents, without reading the engine, and imports none of it.
+// docs/promises.md lists the promises and says how to run the check.
+//
+// Each package imports only those above it:
+//
+//	wire     operations, signatures and export files, from docs/protocol.md
+//	app      the schema, transactions and queries that the clients use
+//	model    what the tables and the state hash must be
+//	record   what was seen at a replica
+//	replica  the binary and its HTTP API
+//	liar     the attacks
+//	agent    one replica with its clients and its liar; one machine's part
+//	judge    holds the records to the promises
+//	local    a whole check on one machine, with its faults and planted bugs
+package check

@@ -1,0 +1,324 @@
+package judge
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"sort"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/model"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// An era is a span in which one replica's log only grows.
+type era struct {
+	j               *judge
+	replica, number int
+	begin, end      int64
+	suspect         bool
+	events          []*record.Event
+
+	log      []string       // the operation at each position, less 1, as far as the stream told
+	position map[string]int // the reverse
+	shown    timeline       // the positions that reads and streams had reached
+	written  timeline       // the positions of the writes that had been answered
+}
+
+func (j *judge) split(replica int, events []record.Event) []*era {
+	eras := []*era{{j: j, replica: replica, begin: math.MinInt64 / 2, end: math.MaxInt64}}
+	for i, e := range events {
+		if e.Kind == record.Era {
+			eras[len(eras)-1].end = e.End
+			eras = append(eras, &era{j: j, replica: replica, number: e.Era, begin: e.End, end: math.MaxInt64, suspect: e.Suspect})
+		}
+		eras[e.Era].events = append(eras[e.Era].events, &events[i])
+	}
+	return eras
+}
+
+func (e *era) hold(p Promise, ok bool, at *record.Event, format string, args ...any) bool {
+	return e.j.hold(p, ok, e.replica, at.End, format, args...)
+}
+
+// A timeline says how far something had got by each time.
+type timeline []struct {
+	time     int64
+	position int
+}
+
+func (t *timeline) add(time int64, position int) {
+	*t = append(*t, timeline{{time, position}}...)
+}
+
+func (t timeline) settle() {
+	sort.Slice(t, func(a, b int) bool { return t[a].time < t[b].time })
+	for i := 1; i < len(t); i++ {
+		t[i].position = max(t[i].position, t[i-1].position)
+	}
+}
+
+func (t timeline) before(time int64) int {
+	if i := sort.Search(len(t), func(i int) bool { return t[i].time >= time }); i > 0 {
+		return t[i-1].position
+	}
+	return 0
+}
+
+func answered(e *record.Event) bool { return e.Status == http.StatusOK }
+
+// observes reports whether an event tells the replica's state at a position.
+func observes(e *record.Event) bool {
+	return e.Kind == record.Live || e.Kind == record.Status || (e.Kind == record.Read || e.Kind == record.Final) && answered(e)
+}
+
+// where is an operation's position, or the least that it can be.
+func (e *era) where(op string) int { return cmp.Or(e.position[op], len(e.log)+1) }
+
+func (e *era) readLog() {
+	if e.position = map[string]int{}; e.suspect {
+		return
+	}
+	for _, ev := range e.events {
+		if ev.Kind != record.Line || ev.Count != 0 {
+			continue
+		}
+		if ev.Position <= len(e.log) {
+			e.hold(NeverBack, e.log[ev.Position-1] == ev.Op, ev, "position %d was %s, and is now %s", ev.Position, e.log[ev.Position-1], ev.Op)
+		} else if !e.hold(Causal, ev.Position == len(e.log)+1 && e.position[ev.Op] == 0, ev,
+			"after position %d the change stream gives %s at %d (before: %d)", len(e.log), ev.Op, ev.Position, e.position[ev.Op]) {
+			break
+		} else {
+			e.log, e.position[ev.Op] = append(e.log, ev.Op), ev.Position
+		}
+	}
+	for _, ev := range e.events {
+		if observes(ev) || ev.Kind == record.Line {
+			e.shown.add(ev.End, ev.Position)
+		} else if ev.Kind == record.Write && ev.Op != "" {
+			e.written.add(ev.End, e.where(ev.Op))
+		}
+	}
+	e.shown.settle()
+	e.written.settle()
+}
+
+func (e *era) judge() {
+	lastLive := 0
+	for _, ev := range e.events {
+		if ev.Kind != record.Status && observes(ev) || ev.Kind == record.Past && answered(ev) {
+			e.hold(Constraints, ev.Detail == "", ev, "%s", ev.Detail)
+		}
+		switch {
+		case ev.Kind == record.Past && answered(ev):
+			if m := e.j.view(e.j.past(ev.Op)); m != nil {
+				e.sameRows(PastViews, m, app.Diary, ev)
+			}
+		case e.suspect:
+			if observes(ev) {
+				e.j.count("reads not judged: the log was damaged", 1)
+			}
+		case ev.Kind == record.Live && ev.Count > 0:
+			e.hold(LiveQueries, ev.Position >= lastLive, ev, "a live query went from position %d to %d", lastLive, ev.Position)
+		case ev.Kind != record.Status && observes(ev):
+			e.judgeOrder(ev)
+		case ev.Kind == record.Disk:
+			e.judgeDisk(ev)
+		}
+		if ev.Kind == record.Live {
+			lastLive = ev.Position
+		}
+	}
+	if !e.suspect {
+		e.replay()
+		e.judgeStarts()
+	}
+}
+
+func (e *era) judgeOrder(ev *record.Event) {
+	shown, written := e.shown.before(ev.Begin), e.written.before(ev.Begin)
+	e.hold(NeverBack, ev.Position >= shown, ev, "a %s is at position %d, after %d had been shown", ev.Kind, ev.Position, shown)
+	e.hold(OwnWrites, ev.Position >= written, ev, "a %s is at position %d, after a write at %d was answered", ev.Kind, ev.Position, written)
+	if ev.After != "" {
+		e.hold(Causal, ev.Position >= e.where(ev.After), ev, "a read after %s is at position %d, without it", ev.After, ev.Position)
+	}
+}
+
+// replay steps the model through the log, and holds to it all that was seen at each position.
+func (e *era) replay() {
+	seen := map[int][]*record.Event{}
+	for _, ev := range e.events {
+		if observes(ev) {
+			seen[ev.Position] = append(seen[ev.Position], ev)
+		}
+	}
+	m, heads, own := model.New(e.j.world.DB), set{}, &ownPast{era: e, marked: set{}}
+	for i, id := range e.log {
+		op := e.j.ops[id]
+		if !e.j.hold(NeverBack, op != nil, e.replica, 0, "%s was shown at position %d, and no disk held it afterwards", id, i+1) || !fitsModel(op) {
+			break
+		}
+		if !e.j.hold(Causal, !slices.ContainsFunc(op.Parents, func(p wire.ID) bool { return !m.Has(p) }), e.replica, 0,
+			"%s was shown at position %d, before one of its parents", id, i+1) {
+			break
+		}
+		m.Add(op)
+		for _, parent := range op.Parents {
+			delete(heads, short(parent))
+		}
+		heads[id] = true
+		own.judge(m, op)
+		for _, ev := range seen[i+1] {
+			e.judgeState(m, heads, ev)
+		}
+		delete(seen, i+1)
+	}
+	for _, events := range seen {
+		e.j.count("reads not judged: the disk was replaced before the stream got there", len(events))
+	}
+}
+
+func (e *era) judgeState(m *model.Model, heads set, ev *record.Event) {
+	switch ev.Kind {
+	case record.Read:
+		e.sameRows(SameTables, m, app.Diary, ev)
+	case record.Live:
+		e.sameRows(LiveQueries, m, app.Diary, ev)
+	case record.Status:
+		hash, want := m.Hash().String(), slices.Sorted(maps.Keys(heads))
+		e.hold(SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
+			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
+	case record.Final:
+		e.sameRows(SameTables, m, len(app.Tables), ev)
+		e.hold(LiveQueries, uint32(ev.Count) == m.Digest(app.Diary), ev, "the live query never came to the final rows")
+		e.judgeStatuses(m, ev)
+	}
+}
+
+func (e *era) sameRows(p Promise, m *model.Model, tables int, ev *record.Event) {
+	ok := ev.Digest == m.Digest(tables)
+	var missing, extra []string
+	if !ok && ev.Rows != nil {
+		want := m.Rows(tables)
+		extra = slices.DeleteFunc(slices.Clone(ev.Rows), func(row string) bool { return slices.Contains(want, row) })
+		missing = slices.DeleteFunc(want, func(row string) bool { return slices.Contains(ev.Rows, row) })
+	}
+	e.hold(p, ok, ev, "the rows of a %s at position %d differ from the model's: missing %v, extra %v", ev.Kind, ev.Position, missing, extra)
+}
+
+// judgeStatuses checks the change stream's last word on each operation.
+func (e *era) judgeStatuses(m *model.Model, final *record.Event) {
+	status := map[string]string{}
+	for _, ev := range e.events {
+		if ev.Kind == record.Line {
+			status[ev.Op] = ev.Name
+		}
+	}
+	for _, id := range e.log[:final.Position] {
+		if live := m.Live(e.j.ops[id].ID); !live || status[id] != "live" {
+			e.hold(Revoked, !live && status[id] == "cancelled", final, "the change stream leaves %s %s", id, status[id])
+		}
+	}
+}
+
+// An ownPast follows the ancestors of the replica's latest write.
+type ownPast struct {
+	*era
+	marked  set
+	latest  string
+	covered int // the log up to here is marked
+}
+
+// judge holds a write that was made in this era to what its client may have seen.
+func (o *ownPast) judge(m *model.Model, op *model.Op) {
+	r := o.j.requests[app.Receipt(op.Op)]
+	if r == nil || r.Replica != o.replica || r.attempts[0].Era != o.number {
+		return
+	}
+	id, first := short(op.ID), r.attempts[0]
+	if met := o.j.mark(o.marked, id); o.latest != "" && !met[o.latest] {
+		o.marked, o.covered = o.j.past(id), 0
+	}
+	for o.latest = id; o.covered < len(o.log) && o.marked[o.log[o.covered]]; {
+		o.covered++
+	}
+	floor := max(o.shown.before(first.Begin), o.written.before(first.Begin))
+	o.hold(Causal, o.covered >= floor, first, "the write %s descends from the log up to %d, though %d had been shown", id, o.covered, floor)
+	if first.After != "" && len(r.attempts) == 1 {
+		o.hold(Causal, o.marked[first.After], first, "the write %s does not descend from %s, which it was to come after", id, first.After)
+	}
+	i := slices.IndexFunc(m.Beaten(op.ID), func(by wire.ID) bool { return o.marked[short(by)] })
+	o.hold(OwnWrites, i < 0, first, "the write %s loses to one that it had seen", id)
+}
+
+// judgeDisk holds what the folder had after a crash to all that had been said of it.
+func (e *era) judgeDisk(disk *record.Event) {
+	held := e.j.past(disk.Heads...)
+	e.j.count("disks read after a crash", 1)
+	e.hold(NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
+	shown := e.shown.before(disk.End)
+	lost := slices.IndexFunc(e.log[:min(shown, len(e.log))], func(id string) bool { return !held[id] })
+	e.hold(NeverBack, lost < 0 && disk.Count >= shown, disk, "position %d had been shown; the disk holds %d, and lacks the one at %d", shown, disk.Count, lost+1)
+
+	var missing []string
+	for _, ev := range e.events {
+		if (ev.Kind == record.Write || ev.Kind == record.Admin) && ev.Op != "" && ev.End < disk.End && !held[ev.Op] {
+			missing = append(missing, ev.Op)
+		}
+	}
+	e.hold(Saved, missing == nil, disk, "the disk lacks %d writes that were answered: %v", len(missing), missing)
+
+	missing = nil
+	for _, ack := range e.j.all(record.Ack) {
+		// An operation from before this era may have been acknowledged by the disk that is gone.
+		if ack.Peer == e.replica && ack.End < disk.End-skew && e.j.sent[ack.Op] > e.begin && !held[ack.Op] {
+			missing = append(missing, ack.Op)
+		}
+	}
+	e.hold(Acknowledged, missing == nil, disk, "the disk lacks %d writes that it had acknowledged: %v", len(missing), missing)
+}
+
+// giveUp is how long, in microseconds, a replica waits for its peers after a start.
+const giveUp = 5_000_000
+
+// judgeStarts checks the first answers after each start.
+func (e *era) judgeStarts() {
+	var start *record.Event
+	for _, ev := range e.events {
+		switch {
+		case ev.Kind == record.Start:
+			start = ev
+		case start == nil || ev.Kind != record.Read || !answered(ev) || ev.Stale || ev.Begin < start.End:
+		case !ev.Synced:
+			e.hold(CatchesUp, ev.End-start.End >= giveUp, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
+		default:
+			e.judgeCatchUp(start, ev)
+			start = nil
+		}
+	}
+}
+
+// judgeCatchUp demands of a synced read whatever every other replica had shown before the start.
+func (e *era) judgeCatchUp(start, read *record.Event) {
+	var common []string
+	first := true
+	for replica, eras := range e.j.eras {
+		if replica == e.replica {
+			continue
+		}
+		other := eras[slices.IndexFunc(eras, func(o *era) bool { return o.end > start.End-skew })]
+		if other.suspect || other.end < read.End {
+			return
+		}
+		shown := min(other.shown.before(start.End-skew), len(other.log))
+		if first {
+			common, first = slices.Clone(other.log[:shown]), false
+		}
+		common = slices.DeleteFunc(common, func(id string) bool { return other.where(id) > shown })
+	}
+	lacks := slices.DeleteFunc(common, func(id string) bool { return e.where(id) <= read.Position })
+	e.hold(CatchesUp, len(lacks) == 0, read, "it answered as synced at position %d, without %d operations that all its peers had", read.Position, len(lacks))
+}

@@ -1,0 +1,262 @@
+// Package judge holds the records of one check to the promises in
+// docs/promises.md. It rebuilds each replica's log from its change stream, and
+// has the model say what every read, live query and state hash had to be at its
+// position.
+package judge
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/model"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// A Promise is one line of docs/promises.md.
+type Promise string
+
+const (
+	Saved        Promise = "saved"
+	Acknowledged Promise = "acknowledged"
+	SameTables   Promise = "same-tables"
+	SameHash     Promise = "same-hash"
+	NothingBad   Promise = "nothing-bad"
+	ValidTaken   Promise = "valid-taken"
+	Revoked      Promise = "revoked"
+	Causal       Promise = "causal"
+	OwnWrites    Promise = "own-writes"
+	NeverBack    Promise = "never-back"
+	LiveQueries  Promise = "live-queries"
+	PastViews    Promise = "past-views"
+	Constraints  Promise = "constraints"
+	Once         Promise = "once"
+	Refused      Promise = "refused"
+	CatchesUp    Promise = "catches-up"
+	FullDisk     Promise = "full-disk"
+	MembersOnly  Promise = "members-only"
+	Recovers     Promise = "recovers"
+	Converges    Promise = "converges"
+)
+
+// Promises lists them all.
+var Promises = []Promise{
+	Saved, Acknowledged, SameTables, SameHash, NothingBad, ValidTaken, Revoked, Causal, OwnWrites, NeverBack,
+	LiveQueries, PastViews, Constraints, Once, Refused, CatchesUp, FullDisk, MembersOnly, Recovers, Converges,
+}
+
+// A Report is the verdict.
+type Report struct {
+	Checked map[Promise]int      // how often each promise was put to the test
+	Broken  map[Promise][]string // the evidence
+	Figures map[string]int
+
+	mu sync.Mutex
+}
+
+// OK reports whether every promise held.
+func (r *Report) OK() bool { return len(r.Broken) == 0 }
+
+// hold tests a promise once, at a replica and a time.
+func (r *Report) hold(p Promise, ok bool, replica int, at int64, format string, args ...any) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Checked[p]++; !ok {
+		r.Broken[p] = append(r.Broken[p], fmt.Sprintf("replica %d at %.3f s: ", replica, float64(at)/1e6)+fmt.Sprintf(format, args...))
+	}
+	return ok
+}
+
+func (r *Report) count(figure string, n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Figures[figure] += n
+}
+
+// Print writes the report for people, with the first evidence against each promise.
+func (r *Report) Print(w io.Writer) {
+	for _, figure := range slices.Sorted(maps.Keys(r.Figures)) {
+		fmt.Fprintf(w, "%9d  %s\n", r.Figures[figure], figure)
+	}
+	fmt.Fprintln(w)
+	for _, p := range Promises {
+		switch broken := r.Broken[p]; {
+		case len(broken) > 0:
+			fmt.Fprintf(w, "%-13s BROKEN %d times in %d\n", p, len(broken), r.Checked[p])
+			for _, evidence := range broken[:min(len(broken), 4)] {
+				fmt.Fprintf(w, "    %.1500s\n", evidence)
+			}
+		case r.Checked[p] == 0:
+			fmt.Fprintf(w, "%-13s not put to the test\n", p)
+		default:
+			fmt.Fprintf(w, "%-13s held %d times\n", p, r.Checked[p])
+		}
+	}
+}
+
+// skew is how far apart, in microseconds, two machines' records may put one moment.
+const skew = 100_000
+
+type judge struct {
+	*Report
+	world    *app.World
+	records  [][]record.Event
+	eras     [][]*era // of each replica
+	ops      map[string]*model.Op
+	requests map[string]*request
+	sent     map[string]int64 // for an operation that came of a request, a time before it existed
+}
+
+// Folders judges the records in some folders, one for each replica.
+func Folders(dirs ...string) (*Report, error) {
+	var records [][]record.Event
+	for _, dir := range dirs {
+		events, err := record.Load(dir)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, events)
+	}
+	return Judge(records)
+}
+
+// Judge judges the records of all the replicas, given in any order.
+func Judge(records [][]record.Event) (*Report, error) {
+	j := &judge{Report: &Report{Checked: map[Promise]int{}, Broken: map[Promise][]string{}, Figures: map[string]int{}}}
+	if err := j.load(records); err != nil {
+		return nil, err
+	}
+	j.gatherRequests()
+	var eras sync.WaitGroup
+	for _, e := range slices.Concat(j.eras...) {
+		eras.Go(e.readLog)
+	}
+	eras.Wait()
+	for _, e := range slices.Concat(j.eras...) {
+		eras.Go(e.judge)
+	}
+	eras.Wait()
+	j.judgeRequests()
+	j.judgeFaults()
+	j.judgeLies()
+	j.judgeEnd()
+	return j.Report, nil
+}
+
+func (j *judge) load(records [][]record.Event) error {
+	j.records, j.ops = make([][]record.Event, len(records)), map[string]*model.Op{}
+	for _, events := range records {
+		if len(events) == 0 || events[0].Kind != record.Boot {
+			return errors.New("a folder holds no record")
+		}
+		boot := events[0]
+		if j.world == nil {
+			j.world = app.NewWorld(boot.Seed, boot.Replicas)
+		}
+		if boot.Seed != j.world.Seed || boot.Replicas != len(records) || j.records[boot.Index] != nil {
+			return fmt.Errorf("give one record for each of the %d replicas of seed %d", boot.Replicas, j.world.Seed)
+		}
+		j.records[boot.Index] = events
+	}
+	for replica, events := range j.records {
+		j.eras = append(j.eras, j.split(replica, events))
+	}
+	for _, e := range j.all(record.Op) {
+		op, err := wire.Decode(e.Bytes)
+		if err != nil {
+			return err
+		}
+		j.ops[short(op.ID())] = &model.Op{Op: op, ID: op.ID()}
+	}
+	for _, op := range j.ops {
+		j.depth(op)
+	}
+	j.count("operations", len(j.ops))
+	return nil
+}
+
+func (j *judge) depth(op *model.Op) int {
+	if op == nil {
+		return 0
+	}
+	if op.Depth == 0 {
+		for _, parent := range op.Parents {
+			op.Depth = max(op.Depth, j.depth(j.ops[short(parent)]))
+		}
+		op.Depth++
+	}
+	return op.Depth
+}
+
+// all yields the events of one kind, with their replicas.
+func (j *judge) all(kind record.Kind) func(func(int, *record.Event) bool) {
+	return func(yield func(int, *record.Event) bool) {
+		for replica, events := range j.records {
+			for i := range events {
+				if events[i].Kind == kind && !yield(replica, &events[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func short(id wire.ID) string { return record.Short(id.String()) }
+
+type set map[string]bool
+
+// mark adds to s some operations and their ancestors, and returns those at which it found them there already.
+func (j *judge) mark(s set, heads ...string) (met set) {
+	met = set{}
+	for todo := slices.Clone(heads); len(todo) > 0; {
+		id := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		if s[id] {
+			met[id] = true
+			continue
+		}
+		if s[id] = true; j.ops[id] != nil {
+			for _, parent := range j.ops[id].Parents {
+				todo = append(todo, short(parent))
+			}
+		}
+	}
+	return met
+}
+
+// past is some operations and their ancestors.
+func (j *judge) past(heads ...string) set {
+	s := set{}
+	j.mark(s, heads...)
+	return s
+}
+
+// view is the model of a past, or nil if some of it is on no record.
+func (j *judge) view(s set) *model.Model {
+	var ops []*model.Op
+	for id := range s {
+		if !fitsModel(j.ops[id]) {
+			return nil
+		}
+		ops = append(ops, j.ops[id])
+	}
+	slices.SortFunc(ops, func(a, b *model.Op) int { return a.Depth - b.Depth })
+	m := model.New(j.world.DB)
+	for _, op := range ops {
+		m.Add(op)
+	}
+	return m
+}
+
+// fitsModel keeps from the model what it has no place for, which only a broken replica stores.
+func fitsModel(op *model.Op) bool {
+	return op != nil && !slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
+		return c.Table >= uint64(len(app.Tables)) || len(c.Key) != app.Tables[c.Table].Key ||
+			slices.ContainsFunc(c.Sets, func(s wire.Set) bool { return s.Column >= uint64(len(app.Tables[c.Table].Columns)) })
+	})
+}

@@ -1,0 +1,333 @@
+// Package liar attacks a replica through its peer port and its import, with
+// operations and messages that it builds from docs/protocol.md, on stock
+// go-libp2p. Each attack has new keys, which the replica grants, and comes with
+// valid operations that are built and sent in the same way: a replica that shows
+// those has understood the liar, and refused the rest on its merits.
+package liar
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// A Carrier is a way to get operations to a replica.
+type Carrier string
+
+const (
+	Full    Carrier = "full"    // announced, and pushed
+	Compact Carrier = "compact" // announced without ids, and pushed in short form
+	Pulled  Carrier = "pulled"  // announced, and sent when the replica asks
+	Offered Carrier = "offered" // out of turn
+	File    Carrier = "file"    // imported
+)
+
+// Carriers lists them all.
+var Carriers = []Carrier{Full, Compact, Pulled, Offered, File}
+
+// A Target is a running replica.
+type Target struct {
+	API    *replica.API
+	Listen string
+	Key    wire.ID
+}
+
+// A Liar attacks one replica, one attack at a time.
+type Liar struct {
+	World  *app.World
+	Index  int // of the replica
+	Record *record.Writer
+	Rand   *rand.Rand
+	// Other, if set, gives some other replica, to be told another story.
+	Other func() (Target, bool)
+
+	keys int
+}
+
+// An Attack is one way to lie.
+type Attack struct {
+	Name string
+	play func(*scene)
+}
+
+// A parcel is an operation as it is sent. One with no bytes is withheld.
+type parcel struct {
+	op    *wire.Op
+	id    wire.ID
+	bytes []byte
+}
+
+func pack(op *wire.Op) parcel { return parcel{op, op.ID(), op.Bytes()} }
+
+// packEdited signs the bytes that edit makes of op's.
+func packEdited(op *wire.Op, author wire.Key, edit func([]byte) []byte) parcel {
+	signed := edit(op.Signed())
+	id := sha256.Sum256(signed)
+	signature := author.Sign(id)
+	return parcel{op, id, slices.Concat(signed, signature[:], []byte{0})}
+}
+
+// compacts reports whether the short form would be read as the same bytes.
+func (p parcel) compacts() bool {
+	return bytes.HasPrefix(p.bytes, p.op.Head()) && p.op.Seq > 0 && slices.IsSortedFunc(p.op.Parents, wire.Compare)
+}
+
+// A scene is one attack in progress. After a failure, its steps do nothing.
+type scene struct {
+	*Liar
+	ctx      context.Context
+	target   Target
+	by       Carrier
+	patience time.Duration
+	event    record.Event
+	err      error
+
+	org                                   string
+	coordinator, volunteer, observer, pal *member
+	odd                                   *member // a volunteer whose key has a small-order component
+	link                                  *link
+	linked                                bool
+}
+
+// Attack makes one attack. Required says that no fault is in force, so that
+// the replica has to show the valid operations.
+func (l *Liar) Attack(ctx context.Context, target Target, a Attack, by Carrier, required bool) {
+	s := &scene{Liar: l, ctx: ctx, target: target, by: by, org: app.Org(l.Index), patience: 2 * time.Second}
+	s.event = record.Event{Kind: record.Lie, Begin: l.Record.Now(), Name: a.Name, Carrier: string(by), Required: required}
+	if required {
+		s.patience = 30 * time.Second
+	}
+	defer s.hangUp()
+	if s.enrol(); s.err == nil {
+		a.play(s)
+	}
+	if s.event.Heard = s.err == nil; s.err != nil {
+		s.event.Detail = s.err.Error()
+	}
+	l.Record.Add(s.event)
+}
+
+func (s *scene) newKey() wire.Key {
+	s.keys++
+	return wire.DeriveKey(s.World.Seed, "liar", s.Index, s.Record.Boot, s.keys)
+}
+
+func (s *scene) enrol() {
+	var grants []map[string]string
+	var cast []*member
+	add := func(role string) *member {
+		key := s.newKey()
+		m := &member{key: key, id: key.ID(), grant: wire.Ref{Place: uint64(len(cast))}}
+		if len(cast) == 4 {
+			m.id = withTorsion(m.id)
+		}
+		cast, grants = append(cast, m), append(grants, map[string]string{"key": m.id.String(), "role": role, "scope": s.org})
+		return m
+	}
+	s.coordinator, s.volunteer, s.observer, s.pal, s.odd = add("coordinator"), add("volunteer"), add("observer"), add("volunteer"), add("volunteer")
+	op := s.admin("POST /v1/grants", map[string]any{"grants": grants}, nil, nil)
+	for _, m := range cast {
+		m.grant.Op = op
+	}
+}
+
+// admin has the replica write an operation, and says what that is to keep and cancel.
+func (s *scene) admin(call string, request any, kept, cancelled []*wire.Op) (id wire.ID) {
+	if s.err != nil {
+		return id
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
+	defer cancel()
+	var answer replica.Op
+	if answer, s.err = replica.Call[replica.Op](ctx, s.target.API, call, request); s.err == nil {
+		s.Record.Add(record.Event{Kind: record.Admin, Op: record.Short(answer.Op), Kept: shorts(kept), Cancelled: shorts(cancelled)})
+	}
+	id, _ = wire.ParseID(answer.Op)
+	return id
+}
+
+func shorts(ops []*wire.Op) (ids []string) {
+	for _, op := range ops {
+		ids = append(ids, record.Short(op.ID().String()))
+	}
+	return ids
+}
+
+// connect links under a key that has no rights or, half of the first times, a member's.
+func (s *scene) connect() {
+	if s.err != nil || s.link != nil && !s.link.hungUp() {
+		return
+	}
+	s.hangUp()
+	key := s.newKey()
+	if !s.linked && s.Rand.IntN(2) == 0 {
+		key = s.observer.key
+	}
+	s.linked = true
+	s.link, s.err = dial(s.ctx, key, s.World.DB, s.target)
+}
+
+func (s *scene) hangUp() {
+	if s.link != nil {
+		s.link.host.Close()
+		s.link = nil
+	}
+}
+
+// send delivers parcels together.
+func (s *scene) send(parcels ...parcel) {
+	if s.by == File && s.err == nil {
+		var ops [][]byte
+		for _, p := range parcels {
+			ops = append(ops, p.bytes)
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
+		defer cancel()
+		answer, err := s.target.API.Fetch(ctx, "POST /v1/import", wire.Export(s.World.DB, ops...))
+		s.event.Refused = s.event.Refused || err != nil || !bytes.Contains(answer, []byte(`"refused":0`))
+		return
+	}
+	if s.connect(); s.err != nil {
+		return
+	}
+	if s.by != Offered {
+		s.link.feed(s.by, parcels)
+		return
+	}
+	for _, p := range parcels {
+		s.link.send(wire.Buffer{tagOffer}.Bytes(p.bytes))
+	}
+}
+
+// declare puts on record that these may be shown.
+func (s *scene) declare(ops ...*wire.Op) (parcels []parcel) {
+	s.Record.Add(record.Event{Kind: record.Valid, Kept: shorts(ops)})
+	for _, op := range ops {
+		parcels = append(parcels, pack(op))
+	}
+	return parcels
+}
+
+// tell sends valid operations, and waits until they show.
+func (s *scene) tell(ops ...*wire.Op) {
+	s.send(s.declare(ops...)...)
+	for _, op := range ops {
+		shown := func() bool {
+			answer, err := replica.Call[replica.Op](s.ctx, s.target.API, "GET /v1/ops/"+op.ID().String(), nil)
+			return err == nil && answer.Status != "waiting"
+		}
+		if s.err == nil && !s.wait(s.patience, shown) {
+			s.err = errors.New("the valid operation " + op.ID().String() + " was not shown")
+		}
+	}
+}
+
+func (s *scene) wait(patience time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(patience); s.ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		if done() {
+			return true
+		}
+	}
+	return false
+}
+
+// smuggle hides bad parcels between two good operations, and gives the replica
+// time to judge them. The good ones then come again on a new link, since the
+// replica is free to drop the first.
+func (s *scene) smuggle(bad ...parcel) {
+	s.tell(s.report(s.pal))
+	good := []*wire.Op{s.report(s.pal), s.report(s.pal)}
+	cover := s.declare(good...)
+	refusals := func() float64 { return s.target.API.Metric(s.ctx, "tidewatch_sync_refused_total") }
+	before := refusals()
+	s.send(slices.Concat(cover[:1], bad, cover[1:])...)
+	if s.err == nil && s.by != File {
+		s.event.Refused = s.wait(300*time.Millisecond, func() bool { return s.link.hungUp() || refusals() > before })
+	}
+	s.hangUp()
+	s.tell(good...)
+}
+
+// forge smuggles operations that must never be stored, with a child that vouches for them.
+func (s *scene) forge(bad ...parcel) {
+	child := s.draft(s.odd, wire.Merge)
+	for _, p := range bad {
+		child.Parents = append(child.Parents, p.id)
+	}
+	if s.Rand.IntN(2) == 0 {
+		bad = append(bad, pack(s.odd.sign(child)))
+	}
+	for _, p := range bad {
+		s.Record.Add(record.Event{Kind: record.Forged, Name: s.event.Name, Op: record.Short(p.id.String())})
+	}
+	s.smuggle(bad...)
+}
+
+// A member is a key that the liar holds, with its grant and its chain so far.
+type member struct {
+	key   wire.Key
+	id    wire.ID
+	grant wire.Ref
+	last  *wire.Op
+}
+
+// draft begins m's next operation. The liar's clock is often wrong.
+func (s *scene) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
+	op := &wire.Op{Version: 1, DB: s.World.DB, Author: m.id, Seq: 1, Uses: []wire.Ref{m.grant}, Kind: kind, Changes: changes}
+	if m.last != nil {
+		op.Seq, op.Prev = m.last.Seq+1, m.last.ID()
+	}
+	skews := []time.Duration{0, 0, 0, -time.Hour, -time.Second, time.Second}
+	op.Time = uint64(time.Now().Add(skews[s.Rand.IntN(len(skews))]).UnixMilli())
+	return op
+}
+
+// sign finishes an operation, and makes it the last of m's chain.
+func (m *member) sign(op *wire.Op) *wire.Op {
+	op.Link()
+	op.Signature = m.key.Sign(op.ID())
+	if m.id != m.key.ID() {
+		nonce := scalar(op.Signature[:])
+		op.Signature = signWith(m, op.ID(), nonce, base(nonce).Bytes())
+	}
+	m.last = op
+	return op
+}
+
+func (s *scene) rows(m *member, changes ...wire.Change) *wire.Op {
+	return m.sign(s.draft(m, wire.Rows, changes...))
+}
+
+// report is a valid operation of any volunteer's.
+func (s *scene) report(m *member) *wire.Op { return s.rows(m, s.arrivals(1+s.Rand.Int64N(500))) }
+
+func (s *scene) arrivals(n int64) wire.Change {
+	return s.shelter(wire.Update, wire.Set{Column: app.Occupancy, Add: true, Value: n})
+}
+
+func (s *scene) shelter(verb uint64, sets ...wire.Set) wire.Change {
+	return wire.Change{Table: app.Shelters, Verb: verb, Key: []wire.Value{s.org, app.Shelter(s.Rand)}, Sets: sets}
+}
+
+func set(column uint64, v wire.Value) wire.Set { return wire.Set{Column: column, Value: v} }
+
+func (s *scene) grant(m *member, key wire.ID, role, scope string) *wire.Op {
+	op := s.draft(m, wire.Grants)
+	op.Grants = []wire.Grant{{Key: key, Role: role, Scope: scope}}
+	return m.sign(op)
+}
+
+func (s *scene) revoke(m *member, grant wire.Ref, cut ...wire.ID) *wire.Op {
+	op := s.draft(m, wire.Revocation)
+	op.Revokes, op.Cut = []wire.Ref{grant}, cut
+	return m.sign(op)
+}

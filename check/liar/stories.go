@@ -1,0 +1,156 @@
+package liar
+
+import (
+	"math"
+	"time"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// Theft is the attack that leads to revocations, and so is worth making often.
+var Theft = Attack{"a theft", (*scene).theft}
+
+// The stories use valid operations only. The replicas must agree on what comes of them.
+var stories = []Attack{
+	Theft,
+	{"valid: two founders write", func(s *scene) { s.tell(byFounders(s)) }},
+	{"valid: the greatest time", func(s *scene) {
+		op := s.draft(s.volunteer, wire.Rows, s.shelter(wire.Update, set(app.Note, "the last word")))
+		op.Time, op.Changes[0].Key[1] = math.MaxInt64, "s0"
+		s.tell(s.volunteer.sign(op))
+	}},
+	{"valid: a counter wraps", func(s *scene) {
+		s.tell(s.rows(s.coordinator, s.arrivals(math.MaxInt64), s.arrivals(math.MaxInt64)))
+		s.undo()
+	}},
+	{"valid: a row whose parent does not exist", func(s *scene) {
+		sets := []wire.Set{set(2, s.org), set(3, "nowhere")}
+		s.tell(s.rows(s.coordinator, wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: sets}))
+	}},
+	{"a fork", func(s *scene) { s.tell(s.branches(3)...) }},
+	{"a flood of forks, different ones to two replicas", (*scene).equivocate},
+}
+
+// undo revokes the coordinator, keeping nothing.
+func (s *scene) undo() {
+	s.admin("POST /v1/revocations", map[string]any{"key": s.coordinator.id.String(), "keep_none": true}, nil, []*wire.Op{s.coordinator.last})
+}
+
+// theft steals a coordinator, has it revoked, and goes on writing as if it had not heard.
+func (s *scene) theft() {
+	if s.by == Offered {
+		s.by = Full // an offer needs standing of its own
+	}
+	thief, key := s.coordinator, s.newKey()
+	kept := []*wire.Op{s.report(thief), s.report(s.volunteer)}
+	enrolment := s.grant(thief, key.ID(), "volunteer", s.org)
+	puppet := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
+	loot := []*wire.Op{
+		enrolment, s.report(puppet),
+		s.rows(thief, s.arrivals(100_000), s.shelter(wire.Update, set(app.Name, "stolen")), s.shelter(wire.Delete)),
+		s.revoke(thief, s.volunteer.grant),
+	}
+	s.tell(kept...)
+	s.tell(loot...)
+	s.linger()
+	backdated := s.draft(thief, wire.Rows, s.arrivals(200_000))
+	backdated.Time = 1
+	loot = append(loot, thief.sign(backdated))
+	request := map[string]any{"key": thief.id.String(), "keep_through": kept[0].ID().String()}
+	revocation := s.admin("POST /v1/revocations", request, kept, loot)
+	s.tell(backdated, s.merge(s.pal, backdated))
+	if s.Rand.IntN(2) == 0 {
+		s.linger()
+		s.admin("DELETE /v1/revocations/"+revocation.String(), nil, loot, kept[1:])
+	}
+}
+
+// linger gives clients time to read, and to write over what they see.
+func (s *scene) linger() {
+	s.wait(time.Duration(s.Rand.IntN(200))*time.Millisecond, func() bool { return false })
+}
+
+// branches forks the volunteer's chain at its start.
+func (s *scene) branches(n int) (ops []*wire.Op) {
+	for range n {
+		s.volunteer.last = nil
+		ops = append(ops, s.rows(s.volunteer, s.arrivals(1), s.shelter(wire.Update, set(app.Note, s.newKey().ID().String()))))
+	}
+	return ops
+}
+
+func (s *scene) equivocate() {
+	if s.by == File {
+		s.by = Full // an import would take them all
+	}
+	flood := s.declare(s.branches(100)...)
+	if s.Other != nil {
+		if target, ok := s.Other(); ok {
+			elsewhere := *s
+			elsewhere.target, elsewhere.link, elsewhere.by = target, nil, Full
+			defer elsewhere.hangUp()
+			elsewhere.send(flood[50:]...)
+		}
+	}
+	s.smuggle(flood[:50]...)
+}
+
+// raw sends bytes on a link that has just been shown to work.
+func raw(name string, build func(*scene) wire.Buffer) Attack {
+	return Attack{name, func(s *scene) {
+		s.by = Full
+		if s.tell(s.report(s.pal)); s.err == nil {
+			s.link.stream.Write(build(s))
+			s.event.Refused = s.wait(100*time.Millisecond, s.link.hungUp)
+		}
+	}}
+}
+
+var noise = []Attack{
+	raw("a frame that is too long", func(*scene) wire.Buffer { return wire.Buffer{}.Uint(1 << 40) }),
+	raw("a list that claims 2^60 items", func(s *scene) wire.Buffer {
+		tags := []byte{tagCredentials, tagSubscribe, tagHave, tagRoutes, tagAncestors, tagForkProof}
+		return wire.Buffer{}.Bytes(wire.Buffer{tags[s.Rand.IntN(len(tags))]}.Uint(1 << 60))
+	}),
+	raw("random messages", func(s *scene) (frames wire.Buffer) {
+		for range 20 {
+			message := wire.Buffer{byte(1 + s.Rand.IntN(tagForkProof))}
+			for range s.Rand.IntN(6) {
+				message = message.Uint(s.Rand.Uint64() >> s.Rand.IntN(65) >> (s.Rand.IntN(2) * 62))
+			}
+			frames = frames.Bytes(message)
+		}
+		return frames
+	}),
+	raw("ancestors that nobody asked for", func(s *scene) wire.Buffer {
+		return wire.Buffer{}.Bytes(wire.Buffer{tagAncestors}.Count(1).Bytes(s.report(s.observer).Bytes()))
+	}),
+	raw("a forged proof of a fork", func(s *scene) wire.Buffer {
+		proof := wire.Buffer{tagForkProof}.Count(5)
+		for _, op := range s.branches(5) {
+			op.Author = s.target.Key
+			proof = proof.Bytes(op.Bytes())
+		}
+		return wire.Buffer{}.Bytes(proof)
+	}),
+	{"honest names announced, and withheld", func(s *scene) {
+		var names []parcel
+		for _, key := range s.World.Replicas {
+			for range 20 {
+				names = append(names, parcel{op: &wire.Op{Author: key.ID(), Seq: 1 + s.Rand.Uint64N(5000)}, id: s.newKey().ID()})
+			}
+		}
+		s.by = []Carrier{Full, Compact}[s.Rand.IntN(2)]
+		s.send(names...)
+		s.linger()
+	}},
+	{"a stranger asks to read", func(s *scene) {
+		if s.link, s.err = dial(s.ctx, s.newKey(), s.World.DB, s.target); s.err == nil {
+			s.by = Full
+			s.tell(s.report(s.pal))
+			s.Record.Add(record.Event{Kind: record.Stranger, Heard: s.link.fed.Load()})
+		}
+	}},
+}

@@ -1,0 +1,208 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+// A fault is something that goes wrong for a while.
+type fault struct {
+	name  string
+	takes reach
+	needs func(*run) error
+	// inject begins the fault, and returns what ends it.
+	inject func(*strike) (undo func() error, err error)
+}
+
+// reach is what a fault has to itself while it lasts.
+type reach int
+
+const (
+	oneReplica reach = iota
+	oneSmallDisk
+	allReplicas
+	theNetwork
+)
+
+// A strike is one fault at one victim.
+type strike struct {
+	*run
+	*agent.Agent
+	ctx  context.Context
+	rng  *rand.Rand
+	disk *disk
+	note string
+}
+
+var faults = []fault{
+	{"kill", oneReplica, nil, func(s *strike) (func() error, error) { s.Crash(); return s.restart, nil }},
+	{"pause", oneReplica, nil, func(s *strike) (func() error, error) {
+		signal := func(name string) error {
+			return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
+		}
+		return func() error { return signal("CONT") }, signal("STOP")
+	}},
+	{"partition", theNetwork, nil, func(s *strike) (func() error, error) { return s.partition(false), nil }},
+	{"one-way partition", theNetwork, nil, func(s *strike) (func() error, error) { return s.partition(true), nil }},
+	{"slow network", theNetwork, nil, func(s *strike) (func() error, error) {
+		s.net.change(func() { s.net.delay = 200 * time.Millisecond })
+		return func() error { s.net.change(func() { s.net.delay = 0 }); return nil }, nil
+	}},
+	{record.FullDisk, oneSmallDisk, (*run).canMount, func(s *strike) (func() error, error) {
+		wait(s.ctx, agent.Convergence, s.Serving)
+		return s.disk.makeRoom, s.disk.fill()
+	}},
+	{"slow disk", oneReplica, (*run).canTrace, func(s *strike) (func() error, error) {
+		undo, err := meddle(s.Process().Pid, "delay_enter=400000")
+		return func() error { return s.crashUnder(undo, s.rng.IntN(2) == 0) }, err
+	}},
+	{record.FailingSync, oneReplica, (*run).canTrace, func(s *strike) (func() error, error) {
+		undo, err := meddle(s.Process().Pid, "error=EIO")
+		time.Sleep(50 * time.Millisecond) // for a call that had begun
+		return func() error { return s.crashUnder(undo, true) }, err
+	}},
+	{"kill all", allReplicas, nil, func(s *strike) (func() error, error) {
+		s.each(func(a *agent.Agent) error { a.Crash(); return nil })
+		return func() error { return s.each(func(a *agent.Agent) error { return a.Start(s.ctx) }) }, nil
+	}},
+	{"damaged tables", oneReplica, nil, (*strike).damageTables},
+	{"damaged log", oneReplica, nil, (*strike).damageLog},
+	{"old disk", oneReplica, nil, func(s *strike) (func() error, error) {
+		return s.replaceDisk(replica.Folder{Dir: s.disk.backup}.CopyTo)
+	}},
+	{"empty disk", oneReplica, nil, func(s *strike) (func() error, error) {
+		return s.replaceDisk(func(string) error { return s.Folder.WriteKey(s.World.Replicas[s.Index]) })
+	}},
+}
+
+// FaultNames lists the kinds of fault.
+func FaultNames() (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+func (s *strike) restart() error { return s.Start(s.ctx) }
+
+// crashUnder ends a meddling with the disk, if need be with a crash.
+func (s *strike) crashUnder(undo func(), crash bool) error {
+	if !crash {
+		undo()
+		return nil
+	}
+	s.Crash()
+	undo()
+	return s.restart()
+}
+
+func (s *strike) partition(oneWay bool) (undo func() error) {
+	side := s.rng.Perm(s.Replicas)[:1+s.rng.IntN(s.Replicas-1)]
+	s.note = fmt.Sprint("from ", side)
+	s.net.change(func() {
+		s.net.blocked = func(from, to int) bool {
+			return slices.Contains(side, from) != slices.Contains(side, to) && (!oneWay || slices.Contains(side, from))
+		}
+	})
+	return func() error { s.net.heal(s.rng.IntN(2) == 0); return nil }
+}
+
+func (s *strike) replaceDisk(fill func(dir string) error) (func() error, error) {
+	s.Crash()
+	s.NewEra(false)
+	if err := errors.Join(os.RemoveAll(s.disk.folder), fill(s.disk.folder)); err != nil {
+		return nil, err
+	}
+	// It comes back while the round's other faults are still in force, or after them.
+	if s.rng.IntN(2) == 0 {
+		return nil, s.restart()
+	}
+	return s.restart, nil
+}
+
+// damageTables spoils or removes a file that the replica can rebuild from its log. Nothing may be lost.
+func (s *strike) damageTables() (undo func() error, err error) {
+	s.Crash()
+	indexes, _ := filepath.Glob(filepath.Join(s.disk.folder, "ops.*"))
+	indexes = slices.DeleteFunc(indexes, func(path string) bool { return filepath.Base(path) == "ops.log" })
+	path, pick := filepath.Join(s.disk.folder, "tables.db"), s.rng.IntN(1000)
+	if s.rng.IntN(3) == 0 && len(indexes) > 0 {
+		path = indexes[pick%len(indexes)]
+	}
+	if s.rng.IntN(4) == 0 {
+		s.note = "removed " + filepath.Base(path)
+		os.Remove(path)
+	} else if s.note, err = damage(path, s.rng); err != nil {
+		return nil, err
+	}
+	return s.repair, s.restart()
+}
+
+func (s *strike) damageLog() (undo func() error, err error) {
+	s.Crash()
+	s.NewEra(true)
+	if s.note, err = damage(filepath.Join(s.disk.folder, "ops.log"), s.rng); err != nil {
+		return nil, err
+	}
+	return func() error { defer s.NewEra(false); return s.repair() }, s.restart()
+}
+
+// repair has the replica look for the damage, unless it has found it, and waits until it is whole.
+func (s *strike) repair() error {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*agent.Convergence)
+	defer cancel()
+	for err := s.Verify(ctx); err != nil && s.ctx.Err() == nil; err = s.Verify(ctx) {
+		if pause(ctx, 100*time.Millisecond); ctx.Err() != nil {
+			s.Record.Add(record.Event{Kind: record.Died, Detail: "it was not repaired within 60 s: " + err.Error()})
+			return errGone
+		}
+	}
+	return nil
+}
+
+func (r *run) canMount() error {
+	if !r.disks[1].own {
+		return errors.New("mounting a small file system needs root")
+	}
+	return nil
+}
+
+func (r *run) canTrace() error {
+	undo, err := meddle(r.agents[0].Process().Pid, "delay_enter=1")
+	if err == nil {
+		undo()
+	}
+	return err
+}
+
+func (r *run) possibleFaults() (possible []fault, err error) {
+	for _, name := range r.Faults {
+		if !slices.Contains(FaultNames(), name) {
+			return nil, fmt.Errorf("no fault is called %q; there are %q", name, FaultNames())
+		}
+	}
+	for _, f := range faults {
+		if r.Faults != nil && !slices.Contains(r.Faults, f.name) {
+			continue
+		}
+		if f.needs != nil {
+			if err := f.needs(r); err != nil {
+				r.logf("NOT TESTED: %s: %v", f.name, err)
+				continue
+			}
+		}
+		possible = append(possible, f)
+	}
+	return possible, nil
+}

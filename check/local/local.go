@@ -1,0 +1,200 @@
+// Package local runs the whole check on one machine: the replicas, their
+// clients and liars, and a seeded series of faults. The seed fixes the keys, the
+// transactions and the faults. It cannot fix how processes are scheduled.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/judge"
+	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+// A Config describes a check.
+type Config struct {
+	Binary   string
+	Out      string // gets a folder for each replica's record
+	Seed     uint64
+	Replicas int
+	Rate     float64       // writes a second at each replica
+	Duration time.Duration // of the faults. Each kind comes once, however long that takes
+	Hold     time.Duration // how long a fault usually lasts
+	Faults   []string      // the kinds to use; nil for all that this machine allows
+	Carriers int           // by how many carriers each attack is made before the faults begin; 0 for no liars
+	Plant    *Plant
+	Log      io.Writer
+}
+
+type run struct {
+	Config
+	rng    *rand.Rand
+	data   string
+	net    *network
+	agents []*agent.Agent
+	disks  []*disk
+	began  time.Time
+}
+
+// Run runs a check and judges it.
+func Run(ctx context.Context, c Config) (*judge.Report, error) {
+	if c.Replicas < 2 {
+		return nil, errors.New("a check needs at least 2 replicas")
+	}
+	if entries, _ := os.ReadDir(c.Out); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty: give a new folder for the records", c.Out)
+	}
+	r := &run{Config: c, rng: rand.New(rand.NewPCG(c.Seed, 0)), net: newNetwork(), began: time.Now()}
+	err := r.setUp(ctx)
+	if err == nil {
+		err = r.play(ctx)
+	}
+	var records []string
+	for _, a := range r.agents {
+		err, records = errors.Join(err, a.Close()), append(records, a.Out)
+	}
+	r.net.close()
+	for _, d := range r.disks {
+		d.release()
+	}
+	if err = errors.Join(err, ctx.Err(), os.RemoveAll(r.data)); err != nil {
+		return nil, err
+	}
+	return judge.Folders(records...)
+}
+
+func (r *run) logf(format string, args ...any) {
+	fmt.Fprintf(r.Log, "%7.3f  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *run) setUp(ctx context.Context) (err error) {
+	if r.data, err = os.MkdirTemp("", "tidewatch-check"); err != nil {
+		return err
+	}
+	world, latest := app.NewWorld(r.Seed, r.Replicas), new(atomic.Pointer[string])
+	for i := range r.Replicas {
+		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), i%2 == 1)
+		r.disks = append(r.disks, d)
+		c := agent.Config{
+			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
+			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: latest, Clock: func() time.Duration { return time.Since(r.began) },
+		}
+		if r.Plant != nil && r.Plant.proxy != nil && i == 0 {
+			c.Tamper = func(honest http.RoundTripper) http.RoundTripper { return &proxy{honest: honest, lie: r.Plant.proxy} }
+		}
+		a, err := agent.New(c)
+		if a != nil {
+			r.agents = append(r.agents, a)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for i, a := range r.agents {
+		a.Liar.Other = r.agents[(i+r.Replicas/2)%r.Replicas].Target
+		for _, peer := range agent.Neighbours(i, r.Replicas) {
+			addr, err := r.net.proxy(i, peer, r.agents[peer].Addr)
+			if err != nil {
+				return err
+			}
+			a.Peers = append(a.Peers, addr)
+		}
+	}
+	return r.each(func(a *agent.Agent) error { return a.Start(ctx) })
+}
+
+// each does something for every agent at once.
+func (r *run) each(do func(*agent.Agent) error) error {
+	errs := make([]error, len(r.agents))
+	var all sync.WaitGroup
+	for i, a := range r.agents {
+		all.Go(func() { errs[i] = do(a) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+func (r *run) play(ctx context.Context) error {
+	faults, err := r.possibleFaults()
+	if err != nil {
+		return err
+	}
+	load, stop := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	for _, a := range r.agents {
+		clients.Go(func() { a.Load(load) })
+	}
+	if r.Carriers > 0 {
+		r.logf("every attack, with no faults")
+		r.each(func(a *agent.Agent) error { r.examine(ctx, a); return nil })
+		for _, a := range r.agents {
+			clients.Go(func() { a.Lie(load) })
+		}
+	}
+	err = r.torment(ctx, faults)
+	stop()
+	clients.Wait()
+	if err != nil {
+		return err
+	}
+	r.logf("faults and load have ended")
+	r.each(func(a *agent.Agent) error { a.Quiet(ctx); return nil })
+	r.settle(ctx)
+	r.logf("last reads")
+	return r.each(func(a *agent.Agent) error { a.Finish(ctx); return nil })
+}
+
+// examine makes one replica's share of the attacks.
+func (r *run) examine(ctx context.Context, a *agent.Agent) {
+	var target liar.Target
+	if !wait(ctx, agent.Convergence, func() (ok bool) { target, ok = a.Target(); return ok }) {
+		return
+	}
+	for i, attack := range liar.Attacks {
+		for turn := range r.Carriers {
+			if (i*r.Carriers+turn)%r.Replicas == a.Index && ctx.Err() == nil {
+				a.Liar.Attack(ctx, target, attack, liar.Carriers[(i+turn+int(r.Seed%5))%len(liar.Carriers)], true)
+			}
+		}
+	}
+}
+
+// settle waits until the replicas have agreed for a while, or are well past their time.
+func (r *run) settle(ctx context.Context) {
+	var agreed []string
+	since := time.Now()
+	wait(ctx, agent.Convergence+5*time.Second, func() bool {
+		for _, a := range r.agents {
+			if status := a.Status(); status == nil {
+				since = time.Now()
+			} else if heads := slices.Sorted(slices.Values(status.Heads)); !slices.Equal(heads, agreed) {
+				agreed, since = heads, time.Now()
+			}
+		}
+		return time.Since(since) > 2*time.Second
+	})
+}
+
+func wait(ctx context.Context, limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if done() {
+			return true
+		}
+	}
+	return false
+}
+
+func pause(ctx context.Context, d time.Duration) { wait(ctx, d, func() bool { return false }) }

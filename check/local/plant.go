@@ -1,0 +1,172 @@
+package local
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"sync"
+
+	"tidewatch.example/tidewatch/check/judge"
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+// A Plant is a bug that is put in from outside, at replica 0, to see the check catch it.
+type Plant struct {
+	Name   string
+	Breaks []judge.Promise
+
+	proxy func(*exchange)                   // comes between the replica and its clients
+	act   func(context.Context, *run) error // is done behind the recorder's back
+}
+
+// Plants lists them all.
+var Plants = []*Plant{
+	{Name: "the disk forgets", Breaks: []judge.Promise{judge.Saved, judge.Acknowledged, judge.NeverBack}, act: forget},
+	{Name: "the replica dies", Breaks: []judge.Promise{judge.Recovers}, act: func(ctx context.Context, r *run) error {
+		r.agents[0].Process().Kill()
+		pause(ctx, r.Hold)
+		r.agents[0].Crash()
+		return r.agents[0].Start(ctx)
+	}},
+	{Name: "a partition never heals", Breaks: []judge.Promise{judge.Converges}, act: func(_ context.Context, r *run) error {
+		r.net.change(func() { r.net.blocked = func(from, to int) bool { return from == 0 } })
+		return nil
+	}},
+	{Name: "a cache answers reads", Breaks: []judge.Promise{judge.OwnWrites, judge.NeverBack}, proxy: func(x *exchange) {
+		if x.path == "/v1/query" && !bytes.Contains(x.request, []byte(`"at"`)) {
+			x.edit = x.swap
+		}
+	}},
+	{Name: "a counter is off", Breaks: []judge.Promise{judge.SameTables}, proxy: rewrite("/v1/query", `("0\.1\.\d+\.\d+",)`, "${1}1")},
+	{Name: "a live query is off", Breaks: []judge.Promise{judge.LiveQueries}, proxy: rewrite("/v1/subscribe", `"removed":\[\[3,`, `"removed":[[4,`)},
+	{Name: "a row breaks a CHECK", Breaks: []judge.Promise{judge.Constraints}, proxy: rewrite("/v1/query", `(\.5,)`, "${1}-1")},
+	{Name: "the hash is off", Breaks: []judge.Promise{judge.SameHash}, proxy: rewrite("/v1/status", `"state_hash":"[0-7]`, `"state_hash":"f`)},
+	{Name: "the stream hides cancellations", Breaks: []judge.Promise{judge.Revoked}, proxy: rewrite("/v1/changes", `"cancelled"`, `"live"`)},
+	{Name: "the stream skips operations", Breaks: []judge.Promise{judge.Causal}, proxy: rewrite("/v1/changes", `.*"position":\d+7,.*\n`, "")},
+	{Name: "it does not wait for its peers", Breaks: []judge.Promise{judge.CatchesUp}, proxy: rewrite("/v1/query", `"synced":true`, `"synced":false`)},
+	{Name: "a past view shows the present", Breaks: []judge.Promise{judge.PastViews}, proxy: omit("at", "from")},
+	{Name: "request ids are ignored", Breaks: []judge.Promise{judge.Once}, proxy: omit("request_id")},
+	{Name: "a saved write is called refused", Breaks: []judge.Promise{judge.Refused, judge.ValidTaken}, proxy: func(x *exchange) {
+		if x.path == "/v1/execute" && bytes.Contains(x.request, []byte("DELETE")) {
+			x.status = http.StatusConflict
+		}
+	}},
+	{Name: "a forbidden write is let in", Breaks: []judge.Promise{judge.NothingBad}, proxy: func(x *exchange) {
+		x.request = regexp.MustCompile(`not ours'\)","params":\["south"`).ReplaceAll(x.request, []byte(`not ours')","params":["north"`))
+	}},
+}
+
+// forget puts the folder back as it was a moment ago, as a disk does that ignores fsync.
+func forget(ctx context.Context, r *run) error {
+	a, d := r.agents[0], r.disks[0]
+	a.Stop()
+	if err := errors.Join(a.Folder.CopyTo(d.backup), a.Start(ctx)); err != nil {
+		return err
+	}
+	wait(ctx, 30*r.Hold, a.Serving)
+	pause(ctx, r.Hold)
+	a.Stop()
+	if err := errors.Join(os.RemoveAll(d.folder), replica.Folder{Dir: d.backup}.CopyTo(d.folder)); err != nil {
+		return err
+	}
+	pause(ctx, r.Hold/2)
+	a.Crash()
+	return a.Start(ctx)
+}
+
+func rewrite(path, pattern, replacement string) func(*exchange) {
+	re := regexp.MustCompile(pattern)
+	return func(x *exchange) {
+		if x.path == path {
+			x.edit = func(line []byte) []byte { return re.ReplaceAll(line, []byte(replacement)) }
+		}
+	}
+}
+
+func omit(fields ...string) func(*exchange) {
+	return func(x *exchange) {
+		var request map[string]json.RawMessage
+		if json.Unmarshal(x.request, &request) == nil {
+			for _, field := range fields {
+				delete(request, field)
+			}
+			x.request, _ = json.Marshal(request)
+		}
+	}
+}
+
+// A proxy lies to a replica and to its clients.
+type proxy struct {
+	honest http.RoundTripper
+	lie    func(*exchange)
+
+	mu   sync.Mutex
+	kept []byte
+}
+
+// An exchange is a call that a lie may change.
+type exchange struct {
+	*proxy
+	path    string
+	request []byte
+	status  int                 // replaces 200
+	edit    func([]byte) []byte // rewrites each line of the answer
+}
+
+// swap keeps an answer, and returns the one that was kept before.
+func (p *proxy) swap(line []byte) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.kept == nil {
+		p.kept = line
+	}
+	line, p.kept = p.kept, line
+	return line
+}
+
+func (p *proxy) RoundTrip(req *http.Request) (*http.Response, error) {
+	x := &exchange{proxy: p, path: req.URL.Path, status: http.StatusOK}
+	if req.Body != nil {
+		x.request, _ = io.ReadAll(req.Body) // it is in memory
+	}
+	p.lie(x)
+	forged, err := http.NewRequestWithContext(req.Context(), req.Method, req.URL.String(), bytes.NewReader(x.request))
+	if err != nil {
+		return nil, err
+	}
+	forged.Header = req.Header
+	resp, err := p.honest.RoundTrip(forged)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return resp, err
+	}
+	if resp.StatusCode = x.status; x.edit != nil {
+		resp.Body = &editor{Closer: resp.Body, lines: bufio.NewReader(resp.Body), edit: x.edit}
+	}
+	return resp, nil
+}
+
+type editor struct {
+	io.Closer
+	lines   *bufio.Reader
+	edit    func([]byte) []byte
+	pending []byte
+}
+
+func (e *editor) Read(p []byte) (int, error) {
+	for len(e.pending) == 0 {
+		line, err := e.lines.ReadBytes('\n')
+		if len(line) == 0 {
+			return 0, err
+		}
+		e.pending = e.edit(line)
+	}
+	n := copy(p, e.pending)
+	e.pending = e.pending[n:]
+	return n, nil
+}

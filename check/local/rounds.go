@@ -1,0 +1,137 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/record"
+)
+
+// errGone ends the faults, because a replica will not come back. The record says why.
+var errGone = errors.New("a replica is gone")
+
+// torment injects each fault alone, and then mixtures of them until the time is up.
+func (r *run) torment(ctx context.Context, faults []fault) error {
+	end := time.Now().Add(r.Duration)
+	if r.Plant != nil && r.Plant.act != nil {
+		pause(ctx, r.Hold)
+		if err := r.Plant.act(ctx, r); err != nil {
+			return err
+		}
+	}
+	err := r.backUp(ctx)
+	for i := 0; err == nil && ctx.Err() == nil && len(faults) > 0 && (i < len(faults) || time.Now().Before(end)); i++ {
+		mix := []fault{faults[i%len(faults)]}
+		for i >= len(faults) && len(mix) < 4 && (len(mix) < 2 || r.rng.IntN(2) == 0) {
+			mix = append(mix, faults[r.rng.IntN(len(faults))])
+		}
+		if err = r.round(ctx, mix, i >= len(faults)); err == nil && i%10 == 9 {
+			err = r.backUp(ctx)
+		}
+	}
+	if err != nil && r.someoneDied() {
+		r.logf("no more faults: %v", err)
+		return nil
+	}
+	if err == nil {
+		pause(ctx, time.Until(end))
+	}
+	return err
+}
+
+func (r *run) someoneDied() bool {
+	return slices.ContainsFunc(r.agents, func(a *agent.Agent) bool {
+		events, _ := record.Load(a.Out)
+		return slices.ContainsFunc(events, func(e record.Event) bool { return e.Kind == record.Died })
+	})
+}
+
+// backUp copies each folder, with its replica stopped, to be the old disk later.
+func (r *run) backUp(ctx context.Context) error {
+	if r.Faults != nil && !slices.Contains(r.Faults, "old disk") {
+		return nil
+	}
+	r.logf("backups")
+	for i, a := range r.agents {
+		a.Crash()
+		a.Record.Add(record.Event{Kind: record.Fault, Name: "kill"})
+		if err := errors.Join(os.RemoveAll(r.disks[i].backup), a.Folder.CopyTo(r.disks[i].backup), a.Start(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// round injects some faults together, each at its own victim, and then ends them all.
+func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
+	hold := time.Duration((0.3 + 1.4*r.rng.Float64()) * float64(r.Hold))
+	if mayLast && r.rng.IntN(6) == 0 {
+		hold += 10 * time.Second // beyond the replicas' own timeouts
+	}
+	var begun, ended sync.WaitGroup
+	over, errs := make(chan struct{}), make([]error, len(mix))
+	claims := claims{free: r.rng.Perm(r.Replicas)}
+	for i, f := range mix {
+		victim, ok := claims.claim(f.takes)
+		s := &strike{run: r, Agent: r.agents[victim], ctx: ctx, disk: r.disks[victim], rng: rand.New(rand.NewPCG(r.rng.Uint64(), 0))}
+		if ok {
+			begun.Add(1)
+			ended.Go(func() { errs[i] = s.hit(f, begun.Done, over) })
+		}
+	}
+	begun.Wait()
+	pause(ctx, hold)
+	close(over)
+	ended.Wait()
+	pause(ctx, time.Duration(r.rng.Float64()*float64(r.Hold)))
+	return errors.Join(errs...)
+}
+
+func (s *strike) hit(f fault, begun func(), over <-chan struct{}) error {
+	undo, err := f.inject(s)
+	event := record.Event{Kind: record.Fault, Name: f.name, Begin: s.Record.Now(), Detail: s.note}
+	if begun(); f.takes == oneReplica || f.takes == oneSmallDisk {
+		s.note = fmt.Sprint("at replica ", s.Index, " ", s.note)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", f.name, s.note, err)
+	}
+	s.logf("%s %s", f.name, s.note)
+	<-over
+	if s.Record.Add(event); undo == nil {
+		return nil
+	}
+	return undo()
+}
+
+// claims keeps the faults of one round off each other's victims.
+type claims struct {
+	free            []int
+	network, struck bool
+}
+
+func (c *claims) claim(r reach) (victim int, ok bool) {
+	switch r {
+	case theNetwork:
+		ok, c.network = !c.network, true
+	case allReplicas:
+		if ok = !c.struck; ok {
+			c.free, c.struck = nil, true
+		}
+	default:
+		// One replica is spared, so that the database always has a good copy.
+		i := slices.IndexFunc(c.free, func(i int) bool { return r == oneReplica || i%2 == 1 })
+		if ok = i >= 0 && len(c.free) > 1; ok {
+			victim = c.free[i]
+			c.free, c.struck = slices.Delete(c.free, i, i+1), true
+		}
+	}
+	return victim, ok
+}

@@ -1,0 +1,97 @@
+package model
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// Hash is the state hash.
+func (m *Model) Hash() wire.ID {
+	for t, table := range m.tables {
+		for _, r := range table {
+			if s := m.shown(r); s != r.hashed {
+				m.hashRow(t, r.hashed, -1)
+				m.hashRow(t, s, 1)
+				r.hashed = s
+			}
+		}
+	}
+	for _, e := range m.granting {
+		for place, was := range e.hashed {
+			g := wire.Ref{Op: e.ID, Place: uint64(place)}
+			if e.hashed[place] = m.holds(g, nil); e.hashed[place] && !was {
+				m.authority.add(grantID(g), 1)
+			} else if was && !e.hashed[place] {
+				m.authority.add(grantID(g), -1)
+			}
+		}
+	}
+	catalog, authority := tagged("catalog", m.db[:]), sha256.Sum256(m.authority[:])
+	return tagged("state", catalog[:], authority[:], m.hash[:])
+}
+
+func (m *Model) hashRow(t int, s *state, sign int) {
+	if s == nil {
+		return
+	}
+	table, values := app.Tables[t], s.values[1:]
+	b := wire.Buffer(m.nameID(offsets[t][0]))
+	for _, v := range values[:table.Key] {
+		b = b.Value(v)
+	}
+	var columns [][]byte
+	for c := table.Key; c < len(values); c++ {
+		if values[c] != nil && (c != table.Counter || values[c] != int64(0)) {
+			columns = append(columns, wire.Buffer(m.nameID(offsets[t][1+c])).Value(values[c]))
+		}
+	}
+	slices.SortFunc(columns, bytes.Compare)
+	m.hash.add(tagged("row", b, slices.Concat(columns...)), sign)
+}
+
+// offsets has, for each table, where the schema names it and then each of its columns.
+var offsets = func() (all [][]int) {
+	for _, t := range app.Tables {
+		at := strings.Index(app.Schema, "CREATE TABLE "+t.Name) + len("CREATE TABLE ")
+		places := []int{at}
+		for _, column := range t.Columns {
+			places = append(places, at+regexp.MustCompile(`\b` + column + `\b`).FindStringIndex(app.Schema[at:])[0])
+		}
+		all = append(all, places)
+	}
+	return all
+}()
+
+func (m *Model) nameID(offset int) []byte {
+	id := tagged("name", m.db[:], binary.BigEndian.AppendUint32(nil, uint32(offset)))
+	return id[:16]
+}
+
+func grantID(g wire.Ref) wire.ID {
+	return tagged("grant", g.Op[:], binary.BigEndian.AppendUint32(nil, uint32(g.Place)))
+}
+
+func tagged(tag string, parts ...[]byte) wire.ID {
+	return sha256.Sum256(append([]byte("tidewatch "+tag+"\x00"), slices.Concat(parts...)...))
+}
+
+type ltHash [2048]byte
+
+func (h *ltHash) add(id wire.ID, sign int) {
+	var stream ltHash
+	block, _ := aes.NewCipher(id[:]) // the length is right
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream[:], stream[:])
+	for i := 0; i < len(h); i += 2 {
+		le := binary.LittleEndian
+		le.PutUint16(h[i:], le.Uint16(h[i:])+uint16(sign)*le.Uint16(stream[i:]))
+	}
+}

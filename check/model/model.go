@@ -1,0 +1,151 @@
+// Package model works out what a replica must show, from the sections
+// "Liveness" and "Tables and the state hash" of docs/protocol.md. It knows only
+// the app's schema, takes every operation to be valid, and has no schema changes.
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// An Op is an operation with its id and depth.
+type Op struct {
+	*wire.Op
+	ID    wire.ID
+	Depth int
+}
+
+// A Model is the state after some operations, which are added parents first.
+type Model struct {
+	db          wire.ID
+	ops         map[wire.ID]*entry
+	users       map[wire.Ref][]*entry // of each grant
+	revocations map[wire.Ref][]*entry // of each grant
+	withdrawals map[wire.ID][]*entry  // of each revocation
+	granting    []*entry
+	rows        map[string]*row
+	tables      [][]*row
+	hash        ltHash // of the rows' and grants' hashed fields
+	authority   ltHash
+}
+
+type entry struct {
+	*Op
+	live   bool
+	hashed []bool // which of its grants are in the authority hash
+	rows   []*row // by change
+}
+
+// New returns a model that holds nothing.
+func New(db wire.ID) *Model {
+	m := &Model{
+		db: db, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
+		users: map[wire.Ref][]*entry{}, revocations: map[wire.Ref][]*entry{}, withdrawals: map[wire.ID][]*entry{},
+	}
+	m.authority.add(grantID(wire.Ref{Op: db}), 1)
+	return m
+}
+
+// Has reports whether an operation was added.
+func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
+
+// Live reports whether an operation was added and is not cancelled.
+func (m *Model) Live(id wire.ID) bool { return m.Has(id) && m.ops[id].live }
+
+// Add applies an operation whose parents have all been added.
+func (m *Model) Add(op *Op) {
+	e := &entry{Op: op, hashed: make([]bool, len(op.Grants))}
+	m.ops[op.ID] = e
+	for _, g := range op.Uses {
+		m.users[g] = append(m.users[g], e)
+	}
+	for _, g := range op.Revokes {
+		m.revocations[g] = append(m.revocations[g], e)
+	}
+	switch op.Kind {
+	case wire.Withdrawal:
+		m.withdrawals[op.Withdraws] = append(m.withdrawals[op.Withdraws], e)
+	case wire.Grants:
+		m.granting = append(m.granting, e)
+	}
+	for place, c := range op.Changes {
+		r := m.row(c)
+		r.insert(write{e, place})
+		e.rows = append(e.rows, r)
+	}
+	m.rejudge(e)
+}
+
+// rejudge brings e's verdict up to date, and then all that hang on it.
+func (m *Model) rejudge(e *entry) {
+	live := !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.holds(g, e) })
+	if live == e.live {
+		return
+	}
+	e.live = live
+	for place, r := range e.rows {
+		r.forget(write{e, place})
+	}
+	affected := slices.Clone(e.Revokes)
+	if e.Kind == wire.Withdrawal {
+		affected = m.ops[e.Withdraws].Revokes
+	}
+	for place := range e.Grants {
+		affected = append(affected, wire.Ref{Op: e.ID, Place: uint64(place)})
+	}
+	for _, g := range affected {
+		for _, user := range m.users[g] {
+			m.rejudge(user)
+		}
+	}
+}
+
+// holds reports whether a grant is good for e or, if e is nil, for a new operation.
+func (m *Model) holds(g wire.Ref, e *entry) bool {
+	return m.Live(g.Op) && !slices.ContainsFunc(m.revocations[g], func(r *entry) bool {
+		return m.Stands(r.ID) && !m.keeps(r, e)
+	})
+}
+
+// Stands reports whether a revocation is in force.
+func (m *Model) Stands(id wire.ID) bool {
+	return m.Live(id) && !slices.ContainsFunc(m.withdrawals[id], func(w *entry) bool { return w.live })
+}
+
+func (m *Model) keeps(r, e *entry) bool {
+	for _, id := range r.Cut {
+		for kept := m.ops[id]; kept != nil; kept = m.ops[kept.Prev] {
+			if kept == e {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Beaten lists the other operations whose writes come after one of id's, in the same row.
+func (m *Model) Beaten(id wire.ID) (by []wire.ID) {
+	e := m.ops[id]
+	for place, r := range e.rows {
+		for _, w := range r.writes[r.find(write{e, place}):] {
+			if w.entry != e {
+				by = append(by, w.ID)
+			}
+		}
+	}
+	return by
+}
+
+type write struct {
+	*entry
+	place int
+}
+
+func (w write) time() uint64 { return w.Time + w.Changes[w.place].Lift }
+
+func compare(a, b write) int {
+	return cmp.Or(cmp.Compare(a.time(), b.time()), cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID), cmp.Compare(a.place, b.place))
+}

@@ -1,0 +1,192 @@
+// Package record holds what was seen at one replica: every answer that its
+// clients got, what its disk held after each crash, and what was done to it.
+// A record is a folder of gzipped JSON lines, one file for each run of the
+// recorder, and can be read however that run ended.
+package record
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// A Kind says what an event is, and so which of its fields count.
+type Kind string
+
+const (
+	Boot     Kind = "boot"     // the recorder began, after Count earlier runs: Seed, Replicas, Index
+	Start    Kind = "start"    // the replica was started
+	Era      Kind = "era"      // the log may no longer be what it was: Suspect
+	Fault    Kind = "fault"    // Name was in force from Begin to End
+	Died     Kind = "died"     // the replica ended unasked, or would not start: Detail
+	Write    Kind = "write"    // one attempt at the transaction Name: Status, Op, Count, After
+	Admin    Kind = "admin"    // a grant, revocation or withdrawal: Op, and what it is to leave Kept and Cancelled
+	Ack      Kind = "ack"      // Peer was in Op's acked_by
+	Read     Kind = "read"     // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After
+	Past     Kind = "past"     // a read at and from Op
+	Live     Kind = "live"     // a live query's result; Count is 0 for the first
+	Line     Kind = "line"     // of the change stream: Position, Op, Name (the status); Count is 1 for a flip
+	Status   Kind = "status"   // Position, Name (the hash), Heads, Count (cancelled)
+	Disk     Kind = "disk"     // the folder alone holds Heads and their past, Count in all; Detail if that is unsound
+	Op       Kind = "op"       // Bytes is an operation that the replica stored
+	Valid    Kind = "valid"    // a liar is about to send Kept, which are valid
+	Forged   Kind = "forged"   // a liar is about to send Op, which must never be stored: Name
+	Lie      Kind = "lie"      // the attack Name was made by Carrier: Heard (or else Detail), Refused, Required
+	Stranger Kind = "stranger" // a key with no grant asked to read: Heard if it was let
+	Quiet    Kind = "quiet"    // faults and writes have ended: Detail if the last write failed
+	Final    Kind = "final"    // a read of every table; Count is the live query's Digest, and Name what verify found
+)
+
+// The faults that the judge must know from the rest.
+const (
+	FullDisk    = "full disk"
+	FailingSync = "failing fsync"
+)
+
+// An Event is one line of a record. Operations are named by Short.
+type Event struct {
+	Kind Kind `json:"k"`
+	// Era counts the times that the replica's log was damaged or replaced.
+	// Within an era a position always means the same operation.
+	Era int `json:"era,omitempty"`
+	// Begin and End are microseconds from the start of the check.
+	Begin int64 `json:"b,omitempty"`
+	End   int64 `json:"e"`
+
+	Name     string   `json:"name,omitempty"`
+	Detail   string   `json:"detail,omitempty"`
+	Status   int      `json:"status,omitempty"` // of HTTP; 0 if no answer came
+	Op       string   `json:"op,omitempty"`
+	After    string   `json:"after,omitempty"`
+	Position int      `json:"pos,omitempty"`
+	Digest   uint32   `json:"digest,omitempty"`
+	Rows     []string `json:"rows,omitempty"` // for the report only
+	Count    int      `json:"n,omitempty"`
+	Peer     int      `json:"peer,omitempty"`
+	Heads    []string `json:"heads,omitempty"`
+	Bytes    []byte   `json:"bytes,omitempty"`
+	Stale    bool     `json:"stale,omitempty"`
+	Synced   bool     `json:"synced,omitempty"`
+	// Suspect marks an era in which the log is damaged, so that the replica
+	// may cut it and renumber at any moment.
+	Suspect bool `json:"suspect,omitempty"`
+
+	Kept      []string `json:"kept,omitempty"`
+	Cancelled []string `json:"cancelled,omitempty"`
+	Carrier   string   `json:"carrier,omitempty"`
+	Heard     bool     `json:"heard,omitempty"`    // the attack's valid operations were shown
+	Refused   bool     `json:"refused,omitempty"`  // the replica counted a refusal, or hung up
+	Required  bool     `json:"required,omitempty"` // no fault was in force
+
+	Seed     uint64 `json:"seed,omitempty"`
+	Replicas int    `json:"replicas,omitempty"`
+	Index    int    `json:"index,omitempty"`
+}
+
+// Short is the name of an operation in a record.
+func Short(id string) string { return id[:min(len(id), 12)] }
+
+// A Writer appends to a record. It is safe for concurrent use.
+type Writer struct {
+	// Clock gives the time since the start of the check.
+	Clock func() time.Duration
+	// Boot is the number of runs before this one.
+	Boot int
+
+	mu   sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
+	err  error
+}
+
+func files(dir string) ([]string, error) { return filepath.Glob(filepath.Join(dir, "record-*.gz")) }
+
+// Create adds a file to the record in dir.
+func Create(dir string, clock func() time.Duration) (*Writer, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	earlier, err := files(dir)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Create(filepath.Join(dir, fmt.Sprintf("record-%04d.gz", len(earlier))))
+	if err != nil {
+		return nil, err
+	}
+	return &Writer{Clock: clock, Boot: len(earlier), file: file, zip: gzip.NewWriter(file)}, nil
+}
+
+// Now is the time, as in an event.
+func (w *Writer) Now() int64 { return w.Clock().Microseconds() }
+
+// Add appends an event that ends now, unless it says when. It outlives the
+// process once Add returns, except for the kinds that come in floods: those
+// follow with the next event of another kind.
+func (w *Writer) Add(e Event) {
+	if e.End == 0 {
+		e.End = w.Now()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.zip).Encode(e)
+	}
+	if w.err == nil && e.Kind != Line && e.Kind != Live && e.Kind != Op {
+		w.err = w.zip.Flush()
+	}
+}
+
+// Close reports any failure to write.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.file.Close()
+	if w.err != nil {
+		return fmt.Errorf("writing the record: %w", w.err)
+	}
+	return w.zip.Close()
+}
+
+// Load reads the record in dir.
+func Load(dir string) (events []Event, err error) {
+	names, err := files(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if events, err = load(name, events); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return events, nil
+}
+
+// load reads up to the last whole line, as a file may have been cut anywhere.
+func load(name string, events []Event) ([]Event, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return events, nil
+	}
+	for lines := bufio.NewReader(zip); ; {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return events, nil
+		}
+		var e Event
+		if err := json.Unmarshal(line, &e); err != nil {
+			return nil, err
+		}
+		events = append(events, e)
+	}
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"tidewatch.example/tidewatch/check/app"
+)
+
+// An API calls one run of a replica, as docs/api.md describes.
+type API struct {
+	Addr, Token string
+	Transport   http.RoundTripper
+}
+
+// An Error is an answer other than 200.
+type Error struct {
+	Status int
+	Body   string
+}
+
+func (e *Error) Error() string { return fmt.Sprint(e.Status, " ", e.Body) }
+
+// StatusOf is the HTTP status of a call that returned err, or 0 if no answer came.
+func StatusOf(err error) int {
+	if answer, ok := errors.AsType[*Error](err); ok {
+		return answer.Status
+	} else if err != nil {
+		return 0
+	}
+	return http.StatusOK
+}
+
+// Open makes a call such as "GET /v1/status", and returns the answer's body.
+// A request that is not a []byte is sent as JSON.
+func (a *API) Open(ctx context.Context, call string, request any) (io.ReadCloser, error) {
+	body, raw := request.([]byte)
+	if !raw && request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return nil, err
+		}
+	}
+	method, path, _ := strings.Cut(call, " ")
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+a.Addr+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+a.Token)
+	resp, err := a.Transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
+		return nil, &Error{resp.StatusCode, strings.TrimSpace(string(text))}
+	}
+	return resp.Body, nil
+}
+
+// Fetch makes a call, and returns the whole answer.
+func (a *API) Fetch(ctx context.Context, call string, request any) ([]byte, error) {
+	body, err := a.Open(ctx, call, request)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// Call makes a call, and decodes the last line of the answer.
+func Call[T any](ctx context.Context, a *API, call string, request any) (answer T, err error) {
+	data, err := a.Fetch(ctx, call, request)
+	if err != nil {
+		return answer, err
+	}
+	data = bytes.TrimSpace(data)
+	return answer, json.Unmarshal(data[bytes.LastIndexByte(data, '\n')+1:], &answer)
+}
+
+// Status is the answer of /v1/status.
+type Status struct {
+	Ready               bool
+	Position, Cancelled int
+	Heads, Addrs        []string
+	Hash                string `json:"state_hash"`
+}
+
+// Op is the answer of a write, and of /v1/ops.
+type Op struct {
+	Op, Status string
+	Affected   int      `json:"rows_affected"`
+	AckedBy    []string `json:"acked_by"`
+}
+
+// Result is the answer of a query, or an event of a live one.
+type Result struct {
+	Rows, Added, Removed Rows
+	Position             int
+	Synced               bool
+}
+
+// Rows are decoded with INTEGER and REAL told apart.
+type Rows []app.Row
+
+func (rows *Rows) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	if err := decoder.Decode((*[]app.Row)(rows)); err != nil {
+		return err
+	}
+	for _, row := range *rows {
+		for i, v := range row {
+			if number, ok := v.(json.Number); ok {
+				var err error
+				if row[i], err = number.Int64(); err != nil {
+					row[i], _ = number.Float64()
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Metric sums the series of one metric, and is 0 if there is no answer.
+func (a *API) Metric(ctx context.Context, name string) (sum float64) {
+	text, _ := a.Fetch(ctx, "GET /metrics", nil)
+	for line := range strings.Lines(string(text)) {
+		if strings.HasPrefix(line, name) {
+			n, _ := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)
+			sum += n
+		}
+	}
+	return sum
+}
