@@ -114,13 +114,30 @@ func (l *Ledger) Founders() (keys []op.Key, threshold int) { return l.tree.Found
 func (l *Ledger) Resolve(o *op.Op) (parents []Pos, missing []op.ID) {
 	parents = make([]Pos, 0, len(o.Parents))
 	for _, id := range o.Parents {
-		if p := l.log.Find(id); p != 0 {
+		if p := l.findParent(o, id); p != 0 {
 			parents = append(parents, p)
 		} else {
 			missing = append(missing, id)
 		}
 	}
 	return parents, missing
+}
+
+// findParent spares a search by id for the two parents that are usually old: the
+// author's previous operation, and the one that made its grant.
+func (l *Ledger) findParent(o *op.Op, id op.ID) Pos {
+	if id == o.Prev {
+		if author, ok := l.log.AuthorOf(o.Author); ok {
+			if p := l.log.At(author, o.Seq-1); p != 0 && l.log.ID(p) == id {
+				return p
+			}
+		}
+	} else if len(o.Uses) > 0 && id == o.Uses[0].Op {
+		if g := l.tree.Grant(o.Uses[0]); g != nil {
+			return g.Act.Pos
+		}
+	}
+	return l.log.Find(id)
 }
 
 // Append stages an operation that is not in the log yet. Later checks see it.

@@ -52,8 +52,8 @@ type chunk struct {
 	err    error
 }
 
-// importFile keeps three batches in flight: one is read and verified, one is
-// judged and saved, and one is shown.
+// importFile keeps several batches in flight: one is read, one is verified, one is
+// judged and saved, and the rest are shown.
 func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader, size int64, meter *replica.Meter) error {
 	counted := &countingReader{Reader: r}
 	file := opfile.NewReader(counted)
@@ -64,7 +64,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 	defer reader.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chunks := make(chan chunk)
+	chunks := make(chan chunk, 1)
 	reader.Go(func() {
 		defer close(chunks)
 		var verifier op.Verifier
@@ -80,6 +80,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 
 	var ops int64
 	for c := range chunks {
+		c.Wait()
 		stage, take := func(time.Time) error { return im.Stage(c.Checked) }, n.stepWith
 		if c.err != nil {
 			take = n.save // the last batch is shown before the answer

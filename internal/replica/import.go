@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/ledger"
@@ -30,16 +31,23 @@ type Refusal struct {
 	Reason string `json:"reason"`
 }
 
-// A Checked is a batch of operations whose signatures have been checked.
+// A Checked is a batch of operations whose signatures other cores are checking.
 type Checked struct {
 	ops      []*op.Op
-	verified []op.Verified
+	verified func() []op.Verified
 }
+
+func check(ops []*op.Op, verifier *op.Verifier) Checked {
+	return Checked{ops, sync.OnceValue(verifier.Start(ops))}
+}
+
+// Wait returns once they have finished, so that Stage need not wait.
+func (c Checked) Wait() { c.verified() }
 
 // Len is the number of operations.
 func (c Checked) Len() int { return len(c.ops) }
 
-// ReadChecked reads a batch from a file, and checks its signatures on every core.
+// ReadChecked reads a batch from a file, and starts checking its signatures.
 // It needs no replica. The batch is good even with an error, such as io.EOF.
 func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err error) {
 	for bytes := 0; err == nil && len(c.ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes; {
@@ -48,8 +56,7 @@ func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err err
 			c.ops, bytes = append(c.ops, o), bytes+o.Size()
 		}
 	}
-	c.verified = verifier.Verify(c.ops)
-	return c, err
+	return check(c.ops, verifier), err
 }
 
 // An Importer stages operations that come in any order. One that comes before a
@@ -73,7 +80,7 @@ func (r *Replica) NewImporter() *Importer {
 // is a failure to read the log. Call Saved once Commit has succeeded.
 func (im *Importer) Stage(c Checked) error {
 	im.staged = 0
-	for i, v := range c.verified {
+	for i, v := range c.verified() {
 		if v.Op() == nil {
 			im.refuse(c.ops[i].ID, op.ErrSignature.Error())
 			continue

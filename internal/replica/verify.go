@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
 	"tidewatch.example/tidewatch/internal/tables"
 )
 
@@ -47,22 +50,16 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 		return err
 	}
 	defer witness.Log.Close()
-	// Judging takes about twice as long as folding.
-	total := int64(s.Position())
-	refusals, err := s.judgeAgain(ctx, witness, func(p Pos) { meter.Mark(int64(p), 2*int64(p), 3*total) })
+	refusals, err := s.replay(ctx, witness, scratch, meter, report)
 	for _, r := range refusals {
 		report.Problems = append(report.Problems, fmt.Sprintf("operation %s: %s", r.Op, r.Reason))
 	}
 	if err != nil || len(refusals) > 0 {
+		report.Recomputed = op.ID{}
 		return err
 	}
-	log, view := witness.Log.Snapshot(), witness.Ledger.View()
-	if log.Digest(view.Len) != s.log.Digest(s.Position()) {
+	if witness.Log.Digest(witness.Log.Len()) != s.log.Digest(s.Position()) {
 		report.Problems = append(report.Problems, "the operations do not hash to the ids in the log's index")
-	}
-	report.Recomputed, err = tables.Recompute(ctx, scratch, log, view, func(p Pos) { meter.Mark(total, 2*total+int64(p), 3*total) })
-	if err != nil {
-		return err
 	}
 	if report.Recomputed != report.StateHash {
 		return fmt.Errorf("%w: the state hash is not the one that the log gives", tables.ErrDamaged)
@@ -70,36 +67,86 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 	return s.state.Audit(ctx)
 }
 
-// judgeAgain stops at the first batch with a refusal, as the rest descend from it.
-func (s *Snapshot) judgeAgain(ctx context.Context, witness *Replica, progress func(Pos)) ([]Refusal, error) {
+// replay runs four stages at once: reading, checking signatures, judging and folding.
+func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS, meter *Meter, report *VerifyReport) (refusals []Refusal, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	batches, judged := make(chan Checked, 1), make(chan Saved)
+	var stages sync.WaitGroup
+	var readErr, judgeErr error
+	stages.Go(func() {
+		defer close(batches)
+		readErr = s.readAgain(ctx, batches)
+	})
+	stages.Go(func() {
+		defer close(judged)
+		refusals, judgeErr = judgeAgain(ctx, witness, batches, judged)
+	})
+	report.Recomputed, err = tables.Recompute(ctx, scratch, func(yield func(*oplog.Reader, ledger.View) bool) {
+		for saved := range judged {
+			if !yield(saved.log, saved.View) {
+				return
+			}
+		}
+	}, func(p Pos) { meter.Mark(int64(p), int64(p), int64(s.Position())) })
+	err = cmp.Or(err, ctx.Err())
+	cancel()
+	stages.Wait()
+	return refusals, cmp.Or(readErr, err, judgeErr)
+}
+
+// readAgain stops without an error if ctx ends.
+func (s *Snapshot) readAgain(ctx context.Context, batches chan<- Checked) error {
 	var (
 		verifier op.Verifier
-		batch    Checked
+		ops      []*op.Op
 		bytes    int
 	)
-	im := witness.NewImporter()
 	for p, record := range s.log.Scan(1, s.Position()) {
 		o, err := s.log.Assemble(p, record)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		batch.ops, bytes = append(batch.ops, o), bytes+o.Size()
-		if len(batch.ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes && p < s.Position() {
+		ops, bytes = append(ops, o), bytes+o.Size()
+		if len(ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes && p < s.Position() {
 			continue
 		}
-		batch.verified = verifier.Verify(batch.ops)
-		if err := cmp.Or(ctx.Err(), im.Stage(batch)); err != nil {
+		select {
+		case batches <- check(ops, &verifier):
+			ops, bytes = nil, 0
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return s.log.Err()
+}
+
+// judgeAgain hands on what the witness has saved, in stretches that suit the tables.
+// It stops at the first batch with a refusal, as the rest descend from it.
+func judgeAgain(ctx context.Context, witness *Replica, batches <-chan Checked, judged chan<- Saved) ([]Refusal, error) {
+	var handed Pos
+	hand := func() {
+		select {
+		case judged <- witness.saved(ledger.Batch{}):
+			handed = witness.Log.Len()
+		case <-ctx.Done():
+		}
+	}
+	im := witness.NewImporter()
+	for batch := range batches {
+		if err := im.Stage(batch); err != nil {
 			return nil, err
 		}
 		if _, err := witness.Commit(time.Time{}); err != nil {
 			return nil, err
 		}
 		if im.report.Refused+len(im.waiting) > 0 {
-			break
+			report, _ := im.Finish()
+			return report.Refusals, nil
 		}
-		batch, bytes = Checked{}, 0
-		progress(p)
+		if witness.Log.Len()-handed > limit.UnshownOps-limit.ImportBatchOps {
+			hand()
+		}
 	}
-	report, _ := im.Finish()
-	return report.Refusals, s.log.Err()
+	hand()
+	return nil, nil
 }

@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/disk/disktest"
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
 	"tidewatch.example/tidewatch/internal/posset"
 	"tidewatch.example/tidewatch/internal/schema"
 	"tidewatch.example/tidewatch/internal/sqlbox"
@@ -364,7 +365,8 @@ func TestAgreesWithReplay(t *testing.T) {
 				r.advance(r.view(r.held), ledger.Batch{})
 				r.compare(r.state, r.held)
 				hashes[r.state.Hash()] = true
-				hashes[must(Recompute(context.Background(), disktest.New(), r.log(), r.view(r.held), nil))] = true
+				whole := func(yield func(*oplog.Reader, ledger.View) bool) { yield(r.log(), r.view(r.held)) }
+				hashes[must(Recompute(context.Background(), disktest.New(), whole, nil))] = true
 			}
 			if len(hashes) != 1 {
 				t.Fatalf("%d different state hashes", len(hashes))

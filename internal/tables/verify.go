@@ -4,30 +4,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/oplog"
 	"tidewatch.example/tidewatch/internal/sqlbox"
 )
 
-// Recompute folds the log from nothing and returns the state hash. It works in
-// scratch, which must not be the replica's folder, and leaves no file there.
-// Progress, which may be nil, is told now and then how far it has come.
-func Recompute(ctx context.Context, scratch disk.FS, log *oplog.Reader, v ledger.View, progress func(Pos)) (hash [32]byte, err error) {
+// Recompute folds a log from nothing and returns the state hash. The log may still
+// be growing: stages yields it again and again, each time with its latest view. It
+// works in scratch, which must not be the replica's folder, and leaves no file
+// there. Progress, which may be nil, is told now and then how far it has come.
+func Recompute(ctx context.Context, scratch disk.FS, stages iter.Seq2[*oplog.Reader, ledger.View], progress func(Pos)) (hash [32]byte, err error) {
 	if err := Remove(scratch); err != nil {
 		return hash, err
 	}
-	t, err := Open(scratch, log, Options{})
-	if err != nil {
-		return hash, err
+	var t *Tables
+	for log, v := range stages {
+		if t == nil {
+			if t, err = Open(scratch, log, Options{}); err != nil {
+				return hash, err
+			}
+			defer func() { err = errors.Join(err, t.Close(), Remove(scratch)) }()
+		}
+		if hash, err = t.recompute(ctx, log, v, progress); err != nil {
+			return hash, err
+		}
 	}
-	defer func() { err = errors.Join(err, t.Close(), Remove(scratch)) }()
+	return hash, nil
+}
+
+func (t *Tables) recompute(ctx context.Context, log *oplog.Reader, v ledger.View, progress func(Pos)) (hash [32]byte, err error) {
 	for part := v; ; {
-		part.Len = t.Position() + min(v.Len-t.Position(), Pos(t.fold.options.StepChanges))
+		if t.Position() > 0 {
+			if err := t.Checkpoint()(); err != nil {
+				return hash, err
+			}
+		}
+		part.Len = t.Position() + min(v.Len-t.Position(), limit.UnshownOps)
 		s, err := t.advance(ctx, log, part, ledger.Batch{})
 		if err != nil {
 			return hash, err
@@ -39,9 +58,6 @@ func Recompute(ctx context.Context, scratch disk.FS, log *oplog.Reader, v ledger
 		}
 		if part.Len == v.Len {
 			return hash, nil
-		}
-		if err := t.Checkpoint()(); err != nil {
-			return hash, err
 		}
 	}
 }
