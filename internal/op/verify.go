@@ -108,8 +108,11 @@ func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
 	return func() []Verified { return <-done }
 }
 
+var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(batchSize) }}
+
 func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
-	batch := ed25519.NewBatchVerifierWithCapacity(len(ops))
+	batch := batches.Get().(*ed25519.BatchVerifier).Reset()
+	defer batches.Put(batch)
 	owners := make([]int, 0, len(ops))
 	// A full batch is summed by a method that has no use for a key's precomputed
 	// form, which costs three times as much as only decompressing it.

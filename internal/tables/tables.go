@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/ledger"
@@ -191,6 +192,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 			f.replay(ctx, f.position+most)
 			t.checkpointMidway()
 		}
+		f.edits = slices.Grow(f.edits, min(int(v.Len-f.position)*17/16, f.options.StepChanges))
 		f.replay(ctx, fresh.From)
 		for _, a := range fresh.Ops {
 			p := f.position + 1

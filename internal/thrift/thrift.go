@@ -21,7 +21,7 @@ import (
 const (
 	restThreads = 2
 	restRoom    = 10 << 20 // bytes of garbage between collections
-	busyRoom    = 64 << 20
+	busyRoom    = 56 << 20
 	leastRoom   = 25 // percent of the live heap, so that a large one is not scanned too often
 
 	busyRate = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
@@ -39,6 +39,7 @@ type Governor struct {
 	busyFrom  uint64 // bytes allocated by then
 	calm      *time.Timer
 	collected time.Time
+	peak      uint64 // of the live heap, fading
 	samples   [2]metrics.Sample
 }
 
@@ -125,7 +126,13 @@ func (g *Governor) fitRoom() {
 		rate := float64(g.samples[0].Value.Uint64()-g.busyFrom) / long.Seconds()
 		room = min(max(uint64(rate*busyGap.Seconds()), restRoom), busyRoom)
 	}
+	// The percentage will apply to the next live heap, which in a backlog may be
+	// half as large again as the last. So it is taken from the recent peak.
+	g.peak = max(g.peak-g.peak/64, g.samples[1].Value.Uint64())
+	if room == restRoom {
+		g.peak = g.samples[1].Value.Uint64()
+	}
 	if g.room {
-		debug.SetGCPercent(int(min(max(100*room/(g.samples[1].Value.Uint64()+1), leastRoom), 100)))
+		debug.SetGCPercent(int(min(max(100*room/(g.peak+1), leastRoom), 100)))
 	}
 }
