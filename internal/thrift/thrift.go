@@ -38,6 +38,7 @@ type Governor struct {
 	busySince time.Time
 	busyFrom  uint64 // bytes allocated by then
 	calm      *time.Timer
+	surged    time.Time
 	collected time.Time
 	peak      uint64 // of the live heap, fading
 	samples   [2]metrics.Sample
@@ -80,7 +81,7 @@ func Surge() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.hurry()
-	g.busySince = time.Time{}
+	g.surged = time.Now()
 	g.fitRoom()
 }
 
@@ -125,6 +126,9 @@ func (g *Governor) fitRoom() {
 		// Nor does a load that is only just busy, which hostile peers can keep up.
 		rate := float64(g.samples[0].Value.Uint64()-g.busyFrom) / long.Seconds()
 		room = min(max(uint64(rate*busyGap.Seconds()), restRoom), busyRoom)
+	}
+	if time.Since(g.surged) < busyTime {
+		room = busyRoom
 	}
 	// The percentage will apply to the next live heap, which in a backlog may be
 	// half as large again as the last. So it is taken from the recent peak.
