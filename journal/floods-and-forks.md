@@ -78,19 +78,21 @@ bystanders as slow.
 - **Clamping early cost a rejoin dearly**: 30 s against 16 s without the meter. A list of tips used half the allowance,
   and the window closed. Our explanation, not confirmed, is that the sender's BBR took that for the path's speed. Now a
   window closes only when its link must wait, and a member's first list is free. Side by side, two runs each, rejoins
-  took 20.3 and 20.6 s with the meter and 18.6 and 21.8 s without.
+  took 20.3 and 20.6 s with the meter and 18.6 and 21.8 s without. With the final, smaller bursts, on a starved machine: 72 and
+  33 s with, 80 and 23 s without; and with 30,000 operations missing, six runs each, 6.0 to 9.5 s with and 5.8 to 9.0 s without.
 - **The last 30 MB were garbage, not buffers.** The attack kept about 22 MB alive, and made garbage just fast enough for
   package thrift to grant the room meant for a bulk join.
 - **What is left of the tail is the first three seconds**, while thirty windows open at once.
 
 ## What a forker gets in
 
-[docs/protocol.md](../docs/protocol.md#what-a-forker-gets-in) has the table. Alone, on 100 replicas: 38 and 50 branches
-from 30 links, and 136 from 100. Ten colluders who name branches get about a thousand in 30 s. Two who hide one behind the
+[docs/protocol.md](../docs/protocol.md#what-a-forker-gets-in) has the table. Alone, on 100 replicas: 38, 50 and 67 branches
+from 30 links, and 136 and 176 from 100. Ten colluders who name branches get about a thousand in 30 s. Two who hide one behind the
 other get as many as they can send.
 
 The delay is the weak point. With the forker alone, honest p99 went from 525 to 604 ms in one run and from 525 to 820 in
-another, either side of the bar of 1.5 times; from 100 links it doubled. Other work shared the machine in all three.
+another, either side of the bar of 1.5 times; from 100 links it doubled. Other work shared the machine in all three, and
+swamped the last two, whose calm p99 was over 2 s.
 
 ## Why two colluders are not bounded
 
