@@ -147,11 +147,11 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 		f.cursor++
 		e := g.log.Entry(f.cursor)
 		live, held := f.cursor > f.backlogEnd, l.holds.has(g.log, e.Author, f.cursor)
-		if !live && (held || f.assumed[e.Author] && !f.disputed[e.Author]) {
+		if !live && (held && !g.unacknowledged(l, e, f.cursor) || !held && f.assumed[e.Author] && !f.disputed[e.Author]) {
 			continue
 		}
 		a := g.authors.of(e.Author)
-		if live && !held && g.wanted(l, a, e) || opening && !a.forked() {
+		if live && !held && g.wanted(l, a, e) || opening && !held && !a.forked() {
 			pushes = append(pushes, f.told.end)
 		}
 		exact := a.forked() || len(f.disputed) > 0 && f.disputed[e.Author]
@@ -177,6 +177,13 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 		f.opening -= len(have.Entries)
 		l.sealed = true // so that these do not wait for the long Haves that follow
 	}
+}
+
+// unacknowledged reports whether e, at p, is a tip that was saved after we described our
+// log to the peer. It is announced though the peer has it, or nothing would tell the peer
+// that we have it too.
+func (g *Engine) unacknowledged(l *link, e oplog.Entry, p pos) bool {
+	return p > l.source.described && slices.Contains(g.log.Tips(e.Author), p)
 }
 
 func (f *feed) entry(a *author, e oplog.Entry, exact bool) (entry message.Entry) {

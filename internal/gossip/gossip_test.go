@@ -40,6 +40,25 @@ func TestWritesSpreadAndAreAcknowledged(t *testing.T) {
 	}
 }
 
+// Its feed starts only once it holds the database, and by then has nothing that its
+// peer lacks.
+func TestANewcomerAcknowledgesWhatItFetched(t *testing.T) {
+	n := newNet(t)
+	joiner := n.enrol("joiner")
+	peer := n.members(1)[0]
+	peer.write()
+	empty := n.start(joiner)
+	n.link(empty, peer)
+	n.converge(empty, peer)
+	n.run(2 * time.Second)
+	for p := range peer.Log().Entries(1, peer.Log().Len()) {
+		if len(peer.AckedBy(p)) != 1 {
+			t.Errorf("operation %d is not acknowledged", p)
+		}
+	}
+	innocent(t, empty, peer)
+}
+
 func TestEmptyReplicaDrawsFromSeveralPeersOnce(t *testing.T) {
 	n := newNet(t)
 	joiner, writer := n.enrol("joiner"), n.enrol("writer")

@@ -80,7 +80,7 @@ func (g *Engine) sync(l *link) {
 		g.wakeBy(g.now.Add(4 * Tick))
 		return
 	}
-	s.syncing, s.resync, s.unsaid = true, time.Time{}, 0
+	s.syncing, s.resync, s.unsaid, s.described = true, time.Time{}, 0, g.log.Saved()
 	g.counters.syncs++
 	size, tips := max(firstSketch, s.symbols), itemsOf(g.tips(&s.salt))
 	list := s.mustList || g.log.Authors() <= size*tipsPerSymbol && len(g.forks.keys) == 0 && !g.AlwaysCut
@@ -340,6 +340,10 @@ func (g *Engine) startFeed(l *link, salt sketch.Salt) {
 		f.opening = limit.OpeningOps
 	}
 	f.cursor, f.backlogEnd = max(first, 1)-1, g.log.Saved()
+	if !l.source.syncing && !l.source.resync.IsZero() {
+		l.source.described = f.backlogEnd // the next Sync will tell
+	}
+	f.cursor = min(f.cursor, l.source.described)
 	start := &message.Start{Backlog: min(backlog, uint64(g.log.Saved()))}
 	if !f.access.Member {
 		start.Notice = f.access.Reason

@@ -23,6 +23,7 @@ type source struct {
 	locating   bool      // it carried landmarks
 	depth, gap uint32    // where to cut the log for the next, if not 0, and the room for error
 	cutting    bool      // it has yet to be sent, as it waits for that cut
+	described  pos       // the log's length when it was sent
 	unsaid     pos       // up to here the log may hold what it left out
 	mismatches int       // reconciliations in a row that a wrong sum has caused
 	refusal    string
