@@ -22,6 +22,7 @@ const (
 	Grants      = 4096      // grants made, or revoked, by one operation
 	NameBytes   = 128       // a role, scope, table or column name
 	ValueBytes  = 512 << 10 // one TEXT or BLOB
+	RowBytes    = 4 << 20   // shared equally by a table's TEXT and BLOB columns outside the key
 	SchemaBytes = 256 << 10 // the text in a genesis or a schema change
 	Tables      = 4096      // a table's number is below this
 	Columns     = 1024      // a column's number is below this

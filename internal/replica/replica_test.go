@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/disk/disktest"
 	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
+	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/opfile"
 	"tidewatch.example/tidewatch/internal/oplog"
@@ -378,4 +379,32 @@ func TestVerifyFindsAWrongVerdict(t *testing.T) {
 	if report := verify(); report.OK || report.Damage == nil {
 		t.Fatalf("%+v", report)
 	}
+}
+
+// No one operation is large, but together they would make a row that SQLite cannot hold.
+func TestARowCannotOutgrowTheTables(t *testing.T) {
+	text := "CREATE TABLE wide (id TEXT PRIMARY KEY"
+	for i := 1; i < limit.TableColumns; i++ {
+		text += fmt.Sprintf(", c%d BLOB", i)
+	}
+	fs := disktest.New()
+	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: text + ");"}, epoch))
+	d := openDevice(t, fs, founder)
+	defer d.Close()
+	d.exec(`INSERT INTO wide (id) VALUES ('a')`)
+	for size := limit.ValueBytes; ; size /= 2 { // the largest that is allowed
+		var err error
+		for i := 1; i < limit.TableColumns && err == nil; i++ {
+			sets := []op.Set{{Column: i, Value: op.Blob(make([]byte, size))}}
+			_, err = d.Ledger.Write(founder, epoch.UnixMilli(), op.Rows{{Verb: op.Update, Key: []op.Value{op.Text("a")}, Sets: sets}})
+		}
+		if err == nil {
+			break
+		} else if !errors.Is(err, op.ErrTooLarge) {
+			t.Fatal(err)
+		}
+	}
+	must(0, d.commit())
+	d.exec(`UPDATE wide SET c1 = NULL`)
+	d.exec(`DELETE FROM wide`)
 }

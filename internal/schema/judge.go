@@ -5,12 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
 // Validate checks that a change fits its table: the key, the types, NOT NULL,
 // whole cells and every CHECK. An Insert sets every column outside the key.
-// Errors wrap ErrConstraint.
+// Errors wrap ErrConstraint, and op.ErrTooLarge too if a value is.
 func (c *Catalog) Validate(ch *op.Change) error {
 	t, err := c.tableOf(ch)
 	if err != nil {
@@ -23,7 +24,32 @@ func (c *Catalog) Validate(ch *op.Change) error {
 	if problem != "" {
 		return fmt.Errorf("%w: %s: %s", ErrConstraint, t.describe(ch), problem)
 	}
+	return t.checkSizes(ch)
+}
+
+// checkSizes bounds a whole row by looking at one change. Without that, small
+// operations could add up to a row that no replica can store.
+func (t *Table) checkSizes(ch *op.Change) error {
+	for i := range ch.Sets {
+		size := len(ch.Sets[i].Value.Text())
+		if size <= limit.RowBytes/limit.Columns {
+			continue
+		}
+		if n := t.unboundedColumns(); size > limit.RowBytes/n {
+			return fmt.Errorf("%w: %w: %s: %s has %d bytes, and in a table of %d TEXT and BLOB columns may have %d; keep large values in a narrower table",
+				ErrConstraint, op.ErrTooLarge, t.describe(ch), t.Columns[ch.Sets[i].Column].Name, size, n, limit.RowBytes/n)
+		}
+	}
 	return nil
+}
+
+func (t *Table) unboundedColumns() (n int) {
+	for _, c := range t.Columns {
+		if c.Cell >= 0 && (c.Type == op.TypeText || c.Type == op.TypeBlob) {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *Catalog) tableOf(ch *op.Change) (*Table, error) {
