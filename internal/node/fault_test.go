@@ -330,3 +330,23 @@ func TestStatusIsOfOneMoment(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRefusalRestsOnAWriteThatWasNotSaved(t *testing.T) {
+	a := foundHost(t)
+	a.fs.SetLimit(1)
+	failed := make(chan error)
+	a.mu.Lock() // so that both share a step
+	for range 2 {
+		go func() {
+			_, err := a.tryNote("x")
+			failed <- err
+		}()
+	}
+	a.eventually("both are queued", func() bool { return a.writes.len() == 2 })
+	a.mu.Unlock()
+	for range 2 {
+		if err := <-failed; !disk.IsFull(err) {
+			t.Error(err)
+		}
+	}
+}

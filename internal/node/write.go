@@ -170,10 +170,12 @@ func (n *Node) takeTurn(own *write) {
 // A group is the writes that share a step.
 type group []*write
 
-// finish answers them, given the outcome of the step's commit.
+// finish answers them, given the outcome of the step's commit. If that failed, so does
+// a refusal that may rest on an earlier write of the group: "the key is taken" would be untrue.
 func (g group) finish(err error) {
+	lost := false
 	for _, w := range g {
-		if err != nil && w.err == nil {
+		if lost = err != nil && (lost || w.err == nil); lost {
 			w.result, w.err = replica.Result{}, err
 		}
 		close(w.done)
