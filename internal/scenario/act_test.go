@@ -135,7 +135,12 @@ func (a *act) rowsOf(sql string) op.Body {
 
 func (a *act) draft(action string) op.Draft {
 	db := a.ops[0].Op().ID
-	return op.Draft{DB: db, Seq: 1, Parents: a.saved(a.by).Heads(), Time: a.clock(a.by).UnixMilli(), Body: a.bodyOf(action)}
+	var heads []op.ID
+	log := a.saved(a.by).Log
+	for _, p := range log.Heads() {
+		heads = append(heads, log.ID(p))
+	}
+	return op.Draft{DB: db, Seq: 1, Parents: heads, Time: a.clock(a.by).UnixMilli(), Body: a.bodyOf(action)}
 }
 
 func (a *act) forge(args []string) []string {
