@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,12 +68,11 @@ func (f *serveFlags) parse(g *globals) (err error) {
 	if g.json {
 		f.options.Logger = slog.New(slog.NewJSONHandler(g.notes, &slog.HandlerOptions{Level: level}))
 	}
-	if f.db != "" {
+	if f.db != "" && !f.dbIsPrefix() {
 		if f.options.DB, err = tidewatch.ParseID(f.db); err != nil {
 			return fmt.Errorf("--db: %w; give the whole id, as status shows it on a member", err)
 		}
-	}
-	if f.db == "" {
+	} else {
 		if err := g.needKey(); err != nil {
 			return err
 		}
@@ -96,6 +94,20 @@ func (f *serveFlags) parse(g *globals) (err error) {
 	return nil
 }
 
+// dbIsPrefix reports whether --db is only the start of an id. That can name the database
+// that the folder holds. To fetch one takes the whole id, or a liar could offer another.
+func (f *serveFlags) dbIsPrefix() bool { return f.db != "" && len(f.db) < 2*len(tidewatch.ID{}) }
+
+func (f *serveFlags) checkPrefix(db *tidewatch.DB) error {
+	if !f.dbIsPrefix() {
+		return nil
+	}
+	if s, err := db.Status(); err == nil && !strings.HasPrefix(s.DB.String(), strings.ToLower(f.db)) {
+		return fmt.Errorf("--db: the folder holds the database %s, which does not start with %s", s.DB, f.db)
+	}
+	return nil
+}
+
 func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.parse(g); err != nil {
 		return err
@@ -111,11 +123,23 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	}
 	governor := thrift.Start()
 
+	server := newDoor(ctx, logger)
+	defer server.Close()
+	// A client that finds the API listening may count on its token being there.
+	if _, err := os.Stat(filepath.Join(g.dir, replica.TokenFile)); err == nil {
+		_ = server.listen(f.api) // whoever has the folder may have the port too, so this is tried again
+	}
+
 	db, err := g.open(ctx, f.options)
-	if err != nil {
+	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {
+		return errors.New("--db: the folder holds no database, and to fetch one takes its whole id, as status shows it on a member")
+	} else if err != nil {
 		return err
 	}
 	defer db.Close()
+	if err := f.checkPrefix(db); err != nil {
+		return err
+	}
 	folder, err := disk.Dir(g.dir)
 	if err != nil {
 		return err
@@ -124,21 +148,12 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", f.api)
-	if err != nil {
+	server.open(api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Logger: logger, Crowded: governor.Hurry}))
+	if err := server.listen(f.api); err != nil {
 		return fmt.Errorf("--api: %w", err)
 	}
-	server := &http.Server{
-		Handler:           api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Logger: logger, Crowded: governor.Hurry}),
-		ReadHeaderTimeout: 10 * time.Second,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-		BaseContext:       func(net.Listener) context.Context { return ctx }, // ends the streams
-	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	defer server.Close()
 
-	addr := listener.Addr().String()
+	addr := server.listener.Addr().String()
 	if err := disk.WriteFile(folder, client.AddrFile, []byte(addr+"\n")); err != nil {
 		logger.Warn("cannot write the API's address; other commands will not find this process", "error", err)
 	}
@@ -146,7 +161,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		return err
 	}
 	select {
-	case err = <-failed:
+	case err = <-server.failed:
 	case <-ctx.Done():
 	}
 	logger.Info("stopping")

@@ -4,6 +4,8 @@ package main
 
 import (
 	"errors"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -195,4 +197,33 @@ func TestServeWaitsForACommand(t *testing.T) {
 	time.Sleep(limit.LockWait + time.Second) // longer than one Open waits
 	lock.Close()
 	s.see("api +http")
+}
+
+func TestServeAnswersWhileItOpens(t *testing.T) {
+	dir := founded(t)
+	lock, err := disk.Lock(filepath.Join(dir, "tidewatch-data")) // as slow as a rebuild
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "tidewatch-data", "api-token"), []byte("secret"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	probe.Close()
+	answers := func(status int) func() bool {
+		return func() bool {
+			r, err := http.Get("http://" + probe.Addr().String() + "/readyz")
+			return err == nil && r.Body.Close() == nil && r.StatusCode == status
+		}
+	}
+	onScreen(t, dir, "serve", "--listen", "127.0.0.1:0", "--api", probe.Addr().String(), "--wait", "1m")
+	if !eventually(answers(http.StatusServiceUnavailable)) {
+		t.Error("nothing answers")
+	}
+	if lock.Close(); !eventually(answers(http.StatusOK)) {
+		t.Error("it never gets ready")
+	}
 }

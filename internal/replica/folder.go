@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	keyFile   = "key"
-	tokenFile = "api-token"
+	keyFile = "key"
+	// TokenFile holds the API's bearer token.
+	TokenFile = "api-token"
 )
 
 // Lock claims the folder at path. It waits a little for another holder, which
@@ -62,7 +63,7 @@ func EnsureKey(folder disk.FS) (*op.Signer, error) {
 // ReadToken returns the API's bearer token. If there is none, the error wraps
 // fs.ErrNotExist.
 func ReadToken(folder disk.FS) (string, error) {
-	text, err := disk.ReadFile(folder, tokenFile)
+	text, err := disk.ReadFile(folder, TokenFile)
 	token := string(bytes.TrimSpace(text))
 	if err == nil && token == "" {
 		err = fs.ErrNotExist
@@ -81,7 +82,7 @@ func EnsureToken(folder disk.FS) (string, error) {
 		return token, err
 	}
 	token = rand.Text()
-	if err := disk.WriteFile(folder, tokenFile, []byte(token+"\n")); err != nil {
+	if err := disk.WriteFile(folder, TokenFile, []byte(token+"\n")); err != nil {
 		return "", fmt.Errorf("saving the API's token: %w", err)
 	}
 	return token, nil
