@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -349,4 +350,28 @@ func TestNoRefusalRestsOnAWriteThatWasNotSaved(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestAnEmptyFolderRefusesAFileWithAnotherHeader(t *testing.T) {
+	a := foundHost(t)
+	var file bytes.Buffer
+	must(0, a.Export(a.ctx(), &file, replica.Holdings{}))
+	file.Bytes()[20] ^= 1
+	b := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
+	if _, err := b.Import(b.ctx(), &file, 0, nil); !errors.Is(err, op.ErrMalformed) || b.shown.position() > 0 {
+		t.Error(err)
+	}
+}
+
+func TestPeersAreSavedOnceThereIsRoom(t *testing.T) {
+	a := foundHost(t)
+	var refused atomic.Bool
+	a.fs.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Write && strings.HasPrefix(c.Name, peersFile) && !refused.Swap(true) {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	a.enrol()
+	a.eventually("the peers are saved", func() bool { return must(disk.Exists(a.fs, peersFile)) })
 }

@@ -57,7 +57,8 @@ type chunk struct {
 func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader, size int64, meter *replica.Meter) error {
 	counted := &countingReader{Reader: r}
 	file := opfile.NewReader(counted)
-	if err := n.checkDB(file); err != nil {
+	db, err := n.checkDB(file)
+	if err != nil {
 		return err
 	}
 	var reader sync.WaitGroup
@@ -81,6 +82,9 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 	var ops int64
 	for c := range chunks {
 		c.Wait()
+		if founded := c.Founds(); db != (op.ID{}) && founded != (op.ID{}) && founded != db && n.db() == (op.ID{}) {
+			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, db, founded)
+		}
 		stage, take := func(time.Time) error { return im.Stage(c.Checked) }, n.stepWith
 		if c.err != nil {
 			take = n.save // the last batch is shown before the answer
@@ -100,16 +104,13 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 	return ctx.Err()
 }
 
-func (n *Node) checkDB(file *opfile.Reader) error {
+// checkDB returns the database that the file says it is of, unless this is another.
+func (n *Node) checkDB(file *opfile.Reader) (op.ID, error) {
 	db, err := file.DB()
-	if err != nil {
-		return err
+	if own := n.db(); err == nil && db != own && db != (op.ID{}) && own != (op.ID{}) {
+		err = fmt.Errorf("%w: the file is of the database %s, and this is %s", replica.ErrBadRequest, db, own)
 	}
-	own, _ := locked(n, func() (op.ID, error) { return n.replica.Ledger.DB(), nil })
-	if db != own && db != (op.ID{}) && own != (op.ID{}) {
-		return fmt.Errorf("%w: the file is of the database %s, and this is %s", replica.ErrBadRequest, db, own)
-	}
-	return nil
+	return db, err
 }
 
 type countingReader struct {

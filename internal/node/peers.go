@@ -137,19 +137,27 @@ func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
 	}
 }
 
-// rememberPeers saves the peers when they change, off the step.
+// rememberPeers saves the peers when they change, off the step. It keeps trying: a
+// replica that has forgotten them would not wait for them, and yet say that it is synced.
 func (n *Node) rememberPeers() {
-	for running := true; running; running = n.sleep(time.Second) {
-		select {
-		case <-n.peers.saving:
-			n.savePeers()
-		case <-n.life.Done():
+	failures := 0
+	for running := true; running; running = n.sleep(time.Second << min(failures, 5)) {
+		if failures == 0 {
+			select {
+			case <-n.peers.saving:
+			case <-n.life.Done():
+			}
+		}
+		if err := n.savePeers(failures > 0); err == nil {
+			failures = 0
+		} else if failures++; failures == 1 {
+			n.logger.Warn("cannot save the list of peers; will try again", "error", err)
 		}
 	}
-	n.savePeers()
+	_ = n.savePeers(failures > 0) // nothing more can be done
 }
 
-func (n *Node) savePeers() {
+func (n *Node) savePeers(again bool) error {
 	n.mu.Lock()
 	w := &n.peers
 	if n.mesh != nil {
@@ -159,14 +167,12 @@ func (n *Node) savePeers() {
 	unsaid, saved := w.unsaid, savedPeers{slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), w.addrs}
 	w.unsaid = false
 	n.mu.Unlock()
-	if !unsaid {
-		return
+	if !unsaid && !again {
+		return nil
 	}
 	text, err := json.Marshal(saved)
-	if err == nil {
-		err = disk.WriteFile(n.folder, peersFile, text)
-	}
 	if err != nil {
-		n.logger.Warn("cannot save the list of peers", "error", err)
+		return err
 	}
+	return disk.WriteFile(n.folder, peersFile, text)
 }

@@ -47,6 +47,16 @@ func (c Checked) Wait() { c.verified() }
 // Len is the number of operations.
 func (c Checked) Len() int { return len(c.ops) }
 
+// Founds is the id of the batch's first genesis, or zero.
+func (c Checked) Founds() op.ID {
+	for _, o := range c.ops {
+		if o.Body.Kind() == op.KindGenesis {
+			return o.ID
+		}
+	}
+	return op.ID{}
+}
+
 // ReadChecked reads a batch from a file, and starts checking its signatures.
 // It needs no replica. The batch is good even with an error, such as io.EOF.
 func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err error) {
