@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -267,6 +268,11 @@ func (a *Agent) Verify(ctx context.Context) error {
 // Close kills the replica, and ends the record.
 func (a *Agent) Close() error {
 	a.Stop()
+	// The HTTP server survives a panic, so only the log tells of it.
+	log, _ := os.ReadFile(a.log.Name())
+	if line := regexp.MustCompile(`panic.{0,150}`).Find(log); line != nil {
+		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "its log has: " + string(line)})
+	}
 	return errors.Join(a.Record.Close(), a.log.Close())
 }
 

@@ -87,6 +87,7 @@ type scene struct {
 	ctx      context.Context
 	target   Target
 	by       Carrier
+	forked   bool
 	patience time.Duration
 	event    record.Event
 	err      error
@@ -200,7 +201,7 @@ func (s *scene) send(parcels ...parcel) {
 		return
 	}
 	if s.by != Offered {
-		s.link.feed(s.by, parcels)
+		s.link.feed(s.by, s.forked, parcels)
 		return
 	}
 	for _, p := range parcels {

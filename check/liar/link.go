@@ -49,6 +49,10 @@ const (
 	tagAncestors
 	tagOffer
 	tagForkProof
+	tagLocate
+	tagLandmarks
+	tagSyncBelow
+	tagHad
 )
 
 const (
@@ -155,20 +159,16 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch tag := r.Byte(); tag {
-	case tagSync, tagTips:
+	case tagSync, tagLocate, tagTips:
 		for i := range l.salt {
 			l.salt[i] = r.U64()
 		}
-		started = tag == tagSync || r.Uint()&2 != 0
+		started = tag != tagTips || r.Uint()&2 != 0
 		if started {
 			l.begun = len(l.entries)
 			l.send(wire.Buffer{tagStart}.Uint(0).Bytes(nil), wire.Buffer{tagLevel})
 		}
-		if tag == tagSync {
-			skip(r, "[88u8u]")
-		} else {
-			skip(r, "[88u]")
-		}
+		skip(r, strings.TrimLeft(layouts[tag], "iu")) // all but the salt and the flags
 	case tagPull:
 		r.Uint()
 		for n := r.Uint(); n > 0 && !r.Failed; n-- {
@@ -187,8 +187,10 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 	return started
 }
 
-// layouts has the fields of the messages that the liar reads past.
+// layouts has the fields of each message, a letter for each: see skip.
 var layouts = map[byte]string{
+	tagSync: "i[88u8u]", tagTips: "iu[88u]", tagLocate: "i[88u8u][88uu]", tagSyncBelow: "i[88u8u]u[88u]",
+	tagLandmarks: "[88uu]", tagHad: "[u]8", tagPull: "u[uu]",
 	tagRetry: "u", tagStart: "ub", tagCredentials: "[b]", tagCredit: "uu", tagSubscribe: "[u]", tagVouch: "u",
 	tagWantAncestors: "u[i]", tagRefuse: "b", tagHave: "[e]8", tagCompact: "un[au][i]b", tagFull: "ub",
 	tagRoutes: "[a1]", tagAncestors: "[b]", tagOffer: "b", tagForkProof: "[b]",
@@ -231,13 +233,14 @@ func skip(r *wire.Reader, layout string) {
 }
 
 // feed announces the parcels in one Have, and pushes them or waits to be asked.
-func (l *link) feed(by Carrier, parcels []parcel) {
+// An honest feeder owns up to a fork, by giving ids.
+func (l *link) feed(by Carrier, forked bool, parcels []parcel) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	have, sum := wire.Buffer{tagHave}.Count(len(parcels)), uint64(0)
 	var pushes []wire.Buffer
 	for _, p := range parcels {
-		have, sum = l.entry(have, p, by != Compact), sum+l.hash(p.id)
+		have, sum = l.entry(have, p, by != Compact || forked), sum+l.hash(p.id)
 		switch {
 		case by == Pulled || p.bytes == nil:
 		case by == Compact && p.compacts():

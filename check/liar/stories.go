@@ -2,6 +2,7 @@ package liar
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -29,7 +30,7 @@ var stories = []Attack{
 		sets := []wire.Set{set(2, s.org), set(3, "nowhere")}
 		s.tell(s.rows(s.coordinator, wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: sets}))
 	}},
-	{"a fork", func(s *scene) { s.tell(s.branches(3)...) }},
+	{"a fork", func(s *scene) { s.forked = true; s.tell(s.branches(3)...) }},
 	{"a flood of forks, different ones to two replicas", (*scene).equivocate},
 }
 
@@ -108,22 +109,16 @@ func raw(name string, build func(*scene) wire.Buffer) Attack {
 	}}
 }
 
+// Stranger is a key that is never given a grant.
+var Stranger = wire.DeriveKey("stranger")
+
 var noise = []Attack{
 	raw("a frame that is too long", func(*scene) wire.Buffer { return wire.Buffer{}.Uint(1 << 40) }),
 	raw("a list that claims 2^60 items", func(s *scene) wire.Buffer {
 		tags := []byte{tagCredentials, tagSubscribe, tagHave, tagRoutes, tagAncestors, tagForkProof}
 		return wire.Buffer{}.Bytes(wire.Buffer{tags[s.Rand.IntN(len(tags))]}.Uint(1 << 60))
 	}),
-	raw("random messages", func(s *scene) (frames wire.Buffer) {
-		for range 20 {
-			message := wire.Buffer{byte(1 + s.Rand.IntN(tagForkProof))}
-			for range s.Rand.IntN(6) {
-				message = message.Uint(s.Rand.Uint64() >> s.Rand.IntN(65) >> (s.Rand.IntN(2) * 62))
-			}
-			frames = frames.Bytes(message)
-		}
-		return frames
-	}),
+	{"messages of the right shape, with random fields, from a member", (*scene).babble},
 	raw("ancestors that nobody asked for", func(s *scene) wire.Buffer {
 		return wire.Buffer{}.Bytes(wire.Buffer{tagAncestors}.Count(1).Bytes(s.report(s.observer).Bytes()))
 	}),
@@ -147,10 +142,50 @@ var noise = []Attack{
 		s.linger()
 	}},
 	{"a stranger asks to read", func(s *scene) {
-		if s.link, s.err = dial(s.ctx, s.newKey(), s.World.DB, s.target); s.err == nil {
+		if s.link, s.err = dial(s.ctx, Stranger, s.World.DB, s.target); s.err == nil {
 			s.by = Full
 			s.tell(s.report(s.pal))
 			s.Record.Add(record.Event{Kind: record.Stranger, Heard: s.link.fed.Load()})
 		}
 	}},
+}
+
+// babble sends every kind of message. A replica may hang up at any, and is then dialled again.
+func (s *scene) babble() {
+	s.by = Full
+	s.tell(s.report(s.pal))
+	for _, m := range []*member{s.coordinator, s.volunteer, s.pal} {
+		if s.hangUp(); s.err == nil {
+			s.link, s.err = dial(s.ctx, m.key, s.World.DB, s.target)
+		}
+		for i := 0; i < 10 && s.err == nil && !s.link.hungUp(); i++ {
+			tag := byte(1 + s.Rand.IntN(tagHad))
+			s.link.send(s.invent(wire.Buffer{tag}, layouts[tag]))
+			time.Sleep(2 * time.Millisecond)
+		}
+	}
+}
+
+// invent appends random fields, laid out as for skip. Numbers are mostly small, and sometimes at a limit.
+func (s *scene) invent(b wire.Buffer, layout string) wire.Buffer {
+	for i := 0; i < len(layout); i++ {
+		switch layout[i] {
+		case '1':
+			b = append(b, byte(s.Rand.IntN(26)))
+		case '8':
+			b = b.U64(s.Rand.Uint64())
+		case 'b':
+			b = b.Bytes(s.World.Founding[1].Bytes()[:s.Rand.IntN(2)*len(s.World.Founding[1].Bytes())])
+		case 'i':
+			b = b.ID([]wire.ID{s.World.DB, s.pal.grant.Op, s.target.Key, {}}[s.Rand.IntN(4)])
+		case '[':
+			item, _, _ := strings.Cut(layout[i+1:], "]")
+			n := s.Rand.IntN(4)
+			b = s.invent(b.Count(n), strings.Repeat(item, n))
+			i += len(item) + 1
+		default:
+			b = b.Uint([]uint64{0, 1, 1, 2, 3, 5, 1024, 2048, 32768, math.MaxUint32, math.MaxInt64, math.MaxUint64}[s.Rand.IntN(12)])
+		}
+	}
+	return b
 }

@@ -92,7 +92,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
 			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: latest, Clock: func() time.Duration { return time.Since(r.began) },
 		}
-		if r.Plant != nil && r.Plant.proxy != nil && i == 0 {
+		if r.Plant != nil && r.Plant.proxy != nil {
 			c.Tamper = func(honest http.RoundTripper) http.RoundTripper { return &proxy{honest: honest, lie: r.Plant.proxy} }
 		}
 		a, err := agent.New(c)

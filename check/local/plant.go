@@ -3,9 +3,11 @@ package local
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -13,15 +15,18 @@ import (
 	"sync"
 
 	"tidewatch.example/tidewatch/check/judge"
+	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
 )
 
-// A Plant is a bug that is put in from outside, at replica 0, to see the check catch it.
+// A Plant is a bug that is put in from outside, to see the check catch it.
 type Plant struct {
 	Name   string
 	Breaks []judge.Promise
+	Faults []string // that it needs
 
-	proxy func(*exchange)                   // comes between the replica and its clients
+	proxy func(*exchange)                   // comes between each replica and its clients
 	act   func(context.Context, *run) error // is done behind the recorder's back
 }
 
@@ -54,12 +59,44 @@ var Plants = []*Plant{
 	{Name: "request ids are ignored", Breaks: []judge.Promise{judge.Once}, proxy: omit("request_id")},
 	{Name: "a saved write is called refused", Breaks: []judge.Promise{judge.Refused, judge.ValidTaken}, proxy: func(x *exchange) {
 		if x.path == "/v1/execute" && bytes.Contains(x.request, []byte("DELETE")) {
-			x.status = http.StatusConflict
+			x.statuses[http.StatusOK] = http.StatusConflict
 		}
 	}},
 	{Name: "a forbidden write is let in", Breaks: []judge.Promise{judge.NothingBad}, proxy: func(x *exchange) {
 		x.request = regexp.MustCompile(`not ours'\)","params":\["south"`).ReplaceAll(x.request, []byte(`not ours')","params":["north"`))
 	}},
+	{Name: "an observer has more rights than it should", Breaks: []judge.Promise{judge.NothingBad}, proxy: func(x *exchange) {
+		x.request = bytes.ReplaceAll(x.request, []byte(`"role":"observer"`), []byte(`"role":"volunteer"`))
+	}},
+	{Name: "a stranger is taken for a member", Breaks: []judge.Promise{judge.MembersOnly}, proxy: func(x *exchange) {
+		if scope := regexp.MustCompile(`"scope":"\w+"`).Find(x.request); scope != nil {
+			x.request = fmt.Appendf(bytes.TrimSuffix(bytes.Clone(x.request), []byte("]}")), `,{"key":"%s","role":"observer",%s}]}`, liar.Stranger.ID(), scope)
+		}
+	}},
+	{Name: "a revocation ignores its cut", Breaks: []judge.Promise{judge.Revoked}, proxy: omit("keep_through", "keep_none")},
+	{Name: "after is ignored", Breaks: []judge.Promise{judge.Causal}, Faults: []string{"partition"}, proxy: omit("after")},
+	{Name: "a full disk is an internal error", Breaks: []judge.Promise{judge.FullDisk}, Faults: []string{record.FullDisk}, proxy: func(x *exchange) {
+		x.statuses[http.StatusInsufficientStorage] = http.StatusInternalServerError
+	}},
+	{Name: "a failed fsync is not noticed", Breaks: []judge.Promise{judge.Saved, judge.Acknowledged}, act: func(ctx context.Context, r *run) error {
+		fault := record.Event{Kind: record.Fault, Name: record.FailingSync, Begin: r.agents[0].Record.Now()}
+		pause(ctx, r.Hold)
+		r.agents[0].Record.Add(fault)
+		return nil
+	}},
+	{Name: "a replica that is behind says that it is synced", Breaks: []judge.Promise{judge.CatchesUp},
+		proxy: rewrite("/v1/query", `"synced":false`, `"synced":true`), act: startAlone},
+}
+
+// startAlone brings a replica back where it can reach nobody, until it has given up on its peers.
+func startAlone(ctx context.Context, r *run) error {
+	r.agents[0].Crash()
+	r.net.change(func() { r.net.blocked = func(from, to int) bool { return from == 0 || to == 0 } })
+	defer r.net.heal(true)
+	pause(ctx, r.Hold)
+	err := r.agents[0].Start(ctx)
+	wait(ctx, 30*r.Hold, r.agents[0].Serving)
+	return err
 }
 
 // forget puts the folder back as it was a moment ago, as a disk does that ignores fsync.
@@ -113,10 +150,10 @@ type proxy struct {
 // An exchange is a call that a lie may change.
 type exchange struct {
 	*proxy
-	path    string
-	request []byte
-	status  int                 // replaces 200
-	edit    func([]byte) []byte // rewrites each line of the answer
+	path     string
+	request  []byte
+	statuses map[int]int         // to replace
+	edit     func([]byte) []byte // rewrites each line of the answer
 }
 
 // swap keeps an answer, and returns the one that was kept before.
@@ -131,7 +168,7 @@ func (p *proxy) swap(line []byte) []byte {
 }
 
 func (p *proxy) RoundTrip(req *http.Request) (*http.Response, error) {
-	x := &exchange{proxy: p, path: req.URL.Path, status: http.StatusOK}
+	x := &exchange{proxy: p, path: req.URL.Path, statuses: map[int]int{}}
 	if req.Body != nil {
 		x.request, _ = io.ReadAll(req.Body) // it is in memory
 	}
@@ -142,10 +179,10 @@ func (p *proxy) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	forged.Header = req.Header
 	resp, err := p.honest.RoundTrip(forged)
-	if err != nil || resp.StatusCode != http.StatusOK {
-		return resp, err
+	if err != nil {
+		return nil, err
 	}
-	if resp.StatusCode = x.status; x.edit != nil {
+	if resp.StatusCode = cmp.Or(x.statuses[resp.StatusCode], resp.StatusCode); x.edit != nil {
 		resp.Body = &editor{Closer: resp.Body, lines: bufio.NewReader(resp.Body), edit: x.edit}
 	}
 	return resp, nil

@@ -92,7 +92,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 }
 
 func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Faults: []string{}, Carriers: 1, Log: io.Discard}
+	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Carriers: 1, Log: io.Discard}
 	only := flags.String("only", "", "just the bugs whose names contain this")
 	cleanUp, err := localFlags(flags, args, &c)
 	if err != nil {
@@ -104,6 +104,7 @@ func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		if !strings.Contains(c.Plant.Name, *only) {
 			continue
 		}
+		c.Faults = append([]string{}, c.Plant.Faults...)
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Plant.Name, " ", "-"))
 		report, err := local.Run(ctx, c)
 		if err != nil {
