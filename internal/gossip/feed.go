@@ -34,7 +34,8 @@ type feed struct {
 	opening    int                   // entries of the backlog that are yet to be pushed unasked
 	cursor     pos                   // the log has been gone through up to here
 	backlogEnd pos                   // up to here, what the reader holds is skipped
-	levelled   bool                  // Level has been sent
+	hush       hush
+	levelled   bool // Level has been sent
 
 	told        ring[told]
 	head, limit uint64 // from the reader's Credit

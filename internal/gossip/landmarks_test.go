@@ -105,53 +105,53 @@ func TestALongAbsenceNeedsNoList(t *testing.T) {
 func TestWhatBothHeldAboveTheCutIsAcknowledged(t *testing.T) {
 	c := newCrowd(t)
 	nodes := c.apart()
-	// A branch that both have, which no landmark is allowed to show.
-	shared := c.enrol("shared")
-	ops := append([]op.Verified{c.base[len(c.base)-1]}, c.inTurn(slices.Repeat([]*ledgertest.Author{shared}, 20))...)
-	for _, node := range nodes {
-		node.Add(ops...)
-		watch(node, func(m *message.Locate) { m.Marks = m.Marks[len(m.Marks)-2:] })
-		watch(node, func(m *message.Landmarks) { m.Marks = m.Marks[:1] })
-		watch(node, func(m *message.SyncBelow) { m.Beyond = nil })
-	}
+	a, b := nodes[0], nodes[1]
+	// a's cut is far too shallow. b lists its tips, and so is told of nothing that both hold.
+	watch(a, func(m *message.Locate) { m.Marks = m.Marks[len(m.Marks)-1:] })
+	watch(a, func(m *message.Landmarks) { m.Marks = nil })
 	c.chain(nodes...)
 	c.converge(nodes...)
-	c.run(time.Second)
-	if nodes[0].counters.cuts+nodes[1].counters.cuts != 2 {
-		t.Fatal("no cuts were made")
+	if c.run(time.Second); b.counters.cuts != 1 {
+		t.Fatal("no cut was made")
 	}
-	honestAcks(t, nodes[0], nodes[1], true)
+	honestAcks(t, b, a, true)
 	innocent(t, nodes...)
 }
 
-func TestAStragglerBelowTheCutIsFed(t *testing.T) {
+func TestStragglersBelowTheCutAreFed(t *testing.T) {
 	c := newCrowd(t)
-	late := writes(c.enrol("late"), 3) // shallow, though saved last
-	early := writes(c.authors[0], 1)
-	c.authors[0] = c.enrol("in its place")
-	nodes := c.apart()
-	nodes[1].Add(slices.Concat(late, early)...)
+	a, b := c.enrol("a"), c.enrol("b")
+	early := writes(c.authors[0], 1) // saved long ago, and its chain goes on above the cut
+	nodes := []*testNode{c.start(a, c.base...), c.start(b, slices.Insert(slices.Clone(c.base), 1500, early...)...)}
+	nodes[1].Add(c.inTurn(c.authors[:1399])...)
+	nodes[1].Add(writes(c.authors[1399], 1)...)
 	c.chain(nodes...)
 	c.converge(nodes...)
-	if nodes[1].counters.cuts != 1 || nodes[0].counters.rescues > 0 {
-		t.Errorf("%+v", nodes[1].counters)
+	if nodes[1].counters.cuts != 1 || nodes[0].counters.rescues+nodes[0].counters.spoiled > 0 {
+		t.Errorf("%+v and %+v", nodes[0].counters, nodes[1].counters)
 	}
 	innocent(t, nodes...)
 }
 
 func TestAForkAboveTheCutIsFound(t *testing.T) {
 	c := newCrowd(t)
-	twin := *c.authors[699] // both sides go on from its first operation
-	c.authors[1399] = &twin
-	nodes := c.apart()
+	forker := c.enrol("forker")
+	nodes := c.members(2)
+	// Nothing descends from either branch, so only a wrong sum can show them.
+	for i, node := range nodes {
+		twin := *forker
+		node.Add(twin.Next(ledgertest.Report("g", "s", int64(i)), c.head))
+		node.AlwaysCut = true
+		watch(node, func(m *message.SyncBelow) { m.Beyond = nil })
+		watch(node, func(m *message.Locate) { m.Marks = m.Marks[len(m.Marks)-1:] })
+	}
 	c.chain(nodes...)
 	for range 100 {
 		c.run(Tick)
 		honestAcks(t, nodes[0], nodes[1], false)
 	}
-	c.converge(nodes...)
-	if nodes[0].branches(twin.Key()) != 2 {
-		t.Error("the fork was missed")
+	if c.converge(nodes...); nodes[0].counters.mismatches+nodes[1].counters.mismatches == 0 {
+		t.Error("the fork was not hidden")
 	}
 	innocent(t, nodes...)
 }

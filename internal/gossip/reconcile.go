@@ -313,6 +313,7 @@ func (g *Engine) learnLag(l *link, salt *sketch.Salt, a oplog.Author, it sketch.
 // startFeed finds the first operation that the reader lacks, and how many it does.
 func (g *Engine) startFeed(l *link, salt sketch.Salt) {
 	f := &l.feed
+	g.endHush(l)
 	first, backlog := g.log.Saved()+1, uint64(0)
 	for a := range oplog.Author(g.log.Authors()) {
 		if lag, known := f.lags[a]; known && !g.log.Forked(a) {

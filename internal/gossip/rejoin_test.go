@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
@@ -95,4 +97,30 @@ func TestServingARejoinDelaysNoLiveTraffic(t *testing.T) {
 		t.Error("no rejoin was being served")
 	}
 	n.converge(nodes...)
+}
+
+func TestARejoinerTellsOnlyItsBulkSourcesWhatItFetches(t *testing.T) {
+	const backlog, peers = 12_000, limit.BulkSources + 2
+	n := newNet(t)
+	nodes := n.behind(1+peers, backlog)
+	rejoiner, announced := nodes[0], 0
+	watch(rejoiner, func(m *message.Have) { announced += len(m.Entries) })
+	for _, peer := range nodes[1:] {
+		n.link(rejoiner, peer)
+	}
+	n.until(rejoiner, rejoiner.Log().Len()+backlog/10)
+	rejoiner.write()
+	n.converge(nodes...)
+	rejoiner.write()
+	if took := n.converge(nodes...); took > time.Second {
+		t.Errorf("a write took %v afterwards", took)
+	}
+	n.run(time.Second)
+	if announced > backlog*(limit.BulkSources+1) {
+		t.Errorf("it announced %d entries", announced)
+	}
+	for _, peer := range nodes[1:] {
+		honestAcks(t, peer, rejoiner, true)
+	}
+	innocent(t, nodes...)
 }

@@ -388,7 +388,9 @@ func (g *Engine) tell(l *link) {
 	if !f.started || l.drop != nil {
 		return
 	}
-	g.offerVoucher(l)
+	if g.offerVoucher(l); g.hushed(l) {
+		return
+	}
 	if f.levelled && !f.eager && len(l.frames) == 0 {
 		if f.cursor >= g.readable(l) && len(f.routes) == 0 || !g.reached(f.announced.Add(g.pace.of(lazyEvery))) {
 			return
