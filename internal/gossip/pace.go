@@ -28,6 +28,9 @@ type pace struct {
 	stretch  float64 // 1 or more
 	lateness float64 // the share of its pushes that the median upstream is late with
 	reviewed time.Time
+
+	gathering time.Duration // how long it takes for a step's worth of operations to come
+	seen      pos           // the engine's, at the last review
 }
 
 const (
@@ -35,10 +38,29 @@ const (
 	longestTick    = 4 * Tick
 )
 
+// A steady trickle keeps a replica stepping at every tick for a handful of
+// operations, so nearly all its CPU goes on the steps themselves. The tick then
+// grows, to at most trickleTick, until a step has stepWorth of them. Below
+// leastTrickle a second, few ticks have any work, and there is little to save.
+const (
+	stepWorth    = 12
+	trickleTick  = 2 * Tick
+	leastTrickle = 20
+)
+
+func gathering(ops pos, in time.Duration) time.Duration {
+	if float64(ops) <= leastTrickle*in.Seconds() {
+		return 0
+	}
+	return min(in*stepWorth/time.Duration(ops), trickleTick)
+}
+
 func (p *pace) of(d time.Duration) time.Duration { return time.Duration(float64(d) * p.stretch) }
 
 // Tick is the present time between steps.
-func (g *Engine) Tick() time.Duration { return min(g.pace.of(Tick), longestTick) }
+func (g *Engine) Tick() time.Duration {
+	return min(max(g.pace.of(Tick), g.pace.gathering), longestTick)
+}
 
 func (g *Engine) reviewPace() {
 	p := &g.pace
@@ -55,6 +77,7 @@ func (g *Engine) reviewPace() {
 			roundTrips = append(roundTrips, s.roundTrip)
 		}
 	}
+	p.gathering, p.seen = gathering(g.seen-p.seen, g.now.Sub(p.reviewed)), g.seen
 	p.reviewed, p.lateness = g.now, median(late)
 	switch {
 	case p.lateness > 0.25:
