@@ -2,17 +2,21 @@ package tables
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"runtime"
+	"slices"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/lthash"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
-// A rowHash is the lattice hash of the rows that show. It collects changes, so
-// that a large batch of them can be expanded on several cores.
+// A rowHash is the lattice hash of the rows that show. It collects changes
+// until the hash is asked for: by then about half of them have undone each other.
+//
+// Neither the total nor a pending change is ever overwritten, so a copy keeps its value.
 type rowHash struct {
-	total   lthash.Sum
+	total   *lthash.Sum // nil is zero
 	pending []hashChange
 }
 
@@ -41,22 +45,37 @@ func (t *table) element(values []op.Value, buf *[]byte) lthash.Element {
 
 // note records that a row now shows, or no longer does.
 func (h *rowHash) note(row lthash.Element, shows bool) {
-	h.pending = append(h.pending, hashChange{row, shows})
-	if len(h.pending) >= 16*hashShare {
-		h.sum()
+	if h.pending = append(h.pending, hashChange{row, shows}); len(h.pending) == hashPending {
+		h.settle()
+		h.pending = make([]hashChange, 0, hashPending)
 	}
 }
 
-// hashShare is the fewest changes that repay starting a goroutine.
-const hashShare = 256
+const (
+	// hashPending bounds the work of asking for the hash, to a few milliseconds.
+	hashPending = 8192
+	// hashShare is the fewest changes that repay starting a goroutine.
+	hashShare = 512
+)
 
-// sum is the hash with all changes made.
+// settle makes the pending changes.
+func (h *rowHash) settle() *lthash.Sum {
+	*h = rowHash{total: h.sum()}
+	return h.total
+}
+
+// sum is the hash with all changes made. It only reads h.
 func (h *rowHash) sum() *lthash.Sum {
+	total := new(lthash.Sum)
+	if h.total != nil {
+		*total = *h.total
+	}
 	var mu sync.Mutex
-	inParallel(len(h.pending), hashShare, func(from, to int) {
+	net := h.net()
+	inParallel(len(net), hashShare, func(from, to int) {
 		var part lthash.Accumulator
-		for _, c := range h.pending[from:to] {
-			if c.shows {
+		for _, i := range net[from:to] {
+			if c := &h.pending[i]; c.shows {
 				part.Add(c.row)
 			} else {
 				part.Remove(c.row)
@@ -64,10 +83,26 @@ func (h *rowHash) sum() *lthash.Sum {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		h.total.Add(&part.Sum)
+		total.Add(&part.Sum)
 	})
-	h.pending = h.pending[:0]
-	return &h.total
+	return total
+}
+
+// net lists the pending changes, less pairs that undo each other, as all but the
+// first and last do for a row that is written often. Missing a pair costs only time.
+func (h *rowHash) net() []int16 {
+	const undone = -1
+	net := make([]int16, len(h.pending))
+	var last [2 * hashPending]int16 // by a hash of the row; counts from 1
+	for i, c := range h.pending {
+		slot := &last[int(binary.LittleEndian.Uint16(c.row[:]))%len(last)]
+		if j := *slot - 1; j >= 0 && h.pending[j] == (hashChange{c.row, !c.shows}) {
+			net[i], net[j], *slot = undone, undone, 0
+		} else {
+			net[i], *slot = int16(i), int16(i+1)
+		}
+	}
+	return slices.DeleteFunc(net, func(i int16) bool { return i == undone })
 }
 
 // inParallel splits 0..n in ranges of at least share, and works on them at once.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/lthash"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/oplog"
 	"tidewatch.example/tidewatch/internal/posset"
@@ -50,7 +51,7 @@ func (f *fold) flush() {
 	cancelled, err := f.cancelled.AppendBinary(nil)
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
-	f.db.exec(putMeta, op.Text("hash"), op.Blob(f.hash.sum()[:]))
+	f.db.exec(putMeta, op.Text("hash"), op.Blob(f.hash.settle()[:]))
 	f.db.exec(putMeta, op.Text("cancelled"), op.Blob(cancelled))
 }
 
@@ -77,10 +78,10 @@ func (f *fold) load(log *oplog.Reader) error {
 		return errStale
 	}
 	var err error
-	if f.cancelled, err = posset.Decode(cancelled); err != nil || len(hash) != len(f.hash.total) {
+	if f.cancelled, err = posset.Decode(cancelled); err != nil || len(hash) != lthash.Size {
 		return fmt.Errorf("%w: the tables' header does not decode", ErrDamaged)
 	}
 	f.position, f.layouts = h.Position, h.Layouts
-	copy(f.hash.total[:], hash)
+	f.hash.total = (*lthash.Sum)(hash)
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/ledger"
@@ -82,7 +83,7 @@ type State struct {
 	Cancelled, Revived []Pos
 
 	view    ledger.View
-	rows    lthash.Sum
+	rows    func() *lthash.Sum
 	flushed bool
 }
 
@@ -92,7 +93,7 @@ func (s *State) Hash() [32]byte {
 	if s.Catalog != nil {
 		catalog = s.Catalog.Hash()
 	}
-	return stateHash(catalog, s.view.AuthorityHash, &s.rows)
+	return stateHash(catalog, s.view.AuthorityHash, s.rows())
 }
 
 // Retain adds a reference. Whoever is given a State holds one.
@@ -260,7 +261,8 @@ func (t *Tables) publish() (*State, error) {
 }
 
 func (f *fold) state(snap *pages.Snapshot) *State {
-	return &State{Position: f.position, Catalog: f.catalog, Snapshot: snap, view: f.view, rows: *f.hash.sum()}
+	hash := f.hash
+	return &State{Position: f.position, Catalog: f.catalog, Snapshot: snap, view: f.view, rows: sync.OnceValue(hash.sum)}
 }
 
 // Flush returns the last state again, in the form that Past and History need:

@@ -139,9 +139,9 @@ func TestAddingAColumnRewritesNoRows(t *testing.T) {
 	r := founded(t, stockSchema)
 	r.fill(5000)
 	check(t, r.tables.Checkpoint()())
-	rows := r.state.rows
+	rows := *r.state.rows()
 	r.write(founder, 1, op.Schema{Text: `ALTER TABLE stock ADD COLUMN unit TEXT NOT NULL DEFAULT 'kg';`})
-	if dirty := r.tables.Dirty(); dirty > 16<<10 || r.state.rows != rows {
+	if dirty := r.tables.Dirty(); dirty > 16<<10 || *r.state.rows() != rows {
 		t.Errorf("%d bytes are dirty, or the rows' hash changed", dirty)
 	}
 	r.expect(`SELECT unit, count(*) FROM stock GROUP BY 1`, `"kg" 5000`)

@@ -91,7 +91,7 @@ func (s *State) Audit(ctx context.Context) error {
 	if d.err != nil {
 		return fmt.Errorf("audit the tables: %w", conn.Cause(d.err))
 	}
-	if *hash.sum() != s.rows {
+	if *hash.sum() != *s.rows() {
 		return fmt.Errorf("%w: the rows do not match the state hash", ErrDamaged)
 	}
 	return nil
