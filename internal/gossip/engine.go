@@ -62,6 +62,7 @@ type Engine struct {
 	cameFrom    *[256][256]LinkID
 	counters    counters
 	checking    checking
+	spare       spare
 	verifyLater func([]*op.Op) func() []op.Verified
 
 	now        time.Time
@@ -71,6 +72,14 @@ type Engine struct {
 	wake       time.Time // when the next is due; zero if never
 	seen       pos       // the saved prefix that observe has been through
 	generation uint64    // the ledger's, when access was last judged
+}
+
+// spare is memory that is used again for the messages that every operation causes.
+type spare struct {
+	decoder message.Decoder
+	have    message.Have
+	compact message.Compact
+	pushes  []uint64
 }
 
 // New makes an engine with no links.
@@ -156,7 +165,7 @@ func (g *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 		g.wakeNow()
 	}
 	for len(frame) > 0 && l.drop == nil {
-		m, rest, err := message.Next(frame)
+		m, rest, err := g.spare.decoder.Next(frame)
 		if len(frame)-len(rest) < limit.ChatterBytes && !l.chatter.take(now, limit.Chatter, 1) {
 			err = errors.New("a flood of short messages")
 		}
@@ -307,7 +316,7 @@ func (g *Engine) collect() []Output {
 			g.close(l, errors.New("the peer does not read"))
 		}
 		for _, frame := range l.frames {
-			out = append(out, Output{Link: l.id, Frame: frame})
+			out, l.usual = append(out, Output{Link: l.id, Frame: frame}), len(frame)
 		}
 		clear(l.frames)
 		l.frames = l.frames[:0]

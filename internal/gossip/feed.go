@@ -138,8 +138,8 @@ func (f *feed) level(l *link) {
 // announceUpTo sends one Have, and then the operations that go with it.
 func (g *Engine) announceUpTo(l *link, last pos) {
 	f := &l.feed
-	have := message.Have{Entries: make([]message.Entry, 0, min(last-f.cursor, limit.HaveEntries))}
-	var pushes []uint64
+	have, pushes := &g.spare.have, g.spare.pushes[:0]
+	*have = message.Have{Entries: have.Entries[:0]}
 	most, opening := limit.HaveEntries, f.opening > 0 && f.cursor < f.backlogEnd
 	if opening {
 		most = f.opening
@@ -160,10 +160,10 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 		have.Sum += f.salt.Hash((*[32]byte)(&e.ID))
 		f.told.push(told{f.cursor, e.Author, exact})
 	}
-	if len(have.Entries) == 0 || g.log.Err() != nil {
+	if g.spare.pushes = pushes; len(have.Entries) == 0 || g.log.Err() != nil {
 		return
 	}
-	l.send(&have)
+	l.send(have)
 	f.announced = g.now
 	before := l.queued
 	// If the link is not keeping up, the reader does better to pull from another.
@@ -214,7 +214,8 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 	if err != nil {
 		return // the log remembers, and fails its next Sync
 	}
-	m := message.Compact{Entry: n, Near: make([]uint32, 0, len(r.Parents)), Rest: r.Rest}
+	m := &g.spare.compact
+	*m = message.Compact{Entry: n, Near: m.Near[:0], Far: m.Far[:0], Rest: r.Rest}
 	anyForks := len(g.forks.keys) > 0
 	for _, parent := range slices.Backward(r.Parents) {
 		at, ok := f.find(parent, n)
@@ -230,7 +231,7 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 			m.Far = append(m.Far, message.Name{Author: name, Seq: e.Seq})
 		}
 	}
-	l.send(&m)
+	l.send(m)
 }
 
 // find returns the entry that announced p, if entry n may name it by distance.

@@ -32,6 +32,7 @@ type link struct {
 	chatter  bucket
 
 	frames [][]byte
+	usual  int   // the size of the last frame that was sent
 	sealed bool  // the last of them takes no more
 	unsent int   // bytes from earlier steps that have yet to leave
 	queued int   // those and frames
@@ -70,7 +71,7 @@ func (g *Engine) Disconnect(now time.Time, id LinkID) {
 func (l *link) send(m message.Message) {
 	last := len(l.frames) - 1
 	if last < 0 || l.sealed {
-		l.frames, last, l.sealed = append(l.frames, make([]byte, 0, 512)), last+1, false
+		l.frames, last, l.sealed = append(l.frames, make([]byte, 0, min(128+l.usual*3/2, frameTarget))), last+1, false
 	}
 	before := len(l.frames[last])
 	frame := message.Append(l.frames[last], m)

@@ -57,6 +57,9 @@ type Ledger struct {
 	notedBars int // limit.NotedBars, but for tests
 }
 
+// keptStaged is the most room for staged operations that outlasts a commit.
+const keptStaged = 1024
+
 type stagedOp struct {
 	Applied
 	author oplog.Author
@@ -209,6 +212,10 @@ func (l *Ledger) Commit(nowMs int64) (Batch, error) {
 	staged := l.staged
 	l.publish(next)
 	l.reveal(&batch, staged, nowMs)
+	if cap(staged) <= keptStaged {
+		clear(staged)
+		l.staged = staged[:0]
+	}
 	return batch, nil
 }
 

@@ -25,7 +25,16 @@ func appendList[T any](b []byte, items []T, each func([]byte, T) []byte) []byte 
 
 // readList reads at most most items, each of at least size bytes.
 func readList[T any](r *wire.Reader, most, size int, each func(*wire.Reader) T) []T {
-	items := make([]T, r.Count(most, size, "a list's length"))
+	return rereadList(nil, r, most, size, each)
+}
+
+// rereadList is readList into the memory of an earlier list.
+func rereadList[T any](items []T, r *wire.Reader, most, size int, each func(*wire.Reader) T) []T {
+	if n := r.Count(most, size, "a list's length"); items == nil || n > cap(items) {
+		items = make([]T, n)
+	} else {
+		items = items[:n]
+	}
 	for i := range items {
 		items[i] = each(r)
 	}
@@ -261,7 +270,7 @@ func (m *Have) appendTo(b []byte) []byte {
 }
 
 func (m *Have) read(r *wire.Reader) {
-	if *m = (Have{readList(r, limit.HaveEntries, 1, readEntry), r.Uint64()}); len(m.Entries) == 0 {
+	if *m = (Have{rereadList(m.Entries, r, limit.HaveEntries, 1, readEntry), r.Uint64()}); len(m.Entries) == 0 {
 		r.Failf("an empty Have")
 	}
 }
@@ -273,8 +282,8 @@ func (m *Compact) appendTo(b []byte) []byte {
 
 func (m *Compact) read(r *wire.Reader) {
 	m.Entry = readEntryNumber(r)
-	m.Near = readDistances(r)
-	m.Far = readList(r, limit.Parents-len(m.Near), 2, readName)
+	m.Near = readDistances(m.Near, r)
+	m.Far = rereadList(m.Far, r, limit.Parents-len(m.Near), 2, readName)
 	m.Exact = readList(r, limit.Parents-len(m.Near)-len(m.Far), 32, readID)
 	m.Rest = readOp(r)
 }

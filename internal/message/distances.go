@@ -2,6 +2,7 @@ package message
 
 import (
 	"math/bits"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/wire"
@@ -44,10 +45,10 @@ func appendDistances(b []byte, distances []uint32) []byte {
 	return b
 }
 
-func readDistances(r *wire.Reader) []uint32 {
+func readDistances(spare []uint32, r *wire.Reader) []uint32 {
 	n := int(r.AtMost(limit.Parents, "the number of parents"))
 	if n == 0 {
-		return nil
+		return spare[:0]
 	}
 	distance := int(r.AtMost(limit.ReferenceDepth, "a parent's distance"))
 	var shift int
@@ -60,7 +61,7 @@ func readDistances(r *wire.Reader) []uint32 {
 		r.Failf("bad distances")
 		return nil
 	}
-	distances := append(make([]uint32, 0, n), uint32(distance))
+	distances := append(slices.Grow(spare[:0], n), uint32(distance))
 	var window uint64 // the next `held` bits of code
 	held := 0
 	for high := 0; len(distances) < n; {

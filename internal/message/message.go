@@ -252,14 +252,34 @@ func Append(frame []byte, m Message) []byte { return m.appendTo(append(frame, m.
 
 // Next splits the first message off a frame. The message aliases the frame.
 func Next(frame []byte) (m Message, rest []byte, err error) {
-	r := wire.NewReader(frame)
+	return new(Decoder).Next(frame)
+}
+
+// A Decoder reads the two commonest messages into memory of its own.
+type Decoder struct {
+	reader  wire.Reader
+	have    Have
+	compact Compact
+}
+
+// Next is the function Next, but a Have or a Compact is good only until the next call.
+func (d *Decoder) Next(frame []byte) (m Message, rest []byte, err error) {
+	d.reader = wire.NewReader(frame)
+	r := &d.reader
 	tag := r.Byte()
 	if int(tag) >= len(blank) || blank[tag] == nil {
 		r.Failf("unknown message %d", tag)
 		return nil, nil, r.Err()
 	}
-	m = blank[tag]()
-	if m.read(&r); r.Err() != nil {
+	switch tag {
+	case tagHave:
+		m = &d.have
+	case tagCompact:
+		m = &d.compact
+	default:
+		m = blank[tag]()
+	}
+	if m.read(r); r.Err() != nil {
 		return nil, nil, r.Err()
 	}
 	return m, r.Take(r.Len()), nil

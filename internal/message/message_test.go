@@ -63,7 +63,7 @@ func TestDistancesRoundTripAndAreSmall(t *testing.T) {
 		want = slices.Compact(want)
 		b := appendDistances(nil, want)
 		r := wire.NewReader(b)
-		if got := readDistances(&r); r.Finish() != nil || !slices.Equal(got, want) {
+		if got := readDistances(nil, &r); r.Finish() != nil || !slices.Equal(got, want) {
 			t.Fatalf("got %v, %v; want %v", got, r.Err(), want)
 		}
 		if span < 5*len(want) && len(b) > 7+len(want)*6/10 {

@@ -77,7 +77,8 @@ type GrantRef struct {
 
 // ID is the name that people see for the grant.
 func (g GrantRef) ID() ID {
-	return sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tidewatch grant\x00"), g.Op[:]...), g.Index))
+	b := append(append(make([]byte, 0, 64), "tidewatch grant\x00"...), g.Op[:]...)
+	return sha256.Sum256(binary.BigEndian.AppendUint32(b, g.Index))
 }
 
 // Compare orders grants by operation, then place.
