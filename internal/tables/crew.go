@@ -67,7 +67,7 @@ func (c *crew) merge(f *fold, t *table, rows []touch, finish func(*outcome)) (n 
 	rows = rows[:min(len(rows), crewShift)]
 	c.outcomes = slices.Grow(c.outcomes[:0], len(rows))[:len(rows)]
 	for i, r := range rows {
-		c.outcomes[i].touch, c.outcomes[i].cached = r, f.rows.find(r.key)
+		c.outcomes[i].begin(r, &f.rows)
 	}
 	if n = c.shift(f, t, finish); n < len(rows) {
 		c.dismiss()

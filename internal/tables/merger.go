@@ -13,7 +13,9 @@ import (
 type outcome struct {
 	touch
 	cached *cachedRow
-	loaded bool          // cached came from SQLite, and is not in the cache yet
+	stored storedRow
+	loaded bool          // stored came from SQLite, and is not in the cache yet
+	spare  []byte        // for that
 	wanted []merge.Stamp // if any, the rest is void: fetch these and try again
 
 	showed, exists  bool
@@ -22,6 +24,11 @@ type outcome struct {
 	was, is         lthash.Element
 	state           []byte
 	tail            int
+}
+
+func (o *outcome) begin(t touch, rows *rowCache) {
+	o.touch = t
+	o.cached, o.stored = rows.find(t.key)
 }
 
 // A merger works out outcomes. It only reads its fold, and is its rows' merge.Log.
@@ -51,13 +58,13 @@ func (m *merger) decode(state []byte) *merge.Row {
 	return &m.row
 }
 
-// merge fills in an outcome that has its touch, and its row if that is cached.
-// It returns false after an error.
+// merge fills in an outcome that has begun. It returns false after an error.
 func (m *merger) merge(t *table, o *outcome) bool {
 	if o.loaded = o.cached == nil; o.loaded {
-		o.cached = loadRow(m.db, o.key)
+		o.stored = loadRow(m.db, o.key, o.spare)
+		o.spare = o.stored.state
 	}
-	row, edits := m.decode(o.cached.state), m.fold.edits
+	row, edits := m.decode(o.stored.state), m.fold.edits
 	if o.first != 0 {
 		o.primary = append(o.primary[:0], edits[o.first-1].change.Key...)
 	} else {

@@ -1,10 +1,10 @@
 package tables
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -25,7 +25,7 @@ const (
 // A rowCache is a write-back cache of _tw_rows, so that a hot row's merge state
 // reaches SQLite once a checkpoint and not once a write.
 //
-// It has two generations. A row that is used moves to the young one; when that
+// It has two generations. A row that is used is copied to the young one; when that
 // is full, the old one is written out, in order, and dropped.
 type rowCache struct {
 	db         *db
@@ -34,69 +34,57 @@ type rowCache struct {
 	drops      int // how many generations have been dropped, ever
 }
 
-type generation struct {
-	rows  map[string]*cachedRow
-	bytes int
+// A storedRow is a row of _tw_rows, or nothing if it was never written.
+type storedRow struct {
+	id    int64
+	state []byte
 }
 
-type cachedRow struct {
-	key   string
-	id    int64  // in _tw_rows; zero if it is not there yet
-	state []byte // an encoded merge.Row; empty if the row was never written
-	dirty bool
-}
-
-func (r *cachedRow) bytes() int {
-	const overhead = 100 // the struct and its place in the map
-	return overhead + len(r.key) + cap(r.state)
-}
-
-// find returns a row if it is cached. It may be passed to put until the next trim.
-func (c *rowCache) find(key string) *cachedRow {
-	if r := c.young.rows[key]; r != nil {
-		return r
+// find returns a row if it is cached. It may be passed to put until the next
+// trim, and its state may be read on any goroutine until then.
+func (c *rowCache) find(key string) (*cachedRow, storedRow) {
+	r, _ := c.young.find(key)
+	if r == nil {
+		old, _ := c.old.find(key)
+		if old == nil {
+			return nil, storedRow{}
+		}
+		r = c.young.add(key, storedRow{old.id, c.old.read(old.state)})
+		if old.dirty {
+			c.dirty += r.bytes() - old.bytes()
+			r.dirty, old.dirty = true, false
+		}
 	}
-	r := c.old.rows[key]
-	if r != nil {
-		delete(c.old.rows, key)
-		c.old.bytes -= r.bytes()
-		c.add(r)
-	}
-	return r
+	return r, storedRow{r.id, c.young.read(r.state)}
 }
 
 // add caches a row that find lacked.
-func (c *rowCache) add(r *cachedRow) {
-	if c.young.rows == nil {
-		c.young.rows = map[string]*cachedRow{}
-	}
-	c.young.rows[r.key] = r
-	c.young.bytes += r.bytes()
-}
+func (c *rowCache) add(key string, s storedRow) *cachedRow { return c.young.add(key, s) }
 
-func (c *rowCache) get(key string) *cachedRow {
-	r := c.find(key)
+// get reads a row's state, and caches it.
+func (c *rowCache) get(key string) []byte {
+	r, s := c.find(key)
 	if r == nil {
-		r = loadRow(c.db, key)
-		c.add(r)
+		s = loadRow(c.db, key, nil)
+		c.add(key, s)
 	}
-	return r
+	return s.state
 }
 
 // peek reads a row's state and leaves the cache as it is.
 func (c *rowCache) peek(key string) []byte {
-	if r := c.young.rows[key]; r != nil {
-		return r.state
+	for _, g := range []*generation{&c.young, &c.old} {
+		if r, _ := g.find(key); r != nil {
+			return g.read(r.state)
+		}
 	}
-	if r := c.old.rows[key]; r != nil {
-		return r.state
-	}
-	return loadRow(c.db, key).state
+	return loadRow(c.db, key, nil).state
 }
 
-func loadRow(d *db, key string) *cachedRow {
-	r := &cachedRow{key: key}
-	d.each(getRow, func(s *sqlite3.Stmt) { r.id, r.state = s.ColumnInt64(0), s.ColumnBlob(1, nil) }, blobOf(key))
+// loadRow overwrites buf.
+func loadRow(d *db, key string, buf []byte) storedRow {
+	r := storedRow{state: buf[:0]}
+	d.each(getRow, func(s *sqlite3.Stmt) { r = storedRow{s.ColumnInt64(0), s.ColumnBlob(1, r.state)} }, blobOf(key))
 	return r
 }
 
@@ -104,18 +92,16 @@ func (c *rowCache) put(r *cachedRow, state []byte) {
 	if r.dirty {
 		c.dirty -= r.bytes()
 	}
-	c.young.bytes -= r.bytes()
-	r.state, r.dirty = append(r.state[:0], state...), true
-	c.young.bytes += r.bytes()
-	c.dirty += r.bytes()
+	c.young.set(r, state)
+	r.dirty, c.dirty = true, c.dirty+r.bytes()
 }
 
 // trim starts a new generation if the young one has more than most bytes.
 func (c *rowCache) trim(most int) {
 	if c.young.bytes > most {
-		c.write(c.old)
-		clear(c.old.rows)
-		c.young, c.old = generation{rows: c.old.rows}, c.young
+		c.write(&c.old)
+		clear(c.old.index)
+		c.young, c.old = generation{index: c.old.index}, c.young
 		c.drops++
 	}
 }
@@ -123,40 +109,44 @@ func (c *rowCache) trim(most int) {
 // flush writes every changed row, and drops the old generation if a burst of
 // work has left it with more than most bytes.
 func (c *rowCache) flush(most int) {
-	c.write(c.young, c.old)
+	c.write(&c.young, &c.old)
 	if c.old.bytes > most {
 		c.old = generation{}
 		c.drops++
 	}
 }
 
-func (c *rowCache) write(generations ...generation) {
-	var rows []*cachedRow
+func (c *rowCache) write(generations ...*generation) {
+	type row struct {
+		*cachedRow
+		in *generation
+	}
+	var rows []row
 	for _, g := range generations {
-		for _, r := range g.rows {
+		for r := range g.all() {
 			if r.dirty {
-				rows = append(rows, r)
+				rows = append(rows, row{r, g})
 			}
 		}
 	}
-	slices.SortFunc(rows, func(a, b *cachedRow) int {
+	slices.SortFunc(rows, func(a, b row) int {
 		if a.id != b.id {
 			return cmp.Compare(a.id, b.id)
 		}
-		return strings.Compare(a.key, b.key)
+		return bytes.Compare(a.in.read(a.key), b.in.read(b.key))
 	})
 	for _, r := range rows {
-		c.save(r)
+		c.save(r.in, r.cachedRow)
 	}
 }
 
-func (c *rowCache) save(r *cachedRow) {
-	if r.id != 0 {
-		c.db.exec(changeRow, op.Blob(r.state), op.Int(r.id))
+func (c *rowCache) save(g *generation, r *cachedRow) {
+	if state := op.Blob(g.read(r.state)); r.id != 0 {
+		c.db.exec(changeRow, state, op.Int(r.id))
 	} else {
-		c.db.exec(addRow, op.Blob(r.state))
+		c.db.exec(addRow, state)
 		r.id = c.db.conn.LastInsertRowID()
-		c.db.exec(addKey, blobOf(r.key), op.Int(r.id))
+		c.db.exec(addKey, op.Blob(g.read(r.key)), op.Int(r.id))
 	}
 	r.dirty = false
 	c.dirty -= r.bytes()

@@ -134,20 +134,20 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 	writeThrough := len(rows) < f.options.CrewRows
 	finish := func(o *outcome) {
 		if o.loaded {
-			f.rows.add(o.cached)
+			o.cached = f.rows.add(o.key, o.stored)
 		}
 		if len(o.wanted) > 0 {
 			again, wanted = append(again, o.touch), append(wanted, o.wanted)
 			return
 		}
 		if f.commit(t, o); writeThrough && o.loaded && o.cached.dirty {
-			f.rows.save(o.cached)
+			f.rows.save(&f.rows.young, o.cached)
 		}
 	}
 	for len(rows) > 0 && f.db.err == nil {
 		n := f.crew.merge(f, t, rows, finish)
 		if n == 0 {
-			f.outcome.touch, f.outcome.cached = rows[0], f.rows.find(rows[0].key)
+			f.outcome.begin(rows[0], &f.rows)
 			if n = 1; f.own.merge(t, &f.outcome) {
 				finish(&f.outcome)
 			}
@@ -227,8 +227,8 @@ func (f *fold) parentsShow(t *table, o *outcome) bool {
 			continue
 		}
 		f.buf = t.parents[i].layout.appendKey(f.buf[:0], f.args)
-		if parent := f.rows.get(string(f.buf)); !merge.Shown(parent.state) {
-			f.db.exec(addWaiting, blobOf(parent.key), blobOf(o.key))
+		if parent := string(f.buf); !merge.Shown(f.rows.get(parent)) {
+			f.db.exec(addWaiting, blobOf(parent), blobOf(o.key))
 			return false
 		}
 	}
