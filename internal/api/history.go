@@ -112,8 +112,15 @@ func runJob[Report any](out *stream, job func(func(tidewatch.Progress)) (Report,
 func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {
 	out := newStream(w, jsonLines)
 	out.control.EnableFullDuplex() // where it fails, it is on already
+	body := impatient{r.Body, out.control}
 	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.ImportReport, error) {
-		return s.db.Import(r.Context(), impatient{r.Body, out.control}, max(r.ContentLength, 0), progress)
+		report, err := s.db.Import(r.Context(), body, max(r.ContentLength, 0), progress)
+		// In full duplex, a body that is left unread breaks the connection's next request.
+		// And some clients read no answer until they have sent it all.
+		if _, broken := io.Copy(io.Discard, body); broken != nil {
+			w.Header().Set("Connection", "close")
+		}
+		return report, err
 	})
 }
 

@@ -1,0 +1,27 @@
+package api_test
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestARefusedImportLeavesItsConnectionUsable(t *testing.T) {
+	r := found(t)
+	conn := must(net.Dial("tcp", r.server.Listener.Addr().String()))
+	defer conn.Close()
+	answers := bufio.NewReader(conn)
+	for _, size := range []int{100 << 10, 200 << 10, 20 << 20, 100} {
+		if err := r.request("POST /v1/import", strings.Repeat("x", size)).Write(conn); err != nil {
+			t.Fatal(err)
+		}
+		answer, err := http.ReadResponse(answers, nil)
+		if err != nil || answer.StatusCode != http.StatusBadRequest {
+			t.Fatalf("%d bytes: %v, %v", size, answer, err)
+		}
+		must(io.Copy(io.Discard, answer.Body))
+	}
+}
