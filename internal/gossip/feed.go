@@ -59,9 +59,8 @@ type feed struct {
 }
 
 type told struct {
-	pos    pos
-	author oplog.Author
-	exact  bool // it was announced with its id
+	pos   pos
+	exact bool // it was announced with its id
 }
 
 // A mention is an author's number on a link, and the seq of its last entry.
@@ -158,7 +157,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 		exact := a.forked() || len(f.disputed) > 0 && f.disputed[e.Author]
 		have.Entries = append(have.Entries, f.entry(a, e, exact))
 		have.Sum += f.salt.Hash((*[32]byte)(&e.ID))
-		f.told.push(told{f.cursor, e.Author, exact})
+		f.told.push(told{f.cursor, exact})
 	}
 	if g.spare.pushes = pushes; len(have.Entries) == 0 || g.log.Err() != nil {
 		return
@@ -219,7 +218,7 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 	anyForks := len(g.forks.keys) > 0
 	for _, parent := range slices.Backward(r.Parents) {
 		at, ok := f.find(parent, n)
-		if ok && (!anyForks || f.told.at(at).exact || !g.authors.of(f.told.at(at).author).forked()) {
+		if ok && (!anyForks || f.told.at(at).exact || !g.authors.of(g.log.Entry(parent).Author).forked()) {
 			m.Near = append(m.Near, uint32(n-at))
 			continue
 		}

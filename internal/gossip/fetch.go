@@ -232,8 +232,19 @@ func (g *Engine) pull(l *link, preferred bool) {
 // seconds' worth, and no more than its part of the pool could hold at once.
 func (g *Engine) pullRoom(l *link) int {
 	s := &l.source
-	bytes := limit.PoolBytesPerLink + min(s.earned, limit.PoolBytesShared*3/4/(1+g.bulkSources(l)))
+	bytes := limit.PoolBytesPerLink + min(s.earned, limit.PoolBytesShared*3/4/g.sharers(l))
 	return max(1, min(limit.PullsLeast+int(2*s.rate(g.now)), limit.PullsMost, bytes/max(s.typical, 2*parcelBytes)))
+}
+
+// sharers counts l and the other links that are drawing on the shared pool.
+func (g *Engine) sharers(l *link) int {
+	n := 1
+	for _, other := range g.links {
+		if s := &other.source; other != l && s.bytes+len(s.requests)*s.typical > limit.PoolBytesPerLink/2 {
+			n++
+		}
+	}
+	return n
 }
 
 // extend adds entry n to a Pull, if it fits.

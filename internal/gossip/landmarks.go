@@ -223,6 +223,6 @@ func (g *Engine) onHad(l *link, m *message.Had) {
 		return
 	}
 	for _, n := range m.Entries {
-		l.holds.add(g.log, f.told.at(n).author, f.told.at(n).pos)
+		l.holds.add(g.log, g.log.Entry(f.told.at(n).pos).Author, f.told.at(n).pos)
 	}
 }

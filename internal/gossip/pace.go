@@ -21,45 +21,42 @@ const (
 	patience = 300 * time.Millisecond
 )
 
-// A pace stretches those delays when most peers are late. That means slow
+// A pace stretches those delays when most peers answer slowly. That means slow
 // links or busy devices, and then pulling what is merely late would double the
 // load that made it late. It goes by the median, so a few liars cannot move it.
 type pace struct {
-	stretch  float64 // 1 or more
-	lateness float64 // the share of its pushes that the median upstream is late with
+	stretch  float64       // 1 or more
+	lateness float64       // the share of its pushes that the median upstream is late with
+	gap      time.Duration // between operations, lately; zero if there were none
+	seen     pos           // the engine's, at the last review
 	reviewed time.Time
-
-	gathering time.Duration // how long it takes for a step's worth of operations to come
-	seen      pos           // the engine's, at the last review
 }
 
 const (
 	longestStretch = 8
 	longestTick    = 4 * Tick
-)
 
-// A steady trickle keeps a replica stepping at every tick for a handful of
-// operations, so nearly all its CPU goes on the steps themselves. The tick then
-// grows, to at most trickleTick, until a step has stepWorth of them. Below
-// leastTrickle a second, few ticks have any work, and there is little to save.
-const (
-	stepWorth    = 12
-	trickleTick  = 2 * Tick
-	leastTrickle = 20
+	// A steady trickle keeps a replica stepping for a handful of operations, so
+	// nearly all its CPU goes on the steps themselves. The tick then grows, to at
+	// most trickleTick, until a step has stepWorth of them. With gaps beyond Tick,
+	// few ticks have any work, and there is little to save.
+	stepWorth   = 12
+	trickleTick = 2 * Tick
+	// A stretched tick gathers no more than this. Beyond it the delay adds heads
+	// for every operation to name, which cost more than the longer tick saves.
+	stretchedWorth = 40
 )
-
-func gathering(ops pos, in time.Duration) time.Duration {
-	if float64(ops) <= leastTrickle*in.Seconds() {
-		return 0
-	}
-	return min(in*stepWorth/time.Duration(ops), trickleTick)
-}
 
 func (p *pace) of(d time.Duration) time.Duration { return time.Duration(float64(d) * p.stretch) }
 
 // Tick is the present time between steps.
 func (g *Engine) Tick() time.Duration {
-	return min(max(g.pace.of(Tick), g.pace.gathering), longestTick)
+	p := &g.pace
+	tick := max(Tick, min(p.of(Tick), stretchedWorth*p.gap, longestTick))
+	if p.gap < Tick {
+		tick = max(tick, min(stepWorth*p.gap, trickleTick))
+	}
+	return tick
 }
 
 func (g *Engine) reviewPace() {
@@ -77,14 +74,11 @@ func (g *Engine) reviewPace() {
 			roundTrips = append(roundTrips, s.roundTrip)
 		}
 	}
-	p.gathering, p.seen = gathering(g.seen-p.seen, g.now.Sub(p.reviewed)), g.seen
-	p.reviewed, p.lateness = g.now, median(late)
-	switch {
-	case p.lateness > 0.25:
-		p.stretch *= 1.25 + p.lateness
-	case p.lateness < 0.125:
-		p.stretch *= 0.9
+	if p.gap = 0; g.seen > p.seen {
+		p.gap = min(g.now.Sub(p.reviewed)/time.Duration(g.seen-p.seen), time.Second)
 	}
+	p.reviewed, p.seen, p.lateness = g.now, g.seen, median(late)
+	p.stretch *= 0.9
 	if len(roundTrips) >= min(3, len(g.links)) {
 		p.stretch = max(p.stretch, float64(median(roundTrips))/float64(patience))
 	}

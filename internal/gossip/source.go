@@ -273,7 +273,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		c.full = true
 		return nil
 	}
-	size := parcelBytes + len(m.Rest) + nearBytes*len(m.Near) + wantBytes*(len(m.Far)+len(m.Exact))
+	size := parcelBytes + len(m.Rest) + nearBytes*(len(m.Near)+len(m.Far)) + wantBytes*len(m.Exact)
 	if !g.makeRoom(l, size, m.Entry == s.head) {
 		return nil
 	}
@@ -295,6 +295,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 			p.known = append(p.known, at)
 		} else {
 			p.addParent(g.pool.want(far[i], name.Seq, nil))
+			p.size += wantBytes
 		}
 	}
 	for _, id := range m.Exact {

@@ -48,7 +48,7 @@ const (
 	ListedTips     = 16_384  // in one Tips
 	Landmarks      = 256     // in one message
 	HaveEntries    = 1024    // in one Have; also routes, subscriptions and ranges in their messages
-	ReferenceDepth = 4096    // how far back in a feed an operation may name a parent by distance
+	ReferenceDepth = 12_288  // how far back in a feed an operation may name a parent by distance
 	FirstWindow    = 2048    // entries that a feed may announce before any Credit
 	LargestWindow  = 32_768  // entries that a Credit may allow beyond its head
 	AncestorIDs    = 1024    // ids in one WantAncestors
