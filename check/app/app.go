@@ -15,6 +15,16 @@ import (
 //go:embed schema.sql
 var Schema string
 
+// The two schema changes that are made, any number of times and concurrently.
+const (
+	// Widening adds a column that nobody gives a value, and an index.
+	Widening = "ALTER TABLE shelters ADD COLUMN spare TEXT; CREATE INDEX by_name ON shelters (name)"
+	// Tightening is a barrier: it lowers what a volunteer may add to TightLimit.
+	Tightening = `CREATE OR REPLACE POLICY report ON shelters FOR UPDATE OF occupancy, note
+		USING (has_role('volunteer', org)) WITH CHECK (occupancy BETWEEN -400 AND 400)`
+	TightLimit = 400
+)
+
 // The tables' numbers.
 const (
 	Shelters = iota

@@ -33,6 +33,8 @@ type Transaction struct {
 	Adds       int64 // what it adds to a shelter's occupancy, if that shelter shows
 }
 
+const insertShelter = "INSERT INTO shelters (org, id, name, lat, beds, reserved, occupancy) VALUES "
+
 // Shelter picks a shelter's id.
 func Shelter(rng *rand.Rand) string { return fmt.Sprint("s", rng.IntN(4)) }
 
@@ -63,7 +65,7 @@ func (w *World) Transaction(r Request) Transaction {
 	case n < 58:
 		update("note = ?", id)
 	case n < 72:
-		do("INSERT INTO shelters VALUES (?, ?, ?, ?, ?, 0, 1, NULL) ON CONFLICT DO UPDATE SET name = excluded.name",
+		do(insertShelter+"(?, ?, ?, ?, ?, 0, 1) ON CONFLICT DO UPDATE SET name = excluded.name",
 			org, shelter, id, float64(rng.IntN(90))+0.5, rng.IntN(50))
 	case n < 74:
 		do("DELETE FROM shelters WHERE org = ? AND id = ?", org, shelter)
@@ -79,7 +81,7 @@ func (w *World) Transaction(r Request) Transaction {
 		do("INSERT INTO diary VALUES (?, ?, 'not ours')", Org(r.Replica+1), id)
 	case n < 98:
 		t.Refused = true
-		do("INSERT INTO shelters VALUES (?, ?, 'overbooked', 0.5, 1, 2, 0, NULL)", org, id)
+		do(insertShelter+"(?, ?, 'overbooked', 0.5, 1, 2, 0)", org, id)
 	default:
 		t.Refused = true
 		do("INSERT INTO nowhere VALUES (?)", id)

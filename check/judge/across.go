@@ -208,6 +208,11 @@ func (j *judge) judgeEnd() {
 		}
 	}
 	j.count("milliseconds to converge", int(slowest/1000))
+	for id := range all {
+		if op := j.ops[id]; op != nil && op.Kind == wire.Schema {
+			j.count("schema changes", 1)
+		}
+	}
 	j.count("operations lost with their only disk", len(j.ops)-len(all))
 	if m := j.view(all); m != nil {
 		j.judgeRevocations(m)

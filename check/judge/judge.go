@@ -256,7 +256,6 @@ func (j *judge) view(s set) *model.Model {
 // fitsModel keeps from the model what it has no place for, which only a broken replica stores.
 func fitsModel(op *model.Op) bool {
 	return op != nil && !slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
-		return c.Table >= uint64(len(app.Tables)) || len(c.Key) != app.Tables[c.Table].Key ||
-			slices.ContainsFunc(c.Sets, func(s wire.Set) bool { return s.Column >= uint64(len(app.Tables[c.Table].Columns)) })
+		return c.Table >= uint64(len(app.Tables)) || len(c.Key) != app.Tables[c.Table].Key
 	})
 }

@@ -58,7 +58,7 @@ var unfit = []Attack{
 	updating("TEXT in a REAL column", set(app.Lat, "north")),
 	updating("an INTEGER in a REAL column", set(app.Lat, int64(1))),
 	updating("a key column set", set(1, "moved")),
-	updating("a column that does not exist", set(8, "extra")),
+	updating("a column that does not exist", set(1000, "extra")),
 	updating("an addition to what is no counter", wire.Set{Column: app.Beds, Add: true, Value: int64(9)}, set(app.Reserved, int64(0))),
 	invalid("an insert that omits columns", func(s *scene) *wire.Op { return s.rows(s.coordinator, s.shelter(wire.Insert, set(app.Name, "bare"))) }),
 	altered("a table that does not exist", func(_ *scene, op *wire.Op) { op.Changes[0].Table = uint64(len(app.Tables)) }),
@@ -89,6 +89,13 @@ var unauthorised = []Attack{
 		op.Text = "DROP POLICY manage ON tasks"
 		return s.coordinator.sign(op)
 	}),
+	invalid("a write that descends from the policy that forbids it", func(s *scene) *wire.Op {
+		barrier := s.decree(&wire.Op{Kind: wire.Schema, Text: app.Tightening})
+		s.tell(barrier)
+		op := s.draft(s.volunteer, wire.Rows, s.arrivals(app.TightLimit+1))
+		op.Parents = []wire.ID{barrier.ID()}
+		return s.volunteer.sign(op)
+	}),
 	invalid("withdrawing one's own revocation", func(s *scene) *wire.Op {
 		op := s.draft(s.volunteer, wire.Withdrawal)
 		op.Withdraws = s.revoke(s.coordinator, s.volunteer.grant).ID()
@@ -101,6 +108,13 @@ var unauthorised = []Attack{
 		op.Parents = append(op.Parents, s.pal.last.ID())
 		op.Link()
 	}),
+}
+
+// decree is an operation of the founders' that has seen nothing but parents.
+func (s *scene) decree(op *wire.Op, parents ...wire.ID) *wire.Op {
+	op.Version, op.DB, op.Seq, op.Uses, op.Parents = 1, s.World.DB, 1, []wire.Ref{{Op: s.World.DB}}, parents
+	op.Link()
+	return app.Sign(op, s.newKey(), s.World.Founders[1:]...)
 }
 
 // asFounders is a write under the founders' grant.

@@ -309,7 +309,9 @@ func (s *scene) rows(m *member, changes ...wire.Change) *wire.Op {
 }
 
 // report is a valid operation of any volunteer's.
-func (s *scene) report(m *member) *wire.Op { return s.rows(m, s.arrivals(1+s.Rand.Int64N(500))) }
+func (s *scene) report(m *member) *wire.Op {
+	return s.rows(m, s.arrivals(1+s.Rand.Int64N(app.TightLimit)))
+}
 
 func (s *scene) arrivals(n int64) wire.Change {
 	return s.shelter(wire.Update, wire.Set{Column: app.Occupancy, Add: true, Value: n})

@@ -30,6 +30,8 @@ var stories = []Attack{
 		sets := []wire.Set{set(2, s.org), set(3, "nowhere")}
 		s.tell(s.rows(s.coordinator, wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: sets}))
 	}},
+	{"valid: the founders add a column", func(s *scene) { s.tell(s.decree(&wire.Op{Kind: wire.Schema, Text: app.Widening})) }},
+	{"a replaced policy is still cited", (*scene).citeOldPolicy},
 	{"a fork", func(s *scene) { s.forked = true; s.tell(s.branches(3)...) }},
 	{"a flood of forks, different ones to two replicas", (*scene).equivocate},
 }
@@ -66,6 +68,22 @@ func (s *scene) theft() {
 		s.linger()
 		s.admin("DELETE /v1/revocations/"+revocation.String(), nil, loot, kept[1:])
 	}
+}
+
+// citeOldPolicy writes what only the first policy allows, in a past of its own, before and after that is tightened.
+func (s *scene) citeOldPolicy() {
+	if s.by == Offered {
+		s.by = Full // an offer needs standing of its own
+	}
+	key := s.newKey()
+	enrolment := s.decree(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
+	m := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
+	loose := func() *wire.Op { return s.rows(m, s.arrivals(app.TightLimit+1)) }
+	seen, unseen, late := loose(), loose(), loose()
+	s.tell(enrolment, seen, unseen, s.merge(s.pal, unseen))
+	s.linger()
+	s.tell(s.decree(&wire.Op{Kind: wire.Schema, Text: app.Tightening}, seen.ID()))
+	s.tell(late, s.merge(s.pal, late))
 }
 
 // linger gives clients time to read, and to write over what they see.

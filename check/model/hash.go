@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -35,7 +36,12 @@ func (m *Model) Hash() wire.ID {
 			}
 		}
 	}
-	catalog, authority := tagged("catalog", m.db[:]), sha256.Sum256(m.authority[:])
+	slices.SortFunc(m.versions, func(a, b *entry) int { return cmp.Or(a.Depth-b.Depth, wire.Compare(a.ID, b.ID)) })
+	var versions wire.Buffer
+	for _, v := range m.versions {
+		versions = versions.ID(v.ID)
+	}
+	catalog, authority := tagged("catalog", versions), sha256.Sum256(m.authority[:])
 	return tagged("state", catalog[:], authority[:], m.hash[:])
 }
 

@@ -1,6 +1,6 @@
 // Package model works out what a replica must show, from the sections
 // "Liveness" and "Tables and the state hash" of docs/protocol.md. It knows only
-// the app's schema, takes every operation to be valid, and has no schema changes.
+// the app's schema and its two changes, and takes every operation to be valid.
 package model
 
 import (
@@ -26,6 +26,8 @@ type Model struct {
 	revocations map[wire.Ref][]*entry // of each grant
 	withdrawals map[wire.ID][]*entry  // of each revocation
 	granting    []*entry
+	versions    []*entry // the genesis and the schema changes
+	loose       []*entry // the operations that app.Tightening does not permit
 	rows        map[string]*row
 	tables      [][]*row
 	hash        ltHash // of the rows' and grants' hashed fields
@@ -35,6 +37,7 @@ type Model struct {
 type entry struct {
 	*Op
 	live   bool
+	barred bool
 	hashed []bool // which of its grants are in the authority hash
 	rows   []*row // by change
 }
@@ -70,6 +73,14 @@ func (m *Model) Add(op *Op) {
 		m.withdrawals[op.Withdraws] = append(m.withdrawals[op.Withdraws], e)
 	case wire.Grants:
 		m.granting = append(m.granting, e)
+	case wire.Genesis, wire.Schema:
+		m.versions = append(m.versions, e)
+		m.bar(e)
+	case wire.Rows:
+		if m.isLoose(e) {
+			m.loose = append(m.loose, e)
+			e.barred = slices.ContainsFunc(m.versions, isBarrier) // being valid, it has none in its past
+		}
 	}
 	for place, c := range op.Changes {
 		r := m.row(c)
@@ -79,9 +90,43 @@ func (m *Model) Add(op *Op) {
 	m.rejudge(e)
 }
 
+func isBarrier(version *entry) bool { return version.Text == app.Tightening }
+
+// isLoose reports whether a volunteer adds more than app.Tightening permits.
+func (m *Model) isLoose(e *entry) bool {
+	isVolunteer := func(g wire.Ref) bool {
+		grants := m.ops[g.Op].Grants
+		return g.Place < uint64(len(grants)) && grants[g.Place].Role == "volunteer"
+	}
+	return slices.ContainsFunc(e.Uses, isVolunteer) && slices.ContainsFunc(e.Changes, func(c wire.Change) bool {
+		return c.Table == app.Shelters && slices.ContainsFunc(c.Sets, func(s wire.Set) bool {
+			amount, _ := s.Value.(int64)
+			return s.Column == app.Occupancy && amount > app.TightLimit
+		})
+	})
+}
+
+// bar cancels what a new version does not permit and has not seen.
+func (m *Model) bar(version *entry) {
+	for _, e := range m.loose {
+		if isBarrier(version) && !m.descends(version, e, map[*entry]bool{}) {
+			e.barred = true
+			m.rejudge(e)
+		}
+	}
+}
+
+func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
+	if e.Depth <= from.Depth || tried[e] {
+		return e == from
+	}
+	tried[e] = true
+	return slices.ContainsFunc(e.Parents, func(p wire.ID) bool { return m.descends(m.ops[p], from, tried) })
+}
+
 // rejudge brings e's verdict up to date, and then all that hang on it.
 func (m *Model) rejudge(e *entry) {
-	live := !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.holds(g, e) })
+	live := !e.barred && !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.holds(g, e) })
 	if live == e.live {
 		return
 	}

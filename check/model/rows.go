@@ -72,6 +72,9 @@ func (r *row) state() *state {
 func (s *state) after(c wire.Change) *state {
 	next := &state{exists: c.Verb == wire.Insert || c.Verb == wire.Update && s.exists, values: slices.Clone(s.values)}
 	for _, set := range c.Sets {
+		if 1+set.Column >= uint64(len(next.values)) {
+			continue // app.Widening's
+		}
 		v := &next.values[1+set.Column]
 		if set.Add {
 			sum, _ := (*v).(int64)
