@@ -257,6 +257,13 @@ func TestLargeOperationsCountAsMany(t *testing.T) {
 	if cost := node.grantCharges(p, []*parcel{p}, nil)[0].cost; cost < 200 {
 		t.Errorf("it counts as %v", cost)
 	}
+	var wide op.Revocation
+	for i := range 200 {
+		wide.Grants = append(wide.Grants, ledgertest.Ref(v, i))
+	}
+	if cost := weight(writer.Next(wide).Op()); cost < 200 {
+		t.Errorf("a revocation of 200 grants counts as %v", cost)
+	}
 }
 
 func TestTransactionThatWasSkimmedIsSavedWhole(t *testing.T) {

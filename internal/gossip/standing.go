@@ -191,7 +191,11 @@ func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []ch
 }
 
 // weight is how many operations o counts as, so that large ones cannot fill a disk.
-func weight(o *op.Op) float64 { return max(1, float64(len(o.Rest()))/limit.GrantOpBytes) }
+// A revocation names a grant in three bytes, and that becomes a row of about GrantOpBytes.
+func weight(o *op.Op) float64 {
+	r, _ := o.Body.(op.Revocation)
+	return max(1, float64(len(o.Rest()))/limit.GrantOpBytes, float64(len(r.Grants)))
+}
 
 // branchesOf is how many branches a key is known to have, and at least 1.
 func (g *Engine) branchesOf(k op.Key) int {

@@ -86,6 +86,10 @@ func showGrant(d *db, g ledger.Grant) (rows int) {
 	return 1
 }
 
+// repeatedCut is the longest cut that is stored with each of a revocation's grants. A
+// longer one goes with the first alone, or one operation could make 270 MB of rows.
+const repeatedCut = 4
+
 func showRevocation(d *db, r ledger.Revocation) (rows int) {
 	if r.Status == authority.Absent {
 		d.exec(deleteRevocation, hexOf(r.Op))
@@ -93,9 +97,13 @@ func showRevocation(d *db, r ledger.Revocation) (rows int) {
 	}
 	cut, err := json.Marshal(append([]op.ID{}, r.Cut...))
 	d.ok(err)
+	kept := op.Text(string(cut))
 	for _, g := range r.Grants {
 		d.exec(putRevocation, hexOf(r.Op), hexOf(g.Ref.ID()), hexOf(g.Key), op.Text(g.Role), op.Text(g.Scope),
-			hexOf(r.Author), op.Int(r.Time), op.Text(string(cut)), op.Text(string(r.Status)))
+			hexOf(r.Author), op.Int(r.Time), kept, op.Text(string(r.Status)))
+		if len(r.Cut) > repeatedCut {
+			kept = op.Value{}
+		}
 	}
 	return len(r.Grants)
 }

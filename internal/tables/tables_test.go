@@ -110,6 +110,20 @@ func TestForksAreListed(t *testing.T) {
 	r.expect(`SELECT * FROM tidewatch_forks`, fmt.Sprintf(`"%v" 3`, founder.Key()))
 }
 
+func TestALongCutIsStoredOnce(t *testing.T) {
+	r := founded(t, stockSchema)
+	grant := op.Grant{Key: thief.Key(), Role: "clerk", Scope: "*"}
+	at := r.write(founder, 1, op.Grants{grant, grant, grant})
+	made := r.log().ID(at)
+	revocation := op.Revocation{Grants: []op.GrantRef{{Op: made}, {Op: made, Index: 1}, {Op: made, Index: 2}}}
+	for range repeatedCut + 1 {
+		p := r.write(thief, 1, op.Merge{})
+		revocation.Cut = append(revocation.Cut, r.log().ID(p))
+	}
+	r.write(founder, 1, revocation)
+	r.expect(`SELECT count(*), count(keep_through) FROM tidewatch_revocations`, `3 1`)
+}
+
 func TestStamp(t *testing.T) {
 	r := founded(t, stockSchema)
 	stamp := func(time int64, item string, lift int64, adds bool) func() {
