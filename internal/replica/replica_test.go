@@ -129,6 +129,7 @@ func (d *device) export(except Holdings) (ops []*op.Op) {
 	if !errors.Is(err, io.EOF) {
 		d.t.Fatal(err)
 	}
+	c.Wait() // the tests change the operations
 	return c.ops
 }
 
