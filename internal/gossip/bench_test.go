@@ -15,7 +15,7 @@ import (
 // from 1,000 authors, saves it and passes it on once. Signatures cost the same
 // whatever the parents, and are left out.
 func BenchmarkRelay(b *testing.B) {
-	for _, heads := range []int{0, 12, 30, 100} {
+	for _, heads := range []int{0, 12, 100, 400, 1000} {
 		b.Run(fmt.Sprint("heads=", heads), func(b *testing.B) { newRelay(b, heads).measure(b) })
 	}
 }
@@ -72,9 +72,9 @@ func (r *relay) verify(ops []*op.Op) []op.Verified {
 	return verified
 }
 
-// write names some of the operations that are between one and six ticks old.
+// write names one in five of the latest operations, but for the last tick's.
 func (r *relay) write() {
-	seen := r.written[max(len(r.written)-6*opsPerTick, 0):max(len(r.written)-opsPerTick, 0)]
+	seen := r.written[max(len(r.written)-opsPerTick-5*r.heads, 0):max(len(r.written)-opsPerTick, 0)]
 	var parents []op.Verified
 	for _, i := range r.rand.Perm(len(seen))[:min(r.heads, len(seen))] {
 		parents = append(parents, seen[i])

@@ -57,8 +57,8 @@ func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim boo
 	}
 	d := decoder{Reader: wire.NewReader(rest), parents: len(parents), ids: parents, skim: skim}
 	for i := range parents {
-		o.parentsSum += parents[i].Word()
-		if i > 0 && !less(&parents[i-1], &parents[i]) {
+		word := parents[i].Word()
+		if o.parentsSum += word; i > 0 && parents[i-1].Word() >= word && !less(&parents[i-1], &parents[i]) {
 			d.Failf("parents out of order")
 		}
 	}

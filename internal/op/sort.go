@@ -1,32 +1,38 @@
 package op
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // SortedIDs returns the ids in ascending order, in a new slice.
 //
-// Every operation that arrives has its hundred or so parents sorted. Ids are
-// hashes, so dealing them out by their first byte leaves few out of place.
+// Every operation that arrives has its parents sorted, and they are hundreds.
+// Ids are hashes, so dealing them out by their first bits leaves few out of place.
 func SortedIDs(ids []ID) []ID {
-	// Ids can be ground to share a byte, which must not make this quadratic.
-	const crowded = 24
+	const (
+		mostBits = 11
+		crowded  = 24 // ids can be ground to share bits, which must not make this quadratic
+	)
 	sorted := make([]ID, len(ids))
-	if len(ids) <= 4 {
-		return insertionSorted(append(sorted[:0], ids...))
-	}
-	var next [256]uint32
+	width := min(bits.Len(uint(len(ids)))+1, mostBits)
+	shift := uint(64-width) & 63
+	var room [1 << mostBits]uint16 // crowded keeps the total within range
+	next := room[:1<<width]
 	for i := range ids {
-		if next[ids[i][0]]++; next[ids[i][0]] > crowded {
+		count := &next[ids[i].Word()>>shift]
+		if *count++; *count > crowded {
 			copy(sorted, ids)
 			slices.SortFunc(sorted, ID.Compare)
 			return sorted
 		}
 	}
-	var before uint32
-	for b, count := range &next {
+	var before uint16
+	for b, count := range next {
 		next[b], before = before, before+count
 	}
 	for i := range ids {
-		place := &next[ids[i][0]]
+		place := &next[ids[i].Word()>>shift]
 		sorted[*place] = ids[i]
 		*place++
 	}
@@ -35,6 +41,9 @@ func SortedIDs(ids []ID) []ID {
 
 func insertionSorted(ids []ID) []ID {
 	for i := 1; i < len(ids); i++ {
+		if ids[i-1].Word() < ids[i].Word() { // spares most ids a call
+			continue
+		}
 		for j := i; j > 0 && less(&ids[j], &ids[j-1]); j-- {
 			ids[j], ids[j-1] = ids[j-1], ids[j]
 		}

@@ -8,7 +8,7 @@ import (
 
 func TestSortedIDs(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, n := range []int{0, 1, 2, 4, 5, 24, 25, 100, 1024} {
+	for _, n := range []int{0, 1, 2, 4, 5, 24, 25, 100, 1024, 70_000} {
 		for _, sharedBytes := range []int{0, 1, 8, 31, 32} {
 			ids := make([]ID, n)
 			for i := range ids {

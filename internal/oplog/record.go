@@ -151,21 +151,23 @@ func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
 // sortParents appends to dst the distinct parents of p in ascending order. Most
 // are near p, and a bitmap orders those without comparing them.
 func sortParents(dst, parents []Pos, p Pos) []Pos {
-	var near [32]uint64
+	var near [256]uint64
 	const span = Pos(64 * len(near))
 	base := max(p, span) - span
+	first := span
 	for _, parent := range parents {
 		if i := parent - base; i < span {
 			near[i/64] |= 1 << (i % 64)
+			first = min(first, i)
 		} else {
 			dst = append(dst, parent)
 		}
 	}
 	slices.Sort(dst)
 	dst = slices.Compact(dst)
-	for w, word := range near {
-		for ; word != 0; word &= word - 1 {
-			dst = append(dst, base+Pos(w*64+bits.TrailingZeros64(word)))
+	for w := first / 64; w < Pos(len(near)); w++ {
+		for word := near[w]; word != 0; word &= word - 1 {
+			dst = append(dst, base+w*64+Pos(bits.TrailingZeros64(word)))
 		}
 	}
 	return dst
