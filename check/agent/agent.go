@@ -240,6 +240,18 @@ func (a *Agent) Crash() {
 	a.inspect(false)
 }
 
+// Shutdown asks the replica to stop, and records what its disk holds.
+func (a *Agent) Shutdown() {
+	a.killed.Store(true)
+	a.process.Signal(os.Interrupt)
+	select {
+	case <-a.process.Exited:
+	case <-time.After(Convergence):
+		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "it did not stop within 30 s of SIGINT"})
+	}
+	a.Crash()
+}
+
 // NewEra says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
 func (a *Agent) NewEra(suspect bool) {
 	a.detach()

@@ -47,6 +47,7 @@ type strike struct {
 
 var faults = []fault{
 	{"kill", oneReplica, nil, func(s *strike) (func() error, error) { s.Crash(); return s.restart, nil }},
+	{"stop", oneReplica, nil, func(s *strike) (func() error, error) { s.Shutdown(); return s.restart, nil }},
 	{"pause", oneReplica, nil, func(s *strike) (func() error, error) {
 		signal := func(name string) error {
 			return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
@@ -96,6 +97,15 @@ func FaultNames() (names []string) {
 
 func (s *strike) restart() error { return s.Start(s.ctx) }
 
+// halt stops the replica, cleanly or not, since the two leave different files.
+func (s *strike) halt() {
+	if s.rng.IntN(2) == 0 {
+		s.Shutdown()
+	} else {
+		s.Crash()
+	}
+}
+
 // crashUnder ends a meddling with the disk, if need be with a crash.
 func (s *strike) crashUnder(undo func(), crash bool) error {
 	if !crash {
@@ -133,11 +143,14 @@ func (s *strike) replaceDisk(fill func(dir string) error) (func() error, error) 
 
 // damageTables spoils or removes a file that the replica can rebuild from its log. Nothing may be lost.
 func (s *strike) damageTables() (undo func() error, err error) {
-	s.Crash()
+	s.halt()
 	indexes, _ := filepath.Glob(filepath.Join(s.disk.folder, "ops.*"))
-	indexes = slices.DeleteFunc(indexes, func(path string) bool { return filepath.Base(path) == "ops.log" })
+	indexes = slices.DeleteFunc(indexes, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() == 0 || filepath.Base(path) == "ops.log"
+	})
 	path, pick := filepath.Join(s.disk.folder, "tables.db"), s.rng.IntN(1000)
-	if s.rng.IntN(3) == 0 && len(indexes) > 0 {
+	if _, err := os.Stat(path); (s.rng.IntN(3) == 0 || err != nil) && len(indexes) > 0 {
 		path = indexes[pick%len(indexes)]
 	}
 	if s.rng.IntN(4) == 0 {
@@ -150,7 +163,7 @@ func (s *strike) damageTables() (undo func() error, err error) {
 }
 
 func (s *strike) damageLog() (undo func() error, err error) {
-	s.Crash()
+	s.halt()
 	s.NewEra(true)
 	if s.note, err = damage(filepath.Join(s.disk.folder, "ops.log"), s.rng); err != nil {
 		return nil, err
