@@ -23,7 +23,9 @@ import (
 
 const (
 	unreachable = 24 // a distance that means there is no route
-	detour      = 6  // hops worth adding to avoid an upstream that withholds
+	detour      = 6  // the most hops worth adding to avoid an upstream
+	// A peer that claims to be next to more devices than this is lying.
+	mostNeighbours = limit.InboundLinks + 32
 )
 
 // A route is how one author's operations reach us and leave us.
@@ -46,7 +48,7 @@ type offer struct {
 
 // reliance is how far a peer is relied on as an upstream. The zero value is fully.
 type reliance struct {
-	shunned float64       // the share of authors that avoid it
+	shunned float64       // hops added to its routes; a fraction adds one to that share of them
 	holdoff time.Duration // between steps back towards full reliance
 	changed time.Time
 
@@ -152,9 +154,9 @@ func (g *Engine) reroute() {
 			s.wantsRoutes = true // by now the peer's authors are no strangers here
 			l.send(&message.Subscribe{})
 		}
-		reweigh := s.neighbours > s.weighed*5/4 && s.weighed < 64
+		reweigh := s.neighbours > s.weighed*5/4 && s.weighed <= mostNeighbours
 		if reweigh {
-			s.weighed = min(s.neighbours, 64)
+			s.weighed = s.neighbours
 		}
 		if g.reviewReliance(l) || reweigh {
 			for _, a := range g.routed {
@@ -210,22 +212,21 @@ func (g *Engine) chooseUpstream(a *author) {
 
 // through returns the offer as seen from here, and a cost that also breaks ties.
 //
-// Two lots are drawn for each author and peer. One picks the authors that leave
+// Two lots are drawn for each author and peer. One rounds the hops added for
 // a peer that is less relied on. The other spreads authors over equally near
 // peers. It favours those with few links: the rest are on so many shortest paths
 // that their uplinks would fill first.
 func (o offer) through(a *author) (offer, float64) {
 	s, r := &o.link.source, &o.link.conduct.reliance
 	lots := s.salt.Hash((*[32]byte)(&a.key))
-	leaves, draw := float64(lots>>32)/(1<<32) < r.shunned, float64(uint32(lots))/(1<<32)
+	extra, draw := int(r.shunned+float64(lots>>32)/(1<<32)), float64(uint32(lots))/(1<<32)
 	links := float64(max(s.weighed, 1)) / 16
 	tie := (1 - math.Pow(draw, links*links*links)) / 2
-	switch o.distance++; {
-	case !leaves || a.key == o.link.peer:
-	case r.holdoff > shortestHoldoff:
-		o.distance += detour
-	default:
-		o.distance, tie = o.distance+1, tie+0.5
+	if s.weighed > mostNeighbours {
+		extra = detour
+	}
+	if o.distance++; extra > 0 && a.key != o.link.peer {
+		o.distance, tie = o.distance+uint8(extra), tie+0.5
 	}
 	return o, float64(o.distance) + tie
 }
@@ -268,10 +269,10 @@ func (g *Engine) reviewReliance(l *link) bool {
 		missed := float64(r.missed) / float64(r.pushed+r.missed)
 		r.pushed, r.missed, r.stretch, r.lateness = 0, 0, g.now, missed
 		if missed > 0.25+g.pace.lateness {
-			if r.holdoff = max(r.holdoff, shortestHoldoff); missed > 0.9 && g.pace.lateness < 0.25 {
-				missed, r.holdoff = 1, min(8*r.holdoff, longestHoldoff)
+			if r.holdoff = max(r.holdoff, shortestHoldoff); missed > 0.9 && g.pace.lateness < 0.5 {
+				missed, r.holdoff = detour, min(8*r.holdoff, longestHoldoff)
 			}
-			r.shunned, r.changed = 1-(1-r.shunned)*(1-missed), g.now
+			r.shunned, r.changed = min(r.shunned+missed*(1+r.shunned), detour), g.now
 			g.counters.shunned++
 			return true
 		}
@@ -279,7 +280,7 @@ func (g *Engine) reviewReliance(l *link) bool {
 	if r.shunned == 0 || !g.reached(r.changed.Add(r.holdoff)) {
 		return false
 	}
-	if r.shunned, r.changed = max(0, r.shunned-0.125), g.now; r.shunned == 0 {
+	if r.shunned, r.changed = max(0, 0.75*r.shunned-0.125), g.now; r.shunned == 0 {
 		r.holdoff = 0
 	}
 	g.wakeSoon()

@@ -51,7 +51,7 @@ var tricks = [...][]trick{
 }
 
 // A Relay turns an honest engine into a liar of one Kind, with a different
-// trick on each link. It claims to be one hop from every author, so that its
+// trick on each link. It claims to be one or two hops from every author, so that its
 // peers choose it as their upstream, and breaks no rule that would get it
 // dropped at once. Its caller should reconnect when it is dropped anyway.
 type Relay struct {
@@ -62,6 +62,7 @@ type Relay struct {
 
 type victim struct {
 	trick   trick
+	claims  uint8 // its distance from every author: 1, or the more believable 2
 	delay   time.Duration
 	delayed []delayedFrame // in order of release
 
@@ -122,6 +123,7 @@ func (r *Relay) victim(id gossip.LinkID) *victim {
 		r.links[id] = &victim{
 			trick:  tricks[r.kind][r.rand.IntN(len(tricks[r.kind]))],
 			delay:  delays[r.rand.IntN(len(delays))] * time.Millisecond,
+			claims: uint8(1 + r.rand.IntN(2)),
 			lacked: map[uint64]bool{},
 		}
 	}
@@ -159,7 +161,7 @@ func (r *Relay) lie(v *victim, m message.Message) message.Message {
 		v.routing = true
 		for i, route := range m.Routes {
 			v.number(route.Author)
-			m.Routes[i].Hops = min(route.Hops, 1)
+			m.Routes[i].Hops = min(route.Hops, v.claims)
 		}
 	case *message.Have:
 		return r.announce(v, m)
