@@ -11,7 +11,8 @@ import (
 
 // FrontierVariable names the environment variable that turns on narrow and wide
 // operations: "K" or "K,DEADLINE_MS". It is an experiment, for measurement only:
-// what is waiting when a replica stops may never reach its tables.
+// a restart forgets the order in which operations became visible, so a change
+// stream that resumes across one may miss some.
 const FrontierVariable = "TIDEWATCH_FRONTIER"
 
 // A frontier keeps most operations waiting, saved and forwarded but not visible,

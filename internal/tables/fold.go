@@ -32,6 +32,7 @@ type fold struct {
 	cancelled posset.Set
 	hash      rowHash
 	layouts   []*layout
+	skipped   []Pos // what was waiting at the checkpoint, until the first Advance
 
 	catalog  *schema.Catalog
 	tables   []*table // by the catalog's numbers
@@ -241,6 +242,15 @@ func (f *fold) reorder(shown []ledger.Shown, cancelled, revived []Pos) {
 	fold(false)
 	f.settle()
 	f.position = f.view.Len
+}
+
+// foldSkipped makes up for a restart, after which nothing waits.
+func (f *fold) foldSkipped() {
+	if position := f.position; len(f.skipped) > 0 {
+		f.appendEach(f.skipped)
+		f.settle()
+		f.position, f.skipped = position, nil
+	}
 }
 
 func (f *fold) appendEach(positions []Pos) {

@@ -184,6 +184,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 			f.adopt(v.Catalog)
 		}
 		showAuthority(f.db, since, v)
+		f.foldSkipped()
 		if fresh.Reordered {
 			f.reorder(fresh.Shown, cancelled, revived)
 			return
