@@ -73,11 +73,68 @@ one run stood still for 9 s, presumably in `fsync`:
 The seconds followed the machine's load more than the change. After the first three they go on checking and saving, in one loop. Opening the
 window four times as fast saved 80 ms in a test on ideal links, and was not kept, as the window is memory that a peer controls.
 
-**The bar of 5 is missed, and this design cannot meet it.** The protocol now takes two round trips, but a cold connection needs about six
-to carry the list, and no method above is smaller at that difference. It is worse with many peers, each of which gets a list: 7.5 s apiece
-on a phone's uplink, by arithmetic. The way out is to guess. From a sample of a few hundred tips the feeder could estimate where in
-its log the reader left off, and announce from a little before that; a sketch afterwards would find the few that were missed. That was only
-reasoned about. It breaks the rule that every parent of an entry is an earlier entry or already held, on which blame and rescue rest.
+**No list can meet the bar of 5.** The protocol now took two round trips, but a cold connection needs about six to carry
+the list, and no method above is smaller at that difference. It is worse with many peers, each of which gets a list: 7.5 s apiece on a
+phone's uplink, by arithmetic.
+
+## Doing without the list
+
+Announcing too much costs about 3 bytes an operation, so the feeder needs only a tight superset of what the reader lacks. Three ways
+to get one were considered, and only the last was built.
+
+- **Guess from a sample of tips,** and sweep up with a sketch afterwards. It breaks the rule that every parent of an entry is an earlier
+  entry or already held, on which blame and rescue rest.
+- **Walk back from anchors.** The reader names some of its operations, and the feeder walks its log back in two colours until all that is
+  open descends from one of them. That was the plan, until we looked at real parents: an operation names its grant, and its author's
+  last operation however old. The walk could not end before the start of the log.
+- **Cut both logs at a depth** (88e3c01). Depth is the same on every replica, so two logs that agreed down to some depth have the same tips
+  there, whatever their order, and the first small sketch decodes. A late arrival below the cut is one more item in it. The anchors
+  (*landmarks*) only choose the depth, and need no trust: the reader's come with its first sketch, about 50 at growing distances, and the
+  feeder answers with up to 256 across the gap where they stop being known. It takes two round trips, and no walk of parents.
+
+Making a cut reads the index back to that depth. The engine makes one at a time, over as many steps as it needs, charges it to the peer's key, and
+keeps none. A peer that cannot pay gets the list, as does a difference that no depth explains. The reader adds up to 256 operations just
+above its cut, without which the first pushes are of things that it has. It acknowledges any others that both held with `Had`.
+
+`bench rejoin`, seeds 1 to 9, alternately with and without landmarks in otherwise equal builds (c822983 for three seeds, then e26c109), folders in
+memory. The machine was heavily shared, and unevenly. Every run was `ok`.
+
+| | list | cut | bar |
+| --- | --- | --- | --- |
+| round trips to the first operation | 12.6, 13.2, 12.3, 11.4, 13.2, 11.3, 11.7, 10.2, 11.7 | 4.3, 5.6, 5.4, 6.2, 7.2, 10.7, 3.8, 4.9, 3.6 | 5 |
+| their median | 11.7 | 5.4 | |
+| seconds to one hash | 21, 18, 22, 14, 14, 13, 14, 14, 20 | 21, 22, 31, 15, 22, 22, 12, 16, 21 | 12 |
+| percent of the machine idle | 22, 20, 14, 37, 53, 61, 43, 54, 21 | 17, 13, 10, 34, 16, 36, 55, 31, 21 | |
+| bytes an operation, seeds 1 to 3 | 156, 156, 156 | 153, 153, 153 | 220 |
+| bytes with 10 missing, seeds 1 to 3 | 15,042, 11,171, 11,037 | 13,332, 13,081, 12,919 | 20,000 |
+
+**The bar was met in four runs of nine, and missed at the median.** In traces, 200 ms is the two round trips and 30 to 130 ms each of the two cuts, which
+run one after the other; the rest looks like lost packets. The benchmark also appears to miss the first sketch's 90 to 180 ms on a
+cold index, with either method, as the peer is listed only after that step. Making the two cuts at once is the next thing to try.
+
+The seconds were worse with cuts, 21 against 14 at the median. They follow the idle share closely, and traces show no further
+reconciliation and a steady rate from the third second on, so we put it down to load. That wants checking on a quiet machine.
+
+One mistake was caught by an existing test. In a wide DAG the cut explains nothing, and we retried it with a sketch larger than the
+list: 420 KB in all, against 269. The reader now lists when that is cheaper.
+
+### The list was not the phone's largest upload
+
+With the list gone we counted all that a rejoiner sends to 30 peers: in a test network, with 10,000 authors, 20,000 operations missed
+and 50 of its own. Two thirds had been announcements, of the very operations that it was fetching, with every author's key spelt out on every link.
+It now says nothing to peers whose feeds it has parked, and reconciles with them afterwards (e26c109).
+
+| KB sent | to reconcile | announcements | all |
+| --- | --- | --- | --- |
+| lists | 5,884 | 10,985 | 17,043 |
+| cuts | 269 | 10,985 | 11,427 |
+| cuts, and silence | 297 | 1,470 | 1,940 |
+
+What is left goes to the four bulk sources, which must hear it so that the rejoiner's own writes get out meanwhile. The first
+version of the silence lost acknowledgements, since what was left unsaid was then skipped, so the rejoiner now describes its tips once more.
+
+Small networks never need a cut, so `sim chaos --cuts` forces one on every link. It passed 300 seeds, and 200 more with the bulk limits lowered by hand
+so that feeds were parked and silenced. Its logs are short, so they do not test a scan that stops early.
 
 ## Resuming, and the peer that serves
 
