@@ -163,7 +163,7 @@ func (a *Agent) Start(ctx context.Context) error {
 	a.process, a.killed = p, killed
 	go func() {
 		if <-p.Exited; !killed.Load() {
-			a.Record.Add(record.Event{Kind: record.Died, Era: era, Detail: "serve ended by itself: see " + a.log.Name()})
+			a.Record.Add(record.Event{Kind: record.Died, Era: era, Detail: fmt.Sprintf("serve ended unasked, with %v: see %s", p.State, a.log.Name())})
 		}
 	}()
 	a.attach()

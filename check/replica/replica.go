@@ -75,6 +75,7 @@ type Process struct {
 	API    *API
 	Listen string        // where peers connect
 	Exited chan struct{} // closed once it has
+	State *os.ProcessState // how, from then on
 }
 
 // Serve starts the replica, and waits until its API answers. It dies with this process.
@@ -91,6 +92,7 @@ func (f Folder) Serve(ctx context.Context, log *os.File, args ...string) (*Proce
 	p := &Process{Process: cmd.Process, Exited: make(chan struct{})}
 	go func() {
 		cmd.Wait()
+		p.State = cmd.ProcessState
 		close(p.Exited)
 	}()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
@@ -98,7 +100,7 @@ func (f Folder) Serve(ctx context.Context, log *os.File, args ...string) (*Proce
 	for !p.find(ctx, f.Dir) {
 		select {
 		case <-p.Exited:
-			return nil, fmt.Errorf("serve ended with %v: see %s", cmd.ProcessState, log.Name())
+			return nil, fmt.Errorf("serve ended with %v: see %s", p.State, log.Name())
 		case <-ctx.Done():
 			p.Kill()
 			return nil, fmt.Errorf("waiting for serve: %w", ctx.Err())

@@ -1,0 +1,39 @@
+# Checking the promises from outside
+
+**The problem.** The engine's tests share its authors' assumptions. The promises needed a check that knows only the documents and the
+binary. [docs/promises.md](../docs/promises.md) has the result. This is why it looks as it does. The options that lost were reasoned about, and not built.
+
+## Knowing what a read should have been
+
+- *Invariants in the workload*, such as sums that must balance. Cheap, but it sees only what the workload's author thought of, and little of how clashes merge.
+- *Comparing replicas at the end.* It passes when all of them are wrong alike, and says nothing of reads on the way.
+- *A model, stepped through each replica's own log.* Chosen (b64c119). Every answer carries a position, and the change stream says which operation is at
+  each, so there is exactly one right answer to every read. It cost a second decoder and a second state hash. Those also test protocol.md: both agreed with
+  the engine on the first run in which they were compared.
+
+Positions change their meaning when a log is replaced, so a record is cut into *eras*. While a log is damaged the replica may renumber at any
+moment, and reads in that span are held only to the constraints. Trying them against the eras on either side would not be sound: the operations
+between the damage and the cut are in neither.
+
+## Knowing what a disk held
+
+A replica that lost an acknowledged write gets it back from its peers within milliseconds, and then looks innocent.
+
+- *Start it alone, read it, and restart it with its peers.* Then the real start never faces a crashed folder.
+- *Export from a copy of the folder.* Chosen. It costs a second recovery for each crash.
+
+A kill leaves the page cache whole, so it cannot show a missing fsync. On one machine, `strace` makes every fsync fail instead, and
+nothing new may then be answered, shown or acknowledged. Only a power cut tests that the right bytes were synced.
+
+## What went wrong in the checker
+
+- The liar read only the start of each frame, because protocol.md said both "one message in each frame" and "one or more". 10 of its first 89 attacks were
+  not heard. The document is mended. Without the valid operations that go with each attack, those would have passed as refusals.
+- It sent a fork's branches without their ids, and the check reported that a valid operation was not shown. The protocol says that such entries carry ids, so
+  the liar was wrong. It now gives them where it demands to be heard, and still leaves them out in a flood of forks.
+- A client repeated a plain `INSERT` after its replica had lost its disk, and the check reported the 409. The API says that request ids go with the disk. The
+  statement is now an upsert, so that a retry which is wrongly run twice is saved, and seen.
+- "Damaged tables" sometimes found no `tables.db` to damage, after a kill, and was counted anyway. It now picks a file that exists, and half of the time stops the replica cleanly first.
+
+I expected the first runs to find wrong answers under mixed faults. They found none. The one bug that they did find, a panic in the HTTP server after a refused
+import, showed only because a valid import came next on the same connection. Since then any panic in a replica's log fails the check.
