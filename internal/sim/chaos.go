@@ -10,8 +10,6 @@ import (
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
 	"tidewatch.example/tidewatch/internal/liar"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
@@ -36,6 +34,7 @@ type chaos struct {
 	spare   []*ledgertest.Author
 	targets []op.Key // keys that may be revoked
 	revoked []op.ID
+	forgers []*node
 
 	faults   map[string]int
 	backups  map[*node]*disktest.FS
@@ -76,7 +75,7 @@ func runChaos(seed uint64, alwaysCut bool) (out Outcome, err error) {
 	w.poisson(pick(w, []float64{0.5, 3, 15}), end, c.anyoneWrites)
 	w.poisson(0.3, end, c.governs)
 	w.poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
-	w.poisson(pick(w, []float64{0.01, 0.3}), end, c.attack)
+	w.poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
 	w.run(length)
 	took := c.healAndConverge()
 	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, w.trace}, nil
@@ -87,7 +86,7 @@ func (c *chaos) populate() {
 	size := 2 + w.rand.IntN(pick(w, []int{4, 4, 4, 12, 12, 12, 12, 40, 40, 300}))
 	core, leaves := w.enrol("coordinator", size), w.enrol("coordinator", w.rand.IntN(3))
 	liars := w.enrol("coordinator", w.rand.IntN(2+size/8))
-	c.spare = w.enrol("coordinator", 12)
+	c.spare = w.enrol("coordinator", 16)
 	for i, a := range slices.Concat(core, leaves) {
 		n := w.newNode(a)
 		if n.shows = i < 2; w.rand.IntN(4) == 0 {
@@ -143,7 +142,9 @@ func (c *chaos) rows() op.Rows {
 
 func (c *chaos) anyoneWrites() {
 	n := c.anyHonest()
-	c.write(n, n.author.Signer, c.rows())
+	if p := c.write(n, n.author.Signer, c.rows()); p != 0 {
+		c.outrun(n, p)
+	}
 }
 
 // governs has the founder revoke someone, or take a revocation back.
@@ -163,146 +164,6 @@ func (c *chaos) governs() {
 			c.revoked = append(c.revoked, n.log.ID(p))
 		}
 	}
-}
-
-func (c *chaos) fault() {
-	n, w := c.anyHonest(), c.world
-	if !n.up() || n.paused {
-		return
-	}
-	kind := pick(w, []string{"power loss", "kill", "pause", "partition", "cut", "failed write", "full disk", "old disk", "empty disk"})
-	switch kind {
-	case "power loss":
-		c.restart(n, n.fs.Crash(w.rand), true, deadAfter)
-	case "kill":
-		c.restart(n, n.fs.Kill(), true, 0)
-	case "pause":
-		n.paused = true
-		w.after(w.upTo(8*time.Second), n.resume)
-	case "partition":
-		c.partition(2 + w.rand.IntN(2))
-		w.after(w.upTo(12*time.Second), func() { c.partition(1) })
-	case "cut":
-		if len(n.open) > 0 {
-			w.sever(pick(w, n.pipes()), deadAfter)
-		}
-	case "failed write", "full disk":
-		if n.shows {
-			return // its tables would need the product's repair loop
-		}
-		if fs := n.fs; kind == "failed write" {
-			fs.FailAt(1+w.rand.IntN(4), disktest.ErrInjected)
-		} else {
-			fs.SetLimit(fs.Used() + 1)
-			w.after(w.upTo(5*time.Second), func() { fs.SetLimit(0) })
-		}
-	case "old disk", "empty disk":
-		if !c.loseDisk(n, kind == "old disk") {
-			return
-		}
-	}
-	c.faults[kind]++
-}
-
-// loseDisk puts back a backup, or nothing. The device then writes at once, and
-// so forks its chain, though no more often than an honest key is allowed to.
-func (c *chaos) loseDisk(n *node, backup bool) bool {
-	if backup && c.backups[n] == nil {
-		c.backups[n] = n.fs.Crash(nil)
-		return false
-	}
-	if n == c.core[0] || c.restores[n] >= limit.Branches {
-		return false
-	}
-	c.restores[n]++
-	disk := disktest.New()
-	if backup {
-		disk = c.backups[n].Crash(nil)
-	}
-	c.restart(n, disk, false, deadAfter)
-	return true
-}
-
-func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.Duration) {
-	n.stop(disk, notice)
-	c.after(c.upTo(4*time.Second), func() {
-		if c.start(n, sameDisk); !c.healed {
-			c.write(n, n.author.Signer, c.rows())
-		}
-	})
-}
-
-func (c *chaos) partition(sides int) {
-	for _, n := range c.nodes {
-		n.side = c.rand.IntN(sides)
-	}
-	for _, n := range c.nodes {
-		for _, p := range n.pipes() {
-			if p.to.side != n.side {
-				c.sever(p, deadAfter)
-			}
-		}
-	}
-}
-
-// attack puts a stolen key to work. Its devices run the real protocol, over
-// histories that no honest device would have made.
-func (c *chaos) attack() {
-	if len(c.spare) < 2 {
-		return
-	}
-	w := c.world
-	thief, colluder := c.spare[0], c.spare[1]
-	c.spare, c.targets = c.spare[2:], append(c.targets, thief.Key())
-	kind := pick(w, []string{"chain", "fork", "collusion", "forgery"})
-	c.faults[kind]++
-	for range 1 + w.rand.IntN(4) {
-		history, speaker := slices.Clone(w.base), thief
-		switch kind {
-		case "chain":
-			fork := *thief
-			for range 1 + w.rand.IntN(pick(w, []int{5, 50, 50, 1000})*8/(8+len(c.core))+1) {
-				fork.Time = w.rand.Int64()
-				history = append(history, fork.Next(c.rows()))
-			}
-		case "fork", "collusion":
-			for range 1 + w.rand.IntN(40) {
-				fork := *thief
-				fork.Time = w.rand.Int64()
-				history = append(history, fork.Next(c.rows()))
-			}
-			if kind == "collusion" {
-				history, speaker = append(history, (*colluder).Next(op.Merge{}, history[len(w.base):]...)), colluder
-				colluder = &ledgertest.Author{Signer: colluder.Signer, DB: colluder.DB, Uses: colluder.Uses}
-			}
-		}
-		n := w.newNode(speaker)
-		n.honest = false
-		n.start(history...)
-		if c.attach(n, 3); kind == "forgery" {
-			w.poisson(5, w.now.Add(5*time.Second), func() { c.forge(n) })
-		}
-	}
-}
-
-// forge offers a peer something that it must refuse: an honest write that is
-// still on its way, with the signature spoiled, or a change that is forbidden.
-func (c *chaos) forge(n *node) {
-	origin := pick(c.world, c.core)
-	if len(n.open) == 0 || !origin.up() || origin.log.Saved() == 0 {
-		return
-	}
-	o, err := origin.log.Op(origin.log.Saved())
-	if !origin.must(err) {
-		return
-	}
-	encoded := o.Encode()
-	encoded[len(encoded)-2] ^= 1
-	if c.rand.IntN(2) == 0 {
-		author := *n.author
-		encoded = author.Next(ledgertest.Shelter("another group", "x")).Op().Encode()
-	}
-	c.send(pick(c.world, n.pipes()), message.Append(nil, &message.Offer{Op: encoded}))
 }
 
 func (c *chaos) healAndConverge() time.Duration {

@@ -100,7 +100,7 @@ func (w *world) send(p *pipe, frame []byte) {
 	if n.uplinkFree.Sub(w.now) > gossip.Tick/2 {
 		p.queued += len(frame)
 		w.at(n.uplinkFree, func() {
-			if p.queued -= len(frame); p.queued == 0 && !p.broken {
+			if p.queued -= len(frame); p.queued == 0 && !p.broken && n.actor == nil {
 				n.stepBy(w.now)
 			}
 		})

@@ -28,6 +28,7 @@ type node struct {
 
 	honest bool        // it runs the product as it is, on its own history
 	relay  *liar.Relay // if it lies about what it relays
+	actor  liar.Actor  // if it runs none of the product, and has no disk
 	shows  bool        // it keeps tables too, which costs too much for all to
 
 	// These are nil while it is down.
@@ -40,6 +41,8 @@ type node struct {
 	open       map[gossip.LinkID]*pipe
 	side       int // of a partition
 	paused     bool
+	failing    bool     // its disk has been made to fail since it started
+	dying      bool     // it has ended within a step, and is about to be stopped
 	backlog    []func() // what happened to it while paused
 	due        time.Time
 	uplinkFree time.Time
@@ -55,7 +58,7 @@ func (w *world) newNode(a *ledgertest.Author) *node {
 	return n
 }
 
-func (n *node) up() bool         { return n.gossip != nil }
+func (n *node) up() bool         { return n.open != nil }
 func (n *node) clock() time.Time { return n.w.now.Add(n.skew) }
 
 func (n *node) reachable(other *node) bool { return n.up() && !n.paused && n.side == other.side }
@@ -116,7 +119,7 @@ func (n *node) stop(disk *disktest.FS, notice time.Duration) {
 		n.tables.Close()
 	}
 	n.fs, n.log, n.ledger, n.gossip, n.tables, n.open = disk, nil, nil, nil, nil, nil
-	n.paused, n.backlog = false, nil
+	n.paused, n.failing, n.dying, n.backlog = false, false, false, nil
 }
 
 func (n *node) resume() {
@@ -137,23 +140,40 @@ func (n *node) handle(p *pipe, do func()) {
 	}
 }
 
+// A protocol is what listens to a node's links.
+type protocol interface {
+	Connect(now time.Time, id gossip.LinkID, peer op.Key)
+	Receive(now time.Time, id gossip.LinkID, frame []byte)
+	Disconnect(now time.Time, id gossip.LinkID)
+}
+
+func (n *node) protocol() protocol {
+	if n.actor != nil {
+		return n.actor
+	}
+	return n.gossip
+}
+
 func (n *node) connect(p *pipe) {
 	n.open[p.id] = p
-	n.handle(p, func() { n.gossip.Connect(n.clock(), p.id, p.to.author.Key()) })
+	n.handle(p, func() { n.protocol().Connect(n.clock(), p.id, p.to.author.Key()) })
 }
 
 func (n *node) disconnect(p *pipe) {
 	n.handle(p, func() {
 		delete(n.open, p.id)
-		n.gossip.Disconnect(n.clock(), p.id)
+		n.protocol().Disconnect(n.clock(), p.id)
 	})
 }
 
 func (n *node) deliver(p *pipe, frame []byte) {
-	n.handle(p, func() { n.gossip.Receive(n.clock(), p.id, frame) })
+	n.handle(p, func() { n.protocol().Receive(n.clock(), p.id, frame) })
 }
 
 func (n *node) schedule() {
+	if n.actor != nil {
+		return
+	}
 	if due := n.gossip.Deadline(); !due.IsZero() {
 		n.stepBy(due.Add(-n.skew))
 	}
@@ -194,7 +214,13 @@ func (n *node) step(stage func()) bool {
 	}
 	n.gossip.Admit(now)
 	saved, err := n.ledger.Commit(now.UnixMilli())
+	if n.dying {
+		return false
+	}
 	if err != nil {
+		if !n.failing {
+			n.must(err) // or one operation could stop every save
+		}
 		n.gossip.Abort(now)
 	}
 	for _, a := range saved.Ops {
@@ -205,10 +231,33 @@ func (n *node) step(stage func()) bool {
 	for _, s := range saved.Shown {
 		w.onSave(n, s.Op)
 	}
-	out := n.gossip.Flush(now, func(id gossip.LinkID) int { return n.open[id].queued })
+	out := n.gossip.Flush(now, n.queued)
 	if n.relay != nil {
 		out = n.relay.Filter(now, out)
 	}
+	n.transmit(out)
+	n.show(saved)
+	n.schedule()
+	return err == nil
+}
+
+// play steps an actor until it gives up.
+func (n *node) play() {
+	if out, err := n.actor.Step(n.clock(), n.queued); err == nil {
+		n.transmit(out)
+		n.w.after(liar.StepEvery, n.play)
+	}
+}
+
+func (n *node) queued(id gossip.LinkID) int {
+	if p := n.open[id]; p != nil {
+		return p.queued
+	}
+	return 0
+}
+
+func (n *node) transmit(out []gossip.Output) {
+	w := n.w
 	for _, o := range out {
 		switch p := n.open[o.Link]; {
 		case p == nil:
@@ -222,9 +271,6 @@ func (n *node) step(stage func()) bool {
 			w.sever(p, 0)
 		}
 	}
-	n.show(saved)
-	n.schedule()
-	return err == nil
 }
 
 func (n *node) show(saved ledger.Batch) {

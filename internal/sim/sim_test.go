@@ -12,10 +12,10 @@ var seed = flag.Uint64("seed", 0, "run only this seed")
 
 func TestChaos(t *testing.T) {
 	var seeds []uint64
-	for i := range uint64(40) {
+	for i := range uint64(fixedSeeds) {
 		seeds = append(seeds, i+1)
 	}
-	for range 8 {
+	for range fixedSeeds / 5 {
 		seeds = append(seeds, rand.Uint64())
 	}
 	if *seed != 0 {
@@ -32,7 +32,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestChaosWithCuts(t *testing.T) {
-	for s := range uint64(8) {
+	for s := range uint64(fixedSeeds / 5) {
 		t.Run(fmt.Sprint(s+1), func(t *testing.T) {
 			t.Parallel()
 			if _, err := ChaosWithCuts(s + 1); err != nil {
@@ -43,7 +43,7 @@ func TestChaosWithCuts(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for s := range uint64(6) {
+	for s := range uint64(fixedSeeds / 5) {
 		first, _ := Chaos(100 + s)
 		if second, _ := Chaos(100 + s); first.Trace != second.Trace || first.Trace == 0 {
 			t.Errorf("seed %d gave traces %x and %x", 100+s, first.Trace, second.Trace)
@@ -52,6 +52,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestEveryWriteIsFetchedAboutOnce(t *testing.T) {
+	if racing {
+		t.Skip("it has one goroutine")
+	}
 	d, err := Latency(1, Load{Replicas: 40, Writers: 40, Rate: 200, Length: 3 * time.Second, Links: FieldLinks})
 	if err != nil || d.Missing > 0 || d.DuplicateShare > 0.2 || d.PulledShare > 0.2 {
 		t.Errorf("%+v, %v", d, err)

@@ -1,0 +1,8 @@
+//go:build !race
+
+package sim
+
+const (
+	racing     = false
+	fixedSeeds = 40
+)
