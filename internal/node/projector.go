@@ -176,7 +176,7 @@ func (p *projector) tend() {
 	}
 	if p.timer == nil && r.Dirty() > 0 {
 		// Replicas that started together should not write together.
-		p.timer = time.AfterFunc(limit.CheckpointGap/2+rand.N(limit.CheckpointGap), p.onTimer)
+		p.timer = time.AfterFunc(limit.CheckpointGap/2+rand.N(limit.CheckpointGap/2), p.onTimer)
 	}
 }
 

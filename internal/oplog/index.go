@@ -138,6 +138,7 @@ type store struct {
 
 	mu         sync.Mutex
 	cacheLimit int
+	citable    atomic.Int64  // how many special operations there are
 	entries    []cachedEntry // by position, modulo the length
 	blocks     []cachedBlock // likewise by number; these serve scans
 }
@@ -153,7 +154,10 @@ type cachedBlock struct {
 	filled bool
 }
 
-const cachedBlocks = 16
+const (
+	cachedBlocks       = 16
+	leastCachedEntries = 8192
+)
 
 // Err is the first failure of any lookup or read, on the log or a snapshot of
 // it. It wraps ErrDamaged, or fs.ErrClosed for one made after Close.
@@ -218,7 +222,8 @@ func (s *store) slot(p Pos) *cachedEntry { return &s.entries[int(p)&(len(s.entri
 func (s *store) cached(p Pos, written int) (entry, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if size := min(written, s.cacheLimit); len(s.entries) < size {
+	// The old entries that are read again and again are those of grants.
+	if size := min(written, s.cacheLimit, max(leastCachedEntries, 4*int(s.citable.Load()))); len(s.entries) < size {
 		s.entries = make([]cachedEntry, 1<<bits.Len(uint(size-1)))
 		s.blocks = make([]cachedBlock, cachedBlocks)
 	}

@@ -298,7 +298,10 @@ func (l *Log) commit(last frameID, end int64) {
 	l.publish()
 }
 
-func (l *Log) publish() { l.snapshot = new(l.Reader) }
+func (l *Log) publish() {
+	l.snapshot = new(l.Reader)
+	l.citable.Store(int64(len(l.specials)))
+}
 
 // indexBatch is how many blocks are worth a write.
 const indexBatch = 16
@@ -323,7 +326,7 @@ func (l *Log) writeIndex(batch int) (ok bool) {
 		l.written = to
 	}
 	if old := full - l.opts.RecentOps/blockEntries - l.tailAt; old > 0 {
-		l.tail, l.tailAt = l.tail[old:], l.tailAt+old
+		l.tail, l.tailAt = slices.Clone(l.tail[old:]), l.tailAt+old // or the array would hold them
 		l.publish()
 	}
 	return true

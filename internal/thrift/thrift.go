@@ -20,9 +20,10 @@ import (
 
 const (
 	restThreads = 2
-	restRoom    = 10 << 20 // bytes of garbage between collections
+	restRoom    = 8 << 20  // bytes of garbage between collections
+	spareRoom   = 16 << 20 // and at most this much more, while the live heap is below its peak
 	busyRoom    = 56 << 20
-	leastRoom   = 25 // percent of the live heap, so that a large one is not scanned too often
+	leastRoom   = 15 // percent of the live heap, so that a large one is not scanned too often
 
 	busyRate = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
 	busyTime = 2 * time.Second
@@ -41,6 +42,7 @@ type Governor struct {
 	surged    time.Time
 	collected time.Time
 	peak      uint64 // of the live heap, fading
+	crest     uint64 // the same, fading more slowly than checkpoints come
 	samples   [2]metrics.Sample
 }
 
@@ -132,9 +134,14 @@ func (g *Governor) fitRoom() {
 	}
 	// The percentage will apply to the next live heap, which in a backlog may be
 	// half as large again as the last. So it is taken from the recent peak.
-	g.peak = max(g.peak-g.peak/64, g.samples[1].Value.Uint64())
+	live := g.samples[1].Value.Uint64()
+	g.peak = max(g.peak-g.peak/64, live)
+	g.crest = max(g.crest-g.crest/512, live)
 	if room == restRoom {
-		g.peak = g.samples[1].Value.Uint64()
+		// At rest the live heap climbs from each checkpoint to the next. The process
+		// holds the memory for the top of that anyway, so garbage may use it.
+		g.crest = min(g.crest, live+spareRoom)
+		g.peak, room = live, room+g.crest-live
 	}
 	if g.room {
 		debug.SetGCPercent(int(min(max(100*room/(g.peak+1), leastRoom), 100)))
