@@ -126,7 +126,7 @@ const (
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
 
 	CheckpointBytes = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
-	CheckpointGap   = 20 * time.Second // on average, while the tables change
+	CheckpointGap   = 20 * time.Second // at the most, and half as much at the least, while the tables change
 	ScrubOps        = 16384            // checked at once
 	ScrubGap        = 10 * time.Second // between those
 	ScrubRest       = 24 * time.Hour   // between passes over the whole log

@@ -64,6 +64,9 @@ func (p *projector) settle() error {
 func (p *projector) show(saved replica.Saved) {
 	slow := isBacklog(saved) || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
+	if isBacklog(saved) {
+		thrift.Hurry()
+	}
 	if !p.enqueue(saved, slow) {
 		p.advance(saved)
 	}

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/replica"
 	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/thrift"
 )
 
 // A Query is a SELECT, and the version to run it on.
@@ -52,6 +53,7 @@ func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
+	defer thrift.Watch()()
 	synced := n.synced() // before the snapshot is taken, so that it holds for it
 	snapshot, err := n.version(ctx, q)
 	if err != nil {

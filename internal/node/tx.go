@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/replica"
 	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/thrift"
 )
 
 var errTxDone = fmt.Errorf("%w: the transaction has ended", replica.ErrBadRequest)
@@ -52,6 +53,7 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 		if t.draft == nil {
 			return out, errTxDone
 		}
+		defer thrift.Watch()()
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
 		return f(ctx)

@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/replica"
 	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/thrift"
 )
 
 // A write is a transaction in the queue.
@@ -235,6 +236,7 @@ func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 		return replica.Result{}, err
 	}
 	defer draft.Close()
+	defer thrift.Watch()()
 	ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
 	defer cancel()
 	if err := draft.ExecAll(ctx, w.statements); err != nil {

@@ -1,7 +1,7 @@
 // Package thrift fits the Go runtime to a process that is nearly always lightly
 // loaded, on a small device, and now and then has a backlog to clear.
 //
-// At rest it runs on two threads, since every further one is woken to look for
+// At rest it runs on one thread, since every further one is woken to look for
 // work and finds none, and it keeps little garbage. Under load it takes every core
 // and more room. Load shows as collections in quick succession, so nothing polls.
 //
@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	restThreads = 2
+	restThreads = 1
 	restRoom    = 8 << 20  // bytes of garbage between collections
 	spareRoom   = 16 << 20 // and at most this much more, while the live heap is below its peak
 	busyRoom    = 56 << 20
@@ -72,6 +72,33 @@ func (g *Governor) Hurry() {
 }
 
 var started atomic.Pointer[Governor]
+
+// Hurry is that of the governor that was started, if any.
+func Hurry() {
+	if g := started.Load(); g != nil {
+		g.Hurry()
+	}
+}
+
+// longJob is about how long one job may take turns with all the others on one thread.
+const longJob = 30 * time.Millisecond
+
+// Watch keeps every core from when a job has turned out to be long until done is called.
+func Watch() (done func()) {
+	var finished atomic.Bool
+	var remind func()
+	remind = func() {
+		if !finished.Load() {
+			Hurry()
+			time.AfterFunc(busyTime/2, remind)
+		}
+	}
+	first := time.AfterFunc(longJob, remind)
+	return func() {
+		finished.Store(true)
+		first.Stop()
+	}
+}
 
 // Surge says that a large job is starting which others wait for, and that it should
 // have the cores and the memory at once. It does nothing unless Start was called.

@@ -27,4 +27,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	await(all, func() { sink = make([]byte, 1<<20) })
 	await(restThreads, idle)
 	await(all, g.Hurry)
+	await(restThreads, idle)
+	defer Watch()()
+	await(all, idle)
 }
