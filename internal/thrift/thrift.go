@@ -25,9 +25,10 @@ const (
 	busyRoom    = 56 << 20
 	leastRoom   = 15 // percent of the live heap, so that a large one is not scanned too often
 
-	busyRate = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
-	busyTime = 2 * time.Second
-	busyGap  = 400 * time.Millisecond // between collections, at the least, while there is room
+	busyRate  = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
+	rateBytes = 32 << 20 // the least that the rate is taken over: more than a checkpoint allocates
+	busyTime  = 2 * time.Second
+	busyGap   = 400 * time.Millisecond // between collections, at the least, while there is room
 )
 
 // A Governor holds the runtime's settings.
@@ -40,9 +41,10 @@ type Governor struct {
 	busyFrom  uint64 // bytes allocated by then
 	calm      *time.Timer
 	surged    time.Time
-	collected time.Time
-	peak      uint64 // of the live heap, fading
-	crest     uint64 // the same, fading more slowly than checkpoints come
+	rated     time.Time // when the rate was last taken
+	ratedAt   uint64    // bytes allocated by then
+	peak      uint64    // of the live heap, fading
+	crest     uint64    // the same, fading more slowly than checkpoints come
 	samples   [2]metrics.Sample
 }
 
@@ -53,7 +55,7 @@ func Start() *Governor {
 		threads: os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > restThreads,
 		room:    os.Getenv("GOGC") == "",
 		// Opening a folder may be a long job.
-		busy: true, busySince: time.Now(),
+		busy: true, busySince: time.Now(), rated: time.Now(),
 		samples: [2]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}},
 	}
 	g.mu.Lock()
@@ -135,15 +137,13 @@ func (g *Governor) rest() {
 func (g *Governor) afterCollection() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var before uint64
-	if !g.collected.IsZero() {
-		before = g.samples[0].Value.Uint64()
-	}
 	metrics.Read(g.samples[:])
-	if float64(g.samples[0].Value.Uint64()-before) > busyRate*time.Since(g.collected).Seconds() {
-		g.hurry()
+	if allocated := g.samples[0].Value.Uint64(); allocated-g.ratedAt >= rateBytes {
+		if float64(allocated-g.ratedAt) > busyRate*time.Since(g.rated).Seconds() {
+			g.hurry()
+		}
+		g.rated, g.ratedAt = time.Now(), allocated
 	}
-	g.collected = time.Now()
 	g.fitRoom()
 	runtime.AddCleanup(new([64]byte), (*Governor).afterCollection, g) // the next collection frees it
 }
