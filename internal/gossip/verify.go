@@ -25,7 +25,7 @@ func (g *Engine) verify() {
 	var shared []*parcel
 	for l := range g.inTurn {
 		if g.trusted(l) {
-			g.gather(l, &shared, max(limit.StepOpsPerLink, (limit.StepOps-len(shared))/min(max(busy, 1), limit.BulkSources)))
+			g.gather(l, &shared, max(limit.StepOpsPerLink, (stepOps(l)-len(shared))/min(max(busy, 1), limit.BulkSources)))
 		}
 	}
 	if len(shared) >= limit.StepOpsAhead {
@@ -40,6 +40,15 @@ func (g *Engine) verify() {
 			g.check(own)
 		}
 	}
+}
+
+// stepOps is larger for a backlog, as a step's fsync and its passes over the pool
+// cost the same whatever it admits.
+func stepOps(l *link) int {
+	if l.source.behind() > limit.BulkBacklog {
+		return 2 * limit.StepOps
+	}
+	return limit.StepOps
 }
 
 // trusted links share one batch. One bad signature triples a batch's cost, so

@@ -79,7 +79,9 @@ type Verifier struct {
 
 // Verify checks ops, on every core if there are many. The result has the zero
 // Verified in the place of each that fails.
-func (v *Verifier) Verify(ops []*Op) []Verified {
+func (v *Verifier) Verify(ops []*Op) []Verified { return v.verify(ops, runtime.GOMAXPROCS(0)) }
+
+func (v *Verifier) verify(ops []*Op, cores int) []Verified {
 	out := make([]Verified, len(ops))
 	var next atomic.Int64
 	work := func() {
@@ -93,7 +95,7 @@ func (v *Verifier) Verify(ops []*Op) []Verified {
 		}
 	}
 	var wg sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(ops)/batchSize) - 1 {
+	for range min(cores, len(ops)/batchSize) - 1 {
 		wg.Go(work)
 	}
 	work()
@@ -101,10 +103,11 @@ func (v *Verifier) Verify(ops []*Op) []Verified {
 	return out
 }
 
-// Start is Verify in the background. Call the result at most once, to wait for it.
+// Start is Verify in the background, on half of the cores, so that what the caller
+// does meanwhile never queues for one. Call the result at most once, to wait for it.
 func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
 	done := make(chan []Verified, 1)
-	go func() { done <- v.Verify(ops) }()
+	go func() { done <- v.verify(ops, (runtime.GOMAXPROCS(0)+1)/2) }()
 	return func() []Verified { return <-done }
 }
 
