@@ -5,7 +5,7 @@ const (
 	PageCacheBytes   = 2 << 20   // saved pages kept for all readers
 	WriterCacheBytes = 2 << 20   // SQLite's cache in the writer
 	WriterHeapBytes  = 256 << 20 // all of SQLite's memory in the writer
-	WriterSpillBytes = 8 << 20   // unpublished pages kept in memory, and as many again while they are written
+	WriterSpillBytes = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
 	ConnCacheBytes   = 512 << 10 // SQLite's cache in any other connection
 	ConnHeapBytes    = 64 << 20  // all of SQLite's memory there
 	ConnSpillBytes   = 4 << 20   // pages of an overlay or a temporary file kept in memory

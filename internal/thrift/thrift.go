@@ -22,7 +22,7 @@ const (
 	restThreads = 1
 	restRoom    = 8 << 20  // bytes of garbage between collections
 	spareRoom   = 16 << 20 // and at most this much more, while the live heap is below its peak
-	busyRoom    = 56 << 20
+	busyRoom    = 48 << 20
 	leastRoom   = 15 // percent of the live heap, so that a large one is not scanned too often
 
 	busyRate  = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
