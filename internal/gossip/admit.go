@@ -179,9 +179,6 @@ func (g *Engine) stage(p *parcel) bool {
 		g.noteDelivery(p.claim, l)
 	}
 	p.self.pos = at
-	if g.cameFrom != nil {
-		g.cameFrom[o.ID[0]][o.ID[1]] = l.id
-	}
 	g.counters.admitted++
 	l.source.delivered(g.now, p.size)
 	l.earnings += earningsPerByte * o.Size()

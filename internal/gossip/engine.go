@@ -57,9 +57,6 @@ type Engine struct {
 	vouching    vouching
 	pace        pace
 	cut         *cut // the one being made
-	shardsAt    uint64
-	roots       [16]*author
-	cameFrom    *[256][256]LinkID
 	counters    counters
 	checking    checking
 	spare       spare
@@ -107,9 +104,6 @@ func New(c Config, l *ledger.Ledger) *Engine {
 		}
 	}
 	g.routeOf(g.authors.named(c.Signer.Key())).distance = 0
-	if dissemination == "shards" {
-		g.cameFrom = new([256][256]LinkID)
-	}
 	return g
 }
 

@@ -273,7 +273,7 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 			return false
 		}
 	}
-	if c.live && !w.overdue && (c.author.upstream() != nil || dissemination == "fanout") && g.now.Sub(c.since) < g.pace.of(pushGrace) {
+	if c.live && !w.overdue && c.author.upstream() != nil && g.now.Sub(c.since) < g.pace.of(pushGrace) {
 		return false
 	}
 	other := w.askedOf

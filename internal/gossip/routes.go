@@ -35,7 +35,6 @@ type route struct {
 	number      uint32 // the upstream's number for the author
 	since       time.Time
 	distance    uint8
-	backup      offer
 	subscribers []*link
 	stale       bool // it is in Engine.reroutes
 }
@@ -129,9 +128,6 @@ func (g *Engine) dropRoutes(l *link) {
 		r := a.route
 		r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.link == l })
 		r.subscribers = slices.DeleteFunc(r.subscribers, func(s *link) bool { return s == l })
-		if r.backup.link == l {
-			r.backup = offer{}
-		}
 		if r.upstream == l {
 			r.upstream = nil
 			g.markStale(a)
@@ -180,9 +176,6 @@ func (g *Engine) reroute() {
 
 func (g *Engine) chooseUpstream(a *author) {
 	r := a.route
-	if dissemination == "fanout" || dissemination == "pull" {
-		return
-	}
 	best, least := offer{distance: unreachable}, float64(unreachable)
 	offers := r.offers
 	if !g.known(a) {
@@ -193,7 +186,6 @@ func (g *Engine) chooseUpstream(a *author) {
 			best, least = o, cost
 		}
 	}
-	defer g.chooseBackup(a)
 	if best.link != r.upstream {
 		if r.upstream != nil {
 			r.upstream.source.subscribe(r.number, false)
@@ -238,12 +230,7 @@ func (s *source) subscribe(number uint32, on bool) {
 // noteDelivery scores the author's upstream by how an operation reached us.
 func (g *Engine) noteDelivery(c *claim, from *link) {
 	up := c.author.upstream()
-	if root := g.roots[c.author.key[31]%16]; root != nil {
-		if up = from; c.pulled {
-			up = root.upstream()
-		}
-	}
-	if up == nil || !c.live || c.author.forked() || c.author.route == nil || g.now.Sub(c.author.route.since) < g.pace.of(2*lazyEvery) {
+	if up == nil || !c.live || c.author.forked() || g.now.Sub(c.author.route.since) < g.pace.of(2*lazyEvery) {
 		return
 	}
 	if c.pulled || c.want.late {
@@ -354,10 +341,6 @@ func (g *Engine) wanted(l *link, a *author, e oplog.Entry) bool {
 	switch {
 	case a.key == l.peer:
 		return false
-	case dissemination == "fanout":
-		return a.key == g.Signer.Key() || g.fansOutTo(l, e)
-	case dissemination == "shards":
-		return a.key == g.Signer.Key() || g.onShardTree(l, a, e)
 	case e.Kind == op.KindRevocation, e.Kind == op.KindWithdrawal, a.key == g.Signer.Key():
 		return true
 	case a.route != nil && slices.Contains(a.route.subscribers, l):
@@ -374,11 +357,8 @@ func (g *Engine) hasten(a *author, e oplog.Entry) {
 			links = a.route.subscribers
 		}
 	}
-	if dissemination == "fanout" || dissemination == "pull" || dissemination == "shards" {
-		links = g.links
-	}
 	for _, l := range links {
-		l.feed.eager = l.feed.eager || dissemination != "fanout" && dissemination != "shards" || g.wanted(l, a, e)
+		l.feed.eager = true
 	}
 }
 
