@@ -29,6 +29,7 @@ type fetching struct {
 	evicted   uint64 // the last step in which refused parcels were evicted
 
 	paceHead uint64 // the head when the current stretch began
+	paceSeen pos    // and the log's length
 	paceAt   time.Time
 	slow     bool // the last stretch was too slow for a bulk source
 }
@@ -346,8 +347,9 @@ const (
 func (g *Engine) checkPace(l *link) {
 	s := &l.source
 	if s.paceAt.IsZero() || g.now.Sub(s.paceAt) >= paceStretch {
-		s.slow = !s.paceAt.IsZero() && s.head < s.paceHead+paceEntries
-		s.paceHead, s.paceAt = s.head, g.now
+		// The log must grow too, or a liar could keep its place by listing what we hold.
+		s.slow = !s.paceAt.IsZero() && (s.head < s.paceHead+paceEntries || g.seen < s.paceSeen+paceEntries)
+		s.paceHead, s.paceSeen, s.paceAt = s.head, g.seen, g.now
 	}
 	if !s.parked || !s.resync.IsZero() || s.syncing {
 		return
