@@ -82,7 +82,7 @@ func Latency(seed uint64, load Load) (Delays, error) {
 }
 
 func (w *world) build(load Load) (writers, honest []*node) {
-	authors, shared := w.enrol("volunteer", load.Writers), w.enrol("observer", 256)
+	authors, shared := w.enrol("volunteer", load.Writers), w.enrol("observer", 64)
 	for i := range load.Replicas {
 		n := w.newNode(shared[i%len(shared)])
 		if i < len(authors) {
