@@ -56,3 +56,23 @@ Writing them to SQLite is serial, and is the floor.
 - Deleting a row hides all that point at it, at 12.6 us a child (`BenchmarkBusyParent`, 100,000 children), and
   inserting it again costs about the same. Within one batch only the net change is paid. Showing tables through views
   that join with their parents would make this free, and every query slower. Not built.
+
+## Writes that wait for a flip
+
+A local write must run on tables that show its whole past, so it waits for the flip. In `bench storm` the longest waited
+1,001, 883 and 1,053 ms (d2a0a59), against a bar of 500. Timestamps through a flip showed where the time went.
+
+- The ledger walked 500 chains one after another, with a read of the index for each operation. They now walk back
+  together, so each block is read once, and the tables scan the log where flipped operations lie close together
+  (8815a55, 7f3a900). The longest wait was then 727, 1,085 and 857 ms; the host took CPU away during the second.
+- A row that lost its winner was merged twice, with a round of log reads between. The crew now reads the value at once
+  for an operation's first two changes, which still decodes a large operation only a few times (411b0fd).
+- A flip made 180 MB of garbage, in eight collections, and began on two threads. It now gets the cores and the room at
+  once. Its checkpoint, which ran ahead of the waiting writes, now comes after them (c822983).
+
+With all of these (0acfa3f) the longest waits were 705, 613 and 589 ms, so the bar is still missed. Most of what remains is one
+goroutine writing 26,000 rows to SQLite.
+
+The way round would be to hold a barrier back, flip on a fork of the tables while writes go on, bring the fork up to date,
+and then admit the barrier and adopt the fork together. It needs every path that admits a barrier to be able to wait,
+and it delays a revocation. Reasoned about, not built.
