@@ -47,6 +47,8 @@ type Agent struct {
 	Config
 	Record *record.Writer
 	Liar   *liar.Liar
+	// Resting holds back new writes and lies.
+	Resting atomic.Bool
 
 	log        *os.File
 	process    *replica.Process

@@ -47,7 +47,7 @@ func (a *Agent) Lie(ctx context.Context) {
 		if rng.IntN(5) == 0 {
 			attack = liar.Theft
 		}
-		if target, ok := a.Target(); ok {
+		if target, ok := a.Target(); ok && !a.Resting.Load() {
 			a.Liar.Attack(ctx, target, attack, liar.Carriers[rng.IntN(len(liar.Carriers))], false)
 		}
 	}
@@ -87,6 +87,8 @@ func (a *Agent) write(ctx context.Context, client int) {
 	var before *session
 	for next := time.Now(); sleep(ctx, time.Until(next)); r.N++ {
 		next = time.Now().Add(time.Duration(rng.ExpFloat64() * writers / a.Rate * float64(time.Second)))
+		for a.Resting.Load() && sleep(ctx, 10*time.Millisecond) {
+		}
 		// An answered request is repeated now and then, and always after a restart.
 		if s := a.session(ctx); r.N > 0 && (s != before || rng.IntN(30) == 0) {
 			previous := r
@@ -100,7 +102,12 @@ func (a *Agent) write(ctx context.Context, client int) {
 		if rng.IntN(30) == 0 {
 			timeout = time.Duration(rng.IntN(2000)) * time.Microsecond
 		}
-		a.insist(ctx, r, a.token(client, rng), timeout)
+		// A read straight after the answer is the likeliest to miss the write.
+		if a.insist(ctx, r, a.token(client, rng), timeout) == http.StatusOK && r.N%3 == 0 {
+			if s := a.current.Load(); s != nil {
+				a.Record.Add(a.query(ctx, s, app.Diary, record.Event{Kind: record.Read}, map[string]any{}))
+			}
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func NewWorld(seed uint64, replicas int) *World {
 	slices.SortFunc(genesis.Founders, wire.Compare)
 	w.DB = Sign(genesis, w.Founders[0]).ID()
 
-	grants := &wire.Op{Version: 1, DB: w.DB, Seq: 1, Kind: wire.Grants, Uses: []wire.Ref{{Op: w.DB}}}
+	grants := &wire.Op{Version: 1, DB: w.DB, Seq: 2, Prev: w.DB, Kind: wire.Grants, Uses: []wire.Ref{{Op: w.DB}}}
 	for i := range replicas {
 		w.Replicas = append(w.Replicas, wire.DeriveKey(seed, "replica", i))
 		grants.Grants = append(grants.Grants, wire.Grant{Key: w.Replicas[i].ID(), Role: "lead", Scope: Org(i)})

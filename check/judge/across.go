@@ -60,8 +60,8 @@ func (j *judge) judgeRequests() {
 }
 
 func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
-	if e.Status/100 == 4 && !t.Refused && !(t.MayClash && e.Status == http.StatusConflict) {
-		j.hold(ValidTaken, false, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
+	if !t.Refused && !(t.MayClash && e.Status == http.StatusConflict) {
+		j.hold(ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}
 	op := j.ops[e.Op]
 	if !answered(e) || op == nil && j.eras[r.Replica][e.Era].suspect {
@@ -183,6 +183,9 @@ func (j *judge) judgeLies() {
 const convergence = 30_000_000
 
 func (j *judge) judgeEnd() {
+	for replica, e := range j.all(record.Calm) {
+		j.hold(Converges, e.Synced && e.End-e.Begin <= convergence, replica, e.Begin, "the replicas did not agree within 30 s of a break in the faults and writes")
+	}
 	var quiet int64
 	for _, e := range j.all(record.Quiet) {
 		quiet = max(quiet, e.Begin)

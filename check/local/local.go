@@ -21,6 +21,7 @@ import (
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/judge"
 	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
 )
 
@@ -152,7 +153,7 @@ func (r *run) play(ctx context.Context) error {
 	}
 	r.logf("faults and load have ended")
 	r.each(func(a *agent.Agent) error { a.Quiet(ctx); return nil })
-	r.settle(ctx)
+	r.settle(ctx, 2*time.Second)
 	r.logf("last reads")
 	return r.each(func(a *agent.Agent) error { a.Finish(ctx); return nil })
 }
@@ -173,10 +174,10 @@ func (r *run) examine(ctx context.Context, a *agent.Agent) {
 }
 
 // settle waits until the replicas have agreed for a while, or are well past their time.
-func (r *run) settle(ctx context.Context) {
+func (r *run) settle(ctx context.Context, while time.Duration) (since time.Time, ok bool) {
 	var agreed []string
-	since := time.Now()
-	wait(ctx, agent.Convergence+5*time.Second, func() bool {
+	since = time.Now()
+	ok = wait(ctx, agent.Convergence+5*time.Second, func() bool {
 		for _, a := range r.agents {
 			if status := a.Status(); status == nil {
 				since = time.Now()
@@ -184,8 +185,21 @@ func (r *run) settle(ctx context.Context) {
 				agreed, since = heads, time.Now()
 			}
 		}
-		return time.Since(since) > 2*time.Second
+		return time.Since(since) > while
 	})
+	return since, ok
+}
+
+// calm stops the writes until the replicas agree. It comes before they all
+// restart, since that would cure whatever had kept them apart.
+func (r *run) calm(ctx context.Context) {
+	rest := func(on bool) { r.each(func(a *agent.Agent) error { a.Resting.Store(on); return nil }) }
+	rest(true)
+	defer rest(false)
+	recorder := r.agents[0].Record
+	begin := recorder.Now()
+	since, ok := r.settle(ctx, 500*time.Millisecond)
+	recorder.Add(record.Event{Kind: record.Calm, Begin: begin, End: since.Sub(r.began).Microseconds(), Synced: ok})
 }
 
 func wait(ctx context.Context, limit time.Duration, done func() bool) bool {

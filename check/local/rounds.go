@@ -33,6 +33,7 @@ func (r *run) torment(ctx context.Context, faults []fault) error {
 			mix = append(mix, faults[r.rng.IntN(len(faults))])
 		}
 		if err = r.round(ctx, mix, i >= len(faults)); err == nil && i%10 == 9 {
+			r.calm(ctx)
 			err = r.backUp(ctx)
 		}
 	}
@@ -74,6 +75,9 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 	hold := time.Duration((0.3 + 1.4*r.rng.Float64()) * float64(r.Hold))
 	if mayLast && r.rng.IntN(6) == 0 {
 		hold += 10 * time.Second // beyond the replicas' own timeouts
+	}
+	if slices.ContainsFunc(mix, func(f fault) bool { return f.takes == allReplicas }) {
+		r.calm(ctx)
 	}
 	var begun, ended sync.WaitGroup
 	over, errs := make(chan struct{}), make([]error, len(mix))

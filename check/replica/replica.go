@@ -73,9 +73,9 @@ func (f Folder) Holdings() ([]*wire.Op, error) {
 type Process struct {
 	*os.Process
 	API    *API
-	Listen string        // where peers connect
-	Exited chan struct{} // closed once it has
-	State *os.ProcessState // how, from then on
+	Listen string           // where peers connect
+	Exited chan struct{}    // closed once it has
+	State  *os.ProcessState // how, from then on
 }
 
 // Serve starts the replica, and waits until its API answers. It dies with this process.
