@@ -57,8 +57,8 @@ var faults = []fault{
 	{"partition", theNetwork, nil, func(s *strike) (func() error, error) { return s.partition(false), nil }},
 	{"one-way partition", theNetwork, nil, func(s *strike) (func() error, error) { return s.partition(true), nil }},
 	{"slow network", theNetwork, nil, func(s *strike) (func() error, error) {
-		s.net.change(func() { s.net.delay = 200 * time.Millisecond })
-		return func() error { s.net.change(func() { s.net.delay = 0 }); return nil }, nil
+		s.net.slow(200 * time.Millisecond)
+		return func() error { s.net.slow(-200 * time.Millisecond); return nil }, nil
 	}},
 	{record.FullDisk, oneSmallDisk, (*run).canMount, func(s *strike) (func() error, error) {
 		wait(s.ctx, agent.Convergence, s.Serving)
@@ -75,7 +75,7 @@ var faults = []fault{
 	}},
 	{"kill all", allReplicas, nil, func(s *strike) (func() error, error) {
 		s.each(func(a *agent.Agent) error { a.Crash(); return nil })
-		return func() error { return s.each(func(a *agent.Agent) error { return a.Start(s.ctx) }) }, nil
+		return s.restartAll, nil
 	}},
 	{"damaged tables", oneReplica, nil, (*strike).damageTables},
 	{"damaged log", oneReplica, nil, (*strike).damageLog},
@@ -96,6 +96,15 @@ func FaultNames() (names []string) {
 }
 
 func (s *strike) restart() error { return s.Start(s.ctx) }
+
+// restartAll starts the replicas together, over links that are slow enough for their dials to cross.
+func (s *strike) restartAll() error {
+	s.net.slow(50 * time.Millisecond)
+	defer s.net.slow(-50 * time.Millisecond)
+	err := s.each(func(a *agent.Agent) error { return a.Start(s.ctx) })
+	pause(s.ctx, time.Second)
+	return err
+}
 
 // halt stops the replica, cleanly or not, since the two leave different files.
 func (s *strike) halt() {

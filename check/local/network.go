@@ -79,6 +79,8 @@ func (n *network) change(f func()) {
 	n.changed.Broadcast()
 }
 
+func (n *network) slow(by time.Duration) { n.change(func() { n.delay += by }) }
+
 // heal ends a partition. With reset, the links that it had cut end too, and what they held is lost.
 func (n *network) heal(reset bool) {
 	n.change(func() {

@@ -38,7 +38,7 @@ const (
 	Forged   Kind = "forged"   // a liar is about to send Op, which must never be stored: Name
 	Lie      Kind = "lie"      // the attack Name was made by Carrier: Heard (or else Detail), Refused, Required
 	Stranger Kind = "stranger" // a key with no grant asked to read: Heard if it was let
-	Calm Kind = "calm" // faults and writes had a break, for the replicas to agree: Synced if they did
+	Calm     Kind = "calm"     // faults and writes had a break, for the replicas to agree: Synced if they did
 	Quiet    Kind = "quiet"    // faults and writes have ended: Detail if the last write failed
 	Final    Kind = "final"    // a read of every table; Count is the live query's Digest, and Name what verify found
 )
