@@ -56,3 +56,5 @@ So at peak it pays 6% of CPU for 30% of memory. Only `serve` does this: an app t
 
 A replica allocates about 8 KB an operation, widely spread. The largest share, 22%, is the AES state that the state hash makes for each row.
 Less garbage would give the 6% back.
+
+Both choices were revisited in cost-of-an-operation.md: `serve` now rests on one thread.
