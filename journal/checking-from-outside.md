@@ -35,5 +35,6 @@ nothing new may then be answered, shown or acknowledged. Only a power cut tests 
   statement is now an upsert, so that a retry which is wrongly run twice is saved, and seen.
 - "Damaged tables" sometimes found no `tables.db` to damage, after a kill, and was counted anyway. It now picks a file that exists, and half of the time stops the replica cleanly first.
 
-I expected the first runs to find wrong answers under mixed faults. They found none. The one bug that they did find, a panic in the HTTP server after a refused
+I expected the first runs to find wrong answers under mixed faults. They found none, and missed a bug that three real machines showed at once: on loopback,
+dials never crossed. Links are now slowed while every replica restarts. The one bug that they did find, a panic in the HTTP server after a refused
 import, showed only because a valid import came next on the same connection. Since then any panic in a replica's log fails the check.
