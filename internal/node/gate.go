@@ -43,6 +43,7 @@ type peerWait struct {
 	fetched uint64
 	held    holding
 	done    bool
+	refused bool
 }
 
 func newGate(now time.Time, patience time.Duration, held holding, expected []op.Key) *gate {
@@ -70,8 +71,10 @@ func (g *gate) review(now time.Time, peers []gossip.PeerStatus, unreached int, h
 		}
 	}
 	for _, w := range g.waits {
-		if !w.done && w.behind > 0 {
-			wait(w.until) // its link may have broken, and it may be back
+		// Its link may have broken, or lost to a crossing dial before it said
+		// anything, and it may be back.
+		if !w.done && (w.behind > 0 || !w.refused) {
+			wait(w.until)
 		}
 	}
 	if unreached > 0 || len(g.expected) > 0 {
@@ -96,9 +99,10 @@ func (g *gate) track(now time.Time, p gossip.PeerStatus, held holding) *peerWait
 	}
 	// Until the genesis comes there is nothing to serve, so no time is running.
 	if g.held.ops == 0 || g.progressed(w, p, held) {
-		*w = peerWait{now.Add(g.patience), p.Behind, p.Fetched, held, w.done}
+		*w = peerWait{now.Add(g.patience), p.Behind, p.Fetched, held, w.done, w.refused}
 	}
 	w.behind, w.fetched = max(w.behind, p.Behind), min(w.fetched, p.Fetched)
+	w.refused = p.Refusal != ""
 	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
 		w.done, g.synced = true, g.synced || p.Member
 	}

@@ -33,6 +33,10 @@ func TestGate(t *testing.T) {
 			at: func(int) ([]status, holding) { return []status{done}, holding{1, 0} }},
 		{name: "it comes back", expected: []op.Key{a}, synced: true,
 			at: func(int) ([]status, holding) { return []status{done}, holding{1, 0} }},
+		{name: "a link loses to a crossing dial before it has said anything", opens: 2, synced: true,
+			at: func(s int) ([]status, holding) {
+				return [][]status{{{Key: a, Member: true}}, nil, {done}}[min(s, 2)], holding{1, 0}
+			}},
 		{name: "a stranger is no evidence",
 			at: func(int) ([]status, holding) { return []status{{Key: a, CaughtUp: true}}, holding{1, 0} }},
 		{name: "a long catch-up outlasts a peer that had nothing", opens: 30, synced: true,

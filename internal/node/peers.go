@@ -83,7 +83,9 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	}
 	var unreached int
 	if n.mesh != nil {
-		unreached = n.mesh.Unreached()
+		// The mesh counts a link as reached while news of it is still in the inbox.
+		// Links come and go meanwhile, so look on both sides of asking.
+		unreached = n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
 	}
 	held := n.holding()
 	again = w.gate.review(now, peers, unreached, held)
@@ -175,4 +177,14 @@ func (n *Node) savePeers(again bool) error {
 		return err
 	}
 	return disk.WriteFile(n.folder, peersFile, text)
+}
+
+// unheardLinks counts the mesh's links that gossip has not been told of yet.
+func (n *Node) unheardLinks() (count int) {
+	for _, l := range n.mesh.Links() {
+		if n.links[gossip.LinkID(l.ID())] == nil {
+			count++
+		}
+	}
+	return count
 }
