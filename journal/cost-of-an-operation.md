@@ -77,3 +77,6 @@ a p99 of 780 ms and 3,400 bytes written an operation, so 1,000 would still need 
 Commit p99 followed the machine's other load, from 41 ms to seconds, and was 250 ms even with the folders in memory.
 
 What is left at peak: the tables 27%, signatures 14%, gossip and the ledger about 20%, the collector and allocation 16%, local writes with 60 replicas 8%.
+
+Two runs of 100 replicas at 2,000 writes/s at 7da0726 shared the machine with other work, and left under 1% of it idle. Both ended with
+right answers, but p99 was 17 and 29 s, and memory 144 and 147 MB. That load needs about 26 cores for the replicas alone, so it has yet to be measured on a free machine.
