@@ -1,0 +1,74 @@
+package tidewatch_test
+
+import (
+	"os"
+	"os/exec"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A layer is a package's place in the two tables of ARCHITECTURE.md.
+type layer struct {
+	row     int
+	product bool // in the first table
+}
+
+func TestImportsFollowTheArchitecture(t *testing.T) {
+	const module = "tidewatch.example/tidewatch"
+	layers := readLayers(t)
+	layerOf := func(pkg string) layer {
+		name := strings.TrimPrefix(strings.TrimPrefix(pkg, module+"/"), "internal/")
+		if pkg == module {
+			name = "tidewatch"
+		}
+		for ; name != "."; name = path.Dir(name) {
+			if l, ok := layers[name]; ok {
+				return l
+			}
+		}
+		t.Fatalf("ARCHITECTURE.md does not list %s", pkg)
+		return layer{}
+	}
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
+	if err != nil || !strings.Contains(string(out), module+"/cmd/tidewatch ") {
+		t.Fatalf("listing the imports: %v\n%s", err, out)
+	}
+	for line := range strings.Lines(string(out)) {
+		fields := strings.Fields(line)
+		pkg, from := fields[0], layerOf(fields[0])
+		for _, imported := range fields[1:] {
+			if !from.product || !strings.HasPrefix(imported, module) {
+				continue
+			}
+			if to := layerOf(imported); !to.product {
+				t.Errorf("%s links %s into the product", pkg, imported)
+			} else if to.row < from.row {
+				t.Errorf("%s imports %s, which is above it", pkg, imported)
+			}
+		}
+	}
+}
+
+func readLayers(t *testing.T) map[string]layer {
+	page, err := os.ReadFile("ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	quoted := regexp.MustCompile("`([^`]+)`")
+	layers := map[string]layer{}
+	tables := 0
+	for row, line := range strings.Split(string(page), "\n") {
+		if strings.HasPrefix(line, "| package |") {
+			tables++
+		}
+		if !strings.HasPrefix(line, "| `") {
+			continue
+		}
+		for _, name := range quoted.FindAllStringSubmatch(strings.Split(line, "|")[1], -1) {
+			layers[name[1]] = layer{row: row, product: tables == 1}
+		}
+	}
+	return layers
+}
