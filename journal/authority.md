@@ -1,6 +1,6 @@
-# Where the rules of authority needed more than the design said
+# Where the rules of authority needed more than their first draft said
 
-Each of these came from reading the design as a thief would, and not from a failing run. The rules are in docs/protocol.md.
+Each of these came from reading that draft as a thief would, and not from a failing run. The rules are in docs/protocol.md.
 
 ## Holes that were closed
 

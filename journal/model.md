@@ -73,7 +73,7 @@ I expected to find bugs in the engine, and found none. So the question became wh
 
 Most stories have few causal orders (1 to 30), because their devices are mostly online. All of those orders are run, but it is the random histories that test order.
 
-## Where the design promises too much
+## Where the aim promises too much
 
 No case was found in which the definitions give two answers, or none. But "undo all that the thief did, and keep everything honest" is not quite true. Each of these
 is a story, and is in docs/guarantees.md. The first two are also in [authority.md](authority.md).

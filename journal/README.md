@@ -1,0 +1,55 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers and commits, and the wrong guesses. An entry
+tells how things stood when it was written. [docs/](../docs/) tells how they stand now.
+
+**Validity and authority**
+
+- [authority.md](authority.md): holes found by reading the rules as a thief would
+- [ledger.md](ledger.md): judging an operation without searching its past
+- [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
+- [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
+
+**Storage and SQL**
+
+- [log-format.md](log-format.md): the log's format and its indexes
+- [log-damage.md](log-damage.md): telling a torn write from damage
+- [page-store.md](page-store.md): SQLite on copy-on-write snapshots
+- [tables-speed.md](tables-speed.md): where the time goes in folding operations into tables
+- [tables-flips.md](tables-flips.md): making a revocation cost only what it flips
+- [sql-sandbox.md](sql-sandbox.md): running clients' SQL, and turning writes into row changes
+- [live-query-invalidation.md](live-query-invalidation.md): rerunning a query only when a page that it read has changed
+
+**Syncing**
+
+- [feeds.md](feeds.md): one mechanism for backlogs, live writes and acknowledgements
+- [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
+- [join.md](join.md): joining a long history
+- [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
+- [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
+- [link-cost.md](link-cost.md): what a frame costs on each transport
+
+**Running a replica**
+
+- [local-writes.md](local-writes.md): where a local write runs, and what it waits for
+- [request-ids.md](request-ids.md): retries that write once, across a crash
+- [catching-up-and-repair.md](catching-up-and-repair.md): when a replica may answer, and how it repairs itself
+- [cost-of-an-operation.md](cost-of-an-operation.md): the CPU and memory that it takes to follow the network
+- [runtime-settings.md](runtime-settings.md): threads and garbage
+
+**What people use**
+
+- [command-line.md](command-line.md): one path, with or without `serve`
+- [invites.md](invites.md): a ticket that works once
+- [console.md](console.md): staying live, and letting a browser in
+- [go-libraries.md](go-libraries.md): the `database/sql` driver and the phone bindings
+- [typescript-client.md](typescript-client.md): the TypeScript client and the OpenAPI file
+
+**Checking and measuring**
+
+- [model.md](model.md): a second implementation to compare with
+- [simulator.md](simulator.md): the seeded simulator, and planted bugs that show whether the checks can fail
+- [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
+- [review.md](review.md): the bugs found by someone who wrote none of the code
+- [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine
+- [lossy-link.md](lossy-link.md): a lossy link for 1,000 replicas on one machine
