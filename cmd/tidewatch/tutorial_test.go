@@ -11,12 +11,15 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/client"
 )
 
 var (
 	fenced = regexp.MustCompile("(?s)```(sql|console)\n(.*?)```")
 	// What differs from run to run: ids, times, and lists of addresses.
-	varying = regexp.MustCompile(`[0-9a-f]{12,64}|\d{4}-\d\d-\d\d [\d:]{8}|leads to .*`)
+	varying   = regexp.MustCompile(`[0-9a-f]{12,64}|\d{4}-\d\d-\d\d [\d:]{8}|leads to .*`)
+	serveLine = regexp.MustCompile(`^tidewatch serve --dir (\S+) .*&$`)
 )
 
 // TestTutorial types the README's commands into one shell, and wants its answers.
@@ -49,6 +52,13 @@ func TestTutorial(t *testing.T) {
 		// A person types more slowly than a change travels, so a read may be repeated.
 		if !matches() && !(strings.Contains(line, "SELECT") && eventually(matches)) {
 			t.Fatalf("$ %s\n%s\nbut the README has\n%s", line, got, want)
+		}
+		// Nor does a person outrun a serve that is starting. If invite does, it says to start one.
+		if m := serveLine.FindStringSubmatch(line); m != nil && !eventually(func() bool {
+			_, err := os.Stat(filepath.Join(dir, m[1], client.AddrFile))
+			return err == nil
+		}) {
+			t.Fatalf("$ %s\nnever served", line)
 		}
 	}
 }
