@@ -70,10 +70,12 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	l := &Link{mesh: m, pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
 	// Config.Group is the caller's code, so it is not called under the lock.
 	groups := map[op.Key]peering.Peer{}
+	l.arrival = peering.Peer{Outbound: true} // which is all that matters of one that we made
 	if !l.outbound {
 		for _, other := range append(m.Links(), l) {
 			groups[other.Peer()] = m.describe(other)
 		}
+		l.arrival = groups[l.Peer()]
 	}
 
 	m.mu.Lock()
@@ -110,7 +112,7 @@ func (m *Mesh) makeRoom(l *Link, described map[op.Key]peering.Peer) bool {
 	for i, other := range links {
 		var ok bool
 		if peers[i], ok = described[other.Peer()]; !ok { // it came just now
-			peers[i] = peering.Peer{Member: true, Outbound: other.outbound, Since: other.opened}
+			peers[i] = other.arrival
 		}
 	}
 	ok, evict := room.Admit(l.opened, peers, described[l.Peer()])

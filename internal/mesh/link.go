@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 
 	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/mesh/peering"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/wire"
 )
@@ -48,6 +49,8 @@ type Link struct {
 	origin
 	opened time.Time
 	done   chan struct{} // closed after Handler.Disconnected
+	// arrival is what it counts as for links that open at the same moment.
+	arrival peering.Peer
 
 	in, out  atomic.Uint64
 	queued   atomic.Int64

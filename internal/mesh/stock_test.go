@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/libp2p/go-libp2p"
@@ -168,6 +169,29 @@ func TestStrangersCannotCrowdOutAMember(t *testing.T) {
 		start(t, Config{Peers: a.Addrs()})
 	}
 	eventually(t, "a full house", func() bool { return len(a.Links()) == limit.StrangerLinks })
+	exchange(a, start(t, Config{Signer: member, Peers: a.Addrs()}))
+	if n := len(a.Links()); n > limit.StrangerLinks+1 {
+		t.Fatalf("%d links", n)
+	}
+}
+
+func TestStrangersWhoArriveTogetherAreCounted(t *testing.T) {
+	const crowd = limit.StrangerLinks + 8
+	member := op.GenerateSigner()
+	var asked atomic.Int32
+	together, release := context.WithCancel(t.Context())
+	defer release()
+	a := start(t, Config{Group: func(k op.Key) (string, bool) {
+		if asked.Add(1) == crowd {
+			release()
+		}
+		<-together.Done() // so each has listed the links before any is one
+		return "", k == member.Key()
+	}})
+	for range crowd {
+		start(t, Config{Peers: a.Addrs()})
+	}
+	eventually(t, "a full house", func() bool { return len(a.Links()) >= limit.StrangerLinks })
 	exchange(a, start(t, Config{Signer: member, Peers: a.Addrs()}))
 	if n := len(a.Links()); n > limit.StrangerLinks+1 {
 		t.Fatalf("%d links", n)
