@@ -40,6 +40,7 @@ Each has a regression test.
 | An empty folder imported a file whose header had been changed | 214f1a8 |
 | An import that was refused early broke the next request on its connection (found by the outside check) | 29d5b3f |
 | One revocation of 4,096 grants with a long cut made about 270 MB of rows on every replica (by arithmetic, not run) | 68e6fe8 |
+| Strangers who connected in the same instant counted each other as members, and so passed the limit on their links (found by running the tests on two busy cores) | ff548f4 |
 
 **The row's bound is a new rule of validity.** A larger heap would only have moved the failure to a phone. A rule cannot see the row, so
 it bounds each value: a table's TEXT and BLOB columns share 4 MiB. Founders who add such columns one at a time can let a row reach about
