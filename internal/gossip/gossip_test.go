@@ -303,3 +303,36 @@ func TestRestoredDeviceVouchesForWhatItAdmittedFirst(t *testing.T) {
 	n.chain(restored, nodes[1])
 	n.converge(restored, nodes[1])
 }
+
+// A replica that has fallen behind is pushed more than its pool holds, all of it
+// waiting for an operation that it missed.
+func TestPushesLeaveRoomForWhatTheyWaitFor(t *testing.T) {
+	n := newNet(t)
+	nodes := n.members(2)
+	n.chain(nodes...)
+	nodes[0].write()
+	n.run(time.Second)
+	missed := false
+	nodes[0].tamper = func(frame []byte) (out []byte) {
+		for len(frame) > 0 {
+			var m message.Message
+			m, frame, _ = message.Next(frame)
+			if _, isOp := m.(*message.Compact); isOp && !missed {
+				missed = true
+				continue
+			}
+			out = message.Append(out, m)
+		}
+		return out
+	}
+	for range 1500 {
+		nodes[0].write()
+	}
+	for nodes[1].pool.count == 0 {
+		n.run(5 * time.Millisecond)
+	}
+	if held := nodes[1].pool.bytes; held > limit.PoolBytesPerLink*6/10 {
+		t.Errorf("pushes that cannot be used yet hold %d bytes", held)
+	}
+	n.converge(nodes...)
+}

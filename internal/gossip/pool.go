@@ -218,6 +218,19 @@ func (g *Engine) fits(l *link, size int) bool {
 		s.bytes+size <= limit.PoolBytesPerLink+s.earned && g.pool.bytes+size <= limit.PoolBytesShared
 }
 
+// roomForPush keeps half of the pool for what we ask for. A replica that falls
+// behind is still pushed the newest operations, which it cannot use yet. If they
+// could fill the pool, the older ones that they wait for would find no room.
+func (g *Engine) roomForPush(l *link, size int) bool {
+	s := &l.source
+	if s.bytes+size <= limit.PoolBytesPerLink/2 ||
+		s.bytes+size <= (limit.PoolBytesPerLink+s.earned)/2 && g.pool.bytes+size <= limit.PoolBytesShared/2 {
+		return true
+	}
+	g.counters.overflowed++
+	return false
+}
+
 // makeRoom reports whether a link may add a parcel. An essential one, such as
 // that at its head, always may, so a full pool slows a feed and never stops it.
 func (g *Engine) makeRoom(l *link, size int, essential bool) bool {

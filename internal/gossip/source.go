@@ -96,6 +96,7 @@ type claim struct {
 	since  time.Time
 	parcel *parcel // the peer's copy
 	asked  bool    // and not yet answered
+	pushed bool    // its last copy came unasked
 	pulled bool    // it has been asked for
 	live   bool    // it is not part of a backlog
 	full   bool    // only the full form will do
@@ -245,7 +246,7 @@ func (g *Engine) answered(l *link, n uint64) (*claim, error) {
 	s.strike(g.now, n)
 	if n >= s.head {
 		if c := s.entries.at(n).claim; c != nil && c.want.pos == 0 && c.parcel == nil {
-			if c.asked = false; c.want.askedOf == l {
+			if c.pushed, c.asked = !c.asked, false; c.want.askedOf == l {
 				c.want.askedOf = nil
 			}
 			return c, nil
@@ -274,7 +275,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		return nil
 	}
 	size := parcelBytes + len(m.Rest) + nearBytes*(len(m.Near)+len(m.Far)) + wantBytes*len(m.Exact)
-	if !g.makeRoom(l, size, m.Entry == s.head) {
+	if c.pushed && m.Entry != s.head && !g.roomForPush(l, size) || !g.makeRoom(l, size, m.Entry == s.head) {
 		return nil
 	}
 	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
