@@ -52,8 +52,6 @@ type Ledger struct {
 	aborts uint64
 	view   View
 
-	frontier *frontier // nil if all that is saved is visible
-
 	notedBars int // limit.NotedBars, but for tests
 }
 
@@ -64,20 +62,12 @@ type stagedOp struct {
 	Applied
 	author oplog.Author
 	uses   []*authority.Grant
-
-	// For the frontier.
-	parents []Pos
-	own     bool
 }
 
 // A Batch is what one Commit saved: the positions after From, up to To.
 type Batch struct {
 	From, To Pos
 	Ops      []Applied
-
-	// If Reordered, what becomes visible is Shown, in that order, and not Ops.
-	Reordered bool
-	Shown     []Shown
 }
 
 // An Applied is a saved operation, with the catalog of its own past, which
@@ -166,10 +156,7 @@ func (l *Ledger) Append(v Valid) Pos {
 	}
 	mark, bytes := l.encode(p, o.Author, n)
 	p = l.log.Append(v.op, v.parents, uint32(mark), bytes) // if that is 0, Commit will fail
-	l.staged = append(l.staged, stagedOp{Applied: Applied{o, v.catalog}, author: l.log.Entry(p).Author, uses: v.uses})
-	if l.frontier != nil {
-		l.staged[len(l.staged)-1].parents = slices.Clone(v.parents)
-	}
+	l.staged = append(l.staged, stagedOp{Applied{o, v.catalog}, l.log.Entry(p).Author, v.uses})
 	return p
 }
 
@@ -191,7 +178,6 @@ func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.V
 func (l *Ledger) Commit(nowMs int64) (Batch, error) {
 	batch := Batch{From: l.view.Len, To: l.log.Len()}
 	if len(l.staged) == 0 {
-		l.reveal(&batch, nil, nowMs)
 		return batch, l.failure()
 	}
 	// Judging reads the log, and so can fail. It goes first, and changes nothing.
@@ -209,9 +195,7 @@ func (l *Ledger) Commit(nowMs int64) (Batch, error) {
 	for i, s := range l.staged {
 		batch.Ops[i] = s.Applied
 	}
-	staged := l.staged
 	l.publish(next)
-	l.reveal(&batch, staged, nowMs)
 	if cap(staged) <= keptStaged {
 		clear(staged)
 		l.staged = staged[:0]

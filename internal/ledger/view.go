@@ -21,9 +21,6 @@ type View struct {
 	// Generation changes when anything but row changes and merges is saved, and so
 	// whenever a verdict flips. It starts afresh at each Open.
 	Generation uint64
-	// Waiting is what is saved and not visible, ascending. See frontier.go.
-	Waiting []Pos
-	order   []Pos
 
 	verdicts *authority.Verdicts
 	schemas  schemas

@@ -22,9 +22,6 @@ var ErrQuorum = errors.New("this takes several founders' signatures")
 // If the log has more heads than one operation can name, merges go first. A
 // body that is refused stages nothing.
 func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
-	if l.frontier != nil {
-		nowMs |= 1
-	}
 	return l.write(s, nowMs, body, nil)
 }
 
@@ -70,7 +67,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 	if err := l.narrow(s, d); err != nil {
 		return 0, err
 	}
-	d, parents := l.place(s.Key(), d, l.headsFor(d.Time))
+	d, parents := l.place(s.Key(), d, l.log.Heads())
 	return l.stage(s, d, parents, memo)
 }
 
@@ -80,7 +77,7 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft) error {
 	if room < 0 {
 		return fmt.Errorf("%w: the operation mentions %d others, and may mention %d", op.ErrTooLarge, len(mentions(d)), limit.Parents-1)
 	}
-	if len(l.headsFor(d.Time)) <= room {
+	if len(l.log.Heads()) <= room {
 		return nil
 	}
 	// A rehearsal at full size, so that a refusal comes before any merge.
@@ -162,9 +159,7 @@ func (l *Ledger) stage(s *op.Signer, d op.Draft, parents []Pos, memo []byte) (Po
 		return 0, err
 	}
 	valid.memo = memo
-	p := l.Append(valid)
-	l.staged[len(l.staged)-1].own = true
-	return p, nil
+	return l.Append(valid), nil
 }
 
 // usable is the grants that k could use in a new operation signed by itself

@@ -94,7 +94,7 @@ func (c *Cursor) fill() {
 			return
 		default:
 			c.told++
-			p = c.to.View().Nth(c.told)
+			p = c.told
 		}
 		e := log.Entry(p)
 		c.flipping = len(c.flips) > 0 && (p != c.told || isBarrier(e.Kind))

@@ -32,7 +32,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,6 @@ import (
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/invite"
-	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/mesh"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/replica"
@@ -119,7 +117,6 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Ledger.Narrow(os.Getenv(ledger.FrontierVariable))
 	n := newNode(c, r, snapshot)
 	if err := n.begin(); err != nil {
 		return nil, errors.Join(err, n.Close())

@@ -89,9 +89,6 @@ func (p *projector) enqueue(saved replica.Saved, slow bool) bool {
 	} else if !isBacklog(saved) {
 		p.hasten()
 	}
-	if p.next != nil { // the log does not say which of its operations became visible
-		saved.Batch.Shown = append(p.next.Batch.Shown, saved.Batch.Shown...)
-	}
 	p.running, p.next, p.waiting = true, new(saved), p.waiting+len(saved.Batch.Ops)
 	return true
 }

@@ -86,7 +86,7 @@ func (w *watcher) wait(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 func reaches(p replica.Pos) func(*replica.Snapshot) bool {
-	return func(s *replica.Snapshot) bool { return s.View().Shows(p) }
+	return func(s *replica.Snapshot) bool { return s.Position() >= p }
 }
 
 // await waits until there has been a snapshot that is wanted.

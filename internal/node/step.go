@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/gossip"
@@ -51,7 +50,6 @@ func (n *Node) stepForPeers() *mesh.Mesh {
 		rest = time.Now().Add(limit.FailureGap)
 	}
 	due := earlier(n.reviewPeers(time.Now()), n.gossip.Deadline())
-	due = earlier(due, n.replica.Ledger.ShowBy())
 	if heard {
 		due = earlier(due, start.Add(n.gossip.Tick()))
 	}
@@ -79,21 +77,6 @@ func (n *Node) stepWith(stage func(now time.Time) error) error {
 	return err
 }
 
-// chooseWidth returns the time for the next writes. If they are to be wide, it
-// first shows all that waits, so that their SQL runs on their causal past.
-func (n *Node) chooseWidth(now time.Time) time.Time {
-	if !n.replica.Ledger.Narrows() {
-		return now
-	}
-	ms, wide := n.replica.Ledger.ChooseWidth(now.UnixMilli(), rand.Float64())
-	if wide {
-		if saved, _ := n.replica.Commit(now); len(saved.Batch.Shown) > 0 {
-			n.projector.show(saved)
-		}
-	}
-	return time.UnixMilli(ms)
-}
-
 // commit saves what is staged, and only then tells anyone of it.
 func (n *Node) commit(onFailure func(now time.Time)) error {
 	start := time.Now()
@@ -109,7 +92,7 @@ func (n *Node) commit(onFailure func(now time.Time)) error {
 	}
 	n.members.update(n.replica.Ledger)
 	n.send(now)
-	if len(saved.Batch.Ops) > 0 && !saved.Batch.Reordered || len(saved.Batch.Shown) > 0 {
+	if len(saved.Batch.Ops) > 0 {
 		n.projector.show(saved)
 	}
 	return err

@@ -188,7 +188,6 @@ func (n *Node) stageQueued(now time.Time) (g group, err error) {
 	if !n.writes.offers(false) {
 		return nil, nil
 	}
-	now = n.chooseWidth(now)
 	err = n.projector.withTables(func(latest *replica.Snapshot) (err error) {
 		g, err = n.stageGroup(now, latest)
 		return err
@@ -253,7 +252,6 @@ func (n *Node) newDraft() (*replica.Draft, error) {
 
 func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID string) (replica.Result, error) {
 	return n.saveOne(func(now time.Time) (replica.Result, error) {
-		now = n.chooseWidth(now)
 		if err := n.projector.settle(); err != nil {
 			return replica.Result{}, err
 		}

@@ -30,7 +30,7 @@ func (s *Snapshot) Retain() *Snapshot {
 func (s *Snapshot) Release() { s.state.Release() }
 
 // Position is the number of visible operations.
-func (s *Snapshot) Position() Pos { return s.view.Visible() }
+func (s *Snapshot) Position() Pos { return s.view.Len }
 
 // View is the verdicts on them.
 func (s *Snapshot) View() *ledger.View { return &s.view }
@@ -78,7 +78,7 @@ const (
 // Status is that of the saved operation at p.
 func (s *Snapshot) Status(p Pos) Status {
 	switch {
-	case !s.view.Shows(p):
+	case p > s.view.Len:
 		return Waiting
 	case s.view.Cancelled.Has(p):
 		return Cancelled

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -89,9 +88,7 @@ func (n *node) start(history ...op.Verified) {
 	if n.ledger, err = ledger.Open(n.log, w.genesis.Op().ID); !n.must(err) {
 		return
 	}
-	if !n.shows {
-		n.ledger.Narrow(os.Getenv(ledger.FrontierVariable))
-	} else {
+	if n.shows {
 		if n.tables, err = tables.Open(n.fs, n.log.Snapshot(), tables.Options{}); !n.must(err) {
 			return
 		}
@@ -177,9 +174,6 @@ func (n *node) schedule() {
 	if due := n.gossip.Deadline(); !due.IsZero() {
 		n.stepBy(due.Add(-n.skew))
 	}
-	if due := n.ledger.ShowBy(); !due.IsZero() {
-		n.stepBy(due.Add(-n.skew))
-	}
 	if n.relay != nil && !n.relay.Deadline().IsZero() {
 		n.stepBy(n.relay.Deadline().Add(-n.skew))
 	}
@@ -224,12 +218,7 @@ func (n *node) step(stage func()) bool {
 		n.gossip.Abort(now)
 	}
 	for _, a := range saved.Ops {
-		if !saved.Reordered {
-			w.onSave(n, a.Op)
-		}
-	}
-	for _, s := range saved.Shown {
-		w.onSave(n, s.Op)
+		w.onSave(n, a.Op)
 	}
 	out := n.gossip.Flush(now, n.queued)
 	if n.relay != nil {
@@ -293,12 +282,7 @@ func (n *node) write(s *op.Signer, body op.Body) (p oplog.Pos) {
 		return 0
 	}
 	// A write is refused if the device lacks the database or has been revoked.
-	stage := func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) }
-	if rows, ok := body.(op.Rows); ok && n.ledger.Narrows() {
-		ms, _ := n.ledger.ChooseWidth(n.clock().UnixMilli(), n.w.rand.Float64())
-		stage = func() { p, _ = n.ledger.WriteRows(s, ms, rows, nil) }
-	}
-	if !n.step(stage) {
+	if !n.step(func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) }) {
 		return 0
 	}
 	return p

@@ -32,7 +32,6 @@ type fold struct {
 	cancelled posset.Set
 	hash      rowHash
 	layouts   []*layout
-	skipped   []Pos // what was waiting at the checkpoint, until the first Advance
 
 	catalog  *schema.Catalog
 	tables   []*table // by the catalog's numbers
@@ -220,36 +219,6 @@ func (f *fold) append(o *rowsOp) {
 	}
 	if f.position = o.pos; f.stepFull() {
 		f.settle()
-	}
-}
-
-// reorder folds operations as they become visible, which is not in the log's
-// order. The position then passes over those that still wait.
-func (f *fold) reorder(shown []ledger.Shown, cancelled, revived []Pos) {
-	before := f.position
-	fold := func(old bool) {
-		for _, s := range shown {
-			if s.Pos <= before == old {
-				rows, _ := s.Op.Body.(op.Rows)
-				f.append(&rowsOp{s.Pos, f.log.Entry(s.Pos).Depth, s.Op.Time, rows, s.Catalog, len(s.Op.Rest())})
-			}
-		}
-	}
-	if fold(true); len(cancelled)+len(revived) > 0 {
-		f.settle()
-	}
-	f.flip(f.view.Cancelled, cancelled, revived)
-	fold(false)
-	f.settle()
-	f.position = f.view.Len
-}
-
-// foldSkipped makes up for a restart, after which nothing waits.
-func (f *fold) foldSkipped() {
-	if position := f.position; len(f.skipped) > 0 {
-		f.appendEach(f.skipped)
-		f.settle()
-		f.position, f.skipped = position, nil
 	}
 }
 

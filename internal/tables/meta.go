@@ -31,7 +31,6 @@ type header struct {
 	Position Pos
 	Digest   []byte // of the log up to Position
 	Layouts  []*layout
-	Waiting  []Pos `json:",omitempty"` // up to Position, and yet not folded
 }
 
 const (
@@ -47,7 +46,7 @@ func digest(log *oplog.Reader, p Pos) []byte {
 // flush writes to SQLite all that the fold holds only in memory.
 func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
-	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.layouts, f.view.Waiting})
+	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.layouts})
 	f.db.ok(err)
 	cancelled, err := f.cancelled.AppendBinary(nil)
 	f.db.ok(err)
@@ -82,7 +81,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	if f.cancelled, err = posset.Decode(cancelled); err != nil || len(hash) != lthash.Size {
 		return fmt.Errorf("%w: the tables' header does not decode", ErrDamaged)
 	}
-	f.position, f.layouts, f.skipped = h.Position, h.Layouts, h.Waiting
+	f.position, f.layouts = h.Position, h.Layouts
 	f.hash.total = (*lthash.Sum)(hash)
 	return nil
 }

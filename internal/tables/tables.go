@@ -171,10 +171,10 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 	}
 	t.Forget()
 	cancelled, revived := f.flips(v.Cancelled)
-	t.flushed = t.flushed && len(fresh.Shown) == 0 && v.Len == f.position && len(cancelled)+len(revived) == 0 && v.Generation == f.view.Generation
+	t.flushed = t.flushed && v.Len == f.position && len(cancelled)+len(revived) == 0 && v.Generation == f.view.Generation
 	since := f.view
 	f.log, f.view = log, v
-	if !fresh.Reordered && (fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len) {
+	if fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len {
 		fresh = ledger.Batch{From: v.Len}
 	}
 	t.summonCrew()
@@ -184,11 +184,6 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 			f.adopt(v.Catalog)
 		}
 		showAuthority(f.db, since, v)
-		f.foldSkipped()
-		if fresh.Reordered {
-			f.reorder(fresh.Shown, cancelled, revived)
-			return
-		}
 		f.flip(v.Cancelled, cancelled, revived)
 		for most := Pos(f.options.StepChanges); fresh.From-f.position > most && f.db.err == nil; {
 			f.replay(ctx, f.position+most)
