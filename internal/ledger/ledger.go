@@ -195,6 +195,7 @@ func (l *Ledger) Commit(nowMs int64) (Batch, error) {
 	for i, s := range l.staged {
 		batch.Ops[i] = s.Applied
 	}
+	staged := l.staged
 	l.publish(next)
 	if cap(staged) <= keptStaged {
 		clear(staged)
