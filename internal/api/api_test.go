@@ -125,7 +125,7 @@ func TestConcurrentWritesAndRetries(t *testing.T) {
 	a := found(t)
 	a.addShelter("1")
 	// The last is too slow for a step, and neither is a counter's addition.
-	const slow = ` + 0 * (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 300000) SELECT count(*) FROM n)`
+	const slow = ` + 0 * (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT ` + slowRows + `) SELECT count(*) FROM n)`
 	var clients sync.WaitGroup
 	ops := make([]string, 120)
 	for i := range ops {
