@@ -260,6 +260,8 @@ func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	for _, l := range g.links {
 		l.unsent = queued(l.id)
 		l.queued = l.unsent
+		l.drain.suspect = l.drain.halvings > 0 && (!l.feed.access.Member || g.branchesOf(l.peer) > 1)
+		l.drain.review(now, l.unsent)
 	}
 	g.observe()
 	if g.stepping {
@@ -312,6 +314,7 @@ func (g *Engine) collect() []Output {
 		for _, frame := range l.frames {
 			out, l.usual = append(out, Output{Link: l.id, Frame: frame}), len(frame)
 		}
+		l.drain.queue(g.now, l.unsent, l.queued-l.unsent)
 		clear(l.frames)
 		l.frames = l.frames[:0]
 	}

@@ -107,7 +107,7 @@ func (g *Engine) announce(l *link) {
 	f := &l.feed
 	last, stop := g.readable(l), f.cursor+limit.StepScanned
 	for f.cursor < last && f.told.end < f.limit {
-		if l.congested() {
+		if l.backedUp() {
 			g.wakeSoon()
 			return
 		}
@@ -139,7 +139,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	f := &l.feed
 	have, pushes := &g.spare.have, g.spare.pushes[:0]
 	*have = message.Have{Entries: have.Entries[:0]}
-	most, opening := limit.HaveEntries, f.opening > 0 && f.cursor < f.backlogEnd
+	most, opening := min(limit.HaveEntries, l.drain.allowance()/len(op.ID{})), f.opening > 0 && f.cursor < f.backlogEnd
 	if opening {
 		most = f.opening
 	}
@@ -167,7 +167,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	before := l.queued
 	// If the link is not keeping up, the reader does better to pull from another.
 	for _, n := range pushes {
-		if l.unsent > limit.PushQueueBytes && !opening || l.congested() || opening && l.queued > before+limit.OpeningBytes {
+		if l.unsent > limit.PushQueueBytes && !opening || l.backedUp() || opening && l.queued > before+limit.OpeningBytes {
 			break
 		}
 		g.sendOp(l, n, false)
@@ -288,7 +288,7 @@ func (g *Engine) serve() {
 }
 
 func (g *Engine) mayServe(l *link) bool {
-	return !l.congested() && l.conduct.reads.level(g.now, g.rereads(l)) >= 1
+	return !l.backedUp() && l.conduct.reads.level(g.now, g.rereads(l)) >= 1
 }
 
 // fullReads is what a pull in full form counts as: it takes a read for each

@@ -32,10 +32,11 @@ type link struct {
 	chatter  bucket
 
 	frames [][]byte
-	usual  int   // the size of the last frame that was sent
-	sealed bool  // the last of them takes no more
-	unsent int   // bytes from earlier steps that have yet to leave
-	queued int   // those and frames
+	usual  int  // the size of the last frame that was sent
+	sealed bool // the last of them takes no more
+	unsent int  // bytes from earlier steps that have yet to leave
+	queued int  // those and frames
+	drain  drain
 	drop   error // once set, the link only waits to be closed
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -35,6 +36,9 @@ type testNode struct {
 	// tamper, if set, changes every frame that the node sends.
 	tamper  func([]byte) []byte
 	dropped []error
+	// uplink, if set, is the bytes a second that all its links share, in one queue.
+	uplink     int
+	uplinkFree time.Time
 }
 
 type delivery struct {
@@ -112,7 +116,7 @@ func (n *testNet) cut(a *testNode, id LinkID) {
 func (n *testNet) step(node *testNode) {
 	node.Admit(n.now)
 	node.Save()
-	for _, out := range node.Flush(n.now, func(LinkID) int { return 0 }) {
+	for _, out := range node.Flush(n.now, func(id LinkID) int { return n.unsent(node, id) }) {
 		if out.Drop != nil {
 			node.dropped = append(node.dropped, out.Drop)
 			n.cut(node, out.Link)
@@ -122,8 +126,27 @@ func (n *testNet) step(node *testNode) {
 			out.Frame = node.tamper(out.Frame)
 		}
 		n.bytes += len(out.Frame)
-		n.flight = append(n.flight, delivery{n.now.Add(testDelay), node.peers[out.Link], out.Link, out.Frame})
+		if node.uplinkFree.Before(n.now) {
+			node.uplinkFree = n.now
+		}
+		if node.uplink > 0 {
+			node.uplinkFree = node.uplinkFree.Add(time.Duration(len(out.Frame)) * time.Second / time.Duration(node.uplink))
+		}
+		d := delivery{node.uplinkFree.Add(testDelay), node.peers[out.Link], out.Link, out.Frame}
+		n.flight = slices.Insert(n.flight, sort.Search(len(n.flight), func(i int) bool { return n.flight[i].at.After(d.at) }), d)
 	}
+}
+
+func (n *testNet) unsent(node *testNode, id LinkID) (bytes int) {
+	if node.uplink == 0 {
+		return 0
+	}
+	for _, d := range n.flight {
+		if d.link == id && d.to != node && d.at.After(n.now.Add(testDelay)) {
+			bytes += len(d.frame)
+		}
+	}
+	return bytes
 }
 
 func (n *testNet) run(d time.Duration) {

@@ -76,6 +76,10 @@ func (g *Engine) sync(l *link) {
 	if s.syncing || s.resync.IsZero() || !g.reached(s.resync) {
 		return
 	}
+	// A Start would throw away all that a rescue has fetched. Every rescue ends, and we are stepped till then.
+	if s.rescue != nil && s.rescue.begun() {
+		return
+	}
 	if l.congested() || !s.syncs.take(g.now, limit.SyncsSent, 1) {
 		g.wakeBy(g.now.Add(4 * Tick))
 		return

@@ -282,7 +282,7 @@ func (g *Engine) serveAncestors(l *link) {
 		if err != nil || len(encoded) == 0 {
 			break
 		}
-		if size += len(encoded[0]); size > limit.RescueBytes && len(reply.Ops) > 0 {
+		if size += len(encoded[0]); size > min(limit.RescueBytes, 2*l.drain.allowance()) && len(reply.Ops) > 0 {
 			break
 		}
 		reply.Ops = append(reply.Ops, encoded[0])
