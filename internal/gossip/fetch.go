@@ -284,13 +284,33 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	switch {
 	case other == nil || other == l || !other.source.running || w.askedAt.Before(other.source.began):
 		return true
-	case !c.live || len(other.source.requests) > limit.PullsLeast/4:
-		return g.stalled(other) || g.now.Sub(w.askedAt) > longestAsk
-	case g.now.Sub(w.askedAt) > g.pace.of(patience):
-		other.conduct.laggingUntil = g.now.Add(laggingFor)
+	case g.preferred(l) && !g.preferred(other):
 		return true
 	}
-	return g.preferred(l) && !g.preferred(other)
+	wait := g.pace.of(patience)
+	if !c.live || len(other.source.requests) > limit.PullsLeast/4 {
+		// A long queue takes long, but a peer that is far slower than this one, and
+		// holds up its head, would set the pace of the whole backlog.
+		if g.stalled(other) {
+			return true
+		}
+		if wait = longestAsk; atHead {
+			wait = min(wait, 2*g.pace.of(patience)+2*l.source.queueTime(g.now))
+		}
+	}
+	if g.now.Sub(w.askedAt) <= wait {
+		return false
+	}
+	other.conduct.laggingUntil = g.now.Add(laggingFor)
+	return true
+}
+
+// queueTime is how long the oldest unanswered request has waited.
+func (f *fetching) queueTime(now time.Time) time.Duration {
+	if len(f.requests) == 0 {
+		return 0
+	}
+	return now.Sub(f.requests[0].at)
 }
 
 const laggingFor = 5 * time.Second

@@ -221,9 +221,9 @@ func (g *Engine) fits(l *link, size int) bool {
 // roomForPush keeps half of the pool for what we ask for. A replica that falls
 // behind is still pushed the newest operations, which it cannot use yet. If they
 // could fill the pool, the older ones that they wait for would find no room.
-func (g *Engine) roomForPush(l *link, size int) bool {
+func (g *Engine) roomForPush(l *link, entry uint64, size int) bool {
 	s := &l.source
-	if s.bytes+size <= limit.PoolBytesPerLink/2 ||
+	if s.bytes+size <= limit.PoolBytesPerLink/2 || entry < s.head+2*limit.FirstWindow &&
 		s.bytes+size <= (limit.PoolBytesPerLink+s.earned)/2 && g.pool.bytes+size <= limit.PoolBytesShared/2 {
 		return true
 	}
