@@ -33,7 +33,7 @@ one queue. Decay of the log is left to its own tests and the checker.
 Its first 200 seeds found that a restored device took its own refetched old operations for having vouched
 (fixed in f75083b).
 
-**Open: four seeds do not converge in time.** Of seeds 1 to 1,300 at 526b5ad, none broke a promise about what is
+**Four seeds did not converge in time.** Of seeds 1 to 1,300 at 526b5ad, none broke a promise about what is
 shown or saved, and 885, 1043, 1079 and 1262 missed the 30 s. Run on, each recovers. In each, one honest
 replica has 11 to 20 links, mostly to liars, and is the only honest source of what the others lack.
 
@@ -42,12 +42,54 @@ replica has 11 to 20 links, mostly to liars, and is the only honest source of wh
 | 1043 | 10 Mbit/s | 41.5 s | 20 readers each pull the same chains of 1.5 MB, and the honest reader gets about a twentieth of the uplink |
 | 1079 | 0.75 Mbit/s | 33.4 s | 16 readers, 1,361 operations of a forked key, then a rescue |
 | 1262 | 0.75 Mbit/s | 32.5 s | 1,193 operations of a revoked and forked key |
-| 885 | 0.75 Mbit/s | not measured | a branch of a revoked key, admitted at 14.3 s, was vouched for only at 44.5 s; the cause is not known |
+| 885 | 0.75 Mbit/s | 32.2 s | a branch of a revoked key, admitted at 14.3 s, was vouched for only at 44.5 s |
 
 In the first three, every operation reached all honest replicas within 30 s of the healing or of its reaching the
 first of them, whichever was later: liars were still handing over new ones, so arguably writes had not stopped.
 Seed 885 fails even by that measure. The check has not been relaxed. Serving a few readers in full before the rest
 might cure 1043; that was only reasoned about.
+
+### The cause was a queue
+
+We suspected the timers for vouching. A trace of every message showed instead that the source's uplink had 8 to 14 s
+of data waiting in all four, since each link could queue 512 KiB however slowly it drained. Every pull, plea and request
+for ancestors cost that long, and a vouched branch needs several in a row.
+
+Since 00a4063, a link whose queue stands for a second may hold only about what left it in that second, down to 4 KiB,
+and a quarter of that if its peer has forked or is no member (`gossip/drain.go`). Announcements and ancestors are cut to
+match. A reconciliation also waits for a rescue, whose work it used to throw away. On field links, 100 replicas
+at 100 and at 2,000 writes a second give the same figures to the last digit, before and after.
+
+These are the 298 seeds of the first 2,300 that have slow uplinks, attacks and at most eight core replicas. The variants were not committed.
+
+| Variant | Over 30 s | Slowest | What it showed |
+|---|---|---|---|
+| Before | 6 | 37.6 s | |
+| Limit operations only | 2 | 43.8 s | long announcements and ancestors crowded out the honest reader |
+| Limit those too, down to 16, 8, **4**, 2 and 1 KiB | 5, 4, **2**, 4, 3 | 44.7, 38.4, **37.0**, 33.8, 32.0 s | a rescue was thrown away near its end |
+| 4 KiB, and rescues finish | 2 | 43.5 s | an equal share is too little among eleven liars |
+| And less for forked peers | 1 | 31.4 s | chosen |
+
+Any change deals each seed a different run, so a cured seed proves little, nor do differences of one or two. The evidence is 635
+such seeds from 2,301 to 7,300, which played no part in the choice: **5 missed before and 1 after**, and 34 and 13 took over 15 s.
+(The second run also had 2bbea37.)
+
+### Open: what still misses
+
+All of seeds 1 to 1,300 passed with this change alone. With 2bbea37 too, as at 00a4063, only the two sets above and seed 1043 were run again, and three miss:
+
+| Seed | Converged after | Why |
+|---|---|---|
+| 1262 | 30.6 s | not traced again; in earlier variants, eleven readers kept a 0.75 Mbit/s uplink full throughout |
+| 6060 | 33.4 s | not traced |
+| 918 | 61.7 s | **a different bug**, with the uplinks idle |
+
+In 918 an honest replica, restored three times, has eight branches. That is over the limit of four, so its only honest neighbour takes
+one new branch from it a minute. The likely reason, from reading `Ledger.ownTip`: a device continues its longest branch, so one that
+writes while its old chain is still arriving forks again each time that chain overtakes it. Keeping to the branch that it last wrote on
+should cure that, and has not been tried. `serve` waits to catch up before it writes, if it can reach a peer; the simulator's replicas do not.
+
+A real uplink is not one queue, and the system's socket buffers hide part of it from the engine, so the gain on real slow links is unmeasured.
 
 ## Planted bugs
 
@@ -88,6 +130,13 @@ cutting the tail syncs again; the patch removes both. And the heavy chain was fi
 seeds 27 and 53 of that draft failed at 0.75 Mbit/s. Seed 27 had three chains, about 50 s of sending for one copy, which
 no protocol could do in 30. Seed 53 had one, 17 s a copy, shared among eight readers, as in 1043 above.
 Heavy chains now need 10 Mbit/s.
+
+A second engineer checked that restriction, and found it **only partly justified**. Seed 27 was a wrong test: no protocol
+can beat the link. Seed 53 was not, since one copy fits in 30 s and the time went on sharing it, and the light chain put in its place is
+not as strict. No committed check was weakened, as the attack was new, but the restriction hides a real miss. With it lifted, and the queue fixed,
+34 of 50 small networks with one heavy chain missed 30 s, and all 18 with more; 31 of the 68 had not converged after 90 s. It stays, because a check
+that mixes the impossible with the merely slow says nothing; a fair one would add the time to send one copy. So the 30 s is **not kept** when
+a megabyte or more must leave one 0.75 Mbit/s uplink that many peers read.
 
 ## The same for the checker
 
