@@ -234,6 +234,9 @@ func (g *Engine) pull(l *link, preferred bool) {
 func (g *Engine) pullRoom(l *link) int {
 	s := &l.source
 	bytes := limit.PoolBytesPerLink + min(s.earned, limit.PoolBytesShared*3/4/g.sharers(l))
+	if g.pool.bytes > limit.PoolBytesShared {
+		bytes = limit.PoolBytesPerLink // see roomForAnswer
+	}
 	if s.caughtUp {
 		bytes /= 2 // see roomForPush
 	}

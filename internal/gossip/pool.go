@@ -231,6 +231,14 @@ func (g *Engine) roomForPush(l *link, entry uint64, size int) bool {
 	return false
 }
 
+// roomForAnswer lets what we asked for overdraw the shared pool. A batch swells
+// to several times its size while it is verified, and answers that were dropped
+// meanwhile would only be asked for again. pullRoom stops asking instead.
+func (g *Engine) roomForAnswer(l *link, size int) bool {
+	s := &l.source
+	return s.bytes+size <= limit.PoolBytesPerLink+s.earned && g.pool.bytes+size <= 3*limit.PoolBytesShared
+}
+
 // makeRoom reports whether a link may add a parcel. An essential one, such as
 // that at its head, always may, so a full pool slows a feed and never stops it.
 func (g *Engine) makeRoom(l *link, size int, essential bool) bool {

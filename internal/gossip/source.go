@@ -275,7 +275,8 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		return nil
 	}
 	size := parcelBytes + len(m.Rest) + nearBytes*(len(m.Near)+len(m.Far)) + wantBytes*len(m.Exact)
-	if c.pushed && m.Entry != s.head && !g.roomForPush(l, m.Entry, size) || !g.makeRoom(l, size, m.Entry == s.head) {
+	if c.pushed && m.Entry != s.head && !g.roomForPush(l, m.Entry, size) ||
+		!g.makeRoom(l, size, m.Entry == s.head || !c.pushed && g.roomForAnswer(l, size)) {
 		return nil
 	}
 	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}

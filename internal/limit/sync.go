@@ -25,7 +25,7 @@ const (
 // Operations received and not yet admitted, in bytes of memory.
 const (
 	PoolBytesPerLink = 512 << 10       // always available to a link
-	PoolBytesShared  = 24 << 20        // over all links; a link earns its part by delivering
+	PoolBytesShared  = 24 << 20        // over all links, or thrice that with answers to our pulls; a link earns its part by delivering
 	OfferLife        = 5 * time.Second // how long an offer waits for its parents
 )
 
