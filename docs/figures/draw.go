@@ -33,7 +33,7 @@ type measure struct {
 
 var (
 	measures = []measure{
-		{"p99", "p99_ms", "p99 from write to read (× is over 5 s)", "ms", 5000},
+		{"p99", "p99_ms", "p99 from write to read (× is over 10 s)", "ms", 10000},
 		{"cpu", "cpu_us_per_op", "CPU an operation, on each replica", "µs", math.Inf(1)},
 	}
 	byRate = []series{
