@@ -73,13 +73,23 @@ What is left is spread thinly. SHA-256 over the 32 bytes is the largest part, an
 garbage, whose collection a median leaves out. So at 105 parents against 8, narrow and wide saves about 10 µs and 75
 bytes, and costs about 200 ms at the median and 130 at the p99. At 400 parents against 24 it would save about 40 µs.
 
-## Where this stands
+## The choice
 
-While devices keep up, naming every head is faster and simpler, and it is the default. Narrow and wide is the only
-one that has been seen to hold at full scale, because its cost does not grow with the delay. Both stay until naming
-every head has been run there again.
+Naming every head stays, and narrow and wide was removed in b1ba994 and b078aa8. At 1,000 replicas and 2,000 writes/s:
 
-Narrow and wide is an experiment, and leaves these out. The first three would cost a little, so the figures flatter it.
+| way | p50 ms | p99 ms | parents | bytes | CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| every head, 4f0cf65, median of three runs of 120 s | 546 | 870 | 389 | 408 | 123 |
+| narrow and wide, K = 8, edaca84, one run of 10 s | 799 | 1,113 steady | 24 | 218 | 99 |
+| K = 32 with a deadline of 250 ms, a1da54a, one run of 15 s | 1,372 | did not converge | 411 | 716 | 203 |
+
+Only the first meets the delay, which is the number that matters most, and only the second meets the bytes. The rows are
+from different commits: the first has cheaper steps, and the fixes for falling behind ([dissemination.md](dissemination.md)),
+which the others lacked. The collapse at edaca84 was those bugs as much as the parents. The expected hundred heads turned
+out to be four hundred. Worth trying next: narrow and wide over two upstreams, whose saving in delay would pay for the
+wait, and whose cost in bytes the fewer parents would pay for.
+
+Narrow and wide was an experiment, and left these out. The first three would cost a little, so the figures flatter it.
 
 - The order of showing is kept only in memory, where it grows by four bytes an operation. After a restart everything
   shows, in the log's order, so a change stream that resumes across one may miss operations or repeat them. The tables
