@@ -52,14 +52,34 @@ func newBrowser(t *testing.T) *tab {
 		t.Skip("this test drives a real browser, and there is no chromium on PATH")
 	}
 	t.Parallel()
+	starting.Lock()
+	defer starting.Unlock()
+	for attempt := 1; ; attempt++ {
+		ctx, err := startBrowser(t, path)
+		if err == nil {
+			return (&tab{t, ctx}).newTab()
+		}
+		if t.Logf("starting %s: %v", path, err); attempt == 3 {
+			t.FailNow()
+		}
+	}
+}
+
+// starting makes browsers start one at a time. Chromium has crashed while starting
+// beside eight others, before it had loaded any page, and is then started again.
+var starting sync.Mutex
+
+func startBrowser(t *testing.T, path string) (context.Context, error) {
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // as root, it does not start with one
 		chromedp.Flag("disable-component-update", true),
 		// One hostile name leads here, as after DNS rebinding. No other resolves.
 		chromedp.Flag("host-resolver-rules", "MAP evil.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	t.Cleanup(stop)
-	return (&tab{t, ctx}).newTab()
+	ctx, stop = chromedp.NewContext(ctx)
+	t.Cleanup(stop)
+	return ctx, chromedp.Do(ctx, chromedp.Navigate("about:blank"))
 }
 
 func (b *tab) newUnwatchedTab() *tab {
