@@ -51,8 +51,7 @@ it bounds each value: a table's TEXT and BLOB columns share 4 MiB. Founders who 
 - **SQLite's panics when out of memory** are caught where client SQL runs, in the fold and its crew, in past views and in the audit.
 - **Peers added over HTTP** are redialled after a restart when discovery is on, which I ran. With `--no-discovery` the command line is
   the whole list, so that a replica can be restarted alone. It still waits for them, and says `"synced": false`.
-- **Two concurrent policy barriers** leave a gap until the next schema change. It takes founders who edit one table's policies at once.
-  Closing it changes what is live, and `migrate` already offers the change that does.
+- **Two concurrent policy barriers** left a gap until the next schema change. It has since been closed: see [schema-rules.md](schema-rules.md).
 - **A cut holds 894 branches.** Beyond that only "keep what is here" is refused, with advice. An earlier time and "keep none" work.
 - **A member that signs back-dated operations of its own** at 20 a second is really delivering, and can hold a starting replica.
 - `acked_by` forgets a peer while it is disconnected.

@@ -59,10 +59,21 @@ What a barrier demands of a concurrent write:
   only special case left is that an insert sets unknown columns to their defaults.
 
 I first thought that this closed every gap. It does not. If two concurrent barriers each drop one of two policies that
-both allow a write, a liar who cites the old schema passes each barrier through the other policy. Judging against all barriers
-at once would fix it, but a verdict would then no longer be one barrier's, and every new barrier would reopen the old ones. Instead the
-first change that descends from both is a barrier as well, and `Diff` offers that change even for an unchanged file. **Until a founder makes it, the gap is open.** It
-needs founders who edit one table's policies concurrently.
+both allow a write, a liar who cites the old schema passes each barrier through the other policy. At first the first change that descended
+from both was made a barrier too, which left the gap open until a founder acted. Now a write is also judged under all the barriers that
+it had not seen, together. The story `two-policies-dropped` failed before that. Only the last of these was built:
+
+- A write relies on its first policy, as it does on its grants. Each barrier's verdict stays its own, but one founder who drops a
+  redundant policy then cancels honest work that the other policy allows.
+- Judge under each pair of barriers. Three overlapping policies get past that.
+- Note, for each barrier, the writes from which it takes a policy, and join only those barriers. One founder can loosen `p` and drop `a`
+  while another drops `p`, which took nothing from the write as that founder knew it.
+- **Chosen:** all of them together. That verdict is no one barrier's, and a later barrier can lift it, so it cannot be kept in the log's notes.
+  It is worked out again at each start and each schema change, by reading the operations that are concurrent with a barrier that has a
+  rival. A history with no concurrent policy changes reads nothing. One with a week-old proposal that met a rival reads that week at each start.
+
+My first random test of this, a variation on the general one, passed with five of six faults planted in the code: its histories had so many
+barriers that some one of them always cancelled the write. A generator of its own, with three policy changes, caught all five.
 
 ## Known limits
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/authority"
 	"tidewatch.example/tidewatch/internal/op"
@@ -41,12 +42,22 @@ func (l *Ledger) Explain(p Pos) Explanation {
 	} else if s := l.barredBy(p, saved); s != nil {
 		e.By = s.act.ID
 		e.Reason = fmt.Sprintf("it was written concurrently with schema change %s, whose policies do not allow it", e.By)
+	} else if l.view.jointly.barred.Has(p) {
+		e.By, e.Reason = l.describeRivals(p, saved)
 	} else if a := l.tree.ActAt(p); a != nil {
 		if w := judge.Withdrawal(a); w != nil {
 			e.By, e.Reason = w.ID, fmt.Sprintf("key %s withdrew it in operation %s", w.Author.Short(), w.ID)
 		}
 	}
 	return e
+}
+
+func (l *Ledger) describeRivals(p Pos, b authority.Barriers) (last op.ID, reason string) {
+	var ids []string
+	for _, s := range l.concurrentWith(p, l.pastOfAll([]Pos{p}).Barriers, b) {
+		last, ids = s.act.ID, append(ids, s.act.ID.String())
+	}
+	return last, fmt.Sprintf("it was written concurrently with schema changes %s, whose policies together do not allow it", strings.Join(ids, " and "))
 }
 
 func (l *Ledger) describe(c authority.Cause) string {

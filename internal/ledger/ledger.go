@@ -47,6 +47,9 @@ type Ledger struct {
 	tree    *authority.Tree
 	schemas schemas
 	pasts   map[Pos]authority.Barriers // cache of the sets in notes
+	// lateForRival is the row changes, ascending, that arrived after a policy change
+	// which has a rival, and had not seen it.
+	lateForRival []Pos
 
 	staged []stagedOp
 	aborts uint64
@@ -142,16 +145,17 @@ func (l *Ledger) Append(v Valid) Pos {
 	n := note{past: v.past, uses: v.uses, memo: v.memo}
 	switch body := o.Body.(type) {
 	case op.Rows:
-		n.barredBy = l.barAsLate(p, v, body)
+		n.barredBy, n.lateForRival = l.barAsLate(p, v, body)
 	case op.Merge:
 	default:
 		n.act = v.act
-		l.record(p, v.act, body, v.version)
+		l.record(p, v.act, body, v.version, v.past.Barriers)
 		if v.act.IsBarrier() {
 			n.past = past{Barriers: v.past.With(v.act)}
 		}
 		if v.version != nil && v.version.IsBarrier() {
 			n.bars = l.barEarlier(l.schemas.last(), v.parents, l.log.Heads())
+			n.firstMissed = l.schemas.last().firstMissed
 		}
 	}
 	mark, bytes := l.encode(p, o.Author, n)
@@ -161,7 +165,7 @@ func (l *Ledger) Append(v Valid) Pos {
 }
 
 // record adds an act to the tree, and its schema, if it has one, to the schemas.
-func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.Version) {
+func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.Version, past authority.Barriers) {
 	a.Pos = p
 	if genesis, ok := body.(op.Genesis); ok {
 		l.tree.Found(a, genesis)
@@ -169,7 +173,7 @@ func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.V
 		l.tree.Add(a)
 	}
 	if version != nil {
-		l.schemas.add(a, version)
+		l.schemas.add(a, version, past)
 	}
 }
 
@@ -219,6 +223,7 @@ func (l *Ledger) Abort() {
 	l.tree.Truncate(l.view.Len)
 	l.schemas.rollback(l.view.schemas)
 	clear(l.pasts)
+	l.lateForRival = l.lateForRival[:l.savedLate()]
 	l.staged = nil
 	l.aborts++
 }

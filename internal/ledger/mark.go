@@ -21,8 +21,8 @@ import (
 type mark uint32
 
 const (
-	// markBarred: a policy change had already cancelled it when it arrived. The
-	// log lists the operations that have this bit.
+	// markBarred: a policy change had already cancelled it when it arrived, or
+	// might do so together with a rival. The log lists the operations that have this bit.
 	markBarred mark = 1 << iota
 	// markCites: the note lists the grants that it uses. Otherwise it uses just
 	// the first grant that its author received.
@@ -56,6 +56,9 @@ type note struct {
 	bars     []Pos          // for a schema change, the earlier operations that it cancels, ascending
 	barsMore bool           // bars is only the first of them
 	memo     []byte         // for row changes, the writer's own bytes: all that follows the rest
+
+	firstMissed  Pos  // for a policy change; see schemaOp
+	lateForRival bool // see Ledger. Only written: Open works it out again
 }
 
 func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
@@ -69,7 +72,7 @@ func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
 	if usual := len(n.uses) == 1 && n.uses[0].First; !usual && !slices.Equal(n.uses, l.firstGrant(author)) {
 		m, b = m|markCites, appendList(b, n.uses, grantNumber)
 	}
-	if len(n.barredBy) > 0 {
+	if len(n.barredBy) > 0 || n.lateForRival {
 		m, b = m|markBarred, appendList(b, n.barredBy, func(s *schemaOp) uint32 { return uint32(s.number) })
 	}
 	if n.act == nil {
@@ -88,6 +91,9 @@ func (l *Ledger) encode(p Pos, author op.Key, n note) (m mark, b []byte) {
 			gap, last = uint32(p-last), p
 			return gap
 		})
+		if n.firstMissed != 0 {
+			b = wire.AppendInt(b, n.firstMissed)
+		}
 	}
 	return m, b
 }
@@ -133,7 +139,7 @@ func (l *Ledger) decode(p Pos, rec oplog.Record, act *authority.Act) (n note) {
 		n.barredBy = readList(&r, l.schemas.numbered)
 	}
 	if act != nil {
-		n.bars, n.barsMore = l.decodeAct(&r, p, act)
+		l.decodeAct(&r, p, act, &n)
 	} else {
 		n.memo = r.Take(r.Len())
 	}
@@ -143,7 +149,7 @@ func (l *Ledger) decode(p Pos, rec oplog.Record, act *authority.Act) (n note) {
 	return n
 }
 
-func (l *Ledger) decodeAct(r *wire.Reader, p Pos, a *authority.Act) (bars []Pos, more bool) {
+func (l *Ledger) decodeAct(r *wire.Reader, p Pos, a *authority.Act, n *note) {
 	switch a.Kind {
 	case op.KindRevocation:
 		a.Revokes = readList(r, l.numberedGrant)
@@ -160,13 +166,15 @@ func (l *Ledger) decodeAct(r *wire.Reader, p Pos, a *authority.Act) (bars []Pos,
 	case op.KindSchema:
 		var last uint64
 		total := r.Uvarint()
-		bars = readList(r, func(gap uint64) (Pos, bool) {
+		n.bars = readList(r, func(gap uint64) (Pos, bool) {
 			last += gap
 			return Pos(last), last < uint64(p)
 		})
-		more = len(bars) > 0 && uint64(len(bars)) < total
+		n.barsMore = len(n.bars) > 0 && uint64(len(n.bars)) < total
+		if r.Len() > 0 {
+			n.firstMissed = Pos(r.AtMost(uint64(p-1), "a position"))
+		}
 	}
-	return bars, more
 }
 
 func (l *Ledger) numberedGrant(n uint64) (*authority.Grant, bool) {

@@ -12,7 +12,8 @@ import (
 )
 
 // Open resumes judging a log. It reads only the operations that are neither row
-// changes nor merges, and those that are cancelled. If db is zero, the database
+// changes nor merges, those that are cancelled, and those that rival policy changes
+// had not seen. If db is zero, the database
 // is the log's, or else that of the first genesis to be appended.
 func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	if log.Len() > 0 && db != (op.ID{}) && log.DB() != db {
@@ -33,8 +34,12 @@ func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 		}
 	}
 	for _, p := range log.Marked() {
-		for _, s := range l.decode(p, l.read(p), nil).barredBy {
+		n := l.decode(p, l.read(p), nil)
+		for _, s := range n.barredBy {
 			s.staged = append(s.staged, p)
+		}
+		if slices.ContainsFunc(l.schemas.all, func(s *schemaOp) bool { return s.rival && s.act.Pos < p && !s.in(n.past.Barriers) }) {
+			l.lateForRival = append(l.lateForRival, p)
 		}
 	}
 	next := l.rejudge(l.view, l.tree.All())
@@ -79,11 +84,15 @@ func (l *Ledger) restoreAct(p Pos) error {
 	if err != nil {
 		return err
 	}
-	l.record(p, a, body, version)
-	if n.barsMore {
-		l.barEarlier(l.schemas.last(), r.Parents, n.bars[:1])
-	} else if version != nil {
-		l.schemas.last().staged = n.bars
+	if l.record(p, a, body, version, n.past.Barriers); version == nil {
+		return nil
 	}
+	s := l.schemas.last()
+	if n.barsMore {
+		l.barEarlier(s, r.Parents, n.bars[:1])
+	} else {
+		s.staged = n.bars
+	}
+	s.firstMissed = n.firstMissed
 	return nil
 }

@@ -202,6 +202,7 @@ func (m *oracle) keeps(cut []op.ID, id op.ID) bool {
 
 func (c court) barred(n *node) bool {
 	rows, _ := n.Body.(op.Rows)
+	unseen := []op.ID{n.ID}
 	for _, v := range c.barriers {
 		if v.version == nil || !v.version.IsBarrier() || v.past[n.ID] || n.past[v.ID] {
 			continue
@@ -211,8 +212,11 @@ func (c court) barred(n *node) bool {
 				return true
 			}
 		}
+		unseen = append(unseen, v.ID)
 	}
-	return false
+	return len(unseen) > 2 && slices.ContainsFunc(rows, func(ch op.Change) bool {
+		return !c.catalog(c.closure(unseen)).Permits(n.catalog, &ch, n.Author, c.held(n.Uses))
+	})
 }
 
 func (c court) grantStatus(g op.GrantRef) authority.Status {

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 
 	"tidewatch.example/tidewatch/internal/authority"
+	"tidewatch.example/tidewatch/internal/posset"
 )
 
 // rejudge returns old with its verdicts as they are under b, for everything in
@@ -11,14 +12,18 @@ import (
 // tree names the keys, and their chains lead back to the operations.
 func (l *Ledger) rejudge(old View, b authority.Barriers) View {
 	verdicts, shifts := l.tree.Revise(old.authority(), b)
-	f := flips{l: l, judge: l.tree.Under(b), under: b, old: old}
+	jointly := l.barJointly(old.jointly, b)
+	f := flips{l: l, judge: l.tree.Under(b), under: b, old: old, jointly: jointly.barred}
 	f.follow(shifts)
 	for i, s := range l.staged {
 		if p := l.view.Len + 1 + Pos(i); !f.judge.Live(p, s.uses) {
 			f.cancel = append(f.cancel, p)
 		}
 	}
-	var barred []Pos
+	barred, unbarred := posset.Diff(old.jointly.barred, jointly.barred)
+	for _, p := range unbarred {
+		f.set(p, f.judge.Live(p, l.usesOf(p)))
+	}
 	for _, s := range l.schemas.all {
 		if s.in(b) {
 			barred = append(barred, s.staged...)
@@ -29,17 +34,18 @@ func (l *Ledger) rejudge(old View, b authority.Barriers) View {
 		}
 	}
 	next := old
-	next.verdicts, next.AuthorityHash = verdicts, verdicts.Hash()
+	next.verdicts, next.AuthorityHash, next.jointly = verdicts, verdicts.Hash(), jointly
 	next.Cancelled = old.Cancelled.With(f.cancel, f.revive).With(barred, nil)
 	return next
 }
 
 // flips gathers the operations whose verdict differs from an earlier view's.
 type flips struct {
-	l     *Ledger
-	judge authority.Judge
-	under authority.Barriers
-	old   View
+	l       *Ledger
+	judge   authority.Judge
+	under   authority.Barriers
+	old     View
+	jointly posset.Set // barred by rival policy changes
 
 	cancel, revive []Pos
 }
@@ -49,7 +55,7 @@ func (f *flips) set(p Pos, live bool) {
 	switch was := !f.old.Cancelled.Has(p); {
 	case was && !live:
 		f.cancel = append(f.cancel, p)
-	case !was && live && f.l.barredBy(p, f.under) == nil:
+	case !was && live && !f.jointly.Has(p) && f.l.barredBy(p, f.under) == nil:
 		f.revive = append(f.revive, p)
 	}
 }

@@ -16,6 +16,12 @@ type schemaOp struct {
 	number  int // in order of arrival; the genesis is 0
 	act     *authority.Act
 	version *schema.Version
+	rival   bool // it is a policy change, and so is one that came earlier and is not in its past
+
+	// Of a policy change: the earliest operation in the log that is not in its past,
+	// or zero, and a cache of all such. Only the ledger's goroutine may touch the cache.
+	firstMissed Pos
+	missed      posset.Set
 
 	// The operations that its policies cancel. That is for ever, since a schema
 	// change is always live. Only the ledger's goroutine may touch these.
@@ -40,8 +46,9 @@ type catalogs struct {
 	oldest []string
 }
 
-func (s *schemas) add(a *authority.Act, v *schema.Version) {
-	s.all = append(s.all, &schemaOp{number: len(s.all), act: a, version: v})
+func (s *schemas) add(a *authority.Act, v *schema.Version, past authority.Barriers) {
+	rival := v.IsBarrier() && slices.ContainsFunc(s.all, func(so *schemaOp) bool { return so.version.IsBarrier() && !so.in(past) })
+	s.all = append(s.all, &schemaOp{number: len(s.all), act: a, version: v, rival: rival})
 	versions := make([]*schema.Version, len(s.all))
 	for i, so := range s.all {
 		versions[i] = so.version

@@ -24,6 +24,7 @@ type View struct {
 
 	verdicts *authority.Verdicts
 	schemas  schemas
+	jointly  jointBars
 	forks    []Fork
 }
 

@@ -38,7 +38,7 @@ func (j *judge) live(n *node) bool {
 				}
 			}
 		}
-		return !slices.ContainsFunc(j.barriers, func(v *node) bool { return j.bars(v, n) })
+		return !j.barred(n)
 	})
 }
 
@@ -52,16 +52,23 @@ func (j *judge) stands(r *node) bool {
 	})
 }
 
-// bars holds if v is a policy barrier, concurrent with n, that does not permit
-// one of n's row changes.
-func (j *judge) bars(v, n *node) bool {
-	if v.version == nil || !v.version.IsBarrier() || n.past.has(v) || v.ancestors[n.ID] {
-		return false
-	}
+// barred holds if the policy barriers that are concurrent with n, any one of them
+// or all together, do not permit one of n's row changes.
+func (j *judge) barred(n *node) bool {
 	rows, _ := n.Body.(op.Rows)
-	return slices.ContainsFunc(rows, func(c op.Change) bool {
-		return !v.version.Permits(n.catalog, &c, n.Author, j.h.held(n))
-	})
+	forbid := func(barriers ...*node) bool {
+		c := j.h.catalog(barriersOf(append(barriers, n)))
+		return slices.ContainsFunc(rows, func(ch op.Change) bool { return !c.Permits(n.catalog, &ch, n.Author, j.h.held(n)) })
+	}
+	var concurrent []*node
+	for _, v := range j.barriers {
+		if v.version != nil && v.version.IsBarrier() && !n.past.has(v) && !v.ancestors[n.ID] {
+			if concurrent = append(concurrent, v); forbid(v) {
+				return true
+			}
+		}
+	}
+	return len(concurrent) > 1 && forbid(concurrent...)
 }
 
 // usable holds if a new operation could use the grant.

@@ -10,38 +10,26 @@ import (
 )
 
 // IsBarrier reports whether v can cancel operations that are concurrent with
-// it: it replaces or drops a policy, or it is the first to descend from
-// concurrent versions that did. Each of those is applied by itself, so a
-// change that slips past each in a different way is caught only by the latter.
+// it: it replaces or drops a policy.
 func (v *Version) IsBarrier() bool { return v.barrier }
-
-// hasConcurrentBarriers reports whether no one barrier has all the others in its past.
-func (c *Catalog) hasConcurrentBarriers() bool {
-	var last *Version
-	for _, v := range slices.Backward(c.versions) {
-		if !v.barrier {
-			continue
-		}
-		if last == nil {
-			last = v
-		} else if _, seen := slices.BinarySearchFunc(last.past, v, compareVersions); !seen {
-			return true
-		}
-	}
-	return false
-}
 
 // Permits reports whether a change that is valid under own would still be
 // allowed had its author seen v too: it is judged in the merge of own, v and
-// v's past. So a table, role or policy that v never heard of counts as it
-// would for a later write, and so does a column that the author never heard
-// of, which an insert sets to its default.
+// v's past.
 func (v *Version) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	return v.with(own).Permits(own, ch, author, held)
+}
+
+// Permits reports whether c, which has all of own's versions, allows a change
+// that is valid under own. A table, role or policy that the other versions never
+// heard of counts as it would for a later write, and so does a column that the
+// author never heard of, which an insert sets to its default.
+func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
 	from, err := own.tableOf(ch)
 	if err != nil {
 		return false
 	}
-	to := v.with(own).TableByID(from.ID)
+	to := c.TableByID(from.ID)
 	if len(to.Columns) == len(from.Columns) { // the same columns, so the same numbers
 		return to.allows(ch, author, held)
 	}

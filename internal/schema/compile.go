@@ -38,7 +38,7 @@ func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	s := parse(text)
 	v := &Version{Op: id, Depth: depth}
 	if past != nil {
-		v.past, v.barrier = past.versions, past.hasConcurrentBarriers()
+		v.past = past.versions
 	}
 	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
 	forEach(s.roles, c.role)

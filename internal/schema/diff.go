@@ -24,9 +24,6 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 	d := differ{current: current, wanted: compile(nil, op.ID{}, 0, text), end: len(text)}
 	d.roles()
 	d.tables()
-	if len(d.steps) == 0 && current.hasConcurrentBarriers() {
-		d.emit(0, "-- Joins concurrent policy changes", "apply together the policy changes that were made concurrently")
-	}
 	d.tryOut()
 	return Migration{d.text.String(), d.steps}, nil
 }

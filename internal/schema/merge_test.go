@@ -130,7 +130,7 @@ func TestPermits(t *testing.T) {
 	same(t, "founders", tight.Permits(base, change(base, op.Update, "notes", row{"id": "x", "n": 9}), me, holding(base, "founder@*")), true)
 }
 
-func TestJoiningBarriersIsABarrier(t *testing.T) {
+func TestBarriersTogether(t *testing.T) {
 	base := load(t, notes+"CREATE POLICY q ON notes USING (TRUE)")
 	dropP, left := extend(t, base, "DROP POLICY p ON notes")
 	dropQ, right := extend(t, base, "DROP POLICY q ON notes")
@@ -138,15 +138,10 @@ func TestJoiningBarriersIsABarrier(t *testing.T) {
 	same(t, "a writer who saw one", permitted(dropP, right), "")
 
 	both := join(left, right)
-	m, err := Diff(both, both.SQL())
-	if err != nil || len(m.Steps) != 1 {
-		t.Fatal(m, err)
-	}
-	joining, joined := extend(t, both, m.Text)
-	same(t, "the join is a barrier", joining.IsBarrier(), true)
-	same(t, "and closes it", permitted(joining, base), "")
-	after, _ := extend(t, joined, "-- nothing")
-	same(t, "once", after.IsBarrier(), false)
+	update := change(base, op.Update, "notes", row{"id": "x", "n": 1})
+	same(t, "together they leave none", both.Permits(base, update, me, holding(base, "writer@*")), false)
+	joining, _ := extend(t, both, "-- nothing")
+	same(t, "joining them is no barrier", joining.IsBarrier(), false)
 }
 
 // TestRandomHistories grows DAGs of clashing changes. Whatever one catalog
