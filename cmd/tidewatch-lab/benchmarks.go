@@ -161,3 +161,22 @@ func equivocateCommand() *cobra.Command {
 		return e.Run(ctx)
 	})
 }
+
+func crowdCommand() *cobra.Command {
+	r := newRunner("crowd", "Measure what one replica costs among a thousand that the lab plays", 100_000, "none")
+	c := bench.Crowd{Warmup: 5 * time.Second, Length: 30 * time.Second}
+	flags := r.cmd.Flags()
+	flags.IntVar(&c.Authors, "authors", 1000, "keys that write")
+	flags.IntVar(&c.Peers, "peers", 16, "the replica's peers")
+	flags.Float64Var(&c.Parents, "parents", 390, "parents of an operation, on average")
+	flags.Float64Var(&c.Rate, "rate", 2000, "writes a second, in all")
+	flags.Var((*seconds)(&c.Length), "seconds", "how long to measure")
+	flags.StringSliceVar(&c.Beside, "beside", nil, "other tidewatch programs to measure at the same time")
+	return r.runs(func(ctx context.Context, common bench.Common) (*bench.Result, error) {
+		if c.Rate*c.Length.Seconds() < 1 || c.Peers < 2 || c.Authors < len(c.Beside)+2 {
+			return nil, errors.New("--rate and --seconds must leave writes to measure, and --peers and --authors be at least 2")
+		}
+		c.Common = common
+		return c.Run(ctx)
+	})
+}
