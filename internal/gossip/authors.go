@@ -14,6 +14,8 @@ type author struct {
 
 	route *route // if any link has offered one or subscribed
 
+	mentions []mention // by feed.slot
+
 	leaves int // its branches in the log, if it has forked
 	proven int // its branches by any proof seen, if it has forked
 	spread int // its branches by the last proof that we passed on

@@ -77,6 +77,7 @@ type spare struct {
 	have    message.Have
 	compact message.Compact
 	pushes  []uint64
+	parents []pos
 }
 
 // New makes an engine with no links.

@@ -3,7 +3,6 @@ package gossip
 import (
 	"errors"
 	"slices"
-	"sort"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/ledger"
@@ -37,9 +36,9 @@ type feed struct {
 	hush       hush
 	levelled   bool // Level has been sent
 
-	told        ring[told]
-	head, limit uint64 // from the reader's Credit
-	numbers     map[*author]mention
+	told        toldList
+	head, limit uint64    // from the reader's Credit
+	slot        int       // its place in each author's mentions
 	numbered    []*author // by number, less 1
 
 	announced    time.Time
@@ -56,11 +55,6 @@ type feed struct {
 	shunned   pos    // the reader has found no standing in this
 	offered   pos    // what was last sent ahead to vouch for it
 	plea      plea
-}
-
-type told struct {
-	pos   pos
-	exact bool // it was announced with its id
 }
 
 // A mention is an author's number on a link, and the seq of its last entry.
@@ -91,14 +85,23 @@ func (f *feed) onCredit(m *message.Credit) error {
 	return nil
 }
 
+// mention is kept with the author, so that announcing an operation on every link
+// looks in one place.
+func (f *feed) mention(a *author) *mention {
+	if f.slot >= len(a.mentions) {
+		a.mentions = append(a.mentions, make([]mention, f.slot+1-len(a.mentions))...)
+	}
+	return &a.mentions[f.slot]
+}
+
 // name returns the link's name for a, numbering it if this is its first mention.
-func (f *feed) name(a *author) (message.Author, mention) {
-	m, ok := f.numbers[a]
-	if ok {
+func (f *feed) name(a *author) (message.Author, *mention) {
+	m := f.mention(a)
+	if m.number != 0 {
 		return message.Author{Number: m.number}, m
 	}
-	m.number = uint32(len(f.numbers) + 1)
-	f.numbers[a], f.numbered = m, append(f.numbered, a)
+	f.numbered = append(f.numbered, a)
+	m.number = uint32(len(f.numbered))
 	return message.Author{Key: &a.key}, m
 }
 
@@ -187,11 +190,11 @@ func (g *Engine) unacknowledged(l *link, e oplog.Entry, p pos) bool {
 }
 
 func (f *feed) entry(a *author, e oplog.Entry, exact bool) (entry message.Entry) {
-	var last mention
+	var last *mention
 	if entry.Author, last = f.name(a); e.Seq != last.seq+1 {
 		entry.Seq = e.Seq
 	}
-	f.numbers[a] = mention{last.number, e.Seq}
+	last.seq = e.Seq
 	if exact {
 		id := e.ID
 		entry.ID = &id
@@ -209,16 +212,22 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 		}
 		return
 	}
-	r, err := g.log.Read(p)
+	r, err := g.log.ReadInto(g.spare.parents, p)
 	if err != nil {
 		return // the log remembers, and fails its next Sync
 	}
+	g.spare.parents = r.Parents
 	m := &g.spare.compact
 	*m = message.Compact{Entry: n, Near: m.Near[:0], Far: m.Far[:0], Rest: r.Rest}
 	anyForks := len(g.forks.keys) > 0
-	for _, parent := range slices.Backward(r.Parents) {
-		at, ok := f.find(parent, n)
-		if ok && (!anyForks || f.told.at(at).exact || !g.authors.of(g.log.Entry(parent).Author).forked()) {
+	unbroken := p - pos(n-max(f.told.around(n).from, f.told.reach(n))) // from here on, entries and positions keep step
+	for i := len(r.Parents) - 1; i >= 0; i-- {
+		parent := r.Parents[i]
+		at, ok := n-uint64(p-parent), true
+		if parent < unbroken {
+			at, ok = f.told.find(parent, n)
+		}
+		if ok && (!anyForks || !g.authors.of(g.log.Entry(parent).Author).forked() || f.told.at(at).exact) {
 			m.Near = append(m.Near, uint32(n-at))
 			continue
 		}
@@ -231,17 +240,6 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 		}
 	}
 	l.send(m)
-}
-
-// find returns the entry that announced p, if entry n may name it by distance.
-func (f *feed) find(p pos, n uint64) (uint64, bool) {
-	first := max(f.told.first, minus(n, limit.ReferenceDepth))
-	// Positions ascend, and have no gaps except in the backlog.
-	at := max(first, minus(n, uint64(f.told.at(n).pos-p)))
-	if f.told.at(at).pos < p {
-		at += uint64(sort.Search(int(n-at), func(i int) bool { return f.told.at(at+uint64(i)).pos >= p }))
-	}
-	return at, f.told.at(at).pos == p
 }
 
 func (g *Engine) onPull(l *link, m *message.Pull) error {

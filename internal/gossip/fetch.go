@@ -127,11 +127,13 @@ func (g *Engine) advance(l *link) {
 			g.unblock(l, e.claim)
 			break
 		}
+		s.trail.push(*e)
 		if s.head++; s.head == s.batches[0].end {
 			g.confirm(l)
 		}
 	}
-	s.entries.forget(minus(s.head, limit.ReferenceDepth))
+	s.entries.forget(s.head)
+	s.trail.forget(minus(s.head, limit.ReferenceDepth))
 	s.passed = slices.DeleteFunc(s.passed, func(e passedEntry) bool { return e.want.pos != 0 })
 	if s.levelled && s.head >= s.level && len(s.passed) == 0 {
 		s.caughtUp = true

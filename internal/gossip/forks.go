@@ -72,7 +72,7 @@ func (g *Engine) gatherEvidence(p *parcel) {
 			continue
 		}
 		if rival, err := g.log.Op(g.log.Ancestor(tip, o.Seq)); err == nil && rival.Prev == o.Prev && rival.DB == o.DB {
-			g.addEvidence(g.authors.of(n), []*op.Op{rival, o}, nil)
+			g.addEvidence(g.authors.of(n), []*op.Op{rival, g.whole(p)}, nil)
 			return
 		}
 	}

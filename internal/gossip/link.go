@@ -44,12 +44,23 @@ type link struct {
 func (g *Engine) Connect(now time.Time, id LinkID, peer op.Key) {
 	g.now = now
 	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer)}
-	l.feed.numbers, l.feed.queued = map[*author]mention{}, map[*author]bool{}
+	l.feed.slot, l.feed.queued = g.freeSlot(), map[*author]bool{}
 	l.source.salt = sketch.Salt{g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64()}
 	l.source.resyncBy(now)
 	g.judge(l)
 	g.links, g.byID[id] = append(g.links, l), l
 	g.wakeNow()
+}
+
+// freeSlot is the least that no link's feed has.
+func (g *Engine) freeSlot() int {
+	taken := make([]bool, len(g.links)+1)
+	for _, l := range g.links {
+		if l.feed.slot < len(taken) {
+			taken[l.feed.slot] = true
+		}
+	}
+	return slices.Index(taken, false)
 }
 
 // Disconnect forgets a link, and everything that came by it and was not admitted.
@@ -63,6 +74,9 @@ func (g *Engine) Disconnect(now time.Time, id LinkID) {
 	g.dropRoutes(l)
 	g.dropCut(l, true)
 	g.dropCut(l, false)
+	for _, a := range l.feed.numbered {
+		*l.feed.mention(a) = mention{}
+	}
 	delete(g.byID, id)
 	g.links = slices.DeleteFunc(g.links, func(other *link) bool { return other == l })
 	g.authors.sweep(g.links)

@@ -77,10 +77,11 @@ type pool struct {
 	byID   map[op.ID]*want
 	bytes  int
 	count  int
-	fresh  int     // parcels added since the last step
-	live   int     // wants that survived the last sweep
-	walks  uint64  // counts walks and sweeps
-	ids    []op.ID // scratch for expand
+	fresh  int    // parcels added since the last step
+	live   int    // wants that survived the last sweep
+	walks  uint64 // counts walks and sweeps
+
+	ids, sorted []op.ID // scratch for expand
 }
 
 func newPool() pool { return pool{byName: map[name]*want{}, byID: map[op.ID]*want{}} }
@@ -160,6 +161,25 @@ func (p *parcel) settled() bool {
 
 // rescued reports whether p came in answer to a rescue that has not ended.
 func (p *parcel) rescued() bool { return p.claim == nil && p.expires.IsZero() }
+
+// whole is an assembled parcel's operation, with the parents that a compact one leaves out.
+func (g *Engine) whole(p *parcel) *op.Op {
+	if !p.compact {
+		return p.op
+	}
+	return p.op.WithParents(slices.Clone(g.parentIDs(p)))
+}
+
+// parentIDs is good until the next call. The parcel's open parents must be exact.
+func (g *Engine) parentIDs(p *parcel) []op.ID {
+	pl := &g.pool
+	pl.ids = g.log.AppendIDs(pl.ids[:0], p.known)
+	for _, w := range p.open {
+		pl.ids = append(pl.ids, w.id)
+	}
+	pl.sorted = op.AppendSorted(pl.sorted[:0], pl.ids)
+	return pl.sorted
+}
 
 func fullSize(o *op.Op) int { return parcelBytes + 2*o.Size() }
 
@@ -278,7 +298,7 @@ func (g *Engine) sweep() {
 				mark(c.want)
 			}
 		}
-		for _, e := range s.passed {
+		for _, e := range slices.Concat(s.passed, s.trail.passed) {
 			mark(e.want)
 		}
 		for _, p := range s.parcels {

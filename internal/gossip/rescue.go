@@ -139,7 +139,7 @@ func (g *Engine) askAncestors(l *link) {
 		}
 	}
 	if len(r.levels) == 0 {
-		if missing = g.lacking(r, r.voucher.op.Parents); len(missing) == 0 {
+		if missing = g.lacking(r, g.whole(r.voucher).Parents); len(missing) == 0 {
 			return // the voucher is admitted in the next step
 		}
 		r.levels = append(r.levels, nil)

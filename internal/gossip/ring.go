@@ -6,6 +6,9 @@ type ring[T any] struct {
 	first, end uint64
 }
 
+// ringKept is the size below which a ring does not shrink, as it would soon grow again.
+const ringKept = 1024
+
 func (r *ring[T]) holds(n uint64) bool { return r.first <= n && n < r.end }
 
 func (r *ring[T]) at(n uint64) *T { return &r.slots[n&uint64(len(r.slots)-1)] }
@@ -24,7 +27,7 @@ func (r *ring[T]) forget(n uint64) {
 		var zero T
 		*r.at(r.first) = zero
 	}
-	if len(r.slots) > 64 && r.end-r.first < uint64(len(r.slots)/3) {
+	if len(r.slots) > ringKept && r.end-r.first < uint64(len(r.slots)/3) {
 		r.resize(len(r.slots) / 2)
 	}
 }

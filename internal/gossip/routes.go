@@ -327,7 +327,7 @@ func (g *Engine) advertise(l *link) {
 // be so new that the peer takes it for a stranger, and it allows only so many.
 func (f *feed) routesCost(n int) (cost float64) {
 	for _, a := range f.routes[:n] {
-		if cost++; !a.logged && f.numbers[a].number == 0 {
+		if cost++; !a.logged && f.mention(a).number == 0 {
 			cost += 2
 		}
 	}

@@ -40,10 +40,11 @@ type source struct {
 	routeChanges  bucket
 	subscriptions []message.Subscription // to send in this step
 
-	entries ring[entry]
-	head    uint64 // the first entry that is not settled
-	limit   uint64 // the feed may announce entries below this
-	told    uint64 // the head in our last Credit
+	trail   trail       // the entries before the head
+	entries ring[entry] // and the rest
+	head    uint64      // the first entry that is not settled
+	limit   uint64      // the feed may announce entries below this
+	told    uint64      // the head in our last Credit
 
 	run // since the last Start
 	fetching
@@ -126,6 +127,7 @@ func (g *Engine) abandon(l *link) {
 		g.pool.discard(p)
 	}
 	s.entries.forget(s.entries.end)
+	s.trail.restart(s.entries.end)
 	s.parcels, s.rescue, s.head = nil, nil, s.entries.end
 	s.run, s.fetching = run{}, fetching{}
 }
@@ -218,6 +220,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 	if !s.running {
 		s.head = s.entries.end
 		s.entries.forget(s.head)
+		s.trail.restart(s.head)
 		return nil
 	}
 	l.conduct.echoes.spend(g.now, g.rereads(l), float64(held))
@@ -282,14 +285,19 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
 	p.known = make([]pos, 0, len(m.Near)+len(m.Far)+len(m.Exact))
 	for _, distance := range m.Near {
-		n := m.Entry - uint64(distance)
-		if !s.entries.holds(n) {
+		switch n := m.Entry - uint64(distance); {
+		case s.trail.positions.holds(n):
+			if at := *s.trail.positions.at(n); at != 0 {
+				p.known = append(p.known, at)
+			} else {
+				p.addParent(s.trail.passedOver(n))
+			}
+		case !s.entries.holds(n):
 			return errors.New("a parent from before the feed's start")
-		}
-		if e := s.entries.at(n); e.claim != nil {
-			p.addParent(e.claim.want)
-		} else {
-			p.known = append(p.known, e.pos)
+		case s.entries.at(n).claim != nil:
+			p.addParent(s.entries.at(n).claim.want)
+		default:
+			p.known = append(p.known, s.entries.at(n).pos)
 		}
 	}
 	for i, name := range m.Far {

@@ -70,7 +70,7 @@ func (g *Engine) accountOf(grant op.GrantRef) *account {
 // hasStanding reports whether p may be admitted, and vouch, on its own account.
 func (g *Engine) hasStanding(p *parcel) bool {
 	o := p.op
-	if len(o.Parents) == 0 {
+	if o.ParentCount() == 0 {
 		return true // a genesis; the ledger knows which one it wants
 	}
 	if !g.ledger.Live(o) {
@@ -85,7 +85,7 @@ func (g *Engine) hasStanding(p *parcel) bool {
 // afford charges voucher p for admitting group, which ends with p, or else
 // reports false and charges nothing.
 func (g *Engine) afford(p *parcel, group []*parcel) bool {
-	if len(p.op.Parents) == 0 {
+	if p.op.ParentCount() == 0 {
 		return true
 	}
 	var charges []charge

@@ -89,10 +89,10 @@ type Metric struct {
 func (g *Engine) Metrics() []Metric {
 	var entries, told, pulls, names int
 	for _, l := range g.links {
-		entries += int(l.source.entries.end - l.source.entries.first)
+		entries += int(l.source.entries.end - l.source.trail.positions.first)
 		told += int(l.feed.told.end - l.feed.told.first)
 		pulls += len(l.feed.pulls)
-		names += len(l.source.numbered) + len(l.feed.numbers)
+		names += len(l.source.numbered) + len(l.feed.numbered)
 	}
 	c, st := &g.counters, &g.standing
 	count := func(name string, n uint64, help string) Metric {

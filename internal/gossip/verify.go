@@ -121,11 +121,7 @@ func (g *Engine) expand(p *parcel, batch *[]*parcel) bool {
 	for _, w := range open {
 		p.addParent(g.identified(w, p, batch))
 	}
-	g.pool.ids = g.log.AppendIDs(g.pool.ids[:0], p.known)
-	for _, w := range p.open {
-		g.pool.ids = append(g.pool.ids, w.id)
-	}
-	ids := op.SortedIDs(g.pool.ids)
+	ids := g.parentIDs(p)
 	db := g.ledger.DB()
 	if len(ids) == 0 {
 		db = op.ID{}
@@ -135,7 +131,6 @@ func (g *Engine) expand(p *parcel, batch *[]*parcel) bool {
 		g.spoil(p, !g.restsOnUnverified(p))
 		return false
 	}
-	g.pool.grow(p, len(ids)*len(op.ID{}))
 	g.pool.identify(p, o)
 	return true
 }

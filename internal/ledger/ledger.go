@@ -51,6 +51,7 @@ type Ledger struct {
 	// which has a rival, and had not seen it.
 	lateForRival []Pos
 
+	marks  []uint32 // scratch for pastOfAll
 	staged []stagedOp
 	aborts uint64
 	view   View
@@ -74,7 +75,7 @@ type Batch struct {
 }
 
 // An Applied is a saved operation, with the catalog of its own past, which
-// numbers its tables and columns.
+// numbers its tables and columns. The operation may lack its Parents: see op.SkimParts.
 type Applied struct {
 	Op      *op.Op
 	Catalog *schema.Catalog

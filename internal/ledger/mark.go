@@ -236,10 +236,11 @@ func heldSet(holder oplog.Record) (authority.Barriers, error) {
 func (l *Ledger) pastOfAll(ops []Pos) past {
 	count := 0        // the greatest among the sets without gaps
 	var holders []Pos // of the others
-	for _, p := range ops {
-		if m := mark(l.log.Mark(p)); m&markGapped == 0 {
+	l.marks = l.log.AppendMarks(l.marks[:0], ops)
+	for i, m := range l.marks {
+		if m := mark(m); m&markGapped == 0 {
 			count = max(count, m.number())
-		} else if h := m.holder(p); len(holders) == 0 || holders[len(holders)-1] != h {
+		} else if h := m.holder(ops[i]); len(holders) == 0 || holders[len(holders)-1] != h {
 			holders = append(holders, h)
 		}
 	}

@@ -18,25 +18,38 @@ import (
 type Crowd struct {
 	Ledger *ledger.Ledger
 
-	mu    sync.Mutex
-	added []op.Verified
+	mu sync.Mutex // guards the ledger and every peer
+
+	adding sync.Mutex
+	added  []op.Verified
+	taken  time.Time
 }
 
-// Add gives every peer an operation, at the next step of any.
-func (c *Crowd) Add(o *op.Op) error {
-	v, err := op.Verify(o)
-	if err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.added = append(c.added, v)
+// Write gives every peer the pen's next operation, within a few milliseconds.
+func (c *Crowd) Write(pen *Pen, body op.Body, parents []op.ID) op.ID {
+	v := pen.next(body, parents)
+	c.adding.Lock()
+	defer c.adding.Unlock()
+	c.added = append(c.added, v)
+	return v.Op().ID
+}
+
+// take returns what has been written, but not so often that fsyncs hold the peers up.
+func (c *Crowd) take(now time.Time) (added []op.Verified) {
+	c.adding.Lock()
+	defer c.adding.Unlock()
+	if now.Sub(c.taken) > StepEvery/2 {
+		added, c.added, c.taken = c.added, nil, now
 	}
-	return err
+	return added
 }
 
 // Len counts the operations.
 func (c *Crowd) Len() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.adding.Lock()
+	defer c.adding.Unlock()
 	return int(c.Ledger.Log().Len()) + len(c.added)
 }
 
@@ -94,12 +107,11 @@ func (p *crowdPeer) Step(now time.Time, queued func(gossip.LinkID) int) (out []g
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p.engine.Admit(now)
-	for _, v := range c.added {
+	for _, v := range c.take(now) {
 		if _, err := c.Ledger.Submit(v); err != nil {
 			return nil, err
 		}
 	}
-	c.added = nil
 	if _, err := c.Ledger.Commit(now.UnixMilli()); err != nil {
 		return nil, err
 	}

@@ -36,14 +36,16 @@ func NewPen(s *op.Signer, l *ledger.Ledger) (Pen, error) {
 }
 
 // Next signs the branch's next operation, which must be well formed.
-func (p *Pen) Next(body op.Body, parents ...op.ID) *op.Op {
+func (p *Pen) Next(body op.Body, parents ...op.ID) *op.Op { return p.next(body, parents).Op() }
+
+func (p *Pen) next(body op.Body, parents []op.ID) op.Verified {
 	p.Time++
 	v, err := p.Sign(op.Draft{DB: p.DB, Seq: p.Seq + 1, Prev: p.Prev, Parents: parents, Time: p.Time, Uses: []op.GrantRef{p.Grant}, Body: body})
 	if err != nil {
 		panic("liar: " + err.Error())
 	}
 	p.Seq, p.Prev = v.Op().Seq, v.Op().ID
-	return v.Op()
+	return v
 }
 
 // A Store is the operations that a liar can produce when asked for ancestors.

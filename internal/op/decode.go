@@ -51,17 +51,20 @@ func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, er
 }
 
 func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim bool) (*Op, error) {
-	o := &Op{Draft: Draft{DB: db, Author: author, Seq: seq, Parents: parents}, rest: rest}
+	o := &Op{Draft: Draft{DB: db, Author: author, Seq: seq, Parents: parents}, rest: rest, parents: len(parents)}
 	if o.Size() > limit.OpBytes {
 		return nil, errOpSize(o.Size())
 	}
 	d := decoder{Reader: wire.NewReader(rest), parents: len(parents), ids: parents, skim: skim}
+	var sum, last uint64
 	for i := range parents {
 		word := parents[i].Word()
-		if o.parentsSum += word; i > 0 && parents[i-1].Word() >= word && !less(&parents[i-1], &parents[i]) {
+		if last >= word && i > 0 && !less(&parents[i-1], &parents[i]) {
 			d.Failf("parents out of order")
 		}
+		sum, last = sum+word, word
 	}
+	o.parentsSum = sum
 	d.tail(&o.Draft)
 	tail := rest[:len(rest)-d.Len()]
 	d.seal(o)

@@ -19,12 +19,15 @@ var (
 
 // Encode returns the operation's full, self-contained form, which Parse reads.
 func (o *Op) Encode() []byte {
+	if len(o.Parents) < o.parents {
+		panic("op: Encode needs WithParents")
+	}
 	b := make([]byte, 0, o.Size())
 	return append(appendHead(b, o.DB, o.Author, o.Seq, o.Parents), o.rest...)
 }
 
 // Size is the length of Encode's result.
-func (o *Op) Size() int { return headSize(o.Seq, len(o.Parents)) + len(o.rest) }
+func (o *Op) Size() int { return headSize(o.Seq, o.parents) + len(o.rest) }
 
 func headSize(seq uint32, parents int) int {
 	var b [10]byte
@@ -37,8 +40,10 @@ func appendHead(b []byte, db ID, author Key, seq uint32, parents []ID) []byte {
 	b = append(b, author[:]...)
 	b = wire.AppendInt(b, seq)
 	b = wire.AppendInt(b, len(parents))
+	from := len(b)
+	b = slices.Grow(b, len(parents)*len(ID{}))[:from+len(parents)*len(ID{})]
 	for i := range parents {
-		b = append(b, parents[i][:]...)
+		*(*ID)(b[from+i*len(ID{}):]) = parents[i]
 	}
 	return b
 }

@@ -113,6 +113,7 @@ type Op struct {
 	Cosigs []Cosignature // sorted by key
 
 	rest       []byte
+	parents    int // even if they are left out
 	parentsSum uint64
 }
 
@@ -126,6 +127,9 @@ type Cosignature struct {
 // included. The log and the links name the author and the parents in shorter
 // ways of their own, carry Rest as it is, and call Assemble.
 func (o *Op) Rest() []byte { return o.rest }
+
+// ParentCount is the number of parents, even if SkimParts has left them out.
+func (o *Op) ParentCount() int { return o.parents }
 
 // ParentsSum is the sum of each parent's Word. It lets a caller check a list of
 // parents cheaply, in any order, against mistakes but not against liars.

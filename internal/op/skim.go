@@ -10,9 +10,22 @@ import "unsafe"
 // Skim is Parse, but may leave the row changes out.
 func Skim(b []byte) (*Op, error) { return parse(b, true) }
 
-// SkimParts is Assemble, but may leave the row changes out.
+// SkimParts is Assemble, but may leave the row changes out, and always leaves out
+// the Parents, which at the peak rate are twenty times the size of all else. The caller
+// knows them in some shorter way, and must call WithParents before Encode.
 func SkimParts(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
-	return assemble(db, author, seq, parents, rest, true)
+	o, err := assemble(db, author, seq, parents, rest, true)
+	if err == nil {
+		o.Parents = nil
+	}
+	return o, err
+}
+
+// WithParents returns o with the parents that SkimParts was given, which it keeps.
+func (o *Op) WithParents(parents []ID) *Op {
+	with := *o
+	with.Parents = parents
+	return &with
 }
 
 // Skimmed reports whether o's row changes were left out. No other operation has
@@ -25,8 +38,10 @@ func (o *Op) Skimmed() bool {
 // Whole returns v with all of its Body.
 func (v Verified) Whole() Verified {
 	if o := v.op; o.Skimmed() {
-		if whole, err := Assemble(o.DB, o.Author, o.Seq, o.Parents, o.rest); err == nil {
-			return Verified{whole}
+		if _, rows, err := ReadRows(o.Seq, o.rest); err == nil {
+			whole := *o
+			whole.Body = rows
+			return Verified{&whole}
 		}
 	}
 	return v

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestSortedIDs(t *testing.T) {
+func TestAppendSorted(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, n := range []int{0, 1, 2, 4, 5, 24, 25, 100, 1024, 70_000} {
 		for _, sharedBytes := range []int{0, 1, 8, 31, 32} {
@@ -15,7 +15,7 @@ func TestSortedIDs(t *testing.T) {
 				random.Read(ids[i][sharedBytes:])
 			}
 			given := slices.Clone(ids)
-			if !slices.Equal(SortedIDs(ids), slices.SortedFunc(slices.Values(given), ID.Compare)) {
+			if !slices.Equal(AppendSorted(nil, ids), slices.SortedFunc(slices.Values(given), ID.Compare)) {
 				t.Errorf("%d ids that share %d bytes are out of order", n, sharedBytes)
 			}
 			if !slices.Equal(ids, given) {

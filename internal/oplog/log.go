@@ -89,7 +89,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark uint32, note []byte) Pos
 	}
 	own := o.Author == l.opts.Own
 	if own {
-		flags = hasKey | hasIDs
+		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))
 	}
 	record := Record{Author: e.Author, Seq: o.Seq, Parents: l.parents, Rest: o.Rest(), Mark: mark, Note: note}
 	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
@@ -104,26 +104,30 @@ func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
 	if !known {
 		author = Author(len(l.keys))
 	}
-	e := entry{Entry: Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: 1, Kind: o.Body.Kind(), Mark: mark}}
+	e := entry{Entry: Entry{ID: o.ID, Author: author, Seq: o.Seq, Kind: o.Body.Kind(), Mark: mark}}
 	switch {
 	case l.len == math.MaxUint32-1:
 		return e, errors.New("the log is full")
 	case o.DB != l.db:
 		return e, errors.New("it belongs to another database")
-	case len(parents) != len(o.Parents):
+	case len(parents) != o.ParentCount():
 		return e, errors.New("the positions are not those of its parents")
 	}
 	var spare entry
 	mismatch := o.ParentsSum() // catches a caller's mistake, which would be saved for ever
+	var depth uint32
 	for _, p := range parents {
-		parent := l.entry(p, &spare)
+		parent := l.inTail(p)
+		if parent == nil {
+			parent = l.entry(p, &spare)
+		}
 		mismatch -= parent.ID.Word()
-		e.Depth = max(e.Depth, parent.Depth+1)
+		depth = max(depth, parent.Depth)
 		if parent.Author == author && parent.Seq+1 == o.Seq && parent.ID == o.Prev {
 			e.Prev, e.jump = p, parent.jump
 		}
 	}
-	switch {
+	switch e.Depth = depth + 1; {
 	case mismatch != 0:
 		return e, errors.New("the positions are not those of its parents")
 	case o.Seq > 1 && e.Prev == 0:

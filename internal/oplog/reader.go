@@ -52,6 +52,15 @@ func (r *Reader) KeyOf(a Author) op.Key {
 
 func (r *Reader) holds(p Pos) bool { return p-1 < r.len }
 
+// inTail returns the entry at p if it is in memory. It is small enough to inline,
+// for the loops over an operation's parents.
+func (r *Reader) inTail(p Pos) *entry {
+	if i := uint(p-1)/blockEntries - uint(r.tailAt); p-1 < r.len && i < uint(len(r.tail)) {
+		return &r.tail[i].entries[(p-1)%blockEntries]
+	}
+	return nil
+}
+
 // entry returns the entry at p, using spare for it if it is not in memory.
 func (r *Reader) entry(p Pos, spare *entry) *entry {
 	if !r.holds(p) {
@@ -76,13 +85,30 @@ func (r *Reader) AppendIDs(ids []op.ID, positions []Pos) []op.ID {
 	from := len(ids)
 	ids = slices.Grow(ids, len(positions))[:from+len(positions)]
 	for i, p := range positions {
-		ids[from+i] = r.entry(p, &spare).ID
+		e := r.inTail(p)
+		if e == nil {
+			e = r.entry(p, &spare)
+		}
+		ids[from+i] = e.ID
 	}
 	return ids
 }
 
 // Mark is Entry(p).Mark.
 func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
+
+// AppendMarks appends the mark of each position, faster than Mark would.
+func (r *Reader) AppendMarks(marks []uint32, positions []Pos) []uint32 {
+	var spare entry
+	for _, p := range positions {
+		e := r.inTail(p)
+		if e == nil {
+			e = r.entry(p, &spare)
+		}
+		marks = append(marks, e.Mark)
+	}
+	return marks
+}
 
 // Entries yields the entries at from through to, both included, as far as the log
 // has them. It disturbs no cache. If it cannot read one it stops early and sets Err.
@@ -190,14 +216,17 @@ func (r *Reader) frameOf(p Pos) (int64, error) {
 var frameBuffers = sync.Pool{New: func() any { return new([frameBytes]byte) }}
 
 // Read returns the record at p.
-func (r *Reader) Read(p Pos) (Record, error) {
+func (r *Reader) Read(p Pos) (Record, error) { return r.ReadInto(nil, p) }
+
+// ReadInto is Read, and uses the memory of spare for the Parents.
+func (r *Reader) ReadInto(spare []Pos, p Pos) (Record, error) {
 	offset, err := r.frameOf(p)
 	if err != nil {
 		return Record{}, err
 	}
 	if offset >= r.recentAt {
 		f := frame(r.recent[offset-r.recentAt:])
-		return r.decode(f.record(p), p, f)
+		return r.decode(spare, f.record(p), p, f)
 	}
 	buf := frameBuffers.Get().(*[frameBytes]byte)
 	defer frameBuffers.Put(buf)
@@ -206,11 +235,11 @@ func (r *Reader) Read(p Pos) (Record, error) {
 	if err != nil {
 		return Record{}, r.fail(err)
 	}
-	return r.decode(bytes.Clone(f.record(p)), p, f)
+	return r.decode(spare, bytes.Clone(f.record(p)), p, f)
 }
 
-func (r *Reader) decode(b []byte, p Pos, f frame) (Record, error) {
-	s, err := decodeRecord(b, p, f.received())
+func (r *Reader) decode(spare []Pos, b []byte, p Pos, f frame) (Record, error) {
+	s, err := redecodeRecord(spare, b, p, f.received())
 	if err != nil {
 		return Record{}, r.fail(fmt.Errorf("record %d: %w", p, err))
 	}
@@ -263,7 +292,7 @@ func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
 				if p < next {
 					continue
 				}
-				if record, err := r.decode(b, p, f); err != nil || !yield(p, record) || p == to {
+				if record, err := r.decode(nil, b, p, f); err != nil || !yield(p, record) || p == to {
 					return
 				}
 			}

@@ -76,6 +76,11 @@ func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
 
 // decodeRecord reads the record at position p. The result aliases b.
 func decodeRecord(b []byte, p Pos, received int64) (stored, error) {
+	return redecodeRecord(nil, b, p, received)
+}
+
+// redecodeRecord uses the memory of spare for the parents.
+func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error) {
 	r := wire.NewReader(b)
 	head := r.AtMost(math.MaxUint32<<flagBits, "an author's number")
 	s := stored{Record: Record{Author: Author(head >> flagBits), Seq: readUint32(&r), Mark: readUint32(&r), Received: received}}
@@ -85,7 +90,11 @@ func decodeRecord(b []byte, p Pos, received int64) (stored, error) {
 	if head&hasNote != 0 {
 		s.Note = r.Bytes(noteBytes, "a note's length")
 	}
-	s.Parents = make([]Pos, r.AtMost(limit.Parents, "the number of parents"))
+	if n := int(r.AtMost(limit.Parents, "the number of parents")); spare == nil || n > cap(spare) {
+		s.Parents = make([]Pos, n)
+	} else {
+		s.Parents = spare[:n]
+	}
 	if size, ok := decodeParents(s.Parents, b[len(b)-r.Len():], p); ok {
 		r.Take(size)
 	} else {
@@ -105,47 +114,45 @@ func readUint32(r *wire.Reader) uint32 { return uint32(r.AtMost(math.MaxUint32, 
 // peak about one recent operation in five is a parent, so most take one digit.
 func appendParents(b []byte, p Pos, parents []Pos) []byte {
 	b = wire.AppendInt(b, len(parents))
-	half := false
-	put := func(digit byte) {
-		if half {
-			b[len(b)-1] |= digit << 4
-		} else {
-			b = append(b, digit)
+	var digits uint64 // not yet appended
+	held := uint(0)   // their bits
+	for i := len(parents) - 1; i >= 0; i-- {
+		for gap := p - parents[i] - 1; ; gap >>= 3 {
+			if held == 64 {
+				b, digits, held = le.AppendUint64(b, digits), 0, 0
+			}
+			if gap < 8 {
+				digits, held = digits|uint64(gap)<<(held&63), held+4
+				break
+			}
+			digits, held = digits|uint64(gap&7|8)<<(held&63), held+4
 		}
-		half = !half
+		p = parents[i]
 	}
-	for _, parent := range slices.Backward(parents) {
-		gap := p - parent - 1
-		for ; gap >= 8; gap >>= 3 {
-			put(byte(gap&7 | 8))
-		}
-		put(byte(gap))
-		p = parent
-	}
-	return b
+	return le.AppendUint64(b, digits)[:len(b)+int(held+7)/8]
 }
 
 // decodeParents fills parents from the start of b, and says how many bytes that took.
 func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
-	digits := 0
-	for i := len(parents) - 1; i >= 0; i-- {
-		var gap uint64
-		for shift, more := 0, true; more; shift += 3 {
-			if digits/2 >= len(b) || shift > 32 {
-				return 0, false
-			}
-			digit := b[digits/2] >> (digits % 2 * 4)
-			gap |= uint64(digit&7) << shift
-			more = digit&8 != 0
-			digits++
+	var digits uint
+	var gap uint64
+	for i, shift := len(parents)-1, uint(0); i >= 0; digits++ {
+		if digits/2 >= uint(len(b)) || shift > 32 {
+			return 0, false
+		}
+		digit := b[digits/2] >> (digits % 2 * 4)
+		if gap |= uint64(digit&7) << (shift & 63); digit&8 != 0 {
+			shift += 3
+			continue
 		}
 		if gap+1 >= uint64(p) {
 			return 0, false
 		}
 		p -= Pos(gap + 1)
 		parents[i] = p
+		i, gap, shift = i-1, 0, 0
 	}
-	return (digits + 1) / 2, true
+	return int(digits+1) / 2, true
 }
 
 // sortParents appends to dst the distinct parents of p in ascending order. Most
@@ -183,7 +190,7 @@ func (r *Record) assemble(db op.ID, author op.Key, id func(Pos) op.ID) (*op.Op, 
 	for i, p := range r.Parents {
 		parents[i] = id(p)
 	}
-	return op.Assemble(db, author, r.Seq, op.SortedIDs(parents), slices.Clone(r.Rest))
+	return op.Assemble(db, author, r.Seq, op.AppendSorted(nil, parents), slices.Clone(r.Rest))
 }
 
 // standalone rebuilds the operation of a record that has its key and ids.

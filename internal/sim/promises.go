@@ -57,6 +57,10 @@ func (a *auditor) onSave(n *node, o *op.Op) {
 	if r == nil {
 		return
 	}
+	if len(o.Parents) < o.ParentCount() {
+		rec, _ := n.log.Read(n.log.Find(o.ID)) // if that fails, so does the id below
+		o = o.WithParents(op.AppendSorted(nil, n.log.AppendIDs(nil, rec.Parents)))
+	}
 	if sig, ok := a.checked[o.ID]; !ok || sig != o.Sig {
 		again, err := op.Parse(o.Encode())
 		if err == nil {

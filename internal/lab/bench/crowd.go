@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -136,7 +135,7 @@ func costsOf(ctx context.Context, rig *Rig) []Costs {
 
 // write makes the planned writes of those who have no replica.
 func (c Crowd) write(ctx context.Context, crowd *liar.Crowd, pens []liar.Pen, w *load.Writer) error {
-	rng := c.rng(streamAttack)
+	rng, chances := c.rng(streamAttack), c.chances()
 	var written []op.ID
 	for _, planned := range w.Plan {
 		if w.Replicas[planned.Origin] != nil {
@@ -147,23 +146,28 @@ func (c Crowd) write(ctx context.Context, crowd *liar.Crowd, pens []liar.Pen, w 
 		}
 		pen := &pens[planned.Origin]
 		pen.Time = time.Now().UnixMilli()
-		o := pen.Next(history.Rows(planned.Write), c.heads(rng, written)...)
-		if err := crowd.Add(o); err != nil {
-			return err
+		var parents []op.ID
+		for back, chance := range chances[:min(len(chances), len(written))] {
+			if rng.Float64() < chance {
+				parents = append(parents, written[len(written)-1-back])
+			}
 		}
-		written = append(written, o.ID)
+		written = append(written, crowd.Write(pen, history.Rows(planned.Write), parents))
+	}
+	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {
+		return fmt.Errorf("the lab fell %v behind with its writes", late)
 	}
 	return nil
 }
 
-// heads draws an operation's parents. They lie in a bell around half a second ago.
-func (c Crowd) heads(rng *rand.Rand, written []op.ID) (parents []op.ID) {
+// chances gives each of the latest operations, newest first, its chance of being a
+// parent. They lie in a bell around half a second ago.
+func (c Crowd) chances() []float64 {
 	middle, width := 0.5*c.Rate, 0.15*c.Rate
-	for back := 1; back <= min(len(written), int(middle+4*width)); back++ {
+	chances := make([]float64, int(middle+4*width))
+	for back := range chances {
 		z := (float64(back) - middle) / width
-		if rng.Float64() < c.Parents*math.Exp(-z*z/2)/(width*math.Sqrt(2*math.Pi)) {
-			parents = append(parents, written[len(written)-back])
-		}
+		chances[back] = c.Parents * math.Exp(-z*z/2) / (width * math.Sqrt(2*math.Pi))
 	}
-	return parents
+	return chances
 }
