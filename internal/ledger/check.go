@@ -22,6 +22,7 @@ type Valid struct {
 	act     *authority.Act  // nil for row changes and merges
 	version *schema.Version // for the genesis and schema changes
 	memo    []byte          // see WriteRows
+	local   bool            // see markLocal
 }
 
 // Op is the operation.

@@ -160,6 +160,9 @@ func (l *Ledger) Append(v Valid) Pos {
 		}
 	}
 	mark, bytes := l.encode(p, o.Author, n)
+	if v.local {
+		mark |= markLocal
+	}
 	p = l.log.Append(v.op, v.parents, uint32(mark), bytes) // if that is 0, Commit will fail
 	l.staged = append(l.staged, stagedOp{Applied{o, v.catalog}, l.log.Entry(p).Author, v.uses})
 	return p

@@ -13,8 +13,8 @@ import (
 )
 
 // A mark is what the ledger needs to know of an operation without reading it:
-// three flags, and a number that gives the barriers in its past, itself
-// included. Nearly every operation has no flag set, and then no note.
+// four flags, and a number that gives the barriers in its past, itself
+// included. Nearly every operation has none of the low flags set, and then no note.
 //
 // Marks and notes are written in local numbers. They are part of the log's
 // format, and of nothing that is sent to a peer.
@@ -32,10 +32,14 @@ const (
 	markGapped
 
 	markFlags = iota
-	markMost  = math.MaxUint32 >> markFlags
+
+	// markLocal: it was written in this log, and not received. Its author's key
+	// does not tell, as a restored device receives its own old operations.
+	markLocal mark = 1 << 31
+	markMost       = math.MaxInt32 >> markFlags
 )
 
-func (m mark) number() int { return int(m >> markFlags) }
+func (m mark) number() int { return int(m &^ markLocal >> markFlags) }
 
 // holder is where the set of a gapped mark is, given where the mark is.
 func (m mark) holder(p Pos) Pos { return p - Pos(m.number()) }

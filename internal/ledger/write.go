@@ -112,14 +112,35 @@ func mentions(d op.Draft) []op.ID {
 	return slices.Compact(ids)
 }
 
-// ownTip is where k's chain goes on, or zero. A forked key carries on from its
-// longest branch, so that its new operations have names that no others share.
+// ownTip is where k's chain goes on, or zero. A forked key keeps to the branch
+// that it has written on here: any other may have more on its way, and a write
+// there would fork it again. Failing that, it takes the longest.
 func (l *Ledger) ownTip(k op.Key) Pos {
 	author, ok := l.log.AuthorOf(k)
 	if !ok {
 		return 0
 	}
+	if l.log.Forked(author) {
+		for _, tip := range slices.Backward(l.log.Tips(author)) {
+			if mark(l.log.Mark(tip))&markLocal != 0 {
+				return tip
+			}
+		}
+	}
 	return l.log.At(author, l.log.Top(author))
+}
+
+// withOwnTips adds the ends of k's branches to a merge's parents, if they fit.
+// That shows peers at a glance that one device holds them all, as after a restore.
+func (l *Ledger) withOwnTips(k op.Key, parents []Pos) []Pos {
+	author, ok := l.log.AuthorOf(k)
+	if !ok {
+		return parents
+	}
+	if tips := l.log.Tips(author); len(tips) <= limit.MergedBranches && len(parents)+len(tips) <= limit.Parents {
+		return append(parents, tips...)
+	}
+	return parents
 }
 
 // place makes d the next on k's chain, after heads, and finds all its parents.
@@ -136,6 +157,9 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 		} else {
 			parents = append(parents, l.log.Find(id))
 		}
+	}
+	if d.Body.Kind() == op.KindMerge {
+		parents = l.withOwnTips(k, parents)
 	}
 	slices.Sort(parents)
 	parents = slices.Compact(parents)
@@ -158,7 +182,7 @@ func (l *Ledger) stage(s *op.Signer, d op.Draft, parents []Pos, memo []byte) (Po
 	} else if err != nil {
 		return 0, err
 	}
-	valid.memo = memo
+	valid.memo, valid.local = memo, true
 	return l.Append(valid), nil
 }
 

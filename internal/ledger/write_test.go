@@ -291,3 +291,26 @@ func TestViewsAreSafeOnOtherGoroutines(t *testing.T) {
 	}
 	wg.Wait()
 }
+
+func TestRestoredDeviceKeepsToTheBranchThatItWroteOn(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	for i := range int64(5) {
+		r.Do(g.lead.Signer, shelter("a", "1"))
+		for range 3 { // more of its old chain arrives, and overtakes the new one
+			r.Add(g.lead.Next(report("a", "1", i)))
+		}
+		if i == 2 {
+			r.Crash()
+		}
+	}
+	author, _ := r.Log().AuthorOf(g.lead.Key())
+	tips := r.Log().Tips(author)
+	if len(tips) != 2 {
+		t.Fatalf("one restore made %d branches", len(tips))
+	}
+	r.Add(g.founder.Next(op.Merge{}, r.Get(tips[0]), r.Get(tips[1])))
+	if merge := r.Do(g.lead.Signer, op.Merge{}); !slices.Contains(merge.Op().Parents, g.lead.Prev) {
+		t.Error("its merge does not name its other branch")
+	}
+}

@@ -49,11 +49,12 @@ const (
 
 // Forks.
 const (
-	Branches     = 4        // a key with more has no standing
-	ProofOpBytes = 16 << 10 // larger operations are not kept as evidence
-	ProofKeys    = 64       // keys for which evidence is being gathered
-	Buckets      = 1 << 17  // token buckets of each kind; beyond it the full ones are forgotten
-	Reputations  = 1024     // peers whose conduct is remembered after they disconnect
+	Branches       = 4        // a key with more may continue only so many, the latest, and must pay to open another
+	MergedBranches = 128      // a key with more gets only a trickle, whatever it merges
+	ProofOpBytes   = 16 << 10 // larger operations are not kept as evidence
+	ProofKeys      = 64       // keys for which evidence is being gathered
+	Buckets        = 1 << 17  // token buckets of each kind; beyond it the full ones are forgotten
+	Reputations    = 1024     // peers whose conduct is remembered after they disconnect
 )
 
 // Sizes at which something is counted differently.
@@ -72,10 +73,14 @@ var (
 	// BareBranches is new branches of one key that a rescue with no room left admits
 	// ahead of what covers them. It is below VouchedBranches, which we then pay.
 	BareBranches = Rate{16, 1}
-	// TrickleBranches and TrickleOps are what a key with too many branches may
-	// still add over its own link.
+	// RestoredBranches is branches that a key opens over its own link, with a merge
+	// that names its others.
+	RestoredBranches = Rate{4, 0.2}
+	// TrickleBranches is those that it opens there without one.
 	TrickleBranches = Rate{1, 1.0 / 60}
-	TrickleOps      = Rate{64, 2} // the operations
+	// TrickleOps is what a key beyond MergedBranches may add over its own link. Each
+	// further branch, however it comes, costs a whole burst.
+	TrickleOps = Rate{64, 2}
 	// PushedBranches is operations of forked keys pushed on one link unasked.
 	PushedBranches = Rate{128, 1}
 	// Unvouched is entries of one feed that turn out to have no standing.
