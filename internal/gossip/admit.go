@@ -178,6 +178,9 @@ func (g *Engine) stage(p *parcel) bool {
 		p.claim.want.pos = at
 		g.noteDelivery(p.claim, l)
 	}
+	if o.Author == g.Signer.Key() {
+		g.vouching.covered = 0 // from before a restore; our last merge does not name it
+	}
 	p.self.pos = at
 	g.counters.admitted++
 	l.source.delivered(g.now, p.size)

@@ -43,6 +43,7 @@ func (g *Engine) observeFork(a *author) {
 	if leaves == a.leaves {
 		return
 	}
+	g.slowForker(a.key, a.leaves, leaves)
 	a.leaves = leaves
 	g.markForked(a, leaves)
 	for _, l := range g.links {

@@ -40,7 +40,7 @@ const (
 
 func (g *Engine) startRescue(l *link, voucher *parcel) {
 	if l.source.rescue == nil {
-		l.source.rescue = &rescue{voucher: voucher, sponsor: sponsor{key: voucher.op.Author}, most: firstAncestors, began: g.now, held: map[op.ID]*parcel{}}
+		l.source.rescue = &rescue{voucher: voucher, sponsor: g.sponsorOf(voucher), most: firstAncestors, began: g.now, held: map[op.ID]*parcel{}}
 	}
 }
 

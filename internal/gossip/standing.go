@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/limit"
@@ -18,6 +17,7 @@ type standing struct {
 	accounts map[op.GrantRef]*account
 	grants   buckets[grantLevel]
 	vouched  buckets[[2]op.Key] // by voucher and forker
+	restored buckets[op.Key]
 	branches buckets[op.Key]
 	trickle  buckets[op.Key]
 	bare     buckets[op.Key]
@@ -73,13 +73,7 @@ func (g *Engine) hasStanding(p *parcel) bool {
 	if o.ParentCount() == 0 {
 		return true // a genesis; the ledger knows which one it wants
 	}
-	if !g.ledger.Live(o) {
-		return false
-	}
-	if g.branchesOf(o.Author) > limit.Branches {
-		return p.from.peer == o.Author && g.standing.trickle.of(g.now, o.Author).covers(g.now, limit.TrickleOps, 1)
-	}
-	return true
+	return g.ledger.Live(o) && (g.branchesOf(o.Author) <= limit.Branches || g.forkedHasStanding(p))
 }
 
 // afford charges voucher p for admitting group, which ends with p, or else
@@ -91,20 +85,23 @@ func (g *Engine) afford(p *parcel, group []*parcel) bool {
 	var charges []charge
 	by := p.sponsor
 	if by == nil {
-		by = &sponsor{key: p.op.Author}
+		by = new(g.sponsorOf(p))
 		charges = g.grantCharges(p, group, make([]charge, 0, 4))
-		if g.branchesOf(by.key) > limit.Branches {
+		if g.branchesOf(by.key) > limit.MergedBranches {
 			charges = append(charges, charge{g.standing.trickle.of(g.now, by.key), limit.TrickleOps, 1})
 		}
 	}
 	for _, member := range group {
 		by.meet(member.op.Author)
 	}
+	opened := g.revived(by.key, group)
 	for _, b := range g.newBranches(group) {
 		over := min(b.count, g.branchesOf(b.key)+b.count-limit.Branches)
 		switch {
 		case over <= 0:
-		case b.key != by.key && b.key == p.op.Author:
+		case b.key == by.key:
+			opened += over
+		case b.key == p.op.Author:
 			// A rescue has come to the forker's own operations, and what covers them
 			// may never follow. Our next write would then carry them in as a colluder's
 			// does, and be held up everywhere. So they wait in memory while they can.
@@ -112,15 +109,15 @@ func (g *Engine) afford(p *parcel, group []*parcel) bool {
 				return false
 			}
 			charges = append(charges, charge{g.standing.bare.of(g.now, b.key), limit.BareBranches, float64(over)})
-		case b.key != by.key:
-			if !by.relayed {
-				charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{by.key, b.key}), limit.VouchedBranches, float64(over)})
-			}
-		case p.from.peer == by.key:
-			charges = append(charges, charge{g.standing.branches.of(g.now, by.key), limit.TrickleBranches, float64(over)})
-		default:
+		case !by.relayed:
+			charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{by.key, b.key}), limit.VouchedBranches, float64(over)})
+		}
+	}
+	if opened > 0 {
+		if p.from.peer != by.key {
 			return false
 		}
+		charges = append(charges, g.openingCharge(by, opened))
 	}
 	for _, c := range charges {
 		if !c.bucket.covers(g.now, c.rate, c.cost) {
@@ -147,6 +144,11 @@ type sponsor struct {
 	// replica that took a colluder's word, and must not be held up for it.
 	relayed bool
 	crowded bool // its rescue has no room to hold what cannot be afforded
+	merges  bool // its operation gathers its own key's branches
+}
+
+func (g *Engine) sponsorOf(voucher *parcel) sponsor {
+	return sponsor{key: voucher.op.Author, merges: g.mergesBranches(voucher.op)}
 }
 
 func (s *sponsor) meet(author op.Key) {
@@ -195,65 +197,4 @@ func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []ch
 func weight(o *op.Op) float64 {
 	r, _ := o.Body.(op.Revocation)
 	return max(1, float64(len(o.Rest()))/limit.GrantOpBytes, float64(len(r.Grants)))
-}
-
-// branchesOf is how many branches a key is known to have, and at least 1.
-func (g *Engine) branchesOf(k op.Key) int {
-	n := 1
-	if a, ok := g.log.AuthorOf(k); ok && g.log.Forked(a) {
-		n = len(g.log.Tips(a))
-	}
-	if len(g.forks.keys) > 0 {
-		if a := g.authors.byKey[k]; a != nil {
-			n = max(n, a.proven)
-		}
-	}
-	return n
-}
-
-type branchCount struct {
-	key   op.Key
-	count int
-}
-
-// newBranches counts the branches that admitting group would add to each key.
-func (g *Engine) newBranches(group []*parcel) (counts []branchCount) {
-	var continued map[forkPoint]bool
-	if len(group) > 1 {
-		continued = map[forkPoint]bool{}
-	}
-	for _, p := range group {
-		point := forkPoint{p.op.Author, p.op.Prev}
-		if continued[point] || g.continued(p.op) {
-			i := slices.IndexFunc(counts, func(c branchCount) bool { return c.key == point.author })
-			if i < 0 {
-				i, counts = len(counts), append(counts, branchCount{key: point.author})
-			}
-			counts[i].count++
-		}
-		if continued != nil {
-			continued[point] = true
-		}
-	}
-	return counts
-}
-
-// A forkPoint is a place in a chain that should have one successor.
-type forkPoint struct {
-	author op.Key
-	prev   op.ID
-}
-
-// continued reports whether the log already has a successor to o's prev.
-func (g *Engine) continued(o *op.Op) bool {
-	a, ok := g.log.AuthorOf(o.Author)
-	if !ok || o.Seq > g.log.Top(a) {
-		return false
-	}
-	if o.Seq == 1 {
-		return true
-	}
-	prev := g.log.Find(o.Prev)
-	_, isTip := slices.BinarySearch(g.log.Tips(a), prev)
-	return prev != 0 && !isTip
 }

@@ -76,6 +76,7 @@ func runChaos(seed uint64, alwaysCut bool) (out Outcome, err error) {
 	w.poisson(0.3, end, c.governs)
 	w.poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
 	w.poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
+	c.restoreOften(seed, end)
 	w.run(length)
 	took := c.healAndConverge()
 	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, w.trace}, nil

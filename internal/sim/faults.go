@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/disk/disktest"
@@ -97,6 +98,35 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 	}
 	c.restart(n, disk, false, deadAfter)
 	return true
+}
+
+// restoreOften, in one run of four, picks on one device. It is restored again and
+// again, each time to one backup or to nothing but its key, and writes all the while.
+// The choice has its own generator, so the other runs are as they would be without it.
+func (c *chaos) restoreOften(seed uint64, end time.Time) {
+	if rand.New(rand.NewPCG(seed, 1)).IntN(4) != 0 {
+		return
+	}
+	n := pick(c.world, c.core[1:])
+	backup := n.fs.Crash(nil)
+	c.poisson(8, end, func() { c.write(n, n.author.Signer, c.rows()) })
+	c.poisson(0.8, end, func() {
+		if !n.up() || n.paused {
+			return
+		}
+		disk := disktest.New()
+		switch c.rand.IntN(6) {
+		case 0:
+			backup = n.fs.Crash(nil)
+			return
+		case 1, 2, 3, 4:
+			disk = backup.Crash(nil)
+		}
+		c.faults["restored again"]++
+		n.stop(disk, 0)
+		c.start(n, false)
+		c.write(n, n.author.Signer, c.rows())
+	})
 }
 
 func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.Duration) {
