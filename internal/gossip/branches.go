@@ -30,22 +30,22 @@ func (g *Engine) forkedHasStanding(p *parcel) bool {
 		return ownLink || slices.Contains(tips[max(0, len(tips)-limit.Branches):], prev)
 	}
 	w := g.pool.byID[o.Prev]
-	return w == nil || w.passed == nil || ownLink && g.mergesBranches(o)
+	return w == nil || w.passed == nil || ownLink && g.mergesBranches(p)
 }
 
-// mergesBranches reports whether o leaves its key with at most limit.Branches
+// mergesBranches reports whether p leaves its key with at most limit.Branches
 // that it does not name as parents, its own included.
-func (g *Engine) mergesBranches(o *op.Op) bool {
-	if o.Body.Kind() != op.KindMerge {
+func (g *Engine) mergesBranches(p *parcel) bool {
+	if p.op.Body.Kind() != op.KindMerge {
 		return false
 	}
-	tips := g.tipsOf(o.Author)
+	tips := g.tipsOf(p.op.Author)
 	if len(tips) > limit.MergedBranches {
 		return false
 	}
-	unmerged := 1
+	unmerged, parents := 1, g.whole(p).Parents
 	for _, tip := range tips {
-		if _, named := slices.BinarySearchFunc(o.Parents, g.log.ID(tip), op.ID.Compare); !named {
+		if _, named := slices.BinarySearchFunc(parents, g.log.ID(tip), op.ID.Compare); !named {
 			unmerged++
 		}
 	}

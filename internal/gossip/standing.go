@@ -148,7 +148,7 @@ type sponsor struct {
 }
 
 func (g *Engine) sponsorOf(voucher *parcel) sponsor {
-	return sponsor{key: voucher.op.Author, merges: g.mergesBranches(voucher.op)}
+	return sponsor{key: voucher.op.Author, merges: g.mergesBranches(voucher)}
 }
 
 func (s *sponsor) meet(author op.Key) {
