@@ -28,7 +28,7 @@ func (g *Engine) admit() {
 	}
 	for _, l := range g.links {
 		l.source.parcels = slices.DeleteFunc(l.source.parcels, func(p *parcel) bool {
-			switch {
+			switch p.foreseen = nil; {
 			case p.gone:
 			case p.settled():
 				g.counters.duplicates++
@@ -163,6 +163,9 @@ func (g *Engine) stage(p *parcel) bool {
 	if g.holds(o) { // written or imported here since the last step
 		p.self.pos = g.log.Find(o.ID)
 		return true
+	}
+	if p.foreseen != nil {
+		g.log.Recall(p.foreseen)
 	}
 	valid, err := g.ledger.Check(p.verified, parents)
 	if err != nil {

@@ -58,9 +58,9 @@ type Engine struct {
 	pace        pace
 	cut         *cut // the one being made
 	counters    counters
-	checking    checking
+	checking    *lot // at work since the last step, if any
 	spare       spare
-	verifyLater func([]*op.Op) func() []op.Verified
+	serial      bool // Verify may be called only during a step
 
 	now        time.Time
 	step       uint64    // counts steps
@@ -85,19 +85,16 @@ func New(c Config, l *ledger.Ledger) *Engine {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	verifyLater := func(ops []*op.Op) func() []op.Verified {
-		return func() []op.Verified { return c.Verify(ops) }
-	}
-	if c.Verify == nil {
-		verifier := new(op.Verifier)
-		c.Verify, verifyLater = verifier.Verify, verifier.Start
+	serial := c.Verify != nil
+	if !serial {
+		c.Verify = new(op.Verifier).Verify
 	}
 	g := &Engine{
 		Config: c, ledger: l, log: l.Log(), rand: rand.New(rand.NewChaCha8(c.Seed)),
 		byID: map[LinkID]*link{}, reputations: map[op.Key]*reputation{},
 		authors: newAuthors(l.Log()), pool: newPool(), pace: pace{stretch: 1},
-		verifyLater: verifyLater,
-		seen:        l.Log().Saved(), generation: l.Generation(),
+		serial: serial,
+		seen:   l.Log().Saved(), generation: l.Generation(),
 	}
 	for a := range oplog.Author(g.log.Authors()) {
 		if g.log.Forked(a) {

@@ -170,7 +170,7 @@ func (g *Engine) confirm(l *link) {
 func (g *Engine) unblock(l *link, c *claim) {
 	for _, p := range slices.Clone(c.want.parcels) {
 		switch {
-		case p.op == nil:
+		case p.op == nil && p.lot == nil:
 			// A parent named by id may be a branch that we took another for.
 			if i := slices.IndexFunc(p.open, (*want).unheard); i >= 0 {
 				g.spoil(p, !p.open[i].exact)

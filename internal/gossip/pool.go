@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/oplog"
 )
 
 // A want is an operation that a peer has mentioned and the log lacks. Links
@@ -52,8 +53,10 @@ type parcel struct {
 	located int     // of a full form's parents, how many are in known or open
 
 	op       *op.Op
-	self     *want // for op.ID
+	self     *want // for op.ID; while it is being assembled, that may not be filled in
 	verified op.Verified
+	lot      *lot             // the one that it is in, until that is finished
+	foreseen *oplog.Foresight // for that step only
 
 	sponsor *sponsor // set on the top of a rescued segment
 
@@ -61,8 +64,8 @@ type parcel struct {
 	refused   bool // for want of standing
 	overdrawn bool // refused for what it would bring in
 	// Each of these is the last step in which it was so.
-	tried, batched, considered, blocked uint64
-	collected                           uint64 // the last walk to reach it
+	tried, considered, blocked uint64
+	collected                  uint64 // the last walk to reach it
 }
 
 // Rough sizes in memory.
@@ -81,7 +84,8 @@ type pool struct {
 	live   int    // wants that survived the last sweep
 	walks  uint64 // counts walks and sweeps
 
-	ids, sorted []op.ID // scratch for expand
+	ids     parentIDs // scratch
+	parents []*want   // likewise, for plan
 }
 
 func newPool() pool { return pool{byName: map[name]*want{}, byID: map[op.ID]*want{}} }
@@ -167,18 +171,8 @@ func (g *Engine) whole(p *parcel) *op.Op {
 	if !p.compact {
 		return p.op
 	}
-	return p.op.WithParents(slices.Clone(g.parentIDs(p)))
-}
-
-// parentIDs is good until the next call. The parcel's open parents must be exact.
-func (g *Engine) parentIDs(p *parcel) []op.ID {
-	pl := &g.pool
-	pl.ids = g.log.AppendIDs(pl.ids[:0], p.known)
-	for _, w := range p.open {
-		pl.ids = append(pl.ids, w.id)
-	}
-	pl.sorted = op.AppendSorted(pl.sorted[:0], pl.ids)
-	return pl.sorted
+	ids := parentIDs{ids: g.log.AppendIDs(nil, p.known)}
+	return p.op.WithParents(ids.sortWith(p.open))
 }
 
 func fullSize(o *op.Op) int { return parcelBytes + 2*o.Size() }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/limit"
@@ -22,21 +23,21 @@ func (g *Engine) verify() {
 			busy++
 		}
 	}
-	var shared []*parcel
+	shared := &lot{db: g.ledger.DB()}
 	for l := range g.inTurn {
 		if g.trusted(l) {
-			g.gather(l, &shared, max(limit.StepOpsPerLink, (stepOps(l)-len(shared))/min(max(busy, 1), limit.BulkSources)))
+			g.gather(l, shared, max(limit.StepOpsPerLink, (stepOps(l)-len(shared.jobs))/min(max(busy, 1), limit.BulkSources)))
 		}
 	}
-	if len(shared) >= limit.StepOpsAhead {
+	if len(shared.jobs) >= limit.StepOpsAhead {
 		g.startChecking(shared)
 	} else {
 		g.check(shared)
 	}
 	for l := range g.inTurn {
 		if !g.trusted(l) {
-			var own []*parcel
-			g.gather(l, &own, g.doubtedShare(l))
+			own := &lot{db: g.ledger.DB()}
+			g.gather(l, own, g.doubtedShare(l))
 			g.check(own)
 		}
 	}
@@ -67,142 +68,167 @@ func (g *Engine) doubtedShare(l *link) int {
 }
 
 // gather adds about share of a link's parcels to a batch.
-func (g *Engine) gather(l *link, batch *[]*parcel, share int) {
-	most := len(*batch) + share
+func (g *Engine) gather(l *link, b *lot, share int) {
+	most := len(b.jobs) + share
+	b.jobs = slices.Grow(b.jobs, min(share, len(l.source.parcels)))
 	for _, p := range l.source.parcels {
-		if p.gone || p.verified.Op() != nil || p.settled() || p.claim != nil && g.inBatch(p.claim.want) != nil {
+		if p.gone || p.verified.Op() != nil || p.settled() || p.claim != nil && p.claim.want.inLot() {
 			continue
 		}
-		if len(*batch) >= most {
+		if len(b.jobs) >= most {
 			if g.wakeSoon(); g.trusted(l) {
 				g.wakeNow()
 			}
 			return
 		}
-		g.assemble(p, batch)
+		g.enlist(p, b)
 	}
 }
 
-func (g *Engine) inBatch(w *want) *parcel {
-	for _, p := range w.parcels {
-		if p.batched == g.step {
-			return p
-		}
-	}
-	return nil
+func (w *want) inLot() bool {
+	return slices.ContainsFunc(w.parcels, func(p *parcel) bool { return p.lot != nil })
 }
 
-// assemble puts p in the batch, after the parents that it needs there, and
+// enlist puts p in the batch, after the parents that it needs there, and
 // reports whether it could.
-func (g *Engine) assemble(p *parcel, batch *[]*parcel) bool {
+func (g *Engine) enlist(p *parcel, b *lot) bool {
 	if p.tried == g.step {
-		return p.batched == g.step
+		return p.lot == b
 	}
-	if len(*batch) >= 2*limit.StepOps {
+	if len(b.jobs) >= 2*limit.StepOps {
 		return false
 	}
-	if p.tried = g.step; p.op == nil && !g.expand(p, batch) {
+	j := job{parcel: p, op: p.op}
+	if p.tried = g.step; p.op == nil && !g.plan(&j, b) {
 		return false
 	}
-	p.batched = g.step
-	*batch = append(*batch, p)
+	p.lot, b.jobs = b, append(b.jobs, j)
 	return true
 }
 
-// expand turns a compact form into an operation, if its parents' ids can be had.
-func (g *Engine) expand(p *parcel, batch *[]*parcel) bool {
+// plan says how to assemble a compact form, if its parents' ids can be had.
+func (g *Engine) plan(j *job, b *lot) bool {
+	p, parents := j.parcel, len(g.pool.parents)
+	defer func() { g.pool.parents = slices.Delete(g.pool.parents, parents, len(g.pool.parents)) }()
 	for _, w := range p.open {
-		if g.identified(w, p, batch) == nil {
+		if w = g.identified(w, p, b); w == nil {
 			return false
 		}
+		g.pool.parents = append(g.pool.parents, w)
 	}
-	open := p.open
 	p.open = p.open[:0]
-	for _, w := range open {
-		p.addParent(g.identified(w, p, batch))
+	for _, w := range g.pool.parents[parents:] {
+		p.addParent(w)
 	}
-	ids := g.parentIDs(p)
-	db := g.ledger.DB()
-	if len(ids) == 0 {
-		db = op.ID{}
+	if p.self = p.claim.want; !p.self.exact {
+		p.self, j.fills = &want{exact: true, parcels: []*parcel{p}}, true
 	}
-	o, err := op.SkimParts(db, p.claim.author.key, p.claim.seq, ids, p.rest)
-	if err != nil || p.claim.want.exact && o.ID != p.claim.want.id {
-		g.spoil(p, !g.restsOnUnverified(p))
-		return false
-	}
-	g.pool.identify(p, o)
+	j.named, j.author, j.seq, j.self = p.claim.want, p.claim.author, p.claim.seq, p.self
+	j.rest, j.known, j.open = p.rest, p.known, p.open
 	return true
 }
 
-// identified returns a want that gives w's position or id, or nil.
-func (g *Engine) identified(w *want, child *parcel, batch *[]*parcel) *want {
+// identified returns a want that gives w's position or id, or will in time for
+// the child, or nil.
+func (g *Engine) identified(w *want, child *parcel, b *lot) *want {
 	if w.pos != 0 {
 		return w
 	}
 	for _, p := range w.parcels {
-		if p.verified.Op() != nil || p.batched == g.step {
+		if p.lot == b || p.verified.Op() != nil {
 			return p.self
 		}
 	}
-	for i := 0; i < len(w.parcels); i++ { // assemble may discard
-		p := w.parcels[i]
-		if (p.from == child.from || g.trusted(p.from) && g.trusted(child.from)) && g.assemble(p, batch) {
+	for _, p := range w.parcels {
+		if (p.from == child.from || g.trusted(p.from) && g.trusted(child.from)) && g.enlist(p, b) {
 			return p.self
 		}
 	}
 	return w.passed
 }
 
-// check verifies a batch, in which parents come before their children.
-func (g *Engine) check(batch []*parcel) {
-	if len(batch) > 0 {
-		g.noteVerdicts(batch, g.Verify(g.countBatch(batch)))
+// check works on a batch in this step.
+func (g *Engine) check(b *lot) {
+	if len(b.jobs) > 0 {
+		b.work(&g.log.Reader, g.Verify, &g.pool.ids)
+		g.finish(b)
 	}
 }
 
-// A checking is a large batch that other cores verify while this step admits
-// and saves the one before. The next step always waits for it, so no outcome
-// depends on timing.
-type checking struct {
-	batch   []*parcel
-	verdict func() []op.Verified
-}
-
-func (g *Engine) startChecking(batch []*parcel) {
-	g.checking = checking{batch, g.verifyLater(g.countBatch(batch))}
+// startChecking leaves a large batch to other cores, while this step admits and
+// saves the one before. The next step always waits for it, so no outcome depends
+// on timing.
+func (g *Engine) startChecking(b *lot) {
+	if g.checking = b; !g.serial {
+		b.start(g.log.Snapshot(), g.Verify)
+	}
 	g.wakeNow()
 }
 
 func (g *Engine) finishChecking() {
-	c := g.checking
-	if g.checking = (checking{}); c.verdict != nil {
-		g.noteVerdicts(c.batch, c.verdict())
+	switch b := g.checking; {
+	case b == nil:
+	case b.wait == nil:
+		g.check(b)
+	default:
+		b.wait()
+		g.finish(b)
 	}
+	g.checking = nil
 }
 
-func (g *Engine) countBatch(batch []*parcel) []*op.Op {
-	ops := make([]*op.Op, len(batch))
-	for i, p := range batch {
-		ops[i] = p.op
-	}
+// finish takes in what a batch has found.
+func (g *Engine) finish(b *lot) {
 	g.counters.batches++
-	g.counters.verified += uint64(len(ops))
-	return ops
-}
-
-func (g *Engine) noteVerdicts(batch []*parcel, verdicts []op.Verified) {
-	for i, v := range verdicts {
-		switch p := batch[i]; {
+	g.counters.verified += uint64(len(b.jobs))
+	g.register(b)
+	for i := range b.jobs {
+		j := &b.jobs[i]
+		switch p := j.parcel; {
 		case p.gone:
-		case v.Op() != nil:
-			p.verified = v
+		case j.verified.Op() != nil:
+			if p.op, p.verified, p.lot = j.op, j.verified, nil; b.foreseen != nil {
+				p.foreseen = &b.foreseen[i]
+			}
 			p.from.source.streak++
 		case p.compact:
 			g.spoil(p, !g.restsOnUnverified(p))
 		default:
 			g.charge(p.from, wasteForgery, reasonSignature, op.ErrSignature)
 			g.fail(p)
+		}
+	}
+}
+
+// register puts the wants whose ids a batch has filled in into the pool, even if their
+// parcels have gone meanwhile, as children wait on them. Where the pool has a
+// want for that id already, it takes the new one's place.
+func (g *Engine) register(b *lot) {
+	var replaced map[*want]*want
+	for i := range b.jobs {
+		j := &b.jobs[i]
+		p := j.parcel
+		for k := 0; replaced != nil && k < len(p.open); k++ {
+			p.open[k] = cmp.Or(replaced[p.open[k]], p.open[k])
+		}
+		if !j.fills || j.op == nil {
+			continue
+		}
+		if p.gone || j.named.pos != 0 { // another copy may have been saved meanwhile
+			if j.self.pos = g.log.Find(j.op.ID); j.self.pos != 0 {
+				continue
+			}
+		}
+		w := g.pool.byID[j.op.ID]
+		if w == nil {
+			g.pool.byID[j.op.ID] = j.self
+			continue
+		}
+		if replaced == nil {
+			replaced = map[*want]*want{}
+		}
+		if replaced[j.self] = w; !p.gone {
+			p.self, w.parcels = w, append(w.parcels, p)
 		}
 	}
 }
