@@ -93,6 +93,7 @@ var codes = []struct {
 	{invite.ErrExpired, ErrTicketExpired},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
+	{invite.ErrCutOff, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},
 	{node.ErrUnreachable, ErrTimeout},
 	{context.DeadlineExceeded, ErrTimeout},

@@ -113,3 +113,73 @@ func TestJoinRetriedAfterTheInviterForgot(t *testing.T) {
 		t.Errorf("got %v, %v; the first time, %v", again, err, first)
 	}
 }
+
+func addrsOf(t *testing.T, db *tidewatch.DB) []string {
+	t.Helper()
+	status, err := db.Status()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return status.Addrs
+}
+
+// restoredInviter returns a ticket that first has used, and a copy of its inviter's
+// folder from before that.
+func restoredInviter(t *testing.T) (backup string, ticket tidewatch.Ticket, first *tidewatch.DB) {
+	dir, backup := t.TempDir(), t.TempDir()
+	inviter, ticket := newInviter(t, dir)
+	if err := errors.Join(inviter.Close(), os.CopyFS(backup, os.DirFS(dir)), os.Chmod(filepath.Join(backup, "key"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	inviter = onLoopback(t, dir, tidewatch.Options{})
+	ticket.Addrs = addrsOf(t, inviter)
+	first = onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB})
+	e, err := first.Join(t.Context(), ticket)
+	if err == nil {
+		_, err = first.Read(t.Context(), tidewatch.Query{SQL: "SELECT 1", After: []tidewatch.ID{e.Op}})
+	}
+	if err := errors.Join(err, inviter.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return backup, ticket, first
+}
+
+func TestRestoredInviterFindsTheUseInTheHistory(t *testing.T) {
+	backup, ticket, first := restoredInviter(t)
+	inviter := onLoopback(t, backup, tidewatch.Options{Peers: addrsOf(t, first)})
+	if err := inviter.Ready(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	ticket.Addrs = addrsOf(t, inviter)
+	second := onLoopback(t, t.TempDir(), tidewatch.Options{DB: ticket.DB})
+	if _, err := second.Join(t.Context(), ticket); !errors.Is(err, tidewatch.ErrTicketUsed) {
+		t.Errorf("a second device: %v", err)
+	}
+	if _, err := first.Join(t.Context(), ticket); err != nil {
+		t.Errorf("the first device again: %v", err)
+	}
+	if granted, err := inviter.Query(t.Context(), "SELECT key FROM tidewatch_grants"); err != nil || len(granted.Rows) != 1 {
+		t.Errorf("granted %v (%v)", granted, err)
+	}
+}
+
+func TestInviterThatIsCutOffHonoursOnlyNewTickets(t *testing.T) {
+	t.Parallel()
+	backup, old, _ := restoredInviter(t)
+	inviter := onLoopback(t, backup, tidewatch.Options{Peers: []string{"127.0.0.1:1"}})
+	if err := inviter.Ready(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	old.Addrs = addrsOf(t, inviter)
+	second := onLoopback(t, t.TempDir(), tidewatch.Options{DB: old.DB})
+	if _, err := second.Join(t.Context(), old); !errors.Is(err, tidewatch.ErrCatchingUp) {
+		t.Errorf("a ticket from before the start: %v", err)
+	}
+	ticket, err := inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"})
+	if err == nil {
+		_, err = second.Join(t.Context(), ticket)
+	}
+	if err != nil {
+		t.Errorf("a new ticket: %v", err)
+	}
+}

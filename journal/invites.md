@@ -20,13 +20,27 @@ Only the third was built. The others were reasoned about.
 ## Once, across a crash
 
 The ticket is bound to the caller's key on disk first, and granted second. In the other order, a crash between the two would leave a
-grant and an unspent ticket. The grant carries a request id, so a retry after a crash finds it. Its operation's id is then noted too,
-because request ids are forgotten in time, and a second grant would let a revoked device back in with its old ticket.
+grant and an unspent ticket. A retry after a crash finds the grant in the log, by its date (see below). Its operation's id is then noted too,
+because a second grant would let a revoked device back in with its old ticket.
 
 A retry saves the binding again even though memory has it, as the first save may have failed. `TestOnceAcrossACrash` fails the disk
 at each call in turn, and then cuts the power.
 
 A join is done when its grant is visible: that operation descends from all that the inviter had, so no estimate has to be trusted.
+
+## Once, across a restore
+
+The book is a local file, so restoring the inviter from a copy made between issue and use revived the ticket. A test that does so failed.
+The use has to show in the replicated history. Only the last of these was built:
+
+- The secret's hash in the grant. It changes the operation format, for something that only the inviter ever reads.
+- A second grant in the same operation, to a key derived from the ticket. Every join would leave a member that nobody is.
+- A signature nonce derived from the ticket. Using it twice, which is the very case, gives away the inviter's private key.
+- **Chosen:** date the grant when the ticket was issued, to the millisecond, and give no two tickets the same date. A grant's time decides nothing.
+  The cost is that `tidewatch_grants.time` shows when a device was invited, and not when it joined.
+
+That helps only once the inviter has its history back. Refusing every ticket until it has would stop a coordinator with no signal from
+enrolling the person next to them. So an inviter that is not `synced` refuses only the tickets that it issued before it started.
 
 ## What turned up
 
@@ -35,6 +49,6 @@ remembered. A replica now goes back to its last port. That also lets `invite` wo
 
 ## Left
 
-- The book is a local file. Restoring the inviter from a copy made between issue and use revives the ticket until it expires.
-  Closing that needs the secret's hash in the grant, which is a change to the operation format.
+- A restored inviter cannot learn of a use that none of its peers has heard of, and one whose backup knew of no peer does not wait for any.
+  Nothing on its disk can tell it that the disk is old.
 - A ticket lists the inviter's own addresses, and no relay. Behind NAT, it works only on the same network.

@@ -25,6 +25,8 @@ var ErrTooMany = errors.New("too many unused tickets")
 //
 // A ticket works once because it is bound to a key, durably, before that key is
 // granted anything. Whatever fails after that, only the same key can try again.
+// A book can also come back from a backup. So the grant is dated, to the millisecond,
+// when its ticket was issued, and the history itself shows which tickets were used.
 type Book struct {
 	folder disk.FS
 
@@ -37,9 +39,12 @@ type Book struct {
 type entry struct {
 	Role    string    `json:"role"`
 	Scope   string    `json:"scope"`
+	Issued  time.Time `json:"issued"` // in whole milliseconds; no two entries have the same
 	Expires time.Time `json:"expires"`
 	Key     op.Key    `json:"key,omitzero"` // who has claimed it
 	Op      op.ID     `json:"op,omitzero"`  // the grant, once that is known to be saved
+
+	inherited bool // it was read from the file
 }
 
 // An Enrolment is what a ticket came to.
@@ -54,8 +59,9 @@ type Enrolment struct {
 // NewBook returns the book in a folder, which it reads at first use.
 func NewBook(folder disk.FS) *Book { return &Book{folder: folder} }
 
-// Issue notes a new ticket, and returns its secret.
-func (b *Book) Issue(now time.Time, role, scope string, expires time.Time) (s Secret, err error) {
+// Issue notes a new ticket, and returns its secret. Granted is the dates of the grants
+// that this device has made, in milliseconds.
+func (b *Book) Issue(now time.Time, role, scope string, expires time.Time, granted ...int64) (s Secret, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
@@ -65,8 +71,24 @@ func (b *Book) Issue(now time.Time, role, scope string, expires time.Time) (s Se
 		return s, fmt.Errorf("%w: this device has issued %d; wait until some are used or expire", ErrTooMany, len(b.entries))
 	}
 	rand.Read(s[:])
-	b.entries[sha256.Sum256(s[:])] = &entry{Role: role, Scope: scope, Expires: expires}
+	b.entries[sha256.Sum256(s[:])] = &entry{Role: role, Scope: scope, Issued: b.unusedTime(now, granted), Expires: expires}
 	return s, b.save()
+}
+
+// unusedTime is before now, so that no later grant has it by chance.
+func (b *Book) unusedTime(now time.Time, granted []int64) time.Time {
+	taken := map[int64]bool{}
+	for _, ms := range granted {
+		taken[ms] = true
+	}
+	for _, e := range b.entries {
+		taken[e.Issued.UnixMilli()] = true
+	}
+	ms := now.UnixMilli() - 1
+	for taken[ms] {
+		ms--
+	}
+	return time.UnixMilli(ms)
 }
 
 // prune keeps a spent ticket for as long as there is room, so that its holder can
@@ -80,9 +102,18 @@ func (b *Book) prune(now time.Time) {
 	}
 }
 
-// A Granter saves a grant. If it gets the same request id again, even after a
-// crash, it must give the first answer and save nothing.
-type Granter func(g op.Grant, requestID string) (op.ID, error)
+// A Claim is a key's request for what a ticket is good for.
+type Claim struct {
+	op.Grant
+	Issued time.Time
+	// Inherited means that the ticket was issued before the book was opened. If the
+	// folder is an old copy, the ticket may have been used since.
+	Inherited bool
+}
+
+// A Granter saves a claim's grant, dated c.Issued, unless the history has a grant by
+// this device with that date. It returns the one that it saved or found.
+type Granter func(c Claim) (made op.ID, to op.Key, err error)
 
 // Redeem spends a ticket on a key. The same key may ask again, and gets the same
 // grant: never a new one, which would outlive a revocation of the first.
@@ -90,9 +121,12 @@ func (b *Book) Redeem(now time.Time, s Secret, key op.Key, grant Granter) (Enrol
 	id := op.ID(sha256.Sum256(s[:]))
 	e, err := b.claim(now, id, key)
 	if err == nil && e.Op == (op.ID{}) {
-		if e.Op, err = grant(op.Grant{Key: key, Role: e.Role, Scope: e.Scope}, "invite "+id.String()); err == nil {
+		if e.Op, e.Key, err = grant(Claim{op.Grant{Key: key, Role: e.Role, Scope: e.Scope}, e.Issued, e.inherited}); err == nil {
 			err = b.settle(id, e)
 		}
+	}
+	if err == nil && e.Key != key {
+		return Enrolment{}, ErrUsed
 	}
 	return Enrolment{Key: key, Role: e.Role, Scope: e.Scope, Op: e.Op}, err
 }
@@ -139,6 +173,7 @@ func (b *Book) load() error {
 	}
 	b.entries = map[op.ID]*entry{}
 	for id, e := range entries {
+		e.inherited = true
 		b.entries[id] = &e
 	}
 	return nil

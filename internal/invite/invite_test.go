@@ -60,24 +60,25 @@ func FuzzTicket(f *testing.F) {
 	})
 }
 
-// grants stands for the log: it survives crashes, and remembers request ids.
+// grants stands for the log: it survives crashes, and has each grant's date.
 type grants struct {
 	mu    sync.Mutex
 	keys  []op.Key
-	asked map[string]op.ID
+	asked map[int64]int
 }
 
-func (g *grants) grant(to op.Grant, requestID string) (op.ID, error) {
+func (g *grants) grant(c Claim) (op.ID, op.Key, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.asked == nil {
-		g.asked = map[string]op.ID{}
+		g.asked = map[int64]int{}
 	}
-	if _, ok := g.asked[requestID]; !ok {
-		g.keys = append(g.keys, to.Key)
-		g.asked[requestID] = op.ID{byte(len(g.keys))}
+	date := c.Issued.UnixMilli()
+	if g.asked[date] == 0 {
+		g.keys = append(g.keys, c.Key)
+		g.asked[date] = len(g.keys)
 	}
-	return g.asked[requestID], nil
+	return op.ID{byte(g.asked[date])}, g.keys[g.asked[date]-1], nil
 }
 
 func issue(t *testing.T, b *Book) Secret {
@@ -112,10 +113,23 @@ func TestVerdicts(t *testing.T) {
 		if !errors.Is(err, c.want) || err == nil && e != (Enrolment{Key: op.Key{1}, Role: "volunteer", Scope: "north", Op: op.ID{1}}) {
 			t.Errorf("%s: %v, %v; want %v", c.name, e, err, c.want)
 		}
-		clear(log.asked) // request ids are forgotten in time, and the book must not need them then
+		clear(log.asked) // the log may have lost its end, and the book must not need it then
 	}
 	if len(log.keys) != 1 {
 		t.Errorf("granted %v", log.keys)
+	}
+}
+
+func TestTicketsOfOneInstantAreToldApart(t *testing.T) {
+	book, log := NewBook(disktest.New()), new(grants)
+	byHand := noon.Add(-time.Millisecond)
+	log.grant(Claim{Grant: op.Grant{Key: op.Key{9}}, Issued: byHand})
+	first, _ := book.Issue(noon, "volunteer", "north", one, byHand.UnixMilli())
+	second, _ := book.Issue(noon, "volunteer", "north", one, byHand.UnixMilli())
+	for i, s := range []Secret{first, second} {
+		if _, err := book.Redeem(noon, s, op.Key{byte(1 + i)}, log.grant); err != nil {
+			t.Errorf("ticket %d: %v", i, err)
+		}
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 var (
 	ErrRefused     = errors.New("the inviter may no longer grant that role")
 	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
+	ErrCutOff      = errors.New("the inviter has restarted since it issued this ticket, and has met none of its peers, so it cannot tell " +
+		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
 )
 
 // A request is the secret's bytes, and a reply is this as JSON.
@@ -20,7 +22,7 @@ type reply struct {
 }
 
 // Anyone may ask, so a refusal is one of these words and gives nothing else away.
-var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "expired": ErrExpired, "refused": ErrRefused}
+var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "expired": ErrExpired, "refused": ErrRefused, "cut off": ErrCutOff}
 
 // Reply is the inviter's answer, given what Redeem returned.
 func Reply(e Enrolment, err error) []byte {

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/disk"
 	"tidewatch.example/tidewatch/internal/invite"
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/mesh"
 	"tidewatch.example/tidewatch/internal/op"
@@ -36,7 +37,13 @@ func (n *Node) Invite(ctx context.Context, in Invitation) (invite.Ticket, error)
 			return invite.Ticket{}, err
 		}
 		t.Expires = time.Unix(now.Add(life).Unix(), 0)
-		t.Secret, err = n.invites.Issue(now, in.Role, in.Scope, t.Expires)
+		granted, _ := locked(n, func() (dates []int64, _ error) {
+			for g := range n.ownGrants {
+				dates = append(dates, g.Time)
+			}
+			return dates, nil
+		})
+		t.Secret, err = n.invites.Issue(now, in.Role, in.Scope, t.Expires, granted...)
 		return t, err
 	})
 }
@@ -68,19 +75,7 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 		return invite.Reply(invite.Enrolment{}, invite.ErrWrong)
 	}
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
-		return n.invites.Redeem(time.Now(), invite.Secret(request), peer, func(g op.Grant, requestID string) (op.ID, error) {
-			result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
-				return n.replica.StageAction(now, replica.Action{Grants: []replica.Grant{replica.Grant(g)}, RequestID: requestID})
-			})
-			if errors.Is(err, schema.ErrForbidden) {
-				err = fmt.Errorf("%w: %w", invite.ErrRefused, err)
-			}
-			if err != nil || result.Op == nil {
-				n.logger.Warn("cannot honour a ticket", "key", peer, "error", err)
-				return op.ID{}, cmp.Or(err, invite.ErrUnavailable)
-			}
-			return *result.Op, nil
-		})
+		return n.invites.Redeem(time.Now(), invite.Secret(request), peer, n.honour)
 	})
 	switch {
 	case err == nil:
@@ -90,6 +85,42 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 		n.logger.Warn("a second device tried a used ticket", "key", peer)
 	}
 	return invite.Reply(e, err)
+}
+
+// honour is the book's Granter.
+func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
+	err = n.save(func(time.Time) error {
+		for g := range n.ownGrants {
+			if g.Time == c.Issued.UnixMilli() {
+				made, to = g.Ref.Op, g.Key
+				return nil
+			}
+		}
+		if c.Inherited && !n.synced() {
+			return invite.ErrCutOff
+		}
+		result, err := n.replica.StageAction(c.Issued, replica.Action{Grants: []replica.Grant{replica.Grant(c.Grant)}})
+		if err == nil {
+			made, to = *result.Op, c.Key
+		}
+		return err
+	})
+	if errors.Is(err, schema.ErrForbidden) {
+		err = fmt.Errorf("%w: %w", invite.ErrRefused, err)
+	}
+	if err != nil {
+		n.logger.Warn("cannot honour a ticket", "key", c.Key, "error", err)
+	}
+	return made, to, err
+}
+
+// ownGrants yields the saved grants that this device's key has made. It needs n.mu.
+func (n *Node) ownGrants(yield func(ledger.Grant) bool) {
+	for g := range n.replica.Ledger.View().Grants() {
+		if g.Granter == n.key && g.Number > 0 && !yield(g) {
+			return
+		}
+	}
 }
 
 func (n *Node) db() op.ID {
