@@ -539,6 +539,7 @@ components:
       required: [op]
       properties:
         op: {type: string, pattern: "^[0-9a-f]{64}$", nullable: true, description: "Null if nothing was written."}
+        warning: {type: string, description: "Present if a revocation keeps less than was asked."}
     Executed:
       allOf:
         - {$ref: "#/components/schemas/Written"}

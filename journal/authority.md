@@ -29,8 +29,9 @@ with the planted grant (`TestThiefSwapsAGrant`). The dry run lists those operati
 neither built. A device could refuse a replacement until someone confirms it, which breaks every honest re-grant. Or an operation could be live under *any* grant of its
 author's that would allow it, which makes a verdict depend on grants outside its past and on evaluating policies again at each flip.
 
-**A cut holds at most 894 branches.** Cuts intersect, so they cannot be split over several revocations. A key that has forked more than that
-cannot be revoked with "keep what is here". The error says to name operations, or a time, or keep none.
+**A cut holds at most 894 branches.** Cuts intersect, so they cannot be split over several revocations. At first a key that had
+forked more than that could not be revoked with "keep what is here", so a thief could make the plainest command fail. Now the branches that began to arrive first
+are kept, each to its end, with a warning. Keeping the longest was not built: a thief chooses its branches' lengths, but cannot arrive before the theft.
 
 **A copied key mixes its chain with the owner's.** A device carries on from its key's longest branch, which after a restore from backup is its own
 lost work, and after a theft may be the thief's. Keeping the owner's later operation then keeps the thief's too. Always carrying on from the last operation written *here* would keep them

@@ -47,12 +47,13 @@ type request struct {
 }
 
 type written struct {
-	Op *tidewatch.ID `json:"op"`
+	Op      *tidewatch.ID `json:"op"`
+	Warning string        `json:"warning,omitempty"`
 }
 
 type dryRun struct {
-	written
-	DryRun bool `json:"dry_run"`
+	Op     *tidewatch.ID `json:"op"`
+	DryRun bool          `json:"dry_run"`
 	tidewatch.Effect
 }
 
@@ -288,6 +289,9 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	section(terminal.Count(e.Revived, "operation")+" would be live again:", e.Revived, sample(ctx, c, e.RevivedOps, e.Revived))
 	if e.Cancelled+e.Revived == 0 {
 		fmt.Fprintln(w, "No operation here would be cancelled or revived.")
+	}
+	if e.Warning != "" {
+		fmt.Fprintf(w, "Warning: %s.\n", e.Warning)
 	}
 }
 

@@ -23,7 +23,8 @@ type dryRun struct {
 }
 
 type written struct {
-	Op *tidewatch.ID `json:"op"`
+	Op      *tidewatch.ID `json:"op"`
+	Warning string        `json:"warning,omitempty"`
 }
 
 func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ any, err error) {
@@ -36,7 +37,7 @@ func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ an
 	}
 	a.RequestID = o.RequestID
 	result, err := s.db.Do(r.Context(), a)
-	return written{result.Op}, err
+	return written{result.Op, result.Warning}, err
 }
 
 type grant struct {
@@ -180,5 +181,5 @@ type submitRequest struct {
 
 func (s *server) submit(r *http.Request, in submitRequest) (any, error) {
 	result, err := s.db.Submit(r.Context(), in.File)
-	return written{result.Op}, err
+	return written{Op: result.Op}, err
 }

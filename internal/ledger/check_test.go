@@ -200,7 +200,7 @@ func TestFoundersTwoOfThree(t *testing.T) {
 	// A founder writes alone under an ordinary grant, and plans for them all.
 	r.Do(lead.Signer, grant("a", "volunteer", "a"))
 	work := r.Do(a, report("a", "s", 1))
-	plan := must(r.PlanRevocation(a.Key(), lead.Key(), ledger.Keep{None: true}))
+	plan := must(r.PlanRevocation(a.Key(), lead.Key(), ledger.Keep{None: true})).Revocations
 	r.Add(must(a.Cosign(must(b.Cosign(must(r.Propose(signer("twice"), 1, plan[0])))))))
 	wantCancelled(t, r, r.Get(r.Pos(work)-1), work)
 }

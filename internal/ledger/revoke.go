@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/authority"
@@ -26,33 +28,36 @@ const (
 	mostBranches   = revocationRoom - 64
 )
 
+// A Plan is the revocations that carry out one decision, in the order to write them.
+type Plan struct {
+	Revocations []op.Revocation
+	Warning     string // if they keep less than was asked
+}
+
 // PlanRevocation returns the revocations that end every grant of target's which
 // by could have made. That includes grants that are dead already: the new cut
 // may be tighter, and what killed them may be undone. A founder's plan covers
 // all that the founders together could revoke.
 //
 // There is more than one only if the grants do not fit in one operation, or no
-// set of by's grants is above them all. Write them in order.
-func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) ([]op.Revocation, error) {
+// set of by's grants is above them all.
+func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) (plan Plan, err error) {
 	if l.log.Len() == 0 {
-		return nil, ErrNoDatabase
+		return plan, ErrNoDatabase
 	}
 	if by == target {
-		return nil, fmt.Errorf("%w: a device cannot revoke itself; ask someone of higher rank", schema.ErrForbidden)
+		return plan, fmt.Errorf("%w: a device cannot revoke itself; ask someone of higher rank", schema.ErrForbidden)
 	}
 	groups, err := l.revocable(by, target)
 	var cut []op.ID
 	if err == nil {
-		cut, err = l.planCut(target, keep)
+		cut, plan.Warning, err = l.planCut(target, keep)
 	}
-	if failure := l.failure(); failure != nil {
-		return nil, failure
-	} else if err != nil {
-		return nil, err
+	if err := cmp.Or(l.failure(), err); err != nil {
+		return Plan{}, err
 	}
-	var plan []op.Revocation
 	for _, grants := range groups {
-		plan = append(plan, pack(grants, cut)...)
+		plan.Revocations = append(plan.Revocations, pack(grants, cut)...)
 	}
 	return plan, nil
 }
@@ -111,34 +116,58 @@ func pack(grants []*authority.Grant, cut []op.ID) (plan []op.Revocation) {
 	return plan
 }
 
-func (l *Ledger) planCut(target op.Key, keep Keep) ([]op.ID, error) {
+func (l *Ledger) planCut(target op.Key, keep Keep) (cut []op.ID, warning string, err error) {
 	through, since := len(keep.Through) > 0, keep.SinceMs != nil
 	if through && since || keep.None && (through || since) {
-		return nil, fmt.Errorf("%w: say what to keep in one way only", schema.ErrConstraint)
+		return nil, "", fmt.Errorf("%w: say what to keep in one way only", schema.ErrConstraint)
 	}
 	tips := keep.Through
 	if author, ok := l.log.AuthorOf(target); ok && !through && !keep.None {
 		if tips = l.log.Tips(author); since {
 			tips = l.receivedBy(tips, *keep.SinceMs)
 		}
+		if all := len(tips); all > mostBranches { // refusing would let a thief put off its revocation
+			tips = l.firstBranches(tips)
+			warning = fmt.Sprintf("key %s has forked into %d branches, and a revocation can keep %d; those that reached this replica first are kept, and the rest cancelled",
+				target.Short(), all, mostBranches)
+		}
 	}
 	tips = slices.Compact(slices.Sorted(slices.Values(tips)))
 	if len(tips) > mostBranches {
-		return nil, fmt.Errorf("%w: that would keep %d branches of key %s's, and a revocation can keep %d; name the operations to keep, or an earlier time, or keep none",
-			op.ErrTooLarge, len(tips), target.Short(), mostBranches)
+		return nil, "", fmt.Errorf("%w: that names %d operations to keep, and a revocation can name %d; give only the last of each branch, or a time",
+			op.ErrTooLarge, len(tips), mostBranches)
 	}
-	var cut []op.ID
 	for _, p := range tips {
 		if p == 0 || p > l.log.Len() {
-			return nil, fmt.Errorf("%w: there is no operation at position %d", ErrNotFound, p)
+			return nil, "", fmt.Errorf("%w: there is no operation at position %d", ErrNotFound, p)
 		}
 		tip := l.tip(p)
 		if tip.Author != target {
-			return nil, errForeignCut(tip)
+			return nil, "", errForeignCut(tip)
 		}
 		cut = append(cut, tip.ID)
 	}
-	return cut, nil
+	return cut, warning, nil
+}
+
+// firstBranches is the tips of as many branches as a cut holds, taken in the order in
+// which they began to arrive. So all that came before a flood of forks is kept.
+func (l *Ledger) firstBranches(tips []Pos) []Pos {
+	prev := map[Pos]Pos{}
+	for _, p := range tips {
+		for _, seen := prev[p]; p != 0 && !seen; _, seen = prev[p] {
+			prev[p] = l.log.Entry(p).Prev
+			p = prev[p]
+		}
+	}
+	kept := map[Pos]bool{}
+	for _, p := range slices.Sorted(maps.Keys(prev)) {
+		if kept[prev[p]] || len(kept) < mostBranches {
+			delete(kept, prev[p])
+			kept[p] = true
+		}
+	}
+	return slices.Collect(maps.Keys(kept))
 }
 
 // receivedBy goes back from each tip to the last operation that was saved here

@@ -93,7 +93,7 @@ func TestWriteCoversEveryHead(t *testing.T) {
 	if r.Log().Ancestor(r.Pos(v), longest.Op().Seq) != r.Pos(longest) {
 		t.Fatal("the write is not on the author's longest branch")
 	}
-	_, err := r.PlanRevocation(g.founder.Key(), g.lead.Key(), ledger.Keep{})
+	_, err := r.PlanRevocation(g.founder.Key(), g.lead.Key(), ledger.Keep{Through: positions(r, g.ops[4:]...)})
 	wantErr(t, err, op.ErrTooLarge)
 }
 
@@ -110,7 +110,7 @@ func TestWriteChangesTheSchemaTwice(t *testing.T) {
 
 func revoke(t *testing.T, r *ledgertest.Replica, by *op.Signer, target op.Key, keep ledger.Keep) (ops []op.Verified) {
 	t.Helper()
-	for _, body := range must(r.PlanRevocation(by.Key(), target, keep)) {
+	for _, body := range must(r.PlanRevocation(by.Key(), target, keep)).Revocations {
 		ops = append(ops, r.Do(by, body))
 	}
 	return ops
@@ -205,7 +205,7 @@ func TestPreviewAndExplain(t *testing.T) {
 	work := g.add(g.volunteer.Next(report("a", "1", 1)))
 	spite := g.add(g.coordinator.Revoke(g.volunteer))
 	r := g.replica(t)
-	plan := must(r.PlanRevocation(g.lead.Key(), g.coordinator.Key(), ledger.Keep{Through: positions(r, enrolment)}))
+	plan := must(r.PlanRevocation(g.lead.Key(), g.coordinator.Key(), ledger.Keep{Through: positions(r, enrolment)})).Revocations
 	e := must(r.Preview(plan[0]))
 	if len(e.Revocations) != 1 || e.Revocations[0].Op != spite.Op().ID || e.Revocations[0].Status != authority.Cancelled ||
 		len(e.Grants) != 2 || !slices.Equal(e.Cancelled, positions(r, spite)) || !slices.Equal(e.Revived, positions(r, work)) {
@@ -313,4 +313,28 @@ func TestRestoredDeviceKeepsToTheBranchThatItWroteOn(t *testing.T) {
 	if merge := r.Do(g.lead.Signer, op.Merge{}); !slices.Contains(merge.Op().Parents, g.lead.Prev) {
 		t.Error("its merge does not name its other branch")
 	}
+}
+
+// A thief must not be able to put off its revocation by forking.
+func TestRevokingMoreBranchesThanACutHolds(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	r.Add(g.volunteer.Next(report("a", "1", 1)))
+	var forks []op.Verified
+	for i := range 1000 {
+		forks = append(forks, with(g.volunteer).Next(report("a", "2", int64(i%400))))
+		g.volunteer.Time++
+	}
+	owner := g.volunteer.Next(report("a", "1", 2))
+	r.Add(owner)
+	r.Add(forks...)
+	r.Add(g.volunteer.Next(report("a", "1", 3))) // a kept branch is kept to its end
+	for _, keep := range []ledger.Keep{{SinceMs: new(int64(1 << 60))}, {}} {
+		plan := must(r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), keep))
+		if len(plan.Revocations) != 1 || !strings.Contains(plan.Warning, "1001 branches") {
+			t.Errorf("%d revocations, and the warning %q", len(plan.Revocations), plan.Warning)
+		}
+	}
+	revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{})
+	wantCancelled(t, r, forks[893:]...)
 }

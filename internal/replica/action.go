@@ -39,37 +39,42 @@ type Action struct {
 	RequestID string  // a retry with the same one gets the first answer
 }
 
-// plan turns an action into bodies: none if it would change nothing, and more
-// than one only for a revocation that does not fit in one.
-func (r *Replica) plan(a Action) (bodies []op.Body, steps []string, err error) {
+// A plan is how an action is carried out: by no body if it would change nothing, and
+// by more than one only for a revocation that does not fit in one.
+type plan struct {
+	bodies  []op.Body
+	steps   []string
+	warning string
+}
+
+func (r *Replica) plan(a Action) (plan, error) {
 	switch {
 	case count(len(a.Grants) > 0, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
-		return nil, nil, fmt.Errorf("%w: give exactly one of grants, a revocation, a withdrawal and a schema", ErrBadRequest)
+		return plan{}, fmt.Errorf("%w: give exactly one of grants, a revocation, a withdrawal and a schema", ErrBadRequest)
 	case len(a.Grants) > limit.Grants:
-		return nil, nil, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
+		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
 		grants := make(op.Grants, len(a.Grants))
 		for i, g := range a.Grants {
 			if _, ok := r.Ledger.Catalog().Role(g.Role); !ok {
-				return nil, nil, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
+				return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
 			}
 			grants[i] = op.Grant(g)
 		}
-		return []op.Body{grants}, nil, nil
+		return plan{bodies: []op.Body{grants}}, nil
 	case a.Revoke != nil:
-		bodies, err = r.planRevocation(*a.Revoke)
-		return bodies, nil, err
+		return r.planRevocation(*a.Revoke)
 	case a.Withdraw != nil:
 		if p := r.Log.Find(*a.Withdraw); p == 0 || r.Log.Entry(p).Kind != op.KindRevocation {
-			return nil, nil, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)
+			return plan{}, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)
 		}
-		return []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}, nil, nil
+		return plan{bodies: []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}}, nil
 	}
 	m, err := schema.Diff(r.Ledger.Catalog(), a.Schema)
 	if err != nil || m.Text == "" {
-		return nil, nil, err
+		return plan{}, err
 	}
-	return []op.Body{op.Schema{Text: m.Text}}, m.Steps, nil
+	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, steps: m.Steps}, nil
 }
 
 func count(conditions ...bool) (n int) {
@@ -81,22 +86,19 @@ func count(conditions ...bool) (n int) {
 	return n
 }
 
-func (r *Replica) planRevocation(rev Revocation) (bodies []op.Body, err error) {
+func (r *Replica) planRevocation(rev Revocation) (_ plan, err error) {
 	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero()) > 1 {
-		return nil, fmt.Errorf("%w: give at most one of keep_through, keep_none and since", ErrBadRequest)
+		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none and since", ErrBadRequest)
 	}
 	keep := ledger.Keep{None: rev.KeepNone}
 	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
-		return nil, err
+		return plan{}, err
 	}
 	if !rev.Since.IsZero() {
 		keep.SinceMs = new(rev.Since.UnixMilli())
 	}
-	revocations, err := r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
-	for _, body := range revocations {
-		bodies = append(bodies, body)
-	}
-	return bodies, err
+	planned, err := r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
+	return plan{bodies: mapped(planned.Revocations, func(body op.Revocation) op.Body { return body }), warning: planned.Warning}, err
 }
 
 // Positions finds operations in the log.
@@ -120,15 +122,17 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if result, ok := r.answered(a.RequestID); ok {
 		return result, nil
 	}
-	bodies, _, err := r.plan(a)
+	plan, err := r.plan(a)
 	if err != nil {
 		return Result{}, err
 	}
-	p, err := r.stageAll(now, bodies)
+	p, err := r.stageAll(now, plan.bodies)
 	if err != nil {
 		return Result{}, err
 	}
-	return r.answer(a.RequestID, p, 0), nil
+	result := r.answer(a.RequestID, p, 0)
+	result.Warning = plan.warning
+	return result, nil
 }
 
 func (r *Replica) stageAll(now time.Time, bodies []op.Body) (last Pos, err error) {
@@ -154,6 +158,8 @@ type Effect struct {
 
 	// Steps is what a schema change does, in words.
 	Steps []string `json:"steps,omitempty"`
+	// Warning says so if a revocation would keep less than was asked.
+	Warning string `json:"warning,omitempty"`
 }
 
 // A GrantState is a grant and the verdict on it. The founders' has no Key.
@@ -197,21 +203,21 @@ func listed[T any](all []T) []T { return all[:min(len(all), limit.Listed)] }
 // DryRun says what an action would do. It refuses what StageAction would, except
 // for want of other founders' signatures. Nothing may be staged.
 func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
-	bodies, steps, err := r.plan(a)
+	plan, err := r.plan(a)
 	if err != nil {
 		return Effect{}, err
 	}
-	_, err = r.stageAll(now, bodies)
+	_, err = r.stageAll(now, plan.bodies)
 	r.Ledger.Abort()
 	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
 		return Effect{}, err
 	}
-	e, err := r.Ledger.Preview(bodies...)
+	e, err := r.Ledger.Preview(plan.bodies...)
 	return Effect{
 		Revocations: mapped(listed(e.Revocations), revocationState), Grants: mapped(listed(e.Grants), grantState),
 		Cancelled: len(e.Cancelled), CancelledOps: mapped(listed(e.Cancelled), r.Log.ID),
 		Revived: len(e.Revived), RevivedOps: mapped(listed(e.Revived), r.Log.ID),
-		Steps: steps,
+		Steps: plan.steps, Warning: plan.warning,
 	}, err
 }
 
@@ -228,17 +234,17 @@ type Proposal struct {
 // Propose drafts an action for the founders to sign, and signs it if this device
 // is one of them.
 func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
-	bodies, _, err := r.plan(a)
+	plan, err := r.plan(a)
 	if err != nil {
 		return Proposal{}, err
 	}
-	if len(bodies) == 0 {
+	if len(plan.bodies) == 0 {
 		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
 	}
-	if len(bodies) > 1 {
-		return Proposal{}, fmt.Errorf("%w: the revocation takes %d operations, and a proposal is one", op.ErrTooLarge, len(bodies))
+	if len(plan.bodies) > 1 {
+		return Proposal{}, fmt.Errorf("%w: the revocation takes %d operations, and a proposal is one", op.ErrTooLarge, len(plan.bodies))
 	}
-	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), bodies[0])
+	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
 	founders, need := r.Ledger.Founders()
 	if err == nil && slices.Contains(founders, r.Signer.Key()) {
 		v, err = r.Signer.Cosign(v)

@@ -17,6 +17,8 @@ import (
 type Result struct {
 	Op           *op.ID `json:"op"`
 	RowsAffected int64  `json:"rows_affected"`
+	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
+	Warning string `json:"warning,omitempty"`
 }
 
 // answered returns the first answer to a request id, if it stands.
@@ -52,9 +54,9 @@ func (r *Replica) answer(requestID string, p Pos, rowsAffected int64) Result {
 
 func (a answer) result() Result {
 	if !a.wrote {
-		return Result{nil, int64(a.rowsAffected)}
+		return Result{RowsAffected: int64(a.rowsAffected)}
 	}
-	return Result{&a.witness, int64(a.rowsAffected)}
+	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected)}
 }
 
 // A Group stages transactions that will share one Commit. Each sees those before

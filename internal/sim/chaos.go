@@ -159,7 +159,7 @@ func (c *chaos) governs() {
 		return
 	}
 	plan, _ := n.ledger.PlanRevocation(founder.Key(), pick(c.world, c.targets), ledger.Keep{None: c.rand.IntN(2) == 0})
-	for _, body := range plan {
+	for _, body := range plan.Revocations {
 		if p := c.write(n, founder, body); p != 0 {
 			c.faults["revocation"]++
 			c.revoked = append(c.revoked, n.log.ID(p))

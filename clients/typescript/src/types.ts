@@ -55,6 +55,8 @@ export interface Update<R> {
 export interface Written {
   /** Null if there was nothing to write. */
   op: Id | null;
+  /** Present if a revocation keeps less than was asked. */
+  warning?: string;
 }
 
 export interface Executed extends Written {
@@ -103,6 +105,7 @@ export interface Effect {
   revived: number;
   revived_ops: Id[];
   steps?: string[];
+  warning?: string;
 }
 
 export interface Entry {

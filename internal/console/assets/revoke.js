@@ -32,6 +32,7 @@ async function drawEffect(e) {
     ],
     await drawOps(e.cancelled_ops, e.cancelled, "cancelled"),
     await drawOps(e.revived_ops, e.revived, "back in effect"),
+    e.warning && h("p", `Warning: ${e.warning}.`),
     !e.cancelled && !e.revived && h("h3", "No operation that is here now would be affected"),
   ];
 }
