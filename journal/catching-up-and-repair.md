@@ -28,7 +28,17 @@ salvaged left over. The `salvage` file is the mark, and so lasts through further
 
 A liar could still lower its claim in step with the live traffic. So operations dated after our start and within five seconds of now are
 no progress. A wrong clock then misjudges a few seconds of history at most. A member that signs 20 back-dated operations a second of its own
-is really delivering, and cannot be told from an honest one: it holds the gate until it is revoked or dropped. `stale` reads work meanwhile.
+is really delivering, and at first held the gate until it was revoked or dropped. **Nothing in what it sends can tell it from an honest device with a long
+backlog and a slow link,** since it could as well have signed them all last week. So any bound gives up on some honest peer, and the question is when that is safe:
+
+- A fixed limit, or a rate that must keep rising, once one member has been caught up with. Ten new phones in a shelter are caught up with each other at
+  once, and would answer from a tenth of the data with no liar present.
+- Not counting a peer's own operations. A second stolen key defeats it, and a founder's bulk load is all its own.
+- **Chosen:** one more minute, once it has caught up with more members than it waits for, *and* has saved an operation that someone wrote after its
+  start. Writers have caught up themselves, and their operations descend from all that they hold, so the ten phones go on waiting.
+
+What remains: where nobody writes, or the liar is one of only two peers, it can still hold the gate, and `stale` reads are the way round. And a liar
+can supply the new write, so with enough new or lying peers it can end the wait for a slow honest one after that minute.
 
 ## The change stream has no queue
 

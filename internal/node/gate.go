@@ -18,6 +18,11 @@ type gate struct {
 	waits    map[op.Key]*peerWait // by key, so that reconnecting buys no time
 	held     holding              // at the last review
 	synced   bool                 // it has had all that some member had
+
+	// current is set once it has saved what someone else wrote after its start. A replica
+	// writes only when it has caught up, and what it writes descends from all that it has.
+	current     bool
+	outnumbered time.Time // since when it has been current, and caught up with most members
 }
 
 // A holding measures the log, but for fresh operations. It is zero only if the log is
@@ -43,6 +48,7 @@ type peerWait struct {
 	fetched uint64
 	held    holding
 	done    bool
+	member  bool
 	refused bool
 }
 
@@ -80,8 +86,30 @@ func (g *gate) review(now time.Time, peers []gossip.PeerStatus, unreached int, h
 	if unreached > 0 || len(g.expected) > 0 {
 		wait(g.reachBy)
 	}
+	if g.outnumbered.IsZero() && g.current && g.mostAreDone(now) {
+		g.outnumbered = now
+	}
 	g.held = held
 	return again
+}
+
+// mostAreDone reports whether it has caught up with more members than it is waiting for peers.
+func (g *gate) mostAreDone(now time.Time) bool {
+	lead := 0
+	for _, w := range g.waits {
+		if w.done && w.member {
+			lead++
+		} else if !w.done && w.until.After(now) {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// outwaited reports whether it has stopped giving more time to peers that deliver. A
+// member can sign back-dated operations without end, and they look like any backlog.
+func (g *gate) outwaited(now time.Time) bool {
+	return !g.outnumbered.IsZero() && now.Sub(g.outnumbered) > limit.CatchUpOvertime
 }
 
 func (g *gate) track(now time.Time, p gossip.PeerStatus, held holding) *peerWait {
@@ -98,13 +126,13 @@ func (g *gate) track(now time.Time, p gossip.PeerStatus, held holding) *peerWait
 		}
 	}
 	// Until the genesis comes there is nothing to serve, so no time is running.
-	if g.held.ops == 0 || g.progressed(w, p, held) {
-		*w = peerWait{now.Add(g.patience), p.Behind, p.Fetched, held, w.done, w.refused}
+	if g.held.ops == 0 || g.progressed(w, p, held) && !g.outwaited(now) {
+		w.until, w.behind, w.fetched, w.held = now.Add(g.patience), p.Behind, p.Fetched, held
 	}
 	w.behind, w.fetched = max(w.behind, p.Behind), min(w.fetched, p.Fetched)
 	w.refused = p.Refusal != ""
 	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
-		w.done, g.synced = true, g.synced || p.Member
+		w.done, w.member, g.synced = true, p.Member, g.synced || p.Member
 	}
 	return w
 }

@@ -81,6 +81,37 @@ func TestGate(t *testing.T) {
 	}
 }
 
+// A member signs and delivers 200 back-dated operations a second, for ever. So might an
+// honest one with a long backlog, and then only the other peers can tell.
+func TestEndlessBacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		others  int  // members that the replica has caught up with
+		writing bool // and it holds what is being written now
+		opens   int
+	}{
+		"outnumbered, while others write":    {2, true, 65},
+		"the others may be as new as we are": {2, false, 1000},
+		"one other may be the liar":          {1, true, 1000},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{1, 0}, nil)
+		s := 0
+		for ; s < 1000; s++ {
+			peers := []gossip.PeerStatus{{Key: op.Key{9}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}}
+			for i := range test.others {
+				peers = append(peers, gossip.PeerStatus{Key: op.Key{byte(i)}, Member: true, CaughtUp: true})
+			}
+			g.current = test.writing
+			if g.review(start.Add(time.Duration(s)*time.Second), peers, 0, holding{1 + 200*s, 20_000 * s}).IsZero() {
+				break
+			}
+		}
+		if s < test.opens-2 || s > test.opens {
+			t.Errorf("%s: opens after %d s, want %d", name, s, test.opens)
+		}
+	}
+}
+
 // A liar's claim shrinks in step with the live traffic, and it delivers nothing else.
 func TestLiveTrafficIsNoBacklog(t *testing.T) {
 	start := time.Now()

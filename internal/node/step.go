@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/mesh"
+	"tidewatch.example/tidewatch/internal/op"
 )
 
 // loop takes the steps that gossip and the inbox ask for. When idle it sleeps.
@@ -165,6 +166,7 @@ type saveCounts struct {
 	steps, commits, failures uint64
 	backlog                  struct{ ops, bytes int } // all but the fresh operations
 	written                  int                      // the fresh ones that are this device's
+	current                  bool                     // another's fresh operation, other than a merge, has been saved
 	time                     time.Duration
 	failing                  bool
 
@@ -182,6 +184,8 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 			s.backlog.ops, s.backlog.bytes = s.backlog.ops+1, s.backlog.bytes+len(a.Op.Rest())
 		} else if a.Op.Author == n.key {
 			s.written++
+		} else if a.Op.Body.Kind() != op.KindMerge { // a replica that is catching up may write those
+			s.current = true
 		}
 	}
 	s.steps++
