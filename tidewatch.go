@@ -238,7 +238,8 @@ func (db *DB) Status() (Status, error) {
 // Metrics reports the replica's counters and gauges.
 func (db *DB) Metrics() []Metric { return db.node.Load().Metrics() }
 
-// AddPeer connects to an address, now and after every break, until Close.
+// AddPeer connects to an address, now and after every break. Once a member has answered
+// there, it does so after the next Open too.
 func (db *DB) AddPeer(addr string) error { return db.wrap(db.node.Load().AddPeer(addr)) }
 
 // DropPeer disconnects from a peer, and forgets its address.

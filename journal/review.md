@@ -49,11 +49,12 @@ it bounds each value: a table's TEXT and BLOB columns share 4 MiB. Founders who 
 ## Judged, and left
 
 - **SQLite's panics when out of memory** are caught where client SQL runs, in the fold and its crew, in past views and in the audit.
-- **Peers added over HTTP** are redialled after a restart when discovery is on, which I ran. With `--no-discovery` the command line is
-  the whole list, so that a replica can be restarted alone. It still waits for them, and says `"synced": false`.
+- **Peers added over HTTP** were not redialled after a restart with `--no-discovery`, though the replica waited for them. Now an address is
+  kept once a member has answered there, for as long as that member is waited for. Keeping every address would let a typo slow each start, with no key to drop it by.
 - **Two concurrent policy barriers** left a gap until the next schema change. It has since been closed: see [schema-rules.md](schema-rules.md).
-- **A cut holds 894 branches.** Beyond that only "keep what is here" is refused, with advice. An earlier time and "keep none" work.
-- **A member that signs back-dated operations of its own** at 20 a second is really delivering, and can hold a starting replica.
+- **A cut holds 894 branches.** Beyond that "keep what is here" was refused. It now keeps the earliest: see [authority.md](authority.md).
+- **A member that signs back-dated operations of its own** could hold a starting replica for ever. That is now bounded where other peers show that it is safe: see
+  [catching-up-and-repair.md](catching-up-and-repair.md).
 - `acked_by` forgets a peer while it is disconnected.
 - A transaction that brings a parent back does not see the hidden children until it is saved. docs/schema.md now says so.
 - If `serve` starts on a full disk it cannot write `api-addr`, so other commands do not find it. HTTP works.

@@ -92,7 +92,8 @@ func (r *Replica) Key() string { return r.db.Key().String() }
 // Status describes the replica and its peers, in JSON.
 func (r *Replica) Status() (string, error) { return toJSON(r.db.Status()) }
 
-// AddPeer connects to an address, now and after every break, until Close.
+// AddPeer connects to an address, now and after every break. Once a member has answered
+// there, it does so after the next Open too.
 func (r *Replica) AddPeer(addr string) error { return coded(r.db.AddPeer(addr)) }
 
 // Invite returns a ticket for a role within a scope, to show as a QR code. It

@@ -32,6 +32,7 @@ func must[T any](v T, err error) T {
 func second[T any](_ T, err error) error { return err }
 
 type status struct {
+	DB    string
 	Addrs []string
 	Peers []any
 }
@@ -177,4 +178,25 @@ func TestErrorsBeginWithTheirCode(t *testing.T) {
 	}
 	broken, _ := watch(phone, `SELEC 1`)
 	broken.shows(t, "syntax")
+}
+
+func TestAddedPeerIsDialledAfterARestart(t *testing.T) {
+	laptop, _ := newPair(t)
+	dir := t.TempDir()
+	must(laptop.Grant(must(mobile.DeviceKey(dir)), "cook", "home"))
+	options := &mobile.Options{Database: statusOf(laptop).DB, NoDiscovery: true}
+	for i, want := range []string{`[["jam",1]]`, `[["tea",1]]`} {
+		must(laptop.Execute(`DELETE FROM items`, ""))
+		must(laptop.Execute(`INSERT INTO items VALUES ('home', ?, 1)`, `["`+want[3:6]+`"]`))
+		tablet := must(mobile.Open(dir, options))
+		if i == 0 {
+			if err := tablet.AddPeer("nowhere"); err == nil || !strings.HasPrefix(err.Error(), "bad_request") {
+				t.Errorf("a bad address: %v", err)
+			}
+			must(0, tablet.AddPeer(statusOf(laptop).Addrs[0]))
+		}
+		onTablet, _ := watch(tablet, stock)
+		onTablet.shows(t, want)
+		must(0, tablet.Close())
+	}
 }

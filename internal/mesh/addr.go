@@ -24,6 +24,9 @@ type Addr struct {
 	at  string // a valid multiaddr in binary, without the key
 }
 
+// SamePlace reports whether two addresses differ in their keys at most.
+func (a Addr) SamePlace(b Addr) bool { return a.at == b.at }
+
 var (
 	hostPattern = mafmt.Or(mafmt.IP, mafmt.DNS)
 	tcpPattern  = mafmt.And(hostPattern, mafmt.Base(ma.P_TCP))

@@ -71,6 +71,16 @@ func (m *Mesh) add(a Addr) error {
 	return nil
 }
 
+// KeyAt is the key that last answered at a given address, or zero.
+func (m *Mesh) KeyAt(a Addr) op.Key {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if g := m.given[a]; g != nil {
+		return g.key
+	}
+	return op.Key{}
+}
+
 func (m *Mesh) isGiven(k op.Key) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

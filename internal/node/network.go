@@ -74,6 +74,7 @@ func (n *Node) Pause() error {
 func (n *Node) leaveNetwork() error {
 	n.mu.Lock()
 	m := n.mesh
+	n.noteAdded()
 	if n.mesh = nil; m != nil {
 		n.peers.addrs = m.Known()
 	}
@@ -84,9 +85,11 @@ func (n *Node) leaveNetwork() error {
 	return m.Close() // waits for the links' goroutines, which may wait for a step
 }
 
-// AddPeer dials an address until DropPeer or Close.
+// AddPeer dials an address until DropPeer. Once a member has answered there, later runs
+// dial it too.
 func (n *Node) AddPeer(addr string) error {
-	if _, err := mesh.ParseAddr(addr); err != nil {
+	parsed, err := mesh.ParseAddr(addr)
+	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
 	}
 	return n.changeNetwork(func(m *mesh.Mesh) error {
@@ -98,6 +101,10 @@ func (n *Node) AddPeer(addr string) error {
 		if c := &n.config; !slices.Contains(c.Peers, addr) {
 			c.Peers = append(slices.Clip(c.Peers), addr)
 		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		w := &n.peers
+		w.added, w.unsaid = append(slices.DeleteFunc(w.added, parsed.SamePlace), parsed), true
 		return nil
 	})
 }
@@ -109,6 +116,8 @@ func (n *Node) DropPeer(k op.Key) error {
 		defer n.mu.Unlock()
 		_, known := n.peers.seen[k]
 		delete(n.peers.seen, k)
+		n.noteAdded()
+		n.peers.added = slices.DeleteFunc(n.peers.added, func(a mesh.Addr) bool { return a.Key == k })
 		n.peers.unsaid = true
 		var at string
 		for id, link := range n.links {

@@ -19,8 +19,9 @@ const peersFile = "peers.json"
 
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
-	Keys  []op.Key    `json:"keys"`  // members it had links with, so it waits for them
-	Addrs []mesh.Addr `json:"addrs"` // for discovery to start from
+	Keys  []op.Key    `json:"keys"`            // members it had links with, so it waits for them
+	Addrs []mesh.Addr `json:"addrs"`           // for discovery to start from
+	Added []mesh.Addr `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
 }
 
 // peerWatch is the node's view of its peers over time. The node's lock guards it.
@@ -31,6 +32,7 @@ type peerWatch struct {
 
 	seen   map[op.Key]time.Time // when each member last had a link
 	addrs  []mesh.Addr
+	added  []mesh.Addr   // given to AddPeer; the key is zero until someone has answered
 	unsaid bool          // seen has changed since it was saved
 	saving chan struct{} // wakes rememberPeers
 }
@@ -50,6 +52,7 @@ func (n *Node) watchPeers(damaged bool) {
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
+	n.recallAdded(saved.Added)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
@@ -63,6 +66,38 @@ func (n *Node) watchPeers(damaged bool) {
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
 	n.readiness.update(func(s *readyState) { s.damaged, s.synced = damaged, alone })
 	n.busy.Go(n.rememberPeers)
+}
+
+// recallAdded dials again the addresses that were added in earlier runs. One that is
+// also given now is left as it is given, since another device may have it by now.
+func (n *Node) recallAdded(added []mesh.Addr) {
+	for _, a := range added {
+		n.peers.added = append(n.peers.added, a)
+		if !slices.ContainsFunc(n.config.Peers, func(text string) bool {
+			given, _ := mesh.ParseAddr(text)
+			return given.SamePlace(a)
+		}) {
+			n.config.Peers = append(slices.Clip(n.config.Peers), a.String())
+		}
+	}
+}
+
+// noteAdded learns who has answered at the addresses that were added.
+func (n *Node) noteAdded() {
+	w := &n.peers
+	for i, a := range w.added {
+		if a.Key == (op.Key{}) && n.mesh != nil {
+			w.added[i].Key = n.mesh.KeyAt(a)
+			w.unsaid = w.unsaid || w.added[i] != a
+		}
+	}
+}
+
+// toSave keeps an added address for as long as its member is waited for. So one that
+// was mistyped, or whose owner has gone for good, does not slow every start.
+func (w *peerWatch) toSave() savedPeers {
+	added := slices.DeleteFunc(slices.Clone(w.added), func(a mesh.Addr) bool { return w.seen[a.Key].IsZero() })
+	return savedPeers{slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), w.addrs, added}
 }
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
@@ -88,6 +123,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		unreached = n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
 	}
 	held := n.holding()
+	w.gate.current = n.saves.current
 	again = w.gate.review(now, peers, unreached, held)
 	was := n.readiness.get()
 	waited, caughtUp := was.waited || again.IsZero() && held.ops > 0, w.gate.synced
@@ -131,7 +167,7 @@ func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
 			w.unsaid = true
 		}
 	}
-	if w.unsaid {
+	if n.noteAdded(); w.unsaid {
 		select {
 		case w.saving <- struct{}{}:
 		default:
@@ -166,7 +202,8 @@ func (n *Node) savePeers(again bool) error {
 		addrs := n.mesh.Known()
 		w.unsaid, w.addrs = w.unsaid || !slices.Equal(addrs, w.addrs), addrs
 	}
-	unsaid, saved := w.unsaid, savedPeers{slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), w.addrs}
+	n.noteAdded()
+	unsaid, saved := w.unsaid, w.toSave()
 	w.unsaid = false
 	n.mu.Unlock()
 	if !unsaid && !again {
