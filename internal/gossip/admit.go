@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
 )
 
 // reconsiderEvery is how often operations without standing are judged again.
@@ -15,7 +16,7 @@ const reconsiderEvery = time.Second
 // admit stages every verified parcel that has standing and all its ancestors.
 func (g *Engine) admit() {
 	st := &g.standing
-	st.walked = 0
+	st.walked, g.postponed = 0, false
 	if st.reconsider = !g.now.Before(st.reconsidered.Add(reconsiderEvery)); st.reconsider {
 		st.reconsidered = g.now
 	}
@@ -44,7 +45,7 @@ func (g *Engine) admit() {
 // consider admits p if it can, along with any ancestors that it vouches for.
 // Ancestors that can stand by themselves go first, so p answers only for the rest.
 func (g *Engine) consider(p *parcel) {
-	if p.considered == g.step || p.refused && !g.standing.reconsider || p.self.pos != 0 {
+	if g.postponed || p.considered == g.step || p.refused && !g.standing.reconsider || p.self.pos != 0 {
 		return
 	}
 	p.considered = g.step
@@ -54,7 +55,7 @@ func (g *Engine) consider(p *parcel) {
 			g.consider(parent)
 		}
 	}
-	if p.gone {
+	if p.gone || g.postponed {
 		return
 	}
 	p.refused, p.overdrawn = false, false
@@ -175,6 +176,10 @@ func (g *Engine) stage(p *parcel) bool {
 		g.fail(p)
 		return false
 	}
+	if valid.Revises() && g.Postpone != nil && g.Postpone(valid) {
+		g.postpone(p)
+		return false
+	}
 	g.gatherEvidence(p)
 	at := g.ledger.Append(valid)
 	if p.claim != nil {
@@ -190,4 +195,18 @@ func (g *Engine) stage(p *parcel) bool {
 	l.earnings += earningsPerByte * o.Size()
 	g.pool.discard(p)
 	return true
+}
+
+// postpone ends this step's admissions at a barrier, which stays in the pool. The
+// other peers are offered it now, or each hop would add its own wait. An offer
+// acknowledges nothing, so it need not be saved first.
+func (g *Engine) postpone(barrier *parcel) {
+	g.postponed = true
+	g.wakeNow()
+	offer := &message.Offer{Op: g.whole(barrier).Encode()}
+	for _, l := range g.links {
+		if l != barrier.from && l.feed.started && l.feed.access.Member && !l.congested() {
+			l.send(offer)
+		}
+	}
 }

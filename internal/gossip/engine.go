@@ -29,6 +29,9 @@ type Config struct {
 	// AlwaysCut makes small differences take the path meant for large ones, in
 	// small steps, so that a simulated network exercises it.
 	AlwaysCut bool
+	// Postpone, if set, is asked before a revocation or withdrawal is staged. If it
+	// says yes, this step admits no more, and the next asks again.
+	Postpone func(ledger.Valid) bool
 }
 
 // An Output is a frame to send on a link, or the reason to close it.
@@ -65,6 +68,7 @@ type Engine struct {
 	now        time.Time
 	step       uint64    // counts steps
 	stepping   bool      // Admit found a step due, and Flush has yet to finish it
+	postponed  bool      // this step admits no more
 	stepped    time.Time // when the last step began
 	wake       time.Time // when the next is due; zero if never
 	seen       pos       // the saved prefix that observe has been through

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/message"
@@ -335,4 +336,28 @@ func TestPushesLeaveRoomForWhatTheyWaitFor(t *testing.T) {
 		t.Errorf("pushes that cannot be used yet hold %d bytes", held)
 	}
 	n.converge(nodes...)
+}
+
+func TestAPostponedBarrierIsPassedOnAndComesLater(t *testing.T) {
+	n := newNet(t)
+	thief := n.enrol("thief")
+	nodes := n.members(3)
+	origin, busy, beyond := nodes[0], nodes[1], nodes[2]
+	n.chain(nodes...)
+	n.run(time.Second)
+	postponing := true
+	busy.Postpone = func(ledger.Valid) bool { return postponing }
+	revocation := n.founder.Revoke(thief)
+	origin.Add(revocation)
+	later := origin.write()
+	n.run(time.Second)
+	if busy.Pos(revocation) != 0 || busy.Pos(later) != 0 || beyond.Pos(revocation) == 0 {
+		t.Errorf("the barrier is at %d, what follows it at %d, and the next hop has it at %d", busy.Pos(revocation), busy.Pos(later), beyond.Pos(revocation))
+	}
+	if acks := origin.AckedBy(origin.Pos(revocation)); len(acks) != 0 {
+		t.Errorf("acknowledged by %v, which has not saved it", acks)
+	}
+	postponing = false
+	n.converge(nodes...)
+	innocent(t, nodes...)
 }

@@ -28,6 +28,9 @@ type Valid struct {
 // Op is the operation.
 func (v Valid) Op() *op.Op { return v.op.Op() }
 
+// Revises reports whether it is a revocation or a withdrawal.
+func (v Valid) Revises() bool { return v.act != nil && revises(v.act.Kind) }
+
 // Check judges an operation against its own causal past. The caller guarantees
 // that parents are the positions of its parents, in any order, and leaves them
 // unchanged until Append. An error that does not wrap ErrInvalid is a failure to

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"container/heap"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/authority"
+	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/posset"
 )
 
@@ -37,6 +39,28 @@ func (l *Ledger) rejudge(old View, b authority.Barriers) View {
 	next.verdicts, next.AuthorityHash, next.jointly = verdicts, verdicts.Hash(), jointly
 	next.Cancelled = old.Cancelled.With(f.cancel, f.revive).With(barred, nil)
 	return next
+}
+
+func revises(k op.Kind) bool { return k == op.KindRevocation || k == op.KindWithdrawal }
+
+// Revising reports whether a revocation or a withdrawal is staged.
+func (l *Ledger) Revising() bool {
+	return slices.ContainsFunc(l.staged, func(s stagedOp) bool { return revises(s.Op.Body.Kind()) })
+}
+
+// Foresee is what would be cancelled if all that is staged were committed, and
+// with it next, which are revocations and withdrawals. It changes nothing.
+func (l *Ledger) Foresee(next ...Valid) posset.Set {
+	end := l.log.Len()
+	if len(next) > 0 {
+		defer l.tree.Truncate(end)
+	}
+	for i, v := range next {
+		a := *v.act
+		a.Pos = end + 1 + Pos(i)
+		l.tree.Add(&a)
+	}
+	return l.rejudge(l.view, l.tree.All()).Cancelled
 }
 
 // flips gathers the operations whose verdict differs from an earlier view's.

@@ -116,7 +116,7 @@ const (
 	UnshownOps         = 60_000                 // saved and waiting for the tables; a little less than one of their steps
 	ShowGap            = time.Second            // a backlog is shown at least this often,
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
-	StormOps           = 4096                   // verdicts that flip at once and call for every core
+	StormOps           = 4096                   // verdicts that flip at once and call for every core, and a rehearsal
 	StormRespite       = 2 * time.Second        // from the start of such a flip, in which a checkpoint can wait
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
@@ -135,6 +135,15 @@ const (
 	BanTime    = 30 * time.Second       // for a peer that misbehaved
 	FailureGap = 200 * time.Millisecond // from a failed save to the next step
 	RestartGap = time.Second            // between repairs
+)
+
+// Rehearsing a large flip, so that local writes need not wait for it.
+const (
+	WritingLately   = 5 * time.Second       // a replica rehearses if it has saved a write of its own this recently
+	ForesightTime   = 25 * time.Millisecond // spent in one step on finding what barriers would flip; later ones are not rehearsed
+	RehearsalLag    = 256                   // operations that a rehearsal may be behind when it ends,
+	RehearsalRounds = 4                     // unless it has tried this often to catch up
+	RehearsalLife   = 2 * time.Second       // how long it then waits for its barrier
 )
 
 // The console's one-time links.

@@ -39,6 +39,7 @@ func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings)
 func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
+		im.Postpone = n.postpone
 		err := n.importFile(ctx, im, r, size, replica.NewMeter(time.Now, progress))
 		report, _ := im.Finish()
 		return report, err
@@ -85,14 +86,9 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 		if founded := c.Founds(); db != (op.ID{}) && founded != (op.ID{}) && founded != db && n.db() == (op.ID{}) {
 			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, db, founded)
 		}
-		stage, take := func(time.Time) error { return im.Stage(c.Checked) }, n.stepWith
-		if c.err != nil {
-			take = n.save // the last batch is shown before the answer
-		}
-		if err := take(stage); err != nil {
+		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
 		}
-		im.Saved()
 		ops += int64(c.Len())
 		meter.Mark(ops, c.offset, size)
 		if errors.Is(c.err, io.EOF) {
@@ -102,6 +98,29 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 		}
 	}
 	return ctx.Err()
+}
+
+func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) error {
+	take := n.stepWith
+	if c.err != nil {
+		take = n.save // the last batch is shown before the answer
+	}
+	for stage := func() error { return im.Stage(c.Checked) }; ; stage = im.Resume {
+		var postponed hold
+		err := take(func(time.Time) error {
+			defer func() { postponed = n.storms.endStep() }()
+			return stage()
+		})
+		if err != nil {
+			return err
+		}
+		if im.Saved(); !im.Postponed() {
+			return nil
+		}
+		if err := postponed.wait(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 // checkDB returns the database that the file says it is of, unless this is another.

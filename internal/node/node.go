@@ -17,6 +17,7 @@
 // takes a step itself, for all who are queued behind it, so a write wakes nobody
 // and waits for no tick.
 // A large batch is shown on another goroutine, while the next is verified.
+// A revocation that flips many verdicts is rehearsed before it is staged (storm.go).
 // Readers use immutable snapshots, and do not take the step's lock.
 //
 // # Faults
@@ -97,6 +98,7 @@ type Node struct {
 
 	inbox     *inbox
 	projector *projector
+	storms    storms
 	shown     shown
 	readiness readiness
 	writes    writeQueue
@@ -138,7 +140,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.projector = newProjector(n)
 	var seed [32]byte
 	rand.Read(seed[:])
-	n.gossip = gossip.New(gossip.Config{Signer: c.Signer, Seed: seed, Logger: c.Logger}, r.Ledger)
+	n.gossip = gossip.New(gossip.Config{Signer: c.Signer, Seed: seed, Logger: c.Logger, Postpone: n.postpone}, r.Ledger)
 	n.members.update(r.Ledger)
 	return n
 }

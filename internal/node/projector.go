@@ -37,6 +37,7 @@ type projector struct {
 
 	failing     atomic.Bool // the last checkpoint failed, so only the timer tries again
 	checkpoints atomic.Uint64
+	rehearsed   atomic.Uint64
 	busyNanos   atomic.Int64
 }
 
@@ -155,7 +156,7 @@ func (p *projector) advance(saved replica.Saved) {
 		}
 	}
 	p.cancelled = cancelled
-	snapshot, err := p.node.replica.Show(saved)
+	snapshot, err := p.showSaved(saved)
 	if err != nil {
 		p.node.fail(err)
 		return
@@ -163,6 +164,15 @@ func (p *projector) advance(saved replica.Saved) {
 	p.node.shown.publish(snapshot)
 	p.busyNanos.Add(int64(time.Since(start)))
 	p.tend()
+}
+
+func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
+	r := p.node.replica
+	if rehearsal := p.node.storms.claim(func(rehearsal *replica.Rehearsal) bool { return r.Helps(rehearsal, saved) }); rehearsal != nil {
+		p.rehearsed.Add(1)
+		return r.ShowFrom(rehearsal, saved)
+	}
+	return r.Show(saved)
 }
 
 // tend bounds both the memory that the tables hold and what a restart replays.

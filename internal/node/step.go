@@ -24,19 +24,22 @@ func (n *Node) loop() {
 		if holding != nil {
 			holding.Collect()
 		}
-		holding = n.stepForPeers()
+		var postponed hold
+		holding, postponed = n.stepForPeers()
+		postponed.wait(n.life)
 	}
 }
 
 // stepForPeers saves what peers have sent. If that fails, gossip fetches it again.
 //
 // While frames keep coming, the next step is a tick away, and they are left in the
-// kernel until then. It returns the mesh to collect them from.
-func (n *Node) stepForPeers() *mesh.Mesh {
+// kernel until then. It returns the mesh to collect them from, and what the next
+// step must wait for.
+func (n *Node) stepForPeers() (*mesh.Mesh, hold) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
-		return nil
+		return nil, nil
 	}
 	start := time.Now()
 	heard := n.receive(start)
@@ -58,7 +61,7 @@ func (n *Node) stepForPeers() *mesh.Mesh {
 		n.mesh.Hold(heard)
 	}
 	n.inbox.schedule(due, rest, n.gossip.Tick())
-	return n.mesh
+	return n.mesh, n.storms.endStep()
 }
 
 // stepWith saves what stage stages, or nothing if it fails. It admits nothing from
@@ -166,6 +169,7 @@ type saveCounts struct {
 	steps, commits, failures uint64
 	backlog                  struct{ ops, bytes int } // all but the fresh operations
 	written                  int                      // the fresh ones that are this device's
+	wrote                    time.Time                // when the last of those was saved
 	current                  bool                     // another's fresh operation, other than a merge, has been saved
 	time                     time.Duration
 	failing                  bool
@@ -183,7 +187,7 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 		if !fresh.holds(a.Op.Time) {
 			s.backlog.ops, s.backlog.bytes = s.backlog.ops+1, s.backlog.bytes+len(a.Op.Rest())
 		} else if a.Op.Author == n.key {
-			s.written++
+			s.written, s.wrote = s.written+1, time.Now()
 		} else if a.Op.Body.Kind() != op.KindMerge { // a replica that is catching up may write those
 			s.current = true
 		}

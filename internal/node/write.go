@@ -298,8 +298,8 @@ func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, er
 
 // Do carries out an action.
 func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
-	return ready(ctx, n, a.After, func(context.Context) (replica.Result, error) {
-		return n.saveOne(func(now time.Time) (replica.Result, error) { return n.replica.StageAction(now, a) })
+	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Result, error) {
+		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.replica.StageAction(now, a) })
 	})
 }
 
@@ -319,7 +319,7 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 
 // Submit saves a proposal that they have signed.
 func (n *Node) Submit(ctx context.Context, v op.Verified) (replica.Result, error) {
-	return ready(ctx, n, nil, func(context.Context) (replica.Result, error) {
-		return n.saveOne(func(time.Time) (replica.Result, error) { return n.replica.StageProposal(v) })
+	return ready(ctx, n, nil, func(ctx context.Context) (replica.Result, error) {
+		return n.saveAct(ctx, func(time.Time) (replica.Result, error) { return n.replica.StageProposal(v) })
 	})
 }

@@ -30,7 +30,7 @@ import (
 // the store and build it again.
 var ErrDamaged = errors.New("the page store is damaged")
 
-// A Store is one database. Writer, Publish and Close belong to one goroutine
+// A Store is one database. Writer, Publish, Adopt and Close belong to one goroutine
 // at a time; everything else is safe on any.
 type Store struct {
 	slots  *slots

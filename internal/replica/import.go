@@ -72,9 +72,15 @@ func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err err
 // An Importer stages operations that come in any order. One that comes before a
 // parent waits for it, within a bound on memory.
 type Importer struct {
+	// Postpone, if set, is asked before a revocation or withdrawal is staged. If it
+	// says yes, Stage returns, and the rest of the batch is left for Resume.
+	Postpone func(ledger.Valid) bool
+
 	replica *Replica
 	report  ImportReport
 	staged  int
+	batch   []op.Verified // what is left of it
+	ready   []op.Verified // the last of these is next, and all come before the batch
 
 	waiting      map[op.ID][]op.Verified // by a missing parent
 	waitingBytes int
@@ -89,25 +95,43 @@ func (r *Replica) NewImporter() *Importer {
 // Stage stages what it can of a batch, and what was waiting for that. An error
 // is a failure to read the log. Call Saved once Commit has succeeded.
 func (im *Importer) Stage(c Checked) error {
-	im.staged = 0
-	for i, v := range c.verified() {
+	im.batch = c.verified()
+	for i, v := range im.batch {
 		if v.Op() == nil {
 			im.refuse(c.ops[i].ID, op.ErrSignature.Error())
+		}
+	}
+	return im.Resume()
+}
+
+// Postponed reports whether some of the batch is left.
+func (im *Importer) Postponed() bool { return len(im.ready) > 0 }
+
+// Resume is Stage for what is left of the batch.
+func (im *Importer) Resume() error {
+	for im.staged = 0; len(im.ready)+len(im.batch) > 0; {
+		if len(im.ready) == 0 {
+			if v := im.batch[0]; v.Op() != nil {
+				im.ready = append(im.ready, v)
+			}
+			im.batch = im.batch[1:]
 			continue
 		}
-		for ready := []op.Verified{v}; len(ready) > 0; {
-			last := len(ready) - 1
-			woken, err := im.stage(ready[last])
-			if err != nil {
-				return err
-			}
-			ready = append(ready[:last], woken...)
+		last := len(im.ready) - 1
+		woken, err := im.stage(im.ready[last])
+		if errors.Is(err, errPostponed) {
+			return nil
+		} else if err != nil {
+			return err
 		}
+		im.ready = append(im.ready[:last], woken...)
 	}
 	return nil
 }
 
-// Saved counts what the last Stage staged as imported.
+var errPostponed = errors.New("postponed")
+
+// Saved counts what the last Stage or Resume staged as imported.
 func (im *Importer) Saved() { im.report.Imported += im.staged }
 
 // stage deals with one operation, and returns those that were waiting for it.
@@ -128,6 +152,9 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	}
+	if valid.Revises() && im.Postpone != nil && im.Postpone(valid) {
+		return nil, errPostponed
 	}
 	l.Append(valid)
 	im.staged++

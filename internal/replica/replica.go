@@ -8,10 +8,10 @@
 //	save     Commit: one fsync for all that is staged
 //	show     Show: the tables take it in, and a Snapshot shows it
 //
-// A Replica has two halves, each for one goroutine at a time. Show, Flush, Dirty
-// and Checkpoint use the tables, and all else the ledger, so one batch can be
-// shown while the next is checked. Staging SQL uses both, and needs the tables
-// to have shown all that is in the log. A Snapshot is safe on any goroutine.
+// A Replica has two halves, each for one goroutine at a time. Show, Flush, Dirty,
+// Checkpoint and those in rehearsal.go use the tables, and all else the ledger, so one
+// batch can be shown while the next is checked. Staging SQL uses both, and needs the
+// tables to have shown all that is in the log. A Snapshot is safe on any goroutine.
 package replica
 
 import (

@@ -29,6 +29,8 @@ type device struct {
 	options replica.Options
 	shown   *replica.Snapshot
 	unshown *replica.Saved // the last Commit, if the tables are behind
+
+	rehearsal *replica.Rehearsal
 }
 
 func must[T any](v T, err error) T {
@@ -73,6 +75,10 @@ func (d *device) open(disk *disktest.FS, signer *op.Signer) {
 }
 
 func (d *device) close() {
+	if d.rehearsal != nil {
+		d.rehearsal.Close()
+		d.rehearsal = nil
+	}
 	d.shown.Release()
 	d.Close() // the disk may be failing on purpose
 }

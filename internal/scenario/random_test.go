@@ -23,7 +23,7 @@ var (
 )
 
 const (
-	orders      = 3  // of each history
+	orders      = 3  // of each history, and then one more with rehearsals
 	enoughSeeds = 30 // to reach every case that the census asks for
 )
 
@@ -47,9 +47,9 @@ func TestRandomHistories(t *testing.T) {
 			g := generate(rng, schemaText([]string{"flood", "shapes", "tally"}[seed%3]), 40+rng.IntN(*size))
 			reached.inHistory(g)
 			judge := newReferee()
-			for i := range orders {
+			for i := range orders + 1 {
 				doing = fmt.Sprint("order ", i)
-				run := &delivery{rng: rng, g: g, referee: judge, reached: reached}
+				run := &delivery{rng: rng, g: g, referee: judge, reached: reached, rehearses: i == orders}
 				run.all(t)
 			}
 		})
@@ -66,6 +66,8 @@ type delivery struct {
 	reached *census
 	given   model.History
 	before  *model.View
+
+	rehearses bool
 }
 
 func (d *delivery) all(t *testing.T) {
@@ -82,6 +84,9 @@ func (d *delivery) all(t *testing.T) {
 		d.batch(order[:n])
 		if order = order[n:]; d.given.Len() > 0 {
 			d.look()
+			if d.rehearses {
+				d.rehearse(order)
+			}
 			d.mishap()
 		}
 	}
@@ -111,7 +116,7 @@ func (d *delivery) batch(batch []op.Verified) {
 		d.crashDuring(batch)
 	}
 	d.stage(batch)
-	d.show(must(d.Commit(time.Time{})))
+	d.showBatch(must(d.Commit(time.Time{})))
 	for _, v := range batch {
 		if d.g.refused[v.Op()] == nil {
 			check(d.given.Add(v.Op()))
@@ -141,7 +146,7 @@ func (d *delivery) crashDuring(batch []op.Verified) {
 		return nil
 	})
 	d.stage(batch)
-	d.show(must(d.Commit(time.Time{})))
+	d.showBatch(must(d.Commit(time.Time{})))
 	check(d.Checkpoint()())
 	d.disk.SetHook(nil)
 	d.reopen(remains)

@@ -177,6 +177,19 @@ func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) wi
 	return w
 }
 
+// judge brings what is already folded under v's schema and verdicts, and returns
+// what flipped.
+func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
+	since := f.view
+	if f.view = v; v.Catalog != nil {
+		f.adopt(v.Catalog)
+	}
+	showAuthority(f.db, since, v)
+	cancelled, revived = f.flips(v.Cancelled)
+	f.flip(v.Cancelled, cancelled, revived)
+	return cancelled, revived
+}
+
 // flip changes the verdicts on the operations already folded to those of next.
 // Both lists are ascending.
 func (f *fold) flip(next posset.Set, cancelled, revived []Pos) {

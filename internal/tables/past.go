@@ -29,11 +29,8 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 		return err
 	}
 	f := newFold(conn.Conn, Options{}.withDefaults())
-	if err := f.load(log); err != nil {
+	if err := f.resume(s, log); err != nil {
 		return err
-	}
-	if f.view = s.view; s.Catalog != nil {
-		f.describe(s.Catalog)
 	}
 	conn.SetInterrupt(ctx)
 	f.db.guard(func() { work(f, conn) })
@@ -41,6 +38,17 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 		return nil
 	}
 	return cmp.Or(ctx.Err(), conn.Cause(f.db.err))
+}
+
+// resume sets up a fold on a copy of a flushed state.
+func (f *fold) resume(s *State, log *oplog.Reader) error {
+	if err := f.load(log); err != nil {
+		return err
+	}
+	if f.view = s.view; s.Catalog != nil {
+		f.describe(s.Catalog)
+	}
+	return nil
 }
 
 // Past is the database as another view of the same log has it: the operations up

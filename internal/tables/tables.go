@@ -170,21 +170,17 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		return nil, fmt.Errorf("cannot advance the tables from %d to %d in a log of %d", f.position, v.Len, log.Len())
 	}
 	t.Forget()
-	cancelled, revived := f.flips(v.Cancelled)
-	t.flushed = t.flushed && v.Len == f.position && len(cancelled)+len(revived) == 0 && v.Generation == f.view.Generation
-	since := f.view
-	f.log, f.view = log, v
+	var cancelled, revived []Pos
+	t.flushed = t.flushed && v.Len == f.position && v.Generation == f.view.Generation
+	f.log = log
 	if fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len {
 		fresh = ledger.Batch{From: v.Len}
 	}
 	t.summonCrew()
 	defer f.crew.dismiss()
 	t.transact(func() {
-		if v.Catalog != nil {
-			f.adopt(v.Catalog)
-		}
-		showAuthority(f.db, since, v)
-		f.flip(v.Cancelled, cancelled, revived)
+		cancelled, revived = f.judge(v)
+		t.flushed = t.flushed && len(cancelled)+len(revived) == 0
 		for most := Pos(f.options.StepChanges); fresh.From-f.position > most && f.db.err == nil; {
 			f.replay(ctx, f.position+most)
 			t.checkpointMidway()

@@ -1,0 +1,60 @@
+package pages
+
+import "fmt"
+
+// Branch opens a connection with the writer's room, attached to a published
+// snapshot. It may work on any goroutine while the writer goes on, and then either
+// be closed or take the writer's place.
+func (s *Store) Branch(snap *Snapshot) (*Conn, error) {
+	c, err := s.connect(writerTuning)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Attach(snap); err != nil {
+		_ = c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Adopt makes a branch the writer, and publishes what it has committed. That undoes
+// all that the writer has done since the branch began, though its snapshots stay as
+// they are. Neither may be in a transaction. After a failure, close the branch.
+func (s *Store) Adopt(branch *Conn) error {
+	latest, f := s.Publish(), branch.file
+	origin := f.base
+	for _, n := range s.changedSince(origin) {
+		if _, own := f.committed.frames[n]; own || int64(n)*Size >= f.committed.size {
+			continue
+		}
+		buf := buffers.Get().(*page)
+		f.committed.set(s.slots, n, frame{buf: buf})
+		if err := origin.read(buf, n, false); err != nil {
+			latest.Release()
+			return fmt.Errorf("adopt a branch: %w", err)
+		}
+	}
+	_ = s.writer.Close() // it has nothing unpublished
+	s.writer, f.base = branch, latest
+	adopted := s.Publish()
+	if latest.schema != origin.schema {
+		adopted.schema = schemas.Add(1) // the two may have counted to one cookie by different changes
+	}
+	adopted.Release()
+	origin.Release()
+	return nil
+}
+
+// changedSince lists the pages that have a version newer than a published snapshot's.
+func (s *Store) changedSince(snap *Snapshot) (pages []uint32) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for c, chunk := range s.versions {
+		for i := range chunk {
+			if chunk[i].generation > snap.generation {
+				pages = append(pages, uint32(c*placesPerPage+i))
+			}
+		}
+	}
+	return pages
+}
