@@ -88,3 +88,15 @@ func FuzzNext(f *testing.F) {
 		}
 	})
 }
+
+func TestDistancesAreAsSpecified(t *testing.T) {
+	var distances []uint32
+	for d := range uint32(17) {
+		distances = append(distances, 5+d)
+	}
+	// One group of gaps of 1 has k = 0. The next has one gap of 7, and k = 2: 001, then 01 and 01.
+	want := []byte{18, 5, 0, 3, 0xff, 0xff, 0b1010_100_1}
+	if got := appendDistances(nil, append(distances, 21+7)); !slices.Equal(got, want) {
+		t.Errorf("got %08b, want %08b", got, want)
+	}
+}
