@@ -51,7 +51,7 @@ func (s *Store) Checkpoint(snap *Snapshot) error {
 		s.slots.free(d.added...)
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	s.evict(&d, snap)
+	s.evict(d.pages, d.places, snap)
 	if err := s.writeRoot(&d, snap); err != nil {
 		s.durable.doubtful = append(s.durable.doubtful, snap.Retain())
 		s.durable.doubtfulSlots = append(s.durable.doubtfulSlots, d.added...)
@@ -122,14 +122,14 @@ func (s *Store) writeChunk(d *draft, snap *Snapshot, c int) error {
 	return nil
 }
 
-// evict frees the memory of the pages that the draft has synced.
-func (s *Store) evict(d *draft, snap *Snapshot) {
+// evict frees the memory of pages that have been written to those places.
+func (s *Store) evict(pages []uint32, places []place, snap *Snapshot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i, n := range d.pages {
+	for i, n := range pages {
 		v := s.versions.at(n, snap.generation)
 		buffers.Put(v.buf)
-		v.frame = frame{place: d.places[i]}
+		v.frame = frame{place: places[i]}
 	}
 }
 

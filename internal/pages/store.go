@@ -35,6 +35,7 @@ var ErrDamaged = errors.New("the page store is damaged")
 type Store struct {
 	slots  *slots
 	writer *Conn
+	warmth warmth
 
 	mu       sync.RWMutex
 	versions table
@@ -56,6 +57,7 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 	}
 	s := &Store{slots: &slots{file: f}, durable: durable{dir: fsys}}
 	if err = s.load(); err == nil {
+		s.warmth = warmth{most: limit.WarmPageBytes / Size, cooled: s.latest.generation}
 		s.writer, err = s.connect(writerTuning)
 	}
 	if err == nil {
@@ -97,7 +99,7 @@ func (s *Store) Err() error { return s.slots.err() }
 func (s *Store) Writer() *sqlite3.Conn { return s.writer.Conn }
 
 // Dirty is how many bytes of published pages a checkpoint has yet to save. They
-// are held in memory, so the caller bounds them by making checkpoints.
+// may all be in memory, so the caller bounds them by making checkpoints.
 func (s *Store) Dirty() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -118,7 +120,7 @@ func (s *Store) Publish() *Snapshot {
 	s.mu.Lock()
 	for n, fr := range f.committed.frames {
 		was := s.versions.push(n, snap.generation, fr)
-		if was != 0 {
+		if s.warmth.note(pin{n, snap.generation}, was); was != 0 {
 			old.pins = append(old.pins, pin{n, was})
 		}
 		if was <= s.saved.generation {
@@ -134,6 +136,7 @@ func (s *Store) Publish() *Snapshot {
 	f.base = snap.Retain()
 	old.Release() // the writer's
 	old.Release() // the store's
+	s.cool()
 	return snap.Retain()
 }
 
