@@ -43,6 +43,17 @@ type offer struct {
 	link     *link
 	number   uint32
 	distance uint8
+	// Two lots, drawn for each author and peer: see through.
+	rounding uint8
+	turn     uint16 // exponentially distributed, with a mean of meanTurn
+}
+
+const meanTurn = 4096
+
+func newOffer(l *link, a *author, number uint32, distance uint8) offer {
+	lots := l.source.salt.Hash((*[32]byte)(&a.key))
+	turn := -meanTurn * math.Log(float64(uint32(lots))/(1<<32))
+	return offer{l, number, distance, uint8(lots >> 56), uint16(min(turn, math.MaxUint16))}
 }
 
 // reliance is how far a peer is relied on as an upstream. The zero value is fully.
@@ -84,7 +95,7 @@ func (g *Engine) onRoutes(l *link, m *message.Routes) error {
 		if err != nil {
 			return err
 		}
-		o := offer{l, r.Author.Number, min(r.Hops, unreachable)}
+		o := newOffer(l, n.author, r.Author.Number, min(r.Hops, unreachable))
 		if o.number == 0 {
 			o.number = uint32(len(l.source.numbered))
 		}
@@ -204,16 +215,16 @@ func (g *Engine) chooseUpstream(a *author) {
 
 // through returns the offer as seen from here, and a cost that also breaks ties.
 //
-// Two lots are drawn for each author and peer. One rounds the hops added for
-// a peer that is less relied on. The other spreads authors over equally near
+// One of the offer's lots rounds the hops added for a peer
+// that is less relied on. The other spreads authors over equally near
 // peers. It favours those with few links: the rest are on so many shortest paths
 // that their uplinks would fill first.
 func (o offer) through(a *author) (offer, float64) {
 	s, r := &o.link.source, &o.link.conduct.reliance
-	lots := s.salt.Hash((*[32]byte)(&a.key))
-	extra, draw := int(r.shunned+float64(lots>>32)/(1<<32)), float64(uint32(lots))/(1<<32)
+	extra := int(r.shunned + float64(o.rounding)/256)
 	links := float64(max(s.weighed, 1)) / 16
-	tie := (1 - math.Pow(draw, links*links*links)) / 2
+	turn := float64(o.turn) * links * links * links
+	tie := turn / (turn + meanTurn) / 2
 	if s.weighed > mostNeighbours {
 		extra = detour
 	}
