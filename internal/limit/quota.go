@@ -113,11 +113,11 @@ const (
 	InboxWakeBytes     = 64 << 10               // queued from all before a step is taken early
 	InboxFrameOverhead = 64                     // what a frame is charged besides its length
 	InlineShowOps      = 512                    // a larger batch is shown on another goroutine
+	BulkShowOps        = 8192                   // after showing more at once, a checkpoint makes no way for writes
 	UnshownOps         = 60_000                 // saved and waiting for the tables; a little less than one of their steps
 	ShowGap            = time.Second            // a backlog is shown at least this often,
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
 	StormOps           = 4096                   // verdicts that flip at once and call for every core, and a rehearsal
-	StormRespite       = 2 * time.Second        // from the start of such a flip, in which a checkpoint can wait
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle
@@ -128,6 +128,9 @@ const (
 
 	CheckpointBytes = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
 	CheckpointGap   = 20 * time.Second // at the most, and half as much at the least, while the tables change
+	FlushRows       = 128              // cached rows written at once before a checkpoint, while writes wait
+	FlushPause      = time.Millisecond // between those slices
+	FlushTime       = 2 * time.Second  // after this, the rest is written at once
 	ScrubOps        = 16384            // checked at once
 	ScrubGap        = 10 * time.Second // between those
 	ScrubRest       = 24 * time.Hour   // between passes over the whole log

@@ -31,9 +31,10 @@ type projector struct {
 
 	// These belong to the tables' owner.
 	cancelled     int           // how many operations were, when last shown
-	respite       time.Time     // the writes that queued during a storm go before its checkpoint
+	bulk          bool          // the last advance was far larger than live traffic makes
 	timer         *time.Timer   // non-nil while a checkpoint is scheduled
 	checkpointing chan struct{} // closed when the last checkpoint has ended
+	saving        int           // the dirty bytes when it began
 
 	failing     atomic.Bool // the last checkpoint failed, so only the timer tries again
 	checkpoints atomic.Uint64
@@ -151,11 +152,8 @@ func (p *projector) advance(saved replica.Saved) {
 	cancelled := saved.View.Cancelled.Len()
 	if change := cancelled - p.cancelled; max(change, -change) > limit.StormOps {
 		thrift.Surge()
-		if start.After(p.respite.Add(limit.StormRespite)) {
-			p.respite = start.Add(limit.StormRespite)
-		}
 	}
-	p.cancelled = cancelled
+	p.cancelled, p.bulk = cancelled, saved.View.Len-p.node.shown.position() > limit.BulkShowOps
 	snapshot, err := p.showSaved(saved)
 	if err != nil {
 		p.node.fail(err)
@@ -176,46 +174,76 @@ func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
 }
 
 // tend bounds both the memory that the tables hold and what a restart replays.
+// In bulk it checkpoints at once. Otherwise writes may be waiting, so that is
+// left to the timer, which lets them in.
 func (p *projector) tend() {
-	r, due := p.node.replica, time.Now().After(p.respite)
-	if due && r.Dirty() > 2*limit.CheckpointBytes {
+	r, most := p.node.replica, 2*limit.CheckpointBytes
+	if !p.bulk {
+		most = max(most, p.saving+limit.CheckpointBytes)
+	}
+	if r.Dirty() > most {
 		<-p.checkpointing
 	}
-	if due && r.Dirty() > limit.CheckpointBytes && !p.failing.Load() {
+	due := r.Dirty() > limit.CheckpointBytes && !p.failing.Load() && !p.isCheckpointing()
+	if due && p.bulk {
 		p.checkpoint()
 	}
 	if p.timer == nil && r.Dirty() > 0 {
 		// Replicas that started together should not write together.
 		p.timer = time.AfterFunc(limit.CheckpointGap/2+rand.N(limit.CheckpointGap/2), p.onTimer)
 	}
+	if due && !p.bulk && p.timer.Stop() {
+		p.timer.Reset(0)
+	}
 }
 
+// onTimer checkpoints. Most of the time that this takes the tables goes on their cached
+// rows, so those are written in slices, with steps between.
 func (p *projector) onTimer() {
 	n := p.node
 	if n.enter() != nil {
 		return
 	}
 	defer n.busy.Done()
+	for end := time.Now().Add(limit.FlushTime); p.checkpointAfter(time.Now().Before(end)); {
+		time.Sleep(limit.FlushPause)
+	}
+}
+
+// checkpointAfter writes a slice, if asked to, and checkpoints unless there is more.
+func (p *projector) checkpointAfter(slice bool) (more bool) {
+	n := p.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if p.settle() != nil {
-		return
+		return false
+	}
+	if slice && !p.bulk && n.replica.FlushSome(limit.FlushRows) {
+		return true
 	}
 	if p.timer = nil; n.replica.Dirty() > 0 {
 		p.checkpoint()
 		p.tend() // in case it fails
 	}
+	return false
+}
+
+func (p *projector) isCheckpointing() bool {
+	select {
+	case <-p.checkpointing:
+		return false
+	default:
+		return true
+	}
 }
 
 // checkpoint starts one, unless one is under way.
 func (p *projector) checkpoint() {
-	select {
-	case <-p.checkpointing:
-	default:
+	if p.isCheckpointing() {
 		return
 	}
 	write, done := p.node.replica.Checkpoint(), make(chan struct{})
-	p.checkpointing = done
+	p.checkpointing, p.saving = done, p.node.replica.Dirty()
 	go func() {
 		defer close(done)
 		err := write()

@@ -8,7 +8,7 @@
 //	save     Commit: one fsync for all that is staged
 //	show     Show: the tables take it in, and a Snapshot shows it
 //
-// A Replica has two halves, each for one goroutine at a time. Show, Flush, Dirty,
+// A Replica has two halves, each for one goroutine at a time. Show, the flushes, Dirty,
 // Checkpoint and those in rehearsal.go use the tables, and all else the ledger, so one
 // batch can be shown while the next is checked. Staging SQL uses both, and needs the
 // tables to have shown all that is in the log. A Snapshot is safe on any goroutine.
@@ -218,6 +218,10 @@ func (r *Replica) Flush(latest *Snapshot) (*Snapshot, error) {
 
 // Dirty is how many bytes of the tables are in memory only.
 func (r *Replica) Dirty() int { return r.tables.Dirty() }
+
+// FlushSome makes the next Checkpoint shorter, by work on up to n rows, and reports
+// whether there is more to do.
+func (r *Replica) FlushSome(n int) (more bool) { return r.tables.FlushSome(n) }
 
 // Checkpoint returns a function that saves the tables as they are now. It must
 // be called once, on any goroutine, before Close.

@@ -14,6 +14,7 @@ import (
 // for. Batches, checkpoints, schema changes and crashes come between, and it is adopted
 // at any time, so it is often wrong.
 func (d *delivery) rehearse(coming []op.Verified) {
+	d.FlushSome(d.rng.IntN(4)) // the other work that goes on between batches
 	if d.rehearsal == nil {
 		cancelled, found := d.foresee(coming)
 		if !found {

@@ -32,6 +32,8 @@ type rowCache struct {
 	young, old generation
 	dirty      int // bytes
 	drops      int // how many generations have been dropped, ever
+
+	queue []placedRow // what writeSome has yet to write
 }
 
 // A storedRow is a row of _tw_rows, or nothing if it was never written.
@@ -117,27 +119,52 @@ func (c *rowCache) flush(most int) {
 }
 
 func (c *rowCache) write(generations ...*generation) {
-	type row struct {
-		*cachedRow
-		in *generation
+	c.queue = nil
+	for _, r := range dirtyRows(generations...) {
+		c.save(r.in, r.cachedRow)
 	}
-	var rows []row
+}
+
+// writeSome writes up to n of the rows that were dirty when it was first called, and
+// reports whether any are left. Once none are, or after any other write, it starts again.
+func (c *rowCache) writeSome(n int) (more bool) {
+	if c.queue == nil {
+		c.queue = dirtyRows(&c.young, &c.old)
+	}
+	n = min(n, len(c.queue))
+	for _, r := range c.queue[:n] {
+		if r.dirty { // or else it has been saved, or has moved to the young generation
+			c.save(r.in, r.cachedRow)
+		}
+	}
+	if c.queue = c.queue[n:]; len(c.queue) == 0 {
+		c.queue = nil
+	}
+	return c.queue != nil
+}
+
+// A placedRow is good until the cache drops a generation.
+type placedRow struct {
+	*cachedRow
+	in *generation
+}
+
+// dirtyRows lists them in the order that suits SQLite.
+func dirtyRows(generations ...*generation) (rows []placedRow) {
 	for _, g := range generations {
 		for r := range g.all() {
 			if r.dirty {
-				rows = append(rows, row{r, g})
+				rows = append(rows, placedRow{r, g})
 			}
 		}
 	}
-	slices.SortFunc(rows, func(a, b row) int {
+	slices.SortFunc(rows, func(a, b placedRow) int {
 		if a.id != b.id {
 			return cmp.Compare(a.id, b.id)
 		}
 		return bytes.Compare(a.in.read(a.key), b.in.read(b.key))
 	})
-	for _, r := range rows {
-		c.save(r.in, r.cachedRow)
-	}
+	return rows
 }
 
 func (c *rowCache) save(g *generation, r *cachedRow) {

@@ -271,6 +271,15 @@ func (t *Tables) Flush() (*State, error) {
 	return s, nil
 }
 
+// FlushSome does a part of the next Flush's work, on up to n rows, and reports whether
+// there is more. An error is left for Flush to report.
+func (t *Tables) FlushSome(n int) (more bool) {
+	if !t.flushed {
+		t.transact(func() { more = t.fold.rows.writeSome(n) })
+	}
+	return more && t.fold.db.err == nil
+}
+
 // Checkpoint flushes, and returns the slow part: writing to disk. That must be
 // called once, on any goroutine. If it fails the tables go on in memory.
 func (t *Tables) Checkpoint() func() error {
