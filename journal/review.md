@@ -60,9 +60,17 @@ it bounds each value: a table's TEXT and BLOB columns share 4 MiB. Founders who 
 - If `serve` starts on a full disk it cannot write `api-addr`, so other commands do not find it. HTTP works.
 - A damaged log on a disk too full to salvage this device's own writes still does not open, as those may exist nowhere else.
 
+## Mangled conversations
+
+Random bytes rarely get past a link's first message. So `TestMangledConversations` has two members drop, repeat, reorder, invent and alter
+messages of real conversations, with forks, a revoked key and a backlog about. It reached 89% of the statements of internal/gossip. In 3,000 networks,
+and 460 more with failed saves (60 of them under the race detector), nothing panicked, and the honest replicas converged without blaming each other.
+With two bounds checks taken out, it panicked within its default six.
+
 ## Known vulnerabilities
 
 govulncheck, with the Go vulnerability database of 2026-11-05, finds no call to a vulnerable function in any dependency. It finds ten
 in the standard library of Go 1.26.8: GO-2026-6603, 6605, 6607, 6608, 6610, 6611, 6612, 6613, 6617 and 6809. Eight are in HTTP and MIME
 handling, which serves the API, on loopback by default and without HTTP/2. Two are in crypto/tls and crypto/x509. Build releases with
-Go 1.26.10 or later.
+Go 1.26.10, or 1.27.3 or later: that database lists all ten as fixed in those. No later 1.26 was to be had where this was built, so none was tried.
+With Go 1.27.3 the whole tree builds, and passes vet and `go test ./...` (once, without the race detector). The benchmarks were all run with 1.26.8.
