@@ -82,3 +82,24 @@ func AppendHeld(held []schema.Held, grants []*Grant) []schema.Held {
 	}
 	return held
 }
+
+// Warm touches the first grant of each operation: see Ledger.Warm.
+func (t *Tree) Warm(ops []*op.Op) (sum int) {
+	acts := make([]*Act, 0, 32)
+	for _, o := range ops {
+		var a *Act
+		if len(o.Uses) > 0 {
+			a = t.byID[o.Uses[0].Op]
+		}
+		acts = append(acts, a)
+	}
+	for i, a := range acts {
+		if a != nil && int(ops[i].Uses[0].Index) < len(a.Made) {
+			g := &a.Made[ops[i].Uses[0].Index]
+			if sum += int(g.Key[0]) + int(g.Number) + len(g.standing); g.Scope != "" {
+				sum += int(g.Scope[0])
+			}
+		}
+	}
+	return sum
+}

@@ -21,9 +21,12 @@ func (g *Engine) admit() {
 		st.reconsidered = g.now
 	}
 	for l := range g.inTurn {
-		for _, p := range l.source.parcels {
-			if p.verified.Op() != nil {
-				g.consider(p)
+		for some := range slices.Chunk(l.source.parcels, warmOps) {
+			g.warm(some)
+			for _, p := range some {
+				if p.verified.Op() != nil {
+					g.consider(p)
+				}
 			}
 		}
 	}

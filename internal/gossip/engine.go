@@ -63,6 +63,7 @@ type Engine struct {
 	counters    counters
 	checking    *lot // at work since the last step, if any
 	spare       spare
+	warmed      int  // see warm.go
 	serial      bool // Verify may be called only during a step
 
 	now        time.Time
@@ -289,7 +290,9 @@ func (g *Engine) observe() {
 	}
 	g.authors.saved = oplog.Author(g.log.Authors())
 	for g.seen < g.log.Saved() {
-		g.seen++
+		if g.seen++; g.seen%warmOps == 0 {
+			g.warmSaved(g.seen)
+		}
 		e := g.log.Entry(g.seen)
 		a := g.authors.of(e.Author)
 		g.pool.settle(a, e.Seq, e.ID, g.seen)

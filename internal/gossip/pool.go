@@ -35,7 +35,7 @@ type want struct {
 
 type name struct {
 	author *author
-	seq    uint32
+	seq    uint64 // without padding, the whole is hashed at once
 }
 
 // A parcel is an operation received and not yet admitted. It goes from
@@ -94,10 +94,10 @@ func (pl *pool) want(a *author, seq uint32, id *op.ID) *want {
 	if id != nil {
 		return pl.wantID(*id)
 	}
-	w := pl.byName[name{a, seq}]
+	w := pl.byName[name{a, uint64(seq)}]
 	if w == nil {
 		w = new(want)
-		pl.byName[name{a, seq}] = w
+		pl.byName[name{a, uint64(seq)}] = w
 	}
 	return w
 }
@@ -113,9 +113,9 @@ func (pl *pool) wantID(id op.ID) *want {
 
 // settle records that an operation is in the log.
 func (pl *pool) settle(a *author, seq uint32, id op.ID, p pos) {
-	if w := pl.byName[name{a, seq}]; w != nil {
+	if w := pl.byName[name{a, uint64(seq)}]; w != nil {
 		w.pos = p
-		delete(pl.byName, name{a, seq})
+		delete(pl.byName, name{a, uint64(seq)})
 	}
 	if w := pl.byID[id]; w != nil {
 		w.pos = p

@@ -196,7 +196,10 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		return errors.New("entries beyond the credit given")
 	}
 	held := 0
-	for _, e := range m.Entries {
+	for i, e := range m.Entries {
+		if i%warmOps == 0 && !s.caughtUp {
+			g.warmEntries(s, m.Entries[i:])
+		}
 		n, err := g.author(l, e.Author)
 		if err != nil {
 			return err
@@ -261,6 +264,9 @@ func (g *Engine) answered(l *link, n uint64) (*claim, error) {
 
 func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	s := &l.source
+	if m.Entry%warmOps == 0 && !s.caughtUp {
+		g.warmAnswers(s, m.Entry)
+	}
 	far := make([]*author, len(m.Far))
 	for i, name := range m.Far { // even if the operation is not needed, its introductions are
 		n, err := g.author(l, name.Author)

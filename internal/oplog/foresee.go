@@ -39,3 +39,22 @@ func (r *Reader) Foresee(ids []op.ID, parents []Pos, f *Foresight) []op.ID {
 // Recall keeps f at hand until the next call. Saved entries never change, so this
 // changes no answer.
 func (l *Log) Recall(f *Foresight) { l.recalled = *f }
+
+// Warm touches what appending each operation will, several at a time, which is
+// quicker than one by one. It changes nothing, and its result means nothing.
+func (l *Log) Warm(ops []*op.Op) (sum int) {
+	authors := make([]Author, 0, 32)
+	for _, o := range ops {
+		if a, ok := l.authors[o.Author]; ok {
+			authors = append(authors, a)
+		}
+	}
+	for _, a := range authors {
+		c := &l.chains[a]
+		sum += int(c.tips[0] + c.undoneTo)
+	}
+	for _, o := range ops {
+		sum += int(l.ids.young[prefixOf(&o.ID)])
+	}
+	return sum
+}
