@@ -244,7 +244,7 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 
 func (g *Engine) onPull(l *link, m *message.Pull) error {
 	f := &l.feed
-	if len(f.pulls)+len(m.Ranges) > limit.LargestWindow {
+	if len(f.pulls)+len(m.Ranges) > 2*limit.PullsMost {
 		return errors.New("too many pulls outstanding")
 	}
 	for _, r := range m.Ranges {

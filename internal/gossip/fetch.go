@@ -22,6 +22,7 @@ type fetching struct {
 	requests  []request     // unanswered, in the order in which answers are due
 	heard     time.Time     // the last answer
 	roundTrip time.Duration // of a short pull, smoothed
+	quickest  time.Duration // the least that any answer has taken
 	timed     time.Time     // when the last one measured was sent
 	recent    float64       // operations admitted from this link, fading over about a second
 	recentAt  time.Time
@@ -46,7 +47,8 @@ func (f *fetching) strike(now time.Time, n uint64) {
 			took := now.Sub(asked)
 			f.roundTrip, f.timed = (cmp.Or(f.roundTrip, took)*3+took)/4, asked
 		}
-		f.requests, f.heard = f.requests[1:], now
+		took := now.Sub(f.requests[0].at) + 1
+		f.requests, f.heard, f.quickest = f.requests[1:], now, min(cmp.Or(f.quickest, took), took)
 	}
 }
 
@@ -191,12 +193,12 @@ func (g *Engine) pull(l *link, preferred bool) {
 	for len(s.requests) > 0 && s.requests[0].entry+limit.ReferenceDepth < s.told {
 		s.requests = s.requests[1:] // our Credit lets the feeder forget these
 	}
-	for n := s.head; n < s.entries.end; n++ {
+	for n := s.head; n < s.entries.end && room > 0; n++ {
 		c := s.entries.at(n).claim
 		if c == nil || c.want.pos != 0 {
 			continue
 		}
-		if !c.asked && c.parcel == nil && room > 0 && g.shouldAsk(l, c, n) {
+		if !c.asked && c.parcel == nil && g.shouldAsk(l, c, n) {
 			m := &compact
 			if c.full {
 				m = &full
@@ -226,7 +228,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 	if s.head < s.entries.end {
 		g.wakeSoon()
 	}
-	if s.silence(g.now) > limit.Unanswered || len(s.requests) > 2*limit.LargestWindow {
+	if s.silence(g.now) > limit.Unanswered || len(s.requests) > 4*limit.PullsMost {
 		g.close(l, errors.New("the peer does not send what it announced"))
 	}
 }
@@ -235,14 +237,45 @@ func (g *Engine) pull(l *link, preferred bool) {
 // seconds' worth, and no more than its part of the pool could hold at once.
 func (g *Engine) pullRoom(l *link) int {
 	s := &l.source
-	bytes := limit.PoolBytesPerLink + min(s.earned, limit.PoolBytesShared*3/4/g.sharers(l))
+	shared := limit.PoolBytesShared * 3 / 4 / g.sharers(l)
+	if s.reach() > 2*limit.NearWindow && g.sharers(l) == 1 {
+		shared *= 2 // most of it is on its way at any time
+	}
+	bytes := limit.PoolBytesPerLink + min(2*g.askable(l), shared)
 	if g.pool.bytes > limit.PoolBytesShared {
 		bytes = limit.PoolBytesPerLink // see roomForAnswer
 	}
 	if s.caughtUp {
 		bytes /= 2 // see roomForPush
 	}
-	return max(1, min(limit.PullsLeast+int(2*s.rate(g.now)), limit.PullsMost, bytes/max(s.typical, 2*parcelBytes)))
+	least := limit.PullsLeast
+	if g.favoured(l) {
+		least = limit.OpeningWindow / 2
+	}
+	return max(1, min(least+int(2*s.rate(g.now)), int(s.reach()/2), limit.PullsMost, bytes/max(s.typical, 2*parcelBytes)))
+}
+
+// reach is the largest window that is of use on a link. An entry waits out two
+// exchanges, for credit and for its pull. Under load and loss, queues and repairs
+// make each take about eight round trips, and 50,000 operations pass a second.
+func (f *fetching) reach() uint64 {
+	return uint64(min(max(f.quickest*800/time.Millisecond, limit.NearWindow), limit.LargestWindow))
+}
+
+// favoured reports whether l is a member that is the only source of a backlog, and has
+// begun to deliver it. It need not earn its windows by stages, each of which takes
+// several round trips, and leaves the transport's own start with nothing to send.
+func (g *Engine) favoured(l *link) bool {
+	s := &l.source
+	return s.behind() > limit.BulkBacklog && s.fetched > 0 && l.feed.access.Member && l.conduct.clean(g.now) && g.bulkSources(l) == 0
+}
+
+// askable is the link's claim on the shared pool for answers to our pulls.
+func (g *Engine) askable(l *link) int {
+	if l.source.earned < limit.PoolBytesAdvance && g.favoured(l) {
+		return limit.PoolBytesAdvance
+	}
+	return l.source.earned
 }
 
 // sharers counts l and the other links that are drawing on the shared pool.
@@ -329,7 +362,11 @@ func (g *Engine) credit(l *link) {
 	}
 	window := uint64(limit.FirstWindow)
 	if s.behind() > limit.FirstWindow/2 {
-		window = min(window+4*s.fetched+minus(s.head, s.paceHead), limit.LargestWindow, window+g.spareWindow(l))
+		earned := window + 4*s.fetched + minus(s.head, s.paceHead)
+		if g.favoured(l) {
+			earned += limit.OpeningWindow
+		}
+		window = min(earned, s.reach(), window+g.spareWindow(l))
 	}
 	if s.head+window < s.limit+window/4 && s.head < s.told+limit.FirstWindow {
 		return
@@ -355,7 +392,7 @@ func (g *Engine) heldBack(l *link) bool {
 // spareWindow is what the other feeds leave of the entries that all may have
 // beyond their first windows.
 func (g *Engine) spareWindow(except *link) uint64 {
-	spare := uint64(limit.BulkSources * limit.LargestWindow)
+	spare := uint64(limit.SharedWindow)
 	for _, l := range g.links {
 		if l != except && l.source.running {
 			spare = minus(spare, minus(l.source.limit, l.source.head+limit.FirstWindow))

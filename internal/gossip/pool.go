@@ -19,6 +19,7 @@ type want struct {
 
 	// Each link's copy is kept apart, so that a liar's cannot shut out the truth.
 	parcels []*parcel
+	one     [1]*parcel // the usual room for those
 
 	// passed is the last copy that verified and had no standing, and passedAt
 	// is when. Its id outlives its bytes, so descendants can still be read.
@@ -126,8 +127,10 @@ func (pl *pool) settle(a *author, seq uint32, id op.ID, p pos) {
 func (p *parcel) addParent(w *want) {
 	if w.pos != 0 {
 		p.known = append(p.known, w.pos)
-	} else {
+	} else if p.open != nil {
 		p.open = append(p.open, w)
+	} else { // known has room for all parents, and the open ones come early
+		p.open = append(make([]*want, 0, cap(p.known)-len(p.known)), w)
 	}
 }
 
@@ -143,6 +146,15 @@ func (g *Engine) addParentID(p *parcel, id op.ID) bool {
 	}
 	p.addParent(w)
 	return w.pos != 0 || w.verified() != nil
+}
+
+func (w *want) attach(p *parcel) {
+	if w.parcels == nil {
+		w.parcels = w.one[:0]
+	}
+	if w.parcels = append(w.parcels, p); len(w.parcels) > 1 {
+		w.one[0] = nil
+	}
 }
 
 // verified returns a copy whose signatures are good, if there is one.
@@ -191,7 +203,7 @@ func (pl *pool) add(p *parcel) {
 	pl.bytes, pl.count, pl.fresh = pl.bytes+p.size, pl.count+1, pl.fresh+1
 	if p.claim != nil {
 		p.claim.parcel = p
-		p.claim.want.parcels = append(p.claim.want.parcels, p)
+		p.claim.want.attach(p)
 	}
 }
 
@@ -199,7 +211,7 @@ func (pl *pool) add(p *parcel) {
 func (pl *pool) identify(p *parcel, o *op.Op) {
 	p.op, p.self = o, pl.wantID(o.ID)
 	if p.claim == nil || p.claim.want != p.self {
-		p.self.parcels = append(p.self.parcels, p)
+		p.self.attach(p)
 	}
 }
 
@@ -250,7 +262,7 @@ func (g *Engine) roomForPush(l *link, entry uint64, size int) bool {
 // meanwhile would only be asked for again. pullRoom stops asking instead.
 func (g *Engine) roomForAnswer(l *link, size int) bool {
 	s := &l.source
-	return s.bytes+size <= limit.PoolBytesPerLink+s.earned && g.pool.bytes+size <= 3*limit.PoolBytesShared
+	return s.bytes+size <= limit.PoolBytesPerLink+2*g.askable(l) && g.pool.bytes+size <= 3*limit.PoolBytesShared
 }
 
 // makeRoom reports whether a link may add a parcel. An essential one, such as

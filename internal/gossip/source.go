@@ -179,7 +179,7 @@ func (g *Engine) author(l *link, name message.Author) (*numbered, error) {
 	return &s.numbered[len(s.numbered)-1], nil
 }
 
-func (s *source) strangersShare() int { return int(s.widest) + limit.Strangers }
+func (s *source) strangersShare() int { return int(min(s.widest, limit.PullsMost)) + limit.Strangers }
 
 // countStrangers counts the keys that a feed has mentioned and are still unknown.
 func (g *Engine) countStrangers(l *link) int {
@@ -267,13 +267,13 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	if m.Entry%warmOps == 0 && !s.caughtUp {
 		g.warmAnswers(s, m.Entry)
 	}
-	far := make([]*author, len(m.Far))
-	for i, name := range m.Far { // even if the operation is not needed, its introductions are
+	far := make([]*author, 0, 8)
+	for _, name := range m.Far { // even if the operation is not needed, its introductions are
 		n, err := g.author(l, name.Author)
 		if err != nil {
 			return err
 		}
-		far[i] = n.author
+		far = append(far, n.author)
 	}
 	c, err := g.answered(l, m.Entry)
 	if c == nil || c.full {

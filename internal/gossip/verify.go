@@ -121,7 +121,8 @@ func (g *Engine) plan(j *job, b *lot) bool {
 		p.addParent(w)
 	}
 	if p.self = p.claim.want; !p.self.exact {
-		p.self, j.fills = &want{exact: true, parcels: []*parcel{p}}, true
+		p.self, j.fills = &want{exact: true}, true
+		p.self.attach(p)
 	}
 	j.named, j.author, j.seq, j.self = p.claim.want, p.claim.author, p.claim.seq, p.self
 	j.rest, j.known, j.open = p.rest, p.known, p.open
@@ -228,7 +229,8 @@ func (g *Engine) register(b *lot) {
 			replaced = map[*want]*want{}
 		}
 		if replaced[j.self] = w; !p.gone {
-			p.self, w.parcels = w, append(w.parcels, p)
+			p.self = w
+			w.attach(p)
 		}
 	}
 }

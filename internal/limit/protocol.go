@@ -50,7 +50,7 @@ const (
 	HaveEntries    = 1024    // in one Have; also routes, subscriptions and ranges in their messages
 	ReferenceDepth = 12_288  // how far back in a feed an operation may name a parent by distance
 	FirstWindow    = 2048    // entries that a feed may announce before any Credit
-	LargestWindow  = 32_768  // entries that a Credit may allow beyond its head
+	LargestWindow  = 81_920  // entries that a Credit may allow beyond its head
 	AncestorIDs    = 1024    // ids in one WantAncestors
 	BundledOps     = 2048    // operations in one Ancestors
 	CredentialOps  = 64      // operations in one Credentials

@@ -26,18 +26,22 @@ const (
 const (
 	PoolBytesPerLink = 512 << 10       // always available to a link
 	PoolBytesShared  = 24 << 20        // over all links, or thrice that with answers to our pulls; a link earns its part by delivering
+	PoolBytesAdvance = 8 << 20         // of that, what the only bulk source may be asked for before it has earned it
 	OfferLife        = 5 * time.Second // how long an offer waits for its parents
 )
 
 // Fetching.
 const (
-	BulkBacklog = 8192      // a feed with more than this to go is a bulk source
-	BulkSources = 4         // bulk sources read at once
-	PullsLeast  = 1024      // operations asked of one link and not yet admitted
-	PullsMost   = 16_384    // the same, for a link that has delivered as many in the last second
-	Strangers   = 1024      // keys unknown here that a feed may mention, beyond its window
-	Rescues     = 2         // links on which ancestors are being fetched backwards
-	RescueBytes = 512 << 10 // one answer to a request for ancestors
+	BulkBacklog   = 8192      // a feed with more than this to go is a bulk source
+	BulkSources   = 4         // bulk sources read at once
+	PullsLeast    = 1024      // operations asked of one link and not yet admitted
+	PullsMost     = 32_768    // the same, for a distant link that is delivering fast
+	NearWindow    = 24_576    // the most entries that a feed may announce ahead, if its answers take no time
+	SharedWindow  = 131_072   // what all feeds together may announce beyond their first windows
+	OpeningWindow = 16_384    // a member's backlog gets this window with its first good operation
+	Strangers     = 1024      // keys unknown here that a feed may mention, beyond its window
+	Rescues       = 2         // links on which ancestors are being fetched backwards
+	RescueBytes   = 512 << 10 // one answer to a request for ancestors
 	// RescueHeldBytes is what a rescue may always hold for a voucher yet to come.
 	RescueHeldBytes = 3 << 19
 	RescueLevels    = 32      // places remembered on the way down
