@@ -11,8 +11,12 @@ import (
 // Cited finds the grants that o uses. Each must exist, and be the founders' or
 // the author's.
 func (t *Tree) Cited(o *op.Op) ([]*Grant, error) {
-	uses := make([]*Grant, len(o.Uses))
-	for i, ref := range o.Uses {
+	return t.AppendCited(make([]*Grant, 0, len(o.Uses)), o)
+}
+
+// AppendCited is Cited into the caller's memory.
+func (t *Tree) AppendCited(uses []*Grant, o *op.Op) ([]*Grant, error) {
+	for _, ref := range o.Uses {
 		g := t.Grant(ref)
 		if g == nil {
 			return nil, fmt.Errorf("%w: operation %s made no grant at place %d", schema.ErrForbidden, ref.Op.Short(), ref.Index)
@@ -20,7 +24,7 @@ func (t *Tree) Cited(o *op.Op) ([]*Grant, error) {
 		if g.Number != 0 && g.Key != o.Author {
 			return nil, fmt.Errorf("%w: grant %s belongs to key %s, not to the author", schema.ErrForbidden, ref.ID().Short(), g.Key.Short())
 		}
-		uses[i] = g
+		uses = append(uses, g)
 	}
 	return uses, nil
 }

@@ -144,7 +144,8 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	*have = message.Have{Entries: have.Entries[:0]}
 	most, opening := min(limit.HaveEntries, l.drain.allowance()/len(op.ID{})), f.opening > 0 && f.cursor < f.backlogEnd
 	if opening {
-		most = f.opening
+		// The first few fit one packet, so that they seldom wait for a lost one.
+		most = min(f.opening, max(limit.OpeningOps/8, 8*(limit.OpeningOps-f.opening)))
 	}
 	for f.cursor < last && f.told.end < f.limit && len(have.Entries) < most {
 		f.cursor++
@@ -170,7 +171,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	before := l.queued
 	// If the link is not keeping up, the reader does better to pull from another.
 	for _, n := range pushes {
-		if l.unsent > limit.PushQueueBytes && !opening || l.backedUp() || opening && l.queued > before+limit.OpeningBytes {
+		if l.unsent > limit.PushQueueBytes && !opening || l.backedUp() || opening && l.queued > before+limit.OpeningBytes*most/limit.OpeningOps {
 			break
 		}
 		g.sendOp(l, n, false)
@@ -212,14 +213,14 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 		}
 		return
 	}
-	r, err := g.log.ReadInto(g.spare.parents, p)
+	r, err := g.log.Peek(g.spare.parents, p)
 	if err != nil {
 		return // the log remembers, and fails its next Sync
 	}
 	g.spare.parents = r.Parents
 	m := &g.spare.compact
 	*m = message.Compact{Entry: n, Near: m.Near[:0], Far: m.Far[:0], Rest: r.Rest}
-	anyForks := len(g.forks.keys) > 0
+	anyForks, prev := len(g.forks.keys) > 0, g.log.Entry(p).Prev
 	unbroken := p - pos(n-max(f.told.around(n).from, f.told.reach(n))) // from here on, entries and positions keep step
 	for i := len(r.Parents) - 1; i >= 0; i-- {
 		parent := r.Parents[i]
@@ -231,7 +232,10 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 			m.Near = append(m.Near, uint32(n-at))
 			continue
 		}
-		e := g.log.Entry(parent)
+		e := oplog.Entry{Author: r.Author, Seq: r.Seq - 1} // the prev is seldom in a cache
+		if parent != prev || anyForks || len(f.disputed) > 0 {
+			e = g.log.Entry(parent)
+		}
 		if a := g.authors.of(e.Author); a.forked() || f.disputed[e.Author] {
 			m.Exact = append(m.Exact, e.ID)
 		} else {
@@ -244,7 +248,7 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 
 func (g *Engine) onPull(l *link, m *message.Pull) error {
 	f := &l.feed
-	if len(f.pulls)+len(m.Ranges) > 2*limit.PullsMost {
+	if len(f.pulls)+len(m.Ranges) > limit.LargestWindow/2 {
 		return errors.New("too many pulls outstanding")
 	}
 	for _, r := range m.Ranges {

@@ -228,7 +228,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 	if s.head < s.entries.end {
 		g.wakeSoon()
 	}
-	if s.silence(g.now) > limit.Unanswered || len(s.requests) > 4*limit.PullsMost {
+	if s.silence(g.now) > limit.Unanswered || len(s.requests) > 2*limit.LargestWindow {
 		g.close(l, errors.New("the peer does not send what it announced"))
 	}
 }
@@ -238,10 +238,10 @@ func (g *Engine) pull(l *link, preferred bool) {
 func (g *Engine) pullRoom(l *link) int {
 	s := &l.source
 	shared := limit.PoolBytesShared * 3 / 4 / g.sharers(l)
-	if s.reach() > 2*limit.NearWindow && g.sharers(l) == 1 {
-		shared *= 2 // most of it is on its way at any time
+	if g.favoured(l) && g.sharers(l) == 1 {
+		shared *= 3 // answers that come in order leave the pool as fast as they are read
 	}
-	bytes := limit.PoolBytesPerLink + min(2*g.askable(l), shared)
+	bytes := limit.PoolBytesPerLink + min(g.askable(l), shared)
 	if g.pool.bytes > limit.PoolBytesShared {
 		bytes = limit.PoolBytesPerLink // see roomForAnswer
 	}
@@ -250,9 +250,9 @@ func (g *Engine) pullRoom(l *link) int {
 	}
 	least := limit.PullsLeast
 	if g.favoured(l) {
-		least = limit.OpeningWindow / 2
+		least = limit.OpeningWindow
 	}
-	return max(1, min(least+int(2*s.rate(g.now)), int(s.reach()/2), limit.PullsMost, bytes/max(s.typical, 2*parcelBytes)))
+	return max(1, min(least+int(2*s.rate(g.now)), int(s.reach()*3/5), bytes/max(s.typical, 2*parcelBytes)))
 }
 
 // reach is the largest window that is of use on a link. An entry waits out two
@@ -272,8 +272,8 @@ func (g *Engine) favoured(l *link) bool {
 
 // askable is the link's claim on the shared pool for answers to our pulls.
 func (g *Engine) askable(l *link) int {
-	if l.source.earned < limit.PoolBytesAdvance && g.favoured(l) {
-		return limit.PoolBytesAdvance
+	if g.favoured(l) {
+		return min(limit.PoolBytesAdvance+2*l.source.earned, 3*limit.PoolBytesShared)
 	}
 	return l.source.earned
 }

@@ -262,7 +262,7 @@ func (g *Engine) roomForPush(l *link, entry uint64, size int) bool {
 // meanwhile would only be asked for again. pullRoom stops asking instead.
 func (g *Engine) roomForAnswer(l *link, size int) bool {
 	s := &l.source
-	return s.bytes+size <= limit.PoolBytesPerLink+2*g.askable(l) && g.pool.bytes+size <= 3*limit.PoolBytesShared
+	return s.bytes+size <= limit.PoolBytesPerLink+g.askable(l) && g.pool.bytes+size <= 3*limit.PoolBytesShared
 }
 
 // makeRoom reports whether a link may add a parcel. An essential one, such as

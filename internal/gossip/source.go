@@ -179,7 +179,9 @@ func (g *Engine) author(l *link, name message.Author) (*numbered, error) {
 	return &s.numbered[len(s.numbered)-1], nil
 }
 
-func (s *source) strangersShare() int { return int(min(s.widest, limit.PullsMost)) + limit.Strangers }
+func (s *source) strangersShare() int {
+	return int(min(s.widest, 2*limit.OpeningWindow)) + limit.Strangers
+}
 
 // countStrangers counts the keys that a feed has mentioned and are still unknown.
 func (g *Engine) countStrangers(l *link) int {

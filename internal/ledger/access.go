@@ -18,7 +18,7 @@ func (l *Ledger) Live(o *op.Op) bool {
 	if o.Body.Kind() == op.KindGenesis {
 		return l.DB() == op.ID{} || l.DB() == o.ID
 	}
-	uses, err := l.tree.Cited(o)
+	uses, err := l.tree.AppendCited(make([]*authority.Grant, 0, 2), o)
 	if err != nil || o.DB != l.DB() || l.tree.CheckSigners(o) != nil {
 		return false
 	}

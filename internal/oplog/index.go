@@ -242,3 +242,37 @@ func (s *store) cached(p Pos, written int) (entry, bool) {
 	}
 	return e, true
 }
+
+// scanBlocks is how many blocks a scan reads at a time.
+const scanBlocks = 32
+
+var scanBuffers = sync.Pool{New: func() any { return new([scanBlocks * blockBytes]byte) }}
+
+// scanIndex yields written entries, and reports whether it came to the last.
+func (s *store) scanIndex(p, to Pos, yield func(Pos, Entry) bool) bool {
+	buf := scanBuffers.Get().(*[scanBlocks * blockBytes]byte)
+	defer scanBuffers.Put(buf)
+	last, _ := locate(to)
+	for ahead := buf[:0]; p <= to; ahead = ahead[blockBytes:] {
+		number, place := locate(p)
+		if len(ahead) < blockBytes {
+			// After a failure, reading the block by itself tells why.
+			n, _ := s.index.ReadAt(buf[:min(last+1-number, scanBlocks)*blockBytes], int64(number)*int64(blockBytes))
+			clear(buf[n:max(n, blockBytes)])
+			ahead = buf[:max(n, blockBytes)]
+		}
+		raw := (*rawBlock)(ahead)
+		if _, ok := checked(raw[:], int64(number)); !ok {
+			if err := s.readBlock(raw, number); err != nil {
+				s.fail(err)
+				return false
+			}
+		}
+		for ; place < blockEntries && p <= to; place, p = place+1, p+1 {
+			if !yield(p, raw.entry(place).Entry) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -47,6 +47,8 @@ type Log struct {
 	written      int // how many blocks the index file has
 	checkpointer checkpointer
 
+	peeked frameReader // see Peek
+
 	parents []Pos // scratch
 	scratch []byte
 }

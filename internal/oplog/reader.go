@@ -121,23 +121,14 @@ func (r *Reader) AppendMarks(marks []uint32, positions []Pos) []uint32 {
 // has them. It disturbs no cache. If it cannot read one it stops early and sets Err.
 func (r *Reader) Entries(from, to Pos) iter.Seq2[Pos, Entry] {
 	return func(yield func(Pos, Entry) bool) {
-		var raw rawBlock
-		for p, to := max(from, 1), min(to, r.len); p <= to; p++ {
-			var e Entry
-			if number, place := locate(p); number >= r.tailAt {
-				e = r.tail[number-r.tailAt].entries[place].Entry
-			} else {
-				if place == 0 || p == from {
-					if err := r.readBlock(&raw, number); err != nil {
-						r.fail(err)
-						return
-					}
-				}
-				e = raw.entry(place).Entry
-			}
-			if !yield(p, e) {
+		p, to := max(from, 1), min(to, r.len)
+		if written := Pos(r.tailAt * blockEntries); p <= min(to, written) {
+			if !r.scanIndex(p, min(to, written), yield) {
 				return
 			}
+			p = written + 1
+		}
+		for ; p <= to && yield(p, r.Entry(p)); p++ {
 		}
 	}
 }
@@ -223,17 +214,14 @@ func (r *Reader) frameOf(p Pos) (int64, error) {
 var frameBuffers = sync.Pool{New: func() any { return new([frameBytes]byte) }}
 
 // Read returns the record at p.
-func (r *Reader) Read(p Pos) (Record, error) { return r.ReadInto(nil, p) }
-
-// ReadInto is Read, and uses the memory of spare for the Parents.
-func (r *Reader) ReadInto(spare []Pos, p Pos) (Record, error) {
+func (r *Reader) Read(p Pos) (Record, error) {
 	offset, err := r.frameOf(p)
 	if err != nil {
 		return Record{}, err
 	}
 	if offset >= r.recentAt {
 		f := frame(r.recent[offset-r.recentAt:])
-		return r.decode(spare, f.record(p), p, f)
+		return r.decode(nil, f.record(p), p, f)
 	}
 	buf := frameBuffers.Get().(*[frameBytes]byte)
 	defer frameBuffers.Put(buf)
@@ -242,7 +230,26 @@ func (r *Reader) ReadInto(spare []Pos, p Pos) (Record, error) {
 	if err != nil {
 		return Record{}, r.fail(err)
 	}
-	return r.decode(spare, bytes.Clone(f.record(p)), p, f)
+	return r.decode(nil, bytes.Clone(f.record(p)), p, f)
+}
+
+// Peek is Read for one who goes through the log in order, and is done with each
+// record before the next call. It uses the memory of spare for the Parents.
+func (l *Log) Peek(spare []Pos, p Pos) (Record, error) {
+	offset, err := l.frameOf(p)
+	if err != nil {
+		return Record{}, err
+	}
+	from := &l.peeked
+	from.file, from.end, from.until, from.spare = l.log, l.end, offset+frameBytes, from.window[:0]
+	f, err := l.frame(from, offset)
+	if err != nil || cap(from.window) > maxReadAhead {
+		from.window, from.spare = nil, nil
+	}
+	if err != nil {
+		return Record{}, l.fail(err)
+	}
+	return l.decode(spare, f.record(p), p, f)
 }
 
 func (r *Reader) decode(spare []Pos, b []byte, p Pos, f frame) (Record, error) {
