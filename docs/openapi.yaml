@@ -653,6 +653,7 @@ components:
             db: {$ref: "#/components/schemas/Hex"}
             signers: {$ref: "#/components/schemas/Hexes"}
             need: {type: integer, format: int64}
+            warning: {type: string, description: "Present if it does less than was asked."}
     Invitation:
       type: object
       required: [ticket, expires, addrs]

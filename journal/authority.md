@@ -15,7 +15,8 @@ co-signers' keys in the signed bytes would fix who signs before anyone has. Inst
 **One revocation cannot always end a key.** A stolen coordinator may grant itself `volunteer` thousands of times, and
 the default cut keeps those grants, while an operation has 1,024 parents. And a revoker whose grants differ in rank from scope to scope may have no one set that
 is above all the targets. Refusing would let the thief make itself unrevokable, so the plan is a list of revocations. It includes grants
-that are dead already, as what killed them may be undone.
+that are dead already, as what killed them may be undone. That still left a way out: a proposal is one operation, and refused such a list,
+so founders who act by several keys could not revoke a steward that had made itself 4,096 grants. A proposal now takes the list's first, which has the live grants first.
 
 **Fewest grants, or earliest?** A writer might need two old grants where one broad new one would do, and a thief can plant the broad one.
 So age comes first.

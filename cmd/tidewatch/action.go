@@ -290,8 +290,12 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	if e.Cancelled+e.Revived == 0 {
 		fmt.Fprintln(w, "No operation here would be cancelled or revived.")
 	}
-	if e.Warning != "" {
-		fmt.Fprintf(w, "Warning: %s.\n", e.Warning)
+	printWarning(w, e.Warning)
+}
+
+func printWarning(w io.Writer, warning string) {
+	if warning != "" {
+		fmt.Fprintf(w, "Warning: %s.\n", warning)
 	}
 }
 

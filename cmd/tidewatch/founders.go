@@ -61,8 +61,10 @@ func (g *globals) propose(ctx context.Context, c *client.Client, r request, file
 	return g.show(p, func() {
 		printProposal(g.out, p)
 		if effect, err := r.dryRun(ctx, c); err == nil { // only a founder may try it out
+			effect.Warning = "" // the proposal's says it too
 			printEffect(ctx, g.out, c, effect.Effect)
 		}
+		printWarning(g.out, p.Warning)
 		g.printf("Wrote %s. It has %d of the %d signatures that it needs.\n", file, len(p.Signers), p.Need)
 	})
 }

@@ -65,7 +65,7 @@ func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) (plan Plan, err er
 // revocable groups the grants of target's that by may revoke, so that one
 // operation may revoke each group.
 func (l *Ledger) revocable(by, target op.Key) ([][]*authority.Grant, error) {
-	c, theirs := l.schemas.latest, l.tree.GrantsOf(target)
+	c, theirs := l.schemas.latest, l.liveFirst(l.tree.GrantsOf(target))
 	if len(theirs) == 0 {
 		return nil, fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, target.Short())
 	}
@@ -95,6 +95,21 @@ func (l *Ledger) revocable(by, target op.Key) ([][]*authority.Grant, error) {
 		return [][]*authority.Grant{all}, nil
 	}
 	return groups, nil
+}
+
+// liveFirst orders grants so that the first revocation of a plan always ends some that
+// are in force, if there are any.
+func (l *Ledger) liveFirst(grants []*authority.Grant) []*authority.Grant {
+	var live, dead []*authority.Grant
+	judge := l.now()
+	for _, g := range grants {
+		if judge.Usable(g) {
+			live = append(live, g)
+		} else {
+			dead = append(dead, g)
+		}
+	}
+	return append(live, dead...)
 }
 
 // pack spreads grants over as few revocations as hold them. A thief can give

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/ledger"
@@ -227,12 +228,13 @@ type Proposal struct {
 	Op      op.ID    `json:"op"`
 	DB      op.ID    `json:"db"`
 	Signers []op.Key `json:"signers"`
-	Need    int      `json:"need,omitempty"` // how many founders must sign, where that is known
+	Need    int      `json:"need,omitempty"`    // how many founders must sign, where that is known
+	Warning string   `json:"warning,omitempty"` // if it does less than was asked
 	Content
 }
 
 // Propose drafts an action for the founders to sign, and signs it if this device
-// is one of them.
+// is one of them. Of a revocation that takes several operations, it drafts the first.
 func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	plan, err := r.plan(a)
 	if err != nil {
@@ -241,8 +243,9 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	if len(plan.bodies) == 0 {
 		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
 	}
-	if len(plan.bodies) > 1 {
-		return Proposal{}, fmt.Errorf("%w: the revocation takes %d operations, and a proposal is one", op.ErrTooLarge, len(plan.bodies))
+	if len(plan.bodies) > 1 { // refusing would let a thief escape by granting itself roles
+		plan.warning = strings.TrimSuffix("the key has more grants than one proposal can end; after submitting this one, "+
+			"propose again for as long as tidewatch_grants shows any of them live; "+plan.warning, "; ")
 	}
 	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
 	founders, need := r.Ledger.Founders()
@@ -253,7 +256,7 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 		return Proposal{}, err
 	}
 	p := DescribeProposal(v)
-	p.Need = need
+	p.Need, p.Warning = need, plan.warning
 	return p, nil
 }
 

@@ -409,3 +409,21 @@ func TestARowCannotOutgrowTheTables(t *testing.T) {
 	d.exec(`UPDATE wide SET c1 = NULL`)
 	d.exec(`DELETE FROM wide`)
 }
+
+// Only the founders can revoke a key of the top rank, and a proposal is one operation.
+// So a thief must not escape by holding more grants than one can name.
+func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
+	a, _ := pair(t)
+	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]Grant{{clerk.Key(), "clerk", "south"}}, limit.Grants)}))
+	must(0, a.commit())
+	for _, stays := range []bool{true, false} {
+		p, err := a.Propose(epoch, Action{Revoke: &Revocation{Key: clerk.Key()}})
+		if err != nil || stays && p.Warning == "" {
+			t.Fatalf("warning %q, error %v", p.Warning, err)
+		}
+		must(a.StageProposal(must(OpenProposal(p.File))))
+		if must(0, a.commit()); a.Ledger.Access(clerk.Key()).Member != stays {
+			t.Fatalf("a member is %v, want %v", !stays, stays)
+		}
+	}
+}
