@@ -2,10 +2,8 @@ package op
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"math"
-	"sync"
 
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/wire"
@@ -42,8 +40,6 @@ func errOpSize(n int) error {
 	return fmt.Errorf("%w: the operation has %d bytes, and may have %d", ErrTooLarge, n, limit.OpBytes)
 }
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
-
 // Assemble is Parse for an operation that arrives in pieces: see Op.Rest.
 // The parents must be sorted. It keeps parents and rest.
 func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
@@ -75,10 +71,7 @@ func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim boo
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	buf := scratch.Get().(*[]byte)
-	*buf = append(appendHead((*buf)[:0], db, author, seq, parents), tail...)
-	o.ID = sha256.Sum256(*buf)
-	scratch.Put(buf)
+	o.ID = hashOf(db, author, seq, parents, tail)
 	return o, nil
 }
 

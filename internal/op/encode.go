@@ -1,8 +1,10 @@
 package op
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
+	"unsafe"
 
 	"tidewatch.example/tidewatch/internal/wire"
 )
@@ -35,17 +37,28 @@ func headSize(seq uint32, parents int) int {
 }
 
 func appendHead(b []byte, db ID, author Key, seq uint32, parents []ID) []byte {
+	return append(appendOpening(b, db, author, seq, len(parents)), idBytes(parents)...)
+}
+
+func appendOpening(b []byte, db ID, author Key, seq uint32, parents int) []byte {
 	b = append(b, version)
 	b = append(b, db[:]...)
 	b = append(b, author[:]...)
-	b = wire.AppendInt(b, seq)
-	b = wire.AppendInt(b, len(parents))
-	from := len(b)
-	b = slices.Grow(b, len(parents)*len(ID{}))[:from+len(parents)*len(ID{})]
-	for i := range parents {
-		*(*ID)(b[from+i*len(ID{}):]) = parents[i]
-	}
-	return b
+	return wire.AppendInt(wire.AppendInt(b, seq), parents)
+}
+
+// idBytes is the memory of ids, which at the peak rate are too many to copy one by one.
+func idBytes(ids []ID) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*len(ID{}))
+}
+
+func hashOf(db ID, author Key, seq uint32, parents []ID, tail []byte) (id ID) {
+	h := sha256.New()
+	h.Write(appendOpening(make([]byte, 0, 80), db, author, seq, len(parents)))
+	h.Write(idBytes(parents))
+	h.Write(tail)
+	h.Sum(id[:0])
+	return id
 }
 
 // appendTail appends the signed bytes that follow the parents.

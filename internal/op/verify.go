@@ -131,7 +131,7 @@ func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
 				expanded = v.expand(*key)
 			}
 			if expanded != nil {
-				batch.AddExpandedWithOptions(expanded, message(o.ID), sig[:], zip215)
+				batch.AddExpandedWithOptions(expanded, message(o.ID), sig[:], zip215Usable)
 			} else {
 				batch.AddWithOptions(key[:], message(o.ID), sig[:], zip215Usable)
 			}
@@ -152,11 +152,8 @@ func (v *Verifier) cached(k Key) *ed25519.ExpandedPublicKey {
 	return v.keys[k]
 }
 
-// expand caches and returns k's precomputed form, or nil if k is not usable.
+// expand caches and returns k's precomputed form, or nil if k is not on the curve.
 func (v *Verifier) expand(k Key) *ed25519.ExpandedPublicKey {
-	if !k.Usable() {
-		return nil
-	}
 	expanded, err := ed25519.NewExpandedPublicKey(k[:])
 	if err != nil {
 		return nil
