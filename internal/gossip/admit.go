@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/op"
 )
 
 // reconsiderEvery is how often operations without standing are judged again.
@@ -196,6 +197,9 @@ func (g *Engine) stage(p *parcel) bool {
 	g.counters.admitted++
 	l.source.delivered(g.now, p.size)
 	l.earnings += earningsPerByte * o.Size()
+	if p.compact && o.Body.Kind() == op.KindRows { // Postpone may have kept another kind's
+		g.spare.keepList(parents)
+	}
 	g.pool.discard(p)
 	return true
 }

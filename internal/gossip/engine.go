@@ -76,15 +76,6 @@ type Engine struct {
 	generation uint64    // the ledger's, when access was last judged
 }
 
-// spare is memory that is used again for the messages that every operation causes.
-type spare struct {
-	decoder message.Decoder
-	have    message.Have
-	compact message.Compact
-	pushes  []uint64
-	parents []pos
-}
-
 // New makes an engine with no links.
 func New(c Config, l *ledger.Ledger) *Engine {
 	if c.Logger == nil {

@@ -116,8 +116,9 @@ func (g *Engine) advance(l *link) {
 	s := &l.source
 	for s.head < s.entries.end {
 		e := s.entries.at(s.head)
-		if e.claim != nil && e.claim.want.pos != 0 {
-			*e = entry{pos: e.claim.want.pos}
+		if c := e.claim; c != nil && c.want.pos != 0 {
+			*e = entry{pos: c.want.pos}
+			g.spare.keepClaim(c)
 		}
 		if e.claim == nil {
 			id := g.log.ID(e.pos)

@@ -165,10 +165,8 @@ func (g *Engine) reroute() {
 		if reweigh {
 			s.weighed = s.neighbours
 		}
-		if g.reviewReliance(l) || reweigh {
-			for _, a := range g.routed {
-				g.markStale(a)
-			}
+		if was := l.conduct.shunned; g.reviewReliance(l) || reweigh {
+			g.reconsiderRoutes(l, l.conduct.shunned < was)
 		}
 	}
 	for _, a := range g.reroutes {
@@ -182,6 +180,18 @@ func (g *Engine) reroute() {
 			l.send(&message.Subscribe{Changes: changes})
 		}
 		l.source.subscriptions = nil
+	}
+}
+
+// reconsiderRoutes marks those that could change now that l is better, or worse, than it was.
+// Those without an upstream are marked too, as their authors may have become known.
+func (g *Engine) reconsiderRoutes(l *link, better bool) {
+	for _, a := range g.routed {
+		r := a.route
+		rival := func(o offer) bool { return o.distance < r.distance && o.link.conduct == l.conduct }
+		if r.upstream == nil || r.upstream.conduct == l.conduct || better && slices.ContainsFunc(r.offers, rival) {
+			g.markStale(a)
+		}
 	}
 }
 

@@ -215,7 +215,8 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 			s.entries.push(entry{pos: p})
 			held++
 		} else {
-			c := &claim{author: n.author, seq: n.seq, live: s.levelled || s.caughtUp && s.behind() < limit.FirstWindow, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)}
+			live := s.levelled || s.caughtUp && s.behind() < limit.FirstWindow
+			c := g.spare.claim(claim{author: n.author, seq: n.seq, live: live, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)})
 			if n.author.upstream() == l {
 				c.want.overdue = true // it comes with this entry or not at all
 			}
@@ -291,7 +292,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		return nil
 	}
 	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
-	p.known = make([]pos, 0, len(m.Near)+len(m.Far)+len(m.Exact))
+	p.known = g.spare.list(len(m.Near) + len(m.Far) + len(m.Exact))
 	for _, distance := range m.Near {
 		switch n := m.Entry - uint64(distance); {
 		case s.trail.positions.holds(n):
