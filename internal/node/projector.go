@@ -33,6 +33,8 @@ type projector struct {
 	cancelled     int           // how many operations were, when last shown
 	bulk          bool          // the last advance was far larger than live traffic makes
 	timer         *time.Timer   // non-nil while a checkpoint is scheduled
+	unsaved       time.Duration // spent on showing since the last checkpoint,
+	reviewed      time.Duration // and the same when the timer last fired
 	checkpointing chan struct{} // closed when the last checkpoint has ended
 	saving        int           // the dirty bytes when it began
 
@@ -152,6 +154,7 @@ func (p *projector) advance(saved replica.Saved) {
 	cancelled := saved.View.Cancelled.Len()
 	if change := cancelled - p.cancelled; max(change, -change) > limit.StormOps {
 		thrift.Surge()
+		p.unsaved += limit.CheckpointWork // a restart would not have the rehearsal
 	}
 	p.cancelled, p.bulk = cancelled, saved.View.Len-p.node.shown.position() > limit.BulkShowOps
 	snapshot, err := p.showSaved(saved)
@@ -160,7 +163,9 @@ func (p *projector) advance(saved replica.Saved) {
 		return
 	}
 	p.node.shown.publish(snapshot)
-	p.busyNanos.Add(int64(time.Since(start)))
+	took := time.Since(start)
+	p.unsaved += took
+	p.busyNanos.Add(int64(took))
 	p.tend()
 }
 
@@ -189,12 +194,31 @@ func (p *projector) tend() {
 		p.checkpoint()
 	}
 	if p.timer == nil && r.Dirty() > 0 {
-		// Replicas that started together should not write together.
-		p.timer = time.AfterFunc(limit.CheckpointGap/2+rand.N(limit.CheckpointGap/2), p.onTimer)
+		p.timer = time.AfterFunc(checkpointGap(), p.onTimer)
 	}
 	if due && !p.bulk && p.timer.Stop() {
 		p.timer.Reset(0)
 	}
+}
+
+// checkpointGap varies, as replicas that started together should not write together.
+func checkpointGap() time.Duration { return limit.CheckpointGap/2 + rand.N(limit.CheckpointGap/2) }
+
+// putOff sets the timer again if changes are only trickling in. A checkpoint would write
+// a page or two for each of them, to spare a restart very little work.
+func (p *projector) putOff() bool {
+	n := p.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p.settle() != nil {
+		return false
+	}
+	flowing := p.unsaved > p.reviewed
+	if p.reviewed = p.unsaved; !flowing || p.unsaved > limit.CheckpointWork || n.replica.Dirty() > limit.CheckpointBytes {
+		return false
+	}
+	p.timer.Reset(checkpointGap())
+	return true
 }
 
 // onTimer checkpoints. Most of the time that this takes the tables goes on their cached
@@ -205,6 +229,9 @@ func (p *projector) onTimer() {
 		return
 	}
 	defer n.busy.Done()
+	if p.putOff() {
+		return
+	}
 	for end := time.Now().Add(limit.FlushTime); p.checkpointAfter(time.Now().Before(end)); {
 		time.Sleep(limit.FlushPause)
 	}
@@ -243,7 +270,7 @@ func (p *projector) checkpoint() {
 		return
 	}
 	write, done := p.node.replica.Checkpoint(), make(chan struct{})
-	p.checkpointing, p.saving = done, p.node.replica.Dirty()
+	p.checkpointing, p.saving, p.unsaved, p.reviewed = done, p.node.replica.Dirty(), 0, 0
 	go func() {
 		defer close(done)
 		err := write()
