@@ -13,13 +13,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewatch.example/tidewatch/internal/liar"
 	"tidewatch.example/tidewatch/internal/sim"
 )
 
 func simCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sim", Short: "Run replicas on a simulated clock, network and disk", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	cmd.AddCommand(chaosCommand(), latencyCommand())
+	cmd.AddCommand(chaosCommand(), latencyCommand(), collusionCommand())
 	return cmd
 }
 
@@ -90,6 +91,27 @@ func latencyCommand() *cobra.Command {
 		load.Liars, load.Writers = *liars/100, min(load.Writers, load.Replicas)
 		delays, err := sim.Latency(*seed, load)
 		fmt.Printf("%+v\n", delays)
+		return err
+	}
+	return cmd
+}
+
+func collusionCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "collusion", Short: "Measure what a forker and its colluders cost, over field links", Args: cobra.NoArgs}
+	plot, flags := sim.Plot{Load: sim.Load{Links: sim.FieldLinks}}, cmd.Flags()
+	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
+	style := flags.String("style", string(liar.Hidden), "how the colluders vouch: direct or hidden")
+	flags.IntVar(&plot.Replicas, "nodes", 100, "honest replicas")
+	flags.Float64Var(&plot.Rate, "rate", 100, "honest writes a second, in all")
+	flags.DurationVar(&plot.Length, "length", 30*time.Second, "simulated time for which the attack lasts")
+	flags.DurationVar(&plot.OpCost, "op-cost", 0, "simulated time that a replica takes for each operation that it verifies")
+	flags.IntVar(&plot.Branches, "branches", 50_000, "branches that the key signs")
+	flags.IntVar(&plot.Reach, "links", 30, "replicas that the key, and each colluder, is linked to")
+	flags.IntVar(&plot.Colluders, "colluders", 10, "keys that vouch for the branches")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		plot.Writers, plot.Style = plot.Replicas, liar.Style(*style)
+		damage, err := sim.Collusion(*seed, plot)
+		fmt.Printf("%+v\n", damage)
 		return err
 	}
 	return cmd

@@ -130,7 +130,7 @@ func (g *Engine) Metrics() []Metric {
 		gauge("pace_percent", int(100*g.pace.stretch), "How far the protocol's delays are stretched, as most upstreams are late."),
 		gauge("routes", len(g.routed), "Authors with a route."),
 		gauge("authors", len(g.authors.byKey), "Keys known to the sync protocol."),
-		gauge("buckets", len(st.grants.all)+len(st.vouched.all)+len(st.branches.all)+len(st.trickle.all)+len(st.bare.all), "Token buckets."),
+		gauge("buckets", len(st.grants.all)+len(st.vouched.all)+len(st.restored.all)+len(st.branches.all)+len(st.trickle.all)+len(st.bare.all), "Token buckets."),
 		gauge("reputations", len(g.reputations), "Peers whose conduct is remembered."),
 		gauge("forked_keys", len(g.forks.keys), "Keys known to have forked."),
 		gauge("fork_evidence", len(g.forks.evidence), "Keys for which evidence of forking is kept."),

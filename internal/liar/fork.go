@@ -67,6 +67,36 @@ func VouchHidden(store Store, inner, outer Pen, branches []*op.Op) *Forker {
 	return f
 }
 
+// A Style is how colluders vouch.
+type Style string
+
+// The styles.
+const (
+	Direct Style = "direct" // see VouchDirectly
+	Hidden Style = "hidden" // see VouchHidden
+)
+
+// Conspire has the first pen sign so many branches, and the others vouch for them.
+// It returns an actor for each pen, or nil for one that only signs.
+func Conspire(style Style, pens []Pen, count int, body op.Body, links int) []*Forker {
+	store, actors := Store{}, make([]*Forker, len(pens))
+	branches := store.Add(Branches(pens[0], count, body)...)
+	actors[0] = Equivocate(branches, links)
+	keys := 1
+	if style == Hidden {
+		keys = 2
+	}
+	for i, teams := 0, (len(pens)-1)/keys; i < teams; i++ {
+		first, share := 1+keys*i, branches[i*count/teams:(i+1)*count/teams]
+		if style == Hidden {
+			actors[first+1] = VouchHidden(store, pens[first], pens[first+1], share)
+		} else {
+			actors[first] = VouchDirectly(store, pens[first], share)
+		}
+	}
+	return actors
+}
+
 func ids(ops []*op.Op) (all []op.ID) {
 	for _, o := range ops {
 		all = append(all, o.ID)

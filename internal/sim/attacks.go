@@ -175,8 +175,8 @@ func (c *chaos) flood(thief *ledgertest.Author) {
 	c.attach(c.runActor(thief, flooder), 1)
 }
 
-func (c *chaos) runActor(a *ledgertest.Author, actor liar.Actor) *node {
-	n := c.newNode(a)
+func (w *world) runActor(a *ledgertest.Author, actor liar.Actor) *node {
+	n := w.newNode(a)
 	n.honest, n.actor, n.open = false, actor, map[gossip.LinkID]*pipe{}
 	n.play()
 	return n

@@ -232,6 +232,9 @@ func (n *node) step(stage func()) bool {
 
 // play steps an actor until it gives up.
 func (n *node) play() {
+	if !n.up() {
+		return
+	}
 	if out, err := n.actor.Step(n.clock(), n.queued); err == nil {
 		n.transmit(out)
 		n.w.after(liar.StepEvery, n.play)

@@ -84,20 +84,9 @@ func (p *conspiracy) prepare(_ context.Context, r *Run) error {
 		Row: flood.Row{Table: flood.Shelters, Key: flood.GroupName(0) + "/nowhere"}, Verb: flood.Update,
 		Sets: []flood.Set{{Column: 8, Value: "go to the other shelter"}},
 	}}})
-	store := liar.Store{}
-	branches := store.Add(liar.Branches(pens[0], p.Branches, body)...)
-	p.seats, p.actors = seats[:1], []*liar.Forker{liar.Equivocate(branches, p.Links)}
-
-	keys := 1
-	if p.Style == "hidden" {
-		keys = 2
-	}
-	for i, teams := 0, p.Colluders/keys; i < teams; i++ {
-		first, share := 1+keys*i, branches[i*len(branches)/teams:(i+1)*len(branches)/teams]
-		if p.seats = append(p.seats, seats[first+keys-1]); keys == 1 {
-			p.actors = append(p.actors, liar.VouchDirectly(store, pens[first], share))
-		} else {
-			p.actors = append(p.actors, liar.VouchHidden(store, pens[first], pens[first+1], share))
+	for i, actor := range liar.Conspire(liar.Style(p.Style), pens[:1+p.Colluders], p.Branches, body, p.Links) {
+		if actor != nil {
+			p.seats, p.actors = append(p.seats, seats[i]), append(p.actors, actor)
 		}
 	}
 	return nil
