@@ -187,7 +187,11 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 // log to the peer. It is announced though the peer has it, or nothing would tell the peer
 // that we have it too.
 func (g *Engine) unacknowledged(l *link, e oplog.Entry, p pos) bool {
-	return p > l.source.described && slices.Contains(g.log.Tips(e.Author), p)
+	if p <= l.source.described {
+		return false
+	}
+	_, isTip := slices.BinarySearch(g.log.Tips(e.Author), p)
+	return isTip
 }
 
 func (f *feed) entry(a *author, e oplog.Entry, exact bool) (entry message.Entry) {

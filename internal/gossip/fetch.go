@@ -137,7 +137,7 @@ func (g *Engine) advance(l *link) {
 	}
 	s.entries.forget(s.head)
 	s.trail.forget(minus(s.head, limit.ReferenceDepth))
-	s.passed = slices.DeleteFunc(s.passed, func(e passedEntry) bool { return e.want.pos != 0 })
+	s.trimPassed()
 	if s.levelled && s.head >= s.level && len(s.passed) == 0 {
 		s.caughtUp = true
 	}

@@ -194,8 +194,8 @@ func (g *Engine) reputationOf(k op.Key) *reputation {
 
 // holdings is what a peer has shown, by id, that it has saved.
 type holdings struct {
-	latest []pos        // by author: the peer has the chain up to here
-	others map[pos]bool // tips of forked authors' other branches
+	latest []pos          // by author: the peer has the chain up to here
+	others map[pos]uint64 // tips of forked authors' other branches, a bit each
 }
 
 func (h *holdings) add(log *oplog.Log, a oplog.Author, p pos) {
@@ -206,9 +206,9 @@ func (h *holdings) add(log *oplog.Log, a oplog.Author, p pos) {
 	h.latest[a] = max(p, h.latest[a])
 	if other != 0 && log.Forked(a) && !descends(log, h.latest[a], other) {
 		if h.others == nil {
-			h.others = map[pos]bool{}
+			h.others = map[pos]uint64{}
 		}
-		h.others[other] = true
+		h.others[other/64] |= 1 << (other % 64)
 	}
 }
 
@@ -216,7 +216,7 @@ func (h *holdings) has(log *oplog.Log, a oplog.Author, p pos) bool {
 	if int(a) >= len(h.latest) || h.latest[a] < p {
 		return false
 	}
-	return !log.Forked(a) || h.others[p] || descends(log, h.latest[a], p)
+	return !log.Forked(a) || h.others[p/64]&(1<<(p%64)) != 0 || descends(log, h.latest[a], p)
 }
 
 // descends reports whether old is tip, or on its author's chain before it.

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/limit"
@@ -18,7 +19,9 @@ const (
 	vouchAsks     = 4                // before starting the feed again instead
 	mergeEvery    = time.Second      // the most that peers can make us write
 	refetchAfter  = 10 * time.Second // when nobody vouched, in case standing has changed
-	passedKept    = 64
+	// passedKept is several times what one operation can name. Beyond it the feed
+	// must start again, which costs both sides a pass over every branch in the log.
+	passedKept = 4 * limit.Parents
 )
 
 type passedEntry struct {
@@ -54,6 +57,17 @@ func (g *Engine) passOver(l *link, w *want) {
 		s.resyncBy(g.now.Add(2 * refetchAfter))
 	}
 	s.passed = append(s.passed, passedEntry{s.head, w})
+}
+
+// trimPassed forgets admitted entries from both ends of those passed over.
+func (s *source) trimPassed() {
+	for len(s.passed) > 0 && s.passed[0].want.pos != 0 {
+		s.passed[0].want = nil
+		s.passed, s.asks = s.passed[1:], 0 // the peer does vouch
+	}
+	for last := len(s.passed) - 1; last >= 0 && s.passed[last].want.pos != 0; last-- {
+		s.passed = slices.Delete(s.passed, last, last+1)
+	}
 }
 
 func (g *Engine) askVouch(l *link) {
