@@ -7,33 +7,38 @@ import (
 )
 
 // A drain keeps a slow link's queue to about what leaves it in drainStretch.
-// Requests, pleas and their answers wait behind that queue, and a dozen links with
-// limit.QueueBytes each would make every round trip on a slow uplink take ten seconds.
-// Each link is judged alone, so a peer that does not read slows nobody else.
+// Requests, pleas and their answers wait behind that queue, and limit.QueueBytes
+// would make every round trip on a slow uplink take five seconds.
 type drain struct {
-	halvings int       // of limit.QueueBytes; none until a queue has stood for a whole stretch
+	halvings int       // of limit.QueueBytes
 	began    time.Time // the present stretch
 	waiting  int       // bytes that were unsent then,
 	added    int       // and those queued since
 	filled   time.Time // when the queue went over its allowance, if it has not emptied since
-	suspect  bool      // the peer is no member, or its key has forked, so it gets less of a slow uplink
+	emptied  time.Time // when the queue was last seen empty
+	brisk    bool      // it is empty, as it was a moment ago
+	moved    time.Time // when the queue was last seen to move, or be empty
+	queued   int       // bytes that were unsent after the last step,
+	left     int       // and those that had left by this one
 }
 
 const (
-	drainStretch = time.Second
-	mostHalvings = 7 // to 4 KiB
+	drainStretch  = time.Second
+	firstHalvings = 3 // to 64 KiB
+	mostHalvings  = 4 // to 32 KiB
 )
 
-func (d *drain) allowance() int {
-	if d.suspect && d.halvings > 0 {
-		return limit.QueueBytes >> d.halvings / 4
-	}
-	return limit.QueueBytes >> d.halvings
-}
+func (d *drain) allowance() int { return limit.QueueBytes >> d.halvings }
 
 // review adjusts the allowance, given the bytes that are unsent now. It doubles as often
 // as a full queue empties quickly, so a fast link that stalled is soon itself again.
 func (d *drain) review(now time.Time, unsent int) {
+	if d.brisk = unsent == 0 && now.Sub(d.emptied) <= longestTick; unsent == 0 {
+		d.emptied = now
+	}
+	if d.left = max(0, d.queued-unsent); d.left > 0 || unsent == 0 {
+		d.moved = now
+	}
 	if unsent == 0 && !d.filled.IsZero() {
 		if d.halvings > 0 && now.Sub(d.filled) < drainStretch/2 {
 			d.halvings--
@@ -55,15 +60,15 @@ func (d *drain) review(now time.Time, unsent int) {
 
 // queue notes the bytes that a step has added to those unsent.
 func (d *drain) queue(now time.Time, unsent, added int) {
-	if unsent == 0 {
+	if d.queued = unsent + added; unsent == 0 {
 		d.waiting = added
 	} else {
 		d.added += added
 	}
-	if d.filled.IsZero() && unsent+added > d.allowance() {
+	if d.filled.IsZero() && unsent+added >= d.allowance() {
 		d.filled = now
 	}
 }
 
-// backedUp reports whether announcements and operations should wait for the queue to shorten.
-func (l *link) backedUp() bool { return l.queued > l.drain.allowance() }
+// stuck reports whether the peer has stopped reading, so that its queue says nothing of the uplink.
+func (d *drain) stuck(now time.Time) bool { return now.Sub(d.moved) > 3*drainStretch }

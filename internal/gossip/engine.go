@@ -59,6 +59,7 @@ type Engine struct {
 	forks       forks
 	vouching    vouching
 	pace        pace
+	line        line
 	cut         *cut // the one being made
 	counters    counters
 	checking    *lot // at work since the last step, if any
@@ -198,6 +199,7 @@ func (g *Engine) handle(l *link, m message.Message) error {
 	case *message.Vouch:
 		g.onVouch(l, m)
 	case *message.WantAncestors:
+		l.feed.asked(g.now)
 		l.feed.ancestors = m
 	case *message.Retry:
 		return g.onRetry(l, m)
@@ -254,7 +256,6 @@ func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	for _, l := range g.links {
 		l.unsent = queued(l.id)
 		l.queued = l.unsent
-		l.drain.suspect = l.drain.halvings > 0 && (!l.feed.access.Member || g.branchesOf(l.peer) > 1)
 		l.drain.review(now, l.unsent)
 	}
 	g.observe()
@@ -265,12 +266,14 @@ func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		g.reviewPace()
 		g.judgeAccess()
 		for _, l := range g.links {
-			g.tell(l)
+			if !g.farBehind(l) {
+				g.tell(l)
+			}
 		}
 		g.sweep()
-		g.stepping = false
 	}
-	g.serve()
+	g.serve(g.stepping)
+	g.stepping = false
 	return g.collect()
 }
 

@@ -49,12 +49,20 @@ type feed struct {
 	queued       map[*author]bool // and the same as a set
 	routeChanges bucket
 
-	pulls     []pull // to be served, in order
+	pulls     []pull    // to be served, in order
+	blanks    bucket    // empty answers to them
+	answered  time.Time // the last answer, or else the request that has had none
+	next      sized     // what was last kept from going out of turn
 	ancestors *message.WantAncestors
 	served    bucket // of ancestors
 	shunned   pos    // the reader has found no standing in this
 	offered   pos    // what was last sent ahead to vouch for it
 	plea      plea
+}
+
+type sized struct {
+	pos  pos
+	size int
 }
 
 // A mention is an author's number on a link, and the seq of its last entry.
@@ -110,7 +118,7 @@ func (g *Engine) announce(l *link) {
 	f := &l.feed
 	last, stop := g.readable(l), f.cursor+limit.StepScanned
 	for f.cursor < last && f.told.end < f.limit {
-		if l.backedUp() {
+		if g.room(l) <= 0 {
 			g.wakeSoon()
 			return
 		}
@@ -142,7 +150,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	f := &l.feed
 	have, pushes := &g.spare.have, g.spare.pushes[:0]
 	*have = message.Have{Entries: have.Entries[:0]}
-	most, opening := min(limit.HaveEntries, l.drain.allowance()/len(op.ID{})), f.opening > 0 && f.cursor < f.backlogEnd
+	most, opening := min(limit.HaveEntries, max(g.room(l), 4<<10)/len(op.ID{})), f.opening > 0 && f.cursor < f.backlogEnd
 	if opening {
 		// The first few fit one packet, so that they seldom wait for a lost one.
 		most = min(f.opening, max(limit.OpeningOps/8, 8*(limit.OpeningOps-f.opening)))
@@ -171,7 +179,8 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	before := l.queued
 	// If the link is not keeping up, the reader does better to pull from another.
 	for _, n := range pushes {
-		if l.unsent > limit.PushQueueBytes && !opening || l.backedUp() || opening && l.queued > before+limit.OpeningBytes*most/limit.OpeningOps {
+		if l.waiting || g.room(l) <= 0 || l.unsent > limit.PushQueueBytes && !opening ||
+			opening && l.queued > before+limit.OpeningBytes*most/limit.OpeningOps {
 			break
 		}
 		g.sendOp(l, n, false)
@@ -250,11 +259,19 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 	l.send(m)
 }
 
+// asked is called before a request is queued.
+func (f *feed) asked(now time.Time) {
+	if len(f.pulls) == 0 && f.ancestors == nil {
+		f.answered = now
+	}
+}
+
 func (g *Engine) onPull(l *link, m *message.Pull) error {
 	f := &l.feed
 	if len(f.pulls)+len(m.Ranges) > limit.LargestWindow/2 {
 		return errors.New("too many pulls outstanding")
 	}
+	f.asked(g.now)
 	for _, r := range m.Ranges {
 		if r.From+r.Count > f.told.end {
 			return errors.New("a Pull for entries never announced")
@@ -264,38 +281,24 @@ func (g *Engine) onPull(l *link, m *message.Pull) error {
 	return nil
 }
 
-// serve answers requests, sharing a budget among the links that have some.
-// It runs between steps too, so that a fast link is refilled as it drains.
-func (g *Engine) serve() {
-	waiting := 0
-	for _, l := range g.links {
-		if len(l.feed.pulls) > 0 {
-			waiting++
-		}
+// serveLink answers one link's requests, from a budget that it shares with others.
+func (g *Engine) serveLink(l *link, sharers int) {
+	f := &l.feed
+	if f.ancestors != nil && (g.room(l) > 0 || g.overdue(l)) {
+		g.serveAncestors(l)
 	}
-	for l := range g.inTurn {
-		f := &l.feed
-		if f.ancestors != nil && !l.congested() {
-			g.serveAncestors(l)
-		}
-		if len(f.pulls) == 0 && f.ancestors == nil {
-			continue
-		}
-		share := limit.StepOpsPerLink
-		if !l.conduct.slowed(g.now) {
-			share = max(share, limit.StepServed/max(waiting, 1))
-		}
-		if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && g.mayServe(l) {
-			g.wakeNow()
-		} else if len(f.pulls) > 0 || f.ancestors != nil {
-			g.wakeSoon()
-		}
+	share := limit.StepOpsPerLink
+	if !l.conduct.slowed(g.now) {
+		share = max(share, limit.StepServed/sharers)
+	}
+	if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && !l.waiting && g.room(l) > 0 && g.mayRead(l) {
+		g.wakeNow()
+	} else if g.wantsMuch(l) {
+		g.wakeSoon()
 	}
 }
 
-func (g *Engine) mayServe(l *link) bool {
-	return !l.backedUp() && l.conduct.reads.level(g.now, g.rereads(l)) >= 1
-}
+func (g *Engine) mayRead(l *link) bool { return l.conduct.reads.level(g.now, g.rereads(l)) >= 1 }
 
 // fullReads is what a pull in full form counts as: it takes a read for each
 // parent, and several times the bytes.
@@ -303,7 +306,7 @@ const fullReads = 8
 
 func (g *Engine) servePulls(l *link, share int) {
 	f := &l.feed
-	for len(f.pulls) > 0 && share > 0 && g.mayServe(l) {
+	for len(f.pulls) > 0 && share > 0 {
 		next := &f.pulls[0]
 		if skipped := minus(f.told.first, next.From); skipped > 0 { // from before a reset
 			next.From, next.Count = f.told.first, minus(next.Count, skipped)
@@ -312,16 +315,40 @@ func (g *Engine) servePulls(l *link, share int) {
 			f.pulls = f.pulls[1:]
 			continue
 		}
-		g.sendOp(l, next.From, next.full)
-		next.From, next.Count, share = next.From+1, next.Count-1, share-1
-		g.counters.served++
-		if l.conduct.reads.spend(g.now, g.rereads(l), 1); next.full {
-			l.conduct.reads.spend(g.now, g.rereads(l), fullReads-1)
+		if !g.servePull(l, next.From, next.full) {
+			break
 		}
+		next.From, next.Count, share = next.From+1, next.Count-1, share-1
 	}
 	if len(f.pulls) == 0 {
 		f.pulls = nil
 	}
+}
+
+// servePull answers for entry n if it may. A reader that has got the operation
+// elsewhere meanwhile is still owed an answer, and gets an empty one.
+func (g *Engine) servePull(l *link, n uint64, full bool) bool {
+	f := &l.feed
+	p := f.told.at(n).pos
+	if !l.congested() && l.holds.has(g.log, g.log.Entry(p).Author, p) && f.blanks.take(g.now, limit.Blanks, 1) {
+		l.send(&message.Compact{Entry: n})
+		l.conduct.turn.fed, f.answered = g.now, g.now
+		return true
+	}
+	if !g.mayRead(l) || !g.mayAnswer(l, p) {
+		if g.overdue(l) { // the same message then means that the answer is yet to come
+			l.send(&message.Compact{Entry: n})
+			f.answered = g.now
+		}
+		return false
+	}
+	g.sendOp(l, n, full)
+	f.answered = g.now
+	g.counters.served++
+	if l.conduct.reads.spend(g.now, g.rereads(l), 1); full {
+		l.conduct.reads.spend(g.now, g.rereads(l), fullReads-1)
+	}
+	return true
 }
 
 // expedite sends a barrier ahead of whatever a feed still has to get through.

@@ -21,6 +21,7 @@ const (
 type fetching struct {
 	requests  []request     // unanswered, in the order in which answers are due
 	heard     time.Time     // the last answer
+	promised  time.Time     // when it last said that one is yet to come
 	roundTrip time.Duration // of a short pull, smoothed
 	quickest  time.Duration // the least that any answer has taken
 	timed     time.Time     // when the last one measured was sent
@@ -229,7 +230,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 	if s.head < s.entries.end {
 		g.wakeSoon()
 	}
-	if s.silence(g.now) > limit.Unanswered || len(s.requests) > 2*limit.LargestWindow {
+	if min(s.silence(g.now), g.now.Sub(s.promised)) > limit.Unanswered || len(s.requests) > 2*limit.LargestWindow {
 		g.close(l, errors.New("the peer does not send what it announced"))
 	}
 }

@@ -31,6 +31,10 @@ type link struct {
 	earnings int // see Earnings
 	chatter  bucket
 
+	due       time.Time // its place in the line
+	waiting   bool      // it is being served out of turn,
+	outOfTurn bucket    // and so gets only this
+
 	frames [][]byte
 	usual  int  // the size of the last frame that was sent
 	sealed bool // the last of them takes no more
@@ -43,7 +47,7 @@ type link struct {
 // Connect adds an authenticated link to peer.
 func (g *Engine) Connect(now time.Time, id LinkID, peer op.Key) {
 	g.now = now
-	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer)}
+	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer), drain: drain{halvings: firstHalvings}}
 	l.feed.slot, l.feed.queued = g.freeSlot(), map[*author]bool{}
 	l.source.salt = sketch.Salt{g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64()}
 	l.source.resyncBy(now)
@@ -152,6 +156,7 @@ type reputation struct {
 	// Work that an honest peer causes about once for each operation or author.
 	echoes, reads, tips, cuts, descents bucket
 	reliance
+	turn         turn
 	laggingUntil time.Time // set when it is slow to answer a pull
 	// doubtedUntil is set by what an honest peer may do too, such as sending an
 	// operation whose short names mean something else here. A doubted peer is

@@ -39,6 +39,8 @@ type testNode struct {
 	// uplink, if set, is the bytes a second that all its links share, in one queue.
 	uplink     int
 	uplinkFree time.Time
+	// unread is the bytes queued on links whose peers stopped reading at the first long frame.
+	unread map[LinkID]int
 }
 
 type delivery struct {
@@ -125,6 +127,10 @@ func (n *testNet) step(node *testNode) {
 		if node.tamper != nil {
 			out.Frame = node.tamper(out.Frame)
 		}
+		if queued, ok := node.unread[out.Link]; ok && (queued > 0 || len(out.Frame) > 32<<10) {
+			node.unread[out.Link] += len(out.Frame)
+			continue
+		}
 		n.bytes += len(out.Frame)
 		if node.uplinkFree.Before(n.now) {
 			node.uplinkFree = n.now
@@ -141,6 +147,7 @@ func (n *testNet) unsent(node *testNode, id LinkID) (bytes int) {
 	if node.uplink == 0 {
 		return 0
 	}
+	bytes = node.unread[id]
 	for _, d := range n.flight {
 		if d.link == id && d.to != node && d.at.After(n.now.Add(testDelay)) {
 			bytes += len(d.frame)

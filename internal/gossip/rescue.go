@@ -256,7 +256,7 @@ func (g *Engine) serveAncestors(l *link) {
 	if !l.feed.served.take(g.now, limit.AncestorsServed, float64(1+m.Most+len(m.IDs))) {
 		return
 	}
-	l.feed.ancestors = nil
+	l.feed.ancestors, l.feed.answered = nil, g.now
 	var next latestFirst
 	queued := map[pos]bool{}
 	visit := func(p pos) {
@@ -282,7 +282,7 @@ func (g *Engine) serveAncestors(l *link) {
 		if err != nil || len(encoded) == 0 {
 			break
 		}
-		if size += len(encoded[0]); size > min(limit.RescueBytes, 2*l.drain.allowance()) && len(reply.Ops) > 0 {
+		if size += len(encoded[0]); size > min(limit.RescueBytes, 2*g.room(l)) && len(reply.Ops) > 0 {
 			break
 		}
 		reply.Ops = append(reply.Ops, encoded[0])

@@ -265,6 +265,15 @@ func (g *Engine) answered(l *link, n uint64) (*claim, error) {
 	return nil, nil
 }
 
+// awaits reports whether entry n is announced and not in the log.
+func (s *source) awaits(n uint64) bool {
+	if n < s.head || n >= s.entries.end {
+		return false
+	}
+	c := s.entries.at(n).claim
+	return c != nil && c.want.pos == 0
+}
+
 func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	s := &l.source
 	if m.Entry%warmOps == 0 && !s.caughtUp {
@@ -277,6 +286,10 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 			return err
 		}
 		far = append(far, n.author)
+	}
+	if len(m.Rest) == 0 && s.awaits(m.Entry) {
+		s.promised = g.now
+		return nil
 	}
 	c, err := g.answered(l, m.Entry)
 	if c == nil || c.full {

@@ -243,7 +243,7 @@ func (r *Relay) compact(v *victim, m *message.Compact) message.Message {
 	case r.withholds(v, m.Entry):
 		// A stale answer keeps the numbering of authors, and looks like progress.
 		return &message.Compact{Far: introduced(m.Far)}
-	case r.kind != Corrupt || !v.routing || r.rand.IntN(8) > 0:
+	case r.kind != Corrupt || !v.routing || len(m.Rest) == 0 || r.rand.IntN(8) > 0:
 	case v.trick == wrongParents && len(m.Near) > 0:
 		m.Near = m.Near[1:]
 	case v.trick == spoilQuietly, v.trick == spoilOpenly:

@@ -108,6 +108,10 @@ var (
 	Waste = Rate{100, 2}
 	// Chatter is short messages on one link, each of which costs more than its bytes.
 	Chatter = Rate{32_768, 8192}
+	// OutOfTurn is bytes for a reader that is waiting for its turn on a full uplink.
+	OutOfTurn = Rate{4 << 10, 256}
+	// Blanks is empty answers on one link, to pulls that need none any more. They count against its Chatter.
+	Blanks = Rate{16_384, 2048}
 	// Rereads is operations that one member announces and we have, and likewise
 	// those that it pulls, a full form counting as eight. The burst grows by twice the log's length.
 	Rereads = Rate{65_536, 4096}

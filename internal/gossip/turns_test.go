@@ -1,0 +1,89 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+const (
+	phoneUplink = 750_000 / 8
+	fieldUplink = 50_000_000 / 8
+)
+
+// heavyWrites signs a chain of about size bytes, with so many rows in each operation.
+func heavyWrites(a *ledgertest.Author, size, rows int) (ops []op.Verified) {
+	body := slices.Repeat(ledgertest.Shelter("g", strings.Repeat("x", 100)), rows)
+	for size > 0 {
+		ops = append(ops, a.Next(body))
+		size -= len(ops[len(ops)-1].Op().Rest())
+	}
+	return ops
+}
+
+// readers links count nodes to each other, with four links each.
+func (n *testNet) readers(count, uplink int) []*testNode {
+	nodes := n.members(count)
+	for i, node := range nodes {
+		node.uplink = uplink
+		n.link(node, nodes[(i+1)%count])
+		n.link(node, nodes[(i+5)%count])
+	}
+	return nodes
+}
+
+// One copy takes 11 s to leave the phone, and one for each reader would take 220.
+func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
+	for _, rows := range []int{1, 64} {
+		t.Run(fmt.Sprint(rows, " rows"), func(t *testing.T) {
+			n := newNet(t)
+			writer := n.enrol("writer")
+			phone := n.members(1)[0]
+			nodes := n.readers(20, fieldUplink)
+			phone.Add(heavyWrites(writer, 1<<20, rows)...)
+			phone.uplink = phoneUplink
+			for _, reader := range nodes {
+				n.link(phone, reader)
+			}
+			n.converge(append(nodes, phone)...)
+			innocent(t, append(nodes, phone)...)
+		})
+	}
+}
+
+func TestReadersThatStallDoNotHoldUpAnother(t *testing.T) {
+	n := newNet(t)
+	writer := n.enrol("writer")
+	nodes := n.members(12)
+	hub, reader := nodes[0], nodes[11]
+	hub.Add(heavyWrites(writer, 8<<20, 64)...)
+	hub.uplink, hub.unread = fieldUplink, map[LinkID]int{}
+	for _, idler := range nodes[1:11] {
+		hub.unread[n.link(hub, idler)] = 0
+	}
+	n.run(time.Second)
+	n.link(hub, reader)
+	if took := n.converge(hub, reader); took > 7*time.Second {
+		t.Errorf("took %v of simulated time", took)
+	}
+}
+
+// A reader may wait longer for its turn than it would for an answer.
+func TestNoReaderGivesUpWhileItWaits(t *testing.T) {
+	n := newNet(t)
+	writer := n.enrol("writer")
+	nodes := n.members(30)
+	hub := nodes[0]
+	hub.Add(heavyWrites(writer, 1<<20, 64)...)
+	hub.uplink = phoneUplink / 4
+	for _, reader := range nodes[1:] {
+		n.link(hub, reader)
+	}
+	n.run(100 * time.Second)
+	innocent(t, nodes...)
+}
