@@ -29,7 +29,9 @@ func chaosCommand() *cobra.Command {
 	first := cmd.Flags().Uint64("seed", 1, "the first seed")
 	count := cmd.Flags().Uint64("seeds", 100, "how many seeds")
 	most := cmd.Flags().Int("failures", 10, "stop after this many")
-	cuts := cmd.Flags().Bool("cuts", false, "reconcile even small differences as if after days apart")
+	var variant sim.Variant
+	cmd.Flags().BoolVar(&variant.Cuts, "cuts", false, "reconcile even small differences as if after days apart")
+	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's uplink, and megabytes to send over it")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var (
 			next           atomic.Uint64
@@ -38,10 +40,6 @@ func chaosCommand() *cobra.Command {
 			passed, failed int
 			total          = sim.Outcome{Faults: map[string]int{}}
 		)
-		chaos := sim.Chaos
-		if *cuts {
-			chaos = sim.ChaosWithCuts
-		}
 		record := func(out sim.Outcome, err error) (goOn bool) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -60,7 +58,7 @@ func chaosCommand() *cobra.Command {
 		}
 		for range runtime.GOMAXPROCS(0) {
 			wg.Go(func() {
-				for i := next.Add(1) - 1; i < *count && cmd.Context().Err() == nil && record(chaos(*first+i)); i = next.Add(1) - 1 {
+				for i := next.Add(1) - 1; i < *count && cmd.Context().Err() == nil && record(variant.Chaos(*first+i)); i = next.Add(1) - 1 {
 				}
 			})
 		}

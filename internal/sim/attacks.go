@@ -23,13 +23,17 @@ func (c *chaos) attack() {
 	thief, colluder := c.spare[0], c.spare[1]
 	c.spare, c.targets = c.spare[2:], append(c.targets, thief.Key())
 	kind := pick(c.world, []string{"chain", "heavy chain", "fork", "collusion", "forgery", "forgery", "equivocation", "flood"})
-	if kind == "heavy chain" && c.links.Uplink < heavyUplink {
+	if kind == "heavy chain" && c.links.Uplink < fastUplink && !c.variant.Phones {
 		kind = "chain"
 	}
 	c.faults[kind]++
 	switch kind {
 	case "heavy chain":
-		c.runThief(thief, c.heavyChain(*thief))
+		chain := c.heavyChain(*thief)
+		if c.variant.Phones {
+			c.excuse.add(chain)
+		}
+		c.runThief(thief, chain)
 		return
 	case "equivocation":
 		c.equivocate(thief, colluder)
@@ -73,9 +77,11 @@ func (c *chaos) chain(a ledgertest.Author) (ops []op.Verified) {
 	return ops
 }
 
-// heavyUplink is the least that heavy chains are tried on. At 0.75 Mbit/s, one copy
-// of two of them takes longer to send than replicas have to converge.
-const heavyUplink = 10e6 / 8
+const (
+	phoneUplink = 0.75e6 / 8
+	// fastUplink is the least on which heavy chains must converge without an excuse.
+	fastUplink = 10e6 / 8
+)
 
 // heavyChain is more than a link may hold in the pool, or one rescue may bring.
 func (c *chaos) heavyChain(a ledgertest.Author) (ops []op.Verified) {

@@ -27,6 +27,7 @@ type Outcome struct {
 type chaos struct {
 	*world
 	*auditor
+	variant Variant
 	// core replicas are honest, never revoked, and connected to each other once
 	// the network has healed. The first also holds the founder's key.
 	core    []*node
@@ -45,19 +46,26 @@ type chaos struct {
 // Chaos runs a random network through writes, revocations, faults and liars,
 // checking the promises throughout. Then it heals the network, with the liars
 // still in it, and demands convergence.
-func Chaos(seed uint64) (Outcome, error) { return runChaos(seed, false) }
+func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 
-// ChaosWithCuts is Chaos in which replicas reconcile as they would after days apart.
-func ChaosWithCuts(seed uint64) (Outcome, error) { return runChaos(seed, true) }
+// A Variant makes Chaos take a path that it would seldom find.
+type Variant struct {
+	Cuts   bool // replicas reconcile as they would after days apart
+	Phones bool // every uplink is a phone's, and has heavy chains to carry; see excuse
+}
 
-func runChaos(seed uint64, alwaysCut bool) (out Outcome, err error) {
+// Chaos is the function of that name, in this variant.
+func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	w := newWorld(seed, Links{})
-	w.alwaysCut = alwaysCut
+	w.alwaysCut = v.Cuts
 	w.links = Links{
 		Delay: time.Millisecond + w.upTo(80*time.Millisecond), Spread: w.upTo(100 * time.Millisecond),
 		Loss: w.rand.Float64() * 0.05, Uplink: pick(w, []float64{0.75e6, 10e6, 50e6}) / 8,
 	}
-	c := &chaos{world: w, auditor: newAuditor(w), faults: map[string]int{}, backups: map[*node]*disktest.FS{}, restores: map[*node]int{}}
+	if v.Phones {
+		w.links.Uplink = phoneUplink
+	}
+	c := &chaos{variant: v, world: w, auditor: newAuditor(w), faults: map[string]int{}, backups: map[*node]*disktest.FS{}, restores: map[*node]int{}}
 	defer func() {
 		if r := recover(); r != nil {
 			w.failf("panic: %v\n%s", r, debug.Stack())
@@ -70,6 +78,7 @@ func runChaos(seed uint64, alwaysCut bool) (out Outcome, err error) {
 		}
 	}()
 	c.populate()
+	w.excuse.core = func(n *node) bool { return n.index < len(c.core) }
 	length := 5*time.Second + w.upTo(20*time.Second)
 	end := w.now.Add(length)
 	w.poisson(pick(w, []float64{0.5, 3, 15}), end, c.anyoneWrites)
@@ -179,9 +188,10 @@ func (c *chaos) healAndConverge() time.Duration {
 	for w.err == nil && slices.ContainsFunc(c.core, func(n *node) bool { return !n.up() }) {
 		w.run(100 * time.Millisecond)
 	}
-	start := w.now
+	start, excused := w.now, w.excuse.soFar(w.now)
+	took := func() time.Duration { return w.now.Sub(start) - (w.excuse.soFar(w.now) - excused) }
 	for w.err == nil && !c.converged(c.core) {
-		if w.run(100 * time.Millisecond); w.now.Sub(start) > convergeWithin {
+		if w.run(100 * time.Millisecond); took() > convergeWithin {
 			w.failf("no convergence in %v:%s", convergeWithin, c.describe())
 		}
 	}
@@ -189,7 +199,7 @@ func (c *chaos) healAndConverge() time.Duration {
 		c.compareWithModel(c.core[0])
 		c.checkBlame()
 	}
-	return w.now.Sub(start)
+	return took()
 }
 
 // checkBlame checks that a replica whose peers are all honest has charged none.

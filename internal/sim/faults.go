@@ -92,6 +92,7 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 		return false
 	}
 	c.restores[n]++
+	c.excuse.forget(n)
 	disk := disktest.New()
 	if backup {
 		disk = c.backups[n].Crash(nil)

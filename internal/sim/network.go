@@ -96,7 +96,9 @@ func (w *world) send(p *pipe, frame []byte) {
 	packets := (len(frame) + packetBytes - 1) / packetBytes
 	size := len(frame) + packets*packetOverhead
 	n := p.from
-	n.uplinkFree = later(n.uplinkFree, w.now).Add(time.Duration(float64(size) / w.links.Uplink * float64(time.Second)))
+	takes := time.Duration(float64(size) / w.links.Uplink * float64(time.Second))
+	n.uplinkFree = later(n.uplinkFree, w.now).Add(takes)
+	w.excuse.note(w, p, frame, takes, n.uplinkFree)
 	if n.uplinkFree.Sub(w.now) > gossip.Tick/2 {
 		p.queued += len(frame)
 		w.at(n.uplinkFree, func() {

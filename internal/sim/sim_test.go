@@ -31,12 +31,15 @@ func TestChaos(t *testing.T) {
 	}
 }
 
-func TestChaosWithCuts(t *testing.T) {
+func TestChaosWithCuts(t *testing.T) { testVariant(t, Variant{Cuts: true}, "--cuts") }
+func TestChaosOnPhones(t *testing.T) { testVariant(t, Variant{Phones: true}, "--phones") }
+
+func testVariant(t *testing.T, v Variant, flag string) {
 	for s := range uint64(fixedSeeds / 5) {
 		t.Run(fmt.Sprint(s+1), func(t *testing.T) {
 			t.Parallel()
-			if _, err := ChaosWithCuts(s + 1); err != nil {
-				t.Fatalf("%v\nreplay with: tidewatch-lab sim chaos --cuts", err)
+			if _, err := v.Chaos(s + 1); err != nil {
+				t.Fatalf("%v\nreplay with: tidewatch-lab sim chaos %s", err, flag)
 			}
 		})
 	}

@@ -35,6 +35,7 @@ type world struct {
 	links  Links
 	nodes  []*node
 	lastID gossip.LinkID
+	excuse excuse
 
 	genesis  op.Verified
 	founder  *ledgertest.Author
