@@ -10,22 +10,21 @@ import (
 // Requests, pleas and their answers wait behind that queue, and limit.QueueBytes
 // would make every round trip on a slow uplink take five seconds.
 type drain struct {
-	halvings int       // of limit.QueueBytes
-	began    time.Time // the present stretch
-	waiting  int       // bytes that were unsent then,
-	added    int       // and those queued since
-	filled   time.Time // when the queue went over its allowance, if it has not emptied since
-	emptied  time.Time // when the queue was last seen empty
-	brisk    bool      // it is empty, as it was a moment ago
-	moved    time.Time // when the queue was last seen to move, or be empty
-	queued   int       // bytes that were unsent after the last step,
-	left     int       // and those that had left by this one
+	halvings int           // of limit.QueueBytes
+	began    time.Time     // the present stretch
+	waiting  int           // bytes that were unsent then,
+	added    int           // and those queued since
+	filled   time.Time     // when the queue went over its allowance, if it has not emptied since
+	emptied  time.Time     // when the queue was last seen empty
+	stood    time.Duration // how long before this step that was
+	moved    time.Time     // when the queue was last seen to move, or be empty
+	queued   int           // bytes that were unsent after the last step,
+	left     int           // and those that had left by this one
 }
 
 const (
-	drainStretch  = time.Second
-	firstHalvings = 3 // to 64 KiB
-	mostHalvings  = 4 // to 32 KiB
+	drainStretch = time.Second
+	mostHalvings = 4 // to 32 KiB, at which a link starts
 )
 
 func (d *drain) allowance() int { return limit.QueueBytes >> d.halvings }
@@ -33,7 +32,7 @@ func (d *drain) allowance() int { return limit.QueueBytes >> d.halvings }
 // review adjusts the allowance, given the bytes that are unsent now. It doubles as often
 // as a full queue empties quickly, so a fast link that stalled is soon itself again.
 func (d *drain) review(now time.Time, unsent int) {
-	if d.brisk = unsent == 0 && now.Sub(d.emptied) <= longestTick; unsent == 0 {
+	if d.stood = now.Sub(d.emptied); unsent == 0 {
 		d.emptied = now
 	}
 	if d.left = max(0, d.queued-unsent); d.left > 0 || unsent == 0 {
@@ -69,6 +68,3 @@ func (d *drain) queue(now time.Time, unsent, added int) {
 		d.filled = now
 	}
 }
-
-// stuck reports whether the peer has stopped reading, so that its queue says nothing of the uplink.
-func (d *drain) stuck(now time.Time) bool { return now.Sub(d.moved) > 3*drainStretch }

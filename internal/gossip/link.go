@@ -47,7 +47,7 @@ type link struct {
 // Connect adds an authenticated link to peer.
 func (g *Engine) Connect(now time.Time, id LinkID, peer op.Key) {
 	g.now = now
-	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer), drain: drain{halvings: firstHalvings}}
+	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer), drain: drain{halvings: mostHalvings}}
 	l.feed.slot, l.feed.queued = g.freeSlot(), map[*author]bool{}
 	l.source.salt = sketch.Salt{g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64()}
 	l.source.resyncBy(now)

@@ -75,7 +75,7 @@ func (g *Engine) serve(stepping bool) {
 			g.tell(l)
 		}
 		g.serveLink(l, len(ln.links))
-		if !l.waiting && l.queued > 0 && !l.drain.stuck(g.now) {
+		if !l.waiting && l.queued > 0 && !g.stuck(l) {
 			ln.holder, free = append(ln.holder, l), free-min(l.queued, slotBytes)
 		} else if l.waiting {
 			l.outOfTurn.spend(g.now, limit.OutOfTurn, float64(min(l.queued-before, int(limit.OutOfTurn.Burst))))
@@ -88,11 +88,17 @@ func (g *Engine) serve(stepping bool) {
 	clear(ln.links)
 }
 
+// stuck reports whether the peer has stopped reading, so that its queue says nothing of the uplink.
+func (g *Engine) stuck(l *link) bool {
+	u := &g.line.gauge
+	return g.now.Sub(l.drain.moved) > u.patience()+time.Duration(u.slots())*u.gap
+}
+
 func (g *Engine) lineUp() {
 	ln := &g.line
 	ln.links = ln.links[:0]
 	for _, l := range g.links {
-		if l.drop != nil || !g.wantsMuch(l) && l.unsent < slotBytes/4 {
+		if l.drop != nil || !g.wantsMuch(l) && l.unsent < lumpBytes {
 			continue
 		}
 		t := &l.conduct.turn
@@ -118,14 +124,14 @@ func (g *Engine) reviewTurns() {
 	ln := &g.line
 	passed := min(g.now.Sub(ln.served), longestTick)
 	ln.served = g.now
-	left, fed := 0, 0
+	fed := 0
 	for _, l := range g.links {
-		if left += l.drain.left; g.now.Sub(l.conduct.turn.fed) < 2*time.Second {
+		if ln.gauge.count(g.now, &l.drain); g.now.Sub(l.conduct.turn.fed) < 2*time.Second {
 			fed++
 		}
 	}
-	idle := !slices.ContainsFunc(ln.holder, func(l *link) bool { return !l.drain.brisk })
-	ln.gauge.review(g.now, left, min(len(ln.holder), ln.gauge.slots()), ln.kept, idle)
+	dry := !slices.ContainsFunc(ln.holder, func(l *link) bool { return l.unsent > 0 || l.drain.stood > longestTick })
+	ln.gauge.review(g.now, min(len(ln.holder), ln.gauge.slots()), ln.kept, dry)
 	if ln.kept == 0 {
 		return
 	}
@@ -166,83 +172,4 @@ func (g *Engine) mayAnswer(l *link, p pos) bool {
 // overdue reports whether the reader must hear from us, or it would soon give us up.
 func (g *Engine) overdue(l *link) bool {
 	return g.now.Sub(l.feed.answered) > limit.Unanswered/3 && l.queued < slotBytes
-}
-
-// A gauge finds how many links must be served at once to fill the uplink. Nothing tells
-// a slow uplink from a slow reader but trying more readers, or fewer, and comparing.
-type gauge struct {
-	extra int // slots beyond the first
-
-	began   time.Time // the present measurement
-	bytes   int
-	running bool
-	moved   time.Time // when a good part of a queue last left
-
-	fewer  bool    // the direction of the present trial, or the next
-	before int     // the slots before the present trial; 0 if there is none
-	rate   float64 // bytes a second with those
-	rest   int     // measurements to let pass before the next trial
-}
-
-const (
-	// What a socket swallows when its link is first served says nothing of the uplink.
-	gaugeSettles = 250 * time.Millisecond
-	// A measurement takes so many bytes, within these times.
-	gaugeBytes    = 96 << 10
-	gaugeShortest = 500 * time.Millisecond
-	gaugeLongest  = 3 * time.Second
-	gaugeStalls   = 1200 * time.Millisecond // with no lump leaving, the readers are to blame
-	gaugeRest     = 6
-)
-
-func (u *gauge) slots() int { return 1 + u.extra }
-
-func (u *gauge) restart(now time.Time, slots int) {
-	u.extra, u.began, u.bytes, u.running = slots-1, now.Add(gaugeSettles), 0, false
-}
-
-// review takes the bytes that have left since the last call, how many links then had
-// a turn and how many waited, and whether those that had one ran dry at once.
-func (u *gauge) review(now time.Time, left, holders, kept int, idle bool) {
-	if left >= slotBytes/4 || kept == 0 {
-		u.moved = now
-	}
-	switch {
-	case kept > 0 && idle:
-		u.before = 0
-		u.restart(now, u.slots()+1)
-	case holders+kept < 2:
-		u.before, u.fewer = 0, false
-		u.restart(now, u.slots())
-	case now.Before(u.began):
-	case kept > 0 && now.Sub(u.moved) > gaugeStalls:
-		u.before, u.moved = 0, now
-		u.restart(now, min(4*u.slots(), holders+kept))
-	case !u.running && left > 0: // bytes leave in lumps, so a measurement runs from one to another
-		u.running, u.began = true, now
-	default:
-		u.bytes += left
-		took := now.Sub(u.began)
-		if left > 0 && took >= gaugeShortest && u.bytes >= gaugeBytes || took >= gaugeLongest {
-			u.restart(now, u.decide(float64(u.bytes)/took.Seconds(), holders, kept))
-		}
-	}
-}
-
-// decide ends a measurement, and returns the slots for the next.
-func (u *gauge) decide(rate float64, holders, kept int) int {
-	slots, before := u.slots(), u.before
-	if u.before = 0; before != 0 && (u.fewer && rate < 0.8*u.rate || !u.fewer && rate < 1.3*u.rate) {
-		u.fewer, u.rest = !u.fewer, gaugeRest
-		return before
-	}
-	if u.rest > 0 {
-		u.rest--
-		return slots
-	}
-	u.fewer = holders > 1 && (u.fewer || kept == 0)
-	if u.before, u.rate = slots, rate; u.fewer {
-		return holders / 2
-	}
-	return min(2*slots, holders+kept)
 }
