@@ -231,13 +231,17 @@ func (d *decoder) sets(spare []Set) []Set {
 	}
 	sets := spare[:count]
 	for i := range sets {
-		head := d.AtMost(limit.Columns<<1-1, "a column's header")
-		sets[i] = Set{Column: int(head >> 1), Add: head&1 != 0, Value: ReadValue(&d.Reader)}
+		sets[i] = readSet(&d.Reader)
 		if i > 0 && sets[i-1].Column >= sets[i].Column {
 			d.Failf("columns out of order")
 		}
 	}
 	return sets
+}
+
+func readSet(r *wire.Reader) Set {
+	head := r.AtMost(limit.Columns<<1-1, "a column's header")
+	return Set{Column: int(head >> 1), Add: head&1 != 0, Value: ReadValue(r)}
 }
 
 func (d *decoder) grants() Grants {

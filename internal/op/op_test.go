@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/wire"
 )
 
 func repeated(b byte) [32]byte { return [32]byte(bytes.Repeat([]byte{b}, 32)) }
@@ -234,6 +235,19 @@ func TestCosigningKeepsTheID(t *testing.T) {
 	}
 }
 
+// joinRows decodes what SplitRows gives.
+func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
+	time, changes, _ := SplitRows(seq, rest)
+	for _, raw := range changes {
+		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Sets: slices.Collect(raw.Sets.All())}
+		for r := wire.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
+			c.Key = append(c.Key, ReadValue(&r))
+		}
+		rows = append(rows, c)
+	}
+	return time, rows
+}
+
 // FuzzParse holds that an operation has one encoding: accepted bytes are what
 // its parsed fields encode to, by every route.
 func FuzzParse(f *testing.F) {
@@ -242,6 +256,7 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, _, _ = ReadRows(1, input)
+		_, _ = joinRows(1, input)
 		o, err := Parse(input)
 		if err != nil {
 			if !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrTooLarge) {
@@ -260,6 +275,9 @@ func FuzzParse(f *testing.F) {
 		want, _ := o.Body.(Rows)
 		if time, rows, err := ReadRows(o.Seq, o.Rest()); err != nil || time != o.Time || !reflect.DeepEqual(rows, want) {
 			t.Fatalf("ReadRows gives %v, %v, %v", time, rows, err)
+		}
+		if time, rows := joinRows(o.Seq, o.Rest()); time != o.Time || !bytes.Equal(rows.appendTo(nil, nil), want.appendTo(nil, nil)) {
+			t.Fatalf("SplitRows gives %v, %v", time, rows)
 		}
 	})
 }

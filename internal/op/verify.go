@@ -91,7 +91,9 @@ func (v *Verifier) verify(ops []*Op, cores int) []Verified {
 				return
 			}
 			to := min(from+batchSize, len(ops))
-			v.verifyBatch(ops[from:to], out[from:to])
+			// A full batch is summed by a method that has no use for a key's precomputed
+			// form, which costs three times as much as only decompressing it.
+			v.verifyBatch(ops[from:to], out[from:to], to-from == batchSize)
 		}
 	}
 	var wg sync.WaitGroup
@@ -111,15 +113,20 @@ func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
 	return func() []Verified { return <-done }
 }
 
+// VerifyBacklog is Verify for one of many batches, on one core. It remembers no key,
+// as a backlog has more authors than are worth it.
+func VerifyBacklog(ops []*Op) []Verified {
+	out := make([]Verified, len(ops))
+	new(Verifier).verifyBatch(ops, out, true)
+	return out
+}
+
 var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(batchSize) }}
 
-func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
+func (v *Verifier) verifyBatch(ops []*Op, out []Verified, full bool) {
 	batch := batches.Get().(*ed25519.BatchVerifier).Reset()
 	defer batches.Put(batch)
 	owners := make([]int, 0, len(ops))
-	// A full batch is summed by a method that has no use for a key's precomputed
-	// form, which costs three times as much as only decompressing it.
-	full := len(ops) == batchSize
 	if full {
 		batch.ForceNoPublicKeyExpansion()
 	}

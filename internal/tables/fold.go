@@ -49,6 +49,7 @@ type fold struct {
 
 	// The current step: see settle.go.
 	edits     []edit
+	sets      []byte // theirs, end to end
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
@@ -69,7 +70,7 @@ type rowsOp struct {
 	pos     Pos
 	depth   uint32
 	time    int64
-	rows    op.Rows
+	rows    []op.RawChange
 	catalog *schema.Catalog
 	bytes   int
 }
@@ -89,7 +90,7 @@ func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
 
 func decode(log *oplog.Reader, v ledger.View, p Pos, depth uint32, r *oplog.Record) (o rowsOp, err error) {
 	o = rowsOp{pos: p, depth: depth, bytes: len(r.Rest)}
-	if o.time, o.rows, err = op.ReadRows(r.Seq, r.Rest); err == nil {
+	if o.time, o.rows, err = op.SplitRows(r.Seq, r.Rest); err == nil {
 		o.catalog, err = v.CatalogOf(log, p)
 	}
 	if err != nil {
@@ -277,11 +278,9 @@ func (f *fold) fetch(wanted []merge.Stamp, most int) {
 			}
 			c := &o.rows[w.Place]
 			if b := f.bind(o.catalog.Tables[c.Table]); b.table != nil {
-				f.fetched[w] = appendItems(nil, c, b.slots)
+				f.fetched[w] = appendItems(nil, c.Verb, c.Sets, b.slots)
 			}
-			for _, s := range c.Sets {
-				most -= len(s.Value.Text())
-			}
+			most -= len(c.Sets)
 		}
 		return most > 0
 	})

@@ -16,7 +16,7 @@ import (
 //
 // Neither the total nor a pending change is ever overwritten, so a copy keeps its value.
 type rowHash struct {
-	total   *lthash.Sum // nil is zero
+	total   func() *lthash.Sum // nil is zero; another goroutine may still be working it out
 	pending []hashChange
 }
 
@@ -46,8 +46,12 @@ func (t *table) element(values []op.Value, buf *[]byte) lthash.Element {
 // note records that a row now shows, or no longer does.
 func (h *rowHash) note(row lthash.Element, shows bool) {
 	if h.pending = append(h.pending, hashChange{row, shows}); len(h.pending) == hashPending {
-		h.settle()
-		h.pending = make([]hashChange, 0, hashPending)
+		if h.total != nil {
+			h.total() // one at a time
+		}
+		full := *h
+		*h = rowHash{sync.OnceValue(full.sum), make([]hashChange, 0, hashPending)}
+		go h.total()
 	}
 }
 
@@ -60,15 +64,17 @@ const (
 
 // settle makes the pending changes.
 func (h *rowHash) settle() *lthash.Sum {
-	*h = rowHash{total: h.sum()}
-	return h.total
+	*h = hashOf(h.sum())
+	return h.total()
 }
+
+func hashOf(total *lthash.Sum) rowHash { return rowHash{total: func() *lthash.Sum { return total }} }
 
 // sum is the hash with all changes made. It only reads h.
 func (h *rowHash) sum() *lthash.Sum {
 	total := new(lthash.Sum)
 	if h.total != nil {
-		*total = *h.total
+		*total = *h.total()
 	}
 	var mu sync.Mutex
 	net := h.net()

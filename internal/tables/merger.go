@@ -65,11 +65,7 @@ func (m *merger) merge(t *table, o *outcome) bool {
 		o.spare = o.stored.state
 	}
 	row, edits := m.decode(o.stored.state), m.fold.edits
-	if o.first != 0 {
-		o.primary = append(o.primary[:0], edits[o.first-1].change.Key...)
-	} else {
-		o.primary = decodeKey(o.primary[:0], []byte(o.key))
-	}
+	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	if o.showed = row.Shown; o.showed {
 		m.before = t.values(m.before, o.primary, row)
 	}
@@ -106,7 +102,7 @@ func (m *merger) describe(t *table, o *outcome, row *merge.Row) {
 }
 
 func (m *merger) edit(row *merge.Row, e *edit) {
-	m.items = appendItems(m.items[:0], e.change, e.slots)
+	m.items = appendItems(m.items[:0], e.verb, m.fold.sets[e.from:e.to], e.slots)
 	if e.action&record != 0 {
 		row.Record(e.write, m.items)
 	}
@@ -118,14 +114,14 @@ func (m *merger) edit(row *merge.Row, e *edit) {
 	}
 }
 
-func appendItems(items []merge.Item, c *op.Change, slots []int) []merge.Item {
-	switch c.Verb {
+func appendItems(items []merge.Item, verb op.Verb, sets op.RawSets, slots []int) []merge.Item {
+	switch verb {
 	case op.Insert:
 		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Present})
 	case op.Delete:
 		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Absent})
 	}
-	for _, s := range c.Sets {
+	for s := range sets.All() {
 		items = append(items, merge.Item{Slot: slots[s.Column], Add: s.Add, Value: s.Value})
 	}
 	return items
@@ -156,7 +152,7 @@ func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
 		if o, err := read(m.fold.log, m.fold.view, write.Pos); m.db.ok(err) && write.Place < len(o.rows) {
 			c := &o.rows[write.Place]
 			m.slots = m.layout.knownSlots(m.slots[:0], o.catalog.Tables[c.Table])
-			m.readItems = appendItems(m.readItems, c, m.slots)
+			m.readItems = appendItems(m.readItems, c.Verb, c.Sets, m.slots)
 		}
 	}
 	return m.readItems, true

@@ -82,6 +82,6 @@ func (f *fold) load(log *oplog.Reader) error {
 		return fmt.Errorf("%w: the tables' header does not decode", ErrDamaged)
 	}
 	f.position, f.layouts = h.Position, h.Layouts
-	f.hash.total = (*lthash.Sum)(hash)
+	f.hash = hashOf((*lthash.Sum)(hash))
 	return nil
 }

@@ -28,11 +28,12 @@ const (
 
 // An edit is one change waiting for its row's turn.
 type edit struct {
-	change *op.Change
-	slots  []int // of the change's columns
-	write  merge.Stamp
-	action action
-	next   int32 // the row's next edit
+	slots    []int // of the change's columns
+	write    merge.Stamp
+	from, to uint32 // in fold.sets
+	verb     op.Verb
+	action   action
+	next     int32 // the row's next edit
 }
 
 // A touch is a row that a step must visit. Edits are numbered from 1.
@@ -51,15 +52,17 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 			return
 		}
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
-		f.edits = append(f.edits, edit{change: c, slots: b.slots, write: write, action: a})
+		from := len(f.sets)
+		f.sets = append(f.sets, c.Sets...)
+		f.edits = append(f.edits, edit{slots: b.slots, write: write, from: uint32(from), to: uint32(len(f.sets)), verb: c.Verb, action: a})
 		n, t := int32(len(f.edits)), b.table
-		f.buf = t.layout.appendKey(f.buf[:0], c.Key)
+		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
 		if i, ok := t.index[string(f.buf)]; ok {
 			f.edits[t.touched[i].last-1].next, t.touched[i].last = n, n
 			continue
 		}
 		if t.index == nil {
-			t.index = map[string]int{}
+			t.index, t.touched = make(map[string]int, t.usual), slices.Grow(t.touched, t.usual)
 		}
 		key := string(f.buf)
 		t.index[key], t.touched = len(t.touched), append(t.touched, touch{key: key, first: n, last: n})
@@ -78,11 +81,15 @@ func (f *fold) settle() {
 		if len(t.touched) == 0 {
 			continue
 		}
+		t.usual = len(t.index)
 		f.settleTable(t)
 		if t.touched = recycle(t.touched); t.touched == nil {
 			t.index = nil
 		}
 		clear(t.index)
+	}
+	if f.sets = f.sets[:0]; cap(f.sets) > keptSets {
+		f.sets = nil
 	}
 	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
 	f.rows.trim(f.options.CacheBytes / 2)
@@ -116,6 +123,8 @@ func distinct(rows []touch) []touch {
 	}
 	return kept
 }
+
+const keptSets = 64 << 10
 
 // recycle empties a slice, and keeps its memory unless a burst made it large.
 func recycle[T any](s []T) []T {

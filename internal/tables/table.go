@@ -27,6 +27,7 @@ type table struct {
 
 	touched []touch        // what the current step has to settle
 	index   map[string]int // in touched, by key
+	usual   int            // how many the last step had
 }
 
 // A reference is one of a table's foreign keys.

@@ -189,7 +189,8 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		f.replay(ctx, fresh.From)
 		for _, a := range fresh.Ops {
 			p := f.position + 1
-			rows, _ := a.Op.Body.(op.Rows)
+			_, rows, err := op.SplitRows(a.Op.Seq, a.Op.Rest())
+			f.db.ok(err)
 			f.append(&rowsOp{p, log.Entry(p).Depth, a.Op.Time, rows, a.Catalog, len(a.Op.Rest())})
 		}
 		f.settle()
