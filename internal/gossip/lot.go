@@ -102,8 +102,8 @@ const shareJobs = 256
 
 // start does the work on half of the cores, so that the step never queues for one.
 // Only the assembling goes in order, as an id depends on those before it.
-func (b *lot) start(log *oplog.Reader, verify func([]*op.Op) []op.Verified) {
-	b.foreseen = make([]oplog.Foresight, len(b.jobs))
+func (b *lot) start(log *oplog.Reader) {
+	b.foreseen = append(b.foreseen[:0], make([]oplog.Foresight, len(b.jobs))...)
 	shares := slices.Collect(slices.Chunk(b.jobs, shareJobs))
 	turns := make([]chan struct{}, len(shares)+1)
 	for i := range turns {
@@ -131,7 +131,7 @@ func (b *lot) start(log *oplog.Reader, verify func([]*op.Op) []op.Verified) {
 					next = next[len(jobs[i].known):]
 				}
 				close(turns[s+1])
-				verifyJobs(jobs, verify)
+				verifyJobs(jobs, op.VerifyBacklog)
 			}
 		})
 	}

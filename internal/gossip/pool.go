@@ -127,10 +127,8 @@ func (pl *pool) settle(a *author, seq uint32, id op.ID, p pos) {
 func (p *parcel) addParent(w *want) {
 	if w.pos != 0 {
 		p.known = append(p.known, w.pos)
-	} else if p.open != nil {
+	} else {
 		p.open = append(p.open, w)
-	} else { // known has room for all parents, and the open ones come early
-		p.open = append(make([]*want, 0, cap(p.known)-len(p.known)), w)
 	}
 }
 

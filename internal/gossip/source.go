@@ -33,6 +33,7 @@ type source struct {
 	strangers []*author  // those of them that were unknown here
 	widest    uint64     // the largest window ever allowed
 	lookups   bucket
+	echoed    pos // where the last entry is in the log, if that is far back
 
 	neighbours    int // authors that it says are one hop from it,
 	weighed       int // and the count that routes were last chosen by
@@ -211,7 +212,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		}
 		if !s.running {
 			s.entries.push(entry{})
-		} else if p := g.lookUp(n.author, n.seq, e.ID); p != 0 {
+		} else if p := g.lookUpNext(s, n.author, n.seq, e.ID); p != 0 {
 			s.entries.push(entry{pos: p})
 			held++
 		} else {
@@ -244,6 +245,22 @@ func (g *Engine) lookUp(a *author, seq uint32, id *op.ID) pos {
 		return 0
 	}
 	return g.log.At(a.number, seq)
+}
+
+// lookUpNext is lookUp for a feed's next entry. A peer that fetches our log announces it
+// back in the same order, and a guess then saves a walk down the author's chain.
+func (g *Engine) lookUpNext(s *source, a *author, seq uint32, id *op.ID) pos {
+	if guess := s.echoed + 1; guess > 1 && id == nil && seq != 0 && a.logged && !g.log.Forked(a.number) {
+		if e := g.log.Entry(guess); e.Author == a.number && e.Seq == seq {
+			s.echoed = guess
+			return guess
+		}
+	}
+	p := g.lookUp(a, seq, id)
+	if s.echoed = 0; p != 0 && minus(uint64(g.seen), uint64(p)) > limit.LogRecentOps {
+		s.echoed = p
+	}
+	return p
 }
 
 // answered returns the claim that entry n's bytes would satisfy, if any.
@@ -306,6 +323,9 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	}
 	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
 	p.known = g.spare.list(len(m.Near) + len(m.Far) + len(m.Exact))
+	if !c.live { // in a backlog, nearly all near parents are still to be admitted
+		p.open = make([]*want, 0, len(m.Near))
+	}
 	for _, distance := range m.Near {
 		switch n := m.Entry - uint64(distance); {
 		case s.trail.positions.holds(n):

@@ -1,6 +1,9 @@
 package gossip
 
-import "tidewatch.example/tidewatch/internal/message"
+import (
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/oplog"
+)
 
 // spare is memory that is used again for what every operation causes. At the peak
 // rate it would otherwise be most of the garbage.
@@ -13,6 +16,8 @@ type spare struct {
 
 	claims []*claim
 	lists  [][]pos
+
+	foreseen []oplog.Foresight // the last finished lot's
 }
 
 // A step or two use no more than these.

@@ -16,14 +16,13 @@ import (
 // verify assembles and checks as many parcels as one step allows.
 func (g *Engine) verify() {
 	g.pool.fresh = 0
-	g.finishChecking()
+	shared := g.finishChecking()
 	busy := 0
 	for _, l := range g.links {
 		if len(l.source.parcels) > 0 {
 			busy++
 		}
 	}
-	shared := &lot{db: g.ledger.DB()}
 	for l := range g.inTurn {
 		if g.trusted(l) {
 			g.gather(l, shared, max(limit.StepOpsPerLink, (stepOps(l)-len(shared.jobs))/min(max(busy, 1), limit.BulkSources)))
@@ -161,21 +160,28 @@ func (g *Engine) check(b *lot) {
 // on timing.
 func (g *Engine) startChecking(b *lot) {
 	if g.checking = b; !g.serial {
-		b.start(g.log.Snapshot(), g.Verify)
+		b.start(g.log.Snapshot())
 	}
 	g.wakeNow()
 }
 
-func (g *Engine) finishChecking() {
-	switch b := g.checking; {
-	case b == nil:
-	case b.wait == nil:
+// finishChecking returns an empty lot, which while a backlog lasts has the memory of
+// earlier ones. What the finished one foresaw is in use until this step ends.
+func (g *Engine) finishChecking() *lot {
+	b, next := g.checking, &lot{db: g.ledger.DB()}
+	if g.checking = nil; b == nil {
+		g.spare.foreseen = nil
+		return next
+	}
+	if b.wait == nil {
 		g.check(b)
-	default:
+	} else {
 		b.wait()
 		g.finish(b)
 	}
-	g.checking = nil
+	clear(b.jobs)
+	next.jobs, next.foreseen, g.spare.foreseen = b.jobs[:0], g.spare.foreseen, b.foreseen
+	return next
 }
 
 // finish takes in what a batch has found.
@@ -188,7 +194,7 @@ func (g *Engine) finish(b *lot) {
 		switch p := j.parcel; {
 		case p.gone:
 		case j.verified.Op() != nil:
-			if p.op, p.verified, p.lot = j.op, j.verified, nil; b.foreseen != nil {
+			if p.op, p.verified, p.lot = j.op, j.verified, nil; b.wait != nil {
 				p.foreseen = &b.foreseen[i]
 			}
 			p.from.source.streak++
