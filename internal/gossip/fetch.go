@@ -137,7 +137,6 @@ func (g *Engine) advance(l *link) {
 		}
 	}
 	s.entries.forget(s.head)
-	s.trail.forget(minus(s.head, limit.ReferenceDepth))
 	s.trimPassed()
 	if s.levelled && s.head >= s.level && len(s.passed) == 0 {
 		s.caughtUp = true

@@ -100,6 +100,10 @@ func (b *lot) work(log *oplog.Reader, verify func([]*op.Op) []op.Verified, scrat
 // shareJobs is what a worker takes at a time: one full batch of signatures.
 const shareJobs = 256
 
+// shareIDs is about the most parents' ids that a worker reads ahead of its turn. Only
+// operations written at the peak rate have more, and their parents are quick to find.
+const shareIDs = 16384
+
 // start does the work on half of the cores, so that the step never queues for one.
 // Only the assembling goes in order, as an id depends on those before it.
 func (b *lot) start(log *oplog.Reader) {
@@ -118,17 +122,21 @@ func (b *lot) start(log *oplog.Reader) {
 			var scratch parentIDs
 			for s := int(taken.Add(1)) - 1; s < len(shares); s = int(taken.Add(1)) - 1 {
 				jobs := shares[s]
-				known = known[:0]
-				for i := range jobs {
-					known = log.Foresee(known, jobs[i].known, &b.foreseen[s*shareJobs+i])
+				ahead := 0
+				for known = known[:0]; ahead < len(jobs) && len(known) < shareIDs; ahead++ {
+					known = log.Foresee(known, jobs[ahead].known, &b.foreseen[s*shareJobs+ahead])
 				}
 				<-turns[s]
 				for i, next := 0, known; i < len(jobs); i++ {
-					if j := &jobs[i]; j.self != nil {
-						scratch.ids = append(scratch.ids[:0], next[:len(j.known)]...)
+					j := &jobs[i]
+					if i < ahead {
+						scratch.ids, next = append(scratch.ids[:0], next[:len(j.known)]...), next[len(j.known):]
+					} else {
+						scratch.ids = log.Foresee(scratch.ids[:0], j.known, &b.foreseen[s*shareJobs+i])
+					}
+					if j.self != nil {
 						j.assemble(b.db, &scratch)
 					}
-					next = next[len(jobs[i].known):]
 				}
 				close(turns[s+1])
 				verifyJobs(jobs, op.VerifyBacklog)

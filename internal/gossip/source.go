@@ -322,10 +322,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		return nil
 	}
 	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
-	p.known = g.spare.list(len(m.Near) + len(m.Far) + len(m.Exact))
-	if !c.live { // in a backlog, nearly all near parents are still to be admitted
-		p.open = make([]*want, 0, len(m.Near))
-	}
+	p.known, p.open = g.spare.parents[:0], g.spare.open
 	for _, distance := range m.Near {
 		switch n := m.Entry - uint64(distance); {
 		case s.trail.positions.holds(n):
@@ -353,6 +350,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 	for _, id := range m.Exact {
 		g.addParentID(p, id)
 	}
+	g.spare.fit(p)
 	g.pool.add(p)
 	return nil
 }

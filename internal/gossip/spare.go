@@ -13,6 +13,7 @@ type spare struct {
 	compact message.Compact
 	pushes  []uint64
 	parents []pos
+	open    []*want
 
 	claims []*claim
 	lists  [][]pos
@@ -43,6 +44,15 @@ func (s *spare) keepClaim(c *claim) {
 		*c = claim{}
 		s.claims = append(s.claims, c)
 	}
+}
+
+// fit copies a parcel's parents out of the spare lists in which they were gathered.
+// How many of them are open is not known beforehand, and in a backlog nearly all are.
+func (s *spare) fit(p *parcel) {
+	known, open := p.known, p.open
+	p.known, p.open = append(s.list(len(known)), known...), append([]*want(nil), open...)
+	clear(open)
+	s.parents, s.open = known, open[:0]
 }
 
 // list has room for n parents, and takes no more than nearBytes for each.

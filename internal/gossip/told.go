@@ -74,7 +74,7 @@ func (t *toldList) find(p pos, n uint64) (uint64, bool) {
 	return at, t.reach(n) <= at && at < n && (next == len(t.stretches) || at < t.stretches[next].from)
 }
 
-// A trail holds the entries of a peer's feed that its head has passed.
+// A trail holds the last limit.ReferenceDepth entries that the head of a peer's feed has passed.
 type trail struct {
 	positions ring[pos]     // zero for one that was passed over,
 	passed    []passedEntry // which is here
@@ -84,6 +84,7 @@ func (t *trail) push(e entry) {
 	if e.claim != nil {
 		t.passed = append(t.passed, passedEntry{t.positions.end, e.claim.want})
 	}
+	t.forget(minus(t.positions.end+1, limit.ReferenceDepth))
 	t.positions.push(e.pos)
 }
 
