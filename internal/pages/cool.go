@@ -1,6 +1,10 @@
 package pages
 
-import "slices"
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/limit"
+)
 
 // At the peak rate, most of the pages that change between two checkpoints change
 // once. Those that have not changed lately are written to free slots ahead of the
@@ -30,7 +34,7 @@ func (s *Store) cool() {
 	}
 	defer s.checkpointing.Unlock()
 	cold, bufs := s.takeCold()
-	if len(cold) == 0 || len(cold) > s.warmth.most/2 {
+	if len(cold) == 0 || len(cold) > limit.CooledPageBytes/Size {
 		return
 	}
 	places, err := s.slots.write(bufs)

@@ -108,16 +108,18 @@ func (c Crowd) measure(ctx context.Context, rig *Rig, crowd *liar.Crowd, result 
 	err := errors.Join(<-written, <-written)
 	after := costsOf(ctx, rig)
 	profiled()
-	var cpu, bytes, rss []float64
+	var cpu, bytes, disk, rss []float64
 	for i, ops := 0, c.Rate*c.Length.Seconds(); i < len(after); i++ {
 		cpu = append(cpu, math.Round(float64((after[i].CPU-before[i].CPU).Microseconds())/ops))
 		bytes = append(bytes, math.Round(float64(after[i].Received-before[i].Received)/ops))
+		disk = append(disk, math.Round(float64(after[i].DiskWritten-before[i].DiskWritten)/ops))
 		rss = append(rss, math.Round(float64(after[i].Peak)/1e6))
 	}
 	fastest, _ := timeVerify()
 	result.Set("verify_us", float64(fastest)/1e3)
 	result.Set("cpu_us_per_op", cpu)
 	result.Set("net_bytes_per_op", bytes)
+	result.Set("disk_write_bytes_per_op", disk)
 	result.Set("rss_mb", rss)
 	limited, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
