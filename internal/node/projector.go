@@ -191,7 +191,9 @@ func (p *projector) tend() {
 	}
 	due := r.Dirty() > limit.CheckpointBytes && !p.failing.Load() && !p.isCheckpointing()
 	if due && p.bulk {
-		p.checkpoint()
+		if p.checkpoint(); p.timer != nil && p.timer.Stop() {
+			p.timer.Reset(checkpointGap()) // or it would halt the steps until the tables caught up
+		}
 	}
 	if p.timer == nil && r.Dirty() > 0 {
 		p.timer = time.AfterFunc(checkpointGap(), p.onTimer)
