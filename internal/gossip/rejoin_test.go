@@ -124,3 +124,44 @@ func TestARejoinerTellsOnlyItsBulkSourcesWhatItFetches(t *testing.T) {
 	}
 	innocent(t, nodes...)
 }
+
+func TestOperationsSavedWhileTheyAreBeingAssembledAreRecognised(t *testing.T) {
+	n := newNet(t)
+	nodes := n.behind(2, 6000)
+	rejoiner, peer := nodes[0], nodes[1]
+	n.link(rejoiner, peer)
+	for start := n.now; rejoiner.checking == nil; n.run(5 * time.Millisecond) {
+		if n.now.Sub(start) > 5*time.Second {
+			t.Fatal("no lot was left to other cores")
+		}
+	}
+	jobs := rejoiner.checking.jobs
+	first := jobs[0].self
+	for p := rejoiner.Log().Len() + 1; jobs[len(jobs)/2].named.pos == 0; p++ { // as an import would
+		rejoiner.Add(peer.Get(p))
+		rejoiner.observe()
+	}
+	rejoiner.finishChecking()
+	if first.pos == 0 || rejoiner.Log().ID(first.pos) != first.id {
+		t.Errorf("its children wait for an operation that is saved, at position %d", first.pos)
+	}
+	if n.converge(nodes...); rejoiner.counters.spoiled != 0 {
+		t.Errorf("%d operations were spoiled", rejoiner.counters.spoiled)
+	}
+	innocent(t, nodes...)
+}
+
+func TestOnlyASoleSourceThatDeliversSkipsEarningItsWindow(t *testing.T) {
+	for _, sources := range []int{1, 2} {
+		n := newNet(t)
+		nodes := n.behind(1+sources, 20_000)
+		for _, peer := range nodes[1:] {
+			n.link(nodes[0], peer)
+		}
+		n.until(nodes[0], nodes[0].Log().Len()+1)
+		s := &nodes[0].links[0].source
+		if window := s.limit - s.head; window > limit.OpeningWindow != (sources == 1) {
+			t.Errorf("with %d sources, the first operation opened a window of %d", sources, window)
+		}
+	}
+}
