@@ -26,6 +26,7 @@ type want struct {
 	passed   *want
 	passedAt time.Time
 
+	sought  bool // the log has been searched for it, which need not be done for each peer
 	late    bool // a peer that does not boast had it so long ago that we pulled it
 	overdue bool // its push has failed, so there is no point in waiting for it
 	askedOf *link

@@ -218,7 +218,7 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 		} else {
 			live := s.levelled || s.caughtUp && s.behind() < limit.FirstWindow
 			c := g.spare.claim(claim{author: n.author, seq: n.seq, live: live, since: g.now, want: g.pool.want(n.author, n.seq, e.ID)})
-			if n.author.upstream() == l {
+			if c.want.sought = true; n.author.upstream() == l {
 				c.want.overdue = true // it comes with this entry or not at all
 			}
 			s.entries.push(entry{claim: c})
@@ -239,6 +239,9 @@ func (g *Engine) onHave(l *link, m *message.Have) error {
 // lookUp finds an operation in the log by its id if known, and else by its name.
 func (g *Engine) lookUp(a *author, seq uint32, id *op.ID) pos {
 	if id != nil {
+		if w := g.pool.byID[*id]; w != nil && w.sought && w.pos == 0 {
+			return 0
+		}
 		return g.log.Find(*id) // whatever its name, which may be a lie
 	}
 	if !a.logged || seq == 0 {
