@@ -148,3 +148,26 @@ func (p *puppet) offer(ops ...op.Verified) {
 		p.victim.Receive(p.n.now, p.id, message.Append(nil, &message.Offer{Op: v.Op().Encode()}))
 	}
 }
+
+// A colluder forks too, and gives each replica a different hand that is within its
+// allowance. If the next replica charged the colluder again, it would hold up the first.
+func TestHonestReplicasAreNotHeldUpByWhatAColluderToldOthers(t *testing.T) {
+	n := newNet(t)
+	forker, colluder := n.enrol("forker"), n.enrol("colluder")
+	nodes := n.members(8)
+	hand := int(limit.VouchedBranches.Burst)
+	flood := branches(forker, hand*len(nodes))
+	for i, node := range nodes {
+		fork, some := *colluder, flood[hand*i:][:hand]
+		liar := n.start(colluder, slices.Concat(n.base, some, []op.Verified{fork.Next(op.Merge{}, some...)})...)
+		id := n.link(liar, node)
+		n.converge(liar, node)
+		n.cut(liar, id)
+		node.write()
+	}
+	n.chain(nodes...)
+	if took := n.converge(nodes...); took > 5*time.Second {
+		t.Errorf("honest writes took %v", took)
+	}
+	innocent(t, nodes...)
+}
