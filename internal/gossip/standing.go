@@ -109,9 +109,7 @@ func (g *Engine) afford(p *parcel, group []*parcel) bool {
 				return false
 			}
 			charges = append(charges, charge{g.standing.bare.of(g.now, b.key), limit.BareBranches, float64(over)})
-		case by.relayed:
-			charges = g.namersCharges(b.key, group, charges)
-		default:
+		case !by.relayed:
 			charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{by.key, b.key}), limit.VouchedBranches, float64(over)})
 		}
 	}
@@ -130,27 +128,6 @@ func (g *Engine) afford(p *parcel, group []*parcel) bool {
 		c.bucket.spend(g.now, c.rate, c.cost)
 	}
 	return true
-}
-
-// namersCharges charges each key in group for the forker's branches that it is the
-// first to name as parents, however many other keys it hides behind.
-func (g *Engine) namersCharges(forker op.Key, group []*parcel, charges []charge) []charge {
-	named, index := map[*want]bool{}, map[op.Key]int{}
-	for _, p := range group {
-		for _, w := range p.open {
-			branch := w.verified()
-			if p.op.Author == forker || w.pos != 0 || branch == nil || branch.op.Author != forker || named[w] {
-				continue
-			}
-			if _, ok := index[p.op.Author]; !ok {
-				index[p.op.Author] = len(charges)
-				charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{p.op.Author, forker}), limit.VouchedBranches, 0})
-			}
-			named[w] = true
-			charges[index[p.op.Author]].cost++
-		}
-	}
-	return charges
 }
 
 type charge struct {
