@@ -26,7 +26,7 @@ func TestDeviceRestoredManyTimesCarriesOnAtFullSpeed(t *testing.T) {
 	n.chain(nodes...)
 	device.write()
 	n.converge(nodes...)
-	for restores := 1; restores <= 40; restores++ {
+	for restores := 1; restores <= limit.MergedBranches-1; restores++ {
 		if restores%3 == 0 { // with only its key, it writes once it has a grant
 			device = n.restore(device)
 			device.Add(n.base...)

@@ -109,6 +109,8 @@ func (g *Engine) afford(p *parcel, group []*parcel) bool {
 				return false
 			}
 			charges = append(charges, charge{g.standing.bare.of(g.now, b.key), limit.BareBranches, float64(over)})
+		case b.key == g.Signer.Key() && len(g.tipsOf(b.key))+b.count <= limit.MergedBranches:
+			// We have been restored, and our new branch waits until we can merge these.
 		case !by.relayed:
 			charges = append(charges, charge{g.standing.vouched.of(g.now, [2]op.Key{by.key, b.key}), limit.VouchedBranches, float64(over)})
 		}
