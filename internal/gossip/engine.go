@@ -227,12 +227,19 @@ func (g *Engine) handle(l *link, m message.Message) error {
 	return nil
 }
 
+// Screen is the first half of Admit: it checks signatures, and stages nothing. The
+// caller may then commit operations of its own, but must Admit before it Flushes.
+func (g *Engine) Screen(now time.Time) {
+	if g.now = now; !g.stepping && g.beginStep() {
+		g.verify()
+	}
+}
+
 // Admit verifies and validates what has arrived, and stages it in the ledger.
 func (g *Engine) Admit(now time.Time) {
-	if g.now = now; !g.beginStep() {
+	if g.Screen(now); !g.stepping {
 		return
 	}
-	g.verify()
 	g.admit()
 	g.vouch()
 }

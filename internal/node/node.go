@@ -93,6 +93,7 @@ type Node struct {
 	mesh    *mesh.Mesh // nil while paused
 	links   map[gossip.LinkID]*mesh.Link
 	events  []event // the last step's, for reuse
+	midStep bool    // the peers' step has given way; it will send what is saved meanwhile
 	peers   peerWatch
 	saves   saveCounts
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/gossip"
@@ -38,12 +39,16 @@ func (n *Node) loop() {
 func (n *Node) stepForPeers() (*mesh.Mesh, hold) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.life.Err() != nil {
+	if n.giveWay(); n.life.Err() != nil {
 		return nil, nil
 	}
 	start := time.Now()
 	heard := n.receive(start)
-	// Writes that are waiting for the lock may as well share this fsync. If they
+	n.gossip.Screen(start)
+	n.midStep = true
+	n.giveWay()
+	n.midStep = false
+	// Writes that are still waiting for the lock may as well share this fsync. If they
 	// cannot be staged, they stay queued, and their own step says why.
 	riders, _ := n.stageQueued(start)
 	n.gossip.Admit(start)
@@ -64,6 +69,16 @@ func (n *Node) stepForPeers() (*mesh.Mesh, hold) {
 	return n.mesh, n.storms.endStep()
 }
 
+// giveWay lets go of the lock for writes that are waiting. A step of their own costs
+// them an fsync, and the rest of the peers' step would cost that and its showing too.
+func (n *Node) giveWay() {
+	if n.writes.offers(false) {
+		n.mu.Unlock()
+		runtime.Gosched() // or this goroutine would have the lock again at once
+		n.mu.Lock()
+	}
+}
+
 // stepWith saves what stage stages, or nothing if it fails. It admits nothing from
 // peers, so a write never waits for signatures to be checked in its own step.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
@@ -77,7 +92,9 @@ func (n *Node) stepWith(stage func(now time.Time) error) error {
 		return err
 	}
 	err := n.commit(func(time.Time) {})
-	n.inbox.hasten(earlier(n.reviewPeers(time.Now()), n.gossip.Deadline()))
+	if !n.midStep {
+		n.inbox.hasten(earlier(n.reviewPeers(time.Now()), n.gossip.Deadline()))
+	}
 	return err
 }
 
@@ -95,7 +112,9 @@ func (n *Node) commit(onFailure func(now time.Time)) error {
 		return err
 	}
 	n.members.update(n.replica.Ledger)
-	n.send(now)
+	if !n.midStep {
+		n.send(now)
+	}
 	if len(saved.Batch.Ops) > 0 {
 		n.projector.show(saved)
 	}
