@@ -26,7 +26,7 @@
 // On one goroutine, at Deadline and whenever it has written to the ledger:
 //
 //	Receive, for each frame   // with nothing staged in the ledger
-//	Admit                     // stages operations
+//	Admit                     // stages operations; Screen may do its first half
 //	ledger.Commit             // on failure, Abort
 //	Flush                     // sends; speaks only of what is saved
 //

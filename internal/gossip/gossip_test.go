@@ -361,3 +361,23 @@ func TestAPostponedBarrierIsPassedOnAndComesLater(t *testing.T) {
 	n.converge(nodes...)
 	innocent(t, nodes...)
 }
+
+func TestWritesBetweenScreenAndAdmitSpread(t *testing.T) {
+	n := newNet(t)
+	nodes := n.members(3)
+	n.chain(nodes...)
+	n.run(time.Second)
+	middle := nodes[1]
+	for range 200 {
+		nodes[0].write()
+		n.run(5 * time.Millisecond)
+		middle.Screen(n.now)
+		middle.write()
+		n.step(middle)
+	}
+	n.converge(nodes...)
+	innocent(t, nodes...)
+	if c := middle.counters; c.admitted != 200 || c.verified != 200 {
+		t.Errorf("of 200 operations, %d were verified and %d admitted", c.verified, c.admitted)
+	}
+}

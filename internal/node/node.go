@@ -15,7 +15,7 @@
 //
 // One goroutine takes the peers' steps, when gossip's deadline comes. A writer
 // takes a step itself, for all who are queued behind it, so a write wakes nobody
-// and waits for no tick.
+// and waits for no tick. The peers' step lets it in while nothing is staged yet.
 // A large batch is shown on another goroutine, while the next is verified.
 // A revocation that flips many verdicts is rehearsed before it is staged (storm.go).
 // Readers use immutable snapshots, and do not take the step's lock.
@@ -92,8 +92,9 @@ type Node struct {
 	gossip  *gossip.Engine
 	mesh    *mesh.Mesh // nil while paused
 	links   map[gossip.LinkID]*mesh.Link
-	events  []event // the last step's, for reuse
-	midStep bool    // the peers' step has given way; it will send what is saved meanwhile
+	events  []event       // the last step's, for reuse
+	midStep bool          // the peers' step has given way; it will send what is saved meanwhile
+	excess  time.Duration // by how much admitting and showing have outlasted their fsync, lately
 	peers   peerWatch
 	saves   saveCounts
 

@@ -48,12 +48,17 @@ func (n *Node) stepForPeers() (*mesh.Mesh, hold) {
 	n.midStep = true
 	n.giveWay()
 	n.midStep = false
+	admitting, was := time.Now(), n.saves
 	// Writes that are still waiting for the lock may as well share this fsync. If they
 	// cannot be staged, they stay queued, and their own step says why.
-	riders, _ := n.stageQueued(start)
-	n.gossip.Admit(start)
+	riders, _ := n.stageQueued(admitting)
+	n.gossip.Admit(admitting)
 	err := n.commit(n.gossip.Abort)
 	riders.finish(err)
+	if n.saves.commits > was.commits {
+		saving := n.saves.time - was.time
+		n.excess += (time.Since(admitting) - 2*saving - n.excess) / 16
+	}
 	var rest time.Time
 	if err != nil {
 		rest = time.Now().Add(limit.FailureGap)
@@ -69,10 +74,10 @@ func (n *Node) stepForPeers() (*mesh.Mesh, hold) {
 	return n.mesh, n.storms.endStep()
 }
 
-// giveWay lets go of the lock for writes that are waiting. A step of their own costs
-// them an fsync, and the rest of the peers' step would cost that and its showing too.
+// giveWay lets go of the lock for writes that are waiting. That spares them the rest of
+// the peers' step, and costs the peers an fsync, so it is not done on a slow disk.
 func (n *Node) giveWay() {
-	if n.writes.offers(false) {
+	if n.excess > 0 && n.writes.offers(false) {
 		n.mu.Unlock()
 		runtime.Gosched() // or this goroutine would have the lock again at once
 		n.mu.Lock()
