@@ -37,6 +37,7 @@ are kept, each to its end, with a warning. Keeping the longest was not built: a 
 **A copied key mixes its chain with the owner's.** A device carries on from its key's longest branch, which after a restore from backup is its own
 lost work, and after a theft may be the thief's. Keeping the owner's later operation then keeps the thief's too. Always carrying on from the last operation written *here* would keep them
 apart, but would fork at every restore, and reuse (author, seq) names that links rely on. A device cannot tell the two cases apart, so `--since` is the tool for a copied key.
+(Since 0ba79bc it does keep to the last operation written here, while nothing else continues that: see [floods-and-forks.md](floods-and-forks.md#a-device-restored-many-times).)
 
 **`--since` trusts the revoker's clock and log.** If that clock was set back, or the log was fetched again, the times of
 receipt are not the true ones. The dry run shows what would go.

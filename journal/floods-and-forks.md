@@ -103,8 +103,69 @@ replica can gather, and if it refills, a long enough partition lets an honest re
 link fails in the same way: thirty edges feed one honest link. Neither was built. The bound is therefore the speed of
 links and of verifying, and the remedy is to revoke the colluders, whose signatures are on the evidence.
 
+### Charging whoever names the branches
+
+The next idea was to charge each key in a group for the branches that it names as parents, however many keys it hides behind.
+It was built (4d83604) and removed (575fbeb).
+
+| | free with a third key | charging the namer |
+| --- | --- | --- |
+| `sim collusion --nodes 30 --links 10 --length 15s`, hidden: branches stored | 50,000 | 34 |
+| the same, direct: stored, and convergence | 386, 0.6 s | 386, 2.7 s |
+| one colluder that forks, and gives 32 branches to each of 8 replicas: until honest writes converge | 2.0 s | **111 s** |
+
+It wins the benchmark, and gives a single colluder a way to stop honest writes: each replica has spent the colluder's allowance
+on its own hand, and so refuses its neighbours'. The last row is now a test. A flood that gets in costs time in proportion to its
+size, and this costs minutes for 256 branches.
+
+An allowance that never refills, and is counted along the colluder's own chain so that all replicas agree, would not have that
+fault. It was not built, because the colluder only has to fork, and a third key carries in the forks. In general, a rule that keeps
+the first law lets what gets in double with each key. [docs/protocol.md](../docs/protocol.md#why-colluders-cannot-be-held-to-less)
+has the argument. I also reasoned about putting floods that several peers announce first, and about a larger allowance for each
+further key. Ten keys can announce on ten links, and can stack ten deep.
+
+### Making the flood cheap instead
+
+`sim collusion --op-cost` makes replicas slow, so that overload can be studied from a seed. My guess was that overload made the
+protocol thrash. It mostly did not: on 50 replicas at 600 µs an operation, each operation was verified 1.13 times, and replicas
+were busy to the end. A hundred replicas on one machine simply have five million signatures to check.
+
+One thing did thrash. A feed remembered 64 entries that it had passed over, and started again if there were more. A hand is 1,022, so every
+link reconciled every 20 s, over tens of thousands of tips. With 4,096 remembered (9a8fc68), that run went from 43 reconciliations a replica
+to 17, from 835 bytes an operation to 692, and from 18.3 s to 17.1 s. Searching the log for each id that each peer announced was a tenth of
+a real replica's time, and an id that is missing is now searched for once (705c89a).
+
+## A device restored many times
+
+Seed 918 had an honest device with eight branches after three restores, which had lost its standing for good. There were two faults.
+
+**It forked again and again.** It continued its longest branch, and its old chain overtook the new one as it arrived. In a test,
+one restore made 6 branches. The log now marks what was written in it (0ba79bc), and a device keeps to that branch. Remembering this
+in memory would fail at a restart during the catch-up, and claimed times are no guide on a phone whose clock was reset.
+
+**Branches were counted for life.** The first design was to count only those that the key had not merged. It was not built as such. An
+ancestry query is dear, and naming every tip in every write costs 32 bytes a restore for ever. And merging is free to a forker, so
+it buys no safety. What was built (a837488) asks for the merge only when a branch is *opened*, and lets the latest four go on freely.
+
+Working that out showed a hole in the old rule. A forker could give each replica a different successor to each of its tips. None saw a
+fork, so only the trickle of operations applied, and not that of branches. Hence the cap of 128, beyond which each new branch empties
+that trickle at every replica.
+
+| | before | after |
+| --- | --- | --- |
+| a device restored again and again, writing while it catches up | no convergence in 30 s | 127 restores, each within 10 s, and one branch each |
+| `sim chaos`, seeds 1 to 100, with a quarter of the runs restoring one device about once a second | 5 did not converge | all did |
+| a forker that poses as restored to 5 replicas: branches after 20 rounds, and after 40 | 820, 1,465 | 131, 131 |
+
+A forker that poses well does get its first 128 sooner than one a minute. That is the price of converging within 30 s after any restore:
+the two send the same bytes. One more fix came from the test: the 50th restore took 19 s, since the device charged its neighbour for bringing its
+own branches back (703a0d2).
+
 ## What remains
 
+- A key with more than 128 branches is slow for good, however it came by them.
+- If just one other key has ever written, a newcomer takes an often restored key's branches at 2 a second beyond the first 36, so up to 46 s.
+  Reasoned, not measured.
 - A forker's trickle is one branch a minute at a replica, and that replica's vouching refills at two a second. So a
   replica that is *alone* with a forker for a long time is held up afterwards by about 1/120 of that time, less 16 s. With
   a rescue that fills 24 MiB the trickle is one a second. Any second honest writer in the partition ends this. Reasoned, not measured.

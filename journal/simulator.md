@@ -85,9 +85,9 @@ All of seeds 1 to 1,300 passed with this change alone. With 2bbea37 too, as at 0
 | 918 | 61.7 s | **a different bug**, with the uplinks idle |
 
 In 918 an honest replica, restored three times, has eight branches. That is over the limit of four, so its only honest neighbour takes
-one new branch from it a minute. The likely reason, from reading `Ledger.ownTip`: a device continues its longest branch, so one that
-writes while its old chain is still arriving forks again each time that chain overtakes it. Keeping to the branch that it last wrote on
-should cure that, and has not been tried. `serve` waits to catch up before it writes, if it can reach a peer; the simulator's replicas do not.
+one new branch from it a minute. A device continued its longest branch, so one that
+wrote while its old chain was still arriving forked again each time that chain overtook it. That is fixed
+([floods-and-forks.md](floods-and-forks.md#a-device-restored-many-times)). `serve` waits to catch up before it writes, if it can reach a peer; the simulator's replicas do not.
 
 A real uplink is not one queue, and the system's socket buffers hide part of it from the engine, so the gain on real slow links is unmeasured.
 
