@@ -13,9 +13,12 @@ import (
 // A want is an operation that a peer has mentioned and the log lacks. Links
 // share wants, so an operation is fetched once however many announce it.
 type want struct {
-	exact bool  // it is named by id. Otherwise any branch of a fork satisfies it
-	id    op.ID // if exact
-	pos   pos   // set once it is in the log
+	exact   bool  // it is named by id. Otherwise any branch of a fork satisfies it
+	sought  bool  // the log has been searched for it, which need not be done for each peer
+	late    bool  // a peer that does not boast had it so long ago that we pulled it
+	overdue bool  // its push has failed, so there is no point in waiting for it
+	id      op.ID // if exact
+	pos     pos   // set once it is in the log
 
 	// Each link's copy is kept apart, so that a liar's cannot shut out the truth.
 	parcels []*parcel
@@ -26,9 +29,6 @@ type want struct {
 	passed   *want
 	passedAt time.Time
 
-	sought  bool // the log has been searched for it, which need not be done for each peer
-	late    bool // a peer that does not boast had it so long ago that we pulled it
-	overdue bool // its push has failed, so there is no point in waiting for it
 	askedOf *link
 	askedAt time.Time
 

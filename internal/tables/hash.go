@@ -50,7 +50,7 @@ func (h *rowHash) note(row lthash.Element, shows bool) {
 			h.total() // one at a time
 		}
 		full := *h
-		*h = rowHash{sync.OnceValue(full.sum), make([]hashChange, 0, hashPending)}
+		*h = rowHash{sync.OnceValue(func() *lthash.Sum { return full.sumIn(hashPending) }), make([]hashChange, 0, hashPending)}
 		go h.total()
 	}
 }
@@ -71,14 +71,17 @@ func (h *rowHash) settle() *lthash.Sum {
 func hashOf(total *lthash.Sum) rowHash { return rowHash{total: func() *lthash.Sum { return total }} }
 
 // sum is the hash with all changes made. It only reads h.
-func (h *rowHash) sum() *lthash.Sum {
+func (h *rowHash) sum() *lthash.Sum { return h.sumIn(hashShare) }
+
+// sumIn gives each goroutine at least share changes.
+func (h *rowHash) sumIn(share int) *lthash.Sum {
 	total := new(lthash.Sum)
 	if h.total != nil {
 		*total = *h.total()
 	}
 	var mu sync.Mutex
 	net := h.net()
-	inParallel(len(net), hashShare, func(from, to int) {
+	inParallel(len(net), share, func(from, to int) {
 		var part lthash.Accumulator
 		for _, i := range net[from:to] {
 			if c := &h.pending[i]; c.shows {
