@@ -27,13 +27,22 @@ func TestImportsNoneOfTheEngine(t *testing.T) {
 
 // The short form: every attack and every fault once, under load.
 func TestPromises(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1})
+}
+
+// The short form of each trial.
+func TestTrials(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Trials: local.TrialNames(), Size: local.Short})
+}
+
+func run(t *testing.T, c local.Config) {
+	t.Parallel()
 	binary, err := replica.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := local.Run(t.Context(), local.Config{
-		Binary: binary, Out: t.ArtifactDir(), Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1, Log: t.Output(),
-	})
+	c.Binary, c.Out, c.Log = binary, t.ArtifactDir(), t.Output()
+	report, err := local.Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -91,7 +91,7 @@ func New(c Config) (*Agent, error) {
 	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
 	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index})
 	if !a.resume(earlier) {
-		return a, a.found()
+		return a, a.ImportFounding()
 	}
 	a.inspect(false)
 	return a, nil
@@ -131,7 +131,8 @@ func (a *Agent) resume(earlier []record.Event) (started bool) {
 	return started
 }
 
-func (a *Agent) found() error {
+// ImportFounding gives the stopped replica its key, the genesis and its grant.
+func (a *Agent) ImportFounding() error {
 	file := filepath.Join(a.Out, "founding.ops")
 	defer os.Remove(file)
 	if err := os.WriteFile(file, wire.Export(a.World.DB, a.World.Founding[0].Bytes(), a.World.Founding[1].Bytes()), 0o644); err != nil {

@@ -27,6 +27,12 @@ func (j *judge) gatherRequests() {
 		}
 		j.requests[e.Name].attempts = append(j.requests[e.Name].attempts, e)
 	}
+	j.revokedKeys = map[int][]*record.Event{}
+	for replica, e := range j.all(record.Fault) {
+		if e.Name == record.RevokedKey {
+			j.revokedKeys[replica] = append(j.revokedKeys[replica], e)
+		}
+	}
 	for id, op := range j.ops {
 		if r := j.requests[app.Receipt(op.Op)]; r != nil {
 			r.ops, j.sent[id] = append(r.ops, op), r.attempts[0].Begin
@@ -60,7 +66,7 @@ func (j *judge) judgeRequests() {
 }
 
 func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
-	if !t.Refused && !(t.MayClash && e.Status == http.StatusConflict) {
+	if !t.Refused && !(t.MayClash && e.Status == http.StatusConflict) && !j.forbiddenRightly(r.Replica, e) {
 		j.hold(ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}
 	op := j.ops[e.Op]
@@ -156,13 +162,19 @@ func (j *judge) judgeLies() {
 			valid[id] = true
 		}
 	}
+	guests := set{} // which are honest replicas, and may write merges
+	for _, e := range j.all(record.Ticket) {
+		for _, key := range e.Keys {
+			guests[key] = true
+		}
+	}
 	for replica, e := range j.all(record.Forged) {
 		forged[e.Op] = e.Name
 		j.count("forged or invalid operations", 1)
 		j.hold(NothingBad, j.ops[e.Op] == nil, replica, e.End, "%s was stored: %s", e.Op, e.Name)
 	}
 	for replica, e := range j.all(record.Line) {
-		if op := j.ops[e.Op]; forged[e.Op] != "" || op != nil && !valid[e.Op] && j.world.Replica(op.Author) < 0 {
+		if op := j.ops[e.Op]; forged[e.Op] != "" || op != nil && !valid[e.Op] && j.world.Replica(op.Author) < 0 && !guests[op.Author.String()] {
 			j.hold(NothingBad, false, replica, e.End, "%s was shown, and is not valid: %s", e.Op, forged[e.Op])
 		}
 	}
@@ -184,7 +196,10 @@ const convergence = 30_000_000
 
 func (j *judge) judgeEnd() {
 	for replica, e := range j.all(record.Calm) {
-		j.hold(Converges, e.Synced && e.End-e.Begin <= convergence, replica, e.Begin, "the replicas did not agree within 30 s of a break in the faults and writes")
+		j.hold(Converges, e.Synced && e.End-e.Begin <= convergence, replica, e.Begin, "the replicas did not agree within 30 s of a break in the faults and writes %s", e.Name)
+		if e.Name != "" {
+			j.most("milliseconds to agree, at most, in the trial: "+e.Name, int(e.End-e.Begin)/1000)
+		}
 	}
 	var quiet int64
 	for _, e := range j.all(record.Quiet) {
@@ -202,6 +217,7 @@ func (j *judge) judgeEnd() {
 		ends, heads = append(ends, end), append(heads, end.disk.Heads...)
 	}
 	all, slowest := j.past(heads...), int64(0)
+	j.finalSet = all
 	for replica, end := range ends {
 		i := slices.IndexFunc(end.statuses, func(e *record.Event) bool { return e.Position == len(all) })
 		if j.hold(Converges, i >= 0 && end.final.Position == len(all), replica, end.final.End, "it ends with %d of %d operations", end.final.Position, len(all)) {

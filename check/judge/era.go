@@ -98,7 +98,7 @@ func (e *era) readLog() {
 	for _, ev := range e.events {
 		if observes(ev) || ev.Kind == record.Line {
 			e.shown.add(ev.End, ev.Position)
-		} else if ev.Kind == record.Write && ev.Op != "" {
+		} else if (ev.Kind == record.Write || ev.Kind == record.Order) && ev.Op != "" {
 			e.written.add(ev.End, e.where(ev.Op))
 		}
 	}
@@ -156,6 +156,7 @@ func (e *era) replay() {
 		}
 	}
 	m, heads, own := model.New(e.j.world.DB), set{}, &ownPast{era: e, marked: set{}}
+	orders := e.orders()
 	for i, id := range e.log {
 		op := e.j.ops[id]
 		if !e.j.hold(NeverBack, op != nil, e.replica, 0, "%s was shown at position %d, and no disk held it afterwards", id, i+1) || !fitsModel(op) {
@@ -165,7 +166,11 @@ func (e *era) replay() {
 			"%s was shown at position %d, before one of its parents", id, i+1) {
 			break
 		}
+		cancelled := m.Cancelled()
 		m.Add(op)
+		if order, ok := orders[id]; ok {
+			e.judgeEffect(m, order, cancelled)
+		}
 		for _, parent := range op.Parents {
 			delete(heads, short(parent))
 		}
@@ -184,13 +189,18 @@ func (e *era) replay() {
 func (e *era) judgeState(m *model.Model, heads set, ev *record.Event) {
 	switch ev.Kind {
 	case record.Read:
-		e.sameRows(SameTables, m, app.Diary, ev)
+		if ev.Whole {
+			e.sameRows(SameTables, m, len(app.Tables), ev)
+		} else {
+			e.sameRows(SameTables, m, app.Diary, ev)
+		}
 	case record.Live:
 		e.sameRows(LiveQueries, m, app.Diary, ev)
 	case record.Status:
 		hash, want := m.Hash().String(), slices.Sorted(maps.Keys(heads))
 		e.hold(SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
+		e.hold(Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
 	case record.Final:
 		e.sameRows(SameTables, m, len(app.Tables), ev)
 		e.hold(LiveQueries, uint32(ev.Count) == m.Digest(app.Diary), ev, "the live query never came to the final rows")
@@ -265,7 +275,7 @@ func (e *era) judgeDisk(disk *record.Event) {
 
 	var missing []string
 	for _, ev := range e.events {
-		if (ev.Kind == record.Write || ev.Kind == record.Admin) && ev.Op != "" && ev.End < disk.End && !held[ev.Op] {
+		if (ev.Kind == record.Write || ev.Kind == record.Admin || ev.Kind == record.Order) && ev.Op != "" && ev.End < disk.End && !held[ev.Op] {
 			missing = append(missing, ev.Op)
 		}
 	}

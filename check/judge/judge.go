@@ -40,6 +40,8 @@ const (
 	CatchesUp    Promise = "catches-up"
 	FullDisk     Promise = "full-disk"
 	MembersOnly  Promise = "members-only"
+	DryRuns      Promise = "dry-runs"
+	Tickets      Promise = "tickets"
 	Recovers     Promise = "recovers"
 	Converges    Promise = "converges"
 )
@@ -47,7 +49,7 @@ const (
 // Promises lists them all.
 var Promises = []Promise{
 	Saved, Acknowledged, SameTables, SameHash, NothingBad, ValidTaken, Revoked, Causal, OwnWrites, NeverBack,
-	LiveQueries, PastViews, Constraints, Once, Refused, CatchesUp, FullDisk, MembersOnly, Recovers, Converges,
+	LiveQueries, PastViews, Constraints, Once, Refused, CatchesUp, FullDisk, MembersOnly, DryRuns, Tickets, Recovers, Converges,
 }
 
 // A Report is the verdict.
@@ -76,6 +78,12 @@ func (r *Report) count(figure string, n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Figures[figure] += n
+}
+
+func (r *Report) most(figure string, n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Figures[figure] = max(r.Figures[figure], n)
 }
 
 // Print writes the report for people, with the first evidence against each promise.
@@ -110,6 +118,9 @@ type judge struct {
 	ops      map[string]*model.Op
 	requests map[string]*request
 	sent     map[string]int64 // for an operation that came of a request, a time before it existed
+
+	revokedKeys map[int][]*record.Event // the spans in which each replica's key may have been revoked
+	finalSet    set                     // what the disks hold at the end
 }
 
 // Folders judges the records in some folders, one for each replica.
@@ -145,6 +156,8 @@ func Judge(records [][]record.Event) (*Report, error) {
 	j.judgeFaults()
 	j.judgeLies()
 	j.judgeEnd()
+	j.judgeOrders()
+	j.judgeTrials()
 	return j.Report, nil
 }
 

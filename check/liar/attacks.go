@@ -112,9 +112,8 @@ var unauthorised = []Attack{
 
 // decree is an operation of the founders' that has seen nothing but parents.
 func (s *scene) decree(op *wire.Op, parents ...wire.ID) *wire.Op {
-	op.Version, op.DB, op.Seq, op.Uses, op.Parents = 1, s.World.DB, 1, []wire.Ref{{Op: s.World.DB}}, parents
-	op.Link()
-	return app.Sign(op, s.newKey(), s.World.Founders[1:]...)
+	op.Parents = parents
+	return s.World.Decree(op, s.newKey())
 }
 
 // asFounders is a write under the founders' grant.

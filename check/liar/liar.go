@@ -150,17 +150,10 @@ func (s *scene) admin(call string, request any, kept, cancelled []*wire.Op) (id 
 	defer cancel()
 	var answer replica.Op
 	if answer, s.err = replica.Call[replica.Op](ctx, s.target.API, call, request); s.err == nil {
-		s.Record.Add(record.Event{Kind: record.Admin, Op: record.Short(answer.Op), Kept: shorts(kept), Cancelled: shorts(cancelled)})
+		s.Record.Add(record.Event{Kind: record.Admin, Op: record.Short(answer.Op), Kept: record.Shorts(kept), Cancelled: record.Shorts(cancelled)})
 	}
 	id, _ = wire.ParseID(answer.Op)
 	return id
-}
-
-func shorts(ops []*wire.Op) (ids []string) {
-	for _, op := range ops {
-		ids = append(ids, record.Short(op.ID().String()))
-	}
-	return ids
 }
 
 // connect links under a key that has no rights or, half of the first times, a member's.
@@ -211,7 +204,7 @@ func (s *scene) send(parcels ...parcel) {
 
 // declare puts on record that these may be shown.
 func (s *scene) declare(ops ...*wire.Op) (parcels []parcel) {
-	s.Record.Add(record.Event{Kind: record.Valid, Kept: shorts(ops)})
+	s.Record.Add(record.Event{Kind: record.Valid, Kept: record.Shorts(ops)})
 	for _, op := range ops {
 		parcels = append(parcels, pack(op))
 	}

@@ -68,6 +68,7 @@ type link struct {
 	started chan struct{} // closed once the feed has begun
 	ended   chan struct{} // closed once the replica has hung up
 	fed     atomic.Bool   // the replica has begun to list its log
+	leech   *leech        // if it reads
 
 	mu      sync.Mutex
 	salt    [4]uint64
@@ -77,13 +78,17 @@ type link struct {
 }
 
 func dial(ctx context.Context, self wire.Key, db wire.ID, to Target) (*link, error) {
+	return dialAs(ctx, self, db, to, nil)
+}
+
+func dialAs(ctx context.Context, self wire.Key, db wire.ID, to Target, reader *leech) (*link, error) {
 	identity, _ := crypto.UnmarshalEd25519PrivateKey(self.PrivateKey) // the length is right
 	h, err := libp2p.New(libp2p.Identity(identity), libp2p.Transport(tcp.NewTCPTransport), libp2p.NoListenAddrs,
 		libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))
 	if err != nil {
 		return nil, err
 	}
-	l := &link{host: h, started: make(chan struct{}), ended: make(chan struct{}), authors: map[wire.ID]int{}}
+	l := &link{host: h, leech: reader, started: make(chan struct{}), ended: make(chan struct{}), authors: map[wire.ID]int{}}
 	if err := l.open(ctx, db, to); err != nil {
 		h.Close()
 		return nil, fmt.Errorf("linking to %s: %w", to.Listen, err)
@@ -150,7 +155,9 @@ func (l *link) listen() {
 				start()
 			}
 		}
-		note = !note && size == 0
+		if note = !note && size == 0; l.leech != nil {
+			l.leech.chew(size)
+		}
 	}
 }
 
@@ -181,6 +188,9 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 	default:
 		if slices.Contains([]byte{tagStart, tagHave, tagCompact, tagFull, tagAncestors, tagOffer}, tag) {
 			l.fed.Store(true)
+		}
+		if tag == tagHave && l.leech != nil {
+			l.leech.ask(l, *r)
 		}
 		skip(r, layouts[tag])
 	}

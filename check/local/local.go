@@ -36,6 +36,8 @@ type Config struct {
 	Hold     time.Duration // how long a fault usually lasts
 	Faults   []string      // the kinds to use; nil for all that this machine allows
 	Carriers int           // by how many carriers each attack is made before the faults begin; 0 for no liars
+	Trials   []string      // to play instead of those attacks and the series of faults
+	Size     Size          // of the trials
 	Plant    *Plant
 	Log      io.Writer
 }
@@ -138,14 +140,20 @@ func (r *run) play(ctx context.Context) error {
 	for _, a := range r.agents {
 		clients.Go(func() { a.Load(load) })
 	}
-	if r.Carriers > 0 {
+	if r.Carriers > 0 && r.Trials == nil {
 		r.logf("every attack, with no faults")
 		r.each(func(a *agent.Agent) error { r.examine(ctx, a); return nil })
+	}
+	if r.Carriers > 0 {
 		for _, a := range r.agents {
 			clients.Go(func() { a.Lie(load) })
 		}
 	}
-	err = r.torment(ctx, faults)
+	if r.Trials != nil {
+		err = r.playTrials(ctx, faults)
+	} else {
+		err = r.torment(ctx, faults)
+	}
 	stop()
 	clients.Wait()
 	if err != nil {
@@ -192,14 +200,19 @@ func (r *run) settle(ctx context.Context, while time.Duration) (since time.Time,
 
 // calm stops the writes until the replicas agree. It comes before they all
 // restart, since that would cure whatever had kept them apart.
-func (r *run) calm(ctx context.Context) {
-	rest := func(on bool) { r.each(func(a *agent.Agent) error { a.Resting.Store(on); return nil }) }
-	rest(true)
-	defer rest(false)
+func (r *run) calm(ctx context.Context, trial string) {
+	r.rest(true)
+	defer r.rest(false)
 	recorder := r.agents[0].Record
 	begin := recorder.Now()
 	since, ok := r.settle(ctx, 500*time.Millisecond)
-	recorder.Add(record.Event{Kind: record.Calm, Begin: begin, End: since.Sub(r.began).Microseconds(), Synced: ok})
+	recorder.Add(record.Event{Kind: record.Calm, Name: trial, Begin: begin, End: since.Sub(r.began).Microseconds(), Synced: ok})
+}
+
+func (r *run) rest(on bool) {
+	for _, a := range r.agents {
+		a.Resting.Store(on)
+	}
 }
 
 func wait(ctx context.Context, limit time.Duration, done func() bool) bool {

@@ -1,8 +1,10 @@
 package local
 
 import (
+	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -14,30 +16,45 @@ type network struct {
 	blocked   func(from, to int) bool
 	delay     time.Duration
 	closed    bool
-	listeners []net.Listener
+	listeners map[*net.TCPListener][2]int
 	conns     map[net.Conn][2]int
+	uplinks   map[int]*uplink // those that are slow
 }
 
+// An uplink is shared by all that one replica sends, a packet from each link in turn.
+type uplink struct {
+	rate int       // bytes a second
+	free time.Time // when it will have sent all that it has taken
+}
+
+const packet = 1400
+
 func newNetwork() *network {
-	n := &network{conns: map[net.Conn][2]int{}}
+	n := &network{conns: map[net.Conn][2]int{}, listeners: map[*net.TCPListener][2]int{}, uplinks: map[int]*uplink{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
 
 // proxy returns the address at which from reaches to, wherever that listens by then.
 func (n *network) proxy(from, to int, target func() string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return "", err
 	}
-	n.listeners = append(n.listeners, listener)
+	n.listeners[listener] = [2]int{from, to}
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		if n.isThrottled(to) {
+			return narrow(socket)
+		}
+		return nil
+	}}
 	go func() {
 		for {
 			in, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			out, err := net.Dial("tcp", target())
+			out, err := dialer.Dial("tcp", target())
 			if err != nil {
 				in.Close()
 				continue
@@ -54,20 +71,32 @@ func (n *network) carry(in, out net.Conn, from, to int) {
 	defer n.change(func() { delete(n.conns, in) })
 	defer out.Close()
 	for buffer := make([]byte, 256<<10); ; {
-		size, err := in.Read(buffer)
-		n.pass(from, to) // the end of a link does not cross a partition either
+		room := len(buffer)
+		if n.isThrottled(from) {
+			room = packet
+		}
+		size, err := in.Read(buffer[:room])
+		n.pass(from, to, size) // the end of a link does not cross a partition either
 		if _, failed := out.Write(buffer[:size]); err != nil || failed != nil {
 			return
 		}
 	}
 }
 
-func (n *network) pass(from, to int) {
+func (n *network) pass(from, to, size int) {
 	n.mu.Lock()
 	for !n.closed && n.blocked != nil && n.blocked(from, to) {
 		n.changed.Wait()
 	}
 	delay := n.delay
+	if u := n.uplinks[from]; u != nil {
+		// The slack makes up for sleeps that end late.
+		if earliest := time.Now().Add(-20 * time.Millisecond); u.free.Before(earliest) {
+			u.free = earliest
+		}
+		u.free = u.free.Add(time.Duration(size) * time.Second / time.Duration(u.rate))
+		delay += time.Until(u.free)
+	}
 	n.mu.Unlock()
 	time.Sleep(delay)
 }
@@ -80,6 +109,33 @@ func (n *network) change(f func()) {
 }
 
 func (n *network) slow(by time.Duration) { n.change(func() { n.delay += by }) }
+
+func (n *network) isThrottled(replica int) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.uplinks[replica] != nil
+}
+
+// throttle limits a replica's uplink to so many bytes a second, or frees it for 0. A limit resets its links.
+func (n *network) throttle(replica, rate int) (err error) {
+	n.change(func() {
+		if delete(n.uplinks, replica); rate == 0 {
+			return
+		}
+		n.uplinks[replica] = &uplink{rate: rate}
+		for listener, ends := range n.listeners {
+			if socket, failed := listener.SyscallConn(); failed == nil && ends[0] == replica {
+				err = errors.Join(err, narrow(socket))
+			}
+		}
+		for conn, ends := range n.conns {
+			if ends[0] == replica || ends[1] == replica {
+				conn.Close()
+			}
+		}
+	})
+	return err
+}
 
 // heal ends a partition. With reset, the links that it had cut end too, and what they held is lost.
 func (n *network) heal(reset bool) {
@@ -94,7 +150,7 @@ func (n *network) heal(reset bool) {
 }
 
 func (n *network) close() {
-	for _, listener := range n.listeners {
+	for listener := range n.listeners {
 		listener.Close()
 	}
 	n.change(func() { n.closed = true })

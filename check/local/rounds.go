@@ -33,7 +33,7 @@ func (r *run) torment(ctx context.Context, faults []fault) error {
 			mix = append(mix, faults[r.rng.IntN(len(faults))])
 		}
 		if err = r.round(ctx, mix, i >= len(faults)); err == nil && i%10 == 9 {
-			r.calm(ctx)
+			r.calm(ctx, "")
 			err = r.backUp(ctx)
 		}
 	}
@@ -60,14 +60,19 @@ func (r *run) backUp(ctx context.Context) error {
 		return nil
 	}
 	r.logf("backups")
-	for i, a := range r.agents {
-		a.Crash()
-		a.Record.Add(record.Event{Kind: record.Fault, Name: "kill"})
-		if err := errors.Join(os.RemoveAll(r.disks[i].backup), a.Folder.CopyTo(r.disks[i].backup), a.Start(ctx)); err != nil {
+	for _, a := range r.agents {
+		if err := r.backUpOne(ctx, a); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *run) backUpOne(ctx context.Context, a *agent.Agent) error {
+	a.Crash()
+	a.Record.Add(record.Event{Kind: record.Fault, Name: "kill"})
+	backup := r.disks[a.Index].backup
+	return errors.Join(os.RemoveAll(backup), a.Folder.CopyTo(backup), a.Start(ctx))
 }
 
 // round injects some faults together, each at its own victim, and then ends them all.
@@ -77,7 +82,7 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 		hold += 10 * time.Second // beyond the replicas' own timeouts
 	}
 	if slices.ContainsFunc(mix, func(f fault) bool { return f.takes == allReplicas }) {
-		r.calm(ctx)
+		r.calm(ctx, "")
 	}
 	var begun, ended sync.WaitGroup
 	over, errs := make(chan struct{}), make([]error, len(mix))

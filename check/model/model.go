@@ -1,6 +1,6 @@
 // Package model works out what a replica must show, from the sections
 // "Liveness" and "Tables and the state hash" of docs/protocol.md. It knows only
-// the app's schema and its two changes, and takes every operation to be valid.
+// the app's schema and its changes, and takes every operation to be valid.
 package model
 
 import (
@@ -26,8 +26,10 @@ type Model struct {
 	revocations map[wire.Ref][]*entry // of each grant
 	withdrawals map[wire.ID][]*entry  // of each revocation
 	granting    []*entry
-	versions    []*entry // the genesis and the schema changes
-	loose       []*entry // the operations that app.Tightening does not permit
+	versions    []*entry           // the genesis and the schema changes
+	loose       []*entry           // the operations that app.Tightening does not permit
+	drills      map[string][]*step // by scope
+	alive       int
 	rows        map[string]*row
 	tables      [][]*row
 	hash        ltHash // of the rows' and grants' hashed fields
@@ -38,14 +40,15 @@ type entry struct {
 	*Op
 	live   bool
 	barred bool
-	hashed []bool // which of its grants are in the authority hash
-	rows   []*row // by change
+	kept   map[*entry]bool // by a revocation
+	hashed []bool          // which of its grants are in the authority hash
+	rows   []*row          // by change
 }
 
 // New returns a model that holds nothing.
 func New(db wire.ID) *Model {
 	m := &Model{
-		db: db, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
+		db: db, drills: map[string][]*step{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
 		users: map[wire.Ref][]*entry{}, revocations: map[wire.Ref][]*entry{}, withdrawals: map[wire.ID][]*entry{},
 	}
 	m.authority.add(grantID(wire.Ref{Op: db}), 1)
@@ -58,6 +61,9 @@ func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
 // Live reports whether an operation was added and is not cancelled.
 func (m *Model) Live(id wire.ID) bool { return m.Has(id) && m.ops[id].live }
 
+// Cancelled counts the operations that are not live.
+func (m *Model) Cancelled() int { return len(m.ops) - m.alive }
+
 // Add applies an operation whose parents have all been added.
 func (m *Model) Add(op *Op) {
 	e := &entry{Op: op, hashed: make([]bool, len(op.Grants))}
@@ -69,6 +75,13 @@ func (m *Model) Add(op *Op) {
 		m.revocations[g] = append(m.revocations[g], e)
 	}
 	switch op.Kind {
+	case wire.Revocation:
+		e.kept = map[*entry]bool{}
+		for _, id := range op.Cut {
+			for kept := m.ops[id]; kept != nil; kept = m.ops[kept.Prev] {
+				e.kept[kept] = true
+			}
+		}
 	case wire.Withdrawal:
 		m.withdrawals[op.Withdraws] = append(m.withdrawals[op.Withdraws], e)
 	case wire.Grants:
@@ -87,17 +100,23 @@ func (m *Model) Add(op *Op) {
 		r.insert(write{e, place})
 		e.rows = append(e.rows, r)
 	}
+	m.addStep(e)
 	m.rejudge(e)
+}
+
+// grant is what a reference names, and is empty for the founders' grant.
+func (m *Model) grant(g wire.Ref) wire.Grant {
+	if grants := m.ops[g.Op].Grants; g.Place < uint64(len(grants)) {
+		return grants[g.Place]
+	}
+	return wire.Grant{}
 }
 
 func isBarrier(version *entry) bool { return version.Text == app.Tightening }
 
 // isLoose reports whether a volunteer adds more than app.Tightening permits.
 func (m *Model) isLoose(e *entry) bool {
-	isVolunteer := func(g wire.Ref) bool {
-		grants := m.ops[g.Op].Grants
-		return g.Place < uint64(len(grants)) && grants[g.Place].Role == "volunteer"
-	}
+	isVolunteer := func(g wire.Ref) bool { return m.grant(g).Role == "volunteer" }
 	return slices.ContainsFunc(e.Uses, isVolunteer) && slices.ContainsFunc(e.Changes, func(c wire.Change) bool {
 		return c.Table == app.Shelters && slices.ContainsFunc(c.Sets, func(s wire.Set) bool {
 			amount, _ := s.Value.(int64)
@@ -130,7 +149,11 @@ func (m *Model) rejudge(e *entry) {
 	if live == e.live {
 		return
 	}
-	e.live = live
+	if e.live = live; live {
+		m.alive++
+	} else {
+		m.alive--
+	}
 	for place, r := range e.rows {
 		r.forget(write{e, place})
 	}
@@ -151,24 +174,13 @@ func (m *Model) rejudge(e *entry) {
 // holds reports whether a grant is good for e or, if e is nil, for a new operation.
 func (m *Model) holds(g wire.Ref, e *entry) bool {
 	return m.Live(g.Op) && !slices.ContainsFunc(m.revocations[g], func(r *entry) bool {
-		return m.Stands(r.ID) && !m.keeps(r, e)
+		return m.Stands(r.ID) && !r.kept[e]
 	})
 }
 
 // Stands reports whether a revocation is in force.
 func (m *Model) Stands(id wire.ID) bool {
 	return m.Live(id) && !slices.ContainsFunc(m.withdrawals[id], func(w *entry) bool { return w.live })
-}
-
-func (m *Model) keeps(r, e *entry) bool {
-	for _, id := range r.Cut {
-		for kept := m.ops[id]; kept != nil; kept = m.ops[kept.Prev] {
-			if kept == e {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // Beaten lists the other operations whose writes come after one of id's, in the same row.

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"tidewatch.example/tidewatch/check/wire"
 )
 
 // A Kind says what an event is, and so which of its fields count.
@@ -27,7 +29,7 @@ const (
 	Write    Kind = "write"    // one attempt at the transaction Name: Status, Op, Count, After
 	Admin    Kind = "admin"    // a grant, revocation or withdrawal: Op, and what it is to leave Kept and Cancelled
 	Ack      Kind = "ack"      // Peer was in Op's acked_by
-	Read     Kind = "read"     // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After
+	Read     Kind = "read"     // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After, Whole
 	Past     Kind = "past"     // a read at and from Op
 	Live     Kind = "live"     // a live query's result; Count is 0 for the first
 	Line     Kind = "line"     // of the change stream: Position, Op, Name (the status); Count is 1 for a flip
@@ -38,7 +40,12 @@ const (
 	Forged   Kind = "forged"   // a liar is about to send Op, which must never be stored: Name
 	Lie      Kind = "lie"      // the attack Name was made by Carrier: Heard (or else Detail), Refused, Required
 	Stranger Kind = "stranger" // a key with no grant asked to read: Heard if it was let
-	Calm     Kind = "calm"     // faults and writes had a break, for the replicas to agree: Synced if they did
+	Trial    Kind = "trial"    // the trial Name was played: Detail if it could not be
+	Order    Kind = "order"    // one attempt at a trial's write Name: Status, Op, the Keys that it revokes, and what it is to leave Kept and Cancelled
+	DryRun   Kind = "dry run"  // of the order Name: Op, and that it would cancel Count (Cancelled) and revive Revived (Kept)
+	Ticket   Kind = "ticket"   // the devices with Keys showed one ticket, and Count were let in
+	Outcast  Kind = "outcast"  // from Begin to End, every replica showed the revocation of this one's key
+	Calm     Kind = "calm"     // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the trial, if any
 	Quiet    Kind = "quiet"    // faults and writes have ended: Detail if the last write failed
 	Final    Kind = "final"    // a read of every table; Count is the live query's Digest, and Name what verify found
 )
@@ -47,6 +54,7 @@ const (
 const (
 	FullDisk    = "full disk"
 	FailingSync = "failing fsync"
+	RevokedKey  = "revoked key"
 )
 
 // An Event is one line of a record. Operations are named by Short.
@@ -73,12 +81,15 @@ type Event struct {
 	Bytes    []byte   `json:"bytes,omitempty"`
 	Stale    bool     `json:"stale,omitempty"`
 	Synced   bool     `json:"synced,omitempty"`
+	Whole    bool     `json:"whole,omitempty"` // the read was of every table
 	// Suspect marks an era in which the log is damaged, so that the replica
 	// may cut it and renumber at any moment.
 	Suspect bool `json:"suspect,omitempty"`
 
 	Kept      []string `json:"kept,omitempty"`
 	Cancelled []string `json:"cancelled,omitempty"`
+	Keys      []string `json:"keys,omitempty"`
+	Revived   int      `json:"revived,omitempty"`
 	Carrier   string   `json:"carrier,omitempty"`
 	Heard     bool     `json:"heard,omitempty"`    // the attack's valid operations were shown
 	Refused   bool     `json:"refused,omitempty"`  // the replica counted a refusal, or hung up
@@ -91,6 +102,14 @@ type Event struct {
 
 // Short is the name of an operation in a record.
 func Short(id string) string { return id[:min(len(id), 12)] }
+
+// Shorts is the names of some operations.
+func Shorts(ops []*wire.Op) (ids []string) {
+	for _, op := range ops {
+		ids = append(ids, Short(op.ID().String()))
+	}
+	return ids
+}
 
 // A Writer appends to a record. It is safe for concurrent use.
 type Writer struct {
@@ -141,6 +160,12 @@ func (w *Writer) Add(e Event) {
 	if w.err == nil && e.Kind != Line && e.Kind != Live && e.Kind != Op {
 		w.err = w.zip.Flush()
 	}
+}
+
+// Span begins an event now, and returns what ends it and appends it.
+func (w *Writer) Span(e Event) (end func()) {
+	e.Begin = w.Now()
+	return func() { w.Add(e) }
 }
 
 // Close reports any failure to write.

@@ -33,10 +33,17 @@ func (f Folder) WriteKey(key wire.Key) error {
 
 // Run runs a command other than serve.
 func (f Folder) Run(args ...string) error {
-	if out, err := exec.Command(f.Binary, append(args, "--dir", f.Dir)...).CombinedOutput(); err != nil {
-		return fmt.Errorf("tidewatch %s: %w: %.500s", args[0], err, out)
+	_, err := f.Output(args...)
+	return err
+}
+
+// Output runs a command other than serve, and returns what it printed.
+func (f Folder) Output(args ...string) ([]byte, error) {
+	out, err := exec.Command(f.Binary, append(args, "--dir", f.Dir)...).Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, fmt.Errorf("tidewatch %s: %w: %.500s%.500s", args[0], err, out, exit.Stderr)
 	}
-	return nil
+	return out, err
 }
 
 // CopyTo copies the folder's files into dir.

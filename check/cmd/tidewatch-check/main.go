@@ -27,6 +27,7 @@ import (
 
 const usage = `usage:
   tidewatch-check run [flags]       run replicas, load, liars and faults on this machine, and judge them
+  tidewatch-check trials [flags]    the same, with stories in place of random faults: large revocations, restores, and more
   tidewatch-check machine [flags]   be one of several machines, with faults from outside
   tidewatch-check judge FOLDER...   judge the records of a run, one folder for each replica
   tidewatch-check plants [flags]    plant bugs from outside, and see each caught
@@ -35,7 +36,7 @@ Give -h after a command for its flags.`
 var errBroken = errors.New("a promise was broken")
 
 func main() {
-	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{"run": run, "machine": machine, "judge": judgeFolders, "plants": plants}
+	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{"run": run, "trials": trials, "machine": machine, "judge": judgeFolders, "plants": plants}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
@@ -80,11 +81,31 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		c.Faults = slices.DeleteFunc(strings.Split(s, ","), func(name string) bool { return name == "none" })
 		return nil
 	})
-	cleanUp, err := localFlags(flags, args, &c)
+	return runLocal(ctx, flags, args, &c)
+}
+
+func trials(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	c := local.Config{Log: os.Stderr, Hold: time.Second, Trials: local.TrialNames(), Size: local.Whole}
+	flags.IntVar(&c.Replicas, "replicas", 6, "how many replicas")
+	flags.Float64Var(&c.Rate, "rate", 40, "writes a second at each replica, at most")
+	flags.IntVar(&c.Carriers, "liars", 1, "0 for no liars")
+	flags.IntVar(&c.Size.Hoard, "hoard", c.Size.Hoard, "operations that each revocation of the storm flips")
+	flags.IntVar(&c.Size.Flips, "flips", c.Size.Flips, "rounds of the storm")
+	flags.IntVar(&c.Size.Restores, "restores", c.Size.Restores, "how often one device is restored")
+	flags.IntVar(&c.Size.Backlog, "backlog", c.Size.Backlog, "bytes behind the slow uplink")
+	flags.Func("only", "only these, with commas between: "+strings.Join(c.Trials, ", "), func(s string) error {
+		c.Trials = strings.Split(s, ",")
+		return nil
+	})
+	return runLocal(ctx, flags, args, &c)
+}
+
+func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.Config) error {
+	cleanUp, err := localFlags(flags, args, c)
 	if err != nil {
 		return err
 	}
-	if err := verdict(local.Run(ctx, c)); err != nil {
+	if err := verdict(local.Run(ctx, *c)); err != nil {
 		return fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, err)
 	}
 	cleanUp()
@@ -92,7 +113,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 }
 
 func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Carriers: 1, Log: io.Discard}
+	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Carriers: 1, Size: local.Short, Log: io.Discard}
 	only := flags.String("only", "", "just the bugs whose names contain this")
 	cleanUp, err := localFlags(flags, args, &c)
 	if err != nil {
@@ -104,7 +125,7 @@ func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		if !strings.Contains(c.Plant.Name, *only) {
 			continue
 		}
-		c.Faults = append([]string{}, c.Plant.Faults...)
+		c.Faults, c.Trials = append([]string{}, c.Plant.Faults...), c.Plant.Trials
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Plant.Name, " ", "-"))
 		report, err := local.Run(ctx, c)
 		if err != nil {

@@ -1,0 +1,173 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// An Order is a write that a trial has the replica make, and that it must not refuse.
+type Order struct {
+	ID      string // its request id
+	Call    string
+	Request map[string]any
+	// Subject is the key that it revokes, if nothing but orders does.
+	Subject wire.ID
+	// Kept and Cancelled are what it is to leave live and cancelled.
+	Kept, Cancelled []*wire.Op
+}
+
+// with adds an option to the order's call or its body, wherever that goes.
+func (o Order) with(option string, value any) (string, any) {
+	if strings.HasPrefix(o.Call, "DELETE") {
+		return fmt.Sprint(o.Call, "?", option, "=", value), nil
+	}
+	request := maps.Clone(o.Request)
+	request[option] = value
+	return o.Call, request
+}
+
+// persist tries until the replica says yes, or no for good, through any fault that ends.
+func (a *Agent) persist(ctx context.Context, try func(context.Context, *session) error) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*Convergence)
+	defer cancel()
+	err := context.DeadlineExceeded
+	for s := a.session(ctx); s != nil; s = a.session(ctx) {
+		call, done := s.within(ctx, Convergence)
+		err = try(call, s)
+		if done(); err == nil || replica.StatusOf(err)/100 == 4 {
+			break
+		}
+		sleep(ctx, 50*time.Millisecond)
+	}
+	return err
+}
+
+// Give has the replica carry out an order, reads at once, and sends the order again.
+func (a *Agent) Give(ctx context.Context, o Order) (op wire.ID, err error) {
+	call, request := o.with("request_id", o.ID)
+	send := func(ctx context.Context, s *session) error {
+		event := record.Event{Kind: record.Order, Era: s.era, Begin: a.Record.Now(), Name: o.ID, Kept: record.Shorts(o.Kept), Cancelled: record.Shorts(o.Cancelled)}
+		answer, err := replica.Call[replica.Op](ctx, s.API, call, request)
+		if event.Status, event.Op = replica.StatusOf(err), record.Short(answer.Op); o.Subject != (wire.ID{}) {
+			event.Keys = []string{o.Subject.String()}
+		}
+		if a.Record.Add(event); err == nil && op == (wire.ID{}) {
+			op, _ = wire.ParseID(answer.Op)
+			a.Record.Add(a.query(ctx, s, app.Diary, record.Event{Kind: record.Read}, map[string]any{}))
+		}
+		return err
+	}
+	if err = a.persist(ctx, send); err == nil {
+		err = a.persist(ctx, send)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s at replica %d: %w", o.Call, a.Index, err)
+	}
+	return op, err
+}
+
+// DryRun asks what an order would do. Nothing that it concerns may arrive before it is given.
+func (a *Agent) DryRun(ctx context.Context, o Order) error {
+	type forecast struct {
+		Op                 string
+		Cancelled, Revived int
+		CancelledOps       []string `json:"cancelled_ops"`
+		RevivedOps         []string `json:"revived_ops"`
+	}
+	call, request := o.with("dry_run", true)
+	return a.persist(ctx, func(ctx context.Context, s *session) error {
+		f, err := replica.Call[forecast](ctx, s.API, call, request)
+		if err != nil {
+			return fmt.Errorf("a dry run of %s at replica %d: %w", o.Call, a.Index, err)
+		}
+		event := record.Event{Kind: record.DryRun, Era: s.era, Name: o.ID, Op: record.Short(f.Op), Count: f.Cancelled, Revived: f.Revived}
+		for _, id := range f.CancelledOps {
+			event.Cancelled = append(event.Cancelled, record.Short(id))
+		}
+		for _, id := range f.RevivedOps {
+			event.Kept = append(event.Kept, record.Short(id))
+		}
+		a.Record.Add(event)
+		return nil
+	})
+}
+
+// WriteOffline saves a statement with the command line, while the replica is stopped.
+func (a *Agent) WriteOffline(id, statement string) (op wire.ID, err error) {
+	event := record.Event{Kind: record.Order, Era: a.era, Begin: a.Record.Now(), Name: id, Status: http.StatusOK}
+	var answer replica.Op
+	out, err := a.Folder.Output("sql", "--json", statement)
+	if err == nil {
+		err = json.Unmarshal(out, &answer)
+	}
+	if err != nil {
+		return op, err
+	}
+	event.Op = record.Short(answer.Op)
+	a.Record.Add(event)
+	op, _ = wire.ParseID(answer.Op)
+	return op, nil
+}
+
+// Import gives the replica valid operations, and fails unless it takes them all.
+func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
+	type answer struct {
+		Result *struct {
+			Refused  int
+			Refusals json.RawMessage
+		}
+		Error json.RawMessage
+	}
+	a.Record.Add(record.Event{Kind: record.Valid, Kept: record.Shorts(ops)})
+	var encoded [][]byte
+	for _, op := range ops {
+		encoded = append(encoded, op.Bytes())
+	}
+	file := wire.Export(a.World.DB, encoded...)
+	return a.persist(ctx, func(ctx context.Context, s *session) error {
+		got, err := replica.Call[answer](ctx, s.API, "POST /v1/import", file)
+		if err == nil && got.Result == nil {
+			err = fmt.Errorf("an import at replica %d failed: %s", a.Index, got.Error)
+		} else if err == nil && got.Result.Refused > 0 {
+			err = &replica.Error{Status: http.StatusBadRequest, Body: fmt.Sprintf("replica %d refused valid operations: %.500s", a.Index, got.Result.Refusals)}
+		}
+		return err
+	})
+}
+
+// Shows reports whether the replica is up, and an operation is visible there.
+func (a *Agent) Shows(ctx context.Context, op wire.ID) bool {
+	s := a.current.Load()
+	if s == nil {
+		return false
+	}
+	ctx, done := s.within(ctx, time.Second)
+	defer done()
+	answer, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String(), nil)
+	return err == nil && answer.Status != "waiting"
+}
+
+// ReadAll reads every table, the diary too.
+func (a *Agent) ReadAll(ctx context.Context) {
+	if s := a.current.Load(); s != nil {
+		a.Record.Add(a.query(ctx, s, len(app.Tables), record.Event{Kind: record.Read, Whole: true}, map[string]any{}))
+	}
+}
+
+// LastSaved is the latest write of its clients that was answered, if there is one.
+func (a *Agent) LastSaved() (op wire.ID, ok bool) {
+	if saved := a.saved.Load(); saved != nil {
+		return wire.ParseID((*saved)[0])
+	}
+	return op, false
+}

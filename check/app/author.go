@@ -1,0 +1,60 @@
+package app
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// An Author is a key with one grant, which writes valid operations without a replica.
+type Author struct {
+	DB    wire.ID
+	Key   wire.Key
+	Grant wire.Ref
+	// Skew is how wrong its clock is.
+	Skew time.Duration
+
+	last wire.ID
+	seq  uint64
+}
+
+// Write makes op, which has a body and any parents, the next of the author's chain.
+func (a *Author) Write(op *wire.Op) *wire.Op {
+	a.seq++
+	op.Version, op.DB, op.Seq, op.Prev, op.Uses = 1, a.DB, a.seq, a.last, []wire.Ref{a.Grant}
+	op.Time = uint64(time.Now().Add(a.Skew).UnixMilli())
+	op.Link()
+	a.last = Sign(op, a.Key).ID()
+	return op
+}
+
+// Rows writes some changes.
+func (a *Author) Rows(changes ...wire.Change) *wire.Op {
+	return a.Write(&wire.Op{Kind: wire.Rows, Changes: changes})
+}
+
+// Decree makes op an act of the founders, by an author that has written nothing else.
+func (w *World) Decree(op *wire.Op, author wire.Key) *wire.Op {
+	op.Version, op.DB, op.Seq, op.Uses = 1, w.DB, 1, []wire.Ref{{Op: w.DB}}
+	op.Link()
+	return Sign(op, author, w.Founders[1:]...)
+}
+
+// Arrivals adds to a shelter's occupancy.
+func Arrivals(org, shelter string, n int64) wire.Change {
+	return wire.Change{Table: Shelters, Verb: wire.Update, Key: []wire.Value{org, shelter}, Sets: []wire.Set{{Column: Occupancy, Add: true, Value: n}}}
+}
+
+// NewShelter inserts an empty shelter.
+func NewShelter(org, id string) wire.Change {
+	c := wire.Change{Table: Shelters, Verb: wire.Insert, Key: []wire.Value{org, id}}
+	for i, v := range []wire.Value{id, 0.5, int64(9), int64(0), int64(0), nil} {
+		c.Sets = append(c.Sets, wire.Set{Column: uint64(Name + i), Value: v})
+	}
+	return c
+}
+
+// Entry inserts a row of the diary.
+func Entry(org, id, body string) wire.Change {
+	return wire.Change{Table: Diary, Verb: wire.Insert, Key: []wire.Value{org, id}, Sets: []wire.Set{{Column: 2, Value: body}}}
+}

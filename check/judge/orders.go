@@ -1,0 +1,133 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+
+	"tidewatch.example/tidewatch/check/model"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// listed is where the lists of a dry run stop.
+const listed = 1000
+
+// An order is one that was answered, with its dry run if it had one.
+type order struct{ answer, dryRun *record.Event }
+
+// orders gives the era's orders by their operations.
+func (e *era) orders() map[string]order {
+	orders, dryRuns := map[string]order{}, map[string]*record.Event{}
+	for _, ev := range e.events {
+		if ev.Kind == record.DryRun {
+			dryRuns[ev.Name] = ev
+		} else if ev.Kind == record.Order && answered(ev) {
+			orders[ev.Op] = order{ev, dryRuns[ev.Name]}
+		}
+	}
+	return orders
+}
+
+// judgeEffect holds an order to what it was asked to do, and to its dry run, as the model takes it in.
+func (e *era) judgeEffect(m *model.Model, o order, cancelledBefore int) {
+	// wrong counts those of ids that are not as live as they should be.
+	wrong := func(ids []string, live bool) int {
+		return len(slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+			op := e.j.ops[id]
+			return op != nil && m.Has(op.ID) && m.Live(op.ID) == live
+		}))
+	}
+	if ev := o.answer; len(ev.Kept)+len(ev.Cancelled) > 0 {
+		lost, left := wrong(ev.Kept, true), wrong(ev.Cancelled, false)
+		e.hold(Revoked, lost+left == 0, ev, "%s cancels %d operations that it was to keep, and keeps %d that it was to cancel", ev.Op, lost, left)
+	}
+	net := m.Cancelled() - cancelledBefore
+	e.j.most("operations flipped by one order, at most", max(net, -net))
+	if ev := o.dryRun; ev != nil {
+		ok := ev.Count-ev.Revived == net && len(ev.Cancelled) == min(ev.Count, listed) && len(ev.Kept) == min(ev.Revived, listed)
+		e.hold(DryRuns, ok && wrong(ev.Kept, true)+wrong(ev.Cancelled, false) == 0, ev,
+			"the dry run of %s cancels %d and revives %d, and lists %d and %d; it comes to %+d cancelled, or to other operations",
+			o.answer.Op, ev.Count, ev.Revived, len(ev.Cancelled), len(ev.Kept), net)
+	}
+}
+
+// judgeOrders checks that each order became one operation, and that dry runs became none.
+func (j *judge) judgeOrders() {
+	first, given, subjects := map[string]string{}, set{}, set{}
+	for replica, e := range j.all(record.Order) {
+		for _, key := range e.Keys {
+			subjects[key] = true
+		}
+		if !answered(e) {
+			continue
+		}
+		if op, again := first[e.Name]; again {
+			j.hold(Once, op == e.Op, replica, e.End, "order %s was answered with %s and with %s", e.Name, op, e.Op)
+		}
+		first[e.Name], given[e.Op] = e.Op, true
+	}
+	for replica, e := range j.all(record.DryRun) {
+		j.hold(DryRuns, e.Op == "", replica, e.End, "a dry run wrote %s", e.Op)
+	}
+	isSubject := func(g wire.Ref) bool {
+		op := j.ops[short(g.Op)]
+		return op != nil && g.Place < uint64(len(op.Grants)) && subjects[op.Grants[g.Place].Key.String()]
+	}
+	for id, op := range j.ops {
+		if slices.ContainsFunc(op.Revokes, isSubject) || op.Kind == wire.Withdrawal && given[short(op.Withdraws)] {
+			j.hold(Once, given[id], j.world.Replica(op.Author), 0, "%s revokes or withdraws, and no order was answered with it", id)
+		}
+	}
+}
+
+func (j *judge) judgeTrials() {
+	for replica, e := range j.all(record.Trial) {
+		j.count("trials: "+e.Name, 1)
+		j.hold(ValidTaken, e.Detail == "", replica, e.End, "the trial %q stopped: %s", e.Name, e.Detail)
+	}
+	for replica, e := range j.all(record.Ticket) {
+		var granted []string
+		for _, op := range j.ops {
+			for _, g := range op.Grants {
+				if slices.Contains(e.Keys, g.Key.String()) {
+					granted = append(granted, short(op.ID))
+				}
+			}
+		}
+		j.hold(Tickets, len(granted) == 1 && e.Count == 1, replica, e.End, "one ticket let in %d devices, and made the grants %v", e.Count, granted)
+	}
+	for replica, e := range j.all(record.Outcast) {
+		j.judgeOutcast(replica, e)
+	}
+	prevs := map[wire.ID]bool{}
+	for id, op := range j.ops {
+		prevs[op.Prev] = prevs[op.Prev] || j.finalSet[id]
+	}
+	branches := make([]int, len(j.records))
+	for id := range j.finalSet {
+		if op := j.ops[id]; op != nil && !prevs[op.ID] && j.world.Replica(op.Author) >= 0 {
+			branches[j.world.Replica(op.Author)]++
+		}
+	}
+	j.most("branches of one replica's key, at most", slices.Max(branches))
+}
+
+// judgeOutcast demands that a replica whose key all know to be revoked writes nothing, and is told nothing new.
+func (j *judge) judgeOutcast(replica int, while *record.Event) {
+	for _, r := range j.requests {
+		if e := r.attempts[0]; r.Replica == replica && e.Begin > while.Begin && e.End < while.End {
+			j.hold(Revoked, !answered(e), replica, e.End, "its key was revoked, and it saved %s", e.Op)
+		}
+	}
+	i := slices.IndexFunc(j.records[replica], func(e record.Event) bool {
+		return e.Kind == record.Line && e.End < while.End && j.sent[e.Op] > while.Begin
+	})
+	j.hold(MembersOnly, i < 0, replica, while.End, "its key was revoked, and it went on reading: see %s", j.records[replica][max(i, 0)].Op)
+}
+
+// forbiddenRightly reports whether a write was refused while its replica's key may have been revoked.
+func (j *judge) forbiddenRightly(replica int, write *record.Event) bool {
+	return write.Status == http.StatusForbidden && slices.ContainsFunc(j.revokedKeys[replica], func(e *record.Event) bool {
+		return write.End > e.Begin && write.Begin < e.End
+	})
+}

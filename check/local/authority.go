@@ -1,0 +1,193 @@
+package local
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+func (t *trial) repeat(rounds int, play func(round int) error) (err error) {
+	for round := 0; round < rounds && err == nil; round++ {
+		err = play(round)
+	}
+	return err
+}
+
+// cuts revokes a volunteer since a time, withdraws that, and revokes it again with what is visible.
+func (t *trial) cuts() error {
+	return t.repeat(2*t.Size.Rounds, func(round int) error {
+		lead := t.anyone()
+		volunteer, err := t.enrol(lead, "volunteer")
+		if err != nil {
+			return err
+		}
+		// arrive has it write with a wrong clock, at any replica, and waits until the lead shows that.
+		arrive := func(skew time.Duration) (ops []*wire.Op) {
+			volunteer.Skew = skew
+			for range 1 + t.rng.IntN(20) {
+				ops = append(ops, volunteer.Rows(app.Arrivals(app.Org(lead.Index), app.Shelter(t.rng), 1)))
+			}
+			via := t.anyone()
+			for _, parent := range ops[0].Parents {
+				err = cmp.Or(err, t.reaches(parent, via))
+			}
+			if err == nil {
+				err = cmp.Or(via.Import(t.ctx, ops...), t.reaches(ops[len(ops)-1].ID(), lead))
+			}
+			return ops
+		}
+		give := func(o agent.Order) (op wire.ID) {
+			if err == nil {
+				err = lead.DryRun(t.ctx, o)
+			}
+			if err == nil {
+				op, err = lead.Give(t.ctx, o)
+			}
+			return op
+		}
+		honest := arrive(time.Minute)
+		pause(t.ctx, 10*time.Millisecond)
+		theft := time.Now()
+		pause(t.ctx, 10*time.Millisecond)
+		loot := arrive(-time.Hour)
+		if f, ok := t.pick("kill", "stop", "damaged tables"); ok && err == nil && round%2 == 1 {
+			err = t.inflict(f, lead, 0)
+		}
+		revocation := give(t.revocation(volunteer, map[string]any{"since": theft.Format(time.RFC3339Nano)}, honest, loot))
+		give(t.withdrawal(revocation, loot))
+		visible := slices.Concat(honest, loot, arrive(0))
+		give(t.revocation(volunteer, map[string]any{}, visible, nil))
+		return err
+	})
+}
+
+// policies has founders who are apart change the policies of a drill in different ways,
+// while its volunteers write. Two replicas get all that in different orders.
+func (t *trial) policies() error {
+	return t.repeat(2*t.Size.Rounds, func(round int) error {
+		enrolment, ops := t.drill(fmt.Sprint(app.Drill, round))
+		first := t.anyone()
+		var other error
+		second, order, done := t.other(first), t.shuffle(ops), make(chan struct{})
+		go func() { defer close(done); other = t.trickle(second, enrolment, order) }()
+		err := t.trickle(first, enrolment, t.shuffle(ops))
+		if <-done; err != nil || other != nil || round%4 != 3 {
+			return errors.Join(err, other)
+		}
+		if f, ok := t.pick("kill", "stop", "damaged tables"); ok {
+			return t.inflict(f, first, 0)
+		}
+		return nil
+	})
+}
+
+// trickle imports operations one at a time.
+func (t *trial) trickle(a *agent.Agent, first *wire.Op, rest []*wire.Op) error {
+	for _, op := range append([]*wire.Op{first}, rest...) {
+		if err := a.Import(t.ctx, op); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// drill makes up a history of rules and writes, each of which has seen a few of the others.
+func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
+	const steps, most = 24, 4
+	var keys []wire.Key
+	enrolment = &wire.Op{Kind: wire.Grants}
+	for i := range steps {
+		keys = append(keys, t.newKey())
+		enrolment.Grants = append(enrolment.Grants, wire.Grant{Key: keys[i].ID(), Role: "volunteer", Scope: scope})
+	}
+	t.world.Decree(enrolment, t.newKey())
+	var known [][]*app.Rule // to whoever has each of ops
+	for i := range steps {
+		op, past := &wire.Op{Kind: wire.Schema}, []*app.Rule(nil)
+		// The first two make overlapping policies, which all the rest have seen.
+		for j := range ops {
+			if j < 2 || t.rng.IntN(len(ops)) == 0 {
+				op.Parents, past = append(op.Parents, ops[j].ID()), append(past, known[j]...)
+			}
+		}
+		amount := 1 + t.rng.Int64N(most)
+		if i >= 2 && t.rng.IntN(4) > 0 && app.Allows(past, amount) {
+			author := app.Author{DB: t.world.DB, Key: keys[i], Grant: wire.Ref{Op: enrolment.ID(), Place: uint64(i)}}
+			op.Kind, op.Changes = wire.Rows, []wire.Change{app.Arrivals(app.Org(i), app.Shelter(t.rng), amount)}
+			author.Write(op)
+		} else {
+			rule := t.amend(scope, past, i, most)
+			op.Text, past = rule.String(), append(past, rule)
+			t.world.Decree(op, t.newKey())
+		}
+		var distinct []*app.Rule
+		for _, rule := range past {
+			if !slices.Contains(distinct, rule) {
+				distinct = append(distinct, rule)
+			}
+		}
+		ops, known = append(ops, op), append(known, distinct)
+	}
+	return enrolment, ops
+}
+
+// amend drops or replaces a policy that a past has, or creates the one numbered n.
+func (t *trial) amend(scope string, past []*app.Rule, n int, most int64) *app.Rule {
+	rule := &app.Rule{Verb: app.Create, Scope: scope, Policy: n, Low: 1, High: most, Past: slices.Clone(past)}
+	if n < 2 {
+		return rule
+	}
+	rule.Low = 1 + t.rng.Int64N(most/2+1)
+	rule.High = most - t.rng.Int64N(most-rule.Low+1)
+	policy := past[t.rng.IntN(len(past))].Policy
+	dropped := slices.ContainsFunc(past, func(r *app.Rule) bool { return r.Policy == policy && r.Verb == app.Drop })
+	if verb := []string{app.Create, app.Drop, app.Replace, app.Replace, app.Replace}[t.rng.IntN(5)]; verb != app.Create && !dropped {
+		rule.Verb, rule.Policy = verb, policy
+	}
+	return rule
+}
+
+// shuffle is any order of ops that has parents first.
+func (t *trial) shuffle(ops []*wire.Op) (order []*wire.Op) {
+	for left := slices.Clone(ops); len(left) > 0; {
+		i := t.rng.IntN(len(left))
+		if !slices.ContainsFunc(left, func(op *wire.Op) bool { return slices.Contains(left[i].Parents, op.ID()) }) {
+			order = append(order, left[i])
+			left = slices.Delete(left, i, i+1)
+		}
+	}
+	return order
+}
+
+// outcast has the founders revoke the key of a replica that is writing, and later withdraw that.
+func (t *trial) outcast() error {
+	return t.repeat(t.Size.Rounds, func(int) error {
+		victim := t.anyone()
+		others := slices.Delete(slices.Clone(t.agents), victim.Index, victim.Index+1)
+		var cut wire.ID
+		// A write from before a restore may be lost, so the cut is a new one.
+		old, _ := victim.LastSaved()
+		if !wait(t.ctx, agent.Convergence, func() bool { cut, _ = victim.LastSaved(); return cut != old }) {
+			return errors.New("a replica saved no write for 30 s")
+		}
+		grant, via := wire.Ref{Op: t.world.Founding[1].ID(), Place: uint64(victim.Index)}, t.other(victim)
+		revocation := t.world.Decree(&wire.Op{Kind: wire.Revocation, Revokes: []wire.Ref{grant}, Cut: []wire.ID{cut}}, t.newKey())
+		withdrawal := t.world.Decree(&wire.Op{Kind: wire.Withdrawal, Withdraws: revocation.ID()}, t.newKey())
+
+		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: record.RevokedKey})()
+		if err := errors.Join(t.reaches(cut, via), via.Import(t.ctx, revocation), t.reaches(revocation.ID(), others...), t.reaches(revocation.ID(), victim)); err != nil {
+			return err
+		}
+		end := victim.Record.Span(record.Event{Kind: record.Outcast})
+		pause(t.ctx, t.Hold+t.upTo(2*t.Hold))
+		end()
+		return errors.Join(via.Import(t.ctx, withdrawal), t.reaches(withdrawal.ID(), t.agents...))
+	})
+}

@@ -1,0 +1,95 @@
+package local
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/record"
+)
+
+// phone is the rate of a slow uplink, in bytes a second: 0.75 Mbit/s.
+const phone = 750_000 / 8
+
+// uplink gives one replica a link to every other, all through one slow uplink, and a backlog to send.
+// In every other round it also has readers that ask for everything, and read slowly or not at all.
+func (t *trial) uplink() error {
+	victim := t.anyone()
+	for _, a := range t.agents {
+		if a != victim && !slices.Contains(agent.Neighbours(victim.Index, t.Replicas), a.Index) {
+			addr, err := t.net.proxy(victim.Index, a.Index, a.Addr)
+			if err != nil {
+				return err
+			}
+			victim.Peers = append(victim.Peers, addr)
+		}
+	}
+	side, err := t.net.proxy(-1, victim.Index, victim.Addr)
+	if err != nil {
+		return err
+	}
+	victim.Crash()
+	if err := errors.Join(victim.Start(t.ctx), t.synced(victim), t.net.throttle(victim.Index, phone)); err != nil {
+		return err
+	}
+	defer t.net.throttle(victim.Index, 0)
+	return t.repeat(t.Size.Rounds, func(round int) (err error) {
+		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: "slow uplink"})()
+		ctx, stop := context.WithCancel(t.ctx)
+		var leeches sync.WaitGroup
+		defer leeches.Wait()
+		defer stop()
+		for _, rate := range [][]int{{0, 0, 2000, 10_000}, nil}[round%2] {
+			member, err := t.enrol(victim, "observer")
+			if err != nil {
+				return err
+			}
+			leeches.Go(func() {
+				asked := liar.Leech(ctx, member.Key, t.world.DB, liar.Target{Listen: side, Key: t.world.Replicas[victim.Index].ID()}, rate)
+				t.logf("a peer that reads %d bytes a second had asked for %d operations", rate, asked)
+			})
+		}
+		heal := func() {}
+		if round/2%2 == 0 {
+			heal = t.cutOff(victim)
+		}
+		err = t.pileUp(victim)
+		heal()
+		t.calm()
+		return err
+	})
+}
+
+// pileUp has a replica write a backlog that does not compress.
+func (t *trial) pileUp(a *agent.Agent) error {
+	const writers = 8
+	size, noise := 300<<t.rng.IntN(6), rand.NewChaCha8([32]byte{byte(t.rng.Uint32())})
+	t.logf("replica %d writes %d bytes, %d at a time", a.Index, t.Size.Backlog, size)
+	orders, errs := make(chan agent.Order), make([]error, writers)
+	var all sync.WaitGroup
+	for i := range writers {
+		all.Go(func() {
+			for order := range orders {
+				if errs[i] == nil {
+					_, errs[i] = a.Give(t.ctx, order)
+				}
+			}
+		})
+	}
+	// Each operation takes some 150 bytes besides its text.
+	for range t.Size.Backlog / (size + 150) {
+		body, id := make([]byte, size*3/4), t.unique()
+		noise.Read(body)
+		insert := app.Statement{SQL: "INSERT INTO diary VALUES (?, ?, ?)", Params: []any{app.Org(a.Index), id, base64.StdEncoding.EncodeToString(body)}}
+		orders <- agent.Order{ID: id, Call: "POST /v1/execute", Request: map[string]any{"statements": []app.Statement{insert}}}
+	}
+	close(orders)
+	all.Wait()
+	return errors.Join(errs...)
+}
