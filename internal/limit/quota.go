@@ -126,15 +126,15 @@ const (
 	AwaitedPeers    = 256              // peers whose progress is tracked, or that are remembered
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
 
-	CheckpointBytes = 32 << 20               // of unsaved tables; at twice this, showing waits for the checkpoint
-	CheckpointGap   = 20 * time.Second       // at the most, and half as much at the least, while the tables change,
-	CheckpointWork  = 500 * time.Millisecond // unless they go on changing, and would take less than this to bring up to date
-	FlushRows       = 128                    // cached rows written at once before a checkpoint, while writes wait
-	FlushPause      = time.Millisecond       // between those slices
-	FlushTime       = 2 * time.Second        // after this, the rest is written at once
-	ScrubOps        = 16384                  // checked at once
-	ScrubGap        = 10 * time.Second       // between those
-	ScrubRest       = 24 * time.Hour         // between passes over the whole log
+	CheckpointBytes = 32 << 20                // of unsaved tables; at twice this, showing waits for the checkpoint
+	CheckpointGap   = 20 * time.Second        // at the most, and half as much at the least, while the tables change,
+	CheckpointWork  = 1500 * time.Millisecond // unless they go on changing, and would take less than this to bring up to date
+	FlushRows       = 128                     // cached rows written at once before a checkpoint, while writes wait
+	FlushPause      = time.Millisecond        // between those slices
+	FlushTime       = 2 * time.Second         // after this, the rest is written at once
+	ScrubOps        = 16384                   // checked at once
+	ScrubGap        = 10 * time.Second        // between those
+	ScrubRest       = 24 * time.Hour          // between passes over the whole log
 
 	BanTime    = 30 * time.Second       // for a peer that misbehaved
 	FailureGap = 200 * time.Millisecond // from a failed save to the next step
