@@ -140,7 +140,8 @@ a real replica's time, and an id that is missing is now searched for once (705c8
 Seed 918 had an honest device with eight branches after three restores, which had lost its standing for good. There were two faults.
 
 **It forked again and again.** It continued its longest branch, and its old chain overtook the new one as it arrived. In a test,
-one restore made 6 branches. The log now marks what was written in it (0ba79bc), and a device keeps to that branch. Remembering this
+one restore made 6 branches. The log now marks what was written in it (0ba79bc), and a device keeps to that branch. With that alone added to 00a4063,
+seed 918 converged in 0.7 s. Remembering this
 in memory would fail at a restart during the catch-up, and claimed times are no guide on a phone whose clock was reset.
 
 **Branches were counted for life.** The first design was to count only those that the key had not merged. It was not built as such. An
