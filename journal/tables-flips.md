@@ -75,4 +75,4 @@ goroutine writing 26,000 rows to SQLite.
 
 The way round would be to hold a barrier back, flip on a fork of the tables while writes go on, bring the fork up to date,
 and then admit the barrier and adopt the fork together. It needs every path that admits a barrier to be able to wait,
-and it delays a revocation. Reasoned about, not built.
+and it delays a revocation. It was built later: see [rehearsed-flips.md](rehearsed-flips.md).
