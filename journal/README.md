@@ -37,6 +37,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [request-ids.md](request-ids.md): retries that write once, across a crash
 - [catching-up-and-repair.md](catching-up-and-repair.md): when a replica may answer, and how it repairs itself
 - [cost-of-an-operation.md](cost-of-an-operation.md): the CPU and memory that it takes to follow the network
+- [a-thousand-for-less.md](a-thousand-for-less.md): the same among a thousand, where an operation has four hundred parents
 - [runtime-settings.md](runtime-settings.md): threads and garbage
 
 **What people use**
