@@ -206,6 +206,7 @@ func (r *run) calm(ctx context.Context, trial string) {
 	recorder := r.agents[0].Record
 	begin := recorder.Now()
 	since, ok := r.settle(ctx, 500*time.Millisecond)
+	r.logf("a break: agreed %v, after %.1f s", ok, since.Sub(r.began).Seconds()-float64(begin)/1e6)
 	recorder.Add(record.Event{Kind: record.Calm, Name: trial, Begin: begin, End: since.Sub(r.began).Microseconds(), Synced: ok})
 }
 

@@ -116,25 +116,28 @@ func (n *network) isThrottled(replica int) bool {
 	return n.uplinks[replica] != nil
 }
 
-// throttle limits a replica's uplink to so many bytes a second, or frees it for 0. A limit resets its links.
-func (n *network) throttle(replica, rate int) (err error) {
+// throttle has the proxies take so many bytes a second from a replica, in all. To the replica
+// that is a slow reader on every link, as behind a carrier's proxy, and no packet is late or lost.
+func (n *network) throttle(replica int, _ string, rate int) (undo func(), err error) {
+	for listener, ends := range n.listeners {
+		if socket, failed := listener.SyscallConn(); failed == nil && ends[0] == replica {
+			err = errors.Join(err, narrow(socket))
+		}
+	}
+	n.change(func() { n.uplinks[replica] = &uplink{rate: rate} })
+	n.reset(replica)
+	return func() { n.change(func() { delete(n.uplinks, replica) }) }, err
+}
+
+// reset ends a replica's links, so that TCP keeps nothing that it had learnt of them.
+func (n *network) reset(replica int) {
 	n.change(func() {
-		if delete(n.uplinks, replica); rate == 0 {
-			return
-		}
-		n.uplinks[replica] = &uplink{rate: rate}
-		for listener, ends := range n.listeners {
-			if socket, failed := listener.SyscallConn(); failed == nil && ends[0] == replica {
-				err = errors.Join(err, narrow(socket))
-			}
-		}
 		for conn, ends := range n.conns {
 			if ends[0] == replica || ends[1] == replica {
 				conn.Close()
 			}
 		}
 	})
-	return err
 }
 
 // heal ends a partition. With reset, the links that it had cut end too, and what they held is lost.

@@ -44,7 +44,7 @@ type trial struct {
 	names  atomic.Int64
 }
 
-// The long logs come last, since they slow every crash.
+// The storm comes late, since its long logs slow every crash.
 var trials = []struct {
 	name string
 	play func(*trial) error
@@ -54,8 +54,9 @@ var trials = []struct {
 	{"policies", (*trial).policies},
 	{"restores", (*trial).restores},
 	{"outcast", (*trial).outcast},
-	{"uplink", (*trial).uplink},
+	{"proxy", func(t *trial) error { return t.uplink(t.net.throttle) }},
 	{"storm", (*trial).storm},
+	{"uplink", func(t *trial) error { return t.uplink(t.net.shape) }},
 }
 
 // TrialNames lists the trials.
@@ -79,7 +80,10 @@ func (r *run) playTrials(ctx context.Context, faults []fault) error {
 		r.logf("trial: %s", kind.name)
 		t := &trial{run: r, ctx: ctx, name: kind.name, rng: rand.New(rand.NewPCG(r.Seed, uint64(1+i))), world: r.agents[0].World, faults: faults}
 		event := record.Event{Kind: record.Trial, Name: t.name}
-		if err := kind.play(t); err != nil {
+		if err := kind.play(t); errors.Is(err, errShared) {
+			r.logf("NOT TESTED: %s: %v", t.name, err)
+			continue
+		} else if err != nil {
 			r.logf("no more trials: %v", err)
 			event.Detail = err.Error()
 		}

@@ -19,7 +19,7 @@ const phone = 750_000 / 8
 
 // uplink gives one replica a link to every other, all through one slow uplink, and a backlog to send.
 // In every other round it also has readers that ask for everything, and read slowly or not at all.
-func (t *trial) uplink() error {
+func (t *trial) uplink(slow func(replica int, listen string, rate int) (undo func(), err error)) error {
 	victim := t.anyone()
 	for _, a := range t.agents {
 		if a != victim && !slices.Contains(agent.Neighbours(victim.Index, t.Replicas), a.Index) {
@@ -35,12 +35,16 @@ func (t *trial) uplink() error {
 		return err
 	}
 	victim.Crash()
-	if err := errors.Join(victim.Start(t.ctx), t.synced(victim), t.net.throttle(victim.Index, phone)); err != nil {
+	if err := errors.Join(victim.Start(t.ctx), t.synced(victim)); err != nil {
 		return err
 	}
-	defer t.net.throttle(victim.Index, 0)
+	undo, err := slow(victim.Index, victim.Addr(), phone)
+	if err != nil {
+		return err
+	}
+	defer undo()
 	return t.repeat(t.Size.Rounds, func(round int) (err error) {
-		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: "slow uplink"})()
+		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: "slow " + t.name})()
 		ctx, stop := context.WithCancel(t.ctx)
 		var leeches sync.WaitGroup
 		defer leeches.Wait()

@@ -85,6 +85,9 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 }
 
 func trials(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	if ran, err := local.Isolate(ctx); ran {
+		return err
+	}
 	c := local.Config{Log: os.Stderr, Hold: time.Second, Trials: local.TrialNames(), Size: local.Whole}
 	flags.IntVar(&c.Replicas, "replicas", 6, "how many replicas")
 	flags.Float64Var(&c.Rate, "rate", 40, "writes a second at each replica, at most")
