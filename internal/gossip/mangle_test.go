@@ -98,8 +98,10 @@ func (m *mangler) spoil(v reflect.Value) {
 	case *op.Key:
 		v.Set(reflect.ValueOf(&other.Author))
 	case []byte:
-		if value[m.IntN(len(value))]++; m.IntN(2) == 0 {
-			v.SetBytes(pickOne(m.Rand, [][]byte{other.Rest(), other.Encode()}))
+		if len(value) > 0 && m.IntN(2) == 0 {
+			value[m.IntN(len(value))]++
+		} else {
+			v.SetBytes(pickOne(m.Rand, [][]byte{other.Rest(), other.Rest(), other.Encode(), nil}))
 		}
 	default:
 		m.spoilByKind(v)

@@ -132,7 +132,8 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	var v Verifier
 	check := func(ops []*Op) {
 		t.Helper()
-		for i, got := range v.Verify(ops) {
+		for i, got := range slices.Concat(v.Verify(ops), VerifyBacklog(ops)) {
+			i %= len(ops)
 			if refused := slices.Contains(bad, ops[i]); refused != (got.Op() == nil) || !refused && got.Op() != ops[i] {
 				t.Fatalf("wrong answer for %d of %d: %x", i, len(ops), ops[i].Encode())
 			}
