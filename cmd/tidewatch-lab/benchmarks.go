@@ -101,6 +101,22 @@ func rejoinCommand() *cobra.Command {
 	})
 }
 
+func backlogCommand() *cobra.Command {
+	r := newRunner("backlog", "Time one device's backlog spreading to all its peers", 100_000, "field")
+	var b bench.Backlog
+	flags := r.cmd.Flags()
+	flags.IntVar(&b.Nodes, "nodes", 20, "its peers, which are linked to each other too")
+	flags.IntVar(&b.Missing, "missing", 5000, "operations that only it holds")
+	flags.StringVar(&b.Device, "device", "phone", "its own link: field or phone")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if b.Missing < 1 {
+			return nil, errors.New("--missing must be at least 1")
+		}
+		b.Common = c
+		return b.Run(ctx)
+	})
+}
+
 func stormCommand() *cobra.Command {
 	r := newRunner("storm", "Time a late revocation, and its undoing, under load", 1_000_000, "none")
 	s := bench.Storm{Length: 9 * time.Second}

@@ -29,7 +29,7 @@ func main() {
 	root := &cobra.Command{Use: "tidewatch-lab", Short: "Benchmarks for Tidewatch", SilenceUsage: true, SilenceErrors: true}
 	benchmarks := &cobra.Command{Use: "bench", Short: "Run a benchmark", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	benchmarks.AddCommand(fieldCommand(), crowdCommand(), rejoinCommand(), stormCommand(), equivocateCommand(), hostileCommand(), historyCommand())
+	benchmarks.AddCommand(fieldCommand(), crowdCommand(), rejoinCommand(), backlogCommand(), stormCommand(), equivocateCommand(), hostileCommand(), historyCommand())
 	root.AddCommand(benchmarks, reportCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -208,8 +208,9 @@ type Status struct {
 	Cancelled int
 	StateHash string `json:"state_hash"`
 	Peers     []struct {
-		Key     op.Key
-		BytesIn int64 `json:"bytes_in"`
+		Key      op.Key
+		BytesIn  int64 `json:"bytes_in"`
+		BytesOut int64 `json:"bytes_out"`
 	}
 }
 

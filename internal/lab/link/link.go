@@ -74,8 +74,7 @@ func Start(p Profile, devices int) (*Link, error) {
 	}
 	l := &Link{profile: p, epoch: time.Now(), devices: make([]device, devices+1)}
 	for i := range l.devices {
-		l.devices[i].up.setRate(p.Up)
-		l.devices[i].down.setRate(p.Down)
+		l.SetRates(i, p)
 	}
 	var err error
 	if l.queues, err = openTUN(min(1+devices/20, max(1, runtime.NumCPU()/4), 8)); err != nil {
@@ -85,6 +84,12 @@ func Start(p Profile, devices int) (*Link, error) {
 		l.workers.Go(newWorker(l, fd).run)
 	}
 	return l, nil
+}
+
+// SetRates gives one device another profile's rates. Call it before the device sends or is sent anything.
+func (l *Link) SetRates(device int, p Profile) {
+	l.devices[device].up.setRate(p.Up)
+	l.devices[device].down.setRate(p.Down)
 }
 
 // Close removes the interface. Stop the devices' processes first.
