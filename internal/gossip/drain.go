@@ -10,16 +10,11 @@ import (
 // Requests, pleas and their answers wait behind that queue, and limit.QueueBytes
 // would make every round trip on a slow uplink take five seconds.
 type drain struct {
-	halvings int           // of limit.QueueBytes
-	began    time.Time     // the present stretch
-	waiting  int           // bytes that were unsent then,
-	added    int           // and those queued since
-	filled   time.Time     // when the queue went over its allowance, if it has not emptied since
-	emptied  time.Time     // when the queue was last seen empty
-	stood    time.Duration // how long before this step that was
-	moved    time.Time     // when the queue was last seen to move, or be empty
-	queued   int           // bytes that were unsent after the last step,
-	left     int           // and those that had left by this one
+	halvings int       // of limit.QueueBytes
+	began    time.Time // the present stretch
+	waiting  int       // bytes that were unsent then,
+	added    int       // and those queued since
+	filled   time.Time // when the queue went over its allowance, if it has not emptied since
 }
 
 const (
@@ -32,12 +27,6 @@ func (d *drain) allowance() int { return limit.QueueBytes >> d.halvings }
 // review adjusts the allowance, given the bytes that are unsent now. It doubles as often
 // as a full queue empties quickly, so a fast link that stalled is soon itself again.
 func (d *drain) review(now time.Time, unsent int) {
-	if d.stood = now.Sub(d.emptied); unsent == 0 {
-		d.emptied = now
-	}
-	if d.left = max(0, d.queued-unsent); d.left > 0 || unsent == 0 {
-		d.moved = now
-	}
 	if unsent == 0 && !d.filled.IsZero() {
 		if d.halvings > 0 && now.Sub(d.filled) < drainStretch/2 {
 			d.halvings--
@@ -59,7 +48,7 @@ func (d *drain) review(now time.Time, unsent int) {
 
 // queue notes the bytes that a step has added to those unsent.
 func (d *drain) queue(now time.Time, unsent, added int) {
-	if d.queued = unsent + added; unsent == 0 {
+	if unsent == 0 {
 		d.waiting = added
 	} else {
 		d.added += added

@@ -26,6 +26,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Verify replaces op.Verifier, so that simulated replicas can share answers.
 	Verify func([]*op.Op) []op.Verified
+	// Outstanding, if set, is how many of a link's bytes are on their way, beyond
+	// those that Flush is told are queued. A socket swallows a second of a slow uplink.
+	Outstanding func(LinkID) int
 	// AlwaysCut makes small differences take the path meant for large ones, in
 	// small steps, so that a simulated network exercises it.
 	AlwaysCut bool
@@ -264,6 +267,7 @@ func (g *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		l.unsent = queued(l.id)
 		l.queued = l.unsent
 		l.drain.review(now, l.unsent)
+		l.load.review(now, g.weigh(l))
 	}
 	g.observe()
 	if g.stepping {
@@ -321,6 +325,7 @@ func (g *Engine) collect() []Output {
 			out, l.usual = append(out, Output{Link: l.id, Frame: frame}), len(frame)
 		}
 		l.drain.queue(g.now, l.unsent, l.queued-l.unsent)
+		l.load.bytes = l.undelivered()
 		clear(l.frames)
 		l.frames = l.frames[:0]
 	}

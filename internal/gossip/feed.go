@@ -281,15 +281,18 @@ func (g *Engine) onPull(l *link, m *message.Pull) error {
 	return nil
 }
 
-// serveLink answers one link's requests, from a budget that it shares with others.
-func (g *Engine) serveLink(l *link, sharers int) {
+// serveLink does the work that takes turns, from a budget that the link shares with the rest of the line.
+func (g *Engine) serveLink(l *link, stepping bool) {
 	f := &l.feed
+	if stepping && g.farBehind(l) {
+		g.tell(l)
+	}
 	if f.ancestors != nil && (g.room(l) > 0 || g.overdue(l)) {
 		g.serveAncestors(l)
 	}
 	share := limit.StepOpsPerLink
 	if !l.conduct.slowed(g.now) {
-		share = max(share, limit.StepServed/sharers)
+		share = max(share, limit.StepServed/len(g.line.links))
 	}
 	if g.servePulls(l, share); len(f.pulls) > 0 && share > limit.StepOpsPerLink && !l.waiting && g.room(l) > 0 && g.mayRead(l) {
 		g.wakeNow()

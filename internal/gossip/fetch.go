@@ -163,6 +163,9 @@ func (g *Engine) confirm(l *link) {
 		}
 		for _, p := range s.settled {
 			l.holds.add(g.log, g.log.Entry(p).Author, p)
+			if l.feed.cursor < p && p <= l.feed.backlogEnd {
+				l.conduct.turn.fed = g.now
+			}
 		}
 	}
 	s.batches, s.sum, s.settled = s.batches[1:], 0, s.settled[:0]

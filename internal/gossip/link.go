@@ -31,6 +31,7 @@ type link struct {
 	earnings int // see Earnings
 	chatter  bucket
 
+	load      load
 	due       time.Time // its place in the line
 	waiting   bool      // it is being served out of turn,
 	outOfTurn bucket    // and so gets only this

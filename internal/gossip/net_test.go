@@ -150,7 +150,7 @@ func (n *testNet) unsent(node *testNode, id LinkID) (bytes int) {
 	bytes = node.unread[id]
 	for _, d := range n.flight {
 		if d.link == id && d.to != node && d.at.After(n.now.Add(testDelay)) {
-			bytes += len(d.frame)
+			bytes += min(len(d.frame), int(d.at.Sub(n.now.Add(testDelay)).Seconds()*float64(node.uplink)))
 		}
 	}
 	return bytes

@@ -19,9 +19,15 @@ const (
 	// A round of turns takes about roundTime, so a small request is not kept long.
 	roundTime    = 10 * time.Second
 	shortestTurn = 500 * time.Millisecond
-	longestTurn  = 4 * time.Second
+	longestTurn  = 8 * time.Second
+	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
+	fedFor = 3 * time.Second
 	// suspectWait is how much longer a forked or revoked key waits for its turn.
 	suspectWait = 15 * time.Second
+	// A link is stuck if nothing on it is delivered for so long, or for the shorter time if no other is either.
+	shortestStill, longestStill = time.Second, 10 * time.Second
+	// Loads below lumpBytes are not worth a system call to watch.
+	lumpBytes = 4 << 10
 	// slotBytes is the queue with which a link takes up a whole slot. A shorter one takes a part.
 	slotBytes = 16 << 10
 )
@@ -31,16 +37,48 @@ type turn struct {
 	since  time.Time     // it began to wait, or its last turn ended
 	wanted time.Time     // when it last had something to be sent
 	used   time.Duration // of the present turn
-	fed    time.Time     // when it last got elsewhere what it had asked of us
+	fed    time.Time     // when it last got elsewhere what we had yet to send it
+}
+
+// A load is what a link has put on the uplink, and has yet to be delivered.
+type load struct {
+	bytes  int
+	left   int       // since the last Flush
+	owed   int       // of those, up to the last that was served in a turn
+	stuck  bool      // see Engine.stuck
+	served time.Time // when it last had a turn
+	moved  time.Time // when it was last seen to shrink, or be small
+}
+
+// undelivered includes what this step has queued.
+func (l *link) undelivered() int { return l.load.bytes + l.queued - l.unsent }
+
+func (g *Engine) weigh(l *link) int {
+	if g.Outstanding == nil || l.load.bytes < lumpBytes {
+		return l.unsent
+	}
+	return l.unsent + g.Outstanding(l.id)
+}
+
+func (d *load) review(now time.Time, bytes int) {
+	d.bytes, d.left = bytes, max(0, d.bytes-bytes)
+	if d.owed = min(d.owed-d.left, bytes); d.owed < lumpBytes {
+		d.owed, d.stuck = 0, false
+	}
+	if bytes < lumpBytes || d.left > 0 {
+		d.moved = now
+	}
 }
 
 // A line is the links that have much to be sent.
 type line struct {
-	links  []*link // in order; kept for its memory
-	served time.Time
-	holder []*link // those that had a turn then
-	kept   int     // and how many were left waiting
-	gauge  gauge
+	links   []*link // in order; kept for its memory
+	served  time.Time
+	holder  []*link   // those that had a turn then
+	kept    int       // and how many were left waiting
+	formed  time.Time // when that was last none
+	crowded bool      // more than one link is in it
+	gauge   gauge
 }
 
 // wantsMuch reports whether the link has work that takes turns.
@@ -65,42 +103,58 @@ func (g *Engine) farBehind(l *link) bool {
 func (g *Engine) serve(stepping bool) {
 	ln := &g.line
 	g.reviewTurns()
-	g.lineUp()
-	ln.holder, ln.kept = ln.holder[:0], 0
-	free := ln.gauge.slots() * slotBytes
+	taken := g.lineUp()
+	ln.holder, ln.kept, ln.crowded = ln.holder[:0], 0, len(ln.links) > 1
 	for _, l := range ln.links {
-		l.waiting = free <= 0
+		taken.add(l, -1)
+		l.waiting = ln.kept > 0 || ln.gauge.full(taken)
 		before := l.queued
-		if stepping && g.farBehind(l) {
-			g.tell(l)
-		}
-		g.serveLink(l, len(ln.links))
-		if !l.waiting && l.queued > 0 && !g.stuck(l) {
-			ln.holder, free = append(ln.holder, l), free-min(l.queued, slotBytes)
-		} else if l.waiting {
-			l.outOfTurn.spend(g.now, limit.OutOfTurn, float64(min(l.queued-before, int(limit.OutOfTurn.Burst))))
-			if g.wantsMuch(l) {
+		g.serveLink(l, stepping)
+		switch {
+		case l.waiting:
+			l.outOfTurn.spend(g.now, limit.OutOfTurn, min(float64(l.queued-before), limit.OutOfTurn.Burst))
+			if l.waiting = false; g.wantsMuch(l) {
 				ln.kept++
 			}
+		case l.queued > before:
+			l.load.owed = l.undelivered()
+			fallthrough
+		case l.load.owed > 0:
+			ln.holder, l.load.served = append(ln.holder, l), g.now
 		}
-		l.waiting = false
+		taken.add(l, 1)
 	}
 	clear(ln.links)
+	ln.crowded = false
 }
 
-// stuck reports whether the peer has stopped reading, so that its queue says nothing of the uplink.
+// A share is how much of the uplink is taken by turns, and by what is left of earlier ones.
+type share struct{ bytes, slotted int }
+
+func (s *share) add(l *link, sign int) {
+	s.bytes, s.slotted = s.bytes+sign*l.load.owed, s.slotted+sign*min(l.load.owed, slotBytes)
+}
+
+// stuck reports whether the peer has all but stopped reading, so that its load says nothing of the uplink.
 func (g *Engine) stuck(l *link) bool {
-	u := &g.line.gauge
-	return g.now.Sub(l.drain.moved) > u.patience()+time.Duration(u.slots())*u.gap
+	still := g.now.Sub(l.load.moved)
+	return l.load.owed > 0 && (still > longestStill || g.now.Sub(l.load.served) > longestStill ||
+		min(still, g.now.Sub(g.line.gauge.moved)) > shortestStill)
 }
 
-func (g *Engine) lineUp() {
+// lineUp puts the links in order. One that is stuck stays out until its load is delivered.
+func (g *Engine) lineUp() (taken share) {
 	ln := &g.line
 	ln.links = ln.links[:0]
 	for _, l := range g.links {
-		if l.drop != nil || !g.wantsMuch(l) && l.unsent < lumpBytes {
+		if l.drop != nil || l.load.owed == 0 && !g.wantsMuch(l) {
 			continue
 		}
+		if l.load.stuck = l.load.stuck || g.stuck(l); l.load.stuck {
+			g.wakeSoon()
+			continue
+		}
+		taken.add(l, 1)
 		t := &l.conduct.turn
 		if g.now.Sub(t.wanted) > time.Second {
 			t.since, t.used = g.now, 0
@@ -113,6 +167,7 @@ func (g *Engine) lineUp() {
 		ln.links = append(ln.links, l)
 	}
 	slices.SortStableFunc(ln.links, func(a, b *link) int { return a.due.Compare(b.due) })
+	return taken
 }
 
 func (g *Engine) suspect(l *link) bool {
@@ -126,22 +181,24 @@ func (g *Engine) reviewTurns() {
 	ln.served = g.now
 	fed := 0
 	for _, l := range g.links {
-		if ln.gauge.count(g.now, &l.drain); g.now.Sub(l.conduct.turn.fed) < 2*time.Second {
+		if ln.gauge.count(g.now, &l.load); g.now.Sub(l.conduct.turn.fed) < fedFor {
 			fed++
 		}
 	}
-	dry := !slices.ContainsFunc(ln.holder, func(l *link) bool { return l.unsent > 0 || l.drain.stood > longestTick })
-	ln.gauge.review(g.now, min(len(ln.holder), ln.gauge.slots()), ln.kept, dry)
+	ln.gauge.review(g.now, ln.kept > 0)
 	if ln.kept == 0 {
+		ln.formed = g.now
 		return
 	}
-	length := min(max(roundTime*time.Duration(ln.gauge.slots())/time.Duration(ln.kept), shortestTurn), longestTurn)
+	length := min(max(roundTime*time.Duration(ln.gauge.slots())/time.Duration(ln.kept), shortestTurn), fedFor)
 	if 2*fed >= ln.kept { // those who wait are being fed, so a change would only cost
 		length = longestTurn
+	} else if g.now.Sub(ln.formed) < fedFor { // it is too soon to tell
+		length = fedFor
 	}
 	for _, l := range ln.holder {
 		t := &l.conduct.turn
-		if t.used += passed; t.used >= length && l.drain.left > 0 { // or turns could fill queues faster than they empty
+		if t.used += passed; t.used >= length {
 			t.since, t.used = g.now, 0
 		}
 	}
@@ -150,6 +207,9 @@ func (g *Engine) reviewTurns() {
 // room is how many more bytes that can wait may be queued on the link now.
 func (g *Engine) room(l *link) int {
 	room := l.drain.allowance() - l.queued
+	if g.line.crowded {
+		room = min(room, g.line.gauge.depth()-l.undelivered())
+	}
 	if l.waiting {
 		return min(room, int(l.outOfTurn.level(g.now, limit.OutOfTurn))-(l.queued-l.unsent))
 	}

@@ -107,6 +107,15 @@ func (l *Link) Bytes() (in, out uint64) { return l.in.Load(), l.out.Load() }
 // Queued is the number of bytes given to Send that the transport has yet to take.
 func (l *Link) Queued() int { return int(l.queued.Load()) }
 
+// Outstanding is the number of bytes that the transport has taken and has yet to
+// deliver, or 0 if it does not say. It costs a system call.
+func (l *Link) Outstanding() int {
+	if l.pipe.socket == nil {
+		return 0
+	}
+	return l.pipe.socket.Outstanding()
+}
+
 // SetUseless says whether the peer brings nothing. Discovery replaces such a
 // link once it has better, and it is the first to make room for a newcomer.
 func (l *Link) SetUseless(useless bool) { l.useless.Store(useless) }

@@ -142,7 +142,8 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.projector = newProjector(n)
 	var seed [32]byte
 	rand.Read(seed[:])
-	n.gossip = gossip.New(gossip.Config{Signer: c.Signer, Seed: seed, Logger: c.Logger, Postpone: n.postpone}, r.Ledger)
+	outstanding := func(id gossip.LinkID) int { return n.links[id].Outstanding() }
+	n.gossip = gossip.New(gossip.Config{Signer: c.Signer, Seed: seed, Logger: c.Logger, Postpone: n.postpone, Outstanding: outstanding}, r.Ledger)
 	n.members.update(r.Ledger)
 	return n
 }

@@ -3,3 +3,5 @@
 package sock
 
 func (Tuning) tune(uintptr) {}
+
+func outstanding(uintptr) int { return 0 }
