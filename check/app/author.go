@@ -46,12 +46,8 @@ func Arrivals(org, shelter string, n int64) wire.Change {
 }
 
 // NewShelter inserts an empty shelter.
-func NewShelter(org, id string) wire.Change {
-	c := wire.Change{Table: Shelters, Verb: wire.Insert, Key: []wire.Value{org, id}}
-	for i, v := range []wire.Value{id, 0.5, int64(9), int64(0), int64(0), nil} {
-		c.Sets = append(c.Sets, wire.Set{Column: uint64(Name + i), Value: v})
-	}
-	return c
+func NewShelter(org, id string) Statement {
+	return Statement{insertShelter + "(?, ?, ?, 0.5, 9, 0, 0)", []any{org, id, id}}
 }
 
 // Entry inserts a row of the diary.

@@ -56,7 +56,10 @@ func (t *trial) steal(replica int) (h *hoard, err error) {
 		return nil, err
 	}
 	// Clients write over what it does to their shelters. These stay as it leaves them.
-	h.first = h.thief.Rows(app.NewShelter(org, "h0"), app.NewShelter(org, "h1"), app.NewShelter(org, "h2"))
+	if _, err := h.leads[0].Give(t.ctx, t.transaction(app.NewShelter(org, "h0"), app.NewShelter(org, "h1"), app.NewShelter(org, "h2"))); err != nil {
+		return nil, err
+	}
+	h.first = h.thief.Rows(app.Arrivals(org, "h0", 1))
 	authors, enrolment := []*app.Author{h.thief}, &wire.Op{Kind: wire.Grants}
 	for range 7 {
 		puppet := &app.Author{DB: t.world.DB, Key: t.newKey(), Skew: t.upTo(time.Minute) - 30*time.Second}

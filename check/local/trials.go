@@ -122,6 +122,10 @@ func (t *trial) enrol(by *agent.Agent, role string) (*app.Author, error) {
 	return &app.Author{DB: t.world.DB, Key: key, Grant: wire.Ref{Op: op}}, err
 }
 
+func (t *trial) transaction(statements ...app.Statement) agent.Order {
+	return agent.Order{ID: t.unique(), Call: "POST /v1/execute", Request: map[string]any{"statements": statements}}
+}
+
 // revocation is the order to revoke an author, with the options of a cut.
 func (t *trial) revocation(of *app.Author, cut map[string]any, kept, cancelled []*wire.Op) agent.Order {
 	cut["key"] = of.Key.ID().String()

@@ -91,7 +91,7 @@ func (t *trial) pileUp(a *agent.Agent) error {
 		body, id := make([]byte, size*3/4), t.unique()
 		noise.Read(body)
 		insert := app.Statement{SQL: "INSERT INTO diary VALUES (?, ?, ?)", Params: []any{app.Org(a.Index), id, base64.StdEncoding.EncodeToString(body)}}
-		orders <- agent.Order{ID: id, Call: "POST /v1/execute", Request: map[string]any{"statements": []app.Statement{insert}}}
+		orders <- t.transaction(insert)
 	}
 	close(orders)
 	all.Wait()
