@@ -1,6 +1,6 @@
-// Package gossip is the sync protocol, as a state machine. It has no I/O,
-// clock or goroutine of its own, so the same code runs on real links and in
-// the simulator. docs/protocol.md specifies the messages.
+// Package gossip is the sync protocol, as a state machine. It has no I/O or clock
+// of its own, and nothing depends on its goroutines' timing, so the same code runs
+// on real links and in the simulator. docs/protocol.md specifies the messages.
 //
 // # One mechanism
 //

@@ -238,7 +238,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 }
 
 // pullRoom is how many operations may be on their way from a link: about two
-// seconds' worth, and no more than its part of the pool could hold at once.
+// seconds' worth, and no more than its part of the pool could hold at once, overdrawn.
 func (g *Engine) pullRoom(l *link) int {
 	s := &l.source
 	shared := limit.PoolBytesShared * 3 / 4 / g.sharers(l)
@@ -254,7 +254,8 @@ func (g *Engine) pullRoom(l *link) int {
 	}
 	least := limit.PullsLeast
 	if g.favoured(l) {
-		least = limit.OpeningWindow
+		// This fades, or a slow link would owe half a minute's worth when a second source came.
+		least = max(least, int(minus(limit.OpeningWindow, s.fetched)))
 	}
 	return max(1, min(least+int(2*s.rate(g.now)), int(s.reach()*3/5), bytes/max(s.typical, 2*parcelBytes)))
 }

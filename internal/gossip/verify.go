@@ -13,7 +13,7 @@ import (
 // on parents that have yet to be verified. If one of those fails, so does the
 // child, through no fault of its sender.
 
-// verify assembles and checks as many parcels as one step allows.
+// verify assembles and checks as many parcels as one step allows: see lot.go.
 func (g *Engine) verify() {
 	g.pool.fresh = 0
 	shared := g.finishChecking()
