@@ -56,11 +56,21 @@ func ParseRule(text string) *Rule {
 	return r
 }
 
+// Union is the rules that are in a or in b. It changes neither.
+func Union(a, b []*Rule) []*Rule {
+	for _, r := range b {
+		if !slices.Contains(a, r) {
+			a = append(slices.Clip(a), r)
+		}
+	}
+	return a
+}
+
 // Allows reports whether the schema that is made of some rules and their pasts allows an amount.
 // See "Concurrent changes" in docs/schema.md.
 func Allows(rules []*Rule, amount int64) bool {
 	for _, r := range rules {
-		rules = slices.Concat(rules, r.Past)
+		rules = Union(rules, r.Past)
 	}
 	allows := map[int]bool{}
 	for _, r := range rules {

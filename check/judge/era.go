@@ -147,6 +147,9 @@ func (e *era) judgeOrder(ev *record.Event) {
 	}
 }
 
+// largeFlip is the size from which a replica may rehearse a flip.
+const largeFlip = 4096
+
 // replay steps the model through the log, and holds to it all that was seen at each position.
 func (e *era) replay() {
 	seen := map[int][]*record.Event{}
@@ -168,6 +171,9 @@ func (e *era) replay() {
 		}
 		cancelled := m.Cancelled()
 		m.Add(op)
+		if net := m.Cancelled() - cancelled; max(net, -net) >= largeFlip {
+			e.j.count("flips of 4,096 operations or more, at any replica", 1)
+		}
 		if order, ok := orders[id]; ok {
 			e.judgeEffect(m, order, cancelled)
 		}

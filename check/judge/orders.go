@@ -42,7 +42,6 @@ func (e *era) judgeEffect(m *model.Model, o order, cancelledBefore int) {
 		e.hold(Revoked, lost+left == 0, ev, "%s cancels %d operations that it was to keep, and keeps %d that it was to cancel", ev.Op, lost, left)
 	}
 	net := m.Cancelled() - cancelledBefore
-	e.j.most("operations flipped by one order, at most", max(net, -net))
 	if ev := o.dryRun; ev != nil {
 		ok := ev.Count-ev.Revived == net && len(ev.Cancelled) == min(ev.Count, listed) && len(ev.Kept) == min(ev.Revived, listed)
 		e.hold(DryRuns, ok && wrong(ev.Kept, true)+wrong(ev.Cancelled, false) == 0, ev,

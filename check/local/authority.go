@@ -114,7 +114,7 @@ func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 		// The first two make overlapping policies, which all the rest have seen.
 		for j := range ops {
 			if j < 2 || t.rng.IntN(len(ops)) == 0 {
-				op.Parents, past = append(op.Parents, ops[j].ID()), append(past, known[j]...)
+				op.Parents, past = append(op.Parents, ops[j].ID()), app.Union(past, known[j])
 			}
 		}
 		amount := 1 + t.rng.Int64N(most)
@@ -127,13 +127,7 @@ func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 			op.Text, past = rule.String(), append(past, rule)
 			t.world.Decree(op, t.newKey())
 		}
-		var distinct []*app.Rule
-		for _, rule := range past {
-			if !slices.Contains(distinct, rule) {
-				distinct = append(distinct, rule)
-			}
-		}
-		ops, known = append(ops, op), append(known, distinct)
+		ops, known = append(ops, op), append(known, past)
 	}
 	return enrolment, ops
 }

@@ -13,59 +13,63 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A hoard is what a stolen coordinator and its puppets have written.
+// A hoard is a great many operations that flip together.
 type hoard struct {
-	thief      *app.Author
-	first      *wire.Op   // which every revocation keeps
-	loot       []*wire.Op // a sample of the rest
-	leads      []*agent.Agent
-	revocation wire.ID // that stands, if any
-	last       wire.ID // the latest operation that concerns it
+	leads []*agent.Agent // that can flip it
+	last  wire.ID        // the latest operation that concerns it
+	// prepare returns what has a lead flip it some times in a row.
+	prepare func(lead *agent.Agent, times int) func() error
 }
 
-// storm revokes two thieves and withdraws that, over and over, so that each time
-// a hoard flips. All but the first time, a fault strikes in the middle.
+// storm flips three hoards over and over: two thieves', by revocations and withdrawals,
+// and one by changes of policy. All but the first time, a fault strikes in the middle.
 func (t *trial) storm() error {
-	var hoards [2]*hoard
-	for i := range hoards {
-		var err error
-		if hoards[i], err = t.steal(1 - i); err != nil {
+	var hoards []*hoard
+	for _, fill := range []func(*hoard) error{func(h *hoard) error { return t.steal(h, 1) }, func(h *hoard) error { return t.steal(h, 0) }, t.overrule} {
+		h := new(hoard)
+		if err := fill(h); err != nil {
 			return err
 		}
+		if err := t.reaches(h.last, t.agents...); err != nil {
+			return err
+		}
+		hoards = append(hoards, h)
 	}
-	began := time.Now()
-	if err := errors.Join(t.flip(hoards[0], hoards[0].leads[0], 1)(), t.reaches(hoards[0].last, t.agents...)); err != nil {
+	began, h := time.Now(), hoards[0]
+	if err := h.prepare(h.leads[0], 1)(); err != nil {
+		return err
+	}
+	if err := t.reaches(h.last, t.agents...); err != nil {
 		return err
 	}
 	span := time.Since(began)
-	for range t.Size.Flips {
-		if err := t.flipAmidFault(hoards[:1+t.rng.IntN(2)], span); err != nil {
-			return err
-		}
-	}
-	return nil
+	return t.repeat(t.Size.Flips, func(round int) error {
+		turn := slices.Concat(hoards, hoards)[2*round%3:]
+		return t.flipAmidFault(turn[:1+t.rng.IntN(2)], span)
+	})
 }
 
-// steal has a thief in a replica's group fill a hoard, and waits until all the replicas have that.
-func (t *trial) steal(replica int) (h *hoard, err error) {
-	h, org := new(hoard), app.Org(replica)
+// steal has a stolen coordinator in a replica's group fill a hoard, with its puppets.
+func (t *trial) steal(h *hoard, replica int) error {
+	org := app.Org(replica)
 	for i := replica; i < t.Replicas; i += 2 {
 		h.leads = append(h.leads, t.agents[i])
 	}
-	if h.thief, err = t.enrol(h.leads[0], "coordinator"); err != nil {
-		return nil, err
+	thief, err := t.enrol(h.leads[0], "coordinator")
+	if err != nil {
+		return err
 	}
 	// Clients write over what it does to their shelters. These stay as it leaves them.
 	if _, err := h.leads[0].Give(t.ctx, t.transaction(app.NewShelter(org, "h0"), app.NewShelter(org, "h1"), app.NewShelter(org, "h2"))); err != nil {
-		return nil, err
+		return err
 	}
-	h.first = h.thief.Rows(app.Arrivals(org, "h0", 1))
-	authors, enrolment := []*app.Author{h.thief}, &wire.Op{Kind: wire.Grants}
+	authors, enrolment := []*app.Author{thief}, &wire.Op{Kind: wire.Grants}
 	for range 7 {
 		puppet := &app.Author{DB: t.world.DB, Key: t.newKey(), Skew: t.upTo(time.Minute) - 30*time.Second}
 		authors, enrolment.Grants = append(authors, puppet), append(enrolment.Grants, wire.Grant{Key: puppet.Key.ID(), Role: "volunteer", Scope: org})
 	}
-	ops := []*wire.Op{h.first, h.thief.Write(enrolment)}
+	ops := []*wire.Op{thief.Rows(app.Arrivals(org, "h0", 1)), thief.Write(enrolment)}
+	var sample []*wire.Op
 	for place, puppet := range authors[1:] {
 		puppet.Grant = wire.Ref{Op: enrolment.ID(), Place: uint64(place)}
 	}
@@ -78,36 +82,69 @@ func (t *trial) steal(replica int) (h *hoard, err error) {
 			op.Changes = append(op.Changes, app.Entry(org, fmt.Sprint("loot", t.rng.IntN(t.Size.Hoard)), fmt.Sprint(i)))
 		}
 		if ops = append(ops, authors[t.rng.IntN(len(authors))].Write(op)); i%500 == 0 {
-			h.loot = append(h.loot, op)
+			sample = append(sample, op)
 		}
 	}
-	h.last = ops[len(ops)-1].ID()
-	if err := h.leads[0].Import(t.ctx, ops...); err != nil {
-		return nil, err
-	}
-	return h, t.reaches(h.last, t.agents...)
+	h.last, h.prepare = ops[len(ops)-1].ID(), t.revoker(h, thief, ops[:1], sample)
+	return h.leads[0].Import(t.ctx, ops...)
 }
 
-// flip makes a dry run of a hoard's next flip, and returns what has a lead flip it some times in a row.
-func (t *trial) flip(h *hoard, lead *agent.Agent, times int) func() error {
+// revoker flips a hoard by revoking its thief and withdrawing that in turn. It prepares with a dry run.
+func (t *trial) revoker(h *hoard, thief *app.Author, kept, loot []*wire.Op) func(*agent.Agent, int) func() error {
+	revoked := false
 	next := func() agent.Order {
-		if h.revocation != (wire.ID{}) {
-			return t.withdrawal(h.revocation, h.loot)
+		if revoked {
+			return t.withdrawal(h.last, loot)
 		}
-		return t.revocation(h.thief, map[string]any{"keep_through": h.first.ID().String()}, []*wire.Op{h.first}, h.loot)
+		return t.revocation(thief, map[string]any{"keep_through": kept[0].ID().String()}, kept, loot)
 	}
-	order := next()
-	err := lead.DryRun(t.ctx, order)
-	return func() error {
-		for ; times > 0 && err == nil; times, order = times-1, next() {
-			if h.last, err = lead.Give(t.ctx, order); h.revocation == (wire.ID{}) {
-				h.revocation = h.last
+	return func(lead *agent.Agent, times int) func() error {
+		order := next()
+		err := lead.DryRun(t.ctx, order)
+		return func() error {
+			for ; times > 0 && err == nil; times, order = times-1, next() {
+				h.last, err = lead.Give(t.ctx, order)
+				revoked = !revoked
+			}
+			return err
+		}
+	}
+}
+
+// overrule fills a hoard with writes that two policies allow, one of which is dropped. No barrier
+// cancels them by itself: dropping the last policy does so together with the rest, and a new one lifts that.
+func (t *trial) overrule(h *hoard) error {
+	const scope = app.Drill + "hoard"
+	var ops []*wire.Op
+	decree := func(verb string, policy int, parents ...wire.ID) wire.ID {
+		rule := app.Rule{Verb: verb, Scope: scope, Policy: policy, Low: 1, High: 9}
+		ops = append(ops, t.world.Decree(&wire.Op{Kind: wire.Schema, Text: rule.String(), Parents: parents}, t.newKey()))
+		return ops[len(ops)-1].ID()
+	}
+	volunteer := &app.Author{DB: t.world.DB, Key: t.newKey()}
+	ops = append(ops, t.world.Decree(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: volunteer.Key.ID(), Role: "volunteer", Scope: scope}}}, t.newKey()))
+	volunteer.Grant.Op = ops[0].ID()
+	first := decree(app.Create, 0)
+	policy, defined := 1, decree(app.Create, 1, first)
+	for i := range t.Size.Hoard {
+		ops = append(ops, volunteer.Write(&wire.Op{Kind: wire.Rows, Parents: []wire.ID{defined}, Changes: []wire.Change{app.Arrivals(app.Org(i), "h1", 1)}}))
+	}
+	decree(app.Drop, 0, first)
+	allowed := true
+	h.leads, h.last = t.agents, ops[len(ops)-2].ID()
+	h.prepare = func(lead *agent.Agent, times int) func() error {
+		for ops = nil; times > 0; times, allowed = times-1, !allowed {
+			if allowed {
+				h.last = decree(app.Drop, policy, defined)
 			} else {
-				h.revocation = wire.ID{}
+				policy++
+				defined = decree(app.Replace, policy, decree(app.Create, policy))
+				h.last = defined
 			}
 		}
-		return err
+		return func() error { return t.trickle(lead, ops[0], ops[1:]) }
 	}
+	return t.anyone().Import(t.ctx, ops...)
 }
 
 // flipAmidFault flips some hoards at once, and strikes within the span that a flip takes to go round.
@@ -116,7 +153,7 @@ func (t *trial) flipAmidFault(hoards []*hoard, span time.Duration) error {
 	var leads []*agent.Agent
 	for _, h := range hoards {
 		lead := h.leads[t.rng.IntN(len(h.leads))]
-		flips, leads = append(flips, t.flip(h, lead, max(1, t.rng.IntN(4)))), append(leads, lead)
+		flips, leads = append(flips, h.prepare(lead, max(1, t.rng.IntN(4)))), append(leads, lead)
 	}
 	victim := []*agent.Agent{leads[0], t.other(leads[0])}[t.rng.IntN(2)]
 	names := []string{"kill", "kill", "stop", "pause", "kill all", "slow disk", record.FailingSync, "damaged tables", "partition"}

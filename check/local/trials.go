@@ -20,7 +20,7 @@ type Size struct {
 	Rounds   int // of each trial but these two:
 	Flips    int // rounds of the storm
 	Restores int
-	Hoard    int  // operations of each of the storm's two thieves
+	Hoard    int  // operations in each of the storm's three hoards
 	Backlog  int  // bytes behind the slow uplink
 	Patient  bool // includes the cases in which a replica first waits 5 s for its peers
 }

@@ -5,69 +5,69 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/check/app"
-	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A step is an operation of a drill: a rule, or else a write of one amount. See app.Drill.
-type step struct {
-	*entry
-	rule *app.Rule
-	past []*step
+// A drill is the rules and the writes of one scope. See app.Drill.
+type drill struct {
+	barriers []barrier
+	writes   []*entry
 }
 
-// addStep bars, or ceases to bar, the writes of the drill that e belongs to, if any.
-func (m *Model) addStep(e *entry) {
-	s := &step{entry: e}
+type barrier struct {
+	*app.Rule
+	past map[*entry]bool
+}
+
+// addToDrill bars, or ceases to bar, the writes of the drill that e belongs to, if any.
+func (m *Model) addToDrill(e *entry) {
 	var scope string
-	if e.Kind == wire.Schema {
-		if s.rule = app.ParseRule(e.Text); s.rule != nil {
-			scope = s.rule.Scope
-		}
+	rule := app.ParseRule(e.Text)
+	if rule != nil {
+		scope = rule.Scope
 	} else if len(e.Changes) == 1 && len(e.Changes[0].Sets) == 1 && len(e.Uses) == 1 {
 		scope = m.grant(e.Uses[0]).Scope
 	}
 	if !strings.HasPrefix(scope, app.Drill) {
 		return
 	}
-	for _, earlier := range m.drills[scope] {
-		if m.descends(e, earlier.entry, map[*entry]bool{}) {
-			s.past = append(s.past, earlier)
+	for _, parent := range e.Parents {
+		e.rules = app.Union(e.rules, m.ops[parent].rules)
+	}
+	d := m.drills[scope]
+	if rule == nil {
+		d.writes, e.barred = append(d.writes, e), d.bars(e)
+	} else if rule.Past, e.rules = e.rules, app.Union(e.rules, []*app.Rule{rule}); rule.Verb != app.Create {
+		d.barriers = append(d.barriers, barrier{rule, m.past(e, map[*entry]bool{})})
+		for _, write := range d.writes {
+			write.barred = d.bars(write)
+			m.rejudge(write)
 		}
 	}
-	if s.rule != nil {
-		s.rule.Past = s.rules()
-	}
-	m.drills[scope] = append(m.drills[scope], s)
-	for _, write := range m.drills[scope] {
-		if write.rule == nil {
-			write.barred = write.isBarred(m.drills[scope])
-			m.rejudge(write.entry)
-		}
-	}
+	m.drills[scope] = d
 }
 
-// rules is those in the step's past.
-func (s *step) rules() (rules []*app.Rule) {
-	for _, earlier := range s.past {
-		if earlier.rule != nil {
-			rules = append(rules, earlier.rule)
+func (m *Model) past(e *entry, into map[*entry]bool) map[*entry]bool {
+	for _, id := range e.Parents {
+		if parent := m.ops[id]; !into[parent] {
+			into[parent] = true
+			m.past(parent, into)
 		}
 	}
-	return rules
+	return into
 }
 
-// isBarred reports whether one concurrent barrier does not permit a write, or all of them together.
-func (s *step) isBarred(drill []*step) bool {
-	amount, _ := s.Changes[0].Sets[0].Value.(int64)
-	together := s.rules()
-	for _, b := range drill {
-		if b.rule == nil || b.rule.Verb == app.Create || slices.Contains(s.past, b) || slices.Contains(b.past, s) {
+// bars reports whether some one concurrent barrier does not permit a write, or all of them together.
+func (d drill) bars(write *entry) bool {
+	amount, _ := write.Changes[0].Sets[0].Value.(int64)
+	together := slices.Clone(write.rules)
+	for _, b := range d.barriers {
+		if b.past[write] || slices.Contains(write.rules, b.Rule) {
 			continue
 		}
-		if !app.Allows(append(s.rules(), b.rule), amount) {
+		if !app.Allows(append(slices.Clone(write.rules), b.Rule), amount) {
 			return true
 		}
-		together = append(together, b.rule)
+		together = append(together, b.Rule)
 	}
 	return !app.Allows(together, amount)
 }

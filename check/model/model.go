@@ -26,9 +26,9 @@ type Model struct {
 	revocations map[wire.Ref][]*entry // of each grant
 	withdrawals map[wire.ID][]*entry  // of each revocation
 	granting    []*entry
-	versions    []*entry           // the genesis and the schema changes
-	loose       []*entry           // the operations that app.Tightening does not permit
-	drills      map[string][]*step // by scope
+	versions    []*entry         // the genesis and the schema changes
+	loose       []*entry         // the operations that app.Tightening does not permit
+	drills      map[string]drill // by scope
 	alive       int
 	rows        map[string]*row
 	tables      [][]*row
@@ -41,6 +41,7 @@ type entry struct {
 	live   bool
 	barred bool
 	kept   map[*entry]bool // by a revocation
+	rules  []*app.Rule     // of its drill, that it has seen or is
 	hashed []bool          // which of its grants are in the authority hash
 	rows   []*row          // by change
 }
@@ -48,7 +49,7 @@ type entry struct {
 // New returns a model that holds nothing.
 func New(db wire.ID) *Model {
 	m := &Model{
-		db: db, drills: map[string][]*step{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
+		db: db, drills: map[string]drill{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
 		users: map[wire.Ref][]*entry{}, revocations: map[wire.Ref][]*entry{}, withdrawals: map[wire.ID][]*entry{},
 	}
 	m.authority.add(grantID(wire.Ref{Op: db}), 1)
@@ -100,7 +101,7 @@ func (m *Model) Add(op *Op) {
 		r.insert(write{e, place})
 		e.rows = append(e.rows, r)
 	}
-	m.addStep(e)
+	m.addToDrill(e)
 	m.rejudge(e)
 }
 
