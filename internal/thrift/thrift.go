@@ -23,7 +23,10 @@ const (
 	restRoom    = 8 << 20  // bytes of garbage between collections
 	spareRoom   = 16 << 20 // and at most this much more, while the live heap is below its peak
 	busyRoom    = 48 << 20
-	leastRoom   = 15 // percent of the live heap, so that a large one is not scanned too often
+	// levelHeap is about the live heap of a replica that keeps up. What is beyond it is a
+	// backlog, which is slow to scan, and gets as much room again so that it can be cleared.
+	levelHeap = 45 << 20
+	leastRoom = 15 // percent of the live heap, so that a large one is not scanned too often
 
 	busyRate  = 40 << 20 // bytes allocated a second; following 2,000 writes a second takes about half
 	rateBytes = 32 << 20 // the least that the rate is taken over: more than a checkpoint allocates
@@ -149,19 +152,18 @@ func (g *Governor) afterCollection() {
 }
 
 func (g *Governor) fitRoom() {
-	room := uint64(restRoom)
+	room, live := uint64(restRoom), g.samples[1].Value.Uint64()
 	// A burst, such as a checkpoint, gets the cores but not the memory.
 	if long := time.Since(g.busySince); g.busy && long > 2*busyTime {
 		// Nor does a load that is only just busy, which hostile peers can keep up.
 		rate := float64(g.samples[0].Value.Uint64()-g.busyFrom) / long.Seconds()
-		room = min(max(uint64(rate*busyGap.Seconds()), restRoom), busyRoom)
+		room = min(max(uint64(rate*busyGap.Seconds()), max(live, levelHeap)-levelHeap, restRoom), busyRoom)
 	}
 	if time.Since(g.surged) < busyTime {
 		room = busyRoom
 	}
 	// The percentage will apply to the next live heap, which in a backlog may be
 	// half as large again as the last. So it is taken from the recent peak.
-	live := g.samples[1].Value.Uint64()
 	g.peak = max(g.peak-g.peak/64, live)
 	g.crest = max(g.crest-g.crest/512, live)
 	if room == restRoom {
