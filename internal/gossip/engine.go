@@ -322,7 +322,7 @@ func (g *Engine) collect() []Output {
 			g.close(l, errors.New("the peer does not read"))
 		}
 		for _, frame := range l.frames {
-			out, l.usual = append(out, Output{Link: l.id, Frame: frame}), len(frame)
+			out = append(out, Output{Link: l.id, Frame: l.release(frame)})
 		}
 		l.drain.queue(g.now, l.unsent, l.queued-l.unsent)
 		l.load.bytes = l.undelivered()

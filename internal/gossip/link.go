@@ -37,10 +37,10 @@ type link struct {
 	outOfTurn bucket    // and so gets only this
 
 	frames [][]byte
-	usual  int  // the size of the last frame that was sent
-	sealed bool // the last of them takes no more
-	unsent int  // bytes from earlier steps that have yet to leave
-	queued int  // those and frames
+	draft  []byte // spare memory for the next of them
+	sealed bool   // the last of them takes no more
+	unsent int    // bytes from earlier steps that have yet to leave
+	queued int    // those and frames
 	drain  drain
 	drop   error // once set, the link only waits to be closed
 }
@@ -88,10 +88,23 @@ func (g *Engine) Disconnect(now time.Time, id LinkID) {
 	g.wakeSoon()
 }
 
+// draftBytes is the most memory that a link keeps to write its frames in.
+const draftBytes = 16 << 10
+
+// release returns a frame for the caller to keep. Small ones differ too much in size
+// to be guessed at, so they are copied out, and their memory is used again.
+func (l *link) release(frame []byte) []byte {
+	if cap(frame) > draftBytes {
+		return frame
+	}
+	l.draft = frame[:0]
+	return slices.Clone(frame)
+}
+
 func (l *link) send(m message.Message) {
 	last := len(l.frames) - 1
 	if last < 0 || l.sealed {
-		l.frames, last, l.sealed = append(l.frames, make([]byte, 0, min(128+l.usual*3/2, frameTarget))), last+1, false
+		l.frames, last, l.sealed, l.draft = append(l.frames, l.draft), last+1, false, nil
 	}
 	before := len(l.frames[last])
 	frame := message.Append(l.frames[last], m)
