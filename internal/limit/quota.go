@@ -119,6 +119,9 @@ const (
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
 	StormOps           = 4096                   // verdicts that flip at once and call for every core, and a rehearsal
 
+	BriskWrites = 128                    // local writes that call for every core,
+	BriskTime   = 500 * time.Millisecond // if they come within this
+
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle
 	CatchUpBytes    = 64 << 10         // and so are fewer that add up to this

@@ -36,6 +36,9 @@ type writeQueue struct {
 	mu     sync.Mutex
 	writes []*write
 	held   bool // a slow write is running, and the rest must wait to see it
+
+	pushed int       // writes that have come
+	since  time.Time // from then on
 }
 
 func (q *writeQueue) push(w *write) error {
@@ -45,7 +48,20 @@ func (q *writeQueue) push(w *write) error {
 		return fmt.Errorf("%w: %d writes are queued", ErrOverloaded, len(q.writes))
 	}
 	q.writes = append(q.writes, w)
+	q.notePace()
 	return nil
+}
+
+// notePace asks for every core while writes come so fast that they could fill one
+// thread. Reads would queue behind them there.
+func (q *writeQueue) notePace() {
+	if q.pushed++; q.pushed < limit.BriskWrites {
+		return
+	}
+	if time.Since(q.since) < limit.BriskTime {
+		thrift.Hurry()
+	}
+	q.pushed, q.since = 0, time.Now()
 }
 
 // offers reports whether there is a write that may start, and is as slow as asked.
