@@ -177,10 +177,8 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 	l.send(have)
 	f.announced = g.now
 	before := l.queued
-	// If the link is not keeping up, the reader does better to pull from another.
 	for _, n := range pushes {
-		if l.waiting || g.room(l) <= 0 || l.unsent > limit.PushQueueBytes && !opening ||
-			opening && l.queued > before+limit.OpeningBytes*most/limit.OpeningOps {
+		if !g.mayPush(l, opening) || opening && l.queued > before+limit.OpeningBytes*most/limit.OpeningOps {
 			break
 		}
 		g.sendOp(l, n, false)

@@ -6,9 +6,11 @@ import "time"
 // a slow uplink from a slow reader but trying more readers, and seeing if more arrives.
 type gauge struct {
 	extra int // slots beyond the first
-	peak  int // the most bytes delivered in a period, lately
-	calm  int // periods since more slots were tried
+	peak  int // the most bytes delivered in each of two periods running, lately
+	trial trial
+	rest  int // periods until the next, if nothing calls for one sooner
 
+	last  int       // bytes delivered in the last period
 	began time.Time // the present period,
 	bytes int       // what has been delivered in it,
 	kept  bool      // and whether anyone has had to wait
@@ -17,7 +19,7 @@ type gauge struct {
 
 const (
 	gaugePeriod = 1500 * time.Millisecond // two frames on a phone's uplink
-	gaugeRetry  = 8                       // periods
+	gaugeRest   = 8                       // periods
 	// A link is expected to carry slotPeak in a period, and tried with as little as leastPeak.
 	// Without the second, a very slow uplink would look like readers that have all stalled.
 	slotPeak  = 512 << 10
@@ -26,6 +28,9 @@ const (
 
 func (u *gauge) slots() int { return 1 + max(u.extra, u.peak/slotPeak) }
 
+func (u *gauge) widest() int { return max(3, u.peak/leastPeak) }
+func (u *gauge) widen()      { u.extra = max(u.extra, min(u.extra+1, u.widest()-1)) }
+
 // full reports whether nobody else may be served. An uplink that is known to be fast always
 // has room for a quarter of a second, so that short requests seldom meet the line.
 func (u *gauge) full(taken share) bool {
@@ -33,27 +38,56 @@ func (u *gauge) full(taken share) bool {
 }
 
 // depth is the most that one link may have on its way while others wait: half a second.
-func (u *gauge) depth() int { return max(2*slotBytes, max(u.peak, u.bytes)/3) }
+func (u *gauge) depth() int { return max(2*slotBytes, max(u.peak, u.bytes/2)/3) }
+
+// burst is the most that pushes may bring the whole uplink's load to.
+func (u *gauge) burst() int { return 6*slotBytes + max(u.peak, u.last, u.bytes)/2 }
 
 func (u *gauge) count(now time.Time, d *load) {
-	if u.bytes += d.left; d.left > 0 && d.owed > 0 {
+	if u.bytes, d.period = u.bytes+d.left, d.period+d.left; d.left > 0 && d.owed > 0 {
 		u.moved = now
 	}
 }
 
-func (u *gauge) review(now time.Time, kept bool) {
+// review ends the period if it is over, and then reports true.
+func (u *gauge) review(now time.Time, kept bool) bool {
 	u.kept = u.kept || kept
 	took := now.Sub(u.began)
 	if took < gaugePeriod {
-		return
+		return false
 	}
-	bytes, slots := int(float64(u.bytes)*float64(gaugePeriod)/float64(took)), u.slots()
-	switch u.calm++; {
-	case u.kept && (bytes > u.peak*5/4 || bytes <= u.peak*3/5 || u.calm > gaugeRetry):
-		slots, u.calm = min(2*slots, max(3, bytes/leastPeak, u.peak/leastPeak)), 0
-	case bytes > u.peak*4/5 || !u.kept:
-		slots = slots * 2 / 3
+	bytes := int(float64(u.bytes) * float64(gaugePeriod) / float64(took))
+	u.extra = max(u.nextSlots(bytes)-1, 0)
+	u.peak = max(min(bytes, u.last), u.peak-u.peak/32)
+	u.began, u.last, u.bytes, u.kept = now, bytes, 0, false
+	return true
+}
+
+func (u *gauge) nextSlots(bytes int) int {
+	slots, t := u.slots(), u.trial
+	u.trial, u.rest = trial{}, u.rest-1
+	switch {
+	case !u.kept:
+		u.rest = max(u.rest, 2)
+		return slots * 2 / 3
+	case t.slots > 0 && !t.settled:
+		u.trial = trial{t.slots, t.bytes, true}
+		return slots
+	case t.slots > 0 && bytes < t.bytes*13/10:
+		u.peak, u.rest = max(bytes, t.bytes), gaugeRest // so it was full, whatever it could do before
+		return t.slots
+	case t.slots > 0 || u.rest < 0 || u.last > 0 && max(bytes, u.last) < u.peak*3/5:
+		u.trial = trial{slots: slots, bytes: max(bytes, u.last)}
+		return min(2*slots, u.widest())
+	case bytes > u.peak*4/5:
+		return slots * 2 / 3
 	}
-	u.extra, u.peak = max(slots-1, 0), max(bytes, u.peak-u.peak/32)
-	u.began, u.bytes, u.kept = now, 0, false
+	return slots
+}
+
+// A trial is of more slots than these, which delivered so many bytes. In its first period,
+// buffers on the way swallow what the new links are sent, so that one is not judged.
+type trial struct {
+	slots, bytes int
+	settled      bool
 }

@@ -32,6 +32,7 @@ type link struct {
 	chatter  bucket
 
 	load      load
+	kept      time.Time // when it was last left waiting
 	due       time.Time // its place in the line
 	waiting   bool      // it is being served out of turn,
 	outOfTurn bucket    // and so gets only this

@@ -22,7 +22,7 @@ const (
 	longestTurn  = 8 * time.Second
 	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
 	fedFor = 3 * time.Second
-	// suspectWait is how much longer a forked or revoked key waits for its turn.
+	// suspectWait is how much longer a key that is forked, revoked or slow to read waits for its turn.
 	suspectWait = 15 * time.Second
 	// A link is stuck if nothing on it is delivered for so long, or for the shorter time if no other is either.
 	shortestStill, longestStill = time.Second, 10 * time.Second
@@ -34,28 +34,34 @@ const (
 
 // A turn is a key's place in the line, across its links.
 type turn struct {
-	since  time.Time     // it began to wait, or its last turn ended
-	wanted time.Time     // when it last had something to be sent
-	used   time.Duration // of the present turn
-	fed    time.Time     // when it last got elsewhere what we had yet to send it
+	since   time.Time     // it began to wait, or its last turn ended
+	wanted  time.Time     // when it last had something to be sent
+	used    time.Duration // of the present turn
+	dawdled time.Time     // when it was last stuck
+	fed     time.Time     // when it last got elsewhere what we had yet to send it
 }
 
 // A load is what a link has put on the uplink, and has yet to be delivered.
 type load struct {
-	bytes  int
-	left   int       // since the last Flush
-	owed   int       // of those, up to the last that was served in a turn
-	stuck  bool      // see Engine.stuck
-	served time.Time // when it last had a turn
-	moved  time.Time // when it was last seen to shrink, or be small
+	bytes          int
+	left           int  // since the last Flush
+	owed           int  // of those, up to the last that was served in a turn
+	stuck          bool // see Engine.stuck
+	period         int  // bytes delivered in the gauge's present period
+	owedThroughout bool
+	served         time.Time // when it last had a turn
+	moved          time.Time // when it was last seen to shrink, or be small
 }
 
 // undelivered includes what this step has queued.
 func (l *link) undelivered() int { return l.load.bytes + l.queued - l.unsent }
 
 func (g *Engine) weigh(l *link) int {
-	if g.Outstanding == nil || l.load.bytes < lumpBytes {
+	if g.Outstanding == nil {
 		return l.unsent
+	}
+	if l.load.bytes < lumpBytes {
+		return l.load.bytes
 	}
 	return l.unsent + g.Outstanding(l.id)
 }
@@ -63,7 +69,7 @@ func (g *Engine) weigh(l *link) int {
 func (d *load) review(now time.Time, bytes int) {
 	d.bytes, d.left = bytes, max(0, d.bytes-bytes)
 	if d.owed = min(d.owed-d.left, bytes); d.owed < lumpBytes {
-		d.owed, d.stuck = 0, false
+		d.owed, d.stuck, d.owedThroughout = 0, false, false
 	}
 	if bytes < lumpBytes || d.left > 0 {
 		d.moved = now
@@ -114,6 +120,7 @@ func (g *Engine) serve(stepping bool) {
 		case l.waiting:
 			l.outOfTurn.spend(g.now, limit.OutOfTurn, min(float64(l.queued-before), limit.OutOfTurn.Burst))
 			if l.waiting = false; g.wantsMuch(l) {
+				l.kept = g.now
 				ln.kept++
 			}
 		case l.queued > before:
@@ -150,7 +157,12 @@ func (g *Engine) lineUp() (taken share) {
 		if l.drop != nil || l.load.owed == 0 && !g.wantsMuch(l) {
 			continue
 		}
-		if l.load.stuck = l.load.stuck || g.stuck(l); l.load.stuck {
+		if !l.load.stuck && g.stuck(l) {
+			l.load.stuck = true
+			ln.gauge.widen() // others may be too
+		}
+		if l.load.stuck {
+			l.conduct.turn.dawdled = g.now
 			g.wakeSoon()
 			continue
 		}
@@ -171,7 +183,8 @@ func (g *Engine) lineUp() (taken share) {
 }
 
 func (g *Engine) suspect(l *link) bool {
-	return !l.feed.access.Member || g.branchesOf(l.peer) > 1 || l.conduct.slowed(g.now)
+	return !l.feed.access.Member || g.branchesOf(l.peer) > 1 || l.conduct.slowed(g.now) ||
+		g.now.Sub(l.conduct.turn.dawdled) < suspectWait
 }
 
 // reviewTurns accounts for the time since links were last served.
@@ -185,7 +198,9 @@ func (g *Engine) reviewTurns() {
 			fed++
 		}
 	}
-	ln.gauge.review(g.now, ln.kept > 0)
+	if ln.gauge.review(g.now, ln.kept > 0) {
+		g.findDawdlers()
+	}
 	if ln.kept == 0 {
 		ln.formed = g.now
 		return
@@ -201,6 +216,18 @@ func (g *Engine) reviewTurns() {
 		if t.used += passed; t.used >= length {
 			t.since, t.used = g.now, 0
 		}
+	}
+}
+
+// findDawdlers sets aside the links that took little in the last period, though the uplink had room.
+func (g *Engine) findDawdlers() {
+	u := &g.line.gauge
+	for _, l := range g.links {
+		d := &l.load
+		if d.owedThroughout && d.owed > 0 && d.period < min(u.peak/8, 2*slotBytes) && u.last < u.peak/2 {
+			d.stuck = true
+		}
+		d.period, d.owedThroughout = 0, d.owed > 0
 	}
 }
 
@@ -227,6 +254,29 @@ func (g *Engine) mayAnswer(l *link, p pos) bool {
 		f.next.pos, f.next.size = p, len(r.Rest)
 	}
 	return f.next.size <= g.room(l)
+}
+
+// mayPush reports whether operations may go unasked. If the link is not keeping
+// up, or is waiting for its turn, the reader does better to pull from another.
+func (g *Engine) mayPush(l *link, opening bool) bool {
+	if may := !l.waiting && g.room(l) > 0; !may || opening {
+		return may
+	}
+	if l.unsent > limit.PushQueueBytes || l.kept.Equal(g.line.served) {
+		return false
+	}
+	// A burst pushed to every link would take a slow uplink many seconds.
+	return l.undelivered() < slotBytes/2 || g.undelivered() < g.line.gauge.burst()
+}
+
+// undelivered is the load on the uplink.
+func (g *Engine) undelivered() (bytes int) {
+	for _, l := range g.links {
+		if g.now.Sub(l.load.moved) < shortestStill {
+			bytes += l.undelivered()
+		}
+	}
+	return bytes
 }
 
 // overdue reports whether the reader must hear from us, or it would soon give us up.
