@@ -160,9 +160,12 @@ func (g *Engine) collectGroup(p *parcel, group *[]*parcel) bool {
 
 // stage validates p and appends it to the ledger.
 func (g *Engine) stage(p *parcel) bool {
-	parents := p.known
+	parents := append(g.spare.staged[:0], p.known...)
 	for _, w := range p.open {
 		parents = append(parents, w.pos)
+	}
+	if g.spare.staged = parents; p.op.Body.Kind() != op.KindRows {
+		parents = slices.Clone(parents) // Postpone may keep them
 	}
 	l, o := p.from, p.op
 	if g.holds(o) { // written or imported here since the last step
@@ -197,8 +200,8 @@ func (g *Engine) stage(p *parcel) bool {
 	g.counters.admitted++
 	l.source.delivered(g.now, p.size)
 	l.earnings += earningsPerByte * o.Size()
-	if p.compact && o.Body.Kind() == op.KindRows { // Postpone may have kept another kind's
-		g.spare.keepList(parents)
+	if p.compact {
+		g.spare.keepList(p.known)
 	}
 	g.pool.discard(p)
 	return true

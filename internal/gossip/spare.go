@@ -13,6 +13,7 @@ type spare struct {
 	compact message.Compact
 	pushes  []uint64
 	parents []pos
+	staged  []pos
 	open    []*want
 
 	claims []*claim
