@@ -53,6 +53,11 @@ that had none), to spare a restart a tenth of a second. They now come by the wor
 **Routes.** Choosing upstreams was 24% of a simulated 1,000 replicas at 100 writes/s, much of it `math.Pow` for every offer of every author whenever
 any peer's standing moved. The lots are now drawn once (ab729ad), and only routes that could change are looked at (20423b2).
 
+**A backlog.** A replica that has fallen behind holds a pointer for each parent that is still to come, and collection was a quarter of its CPU. While
+that lasts it now gets more room (880379f). Paused for 4 s and then throttled on two cores, it took 177 µs against 190, and 146 MB against 141; on one core there was no gain.
+
+**Profile-guided optimisation** was tried again, and gave nothing: 149 and 150 µs against 149 and 147.
+
 ## Only reasoned about
 
 - **Working on the difference between successive sets of parents.** The id hashes the author first and then the sorted ids, so no part of one hash
@@ -61,11 +66,18 @@ any peer's standing moved. The lots are now drawn once (ab729ad), and only route
 - **Keeping unsaved pages as differences.** Every read and write of one would need its base from the disk.
 - **Dropping the program's own pages** from the resident set. They are 21 MB of it, but are shared and can be dropped anyway, so only the figure would move.
 
+## What the real network said
+
+One run on 1,000 replicas, at 69d4ec4, gave 398 bytes, and 83 MB on the median replica and 89 on the 90th percentile. But one machine of
+the 64 was a third slower, and saturated. Its replicas fell up to 28 s behind and took 144 MB, and a few that stalled elsewhere passed 100 too.
+**CPU was 136 µs, no better than the 123 before,** so the gain above is not confirmed there. The machines were not the same ones, and `verify_us` was 41 against 37.5.
+And those who lag name parents that everyone else must look up by name and read from the disk, which was 6 to 8% of two healthy replicas' profiles. The stand-in has no such writers.
+
 ## What is still missed
 
-**CPU at peak** fell by a quarter, where the bar needs two fifths. What is left is flat: the tables 23%, signatures 12%, putting operations
+**CPU at peak** fell by a quarter in the stand-in, where the bar needs two fifths. What is left is flat: the tables 23%, signatures 12%, putting operations
 together 13%, garbage about 12%, and no function above 8%.
 
-**1,000 replicas on one machine** still overload it. With the cores full, 850 of the 950 processes were waiting for the disk, and steps came under twice a
-second. Even at that size of step a replica took 268 µs an operation, which is all that the machine has to give. So the fixed cost of a step, which I had taken
+**1,000 replicas on one machine** still overload it. With the cores full, 850 of the 950 processes were waiting for the disk, and the median write took 0.65 s
+to save (9b1b695, one run: p99 6.2 s). Even with steps that far apart a replica took 268 µs an operation, which is about all that the machine has to give. So the fixed cost of a step, which I had taken
 for the cause, is not enough to explain it. A thousand processes probably find nothing of theirs in any cache, but that was not measured.
