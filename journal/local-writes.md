@@ -47,6 +47,28 @@ zeroed space gave 3.0 and 3.4, and `fallocate` 3.3 and 5.2, so neither was built
 I first guessed that this would matter to one write in a hundred and skipped it. That is true on a fast disk, and phones do not have one.
 The first two designs were run one after the other in `bench field`, but the machine's other load drowned any difference.
 
+## On a machine with no CPU to spare
+
+With 100 replicas at 2,000 writes/s on one 32-core machine, `commit_p99_ms` was 105 against a bar of 50. To see why, a throwaway patch
+logged the wall and CPU time of each part of a step, and what the slowest 2% of writes overlapped. Three runs a commit, alternately, on a
+machine that ran nothing else. It was 8 to 14% idle, and its host took CPU away, so the figures are worse than the 105.
+
+I expected the fsync. It was about a tenth of a slow write's time. Two thirds went on waiting for **the peers' step**, to admit and then to show. A step needs about
+13 ms of CPU, and took 2.4 times that, because the process waited for a core while it held the lock. So most of the miss is the
+machine's. Three things were the product's.
+
+| what | change | measured |
+| --- | --- | --- |
+| A checkpoint wrote the cached rows at once: 44 to 82 ms of CPU, every 15 s | 128 rows at a time, with steps between (d8fc56d) | what is left takes 11 to 16 ms; `commit_p99_ms` 497 (271 to 610) before, 264 (212 to 368) after |
+| A write that came while signatures were checked also waited for those operations to show | the step lets writes in before it begins, and after checking (7c145c7) | four pairs of runs, side by side on a busy machine: 301 and 242, 411 and 346, 3,377 and 1,997, 150 and 114 |
+| At 1,000 writes a second a replica could still be on one thread, since only garbage called for more | so do 128 writes in half a second (f2b3b39) | in `bench storm` on a busy machine, `commit_p99_ms` went from 81 and 95 to 21, 27 and 22, and `read_p99_ms` from 74 and 45 to 6, 4 and 4 |
+
+Letting writes in costs the peers an fsync. In the first two of those pairs the disk was saturated too, and the delay to other replicas
+rose by 50 and 73%; in the last two, with the folders in memory, it did not move. So the step gives way only while admitting and showing have been taking longer
+than their fsync, and otherwise takes the writes along as before (9ad426b). `BenchmarkCommitLatency` is unchanged: p99 10.3 and 34.5 ms, one run.
+
 ## Left
 
-A write waits while a large revocation is applied to the tables, since its SQL has to see the outcome.
+A write still waits for a batch that is being shown, since it descends from it. It could name only what is shown as its parents, but it would
+then lie behind that batch in the log, and its own reads would wait instead. Reasoned about, not built.
+For large revocations, see [rehearsed-flips.md](rehearsed-flips.md).
