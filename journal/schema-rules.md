@@ -69,8 +69,12 @@ it had not seen, together. The story `two-policies-dropped` failed before that. 
 - Note, for each barrier, the writes from which it takes a policy, and join only those barriers. One founder can loosen `p` and drop `a`
   while another drops `p`, which took nothing from the write as that founder knew it.
 - **Chosen:** all of them together. That verdict is no one barrier's, and a later barrier can lift it, so it cannot be kept in the log's notes.
-  It is worked out again at each start and each schema change, by reading the operations that are concurrent with a barrier that has a
+  It is worked out again at each start, by reading the operations that are concurrent with a barrier that has a
   rival. A history with no concurrent policy changes reads nothing. One with a week-old proposal that met a rival reads that week at each start.
+
+At first every schema change worked it all out again. The outside check made a history of 24,923 operations with about 100 policy changes, each concurrent
+with nearly all of it, and the ledger took 14.9 s to add that in batches of 100. Judging only what a new change had not seen made it 5.4 s, about half of which
+is each barrier's own search; a restart takes 1.1 s (one run each, on a busy machine). A policy change with an old past still holds up local writes while it is judged.
 
 My first random test of this, a variation on the general one, passed with five of six faults planted in the code: its histories had so many
 barriers that some one of them always cancelled the write. A generator of its own, with three policy changes, caught all five.

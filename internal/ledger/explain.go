@@ -42,7 +42,7 @@ func (l *Ledger) Explain(p Pos) Explanation {
 	} else if s := l.barredBy(p, saved); s != nil {
 		e.By = s.act.ID
 		e.Reason = fmt.Sprintf("it was written concurrently with schema change %s, whose policies do not allow it", e.By)
-	} else if l.view.jointly.barred.Has(p) {
+	} else if l.view.jointly.Has(p) {
 		e.By, e.Reason = l.describeRivals(p, saved)
 	} else if a := l.tree.ActAt(p); a != nil {
 		if w := judge.Withdrawal(a); w != nil {
@@ -54,7 +54,7 @@ func (l *Ledger) Explain(p Pos) Explanation {
 
 func (l *Ledger) describeRivals(p Pos, b authority.Barriers) (last op.ID, reason string) {
 	var ids []string
-	for _, s := range l.concurrentWith(p, l.pastOfAll([]Pos{p}).Barriers, b) {
+	for _, s := range l.appendConcurrent(nil, p, l.pastOfAll([]Pos{p}).Barriers, b) {
 		last, ids = s.act.ID, append(ids, s.act.ID.String())
 	}
 	return last, fmt.Sprintf("it was written concurrently with schema changes %s, whose policies together do not allow it", strings.Join(ids, " and "))

@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/posset"
 	"tidewatch.example/tidewatch/internal/schema"
 )
 
@@ -93,6 +94,6 @@ func (l *Ledger) restoreAct(p Pos) error {
 	} else {
 		s.staged = n.bars
 	}
-	s.firstMissed = n.firstMissed
+	s.firstMissed, s.missed = n.firstMissed, posset.Set{} // that search did not go all the way
 	return nil
 }

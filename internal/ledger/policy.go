@@ -5,6 +5,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/authority"
 	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/posset"
 	"tidewatch.example/tidewatch/internal/schema"
 )
 
@@ -38,12 +39,16 @@ func (l *Ledger) barAsLate(p Pos, v Valid, rows op.Rows) (by []*schemaOp, rival 
 // barEarlier finds the operations that s, which has those parents, bars among
 // those before it in the log. It looks at least as far back as heads lead.
 func (l *Ledger) barEarlier(s *schemaOp, parents, heads []Pos) []Pos {
+	var missed []Pos
 	l.fail(s.act.Pos, outside(l.log, s.act.Pos-1, heads, parents, func(p Pos) {
-		s.firstMissed = p
+		if s.firstMissed = p; s.rival {
+			missed = append(missed, p)
+		}
 		if w, ok := l.readWrite(p); ok && !s.permits(w) {
 			s.staged = append(s.staged, p)
 		}
 	}))
+	s.missed = posset.Set{}.With(missed, nil)
 	slices.Reverse(s.staged)
 	return s.staged
 }

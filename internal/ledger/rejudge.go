@@ -15,14 +15,14 @@ import (
 func (l *Ledger) rejudge(old View, b authority.Barriers) View {
 	verdicts, shifts := l.tree.Revise(old.authority(), b)
 	jointly := l.barJointly(old.jointly, b)
-	f := flips{l: l, judge: l.tree.Under(b), under: b, old: old, jointly: jointly.barred}
+	f := flips{l: l, judge: l.tree.Under(b), under: b, old: old, jointly: jointly}
 	f.follow(shifts)
 	for i, s := range l.staged {
 		if p := l.view.Len + 1 + Pos(i); !f.judge.Live(p, s.uses) {
 			f.cancel = append(f.cancel, p)
 		}
 	}
-	barred, unbarred := posset.Diff(old.jointly.barred, jointly.barred)
+	barred, unbarred := posset.Diff(old.jointly, jointly)
 	for _, p := range unbarred {
 		f.set(p, f.judge.Live(p, l.usesOf(p)))
 	}

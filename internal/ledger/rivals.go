@@ -6,6 +6,7 @@ import (
 	"tidewatch.example/tidewatch/internal/authority"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/posset"
+	"tidewatch.example/tidewatch/internal/schema"
 )
 
 // Policy changes that are concurrent with each other are rivals. Each may permit a
@@ -13,45 +14,37 @@ import (
 // none of them is also judged under all of them together.
 //
 // That verdict depends on the whole set of barriers, so no note can settle it. The
-// notes only say where to look, and it is worked out again at each start and each
-// schema change. A history without rivals pays nothing.
+// notes only say where to look, and it is worked out again at each start. A history
+// without rivals pays nothing.
 
-// jointBars is the operations that concurrent policy changes bar together.
-type jointBars struct {
-	catalog [32]byte // the hash of the schemas that it was worked out under
-	barred  posset.Set
-}
-
-// barJointly brings old up to date for the barriers b, and for what is staged.
-func (l *Ledger) barJointly(old jointBars, b authority.Barriers) jointBars {
-	var rivals []*schemaOp
+// barJointly is the operations that concurrent policy changes among b bar together,
+// staged ones included. Old is the same under all that are saved, or more.
+func (l *Ledger) barJointly(old posset.Set, b authority.Barriers) posset.Set {
+	if !slices.ContainsFunc(l.schemas.all, func(s *schemaOp) bool { return s.rival && s.in(b) }) {
+		return posset.Set{}
+	}
+	// A new policy change alters the verdict only on what is concurrent with it.
+	late, matters := l.lateForRival[l.savedLate():], func(s *schemaOp) bool { return s.act.Pos > l.view.Len }
+	if l.view.Len == 0 || slices.ContainsFunc(l.schemas.all, func(s *schemaOp) bool { return s.version.IsBarrier() && !s.in(b) }) {
+		old, late, matters = posset.Set{}, l.lateForRival, func(s *schemaOp) bool { return s.rival }
+	}
+	suspects := posset.Set{}.With(late, nil)
 	for _, s := range l.schemas.all {
-		if s.rival && s.in(b) {
-			rivals = append(rivals, s)
+		if s.in(b) && matters(s) {
+			more, _ := posset.Diff(suspects, l.missedBy(s))
+			suspects = suspects.With(more, nil)
 		}
 	}
-	if len(rivals) == 0 {
-		return jointBars{}
-	}
-	next, suspects := jointBars{catalog: l.schemas.under(b).Hash()}, l.lateForRival
-	if next.catalog == old.catalog {
-		next, suspects = old, suspects[l.savedLate():]
-	} else {
-		suspects = slices.Clone(suspects)
-		for _, s := range rivals {
-			suspects = slices.AppendSeq(suspects, l.missedBy(s).All())
-		}
-		slices.Sort(suspects)
-		suspects = slices.Compact(suspects)
-	}
-	var barred []Pos
-	for _, p := range suspects {
-		if !l.jointlyPermitted(p, b) {
+	var barred, permitted []Pos
+	j := jointJudge{l: l, under: b}
+	for p := range suspects.All() {
+		if !j.permits(p) {
 			barred = append(barred, p)
+		} else if old.Has(p) {
+			permitted = append(permitted, p)
 		}
 	}
-	next.barred = next.barred.With(barred, nil)
-	return next
+	return old.With(barred, permitted)
 }
 
 // savedLate is how many of lateForRival are saved.
@@ -60,24 +53,45 @@ func (l *Ledger) savedLate() int {
 	return n
 }
 
-// jointlyPermitted reports whether the operation at p would still be allowed had
-// its author seen all the policy changes among b that are concurrent with it.
-func (l *Ledger) jointlyPermitted(p Pos, b authority.Barriers) bool {
+// A jointJudge judges operations in the log's order, in which neighbours have mostly
+// missed the same policy changes.
+type jointJudge struct {
+	l     *Ledger
+	under authority.Barriers
+
+	// Of the last operation:
+	past       authority.Barriers
+	concurrent []*schemaOp
+	joint      *schema.Catalog
+
+	spare []*schemaOp
+}
+
+// permits reports whether the operation at p would still be allowed had its author
+// seen all the policy changes that are concurrent with it.
+func (j *jointJudge) permits(p Pos) bool {
+	l := j.l
+	past := l.pastOf(p, mark(l.log.Mark(p))).Barriers
+	if j.spare = l.appendConcurrent(j.spare[:0], p, past, j.under); len(j.spare) < 2 {
+		return true // one has had its say already
+	}
 	w, ok := l.readWrite(p)
 	if !ok {
 		return true
 	}
-	all := w.past
-	for _, s := range l.concurrentWith(p, w.past, b) {
-		all = all.Union(l.pastOfAll([]Pos{s.act.Pos}).Barriers)
+	if past != j.past || !slices.Equal(j.spare, j.concurrent) {
+		all := past
+		for _, s := range j.spare {
+			all = all.Union(s.past.With(s.act))
+		}
+		j.past, j.joint, j.concurrent, j.spare = past, l.schemas.under(all), j.spare, j.concurrent
 	}
-	joint := l.schemas.under(all)
-	return !slices.ContainsFunc(w.rows, func(ch op.Change) bool { return !joint.Permits(w.catalog, &ch, w.author, w.held) })
+	return !slices.ContainsFunc(w.rows, func(ch op.Change) bool { return !j.joint.Permits(w.catalog, &ch, w.author, w.held) })
 }
 
-// concurrentWith is the policy changes among b that are concurrent with the
+// appendConcurrent appends the policy changes among b that are concurrent with the
 // operation at p, which has that past.
-func (l *Ledger) concurrentWith(p Pos, past, b authority.Barriers) (found []*schemaOp) {
+func (l *Ledger) appendConcurrent(found []*schemaOp, p Pos, past, b authority.Barriers) []*schemaOp {
 	for _, s := range l.schemas.all {
 		if !s.version.IsBarrier() || !s.in(b) || s.in(past) {
 			continue

@@ -16,6 +16,7 @@ type schemaOp struct {
 	number  int // in order of arrival; the genesis is 0
 	act     *authority.Act
 	version *schema.Version
+	past    authority.Barriers
 	rival   bool // it is a policy change, and so is one that came earlier and is not in its past
 
 	// Of a policy change: the earliest operation in the log that is not in its past,
@@ -48,7 +49,7 @@ type catalogs struct {
 
 func (s *schemas) add(a *authority.Act, v *schema.Version, past authority.Barriers) {
 	rival := v.IsBarrier() && slices.ContainsFunc(s.all, func(so *schemaOp) bool { return so.version.IsBarrier() && !so.in(past) })
-	s.all = append(s.all, &schemaOp{number: len(s.all), act: a, version: v, rival: rival})
+	s.all = append(s.all, &schemaOp{number: len(s.all), act: a, version: v, past: past, rival: rival})
 	versions := make([]*schema.Version, len(s.all))
 	for i, so := range s.all {
 		versions[i] = so.version

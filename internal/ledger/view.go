@@ -24,7 +24,7 @@ type View struct {
 
 	verdicts *authority.Verdicts
 	schemas  schemas
-	jointly  jointBars
+	jointly  posset.Set // barred by rival policy changes together
 	forks    []Fork
 }
 
