@@ -32,7 +32,7 @@ func pickOne[T any](r *rand.Rand, s []T) T { return s[r.IntN(len(s))] }
 func (m *mangler) frame(frame []byte) (out []byte) {
 	var late []byte
 	for len(frame) > 0 {
-		msg, rest, _ := message.Next(frame)
+		_, rest, _ := message.Next(frame)
 		whole := frame[:len(frame)-len(rest)]
 		frame, m.said = rest, append(m.said, whole)
 		if m.IntN(m.oneIn) > 0 {
@@ -48,7 +48,7 @@ func (m *mangler) frame(frame []byte) (out []byte) {
 		case 3:
 			out = message.Append(append(out, whole...), m.invent())
 		default:
-			msg, _, _ = message.Next(slices.Clone(whole))
+			msg, _, _ := message.Next(slices.Clone(whole))
 			m.spoil(reflect.ValueOf(msg).Elem())
 			out = append(out, wellFormed(msg)...)
 		}
