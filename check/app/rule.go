@@ -43,9 +43,11 @@ func (r *Rule) String() string {
 
 // ParseRule undoes String, and is nil for any other text.
 func ParseRule(text string) *Rule {
-	r := new(Rule)
-	verb, rest, _ := strings.Cut(text, " POLICY ")
-	r.Verb = verb
+	verb, rest, ok := strings.Cut(text, " POLICY ")
+	if !ok {
+		return nil
+	}
+	r := &Rule{Verb: verb}
 	r.Scope, rest, _ = strings.Cut(rest, "_")
 	_, bounds, _ := strings.Cut(rest, "BETWEEN")
 	fmt.Sscan(rest, &r.Policy)

@@ -125,13 +125,14 @@ type judge struct {
 
 // Folders judges the records in some folders, one for each replica.
 func Folders(dirs ...string) (*Report, error) {
-	var records [][]record.Event
-	for _, dir := range dirs {
-		events, err := record.Load(dir)
-		if err != nil {
-			return nil, err
-		}
-		records = append(records, events)
+	records, errs := make([][]record.Event, len(dirs)), make([]error, len(dirs))
+	var all sync.WaitGroup
+	for i, dir := range dirs {
+		all.Go(func() { records[i], errs[i] = record.Load(dir) })
+	}
+	all.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
 	}
 	return Judge(records)
 }

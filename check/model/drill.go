@@ -38,8 +38,12 @@ func (m *Model) addToDrill(e *entry) {
 		d.writes, e.barred = append(d.writes, e), d.bars(e)
 	} else if rule.Past, e.rules = e.rules, app.Union(e.rules, []*app.Rule{rule}); rule.Verb != app.Create {
 		d.barriers = append(d.barriers, barrier{rule, m.past(e, map[*entry]bool{})})
-		for _, write := range d.writes {
-			write.barred = d.bars(write)
+		for i, write := range d.writes {
+			if i > 0 && d.alike(write, d.writes[i-1]) {
+				write.barred = d.writes[i-1].barred
+			} else {
+				write.barred = d.bars(write)
+			}
 			m.rejudge(write)
 		}
 	}
@@ -56,18 +60,28 @@ func (m *Model) past(e *entry, into map[*entry]bool) map[*entry]bool {
 	return into
 }
 
+// alike reports whether two writes are the same in all that bars looks at. It saves time on a hoard.
+func (d drill) alike(a, b *entry) bool {
+	return amount(a) == amount(b) && slices.Equal(a.rules, b.rules) &&
+		!slices.ContainsFunc(d.barriers, func(bar barrier) bool { return bar.past[a] != bar.past[b] })
+}
+
+func amount(write *entry) int64 {
+	n, _ := write.Changes[0].Sets[0].Value.(int64)
+	return n
+}
+
 // bars reports whether some one concurrent barrier does not permit a write, or all of them together.
 func (d drill) bars(write *entry) bool {
-	amount, _ := write.Changes[0].Sets[0].Value.(int64)
 	together := slices.Clone(write.rules)
 	for _, b := range d.barriers {
 		if b.past[write] || slices.Contains(write.rules, b.Rule) {
 			continue
 		}
-		if !app.Allows(append(slices.Clone(write.rules), b.Rule), amount) {
+		if !app.Allows(append(slices.Clone(write.rules), b.Rule), amount(write)) {
 			return true
 		}
 		together = append(together, b.Rule)
 	}
-	return !app.Allows(together, amount)
+	return !app.Allows(together, amount(write))
 }
