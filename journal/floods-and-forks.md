@@ -135,6 +135,9 @@ link reconciled every 20 s, over tens of thousands of tips. With 4,096 remembere
 to 17, from 835 bytes an operation to 692, and from 18.3 s to 17.1 s. Searching the log for each id that each peer announced was a tenth of
 a real replica's time, and an id that is missing is now searched for once (705c89a).
 
+On a quiet machine at f1d4d7a, all 50,000 branches got in and 100 replicas converged in 2.0, 5.1 and 5.9 s, against 26 and 27 s before. Every
+operation had been made cheaper in between, and the older runs' conditions were not repeated, so little of that can be credited to these two changes.
+
 ## A device restored many times
 
 Seed 918 had an honest device with eight branches after three restores, which had lost its standing for good. There were two faults.
@@ -157,6 +160,9 @@ that trickle at every replica.
 | a device restored again and again, writing while it catches up | no convergence in 30 s | 127 restores, each within 10 s, and one branch each |
 | `sim chaos`, seeds 1 to 100, with a quarter of the runs restoring one device about once a second | 5 did not converge | all did |
 | a forker that poses as restored to 5 replicas: branches after 20 rounds, and after 40 | 820, 1,465 | 131, 131 |
+
+Seeds 1 to 2,000 passed at 703a0d2, the slowest in 25.3 s, and 2,001 to 3,800 at f1d4d7a. Of the four slowest in the second set, three had
+phones' uplinks full throughout, and one was carrying a heavy cancelled chain from hop to hop.
 
 A forker that poses well does get its first 128 sooner than one a minute. That is the price of converging within 30 s after any restore:
 the two send the same bytes. One more fix came from the test: the 50th restore took 19 s, since the device charged its neighbour for bringing its
