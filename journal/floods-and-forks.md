@@ -168,6 +168,13 @@ A forker that poses well does get its first 128 sooner than one a minute. That i
 the two send the same bytes. One more fix came from the test: the 50th restore took 19 s, since the device charged its neighbour for bringing its
 own branches back (703a0d2).
 
+## A chain taken one operation a step
+
+In seed 7222 at c1085e8, every log went on growing by 20 operations a second or fewer, with idle links, and three more seeds came close to failing. It looked like
+a quota, and was not: the key had three branches. A feeder had announced a chain by name, then learnt of the fork, and so named each parent by
+id. The reader learnt an id only when a batch was done, so each batch held one link of the chain. It now takes the id on trust if the
+operation before is in the batch. A chain of 400 had taken 19 s, and the four seeds now converge in 1.8 to 13 s.
+
 ## What remains
 
 - A key with more than 128 branches is slow for good, however it came by them.

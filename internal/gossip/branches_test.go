@@ -171,3 +171,20 @@ func TestHonestReplicasAreNotHeldUpByWhatAColluderToldOthers(t *testing.T) {
 	}
 	innocent(t, nodes...)
 }
+
+// The entries went out without ids, and the operations then name their parents by id.
+func TestChainWhoseForkShowsMidwayIsNotTakenOneAtATime(t *testing.T) {
+	n := newNet(t)
+	writer := n.enrol("writer")
+	nodes := n.members(2)
+	nodes[0].Add(writes(writer, 400)...)
+	n.chain(nodes...)
+	for nodes[0].links[0].feed.told.end < 400 {
+		n.run(5 * time.Millisecond)
+	}
+	nodes[0].markForked(nodes[0].authors.named(writer.Key()), 2)
+	if took := n.converge(nodes...); took > 2*time.Second {
+		t.Errorf("it took %v", took)
+	}
+	innocent(t, nodes...)
+}

@@ -144,7 +144,19 @@ func (g *Engine) identified(w *want, child *parcel, b *lot) *want {
 			return p.self
 		}
 	}
+	if w.exact && w.passed == nil && g.followsUnnamed(child, b) {
+		return w
+	}
 	return w.passed
+}
+
+// followsUnnamed reports whether the operation before p in its chain is in the batch,
+// and was announced without its id. A feeder that has since learnt of a fork names it
+// by id, which matches nothing until the batch is done. To wait for that would take a
+// step for each operation, and the id is all that p needs.
+func (g *Engine) followsUnnamed(p *parcel, b *lot) bool {
+	prev := g.pool.byName[name{p.claim.author, uint64(p.claim.seq) - 1}]
+	return prev != nil && slices.ContainsFunc(prev.parcels, func(other *parcel) bool { return other.lot == b })
 }
 
 // check works on a batch in this step.
