@@ -42,6 +42,7 @@ type feed struct {
 	numbered    []*author // by number, less 1
 
 	announced    time.Time
+	spelt        int  // ids announced since it was last up to date
 	eager        bool // something new is to be pushed
 	branches     bucket
 	routing      bool             // the reader has asked for routes
@@ -118,7 +119,7 @@ func (g *Engine) announce(l *link) {
 	f := &l.feed
 	last, stop := g.readable(l), f.cursor+limit.StepScanned
 	for f.cursor < last && f.told.end < f.limit {
-		if g.room(l) <= 0 {
+		if g.room(l) <= 0 || g.mustQueue(f) {
 			g.wakeSoon()
 			return
 		}
@@ -132,6 +133,9 @@ func (g *Engine) announce(l *link) {
 		}
 		f.level(l)
 		g.announceUpTo(l, min(last, stop))
+	}
+	if f.cursor >= last {
+		f.spelt = 0
 	}
 	if f.cursor >= min(last, f.backlogEnd) {
 		f.level(l)
@@ -155,7 +159,7 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 		// The first few fit one packet, so that they seldom wait for a lost one.
 		most = min(f.opening, max(limit.OpeningOps/8, 8*(limit.OpeningOps-f.opening)))
 	}
-	for f.cursor < last && f.told.end < f.limit && len(have.Entries) < most {
+	for f.cursor < last && f.told.end < f.limit && len(have.Entries) < most && !g.mustQueue(f) {
 		f.cursor++
 		e := g.log.Entry(f.cursor)
 		live, held := f.cursor > f.backlogEnd, l.holds.has(g.log, e.Author, f.cursor)
@@ -167,6 +171,9 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 			pushes = append(pushes, f.told.end)
 		}
 		exact := a.forked() || len(f.disputed) > 0 && f.disputed[e.Author]
+		if exact {
+			f.spelt++
+		}
 		have.Entries = append(have.Entries, f.entry(a, e, exact))
 		have.Sum += f.salt.Hash((*[32]byte)(&e.ID))
 		f.told.push(told{f.cursor, exact})

@@ -28,6 +28,8 @@ const (
 	shortestStill, longestStill = time.Second, 10 * time.Second
 	// Loads below lumpBytes are not worth a system call to watch.
 	lumpBytes = 4 << 10
+	// promptIDs is how many ids a feed may spell out at once without waiting for its turn.
+	promptIDs = 64
 	// slotBytes is the queue with which a link takes up a whole slot. A shorter one takes a part.
 	slotBytes = 16 << 10
 )
@@ -83,7 +85,8 @@ type line struct {
 	holder  []*link   // those that had a turn then
 	kept    int       // and how many were left waiting
 	formed  time.Time // when that was last none
-	crowded bool      // more than one link is in it
+	serving bool      // Engine.serve is running,
+	crowded bool      // and more than one link is in line
 	gauge   gauge
 }
 
@@ -100,9 +103,11 @@ func (g *Engine) farBehind(l *link) bool {
 		return false
 	}
 	behind := minus(uint64(g.readable(l)), uint64(f.cursor))
-	return behind > 0 && f.cursor < f.backlogEnd || behind > 2*limit.FirstWindow ||
-		behind > slotBytes/64 && len(g.forks.keys) > 0 && g.log.Forked(g.log.Entry(f.cursor+slotBytes/128).Author)
+	return behind > 0 && (f.cursor < f.backlogEnd || f.spelt >= promptIDs) || behind > 2*limit.FirstWindow
 }
+
+// mustQueue reports whether the rest of what a feed has to announce waits for Engine.serve.
+func (g *Engine) mustQueue(f *feed) bool { return f.spelt >= promptIDs && !g.line.serving }
 
 // serve answers requests and announces backlogs, to as many links as the uplink has room
 // for. It runs between steps too, so that a fast link is refilled as it drains.
@@ -110,6 +115,7 @@ func (g *Engine) serve(stepping bool) {
 	ln := &g.line
 	g.reviewTurns()
 	taken := g.lineUp()
+	ln.serving = true
 	ln.holder, ln.kept, ln.crowded = ln.holder[:0], 0, len(ln.links) > 1
 	for _, l := range ln.links {
 		taken.add(l, -1)
@@ -132,7 +138,7 @@ func (g *Engine) serve(stepping bool) {
 		taken.add(l, 1)
 	}
 	clear(ln.links)
-	ln.crowded = false
+	ln.serving, ln.crowded = false, false
 }
 
 // A share is how much of the uplink is taken by turns, and by what is left of earlier ones.
@@ -224,7 +230,7 @@ func (g *Engine) findDawdlers() {
 	u := &g.line.gauge
 	for _, l := range g.links {
 		d := &l.load
-		if d.owedThroughout && d.owed > 0 && d.period < min(u.peak/8, 2*slotBytes) && u.last < u.peak/2 {
+		if d.owedThroughout && d.owed > 0 && d.period < min(u.peak/4, 3*slotBytes) && u.last < u.peak/2 {
 			d.stuck = true
 		}
 		d.period, d.owedThroughout = 0, d.owed > 0
