@@ -50,6 +50,7 @@ type Ledger struct {
 	// lateForRival is the row changes, ascending, that arrived after a policy change
 	// which has a rival, and had not seen it.
 	lateForRival []Pos
+	lastRead     pastCatalog // readWrite's cache: neighbours mostly have the same past
 
 	marks  []uint32 // scratch for pastOfAll
 	staged []stagedOp
@@ -227,7 +228,7 @@ func (l *Ledger) Abort() {
 	l.tree.Truncate(l.view.Len)
 	l.schemas.rollback(l.view.schemas)
 	clear(l.pasts)
-	l.lateForRival = l.lateForRival[:l.savedLate()]
+	l.lateForRival, l.lastRead = l.lateForRival[:l.savedLate()], pastCatalog{}
 	l.staged = nil
 	l.aborts++
 }

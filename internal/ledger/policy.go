@@ -62,6 +62,11 @@ type write struct {
 	catalog *schema.Catalog // of that past
 }
 
+type pastCatalog struct {
+	past    authority.Barriers
+	catalog *schema.Catalog
+}
+
 // readWrite reports false if the operation at p changes no rows.
 func (l *Ledger) readWrite(p Pos) (write, bool) {
 	r := l.read(p)
@@ -70,7 +75,10 @@ func (l *Ledger) readWrite(p Pos) (write, bool) {
 		return write{}, false
 	}
 	n := l.decode(p, r, nil)
-	return write{rows, l.log.KeyOf(r.Author), authority.AppendHeld(nil, n.uses), n.past.Barriers, l.schemas.under(n.past.Barriers)}, l.err == nil
+	if l.lastRead.catalog == nil || l.lastRead.past != n.past.Barriers {
+		l.lastRead = pastCatalog{n.past.Barriers, l.schemas.under(n.past.Barriers)}
+	}
+	return write{rows, l.log.KeyOf(r.Author), authority.AppendHeld(nil, n.uses), n.past.Barriers, l.lastRead.catalog}, l.err == nil
 }
 
 func (s *schemaOp) permits(w write) bool {
