@@ -54,7 +54,7 @@ logged the wall and CPU time of each part of a step, and what the slowest 2% of 
 machine that ran nothing else. It was 8 to 14% idle, and its host took CPU away, so the figures are worse than the 105.
 
 I expected the fsync. It was about a tenth of a slow write's time. Two thirds went on waiting for **the peers' step**, to admit and then to show. A step needs about
-13 ms of CPU, and took 2.4 times that, because the process waited for a core while it held the lock. So most of the miss is the
+13 ms of CPU, and took two to three times that, because the process waited for a core while it held the lock. So most of the miss is the
 machine's. Three things were the product's.
 
 | what | change | measured |
