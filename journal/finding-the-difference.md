@@ -136,6 +136,38 @@ version of the silence lost acknowledgements, since what was left unsaid was the
 Small networks never need a cut, so `sim chaos --cuts` forces one on every link. It passed 300 seeds, and 200 more with the bulk limits lowered by hand
 so that feeds were parked and silenced. Its logs are short, so they do not test a scan that stops early.
 
+## Filling the link
+
+The rejoin still took 12 to 13 s, and we had put that down to CPU. That was wrong: a profile of its first five seconds showed one core
+in use, of four. The operations are 31 MB each way, or 5 s of the link. A trace of the steps showed 16,165 requests always outstanding,
+and `ss` showed the sender's TCP limited by the application.
+
+With both directions full and 2% lost, a request and its answer each wait behind a queue, and behind the repair of whatever was lost
+before them. An exchange took about a second, not 100 ms. An operation needs two, for credit and for its pull, so a window of
+32,768 entries could carry about 20,000 a second. And the windows opened by stages of several round trips each, so the first three seconds
+brought only 10,000 operations.
+
+| one or two runs each, on a busy machine | seconds | round trips | MB |
+| --- | --- | --- | --- |
+| 5d72f69 | 13.0, 12.6, 12.9 (three) | 4.5, 3.3, 4.5 | 202, 201, 195 |
+| a window of 81,920, pulls of 32,000, and a quick opening (1893fc4) | 10.4 | 5.0 | 219 |
+| pulls of 48,000 | 9.5, 9.3 | 4.9, 5.1 | 247, 231 |
+| the index scanned 32 blocks a read, the log read in order, a first frame of four operations (91fd148) | 9.4, 8.9 | 3.1, 3.2 | 225, 229 |
+
+- **The window follows the link's quickest answer**, so a near peer costs less memory than before. All feeds together may still hold
+  no more entries than they could.
+- **Only a member that is the sole source of a backlog, and has delivered something, skips the stages.** A member can always earn its
+  windows with operations of its own, so the stages never were what bounded it. `bench hostile` with and without this, side by side
+  on two seeds, grew by 35 and 35 MB against 33 and 37, with a p99 of 316 and 366 ms against 293 and 381. A rejoin of 20,000
+  on phone links took 37 and 38 s against 40 and 42.
+- **Pushing the backlog unasked** would save one of the two exchanges, and the larger window with it. It needs a new message, and
+  a way to take it back when a second source appears. Reasoned about, not built.
+- **Round trips are now mostly luck.** Without a loss they are about 3. Some two dozen packets have to cross first, so about two runs in five lose one,
+  and that costs one to two and a half more. That is why the first frame is small, and why one run can still exceed 5.
+
+On a quiet machine, in turn, 5d72f69 took 12.1, 10.6 and 10.7 s, and c1085e8 from 8.2 to 8.6 in six runs. Their round trips were 5.6, 3.3 and 4.5,
+against 2.9, 3.0, 3.0, 2.9, 4.4 and 5.7.
+
 ## Resuming, and the peer that serves
 
 A rejoin keeps no state but the log, so after a cut or a crash the next reconciliation starts from the saved tips. A test checks that the

@@ -32,16 +32,58 @@ other cores. The first five changes were measured together, not one by one.
 | 7c26472, steps of 4,096 and smaller buffers | 44,001, 43,203, 41,948 | 79, 79, 81 | 742, 747, 756 | 245, 244, 247 |
 
 The host took CPU away during the second run of 8815a55. The last row is 5% faster by its median, but the ranges
-overlap. I expected it to hold 16 MB less, and the join's peak did not move (a rejoin's fell from 211 to 189), so I do not
-know what makes that peak. At 12M the bars for speed and memory are both missed: see docs/benchmarks.md.
+overlap. At 12M the bars for speed and memory were both still missed.
+
+## The second round
+
+On a busy Xeon the join of 12M now ran at 33,352 a second in 252 MB (5d72f69). A throwaway build printed each step's phases,
+and showed two serial stages, of which the slower sets the pace: the step's goroutine at 27 to 31 µs an operation, and the
+tables' at 11 to 17, growing with the database. The step's profile was flat. Nearly every line in it was a first touch of some
+table that has a row for each author.
+
+Two guesses went first, in one run each at 1M, against 31.3 µs. **Huge pages** gave 27.2 for 15 MB more, and **almost no
+collections** (`GOGC=600`) gave 25.4 for 1.1 GB. Neither was enough, so the work had to leave the goroutine, or stop waiting.
+
+| change | what it bought, in µs an operation | how we know |
+| --- | --- | --- |
+| A large batch is assembled where it is verified, and its old parents' entries are read there too (4bbe85f) | admitting: 21.7 to 13.9 | one run each |
+| Before admitting 32 operations, touch what each will need, a table at a time (b17b465) | admitting: 15.0 to 11.0 | on and off in alternate steps of one run |
+| The same for announcements, answers and what has been saved (b17b465) | receiving: 6.7 to 5.8; sending: 4.3 to 3.7 | likewise, on a saturated machine |
+| The source guesses where the joiner's announcements are in its log (81c2a29) | waiting for signatures: 1.8 to 0.4 | one run each |
+| A step of the tables keeps its changes encoded, and the hash is summed beside it (7fa8f8f) | tables, in the second million: 12.6 to 11.1; the peak at 12M, 241 MB to 230 | one run each, with 81c2a29 and others' changes to memory |
+| A backlog's own checkpoints put off the timed one (52c0eb4) | it had halted the steps for 0.5 to 1 s in every 17 | gaps in the trace |
+
+Switching a change on and off in alternate steps is the only comparison here that the machine's other work could not spoil.
+
+- **Assembling is serial**, since an id depends on the ids before it. But only the hashing has to wait: each worker reads its 256
+  operations' parents, takes its turn to assemble them, and then checks their signatures. Small batches go through the same
+  jobs on the step's goroutine, so there is one path, and the simulator runs it.
+- **Touching memory ahead** looks like waste, as every lookup is made twice. But a processor can wait for several misses at once only
+  if they are close together in the program, and admitting one operation is a long chain of them. One record for each author,
+  shared by the log, the ledger and gossip, would have fewer misses and break the packages apart. It was not built.
+- **The source was a bottleneck too**, which no profile of the joiner could show. A joiner announces all that it saves, as
+  that is its acknowledgement. The source looked each name up by walking the author's chain on disk, for 68 ms in every 8,192,
+  and served nothing meanwhile. The joiner's pipeline ran dry, and that showed as waiting for signatures.
+
+The live path was compared with `bench crowd --beside`, three runs of 20 s for each group of commits, in µs an operation
+after and before: 141/140, 137/137 and 142/141 for the first row; 150/149, 145/143 and 146/144 for the next two with the
+rejoin's changes; 148/152, 138/145 and 147/148 for the two after. So it pays about 1% for touching ahead, and gets that back.
+
+On a quiet EPYC, c1085e8 joined 12M at 79,904, 79,121 and 82,774 a second, in 222, 219 and 221 MB. The one earlier run on that kind
+of machine gave 47,428 and 273 (09a9c90). Other changes of the same days, to the live path's memory and parents, are in that too.
+
+## How far the tables lag
+
+During the join an operation showed 1.0 s after it was saved at the median, 1.8 s at p99 and 2.7 s at worst (six million, on a busy
+machine). In a rejoin the last one showed after 0.2 to 0.3 s. We left that alone. Readers see a causally closed prefix either way,
+acknowledgements and revocations' effect on admission follow the log and not the tables, and the lag is what makes the tables' steps
+large: those of 4,000 operations cost about 18 µs each where those of 60,000 cost 10. What it does cost is that a local write
+in the middle of a backlog waits for the tables to catch up.
 
 ## What is left
 
-The step's goroutine was on a core 91% of the time, and its profile is flat: a dozen cache misses an operation, in
-tables that have a row for each author, and up to two reads of the log's index.
-
-- **Huge pages** for the heap, tried with a throwaway `madvise` loop, saved 8% of the CPU in one paired run on a
-  crowded machine (97 against 90 µs). Not kept: it means guessing where the runtime's heap is, and memory is tight.
-- **Larger steps for the tables** would cut the 2,800 bytes an operation that a join of 12M writes. But the file holds two
+- **The tables are the limit in the second half.** A step of 60,000 operations rewrites about 40,000 pages, and a quarter of its
+  time goes on reading them. Other cores could read them ahead. Reasoned about, not built.
+- **Larger steps for the tables** would cut the 2,700 bytes an operation that a join of 12M writes. But the file holds two
   versions of every page that a step touches, and is already at 293 of the 300 bytes allowed. Reasoned about, not built.
-- Taking the fsync and the assembling of operations off the step's goroutine. Reasoned about, not built.
+- **A join waits for its checkpoints**, which bounds that file. While other work had saturated the disk, one ran at half speed.
