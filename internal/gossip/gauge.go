@@ -1,6 +1,9 @@
 package gossip
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A gauge finds how many links must be served at once to fill the uplink. Nothing tells
 // a slow uplink from a slow reader but trying more readers, and seeing if more arrives.
@@ -24,6 +27,7 @@ const (
 	// Without the second, a very slow uplink would look like readers that have all stalled.
 	slotPeak  = 512 << 10
 	leastPeak = 48 << 10
+	fastPeak  = 400 << 10
 )
 
 func (u *gauge) slots() int { return 1 + max(u.extra, u.peak/slotPeak) }
@@ -31,16 +35,27 @@ func (u *gauge) slots() int { return 1 + max(u.extra, u.peak/slotPeak) }
 func (u *gauge) widest() int { return max(3, u.peak/leastPeak) }
 func (u *gauge) widen()      { u.extra = max(u.extra, min(u.extra+1, u.widest()-1)) }
 
-// full reports whether nobody else may be served. An uplink that is known to be fast always
-// has room for a quarter of a second, so that short requests seldom meet the line.
+// fast reports whether the uplink is known to be several times a phone's. Then it is
+// seldom what holds readers up, and hardly anyone is made to wait.
+func (u *gauge) fast() bool { return max(u.peak, u.last/2, u.bytes/2) >= fastPeak }
+
+// full reports whether nobody else may be served.
 func (u *gauge) full(taken share) bool {
+	if u.fast() {
+		return taken.slotted >= u.slots()*slotBytes && taken.bytes >= max(u.peak, u.last, u.bytes)
+	}
 	return taken.slotted >= u.slots()*slotBytes && taken.bytes >= u.peak/6
 }
 
 // depth is the most that one link may have on its way while others wait: half a second.
-func (u *gauge) depth() int { return max(2*slotBytes, max(u.peak, u.bytes/2)/3) }
+func (u *gauge) depth() int {
+	if u.fast() {
+		return math.MaxInt32
+	}
+	return max(2*slotBytes, max(u.peak, u.bytes/2)/3)
+}
 
-// burst is the most that pushes may bring the whole uplink's load to.
+// burst is the most that pushes may bring a slow uplink's load to.
 func (u *gauge) burst() int { return 6*slotBytes + max(u.peak, u.last, u.bytes)/2 }
 
 func (u *gauge) count(now time.Time, d *load) {

@@ -189,7 +189,8 @@ func (g *Engine) lineUp() (taken share) {
 }
 
 func (g *Engine) suspect(l *link) bool {
-	return !l.feed.access.Member || g.branchesOf(l.peer) > 1 || l.conduct.slowed(g.now) ||
+	// A reader that gives no feed of its own acknowledges nothing, and is unlikely to pass anything on.
+	return !l.feed.access.Member || !l.source.running || g.branchesOf(l.peer) > 1 || l.conduct.slowed(g.now) ||
 		g.now.Sub(l.conduct.turn.dawdled) < suspectWait
 }
 
@@ -230,7 +231,7 @@ func (g *Engine) findDawdlers() {
 	u := &g.line.gauge
 	for _, l := range g.links {
 		d := &l.load
-		if d.owedThroughout && d.owed > 0 && d.period < min(u.peak/4, 3*slotBytes) && u.last < u.peak/2 {
+		if d.owedThroughout && d.owed > 0 && !u.fast() && d.period < min(u.peak/4, 3*slotBytes) && u.last < u.peak/2 {
 			d.stuck = true
 		}
 		d.period, d.owedThroughout = 0, d.owed > 0
@@ -272,7 +273,7 @@ func (g *Engine) mayPush(l *link, opening bool) bool {
 		return false
 	}
 	// A burst pushed to every link would take a slow uplink many seconds.
-	return l.undelivered() < slotBytes/2 || g.undelivered() < g.line.gauge.burst()
+	return g.line.gauge.fast() || l.undelivered() < slotBytes/2 || g.undelivered() < g.line.gauge.burst()
 }
 
 // undelivered is the load on the uplink.
