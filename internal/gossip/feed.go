@@ -351,6 +351,10 @@ func (g *Engine) servePull(l *link, n uint64, full bool) bool {
 		return false
 	}
 	g.sendOp(l, n, full)
+	// With a turn's queue in one frame, the uplink would be idle by the time that we heard it had left.
+	if last := len(l.frames) - 1; g.line.crowded && !g.line.gauge.fast() && last >= 0 && len(l.frames[last]) >= slotBytes/2 {
+		l.sealed = true
+	}
 	f.answered = g.now
 	g.counters.served++
 	if l.conduct.reads.spend(g.now, g.rereads(l), 1); full {

@@ -18,6 +18,9 @@ type gauge struct {
 	bytes int       // what has been delivered in it,
 	kept  bool      // and whether anyone has had to wait
 	moved time.Time // when some turn's bytes were last delivered
+	// gap is how long a link has seemed stuck, and was not. Some transports tell of
+	// progress only by whole frames, each of which takes a very slow uplink seconds.
+	gap time.Duration
 }
 
 const (
@@ -59,6 +62,9 @@ func (u *gauge) depth() int {
 func (u *gauge) burst() int { return 6*slotBytes + max(u.peak, u.last, u.bytes)/2 }
 
 func (u *gauge) count(now time.Time, d *load) {
+	if d.woke {
+		u.gap = max(u.gap, min(now.Sub(d.served), 2*gaugePeriod))
+	}
 	if u.bytes, d.period = u.bytes+d.left, d.period+d.left; d.left > 0 && d.owed > 0 {
 		u.moved = now
 	}
@@ -74,6 +80,9 @@ func (u *gauge) review(now time.Time, kept bool) bool {
 	bytes := int(float64(u.bytes) * float64(gaugePeriod) / float64(took))
 	u.extra = max(u.nextSlots(bytes)-1, 0)
 	u.peak = max(min(bytes, u.last), u.peak-u.peak/32)
+	if !u.kept {
+		u.gap /= 2
+	}
 	u.began, u.last, u.bytes, u.kept = now, bytes, 0, false
 	return true
 }

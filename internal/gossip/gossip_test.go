@@ -107,7 +107,7 @@ func TestRejoinCostsWhatDiffers(t *testing.T) {
 		n.bytes = 0
 		id := n.link(nodes[0], nodes[1])
 		n.converge(nodes...)
-		if most := 6000 + 400*differing; n.bytes > most {
+		if most := 6000 + 350*differing; n.bytes > most {
 			t.Errorf("%d missing operations cost %d bytes, more than %d", differing, n.bytes, most)
 		}
 		n.cut(nodes[0], id)

@@ -39,6 +39,7 @@ type testNode struct {
 	// uplink, if set, is the bytes a second that all its links share, in one queue.
 	uplink     int
 	uplinkFree time.Time
+	smooth     bool // it is told of its queues byte by byte, as by a socket, and not frame by frame
 	// unread is the bytes queued on links whose peers stopped reading at the first long frame.
 	unread map[LinkID]int
 }
@@ -149,8 +150,13 @@ func (n *testNet) unsent(node *testNode, id LinkID) (bytes int) {
 	}
 	bytes = node.unread[id]
 	for _, d := range n.flight {
-		if d.link == id && d.to != node && d.at.After(n.now.Add(testDelay)) {
+		if d.link != id || d.to == node || !d.at.After(n.now.Add(testDelay)) {
+			continue
+		}
+		if node.smooth {
 			bytes += min(len(d.frame), int(d.at.Sub(n.now.Add(testDelay)).Seconds()*float64(node.uplink)))
+		} else {
+			bytes += len(d.frame)
 		}
 	}
 	return bytes

@@ -22,8 +22,8 @@ const (
 	longestTurn  = 8 * time.Second
 	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
 	fedFor = 3 * time.Second
-	// suspectWait is how much longer a key that is forked, revoked or slow to read waits for its turn.
-	suspectWait = 15 * time.Second
+	// See Engine.handicap.
+	branchHandicap, longestHandicap = 5 * time.Second, 25 * time.Second
 	// A link is stuck if nothing on it is delivered for so long, or for the shorter time if no other is either.
 	shortestStill, longestStill = time.Second, 10 * time.Second
 	// Loads below lumpBytes are not worth a system call to watch.
@@ -49,6 +49,7 @@ type load struct {
 	left           int  // since the last Flush
 	owed           int  // of those, up to the last that was served in a turn
 	stuck          bool // see Engine.stuck
+	woke           bool // it was, and has just moved
 	period         int  // bytes delivered in the gauge's present period
 	owedThroughout bool
 	served         time.Time // when it last had a turn
@@ -70,6 +71,7 @@ func (g *Engine) weigh(l *link) int {
 
 func (d *load) review(now time.Time, bytes int) {
 	d.bytes, d.left = bytes, max(0, d.bytes-bytes)
+	d.woke = d.stuck && d.left > 0
 	if d.owed = min(d.owed-d.left, bytes); d.owed < lumpBytes {
 		d.owed, d.stuck, d.owedThroughout = 0, false, false
 	}
@@ -152,7 +154,7 @@ func (s *share) add(l *link, sign int) {
 func (g *Engine) stuck(l *link) bool {
 	still := g.now.Sub(l.load.moved)
 	return l.load.owed > 0 && (still > longestStill || g.now.Sub(l.load.served) > longestStill ||
-		min(still, g.now.Sub(g.line.gauge.moved)) > shortestStill)
+		min(still, g.now.Sub(g.line.gauge.moved)) > shortestStill+g.line.gauge.gap)
 }
 
 // lineUp puts the links in order. One that is stuck stays out until its load is delivered.
@@ -177,9 +179,8 @@ func (g *Engine) lineUp() (taken share) {
 		if g.now.Sub(t.wanted) > time.Second {
 			t.since, t.used = g.now, 0
 		}
-		if t.wanted, l.due = g.now, t.since; g.suspect(l) {
-			l.due = l.due.Add(suspectWait)
-		} else if t.used > 0 {
+		handicap := g.handicap(l)
+		if t.wanted, l.due = g.now, t.since.Add(handicap); t.used > 0 && handicap == 0 {
 			l.due = time.Time{} // a turn that has begun is finished first
 		}
 		ln.links = append(ln.links, l)
@@ -188,10 +189,15 @@ func (g *Engine) lineUp() (taken share) {
 	return taken
 }
 
-func (g *Engine) suspect(l *link) bool {
-	// A reader that gives no feed of its own acknowledges nothing, and is unlikely to pass anything on.
-	return !l.feed.access.Member || !l.source.running || g.branchesOf(l.peer) > 1 || l.conduct.slowed(g.now) ||
-		g.now.Sub(l.conduct.turn.dawdled) < suspectWait
+// handicap is how much longer than others a link waits for its turn. A restored device has a
+// branch or two, and a stolen key tends to have more. A reader that gives no feed of its
+// own acknowledges nothing, and is unlikely to pass anything on.
+func (g *Engine) handicap(l *link) time.Duration {
+	if !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) ||
+		g.now.Sub(l.conduct.turn.dawdled) < longestHandicap {
+		return longestHandicap
+	}
+	return min(time.Duration(g.branchesOf(l.peer)-1)*branchHandicap, longestHandicap)
 }
 
 // reviewTurns accounts for the time since links were last served.

@@ -37,16 +37,25 @@ func (n *testNet) readers(count, uplink int) []*testNode {
 	return nodes
 }
 
+func bothWays(t *testing.T, test func(t *testing.T, smooth bool)) {
+	for _, smooth := range []bool{false, true} {
+		t.Run(fmt.Sprint("smooth=", smooth), func(t *testing.T) {
+			t.Parallel()
+			test(t, smooth)
+		})
+	}
+}
+
 // One copy takes 11 s to leave the phone, and one for each reader would take 220.
 func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
 	for _, rows := range []int{1, 64} {
-		t.Run(fmt.Sprint(rows, " rows"), func(t *testing.T) {
+		bothWays(t, func(t *testing.T, smooth bool) {
 			n := newNet(t)
 			writer := n.enrol("writer")
 			phone := n.members(1)[0]
 			nodes := n.readers(20, fieldUplink)
 			phone.Add(heavyWrites(writer, 1<<20, rows)...)
-			phone.uplink = phoneUplink
+			phone.uplink, phone.smooth = phoneUplink, smooth
 			for _, reader := range nodes {
 				n.link(phone, reader)
 			}
@@ -57,11 +66,16 @@ func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
 }
 
 func TestReadersThatStallDoNotHoldUpAnother(t *testing.T) {
+	bothWays(t, readersThatStallDoNotHoldUpAnother)
+}
+
+func readersThatStallDoNotHoldUpAnother(t *testing.T, smooth bool) {
 	n := newNet(t)
 	writer := n.enrol("writer")
 	nodes := n.members(12)
 	hub, reader := nodes[0], nodes[11]
 	hub.Add(heavyWrites(writer, 8<<20, 64)...)
+	hub.smooth = smooth
 	hub.uplink, hub.unread = fieldUplink, map[LinkID]int{}
 	for _, idler := range nodes[1:11] {
 		hub.unread[n.link(hub, idler)] = 0
@@ -74,13 +88,15 @@ func TestReadersThatStallDoNotHoldUpAnother(t *testing.T) {
 }
 
 // A reader may wait longer for its turn than it would for an answer.
-func TestNoReaderGivesUpWhileItWaits(t *testing.T) {
+func TestNoReaderGivesUpWhileItWaits(t *testing.T) { bothWays(t, noReaderGivesUpWhileItWaits) }
+
+func noReaderGivesUpWhileItWaits(t *testing.T, smooth bool) {
 	n := newNet(t)
 	writer := n.enrol("writer")
 	nodes := n.members(30)
 	hub := nodes[0]
 	hub.Add(heavyWrites(writer, 1<<20, 64)...)
-	hub.uplink = phoneUplink / 4
+	hub.uplink, hub.smooth = phoneUplink/4, smooth
 	for _, reader := range nodes[1:] {
 		n.link(hub, reader)
 	}
