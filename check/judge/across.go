@@ -174,7 +174,7 @@ func (j *judge) judgeLies() {
 		j.hold(NothingBad, j.ops[e.Op] == nil, replica, e.End, "%s was stored: %s", e.Op, e.Name)
 	}
 	for replica, e := range j.all(record.Line) {
-		if op := j.ops[e.Op]; forged[e.Op] != "" || op != nil && !valid[e.Op] && j.world.Replica(op.Author) < 0 && !guests[op.Author.String()] {
+		if op := j.ops[e.Op]; forged[e.Op] != "" || op != nil && !valid[e.Op] && j.world.Replica(op.Author) < 0 && !(op.Kind == wire.Merge && guests[op.Author.String()]) {
 			j.hold(NothingBad, false, replica, e.End, "%s was shown, and is not valid: %s", e.Op, forged[e.Op])
 		}
 	}
