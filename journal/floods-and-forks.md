@@ -164,6 +164,9 @@ that trickle at every replica.
 Seeds 1 to 2,000 passed at 703a0d2, the slowest in 25.3 s, and 2,001 to 3,800 at f1d4d7a. Of the four slowest in the second set, three had
 phones' uplinks full throughout, and one was carrying a heavy cancelled chain from hop to hop.
 
+That fault was at first part of a quarter of all runs, which changed what those seeds had tested, and the figures above are for that mix. It is now
+`sim chaos --restores`, and the plain seeds are as they were.
+
 A forker that poses well does get its first 128 sooner than one a minute. That is the price of converging within 30 s after any restore:
 the two send the same bytes. One more fix came from the test: the 50th restore took 19 s, since the device charged its neighbour for bringing its
 own branches back (703a0d2).

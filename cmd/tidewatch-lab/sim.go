@@ -32,6 +32,7 @@ func chaosCommand() *cobra.Command {
 	var variant sim.Variant
 	cmd.Flags().BoolVar(&variant.Cuts, "cuts", false, "reconcile even small differences as if after days apart")
 	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's uplink, and megabytes to send over it")
+	cmd.Flags().BoolVar(&variant.Restores, "restores", false, "restore one device from a backup again and again, while it writes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var (
 			next           atomic.Uint64

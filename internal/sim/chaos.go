@@ -50,8 +50,9 @@ func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 
 // A Variant makes Chaos take a path that it would seldom find.
 type Variant struct {
-	Cuts   bool // replicas reconcile as they would after days apart
-	Phones bool // every uplink is a phone's, and has heavy chains to carry; see excuse
+	Cuts     bool // replicas reconcile as they would after days apart
+	Phones   bool // every uplink is a phone's, and has heavy chains to carry; see excuse
+	Restores bool // one device is restored about once a second
 }
 
 // Chaos is the function of that name, in this variant.
@@ -85,7 +86,9 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	w.poisson(0.3, end, c.governs)
 	w.poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
 	w.poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
-	c.restoreOften(seed, end)
+	if v.Restores {
+		c.restoreOften(end)
+	}
 	w.run(length)
 	took := c.healAndConverge()
 	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, w.trace}, nil

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/disk/disktest"
@@ -101,13 +100,9 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 	return true
 }
 
-// restoreOften, in one run of four, picks on one device. It is restored again and
+// restoreOften picks on one device. It is restored again and
 // again, each time to one backup or to nothing but its key, and writes all the while.
-// The choice has its own generator, so the other runs are as they would be without it.
-func (c *chaos) restoreOften(seed uint64, end time.Time) {
-	if rand.New(rand.NewPCG(seed, 1)).IntN(4) != 0 {
-		return
-	}
+func (c *chaos) restoreOften(end time.Time) {
 	n := pick(c.world, c.core[1:])
 	backup := n.fs.Crash(nil)
 	c.poisson(8, end, func() { c.write(n, n.author.Signer, c.rows()) })

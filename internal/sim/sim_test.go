@@ -34,6 +34,8 @@ func TestChaos(t *testing.T) {
 func TestChaosWithCuts(t *testing.T) { testVariant(t, Variant{Cuts: true}, "--cuts") }
 func TestChaosOnPhones(t *testing.T) { testVariant(t, Variant{Phones: true}, "--phones") }
 
+func TestChaosWithRestores(t *testing.T) { testVariant(t, Variant{Restores: true}, "--restores") }
+
 func testVariant(t *testing.T, v Variant, flag string) {
 	for s := range uint64(fixedSeeds / 5) {
 		t.Run(fmt.Sprint(s+1), func(t *testing.T) {
