@@ -26,6 +26,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [feeds.md](feeds.md): one mechanism for backlogs, live writes and acknowledgements
 - [dissemination.md](dissemination.md): five ways to spread live writes, and three transports
 - [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
+- [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
 - [join.md](join.md): joining a long history
 - [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT

@@ -138,6 +138,8 @@ not as strict. No committed check was weakened, as the attack was new, but the r
 that mixes the impossible with the merely slow says nothing; a fair one would add the time to send one copy. So the 30 s is **not kept** when
 a megabyte or more must leave one 0.75 Mbit/s uplink that many peers read.
 
+Readers now take turns on such an uplink, and `--phones` runs the attack there: see [taking-turns.md](taking-turns.md).
+
 ## The same for the checker
 
 These are in `check/testdata/planted`, each with its flags. All used seed 1 and three replicas.
