@@ -67,6 +67,8 @@ Letting writes in costs the peers an fsync. In the first two of those pairs the 
 rose by 50 and 73%; in the last two, with the folders in memory, it did not move. So the step gives way only while admitting and showing have been taking longer
 than their fsync, and otherwise takes the writes along as before (9ad426b). `BenchmarkCommitLatency` is unchanged: p99 10.3 and 34.5 ms, one run.
 
+With CPU to spare the bar is met: 60 replicas at the same rate left the machine 36 to 43% idle, and `commit_p99_ms` was 37, 33 and 47 (89198e7).
+
 ## Left
 
 A write still waits for a batch that is being shown, since it descends from it. It could name only what is shown as its parents, but it would

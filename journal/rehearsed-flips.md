@@ -33,6 +33,9 @@ the peers' loop simply takes no step. My first plan was to let gossip go on admi
 a parcel that waits at the head of a feed is how gossip recognises a missing ancestor, and starts a rescue. A pause is what the
 peers saw before, and within a round trip nearly all that they send descends from the barrier anyway.
 
+The longest write fell from 613 ms (705 at worst) to 111 (129) at 1M, and from 815 to 142 (159) at 12M, and the revocation takes about as
+long as it did. [The benchmarks](../docs/benchmarks.md#the-guards) have the runs.
+
 ## What it costs, and what bounds that
 
 - **The revocation is saved and acknowledged later**, by the length of its flip. It shows about when it did before.
