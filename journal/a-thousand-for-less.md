@@ -72,12 +72,13 @@ One run on 1,000 replicas, at 69d4ec4, gave 398 bytes, and 83 MB on the median r
 the 64 was a third slower, and saturated. Its replicas fell up to 28 s behind and took 144 MB, and a few that stalled elsewhere passed 100 too.
 **CPU was 136 µs, no better than the 123 before,** so the gain above is not confirmed there. The machines were not the same ones, and `verify_us` was 41 against 37.5.
 And those who lag name parents that everyone else must look up by name and read from the disk, which was 6 to 8% of two healthy replicas' profiles. The stand-in has no such writers.
+That commit also had a fault that held pushes back on healthy links ([the benchmarks](../docs/benchmarks.md#the-main-job)), which may have hidden the gain.
 
 ## What is still missed
 
 **CPU at peak** fell by a quarter in the stand-in, where the bar needs two fifths. What is left is flat: the tables 23%, signatures 12%, putting operations
 together 13%, garbage about 12%, and no function above 8%.
 
-**1,000 replicas on one machine** still overload it. With the cores full, 850 of the 950 processes were waiting for the disk, and the median write took 0.65 s
+**1,000 replicas on one machine** still overload it, though 600 hold. With the cores full, 850 of the 950 processes were waiting for the disk, and the median write took 0.65 s
 to save (9b1b695, one run: p99 6.2 s). Even with steps that far apart a replica took 268 µs an operation, which is about all that the machine has to give. So the fixed cost of a step, which I had taken
 for the cause, is not enough to explain it. A thousand processes probably find nothing of theirs in any cache, but that was not measured.
