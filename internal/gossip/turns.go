@@ -131,7 +131,8 @@ func (g *Engine) serve(stepping bool) {
 				l.kept = g.now
 				ln.kept++
 			}
-		case l.queued > before:
+		case l.queued >= before+lumpBytes || l.queued > before && (l.load.owed > 0 || g.wantsMuch(l)):
+			// A short answer takes no turn, or live traffic that is merely in flight would count as one.
 			l.load.owed = l.undelivered()
 			fallthrough
 		case l.load.owed > 0:
@@ -170,7 +171,8 @@ func (g *Engine) lineUp() (taken share) {
 			ln.gauge.widen() // others may be too
 		}
 		if l.load.stuck {
-			l.conduct.turn.dawdled = g.now
+			t := &l.conduct.turn
+			t.dawdled, t.since, t.used = g.now, g.now, 0
 			g.wakeSoon()
 			continue
 		}
@@ -193,11 +195,14 @@ func (g *Engine) lineUp() (taken share) {
 // branch or two, and a stolen key tends to have more. A reader that gives no feed of its
 // own acknowledges nothing, and is unlikely to pass anything on.
 func (g *Engine) handicap(l *link) time.Duration {
-	if !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) ||
-		g.now.Sub(l.conduct.turn.dawdled) < longestHandicap {
+	if !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
 		return longestHandicap
 	}
-	return min(time.Duration(g.branchesOf(l.peer)-1)*branchHandicap, longestHandicap)
+	faults := g.branchesOf(l.peer) - 1
+	if g.now.Sub(l.conduct.turn.dawdled) < longestHandicap { // as an honest peer does that is cut off
+		faults += 2
+	}
+	return min(time.Duration(faults)*branchHandicap, longestHandicap)
 }
 
 // reviewTurns accounts for the time since links were last served.
