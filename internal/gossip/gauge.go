@@ -70,14 +70,17 @@ func (u *gauge) count(now time.Time, d *load) {
 	}
 }
 
-// review ends the period if it is over, and then reports true.
-func (u *gauge) review(now time.Time, kept bool) bool {
+// review ends the period if it is over, and then reports true. Owed is what turns have yet to deliver.
+func (u *gauge) review(now time.Time, kept bool, owed int) bool {
 	u.kept = u.kept || kept
 	took := now.Sub(u.began)
 	if took < gaugePeriod {
 		return false
 	}
 	bytes := int(float64(u.bytes) * float64(gaugePeriod) / float64(took))
+	if lately := max(bytes, u.last); owed > lately && lately >= 4*slotBytes && lately < u.peak*3/5 {
+		u.peak = lately // queues stand, so the peak was a buffer filling, or another network
+	}
 	u.extra = max(u.nextSlots(bytes)-1, 0)
 	u.peak = max(min(bytes, u.last), u.peak-u.peak/32)
 	if !u.kept {

@@ -39,6 +39,7 @@ type turn struct {
 	since   time.Time     // it began to wait, or its last turn ended
 	wanted  time.Time     // when it last had something to be sent
 	used    time.Duration // of the present turn
+	relays  bool          // it has announced something, so it may pass on what it gets
 	dawdled time.Time     // when it was last stuck
 	fed     time.Time     // when it last got elsewhere what we had yet to send it
 }
@@ -86,7 +87,8 @@ type line struct {
 	served  time.Time
 	holder  []*link   // those that had a turn then
 	kept    int       // and how many were left waiting
-	formed  time.Time // when that was last none
+	owed    int       // bytes that turns had yet to deliver
+	formed  time.Time // when nobody was last left waiting
 	serving bool      // Engine.serve is running,
 	crowded bool      // and more than one link is in line
 	gauge   gauge
@@ -141,6 +143,7 @@ func (g *Engine) serve(stepping bool) {
 		taken.add(l, 1)
 	}
 	clear(ln.links)
+	ln.owed = taken.bytes
 	ln.serving, ln.crowded = false, false
 }
 
@@ -192,13 +195,16 @@ func (g *Engine) lineUp() (taken share) {
 }
 
 // handicap is how much longer than others a link waits for its turn. A restored device has a
-// branch or two, and a stolen key tends to have more. A reader that gives no feed of its
-// own acknowledges nothing, and is unlikely to pass anything on.
+// branch or two, and a stolen key tends to have more. A reader that announces nothing is unlikely
+// to pass anything on. A liar can avoid all of this, and then gets an equal share.
 func (g *Engine) handicap(l *link) time.Duration {
 	if !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
 		return longestHandicap
 	}
 	faults := g.branchesOf(l.peer) - 1
+	if !l.conduct.turn.relays {
+		faults += 3
+	}
 	if g.now.Sub(l.conduct.turn.dawdled) < longestHandicap { // as an honest peer does that is cut off
 		faults += 2
 	}
@@ -216,7 +222,7 @@ func (g *Engine) reviewTurns() {
 			fed++
 		}
 	}
-	if ln.gauge.review(g.now, ln.kept > 0) {
+	if ln.gauge.review(g.now, ln.kept > 0, ln.owed) {
 		g.findDawdlers()
 	}
 	if ln.kept == 0 {
