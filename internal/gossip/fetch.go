@@ -161,7 +161,9 @@ func (g *Engine) confirm(l *link) {
 		if s.levelled && s.head > s.level+limit.HaveEntries {
 			s.mismatches = 0
 		}
-		l.conduct.turn.relays = l.conduct.turn.relays || len(s.settled) > 0
+		if len(s.settled) > 0 {
+			l.conduct.turn.heardFrom()
+		}
 		for _, p := range s.settled {
 			l.holds.add(g.log, g.log.Entry(p).Author, p)
 			if l.feed.cursor < p && p <= l.feed.backlogEnd {

@@ -44,6 +44,9 @@ type turn struct {
 	fed     time.Time     // when it last got elsewhere what we had yet to send it
 }
 
+// heardFrom notes that the peer has announced something. If it seemed to dawdle, it may only have been cut off.
+func (t *turn) heardFrom() { t.relays, t.dawdled = true, time.Time{} }
+
 // A load is what a link has put on the uplink, and has yet to be delivered.
 type load struct {
 	bytes          int
@@ -198,14 +201,11 @@ func (g *Engine) lineUp() (taken share) {
 // branch or two, and a stolen key tends to have more. A reader that announces nothing is unlikely
 // to pass anything on. A liar can avoid all of this, and then gets an equal share.
 func (g *Engine) handicap(l *link) time.Duration {
-	if !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
+	if !l.feed.access.Member || !l.source.running || !l.conduct.turn.relays || l.conduct.slowed(g.now) {
 		return longestHandicap
 	}
 	faults := g.branchesOf(l.peer) - 1
-	if !l.conduct.turn.relays {
-		faults += 3
-	}
-	if g.now.Sub(l.conduct.turn.dawdled) < longestHandicap { // as an honest peer does that is cut off
+	if g.now.Sub(l.conduct.turn.dawdled) < longestHandicap {
 		faults += 2
 	}
 	return min(time.Duration(faults)*branchHandicap, longestHandicap)
@@ -214,15 +214,18 @@ func (g *Engine) handicap(l *link) time.Duration {
 // reviewTurns accounts for the time since links were last served.
 func (g *Engine) reviewTurns() {
 	ln := &g.line
-	passed := min(g.now.Sub(ln.served), longestTick)
-	ln.served = g.now
-	fed := 0
+	passed, fed, hungry := min(g.now.Sub(ln.served), longestTick), 0, 0
 	for _, l := range g.links {
-		if ln.gauge.count(g.now, &l.load); g.now.Sub(l.conduct.turn.fed) < fedFor {
+		ln.gauge.count(g.now, &l.load)
+		if t := &l.conduct.turn; g.now.Sub(t.fed) < fedFor {
 			fed++
+		} else if t.relays && l.kept.Equal(ln.served) {
+			hungry++
 		}
 	}
-	if ln.gauge.review(g.now, ln.kept > 0, ln.owed) {
+	// While those who wait are being fed, a change of turns or more slots would only cost.
+	spreading := fed > 0 && fed >= hungry
+	if ln.served = g.now; ln.gauge.review(g.now, ln.kept > 0 && (!spreading || ln.gauge.fast()), ln.owed) {
 		g.findDawdlers()
 	}
 	if ln.kept == 0 {
@@ -230,7 +233,7 @@ func (g *Engine) reviewTurns() {
 		return
 	}
 	length := min(max(roundTime*time.Duration(ln.gauge.slots())/time.Duration(ln.kept), shortestTurn), fedFor)
-	if 2*fed >= ln.kept { // those who wait are being fed, so a change would only cost
+	if spreading {
 		length = longestTurn
 	} else if g.now.Sub(ln.formed) < fedFor { // it is too soon to tell
 		length = fedFor
