@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -123,8 +124,11 @@ func (p *process) checkFolder(t *testing.T) {
 func startNetwork(t *testing.T, binary string, size int) (network []*process) {
 	var grants []tidewatch.Grant
 	for range size {
-		dir := t.TempDir()
-		network = append(network, &process{dir: dir, listen: "127.0.0.1:0", key: must(tidewatch.DeviceKey(dir))})
+		dir, listen := t.TempDir(), "127.0.0.1:0"
+		if runtime.GOOS == "linux" { // an address of its own, or another test could take its port while it is down
+			listen = fmt.Sprintf("127.0.41.%d:0", 1+len(network))
+		}
+		network = append(network, &process{dir: dir, listen: listen, key: must(tidewatch.DeviceKey(dir))})
 		grants = append(grants, tidewatch.Grant{Key: network[len(network)-1].key, Role: "clerk", Scope: "*"})
 	}
 	db := must(tidewatch.Init(network[0].dir, killSchema))
