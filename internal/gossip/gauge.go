@@ -8,10 +8,11 @@ import (
 // A gauge finds how many links must be served at once to fill the uplink. Nothing tells
 // a slow uplink from a slow reader but trying more readers, and seeing if more arrives.
 type gauge struct {
-	extra int // slots beyond the first
-	peak  int // the most bytes delivered in each of two periods running, lately
-	trial trial
-	rest  int // periods until the next, if nothing calls for one sooner
+	extra  int // slots beyond the first
+	peak   int // the most bytes delivered in each of two periods running, lately
+	jammed int // periods running at whose end turns had much to deliver
+	trial  trial
+	rest   int // periods until the next, if nothing calls for one sooner
 
 	last  int       // bytes delivered in the last period
 	began time.Time // the present period,
@@ -26,6 +27,7 @@ type gauge struct {
 const (
 	gaugePeriod = 1500 * time.Millisecond // two frames on a phone's uplink
 	gaugeRest   = 8                       // periods
+	gaugeJam    = 5                       // periods
 	// A link is expected to carry slotPeak in a period, and tried with as little as leastPeak.
 	// Without the second, a very slow uplink would look like readers that have all stalled.
 	slotPeak  = 512 << 10
@@ -39,8 +41,10 @@ func (u *gauge) widest() int { return max(3, u.peak/leastPeak) }
 func (u *gauge) widen()      { u.extra = max(u.extra, min(u.extra+1, u.widest()-1)) }
 
 // fast reports whether the uplink is known to be several times a phone's. Then it is
-// seldom what holds readers up, and hardly anyone is made to wait.
-func (u *gauge) fast() bool { return max(u.peak, u.last/2, u.bytes/2) >= fastPeak }
+// seldom what holds readers up, and hardly anyone is made to wait, unless it has long been full.
+func (u *gauge) fast() bool {
+	return max(u.peak, u.last/2, u.bytes/2) >= fastPeak && u.jammed < gaugeJam
+}
 
 // full reports whether nobody else may be served.
 func (u *gauge) full(taken share) bool {
@@ -80,6 +84,9 @@ func (u *gauge) review(now time.Time, kept bool, owed int) bool {
 	bytes := int(float64(u.bytes) * float64(gaugePeriod) / float64(took))
 	if lately := max(bytes, u.last); owed > lately && lately >= 4*slotBytes && lately < u.peak*3/5 {
 		u.peak = lately // queues stand, so the peak was a buffer filling, or another network
+	}
+	if u.jammed++; owed <= u.peak/8 || owed <= u.peak/4 && u.jammed <= gaugeJam {
+		u.jammed = 0
 	}
 	u.extra = max(u.nextSlots(bytes)-1, 0)
 	u.peak = max(min(bytes, u.last), u.peak-u.peak/32)

@@ -225,7 +225,7 @@ func (g *Engine) reviewTurns() {
 	}
 	// While those who wait are being fed, a change of turns or more slots would only cost.
 	spreading := fed > 0 && fed >= hungry
-	if ln.served = g.now; ln.gauge.review(g.now, ln.kept > 0 && (!spreading || ln.gauge.fast()), ln.owed) {
+	if ln.served = g.now; ln.gauge.review(g.now, ln.kept > 0 && (!spreading || ln.gauge.peak >= fastPeak), ln.owed) {
 		g.findDawdlers()
 	}
 	if ln.kept == 0 {

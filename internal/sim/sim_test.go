@@ -65,3 +65,13 @@ func TestEveryWriteIsFetchedAboutOnce(t *testing.T) {
 		t.Errorf("%+v, %v", d, err)
 	}
 }
+
+// In this seed thirteen readers kept a 10 Mbit/s uplink full, and equal shares took too long.
+func TestAFastUplinkThatStaysFull(t *testing.T) {
+	if racing {
+		t.Skip("it has one goroutine")
+	}
+	if _, err := Chaos(5426); err != nil {
+		t.Fatal(err)
+	}
+}
