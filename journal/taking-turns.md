@@ -55,6 +55,10 @@ They had inflated the peak until the uplink passed for fast (0e95924). An honest
 And they were counted among those who were not fed, which kept turns short (both d66825e). The command that had failed
 at 33 and 35 s then took 26 s at most, in three runs on a busy machine. That is little slack.
 
+**Leaving fast uplinks alone brought a miss back.** In seed 5426, thirteen readers shared 10 Mbit/s equally for 35 s. A fast uplink
+now takes turns once it has been full for 7.5 s (6394dc2), which is longer than catching up after a short partition takes. That commit has run on 90
+replicas (p99 601 ms), and not on a thousand.
+
 **A quarter of a phone's speed broke it twice.** A frame then takes longer than the time after which a reader is taken to have stalled, so all
 were served and the queue grew to a minute. The second time I had hidden it, by making the test's network report progress byte by byte; a
 review found that, and the tests now run both ways.
