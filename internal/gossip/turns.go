@@ -13,7 +13,8 @@ import (
 // on what it gets, so a backlog leaves a slow uplink about once.
 //
 // Turns go round, so a reader that passes nothing on gets only its share. As many are
-// served at once as it takes to fill the uplink, so one that reads slowly slows nobody.
+// served at once as it takes to fill the uplink, and one that reads slowly is set aside,
+// though it takes a few seconds to tell.
 
 const (
 	// A round of turns takes about roundTime, so a small request is not kept long.
