@@ -42,6 +42,8 @@ func fieldCommand() *cobra.Command {
 	flags.Var((*seconds)(&f.Warmup), "warmup", "how long to write before measuring")
 	flags.Var((*seconds)(&f.Settle), "settle", "the most time for converging afterwards")
 	flags.Float64Var(&f.Churn, "churn", 0, "percent of replicas killed and restarted")
+	flags.Var((*seconds)(&f.Partition), "partition", "how long to split the network, from the warm-up's end")
+	flags.Float64Var(&f.CutOff, "cut-off", 50, "with --partition: percent of nodes on the far side")
 	flags.StringVar(&f.Out, "out", "", "folder for the run's record, which the report command reads")
 	liars := flags.Float64("liars", 5, "percent of nodes that lie")
 	var s bench.Spread
@@ -53,6 +55,9 @@ func fieldCommand() *cobra.Command {
 	r.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if f.Rate < 0 || f.Length <= 0 || *liars < 0 || *liars > 90 || f.Churn < 0 || f.Churn > 100 {
 			return errors.New("--rate must not be negative, --seconds not 0, and --liars and --churn are percentages")
+		}
+		if f.Partition < 0 || f.Partition > f.Length || f.CutOff < 0 || f.CutOff > 100 {
+			return errors.New("--partition must be within --seconds, and --cut-off is a percentage")
 		}
 		f.Liars = int(math.Round(*liars * float64(f.Nodes) / 100))
 		if len(s.Hosts) > 0 {

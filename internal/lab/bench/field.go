@@ -34,6 +34,9 @@ type Scenario struct {
 	Warmup time.Duration // under load, and left out of the figures
 	Length time.Duration // after that
 	Settle time.Duration // after that, the most that answers and convergence may take
+
+	Partition time.Duration // from the warm-up's end,
+	CutOff    float64       // for this percent of the nodes
 }
 
 // honest lists the seats that replicas take, in order.
@@ -151,6 +154,9 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 	if r.Nodes-r.Liars < 2 {
 		return errors.New("a run needs two honest replicas")
 	}
+	if r.Partition > 0 && r.link == nil {
+		return errors.New("--partition needs the lab's own link: leave out --link none and --hosts")
+	}
 	r.record.Common, r.record.Scenario, r.record.DB = r.Common, r.Scenario, r.Past.DB()
 	r.record.Verify, _ = timeVerify()
 	r.writer = &load.Writer{Plan: r.plan(r.Common, r.Past), Name: fmt.Sprint(r.Seed), Replicas: map[int]*cluster.Replica{}}
@@ -232,6 +238,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	r.churn(limited, &busy)
 
 	cluster.Sleep(ctx, time.Until(r.Began.Add(r.Warmup)))
+	r.partition(limited, &busy)
 	if r.field.During != nil {
 		busy.Go(func() { r.problem(r.field.During(limited, r)) })
 	}
@@ -273,6 +280,18 @@ func (r *Run) churn(ctx context.Context, busy *sync.WaitGroup) {
 			}
 		})
 	}
+}
+
+// partition cuts some nodes off from the rest, liars among them, and heals that in time.
+func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
+	if r.Partition == 0 {
+		return
+	}
+	r.link.Partition(r.rng(streamPartition).Perm(r.Nodes)[:int(math.Ceil(r.CutOff*float64(r.Nodes)/100))]...)
+	busy.Go(func() {
+		cluster.Sleep(ctx, time.Until(r.Began.Add(r.Warmup+r.Partition)))
+		r.link.Partition()
+	})
 }
 
 // meterCosts returns a function that records each replica's costs since.

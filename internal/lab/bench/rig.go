@@ -50,6 +50,7 @@ const (
 	streamBoards
 	streamChurn
 	streamAttack
+	streamPartition
 )
 
 func (c Common) rng(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, stream)) }

@@ -301,6 +301,10 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	r.Set("commit_p50_ms", commit.Quantile(0.5))
 	r.Set("commit_p99_ms", commit.Quantile(0.99))
 	r.Set("converge_s", s.converged(lastSaved))
+	if s.Partition > 0 {
+		r.Set("partition_s", figure(s.Partition.Seconds()))
+		r.Set("healed_s", s.converged(s.Warmup+s.Partition))
+	}
 	r.Set("rate_reached", float64(ops)/max(s.Length, lastSaved-s.Warmup).Seconds())
 	r.Set("generator_late_p99_ms", late.Quantile(0.99))
 	r.Set("generator_late_max_ms", late.Quantile(1))
@@ -312,13 +316,13 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	return ops
 }
 
-// converged is the seconds from the last write to one hash.
-func (s *Summary) converged(lastSaved time.Duration) (seconds float64) {
+// converged is the seconds from a time of the run to one hash.
+func (s *Summary) converged(from time.Duration) (seconds float64) {
 	for _, r := range s.replicas {
 		if r.on.Unsettled || r.State.Hash != s.replicas[0].State.Hash {
 			return math.Inf(1)
 		}
-		seconds = max(seconds, (r.on.Converged - r.on.ahead - lastSaved).Seconds())
+		seconds = max(seconds, (r.on.Converged - r.on.ahead - from).Seconds())
 	}
 	return seconds
 }

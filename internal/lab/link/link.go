@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,8 @@ type Link struct {
 type device struct {
 	up, down pipe
 	received atomic.Int64 // bytes
-	_        [24]byte     // a cache line each
+	cutOff   atomic.Bool
+	_        [20]byte // a cache line each
 }
 
 // Start joins that many devices. It works only inside Isolate.
@@ -90,6 +92,14 @@ func Start(p Profile, devices int) (*Link, error) {
 func (l *Link) SetRates(device int, p Profile) {
 	l.devices[device].up.setRate(p.Up)
 	l.devices[device].down.setRate(p.Down)
+}
+
+// Partition loses every packet between these devices and the rest, in place of
+// any earlier partition. With none, it heals.
+func (l *Link) Partition(devices ...int) {
+	for i := range l.devices {
+		l.devices[i].cutOff.Store(slices.Contains(devices, i))
+	}
 }
 
 // Close removes the interface. Stop the devices' processes first.

@@ -79,6 +79,25 @@ func TestPacketsAreDelayedLostAndCounted(t *testing.T) {
 	}
 }
 
+func TestAPartitionLosesOnlyWhatCrossesIt(t *testing.T) {
+	l, conns := start(t, Profile{Up: 50e6, Down: 50e6}, 3)
+	receive := func(device int, want string) {
+		t.Helper()
+		buf := make([]byte, MTU)
+		conns[device].SetReadDeadline(time.Now().Add(20 * time.Second))
+		if n, err := conns[device].Read(buf); err != nil || string(buf[:n]) != want {
+			t.Fatalf("device %d got %q, %v; want %q", device, buf[:n], err, want)
+		}
+	}
+	l.Partition(0, 1)
+	conns[0].WriteToUDPAddrPort([]byte("across"), port(2))
+	conns[0].WriteToUDPAddrPort([]byte("within"), port(1))
+	receive(1, "within") // one worker serves so few, in order
+	l.Partition()
+	conns[0].WriteToUDPAddrPort([]byte("healed"), port(2))
+	receive(2, "healed")
+}
+
 func TestTCPIsHeldToTheDownlink(t *testing.T) {
 	l, _ := start(t, Profile{RoundTrip: 10 * time.Millisecond, Loss: 0.02, Up: 50e6, Down: 1.6e6}, 2)
 	listener, err := net.Listen("tcp", port(1).String())

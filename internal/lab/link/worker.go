@@ -127,6 +127,9 @@ func (w *worker) send(p *packet, now time.Duration) bool {
 		w.overflowed.Add(1)
 		return false
 	}
+	if to, _ := w.device(p.data[16:20]); from.cutOff.Load() != to.cutOff.Load() {
+		return false
+	}
 	if rand.Float64() < w.profile.Loss {
 		w.lost.Add(1)
 		return false
