@@ -107,6 +107,24 @@ func BenchmarkNetwork(b *testing.B) {
 	b.Run("OpenWith50000Cancelled", n.benchOpen)
 }
 
+// BenchmarkOldPolicyChange saves policy changes that have seen only the genesis, and so
+// are concurrent with the whole history. None bars anything.
+func BenchmarkOldPolicyChange(b *testing.B) {
+	n := newNetwork(b)
+	run := func(name string, most func(i int) int) {
+		b.Run(name, func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				d := op.Draft{DB: n.DB(), Seq: 1, Time: int64(n.Log().Len()), Uses: n.founder.Uses, Body: op.Schema{Text: tighten(most(i))}}
+				must(n.Submit(must(n.founder.Sign(d))))
+				must(n.Commit(1))
+			}
+		})
+	}
+	run("Narrower", func(i int) int { return 499 - i%400 })
+	run("Restated", func(int) int { return 500 })
+	b.Run("Open", n.benchOpen)
+}
+
 // benchCheck checks row changes with 100 recent parents, by authors at random.
 func (n *network) benchCheck(b *testing.B) {
 	ops, parents := make([]op.Verified, 2000), make([][]ledger.Pos, 2000)
