@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/authority"
 	"tidewatch.example/tidewatch/internal/ledger"
 	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/schema"
 )
 
 // These tables hold nothing local, such as a position, so that replicas with the
@@ -45,7 +46,7 @@ func showAuthority(d *db, since, v ledger.View) {
 		d.script(`DELETE FROM tidewatch_forks`)
 	}
 	showForks(d, since.Forks(), v.Forks())
-	if since.Catalog != nil && v.Catalog != nil && since.Catalog.Hash() == v.Catalog.Hash() {
+	if since.Catalog != nil && v.Catalog != nil && sameRoleNames(since.Catalog, v.Catalog) {
 		grants, revocations := v.Changes(since)
 		for _, g := range grants {
 			showGrant(d, g)
@@ -55,13 +56,18 @@ func showAuthority(d *db, since, v ledger.View) {
 		}
 		return
 	}
-	// A schema change may have renamed roles.
 	wanted, stored := showEveryGrant(d, v), 0
 	d.each(countAuthority, func(s *sqlite3.Stmt) { stored = s.ColumnInt(0) })
 	if stored != wanted { // the log has lost its end since the checkpoint
 		d.script(`DELETE FROM tidewatch_grants; DELETE FROM tidewatch_revocations`)
 		showEveryGrant(d, v)
 	}
+}
+
+// sameRoleNames reports whether after calls each of before's roles what before does. A
+// concurrent schema change may take a role's name.
+func sameRoleNames(before, after *schema.Catalog) bool {
+	return before == after || !slices.ContainsFunc(before.Roles, func(r *schema.Role) bool { return after.RoleName(r.ID) != r.Name })
 }
 
 func showEveryGrant(d *db, v ledger.View) (rows int) {

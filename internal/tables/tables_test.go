@@ -162,6 +162,27 @@ func TestAddingAColumnRewritesNoRows(t *testing.T) {
 }
 
 // Old rows get an added column's default from SQLite's reading of its spelling.
+func TestASchemaChangeRevisitsGrantsOnlyIfItRenamesARole(t *testing.T) {
+	r := founded(t, "CREATE TABLE t (k TEXT PRIMARY KEY)")
+	r.write(founder, 1, op.Merge{})
+	r.write(founder, 1, op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"})
+	const grants = 2000
+	for range grants / 100 {
+		r.write(founder, 1, slices.Repeat(op.Grants{{Key: founder.Key(), Role: "helper", Scope: "*"}}, 100))
+	}
+	n := 0
+	if allocs := testing.AllocsPerRun(1, func() {
+		n++
+		r.write(founder, 1, op.Schema{Text: fmt.Sprintf("CREATE ROLE r%d GRANTED BY founder", n)})
+	}); allocs > grants {
+		t.Errorf("a new role took %v allocations, with %d grants", allocs, grants)
+	}
+	db := r.ledger.DB()
+	r.admit(must(founder.Sign(op.Draft{DB: db, Seq: 1, Uses: []op.GrantRef{{Op: db}}, Body: op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"}})))
+	r.commit()
+	r.expect(`SELECT count(*) FROM tidewatch_grants WHERE role GLOB 'helper_*'`, fmt.Sprint(grants))
+}
+
 func TestRealDefaultsAreExact(t *testing.T) {
 	r := founded(t, stockSchema)
 	r.fill(1)
