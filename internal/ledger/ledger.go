@@ -48,9 +48,11 @@ type Ledger struct {
 	schemas schemas
 	pasts   map[Pos]authority.Barriers // cache of the sets in notes
 	// lateForRival is the row changes, ascending, that arrived after a policy change
-	// which has a rival, and had not seen it.
-	lateForRival []Pos
-	lastRead     pastCatalog // readWrite's cache: neighbours mostly have the same past
+	// which has a rival, and had not seen it, if a policy change upset them.
+	lateForRival      []Pos
+	lastRead          pastCatalog // readWrite's cache: neighbours mostly have the same past
+	threats           *threats    // among all the schemas
+	sieve, savedSieve sieve       // the second is as of the last Commit
 
 	marks  []uint32 // scratch for pastOfAll
 	staged []stagedOp
@@ -179,6 +181,7 @@ func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.V
 	}
 	if version != nil {
 		l.schemas.add(a, version, past)
+		l.threats = &threats{among: l.schemas.all}
 	}
 }
 
@@ -219,7 +222,7 @@ func (l *Ledger) publish(next View) {
 	}
 	l.schemas.commit()
 	next.Len, next.Catalog, next.schemas = l.log.Len(), l.schemas.latest, l.schemas
-	l.view, l.staged = next, nil
+	l.view, l.staged, l.savedSieve = next, nil, l.sieve
 }
 
 // Abort forgets everything that is staged.
@@ -229,6 +232,7 @@ func (l *Ledger) Abort() {
 	l.schemas.rollback(l.view.schemas)
 	clear(l.pasts)
 	l.lateForRival, l.lastRead = l.lateForRival[:l.savedLate()], pastCatalog{}
+	l.threats, l.sieve = &threats{among: l.schemas.all}, l.savedSieve
 	l.staged = nil
 	l.aborts++
 }

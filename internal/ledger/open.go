@@ -14,7 +14,7 @@ import (
 
 // Open resumes judging a log. It reads only the operations that are neither row
 // changes nor merges, those that are cancelled, and those that rival policy changes
-// had not seen. If db is zero, the database
+// had not seen and might bar. If db is zero, the database
 // is the log's, or else that of the first genesis to be appended.
 func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	if log.Len() > 0 && db != (op.ID{}) && log.DB() != db {
@@ -91,6 +91,7 @@ func (l *Ledger) restoreAct(p Pos) error {
 	s := l.schemas.last()
 	if n.barsMore {
 		l.barEarlier(s, r.Parents, n.bars[:1])
+		l.sieve = sieve{} // it has not met the policy changes that are still to be restored
 	} else {
 		s.staged = n.bars
 	}

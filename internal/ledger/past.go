@@ -49,81 +49,12 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	if len(p.at) == 0 {
 		return v, nil
 	}
-	left := newBitmap(v.Len)
-	var chunk []Pos
-	err := outside(interruptible{ctx, p.log}, v.Len, p.heads, p.at, func(q Pos) {
-		left.set(q)
-		if chunk = append(chunk, q); len(chunk) == 1<<16 {
-			v.Cancelled, chunk = v.Cancelled.With(chunk, nil), chunk[:0]
-		}
-	})
+	left, err := outside(ctx, p.log, v.Len, p.heads, p.at)
 	if err != nil {
 		return View{}, fmt.Errorf("finding a past version: %w", err)
 	}
-	v.Cancelled = v.Cancelled.With(chunk, nil)
-	v.verdicts = v.authority().Within(func(q Pos) bool { return !left.has(q) })
+	v.Cancelled = v.Cancelled.Union(left)
+	v.verdicts = v.authority().Within(func(q Pos) bool { return !left.Has(q) })
 	v.AuthorityHash, v.Catalog = v.verdicts.Hash(), v.schemas.under(p.atPast)
 	return v, nil
 }
-
-type records interface {
-	Read(Pos) (oplog.Record, error)
-}
-
-type interruptible struct {
-	ctx context.Context
-	log records
-}
-
-func (r interruptible) Read(p Pos) (oplog.Record, error) {
-	if err := r.ctx.Err(); err != nil {
-		return oplog.Record{}, err
-	}
-	return r.log.Read(p)
-}
-
-// outside visits, from last backwards, the operations that are neither in
-// version nor its ancestors. It stops when none of heads and their ancestors is
-// still in doubt, so given the heads of the log it visits them all.
-//
-// Children come after their parents, so an operation's side is known when its
-// turn comes.
-func outside(log records, last Pos, heads, version []Pos, visit func(Pos)) error {
-	inside, reached := newBitmap(last), newBitmap(last)
-	doubts := 0
-	note := func(ps []Pos, in bool) {
-		for _, p := range ps {
-			switch {
-			case inside.has(p):
-			case in:
-				if inside.set(p); reached.has(p) {
-					doubts--
-				}
-			case !reached.has(p):
-				reached.set(p)
-				doubts++
-			}
-		}
-	}
-	note(heads, false)
-	note(version, true)
-	for p := last; doubts > 0; p-- {
-		r, err := log.Read(p)
-		if err != nil {
-			return err
-		}
-		if note(r.Parents, inside.has(p)); !inside.has(p) {
-			if reached.has(p) {
-				doubts--
-			}
-			visit(p)
-		}
-	}
-	return nil
-}
-
-type bitmap []uint64
-
-func newBitmap(last Pos) bitmap { return make(bitmap, last/64+1) }
-func (b bitmap) set(p Pos)      { b[p/64] |= 1 << (p % 64) }
-func (b bitmap) has(p Pos) bool { return b[p/64]&(1<<(p%64)) != 0 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/authority"
@@ -19,6 +20,7 @@ import (
 
 // barJointly is the operations that concurrent policy changes among b bar together,
 // staged ones included. Old is the same under all that are saved, or more.
+// It may be wrong about an operation that one of them bars by itself.
 func (l *Ledger) barJointly(old posset.Set, b authority.Barriers) posset.Set {
 	if !slices.ContainsFunc(l.schemas.all, func(s *schemaOp) bool { return s.rival && s.in(b) }) {
 		return posset.Set{}
@@ -31,20 +33,33 @@ func (l *Ledger) barJointly(old posset.Set, b authority.Barriers) posset.Set {
 	suspects := posset.Set{}.With(late, nil)
 	for _, s := range l.schemas.all {
 		if s.in(b) && matters(s) {
-			more, _ := posset.Diff(suspects, l.missedBy(s))
-			suspects = suspects.With(more, nil)
+			suspects = suspects.Union(l.missedBy(s))
 		}
+	}
+	if suspects.Len() == 0 {
+		return old
 	}
 	var barred, permitted []Pos
 	j := jointJudge{l: l, under: b}
-	for p := range suspects.All() {
-		if !j.permits(p) {
+	for p, w := range l.writes(l.unbarred(l.upsetAmong(suspects), b)) {
+		if !j.permits(p, w) {
 			barred = append(barred, p)
 		} else if old.Has(p) {
 			permitted = append(permitted, p)
 		}
 	}
 	return old.With(barred, permitted)
+}
+
+// unbarred yields those of ps that no one policy change among b bars.
+func (l *Ledger) unbarred(ps posset.Set, b authority.Barriers) iter.Seq[Pos] {
+	return func(yield func(Pos) bool) {
+		for p := range ps.All() {
+			if l.barredBy(p, b) == nil && !yield(p) {
+				return
+			}
+		}
+	}
 }
 
 // savedLate is how many of lateForRival are saved.
@@ -69,15 +84,10 @@ type jointJudge struct {
 
 // permits reports whether the operation at p would still be allowed had its author
 // seen all the policy changes that are concurrent with it.
-func (j *jointJudge) permits(p Pos) bool {
-	l := j.l
-	past := l.pastOf(p, mark(l.log.Mark(p))).Barriers
+func (j *jointJudge) permits(p Pos, w write) bool {
+	l, past := j.l, w.past
 	if j.spare = l.appendConcurrent(j.spare[:0], p, past, j.under); len(j.spare) < 2 {
 		return true // one has had its say already
-	}
-	w, ok := l.readWrite(p)
-	if !ok {
-		return true
 	}
 	if past != j.past || !slices.Equal(j.spare, j.concurrent) {
 		all := past
@@ -93,23 +103,9 @@ func (j *jointJudge) permits(p Pos) bool {
 // operation at p, which has that past.
 func (l *Ledger) appendConcurrent(found []*schemaOp, p Pos, past, b authority.Barriers) []*schemaOp {
 	for _, s := range l.schemas.all {
-		if !s.version.IsBarrier() || !s.in(b) || s.in(past) {
-			continue
-		}
-		if p > s.act.Pos || s.firstMissed != 0 && p >= s.firstMissed && l.missedBy(s).Has(p) {
+		if s.version.IsBarrier() && s.in(b) && !s.in(past) && l.concurrent(s, p) {
 			found = append(found, s)
 		}
 	}
 	return found
-}
-
-// missedBy is the operations that are before s in the log, and not in its past.
-func (l *Ledger) missedBy(s *schemaOp) posset.Set {
-	if s.firstMissed != 0 && s.missed.Len() == 0 {
-		var missed []Pos
-		p := s.act.Pos
-		l.fail(p, outside(l.log, p-1, []Pos{s.firstMissed}, l.read(p).Parents, func(q Pos) { missed = append(missed, q) }))
-		s.missed = s.missed.With(missed, nil)
-	}
-	return s.missed
 }

@@ -27,11 +27,14 @@ type schemaOp struct {
 	// The operations that its policies cancel. That is for ever, since a schema
 	// change is always live. Only the ledger's goroutine may touch these.
 	barred posset.Set
-	staged []Pos
+	staged []Pos // ascending
 }
 
 // in reports whether s is in a past with those barriers.
 func (s *schemaOp) in(b authority.Barriers) bool { return s.number == 0 || b.Has(s.act) }
+
+// includes reports whether other is s, or in its past.
+func (s *schemaOp) includes(other *schemaOp) bool { return other == s || other.in(s.past) }
 
 // schemas is every schema in a log. A View keeps a copy of it.
 type schemas struct {

@@ -36,7 +36,7 @@ type compiler struct {
 // further down. Only roles must come in order, which rules out cycles.
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	s := parse(text)
-	v := &Version{Op: id, Depth: depth}
+	v := &Version{Op: id, Depth: depth, wordings: map[policyID]*wording{}}
 	if past != nil {
 		v.past = past.versions
 	}

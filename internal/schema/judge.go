@@ -150,18 +150,26 @@ func (c *Catalog) Allows(ch *op.Change, author op.Key, held []Held) error {
 }
 
 func (t *Table) allows(ch *op.Change, author op.Key, held []Held) bool {
+	return isFounder(held) || t.allowing(&evaluator{change: ch, author: author, held: held}) != nil
+}
+
+func isFounder(held []Held) bool {
 	for i := range held {
 		if held[i].Role == Founder {
 			return true
 		}
 	}
-	e := evaluator{change: ch, author: author, held: held}
+	return false
+}
+
+// allowing is the first policy that allows e's change, or nil.
+func (t *Table) allowing(e *evaluator) *Policy {
 	for _, p := range t.Policies {
-		if why, _ := p.judge(&e); why == noObjection {
-			return true
+		if why, _ := p.judge(e); why == noObjection {
+			return p
 		}
 	}
-	return false
+	return nil
 }
 
 type objection uint8

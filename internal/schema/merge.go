@@ -17,10 +17,11 @@ type Version struct {
 	Op    op.ID
 	Depth uint32
 
-	past    []*Version
-	edits   []edit
-	barrier bool
-	joined  joinCache
+	past     []*Version
+	edits    []edit
+	barrier  bool
+	wordings map[policyID]*wording // of each policy that it makes, replaces or drops
+	joined   joinCache
 }
 
 // An edit is one checked declaration. It names things only by id, and cannot

@@ -68,7 +68,7 @@ func (c *compiler) policies(drops []policyName, decls []policyDecl) {
 
 // dropPolicy is final: it beats a concurrent replacement, whichever sorts first.
 func (c *compiler) dropPolicy(t *Table, id policyID) {
-	c.version.barrier = true
+	c.version.barrier, c.version.wordings[id] = true, &wording{dropped: true, amends: true}
 	c.editTable(t, func(t *Table) {
 		t.Policies = slices.DeleteFunc(t.Policies, func(p *Policy) bool { return p.id == id })
 	})
@@ -83,6 +83,7 @@ func (c *compiler) policy(d policyDecl) {
 	}
 	checkNewName(d.name)
 	id := c.declare(d.name, "policy", old != nil, len(t.Policies), limit.TableParts)
+	c.word(t, id, define(t))
 	c.editTable(t, func(t *Table) {
 		t.Policies = append(t.Policies, &Policy{freeName(d.name.text, id, t.hasPolicy), id, []definition{define(t)}})
 	})
@@ -91,6 +92,7 @@ func (c *compiler) policy(d policyDecl) {
 // replacePolicy removes the definitions that its author had seen, and no others.
 func (c *compiler) replacePolicy(t *Table, old *Policy, define func(*Table) definition) {
 	c.version.barrier = true
+	c.word(t, old.id, define(t))
 	id, seen := old.id, []op.ID{}
 	for _, d := range old.definitions {
 		seen = append(seen, d.version)
