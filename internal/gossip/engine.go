@@ -63,6 +63,7 @@ type Engine struct {
 	vouching    vouching
 	pace        pace
 	line        line
+	audition    audition
 	cut         *cut // the one being made
 	counters    counters
 	checking    *lot // at work since the last step, if any

@@ -94,6 +94,7 @@ func (g *Engine) read() {
 		g.advance(l)
 		g.checkPace(l)
 	}
+	g.holdAuditions()
 	quickest := slices.SortedStableFunc(g.inTurn, func(a, b *link) int {
 		return cmp.Compare(a.source.roundTrip/(2*patience), b.source.roundTrip/(2*patience))
 	})
@@ -407,41 +408,4 @@ func (g *Engine) spareWindow(except *link) uint64 {
 		}
 	}
 	return spare
-}
-
-// A bulk source must move this fast, or it gives up its place to a parked one.
-const (
-	paceStretch = 2 * time.Second
-	paceEntries = 500
-)
-
-// checkPace starts a parked feed again when there is room for it. Its backlog
-// is then what is still missing, so nothing is announced twice over.
-func (g *Engine) checkPace(l *link) {
-	s := &l.source
-	if s.paceAt.IsZero() || g.now.Sub(s.paceAt) >= paceStretch {
-		// The log must grow too, or a liar could keep its place by listing what we hold.
-		s.slow = !s.paceAt.IsZero() && (s.head < s.paceHead+paceEntries || g.seen < s.paceSeen+paceEntries)
-		s.paceHead, s.paceSeen, s.paceAt = s.head, g.seen, g.now
-	}
-	if !s.parked || !s.resync.IsZero() || s.syncing {
-		return
-	}
-	if g.bulkSources(l) < limit.BulkSources {
-		s.resyncBy(g.now)
-	} else {
-		g.wakeBy(g.now.Add(4 * Tick))
-	}
-}
-
-// bulkSources counts the other feeds that are bringing a backlog, or about to.
-func (g *Engine) bulkSources(except *link) (n int) {
-	for _, l := range g.links {
-		s := &l.source
-		returning := s.parked && (s.syncing || !s.resync.IsZero()) && !s.slow
-		if l != except && (returning || !s.parked && !s.slow && s.behind() > limit.BulkBacklog) {
-			n++
-		}
-	}
-	return n
 }

@@ -22,14 +22,15 @@ const (
 // hushed reports whether the feed should announce nothing for now.
 func (g *Engine) hushed(l *link) bool {
 	f, s := &l.feed, &l.source
-	if !f.levelled || f.hush == speaking && !s.parked {
+	parked := s.parked || l == g.audition.link
+	if !f.levelled || f.hush == speaking && !parked {
 		return false
 	}
 	if f.hush == askedAgain {
 		return true
 	}
 	finishing := s.running && (!s.levelled || s.head < s.level) && s.behind() <= limit.BulkBacklog
-	if (s.parked || finishing) && g.catchingUp() {
+	if (parked || finishing) && g.catchingUp() {
 		f.hush = silent
 		g.wakeBy(g.now.Add(4 * Tick))
 		return true

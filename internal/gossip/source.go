@@ -67,6 +67,7 @@ type run struct {
 	level    uint64 // the entry that ends the backlog; an estimate until levelled
 	levelled bool
 	parked   bool // gets no credit, as enough other feeds bring the same backlog
+	parkedAt pos  // the log's length when it was
 
 	batches []batch // Haves that the head has yet to pass
 	sum     uint64  // of the first batch's entries before the head
@@ -145,7 +146,9 @@ func (g *Engine) onStart(l *link, m *message.Start) error {
 	g.answeredSync(l)
 	s.depth, s.refusal = 0, m.Notice
 	s.run = run{running: true, began: g.now, refunded: g.standing.carried, level: s.head + m.Backlog}
-	s.parked = m.Backlog > limit.BulkBacklog && g.bulkSources(l) >= limit.BulkSources
+	if m.Backlog > limit.BulkBacklog && l != g.audition.link && g.bulkSources(l) >= limit.BulkSources {
+		s.park(g.seen)
+	}
 	s.limit, s.told = max(s.limit, s.head+limit.FirstWindow), s.head
 	s.widest = max(s.widest, limit.FirstWindow)
 	return nil

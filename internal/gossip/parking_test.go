@@ -1,0 +1,76 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/op"
+)
+
+// boast makes a node claim a long backlog, of which it never comes to the end.
+func boast(node *testNode) {
+	node.tamper = func(frame []byte) (forged []byte) {
+		for len(frame) > 0 {
+			m, rest, _ := message.Next(frame)
+			switch frame = rest; m := m.(type) {
+			case *message.Level:
+				continue
+			case *message.Start:
+				m.Backlog = 1 << 20
+			}
+			forged = message.Append(forged, m)
+		}
+		return forged
+	}
+}
+
+// Members that come first take every place, and deliver just enough to keep it: either
+// what the honest peer has, slowly, or writes of their own.
+func TestLiarsCannotKeepAnHonestFeedParked(t *testing.T) {
+	const backlog, perSecond = 3 * limit.BulkBacklog, 300
+	for name, c := range map[string]struct {
+		liars   int
+		writing bool
+	}{"trickling": {limit.BulkSources, false}, "writing": {limit.BulkSources, true}, "with more in the queue": {limit.BulkSources + 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNet(t)
+			author, scribbler := n.enrol("author"), n.enrol("scribbler")
+			nodes := n.members(2 + c.liars)
+			rejoiner, honest, liars := nodes[0], nodes[1], nodes[2:]
+			missed := writes(author, backlog)
+			honest.Add(missed...)
+			last, base, given := missed[backlog-1].Op().ID, rejoiner.Log().Len(), 0
+			for _, liar := range liars {
+				boast(liar)
+				n.link(rejoiner, liar)
+			}
+			const step = 100 * time.Millisecond
+			trickle := func() {
+				const count = int(perSecond * step / time.Second)
+				var some []op.Verified
+				if c.writing {
+					some = writes(scribbler, count)
+				} else { // a little beyond what the rejoiner has, from whichever peer
+					upTo := min(max(int(rejoiner.Log().Len()-base), given)+count, backlog)
+					some, given = missed[given:upTo], upTo
+				}
+				for _, liar := range liars[:limit.BulkSources] {
+					liar.Add(some...)
+				}
+				n.run(step)
+			}
+			for range 10 {
+				trickle()
+			}
+			start := n.now
+			for n.link(rejoiner, honest); rejoiner.Log().Find(last) == 0; trickle() {
+				if n.now.Sub(start) > 30*time.Second {
+					t.Fatalf("after 30 s it has %d operations", rejoiner.Log().Len())
+				}
+			}
+			t.Log(n.now.Sub(start))
+		})
+	}
+}
