@@ -52,6 +52,7 @@ func (g *Engine) Connect(now time.Time, id LinkID, peer op.Key) {
 	l := &link{id: id, peer: peer, conduct: g.reputationOf(peer), drain: drain{halvings: mostHalvings}}
 	l.feed.slot, l.feed.queued = g.freeSlot(), map[*author]bool{}
 	l.source.salt = sketch.Salt{g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64(), g.rand.Uint64()}
+	l.source.queued = g.step
 	l.source.resyncBy(now)
 	g.judge(l)
 	g.links, g.byID[id] = append(g.links, l), l

@@ -12,8 +12,8 @@ import (
 // only a few are read at once, and the other feeds are parked: they get no credit.
 //
 // No pace that a phone can keep is too fast for liars, who could take every place
-// and withhold the rest. So one parked feed at a time, drawn by lot, is read too.
-// Whichever source then brings least is parked in its stead.
+// and withhold the rest. So the parked feeds are read too, a few at a time and in turn.
+// The sources that then bring least are parked in their stead.
 
 // A bulk source must move this fast, or it gives up its place to a parked one.
 const (
@@ -52,13 +52,12 @@ func (g *Engine) bulkSources(except *link) (n int) {
 	return n
 }
 
-// An audition is a parked feed's chance to win a place.
+// An audition is a few parked feeds' chance to win a place.
 type audition struct {
-	link *link // nil between auditions
-	ends time.Time
-	next time.Time // zero while no feed is parked
-	seen pos       // the log's length at the last one,
-	at   time.Time // and the time
+	cast  []*link // empty between auditions
+	began time.Time
+	seen  pos       // the log's length then
+	next  time.Time // zero while no feed is parked
 }
 
 const (
@@ -70,16 +69,18 @@ const (
 	auditionEntries = 4096
 )
 
+func (a *audition) has(l *link) bool { return slices.Contains(a.cast, l) }
+
 func (s *source) park(seen pos) { s.parked, s.parkedAt = true, seen }
 
 // holdAuditions ends an audition and begins the next, as they fall due.
 func (g *Engine) holdAuditions() {
 	a := &g.audition
-	if a.link != nil {
-		if !g.reached(a.ends) {
+	if len(a.cast) > 0 {
+		if !g.reached(a.began.Add(auditionTime)) {
 			return
 		}
-		a.link = nil
+		a.cast = nil
 		g.parkWorst()
 	}
 	var parked []*link
@@ -88,26 +89,31 @@ func (g *Engine) holdAuditions() {
 			parked = append(parked, l)
 		}
 	}
-	if len(parked) == 0 || a.next.IsZero() {
-		if *a = (audition{seen: g.seen, at: g.now}); len(parked) > 0 {
-			a.next = g.now.Add(auditionTime)
+	switch {
+	case len(parked) == 0:
+		a.next = time.Time{}
+	case a.next.IsZero():
+		*a = audition{began: g.now, seen: g.seen, next: g.now.Add(auditionTime)}
+	case g.reached(a.next):
+		slices.SortStableFunc(parked, func(a, b *link) int { return cmp.Compare(a.source.queued, b.source.queued) })
+		g.beginAudition(parked[:min(len(parked), limit.BulkSources)])
+	}
+}
+
+func (g *Engine) beginAudition(cast []*link) {
+	cost, reconciling := 0, tipEntries*g.log.Authors()
+	for _, l := range cast {
+		s := &l.source
+		s.parked, s.slow, s.paceAt, s.queued = false, false, time.Time{}, g.step
+		stale := int(g.seen - s.parkedAt)
+		if cost += min(stale, reconciling); stale > reconciling {
+			s.resyncBy(g.now)
 		}
-		return
 	}
-	if !g.reached(a.next) {
-		return
-	}
-	l := parked[g.rand.IntN(len(parked))]
-	s, cost := &l.source, tipEntries*g.log.Authors()
-	s.parked, s.slow, s.paceAt = false, false, time.Time{}
-	if stale := int(g.seen - s.parkedAt); stale <= cost {
-		cost = stale
-	} else {
-		s.resyncBy(g.now)
-	}
-	allowed := auditionEntries + float64(g.seen-a.seen)/g.now.Sub(a.at).Seconds()
+	last := g.audition
+	allowed := auditionEntries + float64(g.seen-last.seen)/g.now.Sub(last.began).Seconds()
 	gap := time.Duration(float64(cost) / allowed * float64(time.Second))
-	*a = audition{link: l, ends: g.now.Add(auditionTime), next: g.now.Add(gap), seen: g.seen, at: g.now}
+	g.audition = audition{cast: cast, began: g.now, seen: g.seen, next: g.now.Add(gap)}
 }
 
 // parkWorst parks the bulk sources that are too many.
