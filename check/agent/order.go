@@ -171,3 +171,39 @@ func (a *Agent) LastSaved() (op wire.ID, ok bool) {
 	}
 	return op, false
 }
+
+// Heads is what the replica says that its heads are, even while it catches up.
+func (a *Agent) Heads(ctx context.Context) (heads []wire.ID) {
+	a.persist(ctx, func(ctx context.Context, s *session) error {
+		status, err := replica.Call[replica.Status](ctx, s.API, "GET /v1/status", nil)
+		for _, head := range status.Heads {
+			id, _ := wire.ParseID(head)
+			heads = append(heads, id)
+		}
+		return err
+	})
+	return heads
+}
+
+// Export is the replica's operations, less those that some holdings cover.
+func (a *Agent) Export(ctx context.Context, holdings []byte) (ops []*wire.Op, err error) {
+	err = a.persist(ctx, func(ctx context.Context, s *session) error {
+		file, err := s.API.Fetch(ctx, "POST /v1/export", holdings)
+		if err == nil {
+			ops, err = wire.Import(file)
+		}
+		return err
+	})
+	return ops, err
+}
+
+// LookBack reads every table at one operation, from a later one or, if that is zero, from the present.
+func (a *Agent) LookBack(ctx context.Context, at, from wire.ID) {
+	event, request := record.Event{Kind: record.Past, Op: record.Short(at.String()), From: record.Present, Whole: true}, map[string]any{"at": at.String()}
+	if from != (wire.ID{}) {
+		event.From, request["from"] = record.Short(from.String()), from.String()
+	}
+	if s := a.current.Load(); s != nil {
+		a.Record.Add(a.query(ctx, s, len(app.Tables), event, request))
+	}
+}

@@ -114,9 +114,7 @@ func (e *era) judge() {
 		}
 		switch {
 		case ev.Kind == record.Past && answered(ev):
-			if m := e.j.view(e.j.past(ev.Op)); m != nil {
-				e.sameRows(PastViews, m, app.Diary, ev)
-			}
+			e.judgePast(ev)
 		case e.suspect:
 			if observes(ev) {
 				e.j.count("reads not judged: the log was damaged", 1)
@@ -135,6 +133,25 @@ func (e *era) judge() {
 	if !e.suspect {
 		e.replay()
 		e.judgeStarts()
+	}
+}
+
+func (e *era) judgePast(ev *record.Event) {
+	at := e.j.past(ev.Op)
+	from, tables := at, app.Diary
+	if ev.Whole {
+		tables = len(app.Tables)
+	}
+	if ev.From == record.Present {
+		if ev.Position > len(e.log) { // the disk was replaced before the stream got there
+			return
+		}
+		from = e.j.past(e.log[:ev.Position]...)
+	} else if ev.From != "" {
+		from = e.j.past(ev.From)
+	}
+	if m := e.j.viewFrom(at, from); m != nil {
+		e.sameRows(PastViews, m, tables, ev)
 	}
 }
 
@@ -319,6 +336,12 @@ func (e *era) judgeStarts() {
 
 // judgeCatchUp demands of a synced read whatever every other replica had shown before the start.
 func (e *era) judgeCatchUp(start, read *record.Event) {
+	// A liar may have been the peer that it caught up with.
+	if slices.ContainsFunc(e.j.records[e.replica], func(f record.Event) bool {
+		return f.Kind == record.Fault && f.Name == record.FalseLevel && f.Begin <= start.End && start.End < f.End
+	}) {
+		return
+	}
 	var common []string
 	first := true
 	for replica, eras := range e.j.eras {

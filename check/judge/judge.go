@@ -42,6 +42,8 @@ const (
 	MembersOnly  Promise = "members-only"
 	DryRuns      Promise = "dry-runs"
 	Tickets      Promise = "tickets"
+	Exports      Promise = "exports"
+	Private      Promise = "private"
 	Recovers     Promise = "recovers"
 	Converges    Promise = "converges"
 )
@@ -49,7 +51,7 @@ const (
 // Promises lists them all.
 var Promises = []Promise{
 	Saved, Acknowledged, SameTables, SameHash, NothingBad, ValidTaken, Revoked, Causal, OwnWrites, NeverBack,
-	LiveQueries, PastViews, Constraints, Once, Refused, CatchesUp, FullDisk, MembersOnly, DryRuns, Tickets, Recovers, Converges,
+	LiveQueries, PastViews, Constraints, Once, Refused, CatchesUp, FullDisk, MembersOnly, DryRuns, Tickets, Exports, Private, Recovers, Converges,
 }
 
 // A Report is the verdict.
@@ -251,13 +253,22 @@ func (j *judge) past(heads ...string) set {
 }
 
 // view is the model of a past, or nil if some of it is on no record.
-func (j *judge) view(s set) *model.Model {
+func (j *judge) view(s set) *model.Model { return j.viewFrom(s, s) }
+
+// viewFrom is the model of the writes in one past, as judged by another that includes it.
+func (j *judge) viewFrom(at, from set) *model.Model {
 	var ops []*model.Op
-	for id := range s {
-		if !fitsModel(j.ops[id]) {
+	for id := range from {
+		op := j.ops[id]
+		if !fitsModel(op) {
 			return nil
 		}
-		ops = append(ops, j.ops[id])
+		if !at[id] {
+			bare := *op.Op
+			bare.Changes = nil
+			op = &model.Op{Op: &bare, ID: op.ID, Depth: op.Depth}
+		}
+		ops = append(ops, op)
 	}
 	slices.SortFunc(ops, func(a, b *model.Op) int { return a.Depth - b.Depth })
 	m := model.New(j.world.DB)

@@ -95,6 +95,12 @@ func (j *judge) judgeTrials() {
 		}
 		j.hold(Tickets, len(granted) == 1 && e.Count == 1, replica, e.End, "one ticket let in %d devices, and made the grants %v", e.Count, granted)
 	}
+	for replica, e := range j.all(record.Courier) {
+		j.hold(Exports, e.Detail == "", replica, e.End, "%s", e.Detail)
+	}
+	for replica, e := range j.all(record.Door) {
+		j.hold(Private, e.Detail == "", replica, e.End, "%s", e.Detail)
+	}
 	for replica, e := range j.all(record.Outcast) {
 		j.judgeOutcast(replica, e)
 	}

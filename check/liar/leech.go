@@ -16,7 +16,7 @@ const largestWindow = 81_920
 func Leech(ctx context.Context, key wire.Key, db wire.ID, target Target, rate int) (asked int) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		e := &leech{ctx: ctx, rate: rate}
-		l, err := dialAs(ctx, key, db, target, e)
+		l, err := dialAs(ctx, key, db, target, e, nil)
 		if err != nil {
 			continue
 		}

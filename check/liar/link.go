@@ -69,6 +69,7 @@ type link struct {
 	ended   chan struct{} // closed once the replica has hung up
 	fed     atomic.Bool   // the replica has begun to list its log
 	leech   *leech        // if it reads
+	staller *staller      // if it feeds at a pace of its own
 
 	mu      sync.Mutex
 	salt    [4]uint64
@@ -78,17 +79,17 @@ type link struct {
 }
 
 func dial(ctx context.Context, self wire.Key, db wire.ID, to Target) (*link, error) {
-	return dialAs(ctx, self, db, to, nil)
+	return dialAs(ctx, self, db, to, nil, nil)
 }
 
-func dialAs(ctx context.Context, self wire.Key, db wire.ID, to Target, reader *leech) (*link, error) {
+func dialAs(ctx context.Context, self wire.Key, db wire.ID, to Target, reader *leech, feeder *staller) (*link, error) {
 	identity, _ := crypto.UnmarshalEd25519PrivateKey(self.PrivateKey) // the length is right
 	h, err := libp2p.New(libp2p.Identity(identity), libp2p.Transport(tcp.NewTCPTransport), libp2p.NoListenAddrs,
 		libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))
 	if err != nil {
 		return nil, err
 	}
-	l := &link{host: h, leech: reader, started: make(chan struct{}), ended: make(chan struct{}), authors: map[wire.ID]int{}}
+	l := &link{host: h, leech: reader, staller: feeder, started: make(chan struct{}), ended: make(chan struct{}), authors: map[wire.ID]int{}}
 	if err := l.open(ctx, db, to); err != nil {
 		h.Close()
 		return nil, fmt.Errorf("linking to %s: %w", to.Listen, err)
@@ -171,7 +172,9 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 			l.salt[i] = r.U64()
 		}
 		started = tag != tagTips || r.Uint()&2 != 0
-		if started {
+		if started && l.staller != nil {
+			l.staller.asked = true
+		} else if started {
 			l.begun = len(l.entries)
 			l.send(wire.Buffer{tagStart}.Uint(0).Bytes(nil), wire.Buffer{tagLevel})
 		}
@@ -180,10 +183,16 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 		r.Uint()
 		for n := r.Uint(); n > 0 && !r.Failed; n-- {
 			for entry, count := r.Uint(), r.Uint(); count > 0 && entry < uint64(len(l.entries)); entry, count = entry+1, count-1 {
-				if p := l.entries[entry]; p.bytes != nil {
+				if l.staller != nil {
+					l.staller.pulls = append(l.staller.pulls, int(entry))
+				} else if p := l.entries[entry]; p.bytes != nil {
 					l.send(wire.Buffer{tagFull}.Uint(entry).Bytes(p.bytes))
 				}
 			}
+		}
+	case tagCredit:
+		if limit := int(r.Uint() + r.Uint()); l.staller != nil {
+			l.staller.limit = max(l.staller.limit, limit)
 		}
 	default:
 		if slices.Contains([]byte{tagStart, tagHave, tagCompact, tagFull, tagAncestors, tagOffer}, tag) {

@@ -107,6 +107,14 @@ var Plants = []*Plant{
 			x.statuses[http.StatusForbidden] = http.StatusOK
 		}
 	}},
+	{Name: "from is ignored", Breaks: []judge.Promise{judge.PastViews}, Trials: []string{"hindsight"}, proxy: func(x *exchange) {
+		if bytes.Contains(x.request, []byte("FROM diary")) {
+			omit("from")(x)
+		}
+	}},
+	{Name: "a wrong token works", Breaks: []judge.Promise{judge.Private}, Trials: []string{"doors"}, proxy: func(x *exchange) {
+		x.statuses[http.StatusUnauthorized] = http.StatusOK
+	}},
 	{Name: "a revoked replica goes on", Breaks: []judge.Promise{judge.Revoked, judge.MembersOnly}, act: func(ctx context.Context, r *run) error {
 		defer r.agents[0].Record.Span(record.Event{Kind: record.Outcast})()
 		pause(ctx, r.Hold)
@@ -211,7 +219,7 @@ func (p *proxy) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	forged.Header = req.Header
+	forged.Header, forged.Host = req.Header, req.Host
 	resp, err := p.honest.RoundTrip(forged)
 	if err != nil {
 		return nil, err

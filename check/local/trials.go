@@ -20,9 +20,10 @@ type Size struct {
 	Rounds   int // of each trial but these two:
 	Flips    int // rounds of the storm
 	Restores int
-	Hoard    int  // operations in each of the storm's three hoards
-	Backlog  int  // bytes behind the slow uplink
-	Patient  bool // includes the cases in which a replica first waits 5 s for its peers
+	Hoard    int    // operations in each of the storm's three hoards, and half of the siege's backlog
+	Backlog  int    // bytes behind the slow uplink
+	Tactics  string // the siege plays those whose names contain this
+	Patient  bool   // includes the cases in which a replica first waits 5 s for its peers
 }
 
 // Whole is the size of the whole check, and Short the least that reaches the limits that matter:
@@ -44,7 +45,7 @@ type trial struct {
 	names  atomic.Int64
 }
 
-// The storm comes late, since its long logs slow every crash.
+// The storm comes late, since its long logs slow every crash. A trial's place seeds it, so add new ones at the end.
 var trials = []struct {
 	name string
 	play func(*trial) error
@@ -57,6 +58,10 @@ var trials = []struct {
 	{"proxy", func(t *trial) error { return t.uplink(t.net.throttle) }},
 	{"storm", (*trial).storm},
 	{"uplink", func(t *trial) error { return t.uplink(t.net.shape) }},
+	{"hindsight", (*trial).hindsight},
+	{"couriers", (*trial).couriers},
+	{"doors", (*trial).doors},
+	{"siege", (*trial).siege},
 }
 
 // TrialNames lists the trials.

@@ -30,7 +30,7 @@ const (
 	Admin    Kind = "admin"    // a grant, revocation or withdrawal: Op, and what it is to leave Kept and Cancelled
 	Ack      Kind = "ack"      // Peer was in Op's acked_by
 	Read     Kind = "read"     // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After, Whole
-	Past     Kind = "past"     // a read at and from Op
+	Past     Kind = "past"     // a read at Op, and from there too unless From says otherwise
 	Live     Kind = "live"     // a live query's result; Count is 0 for the first
 	Line     Kind = "line"     // of the change stream: Position, Op, Name (the status); Count is 1 for a flip
 	Status   Kind = "status"   // Position, Name (the hash), Heads, Count (cancelled)
@@ -45,6 +45,8 @@ const (
 	DryRun   Kind = "dry run"  // of the order Name: Op, and that it would cancel Count (Cancelled) and revive Revived (Kept)
 	Ticket   Kind = "ticket"   // the devices with Keys showed one ticket, and Count were let in
 	Outcast  Kind = "outcast"  // from Begin to End, every replica showed the revocation of this one's key
+	Courier  Kind = "courier"  // a partial export was carried between two replicas: Detail if the receiver still lacks something
+	Door     Kind = "door"     // a call that has no right to the API, or a look at the files' modes: Detail if it got in
 	Calm     Kind = "calm"     // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the trial, if any
 	Quiet    Kind = "quiet"    // faults and writes have ended: Detail if the last write failed
 	Final    Kind = "final"    // a read of every table; Count is the live query's Digest, and Name what verify found
@@ -55,7 +57,11 @@ const (
 	FullDisk    = "full disk"
 	FailingSync = "failing fsync"
 	RevokedKey  = "revoked key"
+	FalseLevel  = "a liar says that it has no backlog"
 )
+
+// Present is the From of a read that gives "at" alone.
+const Present = "now"
 
 // An Event is one line of a record. Operations are named by Short.
 type Event struct {
@@ -72,6 +78,7 @@ type Event struct {
 	Status   int      `json:"status,omitempty"` // of HTTP; 0 if no answer came
 	Op       string   `json:"op,omitempty"`
 	After    string   `json:"after,omitempty"`
+	From     string   `json:"from,omitempty"`
 	Position int      `json:"pos,omitempty"`
 	Digest   uint32   `json:"digest,omitempty"`
 	Rows     []string `json:"rows,omitempty"` // for the report only

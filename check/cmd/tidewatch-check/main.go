@@ -96,6 +96,7 @@ func trials(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.IntVar(&c.Size.Flips, "flips", c.Size.Flips, "rounds of the storm")
 	flags.IntVar(&c.Size.Restores, "restores", c.Size.Restores, "how often one device is restored")
 	flags.IntVar(&c.Size.Backlog, "backlog", c.Size.Backlog, "bytes behind the slow uplink")
+	flags.StringVar(&c.Size.Tactics, "tactics", "", "just the rounds of the siege whose names contain this")
 	flags.Func("only", "only these, with commas between: "+strings.Join(c.Trials, ", "), func(s string) error {
 		c.Trials = strings.Split(s, ",")
 		return nil

@@ -1,0 +1,107 @@
+package local
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/record"
+	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// hindsight looks back at a volunteer's work from before its revocation, after it, and after that is withdrawn.
+func (t *trial) hindsight() error {
+	return t.repeat(t.Size.Rounds, func(int) error {
+		lead := t.anyone()
+		volunteer, err := t.enrol(lead, "volunteer")
+		if err != nil {
+			return err
+		}
+		org, reader := app.Org(lead.Index), t.other(lead)
+		var work []*wire.Op
+		for i := range 6 {
+			work = append(work, volunteer.Rows(app.Entry(org, t.unique(), "seen"), app.Entry(org, "hindsight", fmt.Sprint(i)), app.Arrivals(org, app.Shelter(t.rng), 1)))
+		}
+		if err := lead.Import(t.ctx, work...); err != nil {
+			return err
+		}
+		revocation, err := lead.Give(t.ctx, t.revocation(volunteer, map[string]any{"keep_through": work[1].ID().String()}, work[:2], work[2:]))
+		if err = cmp.Or(err, t.reaches(revocation, reader)); err != nil {
+			return err
+		}
+		at, now := work[4].ID(), wire.ID{}
+		reader.LookBack(t.ctx, at, now)
+		withdrawal, err := lead.Give(t.ctx, t.withdrawal(revocation, work))
+		if err = cmp.Or(err, t.reaches(withdrawal, reader)); err != nil {
+			return err
+		}
+		for _, view := range [][2]wire.ID{{at, revocation}, {at, withdrawal}, {revocation, now}} {
+			reader.LookBack(t.ctx, view[0], view[1])
+		}
+		return nil
+	})
+}
+
+// doors calls each replica's API as a web page or another user would, and looks at its files' modes.
+func (t *trial) doors() error {
+	calls := []string{
+		"POST /v1/execute", "POST /v1/query", "POST /v1/subscribe", "GET /v1/changes", "GET /v1/status", "GET /v1/log", "GET /v1/schema",
+		"POST /v1/grants", "POST /v1/revocations", "POST /v1/invites", "POST /v1/export", "POST /v1/import", "POST /v1/peers", "POST /v1/logins", "GET /debug/pprof/",
+	}
+	for _, a := range t.agents {
+		api := a.Process().API
+		disguises := map[string]func(*http.Request){
+			"no token":       func(r *http.Request) { r.Header.Del("Authorization") },
+			"an empty token": func(r *http.Request) { r.Header.Set("Authorization", "Bearer ") },
+			"half the token": func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+api.Token[:len(api.Token)/2]) },
+			"another origin": func(r *http.Request) { r.Header.Set("Origin", "http://evil.example") },
+			"another host":   func(r *http.Request) { r.Host = "evil.example" },
+		}
+		for name, disguise := range disguises {
+			stranger := &replica.API{Addr: api.Addr, Token: api.Token, Transport: disguised{api.Transport, disguise}}
+			for _, call := range calls {
+				body, err := stranger.Open(t.ctx, call, map[string]any{})
+				if err == nil {
+					body.Close()
+				}
+				event := record.Event{Kind: record.Door}
+				if status := replica.StatusOf(err); !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden}, status) {
+					event.Detail = fmt.Sprintf("%s with %s got %d", call, name, status)
+				}
+				a.Record.Add(event)
+			}
+		}
+		a.Record.Add(record.Event{Kind: record.Door, Detail: exposed(a)})
+	}
+	return nil
+}
+
+type disguised struct {
+	http.RoundTripper
+	disguise func(*http.Request)
+}
+
+func (d disguised) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	d.disguise(r)
+	return d.RoundTripper.RoundTrip(r)
+}
+
+// exposed names the files of a replica that others than the owner may use.
+func exposed(a *agent.Agent) string {
+	var files []string
+	filepath.Walk(a.Folder.Dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() && info.Mode().Perm()&0o077 != 0 {
+			files = append(files, fmt.Sprint(path, " has the mode ", info.Mode()))
+		}
+		return nil
+	})
+	return strings.Join(files, "; ")
+}
