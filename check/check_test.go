@@ -31,10 +31,9 @@ func TestPromises(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1})
 }
 
-// The short form of each trial but the siege, one round of which takes half a minute on two cores,
-// and the couriers, which finds a bug that is still open: see docs/promises.md.
+// The short form of each trial but the couriers, which finds a bug that is still open: see docs/promises.md.
 func TestTrials(t *testing.T) {
-	trials := slices.DeleteFunc(local.TrialNames(), func(name string) bool { return name == "siege" || name == "couriers" })
+	trials := slices.DeleteFunc(local.TrialNames(), func(name string) bool { return name == "couriers" })
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Trials: trials, Size: local.Short})
 }
 

@@ -24,6 +24,16 @@ const (
 	honestDelay = 50 * time.Millisecond
 )
 
+func allTactics() []liar.Tactic { return append(slices.Clone(liar.Tactics), liar.Tactic{Name: mixed}) }
+
+// TacticNames lists the rounds of the siege.
+func TacticNames() (names []string) {
+	for _, t := range allTactics() {
+		names = append(names, t.Name)
+	}
+	return names
+}
+
 // A siege is one replica, and the members who try to keep it behind.
 type siege struct {
 	*trial
@@ -46,7 +56,7 @@ func (t *trial) siege() error {
 		return err
 	}
 	var assaults []assault // all are drawn first, so that each is the same whichever others are played
-	for _, tactic := range append(slices.Clone(liar.Tactics), liar.Tactic{Name: mixed}) {
+	for _, tactic := range allTactics() {
 		assaults = append(assaults, s.plan(tactic))
 	}
 	assaults = slices.DeleteFunc(assaults, func(a assault) bool { return !strings.Contains(a.name, t.Size.Tactics) })

@@ -61,20 +61,25 @@ var trials = []struct {
 	{"hindsight", (*trial).hindsight},
 	{"couriers", (*trial).couriers},
 	{"doors", (*trial).doors},
-	{"siege", (*trial).siege},
+	{Siege, (*trial).siege},
 }
 
-// TrialNames lists the trials.
+// Siege is the trial that is played only when it is named, as it needs a short history.
+const Siege = "siege"
+
+// TrialNames lists the other trials.
 func TrialNames() (names []string) {
 	for _, t := range trials {
-		names = append(names, t.name)
+		if t.name != Siege {
+			names = append(names, t.name)
+		}
 	}
 	return names
 }
 
 func (r *run) playTrials(ctx context.Context, faults []fault) error {
 	for _, name := range r.Trials {
-		if !slices.Contains(TrialNames(), name) {
+		if name != Siege && !slices.Contains(TrialNames(), name) {
 			return fmt.Errorf("no trial is called %q; there are %q", name, TrialNames())
 		}
 	}

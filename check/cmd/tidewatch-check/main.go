@@ -28,6 +28,7 @@ import (
 const usage = `usage:
   tidewatch-check run [flags]       run replicas, load, liars and faults on this machine, and judge them
   tidewatch-check trials [flags]    the same, with stories in place of random faults: large revocations, restores, and more
+  tidewatch-check sieges [flags]    have liars try to keep a replica from catching up, by each tactic in turn
   tidewatch-check machine [flags]   be one of several machines, with faults from outside
   tidewatch-check judge FOLDER...   judge the records of a run, one folder for each replica
   tidewatch-check plants [flags]    plant bugs from outside, and see each caught
@@ -36,7 +37,7 @@ Give -h after a command for its flags.`
 var errBroken = errors.New("a promise was broken")
 
 func main() {
-	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{"run": run, "trials": trials, "machine": machine, "judge": judgeFolders, "plants": plants}
+	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{"run": run, "trials": trials, "sieges": sieges, "machine": machine, "judge": judgeFolders, "plants": plants}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
@@ -96,12 +97,41 @@ func trials(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.IntVar(&c.Size.Flips, "flips", c.Size.Flips, "rounds of the storm")
 	flags.IntVar(&c.Size.Restores, "restores", c.Size.Restores, "how often one device is restored")
 	flags.IntVar(&c.Size.Backlog, "backlog", c.Size.Backlog, "bytes behind the slow uplink")
-	flags.StringVar(&c.Size.Tactics, "tactics", "", "just the rounds of the siege whose names contain this")
+	flags.StringVar(&c.Size.Tactics, "tactics", "", "with -only siege, just the tactics whose names contain this")
 	flags.Func("only", "only these, with commas between: "+strings.Join(c.Trials, ", "), func(s string) error {
 		c.Trials = strings.Split(s, ",")
 		return nil
 	})
 	return runLocal(ctx, flags, args, &c)
+}
+
+// sieges gives each tactic a database of its own, or the liars' writes would add to the next one's backlog.
+func sieges(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	c := local.Config{Log: os.Stderr, Hold: time.Second, Carriers: 1, Trials: []string{local.Siege}, Size: local.Whole}
+	flags.IntVar(&c.Replicas, "replicas", 3, "how many replicas")
+	flags.Float64Var(&c.Rate, "rate", 20, "writes a second at each replica, at most")
+	only := flags.String("only", "", "just the tactics whose names contain this")
+	cleanUp, err := localFlags(flags, args, &c)
+	if err != nil {
+		return err
+	}
+	out, played := c.Out, 0
+	for _, c.Size.Tactics = range local.TacticNames() {
+		if !strings.Contains(c.Size.Tactics, *only) || ctx.Err() != nil {
+			continue
+		}
+		c.Out, played = filepath.Join(out, strings.ReplaceAll(c.Size.Tactics, " ", "-")), played+1
+		if failed := verdict(local.Run(ctx, c)); failed != nil {
+			err = errors.Join(err, fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, failed))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if cleanUp(); played == 0 {
+		return fmt.Errorf("no tactic's name contains %q; there are %q", *only, local.TacticNames())
+	}
+	return ctx.Err()
 }
 
 func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.Config) error {
