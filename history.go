@@ -22,7 +22,7 @@ type (
 	RowWrite = replica.RowWrite
 	// A Tip is the last operation on one branch of an author's chain.
 	Tip = replica.Tip
-	// Holdings is what another replica has: its heads, its tips, or both.
+	// Holdings is what another replica has: some operations, and so their ancestors.
 	Holdings = replica.Holdings
 	// Progress is how far a long job has come.
 	Progress = replica.Progress
@@ -88,7 +88,7 @@ func (db *DB) Holdings() (Holdings, error) {
 }
 
 // Export writes as a file the operations that a replica with these holdings
-// lacks, which for the zero Holdings is all of them.
+// lacks, which for the zero Holdings is all of them. It may add some that the replica has.
 func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
 	return db.wrap(db.node.Load().Export(ctx, w, except))
 }

@@ -4,7 +4,6 @@ package check
 
 import (
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,10 +30,9 @@ func TestPromises(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1})
 }
 
-// The short form of each trial but the couriers, which finds a bug that is still open: see docs/promises.md.
+// The short form of each trial.
 func TestTrials(t *testing.T) {
-	trials := slices.DeleteFunc(local.TrialNames(), func(name string) bool { return name == "couriers" })
-	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Trials: trials, Size: local.Short})
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Trials: local.TrialNames(), Size: local.Short})
 }
 
 func run(t *testing.T, c local.Config) {

@@ -763,6 +763,7 @@ components:
       properties:
         heads: {$ref: "#/components/schemas/Hexes"}
         tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
+        landmarks: {$ref: "#/components/schemas/Hexes"}
     Tip:
       type: object
       required: [author, seq, op]

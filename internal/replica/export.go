@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
+	"tidewatch.example/tidewatch/internal/limit"
 	"tidewatch.example/tidewatch/internal/op"
 	"tidewatch.example/tidewatch/internal/opfile"
 	"tidewatch.example/tidewatch/internal/oplog"
@@ -17,46 +19,62 @@ type Tip struct {
 	Op     op.ID  `json:"op"`
 }
 
-// Holdings says what a replica has: these operations and their ancestors. Heads
-// are short, but tell nothing to a replica that lacks them. Tips always do.
+// Holdings says what a replica has: these operations and their ancestors. An
+// exporter learns nothing from one that it lacks, not even from a tip that is
+// further on than its own, which may be on another branch.
 type Holdings struct {
 	Heads []op.ID `json:"heads"`
 	Tips  []Tip   `json:"tips"`
+	// Landmarks are earlier operations, for an exporter that lacks the tips.
+	Landmarks []op.ID `json:"landmarks,omitempty"`
 }
 
-// Holdings sums up the log by its tips. Nothing may be staged.
+// Holdings sums up the log by its tips and landmarks. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {
-	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}}
-	for a := range oplog.Author(r.Log.Authors()) {
-		for _, p := range r.Log.Tips(a) {
-			e := r.Log.Entry(p)
-			h.Tips = append(h.Tips, Tip{r.Log.KeyOf(a), e.Seq, e.ID})
-		}
+	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Landmarks: r.Log.AppendIDs(nil, landmarks(r.Log.Len()))}
+	tips := r.tips()
+	for _, p := range tips[max(0, len(tips)-limit.HoldingsTips):] {
+		e := r.Log.Entry(p)
+		h.Tips = append(h.Tips, Tip{r.Log.KeyOf(e.Author), e.Seq, e.ID})
 	}
 	return h, r.Log.Err()
 }
 
-// An Export is a file that is yet to be written.
-type Export struct {
-	log         *oplog.Reader
-	heads, tips []Pos
+// tips are those of every author, ascending.
+func (r *Replica) tips() (tips []Pos) {
+	for a := range oplog.Author(r.Log.Authors()) {
+		tips = append(tips, r.Log.Tips(a)...)
+	}
+	slices.Sort(tips)
+	return tips
 }
 
-// PlanExport begins an export of the saved operations that a replica with these
-// holdings lacks.
+// landmarks go back from the end of a log, ever further apart. Wherever another
+// log parts from it, one lies shortly before, and descends from nearly all that came earlier.
+func landmarks(end Pos) (marks []Pos) {
+	for p := end; p > 0; p -= min(p, max(1, (end-p)/limit.HoldingsDensity)) {
+		marks = append(marks, p)
+	}
+	return marks
+}
+
+// An Export is a file that is yet to be written.
+type Export struct {
+	log    *oplog.Reader
+	tips   []Pos // this log's
+	shared []Pos // what the holdings name, with 0 for what is not here
+}
+
+// PlanExport begins an export of all the saved operations that a replica with
+// these holdings lacks, and of any that they do not prove it to have.
 func (r *Replica) PlanExport(except Holdings) (*Export, error) {
-	e := &Export{log: r.Log.Snapshot()}
-	for _, id := range except.Heads {
-		e.heads = append(e.heads, r.Log.Find(id))
+	e := &Export{log: r.Log.Snapshot(), tips: r.tips()}
+	for _, id := range slices.Concat(except.Heads, except.Landmarks) {
+		e.shared = append(e.shared, r.Log.Find(id))
 	}
 	for _, tip := range except.Tips {
-		a, known := r.Log.AuthorOf(tip.Author)
-		if known && !r.Log.Forked(a) && tip.Seq > r.Log.Top(a) {
-			// It is ahead. Were it on a branch unknown here instead, its import would
-			// report missing parents, and an export the other way round would show the fork.
-			e.tips = append(e.tips, r.Log.Tips(a)...)
-		} else if known {
-			e.tips = append(e.tips, r.Log.Find(tip.Op))
+		if a, known := r.Log.AuthorOf(tip.Author); known && tip.Seq <= r.Log.Top(a) { // or Find would fail, slowly
+			e.shared = append(e.shared, r.Log.Find(tip.Op))
 		}
 	}
 	return e, r.Log.Err()
@@ -64,16 +82,12 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 
 // Write writes the file, on any goroutine.
 func (e *Export) Write(ctx context.Context, w io.Writer) error {
-	held, err := e.held(ctx)
+	held, upto, err := e.held(ctx)
 	if err != nil {
 		return err
 	}
 	out := opfile.NewWriter(w, e.log.DB())
-	first := Pos(1)
-	for first <= e.log.Len() && held.has(first) {
-		first++
-	}
-	for p, record := range e.log.Scan(first, e.log.Len()) {
+	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
 		if held.has(p) {
 			continue
 		}
@@ -91,31 +105,45 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	return out.Close()
 }
 
-// held is the positions that the other replica has. Tips cover
-// every author, so their chains are enough, and those are in the index.
-func (e *Export) held(ctx context.Context) (bitmap, error) {
-	held := make(bitmap, e.log.Len()/8+1)
-	held.add(e.heads...)
-	held.add(e.tips...)
-	for p := e.log.Len(); p > 0 && ctx.Err() == nil; p-- {
-		switch {
-		case !held.has(p):
-		case len(e.heads) == 0:
-			held.add(e.log.Entry(p).Prev)
-		default:
-			record, _ := e.log.Read(p) // a failure stays in Err
-			held.add(record.Parents...)
+// held finds the shared operations and their ancestors, which the other replica
+// has: all up to some position, and beyond it those in the bitmap.
+//
+// It goes back through the log, and keeps in doubt the last operation of each
+// branch that is neither passed nor known to be held. Whatever is not yet passed
+// is on the chain of a held or a doubtful one, so it can stop when no doubt is left.
+func (e *Export) held(ctx context.Context) (held bitmap, upto Pos, err error) {
+	held = make(bitmap, e.log.Len()/8+1)
+	if len(e.shared) == 0 {
+		return held, 0, nil
+	}
+	doubts := map[Pos]bool{}
+	for _, p := range e.tips {
+		doubts[p] = true
+	}
+	prove := func(positions []Pos) {
+		for _, p := range positions {
+			if !held.has(p) {
+				held.add(p)
+				delete(doubts, p)
+			}
 		}
 	}
-	return held, cmp.Or(ctx.Err(), e.log.Err())
+	prove(e.shared)
+	for upto = e.log.Len(); upto > 0 && len(doubts) > 0 && ctx.Err() == nil; upto-- {
+		if held.has(upto) {
+			record, _ := e.log.Read(upto) // a failure stays in Err
+			prove(record.Parents)
+			continue
+		}
+		delete(doubts, upto)
+		if prev := e.log.Entry(upto).Prev; prev != 0 && !held.has(prev) {
+			doubts[prev] = true
+		}
+	}
+	return held, upto, cmp.Or(ctx.Err(), e.log.Err())
 }
 
 type bitmap []byte
 
 func (b bitmap) has(p Pos) bool { return b[p/8]&(1<<(p%8)) != 0 }
-
-func (b bitmap) add(positions ...Pos) {
-	for _, p := range positions {
-		b[p/8] |= 1 << (p % 8)
-	}
-}
+func (b bitmap) add(p Pos)      { b[p/8] |= 1 << (p % 8) }
