@@ -29,6 +29,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
 - [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
 - [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
+- [partial-exports.md](partial-exports.md): what a file may leave out, when there is no asking again
 - [join.md](join.md): joining a long history
 - [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT

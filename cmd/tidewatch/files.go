@@ -66,8 +66,8 @@ func exportCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write operations to a file",
-		Long: `Write every operation to a file, or with --except just those that another device lacks.
-The file holds no private key, and is not encrypted. '-' is standard output.`,
+		Long: `Write every operation to a file, or with --except those that another device lacks, and
+perhaps a few more. The file holds no private key, and is not encrypted. '-' is standard output.`,
 		Example: `  tidewatch export backup.ops
 
   tidewatch holdings > stick/phone.json                     on the phone
