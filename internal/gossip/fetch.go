@@ -27,8 +27,9 @@ type fetching struct {
 	timed     time.Time     // when the last one measured was sent
 	recent    float64       // operations admitted from this link, fading over about a second
 	recentAt  time.Time
-	streak    int    // good signatures since the last bad one
-	evicted   uint64 // the last step in which refused parcels were evicted
+	streak    int       // good signatures since the last bad one
+	evicted   uint64    // the last step in which refused parcels were evicted
+	squatting time.Time // since when: see evictSquatters
 
 	paceHead uint64 // the head when the current stretch began
 	paceSeen pos    // and the log's length
@@ -95,6 +96,7 @@ func (g *Engine) read() {
 		g.checkPace(l)
 	}
 	g.holdAuditions()
+	g.evictSquatters()
 	quickest := slices.SortedStableFunc(g.inTurn, func(a, b *link) int {
 		return cmp.Compare(a.source.roundTrip/(2*patience), b.source.roundTrip/(2*patience))
 	})

@@ -53,10 +53,12 @@ func (g *Engine) endHush(l *link) {
 	}
 }
 
+// leastRate is the operations in about the last second from a link that is really delivering.
+const leastRate = 64
+
 // catchingUp reports whether some backlog is really arriving. Peers that only
 // claim to have one must not be able to silence us.
 func (g *Engine) catchingUp() bool {
-	const leastRate = 64 // operations in about the last second
 	return slices.ContainsFunc(g.links, func(l *link) bool {
 		s := &l.source
 		return s.running && s.head < s.level && s.rate(g.now) >= leastRate

@@ -74,3 +74,26 @@ func TestLiarsCannotKeepAnHonestFeedParked(t *testing.T) {
 		})
 	}
 }
+
+// A member earns the shared pool, and fills it behind an operation that it only promises.
+func TestASquatterLosesTheSharedPool(t *testing.T) {
+	const earning, backlog = 25_000, 40_000
+	n := newNet(t)
+	nodes := n.members(3)
+	victim, honest, liar := nodes[0], nodes[1], nodes[2]
+	liar.Add(writes(liar.author, earning+backlog)...)
+	watch(liar, func(m *message.Compact) {
+		if m.Entry == earning {
+			*m = message.Compact{Entry: earning}
+		}
+	})
+	n.link(victim, liar)
+	if n.run(3 * time.Second); victim.pool.bytes <= limit.PoolBytesShared {
+		t.Fatalf("the liar holds only %d bytes", victim.pool.bytes)
+	}
+	honest.Add(writes(honest.author, backlog)...)
+	n.link(victim, honest)
+	if took := n.until(victim, victim.Log().Len()+backlog); took > 2*squatFor || victim.pool.bytes > 2*limit.PoolBytesPerLink {
+		t.Errorf("the honest backlog took %v, and the liar still holds %d bytes", took, victim.pool.bytes)
+	}
+}

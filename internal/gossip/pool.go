@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -282,6 +283,55 @@ func (g *Engine) makeRoom(l *link, size int, essential bool) bool {
 	}
 	g.counters.overflowed++
 	return false
+}
+
+// A liar can earn most of the shared pool, and fill it with operations that wait for
+// one which it never sends. Every other link would be left with its own small part.
+const (
+	// A link squats if what it holds would take this long to admit at its present rate,
+	// while another's operations pass through squatRatio times as fast.
+	squatSeconds = 4
+	squatRatio   = 8
+	// squatFor is longer than honest links wait for one that has stalled.
+	squatFor = 2 * bulkPatience
+)
+
+// residence is about how many seconds a link's parcels stay in the pool.
+func (s *source) residence(now time.Time) float64 {
+	return float64(len(s.parcels)) / max(s.rate(now), 1)
+}
+
+// evictSquatters takes the shared pool back for links that make use of it.
+func (g *Engine) evictSquatters() {
+	briskest := math.Inf(1)
+	if g.pool.bytes > limit.PoolBytesShared/2 {
+		for _, l := range g.links {
+			if s := &l.source; s.behind() > limit.PullsLeast && s.rate(g.now) >= leastRate {
+				briskest = min(briskest, s.residence(g.now))
+			}
+		}
+	}
+	for _, l := range g.links {
+		switch s := &l.source; {
+		case s.bytes <= limit.PoolBytesPerLink || s.residence(g.now) < max(squatSeconds, squatRatio*briskest):
+			s.squatting = time.Time{}
+		case s.squatting.IsZero():
+			s.squatting = g.now
+		case g.now.Sub(s.squatting) > squatFor:
+			g.evict(s)
+		}
+	}
+}
+
+// evict leaves a feed the oldest parcels that fit its own part, and no claim on more.
+func (g *Engine) evict(s *source) {
+	s.earned, s.squatting = 0, time.Time{}
+	for _, p := range slices.Backward(s.parcels) {
+		if s.bytes > limit.PoolBytesPerLink && p.claim != nil && (s.rescue == nil || p != s.rescue.voucher) {
+			g.pool.discard(p)
+			g.counters.evicted++
+		}
+	}
 }
 
 // sweep forgets the wants that nothing refers to any more.

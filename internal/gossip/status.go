@@ -109,7 +109,7 @@ func (g *Engine) Metrics() []Metric {
 		count("duplicates", c.duplicates, "Operations received that were already here."),
 		count("spoiled", c.spoiled, "Compact operations that had to be fetched again in full."),
 		count("overflowed", c.overflowed, "Operations dropped because their link's quota was full."),
-		count("evicted", c.evicted, "Operations without standing dropped to make room."),
+		count("evicted", c.evicted, "Operations dropped to make room, as they had no standing or had waited too long."),
 		count("pushed", c.pushed, "Operations sent unasked."),
 		count("pulled", c.pulled, "Operations asked for."),
 		count("served", c.served, "Operations sent on request."),
