@@ -86,7 +86,13 @@ func (g *Engine) stalled(l *link) bool {
 
 // preferred links are asked first, and given time to answer.
 func (g *Engine) preferred(l *link) bool {
-	return l.conduct.clean(g.now) && !g.stalled(l) && l.conduct.shunned < 0.5 && !g.now.Before(l.conduct.laggingUntil)
+	return l.conduct.clean(g.now) && !g.stalled(l) && l.conduct.shunned < 0.5 && !g.lagging(l)
+}
+
+// lagging lasts while a link owes old answers. Otherwise peers that trickle could
+// take each other's requests over in turn, and a good one would never get them.
+func (g *Engine) lagging(l *link) bool {
+	return g.now.Before(l.conduct.laggingUntil) || l.source.queueTime(g.now) > longestAsk
 }
 
 // read moves every feed along, and asks for what is missing.
