@@ -63,7 +63,7 @@ type Engine struct {
 	vouching    vouching
 	pace        pace
 	line        line
-	audition    audition
+	inflow      inflow
 	cut         *cut // the one being made
 	counters    counters
 	checking    *lot // at work since the last step, if any
@@ -152,6 +152,7 @@ func (g *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 	if l == nil {
 		return
 	}
+	g.inflow.bytes += len(frame)
 	g.observe()
 	g.wakeSoon()
 	if Urgent(frame) && l.conduct.clean(now) && !l.source.levelled {

@@ -22,7 +22,7 @@ const (
 // hushed reports whether the feed should announce nothing for now.
 func (g *Engine) hushed(l *link) bool {
 	f, s := &l.feed, &l.source
-	parked := s.parked || g.audition.has(l)
+	parked := s.parked || s.auditioning()
 	if !f.levelled || f.hush == speaking && !parked {
 		return false
 	}

@@ -2,18 +2,20 @@ package gossip
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/op"
 )
 
 // Every peer of a replica that is far behind would announce the same backlog. So
 // only a few are read at once, and the other feeds are parked: they get no credit.
 //
 // No pace that a phone can keep is too fast for liars, who could take every place
-// and withhold the rest. So the parked feeds are read too, a few at a time and in turn.
-// The sources that then bring least are parked in their stead.
+// and withhold the rest. So each parked feed in turn has an audition, in which it is
+// read too. Whichever source then brings least is parked in its stead.
 
 // A bulk source must move this fast, or it gives up its place to a parked one.
 const (
@@ -52,75 +54,92 @@ func (g *Engine) bulkSources(except *link) (n int) {
 	return n
 }
 
-// An audition is a few parked feeds' chance to win a place.
-type audition struct {
-	cast  []*link // empty between auditions
-	began time.Time
-	seen  pos       // the log's length then
-	next  time.Time // zero while no feed is parked
-}
-
 const (
 	auditionTime = 3 * time.Second // enough for a lossy link to get going
-	// A parked feed either announces all that has come meanwhile, or reconciles again,
-	// which costs about tipEntries for each author. Auditions are spaced so that this
-	// comes to auditionEntries a second, and one more for each operation fetched.
-	tipEntries      = 8
-	auditionEntries = 4096
+	entryBytes   = 4               // in a Have, without its author's key
 )
 
-func (a *audition) has(l *link) bool { return slices.Contains(a.cast, l) }
+// An inflow is what all links bring, and so what auditions may cost. A slow liar and a
+// slow downlink look the same, unless the downlink has been seen to carry more.
+type inflow struct {
+	bytes int // in the present window,
+	seen  pos // at whose start the log was so long
+	since time.Time
+
+	opsRate float64 // a second, in the last window
+	peak    float64 // bytes a second, fading over minutes
+	spare   float64 // bytes that auditions have not spent
+}
+
+func (g *Engine) reviewInflow() {
+	const window, fade = 500 * time.Millisecond, 2 * time.Minute
+	in := &g.inflow
+	span := g.now.Sub(in.since)
+	if span < window {
+		return
+	}
+	seconds, bytes := span.Seconds(), float64(in.bytes)
+	in.peak = max(in.peak*math.Exp(-seconds/fade.Seconds()), bytes/seconds)
+	in.spare += bytes / 8
+	if g.checking == nil { // otherwise the processor is what sets the pace
+		in.spare += max(in.peak*seconds-2*bytes, 0)
+	}
+	in.opsRate = float64(g.seen-in.seen) / seconds
+	in.bytes, in.seen, in.since = 0, g.seen, g.now
+}
 
 func (s *source) park(seen pos) { s.parked, s.parkedAt = true, seen }
 
-// holdAuditions ends an audition and begins the next, as they fall due.
+func (s *source) auditioning() bool { return !s.auditionEnds.IsZero() }
+
+// holdAuditions ends those that are over, and begins as many as can be paid for.
 func (g *Engine) holdAuditions() {
-	a := &g.audition
-	if len(a.cast) > 0 {
-		if !g.reached(a.began.Add(auditionTime)) {
+	g.reviewInflow()
+	var parked []*source
+	for _, l := range g.links {
+		s := &l.source
+		if s.auditioning() && g.reached(s.auditionEnds) {
+			s.auditionEnds = time.Time{}
+			g.parkWorst()
+		}
+		if s.parked {
+			parked = append(parked, s)
+		}
+	}
+	slices.SortStableFunc(parked, func(a, b *source) int { return cmp.Compare(a.queued, b.queued) })
+	for _, s := range parked {
+		if !g.audition(s) {
 			return
 		}
-		a.cast = nil
-		g.parkWorst()
 	}
-	var parked []*link
-	for _, l := range g.links {
-		if l.source.parked {
-			parked = append(parked, l)
-		}
-	}
-	switch {
-	case len(parked) == 0:
-		a.next = time.Time{}
-	case a.next.IsZero():
-		*a = audition{began: g.now, seen: g.seen, next: g.now.Add(auditionTime)}
-	case g.reached(a.next):
-		slices.SortStableFunc(parked, func(a, b *link) int { return cmp.Compare(a.source.queued, b.source.queued) })
-		g.beginAudition(parked[:min(len(parked), limit.BulkSources)])
-	}
+	g.inflow.spare = 0
 }
 
-func (g *Engine) beginAudition(cast []*link) {
-	cost, reconciling := 0, tipEntries*g.log.Authors()
-	for _, l := range cast {
-		s := &l.source
-		s.parked, s.slow, s.paceAt, s.queued = false, false, time.Time{}, g.step
-		stale := int(g.seen - s.parkedAt)
-		if cost += min(stale, reconciling); stale > reconciling {
-			s.resyncBy(g.now)
-		}
+// audition unparks a feed, if that can be paid for. It must first announce all that
+// has come meanwhile, or else reconcile again.
+func (g *Engine) audition(s *source) bool {
+	authors := float64(g.log.Authors())
+	announcing := func(entries float64) float64 {
+		return entries*entryBytes + min(entries, authors)*float64(len(op.Key{}))
 	}
-	last := g.audition
-	allowed := auditionEntries + float64(g.seen-last.seen)/g.now.Sub(last.began).Seconds()
-	gap := time.Duration(float64(cost) / allowed * float64(time.Second))
-	g.audition = audition{cast: cast, began: g.now, seen: g.seen, next: g.now.Add(gap)}
+	coming := max(g.inflow.opsRate*auditionTime.Seconds(), limit.FirstWindow)
+	goingOn, reconciling := announcing(float64(g.seen-s.parkedAt)+coming), tipBytes*authors+announcing(coming)
+	if g.inflow.spare < min(goingOn, reconciling) {
+		return false
+	}
+	if g.inflow.spare -= min(goingOn, reconciling); reconciling < goingOn {
+		s.resyncBy(g.now)
+	}
+	s.parked, s.slow, s.paceAt = false, false, time.Time{}
+	s.queued, s.auditionEnds = g.step, g.now.Add(auditionTime)
+	return true
 }
 
 // parkWorst parks the bulk sources that are too many.
 func (g *Engine) parkWorst() {
 	var sources []*source
 	for _, l := range g.links {
-		if s := &l.source; s.bulk() {
+		if s := &l.source; s.bulk() && !s.auditioning() {
 			sources = append(sources, s)
 		}
 	}

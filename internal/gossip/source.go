@@ -58,7 +58,9 @@ type source struct {
 	earned   int    // the link's claim on the shared pool
 	fetched  uint64 // operations admitted from this link
 	caughtUp bool
-	queued   uint64 // the step in which it connected, or last had an audition
+
+	queued       uint64    // the step in which it connected, or last had an audition
+	auditionEnds time.Time // zero outside one
 }
 
 // A run is the state of a feed from one Start to the next.
@@ -147,7 +149,7 @@ func (g *Engine) onStart(l *link, m *message.Start) error {
 	g.answeredSync(l)
 	s.depth, s.refusal = 0, m.Notice
 	s.run = run{running: true, began: g.now, refunded: g.standing.carried, level: s.head + m.Backlog}
-	if m.Backlog > limit.BulkBacklog && !g.audition.has(l) && g.bulkSources(l) >= limit.BulkSources {
+	if m.Backlog > limit.BulkBacklog && !s.auditioning() && g.bulkSources(l) >= limit.BulkSources {
 		s.park(g.seen)
 	}
 	s.limit, s.told = max(s.limit, s.head+limit.FirstWindow), s.head
