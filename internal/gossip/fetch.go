@@ -20,6 +20,7 @@ const (
 // fetching is the state of a source's requests.
 type fetching struct {
 	requests  []request     // unanswered, in the order in which answers are due
+	takeovers int           // among them
 	heard     time.Time     // the last answer
 	promised  time.Time     // when it last said that one is yet to come
 	roundTrip time.Duration // of a short pull, smoothed
@@ -38,8 +39,23 @@ type fetching struct {
 }
 
 type request struct {
-	entry uint64
-	at    time.Time
+	entry    uint64
+	at       time.Time
+	takeover bool // of a backlog's operation, which another peer still owes
+}
+
+// drop forgets the oldest request.
+func (f *fetching) drop() {
+	if f.requests[0].takeover {
+		f.takeovers--
+	}
+	f.requests = f.requests[1:]
+}
+
+// mayTakeOver keeps the answers that may come twice in proportion to those that have been of
+// use. On a full downlink every peer is late, and asking again is what makes them later.
+func (f *fetching) mayTakeOver(now time.Time) bool {
+	return f.takeovers < limit.TakeoversLeast+int(f.rate(now))
 }
 
 // strike notes the answer to the oldest request, if entry n is that.
@@ -50,7 +66,8 @@ func (f *fetching) strike(now time.Time, n uint64) {
 			f.roundTrip, f.timed = (cmp.Or(f.roundTrip, took)*3+took)/4, asked
 		}
 		took := now.Sub(f.requests[0].at) + 1
-		f.requests, f.heard, f.quickest = f.requests[1:], now, min(cmp.Or(f.quickest, took), took)
+		f.heard, f.quickest = now, min(cmp.Or(f.quickest, took), took)
+		f.drop()
 	}
 }
 
@@ -207,7 +224,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 	room := g.pullRoom(l)
 	var compact, full message.Pull
 	for len(s.requests) > 0 && s.requests[0].entry+limit.ReferenceDepth < s.told {
-		s.requests = s.requests[1:] // our Credit lets the feeder forget these
+		s.drop() // our Credit lets the feeder forget these
 	}
 	for n := s.head; n < s.entries.end && room > 0; n++ {
 		c := s.entries.at(n).claim
@@ -215,12 +232,16 @@ func (g *Engine) pull(l *link, preferred bool) {
 			continue
 		}
 		if !c.asked && c.parcel == nil && g.shouldAsk(l, c, n) {
-			m := &compact
+			m, takeover := &compact, !c.full && c.owedInBulk(l)
 			if c.full {
 				m = &full
 			}
-			if !extend(m, n) {
+			if takeover && !s.mayTakeOver(g.now) || !extend(m, n) {
+				room-- // or it would go on to ask for what must wait for this
 				continue
+			}
+			if c.takeover = takeover; takeover {
+				s.takeovers++
 			}
 			c.asked, c.pulled, c.want.askedOf, c.want.askedAt = true, true, l, g.now
 			c.want.late = c.want.late || preferred
@@ -237,7 +258,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 		}
 		for _, r := range m.Ranges {
 			for n := range r.Count {
-				s.requests = append(s.requests, request{r.From + n, g.now})
+				s.requests = append(s.requests, request{r.From + n, g.now, s.entries.at(r.From + n).claim.takeover})
 			}
 		}
 	}
@@ -318,6 +339,20 @@ func extend(m *message.Pull, n uint64) bool {
 	return true
 }
 
+// owedByAnother returns the link other than l that has been asked for w, and may yet answer.
+func (w *want) owedByAnother(l *link) *link {
+	if other := w.askedOf; other != nil && other != l && other.source.running && !w.askedAt.Before(other.source.began) {
+		return other
+	}
+	return nil
+}
+
+// owedInBulk reports whether another link owes the operation as part of a backlog.
+func (c *claim) owedInBulk(l *link) bool {
+	other := c.want.owedByAnother(l)
+	return other != nil && (!c.live || len(other.source.requests) > limit.PullsLeast/4)
+}
+
 // shouldAsk reports whether to pull entry n from this link now.
 func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	w, atHead := c.want, n == l.source.head
@@ -335,15 +370,12 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	if c.live && !w.overdue && c.author.upstream() != nil && g.now.Sub(c.since) < g.pace.of(pushGrace) {
 		return false
 	}
-	other := w.askedOf
-	switch {
-	case other == nil || other == l || !other.source.running || w.askedAt.Before(other.source.began):
-		return true
-	case g.preferred(l) && !g.preferred(other):
+	other := w.owedByAnother(l)
+	if other == nil || g.preferred(l) && !g.preferred(other) {
 		return true
 	}
 	wait := g.pace.of(patience)
-	if !c.live || len(other.source.requests) > limit.PullsLeast/4 {
+	if c.owedInBulk(l) {
 		// A long queue takes long, but a peer that is far slower than this one, and
 		// holds up its head, would set the pace of the whole backlog.
 		if g.stalled(other) {

@@ -96,16 +96,17 @@ type entry struct {
 
 // A claim is one peer's word that it has an operation that we want.
 type claim struct {
-	author *author
-	seq    uint32
-	want   *want
-	since  time.Time
-	parcel *parcel // the peer's copy
-	asked  bool    // and not yet answered
-	pushed bool    // its last copy came unasked
-	pulled bool    // it has been asked for
-	live   bool    // it is not part of a backlog
-	full   bool    // only the full form will do
+	author   *author
+	seq      uint32
+	want     *want
+	since    time.Time
+	parcel   *parcel // the peer's copy
+	asked    bool    // and not yet answered
+	pushed   bool    // its last copy came unasked
+	pulled   bool    // it has been asked for
+	takeover bool    // while another peer owed it: see mayTakeOver
+	live     bool    // it is not part of a backlog
+	full     bool    // only the full form will do
 	// spoiled is a hash of the Rest that came in a compact form that failed.
 	// The full form shows whether the peer or its short names were to blame.
 	spoiled uint64
