@@ -54,8 +54,8 @@ func (f *fetching) drop() {
 
 // mayTakeOver keeps the answers that may come twice in proportion to those that have been of
 // use. On a full downlink every peer is late, and asking again is what makes them later.
-func (f *fetching) mayTakeOver(now time.Time) bool {
-	return f.takeovers < limit.TakeoversLeast+int(f.rate(now))
+func (g *Engine) mayTakeOver(s *source) bool {
+	return s.takeovers < limit.TakeoversLeast+int(s.rate(g.now)) && !(s.parked && g.inflow.full())
 }
 
 // strike notes the answer to the oldest request, if entry n is that.
@@ -95,10 +95,13 @@ func (s *source) delivered(now time.Time, size int) {
 // stalled reports whether the peer has stopped answering.
 func (g *Engine) stalled(l *link) bool {
 	f, now := &l.source.fetching, g.now
-	if len(f.requests) > limit.PullsLeast/4 {
-		return f.silence(now) > max(bulkPatience, g.pace.of(patience))
+	switch {
+	case len(f.requests) <= limit.PullsLeast/4:
+		return f.silence(now) > g.pace.of(patience)
+	case g.inflow.full(): // one frame can take seconds
+		return f.silence(now) > longestAsk
 	}
-	return f.silence(now) > g.pace.of(patience)
+	return f.silence(now) > max(bulkPatience, g.pace.of(patience))
 }
 
 // preferred links are asked first, and given time to answer.
@@ -114,6 +117,7 @@ func (g *Engine) lagging(l *link) bool {
 
 // read moves every feed along, and asks for what is missing.
 func (g *Engine) read() {
+	g.reviewInflow()
 	for l := range g.inTurn {
 		g.advance(l)
 		g.checkPace(l)
@@ -236,7 +240,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 			if c.full {
 				m = &full
 			}
-			if takeover && !s.mayTakeOver(g.now) || !extend(m, n) {
+			if takeover && !g.mayTakeOver(s) || !extend(m, n) {
 				room-- // or it would go on to ask for what must wait for this
 				continue
 			}
@@ -388,7 +392,9 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	if g.now.Sub(w.askedAt) <= wait {
 		return false
 	}
-	other.conduct.laggingUntil = g.now.Add(laggingFor)
+	if !c.owedInBulk(l) || l.source.rate(g.now) >= other.source.rate(g.now) {
+		other.conduct.laggingUntil = g.now.Add(laggingFor)
+	}
 	return true
 }
 

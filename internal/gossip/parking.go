@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 // and withhold the rest. So each parked feed in turn has an audition, in which it is
 // read too. Whichever source then brings least is parked in its stead.
 
-// A bulk source must move this fast, or it gives up its place to a parked one.
+// Unless the downlink is full, a bulk source must move this fast, or it gives up its place to a parked one.
 const (
 	paceStretch = 2 * time.Second
 	paceEntries = 500
@@ -29,13 +28,13 @@ func (g *Engine) checkPace(l *link) {
 	s := &l.source
 	if s.paceAt.IsZero() || g.now.Sub(s.paceAt) >= paceStretch {
 		// The log must grow too, or a liar could keep its place by listing what we hold.
-		s.slow = !s.paceAt.IsZero() && (s.head < s.paceHead+paceEntries || g.seen < s.paceSeen+paceEntries)
+		s.slow = !s.paceAt.IsZero() && !g.inflow.full() && (s.head < s.paceHead+paceEntries || g.seen < s.paceSeen+paceEntries)
 		s.paceHead, s.paceSeen, s.paceAt = s.head, g.seen, g.now
 	}
 	if !s.parked || !s.resync.IsZero() || s.syncing {
 		return
 	}
-	if g.bulkSources(l) < limit.BulkSources {
+	if g.bulkSources(l) < g.inflow.places() {
 		s.resyncBy(g.now)
 	} else {
 		g.wakeBy(g.now.Add(4 * Tick))
@@ -59,42 +58,12 @@ const (
 	entryBytes   = 4               // in a Have, without its author's key
 )
 
-// An inflow is what all links bring, and so what auditions may cost. A slow liar and a
-// slow downlink look the same, unless the downlink has been seen to carry more.
-type inflow struct {
-	bytes int // in the present window,
-	seen  pos // at whose start the log was so long
-	since time.Time
-
-	opsRate float64 // a second, in the last window
-	peak    float64 // bytes a second, fading over minutes
-	spare   float64 // bytes that auditions have not spent
-}
-
-func (g *Engine) reviewInflow() {
-	const window, fade = 500 * time.Millisecond, 2 * time.Minute
-	in := &g.inflow
-	span := g.now.Sub(in.since)
-	if span < window {
-		return
-	}
-	seconds, bytes := span.Seconds(), float64(in.bytes)
-	in.peak = max(in.peak*math.Exp(-seconds/fade.Seconds()), bytes/seconds)
-	in.spare += bytes / 8
-	if g.checking == nil { // otherwise the processor is what sets the pace
-		in.spare += max(in.peak*seconds-2*bytes, 0)
-	}
-	in.opsRate = float64(g.seen-in.seen) / seconds
-	in.bytes, in.seen, in.since = 0, g.seen, g.now
-}
-
 func (s *source) park(seen pos) { s.parked, s.parkedAt = true, seen }
 
 func (s *source) auditioning() bool { return !s.auditionEnds.IsZero() }
 
 // holdAuditions ends those that are over, and begins as many as can be paid for.
 func (g *Engine) holdAuditions() {
-	g.reviewInflow()
 	var parked []*source
 	for _, l := range g.links {
 		s := &l.source
@@ -144,7 +113,7 @@ func (g *Engine) parkWorst() {
 		}
 	}
 	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(b.rate(g.now), a.rate(g.now)) })
-	for _, s := range sources[min(len(sources), limit.BulkSources):] {
+	for _, s := range sources[min(len(sources), g.inflow.places()):] {
 		s.park(g.seen)
 	}
 }

@@ -35,7 +35,7 @@ const (
 	BulkBacklog    = 8192      // a feed with more than this to go is a bulk source
 	BulkSources    = 4         // bulk sources read at once
 	PullsLeast     = 1024      // operations asked of one link and not yet admitted
-	TakeoversLeast = 16        // of those, what others owe as part of a backlog; a link earns more by delivering
+	TakeoversLeast = 2         // of those, what others owe as part of a backlog; a link earns more by delivering
 	NearWindow     = 24_576    // the most entries that a feed may announce ahead, if its answers take no time
 	SharedWindow   = 131_072   // what all feeds together may announce beyond their first windows
 	OpeningWindow  = 16_384    // a member's backlog gets this window with its first good operation
