@@ -54,21 +54,30 @@ func (f *fetching) drop() {
 
 // mayTakeOver keeps the answers that may come twice in proportion to those that have been of
 // use. On a full downlink every peer is late, and asking again is what makes them later.
-func (g *Engine) mayTakeOver(s *source) bool {
-	return s.takeovers < limit.TakeoversLeast+int(s.rate(g.now)) && !(s.parked && g.inflow.full())
+func (g *Engine) mayTakeOver(s, debtor *source) bool {
+	least := 2
+	switch {
+	case s.auditioning() || !g.inflow.full():
+		least += limit.TakeoverBytes / max(s.typical-parcelBytes, debtor.typical-parcelBytes, 256)
+	case s.parked:
+		return false
+	}
+	return s.takeovers < least+int(s.rate(g.now))
 }
 
-// strike notes the answer to the oldest request, if entry n is that.
-func (f *fetching) strike(now time.Time, n uint64) {
-	if len(f.requests) > 0 && f.requests[0].entry == n {
-		if asked := f.requests[0].at; asked.After(f.timed) && len(f.requests) <= limit.PullsLeast/4 {
-			took := now.Sub(asked)
-			f.roundTrip, f.timed = (cmp.Or(f.roundTrip, took)*3+took)/4, asked
-		}
-		took := now.Sub(f.requests[0].at) + 1
-		f.heard, f.quickest = now, min(cmp.Or(f.quickest, took), took)
-		f.drop()
+// strike notes the answer to the oldest request, and reports whether entry n is that.
+func (f *fetching) strike(now time.Time, n uint64) bool {
+	if len(f.requests) == 0 || f.requests[0].entry != n {
+		return false
 	}
+	asked := f.requests[0].at
+	took := now.Sub(asked)
+	if asked.After(f.timed) && len(f.requests) <= limit.PullsLeast/4 {
+		f.roundTrip, f.timed = (cmp.Or(f.roundTrip, took)*3+took)/4, asked
+	}
+	f.heard, f.quickest = now, min(cmp.Or(f.quickest, took+1), took+1)
+	f.drop()
+	return true
 }
 
 // silence is how long the peer has owed an answer and given none.
@@ -112,7 +121,7 @@ func (g *Engine) preferred(l *link) bool {
 // lagging lasts while a link owes old answers. Otherwise peers that trickle could
 // take each other's requests over in turn, and a good one would never get them.
 func (g *Engine) lagging(l *link) bool {
-	return g.now.Before(l.conduct.laggingUntil) || l.source.queueTime(g.now) > longestAsk
+	return g.now.Before(l.conduct.laggingUntil) || g.now.Before(l.conduct.arrearsUntil) || l.source.queueTime(g.now) > longestAsk
 }
 
 // read moves every feed along, and asks for what is missing.
@@ -240,7 +249,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 			if c.full {
 				m = &full
 			}
-			if takeover && !g.mayTakeOver(s) || !extend(m, n) {
+			if takeover && !g.mayTakeOver(s, &c.want.askedOf.source) || !extend(m, n) {
 				room-- // or it would go on to ask for what must wait for this
 				continue
 			}
@@ -392,8 +401,10 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 	if g.now.Sub(w.askedAt) <= wait {
 		return false
 	}
-	if !c.owedInBulk(l) || l.source.rate(g.now) >= other.source.rate(g.now) {
+	if !c.owedInBulk(l) {
 		other.conduct.laggingUntil = g.now.Add(laggingFor)
+	} else if other.source.rate(g.now) < l.source.rate(g.now)+leastRate {
+		other.conduct.laggingUntil, other.conduct.arrearsUntil = g.now.Add(laggingFor), g.now.Add(arrearsFor)
 	}
 	return true
 }
@@ -406,7 +417,12 @@ func (f *fetching) queueTime(now time.Time) time.Duration {
 	return now.Sub(f.requests[0].at)
 }
 
-const laggingFor = 5 * time.Second
+const (
+	laggingFor = 5 * time.Second
+	// A link that has held up a backlog lags for longer, less arrearsPaid for each answer since.
+	arrearsFor  = 30 * time.Second
+	arrearsPaid = 100 * time.Millisecond
+)
 
 // credit lets the feed announce more. The window grows with the backlog, but
 // only as the feed proves itself, since it is memory that the peer controls.

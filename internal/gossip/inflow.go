@@ -36,7 +36,7 @@ func (g *Engine) reviewInflow() {
 	seconds, bytes := span.Seconds(), float64(in.bytes)
 	in.rate += (bytes/seconds - in.rate) * min(seconds/rateFade.Seconds(), 1)
 	in.peak = max(in.peak*math.Exp(-seconds/peakFade.Seconds()), bytes/seconds)
-	in.spare += bytes / 8
+	in.spare += bytes / 6
 	if !in.full() && g.checking == nil { // with a lot at work, the processor sets the pace
 		in.spare += max(in.peak*seconds-2*bytes, 0)
 	}

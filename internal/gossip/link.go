@@ -174,6 +174,7 @@ type reputation struct {
 	reliance
 	turn         turn
 	laggingUntil time.Time // set when it is slow to answer a pull
+	arrearsUntil time.Time // likewise, in a backlog
 	// doubtedUntil is set by what an honest peer may do too, such as sending an
 	// operation whose short names mean something else here. A doubted peer is
 	// asked last, and its operations are verified apart from the others'.

@@ -55,7 +55,7 @@ func (g *Engine) bulkSources(except *link) (n int) {
 
 const (
 	auditionTime = 3 * time.Second // enough for a lossy link to get going
-	entryBytes   = 4               // in a Have, without its author's key
+	entryBytes   = 3               // in a Have, without its author's key
 )
 
 func (s *source) park(seen pos) { s.parked, s.parkedAt = true, seen }
@@ -92,7 +92,11 @@ func (g *Engine) audition(s *source) bool {
 		return entries*entryBytes + min(entries, authors)*float64(len(op.Key{}))
 	}
 	coming := max(g.inflow.opsRate*auditionTime.Seconds(), limit.FirstWindow)
-	goingOn, reconciling := announcing(float64(g.seen-s.parkedAt)+coming), tipBytes*authors+announcing(coming)
+	stale := float64(g.seen - s.parkedAt)
+	if s.head < s.entries.end { // what has come meanwhile was not this feed's backlog
+		stale = 0
+	}
+	goingOn, reconciling := announcing(stale+coming), tipBytes*authors+announcing(coming)
 	if g.inflow.spare < min(goingOn, reconciling) {
 		return false
 	}

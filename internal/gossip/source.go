@@ -279,7 +279,9 @@ func (g *Engine) answered(l *link, n uint64) (*claim, error) {
 	if n >= s.entries.end {
 		return nil, errors.New("an operation that was never announced")
 	}
-	s.strike(g.now, n)
+	if s.strike(g.now, n) && g.now.Before(l.conduct.arrearsUntil) {
+		l.conduct.arrearsUntil = l.conduct.arrearsUntil.Add(-arrearsPaid)
+	}
 	if n >= s.head {
 		if c := s.entries.at(n).claim; c != nil && c.want.pos == 0 && c.parcel == nil {
 			if c.pushed, c.asked = !c.asked, false; c.want.askedOf == l {

@@ -32,16 +32,16 @@ const (
 
 // Fetching.
 const (
-	BulkBacklog    = 8192      // a feed with more than this to go is a bulk source
-	BulkSources    = 4         // bulk sources read at once
-	PullsLeast     = 1024      // operations asked of one link and not yet admitted
-	TakeoversLeast = 2         // of those, what others owe as part of a backlog; a link earns more by delivering
-	NearWindow     = 24_576    // the most entries that a feed may announce ahead, if its answers take no time
-	SharedWindow   = 131_072   // what all feeds together may announce beyond their first windows
-	OpeningWindow  = 16_384    // a member's backlog gets this window with its first good operation
-	Strangers      = 1024      // keys unknown here that a feed may mention, beyond its window
-	Rescues        = 2         // links on which ancestors are being fetched backwards
-	RescueBytes    = 512 << 10 // one answer to a request for ancestors
+	BulkBacklog   = 8192      // a feed with more than this to go is a bulk source
+	BulkSources   = 4         // bulk sources read at once
+	PullsLeast    = 1024      // operations asked of one link and not yet admitted
+	TakeoverBytes = 16 << 10  // asked of one link while others owe it as part of a backlog; it earns more by delivering
+	NearWindow    = 24_576    // the most entries that a feed may announce ahead, if its answers take no time
+	SharedWindow  = 131_072   // what all feeds together may announce beyond their first windows
+	OpeningWindow = 16_384    // a member's backlog gets this window with its first good operation
+	Strangers     = 1024      // keys unknown here that a feed may mention, beyond its window
+	Rescues       = 2         // links on which ancestors are being fetched backwards
+	RescueBytes   = 512 << 10 // one answer to a request for ancestors
 	// RescueHeldBytes is what a rescue may always hold for a voucher yet to come.
 	RescueHeldBytes = 3 << 19
 	RescueLevels    = 32      // places remembered on the way down
