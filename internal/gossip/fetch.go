@@ -20,6 +20,7 @@ const (
 // fetching is the state of a source's requests.
 type fetching struct {
 	requests  []request     // unanswered, in the order in which answers are due
+	shy int
 	takeovers int           // among them
 	heard     time.Time     // the last answer
 	promised  time.Time     // when it last said that one is yet to come
@@ -55,6 +56,7 @@ func (f *fetching) drop() {
 // mayTakeOver keeps the answers that may come twice in proportion to those that have been of
 // use. On a full downlink every peer is late, and asking again is what makes them later.
 func (f *fetching) mayTakeOver(now time.Time) bool {
+	if K&128!=0 { return f.takeovers < 2+int(f.rate(now)) }
 	return f.takeovers < limit.TakeoversLeast+int(f.rate(now))
 }
 
@@ -67,6 +69,7 @@ func (f *fetching) strike(now time.Time, n uint64) {
 		}
 		took := now.Sub(f.requests[0].at) + 1
 		f.heard, f.quickest = now, min(cmp.Or(f.quickest, took), took)
+		if took > bulkPatience { f.shy = limit.PullsLeast-32 } else if took < bulkPatience/2 { f.shy = max(f.shy-1, 0) }
 		f.drop()
 	}
 }
@@ -96,6 +99,7 @@ func (s *source) delivered(now time.Time, size int) {
 func (g *Engine) stalled(l *link) bool {
 	f, now := &l.source.fetching, g.now
 	if len(f.requests) > limit.PullsLeast/4 {
+		if K&4!=0 && g.inflow.full { return f.silence(now) > longestAsk }
 		return f.silence(now) > max(bulkPatience, g.pace.of(patience))
 	}
 	return f.silence(now) > g.pace.of(patience)
@@ -236,7 +240,7 @@ func (g *Engine) pull(l *link, preferred bool) {
 			if c.full {
 				m = &full
 			}
-			if takeover && !s.mayTakeOver(g.now) || !extend(m, n) {
+			if takeover && (!s.mayTakeOver(g.now) || K&512!=0 && s.parked && g.inflow.full || K&8!=0 && g.inflow.full && !g.stalled(c.want.askedOf)) || !extend(m, n) {
 				room-- // or it would go on to ask for what must wait for this
 				continue
 			}
@@ -290,6 +294,7 @@ func (g *Engine) pullRoom(l *link) int {
 		// This fades, or a slow link would owe half a minute's worth when a second source came.
 		least = max(least, int(minus(limit.OpeningWindow, s.fetched)))
 	}
+	if K&32!=0 && s.shy>0 && !g.favoured(l) { least -= s.shy }
 	return max(1, min(least+int(2*s.rate(g.now)), int(s.reach()*3/5), bytes/max(s.typical, 2*parcelBytes)))
 }
 
@@ -383,12 +388,15 @@ func (g *Engine) shouldAsk(l *link, c *claim, n uint64) bool {
 		}
 		if wait = longestAsk; atHead {
 			wait = min(wait, 2*g.pace.of(patience)+2*l.source.queueTime(g.now))
+			if K&256!=0 && g.inflow.full && l.source.rate(g.now) < other.source.rate(g.now) { wait = max(wait, 2500*time.Millisecond) }
 		}
 	}
 	if g.now.Sub(w.askedAt) <= wait {
 		return false
 	}
+	if K&64==0 || !c.owedInBulk(l) || l.source.rate(g.now) >= other.source.rate(g.now) {
 	other.conduct.laggingUntil = g.now.Add(laggingFor)
+	}
 	return true
 }
 

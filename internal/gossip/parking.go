@@ -3,6 +3,8 @@ package gossip
 import (
 	"cmp"
 	"math"
+"os"
+"strconv"
 	"slices"
 	"time"
 
@@ -29,13 +31,13 @@ func (g *Engine) checkPace(l *link) {
 	s := &l.source
 	if s.paceAt.IsZero() || g.now.Sub(s.paceAt) >= paceStretch {
 		// The log must grow too, or a liar could keep its place by listing what we hold.
-		s.slow = !s.paceAt.IsZero() && (s.head < s.paceHead+paceEntries || g.seen < s.paceSeen+paceEntries)
+		s.slow = !s.paceAt.IsZero() && !(g.inflow.full && K&1!=0) && (s.head < s.paceHead+paceEntries || g.seen < s.paceSeen+paceEntries)
 		s.paceHead, s.paceSeen, s.paceAt = s.head, g.seen, g.now
 	}
 	if !s.parked || !s.resync.IsZero() || s.syncing {
 		return
 	}
-	if g.bulkSources(l) < limit.BulkSources {
+	if g.bulkSources(l) < g.places() {
 		s.resyncBy(g.now)
 	} else {
 		g.wakeBy(g.now.Add(4 * Tick))
@@ -66,7 +68,9 @@ type inflow struct {
 	seen  pos // at whose start the log was so long
 	since time.Time
 
+	full bool // in the last window, as far as can be told
 	opsRate float64 // a second, in the last window
+	rate float64
 	peak    float64 // bytes a second, fading over minutes
 	spare   float64 // bytes that auditions have not spent
 }
@@ -80,14 +84,18 @@ func (g *Engine) reviewInflow() {
 	}
 	seconds, bytes := span.Seconds(), float64(in.bytes)
 	in.peak = max(in.peak*math.Exp(-seconds/fade.Seconds()), bytes/seconds)
+	in.rate += (bytes/seconds-in.rate)*min(seconds/2, 1)
+	in.full = in.rate > in.peak/3
 	in.spare += bytes / 8
-	if g.checking == nil { // otherwise the processor is what sets the pace
+	if K&16!=0 { if g.checking==nil && !in.full { in.spare+=max(in.peak*seconds-2*bytes,0) } } else if g.checking == nil { // otherwise the processor is what sets the pace
 		in.spare += max(in.peak*seconds-2*bytes, 0)
 	}
 	in.opsRate = float64(g.seen-in.seen) / seconds
 	in.bytes, in.seen, in.since = 0, g.seen, g.now
 }
 
+var K, _ = strconv.Atoi(os.Getenv("K"))
+func (g *Engine) places() int { if K&2!=0 && g.inflow.peak<1<<20 && g.inflow.peak>32<<10 {return 2}; return limit.BulkSources }
 func (s *source) park(seen pos) { s.parked, s.parkedAt = true, seen }
 
 func (s *source) auditioning() bool { return !s.auditionEnds.IsZero() }
@@ -144,7 +152,7 @@ func (g *Engine) parkWorst() {
 		}
 	}
 	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(b.rate(g.now), a.rate(g.now)) })
-	for _, s := range sources[min(len(sources), limit.BulkSources):] {
+	for _, s := range sources[min(len(sources), g.places()):] {
 		s.park(g.seen)
 	}
 }

@@ -150,7 +150,7 @@ func (g *Engine) onStart(l *link, m *message.Start) error {
 	g.answeredSync(l)
 	s.depth, s.refusal = 0, m.Notice
 	s.run = run{running: true, began: g.now, refunded: g.standing.carried, level: s.head + m.Backlog}
-	if m.Backlog > limit.BulkBacklog && !s.auditioning() && g.bulkSources(l) >= limit.BulkSources {
+	if m.Backlog > limit.BulkBacklog && !s.auditioning() && g.bulkSources(l) >= g.places() {
 		s.park(g.seen)
 	}
 	s.limit, s.told = max(s.limit, s.head+limit.FirstWindow), s.head
