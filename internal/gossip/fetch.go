@@ -201,7 +201,7 @@ func (g *Engine) confirm(l *link) {
 			s.mismatches = 0
 		}
 		if len(s.settled) > 0 {
-			l.conduct.turn.heardFrom()
+			l.conduct.turn.relays = true
 		}
 		for _, p := range s.settled {
 			l.holds.add(g.log, g.log.Entry(p).Author, p)

@@ -37,28 +37,22 @@ const (
 
 // A turn is a key's place in the line, across its links.
 type turn struct {
-	since   time.Time     // it began to wait, or its last turn ended
-	wanted  time.Time     // when it last had something to be sent
-	used    time.Duration // of the present turn
-	relays  bool          // it has announced something, so it may pass on what it gets
-	dawdled time.Time     // when it was last stuck
-	fed     time.Time     // when it last got elsewhere what we had yet to send it
+	since  time.Time     // it began to wait, or its last turn ended
+	wanted time.Time     // when it last had something to be sent
+	used   time.Duration // of the present turn
+	relays bool          // it has announced something, so it may pass on what it gets
+	fed    time.Time     // when it last got elsewhere what we had yet to send it
 }
-
-// heardFrom notes that the peer has announced something. If it seemed to dawdle, it may only have been cut off.
-func (t *turn) heardFrom() { t.relays, t.dawdled = true, time.Time{} }
 
 // A load is what a link has put on the uplink, and has yet to be delivered.
 type load struct {
-	bytes          int
-	left           int  // since the last Flush
-	owed           int  // of those, up to the last that was served in a turn
-	stuck          bool // see Engine.stuck
-	woke           bool // it was, and has just moved
-	period         int  // bytes delivered in the gauge's present period
-	owedThroughout bool
-	served         time.Time // when it last had a turn
-	moved          time.Time // when it was last seen to shrink, or be small
+	bytes  int
+	left   int       // since the last Flush
+	owed   int       // of those, up to the last that was served in a turn
+	stuck  bool      // see Engine.stuck
+	woke   bool      // it was, and has just moved
+	served time.Time // when it last had a turn
+	moved  time.Time // when it was last seen to shrink, or be small
 }
 
 // undelivered includes what this step has queued.
@@ -78,7 +72,7 @@ func (d *load) review(now time.Time, bytes int) {
 	d.bytes, d.left = bytes, max(0, d.bytes-bytes)
 	d.woke = d.stuck && d.left > 0
 	if d.owed = min(d.owed-d.left, bytes); d.owed < lumpBytes {
-		d.owed, d.stuck, d.owedThroughout = 0, false, false
+		d.owed, d.stuck = 0, false
 	}
 	if bytes < lumpBytes || d.left > 0 {
 		d.moved = now
@@ -93,8 +87,10 @@ type line struct {
 	kept    int       // and how many were left waiting
 	owed    int       // bytes that turns had yet to deliver
 	formed  time.Time // when nobody was last left waiting
+	sated   time.Time // when one reader at a time last seemed enough
+	wide    bool      // more are being served, since it did not
 	serving bool      // Engine.serve is running,
-	crowded bool      // and more than one link is in line
+	crowded bool      // and more than one link is in line, or has a queue
 	gauge   gauge
 }
 
@@ -122,12 +118,14 @@ func (g *Engine) mustQueue(f *feed) bool { return f.spelt >= promptIDs && !g.lin
 func (g *Engine) serve(stepping bool) {
 	ln := &g.line
 	g.reviewTurns()
-	taken := g.lineUp()
-	ln.serving = true
-	ln.holder, ln.kept, ln.crowded = ln.holder[:0], 0, len(ln.links) > 1
+	taken, aside := g.lineUp()
+	ln.serving, ln.holder, ln.kept = true, ln.holder[:0], 0
 	for _, l := range ln.links {
+		if l.handicap > 0 {
+			taken, aside = share{taken.bytes + aside.bytes, taken.slotted + aside.slotted}, share{}
+		}
 		taken.add(l, -1)
-		l.waiting = ln.kept > 0 || ln.gauge.full(taken)
+		l.waiting = ln.kept > 0 || ln.gauge.full(taken, ln.wide && l.handicap == 0)
 		before := l.queued
 		g.serveLink(l, stepping)
 		switch {
@@ -166,36 +164,40 @@ func (g *Engine) stuck(l *link) bool {
 }
 
 // lineUp puts the links in order. One that is stuck stays out until its load is delivered.
-func (g *Engine) lineUp() (taken share) {
-	ln := &g.line
+// The loads of handicapped links are set aside, so that they hold up nobody who is ahead of them all.
+func (g *Engine) lineUp() (taken, aside share) {
+	ln, busy := &g.line, 0
 	ln.links = ln.links[:0]
 	for _, l := range g.links {
-		if l.drop != nil || l.load.owed == 0 && !g.wantsMuch(l) {
+		if l.drop != nil {
 			continue
 		}
-		if !l.load.stuck && g.stuck(l) {
-			l.load.stuck = true
-			ln.gauge.widen() // others may be too
+		if l.load.owed == 0 && !g.wantsMuch(l) {
+			if l.undelivered() >= slotBytes {
+				busy++
+			}
+			continue
 		}
-		if l.load.stuck {
-			t := &l.conduct.turn
-			t.dawdled, t.since, t.used = g.now, g.now, 0
+		t := &l.conduct.turn
+		if l.load.stuck = l.load.stuck || g.stuck(l); l.load.stuck {
+			t.since, t.used = g.now, 0
 			g.wakeSoon()
 			continue
 		}
-		taken.add(l, 1)
-		t := &l.conduct.turn
 		if g.now.Sub(t.wanted) > time.Second {
 			t.since, t.used = g.now, 0
 		}
-		handicap := g.handicap(l)
-		if t.wanted, l.due = g.now, t.since.Add(handicap); t.used > 0 && handicap == 0 {
+		t.wanted, l.handicap = g.now, g.handicap(l)
+		if l.due = t.since.Add(l.handicap); l.handicap > 0 {
+			aside.add(l, 1)
+		} else if taken.add(l, 1); t.used > 0 {
 			l.due = time.Time{} // a turn that has begun is finished first
 		}
 		ln.links = append(ln.links, l)
 	}
 	slices.SortStableFunc(ln.links, func(a, b *link) int { return a.due.Compare(b.due) })
-	return taken
+	ln.crowded = len(ln.links)+busy > 1
+	return taken, aside
 }
 
 // handicap is how much longer than others a link waits for its turn. A restored device has a
@@ -205,11 +207,7 @@ func (g *Engine) handicap(l *link) time.Duration {
 	if !l.feed.access.Member || !l.source.running || !l.conduct.turn.relays || l.conduct.slowed(g.now) {
 		return longestHandicap
 	}
-	faults := g.branchesOf(l.peer) - 1
-	if g.now.Sub(l.conduct.turn.dawdled) < longestHandicap {
-		faults += 2
-	}
-	return min(time.Duration(faults)*branchHandicap, longestHandicap)
+	return min(time.Duration(g.branchesOf(l.peer)-1)*branchHandicap, longestHandicap)
 }
 
 // reviewTurns accounts for the time since links were last served.
@@ -226,14 +224,18 @@ func (g *Engine) reviewTurns() {
 	}
 	// While those who wait are being fed, a change of turns or more slots would only cost.
 	spreading := fed > 0 && fed >= hungry
-	if ln.served = g.now; ln.gauge.review(g.now, ln.kept > 0 && (!spreading || ln.gauge.peak >= fastPeak), ln.owed) {
-		g.findDawdlers()
+	ln.served = g.now
+	ln.gauge.review(g.now, ln.owed)
+	if spreading || ln.gauge.fast() || hungry == 0 && len(ln.holder) <= 1 {
+		ln.sated = g.now
 	}
+	// Readers that are served together cannot feed each other, so now and then they are given the chance.
+	ln.wide = g.now.Sub(ln.sated)%(fedFor+longestTurn) > fedFor
 	if ln.kept == 0 {
 		ln.formed = g.now
 		return
 	}
-	length := min(max(roundTime*time.Duration(ln.gauge.slots())/time.Duration(ln.kept), shortestTurn), fedFor)
+	length := min(max(roundTime*time.Duration(ln.gauge.slots(ln.wide))/time.Duration(ln.kept), shortestTurn), fedFor)
 	if spreading {
 		length = longestTurn
 	} else if g.now.Sub(ln.formed) < fedFor { // it is too soon to tell
@@ -244,18 +246,6 @@ func (g *Engine) reviewTurns() {
 		if t.used += passed; t.used >= length {
 			t.since, t.used = g.now, 0
 		}
-	}
-}
-
-// findDawdlers sets aside the links that took little in the last period, though the uplink had room.
-func (g *Engine) findDawdlers() {
-	u := &g.line.gauge
-	for _, l := range g.links {
-		d := &l.load
-		if d.owedThroughout && d.owed > 0 && !u.fast() && d.period < min(u.peak/4, 3*slotBytes) && u.last < u.peak/2 {
-			d.stuck = true
-		}
-		d.period, d.owedThroughout = 0, d.owed > 0
 	}
 }
 
@@ -294,13 +284,19 @@ func (g *Engine) mayPush(l *link, opening bool) bool {
 		return false
 	}
 	// A burst pushed to every link would take a slow uplink many seconds.
-	return g.line.gauge.fast() || l.undelivered() < slotBytes/2 || g.undelivered() < g.line.gauge.burst()
+	if g.line.gauge.fast() {
+		return true
+	}
+	if !l.conduct.turn.relays {
+		return l.queued-l.unsent < int(l.outOfTurn.level(g.now, limit.OutOfTurn))
+	}
+	return l.undelivered() < slotBytes/2 || g.undelivered() < 2*slotBytes+g.line.gauge.depth()
 }
 
 // undelivered is the load on the uplink.
 func (g *Engine) undelivered() (bytes int) {
 	for _, l := range g.links {
-		if g.now.Sub(l.load.moved) < shortestStill {
+		if g.now.Sub(l.load.moved) < longestStill {
 			bytes += l.undelivered()
 		}
 	}
