@@ -326,8 +326,7 @@ func (g *Engine) collect() []Output {
 		for _, frame := range l.frames {
 			out = append(out, Output{Link: l.id, Frame: l.release(frame)})
 		}
-		l.drain.queue(g.now, l.unsent, l.queued-l.unsent)
-		l.load.bytes = l.undelivered()
+		g.queuedOn(l)
 		clear(l.frames)
 		l.frames = l.frames[:0]
 	}

@@ -191,9 +191,6 @@ func (g *Engine) announceUpTo(l *link, last pos) {
 		g.sendOp(l, n, false)
 		g.counters.pushed++
 	}
-	if !opening && !l.conduct.turn.relays {
-		l.outOfTurn.spend(g.now, limit.OutOfTurn, min(float64(l.queued-before), limit.OutOfTurn.Burst))
-	}
 	if opening {
 		f.opening -= len(have.Entries)
 		l.sealed = true // so that these do not wait for the long Haves that follow

@@ -3,6 +3,8 @@ package gossip
 import (
 	"math"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/limit"
 )
 
 // A gauge is what the uplink is known to carry. It errs low, since a slow uplink and
@@ -58,6 +60,12 @@ func (u *gauge) depth() int {
 		return math.MaxInt32 / 2
 	}
 	return max(2*slotBytes, max(u.peak, u.bytes/2)/3)
+}
+
+// pace is the rate for each of so many paced links. Together they get twice what
+// left in the last period, so they soon fill an uplink that nobody else wants.
+func (u *gauge) pace(links int) limit.Rate {
+	return limit.Rate{Burst: slotBytes, PerSecond: 2 * float64(max(u.last, leastPeak)/max(links, 1)) / gaugePeriod.Seconds()}
 }
 
 func (u *gauge) count(now time.Time, d *load) {

@@ -37,6 +37,7 @@ type link struct {
 	handicap  time.Duration // see Engine.handicap
 	waiting   bool          // it is being served out of turn,
 	outOfTurn bucket        // and so gets only this
+	unproven  bucket        // see Engine.paced
 
 	frames [][]byte
 	draft  []byte // spare memory for the next of them

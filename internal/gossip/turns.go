@@ -91,6 +91,7 @@ type line struct {
 	wide    bool      // more are being served, since it did not
 	serving bool      // Engine.serve is running,
 	crowded bool      // and more than one link is in line, or has a queue
+	mute    int       // links in line whose peers have announced nothing
 	gauge   gauge
 }
 
@@ -146,7 +147,7 @@ func (g *Engine) serve(stepping bool) {
 	}
 	clear(ln.links)
 	ln.owed = taken.bytes
-	ln.serving, ln.crowded = false, false
+	ln.serving = false
 }
 
 // A share is how much of the uplink is taken by turns, and by what is left of earlier ones.
@@ -167,7 +168,7 @@ func (g *Engine) stuck(l *link) bool {
 // The loads of handicapped links are set aside, so that they hold up nobody who is ahead of them all.
 func (g *Engine) lineUp() (taken, aside share) {
 	ln, busy := &g.line, 0
-	ln.links = ln.links[:0]
+	ln.links, ln.mute = ln.links[:0], 0
 	for _, l := range g.links {
 		if l.drop != nil {
 			continue
@@ -193,7 +194,9 @@ func (g *Engine) lineUp() (taken, aside share) {
 		} else if taken.add(l, 1); t.used > 0 {
 			l.due = time.Time{} // a turn that has begun is finished first
 		}
-		ln.links = append(ln.links, l)
+		if ln.links = append(ln.links, l); !t.relays {
+			ln.mute++
+		}
 	}
 	slices.SortStableFunc(ln.links, func(a, b *link) int { return a.due.Compare(b.due) })
 	ln.crowded = len(ln.links)+busy > 1
@@ -255,10 +258,29 @@ func (g *Engine) room(l *link) int {
 	if g.line.crowded {
 		room = min(room, g.line.gauge.depth()-l.undelivered())
 	}
+	if g.paced(l) {
+		room = min(room, int(l.unproven.level(g.now, g.line.gauge.pace(g.line.mute)))-(l.queued-l.unsent))
+	}
 	if l.waiting {
 		return min(room, int(l.outOfTurn.level(g.now, limit.OutOfTurn))-(l.queued-l.unsent))
 	}
 	return room
+}
+
+// paced reports whether the link is sent bytes by the clock, and not as its queue empties. A proxy
+// on the way may take seconds of the uplink at once, and nothing can overtake those afterwards.
+// That is a risk worth taking only for a peer that may pass them on.
+func (g *Engine) paced(l *link) bool {
+	return g.line.crowded && !l.conduct.turn.relays && !g.line.gauge.fast()
+}
+
+// queuedOn accounts for what this step has queued on a link.
+func (g *Engine) queuedOn(l *link) {
+	added := l.queued - l.unsent
+	l.drain.queue(g.now, l.unsent, added)
+	if l.load.bytes += added; g.paced(l) {
+		l.unproven.spend(g.now, g.line.gauge.pace(g.line.mute), float64(min(added, 4*slotBytes)))
+	}
 }
 
 // mayAnswer reports whether the operation at p may be sent now.
@@ -284,13 +306,8 @@ func (g *Engine) mayPush(l *link, opening bool) bool {
 		return false
 	}
 	// A burst pushed to every link would take a slow uplink many seconds.
-	if g.line.gauge.fast() {
-		return true
-	}
-	if !l.conduct.turn.relays {
-		return l.queued-l.unsent < int(l.outOfTurn.level(g.now, limit.OutOfTurn))
-	}
-	return l.undelivered() < slotBytes/2 || g.undelivered() < 2*slotBytes+g.line.gauge.depth()
+	u := &g.line.gauge
+	return u.fast() || l.undelivered() < slotBytes/2 || g.undelivered() < 2*slotBytes+u.depth()
 }
 
 // undelivered is the load on the uplink.
