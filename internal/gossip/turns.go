@@ -41,6 +41,7 @@ type turn struct {
 	wanted time.Time     // when it last had something to be sent
 	used   time.Duration // of the present turn
 	relays bool          // it has announced something, so it may pass on what it gets
+	tried  bool          // it has been sent an operation, and so has had something to announce
 	fed    time.Time     // when it last got elsewhere what we had yet to send it
 }
 
@@ -207,10 +208,14 @@ func (g *Engine) lineUp() (taken, aside share) {
 // branch or two, and a stolen key tends to have more. A reader that announces nothing is unlikely
 // to pass anything on. A liar can avoid all of this, and then gets an equal share.
 func (g *Engine) handicap(l *link) time.Duration {
-	if !l.feed.access.Member || !l.source.running || !l.conduct.turn.relays || l.conduct.slowed(g.now) {
+	t, faults := &l.conduct.turn, g.branchesOf(l.peer)-1
+	if !l.feed.access.Member || !l.source.running || t.tried && !t.relays || l.conduct.slowed(g.now) {
 		return longestHandicap
 	}
-	return min(time.Duration(g.branchesOf(l.peer)-1)*branchHandicap, longestHandicap)
+	if !t.relays {
+		faults++
+	}
+	return min(time.Duration(faults)*branchHandicap, longestHandicap)
 }
 
 // reviewTurns accounts for the time since links were last served.
