@@ -16,10 +16,6 @@ type gauge struct {
 	last  int       // bytes delivered in the last period
 	began time.Time // the present period,
 	bytes int       // and what has been delivered in it
-	moved time.Time // when some turn's bytes were last delivered
-	// gap is how long a link has seemed stuck, and was not. Some transports tell of
-	// progress only by whole frames, each of which takes a very slow uplink seconds.
-	gap time.Duration
 }
 
 const (
@@ -68,15 +64,6 @@ func (u *gauge) pace(links int) limit.Rate {
 	return limit.Rate{Burst: slotBytes, PerSecond: 2 * float64(max(u.last, leastPeak)/max(links, 1)) / gaugePeriod.Seconds()}
 }
 
-func (u *gauge) count(now time.Time, d *load) {
-	if d.woke {
-		u.gap = max(u.gap, min(now.Sub(d.served), 2*gaugePeriod))
-	}
-	if u.bytes += d.left; d.left > 0 && d.owed > 0 {
-		u.moved = now
-	}
-}
-
 // review ends the period if it is over. Owed is what turns have yet to deliver.
 func (u *gauge) review(now time.Time, owed int) {
 	took := now.Sub(u.began)
@@ -89,9 +76,6 @@ func (u *gauge) review(now time.Time, owed int) {
 	}
 	if u.jammed++; owed <= u.peak/8 || owed <= u.peak/4 && u.jammed <= gaugeJam {
 		u.jammed = 0
-	}
-	if owed == 0 {
-		u.gap /= 2
 	}
 	u.peak = max(min(bytes, u.last), u.peak-u.peak/32)
 	u.began, u.last, u.bytes = now, bytes, 0

@@ -32,12 +32,11 @@ type link struct {
 	chatter  bucket
 
 	load      load
-	kept      time.Time     // when it was last left waiting
-	due       time.Time     // its place in the line
-	handicap  time.Duration // see Engine.handicap
-	waiting   bool          // it is being served out of turn,
-	outOfTurn bucket        // and so gets only this
-	unproven  bucket        // see Engine.paced
+	kept      time.Time // when it was last left waiting
+	rank      rank
+	waiting   bool   // it is being served out of turn,
+	outOfTurn bucket // and so gets only this
+	unproven  bucket // see Engine.paced
 
 	frames [][]byte
 	draft  []byte // spare memory for the next of them

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,9 @@ import (
 // have anything to give the others. One that is served alone gets ahead and passes
 // on what it gets, so a backlog leaves a slow uplink about once.
 //
-// Turns go round, so a reader that passes nothing on gets only its share. As many are
-// served at once as it takes to fill the uplink, and one that reads slowly is set aside,
-// though it takes a few seconds to tell.
+// Readers are ranked by how likely they are to pass things on, and none ever waits for one of
+// a worse rank. Within a rank turns go round, so a liar that seems good gets only its share.
+// One reader is served at a time, for as long as the others are seen to be fed.
 
 const (
 	// A round of turns takes about roundTime, so a small request is not kept long.
@@ -23,10 +24,10 @@ const (
 	longestTurn  = 8 * time.Second
 	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
 	fedFor = 3 * time.Second
-	// See Engine.handicap.
-	branchHandicap, longestHandicap = 5 * time.Second, 25 * time.Second
-	// A link is stuck if nothing on it is delivered for so long, or for the shorter time if no other is either.
-	shortestStill, longestStill = time.Second, 10 * time.Second
+	// A link is slow if it and the whole uplink each take longer than briskTime over briskBytes.
+	briskBytes, briskTime = 2 * slotBytes, time.Second
+	// stuckAfter is how long a load that does not move holds up the others of its rank.
+	stuckAfter = 10 * time.Second
 	// Loads below lumpBytes are not worth a system call to watch.
 	lumpBytes = 4 << 10
 	// promptIDs is how many ids a feed may spell out at once without waiting for its turn.
@@ -35,13 +36,24 @@ const (
 	slotBytes = 16 << 10
 )
 
+// A rank counts what speaks against a reader. It waits for better ranks, but
+// for no more than rankWait for each, and then is served beside them.
+type rank int
+
+const (
+	uselessRank rank = 5
+	ranks            = uselessRank + 3 // it may be slow as well
+	rankWait         = 5 * time.Second
+)
+
 // A turn is a key's place in the line, across its links.
 type turn struct {
 	since  time.Time     // it began to wait, or its last turn ended
 	wanted time.Time     // when it last had something to be sent
 	used   time.Duration // of the present turn
-	relays bool          // it has announced something, so it may pass on what it gets
 	tried  bool          // it has been sent an operation, and so has had something to announce
+	relays bool          // it has announced something, so it may pass on what it gets
+	slow   bool          // when it was last timed
 	fed    time.Time     // when it last got elsewhere what we had yet to send it
 }
 
@@ -50,11 +62,27 @@ type load struct {
 	bytes  int
 	left   int       // since the last Flush
 	owed   int       // of those, up to the last that was served in a turn
-	stuck  bool      // see Engine.stuck
-	woke   bool      // it was, and has just moved
 	served time.Time // when it last had a turn
 	moved  time.Time // when it was last seen to shrink, or be small
+	lap    lap
 }
+
+// A lap times the delivery of briskBytes.
+type lap struct {
+	began time.Time
+	bytes int
+}
+
+// add reports whether the lap is complete, and in good time.
+func (p *lap) add(now time.Time, bytes int) (brisk bool) {
+	if p.bytes += bytes; p.bytes < briskBytes {
+		return false
+	}
+	brisk, *p = !p.late(now), lap{began: now}
+	return brisk
+}
+
+func (p *lap) late(now time.Time) bool { return now.Sub(p.began) > briskTime }
 
 // undelivered includes what this step has queued.
 func (l *link) undelivered() int { return l.load.bytes + l.queued - l.unsent }
@@ -71,13 +99,16 @@ func (g *Engine) weigh(l *link) int {
 
 func (d *load) review(now time.Time, bytes int) {
 	d.bytes, d.left = bytes, max(0, d.bytes-bytes)
-	d.woke = d.stuck && d.left > 0
 	if d.owed = min(d.owed-d.left, bytes); d.owed < lumpBytes {
-		d.owed, d.stuck = 0, false
+		d.owed = 0
 	}
 	if bytes < lumpBytes || d.left > 0 {
 		d.moved = now
 	}
+}
+
+func (d *load) stuck(now time.Time) bool {
+	return d.owed > 0 && max(now.Sub(d.moved), now.Sub(d.served)) > stuckAfter
 }
 
 // A line is the links that have much to be sent.
@@ -93,6 +124,7 @@ type line struct {
 	serving bool      // Engine.serve is running,
 	crowded bool      // and more than one link is in line, or has a queue
 	mute    int       // links in line whose peers have announced nothing
+	lap     lap       // of all turns together
 	gauge   gauge
 }
 
@@ -120,21 +152,24 @@ func (g *Engine) mustQueue(f *feed) bool { return f.spelt >= promptIDs && !g.lin
 func (g *Engine) serve(stepping bool) {
 	ln := &g.line
 	g.reviewTurns()
-	taken, aside := g.lineUp()
+	taken := g.lineUp()
+	var kept [ranks]bool
 	ln.serving, ln.holder, ln.kept = true, ln.holder[:0], 0
 	for _, l := range ln.links {
-		if l.handicap > 0 {
-			taken, aside = share{taken.bytes + aside.bytes, taken.slotted + aside.slotted}, share{}
+		own, wide := &taken[l.rank], ln.wide && l.rank < uselessRank
+		own.add(l, -1)
+		if g.now.Sub(l.conduct.turn.since) < time.Duration(l.rank)*rankWait {
+			l.waiting = ln.kept > 0 || ln.gauge.full(total(taken[:l.rank+1]), wide)
+		} else {
+			l.waiting = kept[l.rank] || ln.gauge.full(*own, wide)
 		}
-		taken.add(l, -1)
-		l.waiting = ln.kept > 0 || ln.gauge.full(taken, ln.wide && l.handicap == 0)
 		before := l.queued
 		g.serveLink(l, stepping)
 		switch {
 		case l.waiting:
 			l.outOfTurn.spend(g.now, limit.OutOfTurn, min(float64(l.queued-before), limit.OutOfTurn.Burst))
 			if l.waiting = false; g.wantsMuch(l) {
-				l.kept = g.now
+				l.kept, kept[l.rank] = g.now, true
 				ln.kept++
 			}
 		case l.queued >= before+lumpBytes || l.queued > before && (l.load.owed > 0 || g.wantsMuch(l)):
@@ -144,10 +179,10 @@ func (g *Engine) serve(stepping bool) {
 		case l.load.owed > 0:
 			ln.holder, l.load.served = append(ln.holder, l), g.now
 		}
-		taken.add(l, 1)
+		own.add(l, 1)
 	}
 	clear(ln.links)
-	ln.owed = taken.bytes
+	ln.owed = total(taken[:]).bytes
 	ln.serving = false
 }
 
@@ -158,16 +193,15 @@ func (s *share) add(l *link, sign int) {
 	s.bytes, s.slotted = s.bytes+sign*l.load.owed, s.slotted+sign*min(l.load.owed, slotBytes)
 }
 
-// stuck reports whether the peer has all but stopped reading, so that its load says nothing of the uplink.
-func (g *Engine) stuck(l *link) bool {
-	still := g.now.Sub(l.load.moved)
-	return l.load.owed > 0 && (still > longestStill || g.now.Sub(l.load.served) > longestStill ||
-		min(still, g.now.Sub(g.line.gauge.moved)) > shortestStill+g.line.gauge.gap)
+func total(shares []share) (sum share) {
+	for _, s := range shares {
+		sum = share{sum.bytes + s.bytes, sum.slotted + s.slotted}
+	}
+	return sum
 }
 
 // lineUp puts the links in order. One that is stuck stays out until its load is delivered.
-// The loads of handicapped links are set aside, so that they hold up nobody who is ahead of them all.
-func (g *Engine) lineUp() (taken, aside share) {
+func (g *Engine) lineUp() (taken [ranks]share) {
 	ln, busy := &g.line, 0
 	ln.links, ln.mute = ln.links[:0], 0
 	for _, l := range g.links {
@@ -181,7 +215,7 @@ func (g *Engine) lineUp() (taken, aside share) {
 			continue
 		}
 		t := &l.conduct.turn
-		if l.load.stuck = l.load.stuck || g.stuck(l); l.load.stuck {
+		if l.load.stuck(g.now) {
 			t.since, t.used = g.now, 0
 			g.wakeSoon()
 			continue
@@ -189,33 +223,47 @@ func (g *Engine) lineUp() (taken, aside share) {
 		if g.now.Sub(t.wanted) > time.Second {
 			t.since, t.used = g.now, 0
 		}
-		t.wanted, l.handicap = g.now, g.handicap(l)
-		if l.due = t.since.Add(l.handicap); l.handicap > 0 {
-			aside.add(l, 1)
-		} else if taken.add(l, 1); t.used > 0 {
-			l.due = time.Time{} // a turn that has begun is finished first
-		}
+		t.wanted, l.rank = g.now, g.rank(l)
+		taken[l.rank].add(l, 1)
 		if ln.links = append(ln.links, l); !t.relays {
 			ln.mute++
 		}
 	}
-	slices.SortStableFunc(ln.links, func(a, b *link) int { return a.due.Compare(b.due) })
+	slices.SortStableFunc(ln.links, func(a, b *link) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), a.conduct.turn.since.Compare(b.conduct.turn.since))
+	})
 	ln.crowded = len(ln.links)+busy > 1
-	return taken, aside
+	return taken
 }
 
-// handicap is how much longer than others a link waits for its turn. A restored device has a
-// branch or two, and a stolen key tends to have more. A reader that announces nothing is unlikely
-// to pass anything on. A liar can avoid all of this, and then gets an equal share.
-func (g *Engine) handicap(l *link) time.Duration {
-	t, faults := &l.conduct.turn, g.branchesOf(l.peer)-1
-	if !l.feed.access.Member || !l.source.running || t.tried && !t.relays || l.conduct.slowed(g.now) {
-		return longestHandicap
-	}
+// rank judges a reader. A restored device has a branch or two, and a stolen key tends to have more.
+// One that is sent operations and announces none will pass none on. Being slow is only a
+// matter of rank, so it does no harm if the uplink is to blame, and all are found to be.
+func (g *Engine) rank(l *link) rank {
+	t, r := &l.conduct.turn, rank(g.branchesOf(l.peer)-1)
 	if !t.relays {
-		faults++
+		r++
 	}
-	return min(time.Duration(faults)*branchHandicap, longestHandicap)
+	if r > uselessRank || t.tried && !t.relays || !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
+		r = uselessRank
+	}
+	if t.slow {
+		r += 2
+	}
+	return r
+}
+
+// timeLink finds whether a link that has had a turn is slow.
+func (g *Engine) timeLink(l *link) {
+	d, t, all := &l.load, &l.conduct.turn, &g.line.lap
+	if d.lap.add(g.now, d.left) {
+		t.slow = false
+	}
+	if d.owed == 0 {
+		d.lap = lap{began: g.now}
+	} else if all.add(g.now, d.left); d.lap.late(g.now) && all.late(g.now) {
+		t.slow = true
+	}
 }
 
 // reviewTurns accounts for the time since links were last served.
@@ -223,7 +271,8 @@ func (g *Engine) reviewTurns() {
 	ln := &g.line
 	passed, fed, hungry := min(g.now.Sub(ln.served), longestTick), 0, 0
 	for _, l := range g.links {
-		ln.gauge.count(g.now, &l.load)
+		g.timeLink(l)
+		ln.gauge.bytes += l.load.left
 		if t := &l.conduct.turn; g.now.Sub(t.fed) < fedFor {
 			fed++
 		} else if t.relays && l.kept.Equal(ln.served) {
@@ -318,7 +367,7 @@ func (g *Engine) mayPush(l *link, opening bool) bool {
 // undelivered is the load on the uplink.
 func (g *Engine) undelivered() (bytes int) {
 	for _, l := range g.links {
-		if g.now.Sub(l.load.moved) < longestStill {
+		if g.now.Sub(l.load.moved) < stuckAfter {
 			bytes += l.undelivered()
 		}
 	}
