@@ -53,7 +53,6 @@ type turn struct {
 	used   time.Duration // of the present turn
 	tried  bool          // it has been sent an operation, and so has had something to announce
 	relays bool          // it has announced something, so it may pass on what it gets
-	barren bool          // its last turn fed nobody, and nobody has fed it since
 	slow   bool          // when it was last timed
 	fed    time.Time     // when it last got elsewhere what we had yet to send it
 }
@@ -242,7 +241,7 @@ func (g *Engine) lineUp() (taken [ranks]share) {
 // matter of rank, so it does no harm if the uplink is to blame, and all are found to be.
 func (g *Engine) rank(l *link) rank {
 	t, r := &l.conduct.turn, rank(g.branchesOf(l.peer)-1)
-	if !t.relays || t.barren {
+	if !t.relays {
 		r++
 	}
 	if r > uselessRank || t.tried && !t.relays || !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
@@ -275,8 +274,8 @@ func (g *Engine) reviewTurns() {
 		g.timeLink(l)
 		ln.gauge.bytes += l.load.left
 		if t := &l.conduct.turn; g.now.Sub(t.fed) < fedFor {
-			fed, t.barren = fed+1, false
-		} else if l.rank == 0 && l.kept.Equal(ln.served) {
+			fed++
+		} else if t.relays && l.kept.Equal(ln.served) {
 			hungry++
 		}
 	}
@@ -284,7 +283,7 @@ func (g *Engine) reviewTurns() {
 	spreading := fed > 0 && fed >= hungry
 	ln.served = g.now
 	ln.gauge.review(g.now, ln.owed)
-	if spreading || ln.gauge.fast() || ln.kept == 0 && len(ln.holder) <= 1 {
+	if spreading || ln.gauge.fast() || hungry == 0 && len(ln.holder) <= 1 {
 		ln.sated = g.now
 	}
 	// Readers that are served together cannot feed each other, so now and then they are given the chance.
@@ -302,7 +301,7 @@ func (g *Engine) reviewTurns() {
 	for _, l := range ln.holder {
 		t := &l.conduct.turn
 		if t.used += passed; t.used >= length {
-			t.since, t.used, t.barren = g.now, 0, true
+			t.since, t.used = g.now, 0
 		}
 	}
 }
