@@ -58,9 +58,6 @@ func (u *gauge) depth() int {
 	return max(2*slotBytes, max(u.peak, u.bytes/2)/3)
 }
 
-// lap is a quarter of what the uplink is known to carry in a second, or about a sixth of a phone's.
-func (u *gauge) lap() int { return max(slotBytes, u.peak/6) }
-
 // pace is the rate for each of so many paced links. Together they get twice what
 // left in the last period, so they soon fill an uplink that nobody else wants.
 func (u *gauge) pace(links int) limit.Rate {

@@ -24,8 +24,8 @@ const (
 	longestTurn  = 8 * time.Second
 	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
 	fedFor = 3 * time.Second
-	// A link is slow if it and the whole uplink each take longer than lapTime over gauge.lap.
-	lapTime = time.Second
+	// A link is slow if it and the whole uplink each take longer than briskTime over briskBytes.
+	briskBytes, briskTime = 2 * slotBytes, time.Second
 	// stuckAfter is how long a load that does not move holds up the others of its rank.
 	stuckAfter = 10 * time.Second
 	// Loads below lumpBytes are not worth a system call to watch.
@@ -67,22 +67,22 @@ type load struct {
 	lap    lap
 }
 
-// A lap times the delivery of some bytes.
+// A lap times the delivery of briskBytes.
 type lap struct {
 	began time.Time
 	bytes int
 }
 
 // add reports whether the lap is complete, and in good time.
-func (p *lap) add(now time.Time, bytes, length int) (brisk bool) {
-	if p.bytes += bytes; p.bytes < length {
+func (p *lap) add(now time.Time, bytes int) (brisk bool) {
+	if p.bytes += bytes; p.bytes < briskBytes {
 		return false
 	}
 	brisk, *p = !p.late(now), lap{began: now}
 	return brisk
 }
 
-func (p *lap) late(now time.Time) bool { return now.Sub(p.began) > lapTime }
+func (p *lap) late(now time.Time) bool { return now.Sub(p.began) > briskTime }
 
 // undelivered includes what this step has queued.
 func (l *link) undelivered() int { return l.load.bytes + l.queued - l.unsent }
@@ -121,7 +121,6 @@ type line struct {
 	formed  time.Time // when nobody was last left waiting
 	sated   time.Time // when one reader at a time last seemed enough
 	wide    bool      // more are being served, since it did not
-	alone   int       // bytes delivered in a period before that
 	serving bool      // Engine.serve is running,
 	crowded bool      // and more than one link is in line, or has a queue
 	mute    int       // links in line whose peers have announced nothing
@@ -257,12 +256,12 @@ func (g *Engine) rank(l *link) rank {
 // timeLink finds whether a link that has had a turn is slow.
 func (g *Engine) timeLink(l *link) {
 	d, t, all := &l.load, &l.conduct.turn, &g.line.lap
-	if d.lap.add(g.now, d.left, g.line.gauge.lap()) {
+	if d.lap.add(g.now, d.left) {
 		t.slow = false
 	}
 	if d.owed == 0 {
 		d.lap = lap{began: g.now}
-	} else if all.add(g.now, d.left, g.line.gauge.lap()); d.lap.late(g.now) && all.late(g.now) {
+	} else if all.add(g.now, d.left); d.lap.late(g.now) && all.late(g.now) {
 		t.slow = true
 	}
 }
@@ -284,7 +283,11 @@ func (g *Engine) reviewTurns() {
 	spreading := fed > 0 && fed >= hungry
 	ln.served = g.now
 	ln.gauge.review(g.now, ln.owed)
-	ln.reviewWidth(g.now, spreading || ln.gauge.fast() || hungry == 0 && len(ln.holder) <= 1)
+	if spreading || ln.gauge.fast() || hungry == 0 && len(ln.holder) <= 1 {
+		ln.sated = g.now
+	}
+	// Readers that are served together cannot feed each other, so now and then they are given the chance.
+	ln.wide = g.now.Sub(ln.sated)%(fedFor+longestTurn) > fedFor
 	if ln.kept == 0 {
 		ln.formed = g.now
 		return
@@ -301,20 +304,6 @@ func (g *Engine) reviewTurns() {
 			t.since, t.used = g.now, 0
 		}
 	}
-}
-
-// reviewWidth tries more readers at once when nobody feeds those who wait, as the readers may be
-// what is slow. Those served together cannot feed each other, so that never lasts long.
-func (ln *line) reviewWidth(now time.Time, sated bool) {
-	switch age := now.Sub(ln.sated); {
-	case sated || age > fedFor+longestTurn:
-		ln.sated = now
-	case age <= fedFor:
-		ln.alone = ln.gauge.last
-	case age > 2*fedFor && ln.gauge.last < ln.alone*3/2:
-		ln.sated = now.Add(2 * roundTime) // it was the uplink
-	}
-	ln.wide = now.Sub(ln.sated) > fedFor
 }
 
 // room is how many more bytes that can wait may be queued on the link now.
