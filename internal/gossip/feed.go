@@ -225,7 +225,10 @@ func (f *feed) entry(a *author, e oplog.Entry, exact bool) (entry message.Entry)
 func (g *Engine) sendOp(l *link, n uint64, full bool) {
 	f := &l.feed
 	p := f.told.at(n).pos
-	if l.conduct.turn.tried = true; full {
+	if t := &l.conduct.turn; t.tried.IsZero() {
+		t.tried = g.now
+	}
+	if full {
 		for _, b := range g.encodeAll([]pos{p}, 0) {
 			l.send(&message.Full{Entry: n, Op: b})
 		}

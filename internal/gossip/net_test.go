@@ -42,6 +42,11 @@ type testNode struct {
 	smooth     bool // it is told of its queues byte by byte, as by a socket, and not frame by frame
 	// unread is the bytes queued on links whose peers stopped reading at the first long frame.
 	unread map[LinkID]int
+	// downlink, if set, is the bytes a second at which it reads those that have an uplink.
+	downlink     int
+	downlinkFree time.Time
+	// swallows is how many bytes on their way to it are hidden from their sender, as by a proxy.
+	swallows int
 }
 
 type delivery struct {
@@ -140,6 +145,13 @@ func (n *testNet) step(node *testNode) {
 			node.uplinkFree = node.uplinkFree.Add(time.Duration(len(out.Frame)) * time.Second / time.Duration(node.uplink))
 		}
 		d := delivery{node.uplinkFree.Add(testDelay), node.peers[out.Link], out.Link, out.Frame}
+		if to := d.to; to != nil && to.downlink > 0 && node.uplink > 0 {
+			if to.downlinkFree.Before(d.at) {
+				to.downlinkFree = d.at
+			}
+			to.downlinkFree = to.downlinkFree.Add(time.Duration(len(out.Frame)) * time.Second / time.Duration(to.downlink))
+			d.at = to.downlinkFree
+		}
 		n.flight = slices.Insert(n.flight, sort.Search(len(n.flight), func(i int) bool { return n.flight[i].at.After(d.at) }), d)
 	}
 }
@@ -158,6 +170,9 @@ func (n *testNet) unsent(node *testNode, id LinkID) (bytes int) {
 		} else {
 			bytes += len(d.frame)
 		}
+	}
+	if peer := node.peers[id]; peer != nil {
+		bytes = max(0, bytes-peer.swallows)
 	}
 	return bytes
 }

@@ -24,8 +24,8 @@ const (
 	longestTurn  = 8 * time.Second
 	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
 	fedFor = 3 * time.Second
-	// A link is slow if it and the whole uplink each take longer than briskTime over briskBytes.
-	briskBytes, briskTime = 2 * slotBytes, time.Second
+	// lapTime is how long a link has to deliver two slots' worth, if it has the uplink to itself.
+	lapTime = time.Second
 	// stuckAfter is how long a load that does not move holds up the others of its rank.
 	stuckAfter = 10 * time.Second
 	// Loads below lumpBytes are not worth a system call to watch.
@@ -51,10 +51,15 @@ type turn struct {
 	since  time.Time     // it began to wait, or its last turn ended
 	wanted time.Time     // when it last had something to be sent
 	used   time.Duration // of the present turn
-	tried  bool          // it has been sent an operation, and so has had something to announce
+	tried  time.Time     // when it was first sent an operation, and so had something to announce
 	relays bool          // it has announced something, so it may pass on what it gets
 	slow   bool          // when it was last timed
 	fed    time.Time     // when it last got elsewhere what we had yet to send it
+}
+
+// mute reports whether the reader has had time to announce what it was sent, and has not.
+func (t *turn) mute(now time.Time) bool {
+	return !t.relays && !t.tried.IsZero() && now.Sub(t.tried) > fedFor
 }
 
 // A load is what a link has put on the uplink, and has yet to be delivered.
@@ -67,22 +72,12 @@ type load struct {
 	lap    lap
 }
 
-// A lap times the delivery of briskBytes.
+// A lap is a stretch of time in which a link has owed something.
 type lap struct {
 	began time.Time
-	bytes int
+	own   int    // bytes that it has delivered since
+	all   uint64 // line.delivered at the start
 }
-
-// add reports whether the lap is complete, and in good time.
-func (p *lap) add(now time.Time, bytes int) (brisk bool) {
-	if p.bytes += bytes; p.bytes < briskBytes {
-		return false
-	}
-	brisk, *p = !p.late(now), lap{began: now}
-	return brisk
-}
-
-func (p *lap) late(now time.Time) bool { return now.Sub(p.began) > briskTime }
 
 // undelivered includes what this step has queued.
 func (l *link) undelivered() int { return l.load.bytes + l.queued - l.unsent }
@@ -107,25 +102,22 @@ func (d *load) review(now time.Time, bytes int) {
 	}
 }
 
-func (d *load) stuck(now time.Time) bool {
-	return d.owed > 0 && max(now.Sub(d.moved), now.Sub(d.served)) > stuckAfter
-}
-
 // A line is the links that have much to be sent.
 type line struct {
-	links   []*link // in order; kept for its memory
-	served  time.Time
-	holder  []*link   // those that had a turn then
-	kept    int       // and how many were left waiting
-	owed    int       // bytes that turns had yet to deliver
-	formed  time.Time // when nobody was last left waiting
-	sated   time.Time // when one reader at a time last seemed enough
-	wide    bool      // more are being served, since it did not
-	serving bool      // Engine.serve is running,
-	crowded bool      // and more than one link is in line, or has a queue
-	mute    int       // links in line whose peers have announced nothing
-	lap     lap       // of all turns together
-	gauge   gauge
+	links     []*link // in order; kept for its memory
+	served    time.Time
+	holder    []*link   // those that had a turn then
+	kept      int       // and how many were left waiting
+	owed      int       // bytes that turns had yet to deliver
+	stuck     int       // and those that are no longer waited for
+	formed    time.Time // when nobody was last left waiting
+	sated     time.Time // when one reader at a time last seemed enough
+	wide      bool      // more are being served, since it did not
+	serving   bool      // Engine.serve is running,
+	crowded   bool      // and more than one link is in line, or has a queue
+	mute      int       // links in line whose peers have announced nothing
+	delivered uint64    // bytes, by all turns so far
+	gauge     gauge
 }
 
 // wantsMuch reports whether the link has work that takes turns.
@@ -156,12 +148,11 @@ func (g *Engine) serve(stepping bool) {
 	var kept [ranks]bool
 	ln.serving, ln.holder, ln.kept = true, ln.holder[:0], 0
 	for _, l := range ln.links {
-		own, wide := &taken[l.rank], ln.wide && l.rank < uselessRank
+		own := &taken[l.rank]
 		own.add(l, -1)
-		if g.now.Sub(l.conduct.turn.since) < time.Duration(l.rank)*rankWait {
-			l.waiting = ln.kept > 0 || ln.gauge.full(total(taken[:l.rank+1]), wide)
-		} else {
-			l.waiting = kept[l.rank] || ln.gauge.full(*own, wide)
+		l.waiting = ln.kept > 0 || ln.gauge.full(total(taken[:l.rank+1]), ln.wide && l.rank < uselessRank)
+		if l.waiting && g.now.Sub(l.conduct.turn.since) >= time.Duration(l.rank)*rankWait {
+			l.waiting = kept[l.rank] || ln.gauge.full(*own, false)
 		}
 		before := l.queued
 		g.serveLink(l, stepping)
@@ -200,9 +191,16 @@ func total(shares []share) (sum share) {
 	return sum
 }
 
+// stuck reports whether a load has stayed for far longer than the uplink needs for all of them.
+func (g *Engine) stuck(l *link) bool {
+	d, ln := &l.load, &g.line
+	clearing := gaugePeriod * time.Duration(ln.owed+ln.stuck) / time.Duration(max(ln.gauge.peak, leastPeak))
+	return d.owed > 0 && max(g.now.Sub(d.moved), g.now.Sub(d.served)) > stuckAfter+clearing
+}
+
 // lineUp puts the links in order. One that is stuck stays out until its load is delivered.
 func (g *Engine) lineUp() (taken [ranks]share) {
-	ln, busy := &g.line, 0
+	ln, busy, stuck := &g.line, 0, 0
 	ln.links, ln.mute = ln.links[:0], 0
 	for _, l := range g.links {
 		if l.drop != nil {
@@ -215,8 +213,8 @@ func (g *Engine) lineUp() (taken [ranks]share) {
 			continue
 		}
 		t := &l.conduct.turn
-		if l.load.stuck(g.now) {
-			t.since, t.used = g.now, 0
+		if g.stuck(l) {
+			t.since, t.used, stuck = g.now, 0, stuck+l.load.owed
 			g.wakeSoon()
 			continue
 		}
@@ -232,7 +230,7 @@ func (g *Engine) lineUp() (taken [ranks]share) {
 	slices.SortStableFunc(ln.links, func(a, b *link) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), a.conduct.turn.since.Compare(b.conduct.turn.since))
 	})
-	ln.crowded = len(ln.links)+busy > 1
+	ln.crowded, ln.stuck = len(ln.links)+busy > 1, stuck
 	return taken
 }
 
@@ -244,7 +242,7 @@ func (g *Engine) rank(l *link) rank {
 	if !t.relays {
 		r++
 	}
-	if r > uselessRank || t.tried && !t.relays || !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
+	if r > uselessRank || t.mute(g.now) || !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
 		r = uselessRank
 	}
 	if t.slow {
@@ -255,15 +253,21 @@ func (g *Engine) rank(l *link) rank {
 
 // timeLink finds whether a link that has had a turn is slow.
 func (g *Engine) timeLink(l *link) {
-	d, t, all := &l.load, &l.conduct.turn, &g.line.lap
-	if d.lap.add(g.now, d.left) {
-		t.slow = false
+	d := &l.load
+	if d.owed > 0 || l.kept.Equal(g.line.served) {
+		g.line.delivered += uint64(d.left)
 	}
-	if d.owed == 0 {
-		d.lap = lap{began: g.now}
-	} else if all.add(g.now, d.left); d.lap.late(g.now) && all.late(g.now) {
-		t.slow = true
+	d.lap.own += d.left
+	switch {
+	case d.lap.own >= 2*slotBytes:
+		l.conduct.turn.slow = false
+	case d.owed == 0:
+	case g.now.Sub(d.lap.began) < lapTime:
+		return
+	case g.line.delivered-d.lap.all < uint64(d.lap.own+slotBytes):
+		l.conduct.turn.slow = true
 	}
+	d.lap = lap{began: g.now, all: g.line.delivered}
 }
 
 // reviewTurns accounts for the time since links were last served.
