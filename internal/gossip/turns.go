@@ -15,7 +15,7 @@ import (
 //
 // Readers are ranked by how likely they are to pass things on, and none ever waits for one of
 // a worse rank. Within a rank turns go round, so a liar that seems good gets only its share.
-// One reader is served at a time, for as long as the others are seen to be fed.
+// More are served at once only if the uplink is known to be fast, or nobody feeds those who wait.
 
 const (
 	// A round of turns takes about roundTime, so a small request is not kept long.
@@ -24,12 +24,6 @@ const (
 	longestTurn  = 8 * time.Second
 	// fedFor is about how long a reader takes to pass on what it gets, and we to hear of it.
 	fedFor = 3 * time.Second
-	// lapTime is how long a link has to deliver two slots' worth, if it has the uplink to itself.
-	lapTime = time.Second
-	// stuckAfter is how long a load that does not move holds up the others of its rank.
-	stuckAfter = 10 * time.Second
-	// Loads below lumpBytes are not worth a system call to watch.
-	lumpBytes = 4 << 10
 	// promptIDs is how many ids a feed may spell out at once without waiting for its turn.
 	promptIDs = 64
 	// slotBytes is the queue with which a link takes up a whole slot. A shorter one takes a part.
@@ -53,53 +47,12 @@ type turn struct {
 	used   time.Duration // of the present turn
 	tried  time.Time     // when it was first sent an operation, and so had something to announce
 	relays bool          // it has announced something, so it may pass on what it gets
-	slow   bool          // when it was last timed
 	fed    time.Time     // when it last got elsewhere what we had yet to send it
 }
 
 // mute reports whether the reader has had time to announce what it was sent, and has not.
 func (t *turn) mute(now time.Time) bool {
 	return !t.relays && !t.tried.IsZero() && now.Sub(t.tried) > fedFor
-}
-
-// A load is what a link has put on the uplink, and has yet to be delivered.
-type load struct {
-	bytes  int
-	left   int       // since the last Flush
-	owed   int       // of those, up to the last that was served in a turn
-	served time.Time // when it last had a turn
-	moved  time.Time // when it was last seen to shrink, or be small
-	lap    lap
-}
-
-// A lap is a stretch of time in which a link has owed something.
-type lap struct {
-	began time.Time
-	own   int    // bytes that it has delivered since
-	all   uint64 // line.delivered at the start
-}
-
-// undelivered includes what this step has queued.
-func (l *link) undelivered() int { return l.load.bytes + l.queued - l.unsent }
-
-func (g *Engine) weigh(l *link) int {
-	if g.Outstanding == nil {
-		return l.unsent
-	}
-	if l.load.bytes < lumpBytes {
-		return l.load.bytes
-	}
-	return l.unsent + g.Outstanding(l.id)
-}
-
-func (d *load) review(now time.Time, bytes int) {
-	d.bytes, d.left = bytes, max(0, d.bytes-bytes)
-	if d.owed = min(d.owed-d.left, bytes); d.owed < lumpBytes {
-		d.owed = 0
-	}
-	if bytes < lumpBytes || d.left > 0 {
-		d.moved = now
-	}
 }
 
 // A line is the links that have much to be sent.
@@ -113,10 +66,10 @@ type line struct {
 	formed    time.Time // when nobody was last left waiting
 	sated     time.Time // when one reader at a time last seemed enough
 	wide      bool      // more are being served, since it did not
-	serving   bool      // Engine.serve is running,
-	crowded   bool      // and more than one link is in line, or has a queue
-	mute      int       // links in line whose peers have announced nothing
-	delivered uint64    // bytes, by all turns so far
+	serving   bool      // Engine.serve is running
+	crowded   bool      // more than one link is in line, or has a queue
+	unproven  int       // links in line whose peers have announced nothing
+	delivered uint64    // bytes that links in line have delivered so far
 	gauge     gauge
 }
 
@@ -191,17 +144,10 @@ func total(shares []share) (sum share) {
 	return sum
 }
 
-// stuck reports whether a load has stayed for far longer than the uplink needs for all of them.
-func (g *Engine) stuck(l *link) bool {
-	d, ln := &l.load, &g.line
-	clearing := gaugePeriod * time.Duration(ln.owed+ln.stuck) / time.Duration(max(ln.gauge.peak, leastPeak))
-	return d.owed > 0 && max(g.now.Sub(d.moved), g.now.Sub(d.served)) > stuckAfter+clearing
-}
-
 // lineUp puts the links in order. One that is stuck stays out until its load is delivered.
 func (g *Engine) lineUp() (taken [ranks]share) {
 	ln, busy, stuck := &g.line, 0, 0
-	ln.links, ln.mute = ln.links[:0], 0
+	ln.links, ln.unproven = ln.links[:0], 0
 	for _, l := range g.links {
 		if l.drop != nil {
 			continue
@@ -224,7 +170,7 @@ func (g *Engine) lineUp() (taken [ranks]share) {
 		t.wanted, l.rank = g.now, g.rank(l)
 		taken[l.rank].add(l, 1)
 		if ln.links = append(ln.links, l); !t.relays {
-			ln.mute++
+			ln.unproven++
 		}
 	}
 	slices.SortStableFunc(ln.links, func(a, b *link) int {
@@ -245,29 +191,10 @@ func (g *Engine) rank(l *link) rank {
 	if r > uselessRank || t.mute(g.now) || !l.feed.access.Member || !l.source.running || l.conduct.slowed(g.now) {
 		r = uselessRank
 	}
-	if t.slow {
+	if l.load.slow {
 		r += 2
 	}
 	return r
-}
-
-// timeLink finds whether a link that has had a turn is slow.
-func (g *Engine) timeLink(l *link) {
-	d := &l.load
-	if d.owed > 0 || l.kept.Equal(g.line.served) {
-		g.line.delivered += uint64(d.left)
-	}
-	d.lap.own += d.left
-	switch {
-	case d.lap.own >= 2*slotBytes:
-		l.conduct.turn.slow = false
-	case d.owed == 0:
-	case g.now.Sub(d.lap.began) < lapTime:
-		return
-	case g.line.delivered-d.lap.all < uint64(d.lap.own+slotBytes):
-		l.conduct.turn.slow = true
-	}
-	d.lap = lap{began: g.now, all: g.line.delivered}
 }
 
 // reviewTurns accounts for the time since links were last served.
@@ -317,7 +244,7 @@ func (g *Engine) room(l *link) int {
 		room = min(room, g.line.gauge.depth()-l.undelivered())
 	}
 	if g.paced(l) {
-		room = min(room, int(l.unproven.level(g.now, g.line.gauge.pace(g.line.mute)))-(l.queued-l.unsent))
+		room = min(room, int(l.paced.level(g.now, g.line.gauge.pace(g.line.unproven)))-(l.queued-l.unsent))
 	}
 	if l.waiting {
 		return min(room, int(l.outOfTurn.level(g.now, limit.OutOfTurn))-(l.queued-l.unsent))
@@ -330,15 +257,6 @@ func (g *Engine) room(l *link) int {
 // That is a risk worth taking only for a peer that may pass them on.
 func (g *Engine) paced(l *link) bool {
 	return g.line.crowded && !l.conduct.turn.relays && !g.line.gauge.fast()
-}
-
-// queuedOn accounts for what this step has queued on a link.
-func (g *Engine) queuedOn(l *link) {
-	added := l.queued - l.unsent
-	l.drain.queue(g.now, l.unsent, added)
-	if l.load.bytes += added; g.paced(l) {
-		l.unproven.spend(g.now, g.line.gauge.pace(g.line.mute), float64(min(added, 4*slotBytes)))
-	}
 }
 
 // mayAnswer reports whether the operation at p may be sent now.
@@ -366,16 +284,6 @@ func (g *Engine) mayPush(l *link, opening bool) bool {
 	// A burst pushed to every link would take a slow uplink many seconds.
 	u := &g.line.gauge
 	return u.fast() || l.undelivered() < slotBytes/2 || g.undelivered() < 2*slotBytes+u.depth()
-}
-
-// undelivered is the load on the uplink.
-func (g *Engine) undelivered() (bytes int) {
-	for _, l := range g.links {
-		if g.now.Sub(l.load.moved) < stuckAfter {
-			bytes += l.undelivered()
-		}
-	}
-	return bytes
 }
 
 // overdue reports whether the reader must hear from us, or it would soon give us up.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
+	"tidewatch.example/tidewatch/internal/message"
 	"tidewatch.example/tidewatch/internal/op"
 )
 
@@ -63,6 +64,86 @@ func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
 			innocent(t, append(nodes, phone)...)
 		})
 	}
+}
+
+// announceNothing makes a node a reader that passes nothing on.
+func announceNothing(frame []byte) (out []byte) {
+	for len(frame) > 0 {
+		var m message.Message
+		m, frame, _ = message.Next(frame)
+		switch m.(type) {
+		case *message.Have, *message.Compact:
+		default:
+			out = message.Append(out, m)
+		}
+	}
+	return out
+}
+
+// One copy takes 6.5 s to leave the phone. The four bad readers are there first.
+func TestBadReadersCostOthersLittle(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		spoil func(n *testNet, bad, good *testNode)
+	}{
+		{"mute, behind a proxy", func(_ *testNet, bad, _ *testNode) { bad.tamper, bad.swallows = announceNothing, 300<<10 }},
+		{"slow", func(_ *testNet, bad, _ *testNode) { bad.downlink = 5000 }},
+		{"slow, and relaying", func(n *testNet, bad, good *testNode) { bad.downlink = 10_000; n.link(bad, good) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			n := newNet(t)
+			writer := n.enrol("writer")
+			nodes := n.members(10)
+			phone, bad, good := nodes[0], nodes[1:5], nodes[5:]
+			phone.Add(heavyWrites(writer, 600_000, 40)...)
+			phone.uplink, phone.smooth = phoneUplink, true
+			for _, reader := range good {
+				reader.uplink = fieldUplink
+			}
+			n.chain(good...)
+			for i, reader := range bad {
+				c.spoil(n, reader, good[i])
+				n.link(phone, reader)
+			}
+			n.run(time.Second)
+			for _, reader := range good {
+				n.link(phone, reader)
+			}
+			if took := n.converge(append(good, phone)...); took > 15*time.Second {
+				t.Errorf("took %v of simulated time", took)
+			}
+		})
+	}
+}
+
+func TestReadersThatAnnounceNothingAreServed(t *testing.T) {
+	for _, count := range []int{1, 4} {
+		n := newNet(t)
+		writer := n.enrol("writer")
+		nodes := n.members(1 + count)
+		nodes[0].Add(heavyWrites(writer, 4<<20, 64)...)
+		nodes[0].uplink = fieldUplink
+		for _, reader := range nodes[1:] {
+			reader.tamper = announceNothing
+			n.link(nodes[0], reader)
+		}
+		n.converge(nodes...)
+	}
+}
+
+// Each would take 10 s alone, and has no other peer.
+func TestSlowReadersOfAFastUplinkAreServedTogether(t *testing.T) {
+	n := newNet(t)
+	writer := n.enrol("writer")
+	nodes := n.members(11)
+	nodes[0].Add(heavyWrites(writer, 500_000, 40)...)
+	nodes[0].uplink = fieldUplink
+	for _, reader := range nodes[1:] {
+		reader.downlink = 50_000
+		n.link(nodes[0], reader)
+	}
+	n.converge(nodes...)
 }
 
 func TestReadersThatStallDoNotHoldUpAnother(t *testing.T) {
