@@ -58,10 +58,14 @@ func (u *gauge) depth() int {
 	return max(2*slotBytes, max(u.peak, u.bytes/2)/3)
 }
 
-// pace is the rate for each of so many paced links. Together they get twice what
-// left in the last period, so they soon fill an uplink that nobody else wants.
-func (u *gauge) pace(links int) limit.Rate {
-	return limit.Rate{Burst: slotBytes, PerSecond: 2 * float64(max(u.last, leastPeak)/max(links, 1)) / gaugePeriod.Seconds()}
+// pace is the rate for each of so many paced links. Together they get a third of a phone's uplink.
+// If nobody else wants it, they get twice what left in the last period, and so they soon fill it.
+func (u *gauge) pace(links int, contested bool) limit.Rate {
+	bytes := leastPeak
+	if !contested && links > 0 {
+		bytes = 2 * max(u.last, leastPeak)
+	}
+	return limit.Rate{Burst: slotBytes, PerSecond: float64(bytes/max(links, 1)) / gaugePeriod.Seconds()}
 }
 
 // review ends the period if it is over. Owed is what turns have yet to deliver.

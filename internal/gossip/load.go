@@ -61,7 +61,7 @@ func (g *Engine) queuedOn(l *link) {
 	added := l.queued - l.unsent
 	l.drain.queue(g.now, l.unsent, added)
 	if l.load.bytes += added; g.paced(l) {
-		l.paced.spend(g.now, g.line.gauge.pace(g.line.unproven), float64(min(added, 4*slotBytes)))
+		l.paced.spend(g.now, g.line.pace, float64(min(added, 4*slotBytes)))
 	}
 }
 

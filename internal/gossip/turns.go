@@ -30,8 +30,8 @@ const (
 	slotBytes = 16 << 10
 )
 
-// A rank counts what speaks against a reader. It waits for better ranks, but
-// for no more than rankWait for each, and then is served beside them.
+// A rank counts what speaks against a reader. It waits for better ranks, but if
+// nobody feeds it, for no more than rankWait for each. Then it is served beside them.
 type rank int
 
 const (
@@ -55,21 +55,26 @@ func (t *turn) mute(now time.Time) bool {
 	return !t.relays && !t.tried.IsZero() && now.Sub(t.tried) > fedFor
 }
 
+// starved reports whether the reader has waited long enough for better ranks, and got nothing elsewhere.
+func (t *turn) starved(now time.Time, r rank) bool {
+	return min(now.Sub(t.since), now.Sub(t.fed)) >= time.Duration(r)*rankWait
+}
+
 // A line is the links that have much to be sent.
 type line struct {
 	links     []*link // in order; kept for its memory
 	served    time.Time
-	holder    []*link   // those that had a turn then
-	kept      int       // and how many were left waiting
-	owed      int       // bytes that turns had yet to deliver
-	stuck     int       // and those that are no longer waited for
-	formed    time.Time // when nobody was last left waiting
-	sated     time.Time // when one reader at a time last seemed enough
-	wide      bool      // more are being served, since it did not
-	serving   bool      // Engine.serve is running
-	crowded   bool      // more than one link is in line, or has a queue
-	unproven  int       // links in line whose peers have announced nothing
-	delivered uint64    // bytes that links in line have delivered so far
+	holder    []*link    // those that had a turn then
+	kept      int        // and how many were left waiting
+	owed      int        // bytes that turns had yet to deliver
+	stuck     int        // and those that are no longer waited for
+	formed    time.Time  // when nobody was last left waiting
+	sated     time.Time  // when one reader at a time last seemed enough
+	wide      bool       // more are being served, since it did not
+	serving   bool       // Engine.serve is running
+	crowded   bool       // more than one link is in line, or has a queue
+	pace      limit.Rate // see Engine.paced
+	delivered uint64     // bytes that links in line have delivered so far
 	gauge     gauge
 }
 
@@ -104,7 +109,7 @@ func (g *Engine) serve(stepping bool) {
 		own := &taken[l.rank]
 		own.add(l, -1)
 		l.waiting = ln.kept > 0 || ln.gauge.full(total(taken[:l.rank+1]), ln.wide && l.rank < uselessRank)
-		if l.waiting && g.now.Sub(l.conduct.turn.since) >= time.Duration(l.rank)*rankWait {
+		if l.waiting && l.conduct.turn.starved(g.now, l.rank) {
 			l.waiting = kept[l.rank] || ln.gauge.full(*own, false)
 		}
 		before := l.queued
@@ -146,8 +151,8 @@ func total(shares []share) (sum share) {
 
 // lineUp puts the links in order. One that is stuck stays out until its load is delivered.
 func (g *Engine) lineUp() (taken [ranks]share) {
-	ln, busy, stuck := &g.line, 0, 0
-	ln.links, ln.unproven = ln.links[:0], 0
+	ln, busy, stuck, unproven := &g.line, 0, 0, 0
+	ln.links = ln.links[:0]
 	for _, l := range g.links {
 		if l.drop != nil {
 			continue
@@ -170,13 +175,14 @@ func (g *Engine) lineUp() (taken [ranks]share) {
 		t.wanted, l.rank = g.now, g.rank(l)
 		taken[l.rank].add(l, 1)
 		if ln.links = append(ln.links, l); !t.relays {
-			ln.unproven++
+			unproven++
 		}
 	}
 	slices.SortStableFunc(ln.links, func(a, b *link) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), a.conduct.turn.since.Compare(b.conduct.turn.since))
 	})
 	ln.crowded, ln.stuck = len(ln.links)+busy > 1, stuck
+	ln.pace = ln.gauge.pace(unproven, unproven < len(ln.links)+busy)
 	return taken
 }
 
@@ -244,7 +250,7 @@ func (g *Engine) room(l *link) int {
 		room = min(room, g.line.gauge.depth()-l.undelivered())
 	}
 	if g.paced(l) {
-		room = min(room, int(l.paced.level(g.now, g.line.gauge.pace(g.line.unproven)))-(l.queued-l.unsent))
+		room = min(room, int(l.paced.level(g.now, g.line.pace))-(l.queued-l.unsent))
 	}
 	if l.waiting {
 		return min(room, int(l.outOfTurn.level(g.now, limit.OutOfTurn))-(l.queued-l.unsent))
