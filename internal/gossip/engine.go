@@ -94,6 +94,7 @@ func New(c Config, l *ledger.Ledger) *Engine {
 		Config: c, ledger: l, log: l.Log(), rand: rand.New(rand.NewChaCha8(c.Seed)),
 		byID: map[LinkID]*link{}, reputations: map[op.Key]*reputation{},
 		authors: newAuthors(l.Log()), pool: newPool(), pace: pace{stretch: 1},
+		line:   line{pace: new(gauge).pace(0, true)},
 		serial: serial,
 		seen:   l.Log().Saved(), generation: l.Generation(),
 	}

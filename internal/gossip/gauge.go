@@ -50,10 +50,13 @@ func (u *gauge) full(taken share, wide bool) bool {
 	return taken.slotted >= u.slots(wide)*slotBytes && taken.bytes >= busy
 }
 
-// depth is the most that one link may have on its way while others wait: half a second.
-func (u *gauge) depth() int {
-	if u.fast() {
+// depth is the most that one link may have on its way while others wait: half a second, if it is alone.
+func (u *gauge) depth(wide bool) int {
+	switch {
+	case u.fast():
 		return math.MaxInt32 / 2
+	case wide:
+		return 2 * slotBytes
 	}
 	return max(2*slotBytes, max(u.peak, u.bytes/2)/3)
 }

@@ -36,7 +36,7 @@ type link struct {
 	rank      rank
 	waiting   bool   // it is being served out of turn,
 	outOfTurn bucket // and so gets only this
-	paced     bucket // see Engine.paced
+	paced     bucket // see Engine.pacedRoom
 
 	frames [][]byte
 	draft  []byte // spare memory for the next of them

@@ -60,8 +60,9 @@ func (d *load) review(now time.Time, bytes int) {
 func (g *Engine) queuedOn(l *link) {
 	added := l.queued - l.unsent
 	l.drain.queue(g.now, l.unsent, added)
-	if l.load.bytes += added; g.paced(l) {
-		l.paced.spend(g.now, g.line.pace, float64(min(added, 4*slotBytes)))
+	if l.load.bytes += added; !l.conduct.turn.relays {
+		most := l.paced.level(g.now, g.line.pace) + 2*slotBytes // a long debt would silence the feed
+		l.paced.spend(g.now, g.line.pace, min(float64(added), most))
 	}
 }
 

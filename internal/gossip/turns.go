@@ -73,7 +73,7 @@ type line struct {
 	wide      bool       // more are being served, since it did not
 	serving   bool       // Engine.serve is running
 	crowded   bool       // more than one link is in line, or has a queue
-	pace      limit.Rate // see Engine.paced
+	pace      limit.Rate // see Engine.pacedRoom
 	delivered uint64     // bytes that links in line have delivered so far
 	gauge     gauge
 }
@@ -246,11 +246,8 @@ func (g *Engine) reviewTurns() {
 // room is how many more bytes that can wait may be queued on the link now.
 func (g *Engine) room(l *link) int {
 	room := l.drain.allowance() - l.queued
-	if g.line.crowded {
-		room = min(room, g.line.gauge.depth()-l.undelivered())
-	}
-	if g.paced(l) {
-		room = min(room, int(l.paced.level(g.now, g.line.pace))-(l.queued-l.unsent))
+	if ln := &g.line; ln.crowded {
+		room = min(room, ln.gauge.depth(ln.wide)-l.undelivered(), g.pacedRoom(l))
 	}
 	if l.waiting {
 		return min(room, int(l.outOfTurn.level(g.now, limit.OutOfTurn))-(l.queued-l.unsent))
@@ -258,11 +255,14 @@ func (g *Engine) room(l *link) int {
 	return room
 }
 
-// paced reports whether the link is sent bytes by the clock, and not as its queue empties. A proxy
-// on the way may take seconds of the uplink at once, and nothing can overtake those afterwards.
-// That is a risk worth taking only for a peer that may pass them on.
-func (g *Engine) paced(l *link) bool {
-	return g.line.crowded && !l.conduct.turn.relays && !g.line.gauge.fast()
+// pacedRoom limits a reader that has announced nothing by the clock, and not by its queue.
+// A proxy on the way may swallow seconds of the uplink at once, and nothing can overtake
+// those afterwards. That is a risk worth taking only for a peer that may pass them on.
+func (g *Engine) pacedRoom(l *link) int {
+	if l.conduct.turn.relays || g.line.gauge.fast() {
+		return limit.QueueBytes
+	}
+	return int(l.paced.level(g.now, g.line.pace)) - (l.queued - l.unsent)
 }
 
 // mayAnswer reports whether the operation at p may be sent now.
@@ -284,12 +284,12 @@ func (g *Engine) mayPush(l *link, opening bool) bool {
 	if may := !l.waiting && g.room(l) > 0; !may || opening {
 		return may
 	}
-	if l.unsent > limit.PushQueueBytes || l.kept.Equal(g.line.served) {
+	if l.unsent > limit.PushQueueBytes || l.kept.Equal(g.line.served) || g.pacedRoom(l) <= 0 {
 		return false
 	}
 	// A burst pushed to every link would take a slow uplink many seconds.
 	u := &g.line.gauge
-	return u.fast() || l.undelivered() < slotBytes/2 || g.undelivered() < 2*slotBytes+u.depth()
+	return u.fast() || l.undelivered() < slotBytes/2 || g.undelivered() < 2*slotBytes+u.depth(false)
 }
 
 // overdue reports whether the reader must hear from us, or it would soon give us up.
