@@ -28,6 +28,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [dissemination.md](dissemination.md): five ways to spread live writes, and three transports
 - [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
 - [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
+- [ranking-readers.md](ranking-readers.md): keeping readers that are slow, or pass nothing on, from wasting that uplink
 - [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
 - [partial-exports.md](partial-exports.md): what a file may leave out, when there is no asking again
 - [join.md](join.md): joining a long history

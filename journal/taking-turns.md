@@ -13,7 +13,7 @@ nearly twenty copies left. The simulator showed it as seeds that missed 30 s ([s
 Readers take turns (`gossip/turns.go`). One is served alone, gets ahead, and passes on what it gets. A turn is short unless the
 others are seen to be fed, so a reader that passes nothing on gets only its share. A request that the reader has filled elsewhere
 gets an empty answer. How many are served at once is found by trial (`gossip/gauge.go`), since nothing else tells a slow
-uplink from a slow reader.
+uplink from a slow reader. Those trials were later replaced: see [ranking-readers.md](ranking-readers.md).
 
 Only reasoned about: giving each reader a different stripe fails because a reader cannot pass on what it cannot admit, and it
 admits in causal order. A token bucket at the measured rate, spent in order of rank, slides back to equal shares once it is
@@ -77,4 +77,4 @@ review found that, and the tests now run both ways.
 - More than about a megabyte behind one phone, as the link itself sets the limit at 2.5 MB.
 - Networks in which every uplink is a phone's: the same backlog took 58 s, and a megabyte takes about 36 simulated seconds. Each relay takes turns of its own.
 - A cancelled chain, which a relay can pass on only once it has all of it.
-- On Windows, over QUIC and through relays the kernel's queue cannot be seen, so expect the 81 s above. That was not measured.
+- On Windows, over QUIC and through relays the kernel's queue cannot be seen, and the same backlog takes about 46 s ([ranking-readers.md](ranking-readers.md)).
