@@ -142,8 +142,12 @@ func stormCommand() *cobra.Command {
 
 func historyCommand() *cobra.Command {
 	r := newRunner("history", "Time an empty replica's joining, and its restart", 12_000_000, "none")
+	peers := r.cmd.Flags().Int("peers", 1, "replicas that hold the history")
 	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
-		return bench.Join{Common: c}.Run(ctx)
+		if *peers < 1 {
+			return nil, errors.New("--peers must be at least 1")
+		}
+		return bench.Join{Common: c, Peers: *peers}.Run(ctx)
 	})
 }
 

@@ -12,29 +12,38 @@ import (
 	"tidewatch.example/tidewatch/internal/lab/check"
 	"tidewatch.example/tidewatch/internal/lab/cluster"
 	"tidewatch.example/tidewatch/internal/lab/flood"
+	"tidewatch.example/tidewatch/internal/lab/link"
 )
 
 // Join is the benchmark named "history": an empty replica fetches a whole
-// history from one peer, is killed, and starts again.
-type Join struct{ Common }
+// history from its peers, is killed, and starts again.
+type Join struct {
+	Common
+	Peers int // on the field's links, whatever the joiner's is
+}
 
 // Run runs it.
 func (j Join) Run(ctx context.Context) (*Result, error) {
 	const cores = 8
-	rig, ctx, err := NewRig(ctx, j.Common, 2)
+	rig, ctx, err := NewRig(ctx, j.Common, j.Peers+1)
 	if err != nil {
 		return nil, err
 	}
 	defer rig.Close()
-	source, empty := rig.Seat(0), rig.Seat(1)
-	empty.Dial = []string{source.Addr()}
-	if err := rig.Room(2, 0); err != nil {
+	if err := rig.Room(j.Peers+1, 0); err != nil {
 		return nil, err
 	}
-	if err := rig.Past.CopyTo(source.Dir); err != nil {
-		return nil, err
+	sources, empty := make([]cluster.Seat, j.Peers), rig.Seat(j.Peers)
+	for i := range sources {
+		sources[i] = rig.Seat(i)
+		if empty.Dial = append(empty.Dial, sources[i].Addr()); rig.link != nil {
+			rig.link.SetRates(i, link.Field)
+		}
+		if err := rig.Past.CopyTo(sources[i].Dir); err != nil {
+			return nil, err
+		}
 	}
-	if _, err = rig.Add(cluster.CPUs(cores, cores), source); err == nil {
+	if _, err = rig.Add(cluster.CPUs(cores, cores), sources...); err == nil {
 		err = rig.Start(ctx)
 	}
 	if err == nil {
@@ -47,7 +56,8 @@ func (j Join) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 
-	r, joiner := j.result("history"), rig.Replicas[1]
+	r, joiner := j.result("history"), rig.Replicas[j.Peers]
+	r.Set("peers", j.Peers)
 	r.Set("authors", rig.Past.Authors())
 	memory := joiner.WatchMemory(ctx)
 	if err := j.fetch(ctx, rig, joiner, r); err != nil {
