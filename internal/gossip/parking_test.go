@@ -97,3 +97,19 @@ func TestASquatterLosesTheSharedPool(t *testing.T) {
 		t.Errorf("the honest backlog took %v, and the liar still holds %d bytes", took, victim.pool.bytes)
 	}
 }
+
+// On a full downlink every peer is late.
+func TestAPhoneDoesNotAskAllItsPeersForTheSame(t *testing.T) {
+	const backlog = 30_000
+	n := newNet(t)
+	nodes := n.behind(13, backlog)
+	phone := nodes[0]
+	phone.downlink = 1_600_000 / 8
+	for _, peer := range nodes[1:] {
+		peer.uplink = fieldUplink
+		n.link(phone, peer)
+	}
+	if n.converge(phone, nodes[1]); phone.counters.pulled > 2*backlog {
+		t.Errorf("it asked for %d operations of %d", phone.counters.pulled, backlog)
+	}
+}
