@@ -31,6 +31,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [ranking-readers.md](ranking-readers.md): keeping readers that are slow, or pass nothing on, from wasting that uplink
 - [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
 - [partial-exports.md](partial-exports.md): what a file may leave out, when there is no asking again
+- [a-full-downlink.md](a-full-downlink.md): a phone that asked all its peers for the same operations
 - [join.md](join.md): joining a long history
 - [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT

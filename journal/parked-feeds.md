@@ -37,20 +37,40 @@ and then the sources that brought least are parked.
 I chose the lot first so that coming first would buy nothing, but it has a long tail. In turn, the wait is 3 s for every four liars ahead, and
 one that reconnects goes to the back.
 
+## A crowd
+
+The independent checker then wrote a siege of its own, and beat that: four liars who write, and 22 more who announce the real backlog and answer one
+request a second. 40,000 operations had not come after 35 s, in three runs of four. Each change below was tried on that `crowd`, with 100 ms to the honest peers, in two to five runs.
+
+| change | seconds |
+| --- | --- |
+| A link lags for as long as it owes old answers (022e07a). I thought that the 22 were taking each other's requests over | 21, and over 35 |
+| Auditions overlap, and are paid for from spare downlink (f8d035b). The 22 had simply been ahead in the queue | 10.7, 10.9 |
+| The limits on asking again, from [a-full-downlink.md](a-full-downlink.md) (807c83c) | over 35 twice; 13 |
+| An audition may ask again for 64 at once, and the budget is a sixth and not an eighth (not committed by itself) | 11 to 26 |
+| A link that held up a backlog lags for 30 s, less 0.1 s for each answer. A feed that is still waiting for what it announced is not reconciled again (f0f205b) | 4.2 to 6.7 |
+
+The last came from a trace of every link, once a second, which I should have made first. Each audition's reconciliation wiped the liar's debts, so it was preferred again, and
+was handed the next thousand requests.
+
+**Why spare downlink.** Trying every parked feed at once would be simplest. But with 40,000 authors a feed spells out over a megabyte of keys, so by my sums 26 feeds would cost a phone
+minutes. Spacing by a fixed rate is either too dear for the phone or too slow under attack. What tells the two apart is that a besieged replica has seen its
+downlink carry more than it does now. So auditions get what lies between, and otherwise a sixth of what arrives.
+
+## Sitting in the pool
+
+While there I asked what else a liar can take and keep. It can earn the whole shared pool, and fill it behind one operation that it only promises. Every other link then has
+512 KB. In the tests' network 60,000 honest operations took 14 s, where they take 0.7; operations with hundreds of parents would be several times slower still.
+A link now loses that room if what it holds would take over 4 s to admit, for 3 s running, while another's pass eight times as fast (c7a61e7). The same took 4.2 s, and 7.6 with four such liars.
+Sparing the others without evicting anyone was only reasoned about: liars could take turns until the pool was at its hard limit.
+
 ## What it costs
 
-An empty replica fetched a million operations from ten honest peers over the lossy link, on a busy machine, twice each:
-
-| | seconds | MB on the link | reconciliations |
-| --- | --- | --- | --- |
-| before | 48.8, 52.3 | 225, 231 | 28, 28 |
-| after | 50.5, 56.8 | 220, 229 | 37, 36 |
-
-So it may cost 4 to 9% in time; two runs cannot tell. A join from four peers or fewer parks nothing, and is not affected.
+`bench history --history 300000 --link field --peers 10`, three runs each on an idle machine: 15.2, 17.4 and 18.8 s at 3984a1f, and 15.9, 16.7 and 18.4 at 63e9732. That is
+no difference. A million operations on a busy machine took 50 s before and 51 to 53 after, with 74 reconciliations where there were 28. A join from one or two peers parks nothing.
 
 ## What is left
 
-- With more than about thirty liars linked ahead of every honest peer, the wait passes 30 s.
-- Auditions are spaced by what they cost. With 40,000 authors and liars that write thousands of operations a second, they come tens of seconds apart.
-- Before and after, such a join asks for 20 to 34% more operations than it needs. One late answer marks a link as lagging, and all that it owes is then asked of
-  others. That is the likely cause; it was not traced.
+- The wait grows with the number of liars ahead in the queue. Twenty-four that each deliver 64 KB/s cost 17 simulated seconds.
+- Liars who keep the downlink busy leave auditions only their sixth. With 40,000 authors an audition is about ten times dearer than in these tests, and that was not tried.
+- A liar that is fast just while an honest feed has its audition keeps its place. Nothing here plays one.
