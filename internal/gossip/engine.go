@@ -64,7 +64,8 @@ type Engine struct {
 	pace        pace
 	line        line
 	inflow      inflow
-	cut         *cut // the one being made
+	bestRate    float64 // of any source, in this step
+	cut         *cut    // the one being made
 	counters    counters
 	checking    *lot // at work since the last step, if any
 	spare       spare

@@ -127,7 +127,9 @@ func (g *Engine) lagging(l *link) bool {
 // read moves every feed along, and asks for what is missing.
 func (g *Engine) read() {
 	g.reviewInflow()
+	g.bestRate = 0
 	for l := range g.inTurn {
+		g.bestRate = max(g.bestRate, l.source.rate(g.now))
 		g.advance(l)
 		g.checkPace(l)
 	}
@@ -333,12 +335,17 @@ func (g *Engine) askable(l *link) int {
 func (g *Engine) sharers(l *link) int {
 	n := 1
 	for _, other := range g.links {
-		if s := &other.source; other != l && s.bytes+len(s.requests)*s.typical > limit.PoolBytesPerLink/2 {
+		if s := &other.source; other != l && (s.bytes > limit.PoolBytesPerLink/2 ||
+			s.bytes+len(s.requests)*s.typical > limit.PoolBytesPerLink/2 && g.brisk(s)) {
 			n++
 		}
 	}
 	return n
 }
+
+// brisk reports whether a feed brings about as much as any. It is easy to announce and to be
+// asked, and a crowd that did only that would leave the one good source little of what is shared.
+func (g *Engine) brisk(s *source) bool { return s.rate(g.now) >= g.bestRate/8 }
 
 // extend adds entry n to a Pull, if it fits.
 func extend(m *message.Pull, n uint64) bool {
@@ -461,9 +468,12 @@ func (g *Engine) heldBack(l *link) bool {
 }
 
 // spareWindow is what the other feeds leave of the entries that all may have
-// beyond their first windows.
+// beyond their first windows. Half is kept for those that bring the most.
 func (g *Engine) spareWindow(except *link) uint64 {
 	spare := uint64(limit.SharedWindow)
+	if !g.brisk(&except.source) {
+		spare /= 2
+	}
 	for _, l := range g.links {
 		if l != except && l.source.running {
 			spare = minus(spare, minus(l.source.limit, l.source.head+limit.FirstWindow))

@@ -100,7 +100,8 @@ func (g *Engine) audition(s *source) bool {
 	if g.inflow.spare < min(goingOn, reconciling) {
 		return false
 	}
-	if g.inflow.spare -= min(goingOn, reconciling); reconciling < goingOn {
+	// Reconciling also stops the feed for a round trip or two, and forgets how well it was doing.
+	if g.inflow.spare -= min(goingOn, reconciling); reconciling+g.inflow.peak/16 < goingOn {
 		s.resyncBy(g.now)
 	}
 	s.parked, s.slow, s.paceAt = false, false, time.Time{}
