@@ -57,6 +57,18 @@ was handed the next thousand requests.
 minutes. Spacing by a fixed rate is either too dear for the phone or too slow under attack. What tells the two apart is that a besieged replica has seen its
 downlink carry more than it does now. So auditions get what lies between, and otherwise a sixth of what arrives.
 
+## A long siege
+
+That passed, and the final check then failed on larger backlogs: 30.2 s for 202,000 operations against fourteen liars of all kinds, and over 35 s for 393,000 against the crowd. The
+honest peers had their places by then. The trace showed them held to 10,000 operations a second by three things that I had built or left:
+
+- Every audition let a liar announce more, until the liars had the whole shared window, and an honest feed only its first 2,048 entries.
+- Each liar that had been asked for something counted as sharing the pool.
+- With few authors, an audition always found reconciling cheaper. That threw away the feed's requests and its rate, so the best source was parked again and again.
+
+Now half of the window is kept for feeds that bring at least an eighth of what the best does, only those count for what they have been asked, and reconciling must save more than
+it costs in delay (d6dcb6e). The same took 9.2 s, and 15.5 s for 404,000, in one run each.
+
 ## Sitting in the pool
 
 While there I asked what else a liar can take and keep. It can earn the whole shared pool, and fill it behind one operation that it only promises. Every other link then has
