@@ -3,9 +3,9 @@ package tidewatch
 import (
 	"context"
 
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 type (

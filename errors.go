@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/invite"
-	"tidewatch.example/tidewatch/internal/ledger"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/schema"
-	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A Code is a kind of failure, under the name that the HTTP API gives it. Test
@@ -86,7 +86,7 @@ var codes = []struct {
 	{node.ErrStopped, ErrCatchingUp}, // it is being repaired; DB.wrap knows if it is closed
 	{node.ErrCatchingUp, ErrCatchingUp},
 	{node.ErrOverloaded, ErrOverloaded},
-	{sqlbox.ErrBusy, ErrOverloaded},
+	{sandbox.ErrBusy, ErrOverloaded},
 	{replica.ErrSchemaChanged, ErrOverloaded},
 	{invite.ErrWrong, ErrTicketWrong},
 	{invite.ErrUsed, ErrTicketUsed},
@@ -99,7 +99,7 @@ var codes = []struct {
 	{context.DeadlineExceeded, ErrTimeout},
 	{context.Canceled, ErrTimeout},
 	{disk.ErrLocked, ErrLocked},
-	{sqlbox.ErrSyntax, ErrSyntax},
+	{sandbox.ErrSyntax, ErrSyntax},
 	{schema.ErrForbidden, ErrForbidden},
 	{op.ErrTooLarge, ErrTooLarge},
 	{schema.ErrConstraint, ErrConstraint},

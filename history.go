@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 type (

@@ -3,8 +3,8 @@ package tidewatch
 import (
 	"context"
 
-	"tidewatch.example/tidewatch/internal/invite"
 	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/node/invite"
 )
 
 type (

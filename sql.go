@@ -7,10 +7,10 @@ import (
 	"iter"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 type (
@@ -66,7 +66,7 @@ func (db *DB) Exec(ctx context.Context, sql string, args ...any) (Result, error)
 
 // Write is Exec for a whole transaction.
 func (db *DB) Write(ctx context.Context, t Transaction) (Result, error) {
-	statements := make([]sqlbox.Statement, len(t.Statements))
+	statements := make([]sandbox.Statement, len(t.Statements))
 	for i, s := range t.Statements {
 		var err error
 		if statements[i], err = bind(s.SQL, s.Args); err != nil {
@@ -181,8 +181,8 @@ func (t *Tx) Commit() (Result, error) {
 // Rollback discards the transaction. It does nothing after Commit.
 func (t *Tx) Rollback() { t.tx.Rollback() }
 
-func bind(text string, args []any) (sqlbox.Statement, error) {
-	s := sqlbox.Statement{SQL: text, Params: make([]Value, 0, len(args))}
+func bind(text string, args []any) (sandbox.Statement, error) {
+	s := sandbox.Statement{SQL: text, Params: make([]Value, 0, len(args))}
 	for i, arg := range args {
 		named, isNamed := arg.(sql.NamedArg)
 		if isNamed {

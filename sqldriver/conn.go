@@ -7,7 +7,7 @@ import (
 	"errors"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A conn holds nothing but its transaction, so any number may be open.
@@ -82,7 +82,7 @@ func (c *conn) query(ctx context.Context, text string, args []any) (tidewatch.Ro
 			return tidewatch.Rows{}, err
 		}
 		return c.tx.tx.Query(ctx, text, args...)
-	case sqlbox.IsWrite(text):
+	case sandbox.IsWrite(text):
 		return c.writeReturning(ctx, text, args)
 	}
 	return whenReady(ctx, c.db, func() (tidewatch.Rows, error) { return c.db.Query(ctx, text, args...) })
@@ -150,7 +150,7 @@ func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, erro
 }
 
 func (t *transaction) permits(text string) error {
-	if t.readOnly && sqlbox.IsWrite(text) {
+	if t.readOnly && sandbox.IsWrite(text) {
 		return badRequest("the transaction is read-only")
 	}
 	return nil

@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
 
 // An action is a change to who may do what, or to the schema. A device carries it

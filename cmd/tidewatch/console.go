@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func consoleCommand(g *globals) *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/api"
-	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/cli/client"
 )
 
 // firstAnswer starts a command, and decodes the first JSON that it prints.

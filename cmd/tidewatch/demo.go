@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewatch.example/tidewatch/internal/demo"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/demo"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
 
 func demoCommand(g *globals) *cobra.Command {

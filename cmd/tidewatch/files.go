@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/opfile"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
 // standard is the file name for standard input or output.

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
 
 func proposeCommand(g *globals) *cobra.Command {

@@ -15,9 +15,9 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func inviteCommand(g *globals) *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // listenFile holds where the replica last listened for peers. It goes back there

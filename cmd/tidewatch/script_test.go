@@ -11,8 +11,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // patience is for what should take a moment, on a machine that may be very busy.

@@ -16,10 +16,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/thrift"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 type serveFlags struct {
@@ -121,7 +121,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 			stop()
 		}()
 	}
-	governor := thrift.Start()
+	governor := tuning.Start()
 
 	server := newDoor(ctx, logger)
 	defer server.Close()

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/shell"
-	"tidewatch.example/tidewatch/internal/terminal"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/shell"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
 )
 
 const historyFile = "sql-history"

@@ -19,9 +19,9 @@ import (
 	"github.com/creack/pty"
 
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/client"
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // A screen is the program on a terminal.

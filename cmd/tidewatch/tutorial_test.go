@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/client"
+	"tidewatch.example/tidewatch/internal/cli/client"
 )
 
 var (

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strconv"
 
-	"tidewatch.example/tidewatch/internal/lab/plot"
+	"tidewatch.example/tidewatch/lab/plot"
 )
 
 // A run is a row of field.csv, by column name.

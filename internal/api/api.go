@@ -20,7 +20,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/console"
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // Config says who may call.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func (s *server) op(r *http.Request) (any, error) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // logins holds the codes that a browser may trade for the token. A link ends up

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 const jsonLines = "application/x-ndjson"

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/sketch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/sync/sketch"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // A puppet is a peer of one node that says only what a test tells it to.

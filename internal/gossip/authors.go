@@ -1,8 +1,8 @@
 package gossip
 
 import (
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // An author is a key that the log or a peer has mentioned. There is one for

@@ -3,8 +3,8 @@ package gossip
 import (
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A device gains a branch each time that it is restored, and a forker gains as

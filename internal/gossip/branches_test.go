@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // restore replaces a node with one that has the same key and only these operations.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A bucket is a token bucket. The zero bucket is full.

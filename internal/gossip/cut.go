@@ -3,9 +3,9 @@ package gossip
 import (
 	"iter"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/oplog"
-	"tidewatch.example/tidewatch/internal/sketch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/sync/sketch"
 )
 
 // A cut is the part of the log that is no deeper than some depth, described by

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // ErrMisbehaved marks the dropping of a peer that no honest one could be.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/gossip/message"
 )
 
 // How long a backlog's requests are left with one peer before another is asked.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A gauge is what the uplink is known to carry. It errs low, since a slow uplink and

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 func TestWritesSpreadAndAreAcknowledged(t *testing.T) {

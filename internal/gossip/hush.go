@@ -3,8 +3,8 @@ package gossip
 import (
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/gossip/message"
 )
 
 // A replica that is catching up would announce all that it fetches to every

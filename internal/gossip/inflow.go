@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // An inflow is what all links bring. Slow peers and a slow downlink look the same, unless

@@ -3,10 +3,10 @@ package gossip
 import (
 	"errors"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/oplog"
-	"tidewatch.example/tidewatch/internal/sketch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/sync/sketch"
 )
 
 // After a long time apart too many tips differ for a small sketch, but the two

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/sketch"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/sync/sketch"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // A crowd is enough authors for landmarks to be used, and a history in which

@@ -3,7 +3,7 @@ package gossip
 import (
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 const (

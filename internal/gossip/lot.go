@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A lot is a batch of operations to put together and verify, parents before their children.

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 var mangled = flag.Int("mangled", 6, "how many networks to try with peers that mangle their messages")

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // A testNet joins engines by lossless links of one delay, in simulated time.

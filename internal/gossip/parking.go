@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // Every peer of a replica that is far behind would announce the same backlog. So

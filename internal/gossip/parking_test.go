@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
 )
 
 // boast makes a node claim a long backlog, of which it never comes to the end.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/oplog"
-	"tidewatch.example/tidewatch/internal/sketch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/sync/sketch"
 )
 
 // Reconciling finds where a feed should start. The reader describes the tips

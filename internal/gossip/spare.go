@@ -1,8 +1,8 @@
 package gossip
 
 import (
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // spare is memory that is used again for what every operation causes. At the peak

@@ -3,8 +3,8 @@ package gossip
 import (
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // Whatever one honest replica has admitted must reach every other at full

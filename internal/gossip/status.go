@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/oplog"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A PeerStatus is how syncing with one peer stands.

@@ -3,7 +3,7 @@ package gossip
 import (
 	"sort"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // Both ends of a feed remember limit.ReferenceDepth entries behind its head, on

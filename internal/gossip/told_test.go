@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func TestAToldListIsAPlainList(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // When more is asked for than the uplink can carry, readers take turns. With equal

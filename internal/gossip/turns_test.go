@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger/ledgertest"
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A compact operation's id, and so its signature, can be checked only once its

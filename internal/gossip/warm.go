@@ -1,8 +1,8 @@
 package gossip
 
 import (
-	"tidewatch.example/tidewatch/internal/message"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip/message"
 )
 
 // Admitting an operation follows a dozen pointers into tables that have a row for

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/disk/disktest"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 // BenchmarkCommitLatency times writes that fall due 50 times a second, on a device

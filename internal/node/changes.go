@@ -5,11 +5,11 @@ import (
 	"context"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/posset"
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // A Change says that an operation has become visible, at Position, or that its
@@ -32,7 +32,7 @@ type Cursor struct {
 	flips     []replica.Pos // earlier operations that have another status in to
 	flipping  bool          // they are due now
 	batch     []Change
-	cancelled posset.Set // as the reader will have it, on reaching to
+	cancelled bitmap.Set // as the reader will have it, on reaching to
 }
 
 // Changes makes a cursor that starts after a position, or now if that is negative.
@@ -114,7 +114,7 @@ func (n *Node) flippedSince(ctx context.Context, p replica.Pos, s *replica.Snaps
 		return nil, nil
 	}
 	specials, _ := locked(n, func() ([]replica.Pos, error) { return slices.Clone(n.replica.Log.Specials()), nil })
-	var flipped posset.Set
+	var flipped bitmap.Set
 	from := []replica.Pos{1}
 	for _, barrier := range specials {
 		if barrier > s.Position() || !isBarrier(s.Log().Entry(barrier).Kind) {
@@ -133,18 +133,18 @@ func (n *Node) flippedSince(ctx context.Context, p replica.Pos, s *replica.Snaps
 }
 
 // cancelledBy is what would be cancelled if there were no barriers but these.
-func (n *Node) cancelledBy(ctx context.Context, from []replica.Pos) (posset.Set, error) {
+func (n *Node) cancelledBy(ctx context.Context, from []replica.Pos) (bitmap.Set, error) {
 	past, err := locked(n, func() (*ledger.Past, error) { return n.replica.Ledger.PastView(nil, from) })
 	if err != nil {
-		return posset.Set{}, err
+		return bitmap.Set{}, err
 	}
 	view, err := past.View(ctx)
 	return view.Cancelled, cmp.Or(err, ctx.Err())
 }
 
 // differing is the positions up to last that are in just one of the sets, ascending.
-func differing(a, b posset.Set, last replica.Pos) []replica.Pos {
-	added, removed := posset.Diff(a, b)
+func differing(a, b bitmap.Set, last replica.Pos) []replica.Pos {
+	added, removed := bitmap.Diff(a, b)
 	both := slices.DeleteFunc(append(added, removed...), func(p replica.Pos) bool { return p > last })
 	slices.Sort(both)
 	return both

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/disk/disktest"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/sqlbox"
-	"tidewatch.example/tidewatch/internal/tables"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 const testSchema = `
@@ -74,13 +74,13 @@ func (h *host) enrol() *host {
 }
 
 func (h *host) tryNote(id string) (replica.Result, error) {
-	return h.Execute(h.ctx(), []sqlbox.Statement{{SQL: `INSERT INTO notes VALUES (?, zeroblob(100))`, Params: []op.Value{op.Text(id)}}}, nil, "")
+	return h.Execute(h.ctx(), []sandbox.Statement{{SQL: `INSERT INTO notes VALUES (?, zeroblob(100))`, Params: []op.Value{op.Text(id)}}}, nil, "")
 }
 
 func (h *host) note(id string) op.ID { return *must(h.tryNote(id)).Op }
 
 func (h *host) notes(after ...op.ID) (string, error) {
-	rows, err := h.Query(h.ctx(), Query{Statement: sqlbox.Statement{SQL: `SELECT group_concat(id, '') FROM notes`}, After: after})
+	rows, err := h.Query(h.ctx(), Query{Statement: sandbox.Statement{SQL: `SELECT group_concat(id, '') FROM notes`}, After: after})
 	if err != nil {
 		return "", err
 	}
@@ -258,7 +258,7 @@ func TestARunawayWriteHoldsUpNeitherSyncNorClose(t *testing.T) {
 	failed := make(chan error)
 	go func() {
 		const endless = `INSERT INTO notes WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n) SELECT max(i), NULL FROM n`
-		_, err := b.Execute(b.ctx(), []sqlbox.Statement{{SQL: endless}}, nil, "")
+		_, err := b.Execute(b.ctx(), []sandbox.Statement{{SQL: endless}}, nil, "")
 		failed <- err
 	}()
 	b.eventually("the write starts", func() bool { return len(b.writes.turn) == 1 })

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/opfile"
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // Holdings sums up what this replica has.

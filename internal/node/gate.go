@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
 )
 
 // A gate decides when a replica that has just started has waited long enough

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/op"
 )
 
 func TestGate(t *testing.T) {

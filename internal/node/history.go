@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // FindOp returns the one operation whose id starts with prefix. A whole id need

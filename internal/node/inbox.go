@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/mesh"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 type eventKind uint8
@@ -20,7 +20,7 @@ const (
 
 type event struct {
 	kind  eventKind
-	link  *mesh.Link
+	link  *transport.Link
 	frame []byte
 }
 
@@ -34,7 +34,7 @@ type inbox struct {
 	room   sync.Cond
 	events []event
 	bytes  int
-	byLink map[*mesh.Link]int
+	byLink map[*transport.Link]int
 	urgent bool          // an event should not wait
 	inStep bool          // the step in progress will call schedule
 	due    time.Time     // zero if no step is scheduled
@@ -44,15 +44,15 @@ type inbox struct {
 }
 
 func newInbox() *inbox {
-	in := &inbox{timer: time.NewTimer(0), byLink: map[*mesh.Link]int{}}
+	in := &inbox{timer: time.NewTimer(0), byLink: map[*transport.Link]int{}}
 	in.room.L = &in.mu
 	return in
 }
 
-func (in *inbox) Connected(l *mesh.Link)              { in.put(event{connected, l, nil}) }
-func (in *inbox) Received(l *mesh.Link, frame []byte) { in.put(event{received, l, frame}) }
-func (in *inbox) Drained(l *mesh.Link)                { in.put(event{drained, l, nil}) }
-func (in *inbox) Disconnected(l *mesh.Link)           { in.put(event{disconnected, l, nil}) }
+func (in *inbox) Connected(l *transport.Link)              { in.put(event{connected, l, nil}) }
+func (in *inbox) Received(l *transport.Link, frame []byte) { in.put(event{received, l, frame}) }
+func (in *inbox) Drained(l *transport.Link)                { in.put(event{drained, l, nil}) }
+func (in *inbox) Disconnected(l *transport.Link)           { in.put(event{disconnected, l, nil}) }
 
 // put blocks a link that has too much queued, and TCP slows its peer down.
 func (in *inbox) put(e event) {

@@ -8,14 +8,14 @@ import (
 	"fmt"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/disk"
-	"tidewatch.example/tidewatch/internal/invite"
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/mesh"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/schema"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 // An Invitation is what a ticket is good for.
@@ -59,7 +59,7 @@ func (n *Node) draftTicket(now time.Time, in Invitation) (invite.Ticket, error) 
 		return t, fmt.Errorf("%w: a ticket needs 1 to %d addresses; listen for peers, or give some", replica.ErrBadRequest, limit.TicketAddrs)
 	}
 	for _, addr := range t.Addrs {
-		if _, err := mesh.ParseAddr(addr); err != nil || len(addr) > limit.TicketAddrBytes {
+		if _, err := transport.ParseAddr(addr); err != nil || len(addr) > limit.TicketAddrBytes {
 			return t, fmt.Errorf("%w: %.80q is not HOST:PORT or a multiaddr", replica.ErrBadRequest, addr)
 		}
 	}
@@ -142,7 +142,7 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket) (invite.Enrolment, err
 		if t.Inviter == n.key {
 			return e, fmt.Errorf("%w: this device issued the ticket; use it on the new device", replica.ErrBadRequest)
 		}
-		reply, err := mesh.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, t.Secret[:])
+		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, t.Secret[:])
 		if err != nil && time.Now().After(t.Expires) {
 			return e, t.Expired()
 		} else if err != nil {
@@ -160,14 +160,14 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket) (invite.Enrolment, err
 const joinedFile = "joined.json"
 
 type joined struct {
-	DB      op.ID       `json:"db"`
-	Inviter []mesh.Addr `json:"inviter"`
+	DB      op.ID            `json:"db"`
+	Inviter []transport.Addr `json:"inviter"`
 }
 
 func (n *Node) dialInviter(t invite.Ticket) error {
 	j := joined{DB: t.DB}
 	for _, text := range t.Addrs {
-		if addr, err := mesh.ParseAddr(text); err == nil {
+		if addr, err := transport.ParseAddr(text); err == nil {
 			addr.Key = t.Inviter
 			j.Inviter = append(j.Inviter, addr)
 			n.AddPeer(addr.String()) // one has just worked, so the others may fail

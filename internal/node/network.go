@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/mesh"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 // changeNetwork runs f with the mesh, which is nil while paused.
-func (n *Node) changeNetwork(f func(*mesh.Mesh) error) error {
+func (n *Node) changeNetwork(f func(*transport.Mesh) error) error {
 	return n.do(context.Background(), func(context.Context) error {
 		n.networkMu.Lock()
 		defer n.networkMu.Unlock()
@@ -24,7 +24,7 @@ func (n *Node) changeNetwork(f func(*mesh.Mesh) error) error {
 
 // Resume joins the network, unless the node is on it.
 func (n *Node) Resume() error {
-	return n.changeNetwork(func(m *mesh.Mesh) error {
+	return n.changeNetwork(func(m *transport.Mesh) error {
 		if m != nil {
 			return nil
 		}
@@ -35,7 +35,7 @@ func (n *Node) Resume() error {
 		if db == (op.ID{}) {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
-		m, err := mesh.Start(mesh.Config{
+		m, err := transport.Start(transport.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Enrol: n.enrol,
 			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
 		}, n.inbox)
@@ -65,7 +65,7 @@ func samePort(listen, got []string) []string {
 
 // Pause closes every socket.
 func (n *Node) Pause() error {
-	return n.changeNetwork(func(*mesh.Mesh) error {
+	return n.changeNetwork(func(*transport.Mesh) error {
 		n.config.Offline = true
 		return n.leaveNetwork()
 	})
@@ -88,11 +88,11 @@ func (n *Node) leaveNetwork() error {
 // AddPeer dials an address until DropPeer. Once a member has answered there, later runs
 // dial it too.
 func (n *Node) AddPeer(addr string) error {
-	parsed, err := mesh.ParseAddr(addr)
+	parsed, err := transport.ParseAddr(addr)
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
 	}
-	return n.changeNetwork(func(m *mesh.Mesh) error {
+	return n.changeNetwork(func(m *transport.Mesh) error {
 		if m != nil {
 			if err := m.Add(addr); err != nil {
 				return fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
@@ -111,13 +111,13 @@ func (n *Node) AddPeer(addr string) error {
 
 // DropPeer closes the link to a key, and forgets the peer.
 func (n *Node) DropPeer(k op.Key) error {
-	return n.changeNetwork(func(m *mesh.Mesh) error {
+	return n.changeNetwork(func(m *transport.Mesh) error {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		_, known := n.peers.seen[k]
 		delete(n.peers.seen, k)
 		n.noteAdded()
-		n.peers.added = slices.DeleteFunc(n.peers.added, func(a mesh.Addr) bool { return a.Key == k })
+		n.peers.added = slices.DeleteFunc(n.peers.added, func(a transport.Addr) bool { return a.Key == k })
 		n.peers.unsaid = true
 		var at string
 		for id, link := range n.links {
@@ -127,14 +127,14 @@ func (n *Node) DropPeer(k op.Key) error {
 			}
 		}
 		n.config.Peers = slices.DeleteFunc(slices.Clone(n.config.Peers), func(given string) bool {
-			addr, _ := mesh.ParseAddr(given)
+			addr, _ := transport.ParseAddr(given)
 			return addr.Key == k || given == at
 		})
-		err := mesh.ErrNoSuchPeer
+		err := transport.ErrNoSuchPeer
 		if m != nil {
 			err = m.Drop(k)
 		}
-		if !errors.Is(err, mesh.ErrNoSuchPeer) {
+		if !errors.Is(err, transport.ErrNoSuchPeer) {
 			return err
 		}
 		if !known {

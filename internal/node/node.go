@@ -37,13 +37,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/invite"
-	"tidewatch.example/tidewatch/internal/mesh"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/tables"
+	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 var (
@@ -70,7 +70,7 @@ type Config struct {
 	Congestion string
 
 	rebuildTables bool
-	inviter       []mesh.Addr
+	inviter       []transport.Addr
 }
 
 // A Node is a running replica. Its methods are safe on any goroutine.
@@ -90,8 +90,8 @@ type Node struct {
 	mu      sync.Mutex
 	replica *replica.Replica
 	gossip  *gossip.Engine
-	mesh    *mesh.Mesh // nil while paused
-	links   map[gossip.LinkID]*mesh.Link
+	mesh    *transport.Mesh // nil while paused
+	links   map[gossip.LinkID]*transport.Link
 	events  []event       // the last step's, for reuse
 	midStep bool          // the peers' step has given way; it will send what is saved meanwhile
 	excess  time.Duration // by how much admitting and showing have outlasted their fsync, lately
@@ -132,7 +132,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	c.rebuildTables = false
 	n := &Node{
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
-		replica: r, links: map[gossip.LinkID]*mesh.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
+		replica: r, links: map[gossip.LinkID]*transport.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
 		shown:  shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
 		saves:  saveCounts{since: time.Now()},
 		writes: writeQueue{turn: make(chan struct{}, 1)},

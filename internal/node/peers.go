@@ -8,20 +8,20 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/disk"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/mesh"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 const peersFile = "peers.json"
 
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
-	Keys  []op.Key    `json:"keys"`            // members it had links with, so it waits for them
-	Addrs []mesh.Addr `json:"addrs"`           // for discovery to start from
-	Added []mesh.Addr `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
+	Keys  []op.Key         `json:"keys"`            // members it had links with, so it waits for them
+	Addrs []transport.Addr `json:"addrs"`           // for discovery to start from
+	Added []transport.Addr `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
 }
 
 // peerWatch is the node's view of its peers over time. The node's lock guards it.
@@ -31,10 +31,10 @@ type peerWatch struct {
 	reviewed time.Time
 
 	seen   map[op.Key]time.Time // when each member last had a link
-	addrs  []mesh.Addr
-	added  []mesh.Addr   // given to AddPeer; the key is zero until someone has answered
-	unsaid bool          // seen has changed since it was saved
-	saving chan struct{} // wakes rememberPeers
+	addrs  []transport.Addr
+	added  []transport.Addr // given to AddPeer; the key is zero until someone has answered
+	unsaid bool             // seen has changed since it was saved
+	saving chan struct{}    // wakes rememberPeers
 }
 
 // watchPeers sets up the wait for peers, before the first step.
@@ -70,11 +70,11 @@ func (n *Node) watchPeers(damaged bool) {
 
 // recallAdded dials again the addresses that were added in earlier runs. One that is
 // also given now is left as it is given, since another device may have it by now.
-func (n *Node) recallAdded(added []mesh.Addr) {
+func (n *Node) recallAdded(added []transport.Addr) {
 	for _, a := range added {
 		n.peers.added = append(n.peers.added, a)
 		if !slices.ContainsFunc(n.config.Peers, func(text string) bool {
-			given, _ := mesh.ParseAddr(text)
+			given, _ := transport.ParseAddr(text)
 			return given.SamePlace(a)
 		}) {
 			n.config.Peers = append(slices.Clip(n.config.Peers), a.String())
@@ -96,7 +96,7 @@ func (n *Node) noteAdded() {
 // toSave keeps an added address for as long as its member is waited for. So one that
 // was mistyped, or whose owner has gone for good, does not slow every start.
 func (w *peerWatch) toSave() savedPeers {
-	added := slices.DeleteFunc(slices.Clone(w.added), func(a mesh.Addr) bool { return w.seen[a.Key].IsZero() })
+	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
 	return savedPeers{slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), w.addrs, added}
 }
 

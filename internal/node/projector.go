@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/thrift"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // A projector shows what was saved, and checkpoints the tables.
@@ -69,7 +69,7 @@ func (p *projector) show(saved replica.Saved) {
 	slow := isBacklog(saved) || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
 	if isBacklog(saved) {
-		thrift.Hurry()
+		tuning.Hurry()
 	}
 	if !p.enqueue(saved, slow) {
 		p.advance(saved)
@@ -153,7 +153,7 @@ func (p *projector) advance(saved replica.Saved) {
 	start := time.Now()
 	cancelled := saved.View.Cancelled.Len()
 	if change := cancelled - p.cancelled; max(change, -change) > limit.StormOps {
-		thrift.Surge()
+		tuning.Surge()
 		p.unsaved += limit.CheckpointWork // a restart would not have the rehearsal
 	}
 	p.cancelled, p.bulk = cancelled, saved.View.Len-p.node.shown.position() > limit.BulkShowOps

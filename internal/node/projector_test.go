@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func TestOnlyATrickleDelaysACheckpoint(t *testing.T) {

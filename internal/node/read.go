@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/sqlbox"
-	"tidewatch.example/tidewatch/internal/thrift"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A Query is a SELECT, and the version to run it on.
 type Query struct {
-	sqlbox.Statement
+	sandbox.Statement
 	After    []op.ID
 	Stale    bool
 	At, From []op.ID
@@ -33,7 +33,7 @@ type Rows struct {
 	Synced bool `json:"synced"`
 }
 
-func newRows(r sqlbox.Result, position replica.Pos, synced bool) Rows {
+func newRows(r sandbox.Result, position replica.Pos, synced bool) Rows {
 	if r.Rows == nil {
 		r.Rows = [][]op.Value{}
 	}
@@ -53,7 +53,7 @@ func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
-	defer thrift.Watch()()
+	defer tuning.Watch()()
 	synced := n.synced() // before the snapshot is taken, so that it holds for it
 	snapshot, err := n.version(ctx, q)
 	if err != nil {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"tidewatch.example/tidewatch/internal/replica"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // shown holds the latest snapshot, which is all that readers see, and wakes

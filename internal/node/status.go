@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/op"
 )
 
 // A Status describes a replica. Position, Cancelled, Heads and StateHash are of

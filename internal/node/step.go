@@ -6,16 +6,16 @@ import (
 	"runtime"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/mesh"
-	"tidewatch.example/tidewatch/internal/op"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 // loop takes the steps that gossip and the inbox ask for. When idle it sleeps.
 func (n *Node) loop() {
-	var holding *mesh.Mesh
+	var holding *transport.Mesh
 	for {
 		select {
 		case <-n.life.Done():
@@ -36,7 +36,7 @@ func (n *Node) loop() {
 // While frames keep coming, the next step is a tick away, and they are left in the
 // kernel until then. It returns the mesh to collect them from, and what the next
 // step must wait for.
-func (n *Node) stepForPeers() (*mesh.Mesh, hold) {
+func (n *Node) stepForPeers() (*transport.Mesh, hold) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.giveWay(); n.life.Err() != nil {

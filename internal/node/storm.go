@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/ledger"
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/posset"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/thrift"
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // A local write descends from the whole log, so once a revocation is saved, writes
@@ -72,7 +72,7 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 	if running == nil && !ready && time.Since(n.saves.wrote) < limit.WritingLately && s.foresight < limit.ForesightTime {
 		start, l := time.Now(), n.replica.Ledger
 		foreseen := l.Foresee(next...)
-		if cancelled, revived := posset.Diff(l.Cancelled(), foreseen); len(cancelled)+len(revived) > limit.StormOps {
+		if cancelled, revived := bitmap.Diff(l.Cancelled(), foreseen); len(cancelled)+len(revived) > limit.StormOps {
 			running = n.rehearse(foreseen)
 		}
 		s.foresight += time.Since(start)
@@ -83,8 +83,8 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 
 // rehearse starts a rehearsal. If it cannot, the tables will do the flip themselves,
 // and meet any error that matters.
-func (n *Node) rehearse(cancelled posset.Set) hold {
-	thrift.Surge()
+func (n *Node) rehearse(cancelled bitmap.Set) hold {
+	tuning.Surge()
 	if n.projector.settle() != nil {
 		return nil
 	}

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/sqlbox"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 const stolen = limit.StormOps + 1
@@ -44,7 +44,7 @@ func (h *host) keepWriting(name string) (stop func()) {
 	write := func(i int) {
 		id := fmt.Sprint(name, i)
 		h.note(id)
-		row := must(h.Query(h.ctx(), Query{Statement: sqlbox.Statement{Params: []op.Value{op.Text(id)}, SQL: `SELECT
+		row := must(h.Query(h.ctx(), Query{Statement: sandbox.Statement{Params: []op.Value{op.Text(id)}, SQL: `SELECT
 			(SELECT count(*) FROM notes WHERE id = ?), (SELECT count(*) FROM notes WHERE id GLOB 'stolen*'),
 			(SELECT count(*) FROM tidewatch_revocations WHERE status = 'live')`}})).Rows[0]
 		if row[0].Int() != 1 || row[1].Int() != stolen*(1-row[2].Int()) {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"sync"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/sqlbox"
-	"tidewatch.example/tidewatch/internal/thrift"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 var errTxDone = fmt.Errorf("%w: the transaction has ended", replica.ErrBadRequest)
@@ -53,7 +53,7 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 		if t.draft == nil {
 			return out, errTxDone
 		}
-		defer thrift.Watch()()
+		defer tuning.Watch()()
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
 		return f(ctx)
@@ -61,12 +61,12 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 }
 
 // Exec runs a statement, and says how many rows it affected.
-func (t *Tx) Exec(ctx context.Context, st sqlbox.Statement) (int64, error) {
+func (t *Tx) Exec(ctx context.Context, st sandbox.Statement) (int64, error) {
 	return within(ctx, t, func(ctx context.Context) (int64, error) { return t.draft.Exec(ctx, st) })
 }
 
 // Query runs a statement that returns rows.
-func (t *Tx) Query(ctx context.Context, st sqlbox.Statement) (Rows, error) {
+func (t *Tx) Query(ctx context.Context, st sandbox.Statement) (Rows, error) {
 	return within(ctx, t, func(ctx context.Context) (Rows, error) {
 		result, err := t.draft.Query(ctx, st)
 		return newRows(result, t.draft.Position(), t.synced), err

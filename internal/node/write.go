@@ -8,17 +8,17 @@ import (
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/limit"
-	"tidewatch.example/tidewatch/internal/op"
-	"tidewatch.example/tidewatch/internal/replica"
-	"tidewatch.example/tidewatch/internal/sqlbox"
-	"tidewatch.example/tidewatch/internal/thrift"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A write is a transaction in the queue.
 type write struct {
 	ctx        context.Context
-	statements []sqlbox.Statement
+	statements []sandbox.Statement
 	requestID  string
 	slow       bool // its SQL ran too long for a step
 
@@ -59,7 +59,7 @@ func (q *writeQueue) notePace() {
 		return
 	}
 	if time.Since(q.since) < limit.BriskTime {
-		thrift.Hurry()
+		tuning.Hurry()
 	}
 	q.pushed, q.since = 0, time.Now()
 }
@@ -118,7 +118,7 @@ func (q *writeQueue) len() int {
 
 // Execute runs a transaction and saves it as one operation. If it succeeds, every
 // later read sees the write.
-func (n *Node) Execute(ctx context.Context, statements []sqlbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
+func (n *Node) Execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
 		if err := n.prepare(ctx, after, false); err != nil {
 			return replica.Result{}, err
@@ -251,7 +251,7 @@ func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 		return replica.Result{}, err
 	}
 	defer draft.Close()
-	defer thrift.Watch()()
+	defer tuning.Watch()()
 	ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
 	defer cancel()
 	if err := draft.ExecAll(ctx, w.statements); err != nil {

@@ -1,0 +1,222 @@
+// Package shell runs SQL that a person types or a script holds.
+//
+// Each statement is a transaction of its own. BEGIN collects writes, and COMMIT
+// sends them as one: nothing runs before then, so nothing can be read in between.
+package shell
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A Shell runs statements on one replica.
+type Shell struct {
+	// Attach reaches the replica. A shell lets go of it whenever it waits for a
+	// person, so that it keeps no other command out of the folder.
+	Attach func(context.Context) (*client.Client, error)
+	// Version is every query's options. Its After holds for writes too.
+	Version client.Query
+	Format  Format
+
+	Out, Notes io.Writer // both escape what they are given
+	Data       io.Writer // for CSV, which is escaped only if it goes to a terminal
+
+	replica  *client.Client
+	pending  string // a statement that has yet to end
+	begun    bool
+	writes   []client.Statement // since BEGIN
+	unsynced bool               // the person has been told
+}
+
+// errQuit is how .quit ends the input.
+var errQuit = errors.New("quit")
+
+// Run runs a script, and stops at its first failure.
+func (s *Shell) Run(ctx context.Context, script io.Reader) (err error) {
+	defer func() { err = errors.Join(err, s.detach()) }()
+	for lines := bufio.NewReader(script); err == nil; {
+		var line string
+		line, err = lines.ReadString('\n')
+		if failed := s.feed(ctx, line); failed != nil {
+			err = failed
+		}
+	}
+	if err != io.EOF && err != errQuit {
+		return err
+	}
+	if s.pending != "" { // the last needs no semicolon
+		if err := s.statement(ctx, s.pending); err != nil {
+			return err
+		}
+	}
+	if s.begun {
+		return errors.New("BEGIN had no COMMIT, so what followed it was not saved")
+	}
+	return nil
+}
+
+// feed takes one line, and runs the statements that it completes.
+func (s *Shell) feed(ctx context.Context, line string) error {
+	if s.pending == "" && strings.HasPrefix(line, ".") {
+		return s.command(ctx, strings.Fields(line))
+	}
+	if s.pending != "" && !strings.ContainsAny(line, ";/") { // it ends neither a statement nor a comment
+		s.pending += line
+		return nil
+	}
+	text := s.pending + line
+	statements, rest := sandbox.Split(text)
+	// A comment that is still open hides the next line, as it would hide this probe.
+	if probed, _ := sandbox.Split(text + "\nx;"); rest == "" && len(probed) == len(statements) {
+		rest = "/*"
+	}
+	s.pending = rest
+	for _, sql := range statements {
+		if err := s.statement(ctx, sql); err != nil {
+			s.pending = ""
+			return err
+		}
+	}
+	return nil
+}
+
+var boundary = regexp.MustCompile(`(?i)^(BEGIN|COMMIT|END|ROLLBACK)(\s+(DEFERRED|IMMEDIATE|EXCLUSIVE))?(\s+TRANSACTION)?\s*$`)
+
+func (s *Shell) statement(ctx context.Context, sql string) error {
+	if words := boundary.FindStringSubmatch(sql); words != nil {
+		return s.transact(ctx, strings.ToUpper(words[1]))
+	}
+	switch write := sandbox.IsWrite(sql); {
+	case write && len(s.Version.At)+len(s.Version.From) > 0:
+		return errors.New("a past view can only be read")
+	case write && s.begun:
+		s.writes = append(s.writes, client.Statement{SQL: sql})
+		return nil
+	case write:
+		return s.execute(ctx, client.Statement{SQL: sql})
+	case s.begun:
+		return errors.New("only INSERT, UPDATE and DELETE may come between BEGIN and COMMIT, as none of them runs before the COMMIT")
+	}
+	return s.query(ctx, sql)
+}
+
+func (s *Shell) transact(ctx context.Context, verb string) error {
+	switch {
+	case verb == "BEGIN" && s.begun:
+		return errors.New("a transaction has begun already")
+	case verb != "BEGIN" && !s.begun:
+		return fmt.Errorf("%s has no BEGIN before it", verb)
+	}
+	writes := s.writes
+	s.begun, s.writes = verb == "BEGIN", nil
+	if verb == "ROLLBACK" || len(writes) == 0 {
+		return nil
+	}
+	return s.execute(ctx, writes...)
+}
+
+func (s *Shell) execute(ctx context.Context, statements ...client.Statement) error {
+	if err := s.attach(ctx); err != nil {
+		return err
+	}
+	result, err := s.replica.Execute(ctx, s.Version.After, statements...)
+	if _, answered := errors.AsType[*tidewatch.Error](err); err != nil && !answered {
+		return fmt.Errorf("%w; the write may have been saved, so look at the log before you repeat it", err)
+	} else if err != nil {
+		return err
+	}
+	return s.printResult(result)
+}
+
+func (s *Shell) query(ctx context.Context, sql string) error {
+	if err := s.attach(ctx); err != nil {
+		return err
+	}
+	q := s.Version
+	q.SQL = sql
+	rows, err := s.replica.Query(ctx, q)
+	if err != nil {
+		return err
+	}
+	if !rows.Synced && !s.unsynced && s.Format != JSON {
+		fmt.Fprintln(s.Notes, "note: this device has not caught up with a peer, so it may lack their latest changes")
+	}
+	s.unsynced = !rows.Synced
+	return s.printRows(rows)
+}
+
+func (s *Shell) attach(ctx context.Context) (err error) {
+	if s.replica == nil {
+		s.replica, err = s.Attach(ctx)
+	}
+	return err
+}
+
+func (s *Shell) detach() error {
+	c := s.replica
+	if s.replica = nil; c == nil {
+		return nil
+	}
+	return c.Close()
+}
+
+const help = `A statement ends with a semicolon, and may take several lines.
+BEGIN; ... COMMIT; saves several writes as one operation.
+
+.tables                 list the tables
+.schema                 print the schema
+.mode table|csv|json    choose how answers are printed
+.quit                   leave; so does Ctrl-D. Ctrl-C drops a statement, or stops one
+`
+
+func (s *Shell) command(ctx context.Context, words []string) error {
+	switch words[0] {
+	case ".help":
+		_, err := io.WriteString(s.Out, help)
+		return err
+	case ".quit", ".exit":
+		return errQuit
+	case ".mode":
+		return s.Format.Set(strings.Join(words[1:], " "))
+	case ".schema":
+		return s.printSchema(ctx)
+	case ".tables":
+		return s.printTables(ctx)
+	}
+	return fmt.Errorf("there is no command %s; try .help", words[0])
+}
+
+func (s *Shell) printSchema(ctx context.Context) error {
+	if err := s.attach(ctx); err != nil {
+		return err
+	}
+	text, err := s.replica.Schema(ctx)
+	if err == nil {
+		_, err = io.WriteString(s.Out, text)
+	}
+	return err
+}
+
+func (s *Shell) printTables(ctx context.Context) error {
+	if err := s.attach(ctx); err != nil {
+		return err
+	}
+	catalog, err := s.replica.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	for _, t := range catalog.Tables {
+		fmt.Fprintln(s.Out, t.Name)
+	}
+	_, err = io.WriteString(s.Out, "tidewatch_forks\ntidewatch_grants\ntidewatch_revocations\n")
+	return err
+}

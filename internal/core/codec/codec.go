@@ -1,0 +1,127 @@
+// Package codec reads and writes the primitives that every encoding here is
+// made of. It accepts one spelling of each value, and allocates nothing.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed marks bytes that are not the canonical encoding of anything.
+var ErrMalformed = errors.New("malformed")
+
+// A Reader consumes a byte slice. After its first failure every read returns
+// zero, so a decoder may check once, at the end.
+type Reader struct {
+	buf []byte
+	err error
+}
+
+// NewReader reads from b. The slices it returns alias b.
+func NewReader(b []byte) Reader { return Reader{buf: b} }
+
+// Len is the number of unread bytes. It is zero after a failure.
+func (r *Reader) Len() int { return len(r.buf) }
+
+// Err is the first failure, if any.
+func (r *Reader) Err() error { return r.err }
+
+// Failf records a failure, unless there already is one.
+func (r *Reader) Failf(format string, args ...any) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+	}
+	r.buf = nil
+}
+
+// Finish is Err, but also fails if bytes are left over.
+func (r *Reader) Finish() error {
+	if len(r.buf) > 0 {
+		r.Failf("%d trailing bytes", len(r.buf))
+	}
+	return r.err
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if len(r.buf) == 0 {
+		r.Failf("truncated")
+		return 0
+	}
+	b := r.buf[0]
+	r.buf = r.buf[1:]
+	return b
+}
+
+// Take reads n bytes, or fails and returns nil.
+func (r *Reader) Take(n int) []byte {
+	if n > len(r.buf) {
+		r.Failf("truncated")
+		return nil
+	}
+	b := r.buf[:n:n]
+	r.buf = r.buf[n:]
+	return b
+}
+
+// Fill reads len(dst) bytes into dst.
+func (r *Reader) Fill(dst []byte) { copy(dst, r.Take(len(dst))) }
+
+// Uint64 reads eight little-endian bytes.
+func (r *Reader) Uint64() uint64 {
+	var b [8]byte
+	r.Fill(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+// Uvarint reads an LEB128 number in its shortest form.
+func (r *Reader) Uvarint() uint64 {
+	v, n := binary.Uvarint(r.buf)
+	if n <= 0 || n > 1 && r.buf[n-1] == 0 {
+		r.Failf("bad varint")
+		return 0
+	}
+	r.buf = r.buf[n:]
+	return v
+}
+
+// Varint reads a zigzag-encoded signed number.
+func (r *Reader) Varint() int64 {
+	u := r.Uvarint()
+	return int64(u>>1) ^ -int64(u&1)
+}
+
+// AtMost reads a Uvarint that may not exceed most. What names it in the error.
+func (r *Reader) AtMost(most uint64, what string) uint64 {
+	v := r.Uvarint()
+	if v > most {
+		r.Failf("%s is %d, above the limit of %d", what, v, most)
+		return 0
+	}
+	return v
+}
+
+// Count reads the length of a list of at most most items, of at least size
+// bytes each. The bytes must be there, so the result is safe to allocate for.
+func (r *Reader) Count(most, size int, what string) int {
+	n := int(r.AtMost(uint64(most), what))
+	if n*size > len(r.buf) {
+		r.Failf("truncated %s", what)
+		return 0
+	}
+	return n
+}
+
+// Bytes reads a length and then that many bytes.
+func (r *Reader) Bytes(most int, what string) []byte { return r.Take(r.Count(most, 1, what)) }
+
+// AppendInt appends a non-negative n as Uvarint reads it.
+func AppendInt[T ~int | ~int64 | ~uint32 | ~uint64](b []byte, n T) []byte {
+	return binary.AppendUvarint(b, uint64(n))
+}
+
+// AppendBytes appends s as Bytes reads it.
+func AppendBytes[T ~string | ~[]byte](b []byte, s T) []byte {
+	return append(AppendInt(b, len(s)), s...)
+}

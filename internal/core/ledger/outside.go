@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/bits"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// outside finds the operations up to last that are neither in version nor its
+// ancestors. It goes back until none of heads and their ancestors is still in doubt,
+// so given the heads of the log it finds them all.
+//
+// Children come after their parents, so an operation's side is known when its turn
+// comes. The version's ancestors are also followed ahead of that, a little at a time: if
+// they are few they run out, and then all the rest are outside without being read.
+func outside(ctx context.Context, log *oplog.Reader, last Pos, heads, version []Pos) (bitmap.Set, error) {
+	const aheadEvery = 8
+	w := walk{ctx: ctx, log: log, inside: newDenseSet(last), reached: newDenseSet(last), from: last + 1}
+	w.reach(heads)
+	w.include(version)
+	w.ancestor = w.inside.before(last + 1)
+	left := newDenseSet(last)
+	for p := last; w.doubts > 0 && w.err == nil; p-- {
+		if p%aheadEvery == 0 && w.ancestor != 0 {
+			w.followAncestor()
+		}
+		for w.ancestor > p && w.err == nil {
+			w.followAncestor()
+		}
+		if w.ancestor == 0 {
+			left.addComplement(w.inside, p)
+			break
+		}
+		if w.slide(p); !w.inside.has(p) {
+			if w.reach(w.parents(p)); w.reached.has(p) {
+				w.doubts--
+			}
+			left.set(p)
+		}
+	}
+	return bitmap.FromBits(left), w.err
+}
+
+type walk struct {
+	ctx context.Context
+	log *oplog.Reader
+	err error
+
+	inside   denseSet
+	ancestor Pos      // the latest inside whose parents have not been included, or zero
+	reached  denseSet // from the heads
+	doubts   int      // reached, and neither inside nor passed
+
+	from   Pos
+	window [][]Pos // the parents of the operations from there on
+}
+
+func (w *walk) include(ps []Pos) {
+	for _, p := range ps {
+		if !w.inside.has(p) {
+			if w.inside.set(p); w.reached.has(p) {
+				w.doubts--
+			}
+		}
+	}
+}
+
+func (w *walk) reach(ps []Pos) {
+	for _, p := range ps {
+		if !w.inside.has(p) && !w.reached.has(p) {
+			w.reached.set(p)
+			w.doubts++
+		}
+	}
+}
+
+func (w *walk) followAncestor() {
+	w.include(w.parents(w.ancestor))
+	w.ancestor = w.inside.before(w.ancestor)
+}
+
+// slide moves the window back to hold p, since the log is quicker to scan forwards.
+func (w *walk) slide(p Pos) {
+	const size = 128
+	if p >= w.from {
+		return
+	}
+	w.from, w.window = max(p, size)-size+1, w.window[:0]
+	for _, r := range w.log.Scan(w.from, p) {
+		w.window = append(w.window, r.Parents)
+	}
+	w.err = cmp.Or(w.err, w.log.Err(), w.ctx.Err())
+}
+
+func (w *walk) parents(p Pos) []Pos {
+	if p >= w.from && int(p-w.from) < len(w.window) {
+		return w.window[p-w.from]
+	}
+	r, err := w.log.Read(p)
+	w.err = cmp.Or(w.err, err)
+	return r.Parents
+}
+
+type denseSet []uint64
+
+func newDenseSet(last Pos) denseSet { return make(denseSet, last/64+1) }
+func (b denseSet) set(p Pos)        { b[p/64] |= 1 << (p % 64) }
+func (b denseSet) has(p Pos) bool   { return b[p/64]&(1<<(p%64)) != 0 }
+
+// through is the bits of p's word up to and with p's.
+func through(p Pos) uint64 { return math.MaxUint64 >> (63 - p%64) }
+
+// before is the greatest position in b below p, or zero. P must not be zero.
+func (b denseSet) before(p Pos) Pos {
+	for i, mask := int(p-1)/64, through(p-1); i >= 0; i, mask = i-1, math.MaxUint64 {
+		if word := b[i] & mask; word != 0 {
+			return Pos(64*i + bits.Len64(word) - 1)
+		}
+	}
+	return 0
+}
+
+// addComplement adds the positions from 1 to last that c lacks.
+func (b denseSet) addComplement(c denseSet, last Pos) {
+	for i := range last / 64 {
+		b[i] |= ^c[i]
+	}
+	b[last/64] |= ^c[last/64] & through(last)
+	b[0] &^= 1
+}

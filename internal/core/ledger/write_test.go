@@ -1,0 +1,340 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+func wantUses(t *testing.T, v op.Verified, made ...op.Verified) {
+	t.Helper()
+	var want []op.GrantRef
+	for _, m := range made {
+		want = append(want, ledgertest.Ref(m, 0))
+	}
+	if slices.SortFunc(want, op.GrantRef.Compare); !slices.Equal(v.Op().Uses, want) {
+		t.Fatalf("uses %v, want %v", v.Op().Uses, want)
+	}
+}
+
+func TestWriteCitesTheEarliestGrantsThatSuffice(t *testing.T) {
+	g := newGroup()
+	r, me := g.replica(t), signer("me")
+	give := func(role, scope string) op.Verified { return r.Do(g.founder.Signer, grant("me", role, scope)) }
+	watch, a, b, c := give("observer", "a"), give("volunteer", "a"), give("volunteer", "b"), give("coordinator", "c")
+	everywhere, lead := give("volunteer", "*"), give("lead", "d")
+
+	wantUses(t, r.Do(me, op.Merge{}), watch)
+	wantUses(t, r.Do(me, report("b", "1", 1)), b)
+	wantUses(t, r.Do(me, slices.Concat(report("a", "1", 1), report("b", "1", 1))), a, b)
+	wantUses(t, r.Do(me, slices.Concat(report("a", "1", 1), report("z", "1", 1))), everywhere)
+	wantUses(t, r.Do(me, slices.Concat(grant("x", "volunteer", "c"), grant("x", "volunteer", "d"))), c, lead)
+	_, err := r.Write(me, 1, slices.Concat(grant("x", "volunteer", "c"), grant("x", "coordinator", "d")))
+	if wantErr(t, err, schema.ErrForbidden); !strings.Contains(err.Error(), "one operation for each") {
+		t.Fatal(err)
+	}
+
+	// A revocation counts as soon as it is staged.
+	must(r.Write(g.founder.Signer, 1, op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(b, 0)}}))
+	wantUses(t, r.Do(me, report("b", "1", 1)), everywhere)
+}
+
+func TestWriteRefusals(t *testing.T) {
+	g := newGroup()
+	for i := range limit.Parents + 10 { // so that a write would need a merge first
+		g.add(with(g.lead).Next(report("a", "1", int64(i))))
+	}
+	r := g.replica(t)
+	huge := slices.Repeat(report("a", strings.Repeat("x", 200), 1), 9000)
+	for _, c := range []struct {
+		by   *op.Signer
+		body op.Body
+		want error
+	}{
+		{signer("stranger"), op.Merge{}, schema.ErrForbidden},
+		{g.volunteer.Signer, shelter("a", "1"), schema.ErrForbidden},
+		{g.volunteer.Signer, op.Rows{{Verb: op.Delete, Key: []op.Value{op.Int(1)}}}, schema.ErrConstraint},
+		{g.volunteer.Signer, huge, op.ErrTooLarge},
+		{g.lead.Signer, slices.Repeat(grant("x", "volunteer", "a"), limit.Grants+1), op.ErrTooLarge},
+		{g.lead.Signer, grant("x", "cook", "a"), schema.ErrConstraint},
+		{g.lead.Signer, op.Schema{Text: tighten(1)}, schema.ErrForbidden},
+		{g.lead.Signer, withdraw(g.last()), ledger.ErrNotFound},
+		{g.founder.Signer, g.ops[0].Op().Body, schema.ErrConstraint},
+	} {
+		if _, err := r.Write(c.by, 1, c.body); !errors.Is(err, c.want) || r.Log().Len() != r.View().Len {
+			t.Errorf("%v: got %v, want %v; %d staged", c.body.Kind(), err, c.want, r.Log().Len()-r.View().Len)
+		}
+	}
+}
+
+func TestWriteCoversEveryHead(t *testing.T) {
+	g := newGroup()
+	for i := range 2*limit.Parents + 100 {
+		g.add(with(g.lead).Next(report("a", "1", int64(i))))
+	}
+	longest := g.add(g.lead.Next(op.Merge{}, g.add(g.lead.Next(op.Merge{}))))
+	r := g.replica(t)
+	must(r.Propose(signer("once"), 1, op.Merge{}))
+	v := r.Do(g.lead.Signer, shelter("a", "1"))
+	if heads := r.Log().Heads(); !slices.Equal(heads, positions(r, v)) || int(r.Pos(v)) != len(g.ops)+3 {
+		t.Fatalf("%d heads after %d new operations", len(heads), int(r.Pos(v))-len(g.ops))
+	}
+	if r.Log().Ancestor(r.Pos(v), longest.Op().Seq) != r.Pos(longest) {
+		t.Fatal("the write is not on the author's longest branch")
+	}
+	_, err := r.PlanRevocation(g.founder.Key(), g.lead.Key(), ledger.Keep{Through: positions(r, g.ops[4:]...)})
+	wantErr(t, err, op.ErrTooLarge)
+}
+
+func TestWriteChangesTheSchemaTwice(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	r.Do(g.volunteer.Signer, report("a", "1", 400))
+	r.Do(g.founder.Signer, op.Schema{Text: tighten(100)})
+	r.Do(g.founder.Signer, op.Schema{Text: tighten(10)})
+	_, err := r.Write(g.volunteer.Signer, 1, report("a", "1", 11))
+	wantErr(t, err, schema.ErrForbidden)
+	wantCancelled(t, r)
+}
+
+func revoke(t *testing.T, r *ledgertest.Replica, by *op.Signer, target op.Key, keep ledger.Keep) (ops []op.Verified) {
+	t.Helper()
+	for _, body := range must(r.PlanRevocation(by.Key(), target, keep)).Revocations {
+		ops = append(ops, r.Do(by, body))
+	}
+	return ops
+}
+
+func TestPlanRevocationKeeps(t *testing.T) {
+	g := newGroup()
+	fork := with(g.volunteer)
+	a1, b1 := g.volunteer.Next(report("a", "1", 1)), fork.Next(report("a", "1", 2))
+	fork.Time, g.volunteer.Time = -1, 1<<40 // claimed times count for nothing
+	a2, b2 := g.volunteer.Next(report("a", "1", 3)), fork.Next(report("a", "1", 4))
+	a3 := g.volunteer.Next(report("a", "1", 5))
+	since := func(ms int64) func(*ledgertest.Replica) ledger.Keep {
+		return func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{SinceMs: &ms} }
+	}
+	for name, c := range map[string]struct {
+		keep      func(*ledgertest.Replica) ledger.Keep
+		cancelled []op.Verified
+	}{
+		"what is here": {func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{} }, nil},
+		"none":         {func(*ledgertest.Replica) ledger.Keep { return ledger.Keep{None: true} }, []op.Verified{a1, a2, b1, b2}},
+		"through one":  {func(r *ledgertest.Replica) ledger.Keep { return ledger.Keep{Through: positions(r, a2)} }, []op.Verified{b1, b2}},
+		"through two":  {func(r *ledgertest.Replica) ledger.Keep { return ledger.Keep{Through: positions(r, a1, b2)} }, []op.Verified{a2}},
+		"since before": {since(99), []op.Verified{a1, a2, b1, b2}},
+		"since midway": {since(100), []op.Verified{b2}},
+		"since after":  {since(200), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := g.replica(t)
+			r.Now = 100
+			r.Add(a1, a2, b1)
+			r.Now = 200
+			r.Add(b2)
+			revoke(t, r, g.lead.Signer, g.volunteer.Key(), c.keep(r))
+			r.Add(a3)
+			wantCancelled(t, r, append(c.cancelled, a3)...)
+		})
+	}
+}
+
+func TestPlanRevocationRefusals(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	for _, c := range []struct {
+		by, target op.Key
+		keep       ledger.Keep
+		want       error
+	}{
+		{g.coordinator.Key(), g.lead.Key(), ledger.Keep{}, schema.ErrForbidden},
+		{g.lead.Key(), g.lead.Key(), ledger.Keep{}, schema.ErrForbidden},
+		{g.lead.Key(), g.founder.Key(), ledger.Keep{}, schema.ErrForbidden},
+		{g.lead.Key(), signer("stranger").Key(), ledger.Keep{}, ledger.ErrNotFound},
+		{g.lead.Key(), g.volunteer.Key(), ledger.Keep{Through: []ledger.Pos{2}}, schema.ErrConstraint},
+		{g.lead.Key(), g.volunteer.Key(), ledger.Keep{Through: []ledger.Pos{99}}, ledger.ErrNotFound},
+		{g.lead.Key(), g.volunteer.Key(), ledger.Keep{None: true, SinceMs: new(int64)}, schema.ErrConstraint},
+	} {
+		_, err := r.PlanRevocation(c.by, c.target, c.keep)
+		wantErr(t, err, c.want)
+	}
+}
+
+// A thief can give itself more grants than one revocation can name.
+func TestPlanRevocationEndsEveryGrant(t *testing.T) {
+	g := newGroup()
+	for range limit.Parents {
+		g.add(g.coordinator.Next(grant("coordinator", "volunteer", "a")))
+	}
+	g.add(g.coordinator.Next(slices.Repeat(grant("coordinator", "observer", "a"), limit.Grants)))
+	r := g.replica(t)
+	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), ledger.Keep{}); len(ops) != 3 || r.Access(g.coordinator.Key()).Member {
+		t.Fatalf("%d revocations left %+v", len(ops), r.Access(g.coordinator.Key()))
+	}
+	wantCancelled(t, r)
+}
+
+func TestPlanRevocationAcrossRanks(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	r.Do(g.founder.Signer, slices.Concat(grant("lead", "coordinator", "b"), grant("volunteer", "volunteer", "b"), grant("coordinator", "volunteer", "b"), grant("coordinator", "lead", "c")))
+	if ops := revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{}); len(ops) != 1 || r.Access(g.volunteer.Key()).Member {
+		t.Fatalf("%d revocations", len(ops))
+	}
+	// The lead's grant in b is not above a coordinator, and it has none in c.
+	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), ledger.Keep{}); len(ops) != 2 || r.Scope(g.coordinator.Key()) != "c" {
+		t.Fatalf("%d revocations", len(ops))
+	}
+}
+
+func TestPreviewAndExplain(t *testing.T) {
+	g := newGroup()
+	enrolment := g.last()
+	work := g.add(g.volunteer.Next(report("a", "1", 1)))
+	spite := g.add(g.coordinator.Revoke(g.volunteer))
+	r := g.replica(t)
+	plan := must(r.PlanRevocation(g.lead.Key(), g.coordinator.Key(), ledger.Keep{Through: positions(r, enrolment)})).Revocations
+	e := must(r.Preview(plan[0]))
+	if len(e.Revocations) != 1 || e.Revocations[0].Op != spite.Op().ID || e.Revocations[0].Status != authority.Cancelled ||
+		len(e.Grants) != 2 || !slices.Equal(e.Cancelled, positions(r, spite)) || !slices.Equal(e.Revived, positions(r, work)) {
+		t.Fatalf("%+v", e)
+	}
+	wantCancelled(t, r, work)
+
+	deep := r.Do(g.founder.Signer, op.Revocation{Grants: g.lead.Uses})
+	why := r.Explain(r.Pos(work))
+	var roles []string
+	for _, link := range why.Chains[0] {
+		roles = append(roles, fmt.Sprint(link.Role, " ", link.Status))
+	}
+	if why.Live || why.By != deep.Op().ID || strings.Join(roles, ", ") != "volunteer cancelled, coordinator cancelled, lead revoked, founder live" {
+		t.Fatalf("%v: %+v", roles, why)
+	}
+	if chain := r.Chain(g.volunteer.Uses[0]); !slices.Equal(chain, slices.Concat(g.volunteer.Uses, g.coordinator.Uses, g.lead.Uses)) {
+		t.Fatalf("chain: %v", chain)
+	}
+	if a := r.Access(g.volunteer.Key()); a.Member || a.Until != r.Pos(deep) || a.Reason != why.Reason {
+		t.Fatalf("%+v", a)
+	}
+	undo := r.Do(g.founder.Signer, withdraw(deep))
+	if why := r.Explain(r.Pos(deep)); !why.Live || why.By != undo.Op().ID {
+		t.Fatalf("%+v", why)
+	}
+}
+
+func TestCredentials(t *testing.T) {
+	g := newGroup()
+	full, me := g.replica(t), g.volunteer.Key()
+	var chain []op.Verified
+	for _, p := range full.Credentials(me) {
+		chain = append(chain, full.Get(p))
+	}
+	wantErr(t, ledgertest.New(t).CheckCredentials(me, chain), ledger.ErrNoDatabase)
+	for held := range g.ops {
+		if err := ledgertest.New(t, g.ops[:held+1]...).CheckCredentials(me, chain); err != nil {
+			t.Fatalf("holding %d operations: %v", held+1, err)
+		}
+	}
+
+	stranger := signer("stranger").Key()
+	behind := ledgertest.New(t, g.ops[:2]...)
+	for name, forged := range map[string][]op.Verified{
+		"another key's":   chain,
+		"a missing link":  {g.coordinator.Next(grant("stranger", "volunteer", "a"))},
+		"too high a role": {chain[1], g.coordinator.Next(grant("stranger", "lead", "a"))},
+		"a stolen grant":  {with(g.volunteer, g.lead.Uses...).Next(grant("stranger", "volunteer", "a"))},
+		"a false founder": {(&ledgertest.Author{Signer: signer("stranger"), DB: full.DB(), Uses: g.founder.Uses}).Next(grant("stranger", "lead", "a"))},
+		"no grant":        {g.lead.Next(op.Merge{})},
+	} {
+		if behind.CheckCredentials(stranger, forged) == nil {
+			t.Errorf("accepted %s", name)
+		}
+	}
+
+	// The cut cannot keep an operation that has not arrived.
+	behind.Add(g.founder.Revoke(g.lead))
+	if err := behind.CheckCredentials(me, chain); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Fatal(err)
+	}
+}
+
+// Under the race detector, this shows that views share nothing that the ledger writes.
+func TestViewsAreSafeOnOtherGoroutines(t *testing.T) {
+	h := newHistory(1, 150)
+	r := ledgertest.New(t, h.valid[0])
+	var wg sync.WaitGroup
+	for i, v := range h.valid[1:] {
+		r.Stage(h.valid[i+1 : min(i+5, len(h.valid))]...)
+		r.Abort()
+		before := r.View()
+		r.Add(v)
+		view, log, past := r.View(), r.Log().Snapshot(), must(r.PastView(positions(r, v), positions(r, v)))
+		wg.Go(func() {
+			view.Changes(before)
+			must(past.View(context.Background())).Changes(view)
+			for p := range view.Len {
+				must(view.CatalogOf(log, p+1))
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestRestoredDeviceKeepsToTheBranchThatItWroteOn(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	for i := range int64(5) {
+		r.Do(g.lead.Signer, shelter("a", "1"))
+		for range 3 { // more of its old chain arrives, and overtakes the new one
+			r.Add(g.lead.Next(report("a", "1", i)))
+		}
+		if i == 2 {
+			r.Crash()
+		}
+	}
+	author, _ := r.Log().AuthorOf(g.lead.Key())
+	tips := r.Log().Tips(author)
+	if len(tips) != 2 {
+		t.Fatalf("one restore made %d branches", len(tips))
+	}
+	r.Add(g.founder.Next(op.Merge{}, r.Get(tips[0]), r.Get(tips[1])))
+	if merge := r.Do(g.lead.Signer, op.Merge{}); !slices.Contains(merge.Op().Parents, g.lead.Prev) {
+		t.Error("its merge does not name its other branch")
+	}
+}
+
+// A thief must not be able to put off its revocation by forking.
+func TestRevokingMoreBranchesThanACutHolds(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	r.Add(g.volunteer.Next(report("a", "1", 1)))
+	var forks []op.Verified
+	for i := range 1000 {
+		forks = append(forks, with(g.volunteer).Next(report("a", "2", int64(i%400))))
+		g.volunteer.Time++
+	}
+	owner := g.volunteer.Next(report("a", "1", 2))
+	r.Add(owner)
+	r.Add(forks...)
+	r.Add(g.volunteer.Next(report("a", "1", 3))) // a kept branch is kept to its end
+	for _, keep := range []ledger.Keep{{SinceMs: new(int64(1 << 60))}, {}} {
+		plan := must(r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), keep))
+		if len(plan.Revocations) != 1 || !strings.Contains(plan.Warning, "1001 branches") {
+			t.Errorf("%d revocations, and the warning %q", len(plan.Revocations), plan.Warning)
+		}
+	}
+	revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{})
+	wantCancelled(t, r, forks[893:]...)
+}

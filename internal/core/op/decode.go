@@ -1,0 +1,287 @@
+package op
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// Parse reads an operation's full form. Whatever it accepts encodes to the
+// same bytes. It does not keep b.
+func Parse(b []byte) (*Op, error) { return parse(b, false) }
+
+func parse(b []byte, skim bool) (*Op, error) {
+	if len(b) > limit.OpBytes {
+		return nil, errOpSize(len(b))
+	}
+	r := codec.NewReader(b)
+	if v := r.Byte(); v != version {
+		r.Failf("format version %d; this build reads version %d", v, version)
+	}
+	var db ID
+	var author Key
+	r.Fill(db[:])
+	r.Fill(author[:])
+	seq := uint32(r.AtMost(math.MaxUint32, "seq"))
+	parents := make([]ID, r.Count(limit.Parents, len(ID{}), "the number of parents"))
+	for i := range parents {
+		r.Fill(parents[i][:])
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return assemble(db, author, seq, parents, bytes.Clone(r.Take(r.Len())), skim)
+}
+
+func errOpSize(n int) error {
+	return fmt.Errorf("%w: the operation has %d bytes, and may have %d", ErrTooLarge, n, limit.OpBytes)
+}
+
+// Assemble is Parse for an operation that arrives in pieces: see Op.Rest.
+// The parents must be sorted. It keeps parents and rest.
+func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
+	return assemble(db, author, seq, parents, rest, false)
+}
+
+func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim bool) (*Op, error) {
+	o := &Op{Draft: Draft{DB: db, Author: author, Seq: seq, Parents: parents}, rest: rest, parents: len(parents)}
+	if o.Size() > limit.OpBytes {
+		return nil, errOpSize(o.Size())
+	}
+	d := decoder{Reader: codec.NewReader(rest), parents: len(parents), ids: parents, skim: skim}
+	var sum, last uint64
+	for i := range parents {
+		word := parents[i].Word()
+		if last >= word && i > 0 && !less(&parents[i-1], &parents[i]) {
+			d.Failf("parents out of order")
+		}
+		sum, last = sum+word, word
+	}
+	o.parentsSum = sum
+	d.tail(&o.Draft)
+	tail := rest[:len(rest)-d.Len()]
+	d.seal(o)
+	if genesis := o.Body != nil && o.Body.Kind() == KindGenesis; genesis != (db == ID{}) ||
+		genesis != (len(parents) == 0) || genesis != (len(o.Uses) == 0) {
+		d.Failf("the genesis, and only the genesis, has no database, parents or grants")
+	}
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	o.ID = hashOf(db, author, seq, parents, tail)
+	return o, nil
+}
+
+// ReadRows returns the time and row changes in the Rest of an operation that
+// is known to be well formed, without the cost of finding its parents' ids.
+// Other kinds of operation have no changes.
+func ReadRows(seq uint32, rest []byte) (time int64, rows Rows, err error) {
+	time, body, err := ReadBody(seq, rest)
+	rows, _ = body.(Rows)
+	return time, rows, err
+}
+
+// ReadBody is ReadRows for any kind of body. The ids in it are left zero.
+func ReadBody(seq uint32, rest []byte) (time int64, body Body, err error) {
+	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
+	draft := Draft{Seq: seq}
+	d.tail(&draft)
+	return draft.Time, draft.Body, d.Err()
+}
+
+func less(a, b *ID) bool {
+	if x, y := a.Word(), b.Word(); x != y {
+		return x < y
+	}
+	return bytes.Compare(a[:], b[:]) < 0
+}
+
+type decoder struct {
+	codec.Reader
+	parents int
+	ids     []ID // nil in ReadBody
+	skim    bool
+}
+
+func (d *decoder) tail(o *Draft) {
+	if o.Seq == 0 || d.parents > limit.Parents {
+		d.Failf("seq %d with %d parents", o.Seq, d.parents)
+	}
+	if o.Seq > 1 {
+		o.Prev = d.id(d.parent())
+	}
+	o.Time = int64(d.AtMost(limit.Time, "time"))
+	o.Uses = d.grantRefs(limit.Uses)
+	switch kind := Kind(d.Byte()); kind {
+	case KindMerge:
+		o.Body = Merge{}
+	case KindRows:
+		o.Body = d.rows(o.Time)
+	case KindGrants:
+		o.Body = d.grants()
+	case KindRevocation:
+		o.Body = d.revocation()
+	case KindWithdrawal:
+		o.Body = Withdrawal{d.id(d.parent())}
+	case KindSchema:
+		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length")}
+	case KindGenesis:
+		o.Body = d.genesis()
+	default:
+		d.Failf("unknown kind %d", uint8(kind))
+	}
+}
+
+func (d *decoder) seal(o *Op) {
+	d.Fill(o.Sig[:])
+	for i := range d.Count(limit.Founders, len(Key{})+len(Signature{}), "the number of co-signatures") {
+		var c Cosignature
+		d.Fill(c.Key[:])
+		d.Fill(c.Sig[:])
+		if c.Key == o.Author || i > 0 && o.Cosigs[i-1].Key.Compare(c.Key) >= 0 {
+			d.Failf("co-signers must be sorted, and differ from each other and from the author")
+		}
+		o.Cosigs = append(o.Cosigs, c)
+	}
+}
+
+func (d *decoder) parent() int {
+	i := d.Uvarint()
+	if i >= uint64(d.parents) {
+		d.Failf("mentions parent %d of %d", i, d.parents)
+		return 0
+	}
+	return int(i)
+}
+
+func (d *decoder) id(parent int) ID {
+	if parent >= len(d.ids) {
+		return ID{}
+	}
+	return d.ids[parent]
+}
+
+// some is Count for a list that may not be empty.
+func (d *decoder) some(most, size int, what string) int {
+	n := d.Count(most, size, what)
+	if n == 0 {
+		d.Failf("%s is zero", what)
+	}
+	return n
+}
+
+func (d *decoder) text(most int, what string) string {
+	s := string(d.Take(d.some(most, 1, what)))
+	if !isText(s) {
+		d.Failf("text must be UTF-8 without NUL")
+	}
+	return s
+}
+
+func (d *decoder) grantRefs(most int) []GrantRef {
+	refs := make([]GrantRef, d.Count(most, 2, "the number of grants named"))
+	last := -1
+	for i := range refs {
+		parent, index := d.parent(), int(d.AtMost(limit.Grants-1, "a grant's place"))
+		order := parent*limit.Grants + index
+		if order <= last {
+			d.Failf("grants out of order")
+		}
+		refs[i], last = GrantRef{d.id(parent), uint32(index)}, order
+	}
+	return refs
+}
+
+func (d *decoder) rows(time int64) Rows {
+	count, room := d.some(limit.Changes, 5, "the number of changes"), math.MaxInt
+	if d.skim {
+		room = d.Len() + skimSlack
+	}
+	rows := make(Rows, 0, min(count, room/changeBytes))
+	var spare []Set // of a change that was left out
+	for range count {
+		var c Change
+		head := d.AtMost(limit.Tables<<2-1, "a change's header")
+		c.Table, c.Verb = int(head>>2), Verb(head&3)
+		c.Lift = int64(d.AtMost(uint64(limit.Time-time), "a change's lift"))
+		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
+		for k := range c.Key {
+			c.Key[k] = ReadValue(&d.Reader)
+		}
+		c.Sets = d.sets(spare)
+		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
+			d.Failf("verb %d with %d columns", uint8(c.Verb), len(c.Sets))
+		}
+		if room -= c.footprint(); room < 0 {
+			rows, spare = nil, c.Sets
+		} else {
+			rows = append(rows, c)
+		}
+	}
+	return rows
+}
+
+func (d *decoder) sets(spare []Set) []Set {
+	count := d.Count(limit.Columns, 2, "the number of columns")
+	if spare == nil || count > cap(spare) {
+		spare = make([]Set, count)
+	}
+	sets := spare[:count]
+	for i := range sets {
+		sets[i] = readSet(&d.Reader)
+		if i > 0 && sets[i-1].Column >= sets[i].Column {
+			d.Failf("columns out of order")
+		}
+	}
+	return sets
+}
+
+func readSet(r *codec.Reader) Set {
+	head := r.AtMost(limit.Columns<<1-1, "a column's header")
+	return Set{Column: int(head >> 1), Add: head&1 != 0, Value: ReadValue(r)}
+}
+
+func (d *decoder) grants() Grants {
+	grants := make(Grants, d.some(limit.Grants, len(Key{}), "the number of grants"))
+	for i := range grants {
+		g := &grants[i]
+		d.Fill(g.Key[:])
+		g.Role = d.text(limit.NameBytes, "a role's length")
+		g.Scope = d.text(limit.NameBytes, "a scope's length")
+	}
+	return grants
+}
+
+func (d *decoder) revocation() Revocation {
+	r := Revocation{Grants: d.grantRefs(limit.Grants)}
+	if len(r.Grants) == 0 {
+		d.Failf("revokes no grant")
+	}
+	last := -1
+	for range d.Count(limit.Parents, 1, "the length of the cut") {
+		parent := d.parent()
+		if parent <= last {
+			d.Failf("cut out of order")
+		}
+		r.Cut, last = append(r.Cut, d.id(parent)), parent
+	}
+	return r
+}
+
+func (d *decoder) genesis() Genesis {
+	var g Genesis
+	d.Fill(g.Nonce[:])
+	g.Founders = make([]Key, d.some(limit.Founders, len(Key{}), "the number of founders"))
+	for i := range g.Founders {
+		d.Fill(g.Founders[i][:])
+		if i > 0 && g.Founders[i-1].Compare(g.Founders[i]) >= 0 {
+			d.Failf("founders out of order")
+		}
+	}
+	g.Threshold = d.some(len(g.Founders), 0, "the founders' threshold")
+	g.Schema = d.text(limit.SchemaBytes, "the schema's length")
+	return g
+}

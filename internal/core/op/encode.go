@@ -1,0 +1,181 @@
+package op
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"unsafe"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+)
+
+// version is the first byte of every operation.
+const version = 1
+
+var (
+	// ErrMalformed marks bytes, or a draft, that no operation corresponds to.
+	ErrMalformed = codec.ErrMalformed
+	// ErrTooLarge marks an operation or a value beyond a protocol limit.
+	ErrTooLarge = errors.New("too large")
+)
+
+// Encode returns the operation's full, self-contained form, which Parse reads.
+func (o *Op) Encode() []byte {
+	if len(o.Parents) < o.parents {
+		panic("op: Encode needs WithParents")
+	}
+	b := make([]byte, 0, o.Size())
+	return append(appendHead(b, o.DB, o.Author, o.Seq, o.Parents), o.rest...)
+}
+
+// Size is the length of Encode's result.
+func (o *Op) Size() int { return headSize(o.Seq, o.parents) + len(o.rest) }
+
+func headSize(seq uint32, parents int) int {
+	var b [10]byte
+	return 1 + len(ID{}) + len(Key{}) + len(codec.AppendInt(codec.AppendInt(b[:0], seq), parents)) + parents*len(ID{})
+}
+
+func appendHead(b []byte, db ID, author Key, seq uint32, parents []ID) []byte {
+	return append(appendOpening(b, db, author, seq, len(parents)), idBytes(parents)...)
+}
+
+func appendOpening(b []byte, db ID, author Key, seq uint32, parents int) []byte {
+	b = append(b, version)
+	b = append(b, db[:]...)
+	b = append(b, author[:]...)
+	return codec.AppendInt(codec.AppendInt(b, seq), parents)
+}
+
+// idBytes is the memory of ids, which at the peak rate are too many to copy one by one.
+func idBytes(ids []ID) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*len(ID{}))
+}
+
+func hashOf(db ID, author Key, seq uint32, parents []ID, tail []byte) (id ID) {
+	h := sha256.New()
+	h.Write(appendOpening(make([]byte, 0, 80), db, author, seq, len(parents)))
+	h.Write(idBytes(parents))
+	h.Write(tail)
+	h.Sum(id[:0])
+	return id
+}
+
+// appendTail appends the signed bytes that follow the parents.
+func (d *Draft) appendTail(b []byte) []byte {
+	if d.Seq > 1 {
+		b = appendParent(b, d.Prev, d.Parents)
+	}
+	b = codec.AppendInt(b, d.Time)
+	b = appendGrantRefs(b, d.Uses, d.Parents)
+	return d.Body.appendTo(append(b, byte(d.Body.Kind())), d.Parents)
+}
+
+func appendSeal(b []byte, sig Signature, cosigs []Cosignature) []byte {
+	b = codec.AppendInt(append(b, sig[:]...), len(cosigs))
+	for _, c := range cosigs {
+		b = append(append(b, c.Key[:]...), c.Sig[:]...)
+	}
+	return b
+}
+
+// normalized returns d with every mentioned operation among its parents, and
+// every set sorted. It shares no sorted slice with d.
+func (d Draft) normalized() Draft {
+	parents := slices.Clone(d.Parents)
+	if d.Seq > 1 {
+		parents = append(parents, d.Prev)
+	}
+	d.Uses = sortedSet(d.Uses, GrantRef.Compare)
+	for _, g := range d.Uses {
+		parents = append(parents, g.Op)
+	}
+	switch body := d.Body.(type) {
+	case nil:
+		d.Body = Merge{}
+	case Revocation:
+		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare)}
+		parents = append(parents, body.Cut...)
+		for _, g := range body.Grants {
+			parents = append(parents, g.Op)
+		}
+	case Withdrawal:
+		parents = append(parents, body.Revocation)
+	case Genesis:
+		body.Founders = sortedSet(body.Founders, Key.Compare)
+		d.Body = body
+	}
+	d.Parents = sortedSet(parents, ID.Compare)
+	return d
+}
+
+func sortedSet[T comparable](s []T, cmp func(a, b T) int) []T {
+	return slices.Compact(slices.SortedFunc(slices.Values(s), cmp))
+}
+
+// appendParent names an operation by its place among the parents.
+func appendParent(b []byte, id ID, parents []ID) []byte {
+	i, _ := slices.BinarySearchFunc(parents, id, ID.Compare)
+	return codec.AppendInt(b, i)
+}
+
+func appendGrantRefs(b []byte, refs []GrantRef, parents []ID) []byte {
+	b = codec.AppendInt(b, len(refs))
+	for _, g := range refs {
+		b = codec.AppendInt(appendParent(b, g.Op, parents), g.Index)
+	}
+	return b
+}
+
+func (Merge) appendTo(b []byte, _ []ID) []byte { return b }
+
+func (rows Rows) appendTo(b []byte, _ []ID) []byte {
+	b = codec.AppendInt(b, len(rows))
+	for _, c := range rows {
+		b = codec.AppendInt(b, c.Table<<2|int(c.Verb))
+		b = codec.AppendInt(b, c.Lift)
+		b = codec.AppendInt(b, len(c.Key))
+		for _, v := range c.Key {
+			b = AppendValue(b, v)
+		}
+		b = codec.AppendInt(b, len(c.Sets))
+		for _, s := range c.Sets {
+			head := s.Column << 1
+			if s.Add {
+				head |= 1
+			}
+			b = AppendValue(codec.AppendInt(b, head), s.Value)
+		}
+	}
+	return b
+}
+
+func (grants Grants) appendTo(b []byte, _ []ID) []byte {
+	b = codec.AppendInt(b, len(grants))
+	for _, g := range grants {
+		b = codec.AppendBytes(codec.AppendBytes(append(b, g.Key[:]...), g.Role), g.Scope)
+	}
+	return b
+}
+
+func (r Revocation) appendTo(b []byte, parents []ID) []byte {
+	b = codec.AppendInt(appendGrantRefs(b, r.Grants, parents), len(r.Cut))
+	for _, id := range r.Cut {
+		b = appendParent(b, id, parents)
+	}
+	return b
+}
+
+func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {
+	return appendParent(b, w.Revocation, parents)
+}
+
+func (s Schema) appendTo(b []byte, _ []ID) []byte { return codec.AppendBytes(b, s.Text) }
+
+func (g Genesis) appendTo(b []byte, _ []ID) []byte {
+	b = codec.AppendInt(append(b, g.Nonce[:]...), len(g.Founders))
+	for _, k := range g.Founders {
+		b = append(b, k[:]...)
+	}
+	return codec.AppendBytes(codec.AppendInt(b, g.Threshold), g.Schema)
+}

@@ -1,0 +1,283 @@
+package op
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+func repeated(b byte) [32]byte { return [32]byte(bytes.Repeat([]byte{b}, 32)) }
+
+var (
+	alice, bob, carol = NewSigner(repeated(1)), NewSigner(repeated(2)), NewSigner(repeated(3))
+	db, early, late   = ID(repeated(0xdb)), ID(repeated(0x11)), ID(repeated(0xee))
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func draft(body Body) Draft {
+	return Draft{DB: db, Seq: 300, Prev: late, Time: 1000, Uses: []GrantRef{{early, 5}}, Body: body}
+}
+
+func signed(body Body) *Op { return must(alice.Sign(draft(body))).Op() }
+
+var everyValue = Rows{
+	{Table: 2, Verb: Insert, Lift: 7, Key: []Value{Text("né"), Int(-2)}, Sets: []Set{
+		{Column: 2, Value: Real(1.5)},
+		{Column: 3, Add: true, Value: Int(64)},
+		{Column: 4},
+		{Column: 5, Value: Blob([]byte{0, 0xff})},
+		{Column: 64, Value: Text(late.String())},
+	}},
+	{Table: 32, Verb: Delete, Key: []Value{Text("")}, Sets: []Set{}},
+}
+
+// A sample is an operation's bytes, and what they are there to show.
+type sample struct {
+	name  string
+	bytes []byte
+}
+
+func goodSamples() []sample {
+	genesis := must(alice.Sign(Draft{Seq: 1, Body: Genesis{
+		Nonce: [16]byte{9}, Founders: []Key{alice.Key(), bob.Key(), carol.Key()}, Threshold: 2, Schema: "CREATE TABLE t (id INT PRIMARY KEY)",
+	}}))
+	extremes := Rows{{Table: limit.Tables - 1, Verb: Update, Lift: limit.Time - 1000, Key: []Value{Int(math.MinInt64), Int(math.MaxInt64)},
+		Sets: []Set{{Column: limit.Columns - 1, Value: Text(strings.ToUpper(late.String()))}}}}
+	return []sample{
+		{"a genesis", genesis.Op().Encode()},
+		{"the same genesis with two co-signatures", must(bob.Cosign(must(carol.Cosign(genesis)))).Op().Encode()},
+		{"a merge", signed(Merge{}).Encode()},
+		{"an insert with every type of value, and a delete", signed(everyValue).Encode()},
+		{"an update at the limits, with uppercase hex left unpacked", signed(extremes).Encode()},
+		{"two grants", signed(Grants{{bob.Key(), "lead", "north"}, {carol.Key(), "steward", "*"}}).Encode()},
+		{"a revocation", signed(Revocation{Grants: []GrantRef{{early, 0}, {early, 1}, {late, 0}}, Cut: []ID{repeated(0x22), late}}).Encode()},
+		{"a revocation that keeps nothing", signed(Revocation{Grants: []GrantRef{{early, 0}}}).Encode()},
+		{"a withdrawal", signed(Withdrawal{repeated(0x22)}).Encode()},
+		{"a schema change", signed(Schema{"ALTER TABLE t ADD n COUNTER"}).Encode()},
+	}
+}
+
+// byHand spells an operation as docs/protocol.md does, without the encoder.
+// Its zero fields are those of draft.
+type byHand struct{ version, db, seq, parents, prev, time, uses, body, cosigs string }
+
+func (h byHand) bytes() []byte {
+	or := func(s, usual string) string {
+		if s == "" {
+			return usual
+		}
+		return strings.TrimPrefix(s, "none")
+	}
+	seed := repeated(1)
+	key := ed25519.NewKeyFromSeed(seed[:])
+	b := []byte(or(h.version, "\x01") + or(h.db, raw(db)) + string(key[32:]) + or(h.seq, "\xac\x02") +
+		or(h.parents, "\x02"+raw(early)+raw(late)) + or(h.prev, "\x01") + or(h.time, "\xe8\x07") + or(h.uses, "\x01\x00\x05") + or(h.body, "\x00"))
+	id := sha256.Sum256(b)
+	return slices.Concat(b, ed25519.Sign(key, []byte("tidewatch op\x00"+raw(id))), []byte(or(h.cosigs, "\x00")))
+}
+
+func raw(b [32]byte) string { return string(b[:]) }
+
+func TestEncodingIsAsDocumented(t *testing.T) {
+	want := byHand{body: "\x01\x02" +
+		"\x08\x07" + "\x02\x1bné\x01\x03" + "\x05" +
+		"\x04\x02\x00\x00\x00\x00\x00\x00\xf8\x3f" + "\x07\x01\x80\x01" + "\x08\x00" + "\x0a\x14\x00\xff" + "\x80\x01\x05" + raw(late) +
+		"\x82\x01\x00" + "\x01\x03" + "\x00"}.bytes()
+	if got := signed(everyValue).Encode(); !bytes.Equal(got, want) {
+		t.Errorf("\n got %x\nwant %x", got, want)
+	}
+	o := must(Parse(want))
+	if !reflect.DeepEqual(o.Body, everyValue) || o.Prev != late || o.ID != sha256.Sum256(want[:len(want)-65]) {
+		t.Errorf("parsed as %+v", o)
+	}
+}
+
+func malformedSamples() []sample {
+	keyed := func(value string) byHand { return byHand{body: "\x01\x01\x02\x00\x01" + value + "\x00"} }
+	cosig := func(k Key) string { return raw(k) + strings.Repeat("s", 64) }
+	low, high := Key{1}, Key{2}
+	genesis := func(founders string) byHand {
+		return byHand{db: raw(ID{}), seq: "\x01", parents: "\x00", prev: "none", uses: "\x00", body: "\x06" + strings.Repeat("n", 16) + founders + "\x01;"}
+	}
+	inDatabase := genesis("\x01" + raw(low) + "\x01")
+	inDatabase.db = ""
+	var samples []sample
+	for _, s := range []struct {
+		name string
+		byHand
+	}{
+		{"version 2", byHand{version: "\x02"}},
+		{"no database", byHand{db: raw(ID{})}},
+		{"seq 0", byHand{seq: "\x00", prev: "none"}},
+		{"seq 2^32", byHand{seq: "\x80\x80\x80\x80\x10"}},
+		{"a padded number", byHand{time: "\xe8\x87\x00"}},
+		{"time 2^63", byHand{time: strings.Repeat("\x80", 9) + "\x01"}},
+		{"parents out of order", byHand{parents: "\x02" + raw(late) + raw(early)}},
+		{"a parent twice", byHand{parents: "\x02" + raw(late) + raw(late)}},
+		{"a prev that is no parent", byHand{prev: "\x02"}},
+		{"no grant used", byHand{uses: "\x00"}},
+		{"a grant used twice", byHand{uses: "\x02\x00\x05\x00\x05"}},
+		{"an unknown kind", byHand{body: "\x07"}},
+		{"no changes", byHand{body: "\x01\x00"}},
+		{"verb 3", byHand{body: "\x01\x01\x03\x00\x01\x03\x00"}},
+		{"an update of nothing", byHand{body: "\x01\x01\x01\x00\x01\x03\x00"}},
+		{"a delete that sets a column", byHand{body: "\x01\x01\x02\x00\x01\x03\x01\x02\x00"}},
+		{"a column set twice", byHand{body: "\x01\x01\x01\x00\x01\x03\x02\x02\x00\x03\x00"}},
+		{"a change with no key", byHand{body: "\x01\x01\x00\x00\x00\x01\x02\x00"}},
+		{"a lift beyond the greatest time", byHand{body: "\x01\x01\x02" + strings.Repeat("\xff", 8) + "\x7f\x01\x03\x00"}},
+		{"negative zero", keyed("\x02\x00\x00\x00\x00\x00\x00\x00\x80")},
+		{"infinity", keyed("\x02\x00\x00\x00\x00\x00\x00\xf0\x7f")},
+		{"not a number", keyed("\x02\x01\x00\x00\x00\x00\x00\xf8\x7f")},
+		{"text that is not UTF-8", keyed("\x0b\xff")},
+		{"text with a NUL", keyed("\x0b\x00")},
+		{"64 hex digits left unpacked", keyed("\x83\x04" + late.String())},
+		{"a NULL with a length", keyed("\x08")},
+		{"an unknown type", keyed("\x06")},
+		{"a grant with no scope", byHand{body: "\x02\x01" + raw(low) + "\x01r\x00"}},
+		{"a revocation of nothing", byHand{body: "\x03\x00\x00"}},
+		{"a cut out of order", byHand{body: "\x03\x01\x00\x00\x02\x01\x00"}},
+		{"an empty schema change", byHand{body: "\x05\x00"}},
+		{"a genesis inside a database", inDatabase},
+		{"founders out of order", genesis("\x02" + raw(high) + raw(low) + "\x01")},
+		{"a threshold of 0", genesis("\x01" + raw(low) + "\x00")},
+		{"a threshold above the founders", genesis("\x01" + raw(low) + "\x02")},
+		{"the author as co-signer", byHand{cosigs: "\x01" + cosig(alice.Key())}},
+		{"a co-signer twice", byHand{cosigs: "\x02" + cosig(low) + cosig(low)}},
+		{"a trailing byte", byHand{cosigs: "\x00\x00"}},
+	} {
+		samples = append(samples, sample{s.name, s.bytes()})
+	}
+	// The helpers must be sound, or the samples would fail for another reason.
+	must(Parse(keyed("\x0bk").bytes()))
+	must(Parse(genesis("\x01" + raw(low) + "\x01").bytes()))
+	must(Parse(byHand{cosigs: "\x02" + cosig(low) + cosig(high)}.bytes()))
+	return samples
+}
+
+func TestEveryTruncationIsMalformed(t *testing.T) {
+	for _, s := range goodSamples() {
+		for n := range s.bytes {
+			if _, err := Parse(s.bytes[:n]); !errors.Is(err, ErrMalformed) {
+				t.Fatalf("%s, cut to %d bytes: %v", s.name, n, err)
+			}
+		}
+	}
+}
+
+func TestEveryByteIsProtected(t *testing.T) {
+	for _, s := range goodSamples()[1:4] {
+		for at := range s.bytes {
+			b := bytes.Clone(s.bytes)
+			b[at] ^= 1 << (at % 8)
+			if verdict(b) == "good" {
+				t.Errorf("%s is still good with byte %d changed", s.name, at)
+			}
+		}
+	}
+}
+
+func TestSignSortsAndNamesParents(t *testing.T) {
+	d := draft(Revocation{Grants: []GrantRef{{ID{3}, 1}, {ID{3}, 0}, {ID{3}, 1}}, Cut: []ID{{2}, {1}}})
+	d.Parents = []ID{late, {4}}
+	o := must(alice.Sign(d)).Op()
+	if !slices.Equal(o.Parents, []ID{{1}, {2}, {3}, {4}, early, late}) ||
+		!reflect.DeepEqual(o.Body, Revocation{[]GrantRef{{ID{3}, 0}, {ID{3}, 1}}, []ID{{1}, {2}}}) || d.Parents[0] != late {
+		t.Errorf("got %+v", o.Draft)
+	}
+}
+
+func TestSignRefusesWhatPeersWould(t *testing.T) {
+	deleting := func(key ...Value) Change { return Change{Verb: Delete, Key: key} }
+	big := Blob(make([]byte, limit.ValueBytes))
+	must(alice.Sign(draft(Rows{deleting(big)})))
+	must(alice.Sign(draft(slices.Repeat(Rows{deleting(Int(1))}, limit.Changes))))
+	for name, test := range map[string]struct {
+		body Body
+		want error
+	}{
+		"too many bytes":   {Rows{deleting(big, big)}, ErrTooLarge},
+		"too many changes": {slices.Repeat(Rows{deleting(Int(1))}, limit.Changes+1), ErrTooLarge},
+		"a long value":     {Rows{deleting(Text(strings.Repeat("x", limit.ValueBytes+1)))}, ErrMalformed},
+		"infinity":         {Rows{deleting(Real(math.Inf(1)))}, ErrMalformed},
+		"a long role":      {Grants{{bob.Key(), strings.Repeat("r", limit.NameBytes+1), "*"}}, ErrMalformed},
+	} {
+		if _, err := alice.Sign(draft(test.body)); !errors.Is(err, test.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestCosigningKeepsTheID(t *testing.T) {
+	v := must(alice.Sign(draft(Merge{})))
+	both := must(bob.Cosign(v))
+	if both.Op().ID != v.Op().ID || len(both.Op().Cosigs) != 1 || len(v.Op().Cosigs) != 0 {
+		t.Errorf("got %+v", both.Op())
+	}
+	for _, s := range []*Signer{alice, bob} {
+		if _, err := s.Cosign(both); err == nil {
+			t.Error("signed twice")
+		}
+	}
+}
+
+// joinRows decodes what SplitRows gives.
+func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
+	time, changes, _ := SplitRows(seq, rest)
+	for _, raw := range changes {
+		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Sets: slices.Collect(raw.Sets.All())}
+		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
+			c.Key = append(c.Key, ReadValue(&r))
+		}
+		rows = append(rows, c)
+	}
+	return time, rows
+}
+
+// FuzzParse holds that an operation has one encoding: accepted bytes are what
+// its parsed fields encode to, by every route.
+func FuzzParse(f *testing.F) {
+	for _, s := range slices.Concat(goodSamples(), malformedSamples()) {
+		f.Add(s.bytes)
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		_, _, _ = ReadRows(1, input)
+		_, _ = joinRows(1, input)
+		o, err := Parse(input)
+		if err != nil {
+			if !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrTooLarge) {
+				t.Fatalf("an unmarked error: %v", err)
+			}
+			return
+		}
+		d := o.normalized()
+		signed := d.appendTail(appendHead(nil, d.DB, d.Author, d.Seq, d.Parents))
+		if o.ID != sha256.Sum256(signed) || !bytes.Equal(appendSeal(signed, o.Sig, o.Cosigs), input) {
+			t.Fatalf("its fields encode to %x", signed)
+		}
+		if !bytes.Equal(o.Encode(), input) || o.Size() != len(input) {
+			t.Fatalf("it encodes to %x", o.Encode())
+		}
+		want, _ := o.Body.(Rows)
+		if time, rows, err := ReadRows(o.Seq, o.Rest()); err != nil || time != o.Time || !reflect.DeepEqual(rows, want) {
+			t.Fatalf("ReadRows gives %v, %v, %v", time, rows, err)
+		}
+		if time, rows := joinRows(o.Seq, o.Rest()); time != o.Time || !bytes.Equal(rows.appendTo(nil, nil), want.appendTo(nil, nil)) {
+			t.Fatalf("SplitRows gives %v, %v", time, rows)
+		}
+	})
+}

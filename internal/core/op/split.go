@@ -1,0 +1,81 @@
+package op
+
+import (
+	"iter"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// A RawChange is a Change whose values are still encoded, in a tenth of the memory.
+type RawChange struct {
+	Table int
+	Verb  Verb
+	Lift  int64
+	Key   []byte // as AppendValue writes each of its values
+	Sets  RawSets
+}
+
+// RawSets is the encoding of a Change's Sets.
+type RawSets []byte
+
+// SplitRows is ReadRows, but decodes no value. The changes alias rest.
+func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err error) {
+	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
+	if seq > 1 {
+		d.parent()
+	}
+	time = int64(d.AtMost(limit.Time, "time"))
+	for range 2 * d.Count(limit.Uses, 2, "the number of grants named") {
+		d.Uvarint()
+	}
+	if Kind(d.Byte()) != KindRows {
+		return time, nil, d.Err()
+	}
+	changes = make([]RawChange, d.some(limit.Changes, 5, "the number of changes"))
+	for i := range changes {
+		head := d.AtMost(limit.Tables<<2-1, "a change's header")
+		c := RawChange{Table: int(head >> 2), Verb: Verb(head & 3), Lift: int64(d.AtMost(limit.Time, "a change's lift"))}
+		keys, from := d.some(limit.KeyColumns, 1, "the number of key columns"), len(rest)-d.Len()
+		for range keys {
+			skipValue(&d.Reader)
+		}
+		between := len(rest) - d.Len()
+		for range d.Count(limit.Columns, 2, "the number of columns") {
+			d.Uvarint()
+			skipValue(&d.Reader)
+		}
+		if d.Err() != nil {
+			return 0, nil, d.Err()
+		}
+		c.Key, c.Sets = rest[from:between], rest[between:len(rest)-d.Len()]
+		changes[i] = c
+	}
+	return time, changes, d.Err()
+}
+
+func skipValue(r *codec.Reader) {
+	switch head := r.AtMost(limit.ValueBytes<<tagBits|(1<<tagBits-1), "a value's header"); {
+	case head == uint64(TypeNull):
+	case head == uint64(TypeInt):
+		r.Varint()
+	case head == uint64(TypeReal):
+		r.Uint64()
+	case head == tagHexText:
+		r.Take(len(Key{}))
+	default:
+		r.Take(int(head >> tagBits))
+	}
+}
+
+// All decodes the sets.
+func (s RawSets) All() iter.Seq[Set] {
+	return func(yield func(Set) bool) {
+		r := codec.NewReader(s)
+		for range r.Count(limit.Columns, 2, "the number of columns") {
+			if !yield(readSet(&r)) {
+				return
+			}
+		}
+	}
+}

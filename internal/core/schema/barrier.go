@@ -1,0 +1,77 @@
+package schema
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// IsBarrier reports whether v can cancel operations that are concurrent with
+// it: it replaces or drops a policy.
+func (v *Version) IsBarrier() bool { return v.barrier }
+
+// Permits reports whether a change that is valid under own would still be
+// allowed had its author seen v too: it is judged in the merge of own, v and
+// v's past.
+func (v *Version) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	return v.with(own).Permits(own, ch, author, held)
+}
+
+// Permits reports whether c, which has all of own's versions, allows a change
+// that is valid under own. A table, role or policy that the other versions never
+// heard of counts as it would for a later write, and so does a column that the
+// author never heard of, which an insert sets to its default.
+func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	from, err := own.tableOf(ch)
+	if err != nil {
+		return false
+	}
+	to := c.TableByID(from.ID)
+	if len(to.Columns) == len(from.Columns) { // the same columns, so the same numbers
+		return to.allows(ch, author, held)
+	}
+	moved := op.Change{Verb: ch.Verb, Key: ch.Key, Sets: make([]op.Set, len(ch.Sets), len(to.Columns))}
+	for i, s := range ch.Sets {
+		s.Column = to.ColumnByID(from.Columns[s.Column].ID)
+		moved.Sets[i] = s
+	}
+	if ch.Verb == op.Insert {
+		moved.Sets = to.withDefaults(moved.Sets)
+	}
+	return to.allows(&moved, author, held)
+}
+
+// withDefaults fills in the columns outside the key that sets lacks.
+func (t *Table) withDefaults(sets []op.Set) []op.Set {
+	given := op.Change{Sets: sets}
+	for number, col := range t.Columns {
+		if !t.inKey(number) && written(&given, number) == nil {
+			sets = append(sets, op.Set{Column: number, Value: col.Default})
+		}
+	}
+	slices.SortFunc(sets, func(a, b op.Set) int { return cmp.Compare(a.Column, b.Column) })
+	return sets
+}
+
+// A joinCache remembers a version's merges with other catalogs, by their hash.
+type joinCache struct {
+	mu       sync.Mutex
+	catalogs map[[32]byte]*Catalog
+}
+
+func (v *Version) with(own *Catalog) *Catalog {
+	v.joined.mu.Lock()
+	defer v.joined.mu.Unlock()
+	c := v.joined.catalogs[own.hash]
+	if c == nil {
+		if v.joined.catalogs == nil || len(v.joined.catalogs) >= limit.JoinedCatalogs {
+			v.joined.catalogs = map[[32]byte]*Catalog{}
+		}
+		c = Merge(slices.Concat(own.versions, v.past, []*Version{v}))
+		v.joined.catalogs[own.hash] = c
+	}
+	return c
+}

@@ -1,0 +1,199 @@
+// Package schema gives schema text its meaning, and judges row changes by it.
+//
+// Compile turns the text of a genesis or of a schema change into a Version,
+// which names things by ids that never change. Merge folds any ancestry-closed
+// set of versions into a Catalog, which numbers and names them. A catalog's
+// Validate and Allows decide whether a change is valid, so every build must
+// agree on them for ever: they read no table, and use an evaluator of their own.
+//
+// Versions and catalogs are immutable and safe for concurrent use. The
+// language is specified in docs/schema.md.
+package schema
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Ids derive from the operation that made the thing, so they are the same in
+// every catalog and on every replica. Numbers and names are not: a concurrent
+// schema change can shift a number, or take a name.
+type (
+	TableID  [16]byte
+	ColumnID [16]byte
+	IndexID  [16]byte
+	RoleID   [16]byte
+	policyID [16]byte
+)
+
+func (id TableID) String() string  { return hex.EncodeToString(id[:]) }
+func (id ColumnID) String() string { return hex.EncodeToString(id[:]) }
+func (id IndexID) String() string  { return hex.EncodeToString(id[:]) }
+func (id RoleID) String() string   { return hex.EncodeToString(id[:]) }
+
+// deriveID names the thing whose name is at that byte offset in an operation's text.
+func deriveID(version op.ID, offset int) [16]byte {
+	b := append([]byte("tidewatch name\x00"), version[:]...)
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(b, uint32(offset)))
+	return [16]byte(sum[:])
+}
+
+// Founder is the role above all others. It is not the zero RoleID, so that a
+// forgotten field grants nothing.
+var Founder = RoleID{'f', 'o', 'u', 'n', 'd', 'e', 'r'}
+
+// EveryScope is the scope that covers all others.
+const EveryScope = "*"
+
+// A Catalog is the schema that a set of versions adds up to.
+type Catalog struct {
+	Tables []*Table // by op.Change.Table
+	Roles  []*Role  // founder first, and each after those that grant it
+
+	versions   []*Version // by depth, then id
+	hash       [32]byte
+	tableNames map[string]*Table // folded; nil for an index, which shares the namespace
+	tableIDs   map[TableID]*Table
+	roleNames  map[string]*Role
+	roleIDs    map[RoleID]*Role
+}
+
+// A Table is one table as a catalog numbers and names it.
+type Table struct {
+	ID          TableID
+	Number      int
+	Name        string
+	Columns     []*Column // by op.Set.Column, key columns included
+	Key         []int     // column numbers, in the order of op.Change.Key
+	Cells       []Cell    // by first column
+	ForeignKeys []ForeignKey
+	Indexes     []Index
+	Policies    []*Policy
+
+	checks []rule
+}
+
+// A Column holds values of exactly its Type, or NULL.
+type Column struct {
+	ID      ColumnID
+	Name    string
+	Type    op.Type
+	Counter bool     // then Type is INTEGER, and the column is a cell by itself
+	NotNull bool     // always so for keys and counters
+	Default op.Value // also what rows show that were inserted before the column was added
+	Cell    int      // index in Table.Cells, or -1 in the key
+}
+
+// A Cell is columns that are always written, and merged, together. Its
+// members never change, so the ID of the first is a lasting name for it.
+type Cell struct {
+	Columns []int // ascending
+}
+
+// A ForeignKey hides a row while the row that it points at does not show. If
+// any of its columns is NULL it points at nothing and hides nothing. Foreign
+// keys form no cycle, though a parent may have a higher number than its child.
+type ForeignKey struct {
+	Columns []int // in the order of the parent's key, and of the same types
+	Parent  TableID
+}
+
+// An Index speeds up queries, and has no bearing on validity.
+type Index struct {
+	ID         IndexID
+	Name       string
+	Columns    []int
+	Descending []bool // for each of Columns
+}
+
+// A Role is a rank that can be granted.
+type Role struct {
+	ID        RoleID
+	Name      string
+	GrantedBy []RoleID
+
+	above []RoleID // every role that outranks it; fixed when it is made
+}
+
+// Held is a grant as a policy sees it.
+type Held struct {
+	Role  RoleID
+	Scope string
+}
+
+// Table finds a table by name, ignoring ASCII case, or returns nil.
+func (c *Catalog) Table(name string) *Table { return c.tableNames[fold(name)] }
+
+// TableByID finds a table, or returns nil.
+func (c *Catalog) TableByID(id TableID) *Table { return c.tableIDs[id] }
+
+// Column is the number of the column with that name, ignoring ASCII case, or -1.
+func (t *Table) Column(name string) int {
+	return slices.IndexFunc(t.Columns, func(c *Column) bool { return sameName(c.Name, name) })
+}
+
+// ColumnByID is the number of the column, or -1.
+func (t *Table) ColumnByID(id ColumnID) int {
+	return slices.IndexFunc(t.Columns, func(c *Column) bool { return c.ID == id })
+}
+
+// Role finds a role by name, ignoring ASCII case. Every catalog has "founder".
+func (c *Catalog) Role(name string) (RoleID, bool) {
+	if r := c.roleNames[fold(name)]; r != nil {
+		return r.ID, true
+	}
+	return RoleID{}, false
+}
+
+// RoleName is the role's name here, or "" if the catalog lacks it.
+func (c *Catalog) RoleName(id RoleID) string {
+	if r := c.roleIDs[id]; r != nil {
+		return r.Name
+	}
+	return ""
+}
+
+// Outranks reports whether a is strictly above b, directly or not. Every
+// catalog that has b gives the same answer.
+func (c *Catalog) Outranks(a, b RoleID) bool {
+	r := c.roleIDs[b]
+	return r != nil && slices.Contains(r.above, a)
+}
+
+// Covers reports whether a grant with that scope reaches other.
+func (c *Catalog) Covers(scope, other string) bool { return covers(scope, other) }
+
+func covers(scope, other string) bool { return scope == EveryScope || scope == other }
+
+// Versions is what the catalog was merged from, by depth and then id. The
+// caller must not modify it.
+func (c *Catalog) Versions() []*Version { return slices.Clip(c.versions) }
+
+// Hash identifies the catalog's set of versions.
+func (c *Catalog) Hash() [32]byte { return c.hash }
+
+// fold lowers ASCII letters only, as SQLite does. Unicode's case tables change
+// between releases, so they may not decide validity.
+func fold(s string) string { return shiftCase(s, 'A', 'a') }
+
+func shiftCase(s string, from, to byte) string {
+	var b []byte
+	for i := range len(s) {
+		if s[i]-from < 26 {
+			if b == nil {
+				b = []byte(s)
+			}
+			b[i] = s[i] - from + to
+		}
+	}
+	if b == nil {
+		return s
+	}
+	return string(b)
+}
+
+func sameName(a, b string) bool { return len(a) == len(b) && fold(a) == fold(b) }

@@ -1,0 +1,353 @@
+package schema
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A rule is an expr bound to one catalog's numbering. The zero rule is a
+// clause that was left out.
+type rule struct {
+	*expr
+	places []place // by slot
+}
+
+// A place is where a change has a column's value.
+type place struct {
+	column int
+	key    int // index in the key, or -1
+}
+
+func (t *Table) bind(e *expr) rule {
+	if e == nil {
+		return rule{}
+	}
+	places := make([]place, len(e.columns))
+	for slot, id := range e.columns {
+		number := t.ColumnByID(id)
+		places[slot] = place{number, slices.Index(t.Key, number)}
+	}
+	return rule{e, places}
+}
+
+// written finds the value that c sets a column to.
+func written(c *op.Change, column int) *op.Value {
+	low, high := 0, len(c.Sets)
+	for low < high {
+		switch mid := (low + high) / 2; {
+		case c.Sets[mid].Column == column:
+			return &c.Sets[mid].Value
+		case c.Sets[mid].Column < column:
+			low = mid + 1
+		default:
+			high = mid
+		}
+	}
+	return nil
+}
+
+// An evaluator computes expressions over one change. It cannot fail, and its
+// work is bounded by the rule's cost times the size of the values.
+type evaluator struct {
+	change *op.Change
+	author op.Key
+	held   []Held
+	places []place
+
+	// unknown says that the value just computed rests on a column that the
+	// change does not write. Only AND and OR can clear it.
+	unknown bool
+}
+
+var null op.Value
+
+func boolean(b bool) op.Value {
+	if b {
+		return op.Int(1)
+	}
+	return op.Int(0)
+}
+
+// isTrue is false for NULL, whose bits, like zero's in either type, are all 0.
+func isTrue(v op.Value) bool { return v.Int() != 0 }
+
+func isNull(v op.Value) bool { return v.Type() == op.TypeNull }
+
+func (e *evaluator) eval(n *node) op.Value {
+	switch n.op {
+	case opLiteral:
+		return n.value
+	case opColumn:
+		return e.column(e.places[n.slot])
+	case opAnd, opOr:
+		return e.logic(n.args, n.op == opOr)
+	case opCase, opCaseOf:
+		return e.cases(n)
+	case opCoalesce:
+		return e.coalesce(n.args)
+	case opFunction:
+		return e.call(n)
+	case opHasRole:
+		return boolean(e.hasRole(n))
+	case opBetween:
+		return between(e.eval(n.args[0]), e.eval(n.args[1]), e.eval(n.args[2]))
+	case opIsNull:
+		return boolean(isNull(e.eval(n.args[0])))
+	}
+	x := e.eval(n.args[0])
+	if n.op != opIn && len(n.args) == 2 {
+		return binaryOperation(n, x, e.eval(n.args[1]))
+	}
+	switch {
+	case isNull(x):
+		return null
+	case n.op == opIn:
+		return in(x, n.args[1:])
+	case n.op == opIsAuthor:
+		return boolean(spells(x.Text(), &e.author))
+	}
+	return boolean(!isTrue(x))
+}
+
+func (e *evaluator) column(p place) op.Value {
+	if p.key >= 0 {
+		return e.change.Key[p.key]
+	}
+	if v := written(e.change, p.column); v != nil {
+		return *v
+	}
+	e.unknown = true
+	return null
+}
+
+// logic is OR if decisive is true, and AND if not. One operand with that value
+// settles it, whatever the others are or might be.
+func (e *evaluator) logic(args []*node, decisive bool) op.Value {
+	before, unknown, result := e.unknown, false, boolean(!decisive)
+	for _, arg := range args {
+		e.unknown = false
+		switch v := e.eval(arg); {
+		case e.unknown:
+			unknown = true
+		case isNull(v):
+			result = null
+		case isTrue(v) == decisive:
+			e.unknown = before
+			return boolean(decisive)
+		}
+	}
+	e.unknown = before || unknown
+	return result
+}
+
+func (e *evaluator) cases(n *node) op.Value {
+	args, subject := n.args, null
+	if n.op == opCaseOf {
+		args, subject = args[1:], e.eval(args[0])
+	}
+	for ; len(args) > 1; args = args[2:] {
+		when := e.eval(args[0])
+		if n.op == opCaseOf {
+			when = boolean(!isNull(subject) && !isNull(when) && compare(subject, when) == 0)
+		}
+		if isTrue(when) {
+			return e.eval(args[1])
+		}
+	}
+	return e.eval(args[0])
+}
+
+func (e *evaluator) coalesce(args []*node) op.Value {
+	for _, arg := range args {
+		if v := e.eval(arg); !isNull(v) {
+			return v
+		}
+	}
+	return null
+}
+
+func (e *evaluator) call(n *node) op.Value {
+	var args arguments
+	defined := true
+	for i, arg := range n.args {
+		args[i] = e.eval(arg)
+		defined = defined && !isNull(args[i])
+	}
+	if !defined {
+		return null
+	}
+	return n.function.compute(args)
+}
+
+func (e *evaluator) hasRole(n *node) bool {
+	scope := EveryScope
+	if len(n.args) > 0 {
+		if v := e.eval(n.args[0]); !isNull(v) {
+			scope = v.Text()
+		}
+	}
+	for i := range e.held {
+		if h := &e.held[i]; (len(n.args) == 0 || covers(h.Scope, scope)) && slices.Contains(n.roles, h.Role) {
+			return true
+		}
+	}
+	return false
+}
+
+// spells reports whether s is k in lowercase hex.
+func spells(s string, k *op.Key) bool {
+	const digits = "0123456789abcdef"
+	if len(s) != 2*len(k) {
+		return false
+	}
+	for i, b := range k {
+		if s[2*i] != digits[b>>4] || s[2*i+1] != digits[b&15] {
+			return false
+		}
+	}
+	return true
+}
+
+func in(x op.Value, list []*node) op.Value {
+	result := boolean(false)
+	for _, item := range list {
+		if isNull(item.value) {
+			result = null
+		} else if compare(x, item.value) == 0 {
+			return boolean(true)
+		}
+	}
+	return result
+}
+
+func between(x, low, high op.Value) op.Value {
+	switch {
+	case isNull(x):
+		return null
+	case !isNull(low) && compare(x, low) < 0, !isNull(high) && compare(x, high) > 0:
+		return boolean(false)
+	case isNull(low) || isNull(high):
+		return null
+	}
+	return boolean(true)
+}
+
+func binaryOperation(n *node, x, y op.Value) op.Value {
+	if isNull(x) || isNull(y) {
+		return null
+	}
+	switch n.op {
+	case opEqual:
+		return boolean(compare(x, y) == 0)
+	case opNotEqual:
+		return boolean(compare(x, y) != 0)
+	case opLess:
+		return boolean(compare(x, y) < 0)
+	case opLessOrEqual:
+		return boolean(compare(x, y) <= 0)
+	case opGreater:
+		return boolean(compare(x, y) > 0)
+	case opGreaterOrEqual:
+		return boolean(compare(x, y) >= 0)
+	case opLike, opGlob:
+		return boolean(n.pattern.matches(x.Text()))
+	}
+	return arithmetic(n.op, x, y)
+}
+
+// compare orders two values of one sort, neither NULL. It is exact: an
+// INTEGER is not rounded to meet a REAL.
+func compare(x, y op.Value) int {
+	switch a, b := x.Type(), y.Type(); {
+	case a == op.TypeInt && b == op.TypeInt:
+		return cmp.Compare(x.Int(), y.Int())
+	case a == op.TypeReal && b == op.TypeReal:
+		return cmp.Compare(x.Real(), y.Real())
+	case a == op.TypeInt:
+		return compareMixed(x.Int(), y.Real())
+	case a == op.TypeReal:
+		return -compareMixed(y.Int(), x.Real())
+	}
+	return strings.Compare(x.Text(), y.Text())
+}
+
+func compareMixed(i int64, f float64) int {
+	if f >= 1<<63 {
+		return -1
+	}
+	whole := toInt(op.Real(f))
+	return cmp.Or(cmp.Compare(i, whole), cmp.Compare(float64(whole), f))
+}
+
+// toInt truncates a number and saturates. Go leaves converting an
+// out-of-range float to the processor, and processors differ.
+func toInt(v op.Value) int64 {
+	switch f := v.Real(); {
+	case v.Type() == op.TypeInt:
+		return v.Int()
+	case f >= 1<<63:
+		return math.MaxInt64
+	case f <= -1<<63:
+		return math.MinInt64
+	default:
+		return int64(f)
+	}
+}
+
+func toReal(v op.Value) float64 {
+	if v.Type() == op.TypeInt {
+		return float64(v.Int())
+	}
+	return v.Real()
+}
+
+// arithmetic is exact on INTEGERs while the result fits, and otherwise one
+// IEEE 754 operation. Each result passes through its bits in an op.Value, so
+// no compiler can fuse two operations into one with a single rounding.
+func arithmetic(o operator, x, y op.Value) op.Value {
+	integers := x.Type() == op.TypeInt && y.Type() == op.TypeInt
+	switch {
+	case o == opRemainder && toInt(y) == 0, o == opDivide && !isTrue(y):
+		return null
+	case o == opRemainder && integers:
+		return op.Int(x.Int() % y.Int())
+	case o == opRemainder:
+		return op.Real(float64(toInt(x) % toInt(y)))
+	case integers:
+		if i, fits := integerArithmetic(o, x.Int(), y.Int()); fits {
+			return op.Int(i)
+		}
+	}
+	if f := realArithmetic(o, toReal(x), toReal(y)); !math.IsNaN(f) {
+		return op.Real(f)
+	}
+	return null
+}
+
+func integerArithmetic(o operator, a, b int64) (result int64, fits bool) {
+	switch o {
+	case opAdd:
+		return a + b, (a+b > a) == (b > 0)
+	case opSubtract:
+		return a - b, (a-b < a) == (b > 0)
+	case opMultiply:
+		return a * b, b == 0 || a*b/b == a && (a != math.MinInt64 || b != -1)
+	}
+	return a / b, a != math.MinInt64 || b != -1
+}
+
+func realArithmetic(o operator, a, b float64) float64 {
+	switch o {
+	case opAdd:
+		return a + b
+	case opSubtract:
+		return a - b
+	case opMultiply:
+		return a * b
+	}
+	return a / b
+}

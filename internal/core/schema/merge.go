@@ -1,0 +1,173 @@
+package schema
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Version is one genesis or schema change, compiled against its own past.
+type Version struct {
+	Op    op.ID
+	Depth uint32
+
+	past     []*Version
+	edits    []edit
+	barrier  bool
+	wordings map[policyID]*wording // of each policy that it makes, replaces or drops
+	joined   joinCache
+}
+
+// An edit is one checked declaration. It names things only by id, and cannot
+// fail on any catalog that has its version's past, whatever else that has.
+type edit func(*Catalog)
+
+// compareVersions is a total order in which ancestors come first.
+func compareVersions(a, b *Version) int {
+	return cmp.Or(cmp.Compare(a.Depth, b.Depth), a.Op.Compare(b.Op))
+}
+
+// Merge makes the catalog of a set of versions, which must hold the past of
+// each. Their order, and repeats, make no difference.
+func Merge(versions []*Version) *Catalog {
+	c := &Catalog{
+		versions:   slices.SortedFunc(slices.Values(versions), compareVersions),
+		tableNames: map[string]*Table{},
+		tableIDs:   map[TableID]*Table{},
+		roleNames:  map[string]*Role{},
+		roleIDs:    map[RoleID]*Role{},
+	}
+	c.versions = slices.CompactFunc(c.versions, func(a, b *Version) bool { return a.Op == b.Op })
+	c.addRole(Role{ID: Founder, Name: "founder"})
+	hash := sha256.New()
+	hash.Write([]byte("tidewatch catalog\x00"))
+	for _, v := range c.versions {
+		hash.Write(v.Op[:])
+		for _, apply := range v.edits {
+			apply(c)
+		}
+	}
+	hash.Sum(c.hash[:0])
+	for _, t := range c.Tables {
+		t.layCells()
+	}
+	return c
+}
+
+// freeName is name, unless a concurrent version that sorts earlier took it.
+// Then it has a suffix from the id, and is still a name that one could write.
+func freeName(name string, id [16]byte, taken func(string) bool) string {
+	stem := strings.ToValidUTF8(name[:min(len(name), limit.IdentifierBytes-len("_01234567"))], "")
+	for suffix := binary.BigEndian.Uint32(id[:]); taken(name); suffix++ {
+		name = fmt.Sprintf("%s_%08x", stem, suffix)
+	}
+	return name
+}
+
+func (c *Catalog) hasRole(name string) bool { return c.roleNames[fold(name)] != nil }
+
+func (c *Catalog) hasTableOrIndex(name string) bool {
+	_, taken := c.tableNames[fold(name)]
+	return taken
+}
+
+func (t *Table) hasColumn(name string) bool { return t.Column(name) >= 0 }
+
+func (t *Table) inKey(column int) bool { return slices.Contains(t.Key, column) }
+
+func (c *Catalog) addRole(r Role) {
+	r.Name = freeName(r.Name, r.ID, c.hasRole)
+	c.Roles = append(c.Roles, &r)
+	c.roleNames[fold(r.Name)], c.roleIDs[r.ID] = &r, &r
+}
+
+func (c *Catalog) addTable(id TableID, name string) {
+	t := &Table{ID: id, Number: len(c.Tables), Name: freeName(name, id, c.hasTableOrIndex)}
+	c.Tables = append(c.Tables, t)
+	c.tableNames[fold(t.Name)], c.tableIDs[id] = t, t
+}
+
+func (c *Catalog) addIndex(t *Table, index Index, columns []ColumnID) {
+	index.Name = freeName(index.Name, index.ID, c.hasTableOrIndex)
+	index.Columns = t.numbers(columns)
+	t.Indexes = append(t.Indexes, index)
+	c.tableNames[fold(index.Name)] = nil
+}
+
+func (t *Table) addColumn(c Column) {
+	c.Name = freeName(c.Name, c.ID, t.hasColumn)
+	t.Columns = append(t.Columns, &c)
+}
+
+func (t *Table) setKey(columns []ColumnID) {
+	t.Key = t.numbers(columns)
+	for _, number := range t.Key {
+		t.Columns[number].NotNull = true
+	}
+}
+
+func (t *Table) numbers(ids []ColumnID) []int {
+	var numbers []int
+	for _, id := range ids {
+		numbers = append(numbers, t.ColumnByID(id))
+	}
+	return numbers
+}
+
+func (t *Table) ids(numbers []int) []ColumnID {
+	var ids []ColumnID
+	for _, number := range numbers {
+		ids = append(ids, t.Columns[number].ID)
+	}
+	return ids
+}
+
+// layCells groups the columns outside the key that a CHECK or a foreign key
+// ties together. Only the version that makes a column can tie it, so no later
+// or concurrent version changes a cell.
+func (t *Table) layCells() {
+	first := make([]int, len(t.Columns)) // each column's lowest fellow so far
+	for i := range first {
+		first[i] = i
+	}
+	for _, fk := range t.ForeignKeys {
+		t.tie(first, fk.Columns)
+	}
+	for _, check := range t.checks {
+		t.tie(first, t.numbers(check.columns))
+	}
+	t.Cells = nil
+	for i, c := range t.Columns {
+		switch {
+		case t.inKey(i):
+			c.Cell = -1
+			continue
+		case first[i] == i:
+			c.Cell, t.Cells = len(t.Cells), append(t.Cells, Cell{})
+		default:
+			c.Cell = t.Columns[first[i]].Cell
+		}
+		t.Cells[c.Cell].Columns = append(t.Cells[c.Cell].Columns, i)
+	}
+}
+
+func (t *Table) tie(first, columns []int) {
+	var groups []int
+	for _, number := range columns {
+		if !t.inKey(number) {
+			groups = append(groups, first[number])
+		}
+	}
+	slices.Sort(groups)
+	for i := range first {
+		if _, tied := slices.BinarySearch(groups, first[i]); tied {
+			first[i] = groups[0]
+		}
+	}
+}

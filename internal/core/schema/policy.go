@@ -1,0 +1,182 @@
+package schema
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Policy allows some changes to a table.
+type Policy struct {
+	Name string
+
+	id policyID // kept when it is replaced
+	// definitions has one entry, or several after concurrent replacements.
+	// Then a change must satisfy them all, so that no tightening is lost.
+	definitions []definition
+}
+
+type definition struct {
+	version      op.ID
+	verbs        verbSet
+	of           []int // the columns that an update may write; nil for any
+	using, check rule
+}
+
+type verbSet uint8
+
+const allVerbs verbSet = 1<<op.Insert | 1<<op.Update | 1<<op.Delete
+
+func (s verbSet) has(v op.Verb) bool { return s&(1<<v) != 0 }
+
+func (t *Table) policy(name string) *Policy {
+	for _, p := range t.Policies {
+		if sameName(p.Name, name) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (t *Table) hasPolicy(name string) bool { return t.policy(name) != nil }
+
+// policies treats dropping and creating one name in one text as replacing it.
+func (c *compiler) policies(drops []policyName, decls []policyDecl) {
+	dropped := map[*Policy]bool{}
+	for _, d := range drops {
+		t := lookUpTable(c.catalog, d.table)
+		p := t.policy(d.name.text)
+		if p == nil || dropped[p] {
+			refuse(d.name.at, "check the spelling, and drop it once", "%s has no policy %.80q", t.Name, d.name.text)
+		}
+		dropped[p] = true
+		i := slices.IndexFunc(decls, func(e policyDecl) bool {
+			return sameName(e.name.text, p.Name) && sameName(e.table.text, t.Name)
+		})
+		if i >= 0 {
+			decls[i].replace = true
+		} else {
+			c.dropPolicy(t, p.id)
+		}
+	}
+	forEach(decls, c.policy)
+	for _, d := range decls {
+		checkCost(d.name.at, c.catalog.Table(d.table.text).cost())
+	}
+}
+
+// dropPolicy is final: it beats a concurrent replacement, whichever sorts first.
+func (c *compiler) dropPolicy(t *Table, id policyID) {
+	c.version.barrier, c.version.wordings[id] = true, &wording{dropped: true, amends: true}
+	c.editTable(t, func(t *Table) {
+		t.Policies = slices.DeleteFunc(t.Policies, func(p *Policy) bool { return p.id == id })
+	})
+}
+
+func (c *compiler) policy(d policyDecl) {
+	t := lookUpTable(c.catalog, d.table)
+	define, old := c.definition(t, d), t.policy(d.name.text)
+	if d.replace && old != nil && !slices.ContainsFunc(old.definitions, func(d definition) bool { return d.version == c.version.Op }) {
+		c.replacePolicy(t, old, define)
+		return
+	}
+	checkNewName(d.name)
+	id := c.declare(d.name, "policy", old != nil, len(t.Policies), limit.TableParts)
+	c.word(t, id, define(t))
+	c.editTable(t, func(t *Table) {
+		t.Policies = append(t.Policies, &Policy{freeName(d.name.text, id, t.hasPolicy), id, []definition{define(t)}})
+	})
+}
+
+// replacePolicy removes the definitions that its author had seen, and no others.
+func (c *compiler) replacePolicy(t *Table, old *Policy, define func(*Table) definition) {
+	c.version.barrier = true
+	c.word(t, old.id, define(t))
+	id, seen := old.id, []op.ID{}
+	for _, d := range old.definitions {
+		seen = append(seen, d.version)
+	}
+	c.editTable(t, func(t *Table) {
+		for _, p := range t.Policies {
+			if p.id == id {
+				p.definitions = slices.DeleteFunc(p.definitions, func(d definition) bool { return slices.Contains(seen, d.version) })
+				p.definitions = append(p.definitions, define(t))
+			}
+		}
+	})
+}
+
+// definition checks d, and returns what binds it to any catalog's numbering.
+func (c *compiler) definition(t *Table, d policyDecl) func(*Table) definition {
+	if d.using != nil {
+		d.using.resolve(c.catalog, t, clauseUsing)
+	}
+	if d.check != nil {
+		d.check.resolve(c.catalog, t, clauseWithCheck)
+	}
+	version, of := c.version.Op, t.ids(updatableColumns(t, d.of))
+	define := func(t *Table) definition {
+		return definition{version, d.verbs, t.numbers(of), t.bind(d.using), t.bind(d.check)}
+	}
+	refuseTraps(t, define(t), d.name.at)
+	return define
+}
+
+func updatableColumns(t *Table, names []token) []int {
+	numbers := lookUpColumns(t, names)
+	for i, number := range numbers {
+		col := t.Columns[number]
+		if col.Cell < 0 {
+			refuse(names[i].at, "leave it out; changing a key is a DELETE and an INSERT", "%s is in the key, which no update writes", col.Name)
+		}
+		for _, fellow := range t.Cells[col.Cell].Columns {
+			if other := t.Columns[fellow].Name; !slices.Contains(numbers, fellow) {
+				refuse(names[i].at, "list "+other+" too", "%s shares a constraint with %s, so they are always written together", col.Name, other)
+			}
+		}
+	}
+	return numbers
+}
+
+// refuseTraps refuses a policy that would seem to protect what it does not.
+func refuseTraps(t *Table, d definition, at int) {
+	inserts, updates := d.verbs.has(op.Insert), d.verbs.has(op.Update)
+	if inserts && (!updates || d.of != nil) && !d.using.tiesKeyToAuthor() && !d.check.tiesKeyToAuthor() {
+		refuse(at, "write FOR INSERT, UPDATE, or give each author their own rows with USING (key_column = author())",
+			"this policy allows INSERT without UPDATE of every column, but a liar can insert again over any row")
+	}
+	if d.check.expr == nil || inserts {
+		return
+	}
+	if !updates {
+		refuse(at, "move the test into USING", "a DELETE writes no values for WITH CHECK to test")
+	}
+	for _, p := range d.check.places {
+		if p.key < 0 && d.of != nil && !slices.Contains(d.of, p.column) {
+			refuse(at, "list it after UPDATE OF, or leave it out of the test",
+				"WITH CHECK sees only what is being written, and this policy never writes %s", t.Columns[p.column].Name)
+		}
+	}
+}
+
+// tiesKeyToAuthor reports whether r can hold only where the key names the author.
+func (r rule) tiesKeyToAuthor() bool { return r.expr != nil && r.ties(r.root) }
+
+func (r rule) ties(n *node) bool {
+	switch n.op {
+	case opAnd:
+		return slices.ContainsFunc(n.args, r.ties)
+	case opOr:
+		return !slices.ContainsFunc(n.args, func(arg *node) bool { return !r.ties(arg) })
+	case opIsAuthor:
+		key, others := false, false
+		n.walk(func(n *node) {
+			if n.op == opColumn {
+				key, others = key || r.places[n.slot].key >= 0, others || r.places[n.slot].key < 0
+			}
+		})
+		return key && !others
+	}
+	return false
+}

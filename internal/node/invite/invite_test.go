@@ -1,0 +1,202 @@
+package invite
+
+import (
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+var (
+	noon   = time.Unix(1_800_000_000, 0)
+	one    = noon.Add(time.Hour)
+	two    = one.Add(time.Hour)
+	sample = Ticket{op.ID{1}, op.Key{2}, Secret{3}, one, []string{"192.0.2.7:7400", "[::1]:7400"}}
+)
+
+func TestTicketSurvivesCopying(t *testing.T) {
+	text := sample.String()
+	for _, copied := range []string{text, strings.ToUpper(text), " " + text[:70] + "\r\n" + text[70:] + "\n"} {
+		if got, err := Parse(copied); err != nil || !reflect.DeepEqual(got, sample) {
+			t.Errorf("Parse(%q) = %v, %v", copied, got, err)
+		}
+	}
+}
+
+func TestDamagedTicketIsWrong(t *testing.T) {
+	text := sample.String()
+	for i := range len(text) - 1 { // the last digit has spare bits
+		typo := "a"
+		if text[i] == 'a' {
+			typo = "b"
+		}
+		for _, bad := range []string{text[:i], text[:i] + typo + text[i+1:]} {
+			if _, err := Parse(bad); !errors.Is(err, ErrWrong) {
+				t.Errorf("Parse(%q): %v", bad, err)
+			}
+		}
+	}
+}
+
+func FuzzTicket(f *testing.F) {
+	b, _ := digits.DecodeString(strings.ToUpper(sample.String()[len(prefix):]))
+	f.Add(b[:len(b)-sumBytes])
+	f.Add(Reply(Enrolment{}, ErrUsed))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		Parse(string(b))
+		sample.ReadReply(noon, b)
+		if ticket, err := decode(b); err == nil {
+			if again, err := Parse(ticket.String()); err != nil || !reflect.DeepEqual(again, ticket) {
+				t.Fatalf("%v came back as %v, %v", ticket, again, err)
+			}
+		}
+	})
+}
+
+// grants stands for the log: it survives crashes, and has each grant's date.
+type grants struct {
+	mu    sync.Mutex
+	keys  []op.Key
+	asked map[int64]int
+}
+
+func (g *grants) grant(c Claim) (op.ID, op.Key, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.asked == nil {
+		g.asked = map[int64]int{}
+	}
+	date := c.Issued.UnixMilli()
+	if g.asked[date] == 0 {
+		g.keys = append(g.keys, c.Key)
+		g.asked[date] = len(g.keys)
+	}
+	return op.ID{byte(g.asked[date])}, g.keys[g.asked[date]-1], nil
+}
+
+func issue(t *testing.T, b *Book) Secret {
+	t.Helper()
+	s, err := b.Issue(noon, "volunteer", "north", one)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestVerdicts(t *testing.T) {
+	book, log := NewBook(disktest.New()), new(grants)
+	used, unused := issue(t, book), issue(t, book)
+	for _, c := range []struct {
+		name   string
+		now    time.Time
+		secret Secret
+		key    byte
+		want   error
+	}{
+		{"unknown", noon, Secret{9}, 1, ErrWrong},
+		{"first use", noon, used, 1, nil},
+		{"another device", noon, used, 2, ErrUsed},
+		{"the same device", noon, used, 1, nil},
+		{"the same device, late", two, used, 1, nil},
+		{"another device, late", two, used, 2, ErrUsed},
+		{"late", two, unused, 2, ErrExpired},
+		{"forgotten", two, Secret{9}, 2, ErrExpired},
+	} {
+		e, err := sample.ReadReply(c.now, Reply(book.Redeem(c.now, c.secret, op.Key{c.key}, log.grant)))
+		if !errors.Is(err, c.want) || err == nil && e != (Enrolment{Key: op.Key{1}, Role: "volunteer", Scope: "north", Op: op.ID{1}}) {
+			t.Errorf("%s: %v, %v; want %v", c.name, e, err, c.want)
+		}
+		clear(log.asked) // the log may have lost its end, and the book must not need it then
+	}
+	if len(log.keys) != 1 {
+		t.Errorf("granted %v", log.keys)
+	}
+}
+
+func TestTicketsOfOneInstantAreToldApart(t *testing.T) {
+	book, log := NewBook(disktest.New()), new(grants)
+	byHand := noon.Add(-time.Millisecond)
+	log.grant(Claim{Grant: op.Grant{Key: op.Key{9}}, Issued: byHand})
+	first, _ := book.Issue(noon, "volunteer", "north", one, byHand.UnixMilli())
+	second, _ := book.Issue(noon, "volunteer", "north", one, byHand.UnixMilli())
+	for i, s := range []Secret{first, second} {
+		if _, err := book.Redeem(noon, s, op.Key{byte(1 + i)}, log.grant); err != nil {
+			t.Errorf("ticket %d: %v", i, err)
+		}
+	}
+}
+
+func TestOneWinnerOfARace(t *testing.T) {
+	book := NewBook(disktest.New())
+	secret, log := issue(t, book), new(grants)
+	winners := make(chan op.Key, 32)
+	var racers sync.WaitGroup
+	for i := range cap(winners) {
+		racers.Go(func() {
+			if e, err := book.Redeem(noon, secret, op.Key{byte(1 + i)}, log.grant); err == nil {
+				winners <- e.Key
+			}
+		})
+	}
+	racers.Wait()
+	if len(winners) != 1 || len(log.keys) != 1 || log.keys[0] != <-winners {
+		t.Errorf("granted %v, and %d more were told so", log.keys, len(winners))
+	}
+}
+
+// The disk fails at each call in turn, for good or just once, and then loses power.
+func TestOnceAcrossACrash(t *testing.T) {
+	for n, reached := 0, true; reached; n++ {
+		reached = false
+		for seed := range uint64(20) {
+			folder, log, calls := disktest.New(), new(grants), 0
+			book := NewBook(folder)
+			secret := issue(t, book)
+			folder.SetHook(func(disktest.Call) error {
+				if calls++; calls == n+1 || calls > n && seed%2 == 0 {
+					reached = true
+					return errors.New("injected")
+				}
+				return nil
+			})
+			book.Redeem(noon, secret, op.Key{1}, log.grant)
+			book.Redeem(noon, secret, op.Key{1}, log.grant)
+
+			book = NewBook(folder.Crash(rand.New(rand.NewPCG(seed, 0))))
+			_, second := book.Redeem(noon, secret, op.Key{2}, log.grant)
+			_, first := book.Redeem(noon, secret, op.Key{1}, log.grant)
+			winner := op.Key{1}
+			if second == nil {
+				winner = op.Key{2}
+			}
+			if (first == nil) == (second == nil) || len(log.keys) != 1 || log.keys[0] != winner {
+				t.Fatalf("call %d, seed %d: granted %v; the first device got %v, and the second %v", n, seed, log.keys, first, second)
+			}
+		}
+	}
+}
+
+func TestFullBookForgetsOnlySpentTickets(t *testing.T) {
+	book, log := NewBook(disktest.New()), new(grants)
+	good := issue(t, book)
+	for i := range limit.Tickets - 1 {
+		book.entries[op.ID{1, byte(i), byte(i >> 8)}] = &entry{Expires: noon.Add(time.Minute)}
+	}
+	if _, err := book.Issue(noon, "volunteer", "north", one); !errors.Is(err, ErrTooMany) {
+		t.Errorf("issuing from a full book: %v", err)
+	}
+	later := noon.Add(2 * time.Minute)
+	if _, err := book.Issue(later, "volunteer", "north", one); err != nil {
+		t.Errorf("issuing once the others have expired: %v", err)
+	}
+	if _, err := book.Redeem(later, good, op.Key{1}, log.grant); err != nil {
+		t.Errorf("a good ticket was lost: %v", err)
+	}
+}

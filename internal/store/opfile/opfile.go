@@ -1,0 +1,152 @@
+// Package opfile reads and writes the export file: operations in their full
+// form, parents first. docs/protocol.md is the specification.
+//
+// A file proves nothing. What is read from one must be verified and validated
+// like anything from a peer.
+package opfile
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+const magic = "tidewatch ops 1\n"
+
+var (
+	// ErrMalformed marks a file that is not an export, or is damaged.
+	ErrMalformed = op.ErrMalformed
+	// ErrTruncated marks a file that stops before its end mark.
+	ErrTruncated = fmt.Errorf("%w: the file is cut short; copy or export it again", ErrMalformed)
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A Writer writes an export file. The file is complete only after Close.
+type Writer struct {
+	w *bufio.Writer // its errors are sticky, so only the last write's is checked
+}
+
+// NewWriter starts a file of operations of the database db.
+func NewWriter(w io.Writer, db op.ID) *Writer {
+	buffered := bufio.NewWriterSize(w, 64<<10)
+	buffered.WriteString(magic)
+	buffered.Write(db[:])
+	return &Writer{buffered}
+}
+
+// Write adds an operation. Those of its parents that are in the file at all
+// must have been written already.
+func (w *Writer) Write(o *op.Op) error { return w.frame(o.Encode()) }
+
+func (w *Writer) frame(b []byte) error {
+	head := binary.LittleEndian.AppendUint32(w.w.AvailableBuffer(), uint32(len(b)))
+	w.w.Write(binary.LittleEndian.AppendUint32(head, crc32.Checksum(b, castagnoli)))
+	_, err := w.w.Write(b)
+	return err
+}
+
+// Close writes the end mark and flushes. It leaves the underlying writer open.
+func (w *Writer) Close() error {
+	if err := w.frame([]byte{0}); err != nil {
+		return err
+	}
+	return w.w.Flush()
+}
+
+// A Reader reads an export file, in bounded memory.
+type Reader struct {
+	r       *bufio.Reader
+	started bool
+	db      op.ID
+	headErr error
+	count   int
+	buf     []byte
+	err     error
+}
+
+// NewReader reads from r.
+func NewReader(r io.Reader) *Reader { return &Reader{r: bufio.NewReaderSize(r, 64<<10)} }
+
+// DB is the database that the file says it belongs to.
+func (r *Reader) DB() (op.ID, error) {
+	if !r.started {
+		r.started = true
+		r.headErr = r.header()
+		r.err = r.headErr
+	}
+	return r.db, r.headErr
+}
+
+func (r *Reader) header() error {
+	b, err := r.take(len(magic) + len(r.db))
+	if errors.Is(err, ErrTruncated) || err == nil && string(b[:len(magic)]) != magic {
+		return fmt.Errorf("%w: this is not a Tidewatch export file", ErrMalformed)
+	}
+	if err == nil {
+		r.db = op.ID(b[len(magic):])
+	}
+	return err
+}
+
+// Next returns the next operation, or io.EOF after the last. Errors are sticky.
+func (r *Reader) Next() (*op.Op, error) {
+	if r.DB(); r.err != nil {
+		return nil, r.err
+	}
+	r.count++
+	o, err := r.next()
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("operation %d of the file: %w", r.count, err)
+	}
+	r.err = err
+	return o, err
+}
+
+func (r *Reader) next() (*op.Op, error) {
+	head, err := r.take(8)
+	if err != nil {
+		return nil, err
+	}
+	size, sum := binary.LittleEndian.Uint32(head), binary.LittleEndian.Uint32(head[4:])
+	if size > limit.OpBytes {
+		return nil, fmt.Errorf("%w: it claims %d bytes, and may have %d", ErrMalformed, size, limit.OpBytes)
+	}
+	b, err := r.take(int(size))
+	switch {
+	case err != nil:
+		return nil, err
+	case crc32.Checksum(b, castagnoli) != sum:
+		return nil, fmt.Errorf("%w: its checksum is wrong; copy or export the file again", ErrMalformed)
+	case size == 1 && b[0] == 0:
+		return nil, r.end()
+	}
+	return op.Parse(b)
+}
+
+// end refuses bytes after the end mark, or of two files joined into one the
+// second would be dropped in silence.
+func (r *Reader) end() error {
+	_, err := r.r.ReadByte()
+	if err == nil {
+		return fmt.Errorf("%w: there is more after the end mark; import one file at a time", ErrMalformed)
+	}
+	return err
+}
+
+// take reads n bytes, which are valid until the next call.
+func (r *Reader) take(n int) ([]byte, error) {
+	r.buf = slices.Grow(r.buf[:0], n)[:n]
+	_, err := io.ReadFull(r.r, r.buf)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = ErrTruncated
+	}
+	return r.buf, err
+}

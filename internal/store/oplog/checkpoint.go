@@ -1,0 +1,231 @@
+package oplog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+// A checkpoint is what a Log keeps in memory, as of the end of some Sync. The
+// index file's full blocks up to there, and the runs, are durable before it is.
+type checkpoint struct {
+	len       Pos
+	end       int64
+	lastFrame frameID
+	lastBlock *block // the one that holds position len, which may not be full
+	keys      []op.Key
+	chains    []chain
+	heads     []Pos
+	specials  []Pos
+	marked    []Pos
+	runEnds   []Pos
+}
+
+// checkpointMagic also versions the index file and the runs: after a change to
+// any of the three, a new one has them all rebuilt.
+const checkpointMagic = "tidewatch checkpoint 1\n"
+
+// appendState encodes a checkpoint, up to its runs. Nothing may be staged.
+func (l *Log) appendState(b []byte, last *block) []byte {
+	b = codec.AppendInt(append(b, checkpointMagic...), l.len)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, l.end), l.lastFrame.offset), l.lastFrame.sum)
+	number, place := locate(l.len)
+	b = last.appendTo(b, number, place+1)
+	b = codec.AppendInt(b, len(l.keys))
+	for a := range l.keys {
+		c := &l.chains[a]
+		b = appendPositions(append(b, l.keys[a][:]...), c.tips)
+		b = codec.AppendInt(c.top.appendTo(b), len(c.anchors))
+		for _, anchor := range c.anchors {
+			b = anchor.appendTo(b)
+		}
+	}
+	return appendPositions(appendPositions(appendPositions(b, l.heads.all()), l.specials), l.marked)
+}
+
+func (a anchor) appendTo(b []byte) []byte { return codec.AppendInt(codec.AppendInt(b, a.seq), a.pos) }
+
+func appendPositions(b []byte, ascending []Pos) []byte {
+	b = codec.AppendInt(b, len(ascending))
+	var last Pos
+	for _, p := range ascending {
+		b, last = codec.AppendInt(b, p-last-1), p
+	}
+	return b
+}
+
+func readPositions(r *codec.Reader, most Pos) []Pos {
+	list := make([]Pos, r.Count(math.MaxInt32, 1, "a list's length"))
+	var last uint64
+	for i := range list {
+		if last += 1 + uint64(readUint32(r)); last > uint64(most) {
+			r.Failf("position %d of %d", last, most)
+		}
+		list[i] = Pos(last)
+	}
+	return list
+}
+
+func readAnchor(r *codec.Reader) anchor { return anchor{readUint32(r), Pos(readUint32(r))} }
+
+func readOffset(r *codec.Reader) int64 { return int64(r.AtMost(1<<62, "an offset")) }
+
+func decodeCheckpoint(b []byte) (*checkpoint, error) {
+	body, _ := checked(b, 0)
+	r := codec.NewReader(body)
+	if string(r.Take(len(checkpointMagic))) != checkpointMagic {
+		return nil, fmt.Errorf("%s: %w", checkpointFile, errCorrupt)
+	}
+	c := &checkpoint{len: Pos(readUint32(&r)), end: readOffset(&r), lastFrame: frameID{readOffset(&r), readUint32(&r)}}
+	var raw rawBlock
+	r.Fill(raw[:])
+	c.lastBlock = raw.decode()
+	c.keys = make([]op.Key, r.Count(math.MaxInt32/len(op.Key{}), len(op.Key{}), "the number of authors"))
+	c.chains = make([]chain, len(c.keys))
+	for a := range c.keys {
+		r.Fill(c.keys[a][:])
+		c.chains[a] = chain{tips: readPositions(&r, c.len), top: readAnchor(&r)}
+		for range r.Count(math.MaxInt32/2, 2, "the number of anchors") {
+			c.chains[a].anchors = append(c.chains[a].anchors, readAnchor(&r))
+		}
+	}
+	for _, list := range []*[]Pos{&c.heads, &c.specials, &c.marked, &c.runEnds} {
+		*list = readPositions(&r, c.len)
+	}
+	if n := len(c.runEnds); n == 0 || c.runEnds[n-1] != c.len {
+		r.Failf("the runs do not cover the log")
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("%s: %w", checkpointFile, err)
+	}
+	return c, nil
+}
+
+// A checkpointer writes one checkpoint at a time. A failure costs only a longer
+// replay after a crash, so it is not reported, and the next is tried when due.
+type checkpointer struct {
+	started Pos           // the log's length at the last attempt
+	running chan struct{} // closed when that has ended; nil once this is noticed
+
+	// While an attempt runs, these are its own, as is the right to change the runs.
+	done   Pos  // the length at the last success
+	resync bool // an fsync of the index has failed since
+}
+
+func (l *Log) checkpointIfDue() {
+	c := &l.checkpointer
+	// A checkpoint's size follows the authors, so with very many it comes less often.
+	due := int64(l.saved-c.started) / int64(max(l.opts.CheckpointOps, len(l.keys)/2))
+	if c.running != nil {
+		select {
+		case <-c.running:
+		default:
+			if due < 8 { // beyond which waiting keeps memory and replay bounded
+				return
+			}
+		}
+		l.awaitCheckpoint()
+	}
+	if due > 0 {
+		l.startCheckpoint()
+	}
+}
+
+func (l *Log) awaitCheckpoint() {
+	if c := &l.checkpointer; c.running != nil {
+		<-c.running
+		c.running = nil
+		l.forgetSealed()
+	}
+}
+
+// forgetSealed drops the ids that the runs hold from memory, but for the recent.
+func (l *Log) forgetSealed() {
+	l.ids.forget(min(l.ids.runs.end(), Pos(l.tailAt*blockEntries)))
+}
+
+func (l *Log) finalCheckpoint() {
+	l.awaitCheckpoint()
+	if l.checkpointer.done < l.saved && l.doubtful == 0 && l.Err() == nil {
+		l.startCheckpoint()
+		l.awaitCheckpoint()
+	}
+}
+
+func (l *Log) startCheckpoint() {
+	c := &l.checkpointer
+	c.started = l.saved
+	number, _ := locate(l.saved)
+	last, err := l.block(number)
+	if err != nil || !l.writeIndex(1) {
+		return
+	}
+	state := l.appendState(make([]byte, 0, 2*blockBytes+48*len(l.keys)+8*len(l.specials)), last)
+	log, runs, running := l.snapshot, l.ids.runs, make(chan struct{})
+	c.running = running
+	write := func() {
+		defer close(running)
+		if c.write(log, runs, state) == nil {
+			c.done = log.len
+		}
+	}
+	if l.opts.Inline {
+		write()
+	} else {
+		go write()
+	}
+}
+
+func (c *checkpointer) write(log *Reader, runs *runSet, state []byte) error {
+	if err := runs.extend(log); err != nil {
+		return err
+	}
+	if c.resync {
+		if err := rewrite(log.index, indexSize(c.done), indexSize(log.len)); err != nil {
+			return err
+		}
+	}
+	err := log.index.Sync()
+	if c.resync = err != nil; err != nil {
+		return err
+	}
+	if err := errors.Join(log.fs.Sync(), log.Err()); err != nil {
+		return err
+	}
+	var ends []Pos
+	for _, r := range runs.runs {
+		ends = append(ends, r.end)
+	}
+	if err := disk.WriteFile(log.fs, checkpointFile, appendChecksum(appendPositions(state, ends), 0, 0)); err != nil {
+		return err
+	}
+	sweepRuns(log.fs, runs.runs)
+	return nil
+}
+
+// indexSize is the size of the index file of a log of n operations.
+func indexSize(n Pos) int64 { return int64(n/blockEntries) * int64(blockBytes) }
+
+// rewrite writes part of a file over itself. After a failed fsync, only that
+// makes the system try the disk again.
+func rewrite(f disk.File, from, to int64) error {
+	_, err := io.Copy(io.NewOffsetWriter(f, from), io.NewSectionReader(f, from, to-from))
+	return err
+}
+
+// sweepRuns removes the files of all runs but those. What it cannot, the next sweep will.
+func sweepRuns(folder disk.FS, keep []*run) {
+	names, _ := folder.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, runPrefix) && !slices.ContainsFunc(keep, func(r *run) bool { return r.name == name }) {
+			_ = folder.Remove(name)
+		}
+	}
+}

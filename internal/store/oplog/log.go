@@ -1,0 +1,359 @@
+package oplog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Pos is an operation's place in the log, from 1. Zero means none.
+type Pos = bitmap.Pos
+
+// An Author numbers a key, from 0, in order of first appearance in this log.
+type Author uint32
+
+// ErrDamaged marks a log or an index that could not be read back. Opening the
+// log again repairs it.
+var ErrDamaged = errors.New("the log is damaged")
+
+// A Log is for one goroutine at a time. Every lookup sees staged operations.
+type Log struct {
+	Reader
+	opts     Options
+	snapshot *Reader // the Reader as of the last Sync
+	damage   *Damage
+	closed   bool
+
+	authors  map[op.Key]Author
+	chains   []chain // by Author
+	heads    headSet
+	specials []Pos
+	marked   []Pos
+	ids      idIndex
+
+	undo      []chainUndo
+	refusal   error // why the next Sync must fail
+	openFrame int64 // the offset of the last staged frame, if it may take more
+	lastFrame frameID
+	dirtyTail bool  // a failed Sync may have left frames past end
+	doubtful  int64 // if not zero, the frames from here to end may have been dropped by a failed fsync
+
+	written      int // how many blocks the index file has
+	checkpointer checkpointer
+
+	peeked frameReader // see Peek
+
+	parents []Pos // scratch
+	scratch []byte
+}
+
+// A frameID tells one log's frame from another's.
+type frameID struct {
+	offset int64
+	sum    uint32
+}
+
+// Snapshot returns the saved part of the log, for use on any goroutine.
+func (l *Log) Snapshot() *Reader { return l.snapshot }
+
+// AuthorOf returns a key's number, if the log has an operation by it.
+func (l *Log) AuthorOf(k op.Key) (Author, bool) {
+	a, ok := l.authors[k]
+	return a, ok
+}
+
+// Append stages an operation that the log does not hold yet, and returns its
+// position. Parents are the positions of its parents, in any order. Mark and
+// note, of up to 16 MB, are the caller's to define, and are saved with it.
+//
+// If the operation does not fit the log, because those are not its parents or
+// it does not follow its prev, Append returns 0 and the next Sync fails.
+func (l *Log) Append(v op.Verified, parents []Pos, mark uint32, note []byte) Pos {
+	o, p := v.Op(), l.len+1
+	l.parents = sortParents(l.parents[:0], parents, p)
+	e, err := l.link(o, l.parents, mark)
+	if err == nil && len(note) > noteBytes {
+		err = fmt.Errorf("its note has %d bytes", len(note))
+	}
+	if err != nil {
+		l.refusal = cmp.Or(l.refusal, fmt.Errorf("append operation %s: %w", o.ID.Short(), err))
+		return 0
+	}
+	var flags uint64
+	if int(e.Author) == len(l.keys) {
+		flags = hasKey
+	}
+	own := o.Author == l.opts.Own
+	if own {
+		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))
+	}
+	record := Record{Author: e.Author, Seq: o.Seq, Parents: l.parents, Rest: o.Rest(), Mark: mark, Note: note}
+	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
+	e.frame = l.stageRecord(l.scratch, own)
+	l.stageEntry(&e, o.Author, l.parents)
+	return p
+}
+
+// link works out the entry of the next operation, but for its frame.
+func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
+	author, known := l.authors[o.Author]
+	if !known {
+		author = Author(len(l.keys))
+	}
+	e := entry{Entry: Entry{ID: o.ID, Author: author, Seq: o.Seq, Kind: o.Body.Kind(), Mark: mark}}
+	switch {
+	case l.len == math.MaxUint32-1:
+		return e, errors.New("the log is full")
+	case o.DB != l.db:
+		return e, errors.New("it belongs to another database")
+	case len(parents) != o.ParentCount():
+		return e, errors.New("the positions are not those of its parents")
+	}
+	var spare entry
+	mismatch := o.ParentsSum() // catches a caller's mistake, which would be saved for ever
+	var depth uint32
+	for _, p := range parents {
+		parent := l.inTail(p)
+		if parent == nil {
+			parent = l.entry(p, &spare)
+		}
+		mismatch -= parent.ID.Word()
+		depth = max(depth, parent.Depth)
+		if parent.Author == author && parent.Seq+1 == o.Seq && parent.ID == o.Prev {
+			e.Prev, e.jump = p, parent.jump
+		}
+	}
+	switch e.Depth = depth + 1; {
+	case mismatch != 0:
+		return e, errors.New("the positions are not those of its parents")
+	case o.Seq > 1 && e.Prev == 0:
+		return e, errors.New("it does not follow its prev")
+	case jumpLength(o.Seq) <= 1:
+		e.jump = e.Prev
+	default:
+		e.jump = l.entry(e.jump, &spare).jump
+	}
+	return e, nil
+}
+
+// stageRecord puts a record in a frame, and returns that frame's offset. One
+// that is alone shares its fate with no other record.
+func (l *Log) stageRecord(record []byte, alone bool) int64 {
+	if need := frameHeader + len(record) + 8; cap(l.recent)-len(l.recent) < need {
+		l.recent = slices.Grow(l.recent, len(l.recent)+need)
+	}
+	offset, end := l.openFrame, l.recentAt+int64(len(l.recent))
+	if offset == 0 || alone || end-offset+int64(len(record))+2 > frameBytes {
+		offset, l.recent = end, appendFrame(l.recent, l.len+1, l.saved)
+	}
+	l.recent = addRecord(l.recent, int(offset-l.recentAt), record)
+	if l.openFrame = offset; alone {
+		l.openFrame = 0
+	}
+	return offset
+}
+
+// stageEntry adds the next operation to every index. Rollback undoes it.
+func (l *Log) stageEntry(e *entry, key op.Key, parents []Pos) {
+	p := l.len + 1
+	number, place := locate(p)
+	if place == 0 {
+		l.tail = append(l.tail, &block{before: l.Digest(l.len)})
+	}
+	l.tail[number-l.tailAt].entries[place] = *e
+	if l.len = p; p == 1 {
+		l.db = e.ID
+	}
+	if int(e.Author) == len(l.keys) {
+		l.authors[key] = e.Author
+		l.keys, l.chains = append(l.keys, key), append(l.chains, chain{})
+	}
+	c := &l.chains[e.Author]
+	if c.undoneTo <= l.saved {
+		c.ownsTips = false
+		l.undo = append(l.undo, chainUndo{e.Author, *c})
+		c.undoneTo = p
+	}
+	c.add(p, &e.Entry)
+	for _, parent := range parents {
+		l.heads.cover(parent)
+	}
+	l.heads.add(p)
+	if isSpecial(e.Kind) {
+		l.specials = append(l.specials, p)
+	}
+	if e.Mark%2 == 1 {
+		l.marked = append(l.marked, p)
+	}
+	l.ids.add(&e.ID, p)
+}
+
+// Rollback forgets the staged operations.
+func (l *Log) Rollback() {
+	l.refusal, l.openFrame = nil, 0
+	if l.len == l.saved {
+		return
+	}
+	for p := l.len; p > l.saved; p-- {
+		l.ids.remove(l.ID(p), p)
+	}
+	for _, u := range l.undo {
+		u.before.tips = slices.Clip(u.before.tips)
+		l.chains[u.author] = u.before
+	}
+	for _, key := range l.keys[len(l.snapshot.keys):] {
+		delete(l.authors, key)
+	}
+	l.undo, l.chains = nil, l.chains[:len(l.snapshot.keys)]
+	l.heads.rollback(l.saved)
+	l.specials, l.marked = through(l.specials, l.saved), through(l.marked, l.saved)
+	l.Reader = *l.snapshot
+	l.recent = slices.Clip(l.recent) // a caller may still hold a staged Record
+}
+
+// Sync saves the staged operations, as received at nowMs. If it fails they are
+// rolled back, and unless Err is set the log can be used again. (If the disk
+// refuses the rollback too, a crash before the next Sync may bring them back.)
+func (l *Log) Sync(nowMs int64) error {
+	err := cmp.Or(l.Err(), l.refusal)
+	if err == nil && l.len == l.saved {
+		return nil
+	}
+	if err == nil {
+		err = l.save(nowMs)
+	}
+	if err != nil {
+		l.Rollback()
+		return fmt.Errorf("save the log: %w", err)
+	}
+	l.writeReceipt()
+	l.writeIndex(indexBatch)
+	l.checkpointIfDue()
+	return nil
+}
+
+func (l *Log) save(nowMs int64) error {
+	if l.dirtyTail {
+		if err := l.cutTail(); err != nil {
+			return err
+		}
+	}
+	staged := l.recent[l.end-l.recentAt:]
+	var last frameID
+	for at := int64(0); at < int64(len(staged)); {
+		f := frame(staged[at:])
+		f.seal(l.end+at, nowMs, f.size() == int64(len(f)))
+		last = frameID{l.end + at, f.sum()}
+		at += f.size()
+	}
+	_, err := l.log.WriteAt(staged, l.end)
+	if err == nil {
+		err = l.log.Sync()
+	}
+	if err != nil {
+		l.dirtyTail = true
+		_ = l.cutTail() // or else before the next write
+		return err
+	}
+	l.commit(last, l.end+int64(len(staged)))
+	return nil
+}
+
+// cutTail durably drops all that follows the saved frames. Nothing may be
+// written until it has: a crash could mix old frames with new ones, in which
+// the same positions mean other operations.
+func (l *Log) cutTail() error {
+	if l.doubtful != 0 {
+		if err := rewrite(l.log, l.doubtful, l.end); err != nil {
+			return err
+		}
+	}
+	if err := l.log.Truncate(l.end); err != nil {
+		return err
+	}
+	if err := l.log.Sync(); err != nil {
+		return err
+	}
+	l.dirtyTail, l.doubtful = false, 0
+	l.writeReceipt()
+	return nil
+}
+
+// writeReceipt is allowed to fail. All that is lost then is the knowledge that
+// damage to the last Sync, if any comes, is not a torn write.
+func (l *Log) writeReceipt() {
+	l.scratch = appendFrame(l.scratch[:0], l.saved+1, l.saved)
+	frame(l.scratch).seal(l.end, 0, true)
+	_, _ = l.log.WriteAt(l.scratch, l.end)
+}
+
+// commit takes the staged operations as saved, in frames that run up to end.
+func (l *Log) commit(last frameID, end int64) {
+	l.saved, l.end, l.lastFrame, l.openFrame = l.len, end, last, 0
+	clear(l.undo)
+	l.undo = l.undo[:0]
+	l.heads.commit()
+	l.recent = l.recent[max(len(l.recent)-l.opts.RecentBytes, 0):]
+	l.recentAt = end - int64(len(l.recent))
+	l.publish()
+}
+
+func (l *Log) publish() {
+	l.snapshot = new(l.Reader)
+	l.citable.Store(int64(len(l.specials)))
+}
+
+// indexBatch is how many blocks are worth a write.
+const indexBatch = 16
+
+// writeIndex writes the full blocks, if there is a batch of them, and lets go
+// of those that are no longer recent. If it cannot, they stay in memory, and
+// only a checkpoint needs to know. Nothing may be staged.
+func (l *Log) writeIndex(batch int) (ok bool) {
+	full := int(l.saved / blockEntries)
+	if full-l.written < batch {
+		return true
+	}
+	for l.written < full {
+		to := min(full, l.written+256)
+		l.scratch = l.scratch[:0]
+		for number := l.written; number < to; number++ {
+			l.scratch = l.tail[number-l.tailAt].appendTo(l.scratch, number, blockEntries)
+		}
+		if _, err := l.index.WriteAt(l.scratch, int64(l.written)*int64(blockBytes)); err != nil {
+			return false
+		}
+		l.written = to
+	}
+	if old := full - l.opts.RecentOps/blockEntries - l.tailAt; old > 0 {
+		l.tail, l.tailAt = slices.Clone(l.tail[old:]), l.tailAt+old // or the array would hold them
+		l.publish()
+	}
+	return true
+}
+
+// Close forgets the staged operations, and leaves a checkpoint if it can.
+func (l *Log) Close() error {
+	if l.closed {
+		return nil
+	}
+	l.Rollback()
+	if l.dirtyTail {
+		_ = l.cutTail() // or else the next Open may find those operations saved after all
+	}
+	l.finalCheckpoint()
+	return l.release()
+}
+
+func (l *Log) release() error {
+	l.closed = true
+	l.err.CompareAndSwap(nil, new(fmt.Errorf("use the log: %w", fs.ErrClosed)))
+	l.ids.runs.close()
+	return errors.Join(l.log.Close(), l.index.Close())
+}

@@ -1,0 +1,400 @@
+package oplog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+const (
+	logFile        = "ops.log"
+	indexFile      = "ops.index"
+	runPrefix      = "ops.ids."
+	checkpointFile = "ops.checkpoint"
+	damagedFile    = "ops.damaged"
+)
+
+// The log's header is its magic and a checksum, which tells another version
+// from a damaged first one.
+const (
+	logMagic  = "tidewatch log 1\n"
+	logHeader = int64(len(logMagic) + 4)
+)
+
+// Options are a log's settings. A size of zero means the default, from package limit.
+type Options struct {
+	// Own is this device's key. Its operations may exist nowhere else, so each
+	// is stored in a form that survives damage to anything but itself.
+	Own op.Key
+
+	RecentOps     int   // how many of the newest index entries stay in memory
+	RecentBytes   int   // how much of the end of the log does
+	CachedEntries int   // how many older entries may
+	CheckpointOps int   // the operations between checkpoints
+	CheckBytes    int64 // a log up to this size is scrubbed whole by Open
+
+	// Inline has Sync write checkpoints itself instead of on a goroutine, so
+	// that calls reach the disk in a repeatable order.
+	Inline bool
+}
+
+func (o Options) withDefaults() Options {
+	o.RecentOps = cmp.Or(o.RecentOps, limit.LogRecentOps)
+	o.RecentBytes = cmp.Or(o.RecentBytes, limit.LogRecentBytes)
+	o.CachedEntries = cmp.Or(o.CachedEntries, limit.LogCachedEntries)
+	o.CheckpointOps = cmp.Or(o.CheckpointOps, limit.LogCheckpointOps)
+	o.CheckBytes = cmp.Or(o.CheckBytes, limit.LogCheckBytes)
+	return o
+}
+
+// Open opens or creates the log in a folder. All that it then holds is durable.
+// It drops a Sync that a crash cut short, rebuilds any index that needs it, and
+// repairs damage: see Log.Damage.
+func Open(folder disk.FS, o Options) (*Log, error) {
+	l, err := open(folder, o.withDefaults())
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	return l, nil
+}
+
+func open(folder disk.FS, o Options) (*Log, error) {
+	suspect, err := disk.Exists(folder, damagedFile)
+	if err != nil {
+		return nil, err
+	}
+	var old *checkpoint // stays nil if it is missing or damaged
+	if b, err := disk.ReadFile(folder, checkpointFile); err == nil {
+		old, _ = decodeCheckpoint(b)
+	}
+	if old != nil && !suspect {
+		l, err := recoverLog(folder, o, old, true)
+		if !errors.Is(err, ErrDamaged) {
+			return l, err
+		}
+	}
+	return recoverLog(folder, o, old, false)
+}
+
+// A recovery is a Log being opened.
+type recovery struct {
+	*Log
+	file     frameReader
+	sectors  *sectorReader // what file reads through
+	old      *checkpoint   // may be nil, or another log's
+	resumed  bool          // from old; otherwise the caches are being rebuilt
+	lastSync int64         // the offset of the last Sync that was replayed, if any
+}
+
+func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, error) {
+	l, err := newLog(folder, o)
+	if err != nil {
+		return nil, err
+	}
+	r := recovery{Log: l, old: old, resumed: resume}
+	if err := r.run(); err != nil {
+		l.release()
+		return nil, err
+	}
+	return l, nil
+}
+
+func newLog(folder disk.FS, o Options) (*Log, error) {
+	log, err := folder.Open(logFile)
+	if err != nil {
+		return nil, err
+	}
+	index, err := folder.Open(indexFile)
+	if err != nil {
+		log.Close()
+		return nil, err
+	}
+	s := &store{fs: folder, log: log, index: index, cacheLimit: o.CachedEntries}
+	l := &Log{
+		Reader:  Reader{store: s, end: logHeader, recentAt: logHeader},
+		opts:    o,
+		authors: map[op.Key]Author{},
+		ids:     idIndex{young: map[uint32]Pos{}, clashes: map[op.ID]Pos{}, runs: &runSet{}},
+	}
+	l.publish()
+	return l, nil
+}
+
+func (r *recovery) run() error {
+	size, err := r.log.Size()
+	if err != nil {
+		return err
+	}
+	r.sectors = &sectorReader{file: r.log, size: size, bad: map[int64]bool{}}
+	r.file = frameReader{file: r.sectors, end: size}
+	if err := r.checkHeader(); err != nil {
+		return err
+	}
+	indexed := r.indexedLen()
+	if r.resumed {
+		if err := r.resume(r.old); err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	if err := r.replay(); err != nil {
+		return err
+	}
+	known, err := r.knownSaved(indexed)
+	if err != nil {
+		return err
+	}
+	if r.resumed && len(r.sectors.bad) > 0 {
+		return fmt.Errorf("%w: a sector cannot be read", ErrDamaged) // it may lie before the checkpoint
+	}
+	if known > r.saved {
+		if r.damage, err = r.salvage(known); err != nil {
+			return err
+		}
+	}
+	// The last Sync may have been killed before its fsync, or just after one that failed.
+	if known < r.saved && r.lastSync != 0 {
+		if err := r.log.Sync(); err != nil {
+			return err
+		}
+		r.doubtful = r.lastSync
+	}
+	return r.settle()
+}
+
+// checkHeader refuses a log of another version, and mends a missing or damaged
+// header, on which no frame depends.
+func (r *recovery) checkHeader() error {
+	got := make([]byte, logHeader)
+	if _, err := r.sectors.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if bytes.Equal(got, header()) {
+		return nil
+	}
+	if magic, ok := checked(got, 0); ok {
+		return fmt.Errorf("%s is a %q, which this build cannot read; use a newer one", logFile, bytes.TrimSpace(magic))
+	}
+	if r.sectors.bad[0] {
+		return nil // settle writes it, once what follows has been salvaged
+	}
+	return r.writeHeader()
+}
+
+func header() []byte { return appendChecksum([]byte(logMagic), 0, 0) }
+
+func (r *recovery) writeHeader() error {
+	_, err := r.log.WriteAt(header(), 0)
+	return err
+}
+
+// indexedLen is how long the index file shows the log to have been, at least.
+func (r *recovery) indexedLen() Pos {
+	size, _ := r.index.Size()
+	blocks := int(size / int64(blockBytes))
+	if blocks == 0 || r.readBlock(new(rawBlock), blocks-1) != nil {
+		return 0
+	}
+	return Pos(blocks * blockEntries)
+}
+
+// resume takes the state of a checkpoint, if that agrees with the other files.
+func (r *recovery) resume(c *checkpoint) error {
+	f, err := r.file.frame(c.lastFrame.offset)
+	if err != nil {
+		return err
+	}
+	if f.sum() != c.lastFrame.sum || c.lastFrame.offset+f.size() != c.end || f.first()+f.count()-1 != c.len {
+		return errors.New("the checkpoint is another log's")
+	}
+	r.len, r.keys, r.chains, r.specials, r.marked = c.len, c.keys, c.chains, c.specials, c.marked
+	r.tail, r.written = []*block{c.lastBlock}, int(c.len/blockEntries)
+	r.tailAt, _ = locate(c.len)
+	r.db = r.ID(1)
+	for a, key := range c.keys {
+		r.authors[key] = Author(a)
+	}
+	for _, p := range c.heads {
+		r.heads.add(p)
+	}
+	r.checkpointer = checkpointer{started: c.len, done: c.len}
+	r.commit(c.lastFrame, c.end)
+	if err := r.checkIndex(c); err != nil {
+		return err
+	}
+	if err := r.loadRuns(c.runEnds); err != nil {
+		return err
+	}
+	if c.end <= r.opts.CheckBytes {
+		r.searchRuns(0, math.MaxUint32, func(idKey) bool { return true })
+		_, _ = r.Scrub(1, math.MaxInt) // sets Err
+	}
+	return r.Err()
+}
+
+// checkIndex makes sure that the last block on disk is the checkpoint's log's.
+func (r *recovery) checkIndex(c *checkpoint) error {
+	if r.written == 0 {
+		return nil
+	}
+	var raw rawBlock
+	if err := r.readBlock(&raw, r.written-1); err != nil {
+		return err
+	}
+	want := c.lastBlock.before
+	if c.len%blockEntries == 0 {
+		want = c.lastBlock.digest(blockEntries)
+	}
+	if raw.decode().digest(blockEntries) != want {
+		return errors.New("the index is another log's")
+	}
+	return nil
+}
+
+func (r *recovery) loadRuns(ends []Pos) error {
+	set := r.ids.runs
+	for _, end := range ends {
+		run, err := openRun(r.fs, set.end(), end)
+		if err != nil {
+			return err
+		}
+		set.runs = append(set.runs, run)
+		if err := run.loadFences(r.Digest(end)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replay indexes each whole Sync from the end of what is indexed, and stops at
+// the first that is not.
+func (r *recovery) replay() error {
+	defer r.Rollback()
+	for offset := r.end; ; {
+		f, ok, err := r.file.try(offset)
+		if !ok || f.count() == 0 || f.first() != r.len+1 || f.saved() != r.saved {
+			return cmp.Or(err, r.Err())
+		}
+		if r.len == r.saved {
+			r.spill() // only now is the Sync before this one known to be durable
+		}
+		for p, b := range f.records() {
+			if !r.replayRecord(b, p, offset) {
+				return r.Err()
+			}
+		}
+		if f.isLast() {
+			r.lastSync = r.end
+			r.commit(frameID{offset, f.sum()}, offset+f.size())
+		}
+		offset += f.size()
+	}
+}
+
+func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
+	s, err := decodeRecord(b, p, 0)
+	if err != nil {
+		return false
+	}
+	key := r.KeyOf(s.Author)
+	if s.key != nil {
+		key = op.Key(s.key)
+	}
+	o, err := s.assemble(r.db, key, r.ID)
+	if err != nil || key == (op.Key{}) {
+		return false
+	}
+	e, err := r.link(o, s.Parents, s.Mark)
+	if err != nil || e.Author != s.Author {
+		return false
+	}
+	e.frame = frame
+	r.stageEntry(&e, key, s.Parents)
+	return true
+}
+
+// spill keeps memory bounded during a long replay. It leaves the old checkpoint
+// and the end of the old index alone, for salvage may yet need them.
+func (r *recovery) spill() {
+	r.writeIndex(indexBatch)
+	if c := &r.checkpointer; int(r.saved-c.started) >= 8*r.opts.CheckpointOps {
+		c.started = r.saved
+		if r.ids.runs.extend(r.snapshot) == nil {
+			r.forgetSealed()
+			if !r.resumed {
+				sweepRuns(r.fs, r.ids.runs.runs)
+			}
+		}
+	}
+}
+
+// knownSaved is the most operations that anything shows to have been saved.
+func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
+	known := indexed
+	if r.old != nil {
+		known = max(known, r.old.len)
+	}
+	err := r.file.survivors(r.end, r.saved, func(f frame) error {
+		known = max(known, f.saved())
+		return nil
+	})
+	if r.sectors.hides(r.end) { // what cannot be read is never taken for a torn write
+		known = max(known, r.saved+1)
+	}
+	return known, err
+}
+
+// settle drops all that lies beyond what was recovered, the caches first so
+// that they never describe operations that the log has since replaced.
+func (r *recovery) settle() error {
+	if !r.resumed {
+		if err := r.fs.Remove(checkpointFile); err != nil {
+			return err
+		}
+		sweepRuns(r.fs, r.ids.runs.runs)
+	}
+	if err := r.cutIndex(); err != nil {
+		return err
+	}
+	if err := r.fs.Sync(); err != nil {
+		return err
+	}
+	if r.sectors.bad[0] && r.saved == 0 {
+		if err := errors.Join(r.log.Truncate(0), r.writeHeader()); err != nil {
+			return err
+		}
+	}
+	// A full disk may refuse even to overwrite or truncate. Reads must not wait for
+	// that, so it is left to the next Sync.
+	r.dirtyTail = true
+	if err := r.cutTail(); err != nil && (!disk.IsFull(err) || r.damage != nil) {
+		return err
+	}
+	if err := r.fs.Remove(damagedFile); err != nil {
+		return err
+	}
+	if r.dirtyTail {
+		return r.Err()
+	}
+	r.writeIndex(1)
+	if int(r.saved-r.checkpointer.done) >= r.opts.CheckpointOps {
+		r.startCheckpoint()
+	}
+	return r.Err()
+}
+
+func (r *recovery) cutIndex() error {
+	size, err := r.index.Size()
+	if keep := indexSize(r.saved); err == nil && size > keep {
+		if err = r.index.Truncate(keep); err == nil {
+			err = r.index.Sync()
+		}
+	}
+	return err
+}

@@ -1,0 +1,347 @@
+package oplog
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Reader reads a prefix of the log. One from Log.Snapshot never changes, and
+// is safe for concurrent use until the log is closed.
+type Reader struct {
+	*store
+	db    op.ID
+	len   Pos
+	saved Pos
+	end   int64 // where the saved frames end in the log file
+
+	// The Log only appends to these slices and to the last block, so a snapshot
+	// needs no copy and no lock.
+	keys     []op.Key
+	tail     []*block // the newest blocks; all before them are in the index file
+	tailAt   int      // the number of tail[0]
+	recent   []byte   // the newest bytes of the log, staged frames included
+	recentAt int64    // the offset of recent[0]
+
+	recalled Foresight
+}
+
+// Len is the number of operations, which is the position of the last. On a Log
+// it counts those that are staged.
+func (r *Reader) Len() Pos { return r.len }
+
+// Saved is the number of operations that are durable.
+func (r *Reader) Saved() Pos { return r.saved }
+
+// DB is the id of the genesis, or zero if the log is empty.
+func (r *Reader) DB() op.ID { return r.db }
+
+// Authors is the number of authors.
+func (r *Reader) Authors() int { return len(r.keys) }
+
+// KeyOf is an author's key, or zero if there is no such author.
+func (r *Reader) KeyOf(a Author) op.Key {
+	if uint64(a) >= uint64(len(r.keys)) {
+		return op.Key{}
+	}
+	return r.keys[a]
+}
+
+func (r *Reader) holds(p Pos) bool { return p-1 < r.len }
+
+// inTail returns the entry at p if it is in memory. It is small enough to inline,
+// for the loops over an operation's parents.
+func (r *Reader) inTail(p Pos) *entry {
+	if i := uint(p-1)/blockEntries - uint(r.tailAt); p-1 < r.len && i < uint(len(r.tail)) {
+		return &r.tail[i].entries[(p-1)%blockEntries]
+	}
+	return nil
+}
+
+// entry returns the entry at p, using spare for it if it is not in memory.
+func (r *Reader) entry(p Pos, spare *entry) *entry {
+	if !r.holds(p) {
+		return &noEntry
+	}
+	if number, place := locate(p); number >= r.tailAt {
+		return &r.tail[number-r.tailAt].entries[place]
+	}
+	for i := range r.recalled {
+		if c := &r.recalled[i]; c.pos == p {
+			return &c.entry
+		}
+	}
+	*spare = r.load(p, r.tailAt*blockEntries)
+	return spare
+}
+
+// Entry describes the operation at p. It is zero if there is none.
+func (r *Reader) Entry(p Pos) Entry { return r.entry(p, new(entry)).Entry }
+
+// ID is Entry(p).ID.
+func (r *Reader) ID(p Pos) op.ID { return r.entry(p, new(entry)).ID }
+
+// AppendIDs appends the id of each position, with less copying than ID.
+func (r *Reader) AppendIDs(ids []op.ID, positions []Pos) []op.ID {
+	var spare entry
+	from := len(ids)
+	ids = slices.Grow(ids, len(positions))[:from+len(positions)]
+	for i, p := range positions {
+		e := r.inTail(p)
+		if e == nil {
+			e = r.entry(p, &spare)
+		}
+		ids[from+i] = e.ID
+	}
+	return ids
+}
+
+// Mark is Entry(p).Mark.
+func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
+
+// AppendMarks appends the mark of each position, faster than Mark would.
+func (r *Reader) AppendMarks(marks []uint32, positions []Pos) []uint32 {
+	var spare entry
+	for _, p := range positions {
+		e := r.inTail(p)
+		if e == nil {
+			e = r.entry(p, &spare)
+		}
+		marks = append(marks, e.Mark)
+	}
+	return marks
+}
+
+// Entries yields the entries at from through to, both included, as far as the log
+// has them. It disturbs no cache. If it cannot read one it stops early and sets Err.
+func (r *Reader) Entries(from, to Pos) iter.Seq2[Pos, Entry] {
+	return func(yield func(Pos, Entry) bool) {
+		p, to := max(from, 1), min(to, r.len)
+		if written := Pos(r.tailAt * blockEntries); p <= min(to, written) {
+			if !r.scanIndex(p, min(to, written), yield) {
+				return
+			}
+			p = written + 1
+		}
+		for ; p <= to && yield(p, r.Entry(p)); p++ {
+		}
+	}
+}
+
+// block returns a block by number, bypassing the caches.
+func (r *Reader) block(number int) (*block, error) {
+	if number >= r.tailAt {
+		return r.tail[number-r.tailAt], nil
+	}
+	var raw rawBlock
+	if err := r.readBlock(&raw, number); err != nil {
+		return nil, r.fail(err)
+	}
+	return raw.decode(), nil
+}
+
+// Digest identifies the first upto operations. It is zero if there are fewer.
+func (r *Reader) Digest(upto Pos) Digest {
+	if !r.holds(upto) {
+		return Digest{}
+	}
+	number, place := locate(upto)
+	b, err := r.block(number)
+	if err != nil {
+		return Digest{}
+	}
+	return b.digest(place + 1)
+}
+
+// jumpLength is how far back along its chain an operation's jump goes: the last
+// term of seq-1 as a greedy sum of numbers 2^k-1. With such skew-binary jumps,
+// any ancestor is O(log n) steps away, and a new jump is found in two.
+func jumpLength(seq uint32) uint32 {
+	for n := seq - 1; ; {
+		term := uint32(1)<<(bits.Len32(n+1)-1) - 1
+		if term == n {
+			return n
+		}
+		n -= term
+	}
+}
+
+// Ancestor is the operation numbered seq on the prev-chain that ends at p, p
+// included, or 0 if there is none.
+func (r *Reader) Ancestor(p Pos, seq uint32) Pos {
+	var spare entry
+	for seq > 0 {
+		switch e := r.entry(p, &spare); {
+		case e.Seq < seq:
+			return 0
+		case e.Seq == seq:
+			return p
+		case e.Seq == seq+1:
+			return e.Prev
+		case jumpLength(e.Seq) <= e.Seq-seq:
+			p = e.jump
+		default:
+			p = e.Prev
+		}
+	}
+	return 0
+}
+
+// frame returns the frame at offset, from memory if it is recent.
+func (r *Reader) frame(from *frameReader, offset int64) (frame, error) {
+	if offset >= r.recentAt {
+		return frame(r.recent[offset-r.recentAt:]), nil
+	}
+	return from.frame(offset)
+}
+
+// frameOf returns the offset of the frame that holds p.
+func (r *Reader) frameOf(p Pos) (int64, error) {
+	if !r.holds(p) {
+		return 0, fmt.Errorf("the log has no position %d, only %d operations", p, r.len)
+	}
+	if offset := r.entry(p, new(entry)).frame; offset != 0 {
+		return offset, nil
+	}
+	return 0, r.Err()
+}
+
+var frameBuffers = sync.Pool{New: func() any { return new([frameBytes]byte) }}
+
+// Read returns the record at p.
+func (r *Reader) Read(p Pos) (Record, error) {
+	offset, err := r.frameOf(p)
+	if err != nil {
+		return Record{}, err
+	}
+	if offset >= r.recentAt {
+		f := frame(r.recent[offset-r.recentAt:])
+		return r.decode(nil, f.record(p), p, f)
+	}
+	buf := frameBuffers.Get().(*[frameBytes]byte)
+	defer frameBuffers.Put(buf)
+	from := frameReader{file: r.log, end: r.end, spare: buf[:0]}
+	f, err := from.frame(offset)
+	if err != nil {
+		return Record{}, r.fail(err)
+	}
+	return r.decode(nil, bytes.Clone(f.record(p)), p, f)
+}
+
+// Peek is Read for one who goes through the log in order, and is done with each
+// record before the next call. It uses the memory of spare for the Parents.
+func (l *Log) Peek(spare []Pos, p Pos) (Record, error) {
+	offset, err := l.frameOf(p)
+	if err != nil {
+		return Record{}, err
+	}
+	from := &l.peeked
+	from.file, from.end, from.until, from.spare = l.log, l.end, offset+frameBytes, from.window[:0]
+	f, err := l.frame(from, offset)
+	if err != nil || cap(from.window) > maxReadAhead {
+		from.window, from.spare = nil, nil
+	}
+	if err != nil {
+		return Record{}, l.fail(err)
+	}
+	return l.decode(spare, f.record(p), p, f)
+}
+
+func (r *Reader) decode(spare []Pos, b []byte, p Pos, f frame) (Record, error) {
+	s, err := redecodeRecord(spare, b, p, f.received())
+	if err != nil {
+		return Record{}, r.fail(fmt.Errorf("record %d: %w", p, err))
+	}
+	return s.Record, nil
+}
+
+// Op returns the operation at p.
+func (r *Reader) Op(p Pos) (*op.Op, error) {
+	record, err := r.Read(p)
+	if err != nil {
+		return nil, err
+	}
+	return r.Assemble(p, record)
+}
+
+// Assemble is Op for one who has already read the record at p.
+func (r *Reader) Assemble(p Pos, record Record) (*op.Op, error) {
+	o, err := record.assemble(r.db, r.KeyOf(record.Author), r.ID)
+	if err != nil || o.ID != r.ID(p) {
+		r.fail(fmt.Errorf("record %d does not have the id that the index gives it", p))
+		return nil, r.Err()
+	}
+	return o, nil
+}
+
+// Scan yields the records at from through to, both included, as far as the log
+// has them. If it cannot read one it stops early and sets Err.
+func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
+	return func(yield func(Pos, Record) bool) {
+		next, to := max(from, 1), min(to, r.len)
+		if next > to {
+			return
+		}
+		offset, err := r.frameOf(next)
+		if err != nil {
+			return
+		}
+		// The loop's body may append to the log, or save it.
+		view, file := *r, frameReader{file: r.log, end: r.end, until: r.entry(to, new(entry)).frame}
+		for {
+			f, err := view.frame(&file, offset)
+			if err == nil && (f.first() > next || f.first()+f.count() <= next) {
+				err = fmt.Errorf("the frame at byte %d lacks record %d", offset, next)
+			}
+			if err != nil {
+				r.fail(err)
+				return
+			}
+			for p, b := range f.records() {
+				if p < next {
+					continue
+				}
+				if record, err := r.decode(nil, b, p, f); err != nil || !yield(p, record) || p == to {
+					return
+				}
+			}
+			next, offset = f.first()+f.count(), offset+f.size()
+		}
+	}
+}
+
+// Scrub tests the checksums of about budget saved operations, and of their
+// index entries, on the disk. It starts at from and says where to go on, which
+// is past Saved once it has reached the end.
+func (r *Reader) Scrub(from Pos, budget int) (next Pos, err error) {
+	if from = max(from, 1); from > r.saved {
+		return from, nil
+	}
+	to := Pos(min(uint64(from)+uint64(max(budget, 1))-1, uint64(r.saved)))
+	first, _ := locate(from)
+	last, _ := locate(to)
+	var raw rawBlock
+	for number := first; number <= last && number < r.tailAt; number++ {
+		if err := r.readBlock(&raw, number); err != nil {
+			return from, r.fail(err)
+		}
+	}
+	offset, err := r.frameOf(from)
+	if err != nil {
+		return from, err
+	}
+	file := frameReader{file: r.log, end: r.end}
+	for next = from; next <= to; {
+		f, err := file.frame(offset)
+		if err != nil {
+			return next, r.fail(err)
+		}
+		next, offset = f.first()+f.count(), offset+f.size()
+	}
+	return to + 1, nil
+}

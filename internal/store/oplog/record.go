@@ -1,0 +1,205 @@
+package oplog
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A Record is an operation as the log holds it. Rest and Note are read-only,
+// and may share a large buffer: clone what is kept for long.
+type Record struct {
+	Author   Author
+	Seq      uint32
+	Parents  []Pos  // ascending
+	Rest     []byte // see op.Op.Rest
+	Mark     uint32
+	Note     []byte
+	Received int64 // the time given to its Sync; zero while staged
+}
+
+// A record is encoded as
+//
+//	author<<3 | flags, seq, mark    varints
+//	key                             with hasKey
+//	note                            with hasNote: a length and the bytes
+//	parents                         a count, and gaps (see appendParents)
+//	database, parents' ids          with hasIDs
+//	rest                            to the end
+const (
+	hasKey   = 1 << iota // on an author's first record, and with hasIDs
+	hasNote              // when the note is not empty
+	hasIDs               // on the device's own records, which so depend on no other
+	flagBits = iota
+)
+
+const (
+	idBytes   = len(op.ID{})
+	noteBytes = 16 << 20
+	// minRecord and maxRecord bound an encoded record.
+	minRecord = len(op.Signature{})
+	maxRecord = limit.OpBytes + noteBytes + 8*limit.Parents
+)
+
+// stored is a Record with the parts that only some records have.
+type stored struct {
+	Record
+	key []byte
+	ids []byte
+}
+
+func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
+	if len(r.Note) > 0 {
+		flags |= hasNote
+	}
+	b = codec.AppendInt(b, uint64(r.Author)<<flagBits|flags)
+	b = codec.AppendInt(codec.AppendInt(b, r.Seq), r.Mark)
+	if flags&hasKey != 0 {
+		b = append(b, o.Author[:]...)
+	}
+	if flags&hasNote != 0 {
+		b = codec.AppendBytes(b, r.Note)
+	}
+	b = appendParents(b, p, r.Parents)
+	if flags&hasIDs != 0 {
+		b = append(b, o.DB[:]...)
+		for i := range o.Parents {
+			b = append(b, o.Parents[i][:]...)
+		}
+	}
+	return append(b, r.Rest...)
+}
+
+// decodeRecord reads the record at position p. The result aliases b.
+func decodeRecord(b []byte, p Pos, received int64) (stored, error) {
+	return redecodeRecord(nil, b, p, received)
+}
+
+// redecodeRecord uses the memory of spare for the parents.
+func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error) {
+	r := codec.NewReader(b)
+	head := r.AtMost(math.MaxUint32<<flagBits, "an author's number")
+	s := stored{Record: Record{Author: Author(head >> flagBits), Seq: readUint32(&r), Mark: readUint32(&r), Received: received}}
+	if head&hasKey != 0 {
+		s.key = r.Take(len(op.Key{}))
+	}
+	if head&hasNote != 0 {
+		s.Note = r.Bytes(noteBytes, "a note's length")
+	}
+	if n := int(r.AtMost(limit.Parents, "the number of parents")); spare == nil || n > cap(spare) {
+		s.Parents = make([]Pos, n)
+	} else {
+		s.Parents = spare[:n]
+	}
+	if size, ok := decodeParents(s.Parents, b[len(b)-r.Len():], p); ok {
+		r.Take(size)
+	} else {
+		r.Failf("bad parents")
+	}
+	if head&hasIDs != 0 {
+		s.ids = r.Take((1 + len(s.Parents)) * idBytes)
+	}
+	s.Rest = r.Take(r.Len())
+	return s, r.Err()
+}
+
+func readUint32(r *codec.Reader) uint32 { return uint32(r.AtMost(math.MaxUint32, "a number")) }
+
+// appendParents encodes ascending positions below p. Going down from p, it
+// says how many positions to skip before each, as a varint of 4-bit digits. At
+// peak about one recent operation in five is a parent, so most take one digit.
+func appendParents(b []byte, p Pos, parents []Pos) []byte {
+	b = codec.AppendInt(b, len(parents))
+	var digits uint64 // not yet appended
+	held := uint(0)   // their bits
+	for i := len(parents) - 1; i >= 0; i-- {
+		for gap := p - parents[i] - 1; ; gap >>= 3 {
+			if held == 64 {
+				b, digits, held = le.AppendUint64(b, digits), 0, 0
+			}
+			if gap < 8 {
+				digits, held = digits|uint64(gap)<<(held&63), held+4
+				break
+			}
+			digits, held = digits|uint64(gap&7|8)<<(held&63), held+4
+		}
+		p = parents[i]
+	}
+	return le.AppendUint64(b, digits)[:len(b)+int(held+7)/8]
+}
+
+// decodeParents fills parents from the start of b, and says how many bytes that took.
+func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
+	var digits uint
+	var gap uint64
+	for i, shift := len(parents)-1, uint(0); i >= 0; digits++ {
+		if digits/2 >= uint(len(b)) || shift > 32 {
+			return 0, false
+		}
+		digit := b[digits/2] >> (digits % 2 * 4)
+		if gap |= uint64(digit&7) << (shift & 63); digit&8 != 0 {
+			shift += 3
+			continue
+		}
+		if gap+1 >= uint64(p) {
+			return 0, false
+		}
+		p -= Pos(gap + 1)
+		parents[i] = p
+		i, gap, shift = i-1, 0, 0
+	}
+	return int(digits+1) / 2, true
+}
+
+// sortParents appends to dst the distinct parents of p in ascending order. Most
+// are near p, and a bitmap orders those without comparing them.
+func sortParents(dst, parents []Pos, p Pos) []Pos {
+	var near [256]uint64
+	const span = Pos(64 * len(near))
+	base := max(p, span) - span
+	first := span
+	for _, parent := range parents {
+		if i := parent - base; i < span {
+			near[i/64] |= 1 << (i % 64)
+			first = min(first, i)
+		} else {
+			dst = append(dst, parent)
+		}
+	}
+	slices.Sort(dst)
+	dst = slices.Compact(dst)
+	for w := first / 64; w < Pos(len(near)); w++ {
+		for word := near[w]; word != 0; word &= word - 1 {
+			dst = append(dst, base+w*64+Pos(bits.TrailingZeros64(word)))
+		}
+	}
+	return dst
+}
+
+// assemble rebuilds the operation, given the ids of positions. It shares no
+// memory with r.
+func (r *Record) assemble(db op.ID, author op.Key, id func(Pos) op.ID) (*op.Op, error) {
+	if len(r.Parents) == 0 {
+		db = op.ID{}
+	}
+	parents := make([]op.ID, len(r.Parents))
+	for i, p := range r.Parents {
+		parents[i] = id(p)
+	}
+	return op.Assemble(db, author, r.Seq, op.AppendSorted(nil, parents), slices.Clone(r.Rest))
+}
+
+// standalone rebuilds the operation of a record that has its key and ids.
+func (s *stored) standalone() (*op.Op, error) {
+	parents := make([]op.ID, len(s.Parents))
+	for i := range parents {
+		parents[i] = op.ID(s.ids[(1+i)*idBytes:])
+	}
+	return op.Assemble(op.ID(s.ids), op.Key(s.key), s.Seq, parents, slices.Clone(s.Rest))
+}
+
+func (s *stored) isStandalone() bool { return s.key != nil && s.ids != nil }

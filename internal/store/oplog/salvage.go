@@ -1,0 +1,245 @@
+package oplog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+)
+
+// SalvageFile is the export file in which Open puts the operations that it cuts
+// from a damaged log. It exists from before the cut, even if it holds nothing,
+// and further damage only adds to it. The log's owner imports it once the lost
+// parents are back, and then removes it. It may hold an operation twice.
+const SalvageFile = "salvage"
+
+// salvageIDs is scratch space: the ids of the rebuilt operations, by position.
+const salvageIDs = "salvage.ids"
+
+// Damage is what Open found when saved operations were missing or corrupt.
+type Damage struct {
+	Offset   int64 // where the file was cut
+	Kept     Pos   // how many operations the log still has
+	Had      Pos   // how many it had saved, at least
+	Salvaged int   // how many of those cut are in SalvageFile
+}
+
+func (d *Damage) String() string {
+	return fmt.Sprintf("%s was damaged and has been cut at byte %d: of at least %d operations, %d were kept and %d salvaged",
+		logFile, d.Offset, d.Had, d.Kept, d.Salvaged)
+}
+
+// Damage is what Open had to cut from the log, or nil.
+func (l *Log) Damage() *Damage { return l.damage }
+
+// salvage durably saves what it can from beyond the end of the replay.
+func (r *recovery) salvage(had Pos) (*Damage, error) {
+	n, err := r.writeSalvage(false)
+	if disk.IsFull(err) {
+		// Full forms are several times larger. Others' operations have another home.
+		n, err = r.writeSalvage(true)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged after operation %d, and what follows could not be set aside: %w", logFile, r.saved, err)
+	}
+	return &Damage{Offset: r.end, Kept: r.saved, Had: had, Salvaged: n}, nil
+}
+
+// A salvager rebuilds operations from the good frames beyond damage.
+type salvager struct {
+	*recovery
+	onlyOwn bool
+	db      op.ID
+	newKeys map[Author]op.Key
+	idFile  disk.File
+	idCache []cachedID // by position, modulo the length
+
+	out   io.Writer
+	w     *opfile.Writer // made with the first operation, which tells the database
+	count int
+}
+
+type cachedID struct {
+	id  op.ID
+	pos Pos
+}
+
+func (r *recovery) writeSalvage(onlyOwn bool) (int, error) {
+	ids, err := r.fs.Open(salvageIDs)
+	if err != nil {
+		return 0, err
+	}
+	defer r.fs.Remove(salvageIDs)
+	defer ids.Close()
+	if err := ids.Truncate(0); err != nil {
+		return 0, err
+	}
+	s := salvager{recovery: r, onlyOwn: onlyOwn, newKeys: map[Author]op.Key{}, idFile: ids, idCache: make([]cachedID, 1<<14)}
+	s.db = s.idOf(1)
+	err = disk.Replace(r.fs, SalvageFile, func(out io.Writer) error {
+		s.out = out
+		// What an earlier salvage holds may descend from these, but not the reverse.
+		if err := r.file.survivors(r.end, r.saved, s.rescue); err != nil {
+			return err
+		}
+		if err := s.keepEarlier(); err != nil {
+			return err
+		}
+		return cmp.Or(r.Err(), s.writer().Close())
+	})
+	return s.count, err
+}
+
+func (s *salvager) writer() *opfile.Writer {
+	if s.w == nil {
+		s.w = opfile.NewWriter(s.out, s.db)
+	}
+	return s.w
+}
+
+func (s *salvager) write(o *op.Op) error {
+	s.db = cmp.Or(o.DB, o.ID)
+	return s.writer().Write(o)
+}
+
+func (s *salvager) rescue(f frame) error {
+	for p, b := range f.records() {
+		o := s.rebuild(b, p)
+		if o == nil {
+			continue
+		}
+		if !s.onlyOwn {
+			s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
+			if _, err := s.idFile.WriteAt(o.ID[:], s.idOffset(p)); err != nil {
+				return err
+			}
+		}
+		if err := s.write(o); err != nil {
+			return err
+		}
+		s.count++
+	}
+	return nil
+}
+
+// rebuild returns the record's operation, or nil if too much of it is lost.
+func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
+	record, err := decodeRecord(b, p, 0)
+	if err != nil {
+		return nil
+	}
+	if record.key != nil {
+		s.newKeys[record.Author] = op.Key(record.key)
+	}
+	if record.isStandalone() {
+		o, _ := record.standalone()
+		return o
+	}
+	key := s.keyOf(record.Author)
+	if s.onlyOwn || key == (op.Key{}) || slices.ContainsFunc(record.Parents, func(p Pos) bool { return s.idOf(p) == op.ID{} }) {
+		return nil
+	}
+	o, err := record.assemble(s.db, key, s.idOf)
+	if err != nil {
+		return nil
+	}
+	// The old caches may be another log's, and then the id comes out wrong.
+	if s.indexedID(p) != o.ID {
+		if _, err := op.Verify(o); err != nil {
+			return nil
+		}
+	}
+	return o
+}
+
+// keyOf returns an author's key, or zero if every mention of it is lost.
+func (s *salvager) keyOf(a Author) op.Key {
+	key := cmp.Or(s.KeyOf(a), s.newKeys[a])
+	if key == (op.Key{}) && s.old != nil && uint64(a) < uint64(len(s.old.keys)) {
+		return s.old.keys[a]
+	}
+	return key
+}
+
+func (s *salvager) idOffset(p Pos) int64 { return int64(p-s.saved-1) * int64(idBytes) }
+
+// idOf returns the id at p, or zero if it is lost.
+func (s *salvager) idOf(p Pos) op.ID {
+	if p <= s.saved {
+		return s.ID(p)
+	}
+	slot := &s.idCache[int(p)%len(s.idCache)]
+	if slot.pos != p {
+		*slot = cachedID{pos: p}
+		if n, _ := s.idFile.ReadAt(slot.id[:], s.idOffset(p)); n < idBytes || slot.id == (op.ID{}) {
+			slot.id = s.indexedID(p)
+		}
+	}
+	return slot.id
+}
+
+// indexedID returns the id that the old index has at p, or zero.
+func (s *salvager) indexedID(p Pos) op.ID {
+	number, place := locate(p)
+	var raw rawBlock
+	if s.readBlock(&raw, number) == nil {
+		return raw.entry(place).ID
+	}
+	if s.old != nil {
+		if last, _ := locate(s.old.len); last == number {
+			return s.old.lastBlock.entries[place].ID
+		}
+	}
+	return op.ID{}
+}
+
+// keepEarlier carries over the operations of an earlier salvage file. If that
+// is damaged too, it also keeps a copy, for a person to look at.
+func (s *salvager) keepEarlier() error {
+	if found, err := disk.Exists(s.fs, SalvageFile); !found {
+		return err
+	}
+	f, err := s.fs.Open(SalvageFile)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	for earlier := opfile.NewReader(io.NewSectionReader(f, 0, size)); ; {
+		o, err := earlier.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case errors.Is(err, opfile.ErrMalformed):
+			return keepCopy(s.fs, io.NewSectionReader(f, 0, size))
+		case err != nil:
+			return err
+		}
+		if err := s.write(o); err != nil {
+			return err
+		}
+	}
+}
+
+func keepCopy(folder disk.FS, damaged io.Reader) error {
+	names, err := folder.List()
+	if err != nil {
+		return err
+	}
+	for n := 1; ; n++ {
+		if name := fmt.Sprintf("%s.damaged.%d", SalvageFile, n); !slices.Contains(names, name) {
+			return disk.Replace(folder, name, func(w io.Writer) error {
+				_, err := io.Copy(w, damaged)
+				return err
+			})
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package oplog
+
+import (
+	"errors"
+	"io"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+const (
+	sectorBytes = 4096
+	sectorTries = 3
+)
+
+// A sectorReader reads a sector that keeps failing as zeros, so that recovery takes
+// it for damage. If many do, or all, the fault is the device's and may pass: that
+// stays an error, and nothing is cut.
+type sectorReader struct {
+	file io.ReaderAt
+	size int64
+	bad  map[int64]bool // by offset
+}
+
+func (r *sectorReader) ReadAt(b []byte, offset int64) (int, error) {
+	if len(r.bad) == 0 {
+		if n, err := r.file.ReadAt(b, offset); err == nil || errors.Is(err, io.EOF) {
+			return n, err
+		}
+	}
+	for n := 0; n < len(b); {
+		at := offset + int64(n)
+		if at >= r.size {
+			return n, io.EOF
+		}
+		part := b[n:][:min(int64(len(b)-n), sectorBytes-at%sectorBytes, r.size-at)]
+		if err := r.readSector(part, at); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return len(b), nil
+}
+
+func (r *sectorReader) readSector(part []byte, at int64) (err error) {
+	sector := at - at%sectorBytes
+	for try := 0; try < sectorTries && !r.bad[sector]; try++ {
+		var n int
+		if n, err = r.file.ReadAt(part, at); n == len(part) {
+			return nil
+		}
+	}
+	clear(part)
+	r.bad[sector] = true
+	if len(r.bad) > limit.LogBadSectors || int64(len(r.bad))*sectorBytes >= r.size {
+		return err
+	}
+	return nil
+}
+
+// hides reports whether an unreadable sector reaches beyond an offset.
+func (r *sectorReader) hides(offset int64) bool {
+	for sector := range r.bad {
+		if sector+sectorBytes > offset {
+			return true
+		}
+	}
+	return false
+}

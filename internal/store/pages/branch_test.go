@@ -1,0 +1,42 @@
+package pages
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+func TestAnAdoptedBranchUndoesTheWriter(t *testing.T) {
+	fs := disktest.New()
+	s := open(t, fs)
+	origin := commit(t, s, "%s", fill(2000))
+	branch, err := s.Branch(origin)
+	must(t, err)
+	origin.Release()
+	// Both change the schema once, so their cookies agree.
+	must(t, branch.Exec(`CREATE TABLE chosen (x); UPDATE t SET v = 1 WHERE k < 100`))
+	want, err := text(branch.Conn, digest)
+	must(t, err)
+	undone := commit(t, s, `CREATE TABLE undone (x); UPDATE t SET v = 2; INSERT INTO t SELECT k+2000, v, pad FROM t`)
+	must(t, s.Checkpoint(undone))
+	reader := connect(t, s)
+	before := ask(t, reader, undone, digest)
+
+	must(t, s.Adopt(branch))
+	adopted := commit(t, s, `INSERT INTO chosen VALUES (7)`)
+	for sql, want := range map[string]string{digest: want, `SELECT x FROM chosen`: "7", `PRAGMA integrity_check`: "ok"} {
+		if got := ask(t, reader, adopted, sql); got != want {
+			t.Errorf("%s gives %q, want %q", sql, got, want)
+		}
+	}
+	if got := ask(t, reader, undone, digest); got != before {
+		t.Errorf("the writer's last snapshot changed from %q to %q", before, got)
+	}
+	undone.Release()
+	must(t, s.Checkpoint(adopted))
+	again := open(t, fs.Crash(rand.New(rand.NewPCG(1, 2))))
+	if got := ask(t, connect(t, again), again.Publish(), digest); got != want {
+		t.Errorf("after a crash it has %q, want %q", got, want)
+	}
+}

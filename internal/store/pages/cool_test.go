@@ -1,0 +1,66 @@
+package pages
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+func (s *Store) buffered() (n int) {
+	for _, c := range s.versions {
+		for i := range c {
+			if c[i].buf != nil {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
+	fs, rng := disktest.New(), rand.New(rand.NewPCG(1, 2))
+	s := open(t, fs)
+	s.warmth.most = 16
+	commit(t, s, "%s", fill(8000)).Release()
+	save(t, s)
+	reader := connect(t, s)
+	snap := s.Publish()
+	saved := ask(t, reader, snap, digest)
+	answers := map[*Snapshot]string{snap: saved}
+	for i := range 300 {
+		snap = commit(t, s, `UPDATE t SET v = %d WHERE k IN (1, %d)`, i, rng.IntN(8000))
+		if n := s.buffered(); n > s.warmth.most {
+			t.Fatalf("%d of %d unsaved pages are in memory", n, s.Dirty()/Size)
+		}
+		if i%33 != 2 {
+			snap.Release()
+			continue
+		}
+		want, err := text(s.Writer(), digest)
+		must(t, err)
+		answers[snap] = want
+	}
+	if s.Dirty() < 4*s.warmth.most*Size {
+		t.Fatalf("only %d bytes changed", s.Dirty())
+	}
+	afterCrash := func() string {
+		again := open(t, fs.Crash(rng))
+		return ask(t, connect(t, again), again.Publish(), digest)
+	}
+	if got := afterCrash(); got != saved {
+		t.Errorf("a crash before the checkpoint leaves %q, want %q", got, saved)
+	}
+	save(t, s)
+	if got := afterCrash(); got != answers[snap] {
+		t.Errorf("a crash after it leaves %q, want %q", got, answers[snap])
+	}
+	for snap, want := range answers {
+		if got := ask(t, reader, snap, digest); got != want {
+			t.Errorf("generation %d has %q, want %q", snap.generation, got, want)
+		}
+		snap.Release()
+	}
+	reader.Detach()
+	checkNoLeak(t, s, fs)
+}

@@ -1,0 +1,252 @@
+package pages
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/vfs"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// ErrOverlayFull means that a connection wrote more than limit.OverlayBytes to
+// its overlay or to a temporary file.
+var ErrOverlayFull = errors.New("too much temporary data")
+
+// cookieOffset is where SQLite's header counts schema changes.
+const cookieOffset = 40
+
+// A layer is pages written over something else.
+type layer struct {
+	shape
+	frames   map[uint32]frame
+	buffered int // how many frames are in memory
+}
+
+// set takes over a frame, in place of any that page n had.
+func (l *layer) set(s *slots, n uint32, fr frame) {
+	l.remove(s, n)
+	if l.frames == nil {
+		l.frames = map[uint32]frame{}
+	}
+	l.frames[n] = fr
+	if fr.buf != nil {
+		l.buffered++
+	}
+}
+
+func (l *layer) remove(s *slots, n uint32) {
+	if fr, ok := l.frames[n]; ok {
+		if fr.buf != nil {
+			l.buffered--
+		}
+		s.discard(fr)
+		delete(l.frames, n)
+	}
+}
+
+// forget empties a layer whose frames have a new owner.
+func (l *layer) forget() {
+	if len(l.frames) > 4096 {
+		l.frames = nil // a map never shrinks, and ranging over it costs its capacity
+	}
+	clear(l.frames)
+	l.buffered = 0
+}
+
+func (l *layer) discard(s *slots) {
+	for _, fr := range l.frames {
+		s.discard(fr)
+	}
+	l.forget()
+}
+
+// A file is what SQLite sees: a snapshot, under what this connection has
+// committed, under its open transaction. Dropping the top layer is a rollback,
+// so no journal is needed. A temporary file is the same with no snapshot.
+type file struct {
+	slots *slots
+	tuning
+	base      *Snapshot
+	committed layer
+	pending   layer  // its shape is the file's
+	leaving   *spill // the writer's pending pages that are on their way to disk
+	temporary bool
+	fault     *error // the connection's last, as the driver loses it
+	unspilled int    // pages that the writer failed to spill, and keeps in memory
+
+	reads   []uint32
+	readAll bool
+}
+
+var _ vfs.FileCommitPhaseTwo = (*file)(nil)
+
+// reset drops both layers, and moves to another snapshot or to none.
+func (f *file) reset(base *Snapshot) {
+	var sh shape
+	if base != nil {
+		sh = base.Retain().shape
+	}
+	_ = f.land()
+	f.pending.discard(f.slots)
+	f.committed.discard(f.slots)
+	if f.base != nil {
+		f.base.Release()
+	}
+	f.base, f.committed.shape, f.pending.shape = base, sh, sh
+	f.reads, f.readAll = f.reads[:0], false
+}
+
+func (f *file) readPage(dst *page, n uint32) error {
+	fr, ok := f.pending.frames[n]
+	if !ok && f.leaving != nil {
+		fr.buf, ok = f.leaving.bufs[n]
+	}
+	if !ok {
+		fr, ok = f.committed.frames[n]
+	}
+	if ok || f.base == nil {
+		return f.slots.readFrame(dst, fr, false)
+	}
+	// The first page changes with every commit, but holds nothing for a query
+	// except the schema, which a ReadSet follows by other means.
+	if !f.writer && n != 0 {
+		if len(f.reads) < limit.ReadSetPages {
+			f.reads = append(f.reads, n)
+		} else {
+			f.readAll = true
+		}
+	}
+	return f.base.read(dst, n, !f.writer) // the writer has a cache of its own
+}
+
+func (f *file) fail(err error) error {
+	*f.fault = err
+	return err
+}
+
+func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
+	want := len(b)
+	b = b[:max(0, min(int64(want), f.pending.size-off))]
+	for done < len(b) {
+		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
+		if rest := b[done:]; at == 0 && len(rest) >= Size {
+			err = f.readPage((*page)(rest), n)
+		} else {
+			buf := buffers.Get().(*page)
+			err = f.readPage(buf, n)
+			copy(rest, buf[at:])
+			buffers.Put(buf)
+		}
+		if err != nil {
+			return 0, f.fail(err)
+		}
+		done = min(len(b), done+Size-at)
+	}
+	if done < want {
+		return done, io.EOF
+	}
+	return done, nil
+}
+
+func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
+	if err := f.makeRoom(); err != nil {
+		return 0, f.fail(err)
+	}
+	for done < len(b) {
+		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
+		buf := f.pending.frames[n].buf
+		if buf == nil {
+			buf = buffers.Get().(*page)
+			if at != 0 || len(b)-done < Size {
+				if err := f.readPage(buf, n); err != nil {
+					return done, f.fail(err)
+				}
+			}
+			f.pending.set(f.slots, n, frame{buf: buf})
+		}
+		done += copy(buf[at:], b[done:])
+		if n == 0 {
+			f.pending.cookie = binary.BigEndian.Uint32(buf[cookieOffset:])
+		}
+	}
+	f.pending.size = max(f.pending.size, off+int64(done))
+	return done, nil
+}
+
+func (f *file) Truncate(size int64) error {
+	_ = f.land()
+	for n := range f.pending.frames {
+		if int64(n)*Size >= size {
+			f.pending.remove(f.slots, n)
+		}
+	}
+	f.pending.size = size
+	return nil
+}
+
+// CommitPhaseTwo is SQLite's word that the transaction has committed.
+func (f *file) CommitPhaseTwo() error {
+	if f.temporary {
+		return nil
+	}
+	_ = f.land()
+	if len(f.committed.frames) == 0 {
+		f.committed, f.pending = f.pending, f.committed
+		f.pending.shape = f.committed.shape
+		return nil
+	}
+	for n, fr := range f.pending.frames {
+		f.committed.set(f.slots, n, fr)
+	}
+	f.committed.shape = f.pending.shape
+	f.pending.forget()
+	return nil
+}
+
+// Unlock ends a transaction. What it wrote and did not commit is rolled back.
+func (f *file) Unlock(vfs.LockLevel) error {
+	if !f.temporary {
+		_ = f.land()
+		f.pending.discard(f.slots)
+		f.pending.shape = f.committed.shape
+	}
+	return nil
+}
+
+func (f *file) Close() error {
+	f.reset(nil)
+	return nil
+}
+
+func (f *file) Size() (int64, error)           { return f.pending.size, nil }
+func (*file) Sync(vfs.SyncFlag) error          { return nil }
+func (*file) Lock(vfs.LockLevel) error         { return nil }
+func (*file) CheckReservedLock() (bool, error) { return false, nil }
+func (*file) SectorSize() int                  { return 512 }
+func (*file) DeviceCharacteristics() vfs.DeviceCharacteristic {
+	return vfs.IOCAP_POWERSAFE_OVERWRITE | vfs.IOCAP_SAFE_APPEND | vfs.IOCAP_SEQUENTIAL
+}
+
+// A system is one connection's whole file system: its database, and nameless
+// temporary files. Nothing leads from it to the real one.
+type system struct{ main *file }
+
+const mainName = "main"
+
+func (s system) Open(name string, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
+	switch {
+	case name == "":
+		t := tuning{spillBytes: limit.ConnSpillBytes, writer: s.main.writer}
+		return &file{slots: s.main.slots, tuning: t, temporary: true, fault: s.main.fault}, flags, nil
+	case name == mainName && flags&vfs.OPEN_MAIN_DB != 0:
+		return s.main, flags, nil
+	}
+	return nil, flags, sqlite3.CANTOPEN
+}
+
+func (system) Delete(string, bool) error                   { return nil }
+func (system) Access(string, vfs.AccessFlag) (bool, error) { return false, nil }
+func (system) FullPathname(name string) (string, error)    { return name, nil }

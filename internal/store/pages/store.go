@@ -1,0 +1,182 @@
+// Package pages keeps a SQLite database as copy-on-write snapshots of its pages.
+//
+// One writer commits to memory. Publish turns what it has committed into an
+// immutable Snapshot, which any number of connections read while the writer
+// goes on. Checkpoint, now and then, saves one snapshot: each changed page is
+// written once, to a free slot of one file, and then a root is switched. A crash
+// returns to the last checkpoint, so the store suits data that can be
+// recomputed from a log.
+//
+// A page has a short chain of versions, each stamped with the generation that
+// published it. A snapshot is only a generation: it sees the newest version
+// that is no newer. A replaced version lives exactly as long as some snapshot
+// sees it. The last checkpoint is held as a snapshot too, which is what keeps
+// its slots from being written over.
+package pages
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+// ErrDamaged means that the file does not hold what was written to it. Remove
+// the store and build it again.
+var ErrDamaged = errors.New("the page store is damaged")
+
+// A Store is one database. Writer, Publish, Adopt and Close belong to one goroutine
+// at a time; everything else is safe on any.
+type Store struct {
+	slots  *slots
+	writer *Conn
+	warmth warmth
+
+	mu       sync.RWMutex
+	versions table
+	latest   *Snapshot // the newest published; the store holds a reference
+	saved    *Snapshot // the one on disk; the store holds a reference
+	dirty    int       // pages whose newest version is newer than saved
+
+	checkpointing sync.Mutex
+	durable       durable // guarded by checkpointing
+}
+
+// Open opens the store in the named file, as of its last checkpoint, or makes
+// an empty one. It reads the map of the pages, not the pages, so damage to those
+// shows only when they are read: see Err.
+func Open(fsys disk.FS, name string) (*Store, error) {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	s := &Store{slots: &slots{file: f}, durable: durable{dir: fsys}}
+	if err = s.load(); err == nil {
+		s.warmth = warmth{most: limit.WarmPageBytes / Size, cooled: s.latest.generation}
+		s.writer, err = s.connect(writerTuning)
+	}
+	if err == nil {
+		err = s.writer.attach(s.latest)
+	}
+	if err != nil {
+		_ = s.Close()
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	return s, nil
+}
+
+// Remove deletes a store that is not open. A missing one is not an error.
+func Remove(fsys disk.FS, name string) error {
+	if err := fsys.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("remove %s: %w", name, err)
+	}
+	return fsys.Sync()
+}
+
+// Close closes the writer and the file, without a checkpoint. Connections that
+// are still open fail once they need the file.
+func (s *Store) Close() error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	var err error
+	if s.writer != nil {
+		err = s.writer.Close()
+	}
+	return errors.Join(err, s.slots.close())
+}
+
+// Err is nil until a page fails to read back, and from then on wraps ErrDamaged.
+// SQLite reports only an I/O error, so ask after any failure of the writer.
+func (s *Store) Err() error { return s.slots.err() }
+
+// Writer is the one connection whose commits can be published. Like every Conn
+// it has no journal.
+func (s *Store) Writer() *sqlite3.Conn { return s.writer.Conn }
+
+// Dirty is how many bytes of published pages a checkpoint has yet to save. They
+// may all be in memory, so the caller bounds them by making checkpoints.
+func (s *Store) Dirty() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.dirty * Size
+}
+
+// Publish returns all that the writer has committed. The caller must Release it.
+// The cost follows the number of pages changed since the last call.
+func (s *Store) Publish() *Snapshot {
+	f := s.writer.file
+	old := f.base
+	if len(f.committed.frames) == 0 && f.committed.shape == old.shape {
+		return old.Retain()
+	}
+	snap := old.successor(f.committed.shape)
+	snap.generation = old.generation + 1
+
+	s.mu.Lock()
+	for n, fr := range f.committed.frames {
+		was := s.versions.push(n, snap.generation, fr)
+		if s.warmth.note(pin{n, snap.generation}, was); was != 0 {
+			old.pins = append(old.pins, pin{n, was})
+		}
+		if was <= s.saved.generation {
+			s.dirty++
+		}
+	}
+	snap.chunks = len(s.versions)
+	snap.older, old.newer = old, snap
+	s.latest = snap
+	s.mu.Unlock()
+
+	f.committed.forget()
+	f.base = snap.Retain()
+	old.Release() // the writer's
+	old.Release() // the store's
+	s.cool()
+	return snap.Retain()
+}
+
+// read copies page n as of a generation.
+func (s *Store) read(dst *page, n uint32, generation uint64, keep bool) error {
+	s.mu.RLock()
+	var fr frame
+	if v := s.versions.at(n, generation); v != nil {
+		fr = v.frame
+	}
+	if fr.buf != nil {
+		*dst = *fr.buf // under the lock, as a checkpoint may recycle buf
+		s.mu.RUnlock()
+		return nil
+	}
+	s.mu.RUnlock()
+	return s.slots.readFrame(dst, fr, keep)
+}
+
+// unlink forgets a published snapshot that nobody holds. The versions that it
+// pinned pass to the next older snapshot if that sees them too.
+func (s *Store) unlink(snap *Snapshot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	older := snap.older
+	for _, p := range snap.pins {
+		if older != nil && older.generation >= p.generation {
+			older.pins = append(older.pins, p)
+		} else {
+			s.slots.discard(s.versions.drop(p.page, p.generation))
+		}
+	}
+	if older != nil {
+		older.newer = snap.newer
+	}
+	snap.newer.older = older // the newest is never unlinked: the store holds it
+	snap.pins, snap.older, snap.newer = nil, nil, nil
+}
+
+var (
+	writerTuning = tuning{cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes, spillBytes: limit.WriterSpillBytes, writer: true}
+	forkTuning   = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes}
+)

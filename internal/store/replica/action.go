@@ -1,0 +1,293 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A Grant gives a key a role within a scope.
+type Grant struct {
+	Key   op.Key `json:"key"`
+	Role  string `json:"role"`
+	Scope string `json:"scope"`
+}
+
+// A Revocation ends a key's grants. At most one of the other fields is set; with
+// none, what the key has written so far stays.
+type Revocation struct {
+	Key         op.Key
+	KeepThrough []op.ID   // keep these, and what precedes them on the key's chain
+	KeepNone    bool      // keep nothing
+	Since       time.Time // keep what this replica had received by then
+}
+
+// An Action is a write that is not to rows. Exactly one of its first four fields is set.
+type Action struct {
+	Grants   []Grant
+	Revoke   *Revocation
+	Withdraw *op.ID // a revocation
+	Schema   string // the whole new schema
+
+	After     []op.ID // first wait until these are visible
+	RequestID string  // a retry with the same one gets the first answer
+}
+
+// A plan is how an action is carried out: by no body if it would change nothing, and
+// by more than one only for a revocation that does not fit in one.
+type plan struct {
+	bodies  []op.Body
+	steps   []string
+	warning string
+}
+
+func (r *Replica) plan(a Action) (plan, error) {
+	switch {
+	case count(len(a.Grants) > 0, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
+		return plan{}, fmt.Errorf("%w: give exactly one of grants, a revocation, a withdrawal and a schema", ErrBadRequest)
+	case len(a.Grants) > limit.Grants:
+		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
+	case len(a.Grants) > 0:
+		grants := make(op.Grants, len(a.Grants))
+		for i, g := range a.Grants {
+			if _, ok := r.Ledger.Catalog().Role(g.Role); !ok {
+				return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
+			}
+			grants[i] = op.Grant(g)
+		}
+		return plan{bodies: []op.Body{grants}}, nil
+	case a.Revoke != nil:
+		return r.planRevocation(*a.Revoke)
+	case a.Withdraw != nil:
+		if p := r.Log.Find(*a.Withdraw); p == 0 || r.Log.Entry(p).Kind != op.KindRevocation {
+			return plan{}, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)
+		}
+		return plan{bodies: []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}}, nil
+	}
+	m, err := schema.Diff(r.Ledger.Catalog(), a.Schema)
+	if err != nil || m.Text == "" {
+		return plan{}, err
+	}
+	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, steps: m.Steps}, nil
+}
+
+func count(conditions ...bool) (n int) {
+	for _, c := range conditions {
+		if c {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Replica) planRevocation(rev Revocation) (_ plan, err error) {
+	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero()) > 1 {
+		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none and since", ErrBadRequest)
+	}
+	keep := ledger.Keep{None: rev.KeepNone}
+	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
+		return plan{}, err
+	}
+	if !rev.Since.IsZero() {
+		keep.SinceMs = new(rev.Since.UnixMilli())
+	}
+	planned, err := r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
+	return plan{bodies: mapped(planned.Revocations, func(body op.Revocation) op.Body { return body }), warning: planned.Warning}, err
+}
+
+// Positions finds operations in the log.
+func (r *Replica) Positions(ids []op.ID) (positions []Pos, err error) {
+	for _, id := range ids {
+		p := r.Log.Find(id)
+		if err := r.Log.Err(); err != nil {
+			return nil, err
+		}
+		if p == 0 {
+			return nil, fmt.Errorf("%w: the operation %s has not reached this replica", ErrNotFound, id)
+		}
+		positions = append(positions, p)
+	}
+	return positions, nil
+}
+
+// StageAction stages all of an action or none, unless its request id has been
+// answered. Nothing else may be staged. The result names the last operation.
+func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
+	if result, ok := r.answered(a.RequestID); ok {
+		return result, nil
+	}
+	plan, err := r.plan(a)
+	if err != nil {
+		return Result{}, err
+	}
+	p, err := r.stageAll(now, plan.bodies)
+	if err != nil {
+		return Result{}, err
+	}
+	result := r.answer(a.RequestID, p, 0)
+	result.Warning = plan.warning
+	return result, nil
+}
+
+func (r *Replica) stageAll(now time.Time, bodies []op.Body) (last Pos, err error) {
+	for _, body := range bodies {
+		if last, err = r.Ledger.Write(r.Signer, millis(now), body); err != nil {
+			r.Ledger.Abort()
+			return 0, err
+		}
+	}
+	return last, nil
+}
+
+// An Effect is what an action would change. Each list stops at 1,000 entries.
+type Effect struct {
+	// Revocations would begin or cease to stand. One that falls lets a key back in.
+	Revocations []RevocationState `json:"revocations"`
+	Grants      []GrantState      `json:"grants"`
+
+	Cancelled    int     `json:"cancelled"`
+	Revived      int     `json:"revived"`
+	CancelledOps []op.ID `json:"cancelled_ops"`
+	RevivedOps   []op.ID `json:"revived_ops"`
+
+	// Steps is what a schema change does, in words.
+	Steps []string `json:"steps,omitempty"`
+	// Warning says so if a revocation would keep less than was asked.
+	Warning string `json:"warning,omitempty"`
+}
+
+// A GrantState is a grant and the verdict on it. The founders' has no Key.
+type GrantState struct {
+	ID op.ID `json:"id"`
+	Grant
+	Op      op.ID  `json:"op"`
+	Granter op.Key `json:"granter"`
+	Status  string `json:"status"`
+}
+
+// A RevocationState is a revocation and the verdict on it.
+type RevocationState struct {
+	Op     op.ID    `json:"op"`
+	Author op.Key   `json:"author"`
+	Keys   []op.Key `json:"keys"` // whose grants it ends
+	Status string   `json:"status"`
+}
+
+func grantState(g ledger.Grant) GrantState {
+	return GrantState{g.Ref.ID(), Grant{g.Key, g.Role, g.Scope}, g.Ref.Op, g.Granter, string(g.Status)}
+}
+
+func revocationState(rev ledger.Revocation) RevocationState {
+	keys := mapped(rev.Grants, func(g ledger.Grant) op.Key { return g.Key })
+	slices.SortFunc(keys, op.Key.Compare)
+	return RevocationState{rev.Op, rev.Author, slices.Compact(keys), string(rev.Status)}
+}
+
+// mapped never returns nil, which JSON would spell null.
+func mapped[A, B any](in []A, f func(A) B) []B {
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = f(a)
+	}
+	return out
+}
+
+func listed[T any](all []T) []T { return all[:min(len(all), limit.Listed)] }
+
+// DryRun says what an action would do. It refuses what StageAction would, except
+// for want of other founders' signatures. Nothing may be staged.
+func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
+	plan, err := r.plan(a)
+	if err != nil {
+		return Effect{}, err
+	}
+	_, err = r.stageAll(now, plan.bodies)
+	r.Ledger.Abort()
+	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
+		return Effect{}, err
+	}
+	e, err := r.Ledger.Preview(plan.bodies...)
+	return Effect{
+		Revocations: mapped(listed(e.Revocations), revocationState), Grants: mapped(listed(e.Grants), grantState),
+		Cancelled: len(e.Cancelled), CancelledOps: mapped(listed(e.Cancelled), r.Log.ID),
+		Revived: len(e.Revived), RevivedOps: mapped(listed(e.Revived), r.Log.ID),
+		Steps: plan.steps, Warning: plan.warning,
+	}, err
+}
+
+// A Proposal is an operation that is gathering the founders' signatures.
+type Proposal struct {
+	File    []byte   `json:"file"` // the operation in its full form
+	Op      op.ID    `json:"op"`
+	DB      op.ID    `json:"db"`
+	Signers []op.Key `json:"signers"`
+	Need    int      `json:"need,omitempty"`    // how many founders must sign, where that is known
+	Warning string   `json:"warning,omitempty"` // if it does less than was asked
+	Content
+}
+
+// Propose drafts an action for the founders to sign, and signs it if this device
+// is one of them. Of a revocation that takes several operations, it drafts the first.
+func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
+	plan, err := r.plan(a)
+	if err != nil {
+		return Proposal{}, err
+	}
+	if len(plan.bodies) == 0 {
+		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
+	}
+	if len(plan.bodies) > 1 { // refusing would let a thief escape by granting itself roles
+		plan.warning = strings.TrimSuffix("the key has more grants than one proposal can end; after submitting this one, "+
+			"propose again for as long as tidewatch_grants shows any of them live; "+plan.warning, "; ")
+	}
+	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
+	founders, need := r.Ledger.Founders()
+	if err == nil && slices.Contains(founders, r.Signer.Key()) {
+		v, err = r.Signer.Cosign(v)
+	}
+	if err != nil {
+		return Proposal{}, err
+	}
+	p := DescribeProposal(v)
+	p.Need, p.Warning = need, plan.warning
+	return p, nil
+}
+
+// OpenProposal reads a proposal's file, and checks its signatures. It refuses row
+// changes, which could not be shown to a signer who lacks the schema.
+func OpenProposal(file []byte) (op.Verified, error) {
+	o, err := op.Parse(file)
+	if err != nil {
+		return op.Verified{}, fmt.Errorf("this is not a proposal: %w", err)
+	}
+	if k := o.Body.Kind(); k == op.KindRows || k == op.KindMerge || k == op.KindGenesis {
+		return op.Verified{}, fmt.Errorf("%w: an operation of the kind %q is not a proposal", ErrBadRequest, k)
+	}
+	return op.Verify(o)
+}
+
+// DescribeProposal says what a proposal does and who has signed it.
+func DescribeProposal(v op.Verified) Proposal {
+	o := v.Op()
+	signers := mapped(o.Cosigs, func(c op.Cosignature) op.Key { return c.Key })
+	return Proposal{File: o.Encode(), Op: o.ID, DB: o.DB, Signers: signers, Content: contentOf(o.Body, nil)}
+}
+
+// StageProposal stages a proposal that enough founders have signed.
+func (r *Replica) StageProposal(v op.Verified) (Result, error) {
+	if have, need := r.Ledger.Approvals(v.Op()); have < need && v.Op().DB == r.Ledger.DB() {
+		return Result{}, fmt.Errorf("%w: %d of the founders have signed, and it takes %d", schema.ErrForbidden, have, need)
+	}
+	p, err := r.Ledger.Submit(v)
+	if err != nil {
+		return Result{}, err
+	}
+	return r.answer("", p, 0), nil
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// A Tip is the last operation on one branch of an author's chain.
+type Tip struct {
+	Author op.Key `json:"author"`
+	Seq    uint32 `json:"seq"`
+	Op     op.ID  `json:"op"`
+}
+
+// Holdings says what a replica has: these operations and their ancestors. An
+// exporter learns nothing from one that it lacks, not even from a tip that is
+// further on than its own, which may be on another branch.
+type Holdings struct {
+	Heads []op.ID `json:"heads"`
+	Tips  []Tip   `json:"tips"`
+	// Landmarks are earlier operations, for an exporter that lacks the tips.
+	Landmarks []op.ID `json:"landmarks,omitempty"`
+}
+
+// Holdings sums up the log by its tips and landmarks. Nothing may be staged.
+func (r *Replica) Holdings() (Holdings, error) {
+	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Landmarks: r.Log.AppendIDs(nil, landmarks(r.Log.Len()))}
+	tips := r.tips()
+	for _, p := range tips[max(0, len(tips)-limit.HoldingsTips):] {
+		e := r.Log.Entry(p)
+		h.Tips = append(h.Tips, Tip{r.Log.KeyOf(e.Author), e.Seq, e.ID})
+	}
+	return h, r.Log.Err()
+}
+
+// tips are those of every author, ascending.
+func (r *Replica) tips() (tips []Pos) {
+	for a := range oplog.Author(r.Log.Authors()) {
+		tips = append(tips, r.Log.Tips(a)...)
+	}
+	slices.Sort(tips)
+	return tips
+}
+
+// landmarks go back from the end of a log, ever further apart. Wherever another
+// log parts from it, one lies shortly before, and descends from nearly all that came earlier.
+func landmarks(end Pos) (marks []Pos) {
+	for p := end; p > 0; p -= min(p, max(1, (end-p)/limit.HoldingsDensity)) {
+		marks = append(marks, p)
+	}
+	return marks
+}
+
+// An Export is a file that is yet to be written.
+type Export struct {
+	log    *oplog.Reader
+	tips   []Pos // this log's
+	shared []Pos // what the holdings name, with 0 for what is not here
+}
+
+// PlanExport begins an export of all the saved operations that a replica with
+// these holdings lacks, and of any that they do not prove it to have.
+func (r *Replica) PlanExport(except Holdings) (*Export, error) {
+	e := &Export{log: r.Log.Snapshot(), tips: r.tips()}
+	for _, id := range slices.Concat(except.Heads, except.Landmarks) {
+		e.shared = append(e.shared, r.Log.Find(id))
+	}
+	for _, tip := range except.Tips {
+		if a, known := r.Log.AuthorOf(tip.Author); known && tip.Seq <= r.Log.Top(a) { // or Find would fail, slowly
+			e.shared = append(e.shared, r.Log.Find(tip.Op))
+		}
+	}
+	return e, r.Log.Err()
+}
+
+// Write writes the file, on any goroutine.
+func (e *Export) Write(ctx context.Context, w io.Writer) error {
+	held, upto, err := e.held(ctx)
+	if err != nil {
+		return err
+	}
+	out := opfile.NewWriter(w, e.log.DB())
+	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
+		if held.has(p) {
+			continue
+		}
+		o, err := e.log.Assemble(p, record)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := out.Write(o); err != nil {
+			return err
+		}
+	}
+	if err := e.log.Err(); err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+// held finds the shared operations and their ancestors, which the other replica
+// has: all up to some position, and beyond it those in the denseSet.
+//
+// It goes back through the log, and keeps in doubt the last operation of each
+// branch that is neither passed nor known to be held. Whatever is not yet passed
+// is on the chain of a held or a doubtful one, so it can stop when no doubt is left.
+func (e *Export) held(ctx context.Context) (held denseSet, upto Pos, err error) {
+	held = make(denseSet, e.log.Len()/8+1)
+	if len(e.shared) == 0 {
+		return held, 0, nil
+	}
+	doubts := map[Pos]bool{}
+	for _, p := range e.tips {
+		doubts[p] = true
+	}
+	prove := func(positions []Pos) {
+		for _, p := range positions {
+			if !held.has(p) {
+				held.add(p)
+				delete(doubts, p)
+			}
+		}
+	}
+	prove(e.shared)
+	for upto = e.log.Len(); upto > 0 && len(doubts) > 0 && ctx.Err() == nil; upto-- {
+		if held.has(upto) {
+			record, _ := e.log.Read(upto) // a failure stays in Err
+			prove(record.Parents)
+			continue
+		}
+		delete(doubts, upto)
+		if prev := e.log.Entry(upto).Prev; prev != 0 && !held.has(prev) {
+			doubts[prev] = true
+		}
+	}
+	return held, upto, cmp.Or(ctx.Err(), e.log.Err())
+}
+
+type denseSet []byte
+
+func (b denseSet) has(p Pos) bool { return b[p/8]&(1<<(p%8)) != 0 }
+func (b denseSet) add(p Pos)      { b[p/8] |= 1 << (p % 8) }

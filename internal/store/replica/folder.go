@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+const (
+	keyFile = "key"
+	// TokenFile holds the API's bearer token.
+	TokenFile = "api-token"
+)
+
+// Lock claims the folder at path. It waits a little for another holder, which
+// may be a short command, or a process that was just killed.
+func Lock(path string) (io.Closer, error) {
+	for deadline := time.Now().Add(limit.LockWait); ; time.Sleep(20 * time.Millisecond) {
+		lock, err := disk.Lock(path)
+		if !errors.Is(err, disk.ErrLocked) || time.Now().After(deadline) {
+			return lock, err
+		}
+	}
+}
+
+// ReadKey returns the device's key. If there is none, the error wraps
+// fs.ErrNotExist.
+func ReadKey(folder disk.FS) (*op.Signer, error) {
+	text, err := disk.ReadFile(folder, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("reading the device's key: %w", err)
+	}
+	seed, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+	if err != nil || len(seed) != 32 {
+		return nil, fmt.Errorf("the file %q does not hold 64 hex digits; restore it from a backup, or move it away to get a new key", keyFile)
+	}
+	return op.NewSigner([32]byte(seed)), nil
+}
+
+// EnsureKey is ReadKey, but makes a key if there is none. The caller holds the
+// folder's lock.
+func EnsureKey(folder disk.FS) (*op.Signer, error) {
+	signer, err := ReadKey(folder)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return signer, err
+	}
+	signer = op.GenerateSigner()
+	if err := disk.WriteFile(folder, keyFile, fmt.Appendf(nil, "%x\n", signer.Seed())); err != nil {
+		return nil, fmt.Errorf("saving the device's key: %w", err)
+	}
+	return signer, nil
+}
+
+// ReadToken returns the API's bearer token. If there is none, the error wraps
+// fs.ErrNotExist.
+func ReadToken(folder disk.FS) (string, error) {
+	text, err := disk.ReadFile(folder, TokenFile)
+	token := string(bytes.TrimSpace(text))
+	if err == nil && token == "" {
+		err = fs.ErrNotExist
+	}
+	if err != nil {
+		return "", fmt.Errorf("reading the API's token: %w", err)
+	}
+	return token, nil
+}
+
+// EnsureToken is ReadToken, but makes a token if there is none. The caller
+// holds the folder's lock.
+func EnsureToken(folder disk.FS) (string, error) {
+	token, err := ReadToken(folder)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return token, err
+	}
+	token = rand.Text()
+	if err := disk.WriteFile(folder, TokenFile, []byte(token+"\n")); err != nil {
+		return "", fmt.Errorf("saving the API's token: %w", err)
+	}
+	return token, nil
+}

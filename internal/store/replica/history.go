@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A Filter picks operations. Its zero fields pick all.
+type Filter struct {
+	Author *op.Key
+	Table  string
+	Row    []op.Value // a primary key in Table
+	Status Status
+	Before int64 // only earlier positions
+	Limit  int64 // 50 by default, and at most 1,000
+}
+
+// A Page is part of the history, newest first.
+type Page struct {
+	Ops []Entry `json:"ops"`
+	// Next is the Before that gives the following page, or 0 at the end. A page
+	// may be short, even empty, without being the last.
+	Next int64 `json:"next"`
+}
+
+// A search is a Filter in the log's own terms.
+type search struct {
+	Filter
+	*Snapshot
+	table *schema.Table
+}
+
+// List returns the operations that f picks, among a bounded stretch of the log.
+func (s *Snapshot) List(ctx context.Context, f Filter) (Page, error) {
+	search, err := s.newSearch(f)
+	if err != nil {
+		return Page{}, err
+	}
+	page, most := Page{Ops: []Entry{}}, int(min(cmp.Or(max(f.Limit, 0), 50), limit.Listed))
+	p := int64(s.Position())
+	if f.Before > 0 {
+		p = min(p, f.Before-1)
+	}
+	for end := max(p-limit.SearchedOps, 0); p > end && len(page.Ops) < most && ctx.Err() == nil; p-- {
+		if ok, err := search.picks(Pos(p)); err != nil {
+			return Page{}, err
+		} else if ok {
+			e, err := s.describe(Pos(p))
+			if err != nil {
+				return Page{}, err
+			}
+			page.Ops = append(page.Ops, e.Entry)
+		}
+	}
+	if p > 0 {
+		page.Next = p + 1
+	}
+	return page, cmp.Or(ctx.Err(), s.log.Err())
+}
+
+func (s *Snapshot) newSearch(f Filter) (_ *search, err error) {
+	search := &search{Filter: f, Snapshot: s}
+	if !slices.Contains([]Status{"", Live, Cancelled, Waiting}, f.Status) {
+		return nil, fmt.Errorf("%w: a status is live, cancelled or waiting, not %q", ErrBadRequest, f.Status)
+	}
+	if f.Table != "" || len(f.Row) > 0 {
+		search.table, err = s.table(f.Table)
+	}
+	if err == nil && len(f.Row) > 0 {
+		search.Row, err = keyIn(search.table, f.Row)
+	}
+	return search, err
+}
+
+func (s *search) picks(p Pos) (bool, error) {
+	if s.Filter.Status != "" && s.Snapshot.Status(p) != s.Filter.Status {
+		return false, nil
+	}
+	e := s.log.Entry(p)
+	if s.Author != nil && s.log.KeyOf(e.Author) != *s.Author {
+		return false, nil
+	}
+	if s.table == nil || e.Kind != op.KindRows {
+		return s.table == nil, nil
+	}
+	record, err := s.log.Read(p)
+	if err != nil {
+		return false, err
+	}
+	_, rows, err := op.ReadRows(record.Seq, record.Rest)
+	if err != nil {
+		return false, err
+	}
+	catalog, err := s.view.CatalogOf(s.log, p)
+	return err == nil && slices.ContainsFunc(rows, func(c op.Change) bool {
+		return catalog.Tables[c.Table].ID == s.table.ID && (len(s.Row) == 0 || slices.Equal(c.Key, s.Row))
+	}), err
+}
+
+func (s *Snapshot) table(name string) (*schema.Table, error) {
+	if name == "" {
+		return nil, fmt.Errorf("%w: say which table the row is in", ErrBadRequest)
+	}
+	if t := s.view.Catalog.Table(name); t != nil {
+		return t, nil
+	}
+	return nil, fmt.Errorf("%w: there is no table %q", ErrNotFound, name)
+}
+
+// keyIn checks a primary key, and gives whole numbers the type of a REAL column.
+func keyIn(t *schema.Table, key []op.Value) ([]op.Value, error) {
+	if len(key) != len(t.Key) {
+		names := mapped(t.Key, func(c int) string { return t.Columns[c].Name })
+		return nil, fmt.Errorf("%w: a row of %s is named by %q, and %d values were given", ErrBadRequest, t.Name, names, len(key))
+	}
+	key = slices.Clone(key)
+	for i, v := range key {
+		switch c := t.Columns[t.Key[i]]; {
+		case c.Type == op.TypeReal && v.Type() == op.TypeInt:
+			key[i] = op.Real(float64(v.Int()))
+		case c.Type != v.Type():
+			return nil, fmt.Errorf("%w: %s.%s is %s, and %s is not", ErrBadRequest, t.Name, c.Name, c.Type, v)
+		}
+	}
+	return key, nil
+}
+
+// A RowWrite is one change to a row, and whether it still counts.
+type RowWrite struct {
+	Entry
+	Verb string   `json:"verb"`
+	Won  bool     `json:"won"` // it is the insert or delete that decides whether the row exists
+	Sets []RowSet `json:"sets"`
+}
+
+// A RowSet is what a write did to one column, and whether that still counts.
+type RowSet struct {
+	Set
+	Won bool `json:"won"`
+}
+
+// History lists the latest writes to a row, in the order in which they take
+// precedence. S must come from Flush.
+func (s *Snapshot) History(ctx context.Context, table string, key []op.Value) ([]RowWrite, error) {
+	t, err := s.table(table)
+	if err != nil {
+		return nil, err
+	}
+	if key, err = keyIn(t, key); err != nil {
+		return nil, err
+	}
+	h, err := tables.History(ctx, s.state, s.log, t.ID, key, limit.RowWrites)
+	if err != nil {
+		return nil, err
+	}
+	writes := make([]RowWrite, len(h.Writes))
+	for i, w := range h.Writes {
+		e, err := s.describe(w.Pos)
+		if err != nil {
+			return nil, err
+		}
+		sets := mapped(w.Sets, func(s tables.Set) RowSet { return RowSet{Set{s.Column, s.Value, s.Add}, s.Won} })
+		writes[i] = RowWrite{e.Entry, w.Verb.String(), w.Won, sets}
+	}
+	return writes, nil
+}

@@ -1,0 +1,237 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// An ImportReport accounts for every operation in a file.
+type ImportReport struct {
+	Imported int `json:"imported"`
+	Known    int `json:"known"`   // already here
+	Refused  int `json:"refused"` // badly signed, invalid, or short of a parent
+	// Refusals says why, for the first 1,000.
+	Refusals []Refusal `json:"refusals"`
+}
+
+// A Refusal says why an operation was not accepted.
+type Refusal struct {
+	Op     op.ID  `json:"op"`
+	Reason string `json:"reason"`
+}
+
+// A Checked is a batch of operations whose signatures other cores are checking.
+type Checked struct {
+	ops      []*op.Op
+	verified func() []op.Verified
+}
+
+func check(ops []*op.Op, verifier *op.Verifier) Checked {
+	return Checked{ops, sync.OnceValue(verifier.Start(ops))}
+}
+
+// Wait returns once they have finished, so that Stage need not wait.
+func (c Checked) Wait() { c.verified() }
+
+// Len is the number of operations.
+func (c Checked) Len() int { return len(c.ops) }
+
+// Founds is the id of the batch's first genesis, or zero.
+func (c Checked) Founds() op.ID {
+	for _, o := range c.ops {
+		if o.Body.Kind() == op.KindGenesis {
+			return o.ID
+		}
+	}
+	return op.ID{}
+}
+
+// ReadChecked reads a batch from a file, and starts checking its signatures.
+// It needs no replica. The batch is good even with an error, such as io.EOF.
+func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err error) {
+	for bytes := 0; err == nil && len(c.ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes; {
+		var o *op.Op
+		if o, err = file.Next(); err == nil {
+			c.ops, bytes = append(c.ops, o), bytes+o.Size()
+		}
+	}
+	return check(c.ops, verifier), err
+}
+
+// An Importer stages operations that come in any order. One that comes before a
+// parent waits for it, within a bound on memory.
+type Importer struct {
+	// Postpone, if set, is asked before a revocation or withdrawal is staged. If it
+	// says yes, Stage returns, and the rest of the batch is left for Resume.
+	Postpone func(ledger.Valid) bool
+
+	replica *Replica
+	report  ImportReport
+	staged  int
+	batch   []op.Verified // what is left of it
+	ready   []op.Verified // the last of these is next, and all come before the batch
+
+	waiting      map[op.ID][]op.Verified // by a missing parent
+	waitingBytes int
+	stranded     int
+}
+
+// NewImporter begins an import.
+func (r *Replica) NewImporter() *Importer {
+	return &Importer{replica: r, report: ImportReport{Refusals: []Refusal{}}, waiting: map[op.ID][]op.Verified{}}
+}
+
+// Stage stages what it can of a batch, and what was waiting for that. An error
+// is a failure to read the log. Call Saved once Commit has succeeded.
+func (im *Importer) Stage(c Checked) error {
+	im.batch = c.verified()
+	for i, v := range im.batch {
+		if v.Op() == nil {
+			im.refuse(c.ops[i].ID, op.ErrSignature.Error())
+		}
+	}
+	return im.Resume()
+}
+
+// Postponed reports whether some of the batch is left.
+func (im *Importer) Postponed() bool { return len(im.ready) > 0 }
+
+// Resume is Stage for what is left of the batch.
+func (im *Importer) Resume() error {
+	for im.staged = 0; len(im.ready)+len(im.batch) > 0; {
+		if len(im.ready) == 0 {
+			if v := im.batch[0]; v.Op() != nil {
+				im.ready = append(im.ready, v)
+			}
+			im.batch = im.batch[1:]
+			continue
+		}
+		last := len(im.ready) - 1
+		woken, err := im.stage(im.ready[last])
+		if errors.Is(err, errPostponed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		im.ready = append(im.ready[:last], woken...)
+	}
+	return nil
+}
+
+var errPostponed = errors.New("postponed")
+
+// Saved counts what the last Stage or Resume staged as imported.
+func (im *Importer) Saved() { im.report.Imported += im.staged }
+
+// stage deals with one operation, and returns those that were waiting for it.
+func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
+	l, o := im.replica.Ledger, v.Op()
+	if im.holds(o) {
+		im.report.Known++
+		return im.wake(o.ID), nil
+	}
+	parents, missing := l.Resolve(o)
+	if len(missing) > 0 {
+		im.wait(v, missing[0])
+		return nil, l.Log().Err()
+	}
+	valid, err := l.Check(v, parents)
+	if errors.Is(err, ledger.ErrInvalid) {
+		im.refuse(o.ID, err.Error())
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if valid.Revises() && im.Postpone != nil && im.Postpone(valid) {
+		return nil, errPostponed
+	}
+	l.Append(valid)
+	im.staged++
+	return im.wake(o.ID), nil
+}
+
+// holds tries the operation's name first, which is far cheaper than its id.
+func (im *Importer) holds(o *op.Op) bool {
+	log := im.replica.Log
+	a, known := log.AuthorOf(o.Author)
+	return known && o.Seq <= log.Top(a) && (log.ID(log.At(a, o.Seq)) == o.ID || log.Find(o.ID) != 0)
+}
+
+// footprint is roughly the memory that a parsed operation takes.
+func footprint(o *op.Op) int { return o.Size() + 3*len(o.Rest()) + 512 }
+
+func (im *Importer) wait(v op.Verified, parent op.ID) {
+	if o := v.Op(); im.waitingBytes+footprint(o) > limit.ImportWaitingBytes {
+		im.stranded++
+		im.refuse(o.ID, fmt.Sprintf("its parent %s has not come yet, and too much is waiting; import the file again", parent.Short()))
+	} else {
+		im.waiting[parent] = append(im.waiting[parent], v)
+		im.waitingBytes += footprint(o)
+	}
+}
+
+func (im *Importer) wake(parent op.ID) []op.Verified {
+	woken := im.waiting[parent]
+	delete(im.waiting, parent)
+	for _, v := range woken {
+		im.waitingBytes -= footprint(v.Op())
+	}
+	return woken
+}
+
+func (im *Importer) refuse(id op.ID, reason string) {
+	if im.report.Refused++; len(im.report.Refusals) < limit.Listed {
+		im.report.Refusals = append(im.report.Refusals, Refusal{id, reason})
+	}
+}
+
+// Finish refuses what is still waiting. Stranded counts the operations that were
+// refused only for want of a parent.
+func (im *Importer) Finish() (report ImportReport, stranded int) {
+	for _, parent := range slices.SortedFunc(maps.Keys(im.waiting), op.ID.Compare) {
+		for _, v := range im.wake(parent) {
+			im.stranded++
+			im.refuse(v.Op().ID, fmt.Sprintf("its parent %s is missing or was refused", parent.Short()))
+		}
+	}
+	return im.report, im.stranded
+}
+
+// NeedsRepair reports whether the log was cut at damage, and may still lack
+// operations that it had.
+func NeedsRepair(folder disk.FS) (bool, error) { return disk.Exists(folder, oplog.SalvageFile) }
+
+// OpenSalvage opens the export file of what was rescued from a damaged log.
+func OpenSalvage(folder disk.FS) (io.ReadCloser, error) {
+	f, err := folder.Open(oplog.SalvageFile)
+	if err != nil {
+		return nil, err
+	}
+	size, err := f.Size()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(f, 0, size), f}, nil
+}
+
+// EndRepair removes the salvage file, once all that it holds is in the log.
+func EndRepair(folder disk.FS) error {
+	if err := folder.Remove(oplog.SalvageFile); err != nil {
+		return err
+	}
+	return folder.Sync()
+}

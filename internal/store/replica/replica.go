@@ -1,0 +1,234 @@
+// Package replica is one folder's state: the device's key, the log, the ledger
+// that judges it, the tables that show it, and the answers given to clients.
+// It has no clock or network, and starts nothing that outlives a call.
+//
+// An operation goes through three stages:
+//
+//	stage    Group.Stage, Draft.Stage, StageAction, Importer.Stage, or gossip
+//	save     Commit: one fsync for all that is staged
+//	show     Show: the tables take it in, and a Snapshot shows it
+//
+// A Replica has two halves, each for one goroutine at a time. Show, the flushes, Dirty,
+// Checkpoint and those in rehearsal.go use the tables, and all else the ledger, so one
+// batch can be shown while the next is checked. Staging SQL uses both, and needs the
+// tables to have shown all that is in the log. A Snapshot is safe on any goroutine.
+package replica
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A Pos is an operation's place in the log.
+type Pos = oplog.Pos
+
+var (
+	// ErrNotFound marks a request about something that is not here.
+	ErrNotFound = ledger.ErrNotFound
+	// ErrBadRequest marks a request that makes no sense.
+	ErrBadRequest = errors.New("bad request")
+	// ErrSchemaChanged marks a transaction that a schema change overtook.
+	ErrSchemaChanged = errors.New("the schema changed during the transaction; run it again")
+)
+
+// IsDamage reports whether err calls for closing the replica and opening it again.
+func IsDamage(err error) bool {
+	return errors.Is(err, oplog.ErrDamaged) || errors.Is(err, tables.ErrDamaged)
+}
+
+// Options are a replica's settings. Sizes of zero mean the defaults.
+type Options struct {
+	DB            op.ID // zero to take the log's, or the first to be imported
+	RebuildTables bool
+	RequestLag    Pos // see limit.RequestLag
+	Log           oplog.Options
+	Tables        tables.Options
+}
+
+// A Replica is an open folder. The caller holds its lock.
+type Replica struct {
+	Signer *op.Signer
+	Log    *oplog.Log
+	Ledger *ledger.Ledger
+
+	requests *requests
+	answers  []answer // to the staged writes
+	heads    []Pos    // of the saved log
+	headsAt  Pos      // its length then
+
+	tables *tables.Tables
+	box    *sandbox.Box
+}
+
+// Open opens a folder, and returns a snapshot that shows all that the log holds,
+// so reads never go back. It rebuilds tables that are missing or damaged.
+func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, error) {
+	r, err := openLedger(folder, signer, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	snapshot, err := r.openTables(folder, o.Tables, o.RebuildTables)
+	if errors.Is(err, tables.ErrDamaged) {
+		snapshot, err = r.openTables(folder, o.Tables, true)
+	}
+	if err != nil {
+		r.Log.Close()
+		return nil, nil, err
+	}
+	return r, snapshot, nil
+}
+
+func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err error) {
+	r := &Replica{Signer: signer}
+	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
+		return nil, err
+	}
+	o.Log.Own = signer.Key()
+	if r.Log, err = oplog.Open(folder, o.Log); err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	if held := r.Log.DB(); held != (op.ID{}) && o.DB != (op.ID{}) && held != o.DB {
+		err = fmt.Errorf("%w: the folder holds the database %s, not %s", ErrBadRequest, held, o.DB)
+	} else {
+		r.Ledger, err = ledger.Open(r.Log, o.DB)
+	}
+	if err == nil {
+		err = r.requests.recover(r.Ledger)
+	}
+	if err != nil {
+		r.Log.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Replica) openTables(folder disk.FS, o tables.Options, rebuild bool) (_ *Snapshot, err error) {
+	if rebuild {
+		if err := tables.Remove(folder); err != nil {
+			return nil, fmt.Errorf("removing the damaged tables: %w", err)
+		}
+	}
+	if r.tables, err = tables.Open(folder, r.Log.Snapshot(), o); err != nil {
+		return nil, err
+	}
+	r.box = sandbox.New(r.tables.Store())
+	snapshot, err := r.Show(r.saved(ledger.Batch{}))
+	if err != nil {
+		r.box.Close()
+		r.tables.Close()
+	}
+	return snapshot, err
+}
+
+// Found starts a database in a folder that holds none. It fills in the nonce.
+func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.ID, error) {
+	if err := schema.Check(g.Schema); err != nil {
+		return op.ID{}, err
+	}
+	r, err := openLedger(folder, signer, Options{})
+	if err != nil {
+		return op.ID{}, err
+	}
+	defer r.Log.Close()
+	if damaged, err := NeedsRepair(folder); err != nil {
+		return op.ID{}, err
+	} else if damaged || r.Log.Len() > 0 {
+		return op.ID{}, fmt.Errorf("%w: the folder already holds a database; found this one in another", ErrBadRequest)
+	}
+	rand.Read(g.Nonce[:])
+	if _, err := r.Ledger.Write(signer, millis(now), g); err != nil {
+		return op.ID{}, err
+	}
+	if _, err := r.Commit(now); err != nil {
+		return op.ID{}, err
+	}
+	return r.Log.DB(), nil
+}
+
+// millis is a time that an operation can claim, however wrong the clock.
+func millis(t time.Time) int64 { return max(t.UnixMilli(), 0) }
+
+// Saved is the log and its verdicts just after a Commit.
+type Saved struct {
+	Batch ledger.Batch
+	View  ledger.View
+	log   *oplog.Reader
+	heads []Pos
+}
+
+func (r *Replica) saved(b ledger.Batch) Saved {
+	if r.headsAt != r.Log.Len() {
+		r.heads, r.headsAt = r.Log.Heads(), r.Log.Len()
+	}
+	return Saved{b, r.Ledger.View(), r.Log.Snapshot(), r.heads}
+}
+
+// Commit makes all that is staged durable, or forgets it.
+func (r *Replica) Commit(now time.Time) (Saved, error) {
+	if err := r.requests.beforeCommit(r.answers, r.Log.Len()); err != nil {
+		r.Abort()
+		return Saved{}, fmt.Errorf("saving request ids: %w", err)
+	}
+	answers := r.answers
+	r.answers = nil
+	batch, err := r.Ledger.Commit(millis(now))
+	if err != nil {
+		return Saved{}, err
+	}
+	r.requests.afterCommit(answers)
+	return r.saved(batch), nil
+}
+
+// Abort forgets all that is staged.
+func (r *Replica) Abort() {
+	r.answers = nil
+	r.Ledger.Abort()
+}
+
+// Show brings the tables up to what was saved. After a failure the replica must
+// be opened again.
+func (r *Replica) Show(s Saved) (*Snapshot, error) {
+	state, err := r.tables.Advance(s.log, s.View, s.Batch)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{state, s.View, s.log, s.heads, r.box}, nil
+}
+
+// Flush returns the latest snapshot again, in the form that Past and History need.
+func (r *Replica) Flush(latest *Snapshot) (*Snapshot, error) {
+	state, err := r.tables.Flush()
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{state, latest.view, latest.log, latest.heads, r.box}, nil
+}
+
+// Dirty is how many bytes of the tables are in memory only.
+func (r *Replica) Dirty() int { return r.tables.Dirty() }
+
+// FlushSome makes the next Checkpoint shorter, by work on up to n rows, and reports
+// whether there is more to do.
+func (r *Replica) FlushSome(n int) (more bool) { return r.tables.FlushSome(n) }
+
+// Checkpoint returns a function that saves the tables as they are now. It must
+// be called once, on any goroutine, before Close.
+func (r *Replica) Checkpoint() func() error { return r.tables.Checkpoint() }
+
+// Close closes the files, without a checkpoint of the tables.
+func (r *Replica) Close() error {
+	r.box.Close()
+	return errors.Join(r.tables.Close(), r.requests.Close(), r.Log.Close())
+}

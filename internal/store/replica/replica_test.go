@@ -1,0 +1,429 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+const testSchema = `
+CREATE ROLE clerk GRANTED BY founder;
+CREATE TABLE stock (org TEXT NOT NULL, item TEXT NOT NULL, n COUNTER NOT NULL DEFAULT 0, PRIMARY KEY (org, item));
+CREATE POLICY own ON stock FOR ALL USING (has_role('clerk', org)) WITH CHECK (n <= 100);`
+
+var (
+	founder = ledgertest.Signer("founder")
+	clerk   = ledgertest.Signer("clerk")
+	epoch   = time.UnixMilli(1_800_000_000_000)
+	small   = Options{RequestLag: 5, Log: oplog.Options{Inline: true, CheckpointOps: 4}}
+)
+
+// A device drives a replica as a node's steps do.
+type device struct {
+	*Replica
+	t      *testing.T
+	fs     *disktest.FS
+	latest *Snapshot
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func openDevice(t *testing.T, fs *disktest.FS, signer *op.Signer) *device {
+	t.Helper()
+	r, latest, err := Open(fs, signer, small)
+	if err != nil {
+		t.Fatalf("Open: %v", err)
+	}
+	return &device{r, t, fs, latest}
+}
+
+func foundDevice(t *testing.T) *device {
+	fs := disktest.New()
+	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: testSchema}, epoch))
+	return openDevice(t, fs, founder)
+}
+
+// pair returns the founder's device, and that of a clerk of "north".
+func pair(t *testing.T) (a, b *device) {
+	a, b = foundDevice(t), openDevice(t, disktest.New(), clerk)
+	t.Cleanup(func() { a.Close(); b.Close() })
+	must(a.StageAction(epoch, Action{Grants: []Grant{{clerk.Key(), "clerk", "north"}}}))
+	must(0, a.commit())
+	b.pull(a)
+	return a, b
+}
+
+func (d *device) commit() error {
+	saved, err := d.Commit(epoch)
+	if err != nil {
+		return err
+	}
+	d.latest.Release()
+	d.latest = must(d.Show(saved))
+	return nil
+}
+
+type txn struct {
+	id, sql string
+	result  Result
+	err     error
+}
+
+// group runs transactions, whose statements are split at ";", with one Commit.
+func (d *device) group(txns ...*txn) error {
+	g := must(d.NewGroup(d.latest))
+	for _, x := range txns {
+		var statements []sandbox.Statement
+		for sql := range strings.SplitSeq(x.sql, ";") {
+			statements = append(statements, sandbox.Statement{SQL: sql})
+		}
+		x.result, x.err = g.Stage(d.t.Context(), epoch, statements, x.id)
+	}
+	g.Close()
+	return d.commit()
+}
+
+func (d *device) exec(sql string) {
+	x := &txn{sql: sql}
+	must(0, errors.Join(d.group(x), x.err))
+}
+
+func (d *device) stock() string {
+	result, _, err := d.latest.Query(d.t.Context(), sandbox.Statement{SQL: `SELECT item, n FROM stock ORDER BY item`})
+	return fmt.Sprint(must(result, err).Rows)
+}
+
+func (d *device) wantStock(want string) {
+	d.t.Helper()
+	if got := d.stock(); got != want {
+		d.t.Fatalf("stock is %s, want %s", got, want)
+	}
+}
+
+func (d *device) export(except Holdings) (ops []*op.Op) {
+	var file bytes.Buffer
+	must(0, must(d.PlanExport(except)).Write(d.t.Context(), &file))
+	c, err := ReadChecked(opfile.NewReader(&file), new(op.Verifier))
+	if !errors.Is(err, io.EOF) {
+		d.t.Fatal(err)
+	}
+	c.Wait() // the tests change the operations
+	return c.ops
+}
+
+func (d *device) load(ops []*op.Op) ImportReport {
+	im := d.NewImporter()
+	for batch := range slices.Chunk(ops, 3) {
+		must(0, errors.Join(im.Stage(check(batch, new(op.Verifier))), d.commit()))
+		im.Saved()
+	}
+	report, _ := im.Finish()
+	return report
+}
+
+func (d *device) pull(from *device) { d.load(from.export(must(d.Holdings()))) }
+
+func TestEachTransactionInAGroupFailsAlone(t *testing.T) {
+	_, b := pair(t)
+	txns := []*txn{
+		{sql: `INSERT INTO stock VALUES ('north', 'a', 1)`},
+		{sql: `UPDATE stock SET n = n + 10; INSERT INTO stock VALUES ('south', 'b', 1)`},
+		{sql: `UPDATE stock SET n = n + 20; INSERT INTO stock VALUES ('north', 'a', 1)`},
+		{sql: `INSERT INTO stock VALUES ('north', 'c', 500)`},
+		{sql: `INSERT INTO stock SELECT 'north', 'c', sum(n) FROM stock`},
+	}
+	must(0, b.group(txns...))
+	for i, want := range []error{nil, schema.ErrForbidden, schema.ErrConstraint, schema.ErrForbidden, nil} {
+		if !errors.Is(txns[i].err, want) {
+			t.Errorf("transaction %d: %v, want %v", i, txns[i].err, want)
+		}
+	}
+	b.wantStock(`[["a" 1] ["c" 1]]`)
+	if sets := must(b.Explain(b.Log.Len())).Changes[0].Sets; !sets[0].Add {
+		t.Error("a refused insert made the next insert of its row a recount")
+	}
+}
+
+func TestARetryGetsTheFirstAnswer(t *testing.T) {
+	a, _ := pair(t)
+	const upsert = `INSERT INTO stock VALUES ('north', 'a', 1) ON CONFLICT DO UPDATE SET n = n + 1`
+	idle, first, racing := &txn{id: "idle", sql: `DELETE FROM stock`}, &txn{id: "x", sql: upsert}, &txn{id: "x", sql: upsert}
+	must(0, a.group(idle, first, racing))
+
+	a = openDevice(t, a.fs.Crash(nil), founder)
+	defer a.Close()
+	idleAgain, late := &txn{id: "idle", sql: idle.sql}, &txn{id: "x", sql: upsert}
+	must(0, a.group(idleAgain, late))
+	if *racing.result.Op != *first.result.Op || *late.result.Op != *first.result.Op || late.result.RowsAffected != 1 || idleAgain.result.Op != nil {
+		t.Errorf("first %v, racing %v, late %v, idle %v", first.result, racing.result, late.result, idleAgain.result)
+	}
+	a.wantStock(`[["a" 1]]`)
+}
+
+func TestRequestIDsAreBounded(t *testing.T) {
+	fs := disktest.New()
+	r := must(openRequests(fs, 4, 1))
+	for _, id := range strings.Split("abcdaefg", "") { // "a" is answered twice, as after a failed Commit
+		must(0, r.beforeCommit([]answer{{key: keyOfRequest(id)}}, 1))
+	}
+	for _, r := range []*requests{r, must(openRequests(fs.Crash(nil), 4, 1))} {
+		var known string
+		for _, id := range strings.Split("abcdefg", "") {
+			if _, ok := r.byKey[keyOfRequest(id)]; ok {
+				known += id
+			}
+		}
+		if known != "aefg" || fs.Used() != 4*answerBytes {
+			t.Errorf("remembers %q in %d bytes", known, fs.Used())
+		}
+	}
+}
+
+func FuzzRequests(f *testing.F) {
+	f.Add(answer{serial: 3, wrote: true}.encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		fs := disktest.New()
+		must(0, disk.WriteFile(fs, requestsFile, b))
+		r := must(openRequests(fs, 4, 1))
+		if len(r.byKey) > 4 {
+			t.Fatalf("remembers %d of 4", len(r.byKey))
+		}
+	})
+}
+
+const workloadGroups = 6
+
+// workload is a group that adds 1 to "a" twice, each time under a request id.
+func workload(i int) []*txn {
+	const upsert = `INSERT INTO stock VALUES ('north', 'a', 1) ON CONFLICT DO UPDATE SET n = n + 1`
+	return []*txn{{id: fmt.Sprint(i, "x"), sql: upsert}, {id: fmt.Sprint(i, "y"), sql: upsert}}
+}
+
+// runWorkload notes each answer as soon as a client would have it.
+func runWorkload(d *device, told map[string]op.ID) {
+	for i := range workloadGroups {
+		if txns := workload(i); d.group(txns...) == nil {
+			for _, x := range txns {
+				told[x.id] = *must(x.result, x.err).Op
+			}
+		}
+		if i%2 == 1 {
+			d.Checkpoint()()
+		}
+	}
+}
+
+// checkSurvivor retries every request on what a crash left. Each must take effect
+// exactly once, and each that had been answered must get that answer.
+func checkSurvivor(t *testing.T, fs *disktest.FS, told map[string]op.ID) {
+	t.Helper()
+	d := openDevice(t, fs, founder)
+	defer d.Close()
+	if d.Log.Damage() != nil || int(d.latest.Position()) < 1+len(told) {
+		t.Fatalf("position %d after %d answers; damage: %v", d.latest.Position(), len(told), d.Log.Damage())
+	}
+	again := map[string]op.ID{}
+	runWorkload(d, again)
+	for id, want := range told {
+		if again[id] != want {
+			t.Fatalf("request %s was told %s, and now %s", id, want.Short(), again[id].Short())
+		}
+	}
+	d.wantStock(fmt.Sprintf(`[["a" %d]]`, 2*workloadGroups))
+}
+
+func TestCrashAtEveryCall(t *testing.T) {
+	d, told, rng := foundDevice(t), map[string]op.ID{}, rand.New(rand.NewPCG(1, 2))
+	var crashes []func()
+	d.fs.SetHook(func(disktest.Call) error {
+		told := maps.Clone(told)
+		for _, fs := range []*disktest.FS{d.fs.Crash(nil), d.fs.Crash(rng), d.fs.Kill()} {
+			crashes = append(crashes, func() { checkSurvivor(t, fs, told) })
+		}
+		return nil
+	})
+	runWorkload(d, told)
+	d.Close()
+	if len(crashes) < 100 {
+		t.Fatalf("only %d crashes", len(crashes))
+	}
+	for _, check := range crashes {
+		check()
+	}
+}
+
+func TestFailureAtEveryCall(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	for n := 1; ; n++ {
+		d, told := foundDevice(t), map[string]op.ID{}
+		before := d.fs.Calls()
+		d.fs.FailAt(n, []error{disktest.ErrInjected, disk.ErrFull}[n%2])
+		runWorkload(d, told)
+		d.fs.SetHook(nil)
+		if d.fs.Calls()-before < n {
+			return
+		}
+		d.wantStock(fmt.Sprintf(`[["a" %d]]`, len(told))) // no more and no less than was answered
+		checkSurvivor(t, d.fs.Crash(rng), told)
+		runWorkload(d, told) // and it carries on without a restart
+		d.wantStock(fmt.Sprintf(`[["a" %d]]`, 2*workloadGroups))
+		checkSurvivor(t, d.fs.Crash(nil), told)
+		d.Close()
+	}
+}
+
+func TestADraftAddsToARowThatArrivedMeanwhile(t *testing.T) {
+	a, b := pair(t)
+	a.exec(`INSERT INTO stock VALUES ('north', 'old', 9); INSERT INTO stock VALUES ('north', 'z', 0)`)
+	a.exec(`DELETE FROM stock`)
+	b.pull(a)
+	draft := must(b.latest.NewDraft())
+	defer draft.Close()
+	must(draft.Exec(t.Context(), sandbox.Statement{SQL: `INSERT INTO stock VALUES ('north', 'new', 2), ('north', 'old', 2)`}))
+	a.exec(`INSERT INTO stock VALUES ('north', 'new', 5)`)
+	b.pull(a)
+	must(draft.Stage(t.Context(), b.Replica, epoch, ""))
+	must(0, b.commit())
+	b.wantStock(`[["new" 7] ["old" 2]]`)
+}
+
+func TestADraftDoesNotOutliveItsSchema(t *testing.T) {
+	a, _ := pair(t)
+	draft := must(a.latest.NewDraft())
+	defer draft.Close()
+	must(draft.Exec(t.Context(), sandbox.Statement{SQL: `INSERT INTO stock VALUES ('north', 'a', 2)`}))
+	must(a.StageAction(epoch, Action{Schema: testSchema + `CREATE TABLE more (id INTEGER NOT NULL, PRIMARY KEY (id));`}))
+	must(0, a.commit())
+	if _, err := draft.Stage(t.Context(), a.Replica, epoch, ""); !errors.Is(err, ErrSchemaChanged) {
+		t.Fatal(err)
+	}
+}
+
+func TestImportTakesAnyOrderAndSaysWhatItRefused(t *testing.T) {
+	a, b := pair(t)
+	for i := range 10 {
+		a.exec(fmt.Sprintf(`INSERT INTO stock VALUES ('north', 'a%d', 1)`, i))
+		b.exec(fmt.Sprintf(`INSERT INTO stock VALUES ('north', 'b%d', 1)`, i))
+	}
+	a.pull(b)
+	ops := a.export(Holdings{})
+	last := ops[len(ops)-1]
+
+	forged := last.Encode()
+	forged[len(forged)-5] ^= 1 // in the signature, so it has the same id
+	liar := &ledgertest.Author{Signer: clerk, DB: last.DB, Uses: last.Uses, Seq: last.Seq, Prev: last.ID}
+	forbidden := liar.Next(op.Rows{{Verb: op.Delete, Key: []op.Value{op.Text("south"), op.Text("x")}}})
+	ops = append(ops, ops[3], forbidden.Op(), liar.Next(op.Merge{}).Op())
+	rand.New(rand.NewPCG(5, 6)).Shuffle(len(ops), func(i, j int) { ops[i], ops[j] = ops[j], ops[i] })
+
+	c := openDevice(t, disktest.New(), ledgertest.Signer("c"))
+	defer c.Close()
+	report := c.load(slices.Insert(ops, 0, must(op.Parse(forged))))
+	if report.Imported != 22 || report.Known != 1 || report.Refused != 3 || c.latest.Hash() != a.latest.Hash() {
+		t.Fatalf("%+v", report)
+	}
+	for i, want := range []string{"bad signature", "forbidden", "missing or was refused"} {
+		if got := report.Refusals[i].Reason; !strings.Contains(got, want) {
+			t.Errorf("refusal %d is %q, want %q", i, got, want)
+		}
+	}
+}
+
+func TestExportLeavesOutWhatTheOtherHas(t *testing.T) {
+	a, b := pair(t)
+	b.exec(`INSERT INTO stock VALUES ('north', 'shared', 1)`)
+	a.pull(b)
+	heads := Holdings{Heads: b.latest.Heads()}
+	a.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
+	b.exec(`INSERT INTO stock VALUES ('north', 'b', 1)`)
+	for want, ops := range map[string][]*op.Op{"tips": a.export(must(b.Holdings())), "heads": a.export(heads)} {
+		if len(ops) != 1 || ops[0].ID != a.Log.ID(a.Log.Len()) {
+			t.Errorf("by %s: %d operations", want, len(ops))
+		}
+	}
+}
+
+func TestVerifyFindsAWrongVerdict(t *testing.T) {
+	a, _ := pair(t)
+	a.exec(`INSERT INTO stock VALUES ('north', 'a', 1)`)
+	verify := func() VerifyReport {
+		return must(a.latest.Verify(t.Context(), disktest.New(), NewMeter(time.Now, nil)))
+	}
+	if report := verify(); !report.OK || report.Recomputed != a.latest.Hash() {
+		t.Fatalf("%+v", report)
+	}
+	wrong := a.saved(must(a.Commit(epoch)).Batch)
+	wrong.View.Cancelled = wrong.View.Cancelled.With([]Pos{a.Log.Len()}, nil)
+	a.latest = must(a.Show(wrong))
+	if report := verify(); report.OK || report.Damage == nil {
+		t.Fatalf("%+v", report)
+	}
+}
+
+// No one operation is large, but together they would make a row that SQLite cannot hold.
+func TestARowCannotOutgrowTheTables(t *testing.T) {
+	text := "CREATE TABLE wide (id TEXT PRIMARY KEY"
+	for i := 1; i < limit.TableColumns; i++ {
+		text += fmt.Sprintf(", c%d BLOB", i)
+	}
+	fs := disktest.New()
+	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: text + ");"}, epoch))
+	d := openDevice(t, fs, founder)
+	defer d.Close()
+	d.exec(`INSERT INTO wide (id) VALUES ('a')`)
+	for size := limit.ValueBytes; ; size /= 2 { // the largest that is allowed
+		var err error
+		for i := 1; i < limit.TableColumns && err == nil; i++ {
+			sets := []op.Set{{Column: i, Value: op.Blob(make([]byte, size))}}
+			_, err = d.Ledger.Write(founder, epoch.UnixMilli(), op.Rows{{Verb: op.Update, Key: []op.Value{op.Text("a")}, Sets: sets}})
+		}
+		if err == nil {
+			break
+		} else if !errors.Is(err, op.ErrTooLarge) {
+			t.Fatal(err)
+		}
+	}
+	must(0, d.commit())
+	d.exec(`UPDATE wide SET c1 = NULL`)
+	d.exec(`DELETE FROM wide`)
+}
+
+// Only the founders can revoke a key of the top rank, and a proposal is one operation.
+// So a thief must not escape by holding more grants than one can name.
+func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
+	a, _ := pair(t)
+	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]Grant{{clerk.Key(), "clerk", "south"}}, limit.Grants)}))
+	must(0, a.commit())
+	for _, stays := range []bool{true, false} {
+		p, err := a.Propose(epoch, Action{Revoke: &Revocation{Key: clerk.Key()}})
+		if err != nil || stays && p.Warning == "" {
+			t.Fatalf("warning %q, error %v", p.Warning, err)
+		}
+		must(a.StageProposal(must(OpenProposal(p.File))))
+		if must(0, a.commit()); a.Ledger.Access(clerk.Key()).Member != stays {
+			t.Fatalf("a member is %v, want %v", !stays, stays)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+const requestsFile = "requests"
+
+// A requestKey stands for a client's request id.
+type requestKey [16]byte
+
+func keyOfRequest(id string) requestKey {
+	sum := sha256.Sum256([]byte(id))
+	return requestKey(sum[:16])
+}
+
+// An answer is what a request was told, or was about to be. It counts only if its
+// witness is in the log: the operation itself or, if none was written, the last
+// one that the request could see.
+type answer struct {
+	key          requestKey
+	serial       uint64 // counts answers from 1
+	witness      op.ID
+	wrote        bool
+	rowsAffected uint32
+	inLog        Pos // where the log holds it as a memo, if it does
+}
+
+const memoBytes = len(requestKey{}) + 4
+
+func (a answer) memo() []byte { return binary.LittleEndian.AppendUint32(a.key[:], a.rowsAffected) }
+
+const answerBytes = 64 // divides a sector, so a torn write spoils only new answers
+
+func (a answer) encode() []byte {
+	b := append(append(make([]byte, 0, answerBytes), a.key[:]...), a.witness[:]...)
+	tagged := a.serial << 1
+	if a.wrote {
+		tagged |= 1
+	}
+	b = binary.LittleEndian.AppendUint64(b, tagged)
+	b = binary.LittleEndian.AppendUint32(b, a.rowsAffected)
+	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
+	tagged := binary.LittleEndian.Uint64(b[48:])
+	a = answer{requestKey(b[:16]), tagged >> 1, op.ID(b[16:48]), tagged&1 != 0, binary.LittleEndian.Uint32(b[56:]), 0}
+	return a, a.serial > 0 && binary.LittleEndian.Uint32(b[60:]) == crc32.ChecksumIEEE(b[:60])
+}
+
+// requests remembers the latest answers, in a file used as a ring.
+//
+// No operation may be durable without its answer, or a retry would write twice.
+// Row changes carry theirs into the log as a memo, so a write takes one fsync. The
+// ring catches up before the log has grown by lag, and Open reads that much of the
+// log's end. The other answers are rare, and are fsynced before the log is.
+type requests struct {
+	folder   disk.FS
+	file     disk.File // nil until the first save
+	capacity uint64
+	lag      Pos
+	serial   uint64
+	unsynced []answer // in the log, and perhaps not in the ring; oldest first
+	byKey    map[requestKey]answer
+	bySlot   map[uint64]requestKey
+}
+
+func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
+	r := &requests{folder: folder, capacity: uint64(capacity), lag: lag, byKey: map[requestKey]answer{}, bySlot: map[uint64]requestKey{}}
+	b, err := disk.ReadFile(folder, requestsFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading request ids: %w", err)
+	}
+	for ; len(b) >= answerBytes; b = b[answerBytes:] {
+		if a, ok := decodeAnswer([answerBytes]byte(b)); ok {
+			r.remember(a)
+		}
+	}
+	return r, nil
+}
+
+func (r *requests) slot(a answer) uint64 { return (a.serial - 1) % r.capacity }
+
+func (r *requests) remember(a answer) {
+	slot := r.slot(a)
+	if old, ok := r.bySlot[slot]; ok && r.slot(r.byKey[old]) == slot {
+		delete(r.byKey, old)
+	}
+	r.bySlot[slot] = a.key
+	if a.serial >= r.byKey[a.key].serial {
+		r.byKey[a.key] = a
+	}
+	r.serial = max(r.serial, a.serial)
+}
+
+// add gives an answer the next slot.
+func (r *requests) add(a answer) answer {
+	a.serial = r.serial + 1
+	r.remember(a)
+	return a
+}
+
+// recover reads the answers at the log's end.
+func (r *requests) recover(l *ledger.Ledger) error {
+	log := l.Log()
+	for p, record := range log.Scan(log.Len()-min(log.Len(), r.lag)+1, log.Len()) {
+		memo := l.Memo(p, record)
+		if len(memo) != memoBytes {
+			continue
+		}
+		a := answer{key: requestKey(memo), witness: log.ID(p), wrote: true, inLog: p}
+		a.rowsAffected = binary.LittleEndian.Uint32(memo[len(a.key):])
+		if known := r.byKey[a.key]; known.witness == a.witness && known.wrote {
+			a.serial = known.serial
+		} else {
+			a = r.add(a)
+		}
+		r.unsynced = append(r.unsynced, a)
+	}
+	return log.Err()
+}
+
+// beforeCommit fsyncs the ring if the log may not otherwise grow to length.
+func (r *requests) beforeCommit(answers []answer, length Pos) error {
+	due := len(r.unsynced) > 0 && length-r.unsynced[0].inLog >= r.lag
+	var early []answer
+	for _, a := range answers {
+		if a.inLog == 0 || length-a.inLog >= r.lag {
+			a.serial = r.serial + uint64(len(early)) + 1
+			early = append(early, a)
+		}
+	}
+	if !due && len(early) == 0 {
+		return nil
+	}
+	// A failed fsync may have lost any earlier write, so all are made again.
+	if err := r.write(slices.Concat(r.unsynced, early)); err != nil {
+		return err
+	}
+	if err := r.file.Sync(); err != nil {
+		return err
+	}
+	r.unsynced = nil
+	for _, a := range early {
+		r.remember(a)
+	}
+	return nil
+}
+
+// afterCommit remembers the answers that the log has saved. They are written at
+// once, so that the ring has them if the log's end is damaged.
+func (r *requests) afterCommit(answers []answer) {
+	first := len(r.unsynced)
+	for _, a := range answers {
+		if known := r.byKey[a.key]; a.inLog != 0 && known.witness != a.witness {
+			r.unsynced = append(r.unsynced, r.add(a))
+		}
+	}
+	_ = r.write(r.unsynced[first:]) // beforeCommit will try again
+}
+
+// write writes answers to their slots, with one call for each run of them.
+func (r *requests) write(answers []answer) error {
+	var run []byte
+	for i, a := range answers {
+		run = append(run, a.encode()...)
+		end := r.slot(a) + 1
+		if i+1 < len(answers) && r.slot(answers[i+1]) == end {
+			continue
+		}
+		if err := r.open(); err != nil {
+			return err
+		}
+		if _, err := r.file.WriteAt(run, int64(end)*answerBytes-int64(len(run))); err != nil {
+			return err
+		}
+		run = run[:0]
+	}
+	return nil
+}
+
+func (r *requests) open() error {
+	if r.file != nil {
+		return nil
+	}
+	file, err := r.folder.Open(requestsFile)
+	if err != nil {
+		return err
+	}
+	if err := r.folder.Sync(); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	r.file = file
+	return nil
+}
+
+func (r *requests) Close() error {
+	if r.file == nil {
+		return nil
+	}
+	return r.file.Close()
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A Snapshot is one version of the database: tables, verdicts and log. It is
+// immutable and reference-counted. Whoever is given one holds a reference.
+type Snapshot struct {
+	state *tables.State
+	view  ledger.View
+	log   *oplog.Reader
+	heads []Pos
+	box   *sandbox.Box
+}
+
+// Retain adds a reference.
+func (s *Snapshot) Retain() *Snapshot {
+	s.state.Retain()
+	return s
+}
+
+// Release drops a reference. Only the tables need one.
+func (s *Snapshot) Release() { s.state.Release() }
+
+// Position is the number of visible operations.
+func (s *Snapshot) Position() Pos { return s.view.Len }
+
+// View is the verdicts on them.
+func (s *Snapshot) View() *ledger.View { return &s.view }
+
+// Log is the operations themselves.
+func (s *Snapshot) Log() *oplog.Reader { return s.log }
+
+// Heads is the operations that have no child. A past view has none.
+func (s *Snapshot) Heads() []op.ID { return mapped(s.heads, s.log.ID) }
+
+// Hash is the state hash.
+func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
+
+// Query runs a SELECT.
+func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
+	return s.box.Query(ctx, s.state.Snapshot, st)
+}
+
+// Affects reports whether a query that made those reads may give another answer on s.
+func (s *Snapshot) Affects(reads sandbox.Reads) bool { return reads.Stale(s.state.Snapshot) }
+
+// Past builds a past view's tables. S must come from Flush, at the position at
+// which the view was begun.
+func (s *Snapshot) Past(ctx context.Context, past *ledger.Past) (*Snapshot, error) {
+	view, err := past.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, err := tables.Past(ctx, s.state, s.log, view)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{state, view, s.log, nil, s.box}, nil
+}
+
+// A Status is where an operation stands on this replica.
+type Status string
+
+const (
+	Live      Status = "live"
+	Cancelled Status = "cancelled"
+	Waiting   Status = "waiting"
+)
+
+// Status is that of the saved operation at p.
+func (s *Snapshot) Status(p Pos) Status {
+	switch {
+	case p > s.view.Len:
+		return Waiting
+	case s.view.Cancelled.Has(p):
+		return Cancelled
+	}
+	return Live
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A VerifyReport is the outcome of checking a whole history again.
+type VerifyReport struct {
+	OK         bool     `json:"ok"`
+	Ops        int64    `json:"ops"`
+	StateHash  op.ID    `json:"state_hash"` // what the replica shows
+	Recomputed op.ID    `json:"recomputed"`
+	Problems   []string `json:"problems"`
+	// Damage is set if the replica can repair what is wrong by being opened again.
+	Damage error `json:"-"`
+}
+
+// Verify trusts nothing that s has concluded. It gives every operation to an
+// empty replica in scratch, as a peer would, and compares the outcomes. An error
+// means that it could not finish, and not that anything is wrong.
+func (s *Snapshot) Verify(ctx context.Context, scratch disk.FS, meter *Meter) (VerifyReport, error) {
+	report := VerifyReport{Ops: int64(s.Position()), StateHash: s.Hash(), Problems: []string{}}
+	err := s.verify(ctx, scratch, meter, &report)
+	if IsDamage(err) {
+		report.Problems, report.Damage, err = append(report.Problems, err.Error()), err, nil
+	}
+	report.OK = err == nil && len(report.Problems) == 0
+	return report, err
+}
+
+func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, report *VerifyReport) error {
+	for p, err := Pos(1), error(nil); p <= s.Position(); {
+		if p, err = s.log.Scrub(p, limit.ScrubOps); cmp.Or(err, ctx.Err()) != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	witness, err := openLedger(scratch, op.GenerateSigner(), Options{DB: s.log.DB()})
+	if err != nil {
+		return err
+	}
+	defer witness.Log.Close()
+	refusals, err := s.replay(ctx, witness, scratch, meter, report)
+	for _, r := range refusals {
+		report.Problems = append(report.Problems, fmt.Sprintf("operation %s: %s", r.Op, r.Reason))
+	}
+	if err != nil || len(refusals) > 0 {
+		report.Recomputed = op.ID{}
+		return err
+	}
+	if witness.Log.Digest(witness.Log.Len()) != s.log.Digest(s.Position()) {
+		report.Problems = append(report.Problems, "the operations do not hash to the ids in the log's index")
+	}
+	if report.Recomputed != report.StateHash {
+		return fmt.Errorf("%w: the state hash is not the one that the log gives", tables.ErrDamaged)
+	}
+	return s.state.Audit(ctx)
+}
+
+// replay runs four stages at once: reading, checking signatures, judging and folding.
+func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS, meter *Meter, report *VerifyReport) (refusals []Refusal, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	batches, judged := make(chan Checked, 1), make(chan Saved)
+	var stages sync.WaitGroup
+	var readErr, judgeErr error
+	stages.Go(func() {
+		defer close(batches)
+		readErr = s.readAgain(ctx, batches)
+	})
+	stages.Go(func() {
+		defer close(judged)
+		refusals, judgeErr = judgeAgain(ctx, witness, batches, judged)
+	})
+	report.Recomputed, err = tables.Recompute(ctx, scratch, func(yield func(*oplog.Reader, ledger.View) bool) {
+		for saved := range judged {
+			if !yield(saved.log, saved.View) {
+				return
+			}
+		}
+	}, func(p Pos) { meter.Mark(int64(p), int64(p), int64(s.Position())) })
+	err = cmp.Or(err, ctx.Err())
+	cancel()
+	stages.Wait()
+	return refusals, cmp.Or(readErr, err, judgeErr)
+}
+
+// readAgain stops without an error if ctx ends.
+func (s *Snapshot) readAgain(ctx context.Context, batches chan<- Checked) error {
+	var (
+		verifier op.Verifier
+		ops      []*op.Op
+		bytes    int
+	)
+	for p, record := range s.log.Scan(1, s.Position()) {
+		o, err := s.log.Assemble(p, record)
+		if err != nil {
+			return err
+		}
+		ops, bytes = append(ops, o), bytes+o.Size()
+		if len(ops) < limit.ImportBatchOps && bytes < limit.ImportBatchBytes && p < s.Position() {
+			continue
+		}
+		select {
+		case batches <- check(ops, &verifier):
+			ops, bytes = nil, 0
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return s.log.Err()
+}
+
+// judgeAgain hands on what the witness has saved, in stretches that suit the tables.
+// It stops at the first batch with a refusal, as the rest descend from it.
+func judgeAgain(ctx context.Context, witness *Replica, batches <-chan Checked, judged chan<- Saved) ([]Refusal, error) {
+	var handed Pos
+	hand := func() {
+		select {
+		case judged <- witness.saved(ledger.Batch{}):
+			handed = witness.Log.Len()
+		case <-ctx.Done():
+		}
+	}
+	im := witness.NewImporter()
+	for batch := range batches {
+		if err := im.Stage(batch); err != nil {
+			return nil, err
+		}
+		if _, err := witness.Commit(time.Time{}); err != nil {
+			return nil, err
+		}
+		if im.report.Refused+len(im.waiting) > 0 {
+			report, _ := im.Finish()
+			return report.Refusals, nil
+		}
+		if witness.Log.Len()-handed > limit.UnshownOps-limit.ImportBatchOps {
+			hand()
+		}
+	}
+	hand()
+	return nil, nil
+}

@@ -1,0 +1,265 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A Result is what a write did. It is true once Commit has succeeded.
+type Result struct {
+	Op           *op.ID `json:"op"`
+	RowsAffected int64  `json:"rows_affected"`
+	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
+	Warning string `json:"warning,omitempty"`
+}
+
+// answered returns the first answer to a request id, if it stands.
+func (r *Replica) answered(requestID string) (Result, bool) {
+	if requestID == "" {
+		return Result{}, false
+	}
+	key := keyOfRequest(requestID)
+	a, ok := r.requests.byKey[key]
+	if i := slices.IndexFunc(r.answers, func(a answer) bool { return a.key == key }); i >= 0 {
+		a, ok = r.answers[i], true
+	}
+	if !ok || r.Log.Find(a.witness) == 0 {
+		return Result{}, false
+	}
+	return a.result(), true
+}
+
+// answer makes the result of an action that staged the operation at p, or of any
+// write that staged none if p is zero, and has Commit remember it.
+func (r *Replica) answer(requestID string, p Pos, rowsAffected int64) Result {
+	a := answer{wrote: p != 0, rowsAffected: uint32(rowsAffected)}
+	if !a.wrote {
+		p = r.Log.Len()
+	}
+	a.witness = r.Log.ID(p)
+	if requestID != "" {
+		a.key = keyOfRequest(requestID)
+		r.answers = append(r.answers, a)
+	}
+	return a.result()
+}
+
+func (a answer) result() Result {
+	if !a.wrote {
+		return Result{RowsAffected: int64(a.rowsAffected)}
+	}
+	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected)}
+}
+
+// A Group stages transactions that will share one Commit. Each sees those before
+// it, is exactly its SQL run on its causal past, and fails alone.
+type Group struct {
+	replica *Replica
+	draft   *Draft
+}
+
+// NewGroup begins a group. Nothing may be staged, and latest must show the whole log.
+func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
+	d, err := latest.NewDraft()
+	if err != nil {
+		return nil, err
+	}
+	r.tables.Forget() // the stamps of a group whose Commit failed
+	return &Group{r, d}, nil
+}
+
+// Stage runs a transaction and stages its operation, unless its request id has
+// been answered.
+func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.Statement, requestID string) (Result, error) {
+	r, d := g.replica, g.draft
+	if result, ok := r.answered(requestID); ok {
+		return result, nil
+	}
+	defer d.next()
+	if err := d.ExecAll(ctx, statements); err != nil {
+		return Result{}, err
+	}
+	rows, err := d.scratch.Changes()
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := r.stageRows(now, d.base.view.Catalog, rows, nil, requestID, d.rowsAffected)
+	if err == nil {
+		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
+	}
+	return result, err
+}
+
+// Err is why no further transaction can join the group, or nil.
+func (g *Group) Err() error { return g.draft.err }
+
+// Close frees the group. What it staged stays so.
+func (g *Group) Close() { g.draft.Close() }
+
+// stageRows stages rows as an operation, unless there are none. The inserts at
+// the places in first add to their counters, whatever the tables hold.
+func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows, first []int, requestID string, rowsAffected int64) (Result, error) {
+	if len(rows) == 0 {
+		return r.answer(requestID, 0, rowsAffected), nil
+	}
+	undo, err := r.tables.Stamp(catalog, rows, millis(now))
+	if err != nil {
+		return Result{}, err
+	}
+	for _, i := range first {
+		for j := range rows[i].Sets {
+			set := &rows[i].Sets[j]
+			set.Add = catalog.Tables[rows[i].Table].Columns[set.Column].Counter
+		}
+	}
+	a := answer{wrote: true, rowsAffected: uint32(rowsAffected)}
+	var memo []byte
+	if requestID != "" {
+		a.key = keyOfRequest(requestID)
+		memo = a.memo()
+	}
+	if a.inLog, err = r.Ledger.WriteRows(r.Signer, millis(now), rows, memo); err != nil {
+		undo()
+		return Result{}, err
+	}
+	if a.witness = r.Log.ID(a.inLog); memo != nil {
+		r.answers = append(r.answers, a)
+	}
+	return a.result(), nil
+}
+
+// A Draft is a transaction on a private copy of a snapshot. Until Stage it needs
+// nothing of the Replica, so it can take its time.
+type Draft struct {
+	base         *Snapshot
+	scratch      *sandbox.Scratch
+	begun        bool
+	rowsAffected int64
+	err          error
+}
+
+// NewDraft begins a transaction. The caller must Close it.
+func (s *Snapshot) NewDraft() (*Draft, error) {
+	scratch, err := s.box.Scratch(s.state.Snapshot, s.view.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{base: s.Retain(), scratch: scratch}, nil
+}
+
+func (d *Draft) begin() error {
+	if !d.begun && d.err == nil {
+		d.begun, d.err = true, d.scratch.Begin()
+	}
+	return d.err
+}
+
+// next undoes the transaction unless it was kept, and makes way for another.
+func (d *Draft) next() {
+	d.scratch.Undo()
+	d.begun, d.rowsAffected = false, 0
+}
+
+// Exec runs a statement, and says how many rows it affected.
+func (d *Draft) Exec(ctx context.Context, st sandbox.Statement) (int64, error) {
+	if err := d.begin(); err != nil {
+		return 0, err
+	}
+	n, err := d.scratch.Exec(ctx, st)
+	d.rowsAffected += n
+	return n, err
+}
+
+// ExecAll runs statements until one fails.
+func (d *Draft) ExecAll(ctx context.Context, statements []sandbox.Statement) error {
+	for i, st := range statements {
+		if _, err := d.Exec(ctx, st); err != nil && len(statements) > 1 {
+			return fmt.Errorf("statement %d: %w", i+1, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return d.begin()
+}
+
+// Query runs a statement that returns rows.
+func (d *Draft) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+	if err := d.begin(); err != nil {
+		return sandbox.Result{}, err
+	}
+	return d.scratch.Query(ctx, st)
+}
+
+// Position is that of the snapshot that the draft began on.
+func (d *Draft) Position() Pos { return d.base.Position() }
+
+// Close frees the draft.
+func (d *Draft) Close() {
+	d.scratch.Close()
+	d.base.Release()
+}
+
+// Stage stages the draft's operation in r, unless its request id has been
+// answered. Nothing may be staged, and the tables must show the whole log.
+//
+// The operation descends from what arrived since the draft began, but has the
+// effect of a concurrent write with a later time.
+func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID string) (Result, error) {
+	if result, ok := r.answered(requestID); ok {
+		return result, nil
+	}
+	if err := d.begin(); err != nil {
+		return Result{}, err
+	}
+	rows, err := d.scratch.Changes()
+	if err != nil {
+		return Result{}, err
+	}
+	catalog := d.base.view.Catalog
+	if len(rows) > 0 && catalog.Hash() != r.Ledger.Catalog().Hash() {
+		return Result{}, ErrSchemaChanged
+	}
+	first, err := d.firstInserts(ctx, r, rows)
+	if err != nil {
+		return Result{}, err
+	}
+	r.tables.Forget()
+	return r.stageRows(now, catalog, rows, first, requestID, d.rowsAffected)
+}
+
+// firstInserts finds the inserts of rows that nobody had written when the draft
+// began. Were they to recount, they would erase an addition that they never saw.
+func (d *Draft) firstInserts(ctx context.Context, r *Replica, rows op.Rows) (first []int, err error) {
+	adds := func(c op.Change) bool {
+		return c.Verb == op.Insert && slices.ContainsFunc(c.Sets, func(s op.Set) bool { return s.Add })
+	}
+	if r.Log.Len() == d.Position() || !slices.ContainsFunc(rows, adds) {
+		return nil, nil
+	}
+	state, err := r.tables.Flush()
+	if err != nil {
+		return nil, err
+	}
+	defer state.Release()
+	for i, c := range rows {
+		if !adds(c) {
+			continue
+		}
+		h, err := tables.History(ctx, state, r.Log.Snapshot(), d.base.view.Catalog.Tables[c.Table].ID, c.Key, limit.RowWrites)
+		if err != nil {
+			return nil, err
+		}
+		if !h.More && !slices.ContainsFunc(h.Writes, func(w tables.Write) bool { return w.Pos <= d.Position() }) {
+			first = append(first, i)
+		}
+	}
+	return first, nil
+}

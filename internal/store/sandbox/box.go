@@ -1,0 +1,152 @@
+// Package sandbox runs SQL from clients in a sandbox.
+//
+// A query reads one snapshot. A write runs on a Scratch, a private fork of a
+// snapshot, only so that its row changes can be captured: they reach the real
+// tables as an operation, by the same path as a peer's.
+//
+// Tables whose names start with "_tw_" are internal and cannot be named. Those
+// that start with "tidewatch_" can be read. The rest are the app's. Nothing but
+// SELECT, INSERT, UPDATE and DELETE is allowed, one statement at a time.
+//
+// Errors wrap ErrSyntax, ErrBusy, schema.ErrConstraint, schema.ErrForbidden,
+// op.ErrTooLarge, pages.ErrDamaged or the context's error, or else the disk's if
+// a large sort could not spill.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+var (
+	// ErrSyntax means that SQLite could not compile or evaluate a statement, or
+	// that the parameters do not fit it.
+	ErrSyntax = errors.New("bad SQL")
+	// ErrBusy means that too many scratches are open.
+	ErrBusy = errors.New("too many open transactions")
+)
+
+// A Statement is one SQL statement and the values of its parameters.
+type Statement struct {
+	SQL    string
+	Params []op.Value          // in order, for the parameters that Named does not give
+	Named  map[string]op.Value // for :name, @name and $name, without the sign
+}
+
+// A Result is all the rows that a statement returned.
+type Result struct {
+	Columns []string
+	Rows    [][]op.Value
+}
+
+// Reads is what a query's result depends on. The zero Reads is always stale.
+type Reads struct{ set pages.ReadSet }
+
+// Stale reports whether the query may give another result on snap. It errs only
+// towards true, unless the query asks for the time or for random values.
+func (r Reads) Stale(snap *pages.Snapshot) bool { return snap.Touches(r.set) }
+
+// A Box runs SQL on the snapshots of one store. It is safe for concurrent use.
+type Box struct {
+	// Writes have connections of their own, so slow queries cannot hold them up.
+	queries, scratches pool
+}
+
+// New makes a Box. It opens connections as they are needed.
+func New(store *pages.Store) *Box {
+	return &Box{
+		queries:   pool{store: store, turns: make(chan struct{}, limit.Queries)},
+		scratches: pool{store: store, turns: make(chan struct{}, limit.Scratches)},
+	}
+}
+
+// Close closes the idle connections, and the others once they become so.
+func (b *Box) Close() {
+	b.queries.close()
+	b.scratches.close()
+}
+
+// Query runs a SELECT on a snapshot that the caller holds.
+func (b *Box) Query(ctx context.Context, snap *pages.Snapshot, st Statement) (Result, Reads, error) {
+	select {
+	case b.queries.turns <- struct{}{}:
+		defer func() { <-b.queries.turns }()
+	case <-ctx.Done():
+		return Result{}, Reads{}, fmt.Errorf("waiting for other queries: %w", ctx.Err())
+	}
+	c, err := b.queries.get(snap)
+	if err != nil {
+		return Result{}, Reads{}, err
+	}
+	defer b.queries.put(c)
+
+	var result Result
+	err = c.guarded(ctx, func() error {
+		p, err := c.plan(st.SQL)
+		if err != nil {
+			return err
+		}
+		return c.run(p, st, &result)
+	})
+	if err != nil {
+		return Result{}, Reads{}, err
+	}
+	return result, Reads{c.db.ReadSet()}, nil
+}
+
+// A pool bounds and reuses connections.
+type pool struct {
+	store *pages.Store
+	turns chan struct{} // holds a token for each user
+
+	mu     sync.Mutex
+	idle   []*conn // the last is the warmest
+	closed bool
+}
+
+func (p *pool) get(snap *pages.Snapshot) (c *conn, err error) {
+	p.mu.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		c, p.idle[last], p.idle = p.idle[last], nil, p.idle[:last]
+	}
+	p.mu.Unlock()
+	if c == nil {
+		if c, err = dial(p.store); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.db.Attach(snap); err != nil {
+		_ = c.db.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (p *pool) put(c *conn) {
+	if !c.broken && !c.swollen {
+		c.db.Detach()
+		p.mu.Lock()
+		if !p.closed && len(p.idle) < limit.IdleConns {
+			p.idle, c = append(p.idle, c), nil
+		}
+		p.mu.Unlock()
+	}
+	if c != nil {
+		_ = c.db.Close()
+	}
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.idle {
+		_ = c.db.Close()
+	}
+	p.idle, p.closed = nil, true
+}

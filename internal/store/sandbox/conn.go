@@ -1,0 +1,181 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+// SQLite's heap never shrinks, and cannot be measured from outside. But filling
+// memory takes time, so a connection is not reused after a statement this slow.
+const swellTime = 20 * time.Millisecond
+
+// A conn is a sandboxed connection, for one goroutine at a time.
+type conn struct {
+	db      *pages.Conn
+	scratch *Scratch // that it serves, if any; without one it cannot write
+
+	plans map[planKey]*plan
+	clock uint64 // counts uses of plans
+
+	trusted   bool  // our own SQL is running
+	compiling *plan // where the authorizer notes what a statement writes
+	stop      stopper
+	broken    bool // SQLite panicked, and must not be called again
+	swollen   bool
+}
+
+// A stopper is a context that can also be ended from inside SQLite's callbacks.
+// The driver only ever polls Err.
+type stopper struct {
+	context.Context
+	reason error
+}
+
+func (s *stopper) Err() error {
+	if s.reason != nil {
+		return s.reason
+	}
+	return s.Context.Err()
+}
+
+// fail interrupts the running statement, which then fails with err.
+func (c *conn) fail(err error) {
+	if c.stop.reason == nil {
+		c.stop.reason = err
+	}
+}
+
+func dial(store *pages.Store) (*conn, error) {
+	db, err := store.NewConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{db: db, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
+	db.SetInterrupt(&c.stop)
+	db.Limit(sqlite3.LIMIT_ATTACHED, 0)
+	db.Limit(sqlite3.LIMIT_LENGTH, limit.SQLValueBytes)
+	db.Limit(sqlite3.LIMIT_EXPR_DEPTH, limit.SQLDepth)
+	db.PreUpdateHook(func(d sqlite3.PreUpdateData) { c.scratch.observe(&d) })
+	// Otherwise SQLite compiles a statement anew for each value of "LIMIT ?".
+	_, err = db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
+	if err = errors.Join(err, db.SetAuthorizer(c.authorize)); err != nil {
+		_ = db.Close()
+		return nil, fmt.Errorf("set up the sandbox: %w", err)
+	}
+	return c, nil
+}
+
+// guarded runs work, which may run a client's SQL, and explains its error. The
+// driver panics when SQLite runs out of heap or of stack.
+func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
+	start := time.Now()
+	c.trusted, c.stop = false, stopper{Context: ctx}
+	defer func() {
+		if r := recover(); r != nil {
+			c.broken = true
+			err = fmt.Errorf("%w: the statement needs more memory than it may have, so simplify it (%v)", op.ErrTooLarge, r)
+		}
+		c.trusted, c.stop = true, stopper{Context: context.Background()}
+		c.swollen = c.swollen || time.Since(start) > swellTime
+	}()
+	err = work()
+	if c.stop.reason != nil {
+		return c.stop.reason
+	}
+	return c.explain(ctx, err)
+}
+
+// explain turns SQLite's errors into ours.
+func (c *conn) explain(ctx context.Context, err error) error {
+	var code sqlite3.ErrorCode
+	if err == nil || !errors.As(err, &code) {
+		return err
+	}
+	var kind error
+	switch {
+	case code == sqlite3.INTERRUPT && ctx.Err() != nil:
+		return fmt.Errorf("the statement was interrupted: %w", ctx.Err())
+	case code == sqlite3.ERROR || code == sqlite3.RANGE || code == sqlite3.MISMATCH:
+		kind = ErrSyntax
+	case code == sqlite3.CONSTRAINT:
+		kind = schema.ErrConstraint
+	case code == sqlite3.TOOBIG:
+		kind = op.ErrTooLarge
+	case errors.Is(c.db.Cause(err), pages.ErrOverlayFull):
+		return fmt.Errorf("%w: %w", op.ErrTooLarge, pages.ErrOverlayFull)
+	default:
+		return c.db.Cause(err)
+	}
+	message := strings.TrimPrefix(err.Error(), code.Error()+": ")
+	return fmt.Errorf("%w: %s", kind, strings.TrimPrefix(message, "sqlite3: "))
+}
+
+// run runs a plan to its end. Its rows go to result, if that is not nil.
+func (c *conn) run(p *plan, st Statement, result *Result) error {
+	err := p.bind(st)
+	switch {
+	case err != nil:
+	case result == nil:
+		err = p.stmt.Exec()
+	default:
+		err = collect(p.stmt, result)
+	}
+	// Not deferred: after a panic SQLite must not be called.
+	if reset := p.stmt.Reset(); err == nil {
+		err = reset
+	}
+	if p.cached {
+		_ = p.stmt.ClearBindings()
+	} else {
+		_ = p.stmt.Close()
+	}
+	return err
+}
+
+// runOwn runs SQL of our own.
+func (c *conn) runOwn(result *Result, sql string, params ...op.Value) error {
+	defer func(was bool) { c.trusted = was }(c.trusted)
+	c.trusted = true
+	p, err := c.plan(sql)
+	if err != nil {
+		return err
+	}
+	return c.run(p, Statement{Params: params}, result)
+}
+
+func collect(stmt *sqlite3.Stmt, result *Result) error {
+	more := stmt.Step() // which recompiles the statement if the schema has changed
+	n := stmt.ColumnCount()
+	result.Columns = make([]string, n)
+	for i := range n {
+		result.Columns[i] = stmt.ColumnName(i)
+	}
+	var spare []op.Value
+	for size := 0; more; more = stmt.Step() {
+		if len(spare) < n {
+			spare = make([]op.Value, n*min(1+len(result.Rows), 16))
+		}
+		row := spare[:n:n]
+		spare = spare[n:]
+		size += int(unsafe.Sizeof(row))
+		for i := range row {
+			row[i] = Column(stmt, i)
+			if size += int(unsafe.Sizeof(row[i])) + len(row[i].Text()); size > limit.ResultBytes {
+				return fmt.Errorf("%w: the result has more than %d MB; read it in parts, with WHERE and LIMIT", op.ErrTooLarge, limit.ResultBytes>>20)
+			}
+		}
+		result.Rows = append(result.Rows, row)
+	}
+	return stmt.Err()
+}

@@ -1,0 +1,157 @@
+package sandbox
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A plan is a prepared statement, and what is known about it.
+type plan struct {
+	stmt   *sqlite3.Stmt
+	cached bool
+	used   uint64
+
+	// A write has these.
+	catalog *schema.Catalog
+	table   *schema.Table
+	sets    []setKind // by column
+}
+
+// A setKind is what a statement's SET clause does to a column.
+type setKind uint8
+
+const (
+	untouched setKind = iota
+	assigned          // for a counter, a recount
+	added
+)
+
+// Our own statements are cached apart, or a client could borrow a COMMIT.
+type planKey struct {
+	sql     string
+	trusted bool
+}
+
+// plan finds or compiles a statement. The caller must run it before it asks for
+// another.
+func (c *conn) plan(sql string) (*plan, error) {
+	key := planKey{sql, c.trusted}
+	p := c.plans[key]
+	if p != nil && p.catalog != nil && p.catalog != c.scratch.catalog {
+		c.evict(key)
+		p = nil
+	}
+	if p == nil {
+		var err error
+		if p, err = c.compile(sql); err != nil {
+			return nil, err
+		}
+		if p.cached = len(sql) <= limit.CachedSQLBytes; p.cached {
+			c.makeRoom()
+			c.plans[key] = p
+		}
+	}
+	c.clock++
+	p.used = c.clock
+	return p, nil
+}
+
+// makeRoom evicts the least recently used plan from a full cache.
+func (c *conn) makeRoom() {
+	if len(c.plans) < limit.CachedStatements {
+		return
+	}
+	var victim planKey
+	oldest := c.clock + 1
+	for key, p := range c.plans {
+		if p.used < oldest {
+			victim, oldest = key, p.used
+		}
+	}
+	c.evict(victim)
+}
+
+func (c *conn) evict(key planKey) {
+	_ = c.plans[key].stmt.Close()
+	delete(c.plans, key)
+}
+
+func (c *conn) compile(sql string) (*plan, error) {
+	if !c.trusted {
+		if err := screen(sql); err != nil {
+			return nil, err
+		}
+	}
+	p := new(plan)
+	c.compiling = p
+	stmt, tail, err := c.db.Prepare(sql)
+	c.compiling = nil
+	if err != nil {
+		return nil, err
+	}
+	p.stmt = stmt
+	switch {
+	case c.trusted:
+	case stmt == nil:
+		err = fmt.Errorf("%w: there is no statement", ErrSyntax)
+	case firstToken(tail).text != "":
+		err = fmt.Errorf("%w: send one statement at a time", ErrSyntax)
+	default:
+		if err = c.checkNames(sql); err == nil && p.table != nil {
+			c.findAdditions(p, sql)
+		}
+		if c.stop.Err() != nil { // then those two heard wrong answers from compiles
+			err = sqlite3.INTERRUPT
+		}
+	}
+	if err != nil {
+		_ = stmt.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+// compiles reports whether SQLite accepts a statement, without running it.
+func (c *conn) compiles(sql string) bool {
+	stmt, _, err := c.db.Prepare(sql)
+	_ = stmt.Close()
+	return err == nil
+}
+
+func (p *plan) bind(st Statement) error {
+	positional := 0
+	for i := 1; i <= p.stmt.BindCount(); i++ {
+		v, named := p.named(st, i)
+		if !named {
+			if positional++; positional > len(st.Params) {
+				continue
+			}
+			v = st.Params[positional-1]
+		}
+		if len(v.Text()) > limit.SQLValueBytes {
+			return fmt.Errorf("%w: parameter %d has more than %d MB", op.ErrTooLarge, i, limit.SQLValueBytes>>20)
+		}
+		if err := Bind(p.stmt, i, v); err != nil {
+			return err
+		}
+	}
+	if positional != len(st.Params) {
+		return fmt.Errorf("%w: the statement needs values for %d parameters, and was given %d", ErrSyntax, positional, len(st.Params))
+	}
+	return nil
+}
+
+func (p *plan) named(st Statement, param int) (v op.Value, ok bool) {
+	if len(st.Named) > 0 {
+		if name := p.stmt.BindName(param); name != "" && !strings.HasPrefix(name, "?") {
+			v, ok = st.Named[name[1:]]
+		}
+	}
+	return v, ok
+}

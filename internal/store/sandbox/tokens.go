@@ -1,0 +1,138 @@
+package sandbox
+
+import (
+	"iter"
+	"slices"
+	"strings"
+)
+
+// A token is a word, a quoted string or name, or one other character.
+type token struct {
+	text  string
+	start int // in the statement
+	depth int // parentheses around it; a parenthesis is outside its own pair
+}
+
+func (t token) end() int { return t.start + len(t.text) }
+
+// is reports whether the token is one of some keywords or marks.
+func (t token) is(words ...string) bool {
+	return slices.ContainsFunc(words, func(w string) bool { return len(w) == len(t.text) && strings.EqualFold(w, t.text) })
+}
+
+// name is the token without its quotes.
+func (t token) name() string {
+	if len(t.text) < 2 {
+		return t.text
+	}
+	inner := t.text[1 : len(t.text)-1]
+	switch quote := t.text[:1]; quote {
+	case "[":
+		return inner
+	case `"`, "'", "`":
+		return strings.ReplaceAll(inner, quote+quote, quote)
+	}
+	return t.text
+}
+
+// tokens splits SQL as SQLite does, as far as telling names and keywords from
+// strings and comments goes. It accepts anything.
+func tokens(sql string) iter.Seq[token] {
+	return func(yield func(token) bool) {
+		for at, depth := 0, 0; at < len(sql); {
+			n, blank := lex(sql[at:])
+			t := token{sql[at : at+n], at, depth}
+			at += n
+			switch t.text {
+			case "(":
+				depth++
+			case ")":
+				depth--
+				t.depth = depth
+			}
+			if !blank && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// lex measures the token, the white space or the comment that s starts with.
+func lex(s string) (n int, blank bool) {
+	through := func(from int, end string) int {
+		if i := strings.Index(s[from:], end); i >= 0 {
+			return from + i + len(end)
+		}
+		return len(s)
+	}
+	const byteOrderMark = "\xef\xbb\xbf"
+	switch c := s[0]; {
+	case c == ' ' || '\t' <= c && c <= '\r':
+		return 1, true
+	case strings.HasPrefix(s, byteOrderMark):
+		return len(byteOrderMark), true
+	case strings.HasPrefix(s, "--"):
+		return through(2, "\n"), true
+	case strings.HasPrefix(s, "/*"):
+		return through(2, "*/"), true
+	case c == '[':
+		return through(1, "]"), false
+	case c == '\'' || c == '"' || c == '`':
+		for n < len(s) && s[n] == c { // a doubled quote goes on
+			n = through(n+1, s[:1])
+		}
+		return n, false
+	case isWordByte(c) || c == ':' || c == '@':
+		for n = 1; n < len(s) && isWordByte(s[n]); {
+			n++
+		}
+		return n, false
+	}
+	return 1, false
+}
+
+func isWordByte(c byte) bool {
+	return c|0x20-'a' < 26 || c-'0' < 10 || c == '_' || c == '$' || c >= 0x80
+}
+
+// firstToken skips empty statements. Its text is empty if there is nothing else.
+func firstToken(sql string) token {
+	for t := range tokens(sql) {
+		if t.text != ";" {
+			return t
+		}
+	}
+	return token{}
+}
+
+// IsWrite reports whether a statement is an INSERT, UPDATE or DELETE, so that a
+// shell can choose between executing it and querying.
+func IsWrite(sql string) bool {
+	if first := firstToken(sql); !first.is("WITH") {
+		return first.is("INSERT", "REPLACE", "UPDATE", "DELETE")
+	}
+	for t := range tokens(sql) {
+		if t.is("INTO", "UPDATE", "DELETE") {
+			return true
+		}
+	}
+	return false
+}
+
+// Split cuts a script into the statements that a semicolon ends, and the rest,
+// which is empty if it holds only white space and comments.
+func Split(script string) (statements []string, rest string) {
+	start := -1
+	for t := range tokens(script) {
+		switch {
+		case t.text != ";" && start < 0:
+			start = t.start
+		case t.text == ";" && start >= 0:
+			statements, start = append(statements, script[start:t.start]), -1
+		}
+	}
+	if start >= 0 {
+		rest = script[start:]
+	}
+	return statements, rest
+}

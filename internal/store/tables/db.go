@@ -1,0 +1,148 @@
+package tables
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A db is a connection that keeps its prepared statements and its first error.
+// After an error every call does nothing, and every query is empty. That is
+// safe because nothing is committed or published without checking err.
+type db struct {
+	conn       *sqlite3.Conn
+	statements map[query]*sqlite3.Stmt
+	err        error
+}
+
+// A query is a statement that can be looked up without being spelled.
+type query interface{ sql() string }
+
+// A literal is a query that is already spelled.
+type literal string
+
+func (l literal) sql() string { return string(l) }
+
+func newDB(conn *sqlite3.Conn) *db {
+	return &db{conn: conn, statements: map[query]*sqlite3.Stmt{}}
+}
+
+// ok records err if it is the first, and reports whether there has been none.
+func (d *db) ok(err error) bool {
+	if d.err == nil {
+		d.err = err
+	}
+	return d.err == nil
+}
+
+// script runs SQL that is not worth keeping.
+func (d *db) script(sql string) {
+	if d.err == nil {
+		if err := d.conn.Exec(sql); err != nil {
+			d.err = fmt.Errorf("%.200s: %w", sql, err)
+		}
+	}
+}
+
+// prepare returns a statement that is good until the next call, or nil after an error.
+func (d *db) prepare(q query) *sqlite3.Stmt {
+	if d.err != nil {
+		return nil
+	}
+	if s := d.statements[q]; s != nil {
+		return s
+	}
+	if len(d.statements) >= limit.TableStatements {
+		d.forget()
+	}
+	s, _, err := d.conn.PrepareFlags(q.sql(), sqlite3.PREPARE_PERSISTENT)
+	if !d.ok(err) {
+		return nil
+	}
+	d.statements[q] = s
+	return s
+}
+
+// forget closes the prepared statements.
+func (d *db) forget() {
+	for _, s := range d.statements {
+		_ = s.Close() // repeats an error that is already recorded
+	}
+	clear(d.statements)
+}
+
+func (d *db) bind(s *sqlite3.Stmt, args []op.Value) bool {
+	for i, v := range args {
+		d.ok(sandbox.Bind(s, i+1, v))
+	}
+	return d.err == nil
+}
+
+func (d *db) exec(q query, args ...op.Value) {
+	if s := d.prepare(q); s != nil && d.bind(s, args) {
+		d.ok(s.Exec())
+	}
+}
+
+// each calls visit for every row of the result. Visit must not use d.
+func (d *db) each(q query, visit func(*sqlite3.Stmt), args ...op.Value) {
+	if s := d.prepare(q); s != nil {
+		d.run(s, visit, args)
+	}
+}
+
+// scan is each for a long query, whose visit may use d.
+func (d *db) scan(sql string, visit func(*sqlite3.Stmt), args ...op.Value) {
+	if d.err != nil {
+		return
+	}
+	if s, _, err := d.conn.Prepare(sql); d.ok(err) {
+		d.run(s, visit, args)
+		d.ok(s.Close())
+	}
+}
+
+func (d *db) run(s *sqlite3.Stmt, visit func(*sqlite3.Stmt), args []op.Value) {
+	d.bind(s, args)
+	for d.err == nil && s.Step() {
+		visit(s)
+	}
+	d.ok(s.Err())
+	d.ok(s.Reset())
+}
+
+// blob appends the one BLOB that q returns, if it returns any, to b.
+func (d *db) blob(b []byte, q query, key op.Value) []byte {
+	d.each(q, func(s *sqlite3.Stmt) { b = s.ColumnBlob(0, b) }, key)
+	return b
+}
+
+// blobOf makes a BLOB of a string's bytes.
+func blobOf(s string) op.Value { return op.Blob([]byte(s)) }
+
+func readColumns(values []op.Value, s *sqlite3.Stmt) []op.Value {
+	for i := range s.ColumnCount() {
+		values = append(values, sandbox.Column(s, i))
+	}
+	return values
+}
+
+// guard runs work, and records as an error the panic with which SQLite runs out
+// of memory.
+func (d *db) guard(work func()) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case runtime.Error:
+			panic(r)
+		default:
+			d.ok(fmt.Errorf("SQLite failed: %v", r))
+		}
+	}()
+	work()
+}

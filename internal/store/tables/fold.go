@@ -1,0 +1,295 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// A fold keeps one SQLite database, the replica's or a fork of it, equal to the
+// first position operations of the log, less the cancelled ones.
+type fold struct {
+	options Options
+	db      *db
+	rows    rowCache
+	own     *merger // on db
+
+	// What a checkpoint saves beside the rows: see meta.go.
+	position  Pos
+	cancelled bitmap.Set
+	hash      rowHash
+	layouts   []*layout
+
+	catalog  *schema.Catalog
+	tables   []*table // by the catalog's numbers
+	order    []*table // parents first
+	numbered map[uint16]*table
+	bindings map[*schema.Table]binding
+
+	log  *oplog.Reader
+	view ledger.View // says which catalog each operation was written under
+
+	// While verdicts are flipping, those up to flipped are as in next, and the
+	// rest still as in cancelled.
+	next    bitmap.Set
+	flipped Pos
+
+	// The current step: see settle.go.
+	edits     []edit
+	sets      []byte // theirs, end to end
+	stepBytes int
+	fetched   map[merge.Stamp][]merge.Item
+	outcome   outcome
+	args      []op.Value
+	buf       []byte
+	crew      crew
+}
+
+func newFold(conn *sqlite3.Conn, o Options) *fold {
+	d := newDB(conn)
+	f := &fold{options: o, db: d, rows: rowCache{db: d}}
+	f.own = newMerger(f, d)
+	return f
+}
+
+// A rowsOp is what the fold needs of an operation. Most kinds have no rows.
+type rowsOp struct {
+	pos     Pos
+	depth   uint32
+	time    int64
+	rows    []op.RawChange
+	catalog *schema.Catalog
+	bytes   int
+}
+
+// read is safe on several goroutines.
+func read(log *oplog.Reader, v ledger.View, p Pos) (rowsOp, error) {
+	e := log.Entry(p)
+	if e.Kind != op.KindRows && e.Depth > 0 {
+		return rowsOp{pos: p}, nil
+	}
+	r, err := log.Read(p)
+	if err != nil {
+		return rowsOp{}, err
+	}
+	return decode(log, v, p, e.Depth, &r)
+}
+
+func decode(log *oplog.Reader, v ledger.View, p Pos, depth uint32, r *oplog.Record) (o rowsOp, err error) {
+	o = rowsOp{pos: p, depth: depth, bytes: len(r.Rest)}
+	if o.time, o.rows, err = op.SplitRows(r.Seq, r.Rest); err == nil {
+		o.catalog, err = v.CatalogOf(log, p)
+	}
+	if err != nil {
+		return rowsOp{}, fmt.Errorf("read operation %d: %w", p, err)
+	}
+	return o, nil
+}
+
+// readAll fills ops from ascending positions. Where those are close together, one
+// scan is cheaper than two reads for each.
+func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (err error) {
+	const dense = 6
+	from, to := positions[0], positions[len(positions)-1]
+	if int(to-from) >= dense*len(positions) {
+		for i := 0; i < len(positions) && err == nil; i++ {
+			ops[i], err = read(log, v, positions[i])
+		}
+		return err
+	}
+	i := 0
+	for p, e := range log.Entries(from, to) {
+		if p == positions[i] {
+			if ops[i].pos = p; e.Kind == op.KindRows {
+				ops[i].depth = e.Depth
+			}
+			i++
+		}
+	}
+	found := i
+	i = 0
+	for p, r := range log.Scan(from, to) {
+		if p != positions[i] {
+			continue
+		}
+		if ops[i].depth > 0 {
+			if ops[i], err = decode(log, v, p, ops[i].depth, &r); err != nil {
+				return err
+			}
+		}
+		i++
+	}
+	if min(found, i) < len(positions) {
+		return cmp.Or(log.Err(), fmt.Errorf("the log ends before position %d", to))
+	}
+	return nil
+}
+
+// readEach visits operations at ascending positions, until visit returns false.
+// Other cores read each window of them while the one before is visited.
+func (f *fold) readEach(positions []Pos, visit func(*rowsOp) bool) {
+	// Windows adapt, so that large operations do not fill memory.
+	const least, most, windowBytes = 32, 4096, 1 << 20
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	var ready window
+	for size := least; (len(positions) > 0 || len(ready.ops) > 0) && f.db.ok(ready.err); {
+		var ahead window
+		n := min(size, len(positions))
+		reading.Go(func() { ahead = readWindow(f.log, f.view, positions[:n], least) })
+		for i := range ready.ops {
+			if !visit(&ready.ops[i]) {
+				return
+			}
+		}
+		reading.Wait()
+		ready, positions = ahead, positions[n:]
+		size = max(least, min(most, 4*size, n*windowBytes/(ready.bytes+1)))
+	}
+}
+
+type window struct {
+	ops   []rowsOp
+	bytes int
+	err   error
+}
+
+func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) window {
+	w, errs := window{ops: make([]rowsOp, len(positions))}, make([]error, len(positions))
+	inParallel(len(positions), share, func(from, to int) {
+		errs[from] = readAll(log, v, positions[from:to], w.ops[from:to])
+	})
+	for i := range w.ops {
+		w.bytes, w.err = w.bytes+w.ops[i].bytes, cmp.Or(w.err, errs[i])
+	}
+	return w
+}
+
+// judge brings what is already folded under v's schema and verdicts, and returns
+// what flipped.
+func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
+	since := f.view
+	if f.view = v; v.Catalog != nil {
+		f.adopt(v.Catalog)
+	}
+	showAuthority(f.db, since, v)
+	cancelled, revived = f.flips(v.Cancelled)
+	f.flip(v.Cancelled, cancelled, revived)
+	return cancelled, revived
+}
+
+// flip changes the verdicts on the operations already folded to those of next.
+// Both lists are ascending.
+func (f *fold) flip(next bitmap.Set, cancelled, revived []Pos) {
+	positions := slices.Concat(cancelled, revived)
+	slices.Sort(positions)
+	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
+	f.readEach(positions, func(o *rowsOp) bool {
+		if next.Has(o.pos) {
+			f.enqueue(o, cancel)
+		} else {
+			f.enqueue(o, apply)
+		}
+		if f.flipped = o.pos; f.stepFull() {
+			f.settle()
+		}
+		return true
+	})
+	if len(f.edits) > 0 {
+		f.settle()
+	}
+	f.cancelled, f.next, f.flipped = next, bitmap.Set{}, 0
+}
+
+// flips is how next differs from the verdicts on the operations already folded.
+func (f *fold) flips(next bitmap.Set) (cancelled, revived []Pos) {
+	cancelled, revived = bitmap.Diff(f.cancelled, next)
+	folded := func(list []Pos) []Pos {
+		n, _ := slices.BinarySearch(list, f.position+1)
+		return list[:n]
+	}
+	return folded(cancelled), folded(revived)
+}
+
+// append adds the next operation of the log to the current step.
+func (f *fold) append(o *rowsOp) {
+	if f.cancelled.Has(o.pos) {
+		f.enqueue(o, record)
+	} else {
+		f.enqueue(o, record|apply)
+	}
+	if f.position = o.pos; f.stepFull() {
+		f.settle()
+	}
+}
+
+func (f *fold) appendEach(positions []Pos) {
+	f.readEach(positions, func(o *rowsOp) bool {
+		f.append(o)
+		return true
+	})
+}
+
+// replay folds the log up to a position.
+func (f *fold) replay(ctx context.Context, to Pos) {
+	for f.position < to && f.db.ok(ctx.Err()) {
+		f.appendEach(span(f.position, f.position+min(stride, to-f.position)))
+	}
+}
+
+// stride is how many positions are listed at a time.
+const stride = 1 << 16
+
+// span lists the positions after from, up to and with to.
+func span(from, to Pos) []Pos {
+	positions := make([]Pos, to-from)
+	for i := range positions {
+		positions[i] = from + 1 + Pos(i)
+	}
+	return positions
+}
+
+// fetch adds writes to f.fetched until it has about most bytes of them. It sorts
+// wanted, so as to decode each operation once.
+func (f *fold) fetch(wanted []merge.Stamp, most int) {
+	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return cmp.Compare(a.Pos, b.Pos) })
+	positions := make([]Pos, len(wanted))
+	for i, w := range wanted {
+		positions[i] = w.Pos
+	}
+	f.readEach(slices.Compact(positions), func(o *rowsOp) bool {
+		for ; len(wanted) > 0 && wanted[0].Pos == o.pos; wanted = wanted[1:] {
+			w := wanted[0]
+			if w.Place >= len(o.rows) {
+				continue
+			}
+			c := &o.rows[w.Place]
+			if b := f.bind(o.catalog.Tables[c.Table]); b.table != nil {
+				f.fetched[w] = appendItems(nil, c.Verb, c.Sets, b.slots)
+			}
+			most -= len(c.Sets)
+		}
+		return most > 0
+	})
+}
+
+// asDamage marks stored bytes that do not decode.
+func asDamage(err error) error {
+	if err != nil && errors.Is(err, codec.ErrMalformed) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}

@@ -1,0 +1,91 @@
+package tables
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+// A RowHistory is a row and the writes that were made to it.
+type RowHistory struct {
+	Exists bool    // its greatest live insert or delete is an insert
+	Shown  bool    // and the rows that it points at show
+	Writes []Write // from the last in the order of merging to the first
+	More   bool    // there are writes that arrived before all of these
+}
+
+// A Write is one change to a row.
+type Write struct {
+	Pos   Pos
+	Place int   // among the operation's changes
+	Time  int64 // lifted
+	Verb  op.Verb
+	Live  bool
+	Won   bool // it is the insert or delete that decides whether the row exists
+	Sets  []Set
+}
+
+// A Set is what a Write did to one column.
+type Set struct {
+	Column string // as it is named now
+	Add    bool
+	Value  op.Value
+	Won    bool // it is the column's value, or an addition that counts toward it
+}
+
+// History lists the writes to a row, with those that lost or were cancelled: the
+// most that arrived last. S must come from Flush. It is safe on any goroutine.
+func History(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []op.Value, most int) (RowHistory, error) {
+	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
+		return RowHistory{}, fmt.Errorf("there is no table with id %v", table)
+	}
+	var h RowHistory
+	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		h = f.history(f.tables[s.Catalog.TableByID(table).Number], key, max(0, min(most, 1<<30)))
+	})
+	if err != nil {
+		return RowHistory{}, fmt.Errorf("read a row's history: %w", err)
+	}
+	return h, nil
+}
+
+func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
+	row := f.own.decode(f.rows.peek(string(t.layout.appendKey(nil, key))))
+	stamps, err := row.History(&f.own.archive, most+1)
+	f.db.ok(asDamage(err))
+	h := RowHistory{Exists: row.Exists(), Shown: row.Shown, More: len(stamps) > most}
+	stamps = stamps[:min(most, len(stamps))]
+	f.fetched = map[merge.Stamp][]merge.Item{}
+	f.fetch(slices.Clone(stamps), math.MaxInt)
+	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })
+	for _, stamp := range stamps {
+		h.Writes = append(h.Writes, f.explain(t, row, stamp))
+	}
+	return h
+}
+
+func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp) Write {
+	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
+	for _, it := range f.fetched[stamp] {
+		won := row.Winner(it.Slot) == stamp
+		if it.Add {
+			won = w.Live && stamp.After(row.Winner(it.Slot), f.own)
+		}
+		switch {
+		case it.Slot != merge.Existence:
+			w.Sets = append(w.Sets, Set{t.Columns[slices.Index(t.slots, it.Slot)].Name, it.Add, it.Value, won})
+		case it.Value == merge.Present:
+			w.Verb, w.Won = op.Insert, won
+		default:
+			w.Verb, w.Won = op.Delete, won
+		}
+	}
+	return w
+}

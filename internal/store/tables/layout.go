@@ -1,0 +1,258 @@
+package tables
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A layout is how one table is stored on this replica. It is saved with each
+// checkpoint. Number and Slots follow the order of arrival and never change, so
+// that no schema change touches the merge state.
+type layout struct {
+	ID     schema.TableID
+	Number uint16
+	Slots  []schema.ColumnID // merge slot i+1 is Slots[i]
+
+	// What SQLite has now. Name is empty if it has no such table.
+	Name    string
+	Columns []storedColumn
+	Indexes []storedIndex
+}
+
+type storedColumn struct {
+	ID   schema.ColumnID
+	Name string
+}
+
+type storedIndex struct{ Name, SQL string }
+
+// slots gives each of t's columns outside the key its slot, new if need be.
+func (l *layout) slots(t *schema.Table) []int {
+	slots := make([]int, len(t.Columns))
+	for i, c := range t.Columns {
+		if c.Cell < 0 {
+			continue
+		}
+		at := slices.Index(l.Slots, c.ID)
+		if at < 0 {
+			at, l.Slots = len(l.Slots), append(l.Slots, c.ID)
+		}
+		slots[i] = at + 1
+	}
+	return slots
+}
+
+// knownSlots appends what slots gives for a table whose columns all have one. It
+// changes nothing, so it is safe on a crew.
+func (l *layout) knownSlots(slots []int, t *schema.Table) []int {
+	for _, c := range t.Columns {
+		slots = append(slots, slices.Index(l.Slots, c.ID)+1)
+	}
+	return slots
+}
+
+// A binding relates a table in some operation's own catalog to the current one.
+type binding struct {
+	table *table
+	slots []int
+}
+
+func (f *fold) bind(own *schema.Table) binding {
+	if b, ok := f.bindings[own]; ok {
+		return b
+	}
+	current := f.catalog.TableByID(own.ID)
+	if current == nil {
+		f.db.ok(fmt.Errorf("an operation writes to %s, which the view's schema lacks", own.Name))
+		return binding{}
+	}
+	const most = 1024 // a liar can cite many combinations of schema changes
+	if len(f.bindings) >= most {
+		clear(f.bindings)
+	}
+	t := f.tables[current.Number]
+	f.bindings[own] = binding{t, t.layout.slots(own)}
+	return f.bindings[own]
+}
+
+// adopt makes c the current catalog, and the SQLite schema what c describes. It
+// must be called between steps.
+//
+// Usually c only adds, which rewrites no rows. But a concurrent schema change
+// can take a name or put a column in the middle, and a past view has less. Such
+// a table is made again from the merge state.
+func (f *fold) adopt(c *schema.Catalog) {
+	if f.catalog != nil && f.catalog.Hash() == c.Hash() {
+		return
+	}
+	f.db.forget()
+	f.describe(c)
+	for _, l := range f.layouts { // first, as this may free a name
+		f.dropStale(l, f.numbered[l.Number])
+	}
+	for _, t := range f.tables {
+		f.complete(t)
+	}
+}
+
+// describe sets up f's tables in memory.
+func (f *fold) describe(c *schema.Catalog) {
+	f.catalog, f.tables = c, nil
+	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]binding{}
+	for _, st := range c.Tables {
+		l := f.layoutOf(st.ID)
+		if l == nil {
+			if len(f.layouts) >= math.MaxUint16 {
+				f.db.ok(fmt.Errorf("the schema has more than %d tables", len(f.layouts)))
+			}
+			l = &layout{ID: st.ID, Number: uint16(len(f.layouts))}
+			f.layouts = append(f.layouts, l)
+		}
+		t := &table{Table: st, layout: l, slots: l.slots(st), hashOrder: columnsByID(st)}
+		f.tables, f.numbered[l.Number] = append(f.tables, t), t
+	}
+	for _, t := range f.tables {
+		for i, fk := range t.ForeignKeys {
+			parent := f.tables[c.TableByID(fk.Parent).Number]
+			t.parents, parent.children = append(t.parents, parent), append(parent.children, reference{t, i})
+			for _, c := range fk.Columns {
+				t.foreign |= maskOf(c)
+			}
+		}
+	}
+	f.order = parentsFirst(f.tables)
+}
+
+func (f *fold) layoutOf(id schema.TableID) *layout {
+	if i := slices.IndexFunc(f.layouts, func(l *layout) bool { return l.ID == id }); i >= 0 {
+		return f.layouts[i]
+	}
+	return nil
+}
+
+func columnsByID(t *schema.Table) []int {
+	var columns []int
+	for _, cell := range t.Cells {
+		columns = append(columns, cell.Columns...)
+	}
+	slices.SortFunc(columns, func(a, b int) int { return bytes.Compare(t.Columns[a].ID[:], t.Columns[b].ID[:]) })
+	return columns
+}
+
+func parentsFirst(tables []*table) []*table {
+	var order []*table
+	placed := map[*table]bool{}
+	var place func(*table)
+	place = func(t *table) {
+		if placed[t] {
+			return
+		}
+		placed[t] = true
+		for _, p := range t.parents {
+			place(p)
+		}
+		order = append(order, t)
+	}
+	for _, t := range tables {
+		place(t)
+	}
+	return order
+}
+
+// dropStale drops what SQLite has of l and t, which may be nil, does not want.
+func (f *fold) dropStale(l *layout, t *table) {
+	if l.Name == "" {
+		return
+	}
+	if t == nil || !t.extends(l) {
+		f.db.script("DROP TABLE " + sandbox.Quote(l.Name))
+		l.Name, l.Columns, l.Indexes = "", nil, nil
+		return
+	}
+	wanted := t.indexes()
+	l.Indexes = slices.DeleteFunc(l.Indexes, func(ix storedIndex) bool {
+		stale := !slices.Contains(wanted, ix)
+		if stale {
+			f.db.script("DROP INDEX " + sandbox.Quote(ix.Name))
+		}
+		return stale
+	})
+}
+
+func (t *table) extends(l *layout) bool {
+	return t.Name == l.Name && len(t.Columns) >= len(l.Columns) && slices.Equal(t.columns()[:len(l.Columns)], l.Columns)
+}
+
+func (t *table) columns() []storedColumn {
+	columns := make([]storedColumn, len(t.Columns))
+	for i, c := range t.Columns {
+		columns[i] = storedColumn{c.ID, c.Name}
+	}
+	return columns
+}
+
+// indexes is the schema's, and one for each foreign key that those do not serve.
+func (t *table) indexes() []storedIndex {
+	all := slices.Clone(t.Indexes)
+	for i, fk := range t.ForeignKeys {
+		serves := func(ix schema.Index) bool { return startsWith(ix.Columns, fk.Columns) }
+		if !startsWith(t.Key, fk.Columns) && !slices.ContainsFunc(all, serves) {
+			name := fmt.Sprintf("_tw_children_%s_%d", t.ID, i)
+			all = append(all, schema.Index{Name: name, Columns: fk.Columns, Descending: make([]bool, len(fk.Columns))})
+		}
+	}
+	stored := make([]storedIndex, len(all))
+	for i, ix := range all {
+		stored[i] = storedIndex{ix.Name, sandbox.IndexDDL(t.Table, ix)}
+	}
+	return stored
+}
+
+// startsWith reports whether an index begins with those columns, in any order.
+func startsWith(index, columns []int) bool {
+	return len(index) >= len(columns) &&
+		slices.Equal(slices.Sorted(slices.Values(index[:len(columns)])), slices.Sorted(slices.Values(columns)))
+}
+
+// complete makes what SQLite lacks of t.
+func (f *fold) complete(t *table) {
+	l := t.layout
+	if l.Name == "" {
+		f.db.script(sandbox.DDL(t.Table))
+		f.refill(t)
+	} else {
+		for _, c := range t.Columns[len(l.Columns):] {
+			f.db.script(sandbox.AddColumnDDL(t.Table, c))
+		}
+	}
+	wanted := t.indexes()
+	for _, ix := range wanted {
+		if !slices.Contains(l.Indexes, ix) {
+			f.db.script(ix.SQL)
+		}
+	}
+	l.Name, l.Columns, l.Indexes = t.Name, t.columns(), wanted
+}
+
+// refill puts the rows that show into an empty table.
+func (f *fold) refill(t *table) {
+	f.rows.flush(f.options.CacheBytes)
+	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
+	var key, values []op.Value
+	f.db.scan(`SELECT key, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
+		if state := s.ColumnRawBlob(1); merge.Shown(state) {
+			key = decodeKey(key[:0], s.ColumnRawBlob(0))
+			values = t.values(values, key, f.own.decode(state))
+			f.db.exec(insertRow{t}, values...)
+		}
+	}, op.Blob(from), op.Blob(to))
+}

@@ -1,0 +1,87 @@
+package tables
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/lthash"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// format changes whenever what is stored does. An older file is rebuilt.
+const format = 2
+
+const createInternals = `
+	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
+	CREATE TABLE _tw_keys (key BLOB PRIMARY KEY, id INTEGER NOT NULL) WITHOUT ROWID;
+	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, state BLOB NOT NULL);
+	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+	CREATE TABLE _tw_waiting (parent BLOB, child BLOB, PRIMARY KEY (parent, child)) WITHOUT ROWID;`
+
+// A header says what the stored rows are a fold of. It is true only of a flushed
+// database, and no other is ever checkpointed or forked for a past view.
+type header struct {
+	Format   int
+	Position Pos
+	Digest   []byte // of the log up to Position
+	Layouts  []*layout
+}
+
+const (
+	getMeta literal = `SELECT value FROM _tw_meta WHERE name = ?`
+	putMeta literal = `INSERT INTO _tw_meta VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value`
+)
+
+func digest(log *oplog.Reader, p Pos) []byte {
+	d := log.Digest(p)
+	return d[:]
+}
+
+// flush writes to SQLite all that the fold holds only in memory.
+func (f *fold) flush() {
+	f.rows.flush(f.options.CacheBytes)
+	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.layouts})
+	f.db.ok(err)
+	cancelled, err := f.cancelled.AppendBinary(nil)
+	f.db.ok(err)
+	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
+	f.db.exec(putMeta, op.Text("hash"), op.Blob(f.hash.settle()[:]))
+	f.db.exec(putMeta, op.Text("cancelled"), op.Blob(cancelled))
+}
+
+// errStale means that what is stored is sound, but of no use.
+var errStale = errors.New("the tables were made from another log, or by another version")
+
+// load is the inverse of flush. In an empty database it starts from nothing.
+func (f *fold) load(log *oplog.Reader) error {
+	f.log = log
+	empty := true
+	f.db.each(literal(`SELECT 1 FROM sqlite_schema LIMIT 1`), func(*sqlite3.Stmt) { empty = false })
+	if empty && f.db.err == nil {
+		f.db.script(createInternals + createAuthority)
+		return f.db.err
+	}
+	meta := func(name string) []byte { return f.db.blob(nil, getMeta, op.Text(name)) }
+	head, hash, cancelled := meta("header"), meta("hash"), meta("cancelled")
+	if f.db.err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, f.db.err)
+	}
+	var h header
+	if json.Unmarshal(head, &h) != nil || h.Format != format ||
+		h.Position > log.Len() || !bytes.Equal(h.Digest, digest(log, h.Position)) {
+		return errStale
+	}
+	var err error
+	if f.cancelled, err = bitmap.Decode(cancelled); err != nil || len(hash) != lthash.Size {
+		return fmt.Errorf("%w: the tables' header does not decode", ErrDamaged)
+	}
+	f.position, f.layouts = h.Position, h.Layouts
+	f.hash = hashOf((*lthash.Sum)(hash))
+	return nil
+}

@@ -1,0 +1,119 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/pages"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+var errUnflushed = errors.New("the state did not come from Flush")
+
+// onFork runs work on a private copy of a flushed state.
+func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *pages.Conn)) error {
+	if !s.flushed {
+		return errUnflushed
+	}
+	conn, err := s.Snapshot.Store().NewConn()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := conn.Attach(s.Snapshot); err != nil {
+		return err
+	}
+	f := newFold(conn.Conn, Options{}.withDefaults())
+	if err := f.resume(s, log); err != nil {
+		return err
+	}
+	conn.SetInterrupt(ctx)
+	f.db.guard(func() { work(f, conn) })
+	if f.db.ok(log.Err()) {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), conn.Cause(f.db.err))
+}
+
+// resume sets up a fold on a copy of a flushed state.
+func (f *fold) resume(s *State, log *oplog.Reader) error {
+	if err := f.load(log); err != nil {
+		return err
+	}
+	if f.view = s.view; s.Catalog != nil {
+		f.describe(s.Catalog)
+	}
+	return nil
+}
+
+// Past is the database as another view of the same log has it: the operations up
+// to v.Len that v does not cancel, under v's schema. S must come from Flush. Past
+// is safe on any goroutine, and leaves the replica's tables alone.
+//
+// It costs the lesser of what differs from s and what is live in v.
+func Past(ctx context.Context, s *State, log *oplog.Reader, v ledger.View) (*State, error) {
+	var past *State
+	err := onFork(ctx, s, log, func(f *fold, conn *pages.Conn) {
+		f.db.script(`BEGIN`)
+		f.travel(ctx, v)
+		f.db.script(`COMMIT`)
+		if f.db.ok(log.Err()) {
+			past = f.state(conn.Freeze())
+			past.Position = v.Len
+		}
+	})
+	if err != nil {
+		if past != nil {
+			past.Release()
+		}
+		return nil, fmt.Errorf("compute a past view: %w", err)
+	}
+	return past, nil
+}
+
+func (f *fold) travel(ctx context.Context, v ledger.View) {
+	next := v.Cancelled
+	if v.Len < f.position {
+		next = next.With(span(v.Len, f.position), nil)
+	}
+	// Emptying the tables reads every page, which is about this much cheaper
+	// than folding the operations that filled them.
+	const emptying = 50
+	cancelled, revived := f.flips(next)
+	if live := int(max(v.Len, f.position)) - next.Len(); live+int(f.position)/emptying < len(cancelled)+len(revived) {
+		f.empty()
+	} else {
+		f.flip(next, cancelled, revived)
+	}
+	showAuthority(f.db, f.view, v)
+	if f.view, f.cancelled = v, next; v.Catalog != nil {
+		f.adopt(v.Catalog)
+	}
+	// A fork is never flipped again, so it needs no record of what is cancelled.
+	for from := f.position; from < v.Len && f.db.ok(ctx.Err()); from += stride {
+		var live []Pos
+		for _, p := range span(from, min(from+stride, v.Len)) {
+			if !next.Has(p) {
+				live = append(live, p)
+			}
+		}
+		f.appendEach(live)
+	}
+	f.settle()
+}
+
+// empty takes the fold back to nothing.
+func (f *fold) empty() {
+	for _, l := range f.layouts {
+		if l.Name != "" {
+			f.db.script("DROP TABLE " + sandbox.Quote(l.Name))
+		}
+	}
+	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
+	f.position, f.cancelled, f.hash, f.layouts, f.catalog = 0, bitmap.Set{}, rowHash{}, nil, nil
+}

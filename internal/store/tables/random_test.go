@@ -1,0 +1,376 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+// Foreign keys in and out of the key, nullable, chained and two in one table.
+const randomSchema = `
+CREATE TABLE leaf (mid TEXT NOT NULL, n INTEGER NOT NULL, root INTEGER, stock COUNTER NOT NULL DEFAULT 0,
+  PRIMARY KEY (mid, n),
+  FOREIGN KEY (mid) REFERENCES mid (k) ON DELETE CASCADE,
+  FOREIGN KEY (root) REFERENCES root (id) ON DELETE CASCADE);
+CREATE TABLE root (id INTEGER NOT NULL, name TEXT NOT NULL DEFAULT 'a', total COUNTER NOT NULL DEFAULT 1, data BLOB, PRIMARY KEY (id));
+CREATE TABLE mid (k TEXT NOT NULL, root INTEGER, x REAL NOT NULL, y REAL NOT NULL, PRIMARY KEY (k),
+  CHECK (x >= 0 AND y >= 0),
+  FOREIGN KEY (root) REFERENCES root (id) ON DELETE CASCADE);
+CREATE TABLE bare (r REAL NOT NULL, b BLOB NOT NULL, PRIMARY KEY (r, b));`
+
+// Made concurrently, these clash in every way.
+var randomMigrations = []string{
+	`ALTER TABLE root ADD COLUMN extra TEXT NOT NULL DEFAULT 'a';`,
+	`ALTER TABLE root ADD COLUMN extra COUNTER NOT NULL DEFAULT 0;`,
+	`ALTER TABLE root ADD COLUMN other REAL DEFAULT 0.5;`,
+	`ALTER TABLE bare ADD COLUMN note TEXT;`,
+	`CREATE TABLE late (id INTEGER NOT NULL, mid TEXT, PRIMARY KEY (id), FOREIGN KEY (mid) REFERENCES mid (k) ON DELETE CASCADE);`,
+	`CREATE TABLE late (id TEXT NOT NULL, n COUNTER NOT NULL DEFAULT 0, PRIMARY KEY (id));`,
+	`CREATE INDEX late ON mid (root);`,
+	`CREATE INDEX by_root ON leaf (root, n);`,
+	`CREATE INDEX by_root ON root (name);`,
+}
+
+// A node is an operation of a random history.
+type node struct {
+	op.Verified
+	depth   uint32
+	past    map[int]bool // with itself
+	version *schema.Version
+	catalog *schema.Catalog // of its own past
+}
+
+type history []node
+
+func (h history) catalog(within map[int]bool) *schema.Catalog {
+	var versions []*schema.Version
+	for i, n := range h {
+		if within[i] && n.version != nil {
+			versions = append(versions, n.version)
+		}
+	}
+	return schema.Merge(versions)
+}
+
+// randomHistory has one author, who forks at every operation.
+func randomHistory(rng *rand.Rand, size int) history {
+	g := genesis(randomSchema)
+	db := g.Op().ID
+	h := history{{Verified: g, depth: 1, past: map[int]bool{0: true}, version: must(schema.Compile(nil, db, 1, randomSchema))}}
+	for len(h) < size {
+		n := node{depth: 2, past: map[int]bool{0: true, len(h): true}}
+		d := op.Draft{DB: db, Seq: 2, Prev: db, Uses: []op.GrantRef{{Op: db}}, Time: int64(len(h)/10 + rng.IntN(5))}
+		for range rng.IntN(3) {
+			p := h[max(0, len(h)-1-rng.IntN(25))]
+			d.Parents, n.depth = append(d.Parents, p.Op().ID), max(n.depth, p.depth+1)
+			maps.Copy(n.past, p.past)
+		}
+		n.catalog = h.catalog(n.past)
+		if d.Body = randomRows(rng, n.catalog, d.Time); rng.IntN(15) == 0 {
+			d.Body = op.Schema{Text: pick(rng, randomMigrations...)}
+		}
+		n.Verified = must(founder.Sign(d))
+		var err error
+		if s, ok := d.Body.(op.Schema); ok {
+			n.version, err = schema.Compile(n.catalog, n.Op().ID, n.depth, s.Text)
+		}
+		if err == nil && !slices.ContainsFunc(h, func(m node) bool { return m.Op().ID == n.Op().ID }) {
+			h = append(h, n)
+		}
+	}
+	return h
+}
+
+func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+
+func randomRows(rng *rand.Rand, c *schema.Catalog, time int64) (rows op.Rows) {
+	for range 1 + rng.IntN(3) {
+		t := pick(rng, c.Tables...)
+		change := op.Change{Table: t.Number, Verb: pick(rng, op.Insert, op.Insert, op.Update, op.Update, op.Delete), Lift: rng.Int64N(3)}
+		if rng.IntN(100) == 0 {
+			change.Lift = math.MaxInt64 - time
+		}
+		for _, k := range t.Key {
+			change.Key = append(change.Key, randomValue(rng, t.Columns[k]))
+		}
+		cells := rng.Uint64()
+		for i, column := range t.Columns {
+			if column.Cell >= 0 && (change.Verb == op.Insert || change.Verb == op.Update && cells>>column.Cell&1 != 0) {
+				change.Sets = append(change.Sets, op.Set{Column: i, Add: column.Counter && rng.IntN(4) > 0, Value: randomValue(rng, column)})
+			}
+		}
+		if change.Verb == op.Update && change.Sets == nil {
+			change.Verb = op.Delete
+		}
+		rows = append(rows, change)
+	}
+	return rows
+}
+
+func randomValue(rng *rand.Rand, c *schema.Column) op.Value {
+	switch {
+	case !c.NotNull && rng.IntN(4) == 0:
+		return op.Value{}
+	case c.Counter:
+		return op.Int(pick[int64](rng, 0, 1, -7, 100, math.MaxInt64))
+	case c.Type == op.TypeInt:
+		return op.Int(pick[int64](rng, 0, 1, math.MinInt64))
+	case c.Type == op.TypeReal:
+		return op.Real(pick(rng, 0, 0.5, 1e18))
+	case c.Type == op.TypeText:
+		return op.Text(pick(rng, "", "a", strings.Repeat("0", 64)))
+	}
+	return op.Blob(pick(rng, nil, []byte{0}))
+}
+
+type naiveRow struct {
+	exists bool
+	values map[schema.ColumnID]op.Value
+}
+
+type naiveTables map[schema.TableID]map[string]*naiveRow
+
+// replay sorts the changes of the live operations, and makes them one by one.
+func (h history) replay(live func(int) bool) naiveTables {
+	type write struct {
+		*node
+		op.Change
+		place int
+	}
+	var writes []write
+	for i := range h {
+		if rows, ok := h[i].Op().Body.(op.Rows); ok && live(i) {
+			for place, c := range rows {
+				writes = append(writes, write{&h[i], c, place})
+			}
+		}
+	}
+	slices.SortFunc(writes, func(a, b write) int {
+		return cmp.Or(cmp.Compare(a.Op().Time+a.Lift, b.Op().Time+b.Lift), cmp.Compare(a.depth, b.depth),
+			a.Op().ID.Compare(b.Op().ID), cmp.Compare(a.place, b.place))
+	})
+	tables := naiveTables{}
+	for _, w := range writes {
+		tables.write(w.catalog.Tables[w.Table], w.Change)
+	}
+	return tables
+}
+
+func (n naiveTables) write(t *schema.Table, c op.Change) {
+	if n[t.ID] == nil {
+		n[t.ID] = map[string]*naiveRow{}
+	}
+	row := cmp.Or(n[t.ID][spell(c.Key)], &naiveRow{values: map[schema.ColumnID]op.Value{}})
+	n[t.ID][spell(c.Key)] = row
+	row.exists = c.Verb == op.Insert || c.Verb == op.Update && row.exists
+	for i, k := range t.Key {
+		row.values[t.Columns[k].ID] = c.Key[i]
+	}
+	for _, s := range c.Sets {
+		id := t.Columns[s.Column].ID
+		if s.Add {
+			s.Value = op.Int(row.values[id].Int() + s.Value.Int())
+		}
+		row.values[id] = s.Value
+	}
+}
+
+// shown is a row's values, or nil if it does not show.
+func (n naiveTables) shown(c *schema.Catalog, t *schema.Table, key string) (values []op.Value) {
+	row := n[t.ID][key]
+	if row == nil || !row.exists {
+		return nil
+	}
+	for _, column := range t.Columns {
+		v, written := row.values[column.ID]
+		if !written {
+			v = column.Default
+		}
+		values = append(values, v)
+	}
+	for _, fk := range t.ForeignKeys {
+		var parent []op.Value
+		for _, i := range fk.Columns {
+			parent = append(parent, values[i])
+		}
+		if !slices.Contains(parent, op.Value{}) && n.shown(c, c.TableByID(fk.Parent), spell(parent)) == nil {
+			return nil
+		}
+	}
+	return values
+}
+
+func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
+	t.Helper()
+	queries := []string{`SELECT name FROM sqlite_schema WHERE name NOT GLOB '_tw_*' AND name NOT GLOB 'tidewatch_*' AND sql NOT NULL`}
+	want := [][]string{{"name"}}
+	for _, table := range c.Tables {
+		var names []string
+		for _, column := range table.Columns {
+			names = append(names, column.Name)
+		}
+		lines := []string{strings.Join(names, " ")}
+		for key := range n[table.ID] {
+			if values := n.shown(c, table, key); values != nil {
+				lines = append(lines, spell(values))
+			}
+		}
+		want[0] = append(want[0], op.Text(table.Name).String())
+		for _, ix := range table.Indexes {
+			want[0] = append(want[0], op.Text(ix.Name).String())
+		}
+		queries, want = append(queries, "SELECT * FROM "+sandbox.Quote(table.Name)), append(want, lines)
+	}
+	for i, got := range selectRows(t, s, queries...) {
+		if slices.Sort(want[i][1:]); !slices.Equal(got, want[i]) {
+			t.Fatalf("%s:\n got %q\nwant %q", queries[i], got, want[i])
+		}
+	}
+	check(t, s.Audit(context.Background()))
+}
+
+// A run gives a history to one replica, with verdicts of its own choosing.
+type run struct {
+	*replica
+	t         *testing.T
+	rng       *rand.Rand
+	history   history
+	held      map[int]bool
+	cancelled map[int]bool
+}
+
+func (r *run) deliver() {
+	for i := r.rng.IntN(len(r.history)); !r.held[i]; {
+		next := i // the earliest of its ancestors that is missing
+		for p := range r.history[i].past {
+			if !r.held[p] {
+				next = min(next, p)
+			}
+		}
+		r.held[next] = true
+		r.admit(r.history[next].Verified)
+		if r.rng.IntN(3) == 0 {
+			return
+		}
+	}
+}
+
+func (r *run) flip() {
+	if i := r.rng.IntN(len(r.history)); r.history[i].version == nil {
+		r.cancelled[i] = !r.cancelled[i]
+	}
+}
+
+// view cancels what is cancelled or outside a version.
+func (r *run) view(at map[int]bool) ledger.View {
+	var out []Pos
+	for i := range r.held {
+		if r.cancelled[i] || !at[i] {
+			out = append(out, r.ledger.Log().Find(r.history[i].Op().ID))
+		}
+	}
+	slices.Sort(out)
+	v := r.ledger.View()
+	v.Cancelled, v.Catalog = bitmap.Set{}.With(out, nil), r.history.catalog(at)
+	return v
+}
+
+func (r *run) compare(s *State, at map[int]bool) {
+	r.t.Helper()
+	r.history.replay(func(i int) bool { return at[i] && !r.cancelled[i] }).compare(r.t, r.history.catalog(at), s)
+}
+
+func (r *run) step() {
+	for range r.rng.IntN(12) {
+		r.deliver()
+	}
+	for range pick(r.rng, 0, 0, 3, 40) {
+		r.flip()
+	}
+	fresh := must(r.ledger.Commit(0))
+	if len(r.held) == 0 {
+		return
+	}
+	fs := r.fs.(*disktest.FS)
+	switch r.rng.IntN(8) {
+	case 0:
+		r.reopen(fs.Crash(r.rng))
+	case 1: // a crash in the middle of a checkpoint
+		fs.FailAt(fs.Calls()+r.rng.IntN(6), errInjected)
+		_ = r.tables.Checkpoint()()
+		r.reopen(fs.Crash(r.rng))
+	case 2, 3:
+		check(r.t, r.tables.Checkpoint()())
+	case 4:
+		fresh = ledger.Batch{}
+	}
+	r.advance(r.view(r.held), fresh)
+	r.compare(r.state, r.held)
+	if i := r.rng.IntN(len(r.history)); r.held[i] {
+		r.past(pick(r.rng, r.history[i].past, r.held))
+	}
+}
+
+var errInjected = errors.New("injected")
+
+var seeds = flag.Uint64("seeds", 3, "how many random histories to try")
+
+func (r *run) past(at map[int]bool) {
+	for range 5 {
+		r.flip()
+	}
+	past, err := Past(context.Background(), r.flushed(), r.log(), r.view(at))
+	check(r.t, err)
+	defer past.Release()
+	r.compare(past, at)
+}
+
+func TestAgreesWithReplay(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 1))
+			h := randomHistory(rng, 120)
+			final := map[int]bool{}
+			for i := range h {
+				final[i] = h[i].version == nil && rng.IntN(4) == 0
+			}
+			hashes := map[[32]byte]bool{}
+			for _, o := range []Options{
+				{},
+				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, CrewRows: 2},
+				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, CrewRows: 1},
+			} {
+				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
+				for len(r.held) < len(h) {
+					r.step()
+				}
+				r.cancelled = final
+				r.advance(r.view(r.held), ledger.Batch{})
+				r.compare(r.state, r.held)
+				hashes[r.state.Hash()] = true
+				whole := func(yield func(*oplog.Reader, ledger.View) bool) { yield(r.log(), r.view(r.held)) }
+				hashes[must(Recompute(context.Background(), disktest.New(), whole, nil))] = true
+			}
+			if len(hashes) != 1 {
+				t.Fatalf("%d different state hashes", len(hashes))
+			}
+		})
+	}
+}

@@ -1,0 +1,204 @@
+package tables
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Rows' states lie in the order of their first write, and _tw_keys finds them.
+// New rows then fill one page between them, and only the small index entry goes
+// to a random place.
+const (
+	getRow    literal = `SELECT id, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key = ?`
+	addKey    literal = `INSERT INTO _tw_keys VALUES (?, ?)`
+	addRow    literal = `INSERT INTO _tw_rows (state) VALUES (?)`
+	changeRow literal = `UPDATE _tw_rows SET state = ? WHERE id = ?`
+)
+
+// A rowCache is a write-back cache of _tw_rows, so that a hot row's merge state
+// reaches SQLite once a checkpoint and not once a write.
+//
+// It has two generations. A row that is used is copied to the young one; when that
+// is full, the old one is written out, in order, and dropped.
+type rowCache struct {
+	db         *db
+	young, old generation
+	dirty      int // bytes
+	drops      int // how many generations have been dropped, ever
+
+	queue []placedRow // what writeSome has yet to write
+}
+
+// A storedRow is a row of _tw_rows, or nothing if it was never written.
+type storedRow struct {
+	id    int64
+	state []byte
+}
+
+// find returns a row if it is cached. It may be passed to put until the next
+// trim, and its state may be read on any goroutine until then.
+func (c *rowCache) find(key string) (*cachedRow, storedRow) {
+	r, _ := c.young.find(key)
+	if r == nil {
+		old, _ := c.old.find(key)
+		if old == nil {
+			return nil, storedRow{}
+		}
+		r = c.young.add(key, storedRow{old.id, c.old.read(old.state)})
+		if old.dirty {
+			c.dirty += r.bytes() - old.bytes()
+			r.dirty, old.dirty = true, false
+		}
+	}
+	return r, storedRow{r.id, c.young.read(r.state)}
+}
+
+// add caches a row that find lacked.
+func (c *rowCache) add(key string, s storedRow) *cachedRow { return c.young.add(key, s) }
+
+// get reads a row's state, and caches it.
+func (c *rowCache) get(key string) []byte {
+	r, s := c.find(key)
+	if r == nil {
+		s = loadRow(c.db, key, nil)
+		c.add(key, s)
+	}
+	return s.state
+}
+
+// peek reads a row's state and leaves the cache as it is.
+func (c *rowCache) peek(key string) []byte {
+	for _, g := range []*generation{&c.young, &c.old} {
+		if r, _ := g.find(key); r != nil {
+			return g.read(r.state)
+		}
+	}
+	return loadRow(c.db, key, nil).state
+}
+
+// loadRow overwrites buf.
+func loadRow(d *db, key string, buf []byte) storedRow {
+	r := storedRow{state: buf[:0]}
+	d.each(getRow, func(s *sqlite3.Stmt) { r = storedRow{s.ColumnInt64(0), s.ColumnBlob(1, r.state)} }, blobOf(key))
+	return r
+}
+
+func (c *rowCache) put(r *cachedRow, state []byte) {
+	if r.dirty {
+		c.dirty -= r.bytes()
+	}
+	c.young.set(r, state)
+	r.dirty, c.dirty = true, c.dirty+r.bytes()
+}
+
+// trim starts a new generation if the young one has more than most bytes.
+func (c *rowCache) trim(most int) {
+	if c.young.bytes > most {
+		c.write(&c.old)
+		clear(c.old.index)
+		c.young, c.old = generation{index: c.old.index}, c.young
+		c.drops++
+	}
+}
+
+// flush writes every changed row, and drops the old generation if a burst of
+// work has left it with more than most bytes.
+func (c *rowCache) flush(most int) {
+	c.write(&c.young, &c.old)
+	if c.old.bytes > most {
+		c.old = generation{}
+		c.drops++
+	}
+}
+
+func (c *rowCache) write(generations ...*generation) {
+	c.queue = nil
+	for _, r := range dirtyRows(generations...) {
+		c.save(r.in, r.cachedRow)
+	}
+}
+
+// writeSome writes up to n of the rows that were dirty when it was first called, and
+// reports whether any are left. Once none are, or after any other write, it starts again.
+func (c *rowCache) writeSome(n int) (more bool) {
+	if c.queue == nil {
+		c.queue = dirtyRows(&c.young, &c.old)
+	}
+	n = min(n, len(c.queue))
+	for _, r := range c.queue[:n] {
+		if r.dirty { // or else it has been saved, or has moved to the young generation
+			c.save(r.in, r.cachedRow)
+		}
+	}
+	if c.queue = c.queue[n:]; len(c.queue) == 0 {
+		c.queue = nil
+	}
+	return c.queue != nil
+}
+
+// A placedRow is good until the cache drops a generation.
+type placedRow struct {
+	*cachedRow
+	in *generation
+}
+
+// dirtyRows lists them in the order that suits SQLite.
+func dirtyRows(generations ...*generation) (rows []placedRow) {
+	for _, g := range generations {
+		for r := range g.all() {
+			if r.dirty {
+				rows = append(rows, placedRow{r, g})
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b placedRow) int {
+		if a.id != b.id {
+			return cmp.Compare(a.id, b.id)
+		}
+		return bytes.Compare(a.in.read(a.key), b.in.read(b.key))
+	})
+	return rows
+}
+
+func (c *rowCache) save(g *generation, r *cachedRow) {
+	if state := op.Blob(g.read(r.state)); r.id != 0 {
+		c.db.exec(changeRow, state, op.Int(r.id))
+	} else {
+		c.db.exec(addRow, state)
+		r.id = c.db.conn.LastInsertRowID()
+		c.db.exec(addKey, op.Blob(g.read(r.key)), op.Int(r.id))
+	}
+	r.dirty = false
+	c.dirty -= r.bytes()
+}
+
+const (
+	getChunk literal = `SELECT data FROM _tw_history WHERE id = ?`
+	putChunk literal = `INSERT INTO _tw_history (data) VALUES (?)`
+)
+
+// An archive is _tw_history as a merge.Archive. Chunks of all rows go to its
+// end, so they fill each page and dirty few.
+type archive struct {
+	db  *db
+	buf []byte
+}
+
+func (a *archive) Put(data []byte) (merge.Chunk, error) {
+	a.db.exec(putChunk, op.Blob(data))
+	return merge.Chunk(a.db.conn.LastInsertRowID()), a.db.err
+}
+
+func (a *archive) Get(c merge.Chunk) ([]byte, error) {
+	if a.buf = a.db.blob(a.buf[:0], getChunk, op.Int(int64(c))); len(a.buf) == 0 {
+		a.db.ok(fmt.Errorf("%w: history chunk %d is missing", ErrDamaged, c))
+	}
+	return a.buf, a.db.err
+}

@@ -1,0 +1,295 @@
+// Package tables keeps a SQLite database equal to the fold of the live
+// operations in a log, and computes the state hash.
+//
+// The app's tables hold just the rows that show, so queries run on them as they
+// are. They are output: what decides them is each row's merge state (package
+// merge), kept apart in _tw_rows behind a write-back cache, with older history
+// in _tw_history. New operations and flipped verdicts take the same path, and
+// cost what they touch, never the size of the history.
+//
+// All of it is a cache of the log. A checkpoint records which prefix of which
+// log it reflects, under which verdicts; after a crash the next Advance makes up
+// the difference, and anything doubtful is rebuilt.
+//
+// A Tables belongs to one goroutine at a time. A State is immutable.
+package tables
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/lthash"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+// File is the name of the tables' one file.
+const File = "tables.db"
+
+// ErrDamaged means that the file cannot be trusted: Close, Remove and Open.
+var ErrDamaged = pages.ErrDamaged
+
+// A Pos is a place in the log.
+type Pos = bitmap.Pos
+
+// Options trade memory for speed, and never change a result. Zero means the
+// default in package limit.
+type Options struct {
+	CacheBytes  int
+	StepChanges int
+	TailBytes   int
+	StepBytes   int
+	CrewRows    int // the fewest rows of a table that are merged on several goroutines
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		CacheBytes:  cmp.Or(o.CacheBytes, limit.TableCacheBytes),
+		StepChanges: cmp.Or(o.StepChanges, limit.TableStepChanges),
+		StepBytes:   cmp.Or(o.StepBytes, limit.TableStepBytes),
+		TailBytes:   cmp.Or(o.TailBytes, limit.TableTailBytes),
+		CrewRows:    cmp.Or(o.CrewRows, limit.TableCrewRows),
+	}
+}
+
+// Tables is a replica's database.
+//
+// An error from any method but a checkpoint's write is lasting: every later call
+// repeats it, and nothing more is published or saved. Close and Open again.
+type Tables struct {
+	store   *pages.Store
+	fold    *fold
+	stamped map[stampKey]int64
+	flushed bool // nothing has changed since the last flush
+}
+
+// A State is the database at one position, under one set of verdicts.
+type State struct {
+	Position Pos
+	Catalog  *schema.Catalog // nil before the genesis
+	Snapshot *pages.Snapshot
+	// Cancelled and Revived are the earlier operations whose verdict flipped in
+	// the Advance that made this state, ascending.
+	Cancelled, Revived []Pos
+
+	view    ledger.View
+	rows    func() *lthash.Sum
+	flushed bool
+}
+
+// Hash covers the schema, the live grants and every row that shows.
+func (s *State) Hash() [32]byte {
+	var catalog [32]byte
+	if s.Catalog != nil {
+		catalog = s.Catalog.Hash()
+	}
+	return stateHash(catalog, s.view.AuthorityHash, s.rows())
+}
+
+// Retain adds a reference. Whoever is given a State holds one.
+func (s *State) Retain() *State {
+	s.Snapshot.Retain()
+	return s
+}
+
+// Release drops a reference.
+func (s *State) Release() { s.Snapshot.Release() }
+
+// Open opens the tables as of their last checkpoint. If they are missing,
+// damaged or not of a prefix of this log, it starts from nothing. Either way,
+// Advance brings them up to date.
+func Open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
+	t, err := open(fs, log, o)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, errStale) {
+		if err = Remove(fs); err == nil {
+			t, err = open(fs, log, o)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the tables: %w", err)
+	}
+	return t, nil
+}
+
+func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
+	store, err := pages.Open(fs, File)
+	if err != nil {
+		return nil, err
+	}
+	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]int64{}}
+	if err := t.fold.load(log); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+// Remove deletes tables that are not open, so that the next Open rebuilds them.
+func Remove(fs disk.FS) error { return pages.Remove(fs, File) }
+
+// Close does not checkpoint.
+func (t *Tables) Close() error { return t.store.Close() }
+
+// Position is how much of the log has been folded.
+func (t *Tables) Position() Pos { return t.fold.position }
+
+// Store is where the snapshots live.
+func (t *Tables) Store() *pages.Store { return t.store }
+
+// Dirty is roughly how many bytes a checkpoint would release from memory or
+// save from being recomputed. It is zero only if there is no need for one.
+func (t *Tables) Dirty() int {
+	n := t.store.Dirty() + t.fold.rows.dirty
+	if !t.flushed {
+		n++
+	}
+	return n
+}
+
+// Advance folds the log up to v.Len, under v's verdicts and schema. Readers see
+// all of that or none: only the returned State shows it.
+//
+// Fresh may hold the newest operations, which saves reading them back. Over a
+// long stretch Advance makes checkpoints of its own, so a crash loses little.
+func (t *Tables) Advance(log *oplog.Reader, v ledger.View, fresh ledger.Batch) (*State, error) {
+	return t.advance(context.Background(), log, v, fresh)
+}
+
+func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, fresh ledger.Batch) (*State, error) {
+	f := t.fold
+	if v.Len < f.position || v.Len > log.Len() {
+		return nil, fmt.Errorf("cannot advance the tables from %d to %d in a log of %d", f.position, v.Len, log.Len())
+	}
+	t.Forget()
+	var cancelled, revived []Pos
+	t.flushed = t.flushed && v.Len == f.position && v.Generation == f.view.Generation
+	f.log = log
+	if fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len {
+		fresh = ledger.Batch{From: v.Len}
+	}
+	t.summonCrew()
+	defer f.crew.dismiss()
+	t.transact(func() {
+		cancelled, revived = f.judge(v)
+		t.flushed = t.flushed && len(cancelled)+len(revived) == 0
+		for most := Pos(f.options.StepChanges); fresh.From-f.position > most && f.db.err == nil; {
+			f.replay(ctx, f.position+most)
+			t.checkpointMidway()
+		}
+		f.edits = slices.Grow(f.edits, min(int(v.Len-f.position)*17/16, f.options.StepChanges))
+		f.replay(ctx, fresh.From)
+		for _, a := range fresh.Ops {
+			p := f.position + 1
+			_, rows, err := op.SplitRows(a.Op.Seq, a.Op.Rest())
+			f.db.ok(err)
+			f.append(&rowsOp{p, log.Entry(p).Depth, a.Op.Time, rows, a.Catalog, len(a.Op.Rest())})
+		}
+		f.settle()
+	})
+	s, err := t.publish()
+	if err != nil {
+		return nil, fmt.Errorf("advance the tables: %w", err)
+	}
+	s.Cancelled, s.Revived = cancelled, revived
+	return s, nil
+}
+
+func (t *Tables) transact(work func()) {
+	d := t.fold.db
+	d.exec(literal(`BEGIN`))
+	if d.err == nil {
+		d.guard(work)
+	}
+	t.commit()
+}
+
+func (t *Tables) commit() {
+	f := t.fold
+	// A lookup in a damaged log returns zeros, which must not be taken for answers.
+	f.db.ok(f.log.Err())
+	f.db.exec(literal(`COMMIT`))
+	if err := t.store.Err(); err != nil {
+		f.db.err = err
+	}
+}
+
+// summonCrew lets the next step use several cores. All must be committed.
+func (t *Tables) summonCrew() {
+	if f := t.fold; f.db.err == nil {
+		f.crew.summon(t.store.Publish(), f.rows.drops)
+	}
+}
+
+// checkpointMidway bounds the memory of a long replay. What it publishes is
+// given to no reader.
+func (t *Tables) checkpointMidway() {
+	f := t.fold
+	f.settle()
+	f.flush()
+	if t.commit(); f.db.err == nil {
+		snap := t.store.Publish()
+		_ = t.store.Checkpoint(snap) // if this fails, go on in memory
+		snap.Release()
+	}
+	t.summonCrew()
+	f.db.exec(literal(`BEGIN`))
+}
+
+func (t *Tables) publish() (*State, error) {
+	if err := t.fold.db.err; err != nil {
+		return nil, err
+	}
+	s := t.fold.state(t.store.Publish())
+	s.flushed = t.flushed
+	return s, nil
+}
+
+func (f *fold) state(snap *pages.Snapshot) *State {
+	hash := f.hash
+	return &State{Position: f.position, Catalog: f.catalog, Snapshot: snap, view: f.view, rows: sync.OnceValue(hash.sum)}
+}
+
+// Flush returns the last state again, in the form that Past and History need:
+// with the merge state in its snapshot.
+func (t *Tables) Flush() (*State, error) {
+	if !t.flushed {
+		t.transact(t.fold.flush)
+		t.flushed = true
+	}
+	s, err := t.publish()
+	if err != nil {
+		return nil, fmt.Errorf("flush the tables: %w", err)
+	}
+	return s, nil
+}
+
+// FlushSome does a part of the next Flush's work, on up to n rows, and reports whether
+// there is more. An error is left for Flush to report.
+func (t *Tables) FlushSome(n int) (more bool) {
+	if !t.flushed {
+		t.transact(func() { more = t.fold.rows.writeSome(n) })
+	}
+	return more && t.fold.db.err == nil
+}
+
+// Checkpoint flushes, and returns the slow part: writing to disk. That must be
+// called once, on any goroutine. If it fails the tables go on in memory.
+func (t *Tables) Checkpoint() func() error {
+	s, err := t.Flush()
+	if err != nil {
+		return func() error { return err }
+	}
+	return func() error {
+		defer s.Release()
+		return t.store.Checkpoint(s.Snapshot)
+	}
+}

@@ -1,0 +1,322 @@
+package tables
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/lthash"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+const stockSchema = `
+CREATE ROLE clerk GRANTED BY founder;
+CREATE TABLE stock (item TEXT NOT NULL, n COUNTER NOT NULL DEFAULT 0, note TEXT, PRIMARY KEY (item));
+CREATE POLICY all_of_it ON stock FOR ALL USING (has_role('clerk', item));`
+
+func stock(verb op.Verb, item string, sets ...op.Set) op.Rows {
+	return op.Rows{{Verb: verb, Key: []op.Value{op.Text(item)}, Sets: sets}}
+}
+
+func add(n int64) op.Set     { return op.Set{Column: 1, Add: true, Value: op.Int(n)} }
+func recount(n int64) op.Set { return op.Set{Column: 1, Value: op.Int(n)} }
+func note(s string) op.Set   { return op.Set{Column: 2, Value: op.Text(s)} }
+
+var thief = op.NewSigner([32]byte{2})
+
+func (r *replica) enrol(s *op.Signer) Pos {
+	return r.write(founder, 1, op.Grants{{Key: s.Key(), Role: "clerk", Scope: "*"}})
+}
+
+func (r *replica) revokeAll(grant Pos) Pos {
+	return r.write(founder, 1, op.Revocation{Grants: []op.GrantRef{{Op: r.log().ID(grant)}}})
+}
+
+func (r *replica) pastOf(at, from []Pos) *State {
+	v := must(must(r.ledger.PastView(at, from)).View(context.Background()))
+	s := must(Past(context.Background(), r.flushed(), r.log(), v))
+	r.t.Cleanup(s.Release)
+	return s
+}
+
+func TestTheftAndItsUndoing(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.write(founder, 10, stock(op.Insert, "rice", add(40), note("dry")))
+	grant := r.enrol(thief)
+	r.write(thief, math.MaxInt64, stock(op.Update, "rice", add(5000), note("gone")))
+	gold := r.write(thief, 11, stock(op.Insert, "gold", add(1), note("")))
+	then := r.state.Hash()
+	r.write(founder, 12, stock(op.Update, "rice", recount(40)))
+	r.write(founder, 13, stock(op.Update, "rice", add(-3)))
+	last := r.write(founder, 14, stock(op.Update, "gold", add(1)))
+	r.expect(`SELECT * FROM stock`, `"gold" 2 ""`, `"rice" 37 "gone"`)
+	before := r.state.Hash()
+
+	revocation := r.revokeAll(grant)
+	r.expect(`SELECT * FROM stock`, `"rice" 37 "dry"`)
+	r.expect(`SELECT g.role, g.status, r.status, r.keep_through FROM tidewatch_grants g JOIN tidewatch_revocations r ON grant_id = id`,
+		`"clerk" "revoked" "live" "[]"`)
+	if !slices.Equal(r.state.Cancelled, []Pos{gold - 1, gold}) || r.state.Hash() == before {
+		t.Errorf("cancelled %v, hash %x", r.state.Cancelled, r.state.Hash())
+	}
+
+	believed := r.pastOf([]Pos{gold}, []Pos{gold})
+	expect(t, believed, `SELECT * FROM stock`, `"gold" 1 ""`, `"rice" 5040 "gone"`)
+	expect(t, believed, `SELECT status FROM tidewatch_grants UNION ALL SELECT op FROM tidewatch_revocations`, `"live"`)
+	if believed.Hash() != then {
+		t.Error("the past view's hash is not the one of that time")
+	}
+	expect(t, r.pastOf([]Pos{gold}, nil), `SELECT * FROM stock`, `"rice" 40 "dry"`)
+	expect(t, r.pastOf([]Pos{1}, nil), `SELECT * FROM tidewatch_grants`)
+
+	h := must(History(context.Background(), r.flushed(), r.log(), r.state.Catalog.Tables[0].ID, []op.Value{op.Text("rice")}, 10))
+	var lines []string
+	for _, w := range h.Writes {
+		lines = append(lines, fmt.Sprint(last-w.Pos, w.Verb, w.Live, w.Won, w.Sets))
+	}
+	if want := []string{
+		`1 update true false [{n true -3 true}]`,
+		`2 update true false [{n false 40 true}]`,
+		`4 update false false [{n true 5000 false} {note false "gone" false}]`,
+		`6 insert true true [{n true 40 false} {note false "dry" true}]`,
+	}; !slices.Equal(lines, want) || !h.Shown || h.More {
+		t.Errorf("history: %+v\n%s", h, strings.Join(lines, "\n"))
+	}
+
+	r.write(founder, 15, op.Withdrawal{Revocation: r.log().ID(revocation)})
+	r.expect(`SELECT status FROM tidewatch_revocations`, `"withdrawn"`)
+	if r.state.Hash() != before || len(r.state.Revived) != 2 {
+		t.Errorf("withdrawing revived %v and did not restore the hash", r.state.Revived)
+	}
+}
+
+func TestForksAreListed(t *testing.T) {
+	r := founded(t, stockSchema)
+	db := r.ledger.DB()
+	for time := range int64(3) {
+		r.admit(must(founder.Sign(op.Draft{DB: db, Seq: 2, Prev: db, Time: time, Uses: []op.GrantRef{{Op: db}}})))
+		r.commit()
+	}
+	r.expect(`SELECT * FROM tidewatch_forks`, fmt.Sprintf(`"%v" 3`, founder.Key()))
+}
+
+func TestALongCutIsStoredOnce(t *testing.T) {
+	r := founded(t, stockSchema)
+	grant := op.Grant{Key: thief.Key(), Role: "clerk", Scope: "*"}
+	at := r.write(founder, 1, op.Grants{grant, grant, grant})
+	made := r.log().ID(at)
+	revocation := op.Revocation{Grants: []op.GrantRef{{Op: made}, {Op: made, Index: 1}, {Op: made, Index: 2}}}
+	for range repeatedCut + 1 {
+		p := r.write(thief, 1, op.Merge{})
+		revocation.Cut = append(revocation.Cut, r.log().ID(p))
+	}
+	r.write(founder, 1, revocation)
+	r.expect(`SELECT count(*), count(keep_through) FROM tidewatch_revocations`, `3 1`)
+}
+
+func TestStamp(t *testing.T) {
+	r := founded(t, stockSchema)
+	stamp := func(time int64, item string, lift int64, adds bool) func() {
+		t.Helper()
+		rows := stock(op.Insert, item, add(1), note(""))
+		undo := must(r.tables.Stamp(r.ledger.Catalog(), rows, time))
+		if rows[0].Lift != lift || rows[0].Sets[0].Add != adds {
+			t.Fatalf("got %+v, want lift %d and add %v", rows[0], lift, adds)
+		}
+		return undo
+	}
+	stamp(100, "rice", 0, true)()
+	stamp(90, "rice", 0, true)
+	stamp(95, "rice", 0, false)()
+	stamp(80, "rice", 10, false)
+	r.tables.Forget()
+	stamp(80, "rice", 0, true)
+
+	grant := r.enrol(thief)
+	r.write(thief, 500, stock(op.Insert, "gold", add(1), note("")))
+	r.revokeAll(grant)
+	stamp(100, "gold", 400, false) // a cancelled write still counts
+	stamp(100, "rice", 0, true)
+}
+
+func TestAddingAColumnRewritesNoRows(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.fill(5000)
+	check(t, r.tables.Checkpoint()())
+	rows := *r.state.rows()
+	r.write(founder, 1, op.Schema{Text: `ALTER TABLE stock ADD COLUMN unit TEXT NOT NULL DEFAULT 'kg';`})
+	if dirty := r.tables.Dirty(); dirty > 16<<10 || *r.state.rows() != rows {
+		t.Errorf("%d bytes are dirty, or the rows' hash changed", dirty)
+	}
+	r.expect(`SELECT unit, count(*) FROM stock GROUP BY 1`, `"kg" 5000`)
+}
+
+// Old rows get an added column's default from SQLite's reading of its spelling.
+func TestASchemaChangeRevisitsGrantsOnlyIfItRenamesARole(t *testing.T) {
+	r := founded(t, "CREATE TABLE t (k TEXT PRIMARY KEY)")
+	r.write(founder, 1, op.Merge{})
+	r.write(founder, 1, op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"})
+	const grants = 2000
+	for range grants / 100 {
+		r.write(founder, 1, slices.Repeat(op.Grants{{Key: founder.Key(), Role: "helper", Scope: "*"}}, 100))
+	}
+	n := 0
+	if allocs := testing.AllocsPerRun(1, func() {
+		n++
+		r.write(founder, 1, op.Schema{Text: fmt.Sprintf("CREATE ROLE r%d GRANTED BY founder", n)})
+	}); allocs > grants {
+		t.Errorf("a new role took %v allocations, with %d grants", allocs, grants)
+	}
+	db := r.ledger.DB()
+	r.admit(must(founder.Sign(op.Draft{DB: db, Seq: 1, Uses: []op.GrantRef{{Op: db}}, Body: op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"}})))
+	r.commit()
+	r.expect(`SELECT count(*) FROM tidewatch_grants WHERE role GLOB 'helper_*'`, fmt.Sprint(grants))
+}
+
+func TestRealDefaultsAreExact(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.fill(1)
+	rng := rand.New(rand.NewPCG(1, 1))
+	var text strings.Builder
+	for i := range 240 {
+		fmt.Fprintf(&text, "ALTER TABLE stock ADD COLUMN c%d REAL DEFAULT %.16e;", i, math.Float64frombits(rng.Uint64N(0x7ff<<52)))
+	}
+	r.write(founder, 1, op.Schema{Text: text.String()})
+	check(t, r.state.Audit(context.Background()))
+	// Past the 63rd, columns share a bit of the mask.
+	r.write(founder, 2, stock(op.Update, "0", op.Set{Column: 5, Value: op.Real(1)}, op.Set{Column: 200, Value: op.Real(2)}))
+	r.expect(`SELECT c2, c197 FROM stock`, `1 2`)
+}
+
+func (r *replica) fill(n int) {
+	var rows op.Rows
+	for i := range n {
+		rows = append(rows, stock(op.Insert, fmt.Sprint(i), add(1), note("some text to take up room"))...)
+	}
+	r.write(founder, 1, rows)
+}
+
+func TestLargestValues(t *testing.T) {
+	r := founded(t, stockSchema)
+	huge := strings.Repeat("é", limit.ValueBytes/2)
+	r.write(founder, 1, stock(op.Insert, huge, add(math.MinInt64), note("")))
+	r.write(founder, 1, stock(op.Insert, "a", add(math.MaxInt64), note(huge)))
+	r.write(founder, 1, stock(op.Update, "a", add(2)))
+	check(t, r.tables.Checkpoint()())
+	r.reopen(r.fs)
+	r.write(founder, 1, stock(op.Update, huge, add(-1)))
+	r.expect(`SELECT length(item), n, length(note) FROM stock`, `1 -9223372036854775807 262144`, `262144 9223372036854775807 0`)
+}
+
+func TestOpenKeepsOnlyWhatFitsTheLog(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.fill(10)
+	check(t, r.tables.Checkpoint()())
+	r.write(founder, 1, stock(op.Delete, "3"))
+	saved := r.fs.(*disktest.FS).Crash(nil)
+	if r.reopen(saved.Crash(nil)); r.tables.Position() != 2 {
+		t.Errorf("opened at %d, want the checkpoint", r.tables.Position())
+	}
+
+	shorter, other := founded(t, stockSchema), founded(t, stockSchema)
+	other.fill(4)
+	for _, r := range []*replica{shorter, other} {
+		want := r.state.Hash()
+		r.reopen(saved.Crash(nil))
+		if r.commit(); r.state.Hash() != want {
+			t.Error("kept tables that were made from another log")
+		}
+	}
+}
+
+func TestDamageIsNeverShown(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.fill(300)
+	check(t, r.tables.Checkpoint()())
+	saved := r.fs.(*disktest.FS).Crash(nil)
+	r.fill(300)
+	want, noticed := r.state.Hash(), 0
+	for offset := int64(100); offset < saved.Used(); offset += 4096 {
+		fs := saved.Crash(nil)
+		fs.Flip(File, offset, 1)
+		r.reopen(fs)
+		s, err := r.tables.Advance(r.log(), r.ledger.View(), ledger.Batch{})
+		if errors.Is(err, ErrDamaged) {
+			noticed++
+			if r.tables.Checkpoint()() == nil {
+				t.Fatal("saved a checkpoint after an error")
+			}
+			continue
+		}
+		if check(t, err); s.Hash() != want {
+			t.Fatalf("damage at %d changed the hash", offset)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no damage was noticed")
+	}
+}
+
+func TestGoesOnWithAFullDisk(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.options = Options{CacheBytes: 1, StepChanges: 1}
+	fs := disktest.New()
+	fs.SetLimit(1)
+	r.reopen(fs)
+	for range 3 {
+		r.fill(1000)
+		if r.tables.Checkpoint()() == nil {
+			t.Fatal("saved a checkpoint on a full disk")
+		}
+	}
+	r.reopen(fs)
+	r.commit()
+	r.expect(`SELECT count(*), sum(n) FROM stock`, `1000 1000`)
+	fs.SetLimit(1 << 30)
+	check(t, r.tables.Checkpoint()())
+	if r.tables.Dirty() != 0 {
+		t.Errorf("%d bytes are dirty after a checkpoint", r.tables.Dirty())
+	}
+	if r.reopen(fs.Crash(nil)); r.tables.Position() != 4 {
+		t.Errorf("opened at %d", r.tables.Position())
+	}
+}
+
+func TestPastStopsWithItsContext(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.fill(10)
+	v := must(must(r.ledger.PastView([]Pos{1}, nil)).View(context.Background()))
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	if _, err := Past(ctx, r.flushed(), r.log(), v); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	r.expect(`SELECT count(*) FROM stock`, `10`)
+}
+
+// This spells out what docs/protocol.md says, as replicas compare their hashes.
+func TestStateHashIsAsSpecified(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.write(founder, 1, stock(op.Insert, "a", add(0), note("b")))
+	db := r.ledger.DB()
+	name := func(s string) string {
+		id := sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tidewatch name\x00"), db[:]...), uint32(strings.Index(stockSchema, s))))
+		return string(id[:16])
+	}
+	var rows lthash.Accumulator
+	rows.Add(sha256.Sum256([]byte("tidewatch row\x00" + name("stock") + "\x0ba" + name("note") + "\x0bb")))
+	catalog, authority := sha256.Sum256(append([]byte("tidewatch catalog\x00"), db[:]...)), r.ledger.View().AuthorityHash
+	if r.state.Hash() != sha256.Sum256(slices.Concat([]byte("tidewatch state\x00"), catalog[:], authority[:], rows.Sum[:])) {
+		t.Error("the state hash is not the specified one")
+	}
+}

@@ -1,0 +1,98 @@
+package tables
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// Recompute folds a log from nothing and returns the state hash. The log may still
+// be growing: stages yields it again and again, each time with its latest view. It
+// works in scratch, which must not be the replica's folder, and leaves no file
+// there. Progress, which may be nil, is told now and then how far it has come.
+func Recompute(ctx context.Context, scratch disk.FS, stages iter.Seq2[*oplog.Reader, ledger.View], progress func(Pos)) (hash [32]byte, err error) {
+	if err := Remove(scratch); err != nil {
+		return hash, err
+	}
+	var t *Tables
+	for log, v := range stages {
+		if t == nil {
+			if t, err = Open(scratch, log, Options{}); err != nil {
+				return hash, err
+			}
+			defer func() { err = errors.Join(err, t.Close(), Remove(scratch)) }()
+		}
+		if hash, err = t.recompute(ctx, log, v, progress); err != nil {
+			return hash, err
+		}
+	}
+	return hash, nil
+}
+
+func (t *Tables) recompute(ctx context.Context, log *oplog.Reader, v ledger.View, progress func(Pos)) (hash [32]byte, err error) {
+	for part := v; ; {
+		if t.Position() > 0 {
+			if err := t.Checkpoint()(); err != nil {
+				return hash, err
+			}
+		}
+		part.Len = t.Position() + min(v.Len-t.Position(), limit.UnshownOps)
+		s, err := t.advance(ctx, log, part, ledger.Batch{})
+		if err != nil {
+			return hash, err
+		}
+		hash = s.Hash()
+		s.Release()
+		if progress != nil {
+			progress(part.Len)
+		}
+		if part.Len == v.Len {
+			return hash, nil
+		}
+	}
+}
+
+// Audit reads every row of the app's tables, and checks that they are the rows
+// that the state's hash stands for. It is safe on any goroutine.
+func (s *State) Audit(ctx context.Context) error {
+	if s.Catalog == nil {
+		return nil
+	}
+	conn, err := s.Snapshot.Store().NewConn()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	d := newDB(conn.Conn)
+	d.ok(conn.Attach(s.Snapshot))
+	conn.SetInterrupt(ctx)
+	var hash rowHash
+	var values []op.Value
+	var buf []byte
+	for _, st := range s.Catalog.Tables {
+		t := &table{Table: st, hashOrder: columnsByID(st)}
+		d.guard(func() {
+			d.scan("SELECT * FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {
+				values = readColumns(values[:0], row)
+				hash.note(t.element(values, &buf), true)
+			})
+		})
+	}
+	if d.err != nil {
+		return fmt.Errorf("audit the tables: %w", conn.Cause(d.err))
+	}
+	if *hash.sum() != *s.rows() {
+		return fmt.Errorf("%w: the rows do not match the state hash", ErrDamaged)
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+// Package scenario holds the tests that set the whole engine (log, ledger and
+// tables, on a disk that can crash) against package model. It has no code of
+// its own.
+//
+// TestScripts runs the stories in testdata/*.txt, most of them attacks, and then
+// replays each one's operations in every causal order, or in many. The language
+// is described in script_test.go. After changing a story, regenerate its answers
+// and read the difference:
+//
+//	go test ./internal/testing/scenario -run Scripts -rewrite
+//
+// TestRandomHistories does the same for histories that nobody would think of.
+// A failure names its seed. To repeat one, or to search further:
+//
+//	go test ./internal/testing/scenario -run Random -first 17 -seeds 1
+//	go test ./internal/testing/scenario -run Random -first 1000 -seeds 5000
+package scenario

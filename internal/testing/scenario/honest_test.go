@@ -1,0 +1,133 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/model"
+)
+
+// The model says what operations mean, and not which ones an honest device should
+// write. So once a random history is in, its replica makes a few writes of its
+// own, and each must have the effect that its author asked for.
+
+// writeRow has the device write one row by SQL, with its clock at 0. Whatever
+// times and verdicts the row has seen, it must then show what was written.
+func (d *delivery) writeRow() {
+	me := d.g.actors[slices.IndexFunc(d.g.actors, func(a *actor) bool { return a.Signer == d.Signer })]
+	before := d.given.Current()
+	c := (&turn{generator: d.g, actor: me, catalog: before.Catalog}).change()
+	table := before.Catalog.Tables[c.Table]
+	group := must(d.NewGroup(d.shown))
+	result, err := group.Stage(d.t.Context(), time.UnixMilli(0), []sandbox.Statement{statementOf(table, c)}, "")
+	group.Close()
+	if errors.Is(err, schema.ErrForbidden) || errors.Is(err, schema.ErrConstraint) || err == nil && result.Op == nil {
+		return
+	}
+	check(err)
+	want := expectedRow(table, c, findRow(before, table, c.Key))
+	if got := findRow(d.commitOwn(), table, c.Key); !slices.Equal(got, want) {
+		panic(fmt.Sprintf("after %+v the row is %v, not %v", statementOf(table, c), got, want))
+	}
+	d.reached.add("an honest " + c.Verb.String())
+}
+
+func (d *delivery) commitOwn() *model.View {
+	saved := must(d.Commit(time.Time{}))
+	for _, applied := range saved.Batch.Ops {
+		check(d.given.Add(applied.Op))
+	}
+	d.show(saved)
+	return d.referee.current(d.device, &d.given)
+}
+
+func statementOf(t *schema.Table, c op.Change) (st sandbox.Statement) {
+	var names, marks, sets, where []string
+	bind := func(column int, v op.Value) (name, mark string) {
+		st.Params = append(st.Params, v)
+		name, mark = sandbox.Quote(t.Columns[column].Name), fmt.Sprint("?", len(st.Params))
+		names, marks = append(names, name), append(marks, mark)
+		return name, mark
+	}
+	for i, column := range t.Key {
+		name, mark := bind(column, c.Key[i])
+		where = append(where, name+" = "+mark)
+	}
+	for _, s := range c.Sets {
+		name, mark := bind(s.Column, s.Value)
+		if s.Add {
+			mark = name + " + " + mark
+		}
+		sets = append(sets, name+" = "+mark)
+	}
+	st.SQL = fmt.Sprintf([]string{
+		op.Insert: "INSERT INTO %[1]s (%[2]s) VALUES (%[3]s)",
+		op.Update: "UPDATE %[1]s SET %[4]s WHERE %[5]s",
+		op.Delete: "DELETE FROM %[1]s WHERE %[5]s",
+	}[c.Verb], sandbox.Quote(t.Name), strings.Join(names, ", "), strings.Join(marks, ", "), strings.Join(sets, ", "), strings.Join(where, " AND "))
+	return st
+}
+
+func findRow(v *model.View, t *schema.Table, key []op.Value) []op.Value {
+	for _, row := range v.Tables[t.Number].Rows {
+		if slices.EqualFunc(t.Key, key, func(column int, v op.Value) bool { return row[column] == v }) {
+			return row
+		}
+	}
+	return nil
+}
+
+// expectedRow is what any SQL database would make of the row.
+func expectedRow(t *schema.Table, c op.Change, old []op.Value) []op.Value {
+	if c.Verb == op.Delete {
+		return nil
+	}
+	row := make([]op.Value, len(t.Columns))
+	copy(row, old)
+	for i, column := range t.Key {
+		row[column] = c.Key[i]
+	}
+	for _, s := range c.Sets {
+		if s.Add {
+			s.Value = op.Int(row[s.Column].Int() + s.Value.Int())
+		}
+		row[s.Column] = s.Value
+	}
+	return row
+}
+
+// revokeSomeone holds a dry run to what the revocation then does.
+func (d *delivery) revokeSomeone() {
+	action := replica.Action{Revoke: &replica.Revocation{Key: pick(d.rng, d.g.actors...).Key(), KeepNone: d.rng.IntN(2) == 0}}
+	before := d.given.Current()
+	effect, err := d.DryRun(time.Time{}, action)
+	if err == nil {
+		_, err = d.StageAction(time.Time{}, action)
+	}
+	if errors.Is(err, schema.ErrForbidden) || errors.Is(err, replica.ErrNotFound) {
+		return
+	}
+	check(err)
+	after := d.commitOwn()
+	for id := range after.Cancelled {
+		if before.Live[id] != slices.Contains(effect.CancelledOps, id) {
+			panic(fmt.Sprintf("the dry run was wrong about cancelling %s", id.Short()))
+		}
+	}
+	for id := range after.Live {
+		if before.Cancelled[id] != slices.Contains(effect.RevivedOps, id) || slices.Contains(effect.CancelledOps, id) {
+			panic(fmt.Sprintf("the dry run was wrong about %s, which is live", id.Short()))
+		}
+	}
+	if !action.Revoke.KeepNone && effect.Cancelled > 0 {
+		panic("a revocation that keeps what is visible cancelled some of it")
+	}
+	d.reached.when(effect.Cancelled > 0, "a dry run")
+}

@@ -1,0 +1,196 @@
+package scenario
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/model"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed of TestRandomHistories")
+	seeds     = flag.Uint64("seeds", usualSeeds, "how many seeds it runs")
+	size      = flag.Int("size", 100, "by how many operations a history may exceed 40")
+)
+
+const (
+	orders      = 3  // of each history, and then one more with rehearsals
+	enoughSeeds = 30 // to reach every case that the census asks for
+)
+
+func schemaText(name string) string {
+	if name == "flood" {
+		return examples.Flood
+	}
+	return string(must(os.ReadFile("testdata/" + name + ".sql")))
+}
+
+func TestRandomHistories(t *testing.T) {
+	t.Parallel()
+	reached := &census{counts: map[string]int{}}
+	t.Cleanup(func() { reached.report(t) })
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			doing := "generating"
+			defer blame(t, func() string { return fmt.Sprintf("repeat with -first %d -seeds 1 -size %d: %s", seed, *size, doing) })
+			rng := rand.New(rand.NewPCG(seed, 0))
+			g := generate(rng, schemaText([]string{"flood", "shapes", "tally"}[seed%3]), 40+rng.IntN(*size))
+			reached.inHistory(g)
+			judge := newReferee()
+			for i := range orders + 1 {
+				doing = fmt.Sprint("order ", i)
+				run := &delivery{rng: rng, g: g, referee: judge, reached: reached, rehearses: i == orders}
+				run.all(t)
+			}
+		})
+	}
+}
+
+// A delivery gives one history to one replica, in a random order and with
+// random mishaps, and compares it with the model after each batch.
+type delivery struct {
+	*device
+	rng     *rand.Rand
+	g       *generator
+	referee *referee
+	reached *census
+	given   model.History
+	before  *model.View
+
+	rehearses bool
+}
+
+func (d *delivery) all(t *testing.T) {
+	options := replica.Options{}
+	if d.rng.IntN(3) > 0 {
+		options = cramped(d.rng)
+	}
+	options.Log.Inline = true
+	d.device = newDevice(t, pick(d.rng, d.g.actors[:3]...).Signer, options)
+	defer func() { d.close() }()
+	most := pick(d.rng, 2, 8, 50)
+	for order := randomOrder(d.rng, d.g.ops); len(order) > 0; {
+		n := min(1+d.rng.IntN(most), len(order))
+		d.batch(order[:n])
+		if order = order[n:]; d.given.Len() > 0 {
+			d.look()
+			if d.rehearses {
+				d.rehearse(order)
+			}
+			d.mishap()
+		}
+	}
+	for range 12 {
+		d.writeRow()
+	}
+	d.revokeSomeone()
+	d.referee.current(d.device, &d.given)
+	if report := must(d.shown.Verify(t.Context(), disktest.New(), replica.NewMeter(time.Now, nil))); !report.OK {
+		panic(report.Problems)
+	}
+}
+
+func (d *delivery) stage(batch []op.Verified) {
+	for _, v := range batch {
+		if got, want := d.offer(v), d.g.refused[v.Op()]; (got == nil) != (want == nil) {
+			panic(fmt.Sprintf("of %+v the ledger says %v, and the model %v", v.Op().Draft, got, want))
+		}
+	}
+}
+
+func (d *delivery) batch(batch []op.Verified) {
+	switch d.rng.IntN(16) {
+	case 0:
+		d.abandon()
+	case 1:
+		d.crashDuring(batch)
+	}
+	d.stage(batch)
+	d.showBatch(must(d.Commit(time.Time{})))
+	for _, v := range batch {
+		if d.g.refused[v.Op()] == nil {
+			check(d.given.Add(v.Op()))
+		}
+	}
+}
+
+// abandon stages what might have come next in some other order, and forgets it.
+// Its positions are then reused, so anything remembered of it is wrong.
+func (d *delivery) abandon() {
+	other := slices.DeleteFunc(randomOrder(d.rng, d.g.ops), d.holds)
+	d.stage(other[:d.rng.IntN(len(other)+1)])
+	d.Abort()
+	d.reached.add("a batch abandoned")
+}
+
+// crashDuring loses power at some call to the disk while a batch is saved, shown
+// and checkpointed. Any part of the batch may survive, and all before it must.
+func (d *delivery) crashDuring(batch []op.Verified) {
+	remains, calls := d.disk.Crash(d.rng), 0
+	d.disk.SetHook(func(c disktest.Call) error {
+		if c.Kind != disktest.Read {
+			if calls++; d.rng.IntN(calls) == 0 {
+				remains = d.disk.Crash(d.rng)
+			}
+		}
+		return nil
+	})
+	d.stage(batch)
+	d.showBatch(must(d.Commit(time.Time{})))
+	check(d.Checkpoint()())
+	d.disk.SetHook(nil)
+	d.reopen(remains)
+	d.reached.add("a crash within a batch")
+	for _, v := range batch {
+		if d.g.refused[v.Op()] == nil && d.holds(v) {
+			check(d.given.Add(v.Op()))
+		}
+	}
+	if d.given.Len() > 0 {
+		d.referee.current(d.device, &d.given)
+	}
+}
+
+func (d *delivery) look() {
+	now := d.referee.current(d.device, &d.given)
+	d.reached.inStep(d.before, now)
+	d.before = now
+	if d.rng.IntN(4) == 0 {
+		at, from := d.version(), d.version()
+		if d.rng.IntN(3) == 0 {
+			from = at
+		}
+		d.reached.inPast(d.referee.past(d.device, &d.given, at, from), now)
+	}
+}
+
+func (d *delivery) version() (heads []op.ID) {
+	ops := d.given.Ops()
+	for range pick(d.rng, 0, 1, 1, 2) {
+		heads = append(heads, pick(d.rng, ops...).ID)
+	}
+	return heads
+}
+
+func (d *delivery) mishap() {
+	switch d.rng.IntN(20) {
+	case 0, 1, 2:
+		check(d.Checkpoint()())
+	case 3:
+		d.reached.add("a kill")
+		d.reopen(d.disk.Kill())
+	case 4:
+		d.reached.add("a power loss")
+		d.reopen(d.disk.Crash(d.rng))
+	}
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/liar"
+)
+
+// attack puts two stolen keys to work. The founder may come to revoke the first.
+func (c *chaos) attack() {
+	if len(c.spare) < 2 {
+		return
+	}
+	thief, colluder := c.spare[0], c.spare[1]
+	c.spare, c.targets = c.spare[2:], append(c.targets, thief.Key())
+	kind := pick(c.world, []string{"chain", "heavy chain", "fork", "collusion", "forgery", "forgery", "equivocation", "flood"})
+	if kind == "heavy chain" && c.links.Uplink < fastUplink && !c.variant.Phones {
+		kind = "chain"
+	}
+	c.faults[kind]++
+	switch kind {
+	case "heavy chain":
+		chain := c.heavyChain(*thief)
+		if c.variant.Phones {
+			c.excuse.add(chain)
+		}
+		c.runThief(thief, chain)
+		return
+	case "equivocation":
+		c.equivocate(thief, colluder)
+		return
+	case "flood":
+		c.flood(thief)
+		return
+	}
+	for range 1 + c.rand.IntN(4) {
+		switch kind {
+		case "chain":
+			c.runThief(thief, c.chain(*thief))
+		case "fork":
+			c.runThief(thief, c.branches(thief))
+		case "collusion":
+			branches, fork := c.branches(thief), *colluder
+			c.runThief(colluder, append(branches, fork.Next(op.Merge{}, branches...)))
+		case "forgery":
+			n := c.runThief(thief, nil)
+			c.forgers = append(c.forgers, n)
+			c.poisson(2, c.now.Add(5*time.Second), func() { c.offer(n, c.invalid(*thief, *colluder)...) })
+		}
+	}
+}
+
+// runThief starts a device that runs the real protocol, over a history that no
+// honest device would have made.
+func (c *chaos) runThief(a *ledgertest.Author, history []op.Verified) *node {
+	n := c.newNode(a)
+	n.honest = false
+	n.start(slices.Concat(c.base, history)...)
+	c.attach(n, 3)
+	return n
+}
+
+func (c *chaos) chain(a ledgertest.Author) (ops []op.Verified) {
+	for range 1 + c.rand.IntN(pick(c.world, []int{5, 50, 50, 1000})*8/(8+len(c.core))+1) {
+		a.Time = c.rand.Int64()
+		ops = append(ops, a.Next(c.rows()))
+	}
+	return ops
+}
+
+const (
+	phoneUplink = 0.75e6 / 8
+	// fastUplink is the least on which heavy chains must converge without an excuse.
+	fastUplink = 10e6 / 8
+)
+
+// heavyChain is more than a link may hold in the pool, or one rescue may bring.
+func (c *chaos) heavyChain(a ledgertest.Author) (ops []op.Verified) {
+	const fits = 12 // replicas that can each afford a copy
+	rows := slices.Repeat(ledgertest.Shelter(group, strings.Repeat("x", 100)), 64)
+	for size := 0; size < 3*limit.PoolBytesPerLink*fits/max(fits, len(c.core)); {
+		ops = append(ops, a.Next(rows))
+		size += ops[len(ops)-1].Op().Size()
+	}
+	return ops
+}
+
+func (c *chaos) branches(a *ledgertest.Author) (ops []op.Verified) {
+	for range 1 + c.rand.IntN(40) {
+		fork := *a
+		fork.Time = c.rand.Int64()
+		ops = append(ops, fork.Next(c.rows()))
+	}
+	return ops
+}
+
+// outrun has a forger spoil the signature of a write that was just saved, and get
+// that copy to its peers ahead of the true one. It needs no time to hear of it.
+func (c *chaos) outrun(origin *node, p oplog.Pos) {
+	if len(c.forgers) == 0 {
+		return
+	}
+	if o, err := origin.log.Op(p); origin.must(err) {
+		encoded := o.Encode()
+		encoded[len(encoded)-2] ^= 1
+		c.offer(pick(c.world, c.forgers), encoded)
+	}
+}
+
+func (c *chaos) offer(n *node, encoded ...[]byte) {
+	if len(n.open) == 0 {
+		return
+	}
+	var frame []byte
+	for _, b := range encoded {
+		frame = message.Append(frame, &message.Offer{Op: b})
+	}
+	c.send(pick(c.world, n.pipes()), frame)
+}
+
+// invalid returns well signed operations, of which one breaks one rule. A colluder
+// vouches for it, so that it is judged even if it has no standing.
+func (c *chaos) invalid(a, colluder ledgertest.Author) (encoded [][]byte) {
+	a.Time = c.rand.Int64N(math.MaxInt32)
+	var ops []op.Verified
+	switch c.rand.IntN(6) {
+	case 0: // outside its scope
+		ops = append(ops, a.Next(ledgertest.Shelter("another group", "x")))
+	case 1: // against a CHECK
+		rows := ledgertest.Shelter(group, "x")
+		rows[0].Sets[0].Value = op.Text("")
+		ops = append(ops, a.Next(rows))
+	case 2: // above its rank
+		ops = append(ops, a.Next(op.Grants{{Key: colluder.Key(), Role: "lead", Scope: group}}))
+	case 3: // on another key's chain
+		a.Seq, a.Prev = 1, c.genesis.Op().ID
+		ops = append(ops, a.Next(c.rows()))
+	case 4: // under another key's grant
+		a.Uses = colluder.Uses
+		ops = append(ops, a.Next(c.rows()))
+	case 5: // after its own revocation
+		puppet, grant := a.Enrol(ledgertest.Signer("puppet", a.Time), "volunteer", group)
+		revocation := a.Revoke(puppet)
+		ops = append(ops, grant, revocation, puppet.Next(ledgertest.Report(group, "x", 1), revocation))
+	}
+	for _, v := range append(ops, colluder.Next(op.Merge{}, ops[len(ops)-1])) {
+		encoded = append(encoded, v.Op().Encode())
+	}
+	return encoded
+}
+
+func pen(a *ledgertest.Author) liar.Pen {
+	return liar.Pen{Signer: a.Signer, DB: a.DB, Grant: a.Uses[0]}
+}
+
+// equivocate deals each of several replicas its own hand of a key's branches.
+func (c *chaos) equivocate(thief, colluder *ledgertest.Author) {
+	const links = 4
+	store := liar.Store{}
+	branches := store.Add(liar.Branches(pen(thief), 1+c.rand.IntN(200), c.rows())...)
+	if c.rand.IntN(2) == 0 {
+		c.attach(c.runActor(thief, liar.Equivocate(branches, links)), links)
+	} else {
+		c.attach(c.runActor(colluder, liar.VouchDirectly(store, pen(colluder), branches)), links)
+	}
+}
+
+// flood leaves out the attacks that cost only memory or time, which are not simulated.
+func (c *chaos) flood(thief *ledgertest.Author) {
+	attack := pick(c.world, []liar.Attack{liar.FakeEntries, liar.ChainForwards, liar.ChainBehind, liar.BadSignatures})
+	flooder := liar.NewFlooder(attack, new(pen(thief)), liar.NewArsenal(pen(thief), 600), c.rand.Uint64())
+	c.attach(c.runActor(thief, flooder), 1)
+}
+
+func (w *world) runActor(a *ledgertest.Author, actor liar.Actor) *node {
+	n := w.newNode(a)
+	n.honest, n.actor, n.open = false, actor, map[gossip.LinkID]*pipe{}
+	n.play()
+	return n
+}

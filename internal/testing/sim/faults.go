@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+func (c *chaos) fault() {
+	n, w := c.anyHonest(), c.world
+	if !n.up() || n.paused {
+		return
+	}
+	kind := pick(w, []string{"power loss", "kill", "death in a step", "pause", "partition", "one-way partition",
+		"cut", "failed write", "full disk", "old disk", "empty disk"})
+	switch kind {
+	case "power loss":
+		c.restart(n, n.fs.Crash(w.rand), true, deadAfter)
+	case "kill":
+		c.restart(n, n.fs.Kill(), true, 0)
+	case "death in a step":
+		c.dieInStep(n)
+	case "one-way partition":
+		// TCP loses nothing, so what cannot get through waits, and the other way flows.
+		until := w.now.Add(w.upTo(deadAfter))
+		for _, p := range n.pipes() {
+			p.arrives = later(p.arrives, until)
+		}
+	case "pause":
+		n.paused = true
+		w.after(w.upTo(8*time.Second), n.resume)
+	case "partition":
+		c.partition(2 + w.rand.IntN(2))
+		w.after(w.upTo(12*time.Second), func() { c.partition(1) })
+	case "cut":
+		if len(n.open) > 0 {
+			w.sever(pick(w, n.pipes()), deadAfter)
+		}
+	case "failed write", "full disk":
+		if n.shows {
+			return // its tables would need the product's repair loop
+		}
+		n.failing = true
+		if fs := n.fs; kind == "failed write" {
+			fs.FailAt(1+w.rand.IntN(4), disktest.ErrInjected)
+		} else {
+			fs.SetLimit(fs.Used() + 1)
+			w.after(w.upTo(5*time.Second), func() { fs.SetLimit(0) })
+		}
+	case "old disk", "empty disk":
+		if !c.loseDisk(n, kind == "old disk") {
+			return
+		}
+	}
+	c.faults[kind]++
+}
+
+// dieInStep ends n at one of its next calls to the disk, such as between a write
+// and its fsync. The step runs on, but nobody sees what it does from then.
+func (c *chaos) dieInStep(n *node) {
+	fs, calls, killed := n.fs, 1+c.rand.IntN(6), c.rand.IntN(2) == 0
+	atSync := c.rand.IntN(2) == 0
+	if atSync {
+		calls = 1
+	}
+	fs.SetHook(func(call disktest.Call) error {
+		if call.Kind == disktest.Read || atSync && call.Kind != disktest.Sync {
+			return nil
+		}
+		if calls--; calls != 0 || n.fs != fs {
+			return nil
+		}
+		left := fs.Kill()
+		if n.dying = true; !killed {
+			left = fs.Crash(c.rand)
+		}
+		c.after(0, func() { c.restart(n, left, true, deadAfter) })
+		return nil
+	})
+}
+
+// loseDisk puts back a backup, or nothing. The device then writes at once, and
+// so forks its chain, though no more often than an honest key is allowed to.
+func (c *chaos) loseDisk(n *node, backup bool) bool {
+	if backup && c.backups[n] == nil {
+		c.backups[n] = n.fs.Crash(nil)
+		return false
+	}
+	if n == c.core[0] || c.restores[n] >= limit.Branches {
+		return false
+	}
+	c.restores[n]++
+	c.excuse.forget(n)
+	disk := disktest.New()
+	if backup {
+		disk = c.backups[n].Crash(nil)
+	}
+	c.restart(n, disk, false, deadAfter)
+	return true
+}
+
+// restoreOften picks on one device. It is restored again and
+// again, each time to one backup or to nothing but its key, and writes all the while.
+func (c *chaos) restoreOften(end time.Time) {
+	n := pick(c.world, c.core[1:])
+	backup := n.fs.Crash(nil)
+	c.poisson(8, end, func() { c.write(n, n.author.Signer, c.rows()) })
+	c.poisson(0.8, end, func() {
+		if !n.up() || n.paused {
+			return
+		}
+		disk := disktest.New()
+		switch c.rand.IntN(6) {
+		case 0:
+			backup = n.fs.Crash(nil)
+			return
+		case 1, 2, 3, 4:
+			disk = backup.Crash(nil)
+		}
+		c.faults["restored again"]++
+		n.stop(disk, 0)
+		c.start(n, false)
+		c.write(n, n.author.Signer, c.rows())
+	})
+}
+
+func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.Duration) {
+	n.stop(disk, notice)
+	c.after(c.upTo(4*time.Second), func() {
+		switch c.start(n, sameDisk); {
+		case c.healed || !n.up():
+		case sameDisk && c.rand.IntN(4) == 0:
+			// What a killed process wrote and never synced is on show now, and must last.
+			c.faults["power loss at start"]++
+			c.restart(n, n.fs.Crash(c.rand), true, deadAfter)
+		default:
+			c.write(n, n.author.Signer, c.rows())
+		}
+	})
+}
+
+func (c *chaos) partition(sides int) {
+	for _, n := range c.nodes {
+		n.side = c.rand.IntN(sides)
+	}
+	for _, n := range c.nodes {
+		for _, p := range n.pipes() {
+			if p.to.side != n.side {
+				c.sever(p, deadAfter)
+			}
+		}
+	}
+}

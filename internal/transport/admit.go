@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/peering"
+)
+
+// crossingTime is how soon after our own dial a peer's is taken to have crossed it.
+const crossingTime = 2 * time.Second
+
+var (
+	errSelf      = errors.New("that is this replica's own key")
+	errDuplicate = errors.New("there is already a link to that peer")
+	errReplaced  = errors.New("replaced by a newer connection")
+	errFull      = errors.New("no room for more links")
+	errSurplus   = errors.New("its slot went to another peer")
+)
+
+// claim lets one of our dials at a time go on to link to k, and only if there
+// is no link, or it would improve on a relayed one. The peer can therefore take
+// any new connection from us as proof that the last is dead.
+func (m *Mesh) claim(k op.Key, direct bool) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	old := m.linkTo(k)
+	switch {
+	case k == m.key:
+		return errSelf
+	case m.banned(k):
+		return errBanned
+	case m.claimed[k], old != nil && !(direct && old.Relayed() && old.outbound):
+		return errDuplicate
+	}
+	m.claimed[k] = true
+	return nil
+}
+
+func (m *Mesh) unclaim(k op.Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.claimed, k)
+}
+
+// linkTo returns the open link to k, if any. It needs m.mu.
+func (m *Mesh) linkTo(k op.Key) *Link {
+	if l := m.links[k]; l != nil && !l.closing.Load() {
+		return l
+	}
+	return nil
+}
+
+// supersedes says which of two links to one peer stays. The newer does, since
+// the older is probably half open, unless the two dials crossed. Then both ends
+// keep the one that the lower key made.
+func (m *Mesh) supersedes(fresh, old *Link) bool {
+	weAreLower := m.key.Compare(old.Peer()) < 0
+	if fresh.outbound == old.outbound || fresh.outbound == weAreLower {
+		return true
+	}
+	return !fresh.outbound && fresh.opened.Sub(old.opened) > crossingTime
+}
+
+// open makes a link of p and starts it. If that fails, p is the caller's to close.
+func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
+	l := &Link{mesh: m, pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
+	// Config.Group is the caller's code, so it is not called under the lock.
+	groups := map[op.Key]peering.Peer{}
+	l.arrival = peering.Peer{Outbound: true} // which is all that matters of one that we made
+	if !l.outbound {
+		for _, other := range append(m.Links(), l) {
+			groups[other.Peer()] = m.describe(other)
+		}
+		l.arrival = groups[l.Peer()]
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	old := m.linkTo(p.peer)
+	switch {
+	case m.closed:
+		return nil, ErrClosed
+	case p.peer == m.key:
+		return nil, errSelf
+	case m.banned(p.peer):
+		return nil, errBanned
+	case old != nil && !m.supersedes(l, old):
+		old.sendNote(nil) // if it is dead after all, this finds out
+		return nil, errDuplicate
+	case !l.outbound && (old == nil || old.outbound) && !m.makeRoom(l, groups):
+		return nil, errFull
+	}
+	l.id = lastLinkID.Add(1)
+	previous := m.links[p.peer]
+	m.links[p.peer] = l
+	m.running.Go(func() { m.run(l, previous) })
+	return l, nil
+}
+
+// makeRoom finds a slot for an incoming link. It needs m.mu.
+func (m *Mesh) makeRoom(l *Link, described map[op.Key]peering.Peer) bool {
+	room := peering.Room{Links: limit.InboundLinks, Strangers: limit.StrangerLinks}
+	if m.discovery != nil {
+		room = peering.Room{Links: peering.Inbound, Strangers: peering.Inbound}
+	}
+	links := slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.Peer() == l.Peer() })
+	peers := make([]peering.Peer, len(links))
+	for i, other := range links {
+		var ok bool
+		if peers[i], ok = described[other.Peer()]; !ok { // it came just now
+			peers[i] = other.arrival
+		}
+	}
+	ok, evict := room.Admit(l.opened, peers, described[l.Peer()])
+	if evict >= 0 {
+		links[evict].dismiss()
+	}
+	return ok
+}
+
+func (m *Mesh) describe(l *Link) peering.Peer {
+	group, member := m.group(l.Peer())
+	return peering.Peer{
+		Key: l.Peer(), Group: group, Member: member, Outbound: l.outbound, Given: m.isGiven(l.Peer()),
+		Useless: l.useless.Load(), Source: l.source, Since: l.opened,
+	}
+}
+
+// run is a link's goroutine.
+func (m *Mesh) run(l, previous *Link) {
+	if previous != nil {
+		previous.abortOn(errReplaced)
+		<-previous.done
+	}
+	m.log.Debug("link up", "peer", l.Peer().Short(), "addr", l.Addr(), "outbound", l.outbound)
+	m.handler.Connected(l)
+	m.discovery.linked(l)
+
+	l.abortOn(l.read())
+	l.writers.Wait()
+
+	m.log.Debug("link down", "peer", l.Peer().Short(), "addr", l.Addr(), "reason", l.Err())
+	m.handler.Disconnected(l)
+	m.discovery.unlinked(l)
+	m.mu.Lock()
+	if m.links[l.Peer()] == l {
+		delete(m.links, l.Peer())
+	}
+	m.mu.Unlock()
+	close(l.done)
+	m.discovery.wake()
+}

@@ -1,0 +1,325 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	ma "github.com/multiformats/go-multiaddr"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/peering"
+)
+
+// Sources of addresses other than groups, which are filed as "group " and the scope.
+const (
+	sourceKnown    = "known"
+	sourceLAN      = "lan"
+	sourceStranger = "stranger"
+)
+
+const (
+	// While it wants candidates, a replica asks one peer for more, after a wait
+	// that doubles between these. Otherwise it asks once in lastAsk.
+	firstAsk = 500 * time.Millisecond
+	lastAsk  = 2 * time.Minute
+
+	knownPeers = 32 // kept across a restart
+	relays     = 2  // that a replica behind NAT can be reached through
+	relayRetry = 20 * time.Second
+)
+
+// discovery carries out what package peering decides. One goroutine, run, owns
+// the fields below the first group; others hand it work through do.
+type discovery struct {
+	mesh     *Mesh
+	work     chan func()
+	woken    chan struct{}
+	addrs    atomic.Pointer[contact] // our own, as we give them out
+	known    atomic.Pointer[[]Addr]
+	dialling atomic.Int32 // peers from an earlier run
+
+	book     *peering.Book[Addr]
+	askWait  time.Duration
+	askedAt  time.Time
+	reserved map[*Link]*reservation
+}
+
+// A reservation is our attempt to be reachable through a link's peer.
+type reservation struct {
+	circuit Addr // zero until it works
+	failed  time.Time
+	cancel  context.CancelFunc
+}
+
+func newDiscovery(m *Mesh) (*discovery, error) {
+	d := &discovery{
+		mesh: m, work: make(chan func()), woken: make(chan struct{}, 1),
+		book:    peering.NewBook[Addr](m.key, m.group, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		askWait: firstAsk, reserved: map[*Link]*reservation{},
+	}
+	for _, c := range byKey(m.config.Known) {
+		d.learn(sourceKnown, c)
+	}
+	d.known.Store(&m.config.Known)
+	d.addrs.Store(new(d.ownAddrs()))
+	return d, m.host.EnableRelay()
+}
+
+func byKey(addrs []Addr) (contacts []contact) {
+	for _, a := range addrs {
+		i := slices.IndexFunc(contacts, func(c contact) bool { return c[0].Key == a.Key })
+		if i >= 0 {
+			contacts[i] = append(contacts[i], a)
+		} else if a.Key != (op.Key{}) && a.at != "" {
+			contacts = append(contacts, contact{a})
+		}
+	}
+	return contacts
+}
+
+// start makes the first dials before it returns, so that Unreached counts them.
+func (d *discovery) start() {
+	wait := d.step()
+	d.mesh.spawn(func() { d.run(wait) })
+	d.mesh.spawn(d.watchLAN)
+}
+
+func (d *discovery) run(wait time.Duration) {
+	for timer := time.NewTimer(wait); ; timer.Reset(d.step()) {
+		select {
+		case f := <-d.work:
+			f()
+			d.publishKnown()
+		case <-d.woken:
+			d.publishKnown()
+		case <-timer.C:
+		case <-d.mesh.ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *discovery) do(f func()) {
+	select {
+	case d.work <- f:
+	case <-d.mesh.ctx.Done():
+	}
+}
+
+func (d *discovery) wake() {
+	if d == nil {
+		return
+	}
+	select {
+	case d.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (d *discovery) learn(source string, c contact) {
+	if len(c) > 0 {
+		d.book.Learn(peering.Candidate[Addr]{Key: c[0].Key, Addrs: c, Source: source})
+	}
+}
+
+func (d *discovery) sourceOf(k op.Key) string {
+	if scope, member := d.mesh.group(k); member {
+		return "group " + scope
+	}
+	return sourceStranger
+}
+
+// step brings links and reservations closer to what they should be, and says
+// how long it can wait for the next.
+func (d *discovery) step() time.Duration {
+	now, links := time.Now(), d.mesh.Links()
+	// A closed link counts until the book has heard why, or it would be redialled at once.
+	var peers []peering.Peer
+	for _, l := range d.mesh.allLinks() {
+		p := d.mesh.describe(l)
+		if l.closing.Load() {
+			p = peering.Peer{Key: p.Key}
+		}
+		peers = append(peers, p)
+	}
+	plan := d.book.Plan(now, peers)
+	for _, c := range plan.Dial {
+		d.dial(c)
+	}
+	for _, l := range links {
+		if slices.Contains(plan.Drop, l.Peer()) {
+			l.dismiss()
+		}
+	}
+	d.keepRelays(now, links)
+
+	wait := lastAsk
+	if plan.Wanting {
+		wait = d.askWait
+	}
+	if now.Sub(d.askedAt) >= wait {
+		if slices.ContainsFunc(d.mesh.shuffledLinks(), d.ask) {
+			d.askedAt, d.askWait = now, min(2*d.askWait, lastAsk)
+		}
+	}
+	if len(links) == 0 {
+		return lastRedial
+	}
+	return min(wait, tickTime)
+}
+
+// dismiss ends a link whose slot is wanted, so that the peer does not take it for a fault.
+func (l *Link) dismiss() {
+	l.sendNote([]byte{noteFull})
+	l.Close(errSurplus)
+}
+
+func (d *discovery) dial(c peering.Candidate[Addr]) {
+	m := d.mesh
+	var awaited int32
+	if c.Source == sourceKnown {
+		awaited = 1
+	}
+	d.dialling.Add(awaited)
+	m.spawn(func() {
+		_, err := first(m.ctx, c.Addrs, func(ctx context.Context, a Addr) (*Link, error) {
+			return m.link(ctx, origin{dialled: a, source: c.Source}, func(op.Key) {})
+		}, func(*Link) {}) // a second link has already replaced the first
+		if err != nil {
+			m.log.Debug("cannot reach a discovered peer", "peer", c.Key.Short(), "err", err)
+		}
+		d.do(func() {
+			d.book.Dialled(time.Now(), c, err == nil)
+			d.dialling.Add(-awaited)
+		})
+	})
+}
+
+// linked runs on a new link's goroutine, before anything is read.
+func (d *discovery) linked(l *Link) {
+	if d == nil {
+		return
+	}
+	d.greet(l)
+	if l.outbound {
+		d.ask(l)
+	}
+	d.wake()
+}
+
+// unlinked tells the book why a link ended.
+func (d *discovery) unlinked(l *Link) {
+	if d == nil || errors.Is(l.Err(), errReplaced) {
+		return
+	}
+	why := peering.Lost
+	switch err := l.Err(); {
+	case errors.Is(err, errDropped), errors.Is(err, errSurplus) && l.useless.Load():
+		why = peering.Unwanted
+	case errors.Is(err, errFull), errors.Is(err, errSurplus):
+		why = peering.Full
+	}
+	source := d.sourceOf(l.Peer())
+	d.do(func() {
+		if l.outbound || source != sourceStranger {
+			d.learn(source, l.contact())
+		}
+		d.book.Ended(time.Now(), d.mesh.describe(l), why)
+		if l.outbound {
+			d.askWait = firstAsk
+		}
+	})
+}
+
+// publishKnown prefers the peers that we chose and that work, then the book's.
+func (d *discovery) publishKnown() {
+	if d.mesh.isClosed() {
+		return // keep the links that we had
+	}
+	var contacts []contact
+	add := func(c contact) {
+		if len(c) > 0 && len(contacts) < knownPeers && !slices.ContainsFunc(contacts, func(o contact) bool { return o[0].Key == c[0].Key }) {
+			contacts = append(contacts, c)
+		}
+	}
+	for _, outbound := range []bool{true, false} {
+		for _, l := range d.mesh.Links() {
+			if l.outbound == outbound && (outbound || d.mesh.isMember(l.Peer())) {
+				add(l.contact())
+			}
+		}
+	}
+	for _, c := range d.book.Best(knownPeers) {
+		add(c.Addrs)
+	}
+	// A replica that has lost its database knows no members for now.
+	for _, c := range byKey(d.mesh.config.Known) {
+		add(c)
+	}
+	d.known.Store(new([]Addr(slices.Concat(contacts...))))
+}
+
+// keepRelays reserves a way in through a few of the members that we reached
+// directly and that see us behind NAT.
+func (d *discovery) keepRelays(now time.Time, links []*Link) {
+	active := 0
+	for l, r := range d.reserved {
+		if !slices.Contains(links, l) || !r.failed.IsZero() && now.Sub(r.failed) > relayRetry {
+			r.cancel()
+			delete(d.reserved, l)
+		} else if r.failed.IsZero() {
+			active++
+		}
+	}
+	for _, l := range links {
+		if active < relays && d.reserved[l] == nil && l.outbound && l.pipe.socket != nil && l.translated.Load() && d.mesh.isMember(l.Peer()) {
+			d.reserve(l)
+			active++
+		}
+	}
+	if addrs := d.ownAddrs(); !slices.Equal(addrs, *d.addrs.Load()) {
+		d.addrs.Store(&addrs)
+		for _, l := range d.mesh.Links() {
+			d.greet(l)
+		}
+	}
+}
+
+func (d *discovery) reserve(l *Link) {
+	m := d.mesh
+	ctx, cancel := context.WithCancel(m.ctx)
+	r := &reservation{cancel: cancel}
+	d.reserved[l] = r
+	via := peer.AddrInfo{ID: idOf(l.Peer()), Addrs: []ma.Multiaddr{l.pipe.remote}}
+	circuit := l.pipe.remote.Encapsulate(ma.StringCast("/p2p/" + via.ID.String() + "/p2p-circuit"))
+	m.spawn(func() {
+		err := m.host.Reserve(ctx, via, func() {
+			d.do(func() { r.circuit = Addr{m.key, string(circuit.Bytes())} })
+		})
+		m.log.Debug("no longer reachable through a relay", "relay", l.Peer().Short(), "err", err)
+		d.do(func() { r.circuit, r.failed = Addr{}, time.Now() })
+	})
+}
+
+// ownAddrs leaves wildcards for each peer to fill in with where it sees us.
+func (d *discovery) ownAddrs() (own contact) {
+	var circuits contact
+	for _, r := range d.reserved {
+		if r.circuit != (Addr{}) {
+			circuits = append(circuits, r.circuit)
+		}
+	}
+	slices.SortFunc(circuits, func(a, b Addr) int { return strings.Compare(a.at, b.at) })
+	for _, at := range d.mesh.listening {
+		if len(own)+len(circuits) < addrsForPeer {
+			own = append(own, Addr{d.mesh.key, string(at.Bytes())})
+		}
+	}
+	return append(own, circuits...)
+}

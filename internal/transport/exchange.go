@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+var errNoteFlood = errors.New("the peer sends too many notes")
+
+// exchangeState is a link's part in peer exchange.
+type exchangeState struct {
+	addrs      atomic.Pointer[contact] // where the peer says it can be reached
+	translated atomic.Bool             // it sees us at an address that is not ours
+	asked      atomic.Bool             // it owes us a list of peers
+
+	// Only the link's goroutine uses these.
+	notes    *rate.Limiter
+	answered time.Time
+}
+
+// noted handles a note, on the link's goroutine. An error ends the link.
+func (m *Mesh) noted(l *Link, note []byte) error {
+	if l.notes == nil {
+		l.notes = rate.NewLimiter(2, 64)
+	}
+	d := m.discovery
+	switch {
+	case !l.notes.Allow():
+		return errNoteFlood
+	case len(note) == 0: // a beat
+	case note[0] == noteFull:
+		return errFull
+	case d == nil:
+	case note[0] == noteHello:
+		return d.greeted(l, note[1:])
+	case note[0] == noteAsk:
+		if m.isMember(l.Peer()) && time.Since(l.answered) >= firstAsk/2 {
+			l.answered = time.Now()
+			l.sendNote(d.sample(l.pipe))
+		}
+	case note[0] == notePeers && l.asked.Swap(false):
+		return d.told(l, note[1:])
+	}
+	return nil
+}
+
+func (d *discovery) greet(l *Link) {
+	l.sendNote(hello{l.pipe.remote, *d.addrs.Load()}.encode())
+}
+
+func (d *discovery) greeted(l *Link, body []byte) error {
+	h, err := decodeHello(body, l.Peer())
+	if err != nil {
+		return err
+	}
+	addrs := h.addrs.seenAt(l.pipe.remote).toldBy(ipOf(l.pipe.remote))
+	l.addrs.Store(&addrs)
+	seen := ipOf(h.observed)
+	l.translated.Store(seen.IsGlobalUnicast() && seen != ipOf(l.pipe.local))
+	d.wake()
+	return nil
+}
+
+// contact is the best that we know of where l's peer can be reached.
+func (l *Link) contact() (c contact) {
+	if l.outbound && (l.pipe.socket != nil || quicPattern.Matches(l.pipe.remote)) {
+		c = contact{{l.Peer(), string(l.pipe.remote.Bytes())}} // we have just reached it there
+	}
+	if said := l.addrs.Load(); said != nil {
+		for _, a := range *said {
+			if len(c) < addrsForPeer && !slices.Contains(c, a) {
+				c = append(c, a)
+			}
+		}
+	}
+	return c
+}
+
+// shuffledLinks puts our own choices first, since an attacker can choose the
+// rest. One time in four it does not, as ours may know nobody else.
+func (m *Mesh) shuffledLinks() []*Link {
+	links := m.Links()
+	rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	if rand.IntN(4) == 0 {
+		return links
+	}
+	own := slices.DeleteFunc(slices.Clone(links), func(l *Link) bool { return !l.outbound })
+	return append(own, slices.DeleteFunc(links, func(l *Link) bool { return l.outbound })...)
+}
+
+// sample is a note with some of the members that we are linked to. Hearsay is
+// never passed on, so a liar's inventions travel only one hop.
+func (d *discovery) sample(to *pipe) []byte {
+	var peers []contact
+	for _, l := range d.mesh.shuffledLinks() {
+		c := l.contact().toldBy(ipOf(to.remote))
+		if len(peers) < peersInNote && len(c) > 0 && l.Peer() != to.peer && !l.useless.Load() && d.mesh.isMember(l.Peer()) {
+			peers = append(peers, c)
+		}
+	}
+	return encodePeers(peers)
+}
+
+// referral is what to tell a peer that there is no room for.
+func (d *discovery) referral(p *pipe) [][]byte {
+	if d == nil || !d.mesh.isMember(p.peer) {
+		return [][]byte{{noteFull}}
+	}
+	return [][]byte{d.sample(p), {noteFull}}
+}
+
+// ask asks for peers, unless l's word counts for nothing. A replica that does
+// not hold the database knows no members, and must believe those it has dialled.
+func (d *discovery) ask(l *Link) bool {
+	m := d.mesh
+	if !m.isMember(l.Peer()) && !m.isGiven(l.Peer()) && (!l.outbound || m.isMember(m.key)) {
+		return false
+	}
+	l.asked.Store(true)
+	l.sendNote([]byte{noteAsk})
+	return true
+}
+
+func (d *discovery) told(l *Link, body []byte) error {
+	peers, err := decodePeers(body)
+	if err != nil {
+		return err
+	}
+	source := d.sourceOf(l.Peer())
+	d.do(func() {
+		for _, c := range peers {
+			d.learn(source, c.toldBy(ipOf(l.pipe.remote)))
+		}
+	})
+	return nil
+}

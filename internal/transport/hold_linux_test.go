@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestHeldFramesWaitForCollect(t *testing.T) {
+	t.Parallel()
+	a := start(t, Config{})
+	b := start(t, Config{Peers: a.Addrs()})
+	l, held := b.await(a.key), a.await(b.key)
+	eventually(t, "a link old enough to hold", func() bool { a.Hold(true); return held.held })
+
+	small, large := randomBytes(100), randomBytes(2*holdBytes)
+	for range 3 {
+		l.Send(small)
+		time.Sleep(50 * time.Millisecond)
+		if len(a.frames) > 0 {
+			t.Fatal("a held frame woke the reader")
+		}
+		eventually(t, "collection", func() bool { a.Collect(); return len(a.frames) > 0 })
+		a.expect(small)
+		time.Sleep(50 * time.Millisecond) // for the reader to sleep again
+	}
+
+	l.Send(small)
+	a.Hold(false)
+	a.expect(small)
+
+	// Bulk wakes the reader by itself, and ends the hold at the next step.
+	a.Hold(true)
+	before, _ := held.Bytes()
+	l.Send(large)
+	eventually(t, "bulk being read", func() bool { in, _ := held.Bytes(); return in-before >= holdBytes })
+	a.Hold(true)
+	a.expect(large)
+}
+
+func TestPausedPeerKeepsItsLink(t *testing.T) {
+	t.Parallel()
+	paused := startChild(t, childConfig{Seed: 1, Listen: []string{"127.0.0.1:0"}})
+	l := start(t, Config{Peers: []string{paused.await("listening")}}).await(childKey(1))
+	syscall.Kill(paused.pid, syscall.SIGSTOP)
+	for range 120 { // longer than a dead link lasts
+		l.Send(make([]byte, 100))
+		time.Sleep(100 * time.Millisecond)
+	}
+	syscall.Kill(paused.pid, syscall.SIGCONT)
+	l.Send([]byte{1})
+	if paused.await("greeted"); l.Err() != nil {
+		t.Fatal(l.Err())
+	}
+}

@@ -1,0 +1,186 @@
+// Package muxed is the part of the mesh that is stock libp2p: multiplexed
+// connections in a swarm, circuit relay and hole punching. Direct links between
+// replicas do not pass through it.
+//
+// The host is put together from parts. It has no identify, ping, AutoNAT or
+// connection manager, so it is silent, and nearly free, until it is used.
+package muxed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/core/sec"
+	"github.com/libp2p/go-libp2p/core/transport"
+	blankhost "github.com/libp2p/go-libp2p/p2p/host/blank"
+	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
+	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	"github.com/libp2p/go-libp2p/p2p/security/noise"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// negotiateTime is how long a new stream has to say what it is for.
+const negotiateTime = 10 * time.Second
+
+// Config is what a Host needs from its owner.
+type Config struct {
+	Key crypto.PrivKey
+	// Member says who may use the relay and hold large buffers.
+	Member func(peer.ID) bool
+	// Connect dials TCP from the port that is listened on.
+	Connect func(context.Context, ma.Multiaddr) (manet.Conn, error)
+}
+
+// A Host serves streams on multiplexed connections.
+type Host struct {
+	Muxer    *Muxer
+	config   Config
+	host     *blankhost.BlankHost
+	swarm    *swarm.Swarm
+	upgrader transport.Upgrader
+	tcp      *tcpTransport
+	nat      natState
+
+	admitting sync.Mutex
+}
+
+// New returns a host that has no connections until some are adopted or dialled.
+func New(config Config) (*Host, error) {
+	h := &Host{config: config, Muxer: &Muxer{Member: config.Member}}
+	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: h.Muxer}}
+	security, err := noise.New(noise.ID, config.Key, muxers)
+	if err != nil {
+		return nil, err
+	}
+	if h.upgrader, err = upgrader.New([]sec.SecureTransport{security}, muxers, nil, nil, nil); err != nil {
+		return nil, err
+	}
+	if err := h.makeSwarm(); err != nil {
+		return nil, err
+	}
+	h.tcp = &tcpTransport{host: h, adopted: make(chan transport.CapableConn), closed: make(chan struct{})}
+	if err := errors.Join(h.swarm.AddTransport(h.tcp), h.swarm.Listen(nowhere)); err != nil {
+		h.Close()
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *Host) makeSwarm() error {
+	id, err := peer.IDFromPrivateKey(h.config.Key)
+	if err != nil {
+		return err
+	}
+	store, err := pstoremem.NewPeerstore()
+	if err != nil {
+		return err
+	}
+	if err := store.AddPrivKey(id, h.config.Key); err != nil {
+		return errors.Join(err, store.Close())
+	}
+	bus := eventbus.NewBus()
+	h.swarm, err = swarm.NewSwarm(id, store, bus,
+		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+	if h.host = blankhost.NewBlankHost(h.swarm, blankhost.WithEventBus(bus)); h.host == nil {
+		return errors.Join(errors.New("cannot make a libp2p host"), h.swarm.Close(), store.Close())
+	}
+	h.swarm.SetStreamHandler(h.negotiate)
+	h.swarm.Notify(&network.NotifyBundle{ConnectedF: h.connected, DisconnectedF: h.disconnected})
+	return nil
+}
+
+// Handle serves proto. The handler owns the stream, and may run for its lifetime.
+func (h *Host) Handle(proto protocol.ID, handler network.StreamHandler) {
+	h.host.SetStreamHandler(proto, handler)
+}
+
+func (h *Host) negotiate(s network.Stream) {
+	_ = s.SetDeadline(time.Now().Add(negotiateTime))
+	proto, handle, err := h.host.Mux().Negotiate(s)
+	if err != nil || !h.mayUse(s.Conn().RemotePeer(), proto) {
+		s.Reset()
+		return
+	}
+	_ = s.SetDeadline(time.Time{})
+	_ = handle(proto, s) // our handlers report nothing
+}
+
+// connected keeps the incoming connections within bounds. A peer dials only if
+// it has no connection, so its earlier ones are dead. Beyond that the oldest
+// stranger makes room, and failing one the newcomer is turned away.
+func (h *Host) connected(_ network.Network, fresh network.Conn) {
+	h.nat.announce()
+	if fresh.Stat().Direction != network.DirInbound {
+		return
+	}
+	h.admitting.Lock()
+	defer h.admitting.Unlock()
+	var strangers []network.Conn
+	count := 0
+	for _, c := range h.swarm.Conns() {
+		switch {
+		case c.Stat().Direction != network.DirInbound:
+		case c.RemotePeer() == fresh.RemotePeer() && Relayed(c) == Relayed(fresh) && c.Stat().Opened.Before(fresh.Stat().Opened):
+			c.Close()
+		case !h.config.Member(c.RemotePeer()):
+			strangers = append(strangers, c)
+			fallthrough
+		default:
+			count++
+		}
+	}
+	if len(strangers) > limit.StrangerLinks || count > limit.MuxedConns && len(strangers) > 0 {
+		slices.MinFunc(strangers, func(a, b network.Conn) int { return a.Stat().Opened.Compare(b.Stat().Opened) }).Close()
+	} else if count > limit.MuxedConns {
+		fresh.Close()
+	}
+}
+
+// disconnected keeps the peerstore from remembering every key that ever called.
+func (h *Host) disconnected(_ network.Network, c network.Conn) { h.forget(c.RemotePeer()) }
+
+func (h *Host) forget(id peer.ID) {
+	if id != h.host.ID() && len(h.swarm.ConnsToPeer(id)) == 0 {
+		h.swarm.Peerstore().RemovePeer(id)
+		h.swarm.Peerstore().ClearAddrs(id)
+	}
+}
+
+// Sweep closes the connections that this host made at least age ago and has no
+// use for: to a relay that it no longer goes through, for instance.
+func (h *Host) Sweep(age time.Duration) {
+	for _, c := range h.swarm.Conns() {
+		_, reserved := h.nat.reserved.Load(c)
+		if s := c.Stat(); s.Direction == network.DirOutbound && s.NumStreams == 0 && !reserved && time.Since(s.Opened) >= age {
+			c.Close()
+		}
+	}
+}
+
+// Relayed reports whether c runs through a relay.
+func Relayed(c network.ConnMultiaddrs) bool {
+	_, err := c.RemoteMultiaddr().ValueForProtocol(ma.P_CIRCUIT)
+	return err == nil
+}
+
+// Close ends every connection.
+func (h *Host) Close() error {
+	h.nat.close()
+	return errors.Join(h.swarm.Close(), h.swarm.Peerstore().Close())
+}

@@ -1,0 +1,80 @@
+package muxed
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+func TestWindowsAreBounded(t *testing.T) {
+	m := &Muxer{Member: func(id peer.ID) bool { return id == "member" }}
+	var open []*window
+	grab := func(id peer.ID) (got int) {
+		w := &window{account: &account{muxer: m, peer: id}}
+		for open = append(open, w); w.ReserveMemory(256<<10, 0) == nil && got < 1<<30; {
+			got += 256 << 10
+		}
+		return got
+	}
+	if got := grab("stranger"); got != limit.MuxedFreeBytes {
+		t.Errorf("a stranger got %d bytes", got)
+	}
+	if got := grab("member"); got != limit.MuxedConnBytes {
+		t.Errorf("a member got %d bytes", got)
+	}
+	for range 30 {
+		if got := grab("member"); got < limit.MuxedFreeBytes || m.pooled > limit.MuxedPoolBytes {
+			t.Fatalf("a later member got %d bytes, and all have %d", got, m.pooled)
+		}
+	}
+	for _, w := range open {
+		w.Done()
+	}
+	if m.pooled != 0 {
+		t.Errorf("%d bytes were not given back", m.pooled)
+	}
+}
+
+func TestSweepKeepsOnlyWhatIsInUse(t *testing.T) {
+	key, _, _ := crypto.GenerateEd25519Key(nil)
+	h, err := New(Config{
+		Key: key, Member: func(peer.ID) bool { return true },
+		Connect: func(_ context.Context, at ma.Multiaddr) (manet.Conn, error) { return manet.Dial(at) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer h.Close()
+	dial := func() network.Conn {
+		other, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { other.Close() })
+		c, err := h.dial(t.Context(), peer.AddrInfo{ID: other.ID(), Addrs: other.Addrs()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	idle, busy, reserved := dial(), dial(), dial()
+	if _, err := busy.NewStream(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	h.nat.reserved.Store(reserved, true)
+	for deadline := time.Now().Add(time.Minute); !idle.IsClosed() && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		h.Sweep(0)
+	}
+	if !idle.IsClosed() || busy.IsClosed() || reserved.IsClosed() {
+		t.Fatalf("closed: idle %t, busy %t, reserved %t", idle.IsClosed(), busy.IsClosed(), reserved.IsClosed())
+	}
+}

@@ -1,0 +1,255 @@
+package muxed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
+	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
+	ma "github.com/multiformats/go-multiaddr"
+	mss "github.com/multiformats/go-multistream"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// observeProtocol answers with the caller's address as it looks from outside,
+// and closes. It is the one thing that hole punching needs of identify.
+const observeProtocol = "/tidewatch/observe/1"
+
+const (
+	// circuits is how many a relay carries for one peer.
+	circuits = 12
+	// punchTime bounds one attempt at a hole punch; libp2p makes three.
+	punchTime = 4 * time.Second
+	// relayTime bounds one exchange with a relay.
+	relayTime = 10 * time.Second
+)
+
+type natState struct {
+	reserved sync.Map // the connections to our relays
+
+	mu       sync.Mutex
+	closed   bool
+	relay    *relay.Relay
+	puncher  *holepunch.Service
+	outside  ma.Multiaddr  // our listening port, as a relay last saw it
+	newConns chan struct{} // closed at the next connection, if anyone waits
+}
+
+// announce wakes AwaitDirect.
+func (n *natState) announce() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.newConns != nil {
+		close(n.newConns)
+		n.newConns = nil
+	}
+}
+
+func (n *natState) nextConn() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.newConns == nil {
+		n.newConns = make(chan struct{})
+	}
+	return n.newConns
+}
+
+func (n *natState) outsideAddrs() []ma.Multiaddr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return []ma.Multiaddr{n.outside}
+}
+
+func (n *natState) close() {
+	n.mu.Lock()
+	n.closed = true
+	relay, puncher := n.relay, n.puncher
+	n.mu.Unlock()
+	if puncher != nil {
+		puncher.Close()
+	}
+	if relay != nil {
+		relay.Close()
+	}
+}
+
+// EnableRelay lets members reach each other through this host, and this host
+// reach them through others. Circuits have no limit of time or bytes.
+func (h *Host) EnableRelay() error {
+	resources := relay.DefaultResources()
+	resources.Limit = nil
+	resources.MaxCircuits = circuits
+	resources.BufferSize = 16 << 10
+	// A whole group of members may be behind one address.
+	resources.MaxReservations = limit.MuxedConns
+	resources.MaxReservationsPerIP = limit.MuxedConns
+	resources.MaxReservationsPerASN = limit.MuxedConns
+	service, err := relay.New(h.host, relay.WithResources(resources))
+	if err != nil {
+		return fmt.Errorf("relay: %w", err)
+	}
+	h.nat.relay = service
+	h.Handle(observeProtocol, func(s network.Stream) {
+		_, _ = s.Write(s.Conn().RemoteMultiaddr().Bytes())
+		s.Close()
+	})
+	return client.AddTransport(h.host, h.upgrader)
+}
+
+// mayUse keeps strangers from the relay and from making us dial. A circuit
+// needs a reservation at its far end, so both of its ends are members.
+func (h *Host) mayUse(id peer.ID, p protocol.ID) bool {
+	switch p {
+	case proto.ProtoIDv2Hop, proto.ProtoIDv2Stop, holepunch.Protocol, observeProtocol:
+		return h.config.Member(id)
+	}
+	return true
+}
+
+// Reserve makes this host reachable through a relay until ctx ends or the relay
+// fails, which is when it returns. It calls ready once others can dial it there.
+func (h *Host) Reserve(ctx context.Context, via peer.AddrInfo, ready func()) error {
+	conn, err := h.reachRelay(ctx, via)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	h.nat.reserved.Store(conn, true)
+	defer h.nat.reserved.Delete(conn)
+	// No stream is held open, so look now and then whether the connection is.
+	check := time.NewTicker(relayTime)
+	defer check.Stop()
+	for renew := (time.Time{}); !conn.IsClosed(); {
+		if time.Now().After(renew) {
+			step, cancel := context.WithTimeout(ctx, relayTime)
+			_, err := client.Reserve(step, h.host, via)
+			cancel()
+			if err != nil {
+				return err
+			}
+			renew = time.Now().Add(relay.DefaultResources().ReservationTTL / 2)
+			ready()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-check.C:
+		}
+	}
+	return errors.New("lost the connection to the relay")
+}
+
+// reachRelay connects to a relay and learns from it what to punch holes from.
+func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn, error) {
+	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(ctx, "relays do not chain"), relayTime)
+	defer cancel()
+	conn, err := h.dial(ctx, via)
+	if err != nil {
+		return nil, err
+	}
+	outside, err := h.observe(ctx, conn)
+	if err != nil {
+		conn.Close() // it may be left from an address that we no longer have
+		return nil, fmt.Errorf("asking the relay for our address: %w", err)
+	}
+	h.nat.mu.Lock()
+	defer h.nat.mu.Unlock()
+	h.nat.outside = outside
+	if h.nat.puncher == nil && !h.nat.closed {
+		// Made only now, because until it has an address it polls for one.
+		h.nat.puncher, err = holepunch.NewService(punchingHost{h.host}, noIdentify{}, h.nat.outsideAddrs, holepunch.DirectDialTimeout(punchTime))
+	}
+	return conn, err
+}
+
+func (h *Host) observe(ctx context.Context, conn network.Conn) (ma.Multiaddr, error) {
+	s, err := conn.NewStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Reset()
+	defer context.AfterFunc(ctx, func() { s.Reset() })()
+	if err := mss.SelectProtoOrFail(observeProtocol, s); err != nil {
+		return nil, err
+	}
+	answer, err := io.ReadAll(io.LimitReader(s, 64))
+	if err != nil {
+		return nil, err
+	}
+	return ma.NewMultiaddrBytes(answer)
+}
+
+func (h *Host) dial(ctx context.Context, to peer.AddrInfo) (network.Conn, error) {
+	h.swarm.Backoff().Clear(to.ID) // the caller has its own
+	h.swarm.Peerstore().AddAddrs(to.ID, to.Addrs, peerstore.TempAddrTTL)
+	conn, err := h.swarm.DialPeer(ctx, to.ID)
+	if err != nil {
+		h.forget(to.ID)
+	}
+	return conn, err
+}
+
+// DialRelayed connects to id at a circuit address. The far end then tries to
+// punch a hole: see AwaitDirect.
+func (h *Host) DialRelayed(ctx context.Context, id peer.ID, circuit ma.Multiaddr) (network.Conn, error) {
+	relayAddr, _ := ma.SplitLast(circuit)
+	via, err := peer.AddrInfoFromP2pAddr(relayAddr)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := h.reachRelay(ctx, *via); err != nil {
+		return nil, err
+	}
+	return h.dial(ctx, peer.AddrInfo{ID: id, Addrs: []ma.Multiaddr{circuit}})
+}
+
+// AwaitDirect returns a connection to id that is not relayed, once there is one.
+func (h *Host) AwaitDirect(ctx context.Context, id peer.ID) (network.Conn, error) {
+	for {
+		next := h.nat.nextConn()
+		for _, c := range h.swarm.ConnsToPeer(id) {
+			if !Relayed(c) {
+				return c, nil
+			}
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// punchingHost dials even when there is a relayed connection, which the blank
+// host would take as being connected.
+type punchingHost struct{ host.Host }
+
+func (h punchingHost) Connect(ctx context.Context, to peer.AddrInfo) error {
+	// The far end chooses the addresses, and ours offers one.
+	h.Peerstore().AddAddrs(to.ID, to.Addrs[:min(len(to.Addrs), 2)], peerstore.TempAddrTTL)
+	_, err := h.Network().DialPeer(ctx, to.ID)
+	return err
+}
+
+// noIdentify tells the hole puncher, which asks nothing else of it, that there
+// is no identify exchange to wait for.
+type noIdentify struct{ identify.IDService }
+
+func (noIdentify) IdentifyWait(network.Conn) <-chan struct{} {
+	done := make(chan struct{})
+	close(done)
+	return done
+}

@@ -1,0 +1,249 @@
+package peering
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// In these tests a key spells out its group, and is its own address.
+func keyIn(group, n int) (k op.Key) {
+	binary.BigEndian.PutUint32(k[:], uint32(group))
+	binary.BigEndian.PutUint32(k[4:], uint32(n))
+	return k
+}
+
+func groupNumber(k op.Key) int { return int(binary.BigEndian.Uint32(k[:])) }
+
+const strangers = 1 << 20
+
+func groupOf(k op.Key) (string, bool) {
+	return strconv.Itoa(groupNumber(k)), groupNumber(k) != strangers
+}
+
+func peer(k op.Key, since time.Time) Peer {
+	p := Peer{Key: k, Since: since}
+	p.Group, p.Member = groupOf(k)
+	return p
+}
+
+// A sim is one replica in a world that the test describes.
+type sim struct {
+	book  *Book[op.Key]
+	rand  *rand.Rand
+	now   time.Time
+	links []Peer
+
+	tells     func(teller op.Key) []op.Key // the answer to a request for peers
+	reachable func(op.Key) bool
+}
+
+func newSim(seed uint64) *sim {
+	r := rand.New(rand.NewPCG(seed, 1))
+	return &sim{
+		book: NewBook[op.Key](op.Key{0xff}, groupOf, r), rand: r, now: time.Unix(1e9, 0),
+		tells: func(op.Key) []op.Key { return nil }, reachable: func(op.Key) bool { return true },
+	}
+}
+
+func (s *sim) learn(teller op.Key, keys ...op.Key) {
+	source, _ := groupOf(teller)
+	for _, k := range keys {
+		s.book.Learn(Candidate[op.Key]{k, []op.Key{k}, source})
+	}
+}
+
+func (s *sim) end(match func(Peer) bool, why Ending) {
+	s.links = slices.DeleteFunc(s.links, func(p Peer) bool {
+		if match(p) {
+			s.learn(p.Key, p.Key)
+			s.book.Ended(s.now, p, why)
+		}
+		return match(p)
+	})
+}
+
+// step does what the mesh does in five seconds.
+func (s *sim) step() {
+	s.now = s.now.Add(5 * time.Second)
+	s.end(func(p Peer) bool { return !s.reachable(p.Key) }, Lost)
+	for again := true; again; {
+		plan := s.book.Plan(s.now, s.links)
+		s.end(func(p Peer) bool { return slices.Contains(plan.Drop, p.Key) }, Full)
+		for _, c := range plan.Dial {
+			s.book.Dialled(s.now, c, s.reachable(c.Key))
+			if s.reachable(c.Key) {
+				p := peer(c.Key, s.now)
+				p.Outbound, p.Source = true, c.Source
+				s.links = append(s.links, p)
+				s.learn(c.Key, s.tells(c.Key)...)
+			}
+		}
+		if again = len(plan.Dial) > 0; !again && plan.Wanting && len(s.links) > 0 {
+			teller := s.links[s.rand.IntN(len(s.links))].Key
+			s.learn(teller, s.tells(teller)...)
+		}
+	}
+}
+
+func (s *sim) run(d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); {
+		s.step()
+	}
+}
+
+func (s *sim) call(k op.Key) bool {
+	ok, evict := Room{Inbound, Inbound}.Admit(s.now, s.links, peer(k, s.now))
+	if evict >= 0 {
+		s.links = slices.Delete(s.links, evict, evict+1)
+	}
+	if ok {
+		s.links = append(s.links, peer(k, s.now))
+	}
+	return ok
+}
+
+func (s *sim) keys(n int, group func() int) (keys []op.Key) {
+	for range n {
+		keys = append(keys, keyIn(group(), s.rand.IntN(1<<30)))
+	}
+	return keys
+}
+
+// Liars hold the grants of some of 600 groups, and mint keys without end. Their
+// puppets take every incoming slot that they can, name only each other, never
+// fail by chance, and stage failures so as to be redialled. Honest peers fail
+// now and then, and half of those that they name are puppets. The replica
+// starts out knowing one honest peer and a full book of puppets.
+func TestPuppetsCannotSurroundAReplica(t *testing.T) {
+	for _, c := range []struct{ stolen, fewestHonest int }{{1, 6}, {3, 4}, {30, 1}} {
+		fewest, sum, samples, slowest := Own, 0, 0, 0
+		for seed := range uint64(10) {
+			s := newSim(seed)
+			puppet := func(k op.Key) bool { return groupNumber(k) < c.stolen }
+			stolen := func() int { return s.rand.IntN(c.stolen) }
+			honest := func() int { return c.stolen + s.rand.IntN(600-c.stolen) }
+			s.tells = func(teller op.Key) []op.Key {
+				if puppet(teller) {
+					return s.keys(16, stolen)
+				}
+				return append(s.keys(8, honest), s.keys(8, stolen)...)
+			}
+			for g := range c.stolen {
+				s.learn(keyIn(g, 0), s.keys(bucketSize, stolen)...)
+			}
+			s.learn(keyIn(599, 0), keyIn(599, 0))
+			met := 0 // the step of the first honest link
+			for step := range 720 {
+				for _, k := range s.keys(4, stolen) {
+					if s.call(k) {
+						s.learn(k, s.tells(k)...)
+					}
+				}
+				s.end(func(p Peer) bool { return int(p.Key[7]) == step%256 || puppet(p.Key) && int(p.Key[7]%16) == step%16 }, Lost)
+				s.step()
+				if len(s.links) > Own+Spare+Inbound {
+					t.Fatalf("%d links", len(s.links))
+				}
+				n := count(s.links, func(p Peer) bool { return !puppet(p.Key) })
+				if n == 0 && met == step {
+					met++
+				}
+				if step >= 60 {
+					fewest, sum, samples = min(fewest, n), sum+n, samples+1
+				}
+			}
+			slowest = max(slowest, met)
+		}
+		t.Logf("%d stolen groups: an honest link within %d s, and after the first five minutes at least %d, %.1f on average",
+			c.stolen, 5*slowest, fewest, float64(sum)/float64(samples))
+		if fewest < c.fewestHonest {
+			t.Errorf("want at least %d", c.fewestHonest)
+		}
+	}
+}
+
+func TestHealedPartitionIsFound(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSim(seed)
+		s.tells = func(op.Key) []op.Key { return s.keys(16, func() int { return s.rand.IntN(600) }) }
+		s.learn(keyIn(0, 0), s.tells(op.Key{})...)
+		s.run(time.Minute)
+		side := groupNumber(s.links[0].Key) % 2
+		far := func(p Peer) bool { return groupNumber(p.Key)%2 == side }
+
+		s.reachable = func(k op.Key) bool { return !far(Peer{Key: k}) }
+		s.tells = func(op.Key) []op.Key { return s.keys(16, func() int { return 2*s.rand.IntN(300) + 1 - side }) }
+		s.run(20 * time.Minute)
+		if len(s.links) < Own {
+			t.Fatalf("seed %d: only %d links during the partition", seed, len(s.links))
+		}
+		s.reachable = func(op.Key) bool { return true }
+		s.run(25 * time.Second)
+		if count(s.links, far) == 0 {
+			t.Errorf("seed %d: no link across", seed)
+		}
+	}
+}
+
+func TestUselessLinkGoesOnlyOnceReplaced(t *testing.T) {
+	s := newSim(1)
+	for g := range Own {
+		s.learn(keyIn(0, 0), keyIn(g, 0))
+	}
+	s.step()
+	s.links[0].Useless = true
+	useless := func(p Peer) bool { return p.Useless }
+	if s.run(time.Minute); count(s.links, useless) == 0 {
+		t.Fatal("it was dropped with nothing to replace it")
+	}
+	s.learn(keyIn(0, 0), keyIn(Own, 0))
+	if s.run(time.Minute); count(s.links, useless) > 0 || len(s.links) != Own {
+		t.Fatalf("%d links, %d useless", len(s.links), count(s.links, useless))
+	}
+}
+
+func TestOneGroupFillsTheSlotsAndStaysPut(t *testing.T) {
+	s := newSim(1)
+	s.learn(keyIn(0, 0), s.keys(30, func() int { return 0 })...)
+	s.step()
+	before := slices.Clone(s.links)
+	if s.run(5 * time.Minute); len(before) != Own || !slices.Equal(s.links, before) {
+		t.Fatalf("%d links became %d others", len(before), len(s.links))
+	}
+}
+
+func TestFewStrangersAreDialled(t *testing.T) {
+	s := newSim(1)
+	s.learn(keyIn(0, 0), s.keys(30, func() int { return strangers })...)
+	if s.run(time.Minute); len(s.links) != ownStrangers {
+		t.Fatalf("%d links", len(s.links))
+	}
+}
+
+func TestIncomingSlots(t *testing.T) {
+	s := newSim(1)
+	for n := range Inbound {
+		s.call(keyIn(strangers, n))
+	}
+	if s.call(keyIn(strangers, 100)) {
+		t.Error("a stranger took the slot of one that had only just come")
+	}
+	s.now = s.now.Add(time.Minute)
+	if !s.call(keyIn(strangers, 100)) {
+		t.Error("old strangers keep out a new one, which may hold a grant")
+	}
+	for n := range Inbound {
+		if !s.call(keyIn(1, n)) {
+			t.Fatal("strangers keep out a member")
+		}
+	}
+	if s.call(keyIn(1, 100)) || s.call(keyIn(strangers, 101)) || !s.call(keyIn(2, 0)) || len(s.links) != Inbound {
+		t.Error("only another group should get in where one holds every slot")
+	}
+}

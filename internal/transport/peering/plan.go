@@ -1,0 +1,224 @@
+package peering
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+const (
+	// settleTime is how long a new link has to show whether it is of use.
+	settleTime = 30 * time.Second
+	// trialTime is the least time between dials for a spare slot.
+	trialTime = 4 * time.Second
+	// rotateTime is the mean time between changes of a link that nothing is
+	// wrong with. They join up parts of the network that have lost sight of each other.
+	rotateTime = 15 * time.Minute
+	// ownStrangers is how many keys that are not known to be members' we dial at
+	// once. A new replica knows no members, and any replica may lack a recent grant.
+	ownStrangers = 3
+	// regainedLinks is how many spare slots lost peers may hold. They never take
+	// an own slot that way, since a liar can be lost whenever it likes.
+	regainedLinks = 2
+)
+
+// A Plan is what to do now.
+type Plan[A comparable] struct {
+	Dial []Candidate[A] // report each to Dialled
+	Drop []op.Key
+	// Wanting says that the book lacks the candidates that would fill our own
+	// slots, or spread them better: ask a peer for more.
+	Wanting bool
+}
+
+func regained(p Peer) bool { return p.Source == Regained }
+
+// good links are those that fill our own slots.
+func good(p Peer) bool { return p.Member && !p.Useless && !regained(p) }
+
+// Plan compares the links with what they should be. Call it when they or the
+// book change, and every few seconds.
+func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
+	if b.unheard == nil {
+		b.unheard = b.groups()
+	}
+	c := chooser[A]{Book: b, now: now, alone: len(links) == 0, taken: map[op.Key]bool{}}
+	for _, p := range links {
+		c.taken[p.Key] = true
+		if p.Outbound || p.Given {
+			c.own = append(c.own, p)
+			delete(b.unheard, p.Group)
+		}
+	}
+	for k, p := range b.dials {
+		if !c.taken[k] {
+			c.taken[k] = true
+			p.Since = now
+			c.own = append(c.own, p)
+		}
+	}
+	if i := c.surplus(); i >= 0 {
+		plan.Drop = append(plan.Drop, c.own[i].Key)
+		c.own = slices.Delete(c.own, i, i+1)
+	}
+	for len(c.own) < Own+Spare {
+		e := c.next()
+		if e == nil {
+			break
+		}
+		p := Peer{Key: e.Key, Outbound: true, Source: e.Source, Since: now}
+		p.Group, p.Member = b.group(e.Key)
+		b.dials[e.Key], c.taken[e.Key], c.own = p, true, append(c.own, p)
+		delete(b.unheard, p.Group)
+		plan.Dial = append(plan.Dial, *e)
+	}
+	_, crowd := groupSizes(c.own, good)
+	plan.Wanting = count(c.own, good) < Own || crowd > 1
+	return plan
+}
+
+// groups is the set of the members' groups in the book.
+func (b *Book[A]) groups() map[string]bool {
+	groups := map[string]bool{}
+	for e := range b.entries {
+		if group, member := b.group(e.Key); member {
+			groups[group] = true
+		}
+	}
+	return groups
+}
+
+// A chooser is one run of Plan. Dials under way count among its own links.
+type chooser[A comparable] struct {
+	*Book[A]
+	now   time.Time
+	alone bool
+	own   []Peer
+	taken map[op.Key]bool
+}
+
+// surplus is the index of an own link to drop, or -1. Nothing goes until its
+// replacement has settled, unless it is no good and holds the last slot.
+func (c *chooser[A]) surplus() int {
+	settled := func(p Peer) bool { return c.now.Sub(p.Since) >= settleTime }
+	proved := func(p Peer) bool { return good(p) && settled(p) }
+	have := count(c.own, proved)
+	bad := oldest(c.own, func(p Peer) bool { return (!p.Member || p.Useless) && settled(p) && !p.Given })
+	if bad >= 0 && (have >= Own || len(c.own) >= Own+Spare && c.best(anyMember) != nil) {
+		return bad
+	}
+	if count(c.own, func(p Peer) bool { return regained(p) && settled(p) }) > regainedLinks {
+		return oldest(c.own, regained)
+	}
+	if have <= Own {
+		return -1
+	}
+	droppable := func(p Peer) bool { return proved(p) && !p.Given }
+	sizes, largest := groupSizes(c.own, droppable)
+	return oldest(c.own, func(p Peer) bool { return droppable(p) && sizes[p.Group] == largest })
+}
+
+// A prospect is an entry with what the links so far make of it.
+type prospect struct {
+	member    bool
+	unheard   bool
+	sameGroup int // own links that lead to its group
+}
+
+func anyMember(p prospect) bool     { return p.member }
+func unheardMember(p prospect) bool { return p.member && p.unheard }
+
+// next is the candidate to dial next, or nil.
+func (c *chooser[A]) next() *Candidate[A] {
+	if count(c.own, good) < Own {
+		e := c.best(unheardMember)
+		if e == nil {
+			e = c.best(anyMember)
+		}
+		if e == nil && count(c.own, func(p Peer) bool { return !p.Member && !p.Given }) < ownStrangers {
+			e = c.best(func(prospect) bool { return true })
+		}
+		return e
+	}
+	if c.now.Before(c.nextTrial) {
+		return nil
+	}
+	c.nextTrial = c.now.Add(trialTime)
+	// Spreading takes turns with what follows, so that neither can starve the other.
+	if _, crowd := groupSizes(c.own, good); crowd > 1 && c.rand.IntN(2) == 0 {
+		if e := c.best(func(p prospect) bool { return p.member && p.sameGroup < crowd-1 }); e != nil {
+			return e
+		}
+	}
+	// Each side of a partition fills its slots with its own side. Only dialling
+	// the lost peers regardless finds out that it has healed.
+	if count(c.own, regained) <= regainedLinks {
+		if e := c.bestOf(c.lost, anyMember); e != nil {
+			return &Candidate[A]{e.Key, e.Addrs, Regained}
+		}
+	}
+	// At the start nothing tells one honest group from thirty stolen ones, so each
+	// gets a hearing. One slot stays free for lost peers.
+	if count(c.own, good) < Own+Spare-1 {
+		if e := c.best(unheardMember); e != nil {
+			return e
+		}
+	}
+	if c.now.Before(c.nextRotation) {
+		return nil
+	}
+	first := c.nextRotation.IsZero()
+	c.nextRotation = c.now.Add(rotateTime/2 + time.Duration(c.rand.Int64N(int64(rotateTime))))
+	if first {
+		return nil
+	}
+	return c.best(anyMember)
+}
+
+func (c *chooser[A]) best(wanted func(prospect) bool) *Candidate[A] {
+	return c.bestOf(c.entries, wanted)
+}
+
+func (c *chooser[A]) lost(yield func(*entry[A]) bool) {
+	c.entries(func(e *entry[A]) bool { return !e.isLost(c.now) || yield(e) })
+}
+
+// bestOf is the wanted entry whose group, and then whose source, we rely on
+// least. Ties go to a random group, however many keys it has. A source may be
+// used twice at no cost, or a lone honest one would be heard only once.
+func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) bool) (best *Candidate[A]) {
+	groups, _ := groupSizes(c.own, func(p Peer) bool { return p.Member })
+	sources := map[string]int{}
+	for _, p := range c.own {
+		sources[p.Source]++
+	}
+	luck := map[string]int{}
+	var least [4]int
+	for e := range entries {
+		if !c.due(e) {
+			continue
+		}
+		group, member := c.group(e.Key)
+		if !wanted(prospect{member, c.unheard[group], groups[group]}) {
+			continue
+		}
+		if _, ok := luck[group]; !ok {
+			luck[group] = c.rand.Int()
+		}
+		cost := [4]int{groups[group], sources[e.Source]/2 + min(e.failures, Own), luck[group], c.rand.Int()}
+		if best == nil || slices.Compare(cost[:], least[:]) < 0 {
+			best, least = &e.Candidate, cost
+		}
+	}
+	return best
+}
+
+func (c *chooser[A]) due(e *entry[A]) bool {
+	wait := e.wait
+	if c.alone {
+		wait = min(wait, aloneRetry)
+	}
+	return !c.taken[e.Key] && c.now.Sub(e.tried) >= wait && !c.now.Before(c.shunned[e.Key])
+}

@@ -1,0 +1,365 @@
+// Package transport links a replica to its peers: at most one authenticated, ordered
+// stream of frames for each key. It knows nothing of what the frames mean.
+//
+// On the wire it is libp2p, and docs/protocol.md says how to connect with a
+// stock host. Between two replicas a link has its Noise connection to itself,
+// with no multiplexer, so that a frame costs one write on the sender's
+// goroutine and one read on the link's. Relays, hole punching and stock peers
+// go through package muxed. Package peering chooses the peers.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+	"golang.org/x/time/rate"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/muxed"
+)
+
+var (
+	// ErrClosed is the reason of a link or a call that ended because we closed it.
+	ErrClosed = errors.New("closed")
+	// ErrNoSuchPeer is a key with no link, and no address that is being dialled.
+	ErrNoSuchPeer = errors.New("no such peer")
+
+	errDropped = errors.New("dropped by the user")
+	errBanned  = errors.New("banned")
+)
+
+// Config is what Start needs. Only Signer and DB are required.
+type Config struct {
+	Signer *op.Signer
+	DB     op.ID
+	// Listen is HOST:PORT for TCP, or a TCP or QUIC multiaddr. Port 0 takes any.
+	// No host is every IPv4 interface, and [::] every IPv6 one.
+	Listen []string
+	// Peers are dialled for ever. See ParseAddr.
+	Peers []string
+	// Discovery finds more peers through members and on the local network, and
+	// relays for members. Without it only Peers and those passed to Add are dialled.
+	Discovery bool
+	// Known is what Mesh.Known returned in an earlier run.
+	Known []Addr
+	// Congestion is "auto" (the default), "bbr" or "cubic".
+	Congestion string
+	// Metered limits reading to what links Earn, and an allowance that they share.
+	Metered bool
+	Logger  *slog.Logger
+	// Group says whether a key is a member, and the scope of its grant. It is
+	// called often, from any goroutine, and must be quick. Nil makes every key a member.
+	Group func(op.Key) (scope string, member bool)
+	// Enrol answers RequestEnrolment from anyone at all, on any goroutine.
+	// Requests and replies have at most limit.EnrolBytes.
+	Enrol func(peer op.Key, request []byte) (reply []byte)
+}
+
+// A Handler hears of links. Connected, Received and Disconnected are called in
+// that order on the link's own goroutine, and for one key a link is
+// disconnected before the next is connected. They may call the mesh, except for
+// Mesh.Close.
+type Handler interface {
+	Connected(*Link)
+	// Received may keep the frame. If it blocks, the peer is held back.
+	Received(l *Link, frame []byte)
+	// Drained says that a queue that reached 8 KiB is empty. It comes on
+	// another goroutine, and never after Disconnected.
+	Drained(*Link)
+	Disconnected(*Link)
+}
+
+// A Mesh is one replica's links. Its methods are safe on any goroutine.
+type Mesh struct {
+	*endpoint
+	config    Config
+	handler   Handler
+	log       *slog.Logger
+	host      *muxed.Host
+	discovery *discovery // nil if it is off
+	listeners []io.Closer
+	lobby     lobby
+	allowance *rate.Limiter // nil unless links are metered
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	closing sync.Once
+
+	mu      sync.Mutex
+	closed  bool
+	links   map[op.Key]*Link // until the handler has heard that it ended
+	claimed map[op.Key]bool  // keys that a dial of ours is about to link to
+	given   map[Addr]*givenPeer
+	bans    map[op.Key]time.Time
+}
+
+// Start listens, and begins to dial. The handler may be called before it returns.
+func Start(config Config, handler Handler) (*Mesh, error) {
+	peers := make([]Addr, len(config.Peers))
+	for i, s := range config.Peers {
+		var err error
+		if peers[i], err = parsePeer(s); err != nil {
+			return nil, err
+		}
+	}
+	e, err := newEndpoint(config.Signer, config.Congestion)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		endpoint: e, config: config, handler: handler,
+		log:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		links: map[op.Key]*Link{}, claimed: map[op.Key]bool{},
+		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	if config.Metered {
+		m.allowance = newAllowance()
+	}
+	if err := m.start(); err != nil {
+		m.Close()
+		return nil, err
+	}
+	for _, a := range peers {
+		m.add(a)
+	}
+	if m.discovery != nil {
+		m.discovery.start()
+	}
+	return m, nil
+}
+
+func (m *Mesh) start() (err error) {
+	m.host, err = muxed.New(muxed.Config{Key: m.private, Member: m.isMemberID, Connect: m.connectShared})
+	if err != nil {
+		return err
+	}
+	m.muxer = m.host.Muxer
+	for _, p := range m.protocols() {
+		m.host.Handle(p, m.acceptStream)
+	}
+	var loops []func()
+	for _, s := range m.config.Listen {
+		loop, err := m.listen(s)
+		if err != nil {
+			return fmt.Errorf("listen on %s: %w", s, err)
+		}
+		loops = append(loops, loop)
+	}
+	if m.config.Discovery {
+		if m.discovery, err = newDiscovery(m); err != nil {
+			return err
+		}
+	}
+	for _, loop := range append(loops, m.beat) {
+		m.spawn(loop)
+	}
+	return nil
+}
+
+// spawn runs f on a goroutine that Close waits for, unless the mesh is closed.
+func (m *Mesh) spawn(f func()) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.closed {
+		m.running.Go(f)
+	}
+	return !m.closed
+}
+
+func (m *Mesh) isClosed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.closed
+}
+
+// beat is the one timer of an idle mesh.
+func (m *Mesh) beat() {
+	for sleep(m.ctx, tickTime) {
+		for _, l := range m.Links() {
+			l.tick()
+		}
+		m.host.Sweep(3 * handshakeTime)
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (m *Mesh) group(k op.Key) (scope string, member bool) {
+	if m.config.Group == nil {
+		return "", true
+	}
+	return m.config.Group(k)
+}
+
+func (m *Mesh) isMember(k op.Key) bool {
+	_, member := m.group(k)
+	return member
+}
+
+func (m *Mesh) isMemberID(id peer.ID) bool {
+	k, err := keyOf(id)
+	return err == nil && m.isMember(k)
+}
+
+func (m *Mesh) connectShared(ctx context.Context, at ma.Multiaddr) (manet.Conn, error) {
+	c, err := m.connect(ctx, at, true)
+	if err != nil {
+		return nil, err
+	}
+	return manet.WrapNetConn(c)
+}
+
+// Links returns the open links, oldest first.
+func (m *Mesh) Links() []*Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.openLinks()
+}
+
+// allLinks includes those that are closing.
+func (m *Mesh) allLinks() []*Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.links))
+}
+
+// openLinks needs m.mu.
+func (m *Mesh) openLinks() []*Link {
+	links := slices.SortedFunc(maps.Values(m.links), func(a, b *Link) int { return cmp.Compare(a.id, b.id) })
+	return slices.DeleteFunc(links, func(l *Link) bool { return l.closing.Load() })
+}
+
+// Addrs returns where this replica can be dialled, as ParseAddr reads it but
+// without the key, in the order of Config.Listen. A wildcard becomes each
+// interface's address, with loopback last.
+func (m *Mesh) Addrs() []string {
+	var addrs []string
+	for _, at := range m.interfaceAddrs() {
+		addrs = append(addrs, spell(at))
+	}
+	return addrs
+}
+
+func (m *Mesh) interfaceAddrs() (addrs []ma.Multiaddr) {
+	for _, at := range m.listening {
+		each, err := manet.ResolveUnspecifiedAddresses([]ma.Multiaddr{at}, nil)
+		if err != nil {
+			each = []ma.Multiaddr{at} // the system will not list its interfaces
+		}
+		each = slices.DeleteFunc(each, manet.IsIP6LinkLocal)
+		loopback := ma.FilterAddrs(each, manet.IsIPLoopback)
+		addrs = slices.Concat(addrs, slices.DeleteFunc(each, manet.IsIPLoopback), loopback)
+	}
+	return addrs
+}
+
+// Known returns addresses worth passing to the next Start. With discovery off
+// that is Config.Known, which is kept but not used.
+func (m *Mesh) Known() []Addr {
+	if m.discovery == nil {
+		return slices.Clone(m.config.Known)
+	}
+	return slices.Clone(*m.discovery.known.Load())
+}
+
+// Unreached counts the given peers with no link, and the known ones that are
+// being dialled.
+func (m *Mesh) Unreached() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := 0
+	for _, g := range m.given {
+		if !m.reached(g) {
+			n++
+		}
+	}
+	if m.discovery != nil {
+		n += int(m.discovery.dialling.Load())
+	}
+	return n
+}
+
+// Drop closes the link to a key, and forgets any address that was given for it.
+// The peer may dial us again.
+func (m *Mesh) Drop(k op.Key) error {
+	m.mu.Lock()
+	l, found := m.links[k]
+	for a, g := range m.given {
+		if g.key == k {
+			g.cancel()
+			delete(m.given, a)
+			found = true
+		}
+	}
+	m.mu.Unlock()
+	if !found {
+		return fmt.Errorf("%w: %s", ErrNoSuchPeer, k.Short())
+	}
+	if l != nil {
+		l.Close(errDropped)
+	}
+	return nil
+}
+
+// Ban closes the link to a key, and for d neither makes nor accepts another.
+func (m *Mesh) Ban(k op.Key, d time.Duration) {
+	const most = 4096 // keys are free, so an attacker gains nothing by flushing this
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if len(m.bans) >= most {
+		maps.DeleteFunc(m.bans, func(_ op.Key, until time.Time) bool { return until.Before(now) || len(m.bans) > most/2 })
+	}
+	m.bans[k] = now.Add(d)
+	if l := m.links[k]; l != nil {
+		l.Close(errBanned)
+	}
+}
+
+// banned needs m.mu.
+func (m *Mesh) banned(k op.Key) bool { return time.Now().Before(m.bans[k]) }
+
+// Close ends every link as Link.Close does, and returns when the handler will
+// not be called again.
+func (m *Mesh) Close() error {
+	m.closing.Do(func() {
+		m.mu.Lock()
+		m.closed = true
+		links := m.openLinks()
+		m.mu.Unlock()
+		for _, l := range links {
+			l.Close(ErrClosed)
+		}
+		for _, l := range m.listeners {
+			l.Close()
+		}
+		m.cancel()
+		m.running.Wait()
+		if m.host != nil {
+			m.host.Close()
+		}
+		m.endpoint.close()
+	})
+	return nil
+}

@@ -1,0 +1,134 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"tidewatch.example/tidewatch/lab/check"
+	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/flood"
+	"tidewatch.example/tidewatch/lab/link"
+)
+
+// Join is the benchmark named "history": an empty replica fetches a whole
+// history from its peers, is killed, and starts again.
+type Join struct {
+	Common
+	Peers int // on the field's links, whatever the joiner's is
+}
+
+// Run runs it.
+func (j Join) Run(ctx context.Context) (*Result, error) {
+	const cores = 8
+	rig, ctx, err := NewRig(ctx, j.Common, j.Peers+1)
+	if err != nil {
+		return nil, err
+	}
+	defer rig.Close()
+	if err := rig.Room(j.Peers+1, 0); err != nil {
+		return nil, err
+	}
+	sources, empty := make([]cluster.Seat, j.Peers), rig.Seat(j.Peers)
+	for i := range sources {
+		sources[i] = rig.Seat(i)
+		if empty.Dial = append(empty.Dial, sources[i].Addr()); rig.link != nil {
+			rig.link.SetRates(i, link.Field)
+		}
+		if err := rig.Past.CopyTo(sources[i].Dir); err != nil {
+			return nil, err
+		}
+	}
+	if _, err = rig.Add(cluster.CPUs(cores, cores), sources...); err == nil {
+		err = rig.Start(ctx)
+	}
+	if err == nil {
+		err = rig.AwaitLinks(ctx)
+	}
+	if err == nil {
+		_, err = rig.Add(cluster.CPUs(0, cores), empty)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	r, joiner := j.result("history"), rig.Replicas[j.Peers]
+	r.Set("peers", j.Peers)
+	r.Set("authors", rig.Past.Authors())
+	memory := joiner.WatchMemory(ctx)
+	if err := j.fetch(ctx, rig, joiner, r); err != nil {
+		return nil, err
+	}
+	used := joiner.DiskUsed()
+	var problems check.Problems
+	if err := j.restart(ctx, rig, joiner, r, &problems); err != nil {
+		return nil, err
+	}
+	most := memory()
+	r.Set("rss_mb", megabytes(most.Anonymous))
+	r.Set("mapped_mb", megabytes(most.Mapped))
+	slog.Info("checking every row")
+	rig.Verify(ctx, rig.Past.Model, &problems)
+	problems.Add(joiner.Stop())
+	r.Set("disk_bytes_per_op", float64(max(used, joiner.DiskUsed()))/float64(rig.Past.Len()))
+	return r.Judge(problems), nil
+}
+
+// fetch times the joiner from the start of its process.
+func (j Join) fetch(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *Result) error {
+	ops := rig.Past.Len()
+	ctx, cancel := context.WithTimeout(ctx, guardLimit+time.Duration(ops)*100*time.Microsecond)
+	defer cancel()
+	slog.Info("joining", "ops", ops)
+	began, machine := time.Now(), meterLoad()
+	if err := joiner.Start(ctx); err != nil {
+		return err
+	}
+	defer rig.profile(ctx, joiner, min(time.Duration(ops)*10*time.Microsecond, time.Minute))()
+	told := 0
+	err := joiner.Await(ctx, 20*time.Millisecond, func(s cluster.Status) bool {
+		if s.Position >= told+1_000_000 {
+			told = s.Position
+			slog.Info("joining", "done", told)
+		}
+		return s.Position >= ops
+	})
+	if err != nil {
+		return fmt.Errorf("%v did not join: %w", joiner, err)
+	}
+	took := time.Since(began)
+	usage, err := joiner.Usage()
+	r.Set("join_s", took.Seconds())
+	r.Set("join_ops_per_s", float64(ops)/took.Seconds())
+	r.Set("cpu_us_per_op", float64(usage.CPU.Microseconds())/float64(ops))
+	r.Set("disk_write_bytes_per_op", float64(usage.DiskWritten)/float64(ops))
+	r.Set("net_bytes_per_op", float64(rig.Received(ctx, joiner))/float64(ops))
+	machine().report(r)
+	return err
+}
+
+// restart kills the joiner, and times it until it answers a query again.
+func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *Result, problems *check.Problems) error {
+	ctx, cancel := context.WithTimeout(ctx, guardLimit)
+	defer cancel()
+	joiner.Kill()
+	began := time.Now()
+	if err := joiner.Start(ctx); err != nil {
+		return err
+	}
+	var query cluster.Statement
+	query.SQL, query.Params = flood.Board(0)
+	var answer cluster.Rows
+	if err := cluster.Retry(ctx, 5*time.Millisecond, func() (err error) { answer, err = joiner.Query(ctx, query); return err }); err != nil {
+		return err
+	}
+	r.Set("restart_s", time.Since(began).Seconds())
+	if answer.Position < rig.Past.Len() {
+		problems.Add(errors.New("after the restart, a query saw fewer operations than had been shown before"))
+	}
+	return nil
+}

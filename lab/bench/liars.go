@@ -1,0 +1,116 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/transport"
+	"tidewatch.example/tidewatch/lab/cluster"
+)
+
+// withLedger runs f on the ledger in a folder that holds a history.
+func withLedger(dir string, db op.ID, f func(*ledger.Ledger) error) error {
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return err
+	}
+	log, err := oplog.Open(folder, oplog.Options{})
+	if err != nil {
+		return err
+	}
+	l, err := ledger.Open(log, db)
+	if err == nil {
+		err = f(l)
+	}
+	return errors.Join(err, log.Close())
+}
+
+// act puts an actor in a seat until ctx ends.
+func (r *Run) act(ctx context.Context, seat cluster.Seat, actor liar.Actor) error {
+	return liar.Run(ctx, transport.Config{
+		Signer: seat.Signer, DB: seat.DB, Listen: []string{seat.Listen}, Peers: seat.Dial, Congestion: r.Congestion,
+	}, actor)
+}
+
+// lie plays a member who relays badly. The kinds take turns over all machines.
+func (r *Run) lie(ctx context.Context, seat cluster.Seat) error {
+	honestBefore, _ := slices.BinarySearch(r.honest(r.Common), seat.Index)
+	kind := liar.Kinds[(r.Seed+uint64(seat.Index-honestBefore))%uint64(len(liar.Kinds))]
+	return withLedger(seat.Dir, seat.DB, func(l *ledger.Ledger) error {
+		return r.act(ctx, seat, liar.NewMember(seat.Signer, l, kind, r.Seed<<16+uint64(seat.Index)))
+	})
+}
+
+// outsiders returns the seats after the nodes', and a pen for each.
+func (r *Run) outsiders() (seats []cluster.Seat, pens []liar.Pen, err error) {
+	dir := filepath.Join(r.Dir, "outsiders")
+	if err := r.Past.CopyTo(dir); err != nil {
+		return nil, nil, err
+	}
+	err = withLedger(dir, r.Past.DB(), func(l *ledger.Ledger) error {
+		for i := range r.field.Outsiders {
+			seat := r.Seat(r.Nodes + i)
+			pen, err := liar.NewPen(seat.Signer, l)
+			if err != nil {
+				return err
+			}
+			seats, pens = append(seats, seat), append(pens, pen)
+		}
+		return nil
+	})
+	return seats, pens, err
+}
+
+// Attacked is a Field of honest replicas that is calm, and then attacked from outside.
+type Attacked struct {
+	Common
+	Nodes        int
+	Rate         float64
+	Calm, Attack time.Duration
+}
+
+const attackWarmup = 5 * time.Second
+
+func (a Attacked) field(outsiders int) (Field, error) {
+	if a.Rate*a.Calm.Seconds() < 1 || a.Rate*a.Attack.Seconds() < 1 {
+		return Field{}, errors.New("--rate, --calm and --seconds must leave writes to measure")
+	}
+	scenario := Scenario{Nodes: a.Nodes, Rate: a.Rate, Warmup: attackWarmup, Length: a.Calm + a.Attack, Settle: 40 * time.Second}
+	return Field{Common: a.Common, Scenario: scenario, Outsiders: outsiders}, nil
+}
+
+// await waits for the attack's start, and returns a context that ends with it.
+func (a Attacked) await(ctx context.Context, r *Run) (context.Context, context.CancelFunc) {
+	start := r.Began.Add(attackWarmup + a.Calm)
+	cluster.Sleep(ctx, time.Until(start))
+	return context.WithDeadline(ctx, start.Add(a.Attack))
+}
+
+// latencies are those before the attack and during it. The last two seconds of
+// calm count as neither, since their writes may be on the way when it starts.
+func (a Attacked) latencies(s *Summary) (calm, attacked *Latencies) {
+	start := attackWarmup + a.Calm
+	return s.Latencies(attackWarmup, max(start-2*time.Second, attackWarmup+a.Calm/2)), s.Latencies(start, start+a.Attack)
+}
+
+// result has what every attack reports, apart from its latencies.
+func (a Attacked) result(name string, s *Summary) *Result {
+	r, all := a.Common.result(name), s.Result()
+	r.Set("calm_s", figure(a.Calm.Seconds()))
+	r.Set("seconds", figure(a.Attack.Seconds()))
+	for _, field := range []string{"nodes", "rate", "rate_reached", "generator_late_p99_ms", "commit_p99_ms", "converge_s",
+		"pairs_missing", "p99_by_second_ms", "other_ops", "rss_mb", "machine_idle_percent"} {
+		r.Set(field, all.Get(field))
+	}
+	return r
+}

@@ -1,0 +1,276 @@
+//go:build linux
+
+// Package bench holds the benchmarks, which docs/benchmarks.md describes.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/lab/check"
+	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/history"
+	"tidewatch.example/tidewatch/lab/link"
+	"tidewatch.example/tidewatch/lab/oracle"
+)
+
+// Common is what every benchmark is told.
+type Common struct {
+	Seed       uint64
+	History    history.Params
+	Link       string // a key of Links, or "none"
+	Congestion string
+	Binary     string
+	Cache      string // a folder for histories
+	Dir        string // a folder for this run alone
+	Keep       bool   // leave Dir behind
+	Profile    string // if set, a folder for one replica's profiles
+}
+
+// Links are the lossy links by name.
+var Links = map[string]link.Profile{"field": link.Field, "phone": link.Phone}
+
+// The random streams of a seed. Package history takes those from 10.
+const (
+	streamTopology = iota + 1
+	streamLiars
+	streamPlan
+	streamBoards
+	streamChurn
+	streamAttack
+	streamPartition
+)
+
+func (c Common) rng(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, stream)) }
+
+func (c Common) result(name string) *Result {
+	r := new(Result)
+	r.Set("bench", name)
+	r.Set("seed", c.Seed)
+	r.Set("history", c.History.Ops)
+	r.Set("link", c.Link)
+	r.Set("congestion", c.Congestion)
+	return r
+}
+
+// A Rig is one run's folder, link and processes.
+type Rig struct {
+	Common
+	Past     *history.History
+	Replicas []*cluster.Replica
+
+	link    *link.Link // nil without one
+	octet   byte       // without a link, keeps this run's addresses apart from other runs'
+	crashed func(error)
+	stop    context.CancelCauseFunc
+}
+
+// NewRig prepares for so many seats. The context that it returns ends if a
+// replica crashes.
+func NewRig(ctx context.Context, c Common, seats int) (*Rig, context.Context, error) {
+	if seats < 2 || seats > history.Devices {
+		return nil, nil, fmt.Errorf("--nodes must be from 2 to %d", history.Devices)
+	}
+	past, err := history.Get(ctx, c.Cache, c.History)
+	if err == nil {
+		err = os.MkdirAll(c.Dir, 0o700)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	r := &Rig{Common: c, Past: past, octet: byte(10 + rand.IntN(240))}
+	if profile, lossy := Links[c.Link]; lossy {
+		if r.link, err = link.Start(profile, seats); err != nil {
+			return nil, nil, err
+		}
+	}
+	ctx, r.stop = context.WithCancelCause(ctx)
+	r.crashed = r.stop
+	return r, ctx, nil
+}
+
+// Close ends every process, and removes the link and the folder.
+func (r *Rig) Close() {
+	r.stop(nil)
+	_ = cluster.Each(r.Replicas, 64, func(_ int, replica *cluster.Replica) error { replica.Kill(); return nil })
+	if r.link != nil {
+		r.link.Close()
+	}
+	if r.Keep {
+		slog.Info("kept the replicas' folders and logs", "dir", r.Dir)
+	} else if err := os.RemoveAll(r.Dir); err != nil {
+		slog.Warn("could not clean up", "err", err)
+	}
+}
+
+// Seat is a place on this machine, with no peers yet.
+func (r *Rig) Seat(i int) cluster.Seat {
+	ip := link.Addr(i).As4()
+	if r.link == nil {
+		ip[1] = r.octet
+	}
+	return cluster.Seat{Index: i, Signer: r.Past.Device(i), DB: r.Past.DB(),
+		Dir: filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
+}
+
+// Network lays out seats on this machine, linked at random.
+func (r *Rig) Network(nodes int) []cluster.Seat {
+	seats := make([]cluster.Seat, nodes)
+	for i := range seats {
+		seats[i] = r.Seat(i)
+	}
+	connect(seats, cluster.Topology(r.rng(streamTopology), nodes, 1))
+	return seats
+}
+
+func connect(seats []cluster.Seat, edges []cluster.Edge) {
+	for _, e := range edges {
+		from, to := &seats[e.From], &seats[e.To]
+		from.Dial = append(from.Dial, to.Addr())
+		from.Peers, to.Peers = append(from.Peers, e.To), append(to.Peers, e.From)
+	}
+}
+
+// Add makes replicas for seats, on some CPUs or all. It starts nothing.
+func (r *Rig) Add(cpus []int, seats ...cluster.Seat) ([]*cluster.Replica, error) {
+	program := cluster.Program{Binary: r.Binary, Congestion: r.Congestion, CPUs: cpus, Crashed: r.crashed,
+		Connections: min(max(openFiles()/2/len(seats), 4), 256)}
+	first := len(r.Replicas)
+	for _, seat := range seats {
+		replica, err := cluster.NewReplica(seat, program)
+		if err != nil {
+			return nil, err
+		}
+		r.Replicas = append(r.Replicas, replica)
+	}
+	return r.Replicas[first:], nil
+}
+
+func openFiles() int {
+	var most syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &most) // zero gives the fewest connections
+	return int(min(most.Cur, 1<<20))
+}
+
+// Room fails unless the disk can take so many copies of the history, and more operations in each.
+func (r *Rig) Room(copies, moreOps int) error {
+	const bytesPerOp = 400
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(r.Dir, &disk); err != nil {
+		return err
+	}
+	free, need := int64(disk.Bavail)*int64(disk.Bsize), int64(copies)*(r.Past.Bytes()+int64(moreOps)*bytesPerOp)
+	if need > free {
+		return fmt.Errorf("the run needs %d MB in %s, which has %d MB free: lower --history, or choose another --data", need>>20, r.Dir, free>>20)
+	}
+	return nil
+}
+
+// startupLimit is how long replicas get to start and find their peers.
+const startupLimit = 3 * time.Minute
+
+// Start starts every replica.
+func (r *Rig) Start(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startupLimit)
+	defer cancel()
+	return cluster.Each(r.Replicas, runtime.NumCPU(), func(_ int, replica *cluster.Replica) error { return replica.Start(ctx) })
+}
+
+// AwaitLinks waits until every replica is ready, and linked to each of its
+// seat's peers that is not a liar's.
+func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
+	ctx, cancel := context.WithTimeout(ctx, startupLimit)
+	defer cancel()
+	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
+		wanted := map[op.Key]bool{}
+		for _, peer := range replica.Peers {
+			if !slices.ContainsFunc(liars, func(liar cluster.Seat) bool { return liar.Index == peer }) {
+				wanted[r.Past.Device(peer).Key()] = true
+			}
+		}
+		err := replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool {
+			missing := maps.Clone(wanted)
+			for _, peer := range s.Peers {
+				delete(missing, peer.Key)
+			}
+			return s.Ready && len(missing) == 0
+		})
+		if err != nil {
+			return fmt.Errorf("%v did not get its %d peers: %w\n%s", replica, len(wanted), err, replica.LogTail())
+		}
+		return nil
+	})
+}
+
+// Received counts the bytes that have reached a replica. Without a link, these
+// are its own counts for its present peers, which leave out headers.
+func (r *Rig) Received(ctx context.Context, replica *cluster.Replica) (total int64) {
+	if r.link != nil {
+		return r.link.Received(replica.Index)
+	}
+	status, _ := replica.Status(ctx)
+	for _, peer := range status.Peers {
+		total += peer.BytesIn
+	}
+	return total
+}
+
+// States reads every row of every replica.
+func (r *Rig) States(ctx context.Context) (map[int]check.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	read := make([]check.State, len(r.Replicas))
+	err := cluster.Each(r.Replicas, runtime.NumCPU(), func(i int, replica *cluster.Replica) (err error) {
+		if _, err = replica.Status(ctx); err == nil { // one that is down is not waited for
+			read[i], err = check.Read(ctx, replica)
+		}
+		return err
+	})
+	states := map[int]check.State{}
+	for i, replica := range r.Replicas {
+		states[replica.Index] = read[i]
+	}
+	return states, err
+}
+
+// Verify holds every replica, which must be running, to the model.
+func (r *Rig) Verify(ctx context.Context, model *oracle.Model, problems *check.Problems) {
+	states, err := r.States(ctx)
+	problems.Add(err)
+	want := model.Digests()
+	for _, replica := range r.Replicas {
+		if err == nil && states[replica.Index].Tables != want {
+			problems.Add(check.Explain(ctx, replica, model))
+			break
+		}
+	}
+	check.Compare(states, want, problems)
+}
+
+// ReadLog stops the first replica, and reads what its log has after a position.
+func (r *Rig) ReadLog(after int) (*check.Log, error) {
+	stopErr := r.Replicas[0].Stop()
+	log, err := check.ReadLog(r.Replicas[0].Dir, after)
+	return log, errors.Join(stopErr, err)
+}
+
+// Keys are the replicas' keys, by seat.
+func (r *Rig) Keys() map[int]op.Key {
+	keys := map[int]op.Key{}
+	for _, replica := range r.Replicas {
+		keys[replica.Index] = replica.Signer.Key()
+	}
+	return keys
+}

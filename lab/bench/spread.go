@@ -1,0 +1,187 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/lab/cluster"
+)
+
+// A Spread is one machine's place in a Field on several. The machines' labs
+// never talk to each other: each works out the whole run from the same flags.
+type Spread struct {
+	Hosts []string // seat i is on host i%len(Hosts)
+	Index int
+	Port  int // of seat 0; seat i listens i above it
+	Start time.Time
+}
+
+// Files in the run's folder, which outlast a power cut.
+const (
+	beganFile   = "began"
+	answersFile = "answers"
+)
+
+// RunSpread plays this machine's part, and leaves its Record in f.Out. If the
+// machine goes down, the same call carries on from what f.Dir holds.
+func (f Field) RunSpread(ctx context.Context, s Spread) (*Result, error) {
+	if earlier, err := readRecord(filepath.Join(f.Out, recordName(s.Index))); err == nil {
+		if earlier.Common.Seed != f.Seed || !earlier.Start.Equal(s.Start) {
+			return nil, fmt.Errorf("%s holds another run's record: choose another --out", f.Out)
+		}
+		return earlier.result(), nil
+	}
+	if time.Since(s.Start) > f.Warmup+f.Length+f.Settle {
+		return nil, errors.New("that run is over: choose a --start that is still to come")
+	}
+	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	// Going by the monotonic clock from here on.
+	r := &Run{Rig: rig, Scenario: f.Scenario, field: f, Began: time.Now().Add(time.Until(s.Start))}
+	r.record = Record{Machine: s.Index, Machines: len(s.Hosts), Start: s.Start}
+	r.crashed = r.problem // the other machines' figures are still worth having
+	r.Keep = true         // until the record is safe
+	defer r.close()
+	if err := r.play(ctx, s); err != nil {
+		return nil, err
+	}
+	if err := r.record.save(f.Out); err != nil {
+		return nil, err
+	}
+	r.Keep = f.Keep
+	return r.record.result(), nil
+}
+
+func (r *Run) play(ctx context.Context, s Spread) error {
+	other, err := r.layOut(ctx, s)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stat(filepath.Join(r.Dir, beganFile))
+	r.record.Restarted = err == nil
+	if err := r.prepare(ctx, func(seat int) bool { return seat%len(s.Hosts) == s.Index }); err != nil {
+		return err
+	}
+	journal, err := r.resume()
+	if err != nil {
+		return err
+	}
+	defer journal.Close()
+	if !r.record.Restarted {
+		if late := time.Since(r.Began); late > 0 {
+			r.problem(fmt.Errorf("it was ready %v after --start: allow more time", late.Round(time.Second)))
+		}
+		until, cancel := context.WithDeadline(ctx, r.Began)
+		if err := r.AwaitLinks(until); err != nil {
+			slog.Warn("not every link was up at the start", "err", err)
+		}
+		cancel()
+	}
+
+	bytesBefore := make(chan int64, 1)
+	time.AfterFunc(time.Until(r.Began.Add(r.Warmup)), func() { n, _ := cluster.InterfaceReceived(other); bytesBefore <- n })
+	r.drive(ctx, func(ctx context.Context) error {
+		err := r.awaitQuiet(ctx)
+		if n, ok := cluster.InterfaceReceived(other); ok && err == nil {
+			r.record.InterfaceBytes = (n - <-bytesBefore) / int64(len(r.Replicas)+len(r.liars))
+		}
+		return err
+	})
+	// Others may still need this machine's replicas, and cannot say so.
+	cluster.Sleep(ctx, time.Until(r.Began.Add(r.Warmup+r.Length+r.Settle)))
+	for _, w := range r.watchers {
+		if _, at := w.Progress(); !at.IsZero() {
+			r.record.Converged = max(r.record.Converged, at.Sub(r.Began))
+		}
+	}
+	r.finish(ctx)
+	return context.Cause(ctx)
+}
+
+// layOut places the seats on the hosts, and returns an address on another host.
+func (r *Run) layOut(ctx context.Context, s Spread) (other string, err error) {
+	ips := make([]netip.Addr, len(s.Hosts))
+	for i, host := range s.Hosts {
+		found, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+		if err != nil {
+			return "", err
+		}
+		ips[i] = found[0].Unmap()
+	}
+	r.seats = make([]cluster.Seat, r.Nodes)
+	for i := range r.seats {
+		r.seats[i] = r.Seat(i)
+		r.seats[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i)).String()
+	}
+	connect(r.seats, cluster.Topology(r.rng(streamTopology), r.Nodes, len(ips)))
+	other = r.seats[(s.Index+1)%len(ips)].Listen
+	// A machine's own name may stand for its loopback, or for an address that is not on it.
+	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil {
+		for i := s.Index; i < r.Nodes; i += len(ips) {
+			r.seats[i].Listen = fmt.Sprint("0.0.0.0:", s.Port+i)
+		}
+	}
+	return other, nil
+}
+
+// resume marks the run as begun, and takes up the journal of answers. It
+// syncs that often: every answer that outlasts a power cut is a promise to check.
+func (r *Run) resume() (*os.File, error) {
+	path := filepath.Join(r.Dir, answersFile)
+	journal, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err1 := os.ReadFile(path)
+	folder, err2 := disk.Dir(r.Dir)
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, errors.Join(err, journal.Close())
+	}
+	if err := disk.WriteFile(folder, beganFile, nil); err != nil {
+		return nil, errors.Join(err, journal.Close())
+	}
+	r.writer.Resume(earlier)
+	r.writer.Journal = journal
+	go func() {
+		for journal.Sync() == nil { // until it is closed
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	return journal, nil
+}
+
+// awaitQuiet waits until this machine's replicas have shown nothing new for a second.
+func (r *Run) awaitQuiet(ctx context.Context) error {
+	return cluster.Retry(ctx, 100*time.Millisecond, func() error {
+		for i, w := range r.watchers {
+			if _, at := w.Progress(); time.Since(at) < time.Second {
+				return fmt.Errorf("no convergence: %v is still catching up", r.Replicas[i])
+			}
+		}
+		return nil
+	})
+}
+
+// result is what one machine can say alone. Only Report can say that all is well.
+func (r *Record) result() *Result {
+	result := r.Common.result("field")
+	result.Set("machine", r.Machine)
+	result.Set("record", recordName(r.Machine))
+	result.Set("replicas", len(r.Replicas))
+	result.Set("writes", len(r.Facts))
+	result.Set("restarted", r.Restarted)
+	r.Load.report(result)
+	return result.Judge(r.Problems)
+}

@@ -1,0 +1,414 @@
+//go:build linux
+
+package bench
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/lab/check"
+	"tidewatch.example/tidewatch/lab/flood"
+	"tidewatch.example/tidewatch/lab/history"
+	"tidewatch.example/tidewatch/lab/load"
+	"tidewatch.example/tidewatch/lab/oracle"
+)
+
+// A Summary is the records of a Field, merged and checked.
+type Summary struct {
+	Scenario
+	Problems check.Problems
+
+	records  []*Record
+	machines []*machine
+	replicas []seated // all that are honest
+	bySeat   map[int]seated
+	plan     []load.Planned
+	facts    []check.Fact
+	model    *oracle.Model
+}
+
+type machine struct {
+	*Record
+	places map[load.Tag]int
+	ahead  time.Duration // its clock, of the mean of all
+}
+
+type seated struct {
+	*ReplicaRecord
+	on *machine
+}
+
+// shown is when a sampled operation showed, by the replica's machine's clock.
+func (r seated) shown(tag load.Tag) (time.Duration, bool) {
+	place, ok := r.on.places[tag]
+	if !ok || r.Lags[place] == 0 {
+		return 0, false
+	}
+	return r.on.First[place] + time.Duration(r.Lags[place]-1)*lagUnit, true
+}
+
+// Summarize checks one run's records against the oracle.
+func Summarize(past *history.History, records []*Record) *Summary {
+	first := records[0]
+	s := &Summary{Scenario: first.Scenario, records: records, bySeat: map[int]seated{}}
+	s.plan = s.Scenario.plan(first.Common, past)
+	states := map[int]check.State{}
+	for _, record := range records {
+		m := &machine{Record: record, places: map[load.Tag]int{}}
+		for place, tag := range record.Tags {
+			m.places[tag] = place
+		}
+		for i := range record.Replicas {
+			r := seated{&record.Replicas[i], m}
+			s.replicas, s.bySeat[r.Seat], states[r.Seat] = append(s.replicas, r), r, r.State
+		}
+		s.machines, s.facts = append(s.machines, m), append(s.facts, record.Facts...)
+		s.adopt(record, first)
+	}
+	if len(s.bySeat) != s.Nodes-s.Liars {
+		s.Problems.Addf("%d records tell of %d honest replicas, of %d", len(records), len(s.bySeat), s.Nodes-s.Liars)
+	}
+	check.Complete(s.plan, s.facts, first.Logged, &s.Problems)
+	s.checkOrder()
+	s.model = past.Model.Clone()
+	s.model.Play(check.Changes(s.plan, s.facts))
+	check.Compare(states, s.model.Digests(), &s.Problems)
+	s.estimateClocks()
+	return s
+}
+
+// adopt takes over a machine's problems.
+func (s *Summary) adopt(r, first *Record) {
+	for _, problem := range r.Problems.First {
+		if r.Machines > 0 {
+			s.Problems.Addf("machine %d: %s", r.Machine, problem)
+		} else {
+			s.Problems.Addf("%s", problem)
+		}
+	}
+	s.Problems.Count += r.Problems.Count - len(r.Problems.First)
+	if r.Logged != first.Logged {
+		s.Problems.Addf("machine %d has %d writes in its log, and machine %d has %d", r.Machine, r.Logged, first.Machine, first.Logged)
+	}
+}
+
+// sampled gives the tag of a fact's operation, if it has one that was followed.
+func (s *Summary) sampled(f check.Fact) (load.Tag, bool) {
+	tag := load.TagOf(f.Op)
+	return tag, f.Op != op.ID{} && tag.Sampled(s.sampling())
+}
+
+// checkOrder holds the order that was read back from a log to what clients
+// saw: a write must beat every write to its row that its origin had shown.
+func (s *Summary) checkOrder() {
+	type write struct {
+		check.Fact
+		stamp oracle.Stamp
+	}
+	rows := map[flood.Row][]write{}
+	for _, f := range s.facts {
+		for i := range f.Times {
+			row := s.plan[f.N].Changes[i].Row
+			rows[row] = append(rows[row], write{f, f.Stamp(i)})
+		}
+	}
+	for row, writes := range rows {
+		slices.SortFunc(writes, func(a, b write) int { return b.stamp.Compare(a.stamp) })
+		winnerShown := map[int]time.Duration{} // by seat: the first time it showed any write that beats the rest
+		for i, w := range writes {
+			planned := s.plan[w.N]
+			if at, ok := winnerShown[planned.Origin]; ok && at < planned.Due {
+				s.Problems.Addf("write %d to %v loses to one that replica %d had shown before", w.N, row, planned.Origin)
+			}
+			tag, ok := s.sampled(w.Fact)
+			if !ok || i == len(writes)-1 {
+				continue
+			}
+			for _, r := range s.replicas {
+				at, shown := r.shown(tag)
+				if earlier, ok := winnerShown[r.Seat]; shown && (!ok || at < earlier) {
+					winnerShown[r.Seat] = at
+				}
+			}
+		}
+	}
+}
+
+// estimateClocks assumes that the fastest write from one machine to another
+// takes as long as the fastest back, so that any difference is their clocks'.
+func (s *Summary) estimateClocks() {
+	fastest := map[[2]*machine]time.Duration{}
+	for _, from := range s.machines {
+		for _, f := range from.Facts {
+			tag, sampled := s.sampled(f)
+			for _, to := range s.machines {
+				place, shown := to.places[tag]
+				if !sampled || !shown {
+					continue
+				}
+				pair, took := [2]*machine{from, to}, to.First[place]-s.plan[f.N].Due
+				if least, ok := fastest[pair]; !ok || took < least {
+					fastest[pair] = took
+				}
+			}
+		}
+	}
+	for _, a := range s.machines {
+		for _, b := range s.machines {
+			in, ok1 := fastest[[2]*machine{b, a}]
+			out, ok2 := fastest[[2]*machine{a, b}]
+			if ok1 && ok2 {
+				a.ahead += (in - out) / 2 / time.Duration(len(s.machines))
+			}
+		}
+	}
+}
+
+// Latencies are the times from a write's being due to its showing on another
+// honest replica. A pair is steady if both replicas stayed up.
+type Latencies struct {
+	Steady      Histogram
+	All         Histogram
+	Uncorrected Histogram          // Steady, by the machines' clocks as they were
+	ByReplica   map[int]*Histogram // Steady, by receiver
+	BySecond    []Histogram        // Steady, by when the write was due
+}
+
+// Latencies covers the writes due from one time of the run to another.
+func (s *Summary) Latencies(from, to time.Duration) *Latencies {
+	l := &Latencies{ByReplica: map[int]*Histogram{}, BySecond: make([]Histogram, (to-from+time.Second-1)/time.Second)}
+	for _, r := range s.replicas {
+		l.ByReplica[r.Seat] = new(Histogram)
+	}
+	answers := make([]*check.Fact, len(s.plan))
+	for i := range s.facts {
+		answers[s.facts[i].N] = &s.facts[i]
+	}
+	for n, write := range s.plan {
+		// A write with no answer has no id to be sampled by, and arrives nowhere.
+		tag, sampled := load.Tag(0), n%s.sampling() == 0
+		if answers[n] != nil {
+			tag, sampled = s.sampled(*answers[n])
+		}
+		if origin, ok := s.bySeat[write.Origin]; ok && sampled && from <= write.Due && write.Due < to {
+			for _, r := range s.replicas {
+				if r.Seat != origin.Seat {
+					l.add(origin, r, tag, write.Due, &l.BySecond[(write.Due-from)/time.Second])
+				}
+			}
+		}
+	}
+	return l
+}
+
+func (l *Latencies) add(origin, r seated, tag load.Tag, due time.Duration, second *Histogram) {
+	at, shown := r.shown(tag)
+	count := func(h *Histogram, skew time.Duration) {
+		if shown {
+			h.Add(at - due - skew)
+		} else {
+			h.Never()
+		}
+	}
+	skew := r.on.ahead - origin.on.ahead
+	if count(&l.All, skew); !origin.Churned && !r.Churned {
+		count(&l.Steady, skew)
+		count(&l.Uncorrected, 0)
+		count(l.ByReplica[r.Seat], skew)
+		count(second, skew)
+	}
+}
+
+// Result is the figures of the measured part of the run.
+func (s *Summary) Result() *Result {
+	r := s.records[0].Common.result("field")
+	r.Set("nodes", s.Nodes)
+	r.Set("liars", s.Liars)
+	r.Set("rate", figure(s.Rate))
+	r.Set("seconds", figure(s.Length.Seconds()))
+	r.Set("warmup_s", figure(s.Warmup.Seconds()))
+	if s.Rate > 0 {
+		s.reportLatencies(r)
+	}
+	s.reportCosts(r, s.reportWrites(r))
+	s.reportNetwork(r)
+	s.reportMachines(r)
+	return r.Judge(s.Problems)
+}
+
+func (s *Summary) reportLatencies(r *Result) {
+	l := s.Latencies(s.Warmup, s.Warmup+s.Length)
+	r.Set("p50_ms", l.Steady.Quantile(0.5))
+	r.Set("p99_ms", l.Steady.Quantile(0.99))
+	r.Set("p999_ms", l.Steady.Quantile(0.999))
+	r.Set("max_ms", l.Steady.Quantile(1))
+	worst := 0.0
+	for _, h := range l.ByReplica {
+		if h.total > 0 {
+			worst = max(worst, h.Quantile(0.99))
+		}
+	}
+	r.Set("worst_replica_p99_ms", worst)
+	if l.All.total > l.Steady.total {
+		r.Set("p99_with_churned_ms", l.All.Quantile(0.99))
+	}
+	if len(s.machines) > 1 {
+		r.Set("p99_uncorrected_ms", l.Uncorrected.Quantile(0.99))
+	}
+	r.Set("pairs", l.Steady.total)
+	r.Set("pairs_missing", l.All.never)
+	r.Set("sampled_one_write_in", s.sampling())
+	var p50, p99 []figure
+	for _, h := range l.BySecond {
+		p50, p99 = append(p50, figure(math.Ceil(h.Quantile(0.5)))), append(p99, figure(math.Ceil(h.Quantile(0.99))))
+	}
+	r.Set("p50_by_second_ms", p50)
+	r.Set("p99_by_second_ms", p99)
+}
+
+// reportWrites returns how many operations the measured writes made.
+func (s *Summary) reportWrites(r *Result) (ops int) {
+	var commit, late Histogram
+	var answered, retried int
+	var lastSaved time.Duration
+	for _, f := range s.facts {
+		write := s.plan[f.N]
+		origin := s.bySeat[write.Origin]
+		lastSaved = max(lastSaved, f.Saved-origin.on.ahead)
+		if write.Due < s.Warmup {
+			continue
+		}
+		answered++
+		if f.Op != (op.ID{}) {
+			ops++
+		}
+		if f.Tries > 1 {
+			retried++
+		}
+		if !origin.Churned {
+			commit.Add(f.Saved - write.Due)
+			late.Add(f.Sent - write.Due)
+		}
+	}
+	for range len(s.plan) - len(s.facts) {
+		commit.Never()
+	}
+	if s.Rate == 0 {
+		return 0
+	}
+	r.Set("commit_p50_ms", commit.Quantile(0.5))
+	r.Set("commit_p99_ms", commit.Quantile(0.99))
+	r.Set("converge_s", s.converged(lastSaved))
+	if s.Partition > 0 {
+		r.Set("partition_s", figure(s.Partition.Seconds()))
+		r.Set("healed_s", s.converged(s.Warmup+s.Partition))
+	}
+	r.Set("rate_reached", float64(ops)/max(s.Length, lastSaved-s.Warmup).Seconds())
+	r.Set("generator_late_p99_ms", late.Quantile(0.99))
+	r.Set("generator_late_max_ms", late.Quantile(1))
+	r.Set("ops", ops)
+	r.Set("writes_that_found_no_row", answered-ops)
+	r.Set("writes_retried", retried)
+	r.Set("other_ops", s.records[0].Ops-s.records[0].Logged)
+	r.Set("parents_per_op", float64(s.records[0].Parents)/float64(s.records[0].Ops))
+	return ops
+}
+
+// converged is the seconds from a time of the run to one hash.
+func (s *Summary) converged(from time.Duration) (seconds float64) {
+	for _, r := range s.replicas {
+		if r.on.Unsettled || r.State.Hash != s.replicas[0].State.Hash {
+			return math.Inf(1)
+		}
+		seconds = max(seconds, (r.on.Converged - r.on.ahead - from).Seconds())
+	}
+	return seconds
+}
+
+// reportCosts averages over the replicas that stayed up.
+func (s *Summary) reportCosts(r *Result, ops int) {
+	var sum Costs
+	var steady, busiest float64
+	var memory struct{ peak, anonymous int64 }
+	for _, replica := range s.replicas {
+		c := replica.Costs
+		memory.peak, memory.anonymous = max(memory.peak, c.Peak), max(memory.anonymous, c.Anonymous)
+		if replica.Churned {
+			continue
+		}
+		if m := replica.on; m.InterfaceBytes > 0 {
+			c.Received = m.InterfaceBytes
+		}
+		steady, busiest = steady+1, max(busiest, float64(c.CPU))
+		sum.CPU, sum.DiskWritten, sum.Received, sum.Span = sum.CPU+c.CPU, sum.DiskWritten+c.DiskWritten, sum.Received+c.Received, sum.Span+c.Span
+	}
+	if s.Rate == 0 {
+		r.Set("idle_cpu_percent", 100*float64(sum.CPU)/float64(sum.Span))
+		r.Set("idle_bytes_per_s", float64(sum.Received)/sum.Span.Seconds())
+	} else {
+		r.Set("cpu_us_per_op", float64(sum.CPU)/1e3/steady/float64(ops))
+		r.Set("worst_cpu_us_per_op", busiest/1e3/float64(ops))
+		r.Set("net_bytes_per_op", float64(sum.Received)/steady/float64(ops))
+		r.Set("disk_write_bytes_per_op", float64(sum.DiskWritten)/steady/float64(ops))
+	}
+	r.Set("verify_us", s.mean(func(m *machine) float64 { return float64(m.Verify) / 1e3 }))
+	r.Set("verify_under_load_us", s.mean(func(m *machine) float64 { return float64(m.VerifyUnderLoad) / 1e3 }))
+	r.Set("rss_mb", megabytes(memory.peak))
+	r.Set("rss_anonymous_mb", megabytes(memory.anonymous))
+}
+
+func (s *Summary) mean(of func(*machine) float64) (mean float64) {
+	for _, m := range s.machines {
+		mean += of(m) / float64(len(s.machines))
+	}
+	return mean
+}
+
+func (s *Summary) reportNetwork(r *Result) {
+	var ends, endsWithin, churned int
+	for _, replica := range s.replicas {
+		ends += len(replica.Peers)
+		for _, peer := range replica.Peers {
+			if n := replica.on.Machines; n > 0 && peer%n == replica.on.Machine {
+				endsWithin++
+			}
+		}
+		if replica.Churned {
+			churned++
+		}
+	}
+	r.Set("churned", churned)
+	r.Set("mean_peers", figure(float64(ends)/float64(len(s.replicas))))
+	first := s.records[0]
+	if first.Machines > 0 {
+		r.Set("links", ends/2)
+		r.Set("links_within_a_machine", endsWithin/2)
+	}
+	r.Set("net_bytes_include_headers", first.Link != nil || first.InterfaceBytes > 0)
+	if first.Link != nil {
+		r.Set("link_packets", first.Link)
+	}
+}
+
+func (s *Summary) reportMachines(r *Result) {
+	busiest := s.records[0].Load
+	var restarted int
+	var skew time.Duration
+	for _, m := range s.machines {
+		if m.Restarted {
+			restarted++
+		} else if m.Load.IdleShare < busiest.IdleShare {
+			busiest = m.Load
+		}
+		skew = max(skew, m.ahead.Abs())
+	}
+	busiest.report(r)
+	if n := s.records[0].Machines; n > 0 {
+		r.Set("mean_machine_idle_percent", 100*s.mean(func(m *machine) float64 { return m.Load.IdleShare }))
+		r.Set("machines", n)
+		r.Set("machines_restarted", restarted)
+		r.Set("greatest_clock_offset_ms", milliseconds(skew))
+	}
+}

@@ -1,0 +1,144 @@
+//go:build linux
+
+// Package check holds replicas to what their clients asked for and were told.
+//
+// Which of two concurrent writes wins depends on times and depths that no
+// client chooses. So these, and nothing else, are read back from a log. The
+// values that the oracle plays are those of the clients' own statements.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/lab/history"
+	"tidewatch.example/tidewatch/lab/load"
+	"tidewatch.example/tidewatch/lab/oracle"
+)
+
+// A Log is the operations that a run added.
+type Log struct {
+	Writes       map[op.ID]Logged // those that change rows
+	Ops, Parents int              // of every kind, merges too
+}
+
+// A Logged is an operation that changes rows.
+type Logged struct {
+	Author op.Key
+	Time   int64
+	Depth  uint32
+	Rows   op.Rows
+}
+
+// ReadLog reads what follows a position in a stopped replica's folder. It
+// hashes each operation again, and works out the depths itself.
+func ReadLog(dir string, after int) (_ *Log, err error) {
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return nil, err
+	}
+	log, err := oplog.Open(folder, oplog.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, log.Err(), log.Close()) }()
+	l := &Log{Writes: map[op.ID]Logged{}}
+	var depths []uint32
+	for pos, record := range log.Scan(oplog.Pos(after+1), log.Len()) {
+		o, err := log.Assemble(pos, record)
+		if err != nil {
+			return nil, err
+		}
+		var deepest uint32
+		for _, p := range record.Parents {
+			if int(p) > after {
+				deepest = max(deepest, depths[int(p)-after-1])
+			} else {
+				deepest = max(deepest, log.Entry(p).Depth)
+			}
+		}
+		depths = append(depths, deepest+1)
+		l.Ops, l.Parents = l.Ops+1, l.Parents+len(o.Parents)
+		if rows, ok := o.Body.(op.Rows); ok {
+			l.Writes[o.ID] = Logged{o.Author, o.Time, deepest + 1, rows}
+		}
+	}
+	return l, nil
+}
+
+// A Fact is an answer, and where its operation stands in the order of writes.
+type Fact struct {
+	load.Answer
+	Depth uint32
+	Times []int64 // of each planned change; none if there is no operation to show for it
+}
+
+// Stamp is the place of the fact's ith change.
+func (f Fact) Stamp(i int) oracle.Stamp {
+	return oracle.Stamp{Time: f.Times[i], Depth: f.Depth, Op: f.Op}
+}
+
+// Audit checks that the log holds every operation that a client was told of,
+// by the right author and with exactly the changes that were asked for.
+func (l *Log) Audit(plan []load.Planned, answers []load.Answer, keys map[int]op.Key, problems *Problems) []Fact {
+	facts := make([]Fact, len(answers))
+	for i, a := range answers {
+		facts[i].Answer = a
+		if a.Op == (op.ID{}) {
+			continue
+		}
+		logged, ok := l.Writes[a.Op]
+		if !ok {
+			problems.Addf("write %d was saved as %s, and is lost", a.N, a.Op.Short())
+			continue
+		}
+		write := plan[a.N]
+		asked := history.Rows(write.Write)
+		times, ok := logged.times(asked)
+		if !ok || logged.Author != keys[write.Origin] || int(a.Rows) != len(write.Changes) {
+			problems.Addf("write %d asked replica %d for %v, and was told of %d rows, but %s has %v by %s",
+				a.N, write.Origin, asked, a.Rows, a.Op.Short(), logged.Rows, logged.Author.Short())
+			continue
+		}
+		facts[i].Depth, facts[i].Times = logged.Depth, times
+	}
+	return facts
+}
+
+// times finds the time of each wanted change, if the operation has just those.
+func (l Logged) times(want op.Rows) (times []int64, ok bool) {
+	for _, w := range want {
+		i := slices.IndexFunc(l.Rows, func(c op.Change) bool {
+			return c.Table == w.Table && c.Verb == w.Verb && slices.Equal(c.Key, w.Key) && slices.Equal(c.Sets, w.Sets)
+		})
+		if i < 0 {
+			return nil, false
+		}
+		times = append(times, l.Time+l.Rows[i].Lift)
+	}
+	return times, len(want) == len(l.Rows)
+}
+
+// Problems collects what went wrong. It keeps only the first few.
+type Problems struct {
+	First []string
+	Count int
+}
+
+// Add notes err, unless it is nil.
+func (p *Problems) Add(err error) {
+	if err != nil {
+		p.Addf("%v", err)
+	}
+}
+
+// Addf notes a problem.
+func (p *Problems) Addf(format string, args ...any) {
+	if p.Count++; len(p.First) < 10 {
+		p.First = append(p.First, fmt.Sprintf(format, args...))
+	}
+}

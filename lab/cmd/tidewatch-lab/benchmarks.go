@@ -1,0 +1,207 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/lab/bench"
+	"tidewatch.example/tidewatch/lab/history"
+)
+
+// seconds is a flag for a duration, given in seconds.
+type seconds time.Duration
+
+func (s *seconds) Type() string   { return "seconds" }
+func (s *seconds) String() string { return fmt.Sprint(time.Duration(*s).Seconds()) }
+
+func (s *seconds) Set(text string) error {
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(f >= 0 && f <= 86400) {
+		return errors.New("want a number of seconds, up to a day's")
+	}
+	*s = seconds(f * float64(time.Second))
+	return nil
+}
+
+func fieldCommand() *cobra.Command {
+	r := newRunner("field", "Time each write from its origin to every other replica", 100_000, "field")
+	f := bench.Field{Scenario: bench.Scenario{Warmup: 5 * time.Second, Length: 30 * time.Second, Settle: 40 * time.Second}}
+	flags := r.cmd.Flags()
+	flags.IntVar(&f.Nodes, "nodes", 100, "replicas, liars included")
+	flags.Float64Var(&f.Rate, "rate", 2000, "writes a second, in all; 0 measures idling")
+	flags.Var((*seconds)(&f.Length), "seconds", "how long to measure")
+	flags.Var((*seconds)(&f.Warmup), "warmup", "how long to write before measuring")
+	flags.Var((*seconds)(&f.Settle), "settle", "the most time for converging afterwards")
+	flags.Float64Var(&f.Churn, "churn", 0, "percent of replicas killed and restarted")
+	flags.Var((*seconds)(&f.Partition), "partition", "how long to split the network, from the warm-up's end")
+	flags.Float64Var(&f.CutOff, "cut-off", 50, "with --partition: percent of nodes on the far side")
+	flags.StringVar(&f.Out, "out", "", "folder for the run's record, which the report command reads")
+	liars := flags.Float64("liars", 5, "percent of nodes that lie")
+	var s bench.Spread
+	flags.StringSliceVar(&s.Hosts, "hosts", nil, "run on these machines, over their real links")
+	flags.IntVar(&s.Index, "index", 0, "with --hosts: this machine's place in the list, from 0")
+	flags.IntVar(&s.Port, "port", 7000, "with --hosts: the first of one port for each node")
+	start := flags.Int64("start", 0, "with --hosts: when writing starts, in Unix seconds")
+
+	r.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if f.Rate < 0 || f.Length <= 0 || *liars < 0 || *liars > 90 || f.Churn < 0 || f.Churn > 100 {
+			return errors.New("--rate must not be negative, --seconds not 0, and --liars and --churn are percentages")
+		}
+		if f.Partition < 0 || f.Partition > f.Length || f.CutOff < 0 || f.CutOff > 100 {
+			return errors.New("--partition must be within --seconds, and --cut-off is a percentage")
+		}
+		f.Liars = int(math.Round(*liars * float64(f.Nodes) / 100))
+		if len(s.Hosts) > 0 {
+			s.Start = time.Unix(*start, 0)
+			return r.runSpread(cmd.Context(), f, s)
+		}
+		return r.run(cmd.Context(), func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+			f.Common = c
+			return f.Run(ctx)
+		})
+	}
+	return r.cmd
+}
+
+func (r *runner) runSpread(ctx context.Context, f bench.Field, s bench.Spread) error {
+	for _, flag := range []string{"index", "seed", "start", "binary", "data", "out"} {
+		if !r.cmd.Flags().Changed(flag) {
+			return fmt.Errorf("--hosts needs --%s too", flag)
+		}
+	}
+	switch {
+	case s.Index < 0 || s.Index >= len(s.Hosts) || len(s.Hosts) > f.Nodes:
+		return errors.New("--index must be a place in --hosts, and there must be a node for each host")
+	case s.Port < 1 || s.Port+history.Devices > math.MaxUint16:
+		return errors.New("--port leaves no room for every node's")
+	case r.repeat != 1 || r.cmd.Flags().Changed("link"):
+		return errors.New("--hosts takes neither --repeat nor --link")
+	}
+	f.Common = r.Common
+	f.Link, f.Dir = "real", filepath.Join(r.data, fmt.Sprint("run-", r.Seed, "-", s.Start.Unix(), "-", s.Index))
+	if !r.cmd.Flags().Changed("cache") {
+		f.Cache = filepath.Join(r.data, "cache")
+	}
+	result, err := f.RunSpread(ctx, s)
+	return show(r.outcome(r.Seed, result, err), r.json)
+}
+
+func rejoinCommand() *cobra.Command {
+	r := newRunner("rejoin", "Time two replicas that meet after days apart", 1_000_000, "field")
+	missing := r.cmd.Flags().Int("missing", 200_000, "operations that each holds and the other lacks")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if *missing < 1 {
+			return nil, errors.New("--missing must be at least 1")
+		}
+		return bench.Rejoin{Common: c, Missing: *missing}.Run(ctx)
+	})
+}
+
+func backlogCommand() *cobra.Command {
+	r := newRunner("backlog", "Time one device's backlog spreading to all its peers", 100_000, "field")
+	var b bench.Backlog
+	flags := r.cmd.Flags()
+	flags.IntVar(&b.Nodes, "nodes", 20, "its peers, which are linked to each other too")
+	flags.IntVar(&b.Missing, "missing", 5000, "operations that only it holds")
+	flags.StringVar(&b.Device, "device", "phone", "its own link: field or phone")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if b.Missing < 1 {
+			return nil, errors.New("--missing must be at least 1")
+		}
+		b.Common = c
+		return b.Run(ctx)
+	})
+}
+
+func stormCommand() *cobra.Command {
+	r := newRunner("storm", "Time a late revocation, and its undoing, under load", 1_000_000, "none")
+	s := bench.Storm{Length: 9 * time.Second}
+	flags := r.cmd.Flags()
+	flags.IntVar(&s.Nodes, "nodes", 2, "replicas, which share the load")
+	flags.Float64Var(&s.Rate, "rate", 2000, "writes a second, in all")
+	flags.Var((*seconds)(&s.Length), "seconds", "how long to write around each of the two barriers")
+	flags.IntVar(&s.Cancelled, "cancelled", 50_000, "operations that the revocation cancels")
+	flags.IntVar(&s.Authors, "authors", 500, "keys that wrote them")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if s.Rate*s.Length.Seconds() < 1 || s.Cancelled < 1 || s.Authors < 1 {
+			return nil, errors.New("--rate, --seconds, --cancelled and --authors must each be at least 1")
+		}
+		s.Common = c
+		return s.Run(ctx)
+	})
+}
+
+func historyCommand() *cobra.Command {
+	r := newRunner("history", "Time an empty replica's joining, and its restart", 12_000_000, "none")
+	peers := r.cmd.Flags().Int("peers", 1, "replicas that hold the history")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		if *peers < 1 {
+			return nil, errors.New("--peers must be at least 1")
+		}
+		return bench.Join{Common: c, Peers: *peers}.Run(ctx)
+	})
+}
+
+// attackFlags are those of a benchmark that is calm for a while, and then attacked.
+func attackFlags(r *runner, a *bench.Attacked) {
+	flags := r.cmd.Flags()
+	flags.IntVar(&a.Nodes, "nodes", a.Nodes, "honest replicas")
+	flags.Float64Var(&a.Rate, "rate", 500, "honest writes a second, in all")
+	flags.Var((*seconds)(&a.Calm), "calm", "how long to measure before the attack")
+	flags.Var((*seconds)(&a.Attack), "seconds", "how long the attack lasts")
+}
+
+func hostileCommand() *cobra.Command {
+	r := newRunner("hostile", "Measure one replica while its peers try to exhaust it", 100_000, "field")
+	h := bench.Hostile{Attacked: bench.Attacked{Nodes: 10, Calm: 20 * time.Second, Attack: time.Minute}}
+	attackFlags(r, &h.Attacked)
+	r.cmd.Flags().IntVar(&h.Peers, "peers", 30, "hostile peers; two in five have no member's key")
+	r.cmd.Flags().StringSliceVar(&h.Only, "attacks", nil, "make only these attacks (default: all)")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		h.Common = c
+		return h.Run(ctx)
+	})
+}
+
+func equivocateCommand() *cobra.Command {
+	r := newRunner("equivocate", "Measure a network while one key floods it with branches", 100_000, "field")
+	e := bench.Equivocate{Attacked: bench.Attacked{Nodes: 100, Calm: 15 * time.Second, Attack: 30 * time.Second}}
+	attackFlags(r, &e.Attacked)
+	flags := r.cmd.Flags()
+	flags.IntVar(&e.Branches, "branches", 50_000, "branches that the key signs")
+	flags.IntVar(&e.Links, "links", 30, "replicas that the key, and each colluder, is linked to")
+	flags.IntVar(&e.Colluders, "colluders", 0, "keys that vouch for the branches")
+	flags.StringVar(&e.Style, "style", "both", "how they do: direct, hidden (one behind another) or both, a run each")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		e.Common = c
+		return e.Run(ctx)
+	})
+}
+
+func crowdCommand() *cobra.Command {
+	r := newRunner("crowd", "Measure what one replica costs among a thousand that the lab plays", 100_000, "none")
+	c := bench.Crowd{Warmup: 5 * time.Second, Length: 30 * time.Second}
+	flags := r.cmd.Flags()
+	flags.IntVar(&c.Authors, "authors", 1000, "keys that write")
+	flags.IntVar(&c.Peers, "peers", 16, "the replica's peers")
+	flags.Float64Var(&c.Parents, "parents", 390, "parents of an operation, on average")
+	flags.Float64Var(&c.Rate, "rate", 2000, "writes a second, in all")
+	flags.Var((*seconds)(&c.Length), "seconds", "how long to measure")
+	flags.StringSliceVar(&c.Beside, "beside", nil, "other tidewatch programs to measure at the same time")
+	return r.runs(func(ctx context.Context, common bench.Common) (*bench.Result, error) {
+		if c.Rate*c.Length.Seconds() < 1 || c.Peers < 2 || c.Authors < len(c.Beside)+2 {
+			return nil, errors.New("--rate and --seconds must leave writes to measure, and --peers and --authors be at least 2")
+		}
+		c.Common = common
+		return c.Run(ctx)
+	})
+}

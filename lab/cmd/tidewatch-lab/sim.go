@@ -1,0 +1,117 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/sim"
+)
+
+func simCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "sim", Short: "Run replicas on a simulated clock, network and disk", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(chaosCommand(), latencyCommand(), collusionCommand())
+	return cmd
+}
+
+func chaosCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "chaos", Short: "Check the promises under faults and liars, for a range of seeds", Args: cobra.NoArgs}
+	first := cmd.Flags().Uint64("seed", 1, "the first seed")
+	count := cmd.Flags().Uint64("seeds", 100, "how many seeds")
+	most := cmd.Flags().Int("failures", 10, "stop after this many")
+	var variant sim.Variant
+	cmd.Flags().BoolVar(&variant.Cuts, "cuts", false, "reconcile even small differences as if after days apart")
+	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's uplink, and megabytes to send over it")
+	cmd.Flags().BoolVar(&variant.Restores, "restores", false, "restore one device from a backup again and again, while it writes")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var (
+			next           atomic.Uint64
+			wg             sync.WaitGroup
+			mu             sync.Mutex
+			passed, failed int
+			total          = sim.Outcome{Faults: map[string]int{}}
+		)
+		record := func(out sim.Outcome, err error) (goOn bool) {
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				fmt.Println(err)
+				failed++
+				return failed < *most
+			}
+			passed++
+			total.Operations += out.Operations
+			total.Replicas, total.Converged = max(total.Replicas, out.Replicas), max(total.Converged, out.Converged)
+			for kind, n := range out.Faults {
+				total.Faults[kind] += n
+			}
+			return failed < *most
+		}
+		for range runtime.GOMAXPROCS(0) {
+			wg.Go(func() {
+				for i := next.Add(1) - 1; i < *count && cmd.Context().Err() == nil && record(variant.Chaos(*first+i)); i = next.Add(1) - 1 {
+				}
+			})
+		}
+		wg.Wait()
+		for _, kind := range slices.Sorted(maps.Keys(total.Faults)) {
+			fmt.Printf("%8d %s\n", total.Faults[kind], kind)
+		}
+		fmt.Printf("%d operations, up to %d replicas, slowest convergence %v\n", total.Operations, total.Replicas, total.Converged)
+		if fmt.Printf("%d passed, %d failed\n", passed, failed); failed > 0 {
+			return errReported
+		}
+		return cmd.Context().Err()
+	}
+	return cmd
+}
+
+func latencyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "latency", Short: "Measure how long writes take to spread over field links", Args: cobra.NoArgs}
+	load, flags := sim.Load{Links: sim.FieldLinks}, cmd.Flags()
+	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
+	liars := flags.Float64("liars", 5, "percent of replicas that lie")
+	flags.IntVar(&load.Replicas, "nodes", 1000, "replicas, liars included")
+	flags.IntVar(&load.Writers, "writers", 1000, "the most replicas that write, up to 4096")
+	flags.Float64Var(&load.Rate, "rate", 100, "writes a second, in all")
+	flags.DurationVar(&load.Cooldown, "cooldown", 0, "simulated time for which writing goes on afterwards")
+	flags.DurationVar(&load.Length, "length", 5*time.Second, "simulated time to measure")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		load.Liars, load.Writers = *liars/100, min(load.Writers, load.Replicas)
+		delays, err := sim.Latency(*seed, load)
+		fmt.Printf("%+v\n", delays)
+		return err
+	}
+	return cmd
+}
+
+func collusionCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "collusion", Short: "Measure what a forker and its colluders cost, over field links", Args: cobra.NoArgs}
+	plot, flags := sim.Plot{Load: sim.Load{Links: sim.FieldLinks}}, cmd.Flags()
+	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
+	style := flags.String("style", string(liar.Hidden), "how the colluders vouch: direct or hidden")
+	flags.IntVar(&plot.Replicas, "nodes", 100, "honest replicas")
+	flags.Float64Var(&plot.Rate, "rate", 100, "honest writes a second, in all")
+	flags.DurationVar(&plot.Length, "length", 30*time.Second, "simulated time for which the attack lasts")
+	flags.DurationVar(&plot.OpCost, "op-cost", 0, "simulated time that a replica takes for each operation that it verifies")
+	flags.IntVar(&plot.Branches, "branches", 50_000, "branches that the key signs")
+	flags.IntVar(&plot.Reach, "links", 30, "replicas that the key, and each colluder, is linked to")
+	flags.IntVar(&plot.Colluders, "colluders", 10, "keys that vouch for the branches")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		plot.Writers, plot.Style = plot.Replicas, liar.Style(*style)
+		damage, err := sim.Collusion(*seed, plot)
+		fmt.Printf("%+v\n", damage)
+		return err
+	}
+	return cmd
+}
