@@ -7,3 +7,9 @@ import _ "embed"
 //
 //go:embed flood.sql
 var Flood string
+
+// FloodGroups is the flood-response schema in which a device holds only its
+// own group's rows, flood-groups.sql.
+//
+//go:embed flood-groups.sql
+var FloodGroups string

@@ -150,7 +150,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 	g := newGroup()
 	elsewhere := with(g.founder)
 	one := g.add(g.founder.Next(op.Schema{Text: "CREATE ROLE cook GRANTED BY lead;"}))
-	two := g.add(elsewhere.Next(op.Schema{Text: "CREATE ROLE cook GRANTED BY volunteer;" + tighten(10)}))
+	two := g.add(elsewhere.Next(op.Schema{Text: "CREATE ROLE cook GRANTED BY volunteer ALLOWANCE 1 MB;" + tighten(10)}))
 	high := g.add(g.lead.Next(grant("high", "cook", "a"), one))
 	g.add(g.volunteer.Next(report("a", "1", 11), high))
 	barred := g.last()

@@ -126,7 +126,7 @@ func (h *history) body(founder bool) op.Body {
 	case n < 20 && founder || n < 1:
 		return op.Schema{Text: pick(rng, []string{
 			tighten(100), tighten(300), tighten(500),
-			"CREATE ROLE helper GRANTED BY volunteer;", "CREATE ROLE helper GRANTED BY lead;",
+			"CREATE ROLE helper GRANTED BY volunteer ALLOWANCE 1 MB;", "CREATE ROLE helper GRANTED BY lead;",
 			"ALTER TABLE shelters ADD COLUMN pets INTEGER DEFAULT 0;", "DROP POLICY manage ON shelters;",
 		})}
 	case n < 28:

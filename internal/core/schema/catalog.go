@@ -60,6 +60,9 @@ type Catalog struct {
 	tableIDs   map[TableID]*Table
 	roleNames  map[string]*Role
 	roleIDs    map[RoleID]*Role
+
+	partitioned bool   // some table of the genesis has PARTITION BY
+	raised      uint32 // the highest rules number in a raise
 }
 
 // A Table is one table as a catalog numbers and names it.
@@ -75,6 +78,9 @@ type Table struct {
 	Policies    []*Policy
 
 	checks []rule
+
+	partitioned    bool // the table has PARTITION BY
+	partitionPlace int  // if so, that column's place in Key
 }
 
 // A Column holds values of exactly its Type, or NULL.
@@ -116,7 +122,8 @@ type Role struct {
 	Name      string
 	GrantedBy []RoleID
 
-	above []RoleID // every role that outranks it; fixed when it is made
+	above     []RoleID // every role that outranks it; fixed when it is made
+	allowance allowance
 }
 
 // Held is a grant as a policy sees it.

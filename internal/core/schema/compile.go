@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,7 +21,10 @@ func Check(text string) error {
 	if text == "" {
 		return &Error{Line: 1, Column: 1, Message: "the schema is empty", Hint: "begin with CREATE TABLE"}
 	}
-	_, err := Compile(nil, op.ID{}, 0, text)
+	version, err := Compile(nil, op.ID{}, 0, text)
+	if err == nil && Merge([]*Version{version}).Partitioned() {
+		return errors.New("this build does not keep groups apart yet, so every member would hold every row: remove PARTITION BY and IN ROOT")
+	}
 	return err
 }
 
@@ -35,17 +39,25 @@ type compiler struct {
 // compile goes kind by kind, so a statement may mention what is declared
 // further down. Only roles must come in order, which rules out cycles.
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
-	s := parse(text)
 	v := &Version{Op: id, Depth: depth, wordings: map[policyID]*wording{}}
 	if past != nil {
 		v.past = past.versions
 	}
 	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
+	if rules, ok := ParseRaise(text); ok && past != nil {
+		c.compileRaise(rules)
+		return c
+	}
+	s := parse(text)
 	forEach(s.roles, c.role)
+	forEach(s.allowances, c.raiseAllowance)
 	forEach(s.tables, c.table)
 	forEach(s.columns, c.column)
 	forEach(s.keys, c.key)
 	forEach(s.tables, c.requireKey)
+	forEach(s.partitions, c.partition)
+	forEach(s.roles, func(d roleDecl) { c.requireRoot(allowanceDecl{d.name, d.allowance}) })
+	forEach(s.allowances, c.requireRoot)
 	forEach(s.foreignKeys, c.foreignKey)
 	c.refuseCycles(s.tables)
 	forEach(s.checks, c.check)
@@ -126,7 +138,7 @@ func lookUpColumns(t *Table, names []token) []int {
 }
 
 func (c *compiler) role(d roleDecl) {
-	r := Role{Name: d.name.text}
+	r := Role{Name: d.name.text, allowance: d.allowance}
 	r.ID = c.declare(d.name, "role", c.catalog.hasRole(r.Name), len(c.catalog.Roles), limit.SchemaRoles)
 	for _, name := range d.grantedBy {
 		if granter := lookUpRole(c.catalog, name); !slices.Contains(r.GrantedBy, granter.ID) {
@@ -138,6 +150,7 @@ func (c *compiler) role(d roleDecl) {
 			r.above = append(r.above, other.ID)
 		}
 	}
+	c.requireBoundedBelow(&r, d.name.at)
 	c.edit(func(c *Catalog) { c.addRole(r) })
 }
 
@@ -228,6 +241,7 @@ func (c *compiler) foreignKey(d foreignKeyDecl) {
 		}
 		ids = append(ids, own.ID)
 	}
+	requireVisibleParent(t, parent, t.numbers(ids), at)
 	parentID := parent.ID
 	c.editTable(t, func(t *Table) { t.ForeignKeys = append(t.ForeignKeys, ForeignKey{t.numbers(ids), parentID}) })
 }

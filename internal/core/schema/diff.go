@@ -71,11 +71,21 @@ func (d *differ) roles() {
 		at, old := d.wanted.made[r.ID], d.current.roleNames[fold(r.Name)]
 		if old == nil {
 			d.emit(at, speller{catalog: wanted}.role(r), "create role %s", r.Name)
-		} else if was.role(old) != now.role(r) {
-			refuse(at, "keep "+was.role(old)+", and add new roles below those that exist",
+		} else if was.rank(old) != now.rank(r) {
+			refuse(at, "keep "+was.rank(old)+", and add new roles below those that exist",
 				"who grants %s cannot change: past grants and revocations were judged by it", r.Name)
+		} else if old.allowance != r.allowance {
+			d.allowance(at, old, r)
 		}
 	}
+}
+
+func (d *differ) allowance(at int, old, wanted *Role) {
+	if !wanted.allowance.declared() {
+		refuse(at, "keep "+old.allowance.String()+", or raise it", "the allowance of %s cannot be removed", old.Name)
+	}
+	statement := "ALTER ROLE " + speller{}.name(old.Name) + " " + wanted.allowance.String()
+	d.emit(at, statement, "raise %s to %s", old.Name, wanted.allowance)
 }
 
 func (d *differ) tables() {
@@ -115,6 +125,9 @@ func (d tableDiffer) keys() {
 	name := d.now.table.Name
 	if d.was.primaryKey() != d.now.primaryKey() {
 		refuse(d.at, "keep "+d.was.primaryKey()+", or create a new table", "the primary key of %s cannot change: it is how rows are known", name)
+	}
+	if d.was.partition() != d.now.partition() {
+		refuse(d.at, "keep it as it was, or create a new table", "the PARTITION BY of %s cannot change: it decides who holds the rows already written", name)
 	}
 	was, now := d.was.foreignKeys(), d.now.foreignKeys()
 	if !slices.Equal(slices.Sorted(slices.Values(was)), slices.Sorted(slices.Values(now))) {

@@ -16,6 +16,7 @@ import (
 type Version struct {
 	Op    op.ID
 	Depth uint32
+	Raise uint32 // the rules number, if the version is a raise, and otherwise 0
 
 	past     []*Version
 	edits    []edit

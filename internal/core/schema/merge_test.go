@@ -14,7 +14,7 @@ import (
 func TestConcurrentNamesClash(t *testing.T) {
 	flood := load(t, examples.Flood)
 	long := strings.Repeat("é", 32)
-	clash := `CREATE ROLE medic GRANTED BY %s; CREATE TABLE ` + long + ` (id INT PRIMARY KEY);
+	clash := `CREATE ROLE medic GRANTED BY %s ALLOWANCE 1 MB; CREATE TABLE ` + long + ` (id INT PRIMARY KEY);
 		ALTER TABLE tasks ADD due INT CHECK (due > %d);
 		CREATE POLICY plan ON tasks FOR UPDATE OF due USING (has_role('medic', org))`
 	_, left := extend(t, flood, fmt.Sprintf(clash, "lead", 10))

@@ -76,6 +76,14 @@ func (s speller) columns(numbers []int) string {
 }
 
 func (s speller) role(r *Role) string {
+	if !r.allowance.declared() {
+		return s.rank(r)
+	}
+	return s.rank(r) + " " + r.allowance.String()
+}
+
+// rank spells the part of CREATE ROLE that can never change.
+func (s speller) rank(r *Role) string {
 	granters := make([]string, len(r.GrantedBy))
 	for i, id := range r.GrantedBy {
 		granters[i] = s.name(s.catalog.RoleName(id))
@@ -90,7 +98,15 @@ func (s speller) createTable() string {
 		lines = append(lines, s.column(c))
 	}
 	lines = slices.Concat(lines, []string{s.primaryKey()}, s.foreignKeys(), s.checks())
-	return "CREATE TABLE " + s.name(s.table.Name) + " (\n  " + strings.Join(lines, ",\n  ") + "\n)"
+	return "CREATE TABLE " + s.name(s.table.Name) + " (\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.partition()
+}
+
+// partition spells the PARTITION BY clause with a space before it, if there is one.
+func (s speller) partition() string {
+	if !s.table.partitioned {
+		return ""
+	}
+	return " PARTITION BY (" + s.columns([]int{s.table.PartitionColumn()}) + ")"
 }
 
 func (s speller) column(c *Column) string {

@@ -6,7 +6,9 @@ import "tidewatch.example/tidewatch/internal/core/op"
 // name in it has been looked up.
 type script struct {
 	roles       []roleDecl
+	allowances  []allowanceDecl // of ALTER ROLE
 	tables      []token
+	partitions  []partitionDecl
 	columns     []columnDecl
 	keys        []keyDecl
 	foreignKeys []foreignKeyDecl
@@ -19,6 +21,7 @@ type script struct {
 type roleDecl struct {
 	name      token
 	grantedBy []token
+	allowance allowance
 }
 
 type columnDecl struct {
@@ -105,6 +108,10 @@ func (p *parser) statement(s *script) {
 	switch {
 	case p.accept("CREATE ROLE"):
 		s.roles = append(s.roles, p.role())
+	case p.accept("ALTER ROLE"):
+		role := p.name("role")
+		p.expect("ALLOWANCE")
+		s.allowances = append(s.allowances, allowanceDecl{role, p.allowance()})
 	case p.accept("CREATE TABLE"):
 		p.table(s)
 	case p.accept("ALTER TABLE"):
@@ -127,6 +134,9 @@ func (p *parser) role() roleDecl {
 	d := roleDecl{name: p.newName("role")}
 	p.expect("GRANTED BY")
 	p.each(func() { d.grantedBy = append(d.grantedBy, p.name("role")) })
+	if p.accept("ALLOWANCE") {
+		d.allowance = p.allowance()
+	}
 	return d
 }
 
@@ -145,6 +155,9 @@ func (p *parser) table(s *script) {
 				p.expect("WITHOUT ROWID")
 			}
 		})
+	}
+	if p.accept("PARTITION BY") {
+		s.partitions = append(s.partitions, p.partition(table))
 	}
 }
 
