@@ -138,21 +138,24 @@ func (a *Agent) ImportFounding() error {
 	if err := os.WriteFile(file, wire.Export(a.World.DB, a.World.Founding[0].Bytes(), a.World.Founding[1].Bytes()), 0o644); err != nil {
 		return err
 	}
-	if err := a.Folder.WriteKey(a.World.Replicas[a.Index]); err != nil {
+	if err := a.WriteKey(); err != nil {
 		return err
 	}
 	return a.Folder.Run("import", file)
 }
 
+// WriteKey puts the replica's key in its folder.
+func (a *Agent) WriteKey() error { return a.Folder.WriteKey(a.World.Replicas[a.Index].PrivateKey) }
+
 // Start starts the replica.
 func (a *Agent) Start(ctx context.Context) error {
-	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen}
+	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen, "--no-discovery"}
 	for _, peer := range a.Peers {
 		args = append(args, "--peer", peer)
 	}
 	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
 	a.Record.Add(record.Event{Kind: record.Start, Era: a.era})
-	p, err := a.Folder.Serve(ctx, a.log, args...)
+	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Log: a.log})
 	if err != nil {
 		if ctx.Err() == nil {
 			a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: err.Error()})
@@ -246,11 +249,8 @@ func (a *Agent) Crash() {
 // Shutdown asks the replica to stop, and records what its disk holds.
 func (a *Agent) Shutdown() {
 	a.killed.Store(true)
-	a.process.Signal(os.Interrupt)
-	select {
-	case <-a.process.Exited:
-	case <-time.After(Convergence):
-		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "it did not stop within 30 s of SIGINT"})
+	if err := a.process.Stop(Convergence); err != nil {
+		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: err.Error()})
 	}
 	a.Crash()
 }

@@ -8,13 +8,22 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
+// Holdings is what the stopped replica's folder holds by itself.
+func (a *Agent) Holdings() ([]*wire.Op, error) {
+	file, err := a.Folder.ExportCopy()
+	if err != nil {
+		return nil, err
+	}
+	return wire.Import(file)
+}
+
 // inspect records what the stopped replica's folder holds, before any peer can
 // add to it. It also copies into the record the operations that no other agent
 // answers for. The replicas' own signatures are checked only if thorough, as
 // there are many.
 func (a *Agent) inspect(thorough bool) {
 	event := record.Event{Kind: record.Disk, Era: a.era, Begin: a.Record.Now()}
-	ops, err := a.Folder.Holdings()
+	ops, err := a.Holdings()
 	if err != nil {
 		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "the folder cannot be exported: " + err.Error()})
 		return

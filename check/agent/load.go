@@ -174,8 +174,9 @@ func (a *Agent) query(ctx context.Context, s *session, tables int, event record.
 		}
 		return event
 	}
-	event.Position, event.Synced, event.Detail = result.Position, result.Synced, app.Broken(result.Rows)
-	for _, row := range result.Rows {
+	rows := app.AsRows(result.Rows)
+	event.Position, event.Synced, event.Detail = result.Position, result.Synced, app.Broken(rows)
+	for _, row := range rows {
 		if event.Digest += row.Digest(); a.KeepRows && tables <= app.Diary {
 			event.Rows = append(event.Rows, row.String())
 		}

@@ -175,7 +175,7 @@ func (a *Agent) LastSaved() (op wire.ID, ok bool) {
 // Heads is what the replica says that its heads are, even while it catches up.
 func (a *Agent) Heads(ctx context.Context) (heads []wire.ID) {
 	a.persist(ctx, func(ctx context.Context, s *session) error {
-		status, err := replica.Call[replica.Status](ctx, s.API, "GET /v1/status", nil)
+		status, err := s.API.Status(ctx)
 		for _, head := range status.Heads {
 			id, _ := wire.ParseID(head)
 			heads = append(heads, id)

@@ -1,11 +1,7 @@
 package agent
 
 import (
-	"bufio"
-	"encoding/json"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -20,66 +16,41 @@ const overlap = 50
 
 func (a *Agent) followChanges(s *session) {
 	last := max(0, a.cursor-overlap)
-	body, err := s.API.Open(s, fmt.Sprint("GET /v1/changes?after=", last), nil)
-	if err != nil {
-		return
-	}
-	defer body.Close()
-	for lines := json.NewDecoder(body); ; {
-		var line struct {
-			Position   int
-			Op, Status string
-		}
-		if lines.Decode(&line) != nil || line.Op == "" {
-			return
-		}
-		event := record.Event{Kind: record.Line, Era: s.era, Position: line.Position, Op: record.Short(line.Op), Name: line.Status}
-		if line.Position <= last {
+	s.API.Changes(s, last, func(change replica.Change) {
+		event := record.Event{Kind: record.Line, Era: s.era, Position: change.Position, Op: record.Short(change.Op), Name: change.Status}
+		if change.Position <= last {
 			event.Count = 1
 		}
-		last = max(last, line.Position)
+		last = max(last, change.Position)
 		a.cursor = last
 		a.Record.Add(event)
 		s.stream.Store(int64(last))
-	}
+	})
 }
 
+// followQuery keeps a live query's rows as a client would, and records them after each event.
 func (a *Agent) followQuery(s *session) {
 	begin := a.Record.Now()
-	body, err := s.API.Open(s, "POST /v1/subscribe", map[string]any{"sql": app.Query(app.Diary)})
-	if err != nil {
-		return
-	}
-	defer body.Close()
 	var rows []app.Row
 	var digests []uint32 // of rows
-	lines := bufio.NewReader(body)
-	for n, name := 0, ""; ; {
-		line, err := lines.ReadString('\n')
-		if err != nil {
-			return
-		}
-		field, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
-		if field == "event" {
-			name = value
-		}
-		var result replica.Result
-		if field != "data" || name == "error" || json.Unmarshal([]byte(value), &result) != nil {
-			continue
-		}
-		event := record.Event{Kind: record.Live, Era: s.era, Begin: begin, End: a.Record.Now(), Position: result.Position, Count: n}
+	events := 0
+	s.API.Subscribe(s, map[string]any{"sql": app.Query(app.Diary)}, func(name string, result replica.Result) {
+		event := record.Event{Kind: record.Live, Era: s.era, Begin: begin, End: a.Record.Now(), Position: result.Position, Count: events}
 		if name == "rows" {
 			rows, digests = nil, nil
 		}
-		for _, row := range result.Removed {
-			if i := slices.Index(digests, row.Digest()); i >= 0 {
-				rows, digests = slices.Delete(rows, i, i+1), slices.Delete(digests, i, i+1)
-			} else {
-				event.Digest++ // which no result has
+		for _, row := range app.AsRows(result.Removed) {
+			i := slices.Index(digests, row.Digest())
+			if i < 0 {
+				event.Digest++ // The client never had this row, so spoil the digest.
+				continue
 			}
+			rows = slices.Delete(rows, i, i+1)
+			digests = slices.Delete(digests, i, i+1)
 		}
-		for _, row := range slices.Concat(result.Rows, result.Added) {
-			rows, digests = append(rows, row), append(digests, row.Digest())
+		for _, row := range app.AsRows(slices.Concat(result.Rows, result.Added)) {
+			rows = append(rows, row)
+			digests = append(digests, row.Digest())
 		}
 		for _, digest := range digests {
 			event.Digest += digest
@@ -87,14 +58,14 @@ func (a *Agent) followQuery(s *session) {
 		event.Detail = app.Broken(rows)
 		a.Record.Add(event)
 		s.live.Store(event.Digest)
-		n++
-	}
+		events++
+	})
 }
 
 func (a *Agent) followStatus(s *session) {
 	for ok := true; ok; ok = sleep(s, 200*time.Millisecond) {
 		begin := a.Record.Now()
-		status, err := replica.Call[replica.Status](s, s.API, "GET /v1/status", nil)
+		status, err := s.API.Status(s)
 		if err != nil || !status.Ready {
 			continue
 		}

@@ -12,6 +12,15 @@ import (
 // A Row is a table's number and then its columns, as Query returns them.
 type Row []wire.Value
 
+// AsRows converts the rows of an answer.
+func AsRows(answer [][]any) []Row {
+	rows := make([]Row, len(answer))
+	for i, values := range answer {
+		rows[i] = values
+	}
+	return rows
+}
+
 const rowWidth = 9
 
 // Query reads every row of the tables numbered below n.

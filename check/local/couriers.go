@@ -124,7 +124,7 @@ func (t *trial) carryTo(away, home *agent.Agent, byHeads bool) error {
 	if err := t.importOffline(away, ops); err != nil {
 		return err
 	}
-	held, err := away.Folder.Holdings()
+	held, err := away.Holdings()
 	return cmp.Or(err, includes(held, heads))
 }
 

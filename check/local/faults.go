@@ -83,7 +83,7 @@ var faults = []fault{
 		return s.replaceDisk(replica.Folder{Dir: s.disk.backup}.CopyTo)
 	}},
 	{"empty disk", oneReplica, nil, func(s *strike) (func() error, error) {
-		return s.replaceDisk(func(string) error { return s.Folder.WriteKey(s.World.Replicas[s.Index]) })
+		return s.replaceDisk(func(string) error { return s.WriteKey() })
 	}},
 }
 

@@ -28,7 +28,7 @@ func (t *trial) restore(a *agent.Agent, fromBackup bool) error {
 		return replica.Folder{Dir: t.disks[a.Index].backup}.CopyTo(a.Folder.Dir)
 	}
 	a.Record.Add(record.Event{Kind: record.Fault, Name: "empty disk"})
-	return a.Folder.WriteKey(t.world.Replicas[a.Index])
+	return a.WriteKey()
 }
 
 // restores brings one device back from an old or empty disk, again and again.
@@ -169,7 +169,7 @@ type guest struct {
 
 func (t *trial) newGuest(ticket string) (*guest, error) {
 	key, folder := t.newKey(), replica.Folder{Binary: t.Binary, Dir: filepath.Join(t.data, t.unique())}
-	if err := folder.WriteKey(key); err != nil {
+	if err := folder.WriteKey(key.PrivateKey); err != nil {
 		return nil, err
 	}
 	log, err := os.Create(folder.Dir + ".log")
@@ -177,7 +177,8 @@ func (t *trial) newGuest(ticket string) (*guest, error) {
 		return nil, err
 	}
 	defer log.Close()
-	p, err := folder.Serve(t.ctx, log, "--db", t.world.DB.String(), "--listen", "127.0.0.1:0")
+	args := []string{"--db", t.world.DB.String(), "--listen", "127.0.0.1:0", "--no-discovery"}
+	p, err := folder.Serve(t.ctx, replica.Options{Args: args, Log: log})
 	if err != nil {
 		return nil, err
 	}

@@ -144,7 +144,7 @@ func (s *siege) lacks(fromBackup bool) (opening, backlog []*wire.Op, err error) 
 	held := []*wire.Op{s.world.Founding[0], s.enrolment}
 	if !fromBackup {
 		opening = held
-	} else if held, err = s.victim.Folder.Holdings(); err != nil {
+	} else if held, err = s.victim.Holdings(); err != nil {
 		return nil, nil, err
 	}
 	has := map[wire.ID]bool{}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -10,8 +11,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-
-	"tidewatch.example/tidewatch/check/app"
 )
 
 // An API calls one run of a replica, as docs/api.md describes.
@@ -88,10 +87,86 @@ func Call[T any](ctx context.Context, a *API, call string, request any) (answer 
 
 // Status is the answer of /v1/status.
 type Status struct {
-	Ready               bool
-	Position, Cancelled int
-	Heads, Addrs        []string
-	Hash                string `json:"state_hash"`
+	DB, Key                               string
+	Ready, Synced                         bool
+	Position, Cancelled, Waiting, Orphans int
+	Heads, Addrs, Forked                  []string
+	Hash                                  string `json:"state_hash"`
+	Peers                                 []Peer
+}
+
+// A Peer is one of a Status's links.
+type Peer struct {
+	Key, Addr string
+	BytesIn   int64 `json:"bytes_in"`
+	BytesOut  int64 `json:"bytes_out"`
+}
+
+// Status calls /v1/status.
+func (a *API) Status(ctx context.Context) (Status, error) {
+	return Call[Status](ctx, a, "GET /v1/status", nil)
+}
+
+// A Change is one line of /v1/changes.
+type Change struct {
+	Position           int
+	Op, Author, Status string
+}
+
+// Changes passes each line of the change stream to visit, until the stream or ctx ends.
+// The stream begins after the given position or, if that is negative, now.
+func (a *API) Changes(ctx context.Context, after int, visit func(Change)) error {
+	call := "GET /v1/changes"
+	if after >= 0 {
+		call += fmt.Sprint("?after=", after)
+	}
+	body, err := a.Open(ctx, call, nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	lines := json.NewDecoder(body)
+	for {
+		var change Change
+		if err := lines.Decode(&change); err != nil {
+			return err
+		}
+		if change.Op == "" {
+			return errors.New("the change stream ended with an error")
+		}
+		visit(change)
+	}
+}
+
+// Subscribe passes each event of a live query to visit, until the stream or ctx ends.
+// The event is "rows" or "change".
+func (a *API) Subscribe(ctx context.Context, request any, visit func(event string, result Result)) error {
+	body, err := a.Open(ctx, "POST /v1/subscribe", request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	lines := bufio.NewReader(body)
+	var event string
+	for {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return err
+		}
+		field, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
+		switch {
+		case field == "event":
+			event = value
+		case field == "data" && event == "error":
+			return errors.New(value)
+		case field == "data":
+			var result Result
+			if err := json.Unmarshal([]byte(value), &result); err != nil {
+				return err
+			}
+			visit(event, result)
+		}
+	}
 }
 
 // Op is the answer of a write, and of /v1/ops.
@@ -103,27 +178,31 @@ type Op struct {
 
 // Result is the answer of a query, or an event of a live one.
 type Result struct {
+	Columns              []string
 	Rows, Added, Removed Rows
 	Position             int
 	Synced               bool
 }
 
-// Rows are decoded with INTEGER and REAL told apart.
-type Rows []app.Row
+// Rows hold an INTEGER as an int64, and a REAL as a float64.
+type Rows [][]any
 
 func (rows *Rows) UnmarshalJSON(data []byte) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	if err := decoder.Decode((*[]app.Row)(rows)); err != nil {
+	if err := decoder.Decode((*[][]any)(rows)); err != nil {
 		return err
 	}
 	for _, row := range *rows {
 		for i, v := range row {
-			if number, ok := v.(json.Number); ok {
-				var err error
-				if row[i], err = number.Int64(); err != nil {
-					row[i], _ = number.Float64()
-				}
+			number, ok := v.(json.Number)
+			if !ok {
+				continue
+			}
+			if integer, err := number.Int64(); err == nil {
+				row[i] = integer
+			} else {
+				row[i], _ = number.Float64()
 			}
 		}
 	}

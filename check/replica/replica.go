@@ -1,25 +1,36 @@
-// Package replica runs the tidewatch binary and calls its HTTP API.
+// Package replica runs the tidewatch binary and calls its HTTP API. It imports
+// only the standard library, so that both the checker and the benchmarks can use it.
 package replica
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
-
-	"tidewatch.example/tidewatch/check/wire"
 )
+
+// Build builds the binary of the workspace that the working folder is in, and returns its path in dir.
+func Build(dir string) (string, error) {
+	binary := filepath.Join(dir, "tidewatch")
+	out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("building tidewatch: %w: %s", err, out)
+	}
+	return binary, nil
+}
 
 // A Folder is a replica's folder, and the binary that opens it.
 type Folder struct{ Binary, Dir string }
 
 // WriteKey makes the folder if need be, and saves the device's key in it.
-func (f Folder) WriteKey(key wire.Key) error {
+func (f Folder) WriteKey(key ed25519.PrivateKey) error {
 	if err := os.MkdirAll(f.Dir, 0o700); err != nil {
 		return err
 	}
@@ -39,7 +50,7 @@ func (f Folder) Run(args ...string) error {
 
 // Output runs a command other than serve, and returns what it printed.
 func (f Folder) Output(args ...string) ([]byte, error) {
-	out, err := exec.Command(f.Binary, append(args, "--dir", f.Dir)...).Output()
+	out, err := exec.Command(f.Binary, slices.Concat(args, []string{"--dir", f.Dir})...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return nil, fmt.Errorf("tidewatch %s: %w: %.500s%.500s", args[0], err, out, exit.Stderr)
 	}
@@ -48,103 +59,137 @@ func (f Folder) Output(args ...string) ([]byte, error) {
 
 // CopyTo copies the folder's files into dir.
 func (f Folder) CopyTo(dir string) error {
-	if out, err := exec.Command("cp", "-a", f.Dir+"/.", dir).CombinedOutput(); err != nil {
+	out, err := exec.Command("cp", "-a", f.Dir+"/.", dir).CombinedOutput()
+	if err != nil {
 		return fmt.Errorf("copying %s: %w: %s", f.Dir, err, out)
 	}
 	return nil
 }
 
-// Holdings is what the folder of a stopped replica holds by itself. It exports
-// from a copy, so that the replica still has to recover from what it left.
-func (f Folder) Holdings() ([]*wire.Op, error) {
-	scratch, err := os.MkdirTemp("", "tidewatch-check")
+// ExportCopy returns an export file of all that the folder of a stopped replica holds.
+// It exports from a copy, so that the replica itself still has to recover from its crash.
+func (f Folder) ExportCopy() ([]byte, error) {
+	scratch, err := os.MkdirTemp("", "tidewatch-export")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
-	twin, export := Folder{f.Binary, filepath.Join(scratch, "copy")}, filepath.Join(scratch, "export")
+	twin := Folder{Binary: f.Binary, Dir: filepath.Join(scratch, "copy")}
 	if err := f.CopyTo(twin.Dir); err != nil {
 		return nil, err
 	}
+	export := filepath.Join(scratch, "export")
 	if err := twin.Run("export", export); err != nil {
 		return nil, err
 	}
-	file, err := os.ReadFile(export)
-	if err != nil {
-		return nil, err
-	}
-	return wire.Import(file)
+	return os.ReadFile(export)
+}
+
+// Options say how to run serve.
+type Options struct {
+	// Args are serve's flags, other than --dir.
+	Args []string
+	// Env is added to this process's environment.
+	Env []string
+	// Wrapper is a command that executes the binary in its own place, such as taskset or nsenter.
+	Wrapper []string
+	// Log gets what the replica prints. It may be nil.
+	Log *os.File
+	// Transport carries the calls to the API. The default is a pool of connections for this process alone.
+	Transport http.RoundTripper
 }
 
 // A Process is one run of serve.
 type Process struct {
 	*os.Process
-	API    *API
-	Listen string           // where peers connect
-	Exited chan struct{}    // closed once it has
-	State  *os.ProcessState // how, from then on
+	API *API
+	// Listen is where peers on this machine connect.
+	Listen string
+	// Exited is closed once the process has ended. From then on, State says how.
+	Exited chan struct{}
+	State  *os.ProcessState
 }
 
-// Serve starts the replica, and waits until its API answers. It dies with this process.
-func (f Folder) Serve(ctx context.Context, log *os.File, args ...string) (*Process, error) {
+const (
+	startTimeout = 2 * time.Minute
+	pollInterval = 5 * time.Millisecond
+)
+
+// Serve starts the replica, and waits until its API answers. The replica may still be
+// catching up by then. It outlives ctx, and stops by itself when this process ends.
+func (f Folder) Serve(ctx context.Context, o Options) (*Process, error) {
 	os.Remove(filepath.Join(f.Dir, "api-addr"))
-	cmd := exec.Command(f.Binary, append([]string{"serve", "--dir", f.Dir, "--no-discovery", "--until-stdin-closes"}, args...)...)
-	cmd.Stdout, cmd.Stderr = log, log
+	argv := slices.Concat(o.Wrapper, []string{f.Binary, "serve", "--dir", f.Dir, "--until-stdin-closes"}, o.Args)
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Env = append(os.Environ(), o.Env...)
+	if o.Log != nil {
+		cmd.Stdout, cmd.Stderr = o.Log, o.Log
+	}
 	if _, err := cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p := &Process{Process: cmd.Process, Exited: make(chan struct{})}
+	if o.Transport == nil {
+		o.Transport = &http.Transport{MaxIdleConnsPerHost: 32}
+	}
+	p := &Process{Process: cmd.Process, API: &API{Transport: o.Transport}, Exited: make(chan struct{})}
 	go func() {
 		cmd.Wait()
 		p.State = cmd.ProcessState
 		close(p.Exited)
 	}()
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for !p.find(ctx, f.Dir) {
+	for !p.findAPI(ctx, f.Dir) {
 		select {
 		case <-p.Exited:
-			return nil, fmt.Errorf("serve ended with %v: see %s", p.State, log.Name())
+			return nil, fmt.Errorf("serve on %s ended with %v: see its log", f.Dir, p.State)
 		case <-ctx.Done():
 			p.Kill()
-			return nil, fmt.Errorf("waiting for serve: %w", ctx.Err())
-		case <-time.After(5 * time.Millisecond):
+			return nil, fmt.Errorf("waiting for serve on %s: %w", f.Dir, ctx.Err())
+		case <-time.After(pollInterval):
 		}
 	}
 	return p, nil
 }
 
-func (p *Process) find(ctx context.Context, dir string) bool {
+// findAPI fills in the addresses and the token, and reports whether the replica has published them yet.
+func (p *Process) findAPI(ctx context.Context, dir string) bool {
 	read := func(name string) string {
 		text, _ := os.ReadFile(filepath.Join(dir, name))
 		return strings.TrimSpace(string(text))
 	}
-	p.API = &API{Addr: read("api-addr"), Token: read("api-token"), Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
+	p.API.Addr = read("api-addr")
+	p.API.Token = read("api-token")
 	if p.API.Addr == "" {
 		return false
 	}
-	status, err := Call[Status](ctx, p.API, "GET /v1/status", nil)
+	status, err := p.API.Status(ctx)
 	if err != nil || len(status.Addrs) == 0 {
 		return false
 	}
-	p.Listen = "127.0.0.1" + status.Addrs[0][strings.LastIndexByte(status.Addrs[0], ':'):]
+	addr := status.Addrs[0]
+	p.Listen = "127.0.0.1:" + addr[strings.LastIndexByte(addr, ':')+1:]
 	return true
 }
 
-// Kill sends SIGKILL, and waits for it to work.
+// Kill sends SIGKILL, and waits until the process has ended.
 func (p *Process) Kill() {
 	p.Process.Kill()
 	<-p.Exited
 }
 
-// Build builds the binary of the module that the working folder is in, and returns its path in dir.
-func Build(dir string) (string, error) {
-	binary := filepath.Join(dir, "tidewatch")
-	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building tidewatch: %w: %s", err, out)
+// Stop sends SIGINT, and waits until the process has ended. If that takes longer
+// than timeout, it kills the process and returns an error.
+func (p *Process) Stop(timeout time.Duration) error {
+	p.Signal(os.Interrupt)
+	select {
+	case <-p.Exited:
+		return nil
+	case <-time.After(timeout):
+		p.Kill()
+		return fmt.Errorf("serve did not stop within %v of SIGINT", timeout)
 	}
-	return binary, nil
 }
