@@ -557,10 +557,14 @@ components:
         synced: {type: boolean}
     RowsChange:
       type: object
-      required: [added, removed, position]
+      required: [added, removed, order, position]
       properties:
         added: {type: array, items: {$ref: "#/components/schemas/Row"}}
         removed: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        order:
+          description: The new answer, as runs of [start, length] in the old rows followed by the added ones.
+          type: array
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
         position: {type: integer, format: int64}
     Change:
       type: object

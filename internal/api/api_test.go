@@ -178,7 +178,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	a.ok("POST /v1/revocations", `{"key": %q, "dry_run": true}`, b.key).want(t, "cancelled", "0")
 	revocation := a.ok("POST /v1/revocations", `{"key": %q, "keep_through": [%q]}`, b.key[:12], honest[:12]).at("op")
 	a.wantRows("[[1]]", occupancy)
-	wantEvent("change", `{"added":[[1]],"removed":[[401]],"position":6}`)
+	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6}`)
 	wantChanges(changes, "6 "+revocation+" live", "6 "+theft+" cancelled")
 	wantChanges(a.stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" cancelled")
 	wantChanges(a.stream("GET /v1/changes?after=3", ""), "4 "+honest+" live", "5 "+theft+" cancelled", "6 "+revocation+" live")
@@ -200,7 +200,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	a.refused("404 not_found", "POST /v1/query", `{"sql": %q, "at": [%q]}`, occupancy, a.key)
 
 	withdrawal := a.ok("DELETE /v1/revocations/"+revocation, "").at("op")
-	wantEvent("change", `{"added":[[401]],"removed":[[1]],"position":7}`)
+	wantEvent("change", `{"added":[[401]],"removed":[[1]],"order":[[1,1]],"position":7}`)
 	wantChanges(changes, "7 "+withdrawal+" live", "7 "+theft+" live")
 	// A reader who resumes may have heard of the flip that has since been undone.
 	wantChanges(a.stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" live", "7 "+withdrawal+" live")

@@ -72,6 +72,7 @@ func (s *stream) fail(err error) error {
 type changeEvent struct {
 	Added    [][]tidewatch.Value `json:"added"`
 	Removed  [][]tidewatch.Value `json:"removed"`
+	Order    [][2]int            `json:"order"`
 	Position int64               `json:"position"`
 }
 
@@ -92,7 +93,7 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 		case u.Reset:
 			err = out.event("rows", u.Answer)
 		default:
-			err = out.event("change", changeEvent{u.Added, u.Removed, u.Answer.Position})
+			err = out.event("change", changeEvent{u.Added, u.Removed, u.Order, u.Answer.Position})
 		}
 		if err != nil {
 			break

@@ -294,8 +294,8 @@ func TestDifference(t *testing.T) {
 		{"", "11", "[[1] [1]] []"},
 		{"12245", "32226", "[[3] [2] [6]] [[1] [4] [5]]"},
 	} {
-		if added, removed := difference(rows(test[0]), rows(test[1])); fmt.Sprint(added, removed) != test[2] {
-			t.Errorf("%q: %v %v", test, added, removed)
+		if d := difference(rows(test[0]), rows(test[1])); fmt.Sprint(d.Added, d.Removed) != test[2] {
+			t.Errorf("%q: %v %v", test, d.Added, d.Removed)
 		}
 	}
 }

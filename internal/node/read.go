@@ -113,8 +113,8 @@ type Update struct {
 	Answer Rows
 	// Reset marks the first answer, and one whose columns have changed.
 	Reset bool
-	// Added and Removed are the difference, unless Reset. A changed row is in both.
-	Added, Removed [][]op.Value
+	// Difference leads from the last answer to this one, unless Reset.
+	Difference
 }
 
 // A Subscription is a live query. It holds nothing between calls.
@@ -150,8 +150,8 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
 				return Update{Answer: s.last, Reset: true}, nil
 			}
-			if added, removed := difference(last.Rows, s.last.Rows); len(added)+len(removed) > 0 {
-				return Update{s.last, false, added, removed}, nil
+			if !slices.EqualFunc(last.Rows, s.last.Rows, slices.Equal) {
+				return Update{Answer: s.last, Difference: difference(last.Rows, s.last.Rows)}, nil
 			}
 		}
 	})
@@ -164,46 +164,6 @@ func (n *Node) follow(ctx context.Context, wants func(*replica.Snapshot) bool) e
 		return fmt.Errorf("%w: %d streams are open", ErrOverloaded, limit.Streams)
 	}
 	return n.shown.await(ctx, wants)
-}
-
-// difference compares two results as multisets of rows.
-func difference(before, after [][]op.Value) (added, removed [][]op.Value) {
-	// Most changes leave both ends as they were.
-	for len(before) > 0 && len(after) > 0 && slices.Equal(before[0], after[0]) {
-		before, after = before[1:], after[1:]
-	}
-	for len(before) > 0 && len(after) > 0 && slices.Equal(before[len(before)-1], after[len(after)-1]) {
-		before, after = before[:len(before)-1], after[:len(after)-1]
-	}
-	var buf []byte
-	key := func(row []op.Value) []byte {
-		buf = buf[:0]
-		for _, v := range row {
-			buf = op.AppendValue(buf, v)
-		}
-		return buf
-	}
-	unmatched := make(map[string][]int, len(before))
-	for i, row := range before {
-		k := string(key(row))
-		unmatched[k] = append(unmatched[k], i)
-	}
-	kept := make([]bool, len(before))
-	added, removed = [][]op.Value{}, [][]op.Value{}
-	for _, row := range after {
-		if same := unmatched[string(key(row))]; len(same) == 0 {
-			added = append(added, row)
-		} else {
-			kept[same[0]] = true
-			unmatched[string(buf)] = same[1:]
-		}
-	}
-	for i, row := range before {
-		if !kept[i] {
-			removed = append(removed, row)
-		}
-	}
-	return added, removed
 }
 
 // Schema is the schema's text.

@@ -1,6 +1,6 @@
 import { TidewatchError } from "./errors.js";
 import { decode, encode, type Params, type Value } from "./json.js";
-import { LiveAnswer, named } from "./live.js";
+import { LiveAnswer, shaped } from "./live.js";
 import { type Connection, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
 
@@ -40,19 +40,19 @@ export class Tidewatch {
     return this.#transport.call({ method: "POST", path: "/v1/execute", body, signal, requestId });
   }
 
-  /** Runs a SELECT. Each row is an object, so give the columns distinct names. `R` is not checked. */
-  async query<R = T.Row>(sql: string, params?: Params, { signal, ...options }: T.QueryOptions = {}): Promise<T.Answer<R>> {
+  /** Runs a SELECT. Each row is an object, so columns of one name are refused, except with `arrays`. `R` is not checked. */
+  async query<R = T.Row>(sql: string, params?: Params, { signal, arrays, ...options }: T.QueryOptions = {}): Promise<T.Answer<R>> {
     const body = { sql, params, ...options };
     const answer = await this.#transport.call<T.Answer<Value[]>>({ method: "POST", path: "/v1/query", body, signal });
-    return { ...answer, rows: named(answer.columns, answer.rows) };
+    return { ...answer, rows: shaped(answer.columns, answer.rows, arrays) };
   }
 
   /**
    * Yields a SELECT's answer at once, whenever it changes, and after each
    * reconnection. It goes on until the loop is left or the signal aborts.
    */
-  subscribe<R = T.Row>(sql: string, params?: Params, { signal, ...options }: T.QueryOptions = {}): AsyncGenerator<T.Update<R>, void> {
-    const answer = new LiveAnswer<R>();
+  subscribe<R = T.Row>(sql: string, params?: Params, { signal, arrays, ...options }: T.QueryOptions = {}): AsyncGenerator<T.Update<R>, void> {
+    const answer = new LiveAnswer<R>(arrays);
     const request: Request = { method: "POST", path: "/v1/subscribe", body: { sql, params, ...options }, signal };
     return this.#transport.follow(() => request, (lines) => answer.read(lines));
   }

@@ -1,12 +1,19 @@
 // A live query's answer, kept up to date across connections.
 
+import { TidewatchError } from "./errors.js";
 import { decode, encode, type Value } from "./json.js";
 import { failure } from "./transport.js";
 import type { Answer, Update } from "./types.js";
 
 type Values = Value[];
 
-export function named<R>(columns: string[], rows: Values[]): R[] {
+/** Turns rows into objects, unless the caller asked for arrays. An object has no room for two columns of one name. */
+export function shaped<R>(columns: string[], rows: Values[], arrays?: boolean): R[] {
+  if (arrays) return rows as R[];
+  const repeated = columns.find((name, i) => columns.indexOf(name) !== i);
+  if (repeated !== undefined) {
+    throw new TidewatchError("bad_request", `two columns are named "${repeated}"; rename one with AS, or pass { arrays: true }`);
+  }
   return rows.map((row) => Object.fromEntries(columns.map((name, i) => [name, row[i]])) as R);
 }
 
@@ -26,6 +33,8 @@ export class LiveAnswer<R> {
   #columns: string[] = [];
   #values: Values[] = [];
 
+  constructor(readonly arrays?: boolean) {}
+
   /** Reads one connection's events. */
   async *read(lines: AsyncIterable<string>): AsyncGenerator<Update<R>> {
     let event = "";
@@ -41,15 +50,16 @@ export class LiveAnswer<R> {
 
   #replace({ columns, rows, position }: Answer<Values>): Update<R> {
     const sameShape = encode(columns) === encode(this.#columns);
-    const added = named<R>(columns, sameShape ? without(rows, this.#values) : rows);
-    const removed = named<R>(this.#columns, sameShape ? without(this.#values, rows) : this.#values);
+    const added = shaped<R>(columns, sameShape ? without(rows, this.#values) : rows, this.arrays);
+    const removed = shaped<R>(this.#columns, sameShape ? without(this.#values, rows) : this.#values, this.arrays);
     [this.#columns, this.#values] = [columns, rows];
-    return { columns, rows: named(columns, rows), added, removed, position };
+    return { columns, rows: shaped(columns, [...rows], this.arrays), added, removed, position };
   }
 
-  #change({ added, removed, position }: { added: Values[]; removed: Values[]; position: number }): Update<R> {
-    const columns = this.#columns;
-    this.#values = without(this.#values, removed).concat(added);
-    return { columns, rows: named(columns, this.#values), added: named(columns, added), removed: named(columns, removed), position };
+  #change({ added, removed, order, position }: { added: Values[]; removed: Values[]; order: [number, number][]; position: number }): Update<R> {
+    const columns = this.#columns, all = this.#values.concat(added);
+    this.#values = order.flatMap(([start, length]) => all.slice(start, start + length));
+    const shape = (rows: Values[]) => shaped<R>(columns, [...rows], this.arrays);
+    return { columns, rows: shape(this.#values), added: shape(added), removed: shape(removed), position };
   }
 }

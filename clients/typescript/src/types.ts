@@ -27,6 +27,8 @@ export interface WriteOptions extends CallOptions {
 
 export interface QueryOptions extends CallOptions {
   after?: Id | Id[];
+  /** Gives each row as a list of values, in the order of `columns`. */
+  arrays?: boolean;
   /** Reads at once, even while the replica is catching up. */
   stale?: boolean;
   /** A past view: these operations and their ancestors, */
@@ -45,7 +47,7 @@ export interface Answer<R> {
 /** A live query's whole answer, and how it differs from the one before. */
 export interface Update<R> {
   columns: string[];
-  /** Rows that were added later come last, whatever the ORDER BY. */
+  /** In the query's order. */
   rows: R[];
   added: R[];
   removed: R[];

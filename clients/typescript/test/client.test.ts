@@ -149,6 +149,33 @@ for (const signal of ["SIGKILL", "SIGTERM"] as const) {
   });
 }
 
+test("columns of one name are never merged", async (t) => {
+  const a = await Replica.found(t);
+  await a.db.transaction([{ sql: add, params: [1, "rope"] }, { sql: add, params: [2, "tent"] }]);
+  const join = "SELECT x.id, y.id FROM items x JOIN items y ON x.id < y.id";
+  assert.match((await failureOf(a.db.query(join))).message, /two columns are named "id"/);
+  assert.match((await failureOf(a.db.subscribe(join).next())).message, /two columns are named "id"/);
+  assert.deepEqual((await a.db.query(join, [], { arrays: true })).rows, [[1, 2]]);
+  for await (const { rows } of a.db.subscribe(join, [], { arrays: true })) {
+    assert.deepEqual(rows, [[1, 2]]);
+    break;
+  }
+});
+
+test("a live query keeps its order, even by a column that it does not show", async (t) => {
+  const a = await Replica.found(t);
+  const live = a.db.subscribe<{ name: string }>("SELECT name FROM items ORDER BY stock DESC, name");
+  t.after(() => live.return());
+  const names = async () => (await next(live)).rows.map((row) => row.name).join();
+  assert.equal(await names(), "");
+  await a.db.execute(add, [1, "tent"]);
+  assert.equal(await names(), "tent");
+  await a.db.execute(add, [2, "rope"]);
+  assert.equal(await names(), "rope,tent");
+  await a.db.execute(`${restock} WHERE name = 'tent'`);
+  assert.equal(await names(), "tent,rope");
+});
+
 /** Cuts a stream's connection in the middle of its nth line, where n grows with each connection. */
 function choppy(): typeof fetch {
   let connections = 0;
