@@ -175,32 +175,11 @@ func stillLive(ctx context.Context, c *client.Client, grant tidewatch.ID) error 
 	return err
 }
 
-// awaitGrant shows the sync's progress until the grant is visible. That descends
-// from all that the inviter had, so then everything is.
+// awaitGrant waits until the grant is visible. That descends from all that the
+// inviter had, so then everything is.
 func awaitGrant(ctx context.Context, c *client.Client, grant tidewatch.ID, patience time.Duration) (tidewatch.Status, error) {
-	bar := terminal.NewBar("syncing")
-	defer bar.Clear()
-	for position, moved := int64(-1), time.Now(); ; time.Sleep(100 * time.Millisecond) {
+	return awaitSync(ctx, c, patience, func(tidewatch.Status) bool {
 		o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+grant.String())
-		arrived := err == nil && o.Status != tidewatch.Waiting
-		s, err := c.Status(ctx)
-		if err != nil || arrived {
-			return s, err
-		}
-		if s.Position != position {
-			position, moved = s.Position, time.Now()
-		} else if time.Since(moved) > patience {
-			return s, stalled(s, patience)
-		}
-		bar.Show(s.Position, syncedShare(s), s.SecondsLeft)
-	}
-}
-
-func stalled(s tidewatch.Status, patience time.Duration) error {
-	for _, p := range s.Peers {
-		if p.Refusal != "" {
-			return &tidewatch.Error{Code: tidewatch.ErrForbidden, Message: p.Key.Short() + " " + terminal.Line(peerState(p))}
-		}
-	}
-	return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: fmt.Sprintf("nothing has arrived for %s", patience)}
+		return err == nil && o.Status != tidewatch.Waiting
+	})
 }

@@ -79,7 +79,7 @@ A key or an operation that the replica knows may be given by its first few digit
 			root.AddCommand(cmd)
 		}
 	}
-	group("Getting started:", demoCommand(g), initCommand(g), idCommand(g), serveCommand(g), inviteCommand(g), joinCommand(g))
+	group("Getting started:", demoCommand(g), initCommand(g), idCommand(g), serveCommand(g), syncCommand(g), inviteCommand(g), joinCommand(g))
 	group("Data:", sqlCommand(g), consoleCommand(g), schemaCommand(g), direct(g, migrateAction))
 	group("Who may do what:", direct(g, grantAction), direct(g, revokeAction), direct(g, unrevokeAction),
 		proposeCommand(g), cosignCommand(g), submitCommand(g))

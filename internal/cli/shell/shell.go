@@ -148,7 +148,11 @@ func (s *Shell) query(ctx context.Context, sql string) error {
 		return err
 	}
 	if !rows.Synced && !s.unsynced && s.Format != JSON {
-		fmt.Fprintln(s.Notes, "note: this device has not caught up with a peer, so it may lack their latest changes")
+		note := "this device has not caught up with a peer, so it may lack their latest changes"
+		if s.replica.Local != nil {
+			note = "serve is not running, so this device may lack its peers' latest changes"
+		}
+		fmt.Fprintln(s.Notes, "note:", note)
 	}
 	s.unsynced = !rows.Synced
 	return s.printRows(rows)
