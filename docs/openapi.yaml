@@ -821,7 +821,7 @@ components:
     # The replica
     Status:
       type: object
-      required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, addrs, peers, forked]
+      required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
       properties:
         db: {$ref: "#/components/schemas/Hex"}
         key: {$ref: "#/components/schemas/Hex"}
@@ -836,6 +836,8 @@ components:
         state_hash: {$ref: "#/components/schemas/Hex"}
         behind: {type: integer, format: int64, description: "About how many operations the peers have that it lacks."}
         seconds_left: {type: number}
+        unacknowledged: {type: integer, format: int64, description: "This device's writes that no peer has saved."}
+        last_sync_ms: {type: integer, nullable: true, format: int64, description: "When it was last synced."}
         addrs: {type: array, items: {type: string}}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         forked: {$ref: "#/components/schemas/Hexes"}

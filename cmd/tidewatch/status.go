@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +43,12 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	if s.Waiting+s.Orphans > 0 {
 		t.Add("not visible", fmt.Sprintf("%d saved, %d short of a parent", s.Waiting, s.Orphans))
 	}
+	if s.Unacknowledged > 0 {
+		t.Add("only here", fmt.Sprintf("%s of this device's writes", terminal.Number(s.Unacknowledged)))
+	}
+	if !s.Synced && s.LastSyncMs != nil {
+		t.Add("last synced", time.UnixMilli(*s.LastSyncMs).Format(time.DateTime))
+	}
 	t.Add("heads", shorts(s.Heads))
 	t.Add("state hash", s.StateHash.String())
 	if len(s.Forked) > 0 {
@@ -76,7 +83,7 @@ func stateOf(s tidewatch.Status, served bool) string {
 	case !served:
 		return "offline: serve is not running"
 	case !s.Synced:
-		return "ready, but it has caught up with no peer"
+		return "ready, but not in sync with any peer"
 	}
 	return "ready"
 }

@@ -55,7 +55,7 @@ func TestAccess(t *testing.T) {
 func TestValuesKeepTheirTypes(t *testing.T) {
 	a := found(t)
 	const values = `9223372036854775807,1.0,"é",{"blob":"AP8="},null`
-	a.ok("POST /v1/query", `{"sql": "SELECT ?, ?, ?, ?, ?", "params": [`+values+`]}`).want(t, "rows", "[["+values+"]]", "position", "1", "synced", "true")
+	a.ok("POST /v1/query", `{"sql": "SELECT ?, ?, ?, ?, ?", "params": [`+values+`]}`).want(t, "rows", "[["+values+"]]", "position", "1", "synced", "false")
 	a.ok("POST /v1/query", `{"sql": "SELECT :a - $b AS d", "params": {"a": 3, "$b": true}}`).want(t, "rows", "[[2]]", "columns", `["d"]`)
 	a.wantRows("[]", occupancy)
 }

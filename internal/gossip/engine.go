@@ -54,6 +54,7 @@ type Engine struct {
 	links       []*link // in a fixed order, so that runs repeat
 	byID        map[LinkID]*link
 	reputations map[op.Key]*reputation
+	departed    []peerHoldings // of the links that closed last, oldest first
 	authors     authors
 	routed      []*author // those with a route
 	reroutes    []*author // those whose route is stale

@@ -85,6 +85,10 @@ func (g *Engine) Disconnect(now time.Time, id LinkID) {
 	for _, a := range l.feed.numbered {
 		*l.feed.mention(a) = mention{}
 	}
+	g.departed = append(g.departed, peerHoldings{l.peer, l.holds})
+	if len(g.departed) > limit.DepartedLinks {
+		g.departed = slices.Delete(g.departed, 0, 1)
+	}
 	delete(g.byID, id)
 	g.links = slices.DeleteFunc(g.links, func(other *link) bool { return other == l })
 	g.authors.sweep(g.links)

@@ -37,13 +37,53 @@ func (g *Engine) Peers() []PeerStatus {
 // AckedBy lists the peers that have said that they saved the operation at p.
 func (g *Engine) AckedBy(p oplog.Pos) (keys []op.Key) {
 	author := g.log.Entry(p).Author
-	for _, l := range g.links {
-		if l.holds.has(g.log, author, p) {
-			keys = append(keys, l.peer)
+	for h := range g.allHoldings {
+		if h.has(g.log, author, p) {
+			keys = append(keys, h.peer)
 		}
 	}
 	slices.SortFunc(keys, op.Key.Compare)
-	return keys
+	return slices.Compact(keys)
+}
+
+// OwnAcks yields peers, each with the latest of this device's operations that it has saved.
+func (g *Engine) OwnAcks(yield func(op.Key, oplog.Pos) bool) {
+	own, ok := g.log.AuthorOf(g.Signer.Key())
+	if !ok {
+		return
+	}
+	for h := range g.allHoldings {
+		if int(own) >= len(h.latest) || h.latest[own] == 0 {
+			continue
+		}
+		if !yield(h.peer, h.latest[own]) {
+			return
+		}
+		for _, tip := range g.log.Tips(own) {
+			if tip != h.latest[own] && h.has(g.log, own, tip) && !yield(h.peer, tip) {
+				return
+			}
+		}
+	}
+}
+
+type peerHoldings struct {
+	peer op.Key
+	holdings
+}
+
+// allHoldings yields what the peers have saved, by the open links and those that closed last.
+func (g *Engine) allHoldings(yield func(peerHoldings) bool) {
+	for _, h := range g.departed {
+		if !yield(h) {
+			return
+		}
+	}
+	for _, l := range g.links {
+		if !yield(peerHoldings{l.peer, l.holds}) {
+			return
+		}
+	}
 }
 
 // Forked lists the keys known to have forked, from the log or from a proof.

@@ -235,7 +235,7 @@ func TestADamagedLogWithNoPeerIsServedAsNotSynced(t *testing.T) {
 	}
 	a.wantNotes("axyz")
 	time.Sleep(500 * time.Millisecond) // for a wrong end of the repair
-	if a.synced() || !must(replica.NeedsRepair(a.fs)) {
+	if !a.readiness.get().damaged || !must(replica.NeedsRepair(a.fs)) {
 		t.Error("the loss is forgotten")
 	}
 }

@@ -87,7 +87,7 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 			}
 			saved = n.replica.Log.Len()
 			e, err = n.replica.Explain(p)
-			e.AckedBy = append([]op.Key{}, n.gossip.AckedBy(p)...)
+			e.AckedBy = n.ackedBy(p)
 			return e, err
 		})
 		switch {
@@ -99,6 +99,14 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 		}
 		return e, err
 	})
+}
+
+// ackedBy lists the peers that have said that they saved the operation at p.
+func (n *Node) ackedBy(p replica.Pos) []op.Key {
+	keys := append([]op.Key{}, n.gossip.AckedBy(p)...)
+	keys = append(keys, n.peers.acks.peers(p)...)
+	slices.SortFunc(keys, op.Key.Compare)
+	return slices.Compact(keys)
 }
 
 // Log lists operations.

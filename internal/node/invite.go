@@ -96,7 +96,7 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 				return nil
 			}
 		}
-		if c.Inherited && !n.synced() {
+		if c.Inherited && !n.readiness.get().whole() {
 			return invite.ErrCutOff
 		}
 		result, err := n.replica.StageAction(c.Issued, replica.Action{Grants: []replica.Grant{replica.Grant(c.Grant)}})

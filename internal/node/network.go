@@ -78,6 +78,11 @@ func (n *Node) leaveNetwork() error {
 	if n.mesh = nil; m != nil {
 		n.peers.addrs = m.Known()
 	}
+	now := time.Now()
+	for id := range n.links {
+		n.forget(now, id)
+	}
+	n.noteTouch(now, nil)
 	n.mu.Unlock()
 	if m == nil {
 		return nil
@@ -126,6 +131,7 @@ func (n *Node) DropPeer(k op.Key) error {
 				n.forget(time.Now(), id)
 			}
 		}
+		n.reviewPeers(time.Now())
 		n.config.Peers = slices.DeleteFunc(slices.Clone(n.config.Peers), func(given string) bool {
 			addr, _ := transport.ParseAddr(given)
 			return addr.Key == k || given == at

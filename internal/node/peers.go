@@ -22,6 +22,9 @@ type savedPeers struct {
 	Keys  []op.Key         `json:"keys"`            // members it had links with, so it waits for them
 	Addrs []transport.Addr `json:"addrs"`           // for discovery to start from
 	Added []transport.Addr `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
+
+	Acks       []ack `json:"acks,omitempty"`
+	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 }
 
 // peerWatch is the node's view of its peers over time. The node's lock guards it.
@@ -35,6 +38,11 @@ type peerWatch struct {
 	added  []transport.Addr // given to AddPeer; the key is zero until someone has answered
 	unsaid bool             // seen has changed since it was saved
 	saving chan struct{}    // wakes rememberPeers
+
+	acks       *ackBook
+	lastSyncMs int64     // when the replica was last seen to be synced, or 0
+	newAcks    bool      // acks has changed since it was saved
+	savedAt    time.Time // when all this was last saved
 }
 
 // watchPeers sets up the wait for peers, before the first step.
@@ -49,6 +57,7 @@ func (n *Node) watchPeers(damaged bool) {
 		saved.Addrs = n.config.inviter
 	}
 	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, saving: make(chan struct{}, 1)}
+	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.replica.Log, saved.Acks), saved.LastSyncMs
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
@@ -64,7 +73,7 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.gate = newGate(now, patience, n.holding(), saved.Keys)
 	// An empty folder has yet to meet whoever has the database.
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
-	n.readiness.update(func(s *readyState) { s.damaged, s.synced = damaged, alone })
+	n.readiness.update(func(s *readyState) { s.damaged, s.alone = damaged, alone })
 	n.busy.Go(n.rememberPeers)
 }
 
@@ -97,13 +106,16 @@ func (n *Node) noteAdded() {
 // was mistyped, or whose owner has gone for good, does not slow every start.
 func (w *peerWatch) toSave() savedPeers {
 	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
-	return savedPeers{slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), w.addrs, added}
+	return savedPeers{
+		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added,
+		Acks: slices.Clone(w.acks.acks), LastSyncMs: w.lastSyncMs,
+	}
 }
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w := &n.peers
-	if w.gate == nil && !w.changed && now.Sub(w.reviewed) < time.Second {
+	if w.gate == nil && !w.changed && n.readiness.get().inTouch && now.Sub(w.reviewed) < time.Second {
 		return time.Time{}
 	}
 	peers := n.gossip.Peers()
@@ -112,6 +124,8 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		peers[i].Member = peers[i].Member || member
 	}
 	w.changed, w.reviewed = false, now
+	n.noteTouch(now, peers)
+	n.noteAcks(now)
 	n.notePeers(now, peers)
 	if w.gate == nil {
 		return time.Time{}
@@ -128,7 +142,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	was := n.readiness.get()
 	waited, caughtUp := was.waited || again.IsZero() && held.ops > 0, w.gate.synced
 	if (waited != was.waited || caughtUp != was.caughtUp) && n.projector.settle() == nil {
-		n.readiness.update(func(s *readyState) { s.waited, s.caughtUp, s.synced = waited, caughtUp, s.synced || caughtUp })
+		n.readiness.update(func(s *readyState) { s.waited, s.caughtUp = waited, caughtUp })
 		if waited {
 			n.logger.Info("ready", "position", n.replica.Log.Len(), "synced", n.synced())
 		}
@@ -140,6 +154,33 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		return time.Time{}
 	}
 	return again
+}
+
+// noteTouch notes whether there is a link to a member that the replica has caught up with.
+func (n *Node) noteTouch(now time.Time, peers []gossip.PeerStatus) {
+	inTouch := slices.ContainsFunc(peers, func(p gossip.PeerStatus) bool { return p.Member && p.CaughtUp && p.Refusal == "" })
+	if n.synced() {
+		n.peers.lastSyncMs = now.UnixMilli()
+	}
+	if inTouch == n.readiness.get().inTouch {
+		return
+	}
+	if inTouch && n.projector.settle() != nil {
+		return
+	}
+	n.peers.unsaid = true
+	n.readiness.update(func(s *readyState) { s.inTouch = inTouch })
+}
+
+// noteAcks copies the acknowledgements of own writes from the links, and has them saved now and then.
+func (n *Node) noteAcks(now time.Time) {
+	w := &n.peers
+	for peer, p := range n.gossip.OwnAcks {
+		w.newAcks = w.acks.add(peer, p) || w.newAcks
+	}
+	if w.newAcks && now.Sub(w.savedAt) > limit.AckSaveGap {
+		w.unsaid = true
+	}
 }
 
 func (n *Node) holding() holding {
@@ -176,7 +217,7 @@ func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
 }
 
 // rememberPeers saves the peers when they change, off the step. It keeps trying: a
-// replica that has forgotten them would not wait for them, and yet say that it is synced.
+// replica that has forgotten them would not wait for them.
 func (n *Node) rememberPeers() {
 	failures := 0
 	for running := true; running; running = n.sleep(time.Second << min(failures, 5)) {
@@ -203,8 +244,14 @@ func (n *Node) savePeers(again bool) error {
 		w.unsaid, w.addrs = w.unsaid || !slices.Equal(addrs, w.addrs), addrs
 	}
 	n.noteAdded()
-	unsaid, saved := w.unsaid, w.toSave()
-	w.unsaid = false
+	now := time.Now()
+	n.noteAcks(now)
+	synced := n.synced()
+	if synced {
+		w.lastSyncMs = now.UnixMilli()
+	}
+	unsaid, saved := w.unsaid || w.newAcks || synced, w.toSave()
+	w.unsaid, w.newAcks, w.savedAt = false, false, now
 	n.mu.Unlock()
 	if !unsaid && !again {
 		return nil

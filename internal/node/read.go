@@ -29,7 +29,7 @@ type Rows struct {
 	Rows    [][]op.Value `json:"rows"`
 	// Position counts the operations that were visible.
 	Position int64 `json:"position"`
-	// Synced is false if the replica knows of peers, and has yet to catch up with one.
+	// Synced is true while the replica has a link to a member that it has caught up with.
 	Synced bool `json:"synced"`
 }
 
@@ -80,7 +80,7 @@ func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot)
 
 func (n *Node) synced() bool {
 	s := n.readiness.get()
-	return s.synced && s.waited && !s.damaged
+	return s.inTouch && s.waited && !s.damaged
 }
 
 // version returns the snapshot that q asks for.

@@ -20,14 +20,18 @@ var (
 		"to accept the loss, move the file %q out of the folder and start again", oplog.SalvageFile)
 )
 
-// A readyState only ever improves while a node runs.
+// A readyState only ever improves while a node runs, but for inTouch.
 type readyState struct {
 	waited   bool // the gate has opened
-	synced   bool // it has had all that some peer had, or knows of none
-	caughtUp bool // the first of those
+	alone    bool // it knew of no peer when it started
+	caughtUp bool // it has had all that some member had
+	inTouch  bool // that is so of a member to whom it has a link now
 	damaged  bool // operations that were cut from the log may still be missing
 	salvaged bool // all the same, it has tried the salvage file since the gate opened
 }
+
+// whole reports whether the replica holds all that its key wrote in earlier runs, as far as it can tell.
+func (s readyState) whole() bool { return s.waited && (s.caughtUp || s.alone) && !s.damaged }
 
 // readiness is whether the replica may answer.
 type readiness struct {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
@@ -29,6 +30,11 @@ type Status struct {
 	Behind      int     `json:"behind"`
 	SecondsLeft float64 `json:"seconds_left"`
 
+	// Unacknowledged counts this device's operations that no peer has said that it saved.
+	Unacknowledged int `json:"unacknowledged"`
+	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
+	LastSyncMs *int64 `json:"last_sync_ms"`
+
 	Addrs  []string `json:"addrs"` // where peers can reach it; none while paused
 	Peers  []Peer   `json:"peers"`
 	Forked []op.Key `json:"forked"`
@@ -51,13 +57,22 @@ type Peer struct {
 // Status describes the replica.
 func (n *Node) Status() (Status, error) {
 	return call(context.Background(), n, func(ctx context.Context) (Status, error) {
-		s := Status{Key: n.key, Ready: true, Synced: n.synced(), Addrs: []string{}, Forked: []op.Key{}}
+		s := Status{Key: n.key, Ready: true, Addrs: []string{}, Forked: []op.Key{}}
 		if err := n.CatchingUp(); err != nil {
 			s.Ready, s.Reason = false, err.Error()
 		} else if n.readiness.get().damaged {
 			s.Reason = errDamaged.Error()
 		}
 		n.mu.Lock()
+		now := time.Now()
+		n.noteAcks(now)
+		s.Synced, s.Unacknowledged = n.synced(), n.peers.acks.unacknowledged(n.key)
+		if s.Synced {
+			n.peers.lastSyncMs = now.UnixMilli()
+		}
+		if n.peers.lastSyncMs != 0 {
+			s.LastSyncMs = new(n.peers.lastSyncMs)
+		}
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.gossip.Orphans()
 		s.Forked, s.Peers = append(s.Forked, n.gossip.Forked()...), n.describePeers()
 		if n.mesh != nil {
@@ -119,7 +134,8 @@ func (n *Node) Metrics() []Metric {
 	}
 	shown := n.shown.position()
 	gauge("ready", oneIf(n.CatchingUp() == nil), "1 if the replica answers, 0 while it is catching up.")
-	gauge("synced", oneIf(n.synced()), "1 if it has caught up with a peer, or knows of none.")
+	gauge("synced", oneIf(n.synced()), "1 while it has a link to a member that it has caught up with.")
+	gauge("unacknowledged_ops", n.peers.acks.unacknowledged(n.key), "This device's operations that no peer has saved.")
 	gauge("position", int(shown), "Visible operations.")
 	gauge("waiting_ops", int(n.replica.Log.Len()-shown), "Operations that are saved and not visible yet.")
 	gauge("cancelled_ops", n.replica.Ledger.Cancelled().Len(), "Operations that have no effect.")

@@ -200,6 +200,10 @@ export interface Status {
   state_hash: Id;
   behind: number;
   seconds_left: number;
+  /** This device's writes that no peer has saved. */
+  unacknowledged: number;
+  /** When `synced` was last true, in Unix milliseconds. */
+  last_sync_ms: number | null;
   addrs: string[];
   peers: Peer[];
   forked: Key[];

@@ -70,7 +70,7 @@ function drawNotices() {
   if (error) return h("p.notice.bad", error.message, " What is shown may be out of date.");
   return status && [
     (!status.ready || status.behind >= farBehind) && progress(status),
-    status.ready && !status.synced && h("p.notice.warn", "No peer has been reached since the start, so this may be out of date."),
+    status.ready && !status.synced && h("p.notice.warn", "This device is not in sync with any peer, so this may be out of date."),
   ];
 }
 

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+func TestAcknowledgementsOutlastTheLinkAndTheRun(t *testing.T) {
+	a := foundHost(t)
+	if s := must(a.Status()); s.Synced || s.LastSyncMs != nil || s.Unacknowledged != 1 {
+		t.Errorf("a founder with no peer: %+v", s)
+	}
+	b := a.enrol()
+	theirs, saved := b.note("a"), a.note("b")
+	a.eventually("a is synced, and b has saved its writes", func() bool {
+		s := must(a.Status())
+		return s.Synced && s.Unacknowledged == 0
+	})
+	a.wantNotes("ab", theirs)
+	a.eventually("b acknowledges its own write", func() bool { return len(must(a.Op(a.ctx(), theirs)).AckedBy) == 1 })
+
+	left := time.Now().UnixMilli()
+	b.Close()
+	a.eventually("a has no peer", func() bool { return len(must(a.Status()).Peers) == 0 })
+	gone := time.Now().UnixMilli()
+	wantAcks := func(id op.ID, want ...op.Key) {
+		t.Helper()
+		if got := must(a.Op(a.ctx(), id)).AckedBy; !slices.Equal(got, want) {
+			t.Errorf("acknowledged by %v, want %v", got, want)
+		}
+	}
+	wantAcks(theirs, b.key)
+	a.note("c")
+	unsent := a.note("d")
+	for range 2 {
+		wantAcks(saved, b.key)
+		wantAcks(unsent)
+		s := must(a.Status())
+		if s.Synced || s.Unacknowledged != 2 || s.LastSyncMs == nil || *s.LastSyncMs < left || *s.LastSyncMs > gone {
+			t.Errorf("after the peer left, between %d and %d: %+v", left, gone, s)
+		}
+		a.Node = must(a.Restart())
+	}
+
+	b.Node = must(b.Restart())
+	a.eventually("a is synced again", func() bool {
+		s := must(a.Status())
+		return s.Synced && s.Unacknowledged == 0
+	})
+}
