@@ -77,7 +77,7 @@ func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim boo
 
 // ReadRows returns the time and row changes in the Rest of an operation that
 // is known to be well formed, without the cost of finding its parents' ids.
-// Other kinds of operation have no changes.
+// Every cause is UnknownCause. Other kinds of operation have no changes.
 func ReadRows(seq uint32, rest []byte) (time int64, rows Rows, err error) {
 	time, body, err := ReadBody(seq, rest)
 	rows, _ = body.(Rows)
@@ -164,6 +164,14 @@ func (d *decoder) id(parent int) ID {
 	return d.ids[parent]
 }
 
+// cause is id, but never zero, which would mean that the change has no cause.
+func (d *decoder) cause(parent int) ID {
+	if parent >= len(d.ids) {
+		return UnknownCause
+	}
+	return d.ids[parent]
+}
+
 // some is Count for a list that may not be empty.
 func (d *decoder) some(most, size int, what string) int {
 	n := d.Count(most, size, what)
@@ -203,10 +211,11 @@ func (d *decoder) rows(time int64) Rows {
 	rows := make(Rows, 0, min(count, room/changeBytes))
 	var spare []Set // of a change that was left out
 	for range count {
-		var c Change
-		head := d.AtMost(limit.Tables<<2-1, "a change's header")
-		c.Table, c.Verb = int(head>>2), Verb(head&3)
-		c.Lift = int64(d.AtMost(uint64(limit.Time-time), "a change's lift"))
+		raw := d.changeOpening(time)
+		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Generation: raw.Generation, References: raw.References}
+		if raw.Cause != 0 {
+			c.Cause = d.cause(raw.Cause - 1)
+		}
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {
 			c.Key[k] = ReadValue(&d.Reader)

@@ -93,6 +93,12 @@ func (d Draft) normalized() Draft {
 	switch body := d.Body.(type) {
 	case nil:
 		d.Body = Merge{}
+	case Rows:
+		for i := range body {
+			if body[i].Cause != (ID{}) {
+				parents = append(parents, body[i].Cause)
+			}
+		}
 	case Revocation:
 		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare)}
 		parents = append(parents, body.Cut...)
@@ -129,11 +135,10 @@ func appendGrantRefs(b []byte, refs []GrantRef, parents []ID) []byte {
 
 func (Merge) appendTo(b []byte, _ []ID) []byte { return b }
 
-func (rows Rows) appendTo(b []byte, _ []ID) []byte {
+func (rows Rows) appendTo(b []byte, parents []ID) []byte {
 	b = codec.AppendInt(b, len(rows))
 	for _, c := range rows {
-		b = codec.AppendInt(b, c.Table<<2|int(c.Verb))
-		b = codec.AppendInt(b, c.Lift)
+		b = c.appendOpening(b, parents)
 		b = codec.AppendInt(b, len(c.Key))
 		for _, v := range c.Key {
 			b = AppendValue(b, v)

@@ -225,6 +225,16 @@ type Change struct {
 	Lift int64
 	Key  []Value // in the primary key's order
 	Sets []Set   // by ascending column; none in a Delete, some in an Update
+
+	// Generation, in an Insert or a Delete, ends the references to the row that
+	// name a lower one. So a key that is used again inherits no children.
+	Generation uint32
+	// Cause, in an Insert with a Generation, is the operation that had removed the
+	// row, or zero. The Generation counts only while that operation is in force.
+	Cause ID
+	// References has the generation of the parent row for each foreign key that the
+	// change sets, by the key's number in the table. Missing entries are 0.
+	References []uint32
 }
 
 // A Set writes one column outside the primary key.

@@ -46,6 +46,11 @@ var everyValue = Rows{
 	{Table: 32, Verb: Delete, Key: []Value{Text("")}, Sets: []Set{}},
 }
 
+var reusedKey = Rows{
+	{Verb: Delete, Key: []Value{Text("")}, Sets: []Set{}, Generation: 1},
+	{Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Generation: 300, Cause: early, References: []uint32{0, 2}},
+}
+
 // A sample is an operation's bytes, and what they are there to show.
 type sample struct {
 	name  string
@@ -64,6 +69,7 @@ func goodSamples() []sample {
 		{"a merge", signed(Merge{}).Encode()},
 		{"an insert with every type of value, and a delete", signed(everyValue).Encode()},
 		{"an update at the limits, with uppercase hex left unpacked", signed(extremes).Encode()},
+		{"a delete and an insert with generations, a cause and references", signed(reusedKey).Encode()},
 		{"two grants", signed(Grants{{bob.Key(), "lead", "north"}, {carol.Key(), "steward", "*"}}).Encode()},
 		{"a revocation", signed(Revocation{Grants: []GrantRef{{early, 0}, {early, 1}, {late, 0}}, Cut: []ID{repeated(0x22), late}}).Encode()},
 		{"a revocation that keeps nothing", signed(Revocation{Grants: []GrantRef{{early, 0}}}).Encode()},
@@ -95,15 +101,27 @@ func raw(b [32]byte) string { return string(b[:]) }
 
 func TestEncodingIsAsDocumented(t *testing.T) {
 	want := byHand{body: "\x01\x02" +
-		"\x08\x07" + "\x02\x1bné\x01\x03" + "\x05" +
+		"\x10\x07" + "\x02\x1bné\x01\x03" + "\x05" +
 		"\x04\x02\x00\x00\x00\x00\x00\x00\xf8\x3f" + "\x07\x01\x80\x01" + "\x08\x00" + "\x0a\x14\x00\xff" + "\x80\x01\x05" + raw(late) +
-		"\x82\x01\x00" + "\x01\x03" + "\x00"}.bytes()
+		"\x82\x02\x00" + "\x01\x03" + "\x00"}.bytes()
 	if got := signed(everyValue).Encode(); !bytes.Equal(got, want) {
 		t.Errorf("\n got %x\nwant %x", got, want)
 	}
 	o := must(Parse(want))
 	if !reflect.DeepEqual(o.Body, everyValue) || o.Prev != late || o.ID != sha256.Sum256(want[:len(want)-65]) {
 		t.Errorf("parsed as %+v", o)
+	}
+}
+
+func TestGenerationsAreEncodedAsDocumented(t *testing.T) {
+	want := byHand{body: "\x01\x02" +
+		"\x06\x00" + "\x01\x00\x00" + "\x01\x03\x00" +
+		"\x0c\x00" + "\xac\x02\x01\x02\x00\x02" + "\x01\x03\x00"}.bytes()
+	if got := signed(reusedKey).Encode(); !bytes.Equal(got, want) {
+		t.Errorf("\n got %x\nwant %x", got, want)
+	}
+	if o := must(Parse(want)); !reflect.DeepEqual(o.Body, reusedKey) {
+		t.Errorf("parsed as %+v", o.Body)
 	}
 }
 
@@ -140,6 +158,12 @@ func malformedSamples() []sample {
 		{"a column set twice", byHand{body: "\x01\x01\x01\x00\x01\x03\x02\x02\x00\x03\x00"}},
 		{"a change with no key", byHand{body: "\x01\x01\x00\x00\x00\x01\x02\x00"}},
 		{"a lift beyond the greatest time", byHand{body: "\x01\x01\x02" + strings.Repeat("\xff", 8) + "\x7f\x01\x03\x00"}},
+		{"generations that are all empty", byHand{body: "\x01\x01\x06\x00\x00\x00\x00\x01\x03\x00"}},
+		{"references that end with 0", byHand{body: "\x01\x01\x04\x00\x01\x00\x02\x01\x00\x01\x03\x00"}},
+		{"an update with a generation", byHand{body: "\x01\x01\x05\x00\x01\x00\x00\x01\x03\x01\x02\x00"}},
+		{"a delete with a cause", byHand{body: "\x01\x01\x06\x00\x01\x01\x00\x01\x03\x00"}},
+		{"a cause without a generation", byHand{body: "\x01\x01\x04\x00\x00\x01\x01\x01\x01\x03\x00"}},
+		{"a cause that is no parent", byHand{body: "\x01\x01\x04\x00\x01\x03\x00\x01\x03\x00"}},
 		{"negative zero", keyed("\x02\x00\x00\x00\x00\x00\x00\x00\x80")},
 		{"infinity", keyed("\x02\x00\x00\x00\x00\x00\x00\xf0\x7f")},
 		{"not a number", keyed("\x02\x01\x00\x00\x00\x00\x00\xf8\x7f")},

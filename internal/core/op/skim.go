@@ -1,6 +1,10 @@
 package op
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+)
 
 // A megabyte of NULLs decodes to over twenty. So an operation from a peer is
 // only skimmed until it is about to be validated: it gets every check of its
@@ -35,12 +39,15 @@ func (o *Op) Skimmed() bool {
 	return ok && len(rows) == 0
 }
 
-// Whole returns v with all of its Body.
+// Whole returns v with all of its Body. If v lacks its Parents, a cause may be UnknownCause.
 func (v Verified) Whole() Verified {
 	if o := v.op; o.Skimmed() {
-		if _, rows, err := ReadRows(o.Seq, o.rest); err == nil {
+		d := decoder{Reader: codec.NewReader(o.rest), parents: o.parents, ids: o.Parents}
+		draft := Draft{Seq: o.Seq}
+		d.tail(&draft)
+		if d.Err() == nil {
 			whole := *o
-			whole.Body = rows
+			whole.Body = draft.Body
 			return Verified{&whole}
 		}
 	}
@@ -53,5 +60,5 @@ const skimSlack = 1536
 const changeBytes = int(unsafe.Sizeof(Change{}))
 
 func (c *Change) footprint() int {
-	return changeBytes + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
+	return changeBytes + 4*len(c.References) + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
 }

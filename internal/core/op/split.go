@@ -14,6 +14,12 @@ type RawChange struct {
 	Lift  int64
 	Key   []byte // as AppendValue writes each of its values
 	Sets  RawSets
+
+	Generation uint32
+	// Cause is 0 for none, or else 1 more than the cause's place among the
+	// operation's parents, sorted by id.
+	Cause      int
+	References []uint32
 }
 
 // RawSets is the encoding of a Change's Sets.
@@ -34,8 +40,7 @@ func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err er
 	}
 	changes = make([]RawChange, d.some(limit.Changes, 5, "the number of changes"))
 	for i := range changes {
-		head := d.AtMost(limit.Tables<<2-1, "a change's header")
-		c := RawChange{Table: int(head >> 2), Verb: Verb(head & 3), Lift: int64(d.AtMost(limit.Time, "a change's lift"))}
+		c := d.changeOpening(time)
 		keys, from := d.some(limit.KeyColumns, 1, "the number of key columns"), len(rest)-d.Len()
 		for range keys {
 			skipValue(&d.Reader)
