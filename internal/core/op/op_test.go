@@ -264,6 +264,10 @@ func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
 	time, changes, _ := SplitRows(seq, rest)
 	for _, raw := range changes {
 		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Sets: slices.Collect(raw.Sets.All())}
+		c.Generation, c.References = raw.Generation, raw.References
+		if raw.Cause != 0 {
+			c.Cause = UnknownCause
+		}
 		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
 			c.Key = append(c.Key, ReadValue(&r))
 		}
@@ -297,6 +301,11 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("it encodes to %x", o.Encode())
 		}
 		want, _ := o.Body.(Rows)
+		for i := range want {
+			if want[i].Cause != (ID{}) {
+				want[i].Cause = UnknownCause // neither ReadRows nor SplitRows has the parents
+			}
+		}
 		if time, rows, err := ReadRows(o.Seq, o.Rest()); err != nil || time != o.Time || !reflect.DeepEqual(rows, want) {
 			t.Fatalf("ReadRows gives %v, %v, %v", time, rows, err)
 		}
