@@ -41,12 +41,15 @@ func run(t *testing.T, c local.Config) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Binary, c.Out, c.Log = binary, t.ArtifactDir(), t.Output()
+	c.Binary = binary
+	c.Out = t.ArtifactDir()
+	c.Log = t.Output()
 	report, err := local.Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report.Print(t.Output()); !report.OK() {
+	report.Print(t.Output())
+	if !report.OK() {
 		t.Error("a promise was broken; -artifacts keeps the records")
 	}
 }

@@ -165,10 +165,12 @@ func (a *Agent) Start(ctx context.Context) error {
 	if a.Tamper != nil {
 		p.API.Transport = a.Tamper(p.API.Transport)
 	}
-	killed, era := new(atomic.Bool), a.era
+	killed := new(atomic.Bool)
+	era := a.era
 	a.process, a.killed = p, killed
 	go func() {
-		if <-p.Exited; !killed.Load() {
+		<-p.Exited
+		if !killed.Load() {
 			a.Record.Add(record.Event{Kind: record.Died, Era: era, Detail: fmt.Sprintf("serve ended unasked, with %v: see %s", p.State, a.log.Name())})
 		}
 	}()

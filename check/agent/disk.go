@@ -30,7 +30,8 @@ func (a *Agent) inspect(thorough bool) {
 	}
 	isHead := map[wire.ID]bool{}
 	for _, op := range ops {
-		id, author := op.ID(), a.World.Replica(op.Author)
+		id := op.ID()
+		author := a.World.Replica(op.Author)
 		for _, parent := range op.Parents {
 			if _, held := isHead[parent]; !held {
 				event.Detail = fmt.Sprintf("%s is stored before its parent %s, or without it", id, parent)
@@ -61,7 +62,8 @@ func (a *Agent) rightSigners(op *wire.Op) bool {
 	if !slices.Contains(op.Uses, wire.Ref{Op: a.World.DB}) {
 		return len(op.CoSignatures) == 0
 	}
-	genesis, founders := a.World.Founding[0], map[wire.ID]bool{}
+	genesis := a.World.Founding[0]
+	founders := map[wire.ID]bool{}
 	if slices.Contains(genesis.Founders, op.Author) {
 		founders[op.Author] = true
 	}

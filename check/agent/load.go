@@ -122,7 +122,9 @@ func (a *Agent) insist(ctx context.Context, r app.Request, after string, timeout
 		call, done := s.within(ctx, timeout)
 		answer, err := replica.Call[replica.Op](call, s.API, "POST /v1/execute", request)
 		done()
-		event.Status, event.Op, event.Count = replica.StatusOf(err), record.Short(answer.Op), answer.Affected
+		event.Status = replica.StatusOf(err)
+		event.Op = record.Short(answer.Op)
+		event.Count = answer.Affected
 		if event.Status == http.StatusInternalServerError {
 			event.Detail = err.Error()
 		}
@@ -144,9 +146,11 @@ func (a *Agent) insist(ctx context.Context, r app.Request, after string, timeout
 func (a *Agent) read(ctx context.Context, client int) {
 	for rng := a.rand("reader", client); sleep(ctx, time.Duration(rng.IntN(200))*time.Millisecond); {
 		if s := a.session(ctx); s != nil {
-			event, request := record.Event{Kind: record.Read, Stale: client == 1}, map[string]any{"stale": client == 1}
+			event := record.Event{Kind: record.Read, Stale: client == 1}
+			request := map[string]any{"stale": client == 1}
 			if after := a.token(client, rng); after != "" {
-				event.After, request["after"] = record.Short(after), after
+				event.After = record.Short(after)
+				request["after"] = after
 			}
 			a.Record.Add(a.query(ctx, s, app.Diary, event, request))
 		}
@@ -166,7 +170,9 @@ func (a *Agent) readThePast(ctx context.Context) {
 func (a *Agent) query(ctx context.Context, s *session, tables int, event record.Event, request map[string]any) record.Event {
 	ctx, done := s.within(ctx, patience)
 	defer done()
-	request["sql"], event.Era, event.Begin = app.Query(tables), s.era, a.Record.Now()
+	request["sql"] = app.Query(tables)
+	event.Era = s.era
+	event.Begin = a.Record.Now()
 	result, err := replica.Call[replica.Result](ctx, s.API, "POST /v1/query", request)
 	if event.End, event.Status = a.Record.Now(), replica.StatusOf(err); err != nil {
 		if event.Status != 0 {
@@ -175,9 +181,12 @@ func (a *Agent) query(ctx context.Context, s *session, tables int, event record.
 		return event
 	}
 	rows := app.AsRows(result.Rows)
-	event.Position, event.Synced, event.Detail = result.Position, result.Synced, app.Broken(rows)
+	event.Position = result.Position
+	event.Synced = result.Synced
+	event.Detail = app.Broken(rows)
 	for _, row := range rows {
-		if event.Digest += row.Digest(); a.KeepRows && tables <= app.Diary {
+		event.Digest += row.Digest()
+		if a.KeepRows && tables <= app.Diary {
 			event.Rows = append(event.Rows, row.String())
 		}
 	}

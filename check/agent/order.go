@@ -44,7 +44,8 @@ func (a *Agent) persist(ctx context.Context, try func(context.Context, *session)
 	for s := a.session(ctx); s != nil; s = a.session(ctx) {
 		call, done := s.within(ctx, Convergence)
 		err = try(call, s)
-		if done(); err == nil || replica.StatusOf(err)/100 == 4 {
+		done()
+		if err == nil || replica.StatusOf(err)/100 == 4 {
 			break
 		}
 		sleep(ctx, 50*time.Millisecond)
@@ -58,16 +59,20 @@ func (a *Agent) Give(ctx context.Context, o Order) (op wire.ID, err error) {
 	send := func(ctx context.Context, s *session) error {
 		event := record.Event{Kind: record.Order, Era: s.era, Begin: a.Record.Now(), Name: o.ID, Kept: record.Shorts(o.Kept), Cancelled: record.Shorts(o.Cancelled)}
 		answer, err := replica.Call[replica.Op](ctx, s.API, call, request)
-		if event.Status, event.Op = replica.StatusOf(err), record.Short(answer.Op); o.Subject != (wire.ID{}) {
+		event.Status = replica.StatusOf(err)
+		event.Op = record.Short(answer.Op)
+		if o.Subject != (wire.ID{}) {
 			event.Keys = []string{o.Subject.String()}
 		}
-		if a.Record.Add(event); err == nil && op == (wire.ID{}) {
+		a.Record.Add(event)
+		if err == nil && op == (wire.ID{}) {
 			op, _ = wire.ParseID(answer.Op)
 			a.Record.Add(a.query(ctx, s, app.Diary, record.Event{Kind: record.Read}, map[string]any{}))
 		}
 		return err
 	}
-	if err = a.persist(ctx, send); err == nil {
+	err = a.persist(ctx, send)
+	if err == nil {
 		err = a.persist(ctx, send)
 	}
 	if err != nil {
@@ -199,9 +204,11 @@ func (a *Agent) Export(ctx context.Context, holdings []byte) (ops []*wire.Op, er
 
 // LookBack reads every table at one operation, from a later one or, if that is zero, from the present.
 func (a *Agent) LookBack(ctx context.Context, at, from wire.ID) {
-	event, request := record.Event{Kind: record.Past, Op: record.Short(at.String()), From: record.Present, Whole: true}, map[string]any{"at": at.String()}
+	event := record.Event{Kind: record.Past, Op: record.Short(at.String()), From: record.Present, Whole: true}
+	request := map[string]any{"at": at.String()}
 	if from != (wire.ID{}) {
-		event.From, request["from"] = record.Short(from.String()), from.String()
+		event.From = record.Short(from.String())
+		request["from"] = from.String()
 	}
 	if s := a.current.Load(); s != nil {
 		a.Record.Add(a.query(ctx, s, len(app.Tables), event, request))

@@ -106,7 +106,8 @@ func (w *World) Replica(key wire.ID) int {
 func Sign(op *wire.Op, author wire.Key, cosigners ...wire.Key) *wire.Op {
 	op.Author = author.ID()
 	id := op.ID()
-	op.Signature, op.CoSignatures = author.Sign(id), nil
+	op.Signature = author.Sign(id)
+	op.CoSignatures = nil
 	for _, key := range cosigners {
 		op.CoSignatures = append(op.CoSignatures, wire.CoSignature{Key: key.ID(), Signature: key.Sign(id)})
 	}

@@ -21,7 +21,11 @@ type Author struct {
 // Write makes op, which has a body and any parents, the next of the author's chain.
 func (a *Author) Write(op *wire.Op) *wire.Op {
 	a.seq++
-	op.Version, op.DB, op.Seq, op.Prev, op.Uses = 1, a.DB, a.seq, a.last, []wire.Ref{a.Grant}
+	op.Version = 1
+	op.DB = a.DB
+	op.Seq = a.seq
+	op.Prev = a.last
+	op.Uses = []wire.Ref{a.Grant}
 	op.Time = uint64(time.Now().Add(a.Skew).UnixMilli())
 	op.Link()
 	a.last = Sign(op, a.Key).ID()
@@ -35,7 +39,10 @@ func (a *Author) Rows(changes ...wire.Change) *wire.Op {
 
 // Decree makes op an act of the founders, by an author that has written nothing else.
 func (w *World) Decree(op *wire.Op, author wire.Key) *wire.Op {
-	op.Version, op.DB, op.Seq, op.Uses = 1, w.DB, 1, []wire.Ref{{Op: w.DB}}
+	op.Version = 1
+	op.DB = w.DB
+	op.Seq = 1
+	op.Uses = []wire.Ref{{Op: w.DB}}
 	op.Link()
 	return Sign(op, author, w.Founders[1:]...)
 }

@@ -42,7 +42,10 @@ func Shelter(rng *rand.Rand) string { return fmt.Sprint("s", rng.IntN(4)) }
 // so a transaction that is saved in part, or twice, leaves a trace.
 func (w *World) Transaction(r Request) Transaction {
 	rng := rand.New(rand.NewPCG(w.Seed, uint64(r.Replica)<<52|uint64(r.Client)<<44|uint64(r.Boot)<<32|uint64(r.N)))
-	org, id, shelter, task := Org(r.Replica), r.String(), Shelter(rng), fmt.Sprint("t", rng.IntN(3))
+	org := Org(r.Replica)
+	id := r.String()
+	shelter := Shelter(rng)
+	task := fmt.Sprint("t", rng.IntN(3))
 	var t Transaction
 	do := func(sql string, params ...any) { t.Statements = append(t.Statements, Statement{sql, params}) }
 	update := func(set string, value any) {

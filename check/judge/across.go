@@ -19,7 +19,8 @@ type request struct {
 }
 
 func (j *judge) gatherRequests() {
-	j.requests, j.sent = map[string]*request{}, map[string]int64{}
+	j.requests = map[string]*request{}
+	j.sent = map[string]int64{}
 	for _, e := range j.all(record.Write) {
 		if j.requests[e.Name] == nil {
 			parsed, _ := app.ParseRequest(e.Name)
@@ -35,7 +36,8 @@ func (j *judge) gatherRequests() {
 	}
 	for id, op := range j.ops {
 		if r := j.requests[app.Receipt(op.Op)]; r != nil {
-			r.ops, j.sent[id] = append(r.ops, op), r.attempts[0].Begin
+			r.ops = append(r.ops, op)
+			j.sent[id] = r.attempts[0].Begin
 		}
 	}
 }
@@ -48,7 +50,8 @@ func definite(e *record.Event) bool {
 func (j *judge) judgeRequests() {
 	for _, id := range slices.Sorted(maps.Keys(j.requests)) {
 		r := j.requests[id]
-		t, last := j.world.Transaction(r.Request), r.attempts[len(r.attempts)-1]
+		t := j.world.Transaction(r.Request)
+		last := r.attempts[len(r.attempts)-1]
 		if t.Refused {
 			j.hold(NothingBad, len(r.ops) == 0 && !slices.ContainsFunc(r.attempts, answered), r.Replica, last.End, "request %s breaks a rule, and was taken", id)
 		}
@@ -156,7 +159,8 @@ func (j *judge) judgeFailingSync(replica int, fault *record.Event) {
 }
 
 func (j *judge) judgeLies() {
-	valid, forged := set{short(j.world.DB): true, short(j.world.Founding[1].ID()): true}, map[string]string{}
+	valid := set{short(j.world.DB): true, short(j.world.Founding[1].ID()): true}
+	forged := map[string]string{}
 	for _, e := range j.all(record.Valid) {
 		for _, id := range e.Kept {
 			valid[id] = true
@@ -179,7 +183,8 @@ func (j *judge) judgeLies() {
 		}
 	}
 	for replica, e := range j.all(record.Lie) {
-		if j.count("attacks", 1); e.Heard {
+		j.count("attacks", 1)
+		if e.Heard {
 			j.count("attacks whose valid operations were shown: "+e.Carrier, 1)
 		}
 		if e.Required {
@@ -214,9 +219,11 @@ func (j *judge) judgeEnd() {
 		}
 		j.hold(Recovers, end.quiet.Detail == "", replica, end.quiet.End, "%s", end.quiet.Detail)
 		j.hold(Recovers, end.final.Name == "", replica, end.final.End, "%s", end.final.Name)
-		ends, heads = append(ends, end), append(heads, end.disk.Heads...)
+		ends = append(ends, end)
+		heads = append(heads, end.disk.Heads...)
 	}
-	all, slowest := j.past(heads...), int64(0)
+	all := j.past(heads...)
+	slowest := int64(0)
 	j.finalSet = all
 	for replica, end := range ends {
 		i := slices.IndexFunc(end.statuses, func(e *record.Event) bool { return e.Position == len(all) })
@@ -267,7 +274,8 @@ func (j *judge) judgeRevocations(m *model.Model) {
 		if op == nil || op.Kind == wire.Grants || !m.Has(op.ID) {
 			continue
 		}
-		if j.count("revocations and withdrawals", 1); !m.Stands(op.ID) {
+		j.count("revocations and withdrawals", 1)
+		if !m.Stands(op.ID) {
 			continue
 		}
 		for _, id := range slices.Concat(e.Kept, e.Cancelled) {

@@ -79,7 +79,8 @@ func observes(e *record.Event) bool {
 func (e *era) where(op string) int { return cmp.Or(e.position[op], len(e.log)+1) }
 
 func (e *era) readLog() {
-	if e.position = map[string]int{}; e.suspect {
+	e.position = map[string]int{}
+	if e.suspect {
 		return
 	}
 	for _, ev := range e.events {
@@ -92,7 +93,8 @@ func (e *era) readLog() {
 			"after position %d the change stream gives %s at %d (before: %d)", len(e.log), ev.Op, ev.Position, e.position[ev.Op]) {
 			break
 		} else {
-			e.log, e.position[ev.Op] = append(e.log, ev.Op), ev.Position
+			e.log = append(e.log, ev.Op)
+			e.position[ev.Op] = ev.Position
 		}
 	}
 	for _, ev := range e.events {
@@ -156,7 +158,8 @@ func (e *era) judgePast(ev *record.Event) {
 }
 
 func (e *era) judgeOrder(ev *record.Event) {
-	shown, written := e.shown.before(ev.Begin), e.written.before(ev.Begin)
+	shown := e.shown.before(ev.Begin)
+	written := e.written.before(ev.Begin)
 	e.hold(NeverBack, ev.Position >= shown, ev, "a %s is at position %d, after %d had been shown", ev.Kind, ev.Position, shown)
 	e.hold(OwnWrites, ev.Position >= written, ev, "a %s is at position %d, after a write at %d was answered", ev.Kind, ev.Position, written)
 	if ev.After != "" {
@@ -175,7 +178,9 @@ func (e *era) replay() {
 			seen[ev.Position] = append(seen[ev.Position], ev)
 		}
 	}
-	m, heads, own := model.New(e.j.world.DB), set{}, &ownPast{era: e, marked: set{}}
+	m := model.New(e.j.world.DB)
+	heads := set{}
+	own := &ownPast{era: e, marked: set{}}
 	orders := e.orders()
 	for i, id := range e.log {
 		op := e.j.ops[id]
@@ -220,7 +225,8 @@ func (e *era) judgeState(m *model.Model, heads set, ev *record.Event) {
 	case record.Live:
 		e.sameRows(LiveQueries, m, app.Diary, ev)
 	case record.Status:
-		hash, want := m.Hash().String(), slices.Sorted(maps.Keys(heads))
+		hash := m.Hash().String()
+		want := slices.Sorted(maps.Keys(heads))
 		e.hold(SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
 		e.hold(Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
@@ -271,9 +277,11 @@ func (o *ownPast) judge(m *model.Model, op *model.Op) {
 	if r == nil || r.Replica != o.replica || r.attempts[0].Era != o.number {
 		return
 	}
-	id, first := short(op.ID), r.attempts[0]
+	id := short(op.ID)
+	first := r.attempts[0]
 	if met := o.j.mark(o.marked, id); o.latest != "" && !met[o.latest] {
-		o.marked, o.covered = o.j.past(id), 0
+		o.marked = o.j.past(id)
+		o.covered = 0
 	}
 	for o.latest = id; o.covered < len(o.log) && o.marked[o.log[o.covered]]; {
 		o.covered++
@@ -354,7 +362,8 @@ func (e *era) judgeCatchUp(start, read *record.Event) {
 		}
 		shown := min(other.shown.before(start.End-skew), len(other.log))
 		if first {
-			common, first = slices.Clone(other.log[:shown]), false
+			common = slices.Clone(other.log[:shown])
+			first = false
 		}
 		common = slices.DeleteFunc(common, func(id string) bool { return other.where(id) > shown })
 	}

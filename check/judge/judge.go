@@ -70,7 +70,8 @@ func (r *Report) OK() bool { return len(r.Broken) == 0 }
 func (r *Report) hold(p Promise, ok bool, replica int, at int64, format string, args ...any) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Checked[p]++; !ok {
+	r.Checked[p]++
+	if !ok {
 		r.Broken[p] = append(r.Broken[p], fmt.Sprintf("replica %d at %.3f s: ", replica, float64(at)/1e6)+fmt.Sprintf(format, args...))
 	}
 	return ok
@@ -127,7 +128,8 @@ type judge struct {
 
 // Folders judges the records in some folders, one for each replica.
 func Folders(dirs ...string) (*Report, error) {
-	records, errs := make([][]record.Event, len(dirs)), make([]error, len(dirs))
+	records := make([][]record.Event, len(dirs))
+	errs := make([]error, len(dirs))
 	var all sync.WaitGroup
 	for i, dir := range dirs {
 		all.Go(func() { records[i], errs[i] = record.Load(dir) })
@@ -165,7 +167,8 @@ func Judge(records [][]record.Event) (*Report, error) {
 }
 
 func (j *judge) load(records [][]record.Event) error {
-	j.records, j.ops = make([][]record.Event, len(records)), map[string]*model.Op{}
+	j.records = make([][]record.Event, len(records))
+	j.ops = map[string]*model.Op{}
 	for _, events := range records {
 		if len(events) == 0 || events[0].Kind != record.Boot {
 			return errors.New("a folder holds no record")
@@ -236,7 +239,8 @@ func (j *judge) mark(s set, heads ...string) (met set) {
 			met[id] = true
 			continue
 		}
-		if s[id] = true; j.ops[id] != nil {
+		s[id] = true
+		if j.ops[id] != nil {
 			for _, parent := range j.ops[id].Parents {
 				todo = append(todo, short(parent))
 			}

@@ -17,7 +17,8 @@ type order struct{ answer, dryRun *record.Event }
 
 // orders gives the era's orders by their operations.
 func (e *era) orders() map[string]order {
-	orders, dryRuns := map[string]order{}, map[string]*record.Event{}
+	orders := map[string]order{}
+	dryRuns := map[string]*record.Event{}
 	for _, ev := range e.events {
 		if ev.Kind == record.DryRun {
 			dryRuns[ev.Name] = ev
@@ -38,7 +39,8 @@ func (e *era) judgeEffect(m *model.Model, o order, cancelledBefore int) {
 		}))
 	}
 	if ev := o.answer; len(ev.Kept)+len(ev.Cancelled) > 0 {
-		lost, left := wrong(ev.Kept, true), wrong(ev.Cancelled, false)
+		lost := wrong(ev.Kept, true)
+		left := wrong(ev.Cancelled, false)
 		e.hold(Revoked, lost+left == 0, ev, "%s cancels %d operations that it was to keep, and keeps %d that it was to cancel", ev.Op, lost, left)
 	}
 	net := m.Cancelled() - cancelledBefore

@@ -144,10 +144,14 @@ func replayed(name string, edit func(*scene, *wire.Op)) Attack {
 
 var misplaced = []Attack{
 	replayed("a replay under other parents", func(s *scene, op *wire.Op) { op.Parents = []wire.ID{s.World.DB} }),
-	replayed("a replay at the next place in the chain", func(_ *scene, op *wire.Op) { op.Seq, op.Prev = 2, op.ID() }),
+	replayed("a replay at the next place in the chain", func(_ *scene, op *wire.Op) {
+		op.Seq = 2
+		op.Prev = op.ID()
+	}),
 	replayed("a replay with another amount", func(s *scene, op *wire.Op) { op.Changes = []wire.Change{s.arrivals(-1)} }),
 	replayed("a write in the replica's own name", func(s *scene, op *wire.Op) {
-		op.Author, op.Uses = s.target.Key, []wire.Ref{{Op: s.World.Founding[1].ID(), Place: uint64(s.Index)}}
+		op.Author = s.target.Key
+		op.Uses = []wire.Ref{{Op: s.World.Founding[1].ID(), Place: uint64(s.Index)}}
 	}),
 	altered("another database's id", func(s *scene, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1).DB }),
 	{"another database's history", func(s *scene) {
@@ -157,7 +161,8 @@ var misplaced = []Attack{
 	altered("a parent that never comes", func(s *scene, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); op.Link() }),
 	altered("a prev by another author", func(s *scene, op *wire.Op) {
 		s.tell(s.report(s.coordinator))
-		op.Seq, op.Prev = 2, s.coordinator.last.ID()
+		op.Seq = 2
+		op.Prev = s.coordinator.last.ID()
 		op.Link()
 	}),
 	invalid("a gap in the chain", func(s *scene) *wire.Op {
@@ -271,7 +276,8 @@ var copies = []Attack{
 		op.CoSignatures[1].Signature[40]++
 	}),
 	{"other bytes under a good operation's id", func(s *scene) {
-		op, impostor := s.report(s.volunteer), s.report(s.observer)
+		op := s.report(s.volunteer)
+		impostor := s.report(s.observer)
 		s.declare(op)
 		s.smuggle(parcel{op, op.ID(), impostor.Bytes()})
 		s.tell(op)

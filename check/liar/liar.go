@@ -108,10 +108,12 @@ func (l *Liar) Attack(ctx context.Context, target Target, a Attack, by Carrier, 
 		s.patience = 30 * time.Second
 	}
 	defer s.hangUp()
-	if s.enrol(); s.err == nil {
+	s.enrol()
+	if s.err == nil {
 		a.play(s)
 	}
-	if s.event.Heard = s.err == nil; s.err != nil {
+	s.event.Heard = s.err == nil
+	if s.err != nil {
 		s.event.Detail = s.err.Error()
 	}
 	l.Record.Add(s.event)
@@ -131,10 +133,15 @@ func (s *scene) enrol() {
 		if len(cast) == 4 {
 			m.id = withTorsion(m.id)
 		}
-		cast, grants = append(cast, m), append(grants, map[string]string{"key": m.id.String(), "role": role, "scope": s.org})
+		cast = append(cast, m)
+		grants = append(grants, map[string]string{"key": m.id.String(), "role": role, "scope": s.org})
 		return m
 	}
-	s.coordinator, s.volunteer, s.observer, s.pal, s.odd = add("coordinator"), add("volunteer"), add("observer"), add("volunteer"), add("volunteer")
+	s.coordinator = add("coordinator")
+	s.volunteer = add("volunteer")
+	s.observer = add("observer")
+	s.pal = add("volunteer")
+	s.odd = add("volunteer")
 	op := s.admin("POST /v1/grants", map[string]any{"grants": grants}, nil, nil)
 	for _, m := range cast {
 		m.grant.Op = op
@@ -149,7 +156,8 @@ func (s *scene) admin(call string, request any, kept, cancelled []*wire.Op) (id 
 	ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
 	defer cancel()
 	var answer replica.Op
-	if answer, s.err = replica.Call[replica.Op](ctx, s.target.API, call, request); s.err == nil {
+	answer, s.err = replica.Call[replica.Op](ctx, s.target.API, call, request)
+	if s.err == nil {
 		s.Record.Add(record.Event{Kind: record.Admin, Op: record.Short(answer.Op), Kept: record.Shorts(kept), Cancelled: record.Shorts(cancelled)})
 	}
 	id, _ = wire.ParseID(answer.Op)
@@ -190,7 +198,8 @@ func (s *scene) send(parcels ...parcel) {
 		s.event.Refused = s.event.Refused || err != nil || !bytes.Contains(answer, []byte(`"refused":0`))
 		return
 	}
-	if s.connect(); s.err != nil {
+	s.connect()
+	if s.err != nil {
 		return
 	}
 	if s.by != Offered {
@@ -278,7 +287,8 @@ type member struct {
 func (s *scene) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
 	op := &wire.Op{Version: 1, DB: s.World.DB, Author: m.id, Seq: 1, Uses: []wire.Ref{m.grant}, Kind: kind, Changes: changes}
 	if m.last != nil {
-		op.Seq, op.Prev = m.last.Seq+1, m.last.ID()
+		op.Seq = m.last.Seq + 1
+		op.Prev = m.last.ID()
 	}
 	skews := []time.Duration{0, 0, 0, -time.Hour, -time.Second, time.Second}
 	op.Time = uint64(time.Now().Add(skews[s.Rand.IntN(len(skews))]).UnixMilli())

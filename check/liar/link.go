@@ -141,7 +141,8 @@ func (l *link) send(messages ...wire.Buffer) {
 
 func (l *link) listen() {
 	defer close(l.ended)
-	in, start := bufio.NewReader(l.stream), sync.OnceFunc(func() { close(l.started) })
+	in := bufio.NewReader(l.stream)
+	start := sync.OnceFunc(func() { close(l.started) })
 	for note := false; ; {
 		size, err := binary.ReadUvarint(in)
 		if err != nil || size > maxFrame {
@@ -156,7 +157,8 @@ func (l *link) listen() {
 				start()
 			}
 		}
-		if note = !note && size == 0; l.leech != nil {
+		note = !note && size == 0
+		if l.leech != nil {
 			l.leech.chew(size)
 		}
 	}
@@ -256,10 +258,12 @@ func skip(r *wire.Reader, layout string) {
 func (l *link) feed(by Carrier, forked bool, parcels []parcel) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	have, sum := wire.Buffer{tagHave}.Count(len(parcels)), uint64(0)
+	have := wire.Buffer{tagHave}.Count(len(parcels))
+	sum := uint64(0)
 	var pushes []wire.Buffer
 	for _, p := range parcels {
-		have, sum = l.entry(have, p, by != Compact || forked), sum+l.hash(p.id)
+		have = l.entry(have, p, by != Compact || forked)
+		sum = sum + l.hash(p.id)
 		switch {
 		case by == Pulled || p.bytes == nil:
 		case by == Compact && p.compacts():
@@ -277,11 +281,13 @@ func (l *link) entry(b wire.Buffer, p parcel, withID bool) wire.Buffer {
 	if withID {
 		flags |= 2
 	}
-	if b = b.Count(4*n + flags); n == 0 {
+	b = b.Count(4*n + flags)
+	if n == 0 {
 		l.authors[p.op.Author] = len(l.authors) + 1
 		b = b.ID(p.op.Author)
 	}
-	if b = b.Uint(max(p.op.Seq, 1)); withID {
+	b = b.Uint(max(p.op.Seq, 1))
+	if withID {
 		b = b.ID(p.id)
 	}
 	return b
@@ -289,7 +295,8 @@ func (l *link) entry(b wire.Buffer, p parcel, withID bool) wire.Buffer {
 
 // compact names the nearest parent that is on the feed by its distance, and the others by id.
 func (l *link) compact(p parcel) wire.Buffer {
-	near, others := 0, []wire.ID(nil)
+	near := 0
+	others := []wire.ID(nil)
 	for _, parent := range p.op.Parents {
 		if last := len(l.entries) - 1; near == 0 && last >= l.begun && l.entries[last].id == parent {
 			near = 1

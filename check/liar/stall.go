@@ -119,7 +119,9 @@ func (s *staller) start(l *link) []wire.Buffer {
 		return nil
 	}
 	l.begun = len(l.entries)
-	s.asked, s.pulls, s.limit = false, nil, max(s.limit, l.begun+firstWindow)
+	s.asked = false
+	s.pulls = nil
+	s.limit = max(s.limit, l.begun+firstWindow)
 	if s.Level {
 		return []wire.Buffer{wire.Buffer{tagStart}.Uint(0).Bytes(nil), {tagLevel}}
 	}
@@ -145,13 +147,16 @@ func (s *staller) announce(l *link, fresh int) []wire.Buffer {
 			s.parcels = append(s.parcels, p)
 		}
 	}
-	if to = min(to, len(s.parcels)); to <= from {
+	to = min(to, len(s.parcels))
+	if to <= from {
 		return nil
 	}
-	have, sum := wire.Buffer{tagHave}.Count(to-from), uint64(0)
+	have := wire.Buffer{tagHave}.Count(to - from)
+	sum := uint64(0)
 	for _, p := range s.parcels[from:to] {
 		// Half of the keys name entries as briefly as an honest feeder does.
-		have, sum = l.entry(have, p, s.Misnames || s.Key.Seed()[0]%2 == 0), sum+l.hash(p.id)
+		have = l.entry(have, p, s.Misnames || s.Key.Seed()[0]%2 == 0)
+		sum = sum + l.hash(p.id)
 	}
 	l.entries = append(l.entries, s.parcels[from:to]...)
 	s.tally.Announced += to - from
@@ -164,7 +169,8 @@ func (s *staller) answer(l *link, more int) (answers []wire.Buffer) {
 		entry := s.pulls[0]
 		if entry-l.begun >= len(s.Opening) {
 			if s.paid >= s.Bait {
-				if more--; more < 0 {
+				more--
+				if more < 0 {
 					break
 				}
 			}

@@ -46,7 +46,8 @@ func (s *scene) theft() {
 	if s.by == Offered {
 		s.by = Full // an offer needs standing of its own
 	}
-	thief, key := s.coordinator, s.newKey()
+	thief := s.coordinator
+	key := s.newKey()
 	kept := []*wire.Op{s.report(thief), s.report(s.volunteer)}
 	enrolment := s.grant(thief, key.ID(), "volunteer", s.org)
 	puppet := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
@@ -79,7 +80,9 @@ func (s *scene) citeOldPolicy() {
 	enrolment := s.decree(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
 	m := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
 	loose := func() *wire.Op { return s.rows(m, s.arrivals(app.TightLimit+1)) }
-	seen, unseen, late := loose(), loose(), loose()
+	seen := loose()
+	unseen := loose()
+	late := loose()
 	s.tell(enrolment, seen, unseen, s.merge(s.pal, unseen))
 	s.linger()
 	s.tell(s.decree(&wire.Op{Kind: wire.Schema, Text: app.Tightening}, seen.ID()))
@@ -108,7 +111,9 @@ func (s *scene) equivocate() {
 	if s.Other != nil {
 		if target, ok := s.Other(); ok {
 			elsewhere := *s
-			elsewhere.target, elsewhere.link, elsewhere.by = target, nil, Full
+			elsewhere.target = target
+			elsewhere.link = nil
+			elsewhere.by = Full
 			defer elsewhere.hangUp()
 			elsewhere.send(flood[50:]...)
 		}
@@ -120,7 +125,8 @@ func (s *scene) equivocate() {
 func raw(name string, build func(*scene) wire.Buffer) Attack {
 	return Attack{name, func(s *scene) {
 		s.by = Full
-		if s.tell(s.report(s.pal)); s.err == nil {
+		s.tell(s.report(s.pal))
+		if s.err == nil {
 			s.link.stream.Write(build(s))
 			s.event.Refused = s.wait(100*time.Millisecond, s.link.hungUp)
 		}
@@ -160,7 +166,8 @@ var noise = []Attack{
 		s.linger()
 	}},
 	{"a stranger asks to read", func(s *scene) {
-		if s.link, s.err = dial(s.ctx, Stranger, s.World.DB, s.target); s.err == nil {
+		s.link, s.err = dial(s.ctx, Stranger, s.World.DB, s.target)
+		if s.err == nil {
 			s.by = Full
 			s.tell(s.report(s.pal))
 			s.Record.Add(record.Event{Kind: record.Stranger, Heard: s.link.fed.Load()})
@@ -173,7 +180,8 @@ func (s *scene) babble() {
 	s.by = Full
 	s.tell(s.report(s.pal))
 	for _, m := range []*member{s.coordinator, s.volunteer, s.pal} {
-		if s.hangUp(); s.err == nil {
+		s.hangUp()
+		if s.err == nil {
 			s.link, s.err = dial(s.ctx, m.key, s.World.DB, s.target)
 		}
 		for i := 0; i < 10 && s.err == nil && !s.link.hungUp(); i++ {

@@ -75,10 +75,13 @@ func (t *trial) policies() error {
 		enrolment, ops := t.drill(fmt.Sprint(app.Drill, round))
 		first := t.anyone()
 		var other error
-		second, order, done := t.other(first), t.shuffle(ops), make(chan struct{})
+		second := t.other(first)
+		order := t.shuffle(ops)
+		done := make(chan struct{})
 		go func() { defer close(done); other = t.trickle(second, enrolment, order) }()
 		err := t.trickle(first, enrolment, t.shuffle(ops))
-		if <-done; err != nil || other != nil || round%4 != 3 {
+		<-done
+		if err != nil || other != nil || round%4 != 3 {
 			return errors.Join(err, other)
 		}
 		if f, ok := t.pick("kill", "stop", "damaged tables"); ok {
@@ -110,24 +113,29 @@ func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 	t.world.Decree(enrolment, t.newKey())
 	var known [][]*app.Rule // to whoever has each of ops
 	for i := range steps {
-		op, past := &wire.Op{Kind: wire.Schema}, []*app.Rule(nil)
+		op := &wire.Op{Kind: wire.Schema}
+		past := []*app.Rule(nil)
 		// The first two make overlapping policies, which all the rest have seen.
 		for j := range ops {
 			if j < 2 || t.rng.IntN(len(ops)) == 0 {
-				op.Parents, past = append(op.Parents, ops[j].ID()), app.Union(past, known[j])
+				op.Parents = append(op.Parents, ops[j].ID())
+				past = app.Union(past, known[j])
 			}
 		}
 		amount := 1 + t.rng.Int64N(most)
 		if i >= 2 && t.rng.IntN(4) > 0 && app.Allows(past, amount) {
 			author := app.Author{DB: t.world.DB, Key: keys[i], Grant: wire.Ref{Op: enrolment.ID(), Place: uint64(i)}}
-			op.Kind, op.Changes = wire.Rows, []wire.Change{app.Arrivals(app.Org(i), app.Shelter(t.rng), amount)}
+			op.Kind = wire.Rows
+			op.Changes = []wire.Change{app.Arrivals(app.Org(i), app.Shelter(t.rng), amount)}
 			author.Write(op)
 		} else {
 			rule := t.amend(scope, past, i, most)
-			op.Text, past = rule.String(), append(past, rule)
+			op.Text = rule.String()
+			past = append(past, rule)
 			t.world.Decree(op, t.newKey())
 		}
-		ops, known = append(ops, op), append(known, past)
+		ops = append(ops, op)
+		known = append(known, past)
 	}
 	return enrolment, ops
 }
@@ -171,7 +179,8 @@ func (t *trial) outcast() error {
 		if !wait(t.ctx, agent.Convergence, func() bool { cut, _ = victim.LastSaved(); return cut != old }) {
 			return errors.New("a replica saved no write for 30 s")
 		}
-		grant, via := wire.Ref{Op: t.world.Founding[1].ID(), Place: uint64(victim.Index)}, t.other(victim)
+		grant := wire.Ref{Op: t.world.Founding[1].ID(), Place: uint64(victim.Index)}
+		via := t.other(victim)
 		revocation := t.world.Decree(&wire.Op{Kind: wire.Revocation, Revokes: []wire.Ref{grant}, Cut: []wire.ID{cut}}, t.newKey())
 		withdrawal := t.world.Decree(&wire.Op{Kind: wire.Withdrawal, Withdraws: revocation.ID()}, t.newKey())
 

@@ -24,7 +24,8 @@ func (t *trial) hindsight() error {
 		if err != nil {
 			return err
 		}
-		org, reader := app.Org(lead.Index), t.other(lead)
+		org := app.Org(lead.Index)
+		reader := t.other(lead)
 		var work []*wire.Op
 		for i := range 6 {
 			work = append(work, volunteer.Rows(app.Entry(org, t.unique(), "seen"), app.Entry(org, "hindsight", fmt.Sprint(i)), app.Arrivals(org, app.Shelter(t.rng), 1)))
@@ -36,7 +37,8 @@ func (t *trial) hindsight() error {
 		if err = cmp.Or(err, t.reaches(revocation, reader)); err != nil {
 			return err
 		}
-		at, now := work[4].ID(), wire.ID{}
+		at := work[4].ID()
+		now := wire.ID{}
 		reader.LookBack(t.ctx, at, now)
 		withdrawal, err := lead.Give(t.ctx, t.withdrawal(revocation, work))
 		if err = cmp.Or(err, t.reaches(withdrawal, reader)); err != nil {

@@ -69,7 +69,8 @@ func (t *trial) branches() (trunks, first, second []*wire.Op) {
 		}
 		trunks = grow(trunks, &author, i/3)
 		twin := author
-		first, second = grow(first, &author, 2), grow(second, &twin, 1+i%3)
+		first = grow(first, &author, 2)
+		second = grow(second, &twin, 1+i%3)
 	}
 	// Whoever shows this shows all the trunks.
 	last := &wire.Op{Kind: wire.Merge}
@@ -130,7 +131,8 @@ func (t *trial) carryTo(away, home *agent.Agent, byHeads bool) error {
 
 // carryFrom gives a running replica what a stopped one exports, which has to include some operations.
 func (t *trial) carryFrom(away, home *agent.Agent, wanted []wire.ID) error {
-	except, file := t.stick(), t.stick()
+	except := t.stick()
+	file := t.stick()
 	holdings, err := home.Process().API.Fetch(t.ctx, "GET /v1/holdings", nil)
 	if err := cmp.Or(err, os.WriteFile(except, holdings, 0o600), away.Folder.Run("export", file, "--except", except)); err != nil {
 		return err

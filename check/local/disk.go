@@ -66,7 +66,9 @@ func (d *disk) makeRoom() error {
 
 // damage spoils a file in one of the ways that disks do, and says how.
 func damage(path string, rng *rand.Rand) (how string, err error) {
-	way, share, noise := rng.IntN(4), rng.Float64(), rng.Uint64()
+	way := rng.IntN(4)
+	share := rng.Float64()
+	noise := rng.Uint64()
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
 		return "found no " + filepath.Base(path), nil

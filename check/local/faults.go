@@ -158,7 +158,8 @@ func (s *strike) damageTables() (undo func() error, err error) {
 		info, err := os.Stat(path)
 		return err != nil || info.Size() == 0 || filepath.Base(path) == "ops.log"
 	})
-	path, pick := filepath.Join(s.disk.folder, "tables.db"), s.rng.IntN(1000)
+	path := filepath.Join(s.disk.folder, "tables.db")
+	pick := s.rng.IntN(1000)
 	if _, err := os.Stat(path); (s.rng.IntN(3) == 0 || err != nil) && len(indexes) > 0 {
 		path = indexes[pick%len(indexes)]
 	}
@@ -185,7 +186,8 @@ func (s *strike) repair() error {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*agent.Convergence)
 	defer cancel()
 	for err := s.Verify(ctx); err != nil && s.ctx.Err() == nil; err = s.Verify(ctx) {
-		if pause(ctx, 100*time.Millisecond); ctx.Err() != nil {
+		pause(ctx, 100*time.Millisecond)
+		if ctx.Err() != nil {
 			s.Record.Add(record.Event{Kind: record.Died, Detail: "it was not repaired within 60 s: " + err.Error()})
 			return errGone
 		}

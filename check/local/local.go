@@ -67,7 +67,8 @@ func Run(ctx context.Context, c Config) (*judge.Report, error) {
 	}
 	var records []string
 	for _, a := range r.agents {
-		err, records = errors.Join(err, a.Close()), append(records, a.Out)
+		err = errors.Join(err, a.Close())
+		records = append(records, a.Out)
 	}
 	r.net.close()
 	for _, d := range r.disks {
@@ -87,7 +88,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if r.data, err = os.MkdirTemp("", "tidewatch-check"); err != nil {
 		return err
 	}
-	world, latest := app.NewWorld(r.Seed, r.Replicas), new(atomic.Pointer[string])
+	world := app.NewWorld(r.Seed, r.Replicas)
+	latest := new(atomic.Pointer[string])
 	for i := range r.Replicas {
 		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), i%2 == 1)
 		r.disks = append(r.disks, d)
@@ -190,7 +192,8 @@ func (r *run) settle(ctx context.Context, while time.Duration) (since time.Time,
 			if status := a.Status(); status == nil {
 				since = time.Now()
 			} else if heads := slices.Sorted(slices.Values(status.Heads)); !slices.Equal(heads, agreed) {
-				agreed, since = heads, time.Now()
+				agreed = heads
+				since = time.Now()
 			}
 		}
 		return time.Since(since) > while

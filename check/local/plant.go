@@ -224,7 +224,8 @@ func (p *proxy) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if resp.StatusCode = cmp.Or(x.statuses[resp.StatusCode], resp.StatusCode); x.edit != nil {
+	resp.StatusCode = cmp.Or(x.statuses[resp.StatusCode], resp.StatusCode)
+	if x.edit != nil {
 		resp.Body = &editor{Closer: resp.Body, lines: bufio.NewReader(resp.Body), edit: x.edit}
 	}
 	return resp, nil

@@ -53,7 +53,8 @@ func (t *trial) restores() error {
 			pause(t.ctx, t.upTo(t.Hold))
 			return err
 		}
-		if err = t.reaches(written, peer); round%6 == 5 {
+		err = t.reaches(written, peer)
+		if round%6 == 5 {
 			t.calm()
 		}
 		pause(t.ctx, t.upTo(t.Hold/2))
@@ -126,7 +127,8 @@ func (t *trial) invites() error {
 		}
 		race.Wait()
 		for _, g := range guests[:2] {
-			if g.Kill(); g.grant != (wire.ID{}) {
+			g.Kill()
+			if g.grant != (wire.ID{}) {
 				err = errors.Join(err, t.reaches(g.grant, t.agents...))
 			}
 		}
@@ -144,7 +146,8 @@ func (t *trial) reuse(inviter *agent.Agent, g *guest, cutOff bool) error {
 	if cutOff && err == nil {
 		g.insist(t.ctx, inviter, 7*time.Second)
 	}
-	if heal(); err == nil {
+	heal()
+	if err == nil {
 		g.insist(t.ctx, inviter, agent.Convergence)
 	}
 	return err
@@ -168,7 +171,8 @@ type guest struct {
 }
 
 func (t *trial) newGuest(ticket string) (*guest, error) {
-	key, folder := t.newKey(), replica.Folder{Binary: t.Binary, Dir: filepath.Join(t.data, t.unique())}
+	key := t.newKey()
+	folder := replica.Folder{Binary: t.Binary, Dir: filepath.Join(t.data, t.unique())}
 	if err := folder.WriteKey(key.PrivateKey); err != nil {
 		return nil, err
 	}
@@ -205,7 +209,8 @@ func (t *trial) dismiss(inviter *agent.Agent, guests []*guest) {
 	event := record.Event{Kind: record.Ticket}
 	for _, g := range guests {
 		g.Kill()
-		if event.Keys = append(event.Keys, g.key.String()); g.admitted {
+		event.Keys = append(event.Keys, g.key.String())
+		if g.admitted {
 			event.Count++
 		}
 	}

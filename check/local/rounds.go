@@ -32,7 +32,8 @@ func (r *run) torment(ctx context.Context, faults []fault) error {
 		for i >= len(faults) && len(mix) < 4 && (len(mix) < 2 || r.rng.IntN(2) == 0) {
 			mix = append(mix, faults[r.rng.IntN(len(faults))])
 		}
-		if err = r.round(ctx, mix, i >= len(faults)); err == nil && i%10 == 9 {
+		err = r.round(ctx, mix, i >= len(faults))
+		if err == nil && i%10 == 9 {
 			r.calm(ctx, "")
 			err = r.backUp(ctx)
 		}
@@ -85,7 +86,8 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 		r.calm(ctx, "")
 	}
 	var begun, ended sync.WaitGroup
-	over, errs := make(chan struct{}), make([]error, len(mix))
+	over := make(chan struct{})
+	errs := make([]error, len(mix))
 	claims := claims{free: r.rng.Perm(r.Replicas)}
 	for i, f := range mix {
 		victim, ok := claims.claim(f.takes)
@@ -106,7 +108,8 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 func (s *strike) hit(f fault, begun func(), over <-chan struct{}) error {
 	undo, err := f.inject(s)
 	event := record.Event{Kind: record.Fault, Name: f.name, Begin: s.Record.Now(), Detail: s.note}
-	if begun(); f.takes == oneReplica || f.takes == oneSmallDisk {
+	begun()
+	if f.takes == oneReplica || f.takes == oneSmallDisk {
 		s.note = fmt.Sprint("at replica ", s.Index, " ", s.note)
 	}
 	if err != nil {
@@ -114,7 +117,8 @@ func (s *strike) hit(f fault, begun func(), over <-chan struct{}) error {
 	}
 	s.logf("%s %s", f.name, s.note)
 	<-over
-	if s.Record.Add(event); undo == nil {
+	s.Record.Add(event)
+	if undo == nil {
 		return nil
 	}
 	return undo()
@@ -131,15 +135,18 @@ func (c *claims) claim(r reach) (victim int, ok bool) {
 	case theNetwork:
 		ok, c.network = !c.network, true
 	case allReplicas:
-		if ok = !c.struck; ok {
+		ok = !c.struck
+		if ok {
 			c.free, c.struck = nil, true
 		}
 	default:
 		// One replica is spared, so that the database always has a good copy.
 		i := slices.IndexFunc(c.free, func(i int) bool { return r == oneReplica || i%2 == 1 })
-		if ok = i >= 0 && len(c.free) > 1; ok {
+		ok = i >= 0 && len(c.free) > 1
+		if ok {
 			victim = c.free[i]
-			c.free, c.struck = slices.Delete(c.free, i, i+1), true
+			c.free = slices.Delete(c.free, i, i+1)
+			c.struck = true
 		}
 	}
 	return victim, ok

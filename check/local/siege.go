@@ -78,7 +78,8 @@ func (s *siege) plan(tactic liar.Tactic) assault {
 	if tactic.Name == mixed {
 		a.tactics = liar.Tactics
 	} else if tactic.Extras != nil { // with the honest peers, about the 30 links that a device may have
-		a.tactics, a.extras = a.tactics[:4], slices.Repeat([]liar.Tactic{*tactic.Extras}, 22)
+		a.tactics = a.tactics[:4]
+		a.extras = slices.Repeat([]liar.Tactic{*tactic.Extras}, 22)
 	}
 	return a
 }
@@ -115,7 +116,8 @@ func (s *siege) play(a assault) error {
 	}
 	ctx, stop := context.WithCancel(s.ctx)
 	target := liar.Target{Listen: s.victim.Addr(), Key: s.world.Replicas[s.victim.Index].ID()}
-	announced, answered := make([]int, len(tactics)), make([]int, len(tactics))
+	announced := make([]int, len(tactics))
+	answered := make([]int, len(tactics))
 	var liars sync.WaitGroup
 	for i, tactic := range tactics {
 		liars.Go(func() {
@@ -132,7 +134,8 @@ func (s *siege) play(a assault) error {
 	s.net.slow(-honestDelay)
 	stop()
 	liars.Wait()
-	if s.logf("the liars announced %v, and sent %v", announced, answered); slices.Max(announced) <= len(opening) {
+	s.logf("the liars announced %v, and sent %v", announced, answered)
+	if slices.Max(announced) <= len(opening) {
 		return errors.New("no liar got to feed the replica")
 	}
 	s.calm()

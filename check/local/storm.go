@@ -35,7 +35,8 @@ func (t *trial) storm() error {
 		}
 		hoards = append(hoards, h)
 	}
-	began, h := time.Now(), hoards[0]
+	began := time.Now()
+	h := hoards[0]
 	if err := h.prepare(h.leads[0], 1)(); err != nil {
 		return err
 	}
@@ -63,10 +64,12 @@ func (t *trial) steal(h *hoard, replica int) error {
 	if _, err := h.leads[0].Give(t.ctx, t.transaction(app.NewShelter(org, "h0"), app.NewShelter(org, "h1"), app.NewShelter(org, "h2"))); err != nil {
 		return err
 	}
-	authors, enrolment := []*app.Author{thief}, &wire.Op{Kind: wire.Grants}
+	authors := []*app.Author{thief}
+	enrolment := &wire.Op{Kind: wire.Grants}
 	for range 7 {
 		puppet := &app.Author{DB: t.world.DB, Key: t.newKey(), Skew: t.upTo(time.Minute) - 30*time.Second}
-		authors, enrolment.Grants = append(authors, puppet), append(enrolment.Grants, wire.Grant{Key: puppet.Key.ID(), Role: "volunteer", Scope: org})
+		authors = append(authors, puppet)
+		enrolment.Grants = append(enrolment.Grants, wire.Grant{Key: puppet.Key.ID(), Role: "volunteer", Scope: org})
 	}
 	ops := []*wire.Op{thief.Rows(app.Arrivals(org, "h0", 1)), thief.Write(enrolment)}
 	var sample []*wire.Op
@@ -81,11 +84,13 @@ func (t *trial) steal(h *hoard, replica int) error {
 		} else if n < 6 {
 			op.Changes = append(op.Changes, app.Entry(org, fmt.Sprint("loot", t.rng.IntN(t.Size.Hoard)), fmt.Sprint(i)))
 		}
-		if ops = append(ops, authors[t.rng.IntN(len(authors))].Write(op)); i%500 == 0 {
+		ops = append(ops, authors[t.rng.IntN(len(authors))].Write(op))
+		if i%500 == 0 {
 			sample = append(sample, op)
 		}
 	}
-	h.last, h.prepare = ops[len(ops)-1].ID(), t.revoker(h, thief, ops[:1], sample)
+	h.last = ops[len(ops)-1].ID()
+	h.prepare = t.revoker(h, thief, ops[:1], sample)
 	return h.leads[0].Import(t.ctx, ops...)
 }
 
@@ -125,13 +130,15 @@ func (t *trial) overrule(h *hoard) error {
 	ops = append(ops, t.world.Decree(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: volunteer.Key.ID(), Role: "volunteer", Scope: scope}}}, t.newKey()))
 	volunteer.Grant.Op = ops[0].ID()
 	first := decree(app.Create, 0)
-	policy, defined := 1, decree(app.Create, 1, first)
+	policy := 1
+	defined := decree(app.Create, 1, first)
 	for i := range t.Size.Hoard {
 		ops = append(ops, volunteer.Write(&wire.Op{Kind: wire.Rows, Parents: []wire.ID{defined}, Changes: []wire.Change{app.Arrivals(app.Org(i), "h1", 1)}}))
 	}
 	decree(app.Drop, 0, first)
 	allowed := true
-	h.leads, h.last = t.agents, ops[len(ops)-2].ID()
+	h.leads = t.agents
+	h.last = ops[len(ops)-2].ID()
 	h.prepare = func(lead *agent.Agent, times int) func() error {
 		for ops = nil; times > 0; times, allowed = times-1, !allowed {
 			if allowed {
@@ -153,7 +160,8 @@ func (t *trial) flipAmidFault(hoards []*hoard, span time.Duration) error {
 	var leads []*agent.Agent
 	for _, h := range hoards {
 		lead := h.leads[t.rng.IntN(len(h.leads))]
-		flips, leads = append(flips, h.prepare(lead, max(1, t.rng.IntN(4)))), append(leads, lead)
+		flips = append(flips, h.prepare(lead, max(1, t.rng.IntN(4))))
+		leads = append(leads, lead)
 	}
 	victim := []*agent.Agent{leads[0], t.other(leads[0])}[t.rng.IntN(2)]
 	names := []string{"kill", "kill", "stop", "pause", "kill all", "slow disk", record.FailingSync, "damaged tables", "partition"}

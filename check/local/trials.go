@@ -97,7 +97,8 @@ func (r *run) playTrials(ctx context.Context, faults []fault) error {
 			r.logf("no more trials: %v", err)
 			event.Detail = err.Error()
 		}
-		if r.agents[0].Record.Add(event); event.Detail != "" {
+		r.agents[0].Record.Add(event)
+		if event.Detail != "" {
 			// The trial may have left replicas down. One that will not start is on the record.
 			r.each(func(a *agent.Agent) error { a.Crash(); return a.Start(ctx) })
 			break

@@ -73,9 +73,11 @@ func (t *trial) uplink(slow func(replica int, listen string, rate int) (undo fun
 // pileUp has a replica write a backlog that does not compress.
 func (t *trial) pileUp(a *agent.Agent) error {
 	const writers = 8
-	size, noise := 300<<t.rng.IntN(6), rand.NewChaCha8([32]byte{byte(t.rng.Uint32())})
+	size := 300 << t.rng.IntN(6)
+	noise := rand.NewChaCha8([32]byte{byte(t.rng.Uint32())})
 	t.logf("replica %d writes %d bytes, %d at a time", a.Index, t.Size.Backlog, size)
-	orders, errs := make(chan agent.Order), make([]error, writers)
+	orders := make(chan agent.Order)
+	errs := make([]error, writers)
 	var all sync.WaitGroup
 	for i := range writers {
 		all.Go(func() {
@@ -88,7 +90,8 @@ func (t *trial) pileUp(a *agent.Agent) error {
 	}
 	// Each operation takes some 150 bytes besides its text.
 	for range t.Size.Backlog / (size + 150) {
-		body, id := make([]byte, size*3/4), t.unique()
+		body := make([]byte, size*3/4)
+		id := t.unique()
 		noise.Read(body)
 		insert := app.Statement{SQL: "INSERT INTO diary VALUES (?, ?, ?)", Params: []any{app.Org(a.Index), id, base64.StdEncoding.EncodeToString(body)}}
 		orders <- t.transaction(insert)

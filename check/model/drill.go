@@ -35,7 +35,8 @@ func (m *Model) addToDrill(e *entry) {
 	}
 	d := m.drills[scope]
 	if rule == nil {
-		d.writes, e.barred = append(d.writes, e), d.bars(e)
+		d.writes = append(d.writes, e)
+		e.barred = d.bars(e)
 	} else if rule.Past, e.rules = e.rules, app.Union(e.rules, []*app.Rule{rule}); rule.Verb != app.Create {
 		d.barriers = append(d.barriers, barrier{rule, m.past(e, map[*entry]bool{})})
 		for i, write := range d.writes {

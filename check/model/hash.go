@@ -29,7 +29,8 @@ func (m *Model) Hash() wire.ID {
 	for _, e := range m.granting {
 		for place, was := range e.hashed {
 			g := wire.Ref{Op: e.ID, Place: uint64(place)}
-			if e.hashed[place] = m.holds(g, nil); e.hashed[place] && !was {
+			e.hashed[place] = m.holds(g, nil)
+			if e.hashed[place] && !was {
 				m.authority.add(grantID(g), 1)
 			} else if was && !e.hashed[place] {
 				m.authority.add(grantID(g), -1)
@@ -41,7 +42,8 @@ func (m *Model) Hash() wire.ID {
 	for _, v := range m.versions {
 		versions = versions.ID(v.ID)
 	}
-	catalog, authority := tagged("catalog", versions), sha256.Sum256(m.authority[:])
+	catalog := tagged("catalog", versions)
+	authority := sha256.Sum256(m.authority[:])
 	return tagged("state", catalog[:], authority[:], m.hash[:])
 }
 

@@ -150,7 +150,8 @@ func (m *Model) rejudge(e *entry) {
 	if live == e.live {
 		return
 	}
-	if e.live = live; live {
+	e.live = live
+	if live {
 		m.alive++
 	} else {
 		m.alive--

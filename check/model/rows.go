@@ -34,7 +34,8 @@ func (m *Model) row(c wire.Change) *row {
 			values[1+table.Counter] = int64(0)
 		}
 		r = &row{blank: &state{values: values}}
-		m.rows[key.String()], m.tables[c.Table] = r, append(m.tables[c.Table], r)
+		m.rows[key.String()] = r
+		m.tables[c.Table] = append(m.tables[c.Table], r)
 	}
 	return r
 }
@@ -64,7 +65,9 @@ func (r *row) state() *state {
 		r.states = append(r.states, s)
 	}
 	if !s.cached {
-		s.digest, s.parent, s.cached = s.values.Digest(), s.values.ParentKey(), true
+		s.digest = s.values.Digest()
+		s.parent = s.values.ParentKey()
+		s.cached = true
 	}
 	return s
 }

@@ -26,21 +26,26 @@ func Decode(data []byte) (*Op, error) {
 	if o.Seq > 1 {
 		o.Prev = parent()
 	}
-	o.Time, o.Uses, o.Kind = r.Uint(), list(r, ref), r.Byte()
+	o.Time = r.Uint()
+	o.Uses = list(r, ref)
+	o.Kind = r.Byte()
 	switch o.Kind {
 	case Rows:
 		o.Changes = list(r, r.change)
 	case Grants:
 		o.Grants = list(r, func() Grant { return Grant{r.ID(), r.text(), r.text()} })
 	case Revocation:
-		o.Revokes, o.Cut = list(r, ref), list(r, parent)
+		o.Revokes = list(r, ref)
+		o.Cut = list(r, parent)
 	case Withdrawal:
 		o.Withdraws = parent()
 	case Schema:
 		o.Text = r.text()
 	case Genesis:
 		copy(o.Nonce[:], r.take(16))
-		o.Founders, o.Threshold, o.Text = list(r, r.ID), r.Uint(), r.text()
+		o.Founders = list(r, r.ID)
+		o.Threshold = r.Uint()
+		o.Text = r.text()
 	}
 	o.Signature = r.signature()
 	o.CoSignatures = list(r, func() CoSignature { return CoSignature{r.ID(), r.signature()} })

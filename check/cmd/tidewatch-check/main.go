@@ -44,7 +44,8 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := commands[os.Args[1]](ctx, flag.NewFlagSet(os.Args[1], flag.ExitOnError), os.Args[2:])
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "tidewatch-check:", err)
 		os.Exit(1)
 	}
@@ -120,7 +121,8 @@ func sieges(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		if !strings.Contains(c.Size.Tactics, *only) || ctx.Err() != nil {
 			continue
 		}
-		c.Out, played = filepath.Join(out, strings.ReplaceAll(c.Size.Tactics, " ", "-")), played+1
+		c.Out = filepath.Join(out, strings.ReplaceAll(c.Size.Tactics, " ", "-"))
+		played = played + 1
 		if failed := verdict(local.Run(ctx, c)); failed != nil {
 			err = errors.Join(err, fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, failed))
 		}
@@ -128,7 +130,8 @@ func sieges(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	if err != nil {
 		return err
 	}
-	if cleanUp(); played == 0 {
+	cleanUp()
+	if played == 0 {
 		return fmt.Errorf("no tactic's name contains %q; there are %q", *only, local.TacticNames())
 	}
 	return ctx.Err()
@@ -159,7 +162,8 @@ func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		if !strings.Contains(c.Plant.Name, *only) {
 			continue
 		}
-		c.Faults, c.Trials = append([]string{}, c.Plant.Faults...), c.Plant.Trials
+		c.Faults = append([]string{}, c.Plant.Faults...)
+		c.Trials = c.Plant.Trials
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Plant.Name, " ", "-"))
 		report, err := local.Run(ctx, c)
 		if err != nil {
@@ -208,7 +212,8 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	if host != "127.0.0.1" {
 		host = "0.0.0.0"
 	}
-	c.World, c.Listen = app.NewWorld(*seed, len(addrs)), net.JoinHostPort(host, port)
+	c.World = app.NewWorld(*seed, len(addrs))
+	c.Listen = net.JoinHostPort(host, port)
 	if c.Clock, err = agent.SteadyClock(c.Out, time.Unix(*start, 0)); err != nil {
 		return err
 	}
@@ -216,7 +221,8 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 }
 
 func judgeFolders(_ context.Context, flags *flag.FlagSet, args []string) error {
-	if flags.Parse(args); flags.NArg() == 0 {
+	flags.Parse(args)
+	if flags.NArg() == 0 {
 		return errors.New("judge needs the folder of each replica's record")
 	}
 	return verdict(judge.Folders(flags.Args()...))
@@ -226,7 +232,8 @@ func verdict(report *judge.Report, err error) error {
 	if err != nil {
 		return err
 	}
-	if report.Print(os.Stdout); !report.OK() {
+	report.Print(os.Stdout)
+	if !report.OK() {
 		return errBroken
 	}
 	return nil
