@@ -27,12 +27,12 @@ func TestImportsNoneOfTheEngine(t *testing.T) {
 
 // The short form: every attack and every fault once, under load.
 func TestPromises(t *testing.T) {
-	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1})
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
-// The short form of each trial.
-func TestTrials(t *testing.T) {
-	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Trials: local.TrialNames(), Size: local.Short})
+// The short form of each scenario.
+func TestScenarios(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Scenarios: local.ScenarioNames(), Size: local.Short})
 }
 
 func run(t *testing.T, c local.Config) {

@@ -12,5 +12,5 @@
 //	liar     the attacks
 //	agent    one replica with its clients and its liar; one machine's part
 //	judge    holds the records to the promises
-//	local    a whole check on one machine, with its faults, trials and planted bugs
+//	local    a whole check on one machine, with its faults, scenarios and planted bugs
 package check

@@ -47,27 +47,27 @@ type Agent struct {
 	Config
 	Record *record.Writer
 	Liar   *liar.Liar
-	// Resting holds back new writes and lies.
-	Resting atomic.Bool
+	// Paused holds back new writes and lies.
+	Paused atomic.Bool
 
 	log        *os.File
 	process    *replica.Process
 	killed     *atomic.Bool // of process
-	era        int
+	epoch      int
 	current    atomic.Pointer[session]
-	cursor     int // the last position on the change stream in this era
+	cursor     int // the last position on the change stream in this epoch
 	archived   map[wire.ID]bool
 	unfinished []app.Request // of the previous boot
 	saved      atomic.Pointer[[]string]
 }
 
-// A session lasts while neither the process nor the era changes.
+// A session lasts while neither the process nor the epoch changes.
 type session struct {
 	context.Context
 	end      context.CancelFunc
 	watchers sync.WaitGroup
 	liar.Target
-	era    int
+	epoch  int
 	served atomic.Bool   // it has answered a read
 	synced atomic.Bool   // it has answered one after catching up with a peer
 	live   atomic.Uint32 // the digest of the live query's result
@@ -154,11 +154,11 @@ func (a *Agent) Start(ctx context.Context) error {
 		args = append(args, "--peer", peer)
 	}
 	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
-	a.Record.Add(record.Event{Kind: record.Start, Era: a.era})
+	a.Record.Add(record.Event{Kind: record.Start, Epoch: a.epoch})
 	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Log: a.log})
 	if err != nil {
 		if ctx.Err() == nil {
-			a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: err.Error()})
+			a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: err.Error()})
 		}
 		return err
 	}
@@ -166,12 +166,12 @@ func (a *Agent) Start(ctx context.Context) error {
 		p.API.Transport = a.Tamper(p.API.Transport)
 	}
 	killed := new(atomic.Bool)
-	era := a.era
+	epoch := a.epoch
 	a.process, a.killed = p, killed
 	go func() {
 		<-p.Exited
 		if !killed.Load() {
-			a.Record.Add(record.Event{Kind: record.Died, Era: era, Detail: fmt.Sprintf("serve ended unasked, with %v: see %s", p.State, a.log.Name())})
+			a.Record.Add(record.Event{Kind: record.Died, Epoch: epoch, Detail: fmt.Sprintf("serve ended unasked, with %v: see %s", p.State, a.log.Name())})
 		}
 	}()
 	a.attach()
@@ -179,7 +179,7 @@ func (a *Agent) Start(ctx context.Context) error {
 }
 
 func (a *Agent) attach() {
-	s := &session{era: a.era, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.World.Replicas[a.Index].ID()}}
+	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.World.Replicas[a.Index].ID()}}
 	s.Context, s.end = context.WithCancel(context.Background())
 	for _, watch := range []func(*session){a.followChanges, a.followQuery, a.followStatus, a.followAcks} {
 		s.watchers.Go(func() {
@@ -252,16 +252,16 @@ func (a *Agent) Crash() {
 func (a *Agent) Shutdown() {
 	a.killed.Store(true)
 	if err := a.process.Stop(Convergence); err != nil {
-		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: err.Error()})
+		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: err.Error()})
 	}
 	a.Crash()
 }
 
-// NewEra says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
-func (a *Agent) NewEra(suspect bool) {
+// NewEpoch says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
+func (a *Agent) NewEpoch(suspect bool) {
 	a.detach()
-	a.era, a.cursor = a.era+1, 0
-	a.Record.Add(record.Event{Kind: record.Era, Era: a.era, Suspect: suspect})
+	a.epoch, a.cursor = a.epoch+1, 0
+	a.Record.Add(record.Event{Kind: record.Epoch, Epoch: a.epoch, Suspect: suspect})
 	if a.process != nil {
 		a.attach()
 	}
@@ -288,7 +288,7 @@ func (a *Agent) Close() error {
 	// The HTTP server survives a panic, so only the log tells of it.
 	log, _ := os.ReadFile(a.log.Name())
 	if line := regexp.MustCompile(`panic.{0,150}`).Find(log); line != nil {
-		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "its log has: " + string(line)})
+		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: "its log has: " + string(line)})
 	}
 	return errors.Join(a.Record.Close(), a.log.Close())
 }

@@ -22,10 +22,10 @@ func (a *Agent) Holdings() ([]*wire.Op, error) {
 // answers for. The replicas' own signatures are checked only if thorough, as
 // there are many.
 func (a *Agent) inspect(thorough bool) {
-	event := record.Event{Kind: record.Disk, Era: a.era, Begin: a.Record.Now()}
+	event := record.Event{Kind: record.Disk, Epoch: a.epoch, Begin: a.Record.Now()}
 	ops, err := a.Holdings()
 	if err != nil {
-		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "the folder cannot be exported: " + err.Error()})
+		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: "the folder cannot be exported: " + err.Error()})
 		return
 	}
 	isHead := map[wire.ID]bool{}

@@ -33,7 +33,7 @@ func (a *Agent) Load(ctx context.Context) {
 	}
 	clients.Go(func() {
 		for _, r := range a.unfinished {
-			a.insist(ctx, r, "", patience)
+			a.executeWithRetries(ctx, r, "", patience)
 		}
 		a.readThePast(ctx)
 	})
@@ -47,8 +47,8 @@ func (a *Agent) Lie(ctx context.Context) {
 		if rng.IntN(5) == 0 {
 			attack = liar.Theft
 		}
-		if target, ok := a.Target(); ok && !a.Resting.Load() {
-			a.Liar.Attack(ctx, target, attack, liar.Carriers[rng.IntN(len(liar.Carriers))], false)
+		if target, ok := a.Target(); ok && !a.Paused.Load() {
+			a.Liar.Attack(ctx, target, attack, liar.Deliveries[rng.IntN(len(liar.Deliveries))], false)
 		}
 	}
 }
@@ -87,13 +87,13 @@ func (a *Agent) write(ctx context.Context, client int) {
 	var before *session
 	for next := time.Now(); sleep(ctx, time.Until(next)); r.N++ {
 		next = time.Now().Add(time.Duration(rng.ExpFloat64() * writers / a.Rate * float64(time.Second)))
-		for a.Resting.Load() && sleep(ctx, 10*time.Millisecond) {
+		for a.Paused.Load() && sleep(ctx, 10*time.Millisecond) {
 		}
 		// An answered request is repeated now and then, and always after a restart.
 		if s := a.session(ctx); r.N > 0 && (s != before || rng.IntN(30) == 0) {
 			previous := r
 			previous.N--
-			for a.insist(ctx, previous, "", patience) == http.StatusServiceUnavailable && sleep(ctx, 50*time.Millisecond) {
+			for a.executeWithRetries(ctx, previous, "", patience) == http.StatusServiceUnavailable && sleep(ctx, 50*time.Millisecond) {
 			}
 			before = s
 		}
@@ -103,7 +103,7 @@ func (a *Agent) write(ctx context.Context, client int) {
 			timeout = time.Duration(rng.IntN(2000)) * time.Microsecond
 		}
 		// A read straight after the answer is the likeliest to miss the write.
-		if a.insist(ctx, r, a.token(client, rng), timeout) == http.StatusOK && r.N%3 == 0 {
+		if a.executeWithRetries(ctx, r, a.token(client, rng), timeout) == http.StatusOK && r.N%3 == 0 {
 			if s := a.current.Load(); s != nil {
 				a.Record.Add(a.query(ctx, s, app.Diary, record.Event{Kind: record.Read}, map[string]any{}))
 			}
@@ -111,14 +111,14 @@ func (a *Agent) write(ctx context.Context, client int) {
 	}
 }
 
-// insist sends a request until the answer says whether it was saved, and returns its status.
-func (a *Agent) insist(ctx context.Context, r app.Request, after string, timeout time.Duration) int {
+// executeWithRetries sends a request until the answer says whether it was saved, and returns its status.
+func (a *Agent) executeWithRetries(ctx context.Context, r app.Request, after string, timeout time.Duration) int {
 	request := map[string]any{"statements": a.World.Transaction(r).Statements, "request_id": r.String()}
 	if after != "" {
 		request["after"] = after
 	}
 	for s := a.session(ctx); s != nil; s = a.session(ctx) {
-		event := record.Event{Kind: record.Write, Era: s.era, Begin: a.Record.Now(), Name: r.String(), After: record.Short(after)}
+		event := record.Event{Kind: record.Write, Epoch: s.epoch, Begin: a.Record.Now(), Name: r.String(), After: record.Short(after)}
 		call, done := s.within(ctx, timeout)
 		answer, err := replica.Call[replica.Op](call, s.API, "POST /v1/execute", request)
 		done()
@@ -171,7 +171,7 @@ func (a *Agent) query(ctx context.Context, s *session, tables int, event record.
 	ctx, done := s.within(ctx, patience)
 	defer done()
 	request["sql"] = app.Query(tables)
-	event.Era = s.era
+	event.Epoch = s.epoch
 	event.Begin = a.Record.Now()
 	result, err := replica.Call[replica.Result](ctx, s.API, "POST /v1/query", request)
 	if event.End, event.Status = a.Record.Now(), replica.StatusOf(err); err != nil {
@@ -202,8 +202,8 @@ func (a *Agent) query(ctx context.Context, s *session, tables int, event record.
 func (a *Agent) Quiet(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, Convergence)
 	defer cancel()
-	event := record.Event{Kind: record.Quiet, Era: a.era, Begin: a.Record.Now()}
-	for a.insist(ctx, app.Request{Replica: a.Index, Client: writers, Boot: a.Record.Boot}, "", patience) != http.StatusOK {
+	event := record.Event{Kind: record.Quiet, Epoch: a.epoch, Begin: a.Record.Now()}
+	for a.executeWithRetries(ctx, app.Request{Replica: a.Index, Client: writers, Boot: a.Record.Boot}, "", patience) != http.StatusOK {
 		if !sleep(ctx, 100*time.Millisecond) {
 			event.Detail = "no write was saved for 30 s after the faults had ended"
 			break

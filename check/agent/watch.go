@@ -17,7 +17,7 @@ const overlap = 50
 func (a *Agent) followChanges(s *session) {
 	last := max(0, a.cursor-overlap)
 	s.API.Changes(s, last, func(change replica.Change) {
-		event := record.Event{Kind: record.Line, Era: s.era, Position: change.Position, Op: record.Short(change.Op), Name: change.Status}
+		event := record.Event{Kind: record.Line, Epoch: s.epoch, Position: change.Position, Op: record.Short(change.Op), Name: change.Status}
 		if change.Position <= last {
 			event.Count = 1
 		}
@@ -35,7 +35,7 @@ func (a *Agent) followQuery(s *session) {
 	var digests []uint32 // of rows
 	events := 0
 	s.API.Subscribe(s, map[string]any{"sql": app.Query(app.Diary)}, func(name string, result replica.Result) {
-		event := record.Event{Kind: record.Live, Era: s.era, Begin: begin, End: a.Record.Now(), Position: result.Position, Count: events}
+		event := record.Event{Kind: record.Live, Epoch: s.epoch, Begin: begin, End: a.Record.Now(), Position: result.Position, Count: events}
 		if name == "rows" {
 			rows, digests = nil, nil
 		}
@@ -70,7 +70,7 @@ func (a *Agent) followStatus(s *session) {
 			continue
 		}
 		if last := s.status.Load(); last == nil || last.Position != status.Position || last.Hash != status.Hash {
-			event := record.Event{Kind: record.Status, Era: s.era, Begin: begin, Position: status.Position, Name: status.Hash, Count: status.Cancelled}
+			event := record.Event{Kind: record.Status, Epoch: s.epoch, Begin: begin, Position: status.Position, Name: status.Hash, Count: status.Cancelled}
 			for _, head := range status.Heads {
 				event.Heads = append(event.Heads, record.Short(head))
 			}
@@ -96,7 +96,7 @@ func (a *Agent) followAcks(s *session) {
 			id, _ := wire.ParseID(key)
 			if peer := a.World.Replica(id); peer >= 0 && !told[[2]string{op, key}] {
 				told[[2]string{op, key}] = true
-				a.Record.Add(record.Event{Kind: record.Ack, Era: s.era, Op: record.Short(op), Peer: peer})
+				a.Record.Add(record.Event{Kind: record.Ack, Epoch: s.epoch, Op: record.Short(op), Peer: peer})
 			}
 		}
 	}

@@ -37,8 +37,8 @@ func (a *Author) Rows(changes ...wire.Change) *wire.Op {
 	return a.Write(&wire.Op{Kind: wire.Rows, Changes: changes})
 }
 
-// Decree makes op an act of the founders, by an author that has written nothing else.
-func (w *World) Decree(op *wire.Op, author wire.Key) *wire.Op {
+// ByFounders makes op an act of the founders, by an author that has written nothing else.
+func (w *World) ByFounders(op *wire.Op, author wire.Key) *wire.Op {
 	op.Version = 1
 	op.DB = w.DB
 	op.Seq = 1

@@ -6,9 +6,9 @@ import (
 	"strings"
 )
 
-// Drill begins the name of a scope whose volunteers may write only what its Rules allow.
-// The operations of a drill have nothing in their past but each other and their grants.
-const Drill = "drill"
+// PolicyScope begins the name of a scope whose volunteers may write only what its Rules allow.
+// The operations of a policy scope have nothing in their past but each other and their grants.
+const PolicyScope = "drill"
 
 // The verbs of a Rule.
 const (
@@ -18,7 +18,7 @@ const (
 )
 
 // A Rule is a schema change to one policy, which lets the volunteers of one
-// drill add from Low to High to any shelter's occupancy. No name is created twice.
+// policy scope add from Low to High to any shelter's occupancy. No name is created twice.
 type Rule struct {
 	Verb, Scope string
 	Policy      int

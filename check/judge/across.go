@@ -62,7 +62,7 @@ func (j *judge) judgeRequests() {
 			j.judgeAnswer(r, t, e)
 		}
 		// A replica forgets its requests with its disk.
-		if last.Era == r.attempts[0].Era && !j.eras[r.Replica][last.Era].suspect {
+		if last.Epoch == r.attempts[0].Epoch && !j.epochs[r.Replica][last.Epoch].suspect {
 			j.judgeRetries(r)
 		}
 	}
@@ -73,7 +73,7 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 		j.hold(ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}
 	op := j.ops[e.Op]
-	if !answered(e) || op == nil && j.eras[r.Replica][e.Era].suspect {
+	if !answered(e) || op == nil && j.epochs[r.Replica][e.Epoch].suspect {
 		return
 	}
 	j.count("writes answered", 1)
@@ -185,10 +185,10 @@ func (j *judge) judgeLies() {
 	for replica, e := range j.all(record.Lie) {
 		j.count("attacks", 1)
 		if e.Heard {
-			j.count("attacks whose valid operations were shown: "+e.Carrier, 1)
+			j.count("attacks whose valid operations were shown: "+e.Delivery, 1)
 		}
 		if e.Required {
-			j.hold(ValidTaken, e.Heard, replica, e.End, "%s, %s: %s", e.Name, e.Carrier, e.Detail)
+			j.hold(ValidTaken, e.Heard, replica, e.End, "%s, %s: %s", e.Name, e.Delivery, e.Detail)
 		}
 	}
 	for replica, e := range j.all(record.Stranger) {
@@ -200,10 +200,10 @@ func (j *judge) judgeLies() {
 const convergence = 30_000_000
 
 func (j *judge) judgeEnd() {
-	for replica, e := range j.all(record.Calm) {
+	for replica, e := range j.all(record.Quiesce) {
 		j.hold(Converges, e.Synced && e.End-e.Begin <= convergence, replica, e.Begin, "the replicas did not agree within 30 s of a break in the faults and writes %s", e.Name)
 		if e.Name != "" {
-			j.most("milliseconds to agree, at most, in the trial: "+e.Name, int(e.End-e.Begin)/1000)
+			j.most("milliseconds to agree, at most, in the scenario: "+e.Name, int(e.End-e.Begin)/1000)
 		}
 	}
 	var quiet int64
@@ -212,8 +212,8 @@ func (j *judge) judgeEnd() {
 	}
 	var ends []ending
 	var heads []string
-	for replica, eras := range j.eras {
-		end := eras[len(eras)-1].ending()
+	for replica, epochs := range j.epochs {
+		end := epochs[len(epochs)-1].ending()
 		if !j.hold(Converges, end.quiet != nil && end.final != nil && end.disk != nil, replica, quiet, "its record stops before the end") {
 			return
 		}
@@ -251,7 +251,7 @@ type ending struct {
 	statuses           []*record.Event
 }
 
-func (e *era) ending() (end ending) {
+func (e *epoch) ending() (end ending) {
 	for _, ev := range e.events {
 		switch ev.Kind {
 		case record.Quiet:
@@ -269,7 +269,7 @@ func (e *era) ending() (end ending) {
 
 // judgeRevocations checks that each revocation and withdrawal did what it was asked to.
 func (j *judge) judgeRevocations(m *model.Model) {
-	for replica, e := range j.all(record.Admin) {
+	for replica, e := range j.all(record.Authority) {
 		op := j.ops[e.Op]
 		if op == nil || op.Kind == wire.Grants || !m.Has(op.ID) {
 			continue

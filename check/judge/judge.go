@@ -117,7 +117,7 @@ type judge struct {
 	*Report
 	world    *app.World
 	records  [][]record.Event
-	eras     [][]*era // of each replica
+	epochs   [][]*epoch // of each replica
 	ops      map[string]*model.Op
 	requests map[string]*request
 	sent     map[string]int64 // for an operation that came of a request, a time before it existed
@@ -148,21 +148,21 @@ func Judge(records [][]record.Event) (*Report, error) {
 		return nil, err
 	}
 	j.gatherRequests()
-	var eras sync.WaitGroup
-	for _, e := range slices.Concat(j.eras...) {
-		eras.Go(e.readLog)
+	var epochs sync.WaitGroup
+	for _, e := range slices.Concat(j.epochs...) {
+		epochs.Go(e.readLog)
 	}
-	eras.Wait()
-	for _, e := range slices.Concat(j.eras...) {
-		eras.Go(e.judge)
+	epochs.Wait()
+	for _, e := range slices.Concat(j.epochs...) {
+		epochs.Go(e.judge)
 	}
-	eras.Wait()
+	epochs.Wait()
 	j.judgeRequests()
 	j.judgeFaults()
 	j.judgeLies()
 	j.judgeEnd()
-	j.judgeOrders()
-	j.judgeTrials()
+	j.judgeCommands()
+	j.judgeScenarios()
 	return j.Report, nil
 }
 
@@ -183,7 +183,7 @@ func (j *judge) load(records [][]record.Event) error {
 		j.records[boot.Index] = events
 	}
 	for replica, events := range j.records {
-		j.eras = append(j.eras, j.split(replica, events))
+		j.epochs = append(j.epochs, j.split(replica, events))
 	}
 	for _, e := range j.all(record.Op) {
 		op, err := wire.Decode(e.Bytes)

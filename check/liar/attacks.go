@@ -12,16 +12,16 @@ import (
 )
 
 // Attacks lists them all.
-var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, signatures, copies, stories, noise)
+var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, signatures, copies, histories, noise)
 
 // invalid sends one operation that must be refused.
-func invalid(name string, build func(*scene) *wire.Op) Attack {
-	return Attack{name, func(s *scene) { s.forge(pack(build(s))) }}
+func invalid(name string, build func(*attempt) *wire.Op) Attack {
+	return Attack{name, func(s *attempt) { s.sendInvalid(pack(build(s))) }}
 }
 
 // altered sends a volunteer's report, which edit makes invalid before it is signed.
-func altered(name string, edit func(*scene, *wire.Op)) Attack {
-	return invalid(name, func(s *scene) *wire.Op {
+func altered(name string, edit func(*attempt, *wire.Op)) Attack {
+	return invalid(name, func(s *attempt) *wire.Op {
 		op := s.report(s.volunteer)
 		edit(s, op)
 		return app.Sign(op, s.volunteer.key)
@@ -30,25 +30,25 @@ func altered(name string, edit func(*scene, *wire.Op)) Attack {
 
 // updating sends a coordinator's update of a shelter, which must be refused.
 func updating(name string, sets ...wire.Set) Attack {
-	return invalid(name, func(s *scene) *wire.Op { return s.rows(s.coordinator, s.shelter(wire.Update, sets...)) })
+	return invalid(name, func(s *attempt) *wire.Op { return s.rows(s.coordinator, s.shelter(wire.Update, sets...)) })
 }
 
 var forbidden = []Attack{
-	invalid("an observer writes", func(s *scene) *wire.Op { return s.report(s.observer) }),
-	invalid("a volunteer deletes", func(s *scene) *wire.Op { return s.rows(s.volunteer, s.shelter(wire.Delete)) }),
-	invalid("a volunteer exceeds a policy's limit", func(s *scene) *wire.Op { return s.rows(s.volunteer, s.arrivals(501)) }),
-	invalid("a volunteer sets a column beyond its policy", func(s *scene) *wire.Op {
+	invalid("an observer writes", func(s *attempt) *wire.Op { return s.report(s.observer) }),
+	invalid("a volunteer deletes", func(s *attempt) *wire.Op { return s.rows(s.volunteer, s.shelter(wire.Delete)) }),
+	invalid("a volunteer exceeds a policy's limit", func(s *attempt) *wire.Op { return s.rows(s.volunteer, s.arrivals(501)) }),
+	invalid("a volunteer sets a column beyond its policy", func(s *attempt) *wire.Op {
 		return s.rows(s.volunteer, s.shelter(wire.Update, set(app.Name, "mine"), set(app.Note, "allowed")))
 	}),
-	invalid("a volunteer answers for another", func(s *scene) *wire.Op {
-		key := []wire.Value{s.org, "t0", s.pal.id.String()}
+	invalid("a volunteer answers for another", func(s *attempt) *wire.Op {
+		key := []wire.Value{s.org, "t0", s.accomplice.id.String()}
 		return s.rows(s.volunteer, wire.Change{Table: app.Assignments, Verb: wire.Update, Key: key, Sets: []wire.Set{set(3, "done")}})
 	}),
-	invalid("one forbidden change among allowed ones", func(s *scene) *wire.Op {
+	invalid("one forbidden change among allowed ones", func(s *attempt) *wire.Op {
 		return s.rows(s.volunteer, s.arrivals(1), s.arrivals(2), s.shelter(wire.Delete), s.arrivals(3))
 	}),
-	altered("a write to another group's row", func(s *scene, op *wire.Op) { op.Changes[0].Key[0] = app.Org(s.Index + 1) }),
-	altered("a write to a group whose name differs in case", func(s *scene, op *wire.Op) { op.Changes[0].Key[0] = strings.ToUpper(s.org) }),
+	altered("a write to another group's row", func(s *attempt, op *wire.Op) { op.Changes[0].Key[0] = app.Org(s.Index + 1) }),
+	altered("a write to a group whose name differs in case", func(s *attempt, op *wire.Op) { op.Changes[0].Key[0] = strings.ToUpper(s.org) }),
 }
 
 var unfit = []Attack{
@@ -60,70 +60,70 @@ var unfit = []Attack{
 	updating("a key column set", set(1, "moved")),
 	updating("a column that does not exist", set(1000, "extra")),
 	updating("an addition to what is no counter", wire.Set{Column: app.Beds, Add: true, Value: int64(9)}, set(app.Reserved, int64(0))),
-	invalid("an insert that omits columns", func(s *scene) *wire.Op { return s.rows(s.coordinator, s.shelter(wire.Insert, set(app.Name, "bare"))) }),
-	altered("a table that does not exist", func(_ *scene, op *wire.Op) { op.Changes[0].Table = uint64(len(app.Tables)) }),
-	altered("a short key", func(_ *scene, op *wire.Op) { op.Changes[0].Key = op.Changes[0].Key[:1] }),
-	altered("NULL in a key", func(_ *scene, op *wire.Op) { op.Changes[0].Key[1] = nil }),
+	invalid("an insert that omits columns", func(s *attempt) *wire.Op { return s.rows(s.coordinator, s.shelter(wire.Insert, set(app.Name, "bare"))) }),
+	altered("a table that does not exist", func(_ *attempt, op *wire.Op) { op.Changes[0].Table = uint64(len(app.Tables)) }),
+	altered("a short key", func(_ *attempt, op *wire.Op) { op.Changes[0].Key = op.Changes[0].Key[:1] }),
+	altered("NULL in a key", func(_ *attempt, op *wire.Op) { op.Changes[0].Key[1] = nil }),
 }
 
 var unauthorised = []Attack{
-	altered("another key's grant", func(s *scene, op *wire.Op) { op.Uses[0] = s.coordinator.grant }),
-	altered("a grant that does not exist", func(_ *scene, op *wire.Op) { op.Uses[0].Place = 99 }),
-	altered("no grant", func(_ *scene, op *wire.Op) { op.Uses = nil }),
-	invalid("the founders' grant, unsigned by them", func(s *scene) *wire.Op { return s.asFounders() }),
-	invalid("one founder of the two that it takes", func(s *scene) *wire.Op { return s.asFounders(s.World.Founders[0]) }),
-	invalid("one founder signing twice", func(s *scene) *wire.Op { return s.asFounders(s.World.Founders[1], s.World.Founders[1]) }),
-	invalid("a co-signer who is no founder", func(s *scene) *wire.Op { return s.asFounders(s.World.Founders[2], s.pal.key) }),
-	invalid("a grant of one's own rank", func(s *scene) *wire.Op { return s.grant(s.coordinator, s.pal.id, "coordinator", s.org) }),
-	invalid("a grant of a wider scope", func(s *scene) *wire.Op { return s.grant(s.coordinator, s.pal.id, "volunteer", "*") }),
-	invalid("a grant of an unknown role", func(s *scene) *wire.Op { return s.grant(s.coordinator, s.pal.id, "admiral", s.org) }),
-	invalid("a grant to a key of small order", func(s *scene) *wire.Op { return s.grant(s.coordinator, order8, "volunteer", s.org) }),
-	invalid("revoking an equal", func(s *scene) *wire.Op { return s.revoke(s.volunteer, s.pal.grant) }),
-	invalid("revoking a superior", func(s *scene) *wire.Op {
+	altered("another key's grant", func(s *attempt, op *wire.Op) { op.Uses[0] = s.coordinator.grant }),
+	altered("a grant that does not exist", func(_ *attempt, op *wire.Op) { op.Uses[0].Place = 99 }),
+	altered("no grant", func(_ *attempt, op *wire.Op) { op.Uses = nil }),
+	invalid("the founders' grant, unsigned by them", func(s *attempt) *wire.Op { return s.asFounders() }),
+	invalid("one founder of the two that it takes", func(s *attempt) *wire.Op { return s.asFounders(s.World.Founders[0]) }),
+	invalid("one founder signing twice", func(s *attempt) *wire.Op { return s.asFounders(s.World.Founders[1], s.World.Founders[1]) }),
+	invalid("a co-signer who is no founder", func(s *attempt) *wire.Op { return s.asFounders(s.World.Founders[2], s.accomplice.key) }),
+	invalid("a grant of one's own rank", func(s *attempt) *wire.Op { return s.grant(s.coordinator, s.accomplice.id, "coordinator", s.org) }),
+	invalid("a grant of a wider scope", func(s *attempt) *wire.Op { return s.grant(s.coordinator, s.accomplice.id, "volunteer", "*") }),
+	invalid("a grant of an unknown role", func(s *attempt) *wire.Op { return s.grant(s.coordinator, s.accomplice.id, "admiral", s.org) }),
+	invalid("a grant to a key of small order", func(s *attempt) *wire.Op { return s.grant(s.coordinator, order8, "volunteer", s.org) }),
+	invalid("revoking an equal", func(s *attempt) *wire.Op { return s.revoke(s.volunteer, s.accomplice.grant) }),
+	invalid("revoking a superior", func(s *attempt) *wire.Op {
 		return s.revoke(s.coordinator, wire.Ref{Op: s.World.Founding[1].ID(), Place: uint64(s.Index)})
 	}),
-	invalid("revoking the founders", func(s *scene) *wire.Op { return s.revoke(s.coordinator, wire.Ref{Op: s.World.DB}) }),
-	invalid("a cut through another key's operation", func(s *scene) *wire.Op { return s.revoke(s.coordinator, s.volunteer.grant, s.World.DB) }),
-	invalid("a schema change by a member", func(s *scene) *wire.Op {
+	invalid("revoking the founders", func(s *attempt) *wire.Op { return s.revoke(s.coordinator, wire.Ref{Op: s.World.DB}) }),
+	invalid("a cut through another key's operation", func(s *attempt) *wire.Op { return s.revoke(s.coordinator, s.volunteer.grant, s.World.DB) }),
+	invalid("a schema change by a member", func(s *attempt) *wire.Op {
 		op := s.draft(s.coordinator, wire.Schema)
 		op.Text = "DROP POLICY manage ON tasks"
 		return s.coordinator.sign(op)
 	}),
-	invalid("a write that descends from the policy that forbids it", func(s *scene) *wire.Op {
-		barrier := s.decree(&wire.Op{Kind: wire.Schema, Text: app.Tightening})
-		s.tell(barrier)
+	invalid("a write that descends from the policy that forbids it", func(s *attempt) *wire.Op {
+		barrier := s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Tightening})
+		s.sendValid(barrier)
 		op := s.draft(s.volunteer, wire.Rows, s.arrivals(app.TightLimit+1))
 		op.Parents = []wire.ID{barrier.ID()}
 		return s.volunteer.sign(op)
 	}),
-	invalid("withdrawing one's own revocation", func(s *scene) *wire.Op {
+	invalid("withdrawing one's own revocation", func(s *attempt) *wire.Op {
 		op := s.draft(s.volunteer, wire.Withdrawal)
 		op.Withdraws = s.revoke(s.coordinator, s.volunteer.grant).ID()
-		s.tell(s.coordinator.last)
+		s.sendValid(s.coordinator.last)
 		return s.volunteer.sign(op)
 	}),
-	altered("a write that descends from its revocation", func(s *scene, op *wire.Op) {
+	altered("a write that descends from its revocation", func(s *attempt, op *wire.Op) {
 		revocation := s.revoke(s.coordinator, s.volunteer.grant)
-		s.tell(revocation, s.merge(s.pal, revocation))
-		op.Parents = append(op.Parents, s.pal.last.ID())
+		s.sendValid(revocation, s.merge(s.accomplice, revocation))
+		op.Parents = append(op.Parents, s.accomplice.last.ID())
 		op.Link()
 	}),
 }
 
-// decree is an operation of the founders' that has seen nothing but parents.
-func (s *scene) decree(op *wire.Op, parents ...wire.ID) *wire.Op {
+// byFounders is an operation of the founders' that has seen nothing but parents.
+func (s *attempt) byFounders(op *wire.Op, parents ...wire.ID) *wire.Op {
 	op.Parents = parents
-	return s.World.Decree(op, s.newKey())
+	return s.World.ByFounders(op, s.newKey())
 }
 
 // asFounders is a write under the founders' grant.
-func (s *scene) asFounders(cosigners ...wire.Key) *wire.Op {
+func (s *attempt) asFounders(cosigners ...wire.Key) *wire.Op {
 	op := s.draft(&member{grant: wire.Ref{Op: s.World.DB}}, wire.Rows, s.arrivals(1000))
 	op.Link()
 	return app.Sign(op, s.volunteer.key, cosigners...)
 }
 
-func (s *scene) merge(m *member, parents ...*wire.Op) *wire.Op {
+func (s *attempt) merge(m *member, parents ...*wire.Op) *wire.Op {
 	op := s.draft(m, wire.Merge)
 	for _, parent := range parents {
 		op.Parents = append(op.Parents, parent.ID())
@@ -132,9 +132,9 @@ func (s *scene) merge(m *member, parents ...*wire.Op) *wire.Op {
 }
 
 // replayed sends an operation that was shown, changed by edit, with its old signature.
-func replayed(name string, edit func(*scene, *wire.Op)) Attack {
-	return invalid(name, func(s *scene) *wire.Op {
-		s.tell(s.report(s.volunteer))
+func replayed(name string, edit func(*attempt, *wire.Op)) Attack {
+	return invalid(name, func(s *attempt) *wire.Op {
+		s.sendValid(s.report(s.volunteer))
 		op := *s.volunteer.last
 		edit(s, &op)
 		op.Link()
@@ -143,41 +143,41 @@ func replayed(name string, edit func(*scene, *wire.Op)) Attack {
 }
 
 var misplaced = []Attack{
-	replayed("a replay under other parents", func(s *scene, op *wire.Op) { op.Parents = []wire.ID{s.World.DB} }),
-	replayed("a replay at the next place in the chain", func(_ *scene, op *wire.Op) {
+	replayed("a replay under other parents", func(s *attempt, op *wire.Op) { op.Parents = []wire.ID{s.World.DB} }),
+	replayed("a replay at the next place in the chain", func(_ *attempt, op *wire.Op) {
 		op.Seq = 2
 		op.Prev = op.ID()
 	}),
-	replayed("a replay with another amount", func(s *scene, op *wire.Op) { op.Changes = []wire.Change{s.arrivals(-1)} }),
-	replayed("a write in the replica's own name", func(s *scene, op *wire.Op) {
+	replayed("a replay with another amount", func(s *attempt, op *wire.Op) { op.Changes = []wire.Change{s.arrivals(-1)} }),
+	replayed("a write in the replica's own name", func(s *attempt, op *wire.Op) {
 		op.Author = s.target.Key
 		op.Uses = []wire.Ref{{Op: s.World.Founding[1].ID(), Place: uint64(s.Index)}}
 	}),
-	altered("another database's id", func(s *scene, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1).DB }),
-	{"another database's history", func(s *scene) {
+	altered("another database's id", func(s *attempt, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1).DB }),
+	{"another database's history", func(s *attempt) {
 		other := app.NewWorld(s.World.Seed+1, 1)
-		s.forge(pack(other.Founding[0]), pack(other.Founding[1]))
+		s.sendInvalid(pack(other.Founding[0]), pack(other.Founding[1]))
 	}},
-	altered("a parent that never comes", func(s *scene, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); op.Link() }),
-	altered("a prev by another author", func(s *scene, op *wire.Op) {
-		s.tell(s.report(s.coordinator))
+	altered("a parent that never comes", func(s *attempt, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); op.Link() }),
+	altered("a prev by another author", func(s *attempt, op *wire.Op) {
+		s.sendValid(s.report(s.coordinator))
 		op.Seq = 2
 		op.Prev = s.coordinator.last.ID()
 		op.Link()
 	}),
-	invalid("a gap in the chain", func(s *scene) *wire.Op {
-		s.tell(s.report(s.volunteer))
+	invalid("a gap in the chain", func(s *attempt) *wire.Op {
+		s.sendValid(s.report(s.volunteer))
 		op := s.draft(s.volunteer, wire.Merge)
 		op.Seq++
 		return s.volunteer.sign(op)
 	}),
 }
 
-// misspelt sends a report in bytes that are well signed, and not its one encoding.
-func misspelt(name string, edit func(op *wire.Op, signed []byte) []byte) Attack {
-	return Attack{name, func(s *scene) {
+// nonCanonical sends a report in bytes that are well signed, and not its one encoding.
+func nonCanonical(name string, edit func(op *wire.Op, signed []byte) []byte) Attack {
+	return Attack{name, func(s *attempt) {
 		op := s.report(s.volunteer)
-		s.forge(packEdited(op, s.volunteer.key, func(signed []byte) []byte { return edit(op, signed) }))
+		s.sendInvalid(packEdited(op, s.volunteer.key, func(signed []byte) []byte { return edit(op, signed) }))
 	}}
 }
 
@@ -185,23 +185,23 @@ func misspelt(name string, edit func(op *wire.Op, signed []byte) []byte) Attack 
 func pad(b []byte, i int) []byte { return slices.Replace(b, i, i+1, b[i]|0x80, 0) }
 
 var malformed = []Attack{
-	misspelt("a padded seq", func(_ *wire.Op, b []byte) []byte { return pad(b, 65) }),
-	misspelt("a padded table", func(op *wire.Op, b []byte) []byte {
+	nonCanonical("a padded seq", func(_ *wire.Op, b []byte) []byte { return pad(b, 65) }),
+	nonCanonical("a padded table", func(op *wire.Op, b []byte) []byte {
 		return pad(b, bytes.Index(b, []byte(op.Changes[0].Key[0].(string)))-4)
 	}),
-	misspelt("a byte after the body", func(_ *wire.Op, b []byte) []byte { return append(b, 0) }),
-	altered("version 2", func(_ *scene, op *wire.Op) { op.Version = 2 }),
-	altered("an unknown kind", func(_ *scene, op *wire.Op) { op.Kind = 7 }),
-	altered("a time of 2^63", func(_ *scene, op *wire.Op) { op.Time = 1 << 63 }),
-	altered("a lift beyond the greatest time", func(_ *scene, op *wire.Op) { op.Changes[0].Lift = math.MaxInt64 }),
-	altered("a parent twice", func(_ *scene, op *wire.Op) { op.Parents = append(op.Parents, op.Parents[0]) }),
-	altered("a grant used twice", func(_ *scene, op *wire.Op) { op.Uses = append(op.Uses, op.Uses[0]) }),
-	altered("parents out of order", func(s *scene, op *wire.Op) {
+	nonCanonical("a byte after the body", func(_ *wire.Op, b []byte) []byte { return append(b, 0) }),
+	altered("version 2", func(_ *attempt, op *wire.Op) { op.Version = 2 }),
+	altered("an unknown kind", func(_ *attempt, op *wire.Op) { op.Kind = 7 }),
+	altered("a time of 2^63", func(_ *attempt, op *wire.Op) { op.Time = 1 << 63 }),
+	altered("a lift beyond the greatest time", func(_ *attempt, op *wire.Op) { op.Changes[0].Lift = math.MaxInt64 }),
+	altered("a parent twice", func(_ *attempt, op *wire.Op) { op.Parents = append(op.Parents, op.Parents[0]) }),
+	altered("a grant used twice", func(_ *attempt, op *wire.Op) { op.Uses = append(op.Uses, op.Uses[0]) }),
+	altered("parents out of order", func(s *attempt, op *wire.Op) {
 		op.Parents = append(op.Parents, s.World.DB)
 		op.Link()
 		slices.Reverse(op.Parents)
 	}),
-	altered("a transaction of 10,001 changes", func(_ *scene, op *wire.Op) { op.Changes = slices.Repeat(op.Changes, 10_001) }),
+	altered("a transaction of 10,001 changes", func(_ *attempt, op *wire.Op) { op.Changes = slices.Repeat(op.Changes, 10_001) }),
 	updating("columns out of order", set(app.Note, "b"), set(app.Name, "a")),
 	updating("negative zero", set(app.Lat, math.Copysign(0, -1))),
 	updating("not a number", set(app.Lat, math.NaN())),
@@ -213,10 +213,10 @@ var malformed = []Attack{
 
 // oddPoint sends a valid report whose signature has a point R of small order.
 func oddPoint(name string, r wire.ID) Attack {
-	return Attack{name, func(s *scene) {
+	return Attack{name, func(s *attempt) {
 		op := s.report(s.volunteer)
 		op.Signature = signWith(s.volunteer, op.ID(), zero, r[:])
-		s.tell(s.report(s.pal), op, s.report(s.pal))
+		s.sendValid(s.report(s.accomplice), op, s.report(s.accomplice))
 	}}
 }
 
@@ -224,24 +224,24 @@ var signatures = []Attack{
 	oddPoint("valid: R has order 8", order8),
 	oddPoint("valid: R is the identity, unreduced", identityUnreduced),
 	oddPoint("valid: R is the identity, with x = -0", identityNegativeX),
-	{"valid: R has a component of order 8", func(s *scene) {
+	{"valid: R has a component of order 8", func(s *attempt) {
 		op := s.report(s.volunteer)
 		nonce := scalar(op.Signature[:])
 		r := withTorsion(wire.ID(base(nonce).Bytes()))
 		op.Signature = signWith(s.volunteer, op.ID(), nonce, r[:])
-		s.tell(op)
+		s.sendValid(op)
 	}},
-	{"valid: the key has a component of order 8", func(s *scene) { s.tell(s.report(s.odd), s.report(s.odd), s.report(s.odd)) }},
-	invalid("S is not reduced", func(s *scene) *wire.Op { return shifted(s.report(s.volunteer), orderOfBase) }),
-	{"two errors that cancel in a batch", func(s *scene) {
-		s.forge(pack(shifted(s.report(s.volunteer), big.NewInt(1))), pack(shifted(s.report(s.coordinator), big.NewInt(-1))))
+	{"valid: the key has a component of order 8", func(s *attempt) { s.sendValid(s.report(s.torsion), s.report(s.torsion), s.report(s.torsion)) }},
+	invalid("S is not reduced", func(s *attempt) *wire.Op { return shifted(s.report(s.volunteer), orderOfBase) }),
+	{"two errors that cancel in a batch", func(s *attempt) {
+		s.sendInvalid(pack(shifted(s.report(s.volunteer), big.NewInt(1))), pack(shifted(s.report(s.coordinator), big.NewInt(-1))))
 	}},
-	invalid("R is not on the curve", func(s *scene) *wire.Op {
+	invalid("R is not on the curve", func(s *attempt) *wire.Op {
 		op := s.report(s.volunteer)
 		op.Signature = signWith(s.volunteer, op.ID(), zero, offTheCurve[:])
 		return op
 	}),
-	invalid("an author of small order", func(s *scene) *wire.Op {
+	invalid("an author of small order", func(s *attempt) *wire.Op {
 		op := s.asFounders()
 		op.Author, op.Signature = order8, [64]byte{1} // good for any message, but for the rule on keys
 		for _, founder := range s.World.Founders {
@@ -253,33 +253,33 @@ var signatures = []Attack{
 }
 
 // shadowed sends a spoilt copy of a valid operation, and then the operation.
-func shadowed(name string, build func(*scene) *wire.Op, spoil func(*scene, *wire.Op)) Attack {
-	return Attack{name, func(s *scene) {
+func shadowed(name string, build func(*attempt) *wire.Op, spoil func(*attempt, *wire.Op)) Attack {
+	return Attack{name, func(s *attempt) {
 		op := build(s)
 		spoilt := *op
 		spoil(s, &spoilt)
 		s.declare(op)
-		s.smuggle(pack(&spoilt))
-		s.tell(op)
+		s.sendAmongValid(pack(&spoilt))
+		s.sendValid(op)
 	}}
 }
 
-func byVolunteer(s *scene) *wire.Op { return s.report(s.volunteer) }
-func byFounders(s *scene) *wire.Op  { return s.asFounders(s.World.Founders[:2]...) }
+func volunteerWrite(s *attempt) *wire.Op { return s.report(s.volunteer) }
+func foundersWrite(s *attempt) *wire.Op  { return s.asFounders(s.World.Founders[:2]...) }
 
 var copies = []Attack{
-	shadowed("a spoilt signature ahead of the good one", byVolunteer, func(_ *scene, op *wire.Op) { op.Signature[40]++ }),
-	shadowed("an added co-signature ahead of the good copy", byVolunteer, func(s *scene, op *wire.Op) { app.Sign(op, s.volunteer.key, s.pal.key) }),
-	shadowed("a stripped co-signature ahead of the good copy", byFounders, func(_ *scene, op *wire.Op) { op.CoSignatures = op.CoSignatures[:1] }),
-	shadowed("a spoilt co-signature ahead of the good one", byFounders, func(_ *scene, op *wire.Op) {
+	shadowed("a spoilt signature ahead of the good one", volunteerWrite, func(_ *attempt, op *wire.Op) { op.Signature[40]++ }),
+	shadowed("an added co-signature ahead of the good copy", volunteerWrite, func(s *attempt, op *wire.Op) { app.Sign(op, s.volunteer.key, s.accomplice.key) }),
+	shadowed("a stripped co-signature ahead of the good copy", foundersWrite, func(_ *attempt, op *wire.Op) { op.CoSignatures = op.CoSignatures[:1] }),
+	shadowed("a spoilt co-signature ahead of the good one", foundersWrite, func(_ *attempt, op *wire.Op) {
 		op.CoSignatures = slices.Clone(op.CoSignatures)
 		op.CoSignatures[1].Signature[40]++
 	}),
-	{"other bytes under a good operation's id", func(s *scene) {
+	{"other bytes under a good operation's id", func(s *attempt) {
 		op := s.report(s.volunteer)
 		impostor := s.report(s.observer)
 		s.declare(op)
-		s.smuggle(parcel{op, op.ID(), impostor.Bytes()})
-		s.tell(op)
+		s.sendAmongValid(payload{op, op.ID(), impostor.Bytes()})
+		s.sendValid(op)
 	}},
 }

@@ -20,19 +20,19 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A Carrier is a way to get operations to a replica.
-type Carrier string
+// A Delivery is a way to get operations to a replica.
+type Delivery string
 
 const (
-	Full    Carrier = "full"    // announced, and pushed
-	Compact Carrier = "compact" // announced without ids, and pushed in short form
-	Pulled  Carrier = "pulled"  // announced, and sent when the replica asks
-	Offered Carrier = "offered" // out of turn
-	File    Carrier = "file"    // imported
+	Full    Delivery = "full"    // announced, and pushed
+	Compact Delivery = "compact" // announced without ids, and pushed in short form
+	Pulled  Delivery = "pulled"  // announced, and sent when the replica asks
+	Offered Delivery = "offered" // out of turn
+	File    Delivery = "file"    // imported
 )
 
-// Carriers lists them all.
-var Carriers = []Carrier{Full, Compact, Pulled, Offered, File}
+// Deliveries lists them all.
+var Deliveries = []Delivery{Full, Compact, Pulled, Offered, File}
 
 // A Target is a running replica.
 type Target struct {
@@ -56,54 +56,54 @@ type Liar struct {
 // An Attack is one way to lie.
 type Attack struct {
 	Name string
-	play func(*scene)
+	play func(*attempt)
 }
 
-// A parcel is an operation as it is sent. One with no bytes is withheld.
-type parcel struct {
+// A payload is an operation as it is sent. One with no bytes is withheld.
+type payload struct {
 	op    *wire.Op
 	id    wire.ID
 	bytes []byte
 }
 
-func pack(op *wire.Op) parcel { return parcel{op, op.ID(), op.Bytes()} }
+func pack(op *wire.Op) payload { return payload{op, op.ID(), op.Bytes()} }
 
 // packEdited signs the bytes that edit makes of op's.
-func packEdited(op *wire.Op, author wire.Key, edit func([]byte) []byte) parcel {
+func packEdited(op *wire.Op, author wire.Key, edit func([]byte) []byte) payload {
 	signed := edit(op.Signed())
 	id := sha256.Sum256(signed)
 	signature := author.Sign(id)
-	return parcel{op, id, slices.Concat(signed, signature[:], []byte{0})}
+	return payload{op, id, slices.Concat(signed, signature[:], []byte{0})}
 }
 
 // compacts reports whether the short form would be read as the same bytes.
-func (p parcel) compacts() bool {
+func (p payload) compacts() bool {
 	return bytes.HasPrefix(p.bytes, p.op.Head()) && p.op.Seq > 0 && slices.IsSortedFunc(p.op.Parents, wire.Compare)
 }
 
-// A scene is one attack in progress. After a failure, its steps do nothing.
-type scene struct {
+// An attempt is one attack in progress. After a failure, its steps do nothing.
+type attempt struct {
 	*Liar
 	ctx      context.Context
 	target   Target
-	by       Carrier
+	by       Delivery
 	forked   bool
 	patience time.Duration
 	event    record.Event
 	err      error
 
-	org                                   string
-	coordinator, volunteer, observer, pal *member
-	odd                                   *member // a volunteer whose key has a small-order component
-	link                                  *link
-	linked                                bool
+	org                                          string
+	coordinator, volunteer, observer, accomplice *member
+	torsion                                      *member // a volunteer whose key has a small-order component
+	link                                         *link
+	linked                                       bool
 }
 
 // Attack makes one attack. Required says that no fault is in force, so that
 // the replica has to show the valid operations.
-func (l *Liar) Attack(ctx context.Context, target Target, a Attack, by Carrier, required bool) {
-	s := &scene{Liar: l, ctx: ctx, target: target, by: by, org: app.Org(l.Index), patience: 2 * time.Second}
-	s.event = record.Event{Kind: record.Lie, Begin: l.Record.Now(), Name: a.Name, Carrier: string(by), Required: required}
+func (l *Liar) Attack(ctx context.Context, target Target, a Attack, by Delivery, required bool) {
+	s := &attempt{Liar: l, ctx: ctx, target: target, by: by, org: app.Org(l.Index), patience: 2 * time.Second}
+	s.event = record.Event{Kind: record.Lie, Begin: l.Record.Now(), Name: a.Name, Delivery: string(by), Required: required}
 	if required {
 		s.patience = 30 * time.Second
 	}
@@ -119,37 +119,37 @@ func (l *Liar) Attack(ctx context.Context, target Target, a Attack, by Carrier, 
 	l.Record.Add(s.event)
 }
 
-func (s *scene) newKey() wire.Key {
+func (s *attempt) newKey() wire.Key {
 	s.keys++
 	return wire.DeriveKey(s.World.Seed, "liar", s.Index, s.Record.Boot, s.keys)
 }
 
-func (s *scene) enrol() {
+func (s *attempt) enrol() {
 	var grants []map[string]string
-	var cast []*member
+	var members []*member
 	add := func(role string) *member {
 		key := s.newKey()
-		m := &member{key: key, id: key.ID(), grant: wire.Ref{Place: uint64(len(cast))}}
-		if len(cast) == 4 {
+		m := &member{key: key, id: key.ID(), grant: wire.Ref{Place: uint64(len(members))}}
+		if len(members) == 4 {
 			m.id = withTorsion(m.id)
 		}
-		cast = append(cast, m)
+		members = append(members, m)
 		grants = append(grants, map[string]string{"key": m.id.String(), "role": role, "scope": s.org})
 		return m
 	}
 	s.coordinator = add("coordinator")
 	s.volunteer = add("volunteer")
 	s.observer = add("observer")
-	s.pal = add("volunteer")
-	s.odd = add("volunteer")
+	s.accomplice = add("volunteer")
+	s.torsion = add("volunteer")
 	op := s.admin("POST /v1/grants", map[string]any{"grants": grants}, nil, nil)
-	for _, m := range cast {
+	for _, m := range members {
 		m.grant.Op = op
 	}
 }
 
 // admin has the replica write an operation, and says what that is to keep and cancel.
-func (s *scene) admin(call string, request any, kept, cancelled []*wire.Op) (id wire.ID) {
+func (s *attempt) admin(call string, request any, kept, cancelled []*wire.Op) (id wire.ID) {
 	if s.err != nil {
 		return id
 	}
@@ -158,14 +158,14 @@ func (s *scene) admin(call string, request any, kept, cancelled []*wire.Op) (id 
 	var answer replica.Op
 	answer, s.err = replica.Call[replica.Op](ctx, s.target.API, call, request)
 	if s.err == nil {
-		s.Record.Add(record.Event{Kind: record.Admin, Op: record.Short(answer.Op), Kept: record.Shorts(kept), Cancelled: record.Shorts(cancelled)})
+		s.Record.Add(record.Event{Kind: record.Authority, Op: record.Short(answer.Op), Kept: record.Shorts(kept), Cancelled: record.Shorts(cancelled)})
 	}
 	id, _ = wire.ParseID(answer.Op)
 	return id
 }
 
 // connect links under a key that has no rights or, half of the first times, a member's.
-func (s *scene) connect() {
+func (s *attempt) connect() {
 	if s.err != nil || s.link != nil && !s.link.hungUp() {
 		return
 	}
@@ -178,18 +178,18 @@ func (s *scene) connect() {
 	s.link, s.err = dial(s.ctx, key, s.World.DB, s.target)
 }
 
-func (s *scene) hangUp() {
+func (s *attempt) hangUp() {
 	if s.link != nil {
 		s.link.host.Close()
 		s.link = nil
 	}
 }
 
-// send delivers parcels together.
-func (s *scene) send(parcels ...parcel) {
+// send delivers payloads together.
+func (s *attempt) send(payloads ...payload) {
 	if s.by == File && s.err == nil {
 		var ops [][]byte
-		for _, p := range parcels {
+		for _, p := range payloads {
 			ops = append(ops, p.bytes)
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
@@ -203,25 +203,25 @@ func (s *scene) send(parcels ...parcel) {
 		return
 	}
 	if s.by != Offered {
-		s.link.feed(s.by, s.forked, parcels)
+		s.link.feed(s.by, s.forked, payloads)
 		return
 	}
-	for _, p := range parcels {
+	for _, p := range payloads {
 		s.link.send(wire.Buffer{tagOffer}.Bytes(p.bytes))
 	}
 }
 
 // declare puts on record that these may be shown.
-func (s *scene) declare(ops ...*wire.Op) (parcels []parcel) {
+func (s *attempt) declare(ops ...*wire.Op) (payloads []payload) {
 	s.Record.Add(record.Event{Kind: record.Valid, Kept: record.Shorts(ops)})
 	for _, op := range ops {
-		parcels = append(parcels, pack(op))
+		payloads = append(payloads, pack(op))
 	}
-	return parcels
+	return payloads
 }
 
-// tell sends valid operations, and waits until they show.
-func (s *scene) tell(ops ...*wire.Op) {
+// sendValid sends valid operations, and waits until they show.
+func (s *attempt) sendValid(ops ...*wire.Op) {
 	s.send(s.declare(ops...)...)
 	for _, op := range ops {
 		shown := func() bool {
@@ -234,7 +234,7 @@ func (s *scene) tell(ops ...*wire.Op) {
 	}
 }
 
-func (s *scene) wait(patience time.Duration, done func() bool) bool {
+func (s *attempt) wait(patience time.Duration, done func() bool) bool {
 	for deadline := time.Now().Add(patience); s.ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		if done() {
 			return true
@@ -243,12 +243,12 @@ func (s *scene) wait(patience time.Duration, done func() bool) bool {
 	return false
 }
 
-// smuggle hides bad parcels between two good operations, and gives the replica
+// sendAmongValid hides bad payloads between two good operations, and gives the replica
 // time to judge them. The good ones then come again on a new link, since the
 // replica is free to drop the first.
-func (s *scene) smuggle(bad ...parcel) {
-	s.tell(s.report(s.pal))
-	good := []*wire.Op{s.report(s.pal), s.report(s.pal)}
+func (s *attempt) sendAmongValid(bad ...payload) {
+	s.sendValid(s.report(s.accomplice))
+	good := []*wire.Op{s.report(s.accomplice), s.report(s.accomplice)}
 	cover := s.declare(good...)
 	refusals := func() float64 { return s.target.API.Metric(s.ctx, "tidewatch_sync_refused_total") }
 	before := refusals()
@@ -257,22 +257,22 @@ func (s *scene) smuggle(bad ...parcel) {
 		s.event.Refused = s.wait(300*time.Millisecond, func() bool { return s.link.hungUp() || refusals() > before })
 	}
 	s.hangUp()
-	s.tell(good...)
+	s.sendValid(good...)
 }
 
-// forge smuggles operations that must never be stored, with a child that vouches for them.
-func (s *scene) forge(bad ...parcel) {
-	child := s.draft(s.odd, wire.Merge)
+// sendInvalid sends operations that must never be stored, with a child that vouches for them.
+func (s *attempt) sendInvalid(bad ...payload) {
+	child := s.draft(s.torsion, wire.Merge)
 	for _, p := range bad {
 		child.Parents = append(child.Parents, p.id)
 	}
 	if s.Rand.IntN(2) == 0 {
-		bad = append(bad, pack(s.odd.sign(child)))
+		bad = append(bad, pack(s.torsion.sign(child)))
 	}
 	for _, p := range bad {
 		s.Record.Add(record.Event{Kind: record.Forged, Name: s.event.Name, Op: record.Short(p.id.String())})
 	}
-	s.smuggle(bad...)
+	s.sendAmongValid(bad...)
 }
 
 // A member is a key that the liar holds, with its grant and its chain so far.
@@ -284,7 +284,7 @@ type member struct {
 }
 
 // draft begins m's next operation. The liar's clock is often wrong.
-func (s *scene) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
+func (s *attempt) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
 	op := &wire.Op{Version: 1, DB: s.World.DB, Author: m.id, Seq: 1, Uses: []wire.Ref{m.grant}, Kind: kind, Changes: changes}
 	if m.last != nil {
 		op.Seq = m.last.Seq + 1
@@ -307,32 +307,32 @@ func (m *member) sign(op *wire.Op) *wire.Op {
 	return op
 }
 
-func (s *scene) rows(m *member, changes ...wire.Change) *wire.Op {
+func (s *attempt) rows(m *member, changes ...wire.Change) *wire.Op {
 	return m.sign(s.draft(m, wire.Rows, changes...))
 }
 
 // report is a valid operation of any volunteer's.
-func (s *scene) report(m *member) *wire.Op {
+func (s *attempt) report(m *member) *wire.Op {
 	return s.rows(m, s.arrivals(1+s.Rand.Int64N(app.TightLimit)))
 }
 
-func (s *scene) arrivals(n int64) wire.Change {
+func (s *attempt) arrivals(n int64) wire.Change {
 	return s.shelter(wire.Update, wire.Set{Column: app.Occupancy, Add: true, Value: n})
 }
 
-func (s *scene) shelter(verb uint64, sets ...wire.Set) wire.Change {
+func (s *attempt) shelter(verb uint64, sets ...wire.Set) wire.Change {
 	return wire.Change{Table: app.Shelters, Verb: verb, Key: []wire.Value{s.org, app.Shelter(s.Rand)}, Sets: sets}
 }
 
 func set(column uint64, v wire.Value) wire.Set { return wire.Set{Column: column, Value: v} }
 
-func (s *scene) grant(m *member, key wire.ID, role, scope string) *wire.Op {
+func (s *attempt) grant(m *member, key wire.ID, role, scope string) *wire.Op {
 	op := s.draft(m, wire.Grants)
 	op.Grants = []wire.Grant{{Key: key, Role: role, Scope: scope}}
 	return m.sign(op)
 }
 
-func (s *scene) revoke(m *member, grant wire.Ref, cut ...wire.ID) *wire.Op {
+func (s *attempt) revoke(m *member, grant wire.Ref, cut ...wire.ID) *wire.Op {
 	op := s.draft(m, wire.Revocation)
 	op.Revokes, op.Cut = []wire.Ref{grant}, cut
 	return m.sign(op)

@@ -63,18 +63,18 @@ const (
 // A link is the liar's end of a link. It feeds the replica, and as a reader
 // only asks once, to see whether it is let in.
 type link struct {
-	host    host.Host
-	stream  network.Stream
-	started chan struct{} // closed once the feed has begun
-	ended   chan struct{} // closed once the replica has hung up
-	fed     atomic.Bool   // the replica has begun to list its log
-	leech   *leech        // if it reads
-	staller *staller      // if it feeds at a pace of its own
+	host       host.Host
+	stream     network.Stream
+	started    chan struct{} // closed once the feed has begun
+	ended      chan struct{} // closed once the replica has hung up
+	fed        atomic.Bool   // the replica has begun to list its log
+	slowReader *slowReader   // if it reads
+	slowFeeder *slowFeeder   // if it feeds at a pace of its own
 
 	mu      sync.Mutex
 	salt    [4]uint64
 	authors map[wire.ID]int
-	entries []parcel
+	entries []payload
 	begun   int // the entries before the last Start
 }
 
@@ -82,14 +82,14 @@ func dial(ctx context.Context, self wire.Key, db wire.ID, to Target) (*link, err
 	return dialAs(ctx, self, db, to, nil, nil)
 }
 
-func dialAs(ctx context.Context, self wire.Key, db wire.ID, to Target, reader *leech, feeder *staller) (*link, error) {
+func dialAs(ctx context.Context, self wire.Key, db wire.ID, to Target, reader *slowReader, feeder *slowFeeder) (*link, error) {
 	identity, _ := crypto.UnmarshalEd25519PrivateKey(self.PrivateKey) // the length is right
 	h, err := libp2p.New(libp2p.Identity(identity), libp2p.Transport(tcp.NewTCPTransport), libp2p.NoListenAddrs,
 		libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))
 	if err != nil {
 		return nil, err
 	}
-	l := &link{host: h, leech: reader, staller: feeder, started: make(chan struct{}), ended: make(chan struct{}), authors: map[wire.ID]int{}}
+	l := &link{host: h, slowReader: reader, slowFeeder: feeder, started: make(chan struct{}), ended: make(chan struct{}), authors: map[wire.ID]int{}}
 	if err := l.open(ctx, db, to); err != nil {
 		h.Close()
 		return nil, fmt.Errorf("linking to %s: %w", to.Listen, err)
@@ -158,8 +158,8 @@ func (l *link) listen() {
 			}
 		}
 		note = !note && size == 0
-		if l.leech != nil {
-			l.leech.chew(size)
+		if l.slowReader != nil {
+			l.slowReader.consume(size)
 		}
 	}
 }
@@ -174,8 +174,8 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 			l.salt[i] = r.U64()
 		}
 		started = tag != tagTips || r.Uint()&2 != 0
-		if started && l.staller != nil {
-			l.staller.asked = true
+		if started && l.slowFeeder != nil {
+			l.slowFeeder.asked = true
 		} else if started {
 			l.begun = len(l.entries)
 			l.send(wire.Buffer{tagStart}.Uint(0).Bytes(nil), wire.Buffer{tagLevel})
@@ -185,23 +185,23 @@ func (l *link) answer(r *wire.Reader) (started bool) {
 		r.Uint()
 		for n := r.Uint(); n > 0 && !r.Failed; n-- {
 			for entry, count := r.Uint(), r.Uint(); count > 0 && entry < uint64(len(l.entries)); entry, count = entry+1, count-1 {
-				if l.staller != nil {
-					l.staller.pulls = append(l.staller.pulls, int(entry))
+				if l.slowFeeder != nil {
+					l.slowFeeder.pulls = append(l.slowFeeder.pulls, int(entry))
 				} else if p := l.entries[entry]; p.bytes != nil {
 					l.send(wire.Buffer{tagFull}.Uint(entry).Bytes(p.bytes))
 				}
 			}
 		}
 	case tagCredit:
-		if limit := int(r.Uint() + r.Uint()); l.staller != nil {
-			l.staller.limit = max(l.staller.limit, limit)
+		if limit := int(r.Uint() + r.Uint()); l.slowFeeder != nil {
+			l.slowFeeder.limit = max(l.slowFeeder.limit, limit)
 		}
 	default:
 		if slices.Contains([]byte{tagStart, tagHave, tagCompact, tagFull, tagAncestors, tagOffer}, tag) {
 			l.fed.Store(true)
 		}
-		if tag == tagHave && l.leech != nil {
-			l.leech.ask(l, *r)
+		if tag == tagHave && l.slowReader != nil {
+			l.slowReader.ask(l, *r)
 		}
 		skip(r, layouts[tag])
 	}
@@ -253,15 +253,15 @@ func skip(r *wire.Reader, layout string) {
 	}
 }
 
-// feed announces the parcels in one Have, and pushes them or waits to be asked.
+// feed announces the payloads in one Have, and pushes them or waits to be asked.
 // An honest feeder owns up to a fork, by giving ids.
-func (l *link) feed(by Carrier, forked bool, parcels []parcel) {
+func (l *link) feed(by Delivery, forked bool, payloads []payload) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	have := wire.Buffer{tagHave}.Count(len(parcels))
+	have := wire.Buffer{tagHave}.Count(len(payloads))
 	sum := uint64(0)
 	var pushes []wire.Buffer
-	for _, p := range parcels {
+	for _, p := range payloads {
 		have = l.entry(have, p, by != Compact || forked)
 		sum = sum + l.hash(p.id)
 		switch {
@@ -276,7 +276,7 @@ func (l *link) feed(by Carrier, forked bool, parcels []parcel) {
 	l.send(append([]wire.Buffer{have.U64(sum)}, pushes...)...)
 }
 
-func (l *link) entry(b wire.Buffer, p parcel, withID bool) wire.Buffer {
+func (l *link) entry(b wire.Buffer, p payload, withID bool) wire.Buffer {
 	n, flags := l.authors[p.op.Author], 1
 	if withID {
 		flags |= 2
@@ -294,7 +294,7 @@ func (l *link) entry(b wire.Buffer, p parcel, withID bool) wire.Buffer {
 }
 
 // compact names the nearest parent that is on the feed by its distance, and the others by id.
-func (l *link) compact(p parcel) wire.Buffer {
+func (l *link) compact(p payload) wire.Buffer {
 	near := 0
 	others := []wire.ID(nil)
 	for _, parent := range p.op.Parents {

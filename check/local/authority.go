@@ -13,7 +13,7 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-func (t *trial) repeat(rounds int, play func(round int) error) (err error) {
+func (t *scenario) repeat(rounds int, play func(round int) error) (err error) {
 	for round := 0; round < rounds && err == nil; round++ {
 		err = play(round)
 	}
@@ -21,7 +21,7 @@ func (t *trial) repeat(rounds int, play func(round int) error) (err error) {
 }
 
 // cuts revokes a volunteer since a time, withdraws that, and revokes it again with what is visible.
-func (t *trial) cuts() error {
+func (t *scenario) cuts() error {
 	return t.repeat(2*t.Size.Rounds, func(round int) error {
 		lead := t.anyone()
 		volunteer, err := t.enrol(lead, "volunteer")
@@ -43,12 +43,12 @@ func (t *trial) cuts() error {
 			}
 			return ops
 		}
-		give := func(o agent.Order) (op wire.ID) {
+		give := func(o agent.Command) (op wire.ID) {
 			if err == nil {
 				err = lead.DryRun(t.ctx, o)
 			}
 			if err == nil {
-				op, err = lead.Give(t.ctx, o)
+				op, err = lead.Execute(t.ctx, o)
 			}
 			return op
 		}
@@ -56,23 +56,23 @@ func (t *trial) cuts() error {
 		pause(t.ctx, 10*time.Millisecond)
 		theft := time.Now()
 		pause(t.ctx, 10*time.Millisecond)
-		loot := arrive(-time.Hour)
+		stolen := arrive(-time.Hour)
 		if f, ok := t.pick("kill", "stop", "damaged tables"); ok && err == nil && round%2 == 1 {
-			err = t.inflict(f, lead, 0)
+			err = t.injectFor(f, lead, 0)
 		}
-		revocation := give(t.revocation(volunteer, map[string]any{"since": theft.Format(time.RFC3339Nano)}, honest, loot))
-		give(t.withdrawal(revocation, loot))
-		visible := slices.Concat(honest, loot, arrive(0))
+		revocation := give(t.revocation(volunteer, map[string]any{"since": theft.Format(time.RFC3339Nano)}, honest, stolen))
+		give(t.withdrawal(revocation, stolen))
+		visible := slices.Concat(honest, stolen, arrive(0))
 		give(t.revocation(volunteer, map[string]any{}, visible, nil))
 		return err
 	})
 }
 
-// policies has founders who are apart change the policies of a drill in different ways,
+// policies has founders who are apart change the policies of one scope in different ways,
 // while its volunteers write. Two replicas get all that in different orders.
-func (t *trial) policies() error {
+func (t *scenario) policies() error {
 	return t.repeat(2*t.Size.Rounds, func(round int) error {
-		enrolment, ops := t.drill(fmt.Sprint(app.Drill, round))
+		enrolment, ops := t.policyHistory(fmt.Sprint(app.PolicyScope, round))
 		first := t.anyone()
 		var other error
 		second := t.other(first)
@@ -85,14 +85,14 @@ func (t *trial) policies() error {
 			return errors.Join(err, other)
 		}
 		if f, ok := t.pick("kill", "stop", "damaged tables"); ok {
-			return t.inflict(f, first, 0)
+			return t.injectFor(f, first, 0)
 		}
 		return nil
 	})
 }
 
 // trickle imports operations one at a time.
-func (t *trial) trickle(a *agent.Agent, first *wire.Op, rest []*wire.Op) error {
+func (t *scenario) trickle(a *agent.Agent, first *wire.Op, rest []*wire.Op) error {
 	for _, op := range append([]*wire.Op{first}, rest...) {
 		if err := a.Import(t.ctx, op); err != nil {
 			return err
@@ -101,8 +101,8 @@ func (t *trial) trickle(a *agent.Agent, first *wire.Op, rest []*wire.Op) error {
 	return nil
 }
 
-// drill makes up a history of rules and writes, each of which has seen a few of the others.
-func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
+// policyHistory makes up a history of rules and writes, each of which has seen a few of the others.
+func (t *scenario) policyHistory(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 	const steps, most = 24, 4
 	var keys []wire.Key
 	enrolment = &wire.Op{Kind: wire.Grants}
@@ -110,7 +110,7 @@ func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 		keys = append(keys, t.newKey())
 		enrolment.Grants = append(enrolment.Grants, wire.Grant{Key: keys[i].ID(), Role: "volunteer", Scope: scope})
 	}
-	t.world.Decree(enrolment, t.newKey())
+	t.world.ByFounders(enrolment, t.newKey())
 	var known [][]*app.Rule // to whoever has each of ops
 	for i := range steps {
 		op := &wire.Op{Kind: wire.Schema}
@@ -132,7 +132,7 @@ func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 			rule := t.amend(scope, past, i, most)
 			op.Text = rule.String()
 			past = append(past, rule)
-			t.world.Decree(op, t.newKey())
+			t.world.ByFounders(op, t.newKey())
 		}
 		ops = append(ops, op)
 		known = append(known, past)
@@ -141,7 +141,7 @@ func (t *trial) drill(scope string) (enrolment *wire.Op, ops []*wire.Op) {
 }
 
 // amend drops or replaces a policy that a past has, or creates the one numbered n.
-func (t *trial) amend(scope string, past []*app.Rule, n int, most int64) *app.Rule {
+func (t *scenario) amend(scope string, past []*app.Rule, n int, most int64) *app.Rule {
 	rule := &app.Rule{Verb: app.Create, Scope: scope, Policy: n, Low: 1, High: most, Past: slices.Clone(past)}
 	if n < 2 {
 		return rule
@@ -157,7 +157,7 @@ func (t *trial) amend(scope string, past []*app.Rule, n int, most int64) *app.Ru
 }
 
 // shuffle is any order of ops that has parents first.
-func (t *trial) shuffle(ops []*wire.Op) (order []*wire.Op) {
+func (t *scenario) shuffle(ops []*wire.Op) (order []*wire.Op) {
 	for left := slices.Clone(ops); len(left) > 0; {
 		i := t.rng.IntN(len(left))
 		if !slices.ContainsFunc(left, func(op *wire.Op) bool { return slices.Contains(left[i].Parents, op.ID()) }) {
@@ -168,8 +168,8 @@ func (t *trial) shuffle(ops []*wire.Op) (order []*wire.Op) {
 	return order
 }
 
-// outcast has the founders revoke the key of a replica that is writing, and later withdraw that.
-func (t *trial) outcast() error {
+// revokedReplica has the founders revoke the key of a replica that is writing, and later withdraw that.
+func (t *scenario) revokedReplica() error {
 	return t.repeat(t.Size.Rounds, func(int) error {
 		victim := t.anyone()
 		others := slices.Delete(slices.Clone(t.agents), victim.Index, victim.Index+1)
@@ -181,14 +181,14 @@ func (t *trial) outcast() error {
 		}
 		grant := wire.Ref{Op: t.world.Founding[1].ID(), Place: uint64(victim.Index)}
 		via := t.other(victim)
-		revocation := t.world.Decree(&wire.Op{Kind: wire.Revocation, Revokes: []wire.Ref{grant}, Cut: []wire.ID{cut}}, t.newKey())
-		withdrawal := t.world.Decree(&wire.Op{Kind: wire.Withdrawal, Withdraws: revocation.ID()}, t.newKey())
+		revocation := t.world.ByFounders(&wire.Op{Kind: wire.Revocation, Revokes: []wire.Ref{grant}, Cut: []wire.ID{cut}}, t.newKey())
+		withdrawal := t.world.ByFounders(&wire.Op{Kind: wire.Withdrawal, Withdraws: revocation.ID()}, t.newKey())
 
 		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: record.RevokedKey})()
 		if err := errors.Join(t.reaches(cut, via), via.Import(t.ctx, revocation), t.reaches(revocation.ID(), others...), t.reaches(revocation.ID(), victim)); err != nil {
 			return err
 		}
-		end := victim.Record.Span(record.Event{Kind: record.Outcast})
+		end := victim.Record.Span(record.Event{Kind: record.Revoked})
 		pause(t.ctx, t.Hold+t.upTo(2*t.Hold))
 		end()
 		return errors.Join(via.Import(t.ctx, withdrawal), t.reaches(withdrawal.ID(), t.agents...))

@@ -16,8 +16,8 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// hindsight looks back at a volunteer's work from before its revocation, after it, and after that is withdrawn.
-func (t *trial) hindsight() error {
+// pastViews looks back at a volunteer's work from before its revocation, after it, and after that is withdrawn.
+func (t *scenario) pastViews() error {
 	return t.repeat(t.Size.Rounds, func(int) error {
 		lead := t.anyone()
 		volunteer, err := t.enrol(lead, "volunteer")
@@ -28,31 +28,31 @@ func (t *trial) hindsight() error {
 		reader := t.other(lead)
 		var work []*wire.Op
 		for i := range 6 {
-			work = append(work, volunteer.Rows(app.Entry(org, t.unique(), "seen"), app.Entry(org, "hindsight", fmt.Sprint(i)), app.Arrivals(org, app.Shelter(t.rng), 1)))
+			work = append(work, volunteer.Rows(app.Entry(org, t.unique(), "seen"), app.Entry(org, "past-views", fmt.Sprint(i)), app.Arrivals(org, app.Shelter(t.rng), 1)))
 		}
 		if err := lead.Import(t.ctx, work...); err != nil {
 			return err
 		}
-		revocation, err := lead.Give(t.ctx, t.revocation(volunteer, map[string]any{"keep_through": work[1].ID().String()}, work[:2], work[2:]))
+		revocation, err := lead.Execute(t.ctx, t.revocation(volunteer, map[string]any{"keep_through": work[1].ID().String()}, work[:2], work[2:]))
 		if err = cmp.Or(err, t.reaches(revocation, reader)); err != nil {
 			return err
 		}
 		at := work[4].ID()
 		now := wire.ID{}
-		reader.LookBack(t.ctx, at, now)
-		withdrawal, err := lead.Give(t.ctx, t.withdrawal(revocation, work))
+		reader.ReadPastView(t.ctx, at, now)
+		withdrawal, err := lead.Execute(t.ctx, t.withdrawal(revocation, work))
 		if err = cmp.Or(err, t.reaches(withdrawal, reader)); err != nil {
 			return err
 		}
 		for _, view := range [][2]wire.ID{{at, revocation}, {at, withdrawal}, {revocation, now}} {
-			reader.LookBack(t.ctx, view[0], view[1])
+			reader.ReadPastView(t.ctx, view[0], view[1])
 		}
 		return nil
 	})
 }
 
-// doors calls each replica's API as a web page or another user would, and looks at its files' modes.
-func (t *trial) doors() error {
+// apiAccess calls each replica's API as a web page or another user would, and looks at its files' modes.
+func (t *scenario) apiAccess() error {
 	calls := []string{
 		"POST /v1/execute", "POST /v1/query", "POST /v1/subscribe", "GET /v1/changes", "GET /v1/status", "GET /v1/log", "GET /v1/schema",
 		"POST /v1/grants", "POST /v1/revocations", "POST /v1/invites", "POST /v1/export", "POST /v1/import", "POST /v1/peers", "POST /v1/logins", "GET /debug/pprof/",
@@ -73,14 +73,14 @@ func (t *trial) doors() error {
 				if err == nil {
 					body.Close()
 				}
-				event := record.Event{Kind: record.Door}
+				event := record.Event{Kind: record.Access}
 				if status := replica.StatusOf(err); !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden}, status) {
 					event.Detail = fmt.Sprintf("%s with %s got %d", call, name, status)
 				}
 				a.Record.Add(event)
 			}
 		}
-		a.Record.Add(record.Event{Kind: record.Door, Detail: exposed(a)})
+		a.Record.Add(record.Event{Kind: record.Access, Detail: exposed(a)})
 	}
 	return nil
 }

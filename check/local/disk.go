@@ -92,8 +92,8 @@ func damage(path string, rng *rand.Rand) (how string, err error) {
 	return fmt.Sprint(filepath.Base(path), ": ", how, " byte ", at), os.WriteFile(path, data, 0o600)
 }
 
-// meddle has strace do something to each of a process's fsyncs, from when it returns until undo.
-func meddle(pid int, what string) (undo func(), err error) {
+// traceFsync has strace do something to each of a process's fsyncs, from when it returns until undo.
+func traceFsync(pid int, what string) (undo func(), err error) {
 	const calls = "fsync,fdatasync"
 	cmd := exec.Command("strace", "-f", "-p", fmt.Sprint(pid), "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":"+what)
 	stderr, err := cmd.StderrPipe()

@@ -22,7 +22,7 @@ type fault struct {
 	takes reach
 	needs func(*run) error
 	// inject begins the fault, and returns what ends it.
-	inject func(*strike) (undo func() error, err error)
+	inject func(*injection) (undo func() error, err error)
 }
 
 // reach is what a fault has to itself while it lasts.
@@ -35,8 +35,8 @@ const (
 	theNetwork
 )
 
-// A strike is one fault at one victim.
-type strike struct {
+// An injection is one fault at one victim.
+type injection struct {
 	*run
 	*agent.Agent
 	ctx  context.Context
@@ -46,43 +46,43 @@ type strike struct {
 }
 
 var faults = []fault{
-	{"kill", oneReplica, nil, func(s *strike) (func() error, error) { s.Crash(); return s.restart, nil }},
-	{"stop", oneReplica, nil, func(s *strike) (func() error, error) { s.Shutdown(); return s.restart, nil }},
-	{"pause", oneReplica, nil, func(s *strike) (func() error, error) {
+	{"kill", oneReplica, nil, func(s *injection) (func() error, error) { s.Crash(); return s.restart, nil }},
+	{"stop", oneReplica, nil, func(s *injection) (func() error, error) { s.Shutdown(); return s.restart, nil }},
+	{"pause", oneReplica, nil, func(s *injection) (func() error, error) {
 		signal := func(name string) error {
 			return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
 		}
 		return func() error { return signal("CONT") }, signal("STOP")
 	}},
-	{"partition", theNetwork, nil, func(s *strike) (func() error, error) { return s.partition(false), nil }},
-	{"one-way partition", theNetwork, nil, func(s *strike) (func() error, error) { return s.partition(true), nil }},
-	{"slow network", theNetwork, nil, func(s *strike) (func() error, error) {
+	{"partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(false), nil }},
+	{"one-way partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(true), nil }},
+	{"slow network", theNetwork, nil, func(s *injection) (func() error, error) {
 		s.net.slow(200 * time.Millisecond)
 		return func() error { s.net.slow(-200 * time.Millisecond); return nil }, nil
 	}},
-	{record.FullDisk, oneSmallDisk, (*run).canMount, func(s *strike) (func() error, error) {
+	{record.FullDisk, oneSmallDisk, (*run).canMount, func(s *injection) (func() error, error) {
 		wait(s.ctx, agent.Convergence, s.Serving)
 		return s.disk.makeRoom, s.disk.fill()
 	}},
-	{"slow disk", oneReplica, (*run).canTrace, func(s *strike) (func() error, error) {
-		undo, err := meddle(s.Process().Pid, "delay_enter=400000")
+	{"slow disk", oneReplica, (*run).canTrace, func(s *injection) (func() error, error) {
+		undo, err := traceFsync(s.Process().Pid, "delay_enter=400000")
 		return func() error { return s.crashUnder(undo, s.rng.IntN(2) == 0) }, err
 	}},
-	{record.FailingSync, oneReplica, (*run).canTrace, func(s *strike) (func() error, error) {
-		undo, err := meddle(s.Process().Pid, "error=EIO")
+	{record.FailingSync, oneReplica, (*run).canTrace, func(s *injection) (func() error, error) {
+		undo, err := traceFsync(s.Process().Pid, "error=EIO")
 		time.Sleep(50 * time.Millisecond) // for a call that had begun
 		return func() error { return s.crashUnder(undo, true) }, err
 	}},
-	{"kill all", allReplicas, nil, func(s *strike) (func() error, error) {
+	{"kill all", allReplicas, nil, func(s *injection) (func() error, error) {
 		s.each(func(a *agent.Agent) error { a.Crash(); return nil })
 		return s.restartAll, nil
 	}},
-	{"damaged tables", oneReplica, nil, (*strike).damageTables},
-	{"damaged log", oneReplica, nil, (*strike).damageLog},
-	{"old disk", oneReplica, nil, func(s *strike) (func() error, error) {
+	{"damaged tables", oneReplica, nil, (*injection).damageTables},
+	{"damaged log", oneReplica, nil, (*injection).damageLog},
+	{"old disk", oneReplica, nil, func(s *injection) (func() error, error) {
 		return s.replaceDisk(replica.Folder{Dir: s.disk.backup}.CopyTo)
 	}},
-	{"empty disk", oneReplica, nil, func(s *strike) (func() error, error) {
+	{"empty disk", oneReplica, nil, func(s *injection) (func() error, error) {
 		return s.replaceDisk(func(string) error { return s.WriteKey() })
 	}},
 }
@@ -95,10 +95,10 @@ func FaultNames() (names []string) {
 	return names
 }
 
-func (s *strike) restart() error { return s.Start(s.ctx) }
+func (s *injection) restart() error { return s.Start(s.ctx) }
 
 // restartAll starts the replicas together, over links that are slow enough for their dials to cross.
-func (s *strike) restartAll() error {
+func (s *injection) restartAll() error {
 	s.net.slow(50 * time.Millisecond)
 	defer s.net.slow(-50 * time.Millisecond)
 	err := s.each(func(a *agent.Agent) error { return a.Start(s.ctx) })
@@ -107,7 +107,7 @@ func (s *strike) restartAll() error {
 }
 
 // halt stops the replica, cleanly or not, since the two leave different files.
-func (s *strike) halt() {
+func (s *injection) halt() {
 	if s.rng.IntN(2) == 0 {
 		s.Shutdown()
 	} else {
@@ -116,7 +116,7 @@ func (s *strike) halt() {
 }
 
 // crashUnder ends a meddling with the disk, if need be with a crash.
-func (s *strike) crashUnder(undo func(), crash bool) error {
+func (s *injection) crashUnder(undo func(), crash bool) error {
 	if !crash {
 		undo()
 		return nil
@@ -126,7 +126,7 @@ func (s *strike) crashUnder(undo func(), crash bool) error {
 	return s.restart()
 }
 
-func (s *strike) partition(oneWay bool) (undo func() error) {
+func (s *injection) partition(oneWay bool) (undo func() error) {
 	side := s.rng.Perm(s.Replicas)[:1+s.rng.IntN(s.Replicas-1)]
 	s.note = fmt.Sprint("from ", side)
 	s.net.change(func() {
@@ -137,9 +137,9 @@ func (s *strike) partition(oneWay bool) (undo func() error) {
 	return func() error { s.net.heal(s.rng.IntN(2) == 0); return nil }
 }
 
-func (s *strike) replaceDisk(fill func(dir string) error) (func() error, error) {
+func (s *injection) replaceDisk(fill func(dir string) error) (func() error, error) {
 	s.Crash()
-	s.NewEra(false)
+	s.NewEpoch(false)
 	if err := errors.Join(os.RemoveAll(s.disk.folder), fill(s.disk.folder)); err != nil {
 		return nil, err
 	}
@@ -151,7 +151,7 @@ func (s *strike) replaceDisk(fill func(dir string) error) (func() error, error) 
 }
 
 // damageTables spoils or removes a file that the replica can rebuild from its log. Nothing may be lost.
-func (s *strike) damageTables() (undo func() error, err error) {
+func (s *injection) damageTables() (undo func() error, err error) {
 	s.halt()
 	indexes, _ := filepath.Glob(filepath.Join(s.disk.folder, "ops.*"))
 	indexes = slices.DeleteFunc(indexes, func(path string) bool {
@@ -172,17 +172,17 @@ func (s *strike) damageTables() (undo func() error, err error) {
 	return s.repair, s.restart()
 }
 
-func (s *strike) damageLog() (undo func() error, err error) {
+func (s *injection) damageLog() (undo func() error, err error) {
 	s.halt()
-	s.NewEra(true)
+	s.NewEpoch(true)
 	if s.note, err = damage(filepath.Join(s.disk.folder, "ops.log"), s.rng); err != nil {
 		return nil, err
 	}
-	return func() error { defer s.NewEra(false); return s.repair() }, s.restart()
+	return func() error { defer s.NewEpoch(false); return s.repair() }, s.restart()
 }
 
 // repair has the replica look for the damage, unless it has found it, and waits until it is whole.
-func (s *strike) repair() error {
+func (s *injection) repair() error {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*agent.Convergence)
 	defer cancel()
 	for err := s.Verify(ctx); err != nil && s.ctx.Err() == nil; err = s.Verify(ctx) {
@@ -203,7 +203,7 @@ func (r *run) canMount() error {
 }
 
 func (r *run) canTrace() error {
-	undo, err := meddle(r.agents[0].Process().Pid, "delay_enter=1")
+	undo, err := traceFsync(r.agents[0].Process().Pid, "delay_enter=1")
 	if err == nil {
 		undo()
 	}

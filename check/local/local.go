@@ -27,19 +27,19 @@ import (
 
 // A Config describes a check.
 type Config struct {
-	Binary   string
-	Out      string // gets a folder for each replica's record
-	Seed     uint64
-	Replicas int
-	Rate     float64       // writes a second at each replica
-	Duration time.Duration // of the faults. Each kind comes once, however long that takes
-	Hold     time.Duration // how long a fault usually lasts
-	Faults   []string      // the kinds to use; nil for all that this machine allows
-	Carriers int           // by how many carriers each attack is made before the faults begin; 0 for no liars
-	Trials   []string      // to play instead of those attacks and the series of faults
-	Size     Size          // of the trials
-	Plant    *Plant
-	Log      io.Writer
+	Binary     string
+	Out        string // gets a folder for each replica's record
+	Seed       uint64
+	Replicas   int
+	Rate       float64       // writes a second at each replica
+	Duration   time.Duration // of the faults. Each kind comes once, however long that takes
+	Hold       time.Duration // how long a fault usually lasts
+	Faults     []string      // the kinds to use; nil for all that this machine allows
+	Deliveries int           // by how many deliveries each attack is made before the faults begin; 0 for no liars
+	Scenarios  []string      // to play instead of those attacks and the series of faults
+	Size       Size          // of the scenarios
+	Mutation   *Mutation
+	Log        io.Writer
 }
 
 type run struct {
@@ -97,8 +97,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
 			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: latest, Clock: func() time.Duration { return time.Since(r.began) },
 		}
-		if r.Plant != nil && r.Plant.proxy != nil {
-			c.Tamper = func(honest http.RoundTripper) http.RoundTripper { return &proxy{honest: honest, lie: r.Plant.proxy} }
+		if r.Mutation != nil && r.Mutation.proxy != nil {
+			c.Tamper = func(honest http.RoundTripper) http.RoundTripper { return &proxy{honest: honest, lie: r.Mutation.proxy} }
 		}
 		a, err := agent.New(c)
 		if a != nil {
@@ -142,19 +142,19 @@ func (r *run) play(ctx context.Context) error {
 	for _, a := range r.agents {
 		clients.Go(func() { a.Load(load) })
 	}
-	if r.Carriers > 0 && r.Trials == nil {
+	if r.Deliveries > 0 && r.Scenarios == nil {
 		r.logf("every attack, with no faults")
-		r.each(func(a *agent.Agent) error { r.examine(ctx, a); return nil })
+		r.each(func(a *agent.Agent) error { r.runAttacks(ctx, a); return nil })
 	}
-	if r.Carriers > 0 {
+	if r.Deliveries > 0 {
 		for _, a := range r.agents {
 			clients.Go(func() { a.Lie(load) })
 		}
 	}
-	if r.Trials != nil {
-		err = r.playTrials(ctx, faults)
+	if r.Scenarios != nil {
+		err = r.playScenarios(ctx, faults)
 	} else {
-		err = r.torment(ctx, faults)
+		err = r.injectFaults(ctx, faults)
 	}
 	stop()
 	clients.Wait()
@@ -163,28 +163,28 @@ func (r *run) play(ctx context.Context) error {
 	}
 	r.logf("faults and load have ended")
 	r.each(func(a *agent.Agent) error { a.Quiet(ctx); return nil })
-	r.settle(ctx, 2*time.Second)
+	r.awaitAgreement(ctx, 2*time.Second)
 	r.logf("last reads")
 	return r.each(func(a *agent.Agent) error { a.Finish(ctx); return nil })
 }
 
-// examine makes one replica's share of the attacks.
-func (r *run) examine(ctx context.Context, a *agent.Agent) {
+// runAttacks makes one replica's share of the attacks.
+func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 	var target liar.Target
 	if !wait(ctx, agent.Convergence, func() (ok bool) { target, ok = a.Target(); return ok }) {
 		return
 	}
 	for i, attack := range liar.Attacks {
-		for turn := range r.Carriers {
-			if (i*r.Carriers+turn)%r.Replicas == a.Index && ctx.Err() == nil {
-				a.Liar.Attack(ctx, target, attack, liar.Carriers[(i+turn+int(r.Seed%5))%len(liar.Carriers)], true)
+		for turn := range r.Deliveries {
+			if (i*r.Deliveries+turn)%r.Replicas == a.Index && ctx.Err() == nil {
+				a.Liar.Attack(ctx, target, attack, liar.Deliveries[(i+turn+int(r.Seed%5))%len(liar.Deliveries)], true)
 			}
 		}
 	}
 }
 
-// settle waits until the replicas have agreed for a while, or are well past their time.
-func (r *run) settle(ctx context.Context, while time.Duration) (since time.Time, ok bool) {
+// awaitAgreement waits until the replicas have agreed for a while, or are well past their time.
+func (r *run) awaitAgreement(ctx context.Context, while time.Duration) (since time.Time, ok bool) {
 	var agreed []string
 	since = time.Now()
 	ok = wait(ctx, agent.Convergence+5*time.Second, func() bool {
@@ -201,21 +201,21 @@ func (r *run) settle(ctx context.Context, while time.Duration) (since time.Time,
 	return since, ok
 }
 
-// calm stops the writes until the replicas agree. It comes before they all
+// quiesce stops the writes until the replicas agree. It comes before they all
 // restart, since that would cure whatever had kept them apart.
-func (r *run) calm(ctx context.Context, trial string) {
-	r.rest(true)
-	defer r.rest(false)
+func (r *run) quiesce(ctx context.Context, scenario string) {
+	r.pauseClients(true)
+	defer r.pauseClients(false)
 	recorder := r.agents[0].Record
 	begin := recorder.Now()
-	since, ok := r.settle(ctx, 500*time.Millisecond)
+	since, ok := r.awaitAgreement(ctx, 500*time.Millisecond)
 	r.logf("a break: agreed %v, after %.1f s", ok, since.Sub(r.began).Seconds()-float64(begin)/1e6)
-	recorder.Add(record.Event{Kind: record.Calm, Name: trial, Begin: begin, End: since.Sub(r.began).Microseconds(), Synced: ok})
+	recorder.Add(record.Event{Kind: record.Quiesce, Name: scenario, Begin: begin, End: since.Sub(r.began).Microseconds(), Synced: ok})
 }
 
-func (r *run) rest(on bool) {
+func (r *run) pauseClients(on bool) {
 	for _, a := range r.agents {
-		a.Resting.Store(on)
+		a.Paused.Store(on)
 	}
 }
 

@@ -17,9 +17,9 @@ import (
 )
 
 // restore kills a replica, and replaces its folder with its backup or with only its key.
-func (t *trial) restore(a *agent.Agent, fromBackup bool) error {
+func (t *scenario) restore(a *agent.Agent, fromBackup bool) error {
 	a.Crash()
-	a.NewEra(false)
+	a.NewEpoch(false)
 	if err := os.RemoveAll(a.Folder.Dir); err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (t *trial) restore(a *agent.Agent, fromBackup bool) error {
 
 // restores brings one device back from an old or empty disk, again and again.
 // It mostly writes before it has caught up, which forks its key.
-func (t *trial) restores() error {
+func (t *scenario) restores() error {
 	victim := t.anyone()
 	peer := t.other(victim)
 	return t.repeat(t.Size.Restores, func(round int) error {
@@ -55,14 +55,14 @@ func (t *trial) restores() error {
 		}
 		err = t.reaches(written, peer)
 		if round%6 == 5 {
-			t.calm()
+			t.quiesce()
 		}
 		pause(t.ctx, t.upTo(t.Hold/2))
 		return err
 	})
 }
 
-func (t *trial) writeToBackup(a *agent.Agent) (wire.ID, error) {
+func (t *scenario) writeToBackup(a *agent.Agent) (wire.ID, error) {
 	t.logf("replica %d writes to its backup", a.Index)
 	if err := t.restore(a, true); err != nil {
 		return wire.ID{}, err
@@ -70,7 +70,7 @@ func (t *trial) writeToBackup(a *agent.Agent) (wire.ID, error) {
 	return t.writeAndStart(a)
 }
 
-func (t *trial) writeToFounding(a *agent.Agent) (wire.ID, error) {
+func (t *scenario) writeToFounding(a *agent.Agent) (wire.ID, error) {
 	t.logf("replica %d writes with only its key and its grant", a.Index)
 	if err := errors.Join(t.restore(a, false), a.ImportFounding()); err != nil {
 		return wire.ID{}, err
@@ -78,14 +78,14 @@ func (t *trial) writeToFounding(a *agent.Agent) (wire.ID, error) {
 	return t.writeAndStart(a)
 }
 
-func (t *trial) writeAndStart(a *agent.Agent) (wire.ID, error) {
+func (t *scenario) writeAndStart(a *agent.Agent) (wire.ID, error) {
 	id := t.unique()
 	op, err := a.WriteOffline(id, fmt.Sprintf("INSERT INTO diary VALUES ('%s', '%s', 'restored')", app.Org(a.Index), id))
 	return op, errors.Join(err, a.Start(t.ctx))
 }
 
 // writeCutOff has the clients write to a backup that can reach nobody.
-func (t *trial) writeCutOff(a *agent.Agent) (op wire.ID, err error) {
+func (t *scenario) writeCutOff(a *agent.Agent) (op wire.ID, err error) {
 	t.logf("replica %d serves from its backup, cut off", a.Index)
 	defer t.cutOff(a)()
 	if err := errors.Join(t.restore(a, true), a.Start(t.ctx)); err != nil {
@@ -96,13 +96,13 @@ func (t *trial) writeCutOff(a *agent.Agent) (op wire.ID, err error) {
 	return op, nil
 }
 
-func (t *trial) comeBackEmpty(a *agent.Agent) (op wire.ID, err error) {
+func (t *scenario) comeBackEmpty(a *agent.Agent) (op wire.ID, err error) {
 	t.logf("replica %d comes back with only its key", a.Index)
 	return op, errors.Join(t.restore(a, false), a.Start(t.ctx), t.synced(a))
 }
 
 // invites has several devices show one ticket: at once, and after its inviter is restored from before it was used.
-func (t *trial) invites() error {
+func (t *scenario) invites() error {
 	return t.repeat(t.Size.Rounds, func(round int) error {
 		inviter := t.anyone()
 		ticket, err := t.invite(inviter)
@@ -123,7 +123,7 @@ func (t *trial) invites() error {
 		}
 		var race sync.WaitGroup
 		for _, g := range guests[:2] {
-			race.Go(func() { g.insist(t.ctx, inviter, agent.Convergence) })
+			race.Go(func() { g.redeem(t.ctx, inviter, agent.Convergence) })
 		}
 		race.Wait()
 		for _, g := range guests[:2] {
@@ -137,23 +137,23 @@ func (t *trial) invites() error {
 }
 
 // reuse restores an inviter, and has a guest knock from the moment that it is up.
-func (t *trial) reuse(inviter *agent.Agent, g *guest, cutOff bool) error {
+func (t *scenario) reuse(inviter *agent.Agent, g *guest, cutOff bool) error {
 	heal := func() {}
 	if cutOff {
 		heal = t.cutOff(inviter)
 	}
 	err := errors.Join(t.restore(inviter, true), inviter.Start(t.ctx))
 	if cutOff && err == nil {
-		g.insist(t.ctx, inviter, 7*time.Second)
+		g.redeem(t.ctx, inviter, 7*time.Second)
 	}
 	heal()
 	if err == nil {
-		g.insist(t.ctx, inviter, agent.Convergence)
+		g.redeem(t.ctx, inviter, agent.Convergence)
 	}
 	return err
 }
 
-func (t *trial) invite(inviter *agent.Agent) (string, error) {
+func (t *scenario) invite(inviter *agent.Agent) (string, error) {
 	if err := t.synced(inviter); err != nil {
 		return "", err
 	}
@@ -170,7 +170,7 @@ type guest struct {
 	admitted   bool
 }
 
-func (t *trial) newGuest(ticket string) (*guest, error) {
+func (t *scenario) newGuest(ticket string) (*guest, error) {
 	key := t.newKey()
 	folder := replica.Folder{Binary: t.Binary, Dir: filepath.Join(t.data, t.unique())}
 	if err := folder.WriteKey(key.PrivateKey); err != nil {
@@ -192,8 +192,8 @@ func (t *trial) newGuest(ticket string) (*guest, error) {
 	return &guest{Process: p, key: key.ID(), ticket: ticket}, nil
 }
 
-// insist shows the ticket until it works, is refused, or the time is up.
-func (g *guest) insist(ctx context.Context, inviter *agent.Agent, limit time.Duration) {
+// redeem shows the ticket until it works, is refused, or the time is up.
+func (g *guest) redeem(ctx context.Context, inviter *agent.Agent, limit time.Duration) {
 	wait(ctx, limit, func() bool {
 		answer, err := replica.Call[replica.Op](ctx, g.API, "POST /v1/join", map[string]any{"ticket": g.ticket, "addrs": []string{inviter.Addr()}})
 		if err == nil {
@@ -205,7 +205,7 @@ func (g *guest) insist(ctx context.Context, inviter *agent.Agent, limit time.Dur
 }
 
 // dismiss kills the guests of one ticket, and records who they were and how many got in.
-func (t *trial) dismiss(inviter *agent.Agent, guests []*guest) {
+func (t *scenario) dismiss(inviter *agent.Agent, guests []*guest) {
 	event := record.Event{Kind: record.Ticket}
 	for _, g := range guests {
 		g.Kill()

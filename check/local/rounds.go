@@ -17,12 +17,12 @@ import (
 // errGone ends the faults, because a replica will not come back. The record says why.
 var errGone = errors.New("a replica is gone")
 
-// torment injects each fault alone, and then mixtures of them until the time is up.
-func (r *run) torment(ctx context.Context, faults []fault) error {
+// injectFaults injects each fault alone, and then mixtures of them until the time is up.
+func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 	end := time.Now().Add(r.Duration)
-	if r.Plant != nil && r.Plant.act != nil {
+	if r.Mutation != nil && r.Mutation.act != nil {
 		pause(ctx, r.Hold)
-		if err := r.Plant.act(ctx, r); err != nil {
+		if err := r.Mutation.act(ctx, r); err != nil {
 			return err
 		}
 	}
@@ -34,7 +34,7 @@ func (r *run) torment(ctx context.Context, faults []fault) error {
 		}
 		err = r.round(ctx, mix, i >= len(faults))
 		if err == nil && i%10 == 9 {
-			r.calm(ctx, "")
+			r.quiesce(ctx, "")
 			err = r.backUp(ctx)
 		}
 	}
@@ -83,7 +83,7 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 		hold += 10 * time.Second // beyond the replicas' own timeouts
 	}
 	if slices.ContainsFunc(mix, func(f fault) bool { return f.takes == allReplicas }) {
-		r.calm(ctx, "")
+		r.quiesce(ctx, "")
 	}
 	var begun, ended sync.WaitGroup
 	over := make(chan struct{})
@@ -91,10 +91,10 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 	claims := claims{free: r.rng.Perm(r.Replicas)}
 	for i, f := range mix {
 		victim, ok := claims.claim(f.takes)
-		s := &strike{run: r, Agent: r.agents[victim], ctx: ctx, disk: r.disks[victim], rng: rand.New(rand.NewPCG(r.rng.Uint64(), 0))}
+		s := &injection{run: r, Agent: r.agents[victim], ctx: ctx, disk: r.disks[victim], rng: rand.New(rand.NewPCG(r.rng.Uint64(), 0))}
 		if ok {
 			begun.Add(1)
-			ended.Go(func() { errs[i] = s.hit(f, begun.Done, over) })
+			ended.Go(func() { errs[i] = s.inject(f, begun.Done, over) })
 		}
 	}
 	begun.Wait()
@@ -105,7 +105,7 @@ func (r *run) round(ctx context.Context, mix []fault, mayLast bool) error {
 	return errors.Join(errs...)
 }
 
-func (s *strike) hit(f fault, begun func(), over <-chan struct{}) error {
+func (s *injection) inject(f fault, begun func(), over <-chan struct{}) error {
 	undo, err := f.inject(s)
 	event := record.Event{Kind: record.Fault, Name: f.name, Begin: s.Record.Now(), Detail: s.note}
 	begun()

@@ -28,7 +28,7 @@ func Isolate(ctx context.Context) (ran bool, err error) {
 }
 
 // errShared is why a process that Isolate did not start shapes nothing.
-var errShared = errors.New("shaping a link needs root, unshare and tc, and the trials command")
+var errShared = errors.New("shaping a link needs root, unshare and tc, and the scenarios command")
 
 // shape has the kernel put all that a replica sends to its peers through one queue,
 // which takes so many bytes a second, holds a third of a second's, and drops the rest.

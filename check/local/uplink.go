@@ -19,7 +19,7 @@ const phone = 750_000 / 8
 
 // uplink gives one replica a link to every other, all through one slow uplink, and a backlog to send.
 // In every other round it also has readers that ask for everything, and read slowly or not at all.
-func (t *trial) uplink(slow func(replica int, listen string, rate int) (undo func(), err error)) error {
+func (t *scenario) uplink(slow func(replica int, listen string, rate int) (undo func(), err error)) error {
 	victim := t.anyone()
 	for _, a := range t.agents {
 		if a != victim && !slices.Contains(agent.Neighbours(victim.Index, t.Replicas), a.Index) {
@@ -46,16 +46,16 @@ func (t *trial) uplink(slow func(replica int, listen string, rate int) (undo fun
 	return t.repeat(t.Size.Rounds, func(round int) (err error) {
 		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: "slow " + t.name})()
 		ctx, stop := context.WithCancel(t.ctx)
-		var leeches sync.WaitGroup
-		defer leeches.Wait()
+		var readers sync.WaitGroup
+		defer readers.Wait()
 		defer stop()
 		for _, rate := range [][]int{{0, 0, 2000, 10_000}, nil}[round%2] {
 			member, err := t.enrol(victim, "observer")
 			if err != nil {
 				return err
 			}
-			leeches.Go(func() {
-				asked := liar.Leech(ctx, member.Key, t.world.DB, liar.Target{Listen: side, Key: t.world.Replicas[victim.Index].ID()}, rate)
+			readers.Go(func() {
+				asked := liar.SlowRead(ctx, member.Key, t.world.DB, liar.Target{Listen: side, Key: t.world.Replicas[victim.Index].ID()}, rate)
 				t.logf("a peer that reads %d bytes a second had asked for %d operations", rate, asked)
 			})
 		}
@@ -63,27 +63,27 @@ func (t *trial) uplink(slow func(replica int, listen string, rate int) (undo fun
 		if round/2%2 == 0 {
 			heal = t.cutOff(victim)
 		}
-		err = t.pileUp(victim)
+		err = t.writeBacklog(victim)
 		heal()
-		t.calm()
+		t.quiesce()
 		return err
 	})
 }
 
-// pileUp has a replica write a backlog that does not compress.
-func (t *trial) pileUp(a *agent.Agent) error {
+// writeBacklog has a replica write a backlog that does not compress.
+func (t *scenario) writeBacklog(a *agent.Agent) error {
 	const writers = 8
 	size := 300 << t.rng.IntN(6)
 	noise := rand.NewChaCha8([32]byte{byte(t.rng.Uint32())})
 	t.logf("replica %d writes %d bytes, %d at a time", a.Index, t.Size.Backlog, size)
-	orders := make(chan agent.Order)
+	orders := make(chan agent.Command)
 	errs := make([]error, writers)
 	var all sync.WaitGroup
 	for i := range writers {
 		all.Go(func() {
 			for order := range orders {
 				if errs[i] == nil {
-					_, errs[i] = a.Give(t.ctx, order)
+					_, errs[i] = a.Execute(t.ctx, order)
 				}
 			}
 		})

@@ -26,9 +26,9 @@ type Model struct {
 	revocations map[wire.Ref][]*entry // of each grant
 	withdrawals map[wire.ID][]*entry  // of each revocation
 	granting    []*entry
-	versions    []*entry         // the genesis and the schema changes
-	loose       []*entry         // the operations that app.Tightening does not permit
-	drills      map[string]drill // by scope
+	versions    []*entry               // the genesis and the schema changes
+	loose       []*entry               // the operations that app.Tightening does not permit
+	scopes      map[string]policyScope // by scope
 	alive       int
 	rows        map[string]*row
 	tables      [][]*row
@@ -41,7 +41,7 @@ type entry struct {
 	live   bool
 	barred bool
 	kept   map[*entry]bool // by a revocation
-	rules  []*app.Rule     // of its drill, that it has seen or is
+	rules  []*app.Rule     // of its policy scope, that it has seen or is
 	hashed []bool          // which of its grants are in the authority hash
 	rows   []*row          // by change
 }
@@ -49,7 +49,7 @@ type entry struct {
 // New returns a model that holds nothing.
 func New(db wire.ID) *Model {
 	m := &Model{
-		db: db, drills: map[string]drill{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
+		db: db, scopes: map[string]policyScope{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
 		users: map[wire.Ref][]*entry{}, revocations: map[wire.Ref][]*entry{}, withdrawals: map[wire.ID][]*entry{},
 	}
 	m.authority.add(grantID(wire.Ref{Op: db}), 1)
@@ -101,7 +101,7 @@ func (m *Model) Add(op *Op) {
 		r.insert(write{e, place})
 		e.rows = append(e.rows, r)
 	}
-	m.addToDrill(e)
+	m.addToPolicyScope(e)
 	m.rejudge(e)
 }
 

@@ -21,35 +21,35 @@ import (
 type Kind string
 
 const (
-	Boot     Kind = "boot"     // the recorder began, after Count earlier runs: Seed, Replicas, Index
-	Start    Kind = "start"    // the replica was started
-	Era      Kind = "era"      // the log may no longer be what it was: Suspect
-	Fault    Kind = "fault"    // Name was in force from Begin to End
-	Died     Kind = "died"     // the replica ended unasked, or would not start: Detail
-	Write    Kind = "write"    // one attempt at the transaction Name: Status, Op, Count, After
-	Admin    Kind = "admin"    // a grant, revocation or withdrawal: Op, and what it is to leave Kept and Cancelled
-	Ack      Kind = "ack"      // Peer was in Op's acked_by
-	Read     Kind = "read"     // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After, Whole
-	Past     Kind = "past"     // a read at Op, and from there too unless From says otherwise
-	Live     Kind = "live"     // a live query's result; Count is 0 for the first
-	Line     Kind = "line"     // of the change stream: Position, Op, Name (the status); Count is 1 for a flip
-	Status   Kind = "status"   // Position, Name (the hash), Heads, Count (cancelled)
-	Disk     Kind = "disk"     // the folder alone holds Heads and their past, Count in all; Detail if that is unsound
-	Op       Kind = "op"       // Bytes is an operation that the replica stored
-	Valid    Kind = "valid"    // a liar is about to send Kept, which are valid
-	Forged   Kind = "forged"   // a liar is about to send Op, which must never be stored: Name
-	Lie      Kind = "lie"      // the attack Name was made by Carrier: Heard (or else Detail), Refused, Required
-	Stranger Kind = "stranger" // a key with no grant asked to read: Heard if it was let
-	Trial    Kind = "trial"    // the trial Name was played: Detail if it could not be
-	Order    Kind = "order"    // one attempt at a trial's write Name: Status, Op, the Keys that it revokes, and what it is to leave Kept and Cancelled
-	DryRun   Kind = "dry run"  // of the order Name: Op, and that it would cancel Count (Cancelled) and revive Revived (Kept)
-	Ticket   Kind = "ticket"   // the devices with Keys showed one ticket, and Count were let in
-	Outcast  Kind = "outcast"  // from Begin to End, every replica showed the revocation of this one's key
-	Courier  Kind = "courier"  // a partial export was carried between two replicas: Detail if the receiver still lacks something
-	Door     Kind = "door"     // a call that has no right to the API, or a look at the files' modes: Detail if it got in
-	Calm     Kind = "calm"     // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the trial, if any
-	Quiet    Kind = "quiet"    // faults and writes have ended: Detail if the last write failed
-	Final    Kind = "final"    // a read of every table; Count is the live query's Digest, and Name what verify found
+	Boot      Kind = "boot"      // the recorder began, after Count earlier runs: Seed, Replicas, Index
+	Start     Kind = "start"     // the replica was started
+	Epoch     Kind = "epoch"     // the log may no longer be what it was: Suspect
+	Fault     Kind = "fault"     // Name was in force from Begin to End
+	Died      Kind = "died"      // the replica ended unasked, or would not start: Detail
+	Write     Kind = "write"     // one attempt at the transaction Name: Status, Op, Count, After
+	Authority Kind = "authority" // a grant, revocation or withdrawal: Op, and what it is to leave Kept and Cancelled
+	Ack       Kind = "ack"       // Peer was in Op's acked_by
+	Read      Kind = "read"      // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After, Whole
+	Past      Kind = "past"      // a read at Op, and from there too unless From says otherwise
+	Live      Kind = "live"      // a live query's result; Count is 0 for the first
+	Line      Kind = "line"      // of the change stream: Position, Op, Name (the status); Count is 1 for a flip
+	Status    Kind = "status"    // Position, Name (the hash), Heads, Count (cancelled)
+	Disk      Kind = "disk"      // the folder alone holds Heads and their past, Count in all; Detail if that is unsound
+	Op        Kind = "op"        // Bytes is an operation that the replica stored
+	Valid     Kind = "valid"     // a liar is about to send Kept, which are valid
+	Forged    Kind = "forged"    // a liar is about to send Op, which must never be stored: Name
+	Lie       Kind = "lie"       // the attack Name was made by Delivery: Heard (or else Detail), Refused, Required
+	Stranger  Kind = "stranger"  // a key with no grant asked to read: Heard if it was let
+	Scenario  Kind = "scenario"  // the scenario Name was played: Detail if it could not be
+	Command   Kind = "command"   // one attempt at a scenario's write Name: Status, Op, the Keys that it revokes, and what it is to leave Kept and Cancelled
+	DryRun    Kind = "dry run"   // of the command Name: Op, and that it would cancel Count (Cancelled) and revive Revived (Kept)
+	Ticket    Kind = "ticket"    // the devices with Keys showed one ticket, and Count were let in
+	Revoked   Kind = "revoked"   // from Begin to End, every replica showed the revocation of this one's key
+	Export    Kind = "export"    // a partial export was carried between two replicas: Detail if the receiver still lacks something
+	Access    Kind = "access"    // a call that has no right to the API, or a look at the files' modes: Detail if it got in
+	Quiesce   Kind = "quiesce"   // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the scenario, if any
+	Quiet     Kind = "quiet"     // faults and writes have ended: Detail if the last write failed
+	Final     Kind = "final"     // a read of every table; Count is the live query's Digest, and Name what verify found
 )
 
 // The faults that the judge must know from the rest.
@@ -66,9 +66,9 @@ const Present = "now"
 // An Event is one line of a record. Operations are named by Short.
 type Event struct {
 	Kind Kind `json:"k"`
-	// Era counts the times that the replica's log was damaged or replaced.
-	// Within an era a position always means the same operation.
-	Era int `json:"era,omitempty"`
+	// Epoch counts the times that the replica's log was damaged or replaced.
+	// Within an epoch a position always means the same operation.
+	Epoch int `json:"epoch,omitempty"`
 	// Begin and End are microseconds from the start of the check.
 	Begin int64 `json:"b,omitempty"`
 	End   int64 `json:"e"`
@@ -89,7 +89,7 @@ type Event struct {
 	Stale    bool     `json:"stale,omitempty"`
 	Synced   bool     `json:"synced,omitempty"`
 	Whole    bool     `json:"whole,omitempty"` // the read was of every table
-	// Suspect marks an era in which the log is damaged, so that the replica
+	// Suspect marks an epoch in which the log is damaged, so that the replica
 	// may cut it and renumber at any moment.
 	Suspect bool `json:"suspect,omitempty"`
 
@@ -97,7 +97,7 @@ type Event struct {
 	Cancelled []string `json:"cancelled,omitempty"`
 	Keys      []string `json:"keys,omitempty"`
 	Revived   int      `json:"revived,omitempty"`
-	Carrier   string   `json:"carrier,omitempty"`
+	Delivery  string   `json:"delivery,omitempty"`
 	Heard     bool     `json:"heard,omitempty"`    // the attack's valid operations were shown
 	Refused   bool     `json:"refused,omitempty"`  // the replica counted a refusal, or hung up
 	Required  bool     `json:"required,omitempty"` // no fault was in force

@@ -26,18 +26,25 @@ import (
 )
 
 const usage = `usage:
-  tidewatch-check run [flags]       run replicas, load, liars and faults on this machine, and judge them
-  tidewatch-check trials [flags]    the same, with stories in place of random faults: large revocations, restores, and more
-  tidewatch-check sieges [flags]    have liars try to keep a replica from catching up, by each tactic in turn
-  tidewatch-check machine [flags]   be one of several machines, with faults from outside
-  tidewatch-check judge FOLDER...   judge the records of a run, one folder for each replica
-  tidewatch-check plants [flags]    plant bugs from outside, and see each caught
+  tidewatch-check run [flags]         run replicas, load, liars and faults on this machine, and judge them
+  tidewatch-check scenarios [flags]   the same, with scripted failures in place of random ones: large revocations, restores, and more
+  tidewatch-check eclipses [flags]    have liars try to keep a replica from catching up, by each tactic in turn
+  tidewatch-check machine [flags]     be one of several machines, with faults from outside
+  tidewatch-check judge FOLDER...     judge the records of a run, one folder for each replica
+  tidewatch-check mutations [flags]   plant bugs from outside, and see each caught
 Give -h after a command for its flags.`
 
 var errBroken = errors.New("a promise was broken")
 
 func main() {
-	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{"run": run, "trials": trials, "sieges": sieges, "machine": machine, "judge": judgeFolders, "plants": plants}
+	commands := map[string]func(context.Context, *flag.FlagSet, []string) error{
+		"run":       run,
+		"scenarios": scenarios,
+		"eclipses":  eclipses,
+		"machine":   machine,
+		"judge":     judgeFolders,
+		"mutations": mutations,
+	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
@@ -78,7 +85,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.Float64Var(&c.Rate, "rate", 60, "writes a second at each replica, at most")
 	flags.DurationVar(&c.Duration, "duration", 90*time.Second, "how long faults go on")
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
-	flags.IntVar(&c.Carriers, "carriers", len(liar.Carriers), "in how many ways each attack is made before the faults; 0 for no liars")
+	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
 	flags.Func("faults", "only these, with commas between: none, "+strings.Join(local.FaultNames(), ", "), func(s string) error {
 		c.Faults = slices.DeleteFunc(strings.Split(s, ","), func(name string) bool { return name == "none" })
 		return nil
@@ -86,29 +93,29 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	return runLocal(ctx, flags, args, &c)
 }
 
-func trials(ctx context.Context, flags *flag.FlagSet, args []string) error {
+func scenarios(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	if ran, err := local.Isolate(ctx); ran {
 		return err
 	}
-	c := local.Config{Log: os.Stderr, Hold: time.Second, Trials: local.TrialNames(), Size: local.Whole}
+	c := local.Config{Log: os.Stderr, Hold: time.Second, Scenarios: local.ScenarioNames(), Size: local.Whole}
 	flags.IntVar(&c.Replicas, "replicas", 6, "how many replicas")
 	flags.Float64Var(&c.Rate, "rate", 40, "writes a second at each replica, at most")
-	flags.IntVar(&c.Carriers, "liars", 1, "0 for no liars")
-	flags.IntVar(&c.Size.Hoard, "hoard", c.Size.Hoard, "operations that each revocation of the storm flips")
-	flags.IntVar(&c.Size.Flips, "flips", c.Size.Flips, "rounds of the storm")
+	flags.IntVar(&c.Deliveries, "liars", 1, "0 for no liars")
+	flags.IntVar(&c.Size.Batch, "batch", c.Size.Batch, "operations that each revocation of the mass invalidation flips")
+	flags.IntVar(&c.Size.Flips, "flips", c.Size.Flips, "rounds of the mass invalidation")
 	flags.IntVar(&c.Size.Restores, "restores", c.Size.Restores, "how often one device is restored")
 	flags.IntVar(&c.Size.Backlog, "backlog", c.Size.Backlog, "bytes behind the slow uplink")
-	flags.StringVar(&c.Size.Tactics, "tactics", "", "with -only siege, just the tactics whose names contain this")
-	flags.Func("only", "only these, with commas between: "+strings.Join(c.Trials, ", "), func(s string) error {
-		c.Trials = strings.Split(s, ",")
+	flags.StringVar(&c.Size.Tactics, "tactics", "", "with -only eclipse, just the tactics whose names contain this")
+	flags.Func("only", "only these, with commas between: "+strings.Join(c.Scenarios, ", "), func(s string) error {
+		c.Scenarios = strings.Split(s, ",")
 		return nil
 	})
 	return runLocal(ctx, flags, args, &c)
 }
 
-// sieges gives each tactic a database of its own, or the liars' writes would add to the next one's backlog.
-func sieges(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	c := local.Config{Log: os.Stderr, Hold: time.Second, Carriers: 1, Trials: []string{local.Siege}, Size: local.Whole}
+// eclipses gives each tactic a database of its own, or the liars' writes would add to the next one's backlog.
+func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	c := local.Config{Log: os.Stderr, Hold: time.Second, Deliveries: 1, Scenarios: []string{local.Eclipse}, Size: local.Whole}
 	flags.IntVar(&c.Replicas, "replicas", 3, "how many replicas")
 	flags.Float64Var(&c.Rate, "rate", 20, "writes a second at each replica, at most")
 	only := flags.String("only", "", "just the tactics whose names contain this")
@@ -149,8 +156,8 @@ func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.
 	return nil
 }
 
-func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Carriers: 1, Size: local.Short, Log: io.Discard}
+func mutations(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Deliveries: 1, Size: local.Short, Log: io.Discard}
 	only := flags.String("only", "", "just the bugs whose names contain this")
 	cleanUp, err := localFlags(flags, args, &c)
 	if err != nil {
@@ -158,22 +165,22 @@ func plants(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	}
 	defer cleanUp()
 	out, missed := c.Out, 0
-	for _, c.Plant = range local.Plants {
-		if !strings.Contains(c.Plant.Name, *only) {
+	for _, c.Mutation = range local.Mutations {
+		if !strings.Contains(c.Mutation.Name, *only) {
 			continue
 		}
-		c.Faults = append([]string{}, c.Plant.Faults...)
-		c.Trials = c.Plant.Trials
-		c.Out = filepath.Join(out, strings.ReplaceAll(c.Plant.Name, " ", "-"))
+		c.Faults = append([]string{}, c.Mutation.Faults...)
+		c.Scenarios = c.Mutation.Scenarios
+		c.Out = filepath.Join(out, strings.ReplaceAll(c.Mutation.Name, " ", "-"))
 		report, err := local.Run(ctx, c)
 		if err != nil {
-			return fmt.Errorf("%s: %w", c.Plant.Name, err)
+			return fmt.Errorf("%s: %w", c.Mutation.Name, err)
 		}
-		for _, promise := range c.Plant.Breaks {
+		for _, promise := range c.Mutation.Breaks {
 			if evidence := report.Broken[promise]; len(evidence) > 0 {
-				fmt.Printf("caught  %-32s %-13s %.110s\n", c.Plant.Name, promise, evidence[0])
+				fmt.Printf("caught  %-32s %-13s %.110s\n", c.Mutation.Name, promise, evidence[0])
 			} else {
-				fmt.Printf("MISSED  %-32s %s\n", c.Plant.Name, promise)
+				fmt.Printf("MISSED  %-32s %s\n", c.Mutation.Name, promise)
 				missed++
 			}
 		}

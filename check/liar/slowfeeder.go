@@ -19,7 +19,7 @@ type Tactic struct {
 	Misnames  bool          // the entries have real authors and seqs, and false ids
 	Level     bool          // it claims to have no backlog, rather than a huge one
 	Life      time.Duration // after which it comes back under another key, if not 0
-	Extras    *Tactic       // of many more liars, who come once these have taken their places
+	Sybils    *Tactic       // of many more liars, who come once these have taken their places
 }
 
 // Tactics lists them all. Those that add to the history come last. The rates are
@@ -37,8 +37,8 @@ var Tactics = []Tactic{
 	{Name: "own holes", Own: true, Answers: 3000, Holes: 1000},
 	{Name: "own fresh keys", Own: true, Bait: 500, Answers: 400, Life: 4 * time.Second},
 	{Name: "own haste", Own: true, Answers: 1500},
-	{Name: "crowd", Own: true, Answers: 400, Extras: &Tactic{Answers: 1}},
-	{Name: "churn", Own: true, Answers: 400, Extras: &Tactic{Answers: 1, Life: 2 * time.Second}},
+	{Name: "crowd", Own: true, Answers: 400, Sybils: &Tactic{Answers: 1}},
+	{Name: "churn", Own: true, Answers: 400, Sybils: &Tactic{Answers: 1, Life: 2 * time.Second}},
 }
 
 const (
@@ -60,12 +60,12 @@ type Script struct {
 // A Tally counts what stalling feeders got done.
 type Tally struct{ Announced, Answered int }
 
-// Stall feeds a replica by a tactic until ctx ends. It takes a new script for each link.
-func Stall(ctx context.Context, db wire.ID, target Target, tactic Tactic, script func() Script) (tally Tally) {
+// FeedSlowly feeds a replica by a tactic until ctx ends. It takes a new script for each link.
+func FeedSlowly(ctx context.Context, db wire.ID, target Target, tactic Tactic, script func() Script) (tally Tally) {
 	for ; ctx.Err() == nil; time.Sleep(tick) {
-		s := &staller{Tactic: tactic, Script: script(), tally: &tally}
+		s := &slowFeeder{Tactic: tactic, Script: script(), tally: &tally}
 		for _, op := range s.Opening {
-			s.parcels = append(s.parcels, pack(op))
+			s.payloads = append(s.payloads, pack(op))
 		}
 		if l, err := dialAs(ctx, s.Key, db, target, nil, s); err == nil {
 			s.run(ctx, l)
@@ -74,19 +74,19 @@ func Stall(ctx context.Context, db wire.ID, target Target, tactic Tactic, script
 	return tally
 }
 
-// A staller is the feeder of one link. The link's lock guards it.
-type staller struct {
+// A slowFeeder is the feeder of one link. The link's lock guards it.
+type slowFeeder struct {
 	Tactic
 	Script
-	tally   *Tally
-	parcels []parcel // every Start lists them from the first
-	asked   bool     // a Start is due
-	limit   int      // of entries
-	pulls   []int    // entries yet to be answered
-	paid    int      // answers beyond the opening
+	tally    *Tally
+	payloads []payload // every Start lists them from the first
+	asked    bool      // a Start is due
+	limit    int       // of entries
+	pulls    []int     // entries yet to be answered
+	paid     int       // answers beyond the opening
 }
 
-func (s *staller) run(ctx context.Context, l *link) {
+func (s *slowFeeder) run(ctx context.Context, l *link) {
 	if s.Life > 0 {
 		var cancel func()
 		ctx, cancel = context.WithTimeout(ctx, s.Life)
@@ -114,7 +114,7 @@ func (s *staller) run(ctx context.Context, l *link) {
 	}
 }
 
-func (s *staller) start(l *link) []wire.Buffer {
+func (s *slowFeeder) start(l *link) []wire.Buffer {
 	if !s.asked {
 		return nil
 	}
@@ -129,42 +129,42 @@ func (s *staller) start(l *link) []wire.Buffer {
 }
 
 // announce lists what the window allows, of which at most fresh are new if the tactic sets a rate.
-func (s *staller) announce(l *link, fresh int) []wire.Buffer {
+func (s *slowFeeder) announce(l *link, fresh int) []wire.Buffer {
 	from := len(l.entries) - l.begun
 	to := from + min(s.limit-len(l.entries), haveEntries)
 	if s.Announces == 0 {
 		fresh = haveEntries
 	}
-	if n := min(to-len(s.parcels), fresh); n > 0 {
+	if n := min(to-len(s.payloads), fresh); n > 0 {
 		for _, op := range s.Next(n) {
 			p := pack(op)
 			if s.Misnames {
 				p.id = sha256.Sum256(append(p.id[:], s.Key.Seed()...))
 			}
-			if s.Holes > 0 && len(s.parcels)%s.Holes == s.Holes-1 {
+			if s.Holes > 0 && len(s.payloads)%s.Holes == s.Holes-1 {
 				p.bytes = nil
 			}
-			s.parcels = append(s.parcels, p)
+			s.payloads = append(s.payloads, p)
 		}
 	}
-	to = min(to, len(s.parcels))
+	to = min(to, len(s.payloads))
 	if to <= from {
 		return nil
 	}
 	have := wire.Buffer{tagHave}.Count(to - from)
 	sum := uint64(0)
-	for _, p := range s.parcels[from:to] {
+	for _, p := range s.payloads[from:to] {
 		// Half of the keys name entries as briefly as an honest feeder does.
 		have = l.entry(have, p, s.Misnames || s.Key.Seed()[0]%2 == 0)
 		sum = sum + l.hash(p.id)
 	}
-	l.entries = append(l.entries, s.parcels[from:to]...)
+	l.entries = append(l.entries, s.payloads[from:to]...)
 	s.tally.Announced += to - from
 	return []wire.Buffer{have.U64(sum)}
 }
 
 // answer answers pulls in order: the opening and the bait, and so many more.
-func (s *staller) answer(l *link, more int) (answers []wire.Buffer) {
+func (s *slowFeeder) answer(l *link, more int) (answers []wire.Buffer) {
 	for ; len(s.pulls) > 0; s.pulls = s.pulls[1:] {
 		entry := s.pulls[0]
 		if entry-l.begun >= len(s.Opening) {

@@ -13,30 +13,30 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A hoard is a great many operations that flip together.
-type hoard struct {
+// A batch is a great many operations that flip together.
+type batch struct {
 	leads []*agent.Agent // that can flip it
 	last  wire.ID        // the latest operation that concerns it
 	// prepare returns what has a lead flip it some times in a row.
 	prepare func(lead *agent.Agent, times int) func() error
 }
 
-// storm flips three hoards over and over: two thieves', by revocations and withdrawals,
+// invalidation flips three batches over and over: two thieves', by revocations and withdrawals,
 // and one by changes of policy. All but the first time, a fault strikes in the middle.
-func (t *trial) storm() error {
-	var hoards []*hoard
-	for _, fill := range []func(*hoard) error{func(h *hoard) error { return t.steal(h, 1) }, func(h *hoard) error { return t.steal(h, 0) }, t.overrule} {
-		h := new(hoard)
+func (t *scenario) invalidation() error {
+	var batches []*batch
+	for _, fill := range []func(*batch) error{func(h *batch) error { return t.stolenBatch(h, 1) }, func(h *batch) error { return t.stolenBatch(h, 0) }, t.policyBatch} {
+		h := new(batch)
 		if err := fill(h); err != nil {
 			return err
 		}
 		if err := t.reaches(h.last, t.agents...); err != nil {
 			return err
 		}
-		hoards = append(hoards, h)
+		batches = append(batches, h)
 	}
 	began := time.Now()
-	h := hoards[0]
+	h := batches[0]
 	if err := h.prepare(h.leads[0], 1)(); err != nil {
 		return err
 	}
@@ -45,13 +45,13 @@ func (t *trial) storm() error {
 	}
 	span := time.Since(began)
 	return t.repeat(t.Size.Flips, func(round int) error {
-		turn := slices.Concat(hoards, hoards)[2*round%3:]
+		turn := slices.Concat(batches, batches)[2*round%3:]
 		return t.flipAmidFault(turn[:1+t.rng.IntN(2)], span)
 	})
 }
 
-// steal has a stolen coordinator in a replica's group fill a hoard, with its puppets.
-func (t *trial) steal(h *hoard, replica int) error {
+// stolenBatch has a stolen coordinator in a replica's group fill a batch, with its puppets.
+func (t *scenario) stolenBatch(h *batch, replica int) error {
 	org := app.Org(replica)
 	for i := replica; i < t.Replicas; i += 2 {
 		h.leads = append(h.leads, t.agents[i])
@@ -61,7 +61,7 @@ func (t *trial) steal(h *hoard, replica int) error {
 		return err
 	}
 	// Clients write over what it does to their shelters. These stay as it leaves them.
-	if _, err := h.leads[0].Give(t.ctx, t.transaction(app.NewShelter(org, "h0"), app.NewShelter(org, "h1"), app.NewShelter(org, "h2"))); err != nil {
+	if _, err := h.leads[0].Execute(t.ctx, t.transaction(app.NewShelter(org, "h0"), app.NewShelter(org, "h1"), app.NewShelter(org, "h2"))); err != nil {
 		return err
 	}
 	authors := []*app.Author{thief}
@@ -76,13 +76,13 @@ func (t *trial) steal(h *hoard, replica int) error {
 	for place, puppet := range authors[1:] {
 		puppet.Grant = wire.Ref{Op: enrolment.ID(), Place: uint64(place)}
 	}
-	for i := range t.Size.Hoard {
+	for i := range t.Size.Batch {
 		op := &wire.Op{Kind: wire.Rows, Parents: []wire.ID{ops[len(ops)-1].ID()}}
 		op.Changes = []wire.Change{app.Arrivals(org, fmt.Sprint("h", t.rng.IntN(3)), 1+t.rng.Int64N(9))}
 		if n := t.rng.IntN(10); n == 0 {
 			op.Changes = append(op.Changes, app.Arrivals(org, app.Shelter(t.rng), 1))
 		} else if n < 6 {
-			op.Changes = append(op.Changes, app.Entry(org, fmt.Sprint("loot", t.rng.IntN(t.Size.Hoard)), fmt.Sprint(i)))
+			op.Changes = append(op.Changes, app.Entry(org, fmt.Sprint("stolen", t.rng.IntN(t.Size.Batch)), fmt.Sprint(i)))
 		}
 		ops = append(ops, authors[t.rng.IntN(len(authors))].Write(op))
 		if i%500 == 0 {
@@ -94,21 +94,21 @@ func (t *trial) steal(h *hoard, replica int) error {
 	return h.leads[0].Import(t.ctx, ops...)
 }
 
-// revoker flips a hoard by revoking its thief and withdrawing that in turn. It prepares with a dry run.
-func (t *trial) revoker(h *hoard, thief *app.Author, kept, loot []*wire.Op) func(*agent.Agent, int) func() error {
+// revoker flips a batch by revoking its thief and withdrawing that in turn. It prepares with a dry run.
+func (t *scenario) revoker(h *batch, thief *app.Author, kept, stolen []*wire.Op) func(*agent.Agent, int) func() error {
 	revoked := false
-	next := func() agent.Order {
+	next := func() agent.Command {
 		if revoked {
-			return t.withdrawal(h.last, loot)
+			return t.withdrawal(h.last, stolen)
 		}
-		return t.revocation(thief, map[string]any{"keep_through": kept[0].ID().String()}, kept, loot)
+		return t.revocation(thief, map[string]any{"keep_through": kept[0].ID().String()}, kept, stolen)
 	}
 	return func(lead *agent.Agent, times int) func() error {
 		order := next()
 		err := lead.DryRun(t.ctx, order)
 		return func() error {
 			for ; times > 0 && err == nil; times, order = times-1, next() {
-				h.last, err = lead.Give(t.ctx, order)
+				h.last, err = lead.Execute(t.ctx, order)
 				revoked = !revoked
 			}
 			return err
@@ -116,36 +116,36 @@ func (t *trial) revoker(h *hoard, thief *app.Author, kept, loot []*wire.Op) func
 	}
 }
 
-// overrule fills a hoard with writes that two policies allow, one of which is dropped. No barrier
+// policyBatch fills a batch with writes that two policies allow, one of which is dropped. No barrier
 // cancels them by itself: dropping the last policy does so together with the rest, and a new one lifts that.
-func (t *trial) overrule(h *hoard) error {
-	const scope = app.Drill + "hoard"
+func (t *scenario) policyBatch(h *batch) error {
+	const scope = app.PolicyScope + "batch"
 	var ops []*wire.Op
-	decree := func(verb string, policy int, parents ...wire.ID) wire.ID {
+	change := func(verb string, policy int, parents ...wire.ID) wire.ID {
 		rule := app.Rule{Verb: verb, Scope: scope, Policy: policy, Low: 1, High: 9}
-		ops = append(ops, t.world.Decree(&wire.Op{Kind: wire.Schema, Text: rule.String(), Parents: parents}, t.newKey()))
+		ops = append(ops, t.world.ByFounders(&wire.Op{Kind: wire.Schema, Text: rule.String(), Parents: parents}, t.newKey()))
 		return ops[len(ops)-1].ID()
 	}
 	volunteer := &app.Author{DB: t.world.DB, Key: t.newKey()}
-	ops = append(ops, t.world.Decree(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: volunteer.Key.ID(), Role: "volunteer", Scope: scope}}}, t.newKey()))
+	ops = append(ops, t.world.ByFounders(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: volunteer.Key.ID(), Role: "volunteer", Scope: scope}}}, t.newKey()))
 	volunteer.Grant.Op = ops[0].ID()
-	first := decree(app.Create, 0)
+	first := change(app.Create, 0)
 	policy := 1
-	defined := decree(app.Create, 1, first)
-	for i := range t.Size.Hoard {
+	defined := change(app.Create, 1, first)
+	for i := range t.Size.Batch {
 		ops = append(ops, volunteer.Write(&wire.Op{Kind: wire.Rows, Parents: []wire.ID{defined}, Changes: []wire.Change{app.Arrivals(app.Org(i), "h1", 1)}}))
 	}
-	decree(app.Drop, 0, first)
+	change(app.Drop, 0, first)
 	allowed := true
 	h.leads = t.agents
 	h.last = ops[len(ops)-2].ID()
 	h.prepare = func(lead *agent.Agent, times int) func() error {
 		for ops = nil; times > 0; times, allowed = times-1, !allowed {
 			if allowed {
-				h.last = decree(app.Drop, policy, defined)
+				h.last = change(app.Drop, policy, defined)
 			} else {
 				policy++
-				defined = decree(app.Replace, policy, decree(app.Create, policy))
+				defined = change(app.Replace, policy, change(app.Create, policy))
 				h.last = defined
 			}
 		}
@@ -154,11 +154,11 @@ func (t *trial) overrule(h *hoard) error {
 	return t.anyone().Import(t.ctx, ops...)
 }
 
-// flipAmidFault flips some hoards at once, and strikes within the span that a flip takes to go round.
-func (t *trial) flipAmidFault(hoards []*hoard, span time.Duration) error {
+// flipAmidFault flips some batches at once, and strikes within the span that a flip takes to go round.
+func (t *scenario) flipAmidFault(batches []*batch, span time.Duration) error {
 	var flips []func() error
 	var leads []*agent.Agent
-	for _, h := range hoards {
+	for _, h := range batches {
 		lead := h.leads[t.rng.IntN(len(h.leads))]
 		flips = append(flips, h.prepare(lead, max(1, t.rng.IntN(4))))
 		leads = append(leads, lead)
@@ -178,12 +178,12 @@ func (t *trial) flipAmidFault(hoards []*hoard, span time.Duration) error {
 	}
 	if f, ok := t.pick(names...); ok {
 		pause(t.ctx, t.upTo(span))
-		errs[len(flips)] = t.inflict(f, victim, t.Hold/4+t.upTo(t.Hold))
+		errs[len(flips)] = t.injectFor(f, victim, t.Hold/4+t.upTo(t.Hold))
 	}
 	all.Wait()
 	err := errors.Join(errs...)
-	for i := 0; i < len(hoards) && err == nil; i++ {
-		err = t.reaches(hoards[i].last, t.agents...)
+	for i := 0; i < len(batches) && err == nil; i++ {
+		err = t.reaches(batches[i].last, t.agents...)
 	}
 	victim.ReadAll(t.ctx)
 	return err

@@ -11,38 +11,38 @@ import (
 )
 
 // Theft is the attack that leads to revocations, and so is worth making often.
-var Theft = Attack{"a theft", (*scene).theft}
+var Theft = Attack{"a theft", (*attempt).theft}
 
-// The stories use valid operations only. The replicas must agree on what comes of them.
-var stories = []Attack{
+// The histories use valid operations only. The replicas must agree on what comes of them.
+var histories = []Attack{
 	Theft,
-	{"valid: two founders write", func(s *scene) { s.tell(byFounders(s)) }},
-	{"valid: the greatest time", func(s *scene) {
+	{"valid: two founders write", func(s *attempt) { s.sendValid(foundersWrite(s)) }},
+	{"valid: the greatest time", func(s *attempt) {
 		op := s.draft(s.volunteer, wire.Rows, s.shelter(wire.Update, set(app.Note, "the last word")))
 		op.Time, op.Changes[0].Key[1] = math.MaxInt64, "s0"
-		s.tell(s.volunteer.sign(op))
+		s.sendValid(s.volunteer.sign(op))
 	}},
-	{"valid: a counter wraps", func(s *scene) {
-		s.tell(s.rows(s.coordinator, s.arrivals(math.MaxInt64), s.arrivals(math.MaxInt64)))
+	{"valid: a counter wraps", func(s *attempt) {
+		s.sendValid(s.rows(s.coordinator, s.arrivals(math.MaxInt64), s.arrivals(math.MaxInt64)))
 		s.undo()
 	}},
-	{"valid: a row whose parent does not exist", func(s *scene) {
+	{"valid: a row whose parent does not exist", func(s *attempt) {
 		sets := []wire.Set{set(2, s.org), set(3, "nowhere")}
-		s.tell(s.rows(s.coordinator, wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: sets}))
+		s.sendValid(s.rows(s.coordinator, wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: sets}))
 	}},
-	{"valid: the founders add a column", func(s *scene) { s.tell(s.decree(&wire.Op{Kind: wire.Schema, Text: app.Widening})) }},
-	{"a replaced policy is still cited", (*scene).citeOldPolicy},
-	{"a fork", func(s *scene) { s.forked = true; s.tell(s.branches(3)...) }},
-	{"a flood of forks, different ones to two replicas", (*scene).equivocate},
+	{"valid: the founders add a column", func(s *attempt) { s.sendValid(s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Widening})) }},
+	{"a replaced policy is still cited", (*attempt).citeOldPolicy},
+	{"a fork", func(s *attempt) { s.forked = true; s.sendValid(s.branches(3)...) }},
+	{"a flood of forks, different ones to two replicas", (*attempt).equivocate},
 }
 
 // undo revokes the coordinator, keeping nothing.
-func (s *scene) undo() {
+func (s *attempt) undo() {
 	s.admin("POST /v1/revocations", map[string]any{"key": s.coordinator.id.String(), "keep_none": true}, nil, []*wire.Op{s.coordinator.last})
 }
 
 // theft steals a coordinator, has it revoked, and goes on writing as if it had not heard.
-func (s *scene) theft() {
+func (s *attempt) theft() {
 	if s.by == Offered {
 		s.by = Full // an offer needs standing of its own
 	}
@@ -51,51 +51,51 @@ func (s *scene) theft() {
 	kept := []*wire.Op{s.report(thief), s.report(s.volunteer)}
 	enrolment := s.grant(thief, key.ID(), "volunteer", s.org)
 	puppet := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
-	loot := []*wire.Op{
+	stolen := []*wire.Op{
 		enrolment, s.report(puppet),
 		s.rows(thief, s.arrivals(100_000), s.shelter(wire.Update, set(app.Name, "stolen")), s.shelter(wire.Delete)),
 		s.revoke(thief, s.volunteer.grant),
 	}
-	s.tell(kept...)
-	s.tell(loot...)
-	s.linger()
+	s.sendValid(kept...)
+	s.sendValid(stolen...)
+	s.pauseForClients()
 	backdated := s.draft(thief, wire.Rows, s.arrivals(200_000))
 	backdated.Time = 1
-	loot = append(loot, thief.sign(backdated))
+	stolen = append(stolen, thief.sign(backdated))
 	request := map[string]any{"key": thief.id.String(), "keep_through": kept[0].ID().String()}
-	revocation := s.admin("POST /v1/revocations", request, kept, loot)
-	s.tell(backdated, s.merge(s.pal, backdated))
+	revocation := s.admin("POST /v1/revocations", request, kept, stolen)
+	s.sendValid(backdated, s.merge(s.accomplice, backdated))
 	if s.Rand.IntN(2) == 0 {
-		s.linger()
-		s.admin("DELETE /v1/revocations/"+revocation.String(), nil, loot, kept[1:])
+		s.pauseForClients()
+		s.admin("DELETE /v1/revocations/"+revocation.String(), nil, stolen, kept[1:])
 	}
 }
 
 // citeOldPolicy writes what only the first policy allows, in a past of its own, before and after that is tightened.
-func (s *scene) citeOldPolicy() {
+func (s *attempt) citeOldPolicy() {
 	if s.by == Offered {
 		s.by = Full // an offer needs standing of its own
 	}
 	key := s.newKey()
-	enrolment := s.decree(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
+	enrolment := s.byFounders(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
 	m := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
 	loose := func() *wire.Op { return s.rows(m, s.arrivals(app.TightLimit+1)) }
 	seen := loose()
 	unseen := loose()
 	late := loose()
-	s.tell(enrolment, seen, unseen, s.merge(s.pal, unseen))
-	s.linger()
-	s.tell(s.decree(&wire.Op{Kind: wire.Schema, Text: app.Tightening}, seen.ID()))
-	s.tell(late, s.merge(s.pal, late))
+	s.sendValid(enrolment, seen, unseen, s.merge(s.accomplice, unseen))
+	s.pauseForClients()
+	s.sendValid(s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Tightening}, seen.ID()))
+	s.sendValid(late, s.merge(s.accomplice, late))
 }
 
-// linger gives clients time to read, and to write over what they see.
-func (s *scene) linger() {
+// pauseForClients gives clients time to read, and to write over what they see.
+func (s *attempt) pauseForClients() {
 	s.wait(time.Duration(s.Rand.IntN(200))*time.Millisecond, func() bool { return false })
 }
 
 // branches forks the volunteer's chain at its start.
-func (s *scene) branches(n int) (ops []*wire.Op) {
+func (s *attempt) branches(n int) (ops []*wire.Op) {
 	for range n {
 		s.volunteer.last = nil
 		ops = append(ops, s.rows(s.volunteer, s.arrivals(1), s.shelter(wire.Update, set(app.Note, s.newKey().ID().String()))))
@@ -103,7 +103,7 @@ func (s *scene) branches(n int) (ops []*wire.Op) {
 	return ops
 }
 
-func (s *scene) equivocate() {
+func (s *attempt) equivocate() {
 	if s.by == File {
 		s.by = Full // an import would take them all
 	}
@@ -118,14 +118,14 @@ func (s *scene) equivocate() {
 			elsewhere.send(flood[50:]...)
 		}
 	}
-	s.smuggle(flood[:50]...)
+	s.sendAmongValid(flood[:50]...)
 }
 
 // raw sends bytes on a link that has just been shown to work.
-func raw(name string, build func(*scene) wire.Buffer) Attack {
-	return Attack{name, func(s *scene) {
+func raw(name string, build func(*attempt) wire.Buffer) Attack {
+	return Attack{name, func(s *attempt) {
 		s.by = Full
-		s.tell(s.report(s.pal))
+		s.sendValid(s.report(s.accomplice))
 		if s.err == nil {
 			s.link.stream.Write(build(s))
 			s.event.Refused = s.wait(100*time.Millisecond, s.link.hungUp)
@@ -137,16 +137,16 @@ func raw(name string, build func(*scene) wire.Buffer) Attack {
 var Stranger = wire.DeriveKey("stranger")
 
 var noise = []Attack{
-	raw("a frame that is too long", func(*scene) wire.Buffer { return wire.Buffer{}.Uint(1 << 40) }),
-	raw("a list that claims 2^60 items", func(s *scene) wire.Buffer {
+	raw("a frame that is too long", func(*attempt) wire.Buffer { return wire.Buffer{}.Uint(1 << 40) }),
+	raw("a list that claims 2^60 items", func(s *attempt) wire.Buffer {
 		tags := []byte{tagCredentials, tagSubscribe, tagHave, tagRoutes, tagAncestors, tagForkProof}
 		return wire.Buffer{}.Bytes(wire.Buffer{tags[s.Rand.IntN(len(tags))]}.Uint(1 << 60))
 	}),
-	{"messages of the right shape, with random fields, from a member", (*scene).babble},
-	raw("ancestors that nobody asked for", func(s *scene) wire.Buffer {
+	{"messages of the right shape, with random fields, from a member", (*attempt).sendRandomMessages},
+	raw("ancestors that nobody asked for", func(s *attempt) wire.Buffer {
 		return wire.Buffer{}.Bytes(wire.Buffer{tagAncestors}.Count(1).Bytes(s.report(s.observer).Bytes()))
 	}),
-	raw("a forged proof of a fork", func(s *scene) wire.Buffer {
+	raw("a forged proof of a fork", func(s *attempt) wire.Buffer {
 		proof := wire.Buffer{tagForkProof}.Count(5)
 		for _, op := range s.branches(5) {
 			op.Author = s.target.Key
@@ -154,32 +154,32 @@ var noise = []Attack{
 		}
 		return wire.Buffer{}.Bytes(proof)
 	}),
-	{"honest names announced, and withheld", func(s *scene) {
-		var names []parcel
+	{"honest names announced, and withheld", func(s *attempt) {
+		var names []payload
 		for _, key := range s.World.Replicas {
 			for range 20 {
-				names = append(names, parcel{op: &wire.Op{Author: key.ID(), Seq: 1 + s.Rand.Uint64N(5000)}, id: s.newKey().ID()})
+				names = append(names, payload{op: &wire.Op{Author: key.ID(), Seq: 1 + s.Rand.Uint64N(5000)}, id: s.newKey().ID()})
 			}
 		}
-		s.by = []Carrier{Full, Compact}[s.Rand.IntN(2)]
+		s.by = []Delivery{Full, Compact}[s.Rand.IntN(2)]
 		s.send(names...)
-		s.linger()
+		s.pauseForClients()
 	}},
-	{"a stranger asks to read", func(s *scene) {
+	{"a stranger asks to read", func(s *attempt) {
 		s.link, s.err = dial(s.ctx, Stranger, s.World.DB, s.target)
 		if s.err == nil {
 			s.by = Full
-			s.tell(s.report(s.pal))
+			s.sendValid(s.report(s.accomplice))
 			s.Record.Add(record.Event{Kind: record.Stranger, Heard: s.link.fed.Load()})
 		}
 	}},
 }
 
-// babble sends every kind of message. A replica may hang up at any, and is then dialled again.
-func (s *scene) babble() {
+// sendRandomMessages sends every kind of message. A replica may hang up at any, and is then dialled again.
+func (s *attempt) sendRandomMessages() {
 	s.by = Full
-	s.tell(s.report(s.pal))
-	for _, m := range []*member{s.coordinator, s.volunteer, s.pal} {
+	s.sendValid(s.report(s.accomplice))
+	for _, m := range []*member{s.coordinator, s.volunteer, s.accomplice} {
 		s.hangUp()
 		if s.err == nil {
 			s.link, s.err = dial(s.ctx, m.key, s.World.DB, s.target)
@@ -193,7 +193,7 @@ func (s *scene) babble() {
 }
 
 // invent appends random fields, laid out as for skip. Numbers are mostly small, and sometimes at a limit.
-func (s *scene) invent(b wire.Buffer, layout string) wire.Buffer {
+func (s *attempt) invent(b wire.Buffer, layout string) wire.Buffer {
 	for i := 0; i < len(layout); i++ {
 		switch layout[i] {
 		case '1':
@@ -203,7 +203,7 @@ func (s *scene) invent(b wire.Buffer, layout string) wire.Buffer {
 		case 'b':
 			b = b.Bytes(s.World.Founding[1].Bytes()[:s.Rand.IntN(2)*len(s.World.Founding[1].Bytes())])
 		case 'i':
-			b = b.ID([]wire.ID{s.World.DB, s.pal.grant.Op, s.target.Key, {}}[s.Rand.IntN(4)])
+			b = b.ID([]wire.ID{s.World.DB, s.accomplice.grant.Op, s.target.Key, {}}[s.Rand.IntN(4)])
 		case '[':
 			item, _, _ := strings.Cut(layout[i+1:], "]")
 			n := s.Rand.IntN(4)

@@ -14,8 +14,8 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// An era is a span in which one replica's log only grows.
-type era struct {
+// An epoch is a span in which one replica's log only grows.
+type epoch struct {
 	j               *judge
 	replica, number int
 	begin, end      int64
@@ -28,19 +28,19 @@ type era struct {
 	written  timeline       // the positions of the writes that had been answered
 }
 
-func (j *judge) split(replica int, events []record.Event) []*era {
-	eras := []*era{{j: j, replica: replica, begin: math.MinInt64 / 2, end: math.MaxInt64}}
+func (j *judge) split(replica int, events []record.Event) []*epoch {
+	epochs := []*epoch{{j: j, replica: replica, begin: math.MinInt64 / 2, end: math.MaxInt64}}
 	for i, e := range events {
-		if e.Kind == record.Era {
-			eras[len(eras)-1].end = e.End
-			eras = append(eras, &era{j: j, replica: replica, number: e.Era, begin: e.End, end: math.MaxInt64, suspect: e.Suspect})
+		if e.Kind == record.Epoch {
+			epochs[len(epochs)-1].end = e.End
+			epochs = append(epochs, &epoch{j: j, replica: replica, number: e.Epoch, begin: e.End, end: math.MaxInt64, suspect: e.Suspect})
 		}
-		eras[e.Era].events = append(eras[e.Era].events, &events[i])
+		epochs[e.Epoch].events = append(epochs[e.Epoch].events, &events[i])
 	}
-	return eras
+	return epochs
 }
 
-func (e *era) hold(p Promise, ok bool, at *record.Event, format string, args ...any) bool {
+func (e *epoch) hold(p Promise, ok bool, at *record.Event, format string, args ...any) bool {
 	return e.j.hold(p, ok, e.replica, at.End, format, args...)
 }
 
@@ -54,7 +54,7 @@ func (t *timeline) add(time int64, position int) {
 	*t = append(*t, timeline{{time, position}}...)
 }
 
-func (t timeline) settle() {
+func (t timeline) sort() {
 	sort.Slice(t, func(a, b int) bool { return t[a].time < t[b].time })
 	for i := 1; i < len(t); i++ {
 		t[i].position = max(t[i].position, t[i-1].position)
@@ -76,9 +76,9 @@ func observes(e *record.Event) bool {
 }
 
 // where is an operation's position, or the least that it can be.
-func (e *era) where(op string) int { return cmp.Or(e.position[op], len(e.log)+1) }
+func (e *epoch) where(op string) int { return cmp.Or(e.position[op], len(e.log)+1) }
 
-func (e *era) readLog() {
+func (e *epoch) readLog() {
 	e.position = map[string]int{}
 	if e.suspect {
 		return
@@ -100,15 +100,15 @@ func (e *era) readLog() {
 	for _, ev := range e.events {
 		if observes(ev) || ev.Kind == record.Line {
 			e.shown.add(ev.End, ev.Position)
-		} else if (ev.Kind == record.Write || ev.Kind == record.Order) && ev.Op != "" {
+		} else if (ev.Kind == record.Write || ev.Kind == record.Command) && ev.Op != "" {
 			e.written.add(ev.End, e.where(ev.Op))
 		}
 	}
-	e.shown.settle()
-	e.written.settle()
+	e.shown.sort()
+	e.written.sort()
 }
 
-func (e *era) judge() {
+func (e *epoch) judge() {
 	lastLive := 0
 	for _, ev := range e.events {
 		if ev.Kind != record.Status && observes(ev) || ev.Kind == record.Past && answered(ev) {
@@ -124,7 +124,7 @@ func (e *era) judge() {
 		case ev.Kind == record.Live && ev.Count > 0:
 			e.hold(LiveQueries, ev.Position >= lastLive, ev, "a live query went from position %d to %d", lastLive, ev.Position)
 		case ev.Kind != record.Status && observes(ev):
-			e.judgeOrder(ev)
+			e.judgeMonotonic(ev)
 		case ev.Kind == record.Disk:
 			e.judgeDisk(ev)
 		}
@@ -138,7 +138,7 @@ func (e *era) judge() {
 	}
 }
 
-func (e *era) judgePast(ev *record.Event) {
+func (e *epoch) judgePast(ev *record.Event) {
 	at := e.j.past(ev.Op)
 	from, tables := at, app.Diary
 	if ev.Whole {
@@ -157,7 +157,7 @@ func (e *era) judgePast(ev *record.Event) {
 	}
 }
 
-func (e *era) judgeOrder(ev *record.Event) {
+func (e *epoch) judgeMonotonic(ev *record.Event) {
 	shown := e.shown.before(ev.Begin)
 	written := e.written.before(ev.Begin)
 	e.hold(NeverBack, ev.Position >= shown, ev, "a %s is at position %d, after %d had been shown", ev.Kind, ev.Position, shown)
@@ -171,7 +171,7 @@ func (e *era) judgeOrder(ev *record.Event) {
 const largeFlip = 4096
 
 // replay steps the model through the log, and holds to it all that was seen at each position.
-func (e *era) replay() {
+func (e *epoch) replay() {
 	seen := map[int][]*record.Event{}
 	for _, ev := range e.events {
 		if observes(ev) {
@@ -180,8 +180,8 @@ func (e *era) replay() {
 	}
 	m := model.New(e.j.world.DB)
 	heads := set{}
-	own := &ownPast{era: e, marked: set{}}
-	orders := e.orders()
+	own := &ownPast{epoch: e, marked: set{}}
+	commands := e.commands()
 	for i, id := range e.log {
 		op := e.j.ops[id]
 		if !e.j.hold(NeverBack, op != nil, e.replica, 0, "%s was shown at position %d, and no disk held it afterwards", id, i+1) || !fitsModel(op) {
@@ -196,8 +196,8 @@ func (e *era) replay() {
 		if net := m.Cancelled() - cancelled; max(net, -net) >= largeFlip {
 			e.j.count("flips of 4,096 operations or more, at any replica", 1)
 		}
-		if order, ok := orders[id]; ok {
-			e.judgeEffect(m, order, cancelled)
+		if command, ok := commands[id]; ok {
+			e.judgeEffect(m, command, cancelled)
 		}
 		for _, parent := range op.Parents {
 			delete(heads, short(parent))
@@ -214,7 +214,7 @@ func (e *era) replay() {
 	}
 }
 
-func (e *era) judgeState(m *model.Model, heads set, ev *record.Event) {
+func (e *epoch) judgeState(m *model.Model, heads set, ev *record.Event) {
 	switch ev.Kind {
 	case record.Read:
 		if ev.Whole {
@@ -237,7 +237,7 @@ func (e *era) judgeState(m *model.Model, heads set, ev *record.Event) {
 	}
 }
 
-func (e *era) sameRows(p Promise, m *model.Model, tables int, ev *record.Event) {
+func (e *epoch) sameRows(p Promise, m *model.Model, tables int, ev *record.Event) {
 	ok := ev.Digest == m.Digest(tables)
 	var missing, extra []string
 	if !ok && ev.Rows != nil {
@@ -249,7 +249,7 @@ func (e *era) sameRows(p Promise, m *model.Model, tables int, ev *record.Event) 
 }
 
 // judgeStatuses checks the change stream's last word on each operation.
-func (e *era) judgeStatuses(m *model.Model, final *record.Event) {
+func (e *epoch) judgeStatuses(m *model.Model, final *record.Event) {
 	status := map[string]string{}
 	for _, ev := range e.events {
 		if ev.Kind == record.Line {
@@ -265,16 +265,16 @@ func (e *era) judgeStatuses(m *model.Model, final *record.Event) {
 
 // An ownPast follows the ancestors of the replica's latest write.
 type ownPast struct {
-	*era
+	*epoch
 	marked  set
 	latest  string
 	covered int // the log up to here is marked
 }
 
-// judge holds a write that was made in this era to what its client may have seen.
+// judge holds a write that was made in this epoch to what its client may have seen.
 func (o *ownPast) judge(m *model.Model, op *model.Op) {
 	r := o.j.requests[app.Receipt(op.Op)]
-	if r == nil || r.Replica != o.replica || r.attempts[0].Era != o.number {
+	if r == nil || r.Replica != o.replica || r.attempts[0].Epoch != o.number {
 		return
 	}
 	id := short(op.ID)
@@ -296,7 +296,7 @@ func (o *ownPast) judge(m *model.Model, op *model.Op) {
 }
 
 // judgeDisk holds what the folder had after a crash to all that had been said of it.
-func (e *era) judgeDisk(disk *record.Event) {
+func (e *epoch) judgeDisk(disk *record.Event) {
 	held := e.j.past(disk.Heads...)
 	e.j.count("disks read after a crash", 1)
 	e.hold(NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
@@ -306,7 +306,7 @@ func (e *era) judgeDisk(disk *record.Event) {
 
 	var missing []string
 	for _, ev := range e.events {
-		if (ev.Kind == record.Write || ev.Kind == record.Admin || ev.Kind == record.Order) && ev.Op != "" && ev.End < disk.End && !held[ev.Op] {
+		if (ev.Kind == record.Write || ev.Kind == record.Authority || ev.Kind == record.Command) && ev.Op != "" && ev.End < disk.End && !held[ev.Op] {
 			missing = append(missing, ev.Op)
 		}
 	}
@@ -314,7 +314,7 @@ func (e *era) judgeDisk(disk *record.Event) {
 
 	missing = nil
 	for _, ack := range e.j.all(record.Ack) {
-		// An operation from before this era may have been acknowledged by the disk that is gone.
+		// An operation from before this epoch may have been acknowledged by the disk that is gone.
 		if ack.Peer == e.replica && ack.End < disk.End-skew && e.j.sent[ack.Op] > e.begin && !held[ack.Op] {
 			missing = append(missing, ack.Op)
 		}
@@ -326,7 +326,7 @@ func (e *era) judgeDisk(disk *record.Event) {
 const giveUp = 5_000_000
 
 // judgeStarts checks the first answers after each start.
-func (e *era) judgeStarts() {
+func (e *epoch) judgeStarts() {
 	var start *record.Event
 	for _, ev := range e.events {
 		switch {
@@ -343,7 +343,7 @@ func (e *era) judgeStarts() {
 }
 
 // judgeCatchUp demands of a synced read whatever every other replica had shown before the start.
-func (e *era) judgeCatchUp(start, read *record.Event) {
+func (e *epoch) judgeCatchUp(start, read *record.Event) {
 	// A liar may have been the peer that it caught up with.
 	if slices.ContainsFunc(e.j.records[e.replica], func(f record.Event) bool {
 		return f.Kind == record.Fault && f.Name == record.FalseLevel && f.Begin <= start.End && start.End < f.End
@@ -352,11 +352,11 @@ func (e *era) judgeCatchUp(start, read *record.Event) {
 	}
 	var common []string
 	first := true
-	for replica, eras := range e.j.eras {
+	for replica, epochs := range e.j.epochs {
 		if replica == e.replica {
 			continue
 		}
-		other := eras[slices.IndexFunc(eras, func(o *era) bool { return o.end > start.End-skew })]
+		other := epochs[slices.IndexFunc(epochs, func(o *epoch) bool { return o.end > start.End-skew })]
 		if other.suspect || other.end < read.End {
 			return
 		}

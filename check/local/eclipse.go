@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// mixed is the round of a siege in which each liar has another tactic.
+	// mixed is the round of an eclipse attack in which each liar has another tactic.
 	mixed = "mixed"
 	// honestDelay is added to the honest links, each way. The liars are next door.
 	honestDelay = 50 * time.Millisecond
@@ -26,7 +26,7 @@ const (
 
 func allTactics() []liar.Tactic { return append(slices.Clone(liar.Tactics), liar.Tactic{Name: mixed}) }
 
-// TacticNames lists the rounds of the siege.
+// TacticNames lists the rounds of the eclipse attack.
 func TacticNames() (names []string) {
 	for _, t := range allTactics() {
 		names = append(names, t.Name)
@@ -34,19 +34,19 @@ func TacticNames() (names []string) {
 	return names
 }
 
-// A siege is one replica, and the members who try to keep it behind.
-type siege struct {
-	*trial
+// An eclipse is one replica, and the members who try to keep it behind.
+type eclipse struct {
+	*scenario
 	victim, peer *agent.Agent
 	liars        []app.Author
 	enrolment    *wire.Op // of the liars
 	used         atomic.Int64
 }
 
-// siege brings one replica back to a large backlog, from a backup or with only its key, once for each
+// eclipse brings one replica back to a large backlog, from a backup or with only its key, once for each
 // tactic. Liars reach it first, and go on until the honest operations have arrived or are overdue.
-func (t *trial) siege() error {
-	s := &siege{trial: t, victim: t.anyone()}
+func (t *scenario) eclipse() error {
+	s := &eclipse{scenario: t, victim: t.anyone()}
 	s.peer = t.other(s.victim)
 	s.liars, s.enrolment = s.volunteers(4096)
 	if err := errors.Join(s.peer.Import(t.ctx, s.enrolment), t.reaches(s.enrolment.ID(), t.agents...)); err != nil {
@@ -55,40 +55,40 @@ func (t *trial) siege() error {
 	if err := errors.Join(t.backUpOne(t.ctx, s.victim), t.synced(s.victim), s.fill()); err != nil {
 		return err
 	}
-	var assaults []assault // all are drawn first, so that each is the same whichever others are played
+	var rounds []eclipseRound // all are drawn first, so that each is the same whichever others are played
 	for _, tactic := range allTactics() {
-		assaults = append(assaults, s.plan(tactic))
+		rounds = append(rounds, s.plan(tactic))
 	}
-	assaults = slices.DeleteFunc(assaults, func(a assault) bool { return !strings.Contains(a.name, t.Size.Tactics) })
-	return t.repeat(len(assaults), func(round int) error { return s.play(assaults[round]) })
+	rounds = slices.DeleteFunc(rounds, func(a eclipseRound) bool { return !strings.Contains(a.name, t.Size.Tactics) })
+	return t.repeat(len(rounds), func(round int) error { return s.play(rounds[round]) })
 }
 
-// An assault is one round of a siege.
-type assault struct {
+// An eclipseRound is one round of an eclipse attack.
+type eclipseRound struct {
 	name       string
 	tactics    []liar.Tactic // of each liar
-	extras     []liar.Tactic // of those that come halfway through the lead
+	sybils     []liar.Tactic // of those that come halfway through the lead
 	lead       time.Duration // that the liars have over the honest peers
 	fromBackup bool
 }
 
-func (s *siege) plan(tactic liar.Tactic) assault {
-	a := assault{name: tactic.Name, lead: 2*time.Second + s.upTo(5*time.Second), fromBackup: s.rng.IntN(2) == 0}
+func (s *eclipse) plan(tactic liar.Tactic) eclipseRound {
+	a := eclipseRound{name: tactic.Name, lead: 2*time.Second + s.upTo(5*time.Second), fromBackup: s.rng.IntN(2) == 0}
 	a.tactics = slices.Repeat([]liar.Tactic{tactic}, []int{4, 8, 12}[s.rng.IntN(3)])
 	if tactic.Name == mixed {
 		a.tactics = liar.Tactics
-	} else if tactic.Extras != nil { // with the honest peers, about the 30 links that a device may have
+	} else if tactic.Sybils != nil { // with the honest peers, about the 30 links that a device may have
 		a.tactics = a.tactics[:4]
-		a.extras = slices.Repeat([]liar.Tactic{*tactic.Extras}, 22)
+		a.sybils = slices.Repeat([]liar.Tactic{*tactic.Sybils}, 22)
 	}
 	return a
 }
 
 // fill adds the honest backlog.
-func (s *siege) fill() error {
+func (s *eclipse) fill() error {
 	authors, enrolment := s.volunteers(40)
 	ops := []*wire.Op{enrolment}
-	for n := range 2 * s.Size.Hoard {
+	for n := range 2 * s.Size.Batch {
 		i := s.rng.IntN(len(authors))
 		entry := app.Entry(app.Org(i), fmt.Sprint("news", s.rng.IntN(1000)), fmt.Sprint(n))
 		ops = append(ops, authors[i].Write(&wire.Op{Kind: wire.Rows, Parents: []wire.ID{ops[n].ID()}, Changes: []wire.Change{entry}}))
@@ -96,7 +96,7 @@ func (s *siege) fill() error {
 	return errors.Join(s.peer.Import(s.ctx, ops...), s.reaches(ops[len(ops)-1].ID(), s.agents...))
 }
 
-func (s *siege) play(a assault) error {
+func (s *eclipse) play(a eclipseRound) error {
 	heal := sync.OnceFunc(s.cutOff(s.victim))
 	defer heal()
 	if err := s.restore(s.victim, a.fromBackup); err != nil {
@@ -106,7 +106,7 @@ func (s *siege) play(a assault) error {
 	if err != nil {
 		return err
 	}
-	tactics := slices.Concat(a.tactics, a.extras)
+	tactics := slices.Concat(a.tactics, a.sybils)
 	s.logf("%s: %d liars at replica %d, which lacks %d operations", a.name, len(tactics), s.victim.Index, len(backlog))
 	if slices.ContainsFunc(tactics, func(t liar.Tactic) bool { return t.Level }) {
 		defer s.victim.Record.Span(record.Event{Kind: record.Fault, Name: record.FalseLevel})()
@@ -124,13 +124,13 @@ func (s *siege) play(a assault) error {
 			if i >= len(a.tactics) {
 				pause(ctx, a.lead/2)
 			}
-			tally := liar.Stall(ctx, s.world.DB, target, tactic, func() liar.Script { return s.script(tactic, opening, backlog) })
+			tally := liar.FeedSlowly(ctx, s.world.DB, target, tactic, func() liar.Script { return s.script(tactic, opening, backlog) })
 			announced[i], answered[i] = tally.Announced, tally.Answered
 		})
 	}
 	pause(ctx, a.lead)
 	s.net.slow(honestDelay)
-	s.relieve(a.name, heal)
+	s.reconnect(a.name, heal)
 	s.net.slow(-honestDelay)
 	stop()
 	liars.Wait()
@@ -138,12 +138,12 @@ func (s *siege) play(a assault) error {
 	if slices.Max(announced) <= len(opening) {
 		return errors.New("no liar got to feed the replica")
 	}
-	s.calm()
+	s.quiesce()
 	return nil
 }
 
 // lacks gives what a peer has and the stopped victim has not. The opening makes the liars members.
-func (s *siege) lacks(fromBackup bool) (opening, backlog []*wire.Op, err error) {
+func (s *eclipse) lacks(fromBackup bool) (opening, backlog []*wire.Op, err error) {
 	held := []*wire.Op{s.world.Founding[0], s.enrolment}
 	if !fromBackup {
 		opening = held
@@ -159,7 +159,7 @@ func (s *siege) lacks(fromBackup bool) (opening, backlog []*wire.Op, err error) 
 }
 
 // script takes the next of the liars' keys.
-func (s *siege) script(tactic liar.Tactic, opening, backlog []*wire.Op) liar.Script {
+func (s *eclipse) script(tactic liar.Tactic, opening, backlog []*wire.Op) liar.Script {
 	i := int(s.used.Add(1)) % len(s.liars)
 	author := s.liars[i]
 	author.Skew = -time.Hour // so that its writes pass for a backlog
@@ -170,7 +170,7 @@ func (s *siege) script(tactic liar.Tactic, opening, backlog []*wire.Op) liar.Scr
 			return ops
 		}
 		for j := range n {
-			ops = append(ops, author.Rows(app.Entry(app.Org(i), fmt.Sprint("chaff", i), fmt.Sprint(j))))
+			ops = append(ops, author.Rows(app.Entry(app.Org(i), fmt.Sprint("filler", i), fmt.Sprint(j))))
 		}
 		s.victim.Record.Add(record.Event{Kind: record.Valid, Kept: record.Shorts(ops)})
 		return ops
@@ -178,16 +178,16 @@ func (s *siege) script(tactic liar.Tactic, opening, backlog []*wire.Op) liar.Scr
 	return liar.Script{Key: author.Key, Opening: opening, Next: next}
 }
 
-// relieve stops the honest writes, lets the honest peers through, and records how long
+// reconnect stops the honest writes, lets the honest peers through, and records how long
 // it takes until every replica shows what any of them showed then.
-func (s *siege) relieve(name string, heal func()) {
-	s.rest(true)
-	defer s.rest(false)
+func (s *eclipse) reconnect(name string, heal func()) {
+	s.pauseClients(true)
+	defer s.pauseClients(false)
 	var heads []wire.ID
 	for _, a := range s.agents {
 		heads = append(heads, a.Heads(s.ctx)...)
 	}
-	event := record.Event{Kind: record.Calm, Name: "siege, " + name, Begin: s.victim.Record.Now()}
+	event := record.Event{Kind: record.Quiesce, Name: "eclipse, " + name, Begin: s.victim.Record.Now()}
 	heal()
 	event.Synced = wait(s.ctx, agent.Convergence+5*time.Second, func() bool {
 		for len(heads) > 0 && !slices.ContainsFunc(s.agents, func(a *agent.Agent) bool { return !a.Shows(s.ctx, heads[0]) }) {
@@ -195,6 +195,6 @@ func (s *siege) relieve(name string, heal func()) {
 		}
 		return len(heads) == 0
 	})
-	s.logf("relieved %v, after %.1f s; it answers: %v", event.Synced, float64(s.victim.Record.Now()-event.Begin)/1e6, s.victim.Serving())
+	s.logf("caught up %v, after %.1f s; it answers: %v", event.Synced, float64(s.victim.Record.Now()-event.Begin)/1e6, s.victim.Serving())
 	s.victim.Record.Add(event)
 }

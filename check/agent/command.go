@@ -15,8 +15,8 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// An Order is a write that a trial has the replica make, and that it must not refuse.
-type Order struct {
+// A Command is a write that a scenario has the replica make, and that it must not refuse.
+type Command struct {
 	ID      string // its request id
 	Call    string
 	Request map[string]any
@@ -26,8 +26,8 @@ type Order struct {
 	Kept, Cancelled []*wire.Op
 }
 
-// with adds an option to the order's call or its body, wherever that goes.
-func (o Order) with(option string, value any) (string, any) {
+// with adds an option to the command's call or its body, wherever that goes.
+func (o Command) with(option string, value any) (string, any) {
 	if strings.HasPrefix(o.Call, "DELETE") {
 		return fmt.Sprint(o.Call, "?", option, "=", value), nil
 	}
@@ -36,8 +36,8 @@ func (o Order) with(option string, value any) (string, any) {
 	return o.Call, request
 }
 
-// persist tries until the replica says yes, or no for good, through any fault that ends.
-func (a *Agent) persist(ctx context.Context, try func(context.Context, *session) error) error {
+// retry tries until the replica says yes, or no for good, through any fault that ends.
+func (a *Agent) retry(ctx context.Context, try func(context.Context, *session) error) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*Convergence)
 	defer cancel()
 	err := context.DeadlineExceeded
@@ -53,11 +53,11 @@ func (a *Agent) persist(ctx context.Context, try func(context.Context, *session)
 	return err
 }
 
-// Give has the replica carry out an order, reads at once, and sends the order again.
-func (a *Agent) Give(ctx context.Context, o Order) (op wire.ID, err error) {
+// Execute has the replica carry out a command, reads at once, and sends the command again.
+func (a *Agent) Execute(ctx context.Context, o Command) (op wire.ID, err error) {
 	call, request := o.with("request_id", o.ID)
 	send := func(ctx context.Context, s *session) error {
-		event := record.Event{Kind: record.Order, Era: s.era, Begin: a.Record.Now(), Name: o.ID, Kept: record.Shorts(o.Kept), Cancelled: record.Shorts(o.Cancelled)}
+		event := record.Event{Kind: record.Command, Epoch: s.epoch, Begin: a.Record.Now(), Name: o.ID, Kept: record.Shorts(o.Kept), Cancelled: record.Shorts(o.Cancelled)}
 		answer, err := replica.Call[replica.Op](ctx, s.API, call, request)
 		event.Status = replica.StatusOf(err)
 		event.Op = record.Short(answer.Op)
@@ -71,9 +71,9 @@ func (a *Agent) Give(ctx context.Context, o Order) (op wire.ID, err error) {
 		}
 		return err
 	}
-	err = a.persist(ctx, send)
+	err = a.retry(ctx, send)
 	if err == nil {
-		err = a.persist(ctx, send)
+		err = a.retry(ctx, send)
 	}
 	if err != nil {
 		err = fmt.Errorf("%s at replica %d: %w", o.Call, a.Index, err)
@@ -81,8 +81,8 @@ func (a *Agent) Give(ctx context.Context, o Order) (op wire.ID, err error) {
 	return op, err
 }
 
-// DryRun asks what an order would do. Nothing that it concerns may arrive before it is given.
-func (a *Agent) DryRun(ctx context.Context, o Order) error {
+// DryRun asks what a command would do. Nothing that it concerns may arrive before it is given.
+func (a *Agent) DryRun(ctx context.Context, o Command) error {
 	type forecast struct {
 		Op                 string
 		Cancelled, Revived int
@@ -90,12 +90,12 @@ func (a *Agent) DryRun(ctx context.Context, o Order) error {
 		RevivedOps         []string `json:"revived_ops"`
 	}
 	call, request := o.with("dry_run", true)
-	return a.persist(ctx, func(ctx context.Context, s *session) error {
+	return a.retry(ctx, func(ctx context.Context, s *session) error {
 		f, err := replica.Call[forecast](ctx, s.API, call, request)
 		if err != nil {
 			return fmt.Errorf("a dry run of %s at replica %d: %w", o.Call, a.Index, err)
 		}
-		event := record.Event{Kind: record.DryRun, Era: s.era, Name: o.ID, Op: record.Short(f.Op), Count: f.Cancelled, Revived: f.Revived}
+		event := record.Event{Kind: record.DryRun, Epoch: s.epoch, Name: o.ID, Op: record.Short(f.Op), Count: f.Cancelled, Revived: f.Revived}
 		for _, id := range f.CancelledOps {
 			event.Cancelled = append(event.Cancelled, record.Short(id))
 		}
@@ -109,7 +109,7 @@ func (a *Agent) DryRun(ctx context.Context, o Order) error {
 
 // WriteOffline saves a statement with the command line, while the replica is stopped.
 func (a *Agent) WriteOffline(id, statement string) (op wire.ID, err error) {
-	event := record.Event{Kind: record.Order, Era: a.era, Begin: a.Record.Now(), Name: id, Status: http.StatusOK}
+	event := record.Event{Kind: record.Command, Epoch: a.epoch, Begin: a.Record.Now(), Name: id, Status: http.StatusOK}
 	var answer replica.Op
 	out, err := a.Folder.Output("sql", "--json", statement)
 	if err == nil {
@@ -139,7 +139,7 @@ func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
 		encoded = append(encoded, op.Bytes())
 	}
 	file := wire.Export(a.World.DB, encoded...)
-	return a.persist(ctx, func(ctx context.Context, s *session) error {
+	return a.retry(ctx, func(ctx context.Context, s *session) error {
 		got, err := replica.Call[answer](ctx, s.API, "POST /v1/import", file)
 		if err == nil && got.Result == nil {
 			err = fmt.Errorf("an import at replica %d failed: %s", a.Index, got.Error)
@@ -179,7 +179,7 @@ func (a *Agent) LastSaved() (op wire.ID, ok bool) {
 
 // Heads is what the replica says that its heads are, even while it catches up.
 func (a *Agent) Heads(ctx context.Context) (heads []wire.ID) {
-	a.persist(ctx, func(ctx context.Context, s *session) error {
+	a.retry(ctx, func(ctx context.Context, s *session) error {
 		status, err := s.API.Status(ctx)
 		for _, head := range status.Heads {
 			id, _ := wire.ParseID(head)
@@ -192,7 +192,7 @@ func (a *Agent) Heads(ctx context.Context) (heads []wire.ID) {
 
 // Export is the replica's operations, less those that some holdings cover.
 func (a *Agent) Export(ctx context.Context, holdings []byte) (ops []*wire.Op, err error) {
-	err = a.persist(ctx, func(ctx context.Context, s *session) error {
+	err = a.retry(ctx, func(ctx context.Context, s *session) error {
 		file, err := s.API.Fetch(ctx, "POST /v1/export", holdings)
 		if err == nil {
 			ops, err = wire.Import(file)
@@ -202,8 +202,8 @@ func (a *Agent) Export(ctx context.Context, holdings []byte) (ops []*wire.Op, er
 	return ops, err
 }
 
-// LookBack reads every table at one operation, from a later one or, if that is zero, from the present.
-func (a *Agent) LookBack(ctx context.Context, at, from wire.ID) {
+// ReadPastView reads every table at one operation, from a later one or, if that is zero, from the present.
+func (a *Agent) ReadPastView(ctx context.Context, at, from wire.ID) {
 	event := record.Event{Kind: record.Past, Op: record.Short(at.String()), From: record.Present, Whole: true}
 	request := map[string]any{"at": at.String()}
 	if from != (wire.ID{}) {

@@ -16,9 +16,9 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// couriers brings a stopped replica and a running one level by partial exports alone. They hold
+// partialExports brings a stopped replica and a running one level by partial exports alone. They hold
 // different branches of several keys, so that a seq does not tell what the other has.
-func (t *trial) couriers() error {
+func (t *scenario) partialExports() error {
 	return t.repeat(t.Size.Rounds, func(round int) error {
 		away := t.anyone()
 		home := t.other(away)
@@ -46,7 +46,7 @@ func (t *trial) couriers() error {
 			func() error { return t.carryFrom(away, home, wanted) },
 		}
 		for i := range ways {
-			event := record.Event{Kind: record.Courier}
+			event := record.Event{Kind: record.Export}
 			if err := ways[(round+i)%2](); err != nil {
 				event.Detail = err.Error()
 			}
@@ -57,7 +57,7 @@ func (t *trial) couriers() error {
 }
 
 // branches forks some new keys, with the first branch shorter than the second, as long, and longer.
-func (t *trial) branches() (trunks, first, second []*wire.Op) {
+func (t *scenario) branches() (trunks, first, second []*wire.Op) {
 	authors, enrolment := t.volunteers(9)
 	trunks = []*wire.Op{enrolment}
 	for i, author := range authors {
@@ -77,36 +77,36 @@ func (t *trial) branches() (trunks, first, second []*wire.Op) {
 	for _, op := range trunks {
 		last.Parents = append(last.Parents, op.ID())
 	}
-	return append(trunks, t.world.Decree(last, t.newKey())), first, second
+	return append(trunks, t.world.ByFounders(last, t.newKey())), first, second
 }
 
 // volunteers has the founders enrol some keys, by an operation that needs only the genesis. The i-th is of app.Org(i).
-func (t *trial) volunteers(n int) (authors []app.Author, enrolment *wire.Op) {
+func (t *scenario) volunteers(n int) (authors []app.Author, enrolment *wire.Op) {
 	enrolment = &wire.Op{Kind: wire.Grants}
 	for i := range n {
 		authors = append(authors, app.Author{DB: t.world.DB, Key: t.newKey()})
 		enrolment.Grants = append(enrolment.Grants, wire.Grant{Key: authors[i].Key.ID(), Role: "volunteer", Scope: app.Org(i)})
 	}
-	id := t.world.Decree(enrolment, t.newKey()).ID()
+	id := t.world.ByFounders(enrolment, t.newKey()).ID()
 	for i := range authors {
 		authors[i].Grant = wire.Ref{Op: id, Place: uint64(i)}
 	}
 	return authors, enrolment
 }
 
-func (t *trial) stick() string { return filepath.Join(t.data, t.unique()) }
+func (t *scenario) tempFile() string { return filepath.Join(t.data, t.unique()) }
 
-func (t *trial) importOffline(a *agent.Agent, ops []*wire.Op) error {
+func (t *scenario) importOffline(a *agent.Agent, ops []*wire.Op) error {
 	var encoded [][]byte
 	for _, op := range ops {
 		encoded = append(encoded, op.Bytes())
 	}
-	file := t.stick()
+	file := t.tempFile()
 	return cmp.Or(os.WriteFile(file, wire.Export(t.world.DB, encoded...), 0o600), a.Folder.Run("import", file))
 }
 
 // carryTo gives a stopped replica what a running one exports, going by its tips or by its heads.
-func (t *trial) carryTo(away, home *agent.Agent, byHeads bool) error {
+func (t *scenario) carryTo(away, home *agent.Agent, byHeads bool) error {
 	heads := home.Heads(t.ctx)
 	holdings, err := away.Folder.Output("holdings")
 	if byHeads {
@@ -130,9 +130,9 @@ func (t *trial) carryTo(away, home *agent.Agent, byHeads bool) error {
 }
 
 // carryFrom gives a running replica what a stopped one exports, which has to include some operations.
-func (t *trial) carryFrom(away, home *agent.Agent, wanted []wire.ID) error {
-	except := t.stick()
-	file := t.stick()
+func (t *scenario) carryFrom(away, home *agent.Agent, wanted []wire.ID) error {
+	except := t.tempFile()
+	file := t.tempFile()
 	holdings, err := home.Process().API.Fetch(t.ctx, "GET /v1/holdings", nil)
 	if err := cmp.Or(err, os.WriteFile(except, holdings, 0o600), away.Folder.Run("export", file, "--except", except)); err != nil {
 		return err

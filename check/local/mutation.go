@@ -20,19 +20,19 @@ import (
 	"tidewatch.example/tidewatch/check/replica"
 )
 
-// A Plant is a bug that is put in from outside, to see the check catch it.
-type Plant struct {
-	Name   string
-	Breaks []judge.Promise
-	Faults []string // that it needs
-	Trials []string // likewise
+// A Mutation is a bug that is put in from outside, to see the check catch it.
+type Mutation struct {
+	Name      string
+	Breaks    []judge.Promise
+	Faults    []string // that it needs
+	Scenarios []string // likewise
 
 	proxy func(*exchange)                   // comes between each replica and its clients
 	act   func(context.Context, *run) error // is done behind the recorder's back
 }
 
-// Plants lists them all.
-var Plants = []*Plant{
+// Mutations lists them all.
+var Mutations = []*Mutation{
 	{Name: "the disk forgets", Breaks: []judge.Promise{judge.Saved, judge.Acknowledged, judge.NeverBack}, act: forget},
 	{Name: "the replica dies", Breaks: []judge.Promise{judge.Recovers}, act: func(ctx context.Context, r *run) error {
 		r.agents[0].Process().Kill()
@@ -87,42 +87,42 @@ var Plants = []*Plant{
 	}},
 	{Name: "a replica that is behind says that it is synced", Breaks: []judge.Promise{judge.CatchesUp},
 		proxy: rewrite("/v1/query", `"synced":false`, `"synced":true`), act: startAlone},
-	{Name: "since is ignored", Breaks: []judge.Promise{judge.Revoked}, Trials: []string{"cuts"}, proxy: omit("since")},
-	{Name: "what is visible is not kept", Breaks: []judge.Promise{judge.Revoked}, Trials: []string{"cuts"}, proxy: func(x *exchange) {
+	{Name: "since is ignored", Breaks: []judge.Promise{judge.Revoked}, Scenarios: []string{"cuts"}, proxy: omit("since")},
+	{Name: "what is visible is not kept", Breaks: []judge.Promise{judge.Revoked}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
 		if x.path == "/v1/revocations" && !regexp.MustCompile(`since|keep_`).Match(x.request) {
 			x.request = append([]byte(`{"keep_none":true,`), x.request[1:]...)
 		}
 	}},
-	{Name: "a dry run writes", Breaks: []judge.Promise{judge.DryRuns}, Trials: []string{"cuts"}, proxy: omit("dry_run")},
-	{Name: "a dry run miscounts", Breaks: []judge.Promise{judge.DryRuns}, Trials: []string{"cuts"}, proxy: rewrite("/v1/revocations", `"cancelled":`, `"cancelled":1`)},
-	{Name: "a retried revocation is made twice", Breaks: []judge.Promise{judge.Once}, Trials: []string{"cuts"}, proxy: func(x *exchange) {
+	{Name: "a dry run writes", Breaks: []judge.Promise{judge.DryRuns}, Scenarios: []string{"cuts"}, proxy: omit("dry_run")},
+	{Name: "a dry run miscounts", Breaks: []judge.Promise{judge.DryRuns}, Scenarios: []string{"cuts"}, proxy: rewrite("/v1/revocations", `"cancelled":`, `"cancelled":1`)},
+	{Name: "a retried revocation is made twice", Breaks: []judge.Promise{judge.Once}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
 		if x.path == "/v1/revocations" {
 			omit("request_id")(x)
 		}
 	}},
-	{Name: "the status counts no cancellations", Breaks: []judge.Promise{judge.Revoked}, Trials: []string{"policies"}, proxy: rewrite("/v1/status", `"cancelled":\d+`, `"cancelled":0`)},
-	{Name: "a large flip shows before its effects", Breaks: []judge.Promise{judge.SameTables}, Trials: []string{"storm"}, proxy: lagBehindFlips},
-	{Name: "a used ticket works", Breaks: []judge.Promise{judge.Tickets}, Trials: []string{"invites"}, proxy: func(x *exchange) {
+	{Name: "the status counts no cancellations", Breaks: []judge.Promise{judge.Revoked}, Scenarios: []string{"policies"}, proxy: rewrite("/v1/status", `"cancelled":\d+`, `"cancelled":0`)},
+	{Name: "a large flip shows before its effects", Breaks: []judge.Promise{judge.SameTables}, Scenarios: []string{"invalidation"}, proxy: lagBehindFlips},
+	{Name: "a used ticket works", Breaks: []judge.Promise{judge.Tickets}, Scenarios: []string{"invites"}, proxy: func(x *exchange) {
 		if x.path == "/v1/join" {
 			x.statuses[http.StatusForbidden] = http.StatusOK
 		}
 	}},
-	{Name: "from is ignored", Breaks: []judge.Promise{judge.PastViews}, Trials: []string{"hindsight"}, proxy: func(x *exchange) {
+	{Name: "from is ignored", Breaks: []judge.Promise{judge.PastViews}, Scenarios: []string{"past-views"}, proxy: func(x *exchange) {
 		if bytes.Contains(x.request, []byte("FROM diary")) {
 			omit("from")(x)
 		}
 	}},
-	{Name: "a wrong token works", Breaks: []judge.Promise{judge.Private}, Trials: []string{"doors"}, proxy: func(x *exchange) {
+	{Name: "a wrong token works", Breaks: []judge.Promise{judge.Private}, Scenarios: []string{"api-access"}, proxy: func(x *exchange) {
 		x.statuses[http.StatusUnauthorized] = http.StatusOK
 	}},
 	{Name: "a revoked replica goes on", Breaks: []judge.Promise{judge.Revoked, judge.MembersOnly}, act: func(ctx context.Context, r *run) error {
-		defer r.agents[0].Record.Span(record.Event{Kind: record.Outcast})()
+		defer r.agents[0].Record.Span(record.Event{Kind: record.Revoked})()
 		pause(ctx, r.Hold)
 		return nil
 	}},
 }
 
-// lagBehindFlips gives a read, once, the occupancy of a hoard's shelter from before it last changed.
+// lagBehindFlips gives a read, once, the occupancy of a batch's shelter from before it last changed.
 func lagBehindFlips(x *exchange) {
 	if x.path == "/v1/query" && !bytes.Contains(x.request, []byte(`"at"`)) {
 		row := regexp.MustCompile(`"south","h0","h0",[^\]]*`)

@@ -12,25 +12,25 @@ import (
 // listed is where the lists of a dry run stop.
 const listed = 1000
 
-// An order is one that was answered, with its dry run if it had one.
-type order struct{ answer, dryRun *record.Event }
+// A command is one that was answered, with its dry run if it had one.
+type command struct{ answer, dryRun *record.Event }
 
-// orders gives the era's orders by their operations.
-func (e *era) orders() map[string]order {
-	orders := map[string]order{}
+// commands gives the epoch's commands by their operations.
+func (e *epoch) commands() map[string]command {
+	commands := map[string]command{}
 	dryRuns := map[string]*record.Event{}
 	for _, ev := range e.events {
 		if ev.Kind == record.DryRun {
 			dryRuns[ev.Name] = ev
-		} else if ev.Kind == record.Order && answered(ev) {
-			orders[ev.Op] = order{ev, dryRuns[ev.Name]}
+		} else if ev.Kind == record.Command && answered(ev) {
+			commands[ev.Op] = command{ev, dryRuns[ev.Name]}
 		}
 	}
-	return orders
+	return commands
 }
 
-// judgeEffect holds an order to what it was asked to do, and to its dry run, as the model takes it in.
-func (e *era) judgeEffect(m *model.Model, o order, cancelledBefore int) {
+// judgeEffect holds a command to what it was asked to do, and to its dry run, as the model takes it in.
+func (e *epoch) judgeEffect(m *model.Model, o command, cancelledBefore int) {
 	// wrong counts those of ids that are not as live as they should be.
 	wrong := func(ids []string, live bool) int {
 		return len(slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
@@ -52,10 +52,10 @@ func (e *era) judgeEffect(m *model.Model, o order, cancelledBefore int) {
 	}
 }
 
-// judgeOrders checks that each order became one operation, and that dry runs became none.
-func (j *judge) judgeOrders() {
+// judgeCommands checks that each command became one operation, and that dry runs became none.
+func (j *judge) judgeCommands() {
 	first, given, subjects := map[string]string{}, set{}, set{}
-	for replica, e := range j.all(record.Order) {
+	for replica, e := range j.all(record.Command) {
 		for _, key := range e.Keys {
 			subjects[key] = true
 		}
@@ -63,7 +63,7 @@ func (j *judge) judgeOrders() {
 			continue
 		}
 		if op, again := first[e.Name]; again {
-			j.hold(Once, op == e.Op, replica, e.End, "order %s was answered with %s and with %s", e.Name, op, e.Op)
+			j.hold(Once, op == e.Op, replica, e.End, "command %s was answered with %s and with %s", e.Name, op, e.Op)
 		}
 		first[e.Name], given[e.Op] = e.Op, true
 	}
@@ -76,15 +76,15 @@ func (j *judge) judgeOrders() {
 	}
 	for id, op := range j.ops {
 		if slices.ContainsFunc(op.Revokes, isSubject) || op.Kind == wire.Withdrawal && given[short(op.Withdraws)] {
-			j.hold(Once, given[id], j.world.Replica(op.Author), 0, "%s revokes or withdraws, and no order was answered with it", id)
+			j.hold(Once, given[id], j.world.Replica(op.Author), 0, "%s revokes or withdraws, and no command was answered with it", id)
 		}
 	}
 }
 
-func (j *judge) judgeTrials() {
-	for replica, e := range j.all(record.Trial) {
-		j.count("trials: "+e.Name, 1)
-		j.hold(ValidTaken, e.Detail == "", replica, e.End, "the trial %q stopped: %s", e.Name, e.Detail)
+func (j *judge) judgeScenarios() {
+	for replica, e := range j.all(record.Scenario) {
+		j.count("scenarios: "+e.Name, 1)
+		j.hold(ValidTaken, e.Detail == "", replica, e.End, "the scenario %q stopped: %s", e.Name, e.Detail)
 	}
 	for replica, e := range j.all(record.Ticket) {
 		var granted []string
@@ -97,14 +97,14 @@ func (j *judge) judgeTrials() {
 		}
 		j.hold(Tickets, len(granted) == 1 && e.Count == 1, replica, e.End, "one ticket let in %d devices, and made the grants %v", e.Count, granted)
 	}
-	for replica, e := range j.all(record.Courier) {
+	for replica, e := range j.all(record.Export) {
 		j.hold(Exports, e.Detail == "", replica, e.End, "%s", e.Detail)
 	}
-	for replica, e := range j.all(record.Door) {
+	for replica, e := range j.all(record.Access) {
 		j.hold(Private, e.Detail == "", replica, e.End, "%s", e.Detail)
 	}
-	for replica, e := range j.all(record.Outcast) {
-		j.judgeOutcast(replica, e)
+	for replica, e := range j.all(record.Revoked) {
+		j.judgeRevokedReplica(replica, e)
 	}
 	prevs := map[wire.ID]bool{}
 	for id, op := range j.ops {
@@ -119,8 +119,8 @@ func (j *judge) judgeTrials() {
 	j.most("branches of one replica's key, at most", slices.Max(branches))
 }
 
-// judgeOutcast demands that a replica whose key all know to be revoked writes nothing, and is told nothing new.
-func (j *judge) judgeOutcast(replica int, while *record.Event) {
+// judgeRevokedReplica demands that a replica whose key all know to be revoked writes nothing, and is told nothing new.
+func (j *judge) judgeRevokedReplica(replica int, while *record.Event) {
 	for _, r := range j.requests {
 		if e := r.attempts[0]; r.Replica == replica && e.Begin > while.Begin && e.End < while.End {
 			j.hold(Revoked, !answered(e), replica, e.End, "its key was revoked, and it saved %s", e.Op)

@@ -10,12 +10,12 @@ import (
 // largestWindow is the most entries that a reader may let a feeder announce.
 const largestWindow = 81_920
 
-// Leech links under a member's key until ctx ends, asks for the replica's whole log
+// SlowRead links under a member's key until ctx ends, asks for the replica's whole log
 // in full forms, and passes none of it on. It reads so many bytes a second or, if
 // that is 0, nothing once it has asked. It returns how many operations it asked for.
-func Leech(ctx context.Context, key wire.Key, db wire.ID, target Target, rate int) (asked int) {
+func SlowRead(ctx context.Context, key wire.Key, db wire.ID, target Target, rate int) (asked int) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		e := &leech{ctx: ctx, rate: rate}
+		e := &slowReader{ctx: ctx, rate: rate}
 		l, err := dialAs(ctx, key, db, target, e, nil)
 		if err != nil {
 			continue
@@ -32,22 +32,22 @@ func Leech(ctx context.Context, key wire.Key, db wire.ID, target Target, rate in
 	return asked
 }
 
-// A leech is the reader of one link.
-type leech struct {
+// A slowReader is the reader of one link.
+type slowReader struct {
 	ctx   context.Context
 	rate  int
 	asked int
 }
 
 // ask pulls all the entries of a Have.
-func (e *leech) ask(l *link, have wire.Reader) {
+func (e *slowReader) ask(l *link, have wire.Reader) {
 	n := int(have.Uint())
 	l.send(wire.Buffer{tagPull}.Uint(1).Count(1).Count(e.asked).Count(n), wire.Buffer{tagCredit}.Uint(0).Uint(largestWindow))
 	e.asked += n
 }
 
-// chew takes as long over a frame as the rate says.
-func (e *leech) chew(size uint64) {
+// consume takes as long over a frame as the rate says.
+func (e *slowReader) consume(size uint64) {
 	if e.rate > 0 {
 		e.sleep(time.Duration(size) * time.Second / time.Duration(e.rate))
 	} else if e.asked > 0 {
@@ -55,7 +55,7 @@ func (e *leech) chew(size uint64) {
 	}
 }
 
-func (e *leech) sleep(d time.Duration) bool {
+func (e *slowReader) sleep(d time.Duration) bool {
 	select {
 	case <-e.ctx.Done():
 		return false

@@ -7,8 +7,8 @@ import (
 	"tidewatch.example/tidewatch/check/app"
 )
 
-// A drill is the rules and the writes of one scope. See app.Drill.
-type drill struct {
+// A policyScope is the rules and the writes of one scope. See app.PolicyScope.
+type policyScope struct {
 	barriers []barrier
 	writes   []*entry
 }
@@ -18,8 +18,8 @@ type barrier struct {
 	past map[*entry]bool
 }
 
-// addToDrill bars, or ceases to bar, the writes of the drill that e belongs to, if any.
-func (m *Model) addToDrill(e *entry) {
+// addToPolicyScope bars, or ceases to bar, the writes of the policy scope that e belongs to, if any.
+func (m *Model) addToPolicyScope(e *entry) {
 	var scope string
 	rule := app.ParseRule(e.Text)
 	if rule != nil {
@@ -27,13 +27,13 @@ func (m *Model) addToDrill(e *entry) {
 	} else if len(e.Changes) == 1 && len(e.Changes[0].Sets) == 1 && len(e.Uses) == 1 {
 		scope = m.grant(e.Uses[0]).Scope
 	}
-	if !strings.HasPrefix(scope, app.Drill) {
+	if !strings.HasPrefix(scope, app.PolicyScope) {
 		return
 	}
 	for _, parent := range e.Parents {
 		e.rules = app.Union(e.rules, m.ops[parent].rules)
 	}
-	d := m.drills[scope]
+	d := m.scopes[scope]
 	if rule == nil {
 		d.writes = append(d.writes, e)
 		e.barred = d.bars(e)
@@ -48,7 +48,7 @@ func (m *Model) addToDrill(e *entry) {
 			m.rejudge(write)
 		}
 	}
-	m.drills[scope] = d
+	m.scopes[scope] = d
 }
 
 func (m *Model) past(e *entry, into map[*entry]bool) map[*entry]bool {
@@ -61,8 +61,8 @@ func (m *Model) past(e *entry, into map[*entry]bool) map[*entry]bool {
 	return into
 }
 
-// alike reports whether two writes are the same in all that bars looks at. It saves time on a hoard.
-func (d drill) alike(a, b *entry) bool {
+// alike reports whether two writes are the same in all that bars looks at. It saves time on a batch.
+func (d policyScope) alike(a, b *entry) bool {
 	return amount(a) == amount(b) && slices.Equal(a.rules, b.rules) &&
 		!slices.ContainsFunc(d.barriers, func(bar barrier) bool { return bar.past[a] != bar.past[b] })
 }
@@ -73,7 +73,7 @@ func amount(write *entry) int64 {
 }
 
 // bars reports whether some one concurrent barrier does not permit a write, or all of them together.
-func (d drill) bars(write *entry) bool {
+func (d policyScope) bars(write *entry) bool {
 	together := slices.Clone(write.rules)
 	for _, b := range d.barriers {
 		if b.past[write] || slices.Contains(write.rules, b.Rule) {
