@@ -100,14 +100,6 @@ type Cell struct {
 	Columns []int // ascending
 }
 
-// A ForeignKey hides a row while the row that it points at does not show. If
-// any of its columns is NULL it points at nothing and hides nothing. Foreign
-// keys form no cycle, though a parent may have a higher number than its child.
-type ForeignKey struct {
-	Columns []int // in the order of the parent's key, and of the same types
-	Parent  TableID
-}
-
 // An Index speeds up queries, and has no bearing on validity.
 type Index struct {
 	ID         IndexID

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -59,8 +58,8 @@ func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	forEach(s.roles, func(d roleDecl) { c.requireRoot(allowanceDecl{d.name, d.allowance}) })
 	forEach(s.allowances, c.requireRoot)
 	forEach(s.foreignKeys, c.foreignKey)
-	c.refuseCycles(s.tables)
 	forEach(s.checks, c.check)
+	forEach(c.catalog.Tables, c.requireNullable)
 	forEach(s.indexes, c.index)
 	forEach(c.catalog.Tables, (*Table).layCells)
 	c.policies(s.drops, s.policies)
@@ -213,59 +212,6 @@ func (c *compiler) requireKey(name token) {
 	if c.catalog.Table(name.text).Key == nil {
 		refuse(name.at, "add one, such as id TEXT PRIMARY KEY, and let the app choose random ids",
 			"%s has no PRIMARY KEY, so replicas could not tell which rows are the same", name.text)
-	}
-}
-
-func (c *compiler) foreignKey(d foreignKeyDecl) {
-	t, parent, at := lookUpTable(c.catalog, d.table), lookUpTable(c.catalog, d.parent), d.parent.at
-	if !c.isNew(t.ID) {
-		refuse(at, "leave out REFERENCES, or put the link in a new table",
-			"%s cannot gain a foreign key: it would hide rows that others are writing, and two such changes could form a cycle", t.Name)
-	}
-	requireRoom(at, "foreign key", len(t.ForeignKeys), limit.TableParts)
-	from, to := lookUpColumns(t, d.columns), parent.Key
-	if d.parentColumns != nil {
-		to = lookUpColumns(parent, d.parentColumns)
-	}
-	refuseCounters(t, from, at, "a foreign key")
-	var ids []ColumnID
-	for _, key := range parent.Key {
-		i := slices.Index(to, key)
-		if i < 0 || len(from) != len(to) || len(to) != len(parent.Key) {
-			refuse(at, "give one column for each of "+speller{table: parent}.columns(parent.Key),
-				"a foreign key must point at the whole primary key of %s", parent.Name)
-		}
-		own, theirs := t.Columns[from[i]], parent.Columns[key]
-		if own.Type != theirs.Type {
-			refuse(d.columns[i].at, fmt.Sprintf("make it %v", theirs.Type), "%s is %v, unlike %s.%s", own.Name, own.Type, parent.Name, theirs.Name)
-		}
-		ids = append(ids, own.ID)
-	}
-	requireVisibleParent(t, parent, t.numbers(ids), at)
-	parentID := parent.ID
-	c.editTable(t, func(t *Table) { t.ForeignKeys = append(t.ForeignKeys, ForeignKey{t.numbers(ids), parentID}) })
-}
-
-// refuseCycles looks only at new tables, since no old one can point at them.
-func (c *compiler) refuseCycles(tables []token) {
-	entered, left := map[TableID]bool{}, map[TableID]bool{}
-	var visit func(t *Table)
-	visit = func(t *Table) {
-		if left[t.ID] || !c.isNew(t.ID) {
-			return
-		}
-		if entered[t.ID] {
-			refuse(c.made[t.ID], "leave REFERENCES off one of the links, and follow it with a join",
-				"foreign keys lead from %s back to itself, so whether a row shows would depend on itself", t.Name)
-		}
-		entered[t.ID] = true
-		for _, fk := range t.ForeignKeys {
-			visit(c.catalog.TableByID(fk.Parent))
-		}
-		left[t.ID] = true
-	}
-	for _, name := range tables {
-		visit(c.catalog.Table(name.text))
 	}
 }
 

@@ -52,8 +52,8 @@ CREATE TABLE loans (
   shelf TEXT,
   room INTEGER,
   PRIMARY KEY (isbn, who),
-  FOREIGN KEY (isbn) REFERENCES "the books" (isbn) ON DELETE CASCADE,
-  FOREIGN KEY (room, shelf) REFERENCES shelves (room, name) ON DELETE CASCADE,
+  FOREIGN KEY (isbn) REFERENCES "the books" (isbn),
+  FOREIGN KEY (room, shelf) REFERENCES shelves (room, name),
   CHECK (end = NULL OR start - -1 <> end),
   CHECK (CASE "check" WHEN 1 THEN end > 0 END)
 );
@@ -118,10 +118,8 @@ func TestRefusals(t *testing.T) {
 		{column("^UNIQUE (a)"), "same value"},
 		{"^CREATE UNIQUE INDEX i ON t (a)", "same value"},
 		{column("CHECK (^n >= 0)"), "counter"},
-		{column("c TEXT REFERENCES u ^ON DELETE RESTRICT"), "must be CASCADE"},
-		{column("FOREIGN KEY (a) REFERENCES u ^ON DELETE SET NULL"), "must be CASCADE"},
-		{"CREATE TABLE ^t (id INT PRIMARY KEY, up INT REFERENCES t)", "back to itself"},
-		{"CREATE TABLE ^t (id INT PRIMARY KEY REFERENCES u); CREATE TABLE u (id INT PRIMARY KEY REFERENCES t)", "back to itself"},
+		{"CREATE TABLE t (id INT PRIMARY KEY, up INT NOT NULL REFERENCES ^t ON DELETE SET NULL)", "which is NOT NULL"},
+		{"CREATE TABLE t (id INT PRIMARY KEY, up INT REFERENCES ^t ON DELETE SET NULL CHECK (up > 0))", "in a CHECK"},
 		{column("CHECK (a < ^unixepoch())"), "the time"},
 		{column("CHECK (id < ^CURRENT_DATE)"), "the time"},
 		{column("c TEXT DEFAULT ^CURRENT_TIMESTAMP"), "unexpected"},

@@ -58,7 +58,7 @@ CREATE TABLE visits (
   org TEXT NOT NULL,
   id TEXT NOT NULL,
   PRIMARY KEY (org, id),
-  FOREIGN KEY (org, id) REFERENCES shelters (org, id) ON DELETE CASCADE
+  FOREIGN KEY (org, id) REFERENCES shelters (org, id)
 );
 CREATE POLICY visit ON visits FOR ALL
   USING (has_role('medic', org));

@@ -125,16 +125,6 @@ func (s speller) column(c *Column) string {
 
 func (s speller) primaryKey() string { return "PRIMARY KEY (" + s.columns(s.table.Key) + ")" }
 
-func (s speller) foreignKeys() (lines []string) {
-	for _, fk := range s.table.ForeignKeys {
-		parent := s
-		parent.table = s.catalog.TableByID(fk.Parent)
-		lines = append(lines, fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s (%s) ON DELETE CASCADE",
-			s.columns(fk.Columns), s.name(parent.table.Name), parent.columns(parent.table.Key)))
-	}
-	return lines
-}
-
 func (s speller) checks() (lines []string) {
 	for _, check := range s.table.checks {
 		lines = append(lines, "CHECK ("+s.expr(check.expr)+")")

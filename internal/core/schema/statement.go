@@ -36,11 +36,6 @@ type keyDecl struct {
 	columns []token
 }
 
-type foreignKeyDecl struct {
-	table, parent          token
-	columns, parentColumns []token
-}
-
 type checkDecl struct {
 	table token
 	expr  *expr
@@ -85,9 +80,6 @@ var constraintRefusals = []refusal{
 	{"GENERATED", "columns are not supported", "compute the value in the query"},
 	{"AS", "makes a generated column, which is not supported", "compute the value in the query"},
 	{"ON CONFLICT", "is not supported here", "use an upsert in the INSERT"},
-	{"ON UPDATE", "has no meaning: a row's key never changes", "remove it"},
-	{"ON DELETE", "must be CASCADE: another device may be adding a child while this one deletes the parent",
-		"write ON DELETE CASCADE, which hides a row for as long as its parent is gone"},
 }
 
 func parse(text string) *script {
@@ -273,15 +265,6 @@ func (p *parser) defaultValue() *node {
 		p.unexpected(hint)
 	}
 	return n
-}
-
-func (p *parser) references(s *script, table token, columns []token) {
-	d := foreignKeyDecl{table: table, columns: columns, parent: p.name("table")}
-	if p.sees("(") {
-		d.parentColumns = p.columnList()
-	}
-	p.accept("ON DELETE CASCADE")
-	s.foreignKeys = append(s.foreignKeys, d)
 }
 
 func (p *parser) index() indexDecl {
