@@ -65,7 +65,7 @@ func (c *Cursor) begin(ctx context.Context) (err error) {
 	c.to.Release()
 	c.told, c.cancelled = c.to.Position(), c.to.View().Cancelled
 	if c.after >= 0 {
-		c.told = replica.Pos(min(c.after, int64(^replica.Pos(0))))
+		c.told = replica.Pos(c.after)
 		c.flips, err = c.node.flippedSince(ctx, c.told, c.to)
 	}
 	return err

@@ -7,7 +7,7 @@ import (
 
 // Unwritten stands for the position of an operation that is not in the log. No
 // cut keeps it, since a revocation's cut is in the log before it.
-const Unwritten Pos = math.MaxUint32
+const Unwritten Pos = math.MaxInt64
 
 // A stamp identifies a set of barriers. Each act and grant remembers its
 // verdict under the last set that it was judged under, which is all the caching

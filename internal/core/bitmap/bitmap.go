@@ -15,7 +15,11 @@ import (
 
 // A Pos is an operation's place in this replica's log, counted from 1. Zero
 // means none.
-type Pos uint32
+type Pos uint64
+
+// MaxPos is the last position that a log can reach. At 2,000 operations a second
+// that takes over four thousand years.
+const MaxPos Pos = 1<<48 - 1
 
 const (
 	chunkWords = 64
@@ -153,15 +157,16 @@ func (s Set) AppendBinary(b []byte) ([]byte, error) {
 	return b, nil
 }
 
-// Decode reads all of b as a set.
-func Decode(b []byte) (Set, error) {
+// Decode reads all of b as a set of positions up to last, which bounds its memory.
+func Decode(b []byte, last Pos) (Set, error) {
 	r := codec.NewReader(b)
 	e := editor{Set: Set{n: r.Count(math.MaxInt32, 1, "the size of a set")}}
 	var next uint64
 	for i := 0; i < e.n && r.Err() == nil; i++ {
-		p := next + r.AtMost(math.MaxUint32, "a gap")
-		if p > math.MaxUint32 {
+		p := next + r.AtMost(uint64(MaxPos), "a gap")
+		if p > uint64(last) {
 			r.Failf("position %d is out of range", p)
+			break
 		}
 		e.flip(Pos(p))
 		next = p + 1

@@ -48,7 +48,7 @@ func TestEveryVersionMatchesAMap(t *testing.T) {
 			t.Fatalf("Diff(%d, %d) = %v, %v", j, i, added, removed)
 		}
 		b, _ := s.AppendBinary(nil)
-		if back, err := Decode(b); err != nil || !slices.Equal(slices.Collect(back.All()), want) || back.Len() != len(want) {
+		if back, err := Decode(b, 1<<32); err != nil || !slices.Equal(slices.Collect(back.All()), want) || back.Len() != len(want) {
 			t.Fatalf("set %d does not survive encoding: %v", i, err)
 		}
 	}
@@ -58,7 +58,7 @@ func FuzzDecode(f *testing.F) {
 	b, _ := Set{}.With([]Pos{1, 2, 70_000, 1<<32 - 1}, nil).AppendBinary(nil)
 	f.Add(b)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if s, err := Decode(b); err == nil {
+		if s, err := Decode(b, 1<<32); err == nil {
 			if again, _ := s.AppendBinary(nil); !bytes.Equal(again, b) {
 				t.Fatalf("%x re-encodes as %x", b, again)
 			}

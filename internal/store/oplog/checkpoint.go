@@ -30,7 +30,7 @@ type checkpoint struct {
 
 // checkpointMagic also versions the index file and the runs: after a change to
 // any of the three, a new one has them all rebuilt.
-const checkpointMagic = "tidewatch checkpoint 1\n"
+const checkpointMagic = "tidewatch checkpoint 2\n"
 
 // appendState encodes a checkpoint, up to its runs. Nothing may be staged.
 func (l *Log) appendState(b []byte, last *block) []byte {
@@ -65,7 +65,7 @@ func readPositions(r *codec.Reader, most Pos) []Pos {
 	list := make([]Pos, r.Count(math.MaxInt32, 1, "a list's length"))
 	var last uint64
 	for i := range list {
-		if last += 1 + uint64(readUint32(r)); last > uint64(most) {
+		if last += 1 + uint64(readPosition(r)); last > uint64(most) {
 			r.Failf("position %d of %d", last, most)
 		}
 		list[i] = Pos(last)
@@ -73,7 +73,7 @@ func readPositions(r *codec.Reader, most Pos) []Pos {
 	return list
 }
 
-func readAnchor(r *codec.Reader) anchor { return anchor{readUint32(r), Pos(readUint32(r))} }
+func readAnchor(r *codec.Reader) anchor { return anchor{readUint32(r), readPosition(r)} }
 
 func readOffset(r *codec.Reader) int64 { return int64(r.AtMost(1<<62, "an offset")) }
 
@@ -83,7 +83,7 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 	if string(r.Take(len(checkpointMagic))) != checkpointMagic {
 		return nil, fmt.Errorf("%s: %w", checkpointFile, errCorrupt)
 	}
-	c := &checkpoint{len: Pos(readUint32(&r)), end: readOffset(&r), lastFrame: frameID{readOffset(&r), readUint32(&r)}}
+	c := &checkpoint{len: readPosition(&r), end: readOffset(&r), lastFrame: frameID{readOffset(&r), readUint32(&r)}}
 	var raw rawBlock
 	r.Fill(raw[:])
 	c.lastBlock = raw.decode()

@@ -14,18 +14,23 @@ import (
 // and must then be durable and take more.
 func expectIntact(t *testing.T, folder *disktest.FS, h *history, lengths ...Pos) {
 	t.Helper()
-	l := mustOpen(t, folder, tiny)
+	expectIntactWith(t, tiny, folder, h, lengths...)
+}
+
+func expectIntactWith(t *testing.T, options Options, folder *disktest.FS, h *history, lengths ...Pos) {
+	t.Helper()
+	l := mustOpen(t, folder, options)
 	if l.Damage() != nil {
 		t.Fatalf("a crash was taken for damage: %v", l.Damage())
 	}
 	if l.Len() != lengths[0] && l.Len() != lengths[len(lengths)-1] {
 		t.Fatalf("the log has %d operations, want one of %v", l.Len(), lengths)
 	}
-	again := mustOpen(t, folder.Crash(nil), tiny)
+	again := mustOpen(t, folder.Crash(nil), options)
 	equal(t, "the digest after another crash", "", again.Digest(again.Len()), l.Digest(l.Len()))
 	h = h.prefix(l.Len())
 	h.grow(t, l, 1)
-	h.compare(t, mustOpen(t, folder.Crash(h.rng), tiny))
+	h.compare(t, mustOpen(t, folder.Crash(h.rng), options))
 }
 
 // atEveryWrite calls crash before every call that changes the folder.
@@ -38,21 +43,31 @@ func atEveryWrite(folder *disktest.FS, crash func()) {
 	})
 }
 
-func TestACrashAtEveryPoint(t *testing.T) {
+// inParts spreads even a short log, and its index, over several files.
+func inParts(options Options) Options {
+	options.partBytes = 3000
+	return options
+}
+
+func TestACrashAtEveryPoint(t *testing.T) { crashAtEveryPoint(t, tiny) }
+
+func TestACrashAtEveryPointOfALogInParts(t *testing.T) { crashAtEveryPoint(t, inParts(tiny)) }
+
+func crashAtEveryPoint(t *testing.T, options Options) {
 	t.Parallel()
 	h, folder, rng := newHistory(1, 6), disktest.New(), rand.New(rand.NewPCG(1, 2))
 	var saved Pos
 	atEveryWrite(folder, func() {
-		expectIntact(t, folder.Crash(nil), h, saved, h.len())
-		expectIntact(t, folder.Crash(rng), h, saved, h.len())
-		expectIntact(t, folder.Kill(), h, saved, h.len())
+		expectIntactWith(t, options, folder.Crash(nil), h, saved, h.len())
+		expectIntactWith(t, options, folder.Crash(rng), h, saved, h.len())
+		expectIntactWith(t, options, folder.Kill(), h, saved, h.len())
 	})
 	for range 2 {
-		l := mustOpen(t, folder, tiny)
+		l := mustOpen(t, folder, options)
 		for range 6 {
 			h.grow(t, l, 1)
 			saved = h.len()
-			expectIntact(t, folder.Crash(nil), h, saved)
+			expectIntactWith(t, options, folder.Crash(nil), h, saved)
 		}
 		check(t, l.Close())
 	}
@@ -80,12 +95,16 @@ func TestACrashWhileRecoveringFromATornSync(t *testing.T) {
 }
 
 // Each call fails in turn, alone or with the next two, and the log goes on.
-func TestAFailureAtEveryPoint(t *testing.T) {
+func TestAFailureAtEveryPoint(t *testing.T) { failAtEveryPoint(t, tiny) }
+
+func TestAFailureAtEveryPointOfALogInParts(t *testing.T) { failAtEveryPoint(t, inParts(tiny)) }
+
+func failAtEveryPoint(t *testing.T, options Options) {
 	t.Parallel()
 	for _, burst := range []int{1, 3} {
 		for n, failed := 1, true; failed; n++ {
 			h, folder := newHistory(3, 6), disktest.New()
-			l, calls := mustOpen(t, folder, tiny), 0
+			l, calls := mustOpen(t, folder, options), 0
 			failed = false
 			folder.SetHook(func(c disktest.Call) error {
 				if c.Kind == disktest.Read {
@@ -100,7 +119,7 @@ func TestAFailureAtEveryPoint(t *testing.T) {
 			for range 8 {
 				h.stage(t, l, 1+h.rng.IntN(20))
 				if err := h.sync(l); err == nil {
-					expectLen(t, folder.Crash(h.rng), h.len())
+					expectLen(t, options, folder.Crash(h.rng), h.len())
 				} else if !errors.Is(err, disktest.ErrInjected) {
 					t.Fatal(err)
 				}
@@ -114,16 +133,16 @@ func TestAFailureAtEveryPoint(t *testing.T) {
 			check(t, err)
 			c, err := decodeCheckpoint(old)
 			check(t, err)
-			resumed, err := recoverLog(after, tiny.withDefaults(), c, true)
+			resumed, err := recoverLog(after, options.withDefaults(), c, true)
 			check(t, err)
 			equal(t, "Len", n, resumed.Len(), h.len())
 		}
 	}
 }
 
-func expectLen(t *testing.T, folder *disktest.FS, want Pos) {
+func expectLen(t *testing.T, options Options, folder *disktest.FS, want Pos) {
 	t.Helper()
-	l := mustOpen(t, folder, tiny)
+	l := mustOpen(t, folder, options)
 	equal(t, "Damage", "", l.Damage(), nil)
 	equal(t, "Len", "after a crash", l.Len(), want)
 }
@@ -260,7 +279,7 @@ func TestOpensOnADiskThatRefusesEveryChange(t *testing.T) {
 
 func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 	t.Parallel()
-	folder, future := disktest.New(), append(appendChecksum([]byte("tidewatch log 2\n"), 0, 0), "more"...)
+	folder, future := disktest.New(), append(appendChecksum([]byte("tidewatch log 9\n"), 0, 0), "more"...)
 	check(t, disk.WriteFile(folder, logFile, future))
 	if _, err := Open(folder, tiny); err == nil || !strings.Contains(err.Error(), "newer") {
 		t.Fatalf("Open returned %v", err)

@@ -259,7 +259,7 @@ func TestAnUnreadableLogIsNotCut(t *testing.T) {
 			return nil
 		})
 		_, err = Open(folder, tiny)
-		expectLen(t, folder.Kill(), s.len())
+		expectLen(t, tiny, folder.Kill(), s.len())
 	}
 }
 
@@ -316,12 +316,12 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 		for _, own := range s.where(func(p Pos) bool { return s.isOwn(p) && s.frames[p] >= from+sectorBytes }) {
 			expectAmong(t, salvaged(t, folder), []op.ID{s.op(own).ID})
 		}
-		expectLen(t, folder.Crash(nil), l.Len())
+		expectLen(t, tiny, folder.Crash(nil), l.Len())
 	}
 
 	folder := s.folder.Kill()
 	if _, err := Open(&badDisk{folder, 0, 1 << 40}, tiny); !errors.Is(err, disktest.ErrInjected) {
 		t.Fatalf("with nothing readable, Open returned %v", err)
 	}
-	expectLen(t, folder, s.len())
+	expectLen(t, tiny, folder, s.len())
 }

@@ -13,6 +13,9 @@
 //	ops.damaged     exists from the discovery of damage until its repair
 //	salvage         operations rescued from beyond damage (salvage.go)
 //
+// The log and its index go on in further files after each GiB, such as
+// ops.log.part-000001 (series.go).
+//
 // Only ops.log is fsynced on the write path. Open loads the checkpoint and
 // replays the log from there, or from the start if any cache is missing,
 // damaged or belongs to another log.

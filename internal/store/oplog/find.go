@@ -17,7 +17,7 @@ type idIndex struct {
 	young   map[uint32]Pos
 	clashes map[op.ID]Pos // young ones whose prefix was taken
 	runs    *runSet
-	found   []idKey // lately found in the runs, by prefix modulo the length
+	found   []Pos // lately found in the runs, by prefix modulo the length
 }
 
 const foundIDs = 1 << 15
@@ -57,25 +57,25 @@ func (l *Log) Find(id op.ID) Pos {
 		return p
 	}
 	if x.found != nil {
-		if k := x.found[prefix%foundIDs]; k != 0 && k.prefix() == prefix && l.ID(k.pos()) == id {
-			return k.pos()
+		if p := x.found[prefix%foundIDs]; p != 0 && l.ID(p) == id {
+			return p
 		}
 	}
 	var found Pos
-	l.searchRuns(prefix, prefix, func(k idKey) bool {
-		if l.ID(k.pos()) != id {
+	l.searchRuns(prefix, prefix, func(p Pos) bool {
+		if l.ID(p) != id {
 			return true
 		}
 		if x.found == nil {
-			x.found = make([]idKey, foundIDs)
+			x.found = make([]Pos, foundIDs)
 		}
-		x.found[prefix%foundIDs], found = k, k.pos()
+		x.found[prefix%foundIDs], found = p, p
 		return false
 	})
 	return found
 }
 
-func (l *Log) searchRuns(low, high uint32, yield func(idKey) bool) {
+func (l *Log) searchRuns(low, high uint32, yield func(Pos) bool) {
 	if err := l.ids.runs.search(low, high, yield); err != nil {
 		l.fail(err)
 	}
@@ -111,7 +111,7 @@ func (l *Log) FindPrefix(hex string) []Pos {
 	for _, p := range young {
 		consider(p)
 	}
-	l.searchRuns(low, high, func(k idKey) bool { return consider(k.pos()) })
+	l.searchRuns(low, high, consider)
 	slices.Sort(found)
 	return found
 }

@@ -14,8 +14,8 @@ import (
 //
 //	checksum  4  CRC-32C of the rest of the frame, seeded with its offset
 //	size      4  of the whole frame
-//	first     4  the position of its first record
-//	saved     4  how many records were durable before it was written
+//	first     8  the position of its first record
+//	saved     8  how many records were durable before it was written
 //	count     1  its records
 //	last      1  1 if it ends a Sync
 //	received  8  the time of that Sync
@@ -26,7 +26,7 @@ import (
 // So that this holds for the last Sync too, each is followed by a receipt: a
 // frame with no records, written after the fsync, which the next Sync overwrites.
 const (
-	frameHeader = 26
+	frameHeader = 34
 	// frameBytes bounds a frame of several records, and so what one Read costs
 	// and what one bad bit loses.
 	frameBytes = 2048
@@ -65,18 +65,18 @@ type frame []byte
 
 func (f frame) sum() uint32     { return le.Uint32(f) }
 func (f frame) size() int64     { return int64(le.Uint32(f[4:])) }
-func (f frame) first() Pos      { return Pos(le.Uint32(f[8:])) }
-func (f frame) saved() Pos      { return Pos(le.Uint32(f[12:])) }
-func (f frame) count() Pos      { return Pos(f[16]) }
-func (f frame) isLast() bool    { return f[17] == 1 }
-func (f frame) received() int64 { return int64(le.Uint64(f[18:])) }
+func (f frame) first() Pos      { return Pos(le.Uint64(f[8:])) }
+func (f frame) saved() Pos      { return Pos(le.Uint64(f[16:])) }
+func (f frame) count() Pos      { return Pos(f[24]) }
+func (f frame) isLast() bool    { return f[25] == 1 }
+func (f frame) received() int64 { return int64(le.Uint64(f[26:])) }
 
 // appendFrame appends an empty frame, to be filled with addRecord and then sealed.
 func appendFrame(b []byte, first, saved Pos) []byte {
 	var h [frameHeader]byte
 	le.PutUint32(h[4:], frameHeader)
-	le.PutUint32(h[8:], uint32(first))
-	le.PutUint32(h[12:], uint32(saved))
+	le.PutUint64(h[8:], uint64(first))
+	le.PutUint64(h[16:], uint64(saved))
 	return append(b, h[:]...)
 }
 
@@ -84,21 +84,21 @@ func appendFrame(b []byte, first, saved Pos) []byte {
 func addRecord(b []byte, start int, record []byte) []byte {
 	b = append(binary.AppendUvarint(b, uint64(len(record))), record...)
 	le.PutUint32(b[start+4:], uint32(len(b)-start))
-	b[start+16]++
+	b[start+24]++
 	return b
 }
 
 func (f frame) seal(offset, received int64, last bool) {
 	if last {
-		f[17] = 1
+		f[25] = 1
 	}
-	le.PutUint64(f[18:], uint64(received))
+	le.PutUint64(f[26:], uint64(received))
 	le.PutUint32(f, checksum(f[4:f.size()], offset))
 }
 
 // plausible reports whether the header could be a frame's.
 func (f frame) plausible() bool {
-	return f.size() >= frameHeader && f.size() <= maxFrame && f.saved() < f.first() && f[17] <= 1
+	return f.size() >= frameHeader && f.size() <= maxFrame && f.saved() < f.first() && f[25] <= 1
 }
 
 // records yields count encoded records. Those that do not fit are empty, and
@@ -193,7 +193,7 @@ func (r *frameReader) survivors(offset int64, held Pos, visit func(frame) error)
 		// Keeping the position within what the file has room for spares most
 		// checksums, and bounds the claims of a value that imitates a frame.
 		f, ok := frame(head), false
-		if f != nil && f.first() > held && int64(f.first()-held-1) <= (offset-start)/int64(minRecord) {
+		if f != nil && f.first() > held && f.first()-held-1 <= Pos(offset-start)/Pos(minRecord) {
 			f, ok, err = r.try(offset)
 		}
 		if err != nil {

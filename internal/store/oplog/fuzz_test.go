@@ -42,7 +42,7 @@ func FuzzLogFile(f *testing.F) {
 			check(t, err)
 		}
 		check(t, l.Err())
-		expectLen(t, folder.Crash(nil), l.Len())
+		expectLen(t, tiny, folder.Crash(nil), l.Len())
 	})
 }
 

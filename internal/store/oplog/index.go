@@ -44,14 +44,15 @@ type Digest = [16]byte
 //
 //	digest    16  of the log before the block
 //	base       8  the offset of the first entry's frame
-//	entries       id, author, seq, depth, prev, jump, mark, (frame-base)<<3|kind
+//	entries       id; author, seq, depth, mark and (frame-base)<<3|kind in 4 bytes each; prev and jump in 6
 //	checksum   4  seeded with the block's number
 const (
 	blockEntries = 16
 	blockHeader  = len(Digest{}) + 8
-	entryBytes   = idBytes + 7*4
+	entryBytes   = idBytes + 5*4 + 2*posBytes
 	blockBytes   = blockHeader + blockEntries*entryBytes + 4
 	kindBits     = 3
+	posBytes     = 6
 )
 
 type block struct {
@@ -82,15 +83,23 @@ func (b *block) appendTo(buf []byte, number, n int) []byte {
 		e := &b.entries[i]
 		buf = append(buf, e.ID[:]...)
 		for _, field := range [...]uint32{
-			uint32(e.Author), e.Seq, e.Depth, uint32(e.Prev), uint32(e.jump), e.Mark,
+			uint32(e.Author), e.Seq, e.Depth, e.Mark,
 			uint32(e.frame-base)<<kindBits | uint32(e.Kind),
 		} {
 			buf = le.AppendUint32(buf, field)
 		}
+		buf = appendPos(appendPos(buf, e.Prev), e.jump)
 	}
 	buf = append(buf, make([]byte, (blockEntries-n)*entryBytes)...)
 	return appendChecksum(buf, start, int64(number))
 }
+
+// appendPos writes the low posBytes of a position, which hold any up to bitmap.MaxPos.
+func appendPos(b []byte, p Pos) []byte {
+	return le.AppendUint16(le.AppendUint32(b, uint32(p)), uint16(p>>32))
+}
+
+func readPos(b []byte) Pos { return Pos(le.Uint32(b)) | Pos(le.Uint16(b[4:]))<<32 }
 
 // A rawBlock is a block as it is on disk.
 type rawBlock [blockBytes]byte
@@ -98,13 +107,14 @@ type rawBlock [blockBytes]byte
 func (raw *rawBlock) entry(place int) entry {
 	b := raw[blockHeader+place*entryBytes:][:entryBytes]
 	field := func(i int) uint32 { return le.Uint32(b[idBytes+4*i:]) }
+	positions := b[entryBytes-2*posBytes:]
 	return entry{
 		Entry: Entry{
-			ID: op.ID(b), Author: Author(field(0)), Seq: field(1), Depth: field(2), Prev: Pos(field(3)),
-			Mark: field(5), Kind: op.Kind(field(6) % (1 << kindBits)),
+			ID: op.ID(b), Author: Author(field(0)), Seq: field(1), Depth: field(2), Prev: readPos(positions),
+			Mark: field(3), Kind: op.Kind(field(4) % (1 << kindBits)),
 		},
-		jump:  Pos(field(4)),
-		frame: int64(le.Uint64(raw[len(Digest{}):])) + int64(field(6)>>kindBits),
+		jump:  readPos(positions[posBytes:]),
+		frame: int64(le.Uint64(raw[len(Digest{}):])) + int64(field(4)>>kindBits),
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -108,7 +107,7 @@ func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
 	}
 	e := entry{Entry: Entry{ID: o.ID, Author: author, Seq: o.Seq, Kind: o.Body.Kind(), Mark: mark}}
 	switch {
-	case l.len == math.MaxUint32-1:
+	case l.len == bitmap.MaxPos:
 		return e, errors.New("the log is full")
 	case o.DB != l.db:
 		return e, errors.New("it belongs to another database")

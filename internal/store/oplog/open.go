@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -21,10 +22,13 @@ const (
 	damagedFile    = "ops.damaged"
 )
 
+// partBytes is the most that one file of the log, or of its index, holds.
+const partBytes = 1 << 30
+
 // The log's header is its magic and a checksum, which tells another version
 // from a damaged first one.
 const (
-	logMagic  = "tidewatch log 1\n"
+	logMagic  = "tidewatch log 2\n"
 	logHeader = int64(len(logMagic) + 4)
 )
 
@@ -43,6 +47,8 @@ type Options struct {
 	// Inline has Sync write checkpoints itself instead of on a goroutine, so
 	// that calls reach the disk in a repeatable order.
 	Inline bool
+
+	partBytes int64 // Only tests set this, as the default is part of the format.
 }
 
 func (o Options) withDefaults() Options {
@@ -51,6 +57,7 @@ func (o Options) withDefaults() Options {
 	o.CachedEntries = cmp.Or(o.CachedEntries, limit.LogCachedEntries)
 	o.CheckpointOps = cmp.Or(o.CheckpointOps, limit.LogCheckpointOps)
 	o.CheckBytes = cmp.Or(o.CheckBytes, limit.LogCheckBytes)
+	o.partBytes = cmp.Or(o.partBytes, partBytes)
 	return o
 }
 
@@ -107,11 +114,11 @@ func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, 
 }
 
 func newLog(folder disk.FS, o Options) (*Log, error) {
-	log, err := folder.Open(logFile)
+	log, err := openSeries(folder, logFile, o.partBytes)
 	if err != nil {
 		return nil, err
 	}
-	index, err := folder.Open(indexFile)
+	index, err := openSeries(folder, indexFile, o.partBytes)
 	if err != nil {
 		log.Close()
 		return nil, err
@@ -179,7 +186,8 @@ func (r *recovery) checkHeader() error {
 		return nil
 	}
 	if magic, ok := checked(got, 0); ok {
-		return fmt.Errorf("%s is a %q, which this build cannot read; use a newer one", logFile, bytes.TrimSpace(magic))
+		return fmt.Errorf("%s is a %q, and this build reads only a %q; use the older or newer build that made the folder, or start a new folder",
+			logFile, bytes.TrimSpace(magic), strings.TrimSpace(logMagic))
 	}
 	if r.sectors.bad[0] {
 		return nil // settle writes it, once what follows has been salvaged
@@ -232,7 +240,7 @@ func (r *recovery) resume(c *checkpoint) error {
 		return err
 	}
 	if c.end <= r.opts.CheckBytes {
-		r.searchRuns(0, math.MaxUint32, func(idKey) bool { return true })
+		r.searchRuns(0, math.MaxUint32, func(Pos) bool { return true })
 		_, _ = r.Scrub(1, math.MaxInt) // sets Err
 	}
 	return r.Err()

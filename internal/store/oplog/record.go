@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -109,6 +110,8 @@ func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error
 
 func readUint32(r *codec.Reader) uint32 { return uint32(r.AtMost(math.MaxUint32, "a number")) }
 
+func readPosition(r *codec.Reader) Pos { return Pos(r.AtMost(uint64(bitmap.MaxPos), "a position")) }
+
 // appendParents encodes ascending positions below p. Going down from p, it
 // says how many positions to skip before each, as a varint of 4-bit digits. At
 // peak about one recent operation in five is a parent, so most take one digit.
@@ -137,7 +140,7 @@ func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
 	var digits uint
 	var gap uint64
 	for i, shift := len(parents)-1, uint(0); i >= 0; digits++ {
-		if digits/2 >= uint(len(b)) || shift > 32 {
+		if digits/2 >= uint(len(b)) || shift > 8*posBytes {
 			return 0, false
 		}
 		digit := b[digits/2] >> (digits % 2 * 4)

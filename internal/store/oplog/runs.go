@@ -12,11 +12,16 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// An idKey is the first four bytes of an id, and then its position.
+// An idKey is the first four bytes of an id, and then how far its position is
+// past the start of its run.
 type idKey uint64
 
 func (k idKey) prefix() uint32 { return uint32(k >> 32) }
-func (k idKey) pos() Pos       { return Pos(k) }
+func (k idKey) offset() Pos    { return Pos(uint32(k)) }
+
+// longestRun is the length beyond which runs are not merged. It keeps a key's
+// offset within its four bytes.
+const longestRun = 1 << 30
 
 // A run's file is pages of ascending keys, each ending in a checksum. The last
 // is filled up with noKey. Then come the digest of the log at the run's end,
@@ -69,8 +74,8 @@ func (r *run) loadFences(digest Digest) error {
 	return nil
 }
 
-// search yields the keys whose prefixes are low to high, while more are wanted.
-func (r *run) search(buf *page, low, high uint32, yield func(idKey) bool) (more bool, err error) {
+// search yields the positions whose ids' prefixes are low to high, while more are wanted.
+func (r *run) search(buf *page, low, high uint32, yield func(Pos) bool) (more bool, err error) {
 	number, _ := slices.BinarySearch(r.fences, low)
 	for number = max(number-1, 0); number < len(r.fences) && r.fences[number] <= high; number++ {
 		if err := readChecked(r.file, r.name, buf[:], number); err != nil {
@@ -81,7 +86,7 @@ func (r *run) search(buf *page, low, high uint32, yield func(idKey) bool) (more 
 			case k.prefix() < low:
 			case k.prefix() > high || k == noKey:
 				return true, nil
-			case !yield(k):
+			case !yield(r.after + k.offset()):
 				return false, nil
 			}
 		}
@@ -91,11 +96,12 @@ func (r *run) search(buf *page, low, high uint32, yield func(idKey) bool) (more 
 
 // A cursor reads sorted keys: those in keys, and then those of run, if any.
 type cursor struct {
-	keys []idKey
-	run  *run
-	next int // the number of the run's next page
-	buf  page
-	page [pageKeys]idKey
+	keys   []idKey
+	run    *run
+	rebase idKey // what to add to the run's keys, for them to count from the start of the merged run
+	next   int   // the number of the run's next page
+	buf    page
+	page   [pageKeys]idKey
 }
 
 // fill makes keys[0] the next key, or noKey at the end.
@@ -112,6 +118,9 @@ func (c *cursor) fill() error {
 	}
 	for i := range c.page {
 		c.page[i] = c.buf.key(i)
+		if c.page[i] != noKey {
+			c.page[i] += c.rebase
+		}
 	}
 	c.keys, c.next = c.page[:], c.next+1
 	return nil
@@ -177,7 +186,7 @@ func (s *runSet) end() Pos {
 	return s.runs[len(s.runs)-1].end
 }
 
-func (s *runSet) search(low, high uint32, yield func(idKey) bool) error {
+func (s *runSet) search(low, high uint32, yield func(Pos) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range slices.Backward(s.runs) {
@@ -195,13 +204,18 @@ func (s *runSet) extend(log *Reader) error {
 	if after == log.len {
 		return nil
 	}
-	keys, err := log.sortedKeys(after)
+	kept := len(s.runs)
+	for kept > 0 && s.runs[kept-1].absorbedBy(log.len-after) {
+		kept--
+		after = s.runs[kept].after
+	}
+	keys, err := log.sortedKeys(s.end(), after)
 	if err != nil {
 		return err
 	}
-	cursors, kept := []*cursor{{keys: keys}}, len(s.runs)
-	for ; kept > 0 && s.runs[kept-1].len() < 2*int(log.len-after); kept-- {
-		cursors, after = append(cursors, &cursor{run: s.runs[kept-1]}), s.runs[kept-1].after
+	cursors := []*cursor{{keys: keys}}
+	for _, absorbed := range s.runs[kept:] {
+		cursors = append(cursors, &cursor{run: absorbed, rebase: idKey(absorbed.after - after)})
 	}
 	merged, err := openRun(log.fs, after, log.len)
 	if err != nil {
@@ -222,8 +236,14 @@ func (s *runSet) extend(log *Reader) error {
 	return nil
 }
 
-// sortedKeys returns the keys of the positions past after.
-func (r *Reader) sortedKeys(after Pos) ([]idKey, error) {
+// absorbedBy reports whether the run should be merged with that many newer positions.
+func (r *run) absorbedBy(newer Pos) bool {
+	length := r.end - r.after
+	return length < 2*newer && length+newer <= longestRun
+}
+
+// sortedKeys returns the keys of the positions past after, for a run that starts past base.
+func (r *Reader) sortedKeys(after, base Pos) ([]idKey, error) {
 	keys := make([]idKey, 0, r.len-after)
 	for p := after + 1; p <= r.len; {
 		number, place := locate(p)
@@ -232,7 +252,7 @@ func (r *Reader) sortedKeys(after Pos) ([]idKey, error) {
 			return nil, err
 		}
 		for ; place < blockEntries && p <= r.len; place, p = place+1, p+1 {
-			keys = append(keys, idKey(prefixOf(&b.entries[place].ID))<<32|idKey(p))
+			keys = append(keys, idKey(prefixOf(&b.entries[place].ID))<<32|idKey(p-base))
 		}
 	}
 	slices.Sort(keys)

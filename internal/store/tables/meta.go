@@ -78,7 +78,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		return errStale
 	}
 	var err error
-	if f.cancelled, err = bitmap.Decode(cancelled); err != nil || len(hash) != lthash.Size {
+	if f.cancelled, err = bitmap.Decode(cancelled, h.Position); err != nil || len(hash) != lthash.Size {
 		return fmt.Errorf("%w: the tables' header does not decode", ErrDamaged)
 	}
 	f.position, f.layouts = h.Position, h.Layouts
