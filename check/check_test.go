@@ -27,12 +27,12 @@ func TestImportsNoneOfTheEngine(t *testing.T) {
 
 // The short form: every attack and every fault once, under load.
 func TestPromises(t *testing.T) {
-	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Carriers: 1})
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
-// The short form of each trial.
-func TestTrials(t *testing.T) {
-	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Trials: local.TrialNames(), Size: local.Short})
+// The short form of each scenario.
+func TestScenarios(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Scenarios: local.ScenarioNames(), Size: local.Short})
 }
 
 func run(t *testing.T, c local.Config) {
@@ -41,12 +41,15 @@ func run(t *testing.T, c local.Config) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Binary, c.Out, c.Log = binary, t.ArtifactDir(), t.Output()
+	c.Binary = binary
+	c.Out = t.ArtifactDir()
+	c.Log = t.Output()
 	report, err := local.Run(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report.Print(t.Output()); !report.OK() {
+	report.Print(t.Output())
+	if !report.OK() {
 		t.Error("a promise was broken; -artifacts keeps the records")
 	}
 }

@@ -22,15 +22,16 @@ func (a *Agent) Holdings() ([]*wire.Op, error) {
 // answers for. The replicas' own signatures are checked only if thorough, as
 // there are many.
 func (a *Agent) inspect(thorough bool) {
-	event := record.Event{Kind: record.Disk, Era: a.era, Begin: a.Record.Now()}
+	event := record.Event{Kind: record.Disk, Epoch: a.epoch, Begin: a.Record.Now()}
 	ops, err := a.Holdings()
 	if err != nil {
-		a.Record.Add(record.Event{Kind: record.Died, Era: a.era, Detail: "the folder cannot be exported: " + err.Error()})
+		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: "the folder cannot be exported: " + err.Error()})
 		return
 	}
 	isHead := map[wire.ID]bool{}
 	for _, op := range ops {
-		id, author := op.ID(), a.World.Replica(op.Author)
+		id := op.ID()
+		author := a.World.Replica(op.Author)
 		for _, parent := range op.Parents {
 			if _, held := isHead[parent]; !held {
 				event.Detail = fmt.Sprintf("%s is stored before its parent %s, or without it", id, parent)
@@ -61,7 +62,8 @@ func (a *Agent) rightSigners(op *wire.Op) bool {
 	if !slices.Contains(op.Uses, wire.Ref{Op: a.World.DB}) {
 		return len(op.CoSignatures) == 0
 	}
-	genesis, founders := a.World.Founding[0], map[wire.ID]bool{}
+	genesis := a.World.Founding[0]
+	founders := map[wire.ID]bool{}
 	if slices.Contains(genesis.Founders, op.Author) {
 		founders[op.Author] = true
 	}

@@ -19,7 +19,8 @@ type request struct {
 }
 
 func (j *judge) gatherRequests() {
-	j.requests, j.sent = map[string]*request{}, map[string]int64{}
+	j.requests = map[string]*request{}
+	j.sent = map[string]int64{}
 	for _, e := range j.all(record.Write) {
 		if j.requests[e.Name] == nil {
 			parsed, _ := app.ParseRequest(e.Name)
@@ -35,7 +36,8 @@ func (j *judge) gatherRequests() {
 	}
 	for id, op := range j.ops {
 		if r := j.requests[app.Receipt(op.Op)]; r != nil {
-			r.ops, j.sent[id] = append(r.ops, op), r.attempts[0].Begin
+			r.ops = append(r.ops, op)
+			j.sent[id] = r.attempts[0].Begin
 		}
 	}
 }
@@ -48,7 +50,8 @@ func definite(e *record.Event) bool {
 func (j *judge) judgeRequests() {
 	for _, id := range slices.Sorted(maps.Keys(j.requests)) {
 		r := j.requests[id]
-		t, last := j.world.Transaction(r.Request), r.attempts[len(r.attempts)-1]
+		t := j.world.Transaction(r.Request)
+		last := r.attempts[len(r.attempts)-1]
 		if t.Refused {
 			j.hold(NothingBad, len(r.ops) == 0 && !slices.ContainsFunc(r.attempts, answered), r.Replica, last.End, "request %s breaks a rule, and was taken", id)
 		}
@@ -59,7 +62,7 @@ func (j *judge) judgeRequests() {
 			j.judgeAnswer(r, t, e)
 		}
 		// A replica forgets its requests with its disk.
-		if last.Era == r.attempts[0].Era && !j.eras[r.Replica][last.Era].suspect {
+		if last.Epoch == r.attempts[0].Epoch && !j.epochs[r.Replica][last.Epoch].suspect {
 			j.judgeRetries(r)
 		}
 	}
@@ -70,7 +73,7 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 		j.hold(ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}
 	op := j.ops[e.Op]
-	if !answered(e) || op == nil && j.eras[r.Replica][e.Era].suspect {
+	if !answered(e) || op == nil && j.epochs[r.Replica][e.Epoch].suspect {
 		return
 	}
 	j.count("writes answered", 1)
@@ -156,7 +159,8 @@ func (j *judge) judgeFailingSync(replica int, fault *record.Event) {
 }
 
 func (j *judge) judgeLies() {
-	valid, forged := set{short(j.world.DB): true, short(j.world.Founding[1].ID()): true}, map[string]string{}
+	valid := set{short(j.world.DB): true, short(j.world.Founding[1].ID()): true}
+	forged := map[string]string{}
 	for _, e := range j.all(record.Valid) {
 		for _, id := range e.Kept {
 			valid[id] = true
@@ -179,11 +183,12 @@ func (j *judge) judgeLies() {
 		}
 	}
 	for replica, e := range j.all(record.Lie) {
-		if j.count("attacks", 1); e.Heard {
-			j.count("attacks whose valid operations were shown: "+e.Carrier, 1)
+		j.count("attacks", 1)
+		if e.Heard {
+			j.count("attacks whose valid operations were shown: "+e.Delivery, 1)
 		}
 		if e.Required {
-			j.hold(ValidTaken, e.Heard, replica, e.End, "%s, %s: %s", e.Name, e.Carrier, e.Detail)
+			j.hold(ValidTaken, e.Heard, replica, e.End, "%s, %s: %s", e.Name, e.Delivery, e.Detail)
 		}
 	}
 	for replica, e := range j.all(record.Stranger) {
@@ -195,10 +200,10 @@ func (j *judge) judgeLies() {
 const convergence = 30_000_000
 
 func (j *judge) judgeEnd() {
-	for replica, e := range j.all(record.Calm) {
+	for replica, e := range j.all(record.Quiesce) {
 		j.hold(Converges, e.Synced && e.End-e.Begin <= convergence, replica, e.Begin, "the replicas did not agree within 30 s of a break in the faults and writes %s", e.Name)
 		if e.Name != "" {
-			j.most("milliseconds to agree, at most, in the trial: "+e.Name, int(e.End-e.Begin)/1000)
+			j.most("milliseconds to agree, at most, in the scenario: "+e.Name, int(e.End-e.Begin)/1000)
 		}
 	}
 	var quiet int64
@@ -207,16 +212,18 @@ func (j *judge) judgeEnd() {
 	}
 	var ends []ending
 	var heads []string
-	for replica, eras := range j.eras {
-		end := eras[len(eras)-1].ending()
+	for replica, epochs := range j.epochs {
+		end := epochs[len(epochs)-1].ending()
 		if !j.hold(Converges, end.quiet != nil && end.final != nil && end.disk != nil, replica, quiet, "its record stops before the end") {
 			return
 		}
 		j.hold(Recovers, end.quiet.Detail == "", replica, end.quiet.End, "%s", end.quiet.Detail)
 		j.hold(Recovers, end.final.Name == "", replica, end.final.End, "%s", end.final.Name)
-		ends, heads = append(ends, end), append(heads, end.disk.Heads...)
+		ends = append(ends, end)
+		heads = append(heads, end.disk.Heads...)
 	}
-	all, slowest := j.past(heads...), int64(0)
+	all := j.past(heads...)
+	slowest := int64(0)
 	j.finalSet = all
 	for replica, end := range ends {
 		i := slices.IndexFunc(end.statuses, func(e *record.Event) bool { return e.Position == len(all) })
@@ -244,7 +251,7 @@ type ending struct {
 	statuses           []*record.Event
 }
 
-func (e *era) ending() (end ending) {
+func (e *epoch) ending() (end ending) {
 	for _, ev := range e.events {
 		switch ev.Kind {
 		case record.Quiet:
@@ -262,12 +269,13 @@ func (e *era) ending() (end ending) {
 
 // judgeRevocations checks that each revocation and withdrawal did what it was asked to.
 func (j *judge) judgeRevocations(m *model.Model) {
-	for replica, e := range j.all(record.Admin) {
+	for replica, e := range j.all(record.Authority) {
 		op := j.ops[e.Op]
 		if op == nil || op.Kind == wire.Grants || !m.Has(op.ID) {
 			continue
 		}
-		if j.count("revocations and withdrawals", 1); !m.Stands(op.ID) {
+		j.count("revocations and withdrawals", 1)
+		if !m.Stands(op.ID) {
 			continue
 		}
 		for _, id := range slices.Concat(e.Kept, e.Cancelled) {

@@ -66,7 +66,9 @@ func (d *disk) makeRoom() error {
 
 // damage spoils a file in one of the ways that disks do, and says how.
 func damage(path string, rng *rand.Rand) (how string, err error) {
-	way, share, noise := rng.IntN(4), rng.Float64(), rng.Uint64()
+	way := rng.IntN(4)
+	share := rng.Float64()
+	noise := rng.Uint64()
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
 		return "found no " + filepath.Base(path), nil
@@ -90,8 +92,8 @@ func damage(path string, rng *rand.Rand) (how string, err error) {
 	return fmt.Sprint(filepath.Base(path), ": ", how, " byte ", at), os.WriteFile(path, data, 0o600)
 }
 
-// meddle has strace do something to each of a process's fsyncs, from when it returns until undo.
-func meddle(pid int, what string) (undo func(), err error) {
+// traceFsync has strace do something to each of a process's fsyncs, from when it returns until undo.
+func traceFsync(pid int, what string) (undo func(), err error) {
 	const calls = "fsync,fdatasync"
 	cmd := exec.Command("strace", "-f", "-p", fmt.Sprint(pid), "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":"+what)
 	stderr, err := cmd.StderrPipe()

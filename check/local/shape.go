@@ -20,13 +20,15 @@ func Isolate(ctx context.Context) (ran bool, err error) {
 		return false, nil
 	}
 	cmd := exec.CommandContext(ctx, "unshare", append([]string{"--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", self}, os.Args[1:]...)...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), isolated+"=1"), os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), isolated+"=1")
+	cmd.Stdout = os.Stdout
+	cmd.Stderr = os.Stderr
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
 	return true, cmd.Run()
 }
 
 // errShared is why a process that Isolate did not start shapes nothing.
-var errShared = errors.New("shaping a link needs root, unshare and tc, and the trials command")
+var errShared = errors.New("shaping a link needs root, unshare and tc, and the scenarios command")
 
 // shape has the kernel put all that a replica sends to its peers through one queue,
 // which takes so many bytes a second, holds a third of a second's, and drops the rest.
