@@ -12,32 +12,47 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = shown  last  latest - last.Time  chunk  count  {slot}  tail
-//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [trail] [trail]
+//	row  = flags  [removed]  [held  referenced]  last  last.Pos - first  latest - last.Time  chunk  count  {slot}  tail
+//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [cause]  [trail] [trail]
+
+// A row's flags.
+const (
+	isShown = 1 << iota
+	hasRemoved
+	removedByCancelling
+	hasGenerations
+)
 
 // A slot's flags.
 const (
 	hasWinner  = 1 << iota
 	sameWinner // as the slot before, which is usual: an insert sets them all
 	hasCount
-	hasTrail // and the next bit, for additions
+	isRaised
+	isNulled
+	hasTrail // and the next bit, for additions or raises
 )
 
-// Shown reads Row.Shown from an encoding, which may be empty.
-func Shown(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == 1 }
-
-// SetShown changes Row.Shown in an encoding.
-func SetShown(encoded []byte, shown bool) {
-	if encoded[0] = 0; shown {
-		encoded[0] = 1
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
 	}
+	return 0
 }
 
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
-	b = append(b, 0)
-	SetShown(b[len(b)-1:], r.Shown)
+	flags := flag(r.Shown, isShown) | flag(r.Removed.Pos != 0, hasRemoved) |
+		flag(r.Removed.Cancelled, removedByCancelling) | flag(r.held != 0 || r.referenced != 0, hasGenerations)
+	b = append(b, flags)
+	if flags&hasRemoved != 0 {
+		b = codec.AppendInt(b, r.Removed.Pos)
+	}
+	if flags&hasGenerations != 0 {
+		b = codec.AppendInt(codec.AppendInt(b, r.held), r.referenced)
+	}
 	b = appendStamp(b, r.last, Stamp{})
+	b = codec.AppendInt(b, r.last.Pos-r.first)
 	b = codec.AppendInt(b, r.latest-r.last.Time)
 	b = codec.AppendInt(codec.AppendInt(b, r.chunk), len(r.slots))
 	base := r.last
@@ -49,7 +64,7 @@ func (r *Row) Append(b []byte) []byte {
 
 func (s *slot) append(b []byte, base *Stamp) []byte {
 	flags := len(b)
-	b = append(b, 0)
+	b = append(b, flag(s.raised, isRaised)|flag(s.nulled, isNulled))
 	if s.winner.Pos != 0 {
 		b[flags] |= hasWinner
 		if s.winner == *base {
@@ -62,6 +77,9 @@ func (s *slot) append(b []byte, base *Stamp) []byte {
 	if s.counted {
 		b[flags] |= hasCount
 		b = binary.AppendVarint(binary.AppendVarint(b, s.sum), s.sum-s.after)
+	}
+	if s.raised {
+		b = codec.AppendInt(b, s.cause)
 	}
 	for i, t := range s.trails {
 		if t.chunk != 0 {
@@ -80,8 +98,17 @@ func (r *Row) Decode(encoded []byte) error {
 		return nil
 	}
 	in := codec.NewReader(encoded)
-	r.Shown = in.Byte() == 1
+	flags := in.Byte()
+	r.Shown = flags&isShown != 0
+	if flags&hasRemoved != 0 {
+		r.Removed = Blame{bitmap.Pos(in.Uvarint()), flags&removedByCancelling != 0}
+	}
+	if flags&hasGenerations != 0 {
+		r.held = uint32(in.AtMost(math.MaxUint32, "a generation"))
+		r.referenced = in.Uvarint()
+	}
 	r.last = readStamp(&in, Stamp{})
+	r.first = r.last.Pos - bitmap.Pos(in.Uvarint())
 	r.latest = r.last.Time + int64(in.Uvarint())
 	r.chunk = Chunk(in.Uvarint())
 	base := r.last
@@ -103,6 +130,10 @@ func (s *slot) read(in *codec.Reader, base *Stamp) {
 	if s.counted = flags&hasCount != 0; s.counted {
 		s.sum = in.Varint()
 		s.after = s.sum - in.Varint()
+	}
+	s.raised, s.nulled = flags&isRaised != 0, flags&isNulled != 0
+	if s.raised {
+		s.cause = bitmap.Pos(in.Uvarint())
 	}
 	for i := range s.trails {
 		if flags&(hasTrail<<i) != 0 {

@@ -1,20 +1,23 @@
 package merge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A row's history is a list of entries, one a write, in the order of recording:
 //
-//	entry = stamp (relative to the entry before)  count  {lane [amount]}
+//	entry = stamp (relative to the entry before)  count  {lane [amount] [cause]}
 //	chunk = the row's previous chunk  count  {lane trail}  {entry}
 //
-// A lane is the sets, or the additions, of one slot. Only additions carry their
-// value: a winner's can be read from the log.
+// A lane is the items of one slot that have one effect. Sets do not carry their
+// value, since a winner's can be read from the log. Only raises carry a cause.
 //
 // Each lane has a trail through the chunks that hold its entries. So a walk for
 // a column that is seldom written skips the million updates of its neighbour.
@@ -25,18 +28,17 @@ type lane int
 // above the columns that a table may have.
 const maxSlots = 32 * limit.Columns
 
-const maxLane = 2*maxSlots - 1
+const (
+	effectBits = 2
+	maxLane    = maxSlots<<effectBits - 1
+)
 
-func laneOf(slot int, add bool) lane {
-	if add {
-		return lane(slot<<1 | 1)
-	}
-	return lane(slot << 1)
-}
+func laneOf(slot int, e Effect) lane { return lane(slot<<effectBits | int(e)) }
 
-func (l lane) adds() bool { return l&1 != 0 }
+func (l lane) slot() int      { return int(l >> effectBits) }
+func (l lane) effect() Effect { return Effect(l & (1<<effectBits - 1)) }
 
-func (r *Row) trail(l lane) *trail { return &r.slot(int(l >> 1)).trails[l&1] }
+func (r *Row) trail(l lane) *trail { return &r.slot(l.slot()).trails[min(l.effect(), Add)] }
 
 // A trail leads to the newest chunk with entries of a lane.
 type trail struct {
@@ -65,12 +67,20 @@ func (r *Row) Record(write Stamp, items []Item) {
 	}
 	b := codec.AppendInt(appendStamp(r.tail, write, base), len(items))
 	for _, it := range items {
-		b = codec.AppendInt(b, laneOf(it.Slot, it.Add))
-		if it.Add {
+		b = codec.AppendInt(b, laneOf(it.Slot, it.Effect))
+		if it.Effect != Set {
 			b = binary.AppendVarint(b, it.Value.Int())
 		}
+		if it.Effect == Raise {
+			b = codec.AppendInt(b, it.Cause)
+			r.slot(it.Slot).raised = true
+		}
+		if it.Slot == Generation {
+			r.held = max(r.held, uint32(it.Value.Int()))
+		}
 	}
-	r.tail, r.last, r.latest = b, write, max(r.latest, write.Time)
+	r.tail, r.last = b, write
+	r.first, r.latest = cmp.Or(r.first, write.Pos), max(r.latest, write.Time)
 }
 
 // Tail is how many bytes of history the row itself holds.
@@ -81,7 +91,8 @@ func (r *Row) Spill(a Archive) error {
 	var lanes []lane
 	var links []byte
 	const pending = ^Chunk(0)
-	err := scan(r.tail, func(write Stamp, l lane, _ int64) {
+	err := scan(r.tail, func(write Stamp, it Item) {
+		l := laneOf(it.Slot, it.Effect)
 		t := r.trail(l)
 		if t.chunk != pending {
 			lanes, links = append(lanes, l), appendTrail(codec.AppendInt(links, l), *t)
@@ -125,12 +136,12 @@ func readChunk(a Archive, c Chunk, want lane) (entries []byte, previous Chunk, n
 
 // walk visits at least those entries of a lane that do not precede *floor, which
 // visit may raise.
-func (r *Row) walk(a Archive, want lane, floor *Stamp, visit func(Stamp, int64)) error {
+func (r *Row) walk(a Archive, want lane, floor *Stamp, visit func(Stamp, Item)) error {
 	entries, next := r.tail, *r.trail(want)
 	for {
-		err := scan(entries, func(write Stamp, l lane, amount int64) {
-			if l == want {
-				visit(write, amount)
+		err := scan(entries, func(write Stamp, it Item) {
+			if laneOf(it.Slot, it.Effect) == want {
+				visit(write, it)
 			}
 		})
 		if err != nil || next.chunk == 0 || next.top.compare(floor.rank()) < 0 {
@@ -143,17 +154,21 @@ func (r *Row) walk(a Archive, want lane, floor *Stamp, visit func(Stamp, int64))
 }
 
 // scan visits each item of each entry, oldest first.
-func scan(entries []byte, visit func(Stamp, lane, int64)) error {
+func scan(entries []byte, visit func(Stamp, Item)) error {
 	var write Stamp
 	r := codec.NewReader(entries)
 	for r.Len() > 0 {
 		write = readStamp(&r, write)
 		for range r.Count(maxLane, 1, "the number of items") {
-			l, amount := readLane(&r), int64(0)
-			if l.adds() {
-				amount = r.Varint()
+			l := readLane(&r)
+			it := Item{Slot: l.slot(), Effect: l.effect()}
+			if it.Effect != Set {
+				it.Value = op.Int(r.Varint())
 			}
-			visit(write, l, amount)
+			if it.Effect == Raise {
+				it.Cause = bitmap.Pos(r.Uvarint())
+			}
+			visit(write, it)
 		}
 	}
 	return r.Err()
@@ -165,7 +180,7 @@ func (r *Row) History(a Archive, most int) ([]Stamp, error) {
 	entries, previous := r.tail, r.chunk
 	for {
 		from := len(writes)
-		err := scan(entries, func(write Stamp, _ lane, _ int64) {
+		err := scan(entries, func(write Stamp, _ Item) {
 			if len(writes) == from || writes[len(writes)-1] != write {
 				writes = append(writes, write)
 			}

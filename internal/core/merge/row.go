@@ -1,10 +1,15 @@
 // Package merge folds the writes to one row, in any order, into the values that
 // the row shows, and keeps that fold right as writes are cancelled and revived.
 //
-// A Row has numbered slots: one for its existence and one for each column
-// outside the key. In each, the live write with the greatest Stamp wins. Columns
-// that share a cell need no special care, because validation makes every write
-// set all of them or none. A counter is a slot that also takes additions.
+// A Row has numbered slots: one for its existence, two for its generations, and one
+// for each foreign key and each column outside the key. Most are last-writer-wins
+// registers, in which the live write with the greatest Stamp wins. Columns that
+// share a cell need no special care, because validation makes every write set all
+// of them or none. A counter is a slot that also takes additions. The generations,
+// and the foreign keys inside the primary key, are max registers.
+//
+// reference.go has the rules by which foreign keys hide rows, and edit.go those by
+// which a writer stamps its changes.
 //
 // A Row remembers every write, live or not, in about ten bytes: the newest in
 // the Row itself and the rest in immutable chunks (see history.go). Nothing here
@@ -18,8 +23,17 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// Existence is the slot that inserts set to Inserted and deletes to Deleted.
-const Existence = 0
+// The slots that every row has.
+const (
+	// Existence is the slot that inserts set to Inserted and deletes to Deleted.
+	Existence = iota
+	// Generation is raised by inserts and deletes.
+	Generation
+	// PlainGeneration is raised by the same, except for inserts that have no cause.
+	PlainGeneration
+	// FirstSlot is the first that is free for columns and foreign keys.
+	FirstSlot
+)
 
 // The values of the Existence slot.
 var (
@@ -70,9 +84,45 @@ func (s Stamp) After(t Stamp, log Log) bool { return s.Compare(t, log) > 0 }
 
 // An Item is what one write does to one slot.
 type Item struct {
-	Slot  int
-	Add   bool // add Value to the counter, instead of setting it
-	Value op.Value
+	Slot   int
+	Effect Effect
+	Value  op.Value
+	// Cause, unless it is zero, must be in force for a Raise to count.
+	Cause bitmap.Pos
+}
+
+// An Effect says how an Item's value combines with those of other writes.
+type Effect uint8
+
+const (
+	// Set replaces what earlier writes made of the slot.
+	Set Effect = iota
+	// Add adds to a counter.
+	Add
+	// Raise makes the slot at least the value, which is positive. A slot that is raised
+	// takes no other effect.
+	Raise
+)
+
+// AppendExistence appends what an insert or a delete does to the slots that every row has.
+func AppendExistence(items []Item, verb op.Verb, generation uint32, cause bitmap.Pos) []Item {
+	existence := Item{Slot: Existence, Value: Inserted}
+	if verb == op.Delete {
+		existence.Value = Deleted
+	}
+	items = AppendRaise(append(items, existence), Generation, generation, cause)
+	if verb == op.Delete || cause != 0 {
+		items = AppendRaise(items, PlainGeneration, generation, cause)
+	}
+	return items
+}
+
+// AppendRaise appends an item that raises a slot, unless the generation is 0.
+func AppendRaise(items []Item, slot int, generation uint32, cause bitmap.Pos) []Item {
+	if generation == 0 {
+		return items
+	}
+	return append(items, Item{Slot: slot, Effect: Raise, Value: op.Int(int64(generation)), Cause: cause})
 }
 
 // A Log answers questions about the operations that a Row's writes came from.
@@ -80,17 +130,26 @@ type Log interface {
 	ID(bitmap.Pos) op.ID
 	// Live must agree with what the Row was told by Apply and Cancel.
 	Live(bitmap.Pos) bool
+	// InForce must not change without a call to Reconsider.
+	InForce(cause bitmap.Pos) bool
 	// Value is what a write set a slot to.
 	Value(write Stamp, slot int) (op.Value, error)
 }
 
 // A Row is the merge state of one row. The zero Row has had no writes.
 type Row struct {
-	// Shown is the caller's, and is stored with the rest.
-	Shown bool
+	// Shown says whether the row is in its table, and Removed why not. Show and Hide
+	// change them.
+	Shown   bool
+	Removed Blame
 
-	latest int64 // the greatest time of any write
-	slots  []slot
+	slots []slot
+
+	// These are of all writes, cancelled or not. See Known.
+	first      bitmap.Pos
+	latest     int64
+	held       uint32
+	referenced uint64
 
 	tail  []byte // the newest history entries
 	last  Stamp  // of the newest entry; zero if there is none at all
@@ -105,7 +164,11 @@ type slot struct {
 	sum     int64 // of all live additions, so that losing the only recount needs no walk
 	after   int64 // of those that follow winner
 
-	trails [2]trail // of sets and of additions
+	raised bool       // it is a max register, and winner is a write of the greatest value
+	cause  bitmap.Pos // that write's
+	nulled bool       // see Row.Nulled
+
+	trails [2]trail // of sets, and of additions or raises
 
 	// Between a change and Resolve:
 	lost  bool // the winner was cancelled
@@ -122,8 +185,8 @@ func (r *Row) slot(i int) *slot {
 // Written reports whether the row has had any write, even a cancelled one.
 func (r *Row) Written() bool { return r.last.Pos != 0 }
 
-// Latest is the greatest time of any write, even a cancelled one.
-func (r *Row) Latest() int64 { return r.latest }
+// First is the position of the row's first write, even a cancelled one, or zero.
+func (r *Row) First() bitmap.Pos { return r.first }
 
 // Exists reports whether the greatest live insert or delete is an insert.
 func (r *Row) Exists() bool { return r.Value(Existence, Deleted) == Inserted }
@@ -156,9 +219,12 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 func (r *Row) Apply(write Stamp, items []Item, log Log) {
 	for _, it := range items {
 		s := r.slot(it.Slot)
-		if it.Add {
+		switch {
+		case it.Effect == Add:
 			s.add(write, it.Value.Int(), log)
-		} else if write.After(s.winner, log) {
+		case it.Effect == Raise:
+			s.raise(write, it, log)
+		case write.After(s.winner, log):
 			s.winner, s.value, s.moved = write, it.Value, true
 		}
 	}
@@ -168,11 +234,25 @@ func (r *Row) Apply(write Stamp, items []Item, log Log) {
 func (r *Row) Cancel(write Stamp, items []Item, log Log) {
 	for _, it := range items {
 		s := r.slot(it.Slot)
-		if it.Add {
+		if it.Effect == Add {
 			s.add(write, -it.Value.Int(), log)
 		} else if write == s.winner {
 			s.lost, s.moved = true, true
 		}
+	}
+}
+
+// Reconsider says that the cause of one of the row's writes has come into force, or
+// has left it. Call Resolve before reading or encoding the row.
+func (r *Row) Reconsider() {
+	for i := range r.slots {
+		r.slots[i].lost = r.slots[i].lost || r.slots[i].raised
+	}
+}
+
+func (s *slot) raise(write Stamp, it Item, log Log) {
+	if it.Value.Int() > s.value.Int() && (it.Cause == 0 || log.InForce(it.Cause)) {
+		s.winner, s.value, s.cause = write, it.Value, it.Cause
 	}
 }
 
@@ -207,8 +287,15 @@ func (r *Row) Resolve(a Archive, log Log) error {
 
 func (r *Row) elect(slot int, a Archive, log Log) error {
 	s := &r.slots[slot]
-	s.winner, s.value = Stamp{}, op.Value{}
-	err := r.walk(a, laneOf(slot, false), &s.winner, func(write Stamp, _ int64) {
+	s.winner, s.value, s.cause = Stamp{}, op.Value{}, 0
+	if s.raised {
+		return r.walk(a, laneOf(slot, Raise), &Stamp{}, func(write Stamp, it Item) {
+			if log.Live(write.Pos) {
+				s.raise(write, it, log)
+			}
+		})
+	}
+	err := r.walk(a, laneOf(slot, Set), &s.winner, func(write Stamp, _ Item) {
 		if log.Live(write.Pos) && write.After(s.winner, log) {
 			s.winner = write
 		}
@@ -226,9 +313,9 @@ func (r *Row) total(slot int, a Archive, log Log) error {
 		return nil
 	}
 	s.after = 0
-	return r.walk(a, laneOf(slot, true), &s.winner, func(write Stamp, amount int64) {
+	return r.walk(a, laneOf(slot, Add), &s.winner, func(write Stamp, it Item) {
 		if write.After(s.winner, log) && log.Live(write.Pos) {
-			s.after += amount
+			s.after += it.Value.Int()
 		}
 	})
 }

@@ -91,7 +91,7 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := r.stageRows(now, d.base.view.Catalog, rows, nil, requestID, d.rowsAffected)
+	result, err := r.stageRows(now, d.base, rows, requestID, d.rowsAffected)
 	if err == nil {
 		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}

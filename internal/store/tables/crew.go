@@ -58,6 +58,9 @@ func (c *crew) dismiss() {
 // A crew gives up if a member fails or the rows are too large to hold. The caller
 // then works alone, and meets for itself any error that matters.
 func (c *crew) merge(f *fold, t *table, rows []touch, finish func(*outcome)) (n int) {
+	if t.stratum.cyclic { // committing one row may change the state of another
+		return 0
+	}
 	if len(rows) < f.options.CrewRows || c.snapshot == nil || c.drops != f.rows.drops || runtime.GOMAXPROCS(0) == 1 {
 		return 0
 	}

@@ -86,6 +86,7 @@ func (d *db) bind(s *sqlite3.Stmt, args []op.Value) bool {
 func (d *db) exec(q query, args ...op.Value) {
 	if s := d.prepare(q); s != nil && d.bind(s, args) {
 		d.ok(s.Exec())
+		d.unbind(s, args)
 	}
 }
 
@@ -114,6 +115,19 @@ func (d *db) run(s *sqlite3.Stmt, visit func(*sqlite3.Stmt), args []op.Value) {
 	}
 	d.ok(s.Err())
 	d.ok(s.Reset())
+	d.unbind(s, args)
+}
+
+// unbind frees large arguments, of which a cached statement would keep a copy.
+func (d *db) unbind(s *sqlite3.Stmt, args []op.Value) {
+	const small = 2 << 10 // what each cached statement may keep
+	size := 0
+	for i := range args {
+		size += len(args[i].Text())
+	}
+	if size > small {
+		d.ok(s.ClearBindings())
+	}
 }
 
 // blob appends the one BLOB that q returns, if it returns any, to b.

@@ -30,14 +30,15 @@ type fold struct {
 	// What a checkpoint saves beside the rows: see meta.go.
 	position  Pos
 	cancelled bitmap.Set
+	lapsed    bitmap.Set // see ledger.View
 	hash      rowHash
 	layouts   []*layout
 
 	catalog  *schema.Catalog
-	tables   []*table // by the catalog's numbers
-	order    []*table // parents first
+	tables   []*table   // by the catalog's numbers
+	strata   []*stratum // parents first
 	numbered map[uint16]*table
-	bindings map[*schema.Table]binding
+	bindings map[*schema.Table]*binding
 
 	log  *oplog.Reader
 	view ledger.View // says which catalog each operation was written under
@@ -53,6 +54,7 @@ type fold struct {
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
+	parent    merge.Row
 	args      []op.Value
 	buf       []byte
 	crew      crew
@@ -73,6 +75,7 @@ type rowsOp struct {
 	rows    []op.RawChange
 	catalog *schema.Catalog
 	bytes   int
+	parents []Pos // see causeOf
 }
 
 // read is safe on several goroutines.
@@ -188,6 +191,7 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	showAuthority(f.db, since, v)
 	cancelled, revived = f.flips(v.Cancelled)
 	f.flip(v.Cancelled, cancelled, revived)
+	f.lapse(v.Lapsed)
 	return cancelled, revived
 }
 
@@ -197,7 +201,9 @@ func (f *fold) flip(next bitmap.Set, cancelled, revived []Pos) {
 	positions := slices.Concat(cancelled, revived)
 	slices.Sort(positions)
 	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
+	causes := causeCursor{fold: f}
 	f.readEach(positions, func(o *rowsOp) bool {
+		causes.flipped(o.pos)
 		if next.Has(o.pos) {
 			f.enqueue(o, cancel)
 		} else {
@@ -208,7 +214,7 @@ func (f *fold) flip(next bitmap.Set, cancelled, revived []Pos) {
 		}
 		return true
 	})
-	if len(f.edits) > 0 {
+	if len(positions) > 0 {
 		f.settle()
 	}
 	f.cancelled, f.next, f.flipped = next, bitmap.Set{}, 0
@@ -277,8 +283,8 @@ func (f *fold) fetch(wanted []merge.Stamp, most int) {
 				continue
 			}
 			c := &o.rows[w.Place]
-			if b := f.bind(o.catalog.Tables[c.Table]); b.table != nil {
-				f.fetched[w] = appendItems(nil, c.Verb, c.Sets, b.slots)
+			if b := f.binding(o.catalog.Tables[c.Table]); b != nil {
+				f.fetched[w], _ = b.appendItems(nil, c, 0)
 			}
 			most -= len(c.Sets)
 		}

@@ -75,12 +75,15 @@ func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp) Write {
 	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
 	for _, it := range f.fetched[stamp] {
 		won := row.Winner(it.Slot) == stamp
-		if it.Add {
+		adds := it.Effect == merge.Add
+		if adds {
 			won = w.Live && stamp.After(row.Winner(it.Slot), f.own)
 		}
 		switch {
 		case it.Slot != merge.Existence:
-			w.Sets = append(w.Sets, Set{t.Columns[slices.Index(t.slots, it.Slot)].Name, it.Add, it.Value, won})
+			if column := slices.Index(t.slots, it.Slot); column >= 0 { // or else it holds a generation
+				w.Sets = append(w.Sets, Set{t.Columns[column].Name, adds, it.Value, won})
+			}
 		case it.Value == merge.Inserted:
 			w.Verb, w.Won = op.Insert, won
 		default:

@@ -20,7 +20,7 @@ import (
 type layout struct {
 	ID     schema.TableID
 	Number uint16
-	Slots  []schema.ColumnID // merge slot i+1 is Slots[i]
+	Slots  [][16]byte // the ids of columns and foreign keys, by slot from merge.FirstSlot on
 
 	// What SQLite has now. Name is empty if it has no such table.
 	Name    string
@@ -34,55 +34,6 @@ type storedColumn struct {
 }
 
 type storedIndex struct{ Name, SQL string }
-
-// slots gives each of t's columns outside the key its slot, new if need be.
-func (l *layout) slots(t *schema.Table) []int {
-	slots := make([]int, len(t.Columns))
-	for i, c := range t.Columns {
-		if c.Cell < 0 {
-			continue
-		}
-		at := slices.Index(l.Slots, c.ID)
-		if at < 0 {
-			at, l.Slots = len(l.Slots), append(l.Slots, c.ID)
-		}
-		slots[i] = at + 1
-	}
-	return slots
-}
-
-// knownSlots appends what slots gives for a table whose columns all have one. It
-// changes nothing, so it is safe on a crew.
-func (l *layout) knownSlots(slots []int, t *schema.Table) []int {
-	for _, c := range t.Columns {
-		slots = append(slots, slices.Index(l.Slots, c.ID)+1)
-	}
-	return slots
-}
-
-// A binding relates a table in some operation's own catalog to the current one.
-type binding struct {
-	table *table
-	slots []int
-}
-
-func (f *fold) bind(own *schema.Table) binding {
-	if b, ok := f.bindings[own]; ok {
-		return b
-	}
-	current := f.catalog.TableByID(own.ID)
-	if current == nil {
-		f.db.ok(fmt.Errorf("an operation writes to %s, which the view's schema lacks", own.Name))
-		return binding{}
-	}
-	const most = 1024 // a liar can cite many combinations of schema changes
-	if len(f.bindings) >= most {
-		clear(f.bindings)
-	}
-	t := f.tables[current.Number]
-	f.bindings[own] = binding{t, t.layout.slots(own)}
-	return f.bindings[own]
-}
 
 // adopt makes c the current catalog, and the SQLite schema what c describes. It
 // must be called between steps.
@@ -107,7 +58,7 @@ func (f *fold) adopt(c *schema.Catalog) {
 // describe sets up f's tables in memory.
 func (f *fold) describe(c *schema.Catalog) {
 	f.catalog, f.tables = c, nil
-	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]binding{}
+	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]*binding{}
 	for _, st := range c.Tables {
 		l := f.layoutOf(st.ID)
 		if l == nil {
@@ -117,19 +68,26 @@ func (f *fold) describe(c *schema.Catalog) {
 			l = &layout{ID: st.ID, Number: uint16(len(f.layouts))}
 			f.layouts = append(f.layouts, l)
 		}
-		t := &table{Table: st, layout: l, slots: l.slots(st), hashOrder: columnsByID(st)}
+		t := &table{Table: st, layout: l, slots: bind(st, l.slot).slots, hashOrder: columnsByID(st)}
 		f.tables, f.numbered[l.Number] = append(f.tables, t), t
 	}
 	for _, t := range f.tables {
-		for i, fk := range t.ForeignKeys {
-			parent := f.tables[c.TableByID(fk.Parent).Number]
-			t.parents, parent.children = append(t.parents, parent), append(parent.children, reference{t, i})
-			for _, c := range fk.Columns {
-				t.foreign |= maskOf(c)
-			}
+		for i := range t.ForeignKeys {
+			declared := &t.ForeignKeys[i]
+			parent := f.tables[c.TableByID(declared.Parent).Number]
+			fk := &foreignKey{ForeignKey: declared, child: t, parent: parent, slot: t.layout.knownSlot(declared.ID)}
+			t.parents, parent.children = append(t.parents, fk), append(parent.children, fk)
 		}
 	}
-	f.order = parentsFirst(f.tables)
+	f.strata = nil
+	for _, found := range merge.Strata(c) {
+		s := &stratum{cyclic: found.Cyclic}
+		for _, st := range found.Tables {
+			t := f.tables[st.Number]
+			t.stratum, s.tables = s, append(s.tables, t)
+		}
+		f.strata = append(f.strata, s)
+	}
 }
 
 func (f *fold) layoutOf(id schema.TableID) *layout {
@@ -146,26 +104,6 @@ func columnsByID(t *schema.Table) []int {
 	}
 	slices.SortFunc(columns, func(a, b int) int { return bytes.Compare(t.Columns[a].ID[:], t.Columns[b].ID[:]) })
 	return columns
-}
-
-func parentsFirst(tables []*table) []*table {
-	var order []*table
-	placed := map[*table]bool{}
-	var place func(*table)
-	place = func(t *table) {
-		if placed[t] {
-			return
-		}
-		placed[t] = true
-		for _, p := range t.parents {
-			place(p)
-		}
-		order = append(order, t)
-	}
-	for _, t := range tables {
-		place(t)
-	}
-	return order
 }
 
 // dropStale drops what SQLite has of l and t, which may be nil, does not want.
@@ -249,9 +187,10 @@ func (f *fold) refill(t *table) {
 	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
 	var key, values []op.Value
 	f.db.scan(`SELECT key, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
-		if state := s.ColumnRawBlob(1); merge.Shown(state) {
+		if row := f.own.decode(s.ColumnRawBlob(1)); row.Shown {
 			key = decodeKey(key[:0], s.ColumnRawBlob(0))
-			values = t.values(values, key, f.own.decode(state))
+			values = t.values(values, key, row)
+			t.null(values, row)
 			f.db.exec(insertRow{t}, values...)
 		}
 	}, op.Blob(from), op.Blob(to))

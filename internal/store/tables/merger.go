@@ -18,17 +18,44 @@ type outcome struct {
 	spare  []byte        // for that
 	wanted []merge.Stamp // if any, the rest is void: fetch these and try again
 
-	showed, exists  bool
-	primary, values []op.Value // values only if it exists
-	changed         columnMask // if it showed and exists
-	was, is         lthash.Element
-	state           []byte
-	tail            int
+	showed bool
+	floors merge.Floors // before the edits
+	// links says that whether the row shows, or its children do, may have changed.
+	// Then changed and is have yet to be worked out, and no value is nulled.
+	links bool
+	// cancelled is an operation of an edit that bears on links and is being cancelled.
+	cancelled Pos
+
+	primary []op.Value
+	before  []op.Value // if it showed
+	values  []op.Value // if it exists
+	changed columnMask // if it showed and shows
+	was, is lthash.Element
+	state   []byte
+	tail    int
 }
 
 func (o *outcome) begin(t touch, rows *rowCache) {
 	o.touch = t
 	o.cached, o.stored = rows.find(t.key)
+}
+
+// blame is what to blame if the row is hidden: a cancelled edit, or else other.
+func (o *outcome) blame(other merge.Blame) merge.Blame {
+	if o.cancelled != 0 {
+		return merge.Blame{Pos: o.cancelled, Cancelled: true}
+	}
+	return other
+}
+
+// wroteAt reports whether one of the row's edits is of the operation at p.
+func (o *outcome) wroteAt(edits []edit, p Pos) bool {
+	for n := o.first; n != 0; n = edits[n-1].next {
+		if edits[n-1].write.Pos == p {
+			return true
+		}
+	}
+	return false
 }
 
 // A merger works out outcomes. It only reads its fold, and is its rows' merge.Log.
@@ -39,7 +66,6 @@ type merger struct {
 
 	row    merge.Row
 	items  []merge.Item
-	before []op.Value
 	wanted []merge.Stamp // all that Value needs from fold.fetched
 	lacks  bool          // some of them were not fetched
 	buf    []byte
@@ -47,7 +73,6 @@ type merger struct {
 	layout    *layout     // of the row's table
 	read      merge.Stamp // the write that was last read from the log
 	readItems []merge.Item
-	slots     []int
 }
 
 func newMerger(f *fold, d *db) *merger { return &merger{fold: f, db: d, archive: archive{db: d}} }
@@ -66,11 +91,18 @@ func (m *merger) merge(t *table, o *outcome) bool {
 	}
 	row, edits := m.decode(o.stored.state), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
-	if o.showed = row.Shown; o.showed {
-		m.before = t.values(m.before, o.primary, row)
+	o.showed, o.floors = row.Shown, row.Floors()
+	o.links, o.cancelled = o.recheck, 0
+	if o.showed {
+		o.before = t.values(o.before, o.primary, row)
+		t.null(o.before, row)
+		o.was = t.element(o.before, &m.buf)
 	}
 	for n := o.first; n != 0; n = edits[n-1].next {
-		m.edit(row, &edits[n-1])
+		m.edit(o, row, &edits[n-1])
+	}
+	if o.reconsider {
+		row.Reconsider()
 	}
 	m.layout, m.wanted, m.lacks, o.wanted = t.layout, nil, false, nil
 	if m.db.ok(asDamage(row.Resolve(&m.archive, m))); m.lacks {
@@ -82,27 +114,42 @@ func (m *merger) merge(t *table, o *outcome) bool {
 }
 
 func (m *merger) describe(t *table, o *outcome, row *merge.Row) {
-	o.state, o.tail, o.changed = row.Append(o.state[:0]), row.Tail(), 0
-	if o.exists = row.Exists(); o.exists {
+	o.state, o.tail = row.Append(o.state[:0]), row.Tail()
+	if row.Exists() {
 		o.values = t.values(o.values, o.primary, row)
 	}
-	if o.showed && o.exists {
+	if !o.links {
+		m.compare(t, o, row)
+	}
+}
+
+// compare finishes an outcome, once it is settled whether the row shows.
+func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
+	o.changed = 0
+	if !row.Shown {
+		return
+	}
+	t.null(o.values, row)
+	if o.showed {
 		for _, c := range t.hashOrder {
-			if m.before[c] != o.values[c] {
+			if o.before[c] != o.values[c] {
 				o.changed |= maskOf(c)
 			}
 		}
 	}
-	if o.showed {
-		o.was = t.element(m.before, &m.buf)
-	}
-	if o.exists && (!o.showed || o.changed != 0) {
+	if !o.showed || o.changed != 0 {
 		o.is = t.element(o.values, &m.buf)
 	}
 }
 
-func (m *merger) edit(row *merge.Row, e *edit) {
-	m.items = appendItems(m.items[:0], e.verb, m.fold.sets[e.from:e.to], e.slots)
+func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
+	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Generation: e.generation, References: e.references}
+	var links bool
+	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
+	o.links = o.links || links
+	if links && e.action&apply == 0 && (o.cancelled == 0 || e.verb == op.Insert) {
+		o.cancelled = e.write.Pos
+	}
 	if e.action&record != 0 {
 		row.Record(e.write, m.items)
 	}
@@ -114,19 +161,6 @@ func (m *merger) edit(row *merge.Row, e *edit) {
 	}
 }
 
-func appendItems(items []merge.Item, verb op.Verb, sets op.RawSets, slots []int) []merge.Item {
-	switch verb {
-	case op.Insert:
-		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Inserted})
-	case op.Delete:
-		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Deleted})
-	}
-	for s := range sets.All() {
-		items = append(items, merge.Item{Slot: slots[s.Column], Add: s.Add, Value: s.Value})
-	}
-	return items
-}
-
 func (m *merger) ID(p Pos) op.ID { return m.fold.log.ID(p) }
 
 func (m *merger) Live(p Pos) bool {
@@ -135,6 +169,8 @@ func (m *merger) Live(p Pos) bool {
 	}
 	return !m.fold.cancelled.Has(p)
 }
+
+func (m *merger) InForce(p Pos) bool { return m.Live(p) && !m.fold.lapsed.Has(p) }
 
 // directPlaces is how many of an operation's changes are each read on the spot.
 // Doing so for all would decode an operation of 10,000 changes 10,000 times.
@@ -151,8 +187,8 @@ func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
 		m.read, m.readItems = write, m.readItems[:0]
 		if o, err := read(m.fold.log, m.fold.view, write.Pos); m.db.ok(err) && write.Place < len(o.rows) {
 			c := &o.rows[write.Place]
-			m.slots = m.layout.knownSlots(m.slots[:0], o.catalog.Tables[c.Table])
-			m.readItems = appendItems(m.readItems, c.Verb, c.Sets, m.slots)
+			b := bind(o.catalog.Tables[c.Table], m.layout.knownSlot)
+			m.readItems, _ = b.appendItems(m.readItems, c, 0)
 		}
 	}
 	return m.readItems, true

@@ -15,14 +15,17 @@ import (
 )
 
 // format changes whenever what is stored does. An older file is rebuilt.
-const format = 2
+const format = 3
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
 	CREATE TABLE _tw_keys (key BLOB PRIMARY KEY, id INTEGER NOT NULL) WITHOUT ROWID;
 	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, state BLOB NOT NULL);
 	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
-	CREATE TABLE _tw_waiting (parent BLOB, child BLOB, PRIMARY KEY (parent, child)) WITHOUT ROWID;`
+	CREATE TABLE _tw_waiting (
+		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
+	) WITHOUT ROWID;
+	CREATE TABLE _tw_causes (cause INTEGER, key BLOB, PRIMARY KEY (cause, key)) WITHOUT ROWID;`
 
 // A header says what the stored rows are a fold of. It is true only of a flushed
 // database, and no other is ever checkpointed or forked for a past view.
@@ -48,11 +51,22 @@ func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
 	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.layouts})
 	f.db.ok(err)
-	cancelled, err := f.cancelled.AppendBinary(nil)
-	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.db.exec(putMeta, op.Text("hash"), op.Blob(f.hash.settle()[:]))
-	f.db.exec(putMeta, op.Text("cancelled"), op.Blob(cancelled))
+	for _, set := range f.savedSets() {
+		encoded, err := set.AppendBinary(nil)
+		f.db.ok(err)
+		f.db.exec(putMeta, op.Text(set.name), op.Blob(encoded))
+	}
+}
+
+type savedSet struct {
+	name string
+	*bitmap.Set
+}
+
+func (f *fold) savedSets() []savedSet {
+	return []savedSet{{"cancelled", &f.cancelled}, {"lapsed", &f.lapsed}}
 }
 
 // errStale means that what is stored is sound, but of no use.
@@ -68,7 +82,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		return f.db.err
 	}
 	meta := func(name string) []byte { return f.db.blob(nil, getMeta, op.Text(name)) }
-	head, hash, cancelled := meta("header"), meta("hash"), meta("cancelled")
+	head, hash := meta("header"), meta("hash")
 	if f.db.err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, f.db.err)
 	}
@@ -77,9 +91,15 @@ func (f *fold) load(log *oplog.Reader) error {
 		h.Position > log.Len() || !bytes.Equal(h.Digest, digest(log, h.Position)) {
 		return errStale
 	}
-	var err error
-	if f.cancelled, err = bitmap.Decode(cancelled, h.Position); err != nil || len(hash) != lthash.Size {
-		return fmt.Errorf("%w: the tables' header does not decode", ErrDamaged)
+	if len(hash) != lthash.Size {
+		return fmt.Errorf("%w: the tables' hash does not decode", ErrDamaged)
+	}
+	for _, set := range f.savedSets() {
+		var err error
+		*set.Set, err = bitmap.Decode(meta(set.name), h.Position)
+		if err != nil {
+			return fmt.Errorf("%w: the set of %s operations: %w", ErrDamaged, set.name, err)
+		}
 	}
 	f.position, f.layouts = h.Position, h.Layouts
 	f.hash = hashOf((*lthash.Sum)(hash))

@@ -90,6 +90,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	} else {
 		f.flip(next, cancelled, revived)
 	}
+	f.lapse(v.Lapsed)
 	showAuthority(f.db, f.view, v)
 	if f.view, f.cancelled = v, next; v.Catalog != nil {
 		f.adopt(v.Catalog)
@@ -114,6 +115,6 @@ func (f *fold) empty() {
 			f.db.script("DROP TABLE " + sandbox.Quote(l.Name))
 		}
 	}
-	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
+	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting; DELETE FROM _tw_causes`)
 	f.position, f.cancelled, f.hash, f.layouts, f.catalog = 0, bitmap.Set{}, rowHash{}, nil, nil
 }

@@ -64,13 +64,13 @@ func (c *rowCache) find(key string) (*cachedRow, storedRow) {
 func (c *rowCache) add(key string, s storedRow) *cachedRow { return c.young.add(key, s) }
 
 // get reads a row's state, and caches it.
-func (c *rowCache) get(key string) []byte {
+func (c *rowCache) get(key string) (*cachedRow, []byte) {
 	r, s := c.find(key)
 	if r == nil {
 		s = loadRow(c.db, key, nil)
-		c.add(key, s)
+		r = c.add(key, s)
 	}
-	return s.state
+	return r, s.state
 }
 
 // peek reads a row's state and leaves the cache as it is.

@@ -1,13 +1,11 @@
 package tables
 
 import (
-	"encoding/binary"
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -28,35 +26,48 @@ const (
 
 // An edit is one change waiting for its row's turn.
 type edit struct {
-	slots    []int // of the change's columns
-	write    merge.Stamp
-	from, to uint32 // in fold.sets
-	verb     op.Verb
-	action   action
-	next     int32 // the row's next edit
+	binding *binding
+	write   merge.Stamp
+	// These are the change's.
+	verb       op.Verb
+	from, to   uint32 // its sets, in fold.sets
+	generation uint32
+	cause      Pos
+	references []uint32
+
+	action action
+	next   int32 // the row's next edit
 }
 
 // A touch is a row that a step must visit. Edits are numbered from 1.
 type touch struct {
 	key         string
 	first, last int32
-	recheck     bool // a row that it points at has come or gone
+	recheck     bool // one of its references may have started or stopped holding
+	reconsider  bool // see merge.Row.Reconsider
 }
 
 // enqueue adds an operation to the current step.
 func (f *fold) enqueue(o *rowsOp, a action) {
 	for place := range o.rows {
 		c := &o.rows[place]
-		b := f.bind(o.catalog.Tables[c.Table])
-		if b.table == nil {
+		b := f.binding(o.catalog.Tables[c.Table])
+		if b == nil {
 			return
 		}
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
 		from := len(f.sets)
 		f.sets = append(f.sets, c.Sets...)
-		f.edits = append(f.edits, edit{slots: b.slots, write: write, from: uint32(from), to: uint32(len(f.sets)), verb: c.Verb, action: a})
+		cause := f.causeOf(o, c)
+		f.edits = append(f.edits, edit{
+			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
+			generation: c.Generation, cause: cause, references: c.References, action: a,
+		})
 		n, t := int32(len(f.edits)), b.table
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
+		if cause != 0 && a&record != 0 {
+			f.db.exec(addCause, op.Int(int64(cause)), op.Blob(f.buf))
+		}
 		if i, ok := t.index[string(f.buf)]; ok {
 			f.edits[t.touched[i].last-1].next, t.touched[i].last = n, n
 			continue
@@ -77,16 +88,8 @@ func (f *fold) stepFull() bool {
 // settle finishes the current step.
 func (f *fold) settle() {
 	defer f.crew.dismiss()
-	for _, t := range f.order {
-		if len(t.touched) == 0 {
-			continue
-		}
-		t.usual = len(t.index)
-		f.settleTable(t)
-		if t.touched = recycle(t.touched); t.touched == nil {
-			t.index = nil
-		}
-		clear(t.index)
+	for _, s := range f.strata {
+		f.settleStratum(s)
 	}
 	if f.sets = f.sets[:0]; cap(f.sets) > keptSets {
 		f.sets = nil
@@ -98,7 +101,20 @@ func (f *fold) settle() {
 // settleTable visits the touched rows, and then again those that lost a winner
 // and need the next one's value from a large operation.
 func (f *fold) settleTable(t *table) {
-	rows, wanted := f.visit(t, distinct(t.touched))
+	touched := t.touched
+	t.touched = nil // in a cyclic stratum, settling these may touch more
+	if len(t.index) > 0 {
+		t.usual = len(t.index)
+		clear(t.index)
+	}
+	defer func() {
+		if spare := recycle(touched); spare == nil {
+			t.index = nil
+		} else if t.touched == nil {
+			t.touched = spare
+		}
+	}()
+	rows, wanted := f.visit(t, distinct(touched))
 	for len(rows) > 0 && f.db.err == nil {
 		f.fetched = map[merge.Stamp][]merge.Item{}
 		f.fetch(wanted[0], math.MaxInt) // so that every round settles a row
@@ -117,6 +133,7 @@ func distinct(rows []touch) []touch {
 	for _, r := range rows[1:] {
 		if last := &kept[len(kept)-1]; last.key == r.key {
 			last.first, last.recheck = max(last.first, r.first), true // only one has edits
+			last.reconsider = last.reconsider || r.reconsider
 		} else {
 			kept = append(kept, r)
 		}
@@ -169,34 +186,33 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 
 // commit stores an outcome, and brings the app's table and the hash into line.
 func (f *fold) commit(t *table, o *outcome) {
-	sameParents := o.showed && !o.recheck && o.changed&t.foreign == 0
-	shows := o.exists && (sameParents || f.parentsShow(t, o))
+	shows := o.showed
+	if o.links || o.tail > f.options.TailBytes {
+		row := f.own.decode(o.state)
+		if o.links {
+			f.relink(t, o, row)
+			f.own.compare(t, o, row)
+			defer f.notify(t, o, row.Floors()) // last, as the row may be its own child
+			shows = row.Shown
+		}
+		if o.tail > f.options.TailBytes {
+			f.db.ok(row.Spill(&f.own.archive))
+		}
+		o.state = row.Append(o.state[:0])
+	}
 	switch {
 	case o.showed && shows:
 		f.update(t, o)
 	case o.showed:
 		f.db.exec(deleteRow{t}, o.primary...)
 		f.hash.note(o.was, false)
-		for _, child := range t.children {
-			child.recheckChildren(f.db, o.primary)
-		}
 	case shows:
 		f.db.exec(insertRow{t}, o.values...)
 		f.hash.note(o.is, true)
-		if len(t.children) > 0 {
-			f.wake(o.key)
-		}
 	}
-	if o.first == 0 && o.showed == shows {
-		return
+	if !bytes.Equal(o.state, o.stored.state) {
+		f.rows.put(o.cached, o.state)
 	}
-	if o.tail > f.options.TailBytes {
-		row := f.own.decode(o.state)
-		f.db.ok(row.Spill(&f.own.archive))
-		o.state = row.Append(o.state[:0])
-	}
-	merge.SetShown(o.state, shows)
-	f.rows.put(o.cached, o.state)
 }
 
 func (f *fold) update(t *table, o *outcome) {
@@ -213,48 +229,4 @@ func (f *fold) update(t *table, o *outcome) {
 	f.db.exec(updateRow{t, o.changed}, f.args...)
 	f.hash.note(o.was, false)
 	f.hash.note(o.is, true)
-}
-
-// Children that show are found through the app's table. Every row that exists
-// but is hidden has an entry in _tw_waiting under one parent that does not show.
-// Entries may outlive their reason, which costs only a needless look.
-const (
-	addWaiting    literal = `INSERT OR IGNORE INTO _tw_waiting VALUES (?, ?)`
-	selectWaiting literal = `SELECT child FROM _tw_waiting WHERE parent = ?`
-	deleteWaiting literal = `DELETE FROM _tw_waiting WHERE parent = ?`
-)
-
-// parentsShow reports whether every row that a row points at shows. If not,
-// it waits for one that does not.
-func (f *fold) parentsShow(t *table, o *outcome) bool {
-	for i, fk := range t.ForeignKeys {
-		f.args = f.args[:0]
-		for _, c := range fk.Columns {
-			f.args = append(f.args, o.values[c])
-		}
-		if slices.Contains(f.args, op.Value{}) {
-			continue
-		}
-		f.buf = t.parents[i].layout.appendKey(f.buf[:0], f.args)
-		if parent := string(f.buf); !merge.Shown(f.rows.get(parent)) {
-			f.db.exec(addWaiting, blobOf(parent), blobOf(o.key))
-			return false
-		}
-	}
-	return true
-}
-
-// wake rechecks the rows that waited for a parent.
-func (f *fold) wake(parent string) {
-	found := false
-	f.db.each(selectWaiting, func(s *sqlite3.Stmt) {
-		found = true
-		key := s.ColumnRawBlob(0)
-		if t := f.numbered[binary.BigEndian.Uint16(key)]; t != nil {
-			t.recheck(string(key))
-		}
-	}, blobOf(parent))
-	if found {
-		f.db.exec(deleteWaiting, blobOf(parent))
-	}
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -19,21 +17,16 @@ import (
 type table struct {
 	*schema.Table
 	layout    *layout
-	slots     []int      // by column; unused in the key
-	hashOrder []int      // the columns outside the key, by id
-	foreign   columnMask // the columns of its foreign keys
-	parents   []*table
-	children  []reference
+	slots     []int         // by column; unused in the key
+	hashOrder []int         // the columns outside the key, by id
+	parents   []*foreignKey // its own
+	children  []*foreignKey // those that point at it
+	stratum   *stratum
 
-	touched []touch        // what the current step has to settle
-	index   map[string]int // in touched, by key
-	usual   int            // how many the last step had
-}
-
-// A reference is one of a table's foreign keys.
-type reference struct {
-	from *table
-	key  int
+	touched  []touch        // what the current step has yet to settle
+	index    map[string]int // in touched, by key
+	usual    int            // how many the last step had
+	presumed []touch        // rows that show only by merge.Row.PresumedFloors so far
 }
 
 // A row's key, in _tw_rows and everywhere here, is its table's local number and
@@ -56,7 +49,7 @@ func decodeKey(values []op.Value, key []byte) []op.Value {
 	return values
 }
 
-// values reuses dst for a row's values, by column.
+// values reuses dst for a row's values, by column. See also null.
 func (t *table) values(dst, key []op.Value, row *merge.Row) []op.Value {
 	dst = slices.Grow(dst[:0], len(t.Columns))[:len(t.Columns)]
 	for i, c := range t.Key {
@@ -70,6 +63,17 @@ func (t *table) values(dst, key []op.Value, row *merge.Row) []op.Value {
 		dst[c] = row.Value(t.slots[c], initial)
 	}
 	return dst
+}
+
+// null clears the values of the foreign keys that read NULL.
+func (t *table) null(values []op.Value, row *merge.Row) {
+	for _, fk := range t.parents {
+		if row.Nulled(fk.slot) {
+			for _, c := range fk.Columns {
+				values[c] = op.Value{}
+			}
+		}
+	}
 }
 
 // A columnMask has a bit for each of the first 63 columns, and one for the rest.
@@ -98,7 +102,6 @@ type (
 		*table
 		columns columnMask
 	}
-	selectChildren reference
 )
 
 func (q insertRow) sql() string {
@@ -112,24 +115,4 @@ func (q deleteRow) sql() string {
 func (q updateRow) sql() string {
 	return fmt.Sprintf("UPDATE %s SET %s WHERE %s",
 		sandbox.Quote(q.Name), q.list(q.masked(q.columns), " = ?", ", "), q.list(q.Key, " = ?", " AND "))
-}
-
-func (q selectChildren) sql() string {
-	t := q.from
-	return fmt.Sprintf("SELECT %s FROM %s WHERE %s",
-		t.list(t.Key, "", ", "), sandbox.Quote(t.Name), t.list(t.ForeignKeys[q.key].Columns, " = ?", " AND "))
-}
-
-// recheck has the current step look again at whether a row shows.
-func (t *table) recheck(key string) { t.touched = append(t.touched, touch{key: key, recheck: true}) }
-
-// recheckChildren is recheck for every row that shows and points at a parent.
-func (r reference) recheckChildren(d *db, parentKey []op.Value) {
-	var values []op.Value
-	var key []byte
-	d.each(selectChildren(r), func(s *sqlite3.Stmt) {
-		values = readColumns(values[:0], s)
-		key = r.from.layout.appendKey(key[:0], values)
-		r.from.recheck(string(key))
-	}, parentKey...)
 }

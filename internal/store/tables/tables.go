@@ -26,6 +26,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/lthash"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -69,7 +70,7 @@ func (o Options) withDefaults() Options {
 type Tables struct {
 	store   *pages.Store
 	fold    *fold
-	stamped map[stampKey]int64
+	stamped map[stampKey]merge.Known
 	flushed bool // nothing has changed since the last flush
 }
 
@@ -126,7 +127,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]int64{}}
+	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]merge.Known{}}
 	if err := t.fold.load(log); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
@@ -191,7 +192,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 			p := f.position + 1
 			_, rows, err := op.SplitRows(a.Op.Seq, a.Op.Rest())
 			f.db.ok(err)
-			f.append(&rowsOp{p, log.Entry(p).Depth, a.Op.Time, rows, a.Catalog, len(a.Op.Rest())})
+			f.append(&rowsOp{pos: p, depth: log.Entry(p).Depth, time: a.Op.Time, rows: rows, catalog: a.Catalog, bytes: len(a.Op.Rest())})
 		}
 		f.settle()
 	})

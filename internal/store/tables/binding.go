@@ -1,0 +1,107 @@
+package tables
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A binding relates a table as some operation's own catalog has it to the slots of
+// its rows' merge state. It is immutable.
+type binding struct {
+	table      *table // as the current catalog has it
+	slots      []int  // by column; unused in the key
+	references []boundReference
+}
+
+// A boundReference is one of the table's foreign keys.
+type boundReference struct {
+	slot int
+	// column is one of its columns outside the primary key, or -1 if it has none. They
+	// are one cell, so a change that sets this one sets the foreign key.
+	column int
+}
+
+// bind makes a binding, but for its table. SlotOf gives a column's or a foreign key's slot.
+func bind(own *schema.Table, slotOf func(id [16]byte) int) *binding {
+	b := &binding{slots: make([]int, len(own.Columns))}
+	for i, c := range own.Columns {
+		if c.Cell >= 0 {
+			b.slots[i] = slotOf(c.ID)
+		}
+	}
+	for _, fk := range own.ForeignKeys {
+		reference := boundReference{slot: slotOf(fk.ID), column: -1}
+		for _, c := range fk.Columns {
+			if own.Columns[c].Cell >= 0 {
+				reference.column = c
+			}
+		}
+		b.references = append(b.references, reference)
+	}
+	return b
+}
+
+// slot is that of a column or a foreign key, which it adds if need be.
+func (l *layout) slot(id [16]byte) int {
+	if !slices.Contains(l.Slots, id) {
+		l.Slots = append(l.Slots, id)
+	}
+	return l.knownSlot(id)
+}
+
+// knownSlot is slot for one that has been added. It is safe on a crew.
+func (l *layout) knownSlot(id [16]byte) int { return merge.FirstSlot + slices.Index(l.Slots, id) }
+
+// binding returns nil after an error.
+func (f *fold) binding(own *schema.Table) *binding {
+	if b, ok := f.bindings[own]; ok {
+		return b
+	}
+	current := f.catalog.TableByID(own.ID)
+	if current == nil {
+		f.db.ok(fmt.Errorf("an operation writes to %s, which the view's schema lacks", own.Name))
+		return nil
+	}
+	const most = 1024 // a liar can cite many combinations of schema changes
+	if len(f.bindings) >= most {
+		clear(f.bindings)
+	}
+	t := f.tables[current.Number]
+	b := bind(own, t.layout.slot)
+	b.table, f.bindings[own] = t, b
+	return b
+}
+
+// appendItems appends what a change does to each slot. It reports whether the change
+// bears on references: whether it is an insert or a delete, or sets a foreign key.
+func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause Pos) (_ []merge.Item, links bool) {
+	links = c.Verb != op.Update
+	if links {
+		items = merge.AppendExistence(items, c.Verb, c.Generation, cause)
+	}
+	for s := range c.Sets.All() {
+		item := merge.Item{Slot: b.slots[s.Column], Value: s.Value}
+		if s.Add {
+			item.Effect = merge.Add
+		}
+		items = append(items, item)
+		for i, reference := range b.references {
+			if reference.column == s.Column {
+				items = append(items, merge.Item{Slot: reference.slot, Value: op.Int(int64(c.Named(i)))})
+				links = true
+			}
+		}
+	}
+	if c.Verb == op.Insert {
+		for i, reference := range b.references {
+			if reference.column < 0 {
+				items = merge.AppendRaise(items, reference.slot, c.Named(i), 0)
+			}
+		}
+	}
+	return items, links
+}
