@@ -146,6 +146,9 @@ func (l *Ledger) checkBody(v *Valid) (err error) {
 		if err := validateRows(v.catalog, body); err != nil {
 			return err
 		}
+		if err := l.checkGenerations(body, v.parents); err != nil {
+			return err
+		}
 		return allowRows(v.catalog, body, o.Author, held)
 	}
 	v.act = newAct(o)

@@ -38,6 +38,7 @@ func (l *Ledger) rejudge(old View, b authority.Barriers) View {
 	next := old
 	next.verdicts, next.AuthorityHash, next.jointly = verdicts, verdicts.Hash(), jointly
 	next.Cancelled = old.Cancelled.With(f.cancel, f.revive).With(barred, nil)
+	next.Lapsed = lapsedAfter(old, verdicts)
 	return next
 }
 

@@ -14,9 +14,11 @@ import (
 // A View is the verdicts on a saved prefix of the log. It is immutable, cheap
 // to copy and safe on any goroutine. The zero View is that of an empty log.
 type View struct {
-	Len           Pos
-	Catalog       *schema.Catalog // nil if Len is zero
-	Cancelled     bitmap.Set
+	Len       Pos
+	Catalog   *schema.Catalog // nil if Len is zero
+	Cancelled bitmap.Set
+	// Lapsed is the live operations that are not in force: see InForce.
+	Lapsed        bitmap.Set
 	AuthorityHash [32]byte // of the live grants
 	// Generation changes when anything but row changes and merges is saved, and so
 	// whenever a verdict flips. It starts afresh at each Open.

@@ -26,7 +26,8 @@ func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
 }
 
 // WriteRows is Write for row changes, with a memo: bytes that are saved with the
-// operation, in this log only. Memo reads them back.
+// operation, in this log only. Memo reads them back. Like Write, it replaces, in
+// place, the generations that are too great and the causes that cannot be named.
 func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, memo []byte) (Pos, error) {
 	return l.write(s, nowMs, rows, memo)
 }
@@ -64,10 +65,13 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 	for _, g := range uses {
 		d.Uses = append(d.Uses, g.Ref())
 	}
+	rows, _ := body.(op.Rows)
+	l.chooseCauses(rows, d.Uses[0].Op)
 	if err := l.narrow(s, d); err != nil {
 		return 0, err
 	}
 	d, parents := l.place(s.Key(), d, l.log.Heads())
+	l.lowerGenerations(rows, parents)
 	return l.stage(s, d, parents, memo)
 }
 
@@ -100,6 +104,12 @@ func mentions(d op.Draft) []op.ID {
 	var ids []op.ID
 	refs := d.Uses
 	switch body := d.Body.(type) {
+	case op.Rows:
+		for i := range body {
+			if body[i].Cause != (op.ID{}) {
+				ids = append(ids, body[i].Cause)
+			}
+		}
 	case op.Revocation:
 		ids, refs = append(ids, body.Cut...), slices.Concat(refs, body.Grants)
 	case op.Withdrawal:

@@ -26,6 +26,7 @@ const (
 	SchemaBytes = 256 << 10 // the text in a genesis or a schema change
 	Tables      = 4096      // a table's number is below this
 	Columns     = 1024      // a column's number is below this
+	KeyBytes    = 1024      // the TEXT and BLOB values of a primary key together, and each value in a foreign key or an index
 	KeyColumns  = 16        // columns in a primary key
 )
 

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +25,35 @@ func (c *Catalog) Validate(ch *op.Change) error {
 	if problem != "" {
 		return fmt.Errorf("%w: %s: %s", ErrConstraint, t.describe(ch), problem)
 	}
-	return t.checkSizes(ch)
+	return cmp.Or(t.checkKeySizes(ch), t.checkSizes(ch))
+}
+
+// checkKeySizes bounds the values that replicas search by. Long ones would slow down
+// every later write that has to compare with them.
+func (t *Table) checkKeySizes(ch *op.Change) error {
+	tooLong := func(what string, size int) error {
+		return fmt.Errorf("%w: %w: %s: %s has %d bytes, and may have %d; use a short id or a hash, and keep the long value in another column",
+			ErrConstraint, op.ErrTooLarge, t.describe(ch), what, size, limit.KeyBytes)
+	}
+	size := 0
+	for _, v := range ch.Key {
+		size += len(v.Text())
+	}
+	if size > limit.KeyBytes {
+		return tooLong("the primary key", size)
+	}
+	for i := range ch.Sets {
+		s := &ch.Sets[i]
+		if size := len(s.Value.Text()); size > limit.KeyBytes && t.searchedBy(s.Column) {
+			return tooLong(t.Columns[s.Column].Name+", which is in a foreign key or an index,", size)
+		}
+	}
+	return nil
+}
+
+func (t *Table) searchedBy(column int) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(fk ForeignKey) bool { return slices.Contains(fk.Columns, column) }) ||
+		slices.ContainsFunc(t.Indexes, func(ix Index) bool { return slices.Contains(ix.Columns, column) })
 }
 
 // checkSizes bounds a whole row by looking at one change. Without that, small

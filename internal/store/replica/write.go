@@ -1,14 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
@@ -104,21 +104,17 @@ func (g *Group) Err() error { return g.draft.err }
 // Close frees the group. What it staged stays so.
 func (g *Group) Close() { g.draft.Close() }
 
-// stageRows stages rows as an operation, unless there are none. The inserts at
-// the places in first add to their counters, whatever the tables hold.
-func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows, first []int, requestID string, rowsAffected int64) (Result, error) {
-	if len(rows) == 0 {
+// stageRows stages, as an operation, the edits of a transaction that ran on base,
+// unless there are none.
+func (r *Replica) stageRows(now time.Time, base *Snapshot, edits []merge.Edit, requestID string, rowsAffected int64) (Result, error) {
+	if len(edits) == 0 {
 		return r.answer(requestID, 0, rowsAffected), nil
 	}
-	undo, err := r.tables.Stamp(catalog, rows, millis(now))
+	rows, keep, err := r.tables.Stamp(tables.Transaction{
+		Catalog: base.view.Catalog, Edits: edits, Basis: base.Position(), TimeMs: millis(now), Cause: r.causes(),
+	})
 	if err != nil {
 		return Result{}, err
-	}
-	for _, i := range first {
-		for j := range rows[i].Sets {
-			set := &rows[i].Sets[j]
-			set.Add = catalog.Tables[rows[i].Table].Columns[set.Column].Counter
-		}
 	}
 	a := answer{wrote: true, rowsAffected: uint32(rowsAffected)}
 	var memo []byte
@@ -127,13 +123,27 @@ func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows
 		memo = a.memo()
 	}
 	if a.inLog, err = r.Ledger.WriteRows(r.Signer, millis(now), rows, memo); err != nil {
-		undo()
 		return Result{}, err
 	}
+	keep()
 	if a.witness = r.Log.ID(a.inLog); memo != nil {
 		r.answers = append(r.answers, a)
 	}
 	return a.result(), nil
+}
+
+// causes returns a function that names the operation that removed a row. If the row
+// went because a write was cancelled, that is the barrier that cancels it.
+func (r *Replica) causes() func(merge.Blame) op.ID {
+	known := map[merge.Blame]op.ID{{}: op.UnknownCause}
+	return func(blame merge.Blame) op.ID {
+		if _, ok := known[blame]; !ok && blame.Cancelled {
+			known[blame] = cmp.Or(r.Ledger.Explain(blame.Pos).By, op.UnknownCause)
+		} else if !ok {
+			known[blame] = r.Log.ID(blame.Pos)
+		}
+		return known[blame]
+	}
 }
 
 // A Draft is a transaction on a private copy of a snapshot. Until Stage it needs
@@ -227,39 +237,6 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	if len(rows) > 0 && catalog.Hash() != r.Ledger.Catalog().Hash() {
 		return Result{}, ErrSchemaChanged
 	}
-	first, err := d.firstInserts(ctx, r, rows)
-	if err != nil {
-		return Result{}, err
-	}
 	r.tables.Forget()
-	return r.stageRows(now, catalog, rows, first, requestID, d.rowsAffected)
-}
-
-// firstInserts finds the inserts of rows that nobody had written when the draft
-// began. Were they to recount, they would erase an addition that they never saw.
-func (d *Draft) firstInserts(ctx context.Context, r *Replica, rows op.Rows) (first []int, err error) {
-	adds := func(c op.Change) bool {
-		return c.Verb == op.Insert && slices.ContainsFunc(c.Sets, func(s op.Set) bool { return s.Add })
-	}
-	if r.Log.Len() == d.Position() || !slices.ContainsFunc(rows, adds) {
-		return nil, nil
-	}
-	state, err := r.tables.Flush()
-	if err != nil {
-		return nil, err
-	}
-	defer state.Release()
-	for i, c := range rows {
-		if !adds(c) {
-			continue
-		}
-		h, err := tables.History(ctx, state, r.Log.Snapshot(), d.base.view.Catalog.Tables[c.Table].ID, c.Key, limit.RowWrites)
-		if err != nil {
-			return nil, err
-		}
-		if !h.More && !slices.ContainsFunc(h.Writes, func(w tables.Write) bool { return w.Pos <= d.Position() }) {
-			first = append(first, i)
-		}
-	}
-	return first, nil
+	return r.stageRows(now, d.base, rows, requestID, d.rowsAffected)
 }

@@ -96,7 +96,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	}
 	for _, set := range f.savedSets() {
 		var err error
-		*set.Set, err = bitmap.Decode(meta(set.name), h.Position)
+		*set.Set, err = bitmap.Decode(meta(set.name), log.Len())
 		if err != nil {
 			return fmt.Errorf("%w: the set of %s operations: %w", ErrDamaged, set.name, err)
 		}

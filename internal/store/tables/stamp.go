@@ -123,10 +123,7 @@ func hasUnseenChildren(c *schema.Catalog, t *schema.Table) bool {
 	})
 }
 
-func inGroups(t *schema.Table) bool {
-	_, partitioned := t.PartitionColumn()
-	return partitioned
-}
+func inGroups(t *schema.Table) bool { return t.PartitionColumn() >= 0 }
 
 // name gives a change the generation of each parent that it points at.
 func (s *stamper) name(c *op.Change) {

@@ -30,17 +30,22 @@ type row struct {
 	key    []op.Value
 	exists bool
 	values []op.Value // by column, the key's too
+	shows  bool
+
+	generation, plainGeneration uint32
+	named                       map[[16]byte]uint32 // by the foreign key's id
 }
 
 // A database has every row that was ever written, by table and spelt key.
 type database struct {
 	catalog *schema.Catalog
 	rows    map[schema.TableID]map[string]*row
+	inForce func(op.ID) bool
 }
 
 // fold sorts the live writes and plays them from the first to the last. A cell
 // is always written whole, so it needs no care here.
-func fold(catalog *schema.Catalog, live []*node) []*Table {
+func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Table {
 	var writes []write
 	for _, n := range live {
 		rows, _ := n.Body.(op.Rows)
@@ -50,13 +55,14 @@ func fold(catalog *schema.Catalog, live []*node) []*Table {
 	}
 	slices.SortFunc(writes, compareWrites)
 
-	db := database{catalog, map[schema.TableID]map[string]*row{}}
+	db := database{catalog, map[schema.TableID]map[string]*row{}, inForce}
 	for _, t := range catalog.Tables {
 		db.rows[t.ID] = map[string]*row{}
 	}
 	for _, w := range writes {
 		db.play(w)
 	}
+	db.decideWhatShows()
 	tables := make([]*Table, len(catalog.Tables))
 	for i, t := range catalog.Tables {
 		tables[i] = db.show(t)
@@ -83,11 +89,28 @@ func (db database) play(w write) {
 			*value = s.Value
 		}
 	}
+	if w.Cause == (op.ID{}) || db.inForce(w.Cause) {
+		r.generation = max(r.generation, w.Generation)
+		if w.Verb == op.Delete || w.Cause != (op.ID{}) {
+			r.plainGeneration = max(r.plainGeneration, w.Generation)
+		}
+	}
+	for number, fk := range own.ForeignKeys {
+		setsColumn := func(s op.Set) bool { return slices.Contains(fk.Columns, s.Column) }
+		outsideKey := func(column int) bool { return !slices.Contains(own.Key, column) }
+		switch {
+		case w.Verb != op.Insert && !slices.ContainsFunc(w.Sets, setsColumn):
+		case slices.ContainsFunc(fk.Columns, outsideKey):
+			r.named[fk.ID] = w.Named(number)
+		default:
+			r.named[fk.ID] = max(r.named[fk.ID], w.Named(number))
+		}
+	}
 }
 
 // newRow has what no write has touched: counters at 0, and defaults.
 func newRow(t *schema.Table, key []op.Value) *row {
-	r := &row{key: key, values: make([]op.Value, len(t.Columns))}
+	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte]uint32{}}
 	for i, c := range t.Columns {
 		if r.values[i] = c.Default; c.Counter {
 			r.values[i] = op.Int(0)
@@ -99,22 +122,57 @@ func newRow(t *schema.Table, key []op.Value) *row {
 	return r
 }
 
-// shows holds if r exists and the rows that its foreign keys point at show.
-func (db database) shows(t *schema.Table, r *row) bool {
-	if r == nil || !r.exists {
+// decideWhatShows starts from the rows that exist, and takes away those with a
+// reference that does not hold until there is none.
+func (db database) decideWhatShows() {
+	for _, rows := range db.rows {
+		for _, r := range rows {
+			r.shows = r.exists
+		}
+	}
+	for again := true; again; {
+		again = false
+		for _, t := range db.catalog.Tables {
+			for _, r := range db.rows[t.ID] {
+				hides := func(fk schema.ForeignKey) bool { return fk.OnDelete != schema.SetNull && db.broken(r, fk) }
+				if r.shows && slices.ContainsFunc(t.ForeignKeys, hides) {
+					r.shows, again = false, true
+				}
+			}
+		}
+	}
+}
+
+// broken holds if a foreign key of r is a reference, and does not hold.
+func (db database) broken(r *row, fk schema.ForeignKey) bool {
+	var key []op.Value
+	for _, column := range fk.Columns {
+		key = append(key, r.values[column])
+	}
+	if slices.Contains(key, op.Value{}) {
 		return false
 	}
+	parent := db.rows[fk.Parent][spell(key)]
+	if parent == nil || !parent.shows {
+		return true
+	}
+	if fk.OnDelete == schema.Cascade || fk.OnDelete == schema.SetNull {
+		return r.named[fk.ID] < parent.generation
+	}
+	return r.named[fk.ID] < parent.plainGeneration
+}
+
+// read is the values of a row that shows, with NULL for each broken reference.
+func (db database) read(t *schema.Table, r *row) []op.Value {
+	values := slices.Clone(r.values)
 	for _, fk := range t.ForeignKeys {
-		var key []op.Value
-		for _, column := range fk.Columns {
-			key = append(key, r.values[column])
-		}
-		pointsAtNothing := slices.Contains(key, op.Value{})
-		if !pointsAtNothing && !db.shows(db.catalog.TableByID(fk.Parent), db.rows[fk.Parent][spell(key)]) {
-			return false
+		if db.broken(r, fk) {
+			for _, column := range fk.Columns {
+				values[column] = op.Value{}
+			}
 		}
 	}
-	return true
+	return values
 }
 
 func (db database) show(t *schema.Table) *Table {
@@ -124,8 +182,8 @@ func (db database) show(t *schema.Table) *Table {
 	}
 	byKey := func(a, b *row) int { return slices.CompareFunc(a.key, b.key, compareValues) }
 	for _, r := range slices.SortedFunc(maps.Values(db.rows[t.ID]), byKey) {
-		if db.shows(t, r) {
-			shown.Rows = append(shown.Rows, r.values)
+		if r.shows {
+			shown.Rows = append(shown.Rows, db.read(t, r))
 		} else if r.exists {
 			shown.Hidden++
 		}

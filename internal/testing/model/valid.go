@@ -101,6 +101,10 @@ func (h *History) validBody(n *node) (err error) {
 
 func (h *History) validRows(n *node, rows op.Rows) error {
 	for i := range rows {
+		tooGreat := func(generation uint32) bool { return generation > n.depth }
+		if tooGreat(rows[i].Generation) || slices.ContainsFunc(rows[i].References, tooGreat) {
+			return errors.New("a generation is above its depth")
+		}
 		if err := n.catalog.Validate(&rows[i]); err != nil {
 			return err
 		}

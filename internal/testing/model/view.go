@@ -52,7 +52,7 @@ func (h *History) View(at, from []op.ID) *View {
 		}
 	}
 	v.Grants = liveGrants(j, live)
-	v.Tables = fold(v.Catalog, live)
+	v.Tables = fold(v.Catalog, live, func(id op.ID) bool { return j.inForce(h.byID[id]) })
 	return v
 }
 
