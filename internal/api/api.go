@@ -65,6 +65,15 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	return s.answering(s.guarded)
 }
 
+// Patterns lists every route that the server has, for a check against docs/openapi.yaml.
+func Patterns() (patterns []string) {
+	s := new(server)
+	for _, r := range slices.Concat(s.routes(), s.openRoutes()) {
+		patterns = append(patterns, r.pattern)
+	}
+	return patterns
+}
+
 // openRoutes need no token.
 func (s *server) openRoutes() []route {
 	return []route{

@@ -12,13 +12,15 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/testing/apitest"
+
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/api"
 )
 
 func TestAccess(t *testing.T) {
-	a := found(t)
+	a := apitest.Found(t)
 	for _, test := range []struct {
 		call, header, value string
 		want                int
@@ -32,19 +34,19 @@ func TestAccess(t *testing.T) {
 		{"GET /metrics", "Authorization", "", 200},
 		{"GET /v1/status", "Origin", "https://evil.example", 403},
 		{"GET /v1/status", "Origin", "null", 403},
-		{"GET /v1/status", "Origin", a.server.URL, 200},
+		{"GET /v1/status", "Origin", a.Server.URL, 200},
 		{"GET /metrics", "Host", "evil.example", 403},
 		{"GET /v1/status", "Host", "[::1]:80", 200},
 	} {
-		req := a.request(test.call, "")
+		req := a.Request(test.call, "")
 		if req.Header.Set(test.header, test.value); test.header == "Host" {
 			req.Host = test.value
 		}
-		if got, body := send(req); got != test.want {
+		if got, body := apitest.Send(req); got != test.want {
 			t.Errorf("%+v: %d %.200s", test, got, body)
 		}
 	}
-	_, metrics := send(a.request("GET /metrics", ""))
+	_, metrics := apitest.Send(a.Request("GET /metrics", ""))
 	for _, want := range []string{"\ntidewatch_position 1\n", `{reason="signature"} 0`} {
 		if !strings.Contains(string(metrics), want) {
 			t.Errorf("the metrics lack %q", want)
@@ -53,77 +55,77 @@ func TestAccess(t *testing.T) {
 }
 
 func TestValuesKeepTheirTypes(t *testing.T) {
-	a := found(t)
+	a := apitest.Found(t)
 	const values = `9223372036854775807,1.0,"é",{"blob":"AP8="},null`
-	a.ok("POST /v1/query", `{"sql": "SELECT ?, ?, ?, ?, ?", "params": [`+values+`]}`).want(t, "rows", "[["+values+"]]", "position", "1", "synced", "false")
-	a.ok("POST /v1/query", `{"sql": "SELECT :a - $b AS d", "params": {"a": 3, "$b": true}}`).want(t, "rows", "[[2]]", "columns", `["d"]`)
-	a.wantRows("[]", occupancy)
+	a.OK("POST /v1/query", `{"sql": "SELECT ?, ?, ?, ?, ?", "params": [`+values+`]}`).Want(t, "rows", "[["+values+"]]", "position", "1", "synced", "false")
+	a.OK("POST /v1/query", `{"sql": "SELECT :a - $b AS d", "params": {"a": 3, "$b": true}}`).Want(t, "rows", "[[2]]", "columns", `["d"]`)
+	a.WantRows("[]", apitest.Occupancy)
 }
 
 func TestARefusedWriteSavesNothing(t *testing.T) {
-	a := found(t)
-	a.addShelter("1")
-	b := a.enrol("volunteer")
-	before := b.ok("GET /v1/status", "")
+	a := apitest.Found(t)
+	a.AddShelter("1")
+	b := a.Enrol("volunteer")
+	before := b.OK("GET /v1/status", "")
 	for want, sql := range map[string]string{
 		"400 syntax":     `UPDATE shelters SET`,
 		"403 forbidden":  `UPDATE shelters SET capacity = 1`,
 		"409 constraint": `INSERT INTO supplies (org, shelter_org, shelter) VALUES ('north', 'north', '1')`,
 		"413 too_large":  `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 10001) INSERT INTO supplies (org, shelter_org, shelter, item) SELECT 'north', 'north', '1', i FROM n`,
 	} {
-		message := b.refused(want, "POST /v1/execute", `{"statements": [{"sql": %q}, {"sql": %q}]}`, arrive, sql)
+		message := b.Refused(want, "POST /v1/execute", `{"statements": [{"sql": %q}, {"sql": %q}]}`, apitest.Arrive, sql)
 		if want == "403 forbidden" && !(strings.Contains(message, "shelters") && strings.Contains(message, `"north", "1"`) && strings.Contains(message, "manage")) {
 			t.Errorf("%q does not name the table, the row and the policy", message)
 		}
 	}
 	for _, body := range []string{``, `{`, `{} {}`, `{"statements": [{"sql": "x", "params": [[]]}]}`, `{"statement": []}`, `{"statements": [{"sql": "x"}], "after": ["xyz"]}`} {
-		b.refused("400 bad_request", "POST /v1/execute", "%s", body)
+		b.Refused("400 bad_request", "POST /v1/execute", "%s", body)
 	}
-	b.refused("413 too_large", "POST /v1/execute", `{"request_id": "%s"}`, strings.Repeat("x", 8<<20))
-	b.refused("403 forbidden", "POST /v1/query", `{"sql": %q}`, arrive)
-	b.refused("403 forbidden", "POST /v1/grants", `{"key": %q, "role": "lead", "scope": "north"}`, a.key)
-	b.refused("403 forbidden", "POST /v1/grants", `{"key": %q, "role": "lead", "scope": "north", "dry_run": true}`, a.key)
-	a.refused("400 bad_request", "POST /v1/grants", `{"key": %q, "role": "king", "scope": "north"}`, b.key)
-	a.refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "dryrun": true}`, b.key)
-	a.refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "keep_none": true, "since": "2020-01-01T00:00:00Z"}`, b.key)
-	a.refused("404 not_found", "DELETE /v1/revocations/"+before.at("db"), "")
-	a.refused("404 not_found", "GET /v1/ops/"+b.key, "")
-	if op := b.exec(`DELETE FROM tasks`); op != "null" {
+	b.Refused("413 too_large", "POST /v1/execute", `{"request_id": "%s"}`, strings.Repeat("x", 8<<20))
+	b.Refused("403 forbidden", "POST /v1/query", `{"sql": %q}`, apitest.Arrive)
+	b.Refused("403 forbidden", "POST /v1/grants", `{"key": %q, "role": "lead", "scope": "north"}`, a.Key)
+	b.Refused("403 forbidden", "POST /v1/grants", `{"key": %q, "role": "lead", "scope": "north", "dry_run": true}`, a.Key)
+	a.Refused("400 bad_request", "POST /v1/grants", `{"key": %q, "role": "king", "scope": "north"}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "dryrun": true}`, b.Key)
+	a.Refused("400 bad_request", "POST /v1/revocations", `{"key": %q, "keep_none": true, "since": "2020-01-01T00:00:00Z"}`, b.Key)
+	a.Refused("404 not_found", "DELETE /v1/revocations/"+before.At("db"), "")
+	a.Refused("404 not_found", "GET /v1/ops/"+b.Key, "")
+	if op := b.Exec(`DELETE FROM tasks`); op != "null" {
 		t.Errorf("a write of no row made %s", op)
 	}
-	for _, r := range []*replica{a, b} {
-		r.ok("GET /v1/status", "").want(t, "position", before.at("position"), "state_hash", before.at("state_hash"))
+	for _, r := range []*apitest.Replica{a, b} {
+		r.OK("GET /v1/status", "").Want(t, "position", before.At("position"), "state_hash", before.At("state_hash"))
 	}
 }
 
 func TestAWriteReachesEveryReplica(t *testing.T) {
-	a := found(t)
-	b := a.enrol("coordinator")
-	c := b.enrol("volunteer")
-	op := c.exec(arrive, a.addShelter("1"))
-	a.wantRows("[[1]]", occupancy, op)
-	eventually(t, "b acknowledges", func() bool { return c.ok("GET /v1/ops/"+op[:10], "").at("acked_by") == `["`+b.key+`"]` })
-	a.ok("GET /v1/ops/"+op, "").want(t, "op", op, "author", c.key, "seq", "1", "status", "live", "reason", "")
-	status := c.ok("GET /v1/status", "").want(t, "ready", "true", "synced", "true", "heads", `["`+op+`"]`, "peers.0.key", b.key, "forked", "[]")
-	a.ok("GET /v1/status", "").want(t, "state_hash", status.at("state_hash"), "position", "5")
+	a := apitest.Found(t)
+	b := a.Enrol("coordinator")
+	c := b.Enrol("volunteer")
+	op := c.Exec(apitest.Arrive, a.AddShelter("1"))
+	a.WantRows("[[1]]", apitest.Occupancy, op)
+	apitest.Eventually(t, "b acknowledges", func() bool { return c.OK("GET /v1/ops/"+op[:10], "").At("acked_by") == `["`+b.Key+`"]` })
+	a.OK("GET /v1/ops/"+op, "").Want(t, "op", op, "author", c.Key, "seq", "1", "status", "live", "reason", "")
+	status := c.OK("GET /v1/status", "").Want(t, "ready", "true", "synced", "true", "heads", `["`+op+`"]`, "peers.0.key", b.Key, "forked", "[]")
+	a.OK("GET /v1/status", "").Want(t, "state_hash", status.At("state_hash"), "position", "5")
 
-	c.ok("DELETE /v1/peers/"+b.key[:8], "")
-	c.refused("404 not_found", "DELETE /v1/peers/"+a.key, "")
-	c.refused("400 bad_request", "POST /v1/peers", `{"addr": "nowhere"}`)
-	op = c.ok("POST /v1/execute", `{"statements": [{"sql": %q}]}`, arrive).want(t, "rows_affected", "1").at("op")
-	c.ok("GET /v1/status", "").want(t, "peers", "[]")
-	c.ok("POST /v1/peers", `{"addr": %q}`, a.asPeer().Peers[0])
-	b.wantRows("[[2]]", occupancy, op)
+	c.OK("DELETE /v1/peers/"+b.Key[:8], "")
+	c.Refused("404 not_found", "DELETE /v1/peers/"+a.Key, "")
+	c.Refused("400 bad_request", "POST /v1/peers", `{"addr": "nowhere"}`)
+	op = c.OK("POST /v1/execute", `{"statements": [{"sql": %q}]}`, apitest.Arrive).Want(t, "rows_affected", "1").At("op")
+	c.OK("GET /v1/status", "").Want(t, "peers", "[]")
+	c.OK("POST /v1/peers", `{"addr": %q}`, a.AsPeer().Peers[0])
+	b.WantRows("[[2]]", apitest.Occupancy, op)
 }
 
 func TestAfterGivesUp(t *testing.T) {
-	a := found(t)
-	a.refused("503 timeout", "POST /v1/execute", `{"statements": [{"sql": %q}], "after": [%q]}`, arrive, a.key)
+	a := apitest.Found(t)
+	a.Refused("503 timeout", "POST /v1/execute", `{"statements": [{"sql": %q}], "after": [%q]}`, apitest.Arrive, a.Key)
 }
 
 func TestConcurrentWritesAndRetries(t *testing.T) {
-	a := found(t)
-	a.addShelter("1")
+	a := apitest.Found(t)
+	a.AddShelter("1")
 	// The last is too slow for a step, and neither is a counter's addition.
 	const slow = ` + 0 * (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT ` + slowRows + `) SELECT count(*) FROM n)`
 	var clients sync.WaitGroup
@@ -134,7 +136,7 @@ func TestConcurrentWritesAndRetries(t *testing.T) {
 			sql += slow
 		}
 		clients.Go(func() {
-			ops[i] = a.ok("POST /v1/execute", `{"statements": [{"sql": %q}], "request_id": "%d"}`, sql, i%40).at("op")
+			ops[i] = a.OK("POST /v1/execute", `{"statements": [{"sql": %q}], "request_id": "%d"}`, sql, i%40).At("op")
 		})
 	}
 	clients.Wait()
@@ -143,17 +145,17 @@ func TestConcurrentWritesAndRetries(t *testing.T) {
 			t.Errorf("request %d was told %s and %s", i%40, op, ops[i%40])
 		}
 	}
-	a.wantRows("[[70]]", `SELECT capacity FROM shelters`)
+	a.WantRows("[[70]]", `SELECT capacity FROM shelters`)
 }
 
 func TestATheftAndItsUndoing(t *testing.T) {
-	a := found(t)
-	a.addShelter("1")
-	b := a.enrol("volunteer")
-	honest := b.exec(arrive)
-	theft := b.exec(`UPDATE shelters SET occupancy = occupancy + 400`)
-	a.wantRows("[[401]]", occupancy, theft)
-	events := a.stream("POST /v1/subscribe", `{"sql": "`+occupancy+`"}`)
+	a := apitest.Found(t)
+	a.AddShelter("1")
+	b := a.Enrol("volunteer")
+	honest := b.Exec(apitest.Arrive)
+	theft := b.Exec(`UPDATE shelters SET occupancy = occupancy + 400`)
+	a.WantRows("[[401]]", apitest.Occupancy, theft)
+	events := a.Stream("POST /v1/subscribe", `{"sql": "`+apitest.Occupancy+`"}`)
 	wantEvent := func(name, data string) {
 		t.Helper()
 		if got, want := events()+" "+events(), "event: "+name+" data: "+data; got != want {
@@ -164,63 +166,63 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	wantChanges := func(next func() string, lines ...string) {
 		t.Helper()
 		for _, want := range lines {
-			line := parse([]byte(next()))
-			if got := line.at("position") + " " + line.at("op") + " " + line.at("status"); got != want {
+			line := apitest.Parse([]byte(next()))
+			if got := line.At("position") + " " + line.At("op") + " " + line.At("status"); got != want {
 				t.Fatalf("%s, want %s", got, want)
 			}
 		}
 	}
-	changes := b.stream("GET /v1/changes", "")
+	changes := b.Stream("GET /v1/changes", "")
 
-	a.ok("POST /v1/revocations", `{"key": %q, "keep_through": %q, "dry_run": true}`, b.key, honest).
-		want(t, "op", "null", "cancelled", "1", "cancelled_ops.0", theft, "grants.0.status", "revoked")
-	a.ok("POST /v1/revocations", `{"key": %q, "since": "2001-01-01T00:00:00Z", "dry_run": true}`, b.key).want(t, "cancelled", "2")
-	a.ok("POST /v1/revocations", `{"key": %q, "dry_run": true}`, b.key).want(t, "cancelled", "0")
-	revocation := a.ok("POST /v1/revocations", `{"key": %q, "keep_through": [%q]}`, b.key[:12], honest[:12]).at("op")
-	a.wantRows("[[1]]", occupancy)
+	a.OK("POST /v1/revocations", `{"key": %q, "keep_through": %q, "dry_run": true}`, b.Key, honest).
+		Want(t, "op", "null", "cancelled", "1", "cancelled_ops.0", theft, "grants.0.status", "revoked")
+	a.OK("POST /v1/revocations", `{"key": %q, "since": "2001-01-01T00:00:00Z", "dry_run": true}`, b.Key).Want(t, "cancelled", "2")
+	a.OK("POST /v1/revocations", `{"key": %q, "dry_run": true}`, b.Key).Want(t, "cancelled", "0")
+	revocation := a.OK("POST /v1/revocations", `{"key": %q, "keep_through": [%q]}`, b.Key[:12], honest[:12]).At("op")
+	a.WantRows("[[1]]", apitest.Occupancy)
 	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6}`)
 	wantChanges(changes, "6 "+revocation+" live", "6 "+theft+" cancelled")
-	wantChanges(a.stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" cancelled")
-	wantChanges(a.stream("GET /v1/changes?after=3", ""), "4 "+honest+" live", "5 "+theft+" cancelled", "6 "+revocation+" live")
-	b.refused("403 forbidden", "POST /v1/execute", `{"statements": [{"sql": %q}]}`, arrive)
+	wantChanges(a.Stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" cancelled")
+	wantChanges(a.Stream("GET /v1/changes?after=3", ""), "4 "+honest+" live", "5 "+theft+" cancelled", "6 "+revocation+" live")
+	b.Refused("403 forbidden", "POST /v1/execute", `{"statements": [{"sql": %q}]}`, apitest.Arrive)
 
-	a.ok("GET /v1/status", "").want(t, "cancelled", "1")
-	a.ok("GET /v1/ops/"+theft+"/explain", "").
-		want(t, "status", "cancelled", "by", revocation, "changes.0.sets", `[{"add":true,"column":"occupancy","value":400}]`, "chains.0.0.role", "volunteer", "chains.0.1.role", "founder")
-	a.ok("GET /v1/log?status=cancelled", "").want(t, "ops.len", "1", "ops.0.op", theft, "next", "0")
-	a.ok("GET /v1/log?limit=1&author="+b.key, "").want(t, "ops.0.op", theft, "next", "5")
-	a.ok("GET /v1/log?before=5&author="+b.key, "").want(t, "ops.len", "1", "ops.0.op", honest)
+	a.OK("GET /v1/status", "").Want(t, "cancelled", "1")
+	a.OK("GET /v1/ops/"+theft+"/explain", "").
+		Want(t, "status", "cancelled", "by", revocation, "changes.0.sets", `[{"add":true,"column":"occupancy","value":400}]`, "chains.0.0.role", "volunteer", "chains.0.1.role", "founder")
+	a.OK("GET /v1/log?status=cancelled", "").Want(t, "ops.len", "1", "ops.0.op", theft, "next", "0")
+	a.OK("GET /v1/log?limit=1&author="+b.Key, "").Want(t, "ops.0.op", theft, "next", "5")
+	a.OK("GET /v1/log?before=5&author="+b.Key, "").Want(t, "ops.len", "1", "ops.0.op", honest)
 	row := "table=shelters&row=" + url.QueryEscape(`["north","1"]`)
-	a.ok("GET /v1/log?"+row, "").want(t, "ops.len", "3")
-	a.ok("GET /v1/log?table=tasks", "").want(t, "ops", "[]")
-	a.ok("GET /v1/history?"+row, "").want(t, "writes.0.op", theft, "writes.0.sets.0.won", "false", "writes.1.sets.0.won", "true", "writes.2.won", "true")
+	a.OK("GET /v1/log?"+row, "").Want(t, "ops.len", "3")
+	a.OK("GET /v1/log?table=tasks", "").Want(t, "ops", "[]")
+	a.OK("GET /v1/history?"+row, "").Want(t, "writes.0.op", theft, "writes.0.sets.0.won", "false", "writes.1.sets.0.won", "true", "writes.2.won", "true")
 
-	a.ok("POST /v1/query", `{"sql": %q, "at": [%q], "from": [%[2]q]}`, occupancy, theft).want(t, "rows", "[[401]]")
-	a.ok("POST /v1/query", `{"sql": %q, "at": [%q]}`, occupancy, theft).want(t, "rows", "[[1]]")
-	a.refused("404 not_found", "POST /v1/query", `{"sql": %q, "at": [%q]}`, occupancy, a.key)
+	a.OK("POST /v1/query", `{"sql": %q, "at": [%q], "from": [%[2]q]}`, apitest.Occupancy, theft).Want(t, "rows", "[[401]]")
+	a.OK("POST /v1/query", `{"sql": %q, "at": [%q]}`, apitest.Occupancy, theft).Want(t, "rows", "[[1]]")
+	a.Refused("404 not_found", "POST /v1/query", `{"sql": %q, "at": [%q]}`, apitest.Occupancy, a.Key)
 
-	withdrawal := a.ok("DELETE /v1/revocations/"+revocation, "").at("op")
+	withdrawal := a.OK("DELETE /v1/revocations/"+revocation, "").At("op")
 	wantEvent("change", `{"added":[[401]],"removed":[[1]],"order":[[1,1]],"position":7}`)
 	wantChanges(changes, "7 "+withdrawal+" live", "7 "+theft+" live")
 	// A reader who resumes may have heard of the flip that has since been undone.
-	wantChanges(a.stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" live", "7 "+withdrawal+" live")
-	a.wantRows("[[402]]", occupancy, b.exec(arrive))
+	wantChanges(a.Stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" live", "7 "+withdrawal+" live")
+	a.WantRows("[[402]]", apitest.Occupancy, b.Exec(apitest.Arrive))
 }
 
 func TestMigration(t *testing.T) {
-	a := found(t)
-	a.addShelter("1")
-	events := a.stream("POST /v1/subscribe", `{"sql": "SELECT * FROM shelters"}`)
+	a := apitest.Found(t)
+	a.AddShelter("1")
+	events := a.Stream("POST /v1/subscribe", `{"sql": "SELECT * FROM shelters"}`)
 	events()
 	events()
-	text := a.ok("GET /v1/schema", "").at("schema")
-	a.ok("POST /v1/schema", `{"schema": %q}`, text).want(t, "op", "null")
-	a.refused("400 syntax", "POST /v1/schema", `{"schema": "CREATE TABEL"}`)
+	text := a.OK("GET /v1/schema", "").At("schema")
+	a.OK("POST /v1/schema", `{"schema": %q}`, text).Want(t, "op", "null")
+	a.Refused("400 syntax", "POST /v1/schema", `{"schema": "CREATE TABEL"}`)
 	text = strings.Replace(examples.Flood, "  PRIMARY KEY (org, id),", "  pets INTEGER NOT NULL DEFAULT 7,\n  PRIMARY KEY (org, id),", 1)
-	a.ok("POST /v1/schema", `{"schema": %q, "dry_run": true}`, text).want(t, "steps.len", "1")
-	a.refused("400 syntax", "POST /v1/query", `{"sql": "SELECT pets FROM shelters"}`)
-	a.ok("POST /v1/schema", `{"schema": %q}`, text)
-	a.wantRows("[[7]]", `SELECT pets FROM shelters`)
+	a.OK("POST /v1/schema", `{"schema": %q, "dry_run": true}`, text).Want(t, "steps.len", "1")
+	a.Refused("400 syntax", "POST /v1/query", `{"sql": "SELECT pets FROM shelters"}`)
+	a.OK("POST /v1/schema", `{"schema": %q}`, text)
+	a.WantRows("[[7]]", `SELECT pets FROM shelters`)
 	if name, data := events(), events(); name != "event: rows" || !strings.Contains(data, `"pets"`) {
 		t.Errorf("after a new column: %s %s", name, data)
 	}
@@ -228,62 +230,62 @@ func TestMigration(t *testing.T) {
 
 func TestTwoFoundersOfThree(t *testing.T) {
 	t.Parallel()
-	a, b, c := newDevice(t), newDevice(t), newDevice(t)
-	must(tidewatch.InitShared(a.dir, examples.Flood, []tidewatch.Key{must(tidewatch.ParseKey(b.key)), must(tidewatch.ParseKey(c.key))}, 2))
-	a.start(tidewatch.Options{})
-	grant := fmt.Sprintf(`{"grants": [{"key": %q, "role": "steward", "scope": "*"}]}`, a.key)
-	a.refused("403 forbidden", "POST /v1/grants", "%s", grant)
-	proposal := a.ok("POST /v1/proposals", "%s", grant).want(t, "need", "2", "signers.0", a.key, "grants.0.role", "steward")
-	a.refused("403 forbidden", "POST /v1/proposals/submit", `{"file": %q}`, proposal.at("file"))
-	signed := must(tidewatch.Cosign(c.dir, must(base64.StdEncoding.DecodeString(proposal.at("file")))))
-	a.ok("POST /v1/proposals/submit", `{"file": %q}`, base64.StdEncoding.EncodeToString(signed.File)).want(t, "op", proposal.at("op"))
-	a.addShelter("1")
+	a, b, c := apitest.NewDevice(t), apitest.NewDevice(t), apitest.NewDevice(t)
+	must(tidewatch.InitShared(a.Dir, examples.Flood, []tidewatch.Key{must(tidewatch.ParseKey(b.Key)), must(tidewatch.ParseKey(c.Key))}, 2))
+	a.Start(tidewatch.Options{})
+	grant := fmt.Sprintf(`{"grants": [{"key": %q, "role": "steward", "scope": "*"}]}`, a.Key)
+	a.Refused("403 forbidden", "POST /v1/grants", "%s", grant)
+	proposal := a.OK("POST /v1/proposals", "%s", grant).Want(t, "need", "2", "signers.0", a.Key, "grants.0.role", "steward")
+	a.Refused("403 forbidden", "POST /v1/proposals/submit", `{"file": %q}`, proposal.At("file"))
+	signed := must(tidewatch.Cosign(c.Dir, must(base64.StdEncoding.DecodeString(proposal.At("file")))))
+	a.OK("POST /v1/proposals/submit", `{"file": %q}`, base64.StdEncoding.EncodeToString(signed.File)).Want(t, "op", proposal.At("op"))
+	a.AddShelter("1")
 }
 
 func TestFilesCarryOperations(t *testing.T) {
-	a := found(t)
-	a.addShelter("1")
-	b := newDevice(t).start(tidewatch.Options{Offline: true})
-	b.refused("503 catching_up", "POST /v1/query", `{"sql": "SELECT 1", "stale": true}`)
-	carry := func() answer {
-		_, holdings := send(b.request("GET /v1/holdings", ""))
-		_, file := send(a.request("POST /v1/export", string(holdings)))
-		b.refused("400 bad_request", "POST /v1/import", "%s", file[:20])
-		return b.ok("POST /v1/import", "%s", file)
+	a := apitest.Found(t)
+	a.AddShelter("1")
+	b := apitest.NewDevice(t).Start(tidewatch.Options{Offline: true})
+	b.Refused("503 catching_up", "POST /v1/query", `{"sql": "SELECT 1", "stale": true}`)
+	carry := func() apitest.Answer {
+		_, holdings := apitest.Send(b.Request("GET /v1/holdings", ""))
+		_, file := apitest.Send(a.Request("POST /v1/export", string(holdings)))
+		b.Refused("400 bad_request", "POST /v1/import", "%s", file[:20])
+		return b.OK("POST /v1/import", "%s", file)
 	}
-	carry().want(t, "result.imported", "2")
-	a.exec(arrive)
-	carry().want(t, "result", `{"imported":1,"known":0,"refusals":[],"refused":0}`)
-	b.wantRows("[[1]]", occupancy)
-	b.ok("POST /v1/verify", "").want(t, "result.ok", "true", "result.recomputed", a.ok("GET /v1/status", "").at("state_hash"))
+	carry().Want(t, "result.imported", "2")
+	a.Exec(apitest.Arrive)
+	carry().Want(t, "result", `{"imported":1,"known":0,"refusals":[],"refused":0}`)
+	b.WantRows("[[1]]", apitest.Occupancy)
+	b.OK("POST /v1/verify", "").Want(t, "result.ok", "true", "result.recomputed", a.OK("GET /v1/status", "").At("state_hash"))
 
-	other := newDevice(t)
-	must(tidewatch.Init(other.dir, examples.Flood))
-	_, foreign := send(other.start(tidewatch.Options{}).request("POST /v1/export", ""))
-	b.refused("400 bad_request", "POST /v1/import", "%s", foreign)
+	other := apitest.NewDevice(t)
+	must(tidewatch.Init(other.Dir, examples.Flood))
+	_, foreign := apitest.Send(other.Start(tidewatch.Options{}).Request("POST /v1/export", ""))
+	b.Refused("400 bad_request", "POST /v1/import", "%s", foreign)
 }
 
 func TestCatchingUp(t *testing.T) {
-	a := found(t)
-	a.addShelter("1")
-	b := a.enrol("volunteer")
-	b.stop()
-	a.stop()
+	a := apitest.Found(t)
+	a.AddShelter("1")
+	b := a.Enrol("volunteer")
+	b.Stop()
+	a.Stop()
 
 	// It was given no address, but remembers that it had a peer.
-	a.start(tidewatch.Options{})
-	a.refused("503 catching_up", "GET /readyz", "")
-	a.refused("503 catching_up", "POST /v1/query", `{"sql": %q}`, occupancy)
-	a.refused("503 catching_up", "POST /v1/execute", `{"statements": [{"sql": %q}]}`, arrive)
-	a.ok("POST /v1/query", `{"sql": %q, "stale": true}`, occupancy).want(t, "rows", "[[0]]", "synced", "false")
-	a.ok("GET /v1/status", "").want(t, "ready", "false")
-	must(0, a.db.Ready(t.Context()))
-	a.exec(arrive)
-	a.ok("POST /v1/query", `{"sql": %q}`, occupancy).want(t, "rows", "[[1]]", "synced", "false")
+	a.Start(tidewatch.Options{})
+	a.Refused("503 catching_up", "GET /readyz", "")
+	a.Refused("503 catching_up", "POST /v1/query", `{"sql": %q}`, apitest.Occupancy)
+	a.Refused("503 catching_up", "POST /v1/execute", `{"statements": [{"sql": %q}]}`, apitest.Arrive)
+	a.OK("POST /v1/query", `{"sql": %q, "stale": true}`, apitest.Occupancy).Want(t, "rows", "[[0]]", "synced", "false")
+	a.OK("GET /v1/status", "").Want(t, "ready", "false")
+	must(0, a.DB.Ready(t.Context()))
+	a.Exec(apitest.Arrive)
+	a.OK("POST /v1/query", `{"sql": %q}`, apitest.Occupancy).Want(t, "rows", "[[1]]", "synced", "false")
 
-	must(0, b.start(a.asPeer()).db.Ready(t.Context()))
-	b.ok("POST /v1/query", `{"sql": %q}`, occupancy).want(t, "rows", "[[1]]", "synced", "true")
-	eventually(t, "a is synced", func() bool { return a.ok("GET /v1/status", "").at("synced") == "true" })
+	must(0, b.Start(a.AsPeer()).DB.Ready(t.Context()))
+	b.OK("POST /v1/query", `{"sql": %q}`, apitest.Occupancy).Want(t, "rows", "[[1]]", "synced", "true")
+	apitest.Eventually(t, "a is synced", func() bool { return a.OK("GET /v1/status", "").At("synced") == "true" })
 }
 
 // FuzzCalls demands a well-formed answer, and no fault of the server's, whatever is sent.
@@ -300,16 +302,23 @@ func FuzzCalls(f *testing.F) {
 	must(tidewatch.Init(dir, examples.Flood))
 	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
 	defer db.Close()
-	handler := api.New(db, api.Config{Token: token})
+	handler := api.New(db, api.Config{Token: apitest.Token})
 	f.Fuzz(func(t *testing.T, call int, body string) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		req := httptest.NewRequestWithContext(ctx, "POST", "http://localhost/v1/"+calls[uint(call)%uint(len(calls))], strings.NewReader(body))
-		req.Header.Set("Authorization", "Bearer "+token)
+		req.Header.Set("Authorization", "Bearer "+apitest.Token)
 		w := httptest.NewRecorder()
 		handler.ServeHTTP(w, req)
-		if w.Code == http.StatusInternalServerError || w.Code != http.StatusOK && parse(w.Body.Bytes()).at("error.code") == "missing" {
+		if w.Code == http.StatusInternalServerError || w.Code != http.StatusOK && apitest.Parse(w.Body.Bytes()).At("error.code") == "missing" {
 			t.Fatalf("%d %s", w.Code, w.Body)
 		}
 	})
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

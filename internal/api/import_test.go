@@ -7,15 +7,17 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
 
 func TestARefusedImportLeavesItsConnectionUsable(t *testing.T) {
-	r := found(t)
-	conn := must(net.Dial("tcp", r.server.Listener.Addr().String()))
+	r := apitest.Found(t)
+	conn := must(net.Dial("tcp", r.Server.Listener.Addr().String()))
 	defer conn.Close()
 	answers := bufio.NewReader(conn)
 	for _, size := range []int{100 << 10, 200 << 10, 20 << 20, 100} {
-		if err := r.request("POST /v1/import", strings.Repeat("x", size)).Write(conn); err != nil {
+		if err := r.Request("POST /v1/import", strings.Repeat("x", size)).Write(conn); err != nil {
 			t.Fatal(err)
 		}
 		answer, err := http.ReadResponse(answers, nil)

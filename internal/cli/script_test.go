@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"os"
@@ -22,7 +22,7 @@ const patience = time.Minute
 func TestMain(m *testing.M) {
 	os.Setenv("TIDEWATCH_LISTEN", "127.0.0.1:0") // so that no test leaves the machine
 	os.Setenv("GORACE", "atexit_sleep_ms=0")     // or the race detector adds a second to each command
-	testscript.Main(m, map[string]func(){"tidewatch": main})
+	testscript.Main(m, map[string]func(){"tidewatch": Main})
 }
 
 // TestScripts runs the scripts in testdata. Each has flood.sql, and these commands:

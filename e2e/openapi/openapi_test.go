@@ -1,4 +1,4 @@
-package api_test
+package openapi_test
 
 import (
 	"bufio"
@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/testing/apitest"
 
 	"github.com/getkin/kin-openapi/openapi3"
 
@@ -108,9 +110,9 @@ func undescribed(s *openapi3.Schema, v any) (names []string) {
 }
 
 // open makes a call, checks its request, and returns what its answer must be like.
-func (c *contract) open(r *replica, status int, call, body string) (io.ReadCloser, *openapi3.MediaType) {
+func (c *contract) open(r *apitest.Replica, status int, call, body string) (io.ReadCloser, *openapi3.MediaType) {
 	c.t.Helper()
-	req := r.request(call, body)
+	req := r.Request(call, body)
 	_, pattern := c.router.Handler(req)
 	o := c.operations[pattern]
 	if o.Security != nil {
@@ -151,27 +153,27 @@ func (c *contract) tried(pattern string, req *http.Request, body string) {
 }
 
 // call checks a whole answer, and returns it if it is JSON.
-func (c *contract) call(r *replica, status int, call, format string, args ...any) answer {
+func (c *contract) call(r *apitest.Replica, status int, call, format string, args ...any) apitest.Answer {
 	c.t.Helper()
 	body, media := c.open(r, status, call, fmt.Sprintf(format, args...))
 	text := must(io.ReadAll(body))
 	if media == nil || media.Schema.Value.Type.Is("string") {
-		return answer{string(text)}
+		return apitest.Answer{Value: string(text)}
 	}
 	c.check("the answer of "+call, media.Schema.Value, text)
-	return parse(text)
+	return apitest.Parse(text)
 }
 
 // stream returns a function that reads and checks a stream's next item, and
 // reports whether there was one.
-func (c *contract) stream(r *replica, call, request string) func() bool {
+func (c *contract) stream(r *apitest.Replica, call, request string) func() bool {
 	c.t.Helper()
 	body, media := c.open(r, http.StatusOK, call, request)
 	item := c.doc.Components.Schemas[path.Base(media.Extensions["x-item"].(map[string]any)["$ref"].(string))]
 	lines := bufio.NewScanner(body)
 	return func() bool {
 		c.t.Helper()
-		defer time.AfterFunc(patience, func() { body.Close() }).Stop()
+		defer time.AfterFunc(apitest.Patience, func() { body.Close() }).Stop()
 		for lines.Scan() {
 			if text := bytes.TrimPrefix(lines.Bytes(), []byte("data: ")); bytes.HasPrefix(text, []byte("{")) {
 				c.check("the stream of "+call, item.Value, text)
@@ -183,14 +185,14 @@ func (c *contract) stream(r *replica, call, request string) func() bool {
 	}
 }
 
-func (c *contract) drain(r *replica, call, request string) {
+func (c *contract) drain(r *apitest.Replica, call, request string) {
 	c.t.Helper()
 	for next := c.stream(r, call, request); next(); {
 	}
 }
 
 func TestOpenAPIDescribesEveryRoute(t *testing.T) {
-	r, c := found(t), loadContract(t)
+	r, c := apitest.Found(t), loadContract(t)
 	for _, pattern := range api.Patterns() {
 		o := c.operations[pattern]
 		delete(c.operations, pattern)
@@ -200,7 +202,7 @@ func TestOpenAPIDescribesEveryRoute(t *testing.T) {
 			}
 			continue
 		}
-		req := r.request(strings.Replace(pattern, "{$}", "", 1), "")
+		req := r.Request(strings.Replace(pattern, "{$}", "", 1), "")
 		req.Header.Del("Authorization")
 		resp := must(http.DefaultTransport.RoundTrip(req))
 		resp.Body.Close()
@@ -214,12 +216,12 @@ func TestOpenAPIDescribesEveryRoute(t *testing.T) {
 }
 
 func TestOpenAPIFitsRealCalls(t *testing.T) {
-	a, c := found(t), loadContract(t)
+	a, c := apitest.Found(t), loadContract(t)
 	b := c.tourJoining(a)
 	written := c.tourRows(a, b)
 	c.tourReplica(a, b)
-	c.tourAuthority(a, b.key, written)
-	c.tourHistory(a, b.key)
+	c.tourAuthority(a, b.Key, written)
+	c.tourHistory(a, b.Key)
 	for _, what := range slices.Sorted(maps.Keys(c.untried)) {
 		if c.untried[what] {
 			t.Errorf("described, and never tried by this test: %s", what)
@@ -227,24 +229,24 @@ func TestOpenAPIFitsRealCalls(t *testing.T) {
 	}
 }
 
-func (c *contract) tourJoining(a *replica) *replica {
-	s := must(a.db.Status())
-	b := newDevice(c.t).start(tidewatch.Options{DB: s.DB})
+func (c *contract) tourJoining(a *apitest.Replica) *apitest.Replica {
+	s := must(a.DB.Status())
+	b := apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB})
 	c.call(b, 200, "GET /v1/status", "")
 	c.call(b, 503, "GET /readyz", "")
-	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).at("ticket")
+	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
 	c.call(b, 200, "POST /v1/join", `{"ticket": %q, "addrs": [%q]}`, ticket, s.Addrs[0])
-	c.call(newDevice(c.t).start(tidewatch.Options{DB: s.DB}), 403, "POST /v1/join", `{"ticket": %q}`, ticket)
-	must(0, b.db.Ready(c.t.Context()))
+	c.call(apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB}), 403, "POST /v1/join", `{"ticket": %q}`, ticket)
+	must(0, b.DB.Ready(c.t.Context()))
 	return b
 }
 
 // tourRows returns b's first write, of two.
-func (c *contract) tourRows(a, b *replica) string {
+func (c *contract) tourRows(a, b *apitest.Replica) string {
 	live, changes := c.stream(a, "POST /v1/subscribe", `{"sql": "SELECT * FROM shelters"}`), c.stream(a, "GET /v1/changes?after=0", "")
-	first := b.addShelter("hall")
-	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1"}`, arrive, first).at("op")
-	c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": "DELETE FROM tasks"}]}`).want(c.t, "op", "null")
+	first := b.AddShelter("hall")
+	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1"}`, apitest.Arrive, first).At("op")
+	c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": "DELETE FROM tasks"}]}`).Want(c.t, "op", "null")
 	c.call(b, 400, "POST /v1/execute", `{"statements": [{"sql": "DELET"}]}`)
 	query := fmt.Sprintf(`{"sql": "SELECT 1, 1.5, 'a', NULL, :b", "params": {"b": {"blob": "AA=="}}, "stale": true, "after": [%q], "at": %[1]q, "from": %[1]q}`, second)
 	c.call(a, 200, "POST /v1/query", "%s", query)
@@ -256,35 +258,35 @@ func (c *contract) tourRows(a, b *replica) string {
 	return first
 }
 
-func (c *contract) tourReplica(a, b *replica) {
+func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(a, 200, "GET /v1/status", "")
-	c.call(b, 200, "POST /v1/peers", `{"addr": %q}`, a.key+"@"+a.asPeer().Peers[0])
-	c.call(b, 200, "DELETE /v1/peers/"+a.key, "")
-	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", "").at("code"))
+	c.call(b, 200, "POST /v1/peers", `{"addr": %q}`, a.Key+"@"+a.AsPeer().Peers[0])
+	c.call(b, 200, "DELETE /v1/peers/"+a.Key, "")
+	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", "").At("code"))
 	c.call(a, 401, "POST /login", `{"code": "guess"}`)
 	c.call(a, 302, "GET /", "")
 	for _, path := range []string{"/readyz", "/metrics", "/console/", "/v1/schema", "/v1/catalog"} {
 		c.call(a, 200, "GET "+path, "")
 	}
 
-	c.call(a, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(b, 200, "GET /v1/holdings", "").v)))
-	file := c.call(a, 200, "POST /v1/export", "").v.(string)
+	c.call(a, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(b, 200, "GET /v1/holdings", "").Value)))
+	file := c.call(a, 200, "POST /v1/export", "").Value.(string)
 	c.drain(b, "POST /v1/import", file)
-	stranger := newDevice(c.t)
-	must(tidewatch.Init(stranger.dir, examples.Flood))
-	stranger.start(tidewatch.Options{})
+	stranger := apitest.NewDevice(c.t)
+	must(tidewatch.Init(stranger.Dir, examples.Flood))
+	stranger.Start(tidewatch.Options{})
 	c.call(stranger, 400, "POST /v1/import", "%s", file)
 	c.drain(a, "POST /v1/verify", "")
 }
 
-func (c *contract) tourAuthority(a *replica, key, keep string) {
-	grant := fmt.Sprintf(`"key": %q, "role": "volunteer", "scope": "south"`, newDevice(c.t).key)
+func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
+	grant := fmt.Sprintf(`"key": %q, "role": "volunteer", "scope": "south"`, apitest.NewDevice(c.t).Key)
 	schema := examples.Flood + "CREATE TABLE notes (id TEXT NOT NULL, PRIMARY KEY (id));"
 	act := func(call, format string, args ...any) string {
 		c.t.Helper()
 		body := fmt.Sprintf(format, args...)
 		c.call(a, 200, call, `{%s, "dry_run": true}`, body)
-		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).at("op")
+		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).At("op")
 	}
 	act("POST /v1/grants", "%s", grant)
 	c.call(a, 200, "POST /v1/grants", `{"grants": [{%s}]}`, grant)
@@ -298,17 +300,24 @@ func (c *contract) tourAuthority(a *replica, key, keep string) {
 	c.call(a, 200, "POST /v1/proposals", `{"schema": %q}`, schema+"CREATE ROLE guest GRANTED BY lead;")
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true", "")
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2", "")
-	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).at("file")
+	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).At("file")
 	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q}`, file)
 }
 
-func (c *contract) tourHistory(a *replica, author string) {
+func (c *contract) tourHistory(a *apitest.Replica, author string) {
 	const row = `table=shelters&row=["north","hall"]`
-	c.call(a, 200, "GET /v1/history?"+row, "").want(c.t, "writes.len", "2")
-	c.call(a, 200, "GET /v1/log?status=cancelled&before=1000&limit=5&author="+author+"&"+row, "").want(c.t, "ops.len", "1")
+	c.call(a, 200, "GET /v1/history?"+row, "").Want(c.t, "writes.len", "2")
+	c.call(a, 200, "GET /v1/log?status=cancelled&before=1000&limit=5&author="+author+"&"+row, "").Want(c.t, "ops.len", "1")
 	c.call(a, 404, "GET /v1/ops/"+strings.Repeat("0", 64), "")
-	for _, entry := range must(a.db.Log(c.t.Context(), tidewatch.LogFilter{})).Ops {
+	for _, entry := range must(a.DB.Log(c.t.Context(), tidewatch.LogFilter{})).Ops {
 		c.call(a, 200, "GET /v1/ops/"+entry.Op.String(), "")
 		c.call(a, 200, "GET /v1/ops/"+entry.Op.String()+"/explain", "")
 	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

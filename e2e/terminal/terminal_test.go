@@ -1,6 +1,6 @@
 //go:build unix
 
-package main
+package terminal_test
 
 import (
 	"errors"
@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/e2e/internal/program"
+
 	"github.com/creack/pty"
 
 	"tidewatch.example/tidewatch/examples"
@@ -23,6 +25,18 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
+
+func TestMain(m *testing.M) { program.Main(m, "cmd/tidewatch") }
+
+// eventually waits for what should take a moment, on a machine that may be very busy.
+func eventually(holds func() bool) bool {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if holds() {
+			return true
+		}
+	}
+	return false
+}
 
 // A screen is the program on a terminal.
 type screen struct {

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"os"
 	"reflect"
 	"sync"
 	"testing"
@@ -40,22 +39,6 @@ func must[T any](v T, err error) T {
 }
 
 func second[T any](_ T, err error) error { return err }
-
-func Example() {
-	dir := must(os.MkdirTemp("", "pantry"))
-	defer os.RemoveAll(dir)
-	must(tidewatch.Init(dir, pantry))
-
-	db := must(sql.Open("tidewatch", dir+"?offline=on"))
-	defer db.Close()
-	tx := must(db.Begin())
-	defer tx.Rollback()
-	must(tx.Exec(`INSERT INTO items (kitchen, name, count) VALUES ('home', ?, ?)`, "eggs", 12))
-	var left int
-	err := tx.QueryRow(`UPDATE items SET count = count - :used RETURNING count`, sql.Named("used", 2)).Scan(&left)
-	fmt.Println(left, err, tx.Commit())
-	// Output: 10 <nil> <nil>
-}
 
 // A pair is the founder's laptop, wrapped, and a cook's phone, opened by name.
 type pair struct {

@@ -1,0 +1,186 @@
+// Package cli holds the commands that run and manage a replica.
+//
+// Apart from the few commands that only need the device's key, each is a client
+// of the HTTP API: of the serve that holds the folder or, if none does, of a
+// replica opened in this process. So there is one way to do each thing.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+)
+
+// globals is what every command has: the common flags, and where to print.
+type globals struct {
+	dir  string
+	json bool
+	wait time.Duration
+
+	// Both escape control characters, as anything here may have come from a liar.
+	out, notes io.Writer
+	answered   bool // JSON has been printed, so a failure must add none
+}
+
+// Main runs the command that the arguments name, and exits if it fails.
+func Main() {
+	g := &globals{out: terminal.Safe(os.Stdout), notes: terminal.Safe(os.Stderr)}
+	if err := rootCommand(g).Execute(); err != nil {
+		g.report(err)
+		os.Exit(1)
+	}
+}
+
+func rootCommand(g *globals) *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tidewatch",
+		Short: "A SQL database on every device, synced between peers that need not trust each other",
+		Long: `Tidewatch keeps a SQL database on every device, synced between peers that need not
+trust each other. Every command works whether or not serve is running on its folder.
+A key or an operation that the replica knows may be given by its first few digits.`,
+		Example: `  tidewatch demo                          see it work
+  tidewatch init --schema app.sql         found a database
+  tidewatch serve                         keep it in sync
+  tidewatch invite volunteer north        let another device in
+  tidewatch sql "SELECT * FROM shelters"  read and write`,
+		Version:       version().String(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&g.dir, "dir", cmp.Or(os.Getenv("TIDEWATCH_DIR"), "tidewatch-data"), "the replica's `folder`; TIDEWATCH_DIR sets the default")
+	flags.BoolVar(&g.json, "json", false, "print JSON")
+	flags.DurationVar(&g.wait, "wait", 15*time.Second, "how long to wait for a replica that is busy or catching up")
+	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
+	root.SetFlagErrorFunc(usageError)
+
+	cobra.EnableCommandSorting = false
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("Getting started:", demoCommand(g), initCommand(g), idCommand(g), serveCommand(g), syncCommand(g), inviteCommand(g), joinCommand(g))
+	group("Data:", sqlCommand(g), consoleCommand(g), schemaCommand(g), direct(g, migrateAction))
+	group("Who may do what:", direct(g, grantAction), direct(g, revokeAction), direct(g, unrevokeAction),
+		proposeCommand(g), cosignCommand(g), submitCommand(g))
+	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
+	group("Without a network:", exportCommand(g), importCommand(g), holdingsCommand(g))
+	root.AddCommand(versionCommand(g))
+	return root
+}
+
+// takes checks the number of arguments, and shows the usage if it is wrong.
+func takes(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < least:
+			return usageError(cmd, errors.New("too few arguments"))
+		case len(args) > most:
+			return usageError(cmd, fmt.Errorf("did not expect %q", args[most]))
+		}
+		return nil
+	}
+}
+
+func usageError(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w\nusage: %s\nFor more, try %s --help", err, strings.TrimSuffix(cmd.UseLine(), " [flags]"), cmd.CommandPath())
+}
+
+type runFunc = func(*cobra.Command, []string) error
+
+// interruptible runs f until it returns. A first signal ends its context, so that
+// it can clean up, and a second kills the process.
+func interruptible(f func(ctx context.Context, args []string) error) runFunc {
+	return func(_ *cobra.Command, args []string) error {
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		context.AfterFunc(ctx, stop)
+		err := f(ctx, args)
+		if err != nil && ctx.Err() != nil {
+			return errors.New("interrupted")
+		}
+		return err
+	}
+}
+
+// attached runs f with a client of the folder's replica.
+func (g *globals) attached(f func(ctx context.Context, c *client.Client, args []string) error) runFunc {
+	return interruptible(func(ctx context.Context, args []string) error {
+		c, err := g.attach(ctx)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f(ctx, c, args), c.Close())
+	})
+}
+
+// attach reaches the replica. If serve is not running, it dials nobody.
+func (g *globals) attach(ctx context.Context) (*client.Client, error) {
+	if err := g.needKey(); err != nil {
+		return nil, err
+	}
+	return g.attachWith(ctx, tidewatch.Options{Offline: true})
+}
+
+func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
+	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
+	return client.Attach(ctx, g.dir, o, g.wait)
+}
+
+// needKey keeps a mistyped --dir from becoming a replica.
+func (g *globals) needKey() error {
+	if _, err := os.Stat(filepath.Join(g.dir, "key")); errors.Is(err, fs.ErrNotExist) {
+		return &tidewatch.Error{Code: tidewatch.ErrNotFound,
+			Message: fmt.Sprintf("there is no replica in %s: start one with init or join, or name its folder with --dir", g.dir)}
+	}
+	return nil
+}
+
+// show prints v as JSON if that was asked for, and otherwise calls text.
+func (g *globals) show(v any, text func()) error {
+	if g.json {
+		g.answered = true
+		return json.NewEncoder(g.out).Encode(v)
+	}
+	text()
+	return nil
+}
+
+// showf is show for one formatted text.
+func (g *globals) showf(v any, format string, args ...any) error {
+	return g.show(v, func() { g.printf(format, args...) })
+}
+
+func (g *globals) printf(format string, args ...any) { fmt.Fprintf(g.out, format, args...) }
+
+func (g *globals) report(err error) {
+	fmt.Fprintln(g.notes, "tidewatch:", err)
+	if g.json && !g.answered {
+		code := tidewatch.ErrBadRequest
+		if e, ok := errors.AsType[*tidewatch.Error](err); ok {
+			code = e.Code
+		}
+		json.NewEncoder(g.out).Encode(api.Failure{Error: &tidewatch.Error{Code: code, Message: err.Error()}})
+	}
+}
