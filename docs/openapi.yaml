@@ -67,6 +67,32 @@ paths:
               x-item: {$ref: "#/components/schemas/Change"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/streams:
+    post:
+      operationId: openStream
+      summary: Open one connection for any number of subscriptions.
+      responses:
+        "200":
+          description: The stream's id, and then its subscriptions' events.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/StreamLine"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/streams/{stream}:
+    post:
+      operationId: editStream
+      summary: Open and close subscriptions on a stream.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/StreamRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/grants:
     post:
       operationId: grant
@@ -300,6 +326,8 @@ paths:
     post:
       operationId: newLogin
       summary: Make a code that signs a browser in, once.
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {read_only: {type: boolean}}}}}
       responses:
         "200": {$ref: "#/components/responses/Login"}
         default: {$ref: "#/components/responses/Failure"}
@@ -354,9 +382,10 @@ paths:
   /:
     get:
       operationId: home
-      summary: Go to the web console.
+      summary: Load the app that is served beside the API, or go to the web console.
       security: []
       responses:
+        "200": {description: The app's page.}
         "302": {description: To /console/.}
         default: {$ref: "#/components/responses/Failure"}
 
@@ -420,6 +449,33 @@ components:
         - {$ref: "#/components/schemas/Rows"}
         - {$ref: "#/components/schemas/RowsChange"}
         - {$ref: "#/components/schemas/Failure"}
+    StreamLine:
+      type: object
+      properties:
+        stream: {type: string, description: Only in the first line.}
+        id: {type: integer}
+        event: {type: string, enum: [rows, change, fates, error]}
+        data:
+          oneOf:
+            - {$ref: "#/components/schemas/LiveEvent"}
+            - type: object
+              required: [changes, after]
+              properties:
+                changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                after: {type: integer, format: int64}
+    StreamRequest:
+      type: object
+      properties:
+        close: {type: array, items: {type: integer}}
+        open:
+          type: array
+          items:
+            type: object
+            required: [id]
+            properties:
+              id: {type: integer}
+              query: {$ref: "#/components/schemas/QueryRequest"}
+              fates: {type: object, properties: {after: {type: integer, format: int64}}}
     Failure:
       type: object
       required: [error]

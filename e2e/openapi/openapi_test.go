@@ -262,8 +262,9 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(a, 200, "GET /v1/status", "")
 	c.call(b, 200, "POST /v1/peers", `{"addr": %q}`, a.Key+"@"+a.AsPeer().Peers[0])
 	c.call(b, 200, "DELETE /v1/peers/"+a.Key, "")
-	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", "").At("code"))
+	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", `{"read_only": true}`).At("code"))
 	c.call(a, 401, "POST /login", `{"code": "guess"}`)
+	c.tourSharedStream(a)
 	c.call(a, 302, "GET /", "")
 	for _, path := range []string{"/readyz", "/metrics", "/console/", "/v1/schema", "/v1/catalog"} {
 		c.call(a, 200, "GET "+path, "")
@@ -277,6 +278,16 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	stranger.Start(tidewatch.Options{})
 	c.call(stranger, 400, "POST /v1/import", "%s", file)
 	c.drain(a, "POST /v1/verify", "")
+}
+
+func (c *contract) tourSharedStream(a *apitest.Replica) {
+	c.stream(a, "POST /v1/streams", "")()
+	lines := a.Stream("POST /v1/streams", "")
+	id := apitest.Parse([]byte(lines())).At("stream")
+	c.call(a, 200, "POST /v1/streams/"+id, `{"close": [9], "open": [{"id": 1, "query": {"sql": "SELECT 1"}}, {"id": 2, "fates": {"after": 0}}]}`)
+	for range 3 {
+		c.check("a shared stream", c.doc.Components.Schemas["StreamLine"].Value, []byte(lines()))
+	}
 }
 
 func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {

@@ -157,6 +157,8 @@ func TestRevokeAsks(t *testing.T) {
 	onScreen(t, dir, "serve").see("api +http")
 
 	s := onScreen(t, dir, "revoke", phone[:8])
+	s.answer(`stolen`, "s\r")
+	s.answer(`safe hands`, "4h\r")
 	s.answer(`(?s)coordinator +north +revoked.*\[y/N\]`, "\r")
 	if s.cmd.Wait() == nil || run(t, dir, "sql", "--format", "csv", "SELECT count(*) AS n FROM tidewatch_revocations") != "n\n0" {
 		t.Fatal("it went ahead without a yes")
@@ -164,6 +166,7 @@ func TestRevokeAsks(t *testing.T) {
 
 	// What the thief writes while the question is on the screen is not kept.
 	s = onScreen(t, dir, "revoke", phone[:8])
+	s.answer(`leaving`, "l\r")
 	s.see(`\[y/N\]`)
 	run(t, dir, "sql", "--dir", "phone", "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'pier', 'Pier', 1, 2, 3)")
 	run(t, dir, "export", "ops", "--dir", "phone")

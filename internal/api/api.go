@@ -1,21 +1,18 @@
 // Package api serves a replica over HTTP, as docs/api.md describes. It adds
-// nothing to the root package but JSON, id prefixes and access control.
+// nothing to the root package but JSON, id prefixes, access control and web pages.
 package api
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/netip"
-	"net/url"
 	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch"
@@ -25,10 +22,15 @@ import (
 
 // Config says who may call.
 type Config struct {
+	// Token allows every call. [ReadOnlyToken] derives one that only reads.
 	Token string
 	// Hosts is the names that clients may reach the API by, besides localhost
 	// and IP addresses.
-	Hosts  []string
+	Hosts []string
+	// Origins is the other sites whose pages may call, as [ParseOrigin] spells them.
+	Origins []string
+	// App, if set, is a web app's files. Anyone may fetch them, from the root path.
+	App    fs.FS
 	Logger *slog.Logger
 	// Crowded, if set, is called when a query starts while two others are running.
 	Crowded func()
@@ -36,10 +38,12 @@ type Config struct {
 
 type server struct {
 	Config
-	db      *tidewatch.DB
-	mux     *http.ServeMux
-	queries atomic.Int32 // running
-	logins  logins
+	db            *tidewatch.DB
+	mux           *http.ServeMux
+	queries       atomic.Int32 // running
+	logins        logins
+	shared        sync.Map // each open *sharedStream, by its random id
+	readOnlyToken string
 }
 
 // A handler that has not begun its answer returns its error.
@@ -55,20 +59,24 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &server{Config: c, db: db, mux: http.NewServeMux()}
-	for _, r := range s.routes() {
+	s := &server{Config: c, db: db, mux: http.NewServeMux(), readOnlyToken: ReadOnlyToken(c.Token)}
+	for _, r := range s.readRoutes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
+	}
+	for _, r := range s.writeRoutes() {
+		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(r.handle))))
 	}
 	for _, r := range s.openRoutes() {
 		s.mux.Handle(r.pattern, s.answering(r.handle))
 	}
+	s.mux.Handle("/", s.answering(s.otherPath))
 	return s.answering(s.guarded)
 }
 
 // Patterns lists every route that the server has, for a check against docs/openapi.yaml.
 func Patterns() (patterns []string) {
 	s := new(server)
-	for _, r := range slices.Concat(s.routes(), s.openRoutes()) {
+	for _, r := range slices.Concat(s.readRoutes(), s.writeRoutes(), s.openRoutes()) {
 		patterns = append(patterns, r.pattern)
 	}
 	return patterns
@@ -81,85 +89,56 @@ func (s *server) openRoutes() []route {
 		{"GET /metrics", plain(metricsHandler(s.db).ServeHTTP)},
 		{"POST /login", call(s.login)},
 		{"GET " + console.Path, plain(console.Handler().ServeHTTP)},
-		{"GET /{$}", plain(http.RedirectHandler(console.Path, http.StatusFound).ServeHTTP)},
+		{"GET /{$}", s.home},
 	}
 }
 
-func (s *server) routes() []route {
+// readRoutes take either token.
+func (s *server) readRoutes() []route {
 	return []route{
-		{"POST /v1/execute", call(s.execute)},
 		{"POST /v1/query", call(s.query)},
 		{"POST /v1/subscribe", s.subscribe},
 		{"GET /v1/changes", s.changes},
+		{"POST /v1/streams", s.openShared},
+		{"POST /v1/streams/{stream}", call(s.editShared)},
 
-		{"POST /v1/grants", call(s.grant)},
-		{"POST /v1/invites", call(s.invite)},
-		{"POST /v1/join", call(s.join)},
-		{"POST /v1/revocations", call(s.revoke)},
-		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
 		{"GET /v1/schema", get(s.schema)},
-		{"POST /v1/schema", call(s.migrate)},
 		{"GET /v1/catalog", get(s.catalog)},
-		{"POST /v1/proposals", call(s.propose)},
-		{"POST /v1/proposals/submit", call(s.submit)},
-
 		{"GET /v1/ops/{op}", get(s.op)},
 		{"GET /v1/ops/{op}/explain", get(s.explain)},
 		{"GET /v1/log", get(s.log)},
 		{"GET /v1/history", get(s.history)},
 		{"GET /v1/holdings", get(s.holdings)},
 		{"POST /v1/export", s.export},
-		{"POST /v1/import", s.importFile},
-		{"POST /v1/verify", s.verify},
 
 		{"GET /v1/status", get(s.status)},
+		{"POST /v1/logins", call(s.newLogin)},
+	}
+}
+
+// writeRoutes refuse the read-only token.
+func (s *server) writeRoutes() []route {
+	return []route{
+		{"POST /v1/execute", call(s.execute)},
+
+		{"POST /v1/grants", call(s.grant)},
+		{"POST /v1/invites", call(s.invite)},
+		{"POST /v1/join", call(s.join)},
+		{"POST /v1/revocations", call(s.revoke)},
+		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
+		{"POST /v1/schema", call(s.migrate)},
+		{"POST /v1/proposals", call(s.propose)},
+		{"POST /v1/proposals/submit", call(s.submit)},
+
+		{"POST /v1/import", s.importFile},
+		{"POST /v1/verify", s.verify},
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
-		{"POST /v1/logins", get(s.newLogin)},
 
 		{"/debug/pprof/", plain(pprof.Index)},
 		{"/debug/pprof/profile", plain(pprof.Profile)},
 		{"/debug/pprof/symbol", plain(pprof.Symbol)},
 		{"/debug/pprof/trace", plain(pprof.Trace)},
-		{"/", noSuchCall},
-	}
-}
-
-// guarded keeps other people's web pages out. One that calls directly sends
-// its own Origin, and one that rebinds its name to this address sends that
-// name as the Host.
-func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
-	if !s.knownHost(r.Host) {
-		return errorf(tidewatch.ErrForbidden, "the API is not served under the name %q; use its address, or allow the name with --api-host", r.Host)
-	}
-	if origin := r.Header.Get("Origin"); origin != "" {
-		if u, err := url.Parse(origin); err != nil || !strings.EqualFold(u.Host, r.Host) {
-			return errorf(tidewatch.ErrForbidden, "pages from %q may not call the API", origin)
-		}
-	}
-	s.mux.ServeHTTP(w, r)
-	return nil
-}
-
-func (s *server) knownHost(host string) bool {
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		host = name
-	}
-	if _, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
-		return true
-	}
-	same := func(name string) bool { return strings.EqualFold(name, host) }
-	return same("localhost") || slices.ContainsFunc(s.Hosts, same)
-}
-
-func (s *server) authorized(next handler) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if token == "" || !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(s.Token)) != 1 {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			return errorf(tidewatch.ErrUnauthorized, "send the header Authorization: Bearer TOKEN, with the token in the replica's api-token file")
-		}
-		return next(w, r)
 	}
 }
 

@@ -17,31 +17,40 @@ import (
 // instead: it works once, and not for long.
 type logins struct {
 	mu     sync.Mutex
-	expiry map[[sha256.Size]byte]time.Time // by hash, so that a lookup's timing tells nothing
+	unused map[[sha256.Size]byte]login // by hash, so that a lookup's timing tells nothing
 }
 
-func (l *logins) issue(now time.Time) (string, error) {
+type login struct {
+	token  string
+	expiry time.Time
+}
+
+func (l *logins) issue(token string, now time.Time) (string, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.expiry, func(_ [sha256.Size]byte, t time.Time) bool { return !now.Before(t) })
-	if len(l.expiry) >= limit.Logins {
-		return "", errorf(tidewatch.ErrOverloaded, "%d login codes are unused; wait until some expire", len(l.expiry))
+	maps.DeleteFunc(l.unused, func(_ [sha256.Size]byte, old login) bool { return !now.Before(old.expiry) })
+	if len(l.unused) >= limit.Logins {
+		return "", errorf(tidewatch.ErrOverloaded, "%d login codes are unused; wait until some expire", len(l.unused))
 	}
-	if l.expiry == nil {
-		l.expiry = map[[sha256.Size]byte]time.Time{}
+	if l.unused == nil {
+		l.unused = map[[sha256.Size]byte]login{}
 	}
 	code := rand.Text()
-	l.expiry[sha256.Sum256([]byte(code))] = now.Add(limit.LoginLife)
+	l.unused[sha256.Sum256([]byte(code))] = login{token, now.Add(limit.LoginLife)}
 	return code, nil
 }
 
-func (l *logins) redeem(code string, now time.Time) bool {
+// redeem returns the token that a code stands for, or "".
+func (l *logins) redeem(code string, now time.Time) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	hash := sha256.Sum256([]byte(code))
-	expiry := l.expiry[hash]
-	delete(l.expiry, hash)
-	return now.Before(expiry)
+	found := l.unused[hash]
+	delete(l.unused, hash)
+	if !now.Before(found.expiry) {
+		return ""
+	}
+	return found.token
 }
 
 // A Login is the answer of POST /v1/logins, and the body of POST /login.
@@ -49,14 +58,24 @@ type Login struct {
 	Code string `json:"code"`
 }
 
-func (s *server) newLogin(*http.Request) (any, error) {
-	code, err := s.logins.issue(time.Now())
+type loginRequest struct {
+	ReadOnly bool `json:"read_only"`
+}
+
+// newLogin never makes a code that is worth more than the caller's own token.
+func (s *server) newLogin(r *http.Request, in loginRequest) (any, error) {
+	token := s.readOnlyToken
+	if bears(r, s.Token) && !in.ReadOnly {
+		token = s.Token
+	}
+	code, err := s.logins.issue(token, time.Now())
 	return Login{code}, err
 }
 
 func (s *server) login(_ *http.Request, in Login) (any, error) {
-	if !s.logins.redeem(in.Code, time.Now()) {
-		return nil, errorf(tidewatch.ErrUnauthorized, "this link has been used or has expired; run tidewatch console for another")
+	token := s.logins.redeem(in.Code, time.Now())
+	if token == "" {
+		return nil, errorf(tidewatch.ErrUnauthorized, "this link has been used or has expired; run tidewatch console or tidewatch app for another")
 	}
-	return map[string]string{"token": s.Token}, nil
+	return map[string]string{"token": token}, nil
 }

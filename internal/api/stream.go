@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -12,7 +13,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-const jsonLines = "application/x-ndjson"
+const (
+	jsonLines   = "application/x-ndjson"
+	eventStream = "text/event-stream"
+)
 
 // A stream is an answer sent piece by piece. Until the first piece, a failure
 // can still be an ordinary error with its own status.
@@ -85,18 +89,28 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	out := newStream(w, "text/event-stream")
-	for u, err := range s.db.Subscribe(r.Context(), q) {
+	out := newStream(w, eventStream)
+	if err := s.followQuery(r.Context(), q, out.event); err != nil {
+		return out.fail(stopping(r, err))
+	}
+	return nil
+}
+
+// An emitter sends one event to a client.
+type emitter func(name string, data any) error
+
+// followQuery emits a live query's events until either fails.
+func (s *server) followQuery(ctx context.Context, q tidewatch.Query, emit emitter) error {
+	for u, err := range s.db.Subscribe(ctx, q) {
 		switch {
 		case err != nil:
-			return out.fail(stopping(r, err))
 		case u.Reset:
-			err = out.event("rows", u.Answer)
+			err = emit("rows", u.Answer)
 		default:
-			err = out.event("change", changeEvent{u.Added, u.Removed, u.Order, u.Answer.Position})
+			err = emit("change", changeEvent{u.Added, u.Removed, u.Order, u.Answer.Position})
 		}
 		if err != nil {
-			break
+			return err
 		}
 	}
 	return nil
@@ -141,9 +155,9 @@ func number(r *http.Request, name string, absent int64) (int64, error) {
 	if text == "" {
 		return absent, nil
 	}
-	n, err := strconv.ParseUint(text, 10, 32)
+	n, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return 0, badRequest("%s=%.40q is not a whole number from 0 to 4294967295", name, text)
+		return 0, badRequest("%s=%.40q is not a whole number of 0 or more", name, text)
 	}
 	return int64(n), nil
 }

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +23,9 @@ import (
 // An action is a change to who may do what, or to the schema. A device carries it
 // out by itself (direct), or proposes it to the founders (proposeCommand).
 type action struct {
-	cmd     *cobra.Command
+	cmd *cobra.Command
+	// ask, if set, lets a person fill in what the flags left open.
+	ask     func(ctx context.Context) error
 	request func(args []string) (request, error)
 	caution caution
 	done    string // what to say afterwards
@@ -70,6 +71,16 @@ func (r request) dryRun(ctx context.Context, c *client.Client) (dryRun, error) {
 	return client.Call[dryRun](ctx, c, r.method, r.path, body)
 }
 
+// complete makes the request, first asking for what is missing if it may.
+func (a action) complete(ctx context.Context, args []string, mayAsk bool) (request, error) {
+	if a.ask != nil && mayAsk && terminal.CanAsk() {
+		if err := a.ask(ctx); err != nil {
+			return request{}, err
+		}
+	}
+	return a.request(args)
+}
+
 func direct(g *globals, define func() action) *cobra.Command {
 	a := define()
 	var onlyShow, yes bool
@@ -78,7 +89,7 @@ func direct(g *globals, define func() action) *cobra.Command {
 		a.cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	}
 	a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {
-		r, err := a.request(args)
+		r, err := a.complete(ctx, args, !yes && !g.json)
 		if err != nil {
 			return err
 		}
@@ -139,7 +150,7 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	return true, nil
 }
 
-// pinCut makes a revocation that names no cut keep what is here now, and not what
+// pinCut makes a revocation with --keep-all keep what is here now, and not what
 // the thief adds while a person reads the question.
 func (r request) pinCut(now time.Time) {
 	if r.path == revocationsPath && len(r.body) == 1 {
@@ -163,63 +174,6 @@ prints its key with id. For a device that can reach this one, invite is easier.`
 		},
 		done: "Granted, by operation %s.",
 	}
-}
-
-const revocationsPath = "/v1/revocations"
-
-func revokeAction() action {
-	cmd := &cobra.Command{
-		Use:   "revoke KEY [--keep-through OP | --keep-none | --since TIME]",
-		Short: "End a device's grants, and undo what it did after a cut",
-		Long: `End every grant of a key that this device outranks. What the key did beyond the cut is
-cancelled on every replica, and so is all that was done under grants that it made there.
-With no cut given, what is visible here now stays.
-
-It first shows what would be cancelled, and asks if it is on a terminal.`,
-		Example: `  tidewatch revoke 9c41 --since 14:00        stolen at two
-  tidewatch revoke 9c41 --since 4h --dry-run
-  tidewatch revoke 9c41 --keep-through 3fa9  that was its last honest operation
-  tidewatch revoke 9c41                      it is leaving, and did no harm`,
-		Args: takes(1, 1),
-	}
-	through := cmd.Flags().StringSlice("keep-through", nil, "keep this `operation` of the key's, and those before it")
-	none := cmd.Flags().Bool("keep-none", false, "keep nothing")
-	since := cmd.Flags().String("since", "", "cancel what this device received after this `time`: 14:00, '2027-01-04 14:00', RFC 3339, or 4h for that long ago")
-	cmd.MarkFlagsMutuallyExclusive("keep-through", "keep-none", "since")
-	build := func(args []string) (_ request, err error) {
-		body := client.Object{"key": args[0]}
-		switch {
-		case cmd.Flags().Changed("keep-through"):
-			body["keep_through"] = append([]string{}, *through...)
-		case cmd.Flags().Changed("since"):
-			body["since"], err = parseTime(*since, time.Now())
-		case *none:
-			body["keep_none"] = true
-		}
-		return request{http.MethodPost, revocationsPath, body, client.Object{"revoke": body}}, err
-	}
-	return action{cmd, build, askIfAble, "Revoked. To take it back: tidewatch unrevoke %s"}
-}
-
-// parseTime reads a moment in the past as a person would give it.
-func parseTime(text string, now time.Time) (time.Time, error) {
-	if t, err := time.Parse(time.RFC3339, text); err == nil {
-		return t, nil
-	}
-	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
-		return now.Add(-ago), nil
-	}
-	for _, dated := range []string{strings.Replace(text, "T", " ", 1), now.Format(time.DateOnly) + " " + text} {
-		for _, layout := range []string{time.DateTime, "2006-01-02 15:04", time.DateOnly} {
-			t, err := time.ParseInLocation(layout, dated, now.Location())
-			if err == nil && t.After(now) { // such as 23:00, said at one in the morning
-				return t, fmt.Errorf("--since: %s has not come yet; give the date too", t.Format(time.DateTime))
-			} else if err == nil {
-				return t, nil
-			}
-		}
-	}
-	return time.Time{}, fmt.Errorf("--since: %q is not a time like 14:00, '2027-01-04 14:00', 2027-01-04T14:00:00Z or 4h", text)
 }
 
 func unrevokeAction() action {

@@ -10,8 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch/internal/cli/client"
-	"tidewatch.example/tidewatch/internal/cli/terminal"
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func consoleCommand(g *globals) *cobra.Command {
@@ -37,11 +35,8 @@ browser tab, once. If serve is not running, the replica is shown offline until C
 			if err != nil {
 				return err
 			}
-			if err := g.showf(map[string]string{"url": url}, "This link works once, within %.0f minutes:\n\n  %s\n\n", limit.LoginLife.Minutes(), url); err != nil {
+			if err := g.showLink(url, !noOpen); err != nil {
 				return err
-			}
-			if !noOpen && !g.json && terminal.Is(os.Stdout) {
-				openBrowser(url)
 			}
 			if offline {
 				fmt.Fprintln(g.notes, "serve is not running, so nothing syncs, and other commands must wait until you press Ctrl-C.")

@@ -39,7 +39,7 @@ which needs only their keys. Then any member gives the file to submit.`,
 			if file == "" {
 				return usageError(a.cmd, errors.New("name the proposal's file with --out"))
 			}
-			r, err := a.request(args)
+			r, err := a.complete(ctx, args, !g.json)
 			if err != nil {
 				return err
 			}

@@ -27,6 +27,8 @@ type serveFlags struct {
 	db       string
 	api      string
 	apiHosts []string
+	origins  []string
+	app      string
 	logLevel string
 	attended bool
 }
@@ -40,6 +42,7 @@ func serveCommand(g *globals) *cobra.Command {
 it did last time, and looks for the peers that it knew and for others on the local network.`,
 		Example: `  tidewatch serve
   tidewatch serve --listen 0.0.0.0:7400 --api 127.0.0.1:7401
+  tidewatch serve --app dist --api 127.0.0.1:7401
   tidewatch serve --dir phone --db ID --peer 192.0.2.7:7400`,
 		Args: takes(0, 0),
 		RunE: interruptible(func(ctx context.Context, _ []string) error { return serve(ctx, g, &f) }),
@@ -48,6 +51,8 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	flags.StringArrayVar(&f.options.Listen, "listen", nil, "where peers connect: `HOST:PORT` or a multiaddr; may be repeated")
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "where the HTTP API listens; with no host, on loopback")
 	flags.StringArrayVar(&f.apiHosts, "api-host", nil, "another name by which clients may reach the API; may be repeated")
+	flags.StringVar(&f.app, "app", "", "serve the web app in this `folder` beside the API")
+	flags.StringArrayVar(&f.origins, "allow-origin", nil, "let pages from this `URL` call the API, if they have a token; may be repeated")
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
 	flags.StringArrayVar(&f.options.Peers, "peer", nil, "a peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
@@ -79,6 +84,11 @@ func (f *serveFlags) parse(g *globals) (err error) {
 	}
 	if len(f.options.Listen) == 0 {
 		f.options.Listen = []string{usualListen(g.dir)}
+	}
+	for i, origin := range f.origins {
+		if f.origins[i], err = api.ParseOrigin(origin); err != nil {
+			return fmt.Errorf("--allow-origin: %w", err)
+		}
 	}
 	host, port, err := net.SplitHostPort(f.api)
 	if err != nil {
@@ -113,6 +123,10 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		return err
 	}
 	logger := f.options.Logger
+	app, err := appFiles(f.app, g.dir)
+	if err != nil {
+		return fmt.Errorf("--app: %w", err)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if f.attended {
@@ -148,7 +162,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err != nil {
 		return err
 	}
-	server.open(api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Logger: logger, Crowded: governor.Hurry}))
+	server.open(api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Origins: f.origins, App: app, Logger: logger, Crowded: governor.Hurry}))
 	if err := server.listen(f.api); err != nil {
 		return fmt.Errorf("--api: %w", err)
 	}
@@ -157,7 +171,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := disk.WriteFile(folder, client.AddrFile, []byte(addr+"\n")); err != nil {
 		logger.Warn("cannot write the API's address; other commands will not find this process", "error", err)
 	}
-	if err := announce(g, db, f.options.Listen[0], addr); err != nil {
+	if err := announce(g, db, f, addr); err != nil {
 		return err
 	}
 	select {
@@ -186,7 +200,7 @@ func (g *globals) open(ctx context.Context, o tidewatch.Options) (*tidewatch.DB,
 	}
 }
 
-func announce(g *globals, db *tidewatch.DB, listen, addr string) error {
+func announce(g *globals, db *tidewatch.DB, f *serveFlags, addr string) error {
 	s, err := db.Status()
 	if errors.Is(err, tidewatch.ErrCatchingUp) { // it has found damage already, and is restarting
 		s, err = tidewatch.Status{Key: db.Key()}, nil
@@ -194,10 +208,14 @@ func announce(g *globals, db *tidewatch.DB, listen, addr string) error {
 	if err != nil {
 		return err
 	}
-	if err := rememberListen(g.dir, listen, s.Addrs); err != nil {
+	if err := rememberListen(g.dir, f.options.Listen[0], s.Addrs); err != nil {
 		fmt.Fprintln(g.notes, "cannot note the port for next time:", err)
 	}
-	return g.showf(map[string]any{"db": s.DB, "key": s.Key, "listen": s.Addrs, "api": addr},
-		"database %s\nkey      %s\nlisten   %s\napi      http://%s\nconsole  run: tidewatch console --dir %q\n",
-		s.DB, s.Key, strings.Join(s.Addrs, " "), addr, g.dir)
+	return g.show(map[string]any{"db": s.DB, "key": s.Key, "listen": s.Addrs, "api": addr}, func() {
+		g.printf("database %s\nkey      %s\nlisten   %s\napi      http://%s\n", s.DB, s.Key, strings.Join(s.Addrs, " "), addr)
+		g.printf("console  run: tidewatch console --dir %q\n", g.dir)
+		if f.app != "" {
+			g.printf("app      run: tidewatch app --dir %q\n", g.dir)
+		}
+	})
 }

@@ -47,15 +47,15 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 			return err
 		}
 	}
-	s, err := awaitSync(ctx, c, g.wait, func(s tidewatch.Status) bool { return isLevel(s) && isAcknowledged(ctx, c, s.Key) })
+	s, err := awaitSync(ctx, c, g.wait, isLevel)
 	if err != nil {
 		return err
 	}
 	return g.showf(s, "In sync with %s. This device holds %s.\n", terminal.Count(members(s), "peer"), terminal.Count(s.Position, "operation"))
 }
 
-// isLevel reports whether the replica has had all that some connected member had.
-func isLevel(s tidewatch.Status) bool { return s.Ready && s.Synced && members(s) > 0 }
+// isLevel reports whether the replica has had all that some member had, and a peer has saved its own writes.
+func isLevel(s tidewatch.Status) bool { return s.Ready && s.Synced && s.Unacknowledged == 0 }
 
 // members counts the connected members that the replica has caught up with.
 func members(s tidewatch.Status) (n int) {
@@ -65,16 +65,6 @@ func members(s tidewatch.Status) (n int) {
 		}
 	}
 	return n
-}
-
-// isAcknowledged reports whether a peer has saved the author's last operation, and so all of them.
-func isAcknowledged(ctx context.Context, c *client.Client, author tidewatch.Key) bool {
-	page, err := client.Get[tidewatch.LogPage](ctx, c, "/v1/log?limit=1&author="+author.String())
-	if err != nil || len(page.Ops) == 0 {
-		return err == nil
-	}
-	last, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+page.Ops[0].Op.String())
-	return err == nil && len(last.AckedBy) > 0
 }
 
 // awaitSync shows the sync's progress until it is done, or has stood still for as long as patience.

@@ -31,9 +31,13 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 var contentTypes = map[string]string{
 	".html": "text/html; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
+	".mjs":  "text/javascript; charset=utf-8",
 	".css":  "text/css; charset=utf-8",
 	".svg":  "image/svg+xml",
 }
+
+// ContentType is the type of a page's file, or "" if it is not one of the usual kinds.
+func ContentType(name string) string { return contentTypes[path.Ext(name)] }
 
 // Handler serves the pages.
 func Handler() http.Handler { return http.HandlerFunc(serve) }
@@ -49,7 +53,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	h := w.Header()
-	h.Set("Content-Type", contentTypes[path.Ext(name)])
+	h.Set("Content-Type", ContentType(name))
 	h.Set("Content-Security-Policy", policy)
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")
 	h.Set("Cross-Origin-Resource-Policy", "same-origin")

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -52,6 +53,17 @@ func (c *Client) Close() error {
 func (c *Client) ConsoleURL(ctx context.Context) (string, error) {
 	login, err := Post[api.Login](ctx, c, "/v1/logins", nil)
 	return console.URL(c.addr, login.Code), err
+}
+
+// AppURL makes a link that signs a web app in, once. The page is the app's URL if
+// it is served elsewhere, and then the link also says where the API is.
+func (c *Client) AppURL(ctx context.Context, page string, readOnly bool) (string, error) {
+	login, err := Post[api.Login](ctx, c, "/v1/logins", Object{"read_only": readOnly})
+	if page == "" {
+		return "http://" + c.addr + "/#code=" + login.Code, err
+	}
+	page, _, _ = strings.Cut(page, "#")
+	return page + "#code=" + login.Code + "&api=http://" + c.addr, err
 }
 
 // An Object is the body of a call.

@@ -30,11 +30,10 @@ type Shell struct {
 	Out, Notes io.Writer // both escape what they are given
 	Data       io.Writer // for CSV, which is escaped only if it goes to a terminal
 
-	replica  *client.Client
-	pending  string // a statement that has yet to end
-	begun    bool
-	writes   []client.Statement // since BEGIN
-	unsynced bool               // the person has been told
+	replica *client.Client
+	pending string // a statement that has yet to end
+	begun   bool
+	writes  []client.Statement // since BEGIN
 }
 
 // errQuit is how .quit ends the input.
@@ -147,14 +146,9 @@ func (s *Shell) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
-	if !rows.Synced && !s.unsynced && s.Format != JSON {
-		note := "this device has not caught up with a peer, so it may lack their latest changes"
-		if s.replica.Local != nil {
-			note = "serve is not running, so this device may lack its peers' latest changes"
-		}
-		fmt.Fprintln(s.Notes, "note:", note)
+	if q.Stale && !rows.Synced && s.Format != JSON {
+		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
 	}
-	s.unsynced = !rows.Synced
 	return s.printRows(rows)
 }
 

@@ -70,17 +70,23 @@ func CanAsk() bool { return Is(os.Stdin) && Is(os.Stderr) }
 
 // Ask puts a question, and reports whether the answer was yes.
 func Ask(ctx context.Context, question string) bool {
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	answer := strings.ToLower(Prompt(ctx, question+" [y/N]"))
+	return answer == "y" || answer == "yes"
+}
+
+// Prompt puts a question, and returns the line that was typed, or "" if ctx ends first.
+func Prompt(ctx context.Context, question string) string {
+	fmt.Fprint(os.Stderr, question, " ")
 	answers := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		answers <- strings.ToLower(strings.TrimSpace(line))
+		answers <- strings.TrimSpace(line)
 	}()
 	select {
 	case answer := <-answers:
-		return answer == "y" || answer == "yes"
+		return answer
 	case <-ctx.Done():
-		return false
+		return ""
 	}
 }
 

@@ -1,0 +1,192 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"sync"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// A sharedStream carries many subscriptions over one connection, since a browser
+// opens only six to a host. Each has a goroutine, which waits while the client
+// does not read, so nothing is queued for a slow one.
+type sharedStream struct {
+	ctx     context.Context // ends with the connection
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	sending sync.Mutex
+	out     *stream
+
+	mu   sync.Mutex
+	open map[int64]context.CancelFunc // by the client's ids; nil once the stream has ended
+}
+
+// A sharedLine is one line of a shared stream. The first names the stream, and
+// each of the others is an event of one subscription.
+type sharedLine struct {
+	Stream string `json:"stream,omitempty"`
+	ID     *int64 `json:"id,omitempty"`
+	Event  string `json:"event,omitempty"`
+	Data   any    `json:"data,omitempty"`
+}
+
+func (s *server) openShared(w http.ResponseWriter, r *http.Request) error {
+	if err := decode(w, r, &struct{}{}); err != nil {
+		return err
+	}
+	shared := &sharedStream{out: newStream(w, jsonLines), open: map[int64]context.CancelFunc{}}
+	shared.ctx, shared.end = context.WithCancel(r.Context())
+	id := rand.Text()
+	s.shared.Store(id, shared)
+	defer s.shared.Delete(id)
+	shared.send(sharedLine{Stream: id})
+	<-shared.ctx.Done()
+
+	shared.mu.Lock()
+	shared.open = nil
+	shared.mu.Unlock()
+	shared.running.Wait()
+	return nil
+}
+
+func (s *sharedStream) send(line sharedLine) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	err := s.out.line(line)
+	if err != nil {
+		s.end()
+	}
+	return err
+}
+
+var errStreamGone = errorf(tidewatch.ErrNotFound, "that stream has ended; open another with POST /v1/streams")
+
+// start runs a subscription until it is stopped, or fails with an error event.
+func (s *sharedStream) start(id int64, follow func(context.Context, emitter) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.open == nil:
+		return errStreamGone
+	case s.open[id] != nil:
+		return badRequest("this stream has a subscription %d already", id)
+	case len(s.open) >= limit.Streams:
+		return errorf(tidewatch.ErrOverloaded, "this stream has %d subscriptions; close some", len(s.open))
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.open[id] = cancel
+	emit := func(name string, data any) error { return s.send(sharedLine{ID: &id, Event: name, Data: data}) }
+	s.running.Go(func() {
+		err := follow(ctx, emit)
+		if ctx.Err() == nil {
+			s.stop(id)
+			emit("error", failure(err))
+		}
+	})
+	return nil
+}
+
+func (s *sharedStream) stop(id int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cancel := s.open[id]; cancel != nil {
+		cancel()
+		delete(s.open, id)
+	}
+}
+
+// A subscription follows either a query, or what becomes of this device's writes.
+type subscription struct {
+	ID    int64         `json:"id"`
+	Query *queryRequest `json:"query"`
+	Fates *struct {
+		After *int64 `json:"after"`
+	} `json:"fates"`
+}
+
+type editRequest struct {
+	Open  []subscription `json:"open"`
+	Close []int64        `json:"close"`
+}
+
+func (s *server) editShared(r *http.Request, in editRequest) (any, error) {
+	found, ok := s.shared.Load(r.PathValue("stream"))
+	if !ok {
+		return nil, errStreamGone
+	}
+	shared := found.(*sharedStream)
+	for _, id := range in.Close {
+		shared.stop(id)
+	}
+	for _, sub := range in.Open {
+		follow := func(ctx context.Context, emit emitter) error { return s.followSubscription(ctx, sub, emit) }
+		if err := shared.start(sub.ID, follow); err != nil {
+			return nil, err
+		}
+	}
+	return struct{}{}, nil
+}
+
+func (s *server) followSubscription(ctx context.Context, sub subscription, emit emitter) error {
+	switch {
+	case (sub.Query == nil) == (sub.Fates == nil):
+		return badRequest(`a subscription has either "query" or "fates"`)
+	case sub.Fates != nil && sub.Fates.After == nil:
+		return s.followFates(ctx, tidewatch.Now, emit)
+	case sub.Fates != nil:
+		return s.followFates(ctx, *sub.Fates.After, emit)
+	}
+	q, err := s.resolveQuery(*sub.Query)
+	if err != nil {
+		return err
+	}
+	return s.followQuery(ctx, q, emit)
+}
+
+// A fatesEvent has the changes that concern this device's writes, and the
+// position from which to resume.
+type fatesEvent struct {
+	Changes []tidewatch.Change `json:"changes"`
+	After   int64              `json:"after"`
+}
+
+// fatesProgress is how many other changes may pass before the client hears how far they have come.
+const fatesProgress = 1000
+
+func (s *server) followFates(ctx context.Context, after int64, emit emitter) error {
+	if after < 0 {
+		status, err := s.db.Status()
+		if err != nil {
+			return err
+		}
+		after = status.Position
+	}
+	if err := emit("fates", fatesEvent{[]tidewatch.Change{}, after}); err != nil {
+		return err
+	}
+	own := s.db.Key()
+	for batch, err := range s.db.Changes(ctx, after) {
+		if err != nil {
+			return err
+		}
+		event := fatesEvent{Changes: []tidewatch.Change{}}
+		for _, change := range batch {
+			event.After = change.Position - 1 // more lines may share this position
+			if change.Author == own {
+				event.Changes = append(event.Changes, change)
+			}
+		}
+		if len(event.Changes) == 0 && event.After < after+fatesProgress {
+			continue
+		}
+		after = event.After
+		if err := emit("fates", event); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+func appCommand(g *globals) *cobra.Command {
+	var noOpen, readOnly bool
+	cmd := &cobra.Command{
+		Use:   "app [URL]",
+		Short: "Open a web app in a browser, signed in to this replica",
+		Long: `Open the app that serve --app offers, by a link that signs in one browser, once.
+For an app that is served elsewhere, give its URL, and start serve with --allow-origin.`,
+		Example: "  tidewatch app\n  tidewatch app http://localhost:5173\n  tidewatch app --read-only --no-open",
+		Args:    takes(0, 1),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+			if c.Local != nil {
+				return errors.New("serve is not running; start it with --app FOLDER or --allow-origin URL")
+			}
+			link, err := c.AppURL(ctx, strings.Join(args, ""), readOnly)
+			if err != nil {
+				return err
+			}
+			return g.showLink(link, !noOpen)
+		}),
+	}
+	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the link")
+	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give the page a token that cannot write")
+	return cmd
+}
+
+// showLink prints a one-time link, and opens it if a person is there.
+func (g *globals) showLink(link string, open bool) error {
+	err := g.showf(map[string]string{"url": link}, "This link works once, within %.0f minutes:\n\n  %s\n\n", limit.LoginLife.Minutes(), link)
+	if err == nil && open && !g.json && terminal.Is(os.Stdout) {
+		openBrowser(link)
+	}
+	return err
+}
+
+func tokenCommand(g *globals) *cobra.Command {
+	var readOnly bool
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Print a token for the HTTP API",
+		Long: `Print the token with which a program acts as this device, or one that can only read.
+To end both, stop serve and delete the file api-token.`,
+		Example: "  tidewatch token --read-only",
+		Args:    takes(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			token, err := g.token()
+			if err != nil {
+				return err
+			}
+			if readOnly {
+				token = api.ReadOnlyToken(token)
+			}
+			return g.showf(client.Object{"token": token, "read_only": readOnly}, "%s\n", token)
+		},
+	}
+	cmd.Flags().BoolVar(&readOnly, "read-only", false, "a token that cannot write, as for a wall display")
+	return cmd
+}
+
+// token reads the folder's token, or makes it if serve has never run.
+func (g *globals) token() (string, error) {
+	if err := g.needKey(); err != nil {
+		return "", err
+	}
+	folder, err := disk.Dir(g.dir)
+	if err != nil {
+		return "", err
+	}
+	if token, err := replica.ReadToken(folder); err == nil {
+		return token, nil
+	}
+	lock, err := replica.Lock(g.dir)
+	if err != nil {
+		return replica.ReadToken(folder) // a serve that was starting has made it by now
+	}
+	defer lock.Close()
+	return replica.EnsureToken(folder)
+}
+
+// appFiles returns the files to serve for --app, or nil if there is no app.
+func appFiles(dir, replicaDir string) (fs.FS, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	info, err := os.Stat(dir)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return nil, fmt.Errorf("%s is a file; give the folder that holds index.html", dir)
+	}
+	if encloses(info, replicaDir) {
+		return nil, fmt.Errorf("anyone may fetch the files in %s, and the replica's key is among them; put the app in a folder of its own", dir)
+	}
+	return publicDir(dir), nil
+}
+
+// encloses reports whether a path is in a folder, or would be once it is made.
+func encloses(folder fs.FileInfo, path string) bool {
+	path, _ = filepath.Abs(path)
+	for ; ; path = filepath.Dir(path) {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, folder) {
+			return true
+		}
+		if path == filepath.Dir(path) {
+			return false
+		}
+	}
+}
+
+// A publicDir is a folder out of which no symbolic link leads. It is opened for
+// each file, since a build tool may replace the whole folder.
+type publicDir string
+
+func (d publicDir) Open(name string) (fs.File, error) { return os.OpenInRoot(string(d), name) }

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+)
+
+const revocationsPath = "/v1/revocations"
+
+func revokeAction() action {
+	cmd := &cobra.Command{
+		Use:   "revoke DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
+		Short: "End a device's grants, and undo what it did after a cut",
+		Long: `End every grant of a device that this one outranks. What the device did beyond the cut is
+cancelled on every replica, and so is all that was done under grants that it made there.
+
+You have to choose the cut: on a terminal it asks whether the device was stolen or is
+leaving. It then shows what would be cancelled.`,
+		Example: `  tidewatch revoke Vera --since 14:00        stolen at two
+  tidewatch revoke 9c41 --since 4h --dry-run
+  tidewatch revoke 9c41 --keep-through 3fa9  that was its last honest operation
+  tidewatch revoke Vera --keep-all           she is leaving, and did no harm`,
+		Args: takes(1, 1),
+	}
+	cut := addCutFlags(cmd)
+	return action{
+		cmd: cmd,
+		ask: cut.ask,
+		request: func(args []string) (request, error) {
+			body, err := cut.body(args[0])
+			return request{http.MethodPost, revocationsPath, body, client.Object{"revoke": body}}, err
+		},
+		caution: askIfAble,
+		done:    "Revoked. To take it back: tidewatch unrevoke %s",
+	}
+}
+
+// cutFlags says which of a revoked device's operations stay. There is no default,
+// since the harmless-looking one would keep a thief's work.
+type cutFlags struct {
+	cmd       *cobra.Command
+	through   []string
+	since     string
+	none, all bool
+}
+
+func addCutFlags(cmd *cobra.Command) *cutFlags {
+	f := &cutFlags{cmd: cmd}
+	flags := cmd.Flags()
+	flags.StringVar(&f.since, "since", "", "cancel what this device received after this `time`: 14:00, '2027-01-04 14:00', RFC 3339, or 4h for that long ago")
+	flags.StringSliceVar(&f.through, "keep-through", nil, "keep this `operation` of the device's, and those before it")
+	flags.BoolVar(&f.none, "keep-none", false, "keep nothing")
+	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
+	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all")
+	return f
+}
+
+func (f *cutFlags) given(flag string) bool { return f.cmd.Flags().Changed(flag) }
+
+// ask has a person choose, unless a flag has.
+func (f *cutFlags) ask(ctx context.Context) error {
+	if f.given("since") || f.given("keep-through") || f.none || f.all {
+		return nil
+	}
+	switch strings.ToLower(terminal.Prompt(ctx, "Was the device stolen or lost (s), or is its owner leaving (l)? [s/l]")) {
+	case "l", "leaving":
+		f.all = true
+	case "s", "stolen":
+		when := terminal.Prompt(ctx, "When was it last in safe hands? (such as 14:00, 4h for that long ago, or never)")
+		if when != "never" {
+			return f.cmd.Flags().Set("since", when)
+		}
+		f.none = true
+	default:
+		return errors.New("nothing was changed")
+	}
+	return nil
+}
+
+// body is the revocation in the API's terms.
+func (f *cutFlags) body(device string) (body client.Object, err error) {
+	body = client.Object{"key": device}
+	switch {
+	case f.given("keep-through"):
+		body["keep_through"] = append([]string{}, f.through...)
+	case f.given("since"):
+		body["since"], err = parseTime(f.since, time.Now())
+	case f.none:
+		body["keep_none"] = true
+	case !f.all:
+		err = errors.New(`choose which of the device's work stays:
+  --since TIME       it was stolen then: cancel all that came later
+  --keep-through OP  cancel all that came after its last honest operation
+  --keep-none        cancel all that it ever did
+  --keep-all         it is leaving, and did no harm`)
+	}
+	return body, err
+}
+
+// parseTime reads a moment in the past as a person would give it.
+func parseTime(text string, now time.Time) (time.Time, error) {
+	if t, err := time.Parse(time.RFC3339, text); err == nil {
+		return t, nil
+	}
+	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
+		return now.Add(-ago), nil
+	}
+	for _, dated := range []string{strings.Replace(text, "T", " ", 1), now.Format(time.DateOnly) + " " + text} {
+		for _, layout := range []string{time.DateTime, "2006-01-02 15:04", time.DateOnly} {
+			t, err := time.ParseInLocation(layout, dated, now.Location())
+			if err == nil && t.After(now) { // such as 23:00, said at one in the morning
+				return t, fmt.Errorf("--since: %s has not come yet; give the date too", t.Format(time.DateTime))
+			} else if err == nil {
+				return t, nil
+			}
+		}
+	}
+	return time.Time{}, fmt.Errorf("--since: %q is not a time like 14:00, '2027-01-04 14:00', 2027-01-04T14:00:00Z or 4h", text)
+}
