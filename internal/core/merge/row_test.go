@@ -33,6 +33,16 @@ func (w *world) ID(p bitmap.Pos) op.ID {
 
 func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
+func (w *world) InForce(p bitmap.Pos) bool { return w.Live(p) }
+
+// item sets a slot, or adds to it.
+func item(slot int, add bool, v op.Value) Item {
+	if add {
+		return Item{Slot: slot, Effect: Add, Value: v}
+	}
+	return Item{Slot: slot, Value: v}
+}
+
 func (w *world) Value(s Stamp, slot int) (op.Value, error) {
 	for _, wr := range w.writes {
 		for _, it := range wr.items {
@@ -88,7 +98,7 @@ func (w *world) replay(slots int) []op.Value {
 	values := slices.Repeat([]op.Value{op.Int(0)}, slots)
 	for _, wr := range sorted {
 		for _, it := range wr.items {
-			if w.Live(wr.Pos) && it.Add {
+			if w.Live(wr.Pos) && it.Effect == Add {
 				values[it.Slot] = op.Int(values[it.Slot].Int() + it.Value.Int())
 			} else if w.Live(wr.Pos) {
 				values[it.Slot] = it.Value
@@ -117,7 +127,7 @@ func TestAgreesWithReplay(t *testing.T) {
 				s.Time = []int64{int64(pos)/4 + rng.Int64N(4), rng.Int64N(9), math.MaxInt64}[rng.Uint64N(1+seed%3)]
 				var items []Item
 				for _, slot := range rng.Perm(slots)[:1+rng.IntN(2)] {
-					items = append(items, Item{slot, slot >= 2 && rng.IntN(5) > 0, op.Int(int64(rng.Uint64()))})
+					items = append(items, item(slot, slot >= 2 && rng.IntN(5) > 0, op.Int(int64(rng.Uint64()))))
 				}
 				w.write(r, s, items...)
 			}
@@ -152,14 +162,14 @@ func TestFlipsDoNotReadTheHistory(t *testing.T) {
 	const name, count, note, n = 1, 2, 3, 20_000
 	w, r := &world{cancelled: map[bitmap.Pos]bool{}}, new(Row)
 	stamp := func(p bitmap.Pos) Stamp { return Stamp{Time: math.MaxInt64, Depth: uint32(p), Pos: p} }
-	w.write(r, stamp(1), Item{name, false, op.Text("honest")})
+	w.write(r, stamp(1), item(name, false, op.Text("honest")))
 	for p := bitmap.Pos(2); p < n; p++ {
-		w.write(r, stamp(p), Item{count, true, op.Int(1)}, Item{note, false, op.Int(int64(p))})
+		w.write(r, stamp(p), item(count, true, op.Int(1)), item(note, false, op.Int(int64(p))))
 		if r.Tail() > 200 {
 			must(t, r.Spill(w))
 		}
 	}
-	w.write(r, stamp(n), Item{name, false, op.Text("thief")}, Item{count, false, op.Int(5)}, Item{note, false, op.Int(0)})
+	w.write(r, stamp(n), item(name, false, op.Text("thief")), item(count, false, op.Int(5)), item(note, false, op.Int(0)))
 	must(t, r.Resolve(w, w))
 	w.flip(r, n)
 	w.flip(r, 17)
@@ -176,9 +186,9 @@ func TestFlipsDoNotReadTheHistory(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	w, r := &world{}, new(Row)
-	w.write(r, Stamp{5, 1, 1, 0}, Item{0, false, Inserted}, Item{1, true, op.Int(4)})
+	w.write(r, Stamp{5, 1, 1, 0}, item(0, false, Inserted), item(1, true, op.Int(4)))
 	must(f, r.Spill(w))
-	w.write(r, Stamp{6, 2, 2, 1}, Item{1, false, op.Int(9)})
+	w.write(r, Stamp{6, 2, 2, 1}, item(1, false, op.Int(9)))
 	f.Add(r.Append(nil), w.chunks[0])
 	f.Fuzz(func(t *testing.T, row, chunk []byte) {
 		w, r := &world{chunks: [][]byte{chunk, chunk}}, new(Row)

@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -108,11 +109,24 @@ func (r *replica) commit() {
 func (r *replica) write(s *op.Signer, time int64, body op.Body) Pos {
 	r.t.Helper()
 	if rows, ok := body.(op.Rows); ok {
-		must(r.tables.Stamp(r.ledger.Catalog(), rows, time))
+		body, _ = r.stamp(rows, time)
 	}
 	p := must(r.ledger.Write(s, time, body))
 	r.commit()
 	return p
+}
+
+// stamp takes every insert to be of a row that does not show.
+func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func()) {
+	r.t.Helper()
+	tx := Transaction{Catalog: r.ledger.Catalog(), Basis: r.tables.Position(), TimeMs: time}
+	tx.Cause = func(merge.Blame) op.ID { return op.UnknownCause }
+	for _, c := range rows {
+		tx.Edits = append(tx.Edits, merge.Edit{Change: c})
+	}
+	stamped, keep, err := r.tables.Stamp(tx)
+	check(r.t, err)
+	return stamped, keep
 }
 
 func (r *replica) flushed() *State {

@@ -22,17 +22,21 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
-// Foreign keys in and out of the key, nullable, chained and two in one table.
+// Foreign keys in and out of the key, nullable, chained, two in one table, with every
+// action, from a table to itself, and in a cycle of two tables.
 const randomSchema = `
 CREATE TABLE leaf (mid TEXT NOT NULL, n INTEGER NOT NULL, root INTEGER, stock COUNTER NOT NULL DEFAULT 0,
   PRIMARY KEY (mid, n),
   FOREIGN KEY (mid) REFERENCES mid (k) ON DELETE CASCADE,
-  FOREIGN KEY (root) REFERENCES root (id) ON DELETE CASCADE);
+  FOREIGN KEY (root) REFERENCES root (id));
 CREATE TABLE root (id INTEGER NOT NULL, name TEXT NOT NULL DEFAULT 'a', total COUNTER NOT NULL DEFAULT 1, data BLOB, PRIMARY KEY (id));
 CREATE TABLE mid (k TEXT NOT NULL, root INTEGER, x REAL NOT NULL, y REAL NOT NULL, PRIMARY KEY (k),
   CHECK (x >= 0 AND y >= 0),
-  FOREIGN KEY (root) REFERENCES root (id) ON DELETE CASCADE);
-CREATE TABLE bare (r REAL NOT NULL, b BLOB NOT NULL, PRIMARY KEY (r, b));`
+  FOREIGN KEY (root) REFERENCES root (id) ON DELETE SET NULL);
+CREATE TABLE bare (r REAL NOT NULL, b BLOB NOT NULL, PRIMARY KEY (r, b));
+CREATE TABLE tree (id INTEGER PRIMARY KEY, up INTEGER REFERENCES tree ON DELETE CASCADE,
+  side INTEGER REFERENCES tree ON DELETE SET NULL, pair TEXT REFERENCES pair ON DELETE RESTRICT);
+CREATE TABLE pair (k TEXT PRIMARY KEY, tree INTEGER REFERENCES tree ON DELETE CASCADE, root INTEGER REFERENCES root ON DELETE CASCADE);`
 
 // Made concurrently, these clash in every way.
 var randomMigrations = []string{
@@ -82,7 +86,9 @@ func randomHistory(rng *rand.Rand, size int) history {
 			maps.Copy(n.past, p.past)
 		}
 		n.catalog = h.catalog(n.past)
-		if d.Body = randomRows(rng, n.catalog, d.Time); rng.IntN(15) == 0 {
+		rows := randomRows(rng, n.catalog, d.Time)
+		addGenerations(rng, rows, n.depth, append(d.Parents, db))
+		if d.Body = rows; rng.IntN(15) == 0 {
 			d.Body = op.Schema{Text: pick(rng, randomMigrations...)}
 		}
 		n.Verified = must(founder.Sign(d))
@@ -123,6 +129,22 @@ func randomRows(rng *rand.Rand, c *schema.Catalog, time int64) (rows op.Rows) {
 	return rows
 }
 
+// addGenerations draws on few numbers, so that references come and go.
+func addGenerations(rng *rand.Rand, rows op.Rows, depth uint32, parents []op.ID) {
+	for i := range rows {
+		c := &rows[i]
+		if c.Verb != op.Update {
+			c.Generation = min(pick[uint32](rng, 0, 0, 0, 1, 2, 3), depth)
+		}
+		if c.Verb == op.Insert && c.Generation != 0 && rng.IntN(3) > 0 {
+			c.Cause = pick(rng, parents...)
+		}
+		for range rng.IntN(5) {
+			c.References = append(c.References, min(pick[uint32](rng, 0, 1, 2, 3, 3, 3), depth))
+		}
+	}
+}
+
 func randomValue(rng *rand.Rand, c *schema.Column) op.Value {
 	switch {
 	case !c.NotNull && rng.IntN(4) == 0:
@@ -141,13 +163,17 @@ func randomValue(rng *rand.Rand, c *schema.Column) op.Value {
 
 type naiveRow struct {
 	exists bool
+	shows  bool
 	values map[schema.ColumnID]op.Value
+
+	generation map[bool]uint32     // by whether it is the plain one
+	named      map[[16]byte]uint32 // by foreign key
 }
 
 type naiveTables map[schema.TableID]map[string]*naiveRow
 
 // replay sorts the changes of the live operations, and makes them one by one.
-func (h history) replay(live func(int) bool) naiveTables {
+func (h history) replay(live func(int) bool, inForce func(op.ID) bool) naiveTables {
 	type write struct {
 		*node
 		op.Change
@@ -167,18 +193,21 @@ func (h history) replay(live func(int) bool) naiveTables {
 	})
 	tables := naiveTables{}
 	for _, w := range writes {
-		tables.write(w.catalog.Tables[w.Table], w.Change)
+		tables.write(w.catalog.Tables[w.Table], w.Change, inForce)
 	}
 	return tables
 }
 
-func (n naiveTables) write(t *schema.Table, c op.Change) {
+func (n naiveTables) write(t *schema.Table, c op.Change, inForce func(op.ID) bool) {
 	if n[t.ID] == nil {
 		n[t.ID] = map[string]*naiveRow{}
 	}
-	row := cmp.Or(n[t.ID][spell(c.Key)], &naiveRow{values: map[schema.ColumnID]op.Value{}})
+	row := cmp.Or(n[t.ID][spell(c.Key)], &naiveRow{
+		values: map[schema.ColumnID]op.Value{}, generation: map[bool]uint32{}, named: map[[16]byte]uint32{},
+	})
 	n[t.ID][spell(c.Key)] = row
 	row.exists = c.Verb == op.Insert || c.Verb == op.Update && row.exists
+	row.shows = row.exists
 	for i, k := range t.Key {
 		row.values[t.Columns[k].ID] = c.Key[i]
 	}
@@ -189,12 +218,24 @@ func (n naiveTables) write(t *schema.Table, c op.Change) {
 		}
 		row.values[id] = s.Value
 	}
+	if c.Cause == (op.ID{}) || inForce(c.Cause) {
+		row.generation[false] = max(row.generation[false], c.Generation)
+		if c.Verb == op.Delete || c.Cause != (op.ID{}) {
+			row.generation[true] = max(row.generation[true], c.Generation)
+		}
+	}
+	for i, fk := range t.ForeignKeys { // each has one column
+		if slices.Contains(t.Key, fk.Columns[0]) && c.Verb == op.Insert {
+			row.named[fk.ID] = max(row.named[fk.ID], c.Named(i))
+		} else if slices.ContainsFunc(c.Sets, func(s op.Set) bool { return s.Column == fk.Columns[0] }) {
+			row.named[fk.ID] = c.Named(i)
+		}
+	}
 }
 
-// shown is a row's values, or nil if it does not show.
-func (n naiveTables) shown(c *schema.Catalog, t *schema.Table, key string) (values []op.Value) {
-	row := n[t.ID][key]
-	if row == nil || !row.exists {
+// shown is a row's values, or nil if it does not show, given which others do.
+func (n naiveTables) shown(t *schema.Table, row *naiveRow) (values []op.Value) {
+	if !row.shows {
 		return nil
 	}
 	for _, column := range t.Columns {
@@ -205,19 +246,37 @@ func (n naiveTables) shown(c *schema.Catalog, t *schema.Table, key string) (valu
 		values = append(values, v)
 	}
 	for _, fk := range t.ForeignKeys {
-		var parent []op.Value
-		for _, i := range fk.Columns {
-			parent = append(parent, values[i])
-		}
-		if !slices.Contains(parent, op.Value{}) && n.shown(c, c.TableByID(fk.Parent), spell(parent)) == nil {
+		value := &values[fk.Columns[0]]
+		parent := n[fk.Parent][spell([]op.Value{*value})]
+		switch {
+		case *value == op.Value{}:
+		case parent != nil && parent.shows && row.named[fk.ID] >= parent.generation[fk.Plain()]:
+		case fk.Nulls():
+			*value = op.Value{}
+		default:
 			return nil
 		}
 	}
 	return values
 }
 
+// hide takes rows away until every one that is left may show.
+func (n naiveTables) hide(c *schema.Catalog) {
+	for again := true; again; {
+		again = false
+		for _, t := range c.Tables {
+			for _, row := range n[t.ID] {
+				if row.shows && n.shown(t, row) == nil {
+					row.shows, again = false, true
+				}
+			}
+		}
+	}
+}
+
 func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
 	t.Helper()
+	n.hide(c)
 	queries := []string{`SELECT name FROM sqlite_schema WHERE name NOT GLOB '_tw_*' AND name NOT GLOB 'tidewatch_*' AND sql NOT NULL`}
 	want := [][]string{{"name"}}
 	for _, table := range c.Tables {
@@ -226,8 +285,8 @@ func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
 			names = append(names, column.Name)
 		}
 		lines := []string{strings.Join(names, " ")}
-		for key := range n[table.ID] {
-			if values := n.shown(c, table, key); values != nil {
+		for _, row := range n[table.ID] {
+			if values := n.shown(table, row); values != nil {
 				lines = append(lines, spell(values))
 			}
 		}
@@ -253,6 +312,7 @@ type run struct {
 	history   history
 	held      map[int]bool
 	cancelled map[int]bool
+	lapsed    map[int]bool
 }
 
 func (r *run) deliver() {
@@ -275,25 +335,38 @@ func (r *run) flip() {
 	if i := r.rng.IntN(len(r.history)); r.history[i].version == nil {
 		r.cancelled[i] = !r.cancelled[i]
 	}
+	if i := r.rng.IntN(len(r.history)); r.rng.IntN(4) == 0 {
+		r.lapsed[i] = !r.lapsed[i]
+	}
 }
 
 // view cancels what is cancelled or outside a version.
 func (r *run) view(at map[int]bool) ledger.View {
-	var out []Pos
+	var out, lapsed []Pos
 	for i := range r.held {
 		if r.cancelled[i] || !at[i] {
 			out = append(out, r.ledger.Log().Find(r.history[i].Op().ID))
 		}
+		if r.lapsed[i] {
+			lapsed = append(lapsed, r.ledger.Log().Find(r.history[i].Op().ID))
+		}
 	}
 	slices.Sort(out)
+	slices.Sort(lapsed)
 	v := r.ledger.View()
+	v.Lapsed = bitmap.Set{}.With(lapsed, nil)
 	v.Cancelled, v.Catalog = bitmap.Set{}.With(out, nil), r.history.catalog(at)
 	return v
 }
 
 func (r *run) compare(s *State, at map[int]bool) {
 	r.t.Helper()
-	r.history.replay(func(i int) bool { return at[i] && !r.cancelled[i] }).compare(r.t, r.history.catalog(at), s)
+	live := func(i int) bool { return at[i] && !r.cancelled[i] }
+	inForce := func(id op.ID) bool {
+		i := slices.IndexFunc(r.history, func(n node) bool { return n.Op().ID == id })
+		return live(i) && !r.lapsed[i]
+	}
+	r.history.replay(live, inForce).compare(r.t, r.history.catalog(at), s)
 }
 
 func (r *run) step() {
@@ -346,7 +419,7 @@ func TestAgreesWithReplay(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
-			h := randomHistory(rng, 120)
+			h := randomHistory(rng, 160)
 			final := map[int]bool{}
 			for i := range h {
 				final[i] = h[i].version == nil && rng.IntN(4) == 0
@@ -357,11 +430,11 @@ func TestAgreesWithReplay(t *testing.T) {
 				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, CrewRows: 2},
 				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, CrewRows: 1},
 			} {
-				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
+				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}, map[int]bool{}}
 				for len(r.held) < len(h) {
 					r.step()
 				}
-				r.cancelled = final
+				r.cancelled, r.lapsed = final, nil
 				r.advance(r.view(r.held), ledger.Batch{})
 				r.compare(r.state, r.held)
 				hashes[r.state.Hash()] = true

@@ -128,16 +128,15 @@ func TestStamp(t *testing.T) {
 	r := founded(t, stockSchema)
 	stamp := func(time int64, item string, lift int64, adds bool) func() {
 		t.Helper()
-		rows := stock(op.Insert, item, add(1), note(""))
-		undo := must(r.tables.Stamp(r.ledger.Catalog(), rows, time))
+		rows, keep := r.stamp(stock(op.Insert, item, add(1), note("")), time)
 		if rows[0].Lift != lift || rows[0].Sets[0].Add != adds {
 			t.Fatalf("got %+v, want lift %d and add %v", rows[0], lift, adds)
 		}
-		return undo
+		return keep
 	}
-	stamp(100, "rice", 0, true)()
-	stamp(90, "rice", 0, true)
-	stamp(95, "rice", 0, false)()
+	stamp(100, "rice", 0, true)
+	stamp(90, "rice", 0, true)()
+	stamp(95, "rice", 0, false)
 	stamp(80, "rice", 10, false)
 	r.tables.Forget()
 	stamp(80, "rice", 0, true)

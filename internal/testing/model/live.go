@@ -52,6 +52,14 @@ func (j *judge) stands(r *node) bool {
 	})
 }
 
+// inForce holds if n is live and, if it is a revocation, it is among the barriers and stands.
+func (j *judge) inForce(n *node) bool {
+	if n.Body.Kind() == op.KindRevocation {
+		return slices.Contains(j.barriers, n) && j.stands(n)
+	}
+	return j.live(n)
+}
+
 // barred holds if the policy barriers that are concurrent with n, any one of them
 // or all together, do not permit one of n's row changes.
 func (j *judge) barred(n *node) bool {

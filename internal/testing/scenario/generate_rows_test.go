@@ -51,7 +51,27 @@ func (t *turn) rows() op.Body {
 		again.Key = rows[0].Key
 		rows = append(rows, again)
 	}
+	for i := range rows {
+		t.addGenerations(&rows[i])
+	}
 	return rows
+}
+
+// addGenerations draws on small numbers, so that references come and go, and now and
+// then on one that may be above the operation's depth. A cause is anything in the past.
+func (t *turn) addGenerations(c *op.Change) {
+	if c.Verb != op.Update {
+		c.Generation = pick[uint32](t.rng, 0, 0, 0, 0, 1, 1, 2)
+	}
+	if c.Verb == op.Insert && c.Generation != 0 && t.chance(0.7) {
+		c.Cause = pick(t.rng, t.past...).ID
+	}
+	for range t.rng.IntN(4) {
+		c.References = append(c.References, pick[uint32](t.rng, 0, 1, 2, 2))
+	}
+	if t.chance(0.05) {
+		c.References = append(c.References, t.rng.Uint32N(20))
+	}
 }
 
 func (t *turn) change() op.Change { return t.changeOf(pick(t.rng, t.catalog.Tables...)) }

@@ -14,8 +14,8 @@ CREATE TABLE parts (
   spare_x REAL,
   spare_b BLOB,
   PRIMARY KEY (org, n),
-  FOREIGN KEY (at_b, at_x) REFERENCES places (b, x),
-  FOREIGN KEY (spare_b, spare_x) REFERENCES places (b, x)
+  FOREIGN KEY (at_b, at_x) REFERENCES places (b, x) ON DELETE CASCADE,
+  FOREIGN KEY (spare_b, spare_x) REFERENCES places (b, x) ON DELETE SET NULL
 );
 CREATE TABLE places (
   x REAL, b BLOB,
@@ -27,10 +27,12 @@ CREATE TABLE places (
 CREATE TABLE links (
   org TEXT, who TEXT, n INTEGER NOT NULL, m INTEGER, weight COUNTER, tally COUNTER,
   PRIMARY KEY (who, org),
-  FOREIGN KEY (org, n) REFERENCES parts,
+  FOREIGN KEY (org, n) REFERENCES parts ON DELETE CASCADE,
   FOREIGN KEY (org, m) REFERENCES parts
 );
 CREATE TABLE marks (org TEXT, who TEXT, PRIMARY KEY (org, who), FOREIGN KEY (who, org) REFERENCES links);
+-- A table that can reach itself.
+CREATE TABLE steps (n INTEGER PRIMARY KEY, after INTEGER REFERENCES steps ON DELETE CASCADE);
 CREATE INDEX parts_by_place ON parts (at_b, at_x DESC);
 
 CREATE POLICY manage ON parts USING (has_role('east', org) OR has_role('west', org));
@@ -39,3 +41,4 @@ CREATE POLICY manage ON places USING (has_role('member'));
 CREATE POLICY manage ON links USING (has_role('east', org) AND has_role('west', org));
 CREATE POLICY own ON links USING (who = author() AND has_role('member', org));
 CREATE POLICY manage ON marks USING (has_role('member', org));
+CREATE POLICY manage ON steps USING (has_role('member'));
