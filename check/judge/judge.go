@@ -70,7 +70,8 @@ func (r *Report) OK() bool { return len(r.Broken) == 0 }
 func (r *Report) hold(p Promise, ok bool, replica int, at int64, format string, args ...any) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Checked[p]++; !ok {
+	r.Checked[p]++
+	if !ok {
 		r.Broken[p] = append(r.Broken[p], fmt.Sprintf("replica %d at %.3f s: ", replica, float64(at)/1e6)+fmt.Sprintf(format, args...))
 	}
 	return ok
@@ -116,7 +117,7 @@ type judge struct {
 	*Report
 	world    *app.World
 	records  [][]record.Event
-	eras     [][]*era // of each replica
+	epochs   [][]*epoch // of each replica
 	ops      map[string]*model.Op
 	requests map[string]*request
 	sent     map[string]int64 // for an operation that came of a request, a time before it existed
@@ -127,7 +128,8 @@ type judge struct {
 
 // Folders judges the records in some folders, one for each replica.
 func Folders(dirs ...string) (*Report, error) {
-	records, errs := make([][]record.Event, len(dirs)), make([]error, len(dirs))
+	records := make([][]record.Event, len(dirs))
+	errs := make([]error, len(dirs))
 	var all sync.WaitGroup
 	for i, dir := range dirs {
 		all.Go(func() { records[i], errs[i] = record.Load(dir) })
@@ -146,26 +148,27 @@ func Judge(records [][]record.Event) (*Report, error) {
 		return nil, err
 	}
 	j.gatherRequests()
-	var eras sync.WaitGroup
-	for _, e := range slices.Concat(j.eras...) {
-		eras.Go(e.readLog)
+	var epochs sync.WaitGroup
+	for _, e := range slices.Concat(j.epochs...) {
+		epochs.Go(e.readLog)
 	}
-	eras.Wait()
-	for _, e := range slices.Concat(j.eras...) {
-		eras.Go(e.judge)
+	epochs.Wait()
+	for _, e := range slices.Concat(j.epochs...) {
+		epochs.Go(e.judge)
 	}
-	eras.Wait()
+	epochs.Wait()
 	j.judgeRequests()
 	j.judgeFaults()
 	j.judgeLies()
 	j.judgeEnd()
-	j.judgeOrders()
-	j.judgeTrials()
+	j.judgeCommands()
+	j.judgeScenarios()
 	return j.Report, nil
 }
 
 func (j *judge) load(records [][]record.Event) error {
-	j.records, j.ops = make([][]record.Event, len(records)), map[string]*model.Op{}
+	j.records = make([][]record.Event, len(records))
+	j.ops = map[string]*model.Op{}
 	for _, events := range records {
 		if len(events) == 0 || events[0].Kind != record.Boot {
 			return errors.New("a folder holds no record")
@@ -180,7 +183,7 @@ func (j *judge) load(records [][]record.Event) error {
 		j.records[boot.Index] = events
 	}
 	for replica, events := range j.records {
-		j.eras = append(j.eras, j.split(replica, events))
+		j.epochs = append(j.epochs, j.split(replica, events))
 	}
 	for _, e := range j.all(record.Op) {
 		op, err := wire.Decode(e.Bytes)
@@ -236,7 +239,8 @@ func (j *judge) mark(s set, heads ...string) (met set) {
 			met[id] = true
 			continue
 		}
-		if s[id] = true; j.ops[id] != nil {
+		s[id] = true
+		if j.ops[id] != nil {
 			for _, parent := range j.ops[id].Parents {
 				todo = append(todo, short(parent))
 			}
