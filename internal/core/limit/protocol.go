@@ -1,11 +1,14 @@
 // Package limit gathers every bound in the system.
 //
 // The limits in protocol.go decide what is valid. Every replica must agree on
-// them for ever, so changing one needs a new format version. The quotas in
+// them for ever, so changing one needs a new rules number. The quotas in
 // quota.go are local: they may delay an operation, and never judge it.
 package limit
 
 import "math"
+
+// Rules is the highest rules number that this build implements.
+const Rules = 1
 
 // Operations.
 const (
@@ -14,12 +17,16 @@ const (
 	Uses     = 64            // grants that one operation uses
 	Founders = 16            // founder keys, and so co-signatures
 	Time     = math.MaxInt64 // any claimed time, in Unix milliseconds
+
+	KeyBranches  = 4               // of one key in one partition: one more suspends it, and a cut keeps no more
+	ProofHeaders = 2 * KeyBranches // signed headers in a proof
 )
 
 // Bodies.
 const (
 	Changes     = 10_000    // row changes in one operation
 	Grants      = 4096      // grants made, or revoked, by one operation
+	Marks       = 8192      // marks in a revocation or a schema change
 	NameBytes   = 128       // a role, scope, table or column name
 	ValueBytes  = 512 << 10 // one TEXT or BLOB
 	RowBytes    = 4 << 20   // shared equally by a table's TEXT and BLOB columns outside the key

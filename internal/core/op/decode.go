@@ -18,14 +18,8 @@ func parse(b []byte, skim bool) (*Op, error) {
 		return nil, errOpSize(len(b))
 	}
 	r := codec.NewReader(b)
-	if v := r.Byte(); v != version {
-		r.Failf("format version %d; this build reads version %d", v, version)
-	}
-	var db ID
-	var author Key
-	r.Fill(db[:])
-	r.Fill(author[:])
-	seq := uint32(r.AtMost(math.MaxUint32, "seq"))
+	h := readHeader(&r)
+	h.check(&r)
 	parents := make([]ID, r.Count(limit.Parents, len(ID{}), "the number of parents"))
 	for i := range parents {
 		r.Fill(parents[i][:])
@@ -33,7 +27,11 @@ func parse(b []byte, skim bool) (*Op, error) {
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
-	return assemble(db, author, seq, parents, bytes.Clone(r.Take(r.Len())), skim)
+	o, err := assemble(h, parents, bytes.Clone(r.Take(r.Len())), skim)
+	if err == nil && o.Prev != h.Prev {
+		return nil, fmt.Errorf("%w: the header names another prev than the rest does", ErrMalformed)
+	}
+	return o, err
 }
 
 func errOpSize(n int) error {
@@ -41,13 +39,16 @@ func errOpSize(n int) error {
 }
 
 // Assemble is Parse for an operation that arrives in pieces: see Op.Rest.
-// The parents must be sorted. It keeps parents and rest.
-func Assemble(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
-	return assemble(db, author, seq, parents, rest, false)
+// The parents must be sorted. It ignores the header's Prev, since rest says which
+// parent that is. It keeps parents and rest.
+func Assemble(h Header, parents []ID, rest []byte) (*Op, error) {
+	return assemble(h, parents, rest, false)
 }
 
-func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim bool) (*Op, error) {
-	o := &Op{Draft: Draft{DB: db, Author: author, Seq: seq, Parents: parents}, rest: rest, parents: len(parents)}
+func assemble(h Header, parents []ID, rest []byte, skim bool) (*Op, error) {
+	h.Prev = ID{}
+	o := &Op{Draft: h.draft(), rest: rest, parents: len(parents)}
+	o.Parents = parents
 	if o.Size() > limit.OpBytes {
 		return nil, errOpSize(o.Size())
 	}
@@ -62,17 +63,41 @@ func assemble(db ID, author Key, seq uint32, parents []ID, rest []byte, skim boo
 	}
 	o.parentsSum = sum
 	d.tail(&o.Draft)
-	tail := rest[:len(rest)-d.Len()]
-	d.seal(o)
-	if genesis := o.Body != nil && o.Body.Kind() == KindGenesis; genesis != (db == ID{}) ||
-		genesis != (len(parents) == 0) || genesis != (len(o.Uses) == 0) {
-		d.Failf("the genesis, and only the genesis, has no database, parents or grants")
+	o.bodySize = d.bodySize
+	signed := rest[:len(rest)-d.Len()]
+	if proof, ok := o.Body.(Proof); ok {
+		d.proofSeal(o, proof)
+	} else {
+		d.seal(o)
 	}
+	h.Prev = o.Prev
+	h.check(&d.Reader)
+	d.checkPlace(o)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	o.ID = hashOf(db, author, seq, parents, tail)
+	o.content = contentHash(parents, signed)
+	o.ID = h.id(&o.content)
 	return o, nil
+}
+
+// checkPlace checks that the header, the parents and the uses suit the kind of body.
+func (d *decoder) checkPlace(o *Op) {
+	_, isGenesis := o.Body.(Genesis)
+	_, isProof := o.Body.(Proof)
+	bare := Header{Author: o.Author, Seq: 1, Depth: 1}
+	switch {
+	case isGenesis:
+		if o.Header() != bare || d.parents > 0 {
+			d.Failf("the genesis has depth 1, and no database, partition, catalog or parents")
+		}
+	case o.DB == (ID{}) || d.parents == 0:
+		d.Failf("only the genesis has no database or no parents")
+	case len(o.Uses) == 0 && !isProof:
+		d.Failf("it uses no grant")
+	case o.Partition != "" && len(MarksOf(o.Body)) > 0:
+		d.Failf("only an operation in the root has marks")
+	}
 }
 
 // ReadRows returns the time and row changes in the Rest of an operation that
@@ -104,6 +129,8 @@ type decoder struct {
 	parents int
 	ids     []ID // nil in ReadBody
 	skim    bool
+
+	bodySize int // set by tail
 }
 
 func (d *decoder) tail(o *Draft) {
@@ -115,7 +142,9 @@ func (d *decoder) tail(o *Draft) {
 	}
 	o.Time = int64(d.AtMost(limit.Time, "time"))
 	o.Uses = d.grantRefs(limit.Uses)
-	switch kind := Kind(d.Byte()); kind {
+	kind := Kind(d.Byte())
+	before := d.Len()
+	switch kind {
 	case KindMerge:
 		o.Body = Merge{}
 	case KindRows:
@@ -127,12 +156,15 @@ func (d *decoder) tail(o *Draft) {
 	case KindWithdrawal:
 		o.Body = Withdrawal{d.id(d.parent())}
 	case KindSchema:
-		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length")}
+		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length"), d.marks()}
 	case KindGenesis:
 		o.Body = d.genesis()
+	case KindProof:
+		o.Body = Proof{GrantRef{d.id(d.parent()), uint32(d.AtMost(limit.Grants-1, "a grant's place"))}}
 	default:
 		d.Failf("unknown kind %d", uint8(kind))
 	}
+	d.bodySize = before - d.Len()
 }
 
 func (d *decoder) seal(o *Op) {
@@ -277,11 +309,15 @@ func (d *decoder) revocation() Revocation {
 		}
 		r.Cut, last = append(r.Cut, d.id(parent)), parent
 	}
+	r.Marks = d.marks()
 	return r
 }
 
 func (d *decoder) genesis() Genesis {
-	var g Genesis
+	g := Genesis{Rules: uint32(d.AtMost(math.MaxUint32, "the rules number"))}
+	if g.Rules == 0 {
+		d.Failf("the rules number is zero")
+	}
 	d.Fill(g.Nonce[:])
 	g.Founders = make([]Key, d.some(limit.Founders, len(Key{}), "the number of founders"))
 	for i := range g.Founders {

@@ -1,16 +1,14 @@
 package op
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"slices"
 	"unsafe"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
-
-// version is the first byte of every operation.
-const version = 1
 
 var (
 	// ErrMalformed marks bytes, or a draft, that no operation corresponds to.
@@ -24,41 +22,25 @@ func (o *Op) Encode() []byte {
 	if len(o.Parents) < o.parents {
 		panic("op: Encode needs WithParents")
 	}
-	b := make([]byte, 0, o.Size())
-	return append(appendHead(b, o.DB, o.Author, o.Seq, o.Parents), o.rest...)
+	b := o.appendOpening(make([]byte, 0, o.Size()))
+	return append(append(b, idBytes(o.Parents)...), o.rest...)
 }
 
 // Size is the length of Encode's result.
-func (o *Op) Size() int { return headSize(o.Seq, o.parents) + len(o.rest) }
-
-func headSize(seq uint32, parents int) int {
-	var b [10]byte
-	return 1 + len(ID{}) + len(Key{}) + len(codec.AppendInt(codec.AppendInt(b[:0], seq), parents)) + parents*len(ID{})
+func (o *Op) Size() int {
+	var buffer [longestHeader]byte
+	return len(o.appendOpening(buffer[:0])) + o.parents*len(ID{}) + len(o.rest)
 }
 
-func appendHead(b []byte, db ID, author Key, seq uint32, parents []ID) []byte {
-	return append(appendOpening(b, db, author, seq, len(parents)), idBytes(parents)...)
-}
-
-func appendOpening(b []byte, db ID, author Key, seq uint32, parents int) []byte {
-	b = append(b, version)
-	b = append(b, db[:]...)
-	b = append(b, author[:]...)
-	return codec.AppendInt(codec.AppendInt(b, seq), parents)
+// appendOpening appends the header and the number of parents.
+func (o *Op) appendOpening(b []byte) []byte {
+	h := o.Header()
+	return codec.AppendInt(h.appendTo(b), o.parents)
 }
 
 // idBytes is the memory of ids, which at the peak rate are too many to copy one by one.
 func idBytes(ids []ID) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*len(ID{}))
-}
-
-func hashOf(db ID, author Key, seq uint32, parents []ID, tail []byte) (id ID) {
-	h := sha256.New()
-	h.Write(appendOpening(make([]byte, 0, 80), db, author, seq, len(parents)))
-	h.Write(idBytes(parents))
-	h.Write(tail)
-	h.Sum(id[:0])
-	return id
 }
 
 // appendTail appends the signed bytes that follow the parents.
@@ -100,14 +82,18 @@ func (d Draft) normalized() Draft {
 			}
 		}
 	case Revocation:
-		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare)}
+		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare), sortedSet(body.Marks, Mark.Compare)}
 		parents = append(parents, body.Cut...)
 		for _, g := range body.Grants {
 			parents = append(parents, g.Op)
 		}
 	case Withdrawal:
 		parents = append(parents, body.Revocation)
+	case Schema:
+		d.Body = Schema{body.Text, sortedSet(body.Marks, Mark.Compare)}
 	case Genesis:
+		d.Depth = 1
+		body.Rules = cmp.Or(body.Rules, limit.Rules)
 		body.Founders = sortedSet(body.Founders, Key.Compare)
 		d.Body = body
 	}
@@ -128,9 +114,13 @@ func appendParent(b []byte, id ID, parents []ID) []byte {
 func appendGrantRefs(b []byte, refs []GrantRef, parents []ID) []byte {
 	b = codec.AppendInt(b, len(refs))
 	for _, g := range refs {
-		b = codec.AppendInt(appendParent(b, g.Op, parents), g.Index)
+		b = appendGrantRef(b, g, parents)
 	}
 	return b
+}
+
+func appendGrantRef(b []byte, g GrantRef, parents []ID) []byte {
+	return codec.AppendInt(appendParent(b, g.Op, parents), g.Index)
 }
 
 func (Merge) appendTo(b []byte, _ []ID) []byte { return b }
@@ -168,16 +158,19 @@ func (r Revocation) appendTo(b []byte, parents []ID) []byte {
 	for _, id := range r.Cut {
 		b = appendParent(b, id, parents)
 	}
-	return b
+	return appendMarks(b, r.Marks)
 }
 
 func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {
 	return appendParent(b, w.Revocation, parents)
 }
 
-func (s Schema) appendTo(b []byte, _ []ID) []byte { return codec.AppendBytes(b, s.Text) }
+func (s Schema) appendTo(b []byte, _ []ID) []byte {
+	return appendMarks(codec.AppendBytes(b, s.Text), s.Marks)
+}
 
 func (g Genesis) appendTo(b []byte, _ []ID) []byte {
+	b = codec.AppendInt(b, g.Rules)
 	b = codec.AppendInt(append(b, g.Nonce[:]...), len(g.Founders))
 	for _, k := range g.Founders {
 		b = append(b, k[:]...)

@@ -14,7 +14,7 @@ import (
 	"fmt"
 )
 
-// An ID is the SHA-256 of an operation's signed bytes. It does not cover the
+// An ID is the hash of all that an operation's author signs. It does not cover the
 // signatures, so a bad signature says nothing about the ID.
 type ID [32]byte
 
@@ -92,12 +92,18 @@ func (g GrantRef) Compare(other GrantRef) int {
 // A Draft is everything in an operation that its author signs.
 //
 // Every operation that it mentions (Prev, Uses, and those in the Body) is also
-// one of its Parents. Sign adds them and sorts the lists.
+// one of its Parents. Sign adds them and sorts the lists. Only someone who knows
+// the parents can tell the Depth and the Catalog, so Sign leaves those as they are.
 type Draft struct {
-	DB      ID // zero in the genesis, whose own id names the database
-	Author  Key
-	Seq     uint32 // 1 for an author's first operation, else Prev's plus 1
-	Prev    ID     // zero when Seq is 1
+	// These are the fields of the Header.
+	DB        ID
+	Partition string
+	Author    Key
+	Seq       uint32
+	Prev      ID
+	Depth     uint32
+	Catalog   [32]byte
+
 	Parents []ID
 	Time    int64 // Unix milliseconds by the author's clock
 	Uses    []GrantRef
@@ -111,8 +117,12 @@ type Op struct {
 	ID     ID
 	Sig    Signature
 	Cosigs []Cosignature // sorted by key
+	// Evidence is what a Proof has in place of signatures, sorted by id.
+	Evidence []SignedHeader
 
 	rest       []byte
+	content    [32]byte // the hash of the parents and the signed part of rest
+	bodySize   int
 	parents    int // even if they are left out
 	parentsSum uint64
 }
@@ -124,9 +134,12 @@ type Cosignature struct {
 }
 
 // Rest is the encoding of everything after the list of parents, signatures
-// included. The log and the links name the author and the parents in shorter
+// included. The log and the links name the header and the parents in shorter
 // ways of their own, carry Rest as it is, and call Assemble.
 func (o *Op) Rest() []byte { return o.rest }
+
+// BodySize is the length of the body's encoding.
+func (o *Op) BodySize() int { return o.bodySize }
 
 // ParentCount is the number of parents, even if SkimParts has left them out.
 func (o *Op) ParentCount() int { return o.parents }
@@ -146,14 +159,15 @@ const (
 	KindWithdrawal
 	KindSchema
 	KindGenesis
+	KindProof
 )
 
 func (k Kind) String() string {
-	return [...]string{"merge", "rows", "grants", "revocation", "withdrawal", "schema", "genesis"}[k]
+	return [...]string{"merge", "rows", "grants", "revocation", "withdrawal", "schema", "genesis", "proof"}[k]
 }
 
-// A Body is one of Merge, Rows, Grants, Revocation, Withdrawal, Schema and
-// Genesis, by value.
+// A Body is one of Merge, Rows, Grants, Revocation, Withdrawal, Schema,
+// Genesis and Proof, by value.
 type Body interface {
 	Kind() Kind
 	appendTo(b []byte, parents []ID) []byte
@@ -176,20 +190,25 @@ type Grant struct {
 }
 
 // A Revocation ends grants. Of the operations that use them, only those on a
-// prev-chain that ends at one of Cut stay live.
+// prev-chain that ends at one of Cut, or at one of Marks, stay live.
 type Revocation struct {
 	Grants []GrantRef
-	Cut    []ID
+	Cut    []ID   // in the revocation's own partition
+	Marks  []Mark // in groups
 }
 
 // A Withdrawal takes back a revocation.
 type Withdrawal struct{ Revocation ID }
 
 // A Schema changes the schema. Package schema gives the text its meaning.
-type Schema struct{ Text string }
+type Schema struct {
+	Text  string
+	Marks []Mark // the heads of each group that its author had seen
+}
 
 // A Genesis founds a database.
 type Genesis struct {
+	Rules     uint32   // the rules number; Sign turns 0 into the highest that this build has
 	Nonce     [16]byte // tells apart databases that are otherwise alike
 	Founders  []Key
 	Threshold int // how many founders must sign to act as "founder"

@@ -19,6 +19,7 @@ func repeated(b byte) [32]byte { return [32]byte(bytes.Repeat([]byte{b}, 32)) }
 
 var (
 	alice, bob, carol = NewSigner(repeated(1)), NewSigner(repeated(2)), NewSigner(repeated(3))
+	catalog           = repeated(0xca)
 	db, early, late   = ID(repeated(0xdb)), ID(repeated(0x11)), ID(repeated(0xee))
 )
 
@@ -30,7 +31,7 @@ func must[T any](v T, err error) T {
 }
 
 func draft(body Body) Draft {
-	return Draft{DB: db, Seq: 300, Prev: late, Time: 1000, Uses: []GrantRef{{early, 5}}, Body: body}
+	return Draft{DB: db, Seq: 300, Prev: late, Depth: 500, Catalog: catalog, Time: 1000, Uses: []GrantRef{{early, 5}}, Body: body}
 }
 
 func signed(body Body) *Op { return must(alice.Sign(draft(body))).Op() }
@@ -51,6 +52,64 @@ var reusedKey = Rows{
 	{Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Generation: 300, Cause: early, References: []uint32{0, 2}},
 }
 
+// forks is some of alice's headers in the group north, all with one prev.
+func forks(seq uint32, count int) (headers []SignedHeader) {
+	for i := range count {
+		d := draft(Merge{})
+		d.Partition, d.Seq, d.Prev, d.Time = "north", seq, ID{byte(seq - 1)}, int64(i)
+		headers = append(headers, must(alice.Sign(d)).Op().SignedHeader())
+	}
+	return headers
+}
+
+func proof(evidence ...SignedHeader) *Op {
+	return must(NewProof(GrantRef{early, 5}, Header{DB: db, Depth: 7, Catalog: catalog}, evidence))
+}
+
+// withEvidence is a proof's bytes with other evidence, in the order given.
+func withEvidence(evidence ...SignedHeader) []byte {
+	good := proof(forks(1, 5)...)
+	b := good.Encode()
+	return appendEvidence(b[:len(b)-len(appendEvidence(nil, good.Evidence))], evidence)
+}
+
+func byID(headers []SignedHeader) []SignedHeader {
+	return slices.SortedFunc(slices.Values(headers), func(a, b SignedHeader) int { return a.ID().Compare(b.ID()) })
+}
+
+func malformedProofs() []sample {
+	altered := func(alter func(*SignedHeader)) []byte {
+		headers := forks(1, 5)
+		alter(&headers[0])
+		return withEvidence(byID(headers)...)
+	}
+	otherAuthor := proof(forks(1, 5)...).Encode()
+	otherAuthor[1+len(db)+len("\x05north")]++
+	four := byID(forks(1, 4))
+	backwards := byID(forks(1, 5))
+	slices.Reverse(backwards)
+	must(Parse(altered(func(*SignedHeader) {})))
+	return []sample{
+		{"a proof with four branches", withEvidence(four...)},
+		{"a proof whose six headers show four branches", withEvidence(byID(slices.Concat(forks(1, 2), forks(2, 2), forks(3, 2)))...)},
+		{"a proof with nine headers", withEvidence(byID(forks(1, 9))...)},
+		{"a proof with a header twice", withEvidence(append(four, four[3])...)},
+		{"a proof with headers out of order", withEvidence(backwards...)},
+		{"a proof with another key's header", altered(func(s *SignedHeader) { s.Author = bob.Key() })},
+		{"a proof with another partition's header", altered(func(s *SignedHeader) { s.Partition = "" })},
+		{"a proof with another database's header", altered(func(s *SignedHeader) { s.DB = early })},
+		{"a proof with the wrong author", otherAuthor},
+	}
+}
+
+func TestAProofHasOneIDWhateverItsEvidence(t *testing.T) {
+	one, other := proof(forks(1, 5)...), proof(forks(2, 6)...)
+	grant := GrantRef{early, 5}.ID()
+	if one.ID != other.ID || one.Author != sha256.Sum256([]byte("tidewatch proof\x00"+raw(grant))) || one.Depth != 8 {
+		t.Errorf("got %+v and %+v", one.Header(), other.Header())
+	}
+}
+
 // A sample is an operation's bytes, and what they are there to show.
 type sample struct {
 	name  string
@@ -63,6 +122,9 @@ func goodSamples() []sample {
 	}}))
 	extremes := Rows{{Table: limit.Tables - 1, Verb: Update, Lift: limit.Time - 1000, Key: []Value{Int(math.MinInt64), Int(math.MaxInt64)},
 		Sets: []Set{{Column: limit.Columns - 1, Value: Text(strings.ToUpper(late.String()))}}}}
+	marks := []Mark{{"south", bob.Key(), 1, early}, {"north", bob.Key(), 200, late}}
+	inGroup := draft(Merge{})
+	inGroup.Partition = "north"
 	return []sample{
 		{"a genesis", genesis.Op().Encode()},
 		{"the same genesis with two co-signatures", must(bob.Cosign(must(carol.Cosign(genesis)))).Op().Encode()},
@@ -74,15 +136,28 @@ func goodSamples() []sample {
 		{"a revocation", signed(Revocation{Grants: []GrantRef{{early, 0}, {early, 1}, {late, 0}}, Cut: []ID{repeated(0x22), late}}).Encode()},
 		{"a revocation that keeps nothing", signed(Revocation{Grants: []GrantRef{{early, 0}}}).Encode()},
 		{"a withdrawal", signed(Withdrawal{repeated(0x22)}).Encode()},
-		{"a schema change", signed(Schema{"ALTER TABLE t ADD n COUNTER"}).Encode()},
+		{"a schema change", signed(Schema{Text: "ALTER TABLE t ADD n COUNTER"}).Encode()},
+		{"a raise with marks", signed(Schema{Text: "RULES 2", Marks: marks}).Encode()},
+		{"a revocation with marks", signed(Revocation{Grants: []GrantRef{{early, 0}}, Marks: marks}).Encode()},
+		{"a merge in a group", must(alice.Sign(inGroup)).Op().Encode()},
+		{"a proof with five first operations", proof(forks(1, 5)...).Encode()},
+		{"a proof with four forks of two", proof(slices.Concat(forks(1, 2), forks(2, 2), forks(3, 2), forks(4, 2))...).Encode()},
 	}
 }
 
 // byHand spells an operation as docs/protocol.md does, without the encoder.
 // Its zero fields are those of draft.
-type byHand struct{ version, db, seq, parents, prev, time, uses, body, cosigs string }
+type byHand struct {
+	version, db, partition, seq, prevID, depth, catalog string
+	parents, prev, time, uses, body, cosigs             string
+}
 
 func (h byHand) bytes() []byte {
+	b, _ := h.spell()
+	return b
+}
+
+func (h byHand) spell() ([]byte, ID) {
 	or := func(s, usual string) string {
 		if s == "" {
 			return usual
@@ -91,24 +166,28 @@ func (h byHand) bytes() []byte {
 	}
 	seed := repeated(1)
 	key := ed25519.NewKeyFromSeed(seed[:])
-	b := []byte(or(h.version, "\x01") + or(h.db, raw(db)) + string(key[32:]) + or(h.seq, "\xac\x02") +
-		or(h.parents, "\x02"+raw(early)+raw(late)) + or(h.prev, "\x01") + or(h.time, "\xe8\x07") + or(h.uses, "\x01\x00\x05") + or(h.body, "\x00"))
-	id := sha256.Sum256(b)
-	return slices.Concat(b, ed25519.Sign(key, []byte("tidewatch op\x00"+raw(id))), []byte(or(h.cosigs, "\x00")))
+	header := or(h.version, "\x02") + or(h.db, raw(db)) + or(h.partition, "\x00") + string(key[32:]) + or(h.seq, "\xac\x02") +
+		or(h.prevID, raw(late)) + or(h.depth, "\xf4\x03") + or(h.catalog, raw(catalog))
+	parents := or(h.parents, "\x02"+raw(early)+raw(late))
+	signed := or(h.prev, "\x01") + or(h.time, "\xe8\x07") + or(h.uses, "\x01\x00\x05") + or(h.body, "\x00")
+	hash := func(s string) string { return raw(sha256.Sum256([]byte(s))) }
+	id := hash(header + hash(hash(parents[1:])+signed))
+	signature := ed25519.Sign(key, []byte("tidewatch op\x00"+id))
+	return []byte(header + parents + signed + string(signature) + or(h.cosigs, "\x00")), ID([]byte(id))
 }
 
 func raw(b [32]byte) string { return string(b[:]) }
 
 func TestEncodingIsAsDocumented(t *testing.T) {
-	want := byHand{body: "\x01\x02" +
+	want, id := byHand{body: "\x01\x02" +
 		"\x10\x07" + "\x02\x1bné\x01\x03" + "\x05" +
 		"\x04\x02\x00\x00\x00\x00\x00\x00\xf8\x3f" + "\x07\x01\x80\x01" + "\x08\x00" + "\x0a\x14\x00\xff" + "\x80\x01\x05" + raw(late) +
-		"\x82\x02\x00" + "\x01\x03" + "\x00"}.bytes()
+		"\x82\x02\x00" + "\x01\x03" + "\x00"}.spell()
 	if got := signed(everyValue).Encode(); !bytes.Equal(got, want) {
 		t.Errorf("\n got %x\nwant %x", got, want)
 	}
 	o := must(Parse(want))
-	if !reflect.DeepEqual(o.Body, everyValue) || o.Prev != late || o.ID != sha256.Sum256(want[:len(want)-65]) {
+	if !reflect.DeepEqual(o.Body, everyValue) || o.Prev != late || o.ID != id {
 		t.Errorf("parsed as %+v", o)
 	}
 }
@@ -130,16 +209,37 @@ func malformedSamples() []sample {
 	cosig := func(k Key) string { return raw(k) + strings.Repeat("s", 64) }
 	low, high := Key{1}, Key{2}
 	genesis := func(founders string) byHand {
-		return byHand{db: raw(ID{}), seq: "\x01", parents: "\x00", prev: "none", uses: "\x00", body: "\x06" + strings.Repeat("n", 16) + founders + "\x01;"}
+		return byHand{db: raw(ID{}), seq: "\x01", prevID: raw(ID{}), depth: "\x01", catalog: raw(ID{}),
+			parents: "\x00", prev: "none", uses: "\x00", body: "\x06\x01" + strings.Repeat("n", 16) + founders + "\x01;"}
 	}
 	inDatabase := genesis("\x01" + raw(low) + "\x01")
-	inDatabase.db = ""
-	var samples []sample
+	deep, withCatalog, noRules := inDatabase, inDatabase, inDatabase
+	inDatabase.db, deep.depth, withCatalog.catalog = "", "", ""
+	noRules.body = "\x06\x00" + noRules.body[2:]
+	mark := func(partition, seq string) string { return partition + raw(low) + seq + raw(early) }
+	marked := func(partition string, marks ...string) byHand {
+		return byHand{partition: partition, body: "\x05\x01;" + string(rune(len(marks))) + strings.Join(marks, "")}
+	}
+	samples := malformedProofs()
 	for _, s := range []struct {
 		name string
 		byHand
 	}{
-		{"version 2", byHand{version: "\x02"}},
+		{"version 1", byHand{version: "\x01"}},
+		{"version 3", byHand{version: "\x03"}},
+		{"the partition *", byHand{partition: "\x01*"}},
+		{"a partition that is not UTF-8", byHand{partition: "\x01\xff"}},
+		{"a partition of 129 bytes", byHand{partition: "\x81\x01" + strings.Repeat("p", 129)}},
+		{"depth 0", byHand{depth: "\x00"}},
+		{"a header with another prev than the rest", byHand{prevID: raw(early)}},
+		{"a first operation with a prev", byHand{seq: "\x01", prev: "none"}},
+		{"a mark in the root", marked("", mark("\x00", "\x01"))},
+		{"a mark with seq 0", marked("", mark("\x01n", "\x00"))},
+		{"marks out of order", marked("", mark("\x01n", "\x02"), mark("\x01n", "\x01"))},
+		{"marks outside the root", marked("\x01n", mark("\x01n", "\x01"))},
+		{"a genesis of depth 500", deep},
+		{"a genesis with a catalog", withCatalog},
+		{"a genesis with rules number 0", noRules},
 		{"no database", byHand{db: raw(ID{})}},
 		{"seq 0", byHand{seq: "\x00", prev: "none"}},
 		{"seq 2^32", byHand{seq: "\x80\x80\x80\x80\x10"}},
@@ -150,7 +250,7 @@ func malformedSamples() []sample {
 		{"a prev that is no parent", byHand{prev: "\x02"}},
 		{"no grant used", byHand{uses: "\x00"}},
 		{"a grant used twice", byHand{uses: "\x02\x00\x05\x00\x05"}},
-		{"an unknown kind", byHand{body: "\x07"}},
+		{"an unknown kind", byHand{body: "\x08"}},
 		{"no changes", byHand{body: "\x01\x00"}},
 		{"verb 3", byHand{body: "\x01\x01\x03\x00\x01\x03\x00"}},
 		{"an update of nothing", byHand{body: "\x01\x01\x01\x00\x01\x03\x00"}},
@@ -173,9 +273,9 @@ func malformedSamples() []sample {
 		{"a NULL with a length", keyed("\x08")},
 		{"an unknown type", keyed("\x06")},
 		{"a grant with no scope", byHand{body: "\x02\x01" + raw(low) + "\x01r\x00"}},
-		{"a revocation of nothing", byHand{body: "\x03\x00\x00"}},
-		{"a cut out of order", byHand{body: "\x03\x01\x00\x00\x02\x01\x00"}},
-		{"an empty schema change", byHand{body: "\x05\x00"}},
+		{"a revocation of nothing", byHand{body: "\x03\x00\x00\x00"}},
+		{"a cut out of order", byHand{body: "\x03\x01\x00\x00\x02\x01\x00\x00"}},
+		{"an empty schema change", byHand{body: "\x05\x00\x00"}},
 		{"a genesis inside a database", inDatabase},
 		{"founders out of order", genesis("\x02" + raw(high) + raw(low) + "\x01")},
 		{"a threshold of 0", genesis("\x01" + raw(low) + "\x00")},
@@ -187,6 +287,8 @@ func malformedSamples() []sample {
 		samples = append(samples, sample{s.name, s.bytes()})
 	}
 	// The helpers must be sound, or the samples would fail for another reason.
+	must(Parse(marked("", mark("\x01n", "\x01"), mark("\x01n", "\x02")).bytes()))
+	must(Parse(marked("\x01n").bytes()))
 	must(Parse(keyed("\x0bk").bytes()))
 	must(Parse(genesis("\x01" + raw(low) + "\x01").bytes()))
 	must(Parse(byHand{cosigs: "\x02" + cosig(low) + cosig(high)}.bytes()))
@@ -204,15 +306,22 @@ func TestEveryTruncationIsMalformed(t *testing.T) {
 }
 
 func TestEveryByteIsProtected(t *testing.T) {
-	for _, s := range goodSamples()[1:4] {
+	for _, s := range slices.Concat(goodSamples()[1:4], goodSamples()[11:]) {
 		for at := range s.bytes {
 			b := bytes.Clone(s.bytes)
 			b[at] ^= 1 << (at % 8)
-			if verdict(b) == "good" {
+			if verdict(b) == "good" && !changesAProofsPlace(s.bytes, b) {
 				t.Errorf("%s is still good with byte %d changed", s.name, at)
 			}
 		}
 	}
+}
+
+// changesAProofsPlace reports whether two proofs differ in their ids. Nobody signs a
+// proof's own depth and catalog, so it is validation that refuses wrong ones.
+func changesAProofsPlace(before, after []byte) bool {
+	a, b := must(Parse(before)), must(Parse(after))
+	return a.Body.Kind() == KindProof && a.ID != b.ID
 }
 
 func TestSignSortsAndNamesParents(t *testing.T) {
@@ -220,7 +329,7 @@ func TestSignSortsAndNamesParents(t *testing.T) {
 	d.Parents = []ID{late, {4}}
 	o := must(alice.Sign(d)).Op()
 	if !slices.Equal(o.Parents, []ID{{1}, {2}, {3}, {4}, early, late}) ||
-		!reflect.DeepEqual(o.Body, Revocation{[]GrantRef{{ID{3}, 0}, {ID{3}, 1}}, []ID{{1}, {2}}}) || d.Parents[0] != late {
+		!reflect.DeepEqual(o.Body, Revocation{[]GrantRef{{ID{3}, 0}, {ID{3}, 1}}, []ID{{1}, {2}}, nil}) || d.Parents[0] != late {
 		t.Errorf("got %+v", o.Draft)
 	}
 }
@@ -289,9 +398,14 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		d := o.normalized()
-		signed := d.appendTail(appendHead(nil, d.DB, d.Author, d.Seq, d.Parents))
-		if o.ID != sha256.Sum256(signed) || !bytes.Equal(appendSeal(signed, o.Sig, o.Cosigs), input) {
-			t.Fatalf("its fields encode to %x", signed)
+		signed := d.appendTail(nil)
+		header := SignedHeader{Header: d.Header(), Content: contentHash(d.Parents, signed)}
+		rest := appendSeal(signed, o.Sig, o.Cosigs)
+		if o.Body.Kind() == KindProof {
+			rest = appendEvidence(signed, o.Evidence)
+		}
+		if o.ID != header.ID() || !bytes.Equal(rest, o.Rest()) {
+			t.Fatalf("its fields encode to %x", rest)
 		}
 		if !bytes.Equal(o.Encode(), input) || o.Size() != len(input) {
 			t.Fatalf("it encodes to %x", o.Encode())

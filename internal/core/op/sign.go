@@ -68,7 +68,7 @@ func (s *Signer) Prepare(d Draft) (Unsigned, error) {
 		return Unsigned{}, fmt.Errorf("%w: the operation changes %d rows, and may change %d", ErrTooLarge, len(rows), limit.Changes)
 	}
 	tail := d.appendTail(nil)
-	o, err := Assemble(d.DB, d.Author, d.Seq, d.Parents, appendSeal(tail, Signature{}, nil))
+	o, err := Assemble(d.Header(), d.Parents, appendSeal(tail, Signature{}, nil))
 	return Unsigned{o, s, len(tail)}, err
 }
 
@@ -90,6 +90,6 @@ func (s *Signer) Cosign(v Verified) (Verified, error) {
 		return Verified{}, errors.New("this key has already signed the operation")
 	}
 	cosigs := slices.Insert(slices.Clone(o.Cosigs), at, Cosignature{s.key, s.sign(o.ID)})
-	o, err := Assemble(o.DB, o.Author, o.Seq, o.Parents, appendSeal(o.appendTail(nil), o.Sig, cosigs))
+	o, err := Assemble(o.Header(), o.Parents, appendSeal(o.appendTail(nil), o.Sig, cosigs))
 	return Verified{o}, err
 }

@@ -17,8 +17,8 @@ func Skim(b []byte) (*Op, error) { return parse(b, true) }
 // SkimParts is Assemble, but may leave the row changes out, and always leaves out
 // the Parents, which at the peak rate are twenty times the size of all else. The caller
 // knows them in some shorter way, and must call WithParents before Encode.
-func SkimParts(db ID, author Key, seq uint32, parents []ID, rest []byte) (*Op, error) {
-	o, err := assemble(db, author, seq, parents, rest, true)
+func SkimParts(h Header, parents []ID, rest []byte) (*Op, error) {
+	o, err := assemble(h, parents, rest, true)
 	if err == nil {
 		o.Parents = nil
 	}

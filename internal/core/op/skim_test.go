@@ -10,7 +10,7 @@ import (
 func FuzzSkim(f *testing.F) {
 	for _, count := range []int{1, 500} {
 		rows := slices.Repeat(Rows{{Verb: Update, Key: []Value{Int(1)}, Sets: []Set{{Column: 1}, {Column: 2}}}}, count)
-		v, err := NewSigner([32]byte{}).Sign(Draft{DB: ID{1}, Seq: 1, Uses: []GrantRef{{Op: ID{1}}}, Body: rows})
+		v, err := NewSigner([32]byte{}).Sign(Draft{DB: ID{1}, Seq: 1, Depth: 2, Uses: []GrantRef{{Op: ID{1}}}, Body: rows})
 		if err != nil {
 			f.Fatal(err)
 		}

@@ -38,8 +38,8 @@ func verdict(b []byte) string {
 	return "good"
 }
 
-// TestVectors holds the code to the published vectors. They change only with
-// the format's version.
+// TestVectors holds the code to the published vectors. Vectors are only ever
+// added to them.
 func TestVectors(t *testing.T) {
 	var vectors []vector
 	add := func(want string, samples []sample) {

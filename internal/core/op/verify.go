@@ -47,23 +47,12 @@ func (k Key) Usable() bool {
 
 // Verify checks one operation's signatures.
 func Verify(o *Op) (Verified, error) {
-	for key, sig := range o.signatures {
-		if !key.Usable() || !ed25519.VerifyWithOptions(key[:], message(o.ID), sig[:], zip215) {
+	for s := range o.Signatures {
+		if !s.Key.Usable() || !ed25519.VerifyWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215) {
 			return Verified{}, ErrSignature
 		}
 	}
 	return Verified{o}, nil
-}
-
-func (o *Op) signatures(yield func(*Key, *Signature) bool) {
-	if !yield(&o.Author, &o.Sig) {
-		return
-	}
-	for i := range o.Cosigs {
-		if !yield(&o.Cosigs[i].Key, &o.Cosigs[i].Sig) {
-			return
-		}
-	}
 }
 
 // batchSize is where the cost of a signature stops falling by much, while one
@@ -132,15 +121,15 @@ func (v *Verifier) verifyBatch(ops []*Op, out []Verified, full bool) {
 	}
 	for i, o := range ops {
 		out[i] = Verified{o}
-		for key, sig := range o.signatures {
-			expanded := v.cached(*key)
+		for s := range o.Signatures {
+			expanded := v.cached(*s.Key)
 			if expanded == nil && !full {
-				expanded = v.expand(*key)
+				expanded = v.expand(*s.Key)
 			}
 			if expanded != nil {
-				batch.AddExpandedWithOptions(expanded, message(o.ID), sig[:], zip215Usable)
+				batch.AddExpandedWithOptions(expanded, message(*s.ID), s.Sig[:], zip215Usable)
 			} else {
-				batch.AddWithOptions(key[:], message(o.ID), sig[:], zip215Usable)
+				batch.AddWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215Usable)
 			}
 			owners = append(owners, i)
 		}

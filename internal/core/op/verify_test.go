@@ -48,13 +48,16 @@ func negative(p [32]byte) [32]byte {
 // logarithms of the key and of R, leaving aside their parts of small order.
 func craft(key Key, a int64, R [32]byte, r int64, extra *big.Int) []byte {
 	d := draft(Merge{}).normalized()
-	signed := d.appendTail(appendHead(nil, d.DB, key, d.Seq, d.Parents))
-	id := must(Parse(appendSeal(signed, Signature{}, nil))).ID
+	d.Author = key
+	sealed := func(sig Signature) *Op {
+		return must(Assemble(d.Header(), d.Parents, appendSeal(d.appendTail(nil), sig, nil)))
+	}
+	id := sealed(Signature{}).ID
 	k := sha512.Sum512(slices.Concat(R[:], key[:], message(id)))
 	s := fromLittle(k[:])
 	s.Mul(s, big.NewInt(a)).Add(s, big.NewInt(r)).Mod(s, groupOrder).Add(s, extra)
 	S := toLittle(s)
-	return appendSeal(signed, Signature(slices.Concat(R[:], S[:])), nil)
+	return sealed(Signature(slices.Concat(R[:], S[:]))).Encode()
 }
 
 // oddSamples are accepted under ZIP-215, though no honest signer makes them.
@@ -80,6 +83,8 @@ func badlySignedSamples() []sample {
 	cosigned := must(bob.Cosign(must(alice.Sign(draft(Merge{}))))).Op().Encode()
 	cosigned[len(cosigned)-20] ^= 1
 	offCurve := [32]byte{2}
+	spoilt := forks(1, 5)
+	spoilt[2].Sig[40] ^= 1
 	samples := []sample{
 		{"S is one too great", craft(key, 77, R, 5, big.NewInt(1))},
 		{"S is one too small, so that the last two cancel in an unweighted batch", craft(key, 77, R, 5, big.NewInt(-1))},
@@ -90,6 +95,7 @@ func badlySignedSamples() []sample {
 		{"the key is the identity with y unreduced", craft(unreduced(1), 0, R, 5, none)},
 		{"the key is the identity with x = -0", craft(negative(point(0, 0)), 0, R, 5, none)},
 		{"a good signature with a bad co-signature", cosigned},
+		{"a proof with one bad signature", proof(spoilt...).Encode()},
 		{"a co-signer of small order", byHand{cosigs: "\x01" + raw(point(0, 1)) + raw(R) + raw([32]byte{5})}.bytes()},
 	}
 	for torsion := range 8 {
