@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/gossip/message"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/sync/sketch"
@@ -240,7 +241,10 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 	}
 	g.spare.parents = r.Parents
 	m := &g.spare.compact
-	*m = message.Compact{Entry: n, Near: m.Near[:0], Far: m.Far[:0], Rest: r.Rest}
+	*m = message.Compact{Entry: n, Near: m.Near[:0], Far: m.Far[:0], Depth: r.Depth, Rest: r.Rest}
+	if catalog := g.log.Header(r).Catalog; catalog != g.firstCatalog() {
+		m.Catalog = catalog
+	}
 	anyForks, prev := len(g.forks.keys) > 0, g.log.Entry(p).Prev
 	unbroken := p - pos(n-max(f.told.around(n).from, f.told.reach(n))) // from here on, entries and positions keep step
 	for i := len(r.Parents) - 1; i >= 0; i-- {
@@ -266,6 +270,9 @@ func (g *Engine) sendOp(l *link, n uint64, full bool) {
 	}
 	l.send(m)
 }
+
+// firstCatalog is the hash of the catalog that has only the genesis.
+func (g *Engine) firstCatalog() [32]byte { return schema.HashOfVersions(g.ledger.DB()) }
 
 // asked is called before a request is queued.
 func (f *feed) asked(now time.Time) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -27,13 +28,15 @@ type job struct {
 	named  *want   // likewise: its claim's
 
 	// These are set if it has to be assembled.
-	author *author
-	seq    uint32
-	rest   []byte
-	known  []pos
-	open   []*want // exact, with ids that are known or that earlier jobs fill in
-	self   *want
-	fills  bool // self's id, which no one has told us
+	author  *author
+	seq     uint32
+	depth   uint32
+	catalog [32]byte
+	rest    []byte
+	known   []pos
+	open    []*want // exact, with ids that are known or that earlier jobs fill in
+	self    *want
+	fills   bool // self's id, which no one has told us
 
 	op       *op.Op // nil if it cannot be assembled
 	verified op.Verified
@@ -54,12 +57,15 @@ func (s *parentIDs) sortWith(open []*want) []op.ID {
 // assemble makes the operation, given the ids of its known parents.
 func (j *job) assemble(db op.ID, known *parentIDs) {
 	parents := known.sortWith(j.open)
+	h := op.Header{DB: db, Author: j.author.key, Seq: j.seq, Depth: j.depth, Catalog: j.catalog}
 	if len(parents) == 0 {
-		db = op.ID{}
+		h.DB = op.ID{}
 	} else if parents[0] == (op.ID{}) {
 		return // an earlier job has failed to fill that in
+	} else if h.Catalog == [32]byte{} {
+		h.Catalog = schema.HashOfVersions(db)
 	}
-	o, err := op.SkimParts(db, j.author.key, j.seq, parents, j.rest)
+	o, err := op.SkimParts(h, parents, j.rest)
 	if err == nil && j.fills {
 		j.self.id = o.ID
 	}

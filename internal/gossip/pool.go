@@ -50,6 +50,8 @@ type parcel struct {
 	size    int
 
 	compact bool
+	depth   uint32
+	catalog [32]byte // as in message.Compact
 	rest    []byte
 	known   []pos   // its parents in the log
 	open    []*want // and the others; all exact once it is assembled

@@ -333,7 +333,7 @@ func (g *Engine) onCompact(l *link, m *message.Compact) error {
 		!g.makeRoom(l, size, m.Entry == s.head || !c.pushed && g.roomForAnswer(l, size)) {
 		return nil
 	}
-	p := &parcel{from: l, claim: c, size: size, compact: true, rest: slices.Clone(m.Rest)}
+	p := &parcel{from: l, claim: c, size: size, compact: true, depth: m.Depth, catalog: m.Catalog, rest: slices.Clone(m.Rest)}
 	p.known, p.open = g.spare.parents[:0], g.spare.open
 	for _, distance := range m.Near {
 		switch n := m.Entry - uint64(distance); {

@@ -124,6 +124,7 @@ func (g *Engine) plan(j *job, b *lot) bool {
 		p.self.attach(p)
 	}
 	j.named, j.author, j.seq, j.self = p.claim.want, p.claim.author, p.claim.seq, p.self
+	j.depth, j.catalog = p.depth, p.catalog
 	j.rest, j.known, j.open = p.rest, p.known, p.open
 	return true
 }

@@ -138,7 +138,7 @@ func costsOf(ctx context.Context, rig *Rig) []Costs {
 // write makes the planned writes of those who have no replica.
 func (c Crowd) write(ctx context.Context, crowd *liar.Crowd, pens []liar.Pen, w *load.Writer) error {
 	rng, chances := c.rng(streamAttack), c.chances()
-	var written []op.ID
+	var written []liar.Parent
 	for _, planned := range w.Plan {
 		if w.Replicas[planned.Origin] != nil {
 			continue
@@ -148,7 +148,7 @@ func (c Crowd) write(ctx context.Context, crowd *liar.Crowd, pens []liar.Pen, w 
 		}
 		pen := &pens[planned.Origin]
 		pen.Time = time.Now().UnixMilli()
-		var parents []op.ID
+		var parents []liar.Parent
 		for back, chance := range chances[:min(len(chances), len(written))] {
 			if rng.Float64() < chance {
 				parents = append(parents, written[len(written)-1-back])

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/oracle"
 )
@@ -42,7 +43,7 @@ func (h *History) Branch(ctx context.Context, dir string, seed uint64, side, ops
 			who := writer(rng, h.Authors(), write, side, lanes)
 			authors[who] = true
 			b.Changes = appendStamped(b.Changes, w.write(who, Rows(write)), write)
-			b.Levels = max(b.Levels, int(w.Depth-h.End.Depth))
+			b.Levels = max(b.Levels, int(w.Head.Depth-h.End.Head.Depth))
 		}
 		b.Authors = len(authors)
 	})
@@ -98,10 +99,11 @@ func (h *History) Theft(ctx context.Context, dir string, seed uint64, puppets, s
 // signNext carries on the first steward's chain, apart from any log.
 func (h *History) signNext(a *author, body op.Body) (*op.Op, error) {
 	v, err := signer(h.Seed, "author", firstSteward).Sign(op.Draft{DB: h.DB(), Seq: a.Seq + 1, Prev: a.Tip.ID,
+		Depth: a.Tip.Depth + 1, Catalog: schema.HashOfVersions(h.DB()),
 		Time: h.End.Now.UnixMilli(), Uses: []op.GrantRef{{Op: a.Grant.ID, Index: a.GrantIndex}}, Body: body})
 	if err != nil {
 		return nil, err
 	}
-	a.Seq, a.Tip = a.Seq+1, ref{ID: v.Op().ID}
+	a.Seq, a.Tip = a.Seq+1, ref{ID: v.Op().ID, Depth: v.Op().Depth}
 	return v.Op(), nil
 }

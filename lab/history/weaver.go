@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/lab/oracle"
 )
 
@@ -22,8 +23,9 @@ const (
 
 // A ref is an operation in the log that is being written.
 type ref struct {
-	ID  op.ID
-	Pos bitmap.Pos
+	ID    op.ID
+	Pos   bitmap.Pos
+	Depth uint32
 }
 
 // An author is one key's grant and chain.
@@ -40,7 +42,6 @@ type edge struct {
 	DB      op.ID
 	Authors []author
 	Head    ref // the newest operation
-	Depth   uint32
 	Now     time.Time
 }
 
@@ -48,7 +49,6 @@ type edge struct {
 type recent struct {
 	ref
 	at    time.Time
-	depth uint32
 	floor bitmap.Pos // everything up to here is an ancestor
 	past  big.Int    // bit k: so is the operation k places before, down to the floor
 }
@@ -76,7 +76,7 @@ func newWeaver(e edge, rng *rand.Rand, out sink) *weaver {
 	w := &weaver{edge: e, rng: rng, signers: map[int]*op.Signer{}, floor: e.Head.Pos, out: out}
 	w.Authors = slices.Clone(e.Authors)
 	if e.Head.Pos > 0 {
-		w.ring[e.Head.Pos%window] = recent{ref: e.Head, at: e.Now, depth: e.Depth, floor: e.Head.Pos - 1}
+		w.ring[e.Head.Pos%window] = recent{ref: e.Head, at: e.Now, floor: e.Head.Pos - 1}
 	}
 	return w
 }
@@ -130,11 +130,10 @@ func (w *weaver) heads(a *author, r *recent) (heads []ref) {
 			continue
 		}
 		heads = append(heads, p.ref)
-		r.depth, covered = max(r.depth, p.depth), max(covered, p.floor)
+		covered = max(covered, p.floor)
 		r.past.Or(&r.past, w.scratch.Lsh(&p.past, uint(back))).SetBit(&r.past, back, 1)
 	}
 	r.floor = w.floor
-	r.depth++
 	mask := w.scratch.Lsh(one, uint(r.Pos-r.floor))
 	r.past.And(&r.past, mask.Sub(mask, one))
 	return heads
@@ -146,7 +145,7 @@ var one = big.NewInt(1)
 func (w *weaver) write(who int, body op.Body) oracle.Stamp {
 	a, pos := &w.Authors[who], w.Head.Pos+1
 	r := &w.ring[pos%window]
-	r.Pos, r.at, r.depth = pos, w.Now, 0
+	r.Pos, r.at, r.Depth = pos, w.Now, 1
 	parents := w.heads(a, r)
 	for _, named := range []ref{a.Tip, a.Grant} {
 		if named.Pos > 0 && !slices.Contains(parents, named) {
@@ -155,13 +154,16 @@ func (w *weaver) write(who int, body op.Body) oracle.Stamp {
 	}
 	draft := op.Draft{DB: w.DB, Seq: a.Seq + 1, Prev: a.Tip.ID, Time: w.Now.UnixMilli(), Body: body}
 	if pos > 1 {
+		draft.Catalog = schema.HashOfVersions(w.DB)
 		draft.Uses = []op.GrantRef{{Op: a.Grant.ID, Index: a.GrantIndex}}
 	}
 	draft.Parents = make([]op.ID, len(parents))
 	positions := make([]bitmap.Pos, len(parents))
 	for i, p := range parents {
 		draft.Parents[i], positions[i] = p.ID, p.Pos
+		r.Depth = max(r.Depth, p.Depth+1)
 	}
+	draft.Depth = r.Depth
 	if u, err := w.signer(who).Prepare(draft); err != nil {
 		w.out.fail(err)
 	} else {
@@ -169,8 +171,8 @@ func (w *weaver) write(who int, body op.Body) oracle.Stamp {
 		w.out.add(u, positions)
 	}
 	a.Tip, a.Seq = r.ref, draft.Seq
-	w.Head, w.Depth = r.ref, r.depth
-	return oracle.Stamp{Time: draft.Time, Depth: r.depth, Op: r.ID}
+	w.Head = r.ref
+	return oracle.Stamp{Time: draft.Time, Depth: r.Depth, Op: r.ID}
 }
 
 // grant gives a role to the authors numbered from first, once all is quiet.

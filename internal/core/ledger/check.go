@@ -78,14 +78,20 @@ func (l *Ledger) check(v *Valid) (err error) {
 	if !l.chained(o, v.parents) {
 		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
 	}
-	v.past = l.pastOfAll(v.parents)
+	var depth uint32
+	v.past, depth = l.summarize(v.parents)
+	v.catalog = l.schemas.under(v.past.Barriers)
+	switch {
+	case o.Depth != depth:
+		return fmt.Errorf("it claims depth %d, and its parents give it %d", o.Depth, depth)
+	case o.Catalog != v.catalog.Hash():
+		return fmt.Errorf("it claims another catalog than that of its past")
+	case o.Partition != schema.Root:
+		return fmt.Errorf("it is in the group %q, and the database has no groups", o.Partition)
+	}
 	if v.uses, err = l.tree.Cited(o); err != nil {
 		return err
 	}
-	if cause, dead := l.tree.Under(v.past.Barriers).Blame(authority.Unwritten, v.uses); dead {
-		return fmt.Errorf("%w: in the operation's own past, %s", schema.ErrForbidden, l.describe(cause))
-	}
-	v.catalog = l.schemas.under(v.past.Barriers)
 	return l.checkBody(v)
 }
 
@@ -128,13 +134,6 @@ func (l *Ledger) chained(o *op.Op, parents []Pos) bool {
 	return ok && (isPrev(l.log.At(author, o.Seq-1)) || slices.ContainsFunc(parents, isPrev))
 }
 
-func (l *Ledger) depthAfter(parents []Pos) (depth uint32) {
-	for _, p := range parents {
-		depth = max(depth, l.log.Entry(p).Depth)
-	}
-	return depth + 1
-}
-
 func (l *Ledger) checkBody(v *Valid) (err error) {
 	o := v.Op()
 	var buf [4]schema.Held
@@ -159,10 +158,23 @@ func (l *Ledger) checkBody(v *Valid) (err error) {
 	switch body := o.Body.(type) {
 	case op.Grants:
 		return checkGrantees(body)
+	case op.Proof:
+		return l.checkProof(o, body)
 	case op.Schema:
-		v.version, err = schema.Compile(v.catalog, o.ID, l.depthAfter(v.parents), body.Text)
+		v.version, err = schema.Compile(v.catalog, o.ID, o.Depth, body.Text)
 	}
 	return err
+}
+
+func (l *Ledger) checkProof(o *op.Op, proof op.Proof) error {
+	g := l.tree.Grant(proof.Grant)
+	switch {
+	case g == nil || g.Number == 0:
+		return fmt.Errorf("%w: it names no grant that can be suspended", ErrNotFound)
+	case o.Evidence[0].Author != g.Key:
+		return fmt.Errorf("%w: the evidence is not by the grant's key", op.ErrSignature)
+	}
+	return nil
 }
 
 func validateRows(c *schema.Catalog, rows op.Rows) error {
@@ -228,6 +240,11 @@ func (l *Ledger) resolveRevocation(a *authority.Act, r op.Revocation) error {
 			return fmt.Errorf("%w: operation %s made no grant at place %d", ErrNotFound, ref.Op.Short(), ref.Index)
 		}
 		a.Revokes, grantees[g.Key] = append(a.Revokes, g), true
+	}
+	for _, m := range r.Marks {
+		if !grantees[m.Author] {
+			return errForeignCut(authority.Tip{ID: m.ID, Author: m.Author})
+		}
 	}
 	for _, id := range r.Cut {
 		p := l.log.Find(id)

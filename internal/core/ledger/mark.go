@@ -238,9 +238,15 @@ func heldSet(holder oplog.Record) (authority.Barriers, error) {
 
 // pastOfAll is the barriers among some operations and their ancestors.
 func (l *Ledger) pastOfAll(ops []Pos) past {
+	sum, _ := l.summarize(ops)
+	return sum
+}
+
+// summarize is pastOfAll, and the depth of an operation with those parents.
+func (l *Ledger) summarize(ops []Pos) (_ past, depth uint32) {
 	count := 0        // the greatest among the sets without gaps
 	var holders []Pos // of the others
-	l.marks = l.log.AppendMarks(l.marks[:0], ops)
+	l.marks, depth = l.log.AppendMarks(l.marks[:0], ops)
 	for i, m := range l.marks {
 		if m := mark(m); m&markGapped == 0 {
 			count = max(count, m.number())
@@ -258,5 +264,5 @@ func (l *Ledger) pastOfAll(ops []Pos) past {
 			sum = past{Barriers: both}
 		}
 	}
-	return sum
+	return sum, depth + 1
 }

@@ -163,6 +163,8 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 	}
 	slices.Sort(parents)
 	parents = slices.Compact(parents)
+	past, depth := l.summarize(parents)
+	d.Depth, d.Catalog = depth, l.schemas.under(past.Barriers).Hash()
 	d.Parents = make([]op.ID, len(parents))
 	for i, p := range parents {
 		d.Parents[i] = l.log.ID(p)

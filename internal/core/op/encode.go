@@ -61,6 +61,10 @@ func appendSeal(b []byte, sig Signature, cosigs []Cosignature) []byte {
 	return b
 }
 
+// AllParents is the parents that Sign will give the operation: the draft's Parents,
+// and every operation that it mentions, in ascending order.
+func (d Draft) AllParents() []ID { return d.normalized().Parents }
+
 // normalized returns d with every mentioned operation among its parents, and
 // every set sorted. It shares no sorted slice with d.
 func (d Draft) normalized() Draft {

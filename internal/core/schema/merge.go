@@ -46,19 +46,28 @@ func Merge(versions []*Version) *Catalog {
 	}
 	c.versions = slices.CompactFunc(c.versions, func(a, b *Version) bool { return a.Op == b.Op })
 	c.addRole(Role{ID: Founder, Name: "founder"})
-	hash := sha256.New()
-	hash.Write([]byte("tidewatch catalog\x00"))
+	var ids []op.ID
 	for _, v := range c.versions {
-		hash.Write(v.Op[:])
+		ids = append(ids, v.Op)
 		for _, apply := range v.edits {
 			apply(c)
 		}
 	}
-	hash.Sum(c.hash[:0])
+	c.hash = HashOfVersions(ids...)
 	for _, t := range c.Tables {
 		t.layCells()
 	}
 	return c
+}
+
+// HashOfVersions is the Hash of the catalog that has the versions with those ids,
+// which must be in order of depth and then of id.
+func HashOfVersions(ids ...op.ID) [32]byte {
+	b := append(make([]byte, 0, 64), "tidewatch catalog\x00"...)
+	for _, id := range ids {
+		b = append(b, id[:]...)
+	}
+	return sha256.Sum256(b)
 }
 
 // freeName is name, unless a concurrent version that sorts earlier took it.

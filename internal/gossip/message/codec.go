@@ -277,7 +277,13 @@ func (m *Have) read(r *codec.Reader) {
 
 func (m *Compact) appendTo(b []byte) []byte {
 	b = appendDistances(codec.AppendInt(b, m.Entry), m.Near)
-	return codec.AppendBytes(appendList(appendList(b, m.Far, appendName), m.Exact, appendID), m.Rest)
+	b = appendList(appendList(b, m.Far, appendName), m.Exact, appendID)
+	if m.Catalog == [32]byte{} {
+		b = codec.AppendInt(b, 2*uint64(m.Depth))
+	} else {
+		b = append(codec.AppendInt(b, 2*uint64(m.Depth)+1), m.Catalog[:]...)
+	}
+	return codec.AppendBytes(b, m.Rest)
 }
 
 func (m *Compact) read(r *codec.Reader) {
@@ -285,6 +291,14 @@ func (m *Compact) read(r *codec.Reader) {
 	m.Near = readDistances(m.Near, r)
 	m.Far = rereadList(m.Far, r, limit.Parents-len(m.Near), 2, readName)
 	m.Exact = readList(r, limit.Parents-len(m.Near)-len(m.Far), 32, readID)
+	place := r.AtMost(2*math.MaxUint32+1, "a depth")
+	m.Depth, m.Catalog = uint32(place/2), [32]byte{}
+	if place%2 == 1 {
+		r.Fill(m.Catalog[:])
+		if m.Catalog == [32]byte{} {
+			r.Failf("a catalog of zeros")
+		}
+	}
 	m.Rest = readOp(r)
 }
 

@@ -100,11 +100,13 @@ type (
 	Level struct{}
 	// Compact is an announced operation with its parents named in short.
 	Compact struct {
-		Entry uint64
-		Near  []uint32 // distances back from Entry, ascending
-		Far   []Name
-		Exact []op.ID
-		Rest  []byte
+		Entry   uint64
+		Near    []uint32 // distances back from Entry, ascending
+		Far     []Name
+		Exact   []op.ID
+		Depth   uint32
+		Catalog [32]byte // zero stands for the catalog that has only the genesis
+		Rest    []byte
 	}
 	// Full is an announced operation in its full form.
 	Full struct {

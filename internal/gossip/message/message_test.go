@@ -25,7 +25,7 @@ var (
 		&Pull{true, []Range{{1, 2}, {9, 1}}}, &Subscribe{[]Subscription{{3, true}, {4, false}}},
 		&Vouch{4}, &WantAncestors{8, []op.ID{{1}}}, &Refuse{"no"}, &Again{},
 		&Have{[]Entry{{Name{newcomer, 0}, nil}, {Name{Author{Number: 900}, 77}, &op.ID{2}}}, 12345}, &Level{},
-		&Compact{5000, []uint32{1, 2, 40, 4096}, []Name{{newcomer, 3}}, []op.ID{{9}}, []byte("rest")},
+		&Compact{5000, []uint32{1, 2, 40, 4096}, []Name{{newcomer, 3}}, []op.ID{{9}}, 7, [32]byte{1}, []byte("rest")},
 		&Full{3, []byte("op")}, &Routes{[]Route{{newcomer, 2}}}, &Ancestors{someOps}, &Offer{[]byte("op")}, &ForkProof{someOps},
 		&Locate{someSync, someMarks}, &Landmarks{someMarks}, &SyncBelow{someSync, 70_000, []sketch.Item{{Author: 1, ID: 2, Seq: 3}}},
 		&Had{[]uint64{300, 301, 900}, 12345},

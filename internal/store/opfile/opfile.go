@@ -18,7 +18,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-const magic = "tidewatch ops 1\n"
+const magic = "tidewatch ops 2\n"
+
+// oldMagic began the files of format version 1.
+const oldMagic = "tidewatch ops 1\n"
 
 var (
 	// ErrMalformed marks a file that is not an export, or is damaged.
@@ -87,6 +90,9 @@ func (r *Reader) DB() (op.ID, error) {
 
 func (r *Reader) header() error {
 	b, err := r.take(len(magic) + len(r.db))
+	if err == nil && string(b[:len(magic)]) == oldMagic {
+		return fmt.Errorf("%w: this file was exported by an older build, whose operations this one cannot read", ErrMalformed)
+	}
 	if errors.Is(err, ErrTruncated) || err == nil && string(b[:len(magic)]) != magic {
 		return fmt.Errorf("%w: this is not a Tidewatch export file", ErrMalformed)
 	}

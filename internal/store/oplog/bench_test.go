@@ -28,9 +28,10 @@ type traffic struct {
 }
 
 type trafficOp struct {
-	id  op.ID
-	pos Pos
-	seq uint32
+	id    op.ID
+	pos   Pos
+	seq   uint32
+	depth uint32
 }
 
 type staged struct {
@@ -95,7 +96,9 @@ func (t *traffic) next(width int) (op.Unsigned, []Pos) {
 		named = append(named, t.window[int(t.len)%len(t.window)])
 	}
 	var parents []Pos
+	d.Depth = 1
 	for _, o := range named {
+		d.Depth = max(d.Depth, o.depth+1)
 		if !slices.Contains(parents, o.pos) {
 			parents, d.Parents = append(parents, o.pos), append(d.Parents, o.id)
 		}
@@ -105,7 +108,7 @@ func (t *traffic) next(width int) (op.Unsigned, []Pos) {
 		panic(err)
 	}
 	t.len++
-	made := trafficOp{unsigned.ID(), t.len, d.Seq}
+	made := trafficOp{unsigned.ID(), t.len, d.Seq, d.Depth}
 	t.last[author], t.window[int(t.len)%len(t.window)] = made, made
 	if enrolling {
 		t.grants = append(t.grants, made)

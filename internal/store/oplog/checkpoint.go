@@ -21,6 +21,7 @@ type checkpoint struct {
 	lastFrame frameID
 	lastBlock *block // the one that holds position len, which may not be full
 	keys      []op.Key
+	contexts  []context
 	chains    []chain
 	heads     []Pos
 	specials  []Pos
@@ -30,7 +31,7 @@ type checkpoint struct {
 
 // checkpointMagic also versions the index file and the runs: after a change to
 // any of the three, a new one has them all rebuilt.
-const checkpointMagic = "tidewatch checkpoint 2\n"
+const checkpointMagic = "tidewatch checkpoint 3\n"
 
 // appendState encodes a checkpoint, up to its runs. Nothing may be staged.
 func (l *Log) appendState(b []byte, last *block) []byte {
@@ -38,6 +39,10 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, l.end), l.lastFrame.offset), l.lastFrame.sum)
 	number, place := locate(l.len)
 	b = last.appendTo(b, number, place+1)
+	b = codec.AppendInt(b, len(l.contexts))
+	for i := range l.contexts {
+		b = l.contexts[i].appendTo(b)
+	}
 	b = codec.AppendInt(b, len(l.keys))
 	for a := range l.keys {
 		c := &l.chains[a]
@@ -87,6 +92,9 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 	var raw rawBlock
 	r.Fill(raw[:])
 	c.lastBlock = raw.decode()
+	for range r.Count(math.MaxInt32/idBytes, idBytes, "the number of contexts") {
+		c.contexts = append(c.contexts, readContext(&r))
+	}
 	c.keys = make([]op.Key, r.Count(math.MaxInt32/len(op.Key{}), len(op.Key{}), "the number of authors"))
 	c.chains = make([]chain, len(c.keys))
 	for a := range c.keys {

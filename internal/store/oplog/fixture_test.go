@@ -88,6 +88,9 @@ func (h *history) add(s *op.Signer, prev Pos, parents []Pos, body op.Body) *item
 	for _, p := range it.parents {
 		d.Parents, it.depth = append(d.Parents, h.op(p).ID), max(it.depth, h.at(p).depth+1)
 	}
+	if h.len() > 0 {
+		d.Depth, d.Catalog = it.depth, [32]byte{byte(h.len() / 50)}
+	}
 	var err error
 	if it.v, err = s.Sign(d); err != nil {
 		panic(err)
@@ -195,7 +198,7 @@ func (h *history) compareReader(t testing.TB, r *Reader) {
 		a := authors[o.Author]
 		equal(t, "KeyOf", a, r.KeyOf(a), o.Author)
 		equal(t, "Entry", p, r.Entry(p), Entry{o.ID, a, o.Seq, it.depth, it.prev, o.Body.Kind(), it.mark})
-		equal(t, "Scan", p, scanned, Record{a, o.Seq, append([]Pos{}, it.parents...), o.Rest(), it.mark, it.note, it.received})
+		equal(t, "Scan", p, scanned, Record{a, o.Seq, o.Depth, scanned.Context, append([]Pos{}, it.parents...), o.Rest(), it.mark, it.note, it.received})
 		read, err := r.Read(p)
 		check(t, err)
 		equal(t, "Read", p, read, scanned)

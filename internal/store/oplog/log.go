@@ -29,12 +29,13 @@ type Log struct {
 	damage   *Damage
 	closed   bool
 
-	authors  map[op.Key]Author
-	chains   []chain // by Author
-	heads    headSet
-	specials []Pos
-	marked   []Pos
-	ids      idIndex
+	authors        map[op.Key]Author
+	contextNumbers map[context]Context
+	chains         []chain // by Author
+	heads          headSet
+	specials       []Pos
+	marked         []Pos
+	ids            idIndex
 
 	undo      []chainUndo
 	refusal   error // why the next Sync must fail
@@ -92,7 +93,11 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark uint32, note []byte) Pos
 	if own {
 		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))
 	}
-	record := Record{Author: e.Author, Seq: o.Seq, Parents: l.parents, Rest: o.Rest(), Mark: mark, Note: note}
+	context, isNew := l.numberContext(contextOf(o))
+	if isNew || flags&hasKey != 0 {
+		flags |= hasContext
+	}
+	record := Record{Author: e.Author, Seq: o.Seq, Depth: o.Depth, Context: context, Parents: l.parents, Rest: o.Rest(), Mark: mark, Note: note}
 	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
 	e.frame = l.stageRecord(l.scratch, own)
 	l.stageEntry(&e, o.Author, l.parents)
@@ -131,6 +136,8 @@ func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
 	switch e.Depth = depth + 1; {
 	case mismatch != 0:
 		return e, errors.New("the positions are not those of its parents")
+	case o.Depth != e.Depth:
+		return e, errors.New("its depth is not what its parents give")
 	case o.Seq > 1 && e.Prev == 0:
 		return e, errors.New("it does not follow its prev")
 	case jumpLength(o.Seq) <= 1:
@@ -208,6 +215,9 @@ func (l *Log) Rollback() {
 	}
 	for _, key := range l.keys[len(l.snapshot.keys):] {
 		delete(l.authors, key)
+	}
+	for _, c := range l.contexts[len(l.snapshot.contexts):] {
+		delete(l.contextNumbers, c)
 	}
 	l.undo, l.chains = nil, l.chains[:len(l.snapshot.keys)]
 	l.heads.rollback(l.saved)

@@ -28,7 +28,7 @@ const partBytes = 1 << 30
 // The log's header is its magic and a checksum, which tells another version
 // from a damaged first one.
 const (
-	logMagic  = "tidewatch log 2\n"
+	logMagic  = "tidewatch log 3\n"
 	logHeader = int64(len(logMagic) + 4)
 )
 
@@ -125,10 +125,11 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 	}
 	s := &store{fs: folder, log: log, index: index, cacheLimit: o.CachedEntries}
 	l := &Log{
-		Reader:  Reader{store: s, end: logHeader, recentAt: logHeader},
-		opts:    o,
-		authors: map[op.Key]Author{},
-		ids:     idIndex{young: map[uint32]Pos{}, clashes: map[op.ID]Pos{}, runs: &runSet{}},
+		Reader:         Reader{store: s, end: logHeader, recentAt: logHeader},
+		opts:           o,
+		authors:        map[op.Key]Author{},
+		contextNumbers: map[context]Context{},
+		ids:            idIndex{young: map[uint32]Pos{}, clashes: map[op.ID]Pos{}, runs: &runSet{}},
 	}
 	l.publish()
 	return l, nil
@@ -228,6 +229,9 @@ func (r *recovery) resume(c *checkpoint) error {
 	for a, key := range c.keys {
 		r.authors[key] = Author(a)
 	}
+	for _, context := range c.contexts {
+		r.numberContext(context)
+	}
 	for _, p := range c.heads {
 		r.heads.add(p)
 	}
@@ -314,14 +318,26 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	if s.key != nil {
 		key = op.Key(s.key)
 	}
-	o, err := s.assemble(r.db, key, r.ID)
-	if err != nil || key == (op.Key{}) {
+	c, known := r.context(s.Context)
+	if s.spelt != nil {
+		c, known = *s.spelt, true
+	}
+	o, err := s.assemble(s.header(r.db, key, c), r.ID)
+	if err != nil || !known || key == (op.Key{}) {
 		return false
 	}
 	e, err := r.link(o, s.Parents, s.Mark)
 	if err != nil || e.Author != s.Author {
 		return false
 	}
+	number, known := r.contextNumbers[c]
+	if !known {
+		number = Context(len(r.contexts))
+	}
+	if number != s.Context {
+		return false
+	}
+	r.numberContext(c)
 	e.frame = frame
 	r.stageEntry(&e, key, s.Parents)
 	return true

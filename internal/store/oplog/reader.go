@@ -23,6 +23,7 @@ type Reader struct {
 	// The Log only appends to these slices and to the last block, so a snapshot
 	// needs no copy and no lock.
 	keys     []op.Key
+	contexts []context
 	tail     []*block // the newest blocks; all before them are in the index file
 	tailAt   int      // the number of tail[0]
 	recent   []byte   // the newest bytes of the log, staged frames included
@@ -104,8 +105,9 @@ func (r *Reader) AppendIDs(ids []op.ID, positions []Pos) []op.ID {
 // Mark is Entry(p).Mark.
 func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
 
-// AppendMarks appends the mark of each position, faster than Mark would.
-func (r *Reader) AppendMarks(marks []uint32, positions []Pos) []uint32 {
+// AppendMarks appends the mark of each position, faster than Mark would. It also
+// returns the greatest of their depths.
+func (r *Reader) AppendMarks(marks []uint32, positions []Pos) (_ []uint32, depth uint32) {
 	var spare entry
 	for _, p := range positions {
 		e := r.inTail(p)
@@ -113,8 +115,9 @@ func (r *Reader) AppendMarks(marks []uint32, positions []Pos) []uint32 {
 			e = r.entry(p, &spare)
 		}
 		marks = append(marks, e.Mark)
+		depth = max(depth, e.Depth)
 	}
-	return marks
+	return marks, depth
 }
 
 // Entries yields the entries at from through to, both included, as far as the log
@@ -271,7 +274,7 @@ func (r *Reader) Op(p Pos) (*op.Op, error) {
 
 // Assemble is Op for one who has already read the record at p.
 func (r *Reader) Assemble(p Pos, record Record) (*op.Op, error) {
-	o, err := record.assemble(r.db, r.KeyOf(record.Author), r.ID)
+	o, err := record.assemble(r.Header(record), r.ID)
 	if err != nil || o.ID != r.ID(p) {
 		r.fail(fmt.Errorf("record %d does not have the id that the index gives it", p))
 		return nil, r.Err()

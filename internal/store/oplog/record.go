@@ -16,6 +16,8 @@ import (
 type Record struct {
 	Author   Author
 	Seq      uint32
+	Depth    uint32
+	Context  Context
 	Parents  []Pos  // ascending
 	Rest     []byte // see op.Op.Rest
 	Mark     uint32
@@ -25,17 +27,20 @@ type Record struct {
 
 // A record is encoded as
 //
-//	author<<3 | flags, seq, mark    varints
+//	author<<4 | flags               a varint
+//	seq, depth, context, mark       varints
+//	partition, catalog              with hasContext
 //	key                             with hasKey
 //	note                            with hasNote: a length and the bytes
 //	parents                         a count, and gaps (see appendParents)
 //	database, parents' ids          with hasIDs
 //	rest                            to the end
 const (
-	hasKey   = 1 << iota // on an author's first record, and with hasIDs
-	hasNote              // when the note is not empty
-	hasIDs               // on the device's own records, which so depend on no other
-	flagBits = iota
+	hasKey     = 1 << iota // on an author's first record, and with hasIDs
+	hasNote                // when the note is not empty
+	hasIDs                 // on the device's own records, which so depend on no other
+	hasContext             // on a context's first record, and with hasKey
+	flagBits   = iota
 )
 
 const (
@@ -49,8 +54,9 @@ const (
 // stored is a Record with the parts that only some records have.
 type stored struct {
 	Record
-	key []byte
-	ids []byte
+	spelt *context
+	key   []byte
+	ids   []byte
 }
 
 func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
@@ -58,7 +64,12 @@ func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
 		flags |= hasNote
 	}
 	b = codec.AppendInt(b, uint64(r.Author)<<flagBits|flags)
-	b = codec.AppendInt(codec.AppendInt(b, r.Seq), r.Mark)
+	b = codec.AppendInt(codec.AppendInt(b, r.Seq), r.Depth)
+	b = codec.AppendInt(codec.AppendInt(b, r.Context), r.Mark)
+	if flags&hasContext != 0 {
+		c := contextOf(o)
+		b = c.appendTo(b)
+	}
 	if flags&hasKey != 0 {
 		b = append(b, o.Author[:]...)
 	}
@@ -84,7 +95,14 @@ func decodeRecord(b []byte, p Pos, received int64) (stored, error) {
 func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error) {
 	r := codec.NewReader(b)
 	head := r.AtMost(math.MaxUint32<<flagBits, "an author's number")
-	s := stored{Record: Record{Author: Author(head >> flagBits), Seq: readUint32(&r), Mark: readUint32(&r), Received: received}}
+	s := stored{Record: Record{Author: Author(head >> flagBits), Received: received}}
+	s.Seq = readUint32(&r)
+	s.Depth = readUint32(&r)
+	s.Context = Context(readUint32(&r))
+	s.Mark = readUint32(&r)
+	if head&hasContext != 0 {
+		s.spelt = new(readContext(&r))
+	}
 	if head&hasKey != 0 {
 		s.key = r.Take(len(op.Key{}))
 	}
@@ -185,15 +203,12 @@ func sortParents(dst, parents []Pos, p Pos) []Pos {
 
 // assemble rebuilds the operation, given the ids of positions. It shares no
 // memory with r.
-func (r *Record) assemble(db op.ID, author op.Key, id func(Pos) op.ID) (*op.Op, error) {
-	if len(r.Parents) == 0 {
-		db = op.ID{}
-	}
+func (r *Record) assemble(h op.Header, id func(Pos) op.ID) (*op.Op, error) {
 	parents := make([]op.ID, len(r.Parents))
 	for i, p := range r.Parents {
 		parents[i] = id(p)
 	}
-	return op.Assemble(db, author, r.Seq, op.AppendSorted(nil, parents), slices.Clone(r.Rest))
+	return op.Assemble(h, op.AppendSorted(nil, parents), slices.Clone(r.Rest))
 }
 
 // standalone rebuilds the operation of a record that has its key and ids.
@@ -202,7 +217,7 @@ func (s *stored) standalone() (*op.Op, error) {
 	for i := range parents {
 		parents[i] = op.ID(s.ids[(1+i)*idBytes:])
 	}
-	return op.Assemble(op.ID(s.ids), op.Key(s.key), s.Seq, parents, slices.Clone(s.Rest))
+	return op.Assemble(s.header(op.ID(s.ids), op.Key(s.key), *s.spelt), parents, slices.Clone(s.Rest))
 }
 
-func (s *stored) isStandalone() bool { return s.key != nil && s.ids != nil }
+func (s *stored) isStandalone() bool { return s.key != nil && s.ids != nil && s.spelt != nil }

@@ -53,11 +53,12 @@ func (r *recovery) salvage(had Pos) (*Damage, error) {
 // A salvager rebuilds operations from the good frames beyond damage.
 type salvager struct {
 	*recovery
-	onlyOwn bool
-	db      op.ID
-	newKeys map[Author]op.Key
-	idFile  disk.File
-	idCache []cachedID // by position, modulo the length
+	onlyOwn     bool
+	db          op.ID
+	newKeys     map[Author]op.Key
+	newContexts map[Context]context
+	idFile      disk.File
+	idCache     []cachedID // by position, modulo the length
 
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
@@ -79,7 +80,9 @@ func (r *recovery) writeSalvage(onlyOwn bool) (int, error) {
 	if err := ids.Truncate(0); err != nil {
 		return 0, err
 	}
-	s := salvager{recovery: r, onlyOwn: onlyOwn, newKeys: map[Author]op.Key{}, idFile: ids, idCache: make([]cachedID, 1<<14)}
+	s := salvager{recovery: r, onlyOwn: onlyOwn, idFile: ids, idCache: make([]cachedID, 1<<14)}
+	s.newKeys = map[Author]op.Key{}
+	s.newContexts = map[Context]context{}
 	s.db = s.idOf(1)
 	err = disk.Replace(r.fs, SalvageFile, func(out io.Writer) error {
 		s.out = out
@@ -136,6 +139,9 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 	if record.key != nil {
 		s.newKeys[record.Author] = op.Key(record.key)
 	}
+	if record.spelt != nil {
+		s.newContexts[record.Context] = *record.spelt
+	}
 	if record.isStandalone() {
 		o, _ := record.standalone()
 		return o
@@ -144,7 +150,7 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 	if s.onlyOwn || key == (op.Key{}) || slices.ContainsFunc(record.Parents, func(p Pos) bool { return s.idOf(p) == op.ID{} }) {
 		return nil
 	}
-	o, err := record.assemble(s.db, key, s.idOf)
+	o, err := record.assemble(record.header(s.db, key, s.contextOf(record.Context)), s.idOf)
 	if err != nil {
 		return nil
 	}
@@ -164,6 +170,19 @@ func (s *salvager) keyOf(a Author) op.Key {
 		return s.old.keys[a]
 	}
 	return key
+}
+
+// contextOf returns a context, or zero if every mention of it is lost. The id then
+// comes out wrong, and the operation is dropped.
+func (s *salvager) contextOf(number Context) context {
+	if c, known := s.context(number); known {
+		return c
+	}
+	c, known := s.newContexts[number]
+	if !known && s.old != nil && uint64(number) < uint64(len(s.old.contexts)) {
+		return s.old.contexts[number]
+	}
+	return c
 }
 
 func (s *salvager) idOffset(p Pos) int64 { return int64(p-s.saved-1) * int64(idBytes) }

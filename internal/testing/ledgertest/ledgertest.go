@@ -26,7 +26,7 @@ func Genesis(schema string, threshold int, founders ...*op.Signer) op.Verified {
 	for _, f := range founders {
 		g.Founders = append(g.Founders, f.Key())
 	}
-	return must(founders[0].Sign(op.Draft{Seq: 1, Body: g}))
+	return must(Sign(founders[0], op.Draft{Seq: 1, Body: g}))
 }
 
 func must[T any](v T, err error) T {
@@ -62,6 +62,7 @@ type Author struct {
 
 // Founder continues the chain of the genesis's author, with the founders' grant.
 func Founder(s *op.Signer, genesis op.Verified) *Author {
+	Know(genesis.Op())
 	db := genesis.Op().ID
 	return &Author{Signer: s, DB: db, Uses: []op.GrantRef{{Op: db}}, Seq: 1, Prev: db}
 }
@@ -70,7 +71,10 @@ func Founder(s *op.Signer, genesis op.Verified) *Author {
 // mention, are parents without being listed.
 func (a *Author) Next(body op.Body, parents ...op.Verified) op.Verified {
 	a.Time++
-	v := must(a.Sign(op.Draft{DB: a.DB, Seq: a.Seq + 1, Prev: a.Prev, Parents: IDs(parents...), Time: a.Time, Uses: a.Uses, Body: body}))
+	for _, parent := range parents {
+		Know(parent.Op())
+	}
+	v := must(Sign(a.Signer, op.Draft{DB: a.DB, Seq: a.Seq + 1, Prev: a.Prev, Parents: IDs(parents...), Time: a.Time, Uses: a.Uses, Body: body}))
 	a.Seq, a.Prev = v.Op().Seq, v.Op().ID
 	return v
 }
@@ -147,6 +151,7 @@ func (r *Replica) Crash() {
 func (r *Replica) Stage(ops ...op.Verified) {
 	r.t.Helper()
 	for _, v := range ops {
+		Know(v.Op())
 		_, err := r.Submit(v)
 		r.check(err)
 	}
@@ -157,6 +162,9 @@ func (r *Replica) Save() ledger.Batch {
 	r.t.Helper()
 	batch, err := r.Commit(r.Now)
 	r.check(err)
+	for _, saved := range batch.Ops {
+		Know(saved.Op)
+	}
 	r.Now++
 	return batch
 }

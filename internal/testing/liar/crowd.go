@@ -26,12 +26,12 @@ type Crowd struct {
 }
 
 // Write gives every peer the pen's next operation, within a few milliseconds.
-func (c *Crowd) Write(pen *Pen, body op.Body, parents []op.ID) op.ID {
+func (c *Crowd) Write(pen *Pen, body op.Body, parents []Parent) Parent {
 	v := pen.next(body, parents)
 	c.adding.Lock()
 	defer c.adding.Unlock()
 	c.added = append(c.added, v)
-	return v.Op().ID
+	return Parent{v.Op().ID, v.Op().Depth}
 }
 
 // take returns what has been written, but not so often that fsyncs hold the peers up.

@@ -100,7 +100,7 @@ func NewFlooder(attack Attack, pen *Pen, arsenal *Arsenal, seed uint64) *Flooder
 func (f *Flooder) vouchForChain() {
 	f.pen.Time++
 	fork := *f.pen // it is never admitted, so the pen's own chain does not move
-	f.waiting = append(f.waiting, fork.Next(op.Merge{}, f.arsenal.chain[len(f.arsenal.chain)-1].ID))
+	f.waiting = append(f.waiting, fork.Next(op.Merge{}, Parents(f.arsenal.chain[len(f.arsenal.chain)-1])...))
 }
 
 // Connect begins the attack.

@@ -50,7 +50,7 @@ func Equivocate(branches []*op.Op, links int) *Forker {
 func VouchDirectly(store Store, pen Pen, branches []*op.Op) *Forker {
 	f := &Forker{store: store, every: 500 * time.Millisecond}
 	for some := range slices.Chunk(branches, int(limit.VouchedBranches.Burst)) {
-		f.hands = append(f.hands, store.Add(pen.Next(op.Merge{}, ids(some)...)))
+		f.hands = append(f.hands, store.Add(pen.Next(op.Merge{}, Parents(some...)...)))
 	}
 	return f
 }
@@ -61,8 +61,8 @@ func VouchDirectly(store Store, pen Pen, branches []*op.Op) *Forker {
 func VouchHidden(store Store, inner, outer Pen, branches []*op.Op) *Forker {
 	f := &Forker{store: store, every: 500 * time.Millisecond}
 	for some := range slices.Chunk(branches, limit.Parents-2) {
-		hidden := store.Add(inner.Next(op.Merge{}, ids(some)...))
-		f.hands = append(f.hands, store.Add(outer.Next(op.Merge{}, hidden[0].ID)))
+		hidden := store.Add(inner.Next(op.Merge{}, Parents(some...)...))
+		f.hands = append(f.hands, store.Add(outer.Next(op.Merge{}, Parents(hidden...)...)))
 	}
 	return f
 }
@@ -95,13 +95,6 @@ func Conspire(style Style, pens []Pen, count int, body op.Body, links int) []*Fo
 		}
 	}
 	return actors
-}
-
-func ids(ops []*op.Op) (all []op.ID) {
-	for _, o := range ops {
-		all = append(all, o.ID)
-	}
-	return all
 }
 
 // Connect adds a link, which is next in turn for a hand.

@@ -20,6 +20,12 @@ func (h *History) validate(n *node) error {
 	if n.DB != h.nodes[0].ID {
 		return errors.New("it is of another database")
 	}
+	if n.Depth != n.depth || n.Catalog != n.catalog.Hash() {
+		return errors.New("its header has the wrong depth or catalog")
+	}
+	if n.Partition != schema.Root {
+		return errors.New("the database has no groups")
+	}
 	if prev := h.byID[n.Prev]; n.Seq > 1 && (prev.Author != n.Author || prev.Seq != n.Seq-1) {
 		return errors.New("its prev is not its author's operation before it")
 	}
@@ -31,13 +37,7 @@ func (h *History) validate(n *node) error {
 	if err := h.validSigners(n); err != nil {
 		return err
 	}
-	if err := h.validBody(n); err != nil {
-		return err
-	}
-	if !h.judge(&n.past).live(n) {
-		return errors.New("it is cancelled by its own past")
-	}
-	return nil
+	return h.validBody(n)
 }
 
 func (h *History) validGenesis(n *node, g op.Genesis) (err error) {
@@ -90,6 +90,10 @@ func (h *History) validBody(n *node) (err error) {
 			return errors.New("what it withdraws is no revocation")
 		}
 		return h.mayRevoke(n, revocation.Grants)
+	case op.Proof:
+		if g, ok := h.grant(body.Grant); !ok || body.Grant == h.foundersGrant() || g.key != n.Evidence[0].Author {
+			return errors.New("its evidence is not by the key of a grant that can be suspended")
+		}
 	case op.Schema:
 		if !slices.Equal(n.Uses, []op.GrantRef{h.foundersGrant()}) {
 			return errors.New("a schema change uses the founders' grant and no other")
@@ -128,10 +132,17 @@ func (h *History) validRevocation(n *node, r op.Revocation) error {
 	if err := h.mayRevoke(n, r.Grants); err != nil {
 		return err
 	}
+	var authors []op.Key
 	for _, id := range r.Cut {
+		authors = append(authors, h.byID[id].Author)
+	}
+	for _, m := range r.Marks {
+		authors = append(authors, m.Author)
+	}
+	for _, author := range authors {
 		byGrantee := func(ref op.GrantRef) bool {
 			g, _ := h.grant(ref)
-			return g.key == h.byID[id].Author
+			return g.key == author
 		}
 		if !slices.ContainsFunc(r.Grants, byGrantee) {
 			return errors.New("its cut has an operation of a key that it does not revoke")

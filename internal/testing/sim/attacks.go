@@ -147,10 +147,18 @@ func (c *chaos) invalid(a, colluder ledgertest.Author) (encoded [][]byte) {
 	case 4: // under another key's grant
 		a.Uses = colluder.Uses
 		ops = append(ops, a.Next(c.rows()))
-	case 5: // after its own revocation
-		puppet, grant := a.Enrol(ledgertest.Signer("puppet", a.Time), "volunteer", group)
-		revocation := a.Revoke(puppet)
-		ops = append(ops, grant, revocation, puppet.Next(ledgertest.Report(group, "x", 1), revocation))
+	case 5: // with a header that its parents contradict
+		d := ledgertest.Place(op.Draft{DB: a.DB, Seq: a.Seq + 1, Prev: a.Prev, Time: a.Time, Uses: a.Uses, Body: c.rows()})
+		if a.Time%2 == 0 {
+			d.Catalog[0]++
+		} else {
+			d.Depth++
+		}
+		v, err := a.Sign(d)
+		if err != nil {
+			panic(err)
+		}
+		ops = append(ops, v)
 	}
 	for _, v := range append(ops, colluder.Next(op.Merge{}, ops[len(ops)-1])) {
 		encoded = append(encoded, v.Op().Encode())
@@ -159,7 +167,8 @@ func (c *chaos) invalid(a, colluder ledgertest.Author) (encoded [][]byte) {
 }
 
 func pen(a *ledgertest.Author) liar.Pen {
-	return liar.Pen{Signer: a.Signer, DB: a.DB, Grant: a.Uses[0]}
+	first := ledgertest.Place(op.Draft{Seq: 1, Uses: a.Uses})
+	return liar.Pen{Signer: a.Signer, DB: a.DB, Grant: a.Uses[0], Depth: first.Depth - 1, Catalog: first.Catalog}
 }
 
 // equivocate deals each of several replicas its own hand of a key's branches.
