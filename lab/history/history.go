@@ -81,7 +81,7 @@ func Get(ctx context.Context, cache string, p Params) (*History, error) {
 // format names the generator and the engine's files. Raise it when either
 // changes, so that both versions can stay in the cache. If that is forgotten,
 // a folder that the engine can no longer open as it is gets made again.
-const format = 1
+const format = 2
 
 // The parts of a cache entry. The summary is written last.
 const (

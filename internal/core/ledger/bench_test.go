@@ -40,7 +40,7 @@ func (n *network) next(a *ledgertest.Author, body op.Body, parents int) op.Verif
 	for p := n.Log().Len(); p > 0 && len(d.Parents) < parents; p-- {
 		d.Parents = append(d.Parents, n.Log().ID(p))
 	}
-	v := must(a.Sign(d))
+	v := must(ledgertest.Sign(a.Signer, d))
 	a.Seq, a.Prev = d.Seq, v.Op().ID
 	return v
 }
@@ -115,7 +115,7 @@ func BenchmarkOldPolicyChange(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				d := op.Draft{DB: n.DB(), Seq: 1, Time: int64(n.Log().Len()), Uses: n.founder.Uses, Body: op.Schema{Text: tighten(most(i))}}
-				must(n.Submit(must(n.founder.Sign(d))))
+				must(n.Submit(must(ledgertest.Sign(n.founder.Signer, d))))
 				must(n.Commit(1))
 			}
 		})

@@ -94,7 +94,7 @@ func (m *oracle) add(o *op.Op) bool {
 			return false
 		}
 	}
-	if !m.under(n.past).entitled(n) || !m.allowed(n) {
+	if !m.allowed(n) {
 		return false
 	}
 	m.nodes[o.ID] = n

@@ -111,7 +111,7 @@ func (h *history) draw() op.Verified {
 		d.Parents = append(d.Parents, recent(rng, h.valid).Op().ID)
 	}
 	d.Body = h.body(use.Op == h.db)
-	v, err := h.signers[author].Sign(d)
+	v, err := ledgertest.Sign(h.signers[author], d)
 	if err != nil {
 		panic(err)
 	}

@@ -54,7 +54,7 @@ func (h *history) try(by *op.Signer, use op.GrantRef, body op.Body) {
 	for range 1 + h.rng.IntN(2) {
 		d.Parents = append(d.Parents, pick(h.rng, h.valid).Op().ID)
 	}
-	if v := must(by.Sign(d)); h.add(v.Op()) {
+	if v := must(ledgertest.Sign(by, d)); h.add(v.Op()) {
 		h.valid = append(h.valid, v)
 	}
 }

@@ -17,7 +17,7 @@ func sample(t testing.TB) []byte {
 		t.Fatal(err)
 	}
 	db := genesis.Op().ID
-	merge, err := s.Sign(op.Draft{DB: db, Seq: 2, Prev: db, Uses: []op.GrantRef{{Op: db}}})
+	merge, err := s.Sign(op.Draft{DB: db, Seq: 2, Prev: db, Depth: 2, Uses: []op.GrantRef{{Op: db}}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 var (
@@ -128,7 +129,7 @@ func (r *replica) generate(ops int) {
 		inParallel(batch, 1, func(from, to int) { // the author forks, so that signing can use several cores
 			prev, seq := top.ID, top.Seq
 			for i := from; i < to; i++ {
-				signed[i] = must(founder.Sign(op.Draft{DB: db, Seq: seq + 1, Prev: prev, Uses: []op.GrantRef{{Op: db}},
+				signed[i] = must(ledgertest.Sign(founder, op.Draft{DB: db, Seq: seq + 1, Prev: prev, Uses: []op.GrantRef{{Op: db}},
 					Time: now + 20*int64(i), Body: op.Rows{changes[i]}}))
 				prev, seq = signed[i].Op().ID, seq+1
 			}

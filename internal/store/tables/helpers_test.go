@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 var founder = op.NewSigner([32]byte{1})
@@ -34,7 +35,7 @@ func must[T any](v T, err error) T {
 }
 
 func genesis(text string) op.Verified {
-	return must(founder.Sign(op.Draft{Seq: 1, Body: op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: text}}))
+	return must(ledgertest.Sign(founder, op.Draft{Seq: 1, Body: op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: text}}))
 }
 
 // A replica is a ledger and its tables. The tables have a folder of their own,

@@ -20,6 +20,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // Foreign keys in and out of the key, nullable, chained and two in one table.
@@ -85,7 +86,7 @@ func randomHistory(rng *rand.Rand, size int) history {
 		if d.Body = randomRows(rng, n.catalog, d.Time); rng.IntN(15) == 0 {
 			d.Body = op.Schema{Text: pick(rng, randomMigrations...)}
 		}
-		n.Verified = must(founder.Sign(d))
+		n.Verified = must(ledgertest.Sign(founder, d))
 		var err error
 		if s, ok := d.Body.(op.Schema); ok {
 			n.version, err = schema.Compile(n.catalog, n.Op().ID, n.depth, s.Text)

@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 const stockSchema = `
@@ -104,7 +105,7 @@ func TestForksAreListed(t *testing.T) {
 	r := founded(t, stockSchema)
 	db := r.ledger.DB()
 	for time := range int64(3) {
-		r.admit(must(founder.Sign(op.Draft{DB: db, Seq: 2, Prev: db, Time: time, Uses: []op.GrantRef{{Op: db}}})))
+		r.admit(must(ledgertest.Sign(founder, op.Draft{DB: db, Seq: 2, Prev: db, Time: time, Uses: []op.GrantRef{{Op: db}}})))
 		r.commit()
 	}
 	r.expect(`SELECT * FROM tidewatch_forks`, fmt.Sprintf(`"%v" 3`, founder.Key()))
@@ -178,7 +179,7 @@ func TestASchemaChangeRevisitsGrantsOnlyIfItRenamesARole(t *testing.T) {
 		t.Errorf("a new role took %v allocations, with %d grants", allocs, grants)
 	}
 	db := r.ledger.DB()
-	r.admit(must(founder.Sign(op.Draft{DB: db, Seq: 1, Uses: []op.GrantRef{{Op: db}}, Body: op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"}})))
+	r.admit(must(ledgertest.Sign(founder, op.Draft{DB: db, Seq: 1, Uses: []op.GrantRef{{Op: db}}, Body: op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"}})))
 	r.commit()
 	r.expect(`SELECT count(*) FROM tidewatch_grants WHERE role GLOB 'helper_*'`, fmt.Sprint(grants))
 }

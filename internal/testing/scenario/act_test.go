@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // An act is one device doing one thing, through the calls that the product makes.
@@ -153,7 +154,7 @@ func (a *act) forge(args []string) []string {
 			d.Seq, d.Prev = o.Seq+1, o.ID
 		}
 	}
-	return a.submit(must(a.by.signer.Sign(d)))
+	return a.submit(must(ledgertest.Sign(a.by.signer, d)))
 }
 
 func (a *act) propose(args []string) []string {

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
@@ -66,7 +67,7 @@ func generate(rng *rand.Rand, schemaText string, size int) *generator {
 		genesis.Founders = append(genesis.Founders, f.Key())
 	}
 	slices.SortFunc(genesis.Founders, op.Key.Compare)
-	g.try(g.actors[0], must(g.actors[0].Sign(op.Draft{Seq: 1, Body: genesis})), true)
+	g.try(g.actors[0], must(ledgertest.Sign(g.actors[0].Signer, op.Draft{Seq: 1, Body: genesis})), true)
 	for _, a := range g.actors {
 		a.heads = []op.ID{g.db()}
 	}
@@ -192,10 +193,20 @@ func (t *turn) sign(body op.Body) (op.Verified, bool) {
 			rows[i].Lift = min(pick[int64](t.rng, 0, 0, 0, 0, 0, 0, 1, 2, 900), math.MaxInt64-d.Time)
 		}
 	}
+	d = ledgertest.Place(d)
+	switch t.rng.IntN(160) {
+	case 0:
+		d.Depth += pick[uint32](t.rng, 1, math.MaxUint32)
+	case 1:
+		d.Catalog = pick(t.rng, t.past...).Catalog
+	case 2:
+		d.Partition = "a"
+	}
 	v, err := t.Sign(d)
 	if err != nil {
 		return v, false
 	}
+	ledgertest.Know(v.Op())
 	if slices.Contains(d.Uses, op.GrantRef{Op: t.db()}) || t.chance(0.02) {
 		for _, i := range t.rng.Perm(len(t.founders))[:t.quorum] {
 			if signed, err := t.founders[i].Cosign(v); err == nil && t.chance(0.85) {
@@ -299,7 +310,7 @@ func (t *turn) twin(o *op.Op) {
 		others[i] = t.changeOf(t.catalog.Tables[c.Table])
 		others[i].Key, others[i].Lift = c.Key, c.Lift
 	}
-	if d.Body = others; t.try(t.actor, must(t.Sign(d)), false) {
+	if d.Body = others; t.try(t.actor, must(ledgertest.Sign(t.Signer, d)), false) {
 		t.heads = append(t.heads, o.ID)
 		t.twins++
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
@@ -134,6 +135,7 @@ func (w *world) clock(p *person) time.Time {
 
 // publish records an operation that p has saved, and sends it round.
 func (w *world) publish(p *person, v op.Verified, label string) {
+	ledgertest.Know(v.Op())
 	check(w.history.Add(v.Op()))
 	p.wrote++
 	label = cmp.Or(label, fmt.Sprint(p.name, ".", p.wrote))
