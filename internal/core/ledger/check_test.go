@@ -48,6 +48,12 @@ func TestValidity(t *testing.T) {
 			g.lead.Seq++
 			return g.lead.Next(op.Merge{})
 		}},
+		{"too great a depth", "claims depth", func(g *group) op.Verified { return misplaced(g.lead, func(d *op.Draft) { d.Depth++ }) }},
+		{"too small a depth", "claims depth", func(g *group) op.Verified { return misplaced(g.lead, func(d *op.Draft) { d.Depth-- }) }},
+		{"another catalog", "another catalog", func(g *group) op.Verified { return misplaced(g.lead, func(d *op.Draft) { d.Catalog[0]++ }) }},
+		{"a group, where there are none", "no groups", func(g *group) op.Verified {
+			return misplaced(g.volunteer, func(d *op.Draft) { d.Partition = "a" })
+		}},
 		{"a fork", valid, func(g *group) op.Verified {
 			g.lead.Seq = 0
 			return g.lead.Next(op.Merge{})
@@ -61,14 +67,14 @@ func TestValidity(t *testing.T) {
 			return with(g.volunteer, ledgertest.Ref(g.add(g.lead.Next(op.Merge{})), 0)).Next(op.Merge{})
 		}},
 		{"the founders' grant, by another", "founders' signatures", func(g *group) op.Verified { return with(g.lead, g.founder.Uses...).Next(op.Merge{}) }},
-		{"a grant revoked in its past", "was revoked", func(g *group) op.Verified {
+		{"a grant revoked in its past", valid, func(g *group) op.Verified {
 			return g.volunteer.Next(op.Merge{}, g.add(g.lead.Revoke(g.volunteer)))
 		}},
-		{"a grant revoked far back in its past", "was revoked", func(g *group) op.Verified {
+		{"a grant revoked far back in its past", valid, func(g *group) op.Verified {
 			g.add(g.lead.Revoke(g.volunteer))
 			return g.volunteer.Next(op.Merge{}, g.add(g.founder.Next(op.Merge{}, g.add(g.lead.Next(op.Merge{})))))
 		}},
-		{"a grant cancelled in its past", "is cancelled", func(g *group) op.Verified {
+		{"a grant cancelled in its past", valid, func(g *group) op.Verified {
 			return g.volunteer.Next(op.Merge{}, g.add(g.founder.Revoke(g.lead)))
 		}},
 		{"a grant revoked concurrently", valid, func(g *group) op.Verified {
@@ -78,7 +84,7 @@ func TestValidity(t *testing.T) {
 		{"a revocation withdrawn in its past", valid, func(g *group) op.Verified {
 			return g.volunteer.Next(op.Merge{}, g.add(g.coordinator.Next(withdraw(g.add(g.lead.Revoke(g.volunteer))))))
 		}},
-		{"a revocation withdrawn concurrently", "was revoked", func(g *group) op.Verified {
+		{"a revocation withdrawn concurrently", valid, func(g *group) op.Verified {
 			r := g.add(g.lead.Revoke(g.volunteer))
 			g.add(g.lead.Next(withdraw(r)))
 			return g.volunteer.Next(op.Merge{}, r)
@@ -250,4 +256,11 @@ func FuzzNote(f *testing.F) {
 		r := g.replica(t)
 		r.DecodeNote(oplog.Record{Mark: mark, Note: note}, op.Kind(kind))
 	})
+}
+
+// misplaced signs an author's next merge, with a header that has been tampered with.
+func misplaced(a *ledgertest.Author, tamper func(*op.Draft)) op.Verified {
+	d := ledgertest.Place(op.Draft{DB: a.DB, Seq: a.Seq + 1, Prev: a.Prev, Uses: a.Uses})
+	tamper(&d)
+	return must(a.Sign(d))
 }

@@ -333,6 +333,7 @@ func TestImportTakesAnyOrderAndSaysWhatItRefused(t *testing.T) {
 
 	forged := last.Encode()
 	forged[len(forged)-5] ^= 1 // in the signature, so it has the same id
+	ledgertest.Know(last)
 	liar := &ledgertest.Author{Signer: clerk, DB: last.DB, Uses: last.Uses, Seq: last.Seq, Prev: last.ID}
 	forbidden := liar.Next(op.Rows{{Verb: op.Delete, Key: []op.Value{op.Text("south"), op.Text("x")}}})
 	ops = append(ops, ops[3], forbidden.Op(), liar.Next(op.Merge{}).Op())

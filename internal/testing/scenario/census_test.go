@@ -22,7 +22,7 @@ type census struct {
 // The model's reasons for refusing an operation.
 var refusals = []string{
 	"another database", "its prev", "not its author's", "only the founders co-sign", "no founder", "founders signed",
-	"cancelled by its own past", "constraint failed", "forbidden", "unknown role, or to an unusable key", "may not grant",
+	"depth or catalog", "constraint failed", "forbidden", "unknown role, or to an unusable key", "may not grant",
 	"may not manage", "its cut", "no revocation", "and no other",
 }
 
