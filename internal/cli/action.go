@@ -1,0 +1,270 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+)
+
+// An action is a change to who may do what, or to the schema. A device carries it
+// out by itself (direct), or proposes it to the founders (proposeCommand).
+type action struct {
+	cmd *cobra.Command
+	// ask, if set, lets a person fill in what the flags left open.
+	ask     func(ctx context.Context) error
+	request func(args []string) (request, error)
+	caution caution
+	done    string // what to say afterwards
+}
+
+// A caution is what happens before an action is carried out.
+type caution int
+
+const (
+	goAhead     caution = iota
+	askIfAble           // show the effect, and ask if a person is there: a script must be able to revoke
+	askOrRefuse         // and without a person, want --yes
+)
+
+// A request is an action in the API's terms.
+type request struct {
+	method, path string
+	body         client.Object // nil if options go in the URL
+	proposal     client.Object
+}
+
+type written struct {
+	Op      *tidewatch.ID `json:"op"`
+	Warning string        `json:"warning,omitempty"`
+}
+
+type dryRun struct {
+	Op     *tidewatch.ID `json:"op"`
+	DryRun bool          `json:"dry_run"`
+	tidewatch.Effect
+}
+
+func (r request) send(ctx context.Context, c *client.Client) (written, error) {
+	return client.Call[written](ctx, c, r.method, r.path, r.body)
+}
+
+func (r request) dryRun(ctx context.Context, c *client.Client) (dryRun, error) {
+	if r.body == nil {
+		return client.Call[dryRun](ctx, c, r.method, r.path+"?dry_run=true", nil)
+	}
+	body := maps.Clone(r.body)
+	body["dry_run"] = true
+	return client.Call[dryRun](ctx, c, r.method, r.path, body)
+}
+
+// complete makes the request, first asking for what is missing if it may.
+func (a action) complete(ctx context.Context, args []string, mayAsk bool) (request, error) {
+	if a.ask != nil && mayAsk && terminal.CanAsk() {
+		if err := a.ask(ctx); err != nil {
+			return request{}, err
+		}
+	}
+	return a.request(args)
+}
+
+func direct(g *globals, define func() action) *cobra.Command {
+	a := define()
+	var onlyShow, yes bool
+	a.cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change")
+	if a.caution != goAhead {
+		a.cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	}
+	a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+		r, err := a.complete(ctx, args, !yes && !g.json)
+		if err != nil {
+			return err
+		}
+		if onlyShow {
+			effect, err := r.dryRun(ctx, c)
+			if err != nil {
+				return err
+			}
+			return g.show(effect, func() { printEffect(ctx, g.out, c, effect.Effect) })
+		}
+		var result written
+		needed, err := g.confirm(ctx, c, r, a.caution, yes)
+		if err == nil && needed {
+			result, err = r.send(ctx, c)
+		}
+		switch {
+		case err != nil:
+			return err
+		case result.Op == nil:
+			return g.showf(result, "There was nothing to change.\n")
+		}
+		return g.showf(result, a.done+"\n", result.Op.Short())
+	})
+	return a.cmd
+}
+
+// confirm shows what r would do, and says whether to go ahead.
+func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) (bool, error) {
+	asking := !yes && !g.json && terminal.CanAsk()
+	if level == goAhead || g.json && (yes || level == askIfAble) {
+		return true, nil
+	}
+	if asking {
+		r.pinCut(time.Now())
+	}
+	effect, err := r.dryRun(ctx, c)
+	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
+		return false, err
+	}
+	shown := g.out
+	if asking || g.json {
+		shown = g.notes
+	}
+	printEffect(ctx, shown, c, effect.Effect)
+	switch {
+	case !asking && !yes && level == askOrRefuse:
+		return false, errors.New("nothing was changed; add --yes to go ahead")
+	case !asking:
+		return true, nil
+	case !terminal.Ask(ctx, "Go ahead?"):
+		return false, errors.New("nothing was changed")
+	case level == askOrRefuse:
+		// Against a schema that has changed meanwhile, the same file could drop a policy.
+		if now, err := r.dryRun(ctx, c); err != nil || !slices.Equal(now.Steps, effect.Steps) {
+			return false, cmp.Or(err, errors.New("another device has just changed the schema, so nothing was changed; run this again"))
+		}
+	}
+	return true, nil
+}
+
+// pinCut makes a revocation with --keep-all keep what is here now, and not what
+// the thief adds while a person reads the question.
+func (r request) pinCut(now time.Time) {
+	if r.path == revocationsPath && len(r.body) == 1 {
+		r.body["since"] = now
+	}
+}
+
+func grantAction() action {
+	return action{
+		cmd: &cobra.Command{
+			Use:   "grant KEY ROLE SCOPE",
+			Short: "Give a device a role",
+			Long: `Give the device with this key a role within a scope; '*' is every scope. The device
+prints its key with id. For a device that can reach this one, invite is easier.`,
+			Example: "  tidewatch grant $(tidewatch id --dir phone) volunteer north",
+			Args:    takes(3, 3),
+		},
+		request: func(args []string) (request, error) {
+			body := client.Object{"key": args[0], "role": args[1], "scope": args[2]}
+			return request{http.MethodPost, "/v1/grants", body, client.Object{"grants": []any{body}}}, nil
+		},
+		done: "Granted, by operation %s.",
+	}
+}
+
+func unrevokeAction() action {
+	return action{
+		cmd: &cobra.Command{
+			Use:     "unrevoke OP",
+			Short:   "Withdraw a revocation",
+			Long:    "Withdraw a revocation, so that the grants and the operations that it cancelled are live again.",
+			Example: "  tidewatch sql 'SELECT op, key, status FROM tidewatch_revocations'\n  tidewatch unrevoke 77b0",
+			Args:    takes(1, 1),
+		},
+		request: func(args []string) (request, error) {
+			return request{http.MethodDelete, revocationsPath + "/" + url.PathEscape(args[0]), nil, client.Object{"withdraw": args[0]}}, nil
+		},
+		caution: askIfAble,
+		done:    "Withdrawn, by operation %s.",
+	}
+}
+
+func migrateAction() action {
+	return action{
+		cmd: &cobra.Command{
+			Use:   "migrate FILE",
+			Short: "Change the schema",
+			Long: `Take the whole new schema, show how it differs from the present one, and ask before
+changing it on every replica. What is unsafe while devices are apart is refused.`,
+			Example: "  tidewatch migrate app.sql\n  tidewatch migrate app.sql --yes",
+			Args:    takes(1, 1),
+		},
+		request: func(args []string) (request, error) {
+			text, err := os.ReadFile(args[0])
+			body := client.Object{"schema": string(text)}
+			return request{http.MethodPost, "/v1/schema", body, body}, err
+		},
+		caution: askOrRefuse,
+		done:    "Changed the schema, by operation %s.",
+	}
+}
+
+// sampleOps is how many of the operations that would flip are described.
+const sampleOps = 10
+
+// printEffect puts revocations first: one that falls lets somebody back in.
+func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch.Effect) {
+	section := func(title string, rows int, t *terminal.Table) {
+		if rows > 0 {
+			fmt.Fprintln(w, title)
+			t.Print(w, "  ")
+		}
+	}
+	revocations := terminal.NewTable("revocation", "by", "of", "becomes")
+	for _, r := range e.Revocations {
+		revocations.Add(r.Op.Short(), r.Author.Short(), shorts(r.Keys), r.Status)
+	}
+	section("Revocations that would change. One that is no longer live lets its key back in:", len(e.Revocations), revocations)
+	grants := terminal.NewTable("key", "role", "scope", "becomes")
+	for _, g := range e.Grants {
+		grants.Add(g.Key.Short(), g.Role, g.Scope, g.Status)
+	}
+	section("Grants that would change:", len(e.Grants), grants)
+	steps := terminal.NewTable()
+	for _, step := range e.Steps {
+		steps.Add(step)
+	}
+	section("The schema would change:", len(e.Steps), steps)
+	section(terminal.Count(e.Cancelled, "operation")+" would be cancelled:", e.Cancelled, sample(ctx, c, e.CancelledOps, e.Cancelled))
+	section(terminal.Count(e.Revived, "operation")+" would be live again:", e.Revived, sample(ctx, c, e.RevivedOps, e.Revived))
+	if e.Cancelled+e.Revived == 0 {
+		fmt.Fprintln(w, "No operation here would be cancelled or revived.")
+	}
+	printWarning(w, e.Warning)
+}
+
+func printWarning(w io.Writer, warning string) {
+	if warning != "" {
+		fmt.Fprintf(w, "Warning: %s.\n", warning)
+	}
+}
+
+func sample(ctx context.Context, c *client.Client, ids []tidewatch.ID, total int) *terminal.Table {
+	t := terminal.NewTable()
+	ids = ids[:min(len(ids), sampleOps)]
+	for _, id := range ids {
+		if o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+id.String()); err != nil {
+			t.Add(id.Short())
+		} else {
+			t.Add(id.Short(), clock(o.ReceivedMs), "by "+o.Author.Short(), o.Summary)
+		}
+	}
+	if more := total - len(ids); more > 0 {
+		t.Add("and " + terminal.Number(more) + " more")
+	}
+	return t
+}
