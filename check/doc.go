@@ -4,11 +4,12 @@
 //
 // Each package imports only those above it:
 //
+//	replica  the binary and its HTTP API
 //	wire     operations, signatures and export files, from docs/protocol.md
+//	history  depths and catalogs, for the headers of the checker's own operations
 //	app      the schema, transactions and queries that the clients use
 //	model    what the tables and the state hash must be
 //	record   what was seen at a replica
-//	replica  the binary and its HTTP API
 //	liar     the attacks
 //	agent    one replica with its clients and its liar; one machine's part
 //	judge    holds the records to the promises

@@ -150,6 +150,11 @@ func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
 	})
 }
 
+// Fetch lets the checker's own operations name as a parent one that the replica holds.
+func (a *Agent) Fetch(ctx context.Context, op wire.ID) error {
+	return a.retry(ctx, func(ctx context.Context, s *session) error { return a.World.History.Fetch(ctx, s.API, s.Key, op) })
+}
+
 // Shows reports whether the replica is up, and an operation is visible there.
 func (a *Agent) Shows(ctx context.Context, op wire.ID) bool {
 	s := a.current.Load()

@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"slices"
 
+	"tidewatch.example/tidewatch/check/history"
 	"tidewatch.example/tidewatch/check/wire"
 )
 
@@ -50,15 +51,30 @@ type Table struct {
 	Columns []string
 	Key     int // how many columns, from the first, are the primary key
 	Counter int // the column that is a counter, or 0
-	Parent  int // the table that Foreign points at
-	Foreign []int
+	Foreign []ForeignKey
 }
+
+// A ForeignKey points at the primary key of another table.
+type ForeignKey struct {
+	Columns  []int
+	Parent   int
+	OnDelete Action
+}
+
+// An Action is what the delete of a parent does to its children.
+type Action int
+
+const (
+	NoAction Action = iota
+	Cascade
+	SetNull
+)
 
 // Tables lists the tables by number. Parents come before their children.
 var Tables = []Table{
 	{Name: "shelters", Columns: []string{"org", "id", "name", "lat", "beds", "reserved", "occupancy", "note"}, Key: 2, Counter: Occupancy},
-	{Name: "tasks", Columns: []string{"org", "id", "shelter_org", "shelter"}, Key: 2, Parent: Shelters, Foreign: []int{2, 3}},
-	{Name: "assignments", Columns: []string{"org", "task", "volunteer", "status"}, Key: 3, Parent: Tasks, Foreign: []int{0, 1}},
+	{Name: "tasks", Columns: []string{"org", "id", "shelter_org", "shelter"}, Key: 2, Foreign: []ForeignKey{{[]int{2, 3}, Shelters, Cascade}}},
+	{Name: "assignments", Columns: []string{"org", "task", "volunteer", "status"}, Key: 3, Foreign: []ForeignKey{{[]int{0, 1}, Tasks, Cascade}}},
 	{Name: "receipts", Columns: []string{"org", "client", "request", "writes"}, Key: 2, Counter: 3},
 	{Name: "diary", Columns: []string{"org", "id", "body"}, Key: 2},
 }
@@ -74,26 +90,30 @@ type World struct {
 	Founders []wire.Key // any two may act
 	Replicas []wire.Key
 	Founding []*wire.Op // the genesis, and the replicas' grants
+	// History has every operation that this process has signed, or has fetched in order to build on it.
+	History history.Index
 }
 
 // NewWorld founds a database.
 func NewWorld(seed uint64, replicas int) *World {
 	w := &World{Seed: seed}
-	genesis := &wire.Op{Version: 1, Seq: 1, Kind: wire.Genesis, Threshold: 2, Text: Schema}
+	genesis := &wire.Op{Header: wire.Header{Version: wire.Version, Seq: 1}, Kind: wire.Genesis, Rules: 1, Threshold: 2, Text: Schema}
 	for i := range 3 {
 		w.Founders = append(w.Founders, wire.DeriveKey(seed, "founder", i))
 		genesis.Founders = append(genesis.Founders, w.Founders[i].ID())
 	}
 	slices.SortFunc(genesis.Founders, wire.Compare)
-	w.DB = Sign(genesis, w.Founders[0]).ID()
+	w.Link(genesis)
+	w.DB = w.Sign(genesis, w.Founders[0]).ID()
 
-	grants := &wire.Op{Version: 1, DB: w.DB, Seq: 2, Prev: w.DB, Kind: wire.Grants, Uses: []wire.Ref{{Op: w.DB}}}
+	grants := &wire.Op{Kind: wire.Grants, Uses: []wire.Ref{{Op: w.DB}}}
+	grants.Header = wire.Header{Version: wire.Version, DB: w.DB, Seq: 2, Prev: w.DB}
 	for i := range replicas {
 		w.Replicas = append(w.Replicas, wire.DeriveKey(seed, "replica", i))
 		grants.Grants = append(grants.Grants, wire.Grant{Key: w.Replicas[i].ID(), Role: "lead", Scope: Org(i)})
 	}
-	grants.Link()
-	w.Founding = []*wire.Op{genesis, Sign(grants, w.Founders[0], w.Founders[1])}
+	w.Link(grants)
+	w.Founding = []*wire.Op{genesis, w.Sign(grants, w.Founders[0], w.Founders[1])}
 	return w
 }
 
@@ -102,10 +122,17 @@ func (w *World) Replica(key wire.ID) int {
 	return slices.IndexFunc(w.Replicas, func(k wire.Key) bool { return k.ID() == key })
 }
 
+// Link makes a parent of every operation that op mentions, and fills in its depth and catalog.
+func (w *World) Link(op *wire.Op) {
+	op.Link()
+	op.Depth, op.Catalog = w.History.Header(op.Parents)
+}
+
 // Sign makes author the author of op, signs it and returns it.
-func Sign(op *wire.Op, author wire.Key, cosigners ...wire.Key) *wire.Op {
+func (w *World) Sign(op *wire.Op, author wire.Key, cosigners ...wire.Key) *wire.Op {
 	op.Author = author.ID()
 	id := op.ID()
+	w.History.Add(id, op)
 	op.Signature = author.Sign(id)
 	op.CoSignatures = nil
 	for _, key := range cosigners {

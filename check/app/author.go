@@ -8,7 +8,7 @@ import (
 
 // An Author is a key with one grant, which writes valid operations without a replica.
 type Author struct {
-	DB    wire.ID
+	World *World
 	Key   wire.Key
 	Grant wire.Ref
 	// Skew is how wrong its clock is.
@@ -21,14 +21,14 @@ type Author struct {
 // Write makes op, which has a body and any parents, the next of the author's chain.
 func (a *Author) Write(op *wire.Op) *wire.Op {
 	a.seq++
-	op.Version = 1
-	op.DB = a.DB
+	op.Version = wire.Version
+	op.DB = a.World.DB
 	op.Seq = a.seq
 	op.Prev = a.last
 	op.Uses = []wire.Ref{a.Grant}
 	op.Time = uint64(time.Now().Add(a.Skew).UnixMilli())
-	op.Link()
-	a.last = Sign(op, a.Key).ID()
+	a.World.Link(op)
+	a.last = a.World.Sign(op, a.Key).ID()
 	return op
 }
 
@@ -39,12 +39,12 @@ func (a *Author) Rows(changes ...wire.Change) *wire.Op {
 
 // ByFounders makes op an act of the founders, by an author that has written nothing else.
 func (w *World) ByFounders(op *wire.Op, author wire.Key) *wire.Op {
-	op.Version = 1
+	op.Version = wire.Version
 	op.DB = w.DB
 	op.Seq = 1
 	op.Uses = []wire.Ref{{Op: w.DB}}
-	op.Link()
-	return Sign(op, author, w.Founders[1:]...)
+	w.Link(op)
+	return w.Sign(op, author, w.Founders[1:]...)
 }
 
 // Arrivals adds to a shelter's occupancy.

@@ -70,8 +70,10 @@ func Broken(rows []Row) string {
 		keys[key] = true
 	}
 	for _, r := range rows {
-		if parent := r.ParentKey(); parent != "" && !keys[parent] {
-			return "a row has no parent: " + r.String()
+		for _, fk := range r.table().Foreign {
+			if parent := r.ParentKey(fk); parent != "" && !keys[parent] {
+				return "a row has no parent: " + r.String()
+			}
 		}
 	}
 	return ""
@@ -79,14 +81,13 @@ func Broken(rows []Row) string {
 
 func (r Row) table() Table { return Tables[r[0].(int64)] }
 
-// ParentKey is the String of the parent row's table and key, if there is one.
-func (r Row) ParentKey() string {
-	t := r.table()
-	if t.Foreign == nil {
-		return ""
-	}
-	key := Row{int64(t.Parent)}
-	for _, column := range t.Foreign {
+// ParentKey is the String of the table and key that a foreign key points at, or "" if it has a NULL.
+func (r Row) ParentKey(fk ForeignKey) string {
+	key := Row{int64(fk.Parent)}
+	for _, column := range fk.Columns {
+		if r[1+column] == nil {
+			return ""
+		}
 		key = append(key, r[1+column])
 	}
 	return key.String()

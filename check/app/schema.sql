@@ -20,14 +20,14 @@ CREATE TABLE tasks (
   shelter_org TEXT NOT NULL,
   shelter     TEXT NOT NULL,
   PRIMARY KEY (org, id),
-  FOREIGN KEY (shelter_org, shelter) REFERENCES shelters
+  FOREIGN KEY (shelter_org, shelter) REFERENCES shelters ON DELETE CASCADE
 );
 
 CREATE TABLE assignments (
   org TEXT, task TEXT, volunteer TEXT,
   status TEXT NOT NULL CHECK (status IN ('assigned', 'accepted', 'done')),
   PRIMARY KEY (org, task, volunteer),
-  FOREIGN KEY (org, task) REFERENCES tasks
+  FOREIGN KEY (org, task) REFERENCES tasks ON DELETE CASCADE
 );
 
 -- Every transaction leaves its request's id in its client's row.

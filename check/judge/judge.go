@@ -5,6 +5,7 @@
 package judge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"sync"
 
 	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/history"
 	"tidewatch.example/tidewatch/check/model"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/wire"
@@ -160,6 +162,7 @@ func Judge(records [][]record.Event) (*Report, error) {
 	j.judgeRequests()
 	j.judgeFaults()
 	j.judgeLies()
+	j.judgeHeaders()
 	j.judgeEnd()
 	j.judgeCommands()
 	j.judgeScenarios()
@@ -192,25 +195,29 @@ func (j *judge) load(records [][]record.Event) error {
 		}
 		j.ops[short(op.ID())] = &model.Op{Op: op, ID: op.ID()}
 	}
-	for _, op := range j.ops {
-		j.depth(op)
-	}
 	j.count("operations", len(j.ops))
 	return nil
 }
 
-func (j *judge) depth(op *model.Op) int {
-	if op == nil {
-		return 0
-	}
-	if op.Depth == 0 {
-		for _, parent := range op.Parents {
-			op.Depth = max(op.Depth, j.depth(j.ops[short(parent)]))
+// judgeHeaders works out each stored operation's depth and catalog again, from its parents.
+func (j *judge) judgeHeaders() {
+	var index history.Index
+	known := map[wire.ID]bool{}
+	for _, op := range slices.SortedFunc(maps.Values(j.ops), byDepth) {
+		// A parent may have been lost with its only disk, before that was read.
+		if slices.ContainsFunc(op.Parents, func(p wire.ID) bool { return !known[p] }) {
+			continue
 		}
-		op.Depth++
+		depth, catalog := index.Header(op.Parents)
+		if depth != op.Depth || catalog != op.Catalog {
+			j.hold(NothingBad, false, j.world.Replica(op.Author), 0, "%s is stored with the wrong depth or catalog", short(op.ID))
+		}
+		index.Add(op.ID, op.Op)
+		known[op.ID] = true
 	}
-	return op.Depth
 }
+
+func byDepth(a, b *model.Op) int { return cmp.Compare(a.Depth, b.Depth) }
 
 // all yields the events of one kind, with their replicas.
 func (j *judge) all(kind record.Kind) func(func(int, *record.Event) bool) {
@@ -270,11 +277,11 @@ func (j *judge) viewFrom(at, from set) *model.Model {
 		if !at[id] {
 			bare := *op.Op
 			bare.Changes = nil
-			op = &model.Op{Op: &bare, ID: op.ID, Depth: op.Depth}
+			op = &model.Op{Op: &bare, ID: op.ID}
 		}
 		ops = append(ops, op)
 	}
-	slices.SortFunc(ops, func(a, b *model.Op) int { return a.Depth - b.Depth })
+	slices.SortFunc(ops, byDepth)
 	m := model.New(j.world.DB)
 	for _, op := range ops {
 		m.Add(op)

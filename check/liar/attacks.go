@@ -12,7 +12,7 @@ import (
 )
 
 // Attacks lists them all.
-var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, signatures, copies, histories, noise)
+var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, noise)
 
 // invalid sends one operation that must be refused.
 func invalid(name string, build func(*attempt) *wire.Op) Attack {
@@ -24,7 +24,7 @@ func altered(name string, edit func(*attempt, *wire.Op)) Attack {
 	return invalid(name, func(s *attempt) *wire.Op {
 		op := s.report(s.volunteer)
 		edit(s, op)
-		return app.Sign(op, s.volunteer.key)
+		return s.World.Sign(op, s.volunteer.key)
 	})
 }
 
@@ -87,26 +87,20 @@ var unauthorised = []Attack{
 	invalid("a schema change by a member", func(s *attempt) *wire.Op {
 		op := s.draft(s.coordinator, wire.Schema)
 		op.Text = "DROP POLICY manage ON tasks"
-		return s.coordinator.sign(op)
+		return s.sign(s.coordinator, op)
 	}),
 	invalid("a write that descends from the policy that forbids it", func(s *attempt) *wire.Op {
 		barrier := s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Tightening})
 		s.sendValid(barrier)
 		op := s.draft(s.volunteer, wire.Rows, s.arrivals(app.TightLimit+1))
 		op.Parents = []wire.ID{barrier.ID()}
-		return s.volunteer.sign(op)
+		return s.sign(s.volunteer, op)
 	}),
 	invalid("withdrawing one's own revocation", func(s *attempt) *wire.Op {
 		op := s.draft(s.volunteer, wire.Withdrawal)
 		op.Withdraws = s.revoke(s.coordinator, s.volunteer.grant).ID()
 		s.sendValid(s.coordinator.last)
-		return s.volunteer.sign(op)
-	}),
-	altered("a write that descends from its revocation", func(s *attempt, op *wire.Op) {
-		revocation := s.revoke(s.coordinator, s.volunteer.grant)
-		s.sendValid(revocation, s.merge(s.accomplice, revocation))
-		op.Parents = append(op.Parents, s.accomplice.last.ID())
-		op.Link()
+		return s.sign(s.volunteer, op)
 	}),
 }
 
@@ -119,8 +113,8 @@ func (s *attempt) byFounders(op *wire.Op, parents ...wire.ID) *wire.Op {
 // asFounders is a write under the founders' grant.
 func (s *attempt) asFounders(cosigners ...wire.Key) *wire.Op {
 	op := s.draft(&member{grant: wire.Ref{Op: s.World.DB}}, wire.Rows, s.arrivals(1000))
-	op.Link()
-	return app.Sign(op, s.volunteer.key, cosigners...)
+	s.World.Link(op)
+	return s.World.Sign(op, s.volunteer.key, cosigners...)
 }
 
 func (s *attempt) merge(m *member, parents ...*wire.Op) *wire.Op {
@@ -128,7 +122,7 @@ func (s *attempt) merge(m *member, parents ...*wire.Op) *wire.Op {
 	for _, parent := range parents {
 		op.Parents = append(op.Parents, parent.ID())
 	}
-	return m.sign(op)
+	return s.sign(m, op)
 }
 
 // replayed sends an operation that was shown, changed by edit, with its old signature.
@@ -137,7 +131,7 @@ func replayed(name string, edit func(*attempt, *wire.Op)) Attack {
 		s.sendValid(s.report(s.volunteer))
 		op := *s.volunteer.last
 		edit(s, &op)
-		op.Link()
+		s.World.Link(&op)
 		return &op
 	})
 }
@@ -153,31 +147,57 @@ var misplaced = []Attack{
 		op.Author = s.target.Key
 		op.Uses = []wire.Ref{{Op: s.World.Founding[1].ID(), Place: uint64(s.Index)}}
 	}),
+	altered("a depth that is too great", func(_ *attempt, op *wire.Op) { op.Depth++ }),
+	altered("a depth that is too small", func(_ *attempt, op *wire.Op) { op.Depth-- }),
+	altered("a catalog that nobody has", func(s *attempt, op *wire.Op) { op.Catalog = s.newKey().ID() }),
+	altered("a catalog from before a schema change in its past", func(s *attempt, op *wire.Op) {
+		change, catalog := s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Tightening}), op.Catalog
+		s.sendValid(change)
+		op.Parents = append(op.Parents, change.ID())
+		s.World.Link(op)
+		op.Catalog = catalog
+	}),
+	altered("a group, in a database that has none", func(s *attempt, op *wire.Op) { op.Partition = s.org }),
+	invalid("a generation above its depth", func(s *attempt) *wire.Op {
+		op := s.rows(s.coordinator, s.shelter(wire.Delete))
+		op.Changes[0].Generation = op.Depth + 1
+		return s.sign(s.coordinator, op)
+	}),
+	invalid("a reference to a generation above its depth", func(s *attempt) *wire.Op {
+		op := s.rows(s.coordinator, s.task(app.Shelter(s.Rand)))
+		op.Changes[0].References = []uint64{op.Depth + 1}
+		return s.sign(s.coordinator, op)
+	}),
 	altered("another database's id", func(s *attempt, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1).DB }),
 	{"another database's history", func(s *attempt) {
 		other := app.NewWorld(s.World.Seed+1, 1)
 		s.sendInvalid(pack(other.Founding[0]), pack(other.Founding[1]))
 	}},
-	altered("a parent that never comes", func(s *attempt, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); op.Link() }),
+	altered("a parent that never comes", func(s *attempt, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); s.World.Link(op) }),
 	altered("a prev by another author", func(s *attempt, op *wire.Op) {
 		s.sendValid(s.report(s.coordinator))
 		op.Seq = 2
 		op.Prev = s.coordinator.last.ID()
-		op.Link()
+		s.World.Link(op)
 	}),
 	invalid("a gap in the chain", func(s *attempt) *wire.Op {
 		s.sendValid(s.report(s.volunteer))
 		op := s.draft(s.volunteer, wire.Merge)
 		op.Seq++
-		return s.volunteer.sign(op)
+		return s.sign(s.volunteer, op)
 	}),
 }
 
 // nonCanonical sends a report in bytes that are well signed, and not its one encoding.
-func nonCanonical(name string, edit func(op *wire.Op, signed []byte) []byte) Attack {
+func nonCanonical(name string, edit func(op *wire.Op, parts *wire.Parts)) Attack {
 	return Attack{name, func(s *attempt) {
 		op := s.report(s.volunteer)
-		s.sendInvalid(packEdited(op, s.volunteer.key, func(signed []byte) []byte { return edit(op, signed) }))
+		parts := op.Parts()
+		edit(op, &parts)
+		id := parts.ID()
+		op.Signature = s.volunteer.key.Sign(id)
+		s.World.History.Add(id, op)
+		s.sendInvalid(payload{op, id, parts.Sealed(op.Seal())})
 	}}
 }
 
@@ -185,20 +205,34 @@ func nonCanonical(name string, edit func(op *wire.Op, signed []byte) []byte) Att
 func pad(b []byte, i int) []byte { return slices.Replace(b, i, i+1, b[i]|0x80, 0) }
 
 var malformed = []Attack{
-	nonCanonical("a padded seq", func(_ *wire.Op, b []byte) []byte { return pad(b, 65) }),
-	nonCanonical("a padded table", func(op *wire.Op, b []byte) []byte {
-		return pad(b, bytes.Index(b, []byte(op.Changes[0].Key[0].(string)))-4)
+	nonCanonical("a padded seq", func(_ *wire.Op, p *wire.Parts) { p.Header = pad(p.Header, 1+32+1+32) }),
+	nonCanonical("a padded table", func(op *wire.Op, p *wire.Parts) {
+		p.Unsealed = pad(p.Unsealed, bytes.Index(p.Unsealed, []byte(op.Changes[0].Key[0].(string)))-4)
 	}),
-	nonCanonical("a byte after the body", func(_ *wire.Op, b []byte) []byte { return append(b, 0) }),
-	altered("version 2", func(_ *attempt, op *wire.Op) { op.Version = 2 }),
-	altered("an unknown kind", func(_ *attempt, op *wire.Op) { op.Kind = 7 }),
+	nonCanonical("a byte after the body", func(_ *wire.Op, p *wire.Parts) { p.Unsealed = append(p.Unsealed, 0) }),
+	nonCanonical("a change whose extra fields are all empty", func(op *wire.Op, p *wire.Parts) {
+		header := bytes.Index(p.Unsealed, []byte(op.Changes[0].Key[0].(string))) - 4
+		p.Unsealed[header] |= 4
+		p.Unsealed = slices.Insert(p.Unsealed, header+2, 0, 0, 0)
+	}),
+	altered("version 1", func(_ *attempt, op *wire.Op) { op.Version = 1 }),
+	altered("version 3", func(_ *attempt, op *wire.Op) { op.Version = 3 }),
+	altered("an unknown kind", func(_ *attempt, op *wire.Op) { op.Kind = 8 }),
+	altered("a prev at the start of a chain", func(_ *attempt, op *wire.Op) { op.Prev = op.Parents[0] }),
+	altered("an update with a generation", func(_ *attempt, op *wire.Op) { op.Changes[0].Generation = 1 }),
+	altered("references that end in 0", func(_ *attempt, op *wire.Op) { op.Changes[0].References = []uint64{1, 0} }),
+	invalid("a delete with a cause", func(s *attempt) *wire.Op {
+		change := s.shelter(wire.Delete)
+		change.Generation, change.Cause = 1, s.World.DB
+		return s.rows(s.coordinator, change)
+	}),
 	altered("a time of 2^63", func(_ *attempt, op *wire.Op) { op.Time = 1 << 63 }),
 	altered("a lift beyond the greatest time", func(_ *attempt, op *wire.Op) { op.Changes[0].Lift = math.MaxInt64 }),
 	altered("a parent twice", func(_ *attempt, op *wire.Op) { op.Parents = append(op.Parents, op.Parents[0]) }),
 	altered("a grant used twice", func(_ *attempt, op *wire.Op) { op.Uses = append(op.Uses, op.Uses[0]) }),
 	altered("parents out of order", func(s *attempt, op *wire.Op) {
 		op.Parents = append(op.Parents, s.World.DB)
-		op.Link()
+		s.World.Link(op)
 		slices.Reverse(op.Parents)
 	}),
 	altered("a transaction of 10,001 changes", func(_ *attempt, op *wire.Op) { op.Changes = slices.Repeat(op.Changes, 10_001) }),
@@ -209,6 +243,52 @@ var malformed = []Attack{
 	updating("text with a NUL", set(app.Note, "a\x00b")),
 	updating("64 hex digits left unpacked", set(app.Note, wire.Raw(append(wire.Buffer{}.Uint(8*64+3), strings.Repeat("a", 64)...)))),
 	updating("a text that is too long", set(app.Note, strings.Repeat("x", 512<<10+1))),
+}
+
+// falseProof sends a proof that would suspend the volunteer's grant, if it were valid.
+func falseProof(name string, evidence func(*attempt) []*wire.Op) Attack {
+	return invalid(name, func(s *attempt) *wire.Op { return s.proof(s.volunteer, evidence(s)) })
+}
+
+// proof is the proof against a member's grant.
+func (s *attempt) proof(m *member, evidence []*wire.Op) *wire.Op {
+	proof := wire.NewProof(m.grant, evidence)
+	proof.DB, proof.Partition = s.World.DB, ""
+	s.World.Link(proof)
+	s.World.History.Add(proof.ID(), proof)
+	return proof
+}
+
+// forgedBranches is five branches of the volunteer's key, each changed by edit and then signed.
+func (s *attempt) forgedBranches(signer wire.Key, edit func(*wire.Op)) []*wire.Op {
+	branches := s.branches(5)
+	for _, op := range branches {
+		edit(op)
+		op.Author = signer.ID()
+		op.Signature = signer.Sign(op.ID())
+	}
+	return branches
+}
+
+var falseProofs = []Attack{
+	falseProof("a proof with four headers", func(s *attempt) []*wire.Op { return s.branches(4) }),
+	falseProof("a proof with five headers on four branches", func(s *attempt) []*wire.Op { return append(s.branches(4), s.report(s.volunteer)) }),
+	falseProof("a proof with one header twice", func(s *attempt) []*wire.Op { return append(s.branches(4), s.volunteer.last) }),
+	falseProof("a proof with a bad signature", func(s *attempt) []*wire.Op {
+		branches := s.branches(5)
+		branches[s.Rand.IntN(5)].Signature[40]++
+		return branches
+	}),
+	falseProof("a proof from another key's branches", func(s *attempt) []*wire.Op { return s.forgedBranches(s.accomplice.key, func(*wire.Op) {}) }),
+	falseProof("a proof from another database", func(s *attempt) []*wire.Op {
+		return s.forgedBranches(s.volunteer.key, func(op *wire.Op) { op.DB[0]++ })
+	}),
+	falseProof("a proof from another partition", func(s *attempt) []*wire.Op {
+		return s.forgedBranches(s.volunteer.key, func(op *wire.Op) { op.Partition = s.org })
+	}),
+	invalid("a proof against the founders' grant", func(s *attempt) *wire.Op {
+		return s.proof(&member{grant: wire.Ref{Op: s.World.DB}}, s.forgedBranches(s.World.Founders[2], func(*wire.Op) {}))
+	}),
 }
 
 // oddPoint sends a valid report whose signature has a point R of small order.
@@ -269,7 +349,7 @@ func foundersWrite(s *attempt) *wire.Op  { return s.asFounders(s.World.Founders[
 
 var copies = []Attack{
 	shadowed("a spoilt signature ahead of the good one", volunteerWrite, func(_ *attempt, op *wire.Op) { op.Signature[40]++ }),
-	shadowed("an added co-signature ahead of the good copy", volunteerWrite, func(s *attempt, op *wire.Op) { app.Sign(op, s.volunteer.key, s.accomplice.key) }),
+	shadowed("an added co-signature ahead of the good copy", volunteerWrite, func(s *attempt, op *wire.Op) { s.World.Sign(op, s.volunteer.key, s.accomplice.key) }),
 	shadowed("a stripped co-signature ahead of the good copy", foundersWrite, func(_ *attempt, op *wire.Op) { op.CoSignatures = op.CoSignatures[:1] }),
 	shadowed("a spoilt co-signature ahead of the good one", foundersWrite, func(_ *attempt, op *wire.Op) {
 		op.CoSignatures = slices.Clone(op.CoSignatures)

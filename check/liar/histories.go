@@ -20,20 +20,45 @@ var histories = []Attack{
 	{"valid: the greatest time", func(s *attempt) {
 		op := s.draft(s.volunteer, wire.Rows, s.shelter(wire.Update, set(app.Note, "the last word")))
 		op.Time, op.Changes[0].Key[1] = math.MaxInt64, "s0"
-		s.sendValid(s.volunteer.sign(op))
+		s.sendValid(s.sign(s.volunteer, op))
 	}},
 	{"valid: a counter wraps", func(s *attempt) {
 		s.sendValid(s.rows(s.coordinator, s.arrivals(math.MaxInt64), s.arrivals(math.MaxInt64)))
 		s.undo()
 	}},
 	{"valid: a row whose parent does not exist", func(s *attempt) {
-		sets := []wire.Set{set(2, s.org), set(3, "nowhere")}
-		s.sendValid(s.rows(s.coordinator, wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: sets}))
+		s.sendValid(s.rows(s.coordinator, s.task("nowhere")))
+	}},
+	{"valid: a delete with the greatest generation that it may have", func(s *attempt) {
+		op := s.rows(s.coordinator, s.shelter(wire.Delete))
+		op.Changes[0].Generation = op.Depth
+		s.sendValid(s.sign(s.coordinator, op))
+		s.pauseForClients()
+		s.undo()
+	}},
+	{"valid, and cancelled: a write that descends from its revocation", func(s *attempt) {
+		s.keepToFeeds()
+		revocation := s.revoke(s.coordinator, s.volunteer.grant)
+		op := s.draft(s.volunteer, wire.Rows, s.arrivals(1))
+		op.Parents = []wire.ID{revocation.ID()}
+		s.sendValid(revocation, s.sign(s.volunteer, op), s.merge(s.accomplice, op))
 	}},
 	{"valid: the founders add a column", func(s *attempt) { s.sendValid(s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Widening})) }},
 	{"a replaced policy is still cited", (*attempt).citeOldPolicy},
 	{"a fork", func(s *attempt) { s.forked = true; s.sendValid(s.branches(3)...) }},
 	{"a flood of forks, different ones to two replicas", (*attempt).equivocate},
+}
+
+// keepToFeeds is for an attack with a cancelled operation, which a replica does not take as an offer.
+func (s *attempt) keepToFeeds() {
+	if s.by == Offered {
+		s.by = Full
+	}
+}
+
+// task inserts a task at a shelter.
+func (s *attempt) task(shelter string) wire.Change {
+	return wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: []wire.Set{set(2, s.org), set(3, shelter)}}
 }
 
 // undo revokes the coordinator, keeping nothing.
@@ -43,9 +68,7 @@ func (s *attempt) undo() {
 
 // theft steals a coordinator, has it revoked, and goes on writing as if it had not heard.
 func (s *attempt) theft() {
-	if s.by == Offered {
-		s.by = Full // an offer needs standing of its own
-	}
+	s.keepToFeeds()
 	thief := s.coordinator
 	key := s.newKey()
 	kept := []*wire.Op{s.report(thief), s.report(s.volunteer)}
@@ -61,7 +84,7 @@ func (s *attempt) theft() {
 	s.pauseForClients()
 	backdated := s.draft(thief, wire.Rows, s.arrivals(200_000))
 	backdated.Time = 1
-	stolen = append(stolen, thief.sign(backdated))
+	stolen = append(stolen, s.sign(thief, backdated))
 	request := map[string]any{"key": thief.id.String(), "keep_through": kept[0].ID().String()}
 	revocation := s.admin("POST /v1/revocations", request, kept, stolen)
 	s.sendValid(backdated, s.merge(s.accomplice, backdated))
@@ -73,9 +96,7 @@ func (s *attempt) theft() {
 
 // citeOldPolicy writes what only the first policy allows, in a past of its own, before and after that is tightened.
 func (s *attempt) citeOldPolicy() {
-	if s.by == Offered {
-		s.by = Full // an offer needs standing of its own
-	}
+	s.keepToFeeds()
 	key := s.newKey()
 	enrolment := s.byFounders(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
 	m := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
@@ -158,7 +179,7 @@ var noise = []Attack{
 		var names []payload
 		for _, key := range s.World.Replicas {
 			for range 20 {
-				names = append(names, payload{op: &wire.Op{Author: key.ID(), Seq: 1 + s.Rand.Uint64N(5000)}, id: s.newKey().ID()})
+				names = append(names, payload{op: &wire.Op{Header: wire.Header{Author: key.ID(), Seq: 1 + s.Rand.Uint64N(5000)}}, id: s.newKey().ID()})
 			}
 		}
 		s.by = []Delivery{Full, Compact}[s.Rand.IntN(2)]

@@ -8,7 +8,6 @@ package liar
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -68,17 +67,9 @@ type payload struct {
 
 func pack(op *wire.Op) payload { return payload{op, op.ID(), op.Bytes()} }
 
-// packEdited signs the bytes that edit makes of op's.
-func packEdited(op *wire.Op, author wire.Key, edit func([]byte) []byte) payload {
-	signed := edit(op.Signed())
-	id := sha256.Sum256(signed)
-	signature := author.Sign(id)
-	return payload{op, id, slices.Concat(signed, signature[:], []byte{0})}
-}
-
 // compacts reports whether the short form would be read as the same bytes.
 func (p payload) compacts() bool {
-	return bytes.HasPrefix(p.bytes, p.op.Head()) && p.op.Seq > 0 && slices.IsSortedFunc(p.op.Parents, wire.Compare)
+	return bytes.HasPrefix(p.bytes, p.op.Prefix()) && p.op.Seq > 0 && slices.IsSortedFunc(p.op.Parents, wire.Compare)
 }
 
 // An attempt is one attack in progress. After a failure, its steps do nothing.
@@ -143,8 +134,18 @@ func (s *attempt) enrol() {
 	s.accomplice = add("volunteer")
 	s.torsion = add("volunteer")
 	op := s.admin("POST /v1/grants", map[string]any{"grants": grants}, nil, nil)
+	s.fetch(op)
 	for _, m := range members {
 		m.grant.Op = op
+	}
+}
+
+// fetch lets the liar name as a parent an operation that the replica wrote.
+func (s *attempt) fetch(op wire.ID) {
+	if s.err == nil {
+		ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
+		defer cancel()
+		s.err = s.World.History.Fetch(ctx, s.target.API, s.target.Key, op)
 	}
 }
 
@@ -267,7 +268,7 @@ func (s *attempt) sendInvalid(bad ...payload) {
 		child.Parents = append(child.Parents, p.id)
 	}
 	if s.Rand.IntN(2) == 0 {
-		bad = append(bad, pack(s.torsion.sign(child)))
+		bad = append(bad, pack(s.sign(s.torsion, child)))
 	}
 	for _, p := range bad {
 		s.Record.Add(record.Event{Kind: record.Forged, Name: s.event.Name, Op: record.Short(p.id.String())})
@@ -285,7 +286,8 @@ type member struct {
 
 // draft begins m's next operation. The liar's clock is often wrong.
 func (s *attempt) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
-	op := &wire.Op{Version: 1, DB: s.World.DB, Author: m.id, Seq: 1, Uses: []wire.Ref{m.grant}, Kind: kind, Changes: changes}
+	op := &wire.Op{Uses: []wire.Ref{m.grant}, Kind: kind, Changes: changes}
+	op.Header = wire.Header{Version: wire.Version, DB: s.World.DB, Author: m.id, Seq: 1}
 	if m.last != nil {
 		op.Seq = m.last.Seq + 1
 		op.Prev = m.last.ID()
@@ -296,8 +298,9 @@ func (s *attempt) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
 }
 
 // sign finishes an operation, and makes it the last of m's chain.
-func (m *member) sign(op *wire.Op) *wire.Op {
-	op.Link()
+func (s *attempt) sign(m *member, op *wire.Op) *wire.Op {
+	s.World.Link(op)
+	s.World.History.Add(op.ID(), op)
 	op.Signature = m.key.Sign(op.ID())
 	if m.id != m.key.ID() {
 		nonce := scalar(op.Signature[:])
@@ -308,7 +311,7 @@ func (m *member) sign(op *wire.Op) *wire.Op {
 }
 
 func (s *attempt) rows(m *member, changes ...wire.Change) *wire.Op {
-	return m.sign(s.draft(m, wire.Rows, changes...))
+	return s.sign(m, s.draft(m, wire.Rows, changes...))
 }
 
 // report is a valid operation of any volunteer's.
@@ -329,11 +332,11 @@ func set(column uint64, v wire.Value) wire.Set { return wire.Set{Column: column,
 func (s *attempt) grant(m *member, key wire.ID, role, scope string) *wire.Op {
 	op := s.draft(m, wire.Grants)
 	op.Grants = []wire.Grant{{Key: key, Role: role, Scope: scope}}
-	return m.sign(op)
+	return s.sign(m, op)
 }
 
 func (s *attempt) revoke(m *member, grant wire.Ref, cut ...wire.ID) *wire.Op {
 	op := s.draft(m, wire.Revocation)
 	op.Revokes, op.Cut = []wire.Ref{grant}, cut
-	return m.sign(op)
+	return s.sign(m, op)
 }

@@ -308,7 +308,7 @@ func (l *link) compact(p payload) wire.Buffer {
 	if near > 0 {
 		b = b.Uint(1)
 	}
-	return b.Count(0).IDs(others).Bytes(p.bytes[len(p.op.Head()):])
+	return b.Count(0).IDs(others).Bytes(p.bytes[len(p.op.Prefix()):])
 }
 
 func (l *link) hash(id wire.ID) uint64 {

@@ -124,7 +124,7 @@ func (t *scenario) policyHistory(scope string) (enrolment *wire.Op, ops []*wire.
 		}
 		amount := 1 + t.rng.Int64N(most)
 		if i >= 2 && t.rng.IntN(4) > 0 && app.Allows(past, amount) {
-			author := app.Author{DB: t.world.DB, Key: keys[i], Grant: wire.Ref{Op: enrolment.ID(), Place: uint64(i)}}
+			author := app.Author{World: t.world, Key: keys[i], Grant: wire.Ref{Op: enrolment.ID(), Place: uint64(i)}}
 			op.Kind = wire.Rows
 			op.Changes = []wire.Change{app.Arrivals(app.Org(i), app.Shelter(t.rng), amount)}
 			author.Write(op)
@@ -178,6 +178,9 @@ func (t *scenario) revokedReplica() error {
 		old, _ := victim.LastSaved()
 		if !wait(t.ctx, agent.Convergence, func() bool { cut, _ = victim.LastSaved(); return cut != old }) {
 			return errors.New("a replica saved no write for 30 s")
+		}
+		if err := victim.Fetch(t.ctx, cut); err != nil {
+			return err
 		}
 		grant := wire.Ref{Op: t.world.Founding[1].ID(), Place: uint64(victim.Index)}
 		via := t.other(victim)

@@ -84,7 +84,7 @@ func (t *scenario) branches() (trunks, first, second []*wire.Op) {
 func (t *scenario) volunteers(n int) (authors []app.Author, enrolment *wire.Op) {
 	enrolment = &wire.Op{Kind: wire.Grants}
 	for i := range n {
-		authors = append(authors, app.Author{DB: t.world.DB, Key: t.newKey()})
+		authors = append(authors, app.Author{World: t.world, Key: t.newKey()})
 		enrolment.Grants = append(enrolment.Grants, wire.Grant{Key: authors[i].Key.ID(), Role: "volunteer", Scope: app.Org(i)})
 	}
 	id := t.world.ByFounders(enrolment, t.newKey()).ID()

@@ -67,7 +67,7 @@ func (t *scenario) stolenBatch(h *batch, replica int) error {
 	authors := []*app.Author{thief}
 	enrolment := &wire.Op{Kind: wire.Grants}
 	for range 7 {
-		puppet := &app.Author{DB: t.world.DB, Key: t.newKey(), Skew: t.upTo(time.Minute) - 30*time.Second}
+		puppet := &app.Author{World: t.world, Key: t.newKey(), Skew: t.upTo(time.Minute) - 30*time.Second}
 		authors = append(authors, puppet)
 		enrolment.Grants = append(enrolment.Grants, wire.Grant{Key: puppet.Key.ID(), Role: "volunteer", Scope: org})
 	}
@@ -126,7 +126,7 @@ func (t *scenario) policyBatch(h *batch) error {
 		ops = append(ops, t.world.ByFounders(&wire.Op{Kind: wire.Schema, Text: rule.String(), Parents: parents}, t.newKey()))
 		return ops[len(ops)-1].ID()
 	}
-	volunteer := &app.Author{DB: t.world.DB, Key: t.newKey()}
+	volunteer := &app.Author{World: t.world, Key: t.newKey()}
 	ops = append(ops, t.world.ByFounders(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: volunteer.Key.ID(), Role: "volunteer", Scope: scope}}}, t.newKey()))
 	volunteer.Grant.Op = ops[0].ID()
 	first := change(app.Create, 0)

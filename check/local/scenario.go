@@ -130,7 +130,10 @@ func (t *scenario) enrol(by *agent.Agent, role string) (*app.Author, error) {
 	key := t.newKey()
 	request := map[string]any{"key": key.ID().String(), "role": role, "scope": app.Org(by.Index)}
 	op, err := by.Execute(t.ctx, agent.Command{ID: t.unique(), Call: "POST /v1/grants", Request: request})
-	return &app.Author{DB: t.world.DB, Key: key, Grant: wire.Ref{Op: op}}, err
+	if err == nil {
+		err = by.Fetch(t.ctx, op)
+	}
+	return &app.Author{World: t.world, Key: key, Grant: wire.Ref{Op: op}}, err
 }
 
 func (t *scenario) transaction(statements ...app.Statement) agent.Command {

@@ -31,20 +31,20 @@ func (m *Model) Hash() wire.ID {
 			g := wire.Ref{Op: e.ID, Place: uint64(place)}
 			e.hashed[place] = m.holds(g, nil)
 			if e.hashed[place] && !was {
-				m.authority.add(grantID(g), 1)
+				m.authority.add(g.ID(), 1)
 			} else if was && !e.hashed[place] {
-				m.authority.add(grantID(g), -1)
+				m.authority.add(g.ID(), -1)
 			}
 		}
 	}
-	slices.SortFunc(m.versions, func(a, b *entry) int { return cmp.Or(a.Depth-b.Depth, wire.Compare(a.ID, b.ID)) })
+	slices.SortFunc(m.versions, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID)) })
 	var versions wire.Buffer
 	for _, v := range m.versions {
 		versions = versions.ID(v.ID)
 	}
-	catalog := tagged("catalog", versions)
+	catalog := wire.Hash("catalog", versions)
 	authority := sha256.Sum256(m.authority[:])
-	return tagged("state", catalog[:], authority[:], m.hash[:])
+	return wire.Hash("state", catalog[:], authority[:], m.hash[:])
 }
 
 func (m *Model) hashRow(t int, s *state, sign int) {
@@ -63,7 +63,7 @@ func (m *Model) hashRow(t int, s *state, sign int) {
 		}
 	}
 	slices.SortFunc(columns, bytes.Compare)
-	m.hash.add(tagged("row", b, slices.Concat(columns...)), sign)
+	m.hash.add(wire.Hash("row", b, slices.Concat(columns...)), sign)
 }
 
 // offsets has, for each table, where the schema names it and then each of its columns.
@@ -80,16 +80,8 @@ var offsets = func() (all [][]int) {
 }()
 
 func (m *Model) nameID(offset int) []byte {
-	id := tagged("name", m.db[:], binary.BigEndian.AppendUint32(nil, uint32(offset)))
+	id := wire.Hash("name", m.db[:], binary.BigEndian.AppendUint32(nil, uint32(offset)))
 	return id[:16]
-}
-
-func grantID(g wire.Ref) wire.ID {
-	return tagged("grant", g.Op[:], binary.BigEndian.AppendUint32(nil, uint32(g.Place)))
-}
-
-func tagged(tag string, parts ...[]byte) wire.ID {
-	return sha256.Sum256(append([]byte("tidewatch "+tag+"\x00"), slices.Concat(parts...)...))
 }
 
 type ltHash [2048]byte

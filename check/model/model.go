@@ -11,11 +11,10 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// An Op is an operation with its id and depth.
+// An Op is an operation with its id.
 type Op struct {
 	*wire.Op
-	ID    wire.ID
-	Depth int
+	ID wire.ID
 }
 
 // A Model is the state after some operations, which are added parents first.
@@ -25,6 +24,7 @@ type Model struct {
 	users       map[wire.Ref][]*entry // of each grant
 	revocations map[wire.Ref][]*entry // of each grant
 	withdrawals map[wire.ID][]*entry  // of each revocation
+	causes      map[wire.ID]*cause
 	granting    []*entry
 	versions    []*entry               // the genesis and the schema changes
 	loose       []*entry               // the operations that app.Tightening does not permit
@@ -51,8 +51,9 @@ func New(db wire.ID) *Model {
 	m := &Model{
 		db: db, scopes: map[string]policyScope{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
 		users: map[wire.Ref][]*entry{}, revocations: map[wire.Ref][]*entry{}, withdrawals: map[wire.ID][]*entry{},
+		causes: map[wire.ID]*cause{},
 	}
-	m.authority.add(grantID(wire.Ref{Op: db}), 1)
+	m.authority.add(wire.Ref{Op: db}.ID(), 1)
 	return m
 }
 
@@ -100,9 +101,13 @@ func (m *Model) Add(op *Op) {
 		r := m.row(c)
 		r.insert(write{e, place})
 		e.rows = append(e.rows, r)
+		m.addCause(write{e, place})
 	}
 	m.addToPolicyScope(e)
 	m.rejudge(e)
+	if op.IsBarrier() {
+		m.refreshCauses()
+	}
 }
 
 // grant is what a reference names, and is empty for the founders' grant.

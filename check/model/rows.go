@@ -8,32 +8,39 @@ import (
 )
 
 type row struct {
+	table  *app.Table
 	blank  *state
 	writes []write  // in order, cancelled ones included
 	states []*state // after each of the first writes
 	hashed *state   // what the state hash has of this row
 }
 
-// A state is never changed once it is made, but for what it caches.
+// A state is a row after some of its writes. It is never changed once it is made, but for what it caches.
 type state struct {
 	exists bool
 	values app.Row
-	digest uint32
-	parent string
-	cached bool
+	// generation and plainGeneration are as "Foreign keys" in docs/protocol.md defines them.
+	generation, plainGeneration uint64
+	// names has the generation that the row names for each of its foreign keys.
+	names []uint64
+
+	// These are worked out when they are first needed.
+	cached  bool
+	digest  uint32
+	parents []string // the key of the parent under each foreign key, or "" if it is no reference
 }
 
 func (m *Model) row(c wire.Change) *row {
 	key := append(app.Row{int64(c.Table)}, c.Key...)
 	r := m.rows[key.String()]
 	if r == nil {
-		table := app.Tables[c.Table]
+		table := &app.Tables[c.Table]
 		values := make(app.Row, 1+len(table.Columns))
 		copy(values, key)
 		if table.Counter != 0 {
 			values[1+table.Counter] = int64(0)
 		}
-		r = &row{blank: &state{values: values}}
+		r = &row{table: table, blank: &state{values: values, names: make([]uint64, len(table.Foreign))}}
 		m.rows[key.String()] = r
 		m.tables[c.Table] = append(m.tables[c.Table], r)
 	}
@@ -53,30 +60,61 @@ func (r *row) insert(w write) {
 // forget drops the states that depend on w.
 func (r *row) forget(w write) { r.states = r.states[:min(len(r.states), r.find(w))] }
 
-func (r *row) state() *state {
+// state is the row after all its writes.
+func (m *Model) state(r *row) *state {
 	s := r.blank
 	if len(r.states) > 0 {
 		s = r.states[len(r.states)-1]
 	}
 	for _, w := range r.writes[len(r.states):] {
 		if w.live {
-			s = s.after(w.Changes[w.place])
+			s = m.apply(r.table, s, w.Changes[w.place])
 		}
 		r.states = append(r.states, s)
 	}
 	if !s.cached {
-		s.digest = s.values.Digest()
-		s.parent = s.values.ParentKey()
 		s.cached = true
+		s.digest = s.values.Digest()
+		for _, fk := range r.table.Foreign {
+			s.parents = append(s.parents, s.values.ParentKey(fk))
+		}
 	}
 	return s
 }
 
-func (s *state) after(c wire.Change) *state {
-	next := &state{exists: c.Verb == wire.Insert || c.Verb == wire.Update && s.exists, values: slices.Clone(s.values)}
+// apply is the state after one more live write.
+func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
+	next := &state{
+		exists:          c.Verb == wire.Insert || c.Verb == wire.Update && s.exists,
+		values:          slices.Clone(s.values),
+		generation:      s.generation,
+		plainGeneration: s.plainGeneration,
+		names:           slices.Clone(s.names),
+	}
+	hasCause := c.Cause != wire.ID{}
+	if !hasCause || m.causes[c.Cause].inForce {
+		next.generation = max(s.generation, c.Generation)
+		if hasCause || c.Verb == wire.Delete {
+			next.plainGeneration = max(s.plainGeneration, c.Generation)
+		}
+	}
+	for i, fk := range table.Foreign {
+		var named uint64
+		if i < len(c.References) {
+			named = c.References[i]
+		}
+		setsColumn := slices.ContainsFunc(c.Sets, func(set wire.Set) bool { return slices.Contains(fk.Columns, int(set.Column)) })
+		inPrimaryKey := slices.Max(fk.Columns) < table.Key
+		switch {
+		case inPrimaryKey && c.Verb == wire.Insert:
+			next.names[i] = max(s.names[i], named)
+		case c.Verb == wire.Insert || setsColumn:
+			next.names[i] = named
+		}
+	}
 	for _, set := range c.Sets {
 		if 1+set.Column >= uint64(len(next.values)) {
-			continue // app.Widening's
+			continue // The column is app.Widening's.
 		}
 		v := &next.values[1+set.Column]
 		if set.Add {
@@ -90,16 +128,83 @@ func (s *state) after(c wire.Change) *state {
 	return next
 }
 
-// shown is the state of a row if it shows, and otherwise nil.
+// A cause is an operation that some inserts name as their cause.
+type cause struct {
+	inForce bool
+	inserts []write
+}
+
+func (m *Model) addCause(w write) {
+	id := w.Changes[w.place].Cause
+	if id == (wire.ID{}) {
+		return
+	}
+	if m.causes[id] == nil {
+		m.causes[id] = &cause{inForce: m.inForce(id)}
+	}
+	m.causes[id].inserts = append(m.causes[id].inserts, w)
+}
+
+// refreshCauses is called when verdicts may have changed.
+func (m *Model) refreshCauses() {
+	for id, c := range m.causes {
+		if c.inForce == m.inForce(id) {
+			continue
+		}
+		c.inForce = !c.inForce
+		for _, w := range c.inserts {
+			w.rows[w.place].forget(w)
+		}
+	}
+}
+
+func (m *Model) inForce(id wire.ID) bool {
+	e := m.ops[id]
+	if e.Kind == wire.Proof {
+		return e.live && !slices.ContainsFunc(m.revocations[e.Suspends], func(r *entry) bool { return m.Stands(r.ID) })
+	}
+	return m.Stands(id)
+}
+
+// shown is a row as queries see it, or nil if it does not show. The app's foreign keys have no cycle.
 func (m *Model) shown(r *row) *state {
 	if r == nil {
 		return nil
 	}
-	s := r.state()
-	if !s.exists || s.parent != "" && m.shown(m.rows[s.parent]) == nil {
+	s := m.state(r)
+	if !s.exists {
 		return nil
 	}
-	return s
+	shown := s
+	for i, fk := range r.table.Foreign {
+		if s.parents[i] == "" || m.referenceHolds(fk, m.rows[s.parents[i]], s.names[i]) {
+			continue
+		}
+		if fk.OnDelete != app.SetNull {
+			return nil
+		}
+		shown = shown.cleared(fk)
+	}
+	return shown
+}
+
+func (m *Model) referenceHolds(fk app.ForeignKey, parent *row, named uint64) bool {
+	if m.shown(parent) == nil {
+		return false
+	}
+	if fk.OnDelete == app.NoAction {
+		return named >= m.state(parent).plainGeneration
+	}
+	return named >= m.state(parent).generation
+}
+
+// cleared is a copy of s with NULL in the columns of a foreign key.
+func (s *state) cleared(fk app.ForeignKey) *state {
+	values := slices.Clone(s.values)
+	for _, column := range fk.Columns {
+		values[1+column] = nil
+	}
+	return &state{values: values, digest: values.Digest()}
 }
 
 // Digest is the digest of the result of app.Query(tables).

@@ -13,42 +13,51 @@ import (
 // apply the protocol's limits and orderings.
 func Decode(data []byte) (*Op, error) {
 	r := &Reader{Rest: data}
-	o := &Op{Version: r.Byte(), DB: r.ID(), Author: r.ID(), Seq: r.Uint()}
-	o.Parents = list(r, r.ID)
-	parent := func() ID {
-		if i := r.Uint(); i < uint64(len(o.Parents)) {
-			return o.Parents[i]
+	o := &Op{Header: r.header(), Parents: list(r, r.ID)}
+	parentAt := func(place uint64) ID {
+		if place >= uint64(len(o.Parents)) {
+			r.fail()
+			return ID{}
 		}
-		r.fail()
-		return ID{}
+		return o.Parents[place]
 	}
+	parent := func() ID { return parentAt(r.Uint()) }
 	ref := func() Ref { return Ref{parent(), r.Uint()} }
-	if o.Seq > 1 {
-		o.Prev = parent()
+	if o.Seq > 1 && parent() != o.Prev {
+		r.fail()
 	}
 	o.Time = r.Uint()
 	o.Uses = list(r, ref)
 	o.Kind = r.Byte()
 	switch o.Kind {
 	case Rows:
-		o.Changes = list(r, r.change)
+		o.Changes = list(r, func() Change { return r.change(parentAt) })
 	case Grants:
-		o.Grants = list(r, func() Grant { return Grant{r.ID(), r.text(), r.text()} })
+		o.Grants = list(r, func() Grant { return Grant{r.ID(), r.Text(), r.Text()} })
 	case Revocation:
 		o.Revokes = list(r, ref)
 		o.Cut = list(r, parent)
+		o.Marks = list(r, r.mark)
 	case Withdrawal:
 		o.Withdraws = parent()
 	case Schema:
-		o.Text = r.text()
+		o.Text = r.Text()
+		o.Marks = list(r, r.mark)
 	case Genesis:
-		copy(o.Nonce[:], r.take(16))
+		o.Rules = r.Uint()
+		copy(o.Nonce[:], r.Take(16))
 		o.Founders = list(r, r.ID)
 		o.Threshold = r.Uint()
-		o.Text = r.text()
+		o.Text = r.Text()
+	case Proof:
+		o.Suspends = ref()
 	}
-	o.Signature = r.signature()
-	o.CoSignatures = list(r, func() CoSignature { return CoSignature{r.ID(), r.signature()} })
+	if o.Kind == Proof {
+		o.Evidence = list(r, func() SignedHeader { return SignedHeader{r.header(), r.ID(), r.signature()} })
+	} else {
+		o.Signature = r.signature()
+		o.CoSignatures = list(r, func() CoSignature { return CoSignature{r.ID(), r.signature()} })
+	}
 	if r.Failed || !bytes.Equal(o.Bytes(), data) {
 		return nil, fmt.Errorf("malformed operation %.200x", data)
 	}
@@ -63,7 +72,8 @@ type Reader struct {
 
 func (r *Reader) fail() { r.Rest, r.Failed = nil, true }
 
-func (r *Reader) take(n uint64) []byte {
+// Take takes n bytes.
+func (r *Reader) Take(n uint64) []byte {
 	if n > uint64(len(r.Rest)) {
 		r.fail()
 		return make([]byte, min(n, 64))
@@ -83,12 +93,12 @@ func (r *Reader) Uint() uint64 {
 	return n
 }
 
-func (r *Reader) Byte() byte          { return r.take(1)[0] }
-func (r *Reader) U64() uint64         { return binary.LittleEndian.Uint64(r.take(8)) }
-func (r *Reader) ID() ID              { return ID(r.take(32)) }
-func (r *Reader) Bytes() []byte       { return r.take(r.Uint()) }
-func (r *Reader) text() string        { return string(r.Bytes()) }
-func (r *Reader) signature() [64]byte { return [64]byte(r.take(64)) }
+func (r *Reader) Byte() byte          { return r.Take(1)[0] }
+func (r *Reader) U64() uint64         { return binary.LittleEndian.Uint64(r.Take(8)) }
+func (r *Reader) ID() ID              { return ID(r.Take(32)) }
+func (r *Reader) Bytes() []byte       { return r.Take(r.Uint()) }
+func (r *Reader) Text() string        { return string(r.Bytes()) }
+func (r *Reader) signature() [64]byte { return [64]byte(r.Take(64)) }
 
 func list[T any](r *Reader, item func() T) (items []T) {
 	for n := r.Uint(); n > 0 && !r.Failed; n-- {
@@ -97,9 +107,27 @@ func list[T any](r *Reader, item func() T) (items []T) {
 	return items
 }
 
-func (r *Reader) change() Change {
+func (r *Reader) header() Header {
+	return Header{Version: r.Byte(), DB: r.ID(), Partition: r.Text(), Author: r.ID(), Seq: r.Uint(), Prev: r.ID(), Depth: r.Uint(), Catalog: r.ID()}
+}
+
+func (r *Reader) mark() Mark {
+	return Mark{Partition: r.Text(), Author: r.ID(), Seq: r.Uint(), ID: r.ID()}
+}
+
+func (r *Reader) change(parentAt func(place uint64) ID) Change {
 	header := r.Uint()
-	return Change{header / 4, header % 4, r.Uint(), list(r, r.value), list(r, r.set)}
+	c := Change{Table: header / 8, Verb: header % 4, Lift: r.Uint()}
+	if header&extraBit != 0 {
+		c.Generation = r.Uint()
+		if cause := r.Uint(); cause > 0 {
+			c.Cause = parentAt(cause - 1)
+		}
+		c.References = list(r, r.Uint)
+	}
+	c.Key = list(r, r.value)
+	c.Sets = list(r, r.set)
+	return c
 }
 
 func (r *Reader) set() Set {
@@ -117,14 +145,14 @@ func (r *Reader) value() Value {
 	case header == 5:
 		return r.ID().String()
 	case header%8 == 3:
-		return string(r.take(header / 8))
+		return string(r.Take(header / 8))
 	case header%8 == 4:
-		return r.take(header / 8)
+		return r.Take(header / 8)
 	}
 	return nil
 }
 
-const exportMagic = "tidewatch ops 1\n"
+const exportMagic = "tidewatch ops 2\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -142,13 +170,13 @@ func Export(db ID, ops ...[]byte) []byte {
 // Import reads an export file.
 func Import(file []byte) (ops []*Op, err error) {
 	r := &Reader{Rest: file}
-	if string(r.take(16)) != exportMagic {
+	if string(r.Take(16)) != exportMagic {
 		return nil, errors.New("not an export file")
 	}
 	r.ID()
 	for {
 		header := r.U64()
-		payload := r.take(header & math.MaxUint32)
+		payload := r.Take(header & math.MaxUint32)
 		if r.Failed || crc32.Checksum(payload, castagnoli) != uint32(header>>32) {
 			return nil, fmt.Errorf("the export is damaged after %d operations", len(ops))
 		}

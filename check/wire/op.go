@@ -40,7 +40,11 @@ const (
 	Withdrawal
 	Schema
 	Genesis
+	Proof
 )
+
+// Version is the first byte of every operation.
+const Version = 2
 
 // The verbs of a change.
 const (
@@ -53,6 +57,24 @@ const (
 type Ref struct {
 	Op    ID
 	Place uint64
+}
+
+// ID is the grant's id.
+func (g Ref) ID() ID {
+	return Hash("grant", g.Op[:], binary.BigEndian.AppendUint32(nil, uint32(g.Place)))
+}
+
+// Hash is the SHA-256 of "tidewatch ", a tag, a zero byte and some parts.
+func Hash(tag string, parts ...[]byte) ID {
+	return sha256.Sum256(append([]byte("tidewatch "+tag+"\x00"), slices.Concat(parts...)...))
+}
+
+// A Mark is how an operation in the root names one in a group.
+type Mark struct {
+	Partition string
+	Author    ID
+	Seq       uint64
+	ID        ID
 }
 
 // A Grant gives a key a role in a scope.
@@ -79,6 +101,11 @@ type Change struct {
 	Table, Verb, Lift uint64
 	Key               []Value
 	Sets              []Set
+
+	// These serve foreign keys. Cause is zero if there is none.
+	Generation uint64
+	Cause      ID
+	References []uint64
 }
 
 // A CoSignature is a further founder's signature.
@@ -87,29 +114,53 @@ type CoSignature struct {
 	Signature [64]byte
 }
 
+// A Header is the part of an operation that is the same under all rules numbers.
+type Header struct {
+	Version   byte
+	DB        ID
+	Partition string // empty for the root
+	Author    ID
+	Seq       uint64
+	Prev      ID
+	Depth     uint64
+	Catalog   ID
+}
+
+// Bytes is the header's encoding.
+func (h Header) Bytes() Buffer {
+	return Buffer{h.Version}.ID(h.DB).Text(h.Partition).ID(h.Author).Uint(h.Seq).ID(h.Prev).Uint(h.Depth).ID(h.Catalog)
+}
+
 // An Op is one operation. Of the bodies, only that of its Kind counts.
 type Op struct {
-	Version    byte
-	DB, Author ID
-	Seq        uint64
-	Parents    []ID
-	Prev       ID
-	Time       uint64
-	Uses       []Ref
-	Kind       byte
+	Header
+	Parents []ID
+	Time    uint64
+	Uses    []Ref
+	Kind    byte
 
 	Changes   []Change
 	Grants    []Grant
 	Revokes   []Ref
 	Cut       []ID
+	Marks     []Mark // of a revocation or a schema change
 	Withdraws ID
 	Text      string // of a schema change or a genesis
+	Rules     uint64
 	Nonce     [16]byte
 	Founders  []ID
 	Threshold uint64
+	Suspends  Ref
 
+	// The seal is either the signatures or, in a proof, the evidence.
 	Signature    [64]byte
 	CoSignatures []CoSignature
+	Evidence     []SignedHeader
+}
+
+// IsBarrier reports whether o is of a kind that can change the verdicts of other operations.
+func (o *Op) IsBarrier() bool {
+	return o.Kind == Revocation || o.Kind == Withdrawal || o.Kind == Proof || o.Kind == Schema
 }
 
 // Link adds to the parents every operation that o mentions, and sorts the
@@ -124,33 +175,72 @@ func (o *Op) Link() {
 	for _, ref := range slices.Concat(o.Uses, o.Revokes) {
 		o.Parents = append(o.Parents, ref.Op)
 	}
+	for _, c := range o.Changes {
+		if c.Cause != (ID{}) {
+			o.Parents = append(o.Parents, c.Cause)
+		}
+	}
 	o.Parents = append(o.Parents, o.Cut...)
 	slices.SortFunc(o.Parents, Compare)
 	o.Parents = slices.Compact(o.Parents)
 	slices.SortFunc(o.Cut, Compare)
 }
 
-// ID is the hash of the signed bytes.
-func (o *Op) ID() ID { return sha256.Sum256(o.Signed()) }
-
-// Head is the encoding up to the end of the parents. What follows is the rest.
-func (o *Op) Head() Buffer {
-	return Buffer{o.Version}.ID(o.DB).ID(o.Author).Uint(o.Seq).IDs(o.Parents)
+// Parts is an operation's encoding, in the pieces that its id is made from.
+type Parts struct {
+	Header  []byte
+	Parents []ID
+	// Unsealed is the rest, without its seal.
+	Unsealed []byte
 }
 
-// Signed is the encoding without the signatures.
-func (o *Op) Signed() []byte {
-	b := o.Head()
+// Content is the hash of all but the header.
+func (p Parts) Content() ID {
+	var ids Buffer
+	for _, id := range p.Parents {
+		ids = ids.ID(id)
+	}
+	parents := sha256.Sum256(ids)
+	return sha256.Sum256(append(parents[:], p.Unsealed...))
+}
+
+// ID is the id of the operation.
+func (p Parts) ID() ID { return sha256.Sum256(Buffer(slices.Clip(p.Header)).ID(p.Content())) }
+
+// Sealed is the full form, with the given seal.
+func (p Parts) Sealed(seal []byte) []byte {
+	return slices.Concat(p.Header, Buffer{}.IDs(p.Parents), p.Unsealed, seal)
+}
+
+// Parts encodes all of o but its seal.
+func (o *Op) Parts() Parts {
+	var b Buffer
 	if o.Seq > 1 {
-		b = o.parent(b, o.Prev)
+		b = b.Count(o.place(o.Prev))
 	}
 	b = o.refs(b.Uint(o.Time), o.Uses)
-	return o.body(append(b, o.Kind))
+	return Parts{Header: o.Header.Bytes(), Parents: o.Parents, Unsealed: o.body(append(b, o.Kind))}
 }
 
-// Bytes is the full encoding.
-func (o *Op) Bytes() []byte {
-	b := Buffer(append(o.Signed(), o.Signature[:]...)).Count(len(o.CoSignatures))
+// ID is the operation's id.
+func (o *Op) ID() ID { return o.Parts().ID() }
+
+// Prefix is the header and the parents. What follows them in the full form is the rest.
+func (o *Op) Prefix() Buffer { return o.Header.Bytes().IDs(o.Parents) }
+
+// Bytes is the full form.
+func (o *Op) Bytes() []byte { return o.Parts().Sealed(o.Seal()) }
+
+// Seal encodes the signatures or the evidence.
+func (o *Op) Seal() (b Buffer) {
+	if o.Kind == Proof {
+		b = b.Count(len(o.Evidence))
+		for _, h := range o.Evidence {
+			b = slices.Concat(b, h.Header.Bytes(), h.Content[:], h.Signature[:])
+		}
+		return b
+	}
+	b = append(b, o.Signature[:]...).Count(len(o.CoSignatures))
 	for _, co := range o.CoSignatures {
 		b = append(b.ID(co.Key), co.Signature[:]...)
 	}
@@ -162,40 +252,53 @@ func (o *Op) body(b Buffer) Buffer {
 	case Rows:
 		b = b.Count(len(o.Changes))
 		for _, c := range o.Changes {
-			b = b.change(c)
+			b = o.change(b, c)
 		}
 	case Grants:
 		b = b.Count(len(o.Grants))
 		for _, g := range o.Grants {
-			b = b.ID(g.Key).Bytes([]byte(g.Role)).Bytes([]byte(g.Scope))
+			b = b.ID(g.Key).Text(g.Role).Text(g.Scope)
 		}
 	case Revocation:
 		b = o.refs(b, o.Revokes).Count(len(o.Cut))
 		for _, id := range o.Cut {
-			b = o.parent(b, id)
+			b = b.Count(o.place(id))
 		}
+		b = b.marks(o.Marks)
 	case Withdrawal:
-		b = o.parent(b, o.Withdraws)
+		b = b.Count(o.place(o.Withdraws))
 	case Schema:
-		b = b.Bytes([]byte(o.Text))
+		b = b.Text(o.Text).marks(o.Marks)
 	case Genesis:
-		b = append(b, o.Nonce[:]...).IDs(o.Founders).Uint(o.Threshold).Bytes([]byte(o.Text))
+		b = append(b.Uint(o.Rules), o.Nonce[:]...).IDs(o.Founders).Uint(o.Threshold).Text(o.Text)
+	case Proof:
+		b = o.ref(b, o.Suspends)
 	}
 	return b
 }
 
-// parent writes id's place among the parents, or one past them if it has none.
-func (o *Op) parent(b Buffer, id ID) Buffer {
+// place is id's place among the parents, or one past them if it has none.
+func (o *Op) place(id ID) int {
 	if i := slices.Index(o.Parents, id); i >= 0 {
-		return b.Count(i)
+		return i
 	}
-	return b.Count(len(o.Parents))
+	return len(o.Parents)
 }
+
+func (o *Op) ref(b Buffer, ref Ref) Buffer { return b.Count(o.place(ref.Op)).Uint(ref.Place) }
 
 func (o *Op) refs(b Buffer, refs []Ref) Buffer {
 	b = b.Count(len(refs))
 	for _, ref := range refs {
-		b = o.parent(b, ref.Op).Uint(ref.Place)
+		b = o.ref(b, ref)
+	}
+	return b
+}
+
+func (b Buffer) marks(marks []Mark) Buffer {
+	b = b.Count(len(marks))
+	for _, m := range marks {
+		b = b.Text(m.Partition).ID(m.Author).Uint(m.Seq).ID(m.ID)
 	}
 	return b
 }
@@ -208,6 +311,7 @@ func (b Buffer) Count(n int) Buffer    { return b.Uint(uint64(n)) }
 func (b Buffer) U64(n uint64) Buffer   { return binary.LittleEndian.AppendUint64(b, n) }
 func (b Buffer) ID(id ID) Buffer       { return append(b, id[:]...) }
 func (b Buffer) Bytes(p []byte) Buffer { return append(b.Count(len(p)), p...) }
+func (b Buffer) Text(s string) Buffer  { return append(b.Count(len(s)), s...) }
 
 func (b Buffer) IDs(ids []ID) Buffer {
 	b = b.Count(len(ids))
@@ -236,8 +340,23 @@ func (b Buffer) Value(v Value) Buffer {
 	return append(b, 0)
 }
 
-func (b Buffer) change(c Change) Buffer {
-	b = b.Uint(4*c.Table + c.Verb).Uint(c.Lift).Count(len(c.Key))
+// extraBit is set in the header of a change that has the fields for foreign keys.
+const extraBit = 4
+
+func (o *Op) change(b Buffer, c Change) Buffer {
+	cause := 0
+	if c.Cause != (ID{}) {
+		cause = 1 + o.place(c.Cause)
+	}
+	if c.Generation == 0 && cause == 0 && len(c.References) == 0 {
+		b = b.Uint(8*c.Table + c.Verb).Uint(c.Lift)
+	} else {
+		b = b.Uint(8*c.Table + extraBit + c.Verb).Uint(c.Lift).Uint(c.Generation).Count(cause).Count(len(c.References))
+		for _, generation := range c.References {
+			b = b.Uint(generation)
+		}
+	}
+	b = b.Count(len(c.Key))
 	for _, v := range c.Key {
 		b = b.Value(v)
 	}

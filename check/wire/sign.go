@@ -37,6 +37,9 @@ func Challenge(r []byte, key, id ID) *edwards25519.Scalar {
 
 // WellSigned reports whether all of o's signatures are good.
 func (o *Op) WellSigned() bool {
+	if o.Kind == Proof {
+		return !slices.ContainsFunc(o.Evidence, func(h SignedHeader) bool { return !good(h.Author, h.ID(), h.Signature) })
+	}
 	id := o.ID()
 	return good(o.Author, id, o.Signature) &&
 		!slices.ContainsFunc(o.CoSignatures, func(co CoSignature) bool { return !good(co.Key, id, co.Signature) })
