@@ -43,23 +43,15 @@ func greatestGeneration(rows op.Rows) (greatest uint32) {
 
 // checkGenerations holds generations to the operation's depth. Without that bound a
 // liar could name one that no later delete exceeds.
-func (l *Ledger) checkGenerations(rows op.Rows, parents []Pos) error {
-	greatest := greatestGeneration(rows)
-	if greatest == 0 {
-		return nil
-	}
-	if depth := l.depthAfter(parents); greatest > depth {
+func checkGenerations(rows op.Rows, depth uint32) error {
+	if greatest := greatestGeneration(rows); greatest > depth {
 		return fmt.Errorf("%w: it has generation %d, and its depth is %d", schema.ErrConstraint, greatest, depth)
 	}
 	return nil
 }
 
 // lowerGenerations lowers, in place, those that checkGenerations would refuse.
-func (l *Ledger) lowerGenerations(rows op.Rows, parents []Pos) {
-	if greatestGeneration(rows) == 0 {
-		return
-	}
-	depth := l.depthAfter(parents)
+func lowerGenerations(rows op.Rows, depth uint32) {
 	for i := range rows {
 		c := &rows[i]
 		c.Generation = min(c.Generation, depth)

@@ -71,7 +71,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 		return 0, err
 	}
 	d, parents := l.place(s.Key(), d, l.log.Heads())
-	l.lowerGenerations(rows, parents)
+	lowerGenerations(rows, d.Depth)
 	return l.stage(s, d, parents, memo)
 }
 
@@ -173,6 +173,8 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 	}
 	slices.Sort(parents)
 	parents = slices.Compact(parents)
+	past, depth := l.summarize(parents)
+	d.Depth, d.Catalog = depth, l.schemas.under(past.Barriers).Hash()
 	d.Parents = make([]op.ID, len(parents))
 	for i, p := range parents {
 		d.Parents[i] = l.log.ID(p)

@@ -91,7 +91,7 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := r.stageRows(now, d.base, rows, requestID, d.rowsAffected)
+	result, err := r.stageRows(now, d.base, editsOf(rows), requestID, d.rowsAffected)
 	if err == nil {
 		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}
@@ -238,5 +238,9 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 		return Result{}, ErrSchemaChanged
 	}
 	r.tables.Forget()
-	return r.stageRows(now, d.base, rows, requestID, d.rowsAffected)
+	return r.stageRows(now, d.base, editsOf(rows), requestID, d.rowsAffected)
+}
+
+func editsOf(rows op.Rows) []merge.Edit {
+	return mapped(rows, func(c op.Change) merge.Edit { return merge.Edit{Change: c} })
 }
