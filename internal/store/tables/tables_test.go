@@ -209,13 +209,41 @@ func (r *replica) fill(n int) {
 func TestLargestValues(t *testing.T) {
 	r := founded(t, stockSchema)
 	huge := strings.Repeat("é", limit.ValueBytes/2)
-	r.write(founder, 1, stock(op.Insert, huge, add(math.MinInt64), note("")))
+	longKey := huge[:limit.KeyBytes]
+	r.write(founder, 1, stock(op.Insert, longKey, add(math.MinInt64), note("")))
 	r.write(founder, 1, stock(op.Insert, "a", add(math.MaxInt64), note(huge)))
 	r.write(founder, 1, stock(op.Update, "a", add(2)))
 	check(t, r.tables.Checkpoint()())
 	r.reopen(r.fs)
-	r.write(founder, 1, stock(op.Update, huge, add(-1)))
-	r.expect(`SELECT length(item), n, length(note) FROM stock`, `1 -9223372036854775807 262144`, `262144 9223372036854775807 0`)
+	r.write(founder, 1, stock(op.Update, longKey, add(-1)))
+	r.expect(`SELECT length(item), n, length(note) FROM stock`, `1 -9223372036854775807 262144`, `512 9223372036854775807 0`)
+
+	_, err := r.ledger.Write(founder, 1, stock(op.Insert, longKey+"x", add(0), note("")))
+	if !errors.Is(err, op.ErrTooLarge) {
+		t.Errorf("a key that is too long gave %v", err)
+	}
+}
+
+// Each set of changed columns has a statement of its own. If those kept their last
+// values, a few hundred updates would use up SQLite's memory.
+func TestCachedStatementsKeepNoLargeValues(t *testing.T) {
+	const flags = 9
+	r := founded(t, `CREATE TABLE t (k INTEGER PRIMARY KEY, data TEXT,
+		a INTEGER, b INTEGER, c INTEGER, d INTEGER, e INTEGER, f INTEGER, g INTEGER, h INTEGER, i INTEGER)`)
+	filler := strings.Repeat("x", limit.ValueBytes-10)
+	for n := range 1<<flags - 1 {
+		c := op.Change{Verb: op.Update, Key: []op.Value{op.Int(1)}, Sets: []op.Set{{Column: 1, Value: op.Text(fmt.Sprint(n, filler))}}}
+		if n == 0 {
+			c.Verb = op.Insert
+		}
+		for bit := range flags {
+			if n == 0 || n>>bit&1 != 0 {
+				c.Sets = append(c.Sets, op.Set{Column: 2 + bit, Value: op.Int(int64(n))})
+			}
+		}
+		r.write(founder, 1, op.Rows{c})
+	}
+	r.expect(`SELECT substr(data, 1, 4) FROM t`, `"510x"`)
 }
 
 func TestOpenKeepsOnlyWhatFitsTheLog(t *testing.T) {
