@@ -18,6 +18,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [page-store.md](page-store.md): SQLite on copy-on-write snapshots
 - [tables-speed.md](tables-speed.md): where the time goes in folding operations into tables
 - [tables-flips.md](tables-flips.md): making a revocation cost only what it flips
+- [foreign-keys.md](foreign-keys.md): generations and causes, so that a reused key inherits no children
 - [rehearsed-flips.md](rehearsed-flips.md): letting writes go on during a large revocation
 - [sql-sandbox.md](sql-sandbox.md): running clients' SQL, and turning writes into row changes
 - [live-query-invalidation.md](live-query-invalidation.md): rerunning a query only when a page that it read has changed

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -307,6 +308,28 @@ func TestADraftAddsToARowThatArrivedMeanwhile(t *testing.T) {
 	must(draft.Stage(t.Context(), b.Replica, epoch, ""))
 	must(0, b.commit())
 	b.wantStock(`[["new" 7] ["old" 2]]`)
+}
+
+func TestADraftCostsNoMoreBecausePeersWrote(t *testing.T) {
+	allocated := func(peerWrites bool) uint64 {
+		a, b := pair(t)
+		draft := must(b.latest.NewDraft())
+		defer draft.Close()
+		must(draft.Exec(t.Context(), sandbox.Statement{SQL: `WITH RECURSIVE i(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM i LIMIT 2000)
+			INSERT INTO stock SELECT 'north', n, 1 FROM i`}))
+		if peerWrites {
+			a.exec(`INSERT INTO stock VALUES ('north', 'other', 5)`)
+			b.pull(a)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		must(draft.Stage(t.Context(), b.Replica, epoch, ""))
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if alone, busy := allocated(false), allocated(true); busy > 2*alone {
+		t.Errorf("staging allocated %d bytes alone, and %d after a peer had written", alone, busy)
+	}
 }
 
 func TestADraftDoesNotOutliveItsSchema(t *testing.T) {
