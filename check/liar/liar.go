@@ -69,7 +69,9 @@ func pack(op *wire.Op) payload { return payload{op, op.ID(), op.Bytes()} }
 
 // compacts reports whether the short form would be read as the same bytes.
 func (p payload) compacts() bool {
-	return bytes.HasPrefix(p.bytes, p.op.Prefix()) && p.op.Seq > 0 && slices.IsSortedFunc(p.op.Parents, wire.Compare)
+	// The short form leaves out the version, the database, the partition, and the prev of a first operation.
+	sameHeader := p.op.Version == wire.Version && p.op.Partition == "" && (p.op.Seq > 1 || p.op.Prev == wire.ID{})
+	return bytes.HasPrefix(p.bytes, p.op.Prefix()) && p.op.Seq > 0 && sameHeader && slices.IsSortedFunc(p.op.Parents, wire.Compare)
 }
 
 // An attempt is one attack in progress. After a failure, its steps do nothing.

@@ -213,7 +213,7 @@ var layouts = map[byte]string{
 	tagSync: "i[88u8u]", tagTips: "iu[88u]", tagLocate: "i[88u8u][88uu]", tagSyncBelow: "i[88u8u]u[88u]",
 	tagLandmarks: "[88uu]", tagHad: "[u]8", tagPull: "u[uu]",
 	tagRetry: "u", tagStart: "ub", tagCredentials: "[b]", tagCredit: "uu", tagSubscribe: "[u]", tagVouch: "u",
-	tagWantAncestors: "u[i]", tagRefuse: "b", tagHave: "[e]8", tagCompact: "un[au][i]b", tagFull: "ub",
+	tagWantAncestors: "u[i]", tagRefuse: "b", tagHave: "[e]8", tagCompact: "un[au][i]db", tagFull: "ub",
 	tagRoutes: "[a1]", tagAncestors: "[b]", tagOffer: "b", tagForkProof: "[b]",
 }
 
@@ -241,6 +241,10 @@ func skip(r *wire.Reader, layout string) {
 				r.ID()
 			}
 			skip(r, []string{"", "u", "i", "ui"}[n%4])
+		case 'd': // a depth, and perhaps a catalog
+			if r.Uint()%2 == 1 {
+				r.ID()
+			}
 		case 'n': // near parents
 			skip(r, []string{"", "u", "uub"}[min(r.Uint(), 2)])
 		case '[':
@@ -308,7 +312,7 @@ func (l *link) compact(p payload) wire.Buffer {
 	if near > 0 {
 		b = b.Uint(1)
 	}
-	return b.Count(0).IDs(others).Bytes(p.bytes[len(p.op.Prefix()):])
+	return b.Count(0).IDs(others).Uint(2*p.op.Depth + 1).ID(p.op.Catalog).Bytes(p.bytes[len(p.op.Prefix()):])
 }
 
 func (l *link) hash(id wire.ID) uint64 {

@@ -180,7 +180,7 @@ func (s *slowFeeder) answer(l *link, more int) (answers []wire.Buffer) {
 			answers = append(answers, wire.Buffer{tagFull}.Count(entry).Bytes(p.bytes))
 			s.tally.Answered++
 		} else { // "one is yet to come"
-			answers = append(answers, wire.Buffer{tagCompact}.Count(entry).Count(0).Count(0).Count(0).Bytes(nil))
+			answers = append(answers, wire.Buffer{tagCompact}.Count(entry).Count(0).Count(0).Count(0).Uint(0).Bytes(nil))
 		}
 	}
 	return answers
