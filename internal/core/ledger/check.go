@@ -14,7 +14,9 @@ import (
 type Valid struct {
 	op      op.Verified
 	parents []Pos
+	ahead   []*Valid // during CheckAhead, the parents that are not in the log
 	aborts  uint64
+	depth   uint32
 
 	past    past
 	catalog *schema.Catalog // of its past
@@ -36,10 +38,13 @@ func (v Valid) Revises() bool { return v.act != nil && revises(v.act.Kind) }
 // unchanged until Append. An error that does not wrap ErrInvalid is a failure to
 // read the log, and says nothing about the operation.
 func (l *Ledger) Check(v op.Verified, parents []Pos) (Valid, error) {
-	valid := Valid{op: v.Whole(), parents: parents, aborts: l.aborts}
+	return l.checkAll(Valid{op: v.Whole(), parents: parents, aborts: l.aborts})
+}
+
+func (l *Ledger) checkAll(valid Valid) (Valid, error) {
 	err := l.check(&valid)
 	if err == nil {
-		err = l.tree.CheckSigners(v.Op())
+		err = l.tree.CheckSigners(valid.Op())
 	}
 	if failure := l.failure(); failure != nil {
 		return Valid{}, failure
@@ -69,16 +74,18 @@ func (e invalid) Unwrap() []error { return []error{ErrInvalid, e.reason} }
 // none: signatures verify only under usable keys.
 func (l *Ledger) check(v *Valid) (err error) {
 	o := v.Op()
+	v.depth = l.depthAfter(v.parents)
 	if genesis, ok := o.Body.(op.Genesis); ok {
 		return l.checkGenesis(v, genesis)
 	}
 	if o.DB != l.DB() {
 		return fmt.Errorf("it belongs to database %s, not to %s", o.DB.Short(), l.DB().Short())
 	}
-	if !l.chained(o, v.parents) {
+	if !v.followsAhead() && !l.chained(o, v.parents) {
 		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
 	}
 	v.past = l.pastOfAll(v.parents)
+	v.joinAhead()
 	if v.uses, err = l.tree.Cited(o); err != nil {
 		return err
 	}
@@ -160,7 +167,7 @@ func (l *Ledger) checkBody(v *Valid) (err error) {
 	case op.Grants:
 		return checkGrantees(body)
 	case op.Schema:
-		v.version, err = schema.Compile(v.catalog, o.ID, l.depthAfter(v.parents), body.Text)
+		v.version, err = schema.Compile(v.catalog, o.ID, v.depth, body.Text)
 	}
 	return err
 }

@@ -251,12 +251,19 @@ func (l *Ledger) pastOfAll(ops []Pos) past {
 	sum := past{Barriers: authority.First(count)}
 	slices.Sort(holders)
 	for _, holder := range slices.Compact(holders) {
-		next := l.pastOf(holder, markGapped)
-		if both := sum.Union(next.Barriers); both == next.Barriers {
-			sum = next
-		} else if both != sum.Barriers {
-			sum = past{Barriers: both}
-		}
+		sum = sum.join(l.pastOf(holder, markGapped))
 	}
 	return sum
+}
+
+// join is the union of two sets. It keeps the holder of one that is the union already.
+func (p past) join(other past) past {
+	switch both := p.Union(other.Barriers); {
+	case both == other.Barriers && (other.holder != 0 || both != p.Barriers):
+		return other
+	case both == p.Barriers:
+		return p
+	default:
+		return past{Barriers: both}
+	}
 }

@@ -14,6 +14,22 @@ const (
 	JoinedCatalogs = 32
 )
 
+// The window of operations that are admitted and not shown yet.
+const (
+	// WindowOps is how many operations the window holds. At half of it, all are shown.
+	WindowOps = 1 << 15
+	// WindowBytes is the same for their memory.
+	WindowBytes = 24 << 20
+	// ShowAfter is how long an operation waits to be listed by half the links. One that was pulled waits half of it.
+	ShowAfter = 500 * time.Millisecond
+	// BehindAfter is how long a list must have been stuck for what it brings to count as a backlog.
+	BehindAfter = time.Second
+	// ShowAtLeastEvery is how seldom a replica that is behind may show what it has admitted.
+	ShowAtLeastEvery = 10 * time.Second
+	// OrderPages is how many pages of the order of admitting stay in memory, at 1,024 operations and 8 KB each.
+	OrderPages = 128
+)
+
 // The log.
 const (
 	// LogRecentOps is how many of the newest index entries stay in memory, at 72 bytes each.

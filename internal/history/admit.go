@@ -1,0 +1,261 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// ErrLater means that an operation cannot be admitted just now, through no fault of its
+// own or of its sender's. The caller keeps it, and offers it again in its next step.
+var ErrLater = errors.New("the operation cannot be admitted yet")
+
+// An Arrival says how an operation came.
+type Arrival struct {
+	// Pulled is set if it was asked for, and not pushed. It has then been spreading for a while.
+	Pulled bool
+	// Lag is how long the first missing entry of the list that brought it had been missing.
+	Lag time.Duration
+}
+
+// Admit validates an operation from a peer, and gives it the next Index. The caller
+// guarantees that parents are its parents, in any order. An operation that is here already
+// gets the Index that it has.
+//
+// An error that wraps ledger.ErrInvalid is a verdict. Any other but ErrLater is a failure to
+// read, and says nothing about the operation.
+func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arrival) (Index, error) {
+	o := v.Op()
+	author, known := h.AuthorOf(o.Author)
+	var tips []Index
+	if known {
+		if i := h.findOnChain(author, o); i != 0 {
+			return i, nil
+		}
+		tips = h.Tips(author)
+	}
+	if h.window.rolledBack || h.window.isFuller(1) {
+		return 0, ErrLater
+	}
+	w := &waiting{op: v, index: h.Len() + 1}
+	err := ledger.ErrNeedsLog
+	if h.mayWait(o, tips) {
+		err = h.checkAhead(w, parents)
+	}
+	if errors.Is(err, ledger.ErrNeedsLog) {
+		err = h.checkAndAppend(w, parents)
+	}
+	if failure := h.Err(); failure != nil {
+		return 0, failure
+	}
+	if err != nil {
+		return 0, err
+	}
+
+	if !known {
+		author = h.authors.number(o.Author)
+	}
+	w.Entry = Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: w.valid.Depth(), Kind: o.Body.Kind()}
+	w.prev = h.prevAmong(o, tips, parents)
+	w.parents = newParentList(parents, w.index)
+	w.size = sizeOf(w.valid.Op(), w.parents)
+	h.window.add(w)
+	h.authors.extend(o.Author, w, tips)
+	h.schedule(now, w, how)
+	return w.index, nil
+}
+
+// findOnChain is Find for an operation whose author is known. It seldom has to search by id.
+func (h *History) findOnChain(a Author, o *op.Op) Index {
+	i := h.At(a, o.Seq)
+	switch {
+	case i == 0 || h.ID(i) == o.ID:
+		return i
+	case h.Forked(a):
+		return h.Find(o.ID)
+	}
+	return 0
+}
+
+// prevAmong finds the prev of a valid operation. That is a tip, unless it forks its chain.
+func (h *History) prevAmong(o *op.Op, tips, parents []Index) Index {
+	if o.Seq == 1 {
+		return 0
+	}
+	isPrev := func(i Index) bool { return h.ID(i) == o.Prev }
+	if len(tips) == 1 && isPrev(tips[0]) {
+		return tips[0]
+	}
+	return parents[slices.IndexFunc(parents, isPrev)]
+}
+
+// mayWait reports whether o can wait in the window, given the tips of its author's chain.
+//
+// An operation with this device's key cannot, or the next own write would fork the chain.
+func (h *History) mayWait(o *op.Op, tips []Index) bool {
+	if kind := o.Body.Kind(); kind != op.KindRows && kind != op.KindMerge || o.Author == h.own {
+		return false
+	}
+	// An import may have staged more of the chain than has an Index.
+	if inLog, ok := h.log.AuthorOf(o.Author); ok && (h.log.Forked(inLog) || h.log.Top(inLog) >= o.Seq) {
+		return false
+	}
+	if len(tips) == 0 {
+		return o.Seq == 1
+	}
+	return len(tips) == 1 && h.ID(tips[0]) == o.Prev
+}
+
+// checkAhead validates an operation whose parents need not be in the log.
+func (h *History) checkAhead(w *waiting, parents []Index) (err error) {
+	logged, ahead := h.positions[:0], h.ahead[:0]
+	for _, i := range parents {
+		switch parent := h.window.at(i); {
+		case parent == nil:
+			logged = append(logged, h.order.posOf(i))
+		case parent.pos != 0:
+			logged = append(logged, parent.pos)
+		default:
+			ahead = append(ahead, &parent.valid)
+		}
+	}
+	w.valid, err = h.ledger.CheckAhead(w.op, logged, ahead)
+	clear(ahead)
+	h.positions, h.ahead = logged, ahead
+	return err
+}
+
+// checkAndAppend validates an operation against the log, and stages it there.
+func (h *History) checkAndAppend(w *waiting, parents []Index) (err error) {
+	if !h.appending {
+		h.deferred = true
+		return ErrLater
+	}
+	if h.hasUnindexed() && h.log.Find(w.op.Op().ID) != 0 {
+		return ErrLater // an import has staged it, and it gets an Index when that is saved
+	}
+	if err := h.StageAll(); err != nil {
+		return err
+	}
+	positions := h.positionsOf(parents)
+	if w.valid, err = h.ledger.Check(w.op, positions); err != nil {
+		return err
+	}
+	if h.Postpone != nil && w.valid.Revises() && h.Postpone(w.valid) {
+		return ErrLater
+	}
+	h.append(w, positions)
+	return nil
+}
+
+// positionsOf finds operations in the log, staged or saved. It returns nil if one is not there.
+// The result is valid until the next call.
+func (h *History) positionsOf(ops []Index) []Pos {
+	h.positions = slices.Grow(h.positions[:0], max(len(ops), 1))
+	for _, i := range ops {
+		switch w := h.window.at(i); {
+		case w == nil:
+			h.positions = append(h.positions, h.order.posOf(i))
+		case w.pos == 0:
+			return nil
+		default:
+			h.positions = append(h.positions, w.pos)
+		}
+	}
+	return h.positions
+}
+
+func (h *History) append(w *waiting, parents []Pos) {
+	w.pos = h.ledger.AppendAt(w.valid, parents)
+	h.window.staged = append(h.window.staged, w)
+}
+
+// Deferred reports whether an operation is waiting for Appending.
+func (h *History) Deferred() bool { return h.deferred }
+
+// Appending runs f, during which Admit may append to the log. No save may be under way.
+func (h *History) Appending(f func()) {
+	h.appending, h.deferred = true, false
+	f()
+	h.appending = false
+}
+
+// StageAll appends every waiting operation to the log. No save may be under way.
+func (h *History) StageAll() error {
+	return h.stage(func(*waiting) bool { return true })
+}
+
+// stage appends the waiting operations that are chosen, and whose parents are in the log.
+func (h *History) stage(chosen func(*waiting) bool) (err error) {
+	window := &h.window
+	left := window.unstaged[:0]
+	for _, w := range window.unstaged {
+		var positions []Pos
+		if err == nil && (window.rolledBack || chosen(w)) {
+			h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
+			positions = h.positionsOf(h.indexes)
+		}
+		if positions != nil && window.rolledBack {
+			w.valid, err = h.ledger.Check(w.op, positions)
+		}
+		if positions == nil || err != nil {
+			left = append(left, w)
+			continue
+		}
+		h.append(w, positions)
+	}
+	clear(window.unstaged[len(left):])
+	window.unstaged = left
+	if err != nil {
+		return fmt.Errorf("checking an admitted operation again: %w", err)
+	}
+	return h.Err()
+}
+
+// Settle must follow every Commit and Abort of the ledger. It lets go of the operations
+// that were saved, and gives an Index to the own writes and imports among them.
+func (h *History) Settle() {
+	window := &h.window
+	if h.log.Len() == h.settled {
+		if len(window.staged) > 0 {
+			h.takeBack()
+		}
+		return
+	}
+	h.authors.noteSaved(h.log)
+	staged := window.staged
+	for h.settled < h.log.Len() {
+		h.settled++
+		if len(staged) == 0 || staged[0].pos != h.settled {
+			h.order.add(window.addSaved(), h.settled)
+			continue
+		}
+		w := staged[0]
+		staged = staged[1:]
+		h.order.add(w.index, w.pos)
+		h.authors.retire(w)
+		window.remove(w)
+	}
+	clear(window.staged)
+	window.staged, window.rolledBack = window.staged[:0], false
+	h.heads = h.log.Heads()
+	h.order.spill()
+}
+
+// takeBack returns the staged operations to the window, after the log has dropped them.
+func (h *History) takeBack() {
+	window := &h.window
+	window.staged, window.unstaged, window.rolledBack = nil, nil, true
+	for w := range window.all {
+		w.pos = 0
+		window.unstaged = append(window.unstaged, w)
+	}
+}
+
+// Stuck reports whether a failed save has left operations that must be saved before any
+// other is admitted or written.
+func (h *History) Stuck() bool { return h.window.rolledBack }

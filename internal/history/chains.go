@@ -1,0 +1,209 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// An Author numbers a key, from 0, in the order in which its first operation got an Index.
+type Author uint32
+
+// authors translates between this numbering and the log's, and holds the waiting end of each chain.
+type authors struct {
+	fromLog []Author       // for the authors that have a saved operation
+	toLog   []oplog.Author // notInLog for the others
+
+	unsaved    map[op.Key]Author // those others
+	extensions map[Author]*extension
+}
+
+const notInLog = ^oplog.Author(0)
+
+// An extension is the waiting operations of one author.
+type extension struct {
+	key  op.Key
+	ops  []*waiting // by Seq, then by Index
+	tips []Index    // of the whole chain, ascending
+}
+
+func newAuthors(count int) authors {
+	a := authors{unsaved: map[op.Key]Author{}, extensions: map[Author]*extension{}}
+	for i := range count {
+		a.fromLog, a.toLog = append(a.fromLog, Author(i)), append(a.toLog, oplog.Author(i))
+	}
+	return a
+}
+
+// number numbers a key that is new.
+func (a *authors) number(k op.Key) Author {
+	author := Author(len(a.toLog))
+	a.toLog, a.unsaved[k] = append(a.toLog, notInLog), author
+	return author
+}
+
+// noteSaved takes in the authors that the log has gained. Nothing may be staged.
+func (a *authors) noteSaved(log *oplog.Log) {
+	for len(a.fromLog) < log.Authors() {
+		inLog := oplog.Author(len(a.fromLog))
+		key := log.KeyOf(inLog)
+		author, ok := a.unsaved[key]
+		if !ok {
+			author = a.number(key)
+		}
+		delete(a.unsaved, key)
+		a.fromLog, a.toLog[author] = append(a.fromLog, author), inLog
+	}
+}
+
+// Authors is the number of authors.
+func (h *History) Authors() int { return len(h.authors.toLog) }
+
+// AuthorOf returns a key's number, if the history has an operation by it.
+func (h *History) AuthorOf(k op.Key) (Author, bool) {
+	if inLog, ok := h.log.AuthorOf(k); ok && int(inLog) < len(h.authors.fromLog) {
+		return h.authors.fromLog[inLog], true
+	}
+	a, ok := h.authors.unsaved[k]
+	return a, ok
+}
+
+// KeyOf is an author's key.
+func (h *History) KeyOf(a Author) op.Key {
+	if inLog := h.authors.toLog[a]; inLog != notInLog {
+		return h.log.KeyOf(inLog)
+	}
+	return h.authors.extensions[a].key
+}
+
+// Top is the author's greatest seq.
+func (h *History) Top(a Author) uint32 {
+	top := h.topInLog(a)
+	if x := h.authors.extensions[a]; x != nil {
+		return max(top, x.ops[len(x.ops)-1].Seq)
+	}
+	return top
+}
+
+// topInLog is the greatest seq of the author's operations that are in the log and have an Index.
+func (h *History) topInLog(a Author) uint32 {
+	inLog := h.authors.toLog[a]
+	top := h.log.Top(inLog)
+	if !h.hasUnindexed() || h.IndexOf(h.log.At(inLog, top)) != 0 {
+		return top
+	}
+	return uint32(sort.Search(int(top), func(below int) bool { return h.IndexOf(h.log.At(inLog, uint32(below+1))) == 0 }))
+}
+
+// hasUnindexed reports whether the log has staged operations that did not come through the window.
+func (h *History) hasUnindexed() bool { return int(h.log.Len()-h.settled) > len(h.window.staged) }
+
+// At is the first that was admitted of the author's operations with that seq, or zero.
+func (h *History) At(a Author, seq uint32) Index {
+	if i := h.IndexOf(h.log.At(h.authors.toLog[a], seq)); i != 0 {
+		return i
+	}
+	if x := h.authors.extensions[a]; x != nil {
+		if at, found := x.search(seq); found {
+			return x.ops[at].index
+		}
+	}
+	return 0
+}
+
+func (x *extension) search(seq uint32) (at int, found bool) {
+	return slices.BinarySearchFunc(x.ops, seq, func(w *waiting, seq uint32) int { return cmp.Compare(w.Seq, seq) })
+}
+
+// Tips lists the leaves of the author's tree of prev links, ascending, in a new slice.
+// More than one means that it has forked.
+func (h *History) Tips(a Author) []Index {
+	if x := h.authors.extensions[a]; x != nil {
+		return slices.Clone(x.tips)
+	}
+	var tips, buried []Index
+	for _, tip := range h.log.Tips(h.authors.toLog[a]) {
+		p := h.lastSaved(tip) // the author has nothing waiting, so no later one has an Index
+		if p == tip {
+			tips = append(tips, h.IndexOf(p))
+		} else if p != 0 {
+			buried = append(buried, h.IndexOf(p))
+		}
+	}
+	// A staged operation may have forked the chain, and then its prev was no tip.
+	slices.Sort(buried)
+	for _, i := range slices.Backward(buried) {
+		seq := h.Entry(i).Seq
+		if !slices.ContainsFunc(tips, func(tip Index) bool { return h.Ancestor(tip, seq) == i }) {
+			tips = append(tips, i)
+		}
+	}
+	slices.Sort(tips)
+	return tips
+}
+
+// lastSaved is the last saved operation on the prev-chain that ends at tip, or zero.
+func (h *History) lastSaved(tip Pos) Pos {
+	if tip <= h.settled {
+		return tip
+	}
+	saved := sort.Search(int(h.log.Entry(tip).Seq), func(below int) bool { return h.log.Ancestor(tip, uint32(below+1)) > h.settled })
+	return h.log.Ancestor(tip, uint32(saved))
+}
+
+// Forked reports whether the author has more than one tip.
+func (h *History) Forked(a Author) bool {
+	if x := h.authors.extensions[a]; x != nil {
+		return len(x.tips) > 1
+	}
+	return h.log.Forked(h.authors.toLog[a]) && (!h.hasUnindexed() || len(h.Tips(a)) > 1)
+}
+
+// Ancestor is the operation numbered seq on the prev-chain that ends at i, i included, or zero.
+func (h *History) Ancestor(i Index, seq uint32) Index {
+	w := h.window.at(i)
+	if w != nil && w.Seq >= seq && !h.Forked(w.Author) {
+		return h.At(w.Author, seq)
+	}
+	for w != nil && w.Seq > seq {
+		i = w.prev
+		w = h.window.at(i)
+	}
+	switch {
+	case w == nil && i != 0:
+		return h.IndexOf(h.log.Ancestor(h.PosOf(i), seq))
+	case w != nil && w.Seq == seq:
+		return i
+	}
+	return 0
+}
+
+// extend adds a waiting operation to its author's chain, whose tips were those given.
+func (a *authors) extend(key op.Key, w *waiting, tips []Index) {
+	x := a.extensions[w.Author]
+	if x == nil {
+		x = &extension{key: key}
+		a.extensions[w.Author] = x
+	}
+	at, _ := x.search(w.Seq + 1)
+	x.ops = slices.Insert(x.ops, at, w)
+	tips = slices.DeleteFunc(tips, func(tip Index) bool { return tip == w.prev })
+	x.tips = append(tips, w.index)
+}
+
+// retire takes a saved operation out of its author's extension.
+func (a *authors) retire(w *waiting) {
+	x := a.extensions[w.Author]
+	switch at := slices.Index(x.ops, w); {
+	case len(x.ops) == 1:
+		delete(a.extensions, w.Author)
+	case at == 0:
+		x.ops[0] = nil
+		x.ops = x.ops[1:]
+	default:
+		x.ops = slices.Delete(x.ops, at, at+1)
+	}
+}

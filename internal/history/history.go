@@ -1,0 +1,212 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// An Index is an operation's place in the order of admitting, from 1. Zero means none.
+// Parents come before their children.
+type Index uint64
+
+// A Pos is an operation's place in the log.
+type Pos = oplog.Pos
+
+// A History is a ledger's log together with the window.
+type History struct {
+	// Postpone, if set, is asked before a revocation or a withdrawal is admitted.
+	// If it says yes, Admit returns ErrLater.
+	Postpone func(ledger.Valid) bool
+
+	ledger *ledger.Ledger
+	log    *oplog.Log
+	own    op.Key
+
+	order   *order
+	window  window
+	authors authors
+	lag     lagMeter
+	timing  timing
+
+	// settled is the length of the log at the last Settle. Every position up to it is
+	// saved and has an Index, and heads is the heads of that much of the log.
+	settled Pos
+	heads   []Pos
+
+	appending bool // Admit may append to the log
+	deferred  bool // Admit has returned ErrLater because it might not
+
+	// These are scratch space, which no call leaves anything in.
+	indexes   []Index
+	positions []Pos
+	ahead     []*ledger.Valid
+}
+
+// New makes the history of a ledger in which nothing is staged. Own is the device's key.
+// The history keeps a scratch file in the folder, until Close.
+func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
+	log := l.Log()
+	return &History{
+		ledger: l, log: log, own: own,
+		order:   newOrder(folder, log.Len()),
+		window:  newWindow(Index(log.Len())),
+		authors: newAuthors(log.Authors()),
+		settled: log.Len(), heads: log.Heads(),
+	}
+}
+
+// Close removes the scratch file.
+func (h *History) Close() error { return h.order.close() }
+
+// Err is the first failure to read the log or the scratch file. Lookups return no error:
+// one that fails returns zeros, and the owner must then open the replica again.
+func (h *History) Err() error { return cmp.Or(h.log.Err(), h.order.err) }
+
+// Ledger is the ledger, for questions about grants. Only the owner may write to it.
+func (h *History) Ledger() *ledger.Ledger { return h.ledger }
+
+// Len is the Index of the last operation.
+func (h *History) Len() Index { return h.window.end() }
+
+// Saved is the greatest Index up to which every operation is durable.
+func (h *History) Saved() Index { return h.window.base }
+
+// IsSaved reports whether the operation at i is durable.
+func (h *History) IsSaved(i Index) bool { return i != 0 && i <= h.Len() && h.window.at(i) == nil }
+
+// Waiting counts the operations that are admitted and not saved, and the memory that they take.
+func (h *History) Waiting() (ops, bytes int) { return h.window.count, h.window.bytes }
+
+// PosOf is the position of the operation at i, or zero if it is not saved.
+func (h *History) PosOf(i Index) Pos {
+	if !h.IsSaved(i) {
+		return 0
+	}
+	return h.order.posOf(i)
+}
+
+// IndexOf is the Index of the operation at p, or zero if it has none yet.
+func (h *History) IndexOf(p Pos) Index {
+	if p <= h.settled {
+		return h.order.indexOf(p)
+	}
+	i, found := slices.BinarySearchFunc(h.window.staged, p, func(w *waiting, p Pos) int { return cmp.Compare(w.pos, p) })
+	if !found {
+		return 0
+	}
+	return h.window.staged[i].index
+}
+
+// An Entry describes an operation.
+type Entry struct {
+	ID     op.ID
+	Author Author
+	Seq    uint32
+	Depth  uint32
+	Kind   op.Kind
+}
+
+// Entry describes the operation at i. It is zero if there is none.
+func (h *History) Entry(i Index) Entry {
+	if w := h.window.at(i); w != nil {
+		return w.Entry
+	}
+	p := h.PosOf(i)
+	if p == 0 {
+		return Entry{}
+	}
+	e := h.log.Entry(p)
+	return Entry{ID: e.ID, Author: h.authors.fromLog[e.Author], Seq: e.Seq, Depth: e.Depth, Kind: e.Kind}
+}
+
+// ID is Entry(i).ID.
+func (h *History) ID(i Index) op.ID {
+	if w := h.window.at(i); w != nil {
+		return w.ID
+	}
+	return h.log.ID(h.PosOf(i))
+}
+
+// AppendIDs appends the ids of some operations, in no particular order. It is quicker than ID.
+func (h *History) AppendIDs(ids []op.ID, of []Index) []op.ID {
+	h.positions = h.positions[:0]
+	for _, i := range of {
+		if w := h.window.at(i); w != nil {
+			ids = append(ids, w.ID)
+		} else {
+			h.positions = append(h.positions, h.order.posOf(i))
+		}
+	}
+	return h.log.AppendIDs(ids, h.positions)
+}
+
+// Find is the Index of the operation with that id, or zero. Unless the operation is recent
+// this reads the disk several times: where its author and seq are known, At is cheaper.
+func (h *History) Find(id op.ID) Index {
+	if i := h.window.byID[id]; i != 0 {
+		return i
+	}
+	return h.IndexOf(h.log.Find(id))
+}
+
+// A Record is an operation in the short form that links carry.
+type Record struct {
+	Author  Author
+	Seq     uint32
+	Parents []Index // in no particular order
+	Rest    []byte  // see op.Op.Rest
+}
+
+// Record returns the operation at i. It uses the memory of spare for the Parents, and the
+// Rest is valid only until the next call.
+func (h *History) Record(spare []Index, i Index) (Record, error) {
+	if w := h.window.at(i); w != nil {
+		return Record{w.Author, w.Seq, w.parents.appendTo(spare[:0], i), w.op.Op().Rest()}, nil
+	}
+	r, err := h.log.Peek(h.positions, h.PosOf(i))
+	if err != nil {
+		return Record{}, err
+	}
+	h.positions = r.Parents
+	parents := spare[:0]
+	for _, p := range r.Parents {
+		parents = append(parents, h.order.indexOf(p))
+	}
+	return Record{h.authors.fromLog[r.Author], r.Seq, parents, r.Rest}, h.Err()
+}
+
+// Op returns the whole operation at i, with its Parents.
+func (h *History) Op(i Index) (*op.Op, error) {
+	w := h.window.at(i)
+	if w == nil {
+		return h.log.Op(h.PosOf(i))
+	}
+	ids := h.AppendIDs(nil, w.parents.appendTo(nil, i))
+	return w.op.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()
+}
+
+// Heads lists the operations that have no child, ascending. It goes through the whole window.
+func (h *History) Heads() []Index {
+	heads := make(map[Index]struct{}, len(h.heads)+h.window.count)
+	for _, p := range h.heads {
+		heads[h.order.indexOf(p)] = struct{}{}
+	}
+	for w := range h.window.all {
+		heads[w.index] = struct{}{}
+		h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
+		for _, parent := range h.indexes {
+			delete(heads, parent)
+		}
+	}
+	sorted := make([]Index, 0, len(heads))
+	for i := range heads {
+		sorted = append(sorted, i)
+	}
+	slices.Sort(sorted)
+	return sorted
+}

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"math"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A waiting operation is admitted, and not saved yet.
+type waiting struct {
+	Entry
+	index   Index
+	prev    Index // zero if Seq is 1
+	parents parentList
+	op      op.Verified
+	valid   ledger.Valid
+	size    int // the memory that all this takes
+
+	due time.Time // when it may be shown, if its parents are
+	pos Pos       // where it is staged in the log, or zero
+}
+
+// A window holds the waiting operations by Index.
+type window struct {
+	base  Index      // every operation up to here is saved
+	slots []*waiting // for the Indexes after base; nil if saved. The first is never nil
+	byID  map[op.ID]Index
+
+	count, bytes int // of the waiting operations
+
+	unstaged []*waiting // those that are not in the log, by Index
+	staged   []*waiting // the others, by Pos
+	// rolledBack is set when a failed save has undone what the verdicts of the unstaged
+	// operations rest on. They must then be checked again, and staged in order.
+	rolledBack bool
+}
+
+func newWindow(base Index) window { return window{base: base, byID: map[op.ID]Index{}} }
+
+func (w *window) end() Index { return w.base + Index(len(w.slots)) }
+
+// at returns nil unless the operation at i is waiting.
+func (w *window) at(i Index) *waiting {
+	if slot := uint64(i - w.base - 1); slot < uint64(len(w.slots)) {
+		return w.slots[slot]
+	}
+	return nil
+}
+
+func (w *window) all(yield func(*waiting) bool) {
+	for _, o := range w.slots {
+		if o != nil && !yield(o) {
+			return
+		}
+	}
+}
+
+// isFuller reports whether the window has reached 1/divisor of a limit.
+func (w *window) isFuller(divisor int) bool {
+	return len(w.slots) >= limit.WindowOps/divisor || w.bytes >= limit.WindowBytes/divisor
+}
+
+// add puts an operation at the end. Its index must be the next.
+func (w *window) add(o *waiting) {
+	w.slots = append(w.slots, o)
+	w.byID[o.ID] = o.index
+	w.count++
+	w.bytes += o.size
+}
+
+// addSaved gives the next Index to an operation that is saved already.
+func (w *window) addSaved() Index {
+	if len(w.slots) == 0 {
+		w.base++
+	} else {
+		w.slots = append(w.slots, nil)
+	}
+	return w.end()
+}
+
+// remove lets go of an operation that is saved.
+func (w *window) remove(o *waiting) {
+	w.slots[o.index-w.base-1] = nil
+	delete(w.byID, o.ID)
+	w.count--
+	w.bytes -= o.size
+	for len(w.slots) > 0 && w.slots[0] == nil {
+		w.slots = w.slots[1:]
+		w.base++
+	}
+}
+
+// A parentList holds an operation's parents, of which there are hundreds, in about two bytes each.
+type parentList struct {
+	near []uint16 // how far before the operation they are
+	far  []Index
+}
+
+func newParentList(parents []Index, child Index) parentList {
+	list := parentList{near: make([]uint16, 0, len(parents))}
+	for _, parent := range parents {
+		if distance := child - parent; distance <= math.MaxUint16 {
+			list.near = append(list.near, uint16(distance))
+		} else {
+			list.far = append(list.far, parent)
+		}
+	}
+	return list
+}
+
+func (l parentList) appendTo(parents []Index, child Index) []Index {
+	for _, distance := range l.near {
+		parents = append(parents, child-Index(distance))
+	}
+	return append(parents, l.far...)
+}
+
+// sizeOf estimates the memory of a waiting operation. Decoded row changes can take twenty
+// times as much as their encoding.
+func sizeOf(o *op.Op, parents parentList) int {
+	const fixed, perChange, perValue = 800, 128, 48
+	size := fixed + 2*len(o.Rest()) + len(o.Parents)*len(o.ID) + 2*cap(parents.near) + 8*cap(parents.far)
+	rows, _ := o.Body.(op.Rows)
+	for i := range rows {
+		size += perChange + perValue*(len(rows[i].Key)+len(rows[i].Sets))
+	}
+	return size
+}
