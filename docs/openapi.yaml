@@ -379,6 +379,19 @@ paths:
               schema: {type: string}
         default: {$ref: "#/components/responses/Failure"}
 
+  /tidewatch.js:
+    get:
+      operationId: client
+      summary: Load the JavaScript client, as a module.
+      security: []
+      responses:
+        "200":
+          description: The module.
+          content:
+            text/javascript:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+
   /:
     get:
       operationId: home

@@ -266,7 +266,7 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(a, 401, "POST /login", `{"code": "guess"}`)
 	c.tourSharedStream(a)
 	c.call(a, 302, "GET /", "")
-	for _, path := range []string{"/readyz", "/metrics", "/console/", "/v1/schema", "/v1/catalog"} {
+	for _, path := range []string{"/readyz", "/metrics", "/console/", "/tidewatch.js", "/v1/schema", "/v1/catalog"} {
 		c.call(a, 200, "GET "+path, "")
 	}
 

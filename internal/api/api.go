@@ -89,6 +89,7 @@ func (s *server) openRoutes() []route {
 		{"GET /metrics", plain(metricsHandler(s.db).ServeHTTP)},
 		{"POST /login", call(s.login)},
 		{"GET " + console.Path, plain(console.Handler().ServeHTTP)},
+		{"GET " + console.ClientPath, plain(console.Handler().ServeHTTP)},
 		{"GET /{$}", s.home},
 	}
 }

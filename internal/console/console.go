@@ -21,6 +21,9 @@ import (
 // Path is where Handler expects to be mounted.
 const Path = "/console/"
 
+// ClientPath is where Handler also serves the TypeScript client, bundled, for apps that have no build step.
+const ClientPath = "/tidewatch.js"
+
 //go:embed assets
 var assets embed.FS
 
@@ -43,7 +46,7 @@ func ContentType(name string) string { return contentTypes[path.Ext(name)] }
 func Handler() http.Handler { return http.HandlerFunc(serve) }
 
 func serve(w http.ResponseWriter, r *http.Request) {
-	name := strings.TrimPrefix(r.URL.Path, Path)
+	name := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, Path), "/")
 	if name == "" {
 		name = "index.html"
 	}

@@ -1,10 +1,14 @@
 import { TidewatchError } from "./errors.js";
 import { decode, encode, type Params, type Value } from "./json.js";
-import { LiveAnswer, shaped } from "./live.js";
-import { type Connection, type Request, Transport } from "./transport.js";
+import { FateQueue, LiveAnswer, shaped } from "./live.js";
+import { read, SharedStream } from "./shared.js";
+import { backOff, type Connection, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
 
 const segment = encodeURIComponent;
+
+// A page that is not served over HTTPS or from localhost has no crypto.randomUUID.
+const newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
@@ -19,9 +23,11 @@ function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: s
  */
 export class Tidewatch {
   readonly #transport: Transport;
+  readonly #stream: SharedStream;
 
   constructor(connection: Connection) {
     this.#transport = new Transport(connection);
+    this.#stream = new SharedStream(this.#transport);
   }
 
   #get<A>(path: string, { signal }: T.CallOptions = {}, query?: Request["query"]): Promise<A> {
@@ -29,14 +35,14 @@ export class Tidewatch {
   }
 
   /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
-  execute(sql: string, params?: Params, options?: T.WriteOptions): Promise<T.Executed> {
+  execute(sql: string, params?: Params, options?: T.ExecuteOptions): Promise<T.Executed> {
     return this.transaction([{ sql, params }], options);
   }
 
   /** Saves all of the statements as one operation, or none of them. */
-  transaction(statements: T.Statement[], { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Executed> {
-    requestId ||= crypto.randomUUID();
-    const body = { statements, after, request_id: requestId };
+  transaction(statements: T.Statement[], { after, stale, signal, requestId }: T.ExecuteOptions = {}): Promise<T.Executed> {
+    requestId ||= newRequestId();
+    const body = { statements, after, stale, request_id: requestId };
     return this.#transport.call({ method: "POST", path: "/v1/execute", body, signal, requestId });
   }
 
@@ -50,11 +56,28 @@ export class Tidewatch {
   /**
    * Yields a SELECT's answer at once, whenever it changes, and after each
    * reconnection. It goes on until the loop is left or the signal aborts.
+   * All of a client's live queries share one connection.
    */
-  subscribe<R = T.Row>(sql: string, params?: Params, { signal, arrays, ...options }: T.QueryOptions = {}): AsyncGenerator<T.Update<R>, void> {
-    const answer = new LiveAnswer<R>(arrays);
-    const request: Request = { method: "POST", path: "/v1/subscribe", body: { sql, params, ...options }, signal };
-    return this.#transport.follow(() => request, (lines) => answer.read(lines));
+  async *subscribe<R = T.Row>(sql: string, params?: Params, { signal, arrays, after, stale, at, from }: T.QueryOptions = {}): AsyncGenerator<T.Update<R>, void> {
+    yield* read(this.#stream, new LiveAnswer<R>({ sql, params, after, stale, at, from }, arrays), signal);
+  }
+
+  /**
+   * Yields what becomes of this device's writes: each as it is saved, and again if it is
+   * overwritten, cancelled or revived. To hear of what happens while the app is closed, keep
+   * the last `after` and pass it next time. A change may then come twice.
+   */
+  fates(after?: number, { signal }: T.CallOptions = {}): AsyncGenerator<T.Fates, void> {
+    return read(this.#stream, new FateQueue(after), signal);
+  }
+
+  /** Resolves, with their keys, once some peers have saved an operation. Until then it would be lost with this device. */
+  async acknowledged(op: T.Id, options?: T.CallOptions): Promise<T.Key[]> {
+    for (let looks = 0; ; looks++) {
+      const { acked_by } = await this.op(op, options);
+      if (acked_by.length > 0) return acked_by;
+      await backOff(looks, options?.signal);
+    }
   }
 
   /**
@@ -64,21 +87,21 @@ export class Tidewatch {
    */
   changes(after: number, { signal }: T.CallOptions = {}): AsyncGenerator<T.Change, void> {
     // Lines can share a position, so the last one is fetched again, less what was seen of it.
-    const seen = new Map<T.Id, T.OpStatus>();
+    const seen = new Map<T.Id, string>();
     const next = (): Request => ({ method: "GET", path: "/v1/changes", query: { after }, signal });
     return this.#transport.follow(next, async function* (lines) {
       for await (const line of lines) {
         const change = decode<T.Change>(line);
         if (change.position - 1 !== after) seen.clear();
         after = change.position - 1;
-        if (seen.get(change.op) !== change.status) yield change;
-        seen.set(change.op, change.status);
+        if (seen.get(change.op) !== line) yield change;
+        seen.set(change.op, line);
       }
     });
   }
 
   #act(action: T.Action, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
-    requestId ||= crypto.randomUUID();
+    requestId ||= newRequestId();
     return this.#transport.call({ ...actionRequest(action, { request_id: requestId }, after), signal, requestId });
   }
 

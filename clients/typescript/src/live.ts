@@ -1,9 +1,9 @@
-// A live query's answer, kept up to date across connections.
+// A live query's answer, and the fates of this device's writes, kept up to date across connections.
 
 import { TidewatchError } from "./errors.js";
-import { decode, encode, type Value } from "./json.js";
-import { failure } from "./transport.js";
-import type { Answer, Update } from "./types.js";
+import { encode, type Value } from "./json.js";
+import type { Inbox } from "./shared.js";
+import type { Answer, Change, Fates, Update } from "./types.js";
 
 type Values = Value[];
 
@@ -29,37 +29,68 @@ function without(rows: Values[], taken: Values[]): Values[] {
   });
 }
 
-export class LiveAnswer<R> {
-  #columns: string[] = [];
-  #values: Values[] = [];
+type Table = Omit<Answer<Values>, "synced">;
 
-  constructor(readonly arrays?: boolean) {}
+interface Difference {
+  added: Values[];
+  order: [start: number, length: number][];
+  position: number;
+}
 
-  /** Reads one connection's events. */
-  async *read(lines: AsyncIterable<string>): AsyncGenerator<Update<R>> {
-    let event = "";
-    for await (const line of lines) {
-      if (line.startsWith("event: ")) event = line.slice("event: ".length);
-      if (!line.startsWith("data: ")) continue;
-      const data = line.slice("data: ".length);
-      if (event === "error") throw failure(data);
-      if (event === "rows") yield this.#replace(decode(data));
-      if (event === "change") yield this.#change(decode(data));
-    }
+/** Keeps only the latest answer, so a slow reader skips some and holds up no other. */
+export class LiveAnswer<R> implements Inbox<Update<R>> {
+  #latest: Table = { columns: [], rows: [], position: 0 };
+  #taken = this.#latest;
+
+  constructor(readonly query: object, readonly arrays?: boolean) {
+    encode(query); // a bad parameter fails here, and not in a call that other subscriptions share
   }
 
-  #replace({ columns, rows, position }: Answer<Values>): Update<R> {
-    const sameShape = encode(columns) === encode(this.#columns);
-    const added = shaped<R>(columns, sameShape ? without(rows, this.#values) : rows, this.arrays);
-    const removed = shaped<R>(this.#columns, sameShape ? without(this.#values, rows) : this.#values, this.arrays);
-    [this.#columns, this.#values] = [columns, rows];
-    return { columns, rows: shaped(columns, [...rows], this.arrays), added, removed, position };
+  request() {
+    return { query: this.query };
   }
 
-  #change({ added, removed, order, position }: { added: Values[]; removed: Values[]; order: [number, number][]; position: number }): Update<R> {
-    const columns = this.#columns, all = this.#values.concat(added);
-    this.#values = order.flatMap(([start, length]) => all.slice(start, start + length));
-    const shape = (rows: Values[]) => shaped<R>(columns, [...rows], this.arrays);
-    return { columns, rows: shape(this.#values), added: shape(added), removed: shape(removed), position };
+  hear(event: string, data: unknown) {
+    if (event === "rows") this.#latest = data as Table;
+    if (event !== "change") return;
+    const { added, order, position } = data as Difference, { columns, rows } = this.#latest;
+    const all = rows.concat(added);
+    this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), position };
+  }
+
+  take(): Update<R> | undefined {
+    const before = this.#taken, { columns, rows, position } = this.#latest;
+    if (before === this.#latest) return;
+    this.#taken = this.#latest;
+    const sameShape = encode(columns) === encode(before.columns);
+    return {
+      columns,
+      rows: shaped(columns, [...rows], this.arrays),
+      added: shaped(columns, sameShape ? without(rows, before.rows) : rows, this.arrays),
+      removed: shaped(before.columns, sameShape ? without(before.rows, rows) : before.rows, this.arrays),
+      position,
+    };
+  }
+}
+
+export class FateQueue implements Inbox<Fates> {
+  #unread?: Change[];
+
+  constructor(private after?: number) {}
+
+  request() {
+    return { fates: { after: this.after } };
+  }
+
+  hear(_: string, data: unknown) {
+    const { changes, after } = data as Fates;
+    this.after = after;
+    this.#unread = (this.#unread ?? []).concat(changes);
+  }
+
+  take(): Fates | undefined {
+    const changes = this.#unread;
+    this.#unread = undefined;
+    return changes && { changes, after: this.after! };
   }
 }

@@ -25,24 +25,26 @@ export interface Request {
   requestId?: string;
 }
 
-const passing: ErrorCode[] = ["unreachable", "catching_up", "overloaded"];
+/** A retry may cure these. */
+export const passing: ErrorCode[] = ["unreachable", "catching_up", "overloaded"];
 
 /** After any other failure of a write, that try is known to have saved nothing. */
 const inDoubt: ErrorCode[] = ["unreachable", "aborted", "internal", "disk_full"];
 
-export const failure = (json: string): TidewatchError => {
-  const { error } = decode<{ error: { code: ErrorCode; message: string } }>(json);
-  return new TidewatchError(error.code, error.message);
-};
+export interface Failure {
+  error: { code: ErrorCode; message: string };
+}
 
-function classify(cause: unknown, signal?: AbortSignal): TidewatchError {
+export const failure = ({ error }: Failure) => new TidewatchError(error.code, error.message);
+
+export function classify(cause: unknown, signal?: AbortSignal): TidewatchError {
   if (cause instanceof TidewatchError) return cause;
   if (signal?.aborted) return new TidewatchError("aborted", "the call was aborted", { cause });
   return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
 }
 
 /** Waits longer after each failure, up to 2 s, or until the signal aborts. */
-function backOff(failures: number, signal?: AbortSignal): Promise<void> {
+export function backOff(failures: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);
@@ -87,8 +89,18 @@ export class Transport {
     }
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     const response = await send(url, { method, headers, body, signal, redirect: "error" });
-    if (!response.ok) throw failure(await response.text());
+    if (!response.ok) throw failure(decode(await response.text()));
     return response;
+  }
+
+  /** Tries a request once, and yields the lines of its answer. */
+  async *once(request: Request): AsyncGenerator<string> {
+    yield* lines(await this.#send(request, request.body && encode(request.body)));
+  }
+
+  /** Tells the app of a failure that will be retried. */
+  retrying(error: TidewatchError) {
+    this.#connection.onRetry?.(error);
   }
 
   /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
@@ -121,7 +133,7 @@ export class Transport {
       const request = next();
       let error = new TidewatchError("unreachable", "the replica ended the stream");
       try {
-        for await (const item of read(lines(await this.#send(request, request.body && encode(request.body))))) {
+        for await (const item of read(this.once(request))) {
           if (request.signal?.aborted) return;
           failures = 0;
           yield item;
@@ -131,7 +143,7 @@ export class Transport {
       }
       if (request.signal?.aborted) return;
       if (!passing.includes(error.code)) throw error;
-      this.#connection.onRetry?.(error);
+      this.retrying(error);
       await backOff(failures, request.signal);
     }
   }

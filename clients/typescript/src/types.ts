@@ -25,6 +25,11 @@ export interface WriteOptions extends CallOptions {
   requestId?: string;
 }
 
+export interface ExecuteOptions extends WriteOptions {
+  /** Writes even while the replica is catching up, once that is known to be safe. */
+  stale?: boolean;
+}
+
 export interface QueryOptions extends CallOptions {
   after?: Id | Id[];
   /** Gives each row as a list of values, in the order of `columns`. */
@@ -72,6 +77,15 @@ export interface Change {
   op: Id;
   author: Key;
   status: OpStatus;
+  /** This is a write of this device's, and the concurrent write `by` has beaten some of it. */
+  overwritten?: true;
+  by?: Id;
+}
+
+export interface Fates {
+  changes: Change[];
+  /** The position to resume from. */
+  after: number;
 }
 
 export interface Grant {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { setMaxListeners } from "node:events";
 import { test as nodeTest, type TestContext } from "node:test";
 import { inspect } from "node:util";
 
@@ -174,6 +175,44 @@ test("a live query keeps its order, even by a column that it does not show", asy
   assert.equal(await names(), "rope,tent");
   await a.db.execute(`${restock} WHERE name = 'tent'`);
   assert.equal(await names(), "tent,rope");
+});
+
+test("live queries share one connection, and neither a slow reader nor a bad query holds up the rest", async (t) => {
+  const a = await Replica.found(t);
+  let connections = 0;
+  const db = await a.client({
+    fetch(url, init) {
+      if (String(url).endsWith("/v1/streams")) connections++;
+      return fetch(url, init);
+    },
+  });
+  const stop = new AbortController(), signal = stop.signal;
+  t.after(() => stop.abort());
+  setMaxListeners(0, signal);
+  const queries = Array.from({ length: 200 }, (_, i) => db.subscribe("SELECT count(*) + ? AS n FROM items", [i], { signal }));
+  const fates = db.fates(undefined, { signal });
+  await Promise.all([...queries.map(next), next(fates)]);
+  assert.equal((await failureOf(db.subscribe("SELEC").next())).code, "syntax");
+  assert.equal((await failureOf(db.subscribe("SELECT ?", [NaN]).next())).code, "bad_request");
+
+  for (const id of [1, 2, 3]) {
+    const { op } = await db.execute(add, [id, "rope"]);
+    assert.deepEqual((await next(queries[0]!)).rows, [{ n: id }]);
+    assert.deepEqual((await next(fates)).changes.map((change) => change.op), [op]);
+  }
+  for (const [i, query] of queries.entries()) {
+    while (i > 0 && (await next(query)).rows[0]?.n !== i + 3);
+  }
+  assert.equal(connections, 1);
+});
+
+test("a write is acknowledged once a peer has saved it", async (t) => {
+  const a = await Replica.found(t);
+  const { op } = await a.db.execute(add, [1, "rope"]);
+  const acknowledged = a.db.acknowledged(op!);
+  assert.equal((await a.db.status()).unacknowledged > 0, true);
+  const b = await a.enrol();
+  assert.deepEqual(await acknowledged, [b.key]);
 });
 
 /** Cuts a stream's connection in the middle of its nth line, where n grows with each connection. */

@@ -1,0 +1,68 @@
+import { createContext, useContext, useEffect, useState } from "react";
+
+import type { Tidewatch } from "./client.js";
+import type { TidewatchError } from "./errors.js";
+import { encode, type Params } from "./json.js";
+import type { QueryOptions, Row, Status } from "./types.js";
+
+const context = createContext<Tidewatch | null>(null);
+
+/** Gives the hooks their client: `<TidewatchProvider value={db}>`. */
+export const TidewatchProvider = context.Provider;
+
+export function useTidewatch(): Tidewatch {
+  const db = useContext(context);
+  if (!db) throw new Error("put a <TidewatchProvider value={db}> above this component");
+  return db;
+}
+
+export interface Live<R> {
+  /** In the query's order, and empty until the first answer. */
+  rows: R[];
+  loading: boolean;
+  error?: TidewatchError;
+}
+
+const loading: Live<never> = { rows: [], loading: true };
+
+/** Follows a SELECT for as long as the component is mounted. */
+export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<QueryOptions, "signal">): Live<R> {
+  const db = useTidewatch();
+  const query = encode({ sql, params, options }); // compares by value, so callers need not memoise
+  const [latest, setLatest] = useState<{ db: Tidewatch; query: string; live: Live<R> }>();
+  useEffect(() => {
+    const stop = new AbortController();
+    (async () => {
+      for await (const { rows } of db.subscribe<R>(sql, params, { ...options, signal: stop.signal })) {
+        setLatest({ db, query, live: { rows, loading: false } });
+      }
+    })().catch((error) => setLatest({ db, query, live: { rows: [], loading: false, error } }));
+    return () => stop.abort();
+  }, [db, query]);
+  return latest?.db === db && latest.query === query ? latest.live : loading;
+}
+
+export interface Polled {
+  /** The last status that was had. */
+  status?: Status;
+  /** Why that is not current, as when the replica itself has stopped. */
+  error?: TidewatchError;
+}
+
+/** Polls the replica's status: whether it is synced, and how many of its writes no peer has. */
+export function useStatus(everyMs = 1000): Polled {
+  const db = useTidewatch();
+  const [polled, setPolled] = useState<Polled>({});
+  useEffect(() => {
+    let stopped = false;
+    (async () => {
+      while (!stopped) {
+        const next = await db.status({ signal: AbortSignal.timeout(3000) }).then((status) => ({ status, error: undefined }), (error) => ({ error }));
+        if (!stopped) setPolled((last) => ({ ...last, ...next }));
+        await new Promise((resolve) => setTimeout(resolve, everyMs));
+      }
+    })();
+    return () => void (stopped = true);
+  }, [db, everyMs]);
+  return polled;
+}

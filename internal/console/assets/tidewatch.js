@@ -1,0 +1,566 @@
+// Generated from clients/typescript by npm run bundle.
+
+// src/errors.ts
+var TidewatchError = class extends Error {
+  constructor(code, message, options) {
+    super(message, options);
+    this.code = code;
+  }
+  code;
+  name = "TidewatchError";
+  /**
+   * True if a write may have been saved all the same, as when an answer was lost.
+   * To find out, repeat it with this error's `requestId`.
+   */
+  maybeSaved = false;
+  requestId;
+};
+
+// src/json.ts
+var Real = class {
+  constructor(real2) {
+    this.real = real2;
+  }
+  real;
+};
+var real = (n) => new Real(n);
+var bad = (message) => new TidewatchError("bad_request", message);
+function encodeReal(n) {
+  if (Number.isNaN(n)) throw bad("NaN is not a SQL value");
+  if (!Number.isFinite(n)) return n > 0 ? "9e999" : "-9e999";
+  return n.toExponential();
+}
+function toBase64(bytes) {
+  let binary = "";
+  for (let i = 0; i < bytes.length; i += 8192) binary += String.fromCharCode(...bytes.subarray(i, i + 8192));
+  return btoa(binary);
+}
+function encode(v) {
+  if (v === null || typeof v === "boolean") return String(v);
+  if (typeof v === "number") return Number.isSafeInteger(v) ? String(v) : encodeReal(v);
+  if (typeof v === "bigint") {
+    if (BigInt.asIntN(64, v) !== v) throw bad(`${v} does not fit in 64 bits`);
+    return String(v);
+  }
+  if (typeof v === "string") {
+    if (/\p{Cs}/u.test(v)) throw bad("a string holds half of a surrogate pair");
+    return JSON.stringify(v);
+  }
+  if (v instanceof Real) return encodeReal(v.real);
+  if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
+  if (v instanceof Date) return JSON.stringify(v);
+  if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
+  if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
+  const given = Object.entries(v).filter(([, field]) => field !== void 0);
+  return `{${given.map(([name, field]) => `${encode(name)}:${encode(field)}`)}}`;
+}
+var token = /\\.|"|-?\d[\d.e+-]*/gi;
+function markIntegers(json) {
+  let quoted = false;
+  return json.replace(token, (t) => {
+    if (t === '"') quoted = !quoted;
+    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? `{"bigint":"${t}"}` : t;
+  });
+}
+function revive(_, v) {
+  if (v?.bigint !== void 0) return BigInt(v.bigint);
+  if (v?.blob !== void 0) return Uint8Array.from(atob(v.blob), (c) => c.charCodeAt(0));
+  return v;
+}
+function decode(json) {
+  return /\d{16}|"blob"/.test(json) ? JSON.parse(markIntegers(json), revive) : JSON.parse(json);
+}
+
+// src/live.ts
+function shaped(columns, rows, arrays) {
+  if (arrays) return rows;
+  const repeated = columns.find((name, i) => columns.indexOf(name) !== i);
+  if (repeated !== void 0) {
+    throw new TidewatchError("bad_request", `two columns are named "${repeated}"; rename one with AS, or pass { arrays: true }`);
+  }
+  return rows.map((row) => Object.fromEntries(columns.map((name, i) => [name, row[i]])));
+}
+function without(rows, taken) {
+  if (taken.length === 0) return rows;
+  const copies = /* @__PURE__ */ new Map();
+  for (const key of taken.map(encode)) copies.set(key, (copies.get(key) ?? 0) + 1);
+  return rows.filter((row) => {
+    const key = encode(row), left = copies.get(key);
+    if (left) copies.set(key, left - 1);
+    return !left;
+  });
+}
+var LiveAnswer = class {
+  constructor(query, arrays) {
+    this.query = query;
+    this.arrays = arrays;
+    encode(query);
+  }
+  query;
+  arrays;
+  #latest = { columns: [], rows: [], position: 0 };
+  #taken = this.#latest;
+  request() {
+    return { query: this.query };
+  }
+  hear(event, data) {
+    if (event === "rows") this.#latest = data;
+    if (event !== "change") return;
+    const { added, order, position } = data, { columns, rows } = this.#latest;
+    const all = rows.concat(added);
+    this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), position };
+  }
+  take() {
+    const before = this.#taken, { columns, rows, position } = this.#latest;
+    if (before === this.#latest) return;
+    this.#taken = this.#latest;
+    const sameShape = encode(columns) === encode(before.columns);
+    return {
+      columns,
+      rows: shaped(columns, [...rows], this.arrays),
+      added: shaped(columns, sameShape ? without(rows, before.rows) : rows, this.arrays),
+      removed: shaped(before.columns, sameShape ? without(before.rows, rows) : before.rows, this.arrays),
+      position
+    };
+  }
+};
+var FateQueue = class {
+  constructor(after) {
+    this.after = after;
+  }
+  after;
+  #unread;
+  request() {
+    return { fates: { after: this.after } };
+  }
+  hear(_, data) {
+    const { changes, after } = data;
+    this.after = after;
+    this.#unread = (this.#unread ?? []).concat(changes);
+  }
+  take() {
+    const changes = this.#unread;
+    this.#unread = void 0;
+    return changes && { changes, after: this.after };
+  }
+};
+
+// src/transport.ts
+var passing = ["unreachable", "catching_up", "overloaded"];
+var inDoubt = ["unreachable", "aborted", "internal", "disk_full"];
+var failure = ({ error }) => new TidewatchError(error.code, error.message);
+function classify(cause, signal) {
+  if (cause instanceof TidewatchError) return cause;
+  if (signal?.aborted) return new TidewatchError("aborted", "the call was aborted", { cause });
+  return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
+}
+function backOff(failures, signal) {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, Math.min(2e3, 50 * 2 ** failures) * (0.5 + Math.random() / 2));
+    signal?.addEventListener("abort", wake);
+  });
+}
+async function* lines(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    let begun = "";
+    for (let chunk; !(chunk = await reader.read()).done; ) {
+      const parts = chunk.value.split("\n");
+      parts[0] = begun + parts[0];
+      begun = parts.pop();
+      yield* parts;
+    }
+  } finally {
+    await reader.cancel().catch(() => {
+    });
+  }
+}
+var Transport = class {
+  // Private, so that logging a client does not print the token.
+  #connection;
+  constructor(connection) {
+    if (typeof connection.url === "string") new URL("/", connection.url);
+    this.#connection = connection;
+  }
+  async #send({ method, path, query = {}, signal }, body) {
+    const { url: base, token: token2, fetch: send = fetch } = this.#connection;
+    const url = new URL(path, typeof base === "string" ? base : await base());
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== void 0) url.searchParams.set(name, String(value));
+    }
+    const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json" };
+    const response = await send(url, { method, headers, body, signal, redirect: "error" });
+    if (!response.ok) throw failure(decode(await response.text()));
+    return response;
+  }
+  /** Tries a request once, and yields the lines of its answer. */
+  async *once(request) {
+    yield* lines(await this.#send(request, request.body && encode(request.body)));
+  }
+  /** Tells the app of a failure that will be retried. */
+  retrying(error) {
+    this.#connection.onRetry?.(error);
+  }
+  /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
+  async call(request) {
+    const { retryForMs = 3e4, onRetry } = this.#connection;
+    const body = request.body && encode(request.body);
+    const deadline = performance.now() + retryForMs;
+    let maybeSaved = false;
+    for (let failures = 0; ; failures++) {
+      try {
+        return decode(await (await this.#send(request, body)).text());
+      } catch (cause) {
+        const error = classify(cause, request.signal);
+        maybeSaved ||= request.requestId !== void 0 && inDoubt.includes(error.code);
+        Object.assign(error, { maybeSaved, requestId: request.requestId });
+        if (!passing.includes(error.code) || performance.now() >= deadline) throw error;
+        onRetry?.(error);
+        await backOff(failures, request.signal);
+      }
+    }
+  }
+  /**
+   * Keeps a stream open, and yields what read makes of each connection's lines.
+   * It ends when the signal aborts, and throws only what a retry cannot cure.
+   */
+  async *follow(next, read2) {
+    for (let failures = 0; ; failures++) {
+      const request = next();
+      let error = new TidewatchError("unreachable", "the replica ended the stream");
+      try {
+        for await (const item of read2(this.once(request))) {
+          if (request.signal?.aborted) return;
+          failures = 0;
+          yield item;
+        }
+      } catch (cause) {
+        error = classify(cause, request.signal);
+      }
+      if (request.signal?.aborted) return;
+      if (!passing.includes(error.code)) throw error;
+      this.retrying(error);
+      await backOff(failures, request.signal);
+    }
+  }
+};
+
+// src/shared.ts
+var Link = class {
+  abort = new AbortController();
+  /** The replica's name for the stream, once it has said. */
+  stream;
+  opened = /* @__PURE__ */ new Map();
+  /** Edits go one after another, so that a close never overtakes its open. */
+  edits = Promise.resolve();
+};
+var SharedStream = class {
+  #transport;
+  /** Each subscriber, with its failures in a row and whether it is resting after one. */
+  #wanted = /* @__PURE__ */ new Map();
+  #link;
+  #lastId = 0;
+  constructor(transport) {
+    this.#transport = transport;
+  }
+  add(subscriber) {
+    this.#wanted.set(subscriber, { failures: 0, resting: false });
+    if (this.#link) this.#edit(this.#link);
+    else void this.#connect();
+  }
+  remove(subscriber) {
+    if (!this.#wanted.delete(subscriber) || !this.#link) return;
+    if (this.#wanted.size > 0) return this.#edit(this.#link);
+    this.#link.abort.abort();
+    this.#link = void 0;
+  }
+  #fail(subscribers, error) {
+    for (const subscriber of [...subscribers]) {
+      this.remove(subscriber);
+      subscriber.fail(error);
+    }
+  }
+  /** Keeps a connection open until the last subscriber is removed. */
+  async #connect(failures = 0) {
+    const link = this.#link = new Link();
+    let error = new TidewatchError("unreachable", "the replica ended the stream");
+    try {
+      for await (const text of this.#transport.once({ method: "POST", path: "/v1/streams", signal: link.abort.signal })) {
+        failures = 0;
+        this.#dispatch(link, decode(text));
+      }
+    } catch (cause) {
+      error = classify(cause);
+    }
+    link.stream = void 0;
+    if (this.#link !== link) return;
+    if (!passing.includes(error.code)) return this.#fail(this.#wanted.keys(), error);
+    this.#transport.retrying(error);
+    await backOff(failures, link.abort.signal);
+    if (this.#link === link) void this.#connect(failures + 1);
+  }
+  #dispatch(link, line) {
+    if ("stream" in line) {
+      link.stream = line.stream;
+      return this.#edit(link);
+    }
+    const subscriber = link.opened.get(line.id), state = subscriber && this.#wanted.get(subscriber);
+    if (!state) return;
+    if (line.event !== "error") {
+      state.failures = 0;
+      return subscriber.hear(line.event, line.data);
+    }
+    link.opened.delete(line.id);
+    const error = failure(line.data);
+    if (!passing.includes(error.code)) return this.#fail([subscriber], error);
+    this.#transport.retrying(error);
+    state.resting = true;
+    void backOff(state.failures++, link.abort.signal).then(() => {
+      state.resting = false;
+      if (this.#link) this.#edit(this.#link);
+    });
+  }
+  #edit(link) {
+    link.edits = link.edits.then(() => this.#reconcile(link));
+  }
+  /** Tells the replica, in one call, how what is wanted differs from what is open. */
+  async #reconcile(link) {
+    if (!link.stream) return;
+    const close = [...link.opened].filter(([, subscriber]) => !this.#wanted.has(subscriber)).map(([id]) => id);
+    for (const id of close) link.opened.delete(id);
+    const present = new Set(link.opened.values());
+    const fresh = [...this.#wanted].filter(([subscriber, { resting }]) => !resting && !present.has(subscriber)).map(([subscriber]) => subscriber);
+    const open = fresh.map((subscriber) => {
+      link.opened.set(++this.#lastId, subscriber);
+      return { id: this.#lastId, ...subscriber.request() };
+    });
+    if (open.length + close.length === 0) return;
+    try {
+      const path = `/v1/streams/${link.stream}`;
+      for await (const _ of this.#transport.once({ method: "POST", path, body: { open, close }, signal: link.abort.signal })) ;
+    } catch (cause) {
+      const error = classify(cause);
+      if (error.code === "bad_request" || error.code === "too_large") this.#fail(fresh, error);
+      else link.abort.abort();
+    }
+  }
+};
+async function* read(stream, inbox, signal) {
+  let wake = () => {
+  };
+  let failed;
+  const subscriber = {
+    request: () => inbox.request(),
+    hear(event, data) {
+      inbox.hear(event, data);
+      wake();
+    },
+    fail(error) {
+      failed = error;
+      wake();
+    }
+  };
+  const stop = () => {
+    stream.remove(subscriber);
+    wake();
+  };
+  if (signal?.aborted) return;
+  signal?.addEventListener("abort", stop);
+  stream.add(subscriber);
+  try {
+    while (!signal?.aborted) {
+      const item = inbox.take();
+      if (item !== void 0) yield item;
+      else if (failed) throw failed;
+      else await new Promise((resolve) => wake = resolve);
+    }
+  } finally {
+    signal?.removeEventListener("abort", stop);
+    stop();
+  }
+}
+
+// src/client.ts
+var segment = encodeURIComponent;
+var newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+function actionRequest(action, extra, after) {
+  if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
+  const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
+  return { method: "POST", path, body: { ...body, ...extra, after } };
+}
+var Tidewatch = class {
+  #transport;
+  #stream;
+  constructor(connection) {
+    this.#transport = new Transport(connection);
+    this.#stream = new SharedStream(this.#transport);
+  }
+  #get(path, { signal } = {}, query) {
+    return this.#transport.call({ method: "GET", path, query, signal });
+  }
+  /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
+  execute(sql, params, options) {
+    return this.transaction([{ sql, params }], options);
+  }
+  /** Saves all of the statements as one operation, or none of them. */
+  transaction(statements, { after, stale, signal, requestId } = {}) {
+    requestId ||= newRequestId();
+    const body = { statements, after, stale, request_id: requestId };
+    return this.#transport.call({ method: "POST", path: "/v1/execute", body, signal, requestId });
+  }
+  /** Runs a SELECT. Each row is an object, so columns of one name are refused, except with `arrays`. `R` is not checked. */
+  async query(sql, params, { signal, arrays, ...options } = {}) {
+    const body = { sql, params, ...options };
+    const answer = await this.#transport.call({ method: "POST", path: "/v1/query", body, signal });
+    return { ...answer, rows: shaped(answer.columns, answer.rows, arrays) };
+  }
+  /**
+   * Yields a SELECT's answer at once, whenever it changes, and after each
+   * reconnection. It goes on until the loop is left or the signal aborts.
+   * All of a client's live queries share one connection.
+   */
+  async *subscribe(sql, params, { signal, arrays, after, stale, at, from } = {}) {
+    yield* read(this.#stream, new LiveAnswer({ sql, params, after, stale, at, from }, arrays), signal);
+  }
+  /**
+   * Yields what becomes of this device's writes: each as it is saved, and again if it is
+   * overwritten, cancelled or revived. To hear of what happens while the app is closed, keep
+   * the last `after` and pass it next time. A change may then come twice.
+   */
+  fates(after, { signal } = {}) {
+    return read(this.#stream, new FateQueue(after), signal);
+  }
+  /** Resolves, with their keys, once some peers have saved an operation. Until then it would be lost with this device. */
+  async acknowledged(op, options) {
+    for (let looks = 0; ; looks++) {
+      const { acked_by } = await this.op(op, options);
+      if (acked_by.length > 0) return acked_by;
+      await backOff(looks, options?.signal);
+    }
+  }
+  /**
+   * Yields each operation after a position as it becomes visible, and again if its
+   * status flips. It resumes where a connection broke, and may then repeat a status.
+   * For "from now", pass the `position` from `status()`.
+   */
+  changes(after, { signal } = {}) {
+    const seen = /* @__PURE__ */ new Map();
+    const next = () => ({ method: "GET", path: "/v1/changes", query: { after }, signal });
+    return this.#transport.follow(next, async function* (lines2) {
+      for await (const line of lines2) {
+        const change = decode(line);
+        if (change.position - 1 !== after) seen.clear();
+        after = change.position - 1;
+        if (seen.get(change.op) !== line) yield change;
+        seen.set(change.op, line);
+      }
+    });
+  }
+  #act(action, { after, signal, requestId } = {}) {
+    requestId ||= newRequestId();
+    return this.#transport.call({ ...actionRequest(action, { request_id: requestId }, after), signal, requestId });
+  }
+  /** Gives roles to devices, as one operation. */
+  grant(grants, options) {
+    return this.#act({ grants: [grants].flat() }, options);
+  }
+  /** Ends a device's grants, and cancels what it did beyond the cut. */
+  revoke(revocation, options) {
+    return this.#act({ revoke: revocation }, options);
+  }
+  /** Takes a revocation back. */
+  withdraw(revocation, options) {
+    return this.#act({ withdraw: revocation }, options);
+  }
+  /** Changes the schema to this whole new text, if that is safe. */
+  migrate(schema, options) {
+    return this.#act({ schema }, options);
+  }
+  /** Says what an action would do now, and writes nothing. */
+  dryRun(action, { signal } = {}) {
+    return this.#transport.call({ ...actionRequest(action, { dry_run: true }), signal });
+  }
+  /** Makes a ticket with which one new device can join. A retry may leave another, unused, to expire. */
+  invite(invitation, { signal } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+  }
+  async schema(options) {
+    return (await this.#get("/v1/schema", options)).schema;
+  }
+  /** Lists the tables, with their columns and keys, and the roles. */
+  catalog(options) {
+    return this.#get("/v1/catalog", options);
+  }
+  /** Says where an operation stands here, and which peers have saved it. */
+  op(op, options) {
+    return this.#get(`/v1/ops/${segment(op)}`, options);
+  }
+  /** Says what an operation did, by whose authority, and why it is cancelled if it is. */
+  explain(op, options) {
+    return this.#get(`/v1/ops/${segment(op)}/explain`, options);
+  }
+  /** Yields the operations that match, newest first. */
+  async *log({ row, ...filter } = {}, options) {
+    for (let before; before !== 0; ) {
+      const page = await this.#get("/v1/log", options, { ...filter, row: row && encode(row), before });
+      yield* page.ops;
+      before = page.next;
+    }
+  }
+  /** Lists the writes to the row with that primary key, those that lost or were cancelled too. */
+  async history(table, key, options) {
+    return (await this.#get("/v1/history", options, { table, row: encode(key) })).writes;
+  }
+  status(options) {
+    return this.#get("/v1/status", options);
+  }
+  /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
+  async addPeer(addr, { signal } = {}) {
+    await this.#transport.call({ method: "POST", path: "/v1/peers", body: { addr }, signal });
+  }
+  /** Closes the link to a peer, and forgets it. It is no error if there is none. */
+  async dropPeer(key, { signal } = {}) {
+    try {
+      await this.#transport.call({ method: "DELETE", path: `/v1/peers/${segment(key)}`, signal });
+    } catch (error) {
+      if (!(error instanceof TidewatchError && error.code === "not_found")) throw error;
+    }
+  }
+};
+
+// src/browser.ts
+var storageKey = "tidewatch.connection";
+async function redeem(url, code) {
+  const response = await fetch(new URL("/login", url), { method: "POST", body: JSON.stringify({ code }) }).catch((cause) => Promise.reject(classify(cause)));
+  const answer = await response.json();
+  if (!response.ok) throw failure(answer);
+  return answer.token;
+}
+async function signIn({ remember, ...options } = {}) {
+  const storage = remember ? localStorage : sessionStorage;
+  const link = new URLSearchParams(location.hash.slice(1)), code = link.get("code");
+  addEventListener("hashchange", () => location.hash.startsWith("#code=") && location.reload());
+  if (code) {
+    history.replaceState(null, "", location.pathname + location.search);
+    const url = link.get("api") ?? location.origin;
+    try {
+      storage.setItem(storageKey, JSON.stringify({ url, token: await redeem(url, code) }));
+    } catch (error) {
+      if (!storage.getItem(storageKey)) throw error;
+    }
+  }
+  const saved = storage.getItem(storageKey);
+  if (!saved) throw new TidewatchError("unauthorized", "this page is not signed in; run tidewatch app, and open the link that it prints");
+  return new Tidewatch({ ...options, ...JSON.parse(saved) });
+}
+export {
+  Tidewatch,
+  TidewatchError,
+  real,
+  signIn
+};
