@@ -6,40 +6,78 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
+	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/transport"
+	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
 // Crowd finds what one replica costs in a large network, on a core or two. Its
-// peers are played in this process, and so is everyone beyond them. It measures no
-// delay, and checks only that every operation arrived.
+// peers are played in this process, and so is everyone beyond them.
 type Crowd struct {
 	Common
 	Beside         []string // other programs, each run at the same time with peers of its own
 	Authors, Peers int
 	Parents        float64 // of an operation, on average
+	Lagging        float64 // percent of the authors, who have seen nothing newer than some seconds ago
+	Live           string  // if set, a query to keep open besides the usual one
 	Rate           float64
 	Warmup, Length time.Duration
+}
+
+// How far behind a lagging author is.
+const (
+	LeastLag = 5 * time.Second
+	MostLag  = 30 * time.Second
+)
+
+// A crowdRun is a Crowd while it runs. The first seats are the replicas', then come
+// the other authors', and then the peers'.
+type crowdRun struct {
+	Crowd
+	rig      *Rig
+	network  *liar.Crowd
+	pens     []liar.Pen // by seat
+	writer   *load.Writer
+	watchers []*load.Watcher // for each replica
+	boards   []*load.Board
+	result   *Result
+	problems check.Problems
+	// fastestCheck is the least time that a signature check has taken, in nanoseconds.
+	fastestCheck atomic.Int64
 }
 
 // Run runs it.
 func (c Crowd) Run(ctx context.Context) (*Result, error) {
 	binaries := append([]string{c.Binary}, c.Beside...)
+	c.History = c.History.Holding(c.Authors)
 	rig, ctx, err := NewRig(ctx, c.Common, c.Authors+c.Peers*len(binaries))
 	if err != nil {
 		return nil, err
 	}
 	defer rig.Close()
+	if !c.Even {
+		if rig.members, err = rig.Past.Members(c.rng(streamMembers), c.Authors); err != nil {
+			return nil, err
+		}
+	}
+	if err := rig.Room(len(binaries)+1, int(c.Rate*(c.Warmup+c.Length).Seconds())); err != nil {
+		return nil, err
+	}
+	slog.Info("copying the history", "mb_each", rig.Past.Bytes()>>20)
 	for i, binary := range binaries {
 		seat := rig.Seat(i)
 		rig.Binary = binary
@@ -54,76 +92,185 @@ func (c Crowd) Run(ctx context.Context) (*Result, error) {
 	if err := errors.Join(rig.Past.CopyTo(dir), rig.Start(ctx)); err != nil {
 		return nil, err
 	}
-	result := c.result("crowd")
-	return result, withLedger(dir, rig.Past.DB(), func(l *ledger.Ledger) error {
-		return c.measure(ctx, rig, &liar.Crowd{Ledger: l}, result)
+	run := &crowdRun{Crowd: c, rig: rig, result: c.result("crowd")}
+	err = withLedger(dir, rig.Past.DB(), func(l *ledger.Ledger) error {
+		run.network = &liar.Crowd{Ledger: l}
+		if err := run.prepare(); err != nil {
+			return err
+		}
+		return run.play(ctx)
 	})
+	if err != nil {
+		return nil, err
+	}
+	run.verify(ctx)
+	return run.result.Judge(run.problems), nil
+}
+
+func (c *crowdRun) prepare() error {
+	seats := make([]int, c.Authors)
+	for seat := range seats {
+		pen, err := c.rig.pen(seat, c.network.Ledger)
+		if err != nil {
+			return err
+		}
+		seats[seat] = seat
+		c.pens = append(c.pens, pen)
+	}
+	schedule := load.Schedule{Rate: c.Rate, Length: c.Warmup + c.Length, Even: c.Even}
+	plan := slices.Collect(schedule.Plan(c.rng(streamPlan), c.rig.Past.Pools, origins(seats, c.rig.members)))
+	c.writer = &load.Writer{Name: fmt.Sprint(c.Seed), Plan: plan, Replicas: map[int]*cluster.Replica{}}
+	return nil
+}
+
+// play runs the load, and waits until the replicas have all of it.
+func (c *crowdRun) play(ctx context.Context) error {
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	c.surround(ctx, &playing)
+	c.attach(ctx)
+	if err := c.awaitPeers(ctx); err != nil {
+		return err
+	}
+
+	slog.Info("writing", "rate", c.Rate, "warmup", c.Warmup, "for", c.Length)
+	fastest, _ := timeVerify()
+	c.fastestCheck.Store(int64(fastest))
+	c.writer.Start = time.Now().Add(3 * time.Second)
+	written := make(chan error, 2)
+	playing.Go(func() { written <- c.writer.Run(ctx, 0, len(c.writer.Plan)) })
+	playing.Go(func() { written <- c.write(ctx) })
+	playing.Go(func() { c.tellProgress(ctx) })
+	cluster.Sleep(ctx, time.Until(c.writer.Start.Add(c.Warmup)))
+	before, machine := costsOf(ctx, c.rig), meterLoad()
+	profiled := c.rig.profile(ctx, c.rig.Replicas[0], c.Length)
+	defer profiled()
+	if err := errors.Join(<-written, <-written); err != nil {
+		return err
+	}
+
+	limited, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	c.problems.Add(cluster.Converge(limited, c.rig.Replicas, c.rig.Past.Len()+load.Operations(c.writer.Answers())))
+	c.reportCosts(before, costsOf(ctx, c.rig))
+	machine().report(c.result)
+	for _, board := range c.boards {
+		c.problems.Add(board.Check(ctx))
+	}
+	c.reportShowing()
+	return context.Cause(ctx)
 }
 
 // surround gives each replica its peers, until ctx ends.
-func (c Crowd) surround(ctx context.Context, rig *Rig, crowd *liar.Crowd, playing *sync.WaitGroup) {
-	authors := make([]op.Key, c.Authors-len(rig.Replicas))
-	for i := range authors {
-		authors[i] = rig.Past.Device(len(rig.Replicas) + i).Key()
+func (c *crowdRun) surround(ctx context.Context, playing *sync.WaitGroup) {
+	var authors []op.Key
+	for _, pen := range c.pens[len(c.rig.Replicas):] {
+		authors = append(authors, pen.Key())
 	}
-	for i := range c.Peers * len(rig.Replicas) {
-		seat, replica := rig.Seat(c.Authors+i), rig.Replicas[i/c.Peers]
-		peer := crowd.Peer(seat.Signer, authors, i%c.Peers, c.Peers)
+	for i := range c.Peers * len(c.rig.Replicas) {
+		seat, replica := c.rig.Seat(c.Authors+i), c.rig.Replicas[i/c.Peers]
+		peer := c.network.Peer(seat.Signer, authors, i%c.Peers, c.Peers)
 		config := transport.Config{Signer: seat.Signer, DB: seat.DB, Listen: []string{seat.Listen}, Peers: []string{replica.Addr()}}
 		playing.Go(func() {
 			if err := liar.Run(ctx, config, peer); err != nil {
-				rig.crashed(err)
+				c.rig.crashed(err)
 			}
 		})
 	}
 }
 
-func (c Crowd) measure(ctx context.Context, rig *Rig, crowd *liar.Crowd, result *Result) error {
-	origins, pens := make([]int, c.Authors), make([]liar.Pen, c.Authors)
-	for i := range origins {
-		pen, err := liar.NewPen(rig.Past.Device(i), crowd.Ledger)
-		if err != nil {
-			return err
+// attach gives each replica its clients. They all show the same group, a fairly busy one.
+func (c *crowdRun) attach(ctx context.Context) {
+	const group = 3
+	for _, replica := range c.rig.Replicas {
+		c.writer.Replicas[replica.Index] = replica
+		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.rig.Past.Len(), load.Sample{Every: 1}))
+		c.boards = append(c.boards, load.OpenBoard(ctx, replica, group))
+		if c.Live != "" {
+			c.boards = append(c.boards, load.Subscribe(ctx, replica, cluster.Statement{SQL: c.Live}))
 		}
-		origins[i], pens[i] = i, pen
 	}
-	var playing sync.WaitGroup
-	defer playing.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	c.surround(ctx, rig, crowd, &playing)
-	writer := &load.Writer{Name: fmt.Sprint(c.Seed), Replicas: map[int]*cluster.Replica{}, Start: time.Now().Add(3 * time.Second),
-		Plan: load.Plan(c.rng(streamPlan), rig.Past.Pools, origins, c.Rate, c.Warmup+c.Length)}
-	for _, replica := range rig.Replicas {
-		writer.Replicas[replica.Index] = replica
-		load.Watch(ctx, replica, rig.Past.Len(), math.MaxInt32)
-		load.OpenBoard(ctx, replica, 3)
-	}
-	written := make(chan error, 2)
-	playing.Go(func() { written <- writer.Run(ctx, 0, len(writer.Plan)) })
-	playing.Go(func() { written <- c.write(ctx, crowd, pens, writer) })
+}
 
-	cluster.Sleep(ctx, time.Until(writer.Start.Add(c.Warmup)))
-	before, profiled := costsOf(ctx, rig), rig.profile(ctx, rig.Replicas[0], c.Length)
-	err := errors.Join(<-written, <-written)
-	after := costsOf(ctx, rig)
-	profiled()
-	var cpu, bytes, disk, rss []float64
-	for i, ops := 0, c.Rate*c.Length.Seconds(); i < len(after); i++ {
-		cpu = append(cpu, math.Round(float64((after[i].CPU-before[i].CPU).Microseconds())/ops))
-		bytes = append(bytes, math.Round(float64(after[i].Received-before[i].Received)/ops))
-		disk = append(disk, math.Round(float64(after[i].DiskWritten-before[i].DiskWritten)/ops))
-		rss = append(rss, math.Round(float64(after[i].Peak)/1e6))
-	}
-	fastest, _ := timeVerify()
-	result.Set("verify_us", float64(fastest)/1e3)
-	result.Set("cpu_us_per_op", cpu)
-	result.Set("net_bytes_per_op", bytes)
-	result.Set("disk_write_bytes_per_op", disk)
-	result.Set("rss_mb", rss)
-	limited, cancel := context.WithTimeout(ctx, 30*time.Second)
+func (c *crowdRun) awaitPeers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
-	return errors.Join(err, cluster.Converge(limited, rig.Replicas, crowd.Len()))
+	return cluster.Each(c.rig.Replicas, len(c.rig.Replicas), func(_ int, replica *cluster.Replica) error {
+		return replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool { return s.Ready && len(s.Peers) == c.Peers })
+	})
+}
+
+// tellProgress also times signature checks, so that a busy moment does not decide their cost.
+func (c *crowdRun) tellProgress(ctx context.Context) {
+	replica := c.rig.Replicas[0]
+	used := replica.CPU()
+	for second := progressEvery; cluster.Sleep(ctx, time.Until(c.writer.Start.Add(time.Duration(second)*time.Second))); second += progressEvery {
+		fastest, _ := timeVerify()
+		c.fastestCheck.Store(min(c.fastestCheck.Load(), int64(fastest)))
+		position, _ := c.watchers[0].Progress()
+		usedNow := replica.CPU()
+		slog.Info("running", "second", second, "of", (c.Warmup + c.Length).Seconds(),
+			"backlog", max(0, c.rig.Past.Len()+c.writer.Answered()-position),
+			"cpu_us_per_op", int(float64((usedNow-used).Microseconds())/progressEvery/c.Rate), "rss_mb", replica.Resident()/1e6)
+		used = usedNow
+	}
+}
+
+// write makes the planned writes of those who have no replica.
+func (c *crowdRun) write(ctx context.Context) error {
+	rng, w := c.rng(streamAttack), c.writer
+	lags := c.lags(rng)
+	chances := c.chances()
+	written := []op.ID{c.rig.Past.End.Head.ID}
+	for n, planned := range w.Plan {
+		if w.Replicas[planned.Origin] != nil {
+			continue
+		}
+		if !cluster.Sleep(ctx, time.Until(w.Start.Add(planned.Due))) {
+			return context.Cause(ctx)
+		}
+		seen := written[:max(1, len(written)-lags[planned.Origin])]
+		var parents []op.ID
+		for back, chance := range chances[:min(len(chances), len(seen))] {
+			if rng.Float64() < chance {
+				parents = append(parents, seen[len(seen)-1-back])
+			}
+		}
+		pen := &c.pens[planned.Origin]
+		pen.Time = time.Now().UnixMilli()
+		id := c.network.Write(pen, history.Rows(planned.Write), parents)
+		written = append(written, id)
+		w.Note(load.Answer{N: int64(n), Op: id, Rows: int32(len(planned.Changes)), Tries: 1})
+	}
+	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {
+		return fmt.Errorf("the lab fell %v behind with its writes", late)
+	}
+	return nil
+}
+
+// lags draws how many of the latest operations each author has not seen, beyond the usual.
+func (c Crowd) lags(rng *rand.Rand) []int {
+	lags := make([]int, c.Authors)
+	for _, seat := range rng.Perm(c.Authors)[:percentOf(c.Lagging, c.Authors)] {
+		lag := LeastLag + time.Duration(rng.Int64N(int64(MostLag-LeastLag)))
+		lags[seat] = int(c.Rate * lag.Seconds())
+	}
+	return lags
+}
+
+// chances gives each of the latest operations, newest first, its chance of being a
+// parent. They lie in a bell around half a second ago, which is wider if it must be.
+func (c Crowd) chances() []float64 {
+	width := max(0.15*c.Rate, c.Parents/2)
+	middle := max(0.5*c.Rate, 3*width)
+	chances := make([]float64, int(middle+4*width))
+	for back := range chances {
+		z := (float64(back) - middle) / width
+		chances[back] = c.Parents * math.Exp(-z*z/2) / (width * math.Sqrt(2*math.Pi))
+	}
+	return chances
 }
 
 func costsOf(ctx context.Context, rig *Rig) []Costs {
@@ -135,41 +282,81 @@ func costsOf(ctx context.Context, rig *Rig) []Costs {
 	return costs
 }
 
-// write makes the planned writes of those who have no replica.
-func (c Crowd) write(ctx context.Context, crowd *liar.Crowd, pens []liar.Pen, w *load.Writer) error {
-	rng, chances := c.rng(streamAttack), c.chances()
-	var written []op.ID
-	for _, planned := range w.Plan {
-		if w.Replicas[planned.Origin] != nil {
-			continue
+// reportCosts gives the first replica's as figures, and the others' as lists.
+func (c *crowdRun) reportCosts(before, after []Costs) {
+	var ops float64
+	for _, planned := range c.writer.Plan {
+		if planned.Due >= c.Warmup {
+			ops++
 		}
-		if !cluster.Sleep(ctx, time.Until(w.Start.Add(planned.Due))) {
-			return context.Cause(ctx)
-		}
-		pen := &pens[planned.Origin]
-		pen.Time = time.Now().UnixMilli()
-		var parents []op.ID
-		for back, chance := range chances[:min(len(chances), len(written))] {
-			if rng.Float64() < chance {
-				parents = append(parents, written[len(written)-1-back])
-			}
-		}
-		written = append(written, crowd.Write(pen, history.Rows(planned.Write), parents))
 	}
-	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {
-		return fmt.Errorf("the lab fell %v behind with its writes", late)
+	r := c.result
+	r.Set("authors", c.Authors)
+	r.Set("peers", c.Peers)
+	r.Set("parents", figure(c.Parents))
+	r.Set("lagging_percent", figure(c.Lagging))
+	r.Set("rate", figure(c.Rate))
+	r.Set("seconds", figure(c.Length.Seconds()))
+	set := func(name string, of func(before, after Costs) float64) {
+		r.Set(name, of(before[0], after[0]))
+		var beside []figure
+		for i := 1; i < len(after); i++ {
+			beside = append(beside, figure(of(before[i], after[i])))
+		}
+		if beside != nil {
+			r.Set("beside_"+name, beside)
+		}
 	}
-	return nil
+	verify := c.fastestCheck.Load()
+	r.Set("verify_us", float64(verify)/1e3)
+	set("cpu_us_per_op", func(a, b Costs) float64 { return float64(b.CPU-a.CPU) / 1e3 / ops })
+	set("checks_per_op", func(a, b Costs) float64 { return float64(b.CPU-a.CPU) / float64(verify) / ops })
+	set("cpu_cores", func(a, b Costs) float64 { return float64(b.CPU-a.CPU) / float64(c.Length) })
+	set("net_bytes_per_op", func(a, b Costs) float64 { return float64(b.Received-a.Received) / ops })
+	set("disk_write_bytes_per_op", func(a, b Costs) float64 { return float64(b.DiskWritten-a.DiskWritten) / ops })
+	set("rss_mb", func(_, b Costs) float64 { return megabytes(b.Peak) })
+	set("rss_anonymous_mb", func(_, b Costs) float64 { return megabytes(b.Anonymous) })
 }
 
-// chances gives each of the latest operations, newest first, its chance of being a
-// parent. They lie in a bell around half a second ago.
-func (c Crowd) chances() []float64 {
-	middle, width := 0.5*c.Rate, 0.15*c.Rate
-	chances := make([]float64, int(middle+4*width))
-	for back := range chances {
-		z := (float64(back) - middle) / width
-		chances[back] = c.Parents * math.Exp(-z*z/2) / (width * math.Sqrt(2*math.Pi))
+// reportShowing times each measured operation on the first replica, from when it
+// had been offered there by half of the peers to when it was readable.
+func (c *crowdRun) reportShowing() {
+	shown := map[load.Tag]time.Time{}
+	for _, a := range slices.Backward(c.watchers[0].Arrivals()) {
+		shown[a.Tag] = time.Unix(0, a.At)
 	}
-	return chances
+	var delays Histogram
+	for _, offer := range c.network.Offers() {
+		at, arrived := shown[load.TagOf(offer.Op)]
+		switch {
+		case offer.At.Before(c.writer.Start.Add(c.Warmup)):
+		case arrived:
+			delays.Add(at.Sub(offer.At))
+		default:
+			delays.Never()
+		}
+	}
+	c.result.Set("show_p50_ms", delays.Quantile(0.5))
+	c.result.Set("show_p99_ms", delays.Quantile(0.99))
+}
+
+// verify holds the replicas' tables to the oracle.
+func (c *crowdRun) verify(ctx context.Context) {
+	slog.Info("checking every answer")
+	states, err := c.rig.States(ctx)
+	c.problems.Add(err)
+	keys := map[int]op.Key{}
+	for seat, pen := range c.pens {
+		keys[seat] = pen.Key()
+	}
+	log, err := c.rig.ReadLog(c.rig.Past.Len(), keys, c.writer)
+	c.problems.Add(err)
+	if log == nil {
+		return
+	}
+	facts := log.Audit(c.writer.Plan, c.writer.Answers(), keys, &c.problems)
+	check.Complete(c.writer.Plan, facts, log.AllWritten(), &c.problems)
+	model := c.rig.Past.Model.Clone()
+	model.Play(check.Changes(c.writer.Plan, facts))
+	check.Compare(states, model.Digests(), &c.problems)
 }

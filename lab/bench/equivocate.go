@@ -169,7 +169,7 @@ func (p *conspiracy) report(summary *Summary) *Result {
 	}
 	r.Set("flood_bytes_relayed", mean)
 	r.Set("worst_flood_bytes_relayed", most)
-	r.Set("calm_p99_ms", calm.Steady.Quantile(0.99))
-	r.Set("p99_ms", attacked.Steady.Quantile(0.99))
+	r.Set("calm_p99_ms", calm.All.Quantile(0.99))
+	r.Set("p99_ms", attacked.All.Quantile(0.99))
 	return r.Judge(summary.Problems)
 }

@@ -3,64 +3,30 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"math"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
-	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/link"
 	"tidewatch.example/tidewatch/lab/load"
 )
-
-// A Scenario is what all machines in a run of Field agree on. With the seed and
-// the history, it decides every seat and every write.
-type Scenario struct {
-	Nodes  int
-	Liars  int // how many of the nodes
-	Rate   float64
-	Churn  float64       // percent of the honest replicas
-	Warmup time.Duration // under load, and left out of the figures
-	Length time.Duration // after that
-	Settle time.Duration // after that, the most that answers and convergence may take
-
-	Partition time.Duration // from the warm-up's end,
-	CutOff    float64       // for this percent of the nodes
-}
-
-// honest lists the seats that replicas take, in order.
-func (s Scenario) honest(c Common) []int {
-	seats := c.rng(streamLiars).Perm(s.Nodes)[s.Liars:]
-	slices.Sort(seats)
-	return seats
-}
-
-func (s Scenario) plan(c Common, past *history.History) []load.Planned {
-	return load.Plan(c.rng(streamPlan), past.Pools, s.honest(c), s.Rate, s.Warmup+s.Length)
-}
-
-// sampling is one in how many writes are followed to every replica.
-func (s Scenario) sampling() int {
-	const mostPairs = 8e6
-	return max(1, int(math.Ceil(s.Rate*(s.Warmup+s.Length).Seconds()*float64(s.Nodes)/mostPairs)))
-}
 
 // Field is the main benchmark: writes everywhere, timed to every other replica.
 type Field struct {
 	Common
 	Scenario
-	Out string // if set, a folder for the Record
+	Name string // of the benchmark, if it is not "field"
+	Out  string // if set, a folder for the Record
 
 	// Outsiders is how many seats there are after the nodes', for During to use.
 	// What their keys write must change no row that shows.
@@ -80,8 +46,9 @@ type Run struct {
 	Began time.Time // when the warm-up does
 
 	field    Field
-	seats    []cluster.Seat // on all machines
-	liars    []cluster.Seat // on this one
+	seats    []cluster.Seat    // on all machines
+	liars    []cluster.Seat    // on this one
+	network  cluster.Interface // that leads to the other machines, if there are any
 	writer   *load.Writer
 	watchers []*load.Watcher // for each of the Replicas
 	boards   []*load.Board   // likewise
@@ -100,15 +67,45 @@ func (f Field) Run(ctx context.Context) (*Result, error) {
 	return summary.Result(), nil
 }
 
+// begin makes a Run that has no seats yet.
+func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
+	if err := f.Check(); err != nil {
+		return nil, nil, err
+	}
+	f.History = f.History.Holding(f.Nodes)
+	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes+f.Outsiders)
+	if err != nil {
+		return nil, nil, err
+	}
+	rig.discovery = f.Discovery
+	rig.members, err = f.members(f.Common, rig.Past)
+	if err == nil && rig.link == nil && (f.Partition.Length() > 0 || f.Phones > 0) {
+		err = errors.New("--partition and --phones need the lab's own link: leave out --link none and --hosts")
+	}
+	if err != nil {
+		rig.Close()
+		return nil, nil, err
+	}
+	for _, seat := range f.phones(f.Common) {
+		rig.link.SetRates(seat, link.Phone)
+	}
+	r := &Run{Rig: rig, Scenario: f.Scenario, field: f}
+	r.record = Record{Name: cmp.Or(f.Name, "field"), Common: f.Common, Scenario: f.Scenario, DB: rig.Past.DB()}
+	return r, ctx, nil
+}
+
 // Measure is Run, for benchmarks that work out figures of their own.
 func (f Field) Measure(ctx context.Context) (*Summary, error) {
-	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes+f.Outsiders)
+	r, ctx, err := f.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := &Run{Rig: rig, Scenario: f.Scenario, field: f, seats: rig.Network(f.Nodes)}
 	defer r.close()
-	if err := r.prepare(ctx, func(int) bool { return true }); err != nil {
+	r.seats = r.Network(f.Nodes)
+	if r.Discovery {
+		r.introduce()
+	}
+	if err := r.prepare(ctx, everySeat); err != nil {
 		return nil, err
 	}
 	if err := r.AwaitLinks(ctx, r.liars...); err != nil {
@@ -120,19 +117,23 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 		}
 	}
 	r.Began = time.Now().Add(500 * time.Millisecond)
-	if r.drive(ctx, r.converge); f.After != nil && ctx.Err() == nil {
+	r.drive(ctx, r.converge)
+	if f.After != nil && ctx.Err() == nil {
 		r.problem(f.After(ctx, r))
 	}
 	r.finish(ctx)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	summary := Summarize(r.Past, []*Record{&r.record})
+	summary, err := Summarize(r.Past, []*Record{&r.record})
+	if err != nil {
+		return nil, err
+	}
 	if last := len(r.Replicas) - 1; r.record.Replicas[last].State.Tables != summary.model.Digests() {
 		summary.Problems.Add(check.Explain(ctx, r.Replicas[last], summary.model))
 	}
 	if f.Out != "" {
-		err = r.record.save(f.Out)
+		err = errors.Join(r.record.save(f.Out), summary.draw(f.Out))
 	}
 	return summary, err
 }
@@ -151,15 +152,12 @@ func (r *Run) problem(err error) {
 
 // prepare fills and starts the seats that are on this machine, and their clients.
 func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
-	if r.Nodes-r.Liars < 2 {
-		return errors.New("a run needs two honest replicas")
-	}
-	if r.Partition > 0 && r.link == nil {
-		return errors.New("--partition needs the lab's own link: leave out --link none and --hosts")
-	}
-	r.record.Common, r.record.Scenario, r.record.DB = r.Common, r.Scenario, r.Past.DB()
 	r.record.Verify, _ = timeVerify()
-	r.writer = &load.Writer{Plan: r.plan(r.Common, r.Past), Name: fmt.Sprint(r.Seed), Replicas: map[int]*cluster.Replica{}}
+	plan, err := r.plan(r.Common, r.Past, here)
+	if err != nil {
+		return err
+	}
+	r.writer = &load.Writer{Plan: plan, Name: fmt.Sprint(r.Seed), Replicas: map[int]*cluster.Replica{}}
 	var seats []cluster.Seat
 	honest := r.honest(r.Common)
 	for i, seat := range r.seats {
@@ -193,6 +191,20 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 	return nil
 }
 
+// introduce gives each honest seat one address in place of its peers: that of an
+// earlier one. Liars still dial whom they like.
+func (r *Run) introduce() {
+	rng, honest := r.rng(streamDiscovery), r.honest(r.Common)
+	for i, seat := range honest {
+		known := honest[1]
+		if i > 0 {
+			known = honest[rng.IntN(i)]
+		}
+		r.seats[seat].Dial = []string{r.seats[known].Addr()}
+		r.seats[seat].Peers = nil
+	}
+}
+
 // furnish copies the history to the seats, unless an earlier try has.
 func (r *Run) furnish(ctx context.Context, seats []cluster.Seat) error {
 	if r.record.Restarted {
@@ -215,13 +227,18 @@ func (r *Run) attach(ctx context.Context) {
 	groups, draw := make([]int, r.Nodes), flood.NewGenerator(r.rng(streamBoards), nil)
 	for i := range groups {
 		groups[i] = draw.Group()
+		if r.Rig.members != nil {
+			groups[i] = r.Rig.members[i].Group
+		}
 	}
+	phones := r.phones(r.Common)
 	for _, replica := range r.Replicas {
 		r.writer.Replicas[replica.Index] = replica
-		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.Past.Len(), r.sampling()))
+		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.Past.Len(), r.sample(r.record.Machine)))
 		r.boards = append(r.boards, load.OpenBoard(ctx, replica, groups[replica.Index]))
-		r.record.Replicas = append(r.record.Replicas,
-			ReplicaRecord{Seat: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted})
+		r.record.Replicas = append(r.record.Replicas, ReplicaRecord{
+			Seat: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),
+		})
 	}
 }
 
@@ -236,9 +253,17 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	r.writer.Start = r.Began
 	busy.Go(func() { r.problem(r.writer.Run(limited, 0, len(r.writer.Plan))) })
 	r.churn(limited, &busy)
-
-	cluster.Sleep(ctx, time.Until(r.Began.Add(r.Warmup)))
 	r.partition(limited, &busy)
+	r.starve(limited, &busy)
+
+	var recorders sync.WaitGroup
+	defer recorders.Wait()
+	recording, stopRecording := context.WithCancel(ctx)
+	defer stopRecording()
+	recorders.Go(func() { r.keepTimelines(recording) })
+	recorders.Go(func() { r.problem(r.probeFsyncs(recording)) })
+
+	r.at(ctx, r.Warmup)
 	if r.field.During != nil {
 		busy.Go(func() { r.problem(r.field.During(limited, r)) })
 	}
@@ -250,6 +275,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	r.record.Verify, r.record.VerifyUnderLoad = min(r.record.Verify, fastest), median
 	cluster.Sleep(ctx, time.Until(end))
 	r.record.Load = machine()
+	r.countLinks(limited)
 
 	busy.Wait()
 	if err := settle(limited); err != nil {
@@ -259,38 +285,14 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	costs()
 }
 
-// churn picks replicas, and has each killed once and started again a few seconds later.
-func (r *Run) churn(ctx context.Context, busy *sync.WaitGroup) {
-	rng, honest := r.rng(streamChurn), r.honest(r.Common)
-	share := func(d time.Duration, least, most float64) time.Duration {
-		return time.Duration(float64(d) * (least + (most-least)*rng.Float64()))
-	}
-	for _, n := range rng.Perm(len(honest))[:int(math.Ceil(r.Churn*float64(len(honest))/100))] {
-		dies, down := r.Began.Add(r.Warmup+share(r.Length, 0.1, 0.6)), share(min(r.Length/4, 5*time.Second), 0.4, 1)
-		i := slices.IndexFunc(r.Replicas, func(replica *cluster.Replica) bool { return replica.Index == honest[n] })
-		if i < 0 {
-			continue
-		}
-		r.record.Replicas[i].Churned = true
-		busy.Go(func() {
-			if cluster.Sleep(ctx, time.Until(dies)) {
-				r.Replicas[i].Kill()
-				cluster.Sleep(ctx, down)
-				r.problem(r.Replicas[i].Start(ctx))
-			}
-		})
-	}
-}
-
-// partition cuts some nodes off from the rest, liars among them, and heals that in time.
-func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
-	if r.Partition == 0 {
-		return
-	}
-	r.link.Partition(r.rng(streamPartition).Perm(r.Nodes)[:int(math.Ceil(r.CutOff*float64(r.Nodes)/100))]...)
-	busy.Go(func() {
-		cluster.Sleep(ctx, time.Until(r.Began.Add(r.Warmup+r.Partition)))
-		r.link.Partition()
+// countLinks records how many peers each replica has now.
+func (r *Run) countLinks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = cluster.Each(r.Replicas, 64, func(i int, replica *cluster.Replica) error {
+		status, _ := replica.Status(ctx) // one that does not answer counts as having none
+		r.record.Replicas[i].Links = len(status.Peers)
+		return nil
 	})
 }
 
@@ -305,7 +307,7 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 		})
 		return costs
 	}
-	before := read()
+	before, receivedBefore := read(), r.meanReceived()
 	var packets link.Stats
 	if r.link != nil {
 		packets = r.link.Stats()
@@ -313,6 +315,8 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 	return func() {
 		if r.link != nil {
 			r.record.Link = new(r.link.Stats().Since(packets))
+		} else {
+			r.record.InterfaceBytes = r.meanReceived() - receivedBefore
 		}
 		for i, c := range read() {
 			c.CPU, c.DiskWritten = c.CPU-before[i].CPU, c.DiskWritten-before[i].DiskWritten
@@ -353,15 +357,15 @@ func (r *Run) finish(ctx context.Context) {
 		r.record.Replicas[i].State = states[r.Replicas[i].Index]
 	}
 	r.record.setArrivals(r.Began, r.watchers)
-	log, err := r.ReadLog(r.Past.Len())
-	if r.problem(err); log == nil {
+	log, err := r.ReadLog(r.Past.Len(), r.Keys(), r.writer)
+	r.problem(err)
+	if log == nil {
 		log = new(check.Log)
 	}
 	for i := range r.field.Outsiders {
-		outsider := r.Past.Device(r.Nodes + i).Key()
-		maps.DeleteFunc(log.Writes, func(_ op.ID, w check.Logged) bool { return w.Author == outsider })
+		delete(log.Written, r.Signer(r.Nodes+i).Key())
 	}
-	r.record.Logged, r.record.Ops, r.record.Parents = len(log.Writes), log.Ops, log.Parents
+	r.record.setLog(r.Began, log)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.Facts = log.Audit(r.writer.Plan, r.writer.Answers(), r.Keys(), &r.record.Problems)

@@ -27,6 +27,27 @@ func (h *Histogram) Add(d time.Duration) {
 	h.total++
 }
 
+// Merge counts all that other has.
+func (h *Histogram) Merge(other *Histogram) {
+	if short := len(other.buckets) - len(h.buckets); short > 0 {
+		h.buckets = append(h.buckets, make([]int, short)...)
+	}
+	for i, n := range other.buckets {
+		h.buckets[i] += n
+	}
+	h.never += other.never
+	h.total += other.total
+}
+
+// merged counts all that some histograms have.
+func merged(parts []Histogram) *Histogram {
+	all := new(Histogram)
+	for i := range parts {
+		all.Merge(&parts[i])
+	}
+	return all
+}
+
 // Never counts something that did not happen, as an infinite delay.
 func (h *Histogram) Never() { h.never, h.total = h.never+1, h.total+1 }
 

@@ -150,8 +150,8 @@ func (s *siege) report(summary *Summary) *Result {
 	r.Set("attacks", fmt.Sprint(s.attacks))
 	r.Set("calm_p99_ms", calm.ByReplica[0].Quantile(0.99))
 	r.Set("p99_ms", attacked.ByReplica[0].Quantile(0.99))
-	r.Set("network_calm_p99_ms", calm.Steady.Quantile(0.99))
-	r.Set("network_p99_ms", attacked.Steady.Quantile(0.99))
+	r.Set("network_calm_p99_ms", calm.All.Quantile(0.99))
+	r.Set("network_p99_ms", attacked.All.Quantile(0.99))
 	r.Set("rss_growth_mb", megabytes(s.victim.growth()))
 	r.Set("bystander_rss_growth_mb", megabytes(s.bystander.growth()))
 	r.Set("disk_growth_mb", megabytes(s.diskGrowth(summary)))
@@ -166,7 +166,7 @@ func (s *siege) report(summary *Summary) *Result {
 // and the share of that which was no client's write.
 func (s *siege) diskGrowth(summary *Summary) int64 {
 	least, record := max(0, slices.Min(s.grown)), summary.records[0]
-	others := float64(record.Ops - record.Logged)
+	others := float64(record.allSaved().Ops - record.Logged)
 	honest := float64(record.Logged) * float64(s.Attack) / float64(attackWarmup+s.Calm+s.Attack)
 	return s.grown[0] - least + int64(float64(least)*others/(others+honest))
 }

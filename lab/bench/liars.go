@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/load"
 )
 
 // withLedger runs f on the ledger in a folder that holds a history.
@@ -33,6 +34,15 @@ func withLedger(dir string, db op.ID, f func(*ledger.Ledger) error) error {
 		err = f(l)
 	}
 	return errors.Join(err, log.Close())
+}
+
+// pen signs as a seat, going on from where the history left its chain.
+func (r *Rig) pen(seat int, l *ledger.Ledger) (liar.Pen, error) {
+	if seat >= len(r.members) {
+		return liar.NewPen(r.Signer(seat), l)
+	}
+	chain := r.Past.Chain(r.members[seat])
+	return liar.Pen{Signer: r.Signer(seat), DB: r.Past.DB(), Grant: chain.Grant, Seq: chain.Seq, Prev: chain.Tip}, nil
 }
 
 // act puts an actor in a seat until ctx ends.
@@ -100,7 +110,9 @@ func (a Attacked) await(ctx context.Context, r *Run) (context.Context, context.C
 // calm count as neither, since their writes may be on the way when it starts.
 func (a Attacked) latencies(s *Summary) (calm, attacked *Latencies) {
 	start := attackWarmup + a.Calm
-	return s.Latencies(attackWarmup, max(start-2*time.Second, attackWarmup+a.Calm/2)), s.Latencies(start, start+a.Attack)
+	before := load.Period{From: attackWarmup, To: max(start-inFlight, attackWarmup+a.Calm/2)}
+	during := load.Period{From: start, To: start + a.Attack}
+	return s.latencies(before, steady, steady), s.latencies(during, steady, steady)
 }
 
 // result has what every attack reports, apart from its latencies.

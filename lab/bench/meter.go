@@ -58,12 +58,12 @@ type Load struct {
 // meterLoad returns a function that gives the load since.
 func meterLoad() func() Load {
 	began := time.Now()
-	idle, total := cluster.MachineCPU()
-	own, _ := cluster.ProcessUsage(os.Getpid())
+	machine := cluster.MachineCPU()
+	own := cluster.ProcessCPU(os.Getpid())
 	return func() Load {
-		idleNow, totalNow := cluster.MachineCPU()
-		ownNow, _ := cluster.ProcessUsage(os.Getpid())
-		return Load{runtime.NumCPU(), (idleNow - idle) / (totalNow - total), float64(ownNow.CPU-own.CPU) / float64(time.Since(began))}
+		idle, _ := cluster.MachineCPU().SharesSince(machine)
+		used := cluster.ProcessCPU(os.Getpid()) - own
+		return Load{runtime.NumCPU(), idle, float64(used) / float64(time.Since(began))}
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 // the run, by that machine's clock. The statements are not in it, as the seed
 // gives them again.
 type Record struct {
+	Name     string // of the benchmark
 	Common   Common
 	Scenario Scenario
 	DB       op.ID
@@ -34,7 +35,7 @@ type Record struct {
 	// Restarted is set if the lab itself was started again, as after a power cut.
 	Restarted bool
 
-	Facts    []check.Fact // the answers to this machine's writes
+	Facts    check.Facts // the answers to this machine's writes
 	Replicas []ReplicaRecord
 	Tags     []load.Tag      // the sampled operations that any replica here showed
 	First    []time.Duration // when each first did
@@ -42,11 +43,12 @@ type Record struct {
 	Converged time.Duration
 	Unsettled bool // it never did
 	Logged    int  // new operations that change rows, in one replica's log
-	Ops       int  // all new operations there
-	Parents   int  // and their parents
+	// Saved counts all new operations there, and their parents, by the second in which it saved them.
+	Saved []check.Tally
 
 	Verify, VerifyUnderLoad time.Duration
 	Load                    Load
+	Timeline                MachineTimeline
 	Link                    *link.Stats
 	InterfaceBytes          int64 // a seat's share of what came from other machines while costs were read, if known
 	Problems                check.Problems
@@ -54,17 +56,21 @@ type Record struct {
 
 // A ReplicaRecord is one honest replica's part.
 type ReplicaRecord struct {
-	Seat    int
-	Peers   []int
-	Churned bool
-	Costs   Costs
-	State   check.State
+	Seat     int
+	Peers    []int // that it was given
+	Links    int   // that it had when the load ended
+	Phone    bool
+	Churned  bool
+	Starved  bool
+	Costs    Costs
+	Timeline ReplicaTimeline
+	State    check.State
 	// Lags has, for each of the Tags, the lagUnits after First at which it
 	// showed here, plus one; or zero if it never did.
 	Lags []uint32
 }
 
-const lagUnit = 250 * time.Microsecond
+const lagUnit = time.Millisecond
 
 // Costs are a replica's, over the measured part of a run.
 type Costs struct {
@@ -73,13 +79,35 @@ type Costs struct {
 	Span     time.Duration
 }
 
+func (r *Record) setLog(began time.Time, log *check.Log) {
+	r.Logged = log.AllWritten()
+	for unix, tally := range log.BySecond {
+		second := int(max(0, unix-began.Unix()))
+		for len(r.Saved) <= second {
+			r.Saved = append(r.Saved, check.Tally{})
+		}
+		r.Saved[second].Add(tally)
+	}
+}
+
+// saved counts the new operations that were saved from one second up to another.
+func (r *Record) saved(from, to int) (all check.Tally) {
+	for _, tally := range r.Saved[min(from, len(r.Saved)):min(to, len(r.Saved))] {
+		all.Add(tally)
+	}
+	return all
+}
+
+// allSaved counts every new operation.
+func (r *Record) allSaved() check.Tally { return r.saved(0, len(r.Saved)) }
+
 func (r *Record) setArrivals(began time.Time, watchers []*load.Watcher) {
 	places := map[load.Tag]int{}
 	arrivals := make([][]load.Arrival, len(watchers))
 	for i, w := range watchers {
 		arrivals[i] = w.Arrivals()
 		for _, a := range arrivals[i] {
-			at := time.Duration(a.At - began.UnixNano())
+			at := time.Duration(a.At - began.UnixNano()).Truncate(lagUnit)
 			if place, ok := places[a.Tag]; ok {
 				r.First[place] = min(r.First[place], at)
 			} else {

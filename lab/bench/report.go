@@ -9,14 +9,16 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tidewatch.example/tidewatch/lab/history"
+	"tidewatch.example/tidewatch/lab/load"
 	"tidewatch.example/tidewatch/lab/plot"
 )
 
-// Report merges the records under some folders, checks every answer, and draws
-// the latencies into out.
-func Report(ctx context.Context, dirs []string, cache, out string) (*Result, error) {
+// Report merges the records under some folders, checks every answer, and draws the
+// run into out. If the network was partitioned from outside the lab, cut and healed say when.
+func Report(ctx context.Context, dirs []string, cache, out string, cut, healed time.Time) (*Result, error) {
 	records, err := readRecords(dirs)
 	if err != nil {
 		return nil, err
@@ -28,18 +30,27 @@ func Report(ctx context.Context, dirs []string, cache, out string) (*Result, err
 	if past.DB() != records[0].DB {
 		return nil, errors.New("the records start from another history: report with the build that made them")
 	}
-	s := Summarize(past, records)
+	s, err := Summarize(past, records)
+	if err != nil {
+		return nil, err
+	}
+	if !cut.IsZero() {
+		s.Partition = load.Period{From: cut.Sub(records[0].Start), To: healed.Sub(records[0].Start)}
+		if !s.measured().Has(s.Partition.From) || s.Partition.Length() <= 0 {
+			return nil, fmt.Errorf("--partition must begin within the run, which started at %d, and end later", records[0].Start.Unix())
+		}
+	}
 	return s.Result(), s.draw(out)
 }
 
 func (s *Summary) draw(dir string) error {
-	l := s.Latencies(s.Warmup, s.Warmup+s.Length)
+	l := s.latencies(s.measured(), steady, steady)
 	title := fmt.Sprintf("Due to readable elsewhere: %d replicas, %g writes/s", s.Nodes, s.Rate)
 	overTime := plot.Chart{Title: title, X: "seconds into the run", Y: "ms"}
 	for _, q := range []float64{0.5, 0.99, 0.999} {
 		line := plot.Line{Name: fmt.Sprintf("p%g", 100*q)}
 		for second, h := range l.BySecond {
-			line.Points = append(line.Points, plot.Point{X: float64(second) + 0.5, Y: h.Quantile(q)})
+			line.Points = append(line.Points, plot.Point{X: s.Warmup.Seconds() + float64(second) + 0.5, Y: h.Quantile(q)})
 		}
 		overTime.Lines = append(overTime.Lines, line)
 	}
@@ -55,10 +66,16 @@ func (s *Summary) draw(dir string) error {
 		}
 		distribution.Lines = append(distribution.Lines, line)
 	}
-	if curve("stayed up", &l.Steady); l.All.total > l.Steady.total {
-		curve("all", &l.All)
+	curve("stayed up", &l.All)
+	if s.count(steady) < len(s.replicas) {
+		curve("all", &s.latencies(s.measured(), anyReplica, anyReplica).All)
 	}
-	return errors.Join(os.MkdirAll(dir, 0o755),
-		os.WriteFile(filepath.Join(dir, "latency-over-time.svg"), overTime.SVG(), 0o644),
-		os.WriteFile(filepath.Join(dir, "latency-distribution.svg"), distribution.SVG(), 0o644))
+
+	charts := s.course().charts()
+	charts["latency-over-time"], charts["latency-distribution"] = overTime, distribution
+	err := os.MkdirAll(dir, 0o755)
+	for name, chart := range charts {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name+".svg"), chart.SVG(), 0o644))
+	}
+	return err
 }

@@ -7,8 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
+	"strings"
+	"text/tabwriter"
 	"time"
 
 	"tidewatch.example/tidewatch/lab/check"
@@ -85,12 +90,56 @@ func (f figure) MarshalJSON() ([]byte, error) {
 	return strconv.AppendFloat(nil, math.Round(float64(f)*100)/100, 'f', -1, 64), nil
 }
 
-// Print writes a field a line, for people.
+// Save writes the result as JSON, with a field on each line.
+func (r *Result) Save(path string) error {
+	var lines []string
+	for _, name := range r.names {
+		text, err := encode(r.values[name])
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		lines = append(lines, fmt.Sprintf("%q: %s", name, text))
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte("{\n"+strings.Join(lines, ",\n")+"\n}\n"), 0o644)
+}
+
+// onlyInJSON lists the fields that are too long to print for people.
+var onlyInJSON = []string{"runs", "p50_by_second_ms", "p99_by_second_ms", "machines_by_minute"}
+
+// Print writes a field a line, for people. A list of structs becomes a table.
 func (r *Result) Print(w io.Writer) {
 	for _, name := range r.names {
-		if text, _ := encode(r.values[name]); name != "runs" {
-			fmt.Fprintf(w, "%-28s %s\n", name, text)
+		if slices.Contains(onlyInJSON, name) {
+			continue
 		}
+		if list := reflect.ValueOf(r.values[name]); list.Kind() == reflect.Slice && list.Type().Elem().Kind() == reflect.Struct {
+			fmt.Fprintln(w, name)
+			printTable(w, list)
+			continue
+		}
+		text, _ := encode(r.values[name])
+		fmt.Fprintf(w, "%-28s %s\n", name, text)
+	}
+}
+
+// printTable has a row for each struct, and a column for each field that has a name in JSON.
+func printTable(w io.Writer, list reflect.Value) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	defer table.Flush()
+	columns := slices.DeleteFunc(reflect.VisibleFields(list.Type().Elem()), func(f reflect.StructField) bool { return f.Tag == "" })
+	for _, column := range columns {
+		fmt.Fprint(table, column.Tag.Get("json"), "\t")
+	}
+	fmt.Fprintln(table)
+	for row := range list.Len() {
+		for _, column := range columns {
+			text, _ := encode(list.Index(row).FieldByIndex(column.Index).Interface())
+			fmt.Fprintf(table, "%s\t", text)
+		}
+		fmt.Fprintln(table)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/link"
+	"tidewatch.example/tidewatch/lab/load"
 	"tidewatch.example/tidewatch/lab/oracle"
 )
 
@@ -32,6 +34,7 @@ type Common struct {
 	History    history.Params
 	Link       string // a key of Links, or "none"
 	Congestion string
+	Even       bool // writes are evenly spaced, and their writers are coordinators in every group
 	Binary     string
 	Cache      string // a folder for histories
 	Dir        string // a folder for this run alone
@@ -42,15 +45,19 @@ type Common struct {
 // Links are the lossy links by name.
 var Links = map[string]link.Profile{"field": link.Field, "phone": link.Phone}
 
-// The random streams of a seed. Package history takes those from 10.
+// The random streams of a seed. Package history takes those below 100.
 const (
-	streamTopology = iota + 1
+	streamTopology = iota + 100
 	streamLiars
 	streamPlan
 	streamBoards
 	streamChurn
 	streamAttack
 	streamPartition
+	streamMembers
+	streamPhones
+	streamStarved
+	streamDiscovery
 )
 
 func (c Common) rng(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, stream)) }
@@ -62,6 +69,7 @@ func (c Common) result(name string) *Result {
 	r.Set("history", c.History.Ops)
 	r.Set("link", c.Link)
 	r.Set("congestion", c.Congestion)
+	r.Set("traffic", map[bool]string{false: "field", true: "even"}[c.Even])
 	return r
 }
 
@@ -70,6 +78,10 @@ type Rig struct {
 	Common
 	Past     *history.History
 	Replicas []*cluster.Replica
+
+	// members has the keys of the first seats. Later ones have the history's devices.
+	members   []history.Member
+	discovery bool // replicas choose their own peers
 
 	link    *link.Link // nil without one
 	octet   byte       // without a link, keeps this run's addresses apart from other runs'
@@ -80,8 +92,8 @@ type Rig struct {
 // NewRig prepares for so many seats. The context that it returns ends if a
 // replica crashes.
 func NewRig(ctx context.Context, c Common, seats int) (*Rig, context.Context, error) {
-	if seats < 2 || seats > history.Devices {
-		return nil, nil, fmt.Errorf("--nodes must be from 2 to %d", history.Devices)
+	if seats < 2 || seats > history.MostMembers+history.Devices || c.Even && seats > history.Devices {
+		return nil, nil, fmt.Errorf("--nodes must be from 2 to %d, or to %d with even traffic", history.MostMembers, history.Devices)
 	}
 	past, err := history.Get(ctx, c.Cache, c.History)
 	if err == nil {
@@ -115,13 +127,21 @@ func (r *Rig) Close() {
 	}
 }
 
+// Signer is a seat's key.
+func (r *Rig) Signer(seat int) *op.Signer {
+	if seat < len(r.members) {
+		return r.Past.Signer(r.members[seat])
+	}
+	return r.Past.Device(seat - len(r.members))
+}
+
 // Seat is a place on this machine, with no peers yet.
 func (r *Rig) Seat(i int) cluster.Seat {
 	ip := link.Addr(i).As4()
 	if r.link == nil {
 		ip[1] = r.octet
 	}
-	return cluster.Seat{Index: i, Signer: r.Past.Device(i), DB: r.Past.DB(),
+	return cluster.Seat{Index: i, Signer: r.Signer(i), DB: r.Past.DB(),
 		Dir: filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
 }
 
@@ -145,7 +165,7 @@ func connect(seats []cluster.Seat, edges []cluster.Edge) {
 
 // Add makes replicas for seats, on some CPUs or all. It starts nothing.
 func (r *Rig) Add(cpus []int, seats ...cluster.Seat) ([]*cluster.Replica, error) {
-	program := cluster.Program{Binary: r.Binary, Congestion: r.Congestion, CPUs: cpus, Crashed: r.crashed,
+	program := cluster.Program{Binary: r.Binary, Congestion: r.Congestion, Discovery: r.discovery, CPUs: cpus, Crashed: r.crashed,
 		Connections: min(max(openFiles()/2/len(seats), 4), 256)}
 	first := len(r.Replicas)
 	for _, seat := range seats {
@@ -189,15 +209,19 @@ func (r *Rig) Start(ctx context.Context) error {
 }
 
 // AwaitLinks waits until every replica is ready, and linked to each of its
-// seat's peers that is not a liar's.
+// seat's peers that is not a liar's. With discovery, it must have found enough itself.
 func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
+	var fewest int
+	if r.discovery {
+		fewest = min(cluster.FewestPeers, len(r.Replicas)-1)
+	}
 	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
 		wanted := map[op.Key]bool{}
 		for _, peer := range replica.Peers {
 			if !slices.ContainsFunc(liars, func(liar cluster.Seat) bool { return liar.Index == peer }) {
-				wanted[r.Past.Device(peer).Key()] = true
+				wanted[r.Signer(peer).Key()] = true
 			}
 		}
 		err := replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool {
@@ -205,10 +229,10 @@ func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 			for _, peer := range s.Peers {
 				delete(missing, peer.Key)
 			}
-			return s.Ready && len(missing) == 0
+			return s.Ready && len(missing) == 0 && len(s.Peers) >= fewest
 		})
 		if err != nil {
-			return fmt.Errorf("%v did not get its %d peers: %w\n%s", replica, len(wanted), err, replica.LogTail())
+			return fmt.Errorf("%v did not get its %d peers: %w\n%s", replica, max(fewest, len(wanted)), err, replica.LogTail())
 		}
 		return nil
 	})
@@ -259,11 +283,41 @@ func (r *Rig) Verify(ctx context.Context, model *oracle.Model, problems *check.P
 	check.Compare(states, want, problems)
 }
 
-// ReadLog stops the first replica, and reads what its log has after a position.
-func (r *Rig) ReadLog(after int) (*check.Log, error) {
-	stopErr := r.Replicas[0].Stop()
-	log, err := check.ReadLog(r.Replicas[0].Dir, after)
-	return log, errors.Join(stopErr, err)
+// ReadLog stops the first replica, and reads what its log has after a position. It
+// keeps the operations of these authors, by seat. A write is lost only if its own
+// replica's disk lacks it, so for any answer that the log lacks it reads that too.
+func (r *Rig) ReadLog(after int, authors map[int]op.Key, writer *load.Writer) (*check.Log, error) {
+	read := func(replica *cluster.Replica, keys ...op.Key) (*check.Log, error) {
+		wanted := map[op.Key]bool{}
+		for _, key := range keys {
+			wanted[key] = true
+		}
+		stopErr := replica.Stop()
+		log, err := check.ReadLog(replica.Dir, after, func(key op.Key) bool { return wanted[key] })
+		return log, errors.Join(stopErr, err)
+	}
+	log, err := read(r.Replicas[0], slices.Collect(maps.Values(authors))...)
+	if log == nil {
+		return nil, err
+	}
+	unspread := map[*cluster.Replica]bool{}
+	for _, a := range writer.Answers() {
+		origin := writer.Replicas[writer.Plan[a.N].Origin]
+		if _, held := log.Writes[a.Op]; !held && a.Op != (op.ID{}) && origin != nil {
+			unspread[origin] = true
+		}
+	}
+	var mu sync.Mutex
+	ownErr := cluster.Each(slices.Collect(maps.Keys(unspread)), runtime.NumCPU(), func(_ int, origin *cluster.Replica) error {
+		own, err := read(origin, origin.Signer.Key())
+		if own != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			maps.Copy(log.Writes, own.Writes)
+		}
+		return err
+	})
+	return log, errors.Join(err, ownErr)
 }
 
 // Keys are the replicas' keys, by seat.

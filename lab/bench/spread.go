@@ -22,7 +22,7 @@ import (
 type Spread struct {
 	Hosts []string // seat i is on host i%len(Hosts)
 	Index int
-	Port  int // of seat 0; seat i listens i above it
+	Port  int // of each machine's first seat; the next listens one above it
 	Start time.Time
 }
 
@@ -44,13 +44,12 @@ func (f Field) RunSpread(ctx context.Context, s Spread) (*Result, error) {
 	if time.Since(s.Start) > f.Warmup+f.Length+f.Settle {
 		return nil, errors.New("that run is over: choose a --start that is still to come")
 	}
-	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes)
+	r, ctx, err := f.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Going by the monotonic clock from here on.
-	r := &Run{Rig: rig, Scenario: f.Scenario, field: f, Began: time.Now().Add(time.Until(s.Start))}
-	r.record = Record{Machine: s.Index, Machines: len(s.Hosts), Start: s.Start}
+	r.Began = time.Now().Add(time.Until(s.Start)) // going by the monotonic clock from here on
+	r.record.Machine, r.record.Machines, r.record.Start = s.Index, len(s.Hosts), s.Start
 	r.crashed = r.problem // the other machines' figures are still worth having
 	r.Keep = true         // until the record is safe
 	defer r.close()
@@ -65,11 +64,10 @@ func (f Field) RunSpread(ctx context.Context, s Spread) (*Result, error) {
 }
 
 func (r *Run) play(ctx context.Context, s Spread) error {
-	other, err := r.layOut(ctx, s)
-	if err != nil {
+	if err := r.layOut(ctx, s); err != nil {
 		return err
 	}
-	_, err = os.Stat(filepath.Join(r.Dir, beganFile))
+	_, err := os.Stat(filepath.Join(r.Dir, beganFile))
 	r.record.Restarted = err == nil
 	if err := r.prepare(ctx, func(seat int) bool { return seat%len(s.Hosts) == s.Index }); err != nil {
 		return err
@@ -90,15 +88,7 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 		cancel()
 	}
 
-	bytesBefore := make(chan int64, 1)
-	time.AfterFunc(time.Until(r.Began.Add(r.Warmup)), func() { n, _ := cluster.InterfaceReceived(other); bytesBefore <- n })
-	r.drive(ctx, func(ctx context.Context) error {
-		err := r.awaitQuiet(ctx)
-		if n, ok := cluster.InterfaceReceived(other); ok && err == nil {
-			r.record.InterfaceBytes = (n - <-bytesBefore) / int64(len(r.Replicas)+len(r.liars))
-		}
-		return err
-	})
+	r.drive(ctx, r.awaitQuiet)
 	// Others may still need this machine's replicas, and cannot say so.
 	cluster.Sleep(ctx, time.Until(r.Began.Add(r.Warmup+r.Length+r.Settle)))
 	for _, w := range r.watchers {
@@ -110,30 +100,33 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 	return context.Cause(ctx)
 }
 
-// layOut places the seats on the hosts, and returns an address on another host.
-func (r *Run) layOut(ctx context.Context, s Spread) (other string, err error) {
+// layOut places the seats on the hosts.
+func (r *Run) layOut(ctx context.Context, s Spread) error {
 	ips := make([]netip.Addr, len(s.Hosts))
 	for i, host := range s.Hosts {
 		found, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
 		if err != nil {
-			return "", err
+			return err
 		}
 		ips[i] = found[0].Unmap()
 	}
 	r.seats = make([]cluster.Seat, r.Nodes)
 	for i := range r.seats {
 		r.seats[i] = r.Seat(i)
-		r.seats[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i)).String()
+		r.seats[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i/len(ips))).String()
 	}
 	connect(r.seats, cluster.Topology(r.rng(streamTopology), r.Nodes, len(ips)))
-	other = r.seats[(s.Index+1)%len(ips)].Listen
+	r.network = cluster.InterfaceTo(r.seats[(s.Index+1)%len(ips)].Listen)
+	if r.Discovery {
+		r.introduce()
+	}
 	// A machine's own name may stand for its loopback, or for an address that is not on it.
 	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil {
 		for i := s.Index; i < r.Nodes; i += len(ips) {
-			r.seats[i].Listen = fmt.Sprint("0.0.0.0:", s.Port+i)
+			r.seats[i].Listen = fmt.Sprint("0.0.0.0:", s.Port+i/len(ips))
 		}
 	}
-	return other, nil
+	return nil
 }
 
 // resume marks the run as begun, and takes up the journal of answers. It
@@ -176,7 +169,7 @@ func (r *Run) awaitQuiet(ctx context.Context) error {
 
 // result is what one machine can say alone. Only Report can say that all is well.
 func (r *Record) result() *Result {
-	result := r.Common.result("field")
+	result := r.Common.result(r.Name)
 	result.Set("machine", r.Machine)
 	result.Set("record", recordName(r.Machine))
 	result.Set("replicas", len(r.Replicas))

@@ -37,6 +37,7 @@ type storm struct {
 	rig           *Rig
 	theft         *history.Theft
 	writer        *load.Writer
+	middle        int       // how many writes the first half has
 	reads, writes Histogram // those that overlap a barrier's work
 	result        *Result
 	problems      check.Problems
@@ -100,7 +101,13 @@ func (s *storm) prepare(ctx context.Context) (err error) {
 		s.writer.Replicas[i], origins = replica, append(origins, i)
 		load.OpenBoard(ctx, replica, i)
 	}
-	s.writer.Plan = load.Plan(s.rng(streamPlan), s.theft.Pools, origins, s.Rate, 2*s.Length)
+	schedule := load.Schedule{Rate: s.Rate, Length: 2 * s.Length, Even: s.Even}
+	for write := range schedule.Plan(s.rng(streamPlan), s.theft.Pools, load.Everywhere(origins)) {
+		s.writer.Plan = append(s.writer.Plan, write)
+		if write.Due < s.Length {
+			s.middle++
+		}
+	}
 	if err := s.rig.Start(ctx); err != nil {
 		return err
 	}
@@ -112,7 +119,7 @@ func (s *storm) half(ctx context.Context, n int, name string, barrier *op.Op) (m
 	ctx, cancel := context.WithTimeout(ctx, guardLimit)
 	defer cancel()
 	slog.Info("under load", "barrier", barrier.Body.Kind())
-	began, middle := time.Now(), len(s.writer.Plan)/2
+	began, middle := time.Now(), s.middle
 	s.writer.Start = began.Add(-time.Duration(n) * s.Length)
 	written := make(chan error, 1)
 	go func() { written <- s.writer.Run(ctx, n*middle, []int{middle, len(s.writer.Plan)}[n]) }()
@@ -200,7 +207,7 @@ func (s *storm) reportLoad() {
 	ends := []time.Duration{s.Length, 2 * s.Length}
 	answers := s.writer.Answers()
 	for _, a := range answers {
-		due, half := s.writer.Plan[a.N].Due, min(1, int(a.N)/(len(s.writer.Plan)/2))
+		due, half := s.writer.Plan[a.N].Due, min(1, int(a.N)/max(1, s.middle))
 		commit.Add(a.Saved - due)
 		late.Add(a.Sent - due)
 		ends[half] = max(ends[half], a.Saved)
@@ -212,19 +219,19 @@ func (s *storm) reportLoad() {
 
 // verify holds the tables after each half to the oracle: first without the theft, then with it.
 func (s *storm) verify(revoked, restored map[int]check.State) error {
-	log, err := s.rig.ReadLog(s.theft.Len)
+	log, err := s.rig.ReadLog(s.theft.Len, s.rig.Keys(), s.writer)
 	if err != nil {
 		return err
 	}
 	plan := s.writer.Plan
 	facts := log.Audit(plan, s.writer.Answers(), s.rig.Keys(), &s.problems)
-	check.Complete(plan, facts, len(log.Writes), &s.problems)
+	check.Complete(plan, facts, log.AllWritten(), &s.problems)
 	compare := func(states map[int]check.State, changes ...[]oracle.Stamped) {
 		model := s.rig.Past.Model.Clone()
 		model.Play(slices.Concat(changes...))
 		check.Compare(states, model.Digests(), &s.problems)
 	}
-	compare(revoked, s.theft.Honest, check.Changes(plan, facts[:len(facts)/2]))
+	compare(revoked, s.theft.Honest, check.Changes(plan, facts[:min(s.middle, len(facts))]))
 	compare(restored, s.theft.Honest, s.theft.Stolen, check.Changes(plan, facts))
 	return nil
 }

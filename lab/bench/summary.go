@@ -31,8 +31,8 @@ type Summary struct {
 
 type machine struct {
 	*Record
-	places map[load.Tag]int
-	ahead  time.Duration // its clock, of the mean of all
+	samples []sampled     // in the order of the plan
+	ahead   time.Duration // its clock, of the mean of all
 }
 
 type seated struct {
@@ -40,26 +40,18 @@ type seated struct {
 	on *machine
 }
 
-// shown is when a sampled operation showed, by the replica's machine's clock.
-func (r seated) shown(tag load.Tag) (time.Duration, bool) {
-	place, ok := r.on.places[tag]
-	if !ok || r.Lags[place] == 0 {
-		return 0, false
-	}
-	return r.on.First[place] + time.Duration(r.Lags[place]-1)*lagUnit, true
-}
-
 // Summarize checks one run's records against the oracle.
-func Summarize(past *history.History, records []*Record) *Summary {
+func Summarize(past *history.History, records []*Record) (*Summary, error) {
 	first := records[0]
 	s := &Summary{Scenario: first.Scenario, records: records, bySeat: map[int]seated{}}
-	s.plan = s.Scenario.plan(first.Common, past)
+	plan, err := s.Scenario.plan(first.Common, past, everySeat)
+	if err != nil {
+		return nil, err
+	}
+	s.plan = plan
 	states := map[int]check.State{}
 	for _, record := range records {
-		m := &machine{Record: record, places: map[load.Tag]int{}}
-		for place, tag := range record.Tags {
-			m.places[tag] = place
-		}
+		m := &machine{Record: record}
 		for i := range record.Replicas {
 			r := seated{&record.Replicas[i], m}
 			s.replicas, s.bySeat[r.Seat], states[r.Seat] = append(s.replicas, r), r, r.State
@@ -71,12 +63,13 @@ func Summarize(past *history.History, records []*Record) *Summary {
 		s.Problems.Addf("%d records tell of %d honest replicas, of %d", len(records), len(s.bySeat), s.Nodes-s.Liars)
 	}
 	check.Complete(s.plan, s.facts, first.Logged, &s.Problems)
+	s.findSamples()
 	s.checkOrder()
 	s.model = past.Model.Clone()
 	s.model.Play(check.Changes(s.plan, s.facts))
 	check.Compare(states, s.model.Digests(), &s.Problems)
 	s.estimateClocks()
-	return s
+	return s, nil
 }
 
 // adopt takes over a machine's problems.
@@ -94,18 +87,22 @@ func (s *Summary) adopt(r, first *Record) {
 	}
 }
 
-// sampled gives the tag of a fact's operation, if it has one that was followed.
-func (s *Summary) sampled(f check.Fact) (load.Tag, bool) {
-	tag := load.TagOf(f.Op)
-	return tag, f.Op != op.ID{} && tag.Sampled(s.sampling())
-}
-
 // checkOrder holds the order that was read back from a log to what clients
 // saw: a write must beat every write to its row that its origin had shown.
 func (s *Summary) checkOrder() {
 	type write struct {
 		check.Fact
 		stamp oracle.Stamp
+	}
+	type sighting struct {
+		on *machine
+		sampled
+	}
+	sightings := map[int][]sighting{} // by place in the plan
+	for _, m := range s.machines {
+		for _, w := range m.samples {
+			sightings[w.n] = append(sightings[w.n], sighting{m, w})
+		}
 	}
 	rows := map[flood.Row][]write{}
 	for _, f := range s.facts {
@@ -122,108 +119,25 @@ func (s *Summary) checkOrder() {
 			if at, ok := winnerShown[planned.Origin]; ok && at < planned.Due {
 				s.Problems.Addf("write %d to %v loses to one that replica %d had shown before", w.N, row, planned.Origin)
 			}
-			tag, ok := s.sampled(w.Fact)
-			if !ok || i == len(writes)-1 {
+			if i == len(writes)-1 {
 				continue
 			}
-			for _, r := range s.replicas {
-				at, shown := r.shown(tag)
-				if earlier, ok := winnerShown[r.Seat]; shown && (!ok || at < earlier) {
-					winnerShown[r.Seat] = at
+			for _, seen := range sightings[int(w.N)] {
+				for j := range seen.on.Replicas {
+					r := seated{&seen.on.Replicas[j], seen.on}
+					at, shown := r.shown(seen.sampled)
+					if earlier, ok := winnerShown[r.Seat]; shown && (!ok || at < earlier) {
+						winnerShown[r.Seat] = at
+					}
 				}
 			}
 		}
-	}
-}
-
-// estimateClocks assumes that the fastest write from one machine to another
-// takes as long as the fastest back, so that any difference is their clocks'.
-func (s *Summary) estimateClocks() {
-	fastest := map[[2]*machine]time.Duration{}
-	for _, from := range s.machines {
-		for _, f := range from.Facts {
-			tag, sampled := s.sampled(f)
-			for _, to := range s.machines {
-				place, shown := to.places[tag]
-				if !sampled || !shown {
-					continue
-				}
-				pair, took := [2]*machine{from, to}, to.First[place]-s.plan[f.N].Due
-				if least, ok := fastest[pair]; !ok || took < least {
-					fastest[pair] = took
-				}
-			}
-		}
-	}
-	for _, a := range s.machines {
-		for _, b := range s.machines {
-			in, ok1 := fastest[[2]*machine{b, a}]
-			out, ok2 := fastest[[2]*machine{a, b}]
-			if ok1 && ok2 {
-				a.ahead += (in - out) / 2 / time.Duration(len(s.machines))
-			}
-		}
-	}
-}
-
-// Latencies are the times from a write's being due to its showing on another
-// honest replica. A pair is steady if both replicas stayed up.
-type Latencies struct {
-	Steady      Histogram
-	All         Histogram
-	Uncorrected Histogram          // Steady, by the machines' clocks as they were
-	ByReplica   map[int]*Histogram // Steady, by receiver
-	BySecond    []Histogram        // Steady, by when the write was due
-}
-
-// Latencies covers the writes due from one time of the run to another.
-func (s *Summary) Latencies(from, to time.Duration) *Latencies {
-	l := &Latencies{ByReplica: map[int]*Histogram{}, BySecond: make([]Histogram, (to-from+time.Second-1)/time.Second)}
-	for _, r := range s.replicas {
-		l.ByReplica[r.Seat] = new(Histogram)
-	}
-	answers := make([]*check.Fact, len(s.plan))
-	for i := range s.facts {
-		answers[s.facts[i].N] = &s.facts[i]
-	}
-	for n, write := range s.plan {
-		// A write with no answer has no id to be sampled by, and arrives nowhere.
-		tag, sampled := load.Tag(0), n%s.sampling() == 0
-		if answers[n] != nil {
-			tag, sampled = s.sampled(*answers[n])
-		}
-		if origin, ok := s.bySeat[write.Origin]; ok && sampled && from <= write.Due && write.Due < to {
-			for _, r := range s.replicas {
-				if r.Seat != origin.Seat {
-					l.add(origin, r, tag, write.Due, &l.BySecond[(write.Due-from)/time.Second])
-				}
-			}
-		}
-	}
-	return l
-}
-
-func (l *Latencies) add(origin, r seated, tag load.Tag, due time.Duration, second *Histogram) {
-	at, shown := r.shown(tag)
-	count := func(h *Histogram, skew time.Duration) {
-		if shown {
-			h.Add(at - due - skew)
-		} else {
-			h.Never()
-		}
-	}
-	skew := r.on.ahead - origin.on.ahead
-	if count(&l.All, skew); !origin.Churned && !r.Churned {
-		count(&l.Steady, skew)
-		count(&l.Uncorrected, 0)
-		count(l.ByReplica[r.Seat], skew)
-		count(second, skew)
 	}
 }
 
 // Result is the figures of the measured part of the run.
 func (s *Summary) Result() *Result {
-	r := s.records[0].Common.result("field")
+	r := s.records[0].Common.result(s.records[0].Name)
 	r.Set("nodes", s.Nodes)
 	r.Set("liars", s.Liars)
 	r.Set("rate", figure(s.Rate))
@@ -231,41 +145,55 @@ func (s *Summary) Result() *Result {
 	r.Set("warmup_s", figure(s.Warmup.Seconds()))
 	if s.Rate > 0 {
 		s.reportLatencies(r)
+		s.reportFaults(r)
 	}
 	s.reportCosts(r, s.reportWrites(r))
 	s.reportNetwork(r)
 	s.reportMachines(r)
+	if s.Rate > 0 {
+		s.reportCourse(r)
+	}
 	return r.Judge(s.Problems)
 }
 
+// reportLatencies covers the pairs in which both replicas stayed up.
 func (s *Summary) reportLatencies(r *Result) {
-	l := s.Latencies(s.Warmup, s.Warmup+s.Length)
-	r.Set("p50_ms", l.Steady.Quantile(0.5))
-	r.Set("p99_ms", l.Steady.Quantile(0.99))
-	r.Set("p999_ms", l.Steady.Quantile(0.999))
-	r.Set("max_ms", l.Steady.Quantile(1))
-	worst := 0.0
-	for _, h := range l.ByReplica {
-		if h.total > 0 {
-			worst = max(worst, h.Quantile(0.99))
-		}
+	l := s.latencies(s.measured(), steady, steady)
+	r.Set("p50_ms", l.All.Quantile(0.5))
+	r.Set("p99_ms", l.All.Quantile(0.99))
+	r.Set("p999_ms", l.All.Quantile(0.999))
+	r.Set("max_ms", l.All.Quantile(1))
+	minutes := l.windows(60, 0.99)
+	r.Set("worst_minute_p99_ms", slices.Max(minutes))
+	r.Set("p99_by_minute_ms", whole(minutes))
+	r.Set("worst_replica_p99_ms", l.worstReplica())
+	if s.Phones > 0 {
+		r.Set("phones", s.count(phone))
+		r.Set("phone_p99_ms", s.latencies(s.measured(), steady, phone).All.Quantile(0.99))
 	}
-	r.Set("worst_replica_p99_ms", worst)
-	if l.All.total > l.Steady.total {
-		r.Set("p99_with_churned_ms", l.All.Quantile(0.99))
+	missing := l.All.never
+	if s.count(steady) < len(s.replicas) {
+		all := s.latencies(s.measured(), anyReplica, anyReplica).All
+		r.Set("p99_with_churned_ms", all.Quantile(0.99))
+		missing = all.never
 	}
 	if len(s.machines) > 1 {
 		r.Set("p99_uncorrected_ms", l.Uncorrected.Quantile(0.99))
 	}
-	r.Set("pairs", l.Steady.total)
-	r.Set("pairs_missing", l.All.never)
-	r.Set("sampled_one_write_in", s.sampling())
-	var p50, p99 []figure
-	for _, h := range l.BySecond {
-		p50, p99 = append(p50, figure(math.Ceil(h.Quantile(0.5)))), append(p99, figure(math.Ceil(h.Quantile(0.99))))
+	r.Set("pairs", l.All.total)
+	r.Set("pairs_missing", missing)
+	r.Set("sampled_one_write_in", s.sample(0).Every)
+	r.Set("p50_by_second_ms", whole(l.windows(1, 0.5)))
+	r.Set("p99_by_second_ms", whole(l.windows(1, 0.99)))
+}
+
+// whole rounds up, for a list of figures.
+func whole(values []float64) []figure {
+	figures := make([]figure, len(values))
+	for i, v := range values {
+		figures[i] = figure(math.Ceil(v))
 	}
-	r.Set("p50_by_second_ms", p50)
-	r.Set("p99_by_second_ms", p99)
+	return figures
 }
 
 // reportWrites returns how many operations the measured writes made.
@@ -287,7 +215,7 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 		if f.Tries > 1 {
 			retried++
 		}
-		if !origin.Churned {
+		if healthy(origin) {
 			commit.Add(f.Saved - write.Due)
 			late.Add(f.Sent - write.Due)
 		}
@@ -301,18 +229,15 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	r.Set("commit_p50_ms", commit.Quantile(0.5))
 	r.Set("commit_p99_ms", commit.Quantile(0.99))
 	r.Set("converge_s", s.converged(lastSaved))
-	if s.Partition > 0 {
-		r.Set("partition_s", figure(s.Partition.Seconds()))
-		r.Set("healed_s", s.converged(s.Warmup+s.Partition))
-	}
 	r.Set("rate_reached", float64(ops)/max(s.Length, lastSaved-s.Warmup).Seconds())
 	r.Set("generator_late_p99_ms", late.Quantile(0.99))
 	r.Set("generator_late_max_ms", late.Quantile(1))
 	r.Set("ops", ops)
 	r.Set("writes_that_found_no_row", answered-ops)
 	r.Set("writes_retried", retried)
-	r.Set("other_ops", s.records[0].Ops-s.records[0].Logged)
-	r.Set("parents_per_op", float64(s.records[0].Parents)/float64(s.records[0].Ops))
+	saved := s.records[0].allSaved()
+	r.Set("other_ops", saved.Ops-s.records[0].Logged)
+	r.Set("parents_per_op", float64(saved.Parents)/float64(saved.Ops))
 	return ops
 }
 
@@ -331,10 +256,13 @@ func (s *Summary) converged(from time.Duration) (seconds float64) {
 func (s *Summary) reportCosts(r *Result, ops int) {
 	var sum Costs
 	var steady, busiest float64
-	var memory struct{ peak, anonymous int64 }
+	var memory struct{ peak, anonymous, phone int64 }
 	for _, replica := range s.replicas {
 		c := replica.Costs
 		memory.peak, memory.anonymous = max(memory.peak, c.Peak), max(memory.anonymous, c.Anonymous)
+		if replica.Phone {
+			memory.phone = max(memory.phone, c.Peak)
+		}
 		if replica.Churned {
 			continue
 		}
@@ -353,10 +281,17 @@ func (s *Summary) reportCosts(r *Result, ops int) {
 		r.Set("net_bytes_per_op", float64(sum.Received)/steady/float64(ops))
 		r.Set("disk_write_bytes_per_op", float64(sum.DiskWritten)/steady/float64(ops))
 	}
-	r.Set("verify_us", s.mean(func(m *machine) float64 { return float64(m.Verify) / 1e3 }))
+	verify := s.mean(func(m *machine) float64 { return float64(m.Verify) / 1e3 })
+	r.Set("verify_us", verify)
+	if s.Rate > 0 {
+		r.Set("checks_per_op", r.Get("cpu_us_per_op").(float64)/verify)
+	}
 	r.Set("verify_under_load_us", s.mean(func(m *machine) float64 { return float64(m.VerifyUnderLoad) / 1e3 }))
 	r.Set("rss_mb", megabytes(memory.peak))
 	r.Set("rss_anonymous_mb", megabytes(memory.anonymous))
+	if s.Phones > 0 {
+		r.Set("phone_rss_mb", megabytes(memory.phone))
+	}
 }
 
 func (s *Summary) mean(of func(*machine) float64) (mean float64) {
@@ -367,9 +302,10 @@ func (s *Summary) mean(of func(*machine) float64) (mean float64) {
 }
 
 func (s *Summary) reportNetwork(r *Result) {
-	var ends, endsWithin, churned int
+	var ends, endsWithin, churned, links int
 	for _, replica := range s.replicas {
 		ends += len(replica.Peers)
+		links += replica.Links
 		for _, peer := range replica.Peers {
 			if n := replica.on.Machines; n > 0 && peer%n == replica.on.Machine {
 				endsWithin++
@@ -380,7 +316,8 @@ func (s *Summary) reportNetwork(r *Result) {
 		}
 	}
 	r.Set("churned", churned)
-	r.Set("mean_peers", figure(float64(ends)/float64(len(s.replicas))))
+	r.Set("mean_peers", figure(float64(links)/float64(len(s.replicas))))
+	r.Set("discovery", s.Discovery)
 	first := s.records[0]
 	if first.Machines > 0 {
 		r.Set("links", ends/2)

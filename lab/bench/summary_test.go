@@ -47,7 +47,11 @@ var keys = map[int]op.Key{0: {1}, 1: {2}, 2: {3}, 3: {4}}
 
 func newFake() *fake {
 	scenario := Scenario{Nodes: 4, Rate: 200, Warmup: time.Second, Length: 4 * time.Second}
-	f := &fake{plan: scenario.plan(Common{}, past), log: &check.Log{Writes: map[op.ID]check.Logged{}}}
+	plan, err := scenario.plan(Common{Even: true}, past, everySeat)
+	if err != nil {
+		panic(err)
+	}
+	f := &fake{plan: plan, log: &check.Log{Writes: map[op.ID]check.Logged{}}}
 	var tags []load.Tag
 	for n, w := range f.plan {
 		id := op.ID(sha256.Sum256(fmt.Append(nil, n)))
@@ -58,7 +62,7 @@ func newFake() *fake {
 	model := past.Model.Clone()
 	model.Play(check.Changes(f.plan, f.log.Audit(f.plan, f.answers, keys, new(check.Problems))))
 	for m := range 2 {
-		r := &Record{Scenario: scenario, Machine: m, Machines: 2, Tags: tags}
+		r := &Record{Common: Common{Even: true}, Scenario: scenario, Machine: m, Machines: 2, Tags: tags}
 		for _, w := range f.plan {
 			r.First = append(r.First, w.Due+time.Duration(200+30*(m-w.Origin%2))*time.Millisecond)
 		}
@@ -84,7 +88,11 @@ func (f *fake) result(t *testing.T) *Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Summarize(past, records).Result()
+	summary, err := Summarize(past, records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary.Result()
 }
 
 // hottest is the last write to the row that is written most.

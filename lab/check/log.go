@@ -22,8 +22,28 @@ import (
 
 // A Log is the operations that a run added.
 type Log struct {
-	Writes       map[op.ID]Logged // those that change rows
-	Ops, Parents int              // of every kind, merges too
+	Writes  map[op.ID]Logged // those that change rows, by the authors that were asked for
+	Written map[op.Key]int   // how many change rows, for every author
+	// BySecond counts those of every kind, merges too, by the Unix second in
+	// which the replica saved them.
+	BySecond map[int64]Tally
+}
+
+// AllWritten counts the operations that change rows.
+func (l *Log) AllWritten() (n int) {
+	for _, written := range l.Written {
+		n += written
+	}
+	return n
+}
+
+// A Tally counts operations, and the parents that they name.
+type Tally struct{ Ops, Parents int }
+
+// Add counts other's too.
+func (t *Tally) Add(other Tally) {
+	t.Ops += other.Ops
+	t.Parents += other.Parents
 }
 
 // A Logged is an operation that changes rows.
@@ -34,9 +54,9 @@ type Logged struct {
 	Rows   op.Rows
 }
 
-// ReadLog reads what follows a position in a stopped replica's folder. It
-// hashes each operation again, and works out the depths itself.
-func ReadLog(dir string, after int) (_ *Log, err error) {
+// ReadLog reads what follows a position in a stopped replica's folder. It works out
+// the depths itself, and hashes again each operation of the wanted authors.
+func ReadLog(dir string, after int, wanted func(op.Key) bool) (_ *Log, err error) {
 	folder, err := disk.Dir(dir)
 	if err != nil {
 		return nil, err
@@ -46,13 +66,9 @@ func ReadLog(dir string, after int) (_ *Log, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, log.Err(), log.Close()) }()
-	l := &Log{Writes: map[op.ID]Logged{}}
+	l := &Log{Writes: map[op.ID]Logged{}, Written: map[op.Key]int{}, BySecond: map[int64]Tally{}}
 	var depths []uint32
 	for pos, record := range log.Scan(oplog.Pos(after+1), log.Len()) {
-		o, err := log.Assemble(pos, record)
-		if err != nil {
-			return nil, err
-		}
 		var deepest uint32
 		for _, p := range record.Parents {
 			if int(p) > after {
@@ -62,10 +78,22 @@ func ReadLog(dir string, after int) (_ *Log, err error) {
 			}
 		}
 		depths = append(depths, deepest+1)
-		l.Ops, l.Parents = l.Ops+1, l.Parents+len(o.Parents)
-		if rows, ok := o.Body.(op.Rows); ok {
-			l.Writes[o.ID] = Logged{o.Author, o.Time, deepest + 1, rows}
+		tally := l.BySecond[record.Received/1000]
+		tally.Add(Tally{1, len(record.Parents)})
+		l.BySecond[record.Received/1000] = tally
+		if log.Entry(pos).Kind != op.KindRows {
+			continue
 		}
+		author := log.KeyOf(record.Author)
+		l.Written[author]++
+		if !wanted(author) {
+			continue
+		}
+		o, err := log.Assemble(pos, record)
+		if err != nil {
+			return nil, err
+		}
+		l.Writes[o.ID] = Logged{o.Author, o.Time, deepest + 1, o.Body.(op.Rows)}
 	}
 	return l, nil
 }

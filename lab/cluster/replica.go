@@ -41,6 +41,7 @@ func (s Seat) Addr() string { return s.Signer.Key().String() + "@" + s.Listen }
 type Program struct {
 	Binary      string
 	Congestion  string
+	Discovery   bool        // a replica may dial addresses that it learns from its peers
 	CPUs        []int       // all, if empty
 	Connections int         // the most writes in flight to one replica, and the most other calls
 	Crashed     func(error) // hears when a process ends unasked
@@ -96,7 +97,10 @@ func (r *Replica) Start(ctx context.Context) error {
 }
 
 func (r *Replica) spawn() error {
-	args := []string{"serve", "--dir", r.Dir, "--db", r.DB.String(), "--listen", r.Listen, "--api", "127.0.0.1:0", "--no-discovery"}
+	args := []string{"serve", "--dir", r.Dir, "--db", r.DB.String(), "--listen", r.Listen, "--api", "127.0.0.1:0"}
+	if !r.program.Discovery {
+		args = append(args, "--no-discovery")
+	}
 	if r.program.Congestion != "" {
 		args = append(args, "--congestion", r.program.Congestion)
 	}

@@ -25,12 +25,14 @@ func Topology(rng *rand.Rand, nodes, machines int) (edges []Edge) {
 	for i := range wanted {
 		wanted[i] = FewestPeers + int((MostPeers-FewestPeers+1)*math.Pow(rng.Float64(), 1.7))
 	}
+	order := rng.Perm(nodes)
 	// fill gives a node peers up to its goal, from those that suit.
 	fill := func(a, goal int, suits func(b int) bool) {
-		for _, b := range rng.Perm(nodes) {
-			if len(peers[a]) >= goal {
-				return
-			}
+		// Shuffling only as far as it looks keeps a large network cheap.
+		for i := 0; i < nodes && len(peers[a]) < goal; i++ {
+			j := i + rng.IntN(nodes-i)
+			order[i], order[j] = order[j], order[i]
+			b := order[i]
 			if a != b && suits(b) && !slices.Contains(peers[a], b) {
 				peers[a], peers[b] = append(peers[a], b), append(peers[b], a)
 				edges = append(edges, []Edge{{a, b}, {b, a}}[rng.IntN(2)])

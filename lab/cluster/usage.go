@@ -5,13 +5,16 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Usage is what a process has cost since it started, by the kernel's count.
@@ -84,39 +87,96 @@ func (r *Replica) DiskUsed() (total int64) {
 	return total
 }
 
-// MachineCPU is the seconds that all cores have spent idle, and in all.
-func MachineCPU() (idle, total float64) {
+// CPUSeconds is how all of a machine's cores have spent their time.
+type CPUSeconds struct {
+	Idle   float64
+	Stolen float64 // by the host, from a virtual machine that had work to do
+	Total  float64
+}
+
+// MachineCPU counts from the machine's start.
+func MachineCPU() CPUSeconds {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0
+		return CPUSeconds{}
 	}
 	stat, _ := proc.Stat()
 	c := stat.CPUTotal
-	return c.Idle + c.Iowait, c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+	idle := c.Idle + c.Iowait
+	return CPUSeconds{idle, c.Steal, idle + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal}
 }
 
-// InterfaceReceived counts the bytes received on the interface that leads to
-// addr, which is IP:PORT. It reports false for the loopback.
-func InterfaceReceived(addr string) (int64, bool) {
+// SharesSince gives the parts of the time since an earlier reading that were idle and stolen.
+func (c CPUSeconds) SharesSince(earlier CPUSeconds) (idle, stolen float64) {
+	total := c.Total - earlier.Total
+	if total <= 0 {
+		return 0, 0
+	}
+	return (c.Idle - earlier.Idle) / total, (c.Stolen - earlier.Stolen) / total
+}
+
+// ProcessCPU is the processor time that a process has used, or zero if it has
+// ended. It is finer than Usage, and far cheaper to read.
+func ProcessCPU(pid int) time.Duration {
+	const wholeProcess = 2 // CPUCLOCK_SCHED, as clock_getcpuclockid(3) spells it
+	var t unix.Timespec
+	if unix.ClockGettime(int32(^pid<<3|wholeProcess), &t) != nil {
+		return 0
+	}
+	return time.Duration(t.Nano())
+}
+
+// CPU is ProcessCPU for the replica's present process.
+func (r *Replica) CPU() time.Duration {
+	p := r.process.Load()
+	if p == nil {
+		return 0
+	}
+	return ProcessCPU(p.cmd.Process.Pid)
+}
+
+// Resident is the bytes of memory that the replica has now, or zero while it is down.
+func (r *Replica) Resident() int64 {
+	p := r.process.Load()
+	if p == nil {
+		return 0
+	}
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
+	var size, pages int64
+	_, _ = fmt.Sscan(string(text), &size, &pages)
+	return pages * int64(os.Getpagesize())
+}
+
+// An Interface is the name of a network interface.
+type Interface string
+
+// InterfaceTo finds the interface that leads to addr, which is IP:PORT. It is
+// empty for the loopback.
+func InterfaceTo(addr string) Interface {
 	conn, err := net.Dial("udp", addr) // sends nothing
 	if err != nil {
-		return 0, false
+		return ""
 	}
 	defer conn.Close()
 	local := conn.LocalAddr().(*net.UDPAddr).IP
-	self, err := procfs.Self()
-	if err != nil || local.IsLoopback() {
-		return 0, false
-	}
-	counters, _ := self.NetDev()
 	interfaces, _ := net.Interfaces()
 	for _, i := range interfaces {
 		addrs, _ := i.Addrs()
 		for _, a := range addrs {
-			if ip, ok := a.(*net.IPNet); ok && ip.IP.Equal(local) {
-				return int64(counters[i.Name].RxBytes), true
+			if ip, ok := a.(*net.IPNet); ok && ip.IP.Equal(local) && !local.IsLoopback() {
+				return Interface(i.Name)
 			}
 		}
 	}
-	return 0, false
+	return ""
+}
+
+// Received counts the bytes that the interface has received, or gives zero.
+func (i Interface) Received() int64 {
+	self, err := procfs.Self()
+	if err != nil || i == "" {
+		return 0
+	}
+	counters, _ := self.NetDev()
+	return int64(counters[string(i)].RxBytes)
 }

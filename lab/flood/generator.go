@@ -97,9 +97,12 @@ func (g *Generator) Found(group int) Write {
 	return w
 }
 
-// Next makes a write: 50% counter updates, 30% other updates, 18% inserts and 2% deletes.
-func (g *Generator) Next() Write {
-	w := Write{Group: g.Group()}
+// Next makes a write in a group that it draws.
+func (g *Generator) Next() Write { return g.NextIn(g.Group()) }
+
+// NextIn makes a write: 50% counter updates, 30% other updates, 18% inserts and 2% deletes.
+func (g *Generator) NextIn(group int) Write {
+	w := Write{Group: group}
 	switch kind := g.rng.IntN(100); {
 	case kind < 50:
 		g.count(&w)

@@ -25,7 +25,7 @@ const (
 
 	lanes         = 4 // a group has at least this many coordinators, and as many volunteers
 	fewestAuthors = firstMember + 2*lanes*flood.Groups
-	mostAuthors   = 40_000
+	mostAuthors   = firstMember + MostMembers
 	grantsPerOp   = 20
 )
 

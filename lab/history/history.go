@@ -10,14 +10,18 @@ package history
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"encoding/gob"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -26,18 +30,26 @@ import (
 	"tidewatch.example/tidewatch/lab/oracle"
 )
 
-// Devices is how many keys a history enrols for a benchmark's replicas. They
-// are coordinators in every group, and have written nothing yet.
+// Devices is how many keys a history enrols besides its members. They are
+// coordinators in every group, and have written nothing yet.
 const Devices = 2048
 
 // Params decide a history, to the last bit of every id.
 type Params struct {
 	Ops  int // the grant tree and the founding rows take about 2,000, however few are asked for
 	Seed uint64
+	// Crowded enrols all of MostMembers, however short the history is.
+	Crowded bool
 }
 
-// Authors is how many keys may write: 40,000 in a history of 400,000 or more.
-func (p Params) Authors() int { return min(max(p.Ops/10, fewestAuthors), mostAuthors) }
+// Authors is how many keys may write: one for every ten operations, up to
+// MostMembers and their leads.
+func (p Params) Authors() int {
+	if p.Crowded {
+		return mostAuthors
+	}
+	return min(max(p.Ops/10, fewestAuthors), mostAuthors)
+}
 
 // A History is a made-up past.
 type History struct {
@@ -60,7 +72,11 @@ func (h *History) Device(i int) *op.Signer { return signer(h.Seed, "device", i) 
 
 // Get returns a history from the cache folder, after making it if it must.
 func Get(ctx context.Context, cache string, p Params) (*History, error) {
-	entry := filepath.Join(cache, fmt.Sprintf("history-%d-%d-v%d", p.Ops, p.Seed, format))
+	version, err := fingerprint()
+	if err != nil {
+		return nil, err
+	}
+	entry := filepath.Join(cache, fmt.Sprintf("history-%d-%d-%d-%s", p.Ops, p.Authors(), p.Seed, version))
 	unlock, err := lock(ctx, entry)
 	if err != nil {
 		return nil, err
@@ -78,10 +94,35 @@ func Get(ctx context.Context, cache string, p Params) (*History, error) {
 	return h, nil
 }
 
-// format names the generator and the engine's files. Raise it when either
-// changes, so that both versions can stay in the cache. If that is forgotten,
-// a folder that the engine can no longer open as it is gets made again.
-const format = 1
+// format names the generator. Raise it when one seed gives another history.
+const format = 2
+
+// fingerprint tells builds apart whose histories differ, so that they can share
+// one cache. It covers the format, the id of a genesis, and the names of the files
+// that the engine keeps it in. An entry that a build cannot open is made again.
+var fingerprint = sync.OnceValues(func() (string, error) {
+	dir, err := os.MkdirTemp("", "tidewatch-fingerprint-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	var head op.ID
+	err = build(context.Background(), dir, func(_ context.Context, out sink) {
+		w := newWeaver(edge{Authors: make([]author, firstRegional), Now: epoch}, rand.New(rand.NewPCG(0, 0)), out)
+		w.found()
+		head = w.Head.ID
+	})
+	if err != nil {
+		return "", err
+	}
+	files, err := os.ReadDir(dir)
+	hash := sha256.New()
+	fmt.Fprintln(hash, format, head)
+	for _, f := range files {
+		fmt.Fprintln(hash, f.Name())
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:4]), err
+})
 
 // The parts of a cache entry. The summary is written last.
 const (
@@ -139,35 +180,44 @@ func create(ctx context.Context, entry string, p Params) (h *History, err error)
 	return h, disk.Replace(dir, summaryName, func(w io.Writer) error { return gob.NewEncoder(w).Encode(h) })
 }
 
+// Folder is the cached replica's folder. Copy it before opening it.
+func (h *History) Folder() string { return h.folder }
+
 // Bytes is the size of the replica's folder.
 func (h *History) Bytes() (total int64) {
-	files, _ := os.ReadDir(h.folder)
-	for _, f := range files {
-		if info, err := f.Info(); err == nil {
+	_ = filepath.WalkDir(h.folder, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil && !entry.IsDir() {
 			total += info.Size()
 		}
-	}
+		return err
+	}) // a folder that cannot be read fails when it is copied
 	return total
 }
 
 // CopyTo makes dir a replica's folder that lacks only a key.
 func (h *History) CopyTo(dir string) error { return CopyFolder(dir, h.folder) }
 
-// CopyFolder copies a stopped replica's files, by reflink where the file system
-// has them. It syncs them, so that a run does not wait behind their write-back.
+// CopyFolder copies a stopped replica's files. It syncs them, so that a run does
+// not wait behind their write-back.
 func CopyFolder(to, from string) error {
-	files, err := os.ReadDir(from)
-	if err == nil {
-		err = os.MkdirAll(to, 0o700)
-	}
-	for _, f := range files {
-		if err == nil {
-			err = copyFile(filepath.Join(to, f.Name()), filepath.Join(from, f.Name()))
+	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
 		}
-	}
-	return err
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		}
+		return copyFile(filepath.Join(to, name), filepath.Join(from, name))
+	})
 }
 
+// copyFile writes a page at a time, as a replica does. Linux caches a large write
+// in large folios, and later counts a whole folio as written when one of its
+// pages is, which made a replica's writes to a copied file look nine times dearer.
 func copyFile(to, from string) error {
 	src, err := os.Open(from)
 	if err != nil {
@@ -178,6 +228,8 @@ func copyFile(to, from string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(dst, src)
+	// The wrappers hide the methods by which io would copy the whole file at once.
+	reader := struct{ io.Reader }{bufio.NewReaderSize(src, 1<<20)}
+	_, err = io.CopyBuffer(struct{ io.Writer }{dst}, reader, make([]byte, os.Getpagesize()))
 	return errors.Join(err, dst.Sync(), dst.Close())
 }

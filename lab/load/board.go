@@ -27,10 +27,15 @@ type Board struct {
 	rows map[string]int // how often each row shows
 }
 
-// OpenBoard subscribes until ctx ends, across restarts.
+// OpenBoard subscribes to a group's supplies until ctx ends, across restarts.
 func OpenBoard(ctx context.Context, r *cluster.Replica, group int) *Board {
-	b := &Board{replica: r, rows: map[string]int{}}
-	b.query.SQL, b.query.Params = flood.Board(group)
+	sql, params := flood.Board(group)
+	return Subscribe(ctx, r, cluster.Statement{SQL: sql, Params: params})
+}
+
+// Subscribe is OpenBoard for any query.
+func Subscribe(ctx context.Context, r *cluster.Replica, query cluster.Statement) *Board {
+	b := &Board{replica: r, query: query, rows: map[string]int{}}
 	go func() {
 		for b.follow(ctx); cluster.Sleep(ctx, 100*time.Millisecond); {
 			b.follow(ctx)

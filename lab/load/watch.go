@@ -24,9 +24,12 @@ type Tag uint64
 // TagOf shortens an id.
 func TagOf(id op.ID) Tag { return Tag(binary.BigEndian.Uint64(id[:])) }
 
-// Sampled picks one operation in every so many. It goes by the id, so that all
-// watchers pick the same ones without knowing the writes.
-func (t Tag) Sampled(every int) bool { return uint64(t)%uint64(every) == 0 }
+// A Sample is one operation in every so many. It goes by the id, so that watchers
+// need not know the writes. Samples that differ in their Offset are disjoint.
+type Sample struct{ Every, Offset int }
+
+// Has reports whether the operation is in the sample.
+func (s Sample) Has(t Tag) bool { return uint64(t)%uint64(s.Every) == uint64(s.Offset%s.Every) }
 
 // An Arrival is when a sampled operation showed on a replica.
 type Arrival struct {
@@ -37,7 +40,7 @@ type Arrival struct {
 // A Watcher reads one replica's change stream.
 type Watcher struct {
 	replica *cluster.Replica
-	every   int
+	sample  Sample
 
 	mu       sync.Mutex
 	position int
@@ -46,9 +49,9 @@ type Watcher struct {
 }
 
 // Watch follows the changes after a position until ctx ends, across restarts.
-// It samples one operation in every so many.
-func Watch(ctx context.Context, r *cluster.Replica, position, every int) *Watcher {
-	w := &Watcher{replica: r, position: position, every: every}
+// It notes when those in the sample show.
+func Watch(ctx context.Context, r *cluster.Replica, position int, sample Sample) *Watcher {
+	w := &Watcher{replica: r, position: position, sample: sample}
 	go func() {
 		for w.follow(ctx); cluster.Sleep(ctx, 50*time.Millisecond); {
 			w.follow(ctx)
@@ -98,7 +101,7 @@ func (w *Watcher) read(stream io.Reader) {
 			if ok && position > w.position {
 				w.position, w.last = position, now
 			}
-			if ok && tag.Sampled(w.every) {
+			if ok && w.sample.Has(tag) {
 				w.arrivals = append(w.arrivals, Arrival{tag, now.UnixNano()})
 			}
 		}

@@ -4,10 +4,13 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +47,7 @@ func (w *Writer) Resume(journal []byte) {
 	var a Answer
 	for r := bytes.NewReader(journal); binary.Read(r, binary.LittleEndian, &a) == nil; {
 		if a.Tries > 0 {
-			w.note(a)
+			w.Note(a)
 		}
 	}
 }
@@ -57,7 +60,10 @@ func (w *Writer) Run(ctx context.Context, from, to int) error {
 	failure := make(chan error, 1)
 	for n := from; n < to; n++ {
 		origin := w.Replicas[w.Plan[n].Origin]
-		if _, answered := w.Answer(n); origin == nil || answered {
+		if origin == nil {
+			continue
+		}
+		if _, answered := w.Answer(n); answered {
 			continue
 		}
 		if !cluster.Sleep(ctx, time.Until(w.Start.Add(w.Plan[n].Due))) {
@@ -88,14 +94,15 @@ func (w *Writer) send(ctx context.Context, origin *cluster.Replica, n int) error
 		return err
 	}
 	a.Saved = time.Since(w.Start)
-	w.note(a)
+	w.Note(a)
 	if w.Journal == nil {
 		return nil
 	}
 	return binary.Write(w.Journal, binary.LittleEndian, &a)
 }
 
-func (w *Writer) note(a Answer) {
+// Note records the answer to a write, which need not have been sent by Run.
+func (w *Writer) Note(a Answer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.answers == nil {
@@ -113,13 +120,17 @@ func (w *Writer) Answer(n int) (Answer, bool) {
 }
 
 // Answers lists those so far, in the order of the plan.
-func (w *Writer) Answers() (answers []Answer) {
-	for n := range w.Plan {
-		if a, ok := w.Answer(n); ok {
-			answers = append(answers, a)
-		}
-	}
-	return answers
+func (w *Writer) Answers() []Answer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.SortedFunc(maps.Values(w.answers), func(a, b Answer) int { return cmp.Compare(a.N, b.N) })
+}
+
+// Answered counts the answers so far.
+func (w *Writer) Answered() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.answers)
 }
 
 // Operations counts the answers that name one.

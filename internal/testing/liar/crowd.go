@@ -18,11 +18,42 @@ import (
 type Crowd struct {
 	Ledger *ledger.Ledger
 
-	mu sync.Mutex // guards the ledger and every peer
+	mu sync.Mutex // guards the ledger, every peer and the offers
+
+	peers []*crowdPeer // of the first replica
+	// offers has every operation that was written here, in the ledger's order. The
+	// first offered of them have their time.
+	offers  []Offer
+	offered int
 
 	adding sync.Mutex
 	added  []op.Verified
 	taken  time.Time
+}
+
+// An Offer is the moment at which half of the first replica's peers had sent word of an operation.
+type Offer struct {
+	Op op.ID
+	At time.Time
+}
+
+// Offers lists those so far.
+func (c *Crowd) Offers() []Offer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.offers[:c.offered])
+}
+
+// noteOffers is called whenever a peer has sent all that it had to say.
+func (c *Crowd) noteOffers(now time.Time) {
+	var told []int
+	for _, p := range c.peers {
+		told = append(told, p.told)
+	}
+	slices.Sort(told)
+	for ; c.offered < told[len(told)/2]; c.offered++ {
+		c.offers[c.offered].At = now
+	}
 }
 
 // Write gives every peer the pen's next operation, within a few milliseconds.
@@ -44,15 +75,6 @@ func (c *Crowd) take(now time.Time) (added []op.Verified) {
 	return added
 }
 
-// Len counts the operations.
-func (c *Crowd) Len() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.adding.Lock()
-	defer c.adding.Unlock()
-	return int(c.Ledger.Log().Len()) + len(c.added)
-}
-
 // beyond is the link by which a peer hears of routes. Nothing is at its other end.
 const beyond = gossip.LinkID(math.MaxUint64)
 
@@ -63,6 +85,7 @@ type crowdPeer struct {
 	routes  []message.Route
 	delayed []gossip.Output
 	stalled time.Time
+	told    int // how many of the offers it has sent word of
 }
 
 // Peer makes the ith of one replica's n peers. Of each author's operations, the
@@ -81,6 +104,9 @@ func (c *Crowd) Peer(s *op.Signer, authors []op.Key, i, n int) Actor {
 		p.routes = append(p.routes, route)
 	}
 	p.engine.Connect(time.Now(), beyond, op.Key{1})
+	if len(c.peers) < n {
+		c.peers = append(c.peers, p)
+	}
 	return p
 }
 
@@ -111,6 +137,7 @@ func (p *crowdPeer) Step(now time.Time, queued func(gossip.LinkID) int) (out []g
 		if _, err := c.Ledger.Submit(v); err != nil {
 			return nil, err
 		}
+		c.offers = append(c.offers, Offer{Op: v.Op().ID})
 	}
 	if _, err := c.Ledger.Commit(now.UnixMilli()); err != nil {
 		return nil, err
@@ -132,6 +159,8 @@ func (p *crowdPeer) Step(now time.Time, queued func(gossip.LinkID) int) (out []g
 	}
 	if now.After(p.stalled) {
 		out, p.delayed = p.delayed, nil
+		p.told = len(c.offers)
+		c.noteOffers(time.Now())
 	}
 	return out, nil
 }

@@ -6,15 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch/lab/bench"
-	"tidewatch.example/tidewatch/lab/history"
 )
 
 // seconds is a flag for a duration, given in seconds.
@@ -30,69 +27,6 @@ func (s *seconds) Set(text string) error {
 	}
 	*s = seconds(f * float64(time.Second))
 	return nil
-}
-
-func fieldCommand() *cobra.Command {
-	r := newRunner("field", "Time each write from its origin to every other replica", 100_000, "field")
-	f := bench.Field{Scenario: bench.Scenario{Warmup: 5 * time.Second, Length: 30 * time.Second, Settle: 40 * time.Second}}
-	flags := r.cmd.Flags()
-	flags.IntVar(&f.Nodes, "nodes", 100, "replicas, liars included")
-	flags.Float64Var(&f.Rate, "rate", 2000, "writes a second, in all; 0 measures idling")
-	flags.Var((*seconds)(&f.Length), "seconds", "how long to measure")
-	flags.Var((*seconds)(&f.Warmup), "warmup", "how long to write before measuring")
-	flags.Var((*seconds)(&f.Settle), "settle", "the most time for converging afterwards")
-	flags.Float64Var(&f.Churn, "churn", 0, "percent of replicas killed and restarted")
-	flags.Var((*seconds)(&f.Partition), "partition", "how long to split the network, from the warm-up's end")
-	flags.Float64Var(&f.CutOff, "cut-off", 50, "with --partition: percent of nodes on the far side")
-	flags.StringVar(&f.Out, "out", "", "folder for the run's record, which the report command reads")
-	liars := flags.Float64("liars", 5, "percent of nodes that lie")
-	var s bench.Spread
-	flags.StringSliceVar(&s.Hosts, "hosts", nil, "run on these machines, over their real links")
-	flags.IntVar(&s.Index, "index", 0, "with --hosts: this machine's place in the list, from 0")
-	flags.IntVar(&s.Port, "port", 7000, "with --hosts: the first of one port for each node")
-	start := flags.Int64("start", 0, "with --hosts: when writing starts, in Unix seconds")
-
-	r.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if f.Rate < 0 || f.Length <= 0 || *liars < 0 || *liars > 90 || f.Churn < 0 || f.Churn > 100 {
-			return errors.New("--rate must not be negative, --seconds not 0, and --liars and --churn are percentages")
-		}
-		if f.Partition < 0 || f.Partition > f.Length || f.CutOff < 0 || f.CutOff > 100 {
-			return errors.New("--partition must be within --seconds, and --cut-off is a percentage")
-		}
-		f.Liars = int(math.Round(*liars * float64(f.Nodes) / 100))
-		if len(s.Hosts) > 0 {
-			s.Start = time.Unix(*start, 0)
-			return r.runSpread(cmd.Context(), f, s)
-		}
-		return r.run(cmd.Context(), func(ctx context.Context, c bench.Common) (*bench.Result, error) {
-			f.Common = c
-			return f.Run(ctx)
-		})
-	}
-	return r.cmd
-}
-
-func (r *runner) runSpread(ctx context.Context, f bench.Field, s bench.Spread) error {
-	for _, flag := range []string{"index", "seed", "start", "binary", "data", "out"} {
-		if !r.cmd.Flags().Changed(flag) {
-			return fmt.Errorf("--hosts needs --%s too", flag)
-		}
-	}
-	switch {
-	case s.Index < 0 || s.Index >= len(s.Hosts) || len(s.Hosts) > f.Nodes:
-		return errors.New("--index must be a place in --hosts, and there must be a node for each host")
-	case s.Port < 1 || s.Port+history.Devices > math.MaxUint16:
-		return errors.New("--port leaves no room for every node's")
-	case r.repeat != 1 || r.cmd.Flags().Changed("link"):
-		return errors.New("--hosts takes neither --repeat nor --link")
-	}
-	f.Common = r.Common
-	f.Link, f.Dir = "real", filepath.Join(r.data, fmt.Sprint("run-", r.Seed, "-", s.Start.Unix(), "-", s.Index))
-	if !r.cmd.Flags().Changed("cache") {
-		f.Cache = filepath.Join(r.data, "cache")
-	}
-	result, err := f.RunSpread(ctx, s)
-	return show(r.outcome(r.Seed, result, err), r.json)
 }
 
 func rejoinCommand() *cobra.Command {
@@ -188,20 +122,34 @@ func equivocateCommand() *cobra.Command {
 }
 
 func crowdCommand() *cobra.Command {
-	r := newRunner("crowd", "Measure what one replica costs among a thousand that the lab plays", 100_000, "none")
-	c := bench.Crowd{Warmup: 5 * time.Second, Length: 30 * time.Second}
+	r := newRunner("crowd", "Measure what one replica costs among the thousands that the lab plays", 100_000, "none")
+	c := bench.Crowd{Warmup: 5 * time.Second, Length: 5 * time.Minute}
 	flags := r.cmd.Flags()
 	flags.IntVar(&c.Authors, "authors", 1000, "keys that write")
 	flags.IntVar(&c.Peers, "peers", 16, "the replica's peers")
 	flags.Float64Var(&c.Parents, "parents", 390, "parents of an operation, on average")
 	flags.Float64Var(&c.Rate, "rate", 2000, "writes a second, in all")
 	flags.Var((*seconds)(&c.Length), "seconds", "how long to measure")
+	flags.Float64Var(&c.Lagging, "lagging", 0, fmt.Sprint("percent of authors that are ", bench.LeastLag, " to ", bench.MostLag, " behind"))
+	flags.StringVar(&c.Live, "live", "", "another query to keep open")
+	flags.BoolVar(&r.embedded, "embedded", false, "measure the Go library in an app, in place of tidewatch serve")
 	flags.StringSliceVar(&c.Beside, "beside", nil, "other tidewatch programs to measure at the same time")
 	return r.runs(func(ctx context.Context, common bench.Common) (*bench.Result, error) {
 		if c.Rate*c.Length.Seconds() < 1 || c.Peers < 2 || c.Authors < len(c.Beside)+2 {
 			return nil, errors.New("--rate and --seconds must leave writes to measure, and --peers and --authors be at least 2")
 		}
+		if c.Lagging < 0 || c.Lagging > 100 || c.Parents < 0 || c.Parents > 900 {
+			return nil, errors.New("--lagging is a percentage, and --parents from 0 to 900")
+		}
+		if c.Lagging > 0 {
+			c.Warmup = bench.MostLag // until then, nothing is old enough to be named
+		}
 		c.Common = common
-		return c.Run(ctx)
+		result, err := c.Run(ctx)
+		if err == nil {
+			result.Set("embedded", r.embedded)
+			result.Set("live", c.Live)
+		}
+		return result, err
 	})
 }

@@ -6,17 +6,19 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch/lab/bench"
+	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/history"
 )
 
 // errReported ends the program with a failure that has been printed already.
@@ -29,8 +31,9 @@ func main() {
 	root := &cobra.Command{Use: "tidewatch-lab", Short: "Benchmarks for Tidewatch", SilenceUsage: true, SilenceErrors: true}
 	benchmarks := &cobra.Command{Use: "bench", Short: "Run a benchmark", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	benchmarks.AddCommand(fieldCommand(), crowdCommand(), rejoinCommand(), backlogCommand(), stormCommand(), equivocateCommand(), hostileCommand(), historyCommand())
-	root.AddCommand(benchmarks, reportCommand(), simCommand())
+	benchmarks.AddCommand(fieldCommand(), overloadCommand(), crowdCommand(), rejoinCommand(), backlogCommand(),
+		stormCommand(), equivocateCommand(), hostileCommand(), historyCommand())
+	root.AddCommand(benchmarks, reportCommand(), pastCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -43,19 +46,59 @@ func main() {
 
 func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "report FOLDER...", Args: cobra.MinimumNArgs(1),
-		Short: "Merge the records of a field run, check every answer, and draw its latencies"}
-	out := cmd.Flags().String("out", "", "folder for the drawings (default: the first FOLDER)")
+		Short: "Merge the records of a field run, check every answer, and say how it went"}
+	out := cmd.Flags().String("out", "", "folder for the charts (default: the first FOLDER)")
 	cache := cmd.Flags().String("cache", defaultCache(), "folder for histories")
-	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
+	partition := cmd.Flags().Float64Slice("partition", nil, "`FROM,TO` in Unix seconds, if the network was partitioned from outside the lab")
+	var o output
+	o.register(cmd)
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
 		if *out == "" {
 			*out = dirs[0]
 		}
-		result, err := bench.Report(cmd.Context(), dirs, *cache, *out)
+		var cut, healed time.Time
+		switch times := *partition; len(times) {
+		case 0:
+		case 2:
+			cut, healed = time.UnixMilli(int64(1000*times[0])), time.UnixMilli(int64(1000*times[1]))
+		default:
+			return errors.New("--partition takes two times, with a comma between them")
+		}
+		result, err := bench.Report(cmd.Context(), dirs, *cache, *out, cut, healed)
 		if err != nil {
 			return err
 		}
-		return show(result, *asJSON)
+		return o.deliver(result, *cache)
+	}
+	return cmd
+}
+
+func pastCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "make-history [FOLDER]", Args: cobra.MaximumNArgs(1),
+		Short: "Make a history unless it is cached, and print where it is",
+		Long: `Make a history unless it is cached, and print where it is. With FOLDER, copy it there
+as the replica of a coordinator of every group, ready for "tidewatch serve --dir FOLDER".`}
+	var p history.Params
+	cmd.Flags().IntVar(&p.Ops, "history", 100_000, "operations")
+	cmd.Flags().Uint64Var(&p.Seed, "history-seed", 1, "decides them")
+	cache := cmd.Flags().String("cache", defaultCache(), "folder for histories")
+	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
+		past, err := history.Get(cmd.Context(), *cache, p)
+		if err != nil {
+			return err
+		}
+		fmt.Println(past.Folder())
+		if len(dirs) == 0 {
+			return nil
+		}
+		if files, _ := os.ReadDir(dirs[0]); len(files) > 0 {
+			return fmt.Errorf("%s is not empty", dirs[0])
+		}
+		if err := past.CopyTo(dirs[0]); err != nil {
+			return err
+		}
+		_, err = cluster.NewReplica(cluster.Seat{Dir: dirs[0], Signer: past.Device(0)}, cluster.Program{})
+		return err
 	}
 	return cmd
 }
@@ -66,17 +109,4 @@ func defaultCache() string {
 		dir = os.TempDir()
 	}
 	return filepath.Join(dir, "tidewatch-lab")
-}
-
-// show prints a result, and fails unless it is ok.
-func show(result *bench.Result, asJSON bool) error {
-	if !asJSON {
-		result.Print(os.Stdout)
-	} else if err := json.NewEncoder(os.Stdout).Encode(result); err != nil {
-		return err
-	}
-	if !result.OK() {
-		return errReported
-	}
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -26,10 +27,12 @@ import (
 // scratch folder, a network namespace, repeats and the printing.
 type runner struct {
 	bench.Common
-	cmd    *cobra.Command
-	data   string
-	repeat int
-	json   bool
+	output
+	cmd      *cobra.Command
+	data     string
+	traffic  string
+	embedded bool
+	repeat   int
 }
 
 // A benchmark makes one run.
@@ -43,13 +46,14 @@ func newRunner(name, short string, history int, link string) *runner {
 	flags.Uint64Var(&r.History.Seed, "history-seed", 1, "decides that history, which is cached")
 	flags.StringVar(&r.Link, "link", link, "field, phone or none")
 	flags.StringVar(&r.Congestion, "congestion", "bbr", "bbr or cubic")
+	flags.StringVar(&r.traffic, "traffic", "field", "field, or even: evenly spaced writes by coordinators of every group")
 	flags.StringVar(&r.Binary, "binary", "", "the tidewatch to measure (default: built from this checkout)")
 	flags.StringVar(&r.Cache, "cache", defaultCache(), "folder for histories")
 	flags.StringVar(&r.data, "data", "", "folder for the replicas (default: the cache folder)")
 	flags.BoolVar(&r.Keep, "keep", false, "leave the replicas' folders and logs behind")
 	flags.StringVar(&r.Profile, "profile", "", "folder for one replica's CPU and heap profiles")
 	flags.IntVar(&r.repeat, "repeat", 1, "runs, with successive seeds; prints the median and the worst")
-	flags.BoolVar(&r.json, "json", false, "print one JSON object")
+	r.output.register(r.cmd)
 	return r
 }
 
@@ -59,15 +63,26 @@ func (r *runner) runs(b benchmark) *cobra.Command {
 	return r.cmd
 }
 
-func (r *runner) run(ctx context.Context, b benchmark) error {
+// check refuses bad values of the flags that all benchmarks take.
+func (r *runner) check() error {
 	_, lossy := bench.Links[r.Link]
 	switch {
 	case !lossy && r.Link != "none":
 		return errors.New("--link must be field, phone or none")
 	case r.Congestion != "bbr" && r.Congestion != "cubic":
 		return errors.New("--congestion must be bbr or cubic")
+	case r.traffic != "field" && r.traffic != "even":
+		return errors.New("--traffic must be field or even")
 	case r.repeat < 1:
 		return errors.New("--repeat must be at least 1")
+	}
+	r.Even = r.traffic == "even"
+	return nil
+}
+
+func (r *runner) run(ctx context.Context, b benchmark) error {
+	if err := r.check(); err != nil {
+		return err
 	}
 	if !link.Isolated() {
 		cleanUp, err := r.prepare(ctx)
@@ -75,7 +90,7 @@ func (r *runner) run(ctx context.Context, b benchmark) error {
 			return err
 		}
 		defer cleanUp()
-		if lossy {
+		if r.Link != "none" {
 			return r.isolate(ctx)
 		}
 	}
@@ -96,7 +111,7 @@ func (r *runner) run(ctx context.Context, b benchmark) error {
 	if len(results) < r.repeat {
 		return context.Cause(ctx)
 	}
-	return show(bench.Combine(results), r.json)
+	return r.deliver(bench.Combine(results), r.Cache)
 }
 
 // outcome turns a run that broke off into a result that says so.
@@ -140,7 +155,7 @@ func (r *runner) prepare(ctx context.Context) (cleanUp func(), err error) {
 	}
 	if r.Binary == "" {
 		r.Binary = filepath.Join(r.data, "tidewatch")
-		err = build(ctx, r.Binary)
+		err = r.build(ctx)
 	}
 	if err != nil {
 		cleanUp()
@@ -165,9 +180,13 @@ func sweep(data string) {
 	}
 }
 
-func build(ctx context.Context, to string) error {
-	slog.Info("building tidewatch")
-	compiler := exec.CommandContext(ctx, "go", "build", "-o", to, "tidewatch.example/tidewatch/cmd/tidewatch")
+func (r *runner) build(ctx context.Context) error {
+	program := "tidewatch.example/tidewatch/cmd/tidewatch"
+	if r.embedded {
+		program = "tidewatch.example/tidewatch/lab/cmd/tidewatch-embedded"
+	}
+	slog.Info("building " + path.Base(program))
+	compiler := exec.CommandContext(ctx, "go", "build", "-o", r.Binary, program)
 	compiler.Env = append(os.Environ(), "CGO_ENABLED=0") // as the README installs it
 	if out, err := compiler.CombinedOutput(); err != nil {
 		return fmt.Errorf("build tidewatch (run from a checkout, or pass --binary): %w\n%s", err, out)

@@ -1,0 +1,85 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/lab/cluster"
+)
+
+// at waits for a time of the run, and reports false if ctx ends first.
+func (r *Run) at(ctx context.Context, t time.Duration) bool {
+	return cluster.Sleep(ctx, time.Until(r.Began.Add(t)))
+}
+
+// place finds a seat among this machine's Replicas, or gives -1.
+func (r *Run) place(seat int) int {
+	return slices.IndexFunc(r.Replicas, func(replica *cluster.Replica) bool { return replica.Index == seat })
+}
+
+// churn picks replicas, and has each killed once and started again a few seconds later.
+func (r *Run) churn(ctx context.Context, busy *sync.WaitGroup) {
+	rng, honest := r.rng(streamChurn), r.honest(r.Common)
+	share := func(d time.Duration, least, most float64) time.Duration {
+		return time.Duration(float64(d) * (least + (most-least)*rng.Float64()))
+	}
+	for _, n := range rng.Perm(len(honest))[:percentOf(r.Churn, len(honest))] {
+		dies := r.Warmup + share(r.Length, 0.1, 0.6)
+		down := share(min(r.Length/4, 5*time.Second), 0.4, 1)
+		i := r.place(honest[n])
+		if i < 0 {
+			continue
+		}
+		r.record.Replicas[i].Churned = true
+		busy.Go(func() {
+			if r.at(ctx, dies) {
+				r.Replicas[i].Kill()
+				cluster.Sleep(ctx, down)
+				r.problem(r.Replicas[i].Start(ctx))
+			}
+		})
+	}
+}
+
+// partition cuts some nodes off from the rest, liars among them, and heals that in time.
+func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
+	if r.Partition.Length() == 0 {
+		return
+	}
+	busy.Go(func() {
+		r.at(ctx, r.Partition.From)
+		slog.Info("partitioning", "for", r.Partition.Length())
+		r.link.Partition(r.rng(streamPartition).Perm(r.Nodes)[:percentOf(r.CutOff, r.Nodes)]...)
+		r.at(ctx, r.Partition.To)
+		r.link.Partition()
+	})
+}
+
+// starve holds some replicas to a share of the processor time that each used
+// between the warm-up and then.
+func (r *Run) starve(ctx context.Context, busy *sync.WaitGroup) {
+	for _, seat := range r.starved(r.Common, r.record.Machines) {
+		i := r.place(seat)
+		if i < 0 {
+			continue
+		}
+		r.record.Replicas[i].Starved = true
+		replica := r.Replicas[i]
+		busy.Go(func() {
+			r.at(ctx, r.Warmup)
+			before := replica.CPU()
+			r.at(ctx, r.Starvation.From)
+			needed := float64(replica.CPU()-before) / float64(r.Starvation.From-r.Warmup)
+			starving, release := context.WithDeadline(ctx, r.Began.Add(r.Starvation.To))
+			defer release()
+			if needed > 0 {
+				replica.Throttle(starving, r.StarvedShare*needed)
+			}
+		})
+	}
+}

@@ -1,0 +1,148 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch/lab/bench"
+	"tidewatch.example/tidewatch/lab/load"
+)
+
+// fieldFlags describe a bench.Field. The commands field and overload differ only in their defaults.
+type fieldFlags struct {
+	*runner
+	field  bench.Field
+	liars  float64 // percent
+	spread bench.Spread
+	start  int64
+
+	partition, starvation, surge fault
+}
+
+// A fault's times count from the warm-up's end.
+type fault struct{ at, length time.Duration }
+
+func (f fault) period(warmup time.Duration, happens bool) load.Period {
+	if !happens {
+		return load.Period{}
+	}
+	return load.Period{From: warmup + f.at, To: warmup + f.at + f.length}
+}
+
+func fieldCommand() *cobra.Command {
+	f := &fieldFlags{runner: newRunner("field", "Time each write from its origin to every other replica", 100_000, "field")}
+	f.field.Scenario = bench.Scenario{Rate: 2000, Warmup: 5 * time.Second, Length: 2 * time.Minute}
+	f.register()
+	f.cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.execute(cmd.Context()) }
+	return f.cmd
+}
+
+func overloadCommand() *cobra.Command {
+	const afterwards = 40 * time.Second
+	f := &fieldFlags{runner: newRunner("overload", "Starve some replicas, or overload all, and time the recovery", 100_000, "field")}
+	f.field.Name = "overload"
+	f.field.Scenario = bench.Scenario{Rate: 1500, Warmup: 10 * time.Second, Starved: 15}
+	f.register()
+	f.cmd.Flags().Lookup("seconds").Usage += fmt.Sprint(" (default: until ", afterwards, " after the fault)")
+	f.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		last := f.starvation
+		if f.field.SurgeFactor > 0 && !cmd.Flags().Changed("starve") {
+			f.field.Starved = 0
+			last = f.surge
+		}
+		if f.field.Length == 0 {
+			f.field.Length = last.at + last.length + afterwards
+		}
+		return f.execute(cmd.Context())
+	}
+	return f.cmd
+}
+
+func (f *fieldFlags) register() {
+	s, flags := &f.field.Scenario, f.cmd.Flags()
+	s.Settle = 40 * time.Second
+	f.starvation = fault{at: 25 * time.Second, length: 80 * time.Second}
+	f.surge = fault{at: 25 * time.Second, length: 20 * time.Second}
+
+	flags.IntVar(&s.Nodes, "nodes", 100, "replicas, liars included")
+	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
+	flags.Float64Var(&s.Phones, "phones", 0, "percent of nodes on phone links")
+	flags.BoolVar(&s.Discovery, "discovery", false, "give each replica one address, and let it choose its peers")
+	flags.Float64Var(&s.Rate, "rate", s.Rate, "writes a second, in all; 0 measures idling")
+	flags.Var((*seconds)(&s.Length), "seconds", "how long to measure")
+	flags.Var((*seconds)(&s.Warmup), "warmup", "how long to write before measuring")
+	flags.Var((*seconds)(&s.Settle), "settle", "the most time for converging afterwards")
+	flags.StringVar(&f.field.Out, "out", "", "folder for the run's record, which the report command reads, and its charts")
+
+	flags.Float64Var(&s.Churn, "churn", 0, "percent of replicas killed and restarted")
+	flags.Var((*seconds)(&f.partition.length), "partition", "how long to split the network")
+	flags.Var((*seconds)(&f.partition.at), "partition-at", "when to, from the warm-up's end")
+	flags.Float64Var(&s.CutOff, "cut-off", 50, "percent of nodes on the partition's far side")
+	flags.Float64Var(&s.Starved, "starve", s.Starved, "percent of nodes, or with --hosts of machines, to starve of processor time")
+	flags.Float64Var(&s.StarvedShare, "starve-share", 0.25, "what they get, as a share of what they used before")
+	flags.Var((*seconds)(&f.starvation.at), "starve-at", "when to starve them, from the warm-up's end")
+	flags.Var((*seconds)(&f.starvation.length), "starve-for", "how long to")
+	flags.Float64Var(&s.SurgeFactor, "surge", 0, "multiply the rate by this for a while")
+	flags.Var((*seconds)(&f.surge.at), "surge-at", "when to, from the warm-up's end")
+	flags.Var((*seconds)(&f.surge.length), "surge-for", "how long to")
+
+	flags.StringSliceVar(&f.spread.Hosts, "hosts", nil, "run on these machines, over their real links")
+	flags.IntVar(&f.spread.Index, "index", 0, "with --hosts: this machine's place in the list, from 0")
+	flags.IntVar(&f.spread.Port, "port", 7000, "with --hosts: the first of one port for each node on a machine")
+	flags.Int64Var(&f.start, "start", 0, "with --hosts: when writing starts, in Unix seconds")
+}
+
+func (f *fieldFlags) execute(ctx context.Context) error {
+	s := &f.field.Scenario
+	s.Liars = int(math.Round(f.liars * float64(s.Nodes) / 100))
+	s.Partition = f.partition.period(s.Warmup, f.partition.length > 0)
+	s.Starvation = f.starvation.period(s.Warmup, s.Starved > 0)
+	s.Surge = f.surge.period(s.Warmup, s.SurgeFactor != 0)
+	if err := s.Check(); err != nil {
+		return err
+	}
+	if len(f.spread.Hosts) > 0 {
+		return f.runSpread(ctx)
+	}
+	return f.run(ctx, func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		f.field.Common = c
+		return f.field.Run(ctx)
+	})
+}
+
+func (f *fieldFlags) runSpread(ctx context.Context) error {
+	for _, flag := range []string{"index", "seed", "start", "binary", "data", "out"} {
+		if !f.cmd.Flags().Changed(flag) {
+			return fmt.Errorf("--hosts needs --%s too", flag)
+		}
+	}
+	field, s := f.field, f.spread
+	switch {
+	case s.Index < 0 || s.Index >= len(s.Hosts) || len(s.Hosts) > field.Nodes:
+		return errors.New("--index must be a place in --hosts, and there must be a node for each host")
+	case s.Port < 1 || s.Port+field.Nodes/len(s.Hosts) > math.MaxUint16:
+		return errors.New("--port leaves no room for every node's")
+	case f.repeat != 1 || f.cmd.Flags().Changed("link"):
+		return errors.New("--hosts takes neither --repeat nor --link")
+	}
+	if err := f.check(); err != nil {
+		return err
+	}
+	s.Start = time.Unix(f.start, 0)
+	field.Common = f.Common
+	field.Link = "real"
+	field.Dir = filepath.Join(f.data, fmt.Sprint("run-", f.Seed, "-", f.start, "-", s.Index))
+	if !f.cmd.Flags().Changed("cache") {
+		field.Cache = filepath.Join(f.data, "cache")
+	}
+	result, err := field.RunSpread(ctx, s)
+	return show(f.outcome(f.Seed, result, err), f.json)
+}

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/lab/flood"
+)
+
+// MostMembers is how many coordinators and volunteers the whole network has.
+const MostMembers = 40_000
+
+// coordinatorEvery is the members of a group for each of its coordinators.
+const coordinatorEvery = 4
+
+// A Member is a coordinator or a volunteer, whose grant covers only its own group.
+// It may have written in the history.
+type Member struct {
+	Author      int
+	Group       int
+	Coordinator bool
+}
+
+// Holding returns p, or a crowded history if p's groups are too small for so many
+// members to be spread over them by Zipf's law.
+func (p Params) Holding(members int) Params {
+	if fewestAuthors+members > p.Authors() {
+		p.Crowded = true
+	}
+	return p
+}
+
+// Members draws so many, spread over the groups by Zipf's law as far as the groups'
+// sizes allow. A quarter of those in a group, and the first of them, are coordinators.
+func (p Params) Members(rng *rand.Rand, count int) ([]Member, error) {
+	if most := p.Authors() - firstMember; count > most {
+		return nil, fmt.Errorf("the history has %d members, and the run needs %d", most, count)
+	}
+	type group struct {
+		coordinators, volunteers span // not drawn yet
+		drawn                    int
+	}
+	var groups [flood.Groups]group
+	for i := range groups {
+		groups[i].coordinators, groups[i].volunteers = members(p.Authors(), i)
+	}
+	zipf := flood.NewGenerator(rng, nil)
+	drawn := make([]Member, 0, count)
+	for len(drawn) < count {
+		number := zipf.Group()
+		g := &groups[number]
+		due := g.drawn%coordinatorEvery == 0 || g.volunteers.count == 0
+		from := &g.volunteers
+		if due && g.coordinators.count > 0 {
+			from = &g.coordinators
+		}
+		if from.count == 0 {
+			continue
+		}
+		drawn = append(drawn, Member{Author: from.first, Group: number, Coordinator: from == &g.coordinators})
+		from.first++
+		from.count--
+		g.drawn++
+	}
+	return drawn, nil
+}
+
+// Signer is a member's key.
+func (h *History) Signer(m Member) *op.Signer { return signer(h.Seed, "author", m.Author) }
+
+// A Chain is where a member's writing stands at the history's end.
+type Chain struct {
+	Grant op.GrantRef
+	Seq   uint32
+	Tip   op.ID // zero if it has written nothing
+}
+
+// Chain finds a member's.
+func (h *History) Chain(m Member) Chain {
+	a := h.End.Authors[m.Author]
+	return Chain{op.GrantRef{Op: a.Grant.ID, Index: a.GrantIndex}, a.Seq, a.Tip.ID}
+}
