@@ -34,8 +34,20 @@ func (g *Engine) Peers() []PeerStatus {
 	return peers
 }
 
-// AckedBy lists the peers that have said that they saved the operation at p.
+// AckedBy lists the linked peers that have said that they saved the operation at p.
 func (g *Engine) AckedBy(p oplog.Pos) (keys []op.Key) {
+	author := g.log.Entry(p).Author
+	for _, l := range g.links {
+		if l.holds.has(g.log, author, p) {
+			keys = append(keys, l.peer)
+		}
+	}
+	slices.SortFunc(keys, op.Key.Compare)
+	return keys
+}
+
+// EverAckedBy adds to AckedBy those whose links closed last.
+func (g *Engine) EverAckedBy(p oplog.Pos) (keys []op.Key) {
 	author := g.log.Entry(p).Author
 	for h := range g.allHoldings {
 		if h.has(g.log, author, p) {

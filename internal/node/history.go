@@ -103,7 +103,7 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 
 // ackedBy lists the peers that have said that they saved the operation at p.
 func (n *Node) ackedBy(p replica.Pos) []op.Key {
-	keys := append([]op.Key{}, n.gossip.AckedBy(p)...)
+	keys := append([]op.Key{}, n.gossip.EverAckedBy(p)...)
 	keys = append(keys, n.peers.acks.peers(p)...)
 	slices.SortFunc(keys, op.Key.Compare)
 	return slices.Compact(keys)
