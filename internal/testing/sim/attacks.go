@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // attack puts two stolen keys to work. The founder may come to revoke the first.
@@ -23,15 +24,12 @@ func (c *chaos) attack() {
 	thief, colluder := c.spare[0], c.spare[1]
 	c.spare, c.targets = c.spare[2:], append(c.targets, thief.Key())
 	kind := pick(c.world, []string{"chain", "heavy chain", "fork", "collusion", "forgery", "forgery", "equivocation", "flood"})
-	if kind == "heavy chain" && c.links.Uplink < fastUplink && !c.variant.Phones {
-		kind = "chain"
-	}
 	c.faults[kind]++
 	switch kind {
 	case "heavy chain":
 		chain := c.heavyChain(*thief)
-		if c.variant.Phones {
-			c.excuse.add(chain)
+		for _, v := range chain {
+			c.heavyBytes += v.Op().Size()
 		}
 		c.runThief(thief, chain)
 		return
@@ -42,7 +40,7 @@ func (c *chaos) attack() {
 		c.flood(thief)
 		return
 	}
-	for range 1 + c.rand.IntN(4) {
+	for range 1 + c.Rand.IntN(4) {
 		switch kind {
 		case "chain":
 			c.runThief(thief, c.chain(*thief))
@@ -54,7 +52,7 @@ func (c *chaos) attack() {
 		case "forgery":
 			n := c.runThief(thief, nil)
 			c.forgers = append(c.forgers, n)
-			c.poisson(2, c.now.Add(5*time.Second), func() { c.offer(n, c.invalid(*thief, *colluder)...) })
+			c.Poisson(2, c.Now().Add(5*time.Second), func() { c.offer(n, c.invalid(*thief, *colluder)...) })
 		}
 	}
 }
@@ -70,18 +68,12 @@ func (c *chaos) runThief(a *ledgertest.Author, history []op.Verified) *node {
 }
 
 func (c *chaos) chain(a ledgertest.Author) (ops []op.Verified) {
-	for range 1 + c.rand.IntN(pick(c.world, []int{5, 50, 50, 1000})*8/(8+len(c.core))+1) {
-		a.Time = c.rand.Int64()
+	for range 1 + c.Rand.IntN(pick(c.world, []int{5, 50, 50, 1000})*8/(8+len(c.core))+1) {
+		a.Time = c.Rand.Int64()
 		ops = append(ops, a.Next(c.rows()))
 	}
 	return ops
 }
-
-const (
-	phoneUplink = 0.75e6 / 8
-	// fastUplink is the least on which heavy chains must converge without an excuse.
-	fastUplink = 10e6 / 8
-)
 
 // heavyChain is more than a link may hold in the pool, or one rescue may bring.
 func (c *chaos) heavyChain(a ledgertest.Author) (ops []op.Verified) {
@@ -95,9 +87,9 @@ func (c *chaos) heavyChain(a ledgertest.Author) (ops []op.Verified) {
 }
 
 func (c *chaos) branches(a *ledgertest.Author) (ops []op.Verified) {
-	for range 1 + c.rand.IntN(40) {
+	for range 1 + c.Rand.IntN(40) {
 		fork := *a
-		fork.Time = c.rand.Int64()
+		fork.Time = c.Rand.Int64()
 		ops = append(ops, fork.Next(c.rows()))
 	}
 	return ops
@@ -117,22 +109,22 @@ func (c *chaos) outrun(origin *node, p oplog.Pos) {
 }
 
 func (c *chaos) offer(n *node, encoded ...[]byte) {
-	if len(n.open) == 0 {
+	if len(n.Links()) == 0 {
 		return
 	}
 	var frame []byte
 	for _, b := range encoded {
 		frame = message.Append(frame, &message.Offer{Op: b})
 	}
-	c.send(pick(c.world, n.pipes()), frame)
+	pick(c.world, n.Links()).Send(frame)
 }
 
 // invalid returns well signed operations, of which one breaks one rule. A colluder
 // vouches for it, so that it is judged even if it has no standing.
 func (c *chaos) invalid(a, colluder ledgertest.Author) (encoded [][]byte) {
-	a.Time = c.rand.Int64N(math.MaxInt32)
+	a.Time = c.Rand.Int64N(math.MaxInt32)
 	var ops []op.Verified
-	switch c.rand.IntN(6) {
+	switch c.Rand.IntN(6) {
 	case 0: // outside its scope
 		ops = append(ops, a.Next(ledgertest.Shelter("another group", "x")))
 	case 1: // against a CHECK
@@ -166,8 +158,8 @@ func pen(a *ledgertest.Author) liar.Pen {
 func (c *chaos) equivocate(thief, colluder *ledgertest.Author) {
 	const links = 4
 	store := liar.Store{}
-	branches := store.Add(liar.Branches(pen(thief), 1+c.rand.IntN(200), c.rows())...)
-	if c.rand.IntN(2) == 0 {
+	branches := store.Add(liar.Branches(pen(thief), 1+c.Rand.IntN(200), c.rows())...)
+	if c.Rand.IntN(2) == 0 {
 		c.attach(c.runActor(thief, liar.Equivocate(branches, links)), links)
 	} else {
 		c.attach(c.runActor(colluder, liar.VouchDirectly(store, pen(colluder), branches)), links)
@@ -177,13 +169,14 @@ func (c *chaos) equivocate(thief, colluder *ledgertest.Author) {
 // flood leaves out the attacks that cost only memory or time, which are not simulated.
 func (c *chaos) flood(thief *ledgertest.Author) {
 	attack := pick(c.world, []liar.Attack{liar.FakeEntries, liar.ChainForwards, liar.ChainBehind, liar.BadSignatures})
-	flooder := liar.NewFlooder(attack, new(pen(thief)), liar.NewArsenal(pen(thief), 600), c.rand.Uint64())
+	flooder := liar.NewFlooder(attack, new(pen(thief)), liar.NewArsenal(pen(thief), 600), c.Rand.Uint64())
 	c.attach(c.runActor(thief, flooder), 1)
 }
 
 func (w *world) runActor(a *ledgertest.Author, actor liar.Actor) *node {
 	n := w.newNode(a)
-	n.honest, n.actor, n.open = false, actor, map[gossip.LinkID]*pipe{}
+	n.honest, n.actor, n.open = false, actor, map[gossip.LinkID]*simnet.Link{}
+	n.Start(n)
 	n.play()
 	return n
 }

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // convergeWithin is the promise, once honest replicas are connected and writes stop.
@@ -41,6 +42,8 @@ type chaos struct {
 	backups  map[*node]*disktest.FS
 	restores map[*node]int
 	healed   bool
+
+	heavyBytes int // of the heavy chains that have been written
 }
 
 // Chaos runs a random network through writes, revocations, faults and liars,
@@ -51,20 +54,21 @@ func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 // A Variant makes Chaos take a path that it would seldom find.
 type Variant struct {
 	Cuts     bool // replicas reconcile as they would after days apart
-	Phones   bool // every uplink is a phone's, and has heavy chains to carry; see excuse
+	Phones   bool // every line is a phone's
 	Restores bool // one device is restored about once a second
 }
 
 // Chaos is the function of that name, in this variant.
 func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
-	w := newWorld(seed, Links{})
+	w := newWorld(seed, simnet.Path{}, simnet.Line{})
 	w.alwaysCut = v.Cuts
-	w.links = Links{
-		Delay: time.Millisecond + w.upTo(80*time.Millisecond), Spread: w.upTo(100 * time.Millisecond),
-		Loss: w.rand.Float64() * 0.05, Uplink: pick(w, []float64{0.75e6, 10e6, 50e6}) / 8,
+	w.Path = simnet.Path{
+		Delay: time.Millisecond + w.UpTo(80*time.Millisecond), Spread: w.UpTo(100 * time.Millisecond),
+		Loss: w.Rand.Float64() * 0.05, Cubic: w.Rand.IntN(3) == 0,
 	}
+	w.line = pick(w, []simnet.Line{simnet.PhoneLine, broadband, simnet.FieldLine})
 	if v.Phones {
-		w.links.Uplink = phoneUplink
+		w.line = simnet.PhoneLine
 	}
 	c := &chaos{variant: v, world: w, auditor: newAuditor(w), faults: map[string]int{}, backups: map[*node]*disktest.FS{}, restores: map[*node]int{}}
 	defer func() {
@@ -79,46 +83,45 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 		}
 	}()
 	c.populate()
-	w.excuse.core = func(n *node) bool { return n.index < len(c.core) }
-	length := 5*time.Second + w.upTo(20*time.Second)
-	end := w.now.Add(length)
-	w.poisson(pick(w, []float64{0.5, 3, 15}), end, c.anyoneWrites)
-	w.poisson(0.3, end, c.governs)
-	w.poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
-	w.poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
+	length := 5*time.Second + w.UpTo(20*time.Second)
+	end := w.Now().Add(length)
+	w.Poisson(pick(w, []float64{0.5, 3, 15}), end, c.anyoneWrites)
+	w.Poisson(0.3, end, c.governs)
+	w.Poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
+	w.Poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
 	if v.Restores {
 		c.restoreOften(end)
 	}
-	w.run(length)
+	w.Run(length)
 	took := c.healAndConverge()
-	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, w.trace}, nil
+	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, w.Trace}, nil
 }
 
 func (c *chaos) populate() {
 	w := c.world
-	size := 2 + w.rand.IntN(pick(w, []int{4, 4, 4, 12, 12, 12, 12, 40, 40, 300}))
-	core, leaves := w.enrol("coordinator", size), w.enrol("coordinator", w.rand.IntN(3))
-	liars := w.enrol("coordinator", w.rand.IntN(2+size/8))
+	size := 2 + w.Rand.IntN(pick(w, []int{4, 4, 4, 12, 12, 12, 12, 40, 40, 300}))
+	core, leaves := w.enrol("coordinator", size), w.enrol("coordinator", w.Rand.IntN(3))
+	liars := w.enrol("coordinator", w.Rand.IntN(2+size/8))
 	c.spare = w.enrol("coordinator", 16)
 	for i, a := range slices.Concat(core, leaves) {
 		n := w.newNode(a)
-		if n.shows = i < 2; w.rand.IntN(4) == 0 {
-			n.skew = w.upTo(2*365*24*time.Hour) - 365*24*time.Hour
+		if n.shows = i < 2; w.Rand.IntN(4) == 0 {
+			n.skew = w.UpTo(2*365*24*time.Hour) - 365*24*time.Hour
 		}
 		if i < size {
 			c.core = append(c.core, n)
 		} else {
 			c.leaves, c.targets = append(c.leaves, n), append(c.targets, a.Key())
 		}
-		if i > 0 && w.rand.IntN(8) == 0 {
+		if i > 0 && w.Rand.IntN(8) == 0 {
 			c.start(n, false)
 		} else {
 			c.start(n, false, w.base...)
 		}
 	}
-	extra := w.rand.IntN(4)
+	extra := w.Rand.IntN(4)
 	for i, n := range c.core[1:] {
-		w.join(n, c.core[w.rand.IntN(i+1)])
+		w.join(n, c.core[w.Rand.IntN(i+1)])
 		for range extra {
 			w.join(n, pick(w, c.core))
 		}
@@ -128,14 +131,14 @@ func (c *chaos) populate() {
 	}
 	for _, a := range liars {
 		n := w.newNode(a)
-		n.honest, n.relay = false, liar.NewRelay(pick(w, liar.Kinds), w.rand.Uint64())
+		n.honest, n.relay = false, liar.NewRelay(pick(w, liar.Kinds), w.Rand.Uint64())
 		n.start(w.base...)
 		c.attach(n, 12)
 	}
 }
 
 func (c *chaos) attach(n *node, most int) {
-	for range 1 + c.rand.IntN(most) {
+	for range 1 + c.Rand.IntN(most) {
 		c.join(n, pick(c.world, c.core))
 	}
 }
@@ -143,14 +146,14 @@ func (c *chaos) attach(n *node, most int) {
 func (c *chaos) anyHonest() *node { return pick(c.world, slices.Concat(c.core, c.leaves)) }
 
 func (c *chaos) rows() op.Rows {
-	id := fmt.Sprint(c.rand.IntN(5))
-	switch c.rand.IntN(8) {
+	id := fmt.Sprint(c.Rand.IntN(5))
+	switch c.Rand.IntN(8) {
 	case 0:
 		return op.Rows{{Verb: op.Delete, Key: ledgertest.Shelter(group, id)[0].Key}}
 	case 1, 2:
 		return ledgertest.Shelter(group, id)
 	}
-	return ledgertest.Report(group, id, c.rand.Int64N(100))
+	return ledgertest.Report(group, id, c.Rand.Int64N(100))
 }
 
 func (c *chaos) anyoneWrites() {
@@ -163,14 +166,14 @@ func (c *chaos) anyoneWrites() {
 // governs has the founder revoke someone, or take a revocation back.
 func (c *chaos) governs() {
 	n, founder := c.core[0], c.founder.Signer
-	if !n.up() || len(c.targets) == 0 {
+	if !n.Up() || len(c.targets) == 0 {
 		return
 	}
-	if len(c.revoked) > 0 && c.rand.IntN(3) == 0 {
+	if len(c.revoked) > 0 && c.Rand.IntN(3) == 0 {
 		c.write(n, founder, op.Withdrawal{Revocation: pick(c.world, c.revoked)})
 		return
 	}
-	plan, _ := n.ledger.PlanRevocation(founder.Key(), pick(c.world, c.targets), ledger.Keep{None: c.rand.IntN(2) == 0})
+	plan, _ := n.ledger.PlanRevocation(founder.Key(), pick(c.world, c.targets), ledger.Keep{None: c.Rand.IntN(2) == 0})
 	for _, body := range plan.Revocations {
 		if p := c.write(n, founder, body); p != 0 {
 			c.faults["revocation"]++
@@ -184,31 +187,50 @@ func (c *chaos) healAndConverge() time.Duration {
 	c.healed = true
 	c.partition(1)
 	for _, n := range c.nodes {
-		n.resume()
+		n.Resume()
 		n.fs.SetLimit(0)
 		n.fs.SetHook(nil)
 	}
-	for w.err == nil && slices.ContainsFunc(c.core, func(n *node) bool { return !n.up() }) {
-		w.run(100 * time.Millisecond)
+	for w.err == nil && slices.ContainsFunc(c.core, func(n *node) bool { return !n.Up() }) {
+		w.Run(100 * time.Millisecond)
 	}
-	start, excused := w.now, w.excuse.soFar(w.now)
-	took := func() time.Duration { return w.now.Sub(start) - (w.excuse.soFar(w.now) - excused) }
+	start, bound := w.Now(), c.bound()
 	for w.err == nil && !c.converged(c.core) {
-		if w.run(100 * time.Millisecond); took() > convergeWithin {
-			w.failf("no convergence in %v:%s", convergeWithin, c.describe())
+		w.Run(100 * time.Millisecond)
+		if w.Now().Sub(start) > bound {
+			w.failf("no convergence in %v:%s", bound, c.describe())
 		}
 	}
 	if w.err == nil {
 		c.compareWithModel(c.core[0])
 		c.checkBlame()
 	}
-	return took()
+	return w.Now().Sub(start)
+}
+
+var broadband = simnet.Line{Up: 10e6 / 8, Down: 50e6 / 8}
+
+// bound is how long the core may take to converge. That is the promise, unless links are
+// too slow to keep it: a phone's uplink, or a lossy path under CUBIC. Then the time is added
+// that it takes to send the heavy operations twice to every peer of the replica with most peers.
+func (c *chaos) bound() time.Duration {
+	const margin = 2
+	var secondsPerByte float64
+	if c.line.Up < broadband.Up {
+		for _, n := range c.core {
+			secondsPerByte = max(secondsPerByte, float64(len(n.Peers()))/c.line.Up)
+		}
+	}
+	if c.Path.Cubic {
+		secondsPerByte = max(secondsPerByte, 1/c.Path.StreamRate())
+	}
+	return convergeWithin + time.Duration(margin*float64(c.heavyBytes)*secondsPerByte*float64(time.Second))
 }
 
 // checkBlame checks that a replica whose peers are all honest has charged none.
 func (c *chaos) checkBlame() {
 	for _, n := range c.core {
-		if slices.ContainsFunc(n.edges, func(e *edge) bool { return !e.a.honest || !e.b.honest }) {
+		if slices.ContainsFunc(n.Peers(), func(h *simnet.Host) bool { return !nodeOf(h).honest }) {
 			continue
 		}
 		for _, reason := range []string{"signature", "invalid", "rate", "protocol"} {
@@ -224,7 +246,7 @@ func (c *chaos) describe() (s string) {
 		s += fmt.Sprintf("\nreplica %d: %d operations, %d orphans;", n.index, n.log.Saved(), n.gossip.Orphans())
 		for _, p := range n.gossip.Peers() {
 			if p.Behind > 0 || !p.CaughtUp {
-				s += fmt.Sprintf(" %d behind %d %s", p.Behind, n.open[p.Link].to.index, p.Refusal)
+				s += fmt.Sprintf(" %d behind %d %s", p.Behind, nodeOf(n.open[p.Link].Peer()).index, p.Refusal)
 			}
 		}
 	}

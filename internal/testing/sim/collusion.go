@@ -39,40 +39,40 @@ type Damage struct {
 
 // Collusion has a forker and its colluders attack a network that is taking writes.
 func Collusion(seed uint64, plot Plot) (Damage, error) {
-	w := newWorld(seed, plot.Links)
+	w := newWorld(seed, plot.Path, plot.Line)
 	thieves := w.enrol("volunteer", 1+plot.Colluders)
 	writers, honest := w.build(plot.Load)
 	for _, n := range honest {
 		n.slowDown(plot.OpCost)
 	}
-	w.run(5 * time.Second)
+	w.Run(5 * time.Second)
 
 	written, histogram := map[op.ID]time.Time{}, make([]int, 120_000)
 	w.onSave = func(n *node, o *op.Op) {
 		if at, ok := written[o.ID]; ok {
-			histogram[min(int(w.now.Sub(at).Milliseconds()), len(histogram)-1)]++
+			histogram[min(int(w.Now().Sub(at).Milliseconds()), len(histogram)-1)]++
 		} else if o.Author == n.author.Key() {
-			written[o.ID] = w.now
+			written[o.ID] = w.Now()
 		}
 	}
-	w.poisson(plot.Rate, w.now.Add(5*time.Second+plot.Length), func() {
+	w.Poisson(plot.Rate, w.Now().Add(5*time.Second+plot.Length), func() {
 		n := pick(w, writers)
-		n.whenRunning(func() { n.write(n.author.Signer, ledgertest.Report(group, fmt.Sprint(w.rand.IntN(1e6)), 1)) })
+		n.Do(func() { n.write(n.author.Signer, ledgertest.Report(group, fmt.Sprint(w.Rand.IntN(1e6)), 1)) })
 	})
-	w.run(5 * time.Second)
+	w.Run(5 * time.Second)
 	attackers := w.conspire(plot, thieves, honest)
-	w.run(plot.Length)
+	w.Run(plot.Length)
 	for _, n := range attackers {
 		n.stop(nil, 0)
 	}
-	stopped := w.now
+	stopped := w.Now()
 	for w.err == nil && slices.ContainsFunc(honest, func(n *node) bool { return !sameHeads(n, honest[0]) }) {
-		if w.run(100 * time.Millisecond); w.now.Sub(stopped) > 2*convergeWithin {
+		if w.Run(100 * time.Millisecond); w.Now().Sub(stopped) > 2*convergeWithin {
 			w.failf("no convergence in %v", 2*convergeWithin)
 		}
 	}
 	d, pairs := damageTo(honest, thieves[0].Key()), len(written)*(len(honest)-1)
-	d.P50, d.P99, d.Converged = quantile(histogram, pairs, 0.5), quantile(histogram, pairs, 0.99), w.now.Sub(stopped)
+	d.P50, d.P99, d.Converged = quantile(histogram, pairs, 0.5), quantile(histogram, pairs, 0.99), w.Now().Sub(stopped)
 	return d, w.err
 }
 
@@ -81,17 +81,9 @@ func (n *node) slowDown(perOp time.Duration) {
 	var paid float64
 	n.afterStep = func(*node, ledger.Batch, *tables.State) {
 		if done := n.metric("sync_verified_total", ""); done > paid && perOp > 0 {
-			n.w.after(time.Duration(done-paid)*perOp, n.resume)
-			n.paused, paid = true, done
+			n.Work(time.Duration(done-paid) * perOp)
+			paid = done
 		}
-	}
-}
-
-func (n *node) whenRunning(do func()) {
-	if n.paused {
-		n.backlog = append(n.backlog, func() { n.whenRunning(do) })
-	} else {
-		do()
 	}
 }
 
@@ -106,7 +98,7 @@ func (w *world) conspire(plot Plot, thieves []*ledgertest.Author, victims []*nod
 			continue
 		}
 		n := w.runActor(thieves[i], actor)
-		for _, victim := range w.rand.Perm(len(victims))[:min(plot.Reach, len(victims))] {
+		for _, victim := range w.Rand.Perm(len(victims))[:min(plot.Reach, len(victims))] {
 			w.join(n, victims[victim])
 		}
 		attackers = append(attackers, n)
@@ -125,7 +117,7 @@ func damageTo(nodes []*node, forker op.Key) (d Damage) {
 			d.Stored = max(d.Stored, len(n.log.Tips(a)))
 		}
 		ops := count * float64(n.log.Saved())
-		d.Bytes += float64(n.received) / ops
+		d.Bytes += float64(n.BytesIn) / ops
 		d.Verified += n.metric("sync_verified_total", "") / ops
 		d.Evicted += n.metric("sync_evicted_total", "") / ops
 		d.Rescues += n.metric("sync_rescues_total", "") / count

@@ -5,37 +5,38 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 func (c *chaos) fault() {
 	n, w := c.anyHonest(), c.world
-	if !n.up() || n.paused {
+	if !n.Up() || n.Paused() {
 		return
 	}
 	kind := pick(w, []string{"power loss", "kill", "death in a step", "pause", "partition", "one-way partition",
 		"cut", "failed write", "full disk", "old disk", "empty disk"})
 	switch kind {
 	case "power loss":
-		c.restart(n, n.fs.Crash(w.rand), true, deadAfter)
+		c.restart(n, n.fs.Crash(w.Rand), true, simnet.DeadAfter)
 	case "kill":
 		c.restart(n, n.fs.Kill(), true, 0)
 	case "death in a step":
 		c.dieInStep(n)
 	case "one-way partition":
 		// TCP loses nothing, so what cannot get through waits, and the other way flows.
-		until := w.now.Add(w.upTo(deadAfter))
-		for _, p := range n.pipes() {
-			p.arrives = later(p.arrives, until)
+		stall := w.UpTo(simnet.DeadAfter)
+		for _, l := range n.Links() {
+			l.Stall(stall)
 		}
 	case "pause":
-		n.paused = true
-		w.after(w.upTo(8*time.Second), n.resume)
+		n.Pause()
+		w.After(w.UpTo(8*time.Second), n.Resume)
 	case "partition":
-		c.partition(2 + w.rand.IntN(2))
-		w.after(w.upTo(12*time.Second), func() { c.partition(1) })
+		c.partition(2 + w.Rand.IntN(2))
+		w.After(w.UpTo(12*time.Second), func() { c.partition(1) })
 	case "cut":
-		if len(n.open) > 0 {
-			w.sever(pick(w, n.pipes()), deadAfter)
+		if len(n.Links()) > 0 {
+			pick(w, n.Links()).Break(simnet.DeadAfter)
 		}
 	case "failed write", "full disk":
 		if n.shows {
@@ -43,10 +44,10 @@ func (c *chaos) fault() {
 		}
 		n.failing = true
 		if fs := n.fs; kind == "failed write" {
-			fs.FailAt(1+w.rand.IntN(4), disktest.ErrInjected)
+			fs.FailAt(1+w.Rand.IntN(4), disktest.ErrInjected)
 		} else {
 			fs.SetLimit(fs.Used() + 1)
-			w.after(w.upTo(5*time.Second), func() { fs.SetLimit(0) })
+			w.After(w.UpTo(5*time.Second), func() { fs.SetLimit(0) })
 		}
 	case "old disk", "empty disk":
 		if !c.loseDisk(n, kind == "old disk") {
@@ -59,8 +60,8 @@ func (c *chaos) fault() {
 // dieInStep ends n at one of its next calls to the disk, such as between a write
 // and its fsync. The step runs on, but nobody sees what it does from then.
 func (c *chaos) dieInStep(n *node) {
-	fs, calls, killed := n.fs, 1+c.rand.IntN(6), c.rand.IntN(2) == 0
-	atSync := c.rand.IntN(2) == 0
+	fs, calls, killed := n.fs, 1+c.Rand.IntN(6), c.Rand.IntN(2) == 0
+	atSync := c.Rand.IntN(2) == 0
 	if atSync {
 		calls = 1
 	}
@@ -73,9 +74,9 @@ func (c *chaos) dieInStep(n *node) {
 		}
 		left := fs.Kill()
 		if n.dying = true; !killed {
-			left = fs.Crash(c.rand)
+			left = fs.Crash(c.Rand)
 		}
-		c.after(0, func() { c.restart(n, left, true, deadAfter) })
+		c.After(0, func() { c.restart(n, left, true, simnet.DeadAfter) })
 		return nil
 	})
 }
@@ -91,12 +92,11 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 		return false
 	}
 	c.restores[n]++
-	c.excuse.forget(n)
 	disk := disktest.New()
 	if backup {
 		disk = c.backups[n].Crash(nil)
 	}
-	c.restart(n, disk, false, deadAfter)
+	c.restart(n, disk, false, simnet.DeadAfter)
 	return true
 }
 
@@ -105,13 +105,13 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 func (c *chaos) restoreOften(end time.Time) {
 	n := pick(c.world, c.core[1:])
 	backup := n.fs.Crash(nil)
-	c.poisson(8, end, func() { c.write(n, n.author.Signer, c.rows()) })
-	c.poisson(0.8, end, func() {
-		if !n.up() || n.paused {
+	c.Poisson(8, end, func() { c.write(n, n.author.Signer, c.rows()) })
+	c.Poisson(0.8, end, func() {
+		if !n.Up() || n.Paused() {
 			return
 		}
 		disk := disktest.New()
-		switch c.rand.IntN(6) {
+		switch c.Rand.IntN(6) {
 		case 0:
 			backup = n.fs.Crash(nil)
 			return
@@ -127,13 +127,13 @@ func (c *chaos) restoreOften(end time.Time) {
 
 func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.Duration) {
 	n.stop(disk, notice)
-	c.after(c.upTo(4*time.Second), func() {
+	c.After(c.UpTo(4*time.Second), func() {
 		switch c.start(n, sameDisk); {
-		case c.healed || !n.up():
-		case sameDisk && c.rand.IntN(4) == 0:
+		case c.healed || !n.Up():
+		case sameDisk && c.Rand.IntN(4) == 0:
 			// What a killed process wrote and never synced is on show now, and must last.
 			c.faults["power loss at start"]++
-			c.restart(n, n.fs.Crash(c.rand), true, deadAfter)
+			c.restart(n, n.fs.Crash(c.Rand), true, simnet.DeadAfter)
 		default:
 			c.write(n, n.author.Signer, c.rows())
 		}
@@ -141,14 +141,5 @@ func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.D
 }
 
 func (c *chaos) partition(sides int) {
-	for _, n := range c.nodes {
-		n.side = c.rand.IntN(sides)
-	}
-	for _, n := range c.nodes {
-		for _, p := range n.pipes() {
-			if p.to.side != n.side {
-				c.sever(p, deadAfter)
-			}
-		}
-	}
+	c.Partition(func(*simnet.Host) int { return c.Rand.IntN(sides) })
 }

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // A Load is a network for Latency to measure.
@@ -23,7 +24,8 @@ type Load struct {
 	// Cooldown is how long writing goes on, unmeasured, after Length. The last
 	// writes of all have no wide operation to cover them.
 	Cooldown time.Duration
-	Links    Links
+	Path     simnet.Path
+	Line     simnet.Line
 }
 
 // Delays is what Latency found. A step takes the same time whatever it does,
@@ -39,32 +41,32 @@ type Delays struct {
 
 // Latency measures how long writes take to spread, with 8 to 30 peers each.
 func Latency(seed uint64, load Load) (Delays, error) {
-	w := newWorld(seed, load.Links)
+	w := newWorld(seed, load.Path, load.Line)
 	writers, honest := w.build(load)
 	const warmup = 5 * time.Second
-	w.run(8 * time.Second)
+	w.Run(8 * time.Second)
 
 	written := map[op.ID]time.Time{}
 	histogram, parents := make([]int, 60_000), 0
-	from, end := w.now.Add(warmup), w.now.Add(warmup+load.Length)
+	from, end := w.Now().Add(warmup), w.Now().Add(warmup+load.Length)
 	w.onSave = func(n *node, o *op.Op) {
 		at, ok := written[o.ID]
 		if ok && n.honest {
-			histogram[min(int(w.now.Sub(at).Milliseconds()), len(histogram)-1)]++
-		} else if o.Author == n.author.Key() && !w.now.Before(from) && !w.now.After(end) {
-			written[o.ID], parents = w.now, parents+len(o.Parents)
+			histogram[min(int(w.Now().Sub(at).Milliseconds()), len(histogram)-1)]++
+		} else if o.Author == n.author.Key() && !w.Now().Before(from) && !w.Now().After(end) {
+			written[o.ID], parents = w.Now(), parents+len(o.Parents)
 		}
 	}
-	w.poisson(load.Rate, end.Add(load.Cooldown), func() {
+	w.Poisson(load.Rate, end.Add(load.Cooldown), func() {
 		n := pick(w, writers)
-		rows := ledgertest.Report(group, fmt.Sprintf("a shelter with a name of typical length %06d", w.rand.IntN(1e6)), 1)
+		rows := ledgertest.Report(group, fmt.Sprintf("a shelter with a name of typical length %06d", w.Rand.IntN(1e6)), 1)
 		n.write(n.author.Signer, rows)
 	})
-	w.run(warmup)
+	w.Run(warmup)
 	before := totals(honest)
-	w.run(load.Length)
+	w.Run(load.Length)
 	after := totals(honest)
-	if w.run(4 * time.Second); load.Cooldown == 0 {
+	if w.Run(4 * time.Second); load.Cooldown == 0 {
 		after = totals(honest)
 	}
 
@@ -88,16 +90,16 @@ func (w *world) build(load Load) (writers, honest []*node) {
 		if i < len(authors) {
 			n.author = authors[i]
 		}
-		if n.honest = w.rand.Float64() >= load.Liars; !n.honest {
-			n.relay = liar.NewRelay(pick(w, liar.Kinds), w.rand.Uint64())
+		if n.honest = w.Rand.Float64() >= load.Liars; !n.honest {
+			n.relay = liar.NewRelay(pick(w, liar.Kinds), w.Rand.Uint64())
 		} else if honest = append(honest, n); i < len(authors) {
 			writers = append(writers, n)
 		}
 		n.start(w.base...)
 	}
 	for _, n := range w.nodes {
-		for want, tries := min(8+w.rand.IntN(9), len(w.nodes)-1), 0; len(n.edges) < want && tries < 1000; tries++ {
-			if other := pick(w, w.nodes); len(other.edges) < 30 {
+		for want, tries := min(8+w.Rand.IntN(9), len(w.nodes)-1), 0; len(n.Peers()) < want && tries < 1000; tries++ {
+			if other := pick(w, w.nodes); len(other.Peers()) < 30 {
 				w.join(n, other)
 			}
 		}
@@ -107,7 +109,7 @@ func (w *world) build(load Load) (writers, honest []*node) {
 
 func totals(nodes []*node) (sums [3]float64) {
 	for _, n := range nodes {
-		sums[0] += float64(n.received)
+		sums[0] += float64(n.BytesIn)
 		sums[1] += n.metric("sync_pulled_total", "")
 		sums[2] += n.metric("sync_duplicates_total", "")
 	}

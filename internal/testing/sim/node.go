@@ -3,8 +3,6 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -15,10 +13,12 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // A node is one device.
 type node struct {
+	*simnet.Host
 	w      *world
 	index  int
 	author *ledgertest.Author
@@ -36,38 +36,25 @@ type node struct {
 	gossip *gossip.Engine
 	tables *tables.Tables
 
-	edges      []*edge
-	open       map[gossip.LinkID]*pipe
-	side       int // of a partition
-	paused     bool
-	failing    bool     // its disk has been made to fail since it started
-	dying      bool     // it has ended within a step, and is about to be stopped
-	backlog    []func() // what happened to it while paused
-	due        time.Time
-	uplinkFree time.Time
-	received   int
+	open    map[gossip.LinkID]*simnet.Link
+	failing bool // its disk has been made to fail since it started
+	dying   bool // it has ended within a step, and is about to be stopped
+	due     time.Time
 
 	// afterStep, if set, runs at the end of each step.
 	afterStep func(n *node, saved ledger.Batch, shown *tables.State)
 }
 
 func (w *world) newNode(a *ledgertest.Author) *node {
-	n := &node{w: w, index: len(w.nodes), author: a, fs: disktest.New(), honest: true}
+	n := &node{Host: w.NewHost(w.line), w: w, index: len(w.nodes), author: a, fs: disktest.New(), honest: true}
+	n.Tag = n
 	w.nodes = append(w.nodes, n)
 	return n
 }
 
-func (n *node) up() bool         { return n.open != nil }
-func (n *node) clock() time.Time { return n.w.now.Add(n.skew) }
+func nodeOf(h *simnet.Host) *node { return h.Tag.(*node) }
 
-func (n *node) reachable(other *node) bool { return n.up() && !n.paused && n.side == other.side }
-
-func (n *node) pipes() (open []*pipe) {
-	for _, id := range slices.Sorted(maps.Keys(n.open)) {
-		open = append(open, n.open[id])
-	}
-	return open
-}
+func (n *node) clock() time.Time { return n.w.Now().Add(n.skew) }
 
 // must reports whether err is nil, and fails the run if not.
 func (n *node) must(err error) bool {
@@ -94,8 +81,9 @@ func (n *node) start(history ...op.Verified) {
 		}
 	}
 	config := gossip.Config{Signer: n.author.Signer, Verify: w.verify, AlwaysCut: w.alwaysCut}
-	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
-	n.gossip, n.open, n.due = gossip.New(config, n.ledger), map[gossip.LinkID]*pipe{}, time.Time{}
+	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
+	n.gossip, n.open, n.due = gossip.New(config, n.ledger), map[gossip.LinkID]*simnet.Link{}, time.Time{}
+	n.Start(n)
 	n.step(func() { n.submit(history) })
 }
 
@@ -109,32 +97,12 @@ func (n *node) submit(ops []op.Verified) {
 // stop ends the node's process, and leaves it with the given disk. Its peers
 // find out within notice.
 func (n *node) stop(disk *disktest.FS, notice time.Duration) {
-	for _, p := range n.pipes() {
-		n.w.sever(p, notice)
-	}
+	n.Stop(notice)
 	if n.tables != nil {
 		n.tables.Close()
 	}
 	n.fs, n.log, n.ledger, n.gossip, n.tables, n.open = disk, nil, nil, nil, nil, nil
-	n.paused, n.failing, n.dying, n.backlog = false, false, false, nil
-}
-
-func (n *node) resume() {
-	backlog := n.backlog
-	n.paused, n.backlog = false, nil
-	for _, do := range backlog {
-		do()
-	}
-}
-
-// handle runs do when the node is next running, if p is then still open.
-func (n *node) handle(p *pipe, do func()) {
-	if n.paused {
-		n.backlog = append(n.backlog, func() { n.handle(p, do) })
-	} else if n.open[p.id] == p {
-		do()
-		n.schedule()
-	}
+	n.failing, n.dying = false, false
 }
 
 // A protocol is what listens to a node's links.
@@ -151,20 +119,27 @@ func (n *node) protocol() protocol {
 	return n.gossip
 }
 
-func (n *node) connect(p *pipe) {
-	n.open[p.id] = p
-	n.handle(p, func() { n.protocol().Connect(n.clock(), p.id, p.to.author.Key()) })
+func (n *node) Connected(l *simnet.Link) {
+	n.open[gossip.LinkID(l.ID)] = l
+	n.protocol().Connect(n.clock(), gossip.LinkID(l.ID), nodeOf(l.Peer()).author.Key())
+	n.schedule()
 }
 
-func (n *node) disconnect(p *pipe) {
-	n.handle(p, func() {
-		delete(n.open, p.id)
-		n.protocol().Disconnect(n.clock(), p.id)
-	})
+func (n *node) Disconnected(l *simnet.Link) {
+	delete(n.open, gossip.LinkID(l.ID))
+	n.protocol().Disconnect(n.clock(), gossip.LinkID(l.ID))
+	n.schedule()
 }
 
-func (n *node) deliver(p *pipe, frame []byte) {
-	n.handle(p, func() { n.protocol().Receive(n.clock(), p.id, frame) })
+func (n *node) Received(l *simnet.Link, frame []byte) {
+	n.protocol().Receive(n.clock(), gossip.LinkID(l.ID), frame)
+	n.schedule()
+}
+
+func (n *node) Drained(*simnet.Link) {
+	if n.actor == nil {
+		n.stepBy(n.w.Now())
+	}
 }
 
 func (n *node) schedule() {
@@ -184,20 +159,21 @@ func (n *node) schedule() {
 const stepTime = 2 * time.Millisecond
 
 func (n *node) stepBy(t time.Time) {
-	if t = later(t, n.w.now.Add(stepTime)); !n.due.IsZero() && !t.Before(n.due) {
+	if soonest := n.w.Now().Add(stepTime); t.Before(soonest) {
+		t = soonest
+	}
+	if !n.due.IsZero() && !t.Before(n.due) {
 		return
 	}
 	n.due = t
-	var run func()
-	run = func() {
-		if n.paused {
-			n.backlog = append(n.backlog, run)
-		} else if n.due == t && n.up() {
-			n.due = time.Time{}
-			n.step(nil)
-		}
-	}
-	n.w.at(t, run)
+	n.w.At(t, func() {
+		n.Do(func() {
+			if n.due == t {
+				n.due = time.Time{}
+				n.step(nil)
+			}
+		})
+	})
 }
 
 // step is one pass of the product's loop. It reports whether all was saved.
@@ -232,18 +208,18 @@ func (n *node) step(stage func()) bool {
 
 // play steps an actor until it gives up.
 func (n *node) play() {
-	if !n.up() {
+	if !n.Up() {
 		return
 	}
 	if out, err := n.actor.Step(n.clock(), n.queued); err == nil {
 		n.transmit(out)
-		n.w.after(liar.StepEvery, n.play)
+		n.w.After(liar.StepEvery, n.play)
 	}
 }
 
 func (n *node) queued(id gossip.LinkID) int {
 	if p := n.open[id]; p != nil {
-		return p.queued
+		return p.Queued()
 	}
 	return 0
 }
@@ -254,13 +230,13 @@ func (n *node) transmit(out []gossip.Output) {
 		switch p := n.open[o.Link]; {
 		case p == nil:
 		case o.Drop == nil:
-			w.send(p, o.Frame)
+			p.Send(o.Frame)
 		default:
-			if errors.Is(o.Drop, gossip.ErrMisbehaved) && n.honest && p.to.honest {
-				w.failf("replica %d blamed honest replica %d: %v", n.index, p.to.index, o.Drop)
+			if errors.Is(o.Drop, gossip.ErrMisbehaved) && n.honest && nodeOf(p.Peer()).honest {
+				w.failf("replica %d blamed honest replica %d: %v", n.index, nodeOf(p.Peer()).index, o.Drop)
 			}
-			n.disconnect(p)
-			w.sever(p, 0)
+			w.After(0, p.Close)
+			p.Break(0)
 		}
 	}
 }
@@ -281,7 +257,7 @@ func (n *node) show(saved ledger.Batch) {
 
 // write makes a local write, and returns its position if it was saved.
 func (n *node) write(s *op.Signer, body op.Body) (p oplog.Pos) {
-	if !n.up() || n.paused {
+	if !n.Up() || n.Paused() {
 		return 0
 	}
 	// A write is refused if the device lacks the database or has been revoked.

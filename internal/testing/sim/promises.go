@@ -111,8 +111,8 @@ func (a *auditor) checkAcks(n *node, r *record) {
 		id := n.log.ID(p)
 		for _, key := range n.gossip.AckedBy(p) {
 			for _, pipe := range n.open {
-				if peer := a.records[pipe.to]; peer != nil && !pipe.broken && pipe.to.author.Key() == key && !peer.held[id] {
-					a.w.failf("replica %d is said to have saved %s, and has not", pipe.to.index, id.Short())
+				if peer := a.records[nodeOf(pipe.Peer())]; peer != nil && !pipe.Broken() && nodeOf(pipe.Peer()).author.Key() == key && !peer.held[id] {
+					a.w.failf("replica %d is said to have saved %s, and has not", nodeOf(pipe.Peer()).index, id.Short())
 				}
 			}
 		}
@@ -121,7 +121,7 @@ func (a *auditor) checkAcks(n *node, r *record) {
 
 // write has n write, and checks that the write descends from all that n showed.
 func (a *auditor) write(n *node, s *op.Signer, body op.Body) oplog.Pos {
-	if !n.up() {
+	if !n.Up() {
 		return 0
 	}
 	heads := n.log.Heads()
@@ -149,7 +149,7 @@ func (a *auditor) start(n *node, sameDisk bool, history ...op.Verified) {
 	before := a.records[n]
 	delete(a.records, n)
 	n.afterStep = nil
-	if n.start(history...); !n.up() {
+	if n.start(history...); !n.Up() {
 		return
 	}
 	r := &record{held: map[op.ID]bool{}}

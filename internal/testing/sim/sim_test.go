@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 var seed = flag.Uint64("seed", 0, "run only this seed")
@@ -60,7 +62,7 @@ func TestEveryWriteIsFetchedAboutOnce(t *testing.T) {
 	if racing {
 		t.Skip("it has one goroutine")
 	}
-	d, err := Latency(1, Load{Replicas: 40, Writers: 40, Rate: 200, Length: 3 * time.Second, Links: FieldLinks})
+	d, err := Latency(1, Load{Replicas: 40, Writers: 40, Rate: 200, Length: 3 * time.Second, Path: simnet.FieldPath, Line: simnet.FieldLine})
 	if err != nil || d.Missing > 0 || d.DuplicateShare > 0.2 || d.PulledShare > 0.2 {
 		t.Errorf("%+v, %v", d, err)
 	}

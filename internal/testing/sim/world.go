@@ -8,34 +8,24 @@
 package sim
 
 import (
-	"container/heap"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
-var epoch = time.Unix(1_800_000_000, 0)
-
 type world struct {
-	rand   *rand.Rand
-	now    time.Time
-	events events
-	count  uint64
-	trace  uint64 // a hash of every frame and when it was sent
-	err    error  // the first broken promise
+	*simnet.Network
+	line  simnet.Line // of every device
+	nodes []*node
+	err   error // the first broken promise
 
 	alwaysCut bool // see gossip.Config
-
-	links  Links
-	nodes  []*node
-	lastID gossip.LinkID
-	excuse excuse
 
 	genesis  op.Verified
 	founder  *ledgertest.Author
@@ -46,11 +36,11 @@ type world struct {
 	onSave func(n *node, o *op.Op)
 }
 
-func newWorld(seed uint64, links Links) *world {
+func newWorld(seed uint64, path simnet.Path, line simnet.Line) *world {
 	founder := ledgertest.Signer("founder")
 	genesis := ledgertest.Genesis(examples.Flood, 1, founder)
 	return &world{
-		rand: rand.New(rand.NewPCG(seed, 0x7469646577617463)), now: epoch, links: links,
+		Network: simnet.New(seed, path), line: line,
 		genesis: genesis, founder: ledgertest.Founder(founder, genesis), base: []op.Verified{genesis},
 		verified: map[verification]op.Verified{}, onSave: func(*node, *op.Op) {},
 	}
@@ -60,26 +50,27 @@ const group = "g"
 
 // enrol grants a role to count new keys, in the base history.
 func (w *world) enrol(role string, count int) (authors []*ledgertest.Author) {
-	var grants op.Grants
-	for i := range count {
-		s := ledgertest.Signer(len(w.base), "/", i)
-		authors = append(authors, &ledgertest.Author{Signer: s, DB: w.genesis.Op().ID})
-		grants = append(grants, op.Grant{Key: s.Key(), Role: role, Scope: group})
+	for len(authors) < count {
+		var grants op.Grants
+		first := len(authors)
+		for i := range min(count-first, limit.Grants) {
+			s := ledgertest.Signer(len(w.base), "/", i)
+			authors = append(authors, &ledgertest.Author{Signer: s, DB: w.genesis.Op().ID})
+			grants = append(grants, op.Grant{Key: s.Key(), Role: role, Scope: group})
+		}
+		v := w.founder.Next(grants)
+		for i, a := range authors[first:] {
+			a.Uses = []op.GrantRef{ledgertest.Ref(v, i)}
+		}
+		w.base = append(w.base, v)
 	}
-	if count == 0 {
-		return nil
-	}
-	v := w.founder.Next(grants)
-	for i, a := range authors {
-		a.Uses = []op.GrantRef{ledgertest.Ref(v, i)}
-	}
-	w.base = append(w.base, v)
 	return authors
 }
 
 func (w *world) failf(format string, args ...any) {
 	if w.err == nil {
-		w.err = fmt.Errorf("at %v: %s", w.now.Sub(epoch), fmt.Sprintf(format, args...))
+		w.err = fmt.Errorf("at %v: %s", w.Now().Sub(simnet.Epoch), fmt.Sprintf(format, args...))
+		w.Stop()
 	}
 }
 
@@ -105,57 +96,11 @@ func (w *world) verify(ops []*op.Op) []op.Verified {
 	return out
 }
 
-type event struct {
-	at    int64 // nanoseconds since the epoch
-	order uint64
-	do    func()
-}
+func pick[T any](w *world, from []T) T { return from[w.Rand.IntN(len(from))] }
 
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
-
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
-}
-
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	(*e)[len(*e)-1] = event{}
-	*e = (*e)[:len(*e)-1]
-	return last
-}
-
-func (w *world) at(t time.Time, do func()) {
-	w.count++
-	heap.Push(&w.events, event{int64(max(t.Sub(epoch), w.now.Sub(epoch))), w.count, do})
-}
-
-func (w *world) after(d time.Duration, do func()) { w.at(w.now.Add(d), do) }
-
-// upTo is a random duration below d.
-func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
-
-// poisson calls do at random, perSecond on average, until end.
-func (w *world) poisson(perSecond float64, end time.Time, do func()) {
-	if next := w.now.Add(time.Duration(w.rand.ExpFloat64() / perSecond * float64(time.Second))); next.Before(end) {
-		w.at(next, func() {
-			do()
-			w.poisson(perSecond, end, do)
-		})
+// join has two devices keep a link.
+func (w *world) join(a, b *node) {
+	if a.author.Key() != b.author.Key() {
+		w.Join(a.Host, b.Host, time.Second)
 	}
 }
-
-func (w *world) run(d time.Duration) {
-	end := w.now.Add(d)
-	for w.err == nil && len(w.events) > 0 && w.events[0].at <= int64(end.Sub(epoch)) {
-		e := heap.Pop(&w.events).(event)
-		w.now = epoch.Add(time.Duration(e.at))
-		e.do()
-	}
-	w.now = end
-}
-
-func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }

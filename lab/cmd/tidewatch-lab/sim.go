@@ -15,6 +15,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/testing/sim"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 func simCommand() *cobra.Command {
@@ -78,7 +79,7 @@ func chaosCommand() *cobra.Command {
 
 func latencyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "latency", Short: "Measure how long writes take to spread over field links", Args: cobra.NoArgs}
-	load, flags := sim.Load{Links: sim.FieldLinks}, cmd.Flags()
+	load, flags := sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine}, cmd.Flags()
 	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
 	liars := flags.Float64("liars", 5, "percent of replicas that lie")
 	flags.IntVar(&load.Replicas, "nodes", 1000, "replicas, liars included")
@@ -97,7 +98,7 @@ func latencyCommand() *cobra.Command {
 
 func collusionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "collusion", Short: "Measure what a forker and its colluders cost, over field links", Args: cobra.NoArgs}
-	plot, flags := sim.Plot{Load: sim.Load{Links: sim.FieldLinks}}, cmd.Flags()
+	plot, flags := sim.Plot{Load: sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine}}, cmd.Flags()
 	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
 	style := flags.String("style", string(liar.Hidden), "how the colluders vouch: direct or hidden")
 	flags.IntVar(&plot.Replicas, "nodes", 100, "honest replicas")
