@@ -31,7 +31,7 @@ func (r *routeLiar) Receive(_ time.Time, _ gossip.LinkID, frame []byte) {
 	for len(frame) > 0 {
 		m, rest, _ := message.Next(frame)
 		switch m.(type) {
-		case *message.Sync, *message.Locate:
+		case *message.Sync, *message.Locate, *message.Tips:
 			r.frame = message.Append(message.Append(r.frame, &message.Start{}), &message.Level{})
 		case *message.Subscribe:
 			r.subscribed = true
