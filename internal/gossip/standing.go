@@ -166,6 +166,9 @@ func (s *sponsor) meet(author op.Key) {
 // grantCharges charges p's grant and those above it in its group, so that
 // minting puppet keys buys nothing. Ancestors under the same grants count too.
 func (g *Engine) grantCharges(p *parcel, group []*parcel, charges []charge) []charge {
+	if len(p.op.Uses) == 0 {
+		return charges // There is only one proof for each grant.
+	}
 	a, first := g.accountOf(p.op.Uses[0]), len(charges)
 	if a == nil {
 		return charges

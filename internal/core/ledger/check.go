@@ -14,7 +14,9 @@ import (
 type Valid struct {
 	op      op.Verified
 	parents []Pos
+	ahead   []*Valid // during CheckAhead, the parents that are not in the log
 	aborts  uint64
+	depth   uint32
 
 	past    past
 	catalog *schema.Catalog // of its past
@@ -36,10 +38,13 @@ func (v Valid) Revises() bool { return v.act != nil && revises(v.act.Kind) }
 // unchanged until Append. An error that does not wrap ErrInvalid is a failure to
 // read the log, and says nothing about the operation.
 func (l *Ledger) Check(v op.Verified, parents []Pos) (Valid, error) {
-	valid := Valid{op: v.Whole(), parents: parents, aborts: l.aborts}
+	return l.checkAll(Valid{op: v.Whole(), parents: parents, aborts: l.aborts})
+}
+
+func (l *Ledger) checkAll(valid Valid) (Valid, error) {
 	err := l.check(&valid)
 	if err == nil {
-		err = l.tree.CheckSigners(v.Op())
+		err = l.tree.CheckSigners(valid.Op())
 	}
 	if failure := l.failure(); failure != nil {
 		return Valid{}, failure
@@ -75,15 +80,15 @@ func (l *Ledger) check(v *Valid) (err error) {
 	if o.DB != l.DB() {
 		return fmt.Errorf("it belongs to database %s, not to %s", o.DB.Short(), l.DB().Short())
 	}
-	if !l.chained(o, v.parents) {
+	if !v.followsAhead() && !l.chained(o, v.parents) {
 		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
 	}
-	var depth uint32
-	v.past, depth = l.summarize(v.parents)
+	v.past, v.depth = l.summarize(v.parents)
+	v.joinAhead()
 	v.catalog = l.schemas.under(v.past.Barriers)
 	switch {
-	case o.Depth != depth:
-		return fmt.Errorf("it claims depth %d, and its parents give it %d", o.Depth, depth)
+	case o.Depth != v.depth:
+		return fmt.Errorf("it claims depth %d, and its parents give it %d", o.Depth, v.depth)
 	case o.Catalog != v.catalog.Hash():
 		return fmt.Errorf("it claims another catalog than that of its past")
 	case o.Partition != schema.Root:
