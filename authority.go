@@ -39,7 +39,7 @@ func (db *DB) Revoke(ctx context.Context, r Revocation) (Result, error) {
 // schema.
 func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
 	result, err := db.node.Load().Do(ctx, a)
-	return result, db.wrap(err)
+	return resultOf(result), db.wrap(err)
 }
 
 // DryRun says what Do would do now, and writes nothing.
@@ -109,5 +109,5 @@ func (db *DB) Submit(ctx context.Context, file []byte) (Result, error) {
 		return Result{}, wrap(err)
 	}
 	result, err := db.node.Load().Submit(ctx, v)
-	return result, db.wrap(err)
+	return resultOf(result), db.wrap(err)
 }

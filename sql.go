@@ -16,8 +16,6 @@ import (
 type (
 	// A Value is one SQL value. Read it with Int, Real, Text or Any.
 	Value = op.Value
-	// A Result is what a write did. Its Op is nil if no row was written.
-	Result = replica.Result
 	// Rows is a query's answer, from one snapshot: its Columns, its Rows of
 	// Values, the snapshot's Position, and whether the replica had Synced.
 	Rows = node.Rows
@@ -27,6 +25,25 @@ type (
 	// A Change says that an operation became visible, or that its status flipped.
 	Change = node.Change
 )
+
+// A Result is what a write did.
+type Result struct {
+	// Op is nil if no row was written.
+	Op           *ID   `json:"op"`
+	RowsAffected int64 `json:"rows_affected"`
+	// Results has one entry for each statement given to Exec or Write.
+	Results []StatementResult `json:"results,omitempty"`
+	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
+	Warning string `json:"warning,omitempty"`
+}
+
+func resultOf(r replica.Result) Result {
+	result := Result{Op: r.Op, RowsAffected: r.RowsAffected, Warning: r.Warning}
+	for _, each := range r.Results {
+		result.Results = append(result.Results, statementResultOf(each))
+	}
+	return result
+}
 
 // A Statement is SQL and its arguments. An argument is whatever database/sql
 // takes, sql.Named included, or a Value, an ID or a Key. A time.Time becomes
@@ -74,7 +91,7 @@ func (db *DB) Write(ctx context.Context, t Transaction) (Result, error) {
 		}
 	}
 	result, err := db.node.Load().Execute(ctx, statements, t.After, t.RequestID)
-	return result, db.wrap(err)
+	return resultOf(result), db.wrap(err)
 }
 
 // Query runs a SELECT.
@@ -133,13 +150,16 @@ func follow[T any](ctx context.Context, db *DB, next func(context.Context) (T, e
 	}
 }
 
-// A Tx is an interactive transaction. It works on a private copy of the tables
-// as they were at Begin, and holds nobody up. What others write meanwhile
-// merges with it as concurrent writes do, so only a schema change makes Commit
-// ask for another try, with [ErrOverloaded].
+// A Tx is an interactive transaction. It works on a private copy of the tables.
+//
+// As in SQLite, its first write makes this replica's other writes wait until it ends,
+// and fails with [ErrOverloaded] if one of them has changed what it read. If it then
+// leaves them waiting for 5 seconds without a call, it is rolled back. It never holds up
+// reads or syncing: what other devices write meanwhile merges with it as concurrent writes do.
 type Tx struct {
-	db *DB
-	tx *node.Tx
+	db    *DB
+	tx    *node.Tx
+	tally sandbox.Tally
 }
 
 // Begin starts a transaction. It is rolled back if ctx ends first.
@@ -148,34 +168,38 @@ func (db *DB) Begin(ctx context.Context) (*Tx, error) {
 	if err != nil {
 		return nil, db.wrap(err)
 	}
-	return &Tx{db, tx}, nil
+	return &Tx{db: db, tx: tx}, nil
 }
 
-// Exec runs one INSERT, UPDATE or DELETE, and says how many rows it affected.
-// If it fails after changing a row, the transaction can only be rolled back.
+// Exec runs one statement, and says how many rows it affected.
 func (t *Tx) Exec(ctx context.Context, sql string, args ...any) (int64, error) {
-	statement, err := bind(sql, args)
-	if err != nil {
-		return 0, err
-	}
-	n, err := t.tx.Exec(ctx, statement)
-	return n, t.db.wrap(err)
+	result, _, err := t.run(ctx, sql, args)
+	return result.RowsAffected, err
 }
 
-// Query runs a SELECT that sees the transaction's own writes.
+// Query runs a SELECT that sees the transaction's own writes, or a write with RETURNING.
 func (t *Tx) Query(ctx context.Context, sql string, args ...any) (Rows, error) {
+	_, rows, err := t.run(ctx, sql, args)
+	return rows, err
+}
+
+func (t *Tx) run(ctx context.Context, sql string, args []any) (sandbox.Result, Rows, error) {
 	statement, err := bind(sql, args)
 	if err != nil {
-		return Rows{}, err
+		return sandbox.Result{}, Rows{}, err
 	}
-	rows, err := t.tx.Query(ctx, statement)
-	return rows, t.db.wrap(err)
+	statement.Tally = t.tally
+	result, rows, err := t.tx.Run(ctx, statement)
+	if err == nil {
+		t.tally = result.Tally
+	}
+	return result, rows, t.db.wrap(err)
 }
 
 // Commit checks the writes against the policies, and saves them as one operation.
 func (t *Tx) Commit() (Result, error) {
 	result, err := t.tx.Commit()
-	return result, t.db.wrap(err)
+	return resultOf(result), t.db.wrap(err)
 }
 
 // Rollback discards the transaction. It does nothing after Commit.

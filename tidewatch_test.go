@@ -78,10 +78,12 @@ func TestInteractiveTransactions(t *testing.T) {
 
 	tx := must(db.Begin(ctx))
 	must(tx.Exec(ctx, `UPDATE items SET count = count + 10`))
-	must(db.Exec(ctx, `UPDATE items SET count = count + 100`)) // it holds nobody up
+	next := make(chan error)
+	go func() { next <- second(db.Exec(ctx, `UPDATE items SET count = count + 100 WHERE count = 11`)) }()
 	wantRows(t, `[["rice" 11]]`, must(tx.Query(ctx, all)))
-	wantRows(t, `[["rice" 101]]`, must(db.Query(ctx, all)))
+	wantRows(t, `[["rice" 1]]`, must(db.Query(ctx, all)))
 	must(tx.Commit())
+	must(0, <-next)
 	wantRows(t, `[["rice" 111]]`, must(db.Query(ctx, all)))
 	wantCode(t, tidewatch.ErrBadRequest, second(tx.Commit()))
 

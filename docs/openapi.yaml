@@ -616,6 +616,18 @@ components:
           required: [rows_affected]
           properties:
             rows_affected: {type: integer, format: int64}
+            results:
+              description: One for each statement. A retry of a request that wrote nothing may lack them.
+              type: array
+              items: {$ref: "#/components/schemas/StatementResult"}
+    StatementResult:
+      type: object
+      required: [columns, rows, rows_affected, last_insert_id]
+      properties:
+        columns: {type: array, items: {type: string}}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        rows_affected: {type: integer, format: int64}
+        last_insert_id: {type: integer, nullable: true, format: int64, description: "The INTEGER PRIMARY KEY of the last row that it inserted."}
     Rows:
       type: object
       required: [columns, rows, position, synced]

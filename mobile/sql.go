@@ -46,7 +46,7 @@ func (r *Replica) Query(statement, params string) (string, error) {
 // Always end it, with Commit or Rollback.
 type Transaction struct{ tx *tidewatch.Tx }
 
-// Begin starts a transaction. It holds nobody up.
+// Begin starts a transaction. Once it has written, this device's other writes wait for it.
 func (r *Replica) Begin() (*Transaction, error) {
 	tx, err := r.db.Begin(context.Background())
 	if err != nil {

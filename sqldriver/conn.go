@@ -5,15 +5,15 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"strings"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A conn holds nothing but its transaction, so any number may be open.
 type conn struct {
-	db *tidewatch.DB
-	tx *transaction // nil outside one
+	db      *tidewatch.DB
+	session *tidewatch.Session
 }
 
 var _ interface {
@@ -34,72 +34,61 @@ func (c *conn) IsValid() bool                      { return true }
 func (c *conn) CheckNamedValue(*driver.NamedValue) error { return nil }
 
 func (c *conn) Close() error {
-	if c.tx != nil {
-		return c.tx.Rollback()
-	}
+	c.session.Close()
 	return nil
 }
 
-// whenReady repeats a call that the replica was not ready for. Such a call has
-// saved nothing.
-func whenReady[T any](ctx context.Context, db *tidewatch.DB, call func() (T, error)) (T, error) {
-	for {
-		out, err := call()
-		if !errors.Is(err, tidewatch.ErrCatchingUp) {
-			return out, err
+// run runs a script, as SQLite's drivers do, and gives the last statement's result. Only
+// a single statement may have arguments.
+func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) (result tidewatch.StatementResult, err error) {
+	statements := []string{text}
+	if len(named) == 0 && strings.Contains(text, ";") {
+		statements = tidewatch.SplitSQL(text)
+	}
+	for _, statement := range statements {
+		if result, err = c.runWhenReady(ctx, statement, arguments(named)); err != nil {
+			return result, err
 		}
-		if err := db.Ready(ctx); err != nil {
-			return out, err
+	}
+	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && !c.session.InTransaction() {
+		*r = c.session.Saved()
+	}
+	return result, nil
+}
+
+// runWhenReady repeats a statement that the replica was not ready for. Such a statement
+// has saved nothing.
+func (c *conn) runWhenReady(ctx context.Context, text string, args []any) (tidewatch.StatementResult, error) {
+	for repeatable := !c.session.InTransaction(); ; {
+		result, err := c.session.Run(ctx, text, args...)
+		if !repeatable || !errors.Is(err, tidewatch.ErrCatchingUp) {
+			return result, err
+		}
+		if err := c.db.Ready(ctx); err != nil {
+			return result, err
 		}
 	}
 }
 
 func (c *conn) ExecContext(ctx context.Context, text string, named []driver.NamedValue) (driver.Result, error) {
-	args := arguments(named)
-	if c.tx != nil {
-		if err := c.tx.permits(text); err != nil {
-			return nil, err
-		}
-		n, err := c.tx.tx.Exec(ctx, text, args...)
-		return driver.RowsAffected(n), err
-	}
-	result, err := whenReady(ctx, c.db, func() (tidewatch.Result, error) { return c.db.Exec(ctx, text, args...) })
-	return driver.RowsAffected(result.RowsAffected), report(ctx, result, err)
-}
-
-func (c *conn) QueryContext(ctx context.Context, text string, named []driver.NamedValue) (driver.Rows, error) {
-	answer, err := c.query(ctx, text, arguments(named))
+	result, err := c.run(ctx, text, named)
 	if err != nil {
 		return nil, err
 	}
-	return &rows{answer.Columns, answer.Rows}, nil
+	return counts{c.session.LastInsertID(), result.RowsAffected}, nil
 }
 
-func (c *conn) query(ctx context.Context, text string, args []any) (tidewatch.Rows, error) {
-	switch {
-	case c.tx != nil:
-		if err := c.tx.permits(text); err != nil {
-			return tidewatch.Rows{}, err
-		}
-		return c.tx.tx.Query(ctx, text, args...)
-	case sandbox.IsWrite(text):
-		return c.writeReturning(ctx, text, args)
-	}
-	return whenReady(ctx, c.db, func() (tidewatch.Rows, error) { return c.db.Query(ctx, text, args...) })
-}
+type counts struct{ lastInsertID, rowsAffected int64 }
 
-// writeReturning runs a write with a RETURNING clause in a transaction of its own.
-func (c *conn) writeReturning(ctx context.Context, text string, args []any) (tidewatch.Rows, error) {
-	tx, err := c.BeginTx(ctx, driver.TxOptions{})
+func (c counts) LastInsertId() (int64, error) { return c.lastInsertID, nil }
+func (c counts) RowsAffected() (int64, error) { return c.rowsAffected, nil }
+
+func (c *conn) QueryContext(ctx context.Context, text string, named []driver.NamedValue) (driver.Rows, error) {
+	result, err := c.run(ctx, text, named)
 	if err != nil {
-		return tidewatch.Rows{}, err
+		return nil, err
 	}
-	answer, err := c.query(ctx, text, args)
-	if err != nil {
-		tx.Rollback()
-		return answer, err
-	}
-	return answer, tx.Commit()
+	return &rows{result.Columns, result.Types, result.Rows}, nil
 }
 
 func arguments(named []driver.NamedValue) []any {
@@ -121,52 +110,34 @@ func WithResult(ctx context.Context, r *tidewatch.Result) context.Context {
 	return context.WithValue(ctx, resultKey{}, r)
 }
 
-func report(ctx context.Context, result tidewatch.Result, err error) error {
-	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && err == nil {
-		*r = result
-	}
-	return err
-}
-
 type transaction struct {
-	conn     *conn
-	ctx      context.Context
-	tx       *tidewatch.Tx
-	readOnly bool
+	conn *conn
+	ctx  context.Context
 }
 
 func (c *conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(), driver.TxOptions{}) }
 
 func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, error) {
 	if level := sql.IsolationLevel(o.Isolation); level > sql.LevelRepeatableRead {
-		return nil, badRequest("isolation level %v cannot be had, as concurrent transactions merge: use the default", level)
+		return nil, badRequest("isolation level %v cannot be had, as the transactions of different devices merge: use the default", level)
 	}
-	tx, err := whenReady(ctx, c.db, func() (*tidewatch.Tx, error) { return c.db.Begin(ctx) })
-	if err != nil {
+	begin := "BEGIN"
+	if o.ReadOnly {
+		begin = "BEGIN READONLY"
+	}
+	if _, err := c.runWhenReady(ctx, begin, nil); err != nil {
 		return nil, err
 	}
-	c.tx = &transaction{c, ctx, tx, o.ReadOnly}
-	return c.tx, nil
+	return transaction{c, ctx}, nil
 }
 
-func (t *transaction) permits(text string) error {
-	if t.readOnly && sandbox.IsWrite(text) {
-		return badRequest("the transaction is read-only")
-	}
-	return nil
-}
-
-func (t *transaction) Commit() error {
+func (t transaction) Commit() error {
 	defer t.Rollback()
-	result, err := t.tx.Commit()
-	return report(t.ctx, result, err)
+	_, err := t.conn.run(t.ctx, "COMMIT", nil)
+	return err
 }
 
-func (t *transaction) Rollback() error {
-	t.conn.tx = nil
-	t.tx.Rollback()
-	return nil
-}
+func (t transaction) Rollback() error { return t.conn.Close() }
 
 // A statement is only its text: the replica keeps compiled statements itself.
 type statement struct {

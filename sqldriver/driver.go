@@ -14,13 +14,18 @@
 // # Transactions
 //
 // A transaction reads the tables as they were when it began, with its own
-// writes on top. It holds no lock. Commit checks the policies and saves every
-// write as one operation, which other replicas show whole or not at all.
+// writes on top, and may have savepoints. Commit checks the policies and saves
+// every write as one operation, which other replicas show whole or not at all.
 //
-// Transactions do not conflict: they merge, as writes on different devices do.
-// So a transaction cannot keep another from acting on what both have read, and
-// levels of isolation that promise that are refused. Use a COUNTER for a number
-// that several writers change.
+// One replica's transactions are serial, as SQLite's are: see [tidewatch.Tx].
+// Those of different devices merge, so a transaction cannot keep another device
+// from acting on what both have read, and levels of isolation that promise that
+// are refused. Use a COUNTER for a number that several devices change.
+//
+// # Times
+//
+// A time.Time is stored as text, and is read back from a column that is declared
+// DATE, DATETIME or TIMESTAMP. For any other column, scan into a [Time].
 package sqldriver
 
 import (
@@ -44,8 +49,10 @@ func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db}) }
 
 type connector struct{ db *tidewatch.DB }
 
-func (c connector) Connect(context.Context) (driver.Conn, error) { return &conn{db: c.db}, nil }
-func (c connector) Driver() driver.Driver                        { return folderDriver{} }
+func (c connector) Connect(context.Context) (driver.Conn, error) {
+	return &conn{c.db, c.db.Session()}, nil
+}
+func (c connector) Driver() driver.Driver { return folderDriver{} }
 
 // An owner is a connector whose replica closes with its sql.DB.
 type owner struct{ connector }

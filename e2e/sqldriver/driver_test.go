@@ -170,7 +170,7 @@ func TestUnfinishedTransactionsWriteNothing(t *testing.T) {
 	}
 }
 
-func TestConcurrentTransactionsMerge(t *testing.T) {
+func TestConcurrentTransactionsTakeTurns(t *testing.T) {
 	p := newPair(t)
 	var count int
 	must(0, p.laptop.Get(&count, add+` RETURNING count`, "home", "eggs", 100))
@@ -179,8 +179,10 @@ func TestConcurrentTransactionsMerge(t *testing.T) {
 	var writers sync.WaitGroup
 	for range 8 {
 		tx := p.laptop.MustBegin()
-		tx.MustExec(`UPDATE items SET count = count - 1`)
-		writers.Go(func() { must(0, tx.Commit()) })
+		writers.Go(func() {
+			tx.MustExec(`UPDATE items SET count = count - 1`)
+			must(0, tx.Commit())
+		})
 	}
 	writers.Wait()
 	wantStock(t, p.laptop, fmt.Sprintf("[eggs=%d]", count-8))

@@ -37,6 +37,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/node/invite"
@@ -104,6 +106,7 @@ type Node struct {
 	shown     shown
 	readiness readiness
 	writes    writeQueue
+	writeLock writeLock
 	members   members
 	invites   *invite.Book
 	streams   atomic.Int64
@@ -133,9 +136,10 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n := &Node{
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
 		replica: r, links: map[gossip.LinkID]*transport.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
-		shown:  shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
-		saves:  saveCounts{since: time.Now()},
-		writes: writeQueue{turn: make(chan struct{}, 1)},
+		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
+		saves:     saveCounts{since: time.Now()},
+		writes:    writeQueue{turn: make(chan struct{}, 1)},
+		writeLock: writeLock{shares: semaphore.NewWeighted(exclusive)},
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)

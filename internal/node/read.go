@@ -26,6 +26,7 @@ func (q *Query) past() bool { return len(q.At)+len(q.From) > 0 }
 // Rows is a query's answer.
 type Rows struct {
 	Columns []string     `json:"columns"`
+	Types   []string     `json:"-"` // each column's declared type, or ""
 	Rows    [][]op.Value `json:"rows"`
 	// Position counts the operations that were visible.
 	Position int64 `json:"position"`
@@ -37,7 +38,7 @@ func newRows(r sandbox.Result, position replica.Pos, synced bool) Rows {
 	if r.Rows == nil {
 		r.Rows = [][]op.Value{}
 	}
-	return Rows{r.Columns, r.Rows, int64(position), synced}
+	return Rows{r.Columns, r.Types, r.Rows, int64(position), synced}
 }
 
 // Query runs a SELECT.

@@ -77,7 +77,7 @@ func (n *Node) stepForPeers() (*transport.Mesh, hold) {
 // giveWay lets go of the lock for writes that are waiting. That spares them the rest of
 // the peers' step, and costs the peers an fsync, so it is not done on a slow disk.
 func (n *Node) giveWay() {
-	if n.excess > 0 && n.writes.offers(false) {
+	if n.excess > 0 && n.writes.len() > 0 {
 		n.mu.Unlock()
 		runtime.Gosched() // or this goroutine would have the lock again at once
 		n.mu.Lock()

@@ -2,47 +2,102 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-var errTxDone = fmt.Errorf("%w: the transaction has ended", replica.ErrBadRequest)
+var (
+	errTxDone     = fmt.Errorf("%w: the transaction has ended", replica.ErrBadRequest)
+	errTxReadOnly = fmt.Errorf("%w: the transaction is read-only", replica.ErrBadRequest)
+	errTxIdle     = fmt.Errorf("%w: the transaction was rolled back, because it was idle for too long after it had begun to write", context.DeadlineExceeded)
+	errTxOutdated = fmt.Errorf("%w: database is locked: another write here has changed what this transaction read; roll back and try again, or use BEGIN IMMEDIATE", ErrOverloaded)
+)
 
-// A Tx is an interactive transaction. It holds no lock until Commit.
+// A TxMode says when a transaction takes the write lock.
+type TxMode uint8
+
+const (
+	Deferred  TxMode = iota // at its first write
+	Immediate               // at once
+	ReadOnly                // never
+)
+
+// A Tx is an interactive transaction. As in SQLite, only one at a time may write, so
+// the transactions of one replica are serial. Syncing goes on meanwhile.
 type Tx struct {
 	node   *Node
 	ctx    context.Context
+	mode   TxMode
 	synced bool
 
 	mu      sync.Mutex
-	draft   *replica.Draft // nil once it has ended
+	draft   *replica.Draft
+	ended   error // why it can no longer be used, or nil
 	unwatch func()
+
+	// Until it has the write lock, it has these.
+	epoch uint64 // the lock's, from before the draft began
+	reads []read
+
+	// From then on, it has these.
+	idle     *time.Timer
+	lastUsed time.Time
+}
+
+// A read is a statement that ran before its transaction had the write lock.
+type read struct {
+	statement sandbox.Statement
+	digest    [sha256.Size]byte // of its rows
+}
+
+func digestOf(result sandbox.Result) [sha256.Size]byte {
+	hash := sha256.New()
+	var b []byte
+	for _, row := range result.Rows {
+		for _, v := range row {
+			b = op.AppendValue(b[:0], v)
+			hash.Write(b)
+		}
+	}
+	return [sha256.Size]byte(hash.Sum(nil))
 }
 
 // Begin starts a transaction on the latest snapshot. It is rolled back if ctx
 // ends or the node stops.
-func (n *Node) Begin(ctx context.Context) (*Tx, error) {
-	return ready(ctx, n, nil, func(context.Context) (*Tx, error) {
-		synced := n.synced()
-		draft, err := n.newDraft()
-		if err != nil {
+func (n *Node) Begin(ctx context.Context) (*Tx, error) { return n.BeginMode(ctx, ctx, Deferred) }
+
+// BeginMode is Begin for a transaction that may outlive the call: it lasts until life ends.
+func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) (*Tx, error) {
+		t := &Tx{node: n, ctx: life, mode: mode, synced: n.synced(), epoch: n.writeLock.epoch()}
+		var err error
+		if t.draft, err = n.newDraft(); err != nil {
 			return nil, err
 		}
-		t := &Tx{node: n, ctx: ctx, synced: synced, draft: draft}
 		n.busy.Add(1) // until end
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		caller, node := context.AfterFunc(ctx, t.Rollback), context.AfterFunc(n.life, t.Rollback)
+		caller, node := context.AfterFunc(life, t.Rollback), context.AfterFunc(n.life, t.Rollback)
 		t.unwatch = func() { caller(); node() }
+		if mode == Immediate {
+			if err := t.lock(ctx); err != nil {
+				t.end(errTxDone)
+				return nil, err
+			}
+		}
 		return t, nil
 	})
 }
 
+// within runs one of the transaction's calls.
 func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error)) (T, error) {
 	return call(ctx, t.node, func(ctx context.Context) (out T, err error) {
 		t.mu.Lock()
@@ -50,34 +105,121 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 		if err := t.ctx.Err(); err != nil {
 			return out, err
 		}
-		if t.draft == nil {
-			return out, errTxDone
+		if t.ended != nil {
+			return out, t.ended
 		}
 		defer tuning.Watch()()
-		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
-		defer cancel()
+		defer func() { t.lastUsed = time.Now() }()
 		return f(ctx)
 	})
 }
 
-// Exec runs a statement, and says how many rows it affected.
-func (t *Tx) Exec(ctx context.Context, st sandbox.Statement) (int64, error) {
-	return within(ctx, t, func(ctx context.Context) (int64, error) { return t.draft.Exec(ctx, st) })
+// Run runs a statement. It also gives the rows as a query's answer.
+func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Result, rows Rows, err error) {
+	result, err = within(ctx, t, func(ctx context.Context) (sandbox.Result, error) {
+		if !t.isWriting() && sandbox.IsWrite(st.SQL) {
+			if err := t.lock(ctx); err != nil {
+				return sandbox.Result{}, err
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+		defer cancel()
+		result, err := t.draft.Run(ctx, st)
+		if err == nil && !t.isWriting() && t.mode != ReadOnly {
+			t.reads = append(t.reads, read{st, digestOf(result)})
+		}
+		rows = newRows(result, t.draft.Position(), t.synced)
+		return result, err
+	})
+	return result, rows, err
 }
 
-// Query runs a statement that returns rows.
-func (t *Tx) Query(ctx context.Context, st sandbox.Statement) (Rows, error) {
-	return within(ctx, t, func(ctx context.Context) (Rows, error) {
-		result, err := t.draft.Query(ctx, st)
-		return newRows(result, t.draft.Position(), t.synced), err
+func (t *Tx) isWriting() bool { return t.idle != nil }
+
+// lock takes the write lock. If there have been local writes since the transaction
+// began, it moves to a snapshot that has them, provided that it would have read the same.
+func (t *Tx) lock(ctx context.Context) error {
+	if t.mode == ReadOnly {
+		return errTxReadOnly
+	}
+	lock := &t.node.writeLock
+	if err := lock.acquire(ctx, exclusive); err != nil {
+		return err
+	}
+	if lock.epoch() != t.epoch || len(t.reads) == 0 {
+		if err := t.moveToLatest(ctx); err != nil {
+			lock.release(exclusive)
+			return err
+		}
+	}
+	t.reads, t.lastUsed = nil, time.Now()
+	t.idle = time.AfterFunc(limit.ContestedIdleTime, t.expire)
+	return nil
+}
+
+func (t *Tx) moveToLatest(ctx context.Context) error {
+	draft, err := t.node.newDraft()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+	defer cancel()
+	for _, r := range t.reads {
+		result, err := draft.Run(ctx, r.statement)
+		if err != nil || digestOf(result) != r.digest {
+			draft.Close()
+			return errTxOutdated
+		}
+	}
+	t.draft.Close()
+	t.draft = draft
+	return nil
+}
+
+// expire rolls the transaction back if it has held the write lock idly for too long.
+func (t *Tx) expire() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	idle := time.Since(t.lastUsed)
+	holdsOthersUp := idle >= limit.ContestedIdleTime && t.node.writeLock.isContested()
+	switch {
+	case t.ended != nil:
+	case holdsOthersUp || idle >= limit.IdleTime:
+		t.end(errTxIdle)
+	default:
+		t.idle.Reset(limit.ContestedIdleTime / 10)
+	}
+}
+
+// Describe compiles a statement, and says what it takes and gives.
+func (t *Tx) Describe(ctx context.Context, sql string) (sandbox.Description, error) {
+	return within(ctx, t, func(ctx context.Context) (sandbox.Description, error) {
+		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+		defer cancel()
+		return t.draft.Describe(ctx, sql)
 	})
+}
+
+// Savepoints is how many savepoints are open.
+func (t *Tx) Savepoints() int {
+	n, _ := within(t.ctx, t, func(context.Context) (int, error) { return t.draft.Savepoints(), nil })
+	return n
+}
+
+// CheckDeferred fails if a deferred foreign key is broken, and leaves the transaction open.
+func (t *Tx) CheckDeferred() error {
+	_, err := within(t.ctx, t, func(context.Context) (struct{}, error) { return struct{}{}, t.draft.CheckDeferred() })
+	return err
 }
 
 // Commit saves the transaction as one operation. It ends it either way.
 func (t *Tx) Commit() (replica.Result, error) {
 	return within(t.ctx, t, func(ctx context.Context) (replica.Result, error) {
-		defer t.end()
-		return inTurn(ctx, t.node, func() (replica.Result, error) { return t.node.saveDraft(ctx, t.draft, "") })
+		defer t.end(errTxDone)
+		if !t.isWriting() {
+			return replica.Result{}, nil
+		}
+		return t.node.saveDraft(ctx, t.draft, "")
 	})
 }
 
@@ -85,14 +227,18 @@ func (t *Tx) Commit() (replica.Result, error) {
 func (t *Tx) Rollback() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.draft != nil {
-		t.end()
+	if t.ended == nil {
+		t.end(errTxDone)
 	}
 }
 
-func (t *Tx) end() {
+func (t *Tx) end(reason error) {
+	t.ended = reason
 	t.unwatch()
 	t.draft.Close()
-	t.draft = nil
+	if t.isWriting() {
+		t.idle.Stop()
+		t.node.writeLock.release(exclusive)
+	}
 	t.node.busy.Done()
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +19,6 @@ type write struct {
 	ctx        context.Context
 	statements []sandbox.Statement
 	requestID  string
-	slow       bool // its SQL ran too long for a step
 
 	done   chan struct{} // closed once the fields below are final
 	result replica.Result
@@ -35,21 +33,17 @@ type writeQueue struct {
 
 	mu     sync.Mutex
 	writes []*write
-	held   bool // a slow write is running, and the rest must wait to see it
 
 	pushed int       // writes that have come
 	since  time.Time // from then on
 }
 
-func (q *writeQueue) push(w *write) error {
+// push queues a write. The write lock bounds how many there can be.
+func (q *writeQueue) push(w *write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.writes) >= limit.QueuedWrites {
-		return fmt.Errorf("%w: %d writes are queued", ErrOverloaded, len(q.writes))
-	}
 	q.writes = append(q.writes, w)
 	q.notePace()
-	return nil
 }
 
 // notePace asks for every core while writes come so fast that they could fill one
@@ -64,39 +58,17 @@ func (q *writeQueue) notePace() {
 	q.pushed, q.since = 0, time.Now()
 }
 
-// offers reports whether there is a write that may start, and is as slow as asked.
-func (q *writeQueue) offers(slow bool) bool {
+// pop takes the first write, or returns nil.
+func (q *writeQueue) pop() *write {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.offersLocked(slow)
-}
-
-func (q *writeQueue) offersLocked(slow bool) bool {
-	return !q.held && len(q.writes) > 0 && q.writes[0].slow == slow
-}
-
-// pop takes such a write, or returns nil. A slow one holds the rest until resume.
-func (q *writeQueue) pop(slow bool) *write {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !q.offersLocked(slow) {
+	if len(q.writes) == 0 {
 		return nil
 	}
 	w := q.writes[0]
-	q.writes[0], q.writes, q.held = nil, q.writes[1:], slow
+	q.writes[0] = nil
+	q.writes = q.writes[1:]
 	return w
-}
-
-func (q *writeQueue) resume() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.held = false
-}
-
-func (q *writeQueue) unpop(w *write) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.writes = slices.Insert(q.writes, 0, w)
 }
 
 // remove reports whether w was still waiting.
@@ -124,14 +96,29 @@ func (n *Node) Execute(ctx context.Context, statements []sandbox.Statement, afte
 			return replica.Result{}, err
 		}
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
-		if err := n.writes.push(w); err != nil {
-			return replica.Result{}, err
+		result, err := n.writeQuickly(w)
+		if errors.Is(err, errTooSlow) {
+			return n.writeSlowly(w)
 		}
-		if n.await(w); w.err == nil {
-			n.shown.reach(n.life, w.seen) // see save
-		}
-		return w.result, w.err
+		return result, err
 	})
+}
+
+// errTooSlow means that a write's SQL must run outside the step.
+var errTooSlow = errors.New("the SQL is too slow for a step")
+
+// writeQuickly has a step run and save a write.
+func (n *Node) writeQuickly(w *write) (replica.Result, error) {
+	if err := n.writeLock.acquire(w.ctx, shared); err != nil {
+		return replica.Result{}, err
+	}
+	defer n.writeLock.release(shared)
+	n.writes.push(w)
+	n.await(w)
+	if w.err == nil {
+		n.shown.reach(n.life, w.seen) // see save
+	}
+	return w.result, w.err
 }
 
 // await takes turns at writing until w is done. Once it has been staged, the end
@@ -165,12 +152,6 @@ func (n *Node) takeTurn(own *write) {
 	if own.finished() {
 		return
 	}
-	if w := n.writes.pop(true); w != nil {
-		w.result, w.err = n.writeSlowly(w)
-		n.writes.resume()
-		close(w.done)
-		return
-	}
 	var g group
 	err := n.stepWith(func(now time.Time) (err error) {
 		if !own.finished() { // the peers' step may have taken it along
@@ -201,7 +182,7 @@ func (g group) finish(err error) {
 
 // stageQueued stages the writes at the front of the queue. Nothing may be staged.
 func (n *Node) stageQueued(now time.Time) (g group, err error) {
-	if !n.writes.offers(false) {
+	if n.writes.len() == 0 {
 		return nil, nil
 	}
 	err = n.projector.withTables(func(latest *replica.Snapshot) (err error) {
@@ -220,7 +201,7 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 	}
 	defer g.Close()
 	for start := time.Now(); len(staged) < limit.GroupWrites && g.Err() == nil && time.Since(start) < limit.QuickWriteTime; {
-		w := n.writes.pop(false)
+		w := n.writes.pop()
 		if w == nil {
 			break
 		}
@@ -228,9 +209,7 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 		w.result, w.err = g.Stage(ctx, now, w.statements, w.requestID)
 		cancel()
 		if errors.Is(w.err, context.DeadlineExceeded) && w.ctx.Err() == nil {
-			w.slow, w.err = true, nil
-			n.writes.unpop(w)
-			break
+			w.err = errTooSlow
 		}
 		w.seen = n.replica.Log.Len()
 		staged = append(staged, w)
@@ -238,26 +217,26 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 	return staged, nil
 }
 
-// writeSlowly runs w's SQL outside the step. It holds the queue, so local writes
-// are still one after another.
+// writeSlowly runs w's SQL outside the step, while no other local write is in progress.
 func (n *Node) writeSlowly(w *write) (replica.Result, error) {
-	draft, err := locked(n, func() (*replica.Draft, error) {
-		if err := n.projector.settle(); err != nil { // it must see every earlier write
-			return nil, err
-		}
-		return n.newDraft()
-	})
+	if err := n.writeLock.acquire(w.ctx, exclusive); err != nil {
+		return replica.Result{}, err
+	}
+	defer n.writeLock.release(exclusive)
+	draft, err := n.newDraft()
 	if err != nil {
 		return replica.Result{}, err
 	}
 	defer draft.Close()
 	defer tuning.Watch()()
-	ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
-	defer cancel()
-	if err := draft.ExecAll(ctx, w.statements); err != nil {
-		return replica.Result{}, err
-	}
-	return n.saveDraft(w.ctx, draft, w.requestID)
+	return inTurn(w.ctx, n, func() (replica.Result, error) {
+		ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
+		defer cancel()
+		if err := draft.RunAll(ctx, w.statements); err != nil {
+			return replica.Result{}, err
+		}
+		return n.saveDraft(w.ctx, draft, w.requestID)
+	})
 }
 
 func (n *Node) newDraft() (*replica.Draft, error) {

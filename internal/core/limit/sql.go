@@ -1,5 +1,7 @@
 package limit
 
+import "time"
+
 // The page store. Like those in quota.go, these limits are local.
 const (
 	PageCacheBytes   = 2 << 20   // saved pages kept for all readers
@@ -17,13 +19,22 @@ const (
 
 // SQL from clients.
 const (
-	Queries          = 8        // running at once; others wait
-	Scratches        = 32       // open at once; others are refused
-	IdleConns        = 2        // connections kept for queries, and as many for writes
-	CachedStatements = 64       // prepared statements kept by one connection
-	CachedSQLBytes   = 4 << 10  // a longer statement is not kept
-	SQLBytes         = 2 << 20  // one statement's text
-	SQLValueBytes    = 16 << 20 // any value or row that a statement makes
-	SQLDepth         = 500      // the depth of an expression
-	ResultBytes      = 64 << 20 // one query's result in memory
+	Queries             = 8         // running at once; others wait
+	Scratches           = 32        // open at once; others are refused
+	IdleConns           = 2         // connections kept for queries, and as many for writes
+	CachedStatements    = 64        // prepared statements kept by one connection
+	CachedSQLBytes      = 4 << 10   // a longer statement is not kept
+	SQLBytes            = 2 << 20   // one statement's text
+	SQLValueBytes       = 16 << 20  // any value or row that a statement makes
+	SQLDepth            = 500       // the depth of an expression
+	ResultBytes         = 64 << 20  // one query's result in memory
+	WrittenBytes        = 32 << 20  // all that a transaction's statements write, before it is netted
+	TouchedRows         = 2_000_000 // changes of rows in a transaction, those of cascades included
+	RememberedBytes     = 1 << 20   // the results of a transaction that has a request id
+	RememberedIdleBytes = 256       // the same, if it wrote nothing; a retry gets no longer ones
+
+	InterruptGrace    = 20 * time.Millisecond // for SQLite to notice an interrupt, before it is halted
+	WriteLockWait     = 30 * time.Second      // a write waits for an interactive transaction
+	ContestedIdleTime = 5 * time.Second       // a transaction that has written may be idle while other writes wait
+	IdleTime          = time.Minute           // and while none does
 )

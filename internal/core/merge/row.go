@@ -18,13 +18,13 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// Existence is the slot that inserts set to Present and deletes to Absent.
+// Existence is the slot that inserts set to Inserted and deletes to Deleted.
 const Existence = 0
 
 // The values of the Existence slot.
 var (
-	Present = op.Int(1)
-	Absent  = op.Value{}
+	Inserted = op.Int(1)
+	Deleted  = op.Value{}
 )
 
 // A Stamp names a write and gives its place in the order of writes: by time,
@@ -126,7 +126,7 @@ func (r *Row) Written() bool { return r.last.Pos != 0 }
 func (r *Row) Latest() int64 { return r.latest }
 
 // Exists reports whether the greatest live insert or delete is an insert.
-func (r *Row) Exists() bool { return r.Value(Existence, Absent) == Present }
+func (r *Row) Exists() bool { return r.Value(Existence, Deleted) == Inserted }
 
 // Winner is the greatest live write that sets the slot, or zero.
 func (r *Row) Winner(slot int) Stamp {

@@ -176,7 +176,7 @@ func TestFlipsDoNotReadTheHistory(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	w, r := &world{}, new(Row)
-	w.write(r, Stamp{5, 1, 1, 0}, Item{0, false, Present}, Item{1, true, op.Int(4)})
+	w.write(r, Stamp{5, 1, 1, 0}, Item{0, false, Inserted}, Item{1, true, op.Int(4)})
 	must(f, r.Spill(w))
 	w.write(r, Stamp{6, 2, 2, 1}, Item{1, false, op.Int(9)})
 	f.Add(r.Append(nil), w.chunks[0])

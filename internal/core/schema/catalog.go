@@ -77,7 +77,11 @@ type Table struct {
 	Indexes     []Index
 	Policies    []*Policy
 
-	checks []rule
+	// GeneratesKey says that the key is one INTEGER, which the writer picks if an insert leaves it out.
+	GeneratesKey bool
+
+	catalog *Catalog
+	checks  []rule
 
 	partitioned    bool // the table has PARTITION BY
 	partitionPlace int  // if so, that column's place in Key
@@ -92,6 +96,8 @@ type Column struct {
 	NotNull bool     // always so for keys and counters
 	Default op.Value // also what rows show that were inserted before the column was added
 	Cell    int      // index in Table.Cells, or -1 in the key
+
+	declared declaration
 }
 
 // A Cell is columns that are always written, and merged, together. Its
@@ -196,3 +202,9 @@ func shiftCase(s string, from, to byte) string {
 }
 
 func sameName(a, b string) bool { return len(a) == len(b) && fold(a) == fold(b) }
+
+// A declaration is how a column was written, where that matters to SQLite.
+type declaration struct {
+	integer bool // the type is spelt INTEGER
+	notNull bool
+}

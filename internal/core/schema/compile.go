@@ -54,6 +54,7 @@ func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	forEach(s.columns, c.column)
 	forEach(s.keys, c.key)
 	forEach(s.tables, c.requireKey)
+	forEach(s.withoutRowID, func(name token) { c.editTable(c.catalog.Table(name.text), func(t *Table) { t.GeneratesKey = false }) })
 	forEach(s.partitions, c.partition)
 	forEach(s.roles, func(d roleDecl) { c.requireRoot(allowanceDecl{d.name, d.allowance}) })
 	forEach(s.allowances, c.requireRoot)
@@ -161,6 +162,7 @@ func (c *compiler) table(name token) {
 func (c *compiler) column(d columnDecl) {
 	t := lookUpTable(c.catalog, d.table)
 	col := Column{Name: d.name.text, Type: d.typ, Counter: d.counter, NotNull: d.notNull || d.counter, Default: defaultOf(d)}
+	col.declared = declaration{d.integer, d.notNull}
 	col.ID = c.declare(d.name, "column", t.hasColumn(col.Name), len(t.Columns), limit.TableColumns)
 	switch {
 	case c.isNew(t.ID):

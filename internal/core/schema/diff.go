@@ -97,9 +97,9 @@ func (d *differ) tables() {
 	for _, t := range d.wanted.catalog.Tables {
 		td := tableDiffer{
 			differ: d, at: d.wanted.made[t.ID],
-			was:   speller{d.current, d.current.Table(t.Name), true},
-			now:   speller{d.wanted.catalog, t, true},
-			spell: speller{d.wanted.catalog, t, false},
+			was:   speller{catalog: d.current, table: d.current.Table(t.Name), folded: true},
+			now:   speller{catalog: d.wanted.catalog, table: t, folded: true},
+			spell: speller{catalog: d.wanted.catalog, table: t},
 		}
 		if td.was.table == nil {
 			d.emit(td.at, td.spell.createTable(), "create table %s", t.Name)

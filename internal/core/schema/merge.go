@@ -89,7 +89,7 @@ func (c *Catalog) addRole(r Role) {
 }
 
 func (c *Catalog) addTable(id TableID, name string) {
-	t := &Table{ID: id, Number: len(c.Tables), Name: freeName(name, id, c.hasTableOrIndex)}
+	t := &Table{ID: id, Number: len(c.Tables), Name: freeName(name, id, c.hasTableOrIndex), catalog: c}
 	c.Tables = append(c.Tables, t)
 	c.tableNames[fold(t.Name)], c.tableIDs[id] = t, t
 }
@@ -108,6 +108,7 @@ func (t *Table) addColumn(c Column) {
 
 func (t *Table) setKey(columns []ColumnID) {
 	t.Key = t.numbers(columns)
+	t.GeneratesKey = len(t.Key) == 1 && t.Columns[t.Key[0]].declared.integer
 	for _, number := range t.Key {
 		t.Columns[number].NotNull = true
 	}

@@ -42,13 +42,14 @@ type speller struct {
 	catalog *Catalog
 	table   *Table
 	folded  bool // names in lowercase, for comparing
+	quoted  bool // every name in quotes, since SQLite has more keywords
 }
 
 func (s speller) name(name string) string {
 	if s.folded {
 		name = fold(name)
 	}
-	bare := !isDigit(name[0]) && skipWhile(name, 0, isWordByte) == len(name)
+	bare := !s.quoted && !isDigit(name[0]) && skipWhile(name, 0, isWordByte) == len(name)
 	if word := upper(name); bare && !slices.Contains(reserved, word) && word != "INSERT" && word != "DELETE" {
 		return name
 	}
@@ -98,7 +99,14 @@ func (s speller) createTable() string {
 		lines = append(lines, s.column(c))
 	}
 	lines = slices.Concat(lines, []string{s.primaryKey()}, s.foreignKeys(), s.checks())
-	return "CREATE TABLE " + s.name(s.table.Name) + " (\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.partition()
+	text := "CREATE TABLE " + s.name(s.table.Name) + " (\n  " + strings.Join(lines, ",\n  ") + "\n)"
+	if key := s.table.Key; !s.table.GeneratesKey && (s.quoted || len(key) == 1 && s.table.Columns[key[0]].Type == op.TypeInt) {
+		text += " WITHOUT ROWID"
+	}
+	if s.quoted {
+		return text
+	}
+	return text + s.partition()
 }
 
 // partition spells the PARTITION BY clause with a space before it, if there is one.
@@ -241,4 +249,16 @@ func (s speller) token(t token, m mention, call bool) string {
 		return op.Blob([]byte(t.text)).String()
 	}
 	return upper(t.text)
+}
+
+// SQLite is the statement that creates the table in SQLite, which enforces its
+// constraints on the writer's copy.
+func (t *Table) SQLite() string {
+	return speller{catalog: t.catalog, table: t, quoted: true}.createTable()
+}
+
+// NullableKey lists the key's columns that were not declared NOT NULL. SQLite would
+// let them hold NULL, and here they cannot.
+func (t *Table) NullableKey() []int {
+	return slices.DeleteFunc(slices.Clone(t.Key), func(n int) bool { return t.GeneratesKey || t.Columns[n].declared.notNull })
 }

@@ -5,17 +5,18 @@ import "tidewatch.example/tidewatch/internal/core/op"
 // A script is a text's declarations, by kind, each in the order written. No
 // name in it has been looked up.
 type script struct {
-	roles       []roleDecl
-	allowances  []allowanceDecl // of ALTER ROLE
-	tables      []token
-	partitions  []partitionDecl
-	columns     []columnDecl
-	keys        []keyDecl
-	foreignKeys []foreignKeyDecl
-	checks      []checkDecl
-	indexes     []indexDecl
-	drops       []policyName
-	policies    []policyDecl
+	roles        []roleDecl
+	allowances   []allowanceDecl // of ALTER ROLE
+	tables       []token
+	withoutRowID []token
+	partitions   []partitionDecl
+	columns      []columnDecl
+	keys         []keyDecl
+	foreignKeys  []foreignKeyDecl
+	checks       []checkDecl
+	indexes      []indexDecl
+	drops        []policyName
+	policies     []policyDecl
 }
 
 type roleDecl struct {
@@ -28,6 +29,7 @@ type columnDecl struct {
 	table, name      token
 	typ              op.Type
 	counter, notNull bool
+	integer          bool
 	value            *node // the DEFAULT, or nil
 }
 
@@ -145,6 +147,7 @@ func (p *parser) table(s *script) {
 		p.each(func() {
 			if !p.accept("STRICT") {
 				p.expect("WITHOUT ROWID")
+				s.withoutRowID = append(s.withoutRowID, table)
 			}
 		})
 	}
@@ -196,6 +199,7 @@ func (p *parser) constraintName() bool {
 func (p *parser) column(s *script, table token) {
 	d := columnDecl{table: table, name: p.newName("column")}
 	d.counter = p.sees("COUNTER")
+	d.integer = p.sees("INTEGER")
 	d.typ = p.columnType()
 	for {
 		named := p.constraintName()

@@ -17,7 +17,7 @@ import (
 // It has no journal, which would copy every page that a transaction changes.
 // ROLLBACK works all the same, but savepoints do not, and a statement that fails
 // may be half done: roll the transaction back. To have those, set PRAGMA
-// journal_mode=MEMORY. Foreign keys are off.
+// journal_mode=DELETE. Foreign keys, CHECKs and triggers are off until Enforce.
 type Conn struct {
 	*sqlite3.Conn
 	file   *file
@@ -38,19 +38,29 @@ var connections atomic.Uint64
 func (s *Store) NewConn() (*Conn, error) { return s.connect(forkTuning) }
 
 func (s *Store) connect(t tuning) (*Conn, error) {
-	c := &Conn{file: &file{slots: s.slots, tuning: t, fault: new(error)}, vfs: fmt.Sprint("tidewatch-", connections.Add(1))}
+	c := &Conn{file: &file{slots: s.slots, tuning: t, fault: new(error), halter: new(halter)}, vfs: fmt.Sprint("tidewatch-", connections.Add(1))}
 	vfs.Register(c.vfs, system{c.file})
 	var err error
 	c.Conn, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), t.heapBytes), "file:"+mainName+"?vfs="+c.vfs)
 	if err == nil {
 		err = c.Exec(fmt.Sprintf(`PRAGMA page_size=%d; PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF;
-			PRAGMA foreign_keys=OFF; PRAGMA cache_size=%d`, Size, t.cacheBytes/Size))
+			PRAGMA cache_size=%d`, Size, t.cacheBytes/Size))
+	}
+	if err == nil {
+		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn))
 	}
 	if err != nil {
 		_ = c.Close()
 		return nil, fmt.Errorf("connect to SQLite: %w", err)
 	}
 	return c, nil
+}
+
+// Enforce turns foreign keys, CHECKs and triggers on or off.
+func (c *Conn) Enforce(on bool) error {
+	_, keys := c.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
+	_, triggers := c.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, on)
+	return errors.Join(keys, triggers, c.Exec(fmt.Sprint("PRAGMA ignore_check_constraints=", !on)))
 }
 
 // Attach moves the connection to a snapshot of its store, which it retains. Any

@@ -74,8 +74,9 @@ type file struct {
 	pending   layer  // its shape is the file's
 	leaving   *spill // the writer's pending pages that are on their way to disk
 	temporary bool
-	fault     *error // the connection's last, as the driver loses it
-	unspilled int    // pages that the writer failed to spill, and keeps in memory
+	fault     *error  // the connection's last, as the driver loses it
+	halter    *halter // the connection's
+	unspilled int     // pages that the writer failed to spill, and keeps in memory
 
 	reads   []uint32
 	readAll bool
@@ -128,6 +129,10 @@ func (f *file) fail(err error) error {
 }
 
 func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
+	if err := f.halter.enter(); err != nil {
+		return 0, err
+	}
+	defer f.halter.leave()
 	want := len(b)
 	b = b[:max(0, min(int64(want), f.pending.size-off))]
 	for done < len(b) {
@@ -152,6 +157,10 @@ func (f *file) ReadAt(b []byte, off int64) (done int, err error) {
 }
 
 func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
+	if err := f.halter.enter(); err != nil {
+		return 0, err
+	}
+	defer f.halter.leave()
 	if err := f.makeRoom(); err != nil {
 		return 0, f.fail(err)
 	}
@@ -230,17 +239,17 @@ func (*file) DeviceCharacteristics() vfs.DeviceCharacteristic {
 	return vfs.IOCAP_POWERSAFE_OVERWRITE | vfs.IOCAP_SAFE_APPEND | vfs.IOCAP_SEQUENTIAL
 }
 
-// A system is one connection's whole file system: its database, and nameless
-// temporary files. Nothing leads from it to the real one.
+// A system is one connection's whole file system: its database, and temporary
+// files, its journal among them. Nothing leads from it to the real one.
 type system struct{ main *file }
 
 const mainName = "main"
 
 func (s system) Open(name string, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
 	switch {
-	case name == "":
+	case name == "" || flags&vfs.OPEN_MAIN_JOURNAL != 0:
 		t := tuning{spillBytes: limit.ConnSpillBytes, writer: s.main.writer}
-		return &file{slots: s.main.slots, tuning: t, temporary: true, fault: s.main.fault}, flags, nil
+		return &file{slots: s.main.slots, tuning: t, temporary: true, fault: s.main.fault, halter: s.main.halter}, flags, nil
 	case name == mainName && flags&vfs.OPEN_MAIN_DB != 0:
 		return s.main, flags, nil
 	}

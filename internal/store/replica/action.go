@@ -131,7 +131,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	result := r.answer(a.RequestID, p, 0)
+	result := r.answer(a.RequestID, p, 0, nil)
 	result.Warning = plan.warning
 	return result, nil
 }
@@ -289,5 +289,5 @@ func (r *Replica) StageProposal(v op.Verified) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return r.answer("", p, 0), nil
+	return r.answer("", p, 0, nil), nil
 }

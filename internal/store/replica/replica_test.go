@@ -301,7 +301,7 @@ func TestADraftAddsToARowThatArrivedMeanwhile(t *testing.T) {
 	b.pull(a)
 	draft := must(b.latest.NewDraft())
 	defer draft.Close()
-	must(draft.Exec(t.Context(), sandbox.Statement{SQL: `INSERT INTO stock VALUES ('north', 'new', 2), ('north', 'old', 2)`}))
+	must(draft.Run(t.Context(), sandbox.Statement{SQL: `INSERT INTO stock VALUES ('north', 'new', 2), ('north', 'old', 2)`}))
 	a.exec(`INSERT INTO stock VALUES ('north', 'new', 5)`)
 	b.pull(a)
 	must(draft.Stage(t.Context(), b.Replica, epoch, ""))
@@ -313,7 +313,7 @@ func TestADraftDoesNotOutliveItsSchema(t *testing.T) {
 	a, _ := pair(t)
 	draft := must(a.latest.NewDraft())
 	defer draft.Close()
-	must(draft.Exec(t.Context(), sandbox.Statement{SQL: `INSERT INTO stock VALUES ('north', 'a', 2)`}))
+	must(draft.Run(t.Context(), sandbox.Statement{SQL: `INSERT INTO stock VALUES ('north', 'a', 2)`}))
 	must(a.StageAction(epoch, Action{Schema: testSchema + `CREATE TABLE more (id INTEGER NOT NULL, PRIMARY KEY (id));`}))
 	must(0, a.commit())
 	if _, err := draft.Stage(t.Context(), a.Replica, epoch, ""); !errors.Is(err, ErrSchemaChanged) {

@@ -33,9 +33,11 @@ type answer struct {
 	witness      op.ID
 	wrote        bool
 	rowsAffected uint32
-	inLog        Pos // where the log holds it as a memo, if it does
+	inLog        Pos    // where the log holds it as a memo, if it does
+	results      string // encoded, if no operation was written; they are not saved
 }
 
+// memoBytes is the length of a memo before its results.
 const memoBytes = len(requestKey{}) + 4
 
 func (a answer) memo() []byte { return binary.LittleEndian.AppendUint32(a.key[:], a.rowsAffected) }
@@ -55,7 +57,7 @@ func (a answer) encode() []byte {
 
 func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 	tagged := binary.LittleEndian.Uint64(b[48:])
-	a = answer{requestKey(b[:16]), tagged >> 1, op.ID(b[16:48]), tagged&1 != 0, binary.LittleEndian.Uint32(b[56:]), 0}
+	a = answer{requestKey(b[:16]), tagged >> 1, op.ID(b[16:48]), tagged&1 != 0, binary.LittleEndian.Uint32(b[56:]), 0, ""}
 	return a, a.serial > 0 && binary.LittleEndian.Uint32(b[60:]) == crc32.ChecksumIEEE(b[:60])
 }
 
@@ -116,7 +118,7 @@ func (r *requests) recover(l *ledger.Ledger) error {
 	log := l.Log()
 	for p, record := range log.Scan(log.Len()-min(log.Len(), r.lag)+1, log.Len()) {
 		memo := l.Memo(p, record)
-		if len(memo) != memoBytes {
+		if len(memo) < memoBytes {
 			continue
 		}
 		a := answer{key: requestKey(memo), witness: log.ID(p), wrote: true, inLog: p}

@@ -7,18 +7,19 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A Result is what a write did. It is true once Commit has succeeded.
 type Result struct {
-	Op           *op.ID `json:"op"`
-	RowsAffected int64  `json:"rows_affected"`
+	Op           *op.ID
+	RowsAffected int64
+	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
 	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
-	Warning string `json:"warning,omitempty"`
+	Warning string
 }
 
 // answered returns the first answer to a request id, if it stands.
@@ -34,13 +35,33 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 	if !ok || r.Log.Find(a.witness) == 0 {
 		return Result{}, false
 	}
-	return a.result(), true
+	result := a.result()
+	result.Results = r.resultsOf(a)
+	return result, true
+}
+
+// resultsOf gives an answer's results. Those of a request that wrote nothing are kept
+// only in memory, and only if they are small.
+func (r *Replica) resultsOf(a answer) []sandbox.Result {
+	if !a.wrote {
+		return readResults([]byte(a.results))
+	}
+	p := r.Log.Find(a.witness)
+	record, err := r.Log.Read(p)
+	if err != nil {
+		return nil
+	}
+	memo := r.Ledger.Memo(p, record)
+	return readResults(memo[min(len(memo), memoBytes):])
 }
 
 // answer makes the result of an action that staged the operation at p, or of any
 // write that staged none if p is zero, and has Commit remember it.
-func (r *Replica) answer(requestID string, p Pos, rowsAffected int64) Result {
+func (r *Replica) answer(requestID string, p Pos, rowsAffected int64, results []byte) Result {
 	a := answer{wrote: p != 0, rowsAffected: uint32(rowsAffected)}
+	if len(results) <= limit.RememberedIdleBytes {
+		a.results = string(results)
+	}
 	if !a.wrote {
 		p = r.Log.Len()
 	}
@@ -57,6 +78,18 @@ func (a answer) result() Result {
 		return Result{RowsAffected: int64(a.rowsAffected)}
 	}
 	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected)}
+}
+
+// withResultsFor gives a retry the results that are known without having been kept: no
+// statement returned rows, and none changed any.
+func (r Result) withResultsFor(statements []sandbox.Statement) Result {
+	returnsRows := func(st sandbox.Statement) bool {
+		return !sandbox.IsWrite(st.SQL) || slices.Contains(sandbox.Words(st.SQL), "RETURNING")
+	}
+	if r.Results == nil && r.RowsAffected == 0 && !slices.ContainsFunc(statements, returnsRows) {
+		r.Results = slices.Repeat([]sandbox.Result{emptyResult()}, len(statements))
+	}
+	return r
 }
 
 // A Group stages transactions that will share one Commit. Each sees those before
@@ -81,17 +114,17 @@ func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.Statement, requestID string) (Result, error) {
 	r, d := g.replica, g.draft
 	if result, ok := r.answered(requestID); ok {
-		return result, nil
+		return result.withResultsFor(statements), nil
 	}
 	defer d.next()
-	if err := d.ExecAll(ctx, statements); err != nil {
+	if err := d.RunAll(ctx, statements); err != nil {
 		return Result{}, err
 	}
-	rows, err := d.scratch.Changes()
+	edits, err := d.scratch.Changes()
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := r.stageRows(now, d.base.view.Catalog, rows, nil, requestID, d.rowsAffected)
+	result, err := r.stageRows(now, d, edits, nil, requestID)
 	if err == nil {
 		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}
@@ -104,36 +137,52 @@ func (g *Group) Err() error { return g.draft.err }
 // Close frees the group. What it staged stays so.
 func (g *Group) Close() { g.draft.Close() }
 
-// stageRows stages rows as an operation, unless there are none. The inserts at
+// stageRows stages a draft's edits as an operation, unless there are none. The inserts at
 // the places in first add to their counters, whatever the tables hold.
-func (r *Replica) stageRows(now time.Time, catalog *schema.Catalog, rows op.Rows, first []int, requestID string, rowsAffected int64) (Result, error) {
-	if len(rows) == 0 {
-		return r.answer(requestID, 0, rowsAffected), nil
+func (r *Replica) stageRows(now time.Time, d *Draft, edits []merge.Edit, first []int, requestID string) (Result, error) {
+	var results []byte
+	if requestID != "" {
+		results = appendResults(nil, d.results)
 	}
+	if len(edits) == 0 {
+		result := r.answer(requestID, 0, d.rowsAffected, results)
+		result.Results = d.results
+		return result, nil
+	}
+	if len(results) > limit.RememberedBytes {
+		return Result{}, fmt.Errorf("%w: with a request id, a transaction may return %d MB; read the rest with a query", op.ErrTooLarge, limit.RememberedBytes>>20)
+	}
+	catalog := d.base.view.Catalog
+	rows := mapped(edits, func(e merge.Edit) op.Change {
+		e.Sets = slices.Clone(e.Sets)
+		return e.Change
+	})
 	undo, err := r.tables.Stamp(catalog, rows, millis(now))
 	if err != nil {
 		return Result{}, err
 	}
-	for _, i := range first {
-		for j := range rows[i].Sets {
-			set := &rows[i].Sets[j]
-			set.Add = catalog.Tables[rows[i].Table].Columns[set.Column].Counter
+	for i, e := range edits {
+		if e.Prior != merge.Absent || slices.Contains(first, i) {
+			rows[i].Sets = e.Sets
 		}
 	}
-	a := answer{wrote: true, rowsAffected: uint32(rowsAffected)}
+	a := answer{wrote: true, rowsAffected: uint32(d.rowsAffected)}
 	var memo []byte
 	if requestID != "" {
 		a.key = keyOfRequest(requestID)
-		memo = a.memo()
+		memo = append(a.memo(), results...)
 	}
 	if a.inLog, err = r.Ledger.WriteRows(r.Signer, millis(now), rows, memo); err != nil {
 		undo()
 		return Result{}, err
 	}
-	if a.witness = r.Log.ID(a.inLog); memo != nil {
+	a.witness = r.Log.ID(a.inLog)
+	if memo != nil {
 		r.answers = append(r.answers, a)
 	}
-	return a.result(), nil
+	result := a.result()
+	result.Results = d.results
+	return result, nil
 }
 
 // A Draft is a transaction on a private copy of a snapshot. Until Stage it needs
@@ -143,6 +192,7 @@ type Draft struct {
 	scratch      *sandbox.Scratch
 	begun        bool
 	rowsAffected int64
+	results      []sandbox.Result // of RunAll
 	err          error
 }
 
@@ -165,37 +215,58 @@ func (d *Draft) begin() error {
 // next undoes the transaction unless it was kept, and makes way for another.
 func (d *Draft) next() {
 	d.scratch.Undo()
-	d.begun, d.rowsAffected = false, 0
+	d.begun, d.rowsAffected, d.results = false, 0, nil
 }
 
-// Exec runs a statement, and says how many rows it affected.
-func (d *Draft) Exec(ctx context.Context, st sandbox.Statement) (int64, error) {
+// Run runs a statement.
+func (d *Draft) Run(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
 	if err := d.begin(); err != nil {
-		return 0, err
+		return sandbox.Result{}, err
 	}
-	n, err := d.scratch.Exec(ctx, st)
-	d.rowsAffected += n
-	return n, err
+	result, err := d.scratch.Run(ctx, st)
+	d.rowsAffected += result.RowsAffected
+	return result, err
 }
 
-// ExecAll runs statements until one fails.
-func (d *Draft) ExecAll(ctx context.Context, statements []sandbox.Statement) error {
+// RunAll runs statements until one fails, and keeps their results for Stage.
+func (d *Draft) RunAll(ctx context.Context, statements []sandbox.Statement) error {
+	bytes := 0
 	for i, st := range statements {
-		if _, err := d.Exec(ctx, st); err != nil && len(statements) > 1 {
+		if i > 0 {
+			st.Tally = d.results[i-1].Tally
+		}
+		result, err := d.Run(ctx, st)
+		if err != nil && len(statements) > 1 {
 			return fmt.Errorf("statement %d: %w", i+1, err)
 		} else if err != nil {
 			return err
 		}
+		bytes += result.Bytes()
+		if bytes > limit.ResultBytes {
+			return sandbox.ErrResultTooLarge
+		}
+		d.results = append(d.results, result)
 	}
 	return d.begin()
 }
 
-// Query runs a statement that returns rows.
-func (d *Draft) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+// Describe compiles a statement without running it.
+func (d *Draft) Describe(ctx context.Context, sql string) (sandbox.Description, error) {
 	if err := d.begin(); err != nil {
-		return sandbox.Result{}, err
+		return sandbox.Description{}, err
 	}
-	return d.scratch.Query(ctx, st)
+	return d.scratch.Describe(ctx, sql)
+}
+
+// Savepoints is how many savepoints are open.
+func (d *Draft) Savepoints() int { return d.scratch.Savepoints() }
+
+// CheckDeferred fails if a deferred foreign key is broken.
+func (d *Draft) CheckDeferred() error {
+	if err := d.begin(); err != nil {
+		return err
+	}
+	return d.scratch.CheckDeferred()
 }
 
 // Position is that of the snapshot that the draft began on.
@@ -219,29 +290,28 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	if err := d.begin(); err != nil {
 		return Result{}, err
 	}
-	rows, err := d.scratch.Changes()
+	edits, err := d.scratch.Changes()
 	if err != nil {
 		return Result{}, err
 	}
-	catalog := d.base.view.Catalog
-	if len(rows) > 0 && catalog.Hash() != r.Ledger.Catalog().Hash() {
+	if len(edits) > 0 && d.base.view.Catalog.Hash() != r.Ledger.Catalog().Hash() {
 		return Result{}, ErrSchemaChanged
 	}
-	first, err := d.firstInserts(ctx, r, rows)
+	first, err := d.firstInserts(ctx, r, edits)
 	if err != nil {
 		return Result{}, err
 	}
 	r.tables.Forget()
-	return r.stageRows(now, catalog, rows, first, requestID, d.rowsAffected)
+	return r.stageRows(now, d, edits, first, requestID)
 }
 
 // firstInserts finds the inserts of rows that nobody had written when the draft
 // began. Were they to recount, they would erase an addition that they never saw.
-func (d *Draft) firstInserts(ctx context.Context, r *Replica, rows op.Rows) (first []int, err error) {
-	adds := func(c op.Change) bool {
-		return c.Verb == op.Insert && slices.ContainsFunc(c.Sets, func(s op.Set) bool { return s.Add })
+func (d *Draft) firstInserts(ctx context.Context, r *Replica, edits []merge.Edit) (first []int, err error) {
+	adds := func(c merge.Edit) bool {
+		return c.Verb == op.Insert && c.Prior == merge.Absent && slices.ContainsFunc(c.Sets, func(s op.Set) bool { return s.Add })
 	}
-	if r.Log.Len() == d.Position() || !slices.ContainsFunc(rows, adds) {
+	if r.Log.Len() == d.Position() || !slices.ContainsFunc(edits, adds) {
 		return nil, nil
 	}
 	state, err := r.tables.Flush()
@@ -249,7 +319,7 @@ func (d *Draft) firstInserts(ctx context.Context, r *Replica, rows op.Rows) (fir
 		return nil, err
 	}
 	defer state.Release()
-	for i, c := range rows {
+	for i, c := range edits {
 		if !adds(c) {
 			continue
 		}

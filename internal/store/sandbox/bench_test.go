@@ -47,7 +47,7 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
 				s := f.begin()
-				_, err := s.Exec(b.Context(), Statement{SQL: sql(i), Params: []op.Value{op.Text("group-7")}})
+				_, err := s.Run(b.Context(), Statement{SQL: sql(i), Params: []op.Value{op.Text("group-7")}})
 				rows, _ := s.Changes()
 				if len(rows) != 1 || s.Keep() != nil {
 					b.Fatal(err)

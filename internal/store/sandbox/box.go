@@ -2,11 +2,12 @@
 //
 // A query reads one snapshot. A write runs on a Scratch, a private fork of a
 // snapshot, only so that its row changes can be captured: they reach the real
-// tables as an operation, by the same path as a peer's.
+// tables as an operation, by the same path as a peer's. SQLite itself enforces the
+// schema's constraints on the fork, so one device behaves as SQLite does.
 //
 // Tables whose names start with "_tw_" are internal and cannot be named. Those
-// that start with "tidewatch_" can be read. The rest are the app's. Nothing but
-// SELECT, INSERT, UPDATE and DELETE is allowed, one statement at a time.
+// that start with "tidewatch_" can be read. The rest are the app's. Statements
+// run one at a time.
 //
 // Errors wrap ErrSyntax, ErrBusy, schema.ErrConstraint, schema.ErrForbidden,
 // op.ErrTooLarge, pages.ErrDamaged or the context's error, or else the disk's if
@@ -15,7 +16,6 @@ package sandbox
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -24,26 +24,30 @@ import (
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-var (
-	// ErrSyntax means that SQLite could not compile or evaluate a statement, or
-	// that the parameters do not fit it.
-	ErrSyntax = errors.New("bad SQL")
-	// ErrBusy means that too many scratches are open.
-	ErrBusy = errors.New("too many open transactions")
-)
-
 // A Statement is one SQL statement and the values of its parameters.
 type Statement struct {
 	SQL    string
 	Params []op.Value          // in order, for the parameters that Named does not give
 	Named  map[string]op.Value // for :name, @name and $name, without the sign
+	Tally  Tally               // from the client's previous statement, if it had one
 }
 
-// A Result is all the rows that a statement returned.
+// A Result is what one statement returned and did.
 type Result struct {
 	Columns []string
+	Types   []string // each column's declared type, or "" for an expression
 	Rows    [][]op.Value
+	// RowsAffected leaves out what triggers and foreign keys did, as SQLite does.
+	RowsAffected int64
+	// LastInsertID is the INTEGER PRIMARY KEY of the last row that it inserted, or nil.
+	LastInsertID *int64
+	Tally        Tally // for the client's next statement
+
+	bytes int
 }
+
+// Bytes is about how much memory the rows take.
+func (r *Result) Bytes() int { return r.bytes }
 
 // Reads is what a query's result depends on. The zero Reads is always stale.
 type Reads struct{ set pages.ReadSet }
@@ -62,7 +66,7 @@ type Box struct {
 func New(store *pages.Store) *Box {
 	return &Box{
 		queries:   pool{store: store, turns: make(chan struct{}, limit.Queries)},
-		scratches: pool{store: store, turns: make(chan struct{}, limit.Scratches)},
+		scratches: pool{store: store, turns: make(chan struct{}, limit.Scratches), writes: true},
 	}
 }
 
@@ -92,7 +96,7 @@ func (b *Box) Query(ctx context.Context, snap *pages.Snapshot, st Statement) (Re
 		if err != nil {
 			return err
 		}
-		return c.run(p, st, &result)
+		return c.runClients(p, st, &result)
 	})
 	if err != nil {
 		return Result{}, Reads{}, err
@@ -102,8 +106,9 @@ func (b *Box) Query(ctx context.Context, snap *pages.Snapshot, st Statement) (Re
 
 // A pool bounds and reuses connections.
 type pool struct {
-	store *pages.Store
-	turns chan struct{} // holds a token for each user
+	store  *pages.Store
+	writes bool
+	turns  chan struct{} // holds a token for each user
 
 	mu     sync.Mutex
 	idle   []*conn // the last is the warmest
@@ -117,7 +122,7 @@ func (p *pool) get(snap *pages.Snapshot) (c *conn, err error) {
 	}
 	p.mu.Unlock()
 	if c == nil {
-		if c, err = dial(p.store); err != nil {
+		if c, err = dial(p.store, p.writes); err != nil {
 			return nil, err
 		}
 	}

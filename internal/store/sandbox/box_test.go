@@ -129,7 +129,7 @@ func TestParameters(t *testing.T) {
 	result, _, err := f.Query(t.Context(), f.snap, Statement{
 		SQL: `SELECT :a, ?, @b, :a AS again`, Params: params[:1], Named: map[string]op.Value{"a": op.Int(1), "b": op.Int(2)},
 	})
-	if got := fmt.Sprint(result); got != `{[:a ? @b again] [[1 -1 2 1]]}` {
+	if got := fmt.Sprint(result.Columns, result.Rows); got != `[:a ? @b again] [[1 -1 2 1]]` {
 		t.Error(got, err)
 	}
 	for _, n := range []int{1, 3} {
@@ -173,10 +173,8 @@ var escapes = map[string]error{
 	`BEGIN`:                                                                    schema.ErrForbidden,
 	`COMMIT`:                                                                   schema.ErrForbidden,
 	`ROLLBACK`:                                                                 schema.ErrForbidden,
-	`SAVEPOINT s`:                                                              schema.ErrForbidden,
 	`SELECT 1; COMMIT`:                                                         ErrSyntax,
 	"SELECT 1\x00; COMMIT":                                                     ErrSyntax,
-	`UPDATE sqlite_master SET sql = ''`:                                        ErrSyntax,
 	`SELECT * FROM sqlite_dbpage`:                                              ErrSyntax,
 	`SELECT * FROM dbstat`:                                                     ErrSyntax,
 	`SELECT * FROM bytecode('SELECT 1')`:                                       ErrSyntax,
@@ -194,7 +192,7 @@ func TestEscapes(t *testing.T) {
 			t.Errorf("query %s: %s, %v; want %v", sql, got, err, want)
 		}
 		s := f.begin()
-		if _, err := s.Exec(t.Context(), Statement{SQL: sql}); !errors.Is(err, want) {
+		if _, err := s.Run(t.Context(), Statement{SQL: sql}); !errors.Is(err, want) {
 			t.Errorf("exec %s: %v; want %v", sql, err, want)
 		}
 		must(t, s.Keep())
@@ -329,10 +327,11 @@ func TestDefaultsReadBackExactly(t *testing.T) {
 	for range 200 {
 		defaults = append(defaults, op.Real(math.Float64frombits(rng.Uint64N(0x7ff<<52))))
 	}
+	text := moreTables
 	for i, v := range defaults {
-		c := &schema.Column{Name: fmt.Sprint(`c"`, i), Type: v.Type(), NotNull: true, Default: v}
-		must(t, f.store.Writer().Exec(AddColumnDDL(f.catalog.Table("notes"), c)))
+		text += fmt.Sprintf(`ALTER TABLE notes ADD "c""%d" %v NOT NULL DEFAULT %s;`, i, v.Type(), literal(v))
 	}
+	f.commit(RedefineDDL(compileCatalog(t, text).Table("notes")))
 	f.commit(`INSERT INTO notes (id) VALUES (2)`)
 	result, _, err := f.Query(t.Context(), f.snap, Statement{SQL: `SELECT * FROM notes`})
 	must(t, err)

@@ -28,11 +28,16 @@ type conn struct {
 	plans map[planKey]*plan
 	clock uint64 // counts uses of plans
 
-	trusted   bool  // our own SQL is running
-	compiling *plan // where the authorizer notes what a statement writes
-	stop      stopper
-	broken    bool // SQLite panicked, and must not be called again
-	swollen   bool
+	trusted bool                       // our own SQL is running
+	onRead  func(table, column string) // is told of each column that a statement being compiled reads
+	stop    stopper
+	broken  bool // SQLite panicked, and must not be called again
+	swollen bool
+
+	// These belong to the client's statement that is running.
+	tally        Tally
+	totalAtStart int64 // SQLite's count of changes when it began
+	inserted     bool  // it has inserted a row that has a rowid
 }
 
 // A stopper is a context that can also be ended from inside SQLite's callbacks.
@@ -56,7 +61,7 @@ func (c *conn) fail(err error) {
 	}
 }
 
-func dial(store *pages.Store) (*conn, error) {
+func dial(store *pages.Store, writes bool) (*conn, error) {
 	db, err := store.NewConn()
 	if err != nil {
 		return nil, err
@@ -69,7 +74,11 @@ func dial(store *pages.Store) (*conn, error) {
 	db.PreUpdateHook(func(d sqlite3.PreUpdateData) { c.scratch.observe(&d) })
 	// Otherwise SQLite compiles a statement anew for each value of "LIMIT ?".
 	_, err = db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
-	if err = errors.Join(err, db.SetAuthorizer(c.authorize)); err != nil {
+	err = errors.Join(err, db.SetAuthorizer(c.authorize), c.defineFunctions())
+	if writes {
+		err = errors.Join(err, db.Enforce(true), db.Exec("PRAGMA journal_mode=DELETE"), c.defineSavepointTable())
+	}
+	if err != nil {
 		_ = db.Close()
 		return nil, fmt.Errorf("set up the sandbox: %w", err)
 	}
@@ -77,7 +86,7 @@ func dial(store *pages.Store) (*conn, error) {
 }
 
 // guarded runs work, which may run a client's SQL, and explains its error. The
-// driver panics when SQLite runs out of heap or of stack.
+// driver panics when SQLite runs out of heap or of stack, or is halted.
 func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 	start := time.Now()
 	c.trusted, c.stop = false, stopper{Context: ctx}
@@ -85,10 +94,14 @@ func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 		if r := recover(); r != nil {
 			c.broken = true
 			err = fmt.Errorf("%w: the statement needs more memory than it may have, so simplify it (%v)", op.ErrTooLarge, r)
+			if ctx.Err() != nil {
+				err = interrupted(ctx)
+			}
 		}
 		c.trusted, c.stop = true, stopper{Context: context.Background()}
 		c.swollen = c.swollen || time.Since(start) > swellTime
 	}()
+	defer c.db.Watch(ctx)()
 	err = work()
 	if c.stop.reason != nil {
 		return c.stop.reason
@@ -105,10 +118,10 @@ func (c *conn) explain(ctx context.Context, err error) error {
 	var kind error
 	switch {
 	case code == sqlite3.INTERRUPT && ctx.Err() != nil:
-		return fmt.Errorf("the statement was interrupted: %w", ctx.Err())
-	case code == sqlite3.ERROR || code == sqlite3.RANGE || code == sqlite3.MISMATCH:
+		return interrupted(ctx)
+	case code == sqlite3.ERROR || code == sqlite3.RANGE:
 		kind = ErrSyntax
-	case code == sqlite3.CONSTRAINT:
+	case code == sqlite3.CONSTRAINT || code == sqlite3.MISMATCH:
 		kind = schema.ErrConstraint
 	case code == sqlite3.TOOBIG:
 		kind = op.ErrTooLarge
@@ -118,7 +131,23 @@ func (c *conn) explain(ctx context.Context, err error) error {
 		return c.db.Cause(err)
 	}
 	message := strings.TrimPrefix(err.Error(), code.Error()+": ")
-	return fmt.Errorf("%w: %s", kind, strings.TrimPrefix(message, "sqlite3: "))
+	var extended sqlite3.ExtendedErrorCode
+	errors.As(err, &extended)
+	return fmt.Errorf("%w: %w", kind, &Refusal{extended, strings.TrimPrefix(message, "sqlite3: ")})
+}
+
+func interrupted(ctx context.Context) error {
+	return fmt.Errorf("the statement was interrupted: %w", ctx.Err())
+}
+
+// runClients runs a client's plan.
+func (c *conn) runClients(p *plan, st Statement, result *Result) error {
+	c.resumeTally(st.Tally)
+	err := c.run(p, st, result)
+	if err == nil {
+		c.finishTally(p, result)
+	}
+	return err
 }
 
 // run runs a plan to its end. Its rows go to result, if that is not nil.
@@ -157,25 +186,33 @@ func (c *conn) runOwn(result *Result, sql string, params ...op.Value) error {
 func collect(stmt *sqlite3.Stmt, result *Result) error {
 	more := stmt.Step() // which recompiles the statement if the schema has changed
 	n := stmt.ColumnCount()
-	result.Columns = make([]string, n)
-	for i := range n {
-		result.Columns[i] = stmt.ColumnName(i)
-	}
+	describeColumns(stmt, result)
+	result.Rows = [][]op.Value{}
 	var spare []op.Value
-	for size := 0; more; more = stmt.Step() {
+	for ; more; more = stmt.Step() {
 		if len(spare) < n {
 			spare = make([]op.Value, n*min(1+len(result.Rows), 16))
 		}
 		row := spare[:n:n]
 		spare = spare[n:]
-		size += int(unsafe.Sizeof(row))
+		result.bytes += int(unsafe.Sizeof(row))
 		for i := range row {
 			row[i] = Column(stmt, i)
-			if size += int(unsafe.Sizeof(row[i])) + len(row[i].Text()); size > limit.ResultBytes {
-				return fmt.Errorf("%w: the result has more than %d MB; read it in parts, with WHERE and LIMIT", op.ErrTooLarge, limit.ResultBytes>>20)
+			result.bytes += valueOverhead + len(row[i].Text())
+			if result.bytes > limit.ResultBytes {
+				return ErrResultTooLarge
 			}
 		}
 		result.Rows = append(result.Rows, row)
 	}
 	return stmt.Err()
+}
+
+func describeColumns(stmt *sqlite3.Stmt, result *Result) {
+	n := stmt.ColumnCount()
+	both := make([]string, 2*n)
+	result.Columns, result.Types = both[:n:n], both[n:]
+	for i := range n {
+		result.Columns[i], result.Types[i] = stmt.ColumnName(i), stmt.ColumnDeclType(i)
+	}
 }

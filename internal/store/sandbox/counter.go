@@ -8,149 +8,190 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// findAdditions marks the counters whose SET expression reads that same counter
-// of the row being updated.
-//
-// Whether a name means that row depends on aliases, subqueries and joins, so
-// SQLite is asked: an expression reads the counter if it fails to compile
-// against a table that lacks it.
-func (c *conn) findAdditions(p *plan, sql string) {
-	var u *update
-	for n, column := range p.table.Columns {
-		if !column.Counter || p.sets[n] == untouched {
-			continue
+// A setKind is what a statement's SET clause does to a column.
+type setKind uint8
+
+const (
+	untouched setKind = iota
+	assigned          // for a counter, a recount
+	added
+)
+
+// noteSets records in sets, by column, what a write's SET clauses do to a table.
+func (c *conn) noteSets(sets []setKind, w *write, t *schema.Table) error {
+	for _, a := range w.assignments {
+		n := t.Column(a.column)
+		if n < 0 {
+			continue // the key, as rowid
 		}
-		if u == nil {
-			u = parseUpdate(sql, p.table)
+		kind := assigned
+		if t.Columns[n].Counter {
+			kind = counterUse{c, w, t, n}.classify(a.value)
 		}
-		e := u.values[n]
-		mentions := slices.ContainsFunc(e, func(t token) bool { return strings.EqualFold(t.name(), column.Name) })
-		if mentions && !c.compiles(u.without(n, e)) {
-			p.sets[n] = added
+		name := t.Columns[n].Name
+		if kind == untouched {
+			return fmt.Errorf("%w: %s.%s is a COUNTER, and it is not plain whether %.80q adds to it or recounts it; "+
+				"write %[3]s = %[3]s + x or %[3]s = %[3]s - x to add, with any condition in WHERE, or a value that does not read %[3]s to recount",
+				ErrSyntax, t.Name, name, w.text(a.value))
 		}
+		if sets[n] != untouched && sets[n] != kind {
+			return fmt.Errorf("%w: one statement may both add to the COUNTER %s.%s and recount it; use two statements", ErrSyntax, t.Name, name)
+		}
+		sets[n] = kind
 	}
+	return nil
 }
 
-// An update is the parts of an UPDATE, or of an upsert, that give the names in
-// its SET clause their meaning.
-type update struct {
-	sql    string
+// A counterUse is a counter that a write sets.
+type counterUse struct {
+	conn   *conn
+	write  *write
 	table  *schema.Table
-	with   string // all before the verb
-	alias  string
-	from   string
-	upsert bool
-	values map[int][]token // the expression for each column
+	column int
 }
 
-// parseUpdate takes apart a statement that SQLite has accepted.
-func parseUpdate(sql string, t *schema.Table) *update {
-	u := &update{sql: sql, table: t, alias: Quote(t.Name), values: map[int][]token{}}
-	all := slices.Collect(tokens(sql))
-	_, rest := cut(all, 0, "UPDATE", "INSERT", "INTO")
-	if len(rest) == 0 {
-		return u
+// classify says whether an expression adds to the counter or recounts it. It returns
+// untouched for one that depends on the counter in any other way, such as
+// max(0, n - 1): on two devices, neither meaning would give what its author expects.
+func (u counterUse) classify(e []token) setKind {
+	own, others := u.reads(e)
+	switch {
+	case own && u.isAddition(e):
+		return added
+	case own || others:
+		return untouched
 	}
-	verb := len(all) - len(rest)
-	if rest[0].is("INTO") && verb > 0 {
-		verb-- // REPLACE, which is not reserved
-	}
-	u.with, u.upsert = sql[firstToken(sql).start:all[verb].start], !rest[0].is("UPDATE")
-
-	target, _ := cut(rest, 0, "SET", "(", "SELECT", "VALUES", "WITH")
-	if _, as := cut(target, 0, "AS"); len(as) > 1 {
-		u.alias = Quote(as[1].name())
-	}
-	// With only one key to conflict on, only an upsert's first SET can run.
-	if _, rest = cut(rest, 0, "SET"); len(rest) == 0 {
-		return u
-	}
-	sets, rest := cut(rest[1:], 0, "FROM", "WHERE", "RETURNING", "ON", ";")
-	if len(rest) > 0 && rest[0].is("FROM") {
-		from, _ := cut(rest[1:], 0, "WHERE", "RETURNING", ";")
-		u.from = ", " + u.spell(from)
-	}
-	for _, set := range list(sets, 0) {
-		u.assign(set)
-	}
-	return u
+	return assigned
 }
 
-// assign notes "a = x", "(a, b) = (x, y)" or "(a, b) = (SELECT ...)".
-func (u *update) assign(set []token) {
-	left, right := cut(set, 0, "=")
-	for len(right) > 0 && right[0].is("=") {
-		right = right[1:]
+// isAddition reports whether an expression that reads the counter is the counter, plus
+// or minus terms that do not read it.
+func (u counterUse) isAddition(e []token) bool {
+	if isSubquery(e) && len(unwrap(e)) < len(e) {
+		return false
 	}
-	names, values := list(inside(left), 1), list(inside(right), 1)
-	if len(names) < 2 || len(values) != len(names) || right[1].is("SELECT", "WITH", "VALUES") {
-		values = slices.Repeat([][]token{right}, len(names))
+	if inner := unwrap(e); len(inner) < len(e) {
+		return u.isAddition(inner)
 	}
-	for i, name := range names {
-		if len(name) > 0 {
-			u.values[u.table.Column(name[0].name())] = values[i]
+	terms := splitSum(e)
+	if len(terms) == 1 {
+		return isColumn(withoutFallback(e))
+	}
+	terms = slices.DeleteFunc(terms, func(t term) bool {
+		own, _ := u.reads(t.tokens)
+		return !own
+	})
+	return len(terms) == 1 && !terms[0].negative && u.isAddition(terms[0].tokens)
+}
+
+// reads reports whether an expression reads the counter of the row being updated, and
+// whether it reads that column by another way, such as a subquery or a join.
+//
+// What a name means depends on aliases, subqueries and joins, so SQLite is asked: the
+// expression is compiled against a row that lacks the counter.
+func (u counterUse) reads(e []token) (own, others bool) {
+	if !slices.ContainsFunc(e, token.isName) {
+		return false, false
+	}
+	c, t, w := u.conn, u.table, u.write
+	var rest []string
+	for n, column := range t.Columns {
+		if n != u.column {
+			rest = append(rest, "NULL AS "+Quote(column.Name))
 		}
 	}
-}
-
-// without is a query that has an expression among the same names as in the
-// statement, but for one column of the updated row.
-func (u *update) without(column int, e []token) string {
-	var others []int
-	for n := range u.table.Columns {
-		if n != column {
-			others = append(others, n)
+	for _, name := range rowIDNames {
+		if t.Column(name) < 0 {
+			rest = append(rest, "NULL AS "+name)
 		}
 	}
-	value := u.spell(e)
-	// Comparing it with itself lets it be a row of several values.
-	return fmt.Sprintf("%s SELECT (%s) IS (%s) FROM (SELECT %s FROM main.%s) AS %s%s",
-		u.with, value, value, joinColumns(u.table, others, "", ", "), Quote(u.table.Name), u.alias, u.from)
+	from := ""
+	if len(w.from) > 0 {
+		from = ", " + w.text(w.from)
+	}
+	// Comparing the expression with itself lets it be a row of several values.
+	probe := fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM (SELECT %s) AS %s%s",
+		w.with, u.spell(e), strings.Join(rest, ", "), Quote(w.alias), from)
+	c.onRead = func(table, column string) {
+		others = others || table == t.Name && column == t.Columns[u.column].Name
+	}
+	defer func() { c.onRead = nil }()
+	own = !c.compiles(probe)
+	return own, others
 }
 
-// spell gives the text of some tokens, with NULL for an upsert's excluded.column.
-func (u *update) spell(ts []token) string {
-	if len(ts) == 0 {
-		return ""
-	}
+// spell gives the text of an expression without "main.", and with NULL for an upsert's
+// excluded.column.
+func (u counterUse) spell(e []token) string {
 	var b strings.Builder
-	at := ts[0].start
-	for i := 0; i+2 < len(ts); i++ {
-		if u.upsert && strings.EqualFold(ts[i].name(), "excluded") && ts[i+1].is(".") {
-			b.WriteString(u.sql[at:ts[i].start] + " NULL ")
-			i += 2
-			at = ts[i].end()
+	at := e[0].start
+	for i := 0; i+2 < len(e); i++ {
+		switch qualifier := strings.ToLower(e[i].name()); {
+		case !e[i+1].is("."):
+		case qualifier == "excluded" && u.write.inserts:
+			b.WriteString(u.write.sql[at:e[i].start] + " NULL ")
+			at = e[i+2].end()
+		case qualifier == "main" && i+3 < len(e) && e[i+3].is("."):
+			b.WriteString(u.write.sql[at:e[i].start] + " ")
+			at = e[i+1].end()
 		}
 	}
-	return b.String() + u.sql[at:ts[len(ts)-1].end()]
+	return b.String() + u.write.sql[at:e[len(e)-1].end()]
 }
 
-// cut splits tokens before the first of some words at a depth.
-func cut(ts []token, depth int, words ...string) (before, rest []token) {
-	for i, t := range ts {
-		isOperator := i > 0 && t.is("FROM") && ts[i-1].is("DISTINCT")
-		if t.depth == depth && t.is(words...) && !isOperator {
-			return ts[:i], ts[i:]
+// A term is one operand of a sum.
+type term struct {
+	tokens   []token
+	negative bool
+}
+
+// looserThanSum lists the operators that bind less tightly than + and -.
+var looserThanSum = strings.Fields("& | < > = ! , AND OR NOT IS IN LIKE GLOB MATCH REGEXP BETWEEN ISNULL NOTNULL")
+
+// splitSum splits an expression at its outermost + and -. It gives a single term if the
+// outermost operator is another.
+func splitSum(e []token) []term {
+	terms := []term{{}}
+	cases := 0 // how many CASEs are open
+	for i, t := range e {
+		outermost := t.depth == e[0].depth && cases == 0
+		isSign := i == 0 || e[i-1].is("+", "-", "*", "/", "%", "~", "||", "->", "->>")
+		switch {
+		case outermost && t.is(looserThanSum...):
+			return []term{{tokens: e}}
+		case outermost && t.is("+", "-") && !isSign:
+			terms = append(terms, term{negative: t.is("-")})
+			continue
+		case t.is("CASE"):
+			cases++
+		case t.is("END") && cases > 0:
+			cases--
+		}
+		last := &terms[len(terms)-1]
+		last.tokens = append(last.tokens, t)
+	}
+	return terms
+}
+
+// withoutFallback turns coalesce(n, 0) into n. A counter is never NULL.
+func withoutFallback(e []token) []token {
+	if len(e) == 0 || !e[0].is("coalesce", "ifnull") {
+		return e
+	}
+	arguments := list(unwrap(e[1:]), e[0].depth+1)
+	isLiteral := len(arguments) == 2 && len(arguments[1]) == 1 && !arguments[1][0].isName()
+	if !isLiteral {
+		return e
+	}
+	return arguments[0]
+}
+
+// isColumn reports whether an expression is a name, qualified or not.
+func isColumn(e []token) bool {
+	for i, t := range e {
+		if t.is(".") != (i%2 == 1) {
+			return false
 		}
 	}
-	return ts, nil
-}
-
-// list splits tokens at the commas at a depth.
-func list(ts []token, depth int) (items [][]token) {
-	for {
-		item, rest := cut(ts, depth, ",")
-		if items = append(items, item); len(rest) == 0 {
-			return items
-		}
-		ts = rest[1:]
-	}
-}
-
-// inside drops the first and the last token if they are parentheses.
-func inside(ts []token) []token {
-	if len(ts) > 2 && ts[0].is("(") && ts[len(ts)-1].is(")") {
-		return ts[1 : len(ts)-1]
-	}
-	return ts
+	return len(e)%2 == 1
 }

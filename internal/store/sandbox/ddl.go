@@ -14,24 +14,35 @@ import (
 // Quote spells a name for SQLite.
 func Quote(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
-// DDL creates an app's table, without its indexes.
+// DDL creates an app's table, without its indexes. It has the table's constraints, which
+// SQLite enforces on a Scratch, and nowhere else.
 //
-// It has no CHECK and no foreign key, as SQLite does not decide those. Nor is it
-// STRICT, which would make adding a column scan the table: affinity converts
+// The table is not STRICT, which would make adding a column scan it. Affinity converts
 // what STRICT would, and a Scratch refuses what is left of another type.
-func DDL(t *schema.Table) string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "CREATE TABLE %s (", Quote(t.Name))
-	for _, c := range t.Columns {
-		b.WriteString(columnDDL(c) + ", ")
+func DDL(t *schema.Table) string { return t.SQLite() + ";\n" + keyGuards(t) }
+
+// keyGuards creates triggers that refuse NULL in a key that was not declared NOT NULL.
+// SQLite would store such a row, so OR IGNORE must not skip it silently.
+func keyGuards(t *schema.Table) string {
+	columns := t.NullableKey()
+	if len(columns) == 0 {
+		return ""
 	}
-	fmt.Fprintf(&b, "PRIMARY KEY (%s)) WITHOUT ROWID", joinColumns(t, t.Key, "", ", "))
-	return b.String()
+	isNull := "new." + joinColumns(t, columns, " IS NULL", " OR new.")
+	message := literal(op.Text("NOT NULL constraint failed: the primary key of " + t.Name))
+	rest := fmt.Sprintf("ON %s WHEN %s BEGIN SELECT RAISE(ABORT, %s); END;\n", Quote(t.Name), isNull, message)
+	return fmt.Sprintf("CREATE TRIGGER _tw_insert_%s BEFORE INSERT %s", t.ID, rest) +
+		fmt.Sprintf("CREATE TRIGGER _tw_update_%s BEFORE UPDATE OF %s %s", t.ID, joinColumns(t, columns, "", ", "), rest)
 }
 
-// AddColumnDDL appends a column to a table. It rewrites no rows.
-func AddColumnDDL(t *schema.Table, c *schema.Column) string {
-	return fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s", Quote(t.Name), columnDDL(c))
+// RedefineDDL brings a table up to t, which may have more columns at its end, and other
+// constraints. It rewrites no rows: this is what ALTER TABLE does inside, without its limits.
+// Creating a view is the way to tell every connection that the schema has changed.
+func RedefineDDL(t *schema.Table) string {
+	return fmt.Sprintf(`PRAGMA writable_schema=ON;
+		UPDATE sqlite_schema SET sql = %s WHERE type = 'table' AND name = %s;
+		PRAGMA writable_schema=RESET;
+		CREATE VIEW _tw_touch AS SELECT 1; DROP VIEW _tw_touch`, literal(op.Text(t.SQLite())), literal(op.Text(t.Name)))
 }
 
 // IndexDDL creates one of a table's indexes.
@@ -44,17 +55,6 @@ func IndexDDL(t *schema.Table, ix schema.Index) string {
 		}
 	}
 	return fmt.Sprintf("CREATE INDEX %s ON %s (%s)", Quote(ix.Name), Quote(t.Name), strings.Join(columns, ", "))
-}
-
-func columnDDL(c *schema.Column) string {
-	s := Quote(c.Name) + " " + c.Type.String()
-	if c.NotNull {
-		s += " NOT NULL"
-	}
-	if c.Default.Type() != op.TypeNull {
-		s += " DEFAULT " + literal(c.Default)
-	}
-	return s
 }
 
 func literal(v op.Value) string {

@@ -14,23 +14,14 @@ import (
 // A plan is a prepared statement, and what is known about it.
 type plan struct {
 	stmt   *sqlite3.Stmt
+	kind   Kind
 	cached bool
 	used   uint64
 
 	// A write has these.
 	catalog *schema.Catalog
-	table   *schema.Table
-	sets    []setKind // by column
+	sets    []setKind // by column of the table that it names
 }
-
-// A setKind is what a statement's SET clause does to a column.
-type setKind uint8
-
-const (
-	untouched setKind = iota
-	assigned          // for a counter, a recount
-	added
-)
 
 // Our own statements are cached apart, or a client could borrow a COMMIT.
 type planKey struct {
@@ -83,38 +74,56 @@ func (c *conn) evict(key planKey) {
 }
 
 func (c *conn) compile(sql string) (*plan, error) {
-	if !c.trusted {
-		if err := screen(sql); err != nil {
-			return nil, err
-		}
+	if c.trusted {
+		stmt, _, err := c.db.Prepare(sql)
+		return &plan{stmt: stmt}, err
 	}
-	p := new(plan)
-	c.compiling = p
+	p := &plan{kind: KindOf(sql)}
+	if err := c.screen(sql, p.kind); err != nil {
+		return nil, err
+	}
 	stmt, tail, err := c.db.Prepare(sql)
-	c.compiling = nil
 	if err != nil {
 		return nil, err
 	}
 	p.stmt = stmt
 	switch {
-	case c.trusted:
 	case stmt == nil:
 		err = fmt.Errorf("%w: there is no statement", ErrSyntax)
 	case firstToken(tail).text != "":
 		err = fmt.Errorf("%w: send one statement at a time", ErrSyntax)
 	default:
-		if err = c.checkNames(sql); err == nil && p.table != nil {
-			c.findAdditions(p, sql)
-		}
-		if c.stop.Err() != nil { // then those two heard wrong answers from compiles
-			err = sqlite3.INTERRUPT
-		}
+		err = c.checkNames(sql)
+	}
+	if err == nil && p.kind == Write {
+		err = c.planWrite(p, parseWrite(sql))
+	}
+	if c.stop.Err() != nil { // then those two heard wrong answers from compiles
+		err = sqlite3.INTERRUPT
 	}
 	if err != nil {
-		_ = stmt.Close()
+		_ = p.stmt.Close()
 		return nil, err
 	}
 	return p, nil
+}
+
+// planWrite completes the plan of a write that SQLite has accepted.
+func (c *conn) planWrite(p *plan, w *write) (err error) {
+	p.catalog = c.scratch.catalog
+	t := p.catalog.Table(w.table)
+	if t == nil {
+		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
+	}
+	p.sets = make([]setKind, len(t.Columns))
+	if err := c.noteSets(p.sets, w, t); err != nil {
+		return err
+	}
+	if w.inserts && t.GeneratesKey {
+		_ = p.stmt.Close()
+		p.stmt, _, err = c.db.Prepare(w.withGeneratedKeys(t))
+	}
+	return err
 }
 
 // compiles reports whether SQLite accepts a statement, without running it.

@@ -13,27 +13,31 @@ import (
 )
 
 var (
-	errVerb     = fmt.Errorf("%w: only SELECT, INSERT, UPDATE and DELETE are allowed; the schema is changed by a migration, and a request is already a transaction", schema.ErrForbidden)
+	errVerb     = fmt.Errorf("%w: only SELECT, INSERT, UPDATE, DELETE and savepoints are allowed; the schema is changed by a migration, and a request is already a transaction", schema.ErrForbidden)
 	errInternal = fmt.Errorf("%w: internal tables cannot be used", schema.ErrForbidden)
 	errReadOnly = fmt.Errorf("%w: a query cannot write; execute the statement instead", schema.ErrForbidden)
 )
 
 // screen refuses other kinds of statement by their first word. The authorizer
 // does not hear of them all: not of VACUUM, for one.
-func screen(sql string) error {
+func (c *conn) screen(sql string, kind Kind) error {
 	if len(sql) > limit.SQLBytes {
 		return fmt.Errorf("%w: a statement may have %d MB; pass large values as parameters", op.ErrTooLarge, limit.SQLBytes>>20)
 	}
 	if strings.IndexByte(sql, 0) >= 0 {
 		return fmt.Errorf("%w: the statement holds a NUL byte", ErrSyntax)
 	}
-	first := firstToken(sql)
-	if first.is("ALTER", "ANALYZE", "ATTACH", "BEGIN", "COMMIT", "CREATE", "DETACH", "DROP", "END",
-		"PRAGMA", "REINDEX", "RELEASE", "ROLLBACK", "SAVEPOINT", "VACUUM") {
+	switch first := firstToken(sql); kind {
+	case Write, Savepoint, Release, RollbackTo:
+		if c.scratch == nil {
+			return errReadOnly
+		}
+	case Read:
+		if first.text != "" && !first.is("SELECT", "VALUES", "WITH", "EXPLAIN") {
+			return fmt.Errorf("%w: a statement cannot start with %.40q", ErrSyntax, first.text)
+		}
+	default:
 		return errVerb
-	}
-	if first.text != "" && !first.is("SELECT", "VALUES", "WITH", "EXPLAIN", "INSERT", "REPLACE", "UPDATE", "DELETE") {
-		return fmt.Errorf("%w: a statement cannot start with %.40q", ErrSyntax, first.text)
 	}
 	return nil
 }
@@ -45,15 +49,15 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, 
 	}
 	var err error
 	switch action {
-	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION:
+	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION, sqlite3.AUTH_SAVEPOINT:
 	case sqlite3.AUTH_READ:
 		if isInternal(table) {
 			err = errInternal
+		} else if c.onRead != nil {
+			c.onRead(table, column)
 		}
-	case sqlite3.AUTH_INSERT, sqlite3.AUTH_DELETE:
-		err = c.authorizeWrite(table, "")
-	case sqlite3.AUTH_UPDATE:
-		err = c.authorizeWrite(table, column)
+	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
+		err = c.authorizeWrite(table)
 	default:
 		err = errVerb
 	}
@@ -64,21 +68,12 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, 
 	return sqlite3.AUTH_OK
 }
 
-func (c *conn) authorizeWrite(table, column string) error {
+func (c *conn) authorizeWrite(table string) error {
 	if c.scratch == nil {
 		return errReadOnly
 	}
-	t := c.scratch.catalog.Table(table)
-	if t == nil {
+	if c.scratch.catalog.Table(table) == nil {
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, table)
-	}
-	if p := c.compiling; p != nil {
-		if p.table == nil {
-			p.catalog, p.table, p.sets = c.scratch.catalog, t, make([]setKind, len(t.Columns))
-		}
-		if n := p.table.Column(column); n >= 0 {
-			p.sets[n] = assigned
-		}
 	}
 	return nil
 }

@@ -1,12 +1,15 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/op"
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -20,22 +23,21 @@ var (
 // after another, each seeing those that were kept. It is for one goroutine at
 // a time.
 //
-// A statement that fails before it has changed a row leaves its transaction as
-// it was. Any other failure aborts the transaction, which can then only be
-// undone. No failure affects the transactions that were kept.
+// A statement that SQLite refuses leaves its transaction as SQLite does. A write that is
+// interrupted, or that stores what no operation can carry, aborts the transaction, which
+// can then only be undone. No failure affects the transactions that were kept.
 type Scratch struct {
 	pool    *pool
 	conn    *conn // nil once closed
 	catalog *schema.Catalog
 
-	open    bool
-	aborted error
-	changes changeSet
-	running *plan // the client's write, while it runs
-	wrote   bool  // it has changed a row
+	open       bool
+	aborted    error
+	changes    changeSet
+	savepoints []mark // those that are open, outermost first
 
-	deleted       []rowRef // rows whose children have yet to be hidden
-	deletedBefore []rowRef // as of Begin
+	running *plan // the client's statement, while it runs
+	spoiled bool  // it has made a change that could not be captured
 }
 
 // Scratch forks a snapshot, whose tables are those of catalog. The caller must
@@ -69,9 +71,11 @@ func (s *Scratch) Close() {
 // all that follows, with the same error.
 func (s *Scratch) Begin() error {
 	s.Undo()
-	s.open, s.changes, s.deletedBefore = true, changeSet{}, slices.Clone(s.deleted)
-	if s.aborted = s.mend(); s.aborted == nil {
-		s.aborted = s.control("BEGIN")
+	s.open, s.spoiled = true, false
+	s.changes, s.savepoints = changeSet{catalog: s.catalog}, s.savepoints[:0]
+	s.aborted = s.mend()
+	if s.aborted == nil {
+		s.aborted = s.control("BEGIN", enlistSavepoints)
 	}
 	return s.aborted
 }
@@ -95,8 +99,16 @@ func (s *Scratch) mend() error {
 	return nil
 }
 
-func (s *Scratch) control(sql string) error {
-	return s.conn.guarded(context.Background(), func() error { return s.conn.runOwn(nil, sql) })
+// control runs statements of our own.
+func (s *Scratch) control(statements ...string) error {
+	return s.conn.guarded(context.Background(), func() error {
+		for _, sql := range statements {
+			if err := s.conn.runOwn(nil, sql); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (s *Scratch) usable() error {
@@ -125,79 +137,104 @@ func (s *Scratch) Undo() {
 	if !s.open {
 		return
 	}
-	s.open, s.deleted = false, s.deletedBefore
+	s.open = false
 	if c := s.conn; c != nil && !c.broken && !c.db.GetAutocommit() && s.control("ROLLBACK") != nil {
 		c.broken = true
 	}
 }
 
-// Exec runs a statement, and says how many rows it inserted, updated or deleted.
-func (s *Scratch) Exec(ctx context.Context, st Statement) (rowsAffected int64, err error) {
-	return s.run(ctx, st, nil)
-}
-
-// Query runs a statement that returns rows: a SELECT, or a write with RETURNING.
-func (s *Scratch) Query(ctx context.Context, st Statement) (Result, error) {
-	var result Result
-	if _, err := s.run(ctx, st, &result); err != nil {
+// Run runs a statement.
+func (s *Scratch) Run(ctx context.Context, st Statement) (Result, error) {
+	if err := s.usable(); err != nil {
 		return Result{}, err
 	}
-	return result, nil
-}
-
-func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (affected int64, err error) {
-	if err := s.usable(); err != nil {
-		return 0, err
-	}
 	c := s.conn
-	s.wrote = false
-	err = c.guarded(ctx, func() error {
-		if err := s.hideOrphans(); err != nil {
-			s.wrote = true
+	var result Result
+	err := c.guarded(ctx, func() (err error) {
+		if s.running, err = c.plan(st.SQL); err != nil {
 			return err
 		}
-		p, err := c.plan(st.SQL)
+		return c.runClients(s.running, st, &result)
+	})
+	isWrite := s.running != nil && s.running.kind == Write
+	s.running = nil
+	if err == nil {
+		return result, nil
+	}
+	// A write whose rows could not all be read has been carried out all the same.
+	isHalfDone := s.spoiled || isWrite && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
+	if isHalfDone || c.broken || c.db.GetAutocommit() {
+		s.aborted = fmt.Errorf("%w: %w", ErrAborted, err)
+	}
+	return Result{}, err
+}
+
+// A Description is what a statement takes and gives.
+type Description struct {
+	Params         []string // each parameter's name with its sign, or "" for a plain ?
+	Columns, Types []string
+	ReadOnly       bool
+	Explain        bool
+}
+
+// Describe compiles a statement without running it.
+func (s *Scratch) Describe(ctx context.Context, sql string) (Description, error) {
+	d := Description{ReadOnly: !IsWrite(sql), Explain: firstToken(sql).is("EXPLAIN")}
+	if kind := KindOf(sql); kind != Read && kind != Write {
+		return d, nil
+	}
+	if err := s.usable(); err != nil {
+		return d, err
+	}
+	err := s.conn.guarded(ctx, func() error {
+		p, err := s.conn.compile(sql)
 		if err != nil {
 			return err
 		}
-		s.running = p
-		err = c.run(p, st, result)
-		s.running = nil
-		if err != nil || !s.wrote {
-			return err
+		var result Result
+		describeColumns(p.stmt, &result)
+		d.Columns, d.Types = result.Columns, result.Types
+		for i := range p.stmt.BindCount() {
+			d.Params = append(d.Params, p.stmt.BindName(i+1))
 		}
-		affected = c.db.Changes()
-		return s.checkParents()
+		return p.stmt.Close()
 	})
-	s.running = nil
-	if err == nil {
-		return affected, nil
+	return d, err
+}
+
+// Savepoints is how many savepoints are open.
+func (s *Scratch) Savepoints() int { return len(s.savepoints) }
+
+// CheckDeferred fails if a deferred foreign key is broken. The transaction stays open.
+func (s *Scratch) CheckDeferred() error {
+	if err := s.usable(); err != nil {
+		return err
 	}
-	if s.wrote || c.broken || c.db.GetAutocommit() {
-		s.aborted = fmt.Errorf("the transaction was aborted: %w", err)
+	broken, _, err := s.conn.db.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false)
+	if broken > 0 {
+		return fmt.Errorf("%w: %w", schema.ErrConstraint, errForeignKey)
 	}
-	return 0, err
+	return err
 }
 
 // Changes is the net effect of the open transaction, checked by the catalog's
-// Validate: one change a row, in the order that rows were first written.
+// Validate: one edit a row, in the order that rows were first written.
 //
-// An update sets whole cells, those that SET named, whether or not their values
-// changed. A counter is added to if SET read it, and otherwise recounted. An
-// insert's counters are additions. A change of key is a delete and an insert.
-// Rows that a deleted parent hides are not changes. Lift is 0.
-func (s *Scratch) Changes() (op.Rows, error) {
-	if err := s.usable(); err != nil {
+// An update sets whole cells: those that SET named, whether or not their values
+// changed, and those that a trigger or a foreign key changed. A recount to the value
+// that the counter held is left out. A change of key is a delete and an insert.
+func (s *Scratch) Changes() ([]merge.Edit, error) {
+	if err := s.CheckDeferred(); err != nil {
 		return nil, err
 	}
-	var rows op.Rows
-	for _, r := range s.changes.rows {
-		if change, ok := r.change(); ok {
-			rows = append(rows, change)
-			if err := s.catalog.Validate(&rows[len(rows)-1]); err != nil {
-				return nil, err
-			}
+	edits := s.changes.edits()
+	if len(edits) > limit.Changes {
+		return nil, errTooManyChanges
+	}
+	for i := range edits {
+		if err := cmp.Or(s.catalog.Validate(&edits[i].Change), s.checkParents(&edits[i])); err != nil {
+			return nil, err
 		}
 	}
-	return rows, nil
+	return edits, nil
 }

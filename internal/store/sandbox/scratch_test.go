@@ -10,15 +10,16 @@ import (
 
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-func (f *fixture) describe(rows op.Rows) string {
+func (f *fixture) describe(rows []merge.Edit) string {
 	var lines []string
 	for _, c := range rows {
 		t := f.catalog.Tables[c.Table]
-		line := fmt.Sprint(c.Verb, " ", t.Name, " ", c.Key)
+		line := fmt.Sprint(c.Verb, " ", t.Name, " ", c.Key) + []string{"", " replaced", " displaced"}[c.Prior]
 		for _, set := range c.Sets {
 			line += " " + t.Columns[set.Column].Name + map[bool]string{false: "=", true: "+="}[set.Add] + set.Value.String()
 		}
@@ -27,10 +28,10 @@ func (f *fixture) describe(rows op.Rows) string {
 	return strings.Join(lines, "; ")
 }
 
-func execAll(ctx context.Context, s *Scratch, script string) (op.Rows, error) {
+func execAll(ctx context.Context, s *Scratch, script string) ([]merge.Edit, error) {
 	statements, _ := Split(script + "\n;")
 	for _, sql := range statements {
-		if _, err := s.Exec(ctx, Statement{SQL: sql}); err != nil {
+		if _, err := s.Run(ctx, Statement{SQL: sql}); err != nil {
 			return nil, err
 		}
 	}
@@ -68,28 +69,29 @@ var captures = [][2]string{
 	{`INSERT INTO bins (a, b, weight, m) VALUES (3, 4.0, 5, 6)`, `insert bins [3 4] n+=0 weight=5 data=NULL m+=6`},
 	{`INSERT INTO copies SELECT * FROM notes`, `insert copies [1] body="one"`},
 	{`INSERT OR IGNORE INTO notes VALUES (1, 'x'), (2, 2) RETURNING id`, `insert notes [2] body="2"`},
-	{`REPLACE INTO bins (a, b) VALUES (2, 1)`, `insert bins [2 1] n+=0 weight=NULL data=NULL m+=0`},
+	{`REPLACE INTO bins (a, b) VALUES (2, 1)`, `insert bins [2 1] replaced n=0 weight=NULL data=NULL m=0`},
+	{`REPLACE INTO bins SELECT n, 7, data, 8, b, a FROM bins`, `insert bins [2 1] replaced n+=0 weight=7 data=x'01' m=8`},
+	{`UPDATE notes SET id = 2; UPDATE notes SET id = 1`, `insert notes [1] displaced body="one"`},
 	{`DELETE FROM bins`, `delete bins [2 1]`},
 	{`UPDATE bins SET b = 9, n = n+1`, `delete bins [2 1]; insert bins [2 9] n+=6 weight=2 data=x'01' m+=6`},
 	{`UPDATE bins SET b = 1, n = n+1`, bin + `n+=1`},
-	{`INSERT INTO notes VALUES (2, 'two'); UPDATE OR REPLACE notes SET id = 1 WHERE id = 2`, `insert notes [1] body="two"`},
+	{`INSERT INTO notes VALUES (2, 'two'); UPDATE OR REPLACE notes SET id = 1 WHERE id = 2`, `insert notes [1] replaced body="two"`},
 
 	// Counters.
 	{`UPDATE bins SET n = n - 2, m = 40`, bin + `n+=-2 m=40`},
 	{`UPDATE bins SET n = m, m = n`, bin + `n=6 m=5`},
-	{`UPDATE bins SET n = 5 WHERE n = 5 RETURNING n`, bin + `n=5`},
+	{`UPDATE bins SET n = 4 WHERE n = 5 RETURNING n`, bin + `n=4`},
+	{`UPDATE bins SET n = 5, weight = 3`, bin + `weight=3`},
 	{`UPDATE bins SET n = n`, bin + `n+=0`},
-	{`UPDATE main.bins SET "N" == max(0, main.bins.[n] - 9), 'm' = length('m') /* m */`, bin + `n+=-5 m=1`},
-	{`UPDATE OR ABORT bins AS b SET n = 1 IS DISTINCT FROM b.n, m = m*2`, bin + `n+=-4 m+=6`},
+	{`UPDATE main.bins SET "N" == 2 * -3 + (main.bins.[n] - 1e+0), 'm' = length('m') /* m */`, bin + `n+=-7 m=1`},
+	{`UPDATE OR ABORT bins AS b SET n = coalesce(b.n, 0) + CASE WHEN m > 1 AND a THEN 2 END`, bin + `n+=2`},
 	{`UPDATE bins SET n = n+1, n = 3`, bin + `n=3`},
 	{`UPDATE bins SET (n, m) = (1, (m + 1))`, bin + `n=1 m+=1`},
-	{`UPDATE bins SET (n, m) = (SELECT n + 1, 2)`, bin + `n+=1 m=2`},
-	{`UPDATE bins SET n = (SELECT n + 1 FROM notes), m = (SELECT m FROM (SELECT 1 m))`, bin + `n+=1 m=1`},
-	{`UPDATE bins SET n = (SELECT sum(n) * 2 FROM bins)`, bin + `n=10`},
+	{`UPDATE bins SET n = n + (SELECT sum(n) FROM bins), m = (SELECT m FROM (SELECT 1 m))`, bin + `n+=5 m=1`},
 	{`WITH v(n, m) AS (VALUES (1, 2)) UPDATE bins SET n = v.n, m = bins.m + v.m FROM v JOIN notes ON 1`, bin + `n=1 m+=2`},
 	{upsert + `n = n + excluded.n`, bin + `n+=3`},
 	{upsert + `n = excluded.n, m = x.m + 1 WHERE n > 0`, bin + `n=3 m+=1`},
-	{upsert + `n = "excluded" . n + m ON CONFLICT DO UPDATE SET n = n + 1, m = 0`, bin + `n=9`},
+	{upsert + `n = "excluded" . n + m`, bin + `n=9`},
 	{`WITH v(n) AS (VALUES (8)) REPLACE INTO bins (a, b) VALUES (2, 1) ON CONFLICT DO UPDATE SET n = (SELECT n FROM v)`, bin + `n=8`},
 	{`UPDATE bins SET n = n - 9223372036854775807 - 5`, bin + `n+=9223372036854775804`},
 
@@ -97,8 +99,11 @@ var captures = [][2]string{
 	{`UPDATE bins SET n = n+1; UPDATE bins SET n = n+2, weight = 1`, bin + `n+=3 weight=1`},
 	{`UPDATE bins SET n = 40; UPDATE bins SET n = n+2`, bin + `n=42`},
 	{`UPDATE bins SET n = n+2; UPDATE bins SET n = 40`, bin + `n=40`},
+	{`UPDATE bins SET n = n+2; UPDATE bins SET n = 7`, bin + `n+=2`},
+	{`UPDATE bins SET n = 40; UPDATE bins SET n = 5`, ``},
+	{`UPDATE bins SET n = n+1; SAVEPOINT s; UPDATE bins SET n = 0; DELETE FROM notes; ROLLBACK TO s`, bin + `n+=1`},
 	{`INSERT INTO bins (a, b, n) VALUES (0, 0, 1); UPDATE bins SET n = n+1, m = 4 WHERE a = 0`, `insert bins [0 0] n+=2 weight=NULL data=NULL m+=4`},
-	{`DELETE FROM notes; INSERT INTO notes VALUES (1, 'new')`, `insert notes [1] body="new"`},
+	{`DELETE FROM notes; INSERT INTO notes VALUES (1, 'new')`, `insert notes [1] replaced body="new"`},
 	{`INSERT INTO notes VALUES (2, 'x'); DELETE FROM notes WHERE id = 2`, ``},
 	{`REPLACE INTO notes VALUES (1, 'x'); DELETE FROM notes`, `delete notes [1]`},
 	{`UPDATE notes SET body = 'x'; DELETE FROM notes`, `delete notes [1]`},
@@ -107,7 +112,7 @@ var captures = [][2]string{
 	{`DELETE FROM shelters WHERE id = 's'; UPDATE assignments SET note = 'x'; UPDATE supplies SET note = 'y'`,
 		`delete shelters ["o" "s"]; update supplies ["o" "o" "t" "rice"] note="y"`},
 	{`REPLACE INTO tasks SELECT * FROM tasks; UPDATE assignments SET note = 'x'`,
-		`insert tasks ["o" "k"] title="Carry" priority=3 status="open" shelter_org="o" shelter="s"; update assignments ["o" "k" "v"] note="x"`},
+		`insert tasks ["o" "k"] replaced title="Carry" priority=3 status="open" shelter_org="o" shelter="s"`},
 }
 
 func TestChanges(t *testing.T) {
@@ -126,8 +131,18 @@ func TestRefusedWrites(t *testing.T) {
 	f := newFixture(t)
 	for script, want := range map[string]error{
 		`INSERT INTO notes VALUES (1, 'again')`:                                            schema.ErrConstraint,
-		`INSERT INTO notes VALUES (NULL, 'x')`:                                             schema.ErrConstraint,
+		`INSERT INTO bins (a, b) VALUES (NULL, 1)`:                                         schema.ErrConstraint,
 		`INSERT INTO notes VALUES ('two', 'x')`:                                            schema.ErrConstraint,
+		`UPDATE bins SET n = coalesce(40, n)`:                                              ErrSyntax,
+		`UPDATE bins SET n = max(0, n - 1)`:                                                ErrSyntax,
+		`UPDATE bins SET n = n * 2`:                                                        ErrSyntax,
+		`UPDATE bins SET n = 2 * +n`:                                                       ErrSyntax,
+		`UPDATE bins SET n = 9 - n`:                                                        ErrSyntax,
+		`UPDATE bins SET n = n + (40 - n)`:                                                 ErrSyntax,
+		`UPDATE bins SET n = n + 1 > 0`:                                                    ErrSyntax,
+		`UPDATE bins SET (n, m) = (SELECT n + 1, 2)`:                                       ErrSyntax,
+		`UPDATE bins SET n = (SELECT n FROM bins) + 1`:                                     ErrSyntax,
+		upsert + `n = 1 ON CONFLICT DO UPDATE SET n = n + 1`:                               ErrSyntax,
 		`UPDATE notes SET body = x'00'`:                                                    schema.ErrConstraint,
 		`UPDATE notes SET body = CAST(x'ff' AS TEXT)`:                                      schema.ErrConstraint,
 		`UPDATE bins SET n = n + 0.5`:                                                      schema.ErrConstraint,
@@ -161,9 +176,11 @@ func TestFailuresSpareWhatWasKept(t *testing.T) {
 		{`SELEC`, ErrSyntax, false},
 		{`INSERT INTO notes VALUES (1, '')`, schema.ErrConstraint, false},
 		{`INSERT INTO notes SELECT 1, '' UNION ALL SELECT 9, ''`, schema.ErrConstraint, false},
-		{`INSERT OR FAIL INTO notes VALUES (9, ''), (1, '')`, schema.ErrConstraint, true},
+		{`INSERT OR FAIL INTO notes VALUES (1, ''), (9, '')`, schema.ErrConstraint, false},
+		{`INSERT INTO notes VALUES (9, ''), (1, '')`, schema.ErrConstraint, false},
+		{`INSERT INTO notes VALUES (9, x'00')`, schema.ErrConstraint, true},
 		{`INSERT OR ROLLBACK INTO notes VALUES (1, '')`, schema.ErrConstraint, true},
-		{forever + `REPLACE INTO notes SELECT i % 2000, hex(zeroblob(400)) FROM n`, context.DeadlineExceeded, true},
+		{forever + `REPLACE INTO notes SELECT i, hex(zeroblob(400)) FROM n WHERE i < 2000`, context.DeadlineExceeded, true},
 		{hog, op.ErrTooLarge, true},
 	} {
 		s := f.begin()
@@ -177,7 +194,7 @@ func TestFailuresSpareWhatWasKept(t *testing.T) {
 			timeout = 100 * time.Millisecond
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		if _, err := s.Exec(ctx, Statement{SQL: tc.sql}); !errors.Is(err, tc.want) {
+		if _, err := s.Run(ctx, Statement{SQL: tc.sql}); !errors.Is(err, tc.want) {
 			t.Errorf("%.60s: %v", tc.sql, err)
 		}
 		cancel()
@@ -188,7 +205,7 @@ func TestFailuresSpareWhatWasKept(t *testing.T) {
 
 		s.Undo()
 		must(t, s.Begin())
-		result, err := s.Query(t.Context(), Statement{SQL: `SELECT body FROM notes UNION ALL SELECT task FROM assignments`})
+		result, err := s.Run(t.Context(), Statement{SQL: `SELECT body FROM notes UNION ALL SELECT task FROM assignments`})
 		if got := fmt.Sprint(result.Rows); got != `[["one"] ["kept"]]` {
 			t.Errorf("after %.60s was undone: %s, %v", tc.sql, got, err)
 		}
@@ -206,12 +223,12 @@ func TestRowsAffectedAndReturning(t *testing.T) {
 		sql  string
 		want int64
 	}{{`UPDATE shelters SET note = ''`, 2}, {`SELECT 1`, 0}, {`REPLACE INTO notes VALUES (1, '')`, 1}, {`DELETE FROM copies`, 0}, {`DELETE FROM tasks`, 1}} {
-		if n, err := s.Exec(t.Context(), Statement{SQL: tc.sql}); n != tc.want || err != nil {
-			t.Errorf("%s: %d, %v", tc.sql, n, err)
+		if result, err := s.Run(t.Context(), Statement{SQL: tc.sql}); result.RowsAffected != tc.want || err != nil {
+			t.Errorf("%s: %d, %v", tc.sql, result.RowsAffected, err)
 		}
 	}
-	result, err := s.Query(t.Context(), Statement{SQL: `UPDATE bins SET n = n + ? RETURNING n`, Params: []op.Value{op.Int(2)}})
-	if fmt.Sprint(result) != `{[n] [[7]]}` {
+	result, err := s.Run(t.Context(), Statement{SQL: `UPDATE bins SET n = n + ? RETURNING n`, Params: []op.Value{op.Int(2)}})
+	if fmt.Sprint(result.Columns, result.Rows) != `[n] [[7]]` {
 		t.Error(result, err)
 	}
 }
@@ -221,8 +238,7 @@ func TestCachedWritesFollowTheCatalog(t *testing.T) {
 	const sql = `UPDATE notes SET id = id + 1`
 	f.write(sql)
 	f.catalog = compileCatalog(t, strings.Replace(moreTables, "body TEXT,", "body TEXT, size REAL NOT NULL DEFAULT 2,", 1)+examples.Flood)
-	notes := f.catalog.Table("notes")
-	f.commit(AddColumnDDL(notes, notes.Columns[2]))
+	f.commit(RedefineDDL(f.catalog.Table("notes")))
 	if got := f.write(sql); got != `delete notes [1]; insert notes [2] body="one" size=2` {
 		t.Error(got)
 	}
@@ -295,15 +311,18 @@ func isExpected(err error) bool {
 }
 
 // replay applies the changes to the tables that dump shows.
-func (f *fixture) replay(s *Scratch, rows op.Rows) {
+func (f *fixture) replay(s *Scratch, rows []merge.Edit) {
 	exec := func(sql string, params ...op.Value) {
-		_, err := s.Exec(context.Background(), Statement{SQL: sql, Params: params})
+		_, err := s.Run(context.Background(), Statement{SQL: sql, Params: params})
 		must(f, err)
 	}
 	for _, c := range rows {
 		t := f.catalog.Tables[c.Table]
 		if t.Number < f.catalog.Table("bins").Number {
 			continue
+		}
+		if c.Prior != merge.Absent { // it adds to what the counters hold
+			c.Verb = op.Update
 		}
 		switch c.Verb {
 		case op.Delete:
@@ -314,7 +333,7 @@ func (f *fixture) replay(s *Scratch, rows op.Rows) {
 		for _, set := range c.Sets {
 			name, v := t.Columns[set.Column].Name, set.Value
 			if set.Add {
-				old, err := s.Query(context.Background(), Statement{SQL: "SELECT " + name + " FROM " + matching(t, t.Key), Params: c.Key})
+				old, err := s.Run(context.Background(), Statement{SQL: "SELECT " + name + " FROM " + matching(t, t.Key), Params: c.Key})
 				must(f, err)
 				v = op.Int(old.Rows[0][0].Int() + v.Int())
 			}
@@ -323,9 +342,13 @@ func (f *fixture) replay(s *Scratch, rows op.Rows) {
 	}
 }
 
+func matching(t *schema.Table, columns []int) string {
+	return Quote(t.Name) + " WHERE " + joinColumns(t, columns, " = ?", " AND ")
+}
+
 func dump(t *testing.T, s *Scratch) (all string) {
 	for _, table := range []string{"bins", "notes", "copies", "tidewatch_grants"} {
-		result, err := s.Query(t.Context(), Statement{SQL: "SELECT * FROM " + table})
+		result, err := s.Run(t.Context(), Statement{SQL: "SELECT * FROM " + table})
 		must(t, err)
 		all += fmt.Sprint(result.Rows)
 	}

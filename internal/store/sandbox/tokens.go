@@ -2,11 +2,12 @@ package sandbox
 
 import (
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 )
 
-// A token is a word, a quoted string or name, or one other character.
+// A token is a word, a quoted string or name, a number, or an operator.
 type token struct {
 	text  string
 	start int // in the statement
@@ -18,6 +19,12 @@ func (t token) end() int { return t.start + len(t.text) }
 // is reports whether the token is one of some keywords or marks.
 func (t token) is(words ...string) bool {
 	return slices.ContainsFunc(words, func(w string) bool { return len(w) == len(t.text) && strings.EqualFold(w, t.text) })
+}
+
+// isName reports whether the token could be a name, as a keyword could.
+func (t token) isName() bool {
+	c := t.text[0]
+	return c == '"' || c == '`' || c == '[' || isWordByte(c) && c != '$' && !isDigit(c)
 }
 
 // name is the token without its quotes.
@@ -75,6 +82,12 @@ func lex(s string) (n int, blank bool) {
 		return through(2, "\n"), true
 	case strings.HasPrefix(s, "/*"):
 		return through(2, "*/"), true
+	case strings.HasPrefix(s, "->>"):
+		return 3, false
+	case strings.HasPrefix(s, "->") || strings.HasPrefix(s, "||"):
+		return 2, false
+	case isDigit(c):
+		return len(number.FindString(s)), false
 	case c == '[':
 		return through(1, "]"), false
 	case c == '\'' || c == '"' || c == '`':
@@ -91,8 +104,12 @@ func lex(s string) (n int, blank bool) {
 	return 1, false
 }
 
+var number = regexp.MustCompile(`^(0[xX]\w*|[\d_]+(\.[\d_]*)?([eE][-+]?[\d_]+)?)`)
+
+func isDigit(c byte) bool { return c-'0' < 10 }
+
 func isWordByte(c byte) bool {
-	return c|0x20-'a' < 26 || c-'0' < 10 || c == '_' || c == '$' || c >= 0x80
+	return c|0x20-'a' < 26 || isDigit(c) || c == '_' || c == '$' || c >= 0x80
 }
 
 // firstToken skips empty statements. Its text is empty if there is nothing else.
@@ -103,36 +120,4 @@ func firstToken(sql string) token {
 		}
 	}
 	return token{}
-}
-
-// IsWrite reports whether a statement is an INSERT, UPDATE or DELETE, so that a
-// shell can choose between executing it and querying.
-func IsWrite(sql string) bool {
-	if first := firstToken(sql); !first.is("WITH") {
-		return first.is("INSERT", "REPLACE", "UPDATE", "DELETE")
-	}
-	for t := range tokens(sql) {
-		if t.is("INTO", "UPDATE", "DELETE") {
-			return true
-		}
-	}
-	return false
-}
-
-// Split cuts a script into the statements that a semicolon ends, and the rest,
-// which is empty if it holds only white space and comments.
-func Split(script string) (statements []string, rest string) {
-	start := -1
-	for t := range tokens(script) {
-		switch {
-		case t.text != ";" && start < 0:
-			start = t.start
-		case t.text == ";" && start >= 0:
-			statements, start = append(statements, script[start:t.start]), -1
-		}
-	}
-	if start >= 0 {
-		rest = script[start:]
-	}
-	return statements, rest
 }

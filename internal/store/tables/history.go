@@ -81,7 +81,7 @@ func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp) Write {
 		switch {
 		case it.Slot != merge.Existence:
 			w.Sets = append(w.Sets, Set{t.Columns[slices.Index(t.slots, it.Slot)].Name, it.Add, it.Value, won})
-		case it.Value == merge.Present:
+		case it.Value == merge.Inserted:
 			w.Verb, w.Won = op.Insert, won
 		default:
 			w.Verb, w.Won = op.Delete, won

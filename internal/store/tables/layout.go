@@ -24,6 +24,7 @@ type layout struct {
 
 	// What SQLite has now. Name is empty if it has no such table.
 	Name    string
+	SQL     string
 	Columns []storedColumn
 	Indexes []storedIndex
 }
@@ -229,11 +230,10 @@ func (f *fold) complete(t *table) {
 	if l.Name == "" {
 		f.db.script(sandbox.DDL(t.Table))
 		f.refill(t)
-	} else {
-		for _, c := range t.Columns[len(l.Columns):] {
-			f.db.script(sandbox.AddColumnDDL(t.Table, c))
-		}
+	} else if l.SQL != t.SQLite() {
+		f.db.script(sandbox.RedefineDDL(t.Table))
 	}
+	l.SQL = t.SQLite()
 	wanted := t.indexes()
 	for _, ix := range wanted {
 		if !slices.Contains(l.Indexes, ix) {

@@ -117,9 +117,9 @@ func (m *merger) edit(row *merge.Row, e *edit) {
 func appendItems(items []merge.Item, verb op.Verb, sets op.RawSets, slots []int) []merge.Item {
 	switch verb {
 	case op.Insert:
-		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Present})
+		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Inserted})
 	case op.Delete:
-		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Absent})
+		items = append(items, merge.Item{Slot: merge.Existence, Value: merge.Deleted})
 	}
 	for s := range sets.All() {
 		items = append(items, merge.Item{Slot: slots[s.Column], Add: s.Add, Value: s.Value})

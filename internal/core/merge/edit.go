@@ -1,0 +1,26 @@
+package merge
+
+import "tidewatch.example/tidewatch/internal/core/op"
+
+// An Edit is the net effect of a local transaction on one row, before it has been
+// given a time and generations. Rows that a cascade removed, and columns that ON
+// DELETE SET NULL cleared, have no Edit: the fold does those by itself.
+type Edit struct {
+	op.Change
+	// Prior says, for an insert, what became of the row that had its key.
+	Prior Prior
+}
+
+// A Prior says what a transaction did to a row before it inserted one with the same key.
+type Prior uint8
+
+const (
+	// Absent means that no such row showed when the transaction began.
+	Absent Prior = iota
+	// Replaced means that one showed and was deleted, by REPLACE, DELETE or a cascade.
+	// Its ON DELETE actions have taken effect.
+	Replaced
+	// Displaced means that one showed, and left only because an UPDATE changed its key.
+	// References to the key go on holding.
+	Displaced
+)

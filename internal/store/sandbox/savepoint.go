@@ -1,0 +1,55 @@
+package sandbox
+
+import (
+	"errors"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// SQLite takes changes back on ROLLBACK TO, and when a statement fails, unless that was
+// under OR FAIL. The only party that it tells is a virtual table in the transaction. So
+// each transaction enlists this one, which holds nothing.
+const enlistSavepoints = "DELETE FROM _tw_savepoints WHERE 0"
+
+// A savepointTable passes SQLite's savepoints on to the connection's scratch. They are
+// numbered from 0, and a statement's own comes after the client's.
+type savepointTable struct{ conn *conn }
+
+var _ interface {
+	sqlite3.VTabSavepointer
+	sqlite3.VTabUpdater
+} = savepointTable{}
+
+func (c *conn) defineSavepointTable() error {
+	connect := func(db *sqlite3.Conn, _, _, _ string, _ ...string) (savepointTable, error) {
+		return savepointTable{c}, db.DeclareVTab("CREATE TABLE x (unused)")
+	}
+	return sqlite3.CreateModule(c.db.Conn, "_tw_savepoints", nil, connect)
+}
+
+func (t savepointTable) Savepoint(n int) error {
+	s := t.conn.scratch
+	s.savepoints = append(s.savepoints[:n], s.changes.mark())
+	return nil
+}
+
+func (t savepointTable) Release(n int) error {
+	s := t.conn.scratch
+	s.savepoints = s.savepoints[:n]
+	return nil
+}
+
+func (t savepointTable) RollbackTo(n int) error {
+	s := t.conn.scratch
+	s.savepoints = s.savepoints[:n+1]
+	s.changes.rewind(s.savepoints[n])
+	return nil
+}
+
+func (savepointTable) Begin() error                           { return nil }
+func (savepointTable) Sync() error                            { return nil }
+func (savepointTable) Commit() error                          { return nil }
+func (savepointTable) Rollback() error                        { return nil }
+func (savepointTable) BestIndex(*sqlite3.IndexInfo) error     { return nil }
+func (savepointTable) Open() (sqlite3.VTabCursor, error)      { return nil, errors.ErrUnsupported }
+func (savepointTable) Update(...sqlite3.Value) (int64, error) { return 0, errors.ErrUnsupported }

@@ -1,0 +1,216 @@
+package tidewatch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/node"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A StatementResult is what one statement returned and did.
+type StatementResult struct {
+	Columns []string `json:"columns"`
+	// Types has each column's declared type, or "" for an expression.
+	Types []string  `json:"-"`
+	Rows  [][]Value `json:"rows"`
+	// RowsAffected leaves out what triggers and foreign keys did, as SQLite does.
+	RowsAffected int64 `json:"rows_affected"`
+	// LastInsertID is the INTEGER PRIMARY KEY of the last row that it inserted, or nil.
+	LastInsertID *int64 `json:"last_insert_id"`
+}
+
+func statementResultOf(r sandbox.Result) StatementResult {
+	return StatementResult{r.Columns, r.Types, r.Rows, r.RowsAffected, r.LastInsertID}
+}
+
+// A Description is what a statement takes and gives.
+type Description struct {
+	Params         []string // each parameter's name with its sign, or "" for a plain ?
+	Columns, Types []string
+	ReadOnly       bool
+	Explain        bool
+}
+
+// A Session takes SQL as a SQLite connection does: each statement is a transaction of
+// its own, unless BEGIN or SAVEPOINT has opened one. It is what a driver is built on. It
+// is for one goroutine at a time, and holds nothing between transactions.
+type Session struct {
+	db    *DB
+	tally sandbox.Tally
+	saved Result
+
+	tx *node.Tx // nil outside a transaction
+	// bySavepoint says that SAVEPOINT opened the transaction, so that RELEASE commits it.
+	bySavepoint bool
+}
+
+// Session opens a session. The caller must Close it.
+func (db *DB) Session() *Session { return &Session{db: db} }
+
+// InTransaction reports whether a transaction is open. One that has been aborted, or
+// has timed out, refuses every statement until it is ended.
+func (s *Session) InTransaction() bool { return s.tx != nil }
+
+// Saved is the outcome of the last transaction that the session committed.
+func (s *Session) Saved() Result { return s.saved }
+
+// LastInsertID is what last_insert_rowid() would say.
+func (s *Session) LastInsertID() int64 { return s.tally.LastInsertID }
+
+// Close rolls back any open transaction.
+func (s *Session) Close() {
+	if s.tx != nil {
+		s.tx.Rollback()
+		s.tx = nil
+	}
+}
+
+// Run runs one statement of any kind. BEGIN may also end in READONLY.
+func (s *Session) Run(ctx context.Context, sql string, args ...any) (StatementResult, error) {
+	statement, err := bind(sql, args)
+	if err != nil {
+		return StatementResult{}, err
+	}
+	statement.Tally = s.tally
+	result, err := s.run(ctx, statement)
+	if err != nil {
+		return StatementResult{}, s.db.wrap(err)
+	}
+	s.tally = result.Tally
+	return statementResultOf(result), nil
+}
+
+func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+	kind := sandbox.KindOf(st.SQL)
+	switch {
+	case kind == sandbox.Begin || kind == sandbox.Commit || kind == sandbox.Rollback:
+		return sandbox.Result{Tally: st.Tally}, s.control(ctx, kind, st.SQL)
+	case s.tx != nil:
+		result, _, err := s.tx.Run(ctx, st)
+		if err == nil && kind == sandbox.Release && s.bySavepoint && s.tx.Savepoints() == 0 {
+			defer s.Close()
+			err = s.commit()
+		}
+		return result, err
+	case kind == sandbox.Savepoint:
+		return s.beginBySavepoint(ctx, st)
+	case kind == sandbox.Read || kind == sandbox.Pragma:
+		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st})
+		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows, Tally: st.Tally}, err
+	}
+	saved, err := s.db.node.Load().Execute(ctx, []sandbox.Statement{st}, nil, "")
+	if err != nil {
+		return sandbox.Result{}, err
+	}
+	s.saved = resultOf(saved)
+	return saved.Results[0], nil
+}
+
+// control carries out BEGIN, COMMIT or ROLLBACK.
+func (s *Session) control(ctx context.Context, kind sandbox.Kind, sql string) error {
+	mode, err := modeOf(kind, sql)
+	switch {
+	case err != nil:
+		return err
+	case kind == sandbox.Begin && s.tx != nil:
+		return errorf(ErrSyntax, "cannot start a transaction within a transaction")
+	case kind == sandbox.Begin:
+		return s.begin(ctx, mode)
+	case kind == sandbox.Commit && s.tx == nil:
+		return errorf(ErrSyntax, "cannot commit - no transaction is active")
+	case kind == sandbox.Commit:
+		return s.commit()
+	case s.tx == nil:
+		return errorf(ErrSyntax, "cannot rollback - no transaction is active")
+	}
+	s.Close()
+	return nil
+}
+
+var txModes = map[string]node.TxMode{
+	"": node.Deferred, "DEFERRED": node.Deferred, "IMMEDIATE": node.Immediate, "EXCLUSIVE": node.Immediate, "READONLY": node.ReadOnly,
+}
+
+// modeOf reads the words that follow BEGIN, COMMIT or ROLLBACK.
+func modeOf(kind sandbox.Kind, sql string) (node.TxMode, error) {
+	words := slices.DeleteFunc(sandbox.Words(sql)[1:], func(word string) bool { return word == "TRANSACTION" })
+	mode, known := txModes[strings.Join(words, " ")]
+	if !known || kind != sandbox.Begin && len(words) > 0 {
+		return 0, errorf(ErrSyntax, "near %.40q: syntax error", words[0])
+	}
+	return mode, nil
+}
+
+func (s *Session) begin(ctx context.Context, mode node.TxMode) (err error) {
+	s.tx, err = s.db.node.Load().BeginMode(ctx, context.WithoutCancel(ctx), mode)
+	s.bySavepoint = false
+	return err
+}
+
+func (s *Session) beginBySavepoint(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+	if err := s.begin(ctx, node.Deferred); err != nil {
+		return sandbox.Result{}, err
+	}
+	s.bySavepoint = true
+	result, _, err := s.tx.Run(ctx, st)
+	if err != nil {
+		s.Close()
+	}
+	return result, err
+}
+
+// commit ends the transaction, unless a deferred foreign key is broken: as in SQLite,
+// the client may then mend it, and commit again.
+func (s *Session) commit() error {
+	if err := s.tx.CheckDeferred(); errors.Is(err, schema.ErrConstraint) && !errors.Is(err, sandbox.ErrAborted) {
+		return err
+	}
+	defer s.Close()
+	saved, err := s.tx.Commit()
+	if err == nil {
+		s.saved = resultOf(saved)
+	}
+	return err
+}
+
+// Describe compiles a statement without running it.
+func (s *Session) Describe(ctx context.Context, sql string) (Description, error) {
+	if s.tx == nil {
+		if err := s.begin(ctx, node.ReadOnly); err != nil {
+			return Description{}, s.db.wrap(err)
+		}
+		defer s.Close()
+	}
+	d, err := s.tx.Describe(ctx, sql)
+	return Description(d), s.db.wrap(err)
+}
+
+// SplitSQL cuts a script into its statements.
+func SplitSQL(script string) []string {
+	statements, rest := sandbox.Split(script)
+	if rest != "" {
+		statements = append(statements, rest)
+	}
+	return statements
+}
+
+// SQLiteCode is the name of the result code that SQLite would give for an error, such
+// as SQLITE_CONSTRAINT_UNIQUE.
+func SQLiteCode(err error) string {
+	if refusal, ok := errors.AsType[*sandbox.Refusal](err); ok {
+		return refusal.Code()
+	}
+	if e, ok := errors.AsType[*Error](err); ok && sqliteCodes[e.Code] != "" {
+		return sqliteCodes[e.Code]
+	}
+	return "SQLITE_ERROR"
+}
+
+var sqliteCodes = map[Code]string{
+	ErrConstraint: "SQLITE_CONSTRAINT", ErrForbidden: "SQLITE_AUTH", ErrTooLarge: "SQLITE_TOOBIG", ErrDiskFull: "SQLITE_FULL",
+	ErrOverloaded: "SQLITE_BUSY", ErrCatchingUp: "SQLITE_BUSY", ErrTimeout: "SQLITE_INTERRUPT",
+}

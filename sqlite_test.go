@@ -1,0 +1,181 @@
+package tidewatch_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// These tests pin down cases in which one device must behave as SQLite does. The
+// differential fuzzer looks for more.
+
+func found(t *testing.T, schema string) *tidewatch.DB {
+	t.Helper()
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, schema))
+	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+// play runs a transcript in one session. Each line is a statement, and after " => " its
+// rows, or "!" and a part of its error.
+func play(t *testing.T, db *tidewatch.DB, transcript string) {
+	t.Helper()
+	session := db.Session()
+	defer session.Close()
+	for line := range strings.Lines(strings.TrimSpace(transcript)) {
+		sql, want, _ := strings.Cut(strings.TrimSpace(line), " => ")
+		result, err := session.Run(t.Context(), sql)
+		part, wantsError := strings.CutPrefix(want, "!")
+		switch {
+		case wantsError && (err == nil || !strings.Contains(err.Error(), part)):
+			t.Fatalf("%s: got %v, %v; want an error with %q", sql, result.Rows, err, part)
+		case !wantsError && err != nil:
+			t.Fatalf("%s: %v", sql, err)
+		case !wantsError && want != "" && fmt.Sprint(result.Rows) != want:
+			t.Fatalf("%s: got %v, want %s", sql, result.Rows, want)
+		}
+	}
+}
+
+const family = `
+CREATE TABLE p (id INTEGER PRIMARY KEY, n COUNTER, size INTEGER CHECK (size > 0));
+CREATE TABLE plain (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p);
+CREATE TABLE cascading (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE);
+CREATE TABLE following (id TEXT PRIMARY KEY, p INTEGER REFERENCES p ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED);`
+
+func TestForeignKeysRefuseWhatSQLiteRefuses(t *testing.T) {
+	play(t, found(t, family), `
+		INSERT INTO p (id) VALUES (1), (2), (3)
+		INSERT INTO plain VALUES (1, 1)
+		INSERT INTO cascading VALUES (1, 2), (2, 2)
+		INSERT INTO following VALUES ('a', 3)
+		DELETE FROM p WHERE id = 1 => !FOREIGN KEY
+		UPDATE p SET id = 9 WHERE id = 2 => !FOREIGN KEY
+		UPDATE p SET id = 9 WHERE id = 3
+		SELECT p FROM following => [[9]]
+		DELETE FROM p WHERE id = 2
+		SELECT changes(), count(*) FROM cascading => [[1 0]]
+		BEGIN
+		INSERT INTO following VALUES ('b', 7)
+		COMMIT => !FOREIGN KEY
+		INSERT INTO p (id) VALUES (7)
+		COMMIT
+		SELECT id FROM following ORDER BY id => [["a"] ["b"]]`)
+}
+
+func TestSavepoints(t *testing.T) {
+	play(t, found(t, family), `
+		SAVEPOINT outer
+		INSERT INTO p (id, n) VALUES (1, 10)
+		SAVEPOINT inner
+		UPDATE p SET n = n + 5
+		INSERT INTO p (id) VALUES (2)
+		ROLLBACK TO inner
+		INSERT INTO p (id) VALUES (3), (1) => !UNIQUE
+		INSERT OR FAIL INTO p (id) VALUES (4), (1) => !UNIQUE
+		RELEASE inner
+		RELEASE outer
+		ROLLBACK => !no transaction is active
+		SELECT id, n FROM p => [[1 10] [4 0]]`)
+}
+
+func TestGeneratedKeysAndConflictClauses(t *testing.T) {
+	play(t, found(t, family), `
+		INSERT OR IGNORE INTO p (size) VALUES (1), (-1) RETURNING size => [[1]]
+		SELECT size FROM p WHERE id = last_insert_rowid() => [[1]]
+		INSERT OR IGNORE INTO p VALUES (NULL, 0, 2)
+		INSERT INTO p DEFAULT VALUES
+		SELECT count(*) FROM p WHERE rowid BETWEEN 1000 AND 9007199254740991 => [[3]]
+		INSERT OR IGNORE INTO following VALUES (NULL, NULL) => !NOT NULL
+		INSERT INTO following VALUES ('a', NULL)
+		SELECT last_insert_rowid() => !use RETURNING`)
+}
+
+func TestARetryGetsTheFirstResults(t *testing.T) {
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, family))
+	var answers []string
+	for range 2 {
+		db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+		for i, sql := range []string{`INSERT INTO p (size) VALUES (5) RETURNING id, 0.5, x'00'`, `DELETE FROM plain`} {
+			request := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: sql}}, RequestID: fmt.Sprint(i)}
+			result := must(db.Write(t.Context(), request)).Results[0]
+			if i == 0 && *result.LastInsertID != result.Rows[0][0].Int() {
+				t.Errorf("the last insert's id is %d, and it returned %v", *result.LastInsertID, result.Rows)
+			}
+			answers = append(answers, fmt.Sprint(result.Columns, result.Rows, result.RowsAffected))
+		}
+		must(0, db.Close())
+	}
+	if answers[0] != answers[2] || answers[1] != answers[3] {
+		t.Errorf("the answers were %q", answers)
+	}
+}
+
+func TestRacingClientsAreSerial(t *testing.T) {
+	db := found(t, family)
+	ctx := t.Context()
+	play(t, db, `INSERT INTO p (id, size) VALUES (1, 1)`)
+	const clients, rounds = 6, 20
+	var racers sync.WaitGroup
+	for client := range clients {
+		racers.Go(func() {
+			for done := 0; done < rounds; {
+				if client%2 == 0 {
+					must(db.Exec(ctx, `UPDATE p SET size = size + 1`))
+					done++
+					continue
+				}
+				tx := must(db.Begin(ctx))
+				size := must(tx.Query(ctx, `SELECT size FROM p`)).Rows[0][0].Int()
+				if _, err := tx.Exec(ctx, `UPDATE p SET size = ?`, size+1); !errors.Is(err, tidewatch.ErrOverloaded) {
+					must(tx.Commit())
+					done++
+				}
+				tx.Rollback()
+			}
+		})
+	}
+	racers.Wait()
+	play(t, db, fmt.Sprintf(`SELECT size FROM p => [[%d]]`, 1+clients*rounds))
+}
+
+func TestAnIdleTransactionGivesWay(t *testing.T) {
+	t.Parallel()
+	db := found(t, family)
+	tx := must(db.Begin(t.Context()))
+	must(tx.Exec(t.Context(), `INSERT INTO p (id) VALUES (1)`))
+	play(t, db, `INSERT INTO p (id) VALUES (2)`)
+	wantCode(t, tidewatch.ErrTimeout, second(tx.Commit()))
+	play(t, db, `SELECT id FROM p => [[2]]`)
+}
+
+// Each of these is a single instruction of SQLite's, which would run for many minutes.
+func TestOneLongCallStopsAtItsLimit(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("SQLite cannot be halted here")
+	}
+	db := found(t, family)
+	const text = `printf('%.*c', 8000000, 'a')`
+	for _, call := range []string{
+		`instr(` + text + `, printf('%.*cb', 4000000, 'a'))`,
+		text + ` LIKE printf('%%%.*cb', 40000, 'a')`,
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		wantCode(t, tidewatch.ErrTimeout, second(db.Exec(ctx, `INSERT INTO p (n) SELECT `+call)))
+		cancel()
+		ctx, cancel = context.WithTimeout(t.Context(), 500*time.Millisecond)
+		wantCode(t, tidewatch.ErrTimeout, second(db.Query(ctx, `SELECT `+call)))
+		cancel()
+	}
+	play(t, db, `INSERT INTO p (id) VALUES (1) RETURNING (SELECT count(*) FROM p) => [[1]]`)
+}
