@@ -29,11 +29,8 @@ func (m *Mesh) listen(s string) (loop func(), err error) {
 		return nil, err
 	}
 	at := a.multiaddr()
-	if quicPattern.Matches(at) {
-		return m.listenQUIC(at)
-	}
 	if !tcpPattern.Matches(at) {
-		return nil, errors.New("only TCP and QUIC can be listened on")
+		return nil, errors.New("only TCP can be listened on")
 	}
 	family, address, err := manet.DialArgs(at)
 	if err != nil {

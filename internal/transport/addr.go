@@ -30,12 +30,11 @@ func (a Addr) SamePlace(b Addr) bool { return a.at == b.at }
 var (
 	hostPattern = mafmt.Or(mafmt.IP, mafmt.DNS)
 	tcpPattern  = mafmt.And(hostPattern, mafmt.Base(ma.P_TCP))
-	quicPattern = mafmt.And(mafmt.IP, mafmt.Base(ma.P_UDP), mafmt.Base(ma.P_QUIC_V1))
 	// relayPattern is a relay's address and key, and then "through it".
 	relayPattern = mafmt.And(mafmt.IP, mafmt.Base(ma.P_TCP), mafmt.Base(ma.P_P2P), mafmt.Base(ma.P_CIRCUIT))
 )
 
-// ParseAddr accepts HOST:PORT, a multiaddr (TCP, QUIC, or a circuit through a
+// ParseAddr accepts HOST:PORT, a multiaddr (TCP, or a circuit through a
 // TCP relay) with or without /p2p/ID, and either of them after KEY@.
 func ParseAddr(s string) (Addr, error) {
 	a, err := parseAddr(s)
@@ -97,8 +96,8 @@ func spellMultiaddr(hostPort string) (string, error) {
 }
 
 func newAddr(key op.Key, at ma.Multiaddr) (Addr, error) {
-	if !tcpPattern.Matches(at) && !quicPattern.Matches(at) && !relayPattern.Matches(at) {
-		return Addr{}, errors.New("it is not TCP, QUIC or a circuit through a TCP relay")
+	if !tcpPattern.Matches(at) && !relayPattern.Matches(at) {
+		return Addr{}, errors.New("it is neither TCP nor a circuit through a TCP relay")
 	}
 	if host := at[0].Value(); mafmt.DNS.Matches(at[:1]) && strings.ContainsFunc(host, notInHostName) {
 		return Addr{}, errors.New("bad host name")

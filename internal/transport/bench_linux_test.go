@@ -70,7 +70,6 @@ func BenchmarkFrame(b *testing.B) {
 		{"held", "127.0.0.1:0", bare},
 		{"bare", "127.0.0.1:0", bare},
 		{"yamux", "127.0.0.1:0", yamux},
-		{"quic", "/ip4/127.0.0.1/udp/0/quic-v1", bare},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			hub := startChild(b, childConfig{Seed: 1, Listen: []string{c.listen}, Chatter: period, Hold: c.name == "held"})

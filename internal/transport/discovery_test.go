@@ -22,7 +22,7 @@ func outbound(r *replica) int {
 
 func settled(all []*replica) func() bool {
 	return func() bool {
-		return !slices.ContainsFunc(all, func(r *replica) bool { return len(r.Links()) < peering.Own })
+		return !slices.ContainsFunc(all, func(r *replica) bool { return len(r.Links()) < peering.Least })
 	}
 }
 
@@ -116,7 +116,6 @@ func TestAddressSpellings(t *testing.T) {
 		"[::1]:5":                      "[::1]:5",
 		"KEY@shelter.example:5":        "KEY@shelter.example:5",
 		"/ip4/1.2.3.4/tcp/5/p2p/" + id: "KEY@1.2.3.4:5",
-		"/ip4/1.2.3.4/udp/5/quic-v1":   "/ip4/1.2.3.4/udp/5/quic-v1",
 		circuit + "/p2p/" + id:         "KEY@" + circuit,
 	} {
 		in, want = strings.ReplaceAll(in, "KEY", key.String()), strings.ReplaceAll(want, "KEY", key.String())
@@ -146,7 +145,7 @@ func FuzzParseAddr(f *testing.F) {
 
 func FuzzNotes(f *testing.F) {
 	key := op.NewSigner([32]byte{1}).Key()
-	c := contact{mustParse(f, key.String()+"@0.0.0.0:1"), mustParse(f, key.String()+"@/ip6/::1/udp/2/quic-v1")}
+	c := contact{mustParse(f, key.String()+"@0.0.0.0:1"), mustParse(f, key.String()+"@/ip6/::1/tcp/2")}
 	remote := ma.StringCast("/ip4/1.2.3.4/tcp/5")
 	f.Add(hello{remote, c}.encode()[1:])
 	f.Add(encodePeers([]contact{c, c[1:]})[1:])

@@ -29,7 +29,6 @@ func RequestEnrolment(ctx context.Context, s *op.Signer, db op.ID, inviter op.Ke
 	if err != nil {
 		return nil, err
 	}
-	defer e.close()
 	ctx, cancel := context.WithTimeout(ctx, 2*handshakeTime)
 	defer cancel()
 

@@ -68,7 +68,7 @@ func (d *discovery) greeted(l *Link, body []byte) error {
 
 // contact is the best that we know of where l's peer can be reached.
 func (l *Link) contact() (c contact) {
-	if l.outbound && (l.pipe.socket != nil || quicPattern.Matches(l.pipe.remote)) {
+	if l.outbound && l.pipe.socket != nil {
 		c = contact{{l.Peer(), string(l.pipe.remote.Bytes())}} // we have just reached it there
 	}
 	if said := l.addrs.Load(); said != nil {

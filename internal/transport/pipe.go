@@ -17,7 +17,6 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/security/noise"
 	ma "github.com/multiformats/go-multiaddr"
-	mafmt "github.com/multiformats/go-multiaddr-fmt"
 	manet "github.com/multiformats/go-multiaddr/net"
 	mss "github.com/multiformats/go-multistream"
 
@@ -88,7 +87,6 @@ type endpoint struct {
 	noise   *noise.SessionTransport
 	tuning  sock.Tuning
 	muxer   *muxed.Muxer
-	quic    lazyQUIC
 
 	listening []ma.Multiaddr // fixed before the first dial
 }
@@ -163,11 +161,8 @@ func (e *endpoint) dial(ctx context.Context, a Addr, proto protocol.ID, proved f
 		}
 		return proved(got)
 	}
-	switch at := a.multiaddr(); {
-	case tcpPattern.Matches(at):
+	if at := a.multiaddr(); tcpPattern.Matches(at) {
 		return e.dialTCP(ctx, at, proto, check)
-	case quicPattern.Matches(at):
-		return e.dialQUIC(ctx, at, proto, check)
 	}
 	return nil, errors.New("a relayed address needs a key, membership, and discovery turned on")
 }
@@ -212,7 +207,7 @@ func (e *endpoint) connect(ctx context.Context, at ma.Multiaddr, sharePort bool)
 	if err != nil {
 		return nil, err
 	}
-	source := e.sourceFor(ipOf(at), tcpPattern)
+	source := e.sourceFor(ipOf(at))
 	if !sharePort {
 		source = netip.AddrPortFrom(source.Addr(), 0)
 	}
@@ -222,11 +217,11 @@ func (e *endpoint) connect(ctx context.Context, at ma.Multiaddr, sharePort bool)
 	return e.tuning.Dial(ctx, family, address, net.TCPAddrFromAddrPort(source))
 }
 
-// sourceFor is the first listening address of a kind that can reach target, if any.
-func (e *endpoint) sourceFor(target netip.Addr, kind mafmt.Pattern) netip.AddrPort {
+// sourceFor is the first listening address that can reach target, if any.
+func (e *endpoint) sourceFor(target netip.Addr) netip.AddrPort {
 	for _, at := range e.listening {
 		ip := ipOf(at)
-		if kind.Matches(at) && ip.Is4() == target.Is4() && (ip.IsUnspecified() || ip.IsLoopback() == target.IsLoopback()) {
+		if ip.Is4() == target.Is4() && (ip.IsUnspecified() || ip.IsLoopback() == target.IsLoopback()) {
 			return netip.AddrPortFrom(ip, portOf(at))
 		}
 	}

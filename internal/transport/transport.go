@@ -43,7 +43,7 @@ var (
 type Config struct {
 	Signer *op.Signer
 	DB     op.ID
-	// Listen is HOST:PORT for TCP, or a TCP or QUIC multiaddr. Port 0 takes any.
+	// Listen is HOST:PORT, or a TCP multiaddr. Port 0 takes any.
 	// No host is every IPv4 interface, and [::] every IPv6 one.
 	Listen []string
 	// Peers are dialled for ever. See ParseAddr.
@@ -359,7 +359,6 @@ func (m *Mesh) Close() error {
 		if m.host != nil {
 			m.host.Close()
 		}
-		m.endpoint.close()
 	})
 	return nil
 }

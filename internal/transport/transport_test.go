@@ -151,8 +151,8 @@ func exchange(a, b *replica) {
 	}
 }
 
-func TestFramesCrossEachTransport(t *testing.T) {
-	for name, listen := range map[string]string{"tcp": "127.0.0.1:0", "quic": "/ip4/127.0.0.1/udp/0/quic-v1"} {
+func TestFramesCross(t *testing.T) {
+	for name, listen := range map[string]string{"address": "127.0.0.1:0", "multiaddr": "/ip4/127.0.0.1/tcp/0"} {
 		t.Run(name, func(t *testing.T) {
 			a := start(t, Config{Listen: []string{listen}})
 			b := start(t, Config{Peers: a.Addrs()})
@@ -372,12 +372,10 @@ func TestDialsComeFromTheListenAddress(t *testing.T) {
 	} else {
 		l.Close()
 	}
-	for _, transport := range []string{"/tcp/0", "/udp/0/quic-v1"} {
-		a := start(t, Config{Listen: []string{"/ip4/127.0.0.1" + transport}})
-		b := start(t, Config{Listen: []string{"/ip4/127.0.0.7" + transport}, Peers: a.Addrs()})
-		if from := a.await(b.key).Addr(); !strings.Contains(from, "127.0.0.7") {
-			t.Errorf("the link came from %s", from)
-		}
+	a := start(t, Config{Listen: []string{"127.0.0.1:0"}})
+	b := start(t, Config{Listen: []string{"127.0.0.7:0"}, Peers: a.Addrs()})
+	if from := a.await(b.key).Addr(); !strings.Contains(from, "127.0.0.7") {
+		t.Errorf("the link came from %s", from)
 	}
 }
 
@@ -385,7 +383,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 	taken := start(t, Config{Discovery: true}).Addrs()
 	for _, c := range []Config{
 		{Listen: taken, Discovery: true}, {Listen: []string{"nonsense"}}, {Peers: []string{"host"}},
-		{Peers: []string{"host:0"}}, {Congestion: "fast"},
+		{Peers: []string{"host:0"}}, {Congestion: "fast"}, {Listen: []string{"/ip4/127.0.0.1/udp/0/quic-v1"}},
 	} {
 		c.Signer = op.GenerateSigner()
 		if m, err := Start(c, nil); err == nil {
@@ -399,7 +397,7 @@ func TestEnrolment(t *testing.T) {
 	t.Parallel()
 	joiner := op.GenerateSigner()
 	a := start(t, Config{
-		Listen: []string{"127.0.0.1:0", "/ip4/127.0.0.1/udp/0/quic-v1"},
+		Listen: []string{"127.0.0.1:0"},
 		Group:  func(op.Key) (string, bool) { return "", false },
 		Enrol:  func(peer op.Key, request []byte) []byte { return append(peer[:], request...) },
 	})

@@ -32,16 +32,11 @@ func (h *Host) Adopt(c sec.SecureConn) error {
 	if err != nil {
 		return err
 	}
-	return h.AdoptMuxed(adoptedConn{session, c, addressed, h.tcp})
-}
-
-// AdoptMuxed takes over an incoming connection of any transport.
-func (h *Host) AdoptMuxed(c transport.CapableConn) error {
 	select {
-	case h.tcp.adopted <- c:
+	case h.tcp.adopted <- adoptedConn{session, c, addressed, h.tcp}:
 		return nil
 	case <-h.tcp.closed:
-		c.Close()
+		session.Close()
 		return transport.ErrListenerClosed
 	}
 }

@@ -21,6 +21,10 @@ const (
 	Inbound = 18 // links that others make
 )
 
+// Least is how many links a replica wants in all, and it makes more of its own if others
+// make too few. Under CUBIC a lossy link is narrow, and fewer do not carry the peak rate.
+const Least = 12
+
 // Regained is the source of a lost peer that was dialled only because it was lost.
 const Regained = "\x00regained"
 

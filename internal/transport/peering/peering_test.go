@@ -180,7 +180,7 @@ func TestHealedPartitionIsFound(t *testing.T) {
 		s.reachable = func(k op.Key) bool { return !far(Peer{Key: k}) }
 		s.tells = func(op.Key) []op.Key { return s.keys(16, func() int { return 2*s.rand.IntN(300) + 1 - side }) }
 		s.run(20 * time.Minute)
-		if len(s.links) < Own {
+		if len(s.links) < Least {
 			t.Fatalf("seed %d: only %d links during the partition", seed, len(s.links))
 		}
 		s.reachable = func(op.Key) bool { return true }
@@ -193,7 +193,7 @@ func TestHealedPartitionIsFound(t *testing.T) {
 
 func TestUselessLinkGoesOnlyOnceReplaced(t *testing.T) {
 	s := newSim(1)
-	for g := range Own {
+	for g := range Least {
 		s.learn(keyIn(0, 0), keyIn(g, 0))
 	}
 	s.step()
@@ -202,8 +202,8 @@ func TestUselessLinkGoesOnlyOnceReplaced(t *testing.T) {
 	if s.run(time.Minute); count(s.links, useless) == 0 {
 		t.Fatal("it was dropped with nothing to replace it")
 	}
-	s.learn(keyIn(0, 0), keyIn(Own, 0))
-	if s.run(time.Minute); count(s.links, useless) > 0 || len(s.links) != Own {
+	s.learn(keyIn(0, 0), keyIn(Least, 0))
+	if s.run(time.Minute); count(s.links, useless) > 0 || len(s.links) != Least {
 		t.Fatalf("%d links, %d useless", len(s.links), count(s.links, useless))
 	}
 }
@@ -213,7 +213,7 @@ func TestOneGroupFillsTheSlotsAndStaysPut(t *testing.T) {
 	s.learn(keyIn(0, 0), s.keys(30, func() int { return 0 })...)
 	s.step()
 	before := slices.Clone(s.links)
-	if s.run(5 * time.Minute); len(before) != Own || !slices.Equal(s.links, before) {
+	if s.run(5 * time.Minute); len(before) != Least || !slices.Equal(s.links, before) {
 		t.Fatalf("%d links became %d others", len(before), len(s.links))
 	}
 }

@@ -45,6 +45,7 @@ func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
 		b.unheard = b.groups()
 	}
 	c := chooser[A]{Book: b, now: now, alone: len(links) == 0, taken: map[op.Key]bool{}}
+	c.wanted = max(Own, Least-count(links, func(p Peer) bool { return good(p) && !p.Outbound && !p.Given }))
 	for _, p := range links {
 		c.taken[p.Key] = true
 		if p.Outbound || p.Given {
@@ -63,7 +64,7 @@ func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
 		plan.Drop = append(plan.Drop, c.own[i].Key)
 		c.own = slices.Delete(c.own, i, i+1)
 	}
-	for len(c.own) < Own+Spare {
+	for len(c.own) < c.wanted+Spare {
 		e := c.next()
 		if e == nil {
 			break
@@ -75,7 +76,7 @@ func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
 		plan.Dial = append(plan.Dial, *e)
 	}
 	_, crowd := groupSizes(c.own, good)
-	plan.Wanting = count(c.own, good) < Own || crowd > 1
+	plan.Wanting = count(c.own, good) < c.wanted || crowd > 1
 	return plan
 }
 
@@ -93,10 +94,11 @@ func (b *Book[A]) groups() map[string]bool {
 // A chooser is one run of Plan. Dials under way count among its own links.
 type chooser[A comparable] struct {
 	*Book[A]
-	now   time.Time
-	alone bool
-	own   []Peer
-	taken map[op.Key]bool
+	now    time.Time
+	alone  bool
+	wanted int // how many good links of our own there should be
+	own    []Peer
+	taken  map[op.Key]bool
 }
 
 // surplus is the index of an own link to drop, or -1. Nothing goes until its
@@ -106,13 +108,13 @@ func (c *chooser[A]) surplus() int {
 	proved := func(p Peer) bool { return good(p) && settled(p) }
 	have := count(c.own, proved)
 	bad := oldest(c.own, func(p Peer) bool { return (!p.Member || p.Useless) && settled(p) && !p.Given })
-	if bad >= 0 && (have >= Own || len(c.own) >= Own+Spare && c.best(anyMember) != nil) {
+	if bad >= 0 && (have >= c.wanted || len(c.own) >= c.wanted+Spare && c.best(anyMember) != nil) {
 		return bad
 	}
 	if count(c.own, func(p Peer) bool { return regained(p) && settled(p) }) > regainedLinks {
 		return oldest(c.own, regained)
 	}
-	if have <= Own {
+	if have <= c.wanted {
 		return -1
 	}
 	droppable := func(p Peer) bool { return proved(p) && !p.Given }
@@ -132,7 +134,7 @@ func unheardMember(p prospect) bool { return p.member && p.unheard }
 
 // next is the candidate to dial next, or nil.
 func (c *chooser[A]) next() *Candidate[A] {
-	if count(c.own, good) < Own {
+	if count(c.own, good) < c.wanted {
 		e := c.best(unheardMember)
 		if e == nil {
 			e = c.best(anyMember)
@@ -161,7 +163,7 @@ func (c *chooser[A]) next() *Candidate[A] {
 	}
 	// At the start nothing tells one honest group from thirty stolen ones, so each
 	// gets a hearing. One slot stays free for lost peers.
-	if count(c.own, good) < Own+Spare-1 {
+	if count(c.own, good) < c.wanted+Spare-1 {
 		if e := c.best(unheardMember); e != nil {
 			return e
 		}
