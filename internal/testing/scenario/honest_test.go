@@ -32,6 +32,9 @@ func (d *delivery) writeRow() {
 		return
 	}
 	check(err)
+	if c.Key[0].Type() == op.TypeNull { // Only an insert gets this far, and it has generated its key.
+		c.Key[0] = op.Int(*result.Results[0].LastInsertID)
+	}
 	want := expectedRow(table, c, findRow(before, table, c.Key))
 	if got := findRow(d.commitOwn(), table, c.Key); !slices.Equal(got, want) {
 		panic(fmt.Sprintf("after %+v the row is %v, not %v", statementOf(table, c), got, want))
