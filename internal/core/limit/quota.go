@@ -95,7 +95,8 @@ const (
 	// opening more connections to merge them on several cores.
 	TableCrewRows = 256
 	// TableStatements is how many prepared statements are kept.
-	TableStatements = 512
+	TableChangeBytes = 300
+	TableStatements  = 512
 )
 
 // The holdings that a replica gives for another's partial export.

@@ -4,10 +4,11 @@ import "time"
 
 // The page store. Like those in quota.go, these limits are local.
 const (
-	PageCacheBytes   = 2 << 20   // saved pages kept for all readers
-	WarmPageBytes    = 4 << 20   // published pages that wait in memory for a checkpoint
+	PageCacheBytes   = 8 << 20   // saved pages kept for all readers
+	WarmPageBytes    = 2 << 20   // published pages that wait in memory for a checkpoint
+	PagePatchBytes   = 1 << 10   // a page that differs more from its last whole copy is written whole
 	CooledPageBytes  = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
-	WriterCacheBytes = 2 << 20   // SQLite's cache in the writer
+	WriterCacheBytes = 1 << 20   // SQLite's cache in the writer
 	WriterHeapBytes  = 256 << 20 // all of SQLite's memory in the writer
 	WriterSpillBytes = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
 	ConnCacheBytes   = 512 << 10 // SQLite's cache in any other connection

@@ -90,7 +90,7 @@ func BenchmarkWrite(b *testing.B) {
 		save(b, s)
 		writeRows(b, s.Writer(), rows, func(done int) {
 			s.Publish().Release()
-			if done%rowsPerCheckpoint == 0 || s.Dirty() > benchDirtyBytes {
+			if done%rowsPerCheckpoint == 0 || s.Buffered() > benchDirtyBytes {
 				save(b, s)
 			}
 		})

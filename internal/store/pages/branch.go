@@ -29,7 +29,7 @@ func (s *Store) Adopt(branch *Conn) error {
 		}
 		buf := buffers.Get().(*page)
 		f.committed.set(s.slots, n, frame{buf: buf})
-		if err := origin.read(buf, n, false); err != nil {
+		if err := origin.read(buf, n, nil); err != nil {
 			latest.Release()
 			return fmt.Errorf("adopt a branch: %w", err)
 		}
@@ -49,11 +49,9 @@ func (s *Store) Adopt(branch *Conn) error {
 func (s *Store) changedSince(snap *Snapshot) (pages []uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for c, chunk := range s.versions {
-		for i := range chunk {
-			if chunk[i].generation > snap.generation {
-				pages = append(pages, uint32(c*placesPerPage+i))
-			}
+	for n := range uint32(len(s.versions.chunks) * placesPerPage) {
+		if s.versions.newest(n).generation > snap.generation {
+			pages = append(pages, n)
 		}
 	}
 	return pages

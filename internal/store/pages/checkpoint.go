@@ -13,8 +13,8 @@ type durable struct {
 	dir       disk.FS
 	named     bool // the file's name has been synced
 	sequence  uint64
-	directory []place
 	maps      []place // one for each chunk
+	directory []place // the pages above the map, with the top one last
 
 	// A root whose write failed may have reached the disk all the same. What it
 	// points at is kept until another has replaced it.
@@ -24,18 +24,17 @@ type durable struct {
 
 // A draft is a checkpoint whose pages are written, but not its root.
 type draft struct {
-	pages     []uint32 // those that were only in memory
-	places    []place  // where they went
 	maps      []place
 	directory []place
+	top       place
 	added     []place // pages of the map and the directory that are new
 	replaced  []place // and those that they replace
 }
 
 // Checkpoint saves a published snapshot, which the caller holds. After a crash at
 // any point, Open finds either it or the checkpoint before. On failure nothing
-// is lost from memory, and a later call may succeed. A snapshot no newer than
-// the last one saved is skipped.
+// is lost, and a later call may succeed. A snapshot no newer than the last one
+// saved is skipped.
 func (s *Store) Checkpoint(snap *Snapshot) error {
 	if snap.store != s || snap.parent != nil {
 		return errors.New("checkpoint: not a snapshot that this store published")
@@ -47,74 +46,71 @@ func (s *Store) Checkpoint(snap *Snapshot) error {
 	}
 	var d draft
 	if err := s.writeDraft(&d, snap); err != nil {
-		s.slots.free(d.places...)
-		s.slots.free(d.added...)
+		s.slots.release(d.added...)
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	s.evict(d.pages, d.places, snap)
 	if err := s.writeRoot(&d, snap); err != nil {
 		s.durable.doubtful = append(s.durable.doubtful, snap.Retain())
 		s.durable.doubtfulSlots = append(s.durable.doubtfulSlots, d.added...)
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	s.settle(&d, snap)
+	s.supersede(&d, snap)
 	return nil
 }
 
-func (s *Store) writeDraft(d *draft, snap *Snapshot) (err error) {
+func (s *Store) writeDraft(d *draft, snap *Snapshot) error {
+	if err := s.writePages(snap); err != nil {
+		return err
+	}
 	d.maps = append(slices.Clone(s.durable.maps), make([]place, snap.chunks-len(s.durable.maps))...)
 	for c := range d.maps {
 		if err := s.writeChunk(d, snap, c); err != nil {
 			return err
 		}
 	}
-	if len(d.maps) > maxDirectory*placesPerPage {
-		return errors.New("the database is too large")
-	}
-	if d.directory, err = s.slots.write(packPlaces(d.maps)); err != nil {
+	if err := s.writeDirectory(d); err != nil {
 		return err
 	}
-	d.added = append(d.added, d.directory...)
-	d.replaced = append(d.replaced, s.durable.directory...)
-	if err := s.slots.file.Sync(); err != nil {
+	if err := s.slots.sync(); err != nil {
 		return fmt.Errorf("sync pages: %w", err)
 	}
 	return nil
 }
 
-// writeChunk writes a chunk's new pages and its page of the map, if it changed.
-func (s *Store) writeChunk(d *draft, snap *Snapshot, c int) error {
-	var (
-		places  [placesPerPage]place
-		numbers []uint32
-		bufs    []*page // safe without the lock: snap pins them, and only evict takes them
-		changed = d.maps[c].slot == 0
-	)
-	s.mu.RLock()
-	for i := range places {
-		n := uint32(c*placesPerPage + i)
-		if v := s.versions.at(n, snap.generation); v != nil {
-			places[i] = v.place
-			changed = changed || v.generation > s.saved.generation
-			if v.buf != nil {
-				numbers, bufs = append(numbers, n), append(bufs, v.buf)
+// writePages writes those of a snapshot's pages that are only in memory.
+func (s *Store) writePages(snap *Snapshot) error {
+	s.evicting.Lock()
+	defer s.evicting.Unlock()
+	var buffered []pin
+	for c := range snap.chunks {
+		s.mu.RLock()
+		for i := range placesPerPage {
+			n := uint32(c*placesPerPage + i)
+			if v := s.versions.at(n, snap.generation); v.buffer != 0 {
+				buffered = append(buffered, pin{n, v.generation})
 			}
 		}
+		s.mu.RUnlock()
+	}
+	return s.evict(buffered, nil)
+}
+
+// writeChunk writes a chunk's page of the map, if it has changed.
+func (s *Store) writeChunk(d *draft, snap *Snapshot, c int) error {
+	var places [placesPerPage]place
+	changed := d.maps[c].slot == 0
+	s.mu.RLock()
+	for i := range places {
+		v := s.versions.at(uint32(c*placesPerPage+i), snap.generation)
+		places[i] = v.place
+		changed = changed || v.generation > s.saved.generation
 	}
 	s.mu.RUnlock()
 	if !changed {
 		return nil
 	}
-
-	written, err := s.slots.write(bufs)
+	written, err := s.writePlaces(places[:])
 	if err != nil {
-		return err
-	}
-	d.pages, d.places = append(d.pages, numbers...), append(d.places, written...)
-	for i, n := range numbers {
-		places[n%placesPerPage] = written[i]
-	}
-	if written, err = s.slots.write(packPlaces(places[:])); err != nil {
 		return err
 	}
 	d.added, d.replaced = append(d.added, written[0]), append(d.replaced, d.maps[c])
@@ -122,24 +118,43 @@ func (s *Store) writeChunk(d *draft, snap *Snapshot, c int) error {
 	return nil
 }
 
-// evict frees the memory of pages that have been written to those places.
-func (s *Store) evict(pages []uint32, places []place, snap *Snapshot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, n := range pages {
-		v := s.versions.at(n, snap.generation)
-		buffers.Put(v.buf)
-		v.frame = frame{place: places[i]}
+// writeDirectory writes the levels above the map, up to one of a single page.
+func (s *Store) writeDirectory(d *draft) (err error) {
+	level := d.maps
+	for len(level) > 1 {
+		level, err = s.writePlaces(level)
+		if err != nil {
+			return err
+		}
+		d.directory, d.added = append(d.directory, level...), append(d.added, level...)
 	}
+	if len(level) == 1 {
+		d.top = level[0]
+	}
+	d.replaced = append(d.replaced, s.durable.directory...)
+	return nil
+}
+
+// writePlaces spreads places over as many pages as they need, and returns where those are.
+func (s *Store) writePlaces(places []place) ([]place, error) {
+	var bufs []*page
+	for part := range slices.Chunk(places, placesPerPage) {
+		buf := buffers.Get().(*page)
+		defer buffers.Put(buf)
+		clear(buf[:])
+		putPlaces(buf[:], part)
+		bufs = append(bufs, buf)
+	}
+	return s.slots.writeWhole(bufs)
 }
 
 func (s *Store) writeRoot(d *draft, snap *Snapshot) error {
 	r := root{Sequence: s.durable.sequence + 1, Bytes: snap.size, Cookie: snap.cookie, Chunks: uint32(len(d.maps))}
-	putPlaces(r.Directory[:], d.directory)
+	putPlaces(r.Top[:], []place{d.top})
 	if _, err := s.slots.file.WriteAt(r.encode(), r.offset()); err != nil {
 		return fmt.Errorf("write root: %w", err)
 	}
-	if err := s.slots.file.Sync(); err != nil {
+	if err := s.slots.sync(); err != nil {
 		return fmt.Errorf("sync root: %w", err)
 	}
 	if !s.durable.named {
@@ -151,20 +166,19 @@ func (s *Store) writeRoot(d *draft, snap *Snapshot) error {
 	return nil
 }
 
-// settle lets go of all that only the earlier roots needed.
-func (s *Store) settle(d *draft, snap *Snapshot) {
+// supersede lets go of all that only the earlier roots needed.
+func (s *Store) supersede(d *draft, snap *Snapshot) {
 	s.mu.Lock()
 	was := s.saved
 	s.saved = snap.Retain()
-	s.dirty = s.versions.newerThan(snap.generation)
 	s.mu.Unlock()
 
 	du := &s.durable
 	for _, old := range append(du.doubtful, was) {
 		old.Release()
 	}
-	s.slots.free(d.replaced...)
-	s.slots.free(du.doubtfulSlots...)
+	s.slots.release(d.replaced...)
+	s.slots.release(du.doubtfulSlots...)
 	du.sequence++
 	du.directory, du.maps, du.doubtful, du.doubtfulSlots = d.directory, d.maps, nil, nil
 	s.slots.shrink()

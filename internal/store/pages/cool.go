@@ -6,62 +6,91 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// At the peak rate, most of the pages that change between two checkpoints change
-// once. Those that have not changed lately are written to free slots ahead of the
-// checkpoint, without a sync, so that the system can have their memory back. One
-// that changes again frees its slot for the next, and the disk sees about as much as before.
+// At the peak rate, most of the pages that change between two checkpoints change once.
+// They are written to free slots as soon as they are published, without a sync, while
+// they and their bases are still in the processor's cache. A page that changes again
+// soon is warm, and stays in memory for as long as that goes on.
 
-// warmth tracks the pages that changed last. It belongs to the publisher.
+// warmth tracks the warm pages. It belongs to the publisher.
 type warmth struct {
-	most   int    // pages
-	pages  int    // whose newest version is in queue
-	queue  []pin  // every version after cooled, oldest first, less some that were replaced
-	cooled uint64 // a generation
+	most  int   // pages
+	queue []pin // oldest first; some have been replaced or written since
 }
 
-// note records a new version, which replaces that of generation was.
-func (w *warmth) note(p pin, was uint64) {
-	if w.queue = append(w.queue, p); was <= w.cooled {
-		w.pages++
+// warmSpan is how many generations may pass between two changes of a warm page.
+const warmSpan = 32
+
+// note records a new version in memory, and reports whether it is warm.
+func (w *warmth) note(p pin, was *version) bool {
+	warm := was.buffer != 0 || was.generation == 0 || was.generation+warmSpan > p.generation
+	if warm {
+		w.queue = append(w.queue, p)
 	}
+	return warm
 }
 
-// cool writes out the pages that are no longer among the latest to change. It leaves
-// them in memory if there are so many that someone would be kept waiting, or if it fails.
-func (s *Store) cool() {
-	if !s.checkpointing.TryLock() { // a checkpoint may be reading their buffers
-		return
+// takeCooled appends the warm versions that have not changed for longest, if there are
+// too many. The latest snapshot pins them.
+func (w *warmth) takeCooled(cold []pin, versions *table) []pin {
+	excess := versions.buffered - len(cold) - w.most
+	gone := func(p pin) bool {
+		v := versions.newest(p.page)
+		return v.generation != p.generation || v.buffer == 0
 	}
-	defer s.checkpointing.Unlock()
-	cold, bufs := s.takeCold()
-	if len(cold) == 0 || len(cold) > limit.CooledPageBytes/Size {
-		return
-	}
-	places, err := s.slots.write(bufs)
-	if err != nil {
-		return
-	}
-	s.evict(cold, places, s.latest)
-}
-
-// takeCold returns the buffers of the pages that have cooled. The latest snapshot pins them.
-func (s *Store) takeCold() (cold []uint32, bufs []*page) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	w := &s.warmth
-	newest := func(p pin) *version { return s.versions.at(p.page, s.latest.generation) }
-	replaced := func(p pin) bool { return newest(p).generation != p.generation }
-	for ; len(w.queue) > 0 && (w.pages > w.most || w.queue[0].generation == w.cooled); w.queue = w.queue[1:] {
-		p := w.queue[0]
-		if w.cooled = p.generation; replaced(p) {
-			continue
-		}
-		if w.pages--; newest(p).buf != nil {
-			cold, bufs = append(cold, p.page), append(bufs, newest(p).buf)
+	for ; excess > 0 && len(w.queue) > 0; w.queue = w.queue[1:] {
+		if !gone(w.queue[0]) {
+			cold = append(cold, w.queue[0])
+			excess--
 		}
 	}
 	if len(w.queue) > 4*w.most {
-		w.queue = slices.DeleteFunc(w.queue, replaced)
+		w.queue = slices.DeleteFunc(w.queue, gone)
 	}
-	return cold, bufs
+	return cold
+}
+
+// cool writes out the cold versions, and those that are warm no longer. It leaves them
+// in memory if there are so many that someone would be kept waiting, or if it fails.
+func (s *Store) cool(cold []pin) {
+	if len(cold) > limit.CooledPageBytes/Size {
+		return
+	}
+	if !s.evicting.TryLock() { // a checkpoint is at it
+		s.warmth.queue = append(s.warmth.queue, cold...)
+		return
+	}
+	defer s.evicting.Unlock()
+	s.mu.RLock()
+	cold = s.warmth.takeCooled(cold, &s.versions)
+	s.mu.RUnlock()
+	if len(cold) <= limit.CooledPageBytes/Size {
+		_ = s.evict(cold, s.writer.file.bases)
+	}
+}
+
+// evict moves versions from memory to disk, unless they are there already. The caller
+// holds s.evicting, and a snapshot that pins them. Bases may be nil.
+func (s *Store) evict(versions []pin, bases *baseRing) error {
+	const batch = 512 // pages whose patches are packed together
+	for some := range slices.Chunk(versions, batch) {
+		frames, pins := s.packer.frames[:0], some[:0] // safe without the lock, since only evict takes their buffers
+		s.mu.RLock()
+		for _, p := range some {
+			if v := s.versions.at(p.page, p.generation); v.buffer != 0 {
+				frames, pins = append(frames, s.versions.frameOf(v)), append(pins, p)
+			}
+		}
+		s.mu.RUnlock()
+		s.packer.frames = frames
+		places, err := s.packer.write(bases)
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		for i, p := range pins {
+			s.slots.discard(s.versions.evict(p, places[i]))
+		}
+		s.mu.Unlock()
+	}
+	return nil
 }

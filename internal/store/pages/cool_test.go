@@ -7,17 +7,6 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
-func (s *Store) buffered() (n int) {
-	for _, c := range s.versions {
-		for i := range c {
-			if c[i].buf != nil {
-				n++
-			}
-		}
-	}
-	return n
-}
-
 func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
 	fs, rng := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	s := open(t, fs)
@@ -30,8 +19,8 @@ func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
 	answers := map[*Snapshot]string{snap: saved}
 	for i := range 300 {
 		snap = commit(t, s, `UPDATE t SET v = %d WHERE k IN (1, %d)`, i, rng.IntN(8000))
-		if n := s.buffered(); n > s.warmth.most {
-			t.Fatalf("%d of %d unsaved pages are in memory", n, s.Dirty()/Size)
+		if n := s.Buffered() / Size; n > s.warmth.most {
+			t.Fatalf("%d pages are in memory", n)
 		}
 		if i%33 != 2 {
 			snap.Release()
@@ -41,8 +30,8 @@ func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
 		must(t, err)
 		answers[snap] = want
 	}
-	if s.Dirty() < 4*s.warmth.most*Size {
-		t.Fatalf("only %d bytes changed", s.Dirty())
+	if s.versions.replaced.len() < 4*s.warmth.most {
+		t.Fatalf("only %d pages changed", s.versions.replaced.len())
 	}
 	afterCrash := func() string {
 		again := open(t, fs.Crash(rng))

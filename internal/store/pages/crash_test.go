@@ -16,7 +16,7 @@ import (
 func image(snap *Snapshot) ([]byte, error) {
 	b := make([]byte, snap.size)
 	for n := range len(b) / Size {
-		if err := snap.read((*page)(b[n*Size:]), uint32(n), false); err != nil {
+		if err := snap.read((*page)(b[n*Size:]), uint32(n), nil); err != nil {
 			return nil, err
 		}
 	}
@@ -55,10 +55,10 @@ func (h history) check(t *testing.T, fs disk.FS, when any) {
 }
 
 // work changes a store and saves it, with the writer a step ahead of each
-// checkpoint, and spilling. It returns how many checkpoints failed.
+// checkpoint, spilling, and writing patches ahead. It returns how many checkpoints failed.
 func work(t *testing.T, s *Store, h *history, rounds int) (failed int) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	s.writer.file.spillBytes = 10 * Size
+	s.writer.file.spillBytes, s.warmth.most = 10*Size, 4
 	for range rounds {
 		snap := commit(t, s, "%s", churn(rng))
 		commit(t, s, "%s", churn(rng)).Release()
@@ -156,8 +156,8 @@ func TestAFullDiskKeepsPagesInMemory(t *testing.T) {
 	work(t, s, &h, 1)
 	fs.SetLimit(fs.Used())
 	snap := commit(t, s, `UPDATE t SET v = 1, pad = zeroblob(3000)`)
-	if err := h.checkpoint(t, s, snap); !disk.IsFull(err) || s.Dirty() < 100*Size {
-		t.Fatalf("Checkpoint: %v, with %d bytes dirty", err, s.Dirty())
+	if err := h.checkpoint(t, s, snap); !disk.IsFull(err) || s.Buffered() < 100*Size {
+		t.Fatalf("Checkpoint: %v, with %d bytes dirty", err, s.Buffered())
 	}
 	if got := ask(t, connect(t, s), snap, `PRAGMA integrity_check`); got != "ok" {
 		t.Error(got)
@@ -231,10 +231,10 @@ func FuzzOpen(f *testing.F) {
 	save(f, s)
 	good, err := readRoot(s.slots.file)
 	must(f, err)
-	f.Add(good.Bytes, good.Chunks, good.Directory[:2*placeBytes])
-	f.Fuzz(func(t *testing.T, size int64, chunks uint32, directory []byte) {
+	f.Add(good.Bytes, good.Chunks, good.Top[:])
+	f.Fuzz(func(t *testing.T, size int64, chunks uint32, top []byte) {
 		r := root{Sequence: 2, Bytes: size, Chunks: chunks}
-		copy(r.Directory[:], directory)
+		copy(r.Top[:], top)
 		fs := fs.Crash(nil)
 		file, err := fs.Open(name)
 		must(t, err)

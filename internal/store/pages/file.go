@@ -71,8 +71,9 @@ type file struct {
 	tuning
 	base      *Snapshot
 	committed layer
-	pending   layer  // its shape is the file's
-	leaving   *spill // the writer's pending pages that are on their way to disk
+	pending   layer     // its shape is the file's
+	leaving   *spill    // the writer's pending pages that are on their way to disk
+	bases     *baseRing // what a writer has read from base; nil in others
 	temporary bool
 	fault     *error  // the connection's last, as the driver loses it
 	halter    *halter // the connection's
@@ -109,7 +110,7 @@ func (f *file) readPage(dst *page, n uint32) error {
 		fr, ok = f.committed.frames[n]
 	}
 	if ok || f.base == nil {
-		return f.slots.readFrame(dst, fr, false)
+		return f.slots.readFrame(dst, fr, nil)
 	}
 	// The first page changes with every commit, but holds nothing for a query
 	// except the schema, which a ReadSet follows by other means.
@@ -120,7 +121,7 @@ func (f *file) readPage(dst *page, n uint32) error {
 			f.readAll = true
 		}
 	}
-	return f.base.read(dst, n, !f.writer) // the writer has a cache of its own
+	return f.base.read(dst, n, f.bases)
 }
 
 func (f *file) fail(err error) error {

@@ -11,26 +11,26 @@ import (
 )
 
 // The file starts with two roots, written in turn. The valid one with the greater
-// sequence number counts. It lists the places of the directory's pages, which
-// list the places of the map's pages, which list the places of the database's.
+// sequence number counts. It has the place of the top of a tree. Each page of the tree
+// lists the places of the pages one level down. The lowest level is the map, which
+// lists the places of the database's pages, and those above it are the directory.
 // All numbers are little-endian.
 const (
-	magic         = "tidewatch pages1"
+	magic         = "tidewatch pages2"
 	rootBytes     = 4096 // a disk block of its own, so a torn write spares the other
-	placeBytes    = 8
+	placeBytes    = 16
 	placesPerPage = Size / placeBytes
-	maxDirectory  = 500 // places that fit in a root
 )
 
 // A root describes one checkpoint.
 type root struct {
-	Magic     [len(magic)]byte
-	PageSize  uint32
-	Cookie    uint32
-	Sequence  uint64
-	Bytes     int64
-	Chunks    uint32 // pages in the map
-	Directory [maxDirectory * placeBytes]byte
+	Magic    [len(magic)]byte
+	PageSize uint32
+	Cookie   uint32
+	Sequence uint64
+	Bytes    int64
+	Chunks   uint32 // pages in the map
+	Top      [placeBytes]byte
 }
 
 func (r *root) offset() int64 { return int64(r.Sequence%2) * rootBytes }
@@ -51,7 +51,7 @@ func decodeRoot(block []byte) (*root, bool) {
 	r := new(root)
 	_, err := binary.Decode(block[4:], binary.LittleEndian, r)
 	return r, err == nil && binary.LittleEndian.Uint32(block) == crc32.Checksum(block[4:], castagnoli) &&
-		string(r.Magic[:]) == magic && r.PageSize == Size && r.Bytes >= 0 && r.Chunks <= maxDirectory*placesPerPage
+		string(r.Magic[:]) == magic && r.PageSize == Size && r.Bytes >= 0
 }
 
 // readRoot finds the last checkpoint's root: an empty one if there has been none.
@@ -76,27 +76,23 @@ func readRoot(f io.ReaderAt) (*root, error) {
 }
 
 func putPlaces(b []byte, places []place) {
-	for i, p := range places {
-		binary.LittleEndian.PutUint32(b[i*placeBytes:], p.slot)
-		binary.LittleEndian.PutUint32(b[i*placeBytes+4:], p.sum)
+	b = b[:0]
+	for _, p := range places {
+		b = binary.LittleEndian.AppendUint32(b, p.slot)
+		b = binary.LittleEndian.AppendUint32(b, p.sum)
+		b = binary.LittleEndian.AppendUint32(b, p.patch.slot)
+		b = binary.LittleEndian.AppendUint16(b, p.patch.offset)
+		b = binary.LittleEndian.AppendUint16(b, p.patch.size)
 	}
 }
 
 func appendPlaces(places []place, b []byte) []place {
 	for ; len(b) >= placeBytes; b = b[placeBytes:] {
-		places = append(places, place{binary.LittleEndian.Uint32(b), binary.LittleEndian.Uint32(b[4:])})
+		p := place{slot: binary.LittleEndian.Uint32(b), sum: binary.LittleEndian.Uint32(b[4:])}
+		p.patch = extent{binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint16(b[12:]), binary.LittleEndian.Uint16(b[14:])}
+		places = append(places, p)
 	}
 	return places
-}
-
-// packPlaces spreads places over as many pages as they need.
-func packPlaces(places []place) (bufs []*page) {
-	for part := range slices.Chunk(places, placesPerPage) {
-		buf := new(page)
-		putPlaces(buf[:], part)
-		bufs = append(bufs, buf)
-	}
-	return bufs
 }
 
 // load reads the last checkpoint's map, and makes it generation 1.
@@ -117,7 +113,7 @@ func (s *Store) load() error {
 	if err := s.loadMap(r, size/Size); err != nil {
 		return err
 	}
-	s.latest = &Snapshot{store: s, shape: shape{r.Bytes, r.Cookie}, schema: schemas.Add(1), generation: 1, chunks: len(s.versions)}
+	s.latest = &Snapshot{store: s, shape: shape{r.Bytes, r.Cookie}, schema: schemas.Add(1), generation: 1, chunks: len(s.versions.chunks)}
 	s.latest.refs.Store(1)
 	s.saved = s.latest.Retain()
 	s.durable.sequence = r.Sequence
@@ -125,46 +121,67 @@ func (s *Store) load() error {
 }
 
 func (s *Store) loadMap(r *root, slotsInFile int64) error {
-	claim := func(p place) error {
-		if p.slot < firstSlot || int64(p.slot) >= slotsInFile || !s.slots.claim(p.slot) {
-			return fmt.Errorf("%w: slot %d is outside the file, or used twice", ErrDamaged, p.slot)
-		}
-		return nil
+	if int64(r.Chunks) > slotsInFile {
+		return fmt.Errorf("%w: the map is larger than the file", ErrDamaged)
 	}
-	buf := new(page)
-	list := func(places []place, at place) ([]place, error) {
-		if err := claim(at); err != nil {
-			return nil, err
-		}
-		err := s.slots.read(buf, at)
-		return appendPlaces(places, buf[:]), err
-	}
-
+	l := loader{slots: s.slots, slotsInFile: slotsInFile}
 	d := &s.durable
-	d.directory = appendPlaces(nil, r.Directory[:(r.Chunks+placesPerPage-1)/placesPerPage*placeBytes])
-	var err error
-	for _, at := range d.directory {
-		if d.maps, err = list(d.maps, at); err != nil {
-			return err
-		}
-	}
-	d.maps = d.maps[:r.Chunks]
+	d.maps = l.level(appendPlaces(nil, r.Top[:]), int(r.Chunks), &d.directory)
 	var places []place
 	for _, at := range d.maps {
-		if places, err = list(places[:0], at); err != nil {
-			return err
-		}
+		places = l.list(places[:0], at)
 		c := new(chunk)
 		for i, p := range places {
-			if p.slot == 0 {
-				continue
+			if p.slot != 0 && l.claim(p) {
+				c[i] = version{place: p, generation: 1}
 			}
-			if err := claim(p); err != nil {
-				return err
-			}
-			c[i] = version{frame: frame{place: p}, generation: 1}
 		}
-		s.versions = append(s.versions, c)
+		s.versions.chunks = append(s.versions.chunks, c)
 	}
-	return nil
+	return l.err
+}
+
+// A loader reads the tree of places, and counts the references to each slot. After an
+// error it reads nothing more.
+type loader struct {
+	slots       *slots
+	slotsInFile int64
+	buf         page
+	err         error
+}
+
+// level returns the places of the level of the tree that has n pages. It adds those
+// of the levels above to directory.
+func (l *loader) level(top []place, n int, directory *[]place) (places []place) {
+	if n <= 1 {
+		return top[:n]
+	}
+	above := l.level(top, (n+placesPerPage-1)/placesPerPage, directory)
+	*directory = append(*directory, above...)
+	for _, at := range above {
+		places = l.list(places, at)
+	}
+	return places[:min(n, len(places))]
+}
+
+// list appends the places in one page of the tree.
+func (l *loader) list(places []place, at place) []place {
+	if !l.claim(at) {
+		return places
+	}
+	if l.err = l.slots.read(&l.buf, at, nil); l.err != nil {
+		return places
+	}
+	return appendPlaces(places, l.buf[:])
+}
+
+func (l *loader) claim(p place) bool {
+	inFile := func(slot uint32) bool { return slot >= firstSlot && int64(slot) < l.slotsInFile }
+	if l.err == nil && (!inFile(p.slot) || p.patch.slot != 0 && !inFile(p.patch.slot)) {
+		l.err = fmt.Errorf("%w: the page in slot %d is outside the file", ErrDamaged, p.slot)
+	}
+	if l.err == nil {
+		l.slots.retain(p)
+	}
+	return l.err == nil
 }

@@ -83,9 +83,15 @@ func churn(rng *rand.Rand) string {
 		INSERT INTO t (v, pad) VALUES (1, zeroblob(%d))`, 1+rng.IntN(9), rng.IntN(97), rng.IntN(211), rng.IntN(20000))
 }
 
+func (s *slab[T]) len() int { return int(s.count) - len(s.free) }
+
+// inUse counts the slots in use, and the references to them.
 func (s *slots) inUse() (n int) {
 	for _, word := range s.used {
 		n += bits.OnesCount64(word)
+	}
+	for _, st := range s.states {
+		n += int(st.references)
 	}
 	return n
 }
@@ -97,15 +103,11 @@ func checkNoLeak(t *testing.T, s *Store, fs *disktest.FS) {
 	if got, want := s.slots.inUse(), open(t, fs.Crash(nil)).slots.inUse(); got != want {
 		t.Errorf("%d slots in use, and %d after reopening", got, want)
 	}
-	for _, c := range s.versions {
-		for _, v := range c {
-			if v.older != nil || v.buf != nil {
-				t.Fatal("a version outlived its readers")
-			}
-		}
+	if s.versions.replaced.len()+s.versions.buffers.len() > 0 {
+		t.Fatal("a version outlived its readers")
 	}
-	if s.Dirty() != 0 {
-		t.Errorf("Dirty = %d", s.Dirty())
+	if s.Buffered() != 0 || !s.Saved() {
+		t.Errorf("%d bytes are only in memory", s.Buffered())
 	}
 }
 
@@ -199,8 +201,8 @@ func TestAnOldReaderPinsOnlyWhatItSees(t *testing.T) {
 	for range 100 {
 		commit(t, s, `UPDATE t SET v = v+1`).Release()
 	}
-	n := 0
-	for v := &s.versions[0][1]; v != nil; v = v.older {
+	n := 1
+	for v := s.versions.newest(1); v.older != 0; v = s.versions.replaced.at(v.older) {
 		n++
 	}
 	if n != 2 {

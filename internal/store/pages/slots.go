@@ -16,30 +16,49 @@ import (
 // A place is where a page is in the file, and its checksum. The checksum travels
 // with the pointer, not with the page, so a lost or misplaced write is caught too.
 type place struct {
-	slot uint32 // 0 is nowhere
-	sum  uint32
+	slot  uint32 // has the page, or the base of its patch; 0 is nowhere
+	sum   uint32 // of the page as it is after patching
+	patch extent // zero if there is none
+}
+
+// An extent is a part of a slot.
+type extent struct {
+	slot         uint32
+	offset, size uint16
 }
 
 const firstSlot = 2 * rootBytes / Size // the roots come first
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// slots is the file, seen as an array of pages that are written once and later freed.
+// slots is the file, seen as an array of blocks that are written once and later freed.
+// A slot holds one whole page, or the patches of several. It is free once no place refers to it.
 type slots struct {
 	file   disk.File
 	closed atomic.Bool
 	damage atomic.Pointer[error]
-	cache  [limit.PageCacheBytes / Size]cached // by slot, direct-mapped
+	cache  cache
 
 	mu     sync.Mutex
 	used   []uint64 // a bit for each slot from firstSlot on
+	states []state  // of the same slots
 	lowest int      // no word of used before this one has a free slot
+	syncs  uint32   // how many have been begun
+
+	// These belong to the caller of sync.
+	synced     uint32 // the number of the last sync that succeeded
+	syncFailed bool
 }
 
-type cached struct {
-	sync.Mutex
-	place
-	buf *page
+type state struct {
+	references uint32
+	// awaits is the number of the first sync that was begun after the slot was written.
+	// It is 0 if the slot is being written, or was written before the file was opened.
+	awaits uint32
+}
+
+func (s *slots) stateOf(slot uint32) *state {
+	return &s.states[slot-firstSlot]
 }
 
 func (s *slots) close() error {
@@ -56,8 +75,9 @@ func (s *slots) err() error {
 	return nil
 }
 
-// readFrame copies a frame's content. keep says that it is worth caching.
-func (s *slots) readFrame(dst *page, fr frame, keep bool) error {
+// readFrame copies a frame's content. A writer passes its ring of bases. As it has a
+// cache of its own, the leaves that it reads are not kept.
+func (s *slots) readFrame(dst *page, fr frame, bases *baseRing) error {
 	switch {
 	case fr.buf != nil:
 		*dst = *fr.buf
@@ -65,128 +85,209 @@ func (s *slots) readFrame(dst *page, fr frame, keep bool) error {
 	case fr.slot == 0:
 		clear(dst[:])
 		return nil
-	}
-	c := &s.cache[int(fr.slot)%len(s.cache)]
-	if c.get(dst, fr.place) {
+	case s.cache.get(dst, fr.place):
 		return nil
 	}
-	err := s.read(dst, fr.place)
-	if err == nil && keep {
-		c.put(dst, fr.place)
+	err := s.read(dst, fr.place, bases)
+	if dst[0] == 2 || dst[0] == 5 {
+		Stats.Inner++
+		if fr.patch.slot != 0 {
+			Stats.InnerPatched++
+		}
+	} else {
+		Stats.Leaf++
+		if fr.patch.slot != 0 {
+			Stats.LeafPatched++
+		}
+	} //STAT
+	if err == nil && (bases == nil || isInterior(dst)) {
+		s.cache.put(dst, fr.place)
 	}
 	return err
 }
 
-func (c *cached) get(dst *page, p place) bool {
-	c.Lock()
-	defer c.Unlock()
-	if c.place == p {
-		*dst = *c.buf
-	}
-	return c.place == p
-}
-
-func (c *cached) put(src *page, p place) {
-	c.Lock()
-	defer c.Unlock()
-	if c.buf == nil {
-		c.buf = new(page)
-	}
-	c.place, *c.buf = p, *src
-}
-
-func (c *cached) evict(slot uint32) {
-	c.Lock()
-	defer c.Unlock()
-	if c.slot == slot {
-		c.place = place{}
-	}
-}
-
-// read reads and checks one slot. A page that cannot be read is as lost as one
+// read reads and checks one page. A page that cannot be read is as lost as one
 // that reads wrongly, so both count as damage.
-func (s *slots) read(dst *page, p place) error {
-	n, err := s.file.ReadAt(dst[:], int64(p.slot)*Size)
+func (s *slots) read(dst *page, p place, bases *baseRing) error {
+	err := s.readUnchecked(dst, p, bases)
 	switch {
-	case n == Size && crc32.Checksum(dst[:], castagnoli) == p.sum:
+	case err == nil && crc32.Checksum(dst[:], castagnoli) == p.sum:
 		return nil
 	case s.closed.Load():
 		return fmt.Errorf("the page store: %w", fs.ErrClosed)
-	case n == Size:
+	case err == nil:
 		err = errors.New("wrong checksum")
 	}
-	err = fmt.Errorf("%w: slot %d: %w", ErrDamaged, p.slot, err)
-	s.damage.CompareAndSwap(nil, &err)
+	damage := fmt.Errorf("%w: slot %d: %w", ErrDamaged, p.slot, err)
+	s.damage.CompareAndSwap(nil, &damage)
+	return damage
+}
+
+func (s *slots) readUnchecked(dst *page, p place, bases *baseRing) error {
+	if p.patch.slot == 0 && bases == nil {
+		return s.readAt(dst[:], p.slot, 0)
+	}
+	base, room := buffers.Get().(*page), buffers.Get().(*page)
+	patch := room[:min(p.patch.size, Size)]
+	err := s.readAt(base[:], p.slot, 0)
+	if err == nil && len(patch) > 0 {
+		err = s.readAt(patch, p.patch.slot, p.patch.offset)
+	}
+	if err == nil {
+		err = applyPatch(dst, base, patch)
+	}
+	if err == nil && bases != nil {
+		base = bases.add(p.slot, base)
+	}
+	buffers.Put(room)
+	buffers.Put(base)
 	return err
 }
 
-// write puts pages in free slots, without syncing. On failure it keeps none.
+func (s *slots) readAt(b []byte, slot uint32, offset uint16) error {
+	n, err := s.file.ReadAt(b, int64(slot)*Size+int64(offset))
+	if n == len(b) {
+		return nil
+	}
+	return err
+}
+
+// writeSlot puts a block in a free slot, without syncing, and returns that with one reference.
 //
-// It makes one call a page even where slots are adjacent. Linux caches a larger
+// It makes one call a slot even where slots are adjacent. Linux caches a larger
 // write as one unit, and later counts all of it as dirty when one slot is reused.
-func (s *slots) write(bufs []*page) ([]place, error) {
-	places := s.allocate(len(bufs))
+func (s *slots) writeSlot(buf *page) (uint32, error) {
+	slot := s.allocate()
+	s.cache.evict(slot)
+	if _, err := s.file.WriteAt(buf[:], int64(slot)*Size); err != nil {
+		s.release(place{slot: slot})
+		return 0, fmt.Errorf("write pages: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stateOf(slot).awaits = s.syncs + 1
+	return slot, nil
+}
+
+// writeWhole puts pages in slots of their own, without syncing. On failure it keeps none.
+func (s *slots) writeWhole(bufs []*page) ([]place, error) {
+	places := make([]place, len(bufs))
 	for i, buf := range bufs {
-		p := &places[i]
-		p.sum = crc32.Checksum(buf[:], castagnoli)
-		s.cache[int(p.slot)%len(s.cache)].evict(p.slot)
-		if _, err := s.file.WriteAt(buf[:], int64(p.slot)*Size); err != nil {
-			s.free(places...)
-			return nil, fmt.Errorf("write pages: %w", err)
+		slot, err := s.writeSlot(buf)
+		if err != nil {
+			s.release(places...)
+			return nil, err
 		}
+		places[i] = place{slot: slot, sum: crc32.Checksum(buf[:], castagnoli)}
 	}
 	return places, nil
 }
 
-// allocate takes the lowest free slots, so that the file's tail empties.
-func (s *slots) allocate(n int) []place {
+// sync makes durable every slot that has been written. It is for one goroutine at a time.
+func (s *slots) sync() error {
+	if s.syncFailed {
+		if err := s.rewrite(); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	s.syncs++
+	number := s.syncs
+	s.mu.Unlock()
+	err := s.file.Sync()
+	if s.syncFailed = err != nil; err == nil {
+		s.synced = number
+	}
+	return err
+}
+
+// rewrite writes again the slots that a failed sync may have lost: see disk.File.
+func (s *slots) rewrite() error {
+	var doubtful []place
+	s.mu.Lock()
+	for slot := uint32(firstSlot); int(slot) < firstSlot+64*len(s.used); slot++ {
+		if st := s.stateOf(slot); st.awaits > s.synced {
+			st.references++
+			doubtful = append(doubtful, place{slot: slot})
+		}
+	}
+	s.mu.Unlock()
+	defer s.release(doubtful...)
+	buf := new(page)
+	for _, p := range doubtful {
+		if err := s.readAt(buf[:], p.slot, 0); err != nil {
+			return err
+		}
+		if _, err := s.file.WriteAt(buf[:], int64(p.slot)*Size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// allocate takes the lowest free slot, so that the file's tail empties.
+func (s *slots) allocate() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	places := make([]place, 0, n)
-	for len(places) < n {
-		if s.lowest == len(s.used) {
-			s.used = append(s.used, 0)
-		}
-		word := &s.used[s.lowest]
-		if bit := bits.TrailingZeros64(^*word); bit < 64 {
-			*word |= 1 << bit
-			places = append(places, place{slot: uint32(firstSlot + s.lowest*64 + bit)})
-		} else {
-			s.lowest++
-		}
+	for s.lowest < len(s.used) && ^s.used[s.lowest] == 0 {
+		s.lowest++
 	}
-	return places
+	slot := uint32(firstSlot + 64*s.lowest)
+	if s.lowest < len(s.used) {
+		slot += uint32(bits.TrailingZeros64(^s.used[s.lowest]))
+	}
+	s.refer(slot)
+	return slot
 }
 
-// claim marks a slot as used while the map is loaded, and says whether it was free.
-func (s *slots) claim(slot uint32) bool {
+func (s *slots) refer(slot uint32) {
 	i := int(slot - firstSlot)
 	for i/64 >= len(s.used) {
-		s.used = append(s.used, 0)
+		s.used, s.states = append(s.used, 0), append(s.states, make([]state, 64)...)
 	}
-	was := s.used[i/64]
 	s.used[i/64] |= 1 << (i % 64)
-	return s.used[i/64] != was
+	s.stateOf(slot).references++
 }
 
-func (s *slots) free(places ...place) {
+// retain adds a reference to each slot of a place.
+func (s *slots) retain(p place) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, slot := range p.slots() {
+		if slot != 0 {
+			s.refer(slot)
+		}
+	}
+}
+
+// release undoes retain.
+func (s *slots) release(places ...place) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range places {
-		if p.slot != 0 {
-			i := int(p.slot - firstSlot)
-			s.used[i/64] &^= 1 << (i % 64)
-			s.lowest = min(s.lowest, i/64)
+		for _, slot := range p.slots() {
+			if slot == 0 {
+				continue
+			}
+			st := s.stateOf(slot)
+			if st.references--; st.references == 0 {
+				i := int(slot - firstSlot)
+				s.used[i/64] &^= 1 << (i % 64)
+				s.lowest, st.awaits = min(s.lowest, i/64), 0
+			}
 		}
 	}
 }
+
+func (p place) slots() [2]uint32 { return [2]uint32{p.slot, p.patch.slot} }
 
 // discard frees what a frame owns.
 func (s *slots) discard(fr frame) {
 	if fr.buf != nil {
 		buffers.Put(fr.buf)
-	} else {
-		s.free(fr.place)
+	}
+	if fr.slot != 0 {
+		s.release(fr.place)
 	}
 }
 

@@ -81,13 +81,13 @@ func (s *Snapshot) Release() {
 	}
 }
 
-func (s *Snapshot) read(dst *page, n uint32, keep bool) error {
+func (s *Snapshot) read(dst *page, n uint32, bases *baseRing) error {
 	for ; s.parent != nil; s = s.parent {
 		if fr, ok := s.frames[n]; ok {
-			return s.store.slots.readFrame(dst, fr, keep)
+			return s.store.slots.readFrame(dst, fr, nil)
 		}
 	}
-	return s.store.read(dst, n, s.generation, keep)
+	return s.store.read(dst, n, s.generation, bases)
 }
 
 // A ReadSet is the pages that a connection read from a snapshot. It holds no
@@ -113,7 +113,6 @@ func (s *Snapshot) Touches(r ReadSet) bool {
 	s.store.mu.RLock()
 	defer s.store.mu.RUnlock()
 	return slices.ContainsFunc(r.pages, func(n uint32) bool {
-		v := s.store.versions.at(n, s.generation)
-		return v != nil && v.generation > from.generation
+		return s.store.versions.at(n, s.generation).generation > from.generation
 	})
 }

@@ -41,7 +41,7 @@ func startSpill(s *slots, from *layer) *spill {
 		for i, n := range sp.numbers {
 			bufs[i] = sp.bufs[n]
 		}
-		sp.places, sp.err = s.write(bufs)
+		sp.places, sp.err = s.writeWhole(bufs)
 	}()
 	return sp
 }

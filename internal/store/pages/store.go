@@ -2,10 +2,14 @@
 //
 // One writer commits to memory. Publish turns what it has committed into an
 // immutable Snapshot, which any number of connections read while the writer
-// goes on. Checkpoint, now and then, saves one snapshot: each changed page is
-// written once, to a free slot of one file, and then a root is switched. A crash
-// returns to the last checkpoint, so the store suits data that can be
-// recomputed from a log.
+// goes on. Pages that have stopped changing go to free slots of one file, and
+// Checkpoint, now and then, writes the rest of one snapshot and switches a root. This
+// is shadow paging. A crash returns to the last checkpoint, so the store suits data
+// that can be recomputed from a log.
+//
+// In a large database nearly every row that is written changes a page of its own, and
+// only a few bytes of it. So a page is written as a patch against the last whole copy
+// of itself, and the patches of many pages share a slot: see pack.go.
 //
 // A page has a short chain of versions, each stamped with the generation that
 // published it. A snapshot is only a generation: it sees the newest version
@@ -36,12 +40,15 @@ type Store struct {
 	slots  *slots
 	writer *Conn
 	warmth warmth
+	cold   []pin // spare memory for Publish
 
 	mu       sync.RWMutex
 	versions table
 	latest   *Snapshot // the newest published; the store holds a reference
 	saved    *Snapshot // the one on disk; the store holds a reference
-	dirty    int       // pages whose newest version is newer than saved
+
+	evicting sync.Mutex
+	packer   packer // guarded by evicting
 
 	checkpointing sync.Mutex
 	durable       durable // guarded by checkpointing
@@ -55,9 +62,10 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
-	s := &Store{slots: &slots{file: f}, durable: durable{dir: fsys}}
+	s := &Store{slots: &slots{file: f, cache: newCache(limit.PageCacheBytes)}, durable: durable{dir: fsys}}
+	s.packer.slots = s.slots
 	if err = s.load(); err == nil {
-		s.warmth = warmth{most: limit.WarmPageBytes / Size, cooled: s.latest.generation}
+		s.warmth = warmth{most: limit.WarmPageBytes / Size}
 		s.writer, err = s.connect(writerTuning)
 	}
 	if err == nil {
@@ -98,12 +106,19 @@ func (s *Store) Err() error { return s.slots.err() }
 // it has no journal.
 func (s *Store) Writer() *sqlite3.Conn { return s.writer.Conn }
 
-// Dirty is how many bytes of published pages a checkpoint has yet to save. They
-// may all be in memory, so the caller bounds them by making checkpoints.
-func (s *Store) Dirty() int {
+// Buffered is how many bytes of the latest snapshot are only in memory. They are few
+// unless a burst or a full disk has kept them there, and then a checkpoint frees them.
+func (s *Store) Buffered() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.dirty * Size
+	return s.versions.buffered * Size
+}
+
+// Saved reports whether the last checkpoint is of the latest snapshot.
+func (s *Store) Saved() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.saved == s.latest
 }
 
 // Publish returns all that the writer has committed. The caller must Release it.
@@ -117,43 +132,50 @@ func (s *Store) Publish() *Snapshot {
 	snap := old.successor(f.committed.shape)
 	snap.generation = old.generation + 1
 
+	cold := s.cold[:0]
 	s.mu.Lock()
 	for n, fr := range f.committed.frames {
-		was := s.versions.push(n, snap.generation, fr)
-		if s.warmth.note(pin{n, snap.generation}, was); was != 0 {
-			old.pins = append(old.pins, pin{n, was})
+		Stats.Writes++ //STAT
+		p, was := pin{n, snap.generation}, s.versions.at(n, old.generation)
+		if was.generation != 0 {
+			old.pins = append(old.pins, pin{n, was.generation})
 		}
-		if was <= s.saved.generation {
-			s.dirty++
+		if fr.buf != nil {
+			fr.slot = was.slot
+			s.slots.retain(fr.place)
+			if !s.warmth.note(p, was) {
+				cold = append(cold, p)
+			}
 		}
+		s.versions.push(n, snap.generation, fr)
 	}
-	snap.chunks = len(s.versions)
+	snap.chunks = len(s.versions.chunks)
 	snap.older, old.newer = old, snap
 	s.latest = snap
 	s.mu.Unlock()
 
 	f.committed.forget()
+	s.cool(cold)
+	s.cold = cold[:0:min(cap(cold), limit.CooledPageBytes/Size)]
+	f.bases.reset() // while the old snapshot still keeps their slots from being freed
 	f.base = snap.Retain()
 	old.Release() // the writer's
 	old.Release() // the store's
-	s.cool()
 	return snap.Retain()
 }
 
 // read copies page n as of a generation.
-func (s *Store) read(dst *page, n uint32, generation uint64, keep bool) error {
+func (s *Store) read(dst *page, n uint32, generation uint64, bases *baseRing) error {
 	s.mu.RLock()
-	var fr frame
-	if v := s.versions.at(n, generation); v != nil {
-		fr = v.frame
-	}
+	fr := s.versions.frameOf(s.versions.at(n, generation))
 	if fr.buf != nil {
+		Stats.Warm++   //STAT
 		*dst = *fr.buf // under the lock, as a checkpoint may recycle buf
 		s.mu.RUnlock()
 		return nil
 	}
 	s.mu.RUnlock()
-	return s.slots.readFrame(dst, fr, keep)
+	return s.slots.readFrame(dst, fr, bases)
 }
 
 // unlink forgets a published snapshot that nobody holds. The versions that it
@@ -166,7 +188,7 @@ func (s *Store) unlink(snap *Snapshot) {
 		if older != nil && older.generation >= p.generation {
 			older.pins = append(older.pins, p)
 		} else {
-			s.slots.discard(s.versions.drop(p.page, p.generation))
+			s.slots.discard(s.versions.drop(p))
 		}
 	}
 	if older != nil {

@@ -11,17 +11,21 @@ type page [Size]byte
 var buffers = sync.Pool{New: func() any { return new(page) }}
 
 // A frame is where one page's content is: in memory, or else on disk, or, if
-// neither, all zeros. Whoever holds a frame owns its buffer or its slot.
+// neither, all zeros. Whoever holds a frame owns its buffer, and a reference to each
+// slot of its place. In a frame that has a buffer, the place is only the slot of an
+// earlier version, if there is one, against which a patch may be made.
 type frame struct {
 	buf *page
 	place
 }
 
-// A version is a page's content from one generation until the next version's.
+// A version is a page's content from one generation until the next version's. It
+// has numbers in place of pointers, so that the garbage collector need not read it.
 type version struct {
-	frame
+	place
 	generation uint64 // 0 for a page that was never written
-	older      *version
+	buffer     uint32 // in table.buffers, or 0
+	older      uint32 // in table.replaced, or 0
 }
 
 // A chunk holds the newest version of as many pages as one page of the map on
@@ -29,54 +33,122 @@ type version struct {
 type chunk [placesPerPage]version
 
 // A table holds every version of every page, numbered from 0.
-type table []*chunk
+type table struct {
+	chunks   []*chunk
+	replaced slab[version]
+	buffers  slab[*page]
+	// buffered counts the pages whose newest version is in memory.
+	buffered int
+}
 
-// at finds the version of page n that a generation sees, or nil.
-func (t table) at(n uint32, generation uint64) *version {
-	if int(n/placesPerPage) >= len(t) {
-		return nil
+// newest is the newest version of page n, which the table must have room for.
+func (t *table) newest(n uint32) *version { return &t.chunks[n/placesPerPage][n%placesPerPage] }
+
+// at finds the version of page n that a generation sees, or the zero version. The
+// result is good until the table changes.
+func (t *table) at(n uint32, generation uint64) *version {
+	if int(n/placesPerPage) >= len(t.chunks) {
+		return &unwritten
 	}
-	v := &t[n/placesPerPage][n%placesPerPage]
-	for v != nil && v.generation > generation {
-		v = v.older
+	v := t.newest(n)
+	for v.generation > generation {
+		if v.older == 0 {
+			return &unwritten
+		}
+		v = t.replaced.at(v.older)
 	}
 	return v
 }
 
-// push adds a newest version, and returns the generation of the one it replaces.
-func (t *table) push(n uint32, generation uint64, fr frame) (replaced uint64) {
-	for int(n/placesPerPage) >= len(*t) {
-		*t = append(*t, new(chunk))
+var unwritten version
+
+func (t *table) frameOf(v *version) frame {
+	if v.buffer == 0 {
+		return frame{place: v.place}
 	}
-	head := &(*t)[n/placesPerPage][n%placesPerPage]
-	next := version{frame: fr, generation: generation}
-	if replaced = head.generation; replaced != 0 {
-		old := *head
-		next.older = &old
-	}
-	*head = next
-	return replaced
+	return frame{*t.buffers.at(v.buffer), v.place}
 }
 
-// drop removes a replaced version and hands over its frame.
-func (t table) drop(n uint32, generation uint64) frame {
-	v := &t[n/placesPerPage][n%placesPerPage]
-	for v.older.generation != generation {
-		v = v.older
+// takeFrame hands over a version's frame.
+func (t *table) takeFrame(v *version) frame {
+	fr := t.frameOf(v)
+	if v.buffer != 0 {
+		t.buffers.remove(v.buffer)
 	}
-	fr := v.older.frame
-	v.older = v.older.older
+	v.buffer, v.place = 0, place{}
 	return fr
 }
 
-// newerThan counts the pages that changed after a generation.
-func (t table) newerThan(generation uint64) (n int) {
-	for _, c := range t {
-		for i := range c {
-			if c[i].generation > generation {
-				n++
-			}
-		}
+// push adds a newest version.
+func (t *table) push(n uint32, generation uint64, fr frame) {
+	for int(n/placesPerPage) >= len(t.chunks) {
+		t.chunks = append(t.chunks, new(chunk))
 	}
-	return n
+	head, next := t.newest(n), version{place: fr.place, generation: generation}
+	if head.generation != 0 {
+		next.older = t.replaced.add(*head)
+	}
+	if head.buffer != 0 {
+		t.buffered--
+	}
+	if fr.buf != nil {
+		next.buffer = t.buffers.add(fr.buf)
+		t.buffered++
+	}
+	*head = next
+}
+
+// drop removes a replaced version and hands over its frame.
+func (t *table) drop(p pin) frame {
+	newer := t.newest(p.page)
+	for t.replaced.at(newer.older).generation != p.generation {
+		newer = t.replaced.at(newer.older)
+	}
+	number := newer.older
+	v := t.replaced.at(number)
+	newer.older = v.older
+	defer t.replaced.remove(number)
+	return t.takeFrame(v)
+}
+
+// evict records that a version in memory is now on disk, and hands over its old frame.
+func (t *table) evict(p pin, to place) frame {
+	v := t.at(p.page, p.generation)
+	if v == t.newest(p.page) {
+		t.buffered--
+	}
+	fr := t.takeFrame(v)
+	v.place = to
+	return fr
+}
+
+// A slab holds values under numbers from 1 on, which it uses again.
+type slab[T any] struct {
+	blocks []*[slabBlock]T
+	count  uint32 // of the numbers that have ever been used
+	free   []uint32
+}
+
+const slabBlock = 256
+
+func (s *slab[T]) at(number uint32) *T { return &s.blocks[(number-1)/slabBlock][(number-1)%slabBlock] }
+
+func (s *slab[T]) add(value T) (number uint32) {
+	if last := len(s.free) - 1; last >= 0 {
+		number, s.free = s.free[last], s.free[:last]
+	} else {
+		if s.count%slabBlock == 0 {
+			s.blocks = append(s.blocks, new([slabBlock]T))
+		}
+		s.count++
+		number = s.count
+	}
+	*s.at(number) = value
+	return number
+}
+
+func (s *slab[T]) remove(number uint32) {
+	var zero T
+	*s.at(number) = zero
+	s.free = append(s.free, number)
 }

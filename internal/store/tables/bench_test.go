@@ -2,24 +2,35 @@ package tables
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/pprof"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/pages"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 var (
-	benchHistory = flag.Int("history", 1_000_000, "how many operations BenchmarkFlood folds first")
+	benchHistory = flag.Int("history", 1_000_000, "how many operations the benchmarks' log has at least")
+	benchLive    = flag.Int("live", 400_000, "how many of them are left for live traffic")
+	benchTables  = flag.String("tables", "", "a folder in which to keep the tables of the others between runs")
 	benchCache   = flag.Int("cache", 0, "its Options.CacheBytes")
 	benchBatch   = flag.Int("batch", 4000, "how many of them at a time")
 	benchLog     = flag.String("log", "", "a folder in which to keep its log between runs")
@@ -141,35 +152,107 @@ func (r *replica) generate(ops int) {
 	}
 }
 
-// A flood is a replica on a real disk under that traffic.
+// A flood is a replica on a real disk, which follows a log that it holds already.
 type flood struct {
 	*replica
 	view   ledger.View
 	saving chan error
 }
 
-// run folds ops operations in batches, in bulk with a checkpoint whenever 32 MB are
-// dirty, and returns the microseconds that each took on the tables' own goroutine.
-func (f *flood) run(ops, batch int) float64 {
-	var spent time.Duration
-	for end := f.view.Len + Pos(ops); f.view.Len < end; {
-		fresh := ledger.Batch{From: f.view.Len, To: min(end, f.view.Len+Pos(batch))}
-		for p, record := range f.log().Scan(fresh.From+1, fresh.To) {
-			fresh.Ops = append(fresh.Ops, ledger.Applied{Op: must(f.log().Assemble(p, record)), Catalog: f.view.Catalog})
-		}
-		f.view.Len = fresh.To
-		spent += timed(func() {
-			if f.advance(f.view, fresh); f.tables.Dirty() > 32<<20 && batch > 100 {
-				f.checkpoint()
-			}
-		})
+// newFlood returns one whose tables lack the last ops operations of the log. They are
+// a copy of those in the folder that -tables names, if it has any.
+func newFlood(b *testing.B, ops int) *flood {
+	dir := b.TempDir()
+	kept := filepath.Join(cmp.Or(*benchTables, b.TempDir()), File)
+	copyFile(b, kept, filepath.Join(dir, File))
+	r := newReplicaOn(b, must(disk.Dir(cmp.Or(*benchLog, dir))), must(disk.Dir(dir)), Options{CacheBytes: *benchCache})
+	r.generate(*benchHistory)
+	f := &flood{r, r.ledger.View(), make(chan error, 1)}
+	f.saving <- nil
+	b.Cleanup(func() { check(b, <-f.saving) })
+	b.ReportMetric(0, "ns/op")
+
+	f.view.Len = r.tables.Position()
+	if missing := int(r.log().Len()-f.view.Len) - ops; missing > 0 {
+		cost := f.run(missing, *benchBatch)
+		f.quiesce()
+		b.ReportMetric(cost.wall.Seconds()*1e6/float64(missing), "bulk-us/op")
+		b.ReportMetric(float64(must(os.Stat(filepath.Join(dir, File))).Size())/float64(f.view.Len), "file-B/op")
+		copyFile(b, filepath.Join(dir, File), kept)
 	}
-	return spent.Seconds() * 1e6 / float64(ops)
+	f.run(1000, 1000) // the first advance checks every grant
+	return f
 }
 
-// checkpoint starts one, unless the last is still being written.
-func (f *flood) checkpoint() {
-	if len(f.saving) > 0 {
+// copyFile does nothing if there is no such file. It writes a page at a time, as the
+// store does: see pages.
+func copyFile(b *testing.B, from, to string) {
+	in, err := os.Open(from)
+	if errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	check(b, err)
+	defer in.Close()
+	out := must(os.Create(to))
+	defer out.Close()
+	must(io.CopyBuffer(struct{ io.Writer }{out}, struct{ io.Reader }{in}, make([]byte, pages.Size)))
+	check(b, out.Sync())
+}
+
+// A cost is what some work took. Only Linux tells the processor time and the bytes written.
+type cost struct {
+	wall, cpu, longest time.Duration
+	written, allocated float64
+}
+
+func (c *cost) measure(work func()) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	cpu, written := usage()
+	c.wall += timed(work)
+	cpuAfter, writtenAfter := usage()
+	runtime.ReadMemStats(&after)
+	c.cpu += cpuAfter - cpu
+	c.written += writtenAfter - written
+	c.allocated += float64(after.TotalAlloc - before.TotalAlloc)
+}
+
+func usage() (cpu time.Duration, written float64) {
+	stat, _ := os.ReadFile("/proc/self/stat")
+	if fields := strings.Fields(string(stat)); len(fields) > 14 {
+		const tick = 10 * time.Millisecond
+		cpu = time.Duration(must(strconv.Atoi(fields[13]))+must(strconv.Atoi(fields[14]))) * tick
+	}
+	counters, _ := os.ReadFile("/proc/self/io")
+	_, rest, _ := strings.Cut(string(counters), "\nwrite_bytes: ")
+	fmt.Sscan(rest, &written)
+	return cpu, written
+}
+
+// run folds ops operations in batches, with checkpoints as a node makes them.
+func (f *flood) run(ops, batch int) (c cost) {
+	for end := f.view.Len + Pos(ops); f.view.Len < end; {
+		var all []ledger.Applied
+		for p, record := range f.log().Scan(f.view.Len+1, min(end, f.view.Len+Pos(max(batch, 10_000)))) {
+			all = append(all, ledger.Applied{Op: must(f.log().Assemble(p, record)), Catalog: f.view.Catalog})
+			all[len(all)-1].Op.Parents = nil
+		}
+		c.measure(func() {
+			pprof.Do(context.Background(), pprof.Labels("batch", fmt.Sprint(batch)), func(context.Context) {
+				for some := range slices.Chunk(all, batch) {
+					c.longest = max(c.longest, timed(func() { f.step(some) }))
+				}
+			})
+		})
+	}
+	return c
+}
+
+func (f *flood) step(ops []ledger.Applied) {
+	fresh := ledger.Batch{From: f.view.Len, To: f.view.Len + Pos(len(ops)), Ops: ops}
+	f.view.Len = fresh.To
+	f.advance(f.view, fresh)
+	if f.tables.Dirty() > limit.CheckpointBytes && len(f.saving) > 0 {
 		check(f.t, <-f.saving)
 		save := f.tables.Checkpoint()
 		go func() { f.saving <- save() }()
@@ -184,35 +267,23 @@ func timed(work func()) time.Duration {
 	return time.Since(start)
 }
 
-// BenchmarkFlood times a join, live traffic, and 50,000 verdicts flipping and
-// flipping back.
+// BenchmarkFlood times a join, and then live traffic in the batches that a node makes.
 func BenchmarkFlood(b *testing.B) {
-	const live, flips = 100_000, 50_000
-	dir := b.TempDir()
-	r := newReplicaOn(b, must(disk.Dir(cmp.Or(*benchLog, dir))), must(disk.Dir(dir)), Options{CacheBytes: *benchCache})
-	r.generate(*benchHistory + live)
-	f := &flood{r, r.ledger.View(), make(chan error, 1)}
-	f.view.Len = 0
-	f.saving <- nil
-	defer func() { check(b, <-f.saving) }()
+	const batch = 40
+	f := newFlood(b, *benchLive+1000)
+	pages.Stats = *new(pages.StatsT)
+	c, ops := f.run(*benchLive, batch), float64(*benchLive)
+	b.ReportMetric(c.cpu.Seconds()*1e6/ops, "cpu-us/op")
+	b.ReportMetric(c.written/ops, "written-B/op")
+	b.ReportMetric(c.allocated/ops, "garbage-B/op")
+	b.ReportMetric(c.longest.Seconds()*1e3, "longest-ms")
+	b.Logf("%+v", pages.Stats)
+}
 
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(f.run(*benchHistory, *benchBatch), "bulk-us/op")
-	f.quiesce()
-	b.ReportMetric(float64(must(os.Stat(filepath.Join(dir, File))).Size())/float64(*benchHistory), "disk-B/op")
-	var spent float64
-	var written int
-	var stall time.Duration
-	for range live / 20_000 { // ten seconds at the peak rate
-		spent += f.run(20_000, 100) * 20_000
-		flush := timed(func() { must(f.tables.Flush()).Release() })
-		spent, stall, written = spent+flush.Seconds()*1e6, max(stall, flush), written+f.tables.Dirty()
-		f.quiesce()
-	}
-	b.ReportMetric(spent/live, "live-us/op")
-	b.ReportMetric(float64(written)/live, "live-written-B/op")
-	b.ReportMetric(stall.Seconds()*1e3, "live-flush-ms")
-
+// BenchmarkFlips times 50,000 verdicts flipping and flipping back.
+func BenchmarkFlips(b *testing.B) {
+	const flips = 50_000
+	f := newFlood(b, *benchLive+1000)
 	storm, out, rng := f.view, make([]Pos, flips), rand.New(rand.NewPCG(2, 2))
 	for i := range out { // the first operations insert rows that very many others point at
 		out[i] = 50_000 + Pos(rng.Uint32N(uint32(f.view.Len-50_000)))

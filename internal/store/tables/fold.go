@@ -34,6 +34,8 @@ type fold struct {
 	hash      rowHash
 	layouts   []*layout
 
+	unsaved int // rows visited since the last checkpoint began
+
 	catalog  *schema.Catalog
 	tables   []*table   // by the catalog's numbers
 	strata   []*stratum // parents first

@@ -26,6 +26,7 @@ const (
 type cachedRow struct {
 	id         int64  // in _tw_rows; zero if it is not there yet
 	key, state extent // the state is an encoded merge.Row; empty if the row was never written
+	size       uint32 // of the state in _tw_rows, with its padding
 	dirty      bool
 }
 
@@ -74,7 +75,7 @@ func (g *generation) add(key string, s storedRow) *cachedRow {
 	}
 	r, g.index[free] = g.row(g.count), g.count
 	g.count, g.bytes = g.count+1, g.bytes+rowOverhead
-	r.id, r.key = s.id, g.reserve(len(key), len(key))
+	r.id, r.size, r.key = s.id, uint32(s.size), g.reserve(len(key), len(key))
 	copy(g.read(r.key), key)
 	g.set(r, s.state)
 	return r

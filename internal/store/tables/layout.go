@@ -186,8 +186,8 @@ func (f *fold) refill(t *table) {
 	f.rows.flush(f.options.CacheBytes)
 	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
 	var key, values []op.Value
-	f.db.scan(`SELECT key, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
-		if row := f.own.decode(s.ColumnRawBlob(1)); row.Shown {
+	f.db.scan(`SELECT key, state FROM _tw_rows WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
+		if row := f.own.decode(unpad(f.db, s.ColumnRawBlob(1))); row.Shown {
 			key = decodeKey(key[:0], s.ColumnRawBlob(0))
 			values = t.values(values, key, row)
 			t.null(values, row)

@@ -86,7 +86,7 @@ func (m *merger) decode(state []byte) *merge.Row {
 // merge fills in an outcome that has begun. It returns false after an error.
 func (m *merger) merge(t *table, o *outcome) bool {
 	if o.loaded = o.cached == nil; o.loaded {
-		o.stored = loadRow(m.db, o.key, o.spare)
+		o.stored = m.fold.rows.load(m.db, o.key, o.spare)
 		o.spare = o.stored.state
 	}
 	row, edits := m.decode(o.stored.state), m.fold.edits

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,12 +16,12 @@ import (
 )
 
 // format changes whenever what is stored does. An older file is rebuilt.
-const format = 3
+const format = 4
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
-	CREATE TABLE _tw_keys (key BLOB PRIMARY KEY, id INTEGER NOT NULL) WITHOUT ROWID;
-	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, state BLOB NOT NULL);
+	CREATE TABLE _tw_keys (hash INTEGER PRIMARY KEY, id INTEGER NOT NULL);
+	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, key BLOB NOT NULL, state BLOB NOT NULL);
 	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
@@ -33,6 +34,7 @@ type header struct {
 	Format   int
 	Position Pos
 	Digest   []byte // of the log up to Position
+	Salt     keySalt
 	Layouts  []*layout
 }
 
@@ -49,7 +51,7 @@ func digest(log *oplog.Reader, p Pos) []byte {
 // flush writes to SQLite all that the fold holds only in memory.
 func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
-	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.layouts})
+	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts})
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.db.exec(putMeta, op.Text("hash"), op.Blob(f.hash.settle()[:]))
@@ -78,6 +80,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	empty := true
 	f.db.each(literal(`SELECT 1 FROM sqlite_schema LIMIT 1`), func(*sqlite3.Stmt) { empty = false })
 	if empty && f.db.err == nil {
+		rand.Read(f.rows.salt[:])
 		f.db.script(createInternals + createAuthority)
 		return f.db.err
 	}
@@ -101,7 +104,7 @@ func (f *fold) load(log *oplog.Reader) error {
 			return fmt.Errorf("%w: the set of %s operations: %w", ErrDamaged, set.name, err)
 		}
 	}
-	f.position, f.layouts = h.Position, h.Layouts
+	f.position, f.rows.salt, f.layouts = h.Position, h.Salt, h.Layouts
 	f.hash = hashOf((*lthash.Sum)(hash))
 	return nil
 }

@@ -3,24 +3,54 @@ package tables
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// Rows' states lie in the order of their first write, and _tw_keys finds them.
-// New rows then fill one page between them, and only the small index entry goes
-// to a random place.
+// Rows' states lie in _tw_rows in the order of their first write, so new rows fill one
+// page between them. _tw_keys finds them by a hash of the key. It takes 20 bytes a row
+// however long the keys are, and so has few interior pages. Keys that collide take the
+// next free hash.
 const (
-	getRow    literal = `SELECT id, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE key = ?`
-	addKey    literal = `INSERT INTO _tw_keys VALUES (?, ?)`
-	addRow    literal = `INSERT INTO _tw_rows (state) VALUES (?)`
+	getRow    literal = `SELECT id, key, state FROM _tw_keys JOIN _tw_rows USING (id) WHERE hash = ?`
+	addKey    literal = `INSERT OR IGNORE INTO _tw_keys VALUES (?, ?)`
+	addRow    literal = `INSERT INTO _tw_rows (key, state) VALUES (?, ?)`
 	changeRow literal = `UPDATE _tw_rows SET state = ? WHERE id = ?`
 )
+
+// A keySalt is a secret of one file, so that no peer can make keys collide.
+type keySalt [16]byte
+
+func (s *keySalt) hash(key []byte) int64 {
+	sum := sha256.Sum256(append(append(make([]byte, 0, 256), s[:]...), key...))
+	return int64(binary.LittleEndian.Uint64(sum[:]) >> 8) // which SQLite stores in 8 bytes
+}
+
+// A stored state has its length in front, and spare room behind. Each write makes a state
+// a little longer, and SQLite changes a record in place only if its size stays the same.
+const roomStep = 64
+
+func appendPadded(b, state []byte, least int) []byte {
+	b = codec.AppendBytes(b, state)
+	size := max(len(b)+roomStep-1, min(least, 4*len(b))) / roomStep * roomStep
+	return append(b, make([]byte, size-len(b))...)
+}
+
+// unpad's result aliases stored.
+func unpad(d *db, stored []byte) []byte {
+	r := codec.NewReader(stored)
+	state := r.Take(r.Count(len(stored), 1, "the length of a row's state"))
+	d.ok(asDamage(r.Err()))
+	return state
+}
 
 // A rowCache is a write-back cache of _tw_rows, so that a hot row's merge state
 // reaches SQLite once a checkpoint and not once a write.
@@ -29,6 +59,8 @@ const (
 // is full, the old one is written out, in order, and dropped.
 type rowCache struct {
 	db         *db
+	salt       keySalt
+	buf        []byte
 	young, old generation
 	dirty      int // bytes
 	drops      int // how many generations have been dropped, ever
@@ -39,6 +71,7 @@ type rowCache struct {
 // A storedRow is a row of _tw_rows, or nothing if it was never written.
 type storedRow struct {
 	id    int64
+	size  int // with its padding
 	state []byte
 }
 
@@ -51,13 +84,13 @@ func (c *rowCache) find(key string) (*cachedRow, storedRow) {
 		if old == nil {
 			return nil, storedRow{}
 		}
-		r = c.young.add(key, storedRow{old.id, c.old.read(old.state)})
+		r = c.young.add(key, storedRow{old.id, int(old.size), c.old.read(old.state)})
 		if old.dirty {
 			c.dirty += r.bytes() - old.bytes()
 			r.dirty, old.dirty = true, false
 		}
 	}
-	return r, storedRow{r.id, c.young.read(r.state)}
+	return r, storedRow{r.id, int(r.size), c.young.read(r.state)}
 }
 
 // add caches a row that find lacked.
@@ -67,7 +100,7 @@ func (c *rowCache) add(key string, s storedRow) *cachedRow { return c.young.add(
 func (c *rowCache) get(key string) (*cachedRow, []byte) {
 	r, s := c.find(key)
 	if r == nil {
-		s = loadRow(c.db, key, nil)
+		s = c.load(c.db, key, nil)
 		r = c.add(key, s)
 	}
 	return r, s.state
@@ -80,13 +113,21 @@ func (c *rowCache) peek(key string) []byte {
 			return g.read(r.state)
 		}
 	}
-	return loadRow(c.db, key, nil).state
+	return c.load(c.db, key, nil).state
 }
 
-// loadRow overwrites buf.
-func loadRow(d *db, key string, buf []byte) storedRow {
+// load reads a row from d, and overwrites buf. It is safe on a crew.
+func (c *rowCache) load(d *db, key string, buf []byte) storedRow {
 	r := storedRow{state: buf[:0]}
-	d.each(getRow, func(s *sqlite3.Stmt) { r = storedRow{s.ColumnInt64(0), s.ColumnBlob(1, r.state)} }, blobOf(key))
+	for hash, collides := c.salt.hash([]byte(key)), true; collides; hash++ {
+		collides = false
+		d.each(getRow, func(s *sqlite3.Stmt) {
+			if collides = string(s.ColumnRawBlob(1)) != key; !collides {
+				stored := s.ColumnRawBlob(2)
+				r = storedRow{s.ColumnInt64(0), len(stored), append(r.state, unpad(d, stored)...)}
+			}
+		}, op.Int(hash))
+	}
 	return r
 }
 
@@ -168,15 +209,27 @@ func dirtyRows(generations ...*generation) (rows []placedRow) {
 }
 
 func (c *rowCache) save(g *generation, r *cachedRow) {
-	if state := op.Blob(g.read(r.state)); r.id != 0 {
-		c.db.exec(changeRow, state, op.Int(r.id))
+	c.buf = appendPadded(c.buf[:0], g.read(r.state), int(r.size))
+	r.size = uint32(len(c.buf))
+	if r.id != 0 {
+		c.db.exec(changeRow, op.Blob(c.buf), op.Int(r.id))
 	} else {
-		c.db.exec(addRow, state)
-		r.id = c.db.conn.LastInsertRowID()
-		c.db.exec(addKey, op.Blob(g.read(r.key)), op.Int(r.id))
+		r.id = c.insert(g.read(r.key), c.buf)
 	}
 	r.dirty = false
 	c.dirty -= r.bytes()
+}
+
+func (c *rowCache) insert(key, state []byte) (id int64) {
+	c.db.exec(addRow, op.Blob(key), op.Blob(state))
+	id = c.db.conn.LastInsertRowID()
+	for hash := c.salt.hash(key); c.db.err == nil; hash++ {
+		c.db.exec(addKey, op.Int(hash), op.Int(id))
+		if c.db.conn.Changes() > 0 {
+			break
+		}
+	}
+	return id
 }
 
 const (

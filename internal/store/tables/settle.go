@@ -157,6 +157,7 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 	// A row that was not cached will probably not be written again soon. In a
 	// small step it is saved while its pages are at hand, which costs the same
 	// as later and keeps flushes short. A large step gains more by sorting.
+	f.unsaved += len(rows)
 	writeThrough := len(rows) < f.options.CrewRows
 	finish := func(o *outcome) {
 		if o.loaded {

@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -71,6 +72,7 @@ type Tables struct {
 	store   *pages.Store
 	fold    *fold
 	stamped map[stampKey]merge.Known
+	weight  int  // see Dirty
 	flushed bool // nothing has changed since the last flush
 }
 
@@ -128,6 +130,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 		return nil, err
 	}
 	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]merge.Known{}}
+	t.beginCheckpoint()
 	if err := t.fold.load(log); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
@@ -146,14 +149,21 @@ func (t *Tables) Position() Pos { return t.fold.position }
 // Store is where the snapshots live.
 func (t *Tables) Store() *pages.Store { return t.store }
 
-// Dirty is roughly how many bytes a checkpoint would release from memory or
-// save from being recomputed. It is zero only if there is no need for one.
+// Dirty says how much a checkpoint is needed, in bytes: those that it would release
+// from memory, and a weight for each change that it would spare a restart. It is zero
+// only if there is no need for one.
 func (t *Tables) Dirty() int {
-	n := t.store.Dirty() + t.fold.rows.dirty
-	if !t.flushed {
+	n := t.store.Buffered() + t.fold.unsaved*t.weight
+	if !t.flushed || !t.store.Saved() {
 		n++
 	}
 	return n
+}
+
+// beginCheckpoint starts the count for the next one. The weight is random because
+// replicas hold the same operations, and would otherwise all write at once.
+func (t *Tables) beginCheckpoint() {
+	t.fold.unsaved, t.weight = 0, limit.TableChangeBytes+rand.N(limit.TableChangeBytes)
 }
 
 // Advance folds the log up to v.Len, under v's verdicts and schema. Readers see
@@ -238,6 +248,7 @@ func (t *Tables) checkpointMidway() {
 	f.flush()
 	if t.commit(); f.db.err == nil {
 		snap := t.store.Publish()
+		t.beginCheckpoint()
 		_ = t.store.Checkpoint(snap) // if this fails, go on in memory
 		snap.Release()
 	}
@@ -289,6 +300,7 @@ func (t *Tables) Checkpoint() func() error {
 	if err != nil {
 		return func() error { return err }
 	}
+	t.beginCheckpoint()
 	return func() error {
 		defer s.Release()
 		return t.store.Checkpoint(s.Snapshot)

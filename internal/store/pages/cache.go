@@ -1,0 +1,121 @@
+package pages
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// A cache keeps copies of pages by their place. It is set-associative, and is safe
+// for concurrent use.
+//
+// It prefers the interior pages of SQLite's B-trees to the leaves. There are fifty times
+// fewer of them, and each is passed on the way to fifty leaves, but SQLite's own cache
+// lets every leaf push one out.
+type cache []cacheSet
+
+const cacheWays = 8
+
+type cacheSet struct {
+	sync.Mutex
+	places   [cacheWays]place
+	interior [cacheWays]bool
+	bufs     [cacheWays]*page
+}
+
+func newCache(bytes int) cache { return make(cache, bytes/Size/cacheWays) }
+
+func (c cache) setOf(slot uint32) *cacheSet { return &c[int(slot)%len(c)] }
+
+// isInterior reads the type in a B-tree page's header. A wrong answer only costs time.
+func isInterior(p *page) bool {
+	const interiorIndex, interiorTable = 2, 5
+	return p[0] == interiorIndex || p[0] == interiorTable
+}
+
+func (c cache) get(dst *page, p place) bool {
+	set := c.setOf(p.slot)
+	set.Lock()
+	defer set.Unlock()
+	for way := range set.places {
+		if set.places[way] == p {
+			*dst = *set.bufs[way]
+			return true
+		}
+	}
+	return false
+}
+
+// put replaces another version of the page, or else a leaf if there is one.
+func (c cache) put(src *page, p place) {
+	set := c.setOf(p.slot)
+	set.Lock()
+	defer set.Unlock()
+	first := rand.N(cacheWays)
+	chosen := first
+	for i := range cacheWays {
+		way := (first + i) % cacheWays
+		if set.places[way].slot == p.slot {
+			chosen = way
+			break
+		}
+		if !set.interior[way] && set.places[chosen].slot != 0 {
+			chosen = way
+		}
+	}
+	if set.bufs[chosen] == nil {
+		set.bufs[chosen] = new(page)
+	}
+	set.places[chosen], set.interior[chosen], *set.bufs[chosen] = p, isInterior(src), *src
+}
+
+// evict forgets what was in a slot.
+func (c cache) evict(slot uint32) {
+	set := c.setOf(slot)
+	set.Lock()
+	defer set.Unlock()
+	for way := range set.places {
+		if set.places[way].slot == slot {
+			set.places[way], set.interior[way] = place{}, false
+		}
+	}
+}
+
+// A baseRing keeps the last whole pages that the writer has read from the file. It
+// is about to change most of them, and their patches will be made against these. It
+// belongs to the writer's goroutine.
+type baseRing struct {
+	slots [ringPages]uint32
+	bufs  [ringPages]*page
+	next  int
+}
+
+// ringPages covers the leaves that a step reads at the peak rate.
+const ringPages = 192
+
+// find returns the content of a slot, or nil.
+func (r *baseRing) find(slot uint32) *page {
+	if r == nil {
+		return nil
+	}
+	if i := slices.Index(r.slots[:], slot); i >= 0 {
+		return r.bufs[i]
+	}
+	return nil
+}
+
+// add keeps a buffer, and returns one that the caller may have in exchange.
+func (r *baseRing) add(slot uint32, buf *page) *page {
+	r.slots[r.next], r.bufs[r.next], buf = slot, buf, r.bufs[r.next]
+	r.next = (r.next + 1) % ringPages
+	if buf == nil {
+		return new(page)
+	}
+	return buf
+}
+
+// reset forgets every slot, as it must before any of them can be freed and written again.
+func (r *baseRing) reset() {
+	clear(r.slots[:])
+	r.next = 0
+}
