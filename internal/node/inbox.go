@@ -54,6 +54,13 @@ func (in *inbox) Received(l *transport.Link, frame []byte) { in.put(event{receiv
 func (in *inbox) Drained(l *transport.Link)                { in.put(event{drained, l, nil}) }
 func (in *inbox) Disconnected(l *transport.Link)           { in.put(event{disconnected, l, nil}) }
 
+// collected takes a frame that the step which is about to begin has read itself.
+func (in *inbox) collected(l *transport.Link, frame []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.events = append(in.events, event{received, l, frame})
+}
+
 // put blocks a link that has too much queued, and TCP slows its peer down.
 func (in *inbox) put(e event) {
 	in.mu.Lock()

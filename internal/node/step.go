@@ -23,7 +23,7 @@ func (n *Node) loop() {
 		case <-n.inbox.timer.C:
 		}
 		if holding != nil {
-			holding.Collect()
+			holding.Collect(n.inbox.collected)
 		}
 		var postponed hold
 		holding, postponed = n.stepForPeers()

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (m *Mesh) supersedes(fresh, old *Link) bool {
 
 // open makes a link of p and starts it. If that fails, p is the caller's to close.
 func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
-	l := &Link{mesh: m, pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
+	l := &Link{mesh: m, ticks: rand.IntN(restartTicks), pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
 	// Config.Group is the caller's code, so it is not called under the lock.
 	groups := map[op.Key]peering.Peer{}
 	l.arrival = peering.Peer{Outbound: true} // which is all that matters of one that we made
@@ -140,7 +141,12 @@ func (m *Mesh) run(l, previous *Link) {
 	m.handler.Connected(l)
 	m.discovery.linked(l)
 
-	l.abortOn(l.read())
+	read := func() { l.abortOn(l.read()) }
+	if l.pipe.socket != nil {
+		l.pipe.socket.Serve(read)
+	} else {
+		read()
+	}
 	l.writers.Wait()
 
 	m.log.Debug("link down", "peer", l.Peer().Short(), "addr", l.Addr(), "reason", l.Err())

@@ -52,7 +52,7 @@ func BenchmarkFrame(b *testing.B) {
 		l := r.await(childKey(1))
 		hold := strings.HasSuffix(b.Name(), "held")
 		return func() {
-			r.Collect()
+			r.Collect(r.Received)
 			l.Send(frame)
 			r.Hold(hold)
 		}

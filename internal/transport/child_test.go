@@ -66,7 +66,7 @@ func runChild(config string) error {
 	go func() {
 		frame := randomBytes(600)
 		for range time.Tick(c.Chatter) {
-			m.Collect()
+			m.Collect(m.handler.Received)
 			for _, l := range m.Links() {
 				l.Send(frame)
 			}

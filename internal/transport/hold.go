@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"sync/atomic"
 	"time"
 )
 
@@ -10,8 +9,6 @@ const (
 	// be waiting for each other.
 	holdAfterTime = 3 * time.Second
 	holdBytes     = 32 << 10
-	// collectTime bounds Collect, whose caller may be what a handler is blocked on.
-	collectTime = 5 * time.Millisecond
 )
 
 // Hold says whether the caller is about to Collect anyway. While that is so,
@@ -21,40 +18,33 @@ const (
 // soon. One goroutine at a time may call the two.
 func (m *Mesh) Hold(soon bool) {
 	now := time.Now()
+	clear(m.held)
+	m.held = m.held[:0]
 	for _, l := range m.allLinks() {
+		if l.pipe.socket == nil {
+			continue
+		}
 		in := l.in.Load()
-		hold := soon && now.Sub(l.opened) > holdAfterTime && in-l.inAtHold < holdBytes
-		if l.inAtHold = in; hold != l.held && l.pipe.socket != nil {
-			l.held = hold
+		busy := in-l.inAtHold >= holdBytes || l.meter.unpaid.Load() > 0
+		hold := soon && !busy && now.Sub(l.opened) > holdAfterTime
+		if hold != l.held {
 			l.pipe.socket.Hold(hold)
+		}
+		l.inAtHold, l.held = in, hold
+		if hold {
+			m.held = append(m.held, l)
 		}
 	}
 }
 
-// Collect has the frames that Hold kept back delivered to the handler, and
-// waits for that, briefly.
-func (m *Mesh) Collect() {
-	var waiting atomic.Int32
-	all := make(chan struct{})
-	done := func() {
-		if waiting.Add(-1) == 0 {
-			close(all)
-		}
-	}
-	waiting.Add(1)
-	for _, l := range m.allLinks() {
-		if l.held {
-			waiting.Add(1)
-			l.pipe.socket.Collect(&done)
-		}
-	}
-	if waiting.Add(-1) == 0 {
-		return
-	}
-	timeout := time.NewTimer(collectTime)
-	defer timeout.Stop()
-	select {
-	case <-all:
-	case <-timeout.C:
+// Collect reads the frames that Hold kept back, and hands them to received in place of
+// the handler. It runs on the caller's goroutine, and received must not block.
+func (m *Mesh) Collect(received func(*Link, []byte)) {
+	m.collect = received
+	for _, l := range m.held {
+		l.pipe.socket.Collect()
 	}
 }
+
+// collecting reports, to the link's reader, whether it runs within Collect.
+func (l *Link) collecting() bool { return l.pipe.socket != nil && l.pipe.socket.Collecting() }

@@ -14,13 +14,17 @@ func TestHeldFramesWaitForCollect(t *testing.T) {
 	eventually(t, "a link old enough to hold", func() bool { a.Hold(true); return held.held })
 
 	small, large := randomBytes(100), randomBytes(2*holdBytes)
+	collected := func() bool {
+		a.Collect(a.Received)
+		return len(a.frames) > 0
+	}
 	for range 3 {
 		l.Send(small)
 		time.Sleep(50 * time.Millisecond)
 		if len(a.frames) > 0 {
 			t.Fatal("a held frame woke the reader")
 		}
-		eventually(t, "collection", func() bool { a.Collect(); return len(a.frames) > 0 })
+		eventually(t, "collection", collected)
 		a.expect(small)
 		time.Sleep(50 * time.Millisecond) // for the reader to sleep again
 	}
@@ -34,7 +38,11 @@ func TestHeldFramesWaitForCollect(t *testing.T) {
 	before, _ := held.Bytes()
 	l.Send(large)
 	eventually(t, "bulk being read", func() bool { in, _ := held.Bytes(); return in-before >= holdBytes })
-	a.Hold(true)
+	if a.Hold(true); held.held {
+		t.Error("a link that brings bulk is held")
+	}
+	a.Hold(true) // the end of the frame may be too short to wake the reader
+	eventually(t, "the end of the frame", collected)
 	a.expect(large)
 }
 

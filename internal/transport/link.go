@@ -35,6 +35,14 @@ const (
 	silentTicks = 8 // one that has heard nothing for so long is dead
 )
 
+// Every so many ticks, congestion control starts afresh on a link that has sent between
+// idleBytes and quietBytes since the last time.
+const (
+	restartTicks = 4
+	idleBytes    = 1 << 10
+	quietBytes   = 4 << 20
+)
+
 var (
 	errQueueFull = errors.New("the peer does not read what it is sent")
 	errSilent    = errors.New("the peer has gone silent")
@@ -61,6 +69,10 @@ type Link struct {
 	useless  atomic.Bool
 	meter    meter
 	exchangeState
+
+	// The tick owns these.
+	ticks        int
+	outAtRestart uint64
 
 	// Hold and Collect own these.
 	held     bool
@@ -277,6 +289,8 @@ func (l *Link) read() error {
 		case l.closing.Load():
 			_, _ = io.Copy(io.Discard, r)
 			return ErrClosed
+		case !isNote && l.collecting():
+			l.mesh.collect(l, body)
 		case !isNote:
 			l.handling.Store(true)
 			l.mesh.handler.Received(l, body)
@@ -311,5 +325,13 @@ func (l *Link) tick() {
 		l.Close(errSilent)
 	} else if l.unsent.Add(1) >= beatTicks {
 		l.sendNote(nil)
+	}
+	l.ticks++
+	if l.ticks%restartTicks == 0 && l.pipe.socket != nil {
+		out := l.out.Load()
+		if sent := out - l.outAtRestart; sent > idleBytes && sent < quietBytes && l.Queued() == 0 {
+			l.mesh.tuning.RestartCongestion(l.pipe.socket)
+		}
+		l.outAtRestart = out
 	}
 }

@@ -18,8 +18,9 @@ import (
 // A meter is what one link may read without waiting.
 type meter struct {
 	earned atomic.Int64
-	narrow atomic.Bool // the receive window is kept small
-	free   float64     // only the link's goroutine touches these
+	unpaid atomic.Int64 // read within Collect, which cannot wait for the allowance
+	narrow atomic.Bool  // the receive window is kept small
+	free   float64      // only the link's reader touches these
 	at     time.Time
 }
 
@@ -51,12 +52,16 @@ func (l *Link) pace(n int) {
 		return
 	}
 	now := time.Now()
-	owed := l.meter.pay(now, n)
-	if owed == 0 {
+	owed := l.meter.pay(now, n) + int(l.meter.unpaid.Swap(0))
+	if owed == 0 || l.mesh.allowance.AllowN(now, owed) {
+		return
+	}
+	if l.collecting() {
+		l.meter.unpaid.Store(int64(owed)) // the link is not held again until that is paid
 		return
 	}
 	// No sooner than this, as BBR takes a narrow window for a slow path and is slow to recover.
-	if l.pipe.socket != nil && l.mesh.allowance.TokensAt(now) < float64(owed) {
+	if l.pipe.socket != nil {
 		l.meter.narrow.Store(true)
 		l.pipe.socket.Narrow(true) // each time, as the kernel's own tuning undoes it
 	}

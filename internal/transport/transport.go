@@ -97,6 +97,10 @@ type Mesh struct {
 	running sync.WaitGroup
 	closing sync.Once
 
+	// Hold and Collect own these.
+	held    []*Link
+	collect func(*Link, []byte)
+
 	mu      sync.Mutex
 	closed  bool
 	links   map[op.Key]*Link // until the handler has heard that it ended

@@ -1,11 +1,10 @@
 package sock
 
 import (
-	"errors"
 	"io"
+	"iter"
 	"os"
-	"sync/atomic"
-	"time"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,47 +13,52 @@ import (
 // direct reads and writes by raw system calls. They cannot block, so the
 // runtime need not be told of them; telling it wakes its monitor thread, which
 // in a process that sleeps between frames costs more than the call.
+//
+// Waking a goroutine costs several times what reading does. So the connection's reader is
+// a coroutine, which stops where it would block. Serve resumes it when data comes, and
+// Collect can resume it too, on a goroutine that is awake anyway.
 type direct struct {
 	reading, writing call
-	collecting       atomic.Pointer[func()] // to call when the reader next runs dry
+
+	turn       sync.Mutex              // held by whoever runs the reader; guards the rest
+	resume     func() (struct{}, bool) // nil unless Serve is running
+	suspend    func(struct{}) bool     // likewise
+	collecting bool                    // Collect is running the reader
+	collected  int                     // the bytes that it has had read
+	drained    bool                    // the reader should stop before it reads again
 }
 
 // heldBytes is how much must arrive to wake the reader of a held connection.
 const heldBytes = 16 << 10
 
 // A call holds the arguments and results of one system call, so that the
-// function handed to the poller is allocated only once.
+// function that makes it is allocated only once.
 type call struct {
 	buf   []byte
 	n     int
 	errno unix.Errno
-	try   func(fd uintptr) (done bool)
+	try   func(fd uintptr)
 }
 
-func (c *call) do(trap, fd uintptr) {
-	for {
-		n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buf))), uintptr(len(c.buf)))
-		if c.n, c.errno = int(n), errno; errno != unix.EINTR {
-			return
+func (c *call) prepare(trap uintptr) {
+	c.try = func(fd uintptr) {
+		for c.errno = unix.EINTR; c.errno == unix.EINTR; {
+			n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buf))), uintptr(len(c.buf)))
+			c.n, c.errno = int(n), errno
 		}
 	}
 }
 
 func (c *Conn) prepare() {
-	c.reading.try = func(fd uintptr) bool {
-		c.reading.do(unix.SYS_READ, fd)
-		if c.reading.errno != unix.EAGAIN {
-			return true
-		}
-		if done := c.collecting.Swap(nil); done != nil {
-			(*done)()
-		}
-		return false
-	}
-	c.writing.try = func(fd uintptr) bool {
-		c.writing.do(unix.SYS_WRITE, fd)
-		return true
-	}
+	c.reading.prepare(unix.SYS_READ)
+	c.writing.prepare(unix.SYS_WRITE)
+}
+
+func (c *Conn) do(call *call, b []byte) error {
+	call.buf = b
+	err := c.raw.Control(call.try)
+	call.buf = nil
+	return err
 }
 
 // Hold says whether small amounts of data should leave the reader asleep.
@@ -76,50 +80,106 @@ func (c *Conn) Narrow(on bool) {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, window) })
 }
 
-// Collect wakes the reader if data is waiting, and calls done once it has come
-// back for more, which it may never do. The read deadline is used for this.
-func (c *Conn) Collect(done *func()) {
-	var waiting int32
-	_ = c.raw.Control(func(fd uintptr) {
-		unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&waiting)))
+// Serve runs read, which from now on is the connection's only reader, until it returns.
+// Before it returns it must close the connection, since Collect may be what is running it.
+func (c *Conn) Serve(read func()) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	resume, stop := iter.Pull(func(suspend func(struct{}) bool) {
+		c.suspend = suspend
+		read()
 	})
-	if waiting == 0 {
-		(*done)()
-		return
+	defer stop()
+	c.resume = resume
+	for c.run() {
+		c.turn.Unlock()
+		c.awaitData()
+		c.turn.Lock()
 	}
-	c.collecting.Store(done)
-	_ = c.SetReadDeadline(time.Unix(1, 0))
 }
 
+// run resumes the reader, and reports whether it will read more.
+func (c *Conn) run() (more bool) {
+	if c.resume != nil {
+		_, more = c.resume()
+	}
+	if !more {
+		c.resume = nil
+	}
+	return more
+}
+
+// awaitData returns when a read may not block.
+func (c *Conn) awaitData() {
+	woken := false
+	_ = c.raw.Read(func(fd uintptr) bool { // the read that follows meets any error too
+		if woken {
+			return true
+		}
+		woken = true
+		var first byte
+		_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&first)), 1, unix.MSG_PEEK, 0, 0)
+		return errno != unix.EAGAIN
+	})
+}
+
+// Collect runs the reader on the caller's goroutine, on what has arrived, unless it is running.
+func (c *Conn) Collect() {
+	if !c.turn.TryLock() {
+		return
+	}
+	defer c.turn.Unlock()
+	c.collecting, c.collected = true, 0
+	c.run()
+	c.collecting = false
+}
+
+// Collecting tells the reader whether Collect is running it, in which case it must not block.
+func (c *Conn) Collecting() bool { return c.collecting }
+
 func (c *Conn) Read(b []byte) (int, error) {
-	r := &c.reading
-	r.buf = b
-	err := c.raw.Read(r.try)
-	for c.eager && errors.Is(err, os.ErrDeadlineExceeded) { // woken by Collect
-		_ = c.SetReadDeadline(time.Time{})
-		err = c.raw.Read(r.try)
+	if c.suspend == nil {
+		return c.TCPConn.Read(b)
 	}
-	r.buf = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case r.errno != 0:
-		return 0, os.NewSyscallError("read", r.errno)
-	case r.n == 0 && len(b) > 0:
-		return 0, io.EOF
+	for r := &c.reading; ; {
+		if c.drained || c.collecting && c.collected >= heldBytes {
+			c.suspend(struct{}{})
+		}
+		if err := c.do(r, b); err != nil {
+			return 0, err
+		}
+		c.drained = r.errno == unix.EAGAIN || r.n < len(b)
+		switch {
+		case r.errno == unix.EAGAIN:
+		case r.errno != 0:
+			return 0, os.NewSyscallError("read", r.errno)
+		case r.n == 0 && len(b) > 0:
+			return 0, io.EOF
+		default:
+			c.collected += r.n
+			return r.n, nil
+		}
 	}
-	return r.n, nil
 }
 
 // tryWrite returns how much of b the kernel took. After an error that is
 // nothing, and Flush fails in its turn.
 func (c *Conn) tryWrite(b []byte) int {
-	w := &c.writing
-	w.buf = b
-	err := c.raw.Write(w.try)
-	w.buf = nil
-	if err != nil || w.errno != 0 {
+	if c.do(&c.writing, b) != nil || c.writing.errno != 0 {
 		return 0
 	}
-	return w.n
+	return c.writing.n
+}
+
+// RestartCongestion makes BBR probe the path afresh. On a link that has carried little for a
+// minute or two it paces at about the rate that it has seen, and is slow to find that there
+// is room for a burst.
+func (t Tuning) RestartCongestion(c *Conn) {
+	if t.congestion != "bbr" {
+		return
+	}
+	_ = c.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, t.congestion)
+	})
 }

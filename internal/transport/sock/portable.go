@@ -19,7 +19,16 @@ func (c *Conn) Hold(bool) {}
 // Narrow does nothing here: the receive window stays as the system sized it.
 func (c *Conn) Narrow(bool) {}
 
-// Collect has nothing to wait for.
-func (c *Conn) Collect(done *func()) { (*done)() }
+// Serve runs the connection's reader.
+func (c *Conn) Serve(read func()) { read() }
+
+// Collect has nothing to do, since nothing is held.
+func (c *Conn) Collect() {}
+
+// Collecting is never so.
+func (c *Conn) Collecting() bool { return false }
+
+// RestartCongestion does nothing here, where there is no BBR.
+func (Tuning) RestartCongestion(*Conn) {}
 
 func (c *Conn) tryWrite([]byte) int { return 0 }
