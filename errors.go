@@ -48,6 +48,7 @@ const (
 const (
 	ErrTicketWrong   Code = "ticket_wrong"   // it is mistyped, or its inviter does not know it
 	ErrTicketUsed    Code = "ticket_used"    // another device has joined with it
+	ErrTicketVoid    Code = "ticket_void"    // its inviter has withdrawn it
 	ErrTicketExpired Code = "ticket_expired" // its time is up
 )
 
@@ -90,6 +91,7 @@ var codes = []struct {
 	{replica.ErrSchemaChanged, ErrOverloaded},
 	{invite.ErrWrong, ErrTicketWrong},
 	{invite.ErrUsed, ErrTicketUsed},
+	{invite.ErrVoid, ErrTicketVoid},
 	{invite.ErrExpired, ErrTicketExpired},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},

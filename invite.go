@@ -2,38 +2,147 @@ package tidewatch
 
 import (
 	"context"
+	"time"
 
-	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/node/invite"
 )
 
-type (
-	// An Invitation is the Role and Scope that a ticket is good for.
-	Invitation = node.Invitation
-	// A Ticket lets in the first device that shows it. Its String is a secret until then.
-	Ticket = invite.Ticket
-	// An Enrolment is the grant that a ticket came to.
-	Enrolment = invite.Enrolment
-)
+// An Invitation is what a ticket is good for.
+type Invitation struct {
+	Role, Scope string
+	// Name is for the new device. On a ticket for several, each may ask for its own instead.
+	Name string
+	// Label is only for the inviter's list of tickets.
+	Label string
+	// Uses is how many devices the ticket lets in: one by default, and at most 1,000.
+	Uses int
+	// Life is how long it works: an hour by default, and at most 30 days.
+	Life time.Duration
+	// Addrs is where the new device can reach this one. By default, that is where it listens.
+	Addrs []string
+}
+
+// A Ticket lets in the first devices that show it. Its String is a secret until it is used up.
+type Ticket struct {
+	DB      ID
+	Inviter Key
+	Secret  [16]byte
+	Expires time.Time
+	Addrs   []string // where the inviter can be reached
+}
+
+func ticketOf(t invite.Ticket) Ticket { return Ticket{t.DB, t.Inviter, t.Secret, t.Expires, t.Addrs} }
+
+func (t Ticket) internal() invite.Ticket {
+	return invite.Ticket{DB: t.DB, Inviter: t.Inviter, Secret: t.Secret, Expires: t.Expires, Addrs: t.Addrs}
+}
 
 // ParseTicket reads a ticket's String.
 func ParseTicket(s string) (Ticket, error) {
 	t, err := invite.Parse(s)
-	return t, wrap(err)
+	return ticketOf(t), wrap(err)
 }
 
-// Invite issues a ticket that works once. This replica must be running, and within
-// the new device's reach, when it is used.
+// String is the ticket as it is handed over. In capitals, it makes a smaller QR code.
+func (t Ticket) String() string { return t.internal().String() }
+
+// MarshalText is String.
+func (t Ticket) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// ID names the ticket in its inviter's list, and is no secret.
+func (t Ticket) ID() ID { return invite.Secret(t.Secret).ID() }
+
+// Invite issues a ticket. This replica must be running, and within the new
+// device's reach, when it is used.
 func (db *DB) Invite(ctx context.Context, in Invitation) (Ticket, error) {
-	t, err := db.node.Load().Invite(ctx, in)
-	return t, db.wrap(err)
+	offer := invite.Offer{Rights: []invite.Right{{Role: in.Role, Scope: in.Scope}}, Uses: in.Uses, Label: in.Label, Name: in.Name}
+	t, err := db.node.Load().Invite(ctx, offer, in.Life, in.Addrs)
+	return ticketOf(t), db.wrap(err)
+}
+
+// An IssuedTicket is what an inviter remembers of a ticket, which is all but its secret.
+type IssuedTicket struct {
+	ID      ID        `json:"id"`
+	Label   string    `json:"label"`
+	Role    string    `json:"role"`
+	Scope   string    `json:"scope"`
+	Name    string    `json:"name"`
+	Uses    int       `json:"uses"`
+	Joined  []Key     `json:"joined"` // the devices that have used it
+	Issued  time.Time `json:"issued"`
+	Expires time.Time `json:"expires"`
+	Status  string    `json:"status"` // open, used, expired or void
+}
+
+// Tickets lists the tickets that this device has issued, newest first.
+func (db *DB) Tickets() ([]IssuedTicket, error) {
+	all, err := db.node.Load().Tickets()
+	return mapped(all, func(l invite.Listing) IssuedTicket {
+		return IssuedTicket{l.ID, l.Label, l.Rights[0].Role, l.Rights[0].Scope, l.Name, l.Uses, l.Joined, l.Issued, l.Expires, l.Status}
+	}), db.wrap(err)
+}
+
+// VoidTicket stops a ticket from letting in any more devices. Those that have joined stay.
+func (db *DB) VoidTicket(id ID) error { return db.wrap(db.node.Load().VoidTicket(id)) }
+
+// A Replacement revokes a lost device, and invites its successor.
+type Replacement struct {
+	Revocation
+	// Life and Addrs are the ticket's, as in an [Invitation].
+	Life  time.Duration
+	Addrs []string
+}
+
+// Replace revokes a lost device, and issues a ticket for the same roles and name.
+// When a device joins with it, this one also hands over the lost device's rows: it
+// writes the new key into each column that a policy compares with author().
+func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
+	n := db.node.Load()
+	rights, err := n.Rights(ctx, r.Key)
+	if err != nil {
+		return Result{}, Ticket{}, db.wrap(err)
+	}
+	offer := invite.Offer{Rights: rights, Label: "replaces " + r.Key.Short(), Replaces: r.Key}
+	t, err := n.Invite(ctx, offer, r.Life, r.Addrs)
+	if err != nil {
+		return Result{}, Ticket{}, db.wrap(err)
+	}
+	result, err := db.Revoke(ctx, r.Revocation)
+	if err != nil {
+		n.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
+		return Result{}, Ticket{}, err
+	}
+	return result, ticketOf(t), nil
+}
+
+// An Enrolment is the grant that a ticket came to.
+type Enrolment struct {
+	DB    ID     `json:"db"`
+	Key   Key    `json:"key"`
+	Role  string `json:"role"`
+	Scope string `json:"scope"`
+	Name  string `json:"name,omitempty"`
+	Op    ID     `json:"op"` // that made the grant
 }
 
 // Join has the inviter grant this device's key what the ticket is good for, and
 // starts to sync with it. First Open a folder with the ticket's DB as Options.DB;
 // after Join, the zero Options will do. The device has all that the inviter had
 // once the enrolment's Op is visible. The same device may repeat a Join that failed.
-func (db *DB) Join(ctx context.Context, t Ticket) (Enrolment, error) {
-	e, err := db.node.Load().Join(ctx, t)
-	return e, db.wrap(err)
+func (db *DB) Join(ctx context.Context, t Ticket) (Enrolment, error) { return db.JoinAs(ctx, t, "") }
+
+// JoinAs is Join for a device that asks for a name. It gets it unless the ticket
+// was made out to one named device.
+func (db *DB) JoinAs(ctx context.Context, t Ticket, name string) (Enrolment, error) {
+	e, err := db.node.Load().Join(ctx, t.internal(), name)
+	return Enrolment(e), db.wrap(err)
+}
+
+// mapped never returns nil, which JSON would spell null.
+func mapped[A, B any](in []A, f func(A) B) []B {
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = f(a)
+	}
+	return out
 }

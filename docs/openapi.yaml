@@ -104,10 +104,37 @@ paths:
         "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/invites/{ticket}:
+    delete:
+      operationId: voidTicket
+      summary: Stop a ticket from letting in any more devices.
+      parameters:
+        - {name: ticket, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/replacements:
+    post:
+      operationId: replace
+      summary: Revoke a lost device, and issue a ticket for its successor.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReplaceRequest"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Replaced"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/invites:
+    get:
+      operationId: tickets
+      summary: List the tickets that this device has issued, newest first.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Invites"}}}}
+        default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: invite
-      summary: Issue a ticket with which one device can join.
+      summary: Issue a ticket with which devices can join.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/InviteRequest"}}}
@@ -498,7 +525,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
+        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
         message: {type: string}
 
     # Requests
@@ -588,13 +615,25 @@ components:
       properties:
         role: {type: string}
         scope: {type: string}
+        name: {type: string, description: For the new device.}
+        label: {type: string, description: For the inviter's list.}
+        uses: {type: integer, minimum: 1, maximum: 1000, default: 1}
         seconds: {type: integer, format: int64, description: "An hour by default, and at most 30 days."}
         addrs: {type: array, items: {type: string}}
+    ReplaceRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Revocation"}
+        - type: object
+          properties:
+            seconds: {type: integer, format: int64}
+            addrs: {type: array, items: {type: string}}
+            dry_run: {type: boolean}
     JoinRequest:
       type: object
       required: [ticket]
       properties:
         ticket: {type: string}
+        name: {type: string, description: "What to call this device, unless the inviter has named it."}
         addrs: {type: array, items: {type: string}, description: "Replaces the ticket's."}
     PeerRequest:
       type: object
@@ -739,10 +778,41 @@ components:
             signers: {$ref: "#/components/schemas/Hexes"}
             need: {type: integer, format: int64}
             warning: {type: string, description: "Present if it does less than was asked."}
+    Invites:
+      type: object
+      required: [invites]
+      properties:
+        invites:
+          type: array
+          items:
+            type: object
+            required: [id, label, role, scope, name, uses, joined, issued, expires, status]
+            properties:
+              id: {$ref: "#/components/schemas/Hex"}
+              label: {type: string}
+              role: {type: string}
+              scope: {type: string}
+              name: {type: string}
+              uses: {type: integer}
+              joined: {$ref: "#/components/schemas/Hexes"}
+              issued: {type: string, format: date-time}
+              expires: {type: string, format: date-time}
+              status: {type: string, enum: [open, used, expired, void]}
+    Replaced:
+      description: The revocation and the ticket, or from a dry run, what the revocation would do.
+      allOf:
+        - {$ref: "#/components/schemas/Acted"}
+        - type: object
+          properties:
+            id: {$ref: "#/components/schemas/Hex"}
+            ticket: {type: string}
+            expires: {type: string, format: date-time}
+            addrs: {type: array, items: {type: string}}
     Invitation:
       type: object
-      required: [ticket, expires, addrs]
+      required: [id, ticket, expires, addrs]
       properties:
+        id: {$ref: "#/components/schemas/Hex"}
         ticket: {type: string}
         expires: {type: string, format: date-time}
         addrs: {type: array, items: {type: string}}
@@ -752,6 +822,7 @@ components:
         - type: object
           required: [db, op]
           properties:
+            name: {type: string}
             db: {$ref: "#/components/schemas/Hex"}
             op: {$ref: "#/components/schemas/Hex"}
 

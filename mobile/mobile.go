@@ -4,6 +4,9 @@
 // Keys and ids are hex strings. Parameters, rows and the status are JSON, as in
 // the HTTP API: parameters are an array, an object of named ones, or "" for none.
 //
+// The common calls have methods of their own, and [Replica.Call] makes any other
+// call of the HTTP API.
+//
 // Only an error's message crosses into other languages, so each begins with its
 // code and a colon, as in "forbidden: ...". Calls block, and so belong off the
 // main thread. Any thread may make them.
@@ -11,13 +14,16 @@ package mobile
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 )
 
 // DeviceKey returns the key of the device whose folder is dir, making both if
@@ -38,13 +44,24 @@ type Options struct {
 	NoDiscovery bool
 	// Paused stays off the network until Resume.
 	Paused bool
+	// Stale lets a restarted phone work while it catches up: it reads what it holds
+	// at once, and writes as soon as that cannot fork its chain.
+	Stale bool
 }
 
 // NewOptions returns the defaults.
 func NewOptions() *Options { return new(Options) }
 
 // A Replica is an open database.
-type Replica struct{ db *tidewatch.DB }
+type Replica struct {
+	db    *tidewatch.DB
+	stale bool
+	api   http.Handler
+	token string // the API's, which no other process learns
+
+	life context.Context
+	end  context.CancelFunc
+}
 
 // Open runs the replica in dir until Close. The options may be null.
 func Open(dir string, options *Options) (*Replica, error) {
@@ -65,11 +82,17 @@ func Open(dir string, options *Options) (*Replica, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	return &Replica{db}, nil
+	r := &Replica{db: db, stale: options.Stale, token: rand.Text()}
+	r.api = api.New(db, api.Config{Token: r.token})
+	r.life, r.end = context.WithCancel(context.Background())
+	return r, nil
 }
 
 // Close stops the replica, and ends its subscriptions.
-func (r *Replica) Close() error { return coded(r.db.Close()) }
+func (r *Replica) Close() error {
+	r.end()
+	return coded(r.db.Close())
+}
 
 // Pause closes every socket, as an app should on going into the background.
 // Reads, writes and subscriptions go on. Every finished write is already on

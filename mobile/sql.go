@@ -39,7 +39,7 @@ func (r *Replica) Query(statement, params string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return toJSON(r.db.Query(context.Background(), statement, args...))
+	return toJSON(r.db.Read(context.Background(), tidewatch.Query{SQL: statement, Args: args, Stale: r.stale}))
 }
 
 // A Transaction is statements that take effect together, as one operation.
@@ -108,7 +108,7 @@ func (r *Replica) Subscribe(statement, params string, listener Listener) (*Subsc
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		if err := r.follow(ctx, tidewatch.Query{SQL: statement, Args: args}, listener); ctx.Err() == nil {
+		if err := r.follow(ctx, tidewatch.Query{SQL: statement, Args: args, Stale: r.stale}, listener); ctx.Err() == nil {
 			listener.OnError(string(codeOf(err)), err.Error())
 		}
 	}()
@@ -118,9 +118,6 @@ func (r *Replica) Subscribe(statement, params string, listener Listener) (*Subsc
 // follow returns the error that ends a live query.
 func (r *Replica) follow(ctx context.Context, q tidewatch.Query, listener Listener) error {
 	for {
-		if err := r.db.Ready(ctx); err != nil {
-			return err
-		}
 		for update, err := range r.db.Subscribe(ctx, q) {
 			if errors.Is(err, tidewatch.ErrCatchingUp) {
 				break
@@ -132,6 +129,9 @@ func (r *Replica) follow(ctx context.Context, q tidewatch.Query, listener Listen
 				return err
 			}
 			listener.OnRows(string(answer))
+		}
+		if err := r.db.Ready(ctx); err != nil {
+			return err
 		}
 	}
 }

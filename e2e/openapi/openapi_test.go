@@ -234,9 +234,10 @@ func (c *contract) tourJoining(a *apitest.Replica) *apitest.Replica {
 	b := apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB})
 	c.call(b, 200, "GET /v1/status", "")
 	c.call(b, 503, "GET /readyz", "")
-	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
-	c.call(b, 200, "POST /v1/join", `{"ticket": %q, "addrs": [%q]}`, ticket, s.Addrs[0])
+	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "name": "Carl", "label": "hall", "uses": 1, "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
+	c.call(b, 200, "POST /v1/join", `{"ticket": %q, "name": "Carl", "addrs": [%q]}`, ticket, s.Addrs[0])
 	c.call(apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB}), 403, "POST /v1/join", `{"ticket": %q}`, ticket)
+	c.call(a, 200, "DELETE /v1/invites/"+c.call(a, 200, "GET /v1/invites", "").At("invites.0.id"), "")
 	must(0, b.DB.Ready(c.t.Context()))
 	return b
 }
@@ -291,7 +292,8 @@ func (c *contract) tourSharedStream(a *apitest.Replica) {
 }
 
 func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
-	grant := fmt.Sprintf(`"key": %q, "role": "volunteer", "scope": "south"`, apitest.NewDevice(c.t).Key)
+	lost := apitest.NewDevice(c.t).Key
+	grant := fmt.Sprintf(`"key": %q, "role": "volunteer", "scope": "south"`, lost)
 	schema := examples.Flood + "CREATE TABLE notes (id TEXT NOT NULL, PRIMARY KEY (id));"
 	act := func(call, format string, args ...any) string {
 		c.t.Helper()
@@ -304,6 +306,9 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	act("POST /v1/schema", `"schema": %q`, schema)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_through": %q, "dry_run": true}`, key, keep)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_none": true, "seconds": 60, "addrs": ["127.0.0.1:1"]}`, lost)
 	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q`, key, keep)
 
 	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)

@@ -124,6 +124,9 @@ func (s *server) writeRoutes() []route {
 
 		{"POST /v1/grants", call(s.grant)},
 		{"POST /v1/invites", call(s.invite)},
+		{"GET /v1/invites", get(s.tickets)},
+		{"DELETE /v1/invites/{ticket}", get(s.voidTicket)},
+		{"POST /v1/replacements", call(s.replace)},
 		{"POST /v1/join", call(s.join)},
 		{"POST /v1/revocations", call(s.revoke)},
 		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
@@ -236,6 +239,7 @@ var statuses = map[tidewatch.Code]int{
 	tidewatch.ErrDiskFull:      http.StatusInsufficientStorage,
 	tidewatch.ErrTicketWrong:   http.StatusForbidden,
 	tidewatch.ErrTicketUsed:    http.StatusForbidden,
+	tidewatch.ErrTicketVoid:    http.StatusForbidden,
 	tidewatch.ErrTicketExpired: http.StatusForbidden,
 	tidewatch.ErrInternal:      http.StatusInternalServerError,
 }

@@ -2,36 +2,104 @@ package api
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch"
 )
 
-type inviteRequest struct {
-	Role    string   `json:"role"`
-	Scope   string   `json:"scope"`
+// ticketOptions is what every call that issues a ticket takes.
+type ticketOptions struct {
 	Seconds uint32   `json:"seconds"`
 	Addrs   []string `json:"addrs"`
 }
 
+func (o ticketOptions) life() time.Duration { return time.Duration(o.Seconds) * time.Second }
+
+type inviteRequest struct {
+	Role  string `json:"role"`
+	Scope string `json:"scope"`
+	Name  string `json:"name"`
+	Label string `json:"label"`
+	Uses  int    `json:"uses"`
+	ticketOptions
+}
+
 // An Invite is the answer of POST /v1/invites.
 type Invite struct {
-	Ticket  string    `json:"ticket"`
-	Expires time.Time `json:"expires"`
-	Addrs   []string  `json:"addrs"`
+	ID      tidewatch.ID `json:"id"`
+	Ticket  string       `json:"ticket"`
+	Expires time.Time    `json:"expires"`
+	Addrs   []string     `json:"addrs"`
 }
+
+func inviteOf(t tidewatch.Ticket) Invite { return Invite{t.ID(), t.String(), t.Expires, t.Addrs} }
 
 func (s *server) invite(r *http.Request, in inviteRequest) (any, error) {
 	if in.Role == "" || in.Scope == "" {
 		return nil, badRequest(`an invite needs "role" and "scope"`)
 	}
-	life := time.Duration(in.Seconds) * time.Second
-	t, err := s.db.Invite(r.Context(), tidewatch.Invitation{Role: in.Role, Scope: in.Scope, Life: life, Addrs: in.Addrs})
-	return Invite{t.String(), t.Expires, t.Addrs}, err
+	t, err := s.db.Invite(r.Context(), tidewatch.Invitation{
+		Role: in.Role, Scope: in.Scope, Name: in.Name, Label: in.Label, Uses: in.Uses, Life: in.life(), Addrs: in.Addrs,
+	})
+	return inviteOf(t), err
+}
+
+// Invites is the answer of GET /v1/invites.
+type Invites struct {
+	Invites []tidewatch.IssuedTicket `json:"invites"`
+}
+
+func (s *server) tickets(*http.Request) (any, error) {
+	all, err := s.db.Tickets()
+	return Invites{all}, err
+}
+
+func (s *server) voidTicket(r *http.Request) (any, error) {
+	all, err := s.db.Tickets()
+	if err != nil {
+		return nil, err
+	}
+	prefix := strings.ToLower(r.PathValue("ticket"))
+	all = slices.DeleteFunc(all, func(t tidewatch.IssuedTicket) bool { return !strings.HasPrefix(t.ID.String(), prefix) })
+	switch len(all) {
+	case 0:
+		return nil, errorf(tidewatch.ErrNotFound, "this device has issued no ticket whose id starts with %.80q", prefix)
+	case 1:
+		return struct{}{}, s.db.VoidTicket(all[0].ID)
+	}
+	return nil, badRequest("more than one ticket's id starts with %s; give more digits", prefix)
+}
+
+type replaceRequest struct {
+	revocation
+	ticketOptions
+	DryRun bool `json:"dry_run"`
+}
+
+// A Replaced is the answer of POST /v1/replacements: the revocation, and the ticket.
+type Replaced struct {
+	Op      *tidewatch.ID `json:"op"`
+	Warning string        `json:"warning,omitempty"`
+	Invite
+}
+
+func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
+	revocation, err := s.resolveRevocation(in.revocation)
+	if err != nil {
+		return nil, err
+	}
+	if in.DryRun {
+		return s.act(r, tidewatch.Action{Revoke: revocation}, actionOptions{DryRun: true})
+	}
+	result, t, err := s.db.Replace(r.Context(), tidewatch.Replacement{Revocation: *revocation, Life: in.life(), Addrs: in.Addrs})
+	return Replaced{result.Op, result.Warning, inviteOf(t)}, err
 }
 
 type joinRequest struct {
 	Ticket string   `json:"ticket"`
+	Name   string   `json:"name"`
 	Addrs  []string `json:"addrs"`
 }
 
@@ -43,5 +111,5 @@ func (s *server) join(r *http.Request, in joinRequest) (any, error) {
 	if len(in.Addrs) > 0 {
 		t.Addrs = in.Addrs
 	}
-	return s.db.Join(r.Context(), t)
+	return s.db.JoinAs(r.Context(), t, in.Name)
 }

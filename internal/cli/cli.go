@@ -82,7 +82,7 @@ A key or an operation that the replica knows may be given by its first few digit
 	}
 	group("Getting started:", demoCommand(g), initCommand(g), idCommand(g), serveCommand(g), syncCommand(g), inviteCommand(g), joinCommand(g))
 	group("Data:", sqlCommand(g), consoleCommand(g), appCommand(g), tokenCommand(g), schemaCommand(g), direct(g, migrateAction))
-	group("Who may do what:", direct(g, grantAction), direct(g, revokeAction), direct(g, unrevokeAction),
+	group("Who may do what:", direct(g, grantAction), ticketsCommand(g), direct(g, revokeAction), direct(g, unrevokeAction), replaceCommand(g),
 		proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
 	group("Without a network:", exportCommand(g), importCommand(g), holdingsCommand(g))

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"net/http"
+	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,40 +22,167 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
+// ticketFlags is what every command that issues a ticket takes.
+type ticketFlags struct {
+	life  time.Duration
+	addrs []string
+}
+
+func addTicketFlags(cmd *cobra.Command) *ticketFlags {
+	f := new(ticketFlags)
+	cmd.Flags().DurationVar(&f.life, "expires", limit.TicketLife, "how long the ticket is good for")
+	cmd.Flags().StringArrayVar(&f.addrs, "addr", nil, "the `HOST:PORT` that reaches this device, if not where it listens; may be repeated")
+	return f
+}
+
+// addTo puts the flags in a call's body.
+func (f *ticketFlags) addTo(body client.Object) error {
+	if f.life < time.Second || f.life > limit.LongestTicket {
+		return fmt.Errorf("--expires must be from 1s to %s", limit.LongestTicket)
+	}
+	body["seconds"], body["addrs"] = f.life/time.Second, f.addrs
+	return nil
+}
+
 func inviteCommand(g *globals) *cobra.Command {
-	var (
-		life  time.Duration
-		addrs []string
-	)
 	cmd := &cobra.Command{
 		Use:   "invite ROLE SCOPE",
-		Short: "Make a ticket that lets one device in",
+		Short: "Make a ticket that lets a device in",
 		Long: `Print a ticket, and the same as a QR code. The first device that gives it to join gets
 this role within this scope; '*' is every scope. Keep it secret until then. This device
 must be serving when the ticket is used, at an address that the other can reach.
 
 Only the ticket goes to standard output.`,
-		Example: "  tidewatch invite volunteer north\n  tidewatch invite lead south --expires 48h --addr hq.example.org:7400",
-		Args:    takes(2, 2),
-		RunE: interruptible(func(ctx context.Context, args []string) error {
-			if life < time.Second || life > limit.LongestTicket {
-				return fmt.Errorf("--expires must be from 1s to %s", limit.LongestTicket)
-			}
-			c, err := g.attachListening(ctx)
+		Example: `  tidewatch invite volunteer north --name "Vera Lind"
+  tidewatch invite volunteer north --uses 30 --label "Tuesday's briefing"
+  tidewatch invite lead south --expires 48h --addr hq.example.org:7400`,
+		Args: takes(2, 2),
+	}
+	name := cmd.Flags().String("name", "", "what to call the new device")
+	label := cmd.Flags().String("label", "", "what to call the ticket in this device's list")
+	uses := cmd.Flags().Int("uses", 1, "how many devices may join with it")
+	ticket := addTicketFlags(cmd)
+	cmd.RunE = g.listening(func(ctx context.Context, c *client.Client, args []string) error {
+		if *uses < 1 {
+			return errors.New("--uses must be at least 1")
+		}
+		body := client.Object{"role": args[0], "scope": args[1], "name": *name, "label": *label, "uses": *uses}
+		if err := ticket.addTo(body); err != nil {
+			return err
+		}
+		invite, err := client.Post[api.Invite](ctx, c, "/v1/invites", body)
+		if err != nil {
+			return err
+		}
+		return g.show(invite, func() { g.printInvite(invite, *uses, c.Local == nil) })
+	})
+	return cmd
+}
+
+func replaceCommand(g *globals) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
+		Short: "Revoke a lost device, and make a ticket for its successor",
+		Long: `Revoke a device, and print a ticket for the same name and roles. The device that joins
+with it also takes over the rows that the policies reserve for the old one, such as its
+assignments. The cut is chosen as for revoke.`,
+		Example: "  tidewatch replace Vera --since 14:00    stolen at two\n  tidewatch replace Vera --keep-all       dropped in the river",
+		Args:    takes(1, 1),
+	}
+	cut, ticket := addCutFlags(cmd), addTicketFlags(cmd)
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
+	revoke := action{ask: cut.ask, request: cut.request}
+	cmd.RunE = g.listening(func(ctx context.Context, c *client.Client, args []string) error {
+		r, err := revoke.complete(ctx, args, !*yes && !g.json)
+		if err != nil {
+			return err
+		}
+		aside := *g
+		aside.out = g.notes // only the ticket goes to standard output
+		if _, err := aside.confirm(ctx, c, r, askIfAble, *yes); err != nil {
+			return err
+		}
+		if err := ticket.addTo(r.body); err != nil {
+			return err
+		}
+		replaced, err := client.Post[api.Replaced](ctx, c, "/v1/replacements", r.body)
+		if err != nil {
+			return err
+		}
+		return g.show(replaced, func() {
+			fmt.Fprintln(g.notes, "The old device is revoked.")
+			g.printInvite(replaced.Invite, 1, c.Local == nil)
+		})
+	})
+	return cmd
+}
+
+func ticketsCommand(g *globals) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "tickets",
+		Short:   "List the tickets that this device has issued, or void one",
+		Example: "  tidewatch tickets\n  tidewatch tickets void 5c1e",
+		Args:    takes(0, 0),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+			all, err := client.Get[api.Invites](ctx, c, "/v1/invites")
 			if err != nil {
 				return err
 			}
-			body := client.Object{"role": args[0], "scope": args[1], "seconds": life / time.Second, "addrs": addrs}
-			invite, err := client.Post[api.Invite](ctx, c, "/v1/invites", body)
-			if err = errors.Join(err, c.Close()); err != nil {
-				return err
-			}
-			return g.show(invite, func() { g.printInvite(invite, c.Local == nil) })
+			return g.show(all, func() {
+				table := terminal.NewTable("ticket", "label", "name", "role", "scope", "used", "expires", "status")
+				for _, t := range all.Invites {
+					used := fmt.Sprintf("%d of %d", len(t.Joined), t.Uses)
+					table.Add(t.ID.Short(), t.Label, t.Name, t.Role, t.Scope, used, t.Expires.Local().Format(time.DateTime), t.Status)
+				}
+				table.Print(g.out, "")
+			})
 		}),
 	}
-	cmd.Flags().DurationVar(&life, "expires", limit.TicketLife, "how long the ticket is good for")
-	cmd.Flags().StringArrayVar(&addrs, "addr", nil, "the `HOST:PORT` that reaches this device, if not where it listens; may be repeated")
+	cmd.AddCommand(&cobra.Command{
+		Use:   "void TICKET",
+		Short: "Stop a ticket from letting anyone else in",
+		Long:  "Stop a ticket from letting anyone else in. Give its id or label from the list, or the ticket itself.",
+		Args:  takes(1, 1),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+			id, err := findTicket(ctx, c, args[0])
+			if err != nil {
+				return err
+			}
+			answer, err := client.Call[struct{}](ctx, c, http.MethodDelete, "/v1/invites/"+url.PathEscape(id), nil)
+			if err != nil {
+				return err
+			}
+			return g.showf(answer, "The ticket is void. Devices that have joined with it stay.\n")
+		}),
+	})
 	return cmd
+}
+
+// findTicket turns a ticket or a label into an id, and leaves anything else as it is.
+func findTicket(ctx context.Context, c *client.Client, text string) (string, error) {
+	if t, err := tidewatch.ParseTicket(text); err == nil {
+		return t.ID().String(), nil
+	}
+	all, err := client.Get[api.Invites](ctx, c, "/v1/invites")
+	open := slices.DeleteFunc(all.Invites, func(t tidewatch.IssuedTicket) bool { return t.Label != text || t.Status != "open" })
+	switch len(open) {
+	case 0:
+		return text, err
+	case 1:
+		return open[0].ID.String(), nil
+	}
+	return "", fmt.Errorf("%d open tickets have that label; give an id from tidewatch tickets", len(open))
+}
+
+// listening is attached for a command that issues a ticket.
+func (g *globals) listening(f func(ctx context.Context, c *client.Client, args []string) error) runFunc {
+	return interruptible(func(ctx context.Context, args []string) error {
+		c, err := g.attachListening(ctx)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f(ctx, c, args), c.Close())
+	})
 }
 
 // attachListening is attach for a ticket, which has to say where serve will be.
@@ -71,13 +200,17 @@ func (g *globals) attachListening(ctx context.Context) (*client.Client, error) {
 	return c, nil
 }
 
-func (g *globals) printInvite(invite api.Invite, served bool) {
+func (g *globals) printInvite(invite api.Invite, uses int, served bool) {
 	if code, err := qrcode.New(strings.ToUpper(invite.Ticket), qrcode.Low); err == nil && terminal.Is(os.Stdout) {
 		printCode(os.Stdout, code)
 	}
 	g.printf("%s\n", invite.Ticket)
-	fmt.Fprintf(g.notes, "On the new device, run: tidewatch join TICKET\nIt works once, until %s, and leads to %s.\n",
-		invite.Expires.Local().Format(time.DateTime), strings.Join(invite.Addrs, " or "))
+	times := "once"
+	if uses > 1 {
+		times = "for " + terminal.Count(uses, "device")
+	}
+	fmt.Fprintf(g.notes, "On the new device, run: tidewatch join TICKET\nIt works %s, until %s, and leads to %s.\n",
+		times, invite.Expires.Local().Format(time.DateTime), strings.Join(invite.Addrs, " or "))
 	if !served {
 		fmt.Fprintln(g.notes, "Before that, start tidewatch serve here, without --listen.")
 	}
@@ -89,97 +222,4 @@ func printCode(w io.Writer, code *qrcode.QRCode) {
 	for line := range strings.Lines(code.ToSmallString(true)) {
 		fmt.Fprint(w, blackOnWhite, strings.TrimSuffix(line, "\n"), reset, "\n")
 	}
-}
-
-func joinCommand(g *globals) *cobra.Command {
-	var addrs []string
-	cmd := &cobra.Command{
-		Use:   "join TICKET",
-		Short: "Enrol this device with a ticket, and fetch the database",
-		Long: `Have the device that made a ticket grant this one its role, and fetch the database from
-it. This device's private key never leaves it. Afterwards, serve needs no flags.
-If it is cut off, run the same command again. '-' reads the ticket from standard input.`,
-		Example: "  tidewatch join tw1...\n  tidewatch serve",
-		Args:    takes(1, math.MaxInt), // a ticket may have been copied in pieces
-		RunE: func(cmd *cobra.Command, args []string) error {
-			t, err := readTicket(args)
-			if err != nil {
-				return err
-			}
-			return interruptible(func(ctx context.Context, _ []string) error { return g.join(ctx, t, addrs) })(cmd, nil)
-		},
-	}
-	cmd.Flags().StringArrayVar(&addrs, "addr", nil, "the inviter's `HOST:PORT`, if not the ticket's; may be repeated")
-	return cmd
-}
-
-func readTicket(args []string) (tidewatch.Ticket, error) {
-	if args[0] != standard {
-		return tidewatch.ParseTicket(strings.Join(args, ""))
-	}
-	text, err := io.ReadAll(io.LimitReader(os.Stdin, 1<<16))
-	if err != nil {
-		return tidewatch.Ticket{}, err
-	}
-	return tidewatch.ParseTicket(string(text))
-}
-
-func (g *globals) join(ctx context.Context, t tidewatch.Ticket, addrs []string) (err error) {
-	if _, err := tidewatch.DeviceKey(g.dir); err != nil {
-		return err
-	}
-	c, err := g.attachWith(ctx, tidewatch.Options{DB: t.DB, NoDiscovery: true})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, c.Close()) }()
-	e, err := g.enrol(ctx, c, client.Object{"ticket": t, "addrs": addrs})
-	if err != nil {
-		return err
-	}
-	s, err := awaitGrant(ctx, c, e.Op, 4*g.wait)
-	if err != nil {
-		return fmt.Errorf("this device is enrolled, and has yet to get everything; run join again, or serve: %w", err)
-	}
-	if err := stillLive(ctx, c, e.Op); err != nil {
-		return err
-	}
-	return g.show(e, func() {
-		g.printf("Joined the database %s as %s in %s, with the key %s. It holds %s.\n",
-			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), e.Key.Short(), terminal.Count(s.Position, "operation"))
-		if c.Local != nil {
-			g.printf("To stay in sync, run tidewatch serve.\n")
-		}
-	})
-}
-
-// enrol keeps trying for a while, as the inviter may be starting or catching up.
-func (g *globals) enrol(ctx context.Context, c *client.Client, body client.Object) (tidewatch.Enrolment, error) {
-	for deadline := time.Now().Add(g.wait); ; time.Sleep(500 * time.Millisecond) {
-		e, err := client.Post[tidewatch.Enrolment](ctx, c, "/v1/join", body)
-		passing := errors.Is(err, tidewatch.ErrTimeout) || errors.Is(err, tidewatch.ErrCatchingUp)
-		if !passing || time.Now().After(deadline) {
-			return e, err
-		}
-	}
-}
-
-// stillLive keeps a repeated join from reporting a grant that has since been revoked.
-func stillLive(ctx context.Context, c *client.Client, grant tidewatch.ID) error {
-	const sql = "SELECT status FROM tidewatch_grants WHERE op = ? AND status <> 'live'"
-	ended, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql, Params: []any{grant}}, Stale: true})
-	if err == nil && len(ended.Rows) > 0 {
-		return &tidewatch.Error{Code: tidewatch.ErrTicketUsed,
-			Message: "used ticket: this device has joined with it, and its grant has since been " + ended.Rows[0][0].Text()}
-	}
-	return err
-}
-
-// awaitGrant waits until the grant is visible. That descends from all that the
-// inviter had, so then everything is.
-func awaitGrant(ctx context.Context, c *client.Client, grant tidewatch.ID, patience time.Duration) (tidewatch.Status, error) {
-	return awaitSync(ctx, c, patience, func(tidewatch.Status) bool {
-		o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+grant.String())
-		return err == nil && o.Status != tidewatch.Waiting
-	})
 }

@@ -33,12 +33,9 @@ leaving. It then shows what would be cancelled.`,
 	}
 	cut := addCutFlags(cmd)
 	return action{
-		cmd: cmd,
-		ask: cut.ask,
-		request: func(args []string) (request, error) {
-			body, err := cut.body(args[0])
-			return request{http.MethodPost, revocationsPath, body, client.Object{"revoke": body}}, err
-		},
+		cmd:     cmd,
+		ask:     cut.ask,
+		request: cut.request,
 		caution: askIfAble,
 		done:    "Revoked. To take it back: tidewatch unrevoke %s",
 	}
@@ -86,9 +83,9 @@ func (f *cutFlags) ask(ctx context.Context) error {
 	return nil
 }
 
-// body is the revocation in the API's terms.
-func (f *cutFlags) body(device string) (body client.Object, err error) {
-	body = client.Object{"key": device}
+// request revokes the device that the arguments name.
+func (f *cutFlags) request(args []string) (_ request, err error) {
+	body := client.Object{"key": args[0]}
 	switch {
 	case f.given("keep-through"):
 		body["keep_through"] = append([]string{}, f.through...)
@@ -103,7 +100,7 @@ func (f *cutFlags) body(device string) (body client.Object, err error) {
   --keep-none        cancel all that it ever did
   --keep-all         it is leaving, and did no harm`)
 	}
-	return body, err
+	return request{http.MethodPost, revocationsPath, body, client.Object{"revoke": body}}, err
 }
 
 // parseTime reads a moment in the past as a person would give it.

@@ -18,39 +18,61 @@ import (
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
-// An Invitation is what a ticket is good for.
-type Invitation struct {
-	Role, Scope string
-	Life        time.Duration // an hour by default, and at most 30 days
-	Addrs       []string      // where the new device can reach this one; by default, where it listens
-}
-
-// Invite issues a ticket, if this device could make the grant now.
-func (n *Node) Invite(ctx context.Context, in Invitation) (invite.Ticket, error) {
+// Invite issues a ticket, if this device could make its grants now. The addresses
+// are where the new device can reach this one: by default, where it listens.
+func (n *Node) Invite(ctx context.Context, offer invite.Offer, life time.Duration, addrs []string) (invite.Ticket, error) {
 	return ready(ctx, n, nil, func(context.Context) (invite.Ticket, error) {
-		now, life := time.Now(), cmp.Or(in.Life, limit.TicketLife)
-		if life < 0 || life > limit.LongestTicket {
-			return invite.Ticket{}, fmt.Errorf("%w: a ticket may last up to %s, not %s", replica.ErrBadRequest, limit.LongestTicket, life)
+		now, life := time.Now(), cmp.Or(life, limit.TicketLife)
+		offer.Uses, offer.Expires = cmp.Or(offer.Uses, 1), time.Unix(now.Add(life).Unix(), 0)
+		if err := checkOffer(offer, life); err != nil {
+			return invite.Ticket{}, fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
 		}
-		t, err := locked(n, func() (invite.Ticket, error) { return n.draftTicket(now, in) })
+		t, err := locked(n, func() (invite.Ticket, error) { return n.draftTicket(now, offer, addrs) })
 		if err != nil {
 			return invite.Ticket{}, err
 		}
-		t.Expires = time.Unix(now.Add(life).Unix(), 0)
 		granted, _ := locked(n, func() (dates []int64, _ error) {
 			for g := range n.ownGrants {
 				dates = append(dates, g.Time)
 			}
 			return dates, nil
 		})
-		t.Secret, err = n.invites.Issue(now, in.Role, in.Scope, t.Expires, granted...)
+		t.Secret, err = n.invites.Issue(now, offer, granted...)
 		return t, err
 	})
 }
 
-func (n *Node) draftTicket(now time.Time, in Invitation) (invite.Ticket, error) {
+func checkOffer(o invite.Offer, life time.Duration) error {
+	switch {
+	case life < 0 || life > limit.LongestTicket:
+		return fmt.Errorf("a ticket may last up to %s, not %s", limit.LongestTicket, life)
+	case o.Uses < 1 || o.Uses > limit.TicketUses:
+		return fmt.Errorf("a ticket may serve 1 to %d devices, not %d", limit.TicketUses, o.Uses)
+	case len(o.Label) > limit.TicketLabel:
+		return fmt.Errorf("a ticket's label may have %d bytes", limit.TicketLabel)
+	}
+	return nil
+}
+
+// Tickets lists those that this device has issued, newest first.
+func (n *Node) Tickets() ([]invite.Listing, error) {
+	return call(context.Background(), n, func(context.Context) ([]invite.Listing, error) { return n.invites.List(time.Now()) })
+}
+
+// VoidTicket stops a ticket from letting in any more devices.
+func (n *Node) VoidTicket(id op.ID) error {
+	return n.do(context.Background(), func(context.Context) error {
+		err := n.invites.Void(id)
+		if errors.Is(err, invite.ErrWrong) {
+			return fmt.Errorf("%w: this device has issued no ticket %s", replica.ErrNotFound, id.Short())
+		}
+		return err
+	})
+}
+
+func (n *Node) draftTicket(now time.Time, offer invite.Offer, addrs []string) (invite.Ticket, error) {
 	r := n.replica
-	t := invite.Ticket{DB: r.Ledger.DB(), Inviter: n.key, Addrs: in.Addrs}
+	t := invite.Ticket{DB: r.Ledger.DB(), Inviter: n.key, Expires: offer.Expires, Addrs: addrs}
 	if len(t.Addrs) == 0 && n.mesh != nil {
 		t.Addrs = n.mesh.Addrs()
 		t.Addrs = t.Addrs[:min(len(t.Addrs), limit.TicketAddrs)]
@@ -64,25 +86,33 @@ func (n *Node) draftTicket(now time.Time, in Invitation) (invite.Ticket, error) 
 		}
 	}
 	// Unlike a dry run, this also refuses a founder who cannot act alone.
-	defer r.Ledger.Abort()
-	_, err := r.Ledger.Write(r.Signer, now.UnixMilli(), op.Grants{{Key: op.GenerateSigner().Key(), Role: in.Role, Scope: in.Scope}})
-	return t, err
+	return t, r.Try(now, grantsOf(offer, op.GenerateSigner().Key()))
+}
+
+func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {
+	for _, right := range offer.Rights {
+		a.Grants = append(a.Grants, replica.Grant{Key: key, Role: right.Role, Scope: right.Scope})
+	}
+	return a
 }
 
 // enrol answers a request from anyone at all, who has proved that it holds peer.
 func (n *Node) enrol(peer op.Key, request []byte) []byte {
-	if len(request) != len(invite.Secret{}) || !peer.Usable() {
+	var secret invite.Secret
+	if len(request) < len(secret) || !peer.Usable() {
 		return invite.Reply(invite.Enrolment{}, invite.ErrWrong)
 	}
+	copy(secret[:], request)
+	name := string(request[len(secret):])
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
-		return n.invites.Redeem(time.Now(), invite.Secret(request), peer, n.honour)
+		return n.invites.Redeem(time.Now(), secret, peer, name, n.honour)
 	})
 	switch {
 	case err == nil:
 		e.DB = n.db()
-		n.logger.Info("enrolled a device", "key", peer, "role", e.Role, "scope", e.Scope, "op", e.Op)
+		n.logger.Info("enrolled a device", "key", peer, "name", e.Name, "role", e.Role, "scope", e.Scope, "op", e.Op)
 	case errors.Is(err, invite.ErrUsed):
-		n.logger.Warn("a second device tried a used ticket", "key", peer)
+		n.logger.Warn("one device too many tried a used ticket", "key", peer)
 	}
 	return invite.Reply(e, err)
 }
@@ -91,20 +121,25 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	err = n.save(func(time.Time) error {
 		for g := range n.ownGrants {
-			if g.Time == c.Issued.UnixMilli() {
+			if c.SettledBy(g.Time, g.Key) && to != c.Key { // the claimant's own grant counts before another's
 				made, to = g.Ref.Op, g.Key
-				return nil
 			}
+		}
+		if made != (op.ID{}) {
+			return nil
 		}
 		if c.Inherited && !n.readiness.get().whole() {
 			return invite.ErrCutOff
 		}
-		result, err := n.replica.StageAction(c.Issued, replica.Action{Grants: []replica.Grant{replica.Grant(c.Grant)}})
+		result, err := n.replica.StageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
 		if err == nil {
 			made, to = *result.Op, c.Key
 		}
 		return err
 	})
+	if err == nil && to == c.Key && c.Replaces != (op.Key{}) {
+		err = n.handOver(n.life, c.Replaces, c.Key)
+	}
 	if errors.Is(err, schema.ErrForbidden) {
 		err = fmt.Errorf("%w: %w", invite.ErrRefused, err)
 	}
@@ -134,7 +169,7 @@ var ErrUnreachable = errors.New("the inviter did not answer: check that it is se
 
 // Join spends a ticket on this device, and starts to sync with the inviter. It may
 // be repeated until it succeeds, and after.
-func (n *Node) Join(ctx context.Context, t invite.Ticket) (invite.Enrolment, error) {
+func (n *Node) Join(ctx context.Context, t invite.Ticket, name string) (invite.Enrolment, error) {
 	return call(ctx, n, func(ctx context.Context) (e invite.Enrolment, err error) {
 		if db := n.db(); db != t.DB {
 			return e, fmt.Errorf("%w: the ticket is for the database %s, and this replica is of %s", replica.ErrBadRequest, t.DB.Short(), db.Short())
@@ -142,7 +177,7 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket) (invite.Enrolment, err
 		if t.Inviter == n.key {
 			return e, fmt.Errorf("%w: this device issued the ticket; use it on the new device", replica.ErrBadRequest)
 		}
-		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, t.Secret[:])
+		reply, err := transport.RequestEnrolment(ctx, n.replica.Signer, t.DB, t.Inviter, t.Addrs, append(t.Secret[:], name...))
 		if err != nil && time.Now().After(t.Expires) {
 			return e, t.Expired()
 		} else if err != nil {

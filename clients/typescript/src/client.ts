@@ -130,9 +130,24 @@ export class Tidewatch {
     return this.#transport.call({ ...actionRequest(action, { dry_run: true }), signal });
   }
 
-  /** Makes a ticket with which one new device can join. A retry may leave another, unused, to expire. */
+  /** Makes a ticket with which new devices can join. A retry may leave another, unused, to expire. */
   invite(invitation: T.Invitation, { signal }: T.CallOptions = {}): Promise<T.Ticket> {
     return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+  }
+
+  /** Lists the tickets that this device has issued, newest first. */
+  async tickets(options?: T.CallOptions): Promise<T.IssuedTicket[]> {
+    return (await this.#get<{ invites: T.IssuedTicket[] }>("/v1/invites", options)).invites;
+  }
+
+  /** Stops a ticket from letting in any more devices. */
+  async voidTicket(id: T.Id, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
+  }
+
+  /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
+  replace(replacement: T.Revocation & T.TicketOptions, { signal }: T.CallOptions = {}): Promise<T.Written & T.Ticket> {
+    return this.#transport.call({ method: "POST", path: "/v1/replacements", body: replacement, signal });
   }
 
   async schema(options?: T.CallOptions): Promise<string> {

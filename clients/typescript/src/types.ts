@@ -223,16 +223,34 @@ export interface Status {
   forked: Key[];
 }
 
-export interface Invitation {
-  role: string;
-  scope: string;
+export interface TicketOptions {
   /** How long the ticket works: an hour by default. */
   seconds?: number;
   addrs?: string[];
 }
 
+export interface Invitation extends TicketOptions {
+  role: string;
+  scope: string;
+  /** For the new device. On a ticket for several, each may ask for its own instead. */
+  name?: string;
+  /** For the inviter's list. */
+  label?: string;
+  /** How many devices may join with it: one by default. */
+  uses?: number;
+}
+
 export interface Ticket {
+  id: Id;
   ticket: string;
   expires: string;
   addrs: string[];
+}
+
+export interface IssuedTicket extends Required<Omit<Invitation, keyof TicketOptions>> {
+  id: Id;
+  joined: Key[];
+  issued: string;
+  expires: string;
+  status: "open" | "used" | "expired" | "void";
 }

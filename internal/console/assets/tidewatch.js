@@ -485,9 +485,21 @@ var Tidewatch = class {
   dryRun(action, { signal } = {}) {
     return this.#transport.call({ ...actionRequest(action, { dry_run: true }), signal });
   }
-  /** Makes a ticket with which one new device can join. A retry may leave another, unused, to expire. */
+  /** Makes a ticket with which new devices can join. A retry may leave another, unused, to expire. */
   invite(invitation, { signal } = {}) {
     return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+  }
+  /** Lists the tickets that this device has issued, newest first. */
+  async tickets(options) {
+    return (await this.#get("/v1/invites", options)).invites;
+  }
+  /** Stops a ticket from letting in any more devices. */
+  async voidTicket(id, { signal } = {}) {
+    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
+  }
+  /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
+  replace(replacement, { signal } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/replacements", body: replacement, signal });
   }
   async schema(options) {
     return (await this.#get("/v1/schema", options)).schema;

@@ -1,6 +1,7 @@
 package invite
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,10 +25,10 @@ var ErrTooMany = errors.New("too many unused tickets")
 
 // A Book is the tickets that one replica has issued. It is safe for concurrent use.
 //
-// A ticket works once because it is bound to a key, durably, before that key is
-// granted anything. Whatever fails after that, only the same key can try again.
-// A book can also come back from a backup. So the grant is dated, to the millisecond,
-// when its ticket was issued, and the history itself shows which tickets were used.
+// A ticket has a number of places, and each is bound to a key, durably, before that key is
+// granted anything. Whatever fails after that, only the same key can try that place again.
+// A book can also come back from a backup. So each place has a date of its own, in
+// milliseconds, which its grant bears, and the history itself shows which were used.
 type Book struct {
 	folder disk.FS
 
@@ -36,15 +38,60 @@ type Book struct {
 	entries map[op.ID]*entry
 }
 
-type entry struct {
-	Role    string    `json:"role"`
-	Scope   string    `json:"scope"`
-	Issued  time.Time `json:"issued"` // in whole milliseconds; no two entries have the same
+// A Right is a role within a scope.
+type Right struct {
+	Role  string `json:"role"`
+	Scope string `json:"scope"`
+}
+
+// An Offer is what a ticket is good for.
+type Offer struct {
+	Rights  []Right   `json:"rights"` // at least one
+	Uses    int       `json:"uses"`   // how many devices it lets in
 	Expires time.Time `json:"expires"`
-	Key     op.Key    `json:"key,omitzero"` // who has claimed it
-	Op      op.ID     `json:"op,omitzero"`  // the grant, once that is known to be saved
+	Label   string    `json:"label,omitempty"` // for the inviter's own list
+	Name    string    `json:"name,omitempty"`  // for the new device
+	// Replaces is a lost device, whose rows pass to the new one.
+	Replaces op.Key `json:"replaces,omitzero"`
+}
+
+// nameFor picks a device's name. The inviter's choice wins, unless it could not
+// know who would come.
+func (o *Offer) nameFor(asked string) string {
+	if o.Uses > 1 {
+		return cmp.Or(asked, o.Name)
+	}
+	return cmp.Or(o.Name, asked)
+}
+
+type entry struct {
+	Offer
+	// FirstDate is the date of the first place, and each further one is a
+	// millisecond later. No two entries share a date.
+	FirstDate int64   `json:"first_date"`
+	Places    []place `json:"places"` // those that have been claimed
+	Void      bool    `json:"void,omitempty"`
 
 	inherited bool // it was read from the file
+}
+
+type place struct {
+	Key  op.Key `json:"key"`
+	Name string `json:"name,omitempty"`
+	Op   op.ID  `json:"op,omitzero"` // the grant, once that is known to be saved
+}
+
+func (p place) settled() bool { return p.Op != op.ID{} }
+
+// joined lists the keys that have had their grants.
+func (e *entry) joined() []op.Key {
+	keys := []op.Key{}
+	for _, p := range e.Places {
+		if p.settled() && !slices.Contains(keys, p.Key) {
+			keys = append(keys, p.Key)
+		}
+	}
+	return keys
 }
 
 // An Enrolment is what a ticket came to.
@@ -53,42 +100,52 @@ type Enrolment struct {
 	Key   op.Key `json:"key"`
 	Role  string `json:"role"`
 	Scope string `json:"scope"`
+	Name  string `json:"name,omitempty"`
 	Op    op.ID  `json:"op"` // that made the grant
 }
 
 // NewBook returns the book in a folder, which it reads at first use.
 func NewBook(folder disk.FS) *Book { return &Book{folder: folder} }
 
+// ID names a secret's ticket, and gives nothing away.
+func (s Secret) ID() op.ID { return sha256.Sum256(s[:]) }
+
 // Issue notes a new ticket, and returns its secret. Granted is the dates of the grants
 // that this device has made, in milliseconds.
-func (b *Book) Issue(now time.Time, role, scope string, expires time.Time, granted ...int64) (s Secret, err error) {
+func (b *Book) Issue(now time.Time, o Offer, granted ...int64) (s Secret, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
 		return s, err
 	}
-	if b.prune(now); len(b.entries) >= limit.Tickets {
-		return s, fmt.Errorf("%w: this device has issued %d; wait until some are used or expire", ErrTooMany, len(b.entries))
+	b.prune(now)
+	if len(b.entries) >= limit.Tickets {
+		return s, fmt.Errorf("%w: this device has issued %d; void some, or wait until they expire", ErrTooMany, len(b.entries))
 	}
 	rand.Read(s[:])
-	b.entries[sha256.Sum256(s[:])] = &entry{Role: role, Scope: scope, Issued: b.unusedTime(now, granted), Expires: expires}
+	b.entries[s.ID()] = &entry{Offer: o, FirstDate: b.unusedDates(now, o.Uses, granted)}
 	return s, b.save()
 }
 
-// unusedTime is before now, so that no later grant has it by chance.
-func (b *Book) unusedTime(now time.Time, granted []int64) time.Time {
-	taken := map[int64]bool{}
+// unusedDates returns the first of n dates in a row that nothing has. They are
+// before now, so that no later grant has one by chance.
+func (b *Book) unusedDates(now time.Time, n int, granted []int64) int64 {
+	type span struct{ first, end int64 }
+	var taken []span
 	for _, ms := range granted {
-		taken[ms] = true
+		taken = append(taken, span{ms, ms + 1})
 	}
 	for _, e := range b.entries {
-		taken[e.Issued.UnixMilli()] = true
+		taken = append(taken, span{e.FirstDate, e.FirstDate + int64(e.Uses)})
 	}
-	ms := now.UnixMilli() - 1
-	for taken[ms] {
-		ms--
+	slices.SortFunc(taken, func(a, b span) int { return cmp.Compare(b.end, a.end) })
+	end := now.UnixMilli()
+	for _, t := range taken {
+		if t.end > end-int64(n) {
+			end = min(end, t.first)
+		}
 	}
-	return time.UnixMilli(ms)
+	return end - int64(n)
 }
 
 // prune keeps a spent ticket for as long as there is room, so that its holder can
@@ -98,64 +155,142 @@ func (b *Book) prune(now time.Time) {
 		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return now.After(e.Expires) })
 	}
 	if len(b.entries) >= limit.Tickets {
-		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return e.Op != op.ID{} })
+		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return e.Void || len(e.joined()) == e.Uses })
 	}
 }
 
-// A Claim is a key's request for what a ticket is good for.
-type Claim struct {
-	op.Grant
+// A Listing is a ticket as its inviter remembers it.
+type Listing struct {
+	ID op.ID
+	Offer
 	Issued time.Time
+	Joined []op.Key
+	Status string // open, used, expired or void
+}
+
+// List returns the tickets, newest first.
+func (b *Book) List(now time.Time) ([]Listing, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.load(); err != nil {
+		return nil, err
+	}
+	var all []Listing
+	for id, e := range b.entries {
+		l := Listing{id, e.Offer, time.UnixMilli(e.FirstDate + int64(e.Uses)), e.joined(), "open"}
+		switch {
+		case len(l.Joined) == e.Uses:
+			l.Status = "used"
+		case e.Void:
+			l.Status = "void"
+		case now.After(e.Expires):
+			l.Status = "expired"
+		}
+		all = append(all, l)
+	}
+	slices.SortFunc(all, func(a, b Listing) int { return b.Issued.Compare(a.Issued) })
+	return all, nil
+}
+
+// Void stops a ticket from letting in any more devices.
+func (b *Book) Void(id op.ID) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.load(); err != nil {
+		return err
+	}
+	e := b.entries[id]
+	if e == nil {
+		return ErrWrong
+	}
+	e.Void = true
+	return b.save()
+}
+
+// A Claim is a key's request for one of a ticket's places.
+type Claim struct {
+	Offer
+	Key op.Key
+	// Date is the place's date, and FirstDate that of the ticket's first place.
+	Date, FirstDate int64
 	// Inherited means that the ticket was issued before the book was opened. If the
 	// folder is an old copy, the ticket may have been used since.
 	Inherited bool
 }
 
-// A Granter saves a claim's grant, dated c.Issued, unless the history has a grant by
-// this device with that date. It returns the one that it saved or found.
-type Granter func(c Claim) (made op.ID, to op.Key, err error)
-
-// Redeem spends a ticket on a key. The same key may ask again, and gets the same
-// grant: never a new one, which would outlive a revocation of the first.
-func (b *Book) Redeem(now time.Time, s Secret, key op.Key, grant Granter) (Enrolment, error) {
-	id := op.ID(sha256.Sum256(s[:]))
-	e, err := b.claim(now, id, key)
-	if err == nil && e.Op == (op.ID{}) {
-		if e.Op, e.Key, err = grant(Claim{op.Grant{Key: key, Role: e.Role, Scope: e.Scope}, e.Issued, e.inherited}); err == nil {
-			err = b.settle(id, e)
-		}
-	}
-	if err == nil && e.Key != key {
-		return Enrolment{}, ErrUsed
-	}
-	return Enrolment{Key: key, Role: e.Role, Scope: e.Scope, Op: e.Op}, err
+// SettledBy reports whether a grant that this device has made answers the claim:
+// it took the place, or gave the same key another of the ticket's places.
+func (c *Claim) SettledBy(date int64, to op.Key) bool {
+	return date == c.Date || to == c.Key && c.FirstDate <= date && date < c.FirstDate+int64(c.Uses)
 }
 
-func (b *Book) claim(now time.Time, id op.ID, key op.Key) (entry, error) {
+// A Granter saves a claim's grant, dated c.Date, unless the history has one that
+// settles the claim. It returns the one that it saved or found.
+type Granter func(c Claim) (made op.ID, to op.Key, err error)
+
+// Redeem spends one of a ticket's places on a key. The same key may ask again, and
+// gets the same grant: never a new one, which would outlive a revocation of the first.
+func (b *Book) Redeem(now time.Time, s Secret, key op.Key, name string, grant Granter) (Enrolment, error) {
+	for {
+		e, i, err := b.claim(now, s.ID(), key, name)
+		if err != nil {
+			return Enrolment{}, err
+		}
+		p := e.Places[i]
+		if !p.settled() {
+			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited}
+			c.Name = p.Name
+			if p.Op, p.Key, err = grant(c); err != nil {
+				return Enrolment{}, err
+			}
+			if err := b.settle(s.ID(), i, p); err != nil {
+				return Enrolment{}, err
+			}
+		}
+		if p.Key == key { // otherwise the history showed that the place was taken, so try the next
+			return Enrolment{Key: key, Role: e.Rights[0].Role, Scope: e.Rights[0].Scope, Name: p.Name, Op: p.Op}, nil
+		}
+	}
+}
+
+// claim binds a place to a key, and returns its number with a copy of the entry.
+func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry, number int, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
-		return entry{}, err
+		return entry{}, 0, err
 	}
-	switch e := b.entries[id]; {
-	case e == nil:
-		return entry{}, ErrWrong
-	case e.Key != op.Key{} && e.Key != key:
-		return entry{}, ErrUsed
-	case e.Op != op.ID{}:
-		return *e, nil
+	e := b.entries[id]
+	if e == nil {
+		return entry{}, 0, ErrWrong
+	}
+	number = slices.IndexFunc(e.Places, func(p place) bool { return p.Key == key })
+	switch {
+	case number >= 0 && e.Places[number].settled():
+	case number < 0 && len(e.Places) >= e.Uses:
+		err = ErrUsed
+	case e.Void:
+		err = ErrVoid
 	case now.After(e.Expires):
-		return entry{}, ErrExpired
+		err = ErrExpired
 	default:
-		e.Key = key
-		return *e, b.save() // on a retry too, as the last save may have failed
+		if number < 0 {
+			number = len(e.Places)
+			e.Places = append(e.Places, place{Key: key, Name: e.nameFor(name)})
+		}
+		err = b.save() // on a retry too, as the last save may have failed
 	}
+	copied := *e
+	copied.Places = slices.Clone(e.Places)
+	return copied, number, err
 }
 
-func (b *Book) settle(id op.ID, e entry) error {
+func (b *Book) settle(id op.ID, number int, p place) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.entries[id] = &e
+	if e := b.entries[id]; e != nil {
+		e.Places[number] = p
+	}
 	return b.save()
 }
 
@@ -173,8 +308,10 @@ func (b *Book) load() error {
 	}
 	b.entries = map[op.ID]*entry{}
 	for id, e := range entries {
-		e.inherited = true
-		b.entries[id] = &e
+		if len(e.Rights) > 0 {
+			e.inherited = true
+			b.entries[id] = &e
+		}
 	}
 	return nil
 }

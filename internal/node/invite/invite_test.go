@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -73,17 +74,23 @@ func (g *grants) grant(c Claim) (op.ID, op.Key, error) {
 	if g.asked == nil {
 		g.asked = map[int64]int{}
 	}
-	date := c.Issued.UnixMilli()
-	if g.asked[date] == 0 {
-		g.keys = append(g.keys, c.Key)
-		g.asked[date] = len(g.keys)
+	for date, n := range g.asked {
+		if c.SettledBy(date, g.keys[n-1]) {
+			return op.ID{byte(n)}, g.keys[n-1], nil
+		}
 	}
-	return op.ID{byte(g.asked[date])}, g.keys[g.asked[date]-1], nil
+	g.keys = append(g.keys, c.Key)
+	g.asked[c.Date] = len(g.keys)
+	return op.ID{byte(len(g.keys))}, c.Key, nil
+}
+
+func offer(uses int) Offer {
+	return Offer{Rights: []Right{{"volunteer", "north"}}, Uses: uses, Expires: one}
 }
 
 func issue(t *testing.T, b *Book) Secret {
 	t.Helper()
-	s, err := b.Issue(noon, "volunteer", "north", one)
+	s, err := b.Issue(noon, offer(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -109,7 +116,7 @@ func TestVerdicts(t *testing.T) {
 		{"late", two, unused, 2, ErrExpired},
 		{"forgotten", two, Secret{9}, 2, ErrExpired},
 	} {
-		e, err := sample.ReadReply(c.now, Reply(book.Redeem(c.now, c.secret, op.Key{c.key}, log.grant)))
+		e, err := sample.ReadReply(c.now, Reply(book.Redeem(c.now, c.secret, op.Key{c.key}, "", log.grant)))
 		if !errors.Is(err, c.want) || err == nil && e != (Enrolment{Key: op.Key{1}, Role: "volunteer", Scope: "north", Op: op.ID{1}}) {
 			t.Errorf("%s: %v, %v; want %v", c.name, e, err, c.want)
 		}
@@ -123,11 +130,11 @@ func TestVerdicts(t *testing.T) {
 func TestTicketsOfOneInstantAreToldApart(t *testing.T) {
 	book, log := NewBook(disktest.New()), new(grants)
 	byHand := noon.Add(-time.Millisecond)
-	log.grant(Claim{Grant: op.Grant{Key: op.Key{9}}, Issued: byHand})
-	first, _ := book.Issue(noon, "volunteer", "north", one, byHand.UnixMilli())
-	second, _ := book.Issue(noon, "volunteer", "north", one, byHand.UnixMilli())
+	log.grant(Claim{Key: op.Key{9}, Date: byHand.UnixMilli()})
+	first, _ := book.Issue(noon, offer(1), byHand.UnixMilli())
+	second, _ := book.Issue(noon, offer(1), byHand.UnixMilli())
 	for i, s := range []Secret{first, second} {
-		if _, err := book.Redeem(noon, s, op.Key{byte(1 + i)}, log.grant); err != nil {
+		if _, err := book.Redeem(noon, s, op.Key{byte(1 + i)}, "", log.grant); err != nil {
 			t.Errorf("ticket %d: %v", i, err)
 		}
 	}
@@ -140,7 +147,7 @@ func TestOneWinnerOfARace(t *testing.T) {
 	var racers sync.WaitGroup
 	for i := range cap(winners) {
 		racers.Go(func() {
-			if e, err := book.Redeem(noon, secret, op.Key{byte(1 + i)}, log.grant); err == nil {
+			if e, err := book.Redeem(noon, secret, op.Key{byte(1 + i)}, "", log.grant); err == nil {
 				winners <- e.Key
 			}
 		})
@@ -166,12 +173,12 @@ func TestOnceAcrossACrash(t *testing.T) {
 				}
 				return nil
 			})
-			book.Redeem(noon, secret, op.Key{1}, log.grant)
-			book.Redeem(noon, secret, op.Key{1}, log.grant)
+			book.Redeem(noon, secret, op.Key{1}, "", log.grant)
+			book.Redeem(noon, secret, op.Key{1}, "", log.grant)
 
 			book = NewBook(folder.Crash(rand.New(rand.NewPCG(seed, 0))))
-			_, second := book.Redeem(noon, secret, op.Key{2}, log.grant)
-			_, first := book.Redeem(noon, secret, op.Key{1}, log.grant)
+			_, second := book.Redeem(noon, secret, op.Key{2}, "", log.grant)
+			_, first := book.Redeem(noon, secret, op.Key{1}, "", log.grant)
 			winner := op.Key{1}
 			if second == nil {
 				winner = op.Key{2}
@@ -187,16 +194,62 @@ func TestFullBookForgetsOnlySpentTickets(t *testing.T) {
 	book, log := NewBook(disktest.New()), new(grants)
 	good := issue(t, book)
 	for i := range limit.Tickets - 1 {
-		book.entries[op.ID{1, byte(i), byte(i >> 8)}] = &entry{Expires: noon.Add(time.Minute)}
+		book.entries[op.ID{1, byte(i), byte(i >> 8)}] = &entry{Offer: Offer{Uses: 1, Expires: noon.Add(time.Minute)}}
 	}
-	if _, err := book.Issue(noon, "volunteer", "north", one); !errors.Is(err, ErrTooMany) {
+	if _, err := book.Issue(noon, offer(1)); !errors.Is(err, ErrTooMany) {
 		t.Errorf("issuing from a full book: %v", err)
 	}
 	later := noon.Add(2 * time.Minute)
-	if _, err := book.Issue(later, "volunteer", "north", one); err != nil {
+	if _, err := book.Issue(later, offer(1)); err != nil {
 		t.Errorf("issuing once the others have expired: %v", err)
 	}
-	if _, err := book.Redeem(later, good, op.Key{1}, log.grant); err != nil {
+	if _, err := book.Redeem(later, good, op.Key{1}, "", log.grant); err != nil {
 		t.Errorf("a good ticket was lost: %v", err)
+	}
+}
+
+// The book goes back to before any use, and the devices then come in another order.
+func TestTicketForSeveralKeepsCountAcrossARestore(t *testing.T) {
+	folder, log := disktest.New(), new(grants)
+	book := NewBook(folder)
+	secret, _ := book.Issue(noon, offer(3))
+	other, _ := book.Issue(noon, offer(3))
+	backup := NewBook(disktest.New())
+	backup.entries = map[op.ID]*entry{secret.ID(): new(*book.entries[secret.ID()])}
+	for _, step := range []struct {
+		book   *Book
+		secret Secret
+		key    byte
+		want   error
+	}{
+		{book, secret, 1, nil}, {book, secret, 2, nil}, {book, other, 9, nil},
+		{backup, secret, 3, nil}, {backup, secret, 2, nil}, {backup, secret, 4, ErrUsed}, {backup, secret, 1, nil},
+	} {
+		if _, err := step.book.Redeem(noon, step.secret, op.Key{step.key}, "", log.grant); !errors.Is(err, step.want) {
+			t.Errorf("key %d: %v, want %v", step.key, err, step.want)
+		}
+	}
+	if want := []op.Key{{1}, {2}, {9}, {3}}; !slices.Equal(log.keys, want) {
+		t.Errorf("granted %v", log.keys)
+	}
+}
+
+func TestVoidTicketLetsNobodyElseIn(t *testing.T) {
+	folder, log := disktest.New(), new(grants)
+	book := NewBook(folder)
+	secret, _ := book.Issue(noon, offer(5))
+	book.Redeem(noon, secret, op.Key{1}, "Vera", log.grant)
+	if err := book.Void(secret.ID()); err != nil {
+		t.Fatal(err)
+	}
+	book = NewBook(folder)
+	if _, err := sample.ReadReply(noon, Reply(book.Redeem(noon, secret, op.Key{2}, "", log.grant))); !errors.Is(err, ErrVoid) {
+		t.Errorf("a new device: %v", err)
+	}
+	if e, err := book.Redeem(noon, secret, op.Key{1}, "Sam", log.grant); err != nil || e.Name != "Vera" {
+		t.Errorf("the device that had joined: %v, %v", e, err)
+	}
+	if all, _ := book.List(noon); len(all) != 1 || all[0].Status != "void" || len(all[0].Joined) != 1 {
+		t.Errorf("listed %v", all)
 	}
 }

@@ -15,14 +15,14 @@ var (
 		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
 )
 
-// A request is the secret's bytes, and a reply is this as JSON.
+// A request is the secret's bytes followed by the name that the device asks for, and a reply is this as JSON.
 type reply struct {
 	Enrolment *Enrolment `json:"enrolment,omitempty"`
 	Refusal   string     `json:"refusal,omitempty"`
 }
 
 // Anyone may ask, so a refusal is one of these words and gives nothing else away.
-var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "expired": ErrExpired, "refused": ErrRefused, "cut off": ErrCutOff}
+var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "void": ErrVoid, "expired": ErrExpired, "refused": ErrRefused, "cut off": ErrCutOff}
 
 // Reply is the inviter's answer, given what Redeem returned.
 func Reply(e Enrolment, err error) []byte {
@@ -52,6 +52,8 @@ func (t Ticket) ReadReply(now time.Time, text []byte) (Enrolment, error) {
 		return Enrolment{}, t.Expired()
 	case err == ErrWrong:
 		return Enrolment{}, fmt.Errorf("%w: the inviter knows no such ticket; ask for a new one", err)
+	case err == ErrVoid:
+		return Enrolment{}, fmt.Errorf("%w: the inviter has withdrawn it; ask for a new one", err)
 	case err == ErrUsed:
 		return Enrolment{}, fmt.Errorf("%w: another device has joined with it; ask for a new one, and have the inviter check who that was", err)
 	case err != nil:

@@ -24,6 +24,7 @@ import (
 var (
 	ErrWrong   = errors.New("wrong ticket")
 	ErrUsed    = errors.New("used ticket")
+	ErrVoid    = errors.New("void ticket")
 	ErrExpired = errors.New("expired ticket")
 )
 

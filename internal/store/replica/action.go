@@ -146,6 +146,17 @@ func (r *Replica) stageAll(now time.Time, bodies []op.Body) (last Pos, err error
 	return last, nil
 }
 
+// Try returns the error that StageAction would, and stages nothing. Nothing may be staged.
+func (r *Replica) Try(now time.Time, a Action) error {
+	plan, err := r.plan(a)
+	if err != nil {
+		return err
+	}
+	defer r.Ledger.Abort()
+	_, err = r.stageAll(now, plan.bodies)
+	return err
+}
+
 // An Effect is what an action would change. Each list stops at 1,000 entries.
 type Effect struct {
 	// Revocations would begin or cease to stand. One that falls lets a key back in.

@@ -1,0 +1,140 @@
+package mobile
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
+)
+
+// Call makes any call of the HTTP API, within this process, and returns its answer.
+// For example: Call("POST", "/v1/revocations", `{"key": "9c41", "dry_run": true}`).
+func (r *Replica) Call(method, path, body string) (string, error) {
+	var answer bytes.Buffer
+	err := r.call(context.Background(), method, path, body, &answer)
+	return answer.String(), coded(err)
+}
+
+// A LineListener hears a stream. Its calls come one at a time, on a background thread.
+type LineListener interface {
+	OnLine(line string)
+	// OnEnd says that the stream is over, unless it was cancelled. The code is ""
+	// if there was no error.
+	OnEnd(code, message string)
+}
+
+// Stream is Call for an answer that goes on, such as that of GET /v1/changes, which
+// tells when one of this device's writes is overwritten or cancelled. It returns at once.
+func (r *Replica) Stream(method, path, body string, listener LineListener) (*Subscription, error) {
+	if listener == nil {
+		return nil, badRequest("the listener is null")
+	}
+	ctx, cancel := context.WithCancel(r.life)
+	go func() {
+		defer cancel()
+		err := r.call(ctx, method, path, body, &lineWriter{listener: listener})
+		switch {
+		case r.life.Err() != nil:
+			listener.OnEnd(string(tidewatch.ErrClosed), "the database is closed")
+		case ctx.Err() != nil:
+		case err != nil:
+			listener.OnEnd(string(codeOf(err)), err.Error())
+		default:
+			listener.OnEnd("", "")
+		}
+	}()
+	return &Subscription{cancel}, nil
+}
+
+// A lineWriter hands a listener each whole line that is not empty.
+type lineWriter struct {
+	listener LineListener
+	begun    []byte
+}
+
+func (w *lineWriter) Write(b []byte) (int, error) {
+	w.begun = append(w.begun, b...)
+	for {
+		line, rest, whole := bytes.Cut(w.begun, []byte("\n"))
+		if !whole {
+			return len(b), nil
+		}
+		if len(line) > 0 {
+			w.listener.OnLine(string(line))
+		}
+		w.begun = rest
+	}
+}
+
+func (r *Replica) call(ctx context.Context, method, path, body string, out io.Writer) (err error) {
+	noSuchCall := &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: method + " " + path + " is not a call of the API"}
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, strings.NewReader(body))
+	if err != nil {
+		return noSuchCall
+	}
+	request.Header.Set("Authorization", "Bearer "+r.token)
+	defer func() {
+		if cause := recover(); cause == http.ErrAbortHandler {
+			err = errors.New("the answer broke off")
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	w := &response{header: http.Header{}, out: out}
+	r.api.ServeHTTP(w, request)
+	if w.refusal == nil {
+		return nil
+	}
+	var failure api.Failure
+	if json.Unmarshal(w.refusal.Bytes(), &failure) != nil || failure.Error == nil {
+		return noSuchCall
+	}
+	return failure.Error
+}
+
+// A response passes a successful answer on, and keeps any other.
+type response struct {
+	header  http.Header
+	out     io.Writer
+	refusal *bytes.Buffer
+}
+
+func (w *response) Header() http.Header         { return w.header }
+func (w *response) Write(b []byte) (int, error) { return w.out.Write(b) }
+func (w *response) Flush()                      {}
+
+func (w *response) WriteHeader(status int) {
+	if status != http.StatusOK {
+		w.refusal = new(bytes.Buffer)
+		w.out = w.refusal
+	}
+}
+
+// ServeApp serves the web app in a folder, with the API, on a loopback port until
+// Close. It returns a link that signs a web view in, once.
+func (r *Replica) ServeApp(dir string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", coded(err)
+	}
+	withApp := &Replica{token: r.token, api: api.New(r.db, api.Config{Token: r.token, App: os.DirFS(dir)})}
+	server := &http.Server{Handler: withApp.api, ReadHeaderTimeout: 10 * time.Second}
+	go server.Serve(listener)
+	context.AfterFunc(r.life, func() { server.Close() })
+	answer, err := withApp.Call(http.MethodPost, "/v1/logins", "")
+	if err != nil {
+		return "", err
+	}
+	var login api.Login
+	err = json.Unmarshal([]byte(answer), &login)
+	return "http://" + listener.Addr().String() + "/#code=" + login.Code, coded(err)
+}
