@@ -32,8 +32,8 @@ const (
 
 // The log.
 const (
-	// LogRecentOps is how many of the newest index entries stay in memory, at 72 bytes each.
-	LogRecentOps = 8192
+	// LogRecentOps is how many of the newest index entries stay in memory, at 80 bytes each. It is 40 s at peak, so that the parents which a lagging writer names cost no read.
+	LogRecentOps = 81_920
 	// LogRecentBytes is how much of the end of the log stays in memory.
 	LogRecentBytes = 512 << 10
 	// LogCachedEntries is how many older entries may be cached, at 80 bytes each.

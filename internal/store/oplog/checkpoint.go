@@ -20,7 +20,7 @@ type checkpoint struct {
 	end       int64
 	lastFrame frameID
 	lastBlock *block // the one that holds position len, which may not be full
-	keys      []op.Key
+	keys      []chainName
 	contexts  []context
 	chains    []chain
 	heads     []Pos
@@ -31,7 +31,7 @@ type checkpoint struct {
 
 // checkpointMagic also versions the index file and the runs: after a change to
 // any of the three, a new one has them all rebuilt.
-const checkpointMagic = "tidewatch checkpoint 3\n"
+const checkpointMagic = "tidewatch checkpoint 4\n"
 
 // appendState encodes a checkpoint, up to its runs. Nothing may be staged.
 func (l *Log) appendState(b []byte, last *block) []byte {
@@ -46,7 +46,8 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 	b = codec.AppendInt(b, len(l.keys))
 	for a := range l.keys {
 		c := &l.chains[a]
-		b = appendPositions(append(b, l.keys[a][:]...), c.tips)
+		b = codec.AppendInt(append(b, l.keys[a].key[:]...), l.keys[a].partition)
+		b = appendPositions(b, c.tips)
 		b = codec.AppendInt(c.top.appendTo(b), len(c.anchors))
 		for _, anchor := range c.anchors {
 			b = anchor.appendTo(b)
@@ -95,10 +96,11 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 	for range r.Count(math.MaxInt32/idBytes, idBytes, "the number of contexts") {
 		c.contexts = append(c.contexts, readContext(&r))
 	}
-	c.keys = make([]op.Key, r.Count(math.MaxInt32/len(op.Key{}), len(op.Key{}), "the number of authors"))
+	c.keys = make([]chainName, r.Count(math.MaxInt32/len(op.Key{}), len(op.Key{}), "the number of authors"))
 	c.chains = make([]chain, len(c.keys))
 	for a := range c.keys {
-		r.Fill(c.keys[a][:])
+		r.Fill(c.keys[a].key[:])
+		c.keys[a].partition = Context(readUint32(&r))
 		c.chains[a] = chain{tips: readPositions(&r, c.len), top: readAnchor(&r)}
 		for range r.Count(math.MaxInt32/2, 2, "the number of anchors") {
 			c.chains[a].anchors = append(c.chains[a].anchors, readAnchor(&r))
@@ -119,31 +121,49 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 // A checkpointer writes one checkpoint at a time. A failure costs only a longer
 // replay after a crash, so it is not reported, and the next is tried when due.
 type checkpointer struct {
-	started Pos           // the log's length at the last attempt
-	running chan struct{} // closed when that has ended; nil once this is noticed
+	started  Pos           // the log's length at the last attempt
+	interval Pos           // the operations from then until the next attempt
+	running  chan struct{} // closed when that has ended; nil once this is noticed
 
 	// While an attempt runs, these are its own, as is the right to change the runs.
 	done   Pos  // the length at the last success
 	resync bool // an fsync of the index has failed since
 }
 
-func (l *Log) checkpointIfDue() {
-	c := &l.checkpointer
-	// A checkpoint's size follows the authors, so with very many it comes less often.
-	due := int64(l.saved-c.started) / int64(max(l.opts.CheckpointOps, len(l.keys)/2))
-	if c.running != nil {
-		select {
-		case <-c.running:
-		default:
-			if due < 8 { // beyond which waiting keeps memory and replay bounded
-				return
-			}
-		}
-		l.awaitCheckpoint()
+// overdue is how many intervals a checkpoint may run for before the log waits for
+// it, which keeps memory and replay bounded.
+const overdue = 8
+
+// due reports whether to start a checkpoint of a log of that length. If so, the
+// one before it has ended.
+func (c *checkpointer) due(length Pos) bool {
+	since := length - c.started
+	if since < c.interval {
+		return false
 	}
-	if due > 0 {
-		l.startCheckpoint()
+	if c.running == nil {
+		return true
 	}
+	if since >= overdue*c.interval {
+		<-c.running
+	}
+	select {
+	case <-c.running:
+		return true
+	default:
+		return false
+	}
+}
+
+// drawInterval chooses how many operations to leave until the next checkpoint. A
+// checkpoint's size follows the authors, so with very many it comes less often.
+//
+// Replicas hold the same operations, so a fixed interval would have them all write
+// at once. The last frame's checksum differs between replicas, and repeats when a
+// simulation is run again.
+func (l *Log) drawInterval() {
+	most := Pos(max(l.opts.CheckpointOps, len(l.keys)))
+	l.checkpointer.interval = most - Pos(l.lastFrame.sum)%(most/2+1)
 }
 
 func (l *Log) awaitCheckpoint() {
@@ -162,17 +182,20 @@ func (l *Log) forgetSealed() {
 func (l *Log) finalCheckpoint() {
 	l.awaitCheckpoint()
 	if l.checkpointer.done < l.saved && l.doubtful == 0 && l.Err() == nil {
+		l.writeIndex(l.saved, 1)
 		l.startCheckpoint()
 		l.awaitCheckpoint()
 	}
 }
 
+// startCheckpoint gives up unless all the index's full blocks are written.
 func (l *Log) startCheckpoint() {
 	c := &l.checkpointer
 	c.started = l.saved
+	l.drawInterval()
 	number, _ := locate(l.saved)
 	last, err := l.block(number)
-	if err != nil || !l.writeIndex(1) {
+	if err != nil || l.written < int(l.saved/blockEntries) {
 		return
 	}
 	state := l.appendState(make([]byte, 0, 2*blockBytes+48*len(l.keys)+8*len(l.specials)), last)

@@ -57,6 +57,16 @@ func (l *Log) numberContext(c context) (number Context, isNew bool) {
 		number = Context(len(l.contexts))
 		l.contexts = append(l.contexts, c)
 		l.contextNumbers[c] = number
+		if _, numbered := l.partitionNumbers[c.partition]; !numbered {
+			l.partitionNumbers[c.partition] = number
+		}
 	}
 	return number, !known
+}
+
+func (l *Log) forgetContext(c context) {
+	if l.partitionNumbers[c.partition] == l.contextNumbers[c] {
+		delete(l.partitionNumbers, c.partition)
+	}
+	delete(l.contextNumbers, c)
 }

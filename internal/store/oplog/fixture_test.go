@@ -197,7 +197,8 @@ func (h *history) compareReader(t testing.TB, r *Reader) {
 		}
 		a := authors[o.Author]
 		equal(t, "KeyOf", a, r.KeyOf(a), o.Author)
-		equal(t, "Entry", p, r.Entry(p), Entry{o.ID, a, o.Seq, it.depth, it.prev, o.Body.Kind(), it.mark})
+		equal(t, "Entry", p, r.Entry(p), Entry{o.ID, it.prev, a, o.Seq, it.depth, it.mark, o.Body.Kind(), r.Entry(p).restBits})
+		equal(t, "RestBound is tight", p, (r.Entry(p).RestBound()-1)/2 < len(o.Rest()) && len(o.Rest()) <= r.Entry(p).RestBound(), true)
 		equal(t, "Scan", p, scanned, Record{a, o.Seq, o.Depth, scanned.Context, append([]Pos{}, it.parents...), o.Rest(), it.mark, it.note, it.received})
 		read, err := r.Read(p)
 		check(t, err)

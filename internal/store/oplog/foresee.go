@@ -45,7 +45,7 @@ func (l *Log) Recall(f *Foresight) { l.recalled = *f }
 func (l *Log) Warm(ops []*op.Op) (sum int) {
 	authors := make([]Author, 0, 32)
 	for _, o := range ops {
-		if a, ok := l.authors[o.Author]; ok {
+		if a, ok := l.AuthorIn(o.Author, o.Partition); ok {
 			authors = append(authors, a)
 		}
 	}

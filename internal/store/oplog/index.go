@@ -17,13 +17,18 @@ import (
 // An Entry is what the index knows of an operation.
 type Entry struct {
 	ID     op.ID
+	Prev   Pos
 	Author Author
 	Seq    uint32
 	Depth  uint32 // 1 more than the greatest of its parents'; the genesis has 1
-	Prev   Pos
-	Kind   op.Kind
 	Mark   uint32
+	Kind   op.Kind
+
+	restBits uint8 // the base 2 logarithm of RestBound
 }
+
+// RestBound is the length of the operation's rest, rounded up to a power of two.
+func (e Entry) RestBound() int { return 1 << e.restBits }
 
 type entry struct {
 	Entry
@@ -44,12 +49,13 @@ type Digest = [16]byte
 //
 //	digest    16  of the log before the block
 //	base       8  the offset of the first entry's frame
-//	entries       id; author, seq, depth, mark and (frame-base)<<3|kind in 4 bytes each; prev and jump in 6
+//	entries       id; author, seq, depth, mark and (frame-base)<<3|kind in 4 bytes each; prev and jump in 6;
+//	              restBits in 1
 //	checksum   4  seeded with the block's number
 const (
 	blockEntries = 16
 	blockHeader  = len(Digest{}) + 8
-	entryBytes   = idBytes + 5*4 + 2*posBytes
+	entryBytes   = idBytes + 5*4 + 2*posBytes + 1
 	blockBytes   = blockHeader + blockEntries*entryBytes + 4
 	kindBits     = 3
 	posBytes     = 6
@@ -89,6 +95,7 @@ func (b *block) appendTo(buf []byte, number, n int) []byte {
 			buf = le.AppendUint32(buf, field)
 		}
 		buf = appendPos(appendPos(buf, e.Prev), e.jump)
+		buf = append(buf, e.restBits)
 	}
 	buf = append(buf, make([]byte, (blockEntries-n)*entryBytes)...)
 	return appendChecksum(buf, start, int64(number))
@@ -107,11 +114,11 @@ type rawBlock [blockBytes]byte
 func (raw *rawBlock) entry(place int) entry {
 	b := raw[blockHeader+place*entryBytes:][:entryBytes]
 	field := func(i int) uint32 { return le.Uint32(b[idBytes+4*i:]) }
-	positions := b[entryBytes-2*posBytes:]
+	positions := b[idBytes+5*4:]
 	return entry{
 		Entry: Entry{
 			ID: op.ID(b), Author: Author(field(0)), Seq: field(1), Depth: field(2), Prev: readPos(positions),
-			Mark: field(3), Kind: op.Kind(field(4) % (1 << kindBits)),
+			Mark: field(3), Kind: op.Kind(field(4) % (1 << kindBits)), restBits: b[entryBytes-1],
 		},
 		jump:  readPos(positions[posBytes:]),
 		frame: int64(le.Uint64(raw[len(Digest{}):])) + int64(field(4)>>kindBits),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -14,8 +15,15 @@ import (
 // A Pos is an operation's place in the log, from 1. Zero means none.
 type Pos = bitmap.Pos
 
-// An Author numbers a key, from 0, in order of first appearance in this log.
+// An Author numbers a chain, which is one key's operations in one partition. The
+// numbers are from 0, in order of first appearance in this log.
 type Author uint32
+
+// A chainName is what an Author stands for.
+type chainName struct {
+	key       op.Key
+	partition Context // the log's first context with that partition
+}
 
 // ErrDamaged marks a log or an index that could not be read back. Opening the
 // log again repairs it.
@@ -29,13 +37,14 @@ type Log struct {
 	damage   *Damage
 	closed   bool
 
-	authors        map[op.Key]Author
-	contextNumbers map[context]Context
-	chains         []chain // by Author
-	heads          headSet
-	specials       []Pos
-	marked         []Pos
-	ids            idIndex
+	authors          map[chainName]Author
+	partitionNumbers map[string]Context
+	contextNumbers   map[context]Context
+	chains           []chain // by Author
+	heads            headSet
+	specials         []Pos
+	marked           []Pos
+	ids              idIndex
 
 	undo      []chainUndo
 	refusal   error // why the next Sync must fail
@@ -62,9 +71,17 @@ type frameID struct {
 // Snapshot returns the saved part of the log, for use on any goroutine.
 func (l *Log) Snapshot() *Reader { return l.snapshot }
 
-// AuthorOf returns a key's number, if the log has an operation by it.
-func (l *Log) AuthorOf(k op.Key) (Author, bool) {
-	a, ok := l.authors[k]
+// AuthorOf is AuthorIn for the root.
+func (l *Log) AuthorOf(k op.Key) (Author, bool) { return l.AuthorIn(k, "") }
+
+// AuthorIn returns the number of a key's chain in a partition, if the log has an
+// operation of that chain.
+func (l *Log) AuthorIn(k op.Key, partition string) (Author, bool) {
+	number, known := l.partitionNumbers[partition]
+	if !known {
+		return 0, false
+	}
+	a, ok := l.authors[chainName{k, number}]
 	return a, ok
 }
 
@@ -100,17 +117,18 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark uint32, note []byte) Pos
 	record := Record{Author: e.Author, Seq: o.Seq, Depth: o.Depth, Context: context, Parents: l.parents, Rest: o.Rest(), Mark: mark, Note: note}
 	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
 	e.frame = l.stageRecord(l.scratch, own)
-	l.stageEntry(&e, o.Author, l.parents)
+	l.stageEntry(&e, o, l.parents)
 	return p
 }
 
 // link works out the entry of the next operation, but for its frame.
 func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
-	author, known := l.authors[o.Author]
+	author, known := l.AuthorIn(o.Author, o.Partition)
 	if !known {
 		author = Author(len(l.keys))
 	}
 	e := entry{Entry: Entry{ID: o.ID, Author: author, Seq: o.Seq, Kind: o.Body.Kind(), Mark: mark}}
+	e.restBits = uint8(bits.Len(uint(len(o.Rest()) - 1)))
 	switch {
 	case l.len == bitmap.MaxPos:
 		return e, errors.New("the log is full")
@@ -166,7 +184,7 @@ func (l *Log) stageRecord(record []byte, alone bool) int64 {
 }
 
 // stageEntry adds the next operation to every index. Rollback undoes it.
-func (l *Log) stageEntry(e *entry, key op.Key, parents []Pos) {
+func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
 	p := l.len + 1
 	number, place := locate(p)
 	if place == 0 {
@@ -177,8 +195,9 @@ func (l *Log) stageEntry(e *entry, key op.Key, parents []Pos) {
 		l.db = e.ID
 	}
 	if int(e.Author) == len(l.keys) {
-		l.authors[key] = e.Author
-		l.keys, l.chains = append(l.keys, key), append(l.chains, chain{})
+		name := chainName{o.Author, l.partitionNumbers[o.Partition]}
+		l.authors[name] = e.Author
+		l.keys, l.chains = append(l.keys, name), append(l.chains, chain{})
 	}
 	c := &l.chains[e.Author]
 	if c.undoneTo <= l.saved {
@@ -217,134 +236,13 @@ func (l *Log) Rollback() {
 		delete(l.authors, key)
 	}
 	for _, c := range l.contexts[len(l.snapshot.contexts):] {
-		delete(l.contextNumbers, c)
+		l.forgetContext(c)
 	}
 	l.undo, l.chains = nil, l.chains[:len(l.snapshot.keys)]
 	l.heads.rollback(l.saved)
 	l.specials, l.marked = through(l.specials, l.saved), through(l.marked, l.saved)
 	l.Reader = *l.snapshot
 	l.recent = slices.Clip(l.recent) // a caller may still hold a staged Record
-}
-
-// Sync saves the staged operations, as received at nowMs. If it fails they are
-// rolled back, and unless Err is set the log can be used again. (If the disk
-// refuses the rollback too, a crash before the next Sync may bring them back.)
-func (l *Log) Sync(nowMs int64) error {
-	err := cmp.Or(l.Err(), l.refusal)
-	if err == nil && l.len == l.saved {
-		return nil
-	}
-	if err == nil {
-		err = l.save(nowMs)
-	}
-	if err != nil {
-		l.Rollback()
-		return fmt.Errorf("save the log: %w", err)
-	}
-	l.writeReceipt()
-	l.writeIndex(indexBatch)
-	l.checkpointIfDue()
-	return nil
-}
-
-func (l *Log) save(nowMs int64) error {
-	if l.dirtyTail {
-		if err := l.cutTail(); err != nil {
-			return err
-		}
-	}
-	staged := l.recent[l.end-l.recentAt:]
-	var last frameID
-	for at := int64(0); at < int64(len(staged)); {
-		f := frame(staged[at:])
-		f.seal(l.end+at, nowMs, f.size() == int64(len(f)))
-		last = frameID{l.end + at, f.sum()}
-		at += f.size()
-	}
-	_, err := l.log.WriteAt(staged, l.end)
-	if err == nil {
-		err = l.log.Sync()
-	}
-	if err != nil {
-		l.dirtyTail = true
-		_ = l.cutTail() // or else before the next write
-		return err
-	}
-	l.commit(last, l.end+int64(len(staged)))
-	return nil
-}
-
-// cutTail durably drops all that follows the saved frames. Nothing may be
-// written until it has: a crash could mix old frames with new ones, in which
-// the same positions mean other operations.
-func (l *Log) cutTail() error {
-	if l.doubtful != 0 {
-		if err := rewrite(l.log, l.doubtful, l.end); err != nil {
-			return err
-		}
-	}
-	if err := l.log.Truncate(l.end); err != nil {
-		return err
-	}
-	if err := l.log.Sync(); err != nil {
-		return err
-	}
-	l.dirtyTail, l.doubtful = false, 0
-	l.writeReceipt()
-	return nil
-}
-
-// writeReceipt is allowed to fail. All that is lost then is the knowledge that
-// damage to the last Sync, if any comes, is not a torn write.
-func (l *Log) writeReceipt() {
-	l.scratch = appendFrame(l.scratch[:0], l.saved+1, l.saved)
-	frame(l.scratch).seal(l.end, 0, true)
-	_, _ = l.log.WriteAt(l.scratch, l.end)
-}
-
-// commit takes the staged operations as saved, in frames that run up to end.
-func (l *Log) commit(last frameID, end int64) {
-	l.saved, l.end, l.lastFrame, l.openFrame = l.len, end, last, 0
-	clear(l.undo)
-	l.undo = l.undo[:0]
-	l.heads.commit()
-	l.recent = l.recent[max(len(l.recent)-l.opts.RecentBytes, 0):]
-	l.recentAt = end - int64(len(l.recent))
-	l.publish()
-}
-
-func (l *Log) publish() {
-	l.snapshot = new(l.Reader)
-	l.citable.Store(int64(len(l.specials)))
-}
-
-// indexBatch is how many blocks are worth a write.
-const indexBatch = 16
-
-// writeIndex writes the full blocks, if there is a batch of them, and lets go
-// of those that are no longer recent. If it cannot, they stay in memory, and
-// only a checkpoint needs to know. Nothing may be staged.
-func (l *Log) writeIndex(batch int) (ok bool) {
-	full := int(l.saved / blockEntries)
-	if full-l.written < batch {
-		return true
-	}
-	for l.written < full {
-		to := min(full, l.written+256)
-		l.scratch = l.scratch[:0]
-		for number := l.written; number < to; number++ {
-			l.scratch = l.tail[number-l.tailAt].appendTo(l.scratch, number, blockEntries)
-		}
-		if _, err := l.index.WriteAt(l.scratch, int64(l.written)*int64(blockBytes)); err != nil {
-			return false
-		}
-		l.written = to
-	}
-	if old := full - l.opts.RecentOps/blockEntries - l.tailAt; old > 0 {
-		l.tail, l.tailAt = slices.Clone(l.tail[old:]), l.tailAt+old // or the array would hold them
-		l.publish()
-	}
-	return true
 }
 
 // Close forgets the staged operations, and leaves a checkpoint if it can.

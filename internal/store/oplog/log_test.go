@@ -178,7 +178,7 @@ func TestIDsThatShareAPrefix(t *testing.T) {
 			l.Rollback()
 			equal(t, "Find", p, l.Find(id(p)), 0)
 			e := entry{Entry: Entry{ID: id(p), Seq: 1}, frame: l.stageRecord(nil, false)}
-			if l.stageEntry(&e, op.Key{1}, nil); keep {
+			if l.stageEntry(&e, &op.Op{Draft: op.Draft{Author: op.Key{1}}}, nil); keep {
 				check(t, l.Sync(0))
 			}
 		}

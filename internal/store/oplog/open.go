@@ -125,11 +125,12 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 	}
 	s := &store{fs: folder, log: log, index: index, cacheLimit: o.CachedEntries}
 	l := &Log{
-		Reader:         Reader{store: s, end: logHeader, recentAt: logHeader},
-		opts:           o,
-		authors:        map[op.Key]Author{},
-		contextNumbers: map[context]Context{},
-		ids:            idIndex{young: map[uint32]Pos{}, clashes: map[op.ID]Pos{}, runs: &runSet{}},
+		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
+		opts:             o,
+		authors:          map[chainName]Author{},
+		partitionNumbers: map[string]Context{},
+		contextNumbers:   map[context]Context{},
+		ids:              idIndex{young: map[uint32]Pos{}, clashes: map[op.ID]Pos{}, runs: &runSet{}},
 	}
 	l.publish()
 	return l, nil
@@ -339,15 +340,16 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	}
 	r.numberContext(c)
 	e.frame = frame
-	r.stageEntry(&e, key, s.Parents)
+	r.stageEntry(&e, o, s.Parents)
 	return true
 }
 
 // spill keeps memory bounded during a long replay. It leaves the old checkpoint
 // and the end of the old index alone, for salvage may yet need them.
 func (r *recovery) spill() {
-	r.writeIndex(indexBatch)
-	if c := &r.checkpointer; int(r.saved-c.started) >= 8*r.opts.CheckpointOps {
+	r.writeIndex(r.saved, indexBatch)
+	r.trimTail()
+	if c := &r.checkpointer; int(r.saved-c.started) >= overdue*r.opts.CheckpointOps {
 		c.started = r.saved
 		if r.ids.runs.extend(r.snapshot) == nil {
 			r.forgetSealed()
@@ -406,7 +408,9 @@ func (r *recovery) settle() error {
 	if r.dirtyTail {
 		return r.Err()
 	}
-	r.writeIndex(1)
+	r.writeIndex(r.saved, 1)
+	r.trimTail()
+	r.drawInterval()
 	if int(r.saved-r.checkpointer.done) >= r.opts.CheckpointOps {
 		r.startCheckpoint()
 	}

@@ -22,7 +22,7 @@ type Reader struct {
 
 	// The Log only appends to these slices and to the last block, so a snapshot
 	// needs no copy and no lock.
-	keys     []op.Key
+	keys     []chainName
 	contexts []context
 	tail     []*block // the newest blocks; all before them are in the index file
 	tailAt   int      // the number of tail[0]
@@ -50,7 +50,16 @@ func (r *Reader) KeyOf(a Author) op.Key {
 	if uint64(a) >= uint64(len(r.keys)) {
 		return op.Key{}
 	}
-	return r.keys[a]
+	return r.keys[a].key
+}
+
+// PartitionOf is the partition of an author's chain, or the root if there is no such author.
+func (r *Reader) PartitionOf(a Author) string {
+	if uint64(a) >= uint64(len(r.keys)) {
+		return ""
+	}
+	c, _ := r.context(r.keys[a].partition)
+	return c.partition
 }
 
 func (r *Reader) holds(p Pos) bool { return p-1 < r.len }

@@ -167,7 +167,7 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 func (s *salvager) keyOf(a Author) op.Key {
 	key := cmp.Or(s.KeyOf(a), s.newKeys[a])
 	if key == (op.Key{}) && s.old != nil && uint64(a) < uint64(len(s.old.keys)) {
-		return s.old.keys[a]
+		return s.old.keys[a].key
 	}
 	return key
 }
