@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -124,6 +125,7 @@ type Subscription struct {
 	query    Query
 	last     Rows
 	outdated func(*replica.Snapshot) bool // nil before the first answer
+	rested   time.Time                    // it does not run again before this
 }
 
 // Subscribe makes a live query.
@@ -139,15 +141,16 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			if first {
 				err = n.prepare(ctx, s.query.After, s.query.Stale)
 			} else {
-				err = n.follow(ctx, s.outdated)
+				err = s.awaitChange(ctx)
 			}
 			if err != nil {
 				return Update{}, err
 			}
-			last := s.last
+			last, began := s.last, time.Now()
 			if s.last, s.outdated, err = n.run(ctx, &s.query); err != nil {
 				return Update{}, err
 			}
+			s.rested = began.Add((1 + limit.LiveQueryRest) * time.Since(began))
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
 				return Update{Answer: s.last, Reset: true}, nil
 			}
@@ -156,6 +159,23 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			}
 		}
 	})
+}
+
+// awaitChange waits until the answer may have changed, and the query has rested.
+func (s *Subscription) awaitChange(ctx context.Context) error {
+	if err := s.node.follow(ctx, s.outdated); err != nil {
+		return err
+	}
+	rest := time.Until(s.rested)
+	if rest <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(rest):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // follow is how a stream waits for a snapshot that concerns it.

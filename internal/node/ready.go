@@ -15,6 +15,7 @@ import (
 var (
 	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
+	errOwnChain   = fmt.Errorf("%w: the peers may hold writes of this device that it has lost; try again in a moment", ErrCatchingUp)
 	errRepairing  = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again", ErrCatchingUp)
 	errDamaged    = fmt.Errorf("the log was damaged, and what was lost has to come from a peer or an import; "+
 		"to accept the loss, move the file %q out of the folder and start again", oplog.SalvageFile)
@@ -24,6 +25,7 @@ var (
 type readyState struct {
 	waited   bool // the gate has opened
 	alone    bool // it knew of no peer when it started
+	ownChain bool // it holds all that its peers have of its own key, so a write will not fork that
 	caughtUp bool // it has had all that some member had
 	inTouch  bool // that is so of a member to whom it has a link now
 	damaged  bool // operations that were cut from the log may still be missing
@@ -81,13 +83,36 @@ func (n *Node) CatchingUp() error {
 	return errBehind
 }
 
-// WaitReady waits until CatchingUp is nil.
-func (n *Node) WaitReady(ctx context.Context) error { return n.do(ctx, n.waitReady) }
+// mayReadStale is CatchingUp for a read that takes whatever the replica holds.
+func (n *Node) mayReadStale() error {
+	if n.shown.position() > 0 {
+		return nil
+	}
+	return n.CatchingUp()
+}
 
-func (n *Node) waitReady(ctx context.Context) error {
+// mayWriteStale is CatchingUp for a write that need not see what the peers have.
+func (n *Node) mayWriteStale() error {
+	err := n.CatchingUp()
+	switch {
+	case err != errBehind:
+		return err
+	case n.readiness.get().ownChain:
+		return nil
+	}
+	return errOwnChain
+}
+
+// WaitReady waits until CatchingUp is nil.
+func (n *Node) WaitReady(ctx context.Context) error {
+	return n.do(ctx, func(ctx context.Context) error { return n.waitUntil(ctx, n.CatchingUp) })
+}
+
+// waitUntil waits for as long as may says that the replica is catching up.
+func (n *Node) waitUntil(ctx context.Context, may func() error) error {
 	for {
 		changed := n.readiness.next()
-		if err := n.CatchingUp(); !errors.Is(err, ErrCatchingUp) {
+		if err := may(); !errors.Is(err, ErrCatchingUp) {
 			return err
 		}
 		select {
@@ -111,20 +136,22 @@ func ready[T any](ctx context.Context, n *Node, after []op.ID, f func(context.Co
 // prepare fails unless the replica may answer. A caller who waits for operations
 // anyway also waits, as long, for that.
 func (n *Node) prepare(ctx context.Context, after []op.ID, stale bool) error {
-	may := func() error {
-		if stale && n.shown.position() > 0 {
-			return nil
-		}
-		return n.CatchingUp()
+	if stale {
+		return n.prepareIf(ctx, after, n.mayReadStale)
 	}
+	return n.prepareIf(ctx, after, n.CatchingUp)
+}
+
+// prepareIf is prepare, with may to say why the replica does not answer.
+func (n *Node) prepareIf(ctx context.Context, after []op.ID, may func() error) error {
 	if len(after) == 0 {
 		return may()
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit.AfterWait)
 	defer cancel()
 	err := n.waitVisible(ctx, after)
-	if err == nil && !stale {
-		n.waitReady(ctx)
+	if err == nil {
+		n.waitUntil(ctx, may)
 	}
 	if refusal := may(); refusal != nil {
 		return refusal

@@ -91,8 +91,18 @@ func (q *writeQueue) len() int {
 // Execute runs a transaction and saves it as one operation. If it succeeds, every
 // later read sees the write.
 func (n *Node) Execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
+	return n.execute(ctx, statements, after, requestID, n.CatchingUp)
+}
+
+// ExecuteStale is Execute, but is also taken while the replica is catching up, once it is
+// known that the write will not fork this device's chain.
+func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
+	return n.execute(ctx, statements, after, requestID, n.mayWriteStale)
+}
+
+func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string, may func() error) (replica.Result, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
-		if err := n.prepare(ctx, after, false); err != nil {
+		if err := n.prepareIf(ctx, after, may); err != nil {
 			return replica.Result{}, err
 		}
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}

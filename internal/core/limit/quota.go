@@ -112,6 +112,7 @@ const (
 	QueuedWrites   = 4096                   // waiting for their turn
 	GroupWrites    = 256                    // sharing one fsync
 	Streams        = 4096                   // live queries and change streams
+	LiveQueryRest  = 4                      // a live query rests for so many times as long as its last run took
 	ChangeBatch    = 1024                   // changes in one batch of a stream
 	Listed         = 1000                   // entries in any list of a report
 	RowWrites      = 1000                   // in a row's history
