@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ type Arrival struct {
 // read, and says nothing about the operation.
 func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arrival) (Index, error) {
 	o := v.Op()
-	author, known := h.AuthorOf(o.Author)
+	author, known := h.AuthorIn(o.Author, o.Partition)
 	var tips []Index
 	if known {
 		if i := h.findOnChain(author, o); i != 0 {
@@ -57,14 +58,14 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	}
 
 	if !known {
-		author = h.authors.number(o.Author)
+		author = h.authors.number(chainOf(o))
 	}
-	w.Entry = Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: w.valid.Depth(), Kind: o.Body.Kind()}
+	w.Entry = Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: o.Depth, Kind: o.Body.Kind(), Size: 1 << bits.Len(uint(len(o.Rest())-1))}
 	w.prev = h.prevAmong(o, tips, parents)
 	w.parents = newParentList(parents, w.index)
 	w.size = sizeOf(w.valid.Op(), w.parents)
 	h.window.add(w)
-	h.authors.extend(o.Author, w, tips)
+	h.authors.extend(w, tips)
 	h.schedule(now, w, how)
 	return w.index, nil
 }
@@ -101,7 +102,7 @@ func (h *History) mayWait(o *op.Op, tips []Index) bool {
 		return false
 	}
 	// An import may have staged more of the chain than has an Index.
-	if inLog, ok := h.log.AuthorOf(o.Author); ok && (h.log.Forked(inLog) || h.log.Top(inLog) >= o.Seq) {
+	if inLog, ok := h.log.AuthorIn(o.Author, o.Partition); ok && (h.log.Forked(inLog) || h.log.Top(inLog) >= o.Seq) {
 		return false
 	}
 	if len(tips) == 0 {

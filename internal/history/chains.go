@@ -9,15 +9,23 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// An Author numbers a key, from 0, in the order in which its first operation got an Index.
+// An Author numbers a chain, which is one key's operations in one partition. The numbers
+// run from 0, in the order in which each chain's first operation got an Index.
 type Author uint32
+
+type chainName struct {
+	key       op.Key
+	partition string
+}
+
+func chainOf(o *op.Op) chainName { return chainName{o.Author, o.Partition} }
 
 // authors translates between this numbering and the log's, and holds the waiting end of each chain.
 type authors struct {
 	fromLog []Author       // for the authors that have a saved operation
 	toLog   []oplog.Author // notInLog for the others
 
-	unsaved    map[op.Key]Author // those others
+	unsaved    map[chainName]Author // those others
 	extensions map[Author]*extension
 }
 
@@ -25,23 +33,23 @@ const notInLog = ^oplog.Author(0)
 
 // An extension is the waiting operations of one author.
 type extension struct {
-	key  op.Key
+	name chainName
 	ops  []*waiting // by Seq, then by Index
 	tips []Index    // of the whole chain, ascending
 }
 
 func newAuthors(count int) authors {
-	a := authors{unsaved: map[op.Key]Author{}, extensions: map[Author]*extension{}}
+	a := authors{unsaved: map[chainName]Author{}, extensions: map[Author]*extension{}}
 	for i := range count {
 		a.fromLog, a.toLog = append(a.fromLog, Author(i)), append(a.toLog, oplog.Author(i))
 	}
 	return a
 }
 
-// number numbers a key that is new.
-func (a *authors) number(k op.Key) Author {
+// number numbers a chain that is new.
+func (a *authors) number(name chainName) Author {
 	author := Author(len(a.toLog))
-	a.toLog, a.unsaved[k] = append(a.toLog, notInLog), author
+	a.toLog, a.unsaved[name] = append(a.toLog, notInLog), author
 	return author
 }
 
@@ -49,12 +57,12 @@ func (a *authors) number(k op.Key) Author {
 func (a *authors) noteSaved(log *oplog.Log) {
 	for len(a.fromLog) < log.Authors() {
 		inLog := oplog.Author(len(a.fromLog))
-		key := log.KeyOf(inLog)
-		author, ok := a.unsaved[key]
+		name := chainName{log.KeyOf(inLog), log.PartitionOf(inLog)}
+		author, ok := a.unsaved[name]
 		if !ok {
-			author = a.number(key)
+			author = a.number(name)
 		}
-		delete(a.unsaved, key)
+		delete(a.unsaved, name)
 		a.fromLog, a.toLog[author] = append(a.fromLog, author), inLog
 	}
 }
@@ -62,12 +70,12 @@ func (a *authors) noteSaved(log *oplog.Log) {
 // Authors is the number of authors.
 func (h *History) Authors() int { return len(h.authors.toLog) }
 
-// AuthorOf returns a key's number, if the history has an operation by it.
-func (h *History) AuthorOf(k op.Key) (Author, bool) {
-	if inLog, ok := h.log.AuthorOf(k); ok && int(inLog) < len(h.authors.fromLog) {
+// AuthorIn returns the number of a key's chain in a partition, if the history has any of it.
+func (h *History) AuthorIn(k op.Key, partition string) (Author, bool) {
+	if inLog, ok := h.log.AuthorIn(k, partition); ok && int(inLog) < len(h.authors.fromLog) {
 		return h.authors.fromLog[inLog], true
 	}
-	a, ok := h.authors.unsaved[k]
+	a, ok := h.authors.unsaved[chainName{k, partition}]
 	return a, ok
 }
 
@@ -76,7 +84,15 @@ func (h *History) KeyOf(a Author) op.Key {
 	if inLog := h.authors.toLog[a]; inLog != notInLog {
 		return h.log.KeyOf(inLog)
 	}
-	return h.authors.extensions[a].key
+	return h.authors.extensions[a].name.key
+}
+
+// PartitionOf is an author's partition.
+func (h *History) PartitionOf(a Author) string {
+	if inLog := h.authors.toLog[a]; inLog != notInLog {
+		return h.log.PartitionOf(inLog)
+	}
+	return h.authors.extensions[a].name.partition
 }
 
 // Top is the author's greatest seq.
@@ -182,10 +198,10 @@ func (h *History) Ancestor(i Index, seq uint32) Index {
 }
 
 // extend adds a waiting operation to its author's chain, whose tips were those given.
-func (a *authors) extend(key op.Key, w *waiting, tips []Index) {
+func (a *authors) extend(w *waiting, tips []Index) {
 	x := a.extensions[w.Author]
 	if x == nil {
-		x = &extension{key: key}
+		x = &extension{name: chainOf(w.op.Op())}
 		a.extensions[w.Author] = x
 	}
 	at, _ := x.search(w.Seq + 1)

@@ -109,6 +109,8 @@ type Entry struct {
 	Seq    uint32
 	Depth  uint32
 	Kind   op.Kind
+	// Size is the length of its rest, rounded up to a power of two.
+	Size int
 }
 
 // Entry describes the operation at i. It is zero if there is none.
@@ -121,7 +123,7 @@ func (h *History) Entry(i Index) Entry {
 		return Entry{}
 	}
 	e := h.log.Entry(p)
-	return Entry{ID: e.ID, Author: h.authors.fromLog[e.Author], Seq: e.Seq, Depth: e.Depth, Kind: e.Kind}
+	return Entry{ID: e.ID, Author: h.authors.fromLog[e.Author], Seq: e.Seq, Depth: e.Depth, Kind: e.Kind, Size: e.RestBound()}
 }
 
 // ID is Entry(i).ID.
@@ -158,7 +160,10 @@ func (h *History) Find(id op.ID) Index {
 type Record struct {
 	Author  Author
 	Seq     uint32
-	Parents []Index // in no particular order
+	Depth   uint32
+	Catalog [32]byte
+	Prev    Index   // zero if Seq is 1
+	Parents []Index // in no particular order; Prev is among them
 	Rest    []byte  // see op.Op.Rest
 }
 
@@ -166,9 +171,14 @@ type Record struct {
 // Rest is valid only until the next call.
 func (h *History) Record(spare []Index, i Index) (Record, error) {
 	if w := h.window.at(i); w != nil {
-		return Record{w.Author, w.Seq, w.parents.appendTo(spare[:0], i), w.op.Op().Rest()}, nil
+		o := w.op.Op()
+		return Record{
+			Author: w.Author, Seq: w.Seq, Depth: w.Depth, Catalog: o.Catalog,
+			Prev: w.prev, Parents: w.parents.appendTo(spare[:0], i), Rest: o.Rest(),
+		}, nil
 	}
-	r, err := h.log.Peek(h.positions, h.PosOf(i))
+	at := h.PosOf(i)
+	r, err := h.log.Peek(h.positions, at)
 	if err != nil {
 		return Record{}, err
 	}
@@ -177,7 +187,10 @@ func (h *History) Record(spare []Index, i Index) (Record, error) {
 	for _, p := range r.Parents {
 		parents = append(parents, h.order.indexOf(p))
 	}
-	return Record{h.authors.fromLog[r.Author], r.Seq, parents, r.Rest}, h.Err()
+	return Record{
+		Author: h.authors.fromLog[r.Author], Seq: r.Seq, Depth: r.Depth, Catalog: h.log.Header(r).Catalog,
+		Prev: h.order.indexOf(h.log.Entry(at).Prev), Parents: parents, Rest: r.Rest,
+	}, h.Err()
 }
 
 // Op returns the whole operation at i, with its Parents.
@@ -190,7 +203,7 @@ func (h *History) Op(i Index) (*op.Op, error) {
 	return w.op.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()
 }
 
-// Heads lists the operations that have no child, ascending. It goes through the whole window.
+// Heads lists the operations that have no child in their own partition, ascending. It goes through the whole window.
 func (h *History) Heads() []Index {
 	heads := make(map[Index]struct{}, len(h.heads)+h.window.count)
 	for _, p := range h.heads {
@@ -200,7 +213,9 @@ func (h *History) Heads() []Index {
 		heads[w.index] = struct{}{}
 		h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
 		for _, parent := range h.indexes {
-			delete(heads, parent)
+			if _, isHead := heads[parent]; isHead && h.PartitionOf(h.Entry(parent).Author) == w.op.Op().Partition {
+				delete(heads, parent)
+			}
 		}
 	}
 	sorted := make([]Index, 0, len(heads))

@@ -237,7 +237,7 @@ func (f *fixture) compare(list []op.Verified) {
 	for _, v := range list {
 		o := v.Op()
 		i := index[o.ID]
-		a, _ := f.AuthorOf(o.Author)
+		a, _ := f.AuthorIn(o.Author, o.Partition)
 		e := f.Entry(i)
 		record, err := f.Record(nil, i)
 		whole, _ := f.Op(i)
@@ -246,6 +246,8 @@ func (f *fixture) compare(list []op.Verified) {
 			f.t.Fatalf("operation %d is described as %+v: %v", i, e, err)
 		case !slices.Equal(op.AppendSorted(nil, f.AppendIDs(nil, record.Parents)), o.Parents) || !slices.Equal(whole.Encode(), o.Encode()):
 			f.t.Fatalf("operation %d has the record %+v", i, record)
+		case record.Prev != index[o.Prev] || record.Depth != o.Depth || record.Catalog != o.Catalog || e.Size < len(o.Rest()) || e.Size >= 2*len(o.Rest()):
+			f.t.Fatalf("operation %d has the header %+v", i, record)
 		case f.Entry(f.At(a, o.Seq)).Seq != o.Seq || f.At(a, o.Seq) > i || f.Ancestor(i, o.Seq-1) != index[o.Prev]:
 			f.t.Fatalf("operation %d is misplaced on its chain", i)
 		case f.IsSaved(i) && (f.replica.Log().ID(f.PosOf(i)) != o.ID || f.replica.Log().Entry(f.PosOf(i)).Depth != e.Depth):

@@ -188,6 +188,12 @@ func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.V
 // Commit saves what is staged, and judges all its barriers together. If it
 // fails, the ledger is as it was after the last Commit that did not.
 func (l *Ledger) Commit(nowMs int64) (Batch, error) {
+	return l.CommitAside(nowMs, func(save func()) { save() })
+}
+
+// CommitAside is Commit, but has aside run the part that waits for the disk. While that
+// runs, others may read the ledger and call CheckAhead, and nobody may append or abort.
+func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error) {
 	batch := Batch{From: l.view.Len, To: l.log.Len()}
 	if len(l.staged) == 0 {
 		return batch, l.failure()
@@ -197,7 +203,9 @@ func (l *Ledger) Commit(nowMs int64) (Batch, error) {
 	next.forks = l.forksWithStaged()
 	err := l.failure()
 	if err == nil {
-		err = l.log.Sync(nowMs)
+		flush := l.log.Seal(nowMs)
+		aside(flush.Save)
+		err = l.log.Finish(flush)
 	}
 	if err != nil {
 		l.Abort()

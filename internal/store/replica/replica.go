@@ -62,6 +62,9 @@ type Replica struct {
 	Signer *op.Signer
 	Log    *oplog.Log
 	Ledger *ledger.Ledger
+	// Aside runs what takes long and changes neither of those two: waiting for the disk, and
+	// clients' SQL. The owner may replace it, to let others read the ledger meanwhile.
+	Aside func(func())
 
 	requests *requests
 	answers  []answer // to the staged writes
@@ -91,7 +94,7 @@ func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 }
 
 func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err error) {
-	r := &Replica{Signer: signer}
+	r := &Replica{Signer: signer, Aside: func(f func()) { f() }}
 	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
 		return nil, err
 	}
@@ -177,17 +180,17 @@ func (r *Replica) saved(b ledger.Batch) Saved {
 
 // Commit makes all that is staged durable, or forgets it.
 func (r *Replica) Commit(now time.Time) (Saved, error) {
-	if err := r.requests.beforeCommit(r.answers, r.Log.Len()); err != nil {
+	if err := r.requests.beforeCommit(r.answers, r.Log.Len(), r.Aside); err != nil {
 		r.Abort()
 		return Saved{}, fmt.Errorf("saving request ids: %w", err)
 	}
 	answers := r.answers
 	r.answers = nil
-	batch, err := r.Ledger.Commit(millis(now))
+	batch, err := r.Ledger.CommitAside(millis(now), r.Aside)
 	if err != nil {
 		return Saved{}, err
 	}
-	r.requests.afterCommit(answers)
+	r.requests.afterCommit(answers, r.Aside)
 	return r.saved(batch), nil
 }
 

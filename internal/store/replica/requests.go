@@ -134,7 +134,7 @@ func (r *requests) recover(l *ledger.Ledger) error {
 }
 
 // beforeCommit fsyncs the ring if the log may not otherwise grow to length.
-func (r *requests) beforeCommit(answers []answer, length Pos) error {
+func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())) (err error) {
 	due := len(r.unsynced) > 0 && length-r.unsynced[0].inLog >= r.lag
 	var early []answer
 	for _, a := range answers {
@@ -147,10 +147,12 @@ func (r *requests) beforeCommit(answers []answer, length Pos) error {
 		return nil
 	}
 	// A failed fsync may have lost any earlier write, so all are made again.
-	if err := r.write(slices.Concat(r.unsynced, early)); err != nil {
-		return err
-	}
-	if err := r.file.Sync(); err != nil {
+	aside(func() {
+		if err = r.write(slices.Concat(r.unsynced, early)); err == nil {
+			err = r.file.Sync()
+		}
+	})
+	if err != nil {
 		return err
 	}
 	r.unsynced = nil
@@ -162,14 +164,16 @@ func (r *requests) beforeCommit(answers []answer, length Pos) error {
 
 // afterCommit remembers the answers that the log has saved. They are written at
 // once, so that the ring has them if the log's end is damaged.
-func (r *requests) afterCommit(answers []answer) {
+func (r *requests) afterCommit(answers []answer, aside func(func())) {
 	first := len(r.unsynced)
 	for _, a := range answers {
 		if known := r.byKey[a.key]; a.inLog != 0 && known.witness != a.witness {
 			r.unsynced = append(r.unsynced, r.add(a))
 		}
 	}
-	_ = r.write(r.unsynced[first:]) // beforeCommit will try again
+	if first < len(r.unsynced) {
+		aside(func() { _ = r.write(r.unsynced[first:]) }) // if it fails, beforeCommit tries again
+	}
 }
 
 // write writes answers to their slots, with one call for each run of them.

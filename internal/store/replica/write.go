@@ -118,10 +118,13 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 		return result.withResultsFor(statements), nil
 	}
 	defer d.next()
-	if err := d.RunAll(ctx, statements); err != nil {
-		return Result{}, err
-	}
-	edits, err := d.scratch.Changes()
+	var edits []merge.Edit
+	var err error
+	r.Aside(func() {
+		if err = d.RunAll(ctx, statements); err == nil {
+			edits, err = d.scratch.Changes()
+		}
+	})
 	if err != nil {
 		return Result{}, err
 	}
