@@ -15,6 +15,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 - [log-format.md](log-format.md): the log's format and its indexes
 - [log-damage.md](log-damage.md): telling a torn write from damage
+- [signatures-at-40000-keys.md](signatures-at-40000-keys.md): keeping each key as a curve point
 - [page-store.md](page-store.md): SQLite on copy-on-write snapshots
 - [tables-speed.md](tables-speed.md): where the time goes in folding operations into tables
 - [tables-flips.md](tables-flips.md): making a revocation cost only what it flips

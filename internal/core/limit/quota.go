@@ -4,8 +4,8 @@ import "time"
 
 // Verification.
 const (
-	// CachedKeys is how many decompressed public keys a verifier keeps, at 1.5 KB each.
-	CachedKeys = 2048
+	// CachedKeys is how many decompressed public keys a verifier keeps, at 200 bytes each.
+	CachedKeys = 49_152
 )
 
 // Schemas.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // ErrSignature marks an operation with a signature that does not verify.
@@ -26,19 +24,14 @@ func (v Verified) Op() *Op { return v.op }
 // crypto/ed25519 answers differently on crafted signatures.
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
-// zip215Usable is the same for a usable key, and refuses any other.
-var zip215Usable = func() *ed25519.Options {
-	rules := *ed25519.VerifyOptionsZIP_215
-	rules.AllowSmallOrderA, rules.AllowNonCanonicalA = false, false
-	return &ed25519.Options{Verify: &rules}
-}()
-
 // Usable reports whether k may sign or be granted anything: it must be the
 // canonical encoding of a curve point, and not one of small order, for which
 // anyone can sign.
-func (k Key) Usable() bool {
+func (k Key) Usable() bool { return k.decompress(new(curve.EdwardsPoint)) }
+
+// decompress sets p to k's point, and reports whether k is usable.
+func (k Key) decompress(p *curve.EdwardsPoint) bool {
 	y := curve.CompressedEdwardsY(k)
-	var p curve.EdwardsPoint
 	if _, err := p.SetCompressedY(&y); err != nil {
 		return false
 	}
@@ -62,8 +55,7 @@ const batchSize = 256
 // A Verifier checks signatures in batches, with the same answers as Verify.
 // The zero Verifier is ready, and it is safe for concurrent use.
 type Verifier struct {
-	mu   sync.Mutex
-	keys map[Key]*ed25519.ExpandedPublicKey
+	keys keyCache
 }
 
 // Verify checks ops, on every core if there are many. The result has the zero
@@ -80,9 +72,7 @@ func (v *Verifier) verify(ops []*Op, cores int) []Verified {
 				return
 			}
 			to := min(from+batchSize, len(ops))
-			// A full batch is summed by a method that has no use for a key's precomputed
-			// form, which costs three times as much as only decompressing it.
-			v.verifyBatch(ops[from:to], out[from:to], to-from == batchSize)
+			v.verifyBatch(ops[from:to], out[from:to])
 		}
 	}
 	var wg sync.WaitGroup
@@ -102,69 +92,21 @@ func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
 	return func() []Verified { return <-done }
 }
 
-// VerifyBacklog is Verify for one of many batches, on one core. It remembers no key,
-// as a backlog has more authors than are worth it.
-func VerifyBacklog(ops []*Op) []Verified {
-	out := make([]Verified, len(ops))
-	new(Verifier).verifyBatch(ops, out, true)
-	return out
-}
+// VerifyBacklog is Verify for one of many batches, on one core.
+func VerifyBacklog(ops []*Op) []Verified { return new(Verifier).verify(ops, 1) }
 
-var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(batchSize) }}
+var batches = sync.Pool{New: func() any { return new(batch) }}
 
-func (v *Verifier) verifyBatch(ops []*Op, out []Verified, full bool) {
-	batch := batches.Get().(*ed25519.BatchVerifier).Reset()
-	defer batches.Put(batch)
-	owners := make([]int, 0, len(ops))
-	if full {
-		batch.ForceNoPublicKeyExpansion()
-	}
+// verifyBatch checks ops together, and one by one only if some of them is bad.
+func (v *Verifier) verifyBatch(ops []*Op, out []Verified) {
+	b := batches.Get().(*batch)
+	defer batches.Put(b)
+	allGood := b.verify(ops, &v.keys)
 	for i, o := range ops {
-		out[i] = Verified{o}
-		for s := range o.Signatures {
-			expanded := v.cached(*s.Key)
-			if expanded == nil && !full {
-				expanded = v.expand(*s.Key)
-			}
-			if expanded != nil {
-				batch.AddExpandedWithOptions(expanded, message(*s.ID), s.Sig[:], zip215Usable)
-			} else {
-				batch.AddWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215Usable)
-			}
-			owners = append(owners, i)
+		if allGood {
+			out[i] = Verified{o}
+		} else {
+			out[i], _ = Verify(o)
 		}
 	}
-	_, good := batch.Verify(nil)
-	for entry, ok := range good {
-		if !ok {
-			out[owners[entry]] = Verified{}
-		}
-	}
-}
-
-func (v *Verifier) cached(k Key) *ed25519.ExpandedPublicKey {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.keys[k]
-}
-
-// expand caches and returns k's precomputed form, or nil if k is not on the curve.
-func (v *Verifier) expand(k Key) *ed25519.ExpandedPublicKey {
-	expanded, err := ed25519.NewExpandedPublicKey(k[:])
-	if err != nil {
-		return nil
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.keys == nil {
-		v.keys = map[Key]*ed25519.ExpandedPublicKey{}
-	}
-	if len(v.keys) >= limit.CachedKeys {
-		for victim := range v.keys {
-			delete(v.keys, victim)
-			break
-		}
-	}
-	v.keys[k] = expanded
-	return expanded
 }

@@ -152,7 +152,7 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, o := range slices.Concat(good, bad) {
 		check([]*Op{o})
-		v.keys = nil // a full batch has its own way with keys that are not cached
+		v = Verifier{} // The keys are not cached.
 		check(append(slices.Repeat(good[:1], batchSize-1), o))
 		check(slices.Insert(slices.Clone(good), rng.IntN(len(good)+1), o))
 	}
@@ -167,9 +167,32 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	}
 }
 
+// A Verifier hides a batch that wrongly fails, by checking its operations one by one.
+func TestGoodBatchesPassWhole(t *testing.T) {
+	good := parseAll(slices.Concat(goodSamples(), oddSamples()))
+	var keys keyCache
+	for range 2 {
+		if !new(batch).verify(good, &keys) {
+			t.Error("a batch of good signatures failed")
+		}
+	}
+}
+
 func parseAll(samples []sample) (ops []*Op) {
 	for _, s := range samples {
 		ops = append(ops, must(Parse(s.bytes)))
 	}
 	return ops
+}
+
+func TestTheKeyCacheTellsKeysWithOnePrefixApart(t *testing.T) {
+	var keys keyCache
+	for round := range 64 {
+		k := Key{0: 3, 20: byte(round % 32)}
+		var got, want curve.EdwardsPoint
+		usable := k.decompress(&want)
+		if keys.decompress(&k, &got) != usable || usable && got.Equal(&want) != 1 {
+			t.Fatalf("the cache gives another point for %v", k)
+		}
+	}
 }
