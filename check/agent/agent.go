@@ -50,6 +50,7 @@ type Agent struct {
 	// Paused holds back new writes and lies.
 	Paused atomic.Bool
 
+	keyNumber  int
 	log        *os.File
 	process    *replica.Process
 	killed     *atomic.Bool // of process
@@ -89,7 +90,7 @@ func New(c Config) (*Agent, error) {
 		return nil, err
 	}
 	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
-	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index})
+	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index, Groups: c.World.Partitioned})
 	if !a.resume(earlier) {
 		return a, a.ImportFounding()
 	}
@@ -144,8 +145,23 @@ func (a *Agent) ImportFounding() error {
 	return a.Folder.Run("import", file)
 }
 
+// Key is the key that the replica has now.
+func (a *Agent) Key() wire.Key { return a.World.Key(a.Index, a.keyNumber) }
+
+// Grant is that key's grant.
+func (a *Agent) Grant() wire.Ref { return a.World.Grant(a.Index, a.keyNumber) }
+
+// NextKey moves on to the replica's next key. The caller gives it a folder with that key.
+func (a *Agent) NextKey() error {
+	if a.keyNumber+1 == app.KeysPerReplica {
+		return errors.New("a replica has used all its keys")
+	}
+	a.keyNumber++
+	return nil
+}
+
 // WriteKey puts the replica's key in its folder.
-func (a *Agent) WriteKey() error { return a.Folder.WriteKey(a.World.Replicas[a.Index].PrivateKey) }
+func (a *Agent) WriteKey() error { return a.Folder.WriteKey(a.Key().PrivateKey) }
 
 // Start starts the replica.
 func (a *Agent) Start(ctx context.Context) error {
@@ -179,7 +195,7 @@ func (a *Agent) Start(ctx context.Context) error {
 }
 
 func (a *Agent) attach() {
-	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.World.Replicas[a.Index].ID()}}
+	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.Key().ID()}}
 	s.Context, s.end = context.WithCancel(context.Background())
 	for _, watch := range []func(*session){a.followChanges, a.followQuery, a.followStatus, a.followAcks} {
 		s.watchers.Go(func() {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -45,7 +46,7 @@ func (a *Agent) retry(ctx context.Context, try func(context.Context, *session) e
 		call, done := s.within(ctx, Convergence)
 		err = try(call, s)
 		done()
-		if err == nil || replica.StatusOf(err)/100 == 4 {
+		if err == nil || replica.StatusOf(err)/100 == 4 || errors.Is(err, ErrRefused) {
 			break
 		}
 		sleep(ctx, 50*time.Millisecond)
@@ -124,6 +125,9 @@ func (a *Agent) WriteOffline(id, statement string) (op wire.ID, err error) {
 	return op, nil
 }
 
+// ErrRefused is what Import wraps if the replica did not take some operations.
+var ErrRefused = errors.New("it refused valid operations")
+
 // Import gives the replica valid operations, and fails unless it takes them all.
 func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
 	type answer struct {
@@ -144,7 +148,7 @@ func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
 		if err == nil && got.Result == nil {
 			err = fmt.Errorf("an import at replica %d failed: %s", a.Index, got.Error)
 		} else if err == nil && got.Result.Refused > 0 {
-			err = &replica.Error{Status: http.StatusBadRequest, Body: fmt.Sprintf("replica %d refused valid operations: %.500s", a.Index, got.Result.Refusals)}
+			err = fmt.Errorf("an import at replica %d: %w: %.500s", a.Index, ErrRefused, got.Result.Refusals)
 		}
 		return err
 	})
@@ -165,6 +169,23 @@ func (a *Agent) Shows(ctx context.Context, op wire.ID) bool {
 	defer done()
 	answer, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String(), nil)
 	return err == nil && answer.Status != "waiting"
+}
+
+// Branches is how many branches the replica knows its own key to have, or 0 if it knows of no fork or does not say.
+func (a *Agent) Branches(ctx context.Context) int {
+	s := a.current.Load()
+	if s == nil {
+		return 0
+	}
+	ctx, done := s.within(ctx, time.Second)
+	defer done()
+	request := map[string]any{"sql": "SELECT max(branches) FROM tidewatch_forks WHERE key = ?", "params": []any{s.Key.String()}, "stale": true}
+	result, err := replica.Call[replica.Result](ctx, s.API, "POST /v1/query", request)
+	if err != nil || len(result.Rows) == 0 {
+		return 0
+	}
+	branches, _ := result.Rows[0][0].(int64)
+	return int(branches)
 }
 
 // ReadAll reads every table, the diary too.

@@ -6,15 +6,22 @@ package app
 import (
 	_ "embed"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/check/history"
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// Schema is the text in the genesis.
+// schema is the text in the genesis, but for its partitionMarks.
 //
 //go:embed schema.sql
-var Schema string
+var schema string
+
+// partitionMark follows each table that is partitioned in a database with groups.
+const partitionMark = " /* by group */"
+
+// TraineeAllowance is that role's, in bytes.
+const TraineeAllowance = 20_000
 
 // The two schema changes that are made, any number of times and concurrently.
 const (
@@ -45,7 +52,7 @@ const (
 	Note
 )
 
-// A Table repeats what Schema says of one. No column has a default.
+// A Table repeats what the schema says of one. No column has a default.
 type Table struct {
 	Name    string
 	Columns []string
@@ -85,19 +92,29 @@ func Org(replica int) string { return []string{"north", "south"}[replica%2] }
 // A World is a database and its keys. It follows from the seed alone, so
 // machines that share nothing else agree on it.
 type World struct {
-	Seed     uint64
-	DB       wire.ID
-	Founders []wire.Key // any two may act
-	Replicas []wire.Key
-	Founding []*wire.Op // the genesis, and the replicas' grants
+	Seed uint64
+	// Partitioned is whether the database has groups.
+	Partitioned bool
+	Schema      string
+	DB          wire.ID
+	Founders    []wire.Key // any two may act
+	Replicas    []wire.Key // the first key of each
+	Founding    []*wire.Op // the genesis, and the replicas' grants
 	// History has every operation that this process has signed, or has fetched in order to build on it.
 	History history.Index
+
+	owners map[wire.ID]int // the replica that has each key
 }
 
 // NewWorld founds a database.
-func NewWorld(seed uint64, replicas int) *World {
-	w := &World{Seed: seed}
-	genesis := &wire.Op{Header: wire.Header{Version: wire.Version, Seq: 1}, Kind: wire.Genesis, Rules: 1, Threshold: 2, Text: Schema}
+func NewWorld(seed uint64, replicas int, partitioned bool) *World {
+	w := &World{Seed: seed, owners: map[wire.ID]int{}}
+	w.Partitioned = partitioned
+	w.Schema = strings.ReplaceAll(schema, partitionMark, "")
+	if partitioned {
+		w.Schema = strings.ReplaceAll(schema, partitionMark, " PARTITION BY (org)")
+	}
+	genesis := &wire.Op{Header: wire.Header{Version: wire.Version, Seq: 1}, Kind: wire.Genesis, Rules: 1, Threshold: 2, Text: w.Schema}
 	for i := range 3 {
 		w.Founders = append(w.Founders, wire.DeriveKey(seed, "founder", i))
 		genesis.Founders = append(genesis.Founders, w.Founders[i].ID())
@@ -108,18 +125,50 @@ func NewWorld(seed uint64, replicas int) *World {
 
 	grants := &wire.Op{Kind: wire.Grants, Uses: []wire.Ref{{Op: w.DB}}}
 	grants.Header = wire.Header{Version: wire.Version, DB: w.DB, Seq: 2, Prev: w.DB}
-	for i := range replicas {
-		w.Replicas = append(w.Replicas, wire.DeriveKey(seed, "replica", i))
-		grants.Grants = append(grants.Grants, wire.Grant{Key: w.Replicas[i].ID(), Role: "lead", Scope: Org(i)})
+	for n := range KeysPerReplica {
+		for i := range replicas {
+			key := w.Key(i, n)
+			if n == 0 {
+				w.Replicas = append(w.Replicas, key)
+			}
+			w.owners[key.ID()] = i
+			grants.Grants = append(grants.Grants, wire.Grant{Key: key.ID(), Role: "lead", Scope: Org(i)})
+		}
 	}
 	w.Link(grants)
 	w.Founding = []*wire.Op{genesis, w.Sign(grants, w.Founders[0], w.Founders[1])}
 	return w
 }
 
+// KeysPerReplica is how many keys the founders grant for each replica. It takes the next when one has forked too often.
+const KeysPerReplica = 16
+
+// Key is a replica's nth key.
+func (w *World) Key(replica, n int) wire.Key { return wire.DeriveKey(w.Seed, "replica", replica, n) }
+
+// Grant is the grant of a replica's nth key.
+func (w *World) Grant(replica, n int) wire.Ref {
+	return wire.Ref{Op: w.Founding[1].ID(), Place: uint64(n*len(w.Replicas) + replica)}
+}
+
 // Replica is the number of the replica that has this key, or -1.
 func (w *World) Replica(key wire.ID) int {
-	return slices.IndexFunc(w.Replicas, func(k wire.Key) bool { return k.ID() == key })
+	if replica, ok := w.owners[key]; ok {
+		return replica
+	}
+	return -1
+}
+
+// ProofID is the id of the proof against a grant in the root.
+func (w *World) ProofID(grant wire.Ref) wire.ID {
+	proof := wire.NewProof(w.DB, "", grant, nil)
+	w.Link(proof)
+	return proof.ID()
+}
+
+// Follows reports whether a replica follows a partition.
+func (w *World) Follows(replica int, partition string) bool {
+	return partition == "" || partition == Org(replica)
 }
 
 // Link makes a parent of every operation that op mentions, and fills in its depth and catalog.

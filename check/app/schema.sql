@@ -2,6 +2,8 @@ CREATE ROLE lead        GRANTED BY founder;
 CREATE ROLE coordinator GRANTED BY lead;
 CREATE ROLE volunteer   GRANTED BY coordinator;
 CREATE ROLE observer    GRANTED BY coordinator;
+CREATE ROLE mentor      GRANTED BY coordinator ALLOWANCE 60 KB;
+CREATE ROLE trainee     GRANTED BY mentor      ALLOWANCE 20 KB;
 
 CREATE TABLE shelters (
   org TEXT, id TEXT,
@@ -54,3 +56,5 @@ CREATE POLICY respond ON assignments FOR UPDATE OF status
   USING (volunteer = author() AND has_role('volunteer', org)) WITH CHECK (status <> 'assigned');
 CREATE POLICY manage ON receipts USING (has_role('lead', org));
 CREATE POLICY manage ON diary USING (has_role('volunteer', org));
+CREATE POLICY learn ON tasks USING (has_role('trainee', org));
+CREATE POLICY learn ON diary USING (has_role('trainee', org));

@@ -41,12 +41,12 @@ func (e *epoch) judgeEffect(m *model.Model, o command, cancelledBefore int) {
 	if ev := o.answer; len(ev.Kept)+len(ev.Cancelled) > 0 {
 		lost := wrong(ev.Kept, true)
 		left := wrong(ev.Cancelled, false)
-		e.hold(Revoked, lost+left == 0, ev, "%s cancels %d operations that it was to keep, and keeps %d that it was to cancel", ev.Op, lost, left)
+		e.hold(record.Revoked, lost+left == 0, ev, "%s cancels %d operations that it was to keep, and keeps %d that it was to cancel", ev.Op, lost, left)
 	}
 	net := m.Cancelled() - cancelledBefore
 	if ev := o.dryRun; ev != nil {
 		ok := ev.Count-ev.Revived == net && len(ev.Cancelled) == min(ev.Count, listed) && len(ev.Kept) == min(ev.Revived, listed)
-		e.hold(DryRuns, ok && wrong(ev.Kept, true)+wrong(ev.Cancelled, false) == 0, ev,
+		e.hold(record.DryRuns, ok && wrong(ev.Kept, true)+wrong(ev.Cancelled, false) == 0, ev,
 			"the dry run of %s cancels %d and revives %d, and lists %d and %d; it comes to %+d cancelled, or to other operations",
 			o.answer.Op, ev.Count, ev.Revived, len(ev.Cancelled), len(ev.Kept), net)
 	}
@@ -63,12 +63,12 @@ func (j *judge) judgeCommands() {
 			continue
 		}
 		if op, again := first[e.Name]; again {
-			j.hold(Once, op == e.Op, replica, e.End, "command %s was answered with %s and with %s", e.Name, op, e.Op)
+			j.hold(record.Once, op == e.Op, replica, e.End, "command %s was answered with %s and with %s", e.Name, op, e.Op)
 		}
 		first[e.Name], given[e.Op] = e.Op, true
 	}
 	for replica, e := range j.all(record.DryRun) {
-		j.hold(DryRuns, e.Op == "", replica, e.End, "a dry run wrote %s", e.Op)
+		j.hold(record.DryRuns, e.Op == "", replica, e.End, "a dry run wrote %s", e.Op)
 	}
 	isSubject := func(g wire.Ref) bool {
 		op := j.ops[short(g.Op)]
@@ -76,7 +76,7 @@ func (j *judge) judgeCommands() {
 	}
 	for id, op := range j.ops {
 		if slices.ContainsFunc(op.Revokes, isSubject) || op.Kind == wire.Withdrawal && given[short(op.Withdraws)] {
-			j.hold(Once, given[id], j.world.Replica(op.Author), 0, "%s revokes or withdraws, and no command was answered with it", id)
+			j.hold(record.Once, given[id], j.world.Replica(op.Author), 0, "%s revokes or withdraws, and no command was answered with it", id)
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (j *judge) judgeCommands() {
 func (j *judge) judgeScenarios() {
 	for replica, e := range j.all(record.Scenario) {
 		j.count("scenarios: "+e.Name, 1)
-		j.hold(ValidTaken, e.Detail == "", replica, e.End, "the scenario %q stopped: %s", e.Name, e.Detail)
+		j.hold(record.ValidTaken, e.Detail == "", replica, e.End, "the scenario %q stopped: %s", e.Name, e.Detail)
 	}
 	for replica, e := range j.all(record.Ticket) {
 		var granted []string
@@ -95,44 +95,30 @@ func (j *judge) judgeScenarios() {
 				}
 			}
 		}
-		j.hold(Tickets, len(granted) == 1 && e.Count == 1, replica, e.End, "one ticket let in %d devices, and made the grants %v", e.Count, granted)
+		j.hold(record.Tickets, len(granted) == 1 && e.Count == 1, replica, e.End, "one ticket let in %d devices, and made the grants %v", e.Count, granted)
 	}
-	for replica, e := range j.all(record.Export) {
-		j.hold(Exports, e.Detail == "", replica, e.End, "%s", e.Detail)
+	for replica, e := range j.all(record.Verdict) {
+		j.hold(record.Promise(e.Name), e.Detail == "", replica, e.End, "%s", e.Detail)
 	}
-	for replica, e := range j.all(record.Access) {
-		j.hold(Private, e.Detail == "", replica, e.End, "%s", e.Detail)
-	}
-	for replica, e := range j.all(record.Revoked) {
+	for replica, e := range j.all(record.Excluded) {
 		j.judgeRevokedReplica(replica, e)
 	}
-	prevs := map[wire.ID]bool{}
-	for id, op := range j.ops {
-		prevs[op.Prev] = prevs[op.Prev] || j.finalSet[id]
-	}
-	branches := make([]int, len(j.records))
-	for id := range j.finalSet {
-		if op := j.ops[id]; op != nil && !prevs[op.ID] && j.world.Replica(op.Author) >= 0 {
-			branches[j.world.Replica(op.Author)]++
-		}
-	}
-	j.most("branches of one replica's key, at most", slices.Max(branches))
 }
 
 // judgeRevokedReplica demands that a replica whose key all know to be revoked writes nothing, and is told nothing new.
 func (j *judge) judgeRevokedReplica(replica int, while *record.Event) {
 	for _, r := range j.requests {
 		if e := r.attempts[0]; r.Replica == replica && e.Begin > while.Begin && e.End < while.End {
-			j.hold(Revoked, !answered(e), replica, e.End, "its key was revoked, and it saved %s", e.Op)
+			j.hold(record.Revoked, !answered(e), replica, e.End, "its key was revoked, and it saved %s", e.Op)
 		}
 	}
 	i := slices.IndexFunc(j.records[replica], func(e record.Event) bool {
 		return e.Kind == record.Line && e.End < while.End && j.sent[e.Op] > while.Begin
 	})
-	j.hold(MembersOnly, i < 0, replica, while.End, "its key was revoked, and it went on reading: see %s", j.records[replica][max(i, 0)].Op)
+	j.hold(record.MembersOnly, i < 0, replica, while.End, "its key was revoked, and it went on reading: see %s", j.records[replica][max(i, 0)].Op)
 }
 
-// forbiddenRightly reports whether a write was refused while its replica's key may have been revoked.
+// forbiddenRightly reports whether a write was refused while its replica's key may have been revoked or suspended.
 func (j *judge) forbiddenRightly(replica int, write *record.Event) bool {
 	return write.Status == http.StatusForbidden && slices.ContainsFunc(j.revokedKeys[replica], func(e *record.Event) bool {
 		return write.End > e.Begin && write.Begin < e.End

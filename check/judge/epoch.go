@@ -2,7 +2,7 @@ package judge
 
 import (
 	"cmp"
-	"maps"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -40,7 +40,7 @@ func (j *judge) split(replica int, events []record.Event) []*epoch {
 	return epochs
 }
 
-func (e *epoch) hold(p Promise, ok bool, at *record.Event, format string, args ...any) bool {
+func (e *epoch) hold(p record.Promise, ok bool, at *record.Event, format string, args ...any) bool {
 	return e.j.hold(p, ok, e.replica, at.End, format, args...)
 }
 
@@ -88,8 +88,8 @@ func (e *epoch) readLog() {
 			continue
 		}
 		if ev.Position <= len(e.log) {
-			e.hold(NeverBack, e.log[ev.Position-1] == ev.Op, ev, "position %d was %s, and is now %s", ev.Position, e.log[ev.Position-1], ev.Op)
-		} else if !e.hold(Causal, ev.Position == len(e.log)+1 && e.position[ev.Op] == 0, ev,
+			e.hold(record.NeverBack, e.log[ev.Position-1] == ev.Op, ev, "position %d was %s, and is now %s", ev.Position, e.log[ev.Position-1], ev.Op)
+		} else if !e.hold(record.Causal, ev.Position == len(e.log)+1 && e.position[ev.Op] == 0, ev,
 			"after position %d the change stream gives %s at %d (before: %d)", len(e.log), ev.Op, ev.Position, e.position[ev.Op]) {
 			break
 		} else {
@@ -112,7 +112,7 @@ func (e *epoch) judge() {
 	lastLive := 0
 	for _, ev := range e.events {
 		if ev.Kind != record.Status && observes(ev) || ev.Kind == record.Past && answered(ev) {
-			e.hold(Constraints, ev.Detail == "", ev, "%s", ev.Detail)
+			e.hold(record.Constraints, ev.Detail == "", ev, "%s", ev.Detail)
 		}
 		switch {
 		case ev.Kind == record.Past && answered(ev):
@@ -122,7 +122,7 @@ func (e *epoch) judge() {
 				e.j.count("reads not judged: the log was damaged", 1)
 			}
 		case ev.Kind == record.Live && ev.Count > 0:
-			e.hold(LiveQueries, ev.Position >= lastLive, ev, "a live query went from position %d to %d", lastLive, ev.Position)
+			e.hold(record.LiveQueries, ev.Position >= lastLive, ev, "a live query went from position %d to %d", lastLive, ev.Position)
 		case ev.Kind != record.Status && observes(ev):
 			e.judgeMonotonic(ev)
 		case ev.Kind == record.Disk:
@@ -153,17 +153,17 @@ func (e *epoch) judgePast(ev *record.Event) {
 		from = e.j.past(ev.From)
 	}
 	if m := e.j.viewFrom(at, from); m != nil {
-		e.sameRows(PastViews, m, tables, ev)
+		e.sameRows(record.PastViews, m, tables, ev)
 	}
 }
 
 func (e *epoch) judgeMonotonic(ev *record.Event) {
 	shown := e.shown.before(ev.Begin)
 	written := e.written.before(ev.Begin)
-	e.hold(NeverBack, ev.Position >= shown, ev, "a %s is at position %d, after %d had been shown", ev.Kind, ev.Position, shown)
-	e.hold(OwnWrites, ev.Position >= written, ev, "a %s is at position %d, after a write at %d was answered", ev.Kind, ev.Position, written)
+	e.hold(record.NeverBack, ev.Position >= shown, ev, "a %s is at position %d, after %d had been shown", ev.Kind, ev.Position, shown)
+	e.hold(record.OwnWrites, ev.Position >= written, ev, "a %s is at position %d, after a write at %d was answered", ev.Kind, ev.Position, written)
 	if ev.After != "" {
-		e.hold(Causal, ev.Position >= e.where(ev.After), ev, "a read after %s is at position %d, without it", ev.After, ev.Position)
+		e.hold(record.Causal, ev.Position >= e.where(ev.After), ev, "a read after %s is at position %d, without it", ev.After, ev.Position)
 	}
 }
 
@@ -178,16 +178,15 @@ func (e *epoch) replay() {
 			seen[ev.Position] = append(seen[ev.Position], ev)
 		}
 	}
-	m := model.New(e.j.world.DB)
-	heads := set{}
-	own := &ownPast{epoch: e, marked: set{}}
+	m := model.New(e.j.world)
+	own := map[string]*ownPast{} // by partition
 	commands := e.commands()
 	for i, id := range e.log {
 		op := e.j.ops[id]
-		if !e.j.hold(NeverBack, op != nil, e.replica, 0, "%s was shown at position %d, and no disk held it afterwards", id, i+1) || !fitsModel(op) {
+		if !e.j.hold(record.NeverBack, op != nil, e.replica, 0, "%s was shown at position %d, and no disk held it afterwards", id, i+1) || !fitsModel(op) {
 			break
 		}
-		if !e.j.hold(Causal, !slices.ContainsFunc(op.Parents, func(p wire.ID) bool { return !m.Has(p) }), e.replica, 0,
+		if !e.j.hold(record.Causal, !slices.ContainsFunc(op.Parents, func(p wire.ID) bool { return !m.Has(p) }), e.replica, 0,
 			"%s was shown at position %d, before one of its parents", id, i+1) {
 			break
 		}
@@ -199,13 +198,16 @@ func (e *epoch) replay() {
 		if command, ok := commands[id]; ok {
 			e.judgeEffect(m, command, cancelled)
 		}
-		for _, parent := range op.Parents {
-			delete(heads, short(parent))
+		if e.j.world.Partitioned {
+			follows := e.j.world.Follows(e.replica, op.Partition)
+			e.j.hold(record.Groups, follows, e.replica, 0, "it shows %s, which is in the group %q", id, op.Partition)
 		}
-		heads[id] = true
-		own.judge(m, op)
+		if own[op.Partition] == nil {
+			own[op.Partition] = &ownPast{epoch: e, marked: set{}}
+		}
+		own[op.Partition].judge(m, op)
 		for _, ev := range seen[i+1] {
-			e.judgeState(m, heads, ev)
+			e.judgeState(m, ev)
 		}
 		delete(seen, i+1)
 	}
@@ -214,30 +216,34 @@ func (e *epoch) replay() {
 	}
 }
 
-func (e *epoch) judgeState(m *model.Model, heads set, ev *record.Event) {
+func (e *epoch) judgeState(m *model.Model, ev *record.Event) {
 	switch ev.Kind {
 	case record.Read:
 		if ev.Whole {
-			e.sameRows(SameTables, m, len(app.Tables), ev)
+			e.sameRows(record.SameTables, m, len(app.Tables), ev)
 		} else {
-			e.sameRows(SameTables, m, app.Diary, ev)
+			e.sameRows(record.SameTables, m, app.Diary, ev)
 		}
 	case record.Live:
-		e.sameRows(LiveQueries, m, app.Diary, ev)
+		e.sameRows(record.LiveQueries, m, app.Diary, ev)
 	case record.Status:
 		hash := m.Hash().String()
-		want := slices.Sorted(maps.Keys(heads))
-		e.hold(SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
+		var want []string
+		for _, head := range m.Heads() {
+			want = append(want, short(head))
+		}
+		slices.Sort(want)
+		e.hold(record.SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
-		e.hold(Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
+		e.hold(record.Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
 	case record.Final:
-		e.sameRows(SameTables, m, len(app.Tables), ev)
-		e.hold(LiveQueries, uint32(ev.Count) == m.Digest(app.Diary), ev, "the live query never came to the final rows")
+		e.sameRows(record.SameTables, m, len(app.Tables), ev)
+		e.hold(record.LiveQueries, uint32(ev.Count) == m.Digest(app.Diary), ev, "the live query never came to the final rows")
 		e.judgeStatuses(m, ev)
 	}
 }
 
-func (e *epoch) sameRows(p Promise, m *model.Model, tables int, ev *record.Event) {
+func (e *epoch) sameRows(p record.Promise, m *model.Model, tables int, ev *record.Event) {
 	ok := ev.Digest == m.Digest(tables)
 	var missing, extra []string
 	if !ok && ev.Rows != nil {
@@ -258,17 +264,17 @@ func (e *epoch) judgeStatuses(m *model.Model, final *record.Event) {
 	}
 	for _, id := range e.log[:final.Position] {
 		if live := m.Live(e.j.ops[id].ID); !live || status[id] != "live" {
-			e.hold(Revoked, !live && status[id] == "cancelled", final, "the change stream leaves %s %s", id, status[id])
+			e.hold(record.Revoked, !live && status[id] == "cancelled", final, "the change stream leaves %s %s", id, status[id])
 		}
 	}
 }
 
-// An ownPast follows the ancestors of the replica's latest write.
+// An ownPast follows the ancestors of the replica's latest write in one partition.
 type ownPast struct {
 	*epoch
 	marked  set
 	latest  string
-	covered int // the log up to here is marked
+	covered int // the model's revivals up to here need no more checking
 }
 
 // judge holds a write that was made in this epoch to what its client may have seen.
@@ -283,26 +289,38 @@ func (o *ownPast) judge(m *model.Model, op *model.Op) {
 		o.marked = o.j.past(id)
 		o.covered = 0
 	}
-	for o.latest = id; o.covered < len(o.log) && o.marked[o.log[o.covered]]; {
-		o.covered++
+	o.latest = id
+	// lacks reports whether the write should descend from an operation, and does not. It need not descend
+	// from one that was cancelled at some time since the given position, or that is in a group if it is in the root.
+	lacks := func(other *model.Op, since int) bool {
+		liveSince := m.LiveSince(other.ID)
+		canName := other.Partition == "" || other.Partition == op.Partition
+		return canName && liveSince > 0 && liveSince <= since && !o.marked[short(other.ID)]
 	}
 	floor := max(o.shown.before(first.Begin), o.written.before(first.Begin))
-	o.hold(Causal, o.covered >= floor, first, "the write %s descends from the log up to %d, though %d had been shown", id, o.covered, floor)
-	if first.After != "" && len(r.attempts) == 1 {
-		o.hold(Causal, o.marked[first.After], first, "the write %s does not descend from %s, which it was to come after", id, first.After)
+	var lacking []string
+	for ; o.covered < len(m.Revivals) && m.Revivals[o.covered].Held <= floor; o.covered++ {
+		if shown := m.Revivals[o.covered].Op; lacks(shown, floor) {
+			lacking = append(lacking, short(shown.ID))
+		}
+	}
+	o.hold(record.Causal, lacking == nil, first, "the write %s does not descend from %.200s, which had been shown", id, fmt.Sprint(lacking))
+	if after := o.j.ops[first.After]; after != nil && len(r.attempts) == 1 {
+		ok := m.Has(after.ID) && !lacks(after, o.where(first.After))
+		o.hold(record.Causal, ok, first, "the write %s does not descend from %s, which it was to come after", id, first.After)
 	}
 	i := slices.IndexFunc(m.Beaten(op.ID), func(by wire.ID) bool { return o.marked[short(by)] })
-	o.hold(OwnWrites, i < 0, first, "the write %s loses to one that it had seen", id)
+	o.hold(record.OwnWrites, i < 0, first, "the write %s loses to one that it had seen", id)
 }
 
 // judgeDisk holds what the folder had after a crash to all that had been said of it.
 func (e *epoch) judgeDisk(disk *record.Event) {
 	held := e.j.past(disk.Heads...)
 	e.j.count("disks read after a crash", 1)
-	e.hold(NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
+	e.hold(record.NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
 	shown := e.shown.before(disk.End)
 	lost := slices.IndexFunc(e.log[:min(shown, len(e.log))], func(id string) bool { return !held[id] })
-	e.hold(NeverBack, lost < 0 && disk.Count >= shown, disk, "position %d had been shown; the disk holds %d, and lacks the one at %d", shown, disk.Count, lost+1)
+	e.hold(record.NeverBack, lost < 0 && disk.Count >= shown, disk, "position %d had been shown; the disk holds %d, and lacks the one at %d", shown, disk.Count, lost+1)
 
 	var missing []string
 	for _, ev := range e.events {
@@ -310,7 +328,7 @@ func (e *epoch) judgeDisk(disk *record.Event) {
 			missing = append(missing, ev.Op)
 		}
 	}
-	e.hold(Saved, missing == nil, disk, "the disk lacks %d writes that were answered: %v", len(missing), missing)
+	e.hold(record.Saved, missing == nil, disk, "the disk lacks %d writes that were answered: %v", len(missing), missing)
 
 	missing = nil
 	for _, ack := range e.j.all(record.Ack) {
@@ -319,7 +337,7 @@ func (e *epoch) judgeDisk(disk *record.Event) {
 			missing = append(missing, ack.Op)
 		}
 	}
-	e.hold(Acknowledged, missing == nil, disk, "the disk lacks %d writes that it had acknowledged: %v", len(missing), missing)
+	e.hold(record.Acknowledged, missing == nil, disk, "the disk lacks %d writes that it had acknowledged: %v", len(missing), missing)
 }
 
 // giveUp is how long, in microseconds, a replica waits for its peers after a start.
@@ -334,7 +352,7 @@ func (e *epoch) judgeStarts() {
 			start = ev
 		case start == nil || ev.Kind != record.Read || !answered(ev) || ev.Stale || ev.Begin < start.End:
 		case !ev.Synced:
-			e.hold(CatchesUp, ev.End-start.End >= giveUp, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
+			e.hold(record.CatchesUp, ev.End-start.End >= giveUp, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
 		default:
 			e.judgeCatchUp(start, ev)
 			start = nil
@@ -368,5 +386,11 @@ func (e *epoch) judgeCatchUp(start, read *record.Event) {
 		common = slices.DeleteFunc(common, func(id string) bool { return other.where(id) > shown })
 	}
 	lacks := slices.DeleteFunc(common, func(id string) bool { return e.where(id) <= read.Position })
-	e.hold(CatchesUp, len(lacks) == 0, read, "it answered as synced at position %d, without %d operations that all its peers had", read.Position, len(lacks))
+	if len(lacks) > 0 {
+		// Peers do not offer their leftovers.
+		if m := e.j.view(e.j.past(slices.Concat(e.log[:min(read.Position, len(e.log))], lacks)...)); m != nil {
+			lacks = slices.DeleteFunc(lacks, func(id string) bool { return !m.InHistory(e.j.ops[id].ID) })
+		}
+	}
+	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered as synced at position %d, without %d operations that all its peers had", read.Position, len(lacks))
 }

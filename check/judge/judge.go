@@ -20,46 +20,10 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A Promise is one line of docs/promises.md.
-type Promise string
-
-const (
-	Saved        Promise = "saved"
-	Acknowledged Promise = "acknowledged"
-	SameTables   Promise = "same-tables"
-	SameHash     Promise = "same-hash"
-	NothingBad   Promise = "nothing-bad"
-	ValidTaken   Promise = "valid-taken"
-	Revoked      Promise = "revoked"
-	Causal       Promise = "causal"
-	OwnWrites    Promise = "own-writes"
-	NeverBack    Promise = "never-back"
-	LiveQueries  Promise = "live-queries"
-	PastViews    Promise = "past-views"
-	Constraints  Promise = "constraints"
-	Once         Promise = "once"
-	Refused      Promise = "refused"
-	CatchesUp    Promise = "catches-up"
-	FullDisk     Promise = "full-disk"
-	MembersOnly  Promise = "members-only"
-	DryRuns      Promise = "dry-runs"
-	Tickets      Promise = "tickets"
-	Exports      Promise = "exports"
-	Private      Promise = "private"
-	Recovers     Promise = "recovers"
-	Converges    Promise = "converges"
-)
-
-// Promises lists them all.
-var Promises = []Promise{
-	Saved, Acknowledged, SameTables, SameHash, NothingBad, ValidTaken, Revoked, Causal, OwnWrites, NeverBack,
-	LiveQueries, PastViews, Constraints, Once, Refused, CatchesUp, FullDisk, MembersOnly, DryRuns, Tickets, Exports, Private, Recovers, Converges,
-}
-
 // A Report is the verdict.
 type Report struct {
-	Checked map[Promise]int      // how often each promise was put to the test
-	Broken  map[Promise][]string // the evidence
+	Checked map[record.Promise]int      // how often each promise was put to the test
+	Broken  map[record.Promise][]string // the evidence
 	Figures map[string]int
 
 	mu sync.Mutex
@@ -69,7 +33,7 @@ type Report struct {
 func (r *Report) OK() bool { return len(r.Broken) == 0 }
 
 // hold tests a promise once, at a replica and a time.
-func (r *Report) hold(p Promise, ok bool, replica int, at int64, format string, args ...any) bool {
+func (r *Report) hold(p record.Promise, ok bool, replica int, at int64, format string, args ...any) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Checked[p]++
@@ -97,7 +61,7 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "%9d  %s\n", r.Figures[figure], figure)
 	}
 	fmt.Fprintln(w)
-	for _, p := range Promises {
+	for _, p := range record.Promises {
 		switch broken := r.Broken[p]; {
 		case len(broken) > 0:
 			fmt.Fprintf(w, "%-13s BROKEN %d times in %d\n", p, len(broken), r.Checked[p])
@@ -145,7 +109,7 @@ func Folders(dirs ...string) (*Report, error) {
 
 // Judge judges the records of all the replicas, given in any order.
 func Judge(records [][]record.Event) (*Report, error) {
-	j := &judge{Report: &Report{Checked: map[Promise]int{}, Broken: map[Promise][]string{}, Figures: map[string]int{}}}
+	j := &judge{Report: &Report{Checked: map[record.Promise]int{}, Broken: map[record.Promise][]string{}, Figures: map[string]int{}}}
 	if err := j.load(records); err != nil {
 		return nil, err
 	}
@@ -178,7 +142,7 @@ func (j *judge) load(records [][]record.Event) error {
 		}
 		boot := events[0]
 		if j.world == nil {
-			j.world = app.NewWorld(boot.Seed, boot.Replicas)
+			j.world = app.NewWorld(boot.Seed, boot.Replicas, boot.Groups)
 		}
 		if boot.Seed != j.world.Seed || boot.Replicas != len(records) || j.records[boot.Index] != nil {
 			return fmt.Errorf("give one record for each of the %d replicas of seed %d", boot.Replicas, j.world.Seed)
@@ -210,7 +174,7 @@ func (j *judge) judgeHeaders() {
 		}
 		depth, catalog := index.Header(op.Parents)
 		if depth != op.Depth || catalog != op.Catalog {
-			j.hold(NothingBad, false, j.world.Replica(op.Author), 0, "%s is stored with the wrong depth or catalog", short(op.ID))
+			j.hold(record.NothingBad, false, j.world.Replica(op.Author), 0, "%s is stored with the wrong depth or catalog", short(op.ID))
 		}
 		index.Add(op.ID, op.Op)
 		known[op.ID] = true
@@ -282,7 +246,7 @@ func (j *judge) viewFrom(at, from set) *model.Model {
 		ops = append(ops, op)
 	}
 	slices.SortFunc(ops, byDepth)
-	m := model.New(j.world.DB)
+	m := model.New(j.world)
 	for _, op := range ops {
 		m.Add(op)
 	}

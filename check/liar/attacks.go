@@ -168,9 +168,9 @@ var misplaced = []Attack{
 		op.Changes[0].References = []uint64{op.Depth + 1}
 		return s.sign(s.coordinator, op)
 	}),
-	altered("another database's id", func(s *attempt, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1).DB }),
+	altered("another database's id", func(s *attempt, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1, false).DB }),
 	{"another database's history", func(s *attempt) {
-		other := app.NewWorld(s.World.Seed+1, 1)
+		other := app.NewWorld(s.World.Seed+1, 1, false)
 		s.sendInvalid(pack(other.Founding[0]), pack(other.Founding[1]))
 	}},
 	altered("a parent that never comes", func(s *attempt, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); s.World.Link(op) }),
@@ -252,8 +252,7 @@ func falseProof(name string, evidence func(*attempt) []*wire.Op) Attack {
 
 // proof is the proof against a member's grant.
 func (s *attempt) proof(m *member, evidence []*wire.Op) *wire.Op {
-	proof := wire.NewProof(m.grant, evidence)
-	proof.DB, proof.Partition = s.World.DB, ""
+	proof := wire.NewProof(s.World.DB, m.partition, m.grant, evidence)
 	s.World.Link(proof)
 	s.World.History.Add(proof.ID(), proof)
 	return proof

@@ -214,6 +214,13 @@ func (s *attempt) send(payloads ...payload) {
 	}
 }
 
+// condemn puts on record that these must never be stored.
+func (s *attempt) condemn(bad ...payload) {
+	for _, p := range bad {
+		s.Record.Add(record.Event{Kind: record.Forged, Name: s.event.Name, Promise: s.event.Promise, Op: record.Short(p.id.String())})
+	}
+}
+
 // declare puts on record that these may be shown.
 func (s *attempt) declare(ops ...*wire.Op) (payloads []payload) {
 	s.Record.Add(record.Event{Kind: record.Valid, Kept: record.Shorts(ops)})
@@ -226,6 +233,10 @@ func (s *attempt) declare(ops ...*wire.Op) (payloads []payload) {
 // sendValid sends valid operations, and waits until they show.
 func (s *attempt) sendValid(ops ...*wire.Op) {
 	s.send(s.declare(ops...)...)
+	s.awaitShown(ops...)
+}
+
+func (s *attempt) awaitShown(ops ...*wire.Op) {
 	for _, op := range ops {
 		shown := func() bool {
 			answer, err := replica.Call[replica.Op](s.ctx, s.target.API, "GET /v1/ops/"+op.ID().String(), nil)
@@ -272,9 +283,7 @@ func (s *attempt) sendInvalid(bad ...payload) {
 	if s.Rand.IntN(2) == 0 {
 		bad = append(bad, pack(s.sign(s.torsion, child)))
 	}
-	for _, p := range bad {
-		s.Record.Add(record.Event{Kind: record.Forged, Name: s.event.Name, Op: record.Short(p.id.String())})
-	}
+	s.condemn(bad...)
 	s.sendAmongValid(bad...)
 }
 
@@ -284,12 +293,14 @@ type member struct {
 	id    wire.ID
 	grant wire.Ref
 	last  *wire.Op
+	// partition is where the chain is.
+	partition string
 }
 
 // draft begins m's next operation. The liar's clock is often wrong.
 func (s *attempt) draft(m *member, kind byte, changes ...wire.Change) *wire.Op {
 	op := &wire.Op{Uses: []wire.Ref{m.grant}, Kind: kind, Changes: changes}
-	op.Header = wire.Header{Version: wire.Version, DB: s.World.DB, Author: m.id, Seq: 1}
+	op.Header = wire.Header{Version: wire.Version, DB: s.World.DB, Partition: m.partition, Author: m.id, Seq: 1}
 	if m.last != nil {
 		op.Seq = m.last.Seq + 1
 		op.Prev = m.last.ID()

@@ -74,13 +74,18 @@ func (t *scenario) policies() error {
 	return t.repeat(2*t.Size.Rounds, func(round int) error {
 		enrolment, ops := t.policyHistory(fmt.Sprint(app.PolicyScope, round))
 		first := t.anyone()
-		var other error
-		second := t.other(first)
-		order := t.shuffle(ops)
-		done := make(chan struct{})
-		go func() { defer close(done); other = t.trickle(second, enrolment, order) }()
-		err := t.trickle(first, enrolment, t.shuffle(ops))
-		<-done
+		// A last merge makes all of it part of the history.
+		merge := &wire.Op{Kind: wire.Merge}
+		for _, op := range ops {
+			merge.Parents = append(merge.Parents, op.ID())
+		}
+		t.world.ByFounders(merge, t.newKey())
+		inAnyOrder := func() []*wire.Op { return slices.Concat([]*wire.Op{enrolment}, t.shuffle(ops), []*wire.Op{merge}) }
+		second, order := t.other(first), inAnyOrder()
+		done := make(chan error)
+		go func() { done <- t.trickle(second, order...) }()
+		err := t.trickle(first, inAnyOrder()...)
+		other := <-done
 		if err != nil || other != nil || round%4 != 3 {
 			return errors.Join(err, other)
 		}
@@ -91,10 +96,21 @@ func (t *scenario) policies() error {
 	})
 }
 
-// trickle imports operations one at a time.
-func (t *scenario) trickle(a *agent.Agent, first *wire.Op, rest []*wire.Op) error {
-	for _, op := range append([]*wire.Op{first}, rest...) {
-		if err := a.Import(t.ctx, op); err != nil {
+// trickle imports operations one at a time, each with its ancestors among them. A replica need not take a write
+// that is cancelled when it comes, so only the other kinds must be taken.
+func (t *scenario) trickle(a *agent.Agent, ops ...*wire.Op) error {
+	for i, op := range ops {
+		file := []*wire.Op{op}
+		for _, earlier := range slices.Backward(ops[:i]) {
+			id := earlier.ID()
+			if slices.ContainsFunc(file, func(child *wire.Op) bool { return slices.Contains(child.Parents, id) }) {
+				file = append(file, earlier)
+			}
+		}
+		slices.Reverse(file)
+		err := a.Import(t.ctx, file...)
+		mayBeCancelled := op.Kind == wire.Rows && errors.Is(err, agent.ErrRefused)
+		if err != nil && !mayBeCancelled {
 			return err
 		}
 	}
@@ -173,25 +189,21 @@ func (t *scenario) revokedReplica() error {
 	return t.repeat(t.Size.Rounds, func(int) error {
 		victim := t.anyone()
 		others := slices.Delete(slices.Clone(t.agents), victim.Index, victim.Index+1)
-		var cut wire.ID
 		// A write from before a restore may be lost, so the cut is a new one.
-		old, _ := victim.LastSaved()
-		if !wait(t.ctx, agent.Convergence, func() bool { cut, _ = victim.LastSaved(); return cut != old }) {
-			return errors.New("a replica saved no write for 30 s")
-		}
-		if err := victim.Fetch(t.ctx, cut); err != nil {
+		via := t.other(victim)
+		cut, err := t.newWriteReaches(victim, via)
+		if err = cmp.Or(err, victim.Fetch(t.ctx, cut)); err != nil {
 			return err
 		}
-		grant := wire.Ref{Op: t.world.Founding[1].ID(), Place: uint64(victim.Index)}
-		via := t.other(victim)
+		grant := victim.Grant()
 		revocation := t.world.ByFounders(&wire.Op{Kind: wire.Revocation, Revokes: []wire.Ref{grant}, Cut: []wire.ID{cut}}, t.newKey())
 		withdrawal := t.world.ByFounders(&wire.Op{Kind: wire.Withdrawal, Withdraws: revocation.ID()}, t.newKey())
 
 		defer victim.Record.Span(record.Event{Kind: record.Fault, Name: record.RevokedKey})()
-		if err := errors.Join(t.reaches(cut, via), via.Import(t.ctx, revocation), t.reaches(revocation.ID(), others...), t.reaches(revocation.ID(), victim)); err != nil {
+		if err := errors.Join(via.Import(t.ctx, revocation), t.reaches(revocation.ID(), others...), t.reaches(revocation.ID(), victim)); err != nil {
 			return err
 		}
-		end := victim.Record.Span(record.Event{Kind: record.Revoked})
+		end := victim.Record.Span(record.Event{Kind: record.Excluded})
 		pause(t.ctx, t.Hold+t.upTo(2*t.Hold))
 		end()
 		return errors.Join(via.Import(t.ctx, withdrawal), t.reaches(withdrawal.ID(), t.agents...))

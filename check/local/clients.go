@@ -2,12 +2,12 @@ package local
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"tidewatch.example/tidewatch/check/agent"
 	"tidewatch.example/tidewatch/check/app"
@@ -73,14 +73,14 @@ func (t *scenario) apiAccess() error {
 				if err == nil {
 					body.Close()
 				}
-				event := record.Event{Kind: record.Access}
+				var broken error
 				if status := replica.StatusOf(err); !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden}, status) {
-					event.Detail = fmt.Sprintf("%s with %s got %d", call, name, status)
+					broken = fmt.Errorf("%s with %s got %d", call, name, status)
 				}
-				a.Record.Add(event)
+				a.Record.Judge(record.Private, broken)
 			}
 		}
-		a.Record.Add(record.Event{Kind: record.Access, Detail: exposed(a)})
+		a.Record.Judge(record.Private, exposed(a))
 	}
 	return nil
 }
@@ -97,13 +97,13 @@ func (d disguised) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // exposed names the files of a replica that others than the owner may use.
-func exposed(a *agent.Agent) string {
-	var files []string
+func exposed(a *agent.Agent) error {
+	var files []error
 	filepath.Walk(a.Folder.Dir, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() && info.Mode().Perm()&0o077 != 0 {
-			files = append(files, fmt.Sprint(path, " has the mode ", info.Mode()))
+			files = append(files, fmt.Errorf("%s has the mode %v", path, info.Mode()))
 		}
 		return nil
 	})
-	return strings.Join(files, "; ")
+	return errors.Join(files...)
 }

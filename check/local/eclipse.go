@@ -97,6 +97,9 @@ func (s *eclipse) fill() error {
 }
 
 func (s *eclipse) play(a eclipseRound) error {
+	if err := s.renewKeyIfForked(s.ctx, s.victim); err != nil {
+		return err
+	}
 	heal := sync.OnceFunc(s.cutOff(s.victim))
 	defer heal()
 	if err := s.restore(s.victim, a.fromBackup); err != nil {
@@ -115,7 +118,7 @@ func (s *eclipse) play(a eclipseRound) error {
 		return err
 	}
 	ctx, stop := context.WithCancel(s.ctx)
-	target := liar.Target{Listen: s.victim.Addr(), Key: s.world.Replicas[s.victim.Index].ID()}
+	target := liar.Target{Listen: s.victim.Addr(), Key: s.victim.Key().ID()}
 	announced := make([]int, len(tactics))
 	answered := make([]int, len(tactics))
 	var liars sync.WaitGroup

@@ -22,6 +22,9 @@ func (t *scenario) partialExports() error {
 	return t.repeat(t.Size.Rounds, func(round int) error {
 		away := t.anyone()
 		home := t.other(away)
+		if err := t.renewKeyIfForked(t.ctx, away); err != nil {
+			return err
+		}
 		trunks, here, there := t.branches()
 		if err := cmp.Or(home.Import(t.ctx, trunks...), t.reaches(trunks[len(trunks)-1].ID(), away), t.backUpOne(t.ctx, away), t.synced(away)); err != nil {
 			return err
@@ -46,11 +49,7 @@ func (t *scenario) partialExports() error {
 			func() error { return t.carryFrom(away, home, wanted) },
 		}
 		for i := range ways {
-			event := record.Event{Kind: record.Export}
-			if err := ways[(round+i)%2](); err != nil {
-				event.Detail = err.Error()
-			}
-			away.Record.Add(event)
+			away.Record.Judge(record.Exports, ways[(round+i)%2]())
 		}
 		return errors.Join(away.Start(t.ctx), t.synced(away))
 	})

@@ -60,7 +60,7 @@ var faults = []fault{
 		s.net.slow(200 * time.Millisecond)
 		return func() error { s.net.slow(-200 * time.Millisecond); return nil }, nil
 	}},
-	{record.FullDisk, oneSmallDisk, (*run).canMount, func(s *injection) (func() error, error) {
+	{record.DiskFull, oneSmallDisk, (*run).canMount, func(s *injection) (func() error, error) {
 		wait(s.ctx, agent.Convergence, s.Serving)
 		return s.disk.makeRoom, s.disk.fill()
 	}},

@@ -149,7 +149,7 @@ func (t *scenario) policyBatch(h *batch) error {
 				h.last = defined
 			}
 		}
-		return func() error { return t.trickle(lead, ops[0], ops[1:]) }
+		return func() error { return t.trickle(lead, ops...) }
 	}
 	return t.anyone().Import(t.ctx, ops...)
 }
@@ -166,7 +166,7 @@ func (t *scenario) flipAmidFault(batches []*batch, span time.Duration) error {
 	victim := []*agent.Agent{leads[0], t.other(leads[0])}[t.rng.IntN(2)]
 	names := []string{"kill", "kill", "stop", "pause", "kill all", "slow disk", record.FailingSync, "damaged tables", "partition"}
 	if victim.Index%2 == 1 {
-		names = append(names, record.FullDisk, record.FullDisk, record.FullDisk)
+		names = append(names, record.DiskFull, record.DiskFull, record.DiskFull)
 	}
 	if !slices.Contains(leads, victim) {
 		names = append(names, "empty disk")

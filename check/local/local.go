@@ -30,6 +30,7 @@ type Config struct {
 	Binary     string
 	Out        string // gets a folder for each replica's record
 	Seed       uint64
+	Groups     bool // whether the database is partitioned
 	Replicas   int
 	Rate       float64       // writes a second at each replica
 	Duration   time.Duration // of the faults. Each kind comes once, however long that takes
@@ -88,7 +89,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if r.data, err = os.MkdirTemp("", "tidewatch-check"); err != nil {
 		return err
 	}
-	world := app.NewWorld(r.Seed, r.Replicas)
+	world := app.NewWorld(r.Seed, r.Replicas, r.Groups)
 	latest := new(atomic.Pointer[string])
 	for i := range r.Replicas {
 		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), i%2 == 1)

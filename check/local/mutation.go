@@ -14,7 +14,6 @@ import (
 	"regexp"
 	"sync"
 
-	"tidewatch.example/tidewatch/check/judge"
 	"tidewatch.example/tidewatch/check/liar"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
@@ -23,7 +22,7 @@ import (
 // A Mutation is a bug that is put in from outside, to see the check catch it.
 type Mutation struct {
 	Name      string
-	Breaks    []judge.Promise
+	Breaks    []record.Promise
 	Faults    []string // that it needs
 	Scenarios []string // likewise
 
@@ -33,90 +32,90 @@ type Mutation struct {
 
 // Mutations lists them all.
 var Mutations = []*Mutation{
-	{Name: "the disk forgets", Breaks: []judge.Promise{judge.Saved, judge.Acknowledged, judge.NeverBack}, act: forget},
-	{Name: "the replica dies", Breaks: []judge.Promise{judge.Recovers}, act: func(ctx context.Context, r *run) error {
+	{Name: "the disk forgets", Breaks: []record.Promise{record.Saved, record.Acknowledged, record.NeverBack}, act: forget},
+	{Name: "the replica dies", Breaks: []record.Promise{record.Recovers}, act: func(ctx context.Context, r *run) error {
 		r.agents[0].Process().Kill()
 		pause(ctx, r.Hold)
 		r.agents[0].Crash()
 		return r.agents[0].Start(ctx)
 	}},
-	{Name: "a partition never heals", Breaks: []judge.Promise{judge.Converges}, act: func(_ context.Context, r *run) error {
+	{Name: "a partition never heals", Breaks: []record.Promise{record.Converges}, act: func(_ context.Context, r *run) error {
 		r.net.change(func() { r.net.blocked = func(from, to int) bool { return from == 0 } })
 		return nil
 	}},
-	{Name: "a cache answers reads", Breaks: []judge.Promise{judge.OwnWrites, judge.NeverBack}, proxy: func(x *exchange) {
+	{Name: "a cache answers reads", Breaks: []record.Promise{record.OwnWrites, record.NeverBack}, proxy: func(x *exchange) {
 		if x.path == "/v1/query" && !bytes.Contains(x.request, []byte(`"at"`)) {
 			x.edit = x.swap
 		}
 	}},
-	{Name: "a counter is off", Breaks: []judge.Promise{judge.SameTables}, proxy: rewrite("/v1/query", `("0\.1\.\d+\.\d+",)`, "${1}1")},
-	{Name: "a live query is off", Breaks: []judge.Promise{judge.LiveQueries}, proxy: rewrite("/v1/subscribe", `"removed":\[\[3,`, `"removed":[[4,`)},
-	{Name: "a row breaks a CHECK", Breaks: []judge.Promise{judge.Constraints}, proxy: rewrite("/v1/query", `(\.5,)`, "${1}-1")},
-	{Name: "the hash is off", Breaks: []judge.Promise{judge.SameHash}, proxy: rewrite("/v1/status", `"state_hash":"[0-7]`, `"state_hash":"f`)},
-	{Name: "the stream hides cancellations", Breaks: []judge.Promise{judge.Revoked}, proxy: rewrite("/v1/changes", `"cancelled"`, `"live"`)},
-	{Name: "the stream skips operations", Breaks: []judge.Promise{judge.Causal}, proxy: rewrite("/v1/changes", `.*"position":\d+7,.*\n`, "")},
-	{Name: "it does not wait for its peers", Breaks: []judge.Promise{judge.CatchesUp}, proxy: rewrite("/v1/query", `"synced":true`, `"synced":false`)},
-	{Name: "a past view shows the present", Breaks: []judge.Promise{judge.PastViews}, proxy: omit("at", "from")},
-	{Name: "request ids are ignored", Breaks: []judge.Promise{judge.Once}, proxy: omit("request_id")},
-	{Name: "a saved write is called refused", Breaks: []judge.Promise{judge.Refused, judge.ValidTaken}, proxy: func(x *exchange) {
+	{Name: "a counter is off", Breaks: []record.Promise{record.SameTables}, proxy: rewrite("/v1/query", `("0\.1\.\d+\.\d+",)`, "${1}1")},
+	{Name: "a live query is off", Breaks: []record.Promise{record.LiveQueries}, proxy: rewrite("/v1/subscribe", `"removed":\[\[3,`, `"removed":[[4,`)},
+	{Name: "a row breaks a CHECK", Breaks: []record.Promise{record.Constraints}, proxy: rewrite("/v1/query", `(\.5,)`, "${1}-1")},
+	{Name: "the hash is off", Breaks: []record.Promise{record.SameHash}, proxy: rewrite("/v1/status", `"state_hash":"[0-7]`, `"state_hash":"f`)},
+	{Name: "the stream hides cancellations", Breaks: []record.Promise{record.Revoked}, proxy: rewrite("/v1/changes", `"cancelled"`, `"live"`)},
+	{Name: "the stream skips operations", Breaks: []record.Promise{record.Causal}, proxy: rewrite("/v1/changes", `.*"position":\d+7,.*\n`, "")},
+	{Name: "it does not wait for its peers", Breaks: []record.Promise{record.CatchesUp}, proxy: rewrite("/v1/query", `"synced":true`, `"synced":false`)},
+	{Name: "a past view shows the present", Breaks: []record.Promise{record.PastViews}, proxy: omit("at", "from")},
+	{Name: "request ids are ignored", Breaks: []record.Promise{record.Once}, proxy: omit("request_id")},
+	{Name: "a saved write is called refused", Breaks: []record.Promise{record.Refused, record.ValidTaken}, proxy: func(x *exchange) {
 		if x.path == "/v1/execute" && bytes.Contains(x.request, []byte("DELETE")) {
 			x.statuses[http.StatusOK] = http.StatusConflict
 		}
 	}},
-	{Name: "a forbidden write is let in", Breaks: []judge.Promise{judge.NothingBad}, proxy: func(x *exchange) {
+	{Name: "a forbidden write is let in", Breaks: []record.Promise{record.NothingBad}, proxy: func(x *exchange) {
 		x.request = regexp.MustCompile(`not ours'\)","params":\["south"`).ReplaceAll(x.request, []byte(`not ours')","params":["north"`))
 	}},
-	{Name: "an observer has more rights than it should", Breaks: []judge.Promise{judge.NothingBad}, proxy: func(x *exchange) {
+	{Name: "an observer has more rights than it should", Breaks: []record.Promise{record.NothingBad}, proxy: func(x *exchange) {
 		x.request = bytes.ReplaceAll(x.request, []byte(`"role":"observer"`), []byte(`"role":"volunteer"`))
 	}},
-	{Name: "a stranger is taken for a member", Breaks: []judge.Promise{judge.MembersOnly}, proxy: func(x *exchange) {
+	{Name: "a stranger is taken for a member", Breaks: []record.Promise{record.MembersOnly}, proxy: func(x *exchange) {
 		if scope := regexp.MustCompile(`"scope":"\w+"`).Find(x.request); scope != nil {
 			x.request = fmt.Appendf(bytes.TrimSuffix(bytes.Clone(x.request), []byte("]}")), `,{"key":"%s","role":"observer",%s}]}`, liar.Stranger.ID(), scope)
 		}
 	}},
-	{Name: "a revocation ignores its cut", Breaks: []judge.Promise{judge.Revoked}, proxy: omit("keep_through", "keep_none")},
-	{Name: "after is ignored", Breaks: []judge.Promise{judge.Causal}, Faults: []string{"partition"}, proxy: omit("after")},
-	{Name: "a full disk is an internal error", Breaks: []judge.Promise{judge.FullDisk}, Faults: []string{record.FullDisk}, proxy: func(x *exchange) {
+	{Name: "a revocation ignores its cut", Breaks: []record.Promise{record.Revoked}, proxy: omit("keep_through", "keep_none")},
+	{Name: "after is ignored", Breaks: []record.Promise{record.Causal}, Faults: []string{"partition"}, proxy: omit("after")},
+	{Name: "a full disk is an internal error", Breaks: []record.Promise{record.FullDisk}, Faults: []string{record.DiskFull}, proxy: func(x *exchange) {
 		x.statuses[http.StatusInsufficientStorage] = http.StatusInternalServerError
 	}},
-	{Name: "a failed fsync is not noticed", Breaks: []judge.Promise{judge.Saved, judge.Acknowledged}, act: func(ctx context.Context, r *run) error {
+	{Name: "a failed fsync is not noticed", Breaks: []record.Promise{record.Saved, record.Acknowledged}, act: func(ctx context.Context, r *run) error {
 		fault := record.Event{Kind: record.Fault, Name: record.FailingSync, Begin: r.agents[0].Record.Now()}
 		pause(ctx, r.Hold)
 		r.agents[0].Record.Add(fault)
 		return nil
 	}},
-	{Name: "a replica that is behind says that it is synced", Breaks: []judge.Promise{judge.CatchesUp},
+	{Name: "a replica that is behind says that it is synced", Breaks: []record.Promise{record.CatchesUp},
 		proxy: rewrite("/v1/query", `"synced":false`, `"synced":true`), act: startAlone},
-	{Name: "since is ignored", Breaks: []judge.Promise{judge.Revoked}, Scenarios: []string{"cuts"}, proxy: omit("since")},
-	{Name: "what is visible is not kept", Breaks: []judge.Promise{judge.Revoked}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
+	{Name: "since is ignored", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"cuts"}, proxy: omit("since")},
+	{Name: "what is visible is not kept", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
 		if x.path == "/v1/revocations" && !regexp.MustCompile(`since|keep_`).Match(x.request) {
 			x.request = append([]byte(`{"keep_none":true,`), x.request[1:]...)
 		}
 	}},
-	{Name: "a dry run writes", Breaks: []judge.Promise{judge.DryRuns}, Scenarios: []string{"cuts"}, proxy: omit("dry_run")},
-	{Name: "a dry run miscounts", Breaks: []judge.Promise{judge.DryRuns}, Scenarios: []string{"cuts"}, proxy: rewrite("/v1/revocations", `"cancelled":`, `"cancelled":1`)},
-	{Name: "a retried revocation is made twice", Breaks: []judge.Promise{judge.Once}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
+	{Name: "a dry run writes", Breaks: []record.Promise{record.DryRuns}, Scenarios: []string{"cuts"}, proxy: omit("dry_run")},
+	{Name: "a dry run miscounts", Breaks: []record.Promise{record.DryRuns}, Scenarios: []string{"cuts"}, proxy: rewrite("/v1/revocations", `"cancelled":`, `"cancelled":1`)},
+	{Name: "a retried revocation is made twice", Breaks: []record.Promise{record.Once}, Scenarios: []string{"cuts"}, proxy: func(x *exchange) {
 		if x.path == "/v1/revocations" {
 			omit("request_id")(x)
 		}
 	}},
-	{Name: "the status counts no cancellations", Breaks: []judge.Promise{judge.Revoked}, Scenarios: []string{"policies"}, proxy: rewrite("/v1/status", `"cancelled":\d+`, `"cancelled":0`)},
-	{Name: "a large flip shows before its effects", Breaks: []judge.Promise{judge.SameTables}, Scenarios: []string{"invalidation"}, proxy: lagBehindFlips},
-	{Name: "a used ticket works", Breaks: []judge.Promise{judge.Tickets}, Scenarios: []string{"invites"}, proxy: func(x *exchange) {
+	{Name: "the status counts no cancellations", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"policies"}, proxy: rewrite("/v1/status", `"cancelled":\d+`, `"cancelled":0`)},
+	{Name: "a large flip shows before its effects", Breaks: []record.Promise{record.SameTables}, Scenarios: []string{"invalidation"}, proxy: lagBehindFlips},
+	{Name: "a used ticket works", Breaks: []record.Promise{record.Tickets}, Scenarios: []string{"invites"}, proxy: func(x *exchange) {
 		if x.path == "/v1/join" {
 			x.statuses[http.StatusForbidden] = http.StatusOK
 		}
 	}},
-	{Name: "from is ignored", Breaks: []judge.Promise{judge.PastViews}, Scenarios: []string{"past-views"}, proxy: func(x *exchange) {
+	{Name: "from is ignored", Breaks: []record.Promise{record.PastViews}, Scenarios: []string{"past-views"}, proxy: func(x *exchange) {
 		if bytes.Contains(x.request, []byte("FROM diary")) {
 			omit("from")(x)
 		}
 	}},
-	{Name: "a wrong token works", Breaks: []judge.Promise{judge.Private}, Scenarios: []string{"api-access"}, proxy: func(x *exchange) {
+	{Name: "a wrong token works", Breaks: []record.Promise{record.Private}, Scenarios: []string{"api-access"}, proxy: func(x *exchange) {
 		x.statuses[http.StatusUnauthorized] = http.StatusOK
 	}},
-	{Name: "a revoked replica goes on", Breaks: []judge.Promise{judge.Revoked, judge.MembersOnly}, act: func(ctx context.Context, r *run) error {
-		defer r.agents[0].Record.Span(record.Event{Kind: record.Revoked})()
+	{Name: "a revoked replica goes on", Breaks: []record.Promise{record.Revoked, record.MembersOnly}, act: func(ctx context.Context, r *run) error {
+		defer r.agents[0].Record.Span(record.Event{Kind: record.Excluded})()
 		pause(ctx, r.Hold)
 		return nil
 	}},

@@ -105,6 +105,9 @@ func (t *scenario) comeBackEmpty(a *agent.Agent) (op wire.ID, err error) {
 func (t *scenario) invites() error {
 	return t.repeat(t.Size.Rounds, func(round int) error {
 		inviter := t.anyone()
+		if err := t.renewKeyIfForked(t.ctx, inviter); err != nil {
+			return err
+		}
 		ticket, err := t.invite(inviter)
 		if err != nil {
 			return err

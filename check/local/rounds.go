@@ -33,6 +33,9 @@ func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 			mix = append(mix, faults[r.rng.IntN(len(faults))])
 		}
 		err = r.round(ctx, mix, i >= len(faults))
+		if err == nil {
+			err = r.each(func(a *agent.Agent) error { return r.renewKeyIfForked(ctx, a) })
+		}
 		if err == nil && i%10 == 9 {
 			r.quiesce(ctx, "")
 			err = r.backUp(ctx)

@@ -27,7 +27,7 @@ type Size struct {
 }
 
 // Whole is the size of the whole check, and Short the least that reaches the limits that matter:
-// a flip of over 4,096 operations, and a key with over 4 branches.
+// a flip of over 4,096 operations, and a key with five branches.
 var (
 	Whole = Size{Rounds: 4, Flips: 16, Restores: 16, Batch: 20_000, Backlog: 600_000, Patient: true}
 	Short = Size{Rounds: 1, Flips: 2, Restores: 5, Batch: 4500, Backlog: 100_000}
@@ -150,19 +150,35 @@ func (t *scenario) withdrawal(of wire.ID, revived []*wire.Op) agent.Command {
 	return agent.Command{ID: t.unique(), Call: "DELETE /v1/revocations/" + of.String(), Kept: revived}
 }
 
-// reaches waits for some replicas to show an operation. That is promised only
-// once writes stop, so they stop if it takes long.
+// reaches waits for some replicas to show an operation.
 func (t *scenario) reaches(op wire.ID, agents ...*agent.Agent) error {
 	lacks := func(a *agent.Agent) bool { return !a.Shows(t.ctx, op) }
-	shown := func() bool { return !slices.ContainsFunc(agents, lacks) }
-	if wait(t.ctx, 15*time.Second, shown) {
+	return t.eventually(fmt.Sprintf("%.12s", op), func() bool { return !slices.ContainsFunc(agents, lacks) })
+}
+
+// newWriteReaches waits for the next write of one replica's clients, and until another replica shows it.
+func (t *scenario) newWriteReaches(from, to *agent.Agent) (op wire.ID, err error) {
+	old, _ := from.LastSaved()
+	isNew := func() bool {
+		op, _ = from.LastSaved()
+		return op != old
+	}
+	if !wait(t.ctx, agent.Convergence, isNew) {
+		return op, errors.New("a replica saved no write for 30 s")
+	}
+	return op, t.reaches(op, to)
+}
+
+// eventually waits for something to arrive. That is promised only once writes stop, so they stop if it takes long.
+func (t *scenario) eventually(what string, arrived func() bool) error {
+	if wait(t.ctx, 15*time.Second, arrived) {
 		return nil
 	}
-	t.logf("%.12s is late: writes stop until it has arrived", op)
+	t.logf("%s is late: writes stop until it has arrived", what)
 	t.pauseClients(true)
 	defer t.pauseClients(false)
-	if !wait(t.ctx, agent.Convergence, shown) {
-		return fmt.Errorf("%.12s did not reach every replica within 30 s of a break in the writes", op)
+	if !wait(t.ctx, agent.Convergence, arrived) {
+		return fmt.Errorf("%s did not reach every replica within 30 s of a break in the writes", what)
 	}
 	return nil
 }

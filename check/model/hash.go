@@ -17,6 +17,9 @@ import (
 
 // Hash is the state hash.
 func (m *Model) Hash() wire.ID {
+	if m.offsets == nil {
+		m.offsets = nameOffsets(m.world.Schema)
+	}
 	for t, table := range m.tables {
 		for _, r := range table {
 			if s := m.shown(r); s != r.hashed {
@@ -26,15 +29,22 @@ func (m *Model) Hash() wire.ID {
 			}
 		}
 	}
-	for _, e := range m.granting {
+	for _, e := range m.authorities {
 		for place, was := range e.hashed {
 			g := wire.Ref{Op: e.ID, Place: uint64(place)}
-			e.hashed[place] = m.holds(g, nil)
-			if e.hashed[place] && !was {
-				m.authority.add(g.ID(), 1)
-			} else if was && !e.hashed[place] {
-				m.authority.add(g.ID(), -1)
+			is := e.live && m.GrantIsLive(g)
+			if is == was {
+				continue
 			}
+			id, sign := g.ID(), -1
+			if e.Kind == wire.Proof {
+				id = e.ID
+			}
+			if is {
+				sign = 1
+			}
+			m.authoritySum.add(id, sign)
+			e.hashed[place] = is
 		}
 	}
 	slices.SortFunc(m.versions, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID)) })
@@ -43,8 +53,8 @@ func (m *Model) Hash() wire.ID {
 		versions = versions.ID(v.ID)
 	}
 	catalog := wire.Hash("catalog", versions)
-	authority := sha256.Sum256(m.authority[:])
-	return wire.Hash("state", catalog[:], authority[:], m.hash[:])
+	authority := sha256.Sum256(m.authoritySum[:])
+	return wire.Hash("state", catalog[:], authority[:], m.rowSum[:])
 }
 
 func (m *Model) hashRow(t int, s *state, sign int) {
@@ -52,35 +62,35 @@ func (m *Model) hashRow(t int, s *state, sign int) {
 		return
 	}
 	table, values := app.Tables[t], s.values[1:]
-	b := wire.Buffer(m.nameID(offsets[t][0]))
+	b := wire.Buffer(m.nameID(m.offsets[t][0]))
 	for _, v := range values[:table.Key] {
 		b = b.Value(v)
 	}
 	var columns [][]byte
 	for c := table.Key; c < len(values); c++ {
 		if values[c] != nil && (c != table.Counter || values[c] != int64(0)) {
-			columns = append(columns, wire.Buffer(m.nameID(offsets[t][1+c])).Value(values[c]))
+			columns = append(columns, wire.Buffer(m.nameID(m.offsets[t][1+c])).Value(values[c]))
 		}
 	}
 	slices.SortFunc(columns, bytes.Compare)
-	m.hash.add(wire.Hash("row", b, slices.Concat(columns...)), sign)
+	m.rowSum.add(wire.Hash("row", b, slices.Concat(columns...)), sign)
 }
 
-// offsets has, for each table, where the schema names it and then each of its columns.
-var offsets = func() (all [][]int) {
+// nameOffsets gives, for each table, where a schema names it and then each of its columns.
+func nameOffsets(schema string) (all [][]int) {
 	for _, t := range app.Tables {
-		at := strings.Index(app.Schema, "CREATE TABLE "+t.Name) + len("CREATE TABLE ")
+		at := strings.Index(schema, "CREATE TABLE "+t.Name) + len("CREATE TABLE ")
 		places := []int{at}
 		for _, column := range t.Columns {
-			places = append(places, at+regexp.MustCompile(`\b` + column + `\b`).FindStringIndex(app.Schema[at:])[0])
+			places = append(places, at+regexp.MustCompile(`\b` + column + `\b`).FindStringIndex(schema[at:])[0])
 		}
 		all = append(all, places)
 	}
 	return all
-}()
+}
 
 func (m *Model) nameID(offset int) []byte {
-	id := wire.Hash("name", m.db[:], binary.BigEndian.AppendUint32(nil, uint32(offset)))
+	id := wire.Hash("name", m.world.DB[:], binary.BigEndian.AppendUint32(nil, uint32(offset)))
 	return id[:16]
 }
 

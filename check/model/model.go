@@ -1,5 +1,5 @@
-// Package model works out what a replica must show, from the sections
-// "Liveness" and "Tables and the state hash" of docs/protocol.md. It knows only
+// Package model works out what a replica must show, from the sections "Liveness",
+// "Admission" and "Tables and the state hash" of docs/protocol.md. It knows only
 // the app's schema and its changes, and takes every operation to be valid.
 package model
 
@@ -17,112 +17,165 @@ type Op struct {
 	ID wire.ID
 }
 
-// A Model is the state after some operations, which are added parents first.
-type Model struct {
-	db          wire.ID
-	ops         map[wire.ID]*entry
-	users       map[wire.Ref][]*entry // of each grant
-	revocations map[wire.Ref][]*entry // of each grant
-	withdrawals map[wire.ID][]*entry  // of each revocation
-	causes      map[wire.ID]*cause
-	granting    []*entry
-	versions    []*entry               // the genesis and the schema changes
-	loose       []*entry               // the operations that app.Tightening does not permit
-	scopes      map[string]policyScope // by scope
-	alive       int
-	rows        map[string]*row
-	tables      [][]*row
-	hash        ltHash // of the rows' and grants' hashed fields
-	authority   ltHash
+// Mark is the mark that the operation fits.
+func (o *Op) Mark() wire.Mark {
+	return wire.Mark{Partition: o.Partition, Author: o.Author, Seq: o.Seq, ID: o.ID}
 }
 
+// A Model is the state after some operations, which are added parents first.
+type Model struct {
+	// Revivals only grows.
+	Revivals []Revival
+
+	world *app.World
+	ops   map[wire.ID]*entry
+	alive int             // how many operations are live
+	heads map[*entry]bool // of the history
+
+	users       map[wire.Ref][]*entry  // of each grant, and the proofs against it
+	revocations map[wire.Ref][]*entry  // of each grant
+	withdrawals map[wire.ID][]*entry   // of each revocation
+	markedBy    map[wire.Mark][]*entry // the barriers that have each mark
+	suspended   map[suspension]bool
+
+	versions []*entry               // the genesis and the schema changes
+	loose    []*entry               // the operations that app.Tightening does not permit
+	scopes   map[string]policyScope // by name
+
+	rows   map[string]*row
+	tables [][]*row
+	causes map[wire.ID]*cause
+
+	// The sums are brought up to date only when the hash is asked for.
+	authorities  []*entry // the operations that make grants, and the proofs
+	offsets      [][]int  // see nameOffsets
+	rowSum       ltHash
+	authoritySum ltHash
+}
+
+// An entry is an operation with all that the model has worked out about it.
 type entry struct {
 	*Op
-	live   bool
-	barred bool
-	kept   map[*entry]bool // by a revocation
+	live      bool
+	liveSince int
+	barred    bool
+
+	inHistory         bool
+	childrenInHistory int
+
+	kept   map[*entry]bool // what it keeps, if it is a revocation
 	rules  []*app.Rule     // of its policy scope, that it has seen or is
-	hashed []bool          // which of its grants are in the authority hash
+	hashed []bool          // which of its grants are in the authority sum. A proof has one place, for itself
 	rows   []*row          // by change
 }
 
 // New returns a model that holds nothing.
-func New(db wire.ID) *Model {
+func New(world *app.World) *Model {
 	m := &Model{
-		db: db, scopes: map[string]policyScope{}, ops: map[wire.ID]*entry{}, rows: map[string]*row{}, tables: make([][]*row, len(app.Tables)),
-		users: map[wire.Ref][]*entry{}, revocations: map[wire.Ref][]*entry{}, withdrawals: map[wire.ID][]*entry{},
-		causes: map[wire.ID]*cause{},
+		world:       world,
+		ops:         map[wire.ID]*entry{},
+		heads:       map[*entry]bool{},
+		users:       map[wire.Ref][]*entry{},
+		revocations: map[wire.Ref][]*entry{},
+		withdrawals: map[wire.ID][]*entry{},
+		markedBy:    map[wire.Mark][]*entry{},
+		suspended:   map[suspension]bool{},
+		scopes:      map[string]policyScope{},
+		rows:        map[string]*row{},
+		tables:      make([][]*row, len(app.Tables)),
+		causes:      map[wire.ID]*cause{},
 	}
-	m.authority.add(wire.Ref{Op: db}.ID(), 1)
+	m.authoritySum.add(wire.Ref{Op: world.DB}.ID(), 1)
 	return m
 }
 
 // Has reports whether an operation was added.
 func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
 
-// Live reports whether an operation was added and is not cancelled.
-func (m *Model) Live(id wire.ID) bool { return m.Has(id) && m.ops[id].live }
-
-// Cancelled counts the operations that are not live.
-func (m *Model) Cancelled() int { return len(m.ops) - m.alive }
-
 // Add applies an operation whose parents have all been added.
 func (m *Model) Add(op *Op) {
-	e := &entry{Op: op, hashed: make([]bool, len(op.Grants))}
+	e := &entry{Op: op}
 	m.ops[op.ID] = e
+	m.heads[e] = true
+	for _, parent := range op.Parents {
+		delete(m.heads, m.ops[parent])
+	}
 	for _, g := range op.Uses {
 		m.users[g] = append(m.users[g], e)
 	}
-	for _, g := range op.Revokes {
-		m.revocations[g] = append(m.revocations[g], e)
+	for _, mark := range op.Marks {
+		m.markedBy[mark] = append(m.markedBy[mark], e)
 	}
 	switch op.Kind {
+	case wire.Rows:
+		m.addWrites(e)
+	case wire.Grants:
+		e.hashed = make([]bool, len(op.Grants))
+		m.authorities = append(m.authorities, e)
 	case wire.Revocation:
-		e.kept = map[*entry]bool{}
-		for _, id := range op.Cut {
-			for kept := m.ops[id]; kept != nil; kept = m.ops[kept.Prev] {
-				e.kept[kept] = true
-			}
+		for _, g := range op.Revokes {
+			m.revocations[g] = append(m.revocations[g], e)
 		}
+		e.kept = map[*entry]bool{}
+		m.updateCut(e)
 	case wire.Withdrawal:
 		m.withdrawals[op.Withdraws] = append(m.withdrawals[op.Withdraws], e)
-	case wire.Grants:
-		m.granting = append(m.granting, e)
 	case wire.Genesis, wire.Schema:
 		m.versions = append(m.versions, e)
 		m.bar(e)
-	case wire.Rows:
-		if m.isLoose(e) {
-			m.loose = append(m.loose, e)
-			e.barred = slices.ContainsFunc(m.versions, isBarrier) // being valid, it has none in its past
-		}
+	case wire.Proof:
+		e.hashed = make([]bool, 1)
+		m.authorities = append(m.authorities, e)
+		m.users[op.Suspends] = append(m.users[op.Suspends], e)
+		m.suspended[suspension{op.Suspends, op.Partition}] = true
+		m.rejudgeUsers(op.Suspends)
 	}
-	for place, c := range op.Changes {
+	m.addToPolicyScope(e)
+	markedBy := m.markedBy[op.Mark()]
+	for _, barrier := range markedBy {
+		m.markHasCome(barrier)
+	}
+	m.rejudge(e)
+	m.updateMarked(e)
+	if op.IsBarrier() || len(markedBy) > 0 {
+		m.refreshCauses()
+	}
+}
+
+func (m *Model) addWrites(e *entry) {
+	for place, c := range e.Changes {
 		r := m.row(c)
 		r.insert(write{e, place})
 		e.rows = append(e.rows, r)
 		m.addCause(write{e, place})
 	}
-	m.addToPolicyScope(e)
-	m.rejudge(e)
-	if op.IsBarrier() {
-		m.refreshCauses()
+	if m.isLoose(e) {
+		m.loose = append(m.loose, e)
+		e.barred = slices.ContainsFunc(m.versions, func(version *entry) bool { return m.tighteningBars(version, e) })
 	}
 }
 
-// grant is what a reference names, and is empty for the founders' grant.
-func (m *Model) grant(g wire.Ref) wire.Grant {
+func (m *Model) markHasCome(barrier *entry) {
+	if barrier.Kind == wire.Revocation {
+		m.updateCut(barrier)
+		m.rejudgeRevoked(barrier)
+	} else {
+		m.bar(barrier)
+		m.updateMarked(barrier)
+	}
+}
+
+// Grant is what a reference names, and is empty for the founders' grant.
+func (m *Model) Grant(g wire.Ref) wire.Grant {
 	if grants := m.ops[g.Op].Grants; g.Place < uint64(len(grants)) {
 		return grants[g.Place]
 	}
 	return wire.Grant{}
 }
 
-func isBarrier(version *entry) bool { return version.Text == app.Tightening }
-
 // isLoose reports whether a volunteer adds more than app.Tightening permits.
 func (m *Model) isLoose(e *entry) bool {
-	isVolunteer := func(g wire.Ref) bool { return m.grant(g).Role == "volunteer" }
+	isVolunteer := func(g wire.Ref) bool { return m.Grant(g).Role == "volunteer" }
 	return slices.ContainsFunc(e.Uses, isVolunteer) && slices.ContainsFunc(e.Changes, func(c wire.Change) bool {
 		return c.Table == app.Shelters && slices.ContainsFunc(c.Sets, func(s wire.Set) bool {
 			amount, _ := s.Value.(int64)
@@ -131,14 +184,20 @@ func (m *Model) isLoose(e *entry) bool {
 	})
 }
 
-// bar cancels what a new version does not permit and has not seen.
+// bar cancels what a version does not permit and has not seen.
 func (m *Model) bar(version *entry) {
 	for _, e := range m.loose {
-		if isBarrier(version) && !m.descends(version, e, map[*entry]bool{}) {
+		if !e.barred && m.tighteningBars(version, e) {
 			e.barred = true
 			m.rejudge(e)
 		}
 	}
+}
+
+// tighteningBars reports whether a version is app.Tightening, and is concurrent with a loose operation.
+// That operation is in the root and, being valid, has no such version in its past.
+func (m *Model) tighteningBars(version, e *entry) bool {
+	return version.Text == app.Tightening && !m.descends(version, e, map[*entry]bool{})
 }
 
 func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
@@ -147,47 +206,6 @@ func (m *Model) descends(e, from *entry, tried map[*entry]bool) bool {
 	}
 	tried[e] = true
 	return slices.ContainsFunc(e.Parents, func(p wire.ID) bool { return m.descends(m.ops[p], from, tried) })
-}
-
-// rejudge brings e's verdict up to date, and then all that hang on it.
-func (m *Model) rejudge(e *entry) {
-	live := !e.barred && !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.holds(g, e) })
-	if live == e.live {
-		return
-	}
-	e.live = live
-	if live {
-		m.alive++
-	} else {
-		m.alive--
-	}
-	for place, r := range e.rows {
-		r.forget(write{e, place})
-	}
-	affected := slices.Clone(e.Revokes)
-	if e.Kind == wire.Withdrawal {
-		affected = m.ops[e.Withdraws].Revokes
-	}
-	for place := range e.Grants {
-		affected = append(affected, wire.Ref{Op: e.ID, Place: uint64(place)})
-	}
-	for _, g := range affected {
-		for _, user := range m.users[g] {
-			m.rejudge(user)
-		}
-	}
-}
-
-// holds reports whether a grant is good for e or, if e is nil, for a new operation.
-func (m *Model) holds(g wire.Ref, e *entry) bool {
-	return m.Live(g.Op) && !slices.ContainsFunc(m.revocations[g], func(r *entry) bool {
-		return m.Stands(r.ID) && !r.kept[e]
-	})
-}
-
-// Stands reports whether a revocation is in force.
-func (m *Model) Stands(id wire.ID) bool {
-	return m.Live(id) && !slices.ContainsFunc(m.withdrawals[id], func(w *entry) bool { return w.live })
 }
 
 // Beaten lists the other operations whose writes come after one of id's, in the same row.
@@ -203,6 +221,7 @@ func (m *Model) Beaten(id wire.ID) (by []wire.ID) {
 	return by
 }
 
+// A write is one change of an operation.
 type write struct {
 	*entry
 	place int
@@ -210,6 +229,7 @@ type write struct {
 
 func (w write) time() uint64 { return w.Time + w.Changes[w.place].Lift }
 
+// compare is the order of writes.
 func compare(a, b write) int {
 	return cmp.Or(cmp.Compare(a.time(), b.time()), cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID), cmp.Compare(a.place, b.place))
 }

@@ -25,7 +25,7 @@ func (m *Model) addToPolicyScope(e *entry) {
 	if rule != nil {
 		scope = rule.Scope
 	} else if len(e.Changes) == 1 && len(e.Changes[0].Sets) == 1 && len(e.Uses) == 1 {
-		scope = m.grant(e.Uses[0]).Scope
+		scope = m.Grant(e.Uses[0]).Scope
 	}
 	if !strings.HasPrefix(scope, app.PolicyScope) {
 		return

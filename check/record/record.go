@@ -44,9 +44,8 @@ const (
 	Command   Kind = "command"   // one attempt at a scenario's write Name: Status, Op, the Keys that it revokes, and what it is to leave Kept and Cancelled
 	DryRun    Kind = "dry run"   // of the command Name: Op, and that it would cancel Count (Cancelled) and revive Revived (Kept)
 	Ticket    Kind = "ticket"    // the devices with Keys showed one ticket, and Count were let in
-	Revoked   Kind = "revoked"   // from Begin to End, every replica showed the revocation of this one's key
-	Export    Kind = "export"    // a partial export was carried between two replicas: Detail if the receiver still lacks something
-	Access    Kind = "access"    // a call that has no right to the API, or a look at the files' modes: Detail if it got in
+	Excluded  Kind = "excluded"  // from Begin to End, every replica showed the revocation of this one's key
+	Verdict   Kind = "verdict"   // a scenario or an attack put the promise Name to the test by itself: Detail if it was broken
 	Quiesce   Kind = "quiesce"   // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the scenario, if any
 	Quiet     Kind = "quiet"     // faults and writes have ended: Detail if the last write failed
 	Final     Kind = "final"     // a read of every table; Count is the live query's Digest, and Name what verify found
@@ -54,10 +53,11 @@ const (
 
 // The faults that the judge must know from the rest.
 const (
-	FullDisk    = "full disk"
-	FailingSync = "failing fsync"
-	RevokedKey  = "revoked key"
-	FalseLevel  = "a liar says that it has no backlog"
+	DiskFull     = "full disk"
+	FailingSync  = "failing fsync"
+	RevokedKey   = "revoked key"
+	SuspendedKey = "a key that may have five branches"
+	FalseLevel   = "a liar says that it has no backlog"
 )
 
 // Present is the From of a read that gives "at" alone.
@@ -97,6 +97,7 @@ type Event struct {
 	Cancelled []string `json:"cancelled,omitempty"`
 	Keys      []string `json:"keys,omitempty"`
 	Revived   int      `json:"revived,omitempty"`
+	Promise   Promise  `json:"promise,omitempty"` // that an attack tests, if not the usual one
 	Delivery  string   `json:"delivery,omitempty"`
 	Heard     bool     `json:"heard,omitempty"`    // the attack's valid operations were shown
 	Refused   bool     `json:"refused,omitempty"`  // the replica counted a refusal, or hung up
@@ -104,6 +105,7 @@ type Event struct {
 
 	Seed     uint64 `json:"seed,omitempty"`
 	Replicas int    `json:"replicas,omitempty"`
+	Groups   bool   `json:"groups,omitempty"` // the database is partitioned
 	Index    int    `json:"index,omitempty"`
 }
 
@@ -167,6 +169,15 @@ func (w *Writer) Add(e Event) {
 	if w.err == nil && e.Kind != Line && e.Kind != Live && e.Kind != Op {
 		w.err = w.zip.Flush()
 	}
+}
+
+// Judge appends a Verdict. The promise was kept if broken is nil.
+func (w *Writer) Judge(p Promise, broken error) {
+	e := Event{Kind: Verdict, Name: string(p)}
+	if broken != nil {
+		e.Detail = broken.Error()
+	}
+	w.Add(e)
 }
 
 // Span begins an event now, and returns what ends it and appends it.

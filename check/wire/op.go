@@ -225,6 +225,9 @@ func (o *Op) Parts() Parts {
 // ID is the operation's id.
 func (o *Op) ID() ID { return o.Parts().ID() }
 
+// BodySize is the length of the body, as it is charged.
+func (o *Op) BodySize() int { return len(o.body(nil)) }
+
 // Prefix is the header and the parents. What follows them in the full form is the rest.
 func (o *Op) Prefix() Buffer { return o.Header.Bytes().IDs(o.Parents) }
 

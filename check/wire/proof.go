@@ -22,9 +22,9 @@ func (o *Op) SignedHeader() SignedHeader {
 
 // NewProof is the proof against a grant, with some branches of its key as the evidence.
 // The caller fills in its depth and catalog.
-func NewProof(grant Ref, branches []*Op) *Op {
+func NewProof(db ID, partition string, grant Ref, branches []*Op) *Op {
 	proof := &Op{Kind: Proof, Parents: []ID{grant.Op}, Suspends: grant}
-	proof.Header = Header{Version: Version, DB: branches[0].DB, Partition: branches[0].Partition, Author: ProofAuthor(grant), Seq: 1}
+	proof.Header = Header{Version: Version, DB: db, Partition: partition, Author: ProofAuthor(grant), Seq: 1}
 	for _, op := range branches {
 		proof.Evidence = append(proof.Evidence, op.SignedHeader())
 	}

@@ -219,7 +219,7 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	if host != "127.0.0.1" {
 		host = "0.0.0.0"
 	}
-	c.World = app.NewWorld(*seed, len(addrs))
+	c.World = app.NewWorld(*seed, len(addrs), false)
 	c.Listen = net.JoinHostPort(host, port)
 	if c.Clock, err = agent.SteadyClock(c.Out, time.Unix(*start, 0)); err != nil {
 		return err

@@ -1,0 +1,187 @@
+package model
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// A suspension is a grant in a partition, as a proof names it.
+type suspension struct {
+	grant     wire.Ref
+	partition string
+}
+
+// A Revival says that an operation became live, for the first time or again, when the model held so many.
+type Revival struct {
+	Op   *Op
+	Held int
+}
+
+// Live reports whether an operation was added and is not cancelled.
+func (m *Model) Live(id wire.ID) bool { return m.Has(id) && m.ops[id].live }
+
+// LiveSince is the Held of a live operation's latest Revival, or 0 if the operation is not live.
+func (m *Model) LiveSince(id wire.ID) int {
+	if !m.Live(id) {
+		return 0
+	}
+	return m.ops[id].liveSince
+}
+
+// Cancelled counts the operations that are not live.
+func (m *Model) Cancelled() int { return len(m.ops) - m.alive }
+
+// Stands reports whether a revocation is in force. Of any other operation, it reports whether it is live.
+func (m *Model) Stands(id wire.ID) bool {
+	return m.Live(id) && !slices.ContainsFunc(m.withdrawals[id], func(w *entry) bool { return w.live })
+}
+
+// InHistory reports whether an operation is wanted, or is an ancestor of one that is.
+func (m *Model) InHistory(id wire.ID) bool { return m.Has(id) && m.ops[id].inHistory }
+
+// Heads is the operations of the history that have no child there.
+func (m *Model) Heads() (heads []wire.ID) {
+	for e := range m.heads {
+		heads = append(heads, e.ID)
+	}
+	return heads
+}
+
+// isLive is the protocol's live(op), given the verdicts that it depends on.
+func (m *Model) isLive(e *entry) bool {
+	if e.Kind == wire.Proof {
+		return m.Live(e.Suspends.Op)
+	}
+	return !e.barred && !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.authorises(g, e) })
+}
+
+// authorises reports whether a grant is good for an operation that uses it.
+func (m *Model) authorises(g wire.Ref, e *entry) bool {
+	if !m.Live(g.Op) {
+		return false
+	}
+	kept := false
+	for _, r := range m.revocations[g] {
+		if !m.Stands(r.ID) {
+			continue
+		}
+		if !r.kept[e] && !m.waitsFor(r, e) {
+			return false
+		}
+		kept = kept || r.kept[e]
+	}
+	return kept || !m.suspended[suspension{g, e.Partition}]
+}
+
+// waitsFor reports whether a revocation has a mark that has not come, and that may turn out to keep e.
+func (m *Model) waitsFor(r, e *entry) bool {
+	return slices.ContainsFunc(r.Marks, func(mark wire.Mark) bool {
+		return m.fitting(mark) == nil && mark.Partition == e.Partition && mark.Author == e.Author && mark.Seq >= e.Seq
+	})
+}
+
+// fitting is the operation that fits a mark, or nil if the mark has not come.
+func (m *Model) fitting(mark wire.Mark) *entry {
+	if e := m.ops[mark.ID]; e != nil && e.Mark() == mark {
+		return e
+	}
+	return nil
+}
+
+// GrantIsLive reports whether a grant is neither cancelled nor revoked.
+func (m *Model) GrantIsLive(g wire.Ref) bool {
+	return m.Live(g.Op) && !slices.ContainsFunc(m.revocations[g], func(r *entry) bool { return m.Stands(r.ID) })
+}
+
+// updateCut works out what a revocation keeps, with the marks that have come.
+func (m *Model) updateCut(r *entry) {
+	keep := func(last *entry) {
+		for e := last; e != nil && !r.kept[e]; e = m.ops[e.Prev] {
+			r.kept[e] = true
+		}
+	}
+	for _, id := range r.Cut {
+		keep(m.ops[id])
+	}
+	for _, mark := range r.Marks {
+		keep(m.fitting(mark))
+	}
+}
+
+// rejudge brings e's verdict up to date, and then all that depend on it.
+func (m *Model) rejudge(e *entry) {
+	live := m.isLive(e)
+	if live == e.live {
+		return
+	}
+	e.live = live
+	if live {
+		m.alive++
+		e.liveSince = len(m.ops)
+		m.Revivals = append(m.Revivals, Revival{e.Op, e.liveSince})
+	} else {
+		m.alive--
+	}
+	m.updateHistory(e)
+	for place, r := range e.rows {
+		r.forget(write{e, place})
+	}
+	for place := range e.Grants {
+		m.rejudgeUsers(wire.Ref{Op: e.ID, Place: uint64(place)})
+	}
+	switch e.Kind {
+	case wire.Revocation:
+		m.rejudgeRevoked(e)
+	case wire.Withdrawal:
+		m.rejudgeRevoked(m.ops[e.Withdraws])
+	}
+}
+
+func (m *Model) rejudgeUsers(g wire.Ref) {
+	for _, user := range m.users[g] {
+		m.rejudge(user)
+	}
+}
+
+// rejudgeRevoked is called when a revocation has begun or ceased to stand, or when one of its marks has come.
+func (m *Model) rejudgeRevoked(r *entry) {
+	for _, g := range r.Revokes {
+		m.rejudgeUsers(g)
+	}
+	m.updateMarked(r)
+}
+
+func (m *Model) updateMarked(barrier *entry) {
+	for _, mark := range barrier.Marks {
+		if e := m.fitting(mark); e != nil {
+			m.updateHistory(e)
+		}
+	}
+}
+
+func (m *Model) isWanted(e *entry) bool {
+	return e.live || slices.ContainsFunc(m.markedBy[e.Mark()], func(barrier *entry) bool { return m.Stands(barrier.ID) })
+}
+
+// updateHistory is called when e may have become wanted, or ceased to be. It carries that down to e's ancestors.
+func (m *Model) updateHistory(e *entry) {
+	for todo := []*entry{e}; len(todo) > 0; {
+		e := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		inHistory := e.childrenInHistory > 0 || m.isWanted(e)
+		if inHistory == e.inHistory {
+			continue
+		}
+		e.inHistory = inHistory
+		for _, id := range e.Parents {
+			parent := m.ops[id]
+			if inHistory {
+				parent.childrenInHistory++
+			} else {
+				parent.childrenInHistory--
+			}
+			todo = append(todo, parent)
+		}
+	}
+}
