@@ -116,7 +116,7 @@ func (a *Agent) resume(earlier []record.Event) (started bool) {
 				a.archived[op.ID()] = true
 			}
 		case record.Write:
-			if r, err := app.ParseRequest(e.Name); err == nil && r.Boot == a.Record.Boot-1 && r.Client < writers {
+			if r, err := app.ParseRequest(e.Name); err == nil && r.Boot == a.Record.Boot-1 && r.Client != writers {
 				last[r.Client] = e
 			}
 		}

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// writers share the rate. The client with this number makes the last write, and app.DepotClient writes as much as one more.
 	writers = 4
 	readers = 3
 	// patience outlasts the replica's own timeouts.
@@ -28,6 +29,7 @@ func (a *Agent) Load(ctx context.Context) {
 	for client := range writers {
 		clients.Go(func() { a.write(ctx, client) })
 	}
+	clients.Go(func() { a.write(ctx, app.DepotClient) })
 	for client := range readers {
 		clients.Go(func() { a.read(ctx, client) })
 	}

@@ -39,6 +39,9 @@ const (
 	Tasks
 	Assignments
 	Receipts
+	GroupReceipts
+	Depots
+	Crates
 	Diary
 )
 
@@ -83,6 +86,10 @@ var Tables = []Table{
 	{Name: "tasks", Columns: []string{"org", "id", "shelter_org", "shelter"}, Key: 2, Foreign: []ForeignKey{{[]int{2, 3}, Shelters, Cascade}}},
 	{Name: "assignments", Columns: []string{"org", "task", "volunteer", "status"}, Key: 3, Foreign: []ForeignKey{{[]int{0, 1}, Tasks, Cascade}}},
 	{Name: "receipts", Columns: []string{"org", "client", "request", "writes"}, Key: 2, Counter: 3},
+	{Name: "group_receipts", Columns: []string{"org", "client", "request", "writes"}, Key: 2, Counter: 3},
+	{Name: "depots", Columns: []string{"org", "id", "name"}, Key: 2},
+	{Name: "crates", Columns: []string{"org", "id", "depot", "origin_org", "origin"}, Key: 2,
+		Foreign: []ForeignKey{{[]int{0, 2}, Depots, NoAction}, {[]int{3, 4}, Depots, SetNull}}},
 	{Name: "diary", Columns: []string{"org", "id", "body"}, Key: 2},
 }
 
@@ -164,6 +171,14 @@ func (w *World) ProofID(grant wire.Ref) wire.ID {
 	proof := wire.NewProof(w.DB, "", grant, nil)
 	w.Link(proof)
 	return proof.ID()
+}
+
+// Partition is where a group's rows of a table are.
+func (w *World) Partition(table uint64, org string) string {
+	if w.Partitioned && slices.Contains([]uint64{Tasks, Assignments, GroupReceipts, Diary}, table) {
+		return org
+	}
+	return ""
 }
 
 // Follows reports whether a replica follows a partition.

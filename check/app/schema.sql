@@ -23,14 +23,14 @@ CREATE TABLE tasks (
   shelter     TEXT NOT NULL,
   PRIMARY KEY (org, id),
   FOREIGN KEY (shelter_org, shelter) REFERENCES shelters ON DELETE CASCADE
-);
+) /* by group */;
 
 CREATE TABLE assignments (
   org TEXT, task TEXT, volunteer TEXT,
   status TEXT NOT NULL CHECK (status IN ('assigned', 'accepted', 'done')),
   PRIMARY KEY (org, task, volunteer),
   FOREIGN KEY (org, task) REFERENCES tasks ON DELETE CASCADE
-);
+) /* by group */;
 
 -- Every transaction leaves its request's id in its client's row.
 CREATE TABLE receipts (
@@ -40,12 +40,37 @@ CREATE TABLE receipts (
   PRIMARY KEY (org, client)
 );
 
+-- The same, for a transaction in a group.
+CREATE TABLE group_receipts (
+  org TEXT, client TEXT,
+  request TEXT NOT NULL,
+  writes  COUNTER,
+  PRIMARY KEY (org, client)
+) /* by group */;
+
+-- These two have the other kinds of foreign key.
+CREATE TABLE depots (
+  org TEXT, id TEXT,
+  name TEXT NOT NULL,
+  PRIMARY KEY (org, id)
+);
+
+CREATE TABLE crates (
+  org TEXT, id TEXT,
+  depot      TEXT NOT NULL,
+  origin_org TEXT,
+  origin     TEXT,
+  PRIMARY KEY (org, id),
+  FOREIGN KEY (org, depot) REFERENCES depots,
+  FOREIGN KEY (origin_org, origin) REFERENCES depots ON DELETE SET NULL
+);
+
 -- The one table that grows.
 CREATE TABLE diary (
   org TEXT, id TEXT,
   body TEXT NOT NULL,
   PRIMARY KEY (org, id)
-);
+) /* by group */;
 
 CREATE POLICY manage ON shelters USING (has_role('coordinator', org));
 CREATE POLICY report ON shelters FOR UPDATE OF occupancy, note
@@ -55,6 +80,9 @@ CREATE POLICY manage ON assignments USING (has_role('coordinator', org));
 CREATE POLICY respond ON assignments FOR UPDATE OF status
   USING (volunteer = author() AND has_role('volunteer', org)) WITH CHECK (status <> 'assigned');
 CREATE POLICY manage ON receipts USING (has_role('lead', org));
+CREATE POLICY manage ON group_receipts USING (has_role('lead', org));
+CREATE POLICY manage ON depots USING (has_role('lead', org));
+CREATE POLICY manage ON crates USING (has_role('lead', org));
 CREATE POLICY manage ON diary USING (has_role('volunteer', org));
 CREATE POLICY learn ON tasks USING (has_role('trainee', org));
 CREATE POLICY learn ON diary USING (has_role('trainee', org));

@@ -38,24 +38,54 @@ const insertShelter = "INSERT INTO shelters (org, id, name, lat, beds, reserved,
 // Shelter picks a shelter's id.
 func Shelter(rng *rand.Rand) string { return fmt.Sprint("s", rng.IntN(4)) }
 
+// DepotClient is the client that writes the depots and crates. The others write the rest.
+const DepotClient = 5
+
 // Transaction makes up a request's statements. The first writes its receipt,
 // so a transaction that is saved in part, or twice, leaves a trace.
 func (w *World) Transaction(r Request) Transaction {
 	rng := rand.New(rand.NewPCG(w.Seed, uint64(r.Replica)<<52|uint64(r.Client)<<44|uint64(r.Boot)<<32|uint64(r.N)))
-	org := Org(r.Replica)
-	id := r.String()
+	var t Transaction
+	table := uint64(Depots)
+	if r.Client == DepotClient {
+		t.writeDepots(r, rng)
+	} else {
+		table = t.writeShelters(r, rng)
+	}
+	inGroup := w.Partition(table, Org(r.Replica)) != ""
+	if w.Partitioned && r.N > 0 && rng.IntN(50) == 0 {
+		t.Refused = true // It crosses partitions.
+		t.do("INSERT INTO diary VALUES (?, ?, 'crossing')", Org(r.Replica), "x"+r.String())
+		t.do("INSERT INTO depots VALUES (?, ?, 'crossing')", Org(r.Replica), r.String())
+	}
+	receipts := "receipts"
+	if inGroup {
+		receipts = "group_receipts"
+	}
+	receipt := Statement{
+		SQL:    "INSERT INTO " + receipts + " VALUES (?, ?, ?, 1) ON CONFLICT DO UPDATE SET request = excluded.request, writes = writes + 1",
+		Params: []any{Org(r.Replica), fmt.Sprint(r.Replica, ".", r.Client), r.String()},
+	}
+	t.Statements = append([]Statement{receipt}, t.Statements...)
+	return t
+}
+
+func (t *Transaction) do(sql string, params ...any) {
+	t.Statements = append(t.Statements, Statement{sql, params})
+}
+
+// writeShelters returns the first table that it writes.
+func (t *Transaction) writeShelters(r Request, rng *rand.Rand) (table uint64) {
+	org, id := Org(r.Replica), r.String()
 	shelter := Shelter(rng)
 	task := fmt.Sprint("t", rng.IntN(3))
-	var t Transaction
-	do := func(sql string, params ...any) { t.Statements = append(t.Statements, Statement{sql, params}) }
 	update := func(set string, value any) {
-		do("UPDATE shelters SET "+set+" WHERE org = ? AND id = ?", value, org, shelter)
+		t.do("UPDATE shelters SET "+set+" WHERE org = ? AND id = ?", value, org, shelter)
 	}
-	do("INSERT INTO receipts VALUES (?, ?, ?, 1) ON CONFLICT DO UPDATE SET request = excluded.request, writes = writes + 1",
-		org, fmt.Sprint(r.Replica, ".", r.Client), id)
 	switch n := rng.IntN(100); {
 	case r.N == 0 || n < 15:
-		do("INSERT INTO diary VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET body = excluded.body", org, id, strings.Repeat("water ", rng.IntN(60)))
+		t.do("INSERT INTO diary VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET body = excluded.body", org, id, strings.Repeat("water ", rng.IntN(60)))
+		return Diary
 	case n < 35:
 		t.Adds = 1 + rng.Int64N(9)
 		update("occupancy = occupancy + ?", t.Adds)
@@ -68,35 +98,69 @@ func (w *World) Transaction(r Request) Transaction {
 	case n < 58:
 		update("note = ?", id)
 	case n < 72:
-		do(insertShelter+"(?, ?, ?, ?, ?, 0, 1) ON CONFLICT DO UPDATE SET name = excluded.name",
+		t.do(insertShelter+"(?, ?, ?, ?, ?, 0, 1) ON CONFLICT DO UPDATE SET name = excluded.name",
 			org, shelter, id, float64(rng.IntN(90))+0.5, rng.IntN(50))
 	case n < 74:
-		do("DELETE FROM shelters WHERE org = ? AND id = ?", org, shelter)
+		t.do("DELETE FROM shelters WHERE org = ? AND id = ?", org, shelter)
 	case n < 88:
 		t.MayClash = true
-		do("INSERT INTO tasks VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET shelter_org = excluded.shelter_org, shelter = excluded.shelter",
+		t.do("INSERT INTO tasks VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET shelter_org = excluded.shelter_org, shelter = excluded.shelter",
 			org, task, Org(rng.IntN(2)), shelter)
-		do("INSERT INTO assignments VALUES (?, ?, ?, 'assigned') ON CONFLICT DO UPDATE SET status = 'done'", org, task, fmt.Sprint("v", rng.IntN(2)))
+		t.do("INSERT INTO assignments VALUES (?, ?, ?, 'assigned') ON CONFLICT DO UPDATE SET status = 'done'", org, task, fmt.Sprint("v", rng.IntN(2)))
+		return Tasks
 	case n < 90:
-		do("DELETE FROM tasks WHERE org = ? AND id = ?", org, task)
+		t.do("DELETE FROM tasks WHERE org = ? AND id = ?", org, task)
+		return Tasks
 	case n < 94:
 		t.Refused = true
-		do("INSERT INTO diary VALUES (?, ?, 'not ours')", Org(r.Replica+1), id)
+		t.do("INSERT INTO diary VALUES (?, ?, 'not ours')", Org(r.Replica+1), id)
+		return Diary
 	case n < 98:
 		t.Refused = true
-		do(insertShelter+"(?, ?, 'overbooked', 0.5, 1, 2, 0)", org, id)
+		t.do(insertShelter+"(?, ?, 'overbooked', 0.5, 1, 2, 0)", org, id)
 	default:
 		t.Refused = true
-		do("INSERT INTO nowhere VALUES (?)", id)
+		t.do("INSERT INTO nowhere VALUES (?)", id)
 	}
-	return t
+	return Shelters
+}
+
+// writeDepots deletes, replaces and reuses the keys of parents, while other replicas give them children.
+func (t *Transaction) writeDepots(r Request, rng *rand.Rand) {
+	org := Org(r.Replica)
+	anyDepot := func() string { return fmt.Sprint("d", rng.IntN(2)) }
+	depot, crate := anyDepot(), fmt.Sprint("c", rng.IntN(3))
+	switch n := rng.IntN(100); {
+	case n < 20:
+		t.do("INSERT INTO depots VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET name = excluded.name", org, depot, r.String())
+	case n < 30:
+		t.do("REPLACE INTO depots VALUES (?, ?, ?)", org, depot, r.String())
+	case n < 60:
+		t.MayClash = true
+		t.do("INSERT INTO crates VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET depot = excluded.depot", org, crate, depot, Org(rng.IntN(2)), anyDepot())
+	case n < 80:
+		t.MayClash = true
+		t.do("UPDATE crates SET origin_org = ?, origin = ? WHERE org = ? AND id = ?", Org(rng.IntN(2)), depot, org, crate)
+	case n < 88:
+		t.do("DELETE FROM crates WHERE org = ? AND depot = ?", org, depot)
+		t.do("DELETE FROM depots WHERE org = ? AND id = ?", org, depot)
+	case n < 94:
+		t.MayClash = true
+		t.do("DELETE FROM depots WHERE org = ? AND id = ?", org, depot)
+	default:
+		t.Refused = true
+		t.do("INSERT INTO crates VALUES (?, ?, 'nowhere', NULL, NULL)", org, r.String())
+	}
 }
 
 // Receipt is the id of the request that an operation came from, if any.
 func Receipt(op *wire.Op) string {
 	for _, c := range op.Changes {
+		if c.Table != Receipts && c.Table != GroupReceipts {
+			continue
+		}
 		for _, s := range c.Sets {
-			if id, ok := s.Value.(string); ok && c.Table == Receipts && s.Column == 2 {
+			if id, ok := s.Value.(string); ok && s.Column == 2 {
 				return id
 			}
 		}
