@@ -15,6 +15,8 @@ type (
 	// key's operations up to KeepThrough stay, or those received by Since, or
 	// with KeepNone none. By default, all that are visible here stay.
 	Revocation = replica.Revocation
+	// A Rename gives the device with a Key a Name.
+	Rename = replica.Rename
 	// An Action changes who may do what. Exactly one of its fields is set.
 	Action = replica.Action
 	// An Effect is what an Action would do.
@@ -45,6 +47,9 @@ func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
 // DryRun says what Do would do now, and writes nothing.
 func (db *DB) DryRun(ctx context.Context, a Action) (Effect, error) {
 	effect, err := db.node.Load().DryRun(ctx, a)
+	var names nameSlots
+	names.addGrants(effect.Grants)
+	names.fill(ctx, db)
 	return effect, db.wrap(err)
 }
 

@@ -53,20 +53,37 @@ func (db *DB) FindKey(prefix string) (Key, error) {
 
 // Op looks up an operation.
 func (db *DB) Op(ctx context.Context, id ID) (Op, error) {
-	o, err := db.node.Load().Op(ctx, id)
-	return o, db.wrap(err)
+	e, err := db.Explain(ctx, id)
+	return e.Info, err
 }
 
 // Explain says who wrote an operation, what it changed, under which chain of
 // grants, and why it is cancelled if it is.
 func (db *DB) Explain(ctx context.Context, id ID) (Explanation, error) {
 	e, err := db.node.Load().Explain(ctx, id)
-	return e, db.wrap(err)
+	if err != nil {
+		return e, db.wrap(err)
+	}
+	var names nameSlots
+	names.add(e.Author, &e.AuthorName)
+	for _, chain := range e.Chains {
+		names.addGrants(chain)
+	}
+	for i := range e.Grants {
+		names.add(e.Grants[i].Key, &e.Grants[i].Name)
+	}
+	names.fill(ctx, db)
+	return e, nil
 }
 
 // Log lists operations, newest first.
 func (db *DB) Log(ctx context.Context, f LogFilter) (LogPage, error) {
 	page, err := db.node.Load().Log(ctx, f)
+	var names nameSlots
+	for i := range page.Ops {
+		names.add(page.Ops[i].Author, &page.Ops[i].AuthorName)
+	}
+	names.fill(ctx, db)
 	return page, db.wrap(err)
 }
 
@@ -78,6 +95,11 @@ func (db *DB) History(ctx context.Context, table string, key ...any) ([]RowWrite
 		return nil, err
 	}
 	writes, err := db.node.Load().History(ctx, table, bound.Params)
+	var names nameSlots
+	for i := range writes {
+		names.add(writes[i].Author, &writes[i].AuthorName)
+	}
+	names.fill(ctx, db)
 	return writes, db.wrap(err)
 }
 

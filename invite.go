@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/store/replica"
+
 	"tidewatch.example/tidewatch/internal/node/invite"
 )
 
@@ -102,7 +104,14 @@ func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}
+	names, err := db.Names(ctx, r.Key)
+	if err != nil {
+		return Result{}, Ticket{}, err
+	}
 	offer := invite.Offer{Rights: rights, Label: "replaces " + r.Key.Short(), Replaces: r.Key}
+	if replica.CheckName(names[r.Key]) == nil { // a liar may have written one that will not do
+		offer.Name = names[r.Key]
+	}
 	t, err := n.Invite(ctx, offer, r.Life, r.Addrs)
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)

@@ -232,6 +232,12 @@ type (
 // Status reports the replica's position, state hash and peers.
 func (db *DB) Status() (Status, error) {
 	s, err := db.node.Load().Status()
+	var names nameSlots
+	names.add(s.Key, &s.Name)
+	for i := range s.Peers {
+		names.add(s.Peers[i].Key, &s.Peers[i].Name)
+	}
+	names.fill(db.life, db)
 	return s, db.wrap(err)
 }
 

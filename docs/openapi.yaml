@@ -104,6 +104,25 @@ paths:
         "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/names:
+    get:
+      operationId: named
+      summary: Find the devices that bear a name.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Namesakes"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: rename
+      summary: Give a device a name, or correct it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RenameRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/invites/{ticket}:
     delete:
       operationId: voidTicket
@@ -569,12 +588,36 @@ components:
         key: {$ref: "#/components/schemas/Prefix"}
         role: {type: string}
         scope: {type: string}
+        name: {type: string}
+    RenameRequest:
+      allOf:
+        - {$ref: "#/components/schemas/ActionOptions"}
+        - type: object
+          required: [key, name]
+          properties:
+            key: {$ref: "#/components/schemas/Prefix"}
+            name: {type: string}
+    Namesakes:
+      type: object
+      required: [devices]
+      properties:
+        devices:
+          type: array
+          items:
+            allOf:
+              - {$ref: "#/components/schemas/Grant"}
+              - type: object
+                required: [status, named_by]
+                properties:
+                  status: {type: string, enum: [live, revoked, cancelled]}
+                  named_by: {$ref: "#/components/schemas/Hex"}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:
         - {$ref: "#/components/schemas/ActionOptions"}
         - type: object
           properties:
+            name: {type: string}
             key: {$ref: "#/components/schemas/Prefix"}
             role: {type: string}
             scope: {type: string}
@@ -714,6 +757,7 @@ components:
       type: object
       required: [key, role, scope]
       properties:
+        name: {type: string}
         key: {$ref: "#/components/schemas/Hex"}
         role: {type: string}
         scope: {type: string}
@@ -831,6 +875,7 @@ components:
       type: object
       required: [op, author, seq, kind, status, position, time_ms, received_ms, summary]
       properties:
+        author_name: {type: string}
         op: {$ref: "#/components/schemas/Hex"}
         author: {$ref: "#/components/schemas/Hex"}
         seq: {type: integer, format: int64}
@@ -975,6 +1020,7 @@ components:
       type: object
       required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
       properties:
+        name: {type: string}
         db: {$ref: "#/components/schemas/Hex"}
         key: {$ref: "#/components/schemas/Hex"}
         ready: {type: boolean}
@@ -997,6 +1043,7 @@ components:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]
       properties:
+        name: {type: string}
         key: {$ref: "#/components/schemas/Hex"}
         addr: {type: string}
         bytes_in: {type: integer, format: int64}

@@ -301,7 +301,9 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 		c.call(a, 200, call, `{%s, "dry_run": true}`, body)
 		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).At("op")
 	}
-	act("POST /v1/grants", "%s", grant)
+	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
+	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
+	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)
 	c.call(a, 200, "POST /v1/grants", `{"grants": [{%s}]}`, grant)
 	act("POST /v1/schema", `"schema": %q`, schema)
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)

@@ -104,6 +104,7 @@ func (s *server) readRoutes() []route {
 		{"POST /v1/streams/{stream}", call(s.editShared)},
 
 		{"GET /v1/schema", get(s.schema)},
+		{"GET /v1/names", get(s.named)},
 		{"GET /v1/catalog", get(s.catalog)},
 		{"GET /v1/ops/{op}", get(s.op)},
 		{"GET /v1/ops/{op}/explain", get(s.explain)},
@@ -123,6 +124,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/execute", call(s.execute)},
 
 		{"POST /v1/grants", call(s.grant)},
+		{"POST /v1/names", call(s.rename)},
 		{"POST /v1/invites", call(s.invite)},
 		{"GET /v1/invites", get(s.tickets)},
 		{"DELETE /v1/invites/{ticket}", get(s.voidTicket)},

@@ -44,6 +44,7 @@ type grant struct {
 	Key   string `json:"key"`
 	Role  string `json:"role"`
 	Scope string `json:"scope"`
+	Name  string `json:"name"`
 }
 
 type grantRequest struct {
@@ -62,7 +63,7 @@ func (s *server) resolveGrants(in []grant) ([]tidewatch.Grant, error) {
 		if err != nil {
 			return nil, err
 		}
-		grants = append(grants, tidewatch.Grant{Key: key, Role: g.Role, Scope: g.Scope})
+		grants = append(grants, tidewatch.Grant{Key: key, Role: g.Role, Scope: g.Scope, Name: g.Name})
 	}
 	return grants, nil
 }
@@ -76,6 +77,34 @@ func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
 		return nil, err
 	}
 	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
+}
+
+type renameRequest struct {
+	Key  string `json:"key"`
+	Name string `json:"name"`
+	actionOptions
+}
+
+func (s *server) rename(r *http.Request, in renameRequest) (any, error) {
+	key, err := s.db.FindKey(in.Key)
+	if err != nil {
+		return nil, err
+	}
+	return s.act(r, tidewatch.Action{Rename: &tidewatch.Rename{Key: key, Name: in.Name}}, in.actionOptions)
+}
+
+// Namesakes is the answer of GET /v1/names.
+type Namesakes struct {
+	Devices []tidewatch.Namesake `json:"devices"`
+}
+
+func (s *server) named(r *http.Request) (any, error) {
+	name := r.URL.Query().Get("name")
+	if name == "" {
+		return nil, badRequest("give ?name=NAME; to list all names, query tidewatch_grants")
+	}
+	found, err := s.db.Named(r.Context(), name)
+	return Namesakes{found}, err
 }
 
 type revocation struct {

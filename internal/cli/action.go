@@ -24,6 +24,8 @@ import (
 // out by itself (direct), or proposes it to the founders (proposeCommand).
 type action struct {
 	cmd *cobra.Command
+	// onDevice says that the first argument is a device, by its key or its name.
+	onDevice bool
 	// ask, if set, lets a person fill in what the flags left open.
 	ask     func(ctx context.Context) error
 	request func(args []string) (request, error)
@@ -72,8 +74,13 @@ func (r request) dryRun(ctx context.Context, c *client.Client) (dryRun, error) {
 }
 
 // complete makes the request, first asking for what is missing if it may.
-func (a action) complete(ctx context.Context, args []string, mayAsk bool) (request, error) {
-	if a.ask != nil && mayAsk && terminal.CanAsk() {
+func (g *globals) complete(ctx context.Context, c *client.Client, a action, args []string, mayAsk bool) (_ request, err error) {
+	if a.onDevice {
+		if args[0], err = g.findTarget(ctx, c, args[0]); err != nil {
+			return request{}, err
+		}
+	}
+	if a.ask != nil && mayAsk && !g.json && terminal.CanAsk() {
 		if err := a.ask(ctx); err != nil {
 			return request{}, err
 		}
@@ -89,7 +96,7 @@ func direct(g *globals, define func() action) *cobra.Command {
 		a.cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	}
 	a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {
-		r, err := a.complete(ctx, args, !yes && !g.json)
+		r, err := g.complete(ctx, c, a, args, !yes)
 		if err != nil {
 			return err
 		}
@@ -159,17 +166,20 @@ func (r request) pinCut(now time.Time) {
 }
 
 func grantAction() action {
+	cmd := &cobra.Command{
+		Use:   "grant DEVICE ROLE SCOPE",
+		Short: "Give a device a role",
+		Long: `Give a device a role within a scope; '*' is every scope. A new device prints its key
+with id. For one that can reach this device, invite is easier.`,
+		Example: "  tidewatch grant $(tidewatch id --dir phone) volunteer north --name Vera",
+		Args:    takes(3, 3),
+	}
+	name := cmd.Flags().String("name", "", "what to call the device")
 	return action{
-		cmd: &cobra.Command{
-			Use:   "grant KEY ROLE SCOPE",
-			Short: "Give a device a role",
-			Long: `Give the device with this key a role within a scope; '*' is every scope. The device
-prints its key with id. For a device that can reach this one, invite is easier.`,
-			Example: "  tidewatch grant $(tidewatch id --dir phone) volunteer north",
-			Args:    takes(3, 3),
-		},
+		cmd:      cmd,
+		onDevice: true,
 		request: func(args []string) (request, error) {
-			body := client.Object{"key": args[0], "role": args[1], "scope": args[2]}
+			body := client.Object{"key": args[0], "role": args[1], "scope": args[2], "name": *name}
 			return request{http.MethodPost, "/v1/grants", body, client.Object{"grants": []any{body}}}, nil
 		},
 		done: "Granted, by operation %s.",
@@ -231,7 +241,7 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	section("Revocations that would change. One that is no longer live lets its key back in:", len(e.Revocations), revocations)
 	grants := terminal.NewTable("key", "role", "scope", "becomes")
 	for _, g := range e.Grants {
-		grants.Add(g.Key.Short(), g.Role, g.Scope, g.Status)
+		grants.Add(who(g.Key, g.Name), g.Role, g.Scope, g.Status)
 	}
 	section("Grants that would change:", len(e.Grants), grants)
 	steps := terminal.NewTable()
@@ -260,7 +270,7 @@ func sample(ctx context.Context, c *client.Client, ids []tidewatch.ID, total int
 		if o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+id.String()); err != nil {
 			t.Add(id.Short())
 		} else {
-			t.Add(id.Short(), clock(o.ReceivedMs), "by "+o.Author.Short(), o.Summary)
+			t.Add(id.Short(), clock(o.ReceivedMs), "by "+who(o.Author, o.AuthorName), o.Summary)
 		}
 	}
 	if more := total - len(ids); more > 0 {

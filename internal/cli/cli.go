@@ -55,7 +55,8 @@ func rootCommand(g *globals) *cobra.Command {
 		Short: "A SQL database on every device, synced between peers that need not trust each other",
 		Long: `Tidewatch keeps a SQL database on every device, synced between peers that need not
 trust each other. Every command works whether or not serve is running on its folder.
-A key or an operation that the replica knows may be given by its first few digits.`,
+A key or an operation that the replica knows may be given by its first few digits,
+and a device by its name.`,
 		Example: `  tidewatch demo                          see it work
   tidewatch init --schema app.sql         found a database
   tidewatch serve                         keep it in sync
@@ -82,7 +83,7 @@ A key or an operation that the replica knows may be given by its first few digit
 	}
 	group("Getting started:", demoCommand(g), initCommand(g), idCommand(g), serveCommand(g), syncCommand(g), inviteCommand(g), joinCommand(g))
 	group("Data:", sqlCommand(g), consoleCommand(g), appCommand(g), tokenCommand(g), schemaCommand(g), direct(g, migrateAction))
-	group("Who may do what:", direct(g, grantAction), ticketsCommand(g), direct(g, revokeAction), direct(g, unrevokeAction), replaceCommand(g),
+	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, renameAction), ticketsCommand(g), direct(g, revokeAction), direct(g, unrevokeAction), replaceCommand(g),
 		proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
 	group("Without a network:", exportCommand(g), importCommand(g), holdingsCommand(g))

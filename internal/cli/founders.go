@@ -39,7 +39,7 @@ which needs only their keys. Then any member gives the file to submit.`,
 			if file == "" {
 				return usageError(a.cmd, errors.New("name the proposal's file with --out"))
 			}
-			r, err := a.complete(ctx, args, !g.json)
+			r, err := g.complete(ctx, c, a, args, true)
 			if err != nil {
 				return err
 			}

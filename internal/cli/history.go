@@ -43,7 +43,11 @@ func logCommand(g *globals) *cobra.Command {
 		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
 			query := url.Values{"table": {table}, "status": {status}}
 			if author != "" {
-				query.Set("author", author)
+				key, _, err := findDevice(ctx, c, author)
+				if err != nil {
+					return err
+				}
+				query.Set("author", key)
 			}
 			if err := setRow(ctx, c, query, row); err != nil {
 				return err
@@ -56,7 +60,7 @@ func logCommand(g *globals) *cobra.Command {
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&author, "author", "", "only those by this `key`")
+	flags.StringVar(&author, "author", "", "only those by this `device`, given by its key or its name")
 	flags.StringVar(&table, "table", "", "only those that write to this `table`")
 	flags.StringSliceVar(&row, "row", nil, "and to the row with these `values` in its primary key")
 	flags.StringVar(&status, "status", "", "only those that are live, or cancelled")
@@ -86,7 +90,7 @@ func readLog(ctx context.Context, c *client.Client, query url.Values, before int
 func (g *globals) printLog(page tidewatch.LogPage) {
 	t := terminal.NewTable("operation", "received", "author", "status", "what")
 	for _, e := range page.Ops {
-		t.Add(e.Op.Short(), clock(e.ReceivedMs), e.Author.Short(), string(e.Status), e.Summary)
+		t.Add(e.Op.Short(), clock(e.ReceivedMs), who(e.Author, e.AuthorName), string(e.Status), e.Summary)
 	}
 	t.Print(g.out, "")
 	if page.Next != 0 {
@@ -180,7 +184,7 @@ func (g *globals) printHistory(writes []tidewatch.RowWrite) {
 		for _, s := range w.Sets {
 			words = append(words, star[s.Won]+spellSet(s.Set))
 		}
-		t.Add(w.Op.Short(), clock(w.ReceivedMs), w.Author.Short(), string(w.Status), strings.Join(words, " "))
+		t.Add(w.Op.Short(), clock(w.ReceivedMs), who(w.Author, w.AuthorName), string(w.Status), strings.Join(words, " "))
 	}
 	t.Print(g.out, "")
 	g.printf("A star marks what counts now.\n")
@@ -213,6 +217,9 @@ func (g *globals) printExplanation(e tidewatch.Explanation) {
 	t := terminal.NewTable()
 	t.Add("operation", e.Op.String())
 	t.Add("author", e.Author.String())
+	if e.AuthorName != "" {
+		t.Add("named", e.AuthorName)
+	}
 	t.Add("sequence", fmt.Sprint(e.Seq))
 	t.Add("written", clock(e.TimeMs)+", by its author's clock")
 	t.Add("received", clock(e.ReceivedMs))
@@ -235,7 +242,7 @@ func (g *globals) printExplanation(e tidewatch.Explanation) {
 			if grant.Key == (tidewatch.Key{}) {
 				grants.Add("founder")
 			} else {
-				grants.Add(grant.Role+" in "+grant.Scope, "to "+grant.Key.Short(), "by "+grant.Granter.Short(), "in operation "+grant.Op.Short(), grant.Status)
+				grants.Add(grant.Role+" in "+grant.Scope, "to "+who(grant.Key, grant.Name), "by "+grant.Granter.Short(), "in operation "+grant.Op.Short(), grant.Status)
 			}
 		}
 		grants.Print(g.out, "  ")

@@ -91,9 +91,9 @@ assignments. The cut is chosen as for revoke.`,
 	}
 	cut, ticket := addCutFlags(cmd), addTicketFlags(cmd)
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
-	revoke := action{ask: cut.ask, request: cut.request}
+	revoke := action{onDevice: true, ask: cut.ask, request: cut.request}
 	cmd.RunE = g.listening(func(ctx context.Context, c *client.Client, args []string) error {
-		r, err := revoke.complete(ctx, args, !*yes && !g.json)
+		r, err := g.complete(ctx, c, revoke, args, !*yes)
 		if err != nil {
 			return err
 		}

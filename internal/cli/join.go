@@ -74,7 +74,7 @@ func (g *globals) join(ctx context.Context, t tidewatch.Ticket, name string, add
 	}
 	return g.show(e, func() {
 		g.printf("Joined the database %s as %s in %s, with the key %s. It holds %s.\n",
-			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), e.Key.Short(), terminal.Count(s.Position, "operation"))
+			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), terminal.Line(who(e.Key, e.Name)), terminal.Count(s.Position, "operation"))
 		if c.Local != nil {
 			g.printf("To stay in sync, run tidewatch serve.\n")
 		}

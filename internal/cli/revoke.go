@@ -33,11 +33,12 @@ leaving. It then shows what would be cancelled.`,
 	}
 	cut := addCutFlags(cmd)
 	return action{
-		cmd:     cmd,
-		ask:     cut.ask,
-		request: cut.request,
-		caution: askIfAble,
-		done:    "Revoked. To take it back: tidewatch unrevoke %s",
+		cmd:      cmd,
+		onDevice: true,
+		ask:      cut.ask,
+		request:  cut.request,
+		caution:  askIfAble,
+		done:     "Revoked. To take it back: tidewatch unrevoke %s",
 	}
 }
 

@@ -35,6 +35,9 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 		t.Add("database", s.DB.String())
 	}
 	t.Add("key", s.Key.String())
+	if s.Name != "" {
+		t.Add("name", s.Name)
+	}
 	t.Add("state", stateOf(s, served))
 	if s.Behind > 0 {
 		t.Add("syncing", terminal.Progress(s.Position, syncedShare(s), s.SecondsLeft))
@@ -64,7 +67,7 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	if len(s.Peers) > 0 {
 		peers := terminal.NewTable("key", "address", "received", "sent", "state")
 		for _, p := range s.Peers {
-			peers.Add(p.Key.Short(), p.Addr, terminal.Bytes(p.BytesIn), terminal.Bytes(p.BytesOut), peerState(p))
+			peers.Add(who(p.Key, p.Name), p.Addr, terminal.Bytes(p.BytesIn), terminal.Bytes(p.BytesOut), peerState(p))
 		}
 		peers.Print(g.out, "  ")
 	}

@@ -91,7 +91,7 @@ func (n *Node) draftTicket(now time.Time, offer invite.Offer, addrs []string) (i
 
 func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {
 	for _, right := range offer.Rights {
-		a.Grants = append(a.Grants, replica.Grant{Key: key, Role: right.Role, Scope: right.Scope})
+		a.Grants = append(a.Grants, replica.Grant{Key: key, Role: right.Role, Scope: right.Scope, Name: offer.Name})
 	}
 	return a
 }
@@ -104,6 +104,9 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 	}
 	copy(secret[:], request)
 	name := string(request[len(secret):])
+	if replica.CheckName(name) != nil {
+		name = "" // an honest device has checked it
+	}
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
 		return n.invites.Redeem(time.Now(), secret, peer, name, n.honour)
 	})
@@ -131,7 +134,7 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		if c.Inherited && !n.readiness.get().whole() {
 			return invite.ErrCutOff
 		}
-		result, err := n.replica.StageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
+		result, err := n.stageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
 		if err == nil {
 			made, to = *result.Op, c.Key
 		}
@@ -173,6 +176,9 @@ func (n *Node) Join(ctx context.Context, t invite.Ticket, name string) (invite.E
 	return call(ctx, n, func(ctx context.Context) (e invite.Enrolment, err error) {
 		if db := n.db(); db != t.DB {
 			return e, fmt.Errorf("%w: the ticket is for the database %s, and this replica is of %s", replica.ErrBadRequest, t.DB.Short(), db.Short())
+		}
+		if err := replica.CheckName(name); err != nil && name != "" {
+			return e, err
 		}
 		if t.Inviter == n.key {
 			return e, fmt.Errorf("%w: this device issued the ticket; use it on the new device", replica.ErrBadRequest)

@@ -13,6 +13,7 @@ import (
 type Status struct {
 	DB     op.ID  `json:"db"`
 	Key    op.Key `json:"key"`
+	Name   string `json:"name,omitempty"` // left to the caller, as a peer's is
 	Ready  bool   `json:"ready"`
 	Synced bool   `json:"synced"`
 	// Reason says why it is not ready, or that it lacks what was cut from a damaged log.
@@ -43,6 +44,7 @@ type Status struct {
 // A Peer is the other end of a link.
 type Peer struct {
 	Key      op.Key `json:"key"`
+	Name     string `json:"name,omitempty"`
 	Addr     string `json:"addr"`
 	BytesIn  uint64 `json:"bytes_in"`
 	BytesOut uint64 `json:"bytes_out"`
@@ -105,7 +107,7 @@ func (n *Node) describePeers() []Peer {
 	for _, p := range n.gossip.Peers() {
 		link := n.links[p.Link]
 		in, out := link.Bytes()
-		peers = append(peers, Peer{p.Key, link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Refusal})
+		peers = append(peers, Peer{p.Key, "", link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Refusal})
 	}
 	return peers
 }

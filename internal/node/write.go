@@ -304,7 +304,7 @@ func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, er
 // Do carries out an action.
 func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
 	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Result, error) {
-		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.replica.StageAction(now, a) })
+		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.stageAction(now, a) })
 	})
 }
 

@@ -110,6 +110,17 @@ export class Tidewatch {
     return this.#act({ grants: [grants].flat() }, options);
   }
 
+  /** Gives a device a name, or corrects it. */
+  rename(key: T.Key, name: string, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
+    requestId ||= newRequestId();
+    return this.#transport.call({ method: "POST", path: "/v1/names", body: { key, name, after, request_id: requestId }, signal, requestId });
+  }
+
+  /** Finds the devices that bear a name, and says who named each. */
+  async named(name: string, options?: T.CallOptions): Promise<T.Namesake[]> {
+    return (await this.#get<{ devices: T.Namesake[] }>("/v1/names", options, { name })).devices;
+  }
+
   /** Ends a device's grants, and cancels what it did beyond the cut. */
   revoke(revocation: T.Revocation, options?: T.WriteOptions): Promise<T.Written> {
     return this.#act({ revoke: revocation }, options);

@@ -93,6 +93,8 @@ export interface Grant {
   role: string;
   /** `*` is every scope. */
   scope: string;
+  /** What its holder is called. That is only a claim, by whoever wrote it. */
+  name?: string;
 }
 
 /** Which of a revoked key's operations stay. With none of these, all that are at this replica now. */
@@ -104,6 +106,11 @@ export type Cut =
 export type Revocation = { key: Key } & Cut;
 
 export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
+
+export interface Namesake extends Required<Grant> {
+  status: GrantState["status"];
+  named_by: Key;
+}
 
 export interface GrantState extends Grant {
   id: Id;
@@ -127,6 +134,7 @@ export interface Effect {
 export interface Entry {
   op: Id;
   author: Key;
+  author_name?: string;
   seq: number;
   kind: "rows" | "grants" | "revocation" | "withdrawal" | "schema" | "merge" | "genesis";
   status: OpStatus;
@@ -190,6 +198,7 @@ export interface Catalog {
 
 export interface Peer {
   key: Key;
+  name?: string;
   addr: string;
   bytes_in: number;
   bytes_out: number;
@@ -203,6 +212,7 @@ export interface Peer {
 export interface Status {
   db: Id;
   key: Key;
+  name?: string;
   ready: boolean;
   synced: boolean;
   reason?: string;

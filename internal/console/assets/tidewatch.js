@@ -469,6 +469,15 @@ var Tidewatch = class {
   grant(grants, options) {
     return this.#act({ grants: [grants].flat() }, options);
   }
+  /** Gives a device a name, or corrects it. */
+  rename(key, name, { after, signal, requestId } = {}) {
+    requestId ||= newRequestId();
+    return this.#transport.call({ method: "POST", path: "/v1/names", body: { key, name, after, request_id: requestId }, signal, requestId });
+  }
+  /** Finds the devices that bear a name, and says who named each. */
+  async named(name, options) {
+    return (await this.#get("/v1/names", options, { name })).devices;
+  }
   /** Ends a device's grants, and cancels what it did beyond the cut. */
   revoke(revocation, options) {
     return this.#act({ revoke: revocation }, options);

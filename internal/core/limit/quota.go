@@ -119,6 +119,7 @@ const (
 	SearchedOps    = 1 << 20                // looked at for one page of the log
 	StatementTime  = 10 * time.Second       // one query, or one transaction's SQL
 	PastViewTime   = time.Minute            // building a past view's tables
+	NamesTime      = time.Second            // looking up devices' names, after which keys stand alone
 	AfterWait      = 10 * time.Second       // for the operations named in "after"
 	ClientStall    = 30 * time.Second       // a client that stops reading a stream, or sending a file
 	LockWait       = 2 * time.Second        // for another process to let go of the folder

@@ -53,5 +53,5 @@ func Strata(c *schema.Catalog) []Stratum {
 			visit(t)
 		}
 	}
-	return strata
+	return append(strata, Stratum{Tables: []*schema.Table{c.Names}})
 }

@@ -52,6 +52,7 @@ const EveryScope = "*"
 // A Catalog is the schema that a set of versions adds up to.
 type Catalog struct {
 	Tables []*Table // by op.Change.Table
+	Names  *Table   // built in, and not among Tables: see names.go
 	Roles  []*Role  // founder first, and each after those that grant it
 
 	versions   []*Version // by depth, then id

@@ -19,6 +19,9 @@ func (c *Catalog) Validate(ch *op.Change) error {
 		return err
 	}
 	problem := t.misfit(ch)
+	if problem == "" && t == c.Names {
+		problem = c.misfitName(ch)
+	}
 	if problem == "" {
 		problem = t.brokenCheck(ch)
 	}
@@ -82,10 +85,10 @@ func (t *Table) unboundedColumns() (n int) {
 }
 
 func (c *Catalog) tableOf(ch *op.Change) (*Table, error) {
-	if ch.Table < 0 || ch.Table >= len(c.Tables) {
+	t := c.TableByNumber(ch.Table)
+	if t == nil {
 		return nil, fmt.Errorf("%w: there is no table number %d", ErrConstraint, ch.Table)
 	}
-	t := c.Tables[ch.Table]
 	if len(ch.Key) != len(t.Key) || ch.Verb > op.Delete {
 		return nil, fmt.Errorf("%w: verb %d on %s, with %d of its %d key columns", ErrConstraint, uint8(ch.Verb), t.Name, len(ch.Key), len(t.Key))
 	}
@@ -172,13 +175,18 @@ func (c *Catalog) Allows(ch *op.Change, author op.Key, held []Held) error {
 		return err
 	}
 	tried := "it has no policies, so only founders may write to it"
-	if len(t.Policies) > 0 {
+	if t == c.Names {
+		tried = "only a device that could make a grant may name its holder"
+	} else if len(t.Policies) > 0 {
 		tried = "policies tried: " + c.objections(t, &evaluator{change: ch, author: author, held: held})
 	}
 	return fmt.Errorf("%w: %s: %s", ErrForbidden, t.describe(ch), tried)
 }
 
 func (t *Table) allows(ch *op.Change, author op.Key, held []Held) bool {
+	if t.Number == NamesNumber && t.catalog.mayName(ch, held) {
+		return true
+	}
 	return isFounder(held) || t.allowing(&evaluator{change: ch, author: author, held: held}) != nil
 }
 

@@ -46,6 +46,7 @@ func Merge(versions []*Version) *Catalog {
 	}
 	c.versions = slices.CompactFunc(c.versions, func(a, b *Version) bool { return a.Op == b.Op })
 	c.addRole(Role{ID: Founder, Name: "founder"})
+	c.addNames()
 	var ids []op.ID
 	for _, v := range c.versions {
 		ids = append(ids, v.Op)

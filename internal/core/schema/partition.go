@@ -28,6 +28,9 @@ func (t *Table) PartitionColumn() int {
 // table. The second result is false if the row can be in no partition, because
 // its value is not a name that a group could have.
 func (t *Table) PartitionOf(key []op.Value) (partition string, ok bool) {
+	if t.Number == NamesNumber {
+		return key[namePartition].Text(), true
+	}
 	if !t.partitioned {
 		return Root, true
 	}

@@ -18,6 +18,7 @@ type Grant struct {
 	Key   op.Key `json:"key"`
 	Role  string `json:"role"`
 	Scope string `json:"scope"`
+	Name  string `json:"name,omitempty"` // what to call its holder
 }
 
 // A Revocation ends a key's grants. At most one of the other fields is set; with
@@ -29,9 +30,10 @@ type Revocation struct {
 	Since       time.Time // keep what this replica had received by then
 }
 
-// An Action is a write that is not to rows. Exactly one of its first four fields is set.
+// An Action is a write that is not to rows. Exactly one of its first five fields is set.
 type Action struct {
 	Grants   []Grant
+	Rename   *Rename
 	Revoke   *Revocation
 	Withdraw *op.ID // a revocation
 	Schema   string // the whole new schema
@@ -43,6 +45,7 @@ type Action struct {
 // A plan is how an action is carried out: by no body if it would change nothing, and
 // by more than one only for a revocation that does not fit in one.
 type plan struct {
+	names   op.Rows // written first, so that whoever sees a grant sees its name
 	bodies  []op.Body
 	steps   []string
 	warning string
@@ -50,19 +53,14 @@ type plan struct {
 
 func (r *Replica) plan(a Action) (plan, error) {
 	switch {
-	case count(len(a.Grants) > 0, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
-		return plan{}, fmt.Errorf("%w: give exactly one of grants, a revocation, a withdrawal and a schema", ErrBadRequest)
+	case count(len(a.Grants) > 0, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
+		return plan{}, fmt.Errorf("%w: give exactly one of grants, a name, a revocation, a withdrawal and a schema", ErrBadRequest)
 	case len(a.Grants) > limit.Grants:
 		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
-		grants := make(op.Grants, len(a.Grants))
-		for i, g := range a.Grants {
-			if _, ok := r.Ledger.Catalog().Role(g.Role); !ok {
-				return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
-			}
-			grants[i] = op.Grant(g)
-		}
-		return plan{bodies: []op.Body{grants}}, nil
+		return r.planGrants(a.Grants)
+	case a.Rename != nil:
+		return r.planRename(*a.Rename)
 	case a.Revoke != nil:
 		return r.planRevocation(*a.Revoke)
 	case a.Withdraw != nil:
@@ -76,6 +74,26 @@ func (r *Replica) plan(a Action) (plan, error) {
 		return plan{}, err
 	}
 	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, steps: m.Steps}, nil
+}
+
+func (r *Replica) planGrants(grants []Grant) (plan, error) {
+	var body op.Grants
+	var names namings
+	for _, g := range grants {
+		role, ok := r.Ledger.Catalog().Role(g.Role)
+		if !ok {
+			return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
+		}
+		body = append(body, op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope})
+		if g.Name == "" {
+			continue
+		}
+		if err := CheckName(g.Name); err != nil {
+			return plan{}, err
+		}
+		names.add(g.Key, schema.Held{Role: role, Scope: g.Scope}, g.Name)
+	}
+	return plan{names: names.rows, bodies: []op.Body{body}}, nil
 }
 
 func count(conditions ...bool) (n int) {
@@ -127,7 +145,10 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	p, err := r.stageAll(now, plan.bodies)
+	if plan.names, err = r.stampNames(now, plan.names); err != nil {
+		return Result{}, err
+	}
+	p, err := r.stageAll(now, plan)
 	if err != nil {
 		return Result{}, err
 	}
@@ -136,7 +157,11 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	return result, nil
 }
 
-func (r *Replica) stageAll(now time.Time, bodies []op.Body) (last Pos, err error) {
+func (r *Replica) stageAll(now time.Time, p plan) (last Pos, err error) {
+	bodies := p.bodies
+	if len(p.names) > 0 {
+		bodies = slices.Insert(slices.Clone(bodies), 0, op.Body(p.names))
+	}
 	for _, body := range bodies {
 		if last, err = r.Ledger.Write(r.Signer, millis(now), body); err != nil {
 			r.Ledger.Abort()
@@ -153,7 +178,7 @@ func (r *Replica) Try(now time.Time, a Action) error {
 		return err
 	}
 	defer r.Ledger.Abort()
-	_, err = r.stageAll(now, plan.bodies)
+	_, err = r.stageAll(now, plan)
 	return err
 }
 
@@ -192,7 +217,7 @@ type RevocationState struct {
 }
 
 func grantState(g ledger.Grant) GrantState {
-	return GrantState{g.Ref.ID(), Grant{g.Key, g.Role, g.Scope}, g.Ref.Op, g.Granter, string(g.Status)}
+	return GrantState{g.Ref.ID(), Grant{Key: g.Key, Role: g.Role, Scope: g.Scope}, g.Ref.Op, g.Granter, string(g.Status)}
 }
 
 func revocationState(rev ledger.Revocation) RevocationState {
@@ -219,7 +244,7 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	_, err = r.stageAll(now, plan.bodies)
+	_, err = r.stageAll(now, plan)
 	r.Ledger.Abort()
 	if err != nil && !errors.Is(err, ledger.ErrQuorum) {
 		return Effect{}, err
@@ -250,6 +275,9 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	plan, err := r.plan(a)
 	if err != nil {
 		return Proposal{}, err
+	}
+	if len(plan.names) > 0 {
+		return Proposal{}, fmt.Errorf("%w: a proposal cannot name a device; leave the name out", ErrBadRequest)
 	}
 	if len(plan.bodies) == 0 {
 		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)

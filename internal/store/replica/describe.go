@@ -12,12 +12,13 @@ import (
 
 // An Entry is one line of the history.
 type Entry struct {
-	Op       op.ID  `json:"op"`
-	Author   op.Key `json:"author"`
-	Seq      uint32 `json:"seq"`
-	Kind     string `json:"kind"`
-	Status   Status `json:"status"`
-	Position int64  `json:"position"`
+	Op         op.ID  `json:"op"`
+	Author     op.Key `json:"author"`
+	AuthorName string `json:"author_name,omitempty"` // left to the caller
+	Seq        uint32 `json:"seq"`
+	Kind       string `json:"kind"`
+	Status     Status `json:"status"`
+	Position   int64  `json:"position"`
 	// TimeMs is what the author claims, and may be anything. ReceivedMs is when
 	// this replica saved it. Both are Unix milliseconds.
 	TimeMs     int64  `json:"time_ms"`
@@ -76,12 +77,12 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 	switch body := body.(type) {
 	case op.Rows:
 		c.Changes = mapped(body, func(change op.Change) RowChange {
-			t := catalog.Tables[change.Table]
+			t := catalog.TableByNumber(change.Table)
 			sets := mapped(change.Sets, func(s op.Set) Set { return Set{t.Columns[s.Column].Name, s.Value, s.Add} })
 			return RowChange{t.Name, change.Verb.String(), change.Key, sets}
 		})
 	case op.Grants:
-		c.Grants = mapped(body, func(g op.Grant) Grant { return Grant(g) })
+		c.Grants = mapped(body, func(g op.Grant) Grant { return Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} })
 	case op.Revocation:
 		c.Revokes, c.Cut = mapped(body.Grants, op.GrantRef.ID), body.Cut
 	case op.Withdrawal:
@@ -97,6 +98,9 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 // summary is one short line, with control characters escaped.
 func (c Content) summary() string {
 	switch {
+	case len(c.Changes) > 0 && c.Changes[0].Table == "tidewatch_names" && len(c.Changes[0].Sets) > 0:
+		first := c.Changes[0]
+		return fmt.Sprintf("name %.12s %s%s", first.Row[0].Text(), first.Sets[0].Value, andMore(len(c.Changes)))
 	case len(c.Changes) > 0:
 		first := c.Changes[0]
 		key := strings.Join(mapped(first.Row, op.Value.String), ", ")
@@ -140,7 +144,7 @@ func (s *Snapshot) describe(p Pos) (e Explanation, err error) {
 		}
 	}
 	e.Content, e.Parents = contentOf(o.Body, catalog), append([]op.ID{}, o.Parents...)
-	e.Entry = Entry{o.ID, o.Author, o.Seq, o.Body.Kind().String(), s.Status(p), int64(p), o.Time, record.Received, e.summary()}
+	e.Entry = Entry{o.ID, o.Author, "", o.Seq, o.Body.Kind().String(), s.Status(p), int64(p), o.Time, record.Received, e.summary()}
 	return e, nil
 }
 

@@ -100,13 +100,16 @@ func (s *search) picks(p Pos) (bool, error) {
 	}
 	catalog, err := s.view.CatalogOf(s.log, p)
 	return err == nil && slices.ContainsFunc(rows, func(c op.Change) bool {
-		return catalog.Tables[c.Table].ID == s.table.ID && (len(s.Row) == 0 || slices.Equal(c.Key, s.Row))
+		return catalog.TableByNumber(c.Table).ID == s.table.ID && (len(s.Row) == 0 || slices.Equal(c.Key, s.Row))
 	}), err
 }
 
 func (s *Snapshot) table(name string) (*schema.Table, error) {
 	if name == "" {
 		return nil, fmt.Errorf("%w: say which table the row is in", ErrBadRequest)
+	}
+	if names := s.view.Catalog.Names; name == names.Name {
+		return names, nil
 	}
 	if t := s.view.Catalog.Table(name); t != nil {
 		return t, nil

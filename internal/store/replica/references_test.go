@@ -130,7 +130,7 @@ func newVillage(t *testing.T, seed uint64) *village {
 		signer := ledgertest.Signer("clerk", i)
 		d := openDevice(t, disktest.New(), signer)
 		t.Cleanup(func() { d.Close() })
-		must(v.founder.StageAction(epoch, Action{Grants: []Grant{{signer.Key(), "clerk", "x"}}}))
+		must(v.founder.StageAction(epoch, Action{Grants: []Grant{{Key: signer.Key(), Role: "clerk", Scope: "x"}}}))
 		must(0, v.founder.commit())
 		v.honest = append(v.honest, d)
 	}

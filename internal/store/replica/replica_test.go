@@ -70,7 +70,7 @@ func foundDevice(t *testing.T) *device {
 func pair(t *testing.T) (a, b *device) {
 	a, b = foundDevice(t), openDevice(t, disktest.New(), clerk)
 	t.Cleanup(func() { a.Close(); b.Close() })
-	must(a.StageAction(epoch, Action{Grants: []Grant{{clerk.Key(), "clerk", "north"}}}))
+	must(a.StageAction(epoch, Action{Grants: []Grant{{Key: clerk.Key(), Role: "clerk", Scope: "north"}}}))
 	must(0, a.commit())
 	b.pull(a)
 	return a, b
@@ -438,7 +438,7 @@ func TestARowCannotOutgrowTheTables(t *testing.T) {
 // So a thief must not escape by holding more grants than one can name.
 func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 	a, _ := pair(t)
-	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]Grant{{clerk.Key(), "clerk", "south"}}, limit.Grants)}))
+	must(a.StageAction(epoch, Action{Grants: slices.Repeat([]Grant{{Key: clerk.Key(), Role: "clerk", Scope: "south"}}, limit.Grants)}))
 	must(0, a.commit())
 	for _, stays := range []bool{true, false} {
 		p, err := a.Propose(epoch, Action{Revoke: &Revocation{Key: clerk.Key()}})

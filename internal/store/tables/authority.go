@@ -14,11 +14,17 @@ import (
 
 // These tables hold nothing local, such as a position, so that replicas with the
 // same operations show the same. Times are Unix milliseconds by the author's
-// clock. The founders' own grant is in the genesis, and is not listed.
+// clock. The founders' own grant is in the genesis, and is not listed. Apps read
+// tidewatch_grants, which joins each grant to its holder's name.
 const createAuthority = `
-	CREATE TABLE tidewatch_grants (
-		id TEXT PRIMARY KEY, op TEXT, key TEXT, role TEXT, scope TEXT, granted_by TEXT, time INTEGER, status TEXT
+	CREATE TABLE tidewatch_issued (
+		id TEXT PRIMARY KEY, op TEXT, key TEXT, role TEXT, scope TEXT, granted_by TEXT, time INTEGER, status TEXT,
+		role_id BLOB
 	) WITHOUT ROWID;
+	CREATE INDEX _tw_issued_by_key ON tidewatch_issued (key);
+	CREATE VIEW tidewatch_grants AS SELECT id, op, key, role, scope, granted_by, time, status,
+		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name
+		FROM tidewatch_issued g;
 	CREATE TABLE tidewatch_revocations (
 		op TEXT, grant_id TEXT, key TEXT, role TEXT, scope TEXT, revoked_by TEXT, time INTEGER, keep_through TEXT, status TEXT,
 		PRIMARY KEY (op, grant_id)
@@ -30,13 +36,13 @@ const (
 	ifChanged = ` ON CONFLICT DO UPDATE SET role = excluded.role, status = excluded.status
 		WHERE (role, status) <> (excluded.role, excluded.status)`
 
-	putGrant         literal = `INSERT INTO tidewatch_grants VALUES (?, ?, ?, ?, ?, ?, ?, ?)` + ifChanged
+	putGrant         literal = `INSERT INTO tidewatch_issued VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifChanged
 	putRevocation    literal = `INSERT INTO tidewatch_revocations VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifChanged
 	putFork          literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?)`
-	deleteGrant      literal = `DELETE FROM tidewatch_grants WHERE id = ?`
+	deleteGrant      literal = `DELETE FROM tidewatch_issued WHERE id = ?`
 	deleteRevocation literal = `DELETE FROM tidewatch_revocations WHERE op = ?`
 	deleteFork       literal = `DELETE FROM tidewatch_forks WHERE key = ?`
-	countAuthority   literal = `SELECT (SELECT count(*) FROM tidewatch_grants) + (SELECT count(*) FROM tidewatch_revocations)`
+	countAuthority   literal = `SELECT (SELECT count(*) FROM tidewatch_issued) + (SELECT count(*) FROM tidewatch_revocations)`
 )
 
 // showAuthority brings the tidewatch_ tables from one view to another. If since
@@ -49,7 +55,7 @@ func showAuthority(d *db, since, v ledger.View) {
 	if since.Catalog != nil && v.Catalog != nil && sameRoleNames(since.Catalog, v.Catalog) {
 		grants, revocations := v.Changes(since)
 		for _, g := range grants {
-			showGrant(d, g)
+			showGrant(d, v.Catalog, g)
 		}
 		for _, r := range revocations {
 			showRevocation(d, r)
@@ -59,7 +65,7 @@ func showAuthority(d *db, since, v ledger.View) {
 	wanted, stored := showEveryGrant(d, v), 0
 	d.each(countAuthority, func(s *sqlite3.Stmt) { stored = s.ColumnInt(0) })
 	if stored != wanted { // the log has lost its end since the checkpoint
-		d.script(`DELETE FROM tidewatch_grants; DELETE FROM tidewatch_revocations`)
+		d.script(`DELETE FROM tidewatch_issued; DELETE FROM tidewatch_revocations`)
 		showEveryGrant(d, v)
 	}
 }
@@ -72,7 +78,7 @@ func sameRoleNames(before, after *schema.Catalog) bool {
 
 func showEveryGrant(d *db, v ledger.View) (rows int) {
 	for g := range v.Grants() {
-		rows += showGrant(d, g)
+		rows += showGrant(d, v.Catalog, g)
 	}
 	for r := range v.Revocations() {
 		rows += showRevocation(d, r)
@@ -82,13 +88,14 @@ func showEveryGrant(d *db, v ledger.View) (rows int) {
 
 func hexOf[T op.ID | op.Key](x T) op.Value { return op.Text(op.ID(x).String()) }
 
-func showGrant(d *db, g ledger.Grant) (rows int) {
+func showGrant(d *db, c *schema.Catalog, g ledger.Grant) (rows int) {
 	if g.Number == 0 || g.Status == authority.Absent {
 		d.exec(deleteGrant, hexOf(g.Ref.ID()))
 		return 0
 	}
+	role, _ := c.Role(g.Role)
 	d.exec(putGrant, hexOf(g.Ref.ID()), hexOf(g.Ref.Op), hexOf(g.Key), op.Text(g.Role), op.Text(g.Scope),
-		hexOf(g.Granter), op.Int(g.Time), op.Text(string(g.Status)))
+		hexOf(g.Granter), op.Int(g.Time), op.Text(string(g.Status)), op.Blob(role[:]))
 	return 1
 }
 

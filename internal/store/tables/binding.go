@@ -70,7 +70,7 @@ func (f *fold) binding(own *schema.Table) *binding {
 	if len(f.bindings) >= most {
 		clear(f.bindings)
 	}
-	t := f.tables[current.Number]
+	t := f.tableOf(current)
 	b := bind(own, t.layout.slot)
 	b.table, f.bindings[own] = t, b
 	return b

@@ -283,7 +283,7 @@ func (f *fold) fetch(wanted []merge.Stamp, most int) {
 				continue
 			}
 			c := &o.rows[w.Place]
-			if b := f.binding(o.catalog.Tables[c.Table]); b != nil {
+			if b := f.binding(o.catalog.TableByNumber(c.Table)); b != nil {
 				f.fetched[w], _ = b.appendItems(nil, c, 0)
 			}
 			most -= len(c.Sets)

@@ -48,7 +48,7 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 	}
 	var h RowHistory
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		h = f.history(f.tables[s.Catalog.TableByID(table).Number], key, max(0, min(most, 1<<30)))
+		h = f.history(f.tableOf(s.Catalog.TableByID(table)), key, max(0, min(most, 1<<30)))
 	})
 	if err != nil {
 		return RowHistory{}, fmt.Errorf("read a row's history: %w", err)

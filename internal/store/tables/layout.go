@@ -60,7 +60,7 @@ func (f *fold) adopt(c *schema.Catalog) {
 func (f *fold) describe(c *schema.Catalog) {
 	f.catalog, f.tables = c, nil
 	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]*binding{}
-	for _, st := range c.Tables {
+	for _, st := range c.Stored() {
 		l := f.layoutOf(st.ID)
 		if l == nil {
 			if len(f.layouts) >= math.MaxUint16 {
@@ -84,12 +84,16 @@ func (f *fold) describe(c *schema.Catalog) {
 	for _, found := range merge.Strata(c) {
 		s := &stratum{cyclic: found.Cyclic}
 		for _, st := range found.Tables {
-			t := f.tables[st.Number]
+			t := f.tableOf(st)
 			t.stratum, s.tables = s, append(s.tables, t)
 		}
 		f.strata = append(f.strata, s)
 	}
 }
+
+// tableOf finds one of the current catalog's tables. The table of names comes last,
+// whatever its number.
+func (f *fold) tableOf(t *schema.Table) *table { return f.tables[min(t.Number, len(f.tables)-1)] }
 
 func (f *fold) layoutOf(id schema.TableID) *layout {
 	if i := slices.IndexFunc(f.layouts, func(l *layout) bool { return l.ID == id }); i >= 0 {

@@ -187,7 +187,7 @@ func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
 		m.read, m.readItems = write, m.readItems[:0]
 		if o, err := read(m.fold.log, m.fold.view, write.Pos); m.db.ok(err) && write.Place < len(o.rows) {
 			c := &o.rows[write.Place]
-			b := bind(o.catalog.Tables[c.Table], m.layout.knownSlot)
+			b := bind(o.catalog.TableByNumber(c.Table), m.layout.knownSlot)
 			m.readItems, _ = b.appendItems(m.readItems, c, 0)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // format changes whenever what is stored does. An older file is rebuilt.
-const format = 3
+const format = 4
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;

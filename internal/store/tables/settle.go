@@ -51,7 +51,7 @@ type touch struct {
 func (f *fold) enqueue(o *rowsOp, a action) {
 	for place := range o.rows {
 		c := &o.rows[place]
-		b := f.binding(o.catalog.Tables[c.Table])
+		b := f.binding(o.catalog.TableByNumber(c.Table))
 		if b == nil {
 			return
 		}

@@ -48,7 +48,7 @@ func (t *Tables) Stamp(tx Transaction) (rows op.Rows, keep func(), err error) {
 	rows = make(op.Rows, len(tx.Edits))
 	for i := range tx.Edits {
 		e := &tx.Edits[i]
-		if e.Table < 0 || e.Table >= len(tx.Catalog.Tables) {
+		if tx.Catalog.TableByNumber(e.Table) == nil {
 			return nil, nil, fmt.Errorf("%w: there is no table number %d", schema.ErrConstraint, e.Table)
 		}
 		s.stamp(e)
@@ -92,7 +92,7 @@ func (s *stamper) known(k stampKey) (merge.Known, *merge.Row) {
 }
 
 func (s *stamper) stamp(e *merge.Edit) {
-	table := s.tx.Catalog.Tables[e.Table]
+	table := s.tx.Catalog.TableByNumber(e.Table)
 	k := stampKeyOf(table.ID, e.Key)
 	known, row := s.known(k)
 	seen := known
@@ -127,7 +127,7 @@ func inGroups(t *schema.Table) bool { return t.PartitionColumn() >= 0 }
 
 // name gives a change the generation of each parent that it points at.
 func (s *stamper) name(c *op.Change) {
-	table := s.tx.Catalog.Tables[c.Table]
+	table := s.tx.Catalog.TableByNumber(c.Table)
 	for i := range table.ForeignKeys {
 		fk := &table.ForeignKeys[i]
 		key, sets := parentSetBy(c, table, fk)

@@ -79,7 +79,7 @@ func (s *State) Audit(ctx context.Context) error {
 	var hash rowHash
 	var values []op.Value
 	var buf []byte
-	for _, st := range s.Catalog.Tables {
+	for _, st := range s.Catalog.Stored() {
 		t := &table{Table: st, hashOrder: columnsByID(st)}
 		d.guard(func() {
 			d.scan("SELECT * FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {

@@ -56,7 +56,7 @@ func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Ta
 	slices.SortFunc(writes, compareWrites)
 
 	db := database{catalog, map[schema.TableID]map[string]*row{}, inForce}
-	for _, t := range catalog.Tables {
+	for _, t := range catalog.Stored() {
 		db.rows[t.ID] = map[string]*row{}
 	}
 	for _, w := range writes {
@@ -67,11 +67,14 @@ func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Ta
 	for i, t := range catalog.Tables {
 		tables[i] = db.show(t)
 	}
+	if names := db.show(catalog.Names); len(names.Rows) > 0 {
+		tables = append(tables, names)
+	}
 	return tables
 }
 
 func (db database) play(w write) {
-	own := w.by.catalog.Tables[w.Table] // as the writer numbered it
+	own := w.by.catalog.TableByNumber(w.Table) // as the writer numbered it
 	t := db.catalog.TableByID(own.ID)
 	r := db.rows[t.ID][spell(w.Key)]
 	if r == nil {

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+)
+
+// who spells a device for people. The key always shows, since anyone can claim a name.
+func who(key tidewatch.Key, name string) string {
+	if name == "" {
+		return key.Short()
+	}
+	return key.Short() + " (" + name + ")"
+}
+
+var (
+	// keyPrefix matches what may be the start of a key, and plainKey what is never
+	// taken for a name: or a thief could hide by naming a device after its own key.
+	keyPrefix = regexp.MustCompile(`^[0-9a-fA-F]+$`)
+	plainKey  = regexp.MustCompile(`^[0-9a-fA-F]{8,}$`)
+)
+
+// findDevice turns a name into a key, and leaves a key or its prefix as it is.
+func findDevice(ctx context.Context, c *client.Client, text string) (string, *tidewatch.Namesake, error) {
+	if plainKey.MatchString(text) {
+		return text, nil, nil
+	}
+	found, err := client.Get[api.Namesakes](ctx, c, "/v1/names?name="+url.QueryEscape(text))
+	if err != nil {
+		return "", nil, err
+	}
+	devices := found.Devices
+	// The name of a device that was replaced now means its successor.
+	if slices.ContainsFunc(devices, func(d tidewatch.Namesake) bool { return d.Status == "live" }) {
+		devices = slices.DeleteFunc(devices, func(d tidewatch.Namesake) bool { return d.Status != "live" })
+	}
+	switch {
+	case len(devices) == 0 && keyPrefix.MatchString(text):
+		return text, nil, nil
+	case len(devices) == 0:
+		return "", nil, &tidewatch.Error{Code: tidewatch.ErrNotFound, Message: fmt.Sprintf("no device is named %q; tidewatch devices lists them", text)}
+	case slices.ContainsFunc(devices, func(d tidewatch.Namesake) bool { return d.Key != devices[0].Key }):
+		return "", nil, fmt.Errorf("more than one device is named %q; give the key of the one that you mean:%s", text, describeNamesakes(ctx, c, devices...))
+	}
+	return devices[0].Key.String(), &devices[0], nil
+}
+
+// findTarget is findDevice for a command that acts on the device. It trusts only a
+// name that this device wrote, and otherwise has a person confirm the key.
+func (g *globals) findTarget(ctx context.Context, c *client.Client, text string) (string, error) {
+	key, named, err := findDevice(ctx, c, text)
+	if named == nil {
+		return key, err
+	}
+	self, err := tidewatch.DeviceKey(g.dir)
+	if err != nil || named.NamedBy == self {
+		return key, err
+	}
+	doubt := fmt.Sprintf("another device gave out the name %q:%s", text, describeNamesakes(ctx, c, *named))
+	if g.json || !terminal.CanAsk() {
+		return "", errors.New(doubt + "\nIf that is the one that you mean, give its key.")
+	}
+	fmt.Fprintln(g.notes, "Note:", doubt)
+	if !terminal.Ask(ctx, "Is that the one?") {
+		return "", errors.New("nothing was changed")
+	}
+	return key, nil
+}
+
+func describeNamesakes(ctx context.Context, c *client.Client, devices ...tidewatch.Namesake) (text string) {
+	for _, d := range devices {
+		namer := ""
+		query := client.Query{Statement: client.Statement{SQL: "SELECT name FROM tidewatch_grants WHERE key = ? AND name NOT NULL", Params: []any{d.NamedBy}}}
+		if rows, err := c.Query(ctx, query); err == nil && len(rows.Rows) > 0 {
+			namer = rows.Rows[0][0].Text()
+		}
+		text += "\n  " + terminal.Line(fmt.Sprintf("%s, %s in %s, %s, named by %s", who(d.Key, d.Name), d.Role, d.Scope, d.Status, who(d.NamedBy, namer)))
+	}
+	return text
+}
+
+func renameAction() action {
+	return action{
+		cmd: &cobra.Command{
+			Use:     "rename DEVICE NAME",
+			Short:   "Give a device a name, or correct it",
+			Long:    "Give a device a name, or correct it. It takes a device that outranks the other, or a founder.",
+			Example: `  tidewatch rename 9c41 "Vera Lind"`,
+			Args:    takes(2, 2),
+		},
+		onDevice: true,
+		request: func(args []string) (request, error) {
+			return request{http.MethodPost, "/v1/names", client.Object{"key": args[0], "name": args[1]}, nil}, nil
+		},
+		done: "Named, by operation %s.",
+	}
+}
+
+func devicesCommand(g *globals) *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:     "devices [TEXT]",
+		Short:   "List the devices that hold grants, by name",
+		Long:    "List the live grants, or those whose name, key, role or scope contains some text.",
+		Example: "  tidewatch devices\n  tidewatch devices vera --all",
+		Args:    takes(0, 1),
+		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+			const sql = `SELECT key, name, role, scope, granted_by, status FROM tidewatch_grants
+				WHERE (?1 OR status = 'live') AND instr(lower(concat_ws(' ', name, key, role, scope)), lower(?2))
+				ORDER BY scope, name IS NULL, name, key`
+			rows, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql, Params: []any{all, strings.Join(args, "")}}})
+			if err != nil {
+				return err
+			}
+			return g.show(rows, func() {
+				t := terminal.NewTable("key", "name", "role", "scope", "granted by", "status")
+				for _, row := range rows.Rows {
+					t.Add(fmt.Sprintf("%.12s", row[0].Text()), row[1].Text(), row[2].Text(), row[3].Text(), fmt.Sprintf("%.12s", row[4].Text()), row[5].Text())
+				}
+				t.Print(g.out, "")
+			})
+		}),
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "also those that were revoked or cancelled")
+	return cmd
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// Names says what each of some devices is called, even while the replica is catching up.
+func (n *Node) Names(ctx context.Context, keys []op.Key) (map[op.Key]string, error) {
+	return call(ctx, n, func(ctx context.Context) (map[op.Key]string, error) {
+		latest := n.shown.current()
+		defer latest.Release()
+		ctx, cancel := context.WithTimeout(ctx, limit.NamesTime)
+		defer cancel()
+		return latest.Names(ctx, keys)
+	})
+}
+
+// Named lists the devices that bear a name.
+func (n *Node) Named(ctx context.Context, name string) ([]replica.Namesake, error) {
+	return ready(ctx, n, nil, func(ctx context.Context) ([]replica.Namesake, error) {
+		latest, err := locked(n, n.projector.flushed)
+		if err != nil {
+			return nil, err
+		}
+		defer latest.Release()
+		return latest.Named(ctx, name)
+	})
+}
+
+// stageAction stages an action within a step.
+func (n *Node) stageAction(now time.Time, a replica.Action) (replica.Result, error) {
+	if a.WritesNames() {
+		if err := n.projector.settle(); err != nil {
+			return replica.Result{}, err
+		}
+	}
+	return n.replica.StageAction(now, a)
+}

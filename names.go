@@ -1,0 +1,60 @@
+package tidewatch
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// A Namesake is a device that bears a name under one of its grants. A name is only
+// a claim by NamedBy, and a thief can give anyone's name to a device of its own.
+type Namesake struct {
+	Key     Key    `json:"key"`
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Scope   string `json:"scope"`
+	Status  string `json:"status"` // of the grant: live, revoked or cancelled
+	NamedBy Key    `json:"named_by"`
+}
+
+// Rename gives a device a name, or corrects it. It takes a device that outranks the other.
+func (db *DB) Rename(ctx context.Context, device Key, name string) (Result, error) {
+	return db.Do(ctx, Action{Rename: &Rename{Key: device, Name: name}})
+}
+
+// Names says what each of some devices is called. Those with no name are left out.
+func (db *DB) Names(ctx context.Context, devices ...Key) (map[Key]string, error) {
+	names, err := db.node.Load().Names(ctx, devices)
+	return names, db.wrap(err)
+}
+
+// Named lists up to 50 grants whose holders have a name, whole or as their first name.
+func (db *DB) Named(ctx context.Context, name string) ([]Namesake, error) {
+	found, err := db.node.Load().Named(ctx, name)
+	return mapped(found, func(n replica.Namesake) Namesake { return Namesake(n) }), db.wrap(err)
+}
+
+// nameSlots collects the places in an answer where a device's name belongs, so that
+// one query fills them all.
+type nameSlots struct {
+	keys  []Key
+	slots []*string
+}
+
+func (s *nameSlots) add(key Key, slot *string) {
+	s.keys, s.slots = append(s.keys, key), append(s.slots, slot)
+}
+
+func (s *nameSlots) addGrants(grants []replica.GrantState) {
+	for i := range grants {
+		s.add(grants[i].Key, &grants[i].Name)
+	}
+}
+
+// fill does its best: an answer without names is better than none.
+func (s *nameSlots) fill(ctx context.Context, db *DB) {
+	names, _ := db.Names(ctx, s.keys...)
+	for i, slot := range s.slots {
+		*slot = names[s.keys[i]]
+	}
+}
