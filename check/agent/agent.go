@@ -34,12 +34,20 @@ type Config struct {
 	Rate   float64 // writes a second
 	Clock  func() time.Duration
 
+	// Host, if set, is a network namespace for the replica, which then runs with discovery.
+	Host *Host
 	// KeepRows records the rows of each read, and not just their digest.
 	KeepRows bool
 	// Latest, if set, is where the agents of one process share an operation to name in "after".
 	Latest *atomic.Pointer[string]
 	// Tamper, if set, comes between the clients and the replica.
 	Tamper func(http.RoundTripper) http.RoundTripper
+}
+
+// A Host is a network namespace.
+type Host struct {
+	IP    string
+	Enter []string // the command that runs another there
 }
 
 // An Agent's methods that start and stop the replica are for one goroutine at a time.
@@ -165,18 +173,28 @@ func (a *Agent) WriteKey() error { return a.Folder.WriteKey(a.Key().PrivateKey) 
 
 // Start starts the replica.
 func (a *Agent) Start(ctx context.Context) error {
-	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen, "--no-discovery"}
+	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen}
+	var wrapper []string
+	if a.Host == nil {
+		args = append(args, "--no-discovery")
+	} else {
+		args = append(args, "--api", a.Host.IP+":0")
+		wrapper = a.Host.Enter
+	}
 	for _, peer := range a.Peers {
 		args = append(args, "--peer", peer)
 	}
 	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
 	a.Record.Add(record.Event{Kind: record.Start, Epoch: a.epoch})
-	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Log: a.log})
+	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Wrapper: wrapper, Log: a.log})
 	if err != nil {
 		if ctx.Err() == nil {
 			a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: err.Error()})
 		}
 		return err
+	}
+	if a.Host != nil {
+		p.Listen = a.Listen
 	}
 	if a.Tamper != nil {
 		p.API.Transport = a.Tamper(p.API.Transport)

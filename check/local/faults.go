@@ -54,9 +54,13 @@ var faults = []fault{
 		}
 		return func() error { return signal("CONT") }, signal("STOP")
 	}},
-	{"partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(false), nil }},
-	{"one-way partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(true), nil }},
+	{"partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(false) }},
+	{"one-way partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(true) }},
 	{"slow network", theNetwork, nil, func(s *injection) (func() error, error) {
+		if s.Discovery {
+			s.note = fmt.Sprint("by losing ", congestedLoss, "% of packets")
+			return s.healLAN, s.lan.filter(nil, congestedLoss)
+		}
 		s.net.slow(200 * time.Millisecond)
 		return func() error { s.net.slow(-200 * time.Millisecond); return nil }, nil
 	}},
@@ -126,16 +130,23 @@ func (s *injection) crashUnder(undo func(), crash bool) error {
 	return s.restart()
 }
 
-func (s *injection) partition(oneWay bool) (undo func() error) {
+func (s *injection) partition(oneWay bool) (undo func() error, err error) {
 	side := s.rng.Perm(s.Replicas)[:1+s.rng.IntN(s.Replicas-1)]
 	s.note = fmt.Sprint("from ", side)
-	s.net.change(func() {
-		s.net.blocked = func(from, to int) bool {
-			return slices.Contains(side, from) != slices.Contains(side, to) && (!oneWay || slices.Contains(side, from))
-		}
-	})
-	return func() error { s.net.heal(s.rng.IntN(2) == 0); return nil }
+	blocked := func(from, to int) bool {
+		return slices.Contains(side, from) != slices.Contains(side, to) && (!oneWay || slices.Contains(side, from))
+	}
+	if s.Discovery {
+		return s.healLAN, s.lan.filter(blocked, usualLoss)
+	}
+	s.net.change(func() { s.net.blocked = blocked })
+	return func() error {
+		s.net.heal(s.rng.IntN(2) == 0)
+		return nil
+	}, nil
 }
+
+func (s *injection) healLAN() error { return s.lan.filter(nil, usualLoss) }
 
 func (s *injection) replaceDisk(fill func(dir string) error) (func() error, error) {
 	s.Crash()

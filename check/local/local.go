@@ -31,6 +31,7 @@ type Config struct {
 	Out        string // gets a folder for each replica's record
 	Seed       uint64
 	Groups     bool // whether the database is partitioned
+	Discovery  bool // whether the replicas find each other, on a lossy lan
 	Replicas   int
 	Rate       float64       // writes a second at each replica
 	Duration   time.Duration // of the faults. Each kind comes once, however long that takes
@@ -48,6 +49,7 @@ type run struct {
 	rng    *rand.Rand
 	data   string
 	net    *network
+	lan    *lan // takes the place of net, with discovery
 	agents []*agent.Agent
 	disks  []*disk
 	began  time.Time
@@ -72,6 +74,9 @@ func Run(ctx context.Context, c Config) (*judge.Report, error) {
 		records = append(records, a.Out)
 	}
 	r.net.close()
+	if r.lan != nil {
+		r.lan.close()
+	}
 	for _, d := range r.disks {
 		d.release()
 	}
@@ -89,6 +94,11 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if r.data, err = os.MkdirTemp("", "tidewatch-check"); err != nil {
 		return err
 	}
+	if r.Discovery {
+		if r.lan, err = newLAN(r.Replicas); err != nil {
+			return err
+		}
+	}
 	world := app.NewWorld(r.Seed, r.Replicas, r.Groups)
 	latest := new(atomic.Pointer[string])
 	for i := range r.Replicas {
@@ -97,6 +107,13 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		c := agent.Config{
 			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
 			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: latest, Clock: func() time.Duration { return time.Since(r.began) },
+		}
+		if r.Discovery {
+			// Each replica is told of one other, and has to find the rest.
+			self, next := r.lan.hosts[i], r.lan.hosts[(i+1)%r.Replicas]
+			c.Host = &agent.Host{IP: self.ip, Enter: self.enter()}
+			c.Listen = self.ip + ":7400"
+			c.Peers = []string{next.ip + ":7400"}
 		}
 		if r.Mutation != nil && r.Mutation.proxy != nil {
 			c.Tamper = func(honest http.RoundTripper) http.RoundTripper { return &proxy{honest: honest, lie: r.Mutation.proxy} }
@@ -111,6 +128,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	for i, a := range r.agents {
 		a.Liar.Other = r.agents[(i+r.Replicas/2)%r.Replicas].Target
+		if r.Discovery {
+			continue
+		}
 		for _, peer := range agent.Neighbours(i, r.Replicas) {
 			addr, err := r.net.proxy(i, peer, r.agents[peer].Addr)
 			if err != nil {

@@ -86,6 +86,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&c.Duration, "duration", 90*time.Second, "how long faults go on")
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
 	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
+	flags.BoolVar(&c.Discovery, "discovery", false, "give each replica a network namespace, lose 2% of packets, and let the replicas find each other; needs root")
 	flags.Func("faults", "only these, with commas between: none, "+strings.Join(local.FaultNames(), ", "), func(s string) error {
 		c.Faults = slices.DeleteFunc(strings.Split(s, ","), func(name string) bool { return name == "none" })
 		return nil
@@ -148,6 +149,12 @@ func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.
 	cleanUp, err := localFlags(flags, args, c)
 	if err != nil {
 		return err
+	}
+	if c.Discovery {
+		if ran, err := local.Isolate(ctx); ran {
+			cleanUp()
+			return err
+		}
 	}
 	if err := verdict(local.Run(ctx, *c)); err != nil {
 		return fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, err)
