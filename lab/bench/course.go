@@ -200,6 +200,16 @@ func (s *Summary) reportCourse(r *Result) {
 	}
 	r.Set("timeline", c.windows(windowSeconds))
 	r.Set("machines_by_minute", minutes)
+
+	var each []map[string]float64
+	for _, m := range s.machines {
+		each = append(each, m.Metrics)
+	}
+	metrics := map[string]figure{}
+	for name, mean := range meanOfEach(each) {
+		metrics[name] = figure(mean)
+	}
+	r.Set("mean_metrics", metrics)
 }
 
 // charts draws how lag and processor time were spread over the replicas, and how the machines fared.

@@ -275,7 +275,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	r.record.Verify, r.record.VerifyUnderLoad = min(r.record.Verify, fastest), median
 	cluster.Sleep(ctx, time.Until(end))
 	r.record.Load = machine()
-	r.countLinks(limited)
+	r.inspect(limited)
 
 	busy.Wait()
 	if err := settle(limited); err != nil {
@@ -285,15 +285,33 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	costs()
 }
 
-// countLinks records how many peers each replica has now.
-func (r *Run) countLinks(ctx context.Context) {
+// inspect records how many peers each replica has now, and the mean of their own metrics.
+func (r *Run) inspect(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
+	metrics := make([]map[string]float64, len(r.Replicas))
 	_ = cluster.Each(r.Replicas, 64, func(i int, replica *cluster.Replica) error {
 		status, _ := replica.Status(ctx) // one that does not answer counts as having none
 		r.record.Replicas[i].Links = len(status.Peers)
+		metrics[i], _ = replica.Metrics(ctx)
 		return nil
 	})
+	r.record.Metrics = meanOfEach(metrics)
+}
+
+// meanOfEach averages each name over the maps that have it.
+func meanOfEach(maps []map[string]float64) map[string]float64 {
+	sums, counts := map[string]float64{}, map[string]float64{}
+	for _, m := range maps {
+		for name, value := range m {
+			sums[name] += value
+			counts[name]++
+		}
+	}
+	for name := range sums {
+		sums[name] /= counts[name]
+	}
+	return sums
 }
 
 // meterCosts returns a function that records each replica's costs since.
@@ -355,6 +373,7 @@ func (r *Run) finish(ctx context.Context) {
 	r.problem(err)
 	for i := range r.record.Replicas {
 		r.record.Replicas[i].State = states[r.Replicas[i].Index]
+		r.record.Replicas[i].DiskUsed = r.Replicas[i].DiskUsed()
 	}
 	r.record.setArrivals(r.Began, r.watchers)
 	log, err := r.ReadLog(r.Past.Len(), r.Keys(), r.writer)

@@ -49,6 +49,7 @@ type Record struct {
 	Verify, VerifyUnderLoad time.Duration
 	Load                    Load
 	Timeline                MachineTimeline
+	Metrics                 map[string]float64 // the replicas' own, when the load ended: the mean of each
 	Link                    *link.Stats
 	InterfaceBytes          int64 // a seat's share of what came from other machines while costs were read, if known
 	Problems                check.Problems
@@ -65,6 +66,7 @@ type ReplicaRecord struct {
 	Costs    Costs
 	Timeline ReplicaTimeline
 	State    check.State
+	DiskUsed int64 // by its folder, at the end
 	// Lags has, for each of the Tags, the lagUnits after First at which it
 	// showed here, plus one; or zero if it never did.
 	Lags []uint32

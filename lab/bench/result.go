@@ -107,7 +107,7 @@ func (r *Result) Save(path string) error {
 }
 
 // onlyInJSON lists the fields that are too long to print for people.
-var onlyInJSON = []string{"runs", "p50_by_second_ms", "p99_by_second_ms", "machines_by_minute"}
+var onlyInJSON = []string{"runs", "p50_by_second_ms", "p99_by_second_ms", "machines_by_minute", "mean_metrics"}
 
 // Print writes a field a line, for people. A list of structs becomes a table.
 func (r *Result) Print(w io.Writer) {

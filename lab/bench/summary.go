@@ -255,11 +255,13 @@ func (s *Summary) converged(from time.Duration) (seconds float64) {
 // reportCosts averages over the replicas that stayed up.
 func (s *Summary) reportCosts(r *Result, ops int) {
 	var sum Costs
+	var disk int64
 	var steady, busiest float64
 	var memory struct{ peak, anonymous, phone int64 }
 	for _, replica := range s.replicas {
 		c := replica.Costs
 		memory.peak, memory.anonymous = max(memory.peak, c.Peak), max(memory.anonymous, c.Anonymous)
+		disk = max(disk, replica.DiskUsed)
 		if replica.Phone {
 			memory.phone = max(memory.phone, c.Peak)
 		}
@@ -287,6 +289,7 @@ func (s *Summary) reportCosts(r *Result, ops int) {
 		r.Set("checks_per_op", r.Get("cpu_us_per_op").(float64)/verify)
 	}
 	r.Set("verify_under_load_us", s.mean(func(m *machine) float64 { return float64(m.VerifyUnderLoad) / 1e3 }))
+	r.Set("disk_mb", megabytes(disk))
 	r.Set("rss_mb", megabytes(memory.peak))
 	r.Set("rss_anonymous_mb", megabytes(memory.anonymous))
 	if s.Phones > 0 {

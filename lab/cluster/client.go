@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -218,6 +219,27 @@ type Status struct {
 func (c *Client) Status(ctx context.Context) (out Status, err error) {
 	err = c.Call(ctx, http.MethodGet, "/v1/status", nil, &out)
 	return out, err
+}
+
+// Metrics reads the replica's own counters and gauges, by name with labels. It leaves
+// out those that are about one key, and the buckets of histograms.
+func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
+	body, err := c.Stream(ctx, http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	text, err := io.ReadAll(body)
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		name, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
+		name, ours := strings.CutPrefix(name, "tidewatch_")
+		value, err := strconv.ParseFloat(digits, 64)
+		if ours && err == nil && !strings.Contains(name, "key=") && !strings.Contains(name, "_bucket") {
+			metrics[name] = value
+		}
+	}
+	return metrics, err
 }
 
 // Await polls until the status is as wanted.
