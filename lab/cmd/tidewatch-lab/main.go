@@ -50,6 +50,7 @@ func reportCommand() *cobra.Command {
 	out := cmd.Flags().String("out", "", "folder for the charts (default: the first FOLDER)")
 	cache := cmd.Flags().String("cache", defaultCache(), "folder for histories")
 	partition := cmd.Flags().Float64Slice("partition", nil, "`FROM,TO` in Unix seconds, if the network was partitioned from outside the lab")
+	yardstick := cmd.Flags().Float64("yardstick", 0, "the p99 in `ms` of a reference program on the same machines, to note in the result")
 	var o output
 	o.register(cmd)
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
@@ -67,6 +68,9 @@ func reportCommand() *cobra.Command {
 		result, err := bench.Report(cmd.Context(), dirs, *cache, *out, cut, healed)
 		if err != nil {
 			return err
+		}
+		if *yardstick > 0 {
+			result.Set("yardstick_p99_ms", *yardstick)
 		}
 		return o.deliver(result, *cache)
 	}
