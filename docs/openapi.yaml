@@ -104,10 +104,56 @@ paths:
         "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/names:
+    get:
+      operationId: named
+      summary: Find the devices that bear a name.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Namesakes"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: rename
+      summary: Give a device a name, or correct it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RenameRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/invites/{ticket}:
+    delete:
+      operationId: voidTicket
+      summary: Stop a ticket from letting in any more devices.
+      parameters:
+        - {name: ticket, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/replacements:
+    post:
+      operationId: replace
+      summary: Revoke a lost device, and issue a ticket for its successor.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReplaceRequest"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Replaced"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/invites:
+    get:
+      operationId: tickets
+      summary: List the tickets that this device has issued, newest first.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Invites"}}}}
+        default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: invite
-      summary: Issue a ticket with which one device can join.
+      summary: Issue a ticket with which devices can join.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/InviteRequest"}}}
@@ -498,7 +544,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
+        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
         message: {type: string}
 
     # Requests
@@ -542,12 +588,36 @@ components:
         key: {$ref: "#/components/schemas/Prefix"}
         role: {type: string}
         scope: {type: string}
+        name: {type: string}
+    RenameRequest:
+      allOf:
+        - {$ref: "#/components/schemas/ActionOptions"}
+        - type: object
+          required: [key, name]
+          properties:
+            key: {$ref: "#/components/schemas/Prefix"}
+            name: {type: string}
+    Namesakes:
+      type: object
+      required: [devices]
+      properties:
+        devices:
+          type: array
+          items:
+            allOf:
+              - {$ref: "#/components/schemas/Grant"}
+              - type: object
+                required: [status, named_by]
+                properties:
+                  status: {type: string, enum: [live, revoked, cancelled]}
+                  named_by: {$ref: "#/components/schemas/Hex"}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:
         - {$ref: "#/components/schemas/ActionOptions"}
         - type: object
           properties:
+            name: {type: string}
             key: {$ref: "#/components/schemas/Prefix"}
             role: {type: string}
             scope: {type: string}
@@ -588,13 +658,25 @@ components:
       properties:
         role: {type: string}
         scope: {type: string}
+        name: {type: string, description: For the new device.}
+        label: {type: string, description: For the inviter's list.}
+        uses: {type: integer, minimum: 1, maximum: 1000, default: 1}
         seconds: {type: integer, format: int64, description: "An hour by default, and at most 30 days."}
         addrs: {type: array, items: {type: string}}
+    ReplaceRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Revocation"}
+        - type: object
+          properties:
+            seconds: {type: integer, format: int64}
+            addrs: {type: array, items: {type: string}}
+            dry_run: {type: boolean}
     JoinRequest:
       type: object
       required: [ticket]
       properties:
         ticket: {type: string}
+        name: {type: string, description: "What to call this device, unless the inviter has named it."}
         addrs: {type: array, items: {type: string}, description: "Replaces the ticket's."}
     PeerRequest:
       type: object
@@ -675,6 +757,7 @@ components:
       type: object
       required: [key, role, scope]
       properties:
+        name: {type: string}
         key: {$ref: "#/components/schemas/Hex"}
         role: {type: string}
         scope: {type: string}
@@ -739,10 +822,41 @@ components:
             signers: {$ref: "#/components/schemas/Hexes"}
             need: {type: integer, format: int64}
             warning: {type: string, description: "Present if it does less than was asked."}
+    Invites:
+      type: object
+      required: [invites]
+      properties:
+        invites:
+          type: array
+          items:
+            type: object
+            required: [id, label, role, scope, name, uses, joined, issued, expires, status]
+            properties:
+              id: {$ref: "#/components/schemas/Hex"}
+              label: {type: string}
+              role: {type: string}
+              scope: {type: string}
+              name: {type: string}
+              uses: {type: integer}
+              joined: {$ref: "#/components/schemas/Hexes"}
+              issued: {type: string, format: date-time}
+              expires: {type: string, format: date-time}
+              status: {type: string, enum: [open, used, expired, void]}
+    Replaced:
+      description: The revocation and the ticket, or from a dry run, what the revocation would do.
+      allOf:
+        - {$ref: "#/components/schemas/Acted"}
+        - type: object
+          properties:
+            id: {$ref: "#/components/schemas/Hex"}
+            ticket: {type: string}
+            expires: {type: string, format: date-time}
+            addrs: {type: array, items: {type: string}}
     Invitation:
       type: object
-      required: [ticket, expires, addrs]
+      required: [id, ticket, expires, addrs]
       properties:
+        id: {$ref: "#/components/schemas/Hex"}
         ticket: {type: string}
         expires: {type: string, format: date-time}
         addrs: {type: array, items: {type: string}}
@@ -752,6 +866,7 @@ components:
         - type: object
           required: [db, op]
           properties:
+            name: {type: string}
             db: {$ref: "#/components/schemas/Hex"}
             op: {$ref: "#/components/schemas/Hex"}
 
@@ -760,6 +875,7 @@ components:
       type: object
       required: [op, author, seq, kind, status, position, time_ms, received_ms, summary]
       properties:
+        author_name: {type: string}
         op: {$ref: "#/components/schemas/Hex"}
         author: {$ref: "#/components/schemas/Hex"}
         seq: {type: integer, format: int64}
@@ -904,6 +1020,7 @@ components:
       type: object
       required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
       properties:
+        name: {type: string}
         db: {$ref: "#/components/schemas/Hex"}
         key: {$ref: "#/components/schemas/Hex"}
         ready: {type: boolean}
@@ -926,6 +1043,7 @@ components:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]
       properties:
+        name: {type: string}
         key: {$ref: "#/components/schemas/Hex"}
         addr: {type: string}
         bytes_in: {type: integer, format: int64}

@@ -34,12 +34,20 @@ type Config struct {
 	Rate   float64 // writes a second
 	Clock  func() time.Duration
 
+	// Host, if set, is a network namespace for the replica, which then runs with discovery.
+	Host *Host
 	// KeepRows records the rows of each read, and not just their digest.
 	KeepRows bool
 	// Latest, if set, is where the agents of one process share an operation to name in "after".
 	Latest *atomic.Pointer[string]
 	// Tamper, if set, comes between the clients and the replica.
 	Tamper func(http.RoundTripper) http.RoundTripper
+}
+
+// A Host is a network namespace.
+type Host struct {
+	IP    string
+	Enter []string // the command that runs another there
 }
 
 // An Agent's methods that start and stop the replica are for one goroutine at a time.
@@ -50,6 +58,7 @@ type Agent struct {
 	// Paused holds back new writes and lies.
 	Paused atomic.Bool
 
+	keyNumber  int
 	log        *os.File
 	process    *replica.Process
 	killed     *atomic.Bool // of process
@@ -89,7 +98,7 @@ func New(c Config) (*Agent, error) {
 		return nil, err
 	}
 	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
-	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index})
+	a.Record.Add(record.Event{Kind: record.Boot, Count: a.Record.Boot, Seed: c.World.Seed, Replicas: len(c.World.Replicas), Index: c.Index, Groups: c.World.Partitioned})
 	if !a.resume(earlier) {
 		return a, a.ImportFounding()
 	}
@@ -115,7 +124,7 @@ func (a *Agent) resume(earlier []record.Event) (started bool) {
 				a.archived[op.ID()] = true
 			}
 		case record.Write:
-			if r, err := app.ParseRequest(e.Name); err == nil && r.Boot == a.Record.Boot-1 && r.Client < writers {
+			if r, err := app.ParseRequest(e.Name); err == nil && r.Boot == a.Record.Boot-1 && r.Client != writers {
 				last[r.Client] = e
 			}
 		}
@@ -144,23 +153,48 @@ func (a *Agent) ImportFounding() error {
 	return a.Folder.Run("import", file)
 }
 
+// Key is the key that the replica has now.
+func (a *Agent) Key() wire.Key { return a.World.Key(a.Index, a.keyNumber) }
+
+// Grant is that key's grant.
+func (a *Agent) Grant() wire.Ref { return a.World.Grant(a.Index, a.keyNumber) }
+
+// NextKey moves on to the replica's next key. The caller gives it a folder with that key.
+func (a *Agent) NextKey() error {
+	if a.keyNumber+1 == app.KeysPerReplica {
+		return errors.New("a replica has used all its keys")
+	}
+	a.keyNumber++
+	return nil
+}
+
 // WriteKey puts the replica's key in its folder.
-func (a *Agent) WriteKey() error { return a.Folder.WriteKey(a.World.Replicas[a.Index].PrivateKey) }
+func (a *Agent) WriteKey() error { return a.Folder.WriteKey(a.Key().PrivateKey) }
 
 // Start starts the replica.
 func (a *Agent) Start(ctx context.Context) error {
-	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen, "--no-discovery"}
+	args := []string{"--db", a.World.DB.String(), "--listen", a.Listen}
+	var wrapper []string
+	if a.Host == nil {
+		args = append(args, "--no-discovery")
+	} else {
+		args = append(args, "--api", a.Host.IP+":0")
+		wrapper = a.Host.Enter
+	}
 	for _, peer := range a.Peers {
 		args = append(args, "--peer", peer)
 	}
 	fmt.Fprintf(a.log, "--- started at %.3f s\n", a.Clock().Seconds())
 	a.Record.Add(record.Event{Kind: record.Start, Epoch: a.epoch})
-	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Log: a.log})
+	p, err := a.Folder.Serve(ctx, replica.Options{Args: args, Wrapper: wrapper, Log: a.log})
 	if err != nil {
 		if ctx.Err() == nil {
 			a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: err.Error()})
 		}
 		return err
+	}
+	if a.Host != nil {
+		p.Listen = a.Listen
 	}
 	if a.Tamper != nil {
 		p.API.Transport = a.Tamper(p.API.Transport)
@@ -179,7 +213,7 @@ func (a *Agent) Start(ctx context.Context) error {
 }
 
 func (a *Agent) attach() {
-	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.World.Replicas[a.Index].ID()}}
+	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.Key().ID()}}
 	s.Context, s.end = context.WithCancel(context.Background())
 	for _, watch := range []func(*session){a.followChanges, a.followQuery, a.followStatus, a.followAcks} {
 		s.watchers.Go(func() {

@@ -104,6 +104,7 @@ func (s *server) readRoutes() []route {
 		{"POST /v1/streams/{stream}", call(s.editShared)},
 
 		{"GET /v1/schema", get(s.schema)},
+		{"GET /v1/names", get(s.named)},
 		{"GET /v1/catalog", get(s.catalog)},
 		{"GET /v1/ops/{op}", get(s.op)},
 		{"GET /v1/ops/{op}/explain", get(s.explain)},
@@ -123,7 +124,11 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/execute", call(s.execute)},
 
 		{"POST /v1/grants", call(s.grant)},
+		{"POST /v1/names", call(s.rename)},
 		{"POST /v1/invites", call(s.invite)},
+		{"GET /v1/invites", get(s.tickets)},
+		{"DELETE /v1/invites/{ticket}", get(s.voidTicket)},
+		{"POST /v1/replacements", call(s.replace)},
 		{"POST /v1/join", call(s.join)},
 		{"POST /v1/revocations", call(s.revoke)},
 		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
@@ -236,6 +241,7 @@ var statuses = map[tidewatch.Code]int{
 	tidewatch.ErrDiskFull:      http.StatusInsufficientStorage,
 	tidewatch.ErrTicketWrong:   http.StatusForbidden,
 	tidewatch.ErrTicketUsed:    http.StatusForbidden,
+	tidewatch.ErrTicketVoid:    http.StatusForbidden,
 	tidewatch.ErrTicketExpired: http.StatusForbidden,
 	tidewatch.ErrInternal:      http.StatusInternalServerError,
 }

@@ -110,6 +110,17 @@ export class Tidewatch {
     return this.#act({ grants: [grants].flat() }, options);
   }
 
+  /** Gives a device a name, or corrects it. */
+  rename(key: T.Key, name: string, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
+    requestId ||= newRequestId();
+    return this.#transport.call({ method: "POST", path: "/v1/names", body: { key, name, after, request_id: requestId }, signal, requestId });
+  }
+
+  /** Finds the devices that bear a name, and says who named each. */
+  async named(name: string, options?: T.CallOptions): Promise<T.Namesake[]> {
+    return (await this.#get<{ devices: T.Namesake[] }>("/v1/names", options, { name })).devices;
+  }
+
   /** Ends a device's grants, and cancels what it did beyond the cut. */
   revoke(revocation: T.Revocation, options?: T.WriteOptions): Promise<T.Written> {
     return this.#act({ revoke: revocation }, options);
@@ -130,9 +141,24 @@ export class Tidewatch {
     return this.#transport.call({ ...actionRequest(action, { dry_run: true }), signal });
   }
 
-  /** Makes a ticket with which one new device can join. A retry may leave another, unused, to expire. */
+  /** Makes a ticket with which new devices can join. A retry may leave another, unused, to expire. */
   invite(invitation: T.Invitation, { signal }: T.CallOptions = {}): Promise<T.Ticket> {
     return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+  }
+
+  /** Lists the tickets that this device has issued, newest first. */
+  async tickets(options?: T.CallOptions): Promise<T.IssuedTicket[]> {
+    return (await this.#get<{ invites: T.IssuedTicket[] }>("/v1/invites", options)).invites;
+  }
+
+  /** Stops a ticket from letting in any more devices. */
+  async voidTicket(id: T.Id, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
+  }
+
+  /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
+  replace(replacement: T.Revocation & T.TicketOptions, { signal }: T.CallOptions = {}): Promise<T.Written & T.Ticket> {
+    return this.#transport.call({ method: "POST", path: "/v1/replacements", body: replacement, signal });
   }
 
   async schema(options?: T.CallOptions): Promise<string> {

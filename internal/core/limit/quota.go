@@ -4,8 +4,8 @@ import "time"
 
 // Verification.
 const (
-	// CachedKeys is how many decompressed public keys a verifier keeps, at 1.5 KB each.
-	CachedKeys = 2048
+	// CachedKeys is how many decompressed public keys a verifier keeps, at 200 bytes each.
+	CachedKeys = 49_152
 )
 
 // Schemas.
@@ -32,8 +32,8 @@ const (
 
 // The log.
 const (
-	// LogRecentOps is how many of the newest index entries stay in memory, at 72 bytes each.
-	LogRecentOps = 8192
+	// LogRecentOps is how many of the newest index entries stay in memory, at 80 bytes each. It is 40 s at peak, so that the parents which a lagging writer names cost no read.
+	LogRecentOps = 81_920
 	// LogRecentBytes is how much of the end of the log stays in memory.
 	LogRecentBytes = 512 << 10
 	// LogCachedEntries is how many older entries may be cached, at 80 bytes each.
@@ -113,12 +113,14 @@ const (
 	QueuedWrites   = 4096                   // waiting for their turn
 	GroupWrites    = 256                    // sharing one fsync
 	Streams        = 4096                   // live queries and change streams
+	LiveQueryRest  = 4                      // a live query rests for so many times as long as its last run took
 	ChangeBatch    = 1024                   // changes in one batch of a stream
 	Listed         = 1000                   // entries in any list of a report
 	RowWrites      = 1000                   // in a row's history
 	SearchedOps    = 1 << 20                // looked at for one page of the log
 	StatementTime  = 10 * time.Second       // one query, or one transaction's SQL
 	PastViewTime   = time.Minute            // building a past view's tables
+	NamesTime      = time.Second            // looking up devices' names, after which keys stand alone
 	AfterWait      = 10 * time.Second       // for the operations named in "after"
 	ClientStall    = 30 * time.Second       // a client that stops reading a stream, or sending a file
 	LockWait       = 2 * time.Second        // for another process to let go of the folder
