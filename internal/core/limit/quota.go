@@ -91,12 +91,13 @@ const (
 	TableStepBytes   = 12 << 20 // the other bound
 	// TableTailBytes is how much history stays with a row before it is archived.
 	TableTailBytes = 200
+	// TableChangeBytes is the least that a changed row counts towards CheckpointBytes, and half the most.
+	TableChangeBytes = 300
 	// TableCrewRows is the fewest rows of one table in one step that repay
 	// opening more connections to merge them on several cores.
 	TableCrewRows = 256
 	// TableStatements is how many prepared statements are kept.
-	TableChangeBytes = 300
-	TableStatements  = 512
+	TableStatements = 512
 )
 
 // The holdings that a replica gives for another's partial export.

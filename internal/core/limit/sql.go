@@ -4,8 +4,8 @@ import "time"
 
 // The page store. Like those in quota.go, these limits are local.
 const (
-	PageCacheBytes   = 8 << 20   // saved pages kept for all readers
-	WarmPageBytes    = 2 << 20   // published pages that wait in memory for a checkpoint
+	PageCacheBytes   = 8 << 20   // pages from the file that are kept for all connections
+	WarmPageBytes    = 2 << 20   // published pages that stay in memory while they go on changing
 	PagePatchBytes   = 1 << 10   // a page that differs more from its last whole copy is written whole
 	CooledPageBytes  = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
 	WriterCacheBytes = 1 << 20   // SQLite's cache in the writer

@@ -49,7 +49,7 @@ func (l *layer) remove(s *slots, n uint32) {
 
 // forget empties a layer whose frames have a new owner.
 func (l *layer) forget() {
-	if len(l.frames) > 4096 {
+	if len(l.frames) > 512 {
 		l.frames = nil // a map never shrinks, and ranging over it costs its capacity
 	}
 	clear(l.frames)

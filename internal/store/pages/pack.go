@@ -40,13 +40,11 @@ func (p *packer) write(bases *baseRing) (_ []place, err error) {
 		places[i].sum = crc32.Checksum(frames[i].buf[:], castagnoli)
 		if !p.diff(frames[i], bases, &places[i]) {
 			places[i].slot, err = p.slots.writeSlot(frames[i].buf)
-			Stats.Whole++
 		}
 	}
 	slices.SortFunc(p.patches, func(a, b packed) int { return cmp.Compare(a.size, b.size) })
 	for rest := p.patches; len(rest) > 0 && err == nil; {
 		rest, err = p.writeBlock(rest)
-		Stats.Blocks++
 	}
 	if err != nil {
 		p.slots.release(places...)
@@ -54,10 +52,6 @@ func (p *packer) write(bases *baseRing) (_ []place, err error) {
 	}
 	return places, nil
 }
-
-var Stats StatsT
-
-type StatsT struct{ Whole, Blocks, Patches, Bytes, Leaf, LeafPatched, Inner, InnerPatched, Warm, Writes, Reread int }
 
 // diff reports whether the frame has a base, and a patch against it that is short enough.
 // A base that cannot be read is no loss, since the page can be written whole.
@@ -67,7 +61,6 @@ func (p *packer) diff(fr frame, bases *baseRing, to *place) bool {
 	}
 	base := bases.find(fr.slot)
 	if base == nil {
-		Stats.Reread++ //STAT
 		base = &p.scratch
 		if p.slots.readAt(base[:], fr.slot, 0) != nil {
 			return false
@@ -83,8 +76,6 @@ func (p *packer) diff(fr frame, bases *baseRing, to *place) bool {
 	p.slots.retain(*to)
 	if size := len(p.bytes) - from; size > 0 {
 		p.patches = append(p.patches, packed{from, size, to})
-		Stats.Patches++
-		Stats.Bytes += size
 	}
 	return true
 }

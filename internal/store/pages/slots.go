@@ -89,17 +89,6 @@ func (s *slots) readFrame(dst *page, fr frame, bases *baseRing) error {
 		return nil
 	}
 	err := s.read(dst, fr.place, bases)
-	if dst[0] == 2 || dst[0] == 5 {
-		Stats.Inner++
-		if fr.patch.slot != 0 {
-			Stats.InnerPatched++
-		}
-	} else {
-		Stats.Leaf++
-		if fr.patch.slot != 0 {
-			Stats.LeafPatched++
-		}
-	} //STAT
 	if err == nil && (bases == nil || isInterior(dst)) {
 		s.cache.put(dst, fr.place)
 	}

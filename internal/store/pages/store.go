@@ -135,7 +135,6 @@ func (s *Store) Publish() *Snapshot {
 	cold := s.cold[:0]
 	s.mu.Lock()
 	for n, fr := range f.committed.frames {
-		Stats.Writes++ //STAT
 		p, was := pin{n, snap.generation}, s.versions.at(n, old.generation)
 		if was.generation != 0 {
 			old.pins = append(old.pins, pin{n, was.generation})
@@ -169,7 +168,6 @@ func (s *Store) read(dst *page, n uint32, generation uint64, bases *baseRing) er
 	s.mu.RLock()
 	fr := s.versions.frameOf(s.versions.at(n, generation))
 	if fr.buf != nil {
-		Stats.Warm++   //STAT
 		*dst = *fr.buf // under the lock, as a checkpoint may recycle buf
 		s.mu.RUnlock()
 		return nil

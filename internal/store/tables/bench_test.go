@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	benchHistory = flag.Int("history", 1_000_000, "how many operations the benchmarks' log has at least")
+	benchHistory = flag.Int("history", 1_000_000, "how many of the log's operations the benchmarks fold")
 	benchLive    = flag.Int("live", 400_000, "how many of them are left for live traffic")
 	benchTables  = flag.String("tables", "", "a folder in which to keep the tables of the others between runs")
 	benchCache   = flag.Int("cache", 0, "its Options.CacheBytes")
@@ -159,7 +159,7 @@ type flood struct {
 	saving chan error
 }
 
-// newFlood returns one whose tables lack the last ops operations of the log. They are
+// newFlood returns one whose tables lack the last ops operations of the history. They are
 // a copy of those in the folder that -tables names, if it has any.
 func newFlood(b *testing.B, ops int) *flood {
 	dir := b.TempDir()
@@ -173,7 +173,7 @@ func newFlood(b *testing.B, ops int) *flood {
 	b.ReportMetric(0, "ns/op")
 
 	f.view.Len = r.tables.Position()
-	if missing := int(r.log().Len()-f.view.Len) - ops; missing > 0 {
+	if missing := *benchHistory - int(f.view.Len) - ops; missing > 0 {
 		cost := f.run(missing, *benchBatch)
 		f.quiesce()
 		b.ReportMetric(cost.wall.Seconds()*1e6/float64(missing), "bulk-us/op")
@@ -271,13 +271,11 @@ func timed(work func()) time.Duration {
 func BenchmarkFlood(b *testing.B) {
 	const batch = 40
 	f := newFlood(b, *benchLive+1000)
-	pages.Stats = *new(pages.StatsT)
 	c, ops := f.run(*benchLive, batch), float64(*benchLive)
 	b.ReportMetric(c.cpu.Seconds()*1e6/ops, "cpu-us/op")
 	b.ReportMetric(c.written/ops, "written-B/op")
 	b.ReportMetric(c.allocated/ops, "garbage-B/op")
 	b.ReportMetric(c.longest.Seconds()*1e3, "longest-ms")
-	b.Logf("%+v", pages.Stats)
 }
 
 // BenchmarkFlips times 50,000 verdicts flipping and flipping back.

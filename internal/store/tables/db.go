@@ -90,6 +90,25 @@ func (d *db) exec(q query, args ...op.Value) {
 	}
 }
 
+// execBlobs is exec for arguments that are all BLOBs but for a last one, id, unless that
+// is zero. It makes no garbage.
+func (d *db) execBlobs(q query, id int64, blobs ...[]byte) {
+	s := d.prepare(q)
+	if s == nil {
+		return
+	}
+	for i, b := range blobs {
+		d.ok(s.BindBlob(i+1, b))
+	}
+	if id != 0 {
+		d.ok(s.BindInt64(len(blobs)+1, id))
+	}
+	if d.err == nil {
+		d.ok(s.Exec())
+		d.ok(s.ClearBindings())
+	}
+}
+
 // each calls visit for every row of the result. Visit must not use d.
 func (d *db) each(q query, visit func(*sqlite3.Stmt), args ...op.Value) {
 	if s := d.prepare(q); s != nil {

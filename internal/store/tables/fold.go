@@ -32,6 +32,7 @@ type fold struct {
 	cancelled bitmap.Set
 	lapsed    bitmap.Set // see ledger.View
 	hash      rowHash
+	savedSums sums // as _tw_sums has them
 	layouts   []*layout
 
 	unsaved int // rows visited since the last checkpoint began

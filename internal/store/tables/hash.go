@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"runtime"
@@ -11,24 +12,32 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A rowHash is the lattice hash of the rows that show. It collects changes
-// until the hash is asked for: by then about half of them have undone each other.
+// A rowHash is the lattice hash of the rows that show, for each partition. It collects
+// changes until the hash is asked for: by then about half of them have undone each other.
 //
-// Neither the total nor a pending change is ever overwritten, so a copy keeps its value.
+// Nothing that it points at is ever overwritten, so a copy keeps its value. Only the
+// original may be changed.
 type rowHash struct {
-	total   func() *lthash.Sum // nil is zero; another goroutine may still be working it out
+	total   func() sums // nil is zero; another goroutine may still be working it out
 	pending []hashChange
+
+	partitions []string         // by number, in the order in which they first had a row
+	numbers    map[string]int32 // the inverse, which only the original may use
 }
 
+// sums is immutable, and has each partition's sum by its number. Nil or none is zero.
+type sums []*lthash.Sum
+
 type hashChange struct {
-	row   lthash.Element
-	shows bool
+	row       lthash.Element
+	partition int32
+	shows     bool
 }
 
 // element hashes a row with these values, by column. It overwrites *buf.
 //
 // Tables and columns go in by id, and a column at its default is left out, so
-// no schema change alters the hash of a row.
+// neither adding a column nor renaming anything alters the hash of a row.
 func (t *table) element(values []op.Value, buf *[]byte) lthash.Element {
 	b := append(append((*buf)[:0], "tidewatch row\x00"...), t.ID[:]...)
 	for _, c := range t.Key {
@@ -43,16 +52,38 @@ func (t *table) element(values []op.Value, buf *[]byte) lthash.Element {
 	return sha256.Sum256(b)
 }
 
-// note records that a row now shows, or no longer does.
-func (h *rowHash) note(row lthash.Element, shows bool) {
-	if h.pending = append(h.pending, hashChange{row, shows}); len(h.pending) == hashPending {
-		if h.total != nil {
-			h.total() // one at a time
+// partitionOf names the partition of the row with that key.
+func (t *table) partitionOf(key []op.Value) string {
+	partition, _ := t.PartitionOf(key) // validation has seen to it that there is one
+	return partition
+}
+
+// number returns a partition's, which is new if need be.
+func (h *rowHash) number(partition string) int32 {
+	number, known := h.numbers[partition]
+	if !known {
+		if h.numbers == nil {
+			h.numbers = map[string]int32{}
 		}
-		full := *h
-		*h = rowHash{sync.OnceValue(func() *lthash.Sum { return full.sumIn(hashPending) }), make([]hashChange, 0, hashPending)}
-		go h.total()
+		number = int32(len(h.partitions))
+		h.numbers[partition], h.partitions = number, append(h.partitions, partition)
 	}
+	return number
+}
+
+// note records that a row now shows, or no longer does.
+func (h *rowHash) note(partition string, row lthash.Element, shows bool) {
+	h.pending = append(h.pending, hashChange{row, h.number(partition), shows})
+	if len(h.pending) < hashPending {
+		return
+	}
+	if h.total != nil {
+		h.total() // one at a time
+	}
+	full := *h
+	h.total = sync.OnceValue(func() sums { return full.sumIn(hashPending) })
+	h.pending = make([]hashChange, 0, hashPending)
+	go h.total()
 }
 
 const (
@@ -63,37 +94,53 @@ const (
 )
 
 // settle makes the pending changes.
-func (h *rowHash) settle() *lthash.Sum {
-	*h = hashOf(h.sum())
-	return h.total()
+func (h *rowHash) settle() sums {
+	total := h.sums()
+	h.total, h.pending = func() sums { return total }, nil
+	return total
 }
 
-func hashOf(total *lthash.Sum) rowHash { return rowHash{total: func() *lthash.Sum { return total }} }
-
-// sum is the hash with all changes made. It only reads h.
-func (h *rowHash) sum() *lthash.Sum { return h.sumIn(hashShare) }
+// sums is the hash with all changes made. It only reads h.
+func (h *rowHash) sums() sums { return h.sumIn(hashShare) }
 
 // sumIn gives each goroutine at least share changes.
-func (h *rowHash) sumIn(share int) *lthash.Sum {
-	total := new(lthash.Sum)
+func (h *rowHash) sumIn(share int) sums {
+	total := make(sums, len(h.partitions))
 	if h.total != nil {
-		*total = *h.total()
+		copy(total, h.total())
+	}
+	net := h.net()
+	if len(h.partitions) > 1 {
+		slices.SortFunc(net, func(i, j int16) int { return cmp.Compare(h.pending[i].partition, h.pending[j].partition) })
 	}
 	var mu sync.Mutex
-	net := h.net()
 	inParallel(len(net), share, func(from, to int) {
 		var part lthash.Accumulator
-		for _, i := range net[from:to] {
-			if c := &h.pending[i]; c.shows {
+		for at := from; at < to; at++ {
+			c := &h.pending[net[at]]
+			if c.shows {
 				part.Add(c.row)
 			} else {
 				part.Remove(c.row)
 			}
+			if at+1 == to || h.pending[net[at+1]].partition != c.partition {
+				mu.Lock()
+				total[c.partition] = sumOf(total[c.partition], &part.Sum)
+				mu.Unlock()
+				part.Sum = lthash.Sum{}
+			}
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		total.Add(&part.Sum)
 	})
+	return total
+}
+
+func sumOf(parts ...*lthash.Sum) *lthash.Sum {
+	total := new(lthash.Sum)
+	for _, part := range parts {
+		if part != nil {
+			total.Add(part)
+		}
+	}
 	return total
 }
 
@@ -105,7 +152,7 @@ func (h *rowHash) net() []int16 {
 	var last [2 * hashPending]int16 // by a hash of the row; counts from 1
 	for i, c := range h.pending {
 		slot := &last[int(binary.LittleEndian.Uint16(c.row[:]))%len(last)]
-		if j := *slot - 1; j >= 0 && h.pending[j] == (hashChange{c.row, !c.shows}) {
+		if j := *slot - 1; j >= 0 && h.pending[j] == (hashChange{c.row, c.partition, !c.shows}) {
 			net[i], net[j], *slot = undone, undone, 0
 		} else {
 			net[i], *slot = int16(i), int16(i+1)

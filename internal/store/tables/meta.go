@@ -16,10 +16,11 @@ import (
 )
 
 // format changes whenever what is stored does. An older file is rebuilt.
-const format = 4
+const format = 6
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
+	CREATE TABLE _tw_sums (number INTEGER PRIMARY KEY, partition TEXT NOT NULL, sum BLOB NOT NULL);
 	CREATE TABLE _tw_keys (hash INTEGER PRIMARY KEY, id INTEGER NOT NULL);
 	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, key BLOB NOT NULL, state BLOB NOT NULL);
 	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
@@ -40,6 +41,8 @@ type header struct {
 
 const (
 	getMeta literal = `SELECT value FROM _tw_meta WHERE name = ?`
+	getSums literal = `SELECT partition, sum FROM _tw_sums ORDER BY number`
+	putSum  literal = `INSERT OR REPLACE INTO _tw_sums VALUES (?, ?, ?)`
 	putMeta literal = `INSERT INTO _tw_meta VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value`
 )
 
@@ -54,12 +57,43 @@ func (f *fold) flush() {
 	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts})
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
-	f.db.exec(putMeta, op.Text("hash"), op.Blob(f.hash.settle()[:]))
+	f.saveSums()
 	for _, set := range f.savedSets() {
 		encoded, err := set.AppendBinary(nil)
 		f.db.ok(err)
 		f.db.exec(putMeta, op.Text(set.name), op.Blob(encoded))
 	}
+}
+
+// saveSums writes those of the partitions' sums that have changed.
+func (f *fold) saveSums() {
+	total := f.hash.settle()
+	for number, sum := range total {
+		if number >= len(f.savedSums) || f.savedSums[number] != sum {
+			f.db.exec(putSum, op.Int(int64(number)), op.Text(f.hash.partitions[number]), op.Blob(sumOf(sum)[:]))
+		}
+	}
+	f.savedSums = total
+}
+
+func (f *fold) clearHash() {
+	f.db.script(`DELETE FROM _tw_sums`)
+	f.hash, f.savedSums = rowHash{}, nil
+}
+
+func (f *fold) loadSums() error {
+	var total sums
+	sound := true
+	f.db.each(getSums, func(s *sqlite3.Stmt) {
+		sum := new(lthash.Sum)
+		sound = sound && copy(sum[:], s.ColumnRawBlob(1)) == lthash.Size && int(f.hash.number(s.ColumnText(0))) == len(total)
+		total = append(total, sum)
+	})
+	if !sound || f.db.err != nil {
+		return errors.Join(fmt.Errorf("%w: the rows' hash does not decode", ErrDamaged), f.db.err)
+	}
+	f.hash.total, f.savedSums = func() sums { return total }, total
+	return nil
 }
 
 type savedSet struct {
@@ -85,7 +119,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		return f.db.err
 	}
 	meta := func(name string) []byte { return f.db.blob(nil, getMeta, op.Text(name)) }
-	head, hash := meta("header"), meta("hash")
+	head := meta("header")
 	if f.db.err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, f.db.err)
 	}
@@ -93,9 +127,6 @@ func (f *fold) load(log *oplog.Reader) error {
 	if json.Unmarshal(head, &h) != nil || h.Format != format ||
 		h.Position > log.Len() || !bytes.Equal(h.Digest, digest(log, h.Position)) {
 		return errStale
-	}
-	if len(hash) != lthash.Size {
-		return fmt.Errorf("%w: the tables' hash does not decode", ErrDamaged)
 	}
 	for _, set := range f.savedSets() {
 		var err error
@@ -105,6 +136,5 @@ func (f *fold) load(log *oplog.Reader) error {
 		}
 	}
 	f.position, f.rows.salt, f.layouts = h.Position, h.Salt, h.Layouts
-	f.hash = hashOf((*lthash.Sum)(hash))
-	return nil
+	return f.loadSums()
 }

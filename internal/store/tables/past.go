@@ -116,5 +116,6 @@ func (f *fold) empty() {
 		}
 	}
 	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting; DELETE FROM _tw_causes`)
-	f.position, f.cancelled, f.hash, f.layouts, f.catalog = 0, bitmap.Set{}, rowHash{}, nil, nil
+	f.clearHash()
+	f.position, f.cancelled, f.layouts, f.catalog = 0, bitmap.Set{}, nil, nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -64,6 +65,9 @@ type rowCache struct {
 	young, old generation
 	dirty      int // bytes
 	drops      int // how many generations have been dropped, ever
+
+	early  float64 // the part of its room that the young generation will leave unused
+	tidied uint32  // how many of the old generation's rows tidy has looked at
 
 	queue []placedRow // what writeSome has yet to write
 }
@@ -139,13 +143,27 @@ func (c *rowCache) put(r *cachedRow, state []byte) {
 	r.dirty, c.dirty = true, c.dirty+r.bytes()
 }
 
-// trim starts a new generation if the young one has more than most bytes.
+// trim starts a new generation if the young one is full. It may hold up to most bytes.
+// How many is random, since replicas hold the same rows, and should not all write at once.
 func (c *rowCache) trim(most int) {
-	if c.young.bytes > most {
+	if float64(c.young.bytes) > (1-c.early)*float64(most) {
 		c.write(&c.old)
 		clear(c.old.index)
 		c.young, c.old = generation{index: c.old.index}, c.young
 		c.drops++
+		c.early, c.tidied = rand.Float64()/4, 0
+	}
+}
+
+// tidy writes a part of the old generation once the young one is half full, so that
+// little is left for trim to write at once. By then, the rows that are still in use
+// have moved on.
+func (c *rowCache) tidy(most int) {
+	due := (4*float64(c.young.bytes)/float64(most) - 2) * float64(c.old.count)
+	for ; c.tidied < c.old.count && float64(c.tidied) < due; c.tidied++ {
+		if r := c.old.row(c.tidied); r.dirty {
+			c.save(&c.old, r)
+		}
 	}
 }
 
@@ -212,7 +230,7 @@ func (c *rowCache) save(g *generation, r *cachedRow) {
 	c.buf = appendPadded(c.buf[:0], g.read(r.state), int(r.size))
 	r.size = uint32(len(c.buf))
 	if r.id != 0 {
-		c.db.exec(changeRow, op.Blob(c.buf), op.Int(r.id))
+		c.db.execBlobs(changeRow, r.id, c.buf)
 	} else {
 		r.id = c.insert(g.read(r.key), c.buf)
 	}
@@ -221,7 +239,7 @@ func (c *rowCache) save(g *generation, r *cachedRow) {
 }
 
 func (c *rowCache) insert(key, state []byte) (id int64) {
-	c.db.exec(addRow, op.Blob(key), op.Blob(state))
+	c.db.execBlobs(addRow, 0, key, state)
 	id = c.db.conn.LastInsertRowID()
 	for hash := c.salt.hash(key); c.db.err == nil; hash++ {
 		c.db.exec(addKey, op.Int(hash), op.Int(id))
@@ -245,7 +263,7 @@ type archive struct {
 }
 
 func (a *archive) Put(data []byte) (merge.Chunk, error) {
-	a.db.exec(putChunk, op.Blob(data))
+	a.db.execBlobs(putChunk, 0, data)
 	return merge.Chunk(a.db.conn.LastInsertRowID()), a.db.err
 }
 

@@ -96,6 +96,7 @@ func (f *fold) settle() {
 	}
 	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
 	f.rows.trim(f.options.CacheBytes / 2)
+	f.rows.tidy(f.options.CacheBytes / 2)
 }
 
 // settleTable visits the touched rows, and then again those that lost a winner
@@ -145,7 +146,7 @@ const keptSets = 64 << 10
 
 // recycle empties a slice, and keeps its memory unless a burst made it large.
 func recycle[T any](s []T) []T {
-	if cap(s) > 8192 {
+	if cap(s) > 512 {
 		return nil
 	}
 	clear(s)
@@ -206,10 +207,10 @@ func (f *fold) commit(t *table, o *outcome) {
 		f.update(t, o)
 	case o.showed:
 		f.db.exec(deleteRow{t}, o.primary...)
-		f.hash.note(o.was, false)
+		f.hash.note(t.partitionOf(o.primary), o.was, false)
 	case shows:
 		f.db.exec(insertRow{t}, o.values...)
-		f.hash.note(o.is, true)
+		f.hash.note(t.partitionOf(o.primary), o.is, true)
 	}
 	if !bytes.Equal(o.state, o.stored.state) {
 		f.rows.put(o.cached, o.state)
@@ -228,6 +229,6 @@ func (f *fold) update(t *table, o *outcome) {
 	}
 	f.args = append(f.args, o.primary...)
 	f.db.exec(updateRow{t, o.changed}, f.args...)
-	f.hash.note(o.was, false)
-	f.hash.note(o.is, true)
+	f.hash.note(t.partitionOf(o.primary), o.was, false)
+	f.hash.note(t.partitionOf(o.primary), o.is, true)
 }

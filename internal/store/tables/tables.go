@@ -85,9 +85,10 @@ type State struct {
 	// the Advance that made this state, ascending.
 	Cancelled, Revived []Pos
 
-	view    ledger.View
-	rows    func() *lthash.Sum
-	flushed bool
+	view       ledger.View
+	partitions []string // those that have had rows, in the order of sums
+	sums       func() sums
+	flushed    bool
 }
 
 // Hash covers the schema, the live grants and every row that shows.
@@ -97,6 +98,20 @@ func (s *State) Hash() [32]byte {
 		catalog = s.Catalog.Hash()
 	}
 	return stateHash(catalog, s.view.AuthorityHash, s.rows())
+}
+
+// rows is the sum over every partition.
+func (s *State) rows() *lthash.Sum { return sumOf(s.sums()...) }
+
+// rowsOf is the sum over some partitions.
+func (s *State) rowsOf(partitions []string) *lthash.Sum {
+	var chosen sums
+	for number, sum := range s.sums() {
+		if slices.Contains(partitions, s.partitions[number]) {
+			chosen = append(chosen, sum)
+		}
+	}
+	return sumOf(chosen...)
 }
 
 // Retain adds a reference. Whoever is given a State holds one.
@@ -267,7 +282,7 @@ func (t *Tables) publish() (*State, error) {
 
 func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
-	return &State{Position: f.position, Catalog: f.catalog, Snapshot: snap, view: f.view, rows: sync.OnceValue(hash.sum)}
+	return &State{Position: f.position, Catalog: f.catalog, Snapshot: snap, view: f.view, partitions: hash.partitions, sums: sync.OnceValue(hash.sums)}
 }
 
 // Flush returns the last state again, in the form that Past and History need:

@@ -77,22 +77,29 @@ func (s *State) Audit(ctx context.Context) error {
 	d.ok(conn.Attach(s.Snapshot))
 	conn.SetInterrupt(ctx)
 	var hash rowHash
-	var values []op.Value
-	var buf []byte
-	for _, st := range s.Catalog.Stored() {
-		t := &table{Table: st, hashOrder: columnsByID(st)}
-		d.guard(func() {
-			d.scan("SELECT * FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {
-				values = readColumns(values[:0], row)
-				hash.note(t.element(values, &buf), true)
-			})
-		})
-	}
+	d.guard(func() {
+		for _, st := range s.Catalog.Stored() {
+			hash.noteTable(d, &table{Table: st, hashOrder: columnsByID(st)})
+		}
+	})
 	if d.err != nil {
 		return fmt.Errorf("audit the tables: %w", conn.Cause(d.err))
 	}
-	if *hash.sum() != *s.rows() {
+	if *sumOf(hash.sums()...) != *s.rows() {
 		return fmt.Errorf("%w: the rows do not match the state hash", ErrDamaged)
 	}
 	return nil
+}
+
+// noteTable notes every row that SQLite has of a table.
+func (h *rowHash) noteTable(d *db, t *table) {
+	var key, values []op.Value
+	var buf []byte
+	d.scan("SELECT * FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {
+		key, values = key[:0], readColumns(values[:0], row)
+		for _, c := range t.Key {
+			key = append(key, values[c])
+		}
+		h.note(t.partitionOf(key), t.element(values, &buf), true)
+	})
 }
