@@ -4,18 +4,19 @@ import "time"
 
 // The page store. Like those in quota.go, these limits are local.
 const (
-	PageCacheBytes   = 8 << 20   // pages from the file that are kept for all connections
-	WarmPageBytes    = 2 << 20   // published pages that stay in memory while they go on changing
-	PagePatchBytes   = 1 << 10   // a page that differs more from its last whole copy is written whole
-	CooledPageBytes  = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
-	WriterCacheBytes = 1 << 20   // SQLite's cache in the writer
-	WriterHeapBytes  = 256 << 20 // all of SQLite's memory in the writer
-	WriterSpillBytes = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
-	ConnCacheBytes   = 512 << 10 // SQLite's cache in any other connection
-	ConnHeapBytes    = 64 << 20  // all of SQLite's memory there
-	ConnSpillBytes   = 4 << 20   // pages of an overlay or a temporary file kept in memory
-	OverlayBytes     = 2 << 30   // all of such an overlay or file
-	ReadSetPages     = 4096      // a query that reads more depends on every page
+	PageCacheBytes    = 10 << 20  // pages from the file that are kept for all connections
+	WarmPageBytes     = 8 << 20   // published pages that stay in memory while they go on changing; a quarter of this in a large database
+	PatchedStoreBytes = 64 << 20  // a smaller database writes its pages whole
+	PagePatchBytes    = 1 << 10   // a page that differs more from its last whole copy is written whole
+	CooledPageBytes   = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
+	WriterCacheBytes  = 1 << 20   // SQLite's cache in the writer
+	WriterHeapBytes   = 256 << 20 // all of SQLite's memory in the writer
+	WriterSpillBytes  = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
+	ConnCacheBytes    = 512 << 10 // SQLite's cache in any other connection
+	ConnHeapBytes     = 64 << 20  // all of SQLite's memory there
+	ConnSpillBytes    = 4 << 20   // pages of an overlay or a temporary file kept in memory
+	OverlayBytes      = 2 << 30   // all of such an overlay or file
+	ReadSetPages      = 4096      // a query that reads more depends on every page
 )
 
 // SQL from clients.

@@ -9,18 +9,17 @@ import (
 // A cache keeps copies of pages by their place. It is set-associative, and is safe
 // for concurrent use.
 //
-// It prefers the interior pages of SQLite's B-trees to the leaves. There are fifty times
-// fewer of them, and each is passed on the way to fifty leaves, but SQLite's own cache
+// Most of it is kept for the interior pages of SQLite's B-trees. There are fifty times
+// fewer of them than leaves, and each is passed on the way to fifty leaves, but SQLite's own cache
 // lets every leaf push one out.
 type cache []cacheSet
 
-const cacheWays = 8
+const cacheWays = 16
 
 type cacheSet struct {
 	sync.Mutex
-	places   [cacheWays]place
-	interior [cacheWays]bool
-	bufs     [cacheWays]*page
+	places [cacheWays]place
+	bufs   [cacheWays]*page
 }
 
 func newCache(bytes int) cache { return make(cache, bytes/Size/cacheWays) }
@@ -46,27 +45,31 @@ func (c cache) get(dst *page, p place) bool {
 	return false
 }
 
-// put replaces another version of the page, or else a leaf if there is one.
+// leafWays is how many of a set's ways a leaf may take, so that a scan pushes out few interior pages.
+const leafWays = 3
+
+// put replaces another version of the page, or else fills an empty way, or else takes one at random.
 func (c cache) put(src *page, p place) {
 	set := c.setOf(p.slot)
 	set.Lock()
 	defer set.Unlock()
-	first := rand.N(cacheWays)
-	chosen := first
-	for i := range cacheWays {
-		way := (first + i) % cacheWays
-		if set.places[way].slot == p.slot {
-			chosen = way
-			break
-		}
-		if !set.interior[way] && set.places[chosen].slot != 0 {
-			chosen = way
-		}
+	from, to := 0, leafWays
+	if isInterior(src) {
+		from, to = leafWays, cacheWays
 	}
+	ways := set.places[from:to]
+	chosen := slices.IndexFunc(ways, func(old place) bool { return old.slot == p.slot })
+	if chosen < 0 {
+		chosen = slices.Index(ways, place{})
+	}
+	if chosen < 0 {
+		chosen = rand.N(len(ways))
+	}
+	chosen += from
 	if set.bufs[chosen] == nil {
 		set.bufs[chosen] = new(page)
 	}
-	set.places[chosen], set.interior[chosen], *set.bufs[chosen] = p, isInterior(src), *src
+	set.places[chosen], *set.bufs[chosen] = p, *src
 }
 
 // evict forgets what was in a slot.
@@ -76,7 +79,7 @@ func (c cache) evict(slot uint32) {
 	defer set.Unlock()
 	for way := range set.places {
 		if set.places[way].slot == slot {
-			set.places[way], set.interior[way] = place{}, false
+			set.places[way] = place{}
 		}
 	}
 }

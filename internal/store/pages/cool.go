@@ -13,16 +13,24 @@ import (
 
 // warmth tracks the warm pages. It belongs to the publisher.
 type warmth struct {
-	most  int   // pages
-	queue []pin // oldest first; some have been replaced or written since
+	budget int   // pages, which the cache's interior pages share
+	most   int   // pages
+	queue  []pin // oldest first; some have been replaced or written since
 }
 
-// warmSpan is how many generations may pass between two changes of a warm page.
-const warmSpan = 32
+// fit gives the warm pages the memory that the cache does not need. About one page in a
+// hundred is an interior one, and those are read far more often.
+func (w *warmth) fit(databaseBytes int64) {
+	w.most = int(max(int64(w.budget)-databaseBytes/Size/100, int64(w.budget)/4))
+}
+
+// span is how many generations may pass between two changes of a warm page. At the peak
+// rate, pages that change less often would be pushed out before their next change.
+func (w *warmth) span() uint64 { return uint64(w.most / 10) }
 
 // note records a new version in memory, and reports whether it is warm.
 func (w *warmth) note(p pin, was *version) bool {
-	warm := was.buffer != 0 || was.generation == 0 || was.generation+warmSpan > p.generation
+	warm := was.buffer != 0 || was.generation == 0 || was.generation+w.span() > p.generation
 	if warm {
 		w.queue = append(w.queue, p)
 	}

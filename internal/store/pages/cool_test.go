@@ -10,7 +10,7 @@ import (
 func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
 	fs, rng := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	s := open(t, fs)
-	s.warmth.most = 16
+	s.warmth.budget = 16
 	commit(t, s, "%s", fill(8000)).Release()
 	save(t, s)
 	reader := connect(t, s)

@@ -58,7 +58,7 @@ func (h history) check(t *testing.T, fs disk.FS, when any) {
 // checkpoint, spilling, and writing patches ahead. It returns how many checkpoints failed.
 func work(t *testing.T, s *Store, h *history, rounds int) (failed int) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	s.writer.file.spillBytes, s.warmth.most = 10*Size, 4
+	s.writer.file.spillBytes, s.warmth.budget = 10*Size, 4
 	for range rounds {
 		snap := commit(t, s, "%s", churn(rng))
 		commit(t, s, "%s", churn(rng)).Release()

@@ -28,6 +28,7 @@ func open(t testing.TB, fs disk.FS) *Store {
 	t.Helper()
 	s, err := Open(fs, name)
 	must(t, err)
+	s.patchedBytes = 0
 	t.Cleanup(func() { s.Close() })
 	return s
 }

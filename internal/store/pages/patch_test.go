@@ -81,7 +81,7 @@ func TestScatteredRowsCostFarLessThanAPageEach(t *testing.T) {
 	const rows, rounds, perRound = 40_000, 60, 40
 	fs, rng := disktest.New(), rand.New(rand.NewPCG(1, 4))
 	s := open(t, fs)
-	s.warmth.most = 16
+	s.warmth.budget = 16
 	commit(t, s, "%s", fill(rows)).Release()
 	save(t, s)
 	writes := 0

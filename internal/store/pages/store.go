@@ -40,7 +40,11 @@ type Store struct {
 	slots  *slots
 	writer *Conn
 	warmth warmth
-	cold   []pin // spare memory for Publish
+	// patchedBytes is the size beyond which pages are written as patches. In a smaller
+	// database most pages change several times before the system writes them out, so
+	// patches would cost time and save little.
+	patchedBytes int64
+	cold         []pin // spare memory for Publish
 
 	mu       sync.RWMutex
 	versions table
@@ -62,10 +66,10 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
-	s := &Store{slots: &slots{file: f, cache: newCache(limit.PageCacheBytes)}, durable: durable{dir: fsys}}
+	s := &Store{slots: &slots{file: f, cache: newCache(limit.PageCacheBytes)}, patchedBytes: limit.PatchedStoreBytes, durable: durable{dir: fsys}}
 	s.packer.slots = s.slots
 	if err = s.load(); err == nil {
-		s.warmth = warmth{most: limit.WarmPageBytes / Size}
+		s.warmth = warmth{budget: limit.WarmPageBytes / Size}
 		s.writer, err = s.connect(writerTuning)
 	}
 	if err == nil {
@@ -133,6 +137,7 @@ func (s *Store) Publish() *Snapshot {
 	snap.generation = old.generation + 1
 
 	cold := s.cold[:0]
+	s.warmth.fit(snap.size)
 	s.mu.Lock()
 	for n, fr := range f.committed.frames {
 		p, was := pin{n, snap.generation}, s.versions.at(n, old.generation)
@@ -140,8 +145,10 @@ func (s *Store) Publish() *Snapshot {
 			old.pins = append(old.pins, pin{n, was.generation})
 		}
 		if fr.buf != nil {
-			fr.slot = was.slot
-			s.slots.retain(fr.place)
+			if snap.size > s.patchedBytes {
+				fr.slot = was.slot
+				s.slots.retain(fr.place)
+			}
 			if !s.warmth.note(p, was) {
 				cold = append(cold, p)
 			}
