@@ -29,6 +29,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [feeds.md](feeds.md): one mechanism for backlogs, live writes and acknowledgements
 - [dissemination.md](dissemination.md): five ways to spread live writes, and three transports
 - [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
+- [opening-a-list.md](opening-a-list.md): guessing where two histories part, and checking the guess by the heads
 - [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
 - [ranking-readers.md](ranking-readers.md): keeping readers that are slow, or pass nothing on, from wasting that uplink
 - [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
