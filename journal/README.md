@@ -62,6 +62,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [model.md](model.md): a second implementation to compare with
 - [simulator.md](simulator.md): the seeded simulator, and planted bugs that show whether the checks can fail
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
+- [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs found by someone who wrote none of the code
 - [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine
 - [lossy-link.md](lossy-link.md): a lossy link for 1,000 replicas on one machine
