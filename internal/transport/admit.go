@@ -69,7 +69,8 @@ func (m *Mesh) supersedes(fresh, old *Link) bool {
 // open makes a link of p and starts it. If that fails, p is the caller's to close.
 func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	l := &Link{mesh: m, ticks: rand.IntN(restartTicks), pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
-	// Config.Group is the caller's code, so it is not called under the lock.
+	// Config.Group and Config.Interest are the caller's code, so they are not called under the lock.
+	interest := m.interest()
 	groups := map[op.Key]peering.Peer{}
 	l.arrival = peering.Peer{Outbound: true} // which is all that matters of one that we made
 	if !l.outbound {
@@ -92,7 +93,7 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	case old != nil && !m.supersedes(l, old):
 		old.sendNote(nil) // if it is dead after all, this finds out
 		return nil, errDuplicate
-	case !l.outbound && (old == nil || old.outbound) && !m.makeRoom(l, groups):
+	case !l.outbound && (old == nil || old.outbound) && !m.makeRoom(l, interest, groups):
 		return nil, errFull
 	}
 	l.id = lastLinkID.Add(1)
@@ -103,10 +104,10 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 }
 
 // makeRoom finds a slot for an incoming link. It needs m.mu.
-func (m *Mesh) makeRoom(l *Link, described map[op.Key]peering.Peer) bool {
-	room := peering.Room{Links: limit.InboundLinks, Strangers: limit.StrangerLinks}
+func (m *Mesh) makeRoom(l *Link, interest peering.Interest, described map[op.Key]peering.Peer) bool {
+	admit := peering.Room{Links: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit
 	if m.discovery != nil {
-		room = peering.Room{Links: peering.Inbound, Strangers: peering.Inbound}
+		admit = interest.Admit
 	}
 	links := slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.Peer() == l.Peer() })
 	peers := make([]peering.Peer, len(links))
@@ -116,11 +117,18 @@ func (m *Mesh) makeRoom(l *Link, described map[op.Key]peering.Peer) bool {
 			peers[i] = other.arrival
 		}
 	}
-	ok, evict := room.Admit(l.opened, peers, described[l.Peer()])
+	ok, evict := admit(l.opened, peers, described[l.Peer()])
 	if evict >= 0 {
 		links[evict].dismiss()
 	}
 	return ok
+}
+
+func (m *Mesh) interest() peering.Interest {
+	if m.config.Interest == nil {
+		return peering.Interest{}
+	}
+	return m.config.Interest()
 }
 
 func (m *Mesh) describe(l *Link) peering.Peer {

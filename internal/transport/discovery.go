@@ -148,7 +148,7 @@ func (d *discovery) step() time.Duration {
 		}
 		peers = append(peers, p)
 	}
-	plan := d.book.Plan(now, peers)
+	plan := d.book.Plan(now, d.mesh.interest(), peers)
 	for _, c := range plan.Dial {
 		d.dial(c)
 	}
@@ -162,6 +162,9 @@ func (d *discovery) step() time.Duration {
 	wait := lastAsk
 	if plan.Wanting {
 		wait = d.askWait
+	}
+	if plan.Searching {
+		wait = min(wait, peering.SearchTime)
 	}
 	if now.Sub(d.askedAt) >= wait {
 		if slices.ContainsFunc(d.mesh.shuffledLinks(), d.ask) {
@@ -207,7 +210,8 @@ func (d *discovery) linked(l *Link) {
 		return
 	}
 	d.greet(l)
-	if l.outbound {
+	// A device that calls a hub often comes from another, which is how hubs hear of each other.
+	if l.outbound || d.mesh.interest().All {
 		d.ask(l)
 	}
 	d.wake()

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 var errNoteFlood = errors.New("the peer sends too many notes")
@@ -96,14 +99,23 @@ func (m *Mesh) shuffledLinks() []*Link {
 // sample is a note with some of the members that we are linked to. Hearsay is
 // never passed on, so a liar's inventions travel only one hop.
 func (d *discovery) sample(to *pipe) []byte {
-	var peers []contact
-	for _, l := range d.mesh.shuffledLinks() {
-		c := l.contact().toldBy(ipOf(to.remote))
-		if len(peers) < peersInNote && len(c) > 0 && l.Peer() != to.peer && !l.useless.Load() && d.mesh.isMember(l.Peer()) {
-			peers = append(peers, c)
+	m := d.mesh
+	var peers []peering.Peer
+	contacts := map[op.Key]contact{}
+	for _, l := range m.shuffledLinks() {
+		p, c := m.describe(l), l.contact().toldBy(ipOf(to.remote))
+		if len(c) > 0 && p.Key != to.peer && p.Member && !p.Useless {
+			peers = append(peers, p)
+			contacts[p.Key] = c
 		}
 	}
-	return encodePeers(peers)
+	asker := peering.Peer{Key: to.peer}
+	asker.Group, asker.Member = m.group(to.peer)
+	var chosen []contact
+	for _, p := range m.interest().Introduce(asker, peers)[:min(len(peers), peersInNote)] {
+		chosen = append(chosen, contacts[p.Key])
+	}
+	return encodePeers(chosen)
 }
 
 // referral is what to tell a peer that there is no room for.

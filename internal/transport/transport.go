@@ -27,6 +27,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/muxed"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 var (
@@ -61,6 +62,9 @@ type Config struct {
 	// Group says whether a key is a member, and the scope of its grant. It is
 	// called often, from any goroutine, and must be quick. Nil makes every key a member.
 	Group func(op.Key) (scope string, member bool)
+	// Interest says which groups this replica follows, under the same terms. Nil
+	// stands for a database without groups.
+	Interest func() peering.Interest
 	// Enrol answers RequestEnrolment from anyone at all, on any goroutine.
 	// Requests and replies have at most limit.EnrolBytes.
 	Enrol func(peer op.Key, request []byte) (reply []byte)

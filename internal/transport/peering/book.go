@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -52,6 +53,7 @@ type Book[A comparable] struct {
 	self    op.Key
 	group   func(op.Key) (string, bool)
 	rand    *rand.Rand
+	secret  string        // see Interest.quotas
 	buckets [][]*entry[A] // none is empty
 	dials   map[op.Key]Peer
 	shunned map[op.Key]time.Time
@@ -59,12 +61,18 @@ type Book[A comparable] struct {
 	// to be dialled. Nothing that peers say later adds to it.
 	unheard map[string]bool
 
-	nextTrial, nextRotation time.Time
+	timersByKind [kinds]timers
 }
+
+// timers pace the dials that a replica makes although its slots are full.
+type timers struct{ nextTrial, nextRotation time.Time }
 
 // NewBook returns an empty book. Group gives a key's group, and whether it is a member.
 func NewBook[A comparable](self op.Key, group func(op.Key) (string, bool), r *rand.Rand) *Book[A] {
-	return &Book[A]{self: self, group: group, rand: r, dials: map[op.Key]Peer{}, shunned: map[op.Key]time.Time{}}
+	return &Book[A]{
+		self: self, group: group, rand: r, secret: strconv.FormatUint(r.Uint64(), 16),
+		dials: map[op.Key]Peer{}, shunned: map[op.Key]time.Time{},
+	}
 }
 
 // Learn files a candidate under its source, where it can displace only others

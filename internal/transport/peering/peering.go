@@ -5,7 +5,8 @@
 // stole. So the unit of trust is the group, not the key: each group gets one
 // bucket of the address book for whatever its members tell us, and our own
 // links are spread over the groups that they lead to and the groups that told
-// us of them. Links that others make to us have slots of their own.
+// us of them. Links that others make to us have slots of their own. In a
+// database with groups, that is done for each kind of peer: see Interest.
 package peering
 
 import (

@@ -73,7 +73,7 @@ func (s *sim) step() {
 	s.now = s.now.Add(5 * time.Second)
 	s.end(func(p Peer) bool { return !s.reachable(p.Key) }, Lost)
 	for again := true; again; {
-		plan := s.book.Plan(s.now, s.links)
+		plan := s.book.Plan(s.now, Interest{}, s.links)
 		s.end(func(p Peer) bool { return slices.Contains(plan.Drop, p.Key) }, Full)
 		for _, c := range plan.Dial {
 			s.book.Dialled(s.now, c, s.reachable(c.Key))

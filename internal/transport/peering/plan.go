@@ -24,6 +24,9 @@ const (
 	regainedLinks = 2
 )
 
+// SearchTime is the time between requests for peers while a Plan is Searching.
+const SearchTime = 4 * time.Second
+
 // A Plan is what to do now.
 type Plan[A comparable] struct {
 	Dial []Candidate[A] // report each to Dialled
@@ -31,6 +34,9 @@ type Plan[A comparable] struct {
 	// Wanting says that the book lacks the candidates that would fill our own
 	// slots, or spread them better: ask a peer for more.
 	Wanting bool
+	// Searching says that the replica must hear of more hubs: ask every SearchTime,
+	// however long that takes.
+	Searching bool
 }
 
 func regained(p Peer) bool { return p.Source == Regained }
@@ -40,44 +46,59 @@ func good(p Peer) bool { return p.Member && !p.Useless && !regained(p) }
 
 // Plan compares the links with what they should be. Call it when they or the
 // book change, and every few seconds.
-func (b *Book[A]) Plan(now time.Time, links []Peer) (plan Plan[A]) {
+func (b *Book[A]) Plan(now time.Time, in Interest, links []Peer) (plan Plan[A]) {
 	if b.unheard == nil {
 		b.unheard = b.groups()
 	}
-	c := chooser[A]{Book: b, now: now, alone: len(links) == 0, taken: map[op.Key]bool{}}
-	c.wanted = max(Own, Least-count(links, func(p Peer) bool { return good(p) && !p.Outbound && !p.Given }))
+	taken := map[op.Key]bool{}
+	var own []Peer
 	for _, p := range links {
-		c.taken[p.Key] = true
+		taken[p.Key] = true
 		if p.Outbound || p.Given {
-			c.own = append(c.own, p)
+			own = append(own, p)
 			delete(b.unheard, p.Group)
 		}
 	}
 	for k, p := range b.dials {
-		if !c.taken[k] {
-			c.taken[k] = true
+		if !taken[k] {
+			taken[k] = true
 			p.Since = now
-			c.own = append(c.own, p)
+			own = append(own, p)
 		}
 	}
+	for _, q := range in.quotas(links, b.secret) {
+		c := chooser[A]{Book: b, quota: q, interest: in, timers: &b.timersByKind[q.kind], now: now, alone: len(links) == 0, taken: taken}
+		c.own = slices.DeleteFunc(slices.Clone(own), func(p Peer) bool { return !in.is(q.kind)(p) })
+		c.fill(&plan)
+	}
+	return plan
+}
+
+// fill adds to a plan what the chooser's kind of link needs.
+func (c *chooser[A]) fill(plan *Plan[A]) {
 	if i := c.surplus(); i >= 0 {
 		plan.Drop = append(plan.Drop, c.own[i].Key)
 		c.own = slices.Delete(c.own, i, i+1)
 	}
-	for len(c.own) < c.wanted+Spare {
+	for len(c.own) < c.wanted+c.spare {
 		e := c.next()
 		if e == nil {
 			break
 		}
-		p := Peer{Key: e.Key, Outbound: true, Source: e.Source, Since: now}
-		p.Group, p.Member = b.group(e.Key)
-		b.dials[e.Key], c.taken[e.Key], c.own = p, true, append(c.own, p)
-		delete(b.unheard, p.Group)
+		p := Peer{Key: e.Key, Outbound: true, Source: e.Source, Since: c.now}
+		p.Group, p.Member = c.group(e.Key)
+		c.dials[e.Key] = p
+		c.taken[e.Key] = true
+		c.own = append(c.own, p)
+		delete(c.unheard, p.Group)
 		plan.Dial = append(plan.Dial, *e)
 	}
 	_, crowd := groupSizes(c.own, good)
-	plan.Wanting = count(c.own, good) < c.wanted || crowd > 1
-	return plan
+	badlySpread := crowd > 1 && c.kind == outsider
+	plan.Wanting = plan.Wanting || count(c.own, good) < c.wanted || badlySpread
+	lacksHub := c.kind == hub && count(c.own, good) < c.wanted
+	isHub := c.kind == fellow && c.interest.All
+	plan.Searching = plan.Searching || lacksHub || isHub
 }
 
 // groups is the set of the members' groups in the book.
@@ -91,14 +112,16 @@ func (b *Book[A]) groups() map[string]bool {
 	return groups
 }
 
-// A chooser is one run of Plan. Dials under way count among its own links.
+// A chooser is one run of Plan, for one kind of peer. Dials under way count among its own links.
 type chooser[A comparable] struct {
 	*Book[A]
-	now    time.Time
-	alone  bool
-	wanted int // how many good links of our own there should be
-	own    []Peer
-	taken  map[op.Key]bool
+	*timers
+	quota
+	interest Interest
+	now      time.Time
+	alone    bool
+	own      []Peer
+	taken    map[op.Key]bool
 }
 
 // surplus is the index of an own link to drop, or -1. Nothing goes until its
@@ -108,7 +131,7 @@ func (c *chooser[A]) surplus() int {
 	proved := func(p Peer) bool { return good(p) && settled(p) }
 	have := count(c.own, proved)
 	bad := oldest(c.own, func(p Peer) bool { return (!p.Member || p.Useless) && settled(p) && !p.Given })
-	if bad >= 0 && (have >= c.wanted || len(c.own) >= c.wanted+Spare && c.best(anyMember) != nil) {
+	if bad >= 0 && (have >= c.wanted || len(c.own) >= c.wanted+c.spare && c.best(anyMember) != nil) {
 		return bad
 	}
 	if count(c.own, func(p Peer) bool { return regained(p) && settled(p) }) > regainedLinks {
@@ -118,8 +141,31 @@ func (c *chooser[A]) surplus() int {
 		return -1
 	}
 	droppable := func(p Peer) bool { return proved(p) && !p.Given }
+	if c.meeting != "" {
+		return c.furthest(droppable)
+	}
 	sizes, largest := groupSizes(c.own, droppable)
 	return oldest(c.own, func(p Peer) bool { return droppable(p) && sizes[p.Group] == largest })
+}
+
+// furthest is the index of the own link that matches and is the worst meeting point, or -1.
+func (c *chooser[A]) furthest(match func(Peer) bool) int {
+	found := -1
+	for i, p := range c.own {
+		if match(p) && (found < 0 || distance(c.meeting, p.Key) > distance(c.meeting, c.own[found].Key)) {
+			found = i
+		}
+	}
+	return found
+}
+
+// nearerHub is a candidate that is a better meeting point than our worst, or nil.
+func (c *chooser[A]) nearerHub() *Candidate[A] {
+	e, worst := c.best(anyMember), c.furthest(good)
+	if e == nil || worst < 0 || distance(c.meeting, e.Key) > distance(c.meeting, c.own[worst].Key) {
+		return nil
+	}
+	return e
 }
 
 // A prospect is an entry with what the links so far make of it.
@@ -148,6 +194,11 @@ func (c *chooser[A]) next() *Candidate[A] {
 		return nil
 	}
 	c.nextTrial = c.now.Add(trialTime)
+	if c.meeting != "" {
+		if e := c.nearerHub(); e != nil {
+			return e
+		}
+	}
 	// Spreading takes turns with what follows, so that neither can starve the other.
 	if _, crowd := groupSizes(c.own, good); crowd > 1 && c.rand.IntN(2) == 0 {
 		if e := c.best(func(p prospect) bool { return p.member && p.sameGroup < crowd-1 }); e != nil {
@@ -163,7 +214,7 @@ func (c *chooser[A]) next() *Candidate[A] {
 	}
 	// At the start nothing tells one honest group from thirty stolen ones, so each
 	// gets a hearing. One slot stays free for lost peers.
-	if count(c.own, good) < c.wanted+Spare-1 {
+	if count(c.own, good) < c.wanted+c.spare-1 {
 		if e := c.best(unheardMember); e != nil {
 			return e
 		}
@@ -203,13 +254,16 @@ func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) b
 			continue
 		}
 		group, member := c.group(e.Key)
-		if !wanted(prospect{member, c.unheard[group], groups[group]}) {
+		if c.interest.kindOf(group, member) != c.kind || !wanted(prospect{member, c.unheard[group], groups[group]}) {
 			continue
 		}
 		if _, ok := luck[group]; !ok {
 			luck[group] = c.rand.Int()
 		}
 		cost := [4]int{groups[group], sources[e.Source]/2 + min(e.failures, Own), luck[group], c.rand.Int()}
+		if c.meeting != "" {
+			cost = [4]int{min(e.failures, Own), distance(c.meeting, e.Key)}
+		}
 		if best == nil || slices.Compare(cost[:], least[:]) < 0 {
 			best, least = &e.Candidate, cost
 		}

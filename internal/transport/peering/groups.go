@@ -1,0 +1,170 @@
+package peering
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// An Interest is what a replica follows. The zero Interest is that of a database
+// without groups, in which every member is as useful as any other.
+//
+// With groups, only a follower of a group can carry that group's writes, so peers
+// are of three kinds, each with slots of its own:
+//
+//   - A fellow follows what this replica does.
+//   - A hub holds a grant for every group. The hubs are each other's fellows, and so
+//     join up the members of a group that have not met.
+//   - An outsider carries only the root.
+type Interest struct {
+	Partitioned bool
+	All         bool     // the replica is a hub
+	Groups      []string // otherwise, the groups that it follows
+}
+
+type kind int
+
+const (
+	outsider kind = iota // and so is everyone in a database without groups
+	fellow
+	hub
+	kinds
+)
+
+func (in Interest) kindOf(group string, member bool) kind {
+	switch {
+	case !in.Partitioned || !member:
+		return outsider
+	case in.All && group == schema.EveryScope, slices.Contains(in.Groups, group):
+		return fellow
+	case group == schema.EveryScope:
+		return hub
+	}
+	return outsider
+}
+
+func (in Interest) is(k kind) func(Peer) bool {
+	return func(p Peer) bool { return in.kindOf(p.Group, p.Member) == k }
+}
+
+// The slots of a replica that follows some groups, and of a hub.
+const (
+	// ownFellows is how many links a replica makes within its groups. Others make about as many to it.
+	ownFellows = 5
+	// fewFellows is the number of links to fellows below which a replica looks for more at the hubs.
+	fewFellows = 4
+	// ownOutsiders is the fewest links that a replica makes to other groups, for the root.
+	ownOutsiders = 2
+
+	inboundFellows   = 10
+	inboundOutsiders = 6
+	// inboundAtHub lets one hub in a hundred devices take a link from each of the rest, with slack.
+	inboundAtHub = 160
+)
+
+// A quota is how many good links of one kind a replica should make.
+type quota struct {
+	kind          kind
+	wanted, spare int
+	// meeting, if set, makes the replica prefer the hubs that are nearest to it: see distance.
+	meeting string
+}
+
+// quotas has one for each kind of peer that the replica dials. Secret is random,
+// and lasts as long as the book.
+func (in Interest) quotas(links []Peer, secret string) []quota {
+	// shortfall is how many links of its own would give the replica least good ones of that kind.
+	shortfall := func(least int, k kind) int {
+		return least - count(links, func(p Peer) bool { return in.is(k)(p) && good(p) && !p.Outbound && !p.Given })
+	}
+	if !in.Partitioned {
+		return []quota{{kind: outsider, wanted: max(Own, shortfall(Least, outsider)), spare: Spare}}
+	}
+	fellows := count(links, func(p Peer) bool { return in.is(fellow)(p) && good(p) })
+	if in.All {
+		// Hubs that kept the first fellows they met would form separate clusters. So each
+		// moves towards its own random choice among all that it hears of. Those who call a
+		// hub know mostly that hub, and it hears of others from the devices that it calls.
+		return []quota{
+			{kind: fellow, wanted: max(Own, shortfall(Least, fellow)), spare: Spare, meeting: secret},
+			{kind: outsider, wanted: max(ownOutsiders, Least-fellows), spare: 1},
+		}
+	}
+	hubs := quota{kind: hub, wanted: 1, spare: 2}
+	if fellows < Own {
+		hubs.wanted = 2 // One hub that lies could cut off a small group.
+	}
+	if fellows < fewFellows && len(in.Groups) > 0 {
+		hubs.meeting = in.Groups[0]
+	}
+	return []quota{
+		{kind: fellow, wanted: ownFellows, spare: 1},
+		hubs,
+		{kind: outsider, wanted: max(ownOutsiders, shortfall(Own-fellows-count(links, in.is(hub)), outsider)), spare: 1},
+	}
+}
+
+// Admit is Room.Admit with the slots that discovery has for the newcomer's kind.
+func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict int) {
+	if !in.Partitioned {
+		return Room{Inbound, Inbound}.Admit(now, links, newcomer)
+	}
+	isFellow := in.is(fellow)
+	var room Room
+	switch {
+	case in.All && isFellow(newcomer):
+		room = Room{Inbound, 0}
+	case in.All:
+		room = Room{inboundAtHub, Inbound}
+	case isFellow(newcomer):
+		room = Room{inboundFellows, 0}
+	default:
+		room = Room{inboundOutsiders, inboundOutsiders}
+	}
+	// A link that we made takes no slot, so that is how the other room's links are left out.
+	rivals := slices.Clone(links)
+	for i, p := range rivals {
+		rivals[i].Outbound = p.Outbound || isFellow(p) != isFellow(newcomer)
+	}
+	return room.Admit(now, rivals, newcomer)
+}
+
+// distance ranks the hubs for a name, by rendezvous hashing. Members who each go to the
+// hubs nearest to their group's name, of those that they can find, are likely to meet there.
+func distance(name string, hub op.Key) int {
+	sum := sha256.Sum256(append(hub[:], name...))
+	return int(binary.BigEndian.Uint32(sum[:]) >> 1)
+}
+
+// introducedHubs is how many hubs come early in an introduction.
+const introducedHubs = 6
+
+// Introduce orders our peers, given in a random order, by their use to a member
+// who asks for some: a few of its own group, a few hubs, and then the rest.
+func (in Interest) Introduce(asker Peer, peers []Peer) []Peer {
+	if !in.Partitioned {
+		return peers
+	}
+	var own, hubs, rest []Peer
+	for _, p := range peers {
+		switch {
+		case p.Group == asker.Group && len(own) < Own:
+			own = append(own, p)
+		case p.Group == schema.EveryScope:
+			hubs = append(hubs, p)
+		default:
+			rest = append(rest, p)
+		}
+	}
+	// Some of the hubs are left in their random order, in case the nearest are full.
+	slices.SortFunc(hubs[min(len(hubs), introducedHubs/2):], func(a, b Peer) int {
+		return cmp.Compare(distance(asker.Group, a.Key), distance(asker.Group, b.Key))
+	})
+	few := min(len(hubs), introducedHubs)
+	return slices.Concat(own, hubs[:few], rest, hubs[few:])
+}
