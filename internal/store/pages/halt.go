@@ -87,5 +87,6 @@ func (h *halter) findMemory(conn *sqlite3.Conn) error {
 		h.memory = used[:cap(used)]
 		return emptyExtension{}
 	}
+	//lint:ignore SA1019 The method that replaces this function needs Go 1.27.
 	return sqlite3.ExtensionInit(conn, load, func() (_, _, _, _ int64) { return })
 }

@@ -24,6 +24,7 @@ func (c *conn) defineSavepointTable() error {
 	connect := func(db *sqlite3.Conn, _, _, _ string, _ ...string) (savepointTable, error) {
 		return savepointTable{c}, db.DeclareVTab("CREATE TABLE x (unused)")
 	}
+	//lint:ignore SA1019 The method that replaces this function needs Go 1.27.
 	return sqlite3.CreateModule(c.db.Conn, "_tw_savepoints", nil, connect)
 }
 
