@@ -39,9 +39,10 @@ type Description struct {
 // its own, unless BEGIN or SAVEPOINT has opened one. It is what a driver is built on. It
 // is for one goroutine at a time, and holds nothing between transactions.
 type Session struct {
-	db    *DB
-	tally sandbox.Tally
-	saved Result
+	db       *DB
+	tally    sandbox.Tally
+	saved    Result
+	readOnly bool
 
 	tx *node.Tx // nil outside a transaction
 	// bySavepoint says that SAVEPOINT opened the transaction, so that RELEASE commits it.
@@ -50,6 +51,9 @@ type Session struct {
 
 // Session opens a session. The caller must Close it.
 func (db *DB) Session() *Session { return &Session{db: db} }
+
+// ForbidWrites makes the session refuse, from its next transaction on, whatever would change the database.
+func (s *Session) ForbidWrites() { s.readOnly = true }
 
 // InTransaction reports whether a transaction is open. One that has been aborted, or
 // has timed out, refuses every statement until it is ended.
@@ -101,6 +105,8 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	case kind == sandbox.Read || kind == sandbox.Pragma:
 		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st})
 		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows, Tally: st.Tally}, err
+	case s.readOnly:
+		return sandbox.Result{}, errorf(ErrForbidden, "this session may only read")
 	}
 	saved, err := s.db.node.Load().Execute(ctx, []sandbox.Statement{st}, nil, "")
 	if err != nil {
@@ -146,6 +152,9 @@ func modeOf(kind sandbox.Kind, sql string) (node.TxMode, error) {
 }
 
 func (s *Session) begin(ctx context.Context, mode node.TxMode) (err error) {
+	if s.readOnly {
+		mode = node.ReadOnly
+	}
 	s.tx, err = s.db.node.Load().BeginMode(ctx, context.WithoutCancel(ctx), mode)
 	s.bySavepoint = false
 	return err

@@ -60,6 +60,8 @@ type Transaction struct {
 	After []ID
 	// RequestID makes a retry safe: it gets the first answer, and writes nothing.
 	RequestID string
+	// Stale writes even while the replica is catching up, once that cannot fork its chain.
+	Stale bool
 }
 
 // A Query is a SELECT, and the version to run it on.
@@ -90,7 +92,12 @@ func (db *DB) Write(ctx context.Context, t Transaction) (Result, error) {
 			return Result{}, err
 		}
 	}
-	result, err := db.node.Load().Execute(ctx, statements, t.After, t.RequestID)
+	n := db.node.Load()
+	execute := n.Execute
+	if t.Stale {
+		execute = n.ExecuteStale
+	}
+	result, err := execute(ctx, statements, t.After, t.RequestID)
 	return resultOf(result), db.wrap(err)
 }
 

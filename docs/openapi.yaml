@@ -347,6 +347,17 @@ paths:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/network:
+    post:
+      operationId: setNetwork
+      summary: Leave the network, or rejoin it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [paused], properties: {paused: {type: boolean}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/peers:
     post:
       operationId: addPeer
@@ -571,6 +582,7 @@ components:
         - type: object
           required: [statements]
           properties:
+            stale: {type: boolean, description: "Write while catching up, once that cannot fork this device's chain."}
             statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
     QueryRequest:
       allOf:
@@ -733,6 +745,8 @@ components:
       type: object
       required: [position, op, author, status]
       properties:
+        overwritten: {type: boolean, description: "A concurrent write has beaten this one of this device's."}
+        by: {$ref: "#/components/schemas/Hex"}
         position: {type: integer, format: int64}
         op: {$ref: "#/components/schemas/Hex"}
         author: {$ref: "#/components/schemas/Hex"}
@@ -1020,6 +1034,7 @@ components:
       type: object
       required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
       properties:
+        paused: {type: boolean}
         name: {type: string}
         db: {$ref: "#/components/schemas/Hex"}
         key: {$ref: "#/components/schemas/Hex"}

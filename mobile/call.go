@@ -20,7 +20,7 @@ import (
 // For example: Call("POST", "/v1/revocations", `{"key": "9c41", "dry_run": true}`).
 func (r *Replica) Call(method, path, body string) (string, error) {
 	var answer bytes.Buffer
-	err := r.call(context.Background(), method, path, body, &answer)
+	err := r.call(r.life, r.api, method, path, body, &answer)
 	return answer.String(), coded(err)
 }
 
@@ -41,7 +41,7 @@ func (r *Replica) Stream(method, path, body string, listener LineListener) (*Sub
 	ctx, cancel := context.WithCancel(r.life)
 	go func() {
 		defer cancel()
-		err := r.call(ctx, method, path, body, &lineWriter{listener: listener})
+		err := r.call(ctx, r.api, method, path, body, &lineWriter{listener: listener})
 		switch {
 		case r.life.Err() != nil:
 			listener.OnEnd(string(tidewatch.ErrClosed), "the database is closed")
@@ -75,7 +75,7 @@ func (w *lineWriter) Write(b []byte) (int, error) {
 	}
 }
 
-func (r *Replica) call(ctx context.Context, method, path, body string, out io.Writer) (err error) {
+func (r *Replica) call(ctx context.Context, handler http.Handler, method, path, body string, out io.Writer) (err error) {
 	noSuchCall := &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: method + " " + path + " is not a call of the API"}
 	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, strings.NewReader(body))
 	if err != nil {
@@ -90,7 +90,7 @@ func (r *Replica) call(ctx context.Context, method, path, body string, out io.Wr
 		}
 	}()
 	w := &response{header: http.Header{}, out: out}
-	r.api.ServeHTTP(w, request)
+	handler.ServeHTTP(w, request)
 	if w.refusal == nil {
 		return nil
 	}
@@ -120,21 +120,39 @@ func (w *response) WriteHeader(status int) {
 }
 
 // ServeApp serves the web app in a folder, with the API, on a loopback port until
-// Close. It returns a link that signs a web view in, once.
+// Close. It returns a link that signs a web view in, once. Call it again for another link.
 func (r *Replica) ServeApp(dir string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	app, err := r.startApp(dir)
 	if err != nil {
 		return "", coded(err)
 	}
-	withApp := &Replica{token: r.token, api: api.New(r.db, api.Config{Token: r.token, App: os.DirFS(dir)})}
-	server := &http.Server{Handler: withApp.api, ReadHeaderTimeout: 10 * time.Second}
+	var answer bytes.Buffer
+	var login api.Login
+	if err = r.call(r.life, app.handler, http.MethodPost, "/v1/logins", "", &answer); err == nil {
+		err = json.Unmarshal(answer.Bytes(), &login)
+	}
+	return "http://" + app.addr + "/#code=" + login.Code, coded(err)
+}
+
+type servedApp struct {
+	handler http.Handler
+	addr    string
+}
+
+func (r *Replica) startApp(dir string) (servedApp, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if app, ok := r.apps[dir]; ok {
+		return app, nil
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return servedApp{}, err
+	}
+	app := servedApp{api.New(r.db, api.Config{Token: r.token, App: os.DirFS(dir)}), listener.Addr().String()}
+	server := &http.Server{Handler: app.handler, ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener)
 	context.AfterFunc(r.life, func() { server.Close() })
-	answer, err := withApp.Call(http.MethodPost, "/v1/logins", "")
-	if err != nil {
-		return "", err
-	}
-	var login api.Login
-	err = json.Unmarshal([]byte(answer), &login)
-	return "http://" + listener.Addr().String() + "/#code=" + login.Code, coded(err)
+	r.apps[dir] = app
+	return app, nil
 }

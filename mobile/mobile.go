@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -59,6 +60,9 @@ type Replica struct {
 	api   http.Handler
 	token string // the API's, which no other process learns
 
+	mu   sync.Mutex
+	apps map[string]servedApp // by folder
+
 	life context.Context
 	end  context.CancelFunc
 }
@@ -82,7 +86,7 @@ func Open(dir string, options *Options) (*Replica, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	r := &Replica{db: db, stale: options.Stale, token: rand.Text()}
+	r := &Replica{db: db, stale: options.Stale, token: rand.Text(), apps: map[string]servedApp{}}
 	r.api = api.New(db, api.Config{Token: r.token})
 	r.life, r.end = context.WithCancel(context.Background())
 	return r, nil

@@ -30,7 +30,8 @@ func (r *Replica) Execute(statement, params string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return resultOf(r.db.Exec(context.Background(), statement, args...))
+	t := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: statement, Args: args}}, Stale: r.stale}
+	return resultOf(r.db.Write(context.Background(), t))
 }
 
 // Query runs a SELECT, and returns {"columns", "rows", "position", "synced"}.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+
 	"github.com/chromedp/chromedp"
 
 	"tidewatch.example/tidewatch"
@@ -80,7 +82,7 @@ func (r *replica) link() string {
 }
 
 func TestWriteThenRevoke(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	hq := found(t, examples.Flood)
 	hq.exec(addShelter, "gym", "School gym", "Ramp at the back")
 	lead := hq.enrol("lead")
@@ -88,123 +90,123 @@ func TestWriteThenRevoke(t *testing.T) {
 	stolen.enrol("volunteer")
 	short := stolen.Key().Short()
 
-	page.open(stolen.link()).press("SQL")
-	page.enter("Statements", `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'pier', 'The old; pier', 1, 2, 900); -- a ; remark
+	page.Open(stolen.link()).Press("SQL")
+	page.Enter("Statements", `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'pier', 'The old; pier', 1, 2, 900); -- a ; remark
 		WITH x AS (SELECT 'gym') UPDATE shelters SET capacity = 0, note = 'Flooded' WHERE id IN x`)
-	watcher := page.newTab().open(hq.link())
-	watcher.see("School gym")
-	page.front().press("Run")
-	page.see("Saved: 2 rows")
-	page.enter("Statements", `DELETE FROM shelters WHERE id = 'pier'; INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('south', 'x', 'x', 1, 2, 3)`)
-	page.press("Run")
-	page.see("manage") // the policy that was tried
-	page.enter("Statements", `SELECT name, capacity FROM shelters`)
-	page.press("Run")
-	page.see("The old; pier 900", "2 rows")
-	page.look("sql")
+	watcher := page.NewTab().Open(hq.link())
+	watcher.See("School gym")
+	page.Front().Press("Run")
+	page.See("Saved: 2 rows")
+	page.Enter("Statements", `DELETE FROM shelters WHERE id = 'pier'; INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('south', 'x', 'x', 1, 2, 3)`)
+	page.Press("Run")
+	page.See("manage") // the policy that was tried
+	page.Enter("Statements", `SELECT name, capacity FROM shelters`)
+	page.Press("Run")
+	page.See("The old; pier 900", "2 rows")
+	page.Look("sql")
 
-	watcher.front().see("The old; pier", "Flooded")
-	watcher.look("tables")
+	watcher.Front().See("The old; pier", "Flooded")
+	watcher.Look("tables")
 
-	page.front().open(lead.link()).press("Grants")
-	page.press("Grants made by")
-	page.press("Grants made by " + short)
-	page.see("volunteer in north")
-	page.look("grants")
-	page.press("Revoke " + short)
-	page.see("No operation that is here now would be affected")
-	page.press("Nothing")
-	page.see("2 operations would be cancelled", "volunteer in north would be cancelled", "insert shelters")
-	page.look("revoke")
+	page.Front().Open(lead.link()).Press("Grants")
+	page.Press("Grants made by")
+	page.Press("Grants made by " + short)
+	page.See("volunteer in north")
+	page.Look("grants")
+	page.Press("Revoke " + short)
+	page.See("No operation that is here now would be affected")
+	page.Press("Nothing")
+	page.See("2 operations would be cancelled", "volunteer in north would be cancelled", "insert shelters")
+	page.Look("revoke")
 	if n := must(lead.Status()).Cancelled; n != 0 {
 		t.Fatalf("the dry run cancelled %d operations", n)
 	}
-	page.press("Revoke")
-	page.see("Latest revocations")
+	page.Press("Revoke")
+	page.See("Latest revocations")
 
-	watcher.front().seeNo("The old; pier")
-	watcher.see("Ramp at the back")
+	watcher.Front().SeeNo("The old; pier")
+	watcher.See("Ramp at the back")
 	hq.exec(`UPDATE shelters SET note = 'Ramp mended'`)
 	hq.exec(`UPDATE shelters SET note = 'Side door', occupancy = occupancy + 12`)
-	watcher.press("History")
-	watcher.see("update cancelled", "update overwritten", "insert partly in effect", "occupancy +12")
-	watcher.look("history")
-	watcher.press("Why is it cancelled?")
-	watcher.see("By whose authority", "coordinator in north revoked")
-	watcher.look("operation")
-	watcher.press("Close")
-	watcher.see("Row history")
-	watcher.press("Close")
-	watcher.press("Activity")
-	watcher.see("revoke grant", "cancelled")
-	watcher.look("activity")
-	watcher.press("Peers")
-	watcher.see(lead.Key().Short()+" caught up", must(hq.Status()).StateHash.String())
-	watcher.look("peers")
+	watcher.Press("History")
+	watcher.See("update cancelled", "update overwritten", "insert partly in effect", "occupancy +12")
+	watcher.Look("history")
+	watcher.Press("Why is it cancelled?")
+	watcher.See("By whose authority", "coordinator in north revoked")
+	watcher.Look("operation")
+	watcher.Press("Close")
+	watcher.See("Row history")
+	watcher.Press("Close")
+	watcher.Press("Activity")
+	watcher.See("revoke grant", "cancelled")
+	watcher.Look("activity")
+	watcher.Press("Peers")
+	watcher.See(lead.Key().Short()+" caught up", must(hq.Status()).StateHash.String())
+	watcher.Look("peers")
 
-	page.front().press("Withdraw")
-	page.see("2 operations would be back in effect")
-	page.press("Withdraw")
-	page.see("withdrawn")
-	watcher.front().press("Tables")
-	watcher.see("The old; pier")
+	page.Front().Press("Withdraw")
+	page.See("2 operations would be back in effect")
+	page.Press("Withdraw")
+	page.See("withdrawn")
+	watcher.Front().Press("Tables")
+	watcher.See("The old; pier")
 }
 
 func TestBrowsingAndGranting(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	r := found(t, examples.Flood)
 	r.exec(`WITH RECURSIVE n(i) AS (SELECT 100 UNION ALL SELECT i + 1 FROM n WHERE i < 169)
 		INSERT INTO shelters (org, id, name, lat, lon, capacity) SELECT 'north', i, 'Hall ' || i, 1, 2, i FROM n`)
-	page.open(r.link()).see("Hall 100", "Rows 1 to 50")
-	page.press("Next")
-	page.see("Hall 169", "Rows 51 to 70")
-	page.press("capacity")
-	page.see("Rows 1 to 50")
-	page.press("capacity")
-	page.see("Hall 169")
-	page.seeNo("Hall 100")
-	page.enter("Search rows", "hALL 10")
-	page.see("Hall 100", "Rows 1 to 10")
-	page.press("supplies")
-	page.see("No rows here")
+	page.Open(r.link()).See("Hall 100", "Rows 1 to 50")
+	page.Press("Next")
+	page.See("Hall 169", "Rows 51 to 70")
+	page.Press("capacity")
+	page.See("Rows 1 to 50")
+	page.Press("capacity")
+	page.See("Hall 169")
+	page.SeeNo("Hall 100")
+	page.Enter("Search rows", "hALL 10")
+	page.See("Hall 100", "Rows 1 to 10")
+	page.Press("supplies")
+	page.See("No rows here")
 
 	key := op.GenerateSigner().Key()
-	page.press("Grants")
-	page.press("Grant a role")
-	page.see("observer")
-	page.enter("The device's key", key.String())
-	page.enter("Scope", "east")
-	page.look("grant")
-	page.press("Grant")
-	page.see(key.Short() + " observer in east")
+	page.Press("Grants")
+	page.Press("Grant a role")
+	page.See("observer")
+	page.Enter("The device's key", key.String())
+	page.Enter("Scope", "east")
+	page.Look("grant")
+	page.Press("Grant")
+	page.See(key.Short() + " observer in east")
 }
 
 func TestCatchingUp(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	hq := found(t, examples.Flood)
 	hq.exec(addShelter, "gym", "School gym", "")
 	dir, s := t.TempDir(), must(hq.Status())
 	must(hq.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "observer", Scope: "*"}))
-	page.open(serve(t, dir, tidewatch.Options{DB: s.DB}).link()).see("Not ready")
-	page.press("Peers")
-	page.enter("Add a peer", s.Addrs[0])
-	page.press("Connect")
-	page.see("caught up")
-	page.press("Tables")
-	page.see("School gym")
-	page.seeNo("Not ready")
+	page.Open(serve(t, dir, tidewatch.Options{DB: s.DB}).link()).See("Not ready")
+	page.Press("Peers")
+	page.Enter("Add a peer", s.Addrs[0])
+	page.Press("Connect")
+	page.See("caught up")
+	page.Press("Tables")
+	page.See("School gym")
+	page.SeeNo("Not ready")
 
 	// A real catch-up is over too soon to be sure of seeing, so the status is doctored.
-	page.eval(`((real) => window.fetch = async (path, init) => path !== "/v1/status" ? real(path, init) :
+	page.Eval(`((real) => window.fetch = async (path, init) => path !== "/v1/status" ? real(path, init) :
 		Response.json({...await (await real(path, init)).json(), position: 100000, behind: 200000, seconds_left: 8.5}))(fetch)`)
-	page.see("about 200,000 operations to go, 9 s left")
-	page.look("catching-up")
-	page.eval(`window.fetch = () => Promise.reject()`)
-	page.see("does not answer", "School gym")
+	page.See("about 200,000 operations to go, 9 s left")
+	page.Look("catching-up")
+	page.Eval(`window.fetch = () => Promise.reject()`)
+	page.See("does not answer", "School gym")
 }
 
 func TestHostileRowsStayInert(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	r := found(t, `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE things (n INTEGER NOT NULL, name TEXT NOT NULL, weight REAL, data BLOB, PRIMARY KEY (n, name));`)
 	const markup = `<img src=x onerror="window.owned=1"><script>window.owned=1</script>`
@@ -214,55 +216,55 @@ func TestHostileRowsStayInert(t *testing.T) {
 	must(r.Grant(t.Context(), tidewatch.Grant{Key: op.GenerateSigner().Key(), Role: "member", Scope: "<b>\u202e"}))
 	inert := func(name string) {
 		t.Helper()
-		page.look(name)
-		if page.eval(`window.owned || document.querySelector(":is(main, dialog) :is(img, script, b)") || /[\u202e\x1b\u200b]/.test(document.body.textContent)`) != "false" {
+		page.Look(name)
+		if page.Eval(`window.owned || document.querySelector(":is(main, dialog) :is(img, script, b)") || /[\u202e\x1b\u200b]/.test(document.body.textContent)`) != "false" {
 			t.Errorf("a row's content reached %s as it is", name)
 		}
 	}
 
-	page.open(r.link()).see("9007199254740993 "+markup+" 2.0 blob, 3 B", `safeU+202Egpj.exeU+001B[2JU+200BU+200D\nU+E0041`, "می\u200cروم ❤\ufe0f")
+	page.Open(r.link()).See("9007199254740993 "+markup+" 2.0 blob, 3 B", `safeU+202Egpj.exeU+001B[2JU+200BU+200D\nU+E0041`, "می\u200cروم ❤\ufe0f")
 	inert("hostile-table")
-	page.press("History") // found only if the key keeps all its 64 bits
-	page.see("insert in effect", markup)
+	page.Press("History") // found only if the key keeps all its 64 bits
+	page.See("insert in effect", markup)
 	inert("hostile-history")
-	page.press("Close")
-	page.press("Activity")
-	page.see("<img src=x")
+	page.Press("Close")
+	page.Press("Activity")
+	page.See("<img src=x")
 	inert("hostile-activity")
-	page.press("Grants")
-	page.see("<b>U+202E")
+	page.Press("Grants")
+	page.See("<b>U+202E")
 	inert("hostile-grants")
 
 	// Were the console to slip, the browser would refuse.
-	if got := page.newUnwatchedTab().open(r.link()).eval(`Promise.resolve().then(() => document.body.innerHTML = %s).catch((e) => e.name)`, markup); got != "TypeError" {
+	if got := page.NewUnwatchedTab().Open(r.link()).Eval(`Promise.resolve().then(() => document.body.innerHTML = %s).catch((e) => e.name)`, markup); got != "TypeError" {
 		t.Errorf("the browser took a string as HTML: %s", got)
 	}
 }
 
 func TestTheTokenStaysInItsTab(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	r := found(t, examples.Flood)
 	link := r.link()
-	page.open(link).see("No rows here")
-	if left := page.eval(`location.hash + document.cookie + Object.keys(localStorage)`); left != "" {
+	page.Open(link).See("No rows here")
+	if left := page.Eval(`location.hash + document.cookie + Object.keys(localStorage)`); left != "" {
 		t.Errorf("signing in left %q behind", left)
 	}
-	run(page, chromedp.Reload())
-	page.see("No rows here")
+	browser.Run(page, chromedp.Reload())
+	page.See("No rows here")
 
-	other := page.newTab().open(link)
-	other.see("has been used")
-	other.look("sign-in")
-	other.enter("Token", "wrong")
-	other.press("Sign in")
-	other.see("That is not")
-	other.enter("Token", r.token)
-	other.press("Sign in")
-	other.see("No rows here")
+	other := page.NewTab().Open(link)
+	other.See("has been used")
+	other.Look("sign-in")
+	other.Enter("Token", "wrong")
+	other.Press("Sign in")
+	other.See("That is not")
+	other.Enter("Token", r.token)
+	other.Press("Sign in")
+	other.See("No rows here")
 }
 
 func TestForeignPagesAreRefused(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	r := found(t, examples.Flood)
 	evil := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<p>Hello") }))
 	defer evil.Close()
@@ -273,38 +275,38 @@ func TestForeignPagesAreRefused(t *testing.T) {
 	link := r.link()
 	_, code, _ := strings.Cut(link, "=")
 
-	page.open(rename(evil.URL))
-	if got := page.eval(attack, "http://"+r.addr+"/v1/execute", "Bearer "+r.token, write); got != "blocked" {
+	page.Open(rename(evil.URL))
+	if got := page.Eval(attack, "http://"+r.addr+"/v1/execute", "Bearer "+r.token, write); got != "blocked" {
 		t.Errorf("a foreign page's write: %s", got)
 	}
 	// This kind is sent without asking first. If it were served, it would use the code up.
-	page.eval(`fetch(%s, {method: "POST", mode: "no-cors", body: JSON.stringify({code: %s})})`, "http://"+r.addr+"/login", code)
-	page.until("both requests reach the replica", func() bool { return r.foreign.Load() == 2 })
+	page.Eval(`fetch(%s, {method: "POST", mode: "no-cors", body: JSON.stringify({code: %s})})`, "http://"+r.addr+"/login", code)
+	page.Until("both requests reach the replica", func() bool { return r.foreign.Load() == 2 })
 
-	page.open(rename("http://" + r.addr + console.Path)).see("not served under the name")
-	if got := page.eval(attack, "/v1/execute", "Bearer "+r.token, write); got != "403" {
+	page.Open(rename("http://" + r.addr + console.Path)).See("not served under the name")
+	if got := page.Eval(attack, "/v1/execute", "Bearer "+r.token, write); got != "403" {
 		t.Errorf("a write under a rebound name: %s", got)
 	}
-	page.open(link).see("No rows here")
+	page.Open(link).See("No rows here")
 }
 
 // A browser has six connections for all its tabs of one host.
 func TestManyTabsStayLive(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	r := found(t, examples.Flood)
-	var tabs []*tab
+	var tabs []*browser.Tab
 	for range 7 {
-		tabs = append(tabs, page.newTab().open(r.link()))
-		tabs[len(tabs)-1].see("No rows here")
+		tabs = append(tabs, page.NewTab().Open(r.link()))
+		tabs[len(tabs)-1].See("No rows here")
 	}
 	r.exec(addShelter, "gym", "School gym", "")
 	for _, tab := range tabs {
-		tab.front().see("School gym")
+		tab.Front().See("School gym")
 	}
 }
 
 func TestFortyThousandGrants(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	hq := found(t, examples.Flood)
 	lead := hq.enrol("lead")
 	grants := make([]tidewatch.Grant, 40_000)
@@ -315,17 +317,24 @@ func TestFortyThousandGrants(t *testing.T) {
 		must(lead.Grant(t.Context(), batch...))
 	}
 
-	page.open(lead.link()).press("Grants")
-	page.see("made 40,000 grants")
-	page.press("Grants made by")
-	page.see("39,950 left")
-	page.look("many-grants")
-	page.press("Show more")
-	page.see("39,750 left")
+	page.Open(lead.link()).Press("Grants")
+	page.See("made 40,000 grants")
+	page.Press("Grants made by")
+	page.See("39,950 left")
+	page.Look("many-grants")
+	page.Press("Show more")
+	page.See("39,750 left")
 	last := grants[len(grants)-1].Key.String()
-	page.enter("Key, role", last[:12])
-	page.seeNo("39,750 left")
-	page.press("Revoke " + last[:12])
-	page.see("volunteer in north would be revoked")
-	t.Log("milliseconds for each query:", page.eval(`performance.getEntriesByType("resource").filter((e) => e.name.endsWith("/query")).map((e) => Math.round(e.duration))`))
+	page.Enter("Key, role", last[:12])
+	page.SeeNo("39,750 left")
+	page.Press("Revoke " + last[:12])
+	page.See("volunteer in north would be revoked")
+	t.Log("milliseconds for each query:", page.Eval(`performance.getEntriesByType("resource").filter((e) => e.name.endsWith("/query")).map((e) => Math.round(e.duration))`))
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

@@ -8,11 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+
 	"tidewatch.example/tidewatch/internal/cli/demo"
 )
 
 func TestDemoPicture(t *testing.T) {
-	page := newBrowser(t)
+	page := browser.New(t)
 	binary := filepath.Join(t.TempDir(), "tidewatch.exe")
 	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -30,45 +32,45 @@ func TestDemoPicture(t *testing.T) {
 	}
 
 	// The story leaves carl revoked.
-	page.open(picture.URL).see("All 4 members agree", "revoked")
-	page.look("network-start")
-	page.press("carl")
-	page.press("Give it back")
-	page.see("All 5 members agree")
+	page.Open(picture.URL).See("All 4 members agree", "revoked")
+	page.Look("network-start")
+	page.Press("carl")
+	page.Press("Give it back")
+	page.See("All 5 members agree")
 
-	page.press("Cut vera to carl")
-	page.press("Cut sam to vera")
-	page.see("vera and carl is cut", "sam and vera is cut")
-	page.press("Count 5")
-	page.see("School gym 120 47")
-	page.press("vera")
-	page.see("On vera's device", "School gym 120 42")
-	page.press("Count 5")
-	page.see("School gym 120 47")
-	page.press("Count 5")
-	page.see("School gym 120 52", "2 different states")
-	page.press("Heal sam to vera")
-	page.see("School gym 120 57", "All 5 members agree")
+	page.Press("Cut vera to carl")
+	page.Press("Cut sam to vera")
+	page.See("vera and carl is cut", "sam and vera is cut")
+	page.Press("Count 5")
+	page.See("School gym 120 47")
+	page.Press("vera")
+	page.See("On vera's device", "School gym 120 42")
+	page.Press("Count 5")
+	page.See("School gym 120 47")
+	page.Press("Count 5")
+	page.See("School gym 120 52", "2 different states")
+	page.Press("Heal sam to vera")
+	page.See("School gym 120 57", "All 5 members agree")
 
-	page.press("Cut sam to vera")
-	page.see("Heal")
-	page.press("sam")
-	page.press("Steal it")
-	page.press("hq")
-	page.see("On hq's device", "Flooded cellar 1", "2 different states")
-	page.press("sam")
-	page.see("Have hq revoke it")
-	page.look("network")
-	page.press("Have hq revoke it")
-	page.see("Revoking sam cancels 1 operation")
-	page.press("Heal vera to carl")
-	page.press("lena")
-	page.see("On lena's device", "All 4 members agree")
-	page.seeNo("Flooded cellar 1")
+	page.Press("Cut sam to vera")
+	page.See("Heal")
+	page.Press("sam")
+	page.Press("Steal it")
+	page.Press("hq")
+	page.See("On hq's device", "Flooded cellar 1", "2 different states")
+	page.Press("sam")
+	page.See("Have hq revoke it")
+	page.Look("network")
+	page.Press("Have hq revoke it")
+	page.See("Revoking sam cancels 1 operation")
+	page.Press("Heal vera to carl")
+	page.Press("lena")
+	page.See("On lena's device", "All 4 members agree")
+	page.SeeNo("Flooded cellar 1")
 
-	url := page.eval(`new Promise((resolve) => {
+	url := page.Eval(`new Promise((resolve) => {
 		window.open = () => ({ set location(url) { resolve(url); } });
 		document.querySelector("[data-key=console]").click();
 	})`)
-	page.open(url).see("School gym")
+	page.Open(url).See("School gym")
 }

@@ -246,7 +246,7 @@ func (c *contract) tourJoining(a *apitest.Replica) *apitest.Replica {
 func (c *contract) tourRows(a, b *apitest.Replica) string {
 	live, changes := c.stream(a, "POST /v1/subscribe", `{"sql": "SELECT * FROM shelters"}`), c.stream(a, "GET /v1/changes?after=0", "")
 	first := b.AddShelter("hall")
-	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1"}`, apitest.Arrive, first).At("op")
+	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1", "stale": true}`, apitest.Arrive, first).At("op")
 	c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": "DELETE FROM tasks"}]}`).Want(c.t, "op", "null")
 	c.call(b, 400, "POST /v1/execute", `{"statements": [{"sql": "DELET"}]}`)
 	query := fmt.Sprintf(`{"sql": "SELECT 1, 1.5, 'a', NULL, :b", "params": {"b": {"blob": "AA=="}}, "stale": true, "after": [%q], "at": %[1]q, "from": %[1]q}`, second)
@@ -265,6 +265,7 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(b, 200, "DELETE /v1/peers/"+a.Key, "")
 	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", `{"read_only": true}`).At("code"))
 	c.call(a, 401, "POST /login", `{"code": "guess"}`)
+	c.call(a, 200, "POST /v1/network", `{"paused": false}`)
 	c.tourSharedStream(a)
 	c.call(a, 302, "GET /", "")
 	for _, path := range []string{"/readyz", "/metrics", "/console/", "/tidewatch.js", "/v1/schema", "/v1/catalog"} {

@@ -49,7 +49,7 @@ func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
 		h.Set("Vary", "Origin")
 		if r.Method == http.MethodOptions { // the browser asks before it sends a token
 			h.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-			h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+			h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, X-Libsql-Client-Version")
 			h.Set("Access-Control-Allow-Private-Network", "true")
 			h.Set("Access-Control-Max-Age", "600")
 			w.WriteHeader(http.StatusNoContent)

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/console"
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
@@ -41,6 +42,7 @@ type server struct {
 	db            *tidewatch.DB
 	mux           *http.ServeMux
 	queries       atomic.Int32 // running
+	hrana         *hrana.Server
 	logins        logins
 	shared        sync.Map // each open *sharedStream, by its random id
 	readOnlyToken string
@@ -59,7 +61,7 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &server{Config: c, db: db, mux: http.NewServeMux(), readOnlyToken: ReadOnlyToken(c.Token)}
+	s := &server{Config: c, db: db, mux: http.NewServeMux(), hrana: hrana.NewServer(db), readOnlyToken: ReadOnlyToken(c.Token)}
 	for _, r := range s.readRoutes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
 	}
@@ -68,6 +70,9 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	}
 	for _, r := range s.openRoutes() {
 		s.mux.Handle(r.pattern, s.answering(r.handle))
+	}
+	for _, r := range s.hranaRoutes() {
+		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
 	}
 	s.mux.Handle("/", s.answering(s.otherPath))
 	return s.answering(s.guarded)
@@ -118,6 +123,21 @@ func (s *server) readRoutes() []route {
 	}
 }
 
+// hranaRoutes are libSQL's, which docs/openapi.yaml leaves to libSQL's own specification.
+func (s *server) hranaRoutes() []route {
+	withAccess := func(serve func(w http.ResponseWriter, r *http.Request, readOnly bool)) handler {
+		return plain(func(w http.ResponseWriter, r *http.Request) { serve(w, r, !bears(r, s.Token)) })
+	}
+	supported := plain(func(http.ResponseWriter, *http.Request) {})
+	return []route{
+		{"GET /v2", supported},
+		{"GET /v3", supported},
+		{"POST /v2/pipeline", withAccess(s.hrana.Pipeline)},
+		{"POST /v3/pipeline", withAccess(s.hrana.Pipeline)},
+		{"POST /v3/cursor", withAccess(s.hrana.Cursor)},
+	}
+}
+
 // writeRoutes refuse the read-only token.
 func (s *server) writeRoutes() []route {
 	return []route{
@@ -138,6 +158,7 @@ func (s *server) writeRoutes() []route {
 
 		{"POST /v1/import", s.importFile},
 		{"POST /v1/verify", s.verify},
+		{"POST /v1/network", call(s.setNetwork)},
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
 

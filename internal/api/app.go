@@ -34,7 +34,7 @@ func (s *server) otherPath(w http.ResponseWriter, r *http.Request) error {
 }
 
 // apiPath matches the paths that are kept for present and future calls.
-var apiPath = regexp.MustCompile(`^/v\d+/`)
+var apiPath = regexp.MustCompile(`^/v\d+($|/|-protobuf)`)
 
 // appFile serves one of the app's files. It lists no folder, and keeps hidden
 // files such as .env to itself.

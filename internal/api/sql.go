@@ -61,6 +61,7 @@ type executeRequest struct {
 	Statements []statement `json:"statements"`
 	After      opList      `json:"after"`
 	RequestID  string      `json:"request_id"`
+	Stale      bool        `json:"stale"`
 }
 
 func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
@@ -71,7 +72,7 @@ func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := tidewatch.Transaction{After: after, RequestID: in.RequestID}
+	t := tidewatch.Transaction{After: after, RequestID: in.RequestID, Stale: in.Stale}
 	for _, st := range in.Statements {
 		t.Statements = append(t.Statements, tidewatch.Statement{SQL: st.SQL, Args: st.Params})
 	}

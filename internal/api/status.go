@@ -20,6 +20,20 @@ func (s *server) readyz(w http.ResponseWriter, _ *http.Request) error {
 	return err
 }
 
+type networkRequest struct {
+	Paused *bool `json:"paused"`
+}
+
+func (s *server) setNetwork(_ *http.Request, in networkRequest) (any, error) {
+	switch {
+	case in.Paused == nil:
+		return nil, badRequest(`give "paused": true or false`)
+	case *in.Paused:
+		return struct{}{}, s.db.Pause()
+	}
+	return struct{}{}, s.db.Resume()
+}
+
 type peerRequest struct {
 	Addr string `json:"addr"`
 }

@@ -146,6 +146,9 @@ func appendChange(b []byte, c *tidewatch.Change) []byte {
 	b = hex.AppendEncode(append(b, `,"op":"`...), c.Op[:])
 	b = hex.AppendEncode(append(b, `","author":"`...), c.Author[:])
 	b = append(append(b, `","status":"`...), c.Status...)
+	if c.Overwritten {
+		b = hex.AppendEncode(append(b, `","overwritten":true,"by":"`...), c.By[:])
+	}
 	return append(b, "\"}\n"...)
 }
 

@@ -19,6 +19,10 @@ type Change struct {
 	Op       op.ID          `json:"op"`
 	Author   op.Key         `json:"author"`
 	Status   replica.Status `json:"status"`
+	// Overwritten says that Op is this device's, and that By, the operation at Position,
+	// was concurrent with it and has beaten some of what it wrote.
+	Overwritten bool  `json:"overwritten,omitempty"`
+	By          op.ID `json:"by,omitzero"`
 }
 
 // A Cursor follows the changes. It remembers only what its reader has been told,
@@ -32,11 +36,14 @@ type Cursor struct {
 	flips     []replica.Pos // earlier operations that have another status in to
 	flipping  bool          // they are due now
 	batch     []Change
+	watch     *overwriteWatch
 	cancelled bitmap.Set // as the reader will have it, on reaching to
 }
 
 // Changes makes a cursor that starts after a position, or now if that is negative.
-func (n *Node) Changes(after int64) *Cursor { return &Cursor{node: n, after: after} }
+func (n *Node) Changes(after int64) *Cursor {
+	return &Cursor{node: n, after: after, watch: newOverwriteWatch(n.key)}
+}
 
 // Next waits for more changes, except at the first call. The batch is valid
 // until the next call.
@@ -52,8 +59,9 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 			}
 			c.aim()
 		}
+		from := c.told + 1
 		c.fill()
-		if err := c.to.Log().Err(); err != nil {
+		if err := c.addOverwrites(from); err != nil {
 			return nil, err
 		}
 		return c.batch, nil
@@ -68,7 +76,41 @@ func (c *Cursor) begin(ctx context.Context) (err error) {
 		c.told = replica.Pos(c.after)
 		c.flips, err = c.node.flippedSince(ctx, c.told, c.to)
 	}
-	return err
+	if err != nil || c.told == 0 {
+		return err
+	}
+	tips, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.ownTips(c.to.Position()), nil })
+	return c.watch.recall(c.to.Log(), c.to.View(), tips, c.told)
+}
+
+// ownTips is the last operation, up to a position, on each of this device's branches. It needs n.mu.
+func (n *Node) ownTips(upto replica.Pos) (tips []replica.Pos) {
+	log := n.replica.Log
+	author, ok := log.AuthorOf(n.key)
+	if !ok {
+		return nil
+	}
+	for _, p := range log.Tips(author) {
+		for p > upto {
+			p = log.Entry(p).Prev
+		}
+		tips = append(tips, p)
+	}
+	return tips
+}
+
+// addOverwrites puts a line for each overwritten write after that of the operation
+// which beat it. The batch's new operations start at from.
+func (c *Cursor) addOverwrites(from replica.Pos) error {
+	log := c.to.Log()
+	found, err := c.watch.scan(log, c.to.View(), from, min(c.told, c.to.Position()))
+	for _, o := range found {
+		c.batch = append(c.batch, Change{int64(o.by), log.ID(o.own), c.node.key, c.to.Status(o.own), true, log.ID(o.by)})
+	}
+	if len(found) > 0 {
+		slices.SortStableFunc(c.batch, func(a, b Change) int { return cmp.Compare(a.Position, b.Position) })
+	}
+	return cmp.Or(err, log.Err())
 }
 
 // aim moves the goal to the latest snapshot.
@@ -98,7 +140,7 @@ func (c *Cursor) fill() {
 		}
 		e := log.Entry(p)
 		c.flipping = len(c.flips) > 0 && (p != c.told || isBarrier(e.Kind))
-		c.batch = append(c.batch, Change{int64(c.told), e.ID, log.KeyOf(e.Author), c.to.Status(p)})
+		c.batch = append(c.batch, Change{Position: int64(c.told), Op: e.ID, Author: log.KeyOf(e.Author), Status: c.to.Status(p)})
 	}
 }
 

@@ -36,7 +36,8 @@ type Status struct {
 	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
 	LastSyncMs *int64 `json:"last_sync_ms"`
 
-	Addrs  []string `json:"addrs"` // where peers can reach it; none while paused
+	Paused bool     `json:"paused"` // it is off the network on purpose
+	Addrs  []string `json:"addrs"`  // where peers can reach it; none while paused
 	Peers  []Peer   `json:"peers"`
 	Forked []op.Key `json:"forked"`
 }
@@ -77,7 +78,8 @@ func (n *Node) Status() (Status, error) {
 		}
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.gossip.Orphans()
 		s.Forked, s.Peers = append(s.Forked, n.gossip.Forked()...), n.describePeers()
-		if n.mesh != nil {
+		s.Paused = n.mesh == nil
+		if !s.Paused {
 			s.Addrs = append(s.Addrs, n.mesh.Addrs()...)
 		}
 		rate := n.saves.rate

@@ -198,6 +198,11 @@ export class Tidewatch {
     return this.#get("/v1/status", options);
   }
 
+  /** Takes the replica off the network, as to save a battery, or puts it back. Reads and writes go on. */
+  async setPaused(paused: boolean, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/v1/network", body: { paused }, signal });
+  }
+
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
   async addPeer(addr: string, { signal }: T.CallOptions = {}): Promise<void> {
     await this.#transport.call({ method: "POST", path: "/v1/peers", body: { addr }, signal });

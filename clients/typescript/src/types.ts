@@ -213,6 +213,7 @@ export interface Status {
   db: Id;
   key: Key;
   name?: string;
+  paused: boolean;
   ready: boolean;
   synced: boolean;
   reason?: string;

@@ -36,9 +36,9 @@ export class Replica {
     t.after(() => this.kill());
   }
 
-  static found(t: TestContext): Promise<Replica> {
+  static found(t: TestContext, text = schema): Promise<Replica> {
     const replica = new Replica(t), file = `${replica.dir}.sql`;
-    writeFileSync(file, schema);
+    writeFileSync(file, text);
     replica.#run("init", "--schema", file);
     return replica.start();
   }

@@ -540,6 +540,10 @@ var Tidewatch = class {
   status(options) {
     return this.#get("/v1/status", options);
   }
+  /** Takes the replica off the network, as to save a battery, or puts it back. Reads and writes go on. */
+  async setPaused(paused, { signal } = {}) {
+    await this.#transport.call({ method: "POST", path: "/v1/network", body: { paused }, signal });
+  }
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
   async addPeer(addr, { signal } = {}) {
     await this.#transport.call({ method: "POST", path: "/v1/peers", body: { addr }, signal });

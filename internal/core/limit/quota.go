@@ -113,6 +113,11 @@ const (
 	GroupWrites    = 256                    // sharing one fsync
 	Streams        = 4096                   // live queries and change streams
 	LiveQueryRest  = 4                      // a live query rests for so many times as long as its last run took
+	WatchedChanges = 2048                   // this device's latest row changes, of which a stream tells if they are overwritten
+	WatchedPast    = 1 << 18                // operations searched for a write, before what replaced it counts as concurrent
+	HranaStreams   = 1024                   // of libSQL clients, between their requests
+	HranaTexts     = 1024                   // SQL texts that one of those has stored
+	HranaIdle      = 5 * time.Minute        // until one of those expires
 	ChangeBatch    = 1024                   // changes in one batch of a stream
 	Listed         = 1000                   // entries in any list of a report
 	RowWrites      = 1000                   // in a row's history

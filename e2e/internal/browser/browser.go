@@ -1,4 +1,5 @@
-package console_test
+// Package browser drives a real Chromium, by the keyboard and by what a page says.
+package browser
 
 import (
 	"context"
@@ -33,15 +34,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A tab is one page of a real browser. It fails the test if the page throws, or
+// A Tab is one page of a real browser. It fails the test if the page throws, or
 // breaks its content security policy.
-type tab struct {
+type Tab struct {
 	t   *testing.T
 	ctx context.Context
 }
 
-// newBrowser starts Chromium, and returns its first tab.
-func newBrowser(t *testing.T) *tab {
+// New starts Chromium, and returns its first tab.
+func New(t *testing.T) *Tab {
 	var path string
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if found, err := exec.LookPath(name); err == nil && path == "" {
@@ -57,7 +58,7 @@ func newBrowser(t *testing.T) *tab {
 	for attempt := 1; ; attempt++ {
 		ctx, err := startBrowser(t, path)
 		if err == nil {
-			return (&tab{t, ctx}).newTab()
+			return (&Tab{t, ctx}).NewTab()
 		}
 		if t.Logf("starting %s: %v", path, err); attempt == 3 {
 			t.FailNow()
@@ -82,17 +83,17 @@ func startBrowser(t *testing.T, path string) (context.Context, error) {
 	return ctx, chromedp.Do(ctx, chromedp.Navigate("about:blank"))
 }
 
-func (b *tab) newUnwatchedTab() *tab {
+func (b *Tab) NewUnwatchedTab() *Tab {
 	ctx, stop := chromedp.NewContext(b.ctx)
 	b.t.Cleanup(stop)
 	if err := chromedp.Do(ctx, chromedp.EmulateViewport(1180, 720)); err != nil {
 		b.t.Fatal(err)
 	}
-	return &tab{b.t, ctx}
+	return &Tab{b.t, ctx}
 }
 
-func (b *tab) newTab() *tab {
-	next := b.newUnwatchedTab()
+func (b *Tab) NewTab() *Tab {
+	next := b.NewUnwatchedTab()
 	var mu sync.Mutex
 	var faults []string
 	must(0, chromedp.Listen(next.ctx, func(event any) {
@@ -117,13 +118,13 @@ func (b *tab) newTab() *tab {
 	return next
 }
 
-// front brings the tab forward. The console rests while it is hidden.
-func (b *tab) front() *tab {
+// Front brings the tab forward. The console rests while it is hidden.
+func (b *Tab) Front() *Tab {
 	must(chromedp.Call(b.ctx, page.BringToFront, cdp.Empty{}))
 	return b
 }
 
-func run[T any](b *tab, action chromedp.Action[T]) T {
+func Run[T any](b *Tab, action chromedp.Action[T]) T {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
@@ -134,27 +135,27 @@ func run[T any](b *tab, action chromedp.Action[T]) T {
 	return result
 }
 
-func (b *tab) open(url string) *tab {
+func (b *Tab) Open(url string) *Tab {
 	b.t.Helper()
-	run(b, chromedp.Steps(chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
+	Run(b, chromedp.Steps(chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
 	return b
 }
 
-// eval awaits a JavaScript expression, whose arguments are written as JSON, and
+// Eval awaits a JavaScript expression, whose arguments are written as JSON, and
 // returns its value as a string.
-func (b *tab) eval(format string, args ...any) string {
+func (b *Tab) Eval(format string, args ...any) string {
 	b.t.Helper()
 	for i, arg := range args {
 		args[i] = string(must(json.Marshal(arg)))
 	}
-	return run(b, chromedp.Evaluate[string]("(async () => String(await ("+fmt.Sprintf(format, args...)+")))()", chromedp.EvalAwaitPromise))
+	return Run(b, chromedp.Evaluate[string]("(async () => String(await ("+fmt.Sprintf(format, args...)+")))()", chromedp.EvalAwaitPromise))
 }
 
-func (b *tab) until(what string, holds func() bool) {
+func (b *Tab) Until(what string, holds func() bool) {
 	b.t.Helper()
 	for deadline := time.Now().Add(patience); !holds(); time.Sleep(30 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			b.t.Fatalf("never: %s. The page says:\n%s", what, b.eval("document.body.innerText"))
+			b.t.Fatalf("never: %s. The page says:\n%s", what, b.Eval("document.body.innerText"))
 		}
 	}
 }
@@ -162,51 +163,51 @@ func (b *tab) until(what string, holds func() bool) {
 // top is the dialog on top, or else the page.
 const top = `([...document.querySelectorAll("dialog")].at(-1) ?? document.body)`
 
-func (b *tab) shows(text string) bool {
+func (b *Tab) Shows(text string) bool {
 	b.t.Helper()
-	return strings.Contains(b.eval(top+`.innerText.replace(/\s+/g, " ")`), text)
+	return strings.Contains(b.Eval(top+`.innerText.replace(/\s+/g, " ")`), text)
 }
 
-func (b *tab) see(texts ...string) {
+func (b *Tab) See(texts ...string) {
 	b.t.Helper()
 	for _, text := range texts {
-		b.until("shows "+text, func() bool { return b.shows(text) })
+		b.Until("shows "+text, func() bool { return b.Shows(text) })
 	}
 }
 
-func (b *tab) seeNo(text string) {
+func (b *Tab) SeeNo(text string) {
 	b.t.Helper()
-	b.until("stops showing "+text, func() bool { return !b.shows(text) })
+	b.Until("stops showing "+text, func() bool { return !b.Shows(text) })
 }
 
-// focus moves to the first control whose name begins with name.
-func (b *tab) focus(name string) {
+// Focus moves to the first control whose name begins with name.
+func (b *Tab) Focus(name string) {
 	b.t.Helper()
-	b.until("has a control named "+name, func() bool {
-		return b.eval(`[...`+top+`.querySelectorAll("a, :enabled")].some((e) =>
+	b.Until("has a control named "+name, func() bool {
+		return b.Eval(`[...`+top+`.querySelectorAll("a, :enabled")].some((e) =>
 			(e.ariaLabel ?? e.labels?.[0]?.textContent ?? e.textContent).startsWith(%s) && (e.focus(), document.activeElement === e))`, name) == "true"
 	})
 }
 
-// press works a control by the keyboard, so all that the tests do can be done without a mouse.
-func (b *tab) press(name string) {
+// Press works a control by the keyboard, so all that the tests do can be done without a mouse.
+func (b *Tab) Press(name string) {
 	b.t.Helper()
-	b.focus(name)
+	b.Focus(name)
 	key := "\r"
-	if b.eval(`document.activeElement.type`) == "radio" {
+	if b.Eval(`document.activeElement.type`) == "radio" {
 		key = " "
 	}
-	run(b, chromedp.KeyEvent(key))
+	Run(b, chromedp.KeyEvent(key))
 }
 
-func (b *tab) enter(name, text string) {
+func (b *Tab) Enter(name, text string) {
 	b.t.Helper()
-	b.focus(name)
-	b.eval(`(document.activeElement.select(), document.execCommand("insertText", false, %s))`, text)
+	b.Focus(name)
+	b.Eval(`(document.activeElement.select(), document.execCommand("insertText", false, %s))`, text)
 }
 
-// look checks that the page fits a phone, and takes its pictures if asked to.
-func (b *tab) look(name string) {
+// Look checks that the page fits a phone, and takes its pictures if asked to.
+func (b *Tab) Look(name string) {
 	b.t.Helper()
 	for _, screen := range []struct {
 		name, scheme  string
@@ -214,13 +215,26 @@ func (b *tab) look(name string) {
 	}{{"phone", "dark", 360, 740}, {"desktop", "light", 1180, 720}} {
 		scheme := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: screen.scheme}}
 		must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: scheme}))
-		run(b, chromedp.EmulateViewport(screen.width, screen.height))
-		if b.eval(`[document.documentElement, ...document.querySelectorAll("dialog")].some((e) => e.scrollWidth > e.clientWidth)`) == "true" {
-			b.t.Errorf("%s is too wide for a %s", name, screen.name)
-		}
-		if *screenshots != "" {
-			png := run(b, chromedp.CaptureScreenshot())
-			must(0, os.WriteFile(filepath.Join(*screenshots, name+"-"+screen.name+".png"), png, 0o644))
-		}
+		Run(b, chromedp.EmulateViewport(screen.width, screen.height))
+		b.Picture(name + "-" + screen.name)
+	}
+}
+
+// Phone gives the tab a phone's screen, in the light or dark scheme.
+func (b *Tab) Phone(scheme string) *Tab {
+	features := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}, {Name: "prefers-reduced-motion", Value: "reduce"}}
+	must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: features}))
+	Run(b, chromedp.EmulateViewport(375, 780, chromedp.EmulateScale(2)))
+	return b
+}
+
+// Picture checks that the page fits its screen, and takes its picture if asked to.
+func (b *Tab) Picture(name string) {
+	b.t.Helper()
+	if b.Eval(`[document.documentElement, ...document.querySelectorAll("dialog")].some((e) => e.scrollWidth > e.clientWidth)`) == "true" {
+		b.t.Errorf("%s is too wide for its screen", name)
+	}
+	if *screenshots != "" {
+		must(0, os.WriteFile(filepath.Join(*screenshots, name+".png"), Run(b, chromedp.CaptureScreenshot()), 0o644))
 	}
 }
