@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -28,10 +27,15 @@ func appCommand(g *globals) *cobra.Command {
 For an app that is served elsewhere, give its URL, and start serve with --allow-origin.`,
 		Example: "  tidewatch app\n  tidewatch app http://localhost:5173\n  tidewatch app --read-only --no-open",
 		Args:    takes(0, 1),
-		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
-			if c.Local != nil {
-				return errors.New("serve is not running; start it with --app FOLDER or --allow-origin URL")
+		RunE: interruptible(func(ctx context.Context, args []string) error {
+			if err := g.needKey(); err != nil {
+				return err
 			}
+			c, err := client.AwaitServe(ctx, g.dir, g.wait)
+			if err != nil {
+				return fmt.Errorf("%w; start it with --app FOLDER or --allow-origin URL", err)
+			}
+			defer c.Close()
 			link, err := c.AppURL(ctx, strings.Join(args, ""), readOnly)
 			if err != nil {
 				return err

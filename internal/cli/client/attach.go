@@ -66,6 +66,21 @@ func Attach(ctx context.Context, dir string, o tidewatch.Options, patience time.
 	}
 }
 
+// AwaitServe is Attach for a command that is of no use without serve. That may have
+// been started a moment ago, so it waits for as long as patience.
+func AwaitServe(ctx context.Context, dir string, patience time.Duration) (*Client, error) {
+	for deadline := time.Now().Add(patience); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(retryGap) {
+		if !errors.Is(ClearStale(dir), disk.ErrLocked) {
+			continue
+		}
+		if c := served(dir); c != nil {
+			c.Patience = patience
+			return c, nil
+		}
+	}
+	return nil, errors.New("serve is not running")
+}
+
 // served returns nil unless the folder says where its API is, and it is there.
 func served(dir string) *Client {
 	addr, err := os.ReadFile(filepath.Join(dir, AddrFile))

@@ -1,0 +1,79 @@
+// The volunteers' app. It talks only to the replica on its own device.
+
+import "leaflet/dist/leaflet.css";
+import "./app.css";
+
+import { ClipboardList, House, Users } from "lucide-react";
+import { useState } from "react";
+import { createRoot } from "react-dom/client";
+import { signIn } from "tidewatch/browser";
+import { TidewatchProvider, useStatus } from "tidewatch/react";
+
+import { nameOf, peopleSql, type Person, useRows, useWorld, WorldProvider } from "./data";
+import { Avatar } from "./parts";
+import { People } from "./people";
+import { Shelters } from "./shelters";
+import { Notices, SyncPill } from "./sync";
+import { Tasks, useMyTasks } from "./tasks";
+
+const screens = {
+  Shelters: { Screen: Shelters, Icon: House },
+  Tasks: { Screen: Tasks, Icon: ClipboardList },
+  People: { Screen: People, Icon: Users },
+};
+
+function App() {
+  const { status, error } = useStatus(500);
+  if (error?.code === "unauthorized") return <p className="empty">This page is signed out. Open it again by a new link.</p>;
+  if (!status?.position) return <p className="empty">{status ? "Fetching the database…" : "Starting…"}</p>;
+  return <WorldProvider status={status}><Frame stopped={Boolean(error)} /></WorldProvider>;
+}
+
+function Frame({ stopped }: { stopped: boolean }) {
+  const { me } = useWorld();
+  const [chosen, setChosen] = useState<keyof typeof screens>("Shelters");
+  const fresh = useMyTasks().filter((task) => task.status === "assigned").length;
+  const tabs = (["Shelters", "Tasks", "People"] as const).filter((tab) => tab !== "People" || me.coordinates);
+  const current = tabs.includes(chosen) ? chosen : "Shelters", { Screen } = screens[current];
+  return (
+    <>
+      <header className="top">
+        <Avatar name={nameOf(me)} id={me.key} />
+        <span className="grow"><b>{nameOf(me)}</b><small>{me.role} · {me.org}</small></span>
+        <SyncPill />
+      </header>
+      <Warning stopped={stopped} />
+      <main><Screen /></main>
+      <Notices />
+      <nav>
+        {tabs.map((tab) => {
+          const { Icon } = screens[tab];
+          return (
+            <button key={tab} aria-current={tab === current} onClick={() => setChosen(tab)}>
+              <Icon />{tab}{tab === "Tasks" && fresh > 0 && <i className="badge">{fresh}</i>}
+            </button>
+          );
+        })}
+      </nav>
+    </>
+  );
+}
+
+/** The one thing, if any, that keeps this phone from doing its job. */
+function Warning({ stopped }: { stopped: boolean }) {
+  const { me, status } = useWorld();
+  const [granter] = useRows<Person>(peopleSql("key = ?"), [me.granted_by]);
+  const superior = granter?.name ?? "your coordinator";
+  const say = (tone: string, text: string) => <p className={`banner wide ${tone}`} role="alert">{text}</p>;
+  if (stopped) return say("bad", "This phone's database has stopped. What you see may be out of date.");
+  if (!me.live) return say("bad", `This phone's access was revoked. Ask ${superior} for a new invitation.`);
+  if (status.forked.includes(me.key)) return say("warn", `This phone was restored or copied. Ask ${superior} to replace it, or its work may be suspended.`);
+  if (me.left !== null && me.left < 0.5) return say("warn", `Over half of this phone's allowance is used. Ask ${superior} for a top-up.`);
+  return null;
+}
+
+const root = createRoot(document.getElementById("root")!);
+signIn({ remember: true }).then(
+  (db) => root.render(<TidewatchProvider value={db}><App /></TidewatchProvider>),
+  (error) => root.render(<p className="empty">Cannot sign in: {error.message}.</p>),
+);

@@ -1,0 +1,80 @@
+// The controls that several screens share.
+
+import { Minus, Plus, X } from "lucide-react";
+import { type FormEvent, type ReactNode, useEffect, useRef, useState } from "react";
+import { TidewatchError } from "tidewatch/index";
+
+/** A dialog that slides up from the bottom of a phone's screen. */
+export function Sheet({ title, note, onClose, children }: { title: string; note?: ReactNode; onClose(): void; children: ReactNode }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  useEffect(() => dialog.current!.showModal(), []);
+  const ifOwn = (event: { target: EventTarget }) => event.target === dialog.current && onClose();
+  return (
+    <dialog ref={dialog} aria-label={title} onClose={ifOwn} onClick={ifOwn}>
+      <div className="sheet" tabIndex={-1} ref={(sheet) => sheet?.setAttribute("autofocus", "")}>
+        <header>
+          <div><h2>{title}</h2>{note && <p className="quiet">{note}</p>}</div>
+          <button className="round" aria-label="Close" onClick={onClose}><X /></button>
+        </header>
+        {children}
+      </div>
+    </dialog>
+  );
+}
+
+const explanations: Record<string, string> = {
+  forbidden: "You are not allowed to change that.",
+  allowance_spent: "This phone has used up its allowance. Ask your coordinator for a top-up.",
+  catching_up: "This phone is still catching up. Try again in a moment.",
+  disk_full: "This phone has no room left.",
+  unreachable: "The app cannot reach this phone's database.",
+};
+
+function explain(error: unknown): string {
+  if (!(error instanceof TidewatchError)) return String(error);
+  return `${explanations[error.code] ?? error.message} ${error.maybeSaved ? "It may have been saved." : "Nothing was changed."}`;
+}
+
+/** Runs what a button does, and keeps its failure to show beside it. */
+export function useAttempt(): [attempt: (action: () => Promise<unknown>) => Promise<void>, problem: ReactNode, busy: boolean] {
+  const [problem, setProblem] = useState<string>();
+  const [busy, setBusy] = useState(false);
+  async function attempt(action: () => Promise<unknown>) {
+    setBusy(true);
+    await action().then(() => setProblem(undefined), (error) => setProblem(explain(error)));
+    setBusy(false);
+  }
+  return [attempt, problem && <p className="banner bad" role="alert">{problem}</p>, busy];
+}
+
+/** A form whose button cannot be pressed twice. */
+export function Form({ action, onSubmit, children }: { action: string; onSubmit(fields: Record<string, string>): Promise<unknown>; children: ReactNode }) {
+  const [attempt, problem, busy] = useAttempt();
+  function submit(event: FormEvent<HTMLFormElement>) {
+    event.preventDefault();
+    const fields = [...new FormData(event.currentTarget)].map(([name, value]) => [name, String(value).trim()]);
+    void attempt(() => onSubmit(Object.fromEntries(fields)));
+  }
+  return <form onSubmit={submit}>{children}{problem}<button className="primary" disabled={busy}>{action}</button></form>;
+}
+
+/** A number with a button on each side. */
+export function Stepper({ value, less, more, onStep }: { value: ReactNode; less: string; more: string; onStep?(by: number): void }) {
+  return (
+    <div className="stepper">
+      {onStep && <button className="round" aria-label={less} onClick={() => onStep(-1)}><Minus /></button>}
+      <output>{value}</output>
+      {onStep && <button className="round" aria-label={more} onClick={() => onStep(1)}><Plus /></button>}
+    </div>
+  );
+}
+
+export function Meter({ share, tone, label }: { share: number; tone: string; label: string }) {
+  const percent = Math.round(100 * Math.max(0, Math.min(1, share)));
+  return <div className={`meter ${tone}`} role="meter" aria-label={label} aria-valuenow={percent}><i style={{ width: `${percent}%` }} /></div>;
+}
+
+export function Avatar({ name, id }: { name: string; id: string }) {
+  const initials = name.split(" ").slice(0, 2).map((word) => [...word][0]).join("");
+  return <span className={`avatar hue${parseInt(id.slice(0, 2), 16) % 5}`} aria-hidden>{initials}</span>;
+}

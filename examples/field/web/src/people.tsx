@@ -1,0 +1,141 @@
+// A coordinator's people: inviting them, topping them up, and their tickets.
+
+import { ChevronRight, QrCode } from "lucide-react";
+import { useEffect, useState } from "react";
+import type { IssuedTicket, Ticket } from "tidewatch/index";
+import { useTidewatch } from "tidewatch/react";
+import { encode } from "uqr";
+
+import { count, nameOf, outranks, peopleSql, type Person, rolesBelow, useRows, useWorld } from "./data";
+import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
+import { Revoke } from "./revoke";
+
+const runningLow = (p: Person) => p.live === 1 && p.left !== null && p.left < 0.5;
+
+export function People() {
+  const { me } = useWorld();
+  const [search, setSearch] = useState("");
+  const [picked, setPicked] = useState<Person>();
+  const [inviting, setInviting] = useState(false);
+  const everyone = useRows<Person>(peopleSql("scope = ?"), [me.org]);
+  const found = everyone.filter((p) => nameOf(p).toLowerCase().includes(search.trim().toLowerCase()));
+  const open = everyone.find((p) => p.key === picked?.key && p.role === picked.role);
+  const namesakes = (person: Person) => everyone.filter((p) => p.live && p.name && p.name === person.name && p.key !== person.key).length;
+  return (
+    <section className="page">
+      <h3>{count(everyone.filter((p) => p.live).length, "device")} <button className="primary small" onClick={() => setInviting(true)}><QrCode />Invite</button></h3>
+      <input type="search" aria-label="Find by name" placeholder="Find by name" value={search} onChange={(e) => setSearch(e.target.value)} />
+      <ul className="list">
+        {found.toSorted((a, b) => Number(runningLow(b)) - Number(runningLow(a))).map((p) => (
+          <li key={p.key + p.role}>
+            <button className={`row ${p.live ? "" : "gone"}`} aria-label={nameOf(p)} onClick={() => setPicked(p)}>
+              <Avatar name={nameOf(p)} id={p.key} />
+              <span className="grow"><b>{nameOf(p)}</b><small>{p.role} · {p.key.slice(0, 8)}</small></span>
+              {!p.live && <span className="chip off">Revoked</span>}
+              {p.live === 1 && namesakes(p) > 0 && <span className="chip bad">Same name</span>}
+              {runningLow(p) && <span className="chip warn">Needs a top-up</span>}
+              <ChevronRight />
+            </button>
+          </li>
+        ))}
+      </ul>
+      {found.length === 0 && <p className="empty">Nobody has that name.</p>}
+      <Tickets refresh={`${inviting} ${open?.key} ${everyone.length}`} />
+      {open && <PersonSheet person={open} namesakes={namesakes(open)} onClose={() => setPicked(undefined)} />}
+      {inviting && <InviteSheet onClose={() => setInviting(false)} />}
+    </section>
+  );
+}
+
+function PersonSheet({ person: p, namesakes, onClose }: { person: Person; namesakes: number; onClose(): void }) {
+  const db = useTidewatch(), { me } = useWorld();
+  const [attempt, problem, busy] = useAttempt();
+  const [step, setStep] = useState<"rename" | "revoke">();
+  const [namedBy, setNamedBy] = useState<string>();
+  useEffect(() => {
+    if (p.name) db.named(p.name).then((all) => setNamedBy(all.find((n) => n.key === p.key)?.named_by), () => {});
+  }, [p.key, p.name]);
+  const [namer] = useRows<Person>(peopleSql("key = ?"), [namedBy ?? ""]);
+  // A name is only a claim, so the sheet always says whose.
+  const source = namedBy && ` · named by ${namedBy === me.key ? "you" : nameOf(namer ?? { key: namedBy })}`;
+  const mayManage = p.live === 1 && outranks(me.role, p.role);
+  return (
+    <Sheet title={nameOf(p)} note={<>{p.role} · {p.key.slice(0, 8)}{source}</>} onClose={onClose}>
+      {namesakes > 0 && <p className="banner bad">Another device has this name. Check the key with its owner.</p>}
+      {step === "revoke" && <Revoke person={p} />}
+      {step === "rename" && (
+        <Form action="Save name" onSubmit={({ name }) => db.rename(p.key, name!).then(() => setStep(undefined))}>
+          <label>Name<input name="name" defaultValue={p.name ?? ""} required maxLength={60} /></label>
+        </Form>
+      )}
+      {!step && !p.live && <p className="banner off">This device can no longer read or write.</p>}
+      {!step && p.live === 1 && p.left !== null && <><h3>Allowance left</h3><Meter share={p.left} tone={runningLow(p) ? "warn" : "good"} label="Allowance left" /></>}
+      {problem}
+      {!step && mayManage && (
+        <>
+          <div className="buttons">
+            {p.left !== null && <button disabled={busy} onClick={() => attempt(() => db.grant({ key: p.key, role: p.role, scope: p.scope }))}>Top up</button>}
+            <button onClick={() => setStep("rename")}>Correct the name</button>
+          </div>
+          <button className="danger" onClick={() => setStep("revoke")}>Stolen, lost or leaving</button>
+        </>
+      )}
+    </Sheet>
+  );
+}
+
+function InviteSheet({ onClose }: { onClose(): void }) {
+  const db = useTidewatch(), { me } = useWorld();
+  const [ticket, setTicket] = useState<Ticket>();
+  const [uses, setUses] = useState(1);
+  const invite = async ({ name, role }: Record<string, string>) =>
+    setTicket(await db.invite({ role: role!, scope: me.org, uses, seconds: 12 * 3600, ...uses > 1 ? { label: name } : { name } }));
+  return (
+    <Sheet title="Invite" onClose={onClose}>
+      {ticket ? <TicketCode ticket={ticket} /> : (
+        <Form action="Show the code" onSubmit={invite}>
+          <div className="pair">
+            <label>As<select name="role" defaultValue="volunteer">{rolesBelow(me.role).map((role) => <option key={role}>{role}</option>)}</select></label>
+            <label>Phones<input type="number" min={1} max={100} required defaultValue={1} onChange={(e) => setUses(Number(e.target.value))} /></label>
+          </div>
+          <label>{uses > 1 ? "What it is for" : "Their name"}<input name="name" required maxLength={60} /></label>
+        </Form>
+      )}
+    </Sheet>
+  );
+}
+
+export function TicketCode({ ticket }: { ticket: Ticket }) {
+  const { size, data } = encode(ticket.ticket.toUpperCase(), { border: 3 }); // capitals make a smaller code
+  const path = data.flatMap((row, y) => row.map((dark, x) => dark ? `M${x} ${y}h1v1h-1z` : "")).join("");
+  const until = new Date(ticket.expires).toLocaleTimeString([], { hour: "2-digit", minute: "2-digit" });
+  return (
+    <>
+      <svg className="code" viewBox={`0 0 ${size} ${size}`} role="img" aria-label="The ticket, as a QR code"><path d={path} /></svg>
+      <p className="quiet centred">Scan this with the new phone before {until}, while yours is online.</p>
+      <input readOnly aria-label="The ticket, as text" value={ticket.ticket} onFocus={(e) => e.target.select()} />
+    </>
+  );
+}
+
+function Tickets({ refresh }: { refresh: string }) {
+  const db = useTidewatch();
+  const [attempt, problem] = useAttempt();
+  const [open, setOpen] = useState<IssuedTicket[]>([]);
+  const load = async () => setOpen((await db.tickets()).filter((ticket) => ticket.status === "open"));
+  useEffect(() => void attempt(load), [refresh]);
+  return (
+    <>
+      {open.length > 0 && <h3>Open invitations</h3>}
+      {problem}
+      <ul className="list">
+        {open.map((ticket) => (
+          <li className="row" key={ticket.id}>
+            <span className="grow"><b>{ticket.name || ticket.label}</b><small>{ticket.role} · {ticket.joined.length} of {ticket.uses} used</small></span>
+            <button className="small" onClick={() => attempt(() => db.voidTicket(ticket.id).then(load))}>Withdraw</button>
+          </li>
+        ))}
+      </ul>
+    </>
+  );
+}

@@ -1,0 +1,136 @@
+import { LocateFixed } from "lucide-react";
+import { useState } from "react";
+
+import { count, covers, type Shelter, useRows, useWorld, useWrite } from "./data";
+import { kilometres, type Place, room, ShelterMap, toneOf } from "./map";
+import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
+
+function roomText(s: Shelter) {
+  if (s.closed) return "Closed";
+  if (room(s) < 0) return `${-room(s)} over`;
+  return room(s) === 0 ? "Full" : count(room(s), "place");
+}
+
+const mean = (numbers: number[]) => numbers.reduce((a, b) => a + b) / numbers.length;
+
+export function Shelters() {
+  const { shelters } = useWorld();
+  const [moved, setMoved] = useState<Place>();
+  const [picked, setPicked] = useState<Shelter>();
+  const [attempt, problem] = useAttempt();
+  if (shelters.length === 0) return <p className="empty">No shelters have been entered yet.</p>;
+
+  const here = moved ?? { lat: mean(shelters.map((s) => s.lat)), lon: mean(shelters.map((s) => s.lon)) };
+  const takesPeople = (s: Shelter) => Number(!s.closed && room(s) > 0);
+  const nearest = shelters.toSorted((a, b) => takesPeople(b) - takesPeople(a) || kilometres(here, a) - kilometres(here, b)).slice(0, 50);
+  const open = shelters.find((s) => s.org === picked?.org && s.id === picked.id);
+  const locate = () => attempt(() => new Promise<void>((resolve, reject) => navigator.geolocation.getCurrentPosition(
+    ({ coords }) => resolve(setMoved({ lat: coords.latitude, lon: coords.longitude })),
+    () => reject("Your position is not available. Tap the map where you are."),
+  )));
+  return (
+    <>
+      <div className="map-frame">
+        <ShelterMap shelters={shelters} here={here} onMove={setMoved} onPick={setPicked} />
+        <button className="round" aria-label="Find my position" onClick={locate}><LocateFixed /></button>
+      </div>
+      <section className="page">
+        {problem}
+        <h3>Nearest with room{!moved && <small>Tap the map where you are</small>}</h3>
+        <ul className="list">
+          {nearest.map((s) => (
+            <li key={`${s.org}/${s.id}`}>
+              <button className="row" onClick={() => setPicked(s)}>
+                <span className="grow">
+                  <b>{s.name}</b>
+                  <small>{kilometres(here, s).toFixed(1)} km{s.note && ` · ${s.note}`}</small>
+                </span>
+                <span className={`chip ${toneOf(s)}`}>{roomText(s)}</span>
+              </button>
+            </li>
+          ))}
+        </ul>
+      </section>
+      {open && <ShelterSheet shelter={open} onClose={() => setPicked(undefined)} />}
+    </>
+  );
+}
+
+function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): void }) {
+  const { me } = useWorld(), write = useWrite();
+  const [attempt, problem] = useAttempt();
+  const [editing, setEditing] = useState(false);
+  const ours = covers(me, s.org), reports = ours && me.reports;
+  const update = (set: string, value: string | number) => write(`UPDATE shelters SET ${set} WHERE org = ? AND id = ?`, [value, s.org, s.id]);
+  // Adding, and never setting, keeps the people whom another phone counts in meanwhile.
+  const countIn = (people: number) => attempt(() => update("occupancy = occupancy + ?", people));
+  return (
+    <Sheet title={s.name} note={ours ? roomText(s) : `${roomText(s)} · run by the ${s.org} group`} onClose={onClose}>
+      <div className="card headcount">
+        <Stepper value={<>{s.occupancy}<small>of {s.capacity} people</small></>} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
+        <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
+        {reports && <div className="buttons">{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
+      </div>
+      {problem}
+      <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
+      {editing
+        ? (
+          <Form action="Save note" onSubmit={({ note }) => update("note = ?", note!).then(() => setEditing(false))}>
+            <textarea name="note" aria-label="Note" defaultValue={s.note} maxLength={2000} autoFocus />
+          </Form>
+        )
+        : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+      <Stock shelter={s} />
+      {ours && me.coordinates && (
+        <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => update("closed = ?", 1 - s.closed))}>
+          {s.closed ? "Reopen this shelter" : "Mark as closed"}
+        </button>
+      )}
+    </Sheet>
+  );
+}
+
+function Stock({ shelter: s }: { shelter: Shelter }) {
+  const { me } = useWorld(), write = useWrite();
+  const [attempt, problem] = useAttempt();
+  const [adding, setAdding] = useState(false);
+  const stock = useRows<{ org: string; item: string; quantity: number }>(
+    "SELECT org, item, quantity FROM supplies WHERE shelter_org = ? AND shelter = ? ORDER BY item, org",
+    [s.org, s.id],
+  );
+  const add = (org: string, item: string, by: number) => write(
+    `INSERT INTO supplies (org, shelter_org, shelter, item, quantity) VALUES (:org, :shelter_org, :shelter, :item, :by)
+     ON CONFLICT DO UPDATE SET quantity = quantity + :by`,
+    { org, shelter_org: s.org, shelter: s.id, item, by },
+  );
+  return (
+    <>
+      <h3>Stock {me.reports && !adding && <button className="link" onClick={() => setAdding(true)}>Add a delivery</button>}</h3>
+      {adding && (
+        <Form action="Add to stock" onSubmit={({ item, quantity }) => add(me.org, item!, Number(quantity)).then(() => setAdding(false))}>
+          <div className="pair">
+            <label>Item<input name="item" list="items" required maxLength={60} autoFocus /></label>
+            <label>How many<input name="quantity" type="number" required min={1} max={10000} /></label>
+          </div>
+          <datalist id="items">{stock.map(({ org, item }) => <option key={org + item} value={item} />)}</datalist>
+        </Form>
+      )}
+      {problem}
+      {stock.length === 0 && <p className="quiet">Nothing is stocked here.</p>}
+      <ul className="list">
+        {stock.map(({ org, item, quantity }) => (
+          <li key={`${org}/${item}`} className="row">
+            <span className="grow">{item}{org !== me.org && <small>the {org} group's</small>}</span>
+            {quantity < 10 && <span className="chip warn">Low</span>}
+            <Stepper
+              value={quantity}
+              less={`Take one: ${item}`}
+              more={`Return one: ${item}`}
+              onStep={me.reports && covers(me, org) ? (by) => attempt(() => add(org, item, by)) : undefined}
+            />
+          </li>
+        ))}
+      </ul>
+    </>
+  );
+}

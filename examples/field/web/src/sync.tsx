@@ -1,0 +1,158 @@
+// Whether the phone is connected, which of its changes nobody else has, and what became of them.
+
+import { Check, CloudOff, RefreshCw, TriangleAlert } from "lucide-react";
+import { useEffect, useState } from "react";
+import type { Change, Explanation, Status } from "tidewatch/index";
+import { useTidewatch } from "tidewatch/react";
+
+import { ago, count, type Me, nameOf, useWorld } from "./data";
+import { describe, describeChange, placeOf, type RowChange } from "./describe";
+import { Meter, Sheet, useAttempt } from "./parts";
+
+const connected = (s: Status) => s.peers.filter((peer) => peer.member && !peer.refusal);
+
+function summary(s: Status, me: Me) {
+  if (!me.live) return { tone: "bad", Icon: CloudOff, text: "Shut out" };
+  const waiting = s.unacknowledged > 0 ? ` · ${s.unacknowledged} unsent` : "";
+  if (connected(s).length === 0) return { tone: "warn", Icon: CloudOff, text: `Offline${waiting}` };
+  if (!s.synced) return { tone: "info", Icon: RefreshCw, text: `Catching up${waiting}` };
+  return waiting ? { tone: "info", Icon: RefreshCw, text: `Sending${waiting}` } : { tone: "good", Icon: Check, text: "Up to date" };
+}
+
+export function SyncPill() {
+  const { me, status } = useWorld();
+  const [open, setOpen] = useState(false);
+  const { tone, Icon, text } = summary(status, me);
+  return (
+    <>
+      <button className={`chip pill ${tone}`} aria-live="polite" onClick={() => setOpen(true)}><Icon />{text}</button>
+      {open && <SyncSheet onClose={() => setOpen(false)} />}
+    </>
+  );
+}
+
+function SyncSheet({ onClose }: { onClose(): void }) {
+  const db = useTidewatch(), { me, status: s } = useWorld();
+  const [attempt, problem] = useAttempt();
+  const peers = connected(s);
+  const lastSync = s.last_sync_ms === null ? "Never in sync yet" : `Last in sync ${ago(s.last_sync_ms)}`;
+  return (
+    <Sheet title={peers.length > 0 ? "Connected" : "You are offline"} note={s.synced ? undefined : lastSync} onClose={onClose}>
+      <p className={`banner ${s.unacknowledged > 0 ? "warn" : "good"}`}>
+        {s.unacknowledged > 0
+          ? `${count(s.unacknowledged, "change")} saved only on this phone. Keep working: they are sent as soon as another device is in reach.`
+          : "Everything you have changed is on another device too."}
+      </p>
+      {s.behind > 0 && <p>About {count(s.behind, "change")} still to fetch.</p>}
+      {peers.length > 0 && <><h3>In reach</h3><p>{peers.map(nameOf).join(", ")}</p></>}
+      {me.left !== null && <><h3>Allowance left</h3><Meter share={me.left} tone={me.left < 0.5 ? "warn" : "good"} label="Allowance left" /></>}
+      {problem}
+      <button className={s.paused ? "primary" : ""} onClick={() => attempt(() => db.setPaused(!s.paused).then(onClose))}>
+        {s.paused ? "Go back online" : "Work offline, to save battery and data"}
+      </button>
+    </Sheet>
+  );
+}
+
+/** What the phone remembers between runs, so that it also hears of what happened while the app was closed. */
+interface Remembered {
+  after?: number;
+  unread: Change[];
+  dismissed: string[];
+}
+
+const noticeId = (change: Change) => `${change.op} ${change.by ?? change.status}`;
+
+function withChanges(known: Remembered, changes: Change[], after: number): Remembered {
+  const unread = new Map(known.unread.map((change) => [noticeId(change), change]));
+  for (const change of changes) {
+    if (!change.overwritten && change.status === "live") unread.delete(`${change.op} cancelled`);
+    else if (!known.dismissed.includes(noticeId(change))) unread.set(noticeId(change), change);
+  }
+  return { after, unread: [...unread.values()], dismissed: known.dismissed };
+}
+
+function useNotices() {
+  const db = useTidewatch(), { status } = useWorld();
+  const storageKey = `field.notices.${status.db}.${status.key}`;
+  const [known, setKnown] = useState<Remembered>(() => JSON.parse(localStorage.getItem(storageKey) ?? '{"unread": [], "dismissed": []}'));
+  useEffect(() => localStorage.setItem(storageKey, JSON.stringify(known)), [known]);
+  useEffect(() => {
+    const stop = new AbortController();
+    (async () => {
+      for await (const { changes, after } of db.fates(known.after, { signal: stop.signal })) setKnown((was) => withChanges(was, changes, after));
+    })().catch(console.error);
+    return () => stop.abort();
+  }, [db]);
+  const dismiss = (...changes: Change[]) => setKnown((was) => ({
+    ...was,
+    unread: was.unread.filter((change) => !changes.includes(change)),
+    dismissed: [...was.dismissed, ...changes.map(noticeId)].slice(-500),
+  }));
+  return { notices: known.unread, dismiss };
+}
+
+export function useExplained(ops: string[]): Explanation[] | undefined {
+  const db = useTidewatch();
+  const [explained, setExplained] = useState<Explanation[]>();
+  useEffect(() => {
+    const stop = new AbortController();
+    Promise.all(ops.map((op) => db.explain(op, { signal: stop.signal }))).then(setExplained, () => {});
+    return () => stop.abort();
+  }, [ops.join()]);
+  return explained;
+}
+
+export function Notices() {
+  const { notices, dismiss } = useNotices();
+  const cancelled = notices.filter((change) => !change.overwritten);
+  const [first, ...rest] = notices.filter((change) => change.overwritten);
+  return (
+    <div className="notices" role="status">
+      {cancelled.length > 0 && <Cancelled changes={cancelled} onDismiss={() => dismiss(...cancelled)} />}
+      {first && <Overwritten key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(first)} />}
+    </div>
+  );
+}
+
+const sameRow = (a: RowChange, b: RowChange) => a.table === b.table && String(a.row) === String(b.row);
+
+function Overwritten({ change, more, onDismiss }: { change: Change; more: number; onDismiss(): void }) {
+  const { shelters } = useWorld();
+  const [own, winner] = useExplained([change.op, change.by!]) ?? [];
+  if (!own || !winner) return null;
+  const theirs = winner.changes!.find((a) => own.changes!.some((b) => sameRow(a, b))) ?? winner.changes![0]!;
+  const mine = own.changes!.find((a) => sameRow(a, theirs)) ?? own.changes![0]!;
+  const who = nameOf({ key: winner.author, name: winner.author_name }), place = placeOf(mine, shelters);
+  return (
+    <article className="card notice">
+      <b><TriangleAlert />Your change{place && ` at ${place}`} was overwritten</b>
+      <dl>
+        <dt>You</dt><dd><s>{describeChange(mine)}</s></dd>
+        <dt>{who}</dt><dd>{describeChange(theirs)}</dd>
+      </dl>
+      <div className="spread">
+        <small className="grow">They had not seen yours yet.</small>
+        <button className="small" onClick={onDismiss}>{more > 0 ? `Next (${more} more)` : "Got it"}</button>
+      </div>
+    </article>
+  );
+}
+
+function Cancelled({ changes, onDismiss }: { changes: Change[]; onDismiss(): void }) {
+  const { shelters } = useWorld();
+  const sample = useExplained(changes.slice(-3).map((change) => change.op)) ?? [];
+  return (
+    <article className="card notice">
+      <b><TriangleAlert />{count(changes.length, "change")} from this phone {changes.length === 1 ? "was" : "were"} cancelled</b>
+      {sample.map((op) => {
+        const { what, where } = describe(op, shelters);
+        return <p key={op.op}><s>{what}</s>{where && <small>{where}</small>}</p>;
+      })}
+      <div className="spread">
+        <small className="grow">The right to make them was taken away.</small>
+        <button className="small" onClick={onDismiss}>Got it</button>
+      </div>
+    </article>
+  );
+}
