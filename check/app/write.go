@@ -31,6 +31,13 @@ type Transaction struct {
 	Refused    bool  // it breaks a rule, so it must never be saved
 	MayClash   bool  // it may break a constraint, depending on the rows at the time
 	Adds       int64 // what it adds to a shelter's occupancy, if that shelter shows
+	Recount    *Recount
+}
+
+// A Recount sets a shelter's occupancy. If the writer already holds that value, it changes nothing.
+type Recount struct {
+	Org, Shelter string
+	Occupancy    int64
 }
 
 const insertShelter = "INSERT INTO shelters (org, id, name, lat, beds, reserved, occupancy) VALUES "
@@ -90,7 +97,8 @@ func (t *Transaction) writeShelters(r Request, rng *rand.Rand) (table uint64) {
 		t.Adds = 1 + rng.Int64N(9)
 		update("occupancy = occupancy + ?", t.Adds)
 	case n < 38:
-		update("occupancy = ?", rng.IntN(100))
+		t.Recount = &Recount{org, shelter, int64(rng.IntN(100))}
+		update("occupancy = ?", t.Recount.Occupancy)
 	case n < 45:
 		update("beds = reserved + ?", rng.IntN(3))
 	case n < 52:

@@ -78,13 +78,28 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 		return
 	}
 	j.count("writes answered", 1)
-	ok := op != nil && j.world.Replica(op.Author) == r.Replica && app.Receipt(op.Op) == e.Name && len(op.Changes) == e.Count
+	ok := op != nil && j.world.Replica(op.Author) == r.Replica && app.Receipt(op.Op) == e.Name
+	ok = ok && (len(op.Changes) == e.Count || len(op.Changes) == e.Count-1 && j.recountsInVain(op, t.Recount))
 	if ok && t.Adds != 0 && len(op.Changes) > 1 {
 		ok = slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
 			return c.Table == app.Shelters && slices.Equal(c.Sets, []wire.Set{{Column: app.Occupancy, Add: true, Value: t.Adds}})
 		})
 	}
 	j.hold(record.Saved, ok, r.Replica, e.End, "request %s was answered with %q and %d rows, and no disk holds that as its transaction", e.Name, e.Op, e.Count)
+}
+
+// recountsInVain reports whether a recount was to the value that the operation's own past has, so that it is rightly left out.
+func (j *judge) recountsInVain(op *model.Op, recount *app.Recount) bool {
+	if recount == nil {
+		return false
+	}
+	m := j.view(j.past(short(op.ID)))
+	if m == nil {
+		return true // Some of that past was lost with a damaged log.
+	}
+	j.count("recounts that changed nothing", 1)
+	row := m.Row(app.Row{int64(app.Shelters), recount.Org, recount.Shelter})
+	return row != nil && row[1+app.Occupancy] == recount.Occupancy
 }
 
 func (j *judge) judgeRetries(r *request) {

@@ -207,6 +207,14 @@ func (s *state) cleared(fk app.ForeignKey) *state {
 	return &state{values: values, digest: values.Digest()}
 }
 
+// Row is the row with a table's number and a primary key, or nil if it does not show.
+func (m *Model) Row(key app.Row) app.Row {
+	if s := m.shown(m.rows[key.String()]); s != nil {
+		return s.values
+	}
+	return nil
+}
+
 // Digest is the digest of the result of app.Query(tables).
 func (m *Model) Digest(tables int) (sum uint32) {
 	for _, table := range m.tables[:tables] {
