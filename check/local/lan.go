@@ -35,11 +35,11 @@ func newLAN(replicas int) (*lan, error) {
 	if os.Getenv(isolated) == "" {
 		return l, errors.New("a run with discovery needs root, unshare, nsenter, ip, tc and nft")
 	}
-	if err := shell(nil, "ip link add lan type bridge; ip addr add 10.77.0.1/24 dev lan; ip link set lan up"); err != nil {
+	if err := shell(nil, "ip link add lan type bridge; ip addr add 10.201.0.1/24 dev lan; ip link set lan up"); err != nil {
 		return l, err
 	}
 	for i := range replicas {
-		h, err := newHost(fmt.Sprint("10.77.0.", 10+i))
+		h, err := newHost(fmt.Sprint("10.201.0.", 10+i))
 		if err != nil {
 			return l, err
 		}
