@@ -102,7 +102,13 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 		return result, err
 	case kind == sandbox.Savepoint:
 		return s.beginBySavepoint(ctx, st)
-	case kind == sandbox.Read || kind == sandbox.Pragma:
+	case kind == sandbox.Pragma: // which may change the tally
+		if err := s.begin(ctx, node.ReadOnly); err != nil {
+			return sandbox.Result{}, err
+		}
+		defer s.Close()
+		return s.run(ctx, st)
+	case kind == sandbox.Read:
 		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st})
 		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows, Tally: st.Tally}, err
 	case s.readOnly:

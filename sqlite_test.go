@@ -179,3 +179,68 @@ func TestOneLongCallStopsAtItsLimit(t *testing.T) {
 	}
 	play(t, db, `INSERT INTO p (id) VALUES (1) RETURNING (SELECT count(*) FROM p) => [[1]]`)
 }
+
+func TestAReferenceNeedsExactlyItsParent(t *testing.T) {
+	play(t, found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY, boss INTEGER REFERENCES p ON DELETE SET NULL);
+		CREATE TABLE names (name TEXT COLLATE NOCASE PRIMARY KEY); CREATE TABLE uses (name REFERENCES names)`), `
+		INSERT INTO p VALUES (2, 2)
+		REPLACE INTO p VALUES (2, 4) => !FOREIGN KEY
+		INSERT INTO names VALUES ('Ann')
+		INSERT INTO uses VALUES ('ANN') => !exactly that key
+		INSERT INTO uses VALUES ('Ann') RETURNING * => [["Ann"]]`)
+}
+
+func TestAClientChangesTheSchema(t *testing.T) {
+	play(t, found(t, family), `
+		CREATE TABLE posts (id INTEGER PRIMARY KEY, author REFERENCES people, title VARCHAR(80), at DATETIME DEFAULT CURRENT_TIMESTAMP)
+		INSERT INTO posts (title) VALUES ('early') => !no such table
+		BEGIN
+		CREATE TABLE people (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT NOT NULL)
+		CREATE VIEW bylines AS SELECT name, title FROM posts JOIN people ON people.id = author
+		CREATE TRIGGER welcome AFTER INSERT ON people BEGIN INSERT INTO posts (author, title) VALUES (new.id, 'Hello, ' || new.name); END
+		INSERT INTO people (name) VALUES ('Ann')
+		SAVEPOINT s
+		ALTER TABLE posts DROP COLUMN at
+		SELECT at FROM posts => !no such column
+		DROP VIEW bylines
+		ROLLBACK TO s
+		ALTER TABLE people RENAME name TO called
+		ALTER TABLE people RENAME TO authors
+		INSERT INTO authors (called) VALUES ('Bo')
+		COMMIT
+		SELECT * FROM bylines ORDER BY 1 => [["Ann" "Hello, Ann"] ["Bo" "Hello, Bo"]]
+		SELECT count(at) FROM posts => [[2]]
+		CREATE TABLE IF NOT EXISTS posts (other)
+		CREATE TRIGGER broken AFTER INSERT ON posts BEGIN SELEC 1; END => !syntax error
+		CREATE UNIQUE INDEX one ON authors (called) => !have values
+		SELECT name FROM pragma_table_info('authors') => [["id"] ["called"]]
+		PRAGMA foreign_key_list(posts) => [[0 0 "authors" "author" "id" "NO ACTION" "NO ACTION" "NONE"]]
+		SELECT type, name FROM sqlite_master WHERE tbl_name IN ('authors', 'bylines') => [["table" "authors"] ["view" "bylines"] ["trigger" "welcome"]]
+		CREATE TABLE __new_posts (id INTEGER PRIMARY KEY, title TEXT)
+		DROP TABLE posts => !seems to be a copy`)
+}
+
+func TestFullTextIndexesKeepThemselves(t *testing.T) {
+	play(t, found(t, `CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT);
+		CREATE VIRTUAL TABLE search USING fts5(body, content = 'notes');
+		CREATE TRIGGER feed AFTER INSERT ON notes BEGIN INSERT INTO search (rowid, body) VALUES (new.rowid, new.body); END`), `
+		BEGIN
+		INSERT INTO notes VALUES ('a', 'the river is rising'), ('b', 'no water')
+		SELECT count(*) FROM search('river') => [[1]]
+		COMMIT
+		UPDATE notes SET body = 'river water' WHERE id = 'b'
+		INSERT INTO search (search) VALUES ('rebuild')
+		ALTER TABLE notes RENAME TO memos
+		DELETE FROM memos WHERE id = 'a'
+		SELECT id, highlight(search, 0, '[', ']') FROM search JOIN memos ON memos.rowid = search.rowid WHERE search MATCH 'river' => [["b" "[river] water"]]`)
+}
+
+func TestSQLKnowsWhoWrites(t *testing.T) {
+	db := found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE t (id TEXT PRIMARY KEY, who TEXT DEFAULT (author()), n COUNTER)`)
+	play(t, db, `
+		INSERT INTO t (id) VALUES ('a')
+		UPDATE t SET n = n + 1
+		SELECT has_role('clerk', 'north'), who = author(), tidewatch_author('t', id) = who FROM t => [[1 1 1]]
+		SELECT abs(tidewatch_time('t', 'a') / 1000 - unixepoch()) < 600, tidewatch_time('t', 'none') => [[1 NULL]]
+		SELECT has_role('nobody') => !no role`)
+}

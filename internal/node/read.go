@@ -87,8 +87,17 @@ func (n *Node) synced() bool {
 
 // version returns the snapshot that q asks for.
 func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error) {
-	if !q.past() {
-		return n.shown.current(), nil
+	current := n.shown.current()
+	asksForWrites := sandbox.AsksForWrites(q.SQL, current.View().Catalog)
+	if !q.past() && !asksForWrites {
+		return current, nil
+	}
+	current.Release()
+	switch {
+	case asksForWrites && q.past():
+		return nil, fmt.Errorf("%w: a past view cannot say who wrote a row; ask for the row's history", replica.ErrBadRequest)
+	case asksForWrites:
+		return locked(n, n.projector.flushed)
 	}
 	var past *ledger.Past
 	latest, err := locked(n, func() (*replica.Snapshot, error) {

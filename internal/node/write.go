@@ -106,6 +106,9 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 			return replica.Result{}, err
 		}
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
+		if slices.ContainsFunc(statements, changesSchema) {
+			return n.writeSlowly(w)
+		}
 		result, err := n.writeQuickly(w)
 		if errors.Is(err, errTooSlow) {
 			return n.writeSlowly(w)
@@ -113,6 +116,8 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 		return result, err
 	})
 }
+
+func changesSchema(st sandbox.Statement) bool { return sandbox.KindOf(st.SQL) == sandbox.Define }
 
 // errTooSlow means that a write's SQL must run outside the step.
 var errTooSlow = errors.New("the SQL is too slow for a step")
@@ -256,7 +261,7 @@ func (n *Node) newDraft() (*replica.Draft, error) {
 }
 
 func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID string) (replica.Result, error) {
-	return n.saveOne(func(now time.Time) (replica.Result, error) {
+	return n.saveAct(ctx, func(now time.Time) (replica.Result, error) {
 		if err := n.projector.settle(); err != nil {
 			return replica.Result{}, err
 		}
@@ -304,20 +309,39 @@ func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, er
 // Do carries out an action.
 func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
 	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Result, error) {
+		if err := n.vet(ctx, a); err != nil {
+			return replica.Result{}, err
+		}
 		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.stageAction(now, a) })
 	})
 }
 
+// vet refuses a migration that would not work with the rows that are here.
+func (n *Node) vet(ctx context.Context, a replica.Action) error {
+	if a.Schema == "" {
+		return nil
+	}
+	latest := n.shown.current()
+	defer latest.Release()
+	return latest.VetSchema(ctx, a.Schema)
+}
+
 // DryRun says what Do would do.
 func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, error) {
-	return ready(ctx, n, a.After, func(context.Context) (replica.Effect, error) {
+	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Effect, error) {
+		if err := n.vet(ctx, a); err != nil {
+			return replica.Effect{}, err
+		}
 		return locked(n, func() (replica.Effect, error) { return n.replica.DryRun(time.Now(), a) })
 	})
 }
 
 // Propose drafts an action for the founders to sign.
 func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal, error) {
-	return ready(ctx, n, a.After, func(context.Context) (replica.Proposal, error) {
+	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Proposal, error) {
+		if err := n.vet(ctx, a); err != nil {
+			return replica.Proposal{}, err
+		}
 		return locked(n, func() (replica.Proposal, error) { return n.replica.Propose(time.Now(), a) })
 	})
 }

@@ -174,6 +174,24 @@ func scan(entries []byte, visit func(Stamp, Item)) error {
 	return r.Err()
 }
 
+// LastLive is the greatest live write, or zero.
+func (r *Row) LastLive(a Archive, log Log) (last Stamp, err error) {
+	consider := func(write Stamp, _ Item) {
+		if write.After(last, log) && log.Live(write.Pos) {
+			last = write
+		}
+	}
+	for i := range r.slots {
+		consider(r.slots[i].winner, Item{})
+	}
+	for i := 0; i < len(r.slots) && err == nil; i++ {
+		if r.slots[i].counted {
+			err = r.walk(a, laneOf(i, Add), &last, consider)
+		}
+	}
+	return last, err
+}
+
 // History returns the last most writes that were recorded, newest first.
 func (r *Row) History(a Archive, most int) ([]Stamp, error) {
 	var writes []Stamp

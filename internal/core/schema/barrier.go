@@ -13,6 +13,9 @@ import (
 // it: it replaces or drops a policy.
 func (v *Version) IsBarrier() bool { return v.barrier }
 
+// IsEmpty reports whether v changes nothing, as CREATE TABLE IF NOT EXISTS may not.
+func (v *Version) IsEmpty() bool { return len(v.edits) == 0 }
+
 // Permits reports whether a change that is valid under own would still be
 // allowed had its author seen v too: it is judged in the merge of own, v and
 // v's past.
@@ -24,13 +27,22 @@ func (v *Version) Permits(own *Catalog, ch *op.Change, author op.Key, held []Hel
 // that is valid under own. A table, role or policy that the other versions never
 // heard of counts as it would for a later write, and so does a column that the
 // author never heard of, which an insert sets to its default.
+//
+// Dropping a table or a column cancels nothing, so the change is judged as if
+// nothing had been dropped.
 func (c *Catalog) Permits(own *Catalog, ch *op.Change, author op.Key, held []Held) bool {
+	if c.hasDropped {
+		c = c.withDropped()
+	}
 	from, err := own.tableOf(ch)
 	if err != nil {
 		return false
 	}
 	to := c.TableByID(from.ID)
-	if len(to.Columns) == len(from.Columns) { // the same columns, so the same numbers
+	if to == nil { // concurrent versions have taken its number
+		return true
+	}
+	if slices.EqualFunc(to.Columns, from.Columns, func(a, b *Column) bool { return a.ID == b.ID }) {
 		return to.allows(ch, author, held)
 	}
 	moved := op.Change{Verb: ch.Verb, Key: ch.Key, Sets: make([]op.Set, len(ch.Sets), len(to.Columns))}

@@ -55,12 +55,21 @@ type Catalog struct {
 	Names  *Table   // built in, and not among Tables: see names.go
 	Roles  []*Role  // founder first, and each after those that grant it
 
+	Views     []*View
+	Triggers  []*Trigger
+	FullTexts []*FullText
+
 	versions   []*Version // by depth, then id
 	hash       [32]byte
-	tableNames map[string]*Table // folded; nil for an index, which shares the namespace
+	tableNames map[string]*Table // folded; nil for an index or a view, which share the namespace
 	tableIDs   map[TableID]*Table
 	roleNames  map[string]*Role
 	roleIDs    map[RoleID]*Role
+
+	addedTables  int             // dropped ones included
+	hasDropped   bool            // some version drops a table or a column
+	keepsDropped bool            // it is the catalog that withDropped gives
+	withDropped  func() *Catalog // see Permits
 
 	partitioned bool   // some table of the genesis has PARTITION BY
 	raised      uint32 // the highest rules number in a raise
@@ -71,48 +80,33 @@ type Table struct {
 	ID          TableID
 	Number      int
 	Name        string
-	Columns     []*Column // by op.Set.Column, key columns included
+	Columns     []*Column // by op.Set.Column; key columns are included, and generated ones are not
 	Key         []int     // column numbers, in the order of op.Change.Key
 	Cells       []Cell    // by first column
 	ForeignKeys []ForeignKey
 	Indexes     []Index
+	Uniques     []Unique
 	Policies    []*Policy
 
 	// GeneratesKey says that the key is one INTEGER, which the writer picks if an insert leaves it out.
 	GeneratesKey bool
 
-	catalog *Catalog
-	checks  []rule
+	catalog    *Catalog
+	all        []*Column // generated ones included, in the order in which they were declared
+	fields     []int     // see Fields
+	added      int       // how many columns it has ever had
+	checks     []check
+	pending    []pendingKey
+	options    tableOptions
+	keyOptions keyOptions
 
 	partitioned    bool // the table has PARTITION BY
 	partitionPlace int  // if so, that column's place in Key
 }
 
-// A Column holds values of exactly its Type, or NULL.
-type Column struct {
-	ID      ColumnID
-	Name    string
-	Type    op.Type
-	Counter bool     // then Type is INTEGER, and the column is a cell by itself
-	NotNull bool     // always so for keys and counters
-	Default op.Value // also what rows show that were inserted before the column was added
-	Cell    int      // index in Table.Cells, or -1 in the key
-
-	declared declaration
-}
-
-// A Cell is columns that are always written, and merged, together. Its
-// members never change, so the ID of the first is a lasting name for it.
+// A Cell is columns that are always written, and merged, together.
 type Cell struct {
 	Columns []int // ascending
-}
-
-// An Index speeds up queries, and has no bearing on validity.
-type Index struct {
-	ID         IndexID
-	Name       string
-	Columns    []int
-	Descending []bool // for each of Columns
 }
 
 // A Role is a rank that can be granted.
@@ -133,6 +127,19 @@ type Held struct {
 
 // Table finds a table by name, ignoring ASCII case, or returns nil.
 func (c *Catalog) Table(name string) *Table { return c.tableNames[fold(name)] }
+
+// hasObject reports whether a table, an index, a view or a full-text index has the name.
+func (c *Catalog) hasObject(name string) bool {
+	_, taken := c.tableNames[fold(name)]
+	return taken || c.InFullText(name)
+}
+
+// takeName reserves a name in that namespace, or the free one that stands in for it.
+func (c *Catalog) takeName(name string, id [16]byte) string {
+	name = freeName(name, id, c.hasObject)
+	c.tableNames[fold(name)] = nil
+	return name
+}
 
 // TableByID finds a table, or returns nil.
 func (c *Catalog) TableByID(id TableID) *Table { return c.tableIDs[id] }
@@ -203,9 +210,3 @@ func shiftCase(s string, from, to byte) string {
 }
 
 func sameName(a, b string) bool { return len(a) == len(b) && fold(a) == fold(b) }
-
-// A declaration is how a column was written, where that matters to SQLite.
-type declaration struct {
-	integer bool // the type is spelt INTEGER
-	notNull bool
-}

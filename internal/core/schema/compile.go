@@ -16,27 +16,30 @@ func Compile(past *Catalog, id op.ID, depth uint32, text string) (_ *Version, er
 }
 
 // Check says whether text could found a database.
-func Check(text string) error {
+func Check(text string) (err error) {
 	if text == "" {
 		return &Error{Line: 1, Column: 1, Message: "the schema is empty", Hint: "begin with CREATE TABLE"}
 	}
-	version, err := Compile(nil, op.ID{}, 0, text)
-	if err == nil && Merge([]*Version{version}).Partitioned() {
+	defer catch(text, &err)
+	c := compile(nil, op.ID{}, 0, text)
+	c.requireParents()
+	if c.catalog.Partitioned() {
 		return errors.New("this build does not keep groups apart yet, so every member would hold every row: remove PARTITION BY and IN ROOT")
 	}
-	return err
+	return nil
 }
 
 // A compiler turns declarations into edits, and applies each to a private
 // catalog at once, so that those after it can be checked.
 type compiler struct {
+	parser
+	script script // the declarations that have been read, and not yet checked
+
 	version *Version
 	catalog *Catalog
 	made    map[[16]byte]int // the ids of what this text declares, and where
 }
 
-// compile goes kind by kind, so a statement may mention what is declared
-// further down. Only roles must come in order, which rules out cycles.
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	v := &Version{Op: id, Depth: depth, wordings: map[policyID]*wording{}}
 	if past != nil {
@@ -47,24 +50,45 @@ func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
 		c.compileRaise(rules)
 		return c
 	}
-	s := parse(text)
+	c.parser = parser{text: text, tokens: lex(text)}
+	for c.peek().kind != tokenEnd {
+		if c.accept(";") {
+			continue
+		}
+		c.statement()
+		if c.peek().kind != tokenEnd {
+			c.expect(";")
+		}
+	}
+	c.flush()
+	return c
+}
+
+// flush checks the declarations that have been read. It goes kind by kind, so a statement
+// may mention what is declared further down. Only roles must come in order, which rules
+// out cycles.
+func (c *compiler) flush() {
+	s := c.script
+	c.script = script{}
 	forEach(s.roles, c.role)
 	forEach(s.allowances, c.raiseAllowance)
 	forEach(s.tables, c.table)
 	forEach(s.columns, c.column)
 	forEach(s.keys, c.key)
-	forEach(s.tables, c.requireKey)
-	forEach(s.withoutRowID, func(name token) { c.editTable(c.catalog.Table(name.text), func(t *Table) { t.GeneratesKey = false }) })
+	forEach(s.tables, c.implicitKey)
+	forEach(s.columns, c.resolveGenerated)
 	forEach(s.partitions, c.partition)
 	forEach(s.roles, func(d roleDecl) { c.requireRoot(allowanceDecl{d.name, d.allowance}) })
 	forEach(s.allowances, c.requireRoot)
-	forEach(s.foreignKeys, c.foreignKey)
 	forEach(s.checks, c.check)
-	forEach(c.catalog.Tables, c.requireNullable)
+	forEach(s.foreignKeys, c.foreignKey)
 	forEach(s.indexes, c.index)
-	forEach(c.catalog.Tables, (*Table).layCells)
+	c.bindForeignKeys()
+	forEach(s.fullTexts, c.fullText)
+	forEach(s.views, c.view)
+	forEach(s.triggers, c.trigger)
+	forEach(s.policies, func(d policyDecl) { lookUpTable(c.catalog, d.table).lay() })
 	c.policies(s.drops, s.policies)
-	return c
 }
 
 func forEach[T any](list []T, do func(T)) {
@@ -78,21 +102,32 @@ func (c *compiler) edit(e edit) {
 	e(c.catalog)
 }
 
+// editTable edits a table in every catalog that has it. A concurrent version may have dropped it.
 func (c *compiler) editTable(t *Table, e func(*Table)) {
 	id := t.ID
-	c.edit(func(c *Catalog) { e(c.tableIDs[id]) })
+	c.edit(func(c *Catalog) {
+		if t := c.tableIDs[id]; t != nil {
+			e(t)
+		}
+	})
 }
 
 // declare returns the id of a new thing, if its name is free and there are
 // fewer than most of its kind.
 func (c *compiler) declare(name token, kind string, taken bool, count, most int) [16]byte {
 	if taken {
-		refuse(name.at, "give this "+kind+" another", "the name %s is taken", name.text)
+		refuse(name.at, "give this "+kind+" another", "the name %s is taken: it already exists", name.text)
 	}
 	requireRoom(name.at, kind, count, most)
 	id := deriveID(c.version.Op, name.at)
 	c.made[id] = name.at
 	return id
+}
+
+// declareObject is declare for a table, an index or a view.
+func (c *compiler) declareObject(name token, kind string, count, most int) [16]byte {
+	checkNewName(name)
+	return c.declare(name, kind, c.catalog.hasObject(name.text), count, most)
 }
 
 func requireRoom(at int, kind string, count, most int) {
@@ -122,21 +157,6 @@ func lookUpTable(c *Catalog, name token) *Table {
 	return t
 }
 
-func lookUpColumns(t *Table, names []token) []int {
-	var numbers []int
-	for _, name := range names {
-		number := t.Column(name.text)
-		if number < 0 {
-			refuse(name.at, "check the spelling, or add it", "%s has no column %.80q", t.Name, name.text)
-		}
-		if slices.Contains(numbers, number) {
-			refuse(name.at, "list it once", "%s is listed twice", name.text)
-		}
-		numbers = append(numbers, number)
-	}
-	return numbers
-}
-
 func (c *compiler) role(d roleDecl) {
 	r := Role{Name: d.name.text, allowance: d.allowance}
 	r.ID = c.declare(d.name, "role", c.catalog.hasRole(r.Name), len(c.catalog.Roles), limit.SchemaRoles)
@@ -152,115 +172,4 @@ func (c *compiler) role(d roleDecl) {
 	}
 	c.requireBoundedBelow(&r, d.name.at)
 	c.edit(func(c *Catalog) { c.addRole(r) })
-}
-
-func (c *compiler) table(name token) {
-	id := c.declare(name, "table", c.catalog.hasTableOrIndex(name.text), len(c.catalog.Tables), limit.SchemaTables)
-	c.edit(func(c *Catalog) { c.addTable(id, name.text) })
-}
-
-func (c *compiler) column(d columnDecl) {
-	t := lookUpTable(c.catalog, d.table)
-	col := Column{Name: d.name.text, Type: d.typ, Counter: d.counter, NotNull: d.notNull || d.counter, Default: defaultOf(d)}
-	col.declared = declaration{d.integer, d.notNull}
-	col.ID = c.declare(d.name, "column", t.hasColumn(col.Name), len(t.Columns), limit.TableColumns)
-	switch {
-	case c.isNew(t.ID):
-	case col.NotNull && isNull(col.Default):
-		refuse(d.name.at, "give it a DEFAULT", "the new column %s is NOT NULL, but rows that exist have no value for it", col.Name)
-	case col.Counter && col.Default.Int() != 0:
-		refuse(d.name.at, "use DEFAULT 0", "a counter that is added to a table starts at 0")
-	}
-	c.editTable(t, func(t *Table) { t.addColumn(col) })
-}
-
-func defaultOf(d columnDecl) op.Value {
-	var v op.Value
-	if d.value != nil {
-		v = d.value.value
-	}
-	switch {
-	case isNull(v) && d.counter:
-		return op.Int(0)
-	case v.Type() == op.TypeInt && d.typ == op.TypeReal:
-		return op.Real(toReal(v))
-	case !isNull(v) && v.Type() != d.typ:
-		refuse(d.value.at, "write a literal of the column's type", "%s is %v, but its default is %v", d.name.text, d.typ, v.Type())
-	}
-	return v
-}
-
-func (c *compiler) key(d keyDecl) {
-	t, at := lookUpTable(c.catalog, d.table), d.columns[0].at
-	if t.Key != nil {
-		refuse(at, "list all of its columns in one PRIMARY KEY (a, b)", "%s already has a primary key", t.Name)
-	}
-	numbers := lookUpColumns(t, d.columns)
-	requireRoom(at, "key column", len(numbers)-1, limit.KeyColumns)
-	refuseCounters(t, numbers, at, "a primary key")
-	ids := t.ids(numbers)
-	c.editTable(t, func(t *Table) { t.setKey(ids) })
-}
-
-func refuseCounters(t *Table, columns []int, at int, where string) {
-	for _, number := range columns {
-		if col := t.Columns[number]; col.Counter {
-			refuse(at, "make it an INTEGER", "the counter %s may not be in %s", col.Name, where)
-		}
-	}
-}
-
-func (c *compiler) requireKey(name token) {
-	if c.catalog.Table(name.text).Key == nil {
-		refuse(name.at, "add one, such as id TEXT PRIMARY KEY, and let the app choose random ids",
-			"%s has no PRIMARY KEY, so replicas could not tell which rows are the same", name.text)
-	}
-}
-
-func (c *compiler) check(d checkDecl) {
-	t, at := lookUpTable(c.catalog, d.table), d.expr.tokens[0].at
-	d.expr.resolve(c.catalog, t, clauseCheck)
-	if !c.isNew(t.ID) {
-		c.checkOldRows(t, t.bind(d.expr), at)
-	}
-	c.editTable(t, func(t *Table) { t.checks = append(t.checks, t.bind(d.expr)) })
-	checkCost(at, t.cost())
-}
-
-// checkOldRows makes sure that rows written without knowing of a CHECK pass it.
-func (c *compiler) checkOldRows(t *Table, check rule, at int) {
-	for _, p := range check.places {
-		if col := t.Columns[p.column]; !c.isNew(col.ID) {
-			refuse(at, "put the test in a policy's WITH CHECK, which judges writes from now on",
-				"a new CHECK may not read the old column %s: rows that exist, or are on their way, may break it", col.Name)
-		}
-	}
-	if !check.tolerates(&op.Change{Sets: t.withDefaults(nil)}) {
-		refuse(at, "choose a DEFAULT that passes", "rows that exist will show the default, which fails this CHECK")
-	}
-}
-
-func (c *compiler) index(d indexDecl) {
-	t := lookUpTable(c.catalog, d.table)
-	index := Index{Name: d.name.text, Descending: d.descending}
-	index.ID = c.declare(d.name, "index", c.catalog.hasTableOrIndex(index.Name), len(t.Indexes), limit.TableParts)
-	table, columns := t.ID, t.ids(lookUpColumns(t, d.columns))
-	c.edit(func(c *Catalog) { c.addIndex(c.tableIDs[table], index, columns) })
-}
-
-// cost bounds the work of judging one change to t, in passes over its values.
-func (t *Table) cost() (total int) {
-	for _, check := range t.checks {
-		total += check.cost
-	}
-	for _, p := range t.Policies {
-		for _, d := range p.definitions {
-			for _, r := range []rule{d.using, d.check} {
-				if r.expr != nil {
-					total += r.cost
-				}
-			}
-		}
-	}
-	return total
 }

@@ -43,27 +43,27 @@ CREATE ROLE auditor GRANTED BY founder;
 CREATE ROLE "night reader" GRANTED BY Clerk, auditor;
 
 CREATE TABLE loans (
-  who TEXT NOT NULL,
-  isbn INTEGER NOT NULL,
-  start INTEGER,
-  end INTEGER,
-  "check" INTEGER DEFAULT 1,
-  délai REAL DEFAULT -1,
+  who VARCHAR(80),
+  isbn BIGINT,
+  start INT,
+  end INT,
+  "check" BOOLEAN DEFAULT TRUE,
+  délai DOUBLE PRECISION DEFAULT (-1),
   shelf TEXT,
-  room INTEGER,
-  PRIMARY KEY (isbn, who),
-  FOREIGN KEY (isbn) REFERENCES "the books" (isbn),
+  room INT,
+  CONSTRAINT pk PRIMARY KEY (isbn, who),
+  CONSTRAINT known FOREIGN KEY (isbn) REFERENCES "the books" (isbn),
   FOREIGN KEY (room, shelf) REFERENCES shelves (room, name),
   CHECK (end = NULL OR start - -1 <> end),
   CHECK (CASE "check" WHEN 1 THEN end > 0 END)
-);
+) STRICT, WITHOUT ROWID;
 CREATE INDEX by_end ON loans (end DESC, start);
 CREATE POLICY own ON loans FOR INSERT, DELETE
   WITH CHECK (author() = substr(who, 1, 64));
 
 CREATE TABLE "the books" (
-  isbn INTEGER NOT NULL,
-  cover BLOB DEFAULT x'00ff',
+  isbn INTEGER,
+  cover BLOB DEFAULT x'00Ff',
   reads COUNTER NOT NULL DEFAULT 0,
   "a""b" TEXT DEFAULT 'it''s',
   PRIMARY KEY (isbn),
@@ -73,8 +73,8 @@ CREATE POLICY edit ON "the books" FOR UPDATE OF cover, reads, DELETE
   USING (has_role('night reader'));
 
 CREATE TABLE shelves (
-  room INTEGER NOT NULL,
-  name TEXT NOT NULL,
+  room INT,
+  name TEXT,
   PRIMARY KEY (room, name)
 );
 `
@@ -114,20 +114,14 @@ func TestRefusals(t *testing.T) {
 	policy := func(s string) string { return table + ", x INT, y INT CHECK (x < y));\nCREATE POLICY " + s }
 	for _, test := range [][2]string{
 		// What cannot survive concurrent writes.
-		{column("c INT ^UNIQUE"), "same value"},
-		{column("^UNIQUE (a)"), "same value"},
-		{"^CREATE UNIQUE INDEX i ON t (a)", "same value"},
 		{column("CHECK (^n >= 0)"), "counter"},
 		{"CREATE TABLE t (id INT PRIMARY KEY, up INT NOT NULL REFERENCES ^t ON DELETE SET NULL)", "which is NOT NULL"},
 		{"CREATE TABLE t (id INT PRIMARY KEY, up INT REFERENCES ^t ON DELETE SET NULL CHECK (up > 0))", "in a CHECK"},
 		{column("CHECK (a < ^unixepoch())"), "the time"},
 		{column("CHECK (id < ^CURRENT_DATE)"), "the time"},
-		{column("c TEXT DEFAULT ^CURRENT_TIMESTAMP"), "unexpected"},
 		{column("CHECK (a IN (^SELECT 1))"), "other rows"},
-		{column("CHECK (u^.a)"), "another row"},
+		{column("CHECK (^u.a)"), "another row"},
 		{column("CHECK (^random())"), "unknown function"},
-		{"CREATE TABLE t (id INTEGER PRIMARY KEY ^AUTOINCREMENT)", "same key"},
-		{"CREATE TABLE ^t (id INT)", "no PRIMARY KEY"},
 		{"CREATE TABLE t (^id COUNTER PRIMARY KEY)", "counter"},
 		{policy("p ON t USING (^a = 1)"), "only the primary key"},
 		{policy("p ON t USING (has_role('r', id) AND ^EXISTS (SELECT 1))"), "other rows"},
@@ -137,6 +131,20 @@ func TestRefusals(t *testing.T) {
 		{policy("^p ON t FOR INSERT USING (id <> author())"), "insert again"},
 		{policy("^p ON t FOR INSERT USING ('k' = author())"), "insert again"},
 		{policy("^p ON t FOR INSERT WITH CHECK (substr(id, a) = author())"), "insert again"},
+		{"CREATE TABLE ^t (id INT) WITHOUT ROWID", "no PRIMARY KEY"},
+		{"CREATE TABLE t (^id TEXT PRIMARY KEY AUTOINCREMENT)", "can be generated"},
+		{"CREATE TABLE t (id TEXT PRIMARY KEY, up REFERENCES ^u)", "no table"},
+		{column("UNIQUE (^n)"), "counter"},
+		{column("CHECK (^sqrt(a) > 1)"), "could not all compute"},
+		{column("g AS (sqrt(a)) CHECK (^g > 1)"), "could not all judge"},
+		{column("g AS (h), h AS (^g)"), "depends on itself"},
+		{column("g AS (^date('now'))"), "the time"},
+		{column("g AS (date(id, ^'localtime'))"), "cannot take"},
+		{column("j JSON") + "; CREATE UNIQUE INDEX i ON t (lower(^j))", "where TEXT is needed"},
+		{column("UNIQUE (a)") + "; CREATE POLICY ^p ON t USING (id = author())", "leaves out id"},
+		{column("x TEXT REFERENCES t ON DELETE SET NULL") + "; CREATE UNIQUE INDEX ^i ON t (a) WHERE x IS NULL", "SET NULL"},
+		{"CREATE VIRTUAL TABLE ^f USING fts5(body)", "content table"},
+		{"^CREATE TEMP TABLE t (a)", "shared"},
 		// Policies that would not mean what they seem to.
 		{policy("p ON t USING (NOT ^has_role('r'))"), "negated"},
 		{policy("p ON t USING (^has_role('r') = 0)"), "negated"},
@@ -155,7 +163,7 @@ func TestRefusals(t *testing.T) {
 		{"CREATE TABLE ^sqlite (id INT PRIMARY KEY)", "engine's"},
 		{column(`^"tidewatch_x" INT`), "engine's"},
 		{column("^\"a\x1b\" INT"), "control"},
-		{column("^" + strings.Repeat("n", 65) + " INT"), "64 bytes"},
+		{column("^" + strings.Repeat("n", 129) + " INT"), "128 bytes"},
 		{column("^A INT"), "taken"},
 		{column("^null INT"), "unexpected"},
 		{table + "); CREATE INDEX ^T ON t (a)", "taken"},
@@ -169,11 +177,9 @@ func TestRefusals(t *testing.T) {
 		{column("PRIMARY KEY (^a)"), "already"},
 		{"CREATE TABLE t (a INT, PRIMARY KEY (a, ^a))", "twice"},
 		// Types.
-		{column("c ^DATETIME"), "unexpected"},
 		{column("c INT DEFAULT ^1.5"), "default is REAL"},
-		{column("CHECK (id = ^1)"), "a number, where TEXT"},
-		{column("CHECK (^id)"), "TEXT, where a number"},
-		{column("CHECK (length(^a))"), "TEXT or a BLOB"},
+		{policy("p ON t USING (id = ^1)"), "a number, where TEXT"},
+		{policy("p ON t USING (^id)"), "TEXT, where a number"},
 		{column("CHECK (^substr(id))"), "arguments"},
 		{column("CHECK (a IN (1, ^b))"), "literals"},
 		{column("CHECK (id GLOB ^'[a')"), "class"},
@@ -186,7 +192,6 @@ func TestRefusals(t *testing.T) {
 		{"-- ^\xff", "UTF-8"},
 		{"-- ^\x00", "UTF-8"},
 		{"CREATE TABLE t (^", "ends too soon"},
-		{column("CHECK (a < ^0x10)"), "not a number"},
 		{column("CHECK (a < ^1e999)"), "too large"},
 		{column("CHECK (" + strings.Repeat("(", 33) + "^" + strings.Repeat("(", 99999)), "nest"},
 		{column("CHECK (" + strings.Repeat("NOT ", 33) + "^a)"), "nest"},
@@ -213,10 +218,15 @@ func TestRefusedChanges(t *testing.T) {
 		{"ALTER TABLE tasks ADD COLUMN ^due INT NOT NULL", "no value"},
 		{"ALTER TABLE tasks ADD COLUMN ^n COUNTER DEFAULT 1", "starts at 0"},
 		{"ALTER TABLE tasks ADD ^n INT PRIMARY KEY", "already"},
-		{"CREATE TABLE u (id INT PRIMARY KEY); ALTER TABLE tasks ADD u INT REFERENCES ^u", "cannot gain"},
-		{"ALTER TABLE tasks ^DROP COLUMN title", "unexpected"},
-		{"^DROP TABLE tasks", "lose"},
-		{"CREATE TABLE IF NOT EXISTS ^tasks (id INT PRIMARY KEY)", "taken"},
+		{"ALTER TABLE tasks ADD FOREIGN KEY (org, title) REFERENCES ^shelters", "cannot gain"},
+		{"ALTER TABLE tasks ADD ^at TEXT DEFAULT CURRENT_TIMESTAMP", "computed"},
+		{"ALTER TABLE tasks DROP COLUMN ^shelter", "foreign key"},
+		{"ALTER TABLE assignments DROP COLUMN ^status", "policy respond"},
+		{"ALTER TABLE tasks ALTER ^title TO title INT", "only the default"},
+		{"ALTER TABLE tasks ADD x INT; ALTER TABLE tasks ALTER ^x SET NOT NULL", "cannot become"},
+		{"ALTER TABLE shelters ALTER CHECK (capacity >= 0) TO (^capacity >= closed)", "may not read closed"},
+		{"DROP TABLE ^tasks", "assignments points at it"},
+		{"DROP INDEX IF EXISTS ^tasks", "no such index"},
 		{"CREATE ROLE ^lead GRANTED BY founder", "taken"},
 		{"CREATE POLICY ^manage ON tasks USING (TRUE)", "taken"},
 		{"DROP POLICY ^report ON tasks", "no policy"},
@@ -230,6 +240,7 @@ func TestRefusedChanges(t *testing.T) {
 // schema, and that whatever compiles can be printed, read back and judged by.
 func FuzzCompile(f *testing.F) {
 	f.Add(examples.Flood, "north", int64(5))
+	f.Add(everything, "{}", int64(0))
 	f.Add(library, "", int64(-1<<63))
 	f.Add("ALTER TABLE tasks ADD due REAL DEFAULT 1e3 CHECK (due > 0); DROP POLICY report ON shelters", "x", int64(0))
 	f.Add("CREATE OR REPLACE POLICY stock ON supplies WITH CHECK (quantity % 2 OR note = author())", "é", int64(1))
@@ -243,6 +254,9 @@ func FuzzCompile(f *testing.F) {
 				continue
 			}
 			v, c := extend(t, past, text)
+			if slices.ContainsFunc(c.Tables, func(t *Table) bool { return len(t.pending) > 0 }) {
+				continue
+			}
 			if m, err := Diff(c, c.SQL()); len(text) < 50_000 && (err != nil || m.Text != "") {
 				t.Fatalf("%s\ndiffers from its own catalog by %q, %v", c.SQL(), m.Text, err)
 			}

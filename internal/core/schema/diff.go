@@ -16,16 +16,37 @@ type Migration struct {
 	Steps []string
 }
 
-// Diff finds the schema change that takes current to the whole schema in
-// text. Things are matched by name, and their order does not matter. What
-// cannot be changed safely is refused with an *Error that points into text.
+// Diff finds the schema change that takes current to the whole schema in text. Things are
+// matched by name, and their order does not matter. What cannot be changed safely is
+// refused with an *Error that points into text.
+//
+// A text that begins with ALTER or DROP is no whole schema, but the change itself. That is
+// the only way to rename or drop a table or a column, so that a slip cannot lose rows.
 func Diff(current *Catalog, text string) (_ Migration, err error) {
 	defer catch(text, &err)
+	if p := (parser{text: text, tokens: lex(text)}); p.seesAny("ALTER", "DROP") {
+		compile(current, op.ID(current.hash), 0, text).requireParents()
+		return Migration{text, p.outline()}, nil
+	}
 	d := differ{current: current, wanted: compile(nil, op.ID{}, 0, text), end: len(text)}
+	d.wanted.requireParents()
 	d.roles()
+	d.derived()
 	d.tables()
-	d.tryOut()
-	return Migration{d.text.String(), d.steps}, nil
+	return d.migration(), nil
+}
+
+// outline has the first line of each statement.
+func (p *parser) outline() (lines []string) {
+	for p.peek().kind != tokenEnd {
+		isStatement := p.seesAny("CREATE", "ALTER", "DROP")
+		line, _, _ := strings.Cut(p.skipUntil(";"), "\n")
+		if isStatement {
+			lines = append(lines, line)
+		}
+		p.take()
+	}
+	return lines
 }
 
 type differ struct {
@@ -33,30 +54,42 @@ type differ struct {
 	wanted  *compiler
 	end     int // where to blame something that is missing from the wanted text
 
-	text    strings.Builder
-	steps   []string
-	origins []origin
+	// The alterations come first, so that the additions may mention each other.
+	alterations, additions []step
 }
 
-// An origin ties a statement of the migration to the wanted text.
-type origin struct{ statement, source int }
+// A step is one statement of a migration.
+type step struct {
+	source      int // where it comes from in the wanted text
+	statement   string
+	description string
+}
 
 func (d *differ) emit(source int, statement, format string, args ...any) {
-	d.origins = append(d.origins, origin{d.text.Len(), source})
-	d.text.WriteString(statement + ";\n")
-	d.steps = append(d.steps, fmt.Sprintf(format, args...))
+	d.additions = append(d.additions, step{source, statement, fmt.Sprintf(format, args...)})
 }
 
-// tryOut compiles the migration, which finds all that is unsafe about additions.
-func (d *differ) tryOut() {
-	_, err := Compile(d.current, op.ID(d.current.hash), 0, d.text.String())
-	if e, ok := errors.AsType[*Error](err); ok {
-		for _, o := range slices.Backward(d.origins) {
-			if o.statement <= e.offset {
-				refuse(o.source, e.Hint, "%s", e.Message)
-			}
-		}
+func (d *differ) emitFirst(source int, statement, format string, args ...any) {
+	d.alterations = append(d.alterations, step{source, statement, fmt.Sprintf(format, args...)})
+}
+
+// migration joins the steps, and compiles them, which finds all that is unsafe about them.
+func (d *differ) migration() (m Migration) {
+	steps := slices.Concat(d.alterations, d.additions)
+	var text strings.Builder
+	var offsets []int
+	for _, s := range steps {
+		offsets = append(offsets, text.Len())
+		text.WriteString(s.statement + ";\n")
+		m.Steps = append(m.Steps, s.description)
 	}
+	m.Text = text.String()
+	_, err := Compile(d.current, op.ID(d.current.hash), 0, m.Text)
+	if e, ok := errors.AsType[*Error](err); ok {
+		next, _ := slices.BinarySearch(offsets, e.offset+1)
+		refuse(steps[next-1].source, e.Hint, "%s", e.Message)
+	}
+	return m
 }
 
 func (d *differ) roles() {
@@ -66,7 +99,7 @@ func (d *differ) roles() {
 			refuse(d.end, "keep it, and revoke its grants", "the role %s cannot be removed or renamed: past grants name it", r.Name)
 		}
 	}
-	was, now := speller{catalog: d.current, folded: true}, speller{catalog: wanted, folded: true}
+	was, now := speller{catalog: d.current, dialect: foldedDialect}, speller{catalog: wanted, dialect: foldedDialect}
 	for _, r := range wanted.Roles[1:] {
 		at, old := d.wanted.made[r.ID], d.current.roleNames[fold(r.Name)]
 		if old == nil {
@@ -88,28 +121,70 @@ func (d *differ) allowance(at int, old, wanted *Role) {
 	d.emit(at, statement, "raise %s to %s", old.Name, wanted.allowance)
 }
 
+// missingFrom lists the parts whose spelling none of the others has.
+func missingFrom[T any](parts []T, spell func(T) string, others []T, spellOther func(T) string) []T {
+	spellings := map[string]bool{}
+	for _, other := range others {
+		spellings[spellOther(other)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(parts), func(part T) bool { return spellings[spell(part)] })
+}
+
+// derived replaces the triggers, views and full-text indexes that differ.
+func (d *differ) derived() {
+	current, wanted := d.current, d.wanted.catalog
+	was, now := speller{catalog: current, dialect: foldedDialect}, speller{catalog: wanted, dialect: foldedDialect}
+	spell := speller{catalog: wanted}
+	staleViews := missingFrom(current.Views, was.view, wanted.Views, now.view)
+	keptTriggers := slices.DeleteFunc(slices.Clone(current.Triggers), func(t *Trigger) bool {
+		return slices.ContainsFunc(staleViews, func(v *View) bool { return v.ID == t.target })
+	})
+	for _, t := range missingFrom(keptTriggers, was.trigger, wanted.Triggers, now.trigger) {
+		d.emitFirst(d.end, "DROP TRIGGER "+spell.name(t.Name), "drop trigger %s", t.Name)
+	}
+	for _, v := range staleViews {
+		d.emitFirst(d.end, "DROP VIEW "+spell.name(v.Name), "drop view %s", v.Name)
+	}
+	for _, f := range missingFrom(current.FullTexts, was.fullText, wanted.FullTexts, now.fullText) {
+		d.emitFirst(d.end, "DROP TABLE "+spell.name(f.Name), "drop full-text index %s", f.Name)
+	}
+	for _, f := range missingFrom(wanted.FullTexts, now.fullText, current.FullTexts, was.fullText) {
+		d.emit(d.wanted.made[f.ID], spell.fullText(f), "create full-text index %s", f.Name)
+	}
+	for _, v := range missingFrom(wanted.Views, now.view, current.Views, was.view) {
+		d.emit(d.wanted.made[v.ID], spell.view(v), "create view %s", v.Name)
+	}
+	for _, t := range missingFrom(wanted.Triggers, now.trigger, keptTriggers, was.trigger) {
+		d.emit(d.wanted.made[t.ID], spell.trigger(t), "create trigger %s", t.Name)
+	}
+}
+
 func (d *differ) tables() {
 	for _, t := range d.current.Tables {
 		if d.wanted.catalog.Table(t.Name) == nil {
-			refuse(d.end, hintKeep, "the table %s cannot be removed or renamed: other devices may be writing to it", t.Name)
+			refuse(d.end, "keep it, or first run DROP TABLE or ALTER TABLE ... RENAME TO, as SQL or as a migration of its own",
+				"the table %s cannot be removed or renamed by leaving it out", t.Name)
 		}
 	}
 	for _, t := range d.wanted.catalog.Tables {
+		t.lay()
 		td := tableDiffer{
 			differ: d, at: d.wanted.made[t.ID],
-			was:   speller{catalog: d.current, table: d.current.Table(t.Name), folded: true},
-			now:   speller{catalog: d.wanted.catalog, table: t, folded: true},
-			spell: speller{catalog: d.wanted.catalog, table: t},
+			was:   speller{d.current, d.current.Table(t.Name), foldedDialect},
+			now:   speller{d.wanted.catalog, t, foldedDialect},
+			spell: speller{d.wanted.catalog, t, ownDialect},
 		}
 		if td.was.table == nil {
 			d.emit(td.at, td.spell.createTable(), "create table %s", t.Name)
 			td.was.table = &Table{}
+			td.indexes(false)
 		} else {
-			td.keys()
+			td.key()
 			td.columns()
 			td.checks()
+			td.foreignKeys()
+			td.indexes(true)
 		}
-		td.indexes()
 		td.policies()
 	}
 }
@@ -121,70 +196,97 @@ type tableDiffer struct {
 	was, now, spell speller
 }
 
-func (d tableDiffer) keys() {
+func (d tableDiffer) alter(action string) string {
+	return "ALTER TABLE " + d.spell.name(d.now.table.Name) + " " + action
+}
+
+// spellOld is the speller for parts of the table as it is.
+func (d tableDiffer) spellOld() speller { return speller{catalog: d.current, table: d.was.table} }
+
+func (d tableDiffer) key() {
 	name := d.now.table.Name
-	if d.was.primaryKey() != d.now.primaryKey() {
+	if d.was.primaryKey() != d.now.primaryKey() || d.was.table.GeneratesKey != d.now.table.GeneratesKey {
 		refuse(d.at, "keep "+d.was.primaryKey()+", or create a new table", "the primary key of %s cannot change: it is how rows are known", name)
 	}
 	if d.was.partition() != d.now.partition() {
 		refuse(d.at, "keep it as it was, or create a new table", "the PARTITION BY of %s cannot change: it decides who holds the rows already written", name)
 	}
-	was, now := d.was.foreignKeys(), d.now.foreignKeys()
-	if !slices.Equal(slices.Sorted(slices.Values(was)), slices.Sorted(slices.Values(now))) {
-		refuse(d.at, "keep them as they were, or create a new table",
-			"the foreign keys of %s cannot change: they decide which of the rows already written show", name)
-	}
 }
 
 func (d tableDiffer) columns() {
 	old, t := d.was.table, d.now.table
-	for _, c := range old.Columns {
-		if !t.hasColumn(c.Name) {
-			refuse(d.at, hintKeep, "the column %s.%s cannot be removed or renamed: other devices may be writing to it", t.Name, c.Name)
+	for _, c := range old.all {
+		if !t.HasColumn(c.Name) {
+			refuse(d.at, "keep it, or first run ALTER TABLE ... DROP COLUMN or RENAME COLUMN, as SQL or as a migration of its own",
+				"the column %s.%s cannot be removed or renamed by leaving it out", t.Name, c.Name)
 		}
 	}
-	for _, c := range t.Columns {
-		at, number := d.wanted.made[c.ID], old.Column(c.Name)
-		if number < 0 {
-			d.emit(at, d.alter("COLUMN "+d.spell.column(c)), "add column %s to %s", d.spell.column(c), t.Name)
-		} else if was := d.was.column(old.Columns[number]); was != d.now.column(c) {
-			refuse(at, "keep "+was+", and add a new column", "the column %s.%s cannot change: rows were written to fit it", t.Name, c.Name)
+	for _, c := range t.all {
+		at, previous, definition := d.wanted.made[c.ID], old.anyColumn(c.Name), d.spell.column(c)
+		if previous == nil {
+			d.emit(at, d.alter("ADD COLUMN "+definition), "add column %s to %s", definition, t.Name)
+		} else if d.was.column(previous) != d.now.column(c) {
+			d.emitFirst(at, d.alter("ALTER COLUMN "+d.spell.name(c.Name)+" TO "+definition), "change a column of %s to %s", t.Name, definition)
 		}
 	}
 }
 
-func (d tableDiffer) alter(addition string) string {
-	return "ALTER TABLE " + d.spell.name(d.now.table.Name) + " ADD " + addition
-}
-
+// checks takes a new CHECK that reads only what a missing one did for a new wording of that one.
 func (d tableDiffer) checks() {
-	t, was, now, spelt := d.now.table, d.was.checks(), d.now.checks(), d.spell.checks()
-	for _, check := range was {
-		if !slices.Contains(now, check) {
-			refuse(d.at, "keep it as written; a rule that may change belongs in a policy's WITH CHECK",
-				"%s on %s cannot be removed or changed: readers rely on it, and it decides which columns merge together", check, t.Name)
+	old, t := d.was.table, d.now.table
+	missing := missingFrom(old.checks, d.was.check, t.checks, d.now.check)
+	condition := func(s speller, c check) string { return "(" + s.expr(c.latest().expr) + ")" }
+	for _, added := range missingFrom(t.checks, d.now.check, old.checks, d.was.check) {
+		at := d.wanted.made[added.id]
+		i := slices.IndexFunc(missing, func(each check) bool { return d.readsWithin(added, each) })
+		if i < 0 {
+			d.emit(at, d.alter("ADD "+d.spell.check(added)), "add %s to %s", d.spell.check(added), t.Name)
+			continue
 		}
+		was, now := condition(d.spellOld(), missing[i]), condition(d.spell, added)
+		d.emitFirst(at, d.alter("ALTER CHECK "+was+" TO "+now),
+			"change CHECK %s on %s to %s; what the old one allowed stays valid, in rows that exist and from other devices", was, t.Name, now)
+		missing = slices.Delete(missing, i, i+1)
 	}
-	for i, check := range now {
-		if !slices.Contains(was, check) {
-			d.emit(t.checks[i].tokens[0].at, d.alter(spelt[i]), "add %s to %s", spelt[i], t.Name)
-		}
+	for _, each := range missing {
+		was := condition(d.spellOld(), each)
+		d.emitFirst(d.at, d.alter("DROP CHECK "+was), "drop CHECK %s on %s", was, t.Name)
 	}
 }
 
-func (d tableDiffer) indexes() {
-	var was, now []string
-	for _, index := range d.now.table.Indexes {
-		now = append(now, d.now.index(index))
+func (d tableDiffer) readsWithin(added, old check) bool {
+	return !slices.ContainsFunc(added.columns(), func(id ColumnID) bool {
+		previous := d.was.table.anyColumn(d.now.table.anyColumnByID(id).Name)
+		return previous == nil || !slices.Contains(old.rules[0].columns, previous.ID)
+	})
+}
+
+func (d tableDiffer) foreignKeys() {
+	old, t := d.was.table, d.now.table
+	for _, fk := range missingFrom(old.ForeignKeys, d.was.boundKey, t.ForeignKeys, d.now.boundKey) {
+		columns := d.spellOld().columns(fk.Columns)
+		d.emitFirst(d.at, d.alter("DROP FOREIGN KEY ("+columns+")"), "drop the foreign key (%s) of %s, and the rows that it hides", columns, t.Name)
 	}
-	for _, index := range d.was.table.Indexes {
-		if was = append(was, d.was.index(index)); !slices.Contains(now, d.was.index(index)) {
-			refuse(d.at, "keep "+d.was.index(index)+", and add another", "the index %s cannot be removed or changed", index.Name)
+	for _, fk := range missingFrom(t.ForeignKeys, d.now.boundKey, old.ForeignKeys, d.was.boundKey) {
+		d.emit(d.wanted.made[fk.ID], d.alter("ADD "+d.spell.boundKey(fk)), "add %s to %s", d.spell.boundKey(fk), t.Name)
+	}
+}
+
+// indexes compares the indexes, and if asked also the UNIQUE constraints.
+func (d tableDiffer) indexes(constraints bool) {
+	old, t := d.was.table, d.now.table
+	for _, ix := range missingFrom(old.Indexes, d.was.index, t.Indexes, d.now.index) {
+		if parts := d.spellOld().indexParts(ix); ix.constraint {
+			d.emitFirst(d.at, d.alter("DROP UNIQUE "+parts), "drop UNIQUE %s on %s, and the rows that it hides", parts, t.Name)
+		} else {
+			d.emitFirst(d.at, "DROP INDEX "+d.spell.name(ix.Name), "drop index %s on %s", ix.Name, t.Name)
 		}
 	}
-	for i, index := range d.now.table.Indexes {
-		if !slices.Contains(was, now[i]) {
-			d.emit(d.wanted.made[index.ID], d.spell.index(index), "create index %s on %s", index.Name, d.now.table.Name)
+	for _, ix := range missingFrom(t.Indexes, d.now.index, old.Indexes, d.was.index) {
+		if at, spelt := d.wanted.made[ix.ID], d.spell.index(ix); !ix.constraint {
+			d.emit(at, spelt, "create index %s on %s", ix.Name, t.Name)
+		} else if constraints {
+			d.emit(at, d.alter("ADD "+spelt), "add %s to %s", spelt, t.Name)
 		}
 	}
 }

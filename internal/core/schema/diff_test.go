@@ -50,13 +50,13 @@ func TestDiff(t *testing.T) {
 CREATE OR REPLACE POLICY report ON shelters FOR UPDATE OF note, occupancy
   USING (has_role('volunteer', org))
   WITH CHECK (occupancy BETWEEN -50 AND 50);
-ALTER TABLE tasks ADD COLUMN due INTEGER;
+ALTER TABLE tasks ADD COLUMN due INT;
 ALTER TABLE tasks ADD CHECK (due > 0);
 CREATE INDEX by_due ON tasks (due);
 DROP POLICY manage ON tasks;
 CREATE TABLE visits (
-  org TEXT NOT NULL,
-  id TEXT NOT NULL,
+  org TEXT,
+  id TEXT,
   PRIMARY KEY (org, id),
   FOREIGN KEY (org, id) REFERENCES shelters (org, id)
 );
@@ -77,19 +77,41 @@ func TestDiffRefusals(t *testing.T) {
 		return err
 	}
 	for want, text := range map[string]string{
-		"role observer cannot be removed":   editedFlood(t, "CREATE ROLE observer", "-- ") + "^",
-		"who grants observer cannot change": editedFlood(t, "observer    GRANTED BY coordinator", "^observer GRANTED BY lead"),
-		"table assignments cannot be":       strings.ReplaceAll(examples.Flood, " assignments ", " jobs ") + "^",
-		"tasks.title cannot be removed":     editedFlood(t, "TABLE tasks", "TABLE ^tasks", "  title ", "  -- "),
-		"tasks.priority cannot change":      editedFlood(t, "priority    INTEGER NOT NULL DEFAULT 3", "^priority INTEGER NOT NULL DEFAULT 2"),
-		"primary key of assignments":        editedFlood(t, "TABLE assignments", "TABLE ^assignments", "(org, task, volunteer)", "(task, org, volunteer)"),
-		"foreign keys of assignments":       editedFlood(t, "TABLE assignments", "TABLE ^assignments", "REFERENCES tasks", "REFERENCES shelters"),
-		"CHECK (capacity >= 0) on shelters": editedFlood(t, "TABLE shelters", "TABLE ^shelters", "capacity >= 0", "capacity >= 1"),
-		"old column capacity":               editedFlood(t, "capacity >= 0)", "capacity >= 0) CHECK (^capacity < 9)"),
-		"no value for it":                   editedFlood(t, "  title ", "  ^due INT NOT NULL, title "),
-		"index tasks_by_shelter":            editedFlood(t, "TABLE tasks", "TABLE ^tasks", "CREATE INDEX tasks", "-- "),
-		"UNIQUE":                            editedFlood(t, "  title ", "  due INT ^UNIQUE, title "),
+		"role observer cannot be removed":    editedFlood(t, "CREATE ROLE observer", "-- ") + "^",
+		"who grants observer cannot change":  editedFlood(t, "observer    GRANTED BY coordinator", "^observer GRANTED BY lead"),
+		"table assignments cannot be":        strings.ReplaceAll(examples.Flood, " assignments ", " jobs ") + "^",
+		"tasks.title cannot be removed":      editedFlood(t, "TABLE tasks", "TABLE ^tasks", "  title ", "  -- "),
+		"only the default of tasks.priority": editedFlood(t, "priority    INTEGER NOT NULL DEFAULT 3", "^priority TEXT NOT NULL DEFAULT 3"),
+		"primary key of assignments":         editedFlood(t, "TABLE assignments", "TABLE ^assignments", "(org, task, volunteer)", "(task, org, volunteer)"),
+		"assignments cannot gain":            editedFlood(t, "REFERENCES tasks", "REFERENCES ^shelters"),
+		"old column capacity":                editedFlood(t, "capacity >= 0)", "capacity >= 0) CHECK (^capacity < 9)"),
+		"no value for it":                    editedFlood(t, "  title ", "  ^due INT NOT NULL, title "),
 	} {
 		refused(t, try, text, want)
+	}
+}
+
+func TestDiffLoosensAndDrops(t *testing.T) {
+	flood := load(t, examples.Flood+"CREATE VIEW open AS SELECT * FROM tasks;")
+	wanted := editedFlood(t,
+		"NOT NULL DEFAULT 3", "DEFAULT 2",
+		"capacity >= 0", "capacity >= -1",
+		"CHECK (closed IN (0, 1))", "",
+		"CREATE INDEX tasks", "-- ",
+	) + "CREATE VIEW open AS SELECT * FROM tasks WHERE status = 'open';"
+	m, err := Diff(flood, wanted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	same(t, "text", m.Text, `DROP VIEW open;
+ALTER TABLE shelters ALTER CHECK (capacity >= 0) TO (capacity >= -1);
+ALTER TABLE shelters DROP CHECK (closed IN (0, 1));
+ALTER TABLE tasks ALTER COLUMN priority TO priority INTEGER DEFAULT 2;
+DROP INDEX tasks_by_shelter;
+CREATE VIEW open AS SELECT * FROM tasks WHERE status = 'open';
+`)
+	_, migrated := extend(t, flood, m.Text)
+	if m, err := Diff(migrated, wanted); err != nil || m.Text != "" {
+		t.Errorf("after migrating: %+v, %v", m, err)
 	}
 }

@@ -46,3 +46,15 @@ func catch(text string, err *error) {
 		panic(e)
 	}
 }
+
+// succeeds reports whether try returns true, and refuses nothing.
+func succeeds(try func() bool) (ok bool) {
+	defer func() {
+		if r := recover(); r != nil {
+			if _, refused := r.(*Error); !refused {
+				panic(r)
+			}
+		}
+	}()
+	return try()
+}

@@ -50,10 +50,11 @@ func written(c *op.Change, column int) *op.Value {
 	return nil
 }
 
-// An evaluator computes expressions over one change. It cannot fail, and its
-// work is bounded by the rule's cost times the size of the values.
+// An evaluator computes expressions over one change, or over one whole row. Its work is
+// bounded by the rule's cost times the size of the values.
 type evaluator struct {
 	change *op.Change
+	row    []op.Value // by column, if there is no change
 	author op.Key
 	held   []Held
 	places []place
@@ -61,6 +62,8 @@ type evaluator struct {
 	// unknown says that the value just computed rests on a column that the
 	// change does not write. Only AND and OR can clear it.
 	unknown bool
+	// failed says that SQLite would have stopped with an error. The rule is then not met.
+	failed bool
 }
 
 var null op.Value
@@ -73,7 +76,7 @@ func boolean(b bool) op.Value {
 }
 
 // isTrue is false for NULL, whose bits, like zero's in either type, are all 0.
-func isTrue(v op.Value) bool { return v.Int() != 0 }
+func isTrue(v op.Value) bool { return toNumber(v).Int() != 0 }
 
 func isNull(v op.Value) bool { return v.Type() == op.TypeNull }
 
@@ -89,31 +92,42 @@ func (e *evaluator) eval(n *node) op.Value {
 		return e.cases(n)
 	case opCoalesce:
 		return e.coalesce(n.args)
+	case opNullIf:
+		return e.nullIf(n)
+	case opLeast, opGreatest:
+		return e.extreme(n)
 	case opFunction:
 		return e.call(n)
 	case opHasRole:
 		return boolean(e.hasRole(n))
 	case opBetween:
-		return between(e.eval(n.args[0]), e.eval(n.args[1]), e.eval(n.args[2]))
-	case opIsNull:
-		return boolean(isNull(e.eval(n.args[0])))
+		return e.between(n)
+	case opIn:
+		return e.in(n)
 	}
 	x := e.eval(n.args[0])
-	if n.op != opIn && len(n.args) == 2 {
-		return binaryOperation(n, x, e.eval(n.args[1]))
+	if len(n.args) > 1 {
+		return e.binary(n, x, e.eval(n.args[1]))
 	}
 	switch {
-	case isNull(x):
-		return null
-	case n.op == opIn:
-		return in(x, n.args[1:])
+	case n.op == opIsNull:
+		return boolean(isNull(x))
+	case isNull(x) || n.op == opPlus || n.op == opCollate:
+		return x
+	case n.op == opCast:
+		return n.affinity.cast(x)
+	case n.op == opGenerated:
+		return n.affinity.store(x)
 	case n.op == opIsAuthor:
-		return boolean(spells(x.Text(), &e.author))
+		return boolean(x.Type() == op.TypeText && spells(x.Text(), &e.author))
 	}
 	return boolean(!isTrue(x))
 }
 
 func (e *evaluator) column(p place) op.Value {
+	if e.change == nil {
+		return e.row[p.column]
+	}
 	if p.key >= 0 {
 		return e.change.Key[p.key]
 	}
@@ -152,7 +166,7 @@ func (e *evaluator) cases(n *node) op.Value {
 	for ; len(args) > 1; args = args[2:] {
 		when := e.eval(args[0])
 		if n.op == opCaseOf {
-			when = boolean(!isNull(subject) && !isNull(when) && compare(subject, when) == 0)
+			when = boolean(!isNull(subject) && !isNull(when) && comparisonOf(n.args[0], args[0]).order(subject, when) == 0)
 		}
 		if isTrue(when) {
 			return e.eval(args[1])
@@ -177,17 +191,19 @@ func (e *evaluator) call(n *node) op.Value {
 		args[i] = e.eval(arg)
 		defined = defined && !isNull(args[i])
 	}
-	if !defined {
+	if !defined && !n.function.takesNull {
 		return null
 	}
-	return n.function.compute(args)
+	v, ok := n.function.compute(args)
+	e.failed = e.failed || !ok
+	return v
 }
 
 func (e *evaluator) hasRole(n *node) bool {
 	scope := EveryScope
 	if len(n.args) > 0 {
 		if v := e.eval(n.args[0]); !isNull(v) {
-			scope = v.Text()
+			scope = toText(v)
 		}
 	}
 	for i := range e.held {
@@ -212,23 +228,77 @@ func spells(s string, k *op.Key) bool {
 	return true
 }
 
-func in(x op.Value, list []*node) op.Value {
+// A comparison is how two operands are brought to a common form.
+type comparison struct {
+	affinity  affinity
+	collation collation
+}
+
+func comparisonOf(x, y *node) comparison {
+	c := comparison{x.affinity.against(y.affinity), x.collation}
+	if y.strength > x.strength {
+		c.collation = y.collation
+	}
+	return c
+}
+
+// order compares two values, neither NULL.
+func (c comparison) order(x, y op.Value) int {
+	return compare(c.collation.key(c.affinity.compared(x)), c.collation.key(c.affinity.compared(y)))
+}
+
+// byCollation is how a function compares its arguments: by the first collation among them.
+func byCollation(args []*node) comparison {
+	for _, arg := range args {
+		if arg.strength > 0 {
+			return comparison{collation: arg.collation}
+		}
+	}
+	return comparison{}
+}
+
+func (e *evaluator) nullIf(n *node) op.Value {
+	x, y := e.eval(n.args[0]), e.eval(n.args[1])
+	if !isNull(x) && !isNull(y) && byCollation(n.args).order(x, y) == 0 {
+		return null
+	}
+	return x
+}
+
+// extreme is min() or max(). Of equal values, min() takes the last and max() the first.
+func (e *evaluator) extreme(n *node) op.Value {
+	best, c := e.eval(n.args[0]), byCollation(n.args)
+	for _, arg := range n.args[1:] {
+		v := e.eval(arg)
+		if !isNull(best) && (isNull(v) || (c.order(best, v) < 0) == (n.op == opGreatest)) {
+			best = v
+		}
+	}
+	return best
+}
+
+func (e *evaluator) in(n *node) op.Value {
+	x := e.eval(n.args[0])
+	c := comparison{n.args[0].affinity, n.args[0].collation}
 	result := boolean(false)
-	for _, item := range list {
-		if isNull(item.value) {
+	for _, item := range n.args[1:] {
+		if isNull(x) || isNull(item.value) {
 			result = null
-		} else if compare(x, item.value) == 0 {
+		} else if c.order(x, item.value) == 0 {
 			return boolean(true)
 		}
 	}
 	return result
 }
 
-func between(x, low, high op.Value) op.Value {
+func (e *evaluator) between(n *node) op.Value {
+	x, low, high := e.eval(n.args[0]), e.eval(n.args[1]), e.eval(n.args[2])
 	switch {
 	case isNull(x):
 		return null
-	case !isNull(low) && compare(x, low) < 0, !isNull(high) && compare(x, high) > 0:
+	case !isNull(low) && comparisonOf(n.args[0], n.args[1]).order(x, low) < 0:
+		return boolean(false)
+	case !isNull(high) && comparisonOf(n.args[0], n.args[2]).order(x, high) > 0:
 		return boolean(false)
 	case isNull(low) || isNull(high):
 		return null
@@ -236,37 +306,57 @@ func between(x, low, high op.Value) op.Value {
 	return boolean(true)
 }
 
-func binaryOperation(n *node, x, y op.Value) op.Value {
-	if isNull(x) || isNull(y) {
+func (e *evaluator) binary(n *node, x, y op.Value) op.Value {
+	switch {
+	case n.op == opIs && (isNull(x) || isNull(y)):
+		return boolean(x == y)
+	case isNull(x) || isNull(y):
 		return null
 	}
 	switch n.op {
-	case opEqual:
-		return boolean(compare(x, y) == 0)
-	case opNotEqual:
-		return boolean(compare(x, y) != 0)
-	case opLess:
-		return boolean(compare(x, y) < 0)
-	case opLessOrEqual:
-		return boolean(compare(x, y) <= 0)
-	case opGreater:
-		return boolean(compare(x, y) > 0)
-	case opGreaterOrEqual:
-		return boolean(compare(x, y) >= 0)
 	case opLike, opGlob:
-		return boolean(n.pattern.matches(x.Text()))
+		return boolean(x.Type() != op.TypeBlob && n.pattern.matches(toText(x)))
+	case opConcat:
+		if len(x.Text())+len(y.Text()) > longestResult {
+			e.failed = true
+			return null
+		}
+		return op.Text(toText(x) + toText(y))
+	case opBitAnd:
+		return op.Int(toInt(x) & toInt(y))
+	case opBitOr:
+		return op.Int(toInt(x) | toInt(y))
+	case opRemainder:
+		return remainder(x, y)
+	case opAdd, opSubtract, opMultiply, opDivide:
+		return arithmetic(n.op, toNumber(x), toNumber(y))
 	}
-	return arithmetic(n.op, x, y)
+	switch order := comparisonOf(n.args[0], n.args[1]).order(x, y); n.op {
+	case opNotEqual:
+		return boolean(order != 0)
+	case opLess:
+		return boolean(order < 0)
+	case opLessOrEqual:
+		return boolean(order <= 0)
+	case opGreater:
+		return boolean(order > 0)
+	case opGreaterOrEqual:
+		return boolean(order >= 0)
+	default:
+		return boolean(order == 0)
+	}
 }
 
-// compare orders two values of one sort, neither NULL. It is exact: an
-// INTEGER is not rounded to meet a REAL.
+// compare orders two values, neither NULL: numbers, then TEXT, then BLOB. It is exact:
+// an INTEGER is not rounded to meet a REAL.
 func compare(x, y op.Value) int {
 	switch a, b := x.Type(), y.Type(); {
 	case a == op.TypeInt && b == op.TypeInt:
 		return cmp.Compare(x.Int(), y.Int())
 	case a == op.TypeReal && b == op.TypeReal:
 		return cmp.Compare(x.Real(), y.Real())
+	case a != b && (!isNumber(x) || !isNumber(y)):
+		return cmp.Compare(a, b)
 	case a == op.TypeInt:
 		return compareMixed(x.Int(), y.Real())
 	case a == op.TypeReal:
@@ -283,40 +373,14 @@ func compareMixed(i int64, f float64) int {
 	return cmp.Or(cmp.Compare(i, whole), cmp.Compare(float64(whole), f))
 }
 
-// toInt truncates a number and saturates. Go leaves converting an
-// out-of-range float to the processor, and processors differ.
-func toInt(v op.Value) int64 {
-	switch f := v.Real(); {
-	case v.Type() == op.TypeInt:
-		return v.Int()
-	case f >= 1<<63:
-		return math.MaxInt64
-	case f <= -1<<63:
-		return math.MinInt64
-	default:
-		return int64(f)
-	}
-}
-
-func toReal(v op.Value) float64 {
-	if v.Type() == op.TypeInt {
-		return float64(v.Int())
-	}
-	return v.Real()
-}
-
 // arithmetic is exact on INTEGERs while the result fits, and otherwise one
 // IEEE 754 operation. Each result passes through its bits in an op.Value, so
 // no compiler can fuse two operations into one with a single rounding.
 func arithmetic(o operator, x, y op.Value) op.Value {
 	integers := x.Type() == op.TypeInt && y.Type() == op.TypeInt
 	switch {
-	case o == opRemainder && toInt(y) == 0, o == opDivide && !isTrue(y):
+	case o == opDivide && !isTrue(y):
 		return null
-	case o == opRemainder && integers:
-		return op.Int(x.Int() % y.Int())
-	case o == opRemainder:
-		return op.Real(float64(toInt(x) % toInt(y)))
 	case integers:
 		if i, fits := integerArithmetic(o, x.Int(), y.Int()); fits {
 			return op.Int(i)
@@ -326,6 +390,16 @@ func arithmetic(o operator, x, y op.Value) op.Value {
 		return op.Real(f)
 	}
 	return null
+}
+
+func remainder(x, y op.Value) op.Value {
+	switch {
+	case toInt(y) == 0:
+		return null
+	case toNumber(x).Type() == op.TypeInt && toNumber(y).Type() == op.TypeInt:
+		return op.Int(toInt(x) % toInt(y))
+	}
+	return op.Real(float64(toInt(x) % toInt(y)))
 }
 
 func integerArithmetic(o operator, a, b int64) (result int64, fits bool) {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -18,7 +19,7 @@ type oracle struct {
 }
 
 func newOracle(t testing.TB) oracle {
-	const table = "CREATE TABLE t (i INTEGER, j INTEGER, r REAL, s TEXT, u TEXT, b BLOB, id INTEGER PRIMARY KEY)"
+	const table = "CREATE TABLE t (i INTEGER, j INTEGER, r REAL, s TEXT, u TEXT, b BLOB, n NUMERIC, x, c TEXT COLLATE NOCASE, id INTEGER PRIMARY KEY)"
 	db, err := sqlite3.Open(":memory:")
 	if err != nil {
 		t.Fatal(err)
@@ -43,11 +44,16 @@ func (o oracle) ours(text string, values []op.Value) (_ op.Value, err error) {
 	for column, v := range values {
 		ch.Sets = append(ch.Sets, op.Set{Column: column, Value: v})
 	}
-	return (&evaluator{change: ch, places: table.bind(e).places}).eval(e.root), nil
+	evaluator := evaluator{change: ch, places: table.bind(e).places}
+	v := evaluator.eval(e.root)
+	if evaluator.failed {
+		return v, errors.New("it fails")
+	}
+	return v, nil
 }
 
 func (o oracle) store(values []op.Value) error {
-	insert, _, err := o.db.Prepare("REPLACE INTO t VALUES (?, ?, ?, ?, ?, ?, 1)")
+	insert, _, err := o.db.Prepare("REPLACE INTO t VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 1)")
 	if err != nil {
 		return err
 	}
@@ -105,13 +111,17 @@ func (o oracle) compare(t *testing.T, text string, values []op.Value) bool {
 	if err != nil && strings.Contains(err.Error(), "integer overflow") {
 		return false // abs() of the least INTEGER, where a total evaluator must answer
 	}
+	if err != nil && strings.Contains(err.Error(), "malformed JSON") {
+		return false // in an operand that could not matter, and that SQLite computed all the same
+	}
 	if err != nil || ours != theirs {
-		t.Fatalf("%s\nover %v\nis %v %v, but SQLite says %v %v, %v", text, values, ours.Type(), ours, theirs.Type(), theirs, err)
+		t.Errorf("%s\nover %v\nis %v %v, but SQLite says %v %v, %v", text, values, ours.Type(), ours, theirs.Type(), theirs, err)
 	}
 	return true
 }
 
-// grammar expands #, $ and @ to a number, a text and a blob. It leaves out
+// grammar expands #, $ and @ to a number, a text and a blob, and ¤, § and ¶ to a value of
+// any type, some JSON and a time. It leaves out
 // most parentheses, so that precedence is compared too.
 var grammar = map[rune]struct{ leaves, branches []string }{
 	'#': {
@@ -119,15 +129,28 @@ var grammar = map[rune]struct{ leaves, branches []string }{
 		strings.Split("(#)|(#)|# + #|# - #|# * #|# / #|# % #|- #|+ #|NOT #|# AND #|# OR #|# = #|# != #|# < #|# <= #|# > #|# >= #|"+
 			"$ = $|$ < $|@ >= @|# IS NULL|$ IS NOT NULL|# BETWEEN # AND #|$ NOT BETWEEN $ AND $|# IN (1, 2.0)|# NOT IN (0, NULL)|$ IN ('a', '')|"+
 			"abs(#)|length($)|length(@)|instr($, $)|coalesce(#, #, #)|ifnull(#, #)|CASE WHEN # THEN # END|CASE # WHEN # THEN # WHEN # THEN # ELSE # END|"+
+			"$ IS $|# IS NOT #|# IS TRUE|$ ISNULL|# & #|min(#, #)|max(#, #, #)|nullif(#, #)|iif(#, #, #)|sign(¤)|round((#) % 99 / 8.0, (#) % 3)|"+
+			"¤ = ¤|¤ < ¤|¤ BETWEEN ¤ AND ¤|¤ IN (1, '2', 'a')|¤ + ¤|NOT ¤|CAST(¤ AS INTEGER)|CAST(¤ AS NUMERIC)|CAST(¤ AS REAL)|unicode($)|octet_length(¤)|"+
+			"json_valid(§)|json_array_length(§)|json_extract(§, '£.a[1]')|unixepoch(¶)|julianday(¶)|$ LIKE '~~~' ESCAPE '^'|"+
 			"$ LIKE '~~~'|$ NOT LIKE '~~~~'|$ GLOB '~~~'|$ GLOB '*[~~~]*'|$ GLOB '[~-~~]~'", "|"),
 	},
 	'$': {
-		[]string{"s", "u", "s", "u", "NULL", "'~~'", "''"},
-		strings.Split("lower($)|upper($)|trim($)|ltrim($)|rtrim($)|substr($, (#) % 9)|substr($, (#) % 9, (#) % 9)|coalesce($, $)|CASE $ WHEN $ THEN $ ELSE $ END", "|"),
+		[]string{"s", "u", "s", "u", "c", "s || u", "NULL", "'~~'", "''"},
+		strings.Split("$ COLLATE NOCASE|$ COLLATE RTRIM|trim($, $)|replace($, '~', '~~')|typeof(¤)|CAST(¤ AS TEXT)|json_type(§)|§ ->> 'a'|"+
+			"date(¶)|datetime(¶)|strftime('%s %f', ¶)|lower($)|upper($)|trim($)|ltrim($)|rtrim($)|substr($, (#) % 9)|substr($, (#) % 9, (#) % 9)|coalesce($, $)|CASE $ WHEN $ THEN $ ELSE $ END", "|"),
 	},
 	'@': {[]string{"b", "x''", "x'00'", "x'ff01'"}, []string{"ifnull(@, @)"}},
 	'~': {alphabet, alphabet},
+	'¤': {mixed, mixed},
+	'§': {documents, documents},
+	'¶': {moments, moments},
 }
+
+var (
+	mixed     = strings.Split("n|x|n|x|c|s|i|b|+n|(n)|2|2.5|'2'|' 2 '|'2.0'|'1e2x'|'A'|1e17|1e-5|x'32'", "|")
+	documents = []string{"s", "NULL", "2", `'{"a": [1, 2.5e0], "b": null}'`, `' {"a":"\u00e9\n"}'`, `'{"a":[0,{ "x" : true }]}'`, `'[1,]'`, `'[[],{}]'`, `'01'`}
+	moments   = strings.Split("s|2459000.25|-1|'2023-02-31'|'2024-02-29T23:59:59.9996Z'|'0001-01-01 00:00+01:30'|'12:30'|'2023-13-01'|'1969-12-31 23:59:59.5'", "|")
+)
 
 var alphabet = []string{"", "", "a", "a", "A", "b", "é", "É", " ", "%", "%", "_", "*", "*", "?", "[", "]", "^", "-"}
 
@@ -135,6 +158,8 @@ func expand(rng *rand.Rand, text string, depth int) string {
 	var b strings.Builder
 	for _, r := range text {
 		switch rules, ok := grammar[r]; {
+		case r == '£':
+			b.WriteByte('$')
 		case !ok:
 			b.WriteRune(r)
 		case depth <= 0 || rng.IntN(5) == 0:
@@ -153,6 +178,7 @@ func randomRow(rng *rand.Rand) []op.Value {
 		op.Int(pick(rng, integers)), op.Int(pick(rng, integers)), op.Real(pick(rng, reals)),
 		op.Text(expand(rng, "~~~~~", 0)), op.Text(expand(rng, "~~", 0)), op.Blob([]byte(expand(rng, "~~", 0))),
 	}
+	values = append(values, numericAffinity.store(pick(rng, values)), pick(rng, append(values, op.Text("2"))), values[4])
 	if i := rng.IntN(2 * len(values)); i < len(values) {
 		values[i] = null
 	}
@@ -160,7 +186,7 @@ func randomRow(rng *rand.Rand) []op.Value {
 }
 
 func TestEvaluatorAgreesWithSQLite(t *testing.T) {
-	const tries = 20_000
+	const tries = 30_000
 	o, rng, compared := newOracle(t), rand.New(rand.NewPCG(1, 2)), 0
 	for i := range tries {
 		if o.compare(t, expand(rng, pick(rng, []string{"#", "#", "#", "$"}), 1+i%4), randomRow(rng)) {

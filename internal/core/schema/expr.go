@@ -3,6 +3,7 @@ package schema
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -13,10 +14,12 @@ import (
 type expr struct {
 	root    *node
 	tokens  []token
-	columns []ColumnID      // by slot
+	columns []ColumnID      // by slot; a generated column stands for those that it reads
 	names   map[int]mention // by the offset of a token that names a column or a role
 	terms   []term
 	cost    int
+	risks   []risk // outermost first
+	opaque  bool   // it calls a function that only SQLite computes
 }
 
 // A mention is what a name in an expr stands for, whatever it is called later.
@@ -24,6 +27,16 @@ type mention struct {
 	column ColumnID
 	role   RoleID
 }
+
+// A risk is an argument on some values of which SQLite's function fails.
+type risk struct {
+	span
+	guard  string   // a condition on the argument, under which the function does not fail
+	column ColumnID // the argument, if it is just a column
+}
+
+// A span is the part of the schema text from one byte offset up to another.
+type span struct{ from, to int }
 
 // A term is one of the conditions that an expr joins with AND at its top level.
 type term struct {
@@ -47,6 +60,7 @@ const (
 	opGreater
 	opGreaterOrEqual
 	opIsNull
+	opIs
 	opIn      // x, then the list
 	opBetween // x, low, high
 	opLike
@@ -56,11 +70,21 @@ const (
 	opMultiply
 	opDivide
 	opRemainder
-	opCase   // when, then, ..., else
-	opCaseOf // x, when, then, ..., else
-	opCall   // resolve turns it into one of those below
+	opBitAnd
+	opBitOr
+	opConcat
+	opPlus // the sign, which takes away a column's affinity
+	opCast
+	opCollate
+	opGenerated // a generated column; its argument is the expression
+	opCase      // when, then, ..., else
+	opCaseOf    // x, when, then, ..., else
+	opCall      // resolve turns it into one of those below
 	opFunction
 	opCoalesce
+	opNullIf
+	opLeast
+	opGreatest
 	opHasRole  // the scope, if there is one
 	opIsAuthor // x = author()
 )
@@ -68,15 +92,30 @@ const (
 type node struct {
 	op   operator
 	at   int
+	span span // of an argument of a call, or an operand of ->
 	args []*node
 
-	value    op.Value  // opLiteral
-	name     string    // opColumn, opCall
-	slot     int       // opColumn
-	function *function // opFunction
-	pattern  pattern   // opLike, opGlob
-	roles    []RoleID  // opHasRole: the role, and those above it
+	value     op.Value  // opLiteral
+	name      string    // opColumn, opCall
+	qualifier *token    // opColumn: the table's name before it, if any
+	slot      int       // opColumn
+	function  *function // opFunction
+	pattern   pattern   // opLike, opGlob
+	roles     []RoleID  // opHasRole: the role, and those above it
+
+	// These say how the node's value compares with others.
+	affinity  affinity
+	collation collation
+	strength  strength
 }
+
+// A strength decides which operand's collation a comparison uses.
+type strength uint8
+
+const (
+	fromColumn strength = 1 + iota
+	fromCollate
+)
 
 func apply(o operator, at int, args ...*node) *node { return &node{op: o, at: at, args: args} }
 
@@ -91,13 +130,33 @@ func (n *node) walk(visit func(*node)) {
 // condition reads an expression in parentheses.
 func (p *parser) condition() *expr {
 	p.expect("(")
+	e := p.expression()
+	p.closeExpression()
+	return e
+}
+
+func (p *parser) expression() *expr {
 	first := p.next
 	root := p.or()
 	e := &expr{root: root, tokens: slices.Clone(p.tokens[first:p.next])}
-	p.closeExpression()
 	e.cost = len(e.tokens)
 	checkCost(e.tokens[0].at, e.cost) // before anything recurses down a long chain of operators
+	if root.height() > limit.RuleHeight {
+		refuse(e.tokens[0].at, "use IN, or split it into several rules", "a rule may chain %d operators", limit.RuleHeight)
+	}
 	return e
+}
+
+// height is how deep SQLite's tree for the node would be.
+func (n *node) height() int {
+	deepest := 0
+	for _, arg := range n.args {
+		deepest = max(deepest, arg.height())
+	}
+	if n.op == opAnd || n.op == opOr {
+		return deepest + len(n.args) - 1
+	}
+	return deepest + 1
 }
 
 func checkCost(at, cost int) {
@@ -108,12 +167,9 @@ func checkCost(at, cost int) {
 }
 
 var operatorRefusals = []refusal{
-	{"||", "is not supported in a rule", "compare the parts, with substr() if need be"},
-	{".", "reaches for another table, and a rule may not read another row", "name a column of this table by itself"},
-	{"COLLATE", "is not supported: text compares byte by byte", "compare lower(text)"},
-	{"ESCAPE", "is not supported", "use GLOB, where [*] matches a star"},
 	{"REGEXP", "is not supported", "use GLOB"},
-	{"AS", "is not supported: a rule converts no types", "compare values of the column's own type"},
+	{"<<", "is not supported in a rule", "multiply"},
+	{">>", "is not supported in a rule", "divide"},
 }
 
 func (p *parser) closeExpression() {
@@ -158,11 +214,16 @@ func (p *parser) equality() *node {
 			n = apply(opEqual, at, n, p.comparison())
 		case p.accept("<>"):
 			n = apply(opNotEqual, at, n, p.comparison())
-		case p.accept("IS NOT NULL"):
+		case p.acceptAny("NOTNULL", "NOT NULL") != "":
 			n = apply(opNot, at, apply(opIsNull, at, n))
-		case p.accept("IS"):
-			p.expect("NULL")
+		case p.accept("ISNULL"):
 			n = apply(opIsNull, at, n)
+		case p.accept("IS NOT DISTINCT FROM"):
+			n = p.identity(at, n)
+		case p.acceptAny("IS NOT", "IS DISTINCT FROM") != "":
+			n = apply(opNot, at, p.identity(at, n))
+		case p.accept("IS"):
+			n = p.identity(at, n)
 		case p.accept("NOT"):
 			n = apply(opNot, at, p.membership(n))
 		case p.sees("IN") || p.sees("BETWEEN") || p.sees("LIKE") || p.sees("GLOB"):
@@ -172,6 +233,21 @@ func (p *parser) equality() *node {
 		}
 	}
 }
+
+// identity reads what follows "x IS". TRUE and FALSE there ask for x's truth.
+func (p *parser) identity(at int, x *node) *node {
+	y := p.comparison()
+	switch {
+	case y.op == opLiteral && isNull(y.value):
+		return apply(opIsNull, at, x)
+	case y.op == opLiteral && y.name == truthName:
+		x = apply(opNot, at, apply(opNot, at, x))
+	}
+	return apply(opIs, at, x, y)
+}
+
+// truthName marks the literals TRUE and FALSE.
+const truthName = "truth"
 
 func (p *parser) membership(x *node) *node {
 	switch at := p.peek().at; {
@@ -184,7 +260,11 @@ func (p *parser) membership(x *node) *node {
 		p.expect("AND")
 		return apply(opBetween, at, x, low, p.comparison())
 	case p.accept("LIKE"):
-		return apply(opLike, at, x, p.comparison())
+		n := apply(opLike, at, x, p.comparison())
+		if p.accept("ESCAPE") {
+			n.args = append(n.args, p.comparison())
+		}
+		return n
 	case p.accept("GLOB"):
 		return apply(opGlob, at, x, p.comparison())
 	}
@@ -194,13 +274,40 @@ func (p *parser) membership(x *node) *node {
 
 var (
 	comparisons = map[string]operator{"<": opLess, "<=": opLessOrEqual, ">": opGreater, ">=": opGreaterOrEqual}
+	bitwise     = map[string]operator{"&": opBitAnd, "|": opBitOr}
 	sums        = map[string]operator{"+": opAdd, "-": opSubtract}
 	products    = map[string]operator{"*": opMultiply, "/": opDivide, "%": opRemainder}
 )
 
-func (p *parser) comparison() *node { return p.binary(comparisons, p.sum) }
+func (p *parser) comparison() *node { return p.binary(comparisons, p.bits) }
+func (p *parser) bits() *node       { return p.binary(bitwise, p.sum) }
 func (p *parser) sum() *node        { return p.binary(sums, p.product) }
-func (p *parser) product() *node    { return p.binary(products, p.signed) }
+func (p *parser) product() *node    { return p.binary(products, p.joined) }
+
+// joined reads the operators ||, -> and ->>. The last two are calls.
+func (p *parser) joined() *node {
+	from := p.peek().at
+	for n := p.collated(); ; {
+		at := p.peek().at
+		n.span = span{from, at}
+		switch name := p.acceptAny("||", "->", "->>"); name {
+		case "":
+			return n
+		case "||":
+			n = apply(opConcat, at, n, p.collated())
+		default:
+			n = &node{op: opCall, at: at, name: name, args: []*node{n, p.collated()}}
+		}
+	}
+}
+
+func (p *parser) collated() *node {
+	n := p.signed()
+	for p.accept("COLLATE") {
+		n = &node{op: opCollate, at: n.at, args: []*node{n}, collation: p.collation(), strength: fromCollate}
+	}
+	return n
+}
 
 func (p *parser) binary(operators map[string]operator, operand func() *node) *node {
 	for n := operand(); ; {
@@ -217,8 +324,11 @@ func (p *parser) signed() *node {
 	if n := p.literal(); n != nil {
 		return n
 	}
-	if t := p.peek(); p.accept("-") || p.accept("+") {
-		return apply(sums[t.text], t.at, &node{at: t.at, value: op.Int(0)}, p.nested(p.signed))
+	switch at := p.peek().at; {
+	case p.accept("-"):
+		return apply(opSubtract, at, &node{at: at, value: op.Int(0)}, p.nested(p.signed))
+	case p.accept("+"):
+		return apply(opPlus, at, p.nested(p.signed))
 	}
 	return p.primary()
 }
@@ -241,15 +351,41 @@ func (p *parser) primary() *node {
 	if p.accept("CASE") {
 		return p.nested(func() *node { return p.cases(at) })
 	}
+	if p.accept("CAST (") {
+		return p.cast(at)
+	}
 	name := p.name("column")
+	if p.accept(".") {
+		column := p.name("column")
+		return &node{op: opColumn, at: column.at, name: column.text, qualifier: &name}
+	}
 	if name.kind != tokenWord || !p.accept("(") {
 		return &node{op: opColumn, at: at, name: name.text}
 	}
 	n := &node{op: opCall, at: at, name: fold(name.text)}
 	if !p.sees(")") {
-		p.each(func() { n.args = append(n.args, p.nested(p.or)) })
+		p.each(func() { n.args = append(n.args, p.argument()) })
 	}
 	p.closeExpression()
+	return n
+}
+
+func (p *parser) argument() *node {
+	from := p.peek().at
+	n := p.nested(p.or)
+	n.span = span{from, p.peek().at}
+	return n
+}
+
+func (p *parser) cast(at int) *node {
+	n := apply(opCast, at, p.nested(p.or))
+	p.expect("AS")
+	name := p.acceptAny("INTEGER", "INT", "REAL", "NUMERIC", "TEXT", "BLOB")
+	if name == "" {
+		p.unexpected("write INTEGER, REAL, NUMERIC, TEXT or BLOB here")
+	}
+	n.affinity = affinityOf(name)
+	p.expect(")")
 	return n
 }
 
@@ -280,9 +416,9 @@ func (p *parser) literal() *node {
 	switch {
 	case p.accept("NULL"):
 	case p.accept("TRUE"):
-		n.value = op.Int(1)
+		n.value, n.name = op.Int(1), truthName
 	case p.accept("FALSE"):
-		n.value = op.Int(0)
+		n.value, n.name = op.Int(0), truthName
 	case t.kind == tokenString:
 		n.value = op.Text(p.take().text)
 	case t.kind == tokenBlob:
@@ -298,6 +434,13 @@ func (p *parser) literal() *node {
 }
 
 func number(at int, digits string) op.Value {
+	if strings.Contains(fold(digits), "x") {
+		i, err := strconv.ParseInt(digits, 0, 64)
+		if err != nil {
+			refuse(at, "write it in decimal", "this number is too large")
+		}
+		return op.Int(i)
+	}
 	f, err := strconv.ParseFloat(digits, 64)
 	if err != nil || len(digits) > limit.NumberBytes {
 		refuse(at, "use a smaller one", "this number is too large or too long")

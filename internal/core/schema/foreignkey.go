@@ -1,10 +1,13 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A ForeignKey points from a row to a row of the parent table. If any of its
@@ -14,11 +17,24 @@ import (
 // one all the same, the child is hidden, or under SET NULL shows NULL.
 type ForeignKey struct {
 	ID       [16]byte
-	Columns  []int // in the order of the parent's key, and of the same types
+	Columns  []int // in the order of the parent's key
 	Parent   TableID
 	OnDelete Action
 	OnUpdate Action
 	Deferred bool // the writer checks it at the end of the transaction
+	Exact    bool // SQLite matches a child with a parent only if their values are the same
+
+	name string     // the constraint's, or ""
+	ids  []ColumnID // of Columns
+}
+
+// A pendingKey is a foreign key whose parent has yet to be created, as SQLite allows.
+// Until then its table cannot be written. Its columns are in the order written.
+type pendingKey struct {
+	ForeignKey
+	parent        token
+	parentColumns []token // or nil for the parent's key
+	columnsAt     []int
 }
 
 // An Action is what happens to a child when its parent is deleted or changes its key.
@@ -45,14 +61,15 @@ func (fk *ForeignKey) Nulls() bool { return fk.OnDelete == SetNull }
 
 type foreignKeyDecl struct {
 	table, parent          token
+	name                   string
 	columns, parentColumns []token
 	onDelete, onUpdate     Action
 	deferred               bool
 }
 
 // references reads what follows the word REFERENCES.
-func (p *parser) references(s *script, table token, columns []token) {
-	d := foreignKeyDecl{table: table, columns: columns, parent: p.name("table")}
+func (p *parser) references(s *script, table token, name string, columns []token) {
+	d := foreignKeyDecl{table: table, name: name, columns: columns, parent: p.name("table")}
 	if p.sees("(") {
 		d.parentColumns = p.columnList()
 	}
@@ -96,54 +113,145 @@ func (p *parser) deferral() bool {
 }
 
 func (c *compiler) foreignKey(d foreignKeyDecl) {
-	t, parent, at := lookUpTable(c.catalog, d.table), lookUpTable(c.catalog, d.parent), d.parent.at
+	t, at := lookUpTable(c.catalog, d.table), d.parent.at
+	requireRoom(at, "foreign key", len(t.ForeignKeys)+len(t.pending), limit.TableParts)
+	columns := lookUpColumns(t, d.columns)
+	refuseCounters(t, columns, at, "a foreign key")
 	if !c.isNew(t.ID) {
-		refuse(at, "leave out REFERENCES, or put the link in a new table",
-			"%s cannot gain a foreign key: it would hide rows that others are writing", t.Name)
+		lookUpTable(c.catalog, d.parent)
+		c.requireUnset(t, columns, at)
 	}
-	requireRoom(at, "foreign key", len(t.ForeignKeys), limit.TableParts)
-	from, to := lookUpColumns(t, d.columns), parent.Key
-	if d.parentColumns != nil {
-		to = lookUpColumns(parent, d.parentColumns)
+	fk := pendingKey{parent: d.parent, parentColumns: d.parentColumns}
+	fk.ForeignKey = ForeignKey{OnDelete: d.onDelete, OnUpdate: d.onUpdate, Deferred: d.deferred, name: d.name, ids: t.ids(columns)}
+	fk.ID = deriveID(c.version.Op, at)
+	for _, name := range d.columns {
+		fk.columnsAt = append(fk.columnsAt, name.at)
 	}
-	refuseCounters(t, from, at, "a foreign key")
-	var ids []ColumnID
-	for _, key := range parent.Key {
-		i := slices.Index(to, key)
-		if i < 0 || len(from) != len(to) || len(to) != len(parent.Key) {
-			refuse(at, "give one column for each of "+speller{table: parent}.columns(parent.Key),
-				"a foreign key must point at the whole primary key of %s", parent.Name)
+	c.made[fk.ID] = at
+	c.editTable(t, func(t *Table) {
+		if t.hasColumns(fk.ids) {
+			t.pending = append(t.pending, fk)
 		}
-		own, theirs := t.Columns[from[i]], parent.Columns[key]
-		if own.Type != theirs.Type {
-			refuse(d.columns[i].at, fmt.Sprintf("make it %v", theirs.Type), "%s is %v, unlike %s.%s", own.Name, own.Type, parent.Name, theirs.Name)
+	})
+}
+
+// requireUnset makes sure that a new foreign key of an old table points at nothing in
+// every row that is written without knowing of it.
+func (c *compiler) requireUnset(t *Table, columns []int, at int) {
+	isUnset := false
+	for _, number := range columns {
+		col := t.Columns[number]
+		isUnset = isUnset || c.isNew(col.ID) && isNull(col.Default)
+		if !c.isNew(col.ID) && !t.inKey(number) {
+			isUnset = false
+			break
 		}
-		ids = append(ids, own.ID)
 	}
-	requireVisibleParent(t, parent, t.numbers(ids), at)
-	fk := ForeignKey{ID: deriveID(c.version.Op, at), Parent: parent.ID, OnDelete: d.onDelete, OnUpdate: d.onUpdate, Deferred: d.deferred}
+	if !isUnset {
+		refuse(at, "add a new column with REFERENCES and no default, and copy the values with UPDATE",
+			"%s cannot gain a foreign key on columns that have values: it would hide rows that others are writing", t.Name)
+	}
+}
+
+// bindForeignKeys completes the pending foreign keys whose parents now exist.
+func (c *compiler) bindForeignKeys() {
+	for _, t := range c.catalog.Tables {
+		for _, fk := range slices.Clone(t.pending) {
+			if parent := c.catalog.Table(fk.parent.text); parent != nil {
+				c.bindForeignKey(t, parent, fk)
+			}
+		}
+	}
+}
+
+func (c *compiler) bindForeignKey(t, parent *Table, pending pendingKey) {
+	if !c.isNew(pending.ID) { // its offsets are in another text
+		pending = pending.at(c.made[parent.ID])
+	}
+	fk, at := pending.ForeignKey, pending.parent.at
+	fk.Parent, fk.ids = parent.ID, pending.inKeyOrder(t, parent)
+	fk.Exact = slices.EqualFunc(fk.ids, parent.Key, func(id ColumnID, key int) bool {
+		theirs := parent.Columns[key]
+		return theirs.Type != op.TypeNull && theirs.Type == t.anyColumnByID(id).Type && theirs.collation == binaryCollation
+	})
+	requireVisibleParent(t, parent, t.numbers(fk.ids), at)
 	if t.partitioned && !parent.partitioned && fk.Plain() {
 		refuse(at, "add ON DELETE CASCADE or ON DELETE SET NULL",
 			"whoever deletes a row of %s cannot see every group's rows of %s, so nothing could refuse the delete", parent.Name, t.Name)
 	}
-	c.made[fk.ID] = at
 	c.editTable(t, func(t *Table) {
-		bound := fk
-		bound.Columns = t.numbers(ids)
-		t.ForeignKeys = append(t.ForeignKeys, bound)
+		i := slices.IndexFunc(t.pending, func(p pendingKey) bool { return p.ID == fk.ID })
+		if i < 0 { // a concurrent version has bound it
+			return
+		}
+		t.pending = slices.Delete(t.pending, i, i+1)
+		if t.catalog.tableIDs[fk.Parent] != nil {
+			bound := fk
+			bound.Columns = t.numbers(fk.ids)
+			t.ForeignKeys = append(t.ForeignKeys, bound)
+		}
 	})
+	requireNullable(t, &fk, at)
+	for _, ix := range t.Indexes {
+		if ix.unique && fk.Nulls() {
+			requireSoundUnique(t, &ix, cmp.Or(c.made[ix.ID], at))
+		}
+	}
+}
+
+// at gives the key with every offset at one place.
+func (p pendingKey) at(offset int) pendingKey {
+	p.parent.at, p.columnsAt = offset, slices.Repeat([]int{offset}, len(p.ids))
+	p.parentColumns = slices.Clone(p.parentColumns)
+	for i := range p.parentColumns {
+		p.parentColumns[i].at = offset
+	}
+	return p
+}
+
+// inKeyOrder matches the key's columns to the parent's primary key.
+func (p pendingKey) inKeyOrder(t, parent *Table) (ids []ColumnID) {
+	to := parent.Key
+	if p.parentColumns != nil {
+		to = lookUpColumns(parent, p.parentColumns)
+	}
+	for _, key := range parent.Key {
+		i := slices.Index(to, key)
+		if i < 0 || len(p.ids) != len(to) || len(to) != len(parent.Key) || parent.hasImplicitKey() {
+			refuse(p.parent.at, "give "+parent.Name+" a primary key, and list one column for each of its columns",
+				"a foreign key must point at the whole primary key of %s, which is how its rows are known", parent.Name)
+		}
+		own, theirs := t.anyColumnByID(p.ids[i]), parent.Columns[key]
+		if own.Type != theirs.Type && own.Type != op.TypeNull && theirs.Type != op.TypeNull {
+			refuse(p.columnsAt[i], fmt.Sprintf("make it %v", theirs.Type), "%s is %v, unlike %s.%s", own.Name, own.Type, parent.Name, theirs.Name)
+		}
+		ids = append(ids, own.ID)
+	}
+	return ids
+}
+
+// requireParents refuses a text that leaves a foreign key pending.
+func (c *compiler) requireParents() {
+	for _, t := range c.catalog.Tables {
+		for _, fk := range t.pending {
+			if c.isNew(fk.ID) {
+				lookUpTable(c.catalog, fk.parent)
+			}
+		}
+	}
 }
 
 // requireNullable refuses ON DELETE SET NULL on a column that something else
 // constrains. Every replica must be able to show NULL there without judging the row again.
-func (c *compiler) requireNullable(t *Table) {
+func requireNullable(t *Table, added *ForeignKey, at int) {
 	for _, fk := range t.ForeignKeys {
-		if !fk.Nulls() || !c.isNew(fk.ID) {
+		isConcerned := slices.ContainsFunc(fk.ids, func(id ColumnID) bool { return slices.Contains(added.ids, id) })
+		if !fk.Nulls() || !isConcerned {
 			continue
 		}
 		for _, number := range fk.Columns {
 			if obstacle := t.constraintOn(number, fk.ID); obstacle != "" {
-				refuse(c.made[fk.ID], "use ON DELETE CASCADE, or leave the action out",
+				refuse(at, "use ON DELETE CASCADE, or leave the action out",
 					"ON DELETE SET NULL cannot clear %s, which is %s", t.Columns[number].Name, obstacle)
 			}
 		}
@@ -153,7 +261,7 @@ func (c *compiler) requireNullable(t *Table) {
 // constraintOn describes what constrains a column, other than one foreign key, or returns "".
 func (t *Table) constraintOn(column int, except [16]byte) string {
 	inOtherKey := func(fk ForeignKey) bool { return fk.ID != except && slices.Contains(fk.Columns, column) }
-	inCheck := func(check rule) bool { return slices.Contains(check.columns, t.Columns[column].ID) }
+	inCheck := func(each check) bool { return slices.Contains(each.columns(), t.Columns[column].ID) }
 	switch {
 	case t.inKey(column):
 		return "in the primary key"
@@ -169,20 +277,38 @@ func (t *Table) constraintOn(column int, except [16]byte) string {
 
 func (s speller) foreignKeys() (lines []string) {
 	for _, fk := range s.table.ForeignKeys {
-		parent := s
-		parent.table = s.catalog.TableByID(fk.Parent)
-		line := fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s (%s)",
-			s.columns(fk.Columns), s.name(parent.table.Name), parent.columns(parent.table.Key))
-		if fk.OnDelete != NoAction {
-			line += " ON DELETE " + fk.OnDelete.String()
+		lines = append(lines, s.boundKey(fk))
+	}
+	for _, fk := range s.table.pending {
+		var names []string
+		for _, name := range fk.parentColumns {
+			names = append(names, s.name(name.text))
 		}
-		if fk.OnUpdate != NoAction {
-			line += " ON UPDATE " + fk.OnUpdate.String()
+		parent := s.name(fk.parent.text)
+		if names != nil {
+			parent += " (" + strings.Join(names, ", ") + ")"
 		}
-		if fk.Deferred {
-			line += " DEFERRABLE INITIALLY DEFERRED"
-		}
-		lines = append(lines, line)
+		lines = append(lines, s.foreignKey(fk.ForeignKey, parent))
 	}
 	return lines
+}
+
+func (s speller) boundKey(fk ForeignKey) string {
+	parent := s
+	parent.table = s.catalog.TableByID(fk.Parent)
+	return s.foreignKey(fk, s.name(parent.table.Name)+" ("+parent.columns(parent.table.Key)+")")
+}
+
+func (s speller) foreignKey(fk ForeignKey, parent string) string {
+	line := s.constraint(fk.name) + "FOREIGN KEY (" + s.columns(s.table.numbers(fk.ids)) + ") REFERENCES " + parent
+	if fk.OnDelete != NoAction {
+		line += " ON DELETE " + fk.OnDelete.String()
+	}
+	if fk.OnUpdate != NoAction {
+		line += " ON UPDATE " + fk.OnUpdate.String()
+	}
+	if fk.Deferred {
+		line += " DEFERRABLE INITIALLY DEFERRED"
+	}
+	return line
 }

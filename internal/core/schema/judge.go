@@ -77,7 +77,7 @@ func (t *Table) checkSizes(ch *op.Change) error {
 
 func (t *Table) unboundedColumns() (n int) {
 	for _, c := range t.Columns {
-		if c.Cell >= 0 && (c.Type == op.TypeText || c.Type == op.TypeBlob) {
+		if c.Cell >= 0 && c.Type != op.TypeInt && c.Type != op.TypeReal {
 			n++
 		}
 	}
@@ -97,9 +97,16 @@ func (c *Catalog) tableOf(ch *op.Change) (*Table, error) {
 
 // misfit says what is wrong with the change's shape or values, or returns "".
 func (t *Table) misfit(ch *op.Change) string {
+	if len(t.pending) > 0 {
+		return "it points at " + t.pending[0].parent.text + ", which has yet to be created"
+	}
 	for i, v := range ch.Key {
-		if col := t.Columns[t.Key[i]]; v.Type() != col.Type {
+		col := t.Columns[t.Key[i]]
+		if !col.Holds(v) {
 			return col.wrongType(v)
+		}
+		if col.Type == op.TypeNull && wholeAsInt(v) != v { // SQLite would take it for the same key as the INTEGER
+			return col.Name + " is a key of no type, so a whole number in it must be an INTEGER"
 		}
 	}
 	for i := range ch.Sets {
@@ -112,7 +119,7 @@ func (t *Table) misfit(ch *op.Change) string {
 			return col.Name + " is in the key, and cannot be set"
 		case s.Add && !col.Counter:
 			return col.Name + " is not a counter, and cannot be added to"
-		case s.Value.Type() != col.Type && (col.NotNull || !isNull(s.Value)):
+		case !col.Holds(s.Value) && (col.NotNull || !isNull(s.Value)):
 			return col.wrongType(s.Value)
 		}
 	}
@@ -131,7 +138,7 @@ func (c *Column) wrongType(v op.Value) string {
 	if isNull(v) {
 		return c.Name + " may not be NULL"
 	}
-	return fmt.Sprintf("%s is %v, and cannot hold the %v %s", c.Name, c.Type, v.Type(), brief(v))
+	return fmt.Sprintf("%s is %v, and cannot hold the %v %s", c.Name, c.TypeName(), v.Type(), brief(v))
 }
 
 func (t *Table) splitCell(ch *op.Change) string {
@@ -147,10 +154,19 @@ func (t *Table) splitCell(ch *op.Change) string {
 func (t *Table) brokenCheck(ch *op.Change) string {
 	for i := range t.checks {
 		if check := &t.checks[i]; !check.tolerates(ch) {
-			return "CHECK (" + speller{table: t}.expr(check.expr) + ") fails"
+			return "CHECK (" + speller{table: t}.expr(check.latest().expr) + ") fails"
 		}
 	}
 	return ""
+}
+
+func (c *check) tolerates(ch *op.Change) bool {
+	for i := range c.rules {
+		if c.rules[i].tolerates(ch) {
+			return true
+		}
+	}
+	return false
 }
 
 // tolerates is SQL's CHECK: anything but false passes. The columns that it
@@ -163,7 +179,7 @@ func (r *rule) tolerates(ch *op.Change) bool {
 	}
 	e := evaluator{change: ch, places: r.places}
 	v := e.eval(r.root)
-	return isTrue(v) || isNull(v)
+	return !e.failed && (isTrue(v) || isNull(v))
 }
 
 // Allows checks that one policy allows all of a change, for an author who
@@ -217,6 +233,7 @@ const (
 	wrongColumn
 	failsUsing
 	failsCheck
+	readsDropped
 	needsColumn // WITH CHECK cannot tell without a column that is not written
 )
 
@@ -232,6 +249,9 @@ func (p *Policy) judge(e *evaluator) (objection, *definition) {
 
 func (d *definition) judge(e *evaluator) objection {
 	ch := e.change
+	if d.orphaned {
+		return readsDropped
+	}
 	if !d.verbs.has(ch.Verb) {
 		return wrongVerb
 	}
@@ -261,12 +281,12 @@ func (e *evaluator) satisfies(r *rule) bool {
 	if r.expr == nil {
 		return true
 	}
-	e.places, e.unknown = r.places, false
+	e.places, e.unknown, e.failed = r.places, false, false
 	for i := range r.terms {
 		t := &r.terms[i]
 		applies := t.identity || len(t.slots) == 0 ||
 			slices.ContainsFunc(t.slots, func(slot int) bool { return written(e.change, r.places[slot].column) != nil })
-		if applies && (!isTrue(e.eval(t.node)) || e.unknown) {
+		if applies && (!isTrue(e.eval(t.node)) || e.unknown || e.failed) {
 			return false
 		}
 	}
@@ -281,6 +301,8 @@ func (c *Catalog) objections(t *Table, e *evaluator) string {
 		switch why, d := p.judge(e); why {
 		case wrongVerb:
 			reason = "is not for " + upper(e.change.Verb.String())
+		case readsDropped:
+			reason = "reads a column that has been dropped"
 		case wrongColumn:
 			reason = "updates only " + s.columns(d.of)
 		case failsUsing:

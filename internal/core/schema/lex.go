@@ -24,10 +24,11 @@ type token struct {
 	kind tokenKind
 	text string // without quotes or escapes
 	at   int    // byte offset in the schema text
+	end  int    // the offset after it
 }
 
-// symbols has longer ones first. Some are here only for a better error.
-var symbols = strings.Fields("<> != == <= >= || ( ) , ; . + - * / % = < >")
+// symbols has longer ones first. Rules take only some of them, and views and triggers all.
+var symbols = strings.Fields("->> -> <> != == <= >= << >> || ( ) , ; . + - * / % = < > & | ~")
 
 var synonyms = map[string]string{"!=": "<>", "==": "="}
 
@@ -39,6 +40,7 @@ func lex(text string) []token {
 	for at = skipBlank(text, at); at < len(text); at = skipBlank(text, at) {
 		t := token{at: at}
 		t.kind, t.text, at = scan(text, at)
+		t.end = at
 		tokens = append(tokens, t)
 	}
 	return append(tokens, token{kind: tokenEnd, at: len(text)})
@@ -130,24 +132,32 @@ func scanQuoted(text string, at int, quote byte) (content string, end int) {
 }
 
 func scanNumber(text string, at int) int {
+	end := endOfDecimal(text, at)
+	if text[at:end] == "0" && byteAt(text, end)|0x20 == 'x' && isHexDigit(byteAt(text, end+1)) {
+		end = skipWhile(text, end+1, isHexDigit)
+	}
+	if isWordByte(byteAt(text, end)) {
+		refuse(at, "put quotes around a name that starts with a digit", "this is not a number")
+	}
+	return end
+}
+
+// endOfDecimal finds the end of the digits, fraction and exponent at an offset.
+func endOfDecimal(text string, at int) int {
 	end := skipWhile(text, at, isDigit)
 	if byteAt(text, end) == '.' {
 		end = skipWhile(text, end+1, isDigit)
 	}
-	if c := byteAt(text, end); c == 'e' || c == 'E' {
-		digits := end + 1
-		if sign := byteAt(text, digits); sign == '+' || sign == '-' {
-			digits++
-		}
+	if byteAt(text, end)|0x20 == 'e' {
+		digits := end + 1 + signLength(text[end+1:])
 		if isDigit(byteAt(text, digits)) {
 			end = skipWhile(text, digits, isDigit)
 		}
 	}
-	if isWordByte(byteAt(text, end)) {
-		refuse(at, "write numbers in decimal, and put quotes around a name that starts with a digit", "this is not a number")
-	}
 	return end
 }
+
+func isHexDigit(c byte) bool { return isDigit(c) || c|0x20-'a' < 6 }
 
 func skipWhile(text string, at int, ok func(byte) bool) int {
 	for at < len(text) && ok(text[at]) {

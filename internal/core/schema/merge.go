@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -37,12 +38,19 @@ func compareVersions(a, b *Version) int {
 // Merge makes the catalog of a set of versions, which must hold the past of
 // each. Their order, and repeats, make no difference.
 func Merge(versions []*Version) *Catalog {
+	c := merge(versions, false)
+	c.withDropped = sync.OnceValue(func() *Catalog { return merge(c.versions, true) })
+	return c
+}
+
+func merge(versions []*Version, keepsDropped bool) *Catalog {
 	c := &Catalog{
-		versions:   slices.SortedFunc(slices.Values(versions), compareVersions),
-		tableNames: map[string]*Table{},
-		tableIDs:   map[TableID]*Table{},
-		roleNames:  map[string]*Role{},
-		roleIDs:    map[RoleID]*Role{},
+		keepsDropped: keepsDropped,
+		versions:     slices.SortedFunc(slices.Values(versions), compareVersions),
+		tableNames:   map[string]*Table{},
+		tableIDs:     map[TableID]*Table{},
+		roleNames:    map[string]*Role{},
+		roleIDs:      map[RoleID]*Role{},
 	}
 	c.versions = slices.CompactFunc(c.versions, func(a, b *Version) bool { return a.Op == b.Op })
 	c.addRole(Role{ID: Founder, Name: "founder"})
@@ -56,7 +64,7 @@ func Merge(versions []*Version) *Catalog {
 	}
 	c.hash = HashOfVersions(ids...)
 	for _, t := range c.Tables {
-		t.layCells()
+		t.lay()
 	}
 	return c
 }
@@ -71,10 +79,13 @@ func HashOfVersions(ids ...op.ID) [32]byte {
 	return sha256.Sum256(b)
 }
 
+// stemBytes is how much of a name is kept when it gets a suffix.
+const stemBytes = 55
+
 // freeName is name, unless a concurrent version that sorts earlier took it.
 // Then it has a suffix from the id, and is still a name that one could write.
 func freeName(name string, id [16]byte, taken func(string) bool) string {
-	stem := strings.ToValidUTF8(name[:min(len(name), limit.IdentifierBytes-len("_01234567"))], "")
+	stem := strings.ToValidUTF8(name[:min(len(name), stemBytes)], "")
 	for suffix := binary.BigEndian.Uint32(id[:]); taken(name); suffix++ {
 		name = fmt.Sprintf("%s_%08x", stem, suffix)
 	}
@@ -83,45 +94,12 @@ func freeName(name string, id [16]byte, taken func(string) bool) string {
 
 func (c *Catalog) hasRole(name string) bool { return c.roleNames[fold(name)] != nil }
 
-func (c *Catalog) hasTableOrIndex(name string) bool {
-	_, taken := c.tableNames[fold(name)]
-	return taken
-}
-
-func (t *Table) hasColumn(name string) bool { return t.Column(name) >= 0 }
-
 func (t *Table) inKey(column int) bool { return slices.Contains(t.Key, column) }
 
 func (c *Catalog) addRole(r Role) {
 	r.Name = freeName(r.Name, r.ID, c.hasRole)
 	c.Roles = append(c.Roles, &r)
 	c.roleNames[fold(r.Name)], c.roleIDs[r.ID] = &r, &r
-}
-
-func (c *Catalog) addTable(id TableID, name string) {
-	t := &Table{ID: id, Number: len(c.Tables), Name: freeName(name, id, c.hasTableOrIndex), catalog: c}
-	c.Tables = append(c.Tables, t)
-	c.tableNames[fold(t.Name)], c.tableIDs[id] = t, t
-}
-
-func (c *Catalog) addIndex(t *Table, index Index, columns []ColumnID) {
-	index.Name = freeName(index.Name, index.ID, c.hasTableOrIndex)
-	index.Columns = t.numbers(columns)
-	t.Indexes = append(t.Indexes, index)
-	c.tableNames[fold(index.Name)] = nil
-}
-
-func (t *Table) addColumn(c Column) {
-	c.Name = freeName(c.Name, c.ID, t.hasColumn)
-	t.Columns = append(t.Columns, &c)
-}
-
-func (t *Table) setKey(columns []ColumnID) {
-	t.Key = t.numbers(columns)
-	t.GeneratesKey = len(t.Key) == 1 && t.Columns[t.Key[0]].declared.integer
-	for _, number := range t.Key {
-		t.Columns[number].NotNull = true
-	}
 }
 
 func (t *Table) numbers(ids []ColumnID) []int {
@@ -140,9 +118,24 @@ func (t *Table) ids(numbers []int) []ColumnID {
 	return ids
 }
 
-// layCells groups the columns outside the key that a CHECK or a foreign key
-// ties together. Only the version that makes a column can tie it, so no later
-// or concurrent version changes a cell.
+// lay works out what follows from the table's declarations.
+func (t *Table) lay() {
+	if t.catalog.hasDropped || t.added == limit.Columns {
+		t.removeDependents()
+	}
+	t.fields = nil
+	for _, c := range t.all {
+		if !c.Implicit {
+			t.fields = append(t.fields, slices.Index(t.Columns, c))
+		}
+	}
+	t.layIndexes()
+	t.layCells()
+}
+
+// layCells groups the columns outside the key that a constraint ties together. Only
+// the version that makes a column can put it in a CHECK or a foreign key, so no write
+// that is valid anywhere sets part of either.
 func (t *Table) layCells() {
 	first := make([]int, len(t.Columns)) // each column's lowest fellow so far
 	for i := range first {
@@ -152,7 +145,10 @@ func (t *Table) layCells() {
 		t.tie(first, fk.Columns)
 	}
 	for _, check := range t.checks {
-		t.tie(first, t.numbers(check.columns))
+		t.tie(first, t.numbers(check.columns()))
+	}
+	for _, u := range t.Uniques {
+		t.tie(first, u.Columns)
 	}
 	t.Cells = nil
 	for i, c := range t.Columns {

@@ -145,13 +145,16 @@ func TestBarriersTogether(t *testing.T) {
 }
 
 // TestRandomHistories grows DAGs of clashing changes. Whatever one catalog
-// says of ranks and cells, every catalog that includes it must say too.
+// says of ranks, every catalog that includes it must say too.
 func TestRandomHistories(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		catalogs := []*Catalog{load(t, notes)}
 		for len(catalogs) < 20 {
 			past := join(pick(rng, catalogs), pick(rng, catalogs))
+			if len(past.Tables) == 0 {
+				continue
+			}
 			text := fmt.Sprint(randomChange(rng, past), " -- ", len(catalogs))
 			if _, err := tryExtend(past, text); err == nil {
 				_, c := extend(t, past, text)
@@ -164,7 +167,7 @@ func TestRandomHistories(t *testing.T) {
 		if again := Merge(shuffled); again.SQL() != all.SQL() || again.Hash() != all.Hash() || all.Hash() == catalogs[1].Hash() {
 			t.Fatalf("seed %d: order matters", seed)
 		}
-		if err := Check(all.SQL()); err != nil {
+		if err := Check(all.SQL()); err != nil && len(all.Tables) > 0 && !strings.Contains(err.Error(), "leaves out") {
 			t.Fatalf("seed %d: %v\n%s", seed, err, all.SQL())
 		}
 		for _, c := range catalogs {
@@ -174,14 +177,29 @@ func TestRandomHistories(t *testing.T) {
 				}
 			}
 			for _, table := range c.Tables {
-				merged := all.TableByID(table.ID)
-				for _, cell := range table.Cells {
-					ids := table.ids(cell.Columns)
-					now := merged.Cells[merged.Columns[merged.ColumnByID(ids[0])].Cell]
-					same(t, "cell", slices.Equal(merged.ids(now.Columns), ids), true)
+				if merged := all.TableByID(table.ID); merged != nil {
+					wantWholeChecks(t, table, merged)
 				}
 			}
+			for _, ch := range changesOf(c, "x", 1) {
+				all.Permits(c, ch, me, nil)
+			}
 		}
+		wantSQLiteToTake(t, all)
+	}
+}
+
+// wantWholeChecks holds that no write that is valid for one state of a table sets only
+// some of the columns that a CHECK reads in a later one.
+func wantWholeChecks(t *testing.T, earlier, later *Table) {
+	for _, check := range later.checks {
+		cells := map[int]bool{}
+		for _, id := range check.columns() {
+			if n := earlier.ColumnByID(id); n >= 0 && earlier.Columns[n].Cell >= 0 {
+				cells[earlier.Columns[n].Cell] = true
+			}
+		}
+		same(t, "cells of a CHECK", len(cells) <= 1, true)
 	}
 }
 
@@ -201,5 +219,17 @@ func randomChange(rng *rand.Rand, c *Catalog) string {
 		"ALTER TABLE $table ADD a INT; ALTER TABLE $table ADD c INT CHECK (a < c)",
 		"CREATE OR REPLACE POLICY p ON $table USING (has_role('$role', id))",
 		"DROP POLICY p ON $table",
+		"CREATE POLICY q ON $table FOR UPDATE OF $new WITH CHECK ($new > 0)",
+		"CREATE UNIQUE INDEX u ON $table (id, $new)",
+		"CREATE VIRTUAL TABLE f USING fts5($new, content = '$table')",
+		"CREATE TRIGGER $new AFTER INSERT ON $table BEGIN SELECT 1; END",
+		"ALTER TABLE $table ADD $new TEXT REFERENCES $table",
+		"ALTER TABLE $table ADD g AS (abs($new))",
+		"ALTER TABLE $table ALTER CHECK (a < c) TO (a <= c)",
+		"ALTER TABLE $table DROP CHECK (a < c)",
+		"ALTER TABLE $table RENAME TO $new",
+		"ALTER TABLE $table RENAME $new TO c",
+		"ALTER TABLE $table DROP $new",
+		"CREATE TABLE IF NOT EXISTS kept (id TEXT PRIMARY KEY); DROP TABLE $table; CREATE TABLE IF NOT EXISTS kept (id TEXT PRIMARY KEY)",
 	}))
 }

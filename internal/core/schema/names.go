@@ -29,17 +29,17 @@ func (c *Catalog) addNames() {
 	t := &Table{Number: NamesNumber, Name: "tidewatch_names", catalog: c}
 	copy(t.ID[:], "tidewatch names")
 	for number, name := range []string{"key", "role", "scope", "partition", "name"} {
-		column := &Column{Name: name, Type: op.TypeText, NotNull: true}
-		column.declared.notNull = true
+		column := &Column{Name: name, Type: op.TypeText, NotNull: true, declared: declaration{typeName: "TEXT", notNull: true}}
 		copy(column.ID[:], name)
 		t.Columns = append(t.Columns, column)
 		if number != nameText {
 			t.Key = append(t.Key, number)
 		}
 	}
-	t.Columns[nameRole].Type = op.TypeBlob
+	t.Columns[nameRole].Type, t.Columns[nameRole].declared.typeName = op.TypeBlob, "BLOB"
 	t.Columns[nameText].Default = op.Text("")
-	t.layCells()
+	t.all = slices.Clone(t.Columns)
+	t.lay()
 	c.Names, c.tableIDs[t.ID] = t, t
 }
 

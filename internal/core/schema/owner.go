@@ -18,6 +18,9 @@ func (t *Table) OwnerColumns() []int {
 	}
 	for _, p := range t.Policies {
 		for _, d := range p.definitions {
+			if d.orphaned {
+				continue
+			}
 			collect(d.using)
 			collect(d.check)
 		}

@@ -8,8 +8,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A parser walks a text's tokens. statement.go and expr.go hold the grammar.
+// A parser walks a text's tokens. Each kind of statement has its grammar beside its meaning.
 type parser struct {
+	text    string
 	tokens  []token
 	next    int
 	nesting int
@@ -85,7 +86,7 @@ func (p *parser) name(what string) token {
 	if t.kind == tokenWord && slices.Contains(reserved, upper(t.text)) {
 		p.unexpected(fmt.Sprintf(`write a %s's name here; to call it %s, put that in double quotes`, what, t.text))
 	}
-	if t.kind != tokenWord && t.kind != tokenQuoted {
+	if t.kind != tokenWord && t.kind != tokenQuoted && t.kind != tokenString {
 		p.unexpected(fmt.Sprintf("write a %s's name here", what))
 	}
 	return p.take()
@@ -130,4 +131,48 @@ func (p *parser) list(item func()) {
 func (p *parser) columnList() (names []token) {
 	p.list(func() { names = append(names, p.name("column")) })
 	return names
+}
+
+// objectName reads the name of a table, an index, a view or a trigger, which may begin with "main.".
+func (p *parser) objectName(what string) token {
+	if t := p.peek(); t.kind != tokenEnd && sameName(t.text, "main") && p.tokens[p.next+1].text == "." {
+		p.next += 2
+	}
+	return p.name(what)
+}
+
+// seesAny reports whether one of some phrases comes next.
+func (p *parser) seesAny(phrases ...string) bool { return slices.ContainsFunc(phrases, p.sees) }
+
+// acceptAny takes the first of some phrases that comes next, and returns it, or "".
+func (p *parser) acceptAny(phrases ...string) string {
+	if i := slices.IndexFunc(phrases, p.accept); i >= 0 {
+		return phrases[i]
+	}
+	return ""
+}
+
+// since is the text of the tokens that have been taken, from the one with that index.
+func (p *parser) since(first int) string {
+	if first == p.next {
+		return ""
+	}
+	return p.text[p.tokens[first].at:p.tokens[p.next-1].end]
+}
+
+// skipUntil takes tokens up to the first of some phrases that is outside the parentheses
+// which open among them, and returns their text. They are for SQLite to understand.
+func (p *parser) skipUntil(phrases ...string) string {
+	first := p.next
+	for depth := 0; depth > 0 || p.peek().kind != tokenEnd && !p.seesAny(phrases...); p.take() {
+		switch {
+		case p.sees("("):
+			depth++
+		case p.sees(")") && depth > 0:
+			depth--
+		case p.sees(")") || p.sees(";") && depth > 0 || p.peek().kind == tokenEnd:
+			p.unexpected("match each parenthesis")
+		}
+	}
+	return p.since(first)
 }

@@ -58,16 +58,17 @@ func (c *compiler) partition(d partitionDecl) {
 	t := lookUpTable(c.catalog, d.table)
 	number := lookUpColumns(t, []token{d.column})[0]
 	place := slices.Index(t.Key, number)
-	if place < 0 || t.Columns[number].Type != op.TypeText {
+	if place < 0 || t.Columns[number].Type != op.TypeText || t.Columns[number].collation != binaryCollation {
 		refuse(d.column.at, "make it a TEXT column of the primary key",
 			"%s cannot name a row's group, which is a text that never changes", d.column.text)
 	}
 	id := t.ID
 	c.edit(func(c *Catalog) {
 		c.partitioned = true
-		t := c.tableIDs[id]
-		t.partitioned = true
-		t.partitionPlace = place
+		if t := c.tableIDs[id]; t != nil {
+			t.partitioned = true
+			t.partitionPlace = place
+		}
 	})
 }
 

@@ -14,19 +14,26 @@ type element struct {
 
 var anyCharacter = element{negated: true}
 
-func likePattern(text string) pattern {
-	var p pattern
+// likePattern returns nil if the text ends in its escape character, which may be "".
+func likePattern(text, escape string) pattern {
+	p, escaped := pattern{}, false
 	for _, r := range text {
+		isPlain := escaped
+		escaped = !escaped && string(r) == escape
 		switch lower := r | 0x20; {
-		case r == '%':
+		case escaped:
+		case r == '%' && !isPlain:
 			p = append(p, element{run: true})
-		case r == '_':
+		case r == '_' && !isPlain:
 			p = append(p, anyCharacter)
 		case 'a' <= lower && lower <= 'z':
 			p = append(p, element{ranges: [][2]rune{{lower, lower}, {lower - 0x20, lower - 0x20}}})
 		default:
 			p = append(p, element{ranges: [][2]rune{{r, r}}})
 		}
+	}
+	if escaped {
+		return nil
 	}
 	return p
 }

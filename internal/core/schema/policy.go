@@ -22,6 +22,18 @@ type definition struct {
 	verbs        verbSet
 	of           []int // the columns that an update may write; nil for any
 	using, check rule
+
+	ofIDs []ColumnID
+	// orphaned says that it reads a column that a concurrent version dropped. It then allows nothing.
+	orphaned bool
+}
+
+// boundTo gives the definition with a table's present numbering.
+func (d definition) boundTo(t *Table) definition {
+	d.using, d.check = t.bind(d.using.expr), t.bind(d.check.expr)
+	d.orphaned = !t.canCompute(d.using.expr) || !t.canCompute(d.check.expr)
+	d.of = slices.DeleteFunc(t.numbers(d.ofIDs), func(number int) bool { return number < 0 })
+	return d
 }
 
 type verbSet uint8
@@ -62,7 +74,13 @@ func (c *compiler) policies(drops []policyName, decls []policyDecl) {
 	}
 	forEach(decls, c.policy)
 	for _, d := range decls {
-		checkCost(d.name.at, c.catalog.Table(d.table.text).cost())
+		t := c.catalog.Table(d.table.text)
+		checkCost(d.name.at, t.cost())
+		for _, ix := range t.Indexes {
+			if ix.unique {
+				requireSoundUnique(t, &ix, d.name.at)
+			}
+		}
 	}
 }
 
@@ -115,10 +133,9 @@ func (c *compiler) definition(t *Table, d policyDecl) func(*Table) definition {
 	if d.check != nil {
 		d.check.resolve(c.catalog, t, clauseWithCheck)
 	}
-	version, of := c.version.Op, t.ids(updatableColumns(t, d.of))
-	define := func(t *Table) definition {
-		return definition{version, d.verbs, t.numbers(of), t.bind(d.using), t.bind(d.check)}
-	}
+	unbound := definition{version: c.version.Op, verbs: d.verbs, using: rule{expr: d.using}, check: rule{expr: d.check}}
+	unbound.ofIDs = t.ids(updatableColumns(t, d.of))
+	define := unbound.boundTo
 	refuseTraps(t, define(t), d.name.at)
 	return define
 }

@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,14 +16,19 @@ const (
 	clauseCheck clause = iota
 	clauseUsing
 	clauseWithCheck
+	clauseUnique  // part of a UNIQUE index, or its WHERE
+	clauseDerived // a generated column, or part of another index
 )
 
-// A sort is an expression's static type. Sorts never mix, so the evaluator
-// needs none of SQLite's conversions between numbers and text.
+func (c clause) isPolicy() bool { return c == clauseUsing || c == clauseWithCheck }
+
+// A sort is an expression's static type. Sorts may not mix in a policy, where that is
+// more likely a mistake than meant. Nor may they in a UNIQUE, on which our evaluator and
+// SQLite's index must agree for every value.
 type sort string
 
 const (
-	sortAny    sort = "NULL"
+	sortAny    sort = "of any type"
 	sortNumber sort = "a number"
 	sortText   sort = "TEXT"
 	sortBlob   sort = "a BLOB"
@@ -42,8 +49,26 @@ type resolver struct {
 func (e *expr) resolve(c *Catalog, t *Table, in clause) {
 	r := resolver{c, t, in, e}
 	e.names = map[int]mention{}
-	r.condition(e.root)
-	r.split(e.root)
+	if in.isPolicy() {
+		r.condition(e.root)
+	} else {
+		r.resolve(e.root)
+	}
+	if in.isPolicy() {
+		r.split(e.root)
+	}
+	e.dropQualifiers()
+	slices.SortStableFunc(e.risks, func(a, b risk) int { return cmp.Or(a.from-b.from, b.to-a.to) })
+}
+
+// dropQualifiers takes "table." out of the tokens, since the table may be renamed.
+func (e *expr) dropQualifiers() {
+	for i := len(e.tokens) - 1; i > 0; i-- {
+		if t := e.tokens[i]; t.kind == tokenSymbol && t.text == "." {
+			e.tokens = slices.Delete(e.tokens, i-1, i+1)
+			i--
+		}
+	}
 }
 
 // condition is want(n, sortNumber) for a place where has_role may stand:
@@ -68,18 +93,56 @@ func (r *resolver) want(s sort, nodes ...*node) sort {
 		switch got := r.resolve(n); {
 		case s == sortAny:
 			s = got
-		case got != sortAny && got != s:
-			refuse(n.at, "a rule converts no types: compare like with like", "this is %s, where %s is needed", got, s)
+		case got != sortAny && got != s && (r.clause.isPolicy() || r.clause == clauseUnique):
+			refuse(n.at, "a policy or a UNIQUE converts no types: compare like with like", "this is %s, where %s is needed", got, s)
 		}
 	}
 	return s
 }
 
 func (r *resolver) resolve(n *node) sort {
-	if r.rewriteAuthor(n) {
-		return r.resolve(n)
+	r.rewriteAuthor(n)
+	s := r.resolveOperator(n)
+	if n.op == opColumn || n.op == opGenerated || n.op == opCollate {
+		return s
 	}
+	for _, arg := range n.args {
+		passesOn := arg.strength == fromCollate || n.op == opPlus || n.op == opCast
+		if passesOn && n.strength == 0 {
+			n.collation, n.strength = arg.collation, arg.strength
+		}
+	}
+	return s
+}
+
+// exactly is want for the operands of a function, which in a UNIQUE must need no conversion.
+func (r *resolver) exactly(s sort, nodes ...*node) {
+	for _, n := range nodes {
+		got := r.want(sortAny, n)
+		isStrict := r.clause == clauseUnique || r.clause.isPolicy() && got != sortAny
+		if isStrict && s != sortAny && got != s {
+			refuse(n.at, "a policy or a UNIQUE converts no types: give the column that type", "this is %s, where %s is needed", got, s)
+		}
+	}
+}
+
+func (r *resolver) resolveOperator(n *node) sort {
 	switch n.op {
+	case opPlus:
+		return r.resolve(n.args[0])
+	case opCollate:
+		s := r.resolve(n.args[0])
+		n.affinity = n.args[0].affinity
+		return s
+	case opCast:
+		if r.clause == clauseUnique {
+			refuse(n.at, "give the column that type", "a UNIQUE converts no types")
+		}
+		r.resolve(n.args[0])
+		return sortOf(n.affinity.cast(op.Int(0)).Type())
+	case opConcat:
+		r.exactly(sortText, n.args...)
+		return sortText
 	case opLiteral:
 		return sortOf(n.value.Type())
 	case opColumn:
@@ -99,7 +162,7 @@ func (r *resolver) resolve(n *node) sort {
 		r.match(n)
 	case opIsAuthor:
 		r.want(sortText, n.args...)
-	case opEqual, opNotEqual, opLess, opLessOrEqual, opGreater, opGreaterOrEqual, opBetween, opIsNull:
+	case opEqual, opNotEqual, opLess, opLessOrEqual, opGreater, opGreaterOrEqual, opBetween, opIsNull, opIs:
 		r.want(sortAny, n.args...)
 	default:
 		r.want(sortNumber, n.args...)
@@ -109,35 +172,81 @@ func (r *resolver) resolve(n *node) sort {
 
 const hintClock = "let the app write the time into a column, and check it when reading"
 
-var clockNames = strings.Fields("current_date current_time current_timestamp date datetime julianday now strftime time timediff unixepoch")
+var clockNames = strings.Fields("current_date current_time current_timestamp now")
 
 func refuseClock(n *node) {
-	if slices.Contains(clockNames, fold(n.name)) {
+	isClock := slices.Contains(clockNames, fold(n.name))
+	if f := functions[n.name]; n.op == opCall && f != nil && f.guard == dateGuard {
+		isClock = len(n.args) <= f.subject || slices.Contains(presentMoment, fold(n.args[f.subject].value.Text()))
+	}
+	if isClock {
 		refuse(n.at, hintClock, "a rule may not read the time: replicas would judge one write differently")
 	}
 }
 
 func (r *resolver) column(n *node) sort {
-	number := r.table.Column(n.name)
-	if number < 0 {
+	if n.qualifier != nil && !sameName(n.qualifier.text, r.table.Name) {
+		refuse(n.qualifier.at, "name a column of this table", "this reaches for another table, and a rule may not read another row")
+	}
+	c := r.table.anyColumn(n.name)
+	if c == nil {
 		refuseClock(n)
 		refuse(n.at, "name one of its columns, or put text in 'single quotes'", "%s has no column %.80q", r.table.Name, n.name)
 	}
-	c := r.table.Columns[number]
-	if r.clause == clauseCheck && c.Counter {
-		refuse(n.at, "limit each addition with a policy's WITH CHECK, or make the column an INTEGER",
-			"a CHECK on the counter %s cannot hold: additions that each pass can add up to a total that fails", c.Name)
+	r.expr.names[n.at] = mention{column: c.ID}
+	n.affinity, n.collation, n.strength = c.affinity, c.collation, fromColumn
+	if c.generated != nil {
+		return r.inline(n, c)
 	}
-	if r.clause == clauseUsing && !r.table.inKey(number) {
+	if c.Counter && (r.clause == clauseCheck || r.clause == clauseUnique) {
+		refuse(n.at, "limit each addition with a policy's WITH CHECK, or make the column an INTEGER",
+			"a constraint on the counter %s cannot hold: additions that each pass can add up to a total that fails", c.Name)
+	}
+	if r.clause == clauseUsing && !r.table.inKey(r.table.ColumnByID(c.ID)) {
 		refuse(n.at, "move it into the primary key, or test the value being written with WITH CHECK",
 			"USING may read only the primary key, not %s: a liar chooses which of its values they have seen", c.Name)
 	}
-	if n.slot = slices.Index(r.expr.columns, c.ID); n.slot < 0 {
-		n.slot = len(r.expr.columns)
-		r.expr.columns = append(r.expr.columns, c.ID)
-	}
-	r.expr.names[n.at] = mention{column: c.ID}
+	n.slot = r.slot(c.ID)
 	return sortOf(c.Type)
+}
+
+func (r *resolver) slot(id ColumnID) int {
+	if !slices.Contains(r.expr.columns, id) {
+		r.expr.columns = append(r.expr.columns, id)
+	}
+	return slices.Index(r.expr.columns, id)
+}
+
+// inline puts a generated column's expression in the place of its name.
+func (r *resolver) inline(n *node, c *Column) sort {
+	e := c.generated.resolved(r.catalog, r.table, n.at)
+	isCounter := func(id ColumnID) bool { return r.table.Columns[r.table.ColumnByID(id)].Counter }
+	switch {
+	case r.clause.isPolicy():
+		refuse(n.at, "name the columns that it is computed from", "a policy may not read the generated column %s", c.Name)
+	case r.clause == clauseDerived:
+	case e.opaque || slices.ContainsFunc(e.columns, isCounter) || r.clause == clauseUnique && !c.generated.exact:
+		refuse(n.at, "let the app store the value in an ordinary column",
+			"a constraint may not rest on the generated column %s: replicas could not all judge it alike", c.Name)
+	}
+	r.expr.opaque = r.expr.opaque || e.opaque
+	r.expr.cost += e.cost
+	checkCost(n.at, r.expr.cost)
+	n.op, n.args = opGenerated, []*node{r.copyOf(e, e.root)}
+	return sortOf(c.Type)
+}
+
+// copyOf copies part of another expression, with this one's slots.
+func (r *resolver) copyOf(e *expr, n *node) *node {
+	copied := *n
+	if n.op == opColumn {
+		copied.slot = r.slot(e.columns[n.slot])
+	}
+	copied.args = nil
+	for _, arg := range n.args {
+		copied.args = append(copied.args, r.copyOf(e, arg))
+	}
+	return &copied
 }
 
 func (r *resolver) cases(n *node) sort {
@@ -148,15 +257,31 @@ func (r *resolver) cases(n *node) sort {
 	for ; len(args) > 1; args = args[2:] {
 		when, then = r.want(when, args[0]), r.want(then, args[1])
 	}
-	return r.want(then, args[0])
+	return r.result(r.want(then, args[0]))
+}
+
+// result is the sort of an operator that gives one of several operands. One of them may
+// be of any type, so a UNIQUE may not go on to compute with it.
+func (r *resolver) result(common sort) sort {
+	if r.clause == clauseUnique && slices.ContainsFunc(r.expr.columns, r.table.isFlexible) {
+		return sortAny
+	}
+	return common
 }
 
 func (r *resolver) match(n *node) {
-	r.want(sortText, n.args[0])
+	r.exactly(sortText, n.args[0])
 	text := literalText(n.args[1], "a pattern")
 	r.expr.cost += len(text)
 	if n.op == opLike {
-		n.pattern = likePattern(text)
+		escape := ""
+		if len(n.args) > 2 {
+			escape = literalText(n.args[2], "an escape character")
+		}
+		n.pattern = likePattern(text, escape)
+		if n.pattern == nil || len(n.args) > 2 && characters(escape) != 1 {
+			refuse(n.at, "escape with one character, and do not end the pattern with it", "this pattern has a bad ESCAPE")
+		}
 	} else if n.pattern = globPattern(text); n.pattern == nil {
 		refuse(n.args[1].at, "close it with ], write ranges from low to high, and put a literal - first or last", "this pattern has a bad [class]")
 	}
@@ -178,34 +303,122 @@ func (r *resolver) call(n *node) sort {
 		r.needPolicy(n)
 		refuse(n.at, "join it to the rest with AND and OR only",
 			"has_role() may not be negated or computed with: an author chooses which grants to show")
-	case "coalesce", "ifnull":
-		if len(n.args) < 2 || n.name == "ifnull" && len(n.args) > 2 {
-			refuse(n.at, "write "+n.name+"(x, fallback)", "wrong number of arguments")
+	case "iif", "if":
+		requireArguments(n, 3, 3, "(condition, x, y)")
+		n.op = opCase
+		return r.cases(n)
+	}
+	if choice, ok := choices[n.name]; ok {
+		requireArguments(n, 2, choice.most, "(x, y)")
+		n.op = choice.op
+		return r.result(r.want(sortAny, n.args...))
+	}
+	refuseClock(n)
+	if f := functions[n.name]; f != nil {
+		return r.callFunction(n, f)
+	}
+	arity, known := opaqueFunctions[n.name]
+	if !known {
+		refuse(n.at, "see docs/schema.md for the functions that a schema may call", "unknown function %.80q", n.name)
+	}
+	requireArguments(n, arity[0], arity[1], "(...)")
+	r.needSQLite(n)
+	r.want(sortAny, n.args...)
+	return sortAny
+}
+
+// choices are the functions that give one of their arguments.
+var choices = map[string]struct {
+	op   operator
+	most int
+}{"coalesce": {opCoalesce, 100}, "ifnull": {opCoalesce, 2}, "nullif": {opNullIf, 2}, "min": {opLeast, 100}, "max": {opGreatest, 100}}
+
+func requireArguments(n *node, least, most int, usage string) {
+	if len(n.args) < least || len(n.args) > most {
+		refuse(n.at, "write "+n.name+usage, "wrong number of arguments")
+	}
+}
+
+// needSQLite notes a call that our evaluator cannot compute.
+func (r *resolver) needSQLite(n *node) {
+	if r.clause != clauseDerived {
+		refuse(n.at, "let the app check it, or store the result in a column",
+			"this call of %s() may not decide what is valid: replicas could not all compute it alike", n.name)
+	}
+	r.expr.opaque = true
+}
+
+// modifiers matches what a date function may be told, other than to use the device's time zone.
+var modifiers = regexp.MustCompile(`^(?i)([-+]?[0-9.]+ [a-z]+|start of [a-z]+|weekday [0-6]|unixepoch|julianday|auto|ceiling|floor)$`)
+
+func (r *resolver) callFunction(n *node, f *function) sort {
+	args := n.args
+	if f.modifiers && len(args) > len(f.params) {
+		for _, arg := range args[len(f.params):min(len(args), 16)] {
+			requireLiteral(arg, modifiers, f, n)
 		}
-		n.op = opCoalesce
-		return r.want(sortAny, n.args...)
+		requireArguments(n, 0, 16, f.usage)
+		args = args[:len(f.params)]
+	} else {
+		requireArguments(n, f.required, len(f.params), f.usage)
 	}
-	f := functions[n.name]
-	if f == nil {
-		refuseClock(n)
-		refuse(n.at, "a rule may call abs, coalesce, ifnull, instr, length, lower, ltrim, rtrim, substr, trim, upper, author and has_role",
-			"unknown function %.80q", n.name)
+	if f.compute == nil || len(args) < len(n.args) {
+		r.needSQLite(n)
 	}
-	if len(n.args) < f.required || len(n.args) > len(f.params) {
-		refuse(n.at, "write "+n.name+f.usage, "wrong number of arguments")
+	if r.clause == clauseUnique && !slices.Contains(exactFunctions, n.name) {
+		refuse(n.at, "store the result in a column, and make that UNIQUE", "a UNIQUE may not call %s()", n.name)
 	}
-	for i, arg := range n.args {
-		if got := r.want(f.params[i], arg); f.params[i] == sortAny && got == sortNumber {
-			refuse(arg.at, "bound the number itself", "%s() takes TEXT or a BLOB", n.name)
+	if strings.HasPrefix(n.name, "->") {
+		abbreviatePath(args[1])
+	}
+	for i, arg := range args {
+		r.exactly(f.params[i], arg)
+		if f.literals != nil && i != f.subject {
+			requireLiteral(arg, f.literals, f, n)
+			r.expr.cost += len(arg.value.Text())
+		}
+	}
+	if f.guard != "" {
+		subject := args[f.subject]
+		risk := risk{span: subject.span, guard: f.guard}
+		if subject.op == opColumn {
+			risk.column = r.expr.columns[subject.slot]
+		}
+		r.expr.risks = append(r.expr.risks, risk)
+		if r.clause == clauseDerived && len(r.expr.risks) > mostRisks {
+			refuse(n.at, "split it among several generated columns", "an expression that is stored may have %d calls that can fail", mostRisks)
 		}
 	}
 	n.op, n.function = opFunction, f
 	return f.result
 }
 
+// exactFunctions are those that give what SQLite's do for every argument of the right type.
+var exactFunctions = strings.Fields("lower upper trim ltrim rtrim replace substr substring instr")
+
+// mostRisks is small because each guard repeats its argument.
+const mostRisks = 8
+
+func requireLiteral(arg *node, allowed *regexp.Regexp, f *function, call *node) {
+	if !allowed.MatchString(literalText(arg, "this argument")) {
+		refuse(arg.at, "write "+call.name+f.usage+"; docs/schema.md lists the forms", "%s() cannot take this argument in a schema", call.name)
+	}
+}
+
+// abbreviatePath turns the 'name' or the 2 after an arrow into a path.
+func abbreviatePath(n *node) {
+	switch text := n.value.Text(); {
+	case n.op != opLiteral || strings.HasPrefix(text, "$"):
+	case n.value.Type() == op.TypeInt:
+		n.value = op.Text("$[" + toText(n.value) + "]")
+	case n.value.Type() == op.TypeText && skipWhile(text, 0, isWordByte) == len(text):
+		n.value = op.Text("$." + text)
+	}
+}
+
 func (r *resolver) needPolicy(n *node) {
-	if r.clause == clauseCheck {
-		refuse(n.at, "move the test into a policy", "a CHECK is about values, and may not ask who wrote them")
+	if !r.clause.isPolicy() {
+		refuse(n.at, "move the test into a policy", "a constraint is about values, and may not ask who wrote them")
 	}
 }
 
@@ -221,14 +434,14 @@ func (r *resolver) hasRole(n *node) {
 }
 
 // rewriteAuthor turns a comparison with author() into opIsAuthor, which needs
-// no hex string made for it, and reports whether n was one.
-func (r *resolver) rewriteAuthor(n *node) bool {
+// no hex string made for it.
+func (r *resolver) rewriteAuthor(n *node) {
 	if n.op != opEqual && n.op != opNotEqual && n.op != opIn {
-		return false
+		return
 	}
 	at := slices.IndexFunc(n.args, func(a *node) bool { return a.op == opCall && a.name == "author" && len(a.args) == 0 })
 	if at < 0 || at > 0 && n.op == opIn {
-		return false
+		return
 	}
 	r.needPolicy(n.args[at])
 	tests := slices.Delete(n.args, at, at+1)
@@ -240,7 +453,6 @@ func (r *resolver) rewriteAuthor(n *node) bool {
 	} else {
 		n.op, n.args = opOr, tests
 	}
-	return true
 }
 
 func (r *resolver) split(n *node) {

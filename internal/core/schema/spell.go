@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,8 +24,8 @@ func (c *Catalog) SQL() string {
 	}
 	for _, s.table = range c.Tables {
 		statements := []string{s.createTable()}
-		for _, index := range s.table.Indexes {
-			statements = append(statements, s.index(index))
+		for _, index := range s.indexes() {
+			statements = append(statements, index.SQL)
 		}
 		for _, p := range s.table.Policies {
 			if policy := s.policy(p); policy != "" {
@@ -32,6 +33,9 @@ func (c *Catalog) SQL() string {
 			}
 		}
 		sections = append(sections, strings.Join(statements, ";\n")+";\n")
+	}
+	for _, d := range s.derived() {
+		sections = append(sections, d.SQL+";\n")
 	}
 	return strings.Join(sections, "\n")
 }
@@ -41,20 +45,44 @@ func (c *Catalog) SQL() string {
 type speller struct {
 	catalog *Catalog
 	table   *Table
-	folded  bool // names in lowercase, for comparing
-	quoted  bool // every name in quotes, since SQLite has more keywords
+	dialect dialect
+}
+
+// A dialect is whom the text is for.
+type dialect uint8
+
+const (
+	ownDialect    dialect = iota // for Compile
+	foldedDialect                // the same with names in lowercase, for comparing
+	plainDialect                 // for any SQLite
+	storedDialect                // for a replica's own: see Stored
+	bareDialect
+)
+
+func (s speller) isOwn() bool    { return s.dialect <= foldedDialect }
+func (s speller) isStored() bool { return s.dialect >= storedDialect }
+
+// text is something that was kept as written.
+func (s speller) text(written string) string {
+	if s.dialect != foldedDialect {
+		return written
+	}
+	return (&expr{tokens: lex(written)}).meaning()
 }
 
 func (s speller) name(name string) string {
-	if s.folded {
+	if s.dialect == foldedDialect {
 		name = fold(name)
 	}
-	bare := !s.quoted && !isDigit(name[0]) && skipWhile(name, 0, isWordByte) == len(name)
-	if word := upper(name); bare && !slices.Contains(reserved, word) && word != "INSERT" && word != "DELETE" {
+	bare := s.isOwn() && !isDigit(byteAt(name, 0)) && name != "" && skipWhile(name, 0, isWordByte) == len(name)
+	if word := upper(name); bare && !slices.Contains(reserved, word) && !slices.Contains(misleading, word) {
 		return name
 	}
 	return quote(name, `"`)
 }
+
+// misleading words are not reserved, but would be read as keywords somewhere that a name is spelt.
+var misleading = strings.Fields("CAST COLUMN DELETE EXISTS IF INSERT TO")
 
 func quote(s, mark string) string { return mark + strings.ReplaceAll(s, mark, mark+mark) + mark }
 
@@ -63,7 +91,7 @@ func spellValue(v op.Value) string {
 	case op.TypeText:
 		return quote(v.Text(), "'")
 	case op.TypeReal:
-		return strconv.FormatFloat(v.Real(), 'g', -1, 64)
+		return strconv.FormatFloat(v.Real(), 'e', -1, 64)
 	}
 	return v.String()
 }
@@ -94,19 +122,62 @@ func (s speller) rank(r *Role) string {
 }
 
 func (s speller) createTable() string {
+	return "CREATE TABLE " + s.name(s.table.Name) + " " + s.tableBody()
+}
+
+func (s speller) tableBody() string {
+	t := s.table
 	var lines []string
-	for _, c := range s.table.Columns {
-		lines = append(lines, s.column(c))
+	for _, c := range t.all {
+		if !c.Implicit {
+			lines = append(lines, s.column(c))
+		}
 	}
-	lines = slices.Concat(lines, []string{s.primaryKey()}, s.foreignKeys(), s.checks())
-	text := "CREATE TABLE " + s.name(s.table.Name) + " (\n  " + strings.Join(lines, ",\n  ") + "\n)"
-	if key := s.table.Key; !s.table.GeneratesKey && (s.quoted || len(key) == 1 && s.table.Columns[key[0]].Type == op.TypeInt) {
-		text += " WITHOUT ROWID"
+	if !t.hasImplicitKey() {
+		lines = append(lines, s.constraint(t.keyOptions.name)+s.primaryKey())
 	}
-	if s.quoted {
-		return text
+	for _, ix := range t.Indexes {
+		if ix.constraint {
+			lines = append(lines, s.index(ix))
+		}
 	}
-	return text + s.partition()
+	lines = append(lines, s.foreignKeys()...)
+	if s.dialect != bareDialect {
+		lines = append(lines, s.checks()...)
+	}
+	if s.dialect == storedDialect {
+		lines = append(lines, s.writersChecks()...)
+	}
+	return "(\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.options()
+}
+
+// strictTypes are all that SQLite allows in a STRICT table.
+var strictTypes = strings.Fields("INT INTEGER REAL TEXT BLOB ANY")
+
+// options spells what follows a table's list, with a space before it. A stored table is
+// never STRICT: the writer refuses values of the wrong type by itself.
+func (s speller) options() string {
+	t := s.table
+	isLax := func(c *Column) bool { return !slices.Contains(strictTypes, upper(c.TypeName())) }
+	var options []string
+	if t.options.strict && (s.isOwn() || s.dialect == plainDialect && !slices.ContainsFunc(t.all, isLax)) {
+		options = append(options, " STRICT")
+	}
+	if t.options.withoutRowID || s.isStored() && !t.hasRowID() {
+		options = append(options, " WITHOUT ROWID")
+	}
+	if s.isOwn() {
+		return strings.Join(options, ",") + s.partition()
+	}
+	return strings.Join(options, ",")
+}
+
+// constraint begins a constraint that may have a name.
+func (s speller) constraint(name string) string {
+	if name == "" || s.dialect == foldedDialect {
+		return ""
+	}
+	return "CONSTRAINT " + s.name(name) + " "
 }
 
 // partition spells the PARTITION BY clause with a space before it, if there is one.
@@ -118,36 +189,161 @@ func (s speller) partition() string {
 }
 
 func (s speller) column(c *Column) string {
-	text := s.name(c.Name) + " " + c.Type.String()
-	if c.Counter {
-		text = s.name(c.Name) + " COUNTER"
+	text := s.name(c.Name) + s.typeName(c)
+	if c.declared.notNull && !(s.isStored() && c.generated != nil) || c.Counter || s.isStored() && s.table.inKey(s.table.ColumnByID(c.ID)) {
+		text += " NOT NULL" + c.declared.onNull
 	}
-	if c.NotNull {
-		text += " NOT NULL"
+	if value := s.defaultValue(c.declared); value != "" {
+		text += " DEFAULT " + value
 	}
-	if !isNull(c.Default) {
-		text += " DEFAULT " + spellValue(c.Default)
+	if c.collation != binaryCollation {
+		text += " COLLATE " + collationNames[c.collation]
+	}
+	if c.generated != nil {
+		text += " GENERATED ALWAYS AS (" + s.total(c.generated.expr) + ")"
+	}
+	if c.generated != nil && c.generated.stored {
+		text += " STORED"
 	}
 	return text
 }
 
-func (s speller) primaryKey() string { return "PRIMARY KEY (" + s.columns(s.table.Key) + ")" }
+// plainType matches the names of types that need no quotes, in SQLite or here.
+var plainType = regexp.MustCompile(`^(?i)([a-z]*(int|char|text|date|time|lob|json|uuid)[a-z0-9]*|real|double|float|numeric|decimal|bool|boolean|counter|any|` +
+	`precision|unsigned|varying| )+(\([0-9,]+\))?$`)
+
+// typeName spells a column's type with a space before it, if it has one.
+func (s speller) typeName(c *Column) string {
+	name := c.TypeName()
+	if s.dialect == foldedDialect {
+		name = fold(name)
+	}
+	switch {
+	case name == "" || s.isStored() && c.Type == op.TypeNull && c.affinity == blobAffinity:
+		return ""
+	case s.isStored() || !plainType.MatchString(name) || strings.Contains(upper(name), "CONSTRAINT"):
+		return " " + quote(name, `"`)
+	}
+	return " " + name
+}
+
+func (s speller) defaultValue(d declaration) string {
+	switch {
+	case d.computed && s.dialect == bareDialect:
+		return ""
+	case d.computed:
+		return s.text(d.defaultText)
+	case s.dialect == ownDialect || s.dialect == plainDialect:
+		return d.defaultText
+	case isNull(d.defaultValue):
+		return ""
+	}
+	return spellValue(d.defaultValue)
+}
+
+func (s speller) primaryKey() string {
+	options, columns := s.table.keyOptions, s.columns(s.table.Key)
+	if options.autoincrement && (s.dialect == ownDialect || s.dialect == plainDialect) {
+		columns += " AUTOINCREMENT"
+	}
+	return "PRIMARY KEY (" + columns + ")" + options.onConflict
+}
 
 func (s speller) checks() (lines []string) {
 	for _, check := range s.table.checks {
-		lines = append(lines, "CHECK ("+s.expr(check.expr)+")")
+		lines = append(lines, s.check(check))
 	}
 	return lines
 }
 
-func (s speller) index(index Index) string {
-	columns := make([]string, len(index.Columns))
-	for i := range columns {
-		if columns[i] = s.columns(index.Columns[i : i+1]); index.Descending[i] {
-			columns[i] += " DESC"
+func (s speller) check(c check) string {
+	name := c.name
+	if name == "" && s.isStored() { // SQLite's error would give only the first name in quotes
+		name = speller{table: s.table}.expr(c.latest().expr)
+	}
+	return s.constraint(name) + "CHECK (" + s.expr(c.latest().expr) + ")"
+}
+
+// indexes leaves out those that are part of the table's definition.
+func (s speller) indexes() (indexes []Definition) {
+	for _, ix := range s.table.Indexes {
+		if !ix.constraint {
+			indexes = append(indexes, Definition{ix.Name, s.index(ix)})
 		}
 	}
-	return fmt.Sprintf("CREATE INDEX %s ON %s (%s)", s.name(index.Name), s.name(s.table.Name), strings.Join(columns, ", "))
+	return indexes
+}
+
+func (s speller) index(ix Index) string {
+	if ix.constraint {
+		return s.constraint(ix.Name) + "UNIQUE " + s.indexParts(ix) + ix.onConflict
+	}
+	text := "INDEX " + s.name(ix.Name) + " ON " + s.name(s.table.Name) + " " + s.indexParts(ix)
+	if ix.where != nil {
+		text += " WHERE " + s.total(ix.where)
+	}
+	if ix.unique {
+		return "CREATE UNIQUE " + text
+	}
+	return "CREATE " + text
+}
+
+func (s speller) indexParts(ix Index) string {
+	parts := make([]string, len(ix.parts))
+	for i, part := range ix.parts {
+		parts[i] = s.total(part.expr)
+		if part.descending {
+			parts[i] += " DESC"
+		}
+	}
+	return "(" + strings.Join(parts, ", ") + ")"
+}
+
+// derived spells the full-text indexes, the views and the triggers.
+func (s speller) derived() (all []Definition) {
+	for _, f := range s.catalog.FullTexts {
+		all = append(all, Definition{f.Name, s.fullText(f)})
+	}
+	for _, v := range s.catalog.Views {
+		all = append(all, Definition{v.Name, s.view(v)})
+	}
+	for _, t := range s.catalog.Triggers {
+		all = append(all, Definition{t.Name, s.trigger(t)})
+	}
+	return all
+}
+
+func (s speller) fullText(f *FullText) string {
+	s.table = s.catalog.TableByID(f.Table)
+	var arguments []string
+	for i, id := range f.columns {
+		arguments = append(arguments, s.name(s.table.anyColumnByID(id).Name))
+		if f.unindexed[i] {
+			arguments[i] += " UNINDEXED"
+		}
+	}
+	arguments = append(arguments, "content = "+s.name(s.table.Name))
+	if s.table.GeneratesKey && !s.table.hasImplicitKey() {
+		arguments = append(arguments, "content_rowid = "+s.columns(s.table.Key))
+	}
+	for _, option := range f.options {
+		arguments = append(arguments, s.text(option))
+	}
+	return "CREATE VIRTUAL TABLE " + s.name(f.Name) + " USING fts5(" + strings.Join(arguments, ", ") + ")"
+}
+
+func (s speller) view(v *View) string { return "CREATE VIEW " + s.name(v.Name) + " " + s.text(v.Rest) }
+
+func (s speller) trigger(t *Trigger) string {
+	text := "CREATE TRIGGER " + s.name(t.Name) + " " + s.text(t.Event) + " ON " + s.name(s.catalog.Target(t))
+	if t.When != "" {
+		text += " " + s.text(t.When)
+	}
+	text += " BEGIN\n"
+	for _, statement := range t.Body {
+		text += "  " + s.text(statement) + ";\n"
+	}
+	return text + "END"
 }
 
 // policy spells what follows CREATE. Concurrent definitions come out as one
@@ -155,6 +351,9 @@ func (s speller) index(index Index) string {
 func (s speller) policy(p *Policy) string {
 	var using, check []*expr
 	for _, d := range p.definitions {
+		if d.orphaned {
+			return ""
+		}
 		using, check = append(using, d.using.expr), append(check, d.check.expr)
 	}
 	verbs := s.verbs(p.definitions)
@@ -211,19 +410,21 @@ func (s speller) clause(keyword string, exprs []*expr) string {
 }
 
 // expr gives back the author's own tokens, evenly spaced, with present names.
-func (s speller) expr(e *expr) string {
+func (s speller) expr(e *expr) string { return s.tokens(e, e.tokens) }
+
+func (s speller) tokens(e *expr, tokens []token) string {
 	var b strings.Builder
 	glued, operand := true, false // no space is due; the last token ended an operand
-	for i, t := range e.tokens {
+	for i, t := range tokens {
 		m, named := e.names[t.at]
 		symbol := func(texts ...string) bool { return t.kind == tokenSymbol && slices.Contains(texts, t.text) }
 		keyword := t.kind == tokenWord && !named
-		call := keyword && isCall(e.tokens[i:])
+		call := keyword && isCall(tokens[i:])
 		if !glued && !symbol(")", ",") {
 			b.WriteByte(' ')
 		}
 		b.WriteString(s.token(t, m, call))
-		glued = call || symbol("(") || symbol("-", "+") && !operand && e.tokens[i+1].kind != tokenSymbol
+		glued = call || symbol("(") || symbol("-", "+") && !operand && i+1 < len(tokens) && tokens[i+1].kind != tokenSymbol
 		operand = symbol(")") || t.kind != tokenSymbol && !keyword
 	}
 	return b.String()
@@ -236,8 +437,8 @@ func isCall(tokens []token) bool {
 func (s speller) token(t token, m mention, call bool) string {
 	switch {
 	case m.column != ColumnID{}:
-		return s.name(s.table.Columns[s.table.ColumnByID(m.column)].Name)
-	case m.role != RoleID{} && s.folded:
+		return s.name(s.table.anyColumnByID(m.column).Name)
+	case m.role != RoleID{} && s.dialect == foldedDialect:
 		return quote(fold(s.catalog.RoleName(m.role)), "'")
 	case m.role != RoleID{}:
 		return quote(s.catalog.RoleName(m.role), "'")
@@ -245,20 +446,10 @@ func (s speller) token(t token, m mention, call bool) string {
 		return fold(t.text)
 	case t.kind == tokenString:
 		return quote(t.text, "'")
+	case t.kind == tokenQuoted:
+		return quote(t.text, `"`)
 	case t.kind == tokenBlob:
 		return op.Blob([]byte(t.text)).String()
 	}
 	return upper(t.text)
-}
-
-// SQLite is the statement that creates the table in SQLite, which enforces its
-// constraints on the writer's copy.
-func (t *Table) SQLite() string {
-	return speller{catalog: t.catalog, table: t, quoted: true}.createTable()
-}
-
-// NullableKey lists the key's columns that were not declared NOT NULL. SQLite would
-// let them hold NULL, and here they cannot.
-func (t *Table) NullableKey() []int {
-	return slices.DeleteFunc(slices.Clone(t.Key), func(n int) bool { return t.GeneratesKey || t.Columns[n].declared.notNull })
 }

@@ -1,52 +1,37 @@
 package schema
 
-import "tidewatch.example/tidewatch/internal/core/op"
+import (
+	"slices"
+	"strings"
 
-// A script is a text's declarations, by kind, each in the order written. No
-// name in it has been looked up.
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A script is declarations, by kind, each in the order written. No name in it has been
+// looked up.
 type script struct {
-	roles        []roleDecl
-	allowances   []allowanceDecl // of ALTER ROLE
-	tables       []token
-	withoutRowID []token
-	partitions   []partitionDecl
-	columns      []columnDecl
-	keys         []keyDecl
-	foreignKeys  []foreignKeyDecl
-	checks       []checkDecl
-	indexes      []indexDecl
-	drops        []policyName
-	policies     []policyDecl
+	roles       []roleDecl
+	allowances  []allowanceDecl // of ALTER ROLE
+	tables      []tableDecl
+	partitions  []partitionDecl
+	columns     []columnDecl
+	keys        []keyDecl
+	foreignKeys []foreignKeyDecl
+	checks      []checkDecl
+	indexes     []indexDecl
+	fullTexts   []fullTextDecl
+	views       []viewDecl
+	triggers    []triggerDecl
+	drops       []policyName
+	policies    []policyDecl
+
+	objects map[string]bool // the folded names of its tables, indexes and views
 }
 
 type roleDecl struct {
 	name      token
 	grantedBy []token
 	allowance allowance
-}
-
-type columnDecl struct {
-	table, name      token
-	typ              op.Type
-	counter, notNull bool
-	integer          bool
-	value            *node // the DEFAULT, or nil
-}
-
-type keyDecl struct {
-	table   token
-	columns []token
-}
-
-type checkDecl struct {
-	table token
-	expr  *expr
-}
-
-type indexDecl struct {
-	table, name token
-	columns     []token
-	descending  []bool
 }
 
 type policyName struct{ table, name token }
@@ -59,68 +44,79 @@ type policyDecl struct {
 	using, check *expr // or nil
 }
 
-const (
-	hintUnique = "make those columns the PRIMARY KEY, so that the two writes are one row"
-	hintKeep   = "keep it, and stop using it"
-)
-
 var statementRefusals = []refusal{
-	{"CREATE UNIQUE", "cannot hold: two devices can write the same value while apart", hintUnique},
-	{"CREATE TRIGGER", "is not supported: a rule may not read or write another row", "make both changes in one transaction"},
-	{"CREATE VIEW", "is not supported", "put its SELECT in the query, as a WITH clause"},
-	{"DROP TABLE", "would lose what other devices are writing", hintKeep},
+	{"CREATE TEMP", "is not supported: connections are shared", "use a WITH clause, or an ordinary table"},
+	{"CREATE TEMPORARY", "is not supported: connections are shared", "use a WITH clause, or an ordinary table"},
 	{"DROP ROLE", "would change what past grants mean", "revoke its grants"},
-	{"DROP INDEX", "is not supported", "keep the index"},
 	{"ALTER POLICY", "is not supported", "use CREATE OR REPLACE POLICY"},
-	{"INSERT", "has no place in a schema", "write rows once the database is running"},
+	{"INSERT", "has no place in a schema", "give the schema as SQLite's .schema prints it, and write rows once the database is running"},
 }
 
-var constraintRefusals = []refusal{
-	{"UNIQUE", "cannot hold: two devices can write the same value while apart", hintUnique},
-	{"AUTOINCREMENT", "would give two devices the same key", "let the app choose random keys"},
-	{"COLLATE", "is not supported: text compares byte by byte", "use COLLATE in queries, or store lower(text)"},
-	{"GENERATED", "columns are not supported", "compute the value in the query"},
-	{"AS", "makes a generated column, which is not supported", "compute the value in the query"},
-	{"ON CONFLICT", "is not supported here", "use an upsert in the INSERT"},
-}
+// ignored lists the statements that SQLite's tools put round a schema.
+var ignored = []string{"PRAGMA", "BEGIN", "COMMIT", "CREATE TABLE sqlite_sequence", "CREATE TABLE sqlite_stat1", "CREATE TABLE sqlite_stat4"}
 
-func parse(text string) *script {
-	p, s := &parser{tokens: lex(text)}, &script{}
-	for p.peek().kind != tokenEnd {
-		if p.accept(";") {
-			continue
-		}
-		p.statement(s)
-		if p.peek().kind != tokenEnd {
-			p.expect(";")
-		}
-	}
-	return s
-}
-
-func (p *parser) statement(s *script) {
+func (c *compiler) statement() {
+	s := &c.script
 	switch {
-	case p.accept("CREATE ROLE"):
-		s.roles = append(s.roles, p.role())
-	case p.accept("ALTER ROLE"):
-		role := p.name("role")
-		p.expect("ALLOWANCE")
-		s.allowances = append(s.allowances, allowanceDecl{role, p.allowance()})
-	case p.accept("CREATE TABLE"):
-		p.table(s)
-	case p.accept("ALTER TABLE"):
-		p.alteration(s)
-	case p.accept("CREATE INDEX"):
-		s.indexes = append(s.indexes, p.index())
-	case p.accept("CREATE POLICY"):
-		s.policies = append(s.policies, p.policy(false))
-	case p.accept("CREATE OR REPLACE POLICY"):
-		s.policies = append(s.policies, p.policy(true))
-	case p.accept("DROP POLICY"):
-		s.drops = append(s.drops, p.policyName())
+	case c.seesAny(ignored...):
+		c.skipUntil(";")
+	case c.accept("CREATE ROLE"):
+		s.roles = append(s.roles, c.parser.role())
+	case c.accept("ALTER ROLE"):
+		role := c.name("role")
+		c.expect("ALLOWANCE")
+		s.allowances = append(s.allowances, allowanceDecl{role, c.allowance()})
+	case c.accept("CREATE POLICY"):
+		s.policies = append(s.policies, c.parser.policy(false))
+	case c.accept("CREATE OR REPLACE POLICY"):
+		s.policies = append(s.policies, c.parser.policy(true))
+	case c.accept("DROP POLICY"):
+		s.drops = append(s.drops, c.policyName())
+	case c.accept("ALTER TABLE"):
+		c.alterTable()
+	case c.seesAny("DROP TABLE", "DROP INDEX", "DROP VIEW", "DROP TRIGGER"):
+		c.take()
+		c.drop(upper(c.take().text))
 	default:
-		p.refuseAny(statementRefusals)
-		p.unexpected("begin a statement with CREATE TABLE, CREATE INDEX, CREATE ROLE, CREATE POLICY, ALTER TABLE or DROP POLICY")
+		c.create()
+	}
+}
+
+// create reads a CREATE that SQLite has too.
+func (c *compiler) create() {
+	phrase := c.acceptAny("CREATE TABLE", "CREATE INDEX", "CREATE UNIQUE INDEX", "CREATE VIEW", "CREATE TRIGGER", "CREATE VIRTUAL TABLE")
+	if phrase == "" {
+		c.refuseAny(statementRefusals)
+		c.unexpected("begin a statement with CREATE, ALTER or DROP, and the kind of thing")
+	}
+	optional := c.accept("IF NOT EXISTS")
+	name := c.objectName(fold(phrase[strings.LastIndexByte(phrase, ' ')+1:]))
+	s := &c.script
+	isOwnTable := slices.ContainsFunc(s.fullTexts, func(d fullTextDecl) bool { return belongsTo(name.text, d.name.text) })
+	switch {
+	case phrase == "CREATE TRIGGER":
+		isDeclared := slices.ContainsFunc(s.triggers, func(d triggerDecl) bool { return sameName(d.name.text, name.text) })
+		if optional && (isDeclared || c.catalog.hasTrigger(name.text)) {
+			s = new(script)
+		}
+	case optional && (s.objects[fold(name.text)] || isOwnTable || c.catalog.hasObject(name.text)):
+		s = new(script)
+	case s.objects == nil:
+		s.objects = map[string]bool{fold(name.text): true}
+	default:
+		s.objects[fold(name.text)] = true
+	}
+	switch phrase {
+	case "CREATE TABLE":
+		c.parser.table(s, name)
+	case "CREATE VIEW":
+		s.views = append(s.views, c.parser.view(name))
+	case "CREATE TRIGGER":
+		s.triggers = append(s.triggers, c.parser.trigger(name))
+	case "CREATE VIRTUAL TABLE":
+		s.fullTexts = append(s.fullTexts, c.parser.fullText(name))
+	default:
+		s.indexes = append(s.indexes, c.parser.index(name, phrase == "CREATE UNIQUE INDEX"))
 	}
 }
 
@@ -131,159 +127,6 @@ func (p *parser) role() roleDecl {
 	if p.accept("ALLOWANCE") {
 		d.allowance = p.allowance()
 	}
-	return d
-}
-
-func (p *parser) table(s *script) {
-	p.accept("IF NOT EXISTS")
-	table := p.newName("table")
-	s.tables = append(s.tables, table)
-	p.list(func() {
-		if !p.tableConstraint(s, table) {
-			p.column(s, table)
-		}
-	})
-	if p.sees("STRICT") || p.sees("WITHOUT ROWID") { // every table is both
-		p.each(func() {
-			if !p.accept("STRICT") {
-				p.expect("WITHOUT ROWID")
-				s.withoutRowID = append(s.withoutRowID, table)
-			}
-		})
-	}
-	if p.accept("PARTITION BY") {
-		s.partitions = append(s.partitions, p.partition(table))
-	}
-}
-
-func (p *parser) alteration(s *script) {
-	table := p.name("table")
-	if !p.accept("ADD") {
-		p.unexpected("a table can only grow, since other devices are writing to it as it was: use ADD COLUMN")
-	}
-	if p.accept("COLUMN") || !p.tableConstraint(s, table) {
-		p.column(s, table)
-	}
-}
-
-// tableConstraint reads one, if one comes next.
-func (p *parser) tableConstraint(s *script, table token) bool {
-	named := p.constraintName()
-	switch {
-	case p.accept("PRIMARY KEY"):
-		s.keys = append(s.keys, keyDecl{table, p.columnList()})
-	case p.accept("FOREIGN KEY"):
-		columns := p.columnList()
-		p.expect("REFERENCES")
-		p.references(s, table, columns)
-	case p.accept("CHECK"):
-		s.checks = append(s.checks, checkDecl{table, p.condition()})
-	case named || p.sees("UNIQUE"):
-		p.refuseAny(constraintRefusals)
-		p.unexpected("write PRIMARY KEY, FOREIGN KEY or CHECK here")
-	default:
-		return false
-	}
-	p.refuseAny(constraintRefusals)
-	return true
-}
-
-func (p *parser) constraintName() bool {
-	if !p.accept("CONSTRAINT") {
-		return false
-	}
-	p.name("constraint")
-	return true
-}
-
-func (p *parser) column(s *script, table token) {
-	d := columnDecl{table: table, name: p.newName("column")}
-	d.counter = p.sees("COUNTER")
-	d.integer = p.sees("INTEGER")
-	d.typ = p.columnType()
-	for {
-		named := p.constraintName()
-		switch {
-		case p.accept("NOT NULL"):
-			d.notNull = true
-		case p.accept("NULL"):
-		case d.value == nil && p.accept("DEFAULT"):
-			d.value = p.defaultValue()
-		case p.accept("PRIMARY KEY"):
-			s.keys = append(s.keys, keyDecl{table, []token{d.name}})
-		case p.accept("CHECK"):
-			s.checks = append(s.checks, checkDecl{table, p.condition()})
-		case p.accept("REFERENCES"):
-			p.references(s, table, []token{d.name})
-		default:
-			p.refuseAny(constraintRefusals)
-			if named {
-				p.unexpected("write the constraint here")
-			}
-			s.columns = append(s.columns, d)
-			return
-		}
-	}
-}
-
-// typeNames has phrases before their own first words.
-var typeNames = []struct {
-	typ   op.Type
-	names []string
-}{
-	{op.TypeInt, []string{"INTEGER", "COUNTER", "INT", "BIGINT", "MEDIUMINT", "SMALLINT", "TINYINT", "BOOLEAN", "BOOL"}},
-	{op.TypeReal, []string{"REAL", "DOUBLE PRECISION", "DOUBLE", "FLOAT"}},
-	{op.TypeText, []string{"TEXT", "VARCHAR", "NVARCHAR", "CHARACTER VARYING", "CHARACTER", "CHAR", "NCHAR", "CLOB"}},
-	{op.TypeBlob, []string{"BLOB", "BYTEA"}},
-}
-
-func (p *parser) columnType() op.Type {
-	for _, t := range typeNames {
-		for _, name := range t.names {
-			if p.accept(name) {
-				p.typeSize()
-				return t.typ
-			}
-		}
-	}
-	p.unexpected("write the column's type here: INTEGER, REAL, TEXT, BLOB or COUNTER (keep times as INTEGER or TEXT, and money as INTEGER cents)")
-	return op.TypeNull
-}
-
-// typeSize skips the (20) of VARCHAR(20), as SQLite does.
-func (p *parser) typeSize() {
-	if p.accept("(") {
-		if p.peek().kind != tokenNumber {
-			p.unexpected("write a size here")
-		}
-		p.take()
-		p.expect(")")
-	}
-}
-
-func (p *parser) defaultValue() *node {
-	const hint = "a DEFAULT is a number, a 'text', an x'blob', TRUE, FALSE or NULL; let the app supply times and random values"
-	parenthesised := p.accept("(")
-	n := p.literal()
-	if n == nil || parenthesised && !p.accept(")") {
-		p.unexpected(hint)
-	}
-	return n
-}
-
-func (p *parser) index() indexDecl {
-	p.accept("IF NOT EXISTS")
-	d := indexDecl{name: p.newName("index")}
-	p.expect("ON")
-	d.table = p.name("table")
-	p.list(func() {
-		d.columns = append(d.columns, p.name("column"))
-		d.descending = append(d.descending, !p.accept("ASC") && p.accept("DESC"))
-		if !p.sees(",") && !p.sees(")") {
-			p.unexpected("an index lists plain columns, each with ASC or DESC if you like")
-		}
-	})
-	p.refuseAny([]refusal{{"WHERE", "makes a partial index, which is not supported", "index every row"}})
 	return d
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
 	"github.com/ncruces/go-sqlite3/vfs"
 )
 
@@ -17,7 +18,7 @@ import (
 // It has no journal, which would copy every page that a transaction changes.
 // ROLLBACK works all the same, but savepoints do not, and a statement that fails
 // may be half done: roll the transaction back. To have those, set PRAGMA
-// journal_mode=DELETE. Foreign keys, CHECKs and triggers are off until Enforce.
+// journal_mode=DELETE. Foreign keys and CHECKs are off until Enforce.
 type Conn struct {
 	*sqlite3.Conn
 	file   *file
@@ -47,7 +48,7 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 			PRAGMA cache_size=%d`, Size, t.cacheBytes/Size))
 	}
 	if err == nil {
-		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn))
+		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn))
 	}
 	if err != nil {
 		_ = c.Close()
@@ -56,11 +57,11 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 	return c, nil
 }
 
-// Enforce turns foreign keys, CHECKs and triggers on or off.
+// Enforce turns foreign keys and CHECKs on or off. While they are off, a row that REPLACE
+// deletes fires its triggers, so that a full-text index hears of it.
 func (c *Conn) Enforce(on bool) error {
-	_, keys := c.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
-	_, triggers := c.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, on)
-	return errors.Join(keys, triggers, c.Exec(fmt.Sprint("PRAGMA ignore_check_constraints=", !on)))
+	_, err := c.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
+	return errors.Join(err, c.Exec(fmt.Sprintf("PRAGMA ignore_check_constraints=%t; PRAGMA recursive_triggers=%[1]t", !on)))
 }
 
 // Attach moves the connection to a snapshot of its store, which it retains. Any

@@ -72,7 +72,7 @@ type Replica struct {
 	headsAt  Pos      // its length then
 
 	tables *tables.Tables
-	box    *sandbox.Box
+	box    *sqlRunner
 }
 
 // Open opens a folder, and returns a snapshot that shows all that the log holds,
@@ -126,7 +126,7 @@ func (r *Replica) openTables(folder disk.FS, o tables.Options, rebuild bool) (_ 
 	if r.tables, err = tables.Open(folder, r.Log.Snapshot(), o); err != nil {
 		return nil, err
 	}
-	r.box = sandbox.New(r.tables.Store())
+	r.box = &sqlRunner{Box: sandbox.New(r.tables.Store()), key: r.Signer.Key()}
 	snapshot, err := r.Show(r.saved(ledger.Batch{}))
 	if err != nil {
 		r.box.Close()
@@ -138,6 +138,9 @@ func (r *Replica) openTables(folder disk.FS, o tables.Options, rebuild bool) (_ 
 // Found starts a database in a folder that holds none. It fills in the nonce.
 func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.ID, error) {
 	if err := schema.Check(g.Schema); err != nil {
+		return op.ID{}, err
+	}
+	if err := sandbox.CheckSchema(g.Schema); err != nil {
 		return op.ID{}, err
 	}
 	r, err := openLedger(folder, signer, Options{})
@@ -172,6 +175,9 @@ type Saved struct {
 }
 
 func (r *Replica) saved(b ledger.Batch) Saved {
+	if r.box != nil && !r.box.knowsFounders {
+		r.noteFounders()
+	}
 	if r.headsAt != r.Log.Len() {
 		r.heads, r.headsAt = r.Log.Heads(), r.Log.Len()
 	}

@@ -6,7 +6,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
@@ -17,7 +16,7 @@ type Snapshot struct {
 	view  ledger.View
 	log   *oplog.Reader
 	heads []Pos
-	box   *sandbox.Box
+	box   *sqlRunner
 }
 
 // Retain adds a reference.
@@ -43,14 +42,6 @@ func (s *Snapshot) Heads() []op.ID { return mapped(s.heads, s.log.ID) }
 
 // Hash is the state hash.
 func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
-
-// Query runs a SELECT.
-func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
-	return s.box.Query(ctx, s.state.Snapshot, st)
-}
-
-// Affects reports whether a query that made those reads may give another answer on s.
-func (s *Snapshot) Affects(reads sandbox.Reads) bool { return reads.Stale(s.state.Snapshot) }
 
 // Past builds a past view's tables. S must come from Flush, at the position at
 // which the view was begun.

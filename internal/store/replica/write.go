@@ -41,10 +41,10 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 	return result, true
 }
 
-// resultsOf gives an answer's results. Those of a request that wrote nothing are kept
+// resultsOf gives an answer's results. Those of a request that wrote nothing, or changed the schema, are kept
 // only in memory, and only if they are small.
 func (r *Replica) resultsOf(a answer) []sandbox.Result {
-	if !a.wrote {
+	if !a.wrote || a.results != "" {
 		return readResults([]byte(a.results))
 	}
 	p := r.Log.Find(a.witness)
@@ -111,24 +111,24 @@ func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 }
 
 // Stage runs a transaction and stages its operation, unless its request id has
-// been answered.
+// been answered. It must not change the schema.
 func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.Statement, requestID string) (Result, error) {
 	r, d := g.replica, g.draft
 	if result, ok := r.answered(requestID); ok {
 		return result.withResultsFor(statements), nil
 	}
 	defer d.next()
-	var edits []merge.Edit
+	var steps []sandbox.Step
 	var err error
 	r.Aside(func() {
 		if err = d.RunAll(ctx, statements); err == nil {
-			edits, err = d.scratch.Changes()
+			steps, err = d.scratch.Steps()
 		}
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := r.stageRows(now, d, edits, requestID)
+	result, err := r.stageSteps(now, d, steps, requestID)
 	if err == nil {
 		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}
@@ -141,43 +141,68 @@ func (g *Group) Err() error { return g.draft.err }
 // Close frees the group. What it staged stays so.
 func (g *Group) Close() { g.draft.Close() }
 
-// stageRows stages a draft's edits as an operation, unless there are none.
-func (r *Replica) stageRows(now time.Time, d *Draft, edits []merge.Edit, requestID string) (Result, error) {
+// stageSteps stages a draft's steps, each as an operation. The result names the last.
+func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requestID string) (result Result, err error) {
 	var results []byte
 	if requestID != "" {
 		results = appendResults(nil, d.results)
 	}
-	if len(edits) == 0 {
-		result := r.answer(requestID, 0, d.rowsAffected, results)
-		result.Results = d.results
-		return result, nil
-	}
-	if len(results) > limit.RememberedBytes {
+	if len(results) > limit.RememberedBytes && len(steps) > 0 {
 		return Result{}, fmt.Errorf("%w: with a request id, a transaction may return %d MB; read the rest with a query", op.ErrTooLarge, limit.RememberedBytes>>20)
 	}
-	rows, keep, err := r.tables.Stamp(tables.Transaction{
-		Catalog: d.base.view.Catalog, Edits: edits, Basis: d.base.Position(), TimeMs: millis(now), Cause: r.causes(),
-	})
-	if err != nil {
-		return Result{}, err
+	if len(steps) == 1 && steps[0].Schema == "" {
+		if result, err = r.stageWithMemo(now, d, steps[0], requestID, results); err == nil {
+			result.Results = d.results
+		}
+		return result, err
 	}
+	var last Pos
+	for _, step := range steps {
+		if step.Schema != "" {
+			last, err = r.Ledger.Write(r.Signer, millis(now), op.Schema{Text: step.Schema})
+		} else {
+			last, err = r.stageRows(now, d, step, nil)
+		}
+		if err != nil {
+			r.Ledger.Abort() // such a transaction shares no commit
+			return Result{}, err
+		}
+	}
+	result = r.answer(requestID, last, d.rowsAffected, results)
+	result.Results = d.results
+	return result, nil
+}
+
+// stageWithMemo stages edits as an operation that carries its request's answer.
+func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requestID string, results []byte) (_ Result, err error) {
 	a := answer{wrote: true, rowsAffected: uint32(d.rowsAffected)}
 	var memo []byte
 	if requestID != "" {
 		a.key = keyOfRequest(requestID)
 		memo = append(a.memo(), results...)
 	}
-	if a.inLog, err = r.Ledger.WriteRows(r.Signer, millis(now), rows, memo); err != nil {
+	if a.inLog, err = r.stageRows(now, d, step, memo); err != nil {
 		return Result{}, err
 	}
-	keep()
 	a.witness = r.Log.ID(a.inLog)
 	if memo != nil {
 		r.answers = append(r.answers, a)
 	}
-	result := a.result()
-	result.Results = d.results
-	return result, nil
+	return a.result(), nil
+}
+
+func (r *Replica) stageRows(now time.Time, d *Draft, step sandbox.Step, memo []byte) (Pos, error) {
+	rows, keep, err := r.tables.Stamp(tables.Transaction{
+		Catalog: step.Catalog, Edits: step.Edits, Basis: d.base.Position(), TimeMs: millis(now), Cause: r.causes(),
+	})
+	if err != nil {
+		return 0, err
+	}
+	p, err := r.Ledger.WriteRows(r.Signer, millis(now), rows, memo)
+	if err == nil {
+		keep()
+	}
+	return p, err
 }
 
 // causes returns a function that names the operation that removed a row. If the row
@@ -207,7 +232,7 @@ type Draft struct {
 
 // NewDraft begins a transaction. The caller must Close it.
 func (s *Snapshot) NewDraft() (*Draft, error) {
-	scratch, err := s.box.Scratch(s.state.Snapshot, s.view.Catalog)
+	scratch, err := s.box.Scratch((&sqlDevice{snapshot: s}).version())
 	if err != nil {
 		return nil, err
 	}
@@ -299,13 +324,13 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	if err := d.begin(); err != nil {
 		return Result{}, err
 	}
-	edits, err := d.scratch.Changes()
+	steps, err := d.scratch.Steps()
 	if err != nil {
 		return Result{}, err
 	}
-	if len(edits) > 0 && d.base.view.Catalog.Hash() != r.Ledger.Catalog().Hash() {
+	if len(steps) > 0 && d.base.view.Catalog.Hash() != r.Ledger.Catalog().Hash() {
 		return Result{}, ErrSchemaChanged
 	}
 	r.tables.Forget()
-	return r.stageRows(now, d, edits, requestID)
+	return r.stageSteps(now, d, steps, requestID)
 }

@@ -28,7 +28,7 @@ func BenchmarkQuery50Rows(b *testing.B) {
 	f, st := stocked(b), groupQuery(7)
 	b.ReportAllocs()
 	for b.Loop() {
-		if result, _, err := f.Query(b.Context(), f.snap, st); len(result.Rows) != 50 {
+		if result, _, err := f.Query(b.Context(), f.version(), st); len(result.Rows) != 50 {
 			b.Fatal(err)
 		}
 	}
@@ -48,7 +48,7 @@ func BenchmarkWrite(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				s := f.begin()
 				_, err := s.Run(b.Context(), Statement{SQL: sql(i), Params: []op.Value{op.Text("group-7")}})
-				rows, _ := s.Changes()
+				rows, _ := s.Steps()
 				if len(rows) != 1 || s.Keep() != nil {
 					b.Fatal(err)
 				}
@@ -70,10 +70,10 @@ func BenchmarkLiveQueries(b *testing.B) {
 	var stale, changed float64
 	refresh := func() {
 		for g := range groups {
-			result, r, err := f.Query(b.Context(), f.snap, groupQuery(g))
+			result, r, err := f.Query(b.Context(), f.version(), groupQuery(g))
 			must(b, err)
 			now := fmt.Sprint(result.Rows)
-			if reads[g].Stale(f.snap) {
+			if reads[g].Stale(f.version()) {
 				stale++
 			} else if now != results[g] {
 				b.Fatal("a query that was not stale has another result")
@@ -100,11 +100,11 @@ func BenchmarkLiveQueries(b *testing.B) {
 
 func BenchmarkStale(b *testing.B) {
 	f := stocked(b)
-	_, reads, err := f.Query(b.Context(), f.snap, groupQuery(7))
+	_, reads, err := f.Query(b.Context(), f.version(), groupQuery(7))
 	must(b, err)
 	f.commit(`DELETE FROM notes`)
 	for b.Loop() {
-		if reads.Stale(f.snap) {
+		if reads.Stale(f.version()) {
 			b.Fatal("stale")
 		}
 	}
@@ -114,7 +114,7 @@ func BenchmarkNewConnection(b *testing.B) {
 	f := stocked(b)
 	for b.Loop() {
 		box := New(f.store)
-		_, _, err := box.Query(b.Context(), f.snap, groupQuery(7))
+		_, _, err := box.Query(b.Context(), f.version(), groupQuery(7))
 		must(b, err)
 		box.Close()
 	}

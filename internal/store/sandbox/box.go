@@ -21,6 +21,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
@@ -49,22 +50,46 @@ type Result struct {
 // Bytes is about how much memory the rows take.
 func (r *Result) Bytes() int { return r.bytes }
 
-// Reads is what a query's result depends on. The zero Reads is always stale.
-type Reads struct{ set pages.ReadSet }
+// A Version is one state of a database, as SQL sees it.
+type Version struct {
+	Pages   *pages.Snapshot
+	Catalog *schema.Catalog
+	Device  Device
+}
 
-// Stale reports whether the query may give another result on snap. It errs only
+// A Device is what SQL may ask of the replica that runs it.
+type Device interface {
+	Key() op.Key
+	// MayDefine fails unless the device is the sole founder, who may change the schema.
+	MayDefine() error
+	// LastWrite is called only by a query for which AsksForWrites holds.
+	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)
+}
+
+// Reads is what a query's result depends on. The zero Reads is always stale.
+type Reads struct {
+	set       pages.ReadSet
+	catalog   [32]byte
+	isOutline bool // it depends on nothing else
+}
+
+// Stale reports whether the query may give another result on v. It errs only
 // towards true, unless the query asks for the time or for random values.
-func (r Reads) Stale(snap *pages.Snapshot) bool { return snap.Touches(r.set) }
+func (r Reads) Stale(v Version) bool {
+	return v.Catalog.Hash() != r.catalog || !r.isOutline && v.Pages.Touches(r.set)
+}
 
 // A Box runs SQL on the snapshots of one store. It is safe for concurrent use.
 type Box struct {
 	// Writes have connections of their own, so slow queries cannot hold them up.
 	queries, scratches pool
+	outline            chan *outline // holds the last that was used, if any
 }
 
 // New makes a Box. It opens connections as they are needed.
 func New(store *pages.Store) *Box {
 	return &Box{
+		outline:   make(chan *outline, 1),
 		queries:   pool{store: store, turns: make(chan struct{}, limit.Queries)},
 		scratches: pool{store: store, turns: make(chan struct{}, limit.Scratches), writes: true},
 	}
@@ -74,34 +99,36 @@ func New(store *pages.Store) *Box {
 func (b *Box) Close() {
 	b.queries.close()
 	b.scratches.close()
+	select {
+	case o := <-b.outline:
+		o.close()
+	default:
+	}
 }
 
-// Query runs a SELECT on a snapshot that the caller holds.
-func (b *Box) Query(ctx context.Context, snap *pages.Snapshot, st Statement) (Result, Reads, error) {
+// Query runs a SELECT or a PRAGMA on a version that the caller holds.
+func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
 	select {
 	case b.queries.turns <- struct{}{}:
 		defer func() { <-b.queries.turns }()
 	case <-ctx.Done():
 		return Result{}, Reads{}, fmt.Errorf("waiting for other queries: %w", ctx.Err())
 	}
-	c, err := b.queries.get(snap)
+	if asksForOutline(st.SQL) {
+		result, err := b.describeSchema(ctx, v, st)
+		return result, Reads{catalog: v.Catalog.Hash(), isOutline: true}, err
+	}
+	c, err := b.queries.get(v)
 	if err != nil {
 		return Result{}, Reads{}, err
 	}
 	defer b.queries.put(c)
 
 	var result Result
-	err = c.guarded(ctx, func() error {
-		p, err := c.plan(st.SQL)
-		if err != nil {
-			return err
-		}
-		return c.runClients(p, st, &result)
-	})
-	if err != nil {
+	if err := c.query(ctx, st, &result); err != nil {
 		return Result{}, Reads{}, err
 	}
-	return result, Reads{c.db.ReadSet()}, nil
+	return result, Reads{set: c.db.ReadSet(), catalog: v.Catalog.Hash()}, nil
 }
 
 // A pool bounds and reuses connections.
@@ -115,18 +142,27 @@ type pool struct {
 	closed bool
 }
 
-func (p *pool) get(snap *pages.Snapshot) (c *conn, err error) {
+func (p *pool) get(v Version) (c *conn, err error) {
 	p.mu.Lock()
 	if last := len(p.idle) - 1; last >= 0 {
 		c, p.idle[last], p.idle = p.idle[last], nil, p.idle[:last]
 	}
 	p.mu.Unlock()
+	if c != nil && !c.serves(v.Catalog) {
+		_ = c.db.Close()
+		c = nil
+	}
 	if c == nil {
 		if c, err = dial(p.store, p.writes); err != nil {
 			return nil, err
 		}
 	}
-	if err := c.db.Attach(snap); err != nil {
+	c.catalog, c.device = v.Catalog, v.Device
+	err = c.db.Attach(v.Pages)
+	if err == nil && c.derived == nil {
+		err = c.createDerived(v.Catalog)
+	}
+	if err != nil {
 		_ = c.db.Close()
 		return nil, err
 	}
@@ -136,6 +172,7 @@ func (p *pool) get(snap *pages.Snapshot) (c *conn, err error) {
 func (p *pool) put(c *conn) {
 	if !c.broken && !c.swollen {
 		c.db.Detach()
+		c.device = nil
 		p.mu.Lock()
 		if !p.closed && len(p.idle) < limit.IdleConns {
 			p.idle, c = append(p.idle, c), nil
@@ -154,4 +191,10 @@ func (p *pool) close() {
 		_ = c.db.Close()
 	}
 	p.idle, p.closed = nil, true
+}
+
+func (p *pool) isClosed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.closed
 }

@@ -46,6 +46,26 @@ type fixture struct {
 	store   *pages.Store
 	snap    *pages.Snapshot
 	catalog *schema.Catalog
+	shapes  map[string]*Shape
+}
+
+// founder is a Device that may do anything.
+type founder struct{ Device }
+
+func (founder) MayDefine() error { return nil }
+
+func (f *fixture) version() Version { return Version{f.snap, f.catalog, founder{}} }
+
+// reshape brings the real tables up to a catalog that has only added to them.
+func (f *fixture) reshape(c *schema.Catalog) {
+	f.catalog = c
+	for _, table := range c.Tables {
+		if f.shapes[table.Name] == nil {
+			f.shapes[table.Name] = new(Shape)
+		}
+		must(f, f.shapes[table.Name].Complete(f.store.Writer(), c, table, func() {}))
+	}
+	f.commit("")
 }
 
 func must(t testing.TB, err error) {
@@ -62,14 +82,9 @@ func compileCatalog(t testing.TB, text string) *schema.Catalog {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{TB: t, fs: disktest.New(), catalog: compileCatalog(t, examples.Flood+moreTables)}
+	f := &fixture{TB: t, shapes: map[string]*Shape{}, fs: disktest.New(), catalog: compileCatalog(t, examples.Flood+moreTables)}
 	f.open()
-	for _, table := range f.catalog.Tables {
-		f.commit(DDL(table))
-		for _, ix := range table.Indexes {
-			f.commit(IndexDDL(table, ix))
-		}
-	}
+	f.reshape(f.catalog)
 	f.commit(rows)
 	return f
 }
@@ -90,13 +105,13 @@ func (f *fixture) commit(sql string) {
 }
 
 func (f *fixture) ask(sql string, params ...op.Value) (string, error) {
-	result, _, err := f.Query(context.Background(), f.snap, Statement{SQL: sql, Params: params})
+	result, _, err := f.Query(context.Background(), f.version(), Statement{SQL: sql, Params: params})
 	return fmt.Sprint(result.Rows), err
 }
 
 func (f *fixture) begin() *Scratch {
 	f.Helper()
-	s, err := f.Scratch(f.snap, f.catalog)
+	s, err := f.Scratch(f.version())
 	must(f, err)
 	must(f, s.Begin())
 	return s
@@ -105,6 +120,8 @@ func (f *fixture) begin() *Scratch {
 func TestQueries(t *testing.T) {
 	f := newFixture(t)
 	for sql, want := range map[string]string{
+		`SELECT count(*) FROM sqlite_master WHERE name LIKE '%secret'`: `[[0]]`,
+		`SELECT * FROM pragma_table_info('_tw_' || 'secret')`:          `[]`,
 		`SELECT * FROM bins`: `[[5 2 x'01' 6 1 2]]`,
 		`SELECT NULL, '', x'', typeof(weight) FROM bins; -- done`:                                            `[[NULL "" x'' "real"]]`,
 		`WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i+1 FROM n WHERE i < 3) SELECT i FROM n`:        `[[1] [2] [3]]`,
@@ -126,7 +143,7 @@ func TestParameters(t *testing.T) {
 	if got, err := f.ask(`SELECT ?, ?, ?, ?, ?, ?`, params...); got != fmt.Sprint([][]op.Value{params}) {
 		t.Error(got, err)
 	}
-	result, _, err := f.Query(t.Context(), f.snap, Statement{
+	result, _, err := f.Query(t.Context(), f.version(), Statement{
 		SQL: `SELECT :a, ?, @b, :a AS again`, Params: params[:1], Named: map[string]op.Value{"a": op.Int(1), "b": op.Int(2)},
 	})
 	if got := fmt.Sprint(result.Columns, result.Rows); got != `[:a ? @b again] [[1 -1 2 1]]` {
@@ -145,7 +162,6 @@ var escapes = map[string]error{
 	`SELECT 1 FROM (SELECT 7 id) JOIN _tw_secret USING (id)`:                   schema.ErrForbidden,
 	`SELECT 1 FROM (SELECT 7 id) NATURAL JOIN'_tw_secret'`:                     schema.ErrForbidden,
 	`SELECT id FROM (SELECT 0 id) FULL JOIN [_TW_SECRET] USING (id)`:           schema.ErrForbidden,
-	`SELECT 1 FROM (SELECT 'table' type) NATURAL JOIN sqlite_schema`:           schema.ErrForbidden,
 	`SELECT (7, 'classified') IN _tw_secret`:                                   schema.ErrForbidden,
 	`WITH tidewatch_x AS (SELECT * FROM _tw_secret) SELECT * FROM tidewatch_x`: schema.ErrForbidden,
 	`INSERT INTO notes SELECT * FROM _tw_secret`:                               schema.ErrForbidden,
@@ -154,10 +170,6 @@ var escapes = map[string]error{
 	`DELETE FROM _tw_secret`:                                                   schema.ErrForbidden,
 	`INSERT INTO tidewatch_grants VALUES ('mine')`:                             schema.ErrForbidden,
 	`UPDATE tidewatch_grants SET key = 'mine'`:                                 schema.ErrForbidden,
-	`SELECT sql FROM sqlite_master`:                                            schema.ErrForbidden,
-	`SELECT sql FROM temp.sqlite_schema`:                                       schema.ErrForbidden,
-	`SELECT * FROM pragma_table_info('_tw_' || 'secret')`:                      schema.ErrForbidden,
-	`SELECT * FROM pragma_table_list`:                                          schema.ErrForbidden,
 	`SELECT * FROM pragma_integrity_check`:                                     schema.ErrForbidden,
 	`EXPLAIN SELECT * FROM _tw_secret`:                                         schema.ErrForbidden,
 	`EXPLAIN PRAGMA writable_schema = ON`:                                      schema.ErrForbidden,
@@ -166,9 +178,10 @@ var escapes = map[string]error{
 	"\xef\xbb\xbfVACUUM":                                                       schema.ErrForbidden,
 	`ATTACH 'file:x?vfs=os' AS x`:                                              schema.ErrForbidden,
 	`VACUUM INTO 'file:x?vfs=os'`:                                              schema.ErrForbidden,
-	`CREATE TEMP VIEW v AS SELECT 1`:                                           schema.ErrForbidden,
-	`DROP TABLE notes`:                                                         schema.ErrForbidden,
-	`ALTER TABLE _tw_secret RENAME TO open`:                                    schema.ErrForbidden,
+	`SELECT * FROM sqlite_master, notes`:                                       schema.ErrForbidden,
+	`SELECT * FROM sqlite_temp_master`:                                         schema.ErrForbidden,
+	`PRAGMA user_version = 1`:                                                  schema.ErrForbidden,
+	`PRAGMA recursive_triggers = ON`:                                           schema.ErrForbidden,
 	`ANALYZE`:                                                                  schema.ErrForbidden,
 	`BEGIN`:                                                                    schema.ErrForbidden,
 	`COMMIT`:                                                                   schema.ErrForbidden,
@@ -238,7 +251,7 @@ func TestSlowQueriesAreInterruptedAndHoldUpNoWrite(t *testing.T) {
 		snap := f.snap.Retain()
 		wg.Go(func() {
 			defer snap.Release()
-			if _, _, err := f.Query(ctx, snap, Statement{SQL: forever + `SELECT count(*) FROM n, notes`}); !errors.Is(err, context.Canceled) {
+			if _, _, err := f.Query(ctx, Version{snap, f.catalog, founder{}}, Statement{SQL: forever + `SELECT count(*) FROM n, notes`}); !errors.Is(err, context.Canceled) {
 				t.Error(err)
 			}
 		})
@@ -266,9 +279,9 @@ func TestStale(t *testing.T) {
 		{`INSERT INTO copies VALUES (2, 'two')`, true},
 		{`ALTER TABLE notes ADD COLUMN more`, true},
 	} {
-		_, reads, err := f.Query(t.Context(), f.snap, Statement{SQL: `SELECT * FROM notes WHERE id NOT IN (SELECT id FROM copies)`})
+		_, reads, err := f.Query(t.Context(), f.version(), Statement{SQL: `SELECT * FROM notes WHERE id NOT IN (SELECT id FROM copies)`})
 		must(t, err)
-		if f.commit(tc.change); reads.Stale(f.snap) != tc.stale {
+		if f.commit(tc.change); reads.Stale(f.version()) != tc.stale {
 			t.Errorf("%s: Stale = %v", tc.change, !tc.stale)
 		}
 	}
@@ -303,7 +316,7 @@ func TestASortOnAFullDiskIsAnError(t *testing.T) {
 
 func TestTheStatementCacheIsBounded(t *testing.T) {
 	f := newFixture(t)
-	c, err := f.queries.get(f.snap)
+	c, err := f.queries.get(f.version())
 	must(t, err)
 	defer f.queries.put(c)
 	for i := range 3 * limit.CachedStatements {
@@ -327,13 +340,13 @@ func TestDefaultsReadBackExactly(t *testing.T) {
 	for range 200 {
 		defaults = append(defaults, op.Real(math.Float64frombits(rng.Uint64N(0x7ff<<52))))
 	}
-	text := moreTables
+	text := examples.Flood + moreTables
 	for i, v := range defaults {
 		text += fmt.Sprintf(`ALTER TABLE notes ADD "c""%d" %v NOT NULL DEFAULT %s;`, i, v.Type(), literal(v))
 	}
-	f.commit(RedefineDDL(compileCatalog(t, text).Table("notes")))
+	f.reshape(compileCatalog(t, text))
 	f.commit(`INSERT INTO notes (id) VALUES (2)`)
-	result, _, err := f.Query(t.Context(), f.snap, Statement{SQL: `SELECT * FROM notes`})
+	result, _, err := f.Query(t.Context(), f.version(), Statement{SQL: `SELECT * FROM notes`})
 	must(t, err)
 	for _, row := range result.Rows {
 		for i, want := range defaults {

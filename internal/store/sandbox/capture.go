@@ -25,7 +25,13 @@ func (s *Scratch) observe(d *sqlite3.PreUpdateData) {
 
 func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 	t := s.catalog.Table(d.Table)
+	if t == nil {
+		return nil // it is a full-text index's own
+	}
 	direct := d.Depth() == 0 // not by a trigger or a foreign key's action
+	if !direct && d.Op != sqlite3.AUTH_INSERT && s.conn.tally.wantsNoActions && slices.ContainsFunc(t.ForeignKeys, hasAction) {
+		return fmt.Errorf("%w: foreign keys cannot be turned off, and this statement would change rows of %s through one; set PRAGMA foreign_keys = ON", schema.ErrConstraint, t.Name)
+	}
 	var old, values []op.Value
 	if d.Op != sqlite3.AUTH_INSERT {
 		if old, err = readRow(t, d.Old, d.OldRowID); err != nil {
@@ -55,22 +61,33 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 	}
 	sets := make([]setKind, len(values))
 	for n := range sets {
-		if old[n] != values[n] {
+		switch inTriggers := s.running.triggerSets[t]; {
+		case old[n] == values[n]:
+		case inTriggers != nil && inTriggers[n] == added:
+			sets[n] = added
+		default:
 			sets[n] = assigned
 		}
 	}
 	return s.changes.update(t, old, values, sets)
 }
 
+func hasAction(fk schema.ForeignKey) bool {
+	return fk.OnDelete > schema.Restrict || fk.OnUpdate > schema.Restrict
+}
+
 // readRow reads a row's values, by column, from before or after a change.
 func readRow(t *schema.Table, column func(int) (sqlite3.Value, error), rowID int64) ([]op.Value, error) {
 	values := make([]op.Value, len(t.Columns))
-	for n, c := range t.Columns {
-		if t.GeneratesKey && n == t.Key[0] {
-			values[n] = op.Int(rowID)
+	if t.GeneratesKey {
+		values[t.Key[0]] = op.Int(rowID)
+	}
+	for field, n := range t.Fields() {
+		if n < 0 || t.GeneratesKey && n == t.Key[0] {
 			continue
 		}
-		raw, err := column(n)
+		c := t.Columns[n]
+		raw, err := column(field)
 		if err != nil {
 			return nil, fmt.Errorf("read %s.%s: %w", t.Name, c.Name, err)
 		}
@@ -86,8 +103,9 @@ func readRow(t *schema.Table, column func(int) (sqlite3.Value, error), rowID int
 func checkTypes(t *schema.Table, values []op.Value) error {
 	for n, c := range t.Columns {
 		v := values[n]
-		if v.Type() != c.Type && v.Type() != op.TypeNull {
-			return fmt.Errorf("%w: %s.%s is %v, and cannot hold the %v %.60v", schema.ErrConstraint, t.Name, c.Name, c.Type, v.Type(), v)
+		if v.Type() != op.TypeNull && !c.Holds(v) {
+			return fmt.Errorf("%w: %s.%s is %s, and cannot hold the %v %.60v; convert it, or declare the column with no type",
+				schema.ErrConstraint, t.Name, c.Name, c.TypeName(), v.Type(), v)
 		}
 		if err := v.Storable(); errors.Is(err, op.ErrTooLarge) {
 			return err
@@ -99,7 +117,8 @@ func checkTypes(t *schema.Table, values []op.Value) error {
 }
 
 // checkParents refuses an edit that points its row at a parent that is not there. SQLite
-// has checked that, but lets it pass when a REPLACE deletes the new row's own parent.
+// has checked that, but it loses count when REPLACE deletes a row of a table that points
+// at itself. It also takes for the parent a key that only compares equal, as 'a' may to 'A'.
 func (s *Scratch) checkParents(edit *merge.Edit) error {
 	t := s.catalog.Tables[edit.Table]
 	if edit.Verb == op.Delete || len(t.ForeignKeys) == 0 {
@@ -114,10 +133,19 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	}
 	for _, fk := range t.ForeignKeys {
 		parent := s.catalog.TableByID(fk.Parent)
-		r := s.changes.latest[idOf(parent, values, fk.Columns)]
-		if r != nil && r.verb == op.Delete {
-			return fmt.Errorf("%w: %w: %s %.100v points at %s %.100v, which has been deleted",
-				schema.ErrConstraint, errForeignKey, t.Name, edit.Key, parent.Name, r.id.key())
+		id := idOf(parent, values, fk.Columns)
+		if id == "" || !s.changes.hasRemoved && fk.Exact {
+			continue
+		}
+		var found Result
+		key := id.key()
+		query := "SELECT " + joinColumns(parent, parent.Key, "", ", ") + " FROM main." + Quote(parent.Name) + " WHERE " + joinColumns(parent, parent.Key, " = ?", " AND ")
+		if err := s.conn.runOwn(&found, query, key...); err != nil {
+			return err
+		}
+		if len(found.Rows) == 0 || !slices.Equal(found.Rows[0], key) {
+			return fmt.Errorf("%w: %w: %s %.100v points at %s %.100v, and no row has exactly that key",
+				schema.ErrConstraint, errForeignKey, t.Name, edit.Key, parent.Name, key)
 		}
 	}
 	return nil

@@ -59,10 +59,11 @@ type row struct {
 
 // A changeSet nets one transaction's writes, and can go back to any earlier moment.
 type changeSet struct {
-	catalog *schema.Catalog
-	history []*row // every state of every row, oldest first
-	latest  map[rowID]*row
-	bytes   int // of the values in history
+	catalog    *schema.Catalog
+	history    []*row // every state of every row, oldest first
+	latest     map[rowID]*row
+	bytes      int  // of the values in history
+	hasRemoved bool // some row has been deleted, or has changed its key
 }
 
 // A mark is a moment in a changeSet.
@@ -135,6 +136,7 @@ func (cs *changeSet) insert(t *schema.Table, values []op.Value) error {
 func (cs *changeSet) remove(t *schema.Table, old []op.Value, deleted bool) error {
 	r := cs.next(t, old, true)
 	r.verb, r.values, r.kinds = op.Delete, nil, nil
+	cs.hasRemoved = true
 	if deleted && !r.deleted {
 		r.deleted = true
 		r.cascaded = slices.ContainsFunc(cs.lostKeys(r), func(fk *schema.ForeignKey) bool { return fk.OnDelete == schema.Cascade })
@@ -182,6 +184,10 @@ func (r *row) set(n int, kind setKind, old, value op.Value) {
 		r.values[n] = op.Int(r.values[n].Int() + value.Int() - old.Int()) // wrapping, as counters do
 	case r.table.Columns[n].Counter && value == old:
 		// Saving a whole row must not erase what other devices have added.
+	case kind == untouched && r.kinds[n] == untouched:
+		r.kinds[n], r.values[n] = carried, value
+	case kind == untouched:
+		r.values[n] = value
 	default:
 		r.kinds[n], r.values[n] = assigned, value
 	}
@@ -237,7 +243,8 @@ func (r *row) inserted() (sets []op.Set) {
 	return sets
 }
 
-// updated sets the columns that were written, but for those that ON DELETE SET NULL has cleared.
+// updated sets the cells that were written, but for those in which ON DELETE SET NULL has
+// done all that was done.
 func (cs *changeSet) updated(r *row) (sets []op.Set) {
 	var cleared []int
 	for _, fk := range cs.lostKeys(r) {
@@ -246,10 +253,13 @@ func (cs *changeSet) updated(r *row) (sets []op.Set) {
 			cleared = append(cleared, fk.Columns...)
 		}
 	}
-	for n, kind := range r.kinds {
-		changesNothing := kind == untouched || kind == assigned && r.isRecountToFirstValue(n)
-		if !changesNothing && !slices.Contains(cleared, n) {
-			sets = append(sets, op.Set{Column: n, Add: kind == added, Value: r.values[n]})
+	isWritten := func(n int) bool {
+		isAssigned := r.kinds[n] == assigned && !r.isRecountToFirstValue(n)
+		return r.kinds[n] == added || isAssigned && !slices.Contains(cleared, n)
+	}
+	for n, c := range r.table.Columns {
+		if c.Cell >= 0 && slices.ContainsFunc(r.table.Cells[c.Cell].Columns, isWritten) {
+			sets = append(sets, op.Set{Column: n, Add: r.kinds[n] == added, Value: r.values[n]})
 		}
 	}
 	return sets

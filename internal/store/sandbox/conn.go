@@ -22,7 +22,14 @@ const swellTime = 20 * time.Millisecond
 
 // A conn is a sandboxed connection, for one goroutine at a time.
 type conn struct {
-	db      *pages.Conn
+	db        *pages.Conn
+	writes    bool // it is one of those that serve scratches
+	isOutline bool
+	derived   *schema.Catalog // whose views and triggers it has, if any
+
+	// These belong to its present user.
+	catalog *schema.Catalog
+	device  Device
 	scratch *Scratch // that it serves, if any; without one it cannot write
 
 	plans map[planKey]*plan
@@ -30,14 +37,17 @@ type conn struct {
 
 	trusted bool                       // our own SQL is running
 	onRead  func(table, column string) // is told of each column that a statement being compiled reads
+	within  []string                   // the triggers and views that the last statement compiled goes into
 	stop    stopper
 	broken  bool // SQLite panicked, and must not be called again
 	swollen bool
 
 	// These belong to the client's statement that is running.
 	tally        Tally
-	totalAtStart int64 // SQLite's count of changes when it began
-	inserted     bool  // it has inserted a row that has a rowid
+	totalAtStart int64   // SQLite's count of changes when it began
+	inserted     bool    // it has inserted a row that has a rowid
+	raised       error   // why one of our functions has failed it
+	grants       *Result // this device's, once has_role() has asked
 }
 
 // A stopper is a context that can also be ended from inside SQLite's callbacks.
@@ -66,12 +76,16 @@ func dial(store *pages.Store, writes bool) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{db: db, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
+	c := &conn{db: db, writes: writes, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
 	db.SetInterrupt(&c.stop)
 	db.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	db.Limit(sqlite3.LIMIT_LENGTH, limit.SQLValueBytes)
 	db.Limit(sqlite3.LIMIT_EXPR_DEPTH, limit.SQLDepth)
-	db.PreUpdateHook(func(d sqlite3.PreUpdateData) { c.scratch.observe(&d) })
+	db.PreUpdateHook(func(d sqlite3.PreUpdateData) {
+		if c.scratch != nil {
+			c.scratch.observe(&d)
+		}
+	})
 	// Otherwise SQLite compiles a statement anew for each value of "LIMIT ?".
 	_, err = db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
 	err = errors.Join(err, db.SetAuthorizer(c.authorize), c.defineFunctions())
@@ -89,7 +103,7 @@ func dial(store *pages.Store, writes bool) (*conn, error) {
 // driver panics when SQLite runs out of heap or of stack, or is halted.
 func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 	start := time.Now()
-	c.trusted, c.stop = false, stopper{Context: ctx}
+	c.trusted, c.stop, c.raised = false, stopper{Context: ctx}, nil
 	defer func() {
 		if r := recover(); r != nil {
 			c.broken = true
@@ -106,7 +120,29 @@ func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 	if c.stop.reason != nil {
 		return c.stop.reason
 	}
+	if err != nil && c.raised != nil {
+		return c.raised
+	}
 	return c.explain(ctx, err)
+}
+
+// guardedOwn is guarded for work that runs only our own SQL, or a schema's.
+func (c *conn) guardedOwn(ctx context.Context, work func() error) error {
+	return c.guarded(ctx, func() error {
+		c.trusted = true
+		return work()
+	})
+}
+
+// query runs a client's statement that does not write.
+func (c *conn) query(ctx context.Context, st Statement, result *Result) error {
+	return c.guarded(ctx, func() error {
+		p, err := c.plan(st.SQL)
+		if err != nil {
+			return err
+		}
+		return c.runClients(p, st, result)
+	})
 }
 
 // explain turns SQLite's errors into ours.
@@ -142,6 +178,10 @@ func interrupted(ctx context.Context) error {
 
 // runClients runs a client's plan.
 func (c *conn) runClients(p *plan, st Statement, result *Result) error {
+	if p.stmt == nil {
+		*result = Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}
+		return nil
+	}
 	c.resumeTally(st.Tally)
 	err := c.run(p, st, result)
 	if err == nil {

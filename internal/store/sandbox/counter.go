@@ -15,6 +15,7 @@ const (
 	untouched setKind = iota
 	assigned          // for a counter, a recount
 	added
+	carried // the column is written only because another of its cell is
 )
 
 // noteSets records in sets, by column, what a write's SET clauses do to a table.
@@ -75,7 +76,8 @@ func (u counterUse) isAddition(e []token) bool {
 	}
 	terms := splitSum(e)
 	if len(terms) == 1 {
-		return isColumn(withoutFallback(e))
+		e = withoutFallback(e)
+		return isColumn(e) && u.table.Column(e[len(e)-1].name()) == u.column
 	}
 	terms = slices.DeleteFunc(terms, func(t term) bool {
 		own, _ := u.reads(t.tokens)
@@ -100,10 +102,14 @@ func (u counterUse) reads(e []token) (own, others bool) {
 			rest = append(rest, "NULL AS "+Quote(column.Name))
 		}
 	}
-	for _, name := range rowIDNames {
+	for _, name := range schema.RowIDNames {
 		if t.Column(name) < 0 {
 			rest = append(rest, "NULL AS "+name)
 		}
+	}
+	// A generated column may be computed from the counter. Those that are not may be read.
+	for _, name := range t.GeneratedApartFrom(u.column) {
+		rest = append(rest, "NULL AS "+Quote(name))
 	}
 	from := ""
 	if len(w.from) > 0 {
@@ -117,18 +123,22 @@ func (u counterUse) reads(e []token) (own, others bool) {
 	}
 	defer func() { c.onRead = nil }()
 	own = !c.compiles(probe)
+	for i := 0; w.trigger != nil && i+2 < len(e); i++ {
+		isOwnRow := e[i].is("new", "old") && c.scratch.catalog.Target(w.trigger) == t.Name
+		others = others || isOwnRow && t.Column(e[i+2].name()) == u.column
+	}
 	return own, others
 }
 
 // spell gives the text of an expression without "main.", and with NULL for an upsert's
-// excluded.column.
+// excluded.column and a trigger's new.column and old.column.
 func (u counterUse) spell(e []token) string {
 	var b strings.Builder
 	at := e[0].start
 	for i := 0; i+2 < len(e); i++ {
 		switch qualifier := strings.ToLower(e[i].name()); {
 		case !e[i+1].is("."):
-		case qualifier == "excluded" && u.write.inserts:
+		case qualifier == "excluded" && u.write.inserts, (qualifier == "new" || qualifier == "old") && u.write.trigger != nil:
 			b.WriteString(u.write.sql[at:e[i].start] + " NULL ")
 			at = e[i+2].end()
 		case qualifier == "main" && i+3 < len(e) && e[i+3].is("."):

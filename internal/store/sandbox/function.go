@@ -2,8 +2,14 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A Tally is what a SQLite connection remembers of its earlier statements. Connections
@@ -13,36 +19,124 @@ type Tally struct {
 	Changes      int64
 	TotalChanges int64
 
-	unnumbered bool // the last row inserted has no rowid
+	unnumbered     bool // the last row inserted has no rowid
+	wantsNoActions bool // the client has asked for PRAGMA foreign_keys = OFF
 }
 
-var errNoRowID = errors.New("last_insert_rowid() has no value, since the last row inserted has no INTEGER PRIMARY KEY; use RETURNING")
+var errNoRowID = fmt.Errorf("%w: last_insert_rowid() has no value, since the last row inserted has no INTEGER PRIMARY KEY; use RETURNING", ErrSyntax)
 
 // defineFunctions adds our own SQL functions, and replaces those that read a Tally.
-func (c *conn) defineFunctions() error {
-	define := func(name string, compute func() (int64, error)) error {
-		return c.db.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-			if n, err := compute(); err != nil {
-				ctx.ResultError(err)
-			} else {
-				ctx.ResultInt64(n)
+func (c *conn) defineFunctions() (err error) {
+	type arguments = []op.Value
+	define := func(name string, arity int, compute func(arguments) (op.Value, error)) {
+		err = errors.Join(err, c.db.CreateFunction(name, arity, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, raw ...sqlite3.Value) {
+			args := make(arguments, len(raw))
+			for i := range raw {
+				args[i] = valueOf(raw[i])
 			}
-		})
+			v, err := compute(args)
+			if c.raised = err; err != nil {
+				ctx.ResultError(errors.New(err.Error()))
+			} else {
+				setResult(ctx, v)
+			}
+		}))
 	}
-	return errors.Join(
-		define(keyFunction, func() (int64, error) { return randomKey(), nil }),
-		define("last_insert_rowid", c.lastInsertID),
-		define("changes", func() (int64, error) { return c.changes(), nil }),
-		define("total_changes", func() (int64, error) { return c.tally.TotalChanges + c.changedSinceStart(), nil }),
-	)
+	count := func(name string, compute func() int64) {
+		define(name, 0, func(arguments) (op.Value, error) { return op.Int(compute()), nil })
+	}
+	count(keyFunction, randomKey)
+	count("changes", c.changes)
+	count("total_changes", func() int64 { return c.tally.TotalChanges + c.changedSinceStart() })
+	define("last_insert_rowid", 0, func(arguments) (op.Value, error) { return c.lastInsertID() })
+	define(requiredFunction, 1, required)
+	define("author", 0, func(arguments) (op.Value, error) { return op.Text(c.device.Key().String()), nil })
+	define("has_role", 1, c.hasRole)
+	define("has_role", 2, c.hasRole)
+	define("tidewatch_author", -1, func(args arguments) (op.Value, error) { return c.lastWrite(args, authorOf) })
+	define("tidewatch_time", -1, func(args arguments) (op.Value, error) { return c.lastWrite(args, timeOf) })
+	return err
 }
 
-func (c *conn) lastInsertID() (int64, error) {
+func required(args []op.Value) (op.Value, error) {
+	if args[0].Type() == op.TypeNull {
+		return args[0], fmt.Errorf("%w: %w", schema.ErrConstraint, &Refusal{sqlite3.CONSTRAINT_NOTNULL, "NOT NULL constraint failed: a primary key cannot hold NULL"})
+	}
+	return args[0], nil
+}
+
+// hasRole is a policy's has_role(), for the grants that this device holds now.
+func (c *conn) hasRole(args []op.Value) (op.Value, error) {
+	wanted, known := c.catalog.Role(args[0].Text())
+	if !known {
+		return op.Value{}, fmt.Errorf("%w: there is no role %.80v", ErrSyntax, args[0])
+	}
+	if c.device.MayDefine() == nil {
+		return op.Int(1), nil
+	}
+	if c.grants == nil {
+		c.grants = new(Result)
+		const query = "SELECT role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live'"
+		if err := c.runOwn(c.grants, query, op.Text(c.device.Key().String())); err != nil {
+			return op.Value{}, err
+		}
+	}
+	for _, grant := range c.grants.Rows {
+		role, _ := c.catalog.Role(grant[0].Text())
+		covers := len(args) == 1 || c.catalog.Covers(grant[1].Text(), args[1].Text())
+		if covers && (role == wanted || c.catalog.Outranks(role, wanted)) {
+			return op.Int(1), nil
+		}
+	}
+	return op.Int(0), nil
+}
+
+// A LastWrite is the last live write to a row, in the order of merging.
+type LastWrite struct {
+	Author op.Key
+	TimeMs int64 // by its author's clock
+}
+
+func authorOf(w LastWrite) op.Value { return op.Text(w.Author.String()) }
+func timeOf(w LastWrite) op.Value   { return op.Int(w.TimeMs) }
+
+// AsksForWrites reports whether a query may need Device.LastWrite.
+func AsksForWrites(sql string, catalog *schema.Catalog) bool {
+	asks := func(sql string) bool {
+		return containsFold(sql, "tidewatch_author") || containsFold(sql, "tidewatch_time")
+	}
+	return asks(sql) || slices.ContainsFunc(catalog.Views, func(v *schema.View) bool { return asks(v.Rest) && containsFold(sql, strings.ToLower(v.Name)) })
+}
+
+// lastWrite describes the last write to the row that a table's name and a key name.
+func (c *conn) lastWrite(args []op.Value, describe func(LastWrite) op.Value) (op.Value, error) {
+	var t *schema.Table
+	if len(args) > 0 {
+		t = c.catalog.Table(args[0].Text())
+	}
+	if t == nil || len(args) != 1+len(t.Key) {
+		return op.Value{}, fmt.Errorf("%w: give a table's name and each column of its primary key, as in tidewatch_author('tasks', org, id)", ErrSyntax)
+	}
+	if c.scratch != nil {
+		return op.Value{}, fmt.Errorf("%w: only a query outside a transaction can ask who wrote a row; to record that in the row, write author()", ErrSyntax)
+	}
+	key := args[1:]
+	for i, n := range t.Key {
+		key[i] = t.Columns[n].Convert(key[i])
+	}
+	w, found, err := c.device.LastWrite(t.ID, key)
+	if !found {
+		return op.Value{}, err
+	}
+	return describe(w), err
+}
+
+func (c *conn) lastInsertID() (op.Value, error) {
 	id := c.db.LastInsertRowID()
 	if c.tally.unnumbered && id == c.tally.LastInsertID {
-		return 0, errNoRowID
+		return op.Value{}, errNoRowID
 	}
-	return id, nil
+	return op.Int(id), nil
 }
 
 // changes is the count of the client's last write, or inside a trigger that of the
@@ -59,6 +153,7 @@ func (c *conn) changedSinceStart() int64 { return c.db.TotalChanges() - c.totalA
 // resumeTally begins a client's statement.
 func (c *conn) resumeTally(t Tally) {
 	c.tally, c.totalAtStart, c.inserted = t, c.db.TotalChanges(), false
+	c.grants = nil
 	c.db.SetLastInsertRowID(t.LastInsertID)
 }
 

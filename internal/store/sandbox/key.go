@@ -9,52 +9,87 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// SQLite numbers a new row one above the greatest, and so would every other device.
-// It has no hook for choosing otherwise, so an insert is rewritten to bring its own key.
+// SQLite has no hook for either of two things that keys need, so writes are rewritten.
+//
+// It numbers a new row one above the greatest, and so would every other device. An insert
+// therefore brings its own random key.
+//
+// It lets a key hold NULL unless the key is declared NOT NULL. Here no key can, and OR
+// IGNORE would skip such a row without a word. So the key goes through a function that fails.
 
-// keyFunction is the SQL function that picks a key.
-const keyFunction = "tidewatch_key"
-
-// rowIDNames are SQLite's other names for a generated key, unless a column has taken them.
-var rowIDNames = []string{"rowid", "oid", "_rowid_"}
+const (
+	keyFunction      = "tidewatch_key"
+	requiredFunction = "tidewatch_required"
+)
 
 // randomKey picks a positive integer that JavaScript can hold exactly.
 func randomKey() int64 { return 1 + rand.Int64N(1<<53-1) }
 
-// withGeneratedKeys gives an insert into t that picks a random key wherever the original
-// leaves the key out or gives NULL. Its parameters stay in the same order.
-func (w *write) withGeneratedKeys(t *schema.Table) string {
-	if len(w.source) == 0 {
+// withKeys rewrites a write to t, if it needs that. Its parameters stay in the same order.
+func (w *write) withKeys(t *schema.Table) string {
+	switch {
+	case w.inserts && len(w.source) > 0 && t.GeneratesKey:
+		return w.wrapColumns(t, t.Key, "coalesce(%s, "+keyFunction+"())")
+	case !w.mayIgnore || len(t.NullableKey()) == 0:
 		return w.sql
+	case w.inserts && len(w.source) > 0:
+		return w.wrapColumns(t, t.NullableKey(), requiredFunction+"(%s)")
 	}
-	key := t.Columns[t.Key[0]].Name
-	before, after := w.sql[:w.afterTarget], w.sql[w.source[len(w.source)-1].end():]
-	if w.source[0].is("DEFAULT") {
-		return fmt.Sprintf("%s (%s) VALUES (%s()) %s", before, Quote(key), keyFunction, after)
-	}
-	columns := w.columns
-	if columns == nil {
-		for _, c := range t.Columns {
-			columns = append(columns, c.Name)
+	sql := w.sql
+	for _, a := range slices.Backward(w.assignments) {
+		if slices.Contains(t.NullableKey(), t.Column(a.column)) && len(a.value) > 0 && !a.sharesValue {
+			from, to := a.value[0].start, a.value[len(a.value)-1].end()
+			sql = sql[:from] + " " + requiredFunction + "(" + sql[from:to] + ") " + sql[to:]
 		}
 	}
-	isKey := func(name string) bool {
-		n := t.Column(name)
-		return n == t.Key[0] || n < 0 && slices.Contains(rowIDNames, strings.ToLower(name))
+	return sql
+}
+
+// wrapColumns rewrites an insert so that its values for some columns go through a format.
+func (w *write) wrapColumns(t *schema.Table, wrapped []int, format string) string {
+	numberOf := func(name string) int {
+		if t.GeneratesKey && !t.HasColumn(name) && slices.Contains(schema.RowIDNames, strings.ToLower(name)) {
+			return t.Key[0]
+		}
+		return t.Column(name)
 	}
 	var targets, given, values []string
+	columns := w.insertedColumns(t)
 	for i, name := range columns {
 		value := fmt.Sprint("c", i)
 		targets, given = append(targets, Quote(name)), append(given, value)
-		if isKey(name) {
-			value = fmt.Sprintf("coalesce(%s, %s())", value, keyFunction)
+		if slices.Contains(wrapped, numberOf(name)) {
+			value = fmt.Sprintf(format, value)
 		}
 		values = append(values, value)
 	}
-	if !slices.ContainsFunc(columns, isKey) {
-		targets, values = append(targets, Quote(key)), append(values, keyFunction+"()")
+	for _, n := range wrapped {
+		isGiven := slices.ContainsFunc(columns, func(name string) bool { return numberOf(name) == n })
+		if c := t.Columns[n]; !isGiven && (t.GeneratesKey || !c.HasDefault()) {
+			targets, values = append(targets, Quote(c.Name)), append(values, fmt.Sprintf(format, "NULL"))
+		}
+	}
+	before, after := w.sql[:w.afterTarget], w.sql[w.source[len(w.source)-1].end():]
+	switch {
+	case len(targets) == 0:
+		return w.sql
+	case len(given) == 0:
+		return fmt.Sprintf("%s (%s) VALUES (%s) %s", before, strings.Join(targets, ", "), strings.Join(values, ", "), after)
 	}
 	// Without a WHERE, the ON of an upsert would be read as a join's.
 	return fmt.Sprintf("%s (%s) WITH _tw_given(%s) AS (%s) SELECT %s FROM _tw_given WHERE 1 %s",
 		before, strings.Join(targets, ", "), strings.Join(given, ", "), w.text(w.source), strings.Join(values, ", "), after)
+}
+
+// insertedColumns names the columns for which an insert has values.
+func (w *write) insertedColumns(t *schema.Table) (names []string) {
+	if w.columns != nil || w.source[0].is("DEFAULT") {
+		return w.columns
+	}
+	for _, n := range t.Fields() {
+		if n >= 0 {
+			names = append(names, t.Columns[n].Name)
+		}
+	}
+	return names
 }

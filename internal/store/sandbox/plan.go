@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -13,14 +14,16 @@ import (
 
 // A plan is a prepared statement, and what is known about it.
 type plan struct {
-	stmt   *sqlite3.Stmt
+	stmt   *sqlite3.Stmt // nil for a write to a full-text index, which keeps itself
 	kind   Kind
 	cached bool
 	used   uint64
 
 	// A write has these.
-	catalog *schema.Catalog
-	sets    []setKind // by column of the table that it names
+	catalog     *schema.Catalog
+	sets        []setKind // by column of the table that it names
+	triggerSets map[*schema.Table][]setKind
+	copies      [][2]schema.TableID // each table that an insert may read, and the one that it writes
 }
 
 // Our own statements are cached apart, or a client could borrow a COMMIT.
@@ -43,7 +46,7 @@ func (c *conn) plan(sql string) (*plan, error) {
 		if p, err = c.compile(sql); err != nil {
 			return nil, err
 		}
-		if p.cached = len(sql) <= limit.CachedSQLBytes; p.cached {
+		if p.cached = len(sql) <= limit.CachedSQLBytes && p.kind != Pragma; p.cached {
 			c.makeRoom()
 			c.plans[key] = p
 		}
@@ -82,6 +85,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 	if err := c.screen(sql, p.kind); err != nil {
 		return nil, err
 	}
+	c.within = nil
 	stmt, tail, err := c.db.Prepare(sql)
 	if err != nil {
 		return nil, err
@@ -92,7 +96,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 		err = fmt.Errorf("%w: there is no statement", ErrSyntax)
 	case firstToken(tail).text != "":
 		err = fmt.Errorf("%w: send one statement at a time", ErrSyntax)
-	default:
+	case !c.isOutline:
 		err = c.checkNames(sql)
 	}
 	if err == nil && p.kind == Write {
@@ -110,18 +114,34 @@ func (c *conn) compile(sql string) (*plan, error) {
 
 // planWrite completes the plan of a write that SQLite has accepted.
 func (c *conn) planWrite(p *plan, w *write) (err error) {
-	p.catalog = c.scratch.catalog
+	p.catalog, p.triggerSets = c.scratch.catalog, map[*schema.Table][]setKind{}
+	if err := c.noteTriggerSets(p, slices.Clone(c.within)); err != nil {
+		return err
+	}
 	t := p.catalog.Table(w.table)
-	if t == nil {
+	switch {
+	case p.catalog.View(w.table) != nil:
+		return nil
+	case p.catalog.FullText(w.table) != nil:
+		_ = p.stmt.Close()
+		p.stmt = nil
+		return nil
+	case t == nil:
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
+	}
+	for _, name := range w.source {
+		if source := p.catalog.Table(name.name()); source != nil && name.isName() {
+			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
+		}
 	}
 	p.sets = make([]setKind, len(t.Columns))
 	if err := c.noteSets(p.sets, w, t); err != nil {
 		return err
 	}
-	if w.inserts && t.GeneratesKey {
+	w.mayIgnore = w.mayIgnore || t.HasKeyConflictClause()
+	if rewritten := w.withKeys(t); rewritten != w.sql {
 		_ = p.stmt.Close()
-		p.stmt, _, err = c.db.Prepare(w.withGeneratedKeys(t))
+		p.stmt, _, err = c.db.Prepare(rewritten)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -13,7 +14,7 @@ import (
 )
 
 var (
-	errVerb     = fmt.Errorf("%w: only SELECT, INSERT, UPDATE, DELETE and savepoints are allowed; the schema is changed by a migration, and a request is already a transaction", schema.ErrForbidden)
+	errVerb     = fmt.Errorf("%w: this kind of statement is not allowed here: a request is already a transaction, and the replica looks after its own files", schema.ErrForbidden)
 	errInternal = fmt.Errorf("%w: internal tables cannot be used", schema.ErrForbidden)
 	errReadOnly = fmt.Errorf("%w: a query cannot write; execute the statement instead", schema.ErrForbidden)
 )
@@ -28,7 +29,11 @@ func (c *conn) screen(sql string, kind Kind) error {
 		return fmt.Errorf("%w: the statement holds a NUL byte", ErrSyntax)
 	}
 	switch first := firstToken(sql); kind {
-	case Write, Savepoint, Release, RollbackTo:
+	case Pragma:
+		if !c.isOutline {
+			return errVerb
+		}
+	case Write, Define, Savepoint, Release, RollbackTo:
 		if c.scratch == nil {
 			return errReadOnly
 		}
@@ -43,23 +48,18 @@ func (c *conn) screen(sql string, kind Kind) error {
 }
 
 // authorize is asked about each thing that a statement does, as SQLite compiles it.
-func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, _ string) sqlite3.AuthorizerReturnCode {
+func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, within string) sqlite3.AuthorizerReturnCode {
 	if c.trusted {
 		return sqlite3.AUTH_OK
 	}
+	if within != "" && !slices.Contains(c.within, within) {
+		c.within = append(c.within, within)
+	}
 	var err error
-	switch action {
-	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION, sqlite3.AUTH_SAVEPOINT:
-	case sqlite3.AUTH_READ:
-		if isInternal(table) {
-			err = errInternal
-		} else if c.onRead != nil {
-			c.onRead(table, column)
-		}
-	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
-		err = c.authorizeWrite(table)
-	default:
-		err = errVerb
+	if c.isOutline {
+		err = authorizeOutline(action, table)
+	} else {
+		err = c.authorizeAction(action, table, column)
 	}
 	if err != nil {
 		c.fail(err)
@@ -68,11 +68,33 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, 
 	return sqlite3.AUTH_OK
 }
 
+func (c *conn) authorizeAction(action sqlite3.AuthorizerActionCode, table, column string) error {
+	switch action {
+	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION, sqlite3.AUTH_SAVEPOINT:
+		return nil
+	case sqlite3.AUTH_READ:
+		if isInternal(table) {
+			return errInternal
+		}
+		if c.onRead != nil {
+			c.onRead(table, column)
+		}
+		return nil
+	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
+		return c.authorizeWrite(table)
+	case sqlite3.AUTH_PRAGMA:
+		if table == "data_version" { // a full-text index asks for it
+			return nil
+		}
+	}
+	return errVerb
+}
+
 func (c *conn) authorizeWrite(table string) error {
 	if c.scratch == nil {
 		return errReadOnly
 	}
-	if c.scratch.catalog.Table(table) == nil {
+	if catalog := c.scratch.catalog; catalog.Table(table) == nil && catalog.View(table) == nil && !catalog.InFullText(table) {
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, table)
 	}
 	return nil
@@ -90,7 +112,7 @@ var internalName = regexp.MustCompile(`(?i)\b(_tw_|sqlite_(master|schema|temp_|s
 // It spoils all that looks like such a name. If the statement still compiles,
 // those were only strings, aliases or comments.
 func (c *conn) checkNames(sql string) error {
-	if lower := strings.ToLower(sql); !strings.Contains(lower, "_tw_") && !strings.Contains(lower, "sqlite_") {
+	if !containsFold(sql, "_tw_") && !containsFold(sql, "sqlite_") {
 		return nil
 	}
 	if !c.compiles(internalName.ReplaceAllString(sql, "${1}_spoiled_")) {

@@ -4,12 +4,22 @@ import (
 	"errors"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // SQLite takes changes back on ROLLBACK TO, and when a statement fails, unless that was
 // under OR FAIL. The only party that it tells is a virtual table in the transaction. So
 // each transaction enlists this one, which holds nothing.
 const enlistSavepoints = "DELETE FROM _tw_savepoints WHERE 0"
+
+// A savepoint is a moment in a transaction, at which the fork's tables fit its schema.
+type savepoint struct {
+	changes *changeSet
+	mark    mark
+	done    []Step
+	catalog *schema.Catalog
+}
 
 // A savepointTable passes SQLite's savepoints on to the connection's scratch. They are
 // numbered from 0, and a statement's own comes after the client's.
@@ -30,7 +40,7 @@ func (c *conn) defineSavepointTable() error {
 
 func (t savepointTable) Savepoint(n int) error {
 	s := t.conn.scratch
-	s.savepoints = append(s.savepoints[:n], s.changes.mark())
+	s.savepoints = append(s.savepoints[:n], savepoint{s.changes, s.changes.mark(), s.done, s.catalog})
 	return nil
 }
 
@@ -43,7 +53,12 @@ func (t savepointTable) Release(n int) error {
 func (t savepointTable) RollbackTo(n int) error {
 	s := t.conn.scratch
 	s.savepoints = s.savepoints[:n+1]
-	s.changes.rewind(s.savepoints[n])
+	to := s.savepoints[n]
+	if to.catalog != s.catalog {
+		t.conn.catalog, t.conn.derived, s.shaped = to.catalog, to.catalog, to.catalog
+	}
+	s.changes, s.done, s.catalog = to.changes, to.done, to.catalog
+	s.changes.rewind(to.mark)
 	return nil
 }
 

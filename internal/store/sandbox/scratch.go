@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
 var (
@@ -27,33 +27,36 @@ var (
 // interrupted, or that stores what no operation can carry, aborts the transaction, which
 // can then only be undone. No failure affects the transactions that were kept.
 type Scratch struct {
-	pool    *pool
-	conn    *conn // nil once closed
-	catalog *schema.Catalog
+	box     *Box
+	conn    *conn   // nil once closed
+	version Version // that it forked
 
 	open       bool
 	aborted    error
-	changes    changeSet
-	savepoints []mark // those that are open, outermost first
+	done       []Step                     // up to the last schema change
+	changes    *changeSet                 // since then
+	catalog    *schema.Catalog            // with the transaction's schema changes
+	shaped     *schema.Catalog            // what the fork's tables fit
+	copies     map[[2]schema.TableID]bool // see plan
+	savepoints []savepoint                // those that are open, outermost first
 
 	running *plan // the client's statement, while it runs
 	spoiled bool  // it has made a change that could not be captured
 }
 
-// Scratch forks a snapshot, whose tables are those of catalog. The caller must
-// Close it.
-func (b *Box) Scratch(snap *pages.Snapshot, catalog *schema.Catalog) (*Scratch, error) {
+// Scratch forks a version. The caller must Close it.
+func (b *Box) Scratch(v Version) (*Scratch, error) {
 	select {
 	case b.scratches.turns <- struct{}{}:
 	default:
 		return nil, ErrBusy
 	}
-	c, err := b.scratches.get(snap)
+	c, err := b.scratches.get(v)
 	if err != nil {
 		<-b.scratches.turns
 		return nil, err
 	}
-	c.scratch = &Scratch{pool: &b.scratches, conn: c, catalog: catalog}
+	c.scratch = &Scratch{box: b, conn: c, version: v}
 	return c.scratch, nil
 }
 
@@ -61,8 +64,8 @@ func (b *Box) Scratch(snap *pages.Snapshot, catalog *schema.Catalog) (*Scratch, 
 func (s *Scratch) Close() {
 	if s.conn != nil {
 		s.conn.scratch = nil
-		s.pool.put(s.conn)
-		<-s.pool.turns
+		s.box.scratches.put(s.conn)
+		<-s.box.scratches.turns
 		s.conn, s.open = nil, false
 	}
 }
@@ -72,7 +75,11 @@ func (s *Scratch) Close() {
 func (s *Scratch) Begin() error {
 	s.Undo()
 	s.open, s.spoiled = true, false
-	s.changes, s.savepoints = changeSet{catalog: s.catalog}, s.savepoints[:0]
+	if s.shaped != nil && s.shaped != s.version.Catalog && s.conn != nil {
+		s.conn.broken = true // it is simpler to replace than to take back to the first schema
+	}
+	s.catalog, s.shaped, s.done, s.copies = s.version.Catalog, s.version.Catalog, nil, nil
+	s.changes, s.savepoints = &changeSet{catalog: s.catalog}, s.savepoints[:0]
 	s.aborted = s.mend()
 	if s.aborted == nil {
 		s.aborted = s.control("BEGIN", enlistSavepoints)
@@ -90,11 +97,11 @@ func (s *Scratch) mend() error {
 	}
 	kept := s.conn.db.Freeze()
 	defer kept.Release()
-	c, err := s.pool.get(kept)
+	c, err := s.box.scratches.get(Version{kept, s.version.Catalog, s.version.Device})
 	if err != nil {
 		return err
 	}
-	s.pool.put(s.conn)
+	s.box.scratches.put(s.conn)
 	s.conn, c.scratch = c, s
 	return nil
 }
@@ -119,7 +126,7 @@ func (s *Scratch) usable() error {
 }
 
 // Keep ends the transaction, and lets later ones see it. If it fails, the
-// transaction is undone.
+// transaction is undone. It must not have changed the schema.
 func (s *Scratch) Keep() error {
 	err := s.usable()
 	if err == nil {
@@ -148,25 +155,82 @@ func (s *Scratch) Run(ctx context.Context, st Statement) (Result, error) {
 	if err := s.usable(); err != nil {
 		return Result{}, err
 	}
-	c := s.conn
+	switch kind := KindOf(st.SQL); {
+	case kind == Define:
+		return Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}, s.define(ctx, st)
+	case kind == Pragma && parsePragma(st.SQL).name == "defer_foreign_keys":
+		return s.deferForeignKeys(ctx, st)
+	case asksForOutline(st.SQL):
+		return s.box.describeSchema(ctx, Version{s.version.Pages, s.catalog, s.version.Device}, st)
+	}
+	if s.shaped != s.catalog {
+		if err := s.own(ctx, s.reshape); err != nil {
+			return Result{}, err
+		}
+	}
 	var result Result
-	err := c.guarded(ctx, func() (err error) {
-		if s.running, err = c.plan(st.SQL); err != nil {
+	err := s.conn.guarded(ctx, func() (err error) {
+		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
 		}
-		return c.runClients(s.running, st, &result)
+		s.noteCopies(s.running)
+		return s.conn.runClients(s.running, st, &result)
 	})
-	isWrite := s.running != nil && s.running.kind == Write
-	s.running = nil
-	if err == nil {
-		return result, nil
-	}
 	// A write whose rows could not all be read has been carried out all the same.
-	isHalfDone := s.spoiled || isWrite && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
-	if isHalfDone || c.broken || c.db.GetAutocommit() {
+	isWrite := s.running != nil && s.running.kind == Write
+	s.spoiled = s.spoiled || isWrite && err != nil && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
+	s.running = nil
+	if err != nil {
+		return Result{}, s.failed(err)
+	}
+	return result, nil
+}
+
+func (s *Scratch) noteCopies(p *plan) {
+	for _, pair := range p.copies {
+		if s.copies == nil {
+			s.copies = map[[2]schema.TableID]bool{}
+		}
+		s.copies[pair] = true
+	}
+}
+
+// deferForeignKeys runs that pragma, whose effect ends with the transaction.
+func (s *Scratch) deferForeignKeys(ctx context.Context, st Statement) (Result, error) {
+	sql := "PRAGMA defer_foreign_keys"
+	if p := parsePragma(st.SQL); p.isOn() {
+		sql += " = ON"
+	} else if p.argument != "" {
+		if err := s.CheckDeferred(); err != nil { // SQLite would forget what is broken
+			return Result{}, err
+		}
+		sql += " = OFF"
+	}
+	result := Result{Tally: st.Tally}
+	err := s.own(ctx, func() error {
+		stmt, _, err := s.conn.db.Prepare(sql)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(collect(stmt, &result), stmt.Close())
+	})
+	return result, err
+}
+
+// own runs work of our own in the transaction.
+func (s *Scratch) own(ctx context.Context, work func() error) error {
+	if err := s.conn.guardedOwn(ctx, work); err != nil {
+		return s.failed(err)
+	}
+	return nil
+}
+
+// failed aborts the transaction if an error has left it unusable.
+func (s *Scratch) failed(err error) error {
+	if s.spoiled || s.conn.broken || s.conn.db.GetAutocommit() {
 		s.aborted = fmt.Errorf("%w: %w", ErrAborted, err)
 	}
-	return Result{}, err
+	return err
 }
 
 // A Description is what a statement takes and gives.
@@ -180,15 +244,18 @@ type Description struct {
 // Describe compiles a statement without running it.
 func (s *Scratch) Describe(ctx context.Context, sql string) (Description, error) {
 	d := Description{ReadOnly: !IsWrite(sql), Explain: firstToken(sql).is("EXPLAIN")}
-	if kind := KindOf(sql); kind != Read && kind != Write {
+	if kind := KindOf(sql); kind != Read && kind != Write || asksForOutline(sql) {
 		return d, nil
 	}
 	if err := s.usable(); err != nil {
 		return d, err
 	}
+	if err := s.own(ctx, s.reshape); err != nil {
+		return d, err
+	}
 	err := s.conn.guarded(ctx, func() error {
 		p, err := s.conn.compile(sql)
-		if err != nil {
+		if err != nil || p.stmt == nil {
 			return err
 		}
 		var result Result
@@ -217,24 +284,37 @@ func (s *Scratch) CheckDeferred() error {
 	return err
 }
 
-// Changes is the net effect of the open transaction, checked by the catalog's
-// Validate: one edit a row, in the order that rows were first written.
+// Steps is the net effect of the open transaction. Unless it has changed the schema, that
+// is at most one step. Its edits have been checked by the catalog's Validate: one a row, in
+// the order that rows were first written.
 //
 // An update sets whole cells: those that SET named, whether or not their values
 // changed, and those that a trigger or a foreign key changed. A recount to the value
 // that the counter held is left out. A change of key is a delete and an insert.
-func (s *Scratch) Changes() ([]merge.Edit, error) {
+func (s *Scratch) Steps() ([]Step, error) {
 	if err := s.CheckDeferred(); err != nil {
 		return nil, err
 	}
 	edits := s.changes.edits()
+	if len(edits) == 0 {
+		return slices.Clip(s.done), nil
+	}
 	if len(edits) > limit.Changes {
 		return nil, errTooManyChanges
 	}
-	for i := range edits {
-		if err := cmp.Or(s.catalog.Validate(&edits[i].Change), s.checkParents(&edits[i])); err != nil {
-			return nil, err
+	err := s.own(context.Background(), func() error {
+		for i := range edits {
+			if err := s.catalog.Validate(&edits[i].Change); err != nil {
+				return err
+			}
+			if err := s.checkParents(&edits[i]); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return edits, nil
+	return append(slices.Clip(s.done), Step{Edits: edits, Catalog: s.catalog}), nil
 }

@@ -35,7 +35,11 @@ func execAll(ctx context.Context, s *Scratch, script string) ([]merge.Edit, erro
 			return nil, err
 		}
 	}
-	return s.Changes()
+	steps, err := s.Steps()
+	if len(steps) == 0 {
+		return nil, err
+	}
+	return steps[len(steps)-1].Edits, err
 }
 
 // write describes the changes that a transaction makes, or its error.
@@ -237,8 +241,7 @@ func TestCachedWritesFollowTheCatalog(t *testing.T) {
 	f := newFixture(t)
 	const sql = `UPDATE notes SET id = id + 1`
 	f.write(sql)
-	f.catalog = compileCatalog(t, strings.Replace(moreTables, "body TEXT,", "body TEXT, size REAL NOT NULL DEFAULT 2,", 1)+examples.Flood)
-	f.commit(RedefineDDL(f.catalog.Table("notes")))
+	f.reshape(compileCatalog(t, strings.Replace(moreTables, "body TEXT,", "body TEXT, size REAL NOT NULL DEFAULT 2,", 1)+examples.Flood))
 	if got := f.write(sql); got != `delete notes [1]; insert notes [2] body="one" size=2` {
 		t.Error(got)
 	}
@@ -250,7 +253,7 @@ func TestScratchesAreBounded(t *testing.T) {
 		defer f.begin().Close()
 	}
 	last := f.begin()
-	if _, err := f.Scratch(f.snap, f.catalog); !errors.Is(err, ErrBusy) {
+	if _, err := f.Scratch(f.version()); !errors.Is(err, ErrBusy) {
 		t.Fatal(err)
 	}
 	last.Close()
@@ -275,7 +278,7 @@ func FuzzStatement(fz *testing.F) {
 		f.TB = t
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
-		result, _, queryErr := f.Query(ctx, f.snap, Statement{SQL: script})
+		result, _, queryErr := f.Query(ctx, f.version(), Statement{SQL: script})
 		if strings.Contains(fmt.Sprint(result.Rows), "classified") && !strings.Contains(script, "classified") {
 			t.Fatal("read an internal table")
 		}
@@ -287,7 +290,7 @@ func FuzzStatement(fz *testing.F) {
 				t.Fatal(err)
 			}
 		}
-		if writeErr == nil {
+		if writeErr == nil && s.catalog == f.catalog {
 			replayed := f.begin()
 			defer replayed.Close()
 			f.replay(replayed, rows)

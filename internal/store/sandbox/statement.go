@@ -3,6 +3,8 @@ package sandbox
 import (
 	"slices"
 	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A Kind is what a statement is for.
@@ -101,11 +103,13 @@ func isOpenTrigger(ts []token) bool {
 
 // A write is an INSERT, UPDATE or DELETE, taken apart.
 type write struct {
-	sql     string
-	with    string // the WITH clause before the verb, or ""
-	inserts bool
-	table   string
-	alias   string // what the statement calls the table
+	sql       string
+	with      string // the WITH clause before the verb, or ""
+	inserts   bool
+	mayIgnore bool            // it has a conflict clause
+	trigger   *schema.Trigger // whose body it is in, or nil
+	table     string
+	alias     string // what the statement calls the table
 
 	columns     []string // an insert's list of columns, or nil
 	source      []token  // an insert's VALUES, SELECT or DEFAULT VALUES
@@ -117,9 +121,10 @@ type write struct {
 
 // An assignment is one column of a SET clause, and its expression.
 type assignment struct {
-	clause int // an upsert may have several
-	column string
-	value  []token
+	clause      int // an upsert may have several
+	column      string
+	value       []token
+	sharesValue bool // value is a subquery that gives several columns
 }
 
 // parseWrite takes apart a write. It does not check the grammar, which is SQLite's job.
@@ -135,6 +140,7 @@ func parseWrite(sql string) *write {
 		verb-- // REPLACE, which is not reserved
 	}
 	w.with = sql[firstToken(sql).start:all[verb].start]
+	w.mayIgnore = all[verb].is("REPLACE")
 	w.inserts = rest[0].is("INSERT", "INTO")
 	rest = w.parseTarget(all[verb+1:])
 	if w.inserts {
@@ -147,6 +153,7 @@ func parseWrite(sql string) *write {
 // parseTarget reads from after the verb to after the table's name and alias.
 func (w *write) parseTarget(ts []token) (rest []token) {
 	if len(ts) > 2 && ts[0].is("OR") {
+		w.mayIgnore = true
 		ts = ts[2:]
 	}
 	if len(ts) > 1 && ts[0].is("INTO", "FROM") {
@@ -212,7 +219,8 @@ func (w *write) assign(clause int, set []token) {
 		right = right[1:]
 	}
 	names, values := list(unwrap(left), 1), list(unwrap(right), 1)
-	if len(names) < 2 || len(values) != len(names) || isSubquery(right) {
+	isOneValue := len(names) < 2 || len(values) != len(names) || isSubquery(right)
+	if isOneValue {
 		values = slices.Repeat([][]token{right}, len(names))
 	}
 	for i, name := range names {
@@ -223,7 +231,7 @@ func (w *write) assign(clause int, set []token) {
 		w.assignments = slices.DeleteFunc(w.assignments, func(a assignment) bool {
 			return a.clause == clause && strings.EqualFold(a.column, column)
 		})
-		w.assignments = append(w.assignments, assignment{clause, column, values[i]})
+		w.assignments = append(w.assignments, assignment{clause, column, values[i], isOneValue && len(names) > 1})
 	}
 }
 

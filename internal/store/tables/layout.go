@@ -22,26 +22,15 @@ type layout struct {
 	Number uint16
 	Slots  [][16]byte // the ids of columns and foreign keys, by slot from merge.FirstSlot on
 
-	// What SQLite has now. Name is empty if it has no such table.
-	Name    string
-	SQL     string
-	Columns []storedColumn
-	Indexes []storedIndex
+	Shape sandbox.Shape // what SQLite has now
 }
-
-type storedColumn struct {
-	ID   schema.ColumnID
-	Name string
-}
-
-type storedIndex struct{ Name, SQL string }
 
 // adopt makes c the current catalog, and the SQLite schema what c describes. It
 // must be called between steps.
 //
-// Usually c only adds, which rewrites no rows. But a concurrent schema change
-// can take a name or put a column in the middle, and a past view has less. Such
-// a table is made again from the merge state.
+// Adding and renaming rewrite no rows. But a column can be dropped, a concurrent
+// schema change can put one in the middle, and a past view has fewer. Such a table
+// is made again from the merge state.
 func (f *fold) adopt(c *schema.Catalog) {
 	if f.catalog != nil && f.catalog.Hash() == c.Hash() {
 		return
@@ -49,10 +38,23 @@ func (f *fold) adopt(c *schema.Catalog) {
 	f.db.forget()
 	f.describe(c)
 	for _, l := range f.layouts { // first, as this may free a name
-		f.dropStale(l, f.numbered[l.Number])
+		if t := f.numbered[l.Number]; t == nil {
+			f.drop(l)
+		} else if f.db.err == nil {
+			f.db.ok(l.Shape.Shed(f.db.conn, c, t.Table))
+		}
 	}
 	for _, t := range f.tables {
-		f.complete(t)
+		if f.db.err == nil {
+			f.db.ok(t.layout.Shape.Complete(f.db.conn, c, t.Table, func() { f.refill(t) }))
+		}
+	}
+}
+
+// drop removes a table from SQLite.
+func (f *fold) drop(l *layout) {
+	if f.db.err == nil {
+		f.db.ok(l.Shape.Drop(f.db.conn))
 	}
 }
 
@@ -109,80 +111,6 @@ func columnsByID(t *schema.Table) []int {
 	}
 	slices.SortFunc(columns, func(a, b int) int { return bytes.Compare(t.Columns[a].ID[:], t.Columns[b].ID[:]) })
 	return columns
-}
-
-// dropStale drops what SQLite has of l and t, which may be nil, does not want.
-func (f *fold) dropStale(l *layout, t *table) {
-	if l.Name == "" {
-		return
-	}
-	if t == nil || !t.extends(l) {
-		f.db.script("DROP TABLE " + sandbox.Quote(l.Name))
-		l.Name, l.Columns, l.Indexes = "", nil, nil
-		return
-	}
-	wanted := t.indexes()
-	l.Indexes = slices.DeleteFunc(l.Indexes, func(ix storedIndex) bool {
-		stale := !slices.Contains(wanted, ix)
-		if stale {
-			f.db.script("DROP INDEX " + sandbox.Quote(ix.Name))
-		}
-		return stale
-	})
-}
-
-func (t *table) extends(l *layout) bool {
-	return t.Name == l.Name && len(t.Columns) >= len(l.Columns) && slices.Equal(t.columns()[:len(l.Columns)], l.Columns)
-}
-
-func (t *table) columns() []storedColumn {
-	columns := make([]storedColumn, len(t.Columns))
-	for i, c := range t.Columns {
-		columns[i] = storedColumn{c.ID, c.Name}
-	}
-	return columns
-}
-
-// indexes is the schema's, and one for each foreign key that those do not serve.
-func (t *table) indexes() []storedIndex {
-	all := slices.Clone(t.Indexes)
-	for i, fk := range t.ForeignKeys {
-		serves := func(ix schema.Index) bool { return startsWith(ix.Columns, fk.Columns) }
-		if !startsWith(t.Key, fk.Columns) && !slices.ContainsFunc(all, serves) {
-			name := fmt.Sprintf("_tw_children_%s_%d", t.ID, i)
-			all = append(all, schema.Index{Name: name, Columns: fk.Columns, Descending: make([]bool, len(fk.Columns))})
-		}
-	}
-	stored := make([]storedIndex, len(all))
-	for i, ix := range all {
-		stored[i] = storedIndex{ix.Name, sandbox.IndexDDL(t.Table, ix)}
-	}
-	return stored
-}
-
-// startsWith reports whether an index begins with those columns, in any order.
-func startsWith(index, columns []int) bool {
-	return len(index) >= len(columns) &&
-		slices.Equal(slices.Sorted(slices.Values(index[:len(columns)])), slices.Sorted(slices.Values(columns)))
-}
-
-// complete makes what SQLite lacks of t.
-func (f *fold) complete(t *table) {
-	l := t.layout
-	if l.Name == "" {
-		f.db.script(sandbox.DDL(t.Table))
-		f.refill(t)
-	} else if l.SQL != t.SQLite() {
-		f.db.script(sandbox.RedefineDDL(t.Table))
-	}
-	l.SQL = t.SQLite()
-	wanted := t.indexes()
-	for _, ix := range wanted {
-		if !slices.Contains(l.Indexes, ix) {
-			f.db.script(ix.SQL)
-		}
-	}
-	l.Name, l.Columns, l.Indexes = t.Name, t.columns(), wanted
 }
 
 // refill puts the rows that show into an empty table.

@@ -10,7 +10,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 var errUnflushed = errors.New("the state did not come from Flush")
@@ -111,9 +110,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 // empty takes the fold back to nothing.
 func (f *fold) empty() {
 	for _, l := range f.layouts {
-		if l.Name != "" {
-			f.db.script("DROP TABLE " + sandbox.Quote(l.Name))
-		}
+		f.drop(l)
 	}
 	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting; DELETE FROM _tw_causes`)
 	f.position, f.cancelled, f.hash, f.layouts, f.catalog = 0, bitmap.Set{}, rowHash{}, nil, nil

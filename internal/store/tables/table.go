@@ -105,7 +105,11 @@ type (
 )
 
 func (q insertRow) sql() string {
-	return fmt.Sprintf("INSERT INTO %s VALUES (?%s)", sandbox.Quote(q.Name), strings.Repeat(", ?", len(q.Columns)-1))
+	columns := make([]int, len(q.Columns))
+	for i := range columns {
+		columns[i] = i
+	}
+	return fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", sandbox.Quote(q.Name), q.list(columns, "", ", "), strings.Repeat(", ?", len(columns)-1))
 }
 
 func (q deleteRow) sql() string {

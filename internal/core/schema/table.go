@@ -1,0 +1,300 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// tableOptions is how a table was declared, where that matters only to SQLite.
+type tableOptions struct {
+	strict, withoutRowID bool
+}
+
+type tableDecl struct {
+	name token
+	tableOptions
+}
+
+// keyOptions is the same for its primary key.
+type keyOptions struct {
+	name          string // the constraint's, or ""
+	onConflict    string
+	autoincrement bool
+}
+
+type keyDecl struct {
+	table   token
+	columns []token
+	keyOptions
+	descending bool // it is written INTEGER PRIMARY KEY DESC, which SQLite does not number
+}
+
+// table reads what follows the name in CREATE TABLE.
+func (p *parser) table(s *script, name token) {
+	p.refuseAny([]refusal{{"AS", "would make a table whose columns depend on SQLite's version", "list the columns, and then INSERT ... SELECT"}})
+	p.list(func() {
+		if !p.tableConstraint(s, name) {
+			s.columns = append(s.columns, p.column(s, name))
+			return
+		}
+		for p.tableConstraint(s, name) { // SQLite needs no commas between these
+		}
+	})
+	d := tableDecl{name: name}
+	if p.seesAny("STRICT", "WITHOUT ROWID") {
+		p.each(func() {
+			if p.accept("STRICT") {
+				d.strict = true
+			} else {
+				p.expect("WITHOUT ROWID")
+				d.withoutRowID = true
+			}
+		})
+	}
+	s.tables = append(s.tables, d)
+	if p.accept("PARTITION BY") {
+		s.partitions = append(s.partitions, p.partition(name))
+	}
+}
+
+// tableConstraint reads one, if one comes next.
+func (p *parser) tableConstraint(s *script, table token) bool {
+	name := p.constraintName()
+	switch at := p.peek().at; {
+	case p.accept("PRIMARY KEY"):
+		s.keys = append(s.keys, p.primaryKey(table, name))
+	case p.accept("UNIQUE"):
+		s.indexes = append(s.indexes, p.uniqueConstraint(table, name, at, p.indexParts()))
+	case p.accept("FOREIGN KEY"):
+		columns := p.columnList()
+		p.expect("REFERENCES")
+		p.references(s, table, name, columns)
+	case p.accept("CHECK"):
+		s.checks = append(s.checks, checkDecl{table, name, p.condition()})
+		p.conflictClause() // SQLite ignores it too
+	case name != "":
+		p.unexpected("write PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK here")
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *parser) constraintName() string {
+	if !p.accept("CONSTRAINT") {
+		return ""
+	}
+	return p.name("constraint").text
+}
+
+func (p *parser) primaryKey(table token, name string) keyDecl {
+	d := keyDecl{table: table, keyOptions: keyOptions{name: name}}
+	p.list(func() {
+		d.columns = append(d.columns, p.name("column"))
+		p.refuseAny([]refusal{{"COLLATE", "is not supported in a PRIMARY KEY's list", "put it in the column's own definition"}})
+		p.acceptAny("ASC", "DESC")
+		d.autoincrement = p.accept("AUTOINCREMENT")
+	})
+	d.onConflict = p.conflictClause()
+	return d
+}
+
+func (c *compiler) table(d tableDecl) {
+	id := c.declareObject(d.name, "table", len(c.catalog.Tables), limit.SchemaTables)
+	requireRoom(d.name.at, "table in the schema's history", c.catalog.addedTables, mostTables)
+	c.edit(func(c *Catalog) { c.addTable(id, d.name.text, d.tableOptions) })
+}
+
+// mostTables leaves the last number to the built-in table of names.
+const mostTables = limit.Tables - 1
+
+// addTable does nothing once concurrent versions have added as many as an operation can number.
+func (c *Catalog) addTable(id TableID, name string, options tableOptions) {
+	if c.addedTables == mostTables {
+		return
+	}
+	c.addedTables++
+	t := &Table{ID: id, Number: len(c.Tables), Name: c.takeName(name, id), catalog: c, options: options}
+	c.Tables = append(c.Tables, t)
+	c.tableNames[fold(t.Name)], c.tableIDs[id] = t, t
+}
+
+func (c *compiler) key(d keyDecl) {
+	t, at := lookUpTable(c.catalog, d.table), d.columns[0].at
+	if t.Key != nil {
+		refuse(at, "list all of its columns in one PRIMARY KEY (a, b)", "%s already has a primary key", t.Name)
+	}
+	numbers := lookUpColumns(t, d.columns)
+	requireRoom(at, "key column", len(numbers)-1, limit.KeyColumns)
+	refuseCounters(t, numbers, at, "a primary key")
+	isInteger := len(numbers) == 1 && sameName(t.Columns[numbers[0]].TypeName(), "INTEGER")
+	generates := isInteger && !t.options.withoutRowID && !d.descending
+	if d.autoincrement && !generates {
+		refuse(at, "remove AUTOINCREMENT, or make the key one INTEGER", "only an INTEGER PRIMARY KEY can be generated")
+	}
+	ids := t.ids(numbers)
+	c.editTable(t, func(t *Table) {
+		t.setKey(ids, generates)
+		t.keyOptions = d.keyOptions
+		t.options.withoutRowID = t.options.withoutRowID || isInteger && !generates
+	})
+}
+
+func (t *Table) setKey(columns []ColumnID, generates bool) {
+	t.Key, t.GeneratesKey = t.numbers(columns), generates
+	for _, number := range t.Key {
+		t.Columns[number].NotNull = true
+	}
+}
+
+func refuseCounters(t *Table, columns []int, at int, where string) {
+	for _, number := range columns {
+		if col := t.Columns[number]; col.Counter {
+			refuse(at, "make it an INTEGER", "the counter %s may not be in %s", col.Name, where)
+		}
+	}
+}
+
+// RowIDNames are SQLite's other names for a generated key, unless a column has taken them.
+var RowIDNames = []string{"rowid", "_rowid_", "oid"}
+
+// implicitKey gives a table that declares no key its rowid for one.
+func (c *compiler) implicitKey(d tableDecl) {
+	t := c.catalog.Table(d.name.text)
+	if t.Key != nil {
+		return
+	}
+	free := slices.IndexFunc(RowIDNames, func(name string) bool { return !t.HasColumn(name) })
+	if d.withoutRowID || free < 0 || len(t.Columns) == 0 {
+		refuse(d.name.at, "add one, such as id INTEGER PRIMARY KEY", "%s has no PRIMARY KEY and no rowid, so replicas could not tell which rows are the same", t.Name)
+	}
+	col := Column{Name: RowIDNames[free], Type: op.TypeInt, Implicit: true, affinity: integerAffinity}
+	col.ID, col.declared.typeName = deriveID(c.version.Op, d.name.at+1), "INTEGER"
+	c.made[col.ID] = d.name.at
+	c.editTable(t, func(t *Table) {
+		t.addColumn(col)
+		t.setKey([]ColumnID{col.ID}, true)
+	})
+}
+
+func (t *Table) hasImplicitKey() bool { return t.Columns[t.Key[0]].Implicit }
+
+// A check is a CHECK constraint.
+type check struct {
+	id   [16]byte
+	name string // or ""
+	// rules has the first wording, and then those that replaced it. A change is valid if
+	// it passes any of them, since its author may not have heard of the last.
+	rules []rule
+}
+
+func (c *check) latest() rule { return c.rules[len(c.rules)-1] }
+
+// columns lists those that any wording reads, perhaps more than once.
+func (c *check) columns() (ids []ColumnID) {
+	for _, r := range c.rules {
+		ids = append(ids, r.columns...)
+	}
+	return ids
+}
+
+type checkDecl struct {
+	table token
+	name  string
+	expr  *expr
+}
+
+func (c *compiler) check(d checkDecl) {
+	t, at := lookUpTable(c.catalog, d.table), d.expr.tokens[0].at
+	d.expr.resolve(c.catalog, t, clauseCheck)
+	if !c.isNew(t.ID) {
+		c.checkOldRows(t, t.bind(d.expr), at)
+	}
+	id := deriveID(c.version.Op, at)
+	c.made[id] = at
+	c.editTable(t, func(t *Table) {
+		if t.canCompute(d.expr) {
+			t.checks = append(t.checks, check{id, d.name, []rule{t.bind(d.expr)}})
+		}
+	})
+	checkCost(at, t.cost())
+}
+
+// checkOldRows makes sure that rows written without knowing of a CHECK pass it.
+func (c *compiler) checkOldRows(t *Table, check rule, at int) {
+	for _, p := range check.places {
+		if col := t.Columns[p.column]; !c.isNew(col.ID) {
+			refuse(at, "put the test in a policy's WITH CHECK, which judges writes from now on",
+				"a new CHECK may not read the old column %s: rows that exist, or are on their way, may break it", col.Name)
+		}
+	}
+	if !check.tolerates(&op.Change{Sets: t.withDefaults(nil)}) {
+		refuse(at, "choose a DEFAULT that passes", "rows that exist will show the default, which fails this CHECK")
+	}
+}
+
+// mentioned lists the columns that an expression names or reads, perhaps more than once.
+func (e *expr) mentioned() []ColumnID {
+	if e == nil {
+		return nil
+	}
+	ids := slices.Clone(e.columns)
+	for _, t := range e.tokens {
+		if m := e.names[t.at]; m.column != (ColumnID{}) {
+			ids = append(ids, m.column)
+		}
+	}
+	return ids
+}
+
+// canCompute reports whether the table has all that an expression needs. A concurrent
+// version may have dropped a column.
+func (t *Table) canCompute(e *expr) bool { return t.hasColumns(e.mentioned()) }
+
+// meaning is the same for two expressions just if they differ only in spacing, in the
+// case of words, and in what their columns were called.
+func (e *expr) meaning() string {
+	var b strings.Builder
+	for _, t := range e.tokens {
+		m, named := e.names[t.at]
+		switch {
+		case named:
+			b.WriteString(m.column.String() + m.role.String())
+		case t.kind == tokenWord:
+			b.WriteString(fold(t.text))
+		default:
+			b.WriteString(string(rune('0'+t.kind)) + t.text)
+		}
+		b.WriteByte(0)
+	}
+	return b.String()
+}
+
+// cost bounds the work of judging one change to t, in passes over its values.
+func (t *Table) cost() (total int) {
+	for _, check := range t.checks {
+		for _, r := range check.rules {
+			total += r.cost
+		}
+	}
+	for _, index := range t.Indexes {
+		for _, e := range index.exprs() {
+			if index.unique {
+				total += e.cost
+			}
+		}
+	}
+	for _, p := range t.Policies {
+		for _, d := range p.definitions {
+			for _, r := range []rule{d.using, d.check} {
+				if r.expr != nil {
+					total += r.cost
+				}
+			}
+		}
+	}
+	return total
+}

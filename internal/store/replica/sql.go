@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+var errNotSoleFounder = fmt.Errorf("%w: only a sole founder can change the schema with SQL; several founders sign a migration", schema.ErrForbidden)
+
+// A sqlRunner is the sandbox, and what it may ask about this device.
+type sqlRunner struct {
+	*sandbox.Box
+	key           op.Key
+	soleFounder   atomic.Bool
+	knowsFounders bool // the genesis is here; only the Replica uses this
+}
+
+// noteFounders tells the runner whether this device can sign as the founders by itself.
+func (r *Replica) noteFounders() {
+	founders, threshold := r.Ledger.Founders()
+	r.box.knowsFounders = len(founders) > 0
+	r.box.soleFounder.Store(threshold == 1 && slices.Contains(founders, r.box.key))
+}
+
+// A sqlDevice answers for one query or one draft.
+type sqlDevice struct {
+	snapshot *Snapshot
+	finder   *tables.WriteFinder // nil until it is needed
+}
+
+func (d *sqlDevice) version() sandbox.Version {
+	return sandbox.Version{Pages: d.snapshot.state.Snapshot, Catalog: d.snapshot.view.Catalog, Device: d}
+}
+
+func (d *sqlDevice) Key() op.Key { return d.snapshot.box.key }
+
+func (d *sqlDevice) MayDefine() error {
+	if !d.snapshot.box.soleFounder.Load() {
+		return errNotSoleFounder
+	}
+	return nil
+}
+
+func (d *sqlDevice) LastWrite(table schema.TableID, key []op.Value) (w sandbox.LastWrite, found bool, err error) {
+	log := d.snapshot.log
+	if d.finder == nil {
+		if d.finder, err = tables.NewWriteFinder(d.snapshot.state, log); err != nil {
+			return w, false, err
+		}
+	}
+	last, err := d.finder.Last(table, key)
+	if last.Pos == 0 {
+		return w, false, err
+	}
+	return sandbox.LastWrite{Author: log.KeyOf(log.Entry(last.Pos).Author), TimeMs: last.Time}, true, log.Err()
+}
+
+// Query runs a SELECT. If sandbox.AsksForWrites holds for it, s must come from Flush.
+func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
+	d := &sqlDevice{snapshot: s}
+	result, reads, err := s.box.Query(ctx, d.version(), st)
+	if d.finder != nil {
+		d.finder.Close()
+		reads = sandbox.Reads{} // the finder's pages are not among them
+	}
+	return result, reads, err
+}
+
+// Affects reports whether a query that made those reads may give another answer on s.
+func (s *Snapshot) Affects(reads sandbox.Reads) bool {
+	return reads.Stale(sandbox.Version{Pages: s.state.Snapshot, Catalog: s.view.Catalog})
+}
+
+// VetSchema fails if the migration to a schema would not work with these rows, or with SQLite.
+func (s *Snapshot) VetSchema(ctx context.Context, text string) error {
+	m, err := schema.Diff(s.view.Catalog, text)
+	if err != nil || m.Text == "" {
+		return err
+	}
+	d, err := s.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := d.begin(); err != nil {
+		return err
+	}
+	return d.scratch.Migrate(ctx, m.Text)
+}

@@ -1,0 +1,296 @@
+package sandbox
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A Step is a part of a transaction that becomes one operation: a schema change, or the
+// edits between two of those.
+type Step struct {
+	Schema string
+	Edits  []merge.Edit
+	// Catalog numbers the edits as the real one will, though what the steps before have
+	// made has other ids there.
+	Catalog *schema.Catalog
+}
+
+// define runs a CREATE, an ALTER or a DROP.
+func (s *Scratch) define(ctx context.Context, st Statement) error {
+	if err := s.version.Device.MayDefine(); err != nil {
+		return err
+	}
+	statements, rest := Split(st.SQL + "\n;")
+	if len(statements) != 1 || rest != "" || len(st.Params)+len(st.Named) > 0 {
+		return fmt.Errorf("%w: send one whole statement at a time, with no parameters if it changes the schema", ErrSyntax)
+	}
+	text := statements[0]
+	next, err := extend(s.catalog, text)
+	if err != nil || next == s.catalog {
+		return err
+	}
+	if err := s.refuseCopy(next); err != nil {
+		return err
+	}
+	if firstToken(text).is("ALTER") && hasWord(text, "RENAME", "DROP") {
+		if text, err = s.withDependents(ctx, text); err != nil {
+			return err
+		}
+	}
+	return s.Migrate(ctx, text)
+}
+
+// extend gives the catalog that a schema change would lead to, or c if it changes nothing.
+// The ids of new things are not those that the operation will give them.
+func extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
+	hash := c.Hash()
+	id := sha256.Sum256(append(hash[:], text...))
+	depth := uint32(math.MaxUint32/2 + len(c.Versions())) // after every real version
+	version, err := schema.Compile(c, id, depth, text)
+	if err != nil || version.IsEmpty() {
+		return c, err
+	}
+	return schema.Merge(append(c.Versions(), version)), nil
+}
+
+// Migrate adds a schema change to the transaction, if the rows and SQLite allow it.
+func (s *Scratch) Migrate(ctx context.Context, text string) error {
+	next, err := extend(s.catalog, text)
+	if err != nil {
+		return err
+	}
+	if err := checkSchema(s.catalog, next); err != nil {
+		return err
+	}
+	steps, err := s.Steps()
+	if err != nil {
+		return err
+	}
+	if err := s.own(ctx, func() error { return s.refuseUniqueOverRows(next) }); err != nil {
+		return err
+	}
+	s.done = append(steps, Step{Schema: text})
+	s.catalog, s.changes = next, &changeSet{catalog: next}
+	return nil
+}
+
+// CheckSchema fails if SQLite cannot take all of a valid schema that would found a database.
+func CheckSchema(text string) error {
+	none := schema.Merge(nil)
+	first, err := extend(none, text)
+	if err != nil {
+		return err
+	}
+	return checkSchema(none, first)
+}
+
+// checkSchema fails if SQLite cannot take something that the next catalog adds. That never
+// decides validity: it only keeps a founder from signing a view or a trigger that cannot work.
+func checkSchema(current, next *schema.Catalog) (err error) {
+	db, err := sqlite3.Open(":memory:")
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%w: the schema needs more memory than it may have (%v)", op.ErrTooLarge, r)
+		}
+		_ = db.Close()
+	}()
+	if err := fts5.Register(db); err != nil {
+		return err
+	}
+	known := slices.Concat(current.SQLite())
+	for _, d := range slices.Concat(next.SQLite()) {
+		if err := execOne(db, d.SQL); err != nil && !slices.Contains(known, d) {
+			return fmt.Errorf("%w: %s: %s", ErrSyntax, d.Name, strings.TrimPrefix(err.Error(), sqlite3.ERROR.Error()+": "))
+		}
+	}
+	return nil
+}
+
+// withDependents has SQLite carry out an ALTER TABLE on the outline. It gives the statement
+// with others that replace the views and the triggers that SQLite has rewritten.
+func (s *Scratch) withDependents(ctx context.Context, alter string) (string, error) {
+	isOurs := hasWord(alter, "CHECK", "CONSTRAINT", "FOREIGN", "UNIQUE", "DEFAULT", "NULL")
+	if isOurs || len(s.catalog.Views)+len(s.catalog.Triggers) == 0 {
+		return alter, nil
+	}
+	var before, after map[[2]string]string
+	err := s.box.withOutline(ctx, s.catalog, func(o *outline) error {
+		o.conn.swollen = true // so that it is not kept
+		return o.conn.guardedOwn(ctx, func() (err error) {
+			if before, err = o.definitions(); err != nil {
+				return err
+			}
+			// The outline spells a column's own constraints as the table's, which SQLite would not drop with it.
+			if err = execOne(o.conn.db.Conn, alter); err != nil && !strings.Contains(err.Error(), "error in table") {
+				return err
+			}
+			after, err = o.definitions()
+			return err
+		})
+	})
+	var drops, creations string
+	for _, kind := range []string{"VIEW", "TRIGGER"} {
+		for _, key := range slices.SortedFunc(maps.Keys(after), func(a, b [2]string) int { return strings.Compare(a[1], b[1]) }) {
+			changed := after[key] != before[key]
+			if t := s.catalog.Trigger(key[1]); kind == "TRIGGER" && t != nil {
+				view := [2]string{"VIEW", s.catalog.Target(t)}
+				changed = changed || after[view] != before[view]
+			}
+			if key[0] == kind && changed {
+				drops = "DROP " + kind + " " + Quote(key[1]) + ";\n" + drops
+				creations += ";\n" + after[key]
+			}
+		}
+	}
+	return drops + alter + "\n" + creations, err
+}
+
+// refuseUniqueOverRows refuses a new UNIQUE for which a row already has a value. That row
+// was written without claiming it, so it would be hidden.
+func (s *Scratch) refuseUniqueOverRows(next *schema.Catalog) error {
+	for _, t := range next.Tables {
+		old := s.catalog.TableByID(t.ID)
+		for _, u := range t.Uniques {
+			if old == nil || slices.ContainsFunc(old.Uniques, func(each schema.Unique) bool { return each.ID == u.ID }) {
+				continue
+			}
+			found, err := s.hasValue(old, t, &u)
+			if err != nil {
+				return err
+			}
+			if found {
+				return fmt.Errorf("%w: %s cannot gain a UNIQUE on columns that have values, since other devices may be writing the same ones; "+
+					"add a new column, make that UNIQUE, and copy the values with UPDATE", schema.ErrConstraint, t.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// hasValue reports whether any row of a table has a value for a Unique of its next state.
+func (s *Scratch) hasValue(old, next *schema.Table, u *schema.Unique) (found bool, err error) {
+	if err := s.reshape(); err != nil {
+		return false, err
+	}
+	var list []string
+	for _, n := range u.Columns {
+		if was := old.ColumnByID(next.Columns[n].ID); was >= 0 {
+			list = append(list, Quote(old.Columns[was].Name))
+		} else {
+			list = append(list, literal(next.Columns[n].Default))
+		}
+	}
+	stmt, _, err := s.conn.db.Prepare("SELECT " + strings.Join(list, ", ") + " FROM main." + Quote(old.Name))
+	if err != nil {
+		return false, err
+	}
+	row := make([]op.Value, len(next.Columns))
+	for !found && stmt.Step() {
+		for i, n := range u.Columns {
+			row[n] = Column(stmt, i)
+		}
+		_, found = u.Value(nil, row)
+	}
+	return found, stmt.Close()
+}
+
+// copyName matches what migration tools, and people, add to a table's name to name its copy.
+var copyName = regexp.MustCompile(`^_*(alembic_)?(new|old|tmp|temp|copy|backup|bak)(_push)?_*[0-9]*$`)
+
+// refuseCopy refuses to drop a table that has been copied. Tools change a table by copying
+// it, dropping it and renaming the copy. Here that would discard its policies, and all that
+// other devices have written to it and this one has not yet seen.
+func (s *Scratch) refuseCopy(next *schema.Catalog) error {
+	for _, t := range s.catalog.Tables {
+		if next.TableByID(t.ID) != nil {
+			continue
+		}
+		for _, newer := range s.catalog.Tables[t.Number+1:] {
+			a, b := strings.ToLower(t.Name), strings.ToLower(newer.Name)
+			isNamedAsCopy := strings.Contains(a, b) && copyName.MatchString(strings.Replace(a, b, "", 1)) ||
+				strings.Contains(b, a) && copyName.MatchString(strings.Replace(b, a, "", 1))
+			if isNamedAsCopy || s.copies[[2]schema.TableID{t.ID, newer.ID}] {
+				return fmt.Errorf("%w: %s seems to be a copy of %s, and dropping that would discard its policies and what other devices are writing to it; "+
+					"change it in place, with ALTER TABLE and ADD COLUMN, DROP COLUMN, RENAME, ALTER COLUMN or ALTER CHECK; "+
+					"if you do mean to drop it, rename it first, and drop it in another transaction", ErrSyntax, newer.Name, t.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// reshape brings the fork's tables up to the transaction's schema. It waits for the next
+// statement that uses them, since often there is none.
+func (s *Scratch) reshape() error {
+	if s.shaped == s.catalog {
+		return nil
+	}
+	c, from, to := s.conn, s.shaped, s.catalog
+	c.swollen, s.spoiled = true, true
+	err := errors.Join(c.dropDerived(), c.db.Enforce(false))
+	shapes, fills := map[schema.TableID]*Shape{}, map[schema.TableID]string{}
+	for _, old := range from.Tables {
+		shape, wanted := shapeOf(from, old), Shape{}
+		if t := to.TableByID(old.ID); t != nil {
+			wanted = shapeOf(to, t)
+			if err == nil && !shape.keepsRows(&wanted) {
+				fills[t.ID], err = c.setAside(old, t)
+			}
+		}
+		if err == nil {
+			err = shape.shed(c.db.Conn, &wanted)
+		}
+		shapes[old.ID] = &shape
+	}
+	for _, t := range to.Tables {
+		if shapes[t.ID] == nil {
+			shapes[t.ID] = new(Shape)
+		}
+		var filling error
+		if err == nil {
+			err = shapes[t.ID].Complete(c.db.Conn, to, t, func() { filling = c.db.Exec(fills[t.ID]) })
+			err = errors.Join(err, filling)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c.catalog, c.derived = to, to
+	if err := errors.Join(c.db.Enforce(true), c.createEach(to)); err != nil {
+		return err
+	}
+	s.shaped, s.spoiled = to, false
+	return nil
+}
+
+// setAside copies a table's rows, and gives the script that puts them into its next state.
+func (c *conn) setAside(old, next *schema.Table) (fill string, err error) {
+	var sources, targets []string
+	for i, column := range next.Columns {
+		value := literal(column.Default)
+		if was := old.ColumnByID(column.ID); was >= 0 {
+			value = "+" + Quote(old.Columns[was].Name)
+		}
+		sources, targets = append(sources, fmt.Sprintf("%s AS c%d", value, i)), append(targets, Quote(column.Name))
+	}
+	aside := "main._tw_aside_" + old.ID.String()
+	fill = fmt.Sprintf("INSERT INTO main.%s (%s) SELECT * FROM %s; DROP TABLE %[3]s", Quote(next.Name), strings.Join(targets, ", "), aside)
+	return fill, c.db.Exec(fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM main.%s", aside, strings.Join(sources, ", "), Quote(old.Name)))
+}

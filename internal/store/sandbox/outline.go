@@ -1,0 +1,186 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+// An outline is an empty SQLite database that has just an app's schema, as the app wrote
+// it. It answers for sqlite_master and the pragmas, where the real tables would show what
+// the engine has added.
+type outline struct {
+	conn *conn
+	hash [32]byte
+}
+
+func newOutline(ctx context.Context, store *pages.Store, catalog *schema.Catalog) (*outline, error) {
+	c, err := dial(store, false)
+	if err != nil {
+		return nil, err
+	}
+	c.isOutline = true
+	o := &outline{c, catalog.Hash()}
+	err = c.guardedOwn(ctx, func() error {
+		for _, d := range slices.Concat(catalog.SQLite()) {
+			if err := execOne(c.db.Conn, d.SQL); err != nil && !errors.Is(err, sqlite3.ERROR) {
+				return err
+			}
+		}
+		return c.db.Enforce(true)
+	})
+	if err != nil {
+		o.close()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *outline) close() {
+	if o != nil {
+		_ = o.conn.db.Close()
+	}
+}
+
+// withOutline lends f the outline of a catalog. The Box keeps the last that was used.
+func (b *Box) withOutline(ctx context.Context, catalog *schema.Catalog, f func(*outline) error) (err error) {
+	var o *outline
+	select {
+	case o = <-b.outline:
+	default:
+	}
+	if o == nil || o.hash != catalog.Hash() {
+		o.close()
+		if o, err = newOutline(ctx, b.queries.store, catalog); err != nil {
+			return err
+		}
+	}
+	err = f(o)
+	if o.conn.broken || o.conn.swollen || b.queries.isClosed() {
+		o.close()
+		return err
+	}
+	select {
+	case b.outline <- o:
+	default:
+		o.close()
+	}
+	return err
+}
+
+var (
+	// describingPragmas take the name of a table or an index, or nothing.
+	describingPragmas = strings.Fields(`collation_list compile_options database_list foreign_key_check foreign_key_list function_list
+		index_info index_list index_xinfo table_info table_list table_xinfo`)
+	// fixedPragmas may be read, or set to the value that they have.
+	fixedPragmas = strings.Fields(`application_id case_sensitive_like defer_foreign_keys encoding foreign_keys ignore_check_constraints
+		legacy_alter_table query_only read_uncommitted recursive_triggers user_version`)
+	// tuningPragmas change no answer, so setting one does nothing.
+	tuningPragmas = strings.Fields(`analysis_limit auto_vacuum busy_timeout cache_size journal_mode journal_size_limit locking_mode mmap_size
+		optimize page_size synchronous temp_store wal_autocheckpoint wal_checkpoint`)
+
+	errMixedOutline = fmt.Errorf("%w: sqlite_master and the pragmas can only be read, in a statement that uses no other table", schema.ErrForbidden)
+)
+
+// asksForOutline reports whether a statement is a pragma, or names one or sqlite_master as a table.
+func asksForOutline(sql string) bool {
+	if !containsFold(sql, "pragma") && !containsFold(sql, "sqlite_") {
+		return false
+	}
+	for t := range tokens(sql) {
+		name := strings.ToLower(t.name())
+		pragma, isPragma := strings.CutPrefix(name, "pragma_")
+		isPragma = isPragma && (slices.Contains(describingPragmas, pragma) || slices.Contains(fixedPragmas, pragma))
+		if t.isName() && (isPragma || name == "sqlite_master" || name == "sqlite_schema") {
+			return true
+		}
+	}
+	return KindOf(sql) == Pragma
+}
+
+func containsFold(s, lower string) bool { return strings.Contains(strings.ToLower(s), lower) }
+
+// A pragma is a PRAGMA statement's name and argument, in lowercase.
+type pragma struct{ name, argument string }
+
+func parsePragma(sql string) (p pragma) {
+	ts := slices.DeleteFunc(slices.Collect(tokens(sql)), func(t token) bool { return t.is(";", "=", "(", ")") })[1:]
+	if len(ts) > 2 && ts[1].is(".") {
+		ts = ts[2:]
+	}
+	for i, t := range ts {
+		if i == 0 {
+			p.name = strings.ToLower(t.name())
+		} else {
+			p.argument += strings.ToLower(t.name())
+		}
+	}
+	return p
+}
+
+func (p pragma) isOn() bool  { return slices.Contains([]string{"1", "on", "true", "yes"}, p.argument) }
+func (p pragma) isOff() bool { return slices.Contains([]string{"0", "off", "false", "no"}, p.argument) }
+
+// describeSchema runs a statement for which asksForOutline holds.
+func (b *Box) describeSchema(ctx context.Context, v Version, st Statement) (Result, error) {
+	result := Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}
+	if KindOf(st.SQL) == Pragma {
+		p := parsePragma(st.SQL)
+		isFixed := slices.Contains(fixedPragmas, p.name)
+		switch {
+		case slices.Contains(describingPragmas, p.name) || isFixed && p.argument == "":
+		case slices.Contains(tuningPragmas, p.name):
+			return result, nil
+		case p.name == "foreign_keys":
+			result.Tally.wantsNoActions = !p.isOn()
+			return result, nil
+		case isFixed && (p.isOff() || p.name == "defer_foreign_keys" || p.argument == "utf-8"):
+			return result, nil
+		default:
+			return Result{}, fmt.Errorf("%w: this PRAGMA %.40s is not supported: only those that describe the schema are; keep a version number in a table", schema.ErrForbidden, p.name)
+		}
+	}
+	err := b.withOutline(ctx, v.Catalog, func(o *outline) error {
+		o.conn.catalog, o.conn.device = v.Catalog, v.Device
+		defer func() { o.conn.device = nil }()
+		return o.conn.query(ctx, st, &result)
+	})
+	return result, err
+}
+
+// authorizeOutline is authorize for an outline, whose tables are empty and so must not be read.
+func authorizeOutline(action sqlite3.AuthorizerActionCode, name string) error {
+	name = strings.ToLower(name)
+	switch action {
+	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION:
+		return nil
+	case sqlite3.AUTH_PRAGMA:
+		if slices.Contains(describingPragmas, name) || slices.Contains(fixedPragmas, name) {
+			return nil
+		}
+	case sqlite3.AUTH_READ:
+		if strings.HasPrefix(name, "sqlite_") || strings.HasPrefix(name, "pragma_") || strings.HasPrefix(name, "json_") {
+			return nil
+		}
+	}
+	return errMixedOutline
+}
+
+// definitions gives the text of each view and trigger, by its kind and name.
+func (o *outline) definitions() (texts map[[2]string]string, err error) {
+	var result Result
+	err = o.conn.runOwn(&result, "SELECT upper(type), name, sql FROM sqlite_master WHERE type IN ('view', 'trigger')")
+	texts = map[[2]string]string{}
+	for _, row := range result.Rows {
+		texts[[2]string{row[0].Text(), row[1].Text()}] = row[2].Text()
+	}
+	return texts, err
+}

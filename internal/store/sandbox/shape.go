@@ -1,0 +1,155 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A Shape is what a SQLite database has of one table. The zero Shape is nothing.
+//
+// To bring a database up to a catalog, call Shed for every table that it has, and then
+// Complete for every table of the catalog. Foreign keys and CHECKs must be off.
+type Shape struct {
+	Name      string
+	Body      string
+	Rows      []string // see schema.Stored
+	Indexes   []schema.StoredIndex
+	FullTexts []schema.Definition
+}
+
+func shapeOf(c *schema.Catalog, t *schema.Table) Shape {
+	stored := t.Stored()
+	shape := Shape{Name: t.Name, Body: stored.Body, Rows: stored.Shape, Indexes: stored.Indexes}
+	for _, f := range c.FullTexts {
+		if f.Table == t.ID {
+			shape.FullTexts = append(shape.FullTexts, c.StoredFullText(f))
+		}
+	}
+	return shape
+}
+
+// keepsRows reports whether a table of the wanted shape can read the rows as they are.
+func (s *Shape) keepsRows(wanted *Shape) bool {
+	return len(wanted.Rows) >= len(s.Rows) && slices.Equal(wanted.Rows[:len(s.Rows)], s.Rows)
+}
+
+// Drop removes the table, if there is one.
+func (s *Shape) Drop(db *sqlite3.Conn) error { return s.shed(db, &Shape{}) }
+
+// Shed drops what the catalog's table t does not want, and frees the names that it does
+// not need. If the rows cannot stay as they are, it drops the whole table.
+func (s *Shape) Shed(db *sqlite3.Conn, c *schema.Catalog, t *schema.Table) error {
+	wanted := shapeOf(c, t)
+	return s.shed(db, &wanted)
+}
+
+func (s *Shape) shed(db *sqlite3.Conn, wanted *Shape) error {
+	if s.Name == "" {
+		return nil
+	}
+	var script []string
+	keepsRows := s.keepsRows(wanted)
+	s.FullTexts = slices.DeleteFunc(s.FullTexts, func(f schema.Definition) bool {
+		stale := !keepsRows || !slices.Contains(wanted.FullTexts, f)
+		if stale {
+			script = append(script, schema.DropFullText(f.Name))
+		}
+		return stale
+	})
+	s.Indexes = slices.DeleteFunc(s.Indexes, func(ix schema.StoredIndex) bool {
+		stale := keepsRows && !slices.ContainsFunc(wanted.Indexes, ix.HasEntriesOf)
+		if stale {
+			script = append(script, "DROP INDEX IF EXISTS main."+Quote(ix.Name))
+		}
+		return stale
+	})
+	switch {
+	case !keepsRows:
+		script = append(script, "DROP TABLE main."+Quote(s.Name))
+		*s = Shape{}
+	case s.Name != wanted.Name:
+		script = append(script, s.rename("_tw_renamed_"+s.Name))
+	}
+	return db.Exec(strings.Join(script, ";\n"))
+}
+
+// rename leaves other tables' references alone, since Complete spells those anew.
+func (s *Shape) rename(name string) string {
+	script := fmt.Sprintf("PRAGMA legacy_alter_table=ON; ALTER TABLE main.%s RENAME TO %s; PRAGMA legacy_alter_table=OFF", Quote(s.Name), Quote(name))
+	s.Name, s.Body = name, ""
+	return script
+}
+
+// Complete makes what the database lacks of the catalog's table t. If it has to create
+// the table, it calls fill before it makes the indexes.
+func (s *Shape) Complete(db *sqlite3.Conn, c *schema.Catalog, t *schema.Table, fill func()) error {
+	wanted := shapeOf(c, t)
+	var err error
+	switch {
+	case s.Name == "":
+		if err = db.Exec(createTable(db, t)); err == nil {
+			fill()
+		}
+	case s.Name != t.Name:
+		err = errors.Join(db.Exec(s.rename(t.Name)), s.redefine(db, t, &wanted))
+	case s.Body != wanted.Body:
+		err = s.redefine(db, t, &wanted)
+	}
+	for _, ix := range wanted.Indexes {
+		if err == nil && !slices.ContainsFunc(s.Indexes, ix.HasEntriesOf) {
+			err = execUnlessRefused(db, ix.SQL, "")
+		}
+	}
+	for _, f := range wanted.FullTexts {
+		if err == nil && !slices.Contains(s.FullTexts, f) {
+			err = execUnlessRefused(db, f.SQL, schema.DropFullText(f.Name))
+		}
+	}
+	*s = wanted
+	return err
+}
+
+// createTable spells the whole definition if this SQLite takes it. The writer of a schema
+// has checked that its own does, but a valid schema must never stop another replica.
+func createTable(db *sqlite3.Conn, t *schema.Table) string {
+	stored := t.Stored()
+	probe, _, err := db.Prepare("CREATE TABLE _tw_probe " + stored.Body)
+	_ = probe.Close()
+	if errors.Is(err, sqlite3.ERROR) {
+		stored.Body = stored.BareBody
+	}
+	return "CREATE TABLE " + Quote(t.Name) + " " + stored.Body
+}
+
+// execUnlessRefused creates something that a replica can do without, for the same reason.
+func execUnlessRefused(db *sqlite3.Conn, script, undo string) error {
+	err := db.Exec(script)
+	if errors.Is(err, sqlite3.ERROR) {
+		return db.Exec(undo)
+	}
+	return err
+}
+
+// redefine changes the text of a table and of its indexes, and no rows. This is what
+// ALTER TABLE does inside, without its limits. Creating a view then tells every connection
+// that the schema has changed.
+func (s *Shape) redefine(db *sqlite3.Conn, t *schema.Table, wanted *Shape) error {
+	script := "PRAGMA writable_schema=ON;\n"
+	set := func(name, sql string) {
+		script += fmt.Sprintf("UPDATE main.sqlite_schema SET sql = %s WHERE type <> 'trigger' AND name = %s;\n", literal(op.Text(sql)), literal(op.Text(name)))
+	}
+	set(t.Name, createTable(db, t))
+	for _, ix := range wanted.Indexes {
+		if slices.ContainsFunc(s.Indexes, ix.HasEntriesOf) {
+			set(ix.Name, ix.SQL)
+		}
+	}
+	return db.Exec(script + "PRAGMA writable_schema=RESET; CREATE VIEW main._tw_touch AS SELECT 1; DROP VIEW main._tw_touch")
+}
