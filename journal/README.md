@@ -64,5 +64,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs found by someone who wrote none of the code
+- [first-benchmarks.md](first-benchmarks.md): what the first version measured, commit by commit
+- [a-harsher-lab.md](a-harsher-lab.md): benchmarks that can show a collapse, and the second baseline
 - [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine
 - [lossy-link.md](lossy-link.md): a lossy link for 1,000 replicas on one machine

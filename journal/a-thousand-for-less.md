@@ -72,7 +72,7 @@ One run on 1,000 replicas, at 69d4ec4, gave 398 bytes, and 83 MB on the median r
 the 64 was a third slower, and saturated. Its replicas fell up to 28 s behind and took 144 MB, and a few that stalled elsewhere passed 100 too.
 **CPU was 136 µs, no better than the 123 before,** so the gain above is not confirmed there. The machines were not the same ones, and `verify_us` was 41 against 37.5.
 And those who lag name parents that everyone else must look up by name and read from the disk, which was 6 to 8% of two healthy replicas' profiles. The stand-in has no such writers.
-That commit also had a fault that held pushes back on healthy links ([the benchmarks](../docs/benchmarks.md#the-main-job)), which may have hidden the gain.
+That commit also had a fault that held pushes back on healthy links ([the benchmarks](first-benchmarks.md#the-main-job)), which may have hidden the gain.
 
 ## What is still missed
 

@@ -86,4 +86,4 @@ Figures here are single runs.
   verified. A replica that stalled for a second filled its pool with new pushes that it could not use yet, and dropped
   the old operations that it had asked for, ten thousand a second. Nothing smaller showed it. Pushes now get half the pool
   (2bbea37), a slow peer cannot hold the head (d986667), and a full pool stops the asking instead of dropping the
-  answers (4f0cf65). [The benchmarks](../docs/benchmarks.md#on-separate-machines) say how far that got.
+  answers (4f0cf65). [The benchmarks](first-benchmarks.md#on-separate-machines) say how far that got.

@@ -62,7 +62,7 @@ partition, a pause, and a clock three hours fast. They do not exercise `full-dis
 
 **On 1,000 replicas,** 50 of them liars, all 950 honest ones had one hash 20.5 s after a partition healed, and every answer was right. That is
 the benchmark's own check, at d6dcb6e, with real processes and lossy links on one machine, which can carry only 100 writes a second at that size.
-At the peak rate it has been tried on 100 replicas with this code, and on 1,000 only with [earlier code](../docs/benchmarks.md).
+At the peak rate it has been tried on 100 replicas with this code, and on 1,000 only with [earlier code](first-benchmarks.md).
 
 `tidewatch-lab sim chaos` passed seeds 1 to 10,000 at d6dcb6e, and the slowest converged in 22 s. Failures among those same seeds
 guided earlier fixes, so a fresh seed may still miss the 30 s. None has broken a safety promise.

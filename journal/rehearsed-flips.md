@@ -34,7 +34,7 @@ a parcel that waits at the head of a feed is how gossip recognises a missing anc
 peers saw before, and within a round trip nearly all that they send descends from the barrier anyway.
 
 The longest write fell from 613 ms (705 at worst) to 111 (129) at 1M, and from 815 to 142 (159) at 12M, and the revocation takes about as
-long as it did. [The benchmarks](../docs/benchmarks.md#the-guards) have the runs.
+long as it did. [The benchmarks](first-benchmarks.md#the-guards) have the runs.
 
 ## What it costs, and what bounds that
 

@@ -19,6 +19,7 @@ import (
 	"tidewatch.example/tidewatch/lab/bench"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/history"
+	"tidewatch.example/tidewatch/lab/results"
 )
 
 // errReported ends the program with a failure that has been printed already.
@@ -33,7 +34,7 @@ func main() {
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	benchmarks.AddCommand(fieldCommand(), overloadCommand(), crowdCommand(), rejoinCommand(), backlogCommand(),
 		stormCommand(), equivocateCommand(), hostileCommand(), historyCommand())
-	root.AddCommand(benchmarks, reportCommand(), pastCommand(), simCommand())
+	root.AddCommand(benchmarks, reportCommand(), pastCommand(), publishCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -103,6 +104,25 @@ as the replica of a coordinator of every group, ready for "tidewatch serve --dir
 		}
 		_, err = cluster.NewReplica(cluster.Seat{Dir: dirs[0], Signer: past.Device(0)}, cluster.Program{})
 		return err
+	}
+	return cmd
+}
+
+func publishCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "publish", Args: cobra.NoArgs,
+		Short: "Write the table and the charts of docs/benchmarks.md from the results in docs/results"}
+	docs := cmd.Flags().String("docs", "docs", "the folder of documents")
+	list := cmd.Flags().Bool("list", false, "only print the command that makes each result on one machine")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if !*list {
+			return results.Publish(*docs)
+		}
+		for _, row := range results.Rows {
+			if row.Args != "" {
+				fmt.Println(os.Args[0], "bench", row.Args, "--repeat 3 --save", filepath.Join(*docs, "results", row.Name+".json"))
+			}
+		}
+		return nil
 	}
 	return cmd
 }
