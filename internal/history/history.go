@@ -111,6 +111,8 @@ type Entry struct {
 	Kind   op.Kind
 	// Size is the length of its rest, rounded up to a power of two.
 	Size int
+	// Leftover is set if it is cancelled and has no wanted descendant, so that it is not offered to peers.
+	Leftover bool
 }
 
 // Entry describes the operation at i. It is zero if there is none.

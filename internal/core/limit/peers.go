@@ -1,0 +1,55 @@
+package limit
+
+import "time"
+
+// These are all the tunables of the packages under internal/sync. Like those in quota.go they
+// are local: each may delay an operation or close a link, and none judges an operation.
+
+// Opening a list.
+const (
+	ExactChains    = 1024            // a reader with no more chains than this sends their tips, and does not guess
+	LandmarkGap    = 2048            // a reader asks for closer landmarks if its place lies between two that are further apart
+	LeadIn         = 3072            // the most entries with which a guessed list opens before that place
+	QuietAfter     = 2 * time.Second // a list with nothing new for so long sends the hash of its heads
+	PassedPatience = 3 * time.Second // an unwanted operation waits so long for a descendant, and its list is then opened again
+)
+
+// Sending.
+const (
+	ListBatch      = 24                     // entries that are worth a frame of their own
+	ListDelay      = 100 * time.Millisecond // fewer wait until the link has been silent for so long
+	PushShare      = 32                     // a relay pushes at most one in so many of a list's operations
+	PushAge        = 100 * time.Millisecond // and only those that it admitted this lately
+	SendQueueBytes = 256 << 10              // a link with so much unsent gets no more records
+	ScanBatch      = 16_384                 // operations that one list may look at in one step
+)
+
+// Pulling.
+const (
+	OwedBytes   = 6 << 10   // any link may owe this much, which is about 16 operations
+	OwedFactor  = 4         // and so many times what it delivers in its quickest answer time
+	HedgeFactor = 2         // a link is asked for what another owes once that has taken so many of its own answer times
+	PushBytes   = 32 << 10  // a link may push this much ahead of the reader's credit
+	LinkBytes   = 256 << 10 // memory for what a link owes, and for its records that wait
+	EarnedPool  = 24 << 20  // more of it, which the links share by what they deliver
+)
+
+// Admitting.
+const (
+	AdmitBatch   = 2048                   // operations in one call of the engine's Admit
+	HeadPatience = 500 * time.Millisecond // a list's first missing entry waits so long for a parent that is not on the list
+	DoubtTime    = 10 * time.Second       // after a link's record has failed, its others are checked one by one for so long
+	AsideBytes   = 8 << 20                // memory for unwanted operations that wait for a descendant
+	BackfillIDs  = 8192                   // ids that one backward fetch remembers on its way down
+	Accounts     = 1024                   // keys whose debts outlast their links
+)
+
+// What a peer may cost.
+var (
+	// WastedOps is operations that a key makes us check in vain. A spoilt one counts as 64.
+	WastedOps = Rate{32_768, 1024}
+	// OldReads is lookups and reads of the log for one key. A member's burst grows by thrice the log's length.
+	OldReads = Rate{262_144, 16_384}
+	// Openings is how often a reader asks for the list of one link.
+	Openings = Rate{4, 0.5}
+)

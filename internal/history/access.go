@@ -1,0 +1,76 @@
+package history
+
+import (
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// This file answers the sync protocol's questions about what to take, and who may read.
+
+// DB is the database's id.
+func (h *History) DB() op.ID { return h.ledger.DB() }
+
+// Nonce is that of the genesis, which only a device that has been let in can know.
+func (h *History) Nonce() (nonce [16]byte) {
+	if genesis, err := h.log.Op(1); err == nil {
+		nonce = genesis.Body.(op.Genesis).Nonce
+	}
+	return nonce
+}
+
+// Generation changes whenever Follows or Access may have.
+func (h *History) Generation() uint64 { return h.ledger.Generation() }
+
+// Revivals changes whenever a leftover comes back into the history.
+func (h *History) Revivals() uint64 { return 0 }
+
+// Accepting is false once the database has moved to rules that this build lacks.
+func (h *History) Accepting() bool { return true }
+
+// Follows is the groups that the replica wants, unless it wants all that it may read.
+func (h *History) Follows() (groups []string, all bool) { return nil, true }
+
+// Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
+func (h *History) Wanted(o *op.Op) bool { return h.ledger.Live(o) }
+
+// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
+func (h *History) CheckSigners(o *op.Op) error { return h.ledger.CheckSigners(o) }
+
+// Live reports whether the operation at i is not cancelled, as of the last save.
+func (h *History) Live(i Index) bool {
+	p := h.PosOf(i)
+	return p == 0 || !h.ledger.Cancelled().Has(p)
+}
+
+// Access is what a peer may read.
+type Access struct {
+	Member bool
+	// It may read the root, and these groups or else all of them.
+	Groups []string
+	All    bool
+	// Until is the last operation that it may read, or zero if there is no last. A key that is
+	// not a member and has no Until may read nothing.
+	Until  Index
+	Reason string // why it may not read, or not to the end
+}
+
+// Access says what a peer may read, given the highest rules number that it has and any
+// credentials that it has shown.
+func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) Access {
+	access := h.ledger.Access(peer)
+	if access.Member || credentials != nil && h.ledger.CheckCredentials(peer, credentials) == nil {
+		return Access{Member: true, All: true}
+	}
+	return Access{All: true, Until: h.IndexOf(access.Until), Reason: access.Reason}
+}
+
+// Credentials is the full forms of the operations that made this device's grants, in causal order.
+func (h *History) Credentials() (encoded [][]byte) {
+	for _, p := range h.ledger.Credentials(h.own) {
+		o, err := h.log.Op(p)
+		if err != nil {
+			return nil // the log remembers, and fails its next save
+		}
+		encoded = append(encoded, o.Encode())
+	}
+	return encoded
+}

@@ -1,0 +1,157 @@
+// Package backfill fetches the ancestors of an operation backwards, by their ids.
+//
+// A list cannot bring an ancestor that it has passed, or left out. That happens to a cancelled
+// operation whose wanted descendant came too late to keep it, and to one whose name stood for
+// another branch. Whatever one honest replica has built on, all must take, so there is no limit
+// on how many are fetched. Memory is bounded all the same: on the way down a Walk remembers
+// only the ids at the bottom of each answer, and it asks for the answer again on the way up.
+package backfill
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Walk fetches some missing operations, and all that they need, from one link. It takes only
+// what hashes lead to from those, so the link can add nothing of its own.
+type Walk struct {
+	history   dag.Reader
+	partition string // every ancestor is in this partition or the root
+
+	// levels has ids that are missing. Those of each level are ancestors of the level before.
+	levels [][]op.ID
+	// segment has what is still to be tried of the last answer, children before parents.
+	segment []op.Verified
+	// blocked has those of the segment that lack a parent, and below has the parents that lack in turn.
+	blocked map[op.ID]bool
+	below   []op.ID
+}
+
+// New starts a walk for the missing parents of an operation in that partition.
+func New(history dag.Reader, partition string, missing []op.ID) *Walk {
+	return &Walk{history: history, partition: partition, levels: [][]op.ID{missing}}
+}
+
+// Done reports whether all that was missing is held.
+func (w *Walk) Done() bool { return len(w.levels) == 0 }
+
+// Request is what to ask for next, or nil if the last answer is not used up.
+func (w *Walk) Request() *wire.WantAncestors {
+	if w.Done() || w.blocked != nil {
+		return nil
+	}
+	return &wire.WantAncestors{IDs: w.levels[len(w.levels)-1]}
+}
+
+// OnAncestors takes the answer to the last Request, and reports whether anything in it was of use.
+// An error shows that the link lied.
+func (w *Walk) OnAncestors(m *wire.Ancestors, verify func([]*op.Op) []op.Verified) (useful bool, err error) {
+	if w.Request() == nil {
+		return false, nil
+	}
+	linked := map[op.ID]bool{}
+	for _, id := range w.levels[len(w.levels)-1] {
+		linked[id] = true
+	}
+	var ops []*op.Op
+	size := 0
+	for i, encoded := range m.Ops {
+		size += len(encoded)
+		if i > 0 && size > wire.AncestorsBytes {
+			return false, errors.New("too many bytes of ancestors")
+		}
+		o, err := op.Skim(encoded)
+		if err != nil {
+			return false, fmt.Errorf("an ancestor: %w", err)
+		}
+		if !linked[o.ID] {
+			continue
+		}
+		if o.Partition != "" && o.Partition != w.partition {
+			return false, errors.New("an ancestor is in another group")
+		}
+		ops = append(ops, o)
+		for _, parent := range o.Parents {
+			linked[parent] = true
+		}
+	}
+	w.segment, w.blocked = verify(ops), map[op.ID]bool{}
+	if slices.Contains(w.segment, op.Verified{}) {
+		return false, fmt.Errorf("an ancestor: %w", op.ErrSignature)
+	}
+	return len(ops) > 0, nil
+}
+
+// Climb admits those of the last answer whose parents are held. If admit fails, Climb returns its
+// error, and a later call goes on from there.
+func (w *Walk) Climb(admit func(v op.Verified, parents []dag.Index) error) error {
+	if w.blocked == nil {
+		return nil
+	}
+	for ; len(w.segment) > 0; w.segment = w.segment[:len(w.segment)-1] {
+		earliest := w.segment[len(w.segment)-1]
+		parents, complete := w.parentsOf(earliest.Op())
+		if !complete {
+			w.blocked[earliest.Op().ID] = true
+		} else if err := admit(earliest, parents); err != nil {
+			return err
+		}
+	}
+	if len(w.below) > 0 {
+		w.descend(w.below)
+	}
+	w.segment, w.blocked, w.below = nil, nil, nil
+	w.dropHeld()
+	return nil
+}
+
+// parentsOf finds an operation's parents, and notes in below those that must be asked for.
+func (w *Walk) parentsOf(o *op.Op) (parents []dag.Index, complete bool) {
+	for _, id := range o.Parents {
+		if w.blocked[id] {
+			continue
+		}
+		if i := w.history.Find(id); i != 0 {
+			parents = append(parents, i)
+		} else if len(w.below) < wire.MaxWanted {
+			w.below = append(w.below, id)
+			w.blocked[id] = true
+		}
+	}
+	return parents, len(parents) == len(o.Parents)
+}
+
+// descend adds a level. If that makes too many ids, it forgets every other level between the
+// first and the last. Those are found again by going down from the level before.
+func (w *Walk) descend(ids []op.ID) {
+	total := len(ids)
+	for _, level := range w.levels {
+		total += len(level)
+	}
+	if total > limit.BackfillIDs {
+		var kept [][]op.ID
+		for i := 0; i < len(w.levels); i += 2 {
+			kept = append(kept, w.levels[i])
+		}
+		w.levels = kept
+	}
+	w.levels = append(w.levels, ids)
+}
+
+// dropHeld goes up to the lowest level of which something is still missing.
+func (w *Walk) dropHeld() {
+	for !w.Done() {
+		last := &w.levels[len(w.levels)-1]
+		*last = slices.DeleteFunc(*last, func(id op.ID) bool { return w.history.Find(id) != 0 })
+		if len(*last) > 0 {
+			return
+		}
+		w.levels = w.levels[:len(w.levels)-1]
+	}
+}

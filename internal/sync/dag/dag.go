@@ -1,0 +1,64 @@
+// Package dag says what the sync protocol needs of a replica's history. Package history is the
+// real one, and tests give the protocol a lighter.
+package dag
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
+)
+
+type (
+	// An Index is an operation's place in the order of admitting, from 1. Zero means none.
+	Index = history.Index
+	// A Chain numbers one key's operations in one partition, from 0.
+	Chain = history.Author
+	// An Entry describes an operation.
+	Entry = history.Entry
+)
+
+// A Reader looks things up in a history. The methods are those of history.History.
+type Reader interface {
+	// DB is the database's id.
+	DB() op.ID
+	// Len is the Index of the last operation.
+	Len() Index
+	// Saved is the greatest Index up to which every operation is durable.
+	Saved() Index
+
+	Entry(i Index) Entry
+	ID(i Index) op.ID
+	AppendIDs(ids []op.ID, of []Index) []op.ID
+	Record(spare []Index, i Index) (history.Record, error)
+	Op(i Index) (*op.Op, error)
+	// Live reports whether the operation at i is not cancelled.
+	Live(i Index) bool
+	// Find is dear for an id that is old or missing.
+	Find(id op.ID) Index
+	// Heads lists the operations that have no child in their own partition, leftovers apart.
+	Heads() []Index
+
+	// Authors is the number of chains.
+	Authors() int
+	AuthorIn(key op.Key, partition string) (Chain, bool)
+	KeyOf(c Chain) op.Key
+	PartitionOf(c Chain) string
+	Top(c Chain) uint32
+	At(c Chain, seq uint32) Index
+	Forked(c Chain) bool
+	Tips(c Chain) []Index
+	Ancestor(i Index, seq uint32) Index
+}
+
+// A Writer is a history that takes in operations.
+type Writer interface {
+	Reader
+	// Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
+	Wanted(o *op.Op) bool
+	// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
+	CheckSigners(o *op.Op) error
+	// Admit validates an operation, wanted or not, and returns its Index. An error that wraps
+	// ledger.ErrInvalid is a verdict. After any other, the operation may be offered again.
+	Admit(now time.Time, v op.Verified, parents []Index, how history.Arrival) (Index, error)
+}

@@ -1,0 +1,45 @@
+// Package engine is the sync protocol, as a state machine. It does no I/O and reads no clock, and
+// no result depends on the timing of a goroutine, so the same code runs on real links and in the
+// simulator. "Peer messages" in docs/protocol.md specifies what it sends.
+//
+// # From a write to its being readable elsewhere
+//
+// Every replica keeps one list: the operations that it has admitted, in that order, which is a
+// causal order. Each link is told of each operation on the list, in an entry of about six bytes.
+//
+//  1. A device saves a write, which then joins its list. Its feeds announce it on every link,
+//     and push its bytes along with the entry (packages feed and push).
+//  2. A peer finds the parents, which are given as distances back in the list. It works out the
+//     id, checks the signature in a batch with others, and has the history validate the
+//     operation (package pending). The operation then joins the peer's own list.
+//  3. The peer pushes it on to some of its links, and only announces it to the rest. Those that
+//     lack it pull it from whichever link answers soonest, and ask another if that one is late
+//     (packages missing and fetch). So it spreads, with no routes and no trees.
+//  4. Once half of a replica's links have listed the operation, the history saves and shows it.
+//     The replica's next credit acknowledges it.
+//
+// A backlog is only a longer list. When a link opens, the two ends find where the list should
+// start (package reconcile), and from then on there is one mode.
+//
+// # Two laws
+//
+// Falling behind makes a replica cheaper, for itself and for its peers. A list runs only as far
+// as its reader gives credit, and credit follows what the reader has settled. So a slow replica
+// is told less, and its backlog comes in large batches.
+//
+// A peer's claims affect only its own link. Credit and memory are earned by operations that were
+// admitted, never by what was announced. A link that stalls is hedged against, one that wastes
+// work has to wait (package score), and one that provably lies is closed.
+//
+// # The caller's duties
+//
+// On one goroutine at a time, together with the history, the caller takes steps:
+//
+//	Connect, Receive and Disconnect, for what has happened since the last step
+//	Admit
+//	Flush, and send what it returns
+//
+// It takes one when frames have come, when the history has saved something, at Deadline, and at
+// once if Admit has more to do. It chooses the least time between steps: longer ones make larger
+// batches, and so trade delay for processor time.
+package engine

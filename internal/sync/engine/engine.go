@@ -1,0 +1,253 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/pending"
+	"tidewatch.example/tidewatch/internal/sync/push"
+	"tidewatch.example/tidewatch/internal/sync/ring"
+	"tidewatch.example/tidewatch/internal/sync/score"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// History is what an Engine needs of a replica. The methods are those of history.History.
+type History interface {
+	dag.Writer
+	// Widespread is told when half the links have listed an operation.
+	Widespread(i dag.Index)
+
+	// Generation changes whenever Follows or Access may have.
+	Generation() uint64
+	// Revivals changes whenever a leftover comes back into the history.
+	Revivals() uint64
+	// Accepting is false once the database has moved to rules that this build lacks.
+	Accepting() bool
+	// Follows is the groups that the replica wants, ascending, unless it wants all that it may read.
+	Follows() (groups []string, all bool)
+	// Access says what a peer may read, given its rules number and any credentials that it has shown.
+	Access(peer op.Key, rules uint64, credentials []op.Verified) history.Access
+	// Credentials is the full forms of the operations that made this device's grants.
+	Credentials() [][]byte
+	// Nonce is that of the genesis.
+	Nonce() [16]byte
+}
+
+// Config is an Engine's fixed setting.
+type Config struct {
+	Key    op.Key   // this device's
+	Seed   [32]byte // secret, and the only source of randomness
+	Logger *slog.Logger
+	// Verify, if set, replaces op.Verifier, so that simulated replicas can share its answers.
+	// It is called on the caller's goroutine.
+	Verify func([]*op.Op) []op.Verified
+}
+
+// A LinkID is the caller's name for a link. It is never used again.
+type LinkID uint64
+
+// A Peer is the far end of a link.
+type Peer struct {
+	Key     op.Key
+	Dialled bool // this device made the call
+}
+
+// ErrMisbehaved marks the closing of a link that no honest peer could be at the end of.
+var ErrMisbehaved = errors.New("peer misbehaved")
+
+// An Engine is one replica's side of all its links.
+type Engine struct {
+	config  Config
+	history History
+	random  *rand.Rand
+	decoder wire.Decoder
+
+	directory *names.Directory
+	table     *missing.Table
+	young     push.Tracker
+	feeds     feed.Source
+	reader    fetch.Reader
+	pool      *pending.Pool
+	accounts  score.Book
+
+	links []*link // oldest first
+	byID  map[LinkID]*link
+	inUse missing.Links
+
+	// These are the history's state when the Engine last looked.
+	observed             dag.Index
+	generation, revivals uint64
+	follows              wire.Scope
+	// barriers has the operations that may change who can read, and are not saved yet.
+	barriers ring.Ring[dag.Index]
+
+	outputs  []Output
+	refusals []Output // for links that there was no room for
+	deadline time.Time
+	counts   counts
+}
+
+// New makes an engine with no links.
+func New(config Config, h History) *Engine {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	e := &Engine{
+		config: config, history: h, random: rand.New(rand.NewChaCha8(config.Seed)),
+		directory: names.NewDirectory(h), table: missing.NewTable(), byID: map[LinkID]*link{},
+		observed: h.Len(), generation: h.Generation(), revivals: h.Revivals(), follows: followed(h),
+	}
+	e.feeds = feed.Source{History: h, Young: &e.young, Horizon: h.Len()}
+	e.reader = fetch.Reader{History: h, Table: e.table, OnListed: e.onListed}
+	e.pool = pending.NewPool(pending.Config{
+		History: h, Table: e.table, Directory: e.directory, Verify: verifierFor(config), OnAdmitted: e.onAdmitted,
+	})
+	return e
+}
+
+// verifierFor checks a backlog's signatures on other cores, and a few on the caller's.
+func verifierFor(config Config) func([]*op.Op) func() []op.Verified {
+	const worthAGoroutine = 128
+	verifier := new(op.Verifier)
+	return func(ops []*op.Op) func() []op.Verified {
+		switch {
+		case config.Verify != nil:
+			return func() []op.Verified { return config.Verify(ops) }
+		case len(ops) >= worthAGoroutine:
+			return verifier.Start(ops)
+		}
+		return func() []op.Verified { return verifier.Verify(ops) }
+	}
+}
+
+// Connect adds an authenticated link.
+func (e *Engine) Connect(now time.Time, id LinkID, peer Peer) {
+	e.deadline = now
+	if len(e.links) == missing.MaxLinks {
+		e.refusals = append(e.refusals, Output{Link: id, Drop: fmt.Errorf("this replica has %d links already", len(e.links))})
+		return
+	}
+	e.observe(now)
+	var number missing.Link
+	for e.inUse.Has(number) {
+		number++
+	}
+	e.inUse.Add(number)
+	l := e.newLink(id, number, peer)
+	e.links = append(e.links, l)
+	e.byID[id] = l
+}
+
+// Disconnect forgets a link, and what came by it and was not admitted.
+func (e *Engine) Disconnect(now time.Time, id LinkID) {
+	l := e.byID[id]
+	if l == nil {
+		return
+	}
+	l.charge(now)
+	e.pool.Remove(l.source)
+	e.reader.Remove(l.list)
+	e.inUse.Remove(l.number)
+	e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
+	delete(e.byID, id)
+}
+
+// Receive takes in one frame from a link. It does not keep frame.
+func (e *Engine) Receive(now time.Time, id LinkID, frame []byte) {
+	l := e.byID[id]
+	if l == nil || l.closing != nil {
+		return
+	}
+	e.observe(now)
+	e.deadline = now
+	for m, err := range e.decoder.Messages(frame) {
+		if err == nil {
+			err = l.receive(now, m)
+		}
+		if err != nil {
+			l.blame(err)
+			return
+		}
+	}
+}
+
+// Admit verifies what has come, and hands it to the history. It does a bounded amount of work,
+// and reports whether more could be done at once.
+func (e *Engine) Admit(now time.Time) (more bool) {
+	e.observe(now)
+	return e.history.Accepting() && e.pool.Admit(now)
+}
+
+// Deadline is when the next step is due if nothing happens, which may have passed. It is zero if
+// there is nothing to do.
+func (e *Engine) Deadline() time.Time { return e.deadline }
+
+// wakeBy brings the deadline forward.
+func (e *Engine) wakeBy(t time.Time) {
+	if e.deadline.IsZero() || t.Before(e.deadline) {
+		e.deadline = t
+	}
+}
+
+// observe takes in what the history has gained other than from peers, and any change in who may read.
+func (e *Engine) observe(now time.Time) {
+	e.directory.Update()
+	e.observeOwn(now, e.history.Len())
+	if generation := e.history.Generation(); generation != e.generation {
+		e.generation = generation
+		e.reviewAccess()
+	}
+	// A revocation takes effect when it is saved. Until then, what follows it might be for
+	// fewer eyes than we know.
+	for e.barriers.Len() > 0 && *e.barriers.Front() <= e.history.Saved() {
+		e.barriers.Pop()
+	}
+	e.feeds.Horizon = e.observed
+	if e.barriers.Len() > 0 {
+		e.feeds.Horizon = *e.barriers.Front()
+	}
+}
+
+// observeOwn takes in the own writes and the imports, up to that index. They are saved already.
+func (e *Engine) observeOwn(now time.Time, upTo dag.Index) {
+	const mostPushed = 1024 // of a large import
+	for i := max(e.observed, upTo-min(upTo, mostPushed)) + 1; i <= upTo; i++ {
+		e.young.Add(now, i, 0, missing.Links{}, missing.MaxLinks)
+	}
+	e.observed = upTo
+}
+
+func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missing.Links) {
+	e.observeOwn(now, i-1)
+	e.observed = i
+	entry := e.history.Entry(i)
+	if entry.Kind == op.KindRevocation || entry.Kind == op.KindWithdrawal || entry.Kind == op.KindSchema {
+		e.barriers.Push(i)
+	}
+	e.directory.Update()
+	listers := 0
+	for _, l := range e.links {
+		if l.shared != nil && l.shared.Has(entry.Author) {
+			listers++
+		}
+	}
+	if e.young.Add(now, i, hops, listed, listers) {
+		e.history.Widespread(i)
+	}
+}
+
+func (e *Engine) onListed(i dag.Index, by missing.Link) {
+	if e.young.Listed(i, by) {
+		e.history.Widespread(i)
+	}
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// An Output is a frame to send on a link, or the reason to close it.
+type Output struct {
+	Link  LinkID
+	Frame []byte // may be empty
+	// Earned is how many more bytes the link may be read at full speed, since it brought what
+	// was asked for.
+	Earned int
+	// Drop, if set, is why the link must be closed. The Engine has forgotten it already.
+	Drop error
+}
+
+// tick is how often the Engine looks at what only time can change, while there is any such thing.
+const tick = 25 * time.Millisecond
+
+// Flush returns what to send, which is valid until the next call. It asks queued how many of a
+// link's bytes have yet to be taken by its socket.
+func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
+	e.deadline = time.Time{}
+	e.outputs = append(e.outputs[:0], e.refusals...)
+	e.refusals = nil
+	e.observe(now)
+	for _, l := range e.links {
+		l.review(now)
+	}
+	e.reader.Pull(now)
+	for _, l := range e.links {
+		if l.closing == nil {
+			l.fill(now, queued(l.id))
+		}
+	}
+	for _, l := range e.links {
+		e.outputs = l.appendOutputs(e.outputs, now)
+	}
+	for _, output := range e.outputs {
+		if output.Drop != nil {
+			e.counts.dropped++
+			e.Disconnect(now, output.Link)
+			e.wakeBy(now.Add(tick)) // others may be asked for what it owed
+		}
+	}
+	if e.history.Accepting() && e.pool.Ready() > 0 || e.pool.Waiting() || e.barriers.Len() > 0 {
+		e.wakeBy(now.Add(tick))
+	}
+	return e.outputs
+}
+
+// review settles a link's accounts, and decides whether to read from it.
+func (l *link) review(now time.Time) {
+	if l.source.Fault != nil {
+		l.blame(l.source.Fault)
+	}
+	l.charge(now)
+	_, inDebt := l.inDebt(now)
+	l.list.Paused = inDebt || l.closing != nil || !l.engine.history.Accepting()
+	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
+	l.reviewList(now)
+}
+
+// uselessAfter is how long a pull may go unanswered before another peer would be better. It is
+// longer than a reader waits for its turn on a full uplink.
+const uselessAfter = 30 * time.Second
+
+// mostQueuedBytes is how much of our requests and credit a peer may leave unread.
+const mostQueuedBytes = 4 << 20
+
+// fill puts together what a link is sent in this step: control first, then entries, then records.
+func (l *link) fill(now time.Time, queued int) {
+	if queued > mostQueuedBytes {
+		l.close(errors.New("the peer does not read"))
+		return
+	}
+	if l.pong != nil {
+		l.out.add(l.pong)
+		l.pong = nil
+	}
+	l.sendRequests(now)
+	if inDebt, _ := l.inDebt(now); l.greeted() && !inDebt {
+		l.serve(now, limit.SendQueueBytes-queued)
+	}
+	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
+	if l.list.Waiting() {
+		l.engine.wakeBy(now.Add(tick))
+	}
+	if l.list.Unacknowledged() {
+		l.engine.wakeBy(now.Add(limit.ListDelay))
+	}
+}
+
+// serve sends the peer what it reads, in about that many bytes.
+func (l *link) serve(now time.Time, room int) {
+	if room <= 0 {
+		l.engine.wakeBy(now.Add(tick))
+		return
+	}
+	l.answerRequests(now)
+	l.sendAnswers(room)
+	l.sendEntries(now, room == limit.SendQueueBytes)
+	l.sendQuiet(now)
+	if l.feed.Owes() {
+		l.engine.wakeBy(now)
+	}
+}
+
+func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
+	if l.closing != nil {
+		return append(outputs, Output{Link: l.id, Drop: l.closing})
+	}
+	earned := 2 * l.earned // for the headers, and for the next frame
+	l.earned = 0
+	for _, frame := range l.out.take(now) {
+		outputs = append(outputs, Output{Link: l.id, Frame: frame, Earned: earned})
+		earned = 0
+	}
+	if earned > 0 {
+		outputs = append(outputs, Output{Link: l.id, Earned: earned})
+	}
+	return outputs
+}
+
+// An outbox gathers a link's messages until the next Flush, and cuts them into frames.
+type outbox struct {
+	bytes  []byte
+	start  int // of the last frame in bytes
+	frames [][]byte
+	spare  []byte    // the bytes that the last take returned
+	sentAt time.Time // when that last returned anything
+}
+
+func (o *outbox) size() int { return len(o.bytes) }
+
+func (o *outbox) add(m wire.Message) { o.set(m.Append(o.bytes)) }
+
+// set takes bytes with more messages appended, which must fit in one frame.
+func (o *outbox) set(bytes []byte) {
+	if len(bytes)-o.start > limit.FrameBytes {
+		o.frames = append(o.frames, bytes[o.start:len(o.bytes)])
+		o.start = len(o.bytes)
+	}
+	o.bytes = bytes
+}
+
+// take returns the frames, and empties the outbox.
+func (o *outbox) take(now time.Time) [][]byte {
+	const mostKept = 16 << 10 // by a link that has stopped sending much
+	if len(o.bytes) == 0 {
+		if cap(o.bytes)+cap(o.spare) > mostKept {
+			o.bytes, o.spare, o.frames = nil, nil, nil
+		}
+		return nil
+	}
+	frames := append(o.frames, o.bytes[o.start:])
+	*o = outbox{bytes: o.spare[:0], spare: o.bytes, frames: frames[:0], sentAt: now}
+	return frames
+}

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/score"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A link is the two conversations with one peer.
+type link struct {
+	engine *Engine
+	id     LinkID
+	number missing.Link
+	peer   Peer
+	// hello is the peer's, and is zero until it has come.
+	hello   wire.Hello
+	account *score.Account
+	permit  permit
+
+	sending // in which the peer is the reader
+	reading // in which it is the sender
+
+	out     outbox
+	pong    *wire.Pong // to be sent
+	earned  int        // see Output.Earned
+	useless bool       // it is in debt, or has long left a pull unanswered
+	closing error      // the reason to close it, at the next Flush
+}
+
+func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
+	l := &link{engine: e, id: id, number: number, peer: peer, account: e.accounts.Account(peer.Key)}
+	for i := range l.salt {
+		l.salt[i] = e.random.Uint64()
+	}
+	l.wants = wire.Everything
+	l.list = e.reader.Add(number, &l.salt)
+	l.source = e.pool.Add(l.list)
+	l.judge()
+	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
+	l.out.add(&wire.Follow{Scope: e.follows})
+	l.opener.Open()
+	return l
+}
+
+// greeted reports whether the peer's Hello has come.
+func (l *link) greeted() bool { return l.feed != nil }
+
+// receive handles one message. An error is the peer's fault.
+func (l *link) receive(now time.Time, m wire.Message) error {
+	if hello, ok := m.(*wire.Hello); ok || !l.greeted() {
+		return l.onHello(hello)
+	}
+	switch m := m.(type) {
+	case *wire.Ping:
+		l.pong = &wire.Pong{Nonce: m.Nonce}
+	case *wire.Pong:
+	case *wire.Follow, *wire.Locate, *wire.Open, *wire.Tips, *wire.Credentials,
+		*wire.Credit, *wire.Pull, *wire.PullFull, *wire.Identify, *wire.WantAncestors:
+		return l.fromReader(now, m)
+	default:
+		return l.fromSender(now, m)
+	}
+	return nil
+}
+
+func (l *link) onHello(m *wire.Hello) error {
+	if m == nil || l.greeted() {
+		return errors.New("a link must start with one greeting")
+	}
+	l.hello = *m
+	l.feed = feed.New(&l.engine.feeds, l.number, m.Salt)
+	if m.Version < wire.Version {
+		l.close(fmt.Errorf("the peer speaks wire version %d, and this build only %d", m.Version, wire.Version))
+	}
+	l.judge()
+	return nil
+}
+
+// close has the link closed at the next Flush.
+func (l *link) close(reason error) {
+	if l.closing == nil {
+		l.closing = reason
+	}
+}
+
+// blame closes the link for a lie.
+func (l *link) blame(lie error) {
+	if l.closing == nil {
+		l.account.Lied = true
+		l.engine.counts.blame(lie)
+		l.close(fmt.Errorf("%w: %w", ErrMisbehaved, lie))
+	}
+}
+
+// readRate is how much of the log the peer may have us read. A member may need all of it, and
+// lists it all back as it gets it.
+func (l *link) readRate() limit.Rate {
+	rate := limit.OldReads
+	if l.permit.allowed() {
+		rate.Burst += 3 * float64(l.engine.history.Len())
+	}
+	return rate
+}
+
+// charge puts the work that the link has caused on its key's account.
+func (l *link) charge(now time.Time) {
+	reads := l.list.TakeReads()
+	if l.greeted() {
+		reads += l.feed.TakeReads()
+	}
+	l.spendReads(now, reads)
+	l.account.Waste.Spend(now, limit.WastedOps, float64(l.source.Waste))
+	l.source.Waste = 0
+}
+
+func (l *link) spendReads(now time.Time, reads int) {
+	l.account.Reads.Spend(now, l.readRate(), float64(reads))
+}
+
+// inDebt reports whether the peer must wait before it is served, and before it is read from.
+func (l *link) inDebt(now time.Time) (asReader, asSender bool) {
+	readsPaid, wastePaid := l.account.Reads.PaidAt(l.readRate()), l.account.Waste.PaidAt(limit.WastedOps)
+	for _, paid := range []time.Time{readsPaid, wastePaid} {
+		if paid.After(now) {
+			l.engine.wakeBy(paid)
+		}
+	}
+	asReader = readsPaid.After(now)
+	return asReader, asReader || wastePaid.After(now)
+}

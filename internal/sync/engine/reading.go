@@ -1,0 +1,236 @@
+package engine
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/pending"
+	"tidewatch.example/tidewatch/internal/sync/push"
+	"tidewatch.example/tidewatch/internal/sync/reconcile"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// reading is a link's state as the reader of a list.
+type reading struct {
+	salt   wire.Salt
+	opener reconcile.Opener
+	list   *fetch.List
+	source *pending.Source
+	// shared is the part of the list's scope that the peer may follow, or nil if no list is open.
+	shared *names.View
+
+	started  bool        // some list has been opened
+	caughtUp bool        // and all that the peer had then has been held
+	ours     []wire.Name // operations of this device's key that the peer had, and that may not be held here
+
+	refusal       string // why the peer will not let us read, or only so far
+	refused       bool   // it has opened no list
+	provedInsider bool   // its refusal showed that it has read the genesis
+	showedOurs    bool   // we have shown it our credentials
+
+	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
+	quietAt   time.Time
+	unequal   [2]uint64     // the last two sums that differed
+	reopenLag time.Duration // a random part of the wait before a stranded list is opened again
+}
+
+// entryBytes is about what an entry takes on the link.
+const entryBytes = 8
+
+// fromSender handles a message of the peer's as the sender.
+func (l *link) fromSender(now time.Time, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Refuse:
+		return l.onRefuse(m)
+	case *wire.Landmarks:
+		return l.opener.OnLandmarks(l.readerSampler(l.engine.directory.Within(wire.Everything)), m)
+	case *wire.Start:
+		return l.onStart(m)
+	case *wire.Again:
+		l.voidList()
+		l.opener.Open()
+	case *wire.Entries:
+		l.quiet = nil
+		l.earned += entryBytes * len(m.Entries)
+		return l.list.OnEntries(now, m)
+	case *wire.Level:
+		return l.list.OnLevel()
+	case *wire.Catalog:
+		l.source.OnCatalog(m)
+	case *wire.Push:
+		return l.onPush(m)
+	case *wire.Answer:
+		l.earned += len(m.Record)
+		d, err := l.list.OnAnswer(now, false)
+		if err != nil {
+			return err
+		}
+		return l.source.OnRecord(d, m.Record, push.Pulled)
+	case *wire.Full:
+		l.earned += len(m.Op)
+		d, err := l.list.OnAnswer(now, true)
+		if err != nil {
+			return err
+		}
+		return l.source.OnFull(d, m.Op)
+	case *wire.Skip:
+		return l.list.OnSkip(now, m.Count)
+	case *wire.IDs:
+		return l.list.OnIDs(m)
+	case *wire.Ancestors:
+		for _, encoded := range m.Ops {
+			l.earned += len(encoded)
+		}
+		return l.source.OnAncestors(now, m)
+	case *wire.Quiet:
+		l.quiet, l.quietAt = &wire.Quiet{Sum: m.Sum}, now
+	}
+	return nil
+}
+
+func (l *link) readerSampler(view *names.View) reconcile.Sampler {
+	return reconcile.Sampler{History: l.engine.history, View: view, Salt: &l.salt}
+}
+
+func (l *link) voidList() {
+	l.source.Void()
+	l.list.Void()
+	l.shared, l.quiet = nil, nil
+}
+
+func (l *link) onRefuse(m *wire.Refuse) error {
+	if err := l.opener.OnRefuse(); err != nil {
+		return err
+	}
+	e := l.engine
+	l.voidList()
+	l.refused, l.refusal = true, m.Reason
+	if m.Reason == "" {
+		l.refusal = "no reason was given"
+	}
+	l.provedInsider = e.history.Len() > 0 && m.Proof == e.insiderProof(l.peer.Key, e.config.Key)
+	if !l.showedOurs {
+		e.config.Logger.Warn("a peer will not let this device read", "peer", l.peer.Key.Short(), "reason", m.Reason)
+	}
+	return nil
+}
+
+func (l *link) onStart(m *wire.Start) error {
+	guessed, err := l.opener.OnStart()
+	if err != nil {
+		return err
+	}
+	l.voidList()
+	if err := l.list.Start(m.First, l.engine.directory.Within(m.Scope), guessed); err != nil {
+		return err
+	}
+	l.updateShared()
+	l.started, l.refused, l.refusal, l.ours = true, false, m.Notice, m.Yours
+	l.source.WrongStart = false
+	l.reopenLag = time.Duration(l.engine.random.Int64N(int64(limit.PassedPatience)))
+	return nil
+}
+
+// updateShared narrows the list's scope to what the peer may follow. A peer asks for all that it
+// may read, and offers all that it has, so its own word is often wider than the truth.
+func (l *link) updateShared() {
+	l.shared = l.list.View()
+	if l.shared != nil && l.permit.member {
+		l.shared = l.engine.directory.Within(l.shared.Scope().Intersect(l.permit.scope))
+	}
+}
+
+func (l *link) onPush(m *wire.Push) error {
+	l.earned += len(m.Record)
+	d, err := l.list.OnPush(m)
+	if err != nil || d.Op == nil {
+		return err
+	}
+	hops := m.Hops
+	if hops == 1 && !l.isPeers(d.Name) {
+		hops = 2
+	}
+	return l.source.OnRecord(d, m.Record, min(hops, push.Pulled-1))
+}
+
+// isPeers reports whether a name could be that of an operation by the peer's own key.
+func (l *link) isPeers(name wire.Name) bool {
+	for chain := range l.list.View().Matches(name) {
+		if l.engine.history.KeyOf(chain) == l.peer.Key {
+			return true
+		}
+	}
+	return name.Seq == 1
+}
+
+// reviewList decides whether the list must be opened again.
+func (l *link) reviewList(now time.Time) {
+	l.caughtUp = l.caughtUp || l.list.CaughtUp()
+	if l.source.WrongStart {
+		l.opener.OpenExactly()
+	}
+	// An honest sender lists an unwanted operation only with a descendant, once it knows what we
+	// know. If none has come, it has dropped the operation since, or we want it by now.
+	if passedAt, stranded := l.list.Stranded(); stranded && !l.source.Backfilling() {
+		if due := passedAt.Add(limit.PassedPatience + l.reopenLag); due.After(now) {
+			l.engine.wakeBy(due)
+		} else {
+			l.opener.Open()
+		}
+	}
+	if l.quiet != nil && l.shared != nil && l.list.Drained() {
+		l.compareHeads(now)
+	}
+}
+
+// compareHeads opens the list again if two quiet replicas differ. It first leaves time for the
+// peer to list back anything that we have just sent it.
+func (l *link) compareHeads(now time.Time) {
+	if due := l.quietAt.Add(limit.QuietAfter / 2); due.After(now) {
+		l.engine.wakeBy(due)
+		return
+	}
+	sums := [2]uint64{l.quiet.Sum, l.readerSampler(l.shared).HeadsSum()}
+	l.quiet = nil
+	l.spendReads(now, openingReads/4)
+	if sums[0] != sums[1] && sums != l.unequal {
+		l.unequal = sums
+		l.opener.Open()
+	}
+}
+
+// tipsBytesPerWaste is how many bytes of a request for a list cost as much as checking one operation.
+const tipsBytesPerWaste = 32
+
+// sendRequests sends all that we ask of the peer, but credit.
+func (l *link) sendRequests(now time.Time) {
+	out := &l.out
+	l.showCredentials()
+	out.set(l.list.AppendPulls(out.bytes))
+	if l.list.Paused {
+		return
+	}
+	out.set(l.list.AppendIdentify(out.bytes))
+	out.set(l.source.AppendRequest(out.bytes, now))
+
+	if !l.opener.Busy() {
+		at, wanted := l.opener.DueAt()
+		if !wanted {
+			return
+		}
+		if at.After(now) {
+			l.engine.wakeBy(at)
+			return
+		}
+		l.engine.counts.openings++
+	}
+	var readable *names.View // our samples tell of what we hold, so they are only for members
+	if l.permit.member {
+		readable = l.engine.directory.Within(l.permit.scope)
+	}
+	request := l.opener.Append(nil, now, l.readerSampler(readable))
+	l.source.Waste += len(request) / tipsBytesPerWaste
+	out.set(append(out.bytes, request...))
+}

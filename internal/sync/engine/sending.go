@@ -1,0 +1,240 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/reconcile"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// sending is a link's state as the sender of a list.
+type sending struct {
+	feed  *feed.Feed // nil until the peer's Hello has come
+	wants wire.Scope // as the peer last said
+
+	credentials      []op.Verified // that made the peer a member here
+	credentialsShown bool
+
+	// answered is set once the peer has had a Start or a Refuse that no Again has followed.
+	answered bool
+	// These requests are waiting. A peer has one of each open at a time.
+	request   wire.Message // a Locate, an Open or the last part of Tips
+	tips      *reconcile.Holdings
+	identify  *wire.Run
+	ancestors []op.ID
+
+	listedAt  time.Time // when the list last had something new
+	quietSent bool      // since then
+}
+
+// openingReads is what it costs to open a list, most of it for finding the heads.
+const openingReads = 4096
+
+// fromReader handles a message of the peer's as the reader.
+func (l *link) fromReader(now time.Time, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Follow:
+		if !m.Scope.Equal(l.wants) {
+			l.wants = m.Scope
+			l.sendAgain()
+		}
+	case *wire.Locate:
+		l.request = &wire.Locate{Samples: m.Samples}
+	case *wire.Open:
+		l.request = &wire.Open{Position: m.Position}
+	case *wire.Tips:
+		l.onTips(now, m)
+	case *wire.Credentials:
+		return l.onCredentials(m)
+	case *wire.Credit:
+		return l.feed.OnCredit(m)
+	case *wire.Pull:
+		l.earned += 4 * len(m.Runs)
+		for _, run := range m.Runs {
+			if err := l.feed.OnPull(run, false); err != nil {
+				return err
+			}
+		}
+	case *wire.PullFull:
+		return l.feed.OnPull(wire.Run{First: m.Entry, Count: 1}, true)
+	case *wire.Identify:
+		run := m.Run
+		l.identify = &run
+	case *wire.WantAncestors:
+		l.ancestors = m.IDs
+	}
+	return nil
+}
+
+// view is what the peer's list would cover if it began now.
+func (l *link) view() *names.View {
+	return l.engine.directory.Within(l.permit.scope.Intersect(l.wants))
+}
+
+// readable is the last operation that the peer may have now.
+func (l *link) readable() dag.Index {
+	if l.permit.until != 0 {
+		return min(l.permit.until, l.engine.feeds.Horizon)
+	}
+	return l.engine.feeds.Horizon
+}
+
+func (l *link) senderSampler() reconcile.Sampler {
+	return reconcile.Sampler{History: l.engine.history, View: l.view(), Salt: &l.hello.Salt}
+}
+
+func (l *link) onTips(now time.Time, m *wire.Tips) {
+	if l.tips == nil {
+		l.tips = reconcile.NewHoldings(l.engine.history)
+	}
+	// Leaving tips out only makes the list longer.
+	if inDebt, _ := l.inDebt(now); l.permit.allowed() && !inDebt {
+		l.tips.Add(l.senderSampler(), m.Samples)
+		l.spendReads(now, len(m.Samples))
+	}
+	if m.Last {
+		l.request = &wire.Tips{Last: true}
+	}
+}
+
+// sendAgain voids the peer's list, and has it ask for another.
+func (l *link) sendAgain() {
+	if l.answered {
+		l.feed.Stop()
+		l.out.add(new(wire.Again))
+		l.answered = false
+	}
+}
+
+// answerRequests answers all that the peer is waiting for but its pulls.
+func (l *link) answerRequests(now time.Time) {
+	if l.request != nil {
+		l.spendReads(now, openingReads)
+		l.answerOpening(now)
+	}
+	if l.identify != nil {
+		answer, err := l.feed.Identify(*l.identify)
+		l.identify = nil
+		if err != nil {
+			l.blame(err)
+		} else if answer != nil {
+			l.out.add(answer)
+		}
+	}
+	if l.ancestors != nil {
+		l.answerAncestors()
+	}
+}
+
+func (l *link) answerOpening(now time.Time) {
+	e := l.engine
+	request, tips := l.request, l.tips
+	l.request, l.tips = nil, nil
+	if !l.permit.allowed() {
+		l.out.add(&wire.Refuse{Reason: l.permit.reason, Proof: e.insiderProof(e.config.Key, l.peer.Key)})
+		l.answered = true
+		return
+	}
+	sampler := l.senderSampler()
+	terms := feed.Terms{View: sampler.View, Until: l.permit.until}
+	switch request := request.(type) {
+	case *wire.Locate:
+		l.out.add(sampler.Landmarks(request, l.readable()))
+		return
+	case *wire.Open:
+		terms.From = reconcile.StartFor(e.history, request.Position, l.readable())
+	case *wire.Tips:
+		terms.From, terms.Held = tips.First(sampler), tips
+	}
+	start := wire.Start{First: l.feed.Start(terms), Scope: sampler.View.Scope()}
+	if terms.Until != 0 {
+		start.Notice = l.permit.reason
+	}
+	start.Yours = l.tipsOfPeer(sampler.View)
+	l.out.add(&start)
+	l.answered, l.listedAt, l.quietSent = true, now, false
+}
+
+// tipsOfPeer names the last operation of each of the peer's own chains.
+func (l *link) tipsOfPeer(view *names.View) (tips []wire.Name) {
+	h := l.engine.history
+	for _, partition := range view.Partitions() {
+		chain, found := h.AuthorIn(l.peer.Key, partition)
+		if !found || len(tips) > wire.MaxGroups {
+			continue
+		}
+		tip := h.At(chain, h.Top(chain))
+		if entry := h.Entry(tip); tip <= l.readable() && !entry.Leftover {
+			tips = append(tips, view.Name(&entry))
+		}
+	}
+	return tips
+}
+
+func (l *link) answerAncestors() {
+	ids := l.ancestors
+	l.ancestors = nil
+	if !l.permit.allowed() {
+		ids = nil
+	}
+	answer, err := l.feed.Ancestors(ids, l.view(), l.readable())
+	if err != nil {
+		l.close(fmt.Errorf("reading the log for a peer: %w", err))
+		return
+	}
+	l.out.add(answer)
+}
+
+// sendEntries announces what is new on the list. A few entries wait for company, unless a frame
+// is going anyway or the link has been silent.
+func (l *link) sendEntries(now time.Time, mayPush bool) {
+	before := l.feed.Announced()
+	for budget := limit.ScanBatch; ; {
+		budget -= l.feed.Scan(now, budget, mayPush)
+		due := l.out.size() > 0 || l.feed.Pressing() || now.Sub(l.out.sentAt) >= limit.ListDelay
+		if !l.feed.Waiting() || !due {
+			break
+		}
+		l.out.set(l.feed.AppendBatch(l.out.bytes))
+	}
+	if l.feed.Announced() != before {
+		l.listedAt, l.quietSent = now, false
+	}
+	if l.feed.Waiting() {
+		l.engine.wakeBy(l.out.sentAt.Add(limit.ListDelay))
+	}
+	if l.feed.CanScan() {
+		l.engine.wakeBy(now)
+	}
+}
+
+// sendAnswers answers pulls until the frame has that size.
+func (l *link) sendAnswers(size int) {
+	for l.feed.Owes() && l.out.size() < size {
+		frame, err := l.feed.AppendAnswer(l.out.bytes)
+		l.out.set(frame)
+		if err != nil {
+			l.close(fmt.Errorf("reading the log for a peer: %w", err))
+			return
+		}
+	}
+}
+
+// sendQuiet sends the hash of the heads, once the list has had nothing new for a while.
+func (l *link) sendQuiet(now time.Time) {
+	if l.quietSent || !l.feed.Live() || l.permit.until != 0 {
+		return
+	}
+	if due := l.listedAt.Add(limit.QuietAfter); due.After(now) {
+		l.engine.wakeBy(due)
+		return
+	}
+	l.out.add(&wire.Quiet{Sum: l.senderSampler().HeadsSum()})
+	l.quietSent = true
+}

@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A PeerStatus is how syncing with one peer stands.
+type PeerStatus struct {
+	Link   LinkID
+	Key    op.Key
+	Rules  uint64 // the highest rules number that it has, or zero if it has not said yet
+	Member bool   // it may read here
+
+	Started  bool       // it has opened a list for us
+	Reads    wire.Scope // the partitions that this list covers, and that the peer follows
+	Refusal  string     // why it will not let us read, or only so far
+	CaughtUp bool       // we have held all that it had at some time on this link
+	Behind   int        // about how many of its operations we lack, by its own word
+	Fetched  uint64     // operations admitted from it
+	HasOwn   bool       // it had operations of this device's key that we still lack
+	Useless  bool       // another peer would serve us better
+
+	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
+	Acked dag.Index
+	Scope wire.Scope
+}
+
+// Peers describes every link.
+func (e *Engine) Peers() []PeerStatus {
+	peers := make([]PeerStatus, len(e.links))
+	for i, l := range e.links {
+		peers[i] = l.status()
+	}
+	return peers
+}
+
+func (l *link) status() PeerStatus {
+	status := PeerStatus{
+		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member,
+		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.list.CaughtUp(),
+		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
+		Useless: l.refusal != "" || l.useless,
+	}
+	if l.shared != nil {
+		status.Reads = l.shared.Scope()
+	}
+	if l.greeted() {
+		if view, upTo := l.feed.Acked(); view != nil {
+			status.Acked, status.Scope = upTo, view.Scope()
+		}
+	}
+	return status
+}
+
+// hasOurs reports whether the peer had operations of this device's key that are not held here.
+func (l *link) hasOurs() bool {
+	if len(l.ours) == 0 {
+		return false
+	}
+	l.engine.directory.Update()
+	all := l.engine.directory.Within(wire.Everything)
+	for len(l.ours) > 0 && all.Find(l.ours[0]) != 0 {
+		l.ours = l.ours[1:]
+	}
+	return len(l.ours) > 0
+}
+
+// AckedBy lists the linked peers that have said that they saved the operation at i.
+func (e *Engine) AckedBy(i dag.Index) (keys []op.Key) {
+	entry := e.history.Entry(i)
+	if i == 0 || entry.Leftover || e.history.Revivals() != e.revivals {
+		return nil
+	}
+	for _, l := range e.links {
+		if !l.greeted() {
+			continue
+		}
+		if view, upTo := l.feed.Acked(); i <= upTo && view.Has(entry.Author) {
+			keys = append(keys, l.peer.Key)
+		}
+	}
+	slices.SortFunc(keys, op.Key.Compare)
+	return slices.Compact(keys)
+}
+
+// Orphans is how many operations are held in memory and not admitted.
+func (e *Engine) Orphans() int { return e.pool.Len() }
+
+// A Backlog tells what a replica that is behind is waiting for.
+type Backlog struct {
+	Ready      int  // operations that have come, and wait for the processor or the disk
+	Missing    int  // operations that peers have listed, and that are not admitted
+	UplinkFull bool // peers are waiting for this device's uplink
+}
+
+// Backlog describes the work that is waiting.
+func (e *Engine) Backlog() Backlog { return Backlog{Ready: e.pool.Ready(), Missing: e.table.Len()} }
+
+// counts are the totals that no other package keeps.
+type counts struct {
+	openings, dropped uint64
+	// The links that were closed for each kind of lie.
+	badSignatures, invalid, malformed uint64
+}
+
+func (c *counts) blame(lie error) {
+	switch {
+	case errors.Is(lie, op.ErrSignature):
+		c.badSignatures++
+	case errors.Is(lie, ledger.ErrInvalid):
+		c.invalid++
+	default:
+		c.malformed++
+	}
+}
+
+// A Metric is one number to export. Label, if set, is its reason.
+type Metric struct {
+	Name, Label, Help string
+	Counter           bool
+	Value             float64
+}
+
+// Metrics reports the counters, and the size of every buffer.
+func (e *Engine) Metrics() []Metric {
+	count := func(name string, n uint64, help string) Metric {
+		return Metric{Name: "sync_" + name + "_total", Help: help, Counter: true, Value: float64(n)}
+	}
+	gauge := func(name string, n int, help string) Metric {
+		return Metric{Name: "sync_" + name, Help: help, Value: float64(n)}
+	}
+	refused := func(reason string, n uint64) Metric {
+		m := count("refused", n, "Operations and messages refused, by reason.")
+		m.Label = reason
+		return m
+	}
+	pool, reader := e.pool, &e.reader
+	return []Metric{
+		count("admitted", pool.Admitted, "Operations admitted from peers."),
+		count("verified", pool.Verified, "Operations whose signatures were checked."),
+		count("batches", pool.Batches, "Batches of signatures checked."),
+		count("duplicates", pool.Duplicates+reader.Duplicates, "Operations received that were already here."),
+		count("spoiled", pool.Spoilt, "Short forms that had to be fetched again in full."),
+		count("pushed", e.feeds.Pushed, "Operations sent unasked."),
+		count("served", e.feeds.Served, "Operations sent on request."),
+		count("pulled", reader.Pulls, "Operations asked for."),
+		count("hedged", reader.Hedges, "Operations asked for that another link owed already."),
+		count("reconciliations", e.counts.openings, "Times that a peer was asked to open its list."),
+		count("mismatches", reader.Mismatches, "Entries whose checksum showed a fork or a lie."),
+		count("backfills", pool.Backfills, "Requests for ancestors."),
+		count("dropped_peers", e.counts.dropped, "Links closed by the sync protocol."),
+		gauge("pool_operations", pool.Len(), "Operations received and not yet admitted."),
+		gauge("ready_operations", pool.Ready(), "Those of them that wait only for the processor or the disk."),
+		gauge("missing_operations", e.table.Len(), "Operations that peers have listed, and that are not held."),
+		refused("protocol", e.counts.malformed),
+		refused("signature", e.counts.badSignatures),
+		refused("invalid", e.counts.invalid),
+		refused("unwanted", pool.Unwanted),
+	}
+}

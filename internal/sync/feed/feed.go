@@ -1,0 +1,316 @@
+// Package feed is the sender's side of a link's list. A Feed announces the history's operations
+// in order, under the reader's credit (feed.go), and serves what the reader asks for (serve.go).
+//
+// It holds no operation, and nothing for each author once the backlog is listed: only a cursor,
+// and which operation each recent entry stands for. So a reader that falls behind costs its
+// sender no more than one that keeps up.
+package feed
+
+import (
+	"errors"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/push"
+	"tidewatch.example/tidewatch/internal/sync/reconcile"
+	"tidewatch.example/tidewatch/internal/sync/ring"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Source is what all of a replica's feeds share.
+type Source struct {
+	History dag.Reader
+	Young   *push.Tracker
+	// Horizon is the last operation that may be listed or served. The owner keeps it up to date.
+	Horizon dag.Index
+	// Pushed and Served count the records that were sent unasked, and on request.
+	Pushed, Served uint64
+
+	encoder encoder
+}
+
+// Terms say what a list covers.
+type Terms struct {
+	View *names.View
+	// Until is the last operation that the reader may have, or zero if there is no last.
+	Until dag.Index
+	// From is the first operation to list, and Held, if it is set, those to leave out.
+	From dag.Index
+	Held *reconcile.Holdings
+}
+
+// A Feed sends one link its lists, one after another.
+//
+// Invariant: first ≤ done ≤ announced ≤ told.end ≤ limit, and the entries from announced
+// up to told.end are in batch.
+type Feed struct {
+	source *Source
+	link   missing.Link
+	salt   wire.Salt
+
+	// These last for the life of the link.
+	announced uint64   // the number of entries that have been sent
+	catalog   [32]byte // as last sent
+	allowance uint64   // the bytes that the reader lets us push in all
+	pushed    uint64   // and how many we have
+	budget    push.Budget
+	acked     acknowledgement
+	reads     int // the work on the log since TakeReads
+
+	list
+}
+
+// A list is the state that Start and Stop reset.
+type list struct {
+	Terms
+	open   bool
+	first  uint64    // the number of its first entry
+	done   uint64    // the reader needs nothing before this entry
+	limit  uint64    // the reader has given credit for the entries before this one
+	cursor dag.Index // the next operation to consider
+	told   told
+
+	phase      phase
+	heads      []dag.Index // those that remain to be listed before Level
+	levelEntry uint64      // the number of entries before Level, once that is sent
+	levelIndex dag.Index   // the history's length when the heads were taken
+
+	batch  wire.Entries
+	pushes []plannedPush
+	pulls  ring.Ring[pull]
+	owed   uint64 // the entries in pulls
+}
+
+// A phase says how far a list has come.
+type phase uint8
+
+const (
+	inBacklog phase = iota // the cursor has never reached the end
+	atHeads                // it has, and the heads that were skipped are being listed
+	levelDue               // they have been, and Level is to follow the batch
+	live
+)
+
+type plannedPush struct {
+	entry uint64
+	hops  uint8
+}
+
+// An acknowledgement says that the reader has saved all in a view up to an index.
+type acknowledgement struct {
+	view *names.View
+	upTo dag.Index
+}
+
+// New makes the feed of a link, with no list yet. The salt is the reader's.
+func New(source *Source, link missing.Link, salt wire.Salt) *Feed {
+	return &Feed{source: source, link: link, salt: salt, allowance: wire.FirstAllowance, budget: push.NewBudget()}
+}
+
+// Start begins a list, and returns the number of its first entry.
+func (f *Feed) Start(terms Terms) uint64 {
+	first := f.announced
+	f.list = list{
+		Terms: terms, open: true, cursor: terms.From, told: told{end: first},
+		first: first, done: first, limit: first + wire.FirstWindow,
+	}
+	return first
+}
+
+// Stop voids the list.
+func (f *Feed) Stop() { f.list = list{} }
+
+// Open reports whether there is a list.
+func (f *Feed) Open() bool { return f.open }
+
+// Live reports whether the list has sent Level, and has nothing more to announce for now.
+func (f *Feed) Live() bool {
+	return f.phase == live && f.announced == f.told.end && f.cursor > f.end()
+}
+
+// Announced is the number of entries that the link has been sent.
+func (f *Feed) Announced() uint64 { return f.announced }
+
+// TakeReads returns how many old operations have been read for the link since the last call.
+func (f *Feed) TakeReads() int {
+	reads := f.reads
+	f.reads = 0
+	return reads
+}
+
+// end is the last operation that the reader may be told of now.
+func (f *Feed) end() dag.Index {
+	if f.Until != 0 {
+		return min(f.Until, f.source.Horizon)
+	}
+	return f.source.Horizon
+}
+
+// OnCredit takes in the reader's progress.
+func (f *Feed) OnCredit(m *wire.Credit) error {
+	if m.Done > f.announced {
+		return errors.New("credit for entries that were not announced")
+	}
+	f.allowance = max(f.allowance, m.Allowance)
+	if !f.open || m.Done < f.first {
+		return nil
+	}
+	f.done = max(f.done, m.Done)
+	f.limit = max(f.limit, m.Done+m.Window)
+	// Before Level the reader may lack something that the list has left out. A list that ends
+	// early leaves out heads too.
+	if f.phase == live && f.Until == 0 && m.Saved >= f.levelEntry && m.Saved > f.first {
+		upTo := max(f.levelIndex, f.told.indexOf(m.Saved-1))
+		if f.acked.view == f.View {
+			upTo = max(upTo, f.acked.upTo)
+		}
+		f.acked = acknowledgement{f.View, upTo}
+	}
+	f.told.forgetBefore(f.done - min(f.done, wire.MaxDistance))
+	return nil
+}
+
+// Acked says that the reader has fsynced every operation in the view up to that index, but for
+// leftovers. The view is nil if it has said nothing.
+func (f *Feed) Acked() (*names.View, dag.Index) { return f.acked.view, f.acked.upTo }
+
+// ForgetAcks is for when a leftover has come back to life, since the reader may never have had it.
+func (f *Feed) ForgetAcks() { f.acked = acknowledgement{} }
+
+// CanScan reports whether Scan has anything to look at.
+func (f *Feed) CanScan() bool {
+	if !f.open || !f.hasRoom() {
+		return false
+	}
+	return f.phase == atHeads || f.phase != levelDue && f.cursor <= f.end() || f.phase == inBacklog && f.atEnd()
+}
+
+func (f *Feed) hasRoom() bool { return f.told.end < f.limit && len(f.batch.Entries) < wire.MaxEntries }
+
+// atEnd reports whether the cursor has passed all that the reader may ever have of what is here.
+func (f *Feed) atEnd() bool {
+	return f.cursor > f.source.History.Len() || f.Until != 0 && f.cursor > f.Until
+}
+
+// Scan adds to the batch the operations that are next on the list, and chooses which to push.
+// It looks at no more than that many, and returns how many it did.
+func (f *Feed) Scan(now time.Time, most int, mayPush bool) (scanned int) {
+	if !f.open {
+		return 0
+	}
+	history := f.source.History
+	for end := f.end(); f.cursor <= end && scanned < most && f.hasRoom() && (f.phase == inBacklog || f.phase == live); f.cursor++ {
+		scanned++
+		e := history.Entry(f.cursor)
+		if e.Leftover || !f.View.Has(e.Author) || f.Held != nil && f.Held.Has(f.cursor, &e) {
+			continue
+		}
+		if hops := f.source.Young.Decide(now, f.cursor, f.link, &f.budget); hops != 0 && mayPush && f.phase == live {
+			f.pushes = append(f.pushes, plannedPush{f.told.end, hops})
+		}
+		f.told.add(f.cursor)
+		f.addToBatch(&e)
+	}
+	if f.phase == inBacklog {
+		f.reads += scanned / scansPerRead
+		if f.atEnd() {
+			f.takeHeads()
+		}
+	}
+	if f.phase == atHeads {
+		f.listHeads()
+	}
+	return scanned
+}
+
+// scansPerRead is how many index entries can be scanned in order for the cost of one read.
+const scansPerRead = 8
+
+func (f *Feed) addToBatch(e *dag.Entry) {
+	f.batch.Entries = append(f.batch.Entries, wire.Entry{Name: f.View.Name(e), Class: wire.ClassOf(e.Size)})
+	f.batch.Sum += f.salt.Hash(&e.ID)
+}
+
+// takeHeads ends the backlog. Whoever holds the heads holds everything, so listing those that
+// were skipped makes up for any mistake in choosing where to start.
+func (f *Feed) takeHeads() {
+	history := f.source.History
+	f.phase, f.Held, f.levelIndex = atHeads, nil, history.Len()
+	for _, head := range history.Heads() {
+		if head <= f.end() && f.told.runOf(head).count == 0 && f.View.Has(history.Entry(head).Author) {
+			f.heads = append(f.heads, head)
+		}
+	}
+	f.reads += len(f.heads)
+}
+
+func (f *Feed) listHeads() {
+	for ; len(f.heads) > 0 && f.hasRoom(); f.heads = f.heads[1:] {
+		e := f.source.History.Entry(f.heads[0])
+		f.told.addStray(f.heads[0])
+		f.addToBatch(&e)
+	}
+	if len(f.heads) == 0 {
+		f.phase, f.heads = levelDue, nil
+	}
+}
+
+// Waiting reports whether there is a batch to send.
+func (f *Feed) Waiting() bool { return len(f.batch.Entries) > 0 || f.phase == levelDue }
+
+// Pressing reports whether the batch is worth a frame of its own. A frame's headers take as many
+// bytes as twenty entries, so at a low rate a few are gathered.
+func (f *Feed) Pressing() bool {
+	return f.Waiting() && (len(f.batch.Entries) >= limit.ListBatch || len(f.pushes) > 0 || f.phase != live)
+}
+
+// Backlog is about how many entries remain to be listed after the batch.
+func (f *Feed) Backlog() uint64 {
+	if !f.open || f.cursor > f.end() {
+		return 0
+	}
+	// The rest are taken to be in view as often as those so far.
+	share := float64(f.told.end-f.first+1) / float64(f.cursor-f.From+1)
+	return uint64(float64(f.end()-f.cursor+1) * min(share, 1))
+}
+
+// AppendBatch appends the batch to a frame, with the records that are pushed with it.
+func (f *Feed) AppendBatch(frame []byte) []byte {
+	if len(f.batch.Entries) > 0 {
+		f.batch.Backlog = f.Backlog()
+		frame = f.batch.Append(frame)
+		f.batch = wire.Entries{Entries: f.batch.Entries[:0]}
+		f.announced = f.told.end
+	}
+	for _, planned := range f.pushes {
+		frame = f.appendPush(frame, planned)
+	}
+	f.pushes = f.pushes[:0]
+	if f.phase == levelDue {
+		frame = new(wire.Level).Append(frame)
+		f.phase, f.levelEntry = live, f.announced
+	}
+	return frame
+}
+
+func (f *Feed) appendPush(frame []byte, planned plannedPush) []byte {
+	record, catalog, err := f.encode(planned.entry)
+	if err != nil || f.pushed+uint64(len(record)) > f.allowance {
+		return frame
+	}
+	f.pushed += uint64(len(record))
+	f.source.Pushed++
+	frame = f.appendCatalog(frame, catalog)
+	return (&wire.Push{Back: f.announced - planned.entry, Hops: planned.hops, Record: record}).Append(frame)
+}
+
+func (f *Feed) appendCatalog(frame []byte, catalog [32]byte) []byte {
+	if catalog == f.catalog {
+		return frame
+	}
+	f.catalog = catalog
+	return (&wire.Catalog{Hash: catalog}).Append(frame)
+}

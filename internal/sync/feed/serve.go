@@ -1,0 +1,166 @@
+package feed
+
+import (
+	"errors"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A pull is a request for some entries that has not been answered.
+type pull struct {
+	wire.Run
+	full bool
+}
+
+var errUnannounced = errors.New("a request for entries that were not announced")
+
+// OnPull takes in a request for the records of some entries, or for their full forms.
+func (f *Feed) OnPull(run wire.Run, full bool) error {
+	if run.First+run.Count > f.announced {
+		return errUnannounced
+	}
+	if !f.open || run.First < f.first {
+		return nil
+	}
+	f.owed += run.Count
+	if f.owed > wire.MaxWindow {
+		return errors.New("too many pulls are unanswered")
+	}
+	f.pulls.Push(pull{run, full})
+	return nil
+}
+
+// Owes reports whether a pull is unanswered.
+func (f *Feed) Owes() bool { return f.owed > 0 }
+
+// AppendAnswer answers the oldest pull that is still needed. An error is a failure to read the history.
+func (f *Feed) AppendAnswer(frame []byte) ([]byte, error) {
+	frame = f.AppendSkips(frame)
+	if f.owed == 0 {
+		return frame, nil
+	}
+	before := len(frame)
+	frame, err := f.appendForm(frame, *f.pulls.Front())
+	if err != nil {
+		return frame, err
+	}
+	f.answered(1)
+	f.source.Served++
+	f.reads += 1 + (len(frame)-before)/bytesPerRead
+	return frame, nil
+}
+
+// bytesPerRead is how many bytes of a large operation count as one more read.
+const bytesPerRead = 1024
+
+// AppendSkips passes over the next pulls that the reader has filled elsewhere.
+func (f *Feed) AppendSkips(frame []byte) []byte {
+	var skip wire.Skip
+	for f.owed > 0 && f.pulls.Front().First < f.done {
+		next := f.pulls.Front()
+		count := min(next.Count, f.done-next.First)
+		skip.Count += count
+		f.answered(count)
+	}
+	if skip.Count == 0 {
+		return frame
+	}
+	return skip.Append(frame)
+}
+
+func (f *Feed) answered(count uint64) {
+	next := f.pulls.Front()
+	next.First += count
+	next.Count -= count
+	f.owed -= count
+	if next.Count == 0 {
+		f.pulls.Pop()
+	}
+}
+
+func (f *Feed) appendForm(frame []byte, next pull) ([]byte, error) {
+	if next.full {
+		o, err := f.source.History.Op(f.told.indexOf(next.First))
+		if err != nil {
+			return frame, err
+		}
+		return (&wire.Full{Op: o.Encode()}).Append(frame), nil
+	}
+	record, catalog, err := f.encode(next.First)
+	if err != nil {
+		return frame, err
+	}
+	return (&wire.Answer{Record: record}).Append(f.appendCatalog(frame, catalog)), nil
+}
+
+// Identify answers a request for the ids of some entries. The answer is nil if their list is void.
+func (f *Feed) Identify(run wire.Run) (*wire.IDs, error) {
+	switch {
+	case run.First+run.Count > f.announced:
+		return nil, errUnannounced
+	case !f.open || run.First < f.first:
+		return nil, nil
+	case run.First < f.done:
+		return nil, errors.New("a request for the ids of entries that are done")
+	}
+	answer := new(wire.IDs)
+	for entry := range run.Count {
+		answer.IDs = append(answer.IDs, f.source.History.ID(f.told.indexOf(run.First+entry)))
+	}
+	f.reads += len(answer.IDs)
+	return answer, nil
+}
+
+// readsPerFind is what searching the history for an id costs.
+const readsPerFind = 8
+
+// Ancestors answers a request for some operations and their ancestors, for a reader who may have
+// what is in the view, up to until. It goes on to prevs and to cancelled parents, as the reader
+// most likely holds the others. An error is a failure to read the history.
+func (f *Feed) Ancestors(ids []op.ID, view *names.View, until dag.Index) (*wire.Ancestors, error) {
+	history := f.source.History
+	var frontier []dag.Index // ascending
+	visit := func(i dag.Index) {
+		if at, found := slices.BinarySearch(frontier, i); !found && i != 0 {
+			frontier = slices.Insert(frontier, at, i)
+		}
+	}
+	f.reads += readsPerFind * len(ids)
+	for _, id := range ids {
+		// An operation's ancestors are earlier, and in its partition or the root, so they may be read too.
+		if i := history.Find(id); i != 0 && i <= until && view.Has(history.Entry(i).Author) {
+			visit(i)
+		}
+	}
+
+	answer := new(wire.Ancestors)
+	size := 0
+	for len(frontier) > 0 && len(answer.Ops) < wire.MaxAncestors {
+		latest := frontier[len(frontier)-1]
+		frontier = frontier[:len(frontier)-1]
+		o, err := history.Op(latest)
+		if err != nil {
+			return nil, err
+		}
+		size += o.Size()
+		if size > wire.AncestorsBytes && len(answer.Ops) > 0 {
+			break
+		}
+		answer.Ops = append(answer.Ops, o.Encode())
+		stored, err := history.Record(nil, latest)
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range stored.Parents {
+			if parent == stored.Prev || !history.Live(parent) {
+				visit(parent)
+			}
+		}
+	}
+	f.reads += len(answer.Ops) + size/bytesPerRead
+	return answer, nil
+}

@@ -1,0 +1,349 @@
+// Package fetch is the reader's side of the links' lists.
+//
+// A List follows one link's entries (list.go). Its head is the first entry that is not settled
+// here. An honest sender lists parents before children, so nothing that the head needs is further
+// on, and whatever is wrong at the head cannot be cured by waiting. That is where every slow path
+// starts. The List gives credit as its head moves (credit.go), so a reader that falls behind is
+// simply told less.
+//
+// The Reader has all the Lists, and decides which to ask for what (pull.go).
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/ring"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A List is what one link has announced.
+//
+// Invariant: first ≤ saved ≤ checked ≤ head ≤ end ≤ limit, where checked is cells.First()
+// and end is cells.End().
+type List struct {
+	reader *Reader
+	link   missing.Link
+	salt   *wire.Salt
+
+	// Paused stops the List from pulling and from giving credit. The owner sets it.
+	Paused bool
+
+	debt   debt
+	credit credit
+	rate   rate
+	held   int // the bytes of memory that the link's records take while they wait
+	quota  int // the most that those and its debt may take when it is asked for more
+	reads  int // the lookups of old operations since TakeReads
+
+	listing
+}
+
+// A listing is the state that Start and Void reset.
+type listing struct {
+	view    *names.View // nil if no list is open
+	guessed bool        // it was started at a guess
+	first   uint64
+	head    uint64
+	level   uint64 // the number of entries before Level, or zero if that has not come
+	backlog uint64 // as the sender last claimed
+
+	// indexes has the low bits of each entry's Index, for as far back as a parent may lie. It has
+	// zero for an entry that was not held when it was listed or checked.
+	indexes ring.Ring[uint32]
+	// cells has the entries whose checksum has not been compared yet, and batches has the checksums.
+	cells   ring.Ring[cell]
+	batches ring.Ring[batch]
+	// identifying is set once the first batch's sum has proved wrong, and until its ids come.
+	identifying, askedForIDs bool
+
+	// passed has the latest of the checked entries that were unwanted, in order.
+	passed   []passedEntry
+	passedAt time.Time
+	// saved is the first entry that is not known to be durable here.
+	saved uint64
+
+	wants wants
+}
+
+type cell struct {
+	wire.Entry
+	op *missing.Op // nil if the operation was held when it was listed
+}
+
+type batch struct {
+	end uint64
+	sum uint64 // as the sender gave it
+	// heldSum is that of the entries that were held when they were listed.
+	heldSum    uint64
+	identified bool // its entries are known by their ids, so the sum needs no more checking
+	at         time.Time
+}
+
+type passedEntry struct {
+	entry uint64
+	op    *missing.Op
+}
+
+const (
+	// mostPassed bounds List.passed. A child of an entry that is not there is fetched in full form.
+	mostPassed = 2048
+	// oldAfter is how far from the history's end an operation is dear to look up.
+	oldAfter = 1 << 16
+)
+
+var errNoList = errors.New("a message about a list, when none is open")
+
+// Start begins a list, in place of the last.
+func (l *List) Start(first uint64, view *names.View, guessed bool) error {
+	if first != l.cells.End() {
+		return errors.New("a list does not start at the next entry")
+	}
+	l.Void()
+	l.view, l.guessed = view, guessed
+	l.credit.start(first)
+	return nil
+}
+
+// Void ends the list, and forgives what the link owes.
+func (l *List) Void() {
+	for n := l.cells.First(); n < l.cells.End(); n++ {
+		if o := l.cells.At(n).op; o != nil {
+			l.reader.Table.Unlist(o, l.link)
+		}
+	}
+	l.debt.forgive(l.link)
+	end := l.cells.End()
+	l.listing = listing{first: end, head: end, saved: end, wants: wants{next: end}}
+	l.cells.Reset(end)
+	l.indexes.Reset(end)
+}
+
+// OnEntries takes in the next entries.
+func (l *List) OnEntries(now time.Time, m *wire.Entries) error {
+	if l.view == nil {
+		return errNoList
+	}
+	if l.cells.End()+uint64(len(m.Entries)) > l.credit.limit {
+		return errors.New("entries beyond the credit")
+	}
+	history := l.reader.History
+	end := history.Len()
+	b := batch{sum: m.Sum, at: now}
+	for _, entry := range m.Entries {
+		i, o := l.bind(entry.Name)
+		if o == nil {
+			id := history.ID(i)
+			b.heldSum += l.salt.Hash(&id)
+			if end-i > oldAfter {
+				l.reads++
+			}
+			l.reader.OnListed(i, l.link)
+		}
+		l.indexes.Push(uint32(i))
+		l.cells.Push(cell{entry, o})
+	}
+	b.end = l.cells.End()
+	l.batches.Push(b)
+	l.backlog = m.Backlog
+	return nil
+}
+
+// bind returns what a name stands for: an operation that is held, or else one that this link lists.
+func (l *List) bind(name wire.Name) (dag.Index, *missing.Op) {
+	table := l.reader.Table
+	o := table.Find(name)
+	if o == nil {
+		if i := l.view.Find(name); i != 0 {
+			return i, nil
+		}
+		o = table.Add(name)
+	}
+	o.Listed.Add(l.link)
+	return 0, o
+}
+
+// OnLevel notes that the entries so far are all that the sender had.
+func (l *List) OnLevel() error {
+	if l.view == nil {
+		return errNoList
+	}
+	if l.level == 0 {
+		l.level = l.cells.End()
+	}
+	return nil
+}
+
+// Advance moves the head past the entries that are settled, and compares each batch's checksum.
+func (l *List) Advance(now time.Time) {
+	for l.batches.Len() > 0 && !l.identifying {
+		b := l.batches.Front()
+		for ; l.head < b.end; l.head++ {
+			if o := l.cells.At(l.head).op; o != nil && !o.Settled() {
+				return
+			}
+		}
+		if !b.identified && l.sumOf(b) != b.sum {
+			l.identifying = true
+			l.reader.Mismatches++
+			return
+		}
+		l.retire(now, l.batches.Pop().end)
+	}
+}
+
+func (l *List) sumOf(b *batch) uint64 {
+	sum := b.heldSum
+	for n := l.cells.First(); n < b.end; n++ {
+		if o := l.cells.At(n).op; o != nil {
+			sum += l.salt.Hash(&o.ID)
+		}
+	}
+	return sum
+}
+
+// retire lets go of the cells before end, which have been checked.
+func (l *List) retire(now time.Time, end uint64) {
+	for n := l.cells.First(); n < end; n++ {
+		switch o := l.cells.At(n).op; {
+		case o == nil:
+		case o.Stage == missing.Held:
+			*l.indexes.At(n) = uint32(o.Index)
+		default:
+			l.passed = append(l.passed, passedEntry{n, o})
+			l.passedAt = now
+		}
+	}
+	if len(l.passed) > 2*mostPassed {
+		l.passed = slices.Delete(l.passed, 0, len(l.passed)-mostPassed)
+	}
+	l.rate.addEntries(end - l.cells.First())
+	l.cells.DropBefore(end)
+	l.indexes.DropBefore(end - min(end, wire.MaxDistance))
+}
+
+// OnIDs takes in the ids of the batch whose checksum was wrong.
+func (l *List) OnIDs(m *wire.IDs) error {
+	if !l.askedForIDs {
+		return errors.New("ids that were not asked for")
+	}
+	b, first := l.batches.Front(), l.cells.First()
+	var sum uint64
+	for i := range m.IDs {
+		sum += l.salt.Hash(&m.IDs[i])
+	}
+	if uint64(len(m.IDs)) != b.end-first || sum != b.sum {
+		return errors.New("ids that do not fit their checksum")
+	}
+	for i, id := range m.IDs {
+		if n := first + uint64(i); l.idOf(n) != id {
+			l.Rebind(n, id)
+			l.WantAgain(n)
+			l.head = min(l.head, n)
+		}
+	}
+	b.identified = true
+	l.identifying, l.askedForIDs = false, false
+	return nil
+}
+
+// idOf is the id that a settled entry was taken to have.
+func (l *List) idOf(entry uint64) op.ID {
+	if o := l.cells.At(entry).op; o != nil {
+		return o.ID
+	}
+	return l.reader.History.ID(l.expand(*l.indexes.At(entry), l.reader.History.Len()))
+}
+
+// Rebind says that an unchecked entry has that id, whatever its name seemed to mean. It returns
+// the operation that the entry now stands for.
+func (l *List) Rebind(entry uint64, id op.ID) *missing.Op {
+	c := l.cells.At(entry)
+	if c.op != nil {
+		l.reader.Table.Unlist(c.op, l.link)
+	}
+	c.ID = &id
+	i, o := l.bind(c.Name)
+	if o == nil {
+		o = &missing.Op{Stage: missing.Held, Index: i, ID: id}
+	}
+	c.op = o
+	*l.indexes.At(entry) = 0
+	l.reads++
+	return o
+}
+
+// expand is the latest Index up to end that has those low bits.
+func (*List) expand(low uint32, end dag.Index) dag.Index { return end - dag.Index(uint32(end)-low) }
+
+// Lookup returns what an entry stands for: an operation that is held, or else one that is not.
+// It returns neither if the entry was passed over long ago. End is the history's length.
+func (l *List) Lookup(entry uint64, end dag.Index) (dag.Index, *missing.Op) {
+	if !l.indexes.Has(entry) {
+		return 0, nil
+	}
+	if low := *l.indexes.At(entry); low != 0 {
+		return l.expand(low, end), nil
+	}
+	var o *missing.Op
+	if l.cells.Has(entry) {
+		o = l.cells.At(entry).op
+	} else if at, found := slices.BinarySearchFunc(l.passed, entry, compareEntry); found {
+		o = l.passed[at].op
+	}
+	if o != nil && o.Stage == missing.Held {
+		return o.Index, nil
+	}
+	return 0, o
+}
+
+func compareEntry(p passedEntry, entry uint64) int { return int(int64(p.entry - entry)) }
+
+// Link is the List's number among the links.
+func (l *List) Link() missing.Link { return l.link }
+
+// View is what the list covers, or nil if none is open.
+func (l *List) View() *names.View { return l.view }
+
+// First is the number of the list's first entry.
+func (l *List) First() uint64 { return l.first }
+
+// Head is the number of the first entry that is not settled, or of the next to come.
+func (l *List) Head() uint64 { return l.head }
+
+// CaughtUp reports whether all that the sender had when it sent Level is settled here.
+func (l *List) CaughtUp() bool { return l.level != 0 && l.cells.First() >= l.level }
+
+// Drained reports whether every entry so far is settled and checked.
+func (l *List) Drained() bool { return l.cells.Len() == 0 }
+
+// Unconfirmed reports whether the list was started at a guess that may yet prove wrong.
+func (l *List) Unconfirmed() bool { return l.guessed && !l.CaughtUp() }
+
+// Behind is about how many of the sender's operations remain to be settled. The sender may lie.
+func (l *List) Behind() uint64 { return l.cells.End() - l.head + l.backlog }
+
+// HasPassed reports whether any entry has been passed over, as unwanted.
+func (l *List) HasPassed() bool { return len(l.passed) > 0 }
+
+// Lag is how far the list runs behind its sender: the time for which its head has waited, and
+// that which the sender's backlog will take at the present rate.
+func (l *List) Lag(now time.Time) time.Duration {
+	if l.batches.Len() == 0 {
+		return 0
+	}
+	remaining := min(float64(l.backlog)/(l.rate.entries+wire.FirstWindow), time.Minute.Seconds())
+	return now.Sub(l.batches.Front().at) + time.Duration(remaining*float64(time.Second))
+}
+
+// TakeReads returns how many old operations have been looked up for the link since the last call.
+func (l *List) TakeReads() int {
+	reads := l.reads
+	l.reads = 0
+	return reads
+}

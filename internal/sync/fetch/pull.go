@@ -1,0 +1,234 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Reader has the Lists of all a replica's links, and chooses which to pull each operation from.
+//
+// It asks for an operation as soon as it is listed, and goes to the quickest links first. There
+// are no timeouts. Link B is asked for what link A owes once A has taken twice as long as B's
+// answers do, which is the hedged request of Dean and Barroso ("The Tail at Scale", 2013).
+type Reader struct {
+	History dag.Reader
+	Table   *missing.Table
+	// OnListed is told of each entry whose operation was held when it was listed.
+	OnListed func(dag.Index, missing.Link)
+
+	// These count the pulls, those of them that another link owed already, the records that came
+	// when they were no longer needed, and the wrong checksums.
+	Pulls, Hedges, Duplicates, Mismatches uint64
+
+	lists    []*List // the quickest first, as of the last Pull
+	pulledAt time.Time
+}
+
+// wants is where a List stands in asking for its entries.
+type wants struct {
+	next uint64 // every entry before this one has been considered
+	// skipped has those that were left to other links, and may not have come.
+	skipped    []uint64
+	reviewedAt time.Time
+	// full has the entries whose full forms are to be asked for.
+	full []uint64
+
+	// squatters are the links whose waiting copies this List does not count on, until the time.
+	squatters     missing.Links
+	squattersEnds time.Time
+
+	// These are the requests that are still to be sent, in this order.
+	pullFull []uint64
+	pull     wire.Pull
+}
+
+// mostReviewed is how many of a List's skipped entries are looked at in one step, so that the
+// work of a step does not grow with how far the replica is behind.
+const mostReviewed = 1024
+
+// Add makes the List of a new link. The salt is the one that the link was sent.
+func (r *Reader) Add(link missing.Link, salt *wire.Salt) *List {
+	l := &List{reader: r, link: link, salt: salt}
+	l.debt.answerTime, l.debt.quickest = firstAnswerTime, firstAnswerTime
+	l.credit.last.Allowance = wire.FirstAllowance
+	r.lists = append(r.lists, l)
+	return l
+}
+
+// Remove forgets a List.
+func (r *Reader) Remove(l *List) {
+	l.Void()
+	r.lists = slices.DeleteFunc(r.lists, func(other *List) bool { return other == l })
+}
+
+// Pull chooses what to ask each link for. AppendPulls must then be called on every List.
+func (r *Reader) Pull(now time.Time) {
+	elapsed := min(max(now.Sub(r.pulledAt), 0), time.Minute)
+	r.pulledAt = now
+	var delivering float64
+	for _, l := range r.lists {
+		l.debt.decay(elapsed)
+		l.rate.decay(elapsed)
+		delivering += l.rate.bytes
+	}
+	slices.SortStableFunc(r.lists, func(a, b *List) int { return cmp.Compare(a.debt.expected(now), b.debt.expected(now)) })
+
+	var debtors []*List // those that could be late for anyone
+	for _, l := range r.lists {
+		if l.debt.waited(now) > limit.HedgeFactor*r.lists[0].debt.expected(now) && l.debt.matters() {
+			debtors = append(debtors, l)
+		}
+	}
+	for _, l := range r.lists {
+		if l.view == nil || l.Paused {
+			continue
+		}
+		round := round{List: l, now: now}
+		l.quota = limit.LinkBytes + int(2*l.rate.bytes*min(1, limit.EarnedPool/(2*delivering+1)))
+		for _, debtor := range debtors {
+			if debtor.debt.waited(now) > limit.HedgeFactor*l.debt.expected(now) {
+				round.late.Add(debtor.link)
+			}
+		}
+		round.run()
+	}
+}
+
+// A round is one List's turn to ask.
+type round struct {
+	*List
+	now  time.Time
+	late missing.Links // the links that are late by its standard
+}
+
+func (r *round) run() {
+	w := &r.wants
+	r.watchForSquatters()
+	for len(w.full) > 0 && (!r.lacks(w.full[0]) || r.ask(w.full[0], true, r.quota)) {
+		w.full = w.full[1:]
+	}
+	r.reviewSkipped()
+	// Some memory is kept back for the hedges and the full forms that the waiting records may need.
+	for w.next = max(w.next, r.head); w.next < r.cells.End(); w.next++ {
+		switch {
+		case !r.lacks(w.next):
+		case !r.mayAsk(w.next):
+			w.skipped = append(w.skipped, w.next)
+		case !r.ask(w.next, false, r.quota*3/4):
+			return
+		}
+	}
+}
+
+// watchForSquatters looks for links that have sent a copy of the head which is still waiting for a
+// parent. This list's head has all its parents, so such a copy is not the true one.
+func (r *round) watchForSquatters() {
+	w := &r.wants
+	if r.now.After(w.squattersEnds) {
+		w.squatters = missing.Links{}
+	}
+	if r.lacks(r.head) {
+		if o := r.cells.At(r.head).op; o.Stage == missing.Lacking && !o.Parked.Empty() && !o.Parked.Has(r.link) {
+			w.squatters = w.squatters.Union(o.Parked)
+			w.squattersEnds = r.now.Add(limit.DoubtTime)
+		}
+	}
+}
+
+// reviewSkipped asks for what was left to links that have not brought it.
+func (r *round) reviewSkipped() {
+	w := &r.wants
+	for len(w.skipped) > 0 && w.skipped[0] < r.head {
+		w.skipped = w.skipped[1:]
+	}
+	// Now and then it looks without a reason, as a link may have closed, or its copy failed.
+	if r.late.Empty() && w.squatters.Empty() && r.now.Sub(w.reviewedAt) < limit.ListDelay {
+		return
+	}
+	w.reviewedAt = r.now
+	reviewed := w.skipped[:min(len(w.skipped), mostReviewed)]
+	left := slices.DeleteFunc(reviewed, func(entry uint64) bool {
+		return !r.lacks(entry) || r.mayAsk(entry) && r.ask(entry, false, r.quota)
+	})
+	removed := len(reviewed) - len(left)
+	copy(reviewed[removed:], left)
+	w.skipped = w.skipped[removed:]
+}
+
+// lacks reports whether an entry's operation is unsettled.
+func (l *List) lacks(entry uint64) bool {
+	if !l.cells.Has(entry) {
+		return false
+	}
+	o := l.cells.At(entry).op
+	return o != nil && !o.Settled()
+}
+
+// mayAsk reports whether nobody can be counted on for an entry that is lacking.
+func (r *round) mayAsk(entry uint64) bool {
+	o := r.cells.At(entry).op
+	if o.Stage != missing.Lacking || o.Queued > 0 || o.Owed.Has(r.link) || o.Parked.Has(r.link) {
+		return false
+	}
+	return o.Owed.Within(r.late) && o.Parked.Within(r.wants.squatters)
+}
+
+// ask pulls an entry, if the link's debt and its memory allow. The head needs no memory, since
+// all the rest may be waiting for it.
+func (r *round) ask(entry uint64, full bool, quota int) bool {
+	c, w := r.cells.At(entry), &r.wants
+	weight := weightOf(c.Class, full)
+	fits := entry == r.head || r.debt.bytes+r.held+weight <= quota
+	if !fits || !r.debt.allows(weight) || len(w.pull.Runs) == wire.MaxRuns {
+		return false
+	}
+	if full {
+		w.pullFull = append(w.pullFull, entry)
+	} else {
+		w.pull.Add(entry)
+	}
+	r.reader.Pulls++
+	if !c.op.Owed.Empty() {
+		r.reader.Hedges++
+	}
+	c.op.Owed.Add(r.link)
+	r.debt.owed.Push(request{entry, c.op, r.now, int32(weight), full})
+	r.debt.bytes += weight
+	return true
+}
+
+// WantFull has the full form of an entry pulled, since its record was of no use.
+func (l *List) WantFull(entry uint64) {
+	at, found := slices.BinarySearch(l.wants.full, entry)
+	if !found {
+		l.wants.full = slices.Insert(l.wants.full, at, entry)
+	}
+}
+
+// WantAgain has an entry pulled again, since its copy was dropped through no fault of the sender's.
+func (l *List) WantAgain(entry uint64) {
+	at, _ := slices.BinarySearch(l.wants.skipped, entry)
+	l.wants.skipped = slices.Insert(l.wants.skipped, at, entry)
+}
+
+// AppendPulls appends the requests that Pull chose.
+func (l *List) AppendPulls(frame []byte) []byte {
+	w := &l.wants
+	for _, entry := range w.pullFull {
+		frame = (&wire.PullFull{Entry: entry}).Append(frame)
+	}
+	if len(w.pull.Runs) > 0 {
+		frame = w.pull.Append(frame)
+	}
+	w.pullFull, w.pull.Runs = w.pullFull[:0], w.pull.Runs[:0]
+	return frame
+}
+
+// Waiting reports whether time alone could give the List something to ask for.
+func (l *List) Waiting() bool { return !l.Paused && len(l.wants.skipped) > 0 }

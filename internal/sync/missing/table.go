@@ -1,0 +1,134 @@
+// Package missing keeps track of the operations that peers have listed and this replica lacks.
+// It is the one thing that the links share as readers: an operation that many list has one Op,
+// so it is fetched once.
+package missing
+
+import (
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Stage says how far an operation has come. Only Assembled can go back, to Lacking.
+type Stage uint8
+
+const (
+	// Lacking is an operation of which no copy has been put together yet.
+	Lacking Stage = iota
+	// Assembled is one whose id has been worked out from a copy, which is being checked.
+	Assembled
+	// Aside is one that is well signed and unwanted. Its copy is kept for a descendant's sake.
+	Aside
+	// Dropped is an unwanted one of which only the id is left.
+	Dropped
+	// Held is one that has been admitted.
+	Held
+)
+
+// An Op is what is known of one listed operation.
+type Op struct {
+	Stage Stage
+	// Queued counts the copies that have come and have not been looked at.
+	Queued uint16
+	// Index is set from Held on.
+	Index dag.Index
+	// ID is set from Assembled on, and from the start if the operation was listed by its id.
+	ID op.ID
+	// Form is the operation itself, while it is Assembled or Aside.
+	Form *op.Op
+
+	Listed Links // have it on their lists
+	Owed   Links // have been asked for it, and have not answered
+	Parked Links // have sent a copy that waits for a parent
+
+	// name is its key in the Table, and is zero if that is its id.
+	name wire.Name
+}
+
+// Settled reports whether a list has nothing more to do for the operation.
+func (o *Op) Settled() bool { return o.Stage >= Aside }
+
+// KnownByID reports whether the operation was listed by its id, so that no other can pass for it.
+func (o *Op) KnownByID() bool { return o.name.Seq == 0 }
+
+// A Table has the Ops that are Lacking, Assembled or Aside.
+type Table struct {
+	byName map[wire.Name]*Op // no key has an id
+	byID   map[op.ID]*Op
+}
+
+// NewTable makes an empty table.
+func NewTable() *Table { return &Table{byName: map[wire.Name]*Op{}, byID: map[op.ID]*Op{}} }
+
+// Len is about how many Ops there are.
+func (t *Table) Len() int { return len(t.byName) + len(t.byID) }
+
+// Find returns the Op with that name, or nil.
+func (t *Table) Find(name wire.Name) *Op {
+	if name.ID != nil {
+		return t.byID[*name.ID]
+	}
+	return t.byName[name]
+}
+
+// FindID returns the Op that was listed by that id or is Aside with it, or nil.
+func (t *Table) FindID(id op.ID) *Op { return t.byID[id] }
+
+// Add makes an Op for a name that has none.
+func (t *Table) Add(name wire.Name) *Op {
+	if name.ID != nil {
+		o := &Op{ID: *name.ID}
+		t.byID[o.ID] = o
+		return o
+	}
+	o := &Op{name: name}
+	t.byName[name] = o
+	return o
+}
+
+// Unlist says that a link no longer lists an Op.
+func (t *Table) Unlist(o *Op, l Link) {
+	o.Listed.Remove(l)
+	t.forgetIfUnlisted(o)
+}
+
+// Withdraw moves an Op from Assembled back to Lacking, so that another copy can be tried.
+func (t *Table) Withdraw(o *Op) {
+	o.Stage, o.Form = Lacking, nil
+	t.forgetIfUnlisted(o)
+}
+
+func (t *Table) forgetIfUnlisted(o *Op) {
+	if o.Stage == Lacking && o.Listed.Empty() {
+		t.remove(o)
+	}
+}
+
+// SetAside moves an Op from Assembled to Aside.
+func (t *Table) SetAside(o *Op) {
+	o.Stage = Aside
+	if t.byID[o.ID] == nil {
+		t.byID[o.ID] = o
+	}
+}
+
+// Drop moves an Op from Aside to Dropped. If it is listed again, it is fetched again.
+func (t *Table) Drop(o *Op) {
+	t.remove(o)
+	o.Stage, o.Form = Dropped, nil
+}
+
+// Hold says that an Op is in the history, at i.
+func (t *Table) Hold(o *Op, i dag.Index) {
+	t.remove(o)
+	o.Stage, o.Form, o.Index = Held, nil, i
+}
+
+func (t *Table) remove(o *Op) {
+	if t.byName[o.name] == o {
+		delete(t.byName, o.name)
+	}
+	if t.byID[o.ID] == o {
+		delete(t.byID, o.ID)
+	}
+}

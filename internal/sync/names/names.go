@@ -1,0 +1,177 @@
+// Package names translates between the operations in a history and the short names that links
+// carry. One Directory serves all links, so no link keeps anything for each author.
+package names
+
+import (
+	"iter"
+	"math/bits"
+
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Directory finds a history's chains by the first bytes of their tags.
+type Directory struct {
+	history dag.Reader
+	chains  []chain // by their numbers in the history
+	// newest has, for each prefix of the shortest length, the last chain whose tag has it.
+	newest map[uint32]dag.Chain
+
+	partitions []string
+	numbers    map[string]uint32 // each one's place in partitions
+}
+
+type chain struct {
+	tag       wire.Tag
+	partition uint32
+	// earlier is the chain before this one whose tag has the same shortest prefix, or none.
+	earlier dag.Chain
+	// length is how many bytes of the tag no other chain shares. It is beyond
+	// wire.MaxPrefix if another has the very same tag.
+	length uint8
+}
+
+const none = ^dag.Chain(0)
+
+// NewDirectory makes the directory of a history.
+func NewDirectory(history dag.Reader) *Directory {
+	d := &Directory{history: history, newest: make(map[uint32]dag.Chain, history.Authors()), numbers: map[string]uint32{}}
+	d.Update()
+	return d
+}
+
+// Update takes in the chains that the history has gained. It must be called before any other
+// method once the history has grown.
+func (d *Directory) Update() {
+	for count := d.history.Authors(); len(d.chains) < count; {
+		d.add(dag.Chain(len(d.chains)))
+	}
+}
+
+func (d *Directory) add(c dag.Chain) {
+	partition := d.history.PartitionOf(c)
+	number, known := d.numbers[partition]
+	if !known {
+		number = uint32(len(d.partitions))
+		d.numbers[partition] = number
+		d.partitions = append(d.partitions, partition)
+	}
+	tag := wire.TagOf(d.history.KeyOf(c), partition)
+	added := chain{tag: tag, partition: number, earlier: d.newestLike(tag), length: wire.MinPrefix}
+	for other := added.earlier; other != none; other = d.chains[other].earlier {
+		rival := &d.chains[other]
+		needed := uint8(bits.LeadingZeros64(uint64(tag^rival.tag))/8 + 1)
+		rival.length = max(rival.length, needed)
+		added.length = max(added.length, needed)
+	}
+	d.chains = append(d.chains, added)
+	d.newest[shortestPrefix(tag)] = c
+}
+
+func shortestPrefix(tag wire.Tag) uint32 { return uint32(tag >> (64 - 8*wire.MinPrefix)) }
+
+func (d *Directory) newestLike(tag wire.Tag) dag.Chain {
+	if c, found := d.newest[shortestPrefix(tag)]; found {
+		return c
+	}
+	return none
+}
+
+// Name is the shortest name that means only that operation here.
+func (d *Directory) Name(e *dag.Entry) wire.Name {
+	c := &d.chains[e.Author]
+	length := min(c.length, wire.MaxPrefix)
+	name := wire.Name{Prefix: c.tag.Prefix(length), Length: length, Seq: e.Seq}
+	if c.length > wire.MaxPrefix || d.history.Forked(e.Author) {
+		id := e.ID
+		name.ID = &id
+	}
+	return name
+}
+
+// A View is the part of a Directory that lies in some partitions.
+type View struct {
+	*Directory
+	scope   wire.Scope
+	inScope []bool // by the partition's number, for those that have been asked about
+}
+
+// Within returns the view of a scope.
+func (d *Directory) Within(scope wire.Scope) *View { return &View{Directory: d, scope: scope} }
+
+// Scope is the partitions in view.
+func (v *View) Scope() wire.Scope { return v.scope }
+
+// Has reports whether a chain is in view.
+func (v *View) Has(c dag.Chain) bool {
+	if v.scope.All {
+		return true
+	}
+	partition := int(v.chains[c].partition)
+	for len(v.inScope) <= partition {
+		v.inScope = append(v.inScope, v.scope.Has(v.partitions[len(v.inScope)]))
+	}
+	return v.inScope[partition]
+}
+
+// All yields the chains in view.
+func (v *View) All() iter.Seq[dag.Chain] {
+	return func(yield func(dag.Chain) bool) {
+		for c := range dag.Chain(len(v.chains)) {
+			if v.Has(c) && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// Partitions lists the partitions in view that have a chain.
+func (v *View) Partitions() (partitions []string) {
+	for _, partition := range v.partitions {
+		if v.scope.Has(partition) {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
+}
+
+// Matches yields the chains in view that a name fits. There is seldom more than one.
+func (v *View) Matches(name wire.Name) iter.Seq[dag.Chain] {
+	return func(yield func(dag.Chain) bool) {
+		for c := v.newestLike(name.Prefix); c != none; c = v.chains[c].earlier {
+			if name.Fits(v.chains[c].tag) && v.Has(c) && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// Find is an operation in view that has the name, or zero. If the name has no id and fits
+// several, Find picks one, so its answer is a guess until a checksum or a signature confirms it.
+func (v *View) Find(name wire.Name) dag.Index {
+	for c := range v.Matches(name) {
+		if name.Seq > v.history.Top(c) {
+			continue
+		}
+		i := v.history.At(c, name.Seq)
+		if name.ID == nil || v.history.ID(i) == *name.ID {
+			return i
+		}
+		if v.history.Forked(c) {
+			return v.history.Find(*name.ID)
+		}
+	}
+	return 0
+}
+
+// Shadows reports whether a name is taken here: it fits a chain in view, and none with that tag.
+func (v *View) Shadows(name wire.Name, tag wire.Tag) bool {
+	taken := false
+	for c := range v.Matches(name) {
+		if v.chains[c].tag == tag {
+			return false
+		}
+		taken = true
+	}
+	return taken
+}

@@ -1,0 +1,154 @@
+package pending
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/backfill"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/push"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// offer decides what becomes of an arrival whose signature has been checked. Its parents have
+// been offered before it.
+func (p *Pool) offer(now time.Time, a *arrival) {
+	s := a.source
+	failed, waiting := a.gatherParents()
+	switch {
+	case failed: // it was assembled on a parent's id that may be wrong, so its own signature says nothing
+		p.Table.Withdraw(a.Op)
+		s.requeue(a)
+	case a.verified.Op() == nil:
+		p.Table.Withdraw(a.Op)
+		p.spoil(now, a)
+	case waiting:
+		p.later = append(p.later, a)
+	case !p.History.Wanted(a.form) || len(a.unheld) > 0 && p.discredited[a.form.Author] && !s.Trusted:
+		p.pass(now, a)
+	default:
+		p.accept(now, a)
+	}
+}
+
+// gatherParents moves the parents that have been admitted from unheld to parents. It reports
+// whether any other has failed, and whether any is still being checked.
+func (a *arrival) gatherParents() (failed, waiting bool) {
+	a.unheld = slices.DeleteFunc(a.unheld, func(parent *missing.Op) bool {
+		failed = failed || parent.Stage == missing.Lacking
+		waiting = waiting || parent.Stage == missing.Assembled
+		if parent.Stage == missing.Held {
+			a.parents = append(a.parents, parent.Index)
+		}
+		return parent.Stage == missing.Held
+	})
+	return failed, waiting
+}
+
+// pass sets aside an unwanted operation, unless it is held already under another name.
+func (p *Pool) pass(now time.Time, a *arrival) {
+	// Anyone can strip a co-signature, and that copy must not settle the true one's entry.
+	if err := p.History.CheckSigners(a.form); err != nil {
+		a.source.blame(err)
+		p.Table.Withdraw(a.Op)
+		p.release(a)
+		return
+	}
+	name := wire.Name{Prefix: a.Prefix, Length: a.Length, Seq: a.Seq, ID: &a.form.ID}
+	p.Directory.Update()
+	if i := p.Directory.Within(wire.Everything).Find(name); i != 0 {
+		p.Table.Hold(a.Op, i)
+		p.release(a)
+		return
+	}
+	p.Unwanted++
+	a.source.Waste += wasteOf(a.bytes)
+	p.setAside(now, a)
+}
+
+// accept admits a wanted operation, with its cancelled ancestors.
+func (p *Pool) accept(now time.Time, a *arrival) {
+	complete, err := p.carry(now, a)
+	if complete {
+		var i dag.Index
+		if i, err = p.admit(now, a); err == nil {
+			p.Table.Hold(a.Op, i)
+			p.release(a)
+			return
+		}
+	}
+	switch {
+	case errors.Is(err, ledger.ErrInvalid):
+		if a.carried && !errors.Is(err, op.ErrSignature) {
+			p.discredit(a.form.Author)
+		}
+		p.Table.Withdraw(a.Op)
+		p.release(a)
+	case err != nil:
+		p.later = append(p.later, a)
+	default:
+		p.Table.Withdraw(a.Op)
+		p.fetchAncestors(a)
+	}
+}
+
+// fetchAncestors parks a wanted operation whose ancestors are not all at hand.
+func (p *Pool) fetchAncestors(a *arrival) {
+	s := a.source
+	switch {
+	case !s.isCurrent(a):
+		p.release(a)
+	case a.Number != s.list.Head():
+		s.park(a, forHead)
+	default:
+		var ids []op.ID
+		for _, parent := range a.unheld {
+			ids = append(ids, parent.ID)
+		}
+		walk := backfill.New(p.History, a.form.Partition, ids)
+		s.park(a, forAncestors)
+		s.walk, a.carried = walk, true
+	}
+}
+
+// discredit stops an author's operations from bringing ancestors over links that are not trusted.
+// An operation cannot be validated before its ancestors are admitted, and an invalid one costs its
+// author nothing, so this is what keeps one key from doing that again and again.
+func (p *Pool) discredit(author op.Key) {
+	if len(p.discredited) == limit.Accounts {
+		clear(p.discredited)
+	}
+	p.discredited[author] = true
+}
+
+// admit hands the history an operation whose parents are all held. If it is invalid, its link is blamed.
+func (p *Pool) admit(now time.Time, a *arrival) (dag.Index, error) {
+	s := a.source
+	before := p.History.Len()
+	how := history.Arrival{Pulled: a.hops == push.Pulled, Lag: s.list.Lag(now)}
+	i, err := p.History.Admit(now, a.verified, a.parents, how)
+	switch {
+	case errors.Is(err, ledger.ErrInvalid):
+		s.blame(err)
+	case err != nil:
+	case i <= before:
+		p.Duplicates++
+		s.Waste++
+	default:
+		var listed missing.Links
+		if a.Op != nil {
+			listed = a.Op.Listed
+		}
+		p.Admitted++
+		s.Fetched++
+		s.list.Admitted(a.bytes)
+		p.OnAdmitted(now, i, a.hops, listed)
+	}
+	return i, err
+}

@@ -1,0 +1,127 @@
+package pending
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+)
+
+// A replica takes a cancelled operation only for the sake of a wanted descendant. While a
+// revocation spreads, honest writes descend from the thief's last operations, and follow them
+// within a second. So an unwanted operation is kept for a little while, and only if it is gone
+// by then must it be fetched backwards.
+
+// aside has the copies of the operations that are Aside.
+type aside struct {
+	copies map[*missing.Op]*arrival
+	bytes  int
+}
+
+type asideCopy struct {
+	op    *missing.Op
+	bytes int
+	at    time.Time
+}
+
+// formBytes is about the memory that an assembled operation takes besides its bytes and its parents.
+const formBytes = 640
+
+func (p *Pool) setAside(now time.Time, a *arrival) {
+	s := a.source
+	s.list.Hold(-a.bytes)
+	s.arrivals--
+	a.parents = slices.Clone(a.parents) // the spare one may be far larger
+	p.Table.SetAside(a.Op)
+	p.aside.copies[a.Op] = a
+
+	bytes := a.bytes + formBytes + 8*(len(a.parents)+len(a.unheld))
+	s.aside.Push(asideCopy{a.Op, bytes, now})
+	s.asideBytes += bytes
+	p.aside.bytes += bytes
+	if !slices.Contains(p.sources, s) {
+		p.dropOldestAside(s)
+	}
+	// The link that has the most makes room, so no link can push out another's fair share.
+	for p.aside.bytes > limit.AsideBytes {
+		p.dropOldestAside(slices.MaxFunc(p.sources, func(a, b *Source) int { return a.asideBytes - b.asideBytes }))
+	}
+}
+
+func (p *Pool) dropOldestAside(s *Source) {
+	oldest := s.aside.Pop()
+	s.asideBytes -= oldest.bytes
+	p.aside.bytes -= oldest.bytes
+	p.drop(oldest.op)
+}
+
+func (p *Pool) drop(o *missing.Op) {
+	if o.Stage == missing.Aside {
+		delete(p.aside.copies, o)
+		p.Table.Drop(o)
+	}
+}
+
+func (p *Pool) expireAside(now time.Time) {
+	for _, s := range p.sources {
+		for s.aside.Len() > 0 && now.Sub(s.aside.Front().at) >= limit.PassedPatience {
+			p.dropOldestAside(s)
+		}
+	}
+}
+
+// carry admits the ancestors of a wanted operation that were set aside, and reports whether its
+// parents are then all held. An error is the history's reason for putting one off.
+func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) {
+	if len(wanted.unheld) == 0 {
+		return true, nil
+	}
+	for path := []*arrival{wanted}; ; {
+		child := path[len(path)-1]
+		if parent := p.nextUnheld(child); parent != nil {
+			kept := p.aside.copies[parent]
+			if kept == nil || kept.form.Partition != "" && kept.form.Partition != wanted.form.Partition {
+				return false, nil
+			}
+			path = append(path, kept)
+			continue
+		}
+		if child == wanted {
+			return true, nil
+		}
+		wanted.carried = true
+		i, err := p.admit(now, child)
+		if errors.Is(err, ledger.ErrInvalid) { // perhaps only that copy is
+			p.drop(child.Op)
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		delete(p.aside.copies, child.Op)
+		p.Table.Hold(child.Op, i)
+		path = path[:len(path)-1]
+	}
+}
+
+// nextUnheld returns a parent of an arrival that is still not held, or nil.
+func (p *Pool) nextUnheld(a *arrival) *missing.Op {
+	for ; len(a.unheld) > 0; a.unheld = a.unheld[:len(a.unheld)-1] {
+		parent := a.unheld[len(a.unheld)-1]
+		if parent.Stage == missing.Dropped {
+			if i := p.History.Find(parent.ID); i != 0 {
+				p.Table.Hold(parent, i)
+			} else if again := p.Table.FindID(parent.ID); again != nil && again.Stage == missing.Aside {
+				return again
+			}
+		}
+		if parent.Stage != missing.Held {
+			return parent
+		}
+		a.parents = append(a.parents, parent.Index)
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package pending
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// assemble finds an arrival's parents and its id, and reports whether it is ready to be verified.
+// If it is not, it has been parked or dropped.
+func (p *Pool) assemble(now time.Time, a *arrival) bool {
+	s := a.source
+	if a.Op.Stage != missing.Lacking || !s.isCurrent(a) || s.Fault != nil {
+		if !a.Op.Settled() && s.isCurrent(a) {
+			s.list.WantAgain(a.Number) // in case the other copy fails
+		}
+		p.Duplicates++
+		p.release(a)
+		return false
+	}
+	if a.record == nil && !p.assembleFull(a) || a.record != nil && !p.assembleRecord(now, a) {
+		return false
+	}
+
+	// Anyone can grind a key whose chain has another's name. Such an operation must not settle
+	// the entries of the links that mean the other.
+	tag := wire.TagOf(a.form.Author, a.form.Partition)
+	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
+	genuine := a.Fits(tag) && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
+	if genuine && a.verified.Op() == nil && (impostor || now.Before(s.doubtedUntil)) {
+		a.verified = p.verifyNow(a.form)[0]
+		genuine = a.verified.Op() != nil
+	}
+	if !genuine {
+		p.spoil(now, a)
+		return false
+	}
+	if impostor {
+		a.Op = s.list.Rebind(a.Number, a.form.ID)
+		s.requeue(a)
+		return false
+	}
+	a.Op.Stage, a.Op.ID, a.Op.Form = missing.Assembled, a.form.ID, a.form
+	p.wake(a.Op)
+	return true
+}
+
+// assembleFull finds the parents of a full form. It waits until it is the head, since an id does
+// not say which of the entries before it is that parent.
+func (p *Pool) assembleFull(a *arrival) bool {
+	if a.Number != a.source.list.Head() {
+		a.source.park(a, forHead)
+		return false
+	}
+	a.parents = p.newParents(len(a.form.Parents))
+	for _, id := range a.form.Parents {
+		if i := p.History.Find(id); i != 0 {
+			a.parents = append(a.parents, i)
+		} else {
+			a.unheld = append(a.unheld, &missing.Op{Stage: missing.Dropped, ID: id})
+		}
+	}
+	return true
+}
+
+func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
+	s, r := a.source, &p.record
+	if err := p.decode(a); err != nil {
+		s.blame(fmt.Errorf("a record: %w", err))
+		p.release(a)
+		return false
+	}
+	a.parents = p.newParents(1 + len(r.Far) + len(r.Near))
+	found := search{arrival: a, pool: p, end: p.History.Len()}
+	header := op.Header{Author: r.Author, Partition: r.Partition, Seq: a.Seq, Depth: r.Depth, Catalog: *a.catalog}
+	found.all(r, &header)
+	switch {
+	case found.hopeless:
+		p.giveUp(a)
+		return false
+	case found.lacking != nil:
+		s.park(a, forParent)
+		a.parent = found.lacking
+		p.waiters[a.parent] = append(p.waiters[a.parent], a)
+		return false
+	}
+
+	p.ids = p.History.AppendIDs(p.ids[:0], a.parents)
+	for _, parent := range a.unheld {
+		p.ids = append(p.ids, parent.ID)
+	}
+	if len(p.ids) > 0 { // only the genesis has no parents, and its header names no database
+		header.DB = p.History.DB()
+	}
+	p.sorted = op.AppendSorted(p.sorted[:0], p.ids)
+	var err error
+	if a.form, err = op.SkimParts(header, p.sorted, r.Rest); err != nil {
+		p.spoil(now, a)
+		return false
+	}
+	return true
+}
+
+// decode reads an arrival's record into the Pool's scratch space.
+func (p *Pool) decode(a *arrival) error {
+	r := &p.record
+	if err := r.Decode(a.record, a.Seq); err != nil {
+		return err
+	}
+	furthest := r.PrevDistance
+	if len(r.Near) > 0 {
+		furthest = max(furthest, r.Near[len(r.Near)-1])
+	}
+	switch {
+	case uint64(furthest) > a.Number-a.source.list.First():
+		return errors.New("a parent is before the start of the list")
+	case len(r.Rest) > a.Class.Bytes():
+		return errors.New("it is larger than its entry said")
+	case a.Seq == 1 && !a.Fits(wire.TagOf(r.Author, r.Partition)):
+		return errors.New("its chain is not that of its entry")
+	}
+	return nil
+}
+
+// A search finds the parents of one record, and adds them to its arrival.
+type search struct {
+	*arrival
+	pool *Pool
+	end  dag.Index // the history's length
+
+	lacking  *missing.Op // the first parent that has not been assembled
+	hopeless bool        // a parent is neither held nor on its way
+}
+
+// all finds the parents, and fills in the header's chain from prev.
+//
+// It stops at the first that is lacking, and takes the nearest first, as the likeliest to be the
+// last to come. But where entries have been passed over it goes on, since a long chain of
+// cancelled operations would otherwise find its hopeless parents one round trip at a time.
+func (f *search) all(r *wire.Record, header *op.Header) {
+	list := f.source.list
+	thorough := list.HasPassed()
+	for _, distance := range r.Near {
+		i, o := list.Lookup(f.Number-uint64(distance), f.end)
+		if f.add(i, o) && !thorough {
+			return
+		}
+	}
+	if f.Seq > 1 && f.addPrev(r, header) && !thorough {
+		return
+	}
+	for _, name := range r.Far {
+		if f.add(f.byName(name)) && !thorough {
+			return
+		}
+	}
+}
+
+// add takes a parent that is held or else one that is not, and reports whether it holds the record up.
+func (f *search) add(i dag.Index, o *missing.Op) (blocked bool) {
+	switch {
+	case i != 0:
+		f.parents = append(f.parents, i)
+		return false
+	case o == nil:
+		f.hopeless = true
+	case o.Stage != missing.Lacking:
+		f.unheld = append(f.unheld, o)
+		return false
+	case f.lacking == nil:
+		f.lacking = o
+	}
+	return true
+}
+
+func (f *search) addPrev(r *wire.Record, header *op.Header) (blocked bool) {
+	var i dag.Index
+	var o *missing.Op
+	if r.PrevDistance != 0 {
+		i, o = f.source.list.Lookup(f.Number-uint64(r.PrevDistance), f.end)
+	} else {
+		i, o = f.byName(wire.Name{Prefix: f.Prefix, Length: f.Length, Seq: f.Seq - 1, ID: r.PrevID})
+	}
+	switch history := f.pool.History; {
+	case i != 0:
+		chain := history.Entry(i).Author
+		header.Author, header.Partition = history.KeyOf(chain), history.PartitionOf(chain)
+	case o != nil && o.Form != nil:
+		header.Author, header.Partition = o.Form.Author, o.Form.Partition
+	case o != nil && o.Stage == missing.Dropped:
+		o = nil // its id is not enough
+	}
+	return f.add(i, o)
+}
+
+func (f *search) byName(name wire.Name) (dag.Index, *missing.Op) {
+	if i := f.source.list.View().Find(name); i != 0 {
+		return i, nil
+	}
+	return 0, f.pool.Table.Find(name)
+}
+
+// giveUp drops a record that has a parent which will not come by itself. If the list was started
+// at a guess, that is the likely reason. Otherwise the full form will give the parent's id.
+func (p *Pool) giveUp(a *arrival) {
+	if s := a.source; s.list.Unconfirmed() {
+		s.WrongStart = true
+	} else {
+		s.list.WantFull(a.Number)
+		s.Waste++
+	}
+	p.release(a)
+}
+
+// spoiltWaste is what a spoilt record costs, since its whole batch is then checked one by one.
+const spoiltWaste = 64
+
+// spoil drops a record that did not give a well-signed operation. That is no proof of a lie, as
+// its names may have meant other parents to the sender. The full form will tell.
+func (p *Pool) spoil(now time.Time, a *arrival) {
+	s := a.source
+	p.Spoilt++
+	if now.Before(s.doubtedUntil) {
+		s.Waste += 1 + wasteOf(a.bytes)
+	} else {
+		s.Waste += spoiltWaste
+	}
+	s.doubtedUntil = now.Add(limit.DoubtTime)
+	if s.isCurrent(a) {
+		if a.record != nil && p.decode(a) == nil {
+			s.spoilt[a.Number] = sha256.Sum256(p.record.Rest)
+		}
+		s.list.WantFull(a.Number)
+	}
+	p.release(a)
+}

@@ -1,0 +1,279 @@
+// Package pending takes operations from their arrival to their admission.
+//
+// An arrival is one link's copy of one operation. It goes through these stages:
+//
+//	queued      it has come, and its bytes are as they were on the link (source.go)
+//	parked      it waits for a parent, or for the entries before it on its list
+//	assembled   its parents' ids are known, and so is its own (assemble.go)
+//	verified    its signature has been checked, in a batch with others
+//	admitted, or set aside if it is unwanted (admit.go, aside.go)
+//
+// An operation can be assembled as soon as its parents have been, so a chain of any depth is
+// verified in one batch. If a parent then fails, its children are queued again.
+//
+// Every copy belongs to its link, and counts against that link's memory. Nothing is concluded
+// about an operation from a copy that fails.
+package pending
+
+import (
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// Config is what a Pool works with.
+type Config struct {
+	History   dag.Writer
+	Table     *missing.Table
+	Directory *names.Directory
+	// Verify begins to check some signatures, and returns a function that waits for the results.
+	Verify func(ops []*op.Op) (wait func() []op.Verified)
+	// OnAdmitted is told of each operation that is new, with the hops that it came and the
+	// links that had listed it.
+	OnAdmitted func(now time.Time, i dag.Index, hops uint8, listed missing.Links)
+}
+
+// Counts are totals since the Pool was made.
+type Counts struct {
+	Admitted, Verified, Batches uint64
+	Duplicates                  uint64 // copies of operations that another copy had brought
+	Spoilt                      uint64 // records that gave a wrong id or a bad signature
+	Unwanted                    uint64 // operations that were set aside
+	Backfills                   uint64 // requests for ancestors
+}
+
+// A Pool has every link's arrivals.
+type Pool struct {
+	Config
+	Counts
+
+	sources []*Source
+	// waiters has the arrivals that are parked behind each operation that is Lacking.
+	waiters map[*missing.Op][]*arrival
+	// later has the verified arrivals that the history has put off, and their descendants, in order.
+	later []*arrival
+	aside aside
+	// discredited has the authors who had ancestors taken in for an operation that proved invalid.
+	discredited map[op.Key]bool
+	// backfilledAt is when a backward fetch last began.
+	backfilledAt time.Time
+
+	// The rest is scratch space.
+	record       wire.Record
+	ids, sorted  []op.ID
+	spareParents [][]dag.Index
+}
+
+// An arrival is one link's copy of an operation.
+type arrival struct {
+	fetch.Delivery
+	source *Source
+	hops   uint8
+	bytes  int // what it is charged to its link's memory
+
+	// It came as a record under that catalog, or else in full form, which is verified at once.
+	record  []byte
+	catalog *[32]byte
+
+	// These are set while it is parked.
+	waits  reason
+	parent *missing.Op // the one that it waits for
+
+	// These are set once it is assembled. Its parents are those that are held and those that are not.
+	form     *op.Op
+	verified op.Verified
+	parents  []dag.Index
+	unheld   []*missing.Op
+
+	carried bool // cancelled ancestors have been taken in for its sake
+}
+
+// NewPool makes an empty pool.
+func NewPool(config Config) *Pool {
+	return &Pool{
+		Config: config, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
+		aside: aside{copies: map[*missing.Op]*arrival{}},
+	}
+}
+
+// verifyBatch is how many signatures are handed over at once, to be checked while more are assembled.
+const verifyBatch = 256
+
+// Admit admits what it can of what has come, up to about limit.AdmitBatch operations. It reports
+// whether more could be admitted at once.
+func (p *Pool) Admit(now time.Time) (more bool) {
+	p.expireAside(now)
+	p.retry(now)
+	budget := limit.AdmitBatch - len(p.later)
+	for budget > 0 {
+		p.Directory.Update()
+		for _, s := range p.sources {
+			s.reviewHead(now)
+		}
+		examined := p.round(now, budget)
+		if examined == 0 {
+			break
+		}
+		budget -= examined
+	}
+	p.Directory.Update()
+	for _, s := range p.sources {
+		s.list.Advance(now)
+	}
+	return budget <= 0 && len(p.later) < limit.AdmitBatch/2
+}
+
+// retry offers the history what it put off.
+func (p *Pool) retry(now time.Time) {
+	later := p.later
+	p.later = nil
+	for _, a := range later {
+		p.offer(now, a)
+	}
+}
+
+// A batch is arrivals whose signatures are being checked.
+type batch struct {
+	arrivals []*arrival
+	wait     func() []op.Verified
+}
+
+// round assembles queued arrivals, verifies them and offers them to the history. It takes a few
+// from each link in turn, so that one link's backlog does not delay another's live operations.
+// It returns how many it looked at.
+func (p *Pool) round(now time.Time, most int) (examined int) {
+	const turn = 64
+	var batches []batch
+	var assembled []*arrival
+	for before := -1; before < examined && examined < most; {
+		before = examined
+		for _, s := range p.sources {
+			for taken := 0; taken < turn && s.queue.Len() > 0; taken++ {
+				examined++
+				if a := s.dequeue(); p.assemble(now, a) {
+					assembled = append(assembled, a)
+				}
+				if len(assembled) == verifyBatch {
+					batches = append(batches, p.verify(assembled))
+					assembled = nil
+				}
+			}
+		}
+	}
+	if len(assembled) > 0 {
+		batches = append(batches, p.verify(assembled))
+	}
+
+	for _, b := range batches {
+		results := b.wait()
+		for _, a := range b.arrivals {
+			if a.verified.Op() == nil {
+				a.verified, results = results[0], results[1:]
+			}
+			p.offer(now, a)
+		}
+	}
+	return examined
+}
+
+func (p *Pool) verify(arrivals []*arrival) batch {
+	ops := make([]*op.Op, 0, len(arrivals))
+	for _, a := range arrivals {
+		if a.verified.Op() == nil {
+			ops = append(ops, a.form)
+		}
+	}
+	return batch{arrivals, p.startVerifying(ops)}
+}
+
+func (p *Pool) startVerifying(ops []*op.Op) (wait func() []op.Verified) {
+	p.Verified += uint64(len(ops))
+	p.Batches++
+	return p.Verify(ops)
+}
+
+func (p *Pool) verifyNow(ops ...*op.Op) []op.Verified { return p.startVerifying(ops)() }
+
+// wake queues the arrivals that were parked behind an operation.
+func (p *Pool) wake(parent *missing.Op) {
+	waiters := p.waiters[parent]
+	if waiters == nil {
+		return
+	}
+	delete(p.waiters, parent)
+	for _, a := range waiters {
+		a.parent = nil
+		a.source.unpark(a)
+		a.source.enqueue(a)
+	}
+}
+
+func (p *Pool) stopWaiting(a *arrival) {
+	others := slices.DeleteFunc(p.waiters[a.parent], func(other *arrival) bool { return other == a })
+	if len(others) == 0 {
+		delete(p.waiters, a.parent)
+	} else {
+		p.waiters[a.parent] = others
+	}
+	a.parent = nil
+}
+
+// release gives back the memory of an arrival that is finished with.
+func (p *Pool) release(a *arrival) {
+	a.source.list.Hold(-a.bytes)
+	a.source.arrivals--
+	p.disassemble(a)
+}
+
+// mostSpare bounds the lists of parents that are kept for use again, at a few kilobytes each.
+const mostSpare = 256
+
+// disassemble takes an arrival back to the state in which it came.
+func (p *Pool) disassemble(a *arrival) {
+	if a.parents != nil && len(p.spareParents) < mostSpare {
+		p.spareParents = append(p.spareParents, a.parents[:0])
+	}
+	a.parents, a.unheld = nil, nil
+	if a.record != nil {
+		a.form, a.verified = nil, op.Verified{}
+	}
+}
+
+func (p *Pool) newParents(count int) []dag.Index {
+	var spare []dag.Index
+	if last := len(p.spareParents) - 1; last >= 0 {
+		spare, p.spareParents = p.spareParents[last], p.spareParents[:last]
+	}
+	return slices.Grow(spare, count)
+}
+
+// Len is the number of operations that are in memory and not admitted.
+func (p *Pool) Len() int {
+	count := len(p.aside.copies)
+	for _, s := range p.sources {
+		count += s.arrivals
+	}
+	return count
+}
+
+// Ready is the number of arrivals that wait only for the processor or the disk.
+func (p *Pool) Ready() int {
+	count := len(p.later)
+	for _, s := range p.sources {
+		count += s.queue.Len()
+	}
+	return count
+}
+
+// Waiting reports whether time alone could give Admit something to do.
+func (p *Pool) Waiting() bool {
+	atHead := func(s *Source) bool { return s.parked[s.list.Head()] != nil }
+	return len(p.later) > 0 || len(p.aside.copies) > 0 || slices.ContainsFunc(p.sources, atHead)
+}

@@ -1,0 +1,290 @@
+package pending
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/backfill"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/push"
+	"tidewatch.example/tidewatch/internal/sync/ring"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Source has the arrivals of one link.
+type Source struct {
+	// Trusted says that the link's key is a member's, and has never lied. The owner sets it.
+	Trusted bool
+
+	// The Pool sets these, for the owner to act on.
+	Fault      error  // the link has lied
+	Waste      int    // operations checked in vain, which the owner resets
+	WrongStart bool   // the list's start was a wrong guess; the owner resets it
+	Fetched    uint64 // operations that were admitted from the link
+
+	pool    *Pool
+	list    *fetch.List
+	catalog *[32]byte // for the records that come next
+
+	arrivals int // all that are charged to it
+	queue    ring.Ring[*arrival]
+	parked   map[uint64]*arrival // by entry
+	head     uint64              // the list's head when last looked at
+	headAt   time.Time           // since when it has been there
+
+	// spoilt has the hash of the rest of each record that failed, to compare with its full form.
+	spoilt map[uint64][sha256.Size]byte
+	// doubtedUntil is when the link's records may again share a batch with others'.
+	doubtedUntil time.Time
+
+	walk           *backfill.Walk // for the arrival at the head, if that waits for ancestors
+	walking        bool           // the walk has made a request
+	askedAncestors bool           // a request is unanswered, perhaps of an earlier walk
+	askAgainAt     time.Time
+
+	aside      ring.Ring[asideCopy] // the unwanted operations that it brought, oldest first
+	asideBytes int
+}
+
+// A reason is what a parked arrival waits for.
+type reason uint8
+
+const (
+	forParent    reason = 1 + iota
+	forHead             // its parents are known only by id, so the entries before it must be settled first
+	forAncestors        // which are being fetched backwards
+)
+
+// arrivalBytes is the memory that an arrival takes besides its bytes.
+const arrivalBytes = 192
+
+// Add makes the Source of a new link.
+func (p *Pool) Add(list *fetch.List) *Source {
+	s := &Source{pool: p, list: list, catalog: new([32]byte), parked: map[uint64]*arrival{}, spoilt: map[uint64][sha256.Size]byte{}}
+	p.sources = append(p.sources, s)
+	return s
+}
+
+// Remove forgets a Source.
+func (p *Pool) Remove(s *Source) {
+	s.Void()
+	for s.aside.Len() > 0 {
+		p.dropOldestAside(s)
+	}
+	p.sources = slices.DeleteFunc(p.sources, func(other *Source) bool { return other == s })
+}
+
+// Void drops the arrivals that depend on the link's list, which is about to end.
+func (s *Source) Void() {
+	for s.queue.Len() > 0 {
+		s.pool.release(s.dequeue())
+	}
+	for _, a := range s.parked {
+		s.unpark(a)
+		s.pool.release(a)
+	}
+	clear(s.spoilt)
+}
+
+// OnCatalog takes the catalog of the records that follow.
+func (s *Source) OnCatalog(m *wire.Catalog) {
+	hash := m.Hash
+	s.catalog = &hash
+}
+
+// mostParentsBytes bounds all of a record but its rest.
+const mostParentsBytes = 48 << 10
+
+// OnRecord takes a record that has come that many hops. It does not keep record.
+func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
+	switch {
+	case d.Op == nil:
+	case len(record) > d.Class.Bytes()+mostParentsBytes:
+		return errors.New("a record is larger than its entry said")
+	case !s.list.HasRoomFor(d.Number):
+		s.list.WantAgain(d.Number)
+	default:
+		s.take(&arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog}, len(record))
+	}
+	return nil
+}
+
+// OnFull takes a full form. It does not keep encoded.
+func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
+	if d.Op == nil {
+		return nil
+	}
+	o, err := op.Skim(encoded)
+	if err != nil {
+		return fmt.Errorf("a full form: %w", err)
+	}
+	if !d.Fits(wire.TagOf(o.Author, o.Partition)) || o.Seq != d.Seq || d.ID != nil && o.ID != *d.ID || len(o.Rest()) > d.Class.Bytes() {
+		return errors.New("a full form is not that of its entry")
+	}
+	if sum, wasSpoilt := s.spoilt[d.Number]; wasSpoilt && sum != sha256.Sum256(o.Rest()) {
+		return fmt.Errorf("a record was not that of its full form: %w", op.ErrSignature)
+	}
+	delete(s.spoilt, d.Number)
+	verified := s.pool.verifyNow(o)[0]
+	switch {
+	case verified.Op() == nil:
+		return fmt.Errorf("a full form: %w", op.ErrSignature)
+	case !s.list.HasRoomFor(d.Number):
+		s.list.WantFull(d.Number)
+	default:
+		s.take(&arrival{Delivery: d, hops: push.Pulled, form: o, verified: verified}, len(encoded))
+	}
+	return nil
+}
+
+func (s *Source) take(a *arrival, size int) {
+	a.source, a.bytes = s, size+arrivalBytes
+	s.list.Hold(a.bytes)
+	s.arrivals++
+	s.enqueue(a)
+}
+
+// blame notes the link's first lie.
+func (s *Source) blame(lie error) {
+	if s.Fault == nil {
+		s.Fault = lie
+	}
+}
+
+func (s *Source) enqueue(a *arrival) {
+	a.Op.Queued++
+	s.queue.Push(a)
+}
+
+// requeue has an arrival assembled afresh, unless its list has ended.
+func (s *Source) requeue(a *arrival) {
+	if !s.isCurrent(a) {
+		s.pool.release(a)
+		return
+	}
+	s.pool.disassemble(a)
+	s.enqueue(a)
+}
+
+func (s *Source) dequeue() *arrival {
+	a := s.queue.Pop()
+	a.Op.Queued--
+	return a
+}
+
+// isCurrent reports whether the link's list has yet to pass an arrival's entry. A list that ends passes them all.
+func (s *Source) isCurrent(a *arrival) bool {
+	return a.Number >= s.list.Head()
+}
+
+// park puts an arrival by, in place of any other for its entry.
+func (s *Source) park(a *arrival, waits reason) {
+	if other := s.parked[a.Number]; other != nil {
+		s.unpark(other)
+		s.pool.release(other)
+	}
+	s.pool.disassemble(a)
+	a.waits = waits
+	a.Op.Parked.Add(s.list.Link())
+	s.parked[a.Number] = a
+}
+
+func (s *Source) unpark(a *arrival) {
+	if a.parent != nil {
+		s.pool.stopWaiting(a)
+	}
+	if a.waits == forAncestors {
+		s.walk, s.walking = nil, false
+	}
+	a.waits = 0
+	a.Op.Parked.Remove(s.list.Link())
+	delete(s.parked, a.Number)
+}
+
+// reviewHead moves the list on, and sees to the arrival at its head if that is parked.
+func (s *Source) reviewHead(now time.Time) {
+	s.list.Advance(now)
+	head := s.list.Head()
+	for entry := max(s.head, s.list.First()); entry < head && len(s.parked)+len(s.spoilt) > 0; entry++ {
+		delete(s.spoilt, entry)
+		if a := s.parked[entry]; a != nil { // another link's copy was quicker
+			s.unpark(a)
+			s.pool.release(a)
+		}
+	}
+	a := s.parked[head]
+	if head != s.head || a == nil {
+		s.head, s.headAt = head, now
+	}
+	switch {
+	case a == nil:
+	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
+		s.unpark(a)
+		s.pool.giveUp(a)
+	case a.waits == forHead || a.waits == forAncestors && s.climb(now):
+		s.unpark(a)
+		s.enqueue(a)
+	}
+}
+
+// climb admits the ancestors that have come, and reports whether none is missing any more.
+func (s *Source) climb(now time.Time) (done bool) {
+	err := s.walk.Climb(func(v op.Verified, parents []dag.Index) error {
+		_, err := s.pool.admit(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents})
+		return err
+	})
+	return err == nil && s.walk.Done()
+}
+
+// backfillGap is the least time between the starts of two backward fetches. Every link that lists
+// an operation would otherwise be asked for the same ancestors at once.
+const backfillGap = time.Second
+
+// AppendRequest appends the request for ancestors that is due, if any.
+func (s *Source) AppendRequest(frame []byte, now time.Time) []byte {
+	if s.walk == nil || s.askedAncestors || now.Before(s.askAgainAt) || s.walk.Request() == nil {
+		return frame
+	}
+	p := s.pool
+	if !s.walking {
+		othersWalk := slices.ContainsFunc(p.sources, func(other *Source) bool { return other.walking })
+		if othersWalk && now.Sub(p.backfilledAt) < backfillGap {
+			return frame
+		}
+		s.walking, p.backfilledAt = true, now
+	}
+	s.askedAncestors = true
+	p.Backfills++
+	return s.walk.Request().Append(frame)
+}
+
+// OnAncestors takes the answer to a request for ancestors.
+func (s *Source) OnAncestors(now time.Time, m *wire.Ancestors) error {
+	if !s.askedAncestors {
+		return errors.New("ancestors that were not asked for")
+	}
+	s.askedAncestors = false
+	if s.walk == nil {
+		return nil
+	}
+	useful, err := s.walk.OnAncestors(m, func(ops []*op.Op) []op.Verified { return s.pool.verifyNow(ops...) })
+	if !useful {
+		s.askAgainAt = now.Add(backfillGap)
+	}
+	for _, encoded := range m.Ops {
+		s.Waste += wasteOf(len(encoded))
+	}
+	return err
+}
+
+// wasteOf is what it costs to check an operation of that size in vain.
+func wasteOf(bytes int) int { return 1 + bytes/4096 }
+
+// Backfilling reports whether ancestors are being fetched from the link.
+func (s *Source) Backfilling() bool { return s.walk != nil }

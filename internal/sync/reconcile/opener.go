@@ -1,0 +1,112 @@
+package reconcile
+
+import (
+	"errors"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/score"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// An Opener asks for the list of one link. It has one request open at a time.
+// The zero Opener has nothing to ask.
+type Opener struct {
+	wanted  bool         // a new round of requests is due
+	exactly bool         // and it must not guess
+	awaits  answer       // to the request that is open
+	next    wire.Message // the request that goes on with this round, if it has not been sent
+	locates int          // the Locates in this round
+	guessed bool         // this round ends with a guess
+	rounds  score.Bucket
+}
+
+type answer uint8
+
+const (
+	nothing answer = iota
+	landmarks
+	start
+)
+
+// mostLocates bounds a round, since a sender could give useless landmarks for ever.
+const mostLocates = 3
+
+var errUnasked = errors.New("an answer to a request for a list that was not made")
+
+// Open asks for the list to be opened, unless that is under way.
+func (o *Opener) Open() { o.wanted = o.wanted || !o.Busy() }
+
+// OpenExactly asks for the list to be opened without a guess, unless some opening is under way.
+func (o *Opener) OpenExactly() {
+	if !o.Busy() {
+		o.wanted, o.exactly = true, true
+	}
+}
+
+// Busy reports whether a round of requests is under way.
+func (o *Opener) Busy() bool { return o.awaits != nothing }
+
+// DueAt says when Append will next have a request, and is false if it will have none.
+func (o *Opener) DueAt() (time.Time, bool) { return o.rounds.PaidAt(limit.Openings), o.wanted }
+
+// Append appends the request that is due, if any. The sampler's view is what the sender may
+// read, and is nil if it may read nothing.
+func (o *Opener) Append(frame []byte, now time.Time, s Sampler) []byte {
+	if o.next != nil {
+		frame = o.next.Append(frame)
+		o.next = nil
+		return frame
+	}
+	if at, due := o.DueAt(); !due || at.After(now) {
+		return frame
+	}
+	o.rounds.Spend(now, limit.Openings, 1)
+	exactly := o.exactly || s.History.Len() == 0
+	*o = Opener{awaits: start, rounds: o.rounds}
+	switch {
+	case s.View == nil && exactly:
+		return (&wire.Tips{Last: true}).Append(frame)
+	case s.View != nil && (exactly || s.hasFewChains()):
+		return s.appendTips(frame)
+	}
+	o.awaits, o.guessed, o.locates = landmarks, true, 1
+	if s.View == nil {
+		return new(wire.Locate).Append(frame)
+	}
+	return s.locate().Append(frame)
+}
+
+// OnLandmarks takes the answer to a Locate. The sampler's view is all that the reader holds.
+func (o *Opener) OnLandmarks(s Sampler, m *wire.Landmarks) error {
+	if o.awaits != landmarks || o.next != nil {
+		return errUnasked
+	}
+	held, gap := s.lastHeld(m.Samples)
+	if held.Number != 0 && gap > limit.LandmarkGap && o.locates < mostLocates {
+		o.locates++
+		held.Number = gap
+		o.next = &wire.Locate{Samples: []wire.Sample{held}}
+		return nil
+	}
+	o.awaits, o.next = start, &wire.Open{Position: held.Number}
+	return nil
+}
+
+// OnStart ends the round, and reports whether the list starts at a guess.
+func (o *Opener) OnStart() (guessed bool, err error) {
+	if o.awaits != start || o.next != nil {
+		return false, errUnasked
+	}
+	o.awaits = nothing
+	return o.guessed, nil
+}
+
+// OnRefuse ends the round with no list.
+func (o *Opener) OnRefuse() error {
+	if !o.Busy() || o.next != nil {
+		return errUnasked
+	}
+	o.awaits = nothing
+	return nil
+}

@@ -1,0 +1,70 @@
+// Package ring has a queue whose items keep their numbers as older ones are dropped.
+package ring
+
+// A Ring holds the items numbered from First up to End. Its memory follows its length.
+// The zero Ring is empty, and its first item will be number 0.
+type Ring[T any] struct {
+	items      []T // item n is at n modulo the length, which is a power of two
+	first, end uint64
+}
+
+const leastCapacity = 16
+
+// First is the number of the oldest item, or End if there is none.
+func (r *Ring[T]) First() uint64 { return r.first }
+
+// End is the number that the next item will have.
+func (r *Ring[T]) End() uint64 { return r.end }
+
+// Len is the number of items.
+func (r *Ring[T]) Len() int { return int(r.end - r.first) }
+
+// Has reports whether item n is held.
+func (r *Ring[T]) Has(n uint64) bool { return r.first <= n && n < r.end }
+
+// At is item n, which must be held. The pointer is good until the Ring next changes.
+func (r *Ring[T]) At(n uint64) *T { return &r.items[n&uint64(len(r.items)-1)] }
+
+// Front is the oldest item. There must be one.
+func (r *Ring[T]) Front() *T { return r.At(r.first) }
+
+// Back is the newest item. There must be one.
+func (r *Ring[T]) Back() *T { return r.At(r.end - 1) }
+
+// Push adds an item.
+func (r *Ring[T]) Push(item T) {
+	if r.Len() == len(r.items) {
+		r.resize(max(2*len(r.items), leastCapacity))
+	}
+	r.end++
+	*r.Back() = item
+}
+
+// Pop removes the oldest item. There must be one.
+func (r *Ring[T]) Pop() T {
+	item := *r.Front()
+	r.DropBefore(r.first + 1)
+	return item
+}
+
+// DropBefore removes the items numbered below n.
+func (r *Ring[T]) DropBefore(n uint64) {
+	var zero T
+	for ; r.first < min(n, r.end); r.first++ {
+		*r.Front() = zero
+	}
+	if len(r.items) > 16*leastCapacity && r.Len() < len(r.items)/16 {
+		r.resize(len(r.items) / 4)
+	}
+}
+
+// Reset empties the Ring. Its next item will be number n.
+func (r *Ring[T]) Reset(n uint64) { *r = Ring[T]{first: n, end: n} }
+
+func (r *Ring[T]) resize(capacity int) {
+	old := *r
+	r.items = make([]T, capacity)
+	for n := r.first; n < r.end; n++ {
+		*r.At(n) = *old.At(n)
+	}
+}
