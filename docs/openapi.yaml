@@ -109,7 +109,8 @@ paths:
       operationId: named
       summary: Find the devices that bear a name.
       parameters:
-        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: name, in: query, schema: {type: string}}
+        - {name: keys, in: query, schema: {type: string}, description: "Instead of a name: keys, with commas between them."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Namesakes"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -616,13 +617,15 @@ components:
         devices:
           type: array
           items:
-            allOf:
-              - {$ref: "#/components/schemas/Grant"}
-              - type: object
-                required: [status, named_by]
-                properties:
-                  status: {type: string, enum: [live, revoked, cancelled]}
-                  named_by: {$ref: "#/components/schemas/Hex"}
+            type: object
+            required: [key, name]
+            properties:
+              key: {$ref: "#/components/schemas/Hex"}
+              name: {type: string}
+              role: {type: string}
+              scope: {type: string}
+              status: {type: string, enum: [live, revoked, cancelled]}
+              named_by: {$ref: "#/components/schemas/Hex"}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:
@@ -668,6 +671,7 @@ components:
       type: object
       required: [role, scope]
       properties:
+        qr: {type: boolean, description: Also give the ticket as a QR code.}
         role: {type: string}
         scope: {type: string}
         name: {type: string, description: For the new device.}
@@ -680,6 +684,7 @@ components:
         - {$ref: "#/components/schemas/Revocation"}
         - type: object
           properties:
+            qr: {type: boolean, description: Also give the ticket as a QR code.}
             seconds: {type: integer, format: int64}
             addrs: {type: array, items: {type: string}}
             dry_run: {type: boolean}
@@ -862,6 +867,7 @@ components:
         - {$ref: "#/components/schemas/Acted"}
         - type: object
           properties:
+            qr: {type: array, items: {type: string}, description: Rows in which 1 is dark.}
             id: {$ref: "#/components/schemas/Hex"}
             ticket: {type: string}
             expires: {type: string, format: date-time}
@@ -870,6 +876,7 @@ components:
       type: object
       required: [id, ticket, expires, addrs]
       properties:
+        qr: {type: array, items: {type: string}, description: Rows in which 1 is dark.}
         id: {$ref: "#/components/schemas/Hex"}
         ticket: {type: string}
         expires: {type: string, format: date-time}

@@ -114,7 +114,13 @@ func TestWriteThenRevoke(t *testing.T) {
 	page.See("volunteer in north")
 	page.Look("grants")
 	page.Press("Revoke " + short)
+	page.See("What happened?")
+	if page.Eval(`document.querySelector("dialog .primary").disabled`) != "true" {
+		t.Error("a device can be revoked before a cut is chosen")
+	}
+	page.Press("It is leaving")
 	page.See("No operation that is here now would be affected")
+	page.Press("It was stolen")
 	page.Press("Nothing")
 	page.See("2 operations would be cancelled", "volunteer in north would be cancelled", "insert shelters")
 	page.Look("revoke")
@@ -142,6 +148,10 @@ func TestWriteThenRevoke(t *testing.T) {
 	watcher.Look("activity")
 	watcher.Press("Peers")
 	watcher.See(lead.Key().Short()+" caught up", must(hq.Status()).StateHash.String())
+	hq.exec(`UPDATE shelters SET occupancy = occupancy + 1`)
+	watcher.Until("charts its traffic", func() bool {
+		return watcher.Eval(`document.querySelector(".chart path").getAttribute("d").includes("L")`) == "true"
+	})
 	watcher.Look("peers")
 
 	page.Front().Press("Withdraw")
@@ -179,6 +189,78 @@ func TestBrowsingAndGranting(t *testing.T) {
 	page.Look("grant")
 	page.Press("Grant")
 	page.See(key.Short() + " observer in east")
+}
+
+func TestEditingRowsAndTheSchema(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, examples.Flood)
+	page.Open(r.link()).Press("Add a row")
+	for column, text := range map[string]string{"org": "north", "id": "gym", "name": "School gym", "lat": "52.2", "lon": "-2", "capacity": "many"} {
+		page.Enter(column, text)
+	}
+	page.Press("Save")
+	page.See("capacity is INTEGER")
+	page.Enter("capacity", "120")
+	page.Press("Save")
+	page.See("School gym 52.2")
+
+	// What another writer does while the editor is open stays.
+	page.Press("Edit")
+	r.exec(`UPDATE shelters SET occupancy = occupancy + 30, capacity = 150`)
+	page.Enter("occupancy", "4")
+	page.Enter("note", "Ramp at the back")
+	page.Look("editor")
+	page.Press("Save")
+	page.See("150 0 34 Ramp at the back")
+	page.Press("Edit")
+	page.Press("Delete")
+	page.Press("Delete it on every device")
+	page.See("No rows here")
+
+	page.Press("Schema")
+	page.See("occupancy counter", "volunteer granted by coordinator", "CREATE POLICY respond")
+	page.Look("schema")
+	page.Press("Change the schema")
+	page.Enter("The new schema", examples.Flood+"CREATE TABLE boats (id TEXT PRIMARY KEY);")
+	page.See("The schema would change")
+	page.Press("Change it")
+	page.See("boats id text key")
+}
+
+func TestInvitingNamingAndReplacing(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, examples.Flood)
+	page.Open(r.link()).Press("Grants")
+	page.Press("Invite")
+	page.See("observer")
+	page.Enter("Scope", "north")
+	page.Enter("Name", "Vrea")
+	page.Enter("Devices", "2")
+	page.Press("Make a ticket")
+	page.See("tidewatch join tw1")
+	page.Look("ticket")
+	ticket := must(tidewatch.ParseTicket(page.Eval(`document.querySelector("dialog code").textContent.split(" ")[2]`)))
+	phone := serve(t, t.TempDir(), tidewatch.Options{DB: ticket.DB})
+	must(phone.Join(t.Context(), ticket))
+	page.Press("Close")
+	page.See("Vrea observer in north", "1 of 2 used")
+	page.Press("Void")
+	page.See("used void")
+	page.Press("Rename")
+	page.Enter("Name", "Vera Lind")
+	page.Press("Save")
+	page.See(phone.Key().Short() + " Vera Lind")
+	page.Look("names")
+	page.Press("Peers")
+	page.See("Vera Lind")
+
+	page.Press("Grants")
+	page.Press("Revoke " + phone.Key().Short())
+	page.Press("It is leaving")
+	page.Press("Make a ticket for")
+	page.See("would be revoked")
+	page.Press("Revoke")
+	page.See("tidewatch join tw1")
 }
 
 func TestCatchingUp(t *testing.T) {
@@ -325,9 +407,10 @@ func TestFortyThousandGrants(t *testing.T) {
 	page.Press("Show more")
 	page.See("39,750 left")
 	last := grants[len(grants)-1].Key.String()
-	page.Enter("Key, role", last[:12])
+	page.Enter("Name, key", last[:12])
 	page.SeeNo("39,750 left")
 	page.Press("Revoke " + last[:12])
+	page.Press("It is leaving")
 	page.See("volunteer in north would be revoked")
 	t.Log("milliseconds for each query:", page.Eval(`performance.getEntriesByType("resource").filter((e) => e.name.endsWith("/query")).map((e) => Math.round(e.duration))`))
 }

@@ -234,7 +234,7 @@ func (c *contract) tourJoining(a *apitest.Replica) *apitest.Replica {
 	b := apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB})
 	c.call(b, 200, "GET /v1/status", "")
 	c.call(b, 503, "GET /readyz", "")
-	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "name": "Carl", "label": "hall", "uses": 1, "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
+	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "name": "Carl", "label": "hall", "uses": 1, "qr": true, "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
 	c.call(b, 200, "POST /v1/join", `{"ticket": %q, "name": "Carl", "addrs": [%q]}`, ticket, s.Addrs[0])
 	c.call(apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB}), 403, "POST /v1/join", `{"ticket": %q}`, ticket)
 	c.call(a, 200, "DELETE /v1/invites/"+c.call(a, 200, "GET /v1/invites", "").At("invites.0.id"), "")
@@ -304,6 +304,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	}
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
+	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)
 	c.call(a, 200, "POST /v1/grants", `{"grants": [{%s}]}`, grant)
 	act("POST /v1/schema", `"schema": %q`, schema)
@@ -311,7 +312,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_through": %q, "dry_run": true}`, key, keep)
-	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_none": true, "seconds": 60, "addrs": ["127.0.0.1:1"]}`, lost)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_none": true, "qr": true, "seconds": 60, "addrs": ["127.0.0.1:1"]}`, lost)
 	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q`, key, keep)
 
 	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)

@@ -79,34 +79,6 @@ func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
 	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
 }
 
-type renameRequest struct {
-	Key  string `json:"key"`
-	Name string `json:"name"`
-	actionOptions
-}
-
-func (s *server) rename(r *http.Request, in renameRequest) (any, error) {
-	key, err := s.db.FindKey(in.Key)
-	if err != nil {
-		return nil, err
-	}
-	return s.act(r, tidewatch.Action{Rename: &tidewatch.Rename{Key: key, Name: in.Name}}, in.actionOptions)
-}
-
-// Namesakes is the answer of GET /v1/names.
-type Namesakes struct {
-	Devices []tidewatch.Namesake `json:"devices"`
-}
-
-func (s *server) named(r *http.Request) (any, error) {
-	name := r.URL.Query().Get("name")
-	if name == "" {
-		return nil, badRequest("give ?name=NAME; to list all names, query tidewatch_grants")
-	}
-	found, err := s.db.Named(r.Context(), name)
-	return Namesakes{found}, err
-}
-
 type revocation struct {
 	Key         string    `json:"key"`
 	KeepThrough opList    `json:"keep_through"`

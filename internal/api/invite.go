@@ -1,10 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/skip2/go-qrcode"
 
 	"tidewatch.example/tidewatch"
 )
@@ -13,6 +16,7 @@ import (
 type ticketOptions struct {
 	Seconds uint32   `json:"seconds"`
 	Addrs   []string `json:"addrs"`
+	QR      bool     `json:"qr"`
 }
 
 func (o ticketOptions) life() time.Duration { return time.Duration(o.Seconds) * time.Second }
@@ -32,9 +36,30 @@ type Invite struct {
 	Ticket  string       `json:"ticket"`
 	Expires time.Time    `json:"expires"`
 	Addrs   []string     `json:"addrs"`
+	// QR is the ticket's code, if it was asked for: rows in which 1 is dark.
+	QR []string `json:"qr,omitempty"`
 }
 
-func inviteOf(t tidewatch.Ticket) Invite { return Invite{t.ID(), t.String(), t.Expires, t.Addrs} }
+func (o ticketOptions) answer(t tidewatch.Ticket) Invite {
+	invite := Invite{ID: t.ID(), Ticket: t.String(), Expires: t.Expires, Addrs: t.Addrs}
+	if !o.QR {
+		return invite
+	}
+	code, err := qrcode.New(strings.ToUpper(invite.Ticket), qrcode.Low)
+	if err != nil {
+		return invite // it is too long for one
+	}
+	for _, cells := range code.Bitmap() {
+		row := bytes.Repeat([]byte("0"), len(cells))
+		for i, dark := range cells {
+			if dark {
+				row[i] = '1'
+			}
+		}
+		invite.QR = append(invite.QR, string(row))
+	}
+	return invite
+}
 
 func (s *server) invite(r *http.Request, in inviteRequest) (any, error) {
 	if in.Role == "" || in.Scope == "" {
@@ -43,7 +68,7 @@ func (s *server) invite(r *http.Request, in inviteRequest) (any, error) {
 	t, err := s.db.Invite(r.Context(), tidewatch.Invitation{
 		Role: in.Role, Scope: in.Scope, Name: in.Name, Label: in.Label, Uses: in.Uses, Life: in.life(), Addrs: in.Addrs,
 	})
-	return inviteOf(t), err
+	return in.answer(t), err
 }
 
 // Invites is the answer of GET /v1/invites.
@@ -94,7 +119,7 @@ func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
 		return s.act(r, tidewatch.Action{Revoke: revocation}, actionOptions{DryRun: true})
 	}
 	result, t, err := s.db.Replace(r.Context(), tidewatch.Replacement{Revocation: *revocation, Life: in.life(), Addrs: in.Addrs})
-	return Replaced{result.Op, result.Warning, inviteOf(t)}, err
+	return Replaced{result.Op, result.Warning, in.answer(t)}, err
 }
 
 type joinRequest struct {

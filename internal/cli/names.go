@@ -83,9 +83,8 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 func describeNamesakes(ctx context.Context, c *client.Client, devices ...tidewatch.Namesake) (text string) {
 	for _, d := range devices {
 		namer := ""
-		query := client.Query{Statement: client.Statement{SQL: "SELECT name FROM tidewatch_grants WHERE key = ? AND name NOT NULL", Params: []any{d.NamedBy}}}
-		if rows, err := c.Query(ctx, query); err == nil && len(rows.Rows) > 0 {
-			namer = rows.Rows[0][0].Text()
+		if found, _ := client.Get[api.Namesakes](ctx, c, "/v1/names?keys="+d.NamedBy.String()); len(found.Devices) > 0 {
+			namer = found.Devices[0].Name
 		}
 		text += "\n  " + terminal.Line(fmt.Sprintf("%s, %s in %s, %s, named by %s", who(d.Key, d.Name), d.Role, d.Scope, d.Status, who(d.NamedBy, namer)))
 	}

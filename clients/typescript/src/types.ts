@@ -238,6 +238,8 @@ export interface TicketOptions {
   /** How long the ticket works: an hour by default. */
   seconds?: number;
   addrs?: string[];
+  /** Also gives the ticket as a QR code. */
+  qr?: boolean;
 }
 
 export interface Invitation extends TicketOptions {
@@ -254,6 +256,8 @@ export interface Invitation extends TicketOptions {
 export interface Ticket {
   id: Id;
   ticket: string;
+  /** Rows in which 1 is dark. */
+  qr?: string[];
   expires: string;
   addrs: string[];
 }

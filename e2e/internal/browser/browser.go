@@ -194,7 +194,7 @@ func (b *Tab) Press(name string) {
 	b.t.Helper()
 	b.Focus(name)
 	key := "\r"
-	if b.Eval(`document.activeElement.type`) == "radio" {
+	if kind := b.Eval(`document.activeElement.type`); kind == "radio" || kind == "checkbox" {
 		key = " "
 	}
 	Run(b, chromedp.KeyEvent(key))

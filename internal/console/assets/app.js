@@ -2,11 +2,13 @@
 
 import { activity } from "./activity.js";
 import { get, post, session, takeSecret } from "./api.js";
+import { recordHistory } from "./charts.js";
 import { field, fill, form, h, painter, problem } from "./dom.js";
 import { badge, count, duration, plural, tag } from "./format.js";
 import { grants } from "./grants.js";
 import { onPoll, pollStatus, replica } from "./live.js";
 import { peers } from "./peers.js";
+import { schema } from "./schema.js";
 import { sqlBox } from "./sql.js";
 import { tables } from "./tables.js";
 
@@ -14,6 +16,7 @@ import { tables } from "./tables.js";
 const sections = [
   { path: "tables", title: "Tables", view: tables },
   { path: "sql", title: "SQL", view: sqlBox },
+  { path: "schema", title: "Schema", view: schema },
   { path: "activity", title: "Activity", view: activity },
   { path: "grants", title: "Grants", view: grants },
   { path: "peers", title: "Peers", view: peers },
@@ -115,6 +118,7 @@ async function showUntilSignedOut() {
     paintSummary([s?.position, s?.state_hash, s && condition(replica).textContent]);
     paintNotices([error?.message, s?.ready, s?.synced, s?.reason, (!s?.ready || s.behind >= farBehind) && s?.behind]);
   });
+  recordHistory(signedIn.signal);
   addEventListener("hashchange", route, { signal: signedIn.signal });
   route();
   await pollStatus();

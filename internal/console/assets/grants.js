@@ -5,7 +5,9 @@ import { get, post, records, requestID } from "./api.js";
 import { dialog, empty, field, form, h, searchBox } from "./dom.js";
 import { badge, count, plural, tag, time } from "./format.js";
 import { drawGrant, keyLink, opLink } from "./history.js";
+import { inviteForm, roleSelect, tickets } from "./invites.js";
 import { live, replica } from "./live.js";
+import { forgetNames } from "./names.js";
 import { revoke, withdraw } from "./revoke.js";
 
 const pageGrants = 50;
@@ -16,24 +18,33 @@ const branchSQL = (where) => `
     SELECT *, count(*) OVER () AS total FROM tidewatch_grants WHERE ${where} ORDER BY scope, role, key, id LIMIT :most),
   made AS (
     SELECT granted_by AS key, count(*) AS made FROM tidewatch_grants WHERE granted_by IN (SELECT key FROM page) GROUP BY 1)
-  SELECT id, op, key, role, scope, granted_by, status, total, coalesce(made, 0) AS made
+  SELECT id, op, key, name, role, scope, granted_by, status, total, coalesce(made, 0) AS made
   FROM page LEFT JOIN made USING (key) ORDER BY scope, role, key, id`;
 
 // What several founders sign has a one-time key as its author, which holds no grant.
 const roots = "instr(:founders, granted_by) OR granted_by NOT IN (SELECT key FROM tidewatch_grants)";
 const children = "granted_by = :key";
-const matches = "substr(key, 1, length(:text)) = lower(:text) OR instr(lower(role || ' ' || scope || ' ' || status), lower(:text))";
+const matches = "substr(key, 1, length(:text)) = lower(:text) OR instr(lower(concat_ws(' ', name, role, scope, status)), lower(:text))";
 
 function grantForm() {
   const key = h("input", { required: true, pattern: "\\s*[0-9a-f]{64}\\s*", title: "64 hex digits, from tidewatch id", spellcheck: "false" });
-  const role = h("select", { required: true }), scope = h("input", { required: true, placeholder: "a group, or * for all" });
-  get("/v1/catalog").then(({ roles }) => role.append(...roles.slice(1).reverse().map((r) => h("option", { value: r.name }, r.name))));
+  const role = roleSelect(), scope = h("input", { required: true, placeholder: "a group, or * for all" }), name = h("input");
   const submit = async () => {
-    await post("/v1/grants", { key: key.value.trim(), role: role.value, scope: scope.value.trim(), request_id: requestID() });
+    await post("/v1/grants", { key: key.value.trim(), role: role.value, scope: scope.value.trim(), name: name.value.trim(), request_id: requestID() });
     close();
   };
   const { close } = dialog("Grant a role",
-    form("form.stack", submit, field("The device's key", key), field("Role", role), field("Scope", scope), h("button.primary", "Grant")));
+    form("form.stack", submit, field("The device's key", key), field("Role", role), field("Scope", scope), field("Name", name), h("button.primary", "Grant")));
+}
+
+function renameForm(grant) {
+  const name = h("input", { required: true, value: grant.name });
+  const submit = async () => {
+    await post("/v1/names", { key: grant.key, name: name.value.trim(), request_id: requestID() });
+    forgetNames();
+    close();
+  };
+  const { close } = dialog("Name a device", form("form.stack", submit, h("p", tag(grant.key, 64)), field("Name", name), h("button.primary", "Save")));
 }
 
 function tree(signal, view) {
@@ -66,12 +77,13 @@ function tree(signal, view) {
       h("div.entry",
         g.made ? h("button.twisty", toggle, h("span.offscreen", `Grants made by ${g.key.slice(0, 12)}`)) : h("span.twisty"),
         h("span.line.grow",
-          tag(g.key), h(g.status === "live" ? "span" : "del", drawGrant(g)),
+          tag(g.key), g.name && h("bdi.name", g.name), h(g.status === "live" ? "span" : "del", drawGrant(g)),
           g.status !== "live" && badge(g.status), g.key === replica.status?.key && badge("this device"),
           g.made > 0 && h("span.muted", `made ${plural(g.made, "grant")}`),
           view.search && h("span.muted", "from ", keyLink(g.granted_by))),
         h("span.line.tools",
           h("a", { href: `#/activity/${g.key}`, "data-key": `activity ${g.path}` }, "Activity"),
+          h("button.link", { "data-key": `rename ${g.path}`, onclick: () => renameForm(g) }, "Rename"),
           g.status !== "cancelled" && h("button.link.danger", {
             "data-key": `revoke ${g.path}`, "aria-label": `Revoke ${g.key.slice(0, 12)}`, onclick: () => revoke(g.key),
           }, "Revoke"))),
@@ -109,7 +121,8 @@ export function grants(signal, search) {
     branches.reload();
   };
   return [
-    h("div.toolbar", h("h1", "Grants"), searchBox("Key, role, scope or status", find, search), h("button", { onclick: grantForm }, "Grant a role")),
-    branches, revocations(signal),
+    h("div.toolbar", h("h1", "Grants"), searchBox("Name, key, role or scope", find, search),
+      h("button", { onclick: grantForm }, "Grant a role"), h("button.primary", { onclick: inviteForm }, "Invite")),
+    branches, tickets(signal), revocations(signal),
   ];
 }

@@ -4,6 +4,7 @@ import { get, rowKey } from "./api.js";
 import { dialog, empty, facts, h } from "./dom.js";
 import { badge, joined, lines, plural, tag, time, value } from "./format.js";
 import { live } from "./live.js";
+import { nameOf } from "./names.js";
 
 const longValue = 4000;
 const shownItems = 200;
@@ -11,7 +12,7 @@ const shownItems = 200;
 export const opLink = (op, text = h("code", op.slice(0, 12))) =>
   h("button.link", { type: "button", "data-key": `op ${op}`, onclick: () => showOp(op) }, text);
 
-export const keyLink = (key, digits) => h("a.key", { href: `#/grants/${key}`, "data-key": `key ${key}` }, tag(key, digits));
+export const keyLink = (key, digits) => h("a.key", { href: `#/grants/${key}`, "data-key": `key ${key}` }, tag(key, digits), nameOf(key));
 
 const rowName = (table, key) => [table, " (", joined(key.map((v) => value(v))), ")"];
 

@@ -1,6 +1,7 @@
 // This replica, and its links.
 
 import { call, post } from "./api.js";
+import { history } from "./charts.js";
 import { empty, facts, field, fill, form, h, painter, problem } from "./dom.js";
 import { badge, bytes, count, joined, plural, tag } from "./format.js";
 import { keyLink } from "./history.js";
@@ -45,7 +46,7 @@ function drawSelf(s) {
   const figure = (n, name) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));
   return [
     h("div.figures", figure(s.position, "operations"), figure(s.cancelled, "cancelled"),
-      figure(s.behind, "still to fetch"), figure(s.orphans, "short of a parent")),
+      figure(s.behind, "still to fetch"), figure(s.unacknowledged, "saved only here")),
     h("div.card.padded", facts(
       ["Key", keyLink(s.key, 64)], ["Database", tag(s.db, 64)], ["State hash", tag(s.state_hash, 64)],
       ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
@@ -74,6 +75,7 @@ export function peers(signal) {
   return [
     h("h1", "Peers"), failure, list,
     form("form.inline", add, field("Add a peer", addr), h("button", "Connect")),
+    h("h2", "The last three minutes"), history(signal),
     h("h2", "This replica"), self,
   ];
 }

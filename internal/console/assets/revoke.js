@@ -4,6 +4,8 @@ import { call, get, post, requestID } from "./api.js";
 import { dialog, fill, form, h, problem } from "./dom.js";
 import { badge, count, plural, tag } from "./format.js";
 import { drawGrant, opLink } from "./history.js";
+import { showTicket } from "./invites.js";
+import { nameOf } from "./names.js";
 
 const shownGrants = 8, shownOps = 5;
 
@@ -27,7 +29,7 @@ async function drawEffect(e) {
     ],
     grants.length > 0 && [
       h("h3", "Grants that would change"),
-      h("ul.chain", grants.slice(0, shownGrants).map((g) => h("li", tag(g.key), " ", drawGrant(g), " would be ", badge(g.status))),
+      h("ul.chain", grants.slice(0, shownGrants).map((g) => h("li", tag(g.key), nameOf(g.key), " ", drawGrant(g), " would be ", badge(g.status))),
         andMore(grants.length - shownGrants, grants.length >= 1000)),
     ],
     await drawOps(e.cancelled_ops, e.cancelled, "cancelled"),
@@ -39,9 +41,10 @@ async function drawEffect(e) {
 
 /**
  * confirm opens a dialog that shows act({dry_run: true}), anew whenever its
- * inputs change, and on confirmation calls act({request_id}).
+ * inputs change, and on confirmation calls act({request_id}). Until there is
+ * enough to go on, act may answer null.
  */
-function confirm(title, verb, act, ...inputs) {
+export function confirm(title, verb, act, inputs, { draw = drawEffect, done = () => {} } = {}) {
   const effect = h("div.card.padded.effect", { "aria-live": "polite" }), button = h("button.primary.danger", verb);
   let latest = 0, id;
 
@@ -50,15 +53,17 @@ function confirm(title, verb, act, ...inputs) {
     id = requestID();
     button.disabled = true;
     fill(effect, h("p.muted", "Working out what would happen…"));
-    const { shown, error } = await act({ dry_run: true }).then(drawEffect).then((shown) => ({ shown }), (error) => ({ error }));
+    const { shown, error } = await act({ dry_run: true }).then((e) => e && draw(e)).then((shown) => ({ shown }), (error) => ({ error }));
     if (turn !== latest) return;
     fill(effect, error ? problem(error) : shown);
-    button.disabled = Boolean(error);
+    effect.hidden = !error && !shown;
+    button.disabled = !shown;
   }
 
   const submit = async () => {
-    await act({ request_id: id });
+    const answer = await act({ request_id: id });
     close();
+    done(answer);
   };
   const body = form("form.stack", submit, inputs, effect, button);
   body.addEventListener("input", preview);
@@ -68,29 +73,43 @@ function confirm(title, verb, act, ...inputs) {
 
 const localTime = (ms) => new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
 
+/** revoke has no default for the cut, since the harmless-looking one would keep a thief's work. */
 export function revoke(key) {
-  const radio = (value) => h("input", { type: "radio", name: "cut", value, checked: value === "all" });
-  const [all, until, none] = ["all", "until", "none"].map(radio);
+  const radio = (name) => h("input", { type: "radio", name });
+  const [stolen, leaving, until, none] = ["why", "why", "cut", "cut"].map(radio);
+  const replace = h("input", { type: "checkbox" });
   const since = h("input", {
-    type: "datetime-local", step: 1, value: localTime(Date.now() - 3_600_000), "aria-label": "When it was lost",
+    type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
     oninput: () => { until.checked = true; },
   });
+  const cuts = h("fieldset", { hidden: true }, h("legend", "Which of its work stays?"),
+    h("label", until, h("span.line", "What had arrived here by", since)),
+    h("label", none, "Nothing"));
 
-  async function act(options) {
-    if (until.checked && !since.value) throw new Error("Give the time when the device was lost.");
-    const cut = until.checked ? { since: new Date(since.value).toISOString() } : { keep_none: none.checked };
-    return post("/v1/revocations", { key, ...cut, ...options });
+  function chosenCut() {
+    if (leaving.checked) return {};
+    if (stolen.checked && none.checked) return { keep_none: true };
+    if (stolen.checked && until.checked && since.value) return { since: new Date(since.value).toISOString() };
   }
 
-  confirm("Revoke a device", "Revoke", act,
-    h("p", tag(key, 64)),
-    h("fieldset", h("legend", "Which of its work stays?"),
-      h("label", all, "All that has arrived so far"),
-      h("label", until, h("span.line", "What had arrived here by", since)),
-      h("label", none, "Nothing")));
+  async function act(options) {
+    cuts.hidden = !stolen.checked;
+    const cut = chosenCut();
+    if (!cut) return null;
+    return replace.checked && !options.dry_run ? post("/v1/replacements", { key, ...cut, qr: true }) : post("/v1/revocations", { key, ...cut, ...options });
+  }
+
+  confirm("Revoke a device", "Revoke", act, [
+    h("p", tag(key, 64), nameOf(key)),
+    h("fieldset", h("legend", "What happened?"),
+      h("label", stolen, "It was stolen or lost"),
+      h("label", leaving, "It is leaving, and all its work so far stays")),
+    cuts,
+    h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
+  ], { done: (answer) => answer.ticket && showTicket(answer) });
 }
 
 export function withdraw(op) {
   confirm("Withdraw a revocation", "Withdraw", (options) => call("DELETE", `/v1/revocations/${op}?${new URLSearchParams(options)}`),
-    h("p", "The device gets its rights back, and what the revocation cancelled counts again."));
+    [h("p", "The device gets its rights back, and what the revocation cancelled counts again.")]);
 }

@@ -2,6 +2,7 @@
 
 import { get, query, quote, rowKey } from "./api.js";
 import { empty, grid, h, searchBox } from "./dom.js";
+import { editRow } from "./editor.js";
 import { cell, count } from "./format.js";
 import { showRow } from "./history.js";
 import { live } from "./live.js";
@@ -47,15 +48,22 @@ export function tables(signal, name) {
   function row(table, values) {
     const key = table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)]);
     const onclick = () => getSelection().isCollapsed && showRow(table.name, key);
+    const edit = (e) => {
+      e.stopPropagation();
+      editRow(table, values);
+    };
     return h(seen && !seen.has(rowKey(values)) ? "tr.opens.fresh" : "tr.opens", { onclick },
-      values.map(cell), h("td.right", h("button.link", { "data-key": `row ${rowKey(key)}` }, "History")));
+      values.map(cell), h("td.right.tools",
+        h("button.link", { "data-key": `edit ${rowKey(key)}`, onclick: edit }, "Edit"), " ",
+        h("button.link", { "data-key": `row ${rowKey(key)}` }, "History")));
   }
 
-  function pager(shown, more) {
+  function pager(table, shown, more) {
     const step = (text, by, possible) =>
       h("button", { disabled: !possible, "data-key": text, onclick: () => change({ offset: view.offset + by }) }, text);
     return h("div.pager",
       h("span.muted", shown > 0 && `Rows ${count(view.offset + 1)} to ${count(view.offset + shown)}`),
+      h("button", { "data-key": "add", onclick: () => editRow(table) }, "Add a row"),
       (more || view.offset > 0) && [step("Previous", -pageRows, view.offset > 0), step("Next", pageRows, more)]);
   }
 
@@ -66,7 +74,7 @@ export function tables(signal, name) {
     return [
       rows.length ? grid([...table.columns.map((c) => heading(table, c)), h("th", h("span.offscreen", "History"))], body)
         : empty(view.search ? "No row matches." : "No rows here. They will appear as they arrive."),
-      pager(rows.length, more),
+      pager(table, rows.length, more),
     ];
   }
 

@@ -1,0 +1,74 @@
+// Adding, changing and deleting one row.
+
+import { Exact, post, quote, requestID } from "./api.js";
+import { dialog, field, fill, form, h, problem } from "./dom.js";
+
+// The replica converts text to the column's type, so numbers go as they were typed.
+const param = (v) => v instanceof Exact ? v.text : v;
+
+/** A control's edit() is undefined if it was left alone, or else the SQL for the new value and its parameter. */
+function plainControl(column, old, adding) {
+  const isBlob = old?.blob !== undefined || column.type === "BLOB";
+  const input = h(column.type === "TEXT" && !adding ? "textarea" : "input", {
+    rows: 1, "aria-label": column.name, disabled: isBlob, spellcheck: "false",
+    placeholder: isBlob ? "a blob, which only SQL can set" : adding && "its default",
+  });
+  input.value = isBlob ? "" : String(old ?? "");
+  const shown = input.value; // as the browser has normalised its line breaks
+  const isNull = h("input", { type: "checkbox", checked: old === null, "aria-label": `NULL for ${column.name}` });
+  input.addEventListener("input", () => { isNull.checked = false; });
+  return {
+    element: h("div.control", input, !column.not_null && h("label.line", isNull, "NULL")),
+    edit() {
+      if (isNull.checked) return old === null ? undefined : ["?", null];
+      return !isBlob && (input.value !== shown || old === null) ? ["?", input.value] : undefined;
+    },
+  };
+}
+
+function counterControl(column, old) {
+  const how = h("select", { "aria-label": `How to change ${column.name}` }, h("option", { value: "add" }, `${old}, and add`), h("option", { value: "set" }, "recount to"));
+  const amount = h("input", { type: "number", step: 1, "aria-label": column.name });
+  return {
+    element: h("div.control", how, amount),
+    edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(? AS INTEGER)`, amount.value] : undefined,
+  };
+}
+
+function insertion(table, edits) {
+  const values = edits.length ? `(${edits.map((e) => e.name)}) VALUES (${edits.map((e) => e.sql)})` : "DEFAULT VALUES";
+  return { sql: `INSERT INTO ${quote(table.name)} ${values}`, params: edits.map((e) => e.value) };
+}
+
+/** editRow opens a row's values, or with none, a new row. It writes only the columns that were changed. */
+export function editRow(table, values) {
+  const controls = table.columns.map((column, i) =>
+    values && column.type === "COUNTER" ? counterControl(column, values[i]) : plainControl(column, values?.[i], !values));
+  const where = `WHERE ${table.key.map((name) => `${quote(name)} = ?`).join(" AND ")}`;
+  const key = values && table.key.map((name) => param(values[table.columns.findIndex((c) => c.name === name)]));
+
+  async function write(statement) {
+    const { rows_affected: affected } = await post("/v1/execute", { statements: [statement], request_id: requestID() });
+    if (affected === 0) throw new Error("That row is gone: another device has deleted it, or changed its key.");
+    close();
+  }
+
+  async function save() {
+    const edits = controls.flatMap((control, i) => {
+      const [sql, value] = control.edit() ?? [];
+      return sql ? { name: quote(table.columns[i].name), sql, value } : [];
+    });
+    if (!values) return write(insertion(table, edits));
+    if (edits.length === 0) return close();
+    const sets = edits.map((e) => `${e.name} = ${e.sql}`);
+    return write({ sql: `UPDATE ${quote(table.name)} SET ${sets} ${where}`, params: [...edits.map((e) => e.value), ...key] });
+  }
+
+  const failure = h("div.failure");
+  const remove = () => write({ sql: `DELETE FROM ${quote(table.name)} ${where}`, params: key }).catch((error) => fill(failure, problem(error)));
+  const askFirst = (e) => e.target.replaceWith(h("button.primary.danger.push", { type: "button", onclick: remove }, "Delete it on every device"));
+  const { close } = dialog(values ? "Edit a row" : "Add a row", form("form.stack", save,
+    controls.map((control, i) => field(table.columns[i].name, control.element)),
+    h("div.actions", h("button.primary", "Save"), values && h("button.link.danger.push", { type: "button", onclick: askFirst }, "Delete")),
+    failure));
+}
