@@ -38,6 +38,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [join.md](join.md): joining a long history
 - [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
+- [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [link-cost.md](link-cost.md): what a frame costs on each transport
 
 **Running a replica**
