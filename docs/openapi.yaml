@@ -109,7 +109,8 @@ paths:
       operationId: named
       summary: Find the devices that bear a name.
       parameters:
-        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: name, in: query, schema: {type: string}}
+        - {name: keys, in: query, schema: {type: string}, description: "Instead of a name: keys, with commas between them."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Namesakes"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -347,6 +348,17 @@ paths:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/network:
+    post:
+      operationId: setNetwork
+      summary: Leave the network, or rejoin it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [paused], properties: {paused: {type: boolean}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/peers:
     post:
       operationId: addPeer
@@ -571,6 +583,7 @@ components:
         - type: object
           required: [statements]
           properties:
+            stale: {type: boolean, description: "Write while catching up, once that cannot fork this device's chain."}
             statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
     QueryRequest:
       allOf:
@@ -604,13 +617,15 @@ components:
         devices:
           type: array
           items:
-            allOf:
-              - {$ref: "#/components/schemas/Grant"}
-              - type: object
-                required: [status, named_by]
-                properties:
-                  status: {type: string, enum: [live, revoked, cancelled]}
-                  named_by: {$ref: "#/components/schemas/Hex"}
+            type: object
+            required: [key, name]
+            properties:
+              key: {$ref: "#/components/schemas/Hex"}
+              name: {type: string}
+              role: {type: string}
+              scope: {type: string}
+              status: {type: string, enum: [live, revoked, cancelled]}
+              named_by: {$ref: "#/components/schemas/Hex"}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:
@@ -656,6 +671,7 @@ components:
       type: object
       required: [role, scope]
       properties:
+        qr: {type: boolean, description: Also give the ticket as a QR code.}
         role: {type: string}
         scope: {type: string}
         name: {type: string, description: For the new device.}
@@ -668,6 +684,7 @@ components:
         - {$ref: "#/components/schemas/Revocation"}
         - type: object
           properties:
+            qr: {type: boolean, description: Also give the ticket as a QR code.}
             seconds: {type: integer, format: int64}
             addrs: {type: array, items: {type: string}}
             dry_run: {type: boolean}
@@ -733,6 +750,8 @@ components:
       type: object
       required: [position, op, author, status]
       properties:
+        overwritten: {type: boolean, description: "A concurrent write has beaten this one of this device's."}
+        by: {$ref: "#/components/schemas/Hex"}
         position: {type: integer, format: int64}
         op: {$ref: "#/components/schemas/Hex"}
         author: {$ref: "#/components/schemas/Hex"}
@@ -848,6 +867,7 @@ components:
         - {$ref: "#/components/schemas/Acted"}
         - type: object
           properties:
+            qr: {type: array, items: {type: string}, description: Rows in which 1 is dark.}
             id: {$ref: "#/components/schemas/Hex"}
             ticket: {type: string}
             expires: {type: string, format: date-time}
@@ -856,6 +876,7 @@ components:
       type: object
       required: [id, ticket, expires, addrs]
       properties:
+        qr: {type: array, items: {type: string}, description: Rows in which 1 is dark.}
         id: {$ref: "#/components/schemas/Hex"}
         ticket: {type: string}
         expires: {type: string, format: date-time}
@@ -1020,6 +1041,7 @@ components:
       type: object
       required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
       properties:
+        paused: {type: boolean}
         name: {type: string}
         db: {$ref: "#/components/schemas/Hex"}
         key: {$ref: "#/components/schemas/Hex"}

@@ -29,6 +29,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [feeds.md](feeds.md): one mechanism for backlogs, live writes and acknowledgements
 - [dissemination.md](dissemination.md): five ways to spread live writes, and three transports
 - [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
+- [opening-a-list.md](opening-a-list.md): guessing where two histories part, and checking the guess by the heads
 - [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
 - [ranking-readers.md](ranking-readers.md): keeping readers that are slow, or pass nothing on, from wasting that uplink
 - [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
@@ -37,6 +38,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [join.md](join.md): joining a long history
 - [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
+- [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [link-cost.md](link-cost.md): what a frame costs on each transport
 
 **Running a replica**
@@ -61,6 +63,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [model.md](model.md): a second implementation to compare with
 - [simulator.md](simulator.md): the seeded simulator, and planted bugs that show whether the checks can fail
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
+- [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs found by someone who wrote none of the code
+- [first-benchmarks.md](first-benchmarks.md): what the first version measured, commit by commit
+- [a-harsher-lab.md](a-harsher-lab.md): benchmarks that can show a collapse, and the second baseline
 - [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine
 - [lossy-link.md](lossy-link.md): a lossy link for 1,000 replicas on one machine

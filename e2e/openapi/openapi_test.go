@@ -234,7 +234,7 @@ func (c *contract) tourJoining(a *apitest.Replica) *apitest.Replica {
 	b := apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB})
 	c.call(b, 200, "GET /v1/status", "")
 	c.call(b, 503, "GET /readyz", "")
-	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "name": "Carl", "label": "hall", "uses": 1, "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
+	ticket := c.call(a, 200, "POST /v1/invites", `{"role": "coordinator", "scope": "north", "name": "Carl", "label": "hall", "uses": 1, "qr": true, "seconds": 600, "addrs": [%q]}`, s.Addrs[0]).At("ticket")
 	c.call(b, 200, "POST /v1/join", `{"ticket": %q, "name": "Carl", "addrs": [%q]}`, ticket, s.Addrs[0])
 	c.call(apitest.NewDevice(c.t).Start(tidewatch.Options{DB: s.DB}), 403, "POST /v1/join", `{"ticket": %q}`, ticket)
 	c.call(a, 200, "DELETE /v1/invites/"+c.call(a, 200, "GET /v1/invites", "").At("invites.0.id"), "")
@@ -246,7 +246,7 @@ func (c *contract) tourJoining(a *apitest.Replica) *apitest.Replica {
 func (c *contract) tourRows(a, b *apitest.Replica) string {
 	live, changes := c.stream(a, "POST /v1/subscribe", `{"sql": "SELECT * FROM shelters"}`), c.stream(a, "GET /v1/changes?after=0", "")
 	first := b.AddShelter("hall")
-	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1"}`, apitest.Arrive, first).At("op")
+	second := c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": %q, "params": []}], "after": %q, "request_id": "1", "stale": true}`, apitest.Arrive, first).At("op")
 	c.call(b, 200, "POST /v1/execute", `{"statements": [{"sql": "DELETE FROM tasks"}]}`).Want(c.t, "op", "null")
 	c.call(b, 400, "POST /v1/execute", `{"statements": [{"sql": "DELET"}]}`)
 	query := fmt.Sprintf(`{"sql": "SELECT 1, 1.5, 'a', NULL, :b", "params": {"b": {"blob": "AA=="}}, "stale": true, "after": [%q], "at": %[1]q, "from": %[1]q}`, second)
@@ -265,6 +265,7 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(b, 200, "DELETE /v1/peers/"+a.Key, "")
 	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", `{"read_only": true}`).At("code"))
 	c.call(a, 401, "POST /login", `{"code": "guess"}`)
+	c.call(a, 200, "POST /v1/network", `{"paused": false}`)
 	c.tourSharedStream(a)
 	c.call(a, 302, "GET /", "")
 	for _, path := range []string{"/readyz", "/metrics", "/console/", "/tidewatch.js", "/v1/schema", "/v1/catalog"} {
@@ -303,6 +304,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	}
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
+	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)
 	c.call(a, 200, "POST /v1/grants", `{"grants": [{%s}]}`, grant)
 	act("POST /v1/schema", `"schema": %q`, schema)
@@ -310,7 +312,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "keep_none": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_through": %q, "dry_run": true}`, key, keep)
-	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_none": true, "seconds": 60, "addrs": ["127.0.0.1:1"]}`, lost)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_none": true, "qr": true, "seconds": 60, "addrs": ["127.0.0.1:1"]}`, lost)
 	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q`, key, keep)
 
 	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)

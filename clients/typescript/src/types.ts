@@ -213,6 +213,7 @@ export interface Status {
   db: Id;
   key: Key;
   name?: string;
+  paused: boolean;
   ready: boolean;
   synced: boolean;
   reason?: string;
@@ -237,6 +238,8 @@ export interface TicketOptions {
   /** How long the ticket works: an hour by default. */
   seconds?: number;
   addrs?: string[];
+  /** Also gives the ticket as a QR code. */
+  qr?: boolean;
 }
 
 export interface Invitation extends TicketOptions {
@@ -253,6 +256,8 @@ export interface Invitation extends TicketOptions {
 export interface Ticket {
   id: Id;
   ticket: string;
+  /** Rows in which 1 is dark. */
+  qr?: string[];
   expires: string;
   addrs: string[];
 }
