@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // This file has the rules of foreign keys, which docs/protocol.md specifies. A child
@@ -118,3 +119,13 @@ func (r *Row) Hide(blame Blame) {
 
 // Show puts the row in the tables, or keeps it there.
 func (r *Row) Show() { r.Shown, r.Removed = true, Blame{} }
+
+// A Conflict is a row that exists, and does not show as it was written.
+type Conflict struct {
+	Key    []op.Value
+	Values []op.Value // by column, as they were written
+	// Hidden says that the row does not show at all. Otherwise a foreign key reads NULL.
+	Hidden bool
+	Broken [][16]byte // the ids of the foreign keys that do not hold
+	Lost   [][16]byte // the ids of the UNIQUE constraints whose value is not the row's
+}

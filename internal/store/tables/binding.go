@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -56,21 +55,21 @@ func (l *layout) slot(id [16]byte) int {
 // knownSlot is slot for one that has been added. It is safe on a crew.
 func (l *layout) knownSlot(id [16]byte) int { return merge.FirstSlot + slices.Index(l.Slots, id) }
 
-// binding returns nil after an error.
 func (f *fold) binding(own *schema.Table) *binding {
 	if b, ok := f.bindings[own]; ok {
 		return b
-	}
-	current := f.catalog.TableByID(own.ID)
-	if current == nil {
-		f.db.ok(fmt.Errorf("an operation writes to %s, which the view's schema lacks", own.Name))
-		return nil
 	}
 	const most = 1024 // a liar can cite many combinations of schema changes
 	if len(f.bindings) >= most {
 		clear(f.bindings)
 	}
-	t := f.tableOf(current)
+	var t *table
+	if current := f.catalog.TableByID(own.ID); current != nil {
+		t = f.tableOf(current)
+	} else {
+		t = f.droppedTable(own)
+	}
+	t.layout.Written = true
 	b := bind(own, t.layout.slot)
 	b.table, f.bindings[own] = t, b
 	return b

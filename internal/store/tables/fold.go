@@ -38,8 +38,9 @@ type fold struct {
 	unsaved int // rows visited since the last checkpoint began
 
 	catalog  *schema.Catalog
-	tables   []*table   // by the catalog's numbers
-	strata   []*stratum // parents first
+	tables   []*table                  // by the catalog's numbers
+	strata   []*stratum                // parents first
+	dropped  map[schema.TableID]*table // see droppedTable
 	numbered map[uint16]*table
 	bindings map[*schema.Table]*binding
 
@@ -54,6 +55,7 @@ type fold struct {
 	// The current step: see settle.go.
 	edits     []edit
 	sets      []byte // theirs, end to end
+	claims    []claimEdit
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
@@ -65,6 +67,7 @@ type fold struct {
 
 func newFold(conn *sqlite3.Conn, o Options) *fold {
 	d := newDB(conn)
+	d.script(`PRAGMA recursive_triggers=ON`) // so that full-text indexes hear of the rows that OR REPLACE deletes
 	f := &fold{options: o, db: d, rows: rowCache{db: d}}
 	f.own = newMerger(f, d)
 	return f
@@ -189,7 +192,7 @@ func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) wi
 func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	since := f.view
 	if f.view = v; v.Catalog != nil {
-		f.adopt(v.Catalog)
+		f.adopt(v.Catalog, forwards)
 	}
 	showAuthority(f.db, since, v)
 	cancelled, revived = f.flips(v.Cancelled)
@@ -271,27 +274,32 @@ func span(from, to Pos) []Pos {
 	return positions
 }
 
-// fetch adds writes to f.fetched until it has about most bytes of them. It sorts
-// wanted, so as to decode each operation once.
+// fetch adds writes to f.fetched until it has about most bytes of them.
 func (f *fold) fetch(wanted []merge.Stamp, most int) {
-	slices.SortFunc(wanted, func(a, b merge.Stamp) int { return cmp.Compare(a.Pos, b.Pos) })
-	positions := make([]Pos, len(wanted))
-	for i, w := range wanted {
+	f.readWrites(wanted, func(write merge.Stamp, b *binding, c *op.RawChange) bool {
+		f.fetched[write], _ = b.appendItems(nil, c, 0)
+		most -= len(c.Sets)
+		return most > 0
+	})
+}
+
+// readWrites visits the changes that made some writes. It sorts those, so as to decode
+// each operation once. It stops at the end of an operation if visit last returned false.
+func (f *fold) readWrites(writes []merge.Stamp, visit func(merge.Stamp, *binding, *op.RawChange) bool) {
+	slices.SortFunc(writes, func(a, b merge.Stamp) int { return cmp.Compare(a.Pos, b.Pos) })
+	positions := make([]Pos, len(writes))
+	for i, w := range writes {
 		positions[i] = w.Pos
 	}
 	f.readEach(slices.Compact(positions), func(o *rowsOp) bool {
-		for ; len(wanted) > 0 && wanted[0].Pos == o.pos; wanted = wanted[1:] {
-			w := wanted[0]
-			if w.Place >= len(o.rows) {
-				continue
+		more := true
+		for ; len(writes) > 0 && writes[0].Pos == o.pos; writes = writes[1:] {
+			if w := writes[0]; w.Place < len(o.rows) {
+				c := &o.rows[w.Place]
+				more = visit(w, f.binding(o.catalog.TableByNumber(c.Table)), c)
 			}
-			c := &o.rows[w.Place]
-			if b := f.binding(o.catalog.TableByNumber(c.Table)); b != nil {
-				f.fetched[w], _ = b.appendItems(nil, c, 0)
-			}
-			most -= len(c.Sets)
 		}
-		return most > 0
+		return more
 	})
 }
 

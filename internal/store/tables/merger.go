@@ -2,6 +2,7 @@ package tables
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -91,7 +92,7 @@ func (m *merger) merge(t *table, o *outcome) bool {
 	}
 	row, edits := m.decode(o.stored.state), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
-	o.showed, o.floors = row.Shown, row.Floors()
+	o.showed, o.floors = row.Shown && !t.dropped, row.Floors()
 	o.links, o.cancelled = o.recheck, 0
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
@@ -115,6 +116,10 @@ func (m *merger) merge(t *table, o *outcome) bool {
 
 func (m *merger) describe(t *table, o *outcome, row *merge.Row) {
 	o.state, o.tail = row.Append(o.state[:0]), row.Tail()
+	if t.dropped {
+		o.links = false
+		return
+	}
 	if row.Exists() {
 		o.values = t.values(o.values, o.primary, row)
 	}
@@ -146,19 +151,14 @@ func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Generation: e.generation, References: e.references}
 	var links bool
 	m.items, links = e.binding.appendItems(m.items[:0], &change, e.cause)
+	if slots := e.binding.table.uniqueSlots; len(slots) > 0 && !links {
+		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
+	}
 	o.links = o.links || links
 	if links && e.action&apply == 0 && (o.cancelled == 0 || e.verb == op.Insert) {
 		o.cancelled = e.write.Pos
 	}
-	if e.action&record != 0 {
-		row.Record(e.write, m.items)
-	}
-	if e.action&apply != 0 {
-		row.Apply(e.write, m.items, m)
-	}
-	if e.action&cancel != 0 {
-		row.Cancel(e.write, m.items, m)
-	}
+	e.action.do(row, e.write, m.items, m)
 }
 
 func (m *merger) ID(p Pos) op.ID { return m.fold.log.ID(p) }

@@ -16,7 +16,7 @@ import (
 )
 
 // format changes whenever what is stored does. An older file is rebuilt.
-const format = 6
+const format = 7
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;

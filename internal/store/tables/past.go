@@ -92,7 +92,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	f.lapse(v.Lapsed)
 	showAuthority(f.db, f.view, v)
 	if f.view, f.cancelled = v, next; v.Catalog != nil {
-		f.adopt(v.Catalog)
+		f.adopt(v.Catalog, backwards)
 	}
 	// A fork is never flipped again, so it needs no record of what is cancelled.
 	for from := f.position; from < v.Len && f.db.ok(ctx.Err()); from += stride {

@@ -86,7 +86,7 @@ func BenchmarkQueries(b *testing.B) {
 	with := onPlain()
 	for i, q := range comparedQueries {
 		ours := repeat(func() {
-			_, _, err := box.Query(context.Background(), f.state.Snapshot, sandbox.Statement{SQL: q.sql})
+			_, _, err := box.Query(context.Background(), sandbox.Version{Pages: f.state.Snapshot, Catalog: f.state.Catalog}, sandbox.Statement{SQL: q.sql})
 			check(b, err)
 		})
 		b.Logf("%-8s %12v; plain SQLite %12v, and analyzed %12v", q.name, ours, without[i], with[i])

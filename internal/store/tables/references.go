@@ -18,7 +18,7 @@ import (
 //
 // A reference that holds is found through the child table's index. One that does not
 // has an entry in _tw_waiting: every SET NULL reference that reads NULL has one, and
-// so has at least one reference of each row that exists and is hidden. An entry may
+// so has at least one reference of each row that a reference hides. An entry may
 // outlive its reason, which costs only a needless look.
 const (
 	addWaiting  literal = `INSERT OR IGNORE INTO _tw_waiting VALUES (?, ?, ?, ?)`
@@ -88,6 +88,15 @@ func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
 		}
 		row.Hide(o.blame(blame))
 		return
+	}
+	for _, u := range t.uniques {
+		switch lost, blame := f.lost(u, o.key, o.values); {
+		case lost && u.nulls != nil:
+			row.SetNulled(u.nulls.slot, true)
+		case lost:
+			row.Hide(o.blame(blame))
+			return
+		}
 	}
 	row.Show()
 }

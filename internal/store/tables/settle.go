@@ -24,6 +24,18 @@ const (
 	cancel
 )
 
+func (a action) do(row *merge.Row, write merge.Stamp, items []merge.Item, log merge.Log) {
+	if a&record != 0 {
+		row.Record(write, items)
+	}
+	if a&apply != 0 {
+		row.Apply(write, items, log)
+	}
+	if a&cancel != 0 {
+		row.Cancel(write, items, log)
+	}
+}
+
 // An edit is one change waiting for its row's turn.
 type edit struct {
 	binding *binding
@@ -51,10 +63,8 @@ type touch struct {
 func (f *fold) enqueue(o *rowsOp, a action) {
 	for place := range o.rows {
 		c := &o.rows[place]
-		b := f.binding(o.catalog.TableByNumber(c.Table))
-		if b == nil {
-			return
-		}
+		own := o.catalog.TableByNumber(c.Table)
+		b := f.binding(own)
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
 		from := len(f.sets)
 		f.sets = append(f.sets, c.Sets...)
@@ -67,6 +77,9 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
 		if cause != 0 && a&record != 0 {
 			f.db.exec(addCause, op.Int(int64(cause)), op.Blob(f.buf))
+		}
+		if len(own.Uniques) > 0 {
+			f.enqueueClaims(own, c, f.buf, write, a)
 		}
 		if i, ok := t.index[string(f.buf)]; ok {
 			f.edits[t.touched[i].last-1].next, t.touched[i].last = n, n
@@ -82,12 +95,13 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 }
 
 func (f *fold) stepFull() bool {
-	return len(f.edits) >= f.options.StepChanges || f.stepBytes >= f.options.StepBytes
+	return len(f.edits)+len(f.claims) >= f.options.StepChanges || f.stepBytes >= f.options.StepBytes
 }
 
 // settle finishes the current step.
 func (f *fold) settle() {
 	defer f.crew.dismiss()
+	f.settleClaims()
 	for _, s := range f.strata {
 		f.settleStratum(s)
 	}
@@ -229,6 +243,9 @@ func (f *fold) update(t *table, o *outcome) {
 	}
 	f.args = append(f.args, o.primary...)
 	f.db.exec(updateRow{t, o.changed}, f.args...)
+	if len(t.uniques) > 0 && f.db.err == nil && f.db.conn.Changes() == 0 { // see insertRow
+		f.db.exec(insertRow{t}, o.values...)
+	}
 	f.hash.note(t.partitionOf(o.primary), o.was, false)
 	f.hash.note(t.partitionOf(o.primary), o.is, true)
 }

@@ -16,12 +16,15 @@ import (
 // A table is one of the app's tables, as the current catalog has it.
 type table struct {
 	*schema.Table
-	layout    *layout
-	slots     []int         // by column; unused in the key
-	hashOrder []int         // the columns outside the key, by id
-	parents   []*foreignKey // its own
-	children  []*foreignKey // those that point at it
-	stratum   *stratum
+	layout      *layout
+	slots       []int         // by column; unused in the key
+	hashOrder   []int         // the columns outside the key, by id
+	parents     []*foreignKey // its own
+	children    []*foreignKey // those that point at it
+	uniques     []unique
+	uniqueSlots []int // of their columns
+	stratum     *stratum
+	dropped     bool // see fold.droppedTable
 
 	touched  []touch        // what the current step has yet to settle
 	index    map[string]int // in touched, by key
@@ -95,6 +98,8 @@ func (t *table) list(columns []int, suffix, separator string) string {
 }
 
 type (
+	// insertRow and updateRow write a row that owns its UNIQUE values. The step may not
+	// have come to their last owner yet. SQLite then deletes that row, ahead of its turn.
 	insertRow struct{ *table }
 	deleteRow struct{ *table }
 	// updateRow sets only what changed, or SQLite would rewrite every index.
@@ -105,18 +110,45 @@ type (
 )
 
 func (q insertRow) sql() string {
-	columns := make([]int, len(q.Columns))
-	for i := range columns {
-		columns[i] = i
-	}
-	return fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", sandbox.Quote(q.Name), q.list(columns, "", ", "), strings.Repeat(", ?", len(columns)-1))
+	return fmt.Sprintf("INSERT%s INTO %s (%s) VALUES (?%s)",
+		q.onConflict(), sandbox.Quote(q.Name), q.allColumns(), strings.Repeat(", ?", len(q.Columns)-1))
 }
 
 func (q deleteRow) sql() string {
-	return fmt.Sprintf("DELETE FROM %s WHERE %s", sandbox.Quote(q.Name), q.list(q.Key, " = ?", " AND "))
+	return fmt.Sprintf("DELETE FROM %s WHERE %s", sandbox.Quote(q.Name), q.isRow(1))
 }
 
 func (q updateRow) sql() string {
-	return fmt.Sprintf("UPDATE %s SET %s WHERE %s",
-		sandbox.Quote(q.Name), q.list(q.masked(q.columns), " = ?", ", "), q.list(q.Key, " = ?", " AND "))
+	columns := q.masked(q.columns)
+	return fmt.Sprintf("UPDATE%s %s SET %s WHERE %s",
+		q.onConflict(), sandbox.Quote(q.Name), q.list(columns, " = ?", ", "), q.isRow(len(columns)+1))
+}
+
+func (t *table) onConflict() string {
+	if len(t.Uniques) == 0 {
+		return ""
+	}
+	return " OR REPLACE"
+}
+
+func (t *table) allColumns() string {
+	columns := make([]int, len(t.Columns))
+	for i := range columns {
+		columns[i] = i
+	}
+	return t.list(columns, "", ", ")
+}
+
+// isRow tests for the key whose values are the parameters from first on. A key that has
+// a collation is a UNIQUE constraint too, and may be equal by that to another row's.
+func (t *table) isRow(first int) string {
+	var tests []string
+	for i, c := range t.Key {
+		test := fmt.Sprintf("%s = ?%d", sandbox.Quote(t.Columns[c].Name), first+i)
+		tests = append(tests, test)
+		if len(t.Uniques) > 0 {
+			tests = append(tests, test+" COLLATE BINARY")
+		}
+	}
+	return strings.Join(tests, " AND ")
 }

@@ -95,7 +95,7 @@ func (s *State) Audit(ctx context.Context) error {
 func (h *rowHash) noteTable(d *db, t *table) {
 	var key, values []op.Value
 	var buf []byte
-	d.scan("SELECT * FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {
+	d.scan("SELECT "+t.allColumns()+" FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {
 		key, values = key[:0], readColumns(values[:0], row)
 		for _, c := range t.Key {
 			key = append(key, values[c])

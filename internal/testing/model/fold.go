@@ -41,6 +41,17 @@ type database struct {
 	catalog *schema.Catalog
 	rows    map[schema.TableID]map[string]*row
 	inForce func(op.ID) bool
+	claims  map[claim]claimant // the last live write of each UNIQUE value
+}
+
+type claim struct {
+	unique [16]byte
+	value  string
+}
+
+type claimant struct {
+	write
+	row *row
 }
 
 // fold sorts the live writes and plays them from the first to the last. A cell
@@ -55,7 +66,7 @@ func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Ta
 	}
 	slices.SortFunc(writes, compareWrites)
 
-	db := database{catalog, map[schema.TableID]map[string]*row{}, inForce}
+	db := database{catalog, map[schema.TableID]map[string]*row{}, inForce, map[claim]claimant{}}
 	for _, t := range catalog.Stored() {
 		db.rows[t.ID] = map[string]*row{}
 	}
@@ -76,6 +87,9 @@ func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Ta
 func (db database) play(w write) {
 	own := w.by.catalog.TableByNumber(w.Table) // as the writer numbered it
 	t := db.catalog.TableByID(own.ID)
+	if t == nil {
+		return // it has been dropped
+	}
 	r := db.rows[t.ID][spell(w.Key)]
 	if r == nil {
 		r = newRow(t, w.Key)
@@ -85,13 +99,18 @@ func (db database) play(w write) {
 		r.exists = w.Verb == op.Insert
 	}
 	for _, s := range w.Sets {
-		value := &r.values[t.ColumnByID(own.Columns[s.Column].ID)]
+		column := t.ColumnByID(own.Columns[s.Column].ID)
+		if column < 0 {
+			continue // it has been dropped
+		}
+		value := &r.values[column]
 		if s.Add {
 			*value = op.Int(value.Int() + s.Value.Int())
 		} else {
 			*value = s.Value
 		}
 	}
+	db.claim(w, own, r)
 	if w.Cause == (op.ID{}) || db.inForce(w.Cause) {
 		r.generation = max(r.generation, w.Generation)
 		if w.Verb == op.Delete || w.Cause != (op.ID{}) {
@@ -111,6 +130,46 @@ func (db database) play(w write) {
 	}
 }
 
+// claim gives r each UNIQUE value that w writes, unless a write that is later by depth,
+// id and place has it.
+func (db database) claim(w write, own *schema.Table, r *row) {
+	written := newRow(own, w.Key).values
+	for _, s := range w.Sets {
+		written[s.Column] = s.Value
+	}
+	for _, u := range own.Uniques {
+		setsColumn := func(s op.Set) bool { return slices.Contains(u.Columns, s.Column) }
+		value, has := u.Value(nil, written)
+		if !has || w.Verb != op.Insert && !slices.ContainsFunc(w.Sets, setsColumn) {
+			continue
+		}
+		c := claim{u.ID, string(value)}
+		rival, taken := db.claims[c]
+		if !taken || cmp.Or(cmp.Compare(w.by.depth, rival.by.depth), w.by.ID.Compare(rival.by.ID), cmp.Compare(w.place, rival.place)) > 0 {
+			db.claims[c] = claimant{w, r}
+		}
+	}
+}
+
+// lost lists, for each UNIQUE value of r that is not its own, the SET NULL foreign key
+// among that constraint's columns, or nil if there is none.
+func (db database) lost(t *schema.Table, r *row) (givesWay []*schema.ForeignKey) {
+	for _, u := range t.Uniques {
+		value, has := u.Value(nil, r.values)
+		if !has || db.claims[claim{u.ID, string(value)}].row == r {
+			continue
+		}
+		var among *schema.ForeignKey
+		for _, fk := range t.ForeignKeys {
+			if fk.OnDelete == schema.SetNull && slices.ContainsFunc(fk.Columns, func(c int) bool { return slices.Contains(u.Columns, c) }) {
+				among = &fk
+			}
+		}
+		givesWay = append(givesWay, among)
+	}
+	return givesWay
+}
+
 // newRow has what no write has touched: counters at 0, and defaults.
 func newRow(t *schema.Table, key []op.Value) *row {
 	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte]uint32{}}
@@ -126,7 +185,7 @@ func newRow(t *schema.Table, key []op.Value) *row {
 }
 
 // decideWhatShows starts from the rows that exist, and takes away those with a
-// reference that does not hold until there is none.
+// reference that does not hold, or a value that they have lost, until there is none.
 func (db database) decideWhatShows() {
 	for _, rows := range db.rows {
 		for _, r := range rows {
@@ -138,7 +197,7 @@ func (db database) decideWhatShows() {
 		for _, t := range db.catalog.Tables {
 			for _, r := range db.rows[t.ID] {
 				hides := func(fk schema.ForeignKey) bool { return fk.OnDelete != schema.SetNull && db.broken(r, fk) }
-				if r.shows && slices.ContainsFunc(t.ForeignKeys, hides) {
+				if r.shows && (slices.ContainsFunc(t.ForeignKeys, hides) || slices.Contains(db.lost(t, r), nil)) {
 					r.shows, again = false, true
 				}
 			}
@@ -165,11 +224,11 @@ func (db database) broken(r *row, fk schema.ForeignKey) bool {
 	return r.named[fk.ID] < parent.plainGeneration
 }
 
-// read is the values of a row that shows, with NULL for each broken reference.
+// read is the values of a row that shows, with NULL for each reference that is broken or gives way.
 func (db database) read(t *schema.Table, r *row) []op.Value {
 	values := slices.Clone(r.values)
 	for _, fk := range t.ForeignKeys {
-		if db.broken(r, fk) {
+		if db.broken(r, fk) || slices.ContainsFunc(db.lost(t, r), func(lost *schema.ForeignKey) bool { return lost.ID == fk.ID }) {
 			for _, column := range fk.Columns {
 				values[column] = op.Value{}
 			}

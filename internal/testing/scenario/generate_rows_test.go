@@ -33,8 +33,12 @@ func (t *turn) migration() op.Body {
 		"CREATE OR REPLACE POLICY {policy} ON {table} USING (has_role('{role}'))",
 		"CREATE OR REPLACE POLICY {policy} ON {table} FOR UPDATE, DELETE USING (has_role('{role}', 'a'))",
 		"DROP POLICY {policy} ON {table}",
+		"ALTER TABLE {table} DROP COLUMN {column}",
+		"ALTER TABLE {table} "+pick(t.rng, "RENAME TO {name}", "RENAME {column} TO {name}", "DROP FOREIGN KEY ({column})", "DROP UNIQUE ({column})"),
+		pick(t.rng, "DROP TABLE {table}", "CREATE UNIQUE INDEX {name} ON {table} ({column})", "DROP INDEX {name}"),
 	)
-	names := strings.NewReplacer("{table}", table.Name, "{name}", pick(t.rng, "extra", "extra", "more"), "{role}", t.role(), "{policy}", policy)
+	names := strings.NewReplacer("{table}", table.Name, "{column}", pick(t.rng, table.Columns...).Name,
+		"{name}", pick(t.rng, "extra", "extra", "more"), "{role}", t.role(), "{policy}", policy)
 	return op.Schema{Text: names.Replace(text)}
 }
 
@@ -119,5 +123,5 @@ func (t *turn) value(c *schema.Column) op.Value {
 	case op.TypeBlob:
 		return op.Blob([]byte(pick(t.rng, "", "", "", "\x00", "\xff\x00a")))
 	}
-	return op.Text(pick(t.rng, "a", "a", "a", "a", "b", "1"))
+	return op.Text(pick(t.rng, "a", "a", "a", "a", "b", "1", "A"))
 }

@@ -61,7 +61,7 @@ func statementOf(t *schema.Table, c op.Change) (st sandbox.Statement) {
 	}
 	for i, column := range t.Key {
 		name, mark := bind(column, c.Key[i])
-		where = append(where, name+" = "+mark)
+		where = append(where, name+" = "+mark+" COLLATE BINARY")
 	}
 	for _, s := range c.Sets {
 		name, mark := bind(s.Column, s.Value)

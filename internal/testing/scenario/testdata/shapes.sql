@@ -33,6 +33,11 @@ CREATE TABLE links (
 CREATE TABLE marks (org TEXT, who TEXT, PRIMARY KEY (org, who), FOREIGN KEY (who, org) REFERENCES links);
 -- A table that can reach itself.
 CREATE TABLE steps (n INTEGER PRIMARY KEY, after INTEGER REFERENCES steps ON DELETE CASCADE);
+-- UNIQUE values that hide their losers, one that gives way, and a key with a collation.
+CREATE TABLE badges (
+  name TEXT COLLATE NOCASE PRIMARY KEY, code INTEGER UNIQUE, note TEXT,
+  step INTEGER UNIQUE REFERENCES steps ON DELETE SET NULL
+);
 CREATE INDEX parts_by_place ON parts (at_b, at_x DESC);
 
 CREATE POLICY manage ON parts USING (has_role('east', org) OR has_role('west', org));
@@ -42,3 +47,4 @@ CREATE POLICY manage ON links USING (has_role('east', org) AND has_role('west', 
 CREATE POLICY own ON links USING (who = author() AND has_role('member', org));
 CREATE POLICY manage ON marks USING (has_role('member', org));
 CREATE POLICY manage ON steps USING (has_role('member'));
+CREATE POLICY manage ON badges USING (has_role('member'));

@@ -1,0 +1,57 @@
+package tables
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+// Conflicts visits each row of a table that exists, and breaks a foreign key or has lost
+// a UNIQUE value, until visit returns false. It reads the merge state of every row. S must
+// come from Flush. It is safe on any goroutine.
+func Conflicts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, visit func(merge.Conflict) bool) error {
+	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
+		return fmt.Errorf("there is no table with id %v", table)
+	}
+	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		t, more := f.tableOf(s.Catalog.TableByID(table)), true
+		f.scanRows(t, func(key []op.Value, row *merge.Row) {
+			nulled := slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
+			if more && row.Exists() && (!row.Shown || nulled) {
+				more = visit(f.conflictOf(t, key, row))
+				f.rows.trim(f.options.CacheBytes)
+			}
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("list the hidden rows: %w", err)
+	}
+	return nil
+}
+
+func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Conflict {
+	c := merge.Conflict{Key: slices.Clone(key), Values: t.values(nil, key, row), Hidden: !row.Shown}
+	for _, fk := range t.parents {
+		parent, points := fk.parentKey(nil, c.Values)
+		if !points {
+			continue
+		}
+		_, state := f.rows.get(string(parent))
+		f.db.ok(asDamage(f.parent.Decode(state)))
+		if !f.parent.Floors().For(fk.Plain()).Admits(row.Named(fk.slot)) {
+			c.Broken = append(c.Broken, fk.ID)
+		}
+	}
+	for _, u := range t.uniques {
+		if lost, _ := f.lost(u, string(t.layout.appendKey(nil, key)), c.Values); lost {
+			c.Lost = append(c.Lost, u.ID)
+		}
+	}
+	return c
+}

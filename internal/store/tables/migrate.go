@@ -1,0 +1,191 @@
+package tables
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A direction says whether a catalog follows the current one, or is a past view's.
+type direction bool
+
+const (
+	forwards  direction = false
+	backwards direction = true
+)
+
+// adopt makes c the current catalog, and the SQLite schema what c describes. It must be
+// called between steps. Before going backwards, cancel the operations that c has not seen.
+//
+// Adding and renaming rewrite no rows. But a column can be dropped, a concurrent schema
+// change can put one in the middle, and a past view has other columns. Such a table is
+// filled again from the merge state, which keeps all that was ever written. If a table's
+// foreign keys or UNIQUE constraints differ, so may the rows that show, there and below.
+func (f *fold) adopt(c *schema.Catalog, d direction) {
+	if f.catalog != nil && f.catalog.Hash() == c.Hash() {
+		return
+	}
+	f.db.forget()
+	m := f.planMigration(c, d)
+	f.describe(c)
+	for _, t := range f.tables {
+		if m.rejudged[t.layout] {
+			m.addDescendants(t)
+		}
+	}
+	for _, l := range f.layouts { // first, as this may free a name
+		if t := f.numbered[l.Number]; t == nil || m.refilled[l] || m.rejudged[l] {
+			f.drop(l)
+		} else if f.db.err == nil {
+			f.db.ok(l.Shape.Shed(f.db.conn, c, t.Table))
+		}
+		l.Columns, l.Constraints = nil, nil
+	}
+	f.eachStoredRow(m.rejudged, f.unshow)
+	for _, t := range f.tables {
+		if f.db.err == nil {
+			f.db.ok(t.layout.Shape.Complete(f.db.conn, c, t.Table, func() { f.refill(t) }))
+		}
+		t.layout.Columns, t.layout.Constraints = columnIDs(t.Table), constraintIDs(t.Table)
+	}
+	if m.rehash || len(m.rejudged) > 0 {
+		f.clearHash()
+		for _, t := range f.tables {
+			f.hash.noteTable(f.db, t)
+		}
+	}
+	f.eachStoredRow(m.rejudged, func(keys []string) {
+		for _, key := range keys {
+			f.revisit(touch{key: key, recheck: true, reconsider: true})
+		}
+		f.settle()
+	})
+}
+
+// A migration is what a change of catalog takes, beyond changing SQLite's schema.
+type migration struct {
+	refilled map[*layout]bool // a column has come back
+	rejudged map[*layout]bool // other rows may show
+	rehash   bool             // the hash has values that it should not, or lacks some
+}
+
+func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
+	m := migration{refilled: map[*layout]bool{}, rejudged: map[*layout]bool{}}
+	for _, l := range f.layouts {
+		t := c.TableByID(l.ID)
+		wasThere := l.Columns != nil
+		switch {
+		case !l.Written:
+		case t == nil:
+			m.rehash = m.rehash || wasThere && d == forwards
+		case !wasThere || !slices.Equal(l.Constraints, constraintIDs(t)):
+			m.rejudged[l] = true
+		default:
+			columns := columnIDs(t)
+			isLost := func(id [16]byte) bool { return !slices.Contains(columns, id) }
+			isBack := func(id [16]byte) bool { return !slices.Contains(l.Columns, id) && slices.Contains(l.Slots, id) }
+			m.refilled[l] = slices.ContainsFunc(columns, isBack)
+			m.rehash = m.rehash || m.refilled[l] || d == forwards && slices.ContainsFunc(l.Columns, isLost)
+		}
+	}
+	return m
+}
+
+// addDescendants adds the tables whose rows depend on t's.
+func (m *migration) addDescendants(t *table) {
+	for _, fk := range t.children {
+		if l := fk.child.layout; l.Written && !m.rejudged[l] {
+			m.rejudged[l] = true
+			m.addDescendants(fk.child)
+		}
+	}
+}
+
+func columnIDs(t *schema.Table) (ids [][16]byte) {
+	for _, c := range t.Columns {
+		ids = append(ids, c.ID)
+	}
+	return ids
+}
+
+func constraintIDs(t *schema.Table) (ids [][16]byte) {
+	for _, fk := range t.ForeignKeys {
+		ids = append(ids, fk.ID)
+	}
+	for _, u := range t.Uniques {
+		ids = append(ids, u.ID)
+	}
+	return ids
+}
+
+// drop removes a table from SQLite.
+func (f *fold) drop(l *layout) {
+	if f.db.err == nil {
+		f.db.ok(l.Shape.Drop(f.db.conn))
+	}
+}
+
+// eachStoredRow visits the keys of every row that some tables have ever had, a batch at
+// a time. It reads the keys of all other tables too.
+func (f *fold) eachStoredRow(tables map[*layout]bool, visit func(keys []string)) {
+	const batch literal = `SELECT id, key FROM _tw_rows WHERE id > ? LIMIT 8192`
+	if len(tables) == 0 {
+		return
+	}
+	f.rows.flush(f.options.CacheBytes)
+	for last, more := int64(0), true; more; {
+		var keys []string
+		more = false
+		f.db.each(batch, func(s *sqlite3.Stmt) {
+			last, more = s.ColumnInt64(0), true
+			key := s.ColumnRawBlob(1)
+			if number := int(binary.BigEndian.Uint16(key)); number < len(f.layouts) && tables[f.layouts[number]] {
+				keys = append(keys, string(key))
+			}
+		}, op.Int(last))
+		visit(keys)
+	}
+}
+
+// unshow records that rows are not in their table, which has been dropped.
+func (f *fold) unshow(keys []string) {
+	for _, key := range keys {
+		cached, state := f.rows.get(key)
+		if row := f.own.decode(state); row.Shown {
+			row.Shown = false
+			f.rows.put(cached, row.Append(nil))
+		}
+		f.rows.trim(f.options.CacheBytes)
+	}
+}
+
+// refill puts the rows that show into an empty table.
+func (f *fold) refill(t *table) {
+	if !t.layout.Written {
+		return
+	}
+	f.rows.flush(f.options.CacheBytes)
+	var values []op.Value
+	f.scanRows(t, func(key []op.Value, row *merge.Row) {
+		if row.Shown {
+			values = t.values(values, key, row)
+			t.null(values, row)
+			f.db.exec(insertRow{t}, values...)
+		}
+	})
+}
+
+// scanRows visits every row that a table has ever had, as of the last flush.
+func (f *fold) scanRows(t *table, visit func(key []op.Value, row *merge.Row)) {
+	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
+	var key []op.Value
+	f.db.scan(`SELECT key, state FROM _tw_rows WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
+		key = decodeKey(key[:0], s.ColumnRawBlob(0))
+		visit(key, f.own.decode(unpad(f.db, s.ColumnRawBlob(1))))
+	}, op.Blob(from), op.Blob(to))
+}

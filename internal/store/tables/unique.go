@@ -1,0 +1,180 @@
+package tables
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A UNIQUE value belongs to the row of its last live write. Each value that was ever
+// written has a merge state of its own, a claim, which is kept among the rows' and has one
+// slot: the key of its owner. A step settles the claims first, and then looks again at
+// the rows that have gained or lost one.
+
+const (
+	// claimsNumber stands where a row's key has its table's number.
+	claimsNumber = 0xffff
+	ownerSlot    = 0
+)
+
+// claimKey is the key of the claim to a row's value, if it has one.
+func claimKey(u *schema.Unique, values []op.Value) (key string, has bool) {
+	value, has := u.Value(slices.Clone(u.ID[:]), values)
+	sum := sha256.Sum256(value)
+	return string(append([]byte{claimsNumber >> 8, claimsNumber & 0xff}, sum[:]...)), has
+}
+
+// A claimEdit is one write of a value, waiting for its claim's turn.
+type claimEdit struct {
+	key    string
+	row    string
+	write  merge.Stamp
+	action action
+}
+
+// enqueueClaims adds the values that a change writes to the current step.
+func (f *fold) enqueueClaims(own *schema.Table, c *op.RawChange, row []byte, write merge.Stamp, a action) {
+	values, isSet := make([]op.Value, len(own.Columns)), make([]bool, len(own.Columns))
+	for i, v := range decodeKey(nil, row) {
+		values[own.Key[i]] = v
+	}
+	for s := range c.Sets.All() {
+		values[s.Column], isSet[s.Column] = s.Value, true
+	}
+	write.Time = 0 // or a clock that is set far ahead would keep a value for ever
+	for i := range own.Uniques {
+		u := &own.Uniques[i]
+		writes := c.Verb == op.Insert || slices.ContainsFunc(u.Columns, func(column int) bool { return isSet[column] })
+		if key, has := claimKey(u, values); writes && has {
+			f.claims = append(f.claims, claimEdit{key, string(row), write, a})
+		}
+	}
+}
+
+// settleClaims visits the step's claims, and then again those whose owner's write was
+// cancelled, and that need the next one's row from the log.
+func (f *fold) settleClaims() {
+	slices.SortStableFunc(f.claims, func(a, b claimEdit) int { return strings.Compare(a.key, b.key) })
+	log := claimLog{merger: f.own}
+	var again [][]claimEdit
+	for rest := f.claims; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].key == rest[0].key {
+			n++
+		}
+		if !f.settleClaim(rest[:n], &log) {
+			again = append(again, rest[:n])
+		}
+		rest = rest[n:]
+	}
+	log.rows = f.rowsWrittenBy(log.wanted)
+	for _, edits := range again {
+		if !f.settleClaim(edits, &log) {
+			f.db.ok(fmt.Errorf("%w: a UNIQUE value has a write that the log lacks", ErrDamaged))
+		}
+	}
+	f.unsaved += len(f.claims)
+	f.claims = recycle(f.claims)
+}
+
+// settleClaim makes the edits of one claim. It does nothing and reports false if the log lacks a row.
+func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
+	defer f.rows.trim(2 * f.options.CacheBytes)
+	cached, state := f.rows.get(edits[0].key)
+	claim := f.own.decode(state)
+	before := ownerOf(claim)
+	for _, e := range edits {
+		e.action.do(claim, e.write, []merge.Item{{Slot: ownerSlot, Value: blobOf(e.row)}}, log)
+	}
+	wanted := len(log.wanted)
+	f.db.ok(asDamage(claim.Resolve(&f.own.archive, log)))
+	if len(log.wanted) > wanted {
+		return false
+	}
+	if claim.Tail() > f.options.TailBytes {
+		f.db.ok(claim.Spill(&f.own.archive))
+	}
+	f.rows.put(cached, claim.Append(nil))
+	if after := ownerOf(claim); after != before {
+		for _, row := range []string{before, after} {
+			if row != "" {
+				f.revisit(touch{key: row, recheck: true})
+			}
+		}
+	}
+	return true
+}
+
+func ownerOf(claim *merge.Row) string { return claim.Value(ownerSlot, op.Value{}).Text() }
+
+// A claimLog is the merge.Log of claims, whose values are the keys of the rows that were written.
+type claimLog struct {
+	*merger
+	rows   map[merge.Stamp]string
+	wanted []merge.Stamp // those that Value did not find in rows
+}
+
+func (l *claimLog) Value(write merge.Stamp, _ int) (op.Value, error) {
+	row, found := l.rows[write]
+	if !found {
+		l.wanted = append(l.wanted, write)
+	}
+	return blobOf(row), nil
+}
+
+// rowsWrittenBy finds the key of each write's row.
+func (f *fold) rowsWrittenBy(writes []merge.Stamp) map[merge.Stamp]string {
+	if len(writes) == 0 {
+		return nil
+	}
+	rows := make(map[merge.Stamp]string, len(writes))
+	f.readWrites(writes, func(write merge.Stamp, b *binding, c *op.RawChange) bool {
+		rows[write] = string(append(b.table.layout.appendKey(nil, nil), c.Key...))
+		return true
+	})
+	return rows
+}
+
+// A unique is one of a table's UNIQUE constraints, as the fold uses it.
+type unique struct {
+	*schema.Unique
+	// nulls is the SET NULL foreign key among its columns, which gives way in a row
+	// that has lost its value. If there is none, such a row is hidden.
+	nulls *foreignKey
+}
+
+// describeUniques sets up t.uniques, once t.parents is.
+func (t *table) describeUniques() {
+	for i := range t.Uniques {
+		u := unique{Unique: &t.Uniques[i]}
+		for _, fk := range t.parents {
+			if fk.Nulls() && slices.ContainsFunc(fk.Columns, func(c int) bool { return slices.Contains(u.Columns, c) }) {
+				u.nulls = cmp.Or(u.nulls, fk)
+			}
+		}
+		t.uniques = append(t.uniques, u)
+		for _, c := range u.Columns {
+			if t.Columns[c].Cell >= 0 {
+				t.uniqueSlots = append(t.uniqueSlots, t.slots[c])
+			}
+		}
+	}
+}
+
+// lost reports whether a row with these values has one that is not its own, and whose
+// write took it. A value that no live write claims is nobody's.
+func (f *fold) lost(u unique, key string, values []op.Value) (bool, merge.Blame) {
+	claimed, has := claimKey(u.Unique, values)
+	if !has {
+		return false, merge.Blame{}
+	}
+	_, state := f.rows.get(claimed)
+	f.db.ok(asDamage(f.parent.Decode(state)))
+	return ownerOf(&f.parent) != key, merge.Blame{Pos: f.parent.Winner(ownerSlot).Pos}
+}
