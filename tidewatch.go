@@ -133,6 +133,7 @@ type DB struct {
 	// is one way to recover. Calls in between fail with ErrCatchingUp.
 	node atomic.Pointer[node.Node]
 
+	dir        string
 	life       context.Context
 	end        context.CancelFunc
 	supervised sync.WaitGroup
@@ -162,7 +163,8 @@ func Open(dir string, o Options) (*DB, error) {
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
 	}
-	db := new(DB)
+	removeExports(dir)
+	db := &DB{dir: dir}
 	db.node.Store(n)
 	db.life, db.end = context.WithCancel(context.Background())
 	db.close = sync.OnceValue(func() error {

@@ -327,6 +327,37 @@ paths:
               x-item: {$ref: "#/components/schemas/ImportLine"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/export/sqlite:
+    post:
+      operationId: exportSQLite
+      summary: Get the tables as a plain SQLite database.
+      responses:
+        "200":
+          description: The database's file.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/import/csv:
+    post:
+      operationId: importCSV
+      summary: Insert the rows of a CSV file, if every one passes.
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {text/csv: {schema: {type: string}}}
+      responses:
+        "200":
+          description: Progress, and then the result.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/CSVLine"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/verify:
     post:
       operationId: verify
@@ -1000,6 +1031,20 @@ components:
         ops: {type: integer, format: int64}
         fraction: {type: number}
         seconds_left: {type: number}
+    CSVLine:
+      type: object
+      properties:
+        progress: {$ref: "#/components/schemas/Progress"}
+        error: {$ref: "#/components/schemas/Error"}
+        result:
+          type: object
+          required: [rows, saved, operations, failed, problems]
+          properties:
+            rows: {type: integer}
+            saved: {type: integer}
+            operations: {type: integer}
+            failed: {type: integer}
+            problems: {type: array, items: {type: object, properties: {line: {type: integer}, message: {type: string}}}}
     ImportLine:
       type: object
       properties:

@@ -136,7 +136,7 @@ func TestACoordinatorRevokesAStolenPhoneByName(t *testing.T) {
 	carla.Picture("field-board")
 	carla.Press("New task")
 	carla.Enter("What needs doing", "Check the generator")
-	carla.Eval(`document.querySelector("[name=volunteer]").selectedIndex = 2`)
+	carla.Choose("Who", "Sam Okafor")
 	carla.Press("Add task")
 	replacement.Front().See("Check the generator")
 }

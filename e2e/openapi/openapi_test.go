@@ -279,6 +279,8 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	must(tidewatch.Init(stranger.Dir, examples.Flood))
 	stranger.Start(tidewatch.Options{})
 	c.call(stranger, 400, "POST /v1/import", "%s", file)
+	c.call(a, 200, "POST /v1/export/sqlite", "")
+	c.drain(a, "POST /v1/import/csv?table=tasks&dry_run=true", "id\n1\n")
 	c.drain(a, "POST /v1/verify", "")
 }
 

@@ -117,6 +117,7 @@ func (s *server) readRoutes() []route {
 		{"GET /v1/history", get(s.history)},
 		{"GET /v1/holdings", get(s.holdings)},
 		{"POST /v1/export", s.export},
+		{"POST /v1/export/sqlite", s.exportSQLite},
 
 		{"GET /v1/status", get(s.status)},
 		{"POST /v1/logins", call(s.newLogin)},
@@ -157,6 +158,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/proposals/submit", call(s.submit)},
 
 		{"POST /v1/import", s.importFile},
+		{"POST /v1/import/csv", s.importCSV},
 		{"POST /v1/verify", s.verify},
 		{"POST /v1/network", call(s.setNetwork)},
 		{"POST /v1/peers", call(s.addPeer)},

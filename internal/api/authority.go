@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"strconv"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -116,12 +115,9 @@ func (s *server) withdraw(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	query := r.URL.Query()
-	o := actionOptions{RequestID: query.Get("request_id")}
-	if query.Has("dry_run") {
-		if o.DryRun, err = strconv.ParseBool(query.Get("dry_run")); err != nil {
-			return nil, badRequest("dry_run is true or false")
-		}
+	o := actionOptions{RequestID: r.URL.Query().Get("request_id")}
+	if o.DryRun, err = flag(r, "dry_run"); err != nil {
+		return nil, err
 	}
 	return s.act(r, tidewatch.Action{Withdraw: &id}, o)
 }

@@ -81,8 +81,16 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &except); err != nil {
 		return err
 	}
+	return s.sendFile(w, func(out io.Writer) error { return s.db.Export(r.Context(), out, except) })
+}
+
+func (s *server) exportSQLite(w http.ResponseWriter, r *http.Request) error {
+	return s.sendFile(w, func(out io.Writer) error { return s.db.ExportSQLite(r.Context(), out) })
+}
+
+func (s *server) sendFile(w http.ResponseWriter, write func(io.Writer) error) error {
 	out := newStream(w, "application/octet-stream")
-	err := s.db.Export(r.Context(), out, except)
+	err := write(out)
 	if err != nil && out.begun {
 		s.Logger.Warn("an export broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client cannot take the file for whole
@@ -121,6 +129,18 @@ func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {
 			w.Header().Set("Connection", "close")
 		}
 		return report, err
+	})
+}
+
+func (s *server) importCSV(w http.ResponseWriter, r *http.Request) error {
+	dryRun, err := flag(r, "dry_run")
+	if err != nil {
+		return err
+	}
+	out := newStream(w, jsonLines)
+	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.CSVReport, error) {
+		o := tidewatch.CSVOptions{Table: r.URL.Query().Get("table"), DryRun: dryRun, Progress: progress}
+		return s.db.ImportCSV(r.Context(), impatient{r.Body, out.control}, o)
 	})
 }
 

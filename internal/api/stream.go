@@ -164,3 +164,15 @@ func number(r *http.Request, name string, absent int64) (int64, error) {
 	}
 	return int64(n), nil
 }
+
+// flag reads a boolean from the URL's query.
+func flag(r *http.Request, name string) (bool, error) {
+	if !r.URL.Query().Has(name) {
+		return false, nil
+	}
+	set, err := strconv.ParseBool(r.URL.Query().Get(name))
+	if err != nil {
+		return false, badRequest("%s is true or false", name)
+	}
+	return set, nil
+}

@@ -62,19 +62,26 @@ func holdingsCommand(g *globals) *cobra.Command {
 }
 
 func exportCommand(g *globals) *cobra.Command {
-	var holdingsFile string
+	var holdingsFile, sqliteFile string
 	cmd := &cobra.Command{
-		Use:   "export FILE",
-		Short: "Write operations to a file",
+		Use:   "export FILE | --sqlite FILE",
+		Short: "Write operations to a file, or the tables to a SQLite database",
 		Long: `Write every operation to a file, or with --except those that another device lacks, and
-perhaps a few more. The file holds no private key, and is not encrypted. '-' is standard output.`,
+perhaps a few more. The file holds no private key, and is not encrypted. '-' is standard output.
+
+With --sqlite, write the tables as they are now, for any SQLite tool to read. That has no
+history, so it is no backup.`,
 		Example: `  tidewatch export backup.ops
+  tidewatch export --sqlite report.db
 
   tidewatch holdings > stick/phone.json                     on the phone
   tidewatch export stick/new.ops --except stick/phone.json  here
   tidewatch import stick/new.ops                            on the phone`,
-		Args: takes(1, 1),
+		Args: fileOrFlag(&sqliteFile),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+			if sqliteFile != "" {
+				return g.exportSQLite(ctx, c, sqliteFile)
+			}
 			except, err := readHoldings(holdingsFile)
 			if err != nil {
 				return err
@@ -83,6 +90,8 @@ perhaps a few more. The file holds no private key, and is not encrypted. '-' is 
 		}),
 	}
 	cmd.Flags().StringVar(&holdingsFile, "except", "", "leave out what is in this `file`, from the other device's holdings command")
+	cmd.Flags().StringVar(&sqliteFile, "sqlite", "", "write the tables to this `file`, as a SQLite database")
+	cmd.MarkFlagsMutuallyExclusive("except", "sqlite")
 	return cmd
 }
 
@@ -142,15 +151,26 @@ func copyOps(w io.Writer, r io.Reader) (ops int64, err error) {
 }
 
 func importCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
-		Use:   "import FILE",
-		Short: "Take operations from a file",
+	var rows csvFlags
+	cmd := &cobra.Command{
+		Use:   "import FILE | --csv FILE --table TABLE",
+		Short: "Take operations from a file, or rows from CSV",
 		Long: `Take the operations in an exported file, checking each like anything from a peer. It
 fails if any is refused, and keeps the rest. Importing a file twice does no harm, and an
-empty folder gets the whole database. '-' is standard input.`,
-		Example: "  tidewatch import backup.ops",
-		Args:    takes(1, 1),
+empty folder gets the whole database. '-' is standard input.
+
+With --csv, insert rows into a table. The first line names the columns. An empty field is
+NULL, or where that is not allowed, empty text or the column's default. Every row is tried
+first: if any fails, it lists their lines and saves nothing.`,
+		Example: "  tidewatch import backup.ops\n  tidewatch import --csv shelters.csv --table shelters --dry-run",
+		Args:    fileOrFlag(&rows.file),
 		RunE: interruptible(func(ctx context.Context, args []string) error {
+			if rows.file != "" {
+				return g.importCSV(ctx, rows)
+			}
+			if rows.dryRun {
+				return errors.New("--dry-run is only for --csv")
+			}
 			file, size, err := openInput(args[0])
 			if err != nil {
 				return err
@@ -163,10 +183,15 @@ empty folder gets the whole database. '-' is standard input.`,
 			if err != nil {
 				return err
 			}
-			report, err := runJob[tidewatch.ImportReport](ctx, c, "importing", "/v1/import", file, size)
+			report, err := runJob[tidewatch.ImportReport](ctx, c, terminal.NewBar("importing"), "/v1/import", file, size)
 			return errors.Join(g.imported(report, err), c.Close())
 		}),
 	}
+	cmd.Flags().StringVar(&rows.file, "csv", "", "insert the rows in this `file`")
+	cmd.Flags().StringVar(&rows.table, "table", "", "the `table` for those rows")
+	cmd.Flags().BoolVar(&rows.dryRun, "dry-run", false, "only try the rows")
+	cmd.MarkFlagsRequiredTogether("csv", "table")
+	return cmd
 }
 
 // openInput also gives the file's size, or 0 if that is unknown.
@@ -183,8 +208,7 @@ func openInput(name string) (file *os.File, size int64, err error) {
 	return file, size, nil
 }
 
-func runJob[Report any](ctx context.Context, c *client.Client, label, path string, input io.Reader, size int64) (*Report, error) {
-	bar := terminal.NewBar(label)
+func runJob[Report any](ctx context.Context, c *client.Client, bar *terminal.Bar, path string, input io.Reader, size int64) (*Report, error) {
 	defer bar.Clear()
 	return client.Job[Report](ctx, c, path, input, size, func(p tidewatch.Progress) { bar.Show(p.Ops, p.Fraction, p.SecondsLeft) })
 }
@@ -215,7 +239,7 @@ nothing. It needs about as much free disk as the replica takes.`,
 		Example: "  tidewatch verify",
 		Args:    takes(0, 0),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
-			r, err := runJob[tidewatch.VerifyReport](ctx, c, "verifying", "/v1/verify", nil, 0)
+			r, err := runJob[tidewatch.VerifyReport](ctx, c, terminal.NewBar("verifying"), "/v1/verify", nil, 0)
 			if err != nil {
 				return err
 			}

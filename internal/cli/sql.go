@@ -24,7 +24,7 @@ func sqlCommand(g *globals) *cobra.Command {
 script from standard input, or start a shell if that is a terminal.
 
 Each statement is a transaction, unless it is between BEGIN and COMMIT. A script stops
-at its first failure. To change the schema, use migrate.`,
+at its first failure. A sole founder may also CREATE, ALTER and DROP; migrate takes a whole file.`,
 		Example: `  tidewatch sql "SELECT name, occupancy FROM shelters"
   tidewatch sql "UPDATE shelters SET occupancy = occupancy + 4 WHERE id = 'gym'"
   tidewatch sql --format csv "SELECT * FROM supplies" > supplies.csv

@@ -40,7 +40,7 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	}
 	t.Add("state", stateOf(s, served))
 	if s.Behind > 0 {
-		t.Add("syncing", terminal.Progress(s.Position, syncedShare(s), s.SecondsLeft))
+		t.Add("syncing", terminal.Progress(terminal.Count(s.Position, "operation"), syncedShare(s), s.SecondsLeft))
 	}
 	t.Add("operations", fmt.Sprintf("%s, of which %s cancelled", terminal.Number(s.Position), terminal.Number(s.Cancelled)))
 	if s.Waiting+s.Orphans > 0 {

@@ -206,6 +206,15 @@ func (b *Tab) Enter(name, text string) {
 	b.Eval(`(document.activeElement.select(), document.execCommand("insertText", false, %s))`, text)
 }
 
+// Choose picks an option of a list, once the list has it.
+func (b *Tab) Choose(name, option string) {
+	b.t.Helper()
+	b.Focus(name)
+	b.Until("offers "+option, func() bool {
+		return b.Eval(`[...document.activeElement.options].some((o) => o.text === %s && (o.selected = true))`, option) == "true"
+	})
+}
+
 // Look checks that the page fits a phone, and takes its pictures if asked to.
 func (b *Tab) Look(name string) {
 	b.t.Helper()

@@ -3,6 +3,7 @@ package shell
 import (
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -92,7 +93,13 @@ func (s *Shell) printCSV(rows tidewatch.Rows) error {
 }
 
 func (s *Shell) printResult(r tidewatch.Result) (err error) {
+	for _, returned := range r.Results {
+		if s.Format != JSON && len(returned.Columns) > 0 {
+			err = errors.Join(err, s.printRows(tidewatch.Rows{Columns: returned.Columns, Rows: returned.Rows}))
+		}
+	}
 	switch {
+	case err != nil:
 	case s.Format == JSON:
 		err = json.NewEncoder(s.Out).Encode(r)
 	case s.Format == CSV: // a report would not be a record

@@ -94,16 +94,20 @@ func (s *Shell) statement(ctx context.Context, sql string) error {
 	if words := boundary.FindStringSubmatch(sql); words != nil {
 		return s.transact(ctx, strings.ToUpper(words[1]))
 	}
+	kind := sandbox.KindOf(sql)
+	isSavepoint := kind == sandbox.Savepoint || kind == sandbox.Release || kind == sandbox.RollbackTo
 	switch write := sandbox.IsWrite(sql); {
+	case isSavepoint && !s.begun:
+		return errors.New("here a savepoint must come between BEGIN and COMMIT")
 	case write && len(s.Version.At)+len(s.Version.From) > 0:
 		return errors.New("a past view can only be read")
-	case write && s.begun:
+	case s.begun && (write || isSavepoint):
 		s.writes = append(s.writes, client.Statement{SQL: sql})
 		return nil
 	case write:
 		return s.execute(ctx, client.Statement{SQL: sql})
 	case s.begun:
-		return errors.New("only INSERT, UPDATE and DELETE may come between BEGIN and COMMIT, as none of them runs before the COMMIT")
+		return errors.New("only writes and savepoints may come between BEGIN and COMMIT, as none of them runs before the COMMIT")
 	}
 	return s.query(ctx, sql)
 }

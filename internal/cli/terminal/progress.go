@@ -18,6 +18,7 @@ const (
 type Bar struct {
 	w      io.Writer
 	label  string
+	unit   string
 	redraw bool
 	drawn  int // the width of what is on the line
 	last   time.Time
@@ -25,12 +26,18 @@ type Bar struct {
 
 // NewBar makes a bar on standard error.
 func NewBar(label string) *Bar {
-	return &Bar{w: os.Stderr, label: label, redraw: Is(os.Stderr), last: time.Now()}
+	return &Bar{w: os.Stderr, label: label, unit: "operation", redraw: Is(os.Stderr), last: time.Now()}
+}
+
+// Of makes the bar count other things than operations.
+func (b *Bar) Of(unit string) *Bar {
+	b.unit = unit
+	return b
 }
 
 // Show says that ops operations are done. Fraction and secondsLeft are 0 if unknown.
 func (b *Bar) Show(ops int64, fraction, secondsLeft float64) {
-	text := b.label + " " + Progress(ops, fraction, secondsLeft)
+	text := b.label + " " + Progress(Count(ops, b.unit), fraction, secondsLeft)
 	switch {
 	case b.redraw:
 		b.drawn = max(b.drawn, len(text))
@@ -49,9 +56,8 @@ func (b *Bar) Clear() {
 	b.drawn = 0
 }
 
-// Progress spells what Bar.Show takes.
-func Progress(ops int64, fraction, secondsLeft float64) string {
-	text := Count(ops, "operation")
+// Progress adds a bar and the time that is left to a text that says how much is done.
+func Progress(text string, fraction, secondsLeft float64) string {
 	if fraction > 0 {
 		fraction = min(fraction, 1)
 		text = fmt.Sprintf("[%-*s] %3d%%  %s", barWidth, strings.Repeat("#", int(fraction*barWidth)), int(fraction*100), text)

@@ -50,7 +50,7 @@ func TestTableAlignsWideCharacters(t *testing.T) {
 }
 
 func TestProgress(t *testing.T) {
-	if got, want := Progress(3_000_012, 0.25, 89.2), "[######                  ]  25%  3,000,012 operations, 1m30s left"; got != want {
+	if got, want := Progress(Count(3_000_012, "operation"), 0.25, 89.2), "[######                  ]  25%  3,000,012 operations, 1m30s left"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -118,6 +118,7 @@ const (
 	HranaStreams   = 1024                   // of libSQL clients, between their requests
 	HranaTexts     = 1024                   // SQL texts that one of those has stored
 	HranaIdle      = 5 * time.Minute        // until one of those expires
+	CSVBytes       = 256 << 20              // a file of rows to import, which is tried in memory
 	ChangeBatch    = 1024                   // changes in one batch of a stream
 	Listed         = 1000                   // entries in any list of a report
 	RowWrites      = 1000                   // in a row's history

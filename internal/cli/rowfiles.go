@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
+	"tidewatch.example/tidewatch/internal/cli/terminal"
+)
+
+// fileOrFlag wants one argument, unless a flag names the file.
+func fileOrFlag(flag *string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if *flag != "" {
+			return takes(0, 0)(cmd, args)
+		}
+		return takes(1, 1)(cmd, args)
+	}
+}
+
+func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file string) error {
+	if file == standard {
+		return errors.New("name a file for the database")
+	}
+	body, err := c.Open(ctx, http.MethodPost, "/v1/export/sqlite", nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var size int64
+	err = replaceFile(file, func(w io.Writer) (err error) {
+		size, err = io.Copy(w, body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.showf(client.Object{"file": file, "bytes": size}, "Wrote %s to %s.\n", terminal.Bytes(uint64(size)), file)
+}
+
+type csvFlags struct {
+	file, table string
+	dryRun      bool
+}
+
+// shownProblems is how many bad lines are listed, without --json.
+const shownProblems = 20
+
+func (g *globals) importCSV(ctx context.Context, f csvFlags) error {
+	file, size, err := openInput(f.file)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	c, err := g.attach(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if _, err := c.Catalog(ctx); err != nil { // this waits for the replica, as the file can be sent only once
+		return err
+	}
+	query := url.Values{"table": {f.table}, "dry_run": {fmt.Sprint(f.dryRun)}}
+	r, err := runJob[tidewatch.CSVReport](ctx, c, terminal.NewBar("importing").Of("row"), "/v1/import/csv?"+query.Encode(), file, size)
+	switch {
+	case err != nil:
+		return err
+	case r.Failed > 0:
+		failure := fmt.Errorf("%s of %s cannot be inserted, so nothing was saved", terminal.Number(r.Failed), terminal.Count(r.Rows, "row"))
+		return errors.Join(failure, g.show(r, func() {
+			for _, p := range r.Problems[:min(len(r.Problems), shownProblems)] {
+				fmt.Fprintf(g.notes, "%s, line %d: %s\n", f.file, p.Line, terminal.Line(p.Message))
+			}
+		}))
+	case f.dryRun:
+		return g.showf(r, "%s can be inserted. Nothing was saved.\n", terminal.Count(r.Rows, "row"))
+	}
+	return g.showf(r, "Saved %s, as %s.\n", terminal.Count(r.Saved, "row"), terminal.Count(r.Operations, "operation"))
+}

@@ -1,0 +1,203 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A CSVReport is the outcome of importing rows.
+type CSVReport struct {
+	Rows       int // in the file
+	Saved      int
+	Operations int
+	Failed     int           // rows that could not be inserted; if there are any, none is saved
+	Problems   []LineProblem // the first 1,000 of those
+}
+
+// A LineProblem says what is wrong with the row that starts at a line of a file.
+type LineProblem struct {
+	Line    int
+	Message string
+}
+
+func (r *CSVReport) fail(line int, err error) {
+	r.Failed++
+	if len(r.Problems) < limit.Listed {
+		r.Problems = append(r.Problems, LineProblem{line, err.Error()})
+	}
+}
+
+// A csvRow is a record as an INSERT, or why it cannot be one.
+type csvRow struct {
+	line      int
+	insert    sandbox.Statement
+	err       error
+	bytesRead int64
+}
+
+// ImportCSV inserts a file's rows into a table. It first tries every one, and saves
+// none unless all pass. A large file then takes several operations.
+func (n *Node) ImportCSV(ctx context.Context, file []byte, table string, dryRun bool, progress func(rows int, fraction float64)) (report CSVReport, err error) {
+	passes := 2.0
+	if dryRun {
+		passes = 1
+	}
+	var rows iter.Seq[csvRow]
+	batches, err := reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (_ []int, err error) {
+		if rows, err = csvRows(file, s.View().Catalog, table); err != nil {
+			return nil, err
+		}
+		return tryRows(ctx, s, rows, &report, func(row csvRow) { progress(report.Rows, float64(row.bytesRead)/float64(len(file))/passes) })
+	})
+	if err != nil || dryRun || report.Failed > 0 {
+		return report, err
+	}
+	var batch []sandbox.Statement
+	firstLine := 0
+	for row := range rows {
+		if len(batch) == 0 {
+			firstLine = row.line
+		}
+		batch = append(batch, row.insert)
+		if len(batch) < batches[report.Operations] {
+			continue
+		}
+		if _, err := n.Execute(ctx, batch, nil, ""); err != nil {
+			return report, fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", report.Saved, firstLine, err)
+		}
+		report.Saved, report.Operations, batch = report.Saved+len(batch), report.Operations+1, nil
+		progress(report.Saved, (1+float64(row.bytesRead)/float64(len(file)))/passes)
+	}
+	return report, nil
+}
+
+// tryRows notes the rows' problems in the report, and returns how many rows go in each operation.
+func tryRows(ctx context.Context, s *replica.Snapshot, rows iter.Seq[csvRow], report *CSVReport, tried func(csvRow)) (batches []int, err error) {
+	trial, err := s.NewTrial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer trial.Close()
+	var batch replica.Footprint
+	for row := range rows {
+		var f replica.Footprint
+		if row.err == nil {
+			ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+			f, row.err = trial.Try(ctx, row.insert)
+			cancel()
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		report.Rows++
+		if row.err != nil {
+			report.fail(row.line, row.err)
+		}
+		full := batch.Changes+f.Changes > limit.Changes/2 || batch.Bytes+f.Bytes > limit.OpBytes/2
+		if len(batches) == 0 || full || f.Partition != batch.Partition {
+			batches, batch = append(batches, 0), replica.Footprint{Partition: f.Partition}
+		}
+		batches[len(batches)-1]++
+		batch.Changes += f.Changes
+		batch.Bytes += f.Bytes
+		tried(row)
+	}
+	return batches, nil
+}
+
+// csvRows checks a file's first line against a table, and returns the rest.
+func csvRows(file []byte, catalog *schema.Catalog, tableName string) (iter.Seq[csvRow], error) {
+	table := catalog.Table(tableName)
+	if table == nil {
+		return nil, fmt.Errorf("%w: there is no table %q", replica.ErrNotFound, tableName)
+	}
+	file = bytes.TrimPrefix(file, []byte("\ufeff")) // spreadsheets begin with this mark
+	header, err := csv.NewReader(bytes.NewReader(file)).Read()
+	if err != nil {
+		return nil, fmt.Errorf("%w: the first line must name the columns: %w", replica.ErrBadRequest, err)
+	}
+	var columns []*schema.Column
+	for _, name := range header {
+		number := table.Column(strings.TrimSpace(name))
+		if number < 0 {
+			return nil, fmt.Errorf("%w: line 1: %s has no column %.80q; the first line must name the columns, with commas between them", replica.ErrBadRequest, table.Name, name)
+		}
+		if slices.Contains(columns, table.Columns[number]) {
+			return nil, fmt.Errorf("%w: line 1: the column %q comes twice", replica.ErrBadRequest, name)
+		}
+		columns = append(columns, table.Columns[number])
+	}
+	return func(yield func(csvRow) bool) {
+		records := csv.NewReader(bytes.NewReader(file))
+		records.Read()
+		for {
+			record, err := records.Read()
+			if err == io.EOF {
+				return
+			}
+			row := csvRow{bytesRead: records.InputOffset()}
+			if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+				row.line, row.err = malformed.StartLine, malformed.Err
+			} else {
+				row.line, _ = records.FieldPos(0)
+				row.insert, row.err = insertOf(table, columns, record)
+			}
+			if !yield(row) {
+				return
+			}
+		}
+	}, nil
+}
+
+// insertOf leaves the conversion of text to the columns' types, as SQLite's own import does.
+// An empty field is NULL. Where NULL is not allowed, it is empty text, or else the default.
+func insertOf(table *schema.Table, columns []*schema.Column, record []string) (st sandbox.Statement, err error) {
+	var names []string
+	for i, field := range record {
+		column, value := columns[i], op.Text(field)
+		switch {
+		case !utf8.ValidString(field):
+			return st, fmt.Errorf("%s is not UTF-8; save the file in that encoding", column.Name)
+		case field == "" && !column.NotNull:
+			value = op.Value{}
+		case field == "" && (column.Type != op.TypeText || column.Cell < 0):
+			continue
+		case column.Type == op.TypeBlob:
+			blob, err := hex.DecodeString(strings.TrimSuffix(strings.TrimPrefix(strings.ToLower(field), "x'"), "'"))
+			if err != nil {
+				return st, fmt.Errorf("%s is a BLOB, which is written in hex", column.Name)
+			}
+			value = op.Blob(blob)
+		}
+		names, st.Params = append(names, sandbox.Quote(column.Name)), append(st.Params, value)
+	}
+	values := "DEFAULT VALUES"
+	if len(names) > 0 {
+		values = fmt.Sprintf("(%s) VALUES (?%s)", strings.Join(names, ", "), strings.Repeat(", ?", len(names)-1))
+	}
+	st.SQL = "INSERT INTO " + sandbox.Quote(table.Name) + " " + values
+	return st, nil
+}
+
+// WriteSQLite makes at a path a plain SQLite database with the tables as they are now.
+func (n *Node) WriteSQLite(ctx context.Context, path string) error {
+	_, err := reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (struct{}, error) {
+		return struct{}{}, s.WriteSQLite(ctx, path)
+	})
+	return err
+}

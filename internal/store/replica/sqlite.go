@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// WriteSQLite makes at a path a plain SQLite database with the tables that s shows.
+// It does not sync the file.
+func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
+	db, err := sqlite3.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	catalog := s.view.Catalog
+	tables, rest := catalog.SQLite()
+	// The rows have passed their constraints, and a child may come before its parent.
+	script := []string{"PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA foreign_keys=OFF; PRAGMA ignore_check_constraints=ON; BEGIN"}
+	for _, table := range tables {
+		script = append(script, table.SQL)
+	}
+	if err := cmp.Or(fts5.Register(db), db.Exec(strings.Join(script, ";\n"))); err != nil {
+		return err
+	}
+	for _, table := range catalog.Tables {
+		if err := s.copyTable(ctx, db, table); err != nil {
+			return fmt.Errorf("copying %s: %w", table.Name, err)
+		}
+	}
+	script = nil // triggers come after the rows, which must not set them off
+	for _, definition := range rest {
+		script = append(script, definition.SQL)
+	}
+	for _, index := range catalog.FullTexts {
+		script = append(script, fmt.Sprintf("INSERT INTO %[1]s (%[1]s) VALUES ('rebuild')", sandbox.Quote(index.Name)))
+	}
+	return db.Exec(strings.Join(append(script, "COMMIT"), ";\n"))
+}
+
+// copyTable reads a table a page at a time, in the order of its key.
+func (s *Snapshot) copyTable(ctx context.Context, db *sqlite3.Conn, t *schema.Table) error {
+	quoted := func(column int) string { return sandbox.Quote(t.Columns[column].Name) }
+	marks := func(n int) string { return "?" + strings.Repeat(", ?", n-1) }
+	key := strings.Join(mapped(t.Key, quoted), ", ")
+	stored := slices.DeleteFunc(slices.Clone(t.Fields()), func(column int) bool { return column < 0 })
+	columns := strings.Join(mapped(stored, quoted), ", ")
+	insert, _, err := db.Prepare(fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", sandbox.Quote(t.Name), columns, marks(len(stored))))
+	if err != nil {
+		return err
+	}
+	defer insert.Close()
+
+	var after []op.Value
+	for pageRows, where := 4096, ""; ; {
+		sql := fmt.Sprintf("SELECT %s, %s FROM %s %s ORDER BY %[2]s LIMIT %[5]d", columns, key, sandbox.Quote(t.Name), where, pageRows)
+		page, _, err := s.Query(ctx, sandbox.Statement{SQL: sql, Params: after})
+		if errors.Is(err, op.ErrTooLarge) && pageRows > 1 {
+			pageRows /= 8
+			continue
+		}
+		if err != nil || len(page.Rows) == 0 {
+			return err
+		}
+		for _, row := range page.Rows {
+			for i := range stored {
+				err = cmp.Or(err, sandbox.Bind(insert, i+1, row[i]))
+			}
+			if err := cmp.Or(err, insert.Exec()); err != nil {
+				return err
+			}
+			after = row[len(stored):]
+		}
+		where = fmt.Sprintf("WHERE (%s) > (%s)", key, marks(len(t.Key)))
+	}
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A Trial finds out whether this device could make a series of writes. They run on a
+// private copy of a snapshot, each seeing the earlier ones that passed, and none is saved.
+type Trial struct {
+	draft *Draft
+	held  []schema.Held // this device's live grants
+}
+
+// NewTrial begins a trial. The caller must Close it.
+func (s *Snapshot) NewTrial(ctx context.Context) (*Trial, error) {
+	const sql = `SELECT DISTINCT role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live'`
+	grants, _, err := s.Query(ctx, sandbox.Statement{SQL: sql, Params: []op.Value{op.Text(s.box.key.String())}})
+	if err != nil {
+		return nil, err
+	}
+	t := new(Trial)
+	if s.box.soleFounder.Load() {
+		t.held = append(t.held, schema.Held{Role: schema.Founder, Scope: schema.EveryScope})
+	}
+	for _, row := range grants.Rows {
+		role, _ := s.view.Catalog.Role(row[0].Text())
+		t.held = append(t.held, schema.Held{Role: role, Scope: row[1].Text()})
+	}
+	t.draft, err = s.NewDraft()
+	return t, err
+}
+
+// A Footprint is about how much of an operation a write takes, and where.
+type Footprint struct {
+	Changes, Bytes int
+	Partition      string
+}
+
+// Try runs one write as a transaction of its own.
+func (t *Trial) Try(ctx context.Context, st sandbox.Statement) (f Footprint, err error) {
+	d := t.draft
+	defer d.next()
+	if _, err := d.Run(ctx, st); err != nil {
+		return f, err
+	}
+	steps, err := d.scratch.Steps()
+	if err != nil {
+		return f, err
+	}
+	for _, step := range steps {
+		for i := range step.Edits {
+			change := &step.Edits[i].Change
+			if err := step.Catalog.Allows(change, d.base.box.key, t.held); err != nil {
+				return f, err
+			}
+			f.add(step.Catalog, change)
+		}
+	}
+	return f, d.scratch.Keep()
+}
+
+func (f *Footprint) add(c *schema.Catalog, change *op.Change) {
+	var encoded []byte
+	for _, v := range change.Key {
+		encoded = op.AppendValue(encoded, v)
+	}
+	for _, set := range change.Sets {
+		encoded = op.AppendValue(encoded, set.Value)
+	}
+	f.Changes++
+	f.Bytes += len(encoded) + len(change.Sets)
+	f.Partition, _ = c.TableByNumber(change.Table).PartitionOf(change.Key)
+}
+
+// Close frees the trial.
+func (t *Trial) Close() { t.draft.Close() }

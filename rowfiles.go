@@ -1,0 +1,98 @@
+package tidewatch
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node"
+)
+
+// CSVOptions says where a file's rows go.
+type CSVOptions struct {
+	Table string
+	// DryRun only tries the rows.
+	DryRun bool
+	// Progress, if set, is called now and then. Its Ops counts rows.
+	Progress func(Progress)
+}
+
+// A CSVReport is the outcome of importing rows.
+type CSVReport struct {
+	Rows       int `json:"rows"` // in the file
+	Saved      int `json:"saved"`
+	Operations int `json:"operations"`
+	// Failed counts the rows that cannot be inserted. If there are any, none is saved.
+	Failed   int           `json:"failed"`
+	Problems []LineProblem `json:"problems"` // the first 1,000 of those
+}
+
+// A LineProblem says what is wrong with the row that starts at a line of a file.
+type LineProblem struct {
+	Line    int    `json:"line"`
+	Message string `json:"message"`
+}
+
+// ImportCSV inserts the rows of a file whose first line names the columns. It first
+// tries them all against the constraints and the policies, and saves none unless all
+// pass. A large file then takes several operations, so an error, such as a full disk,
+// can leave the first rows saved: the report and the error say how many.
+func (db *DB) ImportCSV(ctx context.Context, r io.Reader, o CSVOptions) (CSVReport, error) {
+	file, err := io.ReadAll(io.LimitReader(r, limit.CSVBytes+1))
+	if err != nil {
+		return CSVReport{}, badRequest(err)
+	}
+	if len(file) > limit.CSVBytes {
+		return CSVReport{}, errorf(ErrTooLarge, "a file of rows may have %d MB; split it", limit.CSVBytes>>20)
+	}
+	began := time.Now()
+	told := began
+	report, err := db.node.Load().ImportCSV(ctx, file, o.Table, o.DryRun, func(rows int, fraction float64) {
+		if o.Progress != nil && time.Since(told) > progressGap {
+			told = time.Now()
+			o.Progress(Progress{Ops: int64(rows), Fraction: fraction, SecondsLeft: time.Since(began).Seconds() * (1 - fraction) / fraction})
+		}
+	})
+	problems := mapped(report.Problems, func(p node.LineProblem) LineProblem { return LineProblem(p) })
+	return CSVReport{report.Rows, report.Saved, report.Operations, report.Failed, problems}, db.wrap(err)
+}
+
+const progressGap = 200 * time.Millisecond
+
+// ExportSQLite writes the tables, as they are at one moment, as a plain SQLite database.
+// It has their indexes, views and triggers, and no history, roles or policies.
+func (db *DB) ExportSQLite(ctx context.Context, w io.Writer) error {
+	scratch, err := os.MkdirTemp(db.dir, exportingPrefix)
+	if err != nil {
+		return wrap(err)
+	}
+	defer os.RemoveAll(scratch)
+	path := filepath.Join(scratch, "tables.sqlite")
+	if err := db.node.Load().WriteSQLite(ctx, path); err != nil {
+		return db.wrap(err)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return wrap(err)
+	}
+	defer file.Close()
+	_, err = io.Copy(w, file)
+	return wrap(err)
+}
+
+// exportingPrefix begins the name of a folder in which ExportSQLite works.
+const exportingPrefix = "exporting-"
+
+// removeExports frees what a crash has left of such folders.
+func removeExports(dir string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), exportingPrefix) {
+			os.RemoveAll(filepath.Join(dir, entry.Name()))
+		}
+	}
+}
