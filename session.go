@@ -84,7 +84,6 @@ func (s *Session) Run(ctx context.Context, sql string, args ...any) (StatementRe
 	if err != nil {
 		return StatementResult{}, s.db.wrap(err)
 	}
-	s.tally = result.Tally
 	return statementResultOf(result), nil
 }
 
@@ -92,9 +91,10 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	kind := sandbox.KindOf(st.SQL)
 	switch {
 	case kind == sandbox.Begin || kind == sandbox.Commit || kind == sandbox.Rollback:
-		return sandbox.Result{Tally: st.Tally}, s.control(ctx, kind, st.SQL)
+		return sandbox.Result{}, s.control(ctx, kind, st.SQL)
 	case s.tx != nil:
 		result, _, err := s.tx.Run(ctx, st)
+		s.tally = result.Tally
 		if err == nil && kind == sandbox.Release && s.bySavepoint && s.tx.Savepoints() == 0 {
 			defer s.Close()
 			err = s.commit()
@@ -110,15 +110,16 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 		return s.run(ctx, st)
 	case kind == sandbox.Read:
 		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st})
-		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows, Tally: st.Tally}, err
+		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows}, err
 	case s.readOnly:
 		return sandbox.Result{}, errorf(ErrForbidden, "this session may only read")
 	}
 	saved, err := s.db.node.Load().Execute(ctx, []sandbox.Statement{st}, nil, "")
 	if err != nil {
+		s.tally.Changes = 0
 		return sandbox.Result{}, err
 	}
-	s.saved = resultOf(saved)
+	s.saved, s.tally = resultOf(saved), saved.Results[0].Tally
 	return saved.Results[0], nil
 }
 

@@ -197,9 +197,7 @@ func (t *Tx) run(ctx context.Context, sql string, args []any) (sandbox.Result, R
 	}
 	statement.Tally = t.tally
 	result, rows, err := t.tx.Run(ctx, statement)
-	if err == nil {
-		t.tally = result.Tally
-	}
+	t.tally = result.Tally
 	return result, rows, t.db.wrap(err)
 }
 

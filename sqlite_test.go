@@ -183,6 +183,7 @@ func TestOneLongCallStopsAtItsLimit(t *testing.T) {
 func TestAReferenceNeedsExactlyItsParent(t *testing.T) {
 	play(t, found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY, boss INTEGER REFERENCES p ON DELETE SET NULL);
 		CREATE TABLE names (name TEXT COLLATE NOCASE PRIMARY KEY); CREATE TABLE uses (name REFERENCES names)`), `
+		REPLACE INTO p VALUES (2, 4) => !FOREIGN KEY
 		INSERT INTO p VALUES (2, 2)
 		REPLACE INTO p VALUES (2, 4) => !FOREIGN KEY
 		INSERT INTO names VALUES ('Ann')

@@ -114,22 +114,23 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 	})
 }
 
-// Run runs a statement. It also gives the rows as a query's answer.
+// Run runs a statement. It also gives the rows as a query's answer. The result has a
+// Tally even if the statement fails.
 func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Result, rows Rows, err error) {
-	result, err = within(ctx, t, func(ctx context.Context) (sandbox.Result, error) {
+	result.Tally = st.Tally
+	rows, err = within(ctx, t, func(ctx context.Context) (_ Rows, err error) {
 		if !t.isWriting() && sandbox.IsWrite(st.SQL) {
 			if err := t.lock(ctx); err != nil {
-				return sandbox.Result{}, err
+				return Rows{}, err
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
-		result, err := t.draft.Run(ctx, st)
+		result, err = t.draft.Run(ctx, st)
 		if err == nil && !t.isWriting() && t.mode != ReadOnly {
 			t.reads = append(t.reads, read{st, digestOf(result)})
 		}
-		rows = newRows(result, t.draft.Position(), t.synced)
-		return result, err
+		return newRows(result, t.draft.Position(), t.synced), err
 	})
 	return result, rows, err
 }

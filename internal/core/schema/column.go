@@ -167,25 +167,25 @@ func (p *parser) column(s *script, table token) columnDecl {
 	}
 }
 
-// typeName reads any words, and a size such as (20) or (10, 2), which SQLite ignores.
-func (p *parser) typeName() string {
-	first, name := p.next, ""
-	for kind := p.peek().kind; kind == tokenQuoted || kind == tokenWord && !p.seesAny(afterType...); kind = p.peek().kind {
-		if name != "" {
-			name += " "
-		}
-		name += p.take().text
+// typeName reads any words, and a size such as (20) or (10, 2), which SQLite ignores. It
+// gives them with one space wherever the text has any.
+func (p *parser) typeName() (name string) {
+	first := p.next
+	for p.peek().kind == tokenQuoted || p.peek().kind == tokenWord && !p.seesAny(afterType...) {
+		p.take()
 	}
 	if p.next > first && p.sees("(") {
-		first = p.next
 		p.list(func() {
 			if n := p.literal(); n == nil || !isNumber(n.value) {
 				p.unexpected("write a size here")
 			}
 		})
-		for _, t := range p.tokens[first:p.next] {
-			name += t.text
+	}
+	for i := first; i < p.next; i++ {
+		if i > first && p.tokens[i].at > p.tokens[i-1].end {
+			name += " "
 		}
+		name += p.tokens[i].text
 	}
 	return name
 }

@@ -22,7 +22,6 @@ type ForeignKey struct {
 	OnDelete Action
 	OnUpdate Action
 	Deferred bool // the writer checks it at the end of the transaction
-	Exact    bool // SQLite matches a child with a parent only if their values are the same
 
 	name string     // the constraint's, or ""
 	ids  []ColumnID // of Columns
@@ -170,10 +169,6 @@ func (c *compiler) bindForeignKey(t, parent *Table, pending pendingKey) {
 	}
 	fk, at := pending.ForeignKey, pending.parent.at
 	fk.Parent, fk.ids = parent.ID, pending.inKeyOrder(t, parent)
-	fk.Exact = slices.EqualFunc(fk.ids, parent.Key, func(id ColumnID, key int) bool {
-		theirs := parent.Columns[key]
-		return theirs.Type != op.TypeNull && theirs.Type == t.anyColumnByID(id).Type && theirs.collation == binaryCollation
-	})
 	requireVisibleParent(t, parent, t.numbers(fk.ids), at)
 	if t.partitioned && !parent.partitioned && fk.Plain() {
 		refuse(at, "add ON DELETE CASCADE or ON DELETE SET NULL",

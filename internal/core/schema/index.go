@@ -19,6 +19,7 @@ type Index struct {
 	where      *expr // or nil
 	unique     bool
 	constraint bool // it is part of its table's definition
+	beforeKey  bool // and comes before the primary key there, which decides which SQLite checks first
 	onConflict string
 }
 
@@ -171,6 +172,7 @@ func (c *compiler) index(d indexDecl) {
 	t, index := lookUpTable(c.catalog, d.table), d.Index
 	name := token{text: d.Name, at: d.at}
 	if d.constraint {
+		index.beforeKey = c.isNew(t.ID) && d.at < t.keyOptions.at
 		index.ID = c.declare(name, "index", false, len(t.Indexes), limit.TableParts)
 	} else {
 		index.ID = c.declareObject(name, "index", len(t.Indexes), limit.TableParts)

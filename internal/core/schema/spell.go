@@ -133,15 +133,11 @@ func (s speller) tableBody() string {
 			lines = append(lines, s.column(c))
 		}
 	}
+	lines = append(lines, s.uniques(true)...)
 	if !t.hasImplicitKey() {
 		lines = append(lines, s.constraint(t.keyOptions.name)+s.primaryKey())
 	}
-	for _, ix := range t.Indexes {
-		if ix.constraint {
-			lines = append(lines, s.index(ix))
-		}
-	}
-	lines = append(lines, s.foreignKeys()...)
+	lines = slices.Concat(lines, s.uniques(false), s.foreignKeys())
 	if s.dialect != bareDialect {
 		lines = append(lines, s.checks()...)
 	}
@@ -149,6 +145,15 @@ func (s speller) tableBody() string {
 		lines = append(lines, s.writersChecks()...)
 	}
 	return "(\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.options()
+}
+
+func (s speller) uniques(beforeKey bool) (lines []string) {
+	for _, ix := range s.table.Indexes {
+		if ix.constraint && ix.beforeKey == beforeKey {
+			lines = append(lines, s.index(ix))
+		}
+	}
+	return lines
 }
 
 // strictTypes are all that SQLite allows in a STRICT table.
@@ -210,7 +215,7 @@ func (s speller) column(c *Column) string {
 
 // plainType matches the names of types that need no quotes, in SQLite or here.
 var plainType = regexp.MustCompile(`^(?i)([a-z]*(int|char|text|date|time|lob|json|uuid)[a-z0-9]*|real|double|float|numeric|decimal|bool|boolean|counter|any|` +
-	`precision|unsigned|varying| )+(\([0-9,]+\))?$`)
+	`precision|unsigned|varying| )+(\([0-9]+(, ?[0-9]+)?\))?$`)
 
 // typeName spells a column's type with a space before it, if it has one.
 func (s speller) typeName(c *Column) string {

@@ -23,6 +23,7 @@ type keyOptions struct {
 	name          string // the constraint's, or ""
 	onConflict    string
 	autoincrement bool
+	at            int // in the text that created the table
 }
 
 type keyDecl struct {
@@ -136,6 +137,7 @@ func (c *compiler) key(d keyDecl) {
 		refuse(at, "remove AUTOINCREMENT, or make the key one INTEGER", "only an INTEGER PRIMARY KEY can be generated")
 	}
 	ids := t.ids(numbers)
+	d.at = at
 	c.editTable(t, func(t *Table) {
 		t.setKey(ids, generates)
 		t.keyOptions = d.keyOptions

@@ -255,7 +255,7 @@ func (d *Draft) next() {
 // Run runs a statement.
 func (d *Draft) Run(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
 	if err := d.begin(); err != nil {
-		return sandbox.Result{}, err
+		return sandbox.Result{Tally: st.Tally}, err
 	}
 	result, err := d.scratch.Run(ctx, st)
 	d.rowsAffected += result.RowsAffected

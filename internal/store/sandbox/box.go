@@ -47,6 +47,10 @@ type Result struct {
 	bytes int
 }
 
+func emptyResult(st Statement) Result {
+	return Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}
+}
+
 // Bytes is about how much memory the rows take.
 func (r *Result) Bytes() int { return r.bytes }
 
@@ -115,7 +119,8 @@ func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads
 		return Result{}, Reads{}, fmt.Errorf("waiting for other queries: %w", ctx.Err())
 	}
 	if asksForOutline(st.SQL) {
-		result, err := b.describeSchema(ctx, v, st)
+		var result Result
+		err := b.describeSchema(ctx, v, st, &result)
 		return result, Reads{catalog: v.Catalog.Hash(), isOutline: true}, err
 	}
 	c, err := b.queries.get(v)

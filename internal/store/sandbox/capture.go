@@ -117,8 +117,8 @@ func checkTypes(t *schema.Table, values []op.Value) error {
 }
 
 // checkParents refuses an edit that points its row at a parent that is not there. SQLite
-// has checked that, but it loses count when REPLACE deletes a row of a table that points
-// at itself. It also takes for the parent a key that only compares equal, as 'a' may to 'A'.
+// has checked that, but it loses count under REPLACE, in a table that points at
+// itself. It also takes for the parent a key that only compares equal, as 'a' may to 'A'.
 func (s *Scratch) checkParents(edit *merge.Edit) error {
 	t := s.catalog.Tables[edit.Table]
 	if edit.Verb == op.Delete || len(t.ForeignKeys) == 0 {
@@ -134,7 +134,7 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	for _, fk := range t.ForeignKeys {
 		parent := s.catalog.TableByID(fk.Parent)
 		id := idOf(parent, values, fk.Columns)
-		if id == "" || !s.changes.hasRemoved && fk.Exact {
+		if id == "" {
 			continue
 		}
 		var found Result

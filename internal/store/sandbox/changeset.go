@@ -59,11 +59,10 @@ type row struct {
 
 // A changeSet nets one transaction's writes, and can go back to any earlier moment.
 type changeSet struct {
-	catalog    *schema.Catalog
-	history    []*row // every state of every row, oldest first
-	latest     map[rowID]*row
-	bytes      int  // of the values in history
-	hasRemoved bool // some row has been deleted, or has changed its key
+	catalog *schema.Catalog
+	history []*row // every state of every row, oldest first
+	latest  map[rowID]*row
+	bytes   int // of the values in history
 }
 
 // A mark is a moment in a changeSet.
@@ -136,7 +135,6 @@ func (cs *changeSet) insert(t *schema.Table, values []op.Value) error {
 func (cs *changeSet) remove(t *schema.Table, old []op.Value, deleted bool) error {
 	r := cs.next(t, old, true)
 	r.verb, r.values, r.kinds = op.Delete, nil, nil
-	cs.hasRemoved = true
 	if deleted && !r.deleted {
 		r.deleted = true
 		r.cascaded = slices.ContainsFunc(cs.lostKeys(r), func(fk *schema.ForeignKey) bool { return fk.OnDelete == schema.Cascade })

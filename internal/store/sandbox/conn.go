@@ -179,14 +179,12 @@ func interrupted(ctx context.Context) error {
 // runClients runs a client's plan.
 func (c *conn) runClients(p *plan, st Statement, result *Result) error {
 	if p.stmt == nil {
-		*result = Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}
+		*result = emptyResult(st)
 		return nil
 	}
 	c.resumeTally(st.Tally)
 	err := c.run(p, st, result)
-	if err == nil {
-		c.finishTally(p, result)
-	}
+	c.finishTally(p, result)
 	return err
 }
 

@@ -46,7 +46,7 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 	if err := s.refuseCopy(next); err != nil {
 		return err
 	}
-	if firstToken(text).is("ALTER") && hasWord(text, "RENAME", "DROP") {
+	if firstToken(text).is("ALTER") && hasWord(text, "RENAME") {
 		if text, err = s.withDependents(ctx, text); err != nil {
 			return err
 		}
@@ -117,17 +117,31 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 	known := slices.Concat(current.SQLite())
 	for _, d := range slices.Concat(next.SQLite()) {
 		if err := execOne(db, d.SQL); err != nil && !slices.Contains(known, d) {
-			return fmt.Errorf("%w: %s: %s", ErrSyntax, d.Name, strings.TrimPrefix(err.Error(), sqlite3.ERROR.Error()+": "))
+			return refusal(d.Name, err)
 		}
+	}
+	for _, t := range next.Tables {
+		old := current.TableByID(t.ID)
+		if old == nil || len(t.Fields()) >= len(old.Fields()) || len(next.Views)+len(next.Triggers) == 0 {
+			continue
+		}
+		// A column has been dropped. Any rename has SQLite compile every view and trigger.
+		if err := db.Exec("CREATE TABLE _tw_probe (a); ALTER TABLE _tw_probe RENAME a TO b"); err != nil {
+			return refusal(t.Name, err)
+		}
+		break
 	}
 	return nil
 }
 
-// withDependents has SQLite carry out an ALTER TABLE on the outline. It gives the statement
+func refusal(name string, err error) error {
+	return fmt.Errorf("%w: %s: %s", ErrSyntax, name, strings.TrimPrefix(err.Error(), sqlite3.ERROR.Error()+": "))
+}
+
+// withDependents has SQLite carry out a RENAME on the outline. It gives the statement
 // with others that replace the views and the triggers that SQLite has rewritten.
 func (s *Scratch) withDependents(ctx context.Context, alter string) (string, error) {
-	isOurs := hasWord(alter, "CHECK", "CONSTRAINT", "FOREIGN", "UNIQUE", "DEFAULT", "NULL")
-	if isOurs || len(s.catalog.Views)+len(s.catalog.Triggers) == 0 {
+	if len(s.catalog.Views)+len(s.catalog.Triggers) == 0 {
 		return alter, nil
 	}
 	var before, after map[[2]string]string
@@ -137,8 +151,7 @@ func (s *Scratch) withDependents(ctx context.Context, alter string) (string, err
 			if before, err = o.definitions(); err != nil {
 				return err
 			}
-			// The outline spells a column's own constraints as the table's, which SQLite would not drop with it.
-			if err = execOne(o.conn.db.Conn, alter); err != nil && !strings.Contains(err.Error(), "error in table") {
+			if err = execOne(o.conn.db.Conn, alter); err != nil {
 				return err
 			}
 			after, err = o.definitions()

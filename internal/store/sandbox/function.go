@@ -45,7 +45,7 @@ func (c *conn) defineFunctions() (err error) {
 	count := func(name string, compute func() int64) {
 		define(name, 0, func(arguments) (op.Value, error) { return op.Int(compute()), nil })
 	}
-	count(keyFunction, randomKey)
+	count(keyFunction, NewKey)
 	count("changes", c.changes)
 	count("total_changes", func() int64 { return c.tally.TotalChanges + c.changedSinceStart() })
 	define("last_insert_rowid", 0, func(arguments) (op.Value, error) { return c.lastInsertID() })

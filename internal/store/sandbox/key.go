@@ -22,8 +22,9 @@ const (
 	requiredFunction = "tidewatch_required"
 )
 
-// randomKey picks a positive integer that JavaScript can hold exactly.
-func randomKey() int64 { return 1 + rand.Int64N(1<<53-1) }
+// NewKey picks a generated key: a random positive integer that JavaScript can hold exactly.
+// Only a test may replace it.
+var NewKey = func() int64 { return 1 + rand.Int64N(1<<53-1) }
 
 // withKeys rewrites a write to t, if it needs that. Its parameters stay in the same order.
 func (w *write) withKeys(t *schema.Table) string {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -130,30 +129,29 @@ func (p pragma) isOn() bool  { return slices.Contains([]string{"1", "on", "true"
 func (p pragma) isOff() bool { return slices.Contains([]string{"0", "off", "false", "no"}, p.argument) }
 
 // describeSchema runs a statement for which asksForOutline holds.
-func (b *Box) describeSchema(ctx context.Context, v Version, st Statement) (Result, error) {
-	result := Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}
+func (b *Box) describeSchema(ctx context.Context, v Version, st Statement, result *Result) error {
+	*result = emptyResult(st)
 	if KindOf(st.SQL) == Pragma {
 		p := parsePragma(st.SQL)
 		isFixed := slices.Contains(fixedPragmas, p.name)
 		switch {
 		case slices.Contains(describingPragmas, p.name) || isFixed && p.argument == "":
 		case slices.Contains(tuningPragmas, p.name):
-			return result, nil
+			return nil
 		case p.name == "foreign_keys":
 			result.Tally.wantsNoActions = !p.isOn()
-			return result, nil
+			return nil
 		case isFixed && (p.isOff() || p.name == "defer_foreign_keys" || p.argument == "utf-8"):
-			return result, nil
+			return nil
 		default:
-			return Result{}, fmt.Errorf("%w: this PRAGMA %.40s is not supported: only those that describe the schema are; keep a version number in a table", schema.ErrForbidden, p.name)
+			return fmt.Errorf("%w: this PRAGMA %.40s is not supported: only those that describe the schema are; keep a version number in a table", schema.ErrForbidden, p.name)
 		}
 	}
-	err := b.withOutline(ctx, v.Catalog, func(o *outline) error {
+	return b.withOutline(ctx, v.Catalog, func(o *outline) error {
 		o.conn.catalog, o.conn.device = v.Catalog, v.Device
 		defer func() { o.conn.device = nil }()
-		return o.conn.query(ctx, st, &result)
+		return o.conn.query(ctx, st, result)
 	})
-	return result, err
 }
 
 // authorizeOutline is authorize for an outline, whose tables are empty and so must not be read.

@@ -10,7 +10,6 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
@@ -150,40 +149,48 @@ func (s *Scratch) Undo() {
 	}
 }
 
-// Run runs a statement.
+// Run runs a statement. If that fails, the result has only a Tally.
 func (s *Scratch) Run(ctx context.Context, st Statement) (Result, error) {
+	result := Result{Tally: st.Tally}
+	if err := s.run(ctx, st, &result); err != nil {
+		return Result{Tally: result.Tally}, err
+	}
+	return result, nil
+}
+
+func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err error) {
 	if err := s.usable(); err != nil {
-		return Result{}, err
+		return err
 	}
 	switch kind := KindOf(st.SQL); {
 	case kind == Define:
-		return Result{Columns: []string{}, Rows: [][]op.Value{}, Tally: st.Tally}, s.define(ctx, st)
+		*result = emptyResult(st)
+		return s.define(ctx, st)
 	case kind == Pragma && parsePragma(st.SQL).name == "defer_foreign_keys":
-		return s.deferForeignKeys(ctx, st)
+		return s.deferForeignKeys(ctx, st, result)
 	case asksForOutline(st.SQL):
-		return s.box.describeSchema(ctx, Version{s.version.Pages, s.catalog, s.version.Device}, st)
+		return s.box.describeSchema(ctx, Version{s.version.Pages, s.catalog, s.version.Device}, st, result)
 	}
 	if s.shaped != s.catalog {
 		if err := s.own(ctx, s.reshape); err != nil {
-			return Result{}, err
+			return err
 		}
 	}
-	var result Result
-	err := s.conn.guarded(ctx, func() (err error) {
+	err = s.conn.guarded(ctx, func() (err error) {
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
 		}
 		s.noteCopies(s.running)
-		return s.conn.runClients(s.running, st, &result)
+		return s.conn.runClients(s.running, st, result)
 	})
 	// A write whose rows could not all be read has been carried out all the same.
 	isWrite := s.running != nil && s.running.kind == Write
 	s.spoiled = s.spoiled || isWrite && err != nil && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
 	s.running = nil
 	if err != nil {
-		return Result{}, s.failed(err)
+		return s.failed(err)
 	}
-	return result, nil
+	return nil
 }
 
 func (s *Scratch) noteCopies(p *plan) {
@@ -196,25 +203,23 @@ func (s *Scratch) noteCopies(p *plan) {
 }
 
 // deferForeignKeys runs that pragma, whose effect ends with the transaction.
-func (s *Scratch) deferForeignKeys(ctx context.Context, st Statement) (Result, error) {
+func (s *Scratch) deferForeignKeys(ctx context.Context, st Statement, result *Result) error {
 	sql := "PRAGMA defer_foreign_keys"
 	if p := parsePragma(st.SQL); p.isOn() {
 		sql += " = ON"
 	} else if p.argument != "" {
 		if err := s.CheckDeferred(); err != nil { // SQLite would forget what is broken
-			return Result{}, err
+			return err
 		}
 		sql += " = OFF"
 	}
-	result := Result{Tally: st.Tally}
-	err := s.own(ctx, func() error {
+	return s.own(ctx, func() error {
 		stmt, _, err := s.conn.db.Prepare(sql)
 		if err != nil {
 			return err
 		}
-		return cmp.Or(collect(stmt, &result), stmt.Close())
+		return cmp.Or(collect(stmt, result), stmt.Close())
 	})
-	return result, err
 }
 
 // own runs work of our own in the transaction.
