@@ -26,6 +26,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/oracle"
 )
@@ -117,7 +118,7 @@ var fingerprint = sync.OnceValues(func() (string, error) {
 	}
 	files, err := os.ReadDir(dir)
 	hash := sha256.New()
-	fmt.Fprintln(hash, format, head)
+	fmt.Fprintln(hash, format, tables.Format, head)
 	for _, f := range files {
 		fmt.Fprintln(hash, f.Name())
 	}

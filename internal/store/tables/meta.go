@@ -15,8 +15,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// format changes whenever what is stored does. An older file is rebuilt.
-const format = 7
+// Format changes whenever what is stored does. An older file is rebuilt.
+const Format = 7
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
@@ -54,7 +54,7 @@ func digest(log *oplog.Reader, p Pos) []byte {
 // flush writes to SQLite all that the fold holds only in memory.
 func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
-	head, err := json.Marshal(header{format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts})
+	head, err := json.Marshal(header{Format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts})
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.saveSums()
@@ -124,7 +124,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, f.db.err)
 	}
 	var h header
-	if json.Unmarshal(head, &h) != nil || h.Format != format ||
+	if json.Unmarshal(head, &h) != nil || h.Format != Format ||
 		h.Position > log.Len() || !bytes.Equal(h.Digest, digest(log, h.Position)) {
 		return errStale
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/lthash"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -347,4 +348,47 @@ func TestStateHashIsAsSpecified(t *testing.T) {
 	if r.state.Hash() != sha256.Sum256(slices.Concat([]byte("tidewatch state\x00"), catalog[:], authority[:], rows.Sum[:])) {
 		t.Error("the state hash is not the specified one")
 	}
+}
+
+func TestConflictsListsWhatIsHiddenOrNulled(t *testing.T) {
+	r := founded(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, code INTEGER UNIQUE,
+		up INTEGER REFERENCES t, side INTEGER REFERENCES t ON DELETE SET NULL)`)
+	insert := func(id int64, code, up, side op.Value) {
+		r.write(founder, 1, op.Rows{{Key: []op.Value{op.Int(id)}, Sets: []op.Set{set(1, code), set(2, up), set(3, side)}}})
+	}
+	null, seven := op.Value{}, op.Int(7)
+	insert(1, seven, null, null)
+	insert(2, seven, null, null)
+	insert(3, null, op.Int(1), null)
+	insert(4, null, op.Int(2), op.Int(3))
+	r.expect(`SELECT * FROM t`, `2 7 NULL NULL`, `4 NULL 2 NULL`)
+
+	var got []string
+	check(t, Conflicts(context.Background(), r.flushed(), r.log(), r.state.Catalog.Tables[0].ID, func(c merge.Conflict) bool {
+		got = append(got, fmt.Sprint(c.Values, c.Hidden, len(c.Broken), len(c.Lost)))
+		return true
+	}))
+	if want := []string{"[1 7 NULL NULL] true 0 1", "[3 NULL 1 NULL] true 1 0", "[4 NULL 2 3] false 1 0"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// Each change is valid alone. Together they add more columns than SQLite allows.
+func TestConcurrentSchemaChangesCannotPassSQLitesLimit(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.write(founder, 1, stock(op.Insert, "rice", add(1), note("")))
+	db := r.ledger.DB()
+	for change := range 9 {
+		var text strings.Builder
+		for column := range 240 {
+			fmt.Fprintf(&text, "ALTER TABLE stock ADD c%d_%d INTEGER;", change, column)
+		}
+		draft := op.Draft{DB: db, Seq: 2, Prev: db, Uses: []op.GrantRef{{Op: db}}, Body: op.Schema{Text: text.String()}}
+		r.admit(must(ledgertest.Sign(founder, draft)))
+		r.commit()
+	}
+	check(t, r.tables.Checkpoint()())
+	r.reopen(r.fs)
+	r.write(founder, 1, stock(op.Update, "rice", add(1)))
+	r.expect(`SELECT item, n FROM stock`, `"rice" 2`)
 }
