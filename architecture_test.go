@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -48,6 +49,23 @@ func TestImportsFollowTheArchitecture(t *testing.T) {
 				t.Errorf("%s imports %s, which is above it", pkg, imported)
 			}
 		}
+	}
+}
+
+// What is valid, which rows show and the hashes must be the same under every release of Go
+// and of SQLite, and on every processor.
+func TestTheCoreUsesNothingThatVaries(t *testing.T) {
+	varying := regexp.MustCompile(`"unicode"|"golang.org/x/text|go-sqlite3|` +
+		`\b(strings|bytes)\.(ToLower|ToUpper|ToTitle|Title|EqualFold|TrimSpace)\(|\b(strings|bytes)\.Fields\([a-z]|\(\?i\)|` +
+		`\bmath\.(FMA|Pow|Exp|Log|Sin|Cos|Tan)`)
+	files, _ := filepath.Glob("internal/core/*/*.go")
+	for _, file := range files {
+		if found := varying.Find(must(os.ReadFile(file))); found != nil && !strings.HasSuffix(file, "_test.go") {
+			t.Errorf("%s uses %s", file, found)
+		}
+	}
+	if len(files) == 0 {
+		t.Error("there is no core")
 	}
 }
 

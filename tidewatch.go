@@ -27,6 +27,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -74,6 +75,9 @@ func DeviceKey(dir string) (Key, error) {
 
 // Init founds a database in dir, with this device as its only founder.
 func Init(dir, schema string) (ID, error) { return InitShared(dir, schema, nil, 1) }
+
+// SchemaWarnings lists what a schema allows that its author may not expect.
+func SchemaWarnings(text string) []string { return schema.Warnings(text) }
 
 // InitShared founds a database whose founders are this device and others.
 // Acting as the founder then takes threshold of them: see [DB.Propose].

@@ -22,6 +22,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [foreign-keys.md](foreign-keys.md): generations and causes, so that a reused key inherits no children
 - [rehearsed-flips.md](rehearsed-flips.md): letting writes go on during a large revocation
 - [sql-sandbox.md](sql-sandbox.md): running clients' SQL, and turning writes into row changes
+- [sqlite-on-the-writer.md](sqlite-on-the-writer.md): letting SQLite enforce its own rules, and stopping a call that never ends
+- [other-peoples-schemas.md](other-peoples-schemas.md): types, views, triggers, drops and `UNIQUE`, as ORMs write them
 - [live-query-invalidation.md](live-query-invalidation.md): rerunning a query only when a page that it read has changed
 
 **Syncing**

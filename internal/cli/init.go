@@ -42,6 +42,9 @@ threshold, it takes that many of them to act: see propose.`,
 			} else if err != nil {
 				return err
 			}
+			for _, warning := range tidewatch.SchemaWarnings(string(schema)) {
+				printWarning(g.notes, warning)
+			}
 			key, err := tidewatch.DeviceKey(g.dir)
 			if err != nil {
 				return err

@@ -104,12 +104,20 @@ func (a affinity) cast(v op.Value) op.Value {
 
 func isNumber(v op.Value) bool { return v.Type() == op.TypeInt || v.Type() == op.TypeReal }
 
-// wholeAsInt turns a REAL into the INTEGER that equals it, if there is one.
-func wholeAsInt(v op.Value) op.Value {
-	if f := v.Real(); v.Type() == op.TypeReal && f == math.Trunc(f) && -1<<63 < f && f < 1<<63 {
+// equalInt turns a REAL into the INTEGER that equals it, if there is one.
+func equalInt(v op.Value) op.Value {
+	if f := v.Real(); v.Type() == op.TypeReal && f == math.Trunc(f) && -1<<63 <= f && f < 1<<63 {
 		return op.Int(int64(f))
 	}
 	return v
+}
+
+// wholeAsInt is equalInt as SQLite's conversions have it, which leave the least INTEGER alone.
+func wholeAsInt(v op.Value) op.Value {
+	if v == op.Real(-1<<63) {
+		return v
+	}
+	return equalInt(v)
 }
 
 const sqlSpaces = " \t\n\v\f\r"

@@ -12,8 +12,9 @@ import (
 // A Migration is the text of a schema change, and what it does in words. Both
 // are empty if there is nothing to change.
 type Migration struct {
-	Text  string
-	Steps []string
+	Text     string
+	Steps    []string
+	Warnings []string // those that the schema did not have before
 }
 
 // Diff finds the schema change that takes current to the whole schema in text. Things are
@@ -26,7 +27,7 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 	defer catch(text, &err)
 	if p := (parser{text: text, tokens: lex(text)}); p.seesAny("ALTER", "DROP") {
 		compile(current, op.ID(current.hash), 0, text).requireParents()
-		return Migration{text, p.outline()}, nil
+		return Migration{Text: text, Steps: p.outline()}, nil
 	}
 	d := differ{current: current, wanted: compile(nil, op.ID{}, 0, text), end: len(text)}
 	d.wanted.requireParents()
@@ -84,6 +85,8 @@ func (d *differ) migration() (m Migration) {
 		m.Steps = append(m.Steps, s.description)
 	}
 	m.Text = text.String()
+	known := d.current.warnings()
+	m.Warnings = slices.DeleteFunc(d.wanted.catalog.warnings(), func(w string) bool { return slices.Contains(known, w) })
 	_, err := Compile(d.current, op.ID(d.current.hash), 0, m.Text)
 	if e, ok := errors.AsType[*Error](err); ok {
 		next, _ := slices.BinarySearch(offsets, e.offset+1)

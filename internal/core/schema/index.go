@@ -88,7 +88,7 @@ func (u *Unique) Value(dst []byte, row []op.Value) ([]byte, bool) {
 		if isNull(v) {
 			return dst, false
 		}
-		dst = op.AppendValue(dst, part.root.collation.key(wholeAsInt(v)))
+		dst = op.AppendValue(dst, part.root.collation.key(equalInt(v)))
 	}
 	return dst, true
 }

@@ -105,7 +105,7 @@ func (t *Table) misfit(ch *op.Change) string {
 		if !col.Holds(v) {
 			return col.wrongType(v)
 		}
-		if col.Type == op.TypeNull && wholeAsInt(v) != v { // SQLite would take it for the same key as the INTEGER
+		if col.Type == op.TypeNull && equalInt(v) != v { // SQLite would take it for the same key as the INTEGER
 			return col.Name + " is a key of no type, so a whole number in it must be an INTEGER"
 		}
 	}

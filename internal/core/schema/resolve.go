@@ -349,7 +349,7 @@ func (r *resolver) needSQLite(n *node) {
 }
 
 // modifiers matches what a date function may be told, other than to use the device's time zone.
-var modifiers = regexp.MustCompile(`^(?i)([-+]?[0-9.]+ [a-z]+|start of [a-z]+|weekday [0-6]|unixepoch|julianday|auto|ceiling|floor)$`)
+var modifiers = regexp.MustCompile(`^([-+]?[0-9.]+ [a-zA-Z]+|start of [a-z]+|weekday [0-6]|unixepoch|julianday|auto|ceiling|floor)$`)
 
 func (r *resolver) callFunction(n *node, f *function) sort {
 	args := n.args

@@ -2,6 +2,8 @@ package schema
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
+	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -140,4 +143,40 @@ func TestConcurrentVersionsStopAtTheColumnsThatAnOperationCanNumber(t *testing.T
 	all := join(branches...)
 	same(t, "columns", len(all.Tables[0].Columns), limit.Columns)
 	wantSQLiteToTake(t, all)
+}
+
+// If SQLite changed a valid value, or took two valid keys for one, a liar could stop the fold.
+func TestValidKeysOfAnyTypeStayApartInSQLite(t *testing.T) {
+	c := load(t, "CREATE TABLE numeric (k NUMERIC PRIMARY KEY); CREATE TABLE untyped (k PRIMARY KEY)")
+	db := wantSQLiteToTake(t, c)
+	values := []op.Value{op.Int(1), op.Int(0), op.Int(math.MinInt64), op.Int(math.MaxInt64), op.Blob([]byte("1"))}
+	for _, f := range []float64{1, 0.5, -1 << 63, 1 << 63, 1 << 53, 1e300} {
+		values = append(values, op.Real(f))
+	}
+	parts := []string{"", "", " ", "\t", "\v", "+", "-", "1", "0", ".", "e", "E", "x", "_", "999", "Inf", "\u00a0"}
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 20_000 {
+		values = append(values, op.Text(pick(rng, parts)+pick(rng, parts)+pick(rng, parts)+pick(rng, parts)+pick(rng, parts)))
+	}
+	for _, table := range c.Tables {
+		seen := map[op.Value]bool{}
+		for _, v := range values {
+			if seen[v] || c.Validate(&op.Change{Table: table.Number, Verb: op.Insert, Key: []op.Value{v}}) != nil {
+				continue
+			}
+			seen[v] = true
+			insert, _, err := db.Prepare(fmt.Sprintf("INSERT INTO %s VALUES (%s) RETURNING typeof(k)", table.Name, spellValue(v)))
+			if err != nil || !insert.Step() || insert.ColumnText(0) != fold(v.Type().String()) {
+				t.Fatalf("the %v %v in %s: %v %v", v.Type(), v, table.Name, err, insert.Err())
+			}
+			insert.Close()
+		}
+	}
+}
+
+func TestWarnings(t *testing.T) {
+	const text = `CREATE TABLE p (id TEXT PRIMARY KEY); CREATE TABLE c (p TEXT REFERENCES p);
+		CREATE POLICY grow ON p FOR INSERT, UPDATE USING (TRUE); CREATE POLICY grow ON c FOR INSERT, UPDATE USING (TRUE)`
+	same(t, "warnings", len(Warnings(text)), 1)
+	same(t, "the flood schema's", len(Warnings(examples.Flood)), 0)
 }

@@ -73,7 +73,7 @@ func (r *Replica) plan(a Action) (plan, error) {
 	if err != nil || m.Text == "" {
 		return plan{}, err
 	}
-	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, steps: m.Steps}, nil
+	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}, nil
 }
 
 func (r *Replica) planGrants(grants []Grant) (plan, error) {

@@ -1,0 +1,44 @@
+# Letting SQLite enforce its own rules
+
+**The problem.** Compared with plain SQLite, 57 of 60 random schemas gave a different answer on one device, without an error. The first version kept
+its tables free of constraints, and imitated foreign keys and `CHECK`s beside SQLite: after each statement, or at the end of the transaction. Every
+imitation had a corner that SQLite treats otherwise: `OR IGNORE` on a `CHECK`, `changes()` after a cascade, a changed key, a savepoint.
+
+**The choice** (0fe9a9a). The stored tables have their real constraints. The fold's connection turns them off, and a writer's fork turns them on. What is left to us
+is to turn what SQLite did into an operation. Mending the imitations one by one was not tried: triggers, `UNIQUE` and deferred keys were still to come, and would have needed more.
+
+It costs a journal on the fork. A one-row update took 14 µs from fork to release, and then 21 (single runs, the second on a busy machine).
+
+## What SQLite has no hook for
+
+| need | options | chosen |
+| --- | --- | --- |
+| to know what a failed statement or `ROLLBACK TO` took back | a savepoint of ours round each statement; guessing from the error's code, which `RAISE(FAIL)` and `RAISE(ABORT)` share | an empty virtual table in each transaction, which SQLite tells of every savepoint, its own included |
+| random keys | `DEFAULT (key())` with `ON CONFLICT REPLACE`, under which `OR IGNORE` still drops a row that gives NULL; `sqlite_sequence`, which only ascends | rewriting the insert to bring its own key. The tables are then ordinary rowid tables |
+| no NULL in a key under `OR IGNORE` | two triggers on each table (0fe9a9a), which every connection has to parse | the same rewriting (644a7d4) |
+| views and triggers | storing them with the tables, where one that SQLite cannot read would stop the fold | temporary objects of each client's connection |
+| `sqlite_master` and the pragmas | filtering the real ones, which show our indexes and `WITHOUT ROWID` | a second, empty database with just the app's schema |
+
+## One call that never ends
+
+SQLite looks for an interrupt between instructions, and `instr()` on megabytes is one instruction. Replacing the quadratic functions was the first idea, but the list kept
+growing (`LIKE`, `trim`, `replace`, `json_patch`), and replacing `GLOB` loses its use of indexes. Abandoning the goroutine leaves it burning a core for hours.
+This SQLite is Go code over one mapping of memory, so 20 ms after the deadline we protect the mapping. The next load faults, and the fault unwinds as a panic.
+It needs a lock round the file's reads and writes, so that no fault happens under the store's locks. It is not done on Windows.
+
+## Serial transactions
+
+Interactive transactions used to run on a snapshot and merge, so two clients of one replica could both read 5 and write 6. Running the statements again at commit
+would block nobody, but ORMs do not retry, and random keys and clocks differ the second time. So there is a write lock, as in SQLite. A transaction that has read before it
+writes repeats just its reads on the newer snapshot, and fails only if they differ.
+
+## Counters
+
+The old rule was that a `SET` which reads the counter adds. `coalesce(40, n)` on two devices then took 10 to 70. No rule gives every expression the meaning that its author
+intends, so only sums add, only expressions that do not read the column recount, and the rest are refused.
+
+## Wrong guesses
+
+- That SQLite's own check of foreign keys is enough. Under `REPLACE`, in a table that points at itself, it commits a dangling key. Checking only after a delete (644a7d4) missed the
+  case with no old row. Every written reference is now looked up.
+- That the order of constraints in `CREATE TABLE` does not matter. An upsert with no target takes the first that fails, and the fuzzer found it in its first thousand transactions.
