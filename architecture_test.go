@@ -55,7 +55,7 @@ func TestImportsFollowTheArchitecture(t *testing.T) {
 // What is valid, which rows show and the hashes must be the same under every release of Go
 // and of SQLite, and on every processor.
 func TestTheCoreUsesNothingThatVaries(t *testing.T) {
-	varying := regexp.MustCompile(`"unicode"|"golang.org/x/text|go-sqlite3|` +
+	varying := regexp.MustCompile(`"unicode"\n|"golang.org/x/text|go-sqlite3|` +
 		`\b(strings|bytes)\.(ToLower|ToUpper|ToTitle|Title|EqualFold|TrimSpace)\(|\b(strings|bytes)\.Fields\([a-z]|\(\?i\)|` +
 		`\bmath\.(FMA|Pow|Exp|Log|Sin|Cos|Tan)`)
 	files, _ := filepath.Glob("internal/core/*/*.go")

@@ -217,6 +217,8 @@ func TestAClientChangesTheSchema(t *testing.T) {
 		SELECT name FROM pragma_table_info('authors') => [["id"] ["called"]]
 		PRAGMA foreign_key_list(posts) => [[0 0 "authors" "author" "id" "NO ACTION" "NO ACTION" "NONE"]]
 		SELECT type, name FROM sqlite_master WHERE tbl_name IN ('authors', 'bylines') => [["table" "authors"] ["view" "bylines"] ["trigger" "welcome"]]
+		CREATE TABLE applied (id SERIAL PRIMARY KEY, hash text)
+		INSERT INTO applied (hash) VALUES ('x') RETURNING typeof(id) => [["integer"]]
 		CREATE TABLE __new_posts (id INTEGER PRIMARY KEY, title TEXT)
 		DROP TABLE posts => !seems to be a copy`)
 }

@@ -94,7 +94,7 @@ func (c *compiler) alterColumn(t *Table, table token) {
 	was, now := old.declared, wanted.declared
 	isKey := t.inKey(t.ColumnByID(old.ID))
 	sameType := wanted.Type == old.Type && wanted.affinity == old.affinity && wanted.Counter == old.Counter
-	sameKey := !isKey || sameName(was.typeName, "INTEGER") == sameName(now.typeName, "INTEGER")
+	sameKey := !isKey || canBeGenerated(was.typeName) == canBeGenerated(now.typeName)
 	switch {
 	case !sameType || !sameKey || wanted.collation != old.collation || old.generated != nil || wanted.generated != nil || !sameName(wanted.Name, old.Name):
 		refuse(name.at, "add a new column, copy the values with UPDATE, and drop the old one",

@@ -225,6 +225,15 @@ func (p *parser) defaultValue(d *columnDecl) {
 	d.defaultText = p.since(first)
 }
 
+// isSerial reports whether a type is PostgreSQL's for a numbered column. Some tools declare
+// such a key in SQLite too, and leave it out of their inserts. SQLite then stores NULL.
+func isSerial(typeName string) bool {
+	return slices.Contains([]string{"serial", "bigserial"}, fold(typeName))
+}
+
+// canBeGenerated reports whether a key of one column with that type is generated.
+func canBeGenerated(typeName string) bool { return sameName(typeName, "INTEGER") || isSerial(typeName) }
+
 // columnOf gives a declaration its meaning.
 func columnOf(d columnDecl, strict bool) Column {
 	col := Column{Name: d.name.text, Cell: -1, collation: d.collation, generated: d.generated, declared: d.declaration}
@@ -233,6 +242,8 @@ func columnOf(d columnDecl, strict bool) Column {
 	col.affinity = affinityOf(d.typeName)
 	switch {
 	case col.Counter:
+		col.affinity, col.Type = integerAffinity, op.TypeInt
+	case isSerial(d.typeName):
 		col.affinity, col.Type = integerAffinity, op.TypeInt
 	case strict && sameName(d.typeName, "ANY"):
 		col.affinity = blobAffinity

@@ -214,7 +214,7 @@ func (s speller) column(c *Column) string {
 }
 
 // plainType matches the names of types that need no quotes, in SQLite or here.
-var plainType = regexp.MustCompile(`^([a-z]*(int|char|text|date|time|lob|json|uuid)[a-z0-9]*|real|double|float|numeric|decimal|bool|boolean|counter|any|` +
+var plainType = regexp.MustCompile(`^([a-z]*(int|char|text|date|time|lob|json|uuid)[a-z0-9]*|real|double|float|numeric|decimal|bool|boolean|counter|any|serial|bigserial|` +
 	`precision|unsigned|varying| )+(\([0-9]+(, ?[0-9]+)?\))?$`)
 
 // typeName spells a column's type with a space before it, if it has one.
@@ -224,6 +224,8 @@ func (s speller) typeName(c *Column) string {
 		name = fold(name)
 	}
 	switch {
+	case s.isStored() && isSerial(name):
+		return " INTEGER"
 	case name == "" || s.isStored() && c.Type == op.TypeNull && c.affinity == blobAffinity:
 		return ""
 	case s.isStored() || !plainType.MatchString(fold(name)) || strings.Contains(upper(name), "CONSTRAINT"):

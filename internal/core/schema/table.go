@@ -131,9 +131,9 @@ func (c *compiler) key(d keyDecl) {
 	numbers := lookUpColumns(t, d.columns)
 	requireRoom(at, "key column", len(numbers)-1, limit.KeyColumns)
 	refuseCounters(t, numbers, at, "a primary key")
-	isInteger := len(numbers) == 1 && sameName(t.Columns[numbers[0]].TypeName(), "INTEGER")
+	isInteger := len(numbers) == 1 && canBeGenerated(t.Columns[numbers[0]].TypeName())
 	generates := isInteger && !t.options.withoutRowID && !d.descending
-	if d.autoincrement && !generates {
+	if d.autoincrement && (!generates || isSerial(t.Columns[numbers[0]].TypeName())) {
 		refuse(at, "remove AUTOINCREMENT, or make the key one INTEGER", "only an INTEGER PRIMARY KEY can be generated")
 	}
 	ids := t.ids(numbers)
