@@ -2,30 +2,115 @@ package tidewatch
 
 import (
 	"context"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-type (
-	// A Grant gives a Key a Role within a Scope; "*" is every scope.
-	Grant = replica.Grant
-	// A Revocation ends every grant of a Key that this device outranks. The
-	// key's operations up to KeepThrough stay, or those received by Since, or
-	// with KeepNone none. By default, all that are visible here stay.
-	Revocation = replica.Revocation
-	// A Rename gives the device with a Key a Name.
-	Rename = replica.Rename
-	// An Action changes who may do what. Exactly one of its fields is set.
-	Action = replica.Action
-	// An Effect is what an Action would do.
-	Effect = replica.Effect
-	// A Proposal is an Action that is gathering the founders' signatures.
-	Proposal = replica.Proposal
-	// A Catalog lists the schema's tables, with their columns and keys, and its roles.
-	Catalog = replica.Catalog
-)
+// A Grant gives a device a role within a scope.
+type Grant struct {
+	Key   Key    `json:"key"`
+	Role  string `json:"role"`
+	Scope string `json:"scope"`          // "*" is every scope
+	Name  string `json:"name,omitempty"` // what to call the device
+}
+
+// A Revocation ends every grant of a key that this device outranks. At most one of the
+// other fields is set. With none, all of the key's operations that are here now stay,
+// which is right for someone who is leaving and wrong for a thief.
+type Revocation struct {
+	Key         Key
+	KeepThrough []ID      // keep these, and what precedes them on the key's chain
+	KeepNone    bool      // keep nothing
+	Since       time.Time // keep what this replica had received by then
+}
+
+// A Rename gives a device a name, under each of its grants that this device outranks.
+type Rename struct {
+	Key  Key
+	Name string
+}
+
+// An Action changes who may do what, or the schema. Exactly one of its first five fields is set.
+type Action struct {
+	Grants   []Grant
+	Rename   *Rename
+	Revoke   *Revocation
+	Withdraw *ID    // a revocation
+	Schema   string // the whole new schema
+
+	After     []ID   // first wait until these are visible
+	RequestID string // a retry with the same one gets the first answer
+}
+
+func (a Action) internal() replica.Action {
+	return replica.Action{
+		Grants: mapped(a.Grants, func(g Grant) replica.Grant { return replica.Grant(g) }),
+		Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
+		After: a.After, RequestID: a.RequestID,
+	}
+}
+
+// A GrantState is a grant and the verdict on it. The founders' has no Key.
+type GrantState struct {
+	ID ID `json:"id"`
+	Grant
+	Op      ID     `json:"op"` // that made it
+	Granter Key    `json:"granter"`
+	Status  string `json:"status"` // live, revoked or cancelled
+}
+
+func grantStateOf(g replica.GrantState) GrantState {
+	return GrantState{g.ID, Grant(g.Grant), g.Op, g.Granter, g.Status}
+}
+
+// A RevocationState is a revocation and the verdict on it.
+type RevocationState struct {
+	Op     ID     `json:"op"`
+	Author Key    `json:"author"`
+	Keys   []Key  `json:"keys"`   // whose grants it ends
+	Status string `json:"status"` // live, withdrawn or cancelled
+}
+
+// An Effect is what an Action would change. Each list stops at 1,000 entries.
+type Effect struct {
+	// Revocations would begin or cease to stand. One that falls lets a key back in.
+	Revocations []RevocationState `json:"revocations"`
+	Grants      []GrantState      `json:"grants"`
+
+	// Cancelled and Revived count the operations that would lose their effect, or regain it.
+	Cancelled    int  `json:"cancelled"`
+	Revived      int  `json:"revived"`
+	CancelledOps []ID `json:"cancelled_ops"`
+	RevivedOps   []ID `json:"revived_ops"`
+
+	// Steps is what a schema change does, in words.
+	Steps []string `json:"steps,omitempty"`
+	// Warning says what else to know first, as that a revocation would keep less than was asked.
+	Warning string `json:"warning,omitempty"`
+}
+
+func effectOf(e replica.Effect) Effect {
+	revocations := mapped(e.Revocations, func(r replica.RevocationState) RevocationState { return RevocationState(r) })
+	return Effect{revocations, mapped(e.Grants, grantStateOf), e.Cancelled, e.Revived, e.CancelledOps, e.RevivedOps, e.Steps, e.Warning}
+}
+
+// A Proposal is an Action that is gathering the founders' signatures.
+type Proposal struct {
+	File    []byte `json:"file"` // to pass from one founder to the next
+	Op      ID     `json:"op"`
+	DB      ID     `json:"db"`
+	Signers []Key  `json:"signers"`
+	Need    int    `json:"need,omitempty"`    // how many founders must sign, where that is known
+	Warning string `json:"warning,omitempty"` // if it does less than was asked
+	Content
+}
+
+func proposalOf(p replica.Proposal) Proposal {
+	return Proposal{p.File, p.Op, p.DB, p.Signers, p.Need, p.Warning, contentOf(p.Content)}
+}
 
 // Grant gives roles to devices, as one operation.
 func (db *DB) Grant(ctx context.Context, grants ...Grant) (Result, error) {
@@ -40,37 +125,26 @@ func (db *DB) Revoke(ctx context.Context, r Revocation) (Result, error) {
 // Do carries out any Action, such as withdrawing a revocation or changing the
 // schema.
 func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
-	result, err := db.node.Load().Do(ctx, a)
+	result, err := db.node.Load().Do(ctx, a.internal())
 	return resultOf(result), db.wrap(err)
 }
 
 // DryRun says what Do would do now, and writes nothing.
 func (db *DB) DryRun(ctx context.Context, a Action) (Effect, error) {
-	effect, err := db.node.Load().DryRun(ctx, a)
+	found, err := db.node.Load().DryRun(ctx, a.internal())
+	effect := effectOf(found)
 	var names nameSlots
 	names.addGrants(effect.Grants)
 	names.fill(ctx, db)
 	return effect, db.wrap(err)
 }
 
-// Schema is the schema's text, as it stands.
-func (db *DB) Schema(ctx context.Context) (string, error) {
-	text, err := db.node.Load().Schema(ctx)
-	return text, db.wrap(err)
-}
-
-// Catalog outlines the schema, as it stands.
-func (db *DB) Catalog(ctx context.Context) (Catalog, error) {
-	catalog, err := db.node.Load().Catalog(ctx)
-	return catalog, db.wrap(err)
-}
-
 // Propose drafts an Action that takes several founders, signed by this device
 // if it is one. The others add their signatures to its File with [Cosign], and
 // anyone hands that to [DB.Submit].
 func (db *DB) Propose(ctx context.Context, a Action) (Proposal, error) {
-	proposal, err := db.node.Load().Propose(ctx, a)
-	return proposal, db.wrap(err)
+	proposal, err := db.node.Load().Propose(ctx, a.internal())
+	return proposalOf(proposal), db.wrap(err)
 }
 
 // ReadProposal checks a proposal's signatures, and says what it would do.
@@ -79,7 +153,7 @@ func ReadProposal(file []byte) (Proposal, error) {
 	if err != nil {
 		return Proposal{}, wrap(err)
 	}
-	return replica.DescribeProposal(v), nil
+	return proposalOf(replica.DescribeProposal(v)), nil
 }
 
 // Cosign adds the signature of the device whose folder is dir to a proposal.
@@ -96,7 +170,7 @@ func Cosign(dir string, file []byte) (Proposal, error) {
 	if v, err = signer.Cosign(v); err != nil {
 		return Proposal{}, errorf(ErrBadRequest, "%v", err)
 	}
-	return replica.DescribeProposal(v), nil
+	return proposalOf(replica.DescribeProposal(v)), nil
 }
 
 func readKey(dir string) (*op.Signer, error) {

@@ -45,7 +45,7 @@ func (s *nameSlots) add(key Key, slot *string) {
 	s.keys, s.slots = append(s.keys, key), append(s.slots, slot)
 }
 
-func (s *nameSlots) addGrants(grants []replica.GrantState) {
+func (s *nameSlots) addGrants(grants []GrantState) {
 	for i := range grants {
 		s.add(grants[i].Key, &grants[i].Name)
 	}

@@ -13,18 +13,46 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-type (
-	// A Value is one SQL value. Read it with Int, Real, Text or Any.
-	Value = op.Value
-	// Rows is a query's answer, from one snapshot: its Columns, its Rows of
-	// Values, the snapshot's Position, and whether the replica had Synced.
-	Rows = node.Rows
-	// An Update is a live query's whole Answer, and the rows Added and Removed
-	// since the last. With Reset, as on the first, there is only the Answer.
-	Update = node.Update
-	// A Change says that an operation became visible, or that its status flipped.
-	Change = node.Change
-)
+// A Value is one SQL value. The zero Value is NULL, and == compares two. Read one with
+// its methods Int, Real and Text, or with Any, which gives nil, an int64, a float64, a
+// string or a []byte.
+type Value = op.Value
+
+// Rows is a query's answer, from one snapshot.
+type Rows struct {
+	Columns []string  `json:"columns"`
+	Types   []string  `json:"-"` // each column's declared type, or "" for an expression
+	Rows    [][]Value `json:"rows"`
+	// Position counts the operations that were visible.
+	Position int64 `json:"position"`
+	// Synced is true while the replica has a link to a member that it has caught up with.
+	Synced bool `json:"synced"`
+}
+
+// An Update is a live query's whole answer, and how it differs from the last.
+type Update struct {
+	Answer Rows
+	// Reset marks the first answer, and one whose columns have changed. It has no difference.
+	Reset bool
+	// Added and Removed are the difference. A row that has changed is in both.
+	Added, Removed [][]Value
+	// Order spells out the answer as runs of {start, length} in the last answer's rows
+	// followed by Added. It is for passing the difference on to a copy.
+	Order [][2]int
+}
+
+// A Change says that an operation has become visible, or that something has become of an earlier one.
+type Change struct {
+	// Position is that of the operation, or of the later one that flips or overwrites it.
+	Position int64    `json:"position"`
+	Op       ID       `json:"op"`
+	Author   Key      `json:"author"`
+	Status   OpStatus `json:"status"`
+	// Overwritten says that Op is this device's, and that the concurrent
+	// operation By has beaten some of what it wrote.
+	Overwritten bool `json:"overwritten,omitempty"`
+	By          ID   `json:"by,omitzero"`
+}
 
 // A Result is what a write did.
 type Result struct {
@@ -113,7 +141,7 @@ func (db *DB) Read(ctx context.Context, q Query) (Rows, error) {
 		return Rows{}, err
 	}
 	rows, err := db.node.Load().Query(ctx, query)
-	return rows, db.wrap(err)
+	return Rows(rows), db.wrap(err)
 }
 
 func (q Query) bound() (node.Query, error) {
@@ -131,7 +159,9 @@ func (db *DB) Subscribe(ctx context.Context, q Query) iter.Seq2[Update, error] {
 			yield(Update{}, err)
 			return
 		}
-		follow(ctx, db, db.node.Load().Subscribe(query).Next, yield)
+		follow(ctx, db, db.node.Load().Subscribe(query).Next, func(u node.Update, err error) bool {
+			return yield(Update{Rows(u.Answer), u.Reset, u.Added, u.Removed, u.Order}, err)
+		})
 	}
 }
 
@@ -139,12 +169,19 @@ func (db *DB) Subscribe(ctx context.Context, q Query) iter.Seq2[Update, error] {
 const Now = -1
 
 // Changes yields, in batches, every operation after a position as it becomes
-// visible, and any operation whose status flips, until the loop stops or an
+// visible, and any operation whose status flips or that is overwritten, until the loop stops or an
 // error ends it. The first batch comes at once, and may be empty. A batch is
 // valid until the next.
 func (db *DB) Changes(ctx context.Context, after int64) iter.Seq2[[]Change, error] {
 	return func(yield func([]Change, error) bool) {
-		follow(ctx, db, db.node.Load().Changes(after).Next, yield)
+		var batch []Change
+		follow(ctx, db, db.node.Load().Changes(after).Next, func(found []node.Change, err error) bool {
+			batch = batch[:0]
+			for _, c := range found {
+				batch = append(batch, Change{c.Position, c.Op, c.Author, OpStatus(c.Status), c.Overwritten, c.By})
+			}
+			return yield(batch, err)
+		})
 	}
 }
 
@@ -198,7 +235,7 @@ func (t *Tx) run(ctx context.Context, sql string, args []any) (sandbox.Result, R
 	statement.Tally = t.tally
 	result, rows, err := t.tx.Run(ctx, statement)
 	t.tally = result.Tally
-	return result, rows, t.db.wrap(err)
+	return result, Rows(rows), t.db.wrap(err)
 }
 
 // Commit checks the writes against the policies, and saves them as one operation.

@@ -33,12 +33,12 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-type (
-	// An ID names an operation, a grant or a database.
-	ID = op.ID
-	// A Key is a device's public key.
-	Key = op.Key
-)
+// An ID names an operation, a grant or a database. It is 32 bytes. Its method String
+// spells it in 64 hex digits, as JSON does, and Short in 12.
+type ID = op.ID
+
+// A Key is a device's public key. It is 32 bytes, and is spelt as an [ID] is.
+type Key = op.Key
 
 // ParseID reads 64 hex digits.
 func ParseID(s string) (ID, error) {

@@ -852,7 +852,7 @@ components:
       required: [name, type, not_null]
       properties:
         name: {type: string}
-        type: {type: string, enum: [INTEGER, REAL, TEXT, BLOB, COUNTER]}
+        type: {type: string, enum: [INTEGER, REAL, TEXT, BLOB, COUNTER, ANY]}
         not_null: {type: boolean}
     Role:
       type: object

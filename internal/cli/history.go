@@ -22,7 +22,6 @@ import (
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 func logCommand(g *globals) *cobra.Command {
@@ -72,7 +71,7 @@ func logCommand(g *globals) *cobra.Command {
 
 // readLog follows the pages until it has enough, as one may be short or empty.
 func readLog(ctx context.Context, c *client.Client, query url.Values, before int64, most int) (tidewatch.LogPage, error) {
-	all := tidewatch.LogPage{Ops: []replica.Entry{}, Next: before}
+	all := tidewatch.LogPage{Ops: []tidewatch.Entry{}, Next: before}
 	if most < 1 {
 		return all, errors.New("--limit must be at least 1")
 	}
@@ -128,7 +127,7 @@ func keyTypes(catalog tidewatch.Catalog, table string) (types []string) {
 			continue
 		}
 		for _, name := range t.Key {
-			i := slices.IndexFunc(t.Columns, func(c replica.Column) bool { return c.Name == name })
+			i := slices.IndexFunc(t.Columns, func(c tidewatch.Column) bool { return c.Name == name })
 			types = append(types, t.Columns[i].Type)
 		}
 	}
@@ -137,7 +136,7 @@ func keyTypes(catalog tidewatch.Catalog, table string) (types []string) {
 
 // parseValue leaves as text a word that is not of the type.
 func parseValue(word, as string) tidewatch.Value {
-	if i, err := strconv.ParseInt(word, 10, 64); err == nil && as == "INTEGER" {
+	if i, err := strconv.ParseInt(word, 10, 64); err == nil && (as == "INTEGER" || as == "ANY") {
 		return op.Int(i)
 	}
 	if f, err := strconv.ParseFloat(word, 64); err == nil && as == "REAL" {
@@ -190,7 +189,7 @@ func (g *globals) printHistory(writes []tidewatch.RowWrite) {
 	g.printf("A star marks what counts now.\n")
 }
 
-func spellSet(s replica.Set) string {
+func spellSet(s tidewatch.Set) string {
 	if s.Add {
 		return s.Column + "+=" + s.Value.String()
 	}
@@ -250,7 +249,7 @@ func (g *globals) printExplanation(e tidewatch.Explanation) {
 }
 
 // printContent leaves nothing out and shortens no id, as a founder signs by it.
-func printContent(w io.Writer, c replica.Content) {
+func printContent(w io.Writer, c tidewatch.Content) {
 	line := func(format string, args ...any) { fmt.Fprintln(w, " ", terminal.Line(fmt.Sprintf(format, args...))) }
 	fmt.Fprintln(w, "does:")
 	for _, change := range c.Changes {

@@ -190,7 +190,7 @@ export interface LogFilter {
 export interface Catalog {
   tables: {
     name: string;
-    columns: { name: string; type: "INTEGER" | "REAL" | "TEXT" | "BLOB" | "COUNTER"; not_null: boolean }[];
+    columns: { name: string; type: "INTEGER" | "REAL" | "TEXT" | "BLOB" | "COUNTER" | "ANY"; not_null: boolean }[];
     key: string[];
   }[];
   roles: { name: string; granted_by: string[] }[];

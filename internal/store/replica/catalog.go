@@ -1,6 +1,9 @@
 package replica
 
-import "tidewatch.example/tidewatch/internal/core/schema"
+import (
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
 
 // A Catalog is the schema's outline, for programs that work on any database.
 type Catalog struct {
@@ -15,7 +18,7 @@ type Table struct {
 	Key     []string `json:"key"` // the primary key's columns, in its order
 }
 
-// A Column's Type is INTEGER, REAL, TEXT, BLOB or COUNTER.
+// A Column's Type is INTEGER, REAL, TEXT, BLOB, COUNTER or ANY.
 type Column struct {
 	Name    string `json:"name"`
 	Type    string `json:"type"`
@@ -43,6 +46,9 @@ func outlineTable(t *schema.Table) Table {
 func outlineColumn(c *schema.Column) Column {
 	if c.Counter {
 		return Column{c.Name, "COUNTER", c.NotNull}
+	}
+	if c.Type == op.TypeNull {
+		return Column{c.Name, "ANY", c.NotNull}
 	}
 	return Column{c.Name, c.Type.String(), c.NotNull}
 }

@@ -12,13 +12,12 @@ import (
 
 // An Entry is one line of the history.
 type Entry struct {
-	Op         op.ID  `json:"op"`
-	Author     op.Key `json:"author"`
-	AuthorName string `json:"author_name,omitempty"` // left to the caller
-	Seq        uint32 `json:"seq"`
-	Kind       string `json:"kind"`
-	Status     Status `json:"status"`
-	Position   int64  `json:"position"`
+	Op       op.ID  `json:"op"`
+	Author   op.Key `json:"author"`
+	Seq      uint32 `json:"seq"`
+	Kind     string `json:"kind"`
+	Status   Status `json:"status"`
+	Position int64  `json:"position"`
 	// TimeMs is what the author claims, and may be anything. ReceivedMs is when
 	// this replica saved it. Both are Unix milliseconds.
 	TimeMs     int64  `json:"time_ms"`
@@ -144,7 +143,7 @@ func (s *Snapshot) describe(p Pos) (e Explanation, err error) {
 		}
 	}
 	e.Content, e.Parents = contentOf(o.Body, catalog), append([]op.ID{}, o.Parents...)
-	e.Entry = Entry{o.ID, o.Author, "", o.Seq, o.Body.Kind().String(), s.Status(p), int64(p), o.Time, record.Received, e.summary()}
+	e.Entry = Entry{o.ID, o.Author, o.Seq, o.Body.Kind().String(), s.Status(p), int64(p), o.Time, record.Received, e.summary()}
 	return e, nil
 }
 

@@ -1,0 +1,91 @@
+package tidewatch
+
+import (
+	"context"
+	"io"
+
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// Holdings says what a replica has: these operations, and so their ancestors.
+type Holdings struct {
+	Heads []ID  `json:"heads"`
+	Tips  []Tip `json:"tips"`
+	// Landmarks are earlier operations, for an exporter that lacks the tips.
+	Landmarks []ID `json:"landmarks,omitempty"`
+}
+
+// A Tip is the last operation on one branch of an author's chain.
+type Tip struct {
+	Author Key    `json:"author"`
+	Seq    uint32 `json:"seq"`
+	Op     ID     `json:"op"`
+}
+
+// Progress is how far a long job has come.
+type Progress struct {
+	Ops int64 `json:"ops"` // dealt with so far
+	// Fraction runs from 0 to 1. It and SecondsLeft are 0 if the job's size is unknown.
+	Fraction    float64 `json:"fraction"`
+	SecondsLeft float64 `json:"seconds_left"`
+}
+
+func relay(progress func(Progress)) func(replica.Progress) {
+	if progress == nil {
+		return nil
+	}
+	return func(p replica.Progress) { progress(Progress(p)) }
+}
+
+// An ImportReport accounts for every operation in a file.
+type ImportReport struct {
+	Imported int `json:"imported"`
+	Known    int `json:"known"`   // already here
+	Refused  int `json:"refused"` // badly signed, invalid, or short of a parent
+	// Refusals says why, for the first 1,000.
+	Refusals []Refusal `json:"refusals"`
+}
+
+// A Refusal says why an operation was not imported.
+type Refusal struct {
+	Op     ID     `json:"op"`
+	Reason string `json:"reason"`
+}
+
+// A VerifyReport is the outcome of checking the whole history again.
+type VerifyReport struct {
+	OK         bool     `json:"ok"`
+	Ops        int64    `json:"ops"`
+	StateHash  ID       `json:"state_hash"` // what the replica shows
+	Recomputed ID       `json:"recomputed"`
+	Problems   []string `json:"problems"`
+}
+
+// Holdings sums up what this replica has, for another's Export.
+func (db *DB) Holdings() (Holdings, error) {
+	h, err := db.node.Load().Holdings()
+	return Holdings{h.Heads, mapped(h.Tips, func(t replica.Tip) Tip { return Tip(t) }), h.Landmarks}, db.wrap(err)
+}
+
+// Export writes as a file the operations that a replica with these holdings
+// lacks, which for the zero Holdings is all of them. It may add some that the replica has.
+func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
+	tips := mapped(except.Tips, func(t Tip) replica.Tip { return replica.Tip(t) })
+	return db.wrap(db.node.Load().Export(ctx, w, replica.Holdings{Heads: except.Heads, Tips: tips, Landmarks: except.Landmarks}))
+}
+
+// Import saves the operations in an exported file, checking each like anything
+// from a peer. Size is the file's length, or 0 if unknown. Progress may be nil.
+// The report holds even with an error: what was saved stays saved.
+func (db *DB) Import(ctx context.Context, r io.Reader, size int64, progress func(Progress)) (ImportReport, error) {
+	report, err := db.node.Load().Import(ctx, r, size, relay(progress))
+	refusals := mapped(report.Refusals, func(r replica.Refusal) Refusal { return Refusal(r) })
+	return ImportReport{report.Imported, report.Known, report.Refused, refusals}, db.wrap(err)
+}
+
+// Verify checks every signature, hash and rule in the history again, and
+// recomputes the state hash from nothing. Progress may be nil.
+func (db *DB) Verify(ctx context.Context, progress func(Progress)) (VerifyReport, error) {
+	report, err := db.node.Load().Verify(ctx, relay(progress))
+	return VerifyReport{report.OK, report.Ops, report.StateHash, report.Recomputed, report.Problems}, db.wrap(err)
+}
