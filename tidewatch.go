@@ -27,17 +27,18 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-type (
-	// An ID names an operation, a grant or a database.
-	ID = op.ID
-	// A Key is a device's public key.
-	Key = op.Key
-)
+// An ID names an operation, a grant or a database. It is 32 bytes. Its method String
+// spells it in 64 hex digits, as JSON does, and Short in 12.
+type ID = op.ID
+
+// A Key is a device's public key. It is 32 bytes, and is spelt as an [ID] is.
+type Key = op.Key
 
 // ParseID reads 64 hex digits.
 func ParseID(s string) (ID, error) {
@@ -74,6 +75,9 @@ func DeviceKey(dir string) (Key, error) {
 
 // Init founds a database in dir, with this device as its only founder.
 func Init(dir, schema string) (ID, error) { return InitShared(dir, schema, nil, 1) }
+
+// SchemaWarnings lists what a schema allows that its author may not expect.
+func SchemaWarnings(text string) []string { return schema.Warnings(text) }
 
 // InitShared founds a database whose founders are this device and others.
 // Acting as the founder then takes threshold of them: see [DB.Propose].
