@@ -39,7 +39,7 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 		}
 		tips = h.Tips(author)
 	}
-	if h.window.rolledBack || h.window.isFuller(1) {
+	if h.window.rolledBack || h.Full() {
 		return 0, ErrLater
 	}
 	w := &waiting{op: v, index: h.Len() + 1}

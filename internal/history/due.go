@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // This file has the rule for when a waiting operation is shown.
@@ -58,6 +59,9 @@ func (h *History) Widespread(i Index) {
 
 // Hurry makes the operation at i due at once, with all before it, since a client waits for it.
 func (h *History) Hurry(i Index) { h.timing.hurried = max(h.timing.hurried, i) }
+
+// HurryID is Hurry for an operation that may or may not be waiting. It reads no disk.
+func (h *History) HurryID(id op.ID) { h.Hurry(h.window.byID[id]) }
 
 // Lag is by how much the replica is behind its peers, or zero if it is not.
 func (h *History) Lag(now time.Time) time.Duration { return h.lag.at(now) }

@@ -82,6 +82,12 @@ func (h *History) IsSaved(i Index) bool { return i != 0 && i <= h.Len() && h.win
 // Waiting counts the operations that are admitted and not saved, and the memory that they take.
 func (h *History) Waiting() (ops, bytes int) { return h.window.count, h.window.bytes }
 
+// Full reports whether the window has no room, so that Admit returns ErrLater.
+func (h *History) Full() bool { return h.window.isFuller(1) }
+
+// Logged is how many operations are saved, which is the position of the last.
+func (h *History) Logged() Pos { return h.settled }
+
 // PosOf is the position of the operation at i, or zero if it is not saved.
 func (h *History) PosOf(i Index) Pos {
 	if !h.IsSaved(i) {

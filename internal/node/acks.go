@@ -3,106 +3,160 @@ package node
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // An ack says that a peer has saved one of this device's operations, and with it all the
 // earlier ones of the same chain.
 type ack struct {
-	Peer op.Key `json:"peer"`
-	Op   op.ID  `json:"op"`
-	pos  oplog.Pos
+	Peer  op.Key `json:"peer"`
+	Op    op.ID  `json:"op"`
+	index history.Index
 }
 
-// An ackBook remembers which peers have saved this device's own writes, after their links
-// have closed and from one run to the next. It keeps the latest ack of each peer on each
-// branch, and at most limit.AwaitedPeers in all.
+// An ackBook remembers what peers have said that they saved, after their links have closed.
+//
+// For any operation it has each peer's last mark, which means something only in this run.
+// For the device's own it has each peer's latest ack on each branch, which can be saved.
+// It keeps at most limit.AwaitedPeers of each.
 type ackBook struct {
-	log  *oplog.Log
-	acks []ack
+	history *history.History
+	key     op.Key
+
+	marks []engine.PeerStatus
+	acks  []ack
+
+	own     []history.Author // the device's chains,
+	scanned int              // among so many authors
 }
 
 // newAckBook restores saved acks, but for those whose operation the log has lost.
-func newAckBook(log *oplog.Log, saved []ack) *ackBook {
-	b := &ackBook{log: log}
+func newAckBook(h *history.History, own op.Key, saved []ack) *ackBook {
+	b := &ackBook{history: h, key: own}
 	for _, a := range saved {
-		if p := log.Find(a.Op); p != 0 {
-			b.add(a.Peer, p)
+		if i := h.Find(a.Op); i != 0 {
+			b.add(a.Peer, i)
 		}
 	}
 	return b
 }
 
-// add records that a peer has saved the own operation at p, and reports whether that is news.
-func (b *ackBook) add(peer op.Key, p oplog.Pos) bool {
-	if slices.ContainsFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(a.pos, p) }) {
+// ownTips yields the ends of the device's chains.
+func (b *ackBook) ownTips(yield func(history.Index) bool) {
+	for ; b.scanned < b.history.Authors(); b.scanned++ {
+		if a := history.Author(b.scanned); b.history.KeyOf(a) == b.key {
+			b.own = append(b.own, a)
+		}
+	}
+	for _, a := range b.own {
+		for _, tip := range b.history.Tips(a) {
+			if !yield(tip) {
+				return
+			}
+		}
+	}
+}
+
+// note takes in a peer's mark, and reports whether it acknowledges more of the device's own operations.
+func (b *ackBook) note(p engine.PeerStatus) (news bool) {
+	at := slices.IndexFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == p.Key })
+	switch {
+	case p.Acked == 0 || at >= 0 && p.Acked <= b.marks[at].Acked:
+		return false
+	case at >= 0:
+		b.marks[at] = p
+	default:
+		b.marks = keepGreatest(append(b.marks, p), func(m engine.PeerStatus) history.Index { return m.Acked })
+	}
+	for tip := range b.ownTips {
+		if !b.inScope(p, tip) {
+			continue
+		}
+		seq := b.coveredSeq(tip, func(i history.Index) bool { return i <= p.Acked })
+		if seq > 0 && b.add(p.Key, b.history.Ancestor(tip, seq)) {
+			news = true
+		}
+	}
+	return news
+}
+
+func (b *ackBook) inScope(p engine.PeerStatus, i history.Index) bool {
+	return p.Scope.Has(b.history.PartitionOf(b.history.Entry(i).Author))
+}
+
+func keepGreatest[T any](list []T, index func(T) history.Index) []T {
+	if len(list) <= limit.AwaitedPeers {
+		return list
+	}
+	slices.SortFunc(list, func(x, y T) int { return cmp.Compare(index(y), index(x)) })
+	return list[:limit.AwaitedPeers]
+}
+
+// add records that a peer has saved the own operation at i, and reports whether that is news.
+func (b *ackBook) add(peer op.Key, i history.Index) bool {
+	if slices.ContainsFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(a.index, i) }) {
 		return false
 	}
-	b.acks = slices.DeleteFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(p, a.pos) })
-	b.acks = append(b.acks, ack{peer, b.log.ID(p), p})
-	if len(b.acks) > limit.AwaitedPeers {
-		slices.SortFunc(b.acks, func(x, y ack) int { return cmp.Compare(y.pos, x.pos) })
-		b.acks = b.acks[:limit.AwaitedPeers]
-	}
+	b.acks = slices.DeleteFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(i, a.index) })
+	b.acks = keepGreatest(append(b.acks, ack{peer, b.history.ID(i), i}), func(a ack) history.Index { return a.index })
 	return true
 }
 
-// covers reports whether the operation at p is the one at tip, or precedes it on its chain.
-func (b *ackBook) covers(tip, p oplog.Pos) bool {
-	if p >= tip {
-		return p == tip
+// covers reports whether the operation at i is the one at tip, or precedes it on its chain.
+func (b *ackBook) covers(tip, i history.Index) bool {
+	if i >= tip {
+		return i == tip
 	}
-	earlier, later := b.log.Entry(p), b.log.Entry(tip)
+	earlier, later := b.history.Entry(i), b.history.Entry(tip)
 	if earlier.Author != later.Author {
 		return false
 	}
-	return !b.log.Forked(later.Author) || b.log.Ancestor(tip, earlier.Seq) == p
+	return !b.history.Forked(later.Author) || b.history.Ancestor(tip, earlier.Seq) == i
 }
 
-// peers lists those who have saved the operation at p, if it is this device's.
-func (b *ackBook) peers(p oplog.Pos) (keys []op.Key) {
+// coveredSeq is the seq up to which the chain that ends at tip is covered, which must be
+// so of a beginning of it.
+func (b *ackBook) coveredSeq(tip history.Index, covered func(history.Index) bool) uint32 {
+	length := b.history.Entry(tip).Seq
+	if covered(tip) {
+		return length
+	}
+	return uint32(sort.Search(int(length), func(below int) bool { return !covered(b.history.Ancestor(tip, uint32(below+1))) }))
+}
+
+// peers lists those who have saved the operation at i, perhaps twice.
+func (b *ackBook) peers(i history.Index) (keys []op.Key) {
+	for _, m := range b.marks {
+		if i <= m.Acked && b.inScope(m, i) {
+			keys = append(keys, m.Key)
+		}
+	}
 	for _, a := range b.acks {
-		if b.covers(a.pos, p) {
+		if b.covers(a.index, i) {
 			keys = append(keys, a.Peer)
 		}
 	}
 	return keys
 }
 
-// unacknowledged counts the operations of the given key that no peer has saved.
-func (b *ackBook) unacknowledged(own op.Key) (count int) {
-	author, ok := b.log.AuthorOf(own)
-	if !ok {
-		return 0
-	}
+// unacknowledged counts the device's operations that no peer has saved.
+func (b *ackBook) unacknowledged() (count int) {
 	// Each tip counts back to where its branch meets an ack, or a branch that is counted.
-	var known []oplog.Pos
+	var known []history.Index
 	for _, a := range b.acks {
-		known = append(known, a.pos)
+		known = append(known, a.index)
 	}
-	for _, tip := range b.log.Tips(author) {
-		count += b.uncovered(tip, known)
+	isKnown := func(i history.Index) bool {
+		return slices.ContainsFunc(known, func(tip history.Index) bool { return b.covers(tip, i) })
+	}
+	for tip := range b.ownTips {
+		count += int(b.history.Entry(tip).Seq - b.coveredSeq(tip, isKnown))
 		known = append(known, tip)
 	}
 	return count
-}
-
-// uncovered counts the operations on the chain that ends at tip which none of known covers.
-// Those are the end of the chain, so it bisects.
-func (b *ackBook) uncovered(tip oplog.Pos, known []oplog.Pos) int {
-	length := b.log.Entry(tip).Seq
-	covered, uncovered := uint32(0), length+1
-	for covered+1 < uncovered {
-		seq := covered + (uncovered-covered)/2
-		p := b.log.Ancestor(tip, seq)
-		if slices.ContainsFunc(known, func(k oplog.Pos) bool { return b.covers(k, p) }) {
-			covered = seq
-		} else {
-			uncovered = seq
-		}
-	}
-	return int(length - covered)
 }

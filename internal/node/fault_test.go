@@ -273,7 +273,7 @@ func TestARunawayWriteHoldsUpNeitherSyncNorClose(t *testing.T) {
 func TestAnIdleNodeTakesNoSteps(t *testing.T) {
 	a := foundHost(t)
 	a.note("a")
-	steps := func() uint64 { return must(locked(a.Node, func() (uint64, error) { return a.saves.steps, nil })) }
+	steps := func() uint64 { return must(locked(a.Node, func() (uint64, error) { return a.load.steps, nil })) }
 	a.eventually("a second passes with no step", func() bool {
 		before := steps()
 		time.Sleep(time.Second)
@@ -336,7 +336,7 @@ func TestNoRefusalRestsOnAWriteThatWasNotSaved(t *testing.T) {
 	a := foundHost(t)
 	a.fs.SetLimit(1)
 	failed := make(chan error)
-	a.mu.Lock() // so that both share a step
+	a.saveMu.Lock() // so that both share a save
 	for range 2 {
 		go func() {
 			_, err := a.tryNote("x")
@@ -344,7 +344,7 @@ func TestNoRefusalRestsOnAWriteThatWasNotSaved(t *testing.T) {
 		}()
 	}
 	a.eventually("both are queued", func() bool { return a.writes.len() == 2 })
-	a.mu.Unlock()
+	a.saveMu.Unlock()
 	for range 2 {
 		if err := <-failed; !disk.IsFull(err) {
 			t.Error(err)

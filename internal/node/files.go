@@ -101,7 +101,7 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 }
 
 func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) error {
-	take := n.stepWith
+	take := n.appendWith
 	if c.err != nil {
 		take = n.save // the last batch is shown before the answer
 	}
@@ -109,6 +109,9 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 		var postponed hold
 		err := take(func(time.Time) error {
 			defer func() { postponed = n.storms.endStep() }()
+			if err := n.history.StageAll(); err != nil { // the file may have the same operations
+				return err
+			}
 			return stage()
 		})
 		if err != nil {

@@ -5,7 +5,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // A gate decides when a replica that has just started has waited long enough
@@ -50,6 +50,8 @@ type peerWait struct {
 	done    bool
 	member  bool
 	refused bool
+	// lacksOwn is set if it has said that it holds no operation of this device that the replica lacks.
+	lacksOwn bool
 }
 
 func newGate(now time.Time, patience time.Duration, held holding, expected []op.Key) *gate {
@@ -63,7 +65,7 @@ func newGate(now time.Time, patience time.Duration, held holding, expected []op.
 // review takes in the peers' states and the number of addresses not reached yet.
 // It returns when to review again at the latest, or zero if there is nobody left
 // to wait for.
-func (g *gate) review(now time.Time, peers []gossip.PeerStatus, unreached int, held holding) (again time.Time) {
+func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, held holding) (again time.Time) {
 	wait := func(until time.Time) {
 		if until.After(now) {
 			again = earlier(again, until)
@@ -93,6 +95,25 @@ func (g *gate) review(now time.Time, peers []gossip.PeerStatus, unreached int, h
 	return again
 }
 
+// holdsOwnChain reports whether the replica has heard from every peer that it waits for,
+// and none of them holds an operation of this device's that it lacks.
+func (g *gate) holdsOwnChain(now time.Time, peers []engine.PeerStatus, unreached int) bool {
+	if (unreached > 0 || len(g.expected) > 0) && now.Before(g.reachBy) {
+		return false
+	}
+	for _, p := range peers {
+		if w := g.waits[p.Key]; w != nil {
+			w.lacksOwn = p.Started && !p.HasOwn
+		}
+	}
+	for _, w := range g.waits {
+		if !w.done && !w.lacksOwn && w.until.After(now) {
+			return false
+		}
+	}
+	return true
+}
+
 // mostAreDone reports whether it has caught up with more members than it is waiting for peers.
 func (g *gate) mostAreDone(now time.Time) bool {
 	lead := 0
@@ -112,7 +133,7 @@ func (g *gate) outwaited(now time.Time) bool {
 	return !g.outnumbered.IsZero() && now.Sub(g.outnumbered) > limit.CatchUpOvertime
 }
 
-func (g *gate) track(now time.Time, p gossip.PeerStatus, held holding) *peerWait {
+func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait {
 	w := g.waits[p.Key]
 	if w == nil {
 		// A latecomer gets no time until it delivers, or strangers could keep the
@@ -140,7 +161,7 @@ func (g *gate) track(now time.Time, p gossip.PeerStatus, held holding) *peerWait
 // progressed tells a peer that delivers from one that stalls or trickles. What
 // it had may come from others. Merely relaying new writes stops counting once
 // another peer has shown that it is possible to catch up.
-func (g *gate) progressed(w *peerWait, p gossip.PeerStatus, held holding) bool {
+func (g *gate) progressed(w *peerWait, p engine.PeerStatus, held holding) bool {
 	ops, bytes := held.ops-w.held.ops, held.bytes-w.held.bytes
 	enough := limit.CatchUpOps
 	if bytes > 0 { // large operations come more slowly

@@ -6,11 +6,11 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 func TestGate(t *testing.T) {
-	type status = gossip.PeerStatus
+	type status = engine.PeerStatus
 	a, b := op.Key{1}, op.Key{2}
 	done := status{Key: a, Member: true, CaughtUp: true}
 	// delivering is a peer that has total operations and brings rate a second.
@@ -97,9 +97,9 @@ func TestEndlessBacklog(t *testing.T) {
 		g := newGate(start, 5*time.Second, holding{1, 0}, nil)
 		s := 0
 		for ; s < 1000; s++ {
-			peers := []gossip.PeerStatus{{Key: op.Key{9}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}}
+			peers := []engine.PeerStatus{{Key: op.Key{9}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}}
 			for i := range test.others {
-				peers = append(peers, gossip.PeerStatus{Key: op.Key{byte(i)}, Member: true, CaughtUp: true})
+				peers = append(peers, engine.PeerStatus{Key: op.Key{byte(i)}, Member: true, CaughtUp: true})
 			}
 			g.current = test.writing
 			if g.review(start.Add(time.Duration(s)*time.Second), peers, 0, holding{1 + 200*s, 20_000 * s}).IsZero() {
@@ -129,8 +129,8 @@ func TestLiveTrafficIsNoBacklog(t *testing.T) {
 				batch.Ops = append(batch.Ops, ledger.Applied{Op: o})
 			}
 			h.noteSave(batch, 0, nil)
-			liar := gossip.PeerStatus{Key: op.Key{2}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}
-			again = g.review(start.Add(time.Duration(s)*time.Second), []gossip.PeerStatus{liar}, 0, h.holding())
+			liar := engine.PeerStatus{Key: op.Key{2}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}
+			again = g.review(start.Add(time.Duration(s)*time.Second), []engine.PeerStatus{liar}, 0, h.holding())
 		}
 		h.mu.Unlock()
 		if again.IsZero() == test.waits {
@@ -139,7 +139,7 @@ func TestLiveTrafficIsNoBacklog(t *testing.T) {
 	}
 }
 
-// mergeAt makes an operation, and saves nothing. The caller holds the node's lock.
+// mergeAt makes an operation, and saves nothing. The caller holds the step's lock.
 func (h *host) mergeAt(t time.Time) *op.Op {
 	defer h.replica.Abort()
 	return must(h.replica.Log.Op(must(h.replica.Ledger.Write(h.replica.Signer, t.UnixMilli(), op.Merge{}))))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -103,8 +104,8 @@ func (n *Node) Explain(ctx context.Context, id op.ID) (replica.Explanation, erro
 
 // ackedBy lists the peers that have said that they saved the operation at p.
 func (n *Node) ackedBy(p replica.Pos) []op.Key {
-	keys := append([]op.Key{}, n.gossip.EverAckedBy(p)...)
-	keys = append(keys, n.peers.acks.peers(p)...)
+	n.noteAcks(time.Now(), n.engine.Peers())
+	keys := append([]op.Key{}, n.peers.acks.peers(n.history.IndexOf(p))...)
 	slices.SortFunc(keys, op.Key.Compare)
 	return slices.Compact(keys)
 }
@@ -117,7 +118,7 @@ func (n *Node) Log(ctx context.Context, f replica.Filter) (replica.Page, error) 
 // History lists the writes to a row.
 func (n *Node) History(ctx context.Context, table string, key []op.Value) ([]replica.RowWrite, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) ([]replica.RowWrite, error) {
-		latest, err := locked(n, n.projector.flushed)
+		latest, err := settled(n, n.projector.flushed)
 		if err != nil {
 			return nil, err
 		}

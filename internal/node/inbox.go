@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -14,7 +13,6 @@ type eventKind uint8
 const (
 	connected eventKind = iota
 	received
-	drained
 	disconnected
 )
 
@@ -24,9 +22,9 @@ type event struct {
 	frame []byte
 }
 
-// An inbox carries what the links' goroutines hear to the next step, and
-// decides when that step is. Waking a goroutine costs about as much as checking
-// a signature, so a frame waits for a step that is due soon anyway.
+// An inbox carries what the links' goroutines hear to the next step, and keeps the timer
+// for that step. Steps are spaced out, since much of what one costs is the same however
+// little it does: waking the process, and a packet on every link.
 type inbox struct {
 	timer *time.Timer // fires when a step is due
 
@@ -35,12 +33,14 @@ type inbox struct {
 	events []event
 	bytes  int
 	byLink map[*transport.Link]int
-	urgent bool          // an event should not wait
-	inStep bool          // the step in progress will call schedule
-	due    time.Time     // zero if no step is scheduled
-	rest   time.Time     // no step is scheduled before this
-	tick   time.Duration // how long a frame may wait for a step that is due anyway
 	closed bool
+
+	wanted bool      // there is something for a step to do
+	urgent bool      // and it should not wait for its usual time
+	inStep bool      // the step in progress will call schedule
+	began  time.Time // when the last step did
+	usual  time.Time // the earliest time for the next, unless it is urgent
+	due    time.Time // when the timer fires; zero if it is stopped
 }
 
 func newInbox() *inbox {
@@ -51,7 +51,7 @@ func newInbox() *inbox {
 
 func (in *inbox) Connected(l *transport.Link)              { in.put(event{connected, l, nil}) }
 func (in *inbox) Received(l *transport.Link, frame []byte) { in.put(event{received, l, frame}) }
-func (in *inbox) Drained(l *transport.Link)                { in.put(event{drained, l, nil}) }
+func (in *inbox) Drained(*transport.Link)                  { in.hasten() }
 func (in *inbox) Disconnected(l *transport.Link)           { in.put(event{disconnected, l, nil}) }
 
 // collected takes a frame that the step which is about to begin has read itself.
@@ -73,11 +73,28 @@ func (in *inbox) put(e event) {
 		in.byLink[e.link] += cost
 		in.bytes += cost
 	}
-	if in.closed {
-		return
+	if !in.closed {
+		in.events = append(in.events, e)
+		in.want(e.kind != received || in.bytes > limit.InboxWakeBytes)
 	}
-	in.events = append(in.events, e)
-	in.urgent = in.urgent || e.kind != received || in.bytes > limit.InboxWakeBytes || gossip.Urgent(e.frame)
+}
+
+// wake asks for a step at the usual time.
+func (in *inbox) wake() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.want(false)
+}
+
+// hasten asks for a step as soon as may be.
+func (in *inbox) hasten() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.want(true)
+}
+
+func (in *inbox) want(urgent bool) {
+	in.wanted, in.urgent = true, in.urgent || urgent
 	if !in.inStep {
 		in.arm(in.due)
 	}
@@ -88,41 +105,34 @@ func (in *inbox) take(spare []event) []event {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	events := in.events
-	clear(spare)
 	clear(in.byLink)
-	in.events, in.bytes, in.urgent, in.inStep, in.due = spare[:0], 0, false, true, time.Time{}
+	in.events, in.bytes = spare[:0], 0
+	in.wanted, in.urgent, in.inStep = false, false, true
 	in.room.Broadcast()
 	return events
 }
 
-// schedule ends a step. The next is at due, or sooner for what is queued, but
-// not before rest. Either may be zero.
-func (in *inbox) schedule(due, rest time.Time, tick time.Duration) {
+// schedule ends a step. The next is at due, which may be zero, or sooner if one is wanted.
+// Unless it is urgent, it is not before usual.
+func (in *inbox) schedule(began, usual, due time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.inStep, in.rest, in.tick = false, rest, tick
+	in.inStep, in.began, in.usual, in.due = false, began, usual, time.Time{}
 	in.timer.Stop()
+	if !due.IsZero() && due.Before(usual) {
+		due = usual
+	}
 	in.arm(due)
 }
 
-// hasten brings the next step forward to due, unless that is zero.
-func (in *inbox) hasten(due time.Time) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.arm(earlier(in.due, due))
-}
-
 func (in *inbox) arm(due time.Time) {
-	if len(in.events) > 0 {
-		now := time.Now()
-		if due.IsZero() || due.Sub(now) > in.tick || in.urgent && due.After(now) {
-			due = now
-		}
+	if in.wanted {
+		due = earlier(due, in.usual)
 	}
-	if !due.IsZero() && due.Before(in.rest) {
-		due = in.rest
+	if in.urgent {
+		due = earlier(due, in.began.Add(limit.LeastStep))
 	}
-	if !due.Equal(in.due) {
+	if !due.Equal(in.due) && !in.closed {
 		in.due = due
 		in.timer.Reset(time.Until(due))
 	}

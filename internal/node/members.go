@@ -11,15 +11,15 @@ import (
 )
 
 // members is a copy of who holds a grant, for the mesh's goroutines, which must
-// not wait for a step. It only steers the choice of peers: gossip decides who reads.
+// not wait for a step. It only steers the choice of peers: the sync engine decides who reads.
 type members struct {
-	view ledger.View // as of the last update; guarded by the node's lock
+	view ledger.View // as of the last update; guarded by the step's lock
 
 	mu    sync.RWMutex
 	byKey map[op.Key]string // the scope, or "" for a former member
 }
 
-// update costs what has changed. The caller holds the node's lock.
+// update costs what has changed. The caller holds the step's lock.
 func (m *members) update(l *ledger.Ledger) {
 	if m.byKey != nil && l.Generation() == m.view.Generation {
 		return

@@ -82,7 +82,10 @@ func (n *Node) leaveNetwork() error {
 	for id := range n.links {
 		n.forget(now, id)
 	}
-	n.noteTouch(now, nil)
+	was := n.readiness.get()
+	apart := was
+	apart.inTouch = false
+	n.changeReadiness(now, was, apart)
 	n.mu.Unlock()
 	if m == nil {
 		return nil
@@ -132,6 +135,7 @@ func (n *Node) DropPeer(k op.Key) error {
 			}
 		}
 		n.reviewPeers(time.Now())
+		n.inbox.wake()
 		n.config.Peers = slices.DeleteFunc(slices.Clone(n.config.Peers), func(given string) bool {
 			addr, _ := transport.ParseAddr(given)
 			return addr.Key == k || given == at

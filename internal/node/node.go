@@ -1,30 +1,35 @@
 // Package node runs a replica: it adds the clock, the network and the goroutines.
 //
-// # The step
+// # Steps and saves
 //
-// Everything that changes the log does so in a step (step.go), under one lock:
+// Two things go on side by side, and neither waits for the other but briefly.
 //
-//	stage    what peers have sent, or local writes, or a batch of an import
+// A step (step.go) is the replica's dealing with its peers. About every 20 ms, one goroutine
+// reads the links, has the sync engine verify and admit what has come, and writes to each
+// link. It holds the step's lock, and never waits for the disk, the tables or a client.
+// What it admits goes into the history's window, and is relayed from there.
+//
+// A save (save.go) moves operations into the log and the tables:
+//
+//	stage    local writes or a batch of an import, and then what is due from the window
 //	commit   with one fsync
-//	send     and so acknowledge
 //	show     in the tables, and wake whoever waits for that
 //
-// So nothing is sent, shown or answered before it is durable. Local writes are
-// staged before anything else: one descends from the whole log, so it must have
-// seen it all in the tables.
+// So nothing is shown, answered or acknowledged before it is durable. One save runs at a
+// time, under the save lock, and it takes the step's lock only to change the ledger. Local
+// writes are staged first: one descends from the whole log, so it must have seen it all in
+// the tables.
 //
-// One goroutine takes the peers' steps, when gossip's deadline comes. A writer
-// takes a step itself, for all who are queued behind it, so a write wakes nobody
-// and waits for no tick. The peers' step lets it in while nothing is staged yet.
-// A large batch is shown on another goroutine, while the next is verified.
-// A revocation that flips many verdicts is rehearsed before it is staged (storm.go).
-// Readers use immutable snapshots, and do not take the step's lock.
+// A writer makes a save itself, for all who are queued behind it, so a write waits for no
+// step. The saver's goroutine makes the others. A large batch is shown on a goroutine of its
+// own, while the next is saved. A revocation that flips many verdicts is rehearsed before it
+// is staged (storm.go). Readers use immutable snapshots, and take neither lock.
 //
 // # Faults
 //
-// A failed save fails its writers and is forgotten. Anything worse, such as a
-// damaged file, stops the node, and its owner calls Restart: opening a folder is
-// the one way in which anything is repaired.
+// A failed save fails its writers, and is tried again for what came from peers. Anything
+// worse, such as a damaged file, stops the node, and its owner calls Restart: opening a
+// folder is the one way in which anything is repaired.
 package node
 
 import (
@@ -40,11 +45,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/node/invite"
+	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -88,15 +95,23 @@ type Node struct {
 	busy  sync.WaitGroup // calls and goroutines that use the files
 	close func() error
 
+	// saveMu is the save lock. Only its holder may append to the ledger or use the tables.
+	// It comes before mu.
+	saveMu   sync.Mutex
+	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
+	saverDue chan struct{} // holds a token if the saver has work
+
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
 	mu      sync.Mutex
 	replica *replica.Replica
-	gossip  *gossip.Engine
+	history *history.History
+	engine  *engine.Engine
 	mesh    *transport.Mesh // nil while paused
-	links   map[gossip.LinkID]*transport.Link
+	links   map[engine.LinkID]*transport.Link
 	events  []event       // the last step's, for reuse
-	midStep bool          // the peers' step has given way; it will send what is saved meanwhile
-	excess  time.Duration // by how much admitting and showing have outlasted their fsync, lately
+	awaited map[op.ID]int // how many clients wait for each of these operations
+	pace    pace.Pace
+	load    loadMeter
 	peers   peerWatch
 	saves   saveCounts
 
@@ -112,7 +127,7 @@ type Node struct {
 	streams   atomic.Int64
 	verifying sync.Mutex
 
-	// networkMu orders changes to the network, and guards config. It comes before mu.
+	// networkMu orders changes to the network, and guards config. It comes before both.
 	networkMu sync.Mutex
 	config    Config
 }
@@ -135,7 +150,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	c.rebuildTables = false
 	n := &Node{
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
-		replica: r, links: map[gossip.LinkID]*transport.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
+		replica: r, links: map[engine.LinkID]*transport.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
 		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
 		saves:     saveCounts{since: time.Now()},
 		writes:    writeQueue{turn: make(chan struct{}, 1)},
@@ -144,10 +159,13 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	n.projector = newProjector(n)
-	var seed [32]byte
-	rand.Read(seed[:])
-	outstanding := func(id gossip.LinkID) int { return n.links[id].Outstanding() }
-	n.gossip = gossip.New(gossip.Config{Signer: c.Signer, Seed: seed, Logger: c.Logger, Postpone: n.postpone, Outstanding: outstanding}, r.Ledger)
+	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
+	r.Aside = n.aside
+	n.history = history.New(r.Ledger, n.key, c.Folder)
+	n.history.Postpone = n.postpone
+	syncing := engine.Config{Key: n.key, Logger: c.Logger}
+	rand.Read(syncing.Seed[:])
+	n.engine = engine.New(syncing, n.history)
 	n.members.update(r.Ledger)
 	return n
 }
@@ -169,8 +187,9 @@ func (n *Node) begin() error {
 		}
 	}
 	// The first step settles readiness, if there is nobody to wait for.
-	n.stepForPeers()
+	n.step()
 	n.busy.Go(n.loop)
+	n.busy.Go(n.saver)
 	n.busy.Go(n.scrub)
 	if damaged {
 		n.busy.Go(n.repair)
@@ -216,7 +235,7 @@ func (n *Node) shutDown() error {
 	n.busy.Wait()
 	err := n.leaveNetwork()
 	n.projector.close(context.Cause(n.life) == ErrStopped)
-	return errors.Join(err, n.replica.Close())
+	return errors.Join(err, n.history.Close(), n.replica.Close())
 }
 
 // enter admits a call, which must end with n.busy.Done.
@@ -256,8 +275,22 @@ func (n *Node) do(ctx context.Context, f func(context.Context) error) error {
 	return err
 }
 
-// locked runs f between two steps, when nothing is staged.
+// settled is locked for an f that needs the tables to show the whole log.
+func settled[T any](n *Node, f func() (T, error)) (out T, err error) {
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
+	if err := n.projector.settle(); err != nil {
+		return out, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return f()
+}
+
+// locked runs f between two saves, when nothing is staged.
 func locked[T any](n *Node, f func() (T, error)) (T, error) {
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return f()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -10,8 +11,9 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -27,7 +29,7 @@ type savedPeers struct {
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
 }
 
-// peerWatch is the node's view of its peers over time. The node's lock guards it.
+// peerWatch is the node's view of its peers over time. The step's lock guards it.
 type peerWatch struct {
 	gate     *gate // nil once it has nothing more to decide
 	changed  bool  // a link has come or gone
@@ -38,6 +40,9 @@ type peerWatch struct {
 	added  []transport.Addr // given to AddPeer; the key is zero until someone has answered
 	unsaid bool             // seen has changed since it was saved
 	saving chan struct{}    // wakes rememberPeers
+
+	// Showing is what must be visible before readiness changes as the last review found that it should.
+	showing milestone
 
 	acks       *ackBook
 	lastSyncMs int64     // when the replica was last seen to be synced, or 0
@@ -57,7 +62,7 @@ func (n *Node) watchPeers(damaged bool) {
 		saved.Addrs = n.config.inviter
 	}
 	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, saving: make(chan struct{}, 1)}
-	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.replica.Log, saved.Acks), saved.LastSyncMs
+	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.history, n.key, saved.Acks), saved.LastSyncMs
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
@@ -114,69 +119,107 @@ func (w *peerWatch) toSave() savedPeers {
 
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
-	w := &n.peers
-	if w.gate == nil && !w.changed && n.readiness.get().inTouch && now.Sub(w.reviewed) < time.Second {
+	w, was := &n.peers, n.readiness.get()
+	if w.gate == nil && was.inTouch && !w.changed && now.Sub(w.reviewed) < time.Second {
 		return time.Time{}
 	}
-	peers := n.gossip.Peers()
-	for i := range peers { // gossip may learn of a grant a step later
+	peers := n.engine.Peers()
+	for i := range peers { // the engine may learn of a grant a step later
 		_, member := n.members.group(peers[i].Key)
 		peers[i].Member = peers[i].Member || member
 	}
 	w.changed, w.reviewed = false, now
-	n.noteTouch(now, peers)
-	n.noteAcks(now)
+	n.noteAcks(now, peers)
 	n.notePeers(now, peers)
-	if w.gate == nil {
-		return time.Time{}
+
+	next := was
+	next.inTouch = slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Member && p.CaughtUp && p.Refusal == "" })
+	if w.gate != nil {
+		again = n.reviewGate(now, peers, &next)
 	}
+	if !n.changeReadiness(now, was, next) {
+		return now
+	}
+	if next.waited && next.caughtUp {
+		w.gate = nil
+	}
+	return again
+}
+
+// reviewGate sets what the gate decides. It returns when it must review again, or zero.
+func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyState) (again time.Time) {
 	var unreached int
 	if n.mesh != nil {
 		// The mesh counts a link as reached while news of it is still in the inbox.
 		// Links come and go meanwhile, so look on both sides of asking.
 		unreached = n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
 	}
-	held := n.holding()
-	w.gate.current = n.saves.current
-	again = w.gate.review(now, peers, unreached, held)
-	was := n.readiness.get()
-	waited, caughtUp := was.waited || again.IsZero() && held.ops > 0, w.gate.synced
-	if (waited != was.waited || caughtUp != was.caughtUp) && n.projector.settle() == nil {
-		n.readiness.update(func(s *readyState) { s.waited, s.caughtUp = waited, caughtUp })
-		if waited {
-			n.logger.Info("ready", "position", n.replica.Log.Len(), "synced", n.synced())
-		}
-	}
-	if waited && caughtUp {
-		w.gate = nil
-	}
-	if waited {
+	g, held := n.peers.gate, n.holding()
+	g.current = n.saves.current
+	again = g.review(now, peers, unreached, held)
+	s.waited = s.waited || again.IsZero() && held.ops > 0
+	s.caughtUp = g.synced
+	s.ownChain = held.ops > 0 && g.holdsOwnChain(now, peers, unreached)
+	if s.waited {
 		return time.Time{}
 	}
 	return again
 }
 
-// noteTouch notes whether there is a link to a member that the replica has caught up with.
-func (n *Node) noteTouch(now time.Time, peers []gossip.PeerStatus) {
-	inTouch := slices.ContainsFunc(peers, func(p gossip.PeerStatus) bool { return p.Member && p.CaughtUp && p.Refusal == "" })
+// changeReadiness reports false if part of the change must wait. The replica may say that
+// it has what a peer had only once the tables show all that was admitted by then.
+func (n *Node) changeReadiness(now time.Time, was, next readyState) bool {
+	w := &n.peers
 	if n.synced() {
-		n.peers.lastSyncMs = now.UnixMilli()
+		w.lastSyncMs = now.UnixMilli()
 	}
-	if inTouch == n.readiness.get().inTouch {
-		return
+	improves := next.waited != was.waited || next.caughtUp != was.caughtUp || next.inTouch && !was.inTouch
+	done := !improves || w.showing.reached(n, next)
+	if done {
+		w.showing = milestone{}
+	} else {
+		// With a disk that fails, reads go on all the same.
+		next.waited = was.waited || next.waited && n.saves.failing
+		next.caughtUp, next.inTouch = was.caughtUp, was.inTouch && next.inTouch
 	}
-	if inTouch && n.projector.settle() != nil {
-		return
+	if next != was {
+		w.unsaid = w.unsaid || next.inTouch != was.inTouch
+		n.readiness.update(func(s *readyState) {
+			s.waited, s.caughtUp, s.inTouch, s.ownChain = next.waited, next.caughtUp, next.inTouch, next.ownChain
+		})
 	}
-	n.peers.unsaid = true
-	n.readiness.update(func(s *readyState) { s.inTouch = inTouch })
+	if next.waited && !was.waited {
+		n.logger.Info("ready", "position", n.history.Logged(), "synced", n.synced())
+	}
+	return done
 }
 
-// noteAcks copies the acknowledgements of own writes from the links, and has them saved now and then.
-func (n *Node) noteAcks(now time.Time) {
+// A milestone is all that had been admitted when the replica was found to be in some state.
+type milestone struct {
+	state    readyState
+	admitted history.Index
+	logged   history.Pos // the length of the log once all that was saved, or zero until then
+}
+
+// reached reports whether the tables show all that was admitted when it was first asked about this state.
+func (m *milestone) reached(n *Node, state readyState) bool {
+	state = readyState{waited: state.waited, caughtUp: state.caughtUp, inTouch: state.inTouch}
+	if m.admitted == 0 || m.state != state {
+		*m = milestone{state: state, admitted: n.history.Len()}
+		n.history.Hurry(m.admitted)
+	}
+	if n.history.Saved() < m.admitted {
+		return false
+	}
+	m.logged = cmp.Or(m.logged, n.history.Logged())
+	return n.shown.position() >= m.logged
+}
+
+// noteAcks copies the acknowledgements from the links, and has those of own writes saved now and then.
+func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
-	for peer, p := range n.gossip.OwnAcks {
-		w.newAcks = w.acks.add(peer, p) || w.newAcks
+	for _, p := range peers {
+		w.newAcks = w.acks.note(p) || w.newAcks
 	}
 	if w.newAcks && now.Sub(w.savedAt) > limit.AckSaveGap {
 		w.unsaid = true
@@ -184,13 +227,13 @@ func (n *Node) noteAcks(now time.Time) {
 }
 
 func (n *Node) holding() holding {
-	if n.replica.Log.Len() == 0 {
+	if n.history.Logged() == 0 {
 		return holding{}
 	}
 	return holding{1 + n.saves.backlog.ops, n.saves.backlog.bytes}
 }
 
-func (n *Node) notePeers(now time.Time, peers []gossip.PeerStatus) {
+func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
 	linked := false
 	for _, p := range peers {
@@ -245,7 +288,7 @@ func (n *Node) savePeers(again bool) error {
 	}
 	n.noteAdded()
 	now := time.Now()
-	n.noteAcks(now)
+	n.noteAcks(now, n.engine.Peers())
 	synced := n.synced()
 	if synced {
 		w.lastSyncMs = now.UnixMilli()
@@ -263,10 +306,10 @@ func (n *Node) savePeers(again bool) error {
 	return disk.WriteFile(n.folder, peersFile, text)
 }
 
-// unheardLinks counts the mesh's links that gossip has not been told of yet.
+// unheardLinks counts the mesh's links that the engine has not been told of yet.
 func (n *Node) unheardLinks() (count int) {
 	for _, l := range n.mesh.Links() {
-		if n.links[gossip.LinkID(l.ID())] == nil {
+		if n.links[engine.LinkID(l.ID())] == nil {
 			count++
 		}
 	}

@@ -14,13 +14,13 @@ import (
 
 // A projector shows what was saved, and checkpoints the tables.
 //
-// The tables belong to whoever holds the node's lock and has called settle, or
+// The tables belong to whoever holds the save lock and has called settle, or
 // else to the one goroutine that show has started. Batches that are saved while
 // that is busy become one, so the further the tables fall behind, the larger their
 // steps are, and the less each operation costs them.
 type projector struct {
 	node       *Node
-	generation uint64 // of the last batch; guarded by the node's lock
+	generation uint64 // of the last batch; guarded by the save lock
 
 	mu      sync.Mutex
 	taken   sync.Cond // the goroutine has taken next, or ended
@@ -52,7 +52,7 @@ func newProjector(n *Node) *projector {
 	return p
 }
 
-// settle waits until all that is saved is shown. The caller holds the node's lock.
+// settle waits until all that is saved is shown. The caller holds the save lock.
 func (p *projector) settle() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -64,7 +64,7 @@ func (p *projector) settle() error {
 }
 
 // show shows a small batch at once, which is cheaper than waking a goroutine.
-// One that is large, or may flip verdicts, is left to overlap with the next step.
+// One that is large, or may flip verdicts, is left to overlap with the next save.
 func (p *projector) show(saved replica.Saved) {
 	slow := isBacklog(saved) || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
@@ -192,7 +192,7 @@ func (p *projector) tend() {
 	due := r.Dirty() > limit.CheckpointBytes && !p.failing.Load() && !p.isCheckpointing()
 	if due && p.bulk {
 		if p.checkpoint(); p.timer != nil && p.timer.Stop() {
-			p.timer.Reset(checkpointGap()) // or it would halt the steps until the tables caught up
+			p.timer.Reset(checkpointGap()) // or it would halt the saves until the tables caught up
 		}
 	}
 	if p.timer == nil && r.Dirty() > 0 {
@@ -210,8 +210,8 @@ func checkpointGap() time.Duration { return limit.CheckpointGap/2 + rand.N(limit
 // a page or two for each of them, to spare a restart very little work.
 func (p *projector) putOff() bool {
 	n := p.node
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
 	if p.settle() != nil {
 		return false
 	}
@@ -224,7 +224,7 @@ func (p *projector) putOff() bool {
 }
 
 // onTimer checkpoints. Most of the time that this takes the tables goes on their cached
-// rows, so those are written in slices, with steps between.
+// rows, so those are written in slices, with saves between.
 func (p *projector) onTimer() {
 	n := p.node
 	if n.enter() != nil {
@@ -242,8 +242,8 @@ func (p *projector) onTimer() {
 // checkpointAfter writes a slice, if asked to, and checkpoints unless there is more.
 func (p *projector) checkpointAfter(slice bool) (more bool) {
 	n := p.node
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
 	if p.settle() != nil {
 		return false
 	}
@@ -303,7 +303,7 @@ func (p *projector) close(sound bool) {
 }
 
 // withTables runs f with the latest snapshot, which shows the whole log. The
-// caller holds the node's lock.
+// caller holds both locks.
 func (p *projector) withTables(f func(latest *replica.Snapshot) error) error {
 	if err := p.settle(); err != nil {
 		return err
@@ -314,10 +314,11 @@ func (p *projector) withTables(f func(latest *replica.Snapshot) error) error {
 }
 
 // flushed is the latest snapshot in the form that past views and row histories
-// need. The caller holds the node's lock.
+// need. The caller holds both locks.
 func (p *projector) flushed() (snapshot *replica.Snapshot, err error) {
 	err = p.withTables(func(latest *replica.Snapshot) error {
-		if snapshot, err = p.node.replica.Flush(latest); err != nil {
+		p.node.aside(func() { snapshot, err = p.node.replica.Flush(latest) })
+		if err != nil {
 			p.node.fail(err)
 		}
 		return err

@@ -11,10 +11,10 @@ func TestOnlyATrickleDelaysACheckpoint(t *testing.T) {
 	h := foundHost(t)
 	putsOff := func(id string, work time.Duration) bool {
 		h.note(id)
-		h.mu.Lock()
+		h.saveMu.Lock()
 		h.projector.settle()
 		h.projector.unsaved = h.projector.reviewed + work // so that a slow machine changes nothing
-		h.mu.Unlock()
+		h.saveMu.Unlock()
 		return h.projector.putOff()
 	}
 	if !putsOff("a", time.Millisecond) {

@@ -100,7 +100,7 @@ func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error)
 		return locked(n, n.projector.flushed)
 	}
 	var past *ledger.Past
-	latest, err := locked(n, func() (*replica.Snapshot, error) {
+	latest, err := settled(n, func() (*replica.Snapshot, error) {
 		named, err := n.replica.Positions(slices.Concat(q.At, q.From))
 		if err != nil {
 			return nil, err

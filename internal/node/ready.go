@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -159,29 +160,35 @@ func (n *Node) prepareIf(ctx context.Context, after []op.ID, may func() error) e
 	return err
 }
 
+// waitVisible waits until some operations are visible. They skip their wait in the window.
 func (n *Node) waitVisible(ctx context.Context, ids []op.ID) error {
 	var last replica.Pos
-	for {
-		n.mu.Lock()
-		log := n.replica.Log
-		for ; len(ids) > 0; ids = ids[1:] {
-			p := log.Find(ids[0])
-			if p == 0 {
-				last = log.Len() + 1
-				break
-			}
-			last = max(last, p)
-		}
-		n.mu.Unlock()
-		err := log.Err()
-		if err == nil {
-			err = n.shown.reach(ctx, last)
-		}
-		if len(ids) == 0 {
-			return err
-		}
+	for _, id := range ids {
+		p, err := n.waitSaved(ctx, id)
 		if err != nil {
-			return fmt.Errorf("the operation %s has not reached this replica: %w", ids[0], err)
+			return fmt.Errorf("the operation %s has not reached this replica: %w", id, err)
 		}
+		last = max(last, p)
 	}
+	return n.shown.reach(ctx, last)
+}
+
+func (n *Node) waitSaved(ctx context.Context, id op.ID) (p replica.Pos, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.awaited[id]++
+	for err == nil {
+		p, err = n.history.PosOf(n.history.Find(id)), n.history.Err()
+		if p != 0 || err != nil {
+			break
+		}
+		n.saveWhenDue(time.Now())
+		next := n.history.Logged() + 1
+		n.aside(func() { err = n.shown.reach(ctx, next) })
+	}
+	n.awaited[id]--
+	if n.awaited[id] == 0 {
+		delete(n.awaited, id)
+	}
+	return p, err
 }

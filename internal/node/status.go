@@ -2,10 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // A Status describes a replica. Position, Cancelled, Heads and StateHash are of
@@ -30,6 +31,10 @@ type Status struct {
 	// and SecondsLeft how long they will take at the recent pace, or 0.
 	Behind      int     `json:"behind"`
 	SecondsLeft float64 `json:"seconds_left"`
+	// LimitedBy is set while the replica is not keeping up, and says why. LagMs is then
+	// about how long operations wait between being announced here and being taken in.
+	LimitedBy Bottleneck `json:"limited_by,omitempty"`
+	LagMs     int64      `json:"lag_ms"`
 
 	// Unacknowledged counts this device's operations that no peer has said that it saved.
 	Unacknowledged int `json:"unacknowledged"`
@@ -68,23 +73,26 @@ func (n *Node) Status() (Status, error) {
 		}
 		n.mu.Lock()
 		now := time.Now()
-		n.noteAcks(now)
-		s.Synced, s.Unacknowledged = n.synced(), n.peers.acks.unacknowledged(n.key)
+		peers := n.engine.Peers()
+		n.noteAcks(now, peers)
+		s.Synced, s.Unacknowledged = n.synced(), n.peers.acks.unacknowledged()
 		if s.Synced {
 			n.peers.lastSyncMs = now.UnixMilli()
 		}
 		if n.peers.lastSyncMs != 0 {
 			s.LastSyncMs = new(n.peers.lastSyncMs)
 		}
-		s.DB, s.Orphans = n.replica.Ledger.DB(), n.gossip.Orphans()
-		s.Forked, s.Peers = append(s.Forked, n.gossip.Forked()...), n.describePeers()
+		s.DB, s.Orphans = n.replica.Ledger.DB(), n.engine.Orphans()
+		s.Peers, s.Behind = n.describePeers(peers), mostBehind(peers)
+		lag, why := n.overload(now, s.Behind)
+		s.LagMs, s.LimitedBy = lag.Milliseconds(), why
 		s.Paused = n.mesh == nil
 		if !s.Paused {
 			s.Addrs = append(s.Addrs, n.mesh.Addrs()...)
 		}
 		rate := n.saves.rate
 		// Commits may be shown together, so this can be later than the log is now.
-		whole := n.shown.watch(reaches(n.replica.Log.Len()))
+		whole := n.shown.watch(reaches(n.history.Logged()))
 		n.mu.Unlock()
 
 		snapshot, err := whole.wait(ctx)
@@ -94,9 +102,10 @@ func (n *Node) Status() (Status, error) {
 		defer snapshot.Release()
 		s.Position, s.Cancelled, s.StateHash = int64(snapshot.Position()), snapshot.View().Cancelled.Len(), snapshot.Hash()
 		s.Heads = snapshot.Heads()
-		for _, p := range s.Peers {
-			s.Behind = max(s.Behind, p.Behind)
+		for _, fork := range snapshot.View().Forks() {
+			s.Forked = append(s.Forked, fork.Key)
 		}
+		s.Forked = slices.Compact(s.Forked)
 		if rate > 0 {
 			s.SecondsLeft = float64(s.Behind) / rate
 		}
@@ -104,9 +113,16 @@ func (n *Node) Status() (Status, error) {
 	})
 }
 
-func (n *Node) describePeers() []Peer {
+func mostBehind(peers []engine.PeerStatus) (most int) {
+	for _, p := range peers {
+		most = max(most, p.Behind)
+	}
+	return most
+}
+
+func (n *Node) describePeers(linked []engine.PeerStatus) []Peer {
 	peers := []Peer{}
-	for _, p := range n.gossip.Peers() {
+	for _, p := range linked {
 		link := n.links[p.Link]
 		in, out := link.Bytes()
 		peers = append(peers, Peer{p.Key, "", link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Refusal})
@@ -115,7 +131,7 @@ func (n *Node) describePeers() []Peer {
 }
 
 // A Metric is one number to export. Its Label, if any, is a reason.
-type Metric = gossip.Metric
+type Metric = engine.Metric
 
 // Metrics reports the counters and the gauges. A stopped node has none.
 func (n *Node) Metrics() []Metric {
@@ -125,7 +141,7 @@ func (n *Node) Metrics() []Metric {
 	defer n.busy.Done()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	metrics := n.gossip.Metrics()
+	metrics := n.engine.Metrics()
 	gauge := func(name string, value int, help string) {
 		metrics = append(metrics, Metric{Name: name, Help: help, Value: float64(value)})
 	}
@@ -139,9 +155,19 @@ func (n *Node) Metrics() []Metric {
 	shown := n.shown.position()
 	gauge("ready", oneIf(n.CatchingUp() == nil), "1 if the replica answers, 0 while it is catching up.")
 	gauge("synced", oneIf(n.synced()), "1 while it has a link to a member that it has caught up with.")
-	gauge("unacknowledged_ops", n.peers.acks.unacknowledged(n.key), "This device's operations that no peer has saved.")
+	gauge("unacknowledged_ops", n.peers.acks.unacknowledged(), "This device's operations that no peer has saved.")
 	gauge("position", int(shown), "Visible operations.")
-	gauge("waiting_ops", int(n.replica.Log.Len()-shown), "Operations that are saved and not visible yet.")
+	gauge("waiting_ops", int(n.history.Logged()-shown), "Operations that are saved and not visible yet.")
+	admitted, admittedBytes := n.history.Waiting()
+	gauge("window_ops", admitted, "Operations that are admitted and relayed, and not saved yet.")
+	gauge("window_bytes", admittedBytes, "The memory that those take.")
+	behind := mostBehind(n.engine.Peers())
+	lag, why := n.overload(time.Now(), behind)
+	gauge("behind_ops", behind, "About how many operations the peers have that this replica lacks.")
+	metrics = append(metrics, Metric{Name: "lag_seconds", Value: lag.Seconds(), Help: "How late it takes operations in, while it is not keeping up."})
+	for _, b := range []Bottleneck{Processor, Disk, Link} {
+		metrics = append(metrics, Metric{Name: "limited", Label: string(b), Value: float64(oneIf(b == why)), Help: "1 while it is not keeping up, by reason."})
+	}
 	gauge("cancelled_ops", n.replica.Ledger.Cancelled().Len(), "Operations that have no effect.")
 	gauge("heads", len(n.replica.Log.Heads()), "Operations that have no child.")
 	gauge("peers", len(n.links), "Open links.")
@@ -149,9 +175,9 @@ func (n *Node) Metrics() []Metric {
 	gauge("unsent_bytes", unsent, "Queued for peers.")
 	gauge("queued_writes", n.writes.len(), "Local writes that are waiting for their turn.")
 	gauge("streams", int(n.streams.Load()), "Live queries and change streams that are waiting.")
-	count("steps", float64(n.saves.steps), "Steps taken.")
-	count("commits", float64(n.saves.commits), "Steps that saved operations.")
-	count("commit_failures", float64(n.saves.failures), "Steps that could not save.")
+	count("steps", float64(n.load.steps), "Steps taken.")
+	count("commits", float64(n.saves.commits), "Saves of operations.")
+	count("commit_failures", float64(n.saves.failures), "Saves that failed.")
 	count("commit_seconds", n.saves.time.Seconds(), "Time spent saving operations.")
 	count("show_seconds", float64(n.projector.busyNanos.Load())/1e9, "Time spent bringing the tables up to date.")
 	count("checkpoints", float64(n.projector.checkpoints.Load()), "Checkpoints of the tables.")

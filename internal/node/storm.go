@@ -23,7 +23,7 @@ import (
 
 // storms holds the one rehearsal that there may be.
 type storms struct {
-	// These are of the step in progress, and guarded by the node's lock.
+	// These are of the step in progress, and guarded by the step's lock.
 	foresight time.Duration
 	postponed hold
 
@@ -69,7 +69,7 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 	running, ready := s.running, s.ready != nil
 	s.mu.Unlock()
 	// With no writes to spare, the barrier is better saved at once.
-	if running == nil && !ready && time.Since(n.saves.wrote) < limit.WritingLately && s.foresight < limit.ForesightTime {
+	if running == nil && !ready && n.saves.wroteLately() && s.foresight < limit.ForesightTime {
 		start, l := time.Now(), n.replica.Ledger
 		foreseen := l.Foresee(next...)
 		if cancelled, revived := bitmap.Diff(l.Cancelled(), foreseen); len(cancelled)+len(revived) > limit.StormOps {

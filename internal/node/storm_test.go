@@ -112,7 +112,7 @@ func TestWritesGoOnWhileABarrierIsPostponed(t *testing.T) {
 	setRunning(rehearsal)
 	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}})).Op
 	clerk.eventually("the revocation waits in the pool", func() bool {
-		return must(locked(clerk.Node, func() (int, error) { return clerk.gossip.Orphans(), nil })) > 0
+		return must(locked(clerk.Node, func() (int, error) { return clerk.engine.Orphans(), nil })) > 0
 	})
 	own := clerk.note("c")
 	clerk.wantNotes("ct")

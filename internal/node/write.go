@@ -169,9 +169,7 @@ func (n *Node) takeTurn(own *write) {
 	}
 	var g group
 	err := n.stepWith(func(now time.Time) (err error) {
-		if !own.finished() { // the peers' step may have taken it along
-			g, err = n.stageQueued(now)
-		}
+		g, err = n.stageQueued(now)
 		return err
 	})
 	if err != nil && len(g) == 0 && n.writes.remove(own) {
@@ -207,8 +205,8 @@ func (n *Node) stageQueued(now time.Time) (g group, err error) {
 	return g, err
 }
 
-// stageGroup runs queued transactions within the step, so each is exactly its
-// SQL run on its causal past. That holds up syncing, so it is done only briefly.
+// stageGroup runs queued transactions within a save, so each is exactly its
+// SQL run on its causal past. That holds up showing, so it is done only briefly.
 func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group, err error) {
 	g, err := n.replica.NewGroup(latest)
 	if err != nil {

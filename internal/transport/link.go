@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"sync"
@@ -110,6 +111,9 @@ func (l *Link) Peer() op.Key { return l.pipe.peer }
 // Addr is the other end's address.
 func (l *Link) Addr() string { return spell(l.pipe.remote) }
 
+// Dialled reports whether this end made the link.
+func (l *Link) Dialled() bool { return l.outbound }
+
 // Relayed reports whether the link runs through another member.
 func (l *Link) Relayed() bool { return isRelayed(l.pipe.remote) }
 
@@ -118,15 +122,6 @@ func (l *Link) Bytes() (in, out uint64) { return l.in.Load(), l.out.Load() }
 
 // Queued is the number of bytes given to Send that the transport has yet to take.
 func (l *Link) Queued() int { return int(l.queued.Load()) }
-
-// Outstanding is the number of bytes that the transport has taken and has yet to
-// deliver, or 0 if it does not say. It costs a system call.
-func (l *Link) Outstanding() int {
-	if l.pipe.socket == nil {
-		return 0
-	}
-	return l.pipe.socket.Outstanding()
-}
 
 // SetUseless says whether the peer brings nothing. Discovery replaces such a
 // link once it has better, and it is the first to make room for a newcomer.
@@ -143,13 +138,20 @@ func (l *Link) Err() error {
 // caller must not change it afterwards. On a closed link it does nothing.
 func (l *Link) Send(frame []byte) {
 	if len(frame) > 0 {
-		l.send(message{body: frame})
+		l.send(message{body: frame}, false)
 	}
 }
 
-func (l *Link) sendNote(note []byte) { l.send(message{note, true}) }
+// SendCopy is Send for a frame whose memory the caller will use again.
+func (l *Link) SendCopy(frame []byte) {
+	if len(frame) > 0 {
+		l.send(message{body: frame}, true)
+	}
+}
 
-func (l *Link) send(m message) {
+func (l *Link) sendNote(note []byte) { l.send(message{note, true}, false) }
+
+func (l *Link) send(m message, borrowed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.reason != nil {
@@ -163,6 +165,9 @@ func (l *Link) send(m message) {
 	if l.Queued() > limit.LinkQueueBytes || len(l.queue) > limit.LinkQueueFrames {
 		l.closeLocked(errQueueFull)
 		return
+	}
+	if borrowed {
+		m.body = bytes.Clone(m.body)
 	}
 	l.queue = append(l.queue, m)
 	l.enqueued(len(m.body))

@@ -129,7 +129,7 @@ const (
 	ClientStall    = 30 * time.Second       // a client that stops reading a stream, or sending a file
 	LockWait       = 2 * time.Second        // for another process to let go of the folder
 	ProgressGap    = 250 * time.Millisecond // between reports of progress
-	QuickWriteTime = 25 * time.Millisecond  // how long writes' SQL may hold up syncing
+	QuickWriteTime = 25 * time.Millisecond  // how long writes' SQL may hold up showing
 
 	ImportBatchOps     = 4096     // operations of a file that are saved together
 	ImportBatchBytes   = 8 << 20  // and their size
@@ -138,6 +138,9 @@ const (
 
 // The step loop, and upkeep.
 const (
+	Step               = 20 * time.Millisecond  // between steps, while frames keep coming
+	LeastStep          = 4 * time.Millisecond   // the same when a local write or a backlog is waiting
+	BehindOps          = 4096                   // operations that peers have ready, beyond which a replica reports that it is not keeping up
 	InboxLinkBytes     = 512 << 10              // queued from one link before its reader blocks
 	InboxWakeBytes     = 64 << 10               // queued from all before a step is taken early
 	InboxFrameOverhead = 64                     // what a frame is charged besides its length

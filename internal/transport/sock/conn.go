@@ -47,13 +47,6 @@ func (c *Conn) Write(b []byte) (int, error) {
 // Backlog is the number of bytes that wait for Flush.
 func (c *Conn) Backlog() int { return len(c.backlog) }
 
-// Outstanding is the number of bytes that the kernel has taken and the other end has
-// not acknowledged, or 0 where the system does not say. Any goroutine may call it.
-func (c *Conn) Outstanding() (n int) {
-	_ = c.raw.Control(func(fd uintptr) { n = outstanding(fd) }) // a closed socket has none
-	return n
-}
-
 // Flush blocks until the kernel has taken the backlog. It is where the errors
 // of unblocked writes come out.
 func (c *Conn) Flush() error {

@@ -26,8 +26,3 @@ func (t Tuning) tune(fd uintptr) {
 func deferPort(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
-
-func outstanding(fd uintptr) int {
-	n, _ := unix.IoctlGetUint32(int(fd), unix.SIOCOUTQ)
-	return int(n)
-}

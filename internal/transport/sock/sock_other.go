@@ -3,5 +3,3 @@
 package sock
 
 func (Tuning) tune(uintptr) {}
-
-func outstanding(uintptr) int { return 0 }

@@ -5,5 +5,3 @@ import "golang.org/x/sys/windows"
 func (Tuning) tune(fd uintptr) {
 	_ = windows.SetsockoptInt(windows.Handle(fd), windows.IPPROTO_TCP, windows.TCP_MAXRT, int(deadAfter.Seconds()))
 }
-
-func outstanding(uintptr) int { return 0 }

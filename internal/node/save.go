@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// saveWhenDue wakes the saver if the window has operations that are due. Otherwise it
+// returns when it will have, or zero. The caller holds the step's lock.
+func (n *Node) saveWhenDue(now time.Time) time.Time {
+	for id := range n.awaited {
+		n.history.HurryID(id)
+	}
+	if !n.readiness.get().waited {
+		n.history.Hurry(n.history.Len()) // the wait for peers judges them by what is saved
+	}
+	due := n.history.NextStage(now)
+	if due.IsZero() || due.After(now) {
+		return due
+	}
+	select {
+	case n.saverDue <- struct{}{}:
+	default:
+	}
+	return time.Time{}
+}
+
+// saver saves and shows what the peers have sent, whenever a step asks.
+func (n *Node) saver() {
+	for {
+		select {
+		case <-n.life.Done():
+			return
+		case <-n.saverDue:
+		}
+		n.saveMu.Lock()
+		err := n.commit(n.admitDeferred)
+		n.saveMu.Unlock()
+		if err != nil {
+			n.sleep(limit.FailureGap)
+		}
+	}
+}
+
+// admitDeferred admits the operations that must go straight to the log, such as grants.
+func (n *Node) admitDeferred(now time.Time) error {
+	if !n.history.Deferred() {
+		return nil
+	}
+	if n.saves.wroteLately() { // a revocation may call for a rehearsal, which copies the tables
+		n.aside(func() { n.projector.settle() })
+	}
+	n.history.Appending(func() { n.engine.Admit(now) })
+	n.storms.endStep()
+	n.inbox.hasten()
+	return nil
+}
+
+// stepWith saves what stage stages, or nothing if it fails. When stage runs, nothing is
+// staged and the tables show the whole log, so a write descends from just what it has seen.
+func (n *Node) stepWith(stage func(now time.Time) error) error {
+	return n.appendWith(func(now time.Time) (err error) {
+		n.aside(func() { err = n.projector.settle() })
+		if err != nil {
+			return err
+		}
+		return stage(now)
+	})
+}
+
+// appendWith is stepWith for a stage that does not use the tables.
+func (n *Node) appendWith(stage func(now time.Time) error) error {
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
+	if n.stuck {
+		// The peers know of what the last save lost, and it may be this device's own.
+		if err := n.commit(func(time.Time) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return n.commit(stage)
+}
+
+// commit saves what stage stages, with whatever else is due, and then shows it. The caller
+// holds saveMu. Stage runs under the step's lock, and the fsync and the fold outside it.
+func (n *Node) commit(stage func(now time.Time) error) error {
+	saved, err := n.stageAndSave(stage)
+	if len(saved.Batch.Ops) > 0 {
+		n.projector.show(saved)
+	}
+	return err
+}
+
+func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Saved, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.life.Err() != nil {
+		return saved, context.Cause(n.life)
+	}
+	err = stage(time.Now())
+	start := time.Now()
+	if err == nil {
+		err = n.history.Stage(start)
+	}
+	if err == nil {
+		n.load.savingSince = start
+		saved, err = n.replica.Commit(start)
+		n.load.noteSave(time.Now(), n.history.Full())
+		n.noteSave(saved.Batch, time.Since(start), err)
+	} else {
+		n.replica.Abort()
+	}
+
+	listed, wasFull := n.history.Len(), n.history.Full()
+	n.history.Settle()
+	n.stuck = n.history.Stuck()
+	if damage := n.history.Err(); damage != nil {
+		n.fail(damage)
+		return replica.Saved{}, err
+	}
+	n.members.update(n.replica.Ledger)
+	switch {
+	case n.history.Len() > listed || wasFull && err == nil:
+		n.inbox.hasten() // to send own writes, or to admit more
+	case len(saved.Batch.Ops) > 0 || n.stuck:
+		n.inbox.wake() // to acknowledge, or to try again
+	}
+	return saved, err
+}
+
+// saveCounts is what has been saved, for the gate and for metrics.
+type saveCounts struct {
+	since             time.Time // the node's start
+	commits, failures uint64
+	backlog           struct{ ops, bytes int } // all but the fresh operations
+	written           int                      // the fresh ones that are this device's
+	wrote             time.Time                // when the last of those was saved
+	current           bool                     // another's fresh operation, other than a merge, has been saved
+	time              time.Duration
+	failing           bool
+
+	rate       float64 // operations a second, over the last whole window
+	windowOps  int
+	windowFrom time.Time
+}
+
+func (s *saveCounts) wroteLately() bool { return time.Since(s.wrote) < limit.WritingLately }
+
+// noteSave logs only the first of a run of failures: a full disk makes many.
+func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
+	s, ops, now := &n.saves, len(batch.Ops), time.Now()
+	fresh := freshSpan(s.since, now)
+	for _, a := range batch.Ops {
+		switch {
+		case !fresh.holds(a.Op.Time):
+			s.backlog.ops++
+			s.backlog.bytes += len(a.Op.Rest())
+		case a.Op.Author == n.key:
+			s.written++
+			s.wrote = now
+		case a.Op.Body.Kind() != op.KindMerge: // a replica that is catching up may write merges
+			s.current = true
+		}
+	}
+	s.windowOps += ops
+	if window := now.Sub(s.windowFrom); window > 2*time.Second {
+		s.rate, s.windowOps, s.windowFrom = float64(s.windowOps)/window.Seconds(), 0, now
+	}
+	switch {
+	case err != nil:
+		if !s.failing {
+			n.logger.Error("cannot save; reads go on", "error", err)
+		}
+		s.failures++
+		s.failing = true
+	case ops > 0:
+		if s.failing {
+			n.logger.Info("saving again")
+		}
+		s.commits++
+		s.failing, s.time = false, s.time+took
+	}
+}
