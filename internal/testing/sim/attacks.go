@@ -8,9 +8,9 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
 	"tidewatch.example/tidewatch/internal/gossip/message"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
@@ -184,7 +184,8 @@ func (c *chaos) flood(thief *ledgertest.Author) {
 
 func (w *world) runActor(a *ledgertest.Author, actor liar.Actor) *node {
 	n := w.newNode(a)
-	n.honest, n.actor, n.open = false, actor, map[gossip.LinkID]*simnet.Link{}
+	n.honest, n.actor = false, actor
+	n.process = &process{open: map[engine.LinkID]*simnet.Link{}}
 	n.Start(n)
 	n.play()
 	return n

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
@@ -37,13 +38,15 @@ type chaos struct {
 	targets []op.Key // keys that may be revoked
 	revoked []op.ID
 	forgers []*node
+	absent  []*ledgertest.Author // members whose devices are not simulated
+	passing [][2]*node           // links that churn has made
 
 	faults   map[string]int
 	backups  map[*node]*disktest.FS
 	restores map[*node]int
 	healed   bool
 
-	heavyBytes int // of the heavy chains that have been written
+	heavyBytes int // of the heavy chains and backlogs that have been written
 }
 
 // Chaos runs a random network through writes, revocations, faults and liars,
@@ -53,7 +56,7 @@ func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 
 // A Variant makes Chaos take a path that it would seldom find.
 type Variant struct {
-	Cuts     bool // replicas reconcile as they would after days apart
+	Backlogs bool // there are 40,000 members, and replicas come by thousands of their operations
 	Phones   bool // every line is a phone's
 	Restores bool // one device is restored about once a second
 }
@@ -61,7 +64,8 @@ type Variant struct {
 // Chaos is the function of that name, in this variant.
 func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	w := newWorld(seed, simnet.Path{}, simnet.Line{})
-	w.alwaysCut = v.Cuts
+	w.costs = LaptopCosts
+	w.costs.Fsync = pick(w, []time.Duration{time.Millisecond, 5 * time.Millisecond, 60 * time.Millisecond})
 	w.Path = simnet.Path{
 		Delay: time.Millisecond + w.UpTo(80*time.Millisecond), Spread: w.UpTo(100 * time.Millisecond),
 		Loss: w.Rand.Float64() * 0.05, Cubic: w.Rand.IntN(3) == 0,
@@ -75,9 +79,7 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 		if r := recover(); r != nil {
 			w.failf("panic: %v\n%s", r, debug.Stack())
 		}
-		for _, n := range w.nodes {
-			n.stop(nil, 0)
-		}
+		w.close()
 		if err = w.err; err != nil {
 			err = fmt.Errorf("seed %d: %w", seed, err)
 		}
@@ -89,6 +91,12 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	w.Poisson(0.3, end, c.governs)
 	w.Poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
 	w.Poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
+	w.Poisson(pick(w, []float64{0.01, 0.5, 2}), end, c.churn)
+	if v.Backlogs {
+		for range 1 + w.Rand.IntN(2) {
+			w.After(w.UpTo(length), c.backlog)
+		}
+	}
 	if v.Restores {
 		c.restoreOften(end)
 	}
@@ -100,6 +108,10 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 func (c *chaos) populate() {
 	w := c.world
 	size := 2 + w.Rand.IntN(pick(w, []int{4, 4, 4, 12, 12, 12, 12, 40, 40, 300}))
+	if c.variant.Backlogs {
+		size = 2 + w.Rand.IntN(5)
+		c.absent = w.enrol("coordinator", 40_000)
+	}
 	core, leaves := w.enrol("coordinator", size), w.enrol("coordinator", w.Rand.IntN(3))
 	liars := w.enrol("coordinator", w.Rand.IntN(2+size/8))
 	c.spare = w.enrol("coordinator", 16)
@@ -107,6 +119,9 @@ func (c *chaos) populate() {
 		n := w.newNode(a)
 		if n.shows = i < 2; w.Rand.IntN(4) == 0 {
 			n.skew = w.UpTo(2*365*24*time.Hour) - 365*24*time.Hour
+		}
+		if w.Rand.IntN(4) == 0 {
+			n.Slowdown = 8
 		}
 		if i < size {
 			c.core = append(c.core, n)
@@ -158,27 +173,25 @@ func (c *chaos) rows() op.Rows {
 
 func (c *chaos) anyoneWrites() {
 	n := c.anyHonest()
-	if p := c.write(n, n.author.Signer, c.rows()); p != 0 {
-		c.outrun(n, p)
-	}
+	c.write(n, n.author.Signer, c.rows(), func(p oplog.Pos) { c.outrun(n, p) })
 }
 
 // governs has the founder revoke someone, or take a revocation back.
 func (c *chaos) governs() {
 	n, founder := c.core[0], c.founder.Signer
-	if !n.Up() || len(c.targets) == 0 {
+	if !n.Up() || n.isSaving() || len(c.targets) == 0 {
 		return
 	}
 	if len(c.revoked) > 0 && c.Rand.IntN(3) == 0 {
-		c.write(n, founder, op.Withdrawal{Revocation: pick(c.world, c.revoked)})
+		c.write(n, founder, op.Withdrawal{Revocation: pick(c.world, c.revoked)}, nil)
 		return
 	}
 	plan, _ := n.ledger.PlanRevocation(founder.Key(), pick(c.world, c.targets), ledger.Keep{None: c.Rand.IntN(2) == 0})
 	for _, body := range plan.Revocations {
-		if p := c.write(n, founder, body); p != 0 {
+		c.write(n, founder, body, func(p oplog.Pos) {
 			c.faults["revocation"]++
 			c.revoked = append(c.revoked, n.log.ID(p))
-		}
+		})
 	}
 }
 
@@ -195,7 +208,7 @@ func (c *chaos) healAndConverge() time.Duration {
 		w.Run(100 * time.Millisecond)
 	}
 	start, bound := w.Now(), c.bound()
-	for w.err == nil && !c.converged(c.core) {
+	for w.err == nil && (!c.converged(c.core) || slices.ContainsFunc(c.core, (*node).isSaving)) {
 		w.Run(100 * time.Millisecond)
 		if w.Now().Sub(start) > bound {
 			w.failf("no convergence in %v:%s", bound, c.describe())
@@ -203,6 +216,7 @@ func (c *chaos) healAndConverge() time.Duration {
 	}
 	if w.err == nil {
 		c.compareWithModel(c.core[0])
+		c.compareTables(c.core[0], c.core[1])
 		c.checkBlame()
 	}
 	return w.Now().Sub(start)
@@ -243,8 +257,8 @@ func (c *chaos) checkBlame() {
 
 func (c *chaos) describe() (s string) {
 	for _, n := range c.core[:min(len(c.core), 12)] {
-		s += fmt.Sprintf("\nreplica %d: %d operations, %d orphans;", n.index, n.log.Saved(), n.gossip.Orphans())
-		for _, p := range n.gossip.Peers() {
+		s += fmt.Sprintf("\nreplica %d: %d operations, %d orphans;", n.index, n.log.Saved(), n.engine.Orphans())
+		for _, p := range n.engine.Peers() {
 			if p.Behind > 0 || !p.CaughtUp {
 				s += fmt.Sprintf(" %d behind %d %s", p.Behind, nodeOf(n.open[p.Link].Peer()).index, p.Refusal)
 			}

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
@@ -13,15 +16,15 @@ func (c *chaos) fault() {
 	if !n.Up() || n.Paused() {
 		return
 	}
-	kind := pick(w, []string{"power loss", "kill", "death in a step", "pause", "partition", "one-way partition",
-		"cut", "failed write", "full disk", "old disk", "empty disk"})
+	kind := pick(w, []string{"power loss", "kill", "death in a save", "pause", "partition", "one-way partition",
+		"cut", "starved", "failed write", "full disk", "old disk", "empty disk"})
 	switch kind {
 	case "power loss":
 		c.restart(n, n.fs.Crash(w.Rand), true, simnet.DeadAfter)
 	case "kill":
 		c.restart(n, n.fs.Kill(), true, 0)
-	case "death in a step":
-		c.dieInStep(n)
+	case "death in a save":
+		c.dieInSave(n)
 	case "one-way partition":
 		// TCP loses nothing, so what cannot get through waits, and the other way flows.
 		stall := w.UpTo(simnet.DeadAfter)
@@ -31,6 +34,12 @@ func (c *chaos) fault() {
 	case "pause":
 		n.Pause()
 		w.After(w.UpTo(8*time.Second), n.Resume)
+	case "starved":
+		const starved = 300
+		if usual := n.Slowdown; usual < starved {
+			n.Slowdown = starved
+			w.After(w.UpTo(8*time.Second), func() { n.Slowdown = usual })
+		}
 	case "partition":
 		c.partition(2 + w.Rand.IntN(2))
 		w.After(w.UpTo(12*time.Second), func() { c.partition(1) })
@@ -57,9 +66,9 @@ func (c *chaos) fault() {
 	c.faults[kind]++
 }
 
-// dieInStep ends n at one of its next calls to the disk, such as between a write
-// and its fsync. The step runs on, but nobody sees what it does from then.
-func (c *chaos) dieInStep(n *node) {
+// dieInSave ends n at one of its next calls to the disk, such as between a write
+// and its fsync. The save runs on, but nobody sees what it does from then.
+func (c *chaos) dieInSave(n *node) {
 	fs, calls, killed := n.fs, 1+c.Rand.IntN(6), c.Rand.IntN(2) == 0
 	atSync := c.Rand.IntN(2) == 0
 	if atSync {
@@ -105,7 +114,7 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 func (c *chaos) restoreOften(end time.Time) {
 	n := pick(c.world, c.core[1:])
 	backup := n.fs.Crash(nil)
-	c.Poisson(8, end, func() { c.write(n, n.author.Signer, c.rows()) })
+	c.Poisson(8, end, func() { c.write(n, n.author.Signer, c.rows(), nil) })
 	c.Poisson(0.8, end, func() {
 		if !n.Up() || n.Paused() {
 			return
@@ -121,7 +130,7 @@ func (c *chaos) restoreOften(end time.Time) {
 		c.faults["restored again"]++
 		n.stop(disk, 0)
 		c.start(n, false)
-		c.write(n, n.author.Signer, c.rows())
+		c.write(n, n.author.Signer, c.rows(), nil)
 	})
 }
 
@@ -135,11 +144,48 @@ func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.D
 			c.faults["power loss at start"]++
 			c.restart(n, n.fs.Crash(c.Rand), true, simnet.DeadAfter)
 		default:
-			c.write(n, n.author.Signer, c.rows())
+			c.write(n, n.author.Signer, c.rows(), nil)
 		}
 	})
 }
 
 func (c *chaos) partition(sides int) {
 	c.Partition(func(*simnet.Host) int { return c.Rand.IntN(sides) })
+}
+
+// churn makes a link between two honest replicas, or ends one that it made.
+func (c *chaos) churn() {
+	c.faults["churn"]++
+	if len(c.passing) > 0 && c.Rand.IntN(2) == 0 {
+		c.Part(c.passing[0][0].Host, c.passing[0][1].Host)
+		c.passing = c.passing[1:]
+		return
+	}
+	a, b := c.anyHonest(), c.anyHonest()
+	if !slices.Contains(a.Peers(), b.Host) {
+		c.join(a, b)
+		c.passing = append(c.passing, [2]*node{a, b})
+	}
+}
+
+// backlog has one replica import thousands of operations by thousands of members, as if it
+// had been among them for a while. Each descends from some of those just before it.
+func (c *chaos) backlog() {
+	c.faults["backlog"]++
+	var authors []ledgertest.Author
+	for _, a := range c.absent[:2000] {
+		authors = append(authors, *a)
+	}
+	c.absent = c.absent[len(authors):]
+	ops := []op.Verified{c.base[len(c.base)-1]}
+	for range 3000 + c.Rand.IntN(9000) {
+		var parents []op.Verified
+		for range c.Rand.IntN(8) {
+			parents = append(parents, ops[len(ops)-1-c.Rand.IntN(min(len(ops), 50))])
+		}
+		v := authors[c.Rand.IntN(len(authors))].Next(c.rows(), parents...)
+		ops = append(ops, v)
+		c.heavyBytes += len(v.Op().Rest())
+	}
+	pick(c.world, c.core).importOps(ops)
 }

@@ -3,13 +3,16 @@ package sim
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 // A Load is a network for Latency to measure.
@@ -18,88 +21,219 @@ type Load struct {
 	// Writers is how many of the replicas write. The rest share a few keys, so
 	// that memory does not grow with the square of the network.
 	Writers int
+	Offline int     // further members, who never come
 	Liars   float64 // a share of the replicas
+	Phones  float64 // likewise, of those on a phone's line
+	Churn   float64 // replicas that restart in each second
 	Rate    float64 // writes a second, in all
+	Warmup  time.Duration
 	Length  time.Duration
 	// Cooldown is how long writing goes on, unmeasured, after Length. The last
 	// writes of all have no wide operation to cover them.
 	Cooldown time.Duration
-	Path     simnet.Path
-	Line     simnet.Line
+
+	// For the first TroubleLasts of Length, the rate is Surge times as high, if that is set,
+	// and a share Starved of the replicas have processors Slowdown times as slow.
+	// Delays to and from those are not counted.
+	TroubleLasts time.Duration
+	Surge        float64
+	Starved      float64
+	Slowdown     float64
+
+	Path  simnet.Path
+	Line  simnet.Line
+	Costs Costs
 }
 
-// Delays is what Latency found. A step takes the same time whatever it does,
-// so this is what the protocol allows on devices that keep up.
+// Delays is what Latency found.
 type Delays struct {
-	P50, P99, P999 time.Duration // from a write to its being saved elsewhere
-	Missing        int           // (write, replica) pairs that never came about
-	BytesPerOp     float64       // received by each replica, headers included
+	P50, P99, P999 time.Duration   // from a write's being due to its being shown elsewhere
+	P99BySecond    []time.Duration // by when the write was due
+	Missing        int             // (write, replica) pairs that never came about
+	BytesPerOp     float64         // received by each replica, headers included
+	StepsPerSecond float64
 	PulledShare    float64
 	DuplicateShare float64
 	ParentsPerOp   float64
+	ReplicaBytes   int // of memory, with the log, the ledger and the simulator's share
 }
 
-// Latency measures how long writes take to spread, with 8 to 30 peers each.
-func Latency(seed uint64, load Load) (Delays, error) {
-	w := newWorld(seed, load.Path, load.Line)
-	writers, honest := w.build(load)
-	const warmup = 5 * time.Second
-	w.Run(8 * time.Second)
+// A histogram counts delays, in milliseconds, out of those that there should be.
+type histogram struct {
+	counts []int32
+	total  int
+}
 
-	written := map[op.ID]time.Time{}
-	histogram, parents := make([]int, 60_000), 0
-	from, end := w.Now().Add(warmup), w.Now().Add(warmup+load.Length)
-	w.onSave = func(n *node, o *op.Op) {
-		at, ok := written[o.ID]
-		if ok && n.honest {
-			histogram[min(int(w.Now().Sub(at).Milliseconds()), len(histogram)-1)]++
-		} else if o.Author == n.author.Key() && !w.Now().Before(from) && !w.Now().After(end) {
-			written[o.ID], parents = w.Now(), parents+len(o.Parents)
+func (h *histogram) add(d time.Duration) {
+	ms := int(d.Milliseconds())
+	if ms >= len(h.counts) {
+		h.counts = append(h.counts, make([]int32, ms+1-len(h.counts))...)
+	}
+	h.counts[ms]++
+}
+
+func (h *histogram) quantile(q float64) time.Duration {
+	below := 0
+	for ms, count := range h.counts {
+		below += int(count)
+		if float64(below) >= q*float64(h.total) {
+			return time.Duration(ms) * time.Millisecond
 		}
 	}
-	w.Poisson(load.Rate, end.Add(load.Cooldown), func() {
-		n := pick(w, writers)
-		rows := ledgertest.Report(group, fmt.Sprintf("a shelter with a name of typical length %06d", w.Rand.IntN(1e6)), 1)
-		n.write(n.author.Signer, rows)
+	return math.MaxInt64
+}
+
+// A stopwatch times writes on their way to some replicas.
+type stopwatch struct {
+	w        *world
+	began    time.Time
+	readers  map[*node]bool
+	due      map[op.ID]time.Time
+	all      histogram
+	bySecond []histogram
+	arrived  int
+	parents  int
+}
+
+func newStopwatch(w *world, readers []*node) *stopwatch {
+	s := &stopwatch{w: w, began: w.Now(), readers: map[*node]bool{}, due: map[op.ID]time.Time{}}
+	for _, n := range readers {
+		s.readers[n] = true
+	}
+	w.onSave = func(n *node, o *op.Op) {
+		if due, ok := s.due[o.ID]; ok && s.readers[n] {
+			s.all.add(w.Now().Sub(due))
+			s.second(due).add(w.Now().Sub(due))
+			s.arrived++
+		}
+	}
+	return s
+}
+
+func (s *stopwatch) second(t time.Time) *histogram {
+	i := int(t.Sub(s.began) / time.Second)
+	for len(s.bySecond) <= i {
+		s.bySecond = append(s.bySecond, histogram{})
+	}
+	return &s.bySecond[i]
+}
+
+// write has n write, and times that if n is among the readers.
+func (s *stopwatch) write(n *node) {
+	due := s.w.Now()
+	n.write(n.author.Signer, s.w.report(), func(p oplog.Pos) {
+		if record, err := n.log.Read(p); n.must(err) && s.readers[n] {
+			s.due[n.log.ID(p)] = due
+			s.parents += len(record.Parents)
+			s.all.total += len(s.readers) - 1
+			s.second(due).total += len(s.readers) - 1
+		}
 	})
-	w.Run(warmup)
-	before := totals(honest)
+}
+
+func (w *world) report() op.Rows {
+	return ledgertest.Report(group, fmt.Sprintf("a shelter with a name of typical length %06d", w.Rand.IntN(1e6)), 1)
+}
+
+// Latency measures how long writes take to spread, with 12 to 30 peers each.
+func Latency(seed uint64, load Load) (Delays, error) {
+	const drain = 30 * time.Second
+	w, heap := newWorld(seed, load.Path, load.Line), heapBytes()
+	defer w.close()
+	writers, honest := w.build(load)
+	w.Run(4 * time.Second)
+	unmeasured := func() {
+		n := pick(w, writers)
+		n.write(n.author.Signer, w.report(), nil)
+	}
+	w.Poisson(load.Rate, w.Now().Add(load.Warmup), unmeasured)
+	w.Run(load.Warmup)
+
+	starved := honest[:int(load.Starved*float64(len(honest)))]
+	healthy := honest[len(starved):]
+	for _, n := range starved {
+		n.Slowdown = load.Slowdown
+		w.After(load.TroubleLasts, func() { n.Slowdown = 1 })
+	}
+	watch, before := newStopwatch(w, healthy), totals(healthy)
+	measured := func() { watch.write(pick(w, writers)) }
+	w.Poisson(load.Rate, w.Now().Add(load.Length), measured)
+	if load.Surge > 1 {
+		w.Poisson(load.Rate*(load.Surge-1), w.Now().Add(load.TroubleLasts), measured)
+	}
+	if load.Churn > 0 {
+		w.Poisson(load.Churn, w.Now().Add(load.Length), func() { w.bounce(pick(w, honest)) })
+	}
 	w.Run(load.Length)
-	after := totals(honest)
-	if w.Run(4 * time.Second); load.Cooldown == 0 {
-		after = totals(honest)
+	after := totals(healthy)
+	w.Poisson(load.Rate, w.Now().Add(load.Cooldown), unmeasured)
+	w.Run(time.Second)
+	for end := w.Now().Add(drain); watch.arrived < watch.all.total && w.Now().Before(end) && w.err == nil; {
+		w.Run(100 * time.Millisecond)
+	}
+	if load.Cooldown == 0 && load.Churn == 0 {
+		steps := after.steps
+		after = totals(healthy)
+		after.steps = steps
 	}
 
-	pairs := len(written) * (len(honest) - 1)
-	arrived := 0
-	for _, count := range histogram {
-		arrived += count
+	pairs := float64(watch.all.total)
+	d := Delays{
+		P50: watch.all.quantile(0.5), P99: watch.all.quantile(0.99), P999: watch.all.quantile(0.999),
+		Missing:        watch.all.total - watch.arrived,
+		BytesPerOp:     (after.bytes - before.bytes) / pairs,
+		StepsPerSecond: (after.steps - before.steps) / float64(len(healthy)) / load.Length.Seconds(),
+		PulledShare:    (after.pulled - before.pulled) / pairs,
+		DuplicateShare: (after.duplicates - before.duplicates) / pairs,
+		ParentsPerOp:   float64(watch.parents) / float64(len(watch.due)),
+		ReplicaBytes:   (heapBytes() - heap) / load.Replicas,
 	}
-	perPair := func(i int) float64 { return (after[i] - before[i]) / float64(pairs) }
-	return Delays{
-		P50: quantile(histogram, pairs, 0.5), P99: quantile(histogram, pairs, 0.99), P999: quantile(histogram, pairs, 0.999),
-		Missing: pairs - arrived, BytesPerOp: perPair(0), PulledShare: perPair(1), DuplicateShare: perPair(2),
-		ParentsPerOp: float64(parents) / float64(len(written)),
-	}, w.err
+	for i := range watch.bySecond {
+		d.P99BySecond = append(d.P99BySecond, watch.bySecond[i].quantile(0.99))
+	}
+	return d, w.err
+}
+
+// bounce kills a replica, and starts it again at once.
+func (w *world) bounce(n *node) {
+	n.stop(n.fs.Kill(), 0)
+	n.start()
+}
+
+func heapBytes() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc)
 }
 
 func (w *world) build(load Load) (writers, honest []*node) {
-	authors, shared := w.enrol("volunteer", load.Writers), w.enrol("observer", 64)
+	w.costs = load.Costs
+	authors, shared := w.enrol("volunteer", load.Writers), w.enrol("observer", min(load.Replicas-load.Writers, 64))
+	w.enrol("volunteer", load.Offline)
 	for i := range load.Replicas {
-		n := w.newNode(shared[i%len(shared)])
+		var n *node
 		if i < len(authors) {
-			n.author = authors[i]
+			n = w.newNode(authors[i])
+		} else {
+			n = w.newNode(shared[i%len(shared)])
 		}
-		if n.honest = w.Rand.Float64() >= load.Liars; !n.honest {
+		if w.Rand.Float64() < load.Phones {
+			n.Line = simnet.PhoneLine
+		}
+		n.honest = w.Rand.Float64() >= load.Liars
+		if !n.honest {
 			n.relay = liar.NewRelay(pick(w, liar.Kinds), w.Rand.Uint64())
 		} else if honest = append(honest, n); i < len(authors) {
 			writers = append(writers, n)
 		}
 		n.start(w.base...)
 	}
+	const mostPeers = 30
 	for _, n := range w.nodes {
-		for want, tries := min(8+w.Rand.IntN(9), len(w.nodes)-1), 0; len(n.Peers()) < want && tries < 1000; tries++ {
-			if other := pick(w, w.nodes); len(other.Peers()) < 30 {
+		want := min(peering.Least+w.Rand.IntN(5), len(w.nodes)-1)
+		for tries := 0; len(n.Peers()) < want && tries < 1000; tries++ {
+			if other := pick(w, w.nodes); len(other.Peers()) < mostPeers {
 				w.join(n, other)
 			}
 		}
@@ -107,21 +241,14 @@ func (w *world) build(load Load) (writers, honest []*node) {
 	return writers, slices.Clip(honest)
 }
 
-func totals(nodes []*node) (sums [3]float64) {
-	for _, n := range nodes {
-		sums[0] += float64(n.BytesIn)
-		sums[1] += n.metric("sync_pulled_total", "")
-		sums[2] += n.metric("sync_duplicates_total", "")
-	}
-	return sums
-}
+type sums struct{ bytes, steps, pulled, duplicates float64 }
 
-func quantile(histogram []int, total int, q float64) time.Duration {
-	below := 0
-	for ms, count := range histogram {
-		if below += count; float64(below) >= q*float64(total) {
-			return time.Duration(ms) * time.Millisecond
-		}
+func totals(nodes []*node) (s sums) {
+	for _, n := range nodes {
+		s.bytes += float64(n.BytesIn)
+		s.steps += float64(n.steps)
+		s.pulled += n.metric("sync_pulled_total", "")
+		s.duplicates += n.metric("sync_duplicates_total", "")
 	}
-	return math.MaxInt64
+	return s
 }

@@ -1,22 +1,38 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
-// A node is one device.
+// Costs is how long a device takes over its work. All but the fsync keep its one processor busy.
+type Costs struct {
+	Step   time.Duration // whatever it does
+	Verify time.Duration // for each operation that is checked, valid or not
+	Show   time.Duration // for each that is saved and folded
+	Fsync  time.Duration
+}
+
+// LaptopCosts are about what the product takes on one core of a laptop.
+var LaptopCosts = Costs{Step: 300 * time.Microsecond, Verify: 45 * time.Microsecond, Show: 35 * time.Microsecond, Fsync: 4 * time.Millisecond}
+
+// A node is one device. It takes steps and makes saves as package node does.
 type node struct {
 	*simnet.Host
 	w      *world
@@ -30,20 +46,45 @@ type node struct {
 	actor  liar.Actor  // if it runs none of the product, and has no disk
 	shows  bool        // it keeps tables too, which costs too much for all to
 
-	// These are nil while it is down.
-	log    *oplog.Log
-	ledger *ledger.Ledger
-	gossip *gossip.Engine
-	tables *tables.Tables
+	steps int
 
-	open    map[gossip.LinkID]*simnet.Link
-	failing bool // its disk has been made to fail since it started
-	dying   bool // it has ended within a step, and is about to be stopped
-	due     time.Time
+	*process // nil while it is down
 
-	// afterStep, if set, runs at the end of each step.
-	afterStep func(n *node, saved ledger.Batch, shown *tables.State)
+	// These run, if they are set, at the end of each step and of each save.
+	afterStep func(n *node)
+	afterSave func(n *node, saved ledger.Batch, shown *tables.State)
 }
+
+// A process is one run of a device's program.
+type process struct {
+	log     *oplog.Log
+	ledger  *ledger.Ledger
+	history *history.History
+	engine  *engine.Engine
+	tables  *tables.Tables
+
+	open  map[engine.LinkID]*simnet.Link
+	inbox []delivery
+	pace  pace.Pace
+	began time.Time // when the last step did
+	usual time.Time // the earliest time for the next, unless it is urgent
+	due   time.Time // when the next is, or zero
+
+	queue   []change // waiting for the next save
+	abandon func()   // ends the save in progress; nil if there is none
+	failed  time.Time
+
+	failing bool // its disk has been made to fail since it started
+	dying   bool // it has ended within a save, and is about to be stopped
+}
+
+type delivery struct {
+	link  engine.LinkID
+	frame []byte
+}
+
+// A change is a local write or an import. Saved, which may be nil, is called if it is saved.
+type change struct{ stage, saved func() }
 
 func (w *world) newNode(a *ledgertest.Author) *node {
 	n := &node{Host: w.NewHost(w.line), w: w, index: len(w.nodes), author: a, fs: disktest.New(), honest: true}
@@ -64,27 +105,33 @@ func (n *node) must(err error) bool {
 	return err == nil
 }
 
-// start opens the node's disk, and adds history to it.
-func (n *node) start(history ...op.Verified) {
-	w := n.w
-	var err error
+// start opens the node's disk, and adds operations to it.
+func (n *node) start(ops ...op.Verified) {
+	w, p := n.w, &process{open: map[engine.LinkID]*simnet.Link{}}
+	// Only the log's caches are smaller than in the product, so that many replicas fit in memory.
 	options := oplog.Options{Own: n.author.Key(), Inline: true, RecentBytes: 64 << 10, CachedEntries: 256, CheckpointOps: 2048}
-	if n.log, err = oplog.Open(n.fs, options); !n.must(err) {
+	var err error
+	if p.log, err = oplog.Open(n.fs, options); !n.must(err) {
 		return
 	}
-	if n.ledger, err = ledger.Open(n.log, w.genesis.Op().ID); !n.must(err) {
+	if p.ledger, err = ledger.Open(p.log, w.genesis.Op().ID); !n.must(err) {
 		return
 	}
 	if n.shows {
-		if n.tables, err = tables.Open(n.fs, n.log.Snapshot(), tables.Options{}); !n.must(err) {
+		if p.tables, err = tables.Open(n.fs, p.log.Snapshot(), tables.Options{}); !n.must(err) {
 			return
 		}
 	}
-	config := gossip.Config{Signer: n.author.Signer, Verify: w.verify, AlwaysCut: w.alwaysCut}
+	n.process = p
+	n.submit(ops)
+	saved, err := p.ledger.Commit(n.clock().UnixMilli())
+	n.must(err)
+	p.history = history.New(p.ledger, n.author.Key(), n.fs)
+	config := engine.Config{Key: n.author.Key(), Verify: n.verify}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
-	n.gossip, n.open, n.due = gossip.New(config, n.ledger), map[gossip.LinkID]*simnet.Link{}, time.Time{}
+	p.engine = engine.New(config, p.history)
 	n.Start(n)
-	n.step(func() { n.submit(history) })
+	n.show(saved)
 }
 
 func (n *node) submit(ops []op.Verified) {
@@ -94,116 +141,233 @@ func (n *node) submit(ops []op.Verified) {
 	}
 }
 
+func (n *node) verify(ops []*op.Op) []op.Verified {
+	n.Work(time.Duration(len(ops)) * n.w.costs.Verify)
+	return n.w.verify(ops)
+}
+
 // stop ends the node's process, and leaves it with the given disk. Its peers
 // find out within notice.
 func (n *node) stop(disk *disktest.FS, notice time.Duration) {
 	n.Stop(notice)
-	if n.tables != nil {
-		n.tables.Close()
+	if p := n.process; p != nil {
+		p.dying = true
+		if p.abandon != nil {
+			p.abandon()
+		}
+		if p.tables != nil {
+			p.tables.Close()
+		}
 	}
-	n.fs, n.log, n.ledger, n.gossip, n.tables, n.open = disk, nil, nil, nil, nil, nil
-	n.failing, n.dying = false, false
-}
-
-// A protocol is what listens to a node's links.
-type protocol interface {
-	Connect(now time.Time, id gossip.LinkID, peer op.Key)
-	Receive(now time.Time, id gossip.LinkID, frame []byte)
-	Disconnect(now time.Time, id gossip.LinkID)
-}
-
-func (n *node) protocol() protocol {
-	if n.actor != nil {
-		return n.actor
-	}
-	return n.gossip
+	n.fs, n.process = disk, nil
 }
 
 func (n *node) Connected(l *simnet.Link) {
-	n.open[gossip.LinkID(l.ID)] = l
-	n.protocol().Connect(n.clock(), gossip.LinkID(l.ID), nodeOf(l.Peer()).author.Key())
-	n.schedule()
+	id, peer := engine.LinkID(l.ID), nodeOf(l.Peer()).author.Key()
+	n.open[id] = l
+	if n.actor != nil {
+		n.actor.Connect(n.clock(), id, peer)
+		return
+	}
+	n.engine.Connect(n.clock(), id, engine.Peer{Key: peer, Dialled: true})
+	n.hasten()
 }
 
 func (n *node) Disconnected(l *simnet.Link) {
-	delete(n.open, gossip.LinkID(l.ID))
-	n.protocol().Disconnect(n.clock(), gossip.LinkID(l.ID))
-	n.schedule()
+	id := engine.LinkID(l.ID)
+	delete(n.open, id)
+	if n.actor != nil {
+		n.actor.Disconnect(n.clock(), id)
+		return
+	}
+	if n.relay != nil {
+		n.relay.Disconnect(id)
+	}
+	n.engine.Disconnect(n.clock(), id)
+	n.hasten()
 }
 
 func (n *node) Received(l *simnet.Link, frame []byte) {
-	n.protocol().Receive(n.clock(), gossip.LinkID(l.ID), frame)
-	n.schedule()
+	if n.actor != nil {
+		n.actor.Receive(n.clock(), engine.LinkID(l.ID), frame)
+		return
+	}
+	n.inbox = append(n.inbox, delivery{engine.LinkID(l.ID), frame})
+	if len(frame) > limit.InboxWakeBytes/4 {
+		n.hasten()
+	} else {
+		n.stepBy(n.usual)
+	}
 }
 
 func (n *node) Drained(*simnet.Link) {
 	if n.actor == nil {
-		n.stepBy(n.w.Now())
+		n.hasten()
 	}
 }
 
-func (n *node) schedule() {
-	if n.actor != nil {
-		return
-	}
-	if due := n.gossip.Deadline(); !due.IsZero() {
-		n.stepBy(due.Add(-n.skew))
-	}
-	if n.relay != nil && !n.relay.Deadline().IsZero() {
-		n.stepBy(n.relay.Deadline().Add(-n.skew))
-	}
-}
+func (n *node) hasten() { n.stepBy(n.began.Add(limit.LeastStep)) }
 
-// stepTime is what a step takes. Without it, a replica that asks to be stepped
-// at once could stop the clock.
-const stepTime = 2 * time.Millisecond
-
+// stepBy makes sure of a step by t, on the node's own clock.
 func (n *node) stepBy(t time.Time) {
-	if soonest := n.w.Now().Add(stepTime); t.Before(soonest) {
-		t = soonest
+	if now := n.clock(); t.Before(now) {
+		t = now
 	}
-	if !n.due.IsZero() && !t.Before(n.due) {
+	p := n.process
+	if !p.due.IsZero() && !t.Before(p.due) {
 		return
 	}
-	n.due = t
-	n.w.At(t, func() {
+	p.due = t
+	n.w.At(t.Add(-n.skew), func() {
 		n.Do(func() {
-			if n.due == t {
-				n.due = time.Time{}
-				n.step(nil)
+			if p == n.process && p.due == t && !p.dying {
+				n.step()
 			}
 		})
 	})
 }
 
-// step is one pass of the product's loop. It reports whether all was saved.
-func (n *node) step(stage func()) bool {
-	w, now := n.w, n.clock()
-	if stage != nil {
-		stage()
-	}
-	n.gossip.Admit(now)
-	saved, err := n.ledger.Commit(now.UnixMilli())
-	if n.dying {
-		return false
-	}
-	if err != nil {
-		if !n.failing {
-			n.must(err) // or one operation could stop every save
+// step takes in what has come and admits it. It sends when the processor has done that.
+func (n *node) step() {
+	now := n.clock()
+	n.steps++
+	length := n.pace.Step(now, n.history.Len())
+	n.began, n.usual, n.due = now, now.Add(length), now
+	for _, d := range n.inbox {
+		if n.open[d.link] != nil {
+			n.engine.Receive(now, d.link, d.frame)
 		}
-		n.gossip.Abort(now)
 	}
-	for _, a := range saved.Ops {
-		w.onSave(n, a.Op)
+	heard := len(n.inbox) > 0
+	clear(n.inbox)
+	n.inbox = n.inbox[:0]
+
+	before, more := n.Worked, true
+	n.Work(n.w.costs.Step)
+	for rounds := 0; more && rounds < 16 && (rounds == 0 || n.Worked-before < length); rounds++ {
+		more = n.engine.Admit(now)
 	}
-	out := n.gossip.Flush(now, n.queued)
+	n.Do(func() { n.endStep(heard, more) })
+}
+
+func (n *node) endStep(heard, more bool) {
+	if n.dying {
+		return
+	}
+	now := n.clock()
+	out := n.engine.Flush(now, n.queued)
+	for i := range out {
+		out[i].Frame = bytes.Clone(out[i].Frame)
+	}
 	if n.relay != nil {
 		out = n.relay.Filter(now, out)
 	}
 	n.transmit(out)
+	n.must(n.history.Err())
+	if n.afterStep != nil {
+		n.afterStep(n)
+	}
+
+	n.due = time.Time{}
+	deadlines := []time.Time{n.engine.Deadline(), n.history.NextStage(now)}
+	if stage := deadlines[1]; !stage.IsZero() && !stage.After(now) && now.Sub(n.failed) > limit.FailureGap {
+		n.save()
+	}
+	if n.relay != nil {
+		deadlines = append(deadlines, n.relay.Deadline())
+	}
+	if heard || len(n.inbox) > 0 {
+		deadlines = append(deadlines, now)
+	}
+	for _, t := range deadlines {
+		if t.After(n.usual) {
+			n.stepBy(t)
+		} else if !t.IsZero() {
+			n.stepBy(n.usual)
+		}
+	}
+	if more {
+		n.hasten()
+	}
+}
+
+func (n *node) isSaving() bool { return n.abandon != nil }
+
+// save starts a save, unless one is under way. It is a coroutine, which stops for the fsync.
+func (n *node) save() {
+	p := n.process
+	if p.abandon != nil || p.dying {
+		return
+	}
+	resume, abandon := iter.Pull(func(suspend func(struct{}) bool) {
+		n.commit(p, func(write func()) {
+			if suspend(struct{}{}) {
+				write()
+			}
+		})
+	})
+	p.abandon = abandon
+	var carryOn func()
+	carryOn = func() {
+		if p.dying {
+			return
+		}
+		if _, waits := resume(); waits {
+			n.w.After(n.w.UpTo(2*n.w.costs.Fsync), func() { n.Do(carryOn) })
+			return
+		}
+		if p.abandon = nil; len(p.queue) > 0 {
+			n.save()
+		}
+	}
+	carryOn()
+}
+
+func (n *node) commit(p *process, aside func(func())) {
+	var changes []change
+	stuck := p.history.Stuck()
+	if !stuck {
+		changes, p.queue = p.queue, nil
+	}
+	for _, c := range changes {
+		c.stage()
+	}
+	if len(changes) == 0 && p.history.Deferred() {
+		p.history.Appending(func() { p.engine.Admit(n.clock()) })
+		n.hasten()
+	}
+	n.must(p.history.Stage(n.clock()))
+	saved, err := p.ledger.CommitAside(n.clock().UnixMilli(), aside)
+	if p.dying {
+		return
+	}
+	listed, wasFull := p.history.Len(), p.history.Full()
+	p.history.Settle()
+	if err != nil {
+		if !p.failing {
+			n.must(err) // or one operation could stop every save
+		}
+		if p.failed = n.clock(); stuck {
+			p.queue = nil
+		}
+		n.stepBy(p.usual)
+		return
+	}
+	n.Work(time.Duration(len(saved.Ops)) * n.w.costs.Show)
+	for _, a := range saved.Ops {
+		n.w.onSave(n, a.Op)
+	}
 	n.show(saved)
-	n.schedule()
-	return err == nil
+	for _, c := range changes {
+		if c.saved != nil {
+			c.saved()
+		}
+	}
+	if p.history.Len() > listed || wasFull {
+		n.hasten()
+	} else if len(saved.Ops) > 0 {
+		n.stepBy(p.usual)
+	}
 }
 
 // play steps an actor until it gives up.
@@ -217,27 +381,28 @@ func (n *node) play() {
 	}
 }
 
-func (n *node) queued(id gossip.LinkID) int {
-	if p := n.open[id]; p != nil {
-		return p.Queued()
+func (n *node) queued(id engine.LinkID) int {
+	if l := n.open[id]; l != nil {
+		return l.Queued()
 	}
 	return 0
 }
 
-func (n *node) transmit(out []gossip.Output) {
-	w := n.w
+func (n *node) transmit(out []engine.Output) {
 	for _, o := range out {
-		switch p := n.open[o.Link]; {
-		case p == nil:
-		case o.Drop == nil:
-			p.Send(o.Frame)
-		default:
-			if errors.Is(o.Drop, gossip.ErrMisbehaved) && n.honest && nodeOf(p.Peer()).honest {
-				w.failf("replica %d blamed honest replica %d: %v", n.index, nodeOf(p.Peer()).index, o.Drop)
-			}
-			w.After(0, p.Close)
-			p.Break(0)
+		l := n.open[o.Link]
+		if l == nil {
+			continue
 		}
+		l.Send(o.Frame)
+		if o.Drop == nil {
+			continue
+		}
+		if peer := nodeOf(l.Peer()); errors.Is(o.Drop, engine.ErrMisbehaved) && n.honest && peer.honest {
+			n.w.failf("replica %d blamed honest replica %d: %v", n.index, peer.index, o.Drop)
+		}
+		l.Break(0)
+		n.w.After(0, l.Close)
 	}
 }
 
@@ -250,29 +415,52 @@ func (n *node) show(saved ledger.Batch) {
 		}
 		defer shown.Release()
 	}
-	if n.afterStep != nil {
-		n.afterStep(n, saved, shown)
+	if n.afterSave != nil {
+		n.afterSave(n, saved, shown)
 	}
 }
 
-// write makes a local write, and returns its position if it was saved.
-func (n *node) write(s *op.Signer, body op.Body) (p oplog.Pos) {
-	if !n.Up() || n.Paused() {
-		return 0
-	}
-	// A write is refused if the device lacks the database or has been revoked.
-	if !n.step(func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) }) {
-		return 0
-	}
-	return p
+// change has the node make a change in its next save, if it is up.
+func (n *node) change(c change) {
+	n.Do(func() {
+		n.queue = append(n.queue, c)
+		n.save()
+	})
+}
+
+// write makes a local write, and calls saved, which may be nil, once that is saved.
+func (n *node) write(s *op.Signer, body op.Body, saved func(oplog.Pos)) {
+	var p oplog.Pos
+	n.change(change{
+		// A write is refused if the device lacks the database or has been revoked.
+		stage: func() { p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body) },
+		saved: func() {
+			if p != 0 && saved != nil {
+				saved(p)
+			}
+		},
+	})
+}
+
+// importOps adds operations as from a file. It leaves out any whose parents the node lacks.
+func (n *node) importOps(ops []op.Verified) {
+	n.change(change{stage: func() {
+		n.must(n.history.StageAll())
+		for _, v := range ops {
+			if _, err := n.ledger.Submit(v); !errors.Is(err, ledger.ErrNotFound) {
+				n.must(err)
+			}
+		}
+	}})
 }
 
 // metric is one of the protocol's metrics, by name and label.
 func (n *node) metric(name, label string) float64 {
-	for _, m := range n.gossip.Metrics() {
+	for _, m := range n.engine.Metrics() {
 		if m.Name == name && m.Label == label {
 			return m.Value
 		}
 	}
+	n.w.failf("there is no metric %s %s", name, label)
 	return 0
 }

@@ -41,6 +41,7 @@ type verdicts struct {
 type record struct {
 	held    map[op.ID]bool
 	digest  digest
+	live    digest      // of those that are not cancelled
 	unacked []oplog.Pos // its own writes, for which acknowledgements are being checked
 }
 
@@ -83,9 +84,9 @@ func (a *auditor) onSave(n *node, o *op.Op) {
 	r.digest.add(o.ID)
 }
 
-func (a *auditor) afterStep(n *node, saved ledger.Batch, shown *tables.State) {
+func (a *auditor) afterSave(n *node, saved ledger.Batch, shown *tables.State) {
 	r := a.records[n]
-	if len(saved.Ops) > 0 {
+	if len(saved.Ops) > 0 || r.live == (digest{}) {
 		v := verdicts{authority: n.ledger.View().AuthorityHash}
 		for p := range n.ledger.Cancelled().All() {
 			v.cancelled.add(n.log.ID(p))
@@ -94,6 +95,7 @@ func (a *auditor) afterStep(n *node, saved ledger.Batch, shown *tables.State) {
 			a.w.failf("replica %d judges the same operations differently from another", n.index)
 		}
 		a.verdicts[r.digest] = v
+		r.live = digest{r.digest[0] - v.cancelled[0], r.digest[1] - v.cancelled[1]}
 	}
 	if shown != nil {
 		if first, ok := a.hashes[r.digest]; ok && first != shown.Hash() {
@@ -101,15 +103,15 @@ func (a *auditor) afterStep(n *node, saved ledger.Batch, shown *tables.State) {
 		}
 		a.hashes[r.digest] = shown.Hash()
 	}
-	a.checkAcks(n, r)
 }
 
 // checkAcks checks that every peer said to have saved a recent write has.
 // Whether it keeps it is checked when it next starts.
-func (a *auditor) checkAcks(n *node, r *record) {
+func (a *auditor) checkAcks(n *node) {
+	r := a.records[n]
 	for _, p := range r.unacked {
 		id := n.log.ID(p)
-		for _, key := range n.gossip.AckedBy(p) {
+		for _, key := range n.engine.AckedBy(n.history.IndexOf(p)) {
 			for _, pipe := range n.open {
 				if peer := a.records[nodeOf(pipe.Peer())]; peer != nil && !pipe.Broken() && nodeOf(pipe.Peer()).author.Key() == key && !peer.held[id] {
 					a.w.failf("replica %d is said to have saved %s, and has not", nodeOf(pipe.Peer()).index, id.Short())
@@ -120,27 +122,37 @@ func (a *auditor) checkAcks(n *node, r *record) {
 }
 
 // write has n write, and checks that the write descends from all that n showed.
-func (a *auditor) write(n *node, s *op.Signer, body op.Body) oplog.Pos {
-	if !n.Up() {
-		return 0
-	}
-	heads := n.log.Heads()
-	p := n.write(s, body)
-	if p == 0 {
-		return 0
-	}
-	r := a.records[n]
-	rec, err := n.log.Read(p)
-	if n.must(err) && !r.held[n.log.ID(p)] {
-		a.w.failf("replica %d does not show its own write", n.index)
-	}
-	for _, head := range heads {
-		if !slices.Contains(rec.Parents, head) && len(heads) < limit.Parents/2 {
-			a.w.failf("replica %d wrote without naming all that it had shown", n.index)
-		}
-	}
-	r.unacked = append(r.unacked[max(0, len(r.unacked)-3):], p)
-	return p
+// It calls saved, which may be nil, if the write is saved.
+func (a *auditor) write(n *node, s *op.Signer, body op.Body, saved func(oplog.Pos)) {
+	var p oplog.Pos
+	n.change(change{
+		stage: func() {
+			shown := n.log.Snapshot()
+			heads := n.log.Heads()
+			p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body)
+			if p == 0 || len(heads) >= limit.Parents/2 {
+				return
+			}
+			record, err := n.log.Read(p)
+			unnamed := func(head oplog.Pos) bool { return head <= shown.Len() && !slices.Contains(record.Parents, head) }
+			if n.must(err) && slices.ContainsFunc(heads, unnamed) {
+				a.w.failf("replica %d wrote without naming all that it had shown", n.index)
+			}
+		},
+		saved: func() {
+			if p == 0 {
+				return
+			}
+			r := a.records[n]
+			if !r.held[n.log.ID(p)] {
+				a.w.failf("replica %d does not show its own write", n.index)
+			}
+			r.unacked = append(r.unacked[max(0, len(r.unacked)-3):], p)
+			if saved != nil {
+				saved(p)
+			}
+		},
+	})
 }
 
 // start starts an honest replica. Unless its disk was replaced, it must still
@@ -148,17 +160,18 @@ func (a *auditor) write(n *node, s *op.Signer, body op.Body) oplog.Pos {
 func (a *auditor) start(n *node, sameDisk bool, history ...op.Verified) {
 	before := a.records[n]
 	delete(a.records, n)
-	n.afterStep = nil
+	n.afterSave, n.afterStep = nil, nil
 	if n.start(history...); !n.Up() {
 		return
 	}
 	r := &record{held: map[op.ID]bool{}}
-	a.records[n], n.afterStep = r, a.afterStep
+	a.records[n], n.afterSave, n.afterStep = r, a.afterSave, a.checkAcks
 	for p := oplog.Pos(1); p <= n.log.Saved(); p++ {
 		if o, err := n.log.Op(p); n.must(err) {
 			a.onSave(n, o)
 		}
 	}
+	n.show(ledger.Batch{})
 	if !sameDisk {
 		return
 	}
@@ -173,8 +186,27 @@ func (a *auditor) start(n *node, sameDisk bool, history ...op.Verified) {
 	}
 }
 
+// converged reports whether replicas show the same live operations, and have nothing more
+// to show. They may differ in cancelled operations that nothing descends from.
 func (a *auditor) converged(nodes []*node) bool {
-	return !slices.ContainsFunc(nodes, func(n *node) bool { return a.records[n].digest != a.records[nodes[0]].digest })
+	return !slices.ContainsFunc(nodes, func(n *node) bool {
+		return a.records[n].live != a.records[nodes[0]].live || n.history.Saved() < n.history.Len()
+	})
+}
+
+// compareTables checks that two replicas that have converged have one state hash.
+func (a *auditor) compareTables(x, y *node) {
+	hash := func(n *node) op.ID {
+		state, err := n.tables.Flush()
+		if !n.must(err) {
+			return op.ID{}
+		}
+		defer state.Release()
+		return state.Hash()
+	}
+	if hash(x) != hash(y) {
+		a.w.failf("replicas %d and %d have the same live operations, and different state hashes", x.index, y.index)
+	}
 }
 
 // compareWithModel checks a replica's verdicts against the model's.

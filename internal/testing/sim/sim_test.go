@@ -33,8 +33,8 @@ func TestChaos(t *testing.T) {
 	}
 }
 
-func TestChaosWithCuts(t *testing.T) { testVariant(t, Variant{Cuts: true}, "--cuts") }
-func TestChaosOnPhones(t *testing.T) { testVariant(t, Variant{Phones: true}, "--phones") }
+func TestChaosWithBacklogs(t *testing.T) { testVariant(t, Variant{Backlogs: true}, "--backlogs") }
+func TestChaosOnPhones(t *testing.T)     { testVariant(t, Variant{Phones: true}, "--phones") }
 
 func TestChaosWithRestores(t *testing.T) { testVariant(t, Variant{Restores: true}, "--restores") }
 

@@ -25,7 +25,7 @@ type world struct {
 	nodes []*node
 	err   error // the first broken promise
 
-	alwaysCut bool // see gossip.Config
+	costs Costs
 
 	genesis  op.Verified
 	founder  *ledgertest.Author
@@ -94,6 +94,13 @@ func (w *world) verify(ops []*op.Op) []op.Verified {
 		out[i] = v
 	}
 	return out
+}
+
+// close stops every device.
+func (w *world) close() {
+	for _, n := range w.nodes {
+		n.stop(nil, 0)
+	}
 }
 
 func pick[T any](w *world, from []T) T { return from[w.Rand.IntN(len(from))] }

@@ -31,8 +31,8 @@ func chaosCommand() *cobra.Command {
 	count := cmd.Flags().Uint64("seeds", 100, "how many seeds")
 	most := cmd.Flags().Int("failures", 10, "stop after this many")
 	var variant sim.Variant
-	cmd.Flags().BoolVar(&variant.Cuts, "cuts", false, "reconcile even small differences as if after days apart")
-	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's uplink, and megabytes to send over it")
+	cmd.Flags().BoolVar(&variant.Backlogs, "backlogs", false, "have 40,000 members, and backlogs of thousands of their operations")
+	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's line")
 	cmd.Flags().BoolVar(&variant.Restores, "restores", false, "restore one device from a backup again and again, while it writes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var (
@@ -79,16 +79,26 @@ func chaosCommand() *cobra.Command {
 
 func latencyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "latency", Short: "Measure how long writes take to spread over field links", Args: cobra.NoArgs}
-	load, flags := sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine}, cmd.Flags()
+	load, flags := sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: sim.LaptopCosts}, cmd.Flags()
 	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
 	liars := flags.Float64("liars", 5, "percent of replicas that lie")
 	flags.IntVar(&load.Replicas, "nodes", 1000, "replicas, liars included")
-	flags.IntVar(&load.Writers, "writers", 1000, "the most replicas that write, up to 4096")
+	flags.IntVar(&load.Writers, "writers", 1000, "the most replicas that write")
+	flags.IntVar(&load.Offline, "offline", 0, "further members, who never come")
+	phones := flags.Float64("phones", 0, "percent of replicas that are on a phone's line")
+	flags.BoolVar(&load.Path.Cubic, "cubic", false, "take every loss for congestion")
+	flags.Float64Var(&load.Churn, "churn", 0, "replicas that restart in each second")
+	flags.DurationVar(&load.Warmup, "warmup", 3*time.Second, "simulated time for which writing goes on beforehand")
+	flags.DurationVar(&load.TroubleLasts, "trouble", 0, "how long a surge or starving lasts")
+	flags.Float64Var(&load.Surge, "surge", 0, "how many times as high the rate is meanwhile")
+	starved := flags.Float64("starved", 0, "percent of replicas that are starved meanwhile")
+	flags.Float64Var(&load.Slowdown, "slowdown", 20, "how many times as slow their processors are")
 	flags.Float64Var(&load.Rate, "rate", 100, "writes a second, in all")
 	flags.DurationVar(&load.Cooldown, "cooldown", 0, "simulated time for which writing goes on afterwards")
 	flags.DurationVar(&load.Length, "length", 5*time.Second, "simulated time to measure")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		load.Liars, load.Writers = *liars/100, min(load.Writers, load.Replicas)
+		load.Phones, load.Starved = *phones/100, *starved/100
 		delays, err := sim.Latency(*seed, load)
 		fmt.Printf("%+v\n", delays)
 		return err
@@ -98,13 +108,12 @@ func latencyCommand() *cobra.Command {
 
 func collusionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "collusion", Short: "Measure what a forker and its colluders cost, over field links", Args: cobra.NoArgs}
-	plot, flags := sim.Plot{Load: sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine}}, cmd.Flags()
+	plot, flags := sim.Plot{Load: sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: sim.LaptopCosts}}, cmd.Flags()
 	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
 	style := flags.String("style", string(liar.Hidden), "how the colluders vouch: direct or hidden")
 	flags.IntVar(&plot.Replicas, "nodes", 100, "honest replicas")
 	flags.Float64Var(&plot.Rate, "rate", 100, "honest writes a second, in all")
 	flags.DurationVar(&plot.Length, "length", 30*time.Second, "simulated time for which the attack lasts")
-	flags.DurationVar(&plot.OpCost, "op-cost", 0, "simulated time that a replica takes for each operation that it verifies")
 	flags.IntVar(&plot.Branches, "branches", 50_000, "branches that the key signs")
 	flags.IntVar(&plot.Reach, "links", 30, "replicas that the key, and each colluder, is linked to")
 	flags.IntVar(&plot.Colluders, "colluders", 10, "keys that vouch for the branches")
