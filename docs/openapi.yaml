@@ -1049,6 +1049,8 @@ components:
         state_hash: {$ref: "#/components/schemas/Hex"}
         behind: {type: integer, format: int64, description: "About how many operations the peers have that it lacks."}
         seconds_left: {type: number}
+        lag_ms: {type: integer, format: int64, description: "How late it takes operations in, while it is not keeping up."}
+        limited_by: {type: string, enum: [processor, disk, link], description: "Why it is not keeping up. Absent if it is."}
         unacknowledged: {type: integer, format: int64, description: "This device's writes that no peer has saved."}
         last_sync_ms: {type: integer, nullable: true, format: int64, description: "When it was last synced."}
         addrs: {type: array, items: {type: string}}

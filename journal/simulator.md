@@ -7,6 +7,27 @@ processes reach such moments rarely, and never twice. So validation and the prot
     go run ./cmd/tidewatch-lab sim chaos --seeds 1000    # about a second of CPU a seed
     .ci/plant                                            # every planted bug below
 
+## The second version
+
+The first simulator was kinder than the field. Its links had no congestion window and no socket buffer, a step took 2 ms
+whatever it did, it had a few dozen members, and it never reached a large backlog. On slow uplinks it swapped its heaviest attack
+for a light one, or stopped the clock while that attack's bytes were sent. The sync package had a second network of its own.
+
+Now there is one network, `internal/testing/simnet` (293f067), with windows, buffers, shared lines and processors that
+can be busy. The heavy attack runs everywhere and the clock never stops. Where a line is a phone's, or CUBIC makes a lossy
+path narrow, the bound is 30 s and the time to send the heavy operations twice to each peer of the best-connected replica.
+
+**The second baseline: the route flood** (`go test ./internal/testing/sim -run RouteFlood -routes` at 9424a02). A phone has 20 peers. A liar,
+linked to just one of those, claims routes to 40,000 members who are offline. Over six minutes:
+
+| | no liar | liar |
+|---|---|---|
+| the phone sends | 6.7 MB | 33.7 MB |
+| the 21 replicas' memory grows by | 8 MB | 151 MB |
+| the phone's slowest write reaches everyone in | 0.4 s | 106 s |
+
+The protocol that replaced that one has no routes. The rest of this entry is of the first version.
+
 ## Design
 
 One goroutine pops events from a heap. A seed chooses 2 to 300 replicas, their links (up to 180 ms one way,

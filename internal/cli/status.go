@@ -46,6 +46,9 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	if s.Waiting+s.Orphans > 0 {
 		t.Add("not visible", fmt.Sprintf("%d saved, %d short of a parent", s.Waiting, s.Orphans))
 	}
+	if s.LimitedBy != "" {
+		t.Add("behind", fmt.Sprintf("by %.1f s; its %s is the limit", float64(s.LagMs)/1000, s.LimitedBy))
+	}
 	if s.Unacknowledged > 0 {
 		t.Add("only here", fmt.Sprintf("%s of this device's writes", terminal.Number(s.Unacknowledged)))
 	}

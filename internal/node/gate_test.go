@@ -144,3 +144,21 @@ func (h *host) mergeAt(t time.Time) *op.Op {
 	defer h.replica.Abort()
 	return must(h.replica.Log.Op(must(h.replica.Ledger.Write(h.replica.Signer, t.UnixMilli(), op.Merge{}))))
 }
+
+func TestTheOwnChainIsKnownOnceEveryAwaitedPeerHasSpoken(t *testing.T) {
+	start, a, b := time.Unix(1e9, 0), op.Key{1}, op.Key{2}
+	g := newGate(start, 5*time.Second, holding{ops: 1}, []op.Key{a, b})
+	want := func(want bool, peers ...engine.PeerStatus) {
+		t.Helper()
+		waiting := !g.review(start, peers, 0, holding{ops: 1}).IsZero()
+		if got := g.holdsOwnChain(start, peers, 0); got != want || !waiting {
+			t.Errorf("with %+v it is %v, and waiting is %v", peers, got, waiting)
+		}
+	}
+	started := engine.PeerStatus{Key: a, Started: true, Behind: 50_000}
+	want(false, started)
+	want(false, started, engine.PeerStatus{Key: b})
+	want(false, started, engine.PeerStatus{Key: b, Started: true, HasOwn: true})
+	want(false, started) // the one that has some may be back
+	want(true, started, engine.PeerStatus{Key: b, Started: true})
+}

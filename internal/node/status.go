@@ -169,6 +169,7 @@ func (n *Node) Metrics() []Metric {
 		metrics = append(metrics, Metric{Name: "limited", Label: string(b), Value: float64(oneIf(b == why)), Help: "1 while it is not keeping up, by reason."})
 	}
 	gauge("cancelled_ops", n.replica.Ledger.Cancelled().Len(), "Operations that have no effect.")
+	gauge("forked_chains", len(n.replica.Ledger.View().Forks()), "Keys whose operations do not form one chain.")
 	gauge("heads", len(n.replica.Log.Heads()), "Operations that have no child.")
 	gauge("peers", len(n.links), "Open links.")
 	gauge("inbox_bytes", n.inbox.queued(), "Received from peers, and waiting for a step.")

@@ -227,6 +227,10 @@ export interface Status {
   seconds_left: number;
   /** This device's writes that no peer has saved. */
   unacknowledged: number;
+  /** Why the replica is not keeping up. It is absent if it is. */
+  limited_by?: "processor" | "disk" | "link";
+  /** About how late it then takes operations in. */
+  lag_ms: number;
   /** When `synced` was last true, in Unix milliseconds. */
   last_sync_ms: number | null;
   addrs: string[];

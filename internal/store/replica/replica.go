@@ -4,7 +4,7 @@
 //
 // An operation goes through three stages:
 //
-//	stage    Group.Stage, Draft.Stage, StageAction, Importer.Stage, or gossip
+//	stage    Group.Stage, Draft.Stage, StageAction, Importer.Stage, or the history
 //	save     Commit: one fsync for all that is staged
 //	show     Show: the tables take it in, and a Snapshot shows it
 //

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+// line returns three hosts, of which the middle one alone is linked to the others.
+func line(t *testing.T) (first, middle, last *host) {
+	middle = foundHost(t)
+	first, last = middle.enrol(), middle.enrol()
+	first.wantNotes("a", last.note("a"))
+	return first, middle, last
+}
+
+// stallFsyncs makes every fsync of the host's log wait, until the result is called.
+func (h *host) stallFsyncs() (release func()) {
+	released := make(chan struct{})
+	h.fs.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Sync && c.Name == logFile {
+			<-released
+		}
+		return nil
+	})
+	release = sync.OnceFunc(func() { close(released) })
+	h.t.Cleanup(release)
+	return release
+}
+
+func TestAReplicaRelaysWhileItsDiskStalls(t *testing.T) {
+	first, middle, last := line(t)
+	release := middle.stallFsyncs()
+	last.wantNotes("ab", first.note("b"))
+	unsaved := first.note("c")
+	last.wantNotes("abc", unsaved)
+	middle.wantNotes("a")
+	middle.eventually("it says that its disk is the limit", func() bool {
+		s := must(middle.Status())
+		return s.LimitedBy == Disk && s.LagMs >= limit.BehindAfter.Milliseconds()
+	})
+	if acked := must(first.Op(first.ctx(), unsaved)).AckedBy; len(acked) > 0 {
+		t.Error("it acknowledged what it had not saved")
+	}
+
+	release()
+	middle.wantNotes("abc", unsaved)
+	first.eventually("the write is acknowledged", func() bool { return must(first.Status()).Unacknowledged == 0 })
+	middle.eventually("it keeps up again", func() bool { return must(middle.Status()).LimitedBy == "" })
+}
+
+func TestNoPeerHearsOfAWriteBeforeItIsSaved(t *testing.T) {
+	first, middle, last := line(t)
+	release := middle.stallFsyncs()
+	written := make(chan op.ID)
+	go func() { written <- middle.note("m") }()
+	middle.eventually("the write waits for the disk", func() bool { return must(middle.Status()).LimitedBy == Disk })
+	last.wantNotes("ab", first.note("b"))
+	release()
+	last.wantNotes("abm", <-written)
+}
+
+func TestAClientsSQLRunsOutsideTheStepsLock(t *testing.T) {
+	h := foundHost(t)
+	const slow = `INSERT INTO notes SELECT count(*), NULL FROM (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n WHERE i < 300000) SELECT i FROM n)`
+	var asides int
+	must(locked(h.Node, func() (any, error) {
+		h.replica.Aside = func(f func()) {
+			asides++
+			h.aside(f)
+		}
+		return nil, nil
+	}))
+	if _, err := h.Execute(h.ctx(), []sandbox.Statement{{SQL: slow}}, nil, ""); err != nil || asides < 2 {
+		t.Errorf("the lock was let go %d times, for the SQL and the fsync: %v", asides, err)
+	}
+}
+
+func TestAStaleWriteWaitsOnlyForTheDevicesOwnChain(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	a.wantNotes("a", b.note("a"))
+	backup := b.fs.Crash(nil)
+	a.wantNotes("ab", b.note("b"))
+	config := b.config
+	b.Close()
+	insert := []sandbox.Statement{{SQL: `INSERT INTO notes VALUES ('s', NULL)`}}
+
+	// The restored device cannot write until it has heard from its peer.
+	must(0, a.Pause())
+	b = startHost(t, backup, config)
+	if _, err := b.ExecuteStale(b.ctx(), insert, nil, ""); !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("before it has met its peer: %v", err)
+	}
+	must(0, a.Resume())
+	var written op.ID
+	b.eventually("the write is taken", func() bool {
+		result, err := b.ExecuteStale(b.ctx(), insert, nil, "")
+		if err == nil {
+			written = *result.Op
+		}
+		return err == nil
+	})
+	a.wantNotes("abs", written)
+	if forked := must(a.Status()).Forked; len(forked) > 0 {
+		t.Error("the write forked the device's chain")
+	}
+}
+
+func TestTheBottleneckIsWhereOperationsWait(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	var m loadMeter
+	save := func(fold, fsync time.Duration, full bool) {
+		m.savingSince = now.Add(fold)
+		now = now.Add(fold + fsync)
+		m.noteSave(now, full)
+	}
+	want := func(want Bottleneck) {
+		t.Helper()
+		if got := m.bottleneck(now); got != want {
+			t.Errorf("the bottleneck is %s, want %s", got, want)
+		}
+		save(signLife, 0, false)
+	}
+	want(Link)
+	m.noteStep(now, true)
+	want(Processor)
+	save(10*time.Millisecond, 300*time.Millisecond, true)
+	want(Disk)
+	save(300*time.Millisecond, 10*time.Millisecond, true)
+	want(Processor)
+	want(Link)
+}
