@@ -17,6 +17,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	admitted "tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/lab/check"
@@ -93,9 +94,9 @@ func (c Crowd) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	run := &crowdRun{Crowd: c, rig: rig, result: c.result("crowd")}
-	err = withLedger(dir, rig.Past.DB(), func(l *ledger.Ledger) error {
-		run.network = &liar.Crowd{Ledger: l}
-		if err := run.prepare(); err != nil {
+	err = withHistory(dir, rig.Past.DB(), op.Key{}, func(h *admitted.History) error {
+		run.network = liar.NewCrowd(h)
+		if err := run.prepare(h.Ledger()); err != nil {
 			return err
 		}
 		return run.play(ctx)
@@ -107,10 +108,10 @@ func (c Crowd) Run(ctx context.Context) (*Result, error) {
 	return run.result.Judge(run.problems), nil
 }
 
-func (c *crowdRun) prepare() error {
+func (c *crowdRun) prepare(l *ledger.Ledger) error {
 	seats := make([]int, c.Authors)
 	for seat := range seats {
-		pen, err := c.rig.pen(seat, c.network.Ledger)
+		pen, err := c.rig.pen(seat, l)
 		if err != nil {
 			return err
 		}
@@ -165,13 +166,9 @@ func (c *crowdRun) play(ctx context.Context) error {
 
 // surround gives each replica its peers, until ctx ends.
 func (c *crowdRun) surround(ctx context.Context, playing *sync.WaitGroup) {
-	var authors []op.Key
-	for _, pen := range c.pens[len(c.rig.Replicas):] {
-		authors = append(authors, pen.Key())
-	}
 	for i := range c.Peers * len(c.rig.Replicas) {
 		seat, replica := c.rig.Seat(c.Authors+i), c.rig.Replicas[i/c.Peers]
-		peer := c.network.Peer(seat.Signer, authors, i%c.Peers, c.Peers)
+		peer := c.network.Peer(seat.Signer, i < c.Peers)
 		config := transport.Config{Signer: seat.Signer, DB: seat.DB, Listen: []string{seat.Listen}, Peers: []string{replica.Addr()}}
 		playing.Go(func() {
 			if err := liar.Run(ctx, config, peer); err != nil {
@@ -223,7 +220,6 @@ func (c *crowdRun) write(ctx context.Context) error {
 	rng, w := c.rng(streamAttack), c.writer
 	lags := c.lags(rng)
 	chances := c.chances()
-	written := []liar.Parent{{ID: c.rig.Past.End.Head.ID, Depth: c.rig.Past.End.Head.Depth}}
 	for n, planned := range w.Plan {
 		if w.Replicas[planned.Origin] != nil {
 			continue
@@ -231,18 +227,19 @@ func (c *crowdRun) write(ctx context.Context) error {
 		if !cluster.Sleep(ctx, time.Until(w.Start.Add(planned.Due))) {
 			return context.Cause(ctx)
 		}
-		seen := written[:max(1, len(written)-lags[planned.Origin])]
-		var parents []liar.Parent
-		for back, chance := range chances[:min(len(chances), len(seen))] {
+		var parents []int
+		for back, chance := range chances {
 			if rng.Float64() < chance {
-				parents = append(parents, seen[len(seen)-1-back])
+				parents = append(parents, lags[planned.Origin]+back)
 			}
 		}
 		pen := &c.pens[planned.Origin]
 		pen.Time = time.Now().UnixMilli()
-		made := c.network.Write(pen, history.Rows(planned.Write), parents)
-		written = append(written, made)
-		w.Note(load.Answer{N: int64(n), Op: made.ID, Rows: int32(len(planned.Changes)), Tries: 1})
+		id, err := c.network.Write(pen, history.Rows(planned.Write), parents)
+		if err != nil {
+			return fmt.Errorf("the crowd's write %d: %w", n, err)
+		}
+		w.Note(load.Answer{N: int64(n), Op: id, Rows: int32(len(planned.Changes)), Tries: 1})
 	}
 	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {
 		return fmt.Errorf("the lab fell %v behind with its writes", late)
@@ -318,26 +315,29 @@ func (c *crowdRun) reportCosts(before, after []Costs) {
 	set("rss_anonymous_mb", func(_, b Costs) float64 { return megabytes(b.Anonymous) })
 }
 
-// reportShowing times each measured operation on the first replica, from when it
-// had been offered there by half of the peers to when it was readable.
+// reportShowing times each measured operation on the first replica, to when it was
+// readable: from when half of the peers had listed it, and from when it had also come.
 func (c *crowdRun) reportShowing() {
 	shown := map[load.Tag]time.Time{}
 	for _, a := range slices.Backward(c.watchers[0].Arrivals()) {
 		shown[a.Tag] = time.Unix(0, a.At)
 	}
-	var delays Histogram
+	var sinceListed, sinceCome Histogram
 	for _, offer := range c.network.Offers() {
 		at, arrived := shown[load.TagOf(offer.Op)]
 		switch {
-		case offer.At.Before(c.writer.Start.Add(c.Warmup)):
+		case offer.Listed.Before(c.writer.Start.Add(c.Warmup)):
 		case arrived:
-			delays.Add(at.Sub(offer.At))
+			sinceListed.Add(at.Sub(offer.Listed))
+			sinceCome.Add(min(at.Sub(offer.Listed), at.Sub(offer.Sent)))
 		default:
-			delays.Never()
+			sinceListed.Never()
+			sinceCome.Never()
 		}
 	}
-	c.result.Set("show_p50_ms", delays.Quantile(0.5))
-	c.result.Set("show_p99_ms", delays.Quantile(0.99))
+	c.result.Set("show_p50_ms", sinceCome.Quantile(0.5))
+	c.result.Set("show_p99_ms", sinceCome.Quantile(0.99))
+	c.result.Set("listed_to_shown_p99_ms", sinceListed.Quantile(0.99))
 }
 
 // verify holds the replicas' tables to the oracle.

@@ -24,7 +24,7 @@ type Equivocate struct {
 	Branches  int
 	Links     int
 	Colluders int
-	Style     string // direct, hidden or both
+	Style     string // direct, hidden, nested, or both of the first two
 }
 
 // Run runs it, once for each style of collusion.
@@ -32,8 +32,12 @@ func (e Equivocate) Run(ctx context.Context) (*Result, error) {
 	switch {
 	case e.Branches < 1 || e.Links < 1 || e.Colluders < 0:
 		return nil, errors.New("--branches and --links must be at least 1, and --colluders at least 0")
-	case e.Style != "direct" && e.Style != "hidden" && e.Style != "both", e.Style == "hidden" && e.Colluders < 2:
-		return nil, errors.New("--style must be direct, hidden or both, and hiding takes two colluders")
+	case e.Colluders >= history.Spares:
+		return nil, fmt.Errorf("--colluders must be below %d", history.Spares)
+	case !slices.Contains([]string{"direct", "hidden", "nested", "both"}, e.Style):
+		return nil, errors.New("--style must be direct, hidden, nested or both")
+	case e.Style == "hidden" && e.Colluders < 2:
+		return nil, errors.New("hiding takes two colluders")
 	case e.Style != "both":
 		return e.runStyle(ctx, e.Style)
 	case e.Colluders < 2:
@@ -52,8 +56,9 @@ func (e Equivocate) Run(ctx context.Context) (*Result, error) {
 
 type conspiracy struct {
 	Equivocate
-	seats  []cluster.Seat
-	actors []*liar.Forker // by seat; the forker first
+	keys   []op.Key       // the forker's first
+	seats  []cluster.Seat // of those that have links
+	actors []*liar.Dealer // for each of the seats
 
 	relayed [3][]int64 // each replica's bytes from honest peers: at the calm's start and end, and once converged
 	stored  int
@@ -62,7 +67,7 @@ type conspiracy struct {
 func (e Equivocate) runStyle(ctx context.Context, style string) (*Result, error) {
 	e.Style, e.Links = style, min(e.Links, e.Nodes)
 	p := &conspiracy{Equivocate: e}
-	f, err := e.field(1 + e.Colluders)
+	f, err := e.field(1+e.Colluders, "volunteer")
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +90,7 @@ func (p *conspiracy) prepare(_ context.Context, r *Run) error {
 		Sets: []flood.Set{{Column: 8, Value: "go to the other shelter"}},
 	}}})
 	for i, actor := range liar.Conspire(liar.Style(p.Style), pens[:1+p.Colluders], p.Branches, body, p.Links) {
+		p.keys = append(p.keys, seats[i].Signer.Key())
 		if actor != nil {
 			p.seats, p.actors = append(p.seats, seats[i]), append(p.actors, actor)
 		}
@@ -139,7 +145,7 @@ func (p *conspiracy) count(ctx context.Context, r *Run) (err error) {
 	stored := make([]int, len(r.Replicas))
 	err = cluster.Each(r.Replicas, 32, func(i int, replica *cluster.Replica) error {
 		answer, err := replica.Query(ctx, cluster.Statement{
-			SQL: "SELECT coalesce(max(branches), 0) FROM tidewatch_forks WHERE key = ?", Params: []any{p.seats[0].Signer.Key().String()},
+			SQL: "SELECT coalesce(max(branches), 0) FROM tidewatch_forks WHERE key = ?", Params: []any{p.keys[0].String()},
 		})
 		if err == nil {
 			stored[i], err = strconv.Atoi(fmt.Sprint(answer.Rows[0][0]))
@@ -158,7 +164,8 @@ func (p *conspiracy) report(summary *Summary) *Result {
 	if r.Set("colluders", p.Colluders); p.Colluders > 0 {
 		r.Set("style", p.Style)
 	}
-	r.Set("branches_sent", p.Branches-p.actors[0].Unsent())
+	r.Set("branches_sent", max(0, p.Branches-p.actors[0].Unsent()))
+	r.Set("ops_stored", float64(summary.records[0].allSaved().Ops-summary.records[0].Logged))
 	r.Set("branches_stored", float64(p.stored))
 	// What honest peers sent beyond what the same load cost while it was calm.
 	var mean, most float64

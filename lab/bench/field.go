@@ -31,6 +31,8 @@ type Field struct {
 	// Outsiders is how many seats there are after the nodes', for During to use.
 	// What their keys write must change no row that shows.
 	Outsiders int
+	// OutsiderRole is theirs, in the busiest group. If it is empty, they are coordinators of every group.
+	OutsiderRole string
 	// Before, if set, runs once the replicas are linked, before any write.
 	Before func(ctx context.Context, run *Run) error
 	// During, if set, runs beside the measured load, which waits for it.
@@ -78,6 +80,9 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 		return nil, nil, err
 	}
 	rig.discovery = f.Discovery
+	for i := 0; i < f.Outsiders && f.OutsiderRole != ""; i++ {
+		rig.keys[f.Nodes+i] = rig.Past.Spare(f.OutsiderRole, i)
+	}
 	rig.members, err = f.members(f.Common, rig.Past)
 	if err == nil && rig.link == nil && (f.Partition.Length() > 0 || f.Phones > 0) {
 		err = errors.New("--partition and --phones need the lab's own link: leave out --link none and --hosts")

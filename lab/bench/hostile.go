@@ -77,7 +77,7 @@ func (h Hostile) Run(ctx context.Context) (*Result, error) {
 	if h.Peers < 1 || len(s.attacks) < len(h.Only) {
 		return nil, errors.New("--peers must be at least 1, and --attacks must name attacks, such as fake-tips")
 	}
-	f, err := h.field(h.Peers + 1) // the last key signs the arsenal
+	f, err := h.field(h.Peers+1, "") // the last key signs the arsenal
 	if err != nil {
 		return nil, err
 	}
@@ -90,10 +90,14 @@ func (h Hostile) Run(ctx context.Context) (*Result, error) {
 }
 
 func (s *siege) prepare(_ context.Context, r *Run) (err error) {
-	if s.seats, s.pens, err = r.outsiders(); err == nil {
-		s.arsenal = liar.NewArsenal(s.pens[s.Peers], chainLength)
+	if s.seats, s.pens, err = r.outsiders(); err != nil {
+		return err
 	}
-	return err
+	s.arsenal = liar.NewArsenal(s.pens[s.Peers], chainLength)
+	for _, pen := range s.pens {
+		s.arsenal.Know(pen)
+	}
+	return nil
 }
 
 func (s *siege) attack(ctx context.Context, r *Run) error {

@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	admitted "tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/liar"
@@ -19,8 +20,8 @@ import (
 	"tidewatch.example/tidewatch/lab/load"
 )
 
-// withLedger runs f on the ledger in a folder that holds a history.
-func withLedger(dir string, db op.ID, f func(*ledger.Ledger) error) error {
+// withHistory runs f on the history in a replica's folder, as a device with that key.
+func withHistory(dir string, db op.ID, key op.Key, f func(*admitted.History) error) error {
 	folder, err := disk.Dir(dir)
 	if err != nil {
 		return err
@@ -30,10 +31,11 @@ func withLedger(dir string, db op.ID, f func(*ledger.Ledger) error) error {
 		return err
 	}
 	l, err := ledger.Open(log, db)
-	if err == nil {
-		err = f(l)
+	if err != nil {
+		return errors.Join(err, log.Close())
 	}
-	return errors.Join(err, log.Close())
+	h := admitted.New(l, key, folder)
+	return errors.Join(f(h), h.Close(), log.Close())
 }
 
 // pen signs as a seat, going on from where the history left its chain.
@@ -56,8 +58,8 @@ func (r *Run) act(ctx context.Context, seat cluster.Seat, actor liar.Actor) erro
 func (r *Run) lie(ctx context.Context, seat cluster.Seat) error {
 	honestBefore, _ := slices.BinarySearch(r.honest(r.Common), seat.Index)
 	kind := liar.Kinds[(r.Seed+uint64(seat.Index-honestBefore))%uint64(len(liar.Kinds))]
-	return withLedger(seat.Dir, seat.DB, func(l *ledger.Ledger) error {
-		return r.act(ctx, seat, liar.NewMember(seat.Signer, l, kind, r.Seed<<16+uint64(seat.Index)))
+	return withHistory(seat.Dir, seat.DB, seat.Signer.Key(), func(h *admitted.History) error {
+		return r.act(ctx, seat, liar.NewMember(seat.Signer.Key(), h, kind, r.Seed<<16+uint64(seat.Index)))
 	})
 }
 
@@ -67,10 +69,10 @@ func (r *Run) outsiders() (seats []cluster.Seat, pens []liar.Pen, err error) {
 	if err := r.Past.CopyTo(dir); err != nil {
 		return nil, nil, err
 	}
-	err = withLedger(dir, r.Past.DB(), func(l *ledger.Ledger) error {
+	err = withHistory(dir, r.Past.DB(), op.Key{}, func(h *admitted.History) error {
 		for i := range r.field.Outsiders {
 			seat := r.Seat(r.Nodes + i)
-			pen, err := liar.NewPen(seat.Signer, l)
+			pen, err := liar.NewPen(seat.Signer, h.Ledger())
 			if err != nil {
 				return err
 			}
@@ -91,12 +93,12 @@ type Attacked struct {
 
 const attackWarmup = 5 * time.Second
 
-func (a Attacked) field(outsiders int) (Field, error) {
+func (a Attacked) field(outsiders int, role string) (Field, error) {
 	if a.Rate*a.Calm.Seconds() < 1 || a.Rate*a.Attack.Seconds() < 1 {
 		return Field{}, errors.New("--rate, --calm and --seconds must leave writes to measure")
 	}
 	scenario := Scenario{Nodes: a.Nodes, Rate: a.Rate, Warmup: attackWarmup, Length: a.Calm + a.Attack, Settle: 40 * time.Second}
-	return Field{Common: a.Common, Scenario: scenario, Outsiders: outsiders}, nil
+	return Field{Common: a.Common, Scenario: scenario, Outsiders: outsiders, OutsiderRole: role}, nil
 }
 
 // await waits for the attack's start, and returns a context that ends with it.

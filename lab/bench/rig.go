@@ -81,7 +81,8 @@ type Rig struct {
 
 	// members has the keys of the first seats. Later ones have the history's devices.
 	members   []history.Member
-	discovery bool // replicas choose their own peers
+	keys      map[int]*op.Signer // by seat, in place of either
+	discovery bool               // replicas choose their own peers
 
 	link    *link.Link // nil without one
 	octet   byte       // without a link, keeps this run's addresses apart from other runs'
@@ -102,7 +103,7 @@ func NewRig(ctx context.Context, c Common, seats int) (*Rig, context.Context, er
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &Rig{Common: c, Past: past, octet: byte(10 + rand.IntN(240))}
+	r := &Rig{Common: c, Past: past, keys: map[int]*op.Signer{}, octet: byte(10 + rand.IntN(240))}
 	if profile, lossy := Links[c.Link]; lossy {
 		if r.link, err = link.Start(profile, seats); err != nil {
 			return nil, nil, err
@@ -129,6 +130,9 @@ func (r *Rig) Close() {
 
 // Signer is a seat's key.
 func (r *Rig) Signer(seat int) *op.Signer {
+	if key := r.keys[seat]; key != nil {
+		return key
+	}
 	if seat < len(r.members) {
 		return r.Past.Signer(r.members[seat])
 	}

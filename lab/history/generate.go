@@ -70,6 +70,7 @@ func generate(ctx context.Context, p Params, out sink) *History {
 	w.found()
 	w.enrolMembers()
 	w.enrolDevices()
+	w.enrolSpares()
 
 	traffic := flood.NewGenerator(rng, h.Pools)
 	traffic.Grow = true
@@ -127,6 +128,17 @@ func (w *weaver) enrolDevices() {
 		}
 		w.settle()
 		w.write(firstRegional+r, grants)
+	}
+}
+
+func (w *weaver) enrolSpares() {
+	for _, role := range []string{"coordinator", "volunteer", "observer"} {
+		var grants op.Grants
+		for i := range Spares {
+			grants = append(grants, op.Grant{Key: signer(w.Seed, role, i).Key(), Role: role, Scope: flood.GroupName(0)})
+		}
+		w.settle()
+		w.write(firstLead, grants)
 	}
 }
 

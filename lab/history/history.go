@@ -95,7 +95,7 @@ func Get(ctx context.Context, cache string, p Params) (*History, error) {
 }
 
 // format names the generator. Raise it when one seed gives another history.
-const format = 2
+const format = 3
 
 // fingerprint tells builds apart whose histories differ, so that they can share
 // one cache. It covers the format, the id of a genesis, and the names of the files

@@ -69,6 +69,16 @@ func (p Params) Members(rng *rand.Rand, count int) ([]Member, error) {
 // Signer is a member's key.
 func (h *History) Signer(m Member) *op.Signer { return signer(h.Seed, "author", m.Author) }
 
+// Spares is how many observers, volunteers and coordinators the busiest group has
+// besides its members, for a benchmark to steal. They have written nothing.
+const Spares = 16
+
+// Spare is one of those.
+func (h *History) Spare(role string, i int) *op.Signer { return signer(h.Seed, role, i) }
+
+// Lead is the key that enrolled the spares, and so may revoke them.
+func (h *History) Lead() *op.Signer { return signer(h.Seed, "author", firstLead) }
+
 // A Chain is where a member's writing stands at the history's end.
 type Chain struct {
 	Grant op.GrantRef

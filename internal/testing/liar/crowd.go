@@ -1,186 +1,192 @@
 package liar
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-// A Crowd passes for a large network. Its peers share one ledger, and lie only
-// about being apart, and about having neighbours.
+// A Crowd passes for a large network. Its peers run the product's sync engine, and lie
+// only about being apart: they share one history, to which thousands of keys write.
 type Crowd struct {
-	Ledger *ledger.Ledger
+	mu      sync.Mutex // guards all that follows, and every peer
+	history *history.History
+	saved   time.Time
+	written []Parent        // the history's last operation beforehand, and then each that Write made
+	indexes []history.Index // of the same
+	tips    map[op.Key]tip
 
-	mu sync.Mutex // guards the ledger, every peer and the offers
-
-	peers []*crowdPeer // of the first replica
-	// offers has every operation that was written here, in the ledger's order. The
-	// first offered of them have their time.
-	offers  []Offer
-	offered int
-
-	adding sync.Mutex
-	added  []op.Verified
-	taken  time.Time
+	peers  []*crowdPeer // whose sending is timed
+	offers []Offer      // for each operation that Write made
+	listed int          // how many of the offers half of those peers have listed
 }
 
-// An Offer is the moment at which half of the first replica's peers had sent word of an operation.
+// A tip is where the history has the two parents that every write of one key names.
+type tip struct{ prev, grant history.Index }
+
+// NewCrowd makes one that writes on h.
+func NewCrowd(h *history.History) *Crowd {
+	last := h.Entry(h.Len())
+	return &Crowd{history: h, tips: map[op.Key]tip{},
+		written: []Parent{{last.ID, last.Depth}}, indexes: []history.Index{h.Len()}}
+}
+
+// Write gives every peer the pen's next operation. It names the operations that were
+// written so many writes ago, where 0 is the last, as far as there are any. Only one
+// goroutine may call it.
+func (c *Crowd) Write(pen *Pen, body op.Body, ago []int) (op.ID, error) {
+	var parents []Parent
+	var indexes []history.Index
+	for _, back := range ago {
+		if i := len(c.written) - 1 - back; i >= 0 {
+			parents = append(parents, c.written[i])
+			indexes = append(indexes, c.indexes[i])
+		}
+	}
+	prev := pen.Prev
+	v := pen.next(body, parents)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t, known := c.tips[pen.Key()]
+	if !known {
+		t = tip{c.history.Find(prev), c.history.Find(pen.Grant.Op)}
+	}
+	for _, named := range []history.Index{t.prev, t.grant} {
+		if named != 0 && !slices.Contains(indexes, named) {
+			indexes = append(indexes, named)
+		}
+	}
+	var err error
+	c.history.Appending(func() { t.prev, err = c.history.Admit(time.Now(), v, indexes, history.Arrival{Pulled: true}) })
+	if err != nil {
+		return op.ID{}, err
+	}
+	c.tips[pen.Key()] = t
+	c.written = append(c.written, Parent{v.Op().ID, v.Op().Depth})
+	c.indexes = append(c.indexes, t.prev)
+	c.offers = append(c.offers, Offer{Op: v.Op().ID})
+	return v.Op().ID, nil
+}
+
+// An Offer says when the first replica could have shown an operation. A time is zero until then.
 type Offer struct {
-	Op op.ID
-	At time.Time
+	Op     op.ID
+	Listed time.Time // by half of its peers
+	Sent   time.Time // by the first of them to send the operation itself
 }
 
-// Offers lists those so far.
+// Offers has one for each operation that Write made.
 func (c *Crowd) Offers() []Offer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Clone(c.offers[:c.offered])
+	return slices.Clone(c.offers)
 }
 
-// noteOffers is called whenever a peer has sent all that it had to say.
-func (c *Crowd) noteOffers(now time.Time) {
-	var told []int
+// noteSent is called whenever a timed peer has sent all that it had to say.
+func (c *Crowd) noteSent(p *crowdPeer) {
+	now := time.Now()
+	for _, index := range p.served {
+		if i, ours := slices.BinarySearch(c.indexes[1:], index); ours && c.offers[i].Sent.IsZero() {
+			c.offers[i].Sent = now
+		}
+	}
+	p.listed = len(c.offers)
+	var listed []int
 	for _, p := range c.peers {
-		told = append(told, p.told)
+		listed = append(listed, p.listed)
 	}
-	slices.Sort(told)
-	for ; c.offered < told[len(told)/2]; c.offered++ {
-		c.offers[c.offered].At = now
+	slices.Sort(listed)
+	for ; c.listed < listed[len(listed)/2]; c.listed++ {
+		c.offers[c.listed].Listed = now
 	}
 }
 
-// Write gives every peer the pen's next operation, within a few milliseconds.
-func (c *Crowd) Write(pen *Pen, body op.Body, parents []Parent) Parent {
-	v := pen.next(body, parents)
-	c.adding.Lock()
-	defer c.adding.Unlock()
-	c.added = append(c.added, v)
-	return Parent{v.Op().ID, v.Op().Depth}
-}
-
-// take returns what has been written, but not so often that fsyncs hold the peers up.
-func (c *Crowd) take(now time.Time) (added []op.Verified) {
-	c.adding.Lock()
-	defer c.adding.Unlock()
-	if now.Sub(c.taken) > StepEvery/2 {
-		added, c.added, c.taken = c.added, nil, now
-	}
-	return added
-}
-
-// beyond is the link by which a peer hears of routes. Nothing is at its other end.
-const beyond = gossip.LinkID(math.MaxUint64)
-
+// A crowdPeer is an Actor, and the engine.History of its own engine.
 type crowdPeer struct {
-	crowd   *Crowd
-	engine  *gossip.Engine
-	rand    *rand.Rand
-	routes  []message.Route
-	delayed []gossip.Output
-	stalled time.Time
-	told    int // how many of the offers it has sent word of
+	*history.History
+	crowd  *Crowd
+	engine *engine.Engine
+	rand   *rand.Rand
+	timed  bool
+
+	held    []engine.Output // not sent yet
+	served  []history.Index // the operations whose records are among those
+	stalled time.Time       // until then, it sends nothing
+	listed  int             // how many of the offers it has listed
 }
 
-// Peer makes the ith of one replica's n peers. Of each author's operations, the
-// replica gets a copy from one of them, and passes a copy on to another.
-func (c *Crowd) Peer(s *op.Signer, authors []op.Key, i, n int) Actor {
+// Peer makes one of a replica's peers. Offers go by those that are timed.
+func (c *Crowd) Peer(s *op.Signer, timed bool) Actor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := &crowdPeer{crowd: c, engine: gossip.New(gossip.Config{Signer: s, Seed: s.Seed()}, c.Ledger), rand: rand.New(rand.NewChaCha8(s.Seed()))}
-	for a := range authors {
-		route := message.Route{Author: message.Author{Key: &authors[a]}, Hops: 3}
-		if a%n == i {
-			route.Hops = 2
-		} else if (a+1)%n == i {
-			route.Hops = 6
-		}
-		p.routes = append(p.routes, route)
-	}
-	p.engine.Connect(time.Now(), beyond, op.Key{1})
-	if len(c.peers) < n {
+	p := &crowdPeer{History: c.history, crowd: c, timed: timed, rand: rand.New(rand.NewChaCha8(s.Seed()))}
+	p.engine = engine.New(engine.Config{Key: s.Key(), Seed: s.Seed()}, p)
+	if timed {
 		c.peers = append(c.peers, p)
 	}
 	return p
 }
 
-func (p *crowdPeer) Connect(now time.Time, id gossip.LinkID, peer op.Key) {
+// Record is how the engine reads an operation that it is about to send.
+func (p *crowdPeer) Record(spare []history.Index, i history.Index) (history.Record, error) {
+	p.served = append(p.served, i)
+	return p.History.Record(spare, i)
+}
+
+func (p *crowdPeer) Connect(now time.Time, id engine.LinkID, peer engine.Peer) {
 	p.crowd.mu.Lock()
 	defer p.crowd.mu.Unlock()
 	p.engine.Connect(now, id, peer)
 }
 
-func (p *crowdPeer) Receive(now time.Time, id gossip.LinkID, frame []byte) {
+func (p *crowdPeer) Receive(now time.Time, id engine.LinkID, frame []byte) {
 	p.crowd.mu.Lock()
 	defer p.crowd.mu.Unlock()
 	p.engine.Receive(now, id, frame)
 }
 
-func (p *crowdPeer) Disconnect(now time.Time, id gossip.LinkID) {
+func (p *crowdPeer) Disconnect(now time.Time, id engine.LinkID) {
 	p.crowd.mu.Lock()
 	defer p.crowd.mu.Unlock()
 	p.engine.Disconnect(now, id)
 }
 
-func (p *crowdPeer) Step(now time.Time, queued func(gossip.LinkID) int) (out []gossip.Output, err error) {
+func (p *crowdPeer) Step(now time.Time, queued func(engine.LinkID) int) ([]engine.Output, error) {
+	// One frame in so many stands for one with a lost packet, which holds up all that follow it.
+	const (
+		lostOneIn  = 25
+		retransmit = 150 * time.Millisecond
+	)
 	c := p.crowd
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.engine.Admit(now)
-	for _, v := range c.take(now) {
-		if _, err := c.Ledger.Submit(v); err != nil {
+	p.Appending(func() { p.engine.Admit(now) })
+	if now.Sub(c.saved) >= saveEvery {
+		c.saved = now
+		if err := save(now, c.history); err != nil {
 			return nil, err
 		}
-		c.offers = append(c.offers, Offer{Op: v.Op().ID})
 	}
-	if _, err := c.Ledger.Commit(now.UnixMilli()); err != nil {
-		return nil, err
-	}
-	for _, o := range p.engine.Flush(now, func(id gossip.LinkID) int {
-		if id == beyond {
-			return 0
-		}
-		return queued(id)
-	}) {
-		if o.Link == beyond {
-			p.answer(now, o.Frame)
-			continue
-		}
-		// A lost packet holds up all that follows it.
-		if p.delayed = append(p.delayed, o); p.rand.IntN(25) == 0 {
-			p.stalled = now.Add(150 * time.Millisecond)
+	for _, o := range p.engine.Flush(now, queued) {
+		o.Frame = slices.Clone(o.Frame)
+		p.held = append(p.held, o)
+		if now.After(p.stalled) && p.rand.IntN(lostOneIn) == 0 {
+			p.stalled = now.Add(retransmit)
 		}
 	}
-	if now.After(p.stalled) {
-		out, p.delayed = p.delayed, nil
-		p.told = len(c.offers)
-		c.noteOffers(time.Now())
+	if !now.After(p.stalled) {
+		return nil, nil
 	}
+	if p.timed {
+		c.noteSent(p)
+	}
+	out := p.held
+	p.held, p.served = nil, p.served[:0]
 	return out, nil
-}
-
-// answer plays a neighbour that has routes and no operations.
-func (p *crowdPeer) answer(now time.Time, frame []byte) {
-	for len(frame) > 0 {
-		var m message.Message
-		var reply []byte
-		switch m, frame, _ = message.Next(frame); m.(type) {
-		case *message.Sync, *message.Locate, *message.Tips:
-			reply = message.Append(message.Append(nil, &message.Start{}), &message.Level{})
-		case *message.Subscribe:
-			for routes := range slices.Chunk(p.routes, 256) {
-				reply = message.Append(reply, &message.Routes{Routes: routes})
-			}
-			p.routes = nil
-		}
-		if reply != nil {
-			p.engine.Receive(now, beyond, reply)
-		}
-	}
 }

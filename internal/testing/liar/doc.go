@@ -1,8 +1,12 @@
-// Package liar holds dishonest peers, for the simulator and the lab. It is
-// never linked into the product.
+// Package liar holds dishonest peers, for the simulator and the lab. It is never
+// linked into the product.
 //
-// A Relay rewrites what an honest gossip.Engine sends, and a Member is the two
-// together. A Flooder tries to exhaust one replica. A Forker and its colluders
-// try to fill every replica with branches. None of these does any I/O: Run puts
-// an Actor on real sockets.
+// A Relay rewrites what an honest sync engine sends, so as to delay other people's
+// writes, and a Member is the two together. A Flooder tries to exhaust one replica.
+// A Dealer hands out operations that no honest device would make, such as the branches
+// of a forked key. A Crowd is honest, but passes for thousands of devices.
+//
+// Most attacks keep just inside the protocol's rules, because a peer that is banned at
+// once does little harm. None of these types does any I/O of its own: Run puts an Actor
+// on real sockets.
 package liar

@@ -3,145 +3,227 @@ package liar
 import (
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/gossip/message"
-	"tidewatch.example/tidewatch/internal/sync/sketch"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// backedUp is the unsent bytes at which a liar stops adding to a link's queue.
-const backedUp = 256 << 10
+const (
+	// backedUp is the unsent bytes at which a liar stops adding to a link's queue.
+	backedUp = 256 << 10
+	// frameBytes is the length at which a liar starts another frame.
+	frameBytes = 32 << 10
+	// anyRules is a rules number so high that no database is withheld for it.
+	anyRules = 1 << 20
+)
 
-// A feeder is the feeding half of one link, with no log behind it. It keeps to
-// the protocol, and announces and pushes whatever it is given, as fast as the
-// reader's credit allows.
+// A feeder is the sender's half of one link, with no history behind it. It keeps to the
+// protocol, and lists whatever it is given as fast as the reader's credit allows.
 type feeder struct {
 	store   Store
-	waiting []*op.Op // to be announced
-	backlog uint64   // what Start claims
+	waiting []item // to be listed
+	backlog uint64 // what it claims to have ready, beyond those
 
-	started bool
-	salt    sketch.Salt
-	told    []*op.Op // by entry; nil for one that is made up
-	limit   uint64
-	numbers map[op.Key]uint32
+	salt    wire.Salt
+	catalog [32]byte // the last that was sent
+	open    bool     // a list has been started, and not voided
+	level   bool     // that list has had its Level
+	stuck   bool     // it has left a pull unanswered, so it may answer no later one
 
-	frames [][]byte
+	first  uint64 // the number of the first entry of the list
+	listed []item // the entries from there on
+	done   uint64 // the reader needs none of the entries before this one
+	limit  uint64 // its credit ends before this one
+
+	decoder wire.Decoder
+	frames  [][]byte
 }
 
-// send adds m to the last frame, unless that is long already.
-func (f *feeder) send(m message.Message) {
-	if last := len(f.frames) - 1; last < 0 || len(f.frames[last]) > 32<<10 {
-		f.frames = append(f.frames, nil)
+// An item is an entry, and what stands behind it: an operation, a record that no
+// operation fits, or nothing.
+type item struct {
+	wire.Entry
+	op     *op.Op
+	record []byte
+}
+
+func newFeeder(store Store) *feeder {
+	f := &feeder{store: store}
+	f.send(&wire.Hello{Version: wire.Version, Rules: anyRules}, &wire.Follow{Scope: wire.Everything})
+	return f
+}
+
+// add puts operations at the end of the list.
+func (f *feeder) add(ops ...*op.Op) {
+	for _, o := range ops {
+		f.waiting = append(f.waiting, item{Entry: wire.Entry{Name: nameOf(o), Class: wire.ClassOf(len(o.Rest()))}, op: o})
 	}
-	f.frames[len(f.frames)-1] = message.Append(f.frames[len(f.frames)-1], m)
+}
+
+// send adds messages to the last frame, unless that is long already.
+func (f *feeder) send(messages ...wire.Message) {
+	for _, m := range messages {
+		if len(f.frames) == 0 || len(f.frames[len(f.frames)-1]) > frameBytes {
+			f.frames = append(f.frames, nil)
+		}
+		last := &f.frames[len(f.frames)-1]
+		*last = m.Append(*last)
+	}
 }
 
 // flush appends the frames that are waiting to out.
-func (f *feeder) flush(out []gossip.Output, id gossip.LinkID) []gossip.Output {
+func (f *feeder) flush(out []engine.Output, id engine.LinkID) []engine.Output {
 	for _, frame := range f.frames {
-		out = append(out, gossip.Output{Link: id, Frame: frame})
+		out = append(out, engine.Output{Link: id, Frame: frame})
 	}
 	f.frames = nil
 	return out
 }
 
-// messages decodes a frame from an honest peer.
-func messages(frame []byte) (all []message.Message) {
-	for len(frame) > 0 {
-		m, rest, err := message.Next(frame)
+// receive answers a frame from the reader. It also shows each message to also, if that is set.
+func (f *feeder) receive(frame []byte, also func(wire.Message)) {
+	for m, err := range f.decoder.Messages(frame) {
 		if err != nil {
-			break
+			return
 		}
-		all, frame = append(all, m), rest
+		if also != nil {
+			also(m)
+		}
+		f.handle(m)
 	}
-	return all
 }
 
-func (f *feeder) handle(m message.Message) {
+func (f *feeder) handle(m wire.Message) {
 	switch m := m.(type) {
-	case *message.Sync:
-		f.start(m.Salt)
-	case *message.Locate:
-		f.start(m.Salt)
-	case *message.Tips:
+	case *wire.Hello:
+		f.salt = m.Salt
+	case *wire.Ping:
+		f.send(&wire.Pong{Nonce: m.Nonce})
+	case *wire.Locate:
+		f.send(&wire.Landmarks{})
+	case *wire.Open:
+		f.start()
+	case *wire.Tips:
 		if m.Last {
-			f.start(m.Salt)
+			f.start()
 		}
-	case *message.Credit:
-		f.limit = max(f.limit, m.Limit)
-	case *message.Pull:
-		for _, r := range m.Ranges {
-			for n := r.From; n < r.From+r.Count; n++ {
-				f.push(n)
+	case *wire.Credit:
+		if m.Done >= f.first {
+			f.done = max(f.done, m.Done)
+			f.limit = max(f.limit, m.Done+m.Window)
+		}
+	case *wire.Pull:
+		for _, run := range m.Runs {
+			for n := range run.Count {
+				f.answer(run.First + n)
 			}
 		}
-	case *message.WantAncestors:
-		f.ancestors(m)
+	case *wire.PullFull:
+		f.answerInFull(m.Entry)
+	case *wire.Identify:
+		f.identify(m.Run)
+	case *wire.WantAncestors:
+		f.send(f.store.ancestors(m.IDs))
 	}
 }
 
-func (f *feeder) start(salt sketch.Salt) {
-	f.started, f.salt, f.limit = true, salt, max(f.limit, uint64(len(f.told))+limit.FirstWindow)
-	if f.send(&message.Start{Backlog: f.backlog}); f.backlog == 0 {
-		f.send(&message.Level{})
+// next is the number of the next entry.
+func (f *feeder) next() uint64 { return f.first + uint64(len(f.listed)) }
+
+// start opens a list, with the operations that the reader had not taken from the last.
+func (f *feeder) start() {
+	left := f.listed[min(f.done, f.next())-f.first:]
+	left = slices.DeleteFunc(slices.Clone(left), func(i item) bool { return i.op == nil })
+	f.waiting = append(left, f.waiting...)
+	f.first, f.listed = f.next(), nil
+	f.done = f.first
+	f.limit = max(f.limit, f.first+wire.FirstWindow)
+	f.open, f.level, f.stuck = true, false, false
+	f.send(&wire.Start{First: f.first, Scope: wire.Everything})
+}
+
+// again voids the list. The reader will ask for another, which comes with fresh credit.
+func (f *feeder) again() {
+	if f.open {
+		f.open = false
+		f.send(&wire.Again{})
 	}
 }
 
-// room is how many entries the next Have may hold.
+// room is how many more entries the reader's credit allows.
 func (f *feeder) room() int {
-	if !f.started {
+	if !f.open {
 		return 0
 	}
-	return min(int(f.limit)-len(f.told), limit.HaveEntries)
+	return int(f.limit - f.next())
 }
 
-func (f *feeder) name(k op.Key) message.Author {
-	if n := f.numbers[k]; n != 0 {
-		return message.Author{Number: n}
-	}
-	if f.numbers == nil {
-		f.numbers = map[op.Key]uint32{}
-	}
-	f.numbers[k] = uint32(len(f.numbers) + 1)
-	return message.Author{Key: &k}
-}
-
-// announce sends the next of the waiting operations.
+// announce lists the next of the waiting items.
 func (f *feeder) announce() {
-	ops := f.waiting[:min(len(f.waiting), f.room())]
-	if f.waiting = f.waiting[len(ops):]; len(ops) == 0 {
+	items := f.waiting[:min(len(f.waiting), f.room(), wire.MaxEntries)]
+	f.waiting = f.waiting[len(items):]
+	if len(items) > 0 {
+		m := wire.Entries{Backlog: f.backlog + uint64(len(f.waiting))}
+		for _, i := range items {
+			m.Entries = append(m.Entries, i.Entry)
+			if i.ID != nil {
+				m.Sum += f.salt.Hash(i.ID)
+			}
+		}
+		f.listed = append(f.listed, items...)
+		f.send(&m)
+	}
+	if f.open && !f.level && f.backlog == 0 && len(f.waiting) == 0 {
+		f.level = true
+		f.send(&wire.Level{})
+	}
+}
+
+// pulled is the item that a pull names, or nil if the pull must go unanswered.
+func (f *feeder) pulled(entry uint64) *item {
+	if !f.open || f.stuck || entry < f.first {
+		return nil
+	}
+	return &f.listed[entry-f.first]
+}
+
+func (f *feeder) answer(entry uint64) {
+	switch i := f.pulled(entry); {
+	case i == nil:
+	case i.op != nil:
+		if f.catalog != i.op.Catalog {
+			f.catalog = i.op.Catalog
+			f.send(&wire.Catalog{Hash: f.catalog})
+		}
+		f.send(&wire.Answer{Record: f.store.record(i.op)})
+	case i.record != nil:
+		f.send(&wire.Answer{Record: i.record})
+	default:
+		f.stuck = true
+	}
+}
+
+func (f *feeder) answerInFull(entry uint64) {
+	switch i := f.pulled(entry); {
+	case i == nil:
+	case i.op != nil:
+		f.send(&wire.Full{Op: i.op.Encode()})
+	default:
+		f.stuck = true
+	}
+}
+
+// identify stays silent about entries that have no id, since any answer would prove it a liar.
+func (f *feeder) identify(run wire.Run) {
+	if run.First < f.first {
 		return
 	}
-	var have message.Have
-	for _, o := range ops {
-		have.Entries = append(have.Entries, message.Entry{Name: message.Name{Author: f.name(o.Author), Seq: o.Seq}, ID: &o.ID})
-		have.Sum += f.salt.Hash((*[32]byte)(&o.ID))
-	}
-	f.send(&have)
-	for _, o := range ops {
-		f.told = append(f.told, o)
-		f.push(uint64(len(f.told) - 1))
-	}
-}
-
-func (f *feeder) push(entry uint64) {
-	if o := f.told[entry]; o != nil {
-		f.send(&message.Full{Entry: entry, Op: o.Encode()})
-	}
-}
-
-// ancestors answers with as much as is allowed, nearest first.
-func (f *feeder) ancestors(m *message.WantAncestors) {
-	var reply message.Ancestors
-	next, seen := slices.Clone(m.IDs), map[op.ID]bool{}
-	most := min(len(m.IDs)+m.Most, limit.BundledOps)
-	for size := 0; len(next) > 0 && len(reply.Ops) < most && size < limit.RescueBytes; next = next[1:] {
-		if o := f.store[next[0]]; o != nil && !seen[o.ID] {
-			seen[o.ID], size = true, size+o.Size()
-			reply.Ops, next = append(reply.Ops, o.Encode()), append(next, o.Parents...)
+	var m wire.IDs
+	for _, i := range f.listed[run.First-f.first:][:run.Count] {
+		if i.ID == nil {
+			return
 		}
+		m.IDs = append(m.IDs, *i.ID)
 	}
-	f.send(&reply)
+	f.send(&m)
 }

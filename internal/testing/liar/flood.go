@@ -9,26 +9,27 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/gossip/message"
-	"tidewatch.example/tidewatch/internal/sync/sketch"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// An Attack is a way to exhaust a replica. Most keep just inside the rules,
-// because a peer that is dropped at once does little harm.
+// An Attack is a way to exhaust a replica.
 type Attack int
 
 const (
 	FakeTips      Attack = iota // lists of tips that do not exist, without end
-	FakeEntries                 // a feed of operations that do not exist
+	FakeEntries                 // a vast backlog by keys that do not exist
 	ChainForwards               // a long chain whose first parent never comes
 	ChainBehind                 // the same behind a voucher, to be fetched backwards
 	BadSignatures               // good operations with a bad signature among them
 	Oversized                   // frames and lengths beyond the limits
-	ParseBombs                  // operations that take twenty times their size once parsed
-	ParentBombs                 // compact forms that name a thousand parents in 130 bytes
-	MessageBombs                // frames of a million one-byte messages
-	Sketches                    // sketches that never decode
+	ParseBombs                  // orphans of a megabyte, which take twenty times that once parsed
+	ParentBombs                 // records that name a thousand parents in 130 bytes
+	OldParents                  // records that name a thousand of the victim's oldest operations
+	MessageBombs                // frames of a million bytes of the shortest messages
+	Requests                    // requests for landmarks, lists and ancestors, without end
+	HeldEntries                 // lists back what the victim has long held
+	AnnounceEarly               // lists each author's next operation before it exists
 	NeverReads                  // asks for everything, and reads nothing
 	ReadsForEver                // asks for everything, and again
 
@@ -38,32 +39,37 @@ const (
 
 func (a Attack) String() string {
 	return [...]string{"fake-tips", "fake-entries", "chain-forwards", "chain-behind", "bad-signatures", "oversized",
-		"parse-bombs", "parent-bombs", "message-bombs", "sketches", "never-reads", "reads-for-ever"}[a]
+		"parse-bombs", "parent-bombs", "old-parents", "message-bombs", "requests", "held-entries", "announce-early",
+		"never-reads", "reads-for-ever"}[a]
 }
 
-// An Arsenal is what is too costly to make during an attack. Flooders share it.
+// An Arsenal is what is too costly to make during an attack. Flooders share it, and only read it.
 type Arsenal struct {
 	chain []*op.Op
-	bomb  []byte
+	bombs []*op.Op
 	store Store
 }
 
-// NewArsenal signs a chain of the given length, whose first parent does not exist.
+// NewArsenal signs a chain of the given length, and some large operations. Each begins
+// with a parent that does not exist.
 func NewArsenal(pen Pen, length int) *Arsenal {
+	const bombs, columns, rows = 4, 60, 7500
 	a := &Arsenal{store: Store{}}
-	nulls := make([]op.Set, 60)
+	nulls := make([]op.Set, columns)
 	for i := range nulls {
 		nulls[i].Column = i + 1
 	}
 	pen.Seq, pen.Prev = 1, op.ID{1}
-	rows := slices.Repeat(op.Rows{{Verb: op.Update, Key: []op.Value{op.Int(0)}, Sets: nulls}}, 8000)
-	a.bomb = pen.Next(rows).Encode()
+	a.bombs = Branches(pen, bombs, slices.Repeat(op.Rows{{Verb: op.Update, Key: []op.Value{op.Int(0)}, Sets: nulls}}, rows))
 	for range length {
 		a.chain = append(a.chain, pen.Next(op.Merge{}))
 	}
-	a.store.Add(a.chain...)
+	a.store.Add(slices.Concat(pen.Past, a.chain)...)
 	return a
 }
+
+// Know lets the flooders that share the arsenal name what a pen's operations will. Call it before any of them runs.
+func (a *Arsenal) Know(pen Pen) { a.store.Add(pen.Past...) }
 
 // A Flooder makes one Attack on one replica, and ends with ErrDropped.
 type Flooder struct {
@@ -72,25 +78,21 @@ type Flooder struct {
 	arsenal *Arsenal
 	rand    *rand.Rand
 
-	feeder
-	link    gossip.LinkID
+	*feeder
+	victim  reader
+	link    engine.LinkID
 	dropped bool
 	due     time.Time // for the next of what is paced
-
-	entries, pulled uint64 // of the victim's feed
-	levelled        bool
-	answers         uint64
 }
 
 // NewFlooder makes an attacker. The pen's key need not be a member's.
 func NewFlooder(attack Attack, pen *Pen, arsenal *Arsenal, seed uint64) *Flooder {
-	f := &Flooder{attack: attack, pen: pen, arsenal: arsenal, rand: rand.New(rand.NewPCG(seed, uint64(attack)))}
-	f.store = arsenal.store
+	f := &Flooder{attack: attack, pen: pen, arsenal: arsenal, feeder: newFeeder(arsenal.store), rand: rand.New(rand.NewPCG(seed, uint64(attack)))}
 	switch attack {
-	case FakeEntries, ParentBombs:
+	case FakeEntries, ParentBombs, OldParents, HeldEntries:
 		f.backlog = 1e6
 	case ChainForwards:
-		f.waiting = arsenal.chain
+		f.add(arsenal.chain...)
 	case ChainBehind:
 		f.vouchForChain()
 	}
@@ -100,103 +102,91 @@ func NewFlooder(attack Attack, pen *Pen, arsenal *Arsenal, seed uint64) *Flooder
 func (f *Flooder) vouchForChain() {
 	f.pen.Time++
 	fork := *f.pen // it is never admitted, so the pen's own chain does not move
-	f.waiting = append(f.waiting, fork.Next(op.Merge{}, Parents(f.arsenal.chain[len(f.arsenal.chain)-1])...))
+	f.add(fork.Next(op.Merge{}, Parents(f.arsenal.chain[len(f.arsenal.chain)-1])...))
 }
 
 // Connect begins the attack.
-func (f *Flooder) Connect(_ time.Time, id gossip.LinkID, _ op.Key) {
+func (f *Flooder) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
 	if f.link == 0 {
 		f.link = id
 	}
 }
 
 // Disconnect ends it.
-func (f *Flooder) Disconnect(time.Time, gossip.LinkID) { f.dropped = true }
+func (f *Flooder) Disconnect(time.Time, engine.LinkID) { f.dropped = true }
 
 // Deaf reports whether the flooder has stopped reading its link.
-func (f *Flooder) Deaf() bool { return f.attack == NeverReads && f.pulled > 0 }
+func (f *Flooder) Deaf() bool { return f.attack == NeverReads && f.victim.pulled > f.victim.answered }
 
-// Receive answers the victim as a feeder, and follows its feed.
-func (f *Flooder) Receive(_ time.Time, _ gossip.LinkID, frame []byte) {
-	for _, m := range messages(frame) {
-		switch m := m.(type) {
-		case *message.Start:
-			f.levelled, f.pulled, f.answers = false, f.entries, f.entries
-		case *message.Have:
-			f.entries += uint64(len(m.Entries))
-		case *message.Level:
-			f.levelled = true
-		case *message.Full:
-			f.answers++
-		case *message.WantAncestors:
-			if f.attack == ChainBehind && f.store[m.IDs[0]] == nil { // the bottom: lead it down again, with a new voucher
-				f.vouchForChain()
-			}
-			f.handle(m)
-		default:
-			f.handle(m)
+// Receive answers the victim as a sender, and follows its list.
+func (f *Flooder) Receive(_ time.Time, _ engine.LinkID, frame []byte) {
+	f.receive(frame, func(m wire.Message) {
+		f.victim.handle(m)
+		want, asks := m.(*wire.WantAncestors)
+		atBottom := asks && f.store[want.IDs[0]] == nil
+		if f.attack == ChainBehind && atBottom {
+			f.vouchForChain() // which leads the victim down again
 		}
-	}
+	})
 }
 
 // Step keeps the link's queue full.
-func (f *Flooder) Step(now time.Time, queued func(gossip.LinkID) int) ([]gossip.Output, error) {
+func (f *Flooder) Step(now time.Time, queued func(engine.LinkID) int) ([]engine.Output, error) {
 	if f.dropped {
 		return nil, ErrDropped
 	}
-	if f.link != 0 && queued(f.link) < backedUp {
+	if f.link == 0 {
+		return nil, nil
+	}
+	if queued(f.link) < backedUp {
 		f.strike(now)
+		f.announce()
 	}
 	return f.flush(nil, f.link), nil
 }
 
-// every reports whether it is time for the next of something done at a rate.
-func (f *Flooder) every(now time.Time, rate limit.Rate) bool {
+// every reports whether it is time for the next of something that is done so often.
+func (f *Flooder) every(now time.Time, pause time.Duration) bool {
 	if now.Before(f.due) {
 		return false
 	}
-	f.due = now.Add(time.Duration(float64(time.Second) / rate.PerSecond))
+	f.due = now.Add(pause)
 	return true
 }
 
 func (f *Flooder) strike(now time.Time) {
 	switch f.attack {
 	case FakeTips:
-		if first := f.due.IsZero(); f.every(now, limit.ListedParts) {
-			f.fakeTips(first)
-		}
+		f.send(&wire.Tips{Samples: f.samples(wire.MaxTips)})
 	case FakeEntries:
-		f.fakeEntries()
-	case ChainForwards:
-		f.announce()
-		for range 200 {
-			f.send(&message.Offer{Op: f.arsenal.chain[f.rand.IntN(len(f.arsenal.chain))].Encode()})
-		}
-	case ChainBehind:
-		f.announce()
+		f.invent(now, wire.MaxEntries, func() item { return f.stranger(nil) })
 	case BadSignatures:
 		f.badBatch()
 	case Oversized:
 		f.oversized()
 	case ParseBombs:
-		f.frames = append(f.frames, message.Append(nil, &message.Offer{Op: f.arsenal.bomb}))
-	case ParentBombs:
-		f.parentBombs()
-	case MessageBombs:
-		tiny := []message.Message{&message.Level{}, &message.Again{}, &message.Subscribe{}, &message.Refuse{}}
-		one := message.Append(nil, tiny[f.rand.IntN(len(tiny))])
-		f.frames = append(f.frames, bytes.Repeat(one, 1e6/len(one)))
-	case Sketches:
-		if f.every(now, limit.SyncsServed) {
-			f.noise()
+		if f.open && f.every(now, time.Second) {
+			f.add(f.arsenal.bombs...)
 		}
+	case ParentBombs:
+		f.invent(now, wire.MaxEntries, f.parentBomb)
+	case OldParents:
+		f.victim.follow(f.feeder)
+		f.invent(now, 16, f.oldParents)
+	case MessageBombs:
+		tiny := []wire.Message{&wire.Level{}, &wire.Again{}, &wire.Ping{}, &wire.Credit{}, &wire.Follow{}}
+		one := tiny[f.rand.IntN(len(tiny))].Append(nil)
+		f.frames = append(f.frames, bytes.Repeat(one, 1e6/len(one)))
+	case Requests:
+		f.request()
+	case HeldEntries:
+		f.victim.follow(f.feeder)
+		f.invent(now, wire.MaxEntries, func() item { return item{Entry: wire.Entry{Name: f.oldName()}} })
+	case AnnounceEarly:
+		f.announceEarly(now)
 	case NeverReads, ReadsForEver:
-		f.readAll()
+		f.victim.pullAll(f.feeder)
 	}
-}
-
-func (f *Flooder) item() sketch.Item {
-	return sketch.Item{Author: f.rand.Uint64(), ID: f.rand.Uint64(), Seq: 1 + f.rand.Uint32N(100)}
 }
 
 func (f *Flooder) id() (id op.ID) {
@@ -206,95 +196,117 @@ func (f *Flooder) id() (id op.ID) {
 	return id
 }
 
-func (f *Flooder) fakeTips(first bool) {
-	m := message.Tips{First: first, Items: make([]sketch.Item, limit.ListedTips)}
-	for i := range m.Items {
-		m.Items[i] = f.item()
+// oldName is one from the start of the victim's list, or a made-up one if it has not been let in.
+func (f *Flooder) oldName() wire.Name {
+	if old := f.victim.old; len(old) > 0 {
+		return old[f.rand.IntN(len(old))]
 	}
-	f.send(&m)
+	return wire.Name{Prefix: wire.Tag(f.rand.Uint64()).Prefix(wire.MinPrefix), Length: wire.MinPrefix, Seq: 1 + f.rand.Uint32N(100)}
 }
 
-func (f *Flooder) noise() {
-	m := message.Sync{Sketch: make(sketch.Sketch, limit.SketchSymbols)}
-	for i := range m.Sketch {
-		m.Sketch[i] = sketch.Symbol{Item: f.item(), Check: f.rand.Uint64(), Count: f.rand.Int64N(3)}
+func (f *Flooder) samples(count int) []wire.Sample {
+	samples := make([]wire.Sample, count)
+	for i := range samples {
+		samples[i] = wire.Sample{Name: f.oldName(), Check: f.rand.Uint32()}
 	}
-	f.send(&m)
+	return samples
 }
 
-// fakeEntries fills the reader's window, and then has it start the feed again
-// for a fresh one.
-func (f *Flooder) fakeEntries() {
-	var have message.Have
-	for range f.room() {
-		id := f.id()
-		have.Entries = append(have.Entries, message.Entry{Name: message.Name{Author: f.name(f.pen.Key()), Seq: 1 + f.rand.Uint32N(1e9)}, ID: &id})
-		f.told = append(f.told, nil)
+// invent lists so many more made-up items. Once the reader will take no more from this
+// list, it has it start another.
+func (f *Flooder) invent(now time.Time, count int, makeUp func() item) {
+	if (f.stuck || f.room() == 0) && f.every(now, 250*time.Millisecond) {
+		f.again()
 	}
-	if len(have.Entries) > 0 {
-		f.send(&have)
-	} else if f.started && f.attack == FakeEntries {
-		f.send(&message.Again{})
+	for len(f.waiting) < min(count, f.room()) {
+		f.waiting = append(f.waiting, makeUp())
 	}
 }
 
-// parentBombs answers for made-up entries, each with as many parents as may be.
-func (f *Flooder) parentBombs() {
-	if f.fakeEntries(); f.room() > 0 || !f.started {
-		return
+// stranger is the first operation of a key that does not exist. Its record, if it has
+// one, has a real operation's rest.
+func (f *Flooder) stranger(record *wire.Record) item {
+	author, id := op.Key(f.id()), f.id()
+	i := item{Entry: wire.Entry{Name: wire.Name{Prefix: wire.TagOf(author, ""), Length: wire.MaxPrefix, Seq: 1, ID: &id}}}
+	if record != nil {
+		record.Author, record.Rest = author, f.arsenal.chain[0].Rest()
+		i.Class, i.record = wire.ClassOf(len(record.Rest)), record.Append(nil, 1)
 	}
-	near := make([]uint32, limit.Parents)
+	return i
+}
+
+// parentBomb names as many of the entries before it as may be.
+func (f *Flooder) parentBomb() item {
+	near := make([]uint32, min(limit.Parents, len(f.listed)+len(f.waiting)))
 	for i := range near {
 		near[i] = uint32(i + 1)
 	}
-	for back := range limit.FirstWindow - limit.Parents {
-		f.send(&message.Compact{Entry: uint64(len(f.told) - 1 - back), Near: near, Rest: []byte{0}})
+	return f.stranger(&wire.Record{Near: near})
+}
+
+func (f *Flooder) oldParents() item {
+	far := make([]wire.Name, limit.Parents)
+	for i := range far {
+		far[i] = f.oldName()
+	}
+	return f.stranger(&wire.Record{Far: far})
+}
+
+func (f *Flooder) announceEarly(now time.Time) {
+	f.victim.follow(f.feeder)
+	for _, name := range f.victim.fresh {
+		next := wire.Name{Prefix: name.Prefix, Length: name.Length, Seq: name.Seq + 1}
+		if len(f.waiting) < f.room() {
+			f.waiting = append(f.waiting, item{Entry: wire.Entry{Name: next, Class: 1}})
+		}
+	}
+	f.victim.fresh = nil
+	if f.stuck && f.every(now, 2*time.Second) {
+		f.again() // it then owes nothing, and is asked again
+	}
+}
+
+// request makes one request of each kind that costs the victim a search, once the last was answered.
+func (f *Flooder) request() {
+	if f.victim.awaited > 0 {
+		return
+	}
+	ids := make([]op.ID, wire.MaxWanted)
+	for i := range ids {
+		ids[i] = f.id()
+	}
+	f.victim.awaited = 2
+	f.send(&wire.WantAncestors{IDs: ids})
+	if f.rand.IntN(2) == 0 {
+		f.send(&wire.Locate{Samples: f.samples(wire.MaxSamples)})
+	} else {
+		f.send(&wire.Tips{Last: true, Samples: f.samples(wire.MaxTips)})
 	}
 }
 
 // badBatch signs good operations, and spoils the signature of the last. The
 // pen does not move past that one, so the next batch is good again.
 func (f *Flooder) badBatch() {
-	if len(f.waiting) == 0 && f.room() > 0 {
-		for range 63 {
-			f.waiting = append(f.waiting, f.pen.Next(op.Merge{}))
-		}
-		fork := *f.pen
-		fork.Time += 1e6
-		encoded := fork.Next(op.Merge{}).Encode()
-		encoded[len(encoded)-10] ^= 1
-		if bad, err := op.Parse(encoded); err == nil {
-			f.waiting = append(f.waiting, bad)
-		}
+	const good = 63
+	if len(f.waiting) > 0 || !f.open || f.done < f.next() {
+		return
 	}
-	f.announce()
+	for range good {
+		f.add(f.pen.Next(op.Merge{}))
+	}
+	fork := *f.pen
+	fork.Time += 1e6
+	f.add(Spoiled(fork.Next(op.Merge{})))
 }
 
 func (f *Flooder) oversized() {
-	switch offer := message.Append(nil, &message.Offer{}); f.rand.IntN(3) {
+	tag := wire.Frame(&wire.Full{})[:1]
+	switch f.rand.IntN(3) {
 	case 0:
 		f.frames = append(f.frames, make([]byte, 2*limit.FrameBytes))
 	case 1:
-		f.frames = append(f.frames, binary.AppendUvarint(offer[:1], 1<<40))
+		f.frames = append(f.frames, binary.AppendUvarint(tag, 1<<40))
 	default:
-		f.frames = append(f.frames, message.Append(nil, &message.Offer{Op: make([]byte, limit.OpBytes+1)}))
-	}
-}
-
-// readAll claims to have nothing, and pulls every entry in its largest form.
-func (f *Flooder) readAll() {
-	if f.due.IsZero() || f.levelled && f.answers >= f.entries {
-		f.send(&message.Tips{First: true, Last: true})
-		f.due, f.levelled = f.due.Add(1), false
-	}
-	if f.pulled < f.entries {
-		count := min(f.entries-f.pulled, limit.LargestWindow)
-		f.send(&message.Pull{Full: true, Ranges: []message.Range{{From: f.pulled, Count: count}}})
-		f.send(&message.Credit{Head: min(f.answers, f.entries), Limit: min(f.answers, f.entries) + limit.LargestWindow})
-		f.pulled += count
-	} else if f.attack == NeverReads && f.pulled > 0 {
-		f.send(&message.Pull{Full: true, Ranges: []message.Range{{Count: 1}}})
-	} else if f.answers > 0 {
-		f.send(&message.Credit{Head: min(f.answers, f.entries), Limit: min(f.answers, f.entries) + limit.LargestWindow})
+		f.frames = append(f.frames, wire.Frame(&wire.Full{Op: make([]byte, limit.OpBytes+1)}))
 	}
 }

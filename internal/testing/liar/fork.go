@@ -6,88 +6,156 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
 )
 
-// Branches signs count operations that all follow the pen's last.
-func Branches(pen Pen, count int, body op.Body) []*op.Op {
+// safeBranches is the most branches of one key that neither suspend it, nor make an
+// operation that names them invalid.
+const safeBranches = 4
+
+// vouchEvery gives one voucher time to spread through honest replicas before the next.
+const vouchEvery = 500 * time.Millisecond
+
+// Branches signs count operations that all follow the pen's last, and name these parents.
+func Branches(pen Pen, count int, body op.Body, parents ...Parent) []*op.Op {
 	ops := make([]*op.Op, count)
 	for i := range ops {
 		fork := pen
 		fork.Time += int64(i)
-		ops[i] = fork.Next(body)
+		ops[i] = fork.Next(body, parents...)
 	}
 	return ops
 }
 
-// A Forker deals operations out to its links in turn, a different hand to each.
-// It plays a forked key, or a colluder who vouches for one.
-type Forker struct {
-	store Store
-	hands [][]*op.Op
-	every time.Duration // between hands
-
-	next  time.Time
-	dealt int
-	links []forkerLink
-}
-
-type forkerLink struct {
-	id gossip.LinkID
-	*feeder
-}
-
 // Equivocate gives an equal share of branches to each of so many links.
-func Equivocate(branches []*op.Op, links int) *Forker {
-	share := max(1, (len(branches)+links-1)/links)
-	return &Forker{hands: slices.Collect(slices.Chunk(branches, share))}
-}
-
-// VouchDirectly names branches as parents, as many at a time as a replica will
-// take from one key. Each voucher goes to another replica, whose allowance is
-// unspent, once the last has had time to get there through honest ones. The
-// branches must be in the store.
-func VouchDirectly(store Store, pen Pen, branches []*op.Op) *Forker {
-	f := &Forker{store: store, every: 500 * time.Millisecond}
-	for some := range slices.Chunk(branches, int(limit.VouchedBranches.Burst)) {
-		f.hands = append(f.hands, store.Add(pen.Next(op.Merge{}, Parents(some...)...)))
+func Equivocate(store Store, branches []*op.Op, links int) *Dealer {
+	d := NewDealer(store, 0)
+	for hand := range slices.Chunk(branches, max(1, (len(branches)+links-1)/links)) {
+		d.Deal(hand...)
 	}
-	return f
+	return d
 }
 
-// VouchHidden has one key name as many branches as it can, and another descend
-// from that. The second is all that a replica is offered, and looks like an
-// honest device that took the first one's word.
-func VouchHidden(store Store, inner, outer Pen, branches []*op.Op) *Forker {
-	f := &Forker{store: store, every: 500 * time.Millisecond}
-	for some := range slices.Chunk(branches, limit.Parents-2) {
-		hidden := store.Add(inner.Next(op.Merge{}, Parents(some...)...))
-		f.hands = append(f.hands, store.Add(outer.Next(op.Merge{}, Parents(hidden...)...)))
+// hauls splits branches into what a colluder tries to carry in with one operation each:
+// first the few that the rules allow, and then as many as an operation can name.
+func hauls(branches []*op.Op) [][]*op.Op {
+	const ownParents = 2 // prev and the grant
+	few := min(safeBranches, len(branches))
+	return slices.AppendSeq([][]*op.Op{branches[:few]}, slices.Chunk(branches[few:], limit.Parents-ownParents))
+}
+
+// VouchDirectly has a key that never forks name another's branches as parents. Each voucher
+// goes to another replica. The branches must be in the store.
+func VouchDirectly(store Store, pen Pen, branches []*op.Op) *Dealer {
+	store.Add(pen.Past...)
+	d := NewDealer(store, vouchEvery)
+	for _, haul := range hauls(branches) {
+		d.Deal(pen.Next(op.Merge{}, Parents(haul...)...))
 	}
-	return f
+	return d
 }
 
-// A Style is how colluders vouch.
+// VouchHidden has one key name the branches, and another descend from that. The second is
+// all that a replica is offered, and looks like an honest device that took the first one's
+// word. The first key begins by forking too, as far as the rules allow.
+func VouchHidden(store Store, inner, outer Pen, branches []*op.Op) *Dealer {
+	store.Add(slices.Concat(inner.Past, outer.Past)...)
+	d := NewDealer(store, vouchEvery)
+	lawful := min(safeBranches*safeBranches, len(branches))
+	var hidden []*op.Op
+	for few := range slices.Chunk(branches[:lawful], safeBranches) {
+		hidden = append(hidden, Branches(inner, 1, op.Merge{}, Parents(few...)...)...)
+	}
+	d.Deal(outer.Next(op.Merge{}, Parents(store.Add(hidden...)...)...))
+	if len(hidden) > 0 {
+		last := hidden[len(hidden)-1]
+		inner.Seq, inner.Prev, inner.Depth = last.Seq, last.ID, last.Depth
+	}
+	for _, haul := range hauls(branches[lawful:]) {
+		hidden := store.Add(inner.Next(op.Merge{}, Parents(haul...)...))
+		d.Deal(outer.Next(op.Merge{}, Parents(hidden...)...))
+	}
+	return d
+}
+
+// Nest gives each link a tree of its own, of about count operations over all links. The
+// last pen's branches each name a few of the one before, and so on down to the first, whose
+// branches are chains. No operation's parents show five branches of one key.
+func Nest(store Store, pens []Pen, count int, body op.Body, links int) *Dealer {
+	for _, pen := range pens {
+		store.Add(pen.Past...)
+	}
+	n := nest{pens: slices.Clone(pens), body: body}
+	d := NewDealer(store, 0)
+	for range links {
+		n.hand = nil
+		n.branches(len(pens)-1, max(1, count/links))
+		d.Deal(n.hand...)
+	}
+	return d
+}
+
+// A nest signs the trees of Nest.
+type nest struct {
+	pens []Pen
+	body op.Body
+	hand []*op.Op // in causal order
+}
+
+// branches signs a few branches of one pen, with about so many operations in and under
+// them, and returns their tips.
+func (n *nest) branches(level, ops int) (tips []Parent) {
+	// Where the tree cannot be full, it is wide at the bottom, so that every key forks.
+	count := safeBranches
+	if ops < safeBranches*(level+1)*safeBranches && level > 0 {
+		count = max(1, ops/(safeBranches*(level+1)))
+	}
+	for range count {
+		n.pens[level].Time += int64(max(1, ops)) // so that no two branches begin alike
+		pen := n.pens[level]
+		if level > 0 {
+			below := n.branches(level-1, ops/count-1)
+			n.hand = append(n.hand, pen.Next(op.Merge{}, below...))
+		} else {
+			for range max(1, ops/count) {
+				n.hand = append(n.hand, pen.Next(n.body))
+			}
+		}
+		tips = append(tips, Parent{pen.Prev, pen.Depth})
+	}
+	return tips
+}
+
+// A Style is how colluders carry a forked key's branches in.
 type Style string
 
 // The styles.
 const (
 	Direct Style = "direct" // see VouchDirectly
 	Hidden Style = "hidden" // see VouchHidden
+	Nested Style = "nested" // see Nest
 )
 
 // Conspire has the first pen sign so many branches, and the others vouch for them.
 // It returns an actor for each pen, or nil for one that only signs.
-func Conspire(style Style, pens []Pen, count int, body op.Body, links int) []*Forker {
-	store, actors := Store{}, make([]*Forker, len(pens))
-	branches := store.Add(Branches(pens[0], count, body)...)
-	actors[0] = Equivocate(branches, links)
+func Conspire(style Style, pens []Pen, count int, body op.Body, links int) []*Dealer {
+	store, actors := Store{}, make([]*Dealer, len(pens))
+	if style == Nested {
+		actors[len(pens)-1] = Nest(store, pens, count, body, links)
+		return actors
+	}
+	store.Add(pens[0].Past...)
+	branches := Branches(pens[0], count, body)
+	actors[0] = Equivocate(store, branches, links)
 	keys := 1
 	if style == Hidden {
 		keys = 2
 	}
-	for i, teams := 0, (len(pens)-1)/keys; i < teams; i++ {
-		first, share := 1+keys*i, branches[i*count/teams:(i+1)*count/teams]
+	teams := (len(pens) - 1) / keys
+	for i := range teams {
+		first := 1 + keys*i
+		// The forker deals from the front of each share, so the colluders take from the back.
+		share := slices.Clone(branches[i*count/teams : (i+1)*count/teams])
+		slices.Reverse(share)
 		if style == Hidden {
 			actors[first+1] = VouchHidden(store, pens[first], pens[first+1], share)
 		} else {
@@ -95,63 +163,4 @@ func Conspire(style Style, pens []Pen, count int, body op.Body, links int) []*Fo
 		}
 	}
 	return actors
-}
-
-// Connect adds a link, which is next in turn for a hand.
-func (f *Forker) Connect(_ time.Time, id gossip.LinkID, _ op.Key) {
-	f.links = append(f.links, forkerLink{id, &feeder{store: f.store}})
-}
-
-// Receive answers the reader on a link.
-func (f *Forker) Receive(_ time.Time, id gossip.LinkID, frame []byte) {
-	for _, l := range f.links {
-		if l.id == id {
-			for _, m := range messages(frame) {
-				l.handle(m)
-			}
-		}
-	}
-}
-
-// Disconnect takes back what the link had yet to announce.
-func (f *Forker) Disconnect(_ time.Time, id gossip.LinkID) {
-	f.links = slices.DeleteFunc(f.links, func(l forkerLink) bool {
-		if l.id == id && len(l.waiting) > 0 {
-			f.hands = append(f.hands, l.waiting)
-		}
-		return l.id == id
-	})
-}
-
-// Step deals what is due, and sends it.
-func (f *Forker) Step(now time.Time, queued func(gossip.LinkID) int) (out []gossip.Output, _ error) {
-	// Without a pause between hands, a link gets only one.
-	for len(f.hands) > 0 && len(f.links) > 0 && !now.Before(f.next) {
-		turn := f.dealt % len(f.links)
-		if f.every == 0 {
-			if turn = slices.IndexFunc(f.links, func(l forkerLink) bool { return len(l.told)+len(l.waiting) == 0 }); turn < 0 {
-				break
-			}
-		}
-		f.links[turn].waiting = append(f.links[turn].waiting, f.hands[0]...)
-		f.hands, f.dealt, f.next = f.hands[1:], f.dealt+1, now.Add(f.every)
-	}
-	for _, l := range f.links {
-		if queued(l.id) < backedUp {
-			l.announce()
-		}
-		out = l.flush(out, l.id)
-	}
-	return out, nil
-}
-
-// Unsent counts the operations that have yet to be announced.
-func (f *Forker) Unsent() (n int) {
-	for _, hand := range f.hands {
-		n += len(hand)
-	}
-	for _, l := range f.links {
-		n += len(l.waiting)
-	}
-	return n
 }

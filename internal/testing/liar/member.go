@@ -4,36 +4,57 @@ import (
 	"encoding/binary"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // A Member is a replica without tables, which reads honestly and sends through a Relay.
 type Member struct {
-	*gossip.Engine
-	ledger *ledger.Ledger
-	relay  *Relay
+	*engine.Engine
+	history *history.History
+	relay   *Relay
+	saved   time.Time
 }
 
-// NewMember makes a liar that keeps what it takes in on l.
-func NewMember(s *op.Signer, l *ledger.Ledger, kind Kind, seed uint64) *Member {
-	c := gossip.Config{Signer: s}
+// saveEvery is how often a liar saves. It keeps nothing for anyone, so it need not hurry.
+const saveEvery = 200 * time.Millisecond
+
+// NewMember makes a liar that keeps what it takes in on h.
+func NewMember(key op.Key, h *history.History, kind Kind, seed uint64) *Member {
+	c := engine.Config{Key: key}
 	binary.LittleEndian.PutUint64(c.Seed[:], seed)
-	return &Member{gossip.New(c, l), l, NewRelay(kind, seed)}
+	return &Member{Engine: engine.New(c, h), history: h, relay: NewRelay(kind, seed)}
 }
 
 // Disconnect forgets a link.
-func (m *Member) Disconnect(now time.Time, id gossip.LinkID) {
+func (m *Member) Disconnect(now time.Time, id engine.LinkID) {
 	m.Engine.Disconnect(now, id)
 	m.relay.Disconnect(id)
 }
 
-// Step admits and saves what has come, and returns the lies to send.
-func (m *Member) Step(now time.Time, queued func(gossip.LinkID) int) ([]gossip.Output, error) {
-	m.Admit(now)
-	if _, err := m.ledger.Commit(now.UnixMilli()); err != nil {
-		return nil, err
+// Step admits what has come, and returns the lies to send.
+func (m *Member) Step(now time.Time, queued func(engine.LinkID) int) ([]engine.Output, error) {
+	admit := func() {
+		for m.Admit(now) {
+		}
+	}
+	m.history.Appending(admit)
+	if now.Sub(m.saved) >= saveEvery {
+		m.saved = now
+		if err := save(now, m.history); err != nil {
+			return nil, err
+		}
 	}
 	return m.relay.Filter(now, m.Flush(now, queued)), nil
+}
+
+// save puts all that a history has admitted on its disk.
+func save(now time.Time, h *history.History) error {
+	if err := h.StageAll(); err != nil {
+		return err
+	}
+	_, err := h.Ledger().Commit(now.UnixMilli())
+	h.Settle()
+	return err
 }

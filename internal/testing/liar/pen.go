@@ -21,6 +21,10 @@ type Pen struct {
 
 	Depth   uint32   // the greater of Prev's and that of the operation that made Grant
 	Catalog [32]byte // of every operation that it signs; zero for that of the genesis alone
+
+	// Past has the operation that made Grant, and Prev if the key had written before it
+	// was stolen. A liar needs them in order to name them on a link.
+	Past []*op.Op
 }
 
 // A Parent is what a pen must know of an operation in order to name it.
@@ -51,6 +55,7 @@ func NewPen(s *op.Signer, l *ledger.Ledger) (Pen, error) {
 		if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == s.Key() }); i >= 0 {
 			pen.Grant = op.GrantRef{Op: o.ID, Index: uint32(i)}
 			pen.Depth, pen.Catalog = o.Depth, o.Catalog
+			pen.Past = []*op.Op{o}
 		}
 	}
 	return pen, nil
@@ -73,15 +78,4 @@ func (p *Pen) next(body op.Body, parents []Parent) op.Verified {
 	}
 	p.Seq, p.Prev, p.Depth = d.Seq, v.Op().ID, d.Depth
 	return v
-}
-
-// A Store is the operations that a liar can produce when asked for ancestors.
-type Store map[op.ID]*op.Op
-
-// Add keeps ops, and returns them.
-func (s Store) Add(ops ...*op.Op) []*op.Op {
-	for _, o := range ops {
-		s[o.ID] = o
-	}
-	return ops
 }

@@ -1,13 +1,14 @@
 package liar
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/gossip"
-	"tidewatch.example/tidewatch/internal/gossip/message"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // A Kind is a way for a member to take in everything and pass it on badly.
@@ -29,75 +30,102 @@ func (k Kind) String() string { return [...]string{"withhold", "late", "corrupt"
 type trick int
 
 const (
-	withholdAll  trick = iota // announces everything and sends nothing
-	withholdSome              // the same for so few that it may stay an upstream
-	blackHole                 // offers routes, and then announces nothing
-	lateFrames                // delays all that it says
-	lateOps                   // announces at once and delays the bytes
-	wrongParents              // spoils short names, which an honest peer's may do too
-	spoilQuietly              // damages compact forms, and holds back the full ones that would convict it
-	spoilOpenly               // damages both
-	wrongSums                 // makes the reader reconcile over and over
-	boastNext                 // announces each author's next operation, before anyone else can
-	boastSome                 // the same for a few
-	boastFar                  // announces some that will never exist
+	// mute lists everything and answers nothing. It hangs up every few seconds, so as
+	// to come back owing nothing, as do the other tricks that get stuck.
+	mute trick = iota
+	// silent lists nothing, so that the reader waits longer for half of its links.
+	silent
+	// trickle holds each answer for about as long as the reader will wait before it hedges.
+	trickle
+	// stall answers at once until it is trusted with many pulls, and then sits on them.
+	stall
+	// adapt finds the longest delay at which the reader still pulls from it.
+	adapt
+	// misname gives some records a wrong header. That spoils a batch of signatures, and
+	// earns no blame, since an honest peer's names can mislead too.
+	misname
+	// spoilQuietly damages some signatures, and holds back the full forms that would convict it.
+	spoilQuietly
+	// spoilOpenly damages the full forms too, and is banned.
+	spoilOpenly
+	// wrongSums makes the reader ask for ids, and never gives them.
+	wrongSums
+	// boastNext lists each author's next operation in place of its last, before anyone
+	// else can, so that it is asked first.
+	boastNext
+	// boastBacklog claims a vast backlog, so as to be chosen over honest links, and trickles.
+	boastBacklog
 )
 
 var tricks = [...][]trick{
-	Withhold: {withholdAll, withholdSome, blackHole},
-	Late:     {lateFrames, lateOps},
-	Corrupt:  {wrongParents, spoilQuietly, spoilOpenly, wrongSums},
-	Boast:    {boastNext, boastSome, boastFar},
+	Withhold: {mute, silent},
+	Late:     {trickle, stall, adapt},
+	Corrupt:  {misname, spoilQuietly, spoilOpenly, wrongSums},
+	Boast:    {boastNext, boastBacklog},
 }
 
-// A Relay turns an honest engine into a liar of one Kind, with a different
-// trick on each link. It claims to be one or two hops from every author, so that its
-// peers choose it as their upstream, and breaks no rule that would get it
-// dropped at once. Its caller should reconnect when it is dropped anyway.
+// A Relay turns an honest engine into a liar of one Kind, with a different trick on each
+// link. It never pushes, so that whatever it lists first is pulled from it. Its caller
+// should reconnect when a link closes.
 type Relay struct {
-	kind  Kind
-	rand  *rand.Rand
-	links map[gossip.LinkID]*victim
+	kind    Kind
+	rand    *rand.Rand
+	links   map[engine.LinkID]*victim
+	decoder wire.Decoder
 }
 
+// A victim is a Relay's state on one link.
 type victim struct {
-	trick   trick
-	claims  uint8 // its distance from every author: 1, or the more believable 2
-	delay   time.Duration
-	delayed []delayedFrame // in order of release
+	trick trick
+	delay time.Duration // for each answer
+	held  []heldFrame   // answers, in order of release
 
-	routing bool            // the reader accepts Routes
-	silent  bool            // it is no longer told of entries
-	seqs    []uint32        // by the author's number less 1: the engine's last seq
-	entries uint64          // announced so far
-	lacked  map[uint64]bool // entries that were boasts
+	// stuck is set once it has left a pull unanswered. It may then answer no later one on that list.
+	stuck       bool
+	stuckRounds int // how many rounds have ended so
+
+	// A round is a second, over which it counts the answers that the reader asked for.
+	roundEnds   time.Time
+	round       int
+	answers     int
+	mostAnswers int
 }
 
-type delayedFrame struct {
+type heldFrame struct {
 	due   time.Time
 	frame []byte
 }
 
+// stuckLimit is the rounds after which a liar that is stuck hangs up.
+const stuckLimit = 5
+
+var errHangUp = errors.New("hanging up, to come back with a clean slate")
+
 // NewRelay makes a liar whose every choice follows from seed.
 func NewRelay(kind Kind, seed uint64) *Relay {
-	return &Relay{kind: kind, rand: rand.New(rand.NewPCG(seed, uint64(kind))), links: map[gossip.LinkID]*victim{}}
+	return &Relay{kind: kind, rand: rand.New(rand.NewPCG(seed, uint64(kind))), links: map[engine.LinkID]*victim{}}
 }
 
 // Filter takes what the engine's Flush returned, and returns what to send
 // instead. Call it at Deadline too, with nothing, to release delayed frames.
-func (r *Relay) Filter(now time.Time, out []gossip.Output) []gossip.Output {
-	var sent []gossip.Output
+func (r *Relay) Filter(now time.Time, out []engine.Output) []engine.Output {
+	var sent []engine.Output
 	for _, o := range out {
+		v := r.victim(o.Link)
+		o.Frame = r.rewrite(now, v, o.Frame)
+		if o.Drop == nil && v.stuckRounds > stuckLimit {
+			o.Drop = errHangUp
+		}
 		if o.Drop != nil {
 			r.Disconnect(o.Link)
-		} else if o.Frame = r.rewrite(now, r.victim(o.Link), o.Frame); len(o.Frame) == 0 {
-			continue
 		}
-		sent = append(sent, o)
+		if o.Drop != nil || len(o.Frame) > 0 {
+			sent = append(sent, o)
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.links)) {
-		for v := r.links[id]; len(v.delayed) > 0 && !v.delayed[0].due.After(now); v.delayed = v.delayed[1:] {
-			sent = append(sent, gossip.Output{Link: id, Frame: v.delayed[0].frame})
+		for v := r.links[id]; len(v.held) > 0 && !v.held[0].due.After(now); v.held = v.held[1:] {
+			sent = append(sent, engine.Output{Link: id, Frame: v.held[0].frame})
 		}
 	}
 	return sent
@@ -106,178 +134,170 @@ func (r *Relay) Filter(now time.Time, out []gossip.Output) []gossip.Output {
 // Deadline is when the next delayed frame is due, or zero if there is none.
 func (r *Relay) Deadline() (first time.Time) {
 	for _, v := range r.links {
-		if len(v.delayed) > 0 && (first.IsZero() || v.delayed[0].due.Before(first)) {
-			first = v.delayed[0].due
+		if len(v.held) > 0 && (first.IsZero() || v.held[0].due.Before(first)) {
+			first = v.held[0].due
 		}
 	}
 	return first
 }
 
 // Disconnect forgets a closed link, and the frames delayed on it.
-func (r *Relay) Disconnect(id gossip.LinkID) { delete(r.links, id) }
+func (r *Relay) Disconnect(id engine.LinkID) { delete(r.links, id) }
 
-func (r *Relay) victim(id gossip.LinkID) *victim {
+func (r *Relay) victim(id engine.LinkID) *victim {
 	if r.links[id] == nil {
-		// From just under the wait for a push to just under that for a pull.
-		delays := [...]time.Duration{140, 350, 1000, 3500}
-		r.links[id] = &victim{
-			trick:  tricks[r.kind][r.rand.IntN(len(tricks[r.kind]))],
-			delay:  delays[r.rand.IntN(len(delays))] * time.Millisecond,
-			claims: uint8(1 + r.rand.IntN(2)),
-			lacked: map[uint64]bool{},
-		}
+		r.links[id] = newVictim(tricks[r.kind][r.rand.IntN(len(tricks[r.kind]))], r.rand)
 	}
 	return r.links[id]
 }
 
-// rewrite returns the part of a frame to send now, and queues the rest.
+func newVictim(t trick, rng *rand.Rand) *victim {
+	v := &victim{trick: t}
+	if t == trickle || t == boastBacklog {
+		// An honest answer takes about 140 ms, and a reader hedges at twice that.
+		v.delay = time.Duration(80+rng.IntN(80)) * time.Millisecond
+	}
+	return v
+}
+
+// rewrite returns the part of a frame to send now, and holds or drops the rest.
 func (r *Relay) rewrite(now time.Time, v *victim, frame []byte) (prompt []byte) {
+	v.keepRounds(now)
 	var late []byte
-	for len(frame) > 0 {
-		m, rest, err := message.Next(frame)
+	for m, err := range r.decoder.Messages(frame) {
 		if err != nil {
 			panic("liar: the engine sent a bad frame: " + err.Error())
 		}
-		frame = rest
-		if m = r.lie(v, m); m == nil {
-			continue
-		}
-		if c, ok := m.(*message.Compact); v.trick == lateFrames || v.trick == lateOps && ok && len(introduced(c.Far)) == 0 {
-			late = message.Append(late, m)
-		} else {
-			prompt = message.Append(prompt, m)
+		switch m := m.(type) {
+		case *wire.Push:
+		case *wire.Start, *wire.Again:
+			// What was held may not follow these, but its Catalog messages still count.
+			for _, h := range v.held {
+				prompt = append(prompt, h.frame...)
+			}
+			prompt = append(prompt, late...)
+			v.held, late = nil, nil
+			prompt = v.restart(m).Append(prompt)
+		case *wire.Catalog:
+			late = m.Append(late)
+		case *wire.Answer, *wire.Full, *wire.Skip:
+			if r.tamper(v, m) {
+				late = m.Append(late)
+			}
+		default:
+			if v.misreport(m) {
+				prompt = m.Append(prompt)
+			}
 		}
 	}
 	if late != nil {
-		v.delayed = append(v.delayed, delayedFrame{now.Add(v.delay), late})
+		v.held = append(v.held, heldFrame{now.Add(v.delay), late})
 	}
 	return prompt
 }
 
-// lie returns what to say instead of m, or nil.
-func (r *Relay) lie(v *victim, m message.Message) message.Message {
+// keepRounds changes the delay once a second, for the tricks that do.
+func (v *victim) keepRounds(now time.Time) {
+	const (
+		stallEvery = 4 // rounds
+		probe      = 30 * time.Millisecond
+	)
+	if now.Before(v.roundEnds) {
+		return
+	}
+	v.round++
+	if v.stuck {
+		v.stuckRounds++
+	}
+	v.mostAnswers = max(v.answers, v.mostAnswers*7/8)
+	switch {
+	case v.trick == stall && v.round%stallEvery == 0:
+		v.delay = time.Second
+	case v.trick == stall:
+		v.delay = 0
+	case v.trick == adapt && 2*v.answers > v.mostAnswers:
+		v.delay += probe
+	case v.trick == adapt:
+		v.delay /= 2
+	}
+	v.roundEnds, v.answers = now.Add(time.Second), 0
+}
+
+func (v *victim) restart(m wire.Message) wire.Message {
+	v.stuck = false
+	if start, ok := m.(*wire.Start); ok && v.trick == silent {
+		start.First = 0
+	}
+	return m
+}
+
+// tamper may change the answer to a pull, and reports whether to send it.
+func (r *Relay) tamper(v *victim, m wire.Message) bool {
+	const oneIn = 8
+	v.answers++
+	v.stuck = v.stuck || v.trick == mute || v.trick == boastNext
 	switch m := m.(type) {
-	case *message.Routes:
-		v.routing = true
-		for i, route := range m.Routes {
-			v.number(route.Author)
-			m.Routes[i].Hops = min(route.Hops, v.claims)
+	case *wire.Answer:
+		if r.rand.IntN(oneIn) > 0 {
+			break
 		}
-	case *message.Have:
-		return r.announce(v, m)
-	case *message.Compact:
-		for _, name := range m.Far {
-			v.number(name.Author)
+		if v.trick == misname {
+			m.Record = deepened(m.Record)
 		}
-		return r.compact(v, m)
-	case *message.Full:
-		if r.withholds(v, m.Entry) || v.trick == spoilQuietly {
-			return nil
+		if v.trick == spoilQuietly || v.trick == spoilOpenly {
+			m.Record = spoil(m.Record)
 		}
+	case *wire.Full:
+		v.stuck = v.stuck || v.trick == spoilQuietly
 		if v.trick == spoilOpenly {
-			m.Op = r.spoiled(m.Op)
-		}
-	case *message.Ancestors, *message.Offer, *message.ForkProof:
-		if r.kind == Withhold {
-			return nil
+			m.Op = spoil(m.Op)
 		}
 	}
-	return m
+	return !v.stuck
 }
 
-// number follows the engine's numbering of authors, and returns a's index.
-func (v *victim) number(a message.Author) int {
-	if a.Number == 0 {
-		v.seqs = append(v.seqs, 0)
-		return len(v.seqs) - 1
+// deepened returns a record with a wrong depth. It leaves alone a chain's first, which it
+// tells by its not reading as a later one whose prev has the usual name.
+func deepened(record []byte) []byte {
+	const later = 2
+	var r wire.Record
+	if r.Decode(record, later) != nil || r.PrevID != nil || len(r.Far)+len(r.Near) == 0 {
+		return record
 	}
-	return int(a.Number) - 1
+	r.Depth++
+	return r.Append(nil, later)
 }
 
-func (r *Relay) announce(v *victim, m *message.Have) message.Message {
-	var names []message.Name
-	for i := range m.Entries {
-		e := &m.Entries[i]
-		n := v.number(e.Author)
-		seq := &v.seqs[n]
-		if *seq++; e.Seq != 0 {
-			*seq = e.Seq
+// misreport may change any other message, and reports whether to send it.
+func (v *victim) misreport(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Entries:
+		v.relist(m)
+		return v.trick != silent
+	case *wire.IDs:
+		return v.trick != wrongSums && v.trick != boastNext
+	case *wire.Level:
+		return v.trick != boastBacklog
+	case *wire.Quiet:
+		return v.trick != boastBacklog
+	case *wire.Ancestors:
+		if v.trick == mute || v.trick == silent {
+			m.Ops = nil
 		}
-		if ahead := r.boast(v); r.kind == Boast {
-			if e.Seq = *seq + ahead; ahead > 0 {
-				e.ID, v.lacked[v.entries] = nil, true
-			}
-		}
-		v.entries++
-		names = append(names, e.Name)
 	}
-	if v.trick == wrongSums {
+	return true
+}
+
+func (v *victim) relist(m *wire.Entries) {
+	switch v.trick {
+	case wrongSums:
 		m.Sum++
-	}
-	if v.silent = v.silent || v.trick == blackHole && v.routing; v.silent {
-		return routesTo(introduced(names))
-	}
-	return m
-}
-
-// boast is how far beyond the truth to announce the next entry.
-func (r *Relay) boast(v *victim) uint32 {
-	switch {
-	case !v.routing: // first become an upstream
-	case v.trick == boastNext, v.trick == boastSome && r.rand.IntN(6) == 0:
-		return 1
-	case v.trick == boastFar && r.rand.IntN(100) == 0:
-		return 1 << 20
-	}
-	return 0
-}
-
-func (r *Relay) withholds(v *victim, entry uint64) bool {
-	return v.silent || v.lacked[entry] || v.trick == withholdAll && v.routing || v.trick == withholdSome && entry%6 == 5
-}
-
-func (r *Relay) compact(v *victim, m *message.Compact) message.Message {
-	switch {
-	case v.silent:
-		return routesTo(introduced(m.Far))
-	case r.withholds(v, m.Entry):
-		// A stale answer keeps the numbering of authors, and looks like progress.
-		return &message.Compact{Far: introduced(m.Far)}
-	case r.kind != Corrupt || !v.routing || len(m.Rest) == 0 || r.rand.IntN(8) > 0:
-	case v.trick == wrongParents && len(m.Near) > 0:
-		m.Near = m.Near[1:]
-	case v.trick == spoilQuietly, v.trick == spoilOpenly:
-		m.Rest = r.spoiled(m.Rest)
-	}
-	return m
-}
-
-// spoiled returns a copy of an encoding with one bit of its signature flipped,
-// so that it still parses and has the true operation's id.
-func (r *Relay) spoiled(encoded []byte) []byte {
-	b := slices.Clone(encoded)
-	b[len(b)-8-r.rand.IntN(16)] ^= 1 << r.rand.IntN(8)
-	return b
-}
-
-// introduced keeps the names that spell out a key.
-func introduced(names []message.Name) (fresh []message.Name) {
-	for _, name := range names {
-		if name.Author.Number == 0 {
-			fresh = append(fresh, name)
+	case boastBacklog:
+		m.Backlog += 1e6
+	case boastNext:
+		for i := range m.Entries {
+			m.Entries[i].Seq++
+			m.Entries[i].ID = nil
 		}
 	}
-	return fresh
-}
-
-// routesTo introduces authors in place of a message that was held back.
-func routesTo(names []message.Name) message.Message {
-	if len(names) == 0 {
-		return nil
-	}
-	var m message.Routes
-	for _, name := range names {
-		m.Routes = append(m.Routes, message.Route{Author: name.Author, Hops: 1})
-	}
-	return &m
 }

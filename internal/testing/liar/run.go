@@ -6,18 +6,17 @@ import (
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
 // An Actor is a liar's side of all its links. Its methods are called one at a time.
 type Actor interface {
-	Connect(now time.Time, id gossip.LinkID, peer op.Key)
-	Receive(now time.Time, id gossip.LinkID, frame []byte)
-	Disconnect(now time.Time, id gossip.LinkID)
-	// Step is called every StepEvery. An error ends the actor.
-	Step(now time.Time, queued func(gossip.LinkID) int) ([]gossip.Output, error)
+	Connect(now time.Time, id engine.LinkID, peer engine.Peer)
+	Receive(now time.Time, id engine.LinkID, frame []byte)
+	Disconnect(now time.Time, id engine.LinkID)
+	// Step is called every StepEvery. Its frames are valid until the next call. An error ends the actor.
+	Step(now time.Time, queued func(engine.LinkID) int) ([]engine.Output, error)
 }
 
 // StepEvery is how often an Actor is asked what to send.
@@ -30,7 +29,7 @@ var ErrDropped = errors.New("dropped by its victim")
 // again whenever a peer drops it.
 func Run(ctx context.Context, config transport.Config, actor Actor) error {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stage{actor: actor, links: map[gossip.LinkID]*transport.Link{}, over: ctx.Done()}
+	s := &stage{actor: actor, links: map[engine.LinkID]*transport.Link{}, over: ctx.Done()}
 	m, err := transport.Start(config, s)
 	if err != nil {
 		cancel()
@@ -55,19 +54,19 @@ type stage struct {
 
 	mu    sync.Mutex
 	actor Actor
-	links map[gossip.LinkID]*transport.Link
+	links map[engine.LinkID]*transport.Link
 }
 
 func (s *stage) Connected(l *transport.Link) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.links[gossip.LinkID(l.ID())] = l
-	s.actor.Connect(time.Now(), gossip.LinkID(l.ID()), l.Peer())
+	s.links[engine.LinkID(l.ID())] = l
+	s.actor.Connect(time.Now(), engine.LinkID(l.ID()), engine.Peer{Key: l.Peer(), Dialled: l.Dialled()})
 }
 
 func (s *stage) Received(l *transport.Link, frame []byte) {
 	s.mu.Lock()
-	s.actor.Receive(time.Now(), gossip.LinkID(l.ID()), frame)
+	s.actor.Receive(time.Now(), engine.LinkID(l.ID()), frame)
 	f, floods := s.actor.(*Flooder)
 	deaf := floods && f.Deaf()
 	s.mu.Unlock()
@@ -85,19 +84,22 @@ func (s *stage) Drained(*transport.Link) {}
 func (s *stage) Disconnected(l *transport.Link) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.links, gossip.LinkID(l.ID()))
-	s.actor.Disconnect(time.Now(), gossip.LinkID(l.ID()))
+	delete(s.links, engine.LinkID(l.ID()))
+	s.actor.Disconnect(time.Now(), engine.LinkID(l.ID()))
 }
 
 func (s *stage) step() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	out, err := s.actor.Step(time.Now(), func(id gossip.LinkID) int { return s.links[id].Queued() })
+	out, err := s.actor.Step(time.Now(), func(id engine.LinkID) int { return s.links[id].Queued() })
 	for _, o := range out {
-		if l := s.links[o.Link]; l != nil && o.Drop != nil {
+		l := s.links[o.Link]
+		if l == nil {
+			continue
+		}
+		l.SendCopy(o.Frame)
+		if o.Drop != nil {
 			l.Close(o.Drop)
-		} else if l != nil {
-			l.Send(o.Frame)
 		}
 	}
 	return err

@@ -114,7 +114,7 @@ func equivocateCommand() *cobra.Command {
 	flags.IntVar(&e.Branches, "branches", 50_000, "branches that the key signs")
 	flags.IntVar(&e.Links, "links", 30, "replicas that the key, and each colluder, is linked to")
 	flags.IntVar(&e.Colluders, "colluders", 0, "keys that vouch for the branches")
-	flags.StringVar(&e.Style, "style", "both", "how they do: direct, hidden (one behind another) or both, a run each")
+	flags.StringVar(&e.Style, "style", "both", "how they do: direct, hidden (one behind another), both (a run of each), or nested (every key forks)")
 	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
 		e.Common = c
 		return e.Run(ctx)
