@@ -8,7 +8,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip/message"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -50,9 +49,10 @@ func (c *chaos) attack() {
 			branches, fork := c.branches(thief), *colluder
 			c.runThief(colluder, append(branches, fork.Next(op.Merge{}, branches...)))
 		case "forgery":
-			n := c.runThief(thief, nil)
-			c.forgers = append(c.forgers, n)
-			c.Poisson(2, c.Now().Add(5*time.Second), func() { c.offer(n, c.invalid(*thief, *colluder)...) })
+			forger := liar.NewDealer(c.store, time.Millisecond)
+			c.attach(c.runActor(thief, forger), 3)
+			c.forgers = append(c.forgers, forger)
+			c.Poisson(2, c.Now().Add(5*time.Second), func() { forger.Deal(c.invalid(*thief, *colluder)...) })
 		}
 	}
 }
@@ -101,27 +101,21 @@ func (c *chaos) outrun(origin *node, p oplog.Pos) {
 	if len(c.forgers) == 0 {
 		return
 	}
-	if o, err := origin.log.Op(p); origin.must(err) {
-		encoded := o.Encode()
-		encoded[len(encoded)-2] ^= 1
-		c.offer(pick(c.world, c.forgers), encoded)
-	}
-}
-
-func (c *chaos) offer(n *node, encoded ...[]byte) {
-	if len(n.Links()) == 0 {
+	record, err := origin.log.Read(p)
+	if !origin.must(err) {
 		return
 	}
-	var frame []byte
-	for _, b := range encoded {
-		frame = message.Append(frame, &message.Offer{Op: b})
+	for _, q := range append(record.Parents, p) {
+		if o, err := origin.log.Op(q); origin.must(err) {
+			c.store.Add(o)
+		}
 	}
-	pick(c.world, n.Links()).Send(frame)
+	pick(c.world, c.forgers).Deal(liar.Spoiled(c.store[origin.log.ID(p)]))
 }
 
 // invalid returns well signed operations, of which one breaks one rule. A colluder
-// vouches for it, so that it is judged even if it has no standing.
-func (c *chaos) invalid(a, colluder ledgertest.Author) (encoded [][]byte) {
+// vouches for it, so that it is judged even if it is cancelled.
+func (c *chaos) invalid(a, colluder ledgertest.Author) (forged []*op.Op) {
 	a.Time = c.Rand.Int64N(math.MaxInt32)
 	var ops []op.Verified
 	switch c.Rand.IntN(6) {
@@ -153,32 +147,31 @@ func (c *chaos) invalid(a, colluder ledgertest.Author) (encoded [][]byte) {
 		ops = append(ops, v)
 	}
 	for _, v := range append(ops, colluder.Next(op.Merge{}, ops[len(ops)-1])) {
-		encoded = append(encoded, v.Op().Encode())
+		forged = append(forged, v.Op())
 	}
-	return encoded
+	return forged
 }
 
-func pen(a *ledgertest.Author) liar.Pen {
-	first := ledgertest.Place(op.Draft{Seq: 1, Uses: a.Uses})
-	return liar.Pen{Signer: a.Signer, DB: a.DB, Grant: a.Uses[0], Depth: first.Depth - 1, Catalog: first.Catalog}
+func (w *world) pen(a *ledgertest.Author) liar.Pen {
+	grant := w.store[a.Uses[0].Op]
+	return liar.Pen{Signer: a.Signer, DB: a.DB, Grant: a.Uses[0], Depth: grant.Depth, Catalog: grant.Catalog, Past: []*op.Op{grant}}
 }
 
 // equivocate deals each of several replicas its own hand of a key's branches.
 func (c *chaos) equivocate(thief, colluder *ledgertest.Author) {
 	const links = 4
-	store := liar.Store{}
-	branches := store.Add(liar.Branches(pen(thief), 1+c.Rand.IntN(200), c.rows())...)
+	branches := c.store.Add(liar.Branches(c.pen(thief), 1+c.Rand.IntN(200), c.rows())...)
 	if c.Rand.IntN(2) == 0 {
-		c.attach(c.runActor(thief, liar.Equivocate(branches, links)), links)
+		c.attach(c.runActor(thief, liar.Equivocate(c.store, branches, links)), links)
 	} else {
-		c.attach(c.runActor(colluder, liar.VouchDirectly(store, pen(colluder), branches)), links)
+		c.attach(c.runActor(colluder, liar.VouchDirectly(c.store, c.pen(colluder), branches)), links)
 	}
 }
 
 // flood leaves out the attacks that cost only memory or time, which are not simulated.
 func (c *chaos) flood(thief *ledgertest.Author) {
-	attack := pick(c.world, []liar.Attack{liar.FakeEntries, liar.ChainForwards, liar.ChainBehind, liar.BadSignatures})
-	flooder := liar.NewFlooder(attack, new(pen(thief)), liar.NewArsenal(pen(thief), 600), c.Rand.Uint64())
+	attack := pick(c.world, []liar.Attack{liar.FakeEntries, liar.ChainForwards, liar.ChainBehind, liar.BadSignatures, liar.HeldEntries, liar.AnnounceEarly})
+	flooder := liar.NewFlooder(attack, new(c.pen(thief)), liar.NewArsenal(c.pen(thief), 600), c.Rand.Uint64())
 	c.attach(c.runActor(thief, flooder), 1)
 }
 

@@ -37,7 +37,7 @@ type chaos struct {
 	spare   []*ledgertest.Author
 	targets []op.Key // keys that may be revoked
 	revoked []op.ID
-	forgers []*node
+	forgers []*liar.Dealer
 	absent  []*ledgertest.Author // members whose devices are not simulated
 	passing [][2]*node           // links that churn has made
 

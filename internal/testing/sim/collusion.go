@@ -58,7 +58,7 @@ func Collusion(seed uint64, plot Plot) (Damage, error) {
 func (w *world) conspire(plot Plot, thieves []*ledgertest.Author, victims []*node) (attackers []*node) {
 	var pens []liar.Pen
 	for _, a := range thieves {
-		pens = append(pens, pen(a))
+		pens = append(pens, w.pen(a))
 	}
 	body := ledgertest.Report(group, "nowhere", 1)
 	for i, actor := range liar.Conspire(plot.Style, pens, plot.Branches, body, plot.Reach) {

@@ -163,13 +163,13 @@ func (n *node) stop(disk *disktest.FS, notice time.Duration) {
 }
 
 func (n *node) Connected(l *simnet.Link) {
-	id, peer := engine.LinkID(l.ID), nodeOf(l.Peer()).author.Key()
+	id, peer := engine.LinkID(l.ID), engine.Peer{Key: nodeOf(l.Peer()).author.Key(), Dialled: true}
 	n.open[id] = l
 	if n.actor != nil {
 		n.actor.Connect(n.clock(), id, peer)
 		return
 	}
-	n.engine.Connect(n.clock(), id, engine.Peer{Key: peer, Dialled: true})
+	n.engine.Connect(n.clock(), id, peer)
 	n.hasten()
 }
 

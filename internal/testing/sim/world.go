@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
@@ -30,6 +31,7 @@ type world struct {
 	genesis  op.Verified
 	founder  *ledgertest.Author
 	base     []op.Verified // the history that every replica starts with
+	store    liar.Store    // that history, and whatever else a liar may need to name
 	verified map[verification]op.Verified
 
 	// onSave hears of every operation that a replica saves.
@@ -42,6 +44,7 @@ func newWorld(seed uint64, path simnet.Path, line simnet.Line) *world {
 	return &world{
 		Network: simnet.New(seed, path), line: line,
 		genesis: genesis, founder: ledgertest.Founder(founder, genesis), base: []op.Verified{genesis},
+		store:    liar.Store{genesis.Op().ID: genesis.Op()},
 		verified: map[verification]op.Verified{}, onSave: func(*node, *op.Op) {},
 	}
 }
@@ -63,6 +66,7 @@ func (w *world) enrol(role string, count int) (authors []*ledgertest.Author) {
 			a.Uses = []op.GrantRef{ledgertest.Ref(v, i)}
 		}
 		w.base = append(w.base, v)
+		w.store.Add(v.Op())
 	}
 	return authors
 }
