@@ -47,7 +47,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/node/invite"
-	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -110,7 +109,6 @@ type Node struct {
 	links   map[engine.LinkID]*transport.Link
 	events  []event       // the last step's, for reuse
 	awaited map[op.ID]int // how many clients wait for each of these operations
-	pace    pace.Pace
 	load    loadMeter
 	peers   peerWatch
 	saves   saveCounts

@@ -37,9 +37,8 @@ func (n *Node) step() *transport.Mesh {
 		return nil
 	}
 	start := time.Now()
-	length := n.pace.Step(start, n.history.Len())
 	heard := n.receive(start)
-	more := n.admit(start, start.Add(length))
+	more := n.admit(start, start.Add(limit.Step))
 	now := time.Now()
 	n.send(now)
 	if err := n.history.Err(); err != nil {
@@ -53,7 +52,7 @@ func (n *Node) step() *transport.Mesh {
 	if heard || more {
 		due = now
 	}
-	next := start.Add(length)
+	next := start.Add(limit.Step)
 	if more {
 		next = now
 	}

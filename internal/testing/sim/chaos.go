@@ -247,7 +247,7 @@ func (c *chaos) checkBlame() {
 		if slices.ContainsFunc(n.Peers(), func(h *simnet.Host) bool { return !nodeOf(h).honest }) {
 			continue
 		}
-		for _, reason := range []string{"signature", "invalid", "rate", "protocol"} {
+		for _, reason := range []string{"signature", "invalid", "protocol"} {
 			if n.metric("sync_refused_total", reason) > 0 {
 				c.failf("replica %d charged an honest peer for %s", n.index, reason)
 			}

@@ -11,7 +11,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
-	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -65,7 +64,6 @@ type process struct {
 
 	open  map[engine.LinkID]*simnet.Link
 	inbox []delivery
-	pace  pace.Pace
 	began time.Time // when the last step did
 	usual time.Time // the earliest time for the next, unless it is urgent
 	due   time.Time // when the next is, or zero
@@ -231,8 +229,7 @@ func (n *node) stepBy(t time.Time) {
 func (n *node) step() {
 	now := n.clock()
 	n.steps++
-	length := n.pace.Step(now, n.history.Len())
-	n.began, n.usual, n.due = now, now.Add(length), now
+	n.began, n.usual, n.due = now, now.Add(limit.Step), now
 	for _, d := range n.inbox {
 		if n.open[d.link] != nil {
 			n.engine.Receive(now, d.link, d.frame)
@@ -244,7 +241,7 @@ func (n *node) step() {
 
 	before, more := n.Worked, true
 	n.Work(n.w.costs.Step)
-	for rounds := 0; more && rounds < 16 && (rounds == 0 || n.Worked-before < length); rounds++ {
+	for rounds := 0; more && rounds < 16 && (rounds == 0 || n.Worked-before < limit.Step); rounds++ {
 		more = n.engine.Admit(now)
 	}
 	n.Do(func() { n.endStep(heard, more) })
