@@ -23,6 +23,7 @@ type Index struct {
 }
 
 type node struct {
+	name  wire.Name
 	depth uint64
 	// catalog is that of the operation's past together with the operation itself.
 	catalog *catalog
@@ -61,6 +62,7 @@ func (x *Index) Add(id wire.ID, op *wire.Op) {
 		x.fetched = map[wire.ID]wire.ID{}
 	}
 	n := x.child(op.Parents)
+	n.name = op.Name()
 	if op.Kind == wire.Genesis || op.Kind == wire.Schema {
 		n.catalog = x.union(n.catalog, x.intern([]version{{n.depth, id}}))
 	}
@@ -96,6 +98,14 @@ func (x *Index) Fetch(ctx context.Context, api *replica.API, key, id wire.ID) er
 	defer x.mu.Unlock()
 	x.fetched[key] = id
 	return nil
+}
+
+// Name is what peer messages call an operation.
+func (x *Index) Name(id wire.ID) (name wire.Name, known bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	n, known := x.nodes[id]
+	return n.name, known
 }
 
 func (x *Index) has(id wire.ID) bool {

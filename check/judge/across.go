@@ -214,6 +214,6 @@ func (j *judge) judgeLies() {
 		}
 	}
 	for replica, e := range j.all(record.Stranger) {
-		j.hold(cmp.Or(e.Promise, record.MembersOnly), !e.Heard, replica, e.End, "a key with no grant was let read")
+		j.hold(cmp.Or(e.Promise, record.MembersOnly), !e.Heard, replica, e.End, "a key was told what it may not read: %s", e.Name)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Attacks lists them all.
-var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, noise)
+var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, wrongMessages, readers)
 
 // invalid sends one operation that must be refused.
 func invalid(name string, build func(*attempt) *wire.Op) Attack {
@@ -197,7 +197,7 @@ func nonCanonical(name string, edit func(op *wire.Op, parts *wire.Parts)) Attack
 		id := parts.ID()
 		op.Signature = s.volunteer.key.Sign(id)
 		s.World.History.Add(id, op)
-		s.sendInvalid(payload{op, id, parts.Sealed(op.Seal())})
+		s.sendInvalid(payload{op: op, id: id, bytes: parts.Sealed(op.Seal()), rest: slices.Concat(parts.Unsealed, op.Seal())})
 	}}
 }
 
@@ -358,7 +358,9 @@ var copies = []Attack{
 		op := s.report(s.volunteer)
 		impostor := s.report(s.observer)
 		s.declare(op)
-		s.sendAmongValid(payload{op, op.ID(), impostor.Bytes()})
+		p := pack(impostor)
+		p.op, p.id = op, op.ID()
+		s.sendAmongValid(p)
 		s.sendValid(op)
 	}},
 }

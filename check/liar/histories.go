@@ -2,11 +2,9 @@ package liar
 
 import (
 	"math"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/check/app"
-	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/wire"
 )
 
@@ -37,7 +35,6 @@ var histories = []Attack{
 		s.undo()
 	}},
 	{"valid, and cancelled: a write that descends from its revocation", func(s *attempt) {
-		s.keepToFeeds()
 		revocation := s.revoke(s.coordinator, s.volunteer.grant)
 		op := s.draft(s.volunteer, wire.Rows, s.arrivals(1))
 		op.Parents = []wire.ID{revocation.ID()}
@@ -47,13 +44,6 @@ var histories = []Attack{
 	{"a replaced policy is still cited", (*attempt).citeOldPolicy},
 	{"a fork", func(s *attempt) { s.forked = true; s.sendValid(s.branches(3)...) }},
 	{"a flood of forks, different ones to two replicas", (*attempt).equivocate},
-}
-
-// keepToFeeds is for an attack with a cancelled operation, which a replica does not take as an offer.
-func (s *attempt) keepToFeeds() {
-	if s.by == Offered {
-		s.by = Full
-	}
 }
 
 // task inserts a task at a shelter.
@@ -68,7 +58,6 @@ func (s *attempt) undo() {
 
 // theft steals a coordinator, has it revoked, and goes on writing as if it had not heard.
 func (s *attempt) theft() {
-	s.keepToFeeds()
 	thief := s.coordinator
 	key := s.newKey()
 	kept := []*wire.Op{s.report(thief), s.report(s.volunteer)}
@@ -96,7 +85,6 @@ func (s *attempt) theft() {
 
 // citeOldPolicy writes what only the first policy allows, in a past of its own, before and after that is tightened.
 func (s *attempt) citeOldPolicy() {
-	s.keepToFeeds()
 	key := s.newKey()
 	enrolment := s.byFounders(&wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: key.ID(), Role: "volunteer", Scope: s.org}}})
 	m := &member{key: key, id: key.ID(), grant: wire.Ref{Op: enrolment.ID()}}
@@ -125,114 +113,20 @@ func (s *attempt) branches(n int) (ops []*wire.Op) {
 }
 
 func (s *attempt) equivocate() {
-	if s.by == File {
-		s.by = Full // an import would take them all
+	if s.by == Ancestors {
+		s.by = Named // No valid operation can have them all as its parents.
 	}
+	s.forked = true
 	flood := s.declare(s.branches(100)...)
 	if s.Other != nil {
 		if target, ok := s.Other(); ok {
 			elsewhere := *s
 			elsewhere.target = target
 			elsewhere.link = nil
-			elsewhere.by = Full
+			elsewhere.by = Pushed
 			defer elsewhere.hangUp()
 			elsewhere.send(flood[50:]...)
 		}
 	}
 	s.sendAmongValid(flood[:50]...)
-}
-
-// raw sends bytes on a link that has just been shown to work.
-func raw(name string, build func(*attempt) wire.Buffer) Attack {
-	return Attack{name, func(s *attempt) {
-		s.by = Full
-		s.sendValid(s.report(s.accomplice))
-		if s.err == nil {
-			s.link.stream.Write(build(s))
-			s.event.Refused = s.wait(100*time.Millisecond, s.link.hungUp)
-		}
-	}}
-}
-
-// Stranger is a key that is never given a grant.
-var Stranger = wire.DeriveKey("stranger")
-
-var noise = []Attack{
-	raw("a frame that is too long", func(*attempt) wire.Buffer { return wire.Buffer{}.Uint(1 << 40) }),
-	raw("a list that claims 2^60 items", func(s *attempt) wire.Buffer {
-		tags := []byte{tagCredentials, tagSubscribe, tagHave, tagRoutes, tagAncestors, tagForkProof}
-		return wire.Buffer{}.Bytes(wire.Buffer{tags[s.Rand.IntN(len(tags))]}.Uint(1 << 60))
-	}),
-	{"messages of the right shape, with random fields, from a member", (*attempt).sendRandomMessages},
-	raw("ancestors that nobody asked for", func(s *attempt) wire.Buffer {
-		return wire.Buffer{}.Bytes(wire.Buffer{tagAncestors}.Count(1).Bytes(s.report(s.observer).Bytes()))
-	}),
-	raw("a forged proof of a fork", func(s *attempt) wire.Buffer {
-		proof := wire.Buffer{tagForkProof}.Count(5)
-		for _, op := range s.branches(5) {
-			op.Author = s.target.Key
-			proof = proof.Bytes(op.Bytes())
-		}
-		return wire.Buffer{}.Bytes(proof)
-	}),
-	{"honest names announced, and withheld", func(s *attempt) {
-		var names []payload
-		for _, key := range s.World.Replicas {
-			for range 20 {
-				names = append(names, payload{op: &wire.Op{Header: wire.Header{Author: key.ID(), Seq: 1 + s.Rand.Uint64N(5000)}}, id: s.newKey().ID()})
-			}
-		}
-		s.by = []Delivery{Full, Compact}[s.Rand.IntN(2)]
-		s.send(names...)
-		s.pauseForClients()
-	}},
-	{"a stranger asks to read", func(s *attempt) {
-		s.link, s.err = dial(s.ctx, Stranger, s.World.DB, s.target)
-		if s.err == nil {
-			s.by = Full
-			s.sendValid(s.report(s.accomplice))
-			s.Record.Add(record.Event{Kind: record.Stranger, Heard: s.link.fed.Load()})
-		}
-	}},
-}
-
-// sendRandomMessages sends every kind of message. A replica may hang up at any, and is then dialled again.
-func (s *attempt) sendRandomMessages() {
-	s.by = Full
-	s.sendValid(s.report(s.accomplice))
-	for _, m := range []*member{s.coordinator, s.volunteer, s.accomplice} {
-		s.hangUp()
-		if s.err == nil {
-			s.link, s.err = dial(s.ctx, m.key, s.World.DB, s.target)
-		}
-		for i := 0; i < 10 && s.err == nil && !s.link.hungUp(); i++ {
-			tag := byte(1 + s.Rand.IntN(tagHad))
-			s.link.send(s.invent(wire.Buffer{tag}, layouts[tag]))
-			time.Sleep(2 * time.Millisecond)
-		}
-	}
-}
-
-// invent appends random fields, laid out as for skip. Numbers are mostly small, and sometimes at a limit.
-func (s *attempt) invent(b wire.Buffer, layout string) wire.Buffer {
-	for i := 0; i < len(layout); i++ {
-		switch layout[i] {
-		case '1':
-			b = append(b, byte(s.Rand.IntN(26)))
-		case '8':
-			b = b.U64(s.Rand.Uint64())
-		case 'b':
-			b = b.Bytes(s.World.Founding[1].Bytes()[:s.Rand.IntN(2)*len(s.World.Founding[1].Bytes())])
-		case 'i':
-			b = b.ID([]wire.ID{s.World.DB, s.accomplice.grant.Op, s.target.Key, {}}[s.Rand.IntN(4)])
-		case '[':
-			item, _, _ := strings.Cut(layout[i+1:], "]")
-			n := s.Rand.IntN(4)
-			b = s.invent(b.Count(n), strings.Repeat(item, n))
-			i += len(item) + 1
-		default:
-			b = b.Uint([]uint64{0, 1, 1, 2, 3, 5, 1024, 2048, 32768, math.MaxUint32, math.MaxInt64, math.MaxUint64}[s.Rand.IntN(12)])
-		}
-	}
-	return b
 }

@@ -23,15 +23,16 @@ import (
 type Delivery string
 
 const (
-	Full    Delivery = "full"    // announced, and pushed
-	Compact Delivery = "compact" // announced without ids, and pushed in short form
-	Pulled  Delivery = "pulled"  // announced, and sent when the replica asks
-	Offered Delivery = "offered" // out of turn
-	File    Delivery = "file"    // imported
+	Pushed    Delivery = "pushed"    // listed by short names, and pushed
+	Pulled    Delivery = "pulled"    // listed by short names, and sent when the replica asks
+	Named     Delivery = "named"     // listed with their ids, and pushed
+	Full      Delivery = "full"      // sent as records that fail, so that the replica pulls the full forms
+	Ancestors Delivery = "ancestors" // not listed, so that the replica fetches them backwards from a child that is
+	File      Delivery = "file"      // imported
 )
 
 // Deliveries lists them all.
-var Deliveries = []Delivery{Full, Compact, Pulled, Offered, File}
+var Deliveries = []Delivery{Pushed, Pulled, Named, Full, Ancestors, File}
 
 // A Target is a running replica.
 type Target struct {
@@ -58,20 +59,17 @@ type Attack struct {
 	play func(*attempt)
 }
 
-// A payload is an operation as it is sent. One with no bytes is withheld.
+// A payload is an operation as it is sent. In a lie, its fields may disagree with each other.
 type payload struct {
 	op    *wire.Op
 	id    wire.ID
-	bytes []byte
+	bytes []byte // the full form
+	rest  []byte // the end of that, which a record carries
 }
 
-func pack(op *wire.Op) payload { return payload{op, op.ID(), op.Bytes()} }
-
-// compacts reports whether the short form would be read as the same bytes.
-func (p payload) compacts() bool {
-	// The short form leaves out the version, the database, the partition, and the prev of a first operation.
-	sameHeader := p.op.Version == wire.Version && p.op.Partition == "" && (p.op.Seq > 1 || p.op.Prev == wire.ID{})
-	return bytes.HasPrefix(p.bytes, p.op.Prefix()) && p.op.Seq > 0 && sameHeader && slices.IsSortedFunc(p.op.Parents, wire.Compare)
+func pack(op *wire.Op) payload {
+	bytes := op.Bytes()
+	return payload{op: op, id: op.ID(), bytes: bytes, rest: bytes[len(op.Prefix()):]}
 }
 
 // An attempt is one attack in progress. After a failure, its steps do nothing.
@@ -89,7 +87,8 @@ type attempt struct {
 	coordinator, volunteer, observer, accomplice *member
 	torsion                                      *member // a volunteer whose key has a small-order component
 	link                                         *link
-	linked                                       bool
+	prompt                                       *promptSender // the behaviour of link
+	linked                                       bool          // whether there has been a link
 }
 
 // Attack makes one attack. Required says that no fault is in force, so that
@@ -172,18 +171,26 @@ func (s *attempt) connect() {
 	if s.err != nil || s.link != nil && !s.link.hungUp() {
 		return
 	}
-	s.hangUp()
 	key := s.newKey()
 	if !s.linked && s.Rand.IntN(2) == 0 {
 		key = s.observer.key
 	}
-	s.linked = true
-	s.link, s.err = dial(s.ctx, key, s.World.DB, s.target)
+	s.connectAs(key)
+}
+
+// connectAs replaces the link with one under the given key.
+func (s *attempt) connectAs(key wire.Key) {
+	s.hangUp()
+	if s.err == nil {
+		s.linked = true
+		s.prompt = &promptSender{}
+		s.link, s.err = dial(s.ctx, key, s.World, s.target, s.prompt)
+	}
 }
 
 func (s *attempt) hangUp() {
 	if s.link != nil {
-		s.link.host.Close()
+		s.link.close()
 		s.link = nil
 	}
 }
@@ -205,13 +212,17 @@ func (s *attempt) send(payloads ...payload) {
 	if s.err != nil {
 		return
 	}
-	if s.by != Offered {
-		s.link.feed(s.by, s.forked, payloads)
+	style := style{withIDs: s.by == Named || s.forked, wrongDepth: s.by == Full}
+	if s.by != Ancestors {
+		s.prompt.deliver(s.link, payloads, nil, style, s.by != Pulled)
 		return
 	}
+	var parents []wire.ID
 	for _, p := range payloads {
-		s.link.send(wire.Buffer{tagOffer}.Bytes(p.bytes))
+		parents = append(parents, p.id)
 	}
+	child := s.byFounders(&wire.Op{Kind: wire.Merge}, parents...)
+	s.prompt.deliver(s.link, s.declare(child), payloads, style, true)
 }
 
 // condemn puts on record that these must never be stored.

@@ -3,8 +3,11 @@ package liar
 import (
 	"context"
 	"crypto/sha256"
+	"math"
+	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/wire"
 )
 
@@ -15,14 +18,20 @@ type Tactic struct {
 	Announces int           // entries a second, or 0 for all that it may
 	Answers   int           // pulls a second
 	Bait      int           // so many are first answered at once, to earn the reader's trust
-	Holes     int           // of so many entries, one is never sent
+	Holes     int           // of so many operations, one is never listed, nor given as an ancestor
+	Spoilt    bool          // its records all fail, so that the replica has to pull each full form as well
+	Backwards int           // it lists only the last operation, and gives so many ancestors a second
+	Restarts  bool          // it voids its list every second
 	Misnames  bool          // the entries have real authors and seqs, and false ids
 	Level     bool          // it claims to have no backlog, rather than a huge one
 	Life      time.Duration // after which it comes back under another key, if not 0
 	Sybils    *Tactic       // of many more liars, who come once these have taken their places
 }
 
-// Tactics lists them all. Those that add to the history come last. The rates are
+// Mixed names the round in which each liar has another tactic.
+const Mixed = "mixed"
+
+// Tactics lists them all. A tactic's place seeds its round, so add new ones at the end. The rates are
 // high enough to pass for an honest peer on a slow link.
 var Tactics = []Tactic{
 	{Name: "real trickle", Announces: 1000, Answers: 1000},
@@ -39,11 +48,13 @@ var Tactics = []Tactic{
 	{Name: "own haste", Own: true, Answers: 1500},
 	{Name: "crowd", Own: true, Answers: 400, Sybils: &Tactic{Answers: 1}},
 	{Name: "churn", Own: true, Answers: 400, Sybils: &Tactic{Answers: 1, Life: 2 * time.Second}},
+	{Name: Mixed},
+	{Name: "spoilt records", Spoilt: true, Answers: 1200},
+	{Name: "backwards", Backwards: 600, Answers: 600},
+	{Name: "restarts", Restarts: true, Answers: 1000},
 }
 
 const (
-	firstWindow = 2048
-	haveEntries = 1024
 	hugeBacklog = 10_000_000
 	tick        = 50 * time.Millisecond
 )
@@ -61,30 +72,39 @@ type Script struct {
 type Tally struct{ Announced, Answered int }
 
 // FeedSlowly feeds a replica by a tactic until ctx ends. It takes a new script for each link.
-func FeedSlowly(ctx context.Context, db wire.ID, target Target, tactic Tactic, script func() Script) (tally Tally) {
+func FeedSlowly(ctx context.Context, world *app.World, target Target, tactic Tactic, script func() Script) (tally Tally) {
 	for ; ctx.Err() == nil; time.Sleep(tick) {
 		s := &slowFeeder{Tactic: tactic, Script: script(), tally: &tally}
 		for _, op := range s.Opening {
 			s.payloads = append(s.payloads, pack(op))
 		}
-		if l, err := dialAs(ctx, s.Key, db, target, nil, s); err == nil {
+		if s.Backwards > 0 {
+			s.extend(math.MaxInt)
+			last := max(len(s.payloads)-1, len(s.Opening))
+			s.hidden = slices.Clone(s.payloads)
+			s.payloads = slices.Delete(s.payloads, len(s.Opening), last)
+		}
+		if l, err := dial(ctx, s.Key, world, target, s); err == nil {
 			s.run(ctx, l)
 		}
 	}
 	return tally
 }
 
-// A slowFeeder is the feeder of one link. The link's lock guards it.
+// A slowFeeder is the behaviour of one such link. The link's lock guards it.
 type slowFeeder struct {
 	Tactic
 	Script
 	tally    *Tally
-	payloads []payload // every Start lists them from the first
-	asked    bool      // a Start is due
-	limit    int       // of entries
-	pulls    []int     // entries yet to be answered
-	paid     int       // answers beyond the opening
+	payloads []payload // Every Start lists them from the first.
+	hidden   []payload // what it gives as ancestors
+	made     int       // how many operations it has taken from the script
+	answered int       // how many answers it has given beyond the opening
+	listing  bool      // whether a list is open
 }
+
+// react does nothing: a slow feeder acts only on its own ticks.
+func (*slowFeeder) react(*link, byte, wire.Reader) {}
 
 func (s *slowFeeder) run(ctx context.Context, l *link) {
 	if s.Life > 0 {
@@ -92,96 +112,102 @@ func (s *slowFeeder) run(ctx context.Context, l *link) {
 		ctx, cancel = context.WithTimeout(ctx, s.Life)
 		defer cancel()
 	}
-	defer l.host.Close()
-	defer context.AfterFunc(ctx, func() { l.host.Close() })() // ends a write that blocks
+	defer l.close()
+	stop := context.AfterFunc(ctx, l.close) // This ends a write that blocks.
+	defer stop()
 	l.stream.SetDeadline(time.Time{})
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for n := 0; ctx.Err() == nil && !l.hungUp(); n++ {
-		// share is this tick's part of a rate.
-		share := func(rate int) int {
-			return int(time.Duration((n+1)*rate)*tick/time.Second - time.Duration(n*rate)*tick/time.Second)
-		}
-		l.mu.Lock()
-		messages := append(s.start(l), s.announce(l, share(s.Announces))...)
-		messages = append(messages, s.answer(l, share(s.Answers))...)
-		l.mu.Unlock()
-		if share(1) > 0 {
-			messages = append(messages, nil, nil) // a beat
-		}
-		l.send(messages...)
+		l.locked(func() { s.step(l, n) })
 		<-ticker.C
 	}
 }
 
-func (s *slowFeeder) start(l *link) []wire.Buffer {
-	if !s.asked {
-		return nil
+// step sends what is due at the nth tick.
+func (s *slowFeeder) step(l *link, n int) {
+	// share is this tick's part of a rate.
+	share := func(rate int) int {
+		return int(time.Duration((n+1)*rate)*tick/time.Second - time.Duration(n*rate)*tick/time.Second)
 	}
-	l.begun = len(l.entries)
-	s.asked = false
-	s.pulls = nil
-	s.limit = max(s.limit, l.begun+firstWindow)
-	if s.Level {
-		return []wire.Buffer{wire.Buffer{tagStart}.Uint(0).Bytes(nil), {tagLevel}}
+	var messages []wire.Buffer
+	if l.startDue {
+		s.listing = true
+		messages = append(messages, l.start())
+		if s.Level {
+			messages = append(messages, wire.Buffer{tagLevel})
+		}
 	}
-	return []wire.Buffer{wire.Buffer{tagStart}.Uint(hugeBacklog).Bytes(nil)}
+	if s.listing {
+		messages = append(messages, s.announce(l, share(s.Announces))...)
+		messages = append(messages, s.answer(l, share(s.Answers))...)
+	}
+	if l.wanted != nil {
+		messages = append(messages, l.ancestors(s.hidden, share(s.Backwards)))
+	}
+	endOfSecond := share(1) > 0
+	if endOfSecond && s.Restarts && s.listing {
+		s.listing = false
+		messages = append(messages, wire.Buffer{tagAgain})
+	}
+	l.send(messages...)
+	if endOfSecond {
+		l.beat()
+	}
+}
+
+// extend takes up to n more operations from the script.
+func (s *slowFeeder) extend(n int) {
+	for _, op := range s.Next(n) {
+		p := pack(op)
+		if s.Misnames {
+			p.id = sha256.Sum256(append(p.id[:], s.Key.Seed()...))
+		}
+		s.made++
+		if s.Holes == 0 || s.made%s.Holes != 0 {
+			s.payloads = append(s.payloads, p)
+		}
+	}
 }
 
 // announce lists what the window allows, of which at most fresh are new if the tactic sets a rate.
 func (s *slowFeeder) announce(l *link, fresh int) []wire.Buffer {
-	from := len(l.entries) - l.begun
-	to := from + min(s.limit-len(l.entries), haveEntries)
+	from := len(l.entries) - l.first
+	to := from + l.room()
 	if s.Announces == 0 {
-		fresh = haveEntries
+		fresh = entriesPerMessage
 	}
 	if n := min(to-len(s.payloads), fresh); n > 0 {
-		for _, op := range s.Next(n) {
-			p := pack(op)
-			if s.Misnames {
-				p.id = sha256.Sum256(append(p.id[:], s.Key.Seed()...))
-			}
-			if s.Holes > 0 && len(s.payloads)%s.Holes == s.Holes-1 {
-				p.bytes = nil
-			}
-			s.payloads = append(s.payloads, p)
-		}
+		s.extend(n)
 	}
 	to = min(to, len(s.payloads))
 	if to <= from {
 		return nil
 	}
-	have := wire.Buffer{tagHave}.Count(to - from)
-	sum := uint64(0)
-	for _, p := range s.payloads[from:to] {
-		// Half of the keys name entries as briefly as an honest feeder does.
-		have = l.entry(have, p, s.Misnames || s.Key.Seed()[0]%2 == 0)
-		sum = sum + l.hash(p.id)
+	backlog := hugeBacklog
+	if s.Level {
+		backlog = 0
 	}
-	l.entries = append(l.entries, s.payloads[from:to]...)
+	// Half of the keys name entries as briefly as an honest sender does.
+	style := style{withIDs: s.Misnames || s.Key.Seed()[0]%2 == 0, wrongDepth: s.Spoilt}
 	s.tally.Announced += to - from
-	return []wire.Buffer{have.U64(sum)}
+	return []wire.Buffer{l.announce(s.payloads[from:to], style, backlog)}
 }
 
 // answer answers pulls in order: the opening and the bait, and so many more.
 func (s *slowFeeder) answer(l *link, more int) (answers []wire.Buffer) {
-	for ; len(s.pulls) > 0; s.pulls = s.pulls[1:] {
-		entry := s.pulls[0]
-		if entry-l.begun >= len(s.Opening) {
-			if s.paid >= s.Bait {
-				more--
-				if more < 0 {
+	for len(l.pulls) > 0 {
+		if l.pulls[0].entry-l.first >= len(s.Opening) {
+			if s.answered >= s.Bait {
+				if more == 0 {
 					break
 				}
+				more--
 			}
-			s.paid++
+			s.answered++
 		}
-		if p := l.entries[entry]; p.bytes != nil {
-			answers = append(answers, wire.Buffer{tagFull}.Count(entry).Bytes(p.bytes))
-			s.tally.Answered++
-		} else { // "one is yet to come"
-			answers = append(answers, wire.Buffer{tagCompact}.Count(entry).Count(0).Count(0).Count(0).Uint(0).Bytes(nil))
-		}
+		answers = append(answers, l.answer()...)
+		s.tally.Answered++
 	}
 	return answers
 }

@@ -17,18 +17,12 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-const (
-	// mixed is the round of an eclipse attack in which each liar has another tactic.
-	mixed = "mixed"
-	// honestDelay is added to the honest links, each way. The liars are next door.
-	honestDelay = 50 * time.Millisecond
-)
-
-func allTactics() []liar.Tactic { return append(slices.Clone(liar.Tactics), liar.Tactic{Name: mixed}) }
+// honestDelay is added to the honest links, each way. The liars are next door.
+const honestDelay = 50 * time.Millisecond
 
 // TacticNames lists the rounds of the eclipse attack.
 func TacticNames() (names []string) {
-	for _, t := range allTactics() {
+	for _, t := range liar.Tactics {
 		names = append(names, t.Name)
 	}
 	return names
@@ -56,7 +50,7 @@ func (t *scenario) eclipse() error {
 		return err
 	}
 	var rounds []eclipseRound // all are drawn first, so that each is the same whichever others are played
-	for _, tactic := range allTactics() {
+	for _, tactic := range liar.Tactics {
 		rounds = append(rounds, s.plan(tactic))
 	}
 	rounds = slices.DeleteFunc(rounds, func(a eclipseRound) bool { return !strings.Contains(a.name, t.Size.Tactics) })
@@ -75,8 +69,8 @@ type eclipseRound struct {
 func (s *eclipse) plan(tactic liar.Tactic) eclipseRound {
 	a := eclipseRound{name: tactic.Name, lead: 2*time.Second + s.upTo(5*time.Second), fromBackup: s.rng.IntN(2) == 0}
 	a.tactics = slices.Repeat([]liar.Tactic{tactic}, []int{4, 8, 12}[s.rng.IntN(3)])
-	if tactic.Name == mixed {
-		a.tactics = liar.Tactics
+	if tactic.Name == liar.Mixed {
+		a.tactics = slices.DeleteFunc(slices.Clone(liar.Tactics), func(t liar.Tactic) bool { return t.Name == liar.Mixed })
 	} else if tactic.Sybils != nil { // with the honest peers, about the 30 links that a device may have
 		a.tactics = a.tactics[:4]
 		a.sybils = slices.Repeat([]liar.Tactic{*tactic.Sybils}, 22)
@@ -127,7 +121,7 @@ func (s *eclipse) play(a eclipseRound) error {
 			if i >= len(a.tactics) {
 				pause(ctx, a.lead/2)
 			}
-			tally := liar.FeedSlowly(ctx, s.world.DB, target, tactic, func() liar.Script { return s.script(tactic, opening, backlog) })
+			tally := liar.FeedSlowly(ctx, s.world, target, tactic, func() liar.Script { return s.script(tactic, opening, backlog) })
 			announced[i], answered[i] = tally.Announced, tally.Answered
 		})
 	}
@@ -158,6 +152,9 @@ func (s *eclipse) lacks(fromBackup bool) (opening, backlog []*wire.Op, err error
 		has[op.ID()] = true
 	}
 	backlog, err = s.peer.Export(s.ctx, nil)
+	for _, op := range backlog {
+		s.world.History.Add(op.ID(), op) // so that the liars can name them
+	}
 	return opening, slices.DeleteFunc(backlog, func(op *wire.Op) bool { return has[op.ID()] }), err
 }
 

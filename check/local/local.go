@@ -198,7 +198,7 @@ func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 	for i, attack := range liar.Attacks {
 		for turn := range r.Deliveries {
 			if (i*r.Deliveries+turn)%r.Replicas == a.Index && ctx.Err() == nil {
-				a.Liar.Attack(ctx, target, attack, liar.Deliveries[(i+turn+int(r.Seed%5))%len(liar.Deliveries)], true)
+				a.Liar.Attack(ctx, target, attack, liar.Deliveries[(i+turn+int(r.Seed%uint64(len(liar.Deliveries))))%len(liar.Deliveries)], true)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func (t *scenario) uplink(slow func(replica int, listen string, rate int) (undo 
 				return err
 			}
 			readers.Go(func() {
-				asked := liar.SlowRead(ctx, member.Key, t.world.DB, liar.Target{Listen: side, Key: victim.Key().ID()}, rate)
+				asked := liar.SlowRead(ctx, member.Key, t.world, liar.Target{Listen: side, Key: victim.Key().ID()}, rate)
 				t.logf("a peer that reads %d bytes a second had asked for %d operations", rate, asked)
 			})
 		}

@@ -13,7 +13,7 @@ import (
 // apply the protocol's limits and orderings.
 func Decode(data []byte) (*Op, error) {
 	r := &Reader{Rest: data}
-	o := &Op{Header: r.header(), Parents: list(r, r.ID)}
+	o := &Op{Header: r.header(), Parents: List(r, r.ID)}
 	parentAt := func(place uint64) ID {
 		if place >= uint64(len(o.Parents)) {
 			r.fail()
@@ -27,36 +27,36 @@ func Decode(data []byte) (*Op, error) {
 		r.fail()
 	}
 	o.Time = r.Uint()
-	o.Uses = list(r, ref)
+	o.Uses = List(r, ref)
 	o.Kind = r.Byte()
 	switch o.Kind {
 	case Rows:
-		o.Changes = list(r, func() Change { return r.change(parentAt) })
+		o.Changes = List(r, func() Change { return r.change(parentAt) })
 	case Grants:
-		o.Grants = list(r, func() Grant { return Grant{r.ID(), r.Text(), r.Text()} })
+		o.Grants = List(r, func() Grant { return Grant{r.ID(), r.Text(), r.Text()} })
 	case Revocation:
-		o.Revokes = list(r, ref)
-		o.Cut = list(r, parent)
-		o.Marks = list(r, r.mark)
+		o.Revokes = List(r, ref)
+		o.Cut = List(r, parent)
+		o.Marks = List(r, r.mark)
 	case Withdrawal:
 		o.Withdraws = parent()
 	case Schema:
 		o.Text = r.Text()
-		o.Marks = list(r, r.mark)
+		o.Marks = List(r, r.mark)
 	case Genesis:
 		o.Rules = r.Uint()
 		copy(o.Nonce[:], r.Take(16))
-		o.Founders = list(r, r.ID)
+		o.Founders = List(r, r.ID)
 		o.Threshold = r.Uint()
 		o.Text = r.Text()
 	case Proof:
 		o.Suspends = ref()
 	}
 	if o.Kind == Proof {
-		o.Evidence = list(r, func() SignedHeader { return SignedHeader{r.header(), r.ID(), r.signature()} })
+		o.Evidence = List(r, func() SignedHeader { return SignedHeader{r.header(), r.ID(), r.signature()} })
 	} else {
 		o.Signature = r.signature()
-		o.CoSignatures = list(r, func() CoSignature { return CoSignature{r.ID(), r.signature()} })
+		o.CoSignatures = List(r, func() CoSignature { return CoSignature{r.ID(), r.signature()} })
 	}
 	if r.Failed || !bytes.Equal(o.Bytes(), data) {
 		return nil, fmt.Errorf("malformed operation %.200x", data)
@@ -93,6 +93,11 @@ func (r *Reader) Uint() uint64 {
 	return n
 }
 
+func (r *Reader) Int() int64 {
+	n := r.Uint()
+	return int64(n>>1) ^ -int64(n&1)
+}
+
 func (r *Reader) Byte() byte          { return r.Take(1)[0] }
 func (r *Reader) U64() uint64         { return binary.LittleEndian.Uint64(r.Take(8)) }
 func (r *Reader) ID() ID              { return ID(r.Take(32)) }
@@ -100,7 +105,8 @@ func (r *Reader) Bytes() []byte       { return r.Take(r.Uint()) }
 func (r *Reader) Text() string        { return string(r.Bytes()) }
 func (r *Reader) signature() [64]byte { return [64]byte(r.Take(64)) }
 
-func list[T any](r *Reader, item func() T) (items []T) {
+// List reads a count, and then that many items.
+func List[T any](r *Reader, item func() T) (items []T) {
 	for n := r.Uint(); n > 0 && !r.Failed; n-- {
 		items = append(items, item())
 	}
@@ -123,10 +129,10 @@ func (r *Reader) change(parentAt func(place uint64) ID) Change {
 		if cause := r.Uint(); cause > 0 {
 			c.Cause = parentAt(cause - 1)
 		}
-		c.References = list(r, r.Uint)
+		c.References = List(r, r.Uint)
 	}
-	c.Key = list(r, r.value)
-	c.Sets = list(r, r.set)
+	c.Key = List(r, r.value)
+	c.Sets = List(r, r.set)
 	return c
 }
 
@@ -138,8 +144,7 @@ func (r *Reader) set() Set {
 func (r *Reader) value() Value {
 	switch header := r.Uint(); {
 	case header == 1:
-		n := r.Uint()
-		return int64(n>>1) ^ -int64(n&1)
+		return r.Int()
 	case header == 2:
 		return math.Float64frombits(r.U64())
 	case header == 5:

@@ -131,6 +131,18 @@ func (h Header) Bytes() Buffer {
 	return Buffer{h.Version}.ID(h.DB).Text(h.Partition).ID(h.Author).Uint(h.Seq).ID(h.Prev).Uint(h.Depth).ID(h.Catalog)
 }
 
+// A Name is how peer messages refer to an operation: by the start of its chain's tag, and its seq.
+type Name struct {
+	Tag [8]byte
+	Seq uint64
+}
+
+// Name is the operation's name.
+func (h Header) Name() Name {
+	tag := sha256.Sum256(append(h.Author[:], h.Partition...))
+	return Name{Tag: [8]byte(tag[:8]), Seq: h.Seq}
+}
+
 // An Op is one operation. Of the bodies, only that of its Kind counts.
 type Op struct {
 	Header
@@ -310,6 +322,8 @@ func (b Buffer) marks(marks []Mark) Buffer {
 type Buffer []byte
 
 func (b Buffer) Uint(n uint64) Buffer  { return binary.AppendUvarint(b, n) }
+func (b Buffer) Int(n int64) Buffer    { return binary.AppendVarint(b, n) }
+func (b Buffer) U32(n uint32) Buffer   { return binary.LittleEndian.AppendUint32(b, n) }
 func (b Buffer) Count(n int) Buffer    { return b.Uint(uint64(n)) }
 func (b Buffer) U64(n uint64) Buffer   { return binary.LittleEndian.AppendUint64(b, n) }
 func (b Buffer) ID(id ID) Buffer       { return append(b, id[:]...) }
@@ -327,7 +341,7 @@ func (b Buffer) IDs(ids []ID) Buffer {
 func (b Buffer) Value(v Value) Buffer {
 	switch v := v.(type) {
 	case int64:
-		return binary.AppendVarint(append(b, 1), v)
+		return append(b, 1).Int(v)
 	case float64:
 		return append(b, 2).U64(math.Float64bits(v))
 	case string:

@@ -1,0 +1,194 @@
+package liar
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"strings"
+
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// The tags of the peer messages.
+const (
+	tagHello = 1 + iota
+	tagPing
+	tagPong
+	tagFollow
+	tagLocate
+	tagOpen
+	tagTips
+	tagCredentials
+	tagCredit
+	tagPull
+	tagPullFull
+	tagIdentify
+	tagWantAncestors
+)
+
+const (
+	tagRefuse = 16 + iota
+	tagLandmarks
+	tagStart
+	tagAgain
+	tagEntries
+	tagLevel
+	tagCatalog
+	tagPush
+	tagAnswer
+	tagFull
+	tagSkip
+	tagIDs
+	tagAncestors
+	tagQuiet
+)
+
+// The protocol's limits.
+const (
+	wireVersion        = 2
+	maxFrame           = 1<<20 + 64<<10
+	firstWindow        = 4096
+	largestWindow      = 65_536
+	firstPushAllowance = 16_384
+	entriesPerMessage  = 1024
+	maxDistance        = 32_768
+	ancestorsBytes     = 256 << 10
+	largestSizeClass   = 13
+)
+
+// layouts has the fields of each message, a letter for each. Brackets hold the fields of a list's items, and do not nest.
+//
+//	1 byte   4 u32   8 u64   u uint or int   b bytes   i id   n name or entry   s scope
+var layouts = map[byte]string{
+	tagHello:         "b",
+	tagPing:          "4",
+	tagPong:          "4",
+	tagFollow:        "s",
+	tagLocate:        "[n4u]",
+	tagOpen:          "u",
+	tagTips:          "1[n4u]",
+	tagCredentials:   "[b]",
+	tagCredit:        "uuuu",
+	tagPull:          "[uu]",
+	tagPullFull:      "u",
+	tagIdentify:      "uu",
+	tagWantAncestors: "[i]",
+	tagRefuse:        "bi",
+	tagLandmarks:     "[n4u]",
+	tagStart:         "us[n]b",
+	tagAgain:         "",
+	tagEntries:       "u[n]8",
+	tagLevel:         "",
+	tagCatalog:       "i",
+	tagPush:          "u1b",
+	tagAnswer:        "b",
+	tagFull:          "b",
+	tagSkip:          "u",
+	tagIDs:           "[i]",
+	tagAncestors:     "[b]",
+	tagQuiet:         "8",
+}
+
+// skip passes over the fields of a layout.
+func skip(r *wire.Reader, layout string) {
+	for i := 0; i < len(layout); i++ {
+		switch layout[i] {
+		case '1', '4', '8':
+			r.Take(uint64(layout[i] - '0'))
+		case 'u':
+			r.Uint()
+		case 'b':
+			r.Bytes()
+		case 'i':
+			r.ID()
+		case 'n':
+			flags := r.Byte()
+			r.Take(uint64(3 + flags>>4&7))
+			r.Uint()
+			if flags&withIDFlag != 0 {
+				r.ID()
+			}
+		case 's':
+			for n := r.Uint(); n > 1 && !r.Failed; n-- {
+				r.Text()
+			}
+		case '[':
+			item, _, _ := strings.Cut(layout[i+1:], "]")
+			for n := r.Uint(); n > 0 && !r.Failed; n-- {
+				skip(r, item)
+			}
+			i += len(item) + 1
+		}
+	}
+}
+
+func hello(rules uint64, salt wire.ID) wire.Buffer {
+	return wire.Buffer{tagHello}.Bytes(wire.Buffer{}.Uint(wireVersion).Uint(rules).ID(salt))
+}
+
+// These messages never vary.
+var (
+	followEverything = wire.Buffer{tagFollow, 0}
+	noTips           = wire.Buffer{tagTips, 1, 0}
+)
+
+const withIDFlag = 128
+
+// appendName appends a name, or an entry if sizeClass is not 0. It gives all 8 bytes of the tag, and the id unless that is nil.
+func appendName(b wire.Buffer, name wire.Name, id *wire.ID, sizeClass int) wire.Buffer {
+	flags := byte(16*(len(name.Tag)-3) + sizeClass)
+	if id != nil {
+		flags |= withIDFlag
+	}
+	b = append(append(b, flags), name.Tag[:]...).Uint(max(name.Seq, 1))
+	if id != nil {
+		b = b.ID(*id)
+	}
+	return b
+}
+
+// sizeClass is the least class that a rest of this size fits.
+func sizeClass(size int) (class int) {
+	for size > 128<<class && class < largestSizeClass {
+		class++
+	}
+	return class
+}
+
+// appendDistances appends near parents, which must ascend, in Elias's gamma code.
+func appendDistances(b wire.Buffer, distances []int) wire.Buffer {
+	var code []byte
+	length := 0
+	put := func(bit int) {
+		if length%8 == 0 {
+			code = append(code, 0)
+		}
+		code[length/8] |= byte(bit) << (length % 8)
+		length++
+	}
+	last := 0
+	for _, distance := range distances {
+		gap := distance - last
+		k := bits.Len(uint(gap)) - 1
+		for range k {
+			put(0)
+		}
+		put(1)
+		for i := range k {
+			put(gap >> i & 1)
+		}
+		last = distance
+	}
+	return b.Count(len(distances)).Bytes(code)
+}
+
+// saltedHash is the protocol's H.
+func saltedHash(salt, id wire.ID) uint64 {
+	word := func(i int) uint64 {
+		return binary.LittleEndian.Uint64(id[8*i:]) ^ binary.LittleEndian.Uint64(salt[8*i:])
+	}
+	fold := func(a, b uint64) uint64 {
+		high, low := bits.Mul64(a, b)
+		return high ^ low
+	}
+	return fold(word(0), word(1)) + fold(word(2), word(3))
+}
