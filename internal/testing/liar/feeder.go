@@ -137,7 +137,7 @@ func (f *feeder) start() {
 	f.waiting = append(left, f.waiting...)
 	f.first, f.listed = f.next(), nil
 	f.done = f.first
-	f.limit = max(f.limit, f.first+wire.FirstWindow)
+	f.limit = f.first + wire.FirstWindow
 	f.open, f.level, f.stuck = true, false, false
 	f.send(&wire.Start{First: f.first, Scope: wire.Everything})
 }

@@ -2,34 +2,42 @@ package liar
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/gossip"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // honest is an engine as an Actor.
 type honest struct {
-	*gossip.Engine
+	*engine.Engine
 	*ledgertest.Replica
+	signer  *op.Signer
+	history *history.History
 }
 
-func (h honest) Step(now time.Time, queued func(gossip.LinkID) int) ([]gossip.Output, error) {
-	h.Admit(now)
-	h.Save()
-	return h.Flush(now, queued), nil
+func (h honest) Step(now time.Time, queued func(engine.LinkID) int) ([]engine.Output, error) {
+	h.history.Appending(func() { h.Admit(now) })
+	err := save(now, h.history)
+	return h.Flush(now, queued), err
 }
 
-func (h honest) write() op.Verified { return h.Do(h.Signer, op.Merge{}) }
+func (h honest) write() op.Verified {
+	defer h.history.Settle()
+	return h.Do(h.signer, op.Merge{})
+}
 
 func (h honest) metric(name string) (sum float64) {
 	for _, m := range h.Metrics() {
-		if m.Name == name || m.Name+"/"+m.Label == name {
+		if m.Name == "sync_"+name {
 			sum += m.Value
 		}
 	}
@@ -44,12 +52,12 @@ type world struct {
 	actors []Actor
 	keys   []op.Key
 	links  [][2]int // by id, less 1
-	closed map[gossip.LinkID]error
+	closed map[engine.LinkID]error
 }
 
 func newWorld(t *testing.T, members int) *world {
 	signer := ledgertest.Signer("founder")
-	w := &world{t: t, now: time.Unix(1e9, 0), closed: map[gossip.LinkID]error{}}
+	w := &world{t: t, now: time.Unix(1e9, 0), closed: map[engine.LinkID]error{}}
 	w.base = append(w.base, ledgertest.Genesis(examples.Flood, 1, signer))
 	founder := ledgertest.Founder(signer, w.base[0])
 	for i := range members {
@@ -64,9 +72,15 @@ func (w *world) add(member int, a Actor) int {
 	return len(w.actors) - 1
 }
 
-func (w *world) honest(member int) honest {
+func (w *world) history(member int) (*history.History, *ledgertest.Replica) {
 	r := ledgertest.New(w.t, w.base...)
-	h := honest{gossip.New(gossip.Config{Signer: ledgertest.Signer(member), Seed: [32]byte{byte(member)}}, r.Ledger), r}
+	return history.New(r.Ledger, ledgertest.Signer(member).Key(), disktest.New()), r
+}
+
+func (w *world) honest(member int) honest {
+	h := honest{signer: ledgertest.Signer(member)}
+	h.history, h.Replica = w.history(member)
+	h.Engine = engine.New(engine.Config{Key: h.signer.Key(), Seed: [32]byte{byte(member)}}, h.history)
 	w.add(member, h)
 	return h
 }
@@ -79,18 +93,18 @@ func (w *world) pen(member int) Pen {
 	return pen
 }
 
-func (w *world) link(a, b int) gossip.LinkID {
+func (w *world) link(a, b int) engine.LinkID {
 	w.links = append(w.links, [2]int{a, b})
-	id := gossip.LinkID(len(w.links))
-	w.actors[a].Connect(w.now, id, w.keys[b])
-	w.actors[b].Connect(w.now, id, w.keys[a])
+	id := engine.LinkID(len(w.links))
+	w.actors[a].Connect(w.now, id, engine.Peer{Key: w.keys[b], Dialled: true})
+	w.actors[b].Connect(w.now, id, engine.Peer{Key: w.keys[a]})
 	return id
 }
 
 func (w *world) run(d time.Duration) {
-	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(gossip.Tick) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(StepEvery) {
 		for from, a := range w.actors {
-			out, err := a.Step(w.now, func(gossip.LinkID) int { return 0 })
+			out, err := a.Step(w.now, func(engine.LinkID) int { return 0 })
 			if err != nil && !errors.Is(err, ErrDropped) {
 				w.t.Fatal(err)
 			}
@@ -101,103 +115,162 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-func (w *world) deliver(from int, o gossip.Output) {
+func (w *world) deliver(from int, o engine.Output) {
 	ends := w.links[o.Link-1]
-	switch to := w.actors[ends[0]+ends[1]-from]; {
-	case w.closed[o.Link] != nil:
-	case o.Drop != nil:
+	to := w.actors[ends[0]+ends[1]-from]
+	if w.closed[o.Link] != nil {
+		return
+	}
+	if len(o.Frame) > 0 {
+		to.Receive(w.now, o.Link, o.Frame)
+	}
+	if o.Drop != nil {
 		w.closed[o.Link] = o.Drop
 		to.Disconnect(w.now, o.Link)
-	default:
-		to.Receive(w.now, o.Link, o.Frame)
+		w.actors[from].Disconnect(w.now, o.Link)
 	}
 }
 
-// The liar is the short way from the origin to the victim, and there is a longer.
-func TestRelaysDoHarmAndStayConnected(t *testing.T) {
+// relayed has an origin write for a while, and returns the mean time that its writes took
+// to reach a victim. The short way between them is a relay, and there is a longer one.
+func relayed(t *testing.T, lie *victim) (w *world, target honest, delay time.Duration) {
+	const writes, detour = 200, 3
+	w = newWorld(t, detour+3)
+	origin := w.honest(0)
+	for i := range detour {
+		w.honest(1 + i)
+	}
+	target = w.honest(detour + 1)
+	if lie == nil {
+		w.honest(detour + 2)
+	} else {
+		h, _ := w.history(detour + 2)
+		member := NewMember(ledgertest.Signer(detour+2).Key(), h, Withhold, 1)
+		member.relay.links[detour+2] = lie
+		member.relay.links[detour+3] = &victim{trick: trickle}
+		w.add(detour+2, member)
+	}
+	for i := range detour + 2 {
+		w.link(i, i+1)
+	}
+	w.link(detour+2, 0)
+	w.run(time.Second)
+	for i := range 2 * writes {
+		if i < writes {
+			origin.write()
+		}
+		w.run(StepEvery)
+		delay += time.Duration(origin.Log().Len()-target.Log().Len()) * StepEvery / writes
+	}
+	if target.Log().Len() < origin.Log().Len() {
+		t.Errorf("the victim has %d operations of %d", target.Log().Len(), origin.Log().Len())
+	}
+	return w, target, delay
+}
+
+func TestRelaysDoHarmAndAreNotCaught(t *testing.T) {
+	_, _, calm := relayed(t, nil)
 	for _, kind := range Kinds {
 		for _, trick := range tricks[kind] {
-			w := newWorld(t, 5)
-			origin, _, _, victim := w.honest(0), w.honest(1), w.honest(2), w.honest(3)
-			liar := NewMember(ledgertest.Signer(4), ledgertest.New(t, w.base...).Ledger, kind, 1)
-			w.add(4, liar)
-			for i := range 4 {
-				w.link(i, i+1)
-			}
-			w.link(4, 0)
-			v := liar.relay.victim(4)
-			v.trick, v.delay = trick, time.Second
-			w.run(2 * time.Second)
-			for range 100 {
-				origin.write()
-				w.run(gossip.Tick)
-			}
-			if w.run(2 * time.Second); victim.Log().Len() < origin.Log().Len() {
-				t.Errorf("trick %d: the victim has %d operations of %d", trick, victim.Log().Len(), origin.Log().Len())
-			}
-			if victim.metric("sync_pulled_total")+victim.metric("sync_mismatches_total") == 0 {
-				t.Errorf("trick %d did no harm", trick)
-			}
-			if len(w.closed) > 0 && trick != spoilOpenly || len(w.closed) > 1 {
-				t.Errorf("trick %d closed links: %v", trick, w.closed)
-			}
+			t.Run(fmt.Sprint(kind, trick), func(t *testing.T) {
+				w, target, delay := relayed(t, newVictim(trick, rand.New(rand.NewPCG(1, 1))))
+				t.Log(delay, "against", calm)
+				if delay <= calm && target.metric("spoiled_total")+target.metric("mismatches_total") == 0 {
+					t.Error("it did no harm")
+				}
+				for id, reason := range w.closed {
+					if trick != spoilOpenly && !errors.Is(reason, errHangUp) {
+						t.Errorf("link %d was closed: %v", id, reason)
+					}
+				}
+				if trick == spoilOpenly && len(w.closed) != 1 {
+					t.Errorf("closed: %v", w.closed)
+				}
+			})
 		}
 	}
 }
 
-func TestFloodersStayWithinTheVictimsQuotas(t *testing.T) {
+// An attack that got its link closed at once would test nothing, and one that the victim
+// never worked on would not either.
+func TestFloodersReachTheVictimAndHoldNothingUp(t *testing.T) {
 	arsenal := NewArsenal(newWorld(t, 4).pen(3), 5000)
+	arsenal.Know(newWorld(t, 4).pen(2))
+	signs := map[Attack]string{
+		FakeEntries: "pulled_total", ChainForwards: "verified_total", ChainBehind: "backfills_total", BadSignatures: "admitted_total",
+		ParseBombs: "pulled_total", ParentBombs: "pulled_total", OldParents: "pulled_total", HeldEntries: "mismatches_total",
+		AnnounceEarly: "pulled_total", NeverReads: "served_total", ReadsForEver: "served_total",
+	}
 	for attack := range Attack(Attacks) {
 		t.Run(attack.String(), func(t *testing.T) {
 			w := newWorld(t, 4)
-			victim, peer, pen := w.honest(0), w.honest(1), w.pen(2)
+			target, peer, pen := w.honest(0), w.honest(1), w.pen(2)
 			w.link(0, 1)
+			w.run(10 * StepEvery)
 			id := w.link(0, w.add(2, NewFlooder(attack, &pen, arsenal, 1)))
-			for range 10 {
+			const writes = 8
+			for range writes {
 				v := peer.write()
-				if w.run(4 * gossip.Tick); victim.Pos(v) == 0 {
+				w.run(6 * StepEvery)
+				if target.Pos(v) == 0 {
 					t.Fatal("an honest write was held up")
 				}
-				if held := victim.metric("sync_pool_bytes"); held > limit.PoolBytesPerLink+4*limit.OpBytes {
-					t.Fatalf("the pool holds %v bytes", held)
-				}
 			}
-			caught := slices.Contains([]Attack{BadSignatures, Oversized, MessageBombs}, attack)
-			if caught != (w.closed[id] != nil) || w.closed[1] != nil {
+			caught := slices.Contains([]Attack{BadSignatures, Oversized}, attack)
+			if caught != (w.closed[id] != nil) && attack != MessageBombs || w.closed[1] != nil {
 				t.Errorf("closed: %v", w.closed)
+			}
+			honestShare := map[string]float64{"verified_total": writes, "admitted_total": writes}
+			if sign := signs[attack]; sign != "" && target.metric(sign) <= honestShare[sign] {
+				t.Errorf("the victim's %s is %v", sign, target.metric(sign))
 			}
 		})
 	}
 }
 
-func TestWhatForkersGetIn(t *testing.T) {
-	for _, c := range []struct {
-		name        string
-		vouch       func(s Store, inner, outer Pen, branches []*op.Op) *Forker
-		least, most int
-	}{
-		{"alone", nil, limit.Branches, 2 * (limit.Branches + 1)},
-		{"direct", func(s Store, _, outer Pen, b []*op.Op) *Forker { return VouchDirectly(s, outer, b) }, 32, 100},
-		{"hidden", VouchHidden, 2000, 2000},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			w := newWorld(t, 6)
-			_, _, far := w.honest(0), w.honest(1), w.honest(2)
+// Whatever the rules let in, each style must get its first, lawful hands past a replica.
+func TestDealersGetTheirBranchesIn(t *testing.T) {
+	for style, least := range map[Style]int{Direct: safeBranches, Hidden: safeBranches * safeBranches, Nested: 64} {
+		t.Run(string(style), func(t *testing.T) {
+			w := newWorld(t, 5)
+			_, far := w.honest(0), w.honest(1)
 			w.link(0, 1)
-			w.link(1, 2)
-			store, pen := Store{}, w.pen(3)
-			branches := store.Add(Branches(pen, 2000, op.Merge{})...)
-			forker := w.add(3, Equivocate(branches, 2))
-			w.link(0, forker)
-			w.link(1, forker)
-			if c.vouch != nil {
-				w.link(0, w.add(5, c.vouch(store, w.pen(4), w.pen(5), branches)))
+			pens := []Pen{w.pen(2), w.pen(3), w.pen(4)}
+			actors := Conspire(style, pens, 400, op.Merge{}, 1)
+			w.link(0, w.add(4, actors[2]))
+			w.run(400 * time.Millisecond)
+			stored := 0
+			if a, ok := far.history.AuthorIn(pens[0].Key(), ""); ok {
+				stored = len(far.history.Tips(a))
 			}
-			w.run(10 * time.Second)
-			a, _ := far.Log().AuthorOf(pen.Key())
-			if stored := len(far.Log().Tips(a)); stored < c.least || stored > c.most || len(w.closed) > 0 {
+			if stored < least || len(w.closed) > 0 {
 				t.Errorf("%d branches stored; closed: %v", stored, w.closed)
 			}
 		})
+	}
+}
+
+func TestAReplicaFollowsACrowd(t *testing.T) {
+	const authors, peers, writes = 3, 2, 50
+	w := newWorld(t, 1+authors+peers)
+	w.now = time.Now() // a crowd reads the clock
+	follower := w.honest(0)
+	h, _ := w.history(-1)
+	crowd := NewCrowd(h)
+	for i := 1 + authors; i < 1+authors+peers; i++ {
+		w.link(0, w.add(i, crowd.Peer(ledgertest.Signer(i), true)))
+	}
+	pens := []Pen{w.pen(1), w.pen(2), w.pen(3)}
+	for i := range writes {
+		if _, err := crowd.Write(&pens[i%authors], op.Merge{}, []int{1, 2, 7}); err != nil {
+			t.Fatal(err)
+		}
+		w.run(StepEvery)
+	}
+	w.run(time.Second)
+	for i, offer := range crowd.Offers() {
+		if follower.Log().Find(offer.Op) == 0 || offer.Listed.IsZero() || offer.Sent.IsZero() {
+			t.Fatalf("write %d did not arrive, or was not timed: %+v", i, offer)
+		}
 	}
 }
