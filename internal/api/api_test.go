@@ -155,6 +155,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	honest := b.Exec(apitest.Arrive)
 	theft := b.Exec(`UPDATE shelters SET occupancy = occupancy + 400`)
 	a.WantRows("[[401]]", apitest.Occupancy, theft)
+	apitest.Eventually(t, "a is synced", func() bool { return a.OK("GET /v1/status", "").At("synced") == "true" })
 	events := a.Stream("POST /v1/subscribe", `{"sql": "`+apitest.Occupancy+`"}`)
 	wantEvent := func(name, data string) {
 		t.Helper()

@@ -159,7 +159,6 @@ const (
 	CatchUpBytes    = 64 << 10         // and so are fewer that add up to this
 	CatchUpOvertime = time.Minute      // for peers that still deliver, once most are caught up with and new writes arrive
 	AwaitedPeers    = 256              // peers whose progress is tracked, or that are remembered
-	DepartedLinks   = 32               // closed links whose acknowledgements of other devices' operations are kept
 	AckSaveGap      = 10 * time.Second // how long an acknowledgement of an own write may go unsaved
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -77,9 +76,10 @@ func (c *chaos) chain(a ledgertest.Author) (ops []op.Verified) {
 
 // heavyChain is more than a link may hold in the pool, or one rescue may bring.
 func (c *chaos) heavyChain(a ledgertest.Author) (ops []op.Verified) {
+	const heavyBytes = 1536 << 10
 	const fits = 12 // replicas that can each afford a copy
 	rows := slices.Repeat(ledgertest.Shelter(group, strings.Repeat("x", 100)), 64)
-	for size := 0; size < 3*limit.PoolBytesPerLink*fits/max(fits, len(c.core)); {
+	for size := 0; size < heavyBytes*fits/max(fits, len(c.core)); {
 		ops = append(ops, a.Next(rows))
 		size += ops[len(ops)-1].Op().Size()
 	}
