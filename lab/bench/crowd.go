@@ -136,6 +136,7 @@ func (c *crowdRun) play(ctx context.Context) error {
 		return err
 	}
 
+	defer cluster.Hurry()()
 	slog.Info("writing", "rate", c.Rate, "warmup", c.Warmup, "for", c.Length)
 	fastest, _ := timeVerify()
 	c.fastestCheck.Store(int64(fastest))
@@ -235,10 +236,7 @@ func (c *crowdRun) write(ctx context.Context) error {
 		}
 		pen := &c.pens[planned.Origin]
 		pen.Time = time.Now().UnixMilli()
-		id, err := c.network.Write(pen, history.Rows(planned.Write), parents)
-		if err != nil {
-			return fmt.Errorf("the crowd's write %d: %w", n, err)
-		}
+		id := c.network.Write(pen, history.Rows(planned.Write), parents)
 		w.Note(load.Answer{N: int64(n), Op: id, Rows: int32(len(planned.Changes)), Tries: 1})
 	}
 	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,16 +15,28 @@ import (
 // A Crowd passes for a large network. Its peers run the product's sync engine, and lie
 // only about being apart: they share one history, to which thousands of keys write.
 type Crowd struct {
+	// written has the history's last operation beforehand, and then each that Write made.
+	// Only Write uses it.
+	written []Parent
+
+	// Writes wait here for the next step of any peer, so that the writer never waits for one.
+	queueMu sync.Mutex
+	queue   []crowdWrite
+
 	mu      sync.Mutex // guards all that follows, and every peer
 	history *history.History
 	saved   time.Time
-	written []Parent        // the history's last operation beforehand, and then each that Write made
-	indexes []history.Index // of the same
+	indexes []history.Index // of the written operations that have been admitted
 	tips    map[op.Key]tip
 
 	peers  []*crowdPeer // whose sending is timed
-	offers []Offer      // for each operation that Write made
+	offers []Offer      // for each of the indexes but the first
 	listed int          // how many of the offers half of those peers have listed
+}
+
+type crowdWrite struct {
+	op      op.Verified
+	parents []int // places in written
 }
 
 // A tip is where the history has the two parents that every write of one key names.
@@ -36,42 +49,62 @@ func NewCrowd(h *history.History) *Crowd {
 		written: []Parent{{last.ID, last.Depth}}, indexes: []history.Index{h.Len()}}
 }
 
-// Write gives every peer the pen's next operation. It names the operations that were
-// written so many writes ago, where 0 is the last, as far as there are any. Only one
-// goroutine may call it.
-func (c *Crowd) Write(pen *Pen, body op.Body, ago []int) (op.ID, error) {
+// Write gives every peer the pen's next operation, within a few milliseconds. It names the
+// operations that were written so many writes ago, where 0 is the last, as far as there
+// are any. Only one goroutine may call it.
+func (c *Crowd) Write(pen *Pen, body op.Body, ago []int) op.ID {
+	var w crowdWrite
 	var parents []Parent
-	var indexes []history.Index
 	for _, back := range ago {
-		if i := len(c.written) - 1 - back; i >= 0 {
-			parents = append(parents, c.written[i])
-			indexes = append(indexes, c.indexes[i])
+		if place := len(c.written) - 1 - back; place >= 0 {
+			parents = append(parents, c.written[place])
+			w.parents = append(w.parents, place)
 		}
 	}
-	prev := pen.Prev
-	v := pen.next(body, parents)
+	w.op = pen.next(body, parents)
+	c.written = append(c.written, Parent{pen.Prev, pen.Depth})
+	c.queueMu.Lock()
+	defer c.queueMu.Unlock()
+	c.queue = append(c.queue, w)
+	return pen.Prev
+}
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	t, known := c.tips[pen.Key()]
-	if !known {
-		t = tip{c.history.Find(prev), c.history.Find(pen.Grant.Op)}
-	}
-	for _, named := range []history.Index{t.prev, t.grant} {
-		if named != 0 && !slices.Contains(indexes, named) {
-			indexes = append(indexes, named)
+// admit adds the queued writes to the history.
+func (c *Crowd) admit(now time.Time) error {
+	c.queueMu.Lock()
+	queue := c.queue
+	c.queue = nil
+	c.queueMu.Unlock()
+	for _, w := range queue {
+		o := w.op.Op()
+		t, known := c.tips[o.Author]
+		if !known {
+			t = tip{c.history.Find(o.Prev), c.history.Find(o.Uses[0].Op)}
 		}
+		parents := make([]history.Index, len(w.parents), len(w.parents)+2)
+		for i, place := range w.parents {
+			parents[i] = c.indexes[place]
+		}
+		for _, named := range []history.Index{t.prev, t.grant} {
+			if named != 0 && !slices.Contains(parents, named) {
+				parents = append(parents, named)
+			}
+		}
+		if c.history.Full() {
+			if err := save(now, c.history); err != nil {
+				return err
+			}
+		}
+		var err error
+		c.history.Appending(func() { t.prev, err = c.history.Admit(now, w.op, parents, history.Arrival{Pulled: true}) })
+		if err != nil {
+			return fmt.Errorf("the crowd's write %d: %w", len(c.offers), err)
+		}
+		c.tips[o.Author] = t
+		c.indexes = append(c.indexes, t.prev)
+		c.offers = append(c.offers, Offer{Op: o.ID})
 	}
-	var err error
-	c.history.Appending(func() { t.prev, err = c.history.Admit(time.Now(), v, indexes, history.Arrival{Pulled: true}) })
-	if err != nil {
-		return op.ID{}, err
-	}
-	c.tips[pen.Key()] = t
-	c.written = append(c.written, Parent{v.Op().ID, v.Op().Depth})
-	c.indexes = append(c.indexes, t.prev)
-	c.offers = append(c.offers, Offer{Op: v.Op().ID})
-	return v.Op().ID, nil
+	return nil
 }
 
 // An Offer says when the first replica could have shown an operation. A time is zero until then.
@@ -166,6 +199,9 @@ func (p *crowdPeer) Step(now time.Time, queued func(engine.LinkID) int) ([]engin
 	c := p.crowd
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := c.admit(now); err != nil {
+		return nil, err
+	}
 	p.Appending(func() { p.engine.Admit(now) })
 	if now.Sub(c.saved) >= saveEvery {
 		c.saved = now

@@ -262,9 +262,7 @@ func TestAReplicaFollowsACrowd(t *testing.T) {
 	}
 	pens := []Pen{w.pen(1), w.pen(2), w.pen(3)}
 	for i := range writes {
-		if _, err := crowd.Write(&pens[i%authors], op.Merge{}, []int{1, 2, 7}); err != nil {
-			t.Fatal(err)
-		}
+		crowd.Write(&pens[i%authors], op.Merge{}, []int{1, 2, 7})
 		w.run(StepEvery)
 	}
 	w.run(time.Second)
