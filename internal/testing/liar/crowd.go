@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -209,7 +210,10 @@ func (p *crowdPeer) Step(now time.Time, queued func(engine.LinkID) int) ([]engin
 			return nil, err
 		}
 	}
-	for _, o := range p.engine.Flush(now, queued) {
+	// The engine takes the crowd's writes for its own, and would push them all. A relay pushes
+	// only its share, and no engine pushes on a link that has anything queued.
+	busy := min(1, p.rand.IntN(limit.PushShare))
+	for _, o := range p.engine.Flush(now, func(id engine.LinkID) int { return queued(id) + busy }) {
 		o.Frame = slices.Clone(o.Frame)
 		p.held = append(p.held, o)
 		if now.After(p.stalled) && p.rand.IntN(lostOneIn) == 0 {
