@@ -81,10 +81,11 @@ func (w *Walk) OnAncestors(m *wire.Ancestors, verify func([]*op.Op) []op.Verifie
 			linked[parent] = true
 		}
 	}
-	w.segment, w.blocked = verify(ops), map[op.ID]bool{}
-	if slices.Contains(w.segment, op.Verified{}) {
+	verified := verify(ops)
+	if slices.Contains(verified, op.Verified{}) {
 		return false, fmt.Errorf("an ancestor: %w", op.ErrSignature)
 	}
+	w.segment, w.blocked = verified, map[op.ID]bool{}
 	return len(ops) > 0, nil
 }
 

@@ -256,11 +256,13 @@ func (c *chaos) checkBlame() {
 }
 
 func (c *chaos) describe() (s string) {
+	s = fmt.Sprintf(" %+v, %+v, faults %v", c.Path, c.line, c.faults)
 	for _, n := range c.core[:min(len(c.core), 12)] {
-		s += fmt.Sprintf("\nreplica %d: %d operations, %d orphans;", n.index, n.log.Saved(), n.engine.Orphans())
+		s += fmt.Sprintf("\nreplica %d: %d operations, %d cancelled, %d unsaved, %d orphans;", n.index,
+			n.log.Saved(), n.ledger.Cancelled().Len(), n.history.Len()-n.history.Saved(), n.engine.Orphans())
 		for _, p := range n.engine.Peers() {
-			if p.Behind > 0 || !p.CaughtUp {
-				s += fmt.Sprintf(" %d behind %d %s", p.Behind, nodeOf(n.open[p.Link].Peer()).index, p.Refusal)
+			if l := n.open[p.Link]; l != nil && (p.Behind > 0 || !p.CaughtUp || p.Useless) {
+				s += fmt.Sprintf(" {to %d: %d behind, started %v, useless %v %s}", nodeOf(l.Peer()).index, p.Behind, p.Started, p.Useless, p.Refusal)
 			}
 		}
 	}
