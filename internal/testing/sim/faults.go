@@ -37,8 +37,8 @@ func (c *chaos) fault() {
 	case "starved":
 		const starved = 300
 		if usual := n.Slowdown; usual < starved {
-			n.Slowdown = starved
-			w.After(w.UpTo(8*time.Second), func() { n.Slowdown = usual })
+			n.SetSlowdown(starved)
+			w.After(w.UpTo(8*time.Second), func() { n.SetSlowdown(usual) })
 		}
 	case "partition":
 		c.partition(2 + w.Rand.IntN(2))

@@ -152,8 +152,8 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	starved := honest[:int(load.Starved*float64(len(honest)))]
 	healthy := honest[len(starved):]
 	for _, n := range starved {
-		n.Slowdown = load.Slowdown
-		w.After(load.TroubleLasts, func() { n.Slowdown = 1 })
+		n.SetSlowdown(load.Slowdown)
+		w.After(load.TroubleLasts, func() { n.SetSlowdown(1) })
 	}
 	watch, before := newStopwatch(w, healthy), totals(healthy)
 	measured := func() { watch.write(pick(w, writers)) }

@@ -13,6 +13,7 @@ import (
 var seed = flag.Uint64("seed", 0, "run only this seed")
 
 func TestChaos(t *testing.T) {
+	t.Parallel()
 	var seeds []uint64
 	for i := range uint64(fixedSeeds) {
 		seeds = append(seeds, i+1)
@@ -39,6 +40,7 @@ func TestChaosOnPhones(t *testing.T)     { testVariant(t, Variant{Phones: true},
 func TestChaosWithRestores(t *testing.T) { testVariant(t, Variant{Restores: true}, "--restores") }
 
 func testVariant(t *testing.T, v Variant, flag string) {
+	t.Parallel()
 	for s := range uint64(fixedSeeds / 5) {
 		t.Run(fmt.Sprint(s+1), func(t *testing.T) {
 			t.Parallel()
@@ -50,20 +52,28 @@ func testVariant(t *testing.T, v Variant, flag string) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for s := range uint64(fixedSeeds / 5) {
-		first, _ := Chaos(100 + s)
-		if second, _ := Chaos(100 + s); first.Trace != second.Trace || first.Trace == 0 {
-			t.Errorf("seed %d gave traces %x and %x", 100+s, first.Trace, second.Trace)
-		}
+		t.Run(fmt.Sprint(100+s), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Chaos(100 + s)
+			if second, _ := Chaos(100 + s); first.Trace != second.Trace || first.Trace == 0 {
+				t.Errorf("it gave traces %x and %x", first.Trace, second.Trace)
+			}
+		})
 	}
 }
 
-func TestEveryWriteIsFetchedAboutOnce(t *testing.T) {
+func TestWritesSpreadPastLiarsWithinASecond(t *testing.T) {
 	if racing {
 		t.Skip("it has one goroutine")
 	}
-	d, err := Latency(1, Load{Replicas: 40, Writers: 40, Rate: 200, Length: 3 * time.Second, Path: simnet.FieldPath, Line: simnet.FieldLine})
-	if err != nil || d.Missing > 0 || d.DuplicateShare > 0.2 || d.PulledShare > 0.2 {
+	t.Parallel()
+	d, err := Latency(1, Load{
+		Replicas: 40, Writers: 40, Liars: 0.1, Rate: 200, Warmup: time.Second, Length: 3 * time.Second,
+		Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: LaptopCosts,
+	})
+	if err != nil || d.Missing > 0 || d.P99 > time.Second {
 		t.Errorf("%+v, %v", d, err)
 	}
 }

@@ -72,7 +72,7 @@ type Handler interface {
 // A Host is one device.
 type Host struct {
 	Line Line
-	// Slowdown multiplies the time that Work takes. It starts at 1.
+	// Slowdown multiplies the time that Work takes. It starts at 1. See SetSlowdown.
 	Slowdown float64
 	// Tag is for the host's owner.
 	Tag any
@@ -93,7 +93,7 @@ type Host struct {
 	paused    bool
 	busyUntil time.Duration
 	backlog   []func() // what waits for the processor
-	waking    bool     // a call of wake is scheduled
+	wakesAt time.Duration // when the last call of wake that was scheduled is
 }
 
 // NewHost adds a host, which is down.
@@ -137,6 +137,15 @@ func (h *Host) Work(d time.Duration) {
 	h.Worked += d
 }
 
+// SetSlowdown changes Slowdown, for the rest of the work in progress too.
+func (h *Host) SetSlowdown(slowdown float64) {
+	if left := h.busyUntil - h.net.now; left > 0 {
+		h.busyUntil = h.net.now + time.Duration(float64(left)*slowdown/h.Slowdown)
+		h.net.at(h.busyUntil, h.wake)
+	}
+	h.Slowdown = slowdown
+}
+
 func (h *Host) running() bool { return !h.paused && h.busyUntil <= h.net.now }
 
 // Do calls f as soon as the processor is free, which may be at once, unless the host stops first.
@@ -152,14 +161,10 @@ func (h *Host) Do(f func()) {
 }
 
 func (h *Host) wakeWhenFree() {
-	if h.waking || h.paused {
-		return
+	if !h.paused && h.wakesAt != h.busyUntil {
+		h.wakesAt = h.busyUntil
+		h.net.at(h.busyUntil, h.wake)
 	}
-	h.waking = true
-	h.net.at(h.busyUntil, func() {
-		h.waking = false
-		h.wake()
-	})
 }
 
 func (h *Host) wake() {
