@@ -92,8 +92,8 @@ type Host struct {
 
 	paused    bool
 	busyUntil time.Duration
-	backlog   []func() // what waits for the processor
-	wakesAt time.Duration // when the last call of wake that was scheduled is
+	backlog   []func()      // what waits for the processor
+	wakesAt   time.Duration // when the last call of wake that was scheduled is
 }
 
 // NewHost adds a host, which is down.
