@@ -2,7 +2,10 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -101,5 +104,67 @@ func TestAWriterHearsThatItWasOverwritten(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Three devices write to a few rows, and trade at random. The first must be told of just what
+// a plain reading of each row's history, and of the whole graph, says.
+func TestOverwritesMatchTheHistory(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER);
+		CREATE POLICY p ON t USING (has_role('member'));`
+	ctx, dir := t.Context(), t.TempDir()
+	id := must(tidewatch.Init(dir, schema))
+	me := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+	defer me.Close()
+	devices := []*tidewatch.DB{me}
+	must(me.Exec(ctx, "INSERT INTO t (id) VALUES (0), (1), (2), (3)"))
+	for range 2 {
+		other := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: id, Offline: true}))
+		defer other.Close()
+		must(me.Grant(ctx, tidewatch.Grant{Key: other.Key(), Role: "member", Scope: "*"}))
+		carry(t, me, other)
+		must(0, other.Ready(ctx))
+		devices = append(devices, other)
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	for i := range 400 {
+		from, to := devices[random.IntN(3)], devices[random.IntN(3)]
+		must(from.Exec(ctx, "UPDATE t SET a = ? WHERE id = ?", i, random.IntN(4)))
+		if from != to && random.IntN(2) == 0 {
+			carry(t, from, to)
+		}
+	}
+
+	pasts := map[tidewatch.ID]map[tidewatch.ID]bool{}
+	var pastOf func(tidewatch.ID) map[tidewatch.ID]bool
+	pastOf = func(op tidewatch.ID) map[tidewatch.ID]bool {
+		if pasts[op] == nil {
+			pasts[op] = map[tidewatch.ID]bool{op: true}
+			for _, parent := range must(me.Op(ctx, op)).Parents {
+				maps.Copy(pasts[op], pastOf(parent))
+			}
+		}
+		return pasts[op]
+	}
+	want, got := map[[2]tidewatch.ID]bool{}, map[[2]tidewatch.ID]bool{}
+	for row := range 4 {
+		writes := must(me.History(ctx, "t", row)) // the winner first
+		for i, mine := range writes {
+			if i == 0 || mine.Author != me.Key() {
+				continue
+			}
+			first := slices.MinFunc(writes[:i], func(a, b tidewatch.RowWrite) int { return cmp.Compare(a.Position, b.Position) })
+			if !pastOf(first.Op)[mine.Op] {
+				want[[2]tidewatch.ID{mine.Op, first.Op}] = true
+			}
+		}
+	}
+	for _, pair := range overwrites(t, me, 0) {
+		got[pair] = true
+	}
+	if len(want) < 10 || !maps.Equal(got, want) {
+		t.Errorf("heard of %d overwrites, and the history has %d", len(got), len(want))
 	}
 }
