@@ -59,6 +59,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [console.md](console.md): staying live, and letting a browser in
 - [go-libraries.md](go-libraries.md): the `database/sql` driver and the phone bindings
 - [typescript-client.md](typescript-client.md): the TypeScript client and the OpenAPI file
+- [apps.md](apps.md): what building the volunteers' app decided: shared streams, overwritten writes, names and tickets
 
 **Checking and measuring**
 

@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test as nodeTest } from "node:test";
+import { fileURLToPath } from "node:url";
 
 import { createClient } from "@libsql/client";
 import { eq, relations, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/libsql";
+import { migrate } from "drizzle-orm/libsql/migrator";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 
 import { Replica } from "../../clients/typescript/dist/test/replica.js";
@@ -124,4 +126,28 @@ test("Drizzle creates, reads, updates, deletes, joins and rolls back", async (t)
   const left = await db.query.authors.findMany({ with: { posts: { columns: { title: true } } } });
   assert.deepEqual(left, [{ ...vera, posts: [{ title: "Sandbags" }] }]);
   await assertSame(a, b, "authors", "posts");
+});
+
+test("a founder's client makes and changes tables, as libSQL's own tests do", async (t) => {
+  const a = await Replica.found(t, schema), b = await a.enrol();
+  const client = connect(t, a);
+  for (const round of [1, 2]) {
+    await client.batch(["DROP TABLE IF EXISTS t", "CREATE TABLE t (a, b)", { sql: "INSERT INTO t VALUES (?, 'one')", args: [round] }], "write");
+    assert.deepEqual(await values(client, "SELECT * FROM t"), [[round, "one"]]);
+  }
+  await client.executeMultiple("ALTER TABLE t ADD COLUMN c TEXT DEFAULT 'new'; INSERT INTO t (a) VALUES (3);");
+  await client.migrate(["CREATE TABLE u (id INTEGER PRIMARY KEY AUTOINCREMENT)", "INSERT INTO u DEFAULT VALUES"]);
+  assert.deepEqual(await values(client, "SELECT name FROM pragma_table_info('t')"), [["a"], ["b"], ["c"]]);
+  await assert.rejects(connect(t, b).execute("CREATE TABLE mine (a)"), { code: "SQLITE_AUTH" });
+  await assertSame(a, b, "t", "u");
+});
+
+test("Drizzle's migrator applies what drizzle-kit generated, once", async (t) => {
+  const a = await Replica.found(t, "CREATE ROLE member GRANTED BY founder;"), b = await a.enrol();
+  const client = connect(t, a), migrationsFolder = fileURLToPath(new URL("migrations", import.meta.url));
+  await migrate(drizzle(client), { migrationsFolder });
+  await client.execute("INSERT INTO users (email) VALUES ('vera@example.org')");
+  await migrate(drizzle(client), { migrationsFolder });
+  assert.deepEqual(await values(client, "SELECT email, admin, bio, created_at > 0 FROM users"), [["vera@example.org", 0, null, 1]]);
+  await assertSame(a, b, "users", "__drizzle_migrations");
 });

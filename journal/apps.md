@@ -1,0 +1,65 @@
+# What an app needs
+
+## The problem
+
+Someone tried to build the volunteers' app as a new user would, and could not ship it. A page could not reach the API, a seventh live query hung the
+browser, devices had no names, and nobody learnt that a write was lost. So we built that app (`examples/field`, 444fd0a) on the public API alone, and
+let it decide the calls. Unless a figure is given, the options that lost were reasoned about, and not built.
+
+## A live query's order (e1d71cb)
+
+A change was two multisets, so clients put new rows last. Giving each added row an index is not enough: with `ORDER BY` on a column that is not selected,
+rows move while none is added. Reporting a moved row as removed and added would break every client that counts those. So a change also has `order`, runs
+of the old rows followed by the added ones. One inserted row costs three runs, and a client applies it in two lines.
+
+## Many queries, one connection (800c3fc, 8455bbe)
+
+HTTP/2 would need TLS on loopback, and so a certificate. A WebSocket cannot carry the token in a header, and Node 20 has none built in. We took one
+long response, with a second call to open and close subscriptions on it, which needs only `fetch`. Each subscription is a goroutine that blocks on
+the shared writer, so nothing queues for a slow client, and the client keeps only each query's latest answer.
+
+In Chromium, with 50 live queries that each write changes, the slowest of 200 writes took 106 ms, on a busy machine. The limit is now six *tabs*.
+
+## Telling a writer that it was overwritten (f87a0a5)
+
+1. **In the fold,** which sees each winner fall. But it does not know whose write that was without reading the log, a recount beats additions that
+   were never winners, and the result would have to be stored for a reader who resumes. Every replica would pay, read or not.
+2. **Polling each row's history.** A concurrent write may come three days later, so the polling never ends.
+3. **In the change stream** (chosen). It remembers this device's last 2,048 row changes, looks up each new operation's keys, and on a match asks the graph whether
+   the other author had seen ours. Each own write is asked about once for each column, so a liar cannot make more searches than we make writes.
+
+It stores nothing, and a replay gives the same lines. It cost 1% of a replica's processor time (2 µs an operation; 10 replicas, 1,500 writes/s, one
+profile), and only while a stream is open. The price is a second, small statement of which write wins, so a test holds it to the rows' histories.
+
+We first thought that the winner's lift would show whether it had seen our write. It does not: a later clock gives the same order.
+
+## Names (9cd9961)
+
+The protocol makes a name a row, which whoever could make the grant may write. What was left to choose:
+
+- **The name is written before its grant,** so that `after` with the grant's id covers both.
+- **`tidewatch_grants` is a view.** Copying the name into each grant's row would be quadratic for a key with 80,000 grants that is renamed often.
+- **A key is called by its highest grant's name.** Otherwise a stolen coordinator could rename a lead, by making it a volunteer.
+- **Eight or more hex digits are never a name.** Otherwise a thief could name a puppet after its own key, and make `revoke` ambiguous.
+
+## Tickets for several devices, and replacing a phone (0cdb973)
+
+A ticket's one use was found in the history by the date of its grant ([invites.md](invites.md)). A ticket for n devices reserves n dates, so an
+inviter that is restored from a backup still lets in no more than n. Voiding is only in the inviter's book, and a restore undoes it.
+
+A replacement must answer assignments that name the old key. Making `author()` match either key would change validity, and let a revocation's
+withdrawal give one identity to two devices. So the inviter rewrites the rows, with ordinary writes under its own rights, in each column that a policy compares with `author()`.
+
+## The phone binding (0cdb973)
+
+A method for each call had fallen behind the API within one version. `Call` and `Stream` now run the API's own handler in process, so it cannot again.
+
+## The tutorial (819aa57)
+
+Pasted as a whole, it printed 8 where the README said 12, ten times in ten: it read one device while the other was still starting. Its test had hidden that by
+repeating reads until they matched. There was no way to say "wait until we have traded", so `sync` is that command, and the test now pastes everything at once.
+
+## Rows from a file (93c82cf)
+
+An operation holds 10,000 rows, so a large file cannot be one transaction. Dry runs of each batch would miss a key that comes in two batches. So every
+row is first tried on one private copy of the tables, each as its own transaction, which also gives each error its line.
