@@ -47,7 +47,8 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if h.mayWait(o, tips) {
 		err = h.checkAhead(w, parents)
 	}
-	if errors.Is(err, ledger.ErrNeedsLog) {
+	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
+	if costly || errors.Is(err, ledger.ErrNeedsLog) {
 		err = h.checkAndAppend(w, parents)
 	}
 	if failure := h.Err(); failure != nil {
@@ -146,7 +147,7 @@ func (h *History) checkAndAppend(w *waiting, parents []Index) (err error) {
 	if w.valid, err = h.ledger.Check(w.op, positions); err != nil {
 		return err
 	}
-	if h.Postpone != nil && w.valid.Revises() && h.Postpone(w.valid) {
+	if h.Postpone != nil && h.Postpone(w.valid) {
 		return ErrLater
 	}
 	h.append(w, positions)

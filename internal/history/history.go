@@ -19,8 +19,11 @@ type Pos = oplog.Pos
 
 // A History is a ledger's log together with the window.
 type History struct {
-	// Postpone, if set, is asked before a revocation or a withdrawal is admitted.
-	// If it says yes, Admit returns ErrLater.
+	// IsCostly, if set, says whether showing a row change may take so long that it must
+	// not wait in the window, where nothing could hold it back once it is due.
+	IsCostly func(ledger.Valid) bool
+	// Postpone, if set, is asked before an operation goes straight to the log. If it
+	// says yes, Admit returns ErrLater.
 	Postpone func(ledger.Valid) bool
 
 	ledger *ledger.Ledger

@@ -160,7 +160,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.aside
 	n.history = history.New(r.Ledger, n.key, c.Folder)
-	n.history.Postpone = n.postpone
+	n.history.IsCostly, n.history.Postpone = n.isCostly, n.postpone
 	syncing := engine.Config{Key: n.key, Logger: c.Logger}
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
@@ -233,6 +233,7 @@ func (n *Node) shutDown() error {
 	n.busy.Wait()
 	err := n.leaveNetwork()
 	n.projector.close(context.Cause(n.life) == ErrStopped)
+	n.storms.estimator.Close()
 	return errors.Join(err, n.history.Close(), n.replica.Close())
 }
 

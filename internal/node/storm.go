@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -19,18 +22,32 @@ import (
 // are concurrent with the revocation, as if it had come a little later. Then it is
 // staged again, and the copy is shown with it.
 //
-// This changes only when a barrier is admitted, and never what is shown with it.
+// The same goes for a peer's row change that would show or hide many other rows. Both
+// are judged by the rows that they touch, which one operation can make any number.
+//
+// This changes only when an operation is admitted, and never what is shown with it.
 
 // storms holds the one rehearsal that there may be.
 type storms struct {
 	// These are of the step in progress, and guarded by the step's lock.
 	foresight time.Duration
 	postponed hold
+	estimator replica.Estimator
+	// cascading counts the rows that the changes admitted since the tables were at
+	// cascadingAt will show or hide.
+	cascading   int
+	cascadingAt replica.Pos
+	// costly has the last few operations that were found so, which are offered again and again.
+	costly []op.ID
+	// unshown is a costly operation that has been let through. Until it is shown, the tables
+	// say nothing of what another would cost.
+	unshown op.ID
 
-	mu      sync.Mutex
-	running hold
-	ready   *replica.Rehearsal // it has ended, and waits for its barrier
-	claimed chan struct{}      // closed when that is taken
+	mu       sync.Mutex
+	running  hold
+	ready    *replica.Rehearsal // it has ended, and waits for its barrier
+	readyFor op.ID              // the operation that it has folded ahead, or zero
+	claimed  chan struct{}      // closed when that is taken
 }
 
 // A hold is closed when a postponed barrier may be staged. Nil holds nothing.
@@ -56,8 +73,75 @@ func (s *storms) endStep() hold {
 	return postponed
 }
 
-// postpone reports whether a revocation or withdrawal should wait for a rehearsal.
-func (n *Node) postpone(barrier ledger.Valid) bool { return n.postponeStaged(barrier) }
+// postpone reports whether an operation should wait for a rehearsal.
+func (n *Node) postpone(v ledger.Valid) bool {
+	if v.Revises() {
+		return n.postponeStaged(v)
+	}
+	return n.isCostly(v) && n.postponeCascade(v)
+}
+
+// isCostly reports whether a row change would show or hide too many rows, together with
+// the others that have yet to be shown. A replica that is catching up does not ask.
+func (n *Node) isCostly(v ledger.Valid) bool {
+	s, id := &n.storms, v.Op().ID
+	rows, _ := v.Op().Body.(op.Rows)
+	latest := n.shown.current()
+	defer latest.Release()
+	if !latest.MayCascade(v.Catalog(), rows) || !n.saves.current && !n.saves.wroteLately() {
+		return false
+	}
+	if slices.Contains(s.costly, id) || n.awaitsCascade(latest) {
+		return true
+	}
+	if s.cascadingAt != latest.Position() {
+		s.cascading, s.cascadingAt = 0, latest.Position()
+	}
+	room := limit.StormRows - s.cascading
+	if cascade := s.estimator.Cascade(latest, v.Catalog(), rows, room); cascade < room {
+		s.cascading += cascade
+		return false
+	}
+	const remembered = 64
+	s.costly = append(s.costly[max(0, len(s.costly)+1-remembered):], id)
+	return true
+}
+
+// awaitsCascade reports whether a rehearsed row change is in the log, and not yet shown.
+func (n *Node) awaitsCascade(latest *replica.Snapshot) bool {
+	s := &n.storms
+	if s.unshown != (op.ID{}) && n.replica.Log.Find(s.unshown) <= latest.Position() {
+		s.unshown = op.ID{}
+	}
+	return s.unshown != op.ID{}
+}
+
+// postponeCascade reports whether a costly row change must wait, and rehearses it if its turn has come.
+func (n *Node) postponeCascade(v ledger.Valid) bool {
+	s, id := &n.storms, v.Op().ID
+	s.mu.Lock()
+	running, ready, readyFor := s.running, s.ready != nil, s.readyFor
+	s.mu.Unlock()
+	switch {
+	case ready && readyFor == id:
+		s.unshown = id
+		s.costly = slices.DeleteFunc(s.costly, func(other op.ID) bool { return other == id })
+		return false
+	case running != nil:
+		s.postponed = running
+	case ready || s.unshown != op.ID{}:
+		s.postponed = holdFor(limit.Step)
+	default:
+		s.postponed = n.rehearse(n.replica.Ledger.Cancelled(), v.Op(), v.Catalog())
+	}
+	return s.postponed != nil
+}
+
+func holdFor(d time.Duration) hold {
+	h := make(hold)
+	time.AfterFunc(d, func() { close(h) })
+	return h
+}
 
 // postponeStaged is that for what is staged, together with next.
 //
@@ -72,8 +156,8 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 	if running == nil && !ready && n.saves.wroteLately() && s.foresight < limit.ForesightTime {
 		start, l := time.Now(), n.replica.Ledger
 		foreseen := l.Foresee(next...)
-		if cancelled, revived := bitmap.Diff(l.Cancelled(), foreseen); len(cancelled)+len(revived) > limit.StormOps {
-			running = n.rehearse(foreseen)
+		if n.flipsManyRows(slices.Concat(bitmap.Diff(l.Cancelled(), foreseen))) {
+			running = n.rehearse(foreseen, nil, nil)
 		}
 		s.foresight += time.Since(start)
 	}
@@ -81,40 +165,54 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 	return running != nil
 }
 
-// rehearse starts a rehearsal. If it cannot, the tables will do the flip themselves,
+func (n *Node) flipsManyRows(flips []replica.Pos) bool {
+	latest := n.shown.current()
+	defer latest.Release()
+	return len(flips) > limit.StormOps || n.storms.estimator.Flips(latest, flips, limit.StormRows) == limit.StormRows
+}
+
+// rehearse starts a rehearsal of some verdicts and, unless it is nil, of an operation whose catalog is c.
+// If it cannot, the tables will do the flip themselves,
 // and meet any error that matters.
-func (n *Node) rehearse(cancelled bitmap.Set) hold {
+func (n *Node) rehearse(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold {
 	tuning.Surge()
 	if n.projector.settle() != nil {
 		return nil
 	}
 	r, err := n.replica.Rehearse(cancelled)
 	if err != nil {
-		n.logger.Warn("writes will wait for a revocation", "error", err)
+		n.logger.Warn("writes will wait for a large change", "error", err)
 		return nil
 	}
 	s, running := &n.storms, make(hold)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running = running
+	s.running, s.readyFor = running, op.ID{}
+	if o != nil {
+		s.readyFor = o.ID
+	}
 	n.busy.Go(func() { // whoever takes a step is busy already
-		if err := n.catchUp(r); err != nil && n.life.Err() == nil {
-			n.logger.Warn("writes will wait for a revocation", "error", err)
+		if err := n.catchUp(r, o, c); err != nil && n.life.Err() == nil {
+			n.logger.Warn("writes will wait for a large change", "error", err)
 		}
 		s.offer(n.life, r)
 	})
 	return running
 }
 
-// catchUp does the flip, and then what has been shown meanwhile.
-func (n *Node) catchUp(r *replica.Rehearsal) error {
+// catchUp does the flip or the cascade, and then what has been shown meanwhile.
+func (n *Node) catchUp(r *replica.Rehearsal, o *op.Op, c *schema.Catalog) error {
 	for round := range limit.RehearsalRounds {
 		latest := n.shown.current()
 		latest.Release()
 		if round > 0 && latest.Position()-r.Position() <= limit.RehearsalLag {
 			break
 		}
-		if err := r.Follow(n.life, latest); err != nil {
+		err := r.Follow(n.life, latest)
+		if err == nil && round == 0 && o != nil {
+			err = r.Speculate(n.life, o, c)
+		}
+		if err != nil {
 			return err
 		}
 	}

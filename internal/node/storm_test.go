@@ -2,9 +2,11 @@ package node
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -120,4 +122,82 @@ func TestWritesGoOnWhileABarrierIsPostponed(t *testing.T) {
 	close(rehearsal)
 	clerk.wantNotes("c", revocation)
 	founder.wantNotes("c", own)
+}
+
+var children = flag.Int("children", 2*limit.StormRows, "how many rows TestALargeCascadeIsRehearsed hides and shows")
+
+// forge saves row changes as they are, as a thief's program would.
+func (h *host) forge(rows op.Rows) (id op.ID) {
+	must(0, h.save(func(now time.Time) error {
+		p, err := h.replica.Ledger.Write(h.replica.Signer, now.UnixMilli(), rows)
+		id = h.replica.Log.ID(p)
+		return err
+	}))
+	return id
+}
+
+// Every change here is one operation of one row, and the clerk goes on writing throughout.
+func TestALargeCascadeIsRehearsed(t *testing.T) {
+	founder := foundHost(t)
+	execute := func(h *host, sql string) op.ID {
+		return *must(h.Execute(h.ctx(), []sandbox.Statement{{SQL: sql}}, nil, "")).Op
+	}
+	must(founder.Do(founder.ctx(), replica.Action{Schema: testSchema + `
+		CREATE TABLE sites (id INTEGER PRIMARY KEY);
+		CREATE TABLE rooms (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE);
+		CREATE TABLE beds (id INTEGER PRIMARY KEY, room INTEGER REFERENCES rooms ON DELETE CASCADE);
+		CREATE POLICY anything ON sites USING (has_role('clerk'));
+		CREATE POLICY anything ON rooms USING (has_role('clerk'));`}))
+	execute(founder, `INSERT INTO sites VALUES (1)`)
+	last := execute(founder, `INSERT INTO rooms VALUES (1, 1)`)
+	for from := 0; from < *children; from += limit.StormRows {
+		last = execute(founder, fmt.Sprintf(`WITH RECURSIVE n(i) AS (VALUES (%d) UNION ALL SELECT i + 1 FROM n LIMIT %d)
+			INSERT INTO beds SELECT i, 1 FROM n`, from, min(limit.StormRows, *children-from)))
+	}
+	clerk, thief := founder.enrol(), founder.enrol()
+	must(clerk.notes(last))
+	must(thief.notes(last))
+
+	var longest time.Duration
+	done, stopped := make(chan struct{}), make(chan struct{})
+	clerk.note("c")
+	go func() {
+		defer close(stopped)
+		for i := 0; ; i++ {
+			select {
+			case <-done:
+				return
+			case <-time.After(5 * time.Millisecond):
+			}
+			start := time.Now()
+			clerk.note(fmt.Sprint("c", i))
+			longest = max(longest, time.Since(start))
+		}
+	}()
+	want := func(rehearsals uint64, beds int, after op.ID) {
+		t.Helper()
+		clerk.eventually("the change is shown", func() bool { _, err := clerk.notes(after); return err == nil })
+		clerk.wantRehearsed(rehearsals, after)
+		count := must(clerk.Query(clerk.ctx(), Query{Statement: sandbox.Statement{SQL: `SELECT count(*) FROM beds`}})).Rows[0][0]
+		if count.Int() != int64(beds) {
+			t.Errorf("%v beds show, want %d", count, beds)
+		}
+	}
+	site := func(verb op.Verb, generation uint32) op.Rows {
+		return op.Rows{{Table: 1, Verb: verb, Key: []op.Value{op.Int(1)}, Generation: generation}}
+	}
+	thief.forge(site(op.Delete, 0))
+	want(2, *children, thief.forge(site(op.Insert, 0)))
+	want(3, 0, thief.forge(site(op.Delete, 1)))
+
+	// Typing the parents in again shows nothing more. Their cause is the rehearsed delete.
+	execute(clerk, `INSERT INTO sites VALUES (1)`)
+	want(3, 0, execute(clerk, `INSERT INTO rooms VALUES (1, 1)`))
+	want(4, *children, *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}})).Op)
+	close(done)
+	<-stopped
+	t.Logf("the longest write took %v", longest)
+	if report := must(clerk.Verify(clerk.ctx(), nil)); !report.OK {
+		t.Error(report.Problems)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // ErrNeedsLog means that an operation can be judged only once all its parents are in the log.
@@ -50,3 +51,6 @@ func (v *Valid) joinAhead() {
 		v.depth = max(v.depth, parent.depth+1)
 	}
 }
+
+// Catalog is the schema of the operation's own past.
+func (v Valid) Catalog() *schema.Catalog { return v.catalog }

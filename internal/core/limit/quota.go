@@ -152,6 +152,7 @@ const (
 	UnshownOps         = 60_000                 // saved and waiting for the tables; a little less than one of their steps
 	ShowGap            = time.Second            // a backlog is shown at least this often,
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
+	StormRows          = 8192                   // rows that a flip or a cascade visits, and that call for a rehearsal
 	StormOps           = 4096                   // verdicts that flip at once and call for every core, and a rehearsal
 
 	BriskWrites = 128                    // local writes that call for every core,

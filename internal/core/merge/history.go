@@ -80,7 +80,7 @@ func (r *Row) Record(write Stamp, items []Item) {
 		}
 	}
 	r.tail, r.last = b, write
-	r.first, r.latest = cmp.Or(r.first, write.Pos), max(r.latest, write.Time)
+	r.first, r.latest = min(cmp.Or(r.first, write.Pos), write.Pos), max(r.latest, write.Time)
 }
 
 // Tail is how many bytes of history the row itself holds.

@@ -72,7 +72,7 @@ func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err err
 // An Importer stages operations that come in any order. One that comes before a
 // parent waits for it, within a bound on memory.
 type Importer struct {
-	// Postpone, if set, is asked before a revocation or withdrawal is staged. If it
+	// Postpone, if set, is asked before an operation is staged. If it
 	// says yes, Stage returns, and the rest of the batch is left for Resume.
 	Postpone func(ledger.Valid) bool
 
@@ -153,7 +153,7 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if valid.Revises() && im.Postpone != nil && im.Postpone(valid) {
+	if im.Postpone != nil && im.Postpone(valid) {
 		return nil, errPostponed
 	}
 	l.Append(valid)

@@ -41,6 +41,7 @@ type fold struct {
 	tables   []*table                  // by the catalog's numbers
 	strata   []*stratum                // parents first
 	dropped  map[schema.TableID]*table // see droppedTable
+	parents  map[schema.TableID]*table // those that a foreign key points at
 	numbered map[uint16]*table
 	bindings map[*schema.Table]*binding
 
@@ -51,6 +52,8 @@ type fold struct {
 	// rest still as in cancelled.
 	next    bitmap.Set
 	flipped Pos
+
+	speculation *speculation // or nil
 
 	// The current step: see settle.go.
 	edits     []edit

@@ -61,7 +61,7 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	stamps, err := row.History(&f.own.archive, most+1)
 	f.db.ok(asDamage(err))
 	h := RowHistory{Exists: row.Exists(), Shown: row.Shown, More: len(stamps) > most}
-	stamps = stamps[:min(most, len(stamps))]
+	stamps = slices.DeleteFunc(stamps[:min(most, len(stamps))], func(s merge.Stamp) bool { return s.Pos >= firstProvisional })
 	f.fetched = map[merge.Stamp][]merge.Item{}
 	f.fetch(slices.Clone(stamps), math.MaxInt)
 	slices.SortFunc(stamps, func(a, b merge.Stamp) int { return b.Compare(a, f.own) })

@@ -26,7 +26,7 @@ type layout struct {
 
 // describe sets up f's tables in memory.
 func (f *fold) describe(c *schema.Catalog) {
-	f.catalog, f.tables = c, nil
+	f.catalog, f.tables, f.parents = c, nil, map[schema.TableID]*table{}
 	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]*binding{}
 	for _, st := range c.Stored() {
 		l := f.layoutFor(st.ID)
@@ -39,6 +39,7 @@ func (f *fold) describe(c *schema.Catalog) {
 			parent := f.tables[c.TableByID(declared.Parent).Number]
 			fk := &foreignKey{ForeignKey: declared, child: t, parent: parent, slot: t.layout.knownSlot(declared.ID)}
 			t.parents, parent.children = append(t.parents, fk), append(parent.children, fk)
+			f.parents[parent.ID] = parent
 		}
 		t.describeUniques()
 	}

@@ -161,9 +161,21 @@ func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 	e.action.do(row, e.write, m.items, m)
 }
 
-func (m *merger) ID(p Pos) op.ID { return m.fold.log.ID(p) }
+func (m *merger) ID(p Pos) op.ID {
+	if p < firstProvisional {
+		return m.fold.log.ID(p)
+	}
+	if s := m.fold.speculation; s != nil && s.pos == p {
+		return s.id
+	}
+	return op.ID{} // it is cancelled for ever, so its place in the order does not matter
+}
 
 func (m *merger) Live(p Pos) bool {
+	if p >= firstProvisional {
+		s := m.fold.speculation
+		return s != nil && s.pos == p && s.live
+	}
 	if p <= m.fold.flipped {
 		return !m.fold.next.Has(p)
 	}

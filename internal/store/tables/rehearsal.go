@@ -7,6 +7,8 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -14,7 +16,7 @@ import (
 // A Rehearsal is a private copy of the tables that follows the same log under other
 // verdicts: those that a barrier is expected to bring. It does a large flip on
 // another goroutine while the tables go on, and takes their place once the barrier
-// is saved.
+// is saved. It can do the same for an operation with a large cascade: see Speculate.
 //
 // It is only a guess, and a wrong one costs only time. Nobody reads it, no checkpoint
 // holds it, and AdvanceFrom takes it to the true verdicts before anything is shown.
@@ -50,18 +52,30 @@ func (r *Rehearsal) Position() Pos { return r.fold.position }
 // goroutine. An error is lasting, and means that the rehearsal will not be used.
 func (r *Rehearsal) Advance(ctx context.Context, log *oplog.Reader, v ledger.View) error {
 	f := r.fold
-	defer r.conn.SetInterrupt(r.conn.SetInterrupt(ctx))
-	defer f.crew.dismiss()
-	f.log, v.Cancelled = log, r.cancelled
-	f.db.script(`BEGIN`)
-	f.db.guard(func() {
+	f.log, v.Cancelled, v.Lapsed = log, r.cancelled, f.lapsed
+	return r.transact(ctx, func() {
 		f.judge(v)
 		f.replay(ctx, v.Len)
 		f.settle()
 	})
-	f.db.ok(log.Err())
-	if f.db.script(`COMMIT`); f.db.err != nil {
-		return fmt.Errorf("rehearse a flip: %w", r.conn.Cause(f.db.err))
+}
+
+// Speculate folds a valid operation that is not in the log yet, and whose catalog is c.
+// It may be called once, after Advance. The rehearsal then helps only with a view that has it.
+func (r *Rehearsal) Speculate(ctx context.Context, o *op.Op, c *schema.Catalog) error {
+	return r.transact(ctx, func() { r.fold.speculate(o, c) })
+}
+
+func (r *Rehearsal) transact(ctx context.Context, work func()) error {
+	f := r.fold
+	defer r.conn.SetInterrupt(r.conn.SetInterrupt(ctx))
+	defer f.crew.dismiss()
+	f.db.script(`BEGIN`)
+	f.db.guard(work)
+	f.db.ok(f.log.Err())
+	f.db.script(`COMMIT`)
+	if f.db.err != nil {
+		return fmt.Errorf("rehearse: %w", r.conn.Cause(f.db.err))
 	}
 	return nil
 }
@@ -76,20 +90,33 @@ func (r *Rehearsal) Close() {
 }
 
 // Helps reports whether less work leads to v from the rehearsal than from the tables.
-func (t *Tables) Helps(r *Rehearsal, v ledger.View) bool {
-	return r.conn != nil && r.fold.db.err == nil && r.fold.distance(v) < t.fold.distance(v)
+func (t *Tables) Helps(r *Rehearsal, log *oplog.Reader, v ledger.View) bool {
+	switch {
+	case r.conn == nil || r.fold.db.err != nil:
+		return false
+	case r.fold.speculation != nil:
+		return r.fold.speculated(log, v) != 0
+	}
+	return r.fold.flipCount(v) < t.fold.flipCount(v)
 }
 
-// distance is how many operations an advance to v would go through.
-func (f *fold) distance(v ledger.View) int {
+// flipCount is how many verdicts an advance to v would change.
+func (f *fold) flipCount(v ledger.View) int {
 	cancelled, revived := f.flips(v.Cancelled)
-	return len(cancelled) + len(revived) + int(v.Len-f.position)
+	return len(cancelled) + len(revived)
 }
 
 // AdvanceFrom is Advance by way of a rehearsal that has not failed, which it closes.
 // The state's Cancelled and Revived are only what the rehearsal had got wrong.
 func (t *Tables) AdvanceFrom(r *Rehearsal, log *oplog.Reader, v ledger.View, fresh ledger.Batch) (*State, error) {
 	defer r.Close()
+	if f := r.fold; f.speculation != nil {
+		if f.speculated(log, v) == 0 {
+			return t.Advance(log, v, fresh)
+		}
+		f.log = log
+		_ = r.transact(context.Background(), func() { f.confirm(v) }) // an error is lasting
+	}
 	if d := t.fold.db; d.ok(r.fold.db.err) && d.ok(t.store.Adopt(r.conn)) {
 		r.fold.crew.dismiss()
 		t.fold, t.flushed, r.conn = r.fold, false, nil

@@ -105,7 +105,7 @@ func (s *stamper) stamp(e *merge.Edit) {
 	case reuses && row != nil && row.Shown && s.tx.Basis < s.tables.Position():
 		e.Generation = 0 // the row came back meanwhile, and keeps the children that it has now
 	case reuses:
-		e.Cause = s.tx.Cause(known.Removed)
+		e.Cause = s.tx.Cause(s.tables.fold.trueBlame(known.Removed))
 	case e.Generation != 0 && hasUnseenChildren(s.tx.Catalog, table):
 		e.Generation = math.MaxUint32 // the ledger lowers this to the operation's depth
 	}

@@ -85,7 +85,11 @@ type State struct {
 	// the Advance that made this state, ascending.
 	Cancelled, Revived []Pos
 
-	view       ledger.View
+	view ledger.View
+	// These are the fold's. Only what describes the catalog may be read of them.
+	numbered map[uint16]*table
+	parents  map[schema.TableID]*table
+
 	partitions []string // those that have had rows, in the order of sums
 	sums       func() sums
 	flushed    bool
@@ -282,7 +286,10 @@ func (t *Tables) publish() (*State, error) {
 
 func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
-	return &State{Position: f.position, Catalog: f.catalog, Snapshot: snap, view: f.view, partitions: hash.partitions, sums: sync.OnceValue(hash.sums)}
+	return &State{
+		Position: f.position, Catalog: f.catalog, Snapshot: snap,
+		view: f.view, numbered: f.numbered, parents: f.parents, partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
+	}
 }
 
 // Flush returns the last state again, in the form that Past and History need:

@@ -15,6 +15,9 @@ import (
 // at any time, so it is often wrong.
 func (d *delivery) rehearse(coming []op.Verified) {
 	d.FlushSome(d.rng.IntN(4)) // the other work that goes on between batches
+	if d.rehearsal == nil && d.rng.IntN(2) == 0 {
+		d.speculate(coming)
+	}
 	if d.rehearsal == nil {
 		cancelled, found := d.foresee(coming)
 		if !found {
@@ -25,6 +28,21 @@ func (d *delivery) rehearse(coming []op.Verified) {
 	if d.rng.IntN(4) > 0 {
 		check(d.rehearsal.Follow(d.t.Context(), d.shown))
 	}
+}
+
+// speculate begins a rehearsal of the next valid row change, however little that touches.
+func (d *delivery) speculate(coming []op.Verified) {
+	i := slices.IndexFunc(coming, func(v op.Verified) bool {
+		return v.Op().Body.Kind() == op.KindRows && d.g.refused[v.Op()] == nil
+	})
+	if i < 0 {
+		return
+	}
+	o := coming[i].Op()
+	d.rehearsal = must(d.Rehearse(d.Ledger.Cancelled()))
+	check(d.rehearsal.Follow(d.t.Context(), d.shown))
+	check(d.rehearsal.Speculate(d.t.Context(), o, d.g.history.Catalog(o.Parents)))
+	d.reached.add("a row change rehearsed")
 }
 
 // foresee stages what is coming as far as a revocation or withdrawal, and forgets it.
