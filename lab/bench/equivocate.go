@@ -80,7 +80,7 @@ func (e Equivocate) runStyle(ctx context.Context, style string) (*Result, error)
 }
 
 func (p *conspiracy) prepare(_ context.Context, r *Run) error {
-	seats, pens, err := r.outsiders()
+	seats, pens, err := r.outsiders(nil)
 	if err != nil {
 		return err
 	}

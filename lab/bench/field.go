@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
@@ -29,7 +31,7 @@ type Field struct {
 	Out  string // if set, a folder for the Record
 
 	// Outsiders is how many seats there are after the nodes', for During to use.
-	// What their keys write must change no row that shows.
+	// What they write must change no row that shows in the end.
 	Outsiders int
 	// OutsiderRole is theirs, in the busiest group. If it is empty, they are coordinators of every group.
 	OutsiderRole string
@@ -386,8 +388,9 @@ func (r *Run) finish(ctx context.Context) {
 	if log == nil {
 		log = new(check.Log)
 	}
-	for i := range r.field.Outsiders {
-		delete(log.Written, r.Signer(r.Nodes+i).Key())
+	if r.field.Outsiders > 0 {
+		clients := slices.Collect(maps.Values(r.Keys()))
+		maps.DeleteFunc(log.Written, func(author op.Key, _ int) bool { return !slices.Contains(clients, author) })
 	}
 	r.record.setLog(r.Began, log)
 	r.mu.Lock()

@@ -90,7 +90,7 @@ func (h Hostile) Run(ctx context.Context) (*Result, error) {
 }
 
 func (s *siege) prepare(_ context.Context, r *Run) (err error) {
-	if s.seats, s.pens, err = r.outsiders(); err != nil {
+	if s.seats, s.pens, err = r.outsiders(nil); err != nil {
 		return err
 	}
 	s.arsenal = liar.NewArsenal(s.pens[s.Peers], chainLength)

@@ -117,13 +117,8 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 	defer cancel()
 	joiner.Kill()
 	began := time.Now()
-	if err := joiner.Start(ctx); err != nil {
-		return err
-	}
-	var query cluster.Statement
-	query.SQL, query.Params = flood.Board(0)
-	var answer cluster.Rows
-	if err := cluster.Retry(ctx, 5*time.Millisecond, func() (err error) { answer, err = joiner.Query(ctx, query); return err }); err != nil {
+	answer, err := startAndQuery(ctx, joiner)
+	if err != nil {
 		return err
 	}
 	r.Set("restart_s", time.Since(began).Seconds())
@@ -131,4 +126,18 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 		problems.Add(errors.New("after the restart, a query saw fewer operations than had been shown before"))
 	}
 	return nil
+}
+
+// startAndQuery starts a replica, and returns its first answer to a query.
+func startAndQuery(ctx context.Context, replica *cluster.Replica) (answer cluster.Rows, err error) {
+	if err := replica.Start(ctx); err != nil {
+		return answer, err
+	}
+	var query cluster.Statement
+	query.SQL, query.Params = flood.Board(0)
+	err = cluster.Retry(ctx, 5*time.Millisecond, func() error {
+		answer, err = replica.Query(ctx, query)
+		return err
+	})
+	return answer, err
 }

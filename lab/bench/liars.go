@@ -63,8 +63,9 @@ func (r *Run) lie(ctx context.Context, seat cluster.Seat) error {
 	})
 }
 
-// outsiders returns the seats after the nodes', and a pen for each.
-func (r *Run) outsiders() (seats []cluster.Seat, pens []liar.Pen, err error) {
+// outsiders returns the seats after the nodes', and a pen for each. It also shows the
+// history's ledger to look, if that is set.
+func (r *Run) outsiders(look func(*ledger.Ledger) error) (seats []cluster.Seat, pens []liar.Pen, err error) {
 	dir := filepath.Join(r.Dir, "outsiders")
 	if err := r.Past.CopyTo(dir); err != nil {
 		return nil, nil, err
@@ -78,6 +79,9 @@ func (r *Run) outsiders() (seats []cluster.Seat, pens []liar.Pen, err error) {
 			}
 			seats, pens = append(seats, seat), append(pens, pen)
 		}
+		if look != nil {
+			return look(h.Ledger())
+		}
 		return nil
 	})
 	return seats, pens, err
@@ -89,6 +93,7 @@ type Attacked struct {
 	Nodes        int
 	Rate         float64
 	Calm, Attack time.Duration
+	Aftermath    time.Duration // for which the load goes on
 }
 
 const attackWarmup = 5 * time.Second
@@ -97,7 +102,7 @@ func (a Attacked) field(outsiders int, role string) (Field, error) {
 	if a.Rate*a.Calm.Seconds() < 1 || a.Rate*a.Attack.Seconds() < 1 {
 		return Field{}, errors.New("--rate, --calm and --seconds must leave writes to measure")
 	}
-	scenario := Scenario{Nodes: a.Nodes, Rate: a.Rate, Warmup: attackWarmup, Length: a.Calm + a.Attack, Settle: 40 * time.Second}
+	scenario := Scenario{Nodes: a.Nodes, Rate: a.Rate, Warmup: attackWarmup, Length: a.Calm + a.Attack + a.Aftermath, Settle: 40 * time.Second}
 	return Field{Common: a.Common, Scenario: scenario, Outsiders: outsiders, OutsiderRole: role}, nil
 }
 

@@ -172,6 +172,9 @@ func Combine(runs []*Result) *Result {
 			all.Set(name, runs[0].Get(name))
 		}
 	}
+	if failed := slices.IndexFunc(runs, func(r *Result) bool { return r.Get("problems") != nil }); failed >= 0 {
+		all.Set("problems", runs[failed].Get("problems"))
+	}
 	all.Set("worst", worst)
 	all.Set("runs", runs)
 	all.Set("ok", !slices.ContainsFunc(runs, func(r *Result) bool { return !r.OK() }))

@@ -169,8 +169,8 @@ func connect(seats []cluster.Seat, edges []cluster.Edge) {
 
 // Add makes replicas for seats, on some CPUs or all. It starts nothing.
 func (r *Rig) Add(cpus []int, seats ...cluster.Seat) ([]*cluster.Replica, error) {
-	program := cluster.Program{Binary: r.Binary, Congestion: r.Congestion, Discovery: r.discovery, CPUs: cpus, Crashed: r.crashed,
-		Connections: min(max(openFiles()/2/len(seats), 4), 256)}
+	program := r.program(len(seats))
+	program.CPUs = cpus
 	first := len(r.Replicas)
 	for _, seat := range seats {
 		replica, err := cluster.NewReplica(seat, program)
@@ -180,6 +180,12 @@ func (r *Rig) Add(cpus []int, seats ...cluster.Seat) ([]*cluster.Replica, error)
 		r.Replicas = append(r.Replicas, replica)
 	}
 	return r.Replicas[first:], nil
+}
+
+// program says how to run so many replicas.
+func (r *Rig) program(replicas int) cluster.Program {
+	return cluster.Program{Binary: r.Binary, Congestion: r.Congestion, Discovery: r.discovery, Crashed: r.crashed,
+		Connections: min(max(openFiles()/2/replicas, 4), 256)}
 }
 
 func openFiles() int {

@@ -180,8 +180,8 @@ func Each[T any](items []T, atOnce int, f func(i int, item T) error) error {
 	return group.Wait()
 }
 
-// Converge waits until all replicas have one state hash and one position,
-// which is at least least. Writes must have stopped.
+// Converge waits until all replicas have one state hash, and a position of at least least.
+// Positions may differ, by cancelled operations. Writes must have stopped.
 func Converge(ctx context.Context, replicas []*Replica, least int) error {
 	statuses := make([]Status, len(replicas))
 	return Retry(ctx, 10*time.Millisecond, func() error {
@@ -189,7 +189,7 @@ func Converge(ctx context.Context, replicas []*Replica, least int) error {
 			return err
 		}
 		for i, s := range statuses {
-			if first := statuses[0]; s.Position < least || s.Position != first.Position || s.StateHash != first.StateHash {
+			if first := statuses[0]; s.Position < least || s.StateHash != first.StateHash {
 				return fmt.Errorf("no convergence on %d operations: %v has %d and hash %.12s, %v has %d and hash %.12s",
 					least, replicas[0], first.Position, first.StateHash, replicas[i], s.Position, s.StateHash)
 			}

@@ -246,6 +246,9 @@ func (g *Generator) columns(t Table, org string) []Set {
 	return []Set{set(t, "status", "assigned"), set(t, "note", g.words(0, 3))}
 }
 
+// SpareShelter is one that every group has, and whose supplies no live query shows.
+const SpareShelter = "s1"
+
 func shelterName(i int) string { return fmt.Sprint("s", i) }
 func taskName(i int) string    { return fmt.Sprint("t", i) }
 

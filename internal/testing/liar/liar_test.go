@@ -46,22 +46,23 @@ func (h honest) metric(name string) (sum float64) {
 
 // A world has members numbered from 0, and links that deliver in one step.
 type world struct {
-	t      *testing.T
-	now    time.Time
-	base   []op.Verified
-	actors []Actor
-	keys   []op.Key
-	links  [][2]int // by id, less 1
-	closed map[engine.LinkID]error
+	t       *testing.T
+	now     time.Time
+	base    []op.Verified
+	founder *ledgertest.Author
+	actors  []Actor
+	keys    []op.Key
+	links   [][2]int // by id, less 1
+	closed  map[engine.LinkID]error
 }
 
 func newWorld(t *testing.T, members int) *world {
 	signer := ledgertest.Signer("founder")
 	w := &world{t: t, now: time.Unix(1e9, 0), closed: map[engine.LinkID]error{}}
 	w.base = append(w.base, ledgertest.Genesis(examples.Flood, 1, signer))
-	founder := ledgertest.Founder(signer, w.base[0])
+	w.founder = ledgertest.Founder(signer, w.base[0])
 	for i := range members {
-		_, grant := founder.Enrol(ledgertest.Signer(i), "coordinator", "g")
+		_, grant := w.founder.Enrol(ledgertest.Signer(i), "coordinator", "g")
 		w.base = append(w.base, grant)
 	}
 	return w
@@ -270,5 +271,48 @@ func TestAReplicaFollowsACrowd(t *testing.T) {
 		if follower.Log().Find(offer.Op) == 0 || offer.Listed.IsZero() || offer.Sent.IsZero() {
 			t.Fatalf("write %d did not arrive, or was not timed: %+v", i, offer)
 		}
+	}
+}
+
+func TestAThiefSpendsMostOfItsAllowanceOnValidOperations(t *testing.T) {
+	for role, allowance := range Allowances {
+		t.Run(role, func(t *testing.T) {
+			w := newWorld(t, 1)
+			key := ledgertest.Signer("thief")
+			_, grant := w.founder.Enrol(key, role, "g")
+			w.base = append(w.base, grant)
+			var old []*op.Op
+			for range 50 {
+				w.base = append(w.base, w.founder.Next(op.Merge{}))
+				old = append(old, w.base[len(w.base)-1].Op())
+			}
+			r := ledgertest.New(t, w.base...)
+			pen, err := NewPen(key, r.Ledger)
+			if err != nil {
+				t.Fatal(err)
+			}
+			thief := NewThief(Theft{Pen: pen, Role: role, Group: "g", Shelter: "s", Old: old, Length: 7 * time.Second, BytesPerSecond: 1e6})
+			for elapsed := time.Duration(0); elapsed < 8*time.Second; elapsed += StepEvery {
+				thief.steal(elapsed)
+			}
+
+			spent, kinds := 0, map[op.Kind]int{}
+			for _, o := range thief.Close() {
+				if o.Author == key.Key() {
+					spent += Cost(o)
+				}
+				kinds[o.Body.Kind()]++
+				v, err := op.Verify(o)
+				if err == nil {
+					_, err = r.Submit(v)
+				}
+				if err != nil {
+					t.Fatalf("%v %d: %v", o.Body.Kind(), kinds[o.Body.Kind()], err)
+				}
+			}
+			if spent > allowance || spent < allowance/3 {
+				t.Errorf("it spent %d of %d, on %v", spent, allowance, kinds)
+			}
+		})
 	}
 }

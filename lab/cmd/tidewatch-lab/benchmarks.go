@@ -121,6 +121,20 @@ func equivocateCommand() *cobra.Command {
 	})
 }
 
+func thiefCommand() *cobra.Command {
+	r := newRunner("thief", "Measure a network while a stolen key does its worst, and once it is revoked", 100_000, "field")
+	t := bench.Thief{Attacked: bench.Attacked{Nodes: 10, Calm: 20 * time.Second, Attack: time.Minute, Aftermath: 10 * time.Second}}
+	attackFlags(r, &t.Attacked)
+	flags := r.cmd.Flags()
+	flags.StringVar(&t.Role, "role", "volunteer", "the stolen key's: observer, volunteer or coordinator")
+	flags.Float64Var(&t.MBPerSecond, "mb-per-s", 1, "how fast it writes; 0 is its link's rate")
+	flags.BoolVar(&t.Forks, "forks", false, "give each replica four branches of its own, each of which spends the whole allowance")
+	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
+		t.Common = c
+		return t.Run(ctx)
+	})
+}
+
 func crowdCommand() *cobra.Command {
 	r := newRunner("crowd", "Measure what one replica costs among the thousands that the lab plays", 100_000, "none")
 	c := bench.Crowd{Warmup: 5 * time.Second, Length: 5 * time.Minute}
