@@ -11,6 +11,7 @@
 //	model    what the tables and the state hash must be
 //	record   what was seen at a replica
 //	liar     the attacks
+//	contract cases for one or two devices, such as a comparison with SQLite
 //	agent    one replica with its clients and its liar; one machine's part
 //	judge    holds the records to the promises
 //	local    a whole check on one machine, with its faults, scenarios and planted bugs

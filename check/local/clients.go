@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/check/agent"
 	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/contract"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/wire"
@@ -82,6 +84,18 @@ func (t *scenario) apiAccess() error {
 		}
 		a.Record.Judge(record.Private, exposed(a))
 	}
+	return nil
+}
+
+// contract runs the cases that have databases of their own, all at once.
+func (t *scenario) contract() error {
+	recorder := t.agents[0]
+	config := contract.Config{Binary: t.Binary, Seed: t.Seed, Transactions: t.Size.Transactions, Tamper: recorder.Tamper}
+	var cases sync.WaitGroup
+	for _, c := range contract.Cases {
+		cases.Go(func() { recorder.Record.Judge(c.Promise, c.Run(t.ctx, config)) })
+	}
+	cases.Wait()
 	return nil
 }
 

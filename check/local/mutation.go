@@ -111,6 +111,10 @@ var Mutations = []*Mutation{
 			omit("from")(x)
 		}
 	}},
+	{Name: "REPLACE is taken for IGNORE", Breaks: []record.Promise{record.SQLRules}, Scenarios: []string{"contract"}, proxy: replace("OR REPLACE", "OR IGNORE")},
+	{Name: "each statement commits by itself", Breaks: []record.Promise{record.LibSQL}, Scenarios: []string{"contract"}, proxy: replace(`"(BEGIN|COMMIT)"`, `"SELECT 1"`)},
+	{Name: "every write counts as acknowledged", Breaks: []record.Promise{record.WriteFate}, Scenarios: []string{"contract"},
+		proxy: rewrite("/v1/status", `"unacknowledged":\d+`, `"unacknowledged":0`)},
 	{Name: "a wrong token works", Breaks: []record.Promise{record.Private}, Scenarios: []string{"api-access"}, proxy: func(x *exchange) {
 		x.statuses[http.StatusUnauthorized] = http.StatusOK
 	}},
@@ -158,6 +162,7 @@ func forget(ctx context.Context, r *run) error {
 	return a.Start(ctx)
 }
 
+// rewrite rewrites each line of the answers to one call.
 func rewrite(path, pattern, replacement string) func(*exchange) {
 	re := regexp.MustCompile(pattern)
 	return func(x *exchange) {
@@ -167,6 +172,13 @@ func rewrite(path, pattern, replacement string) func(*exchange) {
 	}
 }
 
+// replace rewrites each request.
+func replace(pattern, replacement string) func(*exchange) {
+	re := regexp.MustCompile(pattern)
+	return func(x *exchange) { x.request = re.ReplaceAll(x.request, []byte(replacement)) }
+}
+
+// omit removes some fields from each request.
 func omit(fields ...string) func(*exchange) {
 	return func(x *exchange) {
 		var request map[string]json.RawMessage

@@ -17,20 +17,21 @@ import (
 
 // A Size says how hard the scenarios are.
 type Size struct {
-	Rounds   int // of each scenario but these two:
-	Flips    int // rounds of the mass invalidation
-	Restores int
-	Batch    int    // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
-	Backlog  int    // bytes behind the slow uplink
-	Tactics  string // the eclipse attack plays those whose names contain this
-	Patient  bool   // includes the cases in which a replica first waits 5 s for its peers
+	Rounds       int // of each scenario but these two:
+	Flips        int // rounds of the mass invalidation
+	Restores     int
+	Batch        int    // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
+	Transactions int    // in each comparison with SQLite
+	Backlog      int    // bytes behind the slow uplink
+	Tactics      string // the eclipse attack plays those whose names contain this
+	Patient      bool   // includes the cases in which a replica first waits 5 s for its peers
 }
 
 // Whole is the size of the whole check, and Short the least that reaches the limits that matter:
 // a flip of over 4,096 operations, and a key with five branches.
 var (
-	Whole = Size{Rounds: 4, Flips: 16, Restores: 16, Batch: 20_000, Backlog: 600_000, Patient: true}
-	Short = Size{Rounds: 1, Flips: 2, Restores: 5, Batch: 4500, Backlog: 100_000}
+	Whole = Size{Rounds: 4, Flips: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000, Patient: true}
+	Short = Size{Rounds: 1, Flips: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000}
 )
 
 // A scenario is a story that random faults and attacks would not come upon. It is
@@ -62,6 +63,7 @@ var scenarios = []struct {
 	{"partial-exports", (*scenario).partialExports},
 	{"api-access", (*scenario).apiAccess},
 	{Eclipse, (*scenario).eclipse},
+	{"contract", (*scenario).contract},
 }
 
 // Eclipse is the scenario that is played only when it is named, as it needs a short history.

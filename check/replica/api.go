@@ -90,6 +90,8 @@ type Status struct {
 	DB, Key                               string
 	Ready, Synced                         bool
 	Position, Cancelled, Waiting, Orphans int
+	Unacknowledged                        int
+	UpgradeNeeded                         bool `json:"upgrade_needed"`
 	Heads, Addrs, Forked                  []string
 	Hash                                  string `json:"state_hash"`
 	Peers                                 []Peer
@@ -111,6 +113,7 @@ func (a *API) Status(ctx context.Context) (Status, error) {
 type Change struct {
 	Position           int
 	Op, Author, Status string
+	Overwritten        bool
 }
 
 // Changes passes each line of the change stream to visit, until the stream or ctx ends.
