@@ -247,3 +247,22 @@ func TestSQLKnowsWhoWrites(t *testing.T) {
 		SELECT abs(tidewatch_time('t', 'a') / 1000 - unixepoch()) < 600, tidewatch_time('t', 'none') => [[1 NULL]]
 		SELECT has_role('nobody') => !no role`)
 }
+
+func TestDroppingAForeignKeyBringsNoRowBack(t *testing.T) {
+	const parent = `CREATE TABLE p (id INTEGER PRIMARY KEY);`
+	db := found(t, parent+`CREATE TABLE c (id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE CASCADE, q REFERENCES p ON DELETE SET NULL)`)
+	play(t, db, `
+		INSERT INTO p VALUES (1), (2)
+		INSERT INTO c VALUES (1, 1, 2), (2, 2, 1)
+		BEGIN
+		DELETE FROM p WHERE id = 1
+		ALTER TABLE c DROP COLUMN p => !commit those first
+		COMMIT
+		SELECT table_name, key, hidden, row ->> 'q' FROM tidewatch_hidden WHERE reason LIKE '%has gone' ORDER BY key => [["c" "[1]" 1 2] ["c" "[2]" 0 1]]
+		ALTER TABLE c DROP COLUMN p
+		SELECT * FROM c => [[2 NULL]]`)
+	must(db.Do(t.Context(), tidewatch.Action{Schema: parent + `CREATE TABLE c (id INTEGER PRIMARY KEY, q)`}))
+	play(t, db, `
+		SELECT * FROM c => [[2 NULL]]
+		SELECT count(*) FROM tidewatch_hidden => [[0]]`)
+}

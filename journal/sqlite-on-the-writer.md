@@ -16,7 +16,7 @@ It costs a journal on the fork. A one-row update took 14 µs from fork to releas
 | to know what a failed statement or `ROLLBACK TO` took back | a savepoint of ours round each statement; guessing from the error's code, which `RAISE(FAIL)` and `RAISE(ABORT)` share | an empty virtual table in each transaction, which SQLite tells of every savepoint, its own included |
 | random keys | `DEFAULT (key())` with `ON CONFLICT REPLACE`, under which `OR IGNORE` still drops a row that gives NULL; `sqlite_sequence`, which only ascends | rewriting the insert to bring its own key. The tables are then ordinary rowid tables |
 | no NULL in a key under `OR IGNORE` | two triggers on each table (0fe9a9a), which every connection has to parse | the same rewriting (644a7d4) |
-| views and triggers | storing them with the tables, where one that SQLite cannot read would stop the fold | temporary objects of each client's connection |
+| triggers for the writer and not the fold | temporary triggers on each client's connection (644a7d4). The fuzzer found that those fire in another order, and before `RETURNING` | stored triggers, which the fold turns off. Those of full-text indexes are temporary, so that it cannot |
 | `sqlite_master` and the pragmas | filtering the real ones, which show our indexes and `WITHOUT ROWID` | a second, empty database with just the app's schema |
 
 ## One call that never ends
@@ -39,6 +39,8 @@ intends, so only sums add, only expressions that do not read the column recount,
 
 ## Wrong guesses
 
-- That SQLite's own check of foreign keys is enough. Under `REPLACE`, in a table that points at itself, it commits a dangling key. Checking only after a delete (644a7d4) missed the
+- That SQLite's own check of foreign keys is enough. Under `REPLACE` or an upsert, in a table that points at itself with `SET NULL`, it commits a dangling key. Checking only after a delete (644a7d4) missed the
   case with no old row. Every written reference is now looked up.
 - That the order of constraints in `CREATE TABLE` does not matter. An upsert with no target takes the first that fails, and the fuzzer found it in its first thousand transactions.
+- That a full-text index could read its text from the table, fed by the usual three triggers. `OR REPLACE` reaches into those, and an app's own trigger can change a row before they have run. The fuzzer got
+  "database disk image is malformed" in 2 schemas of 100. The index now has its own copy, and a trigger copies the row as it is at that moment, which is right in any order.

@@ -88,15 +88,15 @@ func (n *Node) synced() bool {
 // version returns the snapshot that q asks for.
 func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error) {
 	current := n.shown.current()
-	asksForWrites := sandbox.AsksForWrites(q.SQL, current.View().Catalog)
-	if !q.past() && !asksForWrites {
+	needsMergeState := sandbox.NeedsMergeState(q.SQL, current.View().Catalog)
+	if !q.past() && !needsMergeState {
 		return current, nil
 	}
 	current.Release()
 	switch {
-	case asksForWrites && q.past():
-		return nil, fmt.Errorf("%w: a past view cannot say who wrote a row; ask for the row's history", replica.ErrBadRequest)
-	case asksForWrites:
+	case needsMergeState && q.past():
+		return nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
+	case needsMergeState:
 		return locked(n, n.projector.flushed)
 	}
 	var past *ledger.Past

@@ -219,6 +219,27 @@ func lookUpUnique(t *Table, parts []indexPart) [16]byte {
 	return [16]byte{}
 }
 
+// DroppedConstraints lists the ids of the table's foreign keys and UNIQUE constraints that
+// a later catalog lacks, if that still has the table.
+func (t *Table) DroppedConstraints(later *Catalog) [][16]byte {
+	kept := later.TableByID(t.ID)
+	if kept == nil {
+		return nil
+	}
+	remaining := kept.constraintIDs()
+	return slices.DeleteFunc(t.constraintIDs(), func(id [16]byte) bool { return slices.Contains(remaining, id) })
+}
+
+func (t *Table) constraintIDs() (ids [][16]byte) {
+	for _, fk := range t.ForeignKeys {
+		ids = append(ids, fk.ID)
+	}
+	for _, u := range t.Uniques {
+		ids = append(ids, u.ID)
+	}
+	return ids
+}
+
 // dropConstraint removes the CHECK, the foreign key or the index with that id.
 func (c *compiler) dropConstraint(t *Table, id [16]byte) {
 	c.editTable(t, func(t *Table) {

@@ -171,8 +171,8 @@ func (p *parser) fullText(name token) fullTextDecl {
 			d.options = append(d.options, p.since(first))
 		}
 	})
-	if d.table.text == "" {
-		refuse(name.at, hintFullText, "a full-text index needs a content table: each device builds the index from the rows that it shows")
+	if d.table.text == "" || len(d.columns) == 0 {
+		refuse(name.at, hintFullText, "a full-text index needs columns, and a content table: each device builds the index from the rows that it shows")
 	}
 	return d
 }

@@ -322,15 +322,16 @@ func (s speller) derived() (all []Definition) {
 
 func (s speller) fullText(f *FullText) string {
 	s.table = s.catalog.TableByID(f.Table)
-	var arguments []string
-	for i, id := range f.columns {
-		arguments = append(arguments, s.name(s.table.anyColumnByID(id).Name))
+	arguments := s.indexed(f)
+	for i := range arguments {
 		if f.unindexed[i] {
 			arguments[i] += " UNINDEXED"
 		}
 	}
-	arguments = append(arguments, "content = "+s.name(s.table.Name))
-	if s.table.GeneratesKey && !s.table.hasImplicitKey() {
+	if !s.isStored() {
+		arguments = append(arguments, "content = "+s.name(s.table.Name))
+	}
+	if !s.isStored() && s.table.GeneratesKey && !s.table.hasImplicitKey() {
 		arguments = append(arguments, "content_rowid = "+s.columns(s.table.Key))
 	}
 	for _, option := range f.options {

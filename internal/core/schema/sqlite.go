@@ -127,27 +127,42 @@ func startsWith(index, columns []int) bool {
 // writersChecks are the CHECKs that only a stored table has. They make a writer fail
 // where SQLite would, though the guards give NULL there.
 func (s speller) writersChecks() (lines []string) {
-	var risky []*expr
 	for _, c := range s.table.all {
-		if c.generated == nil {
-			continue
-		}
-		risky = append(risky, c.generated.expr)
-		if c.NotNull {
+		if c.generated != nil && c.NotNull {
 			lines = append(lines, "CHECK ("+s.name(c.Name)+" IS NOT NULL)")
 		}
 	}
-	for _, ix := range s.table.Indexes {
-		if ix.where == nil {
-			risky = append(risky, ix.exprs()...)
-		}
-	}
-	for _, e := range risky {
-		if len(e.risks) > 0 {
-			lines = append(lines, "CHECK (typeof("+s.expr(e)+") <> '')")
-		}
+	for _, e := range s.table.RiskyExpressions() {
+		lines = append(lines, "CHECK (typeof("+e+") <> '')")
 	}
 	return lines
+}
+
+// RiskyExpressions spells, for SQLite and without guards, those of the table's generated
+// columns and indexes that can fail.
+func (t *Table) RiskyExpressions() (texts []string) {
+	s := speller{catalog: t.catalog, table: t, dialect: plainDialect}
+	add := func(e, condition *expr) {
+		switch {
+		case e == nil || len(e.risks) == 0:
+		case condition == nil:
+			texts = append(texts, s.expr(e))
+		default:
+			texts = append(texts, "CASE WHEN "+s.expr(condition)+" THEN "+s.expr(e)+" END")
+		}
+	}
+	for _, c := range t.all {
+		if c.generated != nil {
+			add(c.generated.expr, nil)
+		}
+	}
+	for _, ix := range t.Indexes {
+		add(ix.where, nil)
+		for _, part := range ix.parts {
+			add(part.expr, ix.where)
+		}
+	}
+	return texts
 }
 
 // total spells an expression that is stored, so that it gives NULL where it would fail.
@@ -202,38 +217,52 @@ func (t *Table) NullableKey() []int {
 // HasKeyConflictClause reports whether the primary key is declared with ON CONFLICT.
 func (t *Table) HasKeyConflictClause() bool { return t.keyOptions.onConflict != "" }
 
-// StoredFullText creates one of the catalog's full-text indexes, fills it, and has
-// triggers keep it up to date. DropFullText removes it.
+// StoredFullText creates one of the catalog's full-text indexes, and fills it.
+//
+// The index keeps its own copy of the text. One that read it from the table would be
+// corrupted unless it heard of each change exactly once and in order, and REPLACE does
+// not promise that.
 func (c *Catalog) StoredFullText(f *FullText) Definition {
 	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
-	name, table := s.name(f.Name), s.name(s.table.Name)
-	columns := func(prefix string) string {
-		list := prefix + "rowid"
-		if prefix != "" && s.table.GeneratesKey {
-			list = prefix + s.columns(s.table.Key)
-		}
-		for _, id := range f.columns {
-			list += ", " + prefix + s.name(s.table.anyColumnByID(id).Name)
-		}
-		return list
-	}
-	add := fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s);", name, columns(""), columns("new."))
-	remove := fmt.Sprintf("INSERT INTO %[1]s (%[1]s, %s) VALUES ('delete', %s);", name, columns(""), columns("old."))
-	trigger := func(event, body string) string {
-		return fmt.Sprintf("CREATE TRIGGER %s AFTER %s ON %s BEGIN %s END", fullTextTrigger(f.Name, event), event, table, body)
-	}
-	return Definition{f.Name, strings.Join([]string{
-		s.fullText(f), fmt.Sprintf("INSERT INTO %[1]s (%[1]s) VALUES ('rebuild')", name),
-		trigger("INSERT", add), trigger("DELETE", remove), trigger("UPDATE", remove+add),
-	}, ";\n")}
+	return Definition{f.Name, s.fullText(f) + ";\n" + s.fill(f)}
 }
 
-// DropFullText undoes all or part of what StoredFullText gives for the index with that name.
-func DropFullText(name string) (script string) {
-	for _, event := range []string{"INSERT", "DELETE", "UPDATE"} {
-		script += "DROP TRIGGER IF EXISTS " + fullTextTrigger(name, event) + ";\n"
-	}
-	return script + "DROP TABLE IF EXISTS " + quote(name, `"`)
+// fill copies every row into a full-text index.
+func (s speller) fill(f *FullText) string {
+	columns := strings.Join(s.indexed(f), ", ")
+	return fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %[2]s FROM %[4]s", s.name(f.Name), columns, s.rowID(), s.name(s.table.Name))
 }
 
-func fullTextTrigger(name, event string) string { return quote("_tw_"+fold(event)+"_"+name, `"`) }
+func (s speller) indexed(f *FullText) (names []string) {
+	for _, id := range f.columns {
+		names = append(names, s.name(s.table.anyColumnByID(id).Name))
+	}
+	return names
+}
+
+func (s speller) rowID() string {
+	if s.table.GeneratesKey {
+		return s.columns(s.table.Key)
+	}
+	return "rowid"
+}
+
+// FullTextTriggers creates the temporary triggers that keep a stored full-text index up to
+// date. Each copies the row as it is at that moment, which is right in any order.
+func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
+	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
+	changed := fmt.Sprintf("old.%s <> new.%[1]s", s.rowID())
+	for _, column := range s.indexed(f) {
+		changed += fmt.Sprintf(" OR old.%s IS NOT new.%[1]s COLLATE BINARY", column)
+	}
+	refresh := func(row string) string {
+		return fmt.Sprintf("DELETE FROM %s WHERE rowid = %s.%s; %s WHERE %[3]s = %[2]s.%[3]s;", s.name(f.Name), row, s.rowID(), s.fill(f))
+	}
+	for _, t := range []struct{ event, condition, body string }{
+		{"INSERT", "1", refresh("new")}, {"DELETE", "1", refresh("old")}, {"UPDATE", changed, refresh("old") + refresh("new")},
+	} {
+		script += fmt.Sprintf("CREATE TEMP TRIGGER _tw_%s_%x AFTER %[1]s ON main.%[3]s WHEN %s BEGIN %s END;\n",
+			t.event, f.ID, s.name(s.table.Name), t.condition, t.body)
+	}
+	return script
+}

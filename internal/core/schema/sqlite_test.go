@@ -74,7 +74,7 @@ func wantSQLiteToTake(t *testing.T, c *Catalog) *sqlite3.Conn {
 		}
 	}
 	for _, f := range c.FullTexts {
-		stored = append(stored, c.StoredFullText(f).SQL)
+		stored = append(stored, c.StoredFullText(f).SQL, c.FullTextTriggers(f))
 	}
 	openSQLite(t, plain).Close()
 	openSQLite(t, bare).Close()

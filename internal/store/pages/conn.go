@@ -18,7 +18,7 @@ import (
 // It has no journal, which would copy every page that a transaction changes.
 // ROLLBACK works all the same, but savepoints do not, and a statement that fails
 // may be half done: roll the transaction back. To have those, set PRAGMA
-// journal_mode=DELETE. Foreign keys and CHECKs are off until Enforce.
+// journal_mode=DELETE. Foreign keys, CHECKs and triggers are off until Enforce.
 type Conn struct {
 	*sqlite3.Conn
 	file   *file
@@ -60,11 +60,12 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 	return c, nil
 }
 
-// Enforce turns foreign keys and CHECKs on or off. While they are off, a row that REPLACE
-// deletes fires its triggers, so that a full-text index hears of it.
+// Enforce turns foreign keys, CHECKs and all but temporary triggers on or off. While they
+// are off, a row that REPLACE deletes fires its triggers, so that a full-text index hears of it.
 func (c *Conn) Enforce(on bool) error {
-	_, err := c.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
-	return errors.Join(err, c.Exec(fmt.Sprintf("PRAGMA ignore_check_constraints=%t; PRAGMA recursive_triggers=%[1]t", !on)))
+	_, keys := c.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
+	_, triggers := c.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, on)
+	return errors.Join(keys, triggers, c.Exec(fmt.Sprintf("PRAGMA ignore_check_constraints=%t; PRAGMA recursive_triggers=%[1]t", !on)))
 }
 
 // Attach moves the connection to a snapshot of its store, which it retains. Any

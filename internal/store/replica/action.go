@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A Grant gives a key a role within a scope.
@@ -47,6 +48,7 @@ type Action struct {
 type plan struct {
 	names   op.Rows // written first, so that whoever sees a grant sees its name
 	bodies  []op.Body
+	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
 	warning string
 }
@@ -73,7 +75,13 @@ func (r *Replica) plan(a Action) (plan, error) {
 	if err != nil || m.Text == "" {
 		return plan{}, err
 	}
-	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}, nil
+	next, err := sandbox.Extend(r.Ledger.Catalog(), m.Text)
+	for _, t := range r.Ledger.Catalog().Tables {
+		if len(t.DroppedConstraints(next)) > 0 && !r.box.soleFounder.Load() {
+			m.Warnings = append(m.Warnings, "the rows of "+t.Name+" that a dropped constraint hides will show again, as only a sole founder can delete them first")
+		}
+	}
+	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, catalog: next, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}, err
 }
 
 func (r *Replica) planGrants(grants []Grant) (plan, error) {
@@ -147,6 +155,12 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	}
 	if plan.names, err = r.stampNames(now, plan.names); err != nil {
 		return Result{}, err
+	}
+	if plan.catalog != nil {
+		r.tables.Forget()
+		if err := r.stagePurge(now, plan.catalog); err != nil {
+			return Result{}, err
+		}
 	}
 	p, err := r.stageAll(now, plan)
 	if err != nil {

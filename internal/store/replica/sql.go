@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -31,8 +32,9 @@ func (r *Replica) noteFounders() {
 
 // A sqlDevice answers for one query or one draft.
 type sqlDevice struct {
-	snapshot *Snapshot
-	finder   *tables.WriteFinder // nil until it is needed
+	snapshot       *Snapshot
+	finder         *tables.WriteFinder // nil until it is needed
+	readMergeState bool
 }
 
 func (d *sqlDevice) version() sandbox.Version {
@@ -50,6 +52,7 @@ func (d *sqlDevice) MayDefine() error {
 
 func (d *sqlDevice) LastWrite(table schema.TableID, key []op.Value) (w sandbox.LastWrite, found bool, err error) {
 	log := d.snapshot.log
+	d.readMergeState = true
 	if d.finder == nil {
 		if d.finder, err = tables.NewWriteFinder(d.snapshot.state, log); err != nil {
 			return w, false, err
@@ -62,13 +65,20 @@ func (d *sqlDevice) LastWrite(table schema.TableID, key []op.Value) (w sandbox.L
 	return sandbox.LastWrite{Author: log.KeyOf(log.Entry(last.Pos).Author), TimeMs: last.Time}, true, log.Err()
 }
 
-// Query runs a SELECT. If sandbox.AsksForWrites holds for it, s must come from Flush.
+func (d *sqlDevice) Conflicts(ctx context.Context, table schema.TableID, visit func(merge.Conflict) bool) error {
+	d.readMergeState = true
+	return tables.Conflicts(ctx, d.snapshot.state, d.snapshot.log, table, visit)
+}
+
+// Query runs a SELECT. If sandbox.NeedsMergeState holds for it, s must come from Flush.
 func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
 	d := &sqlDevice{snapshot: s}
 	result, reads, err := s.box.Query(ctx, d.version(), st)
 	if d.finder != nil {
 		d.finder.Close()
-		reads = sandbox.Reads{} // the finder's pages are not among them
+	}
+	if d.readMergeState {
+		reads = sandbox.Reads{} // its pages are not among them
 	}
 	return result, reads, err
 }

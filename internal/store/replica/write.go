@@ -156,12 +156,17 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		}
 		return result, err
 	}
+	if len(steps) > 0 {
+		if err := r.stagePurge(now, steps[len(steps)-1].Catalog); err != nil {
+			return Result{}, err
+		}
+	}
 	var last Pos
 	for _, step := range steps {
 		if step.Schema != "" {
 			last, err = r.Ledger.Write(r.Signer, millis(now), op.Schema{Text: step.Schema})
 		} else {
-			last, err = r.stageRows(now, d, step, nil)
+			last, err = r.stageRows(now, d.Position(), step, nil)
 		}
 		if err != nil {
 			r.Ledger.Abort() // such a transaction shares no commit
@@ -181,7 +186,7 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 		a.key = keyOfRequest(requestID)
 		memo = append(a.memo(), results...)
 	}
-	if a.inLog, err = r.stageRows(now, d, step, memo); err != nil {
+	if a.inLog, err = r.stageRows(now, d.Position(), step, memo); err != nil {
 		return Result{}, err
 	}
 	a.witness = r.Log.ID(a.inLog)
@@ -191,9 +196,9 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 	return a.result(), nil
 }
 
-func (r *Replica) stageRows(now time.Time, d *Draft, step sandbox.Step, memo []byte) (Pos, error) {
+func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, memo []byte) (Pos, error) {
 	rows, keep, err := r.tables.Stamp(tables.Transaction{
-		Catalog: step.Catalog, Edits: step.Edits, Basis: d.base.Position(), TimeMs: millis(now), Cause: r.causes(),
+		Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now), Cause: r.causes(),
 	})
 	if err != nil {
 		return 0, err

@@ -20,6 +20,7 @@ import (
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/pages"
@@ -66,8 +67,10 @@ type Device interface {
 	Key() op.Key
 	// MayDefine fails unless the device is the sole founder, who may change the schema.
 	MayDefine() error
-	// LastWrite is called only by a query for which AsksForWrites holds.
+
+	// These are called only by a query for which NeedsMergeState holds.
 	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)
+	Conflicts(ctx context.Context, table schema.TableID, visit func(merge.Conflict) bool) error
 }
 
 // Reads is what a query's result depends on. The zero Reads is always stale.
@@ -164,8 +167,8 @@ func (p *pool) get(v Version) (c *conn, err error) {
 	}
 	c.catalog, c.device = v.Catalog, v.Device
 	err = c.db.Attach(v.Pages)
-	if err == nil && c.derived == nil {
-		err = c.createDerived(v.Catalog)
+	if err == nil {
+		err = c.feed()
 	}
 	if err != nil {
 		_ = c.db.Close()

@@ -117,8 +117,8 @@ func checkTypes(t *schema.Table, values []op.Value) error {
 }
 
 // checkParents refuses an edit that points its row at a parent that is not there. SQLite
-// has checked that, but it loses count under REPLACE, in a table that points at
-// itself. It also takes for the parent a key that only compares equal, as 'a' may to 'A'.
+// has checked that, but it can miss one with SET NULL in a table that points at
+// itself, if the statement might also replace or update a row. It also takes for the parent a key that only compares equal, as 'a' may to 'A'.
 func (s *Scratch) checkParents(edit *merge.Edit) error {
 	t := s.catalog.Tables[edit.Table]
 	if edit.Verb == op.Delete || len(t.ForeignKeys) == 0 {
@@ -131,22 +131,49 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	for _, set := range edit.Sets {
 		values[set.Column] = set.Value
 	}
-	for _, fk := range t.ForeignKeys {
-		parent := s.catalog.TableByID(fk.Parent)
-		id := idOf(parent, values, fk.Columns)
-		if id == "" {
-			continue
-		}
-		var found Result
-		key := id.key()
-		query := "SELECT " + joinColumns(parent, parent.Key, "", ", ") + " FROM main." + Quote(parent.Name) + " WHERE " + joinColumns(parent, parent.Key, " = ?", " AND ")
-		if err := s.conn.runOwn(&found, query, key...); err != nil {
+	for i := range t.ForeignKeys {
+		if err := s.checkParent(t, &t.ForeignKeys[i], values); err != nil {
 			return err
 		}
-		if len(found.Rows) == 0 || !slices.Equal(found.Rows[0], key) {
-			return fmt.Errorf("%w: %w: %s %.100v points at %s %.100v, and no row has exactly that key",
-				schema.ErrConstraint, errForeignKey, t.Name, edit.Key, parent.Name, key)
+	}
+	return nil
+}
+
+// checkSelfReferences makes a statement fail at once where SQLite's check may have missed a
+// broken key. It is too late to take back only that statement.
+func (s *Scratch) checkSelfReferences(since mark) error {
+	for _, r := range s.changes.history[since.states:] {
+		for i := range r.table.ForeignKeys {
+			fk := &r.table.ForeignKeys[i]
+			isMissed := fk.Parent == r.table.ID && !fk.Deferred && (fk.Nulls() || fk.OnUpdate == schema.SetNull)
+			if !isMissed || r.values == nil || s.changes.latest[r.id] != r || s.defersKeys {
+				continue
+			}
+			if err := s.checkParent(r.table, fk, r.values); err != nil {
+				s.spoiled = true
+				return err
+			}
 		}
+	}
+	return nil
+}
+
+// checkParent looks for the row that some values, by column, point at.
+func (s *Scratch) checkParent(t *schema.Table, fk *schema.ForeignKey, values []op.Value) error {
+	parent := s.catalog.TableByID(fk.Parent)
+	id := idOf(parent, values, fk.Columns)
+	if id == "" {
+		return nil
+	}
+	var found Result
+	key := id.key()
+	query := "SELECT " + joinColumns(parent, parent.Key, "", ", ") + " FROM main." + Quote(parent.Name) + " WHERE " + joinColumns(parent, parent.Key, " = ?", " AND ")
+	if err := s.conn.runOwn(&found, query, key...); err != nil {
+		return err
+	}
+	if len(found.Rows) == 0 || !slices.Equal(found.Rows[0], key) {
+		return fmt.Errorf("%w: %w: a row of %s points at %s %.100v, and no row has exactly that key",
+			schema.ErrConstraint, errForeignKey, t.Name, parent.Name, key)
 	}
 	return nil
 }

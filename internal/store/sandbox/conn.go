@@ -25,7 +25,7 @@ type conn struct {
 	db        *pages.Conn
 	writes    bool // it is one of those that serve scratches
 	isOutline bool
-	derived   *schema.Catalog // whose views and triggers it has, if any
+	feeds     *schema.Catalog // whose full-text indexes it has triggers for, if any
 
 	// These belong to its present user.
 	catalog *schema.Catalog
@@ -88,7 +88,8 @@ func dial(store *pages.Store, writes bool) (*conn, error) {
 	})
 	// Otherwise SQLite compiles a statement anew for each value of "LIMIT ?".
 	_, err = db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
-	err = errors.Join(err, db.SetAuthorizer(c.authorize), c.defineFunctions())
+	_, distrust := db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true) // the authorizer judges views and triggers too
+	err = errors.Join(err, distrust, db.SetAuthorizer(c.authorize), c.defineFunctions(), c.defineHiddenTable())
 	if writes {
 		err = errors.Join(err, db.Enforce(true), db.Exec("PRAGMA journal_mode=DELETE"), c.defineSavepointTable())
 	}
@@ -159,6 +160,11 @@ func (c *conn) explain(ctx context.Context, err error) error {
 		kind = ErrSyntax
 	case code == sqlite3.CONSTRAINT || code == sqlite3.MISMATCH:
 		kind = schema.ErrConstraint
+	case code == sqlite3.CORRUPT && c.scratch != nil:
+		// Damage would have failed a page's checksum. SQLite can lose its place when a foreign key's
+		// action changes the very table in which REPLACE is deleting.
+		c.scratch.spoiled = true
+		return fmt.Errorf("%w: SQLite could not carry out this statement (%v); have it change one row at a time", ErrSyntax, err)
 	case code == sqlite3.TOOBIG:
 		kind = op.ErrTooLarge
 	case errors.Is(c.db.Cause(err), pages.ErrOverlayFull):
@@ -184,6 +190,9 @@ func (c *conn) runClients(p *plan, st Statement, result *Result) error {
 	}
 	c.resumeTally(st.Tally)
 	err := c.run(p, st, result)
+	if err != nil && c.inserted { // whether SQLite would remember that row depends on its plan
+		c.tally.unnumbered = true
+	}
 	c.finishTally(p, result)
 	return err
 }

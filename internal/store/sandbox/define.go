@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -24,8 +25,8 @@ import (
 type Step struct {
 	Schema string
 	Edits  []merge.Edit
-	// Catalog numbers the edits as the real one will, though what the steps before have
-	// made has other ids there.
+	// Catalog is the schema after the step. It numbers things as the real one will, though
+	// what the transaction has made has other ids there.
 	Catalog *schema.Catalog
 }
 
@@ -39,7 +40,7 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 		return fmt.Errorf("%w: send one whole statement at a time, with no parameters if it changes the schema", ErrSyntax)
 	}
 	text := statements[0]
-	next, err := extend(s.catalog, text)
+	next, err := Extend(s.catalog, text)
 	if err != nil || next == s.catalog {
 		return err
 	}
@@ -54,9 +55,9 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 	return s.Migrate(ctx, text)
 }
 
-// extend gives the catalog that a schema change would lead to, or c if it changes nothing.
+// Extend gives the catalog that a schema change would lead to, or c if it changes nothing.
 // The ids of new things are not those that the operation will give them.
-func extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
+func Extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
 	hash := c.Hash()
 	id := sha256.Sum256(append(hash[:], text...))
 	depth := uint32(math.MaxUint32/2 + len(c.Versions())) // after every real version
@@ -69,7 +70,7 @@ func extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
 
 // Migrate adds a schema change to the transaction, if the rows and SQLite allow it.
 func (s *Scratch) Migrate(ctx context.Context, text string) error {
-	next, err := extend(s.catalog, text)
+	next, err := Extend(s.catalog, text)
 	if err != nil {
 		return err
 	}
@@ -80,10 +81,15 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.own(ctx, func() error { return s.refuseUniqueOverRows(next) }); err != nil {
+	if err := s.refuseRevival(steps, next); err != nil {
 		return err
 	}
-	s.done = append(steps, Step{Schema: text})
+	for _, refuse := range []func(*schema.Catalog) error{s.refuseUniqueOverRows, s.refuseFailingExpressions} {
+		if err := s.own(ctx, func() error { return refuse(next) }); err != nil {
+			return err
+		}
+	}
+	s.done = append(steps, Step{Schema: text, Catalog: next})
 	s.catalog, s.changes = next, &changeSet{catalog: next}
 	return nil
 }
@@ -91,7 +97,7 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 // CheckSchema fails if SQLite cannot take all of a valid schema that would found a database.
 func CheckSchema(text string) error {
 	none := schema.Merge(nil)
-	first, err := extend(none, text)
+	first, err := Extend(none, text)
 	if err != nil {
 		return err
 	}
@@ -175,6 +181,27 @@ func (s *Scratch) withDependents(ctx context.Context, alter string) (string, err
 	return drops + alter + "\n" + creations, err
 }
 
+// refuseRevival refuses to drop a foreign key after deleting parents in the same transaction.
+// Their children have gone only by that key, and would return.
+func (s *Scratch) refuseRevival(steps []Step, next *schema.Catalog) error {
+	for _, t := range s.catalog.Tables {
+		dropped := t.DroppedConstraints(next)
+		for _, fk := range t.ForeignKeys {
+			if fk.Plain() || !slices.Contains(dropped, fk.ID) {
+				continue
+			}
+			if slices.ContainsFunc(steps, Step.removesRows) {
+				return fmt.Errorf("%w: a foreign key of %s cannot be dropped after a DELETE or a REPLACE in the same transaction; commit those first", ErrSyntax, t.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (s Step) removesRows() bool {
+	return slices.ContainsFunc(s.Edits, func(e merge.Edit) bool { return e.Verb == op.Delete || e.Prior == merge.Replaced })
+}
+
 // refuseUniqueOverRows refuses a new UNIQUE for which a row already has a value. That row
 // was written without claiming it, so it would be hidden.
 func (s *Scratch) refuseUniqueOverRows(next *schema.Catalog) error {
@@ -224,6 +251,33 @@ func (s *Scratch) hasValue(old, next *schema.Table, u *schema.Unique) (found boo
 	return found, stmt.Close()
 }
 
+// refuseFailingExpressions refuses a new index or generated column that fails on a row that exists.
+func (s *Scratch) refuseFailingExpressions(next *schema.Catalog) error {
+	for _, t := range next.Tables {
+		old := s.catalog.TableByID(t.ID)
+		if old == nil {
+			continue
+		}
+		known := old.RiskyExpressions()
+		for _, e := range t.RiskyExpressions() {
+			if slices.Contains(known, e) {
+				continue
+			}
+			if err := s.reshape(); err != nil {
+				return err
+			}
+			stmt, _, err := s.conn.db.Prepare("SELECT count(" + e + ") FROM main." + Quote(old.Name))
+			if err != nil {
+				continue // it reads a column that is new, or has been renamed
+			}
+			if err := cmp.Or(stmt.Exec(), stmt.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // copyName matches what migration tools, and people, add to a table's name to name its copy.
 var copyName = regexp.MustCompile(`^_*(alembic_)?(new|old|tmp|temp|copy|backup|bak)(_push)?_*[0-9]*$`)
 
@@ -257,7 +311,7 @@ func (s *Scratch) reshape() error {
 	}
 	c, from, to := s.conn, s.shaped, s.catalog
 	c.swollen, s.spoiled = true, true
-	err := errors.Join(c.dropDerived(), c.db.Enforce(false))
+	err := errors.Join(DropDerived(c.db.Conn), c.db.Enforce(false))
 	shapes, fills := map[schema.TableID]*Shape{}, map[schema.TableID]string{}
 	for _, old := range from.Tables {
 		shape, wanted := shapeOf(from, old), Shape{}
@@ -285,8 +339,8 @@ func (s *Scratch) reshape() error {
 	if err != nil {
 		return err
 	}
-	c.catalog, c.derived = to, to
-	if err := errors.Join(c.db.Enforce(true), c.createEach(to)); err != nil {
+	c.catalog = to
+	if err := errors.Join(c.db.Enforce(true), CreateDerived(c.db.Conn, to)); err != nil {
 		return err
 	}
 	s.shaped, s.spoiled = to, false

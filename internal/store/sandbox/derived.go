@@ -4,62 +4,76 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A schema's views and triggers are never stored with the tables. Each connection that
-// serves clients has them as temporary objects, so nothing in them can stop the fold.
+// A schema's views and triggers are stored with the tables, and the triggers fire only on a
+// connection that enforces the schema. Those that feed the full-text indexes must fire in
+// the fold too, so they are temporary triggers, which SQLite never turns off.
 
-// serves reports whether the connection's temporary objects, if it has any, are a catalog's.
-func (c *conn) serves(catalog *schema.Catalog) bool {
-	return c.derived == nil || c.derived.Hash() == catalog.Hash()
-}
-
-// createDerived gives a connection that has none a catalog's views, and if it may write,
-// its triggers. One that this SQLite cannot read is left out.
-func (c *conn) createDerived(catalog *schema.Catalog) error {
-	if len(catalog.Views)+len(catalog.Triggers) == 0 {
-		return nil
+// DropDerived removes a database's views and triggers, but for the engine's own views.
+func DropDerived(db *sqlite3.Conn) error {
+	const query = `SELECT group_concat(format('DROP %s IF EXISTS "%w"', type, name), ';') FROM (
+		SELECT type, name FROM main.sqlite_schema UNION ALL SELECT type, name FROM temp.sqlite_schema
+	) WHERE type IN ('view', 'trigger') AND name NOT GLOB 'tidewatch_*'`
+	stmt, _, err := db.Prepare(query)
+	if err != nil {
+		return err
 	}
-	c.derived = catalog
-	return c.guardedOwn(context.Background(), func() error { return c.createEach(catalog) })
+	script := ""
+	if stmt.Step() {
+		script = stmt.ColumnText(0)
+	}
+	if err := stmt.Close(); err != nil {
+		return err
+	}
+	return db.Exec(script)
 }
 
-func (c *conn) createEach(catalog *schema.Catalog) error {
+// CreateDerived gives a database that has none a catalog's views and triggers, and calls
+// FeedFullTexts. What this SQLite cannot read is left out.
+func CreateDerived(db *sqlite3.Conn, catalog *schema.Catalog) error {
 	var statements []string
 	for _, v := range catalog.Views {
-		statements = append(statements, "CREATE TEMP VIEW "+Quote(v.Name)+" "+v.Rest)
+		statements = append(statements, "CREATE VIEW "+Quote(v.Name)+" "+v.Rest)
 	}
 	for _, t := range catalog.Triggers {
-		if c.writes {
-			statements = append(statements, createTrigger(catalog, t))
-		}
+		statements = append(statements, createTrigger(catalog, t))
 	}
 	for _, sql := range statements {
-		if err := execOne(c.db.Conn, sql); err != nil && !errors.Is(err, sqlite3.ERROR) {
+		if err := execOne(db, sql); err != nil && !errors.Is(err, sqlite3.ERROR) {
+			return err
+		}
+	}
+	return FeedFullTexts(db, catalog)
+}
+
+// FeedFullTexts makes one connection's writes keep a catalog's full-text indexes up to date.
+func FeedFullTexts(db *sqlite3.Conn, catalog *schema.Catalog) error {
+	for _, f := range catalog.FullTexts {
+		// The SELECT fails if this SQLite could not create the index.
+		if err := execUnlessRefused(db, "SELECT 1 FROM "+Quote(f.Name)+" LIMIT 0;"+catalog.FullTextTriggers(f), ""); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *conn) dropDerived() error {
-	if c.derived == nil {
+// serves reports whether the connection's temporary triggers, if it has any, are a catalog's.
+func (c *conn) serves(catalog *schema.Catalog) bool {
+	return c.feeds == nil || c.feeds.Hash() == catalog.Hash()
+}
+
+// feed gives a connection that may write the temporary triggers of its catalog.
+func (c *conn) feed() error {
+	if !c.writes || c.feeds != nil || len(c.catalog.FullTexts) == 0 {
 		return nil
 	}
-	var script strings.Builder
-	for _, t := range c.derived.Triggers {
-		script.WriteString("DROP TRIGGER IF EXISTS temp." + Quote(t.Name) + ";")
-	}
-	for _, v := range c.derived.Views {
-		script.WriteString("DROP VIEW IF EXISTS temp." + Quote(v.Name) + ";")
-	}
-	c.derived = nil
-	return c.db.Exec(script.String())
+	c.feeds = c.catalog
+	return c.guardedOwn(context.Background(), func() error { return FeedFullTexts(c.db.Conn, c.catalog) })
 }
 
 // execOne runs the first statement of a text that holds a schema's own words, and no more.
@@ -89,7 +103,7 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 		}
 		body += sql + ";\n"
 	}
-	return fmt.Sprintf("CREATE TEMP TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), t.When, body)
+	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), t.When, body)
 }
 
 // noteTriggerSets records in a plan what the triggers that it may fire do to counters.

@@ -19,11 +19,11 @@ type Tally struct {
 	Changes      int64
 	TotalChanges int64
 
-	unnumbered     bool // the last row inserted has no rowid
+	unnumbered     bool // the last row inserted has no rowid, or was taken back
 	wantsNoActions bool // the client has asked for PRAGMA foreign_keys = OFF
 }
 
-var errNoRowID = fmt.Errorf("%w: last_insert_rowid() has no value, since the last row inserted has no INTEGER PRIMARY KEY; use RETURNING", ErrSyntax)
+var errNoRowID = fmt.Errorf("%w: last_insert_rowid() has no value, since the last insert failed, or its table has no INTEGER PRIMARY KEY; use RETURNING", ErrSyntax)
 
 // defineFunctions adds our own SQL functions, and replaces those that read a Tally.
 func (c *conn) defineFunctions() (err error) {
@@ -100,10 +100,10 @@ type LastWrite struct {
 func authorOf(w LastWrite) op.Value { return op.Text(w.Author.String()) }
 func timeOf(w LastWrite) op.Value   { return op.Int(w.TimeMs) }
 
-// AsksForWrites reports whether a query may need Device.LastWrite.
-func AsksForWrites(sql string, catalog *schema.Catalog) bool {
+// NeedsMergeState reports whether a query may ask who wrote a row, or which rows are hidden.
+func NeedsMergeState(sql string, catalog *schema.Catalog) bool {
 	asks := func(sql string) bool {
-		return containsFold(sql, "tidewatch_author") || containsFold(sql, "tidewatch_time")
+		return containsFold(sql, "tidewatch_author") || containsFold(sql, "tidewatch_time") || containsFold(sql, "tidewatch_hidden")
 	}
 	return asks(sql) || slices.ContainsFunc(catalog.Views, func(v *schema.View) bool { return asks(v.Rest) && containsFold(sql, strings.ToLower(v.Name)) })
 }

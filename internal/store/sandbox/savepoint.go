@@ -55,7 +55,7 @@ func (t savepointTable) RollbackTo(n int) error {
 	s.savepoints = s.savepoints[:n+1]
 	to := s.savepoints[n]
 	if to.catalog != s.catalog {
-		t.conn.catalog, t.conn.derived, s.shaped = to.catalog, to.catalog, to.catalog
+		t.conn.catalog, s.shaped = to.catalog, to.catalog
 	}
 	s.changes, s.done, s.catalog = to.changes, to.done, to.catalog
 	s.changes.rewind(to.mark)

@@ -37,6 +37,7 @@ type Scratch struct {
 	catalog    *schema.Catalog            // with the transaction's schema changes
 	shaped     *schema.Catalog            // what the fork's tables fit
 	copies     map[[2]schema.TableID]bool // see plan
+	defersKeys bool                       // PRAGMA defer_foreign_keys is on
 	savepoints []savepoint                // those that are open, outermost first
 
 	running *plan // the client's statement, while it runs
@@ -73,7 +74,7 @@ func (s *Scratch) Close() {
 // all that follows, with the same error.
 func (s *Scratch) Begin() error {
 	s.Undo()
-	s.open, s.spoiled = true, false
+	s.open, s.spoiled, s.defersKeys = true, false, false
 	if s.shaped != nil && s.shaped != s.version.Catalog && s.conn != nil {
 		s.conn.broken = true // it is simpler to replace than to take back to the first schema
 	}
@@ -181,7 +182,11 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 			return err
 		}
 		s.noteCopies(s.running)
-		return s.conn.runClients(s.running, st, result)
+		before := s.changes.mark()
+		if err := s.conn.runClients(s.running, st, result); err != nil || s.running.kind != Write {
+			return err
+		}
+		return s.checkSelfReferences(before)
 	})
 	// A write whose rows could not all be read has been carried out all the same.
 	isWrite := s.running != nil && s.running.kind == Write
@@ -207,11 +212,13 @@ func (s *Scratch) deferForeignKeys(ctx context.Context, st Statement, result *Re
 	sql := "PRAGMA defer_foreign_keys"
 	if p := parsePragma(st.SQL); p.isOn() {
 		sql += " = ON"
+		s.defersKeys = true
 	} else if p.argument != "" {
 		if err := s.CheckDeferred(); err != nil { // SQLite would forget what is broken
 			return err
 		}
 		sql += " = OFF"
+		s.defersKeys = false
 	}
 	return s.own(ctx, func() error {
 		stmt, _, err := s.conn.db.Prepare(sql)

@@ -14,8 +14,9 @@ import (
 
 // A Shape is what a SQLite database has of one table. The zero Shape is nothing.
 //
-// To bring a database up to a catalog, call Shed for every table that it has, and then
-// Complete for every table of the catalog. Foreign keys and CHECKs must be off.
+// To bring a database up to a catalog, call DropDerived, then Shed for every table that it
+// has, then Complete for every table of the catalog, and last CreateDerived. The connection
+// must not be enforcing the schema.
 type Shape struct {
 	Name      string
 	Body      string
@@ -59,7 +60,7 @@ func (s *Shape) shed(db *sqlite3.Conn, wanted *Shape) error {
 	s.FullTexts = slices.DeleteFunc(s.FullTexts, func(f schema.Definition) bool {
 		stale := !keepsRows || !slices.Contains(wanted.FullTexts, f)
 		if stale {
-			script = append(script, schema.DropFullText(f.Name))
+			script = append(script, dropFullText(f))
 		}
 		return stale
 	})
@@ -79,6 +80,8 @@ func (s *Shape) shed(db *sqlite3.Conn, wanted *Shape) error {
 	}
 	return db.Exec(strings.Join(script, ";\n"))
 }
+
+func dropFullText(f schema.Definition) string { return "DROP TABLE IF EXISTS main." + Quote(f.Name) }
 
 // rename leaves other tables' references alone, since Complete spells those anew.
 func (s *Shape) rename(name string) string {
@@ -109,7 +112,7 @@ func (s *Shape) Complete(db *sqlite3.Conn, c *schema.Catalog, t *schema.Table, f
 	}
 	for _, f := range wanted.FullTexts {
 		if err == nil && !slices.Contains(s.FullTexts, f) {
-			err = execUnlessRefused(db, f.SQL, schema.DropFullText(f.Name))
+			err = execUnlessRefused(db, f.SQL, dropFullText(f))
 		}
 	}
 	*s = wanted

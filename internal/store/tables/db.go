@@ -49,6 +49,13 @@ func (d *db) script(sql string) {
 	}
 }
 
+// do runs work on the connection.
+func (d *db) do(work func(*sqlite3.Conn) error) {
+	if d.err == nil {
+		d.ok(work(d.conn))
+	}
+}
+
 // prepare returns a statement that is good until the next call, or nil after an error.
 func (d *db) prepare(q query) *sqlite3.Stmt {
 	if d.err != nil {

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A direction says whether a catalog follows the current one, or is a past view's.
@@ -38,6 +39,7 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 			m.addDescendants(t)
 		}
 	}
+	f.db.do(sandbox.DropDerived)
 	for _, l := range f.layouts { // first, as this may free a name
 		if t := f.numbered[l.Number]; t == nil || m.refilled[l] || m.rejudged[l] {
 			f.drop(l)
@@ -53,6 +55,7 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 		}
 		t.layout.Columns, t.layout.Constraints = columnIDs(t.Table), constraintIDs(t.Table)
 	}
+	f.db.do(func(conn *sqlite3.Conn) error { return sandbox.CreateDerived(conn, c) })
 	if m.rehash || len(m.rejudged) > 0 {
 		f.clearHash()
 		for _, t := range f.tables {

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 var errUnflushed = errors.New("the state did not come from Flush")
@@ -46,6 +47,7 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 	}
 	if f.view = s.view; s.Catalog != nil {
 		f.describe(s.Catalog)
+		return sandbox.FeedFullTexts(f.db.conn, s.Catalog)
 	}
 	return nil
 }
