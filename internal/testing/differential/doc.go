@@ -1,0 +1,14 @@
+// Package differential holds a fuzzer that compares one device with plain SQLite.
+//
+// It makes random schemas and transactions, and runs each transaction on a replica and on
+// SQLite. The replica may refuse one, but whatever it accepts must give SQLite's rows,
+// counts and tables. Live queries, a second replica and a restart must show the same.
+//
+// Two things are not differences. Generated keys are not SQLite's, so any new one matches any
+// other; here they ascend as SQLite's do, so that both keep rows in one order. And SQL leaves open in which order a statement visits rows, so an outcome counts
+// if SQLite gives it with its tables laid out in either of two ways.
+//
+// For a long run:
+//
+//	go test ./internal/testing/differential -transactions 100000 -v
+package differential
