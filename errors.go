@@ -23,18 +23,21 @@ func (c Code) Error() string { return string(c) }
 
 // A write that fails with one of these has saved nothing.
 const (
-	ErrSyntax       Code = "syntax"       // the SQL or the schema does not compile
-	ErrBadRequest   Code = "bad_request"  // an argument makes no sense
-	ErrUnauthorized Code = "unauthorized" // over HTTP, a wrong token
-	ErrForbidden    Code = "forbidden"    // this device's grants do not allow it
-	ErrNotFound     Code = "not_found"    // no such operation, key or table here
-	ErrConstraint   Code = "constraint"   // a row breaks the schema
-	ErrTooLarge     Code = "too_large"    // beyond a size limit
-	ErrCatchingUp   Code = "catching_up"  // the replica lacks what its peers have; try again
-	ErrOverloaded   Code = "overloaded"   // too much is queued; try again
-	ErrTimeout      Code = "timeout"      // the context ended, or the SQL ran too long
-	ErrClosed       Code = "closed"       // the DB is closed
-	ErrLocked       Code = "locked"       // another process has the folder open
+	ErrSyntax         Code = "syntax"          // the SQL or the schema does not compile
+	ErrBadRequest     Code = "bad_request"     // an argument makes no sense
+	ErrUnauthorized   Code = "unauthorized"    // over HTTP, a wrong token
+	ErrAllowanceSpent Code = "allowance_spent" // this device needs a top-up
+	ErrCrossPartition Code = "cross_partition" // the write would span groups
+	ErrUpgradeNeeded  Code = "upgrade_needed"  // it needs rules that this build lacks
+	ErrForbidden      Code = "forbidden"       // this device's grants do not allow it
+	ErrNotFound       Code = "not_found"       // no such operation, key or table here
+	ErrConstraint     Code = "constraint"      // a row breaks the schema
+	ErrTooLarge       Code = "too_large"       // beyond a size limit
+	ErrCatchingUp     Code = "catching_up"     // the replica lacks what its peers have; try again
+	ErrOverloaded     Code = "overloaded"      // too much is queued; try again
+	ErrTimeout        Code = "timeout"         // the context ended, or the SQL ran too long
+	ErrClosed         Code = "closed"          // the DB is closed
+	ErrLocked         Code = "locked"          // another process has the folder open
 )
 
 // A write that fails with one of these is not saved, but what reached the disk
@@ -102,6 +105,9 @@ var codes = []struct {
 	{context.Canceled, ErrTimeout},
 	{disk.ErrLocked, ErrLocked},
 	{sandbox.ErrSyntax, ErrSyntax},
+	{ledger.ErrAllowanceSpent, ErrAllowanceSpent},
+	{ledger.ErrCrossPartition, ErrCrossPartition},
+	{ledger.ErrUpgradeNeeded, ErrUpgradeNeeded},
 	{schema.ErrForbidden, ErrForbidden},
 	{op.ErrTooLarge, ErrTooLarge},
 	{schema.ErrConstraint, ErrConstraint},

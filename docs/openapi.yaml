@@ -587,7 +587,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
+        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, allowance_spent, cross_partition, upgrade_needed, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
         message: {type: string}
 
     # Requests

@@ -1,7 +1,11 @@
 package history
 
 import (
+	"math"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // This file answers the sync protocol's questions about what to take, and who may read.
@@ -10,27 +14,22 @@ import (
 func (h *History) DB() op.ID { return h.ledger.DB() }
 
 // Nonce is that of the genesis, which only a device that has been let in can know.
-func (h *History) Nonce() (nonce [16]byte) {
-	if genesis, err := h.log.Op(1); err == nil {
-		nonce = genesis.Body.(op.Genesis).Nonce
-	}
-	return nonce
-}
+func (h *History) Nonce() [16]byte { return h.ledger.Nonce() }
 
 // Generation changes whenever Follows or Access may have.
 func (h *History) Generation() uint64 { return h.ledger.Generation() }
 
 // Revivals changes whenever a leftover comes back into the history.
-func (h *History) Revivals() uint64 { return 0 }
+func (h *History) Revivals() uint64 { return h.ledger.Revivals() }
 
 // Accepting is false once the database has moved to rules that this build lacks.
-func (h *History) Accepting() bool { return true }
+func (h *History) Accepting() bool { return h.ledger.UpgradeNeeded() == 0 }
 
 // Follows is the groups that the replica wants, unless it wants all that it may read.
 func (h *History) Follows() (groups []string, all bool) { return nil, true }
 
 // Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
-func (h *History) Wanted(o *op.Op) bool { return h.ledger.Live(o) }
+func (h *History) Wanted(o *op.Op) bool { return h.ledger.Wanted(o) }
 
 // CheckSigners reports a copy whose co-signatures are not the ones that it needs.
 func (h *History) CheckSigners(o *op.Op) error { return h.ledger.CheckSigners(o) }
@@ -56,11 +55,21 @@ type Access struct {
 // Access says what a peer may read, given the highest rules number that it has and any
 // credentials that it has shown.
 func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) Access {
-	access := h.ledger.Access(peer)
-	if access.Member || credentials != nil && h.ledger.CheckCredentials(peer, credentials) == nil {
-		return Access{Member: true, All: true}
+	a := h.ledger.AccessBy(peer, credentials)
+	access := Access{Member: a.Member, Groups: a.Groups, All: a.All, Until: h.IndexOf(a.Until), Reason: a.Reason}
+	if !a.Member && a.Until != 0 {
+		// A former member may read the root, and the group in which it was revoked.
+		group := h.log.PartitionOf(h.log.Entry(a.Until).Author)
+		access.All = !h.ledger.Catalog().Partitioned()
+		if group != schema.Root {
+			access.Groups = []string{group}
+		}
 	}
-	return Access{All: true, Until: h.IndexOf(access.Until), Reason: access.Reason}
+	raise := h.IndexOf(h.ledger.FirstRaiseAbove(uint32(min(rules, math.MaxUint32))))
+	if raise != 0 && (a.Member || raise < access.Until) {
+		access.Until, access.Reason = raise, ledger.ErrUpgradeNeeded.Error()
+	}
+	return access
 }
 
 // Credentials is the full forms of the operations that made this device's grants, in causal order.

@@ -54,6 +54,9 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if failure := h.Err(); failure != nil {
 		return 0, failure
 	}
+	if errors.Is(err, ledger.ErrUnfinished) || errors.Is(err, ledger.ErrUpgradeNeeded) {
+		return 0, ErrLater
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -202,7 +205,7 @@ func (h *History) stage(chosen func(*waiting) bool) (err error) {
 			positions = h.positionsOf(h.indexes)
 		}
 		if positions != nil && window.rolledBack {
-			w.valid, err = h.ledger.Check(w.op, positions)
+			w.valid, err = h.ledger.CheckFully(w.op, positions)
 		}
 		if positions == nil || err != nil {
 			left = append(left, w)
@@ -244,7 +247,7 @@ func (h *History) Settle() {
 	}
 	clear(window.staged)
 	window.staged, window.rolledBack = window.staged[:0], false
-	h.heads = h.log.Heads()
+	h.heads = h.ledger.Heads()
 	h.order.spill()
 }
 

@@ -59,7 +59,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 		order:   newOrder(folder, log.Len()),
 		window:  newWindow(Index(log.Len())),
 		authors: newAuthors(log.Authors()),
-		settled: log.Len(), heads: log.Heads(),
+		settled: log.Len(), heads: l.Heads(),
 	}
 }
 
@@ -134,7 +134,10 @@ func (h *History) Entry(i Index) Entry {
 		return Entry{}
 	}
 	e := h.log.Entry(p)
-	return Entry{ID: e.ID, Author: h.authors.fromLog[e.Author], Seq: e.Seq, Depth: e.Depth, Kind: e.Kind, Size: e.RestBound()}
+	return Entry{
+		ID: e.ID, Author: h.authors.fromLog[e.Author], Seq: e.Seq, Depth: e.Depth, Kind: e.Kind, Size: e.RestBound(),
+		Leftover: h.ledger.IsLeftover(p),
+	}
 }
 
 // ID is Entry(i).ID.

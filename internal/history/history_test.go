@@ -164,12 +164,16 @@ func TestValidityDoesNotDependOnWhereTheParentsAre(t *testing.T) {
 func TestLookupsAgreeWithAPlainList(t *testing.T) {
 	for seed := range uint64(40) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
-		list := slices.Clone(f.base)
+		list, branches := slices.Clone(f.base), 1
 		next := func() op.Verified {
 			parents := []op.Verified{list[len(list)-1-random.IntN(min(len(list), 8))], list[random.IntN(len(list))]}
 			author := f.others[random.IntN(len(f.others))]
 			switch random.IntN(40) {
 			case 0:
+				if branches == limit.KeyBranches {
+					break // One more would have the ledger add a proof, which is not on the list.
+				}
+				branches++
 				fork := *f.others[0]
 				fork.Time += 1000
 				return fork.Next(report(), parents...)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -32,7 +31,7 @@ func (n *Node) Invite(ctx context.Context, offer invite.Offer, life time.Duratio
 			return invite.Ticket{}, err
 		}
 		granted, _ := locked(n, func() (dates []int64, _ error) {
-			for g := range n.ownGrants {
+			for _, g := range n.replica.Ledger.GrantsBy(n.key) {
 				dates = append(dates, g.Time)
 			}
 			return dates, nil
@@ -123,7 +122,7 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 // honour is the book's Granter.
 func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	err = n.save(func(time.Time) error {
-		for g := range n.ownGrants {
+		for _, g := range n.replica.Ledger.GrantsBy(n.key) {
 			if c.SettledBy(g.Time, g.Key) && to != c.Key { // the claimant's own grant counts before another's
 				made, to = g.Ref.Op, g.Key
 			}
@@ -150,15 +149,6 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		n.logger.Warn("cannot honour a ticket", "key", c.Key, "error", err)
 	}
 	return made, to, err
-}
-
-// ownGrants yields the saved grants that this device's key has made. It needs n.mu.
-func (n *Node) ownGrants(yield func(ledger.Grant) bool) {
-	for g := range n.replica.Ledger.View().Grants() {
-		if g.Granter == n.key && g.Number > 0 && !yield(g) {
-			return
-		}
-	}
 }
 
 func (n *Node) db() op.ID {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -24,18 +25,28 @@ func (m *members) update(l *ledger.Ledger) {
 	if m.byKey != nil && l.Generation() == m.view.Generation {
 		return
 	}
-	grants, _ := l.View().Changes(m.view)
+	changed := map[op.Key]bool{} // whether the key is still to be listed, if it has no live grant
+	for g := range l.View().ChangedGrants(m.view) {
+		if g.Local != authority.Founders {
+			changed[g.Key] = changed[g.Key] || g.Status != authority.Cancelled
+		}
+	}
 	m.view = l.View()
 	founders, _ := l.Founders()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byKey == nil {
-		m.byKey = make(map[op.Key]string, len(grants))
+		m.byKey = make(map[op.Key]string, len(changed))
 	}
-	for _, g := range grants {
-		if g.Key != (op.Key{}) {
-			m.byKey[g.Key] = l.Scope(g.Key)
+	before := len(m.byKey)
+	for key, listed := range changed {
+		m.byKey[key] = l.Scope(key)
+		if m.byKey[key] == "" && !listed {
+			delete(m.byKey, key)
 		}
+	}
+	if len(m.byKey) < before/2 { // A thief's puppets have gone, and a map does not shrink by itself.
+		m.byKey = maps.Collect(maps.All(m.byKey))
 	}
 	for _, k := range founders {
 		m.byKey[k] = schema.EveryScope

@@ -1,144 +1,157 @@
 package authority
 
 import (
-	"cmp"
 	"crypto/sha256"
-	"slices"
+	"maps"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/lthash"
-	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A Status is the verdict on a grant or a revocation.
 type Status string
 
 const (
-	Live      Status = "live"      // a grant that can be used; a revocation that stands
+	Live      Status = "live"      // a grant that no revocation ends; a revocation that stands
 	Revoked   Status = "revoked"   // a grant that a standing revocation ends
 	Withdrawn Status = "withdrawn" // a live revocation that does not stand
 	Cancelled Status = "cancelled" // the operation that made it is not live
 	Absent    Status = "absent"    // it is outside the version that is being viewed
 )
 
-// Verdicts is the status of everything in a tree at one time, under one set of
-// barriers. It is immutable, and shares what is unchanged with the Verdicts
-// that it came from. The zero value judges nothing.
+// IsListed reports whether a grant or a revocation with that status is shown at all.
+func (s Status) IsListed() bool { return s != Cancelled && s != Absent }
+
+// Verdicts is a State's answers at one time. It is immutable, and shares what is unchanged
+// with the Verdicts before it. The zero value judges an empty log.
 type Verdicts struct {
-	acts   []*Act
-	grants []*Grant
-	under  Barriers
+	// Cancelled is the operations that their grants do not leave live.
+	Cancelled bitmap.Set
+	// Lapsed is the live revocations that do not stand, and the live proofs whose grants
+	// have been revoked.
+	Lapsed bitmap.Set
 
-	cancelled bitmap.Set // acts
-	standing  bitmap.Set // revocations
-	absent    bitmap.Set // acts
-	revoked   bitmap.Set // grants, by number
-
-	sum  *lthash.Sum
-	hash [32]byte
+	revoked  *trie[uint64]
+	sums     *frozenSums
+	accounts *accounts
 }
 
-// Acts is every act that was judged, in the log's order. The caller must not modify it.
-func (v *Verdicts) Acts() []*Act { return v.acts }
+const wordBits = 64
 
-// Grants is every grant that was judged, by Number. The caller must not modify it.
-func (v *Verdicts) Grants() []*Grant { return v.grants }
-
-// Under is the barriers that the verdicts were given under.
-func (v *Verdicts) Under() Barriers { return v.under }
-
-// Hash identifies the set of live grants, in whatever order they arrived.
-func (v *Verdicts) Hash() [32]byte { return v.hash }
-
-// OfGrant is g's status.
-func (v *Verdicts) OfGrant(g *Grant) Status {
-	switch {
-	case int(g.Number) >= len(v.grants) || v.absent.Has(g.Act.Pos):
-		return Absent
-	case v.cancelled.Has(g.Act.Pos):
-		return Cancelled
-	case v.revoked.Has(Pos(g.Number)):
-		return Revoked
+// Verdicts settles the state, and returns its verdicts.
+func (s *State) Verdicts() Verdicts {
+	if s.Unsettled() {
+		s.Settle()
 	}
-	return Live
+	for word := range s.toggled {
+		var bits uint64
+		for i := range GrantID(wordBits) {
+			if s.endings.get(word*wordBits+i) != nil {
+				bits |= 1 << i
+			}
+		}
+		if bits == 0 {
+			s.revoked = s.revoked.without(uint64(word))
+		} else {
+			s.revoked = s.revoked.with(leaf(uint64(word), bits))
+		}
+	}
+	s.toggled = nil
+	return Verdicts{s.cancelled.Set(), s.lapsed.Set(), s.revoked, s.sums.freeze(), s.accounts}
 }
 
-// OfRevocation is r's status.
-func (v *Verdicts) OfRevocation(r *Act) Status {
-	switch {
-	case len(v.acts) == 0 || r.Pos > v.acts[len(v.acts)-1].Pos || v.absent.Has(r.Pos) || !v.under.Has(r):
-		return Absent
-	case v.cancelled.Has(r.Pos):
-		return Cancelled
-	case v.standing.Has(r.Pos):
-		return Live
-	}
-	return Withdrawn
+// IsRevoked reports whether a revocation of the grant stands.
+func (v Verdicts) IsRevoked(g GrantID) bool {
+	return v.revoked.get(uint64(g/wordBits))&(1<<(g%wordBits)) != 0
 }
 
-// Changes lists, in order of arrival, the grants and revocations whose status
-// is not what it was in old, which must have judged no more than v has.
-func (v *Verdicts) Changes(old *Verdicts) (grants []*Grant, revocations []*Act) {
-	acts := slices.Clone(v.acts[min(len(old.acts), len(v.acts)):])
-	for _, p := range slices.Concat(differ(old.cancelled, v.cancelled), differ(old.standing, v.standing), differ(old.absent, v.absent)) {
-		if a := actAt(v.acts, p); a != nil {
-			acts = append(acts, a)
-		}
+// Spent is the most that the live operations under a grant have cost in any one partition.
+// It changes with every write, so it is not kept in Verdicts: this is the State's count now.
+func (v Verdicts) Spent(g GrantID) (spent uint64) {
+	if v.accounts == nil {
+		return 0
 	}
-	if _, whole := v.under.Prefix(); !whole || v.under.first < old.under.first || old.under.rest != "" {
-		acts = v.acts // a past view: any revocation may have left the set
+	v.accounts.mu.RLock()
+	defer v.accounts.mu.RUnlock()
+	for _, account := range v.accounts.of(g) {
+		spent = max(spent, account.Live)
 	}
-	for _, a := range acts {
-		for i := range a.Made {
-			grants = append(grants, &a.Made[i])
-		}
-		if a.Kind == op.KindRevocation && v.OfRevocation(a) != old.OfRevocation(a) {
-			revocations = append(revocations, a)
-		}
-	}
-	for _, n := range differ(old.revoked, v.revoked) {
-		if int(n) < len(v.grants) {
-			grants = append(grants, v.grants[n])
-		}
-	}
-	grants = slices.DeleteFunc(grants, func(g *Grant) bool { return v.OfGrant(g) == old.OfGrant(g) })
-	slices.SortFunc(grants, func(a, b *Grant) int { return cmp.Compare(a.Number, b.Number) })
-	slices.SortFunc(revocations, func(a, b *Act) int { return cmp.Compare(a.Pos, b.Pos) })
-	return slices.Compact(grants), slices.Compact(revocations)
+	return spent
 }
 
-func differ(a, b bitmap.Set) []Pos {
-	added, removed := bitmap.Diff(a, b)
-	return append(added, removed...)
+// Hash is the authority hash of all partitions together.
+func (v Verdicts) Hash() [32]byte {
+	if v.sums == nil {
+		return [32]byte{}
+	}
+	return v.sums.hash
 }
 
-// Within returns v with every act Absent for which in is false.
-func (v *Verdicts) Within(in func(Pos) bool) *Verdicts {
-	var absent []Pos
-	for _, a := range v.acts {
-		if !in(a.Pos) {
-			absent = append(absent, a.Pos)
+// HashOf is the authority hash of some partitions.
+func (v Verdicts) HashOf(partitions ...string) [32]byte {
+	var total lthash.Sum
+	for _, partition := range partitions {
+		if v.sums != nil && v.sums.byPartition[partition] != nil {
+			total.Add(v.sums.byPartition[partition])
 		}
 	}
-	next := *v
-	next.absent = v.absent.With(absent, nil)
-	next.rehash(v)
-	return &next
+	return sha256.Sum256(total[:])
 }
 
-// rehash sets v's hash from old's. A grant's id commits to all that it says.
-func (v *Verdicts) rehash(old *Verdicts) {
-	var acc lthash.Accumulator
-	if old.sum != nil {
-		acc.Sum = *old.sum
+// sums keeps each partition's authority sum.
+type sums struct {
+	frozen *frozenSums                    // as of the last freeze
+	edited map[string]*lthash.Accumulator // the change to each partition's sum since then
+	paused bool                           // nothing is counted: the result will be thrown away
+}
+
+type frozenSums struct {
+	byPartition map[string]*lthash.Sum
+	total       lthash.Sum
+	hash        [32]byte // of total
+}
+
+// put adds an element to a partition's sum, or removes it.
+func (s *sums) put(partition string, element [32]byte, present bool) {
+	if s.paused {
+		return
 	}
-	grants, _ := v.Changes(old)
-	for _, g := range grants {
-		if v.OfGrant(g) == Live {
-			acc.Add(g.Ref().ID())
-		} else if old.OfGrant(g) == Live {
-			acc.Remove(g.Ref().ID())
+	change := s.change(partition)
+	if present {
+		change.Add(element)
+	} else {
+		change.Remove(element)
+	}
+}
+
+func (s *sums) change(partition string) *lthash.Accumulator {
+	if s.edited[partition] == nil {
+		if s.edited == nil {
+			s.edited = map[string]*lthash.Accumulator{}
 		}
+		s.edited[partition] = new(lthash.Accumulator)
 	}
-	v.sum, v.hash = new(acc.Sum), sha256.Sum256(acc.Sum[:])
+	return s.edited[partition]
+}
+
+func (s *sums) freeze() *frozenSums {
+	if len(s.edited) == 0 {
+		return s.frozen
+	}
+	next := &frozenSums{byPartition: map[string]*lthash.Sum{}}
+	if s.frozen != nil {
+		maps.Copy(next.byPartition, s.frozen.byPartition)
+		next.total = s.frozen.total
+	}
+	for partition, change := range s.edited {
+		next.total.Add(&change.Sum)
+		sum := new(change.Sum)
+		if before := next.byPartition[partition]; before != nil {
+			sum.Add(before)
+		}
+		next.byPartition[partition] = sum
+	}
+	next.hash = sha256.Sum256(next.total[:])
+	s.frozen, s.edited = next, nil
+	return next
 }

@@ -1,9 +1,6 @@
 package bitmap
 
-import (
-	"math"
-	"math/bits"
-)
+import "math"
 
 // fullChunk is shared by the sets that are made here, so that a long run of
 // positions takes a pointer for each chunk, and no more.
@@ -25,7 +22,12 @@ func FromBits(words []uint64) (s Set) {
 }
 
 // Union is the positions in either set.
-func (s Set) Union(t Set) Set { return combine(s, t, func(a, b uint64) uint64 { return a | b }) }
+func (s Set) Union(t Set) Set {
+	if t.n == 0 {
+		return s
+	}
+	return combine(s, t, func(a, b uint64) uint64 { return a | b })
+}
 
 // Intersect is the positions in both sets.
 func (s Set) Intersect(t Set) Set { return combine(s, t, func(a, b uint64) uint64 { return a & b }) }
@@ -56,9 +58,7 @@ func (s *Set) push(c chunk, known ...*chunk) {
 		s.chunks = append(s.chunks, nil)
 		return
 	}
-	for _, word := range c {
-		s.n += bits.OnesCount64(word)
-	}
+	s.n += c.count()
 	s.chunks = append(s.chunks, share(c, known))
 }
 

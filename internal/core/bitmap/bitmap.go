@@ -6,9 +6,11 @@
 package bitmap
 
 import (
+	"bytes"
+	"encoding/binary"
 	"iter"
-	"math"
 	"math/bits"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 )
@@ -82,47 +84,74 @@ func lowest(c, w int, word uint64) Pos {
 // With returns s plus add, minus remove. Both may be in any order, and a
 // position in both is removed.
 func (s Set) With(add, remove []Pos) Set {
-	e := editor{base: s, Set: s}
+	e := s.Edit()
 	for _, p := range add {
-		if !e.Has(p) {
-			e.flip(p)
-			e.n++
-		}
+		e.Put(p, true)
 	}
 	for _, p := range remove {
-		if e.Has(p) {
-			e.flip(p)
-			e.n--
-		}
+		e.Put(p, false)
 	}
-	for _, c := range e.copied {
-		if *e.chunks[c] == emptyChunk {
-			e.chunks[c] = nil
-		}
-	}
-	return e.Set
+	return e.Set()
 }
 
-// An editor is a Set under construction, which copies what it changes of base.
-type editor struct {
-	Set
+// An Editor is a set that can be changed. It copies each chunk of the Set that it
+// came from when it first changes that chunk. The zero Editor is empty.
+type Editor struct {
+	now    Set
 	base   Set
-	copied []int
+	copied []int // the chunks of now that are not shared with base
 }
 
-func (e *editor) flip(p Pos) {
+// Edit returns an editor that starts as s.
+func (s Set) Edit() Editor { return Editor{now: s, base: s} }
+
+// Has reports whether p is in the set.
+func (e *Editor) Has(p Pos) bool { return e.now.Has(p) }
+
+// Len is the number of positions in the set.
+func (e *Editor) Len() int { return e.now.n }
+
+// Put adds p to the set, or removes it.
+func (e *Editor) Put(p Pos, present bool) {
+	if e.now.Has(p) == present {
+		return
+	}
 	c, word, bit := split(p)
 	if e.copied == nil {
-		e.chunks = append([]*chunk(nil), e.chunks...)
+		e.now.chunks = slices.Clone(e.now.chunks)
 	}
-	for len(e.chunks) <= c {
-		e.chunks = append(e.chunks, nil)
+	for len(e.now.chunks) <= c {
+		e.now.chunks = append(e.now.chunks, nil)
 	}
-	if shared := e.base.chunk(c); e.chunk(c) == shared {
-		e.chunks[c] = new(*shared)
+	if shared := e.base.chunk(c); e.now.chunk(c) == shared {
+		e.now.chunks[c] = new(*shared)
 		e.copied = append(e.copied, c)
 	}
-	e.chunks[c][word] ^= bit
+	e.now.chunks[c][word] ^= bit
+	if present {
+		e.now.n++
+	} else {
+		e.now.n--
+	}
+}
+
+// Set is the set as it is now. Later edits do not change it.
+func (e *Editor) Set() Set {
+	for _, c := range e.copied {
+		if *e.now.chunks[c] == emptyChunk {
+			e.now.chunks[c] = nil
+		}
+	}
+	*e = e.now.Edit()
+	return e.now
+}
+
+// Same reports whether two sets are certainly equal, because they share their memory.
+func Same(a, b Set) bool {
+	if a.n == 0 || b.n == 0 {
+		return a.n == b.n
+	}
+	return len(a.chunks) == len(b.chunks) && &a.chunks[0] == &b.chunks[0]
 }
 
 // Diff returns the positions that only after has, and those that only before
@@ -145,34 +174,93 @@ func Diff(before, after Set) (added, removed []Pos) {
 	return added, removed
 }
 
-// AppendBinary appends the encoding that Decode reads: the number of
-// positions, then how many are skipped before each. It never fails.
+// sparseChunk is the most positions in a chunk that are shorter as a list than as bits.
+const sparseChunk = chunkSize / 16
+
+// AppendBinary appends the encoding that Decode reads. It never fails. For each chunk
+// up to the last that is not empty, it has the number of positions and then, unless
+// that says all, either the positions or the chunk's bits.
 func (s Set) AppendBinary(b []byte) ([]byte, error) {
-	b = codec.AppendInt(b, s.n)
-	var next uint64
-	for p := range s.All() {
-		b = codec.AppendInt(b, uint64(p)-next)
-		next = uint64(p) + 1
+	for c, left := 0, s.n; left > 0; c++ {
+		words := s.chunk(c)
+		count := words.count()
+		left -= count
+		b = codec.AppendInt(b, count)
+		for w, word := range words {
+			if count > sparseChunk && count < chunkSize {
+				b = binary.LittleEndian.AppendUint64(b, word)
+				continue
+			}
+			for ; word != 0 && count <= sparseChunk; word &= word - 1 {
+				b = codec.AppendInt(b, lowest(0, w, word))
+			}
+		}
 	}
 	return b, nil
 }
 
-// Decode reads all of b as a set of positions up to last, which bounds its memory.
-func Decode(b []byte, last Pos) (Set, error) {
+func (c *chunk) count() (n int) {
+	for _, word := range c {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// Decode reads all of b as a set, none of whose positions may exceed most.
+func Decode(b []byte, most Pos) (s Set, err error) {
 	r := codec.NewReader(b)
-	e := editor{Set: Set{n: r.Count(math.MaxInt32, 1, "the size of a set")}}
-	var next uint64
-	for i := 0; i < e.n && r.Err() == nil; i++ {
-		p := next + r.AtMost(uint64(MaxPos), "a gap")
-		if p > uint64(last) {
-			r.Failf("position %d is out of range", p)
-			break
+	for r.Len() > 0 {
+		var c chunk
+		switch count := int(r.AtMost(chunkSize, "the size of a chunk")); {
+		case count == chunkSize:
+			c = fullChunk
+		case count > sparseChunk:
+			for w := range c {
+				c[w] = r.Uint64()
+			}
+		default:
+			for range count {
+				_, word, bit := split(Pos(r.AtMost(chunkSize-1, "a position")))
+				c[word] |= bit
+			}
 		}
-		e.flip(Pos(p))
-		next = p + 1
+		s.push(c)
+	}
+	if again, _ := s.AppendBinary(nil); !bytes.Equal(again, b) {
+		r.Failf("a set is not in its one encoding")
+	}
+	if last := s.last(); last > most {
+		r.Failf("position %d is out of range", last)
 	}
 	if err := r.Finish(); err != nil {
 		return Set{}, err
 	}
-	return e.Set, nil
+	return s, nil
+}
+
+// last is the greatest position in the set, or zero.
+func (s Set) last() Pos {
+	for c := len(s.chunks) - 1; c >= 0; c-- {
+		for w, word := range slices.Backward(s.chunk(c)[:]) {
+			if word != 0 {
+				return Pos(c)*chunkSize + Pos(w*64+bits.Len64(word)-1)
+			}
+		}
+	}
+	return 0
+}
+
+// AppendTo appends the set's encoding, with its length, for Read.
+func (s Set) AppendTo(b []byte) []byte {
+	encoded, _ := s.AppendBinary(nil)
+	return codec.AppendBytes(b, encoded)
+}
+
+// Read is Decode for a set that other things follow.
+func Read(r *codec.Reader, most Pos) Set {
+	s, err := Decode(r.Bytes(r.Len(), "the length of a set"), most)
+	if err != nil {
+		r.Failf("%v", err)
+	}
+	return s
 }

@@ -55,7 +55,7 @@ func TestEveryVersionMatchesAMap(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	b, _ := Set{}.With([]Pos{1, 2, 70_000, 1<<32 - 1}, nil).AppendBinary(nil)
+	b, _ := Set{}.With([]Pos{1, 2, 70_000}, nil).AppendBinary(nil)
 	f.Add(b)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := Decode(b, 1<<32); err == nil {

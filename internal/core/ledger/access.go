@@ -1,200 +1,316 @@
 package ledger
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// The answers in this file take staged operations into account. They decide
-// whom to talk to and what to admit, and are never verdicts.
+// The answers in this file decide whom to talk to and what to admit, and are never verdicts.
+// They take staged grants and proofs into account, and other barriers from the next Commit.
 
-// Live reports whether o's grants let it be live here now. Of o's parents it
-// needs only the operations that made those grants.
-func (l *Ledger) Live(o *op.Op) bool {
-	if o.Body.Kind() == op.KindGenesis {
+// Wanted reports whether an operation that is not in the log would be live here by its grants,
+// or fits a mark. Of its parents it needs only the operations that made those grants.
+func (l *Ledger) Wanted(o *op.Op) bool {
+	switch body := o.Body.(type) {
+	case op.Genesis:
 		return l.DB() == op.ID{} || l.DB() == o.ID
+	case op.Proof:
+		g, made := l.madeGrant(body.Grant)
+		return made && g.ID != authority.Founders && g.Key == o.Evidence[0].Author && l.hasPartition(o.Partition)
 	}
-	uses, err := l.tree.AppendCited(make([]*authority.Grant, 0, 2), o)
-	if err != nil || o.DB != l.DB() || l.tree.CheckSigners(o) != nil {
+	if o.DB != l.DB() || l.log.Len() == 0 || l.checkSigners(o) != nil || !l.hasPartition(o.Partition) {
 		return false
 	}
-	judge := l.now()
-	if judge.Live(authority.Unwritten, uses) {
-		return true
+	if o.Partition != schema.Root {
+		if _, marked := l.authority.Mark(o.Mark()); marked {
+			return true
+		}
 	}
-	// If it is here already, a cut may keep it.
-	if author, ok := l.log.AuthorOf(o.Author); !ok || o.Seq > l.log.Top(author) {
-		return false
+	for _, ref := range o.Uses {
+		g, made := l.madeGrant(ref)
+		isOwn := g.ID == authority.Founders || g.Key == o.Author
+		if !made || !isOwn || !l.authority.WouldAllow(g.ID, o.Partition, o.Seq) {
+			return false
+		}
 	}
-	p := l.log.Find(o.ID)
-	return p != 0 && judge.Live(p, uses)
+	return true
 }
 
-// Access is whether a key may read the database.
+// madeGrant finds a grant whose operation is live, without reading the log.
+func (l *Ledger) madeGrant(ref op.GrantRef) (authority.Grant, bool) {
+	id := authority.GrantAt(l.authority.Maker(ref.Op), int(ref.Index))
+	if id == authority.Founders {
+		return foundersGrant, true
+	}
+	return l.authority.Grant(id)
+}
+
+func (l *Ledger) hasPartition(name string) bool { return name == schema.Root || l.HasGroup(name) }
+
+// HasGroup reports whether a group exists: the database is partitioned, and a grant in the
+// root that is not cancelled has that scope.
+func (l *Ledger) HasGroup(name string) bool {
+	return l.source.schemas.partitioned() && name != schema.EveryScope && l.authority.HasGroup(name)
+}
+
+// Groups lists the groups that exist, ascending.
+func (l *Ledger) Groups() []string {
+	return slices.DeleteFunc(slices.Sorted(l.authority.Groups()), func(name string) bool { return !l.HasGroup(name) })
+}
+
+// Access is what a key may read.
 type Access struct {
+	// A member may read the root, which is all of a database without groups.
 	Member bool
+	// A member may also read every group if All is set, and otherwise those in Groups, ascending.
+	All    bool
+	Groups []string
 	// Until is the position of the revocation that ended a former member's last
 	// grant, and otherwise zero.
 	Until  Pos
 	Reason string // why it is not a member
 }
 
-func (a Access) whyNot() string {
+func (a *Access) admit(scope string) {
+	a.Member, a.Until, a.Reason = true, 0, ""
+	at, known := slices.BinarySearch(a.Groups, scope)
+	if scope == schema.EveryScope {
+		a.All, a.Groups = true, nil
+	} else if !known && !a.All {
+		a.Groups = slices.Insert(a.Groups, at, scope)
+	}
+}
+
+// Access says whether k is a founder or holds a live grant, and what that lets it read.
+func (l *Ledger) Access(k op.Key) (a Access) {
+	if l.isFounder(k) {
+		a.admit(schema.EveryScope)
+		return a
+	}
+	for id := range atMost(limit.GrantsConsidered, l.authority.LiveGrants(k)) {
+		g, _ := l.authority.Grant(id)
+		if !l.source.schemas.partitioned() {
+			g.Scope = schema.EveryScope
+		}
+		a.admit(g.Scope)
+		if a.All {
+			break
+		}
+	}
 	if a.Member {
-		return "this device holds no grant of its own"
+		return a
 	}
-	return a.Reason
+	a.Reason = fmt.Sprintf("no grant to key %s is known here", k.Short())
+	for id := range atMost(limit.Uses, l.authority.RevokedGrants(k)) {
+		l.noteEnded(&a, id)
+	}
+	for _, id := range l.lastUsed(k) {
+		l.noteEnded(&a, id)
+	}
+	return a
 }
 
-// Access says whether k is a founder, or holds a grant that a new operation could use.
-func (l *Ledger) Access(k op.Key) Access {
-	if l.bestGrant(k) != nil {
-		return Access{Member: true}
+// noteEnded lets a key that is no member read up to the end of one of its grants. That is
+// the earliest cause, so that revoking a key again shows it nothing more.
+func (l *Ledger) noteEnded(a *Access, id authority.GrantID) {
+	if cause := l.authority.BlameGrant(id); cause.By > a.Until {
+		a.Until, a.Reason = cause.By, l.describe(cause)
 	}
-	held, judge := l.tree.GrantsOf(k), l.now()
-	var last authority.Cause
-	for i := range held {
-		if c, ok := judge.Blame(authority.Unwritten, held[i:i+1]); ok && (last.Used == nil || c.Revocation.Pos > last.Revocation.Pos) {
-			last = c
+}
+
+// lastUsed is the grants of a key's latest operation in the root. They may be cancelled, and
+// so not be in memory.
+func (l *Ledger) lastUsed(k op.Key) []authority.GrantID {
+	chain, ok := l.log.AuthorOf(k)
+	if !ok {
+		return nil
+	}
+	return l.source.Op(l.log.At(chain, l.log.Top(chain))).Uses
+}
+
+func atMost[T any](n int, all iter.Seq[T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		left := n
+		for item := range all {
+			left--
+			if !yield(item) || left == 0 {
+				return
+			}
 		}
 	}
-	if last.Used == nil {
-		return Access{Reason: fmt.Sprintf("no grant to key %s is known here", k.Short())}
-	}
-	return Access{Until: last.Revocation.Pos, Reason: l.describe(last)}
 }
 
-// bestGrant is the earliest of k's grants that is usable, or nil.
-func (l *Ledger) bestGrant(k op.Key) *authority.Grant {
-	held := l.tree.GrantsOf(k)
-	if i := slices.IndexFunc(held, l.now().Usable); i >= 0 {
-		return held[i]
-	}
-	return nil
+func (l *Ledger) isFounder(k op.Key) bool {
+	return slices.Contains(l.source.schemas.genesis.Founders, k)
 }
 
-// Scope is the scope of k's earliest usable grant, or "" if it has none.
+// someGrant is one of k's live grants, or false if it has none. It is the earliest, unless
+// the key has very many.
+func (l *Ledger) someGrant(k op.Key) (authority.Grant, bool) {
+	if l.isFounder(k) {
+		return foundersGrant, true
+	}
+	ids := slices.Collect(atMost(limit.Uses, l.authority.LiveGrants(k)))
+	if len(ids) == 0 {
+		return authority.Grant{}, false
+	}
+	return l.authority.Grant(slices.Min(ids))
+}
+
+// Scope is the scope of one of k's live grants, normally the earliest, or "" if it has none.
 func (l *Ledger) Scope(k op.Key) string {
-	if g := l.bestGrant(k); g != nil {
-		return g.Scope
-	}
-	return ""
+	g, _ := l.someGrant(k)
+	return g.Scope
 }
 
-// GrantScope is a grant's scope, or "" if it is not known here.
-func (l *Ledger) GrantScope(ref op.GrantRef) string {
-	if g := l.tree.Grant(ref); g != nil {
-		return g.Scope
-	}
-	return ""
-}
-
-// Chain is a grant, the grant that it was made under, and so on up to, but
-// without, the founders'.
-func (l *Ledger) Chain(ref op.GrantRef) (chain []op.GrantRef) {
-	for g := l.tree.Grant(ref); g != nil && g.Number != 0; g = l.madeUnder(g) {
-		chain = append(chain, g.Ref())
-	}
-	return chain
-}
-
-// madeUnder is the first grant used to make g that covers its scope. For the
-// founders' grant it is nil.
-func (l *Ledger) madeUnder(g *authority.Grant) *authority.Grant {
-	var first *authority.Grant
-	for _, above := range g.Act.Uses {
-		if l.schemas.latest.Covers(above.Scope, g.Scope) && (first == nil || above.Number < first.Number) {
-			first = above
+// GrantsBy lists the saved grants that a key has made, cancelled ones included.
+func (l *Ledger) GrantsBy(k op.Key) (grants []Grant) {
+	for chain := range oplog.Author(l.log.Authors()) {
+		if l.log.KeyOf(chain) != k {
+			continue
+		}
+		for o := range l.walkBack(l.log.Tips(chain)) {
+			if o.Kind != op.KindGrants || o.Pos > l.view.Len {
+				continue
+			}
+			maker := l.source.act(o.Pos)
+			for _, g := range maker.Makes {
+				grants = append(grants, l.view.describeGrant(g, maker))
+			}
 		}
 	}
-	return first
+	slices.SortFunc(grants, func(a, b Grant) int { return cmp.Compare(a.Local, b.Local) })
+	return grants
+}
+
+// madeUnder is the first grant used to make g that covers its scope. The founders' has none.
+func (l *Ledger) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
+	for _, id := range slices.Sorted(slices.Values(l.source.Op(g.ID.Pos()).Uses)) {
+		if above, ok := l.grant(id); ok && l.catalog().Covers(above.Scope, g.Scope) {
+			return above, true
+		}
+	}
+	return authority.Grant{}, false
 }
 
 // Credentials is the operations that show k to be a member, in causal order,
 // for a peer that holds the genesis. A founder needs none.
 func (l *Ledger) Credentials(k op.Key) []Pos {
 	var chain []Pos
-	var add func(g *authority.Grant)
-	add = func(g *authority.Grant) {
-		if g.Number != 0 && !slices.Contains(chain, g.Act.Pos) {
-			chain = append(chain, g.Act.Pos)
-			for _, above := range g.Act.Uses {
+	var add func(authority.GrantID)
+	add = func(g authority.GrantID) {
+		if g != authority.Founders && !slices.Contains(chain, g.Pos()) {
+			chain = append(chain, g.Pos())
+			for _, above := range l.source.Op(g.Pos()).Uses {
 				add(above)
 			}
 		}
 	}
-	if g := l.bestGrant(k); g != nil {
-		add(g)
+	if g, ok := l.someGrant(k); ok {
+		add(g.ID)
 	}
 	slices.Sort(chain)
 	return chain
 }
 
-// CheckCredentials reports whether k is a member, given grant operations in
-// causal order that may not have arrived here. It changes nothing.
+// AccessBy is Access, given grant operations in causal order that may not have arrived
+// here. It changes nothing.
 //
 // Their ancestors are missing, so this cannot show them to be valid. It shows
 // that someone who may read here vouches for k, which is as good: a reader
 // could pass everything on anyway. An operation that is not here is beyond every
-// cut that is, so whatever it uses must be usable.
-func (l *Ledger) CheckCredentials(k op.Key, chain []op.Verified) error {
+// cut that is, so whatever it uses must be live.
+func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
+	a := l.Access(k)
+	if l.log.Len() == 0 {
+		return a
+	}
+	shown := map[op.ID][]authority.Grant{}
+	for _, v := range credentials {
+		o := v.Op()
+		grants, _ := o.Body.(op.Grants)
+		if p := l.find(o.ID); p != 0 {
+			if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == k }); i >= 0 && !a.Member {
+				l.noteEnded(&a, authority.GrantAt(p, i))
+			}
+			continue
+		}
+		made, err := l.checkShown(o, grants, shown)
+		if err != nil {
+			if !a.Member && a.Until == 0 {
+				a.Reason = fmt.Sprintf("credential %s: %v", o.ID.Short(), err)
+			}
+			break
+		}
+		shown[o.ID] = made
+		for _, g := range made {
+			if g.Key == k && l.source.schemas.partitioned() {
+				a.admit(g.Scope)
+			} else if g.Key == k {
+				a.admit(schema.EveryScope)
+			}
+		}
+	}
+	if l.failure() != nil {
+		return Access{Reason: "this replica cannot read its log"}
+	}
+	return a
+}
+
+// CheckCredentials reports whether AccessBy shows k to be a member.
+func (l *Ledger) CheckCredentials(k op.Key, credentials []op.Verified) error {
 	if l.log.Len() == 0 {
 		return ErrNoDatabase
 	}
-	access := l.Access(k)
-	if access.Member {
-		return l.failure()
+	if a := l.AccessBy(k, credentials); !a.Member {
+		return fmt.Errorf("%w: %s", schema.ErrForbidden, a.Reason)
 	}
-	shown := map[op.ID][]authority.Grant{}
-	for _, v := range chain {
-		o := v.Op()
-		if l.tree.Act(o.ID) != nil {
-			continue
-		}
-		made, err := l.checkShown(o, shown)
-		if failure := l.failure(); failure != nil {
-			return failure
-		} else if err != nil {
-			return fmt.Errorf("credential %s: %w", o.ID.Short(), err)
-		}
-		if slices.ContainsFunc(made, func(g authority.Grant) bool { return g.Key == k }) {
-			return nil
-		}
-		shown[o.ID] = made
-	}
-	return fmt.Errorf("%w: %s", schema.ErrForbidden, access.Reason)
+	return nil
 }
 
-func (l *Ledger) checkShown(o *op.Op, shown map[op.ID][]authority.Grant) ([]authority.Grant, error) {
-	grants, ok := o.Body.(op.Grants)
-	if !ok || o.DB != l.DB() {
-		return nil, fmt.Errorf("%w: it makes no grants in this database", schema.ErrForbidden)
+func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID][]authority.Grant) ([]authority.Grant, error) {
+	if len(grants) == 0 || o.DB != l.DB() {
+		return nil, errors.New("it makes no grants in this database")
 	}
-	if err := l.tree.CheckSigners(o); err != nil {
+	if err := l.checkSigners(o); err != nil {
 		return nil, err
 	}
 	var held []schema.Held
 	for _, ref := range o.Uses {
-		g := l.tree.Grant(ref)
-		if g != nil {
-			if cause, dead := l.now().Blame(authority.Unwritten, []*authority.Grant{g}); dead {
-				return nil, fmt.Errorf("%w: %s", schema.ErrForbidden, l.describe(cause))
-			}
-		} else if made := shown[ref.Op]; int(ref.Index) < len(made) {
-			g = &made[ref.Index]
+		g, ok := l.grantByRef(ref)
+		if made := shown[ref.Op]; !ok && int(ref.Index) < len(made) {
+			g, ok = made[ref.Index], true
+		} else if ok && !l.authority.WouldAllow(g.ID, o.Partition, math.MaxUint32) {
+			return nil, errors.New(l.whyUnusable(g.ID, o.Partition))
 		}
-		if g == nil || g.Key != o.Author && g.Role != schema.Founder {
-			return nil, fmt.Errorf("%w: it uses a grant that is unknown, or not its author's", schema.ErrForbidden)
+		if !ok || g.Key != o.Author && g.Role != schema.Founder || !g.WorksIn(o.Partition) {
+			return nil, errors.New("it uses a grant that is unknown, or not its author's")
 		}
 		held = append(held, g.Held)
 	}
-	made, err := grantsMade(l.schemas.latest, grants)
+	a := &act{Act: authority.Act{Partition: o.Partition}, body: grants}
+	managed, err := l.resolveAct(a, l.catalog())
 	if err != nil {
 		return nil, err
 	}
-	return made, allowAct(l.schemas.latest, &authority.Act{Made: made}, held)
+	return a.Makes, allowAct(l.catalog(), op.KindGrants, managed, held)
+}
+
+// whyUnusable says why a new operation in a partition could not use a grant.
+func (l *Ledger) whyUnusable(id authority.GrantID, partition string) string {
+	cause := l.authority.BlameGrant(id)
+	if cause.By == 0 {
+		cause = authority.Cause{Used: id, Ended: id, By: l.authority.Proof(id, partition)}
+	}
+	return l.describe(cause)
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -230,37 +229,5 @@ func TestCrashWhileSavingARevocation(t *testing.T) {
 	}
 	if len(outcomes) != 2 {
 		t.Fatal("the crashes all fell on one side of the fsync")
-	}
-}
-
-// A liar who makes many concurrent barriers and sees every other one gets a
-// large set. Its chain must not repeat that set in each operation.
-func TestGappedSetsAreShared(t *testing.T) {
-	g := newGroup()
-	victim := g.enrol(g.coordinator, "victim", "volunteer", "a")
-	var odd []op.Verified
-	for i := range 600 {
-		fork := with(g.coordinator)
-		fork.Time = int64(i) << 10
-		if v := g.add(fork.Revoke(victim)); i%2 == 1 {
-			odd = append(odd, v)
-		}
-	}
-	g.add(g.volunteer.Next(op.Merge{}, odd...))
-	for range 100 {
-		g.add(g.volunteer.Next(op.Merge{}))
-	}
-	r := g.replica(t)
-	notes := 0
-	for _, record := range r.Log().Scan(r.Log().Len()-100, r.Log().Len()) {
-		notes += len(record.Note)
-	}
-	if notes == 0 || notes > 600/8+8 {
-		t.Fatalf("%d bytes of notes", notes)
-	}
-	for revocation := range r.View().Revocations() {
-		if revocation.Status != authority.Live {
-			t.Fatalf("%+v", revocation)
-		}
 	}
 }

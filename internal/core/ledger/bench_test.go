@@ -146,7 +146,8 @@ func (n *network) benchGrant(b *testing.B) {
 		before := n.View()
 		n.add(n.founder, grant("new", "observer", "a"), 1)
 		must(n.Commit(1))
-		n.View().Changes(before)
+		for range n.View().ChangedGrants(before) {
+		}
 	}
 }
 

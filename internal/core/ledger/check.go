@@ -1,67 +1,108 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+var (
+	// ErrNeedsLog means that an operation can be judged only once all its parents are in the log.
+	ErrNeedsLog = errors.New("the operation's parents must be appended first")
+	// ErrCrossPartition marks an operation that would belong to more than one partition.
+	ErrCrossPartition = errors.New("one operation cannot span partitions")
 )
 
 // A Valid is an operation that has passed Check. It may be appended once, and
 // not after an Abort or a failed Commit.
 type Valid struct {
+	// This much is all that a child needs, if it is checked ahead of the log.
+	seq       uint32
+	depth     uint32
+	rootDepth uint32 // the greatest depth of a root operation among it and its past
+	chain     oplog.Author
+	forks     uint64 // forkState.opened when it was checked
+	partition string
+	past      versionSet
+	spent     uint64 // at least what its chain has spent under its grant, if that is one and limited
+	uses      []authority.GrantID
+
 	op      op.Verified
 	parents []Pos
-	ahead   []*Valid // during CheckAhead, the parents that are not in the log
 	aborts  uint64
-	depth   uint32
-
-	past    past
+	cost    uint64
 	catalog *schema.Catalog // of its past
-	uses    []*authority.Grant
-	act     *authority.Act  // nil for row changes and merges
+	act     *act            // nil for row changes and merges
 	version *schema.Version // for the genesis and schema changes
 	memo    []byte          // see WriteRows
-	local   bool            // see markLocal
+	local   bool            // see flagLocal
 }
 
 // Op is the operation.
-func (v Valid) Op() *op.Op { return v.op.Op() }
+func (v *Valid) Op() *op.Op { return v.op.Op() }
 
-// Revises reports whether it is a revocation or a withdrawal.
-func (v Valid) Revises() bool { return v.act != nil && revises(v.act.Kind) }
+// Catalog is the schema of the operation's own past.
+func (v *Valid) Catalog() *schema.Catalog { return v.catalog }
+
+// Revises reports whether it is a revocation, a withdrawal or a proof.
+func (v *Valid) Revises() bool {
+	return v.act != nil && authority.IsBarrier(v.act.Kind) && v.act.Kind != op.KindSchema
+}
 
 // Check judges an operation against its own causal past. The caller guarantees
 // that parents are the positions of its parents, in any order, and leaves them
-// unchanged until Append. An error that does not wrap ErrInvalid is a failure to
-// read the log, and says nothing about the operation.
+// unchanged until Append. Only an error that wraps ErrInvalid is a verdict. Others are
+// ErrUnfinished, ErrUpgradeNeeded, and failures to read the log.
 func (l *Ledger) Check(v op.Verified, parents []Pos) (Valid, error) {
-	return l.checkAll(Valid{op: v.Whole(), parents: parents, aborts: l.aborts})
+	return l.checkAll(v, parents, nil)
 }
 
-func (l *Ledger) checkAll(valid Valid) (Valid, error) {
-	err := l.check(&valid)
+// CheckAhead is Check for row changes or a merge, some of whose parents have been found
+// valid and are not in the log yet. Those must be row changes or merges that each extend
+// an unforked chain. It keeps neither slice. For anything unusual it returns ErrNeedsLog.
+//
+// The verdict outlasts an Abort, unless that dropped one of the operation's ancestors.
+func (l *Ledger) CheckAhead(v op.Verified, logged []Pos, ahead []*Valid) (Valid, error) {
+	if authority.IsAct(v.Op().Body.Kind()) {
+		return Valid{}, ErrNeedsLog
+	}
+	valid, err := l.checkAll(v, logged, ahead)
+	valid.parents = nil
+	return valid, err
+}
+
+// CheckFully is Check for a caller that has nothing else to do meanwhile.
+func (l *Ledger) CheckFully(v op.Verified, parents []Pos) (Valid, error) {
+	for {
+		valid, err := l.Check(v, parents)
+		if !errors.Is(err, ErrUnfinished) {
+			return valid, err
+		}
+	}
+}
+
+func (l *Ledger) checkAll(v op.Verified, parents []Pos, ahead []*Valid) (Valid, error) {
+	valid := Valid{op: v.Whole(), parents: parents, aborts: l.aborts}
+	err := l.check(&valid, ahead)
 	if err == nil {
-		err = l.tree.CheckSigners(valid.Op())
+		err = l.checkSigners(v.Op())
 	}
-	if failure := l.failure(); failure != nil {
+	switch failure := l.failure(); {
+	case failure != nil:
 		return Valid{}, failure
+	case err == nil:
+		return valid, nil
+	case errors.Is(err, ErrNeedsLog) || errors.Is(err, ErrUnfinished) || errors.Is(err, ErrUpgradeNeeded):
+		return Valid{}, err
 	}
-	if err != nil {
-		return Valid{}, invalid{err}
-	}
-	return valid, nil
-}
-
-// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
-// They are outside the id, so another copy of the same operation may be right.
-func (l *Ledger) CheckSigners(o *op.Op) error {
-	if o.DB != l.DB() || l.log.Len() == 0 {
-		return nil
-	}
-	return l.tree.CheckSigners(o)
+	return Valid{}, invalid{err}
 }
 
 // invalid wraps both ErrInvalid and the reason.
@@ -72,7 +113,7 @@ func (e invalid) Unwrap() []error { return []error{ErrInvalid, e.reason} }
 
 // check applies every rule but those about co-signers. The author's key needs
 // none: signatures verify only under usable keys.
-func (l *Ledger) check(v *Valid) (err error) {
+func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	o := v.Op()
 	if genesis, ok := o.Body.(op.Genesis); ok {
 		return l.checkGenesis(v, genesis)
@@ -80,24 +121,141 @@ func (l *Ledger) check(v *Valid) (err error) {
 	if o.DB != l.DB() {
 		return fmt.Errorf("it belongs to database %s, not to %s", o.DB.Short(), l.DB().Short())
 	}
-	if !v.followsAhead() && !l.chained(o, v.parents) {
-		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
-	}
-	v.past, v.depth = l.summarize(v.parents)
-	v.joinAhead()
-	v.catalog = l.schemas.under(v.past.Barriers)
-	switch {
-	case o.Depth != v.depth:
-		return fmt.Errorf("it claims depth %d, and its parents give it %d", o.Depth, v.depth)
-	case o.Catalog != v.catalog.Hash():
-		return fmt.Errorf("it claims another catalog than that of its past")
-	case o.Partition != schema.Root:
-		return fmt.Errorf("it is in the group %q, and the database has no groups", o.Partition)
-	}
-	if v.uses, err = l.tree.Cited(o); err != nil {
+	s := l.summarize(o.Partition, v.parents, ahead)
+	if err := l.checkHeader(v, &s); err != nil {
 		return err
 	}
-	return l.checkBody(v)
+	prev, prevAhead := l.findPrev(v, ahead)
+	if o.Seq > 1 && prev == 0 && prevAhead == nil {
+		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
+	}
+	var room [2]authority.Grant
+	grants, err := l.appendUsed(room[:0], v)
+	if err != nil {
+		return err
+	}
+	if err := l.checkBody(v, grants); err != nil {
+		return err
+	}
+	if len(grants) > 0 {
+		v.cost = cost(v.catalog, o.Body, v.act, o.BodySize(), o.ParentCount())
+	}
+	if err := l.checkAllowance(v, grants, prev, prevAhead); err != nil {
+		return err
+	}
+	switch {
+	case s.stale || len(s.flagged) > 0 && len(ahead) > 0:
+		return ErrNeedsLog
+	case len(s.flagged) > 0:
+		return l.checkParents(v, s.flagged)
+	}
+	return nil
+}
+
+// A summary is what validation needs to know of an operation's parents.
+type summary struct {
+	depth     uint32 // the greatest
+	rootDepth uint32 // the greatest of a root operation among them and their pasts
+	versions  versionSet
+	foreign   bool  // one is neither in the root nor in the operation's partition
+	flagged   []Pos // those whose chains have too many branches
+	stale     bool  // a branch has been opened since one that is ahead of the log was checked
+}
+
+// summarize is the hot loop of validation: an ordinary write has hundreds of parents.
+func (l *Ledger) summarize(partition string, parents []Pos, ahead []*Valid) (s summary) {
+	l.briefs = l.log.AppendBriefs(l.briefs[:0], parents)
+	for i := range l.briefs {
+		b := &l.briefs[i]
+		s.depth = max(s.depth, b.Depth)
+		if f := flags(b.Mark.Flags); f&flagGapped == 0 && !s.versions.hasGaps() {
+			s.versions.first = max(s.versions.first, f.number())
+		} else {
+			s.versions = s.versions.union(l.source.versions(b.Mark))
+		}
+	}
+	if l.forks.flagged.Len() > 0 {
+		for i := range l.briefs {
+			if l.forks.isFlagged(l.briefs[i].Author) {
+				s.flagged = append(s.flagged, parents[i])
+			}
+		}
+	}
+	if l.source.schemas.partitioned() {
+		for _, b := range l.briefs {
+			s.place(partition, l.log.PartitionOf(b.Author), b.Depth, b.Mark.RootDepth)
+		}
+	}
+	for _, parent := range ahead {
+		s.depth = max(s.depth, parent.depth)
+		s.stale = s.stale || parent.forks != l.forks.opened
+		s.place(partition, parent.partition, parent.depth, parent.rootDepth)
+		if parent.past.first > s.versions.first || parent.past.hasGaps() {
+			s.versions = s.versions.union(parent.past)
+		}
+	}
+	return s
+}
+
+// place takes in a parent that is in that partition, of an operation that is in own.
+func (s *summary) place(own, partition string, depth, rootDepth uint32) {
+	if partition == schema.Root {
+		rootDepth = depth
+	} else if partition != own {
+		s.foreign = true
+	}
+	s.rootDepth = max(s.rootDepth, rootDepth)
+}
+
+func (l *Ledger) checkHeader(v *Valid, s *summary) error {
+	o := v.Op()
+	v.seq, v.depth, v.partition, v.forks = o.Seq, o.Depth, o.Partition, l.forks.opened
+	v.past, v.rootDepth = s.versions, s.rootDepth
+	v.catalog = l.source.schemas.under(v.past)
+	switch {
+	case uint64(o.Depth) != uint64(s.depth)+1:
+		return fmt.Errorf("it claims depth %d, and its parents give it %d", o.Depth, uint64(s.depth)+1)
+	case o.Catalog != v.catalog.Hash():
+		return errors.New("it claims another catalog than that of its past")
+	case l.source.schemas.rules(v.catalog) > limit.Rules:
+		return ErrUpgradeNeeded
+	case o.Partition != schema.Root && !v.catalog.Partitioned():
+		return fmt.Errorf("it is in the group %q, and the database has no groups", o.Partition)
+	case s.foreign:
+		return fmt.Errorf("%w: one of its parents is in another group", ErrCrossPartition)
+	}
+	return nil
+}
+
+// findPrev finds an operation's prev among its parents, in the log or ahead of it, if that
+// is the operation before it in its chain.
+func (l *Ledger) findPrev(v *Valid, ahead []*Valid) (Pos, *Valid) {
+	o := v.Op()
+	chain, known := l.log.AuthorIn(o.Author, o.Partition)
+	v.chain = chain
+	if !known {
+		v.chain = math.MaxUint32
+	}
+	if o.Seq == 1 {
+		return 0, nil
+	}
+	for i := range l.briefs {
+		if l.briefs[i].Author != v.chain {
+			continue
+		}
+		if e := l.log.Entry(v.parents[i]); e.ID == o.Prev && e.Seq == o.Seq-1 {
+			return v.parents[i], nil
+		}
+	}
+	for _, parent := range ahead {
+		if parent.seq != o.Seq-1 {
+			continue
+		}
+		if prev := parent.Op(); prev.ID == o.Prev && prev.Author == o.Author && prev.Partition == o.Partition {
+			return 0, parent
+		}
+	}
+	return 0, nil
 }
 
 const genesisDepth = 1
@@ -106,6 +264,9 @@ func (l *Ledger) checkGenesis(v *Valid, g op.Genesis) (err error) {
 	o := v.Op()
 	if db := l.DB(); db != (op.ID{}) && db != o.ID {
 		return fmt.Errorf("it founds database %s, and this is %s", o.ID.Short(), db.Short())
+	}
+	if g.Rules > limit.Rules {
+		return ErrUpgradeNeeded
 	}
 	for _, k := range g.Founders {
 		if !k.Usable() {
@@ -121,28 +282,59 @@ func errUnusable(k op.Key) error {
 	return fmt.Errorf("%w: %s is not an Ed25519 key that only its owner can sign for", schema.ErrConstraint, k)
 }
 
-func newAct(o *op.Op) *authority.Act {
-	return &authority.Act{ID: o.ID, Kind: o.Body.Kind(), Author: o.Author, Time: o.Time}
+func newAct(o *op.Op) *act {
+	return &act{Act: authority.Act{ID: o.ID, Kind: o.Body.Kind(), Partition: o.Partition, Marks: op.MarksOf(o.Body)}, body: o.Body}
 }
 
-// chained reports whether o's prev, if it has one, is its author's previous operation.
-func (l *Ledger) chained(o *op.Op, parents []Pos) bool {
-	if o.Seq == 1 {
-		return true
-	}
-	author, ok := l.log.AuthorOf(o.Author)
-	isPrev := func(p Pos) bool {
-		e := l.log.Entry(p)
-		return e.ID == o.Prev && e.Author == author && e.Seq == o.Seq-1
-	}
-	// Only on a fork is it not the first operation of that name.
-	return ok && (isPrev(l.log.At(author, o.Seq-1)) || slices.ContainsFunc(parents, isPrev))
-}
-
-func (l *Ledger) checkBody(v *Valid) (err error) {
+// appendUsed finds the grants that an operation uses, and sets v.uses. Each must exist,
+// work in the operation's partition, and be the founders' or the author's.
+func (l *Ledger) appendUsed(grants []authority.Grant, v *Valid) ([]authority.Grant, error) {
 	o := v.Op()
-	var buf [4]schema.Held
-	held := authority.AppendHeld(buf[:0], v.uses)
+	for _, ref := range o.Uses {
+		g, ok := l.grantByRef(ref)
+		switch {
+		case !ok:
+			return nil, fmt.Errorf("%w: operation %s made no grant at place %d", schema.ErrForbidden, ref.Op.Short(), ref.Index)
+		case g.ID != authority.Founders && g.Key != o.Author:
+			return nil, fmt.Errorf("%w: grant %s belongs to key %s, not to the author", schema.ErrForbidden, ref.ID().Short(), g.Key.Short())
+		case !g.WorksIn(o.Partition):
+			return nil, fmt.Errorf("%w: grant %s does not work in %s", schema.ErrForbidden, ref.ID().Short(), describePartition(o.Partition))
+		}
+		grants = append(grants, g)
+	}
+	v.uses = l.source.usualUses(v.chain)
+	if len(grants) != 1 || len(v.uses) != 1 || v.uses[0] != grants[0].ID {
+		v.uses = grantIDs(grants)
+	}
+	return grants, nil
+}
+
+func describePartition(partition string) string {
+	if partition == schema.Root {
+		return "the root"
+	}
+	return fmt.Sprintf("the group %q", partition)
+}
+
+func grantIDs(grants []authority.Grant) []authority.GrantID {
+	ids := make([]authority.GrantID, len(grants))
+	for i := range grants {
+		ids[i] = grants[i].ID
+	}
+	return ids
+}
+
+// appendHeld appends the grants as policies see them.
+func appendHeld(held []schema.Held, grants []authority.Grant) []schema.Held {
+	for i := range grants {
+		held = append(held, grants[i].Held)
+	}
+	return held
+}
+
+func (l *Ledger) checkBody(v *Valid, grants []authority.Grant) (err error) {
+	o := v.Op()
+	l.held = appendHeld(l.held[:0], grants)
 	switch body := o.Body.(type) {
 	case op.Merge:
 		return nil
@@ -150,45 +342,64 @@ func (l *Ledger) checkBody(v *Valid) (err error) {
 		if err := validateRows(v.catalog, body); err != nil {
 			return err
 		}
-		if err := checkGenerations(body, o.Depth); err != nil {
+		if err := checkPlacement(v.catalog, body, o.Partition); err != nil {
 			return err
 		}
-		return allowRows(v.catalog, body, o.Author, held)
+		if err := checkGenerations(v.catalog, body, v.depthBounds()); err != nil {
+			return err
+		}
+		return allowRows(v.catalog, body, o.Author, l.held)
 	}
 	v.act = newAct(o)
-	v.act.Uses = v.uses
-	if err := l.resolveAct(v.act, v.catalog, o.Body); err != nil {
+	managed, err := l.resolveAct(v.act, v.catalog)
+	if err != nil {
 		return err
 	}
-	if err := allowAct(v.catalog, v.act, held); err != nil {
+	if err := allowAct(v.catalog, v.act.Kind, managed, l.held); err != nil {
 		return err
 	}
 	switch body := o.Body.(type) {
 	case op.Grants:
 		return checkGrantees(body)
 	case op.Proof:
-		return l.checkProof(o, body)
+		if o.Evidence[0].Author != v.act.forker {
+			return fmt.Errorf("%w: the evidence is not by the grant's key", op.ErrSignature)
+		}
 	case op.Schema:
 		v.version, err = schema.Compile(v.catalog, o.ID, o.Depth, body.Text)
 	}
 	return err
 }
 
-func (l *Ledger) checkProof(o *op.Op, proof op.Proof) error {
-	g := l.tree.Grant(proof.Grant)
-	switch {
-	case g == nil || g.Number == 0:
-		return fmt.Errorf("%w: it names no grant that can be suspended", ErrNotFound)
-	case o.Evidence[0].Author != g.Key:
-		return fmt.Errorf("%w: the evidence is not by the grant's key", op.ErrSignature)
-	}
-	return nil
-}
-
 func validateRows(c *schema.Catalog, rows op.Rows) error {
 	for i := range rows {
 		if err := c.Validate(&rows[i]); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// partitionOf is the partition of a change that fits its table.
+func partitionOf(c *schema.Catalog, ch *op.Change) (string, error) {
+	table := c.TableByNumber(ch.Table)
+	partition, ok := table.PartitionOf(ch.Key)
+	if !ok {
+		return "", fmt.Errorf("%w: a row of %s needs a group's name, which has 1 to %d bytes and is not %q",
+			schema.ErrConstraint, table.Name, limit.NameBytes, schema.EveryScope)
+	}
+	return partition, nil
+}
+
+func checkPlacement(c *schema.Catalog, rows op.Rows, own string) error {
+	for i := range rows {
+		partition, err := partitionOf(c, &rows[i])
+		if err != nil {
+			return err
+		}
+		if partition != own {
+			return fmt.Errorf("%w: it changes %s, and a row of %s in %s; use a transaction for each", ErrCrossPartition,
+				describePartition(own), c.TableByNumber(rows[i].Table).Name, describePartition(partition))
 		}
 	}
 	return nil
@@ -212,85 +423,126 @@ func checkGrantees(grants op.Grants) error {
 	return nil
 }
 
-// resolveAct finds what a body refers to. All of that is among the operation's
-// parents, and so in its past.
-func (l *Ledger) resolveAct(a *authority.Act, c *schema.Catalog, body op.Body) (err error) {
-	switch body := body.(type) {
+// resolveAct finds what an act's body refers to, all of which is among the operation's
+// parents, and checks that it is in the right partition. It returns the roles and scopes
+// that the author must be able to manage.
+func (l *Ledger) resolveAct(a *act, c *schema.Catalog) (managed []schema.Held, err error) {
+	switch body := a.body.(type) {
 	case op.Grants:
-		a.Made, err = grantsMade(c, body)
+		a.Makes, err = grantsMade(c, body, 0, a.Partition)
+		for _, g := range a.Makes {
+			if a.Partition != schema.Root && g.Scope != a.Partition {
+				err = fmt.Errorf("%w: a grant made in %s cannot have the scope %q", ErrCrossPartition, describePartition(a.Partition), g.Scope)
+			}
+		}
+		managed = appendHeld(nil, a.Makes)
 	case op.Revocation:
-		err = l.resolveRevocation(a, body)
+		managed, err = l.resolveRevocation(a, body)
 	case op.Withdrawal:
-		if a.Withdraws = l.tree.Act(body.Revocation); a.Withdraws == nil || a.Withdraws.Kind != op.KindRevocation {
-			err = fmt.Errorf("%w: %s is not a revocation", ErrNotFound, body.Revocation.Short())
+		managed, err = l.resolveWithdrawal(a, body)
+	case op.Proof:
+		g, ok := l.grantByRef(body.Grant)
+		if !ok || g.ID == authority.Founders || !g.WorksIn(a.Partition) {
+			err = fmt.Errorf("%w: it names no grant that can be suspended there", ErrNotFound)
+		}
+		a.Suspends, a.forker = g.ID, g.Key
+	case op.Schema:
+		if a.Partition != schema.Root {
+			err = fmt.Errorf("%w: a schema change belongs in the root", ErrCrossPartition)
 		}
 	}
-	return err
+	return slices.Compact(managed), err
 }
 
-func grantsMade(c *schema.Catalog, grants op.Grants) ([]authority.Grant, error) {
-	made := make([]authority.Grant, len(grants))
-	for i, g := range grants {
-		role, ok := c.Role(g.Role)
-		if !ok {
-			return nil, fmt.Errorf("%w: the schema has no role %q", schema.ErrConstraint, g.Role)
-		}
-		made[i] = authority.Grant{Key: g.Key, Held: schema.Held{Role: role, Scope: g.Scope}}
-	}
-	return made, nil
-}
-
-func (l *Ledger) resolveRevocation(a *authority.Act, r op.Revocation) error {
-	grantees := map[op.Key]bool{}
+func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.Held, _ error) {
+	byKey := map[op.Key]int{}
 	for _, ref := range r.Grants {
-		g := l.tree.Grant(ref)
-		if g == nil {
-			return fmt.Errorf("%w: operation %s made no grant at place %d", ErrNotFound, ref.Op.Short(), ref.Index)
+		g, ok := l.grantByRef(ref)
+		if !ok {
+			return nil, fmt.Errorf("%w: operation %s made no grant at place %d", ErrNotFound, ref.Op.Short(), ref.Index)
 		}
-		a.Revokes, grantees[g.Key] = append(a.Revokes, g), true
+		if g.Partition != a.Partition {
+			return nil, fmt.Errorf("%w: grant %s must be revoked in %s", ErrCrossPartition, ref.ID().Short(), describePartition(g.Partition))
+		}
+		if _, seen := byKey[g.Key]; !seen {
+			byKey[g.Key] = len(a.Revokes)
+			a.Revokes = append(a.Revokes, authority.Target{Key: g.Key})
+		}
+		target := &a.Revokes[byKey[g.Key]]
+		target.Grants = append(target.Grants, g.ID)
+		managed = append(managed, g.Held)
 	}
-	for _, m := range r.Marks {
-		if !grantees[m.Author] {
-			return errForeignCut(authority.Tip{ID: m.ID, Author: m.Author})
+	kept := map[op.Mark]int{} // by key and partition alone
+	keep := func(m op.Mark) error {
+		if _, revoked := byKey[m.Author]; !revoked {
+			return errForeignCut(m)
 		}
+		chain := op.Mark{Partition: m.Partition, Author: m.Author}
+		kept[chain]++
+		if kept[chain] > limit.KeyBranches {
+			return fmt.Errorf("%w: a revocation can keep %d branches of key %s, and no more", op.ErrTooLarge, limit.KeyBranches, m.Author.Short())
+		}
+		return nil
 	}
 	for _, id := range r.Cut {
 		p := l.log.Find(id)
 		if p == 0 {
-			return fmt.Errorf("%w: operation %s", ErrNotFound, id.Short())
+			return nil, fmt.Errorf("%w: operation %s", ErrNotFound, id.Short())
 		}
-		tip := l.tip(p)
-		if !grantees[tip.Author] {
-			return errForeignCut(tip)
+		m := l.markAt(p)
+		if m.Partition != a.Partition {
+			return nil, fmt.Errorf("%w: operation %s, in the cut, is in %s", ErrCrossPartition, id.Short(), describePartition(m.Partition))
 		}
-		a.Cut = append(a.Cut, tip)
+		if err := keep(m); err != nil {
+			return nil, err
+		}
+		target := &a.Revokes[byKey[m.Author]]
+		target.Cut = append(target.Cut, p)
 	}
-	return nil
+	for _, m := range r.Marks {
+		if err := keep(m); err != nil {
+			return nil, err
+		}
+	}
+	return managed, nil
 }
 
-func errForeignCut(tip authority.Tip) error {
+func errForeignCut(m op.Mark) error {
 	return fmt.Errorf("%w: operation %s cannot be kept by this revocation, since it is by another key, %s",
-		schema.ErrConstraint, tip.ID.Short(), tip.Author.Short())
+		schema.ErrConstraint, m.ID.Short(), m.Author.Short())
 }
 
-// managed is the grants that an act makes or revokes, or whose revocation it withdraws.
-func managed(a *authority.Act) []schema.Held {
-	if a.Withdraws != nil {
-		a = a.Withdraws
+func (l *Ledger) resolveWithdrawal(a *act, w op.Withdrawal) (managed []schema.Held, _ error) {
+	a.Withdraws = l.log.Find(w.Revocation)
+	if l.log.Entry(a.Withdraws).Kind != op.KindRevocation {
+		return nil, fmt.Errorf("%w: %s is not a revocation", ErrNotFound, w.Revocation.Short())
 	}
-	held := authority.AppendHeld(nil, a.Revokes)
-	for i := range a.Made {
-		held = append(held, a.Made[i].Held)
+	revocation := l.acts.act(&l.source, a.Withdraws)
+	if revocation.Partition != a.Partition {
+		return nil, fmt.Errorf("%w: the revocation must be withdrawn in %s", ErrCrossPartition, describePartition(revocation.Partition))
 	}
-	return slices.Compact(held)
+	for _, id := range revokedBy(revocation) {
+		g, _ := l.grant(id)
+		managed = append(managed, g.Held)
+	}
+	return managed, nil
 }
 
-func allowAct(c *schema.Catalog, a *authority.Act, held []schema.Held) error {
+// revokedBy lists, ascending, the grants that a revocation names.
+func revokedBy(revocation *act) (grants []authority.GrantID) {
+	for _, target := range revocation.Revokes {
+		grants = append(grants, target.Grants...)
+	}
+	slices.Sort(grants)
+	return grants
+}
+
+func allowAct(c *schema.Catalog, kind op.Kind, managed, held []schema.Held) error {
 	// Any other grant could be revoked, and take the schema down with it.
-	if a.Kind == op.KindSchema && (len(held) != 1 || held[0].Role != schema.Founder) {
+	if kind == op.KindSchema && (len(held) != 1 || held[0].Role != schema.Founder) {
 		return fmt.Errorf("%w: a schema change uses the founders' grant, and no other", schema.ErrForbidden)
 	}
-	for _, target := range managed(a) {
+	for _, target := range managed {
 		if err := authority.MayManage(c, held, target); err != nil {
 			return err
 		}

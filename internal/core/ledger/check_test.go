@@ -9,7 +9,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
@@ -183,7 +182,7 @@ func TestFoundersTwoOfThree(t *testing.T) {
 	// None of these may be held against the id, which the good copy shares.
 	for _, copy := range []op.Verified{proposal, one, must(signer("stranger").Cosign(one)), must(signer("stranger").Cosign(two))} {
 		_, err := r.Submit(copy)
-		if wantErr(t, err, ledger.ErrInvalid, op.ErrSignature); r.Live(copy.Op()) {
+		if wantErr(t, err, ledger.ErrInvalid, op.ErrSignature); r.Wanted(copy.Op()) {
 			t.Fatal("a copy with the wrong signers has standing")
 		}
 	}
@@ -244,18 +243,6 @@ func TestFailedReadIsNoVerdict(t *testing.T) {
 	if _, err := l.Commit(1); !errors.Is(err, errDisk) || l.View().Len != saved.View().Len || l.Cancelled().Len() > 0 {
 		t.Fatalf("Commit: %v", err)
 	}
-}
-
-func FuzzNote(f *testing.F) {
-	g := newGroup()
-	first := g.add(g.lead.Revoke(g.volunteer, g.add(g.volunteer.Next(report("a", "s", 99)))))
-	g.add(g.founder.Next(op.Schema{Text: tighten(1)}))
-	g.add(g.lead.Next(withdraw(first)))
-	f.Add(uint32(7), uint8(op.KindRevocation), []byte{0, 1, 2, 1, 1, 1, 1, 1, 3, 1, 5})
-	f.Fuzz(func(t *testing.T, mark uint32, kind uint8, note []byte) {
-		r := g.replica(t)
-		r.DecodeNote(oplog.Record{Mark: mark, Note: note}, op.Kind(kind))
-	})
 }
 
 // misplaced signs an author's next merge, with a header that has been tampered with.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -16,57 +17,86 @@ type Explanation struct {
 	// was made under, and so on up to the founders'.
 	Chains [][]Grant
 	// Reason says why the operation is cancelled, or why a live revocation does
-	// not stand. By is the revocation, schema change or withdrawal to blame.
+	// not stand. By is the revocation, proof, schema change or withdrawal to blame.
 	Reason string
 	By     op.ID
+	// Waiting is set if the operation is live only until a revocation's mark comes.
+	Waiting bool
 }
 
-// Explain explains a saved operation, as of the last Commit.
+// Explain explains a saved operation. Staged barriers may count, if a write has followed them.
 func (l *Ledger) Explain(p Pos) Explanation {
 	if p == 0 || p > l.view.Len {
 		return Explanation{Reason: "it is not saved yet"}
 	}
-	e := Explanation{Live: !l.view.Cancelled.Has(p)}
-	uses := l.usesOf(p)
-	for _, g := range uses {
-		var chain []Grant
-		for ; g != nil; g = l.madeUnder(g) {
-			chain = append(chain, l.view.grant(g))
-		}
-		e.Chains = append(e.Chains, chain)
+	o := l.source.Op(p)
+	e := Explanation{Live: !l.now.Cancelled.Has(p)}
+	if o.Kind == op.KindProof {
+		o = l.source.Op(l.source.act(p).Suspends.Pos())
+	} else {
+		e.Chains = l.chainsOf(o.Uses)
 	}
-	saved := l.view.authority().Under()
-	judge := l.tree.Under(saved)
-	if cause, ok := judge.Blame(p, uses); ok {
-		e.By, e.Reason = cause.Revocation.ID, l.describe(cause)
-	} else if s := l.barredBy(p, saved); s != nil {
-		e.By = s.act.ID
-		e.Reason = fmt.Sprintf("it was written concurrently with schema change %s, whose policies do not allow it", e.By)
-	} else if l.view.jointly.Has(p) {
-		e.By, e.Reason = l.describeRivals(p, saved)
-	} else if a := l.tree.ActAt(p); a != nil {
-		if w := judge.Withdrawal(a); w != nil {
-			e.By, e.Reason = w.ID, fmt.Sprintf("key %s withdrew it in operation %s", w.Author.Short(), w.ID)
-		}
+	if cause := l.authority.Blame(o); cause.By != 0 {
+		e.By, e.Reason = l.log.ID(cause.By), l.describe(cause)
+	} else if !e.Live {
+		e.By, e.Reason = l.describeBar(p)
+	} else if o.Kind == op.KindRevocation && l.now.Lapsed.Has(p) {
+		w := l.withdrawalOf(p)
+		e.By, e.Reason = w.ID, fmt.Sprintf("key %s withdrew it in operation %s", w.author.Short(), w.ID)
+	} else if by := l.authority.WaitingFor(o); by != 0 {
+		e.By, e.Waiting = l.log.ID(by), true
+		e.Reason = fmt.Sprintf("revocation %s keeps an operation that has not arrived, and will cancel this one unless that follows it", e.By)
 	}
 	return e
 }
 
-func (l *Ledger) describeRivals(p Pos, b authority.Barriers) (last op.ID, reason string) {
-	var ids []string
-	for _, s := range l.appendConcurrent(nil, p, l.pastOfAll([]Pos{p}).Barriers, b) {
-		last, ids = s.act.ID, append(ids, s.act.ID.String())
+func (l *Ledger) chainsOf(uses []authority.GrantID) (chains [][]Grant) {
+	for _, id := range uses {
+		var chain []Grant
+		for g, ok := l.grant(id); ok; g, ok = l.madeUnder(g) {
+			chain = append(chain, l.view.grantAt(g.ID, &l.acts))
+		}
+		chains = append(chains, chain)
 	}
-	return last, fmt.Sprintf("it was written concurrently with schema changes %s, whose policies together do not allow it", strings.Join(ids, " and "))
+	return chains
+}
+
+// withdrawalOf is the first live withdrawal of the revocation at p.
+func (l *Ledger) withdrawalOf(p Pos) *act {
+	later := l.now.specials[len(through(l.now.specials, p)):]
+	for w := range l.now.acts(later, func(q Pos) bool { return !l.now.Cancelled.Has(q) }, op.KindWithdrawal) {
+		if w.Withdraws == p {
+			return w
+		}
+	}
+	return new(act)
+}
+
+func (l *Ledger) describeBar(p Pos) (by op.ID, reason string) {
+	j := policyJudge{source: &l.source, bars: l.now.bars}
+	var ids []string
+	for _, change := range j.concurrent(p, l.source.partitionAt(p), l.source.versions(l.log.Entry(p).Mark)) {
+		by = change.version.Op
+		if j.by[change.number].barred.Has(p) {
+			return by, fmt.Sprintf("it was written concurrently with schema change %s, whose policies do not allow it", by)
+		}
+		ids = append(ids, by.String())
+	}
+	return by, fmt.Sprintf("it was written concurrently with schema changes %s, whose policies together do not allow it", strings.Join(ids, " and "))
 }
 
 func (l *Ledger) describe(c authority.Cause) string {
-	name := func(g *authority.Grant) string {
-		return fmt.Sprintf("key %s's grant of %s in %q", g.Key.Short(), l.schemas.latest.RoleName(g.Role), g.Scope)
+	name := func(id authority.GrantID) string {
+		g, _ := l.grant(id)
+		return fmt.Sprintf("key %s's grant of %s in %q", g.Key.Short(), l.catalog().RoleName(g.Role), g.Scope)
 	}
-	revoked := fmt.Sprintf("%s was revoked by key %s in operation %s", name(c.Revoked), c.Revocation.Author.Short(), c.Revocation.ID)
-	if c.Used == c.Revoked {
-		return revoked
+	by := l.log.Entry(c.By)
+	ended := fmt.Sprintf("%s was revoked by key %s in operation %s", name(c.Ended), l.log.KeyOf(by.Author).Short(), by.ID)
+	if by.Kind == op.KindProof {
+		ended = fmt.Sprintf("%s is suspended by proof %s, since the key has signed more than %d branches", name(c.Ended), by.ID, limit.KeyBranches)
 	}
-	return fmt.Sprintf("%s is cancelled, because %s", name(c.Used), revoked)
+	if c.Used == c.Ended {
+		return ended
+	}
+	return fmt.Sprintf("%s is cancelled, because %s", name(c.Used), ended)
 }

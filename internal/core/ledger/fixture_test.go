@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -120,4 +121,9 @@ func coldLedger(t testing.TB, r *ledgertest.Replica) (*ledger.Ledger, *disktest.
 	log := must(oplog.Open(fs, small))
 	t.Cleanup(func() { log.Close() })
 	return must(ledger.Open(log, op.ID{})), fs
+}
+
+func tighten(most int) string {
+	return fmt.Sprintf(`CREATE OR REPLACE POLICY report ON shelters FOR UPDATE OF occupancy, note
+		USING (has_role('volunteer', org)) WITH CHECK (occupancy BETWEEN -%d AND %d);`, most, most)
 }

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -20,19 +22,22 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 	if _, used := l.log.AuthorOf(oneTime.Key()); used {
 		return op.Verified{}, fmt.Errorf("%w: a proposal needs a key that has written nothing", schema.ErrConstraint)
 	}
-	if _, err := l.rehearse(body); err != nil {
+	d, _, err := l.draft(nowMs, body)
+	if err != nil {
 		return op.Verified{}, err
 	}
-	d := op.Draft{DB: l.DB(), Time: max(nowMs, 0), Uses: []op.GrantRef{{Op: l.DB()}}, Body: body}
+	d.Uses = []op.GrantRef{{Op: l.DB()}}
 	// The key cannot write merges. If the heads are too many, the latest must do.
-	heads := l.log.Heads()
-	room := max(limit.Parents-len(mentions(d)), 0)
+	heads := l.HeadsIn(schema.Root, d.Partition)
+	room := max(limit.Parents-len(d.AllParents()), 0)
 	d, parents := l.place(oneTime.Key(), d, heads[max(len(heads)-room, 0):])
 	signed, err := oneTime.Sign(d)
 	if err != nil {
 		return op.Verified{}, err
 	}
-	err = l.check(&Valid{op: signed, parents: parents})
+	for err = ErrUnfinished; errors.Is(err, ErrUnfinished); {
+		err = l.check(&Valid{op: signed, parents: parents}, nil)
+	}
 	if failure := l.failure(); failure != nil {
 		err = failure
 	}
@@ -44,8 +49,44 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 
 // Approvals is how many founders have signed o, and how many must.
 func (l *Ledger) Approvals(o *op.Op) (have, need int) {
-	_, need = l.tree.Founders()
-	return l.tree.Approvals(o), need
+	founders, need := l.Founders()
+	for _, k := range founders {
+		if k == o.Author || slices.ContainsFunc(o.Cosigs, func(c op.Cosignature) bool { return c.Key == k }) {
+			have++
+		}
+	}
+	return have, need
+}
+
+// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
+// They are outside the id, so another copy of the same operation may be right.
+func (l *Ledger) CheckSigners(o *op.Op) error {
+	if o.DB != l.DB() || l.log.Len() == 0 {
+		return nil
+	}
+	return l.checkSigners(o)
+}
+
+// checkSigners checks that o is signed by enough founders if it uses their
+// grant, and has no co-signer that it should not have. Anyone can add or strip
+// co-signatures, so the error wraps op.ErrSignature: it condemns this copy, and not the id.
+func (l *Ledger) checkSigners(o *op.Op) error {
+	asFounder := slices.Contains(o.Uses, op.GrantRef{Op: o.DB})
+	for _, c := range o.Cosigs {
+		if !asFounder {
+			return fmt.Errorf("%w: only an operation that uses the founders' grant is co-signed", op.ErrSignature)
+		}
+		if !l.isFounder(c.Key) {
+			return fmt.Errorf("%w: co-signer %s is not a founder", op.ErrSignature, c.Key.Short())
+		}
+	}
+	if !asFounder {
+		return nil
+	}
+	if have, need := l.Approvals(o); have < need {
+		return fmt.Errorf("%w: acting as founder takes %d of the founders' signatures, and this has %d", op.ErrSignature, need, have)
+	}
+	return nil
 }
 
 // Submit stages an operation that came by hand, such as a signed proposal. If
@@ -62,7 +103,7 @@ func (l *Ledger) Submit(v op.Verified) (Pos, error) {
 	if foreign := l.log.Len() > 0 && o.DB != l.DB(); len(missing) > 0 && !foreign {
 		return 0, fmt.Errorf("%w: the operation follows %s, which has not reached this replica; sync, and try again", ErrNotFound, missing[0].Short())
 	}
-	valid, err := l.Check(v, parents)
+	valid, err := l.CheckFully(v, parents)
 	if err != nil {
 		return 0, err
 	}

@@ -5,73 +5,74 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
-	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// InForce reports whether the operation at p can be the cause of an insert: it is
-// live and, if it is a revocation, it stands.
-func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(p) }
-
-// lapsedAfter is what old.Lapsed becomes under new verdicts.
-func lapsedAfter(old View, verdicts *authority.Verdicts) bitmap.Set {
-	var lapsed, others []Pos
-	_, revocations := verdicts.Changes(old.authority())
-	for _, r := range revocations {
-		switch verdicts.OfRevocation(r) {
-		case authority.Withdrawn, authority.Absent:
-			lapsed = append(lapsed, r.Pos)
-		default:
-			others = append(others, r.Pos)
-		}
-	}
-	return old.Lapsed.With(lapsed, others)
+// depthBounds is the greatest generations that an operation may carry or name. Without them
+// a liar could name one that no later delete exceeds.
+type depthBounds struct {
+	own  uint32 // the operation's depth
+	root uint32 // for a reference from a group to the root, whose deletes never see the group
 }
 
-// greatestGeneration is the greatest that any of the changes carries or names.
-func greatestGeneration(rows op.Rows) (greatest uint32) {
+func (v *Valid) depthBounds() depthBounds { return boundsOf(v.partition, v.depth, v.rootDepth) }
+
+func boundsOf(partition string, depth, rootDepth uint32) depthBounds {
+	if partition == schema.Root {
+		return depthBounds{depth, depth}
+	}
+	return depthBounds{depth, rootDepth}
+}
+
+// forReference is the bound on what a change names for one of its table's foreign keys.
+func (b depthBounds) forReference(c *schema.Catalog, ch *op.Change, foreignKey int) uint32 {
+	keys := c.TableByNumber(ch.Table).ForeignKeys
+	if b.root < b.own && foreignKey < len(keys) && c.TableByID(keys[foreignKey].Parent).PartitionColumn() < 0 {
+		return b.root
+	}
+	return b.own
+}
+
+func checkGenerations(c *schema.Catalog, rows op.Rows, b depthBounds) error {
+	tooGreat := func(generation, most uint32) error {
+		return fmt.Errorf("%w: it has generation %d, and its depth allows %d", schema.ErrConstraint, generation, most)
+	}
 	for i := range rows {
-		greatest = max(greatest, rows[i].Generation)
-		for _, named := range rows[i].References {
-			greatest = max(greatest, named)
+		if rows[i].Generation > b.own {
+			return tooGreat(rows[i].Generation, b.own)
 		}
-	}
-	return greatest
-}
-
-// checkGenerations holds generations to the operation's depth. Without that bound a
-// liar could name one that no later delete exceeds.
-func checkGenerations(rows op.Rows, depth uint32) error {
-	if greatest := greatestGeneration(rows); greatest > depth {
-		return fmt.Errorf("%w: it has generation %d, and its depth is %d", schema.ErrConstraint, greatest, depth)
+		for key, named := range rows[i].References {
+			if most := b.forReference(c, &rows[i], key); named > most {
+				return tooGreat(named, most)
+			}
+		}
 	}
 	return nil
 }
 
 // lowerGenerations lowers, in place, those that checkGenerations would refuse.
-func lowerGenerations(rows op.Rows, depth uint32) {
+func lowerGenerations(c *schema.Catalog, rows op.Rows, b depthBounds) {
 	for i := range rows {
-		c := &rows[i]
-		c.Generation = min(c.Generation, depth)
-		for j := range c.References {
-			c.References[j] = min(c.References[j], depth)
+		ch := &rows[i]
+		ch.Generation = min(ch.Generation, b.own)
+		for key := range ch.References {
+			ch.References[key] = min(ch.References[key], b.forReference(c, ch, key))
 		}
 	}
 }
 
 // chooseCauses replaces, in place, each cause that the operation cannot name with
 // the operation that made the writer's own grant.
-func (l *Ledger) chooseCauses(rows op.Rows, ownGrant op.ID) {
-	const most = limit.Parents / 4 // the rest are for heads
+func (l *Ledger) chooseCauses(rows op.Rows, partition string, ownGrant op.ID) {
 	var named []op.ID
 	for i := range rows {
 		cause := &rows[i].Cause
 		if *cause == (op.ID{}) || slices.Contains(named, *cause) {
 			continue
 		}
-		if len(named) < most && l.mayBeCause(*cause) {
+		if len(named) < mostCauses && l.mayBeCause(*cause, partition) {
 			named = append(named, *cause)
 		} else {
 			*cause = ownGrant
@@ -79,10 +80,18 @@ func (l *Ledger) chooseCauses(rows op.Rows, ownGrant op.ID) {
 	}
 }
 
-func (l *Ledger) mayBeCause(id op.ID) bool {
+// mostCauses leaves most of an operation's parents for heads.
+const mostCauses = limit.Parents / 4
+
+func (l *Ledger) mayBeCause(id op.ID, partition string) bool {
 	if id == op.UnknownCause {
 		return false
 	}
 	p := l.log.Find(id)
-	return p != 0 && l.view.InForce(p)
+	if p == 0 || !l.now.InForce(p) {
+		return false
+	}
+	chain := l.log.Entry(p).Author
+	keepsParentRule := !l.forks.isFlagged(chain) || slices.Contains(l.source.Op(p).Uses, authority.Founders)
+	return keepsParentRule && slices.Contains([]string{schema.Root, partition}, l.log.PartitionOf(chain))
 }

@@ -1,24 +1,14 @@
-// Package ledger decides which operations are valid and which are live, and
-// writes new ones. docs/protocol.md specifies both verdicts.
-//
-// Validity depends on an operation's own causal past and never changes: Check
-// gives it, and only what passes reaches the log, through Append. Liveness
-// depends on every barrier that is saved: Commit works it out for all that is
-// new at once, and View publishes it. Neither depends on the order of arrival.
-//
-// The ledger keeps no file. What it needs to restart without a scan, it stores
-// with each operation in the log's mark and note (see mark.go).
-//
-// A Ledger belongs to one goroutine at a time, and a View to any.
 package ledger
 
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -35,41 +25,47 @@ var (
 	ErrNoDatabase = errors.New("this replica does not hold the database yet")
 	// ErrNotFound marks a request about an operation or a grant that is not here.
 	ErrNotFound = errors.New("not found")
+	// ErrUpgradeNeeded marks an operation under rules that this build lacks. It may well be valid.
+	ErrUpgradeNeeded = errors.New("the database has moved to rules that this build lacks; install a newer one")
 )
 
 // A Ledger judges the operations in one log.
 type Ledger struct {
 	log    *oplog.Log
 	wanted op.ID // the database, if it was named before its genesis arrived
-	err    error // sticky: after a failed read, remembered verdicts may be wrong
 
 	// These include what is staged.
-	tree    *authority.Tree
-	schemas schemas
-	pasts   map[Pos]authority.Barriers // cache of the sets in notes
-	// lateForRival is the row changes, ascending, that arrived after a policy change
-	// which has a rival, and had not seen it, if a policy change upset them.
-	lateForRival      []Pos
-	lastRead          pastCatalog // readWrite's cache: neighbours mostly have the same past
-	threats           *threats    // among all the schemas
-	sieve, savedSieve sieve       // the second is as of the last Commit
+	source    source
+	authority *authority.State
+	policy    policyState
+	forks     forkState
+	marking   []Pos // the revocations and schema changes that have marks, live or not
 
-	marks  []uint32 // scratch for pastOfAll
-	staged []stagedOp
-	aborts uint64
-	view   View
+	unsettled []newcomer // the operations after now.Len
+	now       View       // the verdicts at the last settle
+	view      View       // the verdicts at the last Commit
+	staged    []Applied
+	revising  bool   // a revocation, a withdrawal or a proof is staged
+	aborts    uint64 // how many times staged operations have been forgotten
+	revivals  uint64
+	carried   map[oplog.Author]int // see Carriers
 
-	notedBars int // limit.NotedBars, but for tests
+	// replayHeads stands in for the log's heads while the log is replayed, and is otherwise nil.
+	replayHeads map[Pos]struct{}
+
+	// These are caches, which Abort empties since they hold positions.
+	acts     actCache
+	spending branchSpending
+	searches searches
+
+	// These are scratch space, which no call leaves anything in.
+	briefs []oplog.Brief
+	held   []schema.Held
+	note   []byte
 }
 
 // keptStaged is the most room for staged operations that outlasts a commit.
 const keptStaged = 1024
-
-type stagedOp struct {
-	Applied
-	author oplog.Author
-	uses   []*authority.Grant
-}
 
 // A Batch is what one Commit saved: the positions after From, up to To.
 type Batch struct {
@@ -108,7 +104,35 @@ func (l *Ledger) Generation() uint64 { return l.view.Generation }
 func (l *Ledger) View() View { return l.view }
 
 // Founders is the founders' keys, and how many must sign to act as "founder".
-func (l *Ledger) Founders() (keys []op.Key, threshold int) { return l.tree.Founders() }
+func (l *Ledger) Founders() (keys []op.Key, threshold int) {
+	genesis := &l.source.schemas.genesis
+	return genesis.Founders, genesis.Threshold
+}
+
+// Nonce is the genesis's nonce, which only those who have read the genesis know.
+func (l *Ledger) Nonce() [16]byte { return l.source.schemas.genesis.Nonce }
+
+// UpgradeNeeded is the position of the first raise to rules that this build lacks, or zero.
+func (l *Ledger) UpgradeNeeded() Pos {
+	if len(l.source.schemas.unknown) == 0 {
+		return 0
+	}
+	return l.source.schemas.unknown[0]
+}
+
+// FirstRaiseAbove is the position of the first version that states a higher rules number
+// than that, or zero. A peer with that number can judge nothing that descends from it.
+func (l *Ledger) FirstRaiseAbove(rules uint32) Pos {
+	for _, s := range l.source.schemas.all {
+		if max(s.version.Raise, l.source.schemas.genesis.Rules) > rules {
+			return s.pos
+		}
+	}
+	return 0
+}
+
+// catalog is the schema with all that is staged.
+func (l *Ledger) catalog() *schema.Catalog { return l.source.schemas.latest }
 
 // Resolve finds o's parents in the log.
 func (l *Ledger) Resolve(o *op.Op) (parents []Pos, missing []op.ID) {
@@ -127,62 +151,205 @@ func (l *Ledger) Resolve(o *op.Op) (parents []Pos, missing []op.ID) {
 // author's previous operation, and the one that made its grant.
 func (l *Ledger) findParent(o *op.Op, id op.ID) Pos {
 	if id == o.Prev {
-		if author, ok := l.log.AuthorOf(o.Author); ok {
-			if p := l.log.At(author, o.Seq-1); p != 0 && l.log.ID(p) == id {
+		if chain, ok := l.log.AuthorIn(o.Author, o.Partition); ok {
+			if p := l.log.At(chain, o.Seq-1); p != 0 && l.log.ID(p) == id {
 				return p
 			}
 		}
 	} else if len(o.Uses) > 0 && id == o.Uses[0].Op {
-		if g := l.tree.Grant(o.Uses[0]); g != nil {
-			return g.Act.Pos
-		}
+		return l.find(id)
 	}
 	return l.log.Find(id)
 }
 
-// Append stages an operation that is not in the log yet. Later checks see it.
+// find is the log's Find, but quicker for an operation that made grants.
+func (l *Ledger) find(id op.ID) Pos {
+	if p := l.authority.Maker(id); p != 0 {
+		return p
+	}
+	return l.log.Find(id)
+}
+
+// grant finds a grant, which may be cancelled, and reports whether there is such a grant.
+func (l *Ledger) grant(id authority.GrantID) (authority.Grant, bool) {
+	if g, made := l.authority.Grant(id); made {
+		return g, true
+	}
+	return l.acts.grant(&l.source, id)
+}
+
+func (l *Ledger) grantByRef(ref op.GrantRef) (authority.Grant, bool) {
+	return l.grant(authority.GrantAt(l.find(ref.Op), int(ref.Index)))
+}
+
+func (l *Ledger) ref(id authority.GrantID) op.GrantRef {
+	return op.GrantRef{Op: l.log.ID(id.Pos()), Index: uint32(id.Index())}
+}
+
+// Append stages an operation that is not in the log yet. Later checks see it. If it
+// leaves its key with too many branches, the proofs of that are staged after it.
 func (l *Ledger) Append(v Valid) Pos {
 	if v.aborts != l.aborts {
 		panic("ledger: the operation was checked against a log that has been rolled back")
 	}
-	o, p := v.op.Op(), l.log.Len()+1
-	n := note{past: v.past, uses: v.uses, memo: v.memo}
-	switch body := o.Body.(type) {
-	case op.Rows:
-		n.barredBy, n.lateForRival = l.barAsLate(p, v, body)
-	case op.Merge:
-	default:
-		n.act = v.act
-		l.record(p, v.act, body, v.version, v.past.Barriers)
-		if v.act.IsBarrier() {
-			n.past = past{Barriers: v.past.With(v.act)}
-		}
-		if v.version != nil && v.version.IsBarrier() {
-			n.bars = l.barEarlier(l.schemas.last(), v.parents, l.log.Heads())
-			n.firstMissed = l.schemas.last().firstMissed
+	if v.act != nil && v.act.Kind == op.KindProof {
+		if p := l.authority.Proof(v.act.Suspends, v.act.Partition); p != 0 {
+			return p // The ledger has made it since the caller looked.
 		}
 	}
-	mark, bytes := l.encode(p, o.Author, n)
-	if v.local {
-		mark |= markLocal
+	o := v.Op()
+	e := l.entrantOf(&v)
+	l.prepare(&e)
+	mark := l.markOf(&v, &e)
+	l.note = e.note.appendTo(l.note[:0], e.Pos, flags(mark.Flags))
+	p := l.log.Append(v.op, v.parents, mark, l.note)
+	if cap(l.note) > keptStaged {
+		l.note = nil
 	}
-	p = l.log.Append(v.op, v.parents, uint32(mark), bytes) // if that is 0, Commit will fail
-	l.staged = append(l.staged, stagedOp{Applied{o, v.catalog}, l.log.Entry(p).Author, v.uses})
+	l.staged = append(l.staged, Applied{o, v.catalog})
+	if p == 0 {
+		return 0 // The log has refused it, and Commit will fail.
+	}
+	entry := l.log.Entry(p)
+	e.Chain, e.Prev = authority.Chain(entry.Author), entry.Prev
+	l.revising = l.revising || v.Revises()
+	l.take(&e, flags(mark.Flags))
+	l.watchForks(e.Op)
 	return p
 }
 
-// record adds an act to the tree, and its schema, if it has one, to the schemas.
-func (l *Ledger) record(p Pos, a *authority.Act, body op.Body, version *schema.Version, past authority.Barriers) {
-	a.Pos = p
-	if genesis, ok := body.(op.Genesis); ok {
-		l.tree.Found(a, genesis)
-	} else {
-		l.tree.Add(a)
+// AppendAt is Append for an operation that passed Check or CheckAhead, and all of whose
+// parents are now in the log, at those positions. Others may have been appended meanwhile.
+func (l *Ledger) AppendAt(v Valid, parents []Pos) Pos {
+	v.parents, v.aborts = parents, l.aborts
+	return l.Append(v)
+}
+
+// An entrant is an operation on its way into the ledger, from Append or from a replay.
+type entrant struct {
+	authority.Op
+	note
+	mark    op.Mark // the one that it fits
+	parents []Pos
+	past    versionSet // without itself
+	act     *act
+	version *schema.Version
+
+	activations []activation // set by prepare
+}
+
+func (l *Ledger) entrantOf(v *Valid) entrant {
+	o := v.Op()
+	e := entrant{mark: o.Mark(), parents: v.parents, past: v.past, act: v.act, version: v.version}
+	e.Op = authority.Op{Pos: l.log.Len() + 1, Seq: o.Seq, Kind: o.Body.Kind(), Cost: v.cost, Uses: v.uses}
+	e.uses, e.tail = v.uses, v.memo
+	for _, parent := range v.parents {
+		if l.log.IsHead(parent) {
+			e.covered = append(e.covered, parent)
+		}
+	}
+	if a := e.act; a != nil {
+		a.Pos, a.cost = e.Pos, v.cost
+		for i := range a.Makes {
+			a.Makes[i].ID = authority.GrantAt(e.Pos, i)
+		}
+		e.tail = appendAct(nil, a)
+	}
+	return e
+}
+
+func (l *Ledger) markOf(v *Valid, e *entrant) oplog.Mark {
+	schemas := &l.source.schemas
+	versions := v.past
+	if v.version != nil {
+		versions = versions.with(len(schemas.all))
+	}
+	f := flags(versions.first) << flagBits
+	if versions.hasGaps() {
+		number := slices.Index(schemas.gapped, versions)
+		f = flags(number)<<flagBits | flagGapped
+		if number < 0 {
+			f = flags(len(schemas.gapped))<<flagBits | flagGapped | flagSpells
+			e.spelt = versions
+		}
+	}
+	chain, known := l.log.AuthorIn(e.mark.Author, e.mark.Partition)
+	if !known || !slices.Equal(v.uses, l.source.usualUses(chain)) {
+		f |= flagCites
+	}
+	if v.local {
+		f |= flagLocal
+	}
+	mark := oplog.Mark{Flags: uint32(f), Cost: uint32(min(v.cost, math.MaxUint32))}
+	if e.mark.Partition != schema.Root {
+		mark.RootDepth = v.rootDepth
+	}
+	return mark
+}
+
+// take brings the ledger up to an operation that is next in the log.
+func (l *Ledger) take(e *entrant, f flags) {
+	s := &l.source
+	s.length = e.Pos
+	if int(e.Chain) == len(s.usual) {
+		var first authority.GrantID
+		if len(e.Uses) > 0 {
+			first = e.Uses[0]
+		}
+		s.usual = append(s.usual, first)
+	}
+	if f&flagSpells != 0 {
+		s.schemas.gapped = append(slices.Clip(s.schemas.gapped), e.spelt)
+	}
+	var act *authority.Act
+	if e.act != nil {
+		act = &e.act.Act
+		l.takeAct(e.act, e.version, e.past)
+		if len(act.Marks) > 0 {
+			l.marking = append(l.marking, e.Pos)
+		}
+	}
+	l.authority.Append(e.Op, act, e.mark)
+	l.policy.take(e, &s.schemas)
+	l.unsettled = append(l.unsettled, newcomer{e.covered, l.now.history.touches(e.parents), e.act != nil})
+}
+
+// takeAct records what the ledger keeps of an act that package authority does not.
+func (l *Ledger) takeAct(a *act, version *schema.Version, past versionSet) {
+	if genesis, ok := a.body.(op.Genesis); ok {
+		l.source.schemas.genesis = genesis
 	}
 	if version != nil {
-		l.schemas.add(a, version, past)
-		l.threats = &threats{among: l.schemas.all}
+		l.source.schemas.add(a.Pos, version, past, a.Marks)
 	}
+	if a.Kind == op.KindProof {
+		l.forks.proofs = append(l.forks.proofs, heldProof{a.Pos, a.forker, a.Partition})
+	}
+}
+
+// settle brings now up to date with all that is staged.
+func (l *Ledger) settle() {
+	if len(l.unsettled) == 0 {
+		return
+	}
+	before := l.now
+	next := before
+	next.setVerdicts(l.authority.Verdicts(), l.policy.settle(&l.source))
+	next.changes = l.authority.Changes()
+	next.Len, next.Catalog = l.source.length, l.catalog()
+	flipped := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)
+	next.history = l.reviseHistory(before.history, next.Cancelled, flipped)
+	next.Leftover = next.history.leftover
+	next.forks = l.listForks(before.forks, next, flipped)
+
+	anyActs := slices.ContainsFunc(l.unsettled, func(n newcomer) bool { return n.isAct })
+	if anyActs || next.changes != before.changes || !bitmap.Same(next.bars.all, before.bars.all) {
+		next.Generation = l.view.Generation + 1
+	}
+	next.source, next.specials = l.source, l.log.Specials()
+	l.now = next
+	clear(l.unsettled)
+	l.unsettled = l.unsettled[:0]
 }
 
 // Commit saves what is staged, and judges all its barriers together. If it
@@ -198,9 +365,11 @@ func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error
 	if len(l.staged) == 0 {
 		return batch, l.failure()
 	}
-	// Judging reads the log, and so can fail. It goes first, and changes nothing.
-	next := l.rejudge(l.view, l.tree.All())
-	next.forks = l.forksWithStaged()
+	// Judging reads the log, and so can fail. It must come before anything is saved.
+	l.settle()
+	if l.isDearToReplay() {
+		l.log.CheckpointSoon()
+	}
 	err := l.failure()
 	if err == nil {
 		flush := l.log.Seal(nowMs)
@@ -211,104 +380,91 @@ func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error
 		l.Abort()
 		return Batch{From: batch.From, To: batch.From}, fmt.Errorf("saving operations: %w", err)
 	}
-	batch.Ops = make([]Applied, len(l.staged))
-	for i, s := range l.staged {
-		batch.Ops[i] = s.Applied
-	}
-	staged := l.staged
-	l.publish(next)
-	if cap(staged) <= keptStaged {
-		clear(staged)
-		l.staged = staged[:0]
-	}
+	batch.Ops = l.staged
+	l.publish()
 	return batch, nil
 }
 
-func (l *Ledger) publish(next View) {
-	if next.verdicts != l.view.verdicts {
-		next.Generation++
+// isDearToReplay reports whether what is staged has changed so much that a start should
+// not have to work it out again.
+func (l *Ledger) isDearToReplay() bool {
+	flips := l.now.Cancelled.Len() - l.view.Cancelled.Len()
+	grantsLost := l.view.grantCount - l.authority.GrantCount()
+	return max(flips, -flips, grantsLost) >= limit.ReplayedFlips || len(l.now.bars.by) > len(l.view.bars.by)
+}
+
+func (l *Ledger) publish() {
+	l.authority.Commit()
+	l.now.source.log, l.now.source.chains = l.log.Snapshot(), nil
+	l.now.grantCount = l.authority.GrantCount()
+	l.view = l.now
+	l.staged, l.revising = make([]Applied, 0, min(len(l.staged), keptStaged)), false
+	if cap(l.unsettled) > keptStaged {
+		l.unsettled = nil
 	}
-	l.schemas.commit()
-	next.Len, next.Catalog, next.schemas = l.log.Len(), l.schemas.latest, l.schemas
-	l.view, l.staged, l.savedSieve = next, nil, l.sieve
 }
 
 // Abort forgets everything that is staged.
 func (l *Ledger) Abort() {
-	l.log.Rollback()
-	l.tree.Truncate(l.view.Len)
-	l.schemas.rollback(l.view.schemas)
-	clear(l.pasts)
-	l.lateForRival, l.lastRead = l.lateForRival[:l.savedLate()], pastCatalog{}
-	l.threats, l.sieve = &threats{among: l.schemas.all}, l.savedSieve
-	l.staged = nil
 	l.aborts++
+	if len(l.staged) == 0 {
+		return
+	}
+	l.log.Rollback()
+	saved := l.view
+	s := &l.source
+	anyVersions := len(s.schemas.all) > len(saved.source.schemas.all)
+	s.length, s.schemas, s.usual = saved.Len, saved.source.schemas, slices.Clip(saved.source.usual)
+	if anyVersions {
+		s.schemas.cache = new(catalogs) // The versions' numbers will be used again.
+		l.view.source.schemas.cache = s.schemas.cache
+	}
+	l.authority.Rollback(authority.Savepoint{Verdicts: saved.verdicts})
+	l.view.changes = l.authority.Changes()
+	l.policy = newPolicyState(saved.bars, &s.schemas)
+	l.forks.rollback(l.log)
+	l.marking = through(l.marking, saved.Len)
+	l.now, l.unsettled, l.staged, l.revising = l.view, nil, nil, false
+	l.acts, l.spending, l.searches = actCache{}, nil, searches{}
+}
+
+// through is the part of an ascending list that is at or before p.
+func through(list []Pos, p Pos) []Pos {
+	end, _ := slices.BinarySearch(list, p+1)
+	return list[:end:end]
 }
 
 // failure is the read that failed, if one has. Nothing worked out since can be
 // trusted, since a failed read answers with zeros.
-func (l *Ledger) failure() error {
-	if l.err != nil {
-		return l.err
-	}
-	return l.log.Err()
-}
+func (l *Ledger) failure() error { return l.source.failure() }
 
-func (l *Ledger) fail(p Pos, err error) {
-	if l.err == nil && err != nil {
-		l.err = fmt.Errorf("reading operation %d of the log: %w", p, err)
-	}
-}
+// Revising reports whether a revocation, a withdrawal or a proof is staged.
+func (l *Ledger) Revising() bool { return l.revising }
 
-func (l *Ledger) read(p Pos) oplog.Record {
-	r, err := l.log.Read(p)
-	l.fail(p, err)
-	return r
-}
-
-// now judges under every barrier, staged ones included.
-func (l *Ledger) now() authority.Judge { return l.tree.Under(l.tree.All()) }
-
-// chains is the log as authority sees it.
-type chains struct{ log *oplog.Log }
-
-func (c chains) Precedes(p, tip Pos) bool {
-	e := c.log.Entry(p)
-	if !c.log.Forked(e.Author) {
-		return true
-	}
-	return e.Seq < c.log.Entry(tip).Seq && c.log.Ancestor(tip, e.Seq) == p
-}
-
-// A Fork is a key whose operations do not form one chain.
-type Fork struct {
-	Key      op.Key
-	Branches int
-}
-
-// forksWithStaged returns the same slice as before if nothing has changed.
-func (l *Ledger) forksWithStaged() []Fork {
-	forks := l.view.forks
-	var seen map[oplog.Author]bool
-	for _, s := range l.staged {
-		if !l.log.Forked(s.author) || seen[s.author] {
-			continue
-		}
-		if seen == nil {
-			seen = map[oplog.Author]bool{}
-		}
-		seen[s.author] = true
-		f := l.fork(s.author)
-		if i, found := slices.BinarySearchFunc(forks, f, compareForks); !found {
-			forks = slices.Insert(slices.Clip(forks), i, f)
-		} else if forks[i] != f {
-			forks = slices.Clone(forks)
-			forks[i] = f
+// Foresee is what would be cancelled if all that is staged were committed, and with it
+// next, for which Revises must be true. It changes nothing.
+func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
+	var acts []*act
+	for _, v := range next {
+		if l.Wanted(v.Op()) {
+			acts = append(acts, v.act)
 		}
 	}
-	return forks
+	return l.foresee(acts).Cancelled
 }
 
-func (l *Ledger) fork(a oplog.Author) Fork { return Fork{l.log.KeyOf(a), len(l.log.Tips(a))} }
-
-func compareForks(a, b Fork) int { return a.Key.Compare(b.Key) }
+// foresee is the view that there would be if some live barriers followed all that is staged.
+func (l *Ledger) foresee(next []*act) View {
+	l.settle()
+	foreseen := l.now
+	if len(next) == 0 {
+		return foreseen
+	}
+	acts := make([]*authority.Act, len(next))
+	for i, a := range next {
+		acts[i] = new(a.Act)
+		acts[i].Pos = l.log.Len() + 1 + Pos(i)
+	}
+	foreseen.setVerdicts(l.authority.Foresee(acts), foreseen.bars)
+	return foreseen
+}

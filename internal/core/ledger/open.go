@@ -3,98 +3,203 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
-	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// Open resumes judging a log. It reads only the operations that are neither row
-// changes nor merges, those that are cancelled, and those that rival policy changes
-// had not seen and might bar. If db is zero, the database
-// is the log's, or else that of the first genesis to be appended.
+// Open resumes judging a log. It reads the acts that were live at the log's last
+// checkpoint, and replays what has come since. If db is zero, the database is the log's,
+// or else that of the first genesis to be appended.
 func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	if log.Len() > 0 && db != (op.ID{}) && log.DB() != db {
 		return nil, fmt.Errorf("this folder holds database %s, not %s; use another folder", log.DB(), db)
 	}
-	l := &Ledger{
-		log: log, wanted: db,
-		tree:    authority.NewTree(chains{log}),
-		schemas: schemas{cache: new(catalogs)},
-		pasts:   map[Pos]authority.Barriers{},
-
-		notedBars: limit.NotedBars,
+	l := &Ledger{log: log, wanted: db, carried: map[oplog.Author]int{}, replayHeads: map[Pos]struct{}{}}
+	l.source = source{log: &log.Reader, chains: log, schemas: schemas{cache: new(catalogs)}, damage: new(atomic.Pointer[error])}
+	l.authority = authority.New(&l.source)
+	l.now.source = l.source
+	if c := l.readCheckpoint(log.Attached()); c != nil {
+		l.restore(c)
 	}
-	l.view.schemas = l.schemas
-	for _, p := range log.Specials() {
-		if l.fail(p, l.restoreAct(p)); l.err != nil {
-			return nil, l.err
-		}
+	if log.Len()-l.now.Len >= limit.ReplayedFlips {
+		log.CheckpointSoon()
 	}
-	for _, p := range log.Marked() {
-		n := l.decode(p, l.read(p), nil)
-		for _, s := range n.barredBy {
-			s.staged = append(s.staged, p)
-		}
-		if slices.ContainsFunc(l.schemas.all, func(s *schemaOp) bool { return s.rival && s.act.Pos < p && !s.in(n.past.Barriers) }) {
-			l.lateForRival = append(l.lateForRival, p)
-		}
-	}
-	next := l.rejudge(l.view, l.tree.All())
-	for a := range oplog.Author(log.Authors()) {
-		if log.Forked(a) {
-			next.forks = append(next.forks, l.fork(a))
-		}
-	}
-	slices.SortFunc(next.forks, compareForks)
+	l.replay()
+	l.forks.find(log)
+	l.now.forks = l.listForks(nil, l.now, true)
 	if err := l.failure(); err != nil {
 		return nil, err
 	}
-	l.publish(next)
+	l.publish()
+	log.Attach(l.checkpoint)
 	return l, nil
 }
 
-// restoreAct rebuilds an act from its record. The note says in local numbers
-// what the body says in places among the parents, whose ids would cost more to
-// fetch and sort than all the rest of a restart.
-func (l *Ledger) restoreAct(p Pos) error {
-	r, e := l.read(p), l.log.Entry(p)
-	time, body, err := op.ReadBody(r.Seq, r.Rest)
-	if err != nil {
-		return fmt.Errorf("%w: %w", oplog.ErrDamaged, err)
+// replay takes in the operations that the log has beyond the ledger.
+func (l *Ledger) replay() {
+	const batch = 1 << 14
+	for p, record := range l.log.Scan(l.source.length+1, l.log.Len()) {
+		e := l.readEntrant(p, &record)
+		if l.failure() != nil {
+			return
+		}
+		l.prepare(&e)
+		for _, parent := range e.covered {
+			delete(l.replayHeads, parent)
+		}
+		l.replayHeads[p] = struct{}{}
+		l.take(&e, flags(record.Mark.Flags))
+		if p%batch == 0 {
+			l.settle()
+			l.authority.Commit()
+		}
 	}
-	a := &authority.Act{ID: e.ID, Kind: e.Kind, Author: l.log.KeyOf(r.Author), Time: time}
-	n := l.decode(p, r, a)
-	if err := l.failure(); err != nil {
-		return err
+	l.settle()
+	l.replayHeads = nil
+}
+
+func (l *Ledger) readEntrant(p Pos, record *oplog.Record) entrant {
+	s := &l.source
+	e := entrant{Op: s.Op(p), note: s.note(p, record), parents: record.Parents}
+	e.mark = op.Mark{Partition: l.log.PartitionOf(record.Author), Author: l.log.KeyOf(record.Author), Seq: record.Seq}
+	if e.mark.Partition != schema.Root {
+		e.mark.ID = l.log.ID(p)
 	}
-	a.Uses = n.uses
-	catalog := l.schemas.under(n.past.Barriers)
-	var version *schema.Version
-	switch body := body.(type) {
+	e.past = s.versions(record.Mark)
+	if flags(record.Mark.Flags)&flagSpells != 0 {
+		// An act's grants are read under its catalog, before take has seen the set.
+		e.past = e.spelt
+		s.schemas.gapped = append(slices.Clip(s.schemas.gapped), e.spelt)
+		defer func() { s.schemas.gapped = s.schemas.gapped[:len(s.schemas.gapped)-1] }()
+	}
+	if authority.IsAct(e.Kind) {
+		e.act = s.decodeAct(p, record)
+		e.version, e.past = l.compile(e.act, e.past)
+	}
+	return e
+}
+
+// compile compiles an act again if it is the next version of the schema. It is given the
+// versions among the act and its past, and returns those of the past alone.
+func (l *Ledger) compile(a *act, versions versionSet) (v *schema.Version, past versionSet) {
+	schemas, depth := &l.source.schemas, l.log.Entry(a.Pos).Depth
+	var err error
+	switch body := a.body.(type) {
 	case op.Genesis:
-		version, err = schema.Compile(nil, e.ID, e.Depth, body.Schema)
+		if body.Rules > limit.Rules {
+			l.source.damage.CompareAndSwap(nil, &ErrUpgradeNeeded)
+		}
+		v, err = schema.Compile(nil, a.ID, depth, body.Schema)
 	case op.Schema:
-		version, err = schema.Compile(catalog, e.ID, e.Depth, body.Text)
-	case op.Grants:
-		a.Made, err = grantsMade(catalog, body)
+		past = versions.without(len(schemas.all))
+		v, err = schema.Compile(schemas.under(past), a.ID, depth, body.Text)
+	default:
+		past = versions
 	}
 	if err != nil {
-		return err
+		// The log's checksums rule damage out, so a newer build has accepted this.
+		l.source.damage.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", ErrUpgradeNeeded, err)))
 	}
-	if l.record(p, a, body, version, n.past.Barriers); version == nil {
+	return v, past
+}
+
+// A checkpoint is what the ledger has worked out from a prefix of the log, and could not
+// get from the live acts alone.
+type checkpoint struct {
+	length    Pos
+	heads     []Pos // of the log
+	usual     []authority.GrantID
+	gapped    []versionSet
+	marking   []Pos
+	history   history
+	bars      bars
+	authority *authority.Checkpoint
+}
+
+// checkpoint encodes one for the log as it is saved. The log calls it.
+func (l *Ledger) checkpoint() []byte {
+	if l.source.length > l.log.Len() {
+		l.Abort() // The log is closing, and has forgotten what was staged.
+	}
+	if l.failure() != nil || l.source.length == 0 || l.source.length != l.log.Len() {
 		return nil
 	}
-	s := l.schemas.last()
-	if n.barsMore {
-		l.barEarlier(s, r.Parents, n.bars[:1])
-		l.sieve = sieve{} // it has not met the policy changes that are still to be restored
-	} else {
-		s.staged = n.bars
+	s := &l.source
+	digest := l.log.Digest(s.length)
+	b := append(codec.AppendInt(nil, s.length), digest[:]...)
+	b = codec.AppendInt(b, l.now.Rules())
+	b = codec.AppendInt(b, min(l.now.Rules(), limit.Rules))
+	b = appendList(appendList(appendList(b, l.log.Heads()), s.usual), l.marking)
+	b = codec.AppendInt(b, len(s.schemas.gapped))
+	for _, set := range s.schemas.gapped {
+		b = codec.AppendBytes(b, set.bits(0))
 	}
-	s.firstMissed, s.missed = n.firstMissed, bitmap.Set{} // that search did not go all the way
-	return nil
+	b = l.now.bars.appendTo(l.now.history.appendTo(b))
+	return l.authority.AppendCheckpoint(b)
+}
+
+// readCheckpoint returns nil unless the checkpoint describes a prefix of this log, under
+// the rules that this build would apply to it.
+func (l *Ledger) readCheckpoint(b []byte) *checkpoint {
+	r := codec.NewReader(b)
+	c := &checkpoint{length: Pos(r.AtMost(uint64(l.log.Len()), "the log's length"))}
+	var digest oplog.Digest
+	r.Fill(digest[:])
+	stated, applied := r.Uvarint(), r.Uvarint()
+	if c.length == 0 || digest != l.log.Digest(c.length) || applied != min(stated, limit.Rules) {
+		return nil
+	}
+	c.heads = readList(&r, c.length+1)
+	c.usual = readList(&r, authority.GrantAt(c.length+1, 0))
+	c.marking = readList(&r, c.length+1)
+	for range r.Count(r.Len(), 1, "the number of sets") {
+		c.gapped = append(c.gapped, versionsFromBits(r.Bytes(r.Len(), "the length of a set")))
+	}
+	c.history = readHistory(&r, c.length)
+	c.bars = readBars(&r, c.length)
+	c.authority = authority.ReadCheckpoint(&r, c.length)
+	if r.Finish() != nil {
+		return nil
+	}
+	return c
+}
+
+func (l *Ledger) restore(c *checkpoint) {
+	s := &l.source
+	s.length, s.usual, s.schemas.gapped, l.marking = c.length, c.usual, c.gapped, c.marking
+	for _, p := range c.heads {
+		l.replayHeads[p] = struct{}{}
+	}
+	needed := func(yield func(Pos) bool) {
+		for _, p := range through(l.log.Specials(), c.length) {
+			if c.authority.Needs(p) && !yield(p) {
+				return
+			}
+		}
+	}
+	l.authority = authority.Restore(s, c.authority, func(yield func(*authority.Act) bool) {
+		for p, record := range s.records(needed) {
+			a := s.decodeAct(p, &record)
+			version, past := l.compile(a, s.versions(record.Mark))
+			if l.failure() != nil {
+				return
+			}
+			l.takeAct(a, version, past)
+			if !yield(&a.Act) {
+				return
+			}
+		}
+	})
+	l.policy = newPolicyState(c.bars, &s.schemas)
+	l.now = View{
+		Len: c.length, Catalog: l.catalog(), Leftover: c.history.leftover,
+		history: c.history, changes: l.authority.Changes(), source: *s, specials: l.log.Specials(),
+	}
+	l.now.setVerdicts(l.authority.Verdicts(), c.bars)
 }

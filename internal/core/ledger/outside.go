@@ -5,22 +5,33 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// outside finds the operations up to last that are neither in version nor its
-// ancestors. It goes back until none of heads and their ancestors is still in doubt,
-// so given the heads of the log it finds them all.
+// A span is a log up to some position, as outside needs to know it.
+type span struct {
+	log   *oplog.Reader
+	last  Pos
+	heads []Pos // Every operation that matters is one of these, an ancestor of one, or a leftover.
+	// No operation that matters, but a leftover, has a leftover as its parent.
+	leftover bitmap.Set
+}
+
+// outside finds the operations in a span that are neither in version nor its ancestors. It
+// may also return some that do not matter. It goes back only until none of the heads and
+// their ancestors is still in doubt, and so disregards old leftovers until the end.
 //
 // Children come after their parents, so an operation's side is known when its turn
 // comes. The version's ancestors are also followed ahead of that, a little at a time: if
 // they are few they run out, and then all the rest are outside without being read.
-func outside(ctx context.Context, log *oplog.Reader, last Pos, heads, version []Pos) (bitmap.Set, error) {
+func (s span) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
+	last := s.last
 	const aheadEvery = 8
-	w := walk{ctx: ctx, log: log, inside: newDenseSet(last), reached: newDenseSet(last), from: last + 1}
-	w.reach(heads)
+	w := walk{ctx: ctx, log: s.log, inside: newDenseSet(last), reached: newDenseSet(last), from: last + 1}
+	w.reach(s.heads)
 	w.include(version)
 	w.ancestor = w.inside.before(last + 1)
 	left := newDenseSet(last)
@@ -35,10 +46,20 @@ func outside(ctx context.Context, log *oplog.Reader, last Pos, heads, version []
 			left.addComplement(w.inside, p)
 			break
 		}
-		if w.slide(p); !w.inside.has(p) {
-			if w.reach(w.parents(p)); w.reached.has(p) {
-				w.doubts--
-			}
+		w.slide(p)
+		if w.inside.has(p) {
+			continue
+		}
+		left.set(p)
+		if w.reached.has(p) {
+			w.reach(w.parents(p))
+			w.doubts--
+		}
+	}
+	for _, p := range slices.Backward(slices.Collect(s.leftover.All())) {
+		if w.inside.has(p) {
+			w.include(w.parents(p))
+		} else {
 			left.set(p)
 		}
 	}
@@ -111,12 +132,12 @@ func newDenseSet(last Pos) denseSet { return make(denseSet, last/64+1) }
 func (b denseSet) set(p Pos)        { b[p/64] |= 1 << (p % 64) }
 func (b denseSet) has(p Pos) bool   { return b[p/64]&(1<<(p%64)) != 0 }
 
-// through is the bits of p's word up to and with p's.
-func through(p Pos) uint64 { return math.MaxUint64 >> (63 - p%64) }
+// bitsThrough is the bits of p's word up to and with p's.
+func bitsThrough(p Pos) uint64 { return math.MaxUint64 >> (63 - p%64) }
 
 // before is the greatest position in b below p, or zero. P must not be zero.
 func (b denseSet) before(p Pos) Pos {
-	for i, mask := int(p-1)/64, through(p-1); i >= 0; i, mask = i-1, math.MaxUint64 {
+	for i, mask := int(p-1)/64, bitsThrough(p-1); i >= 0; i, mask = i-1, math.MaxUint64 {
 		if word := b[i] & mask; word != 0 {
 			return Pos(64*i + bits.Len64(word) - 1)
 		}
@@ -129,6 +150,6 @@ func (b denseSet) addComplement(c denseSet, last Pos) {
 	for i := range last / 64 {
 		b[i] |= ^c[i]
 	}
-	b[last/64] |= ^c[last/64] & through(last)
+	b[last/64] |= ^c[last/64] & bitsThrough(last)
 	b[0] &^= 1
 }

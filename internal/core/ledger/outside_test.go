@@ -14,7 +14,7 @@ func TestPastViewsOfALongHistory(t *testing.T) {
 	for i := range 5000 {
 		reach := pick(rng, []int{3, 3, 3, 200, len(g.ops)})
 		earlier := func() op.Verified { return g.ops[len(g.ops)-1-rng.IntN(min(reach, len(g.ops)))] }
-		branch := with(g.volunteer)
+		branch := with(g.founder)
 		branch.Time = int64(i)
 		g.add(branch.Next(op.Merge{}, earlier(), earlier()))
 	}

@@ -7,22 +7,28 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A Past is view(at, from) with its verdicts settled, and the slow part to come.
+// A Past is view(at, from), with the slow part still to come.
 type Past struct {
-	judged View
-	log    *oplog.Reader
-	heads  []Pos
-	at     []Pos
-	atPast authority.Barriers
+	now      View
+	span     span
+	at, from []Pos
+
+	atVersions, fromVersions versionSet
+
+	// Judging by from needs these.
+	source    *source
+	authority *authority.State
 }
 
 // PastView begins view(at, from): the operations at and their ancestors, judged
 // by the barriers among from and their ancestors. An empty list stands for all
-// that is saved. Nothing may be staged. The cost is that of the verdicts that
-// differ from today's.
+// that is saved. Nothing may be staged.
 func (l *Ledger) PastView(at, from []Pos) (*Past, error) {
 	if len(l.staged) > 0 {
 		return nil, errors.New("a past view was asked for while operations are staged")
@@ -32,29 +38,117 @@ func (l *Ledger) PastView(at, from []Pos) (*Past, error) {
 			return nil, fmt.Errorf("%w: no operation is saved at position %d", ErrNotFound, p)
 		}
 	}
-	judged := l.view
-	if len(from) > 0 {
-		judged = l.rejudge(l.view, l.pastOfAll(from).Barriers)
+	p := &Past{now: l.view, at: slices.Clone(at), from: slices.Clone(from), source: new(l.view.source)}
+	p.now.Generation = ^l.view.Generation
+	p.span = span{l.log.Snapshot(), l.view.Len, l.Heads(), l.view.Leftover}
+	if l.source.schemas.partitioned() { // An operation in a group may descend from a leftover of the root.
+		p.span.heads, p.span.leftover = l.log.Heads(), bitmap.Set{}
 	}
-	judged.Generation = ^l.view.Generation
-	return &Past{judged, l.log.Snapshot(), l.log.Heads(), slices.Clone(at), l.pastOfAll(at).Barriers}, l.failure()
+	p.atVersions = l.summarize(schema.Root, at, nil).versions
+	p.fromVersions = l.summarize(schema.Root, from, nil).versions
+	if len(at) > 0 || len(from) > 0 {
+		p.source.chains = freezeChains(l.log)
+		p.authority = l.authority.Clone(p.source)
+	}
+	return p, l.failure()
 }
 
-// View finishes the view, on any goroutine. It reads the log back as far as the
-// earliest operation outside the version. Those operations are among Cancelled,
-// and their grants and revocations are Absent. Catalog is the version's, and
-// Len stays today's.
+// View finishes the view, on any goroutine. Call it once. It reads the log back as far as
+// the earliest operation outside the versions. The operations outside at are among Cancelled,
+// and their grants and revocations are Absent. Catalog is at's, and Len stays today's.
 func (p *Past) View(ctx context.Context) (View, error) {
-	v := p.judged
-	if len(p.at) == 0 {
+	v := p.now
+	if p.authority == nil {
 		return v, nil
 	}
-	left, err := outside(ctx, p.log, v.Len, p.heads, p.at)
+	notAt, err := p.outside(ctx, p.at)
+	notFrom := notAt
+	if err == nil && !slices.Equal(p.at, p.from) {
+		notFrom, err = p.outside(ctx, p.from)
+	}
 	if err != nil {
 		return View{}, fmt.Errorf("finding a past version: %w", err)
 	}
-	v.Cancelled = v.Cancelled.Union(left)
-	v.verdicts = v.authority().Within(func(q Pos) bool { return !left.Has(q) })
-	v.AuthorityHash, v.Catalog = v.verdicts.Hash(), v.schemas.under(p.atPast)
+	s := p.source
+	s.unseen = notAt.Intersect(notFrom)
+	var omitted, hidden []Pos
+	for _, act := range through(v.specials, v.Len) {
+		if notAt.Has(act) {
+			omitted = append(omitted, act)
+		}
+		if notFrom.Has(act) && authority.IsBarrier(s.log.Entry(act).Kind) {
+			hidden = append(hidden, act)
+		}
+	}
+	p.authority.Rewind(hidden, s.unseen)
+	p.authority.Omit(omitted)
+	v.setVerdicts(p.authority.Verdicts(), p.bars())
+	v.Cancelled = v.Cancelled.Union(notAt)
+	v.absent, v.hidden = notAt, bitmap.Set{}.With(hidden, nil)
+	if len(p.at) > 0 {
+		v.Catalog = s.schemas.under(p.atVersions)
+	}
+	if err := s.failure(); err != nil {
+		return View{}, fmt.Errorf("judging a past version: %w", err)
+	}
 	return v, nil
+}
+
+func (p *Past) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {
+	if len(version) == 0 {
+		return bitmap.Set{}, nil
+	}
+	return p.span.outside(ctx, version)
+}
+
+// bars is what the policy changes in from bar, where their marks have come.
+func (p *Past) bars() bars {
+	if len(p.from) == 0 || len(p.now.bars.by) == 0 {
+		return p.now.bars
+	}
+	type place struct {
+		change    int
+		partition string
+	}
+	known := map[place]bool{}
+	j := policyJudge{source: p.source, bars: p.now.bars}
+	j.counts = func(change *schemaOp, partition string) bool {
+		counts, ok := known[place{change.number, partition}]
+		if !ok {
+			missing := func(m op.Mark) bool { return p.source.Locate(m) == 0 }
+			counts = p.fromVersions.has(change.number) && !slices.ContainsFunc(change.marks[partition], missing)
+			known[place{change.number, partition}] = counts
+		}
+		return counts
+	}
+	return j.rewind()
+}
+
+// frozenChains is a chainIndex for a snapshot of the log.
+type frozenChains struct {
+	log     *oplog.Reader
+	tips    [][]Pos
+	numbers map[op.Mark]oplog.Author // by key and partition alone; made when it is first needed
+}
+
+func freezeChains(log *oplog.Log) *frozenChains {
+	f := &frozenChains{log: log.Snapshot(), tips: make([][]Pos, log.Authors())}
+	for chain := range f.tips {
+		f.tips[chain] = log.Tips(oplog.Author(chain))
+	}
+	return f
+}
+
+func (f *frozenChains) Tips(chain oplog.Author) []Pos  { return f.tips[chain] }
+func (f *frozenChains) Forked(chain oplog.Author) bool { return len(f.tips[chain]) > 1 }
+
+func (f *frozenChains) AuthorIn(k op.Key, partition string) (oplog.Author, bool) {
+	if f.numbers == nil {
+		f.numbers = map[op.Mark]oplog.Author{}
+		for chain := range oplog.Author(len(f.tips)) {
+			f.numbers[op.Mark{Partition: f.log.PartitionOf(chain), Author: f.log.KeyOf(chain)}] = chain
+		}
+	}
+	chain, ok := f.numbers[op.Mark{Partition: partition, Author: k}]
+	return chain, ok
 }

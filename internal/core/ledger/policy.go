@@ -3,147 +3,386 @@ package ledger
 import (
 	"context"
 	"iter"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A schema change that replaces or drops a policy bars the row changes that are
-// concurrent with it and that it would not permit. Each such pair is settled
-// once, when the later of the two is appended, and the answer goes in that one's note.
-// What several bar only together is in rivals.go, and sieve.go finds the few pairs
-// that are worth judging.
+// A schema change that replaces or drops a policy bars the row changes that are concurrent
+// with it and that it would not permit, alone or together with other such changes.
+//
+// A change with an old past is concurrent with nearly every write, and bars few. Two cheap
+// tests find those few, so that only they are judged under merged catalogs. A change may
+// affect a write if it narrows a policy in the write's past, which the log's index tells.
+// It affects the write if it takes away the very policy that allowed it, which takes reading
+// the write. What no change affects is barred by none of them, and by no set of them.
 
-// barAsLate finds the policy changes that bar the row changes being appended at
-// p. None of them can descend from it, so those outside its past are concurrent.
-// It also reports whether they might bar it together.
-func (l *Ledger) barAsLate(p Pos, v Valid, rows op.Rows) (by []*schemaOp, rival bool) {
-	if l.schemas.surelyIn(v.past.Barriers) {
-		return nil, false
-	}
-	threats := l.threats.to(v.past.Barriers, &l.schemas)
-	if len(threats) == 0 {
-		return nil, false
-	}
-	w := write{rows, v.Op().Author, authority.AppendHeld(nil, v.uses), v.past.Barriers, v.catalog}
-	upsetters := w.upsetters(threats)
-	if len(upsetters) == 0 {
-		return nil, false
-	}
-	for _, s := range l.schemas.all {
-		if s.in(w.past) || !s.version.IsBarrier() {
-			continue
+// bars is what the policy changes bar. It is immutable.
+type bars struct {
+	by       map[int]bar // by the schemaOp's number
+	affected bitmap.Set  // the writes that some change which they had not seen affects
+	jointly  bitmap.Set  // those that several changes bar together
+	all      bitmap.Set  // those that are barred in either way
+}
+
+// A bar is one policy change's part of bars.
+type bar struct {
+	// since has the root, and each marked group whose marks have come. The change is
+	// concurrent with every later write there that has not seen it. For a group with no
+	// mark, the root's entry holds.
+	since  map[string]Pos
+	missed bitmap.Set // the earlier operations that are concurrent with it
+	barred bitmap.Set // the writes that it bars by itself
+}
+
+func (b *bars) appendTo(buf []byte) []byte {
+	buf = codec.AppendInt(buf, len(b.by))
+	for number, bar := range b.by {
+		buf = codec.AppendInt(codec.AppendInt(buf, number), len(bar.since))
+		for partition, p := range bar.since {
+			buf = codec.AppendInt(codec.AppendBytes(buf, partition), p)
 		}
-		if rival = rival || s.rival; slices.ContainsFunc(upsetters, s.includes) && !s.permits(w) {
-			by, s.staged = append(by, s), append(s.staged, p)
+		buf = bar.barred.AppendTo(bar.missed.AppendTo(buf))
+	}
+	return b.jointly.AppendTo(b.affected.AppendTo(buf))
+}
+
+func readBars(r *codec.Reader, length Pos) bars {
+	b := bars{by: map[int]bar{}}
+	for range r.Count(r.Len(), 1, "the number of policy changes") {
+		number, since := int(r.Uvarint()), map[string]Pos{}
+		for range r.Count(r.Len(), 1, "the number of partitions") {
+			partition := string(r.Bytes(limit.NameBytes, "a partition's length"))
+			since[partition] = Pos(r.Uvarint())
 		}
+		b.by[number] = bar{since, bitmap.Read(r, length), bitmap.Read(r, length)}
 	}
-	if rival {
-		l.lateForRival = append(l.lateForRival, p)
+	b.affected, b.jointly = bitmap.Read(r, length), bitmap.Read(r, length)
+	b.sum()
+	return b
+}
+
+// sum sets all from the rest.
+func (b *bars) sum() {
+	b.all = b.jointly
+	for _, bar := range b.by {
+		b.all = b.all.Union(bar.barred)
 	}
-	return by, rival
 }
 
-// barEarlier finds the operations that s, which has those parents, bars among
-// those before it in the log. It looks at least as far back as heads lead.
-func (l *Ledger) barEarlier(s *schemaOp, parents, heads []Pos) []Pos {
-	s.missed = l.missed(s, parents, heads)
-	for s.firstMissed = range s.missed.All() {
-		break
-	}
-	l.resift(s)
-	included := slices.DeleteFunc(slices.Clone(l.schemas.all), func(so *schemaOp) bool { return !s.includes(so) })
-	for p, w := range l.upsetBy(l.upsetAmong(s.missed), &threats{among: included}) {
-		if !s.permits(w) {
-			s.staged = append(s.staged, p)
-		}
-	}
-	return s.staged
+// policyState is bars, and the work that the next settle has to do on it.
+type policyState struct {
+	bars    bars
+	awaited map[op.Mark]bool // the marks that some change is waiting for
+	fresh   []activation
+	late    []Pos // the writes that have come without having seen every version
 }
 
-func (l *Ledger) missed(s *schemaOp, parents, heads []Pos) bitmap.Set {
-	missed, err := outside(context.Background(), &l.log.Reader, s.act.Pos-1, heads, parents)
-	l.fail(s.act.Pos, err)
-	return missed
+// An activation is a policy change's coming into force in some partitions.
+type activation struct {
+	number     int
+	partitions []string
+	missed     bitmap.Set
 }
 
-// missedBy is the operations that are before s in the log, and not in its past.
-func (l *Ledger) missedBy(s *schemaOp) bitmap.Set {
-	if s.firstMissed != 0 && s.missed.Len() == 0 {
-		s.missed = l.missed(s, l.read(s.act.Pos).Parents, []Pos{s.firstMissed})
-	}
-	return s.missed
+func newPolicyState(b bars, s *schemas) policyState {
+	state := policyState{bars: b}
+	state.await(s)
+	return state
 }
 
-// concurrent reports whether the operation at p, which had not seen the policy change s,
-// is not in its past either.
-func (l *Ledger) concurrent(s *schemaOp, p Pos) bool {
-	return p > s.act.Pos || s.firstMissed != 0 && p >= s.firstMissed && l.missedBy(s).Has(p)
-}
-
-// A write is an operation's row changes, with all that a policy is asked about them.
-type write struct {
-	rows    op.Rows
-	author  op.Key
-	held    []schema.Held
-	past    authority.Barriers
-	catalog *schema.Catalog // of that past
-}
-
-type pastCatalog struct {
-	past    authority.Barriers
-	catalog *schema.Catalog
-}
-
-// writes reads the row changes among some ascending positions.
-func (l *Ledger) writes(ps iter.Seq[Pos]) iter.Seq2[Pos, write] {
-	return func(yield func(Pos, write) bool) {
-		for run := range runs(ps, recordGap) {
-			for p, r := range l.log.Scan(run[0], run[len(run)-1]) {
-				if p != run[0] {
-					continue
-				}
-				run = run[1:]
-				if w, ok := l.readWrite(p, r); ok && !yield(p, w) {
-					return
+func (ps *policyState) await(s *schemas) {
+	ps.awaited = map[op.Mark]bool{}
+	for number, bar := range ps.bars.by {
+		for group, marks := range s.all[number].marks {
+			for _, m := range marks {
+				if bar.since[group] == 0 {
+					ps.awaited[m] = true
 				}
 			}
 		}
 	}
 }
 
-// readWrite reports false if the operation at p changes no rows.
-func (l *Ledger) readWrite(p Pos, r oplog.Record) (write, bool) {
-	_, rows, err := op.ReadRows(r.Seq, r.Rest)
-	if l.fail(p, err); len(rows) == 0 {
-		return write{}, false
+// prepare finds the policy changes that an operation brings into force, by being one or by
+// fitting a mark. It must be called before the operation is in the log's heads.
+func (l *Ledger) prepare(e *entrant) {
+	if e.version != nil && e.version.IsBarrier() {
+		l.prepareChange(e)
 	}
-	n := l.decode(p, r, nil)
-	if l.lastRead.catalog == nil || l.lastRead.past != n.past.Barriers {
-		l.lastRead = pastCatalog{n.past.Barriers, l.schemas.under(n.past.Barriers)}
+	if len(l.policy.awaited) == 0 || !l.policy.awaited[e.mark] {
+		return
 	}
-	return write{rows, l.log.KeyOf(r.Author), authority.AppendHeld(nil, n.uses), n.past.Barriers, l.lastRead.catalog}, l.err == nil
+	group := e.mark.Partition
+	for number, bar := range l.policy.bars.by {
+		marks := l.source.schemas.all[number].marks[group]
+		others := slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return m == e.mark })
+		if seen, come := l.locateAll(others); come && len(others) < len(marks) && bar.since[group] == 0 {
+			missed := l.missedBy(append(seen, e.parents...), func(partition string) bool { return partition == group })
+			e.activations = append(e.activations, activation{number, []string{group}, missed})
+		}
+	}
 }
 
-func (s *schemaOp) permits(w write) bool {
+func (l *Ledger) prepareChange(e *entrant) {
+	a := activation{number: len(l.source.schemas.all), partitions: []string{schema.Root}}
+	a.missed = l.missedBy(e.parents, func(partition string) bool { return partition == schema.Root })
+	seen, waiting := slices.Clone(e.parents), map[string]bool{}
+	for group, marks := range byGroup(e.act.Marks) {
+		at, come := l.locateAll(marks)
+		if come {
+			seen = append(seen, at...)
+			a.partitions = append(a.partitions, group)
+		}
+		waiting[group] = !come
+	}
+	if l.source.schemas.partitioned() {
+		inForce := func(partition string) bool { return partition != schema.Root && !waiting[partition] }
+		a.missed = a.missed.Union(l.missedBy(seen, inForce))
+	}
+	e.activations = append(e.activations, a)
+}
+
+func byGroup(marks []op.Mark) map[string][]op.Mark {
+	groups := map[string][]op.Mark{}
+	for _, m := range marks {
+		groups[m.Partition] = append(groups[m.Partition], m)
+	}
+	return groups
+}
+
+func (l *Ledger) locateAll(marks []op.Mark) (at []Pos, come bool) {
+	for _, m := range marks {
+		p := l.source.Locate(m)
+		if p == 0 {
+			return nil, false
+		}
+		at = append(at, p)
+	}
+	return at, true
+}
+
+// missedBy is the operations of some partitions that are neither in seen nor its ancestors.
+func (l *Ledger) missedBy(seen []Pos, matters func(partition string) bool) bitmap.Set {
+	s := &l.source
+	heads := slices.DeleteFunc(l.Heads(), func(p Pos) bool { return !matters(s.partitionAt(p)) })
+	missed, err := span{s.log, s.length, heads, l.now.Leftover}.outside(context.Background(), seen)
+	s.fail(s.length, err)
+	if !s.schemas.partitioned() {
+		return missed
+	}
+	var kept bitmap.Editor
+	for p, e := range s.entries(missed.All()) {
+		kept.Put(p, matters(s.log.PartitionOf(e.Author)))
+	}
+	return kept.Set()
+}
+
+func (ps *policyState) take(e *entrant, s *schemas) {
+	if e.Kind == op.KindRows && len(ps.bars.by) > 0 && !s.hasAll(e.past) {
+		ps.late = append(ps.late, e.Pos)
+	}
+	if len(e.activations) == 0 {
+		return
+	}
+	by := map[int]bar{}
+	maps.Copy(by, ps.bars.by)
+	for _, a := range e.activations {
+		since := map[string]Pos{}
+		maps.Copy(since, by[a.number].since)
+		for _, partition := range a.partitions {
+			since[partition] = e.Pos
+		}
+		by[a.number] = bar{since, by[a.number].missed.Union(a.missed), by[a.number].barred}
+	}
+	ps.bars.by = by
+	ps.fresh = append(ps.fresh, e.activations...)
+	ps.await(s)
+}
+
+// settle judges the late writes, and those that the fresh activations had missed.
+func (ps *policyState) settle(s *source) bars {
+	if len(ps.late) == 0 && len(ps.fresh) == 0 {
+		return ps.bars
+	}
+	j := policyJudge{source: s, bars: ps.bars}
+	late := bitmap.Set{}.With(ps.late, nil)
+	suspects := j.affectedAmong(late, versionSet{first: len(s.schemas.all)})
+	j.affected = j.affected.Union(suspects)
+	fresh := map[int]bool{}
+	for _, a := range ps.fresh {
+		fresh[a.number] = true
+		j.affected = j.affected.Union(j.affectedAmong(a.missed.Minus(j.affected), s.schemas.all[a.number].past))
+		suspects = suspects.Union(a.missed.Intersect(j.affected))
+	}
+	if suspects.Len() > 0 {
+		j.judge(suspects, func(p Pos, change *schemaOp) bool { return late.Has(p) || fresh[change.number] })
+	}
+	ps.bars, ps.fresh, ps.late = j.bars, nil, nil
+	return ps.bars
+}
+
+// A policyJudge works out bars, on any goroutine.
+type policyJudge struct {
+	source *source
+	bars
+	// counts, in a past view, reports whether a change counts in a partition. Nil means that all do.
+	counts func(change *schemaOp, partition string) bool
+}
+
+// A write is an operation's row changes, with all that a policy is asked about them.
+type write struct {
+	pos       Pos
+	rows      op.Rows
+	author    op.Key
+	partition string
+	held      []schema.Held
+	past      versionSet
+	catalog   *schema.Catalog // of that past
+}
+
+// writes reads the row changes among some ascending positions.
+func (j *policyJudge) writes(ps iter.Seq[Pos]) iter.Seq[write] {
+	return func(yield func(write) bool) {
+		s, acts, held := j.source, actCache{}, map[authority.GrantID]schema.Held{}
+		for p, record := range s.records(ps) {
+			w := write{pos: p, author: s.log.KeyOf(record.Author), partition: s.log.PartitionOf(record.Author)}
+			var err error
+			_, w.rows, err = op.ReadRows(record.Seq, record.Rest)
+			s.fail(p, err)
+			w.past = s.versions(record.Mark)
+			w.catalog = s.schemas.under(w.past)
+			for _, id := range s.note(p, &record).uses {
+				if _, known := held[id]; !known {
+					g, _ := acts.grant(s, id)
+					held[id] = g.Held
+				}
+				w.held = append(w.held, held[id])
+			}
+			if s.failure() != nil || !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// affectedAmong is the writes among ps that one of some changes, which they had not seen, affects.
+func (j *policyJudge) affectedAmong(ps bitmap.Set, changes versionSet) bitmap.Set {
+	s := j.source
+	narrowing := map[versionSet][]*schema.Version{}
+	mayAffect := func(past versionSet) []*schema.Version {
+		found, known := narrowing[past]
+		if known {
+			return found
+		}
+		for _, c := range s.schemas.all {
+			unseen := changes.has(c.number) && !past.has(c.number)
+			if unseen && c.version.IsBarrier() && c.version.Narrows(s.schemas.latestFirst(past)) {
+				found = append(found, c.version)
+			}
+		}
+		narrowing[past] = found
+		return found
+	}
+	candidates := func(yield func(Pos) bool) {
+		for p, e := range s.entries(ps.All()) {
+			if e.Kind == op.KindRows && len(mayAffect(s.versions(e.Mark))) > 0 && !yield(p) {
+				return
+			}
+		}
+	}
+	var affected bitmap.Editor
+	for w := range j.writes(candidates) {
+		affected.Put(w.pos, w.isAffectedBy(mayAffect(w.past)))
+	}
+	return affected.Set()
+}
+
+func (w *write) isAffectedBy(changes []*schema.Version) bool {
 	for i := range w.rows {
-		if !s.version.Permits(w.catalog, &w.rows[i], w.author, w.held) {
+		warrant := w.catalog.Warrant(&w.rows[i], w.author, w.held)
+		if slices.ContainsFunc(changes, func(v *schema.Version) bool { return v.Upsets(&warrant) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// concurrent lists the policy changes that are concurrent with an operation.
+func (j *policyJudge) concurrent(p Pos, partition string, past versionSet) (changes []*schemaOp) {
+	for _, c := range j.source.schemas.all {
+		bar, isBarrier := j.by[c.number]
+		if !isBarrier || past.has(c.number) || j.counts != nil && !j.counts(c, partition) {
+			continue
+		}
+		since := bar.since[schema.Root]
+		if c.marks[partition] != nil {
+			since = bar.since[partition]
+		}
+		if since != 0 && (p > since || bar.missed.Has(p)) {
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}
+
+// judge revises the verdicts on some writes. IsNew reports whether a write has yet to be
+// compared with a change by itself.
+func (j *policyJudge) judge(suspects bitmap.Set, isNew func(Pos, *schemaOp) bool) {
+	barred, jointly := map[int][]Pos{}, j.jointly.Edit()
+	for w := range j.writes(suspects.All()) {
+		changes, together := j.concurrent(w.pos, w.partition, w.past), w.past
+		for _, c := range changes {
+			together = together.union(c.past)
+			if isNew(w.pos, c) && !w.isPermitted(c.version.Permits) {
+				barred[c.number] = append(barred[c.number], w.pos)
+			}
+		}
+		// Changes that follow one another are together what the last is alone.
+		mayDiffer := len(changes) > 1 && j.source.schemas.concurrentPolicies
+		jointly.Put(w.pos, mayDiffer && !w.isPermitted(j.source.schemas.under(together).Permits))
+	}
+	j.by = maps.Clone(j.by)
+	for number, ps := range barred {
+		bar := j.by[number]
+		bar.barred = bar.barred.With(ps, nil)
+		j.by[number] = bar
+	}
+	j.jointly = jointly.Set()
+	j.sum()
+}
+
+func (w *write) isPermitted(permits func(*schema.Catalog, *op.Change, op.Key, []schema.Held) bool) bool {
+	for i := range w.rows {
+		if !permits(w.catalog, &w.rows[i], w.author, w.held) {
 			return false
 		}
 	}
 	return true
 }
 
-// barredBy is a schema change among b that bars the operation at p by itself, or nil.
-func (l *Ledger) barredBy(p Pos, b authority.Barriers) *schemaOp {
-	for _, s := range l.schemas.all {
-		if _, staged := slices.BinarySearch(s.staged, p); (staged || s.barred.Has(p)) && s.in(b) {
-			return s
+// rewind is what is barred if only the changes count that counts accepts.
+func (j *policyJudge) rewind() bars {
+	s := j.source
+	by := map[int]bar{}
+	for number, bar := range j.by {
+		var kept bitmap.Editor
+		for p, e := range s.entries(bar.barred.All()) {
+			kept.Put(p, j.counts(s.schemas.all[number], s.log.PartitionOf(e.Author)))
 		}
+		bar.barred = kept.Set()
+		by[number] = bar
 	}
-	return nil
+	j.by, j.jointly = by, bitmap.Set{}
+	if s.schemas.concurrentPolicies {
+		j.judge(j.affected, func(Pos, *schemaOp) bool { return false })
+	}
+	j.sum()
+	return j.bars
 }

@@ -1,209 +1,77 @@
 package ledger_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
-	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
-var histories = flag.Int("histories", 24, "how many random histories to try")
+var histories = flag.Int("histories", 32, "how many random histories to try")
 
-// A history is random operations, most of them valid, by authors who fork and
-// who see only part of what the others did.
-type history struct {
-	*oracle
-	rng     *rand.Rand
-	signers map[op.Key]*op.Signer
-	keys    []op.Key
-	all     []op.Verified // the invalid ones too, which have no children
-	valid   []op.Verified
-	grants  []op.GrantRef
-}
-
-func pick[T any](rng *rand.Rand, s []T) T { return s[rng.IntN(len(s))] }
-
-// recent favours the end of s.
-func recent[T any](rng *rand.Rand, s []T) T {
-	return s[len(s)-1-min(int(rng.ExpFloat64()*3), len(s)-1)]
-}
-
-func newHistory(seed uint64, size int) *history {
-	founder := ledgertest.Signer(0)
-	genesis := ledgertest.Genesis(examples.Flood, 1, founder)
-	h := &history{oracle: newOracle(genesis.Op()), rng: rand.New(rand.NewPCG(seed, 0)), signers: map[op.Key]*op.Signer{}}
-	for i := range 4 + h.rng.IntN(6) {
-		s := ledgertest.Signer(i)
-		h.signers[s.Key()], h.keys = s, append(h.keys, s.Key())
-	}
-	h.all, h.valid, h.grants = []op.Verified{genesis}, []op.Verified{genesis}, []op.GrantRef{{Op: h.db}}
-	for len(h.valid) < size {
-		v := h.draw()
-		if o := v.Op(); h.nodes[o.ID] != nil {
-			continue
-		} else if h.add(o) {
-			h.all, h.valid = append(h.all, v), append(h.valid, v)
-			grants, _ := o.Body.(op.Grants)
-			for i := range grants {
-				h.grants = append(h.grants, ledgertest.Ref(v, i))
-			}
-		} else if h.rng.IntN(4) == 0 {
-			h.all = append(h.all, v)
-		}
-	}
-	return h
-}
-
-func (h *history) holder(g op.GrantRef) op.Key {
-	if g.Op == h.db {
-		return h.keys[0]
-	}
-	key, _, _ := h.grant(g)
-	return key
-}
-
-func (h *history) where(test func(*op.Op) bool) (ids []op.ID) {
-	for _, v := range h.valid {
-		if test(v.Op()) {
-			ids = append(ids, v.Op().ID)
-		}
-	}
-	return ids
-}
-
-func (h *history) by(k op.Key) []op.ID {
-	return h.where(func(o *op.Op) bool { return o.Author == k })
-}
-
-func (h *history) draw() op.Verified {
-	rng := h.rng
-	use := pick(rng, h.grants)
-	if rng.IntN(8) == 0 {
-		use = h.grants[0]
-	}
-	author := h.holder(use)
-	d := op.Draft{DB: h.db, Seq: 1, Time: rng.Int64N(1000), Uses: []op.GrantRef{use}}
-	for range 3 {
-		if g := pick(rng, h.grants); rng.IntN(3) == 0 && h.holder(g) == author || rng.IntN(200) == 0 {
-			d.Uses = append(d.Uses, g)
-		}
-	}
-	if own := h.by(author); len(own) > 0 && rng.IntN(12) > 0 {
-		if d.Prev = own[len(own)-1]; rng.IntN(4) == 0 {
-			d.Prev = recent(rng, own)
-		}
-		d.Seq = h.nodes[d.Prev].Seq + 1
-	}
-	if rng.IntN(50) == 0 {
-		d.Prev, d.Seq = pick(rng, h.valid).Op().ID, 2+rng.Uint32N(3)
-	}
-	for range rng.IntN(3) {
-		d.Parents = append(d.Parents, recent(rng, h.valid).Op().ID)
-	}
-	d.Body = h.body(use.Op == h.db)
-	v, err := ledgertest.Sign(h.signers[author], d)
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func (h *history) body(founder bool) op.Body {
-	rng := h.rng
-	scopes := []string{"a", "a", "a", "b", "*"}
-	revocations := h.where(func(o *op.Op) bool { return o.Body.Kind() == op.KindRevocation })
-	switch n := rng.IntN(100); {
-	case n < 20 && founder || n < 1:
-		return op.Schema{Text: pick(rng, []string{
-			tighten(100), tighten(300), tighten(500),
-			"CREATE ROLE helper GRANTED BY volunteer ALLOWANCE 1 MB;", "CREATE ROLE helper GRANTED BY lead;",
-			"ALTER TABLE shelters ADD COLUMN pets INTEGER DEFAULT 0;", "DROP POLICY manage ON shelters;",
-		})}
-	case n < 28:
-		var grants op.Grants
-		for range 1 + rng.IntN(2) {
-			role := pick(rng, []string{"steward", "lead", "lead", "coordinator", "coordinator", "volunteer", "volunteer", "helper", "founder"})
-			grants = append(grants, op.Grant{Key: pick(rng, h.keys), Role: role, Scope: pick(rng, scopes)})
-		}
-		return grants
-	case n < 55:
-		var r op.Revocation
-		for range 1 + rng.IntN(5)/4 {
-			g := pick(rng, h.grants)
-			r.Grants = append(r.Grants, g)
-			for own, i := h.by(h.holder(g)), rng.IntN(3); i > 0 && len(own) > 0; i-- {
-				r.Cut = append(r.Cut, recent(rng, own))
-			}
-		}
-		if rng.IntN(30) == 0 {
-			r.Cut = append(r.Cut, pick(rng, h.valid).Op().ID)
-		}
-		return r
-	case n < 68 && len(revocations) > 0:
-		return op.Withdrawal{Revocation: pick(rng, revocations)}
-	case n < 69:
-		return op.Withdrawal{Revocation: pick(rng, h.valid).Op().ID}
-	case n < 73:
-		return op.Merge{}
-	case n < 78:
-		return ledgertest.Shelter(pick(rng, scopes), "s")
-	}
-	return ledgertest.Report(pick(rng, scopes), "s", rng.Int64N(600))
-}
-
-func tighten(most int) string {
-	return fmt.Sprintf(`CREATE OR REPLACE POLICY report ON shelters FOR UPDATE OF occupancy, note
-		USING (has_role('volunteer', org)) WITH CHECK (occupancy BETWEEN -%d AND %d);`, most, most)
-}
-
-// shuffled returns ops in a random causal order. They must be in one already.
-func shuffled(rng *rand.Rand, ops []op.Verified) []op.Verified {
-	var order []op.Verified
-	done, left := set{}, slices.Clone(ops)
-	for len(left) > 0 {
-		i := rng.IntN(len(left))
-		if !slices.ContainsFunc(left[i].Op().Parents, func(id op.ID) bool { return !done[id] }) {
-			done[left[i].Op().ID], order = true, append(order, left[i])
-			left = slices.Delete(left, i, i+1)
-		}
-	}
-	return order
-}
-
-// A trial gives a history to one replica, and compares it with the oracle at every commit.
+// A trial gives a history to one replica, and compares it with the model at every commit.
 type trial struct {
 	*testing.T
 	*history
-	r *ledgertest.Replica
+	r       *ledgertest.Replica
+	held    model.History // what the replica has saved, with the proofs that it has made
+	reached *census
 
-	// What a reader who applies View.Changes believes.
+	// What a reader who applies the views' changes believes.
 	followed ledger.View
 	statuses map[op.ID]authority.Status
 }
 
+// A census counts the cases that the trials have reached, so that a generator which has
+// gone blind is noticed.
+type census struct {
+	sync.Mutex
+	counts map[string]int
+}
+
+func (c *census) when(reached bool, what string) {
+	c.Lock()
+	defer c.Unlock()
+	if reached {
+		c.counts[what]++
+	}
+}
+
+var rareRefusals = []string{"overspends", "five branches", "more than four", "another group", "does not work", "root's depth"}
+
 func TestRandomHistories(t *testing.T) {
+	reached := &census{counts: map[string]int{}}
+	t.Cleanup(func() {
+		t.Log(reached.counts)
+		cases := []string{"a proof made", "a leftover", "a revival", "a waiting operation", "a barred write in a group", "an honest write", "an honest revocation"}
+		for _, what := range slices.Concat(cases, rareRefusals) {
+			if reached.counts[what] == 0 && *histories >= 32 && !strings.Contains(flag.Lookup("test.run").Value.String(), "/") {
+				t.Errorf("no history reached %q", what)
+			}
+		}
+	})
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistory(seed, 40+int(seed%4)*30)
-			hashes := map[[32]byte]bool{}
+			h := newHistory(seed, 60+int(seed/2%4)*30)
 			for _, batch := range []int{2, 6, 20, 1000} {
-				tr := trial{T: t, history: h, r: ledgertest.New(t), statuses: map[op.ID]authority.Status{}}
+				tr := trial{T: t, history: h, r: ledgertest.New(t), reached: reached, statuses: map[op.ID]authority.Status{}}
 				tr.run(shuffled(h.rng, h.all), batch)
-				hashes[tr.r.View().AuthorityHash] = true
-			}
-			if len(hashes) != 1 {
-				t.Fatal("the authority hash depends on the order of arrival")
+				tr.actHonestly()
 			}
 		})
 	}
@@ -212,29 +80,44 @@ func TestRandomHistories(t *testing.T) {
 func (t *trial) run(todo []op.Verified, batch int) {
 	for len(todo) > 0 {
 		n := min(1+t.rng.IntN(batch), len(todo))
-		t.r.NoteOnly(pick(t.rng, []int{1, 1000}))
 		if t.rng.IntN(4) == 0 {
 			t.stumble(todo)
+		}
+		if n == 1 {
+			t.foresee(todo[0])
 		}
 		for _, v := range todo[:n] {
 			t.offer(v)
 		}
 		todo = todo[n:]
-		for _, a := range t.r.Save().Ops {
-			if a.Op.ID != t.db && a.Catalog.Hash() != t.nodes[a.Op.ID].catalog.Hash() {
-				t.Fatalf("%s was applied with the wrong catalog", a.Op.ID.Short())
-			}
-		}
-		t.compare()
+		t.save()
 		if t.rng.IntN(6) == 0 || len(todo) == 0 {
-			hash := t.r.View().AuthorityHash
-			t.r.Crash()
-			t.followed, t.statuses = ledger.View{}, map[op.ID]authority.Status{}
-			if t.compare(); t.r.View().AuthorityHash != hash {
-				t.Fatal("a restart changed the authority hash")
-			}
+			t.restart()
 		}
 	}
+}
+
+func (t *trial) save() {
+	revivals, batch := t.r.Revivals(), t.r.Save()
+	t.reached.when(t.r.Revivals() != revivals, "a revival")
+	for _, a := range batch.Ops {
+		if err := t.held.Add(a.Op); err != nil {
+			t.Fatal(err)
+		}
+		t.reached.when(a.Op.Body.Kind() == op.KindProof && t.byID[a.Op.ID] == nil, "a proof made")
+	}
+	t.compare()
+}
+
+// restart starts from a fresh checkpoint, or from whichever was the last.
+func (t *trial) restart() {
+	if t.chance(0.4) {
+		t.r.Restart()
+	} else {
+		t.r.Crash()
+	}
+	t.followed, t.statuses = ledger.View{}, map[op.ID]authority.Status{}
+	t.compare()
 }
 
 // stumble stages some of what is to come, in another order, and fails to save it.
@@ -260,139 +143,225 @@ func (t *trial) stumble(todo []op.Verified) {
 var errDisk = errors.New("the disk failed")
 
 func (t *trial) offer(v op.Verified) {
-	o := v.Op()
-	var preview ledger.Effect
-	kind := o.Body.Kind()
-	previewed := t.nodes[o.ID] != nil && t.r.Pos(v) == 0 && (kind == op.KindRevocation || kind == op.KindWithdrawal)
-	if previewed {
-		var err error
-		if preview, err = t.r.Preview(o.Body); err != nil {
-			t.Fatal(err)
-		}
-	}
-	before := t.held()
 	_, err := t.r.Submit(v)
-	if valid := t.nodes[o.ID] != nil; valid && err != nil || !valid && !errors.Is(err, ledger.ErrInvalid) {
-		t.Fatalf("%v %s: valid is %v, but Check said %v", kind, o.ID.Short(), valid, err)
+	refusal := t.refused[v.Op()]
+	if refusal == nil && err != nil || refusal != nil && !errors.Is(err, ledger.ErrInvalid) {
+		t.Fatalf("%v %s: the model says %v, and the ledger %v", v.Op().Body.Kind(), v.Op().ID.Short(), refusal, err)
 	}
-	if err != nil {
+	for _, reason := range rareRefusals {
+		t.reached.when(refusal != nil && strings.Contains(refusal.Error(), reason), reason)
+	}
+	if t.chance(0.1) {
+		t.r.Heads() // This settles what is staged.
+	}
+}
+
+// foresee holds Wanted and Preview to what the model makes of the history with v.
+func (t *trial) foresee(v op.Verified) {
+	o := v.Op()
+	if t.refused[o] != nil || t.held.Len() == 0 || t.held.Has(o.ID) {
 		return
 	}
-	now := t.under(t.held())
-	if got, want := t.r.Live(o), now.entitled(t.nodes[o.ID]); got != want {
-		t.Fatalf("Live(%s) = %v", o.ID.Short(), got)
+	with := must(model.Of(append(t.held.Ops(), o)))
+	after := with.Current()
+	leftovers, _ := with.Leftovers()
+	mayBeBarred := o.Body.Kind() == op.KindRows && len(after.Catalog.Versions()) > 1
+	exists := o.Partition == schema.Root || t.r.HasGroup(o.Partition)
+	if got := t.r.Wanted(o); exists && got == leftovers[o.ID] && !(got && mayBeBarred) {
+		t.Fatalf("Wanted(%v %s) = %v", o.Body.Kind(), o.ID.Short(), got)
 	}
-	if previewed && now.live(o.ID) {
-		cancelled, revived := bitmap.Diff(t.dead(t.under(before), t.held()), t.dead(now, t.held()))
-		if !slices.Equal(preview.Cancelled, cancelled) || !slices.Equal(preview.Revived, revived) {
-			t.Fatalf("the preview was -%v +%v, and the effect -%v +%v", preview.Cancelled, preview.Revived, cancelled, revived)
-		}
+	if kind := o.Body.Kind(); !after.Live[o.ID] || kind != op.KindRevocation && kind != op.KindWithdrawal || o.Partition != schema.Root {
+		return
+	}
+	preview := must(t.r.Preview(o.Body))
+	cancelled, revived := bitmap.Diff(t.r.Cancelled(), t.positions(after.Cancelled))
+	if !slices.Equal(preview.Cancelled, cancelled) || !slices.Equal(preview.Revived, revived) {
+		t.Fatalf("the preview was -%v +%v, and the effect -%v +%v", preview.Cancelled, preview.Revived, cancelled, revived)
 	}
 }
 
-func (t *trial) held() set {
-	s := set{}
-	for p := range t.r.Log().Len() {
-		s[t.r.Log().ID(p+1)] = true
-	}
-	return s
-}
-
-// dead is the positions of the operations that are outside at, or not live.
-func (t *trial) dead(c court, at set) bitmap.Set {
-	var dead []ledger.Pos
-	for p := ledger.Pos(1); p <= t.r.Log().Len(); p++ {
-		if id := t.r.Log().ID(p); !at[id] || !c.live(id) {
-			dead = append(dead, p)
+func (t *trial) positions(ids map[op.ID]bool) bitmap.Set {
+	var ps []ledger.Pos
+	for id := range ids {
+		if p := t.r.Log().Find(id); p != 0 {
+			ps = append(ps, p)
 		}
 	}
-	return bitmap.Set{}.With(dead, nil)
+	return bitmap.Set{}.With(ps, nil)
+}
+
+func (t *trial) wantSet(what string, got, want bitmap.Set) {
+	t.Helper()
+	if extra, lacking := bitmap.Diff(want, got); len(extra)+len(lacking) > 0 {
+		t.Fatalf("wrongly %s: %v; wrongly not: %v", what, extra, lacking)
+	}
 }
 
 func (t *trial) compare() {
 	t.Helper()
-	view, held := t.r.View(), t.held()
+	view := t.r.View()
 	if view.Len == 0 {
 		return
 	}
 	t.follow(view, t.statuses)
 	t.followed = view
-	t.compareView(view, held, held, t.statuses)
+	now := t.held.Current()
+	t.compareView(view, now, nil, t.statuses)
+	t.compareHistory(view)
+	t.compareMembers(view, now)
+	t.compareOne(view, now)
 
-	now, p := t.under(held), 1+ledger.Pos(t.rng.IntN(int(view.Len)))
-	n := t.nodes[t.r.Log().ID(p)]
-	if e := t.r.Explain(p); e.Live != now.live(n.ID) || !e.Live && !held[e.By] || len(e.Chains) != len(n.Uses) {
-		t.Fatalf("Explain(%d) = %+v", p, e)
+	at, atIDs := t.version()
+	from, fromIDs := t.version()
+	past := must(must(t.r.PastView(at, from)).View(t.Context()))
+	statuses := maps.Clone(t.statuses)
+	t.follow(past, statuses)
+	t.compareView(past, t.held.View(atIDs, fromIDs), fromIDs, statuses)
+}
+
+func (t *trial) compareHistory(view ledger.View) {
+	t.Helper()
+	leftovers, heads := t.held.Leftovers()
+	t.wantSet("left over", view.Leftover, t.positions(leftovers))
+	t.reached.when(len(leftovers) > 0, "a leftover")
+	if got := t.r.Log().AppendIDs(nil, t.r.Heads()); !slices.Equal(got, heads) {
+		t.Fatalf("the heads are %v, not %v", got, heads)
 	}
-	if c, err := view.CatalogOf(t.r.Log().Snapshot(), p); err != nil || n.Body.Kind() == op.KindRows && c.Hash() != n.catalog.Hash() {
-		t.Fatalf("CatalogOf(%d) is wrong: %v", p, err)
-	}
-	for _, k := range t.keys {
-		want := slices.ContainsFunc(t.grants, func(g op.GrantRef) bool {
-			return held[g.Op] && t.holder(g) == k && now.grantStatus(g) == authority.Live
-		})
-		if got := t.r.Access(k); got.Member != want {
-			t.Fatalf("Access(%s) = %+v", k.Short(), got)
+}
+
+func (t *trial) compareMembers(view ledger.View, now *model.View) {
+	t.Helper()
+	for _, s := range t.signers {
+		want := slices.ContainsFunc(now.Grants, func(g op.GrantRef) bool { return t.holder(g) == s.Key() })
+		if got := t.r.Access(s.Key()); got.Member != want {
+			t.Fatalf("Access(%s) = %+v", s.Key().Short(), got)
 		}
 	}
+	if len(now.Catalog.Versions()) > 1 {
+		return // Spent counts barred writes, which the model does not tell from other cancelled ones.
+	}
+	for g := range view.Grants() {
+		spent := map[string]uint64{schema.Root: 0}
+		for _, o := range t.held.Ops() {
+			if g.Local != authority.Founders && now.Live[o.ID] && slices.Contains(o.Uses, g.Ref) {
+				spent[o.Partition] += t.held.Cost(o.ID)
+			}
+		}
+		if got, want := view.Spent(g.Local), slices.Max(slices.Collect(maps.Values(spent))); got != want {
+			t.Fatalf("grant %s has spent %d, not %d", g.Ref.ID().Short(), got, want)
+		}
+	}
+}
 
-	at, atSet := t.version()
-	from, fromSet := t.version()
-	past, err := t.r.PastView(at, from)
-	if err != nil {
-		t.Fatal(err)
+func (t *trial) compareOne(view ledger.View, now *model.View) {
+	t.Helper()
+	p := 1 + ledger.Pos(t.rng.IntN(int(view.Len)))
+	o := t.r.Get(p).Op()
+	e := t.r.Explain(p)
+	if e.Live != now.Live[o.ID] || !e.Live && !t.held.Has(e.By) || len(e.Chains) != len(o.Uses) {
+		t.Fatalf("Explain(%d) = %+v", p, e)
 	}
-	if view, err = past.View(t.Context()); err != nil {
-		t.Fatal(err)
+	t.reached.when(e.Waiting, "a waiting operation")
+	t.reached.when(o.Partition != schema.Root && strings.Contains(e.Reason, "schema change"), "a barred write in a group")
+	if c, err := view.CatalogOf(t.r.Log().Snapshot(), p); err != nil || o.Body.Kind() == op.KindRows && c.Hash() != o.Catalog {
+		t.Fatalf("CatalogOf(%d) is wrong: %v", p, err)
 	}
-	statuses := maps.Clone(t.statuses)
-	t.follow(view, statuses)
-	t.compareView(view, atSet, fromSet, statuses)
 }
 
 func (t *trial) follow(view ledger.View, statuses map[op.ID]authority.Status) {
-	grants, revocations := view.Changes(t.followed)
-	for _, g := range grants {
+	for g := range view.ChangedGrants(t.followed) {
 		statuses[g.Ref.ID()] = g.Status
 	}
-	for _, r := range revocations {
+	for r := range view.ChangedRevocations(t.followed) {
 		statuses[r.Op] = r.Status
 	}
+	maps.DeleteFunc(statuses, func(_ op.ID, s authority.Status) bool { return !s.IsListed() })
 }
 
-func (t *trial) version() (heads []ledger.Pos, all set) {
-	var ids []op.ID
+func (t *trial) version() (heads []ledger.Pos, ids []op.ID) {
 	for range t.rng.IntN(4) {
-		p := 1 + ledger.Pos(t.rng.IntN(int(t.r.View().Len)))
-		heads, ids = append(heads, p), append(ids, t.r.Log().ID(p))
+		heads = append(heads, 1+ledger.Pos(t.rng.IntN(int(t.r.View().Len))))
 	}
-	if len(heads) == 0 {
-		return nil, t.held()
-	}
-	return heads, t.closure(ids)
+	return heads, t.r.Log().AppendIDs(nil, heads)
 }
 
-func (t *trial) compareView(view ledger.View, at, from set, followed map[op.ID]authority.Status) {
+func (t *trial) compareView(view ledger.View, want *model.View, from []op.ID, followed map[op.ID]authority.Status) {
 	t.Helper()
-	c := t.under(from)
-	if extra, lacking := bitmap.Diff(t.dead(c, at), view.Cancelled); len(extra)+len(lacking) > 0 {
-		t.Fatalf("wrongly cancelled: %v; wrongly live: %v", extra, lacking)
+	dead, statuses, judges := map[op.ID]bool{}, map[op.ID]authority.Status{}, t.held.Version(from)
+	var sum lthash.Accumulator
+	for _, o := range t.held.Ops() {
+		if !want.Live[o.ID] {
+			dead[o.ID] = true
+			continue
+		}
+		grants, _ := o.Body.(op.Grants)
+		for i := range grants {
+			statuses[op.GrantRef{Op: o.ID, Index: uint32(i)}.ID()] = authority.Revoked
+		}
+		if o.Body.Kind() == op.KindRevocation && (len(from) == 0 || judges[o.ID]) {
+			statuses[o.ID] = map[bool]authority.Status{false: authority.Live, true: authority.Withdrawn}[want.Lapsed[o.ID]]
+		}
 	}
-	if view.Catalog.Hash() != t.catalog(at).Hash() {
+	for _, g := range want.Grants {
+		statuses[g.ID()] = authority.Live
+		sum.Add(g.ID())
+	}
+	for _, id := range want.Proofs {
+		sum.Add(id)
+	}
+	t.wantSet("cancelled", view.Cancelled, t.positions(dead))
+	t.wantSet("lapsed", view.Lapsed.Minus(view.Cancelled), t.positions(want.Lapsed))
+	if view.Catalog.Hash() != want.Catalog.Hash() {
 		t.Fatal("the view has the wrong catalog")
 	}
-	check := func(made, name op.ID, got, want authority.Status) {
-		if !at[made] {
-			want = authority.Absent
-		}
-		if got != want || followed[name] != want {
-			t.Fatalf("%s is %s, and %s by the changes; want %s", name.Short(), got, followed[name], want)
-		}
+	if hash := sha256.Sum256(sum.Sum[:]); view.AuthorityHash != hash || view.AuthorityHashOf(schema.Root, "a", "b") != hash {
+		t.Fatal("the view has the wrong authority hash")
 	}
+	listed := map[op.ID]authority.Status{}
 	for g := range view.Grants() {
-		check(g.Ref.Op, g.Ref.ID(), g.Status, c.grantStatus(g.Ref))
+		listed[g.Ref.ID()] = g.Status
 	}
 	for r := range view.Revocations() {
-		check(r.Op, r.Op, r.Status, c.revocationStatus(r.Op))
+		listed[r.Op] = r.Status
 	}
+	if !maps.Equal(listed, statuses) || !maps.Equal(followed, statuses) {
+		t.Fatalf("the view lists %v\nits changes give %v\nand it should be %v", listed, followed, statuses)
+	}
+}
+
+// actHonestly has each key write, and then the founder revoke one. Whatever thieves have done,
+// a write is refused only for a good reason, and is live and descends from the history.
+func (t *trial) actHonestly() {
+	for _, s := range t.signers {
+		rows := op.Rows{{Table: 1, Verb: op.Update, Key: []op.Value{op.Text("a")}, Sets: []op.Set{{Column: 1, Value: op.Int(1)}}}}
+		p, err := t.r.Write(s, 1, rows)
+		if errors.Is(err, schema.ErrForbidden) && !strings.Contains(err.Error(), "in its past") || errors.Is(err, ledger.ErrAllowanceSpent) {
+			continue
+		} else if err != nil {
+			t.Fatalf("an honest device cannot write: %v", err)
+		}
+		t.save()
+		o := t.r.Get(p).Op()
+		if heads := t.r.HeadsIn(o.Partition); t.r.Cancelled().Has(p) || !slices.Equal(heads, []ledger.Pos{p}) {
+			t.Fatalf("after the honest write %d the heads are %v, and %q", p, heads, t.r.Explain(p).Reason)
+		}
+		t.reached.when(true, "an honest write")
+	}
+	founder, target := t.signers[0], pick(t.rng, t.signers[1:]).Key()
+	plan, err := t.r.PlanRevocation(founder.Key(), target, ledger.Keep{None: t.chance(0.3)})
+	if errors.Is(err, ledger.ErrNotFound) {
+		return
+	}
+	for _, body := range must(plan, err).Revocations {
+		if _, err := t.r.Write(founder, 1, body); err != nil && strings.Contains(err.Error(), "in its past") && t.r.View().Forks() != nil {
+			return // The founder's own key has five branches, some under other grants.
+		} else if err != nil {
+			t.Fatalf("the founder cannot revoke: %v", err)
+		}
+	}
+	t.save()
+	if t.r.Access(target).Member {
+		t.Fatal("a revoked key is still a member")
+	}
+	t.reached.when(true, "an honest revocation")
 }

@@ -1,126 +1,113 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
-	"tidewatch.example/tidewatch/internal/core/authority"
-	"tidewatch.example/tidewatch/internal/core/bitmap"
-	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A schemaOp is the genesis or a schema change.
+// A schemaOp is the genesis or a schema change. It is immutable.
 type schemaOp struct {
 	number  int // in order of arrival; the genesis is 0
-	act     *authority.Act
+	pos     Pos
 	version *schema.Version
-	past    authority.Barriers
-	rival   bool // it is a policy change, and so is one that came earlier and is not in its past
-
-	// Of a policy change: the earliest operation in the log that is not in its past,
-	// or zero, and a cache of all such. Only the ledger's goroutine may touch the cache.
-	firstMissed Pos
-	missed      bitmap.Set
-
-	// The operations that its policies cancel. That is for ever, since a schema
-	// change is always live. Only the ledger's goroutine may touch these.
-	barred bitmap.Set
-	staged []Pos // ascending
+	past    versionSet           // with itself
+	marks   map[string][]op.Mark // by group
 }
 
-// in reports whether s is in a past with those barriers.
-func (s *schemaOp) in(b authority.Barriers) bool { return s.number == 0 || b.Has(s.act) }
-
-// includes reports whether other is s, or in its past.
-func (s *schemaOp) includes(other *schemaOp) bool { return other == s || other.in(s.past) }
-
-// schemas is every schema in a log. A View keeps a copy of it.
+// schemas is every version of the schema in a log. A View keeps a copy of it.
 type schemas struct {
-	all    []*schemaOp
-	latest *schema.Catalog // of all of them
-	cache  *catalogs
+	genesis op.Genesis
+	all     []*schemaOp
+	latest  *schema.Catalog // of all of them
+	cache   *catalogs
+
+	// gapped is the sets with gaps that operations have in their pasts, in order of arrival.
+	// Only concurrent schema changes, which only founders make, give rise to any.
+	gapped []versionSet
+
+	// Two policy changes are concurrent with each other.
+	concurrentPolicies bool
+	// unknown is the raises to rules numbers that this build lacks.
+	unknown []Pos
 }
 
-// catalogs caches the catalogs of other sets of schemas, by their numbers.
-type catalogs struct {
-	mu     sync.Mutex
-	bySet  map[string]*schema.Catalog
-	oldest []string
-}
-
-func (s *schemas) add(a *authority.Act, v *schema.Version, past authority.Barriers) {
-	rival := v.IsBarrier() && slices.ContainsFunc(s.all, func(so *schemaOp) bool { return so.version.IsBarrier() && !so.in(past) })
-	s.all = append(s.all, &schemaOp{number: len(s.all), act: a, version: v, past: past, rival: rival})
-	versions := make([]*schema.Version, len(s.all))
-	for i, so := range s.all {
-		versions[i] = so.version
+// add records a version, whose past is given without itself.
+func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark) {
+	added := &schemaOp{number: len(s.all), pos: p, version: v, marks: byGroup(marks)}
+	added.past = past.with(added.number)
+	versions := []*schema.Version{v}
+	for _, other := range s.all {
+		versions = append(versions, other.version)
+		if v.IsBarrier() && other.version.IsBarrier() && !past.has(other.number) {
+			s.concurrentPolicies = true
+		}
 	}
+	if v.Raise > limit.Rules {
+		s.unknown = append(slices.Clip(s.unknown), p)
+	}
+	s.all = append(slices.Clip(s.all), added)
 	s.latest = schema.Merge(versions)
 }
 
-func (s *schemas) last() *schemaOp { return s.all[len(s.all)-1] }
+// rules is a catalog's rules number.
+func (s *schemas) rules(c *schema.Catalog) uint32 { return max(s.genesis.Rules, c.Raised()) }
 
-func (s *schemas) numbered(n uint64) (*schemaOp, bool) {
-	if n >= uint64(len(s.all)) {
-		return nil, false
-	}
-	return s.all[n], true
-}
+func (s *schemas) partitioned() bool { return s.latest != nil && s.latest.Partitioned() }
 
-// surelyIn is a quick test that a past has every schema. It may miss.
-func (s *schemas) surelyIn(b authority.Barriers) bool {
-	return len(s.all) <= 1 || b.HasThrough(s.last().act)
-}
+// hasAll reports whether a set has every version.
+func (s *schemas) hasAll(set versionSet) bool { return set.first >= len(s.all) }
 
-// under is the catalog of a past with those barriers.
-func (s *schemas) under(b authority.Barriers) *schema.Catalog {
-	if s.surelyIn(b) {
+// under is the catalog of a set of versions.
+func (s *schemas) under(set versionSet) *schema.Catalog {
+	if s.hasAll(set) {
 		return s.latest
 	}
-	key, versions := make([]byte, 0, 64), make([]*schema.Version, 0, 16)
-	for _, so := range s.all {
-		if so.in(b) {
-			key, versions = codec.AppendInt(key, so.number), append(versions, so.version)
+	return s.cache.merge(set, s.all)
+}
+
+// latestFirst yields the versions in a set, each before its ancestors.
+func (s *schemas) latestFirst(set versionSet) iter.Seq[*schema.Version] {
+	return func(yield func(*schema.Version) bool) {
+		for _, so := range slices.Backward(s.all) {
+			if set.has(so.number) && !yield(so.version) {
+				return
+			}
 		}
 	}
-	if len(versions) == len(s.all) {
-		return s.latest
-	}
-	return s.cache.merge(key, versions)
 }
 
-func (c *catalogs) merge(key []byte, versions []*schema.Version) *schema.Catalog {
+// catalogs caches the catalogs of other sets than the latest.
+type catalogs struct {
+	mu     sync.Mutex
+	bySet  map[versionSet]*schema.Catalog
+	oldest []versionSet
+}
+
+func (c *catalogs) merge(set versionSet, all []*schemaOp) *schema.Catalog {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if catalog := c.bySet[string(key)]; catalog != nil {
+	if catalog := c.bySet[set]; catalog != nil {
 		return catalog
 	}
 	if c.bySet == nil {
-		c.bySet = map[string]*schema.Catalog{}
+		c.bySet = map[versionSet]*schema.Catalog{}
 	}
 	if len(c.oldest) == limit.CachedCatalogs {
 		delete(c.bySet, c.oldest[0])
 		c.oldest = c.oldest[1:]
 	}
-	catalog := schema.Merge(slices.Clone(versions))
-	c.bySet[string(key)], c.oldest = catalog, append(c.oldest, string(key))
-	return catalog
-}
-
-func (s *schemas) commit() {
-	for _, so := range s.all {
-		so.barred, so.staged = so.barred.With(so.staged, nil), nil
+	var versions []*schema.Version
+	for _, so := range all {
+		if set.has(so.number) {
+			versions = append(versions, so.version)
+		}
 	}
-}
-
-func (s *schemas) rollback(saved schemas) {
-	if len(s.all) > len(saved.all) {
-		// The numbers will be reused, so the cache's keys would lie.
-		*s = schemas{slices.Clip(saved.all), saved.latest, new(catalogs)}
-	}
-	for _, so := range s.all {
-		so.staged = nil
-	}
+	c.bySet[set] = schema.Merge(versions)
+	c.oldest = append(c.oldest, set)
+	return c.bySet[set]
 }

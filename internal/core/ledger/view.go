@@ -3,143 +3,300 @@ package ledger
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A View is the verdicts on a saved prefix of the log. It is immutable, cheap
-// to copy and safe on any goroutine. The zero View is that of an empty log.
+// A View is the verdicts on a saved prefix of the log. It is immutable, cheap to copy and
+// safe on any goroutine. The zero View is that of an empty log.
+//
+// It reads grants and revocations from the log when they are asked for. If that fails, it
+// yields too few, and the log's Err says why.
 type View struct {
 	Len       Pos
 	Catalog   *schema.Catalog // nil if Len is zero
 	Cancelled bitmap.Set
 	// Lapsed is the live operations that are not in force: see InForce.
-	Lapsed        bitmap.Set
-	AuthorityHash [32]byte // of the live grants
-	// Generation changes when anything but row changes and merges is saved, and so
+	Lapsed bitmap.Set
+	// Leftover is the operations that are outside their partitions' histories.
+	Leftover      bitmap.Set
+	AuthorityHash [32]byte // of the live grants and proofs of all partitions
+	// Generation changes when anything but row changes and merges is saved, and
 	// whenever a verdict flips. It starts afresh at each Open.
 	Generation uint64
 
-	verdicts *authority.Verdicts
-	schemas  schemas
-	jointly  bitmap.Set // barred by rival policy changes together
+	source   source
+	specials []Pos // the acts, ascending; there may be more than Len allows
+	verdicts authority.Verdicts
+	bars     bars
+	history  history
 	forks    []Fork
+
+	// In a past view, these are the operations outside at, and the barriers outside from.
+	absent, hidden bitmap.Set
+
+	changes    uint64 // the authority's count of them
+	grantCount int    // how many grants the authority held
 }
 
-var noVerdicts authority.Verdicts
-
-func (v View) authority() *authority.Verdicts {
-	if v.verdicts == nil {
-		return &noVerdicts
+func (v *View) setVerdicts(verdicts authority.Verdicts, b bars) {
+	if !bitmap.Same(verdicts.Cancelled, v.verdicts.Cancelled) || !bitmap.Same(b.all, v.bars.all) {
+		v.Cancelled = verdicts.Cancelled.Union(b.all)
 	}
-	return v.verdicts
+	v.verdicts, v.bars = verdicts, b
+	v.Lapsed, v.AuthorityHash = verdicts.Lapsed, verdicts.Hash()
 }
+
+// AuthorityHashOf is the authority hash of some partitions.
+func (v View) AuthorityHashOf(partitions ...string) [32]byte { return v.verdicts.HashOf(partitions...) }
+
+// Rules is the highest rules number that the view holds, or zero if it is empty.
+func (v View) Rules() uint32 {
+	if v.Catalog == nil {
+		return 0
+	}
+	return v.source.schemas.rules(v.Catalog)
+}
+
+// UpgradeNeeded reports whether the view holds a raise to rules that this build lacks.
+func (v View) UpgradeNeeded() bool { return v.Rules() > limit.Rules }
+
+// InForce reports whether the operation at p can be the cause of an insert. It must be live.
+// A revocation must also stand, and a proof's grant must not have been revoked.
+func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(p) }
+
+// Spent is the most that the live operations under a grant have cost in any one partition.
+// Every write changes it, so it is the ledger's count now, and not as of the view.
+func (v View) Spent(g authority.GrantID) uint64 { return v.verdicts.Spent(g) }
 
 // A Grant describes one grant. The founders' has no Key.
 type Grant struct {
-	Ref     op.GrantRef
-	Number  uint32 // its place in View.Grants; the founders' is 0
-	Pos     Pos    // of the operation that made it
-	Key     op.Key
-	Role    string // as the view's catalog names it
-	Scope   string
-	Granter op.Key
-	Time    int64 // by the granter's clock
-	Status  authority.Status
+	Ref       op.GrantRef
+	Local     authority.GrantID // its name in this log
+	Pos       Pos               // of the operation that made it
+	Key       op.Key
+	Role      string // as the view's catalog names it
+	Scope     string
+	Partition string // in which it was made
+	Allowance uint64 // in each group, or in all of a database without groups; schema.Unlimited if it has none
+	Granter   op.Key
+	Time      int64 // by the granter's clock
+	Status    authority.Status
 }
 
 // A Revocation describes one revocation.
 type Revocation struct {
-	Op     op.ID
-	Pos    Pos
-	Author op.Key
-	Time   int64 // by the author's clock
-	Grants []Grant
-	Cut    []op.ID
-	Status authority.Status
+	Op        op.ID
+	Pos       Pos
+	Partition string
+	Author    op.Key
+	Time      int64 // by the author's clock
+	Grants    []Grant
+	Cut       []op.ID // with what its marks name
+	Status    authority.Status
 }
 
-func (v View) grant(g *authority.Grant) Grant {
+// madeStatus is Live for an act that is in the view and not cancelled.
+func (v *View) madeStatus(p Pos) authority.Status {
+	switch {
+	case p > v.Len || v.absent.Has(p):
+		return authority.Absent
+	case v.verdicts.Cancelled.Has(p):
+		return authority.Cancelled
+	}
+	return authority.Live
+}
+
+func (v *View) grantStatus(id authority.GrantID) authority.Status {
+	status := v.madeStatus(id.Pos())
+	if status == authority.Live && v.verdicts.IsRevoked(id) {
+		return authority.Revoked
+	}
+	return status
+}
+
+func (v *View) revocationStatus(p Pos) authority.Status {
+	switch status := v.madeStatus(p); {
+	case v.hidden.Has(p):
+		return authority.Absent
+	case status == authority.Live && v.verdicts.Lapsed.Has(p):
+		return authority.Withdrawn
+	default:
+		return status
+	}
+}
+
+// stands is true of a standing revocation, even if it is absent from a past view.
+func (v *View) stands(p Pos) bool {
+	return p <= v.Len && !v.verdicts.Cancelled.Has(p) && !v.verdicts.Lapsed.Has(p)
+}
+
+func (v *View) grantAt(id authority.GrantID, acts *actCache) Grant {
+	maker := acts.act(&v.source, id.Pos())
+	if id.Index() >= len(maker.Makes) {
+		return v.describeGrant(foundersGrant, maker)
+	}
+	return v.describeGrant(maker.Makes[id.Index()], maker)
+}
+
+func (v *View) describeGrant(g authority.Grant, maker *act) Grant {
 	return Grant{
-		Ref: g.Ref(), Number: g.Number, Pos: g.Act.Pos, Key: g.Key, Role: v.Catalog.RoleName(g.Role), Scope: g.Scope,
-		Granter: g.Act.Author, Time: g.Act.Time, Status: v.authority().OfGrant(g),
+		Ref: op.GrantRef{Op: maker.ID, Index: uint32(g.ID.Index())}, Local: g.ID, Pos: maker.Pos,
+		Key: g.Key, Role: v.Catalog.RoleName(g.Role), Scope: g.Scope, Partition: g.Partition,
+		Allowance: v.Catalog.Allowance(g.Role, schema.AnyGroup),
+		Granter:   maker.author, Time: maker.time, Status: v.grantStatus(g.ID),
 	}
 }
 
-func (v View) revocation(a *authority.Act) Revocation {
-	r := Revocation{Op: a.ID, Pos: a.Pos, Author: a.Author, Time: a.Time, Status: v.authority().OfRevocation(a)}
-	for _, g := range a.Revokes {
-		r.Grants = append(r.Grants, v.grant(g))
+func (v *View) describeRevocation(a *act, acts *actCache) Revocation {
+	r := Revocation{Op: a.ID, Pos: a.Pos, Partition: a.Partition, Author: a.author, Time: a.time, Status: v.revocationStatus(a.Pos)}
+	for _, id := range revokedBy(a) {
+		r.Grants = append(r.Grants, v.grantAt(id, acts))
 	}
-	for _, tip := range a.Cut {
-		r.Cut = append(r.Cut, tip.ID)
+	slices.SortFunc(r.Grants, func(a, b Grant) int { return a.Ref.Compare(b.Ref) })
+	for _, target := range a.Revokes {
+		for _, p := range target.Cut {
+			r.Cut = append(r.Cut, v.source.ID(p))
+		}
+	}
+	slices.SortFunc(r.Cut, op.ID.Compare)
+	for _, m := range a.Marks {
+		r.Cut = append(r.Cut, m.ID)
 	}
 	return r
 }
 
-// Grants yields every grant, the founders' first, in the log's order.
-func (v View) Grants() iter.Seq[Grant] {
+// Grants yields every grant that is not cancelled, the founders' first, in the log's order.
+func (v View) Grants() iter.Seq[Grant] { return v.ChangedGrants(View{}) }
+
+// Revocations yields every revocation that is not cancelled, in the log's order.
+func (v View) Revocations() iter.Seq[Revocation] { return v.ChangedRevocations(View{}) }
+
+// ChangedGrants yields the grants whose status is not what it was in an earlier view of the
+// same log. It leaves out those that are cancelled or absent in both, and costs what it
+// yields. A change of Catalog can also rename roles and raise allowances, which it does not
+// report.
+func (v View) ChangedGrants(since View) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
-		for _, g := range v.authority().Grants() {
-			if !yield(v.grant(g)) {
+		changed := v.changedActs(&since)
+		remade := func(p Pos) bool { return v.madeStatus(p).IsListed() != since.madeStatus(p).IsListed() }
+		for a := range v.acts(changed, remade, op.KindGenesis, op.KindGrants) {
+			made := a.Makes
+			if a.Kind == op.KindGenesis {
+				made = []authority.Grant{foundersGrant}
+			}
+			for _, g := range made {
+				if !yield(v.describeGrant(g, a)) {
+					return
+				}
+			}
+		}
+		if since.Len == 0 {
+			return
+		}
+		var toggled []authority.GrantID
+		for a := range v.acts(changed, func(p Pos) bool { return v.stands(p) != since.stands(p) }, op.KindRevocation) {
+			toggled = append(toggled, revokedBy(a)...)
+		}
+		v.toggledGrants(&since, toggled)(yield)
+	}
+}
+
+// toggledGrants yields those of some grants that are live in one view and revoked in the other.
+func (v *View) toggledGrants(since *View, ids []authority.GrantID) iter.Seq[Grant] {
+	return func(yield func(Grant) bool) {
+		var acts actCache
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
+			before, after := since.grantStatus(id), v.grantStatus(id)
+			if before != after && before.IsListed() && after.IsListed() && !yield(v.grantAt(id, &acts)) {
 				return
 			}
 		}
 	}
 }
 
-// Revocations yields every revocation, in the log's order.
-func (v View) Revocations() iter.Seq[Revocation] {
+// ChangedRevocations is ChangedGrants for revocations.
+func (v View) ChangedRevocations(since View) iter.Seq[Revocation] {
 	return func(yield func(Revocation) bool) {
-		for _, a := range v.authority().Acts() {
-			if a.Kind == op.KindRevocation && !yield(v.revocation(a)) {
+		differs := func(p Pos) bool {
+			before, after := since.revocationStatus(p), v.revocationStatus(p)
+			return before != after && (before.IsListed() || after.IsListed())
+		}
+		var acts actCache
+		for a := range v.acts(v.changedActs(&since), differs, op.KindRevocation) {
+			if !yield(v.describeRevocation(a, &acts)) {
 				return
 			}
 		}
 	}
 }
 
-// Changes lists the grants and revocations that are new, or have another
-// status, since an earlier view of the same log. It costs what it returns. A
-// change of Catalog can also rename roles, which it does not report.
-func (v View) Changes(since View) (grants []Grant, revocations []Revocation) {
-	if v.verdicts == since.verdicts {
-		return nil, nil
+// changedActs lists, ascending, the acts that are new, or may have another status.
+func (v *View) changedActs(since *View) []Pos {
+	acts := through(v.specials, v.Len)
+	old := through(acts, since.Len)
+	var changed []Pos
+	for _, sets := range [][2]bitmap.Set{
+		{since.verdicts.Cancelled, v.verdicts.Cancelled}, {since.verdicts.Lapsed, v.verdicts.Lapsed}, {since.absent, v.absent}, {since.hidden, v.hidden},
+	} {
+		if len(old) == 0 || bitmap.Same(sets[0], sets[1]) {
+			continue
+		}
+		added, removed := bitmap.Diff(sets[0], sets[1])
+		for _, p := range append(added, removed...) {
+			if _, isAct := slices.BinarySearch(old, p); isAct {
+				changed = append(changed, p)
+			}
+		}
 	}
-	gs, rs := v.authority().Changes(since.authority())
-	for _, g := range gs {
-		grants = append(grants, v.grant(g))
-	}
-	for _, r := range rs {
-		revocations = append(revocations, v.revocation(r))
-	}
-	return grants, revocations
+	slices.Sort(changed)
+	return append(slices.Compact(changed), acts[len(old):]...)
 }
 
-// Forks lists the forked keys in order. Views return the same slice for as long
-// as it is unchanged, and the caller must not modify it.
+// acts reads those of some ascending acts that pass a test, and are of one of some kinds.
+func (v *View) acts(ps []Pos, test func(Pos) bool, kinds ...op.Kind) iter.Seq[*act] {
+	return func(yield func(*act) bool) {
+		if len(ps) == 0 {
+			return
+		}
+		s := &v.source
+		passed := slices.DeleteFunc(slices.Clone(ps), func(p Pos) bool { return !test(p) })
+		ofKind := func(yield func(Pos) bool) {
+			for p, e := range s.entries(slices.Values(passed)) {
+				if slices.Contains(kinds, e.Kind) && !yield(p) {
+					return
+				}
+			}
+		}
+		for p, record := range s.records(ofKind) {
+			if !yield(s.decodeAct(p, &record)) {
+				return
+			}
+		}
+	}
+}
+
+// Forks lists the forked keys, in order of key and partition. Views return the same slice
+// for as long as it is unchanged, and the caller must not modify it.
 func (v View) Forks() []Fork { return v.forks }
 
 // CatalogOf is the catalog that numbers the tables and columns of the row
 // changes at p. It reads nothing unless the schema has been changed.
 func (v View) CatalogOf(log *oplog.Reader, p Pos) (*schema.Catalog, error) {
-	if len(v.schemas.all) <= 1 {
-		return v.schemas.latest, nil
+	schemas := &v.source.schemas
+	if len(schemas.all) <= 1 {
+		return schemas.latest, nil
 	}
-	m := mark(log.Mark(p))
-	b, err := authority.First(m.number()), log.Err()
-	if err == nil && m&markGapped != 0 {
-		var holder oplog.Record
-		if holder, err = log.Read(m.holder(p)); err == nil {
-			b, err = heldSet(holder)
-		}
-	}
-	if err != nil {
+	versions := v.source.versions(log.Entry(p).Mark)
+	if err := log.Err(); err != nil {
 		return nil, fmt.Errorf("finding the schema of operation %d: %w", p, err)
 	}
-	return v.schemas.under(b), nil
+	return schemas.under(versions), nil
 }

@@ -53,7 +53,7 @@ func TestWriteCitesTheEarliestGrantsThatSuffice(t *testing.T) {
 func TestWriteRefusals(t *testing.T) {
 	g := newGroup()
 	for i := range limit.Parents + 10 { // so that a write would need a merge first
-		g.add(with(g.lead).Next(report("a", "1", int64(i))))
+		g.add(with(g.founder).Next(report("a", "1", int64(i))))
 	}
 	r := g.replica(t)
 	huge := slices.Repeat(report("a", strings.Repeat("x", 200), 1), 9000)
@@ -81,8 +81,9 @@ func TestWriteRefusals(t *testing.T) {
 func TestWriteCoversEveryHead(t *testing.T) {
 	g := newGroup()
 	for i := range 2*limit.Parents + 100 {
-		g.add(with(g.lead).Next(report("a", "1", int64(i))))
+		g.add(with(g.founder).Next(report("a", "1", int64(i))))
 	}
+	g.add(with(g.lead).Next(op.Merge{}, g.last()))
 	longest := g.add(g.lead.Next(op.Merge{}, g.add(g.lead.Next(op.Merge{}))))
 	r := g.replica(t)
 	must(r.Propose(signer("once"), 1, op.Merge{}))
@@ -93,8 +94,6 @@ func TestWriteCoversEveryHead(t *testing.T) {
 	if r.Log().Ancestor(r.Pos(v), longest.Op().Seq) != r.Pos(longest) {
 		t.Fatal("the write is not on the author's longest branch")
 	}
-	_, err := r.PlanRevocation(g.founder.Key(), g.lead.Key(), ledger.Keep{Through: positions(r, g.ops[4:]...)})
-	wantErr(t, err, op.ErrTooLarge)
 }
 
 func TestWriteChangesTheSchemaTwice(t *testing.T) {
@@ -175,15 +174,23 @@ func TestPlanRevocationRefusals(t *testing.T) {
 // A thief can give itself more grants than one revocation can name.
 func TestPlanRevocationEndsEveryGrant(t *testing.T) {
 	g := newGroup()
+	kept := g.ops[2]
 	for range limit.Parents {
-		g.add(g.coordinator.Next(grant("coordinator", "volunteer", "a")))
+		g.add(g.lead.Next(grant("lead", "volunteer", "a")))
 	}
-	g.add(g.coordinator.Next(slices.Repeat(grant("coordinator", "observer", "a"), limit.Grants)))
+	g.add(g.lead.Next(slices.Repeat(grant("lead", "observer", "a"), limit.Grants)))
 	r := g.replica(t)
-	if ops := revoke(t, r, g.lead.Signer, g.coordinator.Key(), ledger.Keep{}); len(ops) != 3 || r.Access(g.coordinator.Key()).Member {
-		t.Fatalf("%d revocations left %+v", len(ops), r.Access(g.coordinator.Key()))
+	if ops := revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{}); len(ops) != 3 || r.Access(g.lead.Key()).Member {
+		t.Fatalf("%d revocations left %+v", len(ops), r.Access(g.lead.Key()))
 	}
 	wantCancelled(t, r)
+
+	// A cut that comes before those grants cancels them, and need not name them.
+	r = g.replica(t)
+	ops := revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, kept)})
+	if named := ops[0].Op().Body.(op.Revocation).Grants; len(ops) != 1 || len(named) != 1 || r.Access(g.lead.Key()).Member {
+		t.Fatalf("%d revocations, of which the first names %d grants, left %+v", len(ops), len(named), r.Access(g.lead.Key()))
+	}
 }
 
 func TestPlanRevocationAcrossRanks(t *testing.T) {
@@ -221,9 +228,6 @@ func TestPreviewAndExplain(t *testing.T) {
 	}
 	if why.Live || why.By != deep.Op().ID || strings.Join(roles, ", ") != "volunteer cancelled, coordinator cancelled, lead revoked, founder live" {
 		t.Fatalf("%v: %+v", roles, why)
-	}
-	if chain := r.Chain(g.volunteer.Uses[0]); !slices.Equal(chain, slices.Concat(g.volunteer.Uses, g.coordinator.Uses, g.lead.Uses)) {
-		t.Fatalf("chain: %v", chain)
 	}
 	if a := r.Access(g.volunteer.Key()); a.Member || a.Until != r.Pos(deep) || a.Reason != why.Reason {
 		t.Fatalf("%+v", a)
@@ -273,17 +277,21 @@ func TestCredentials(t *testing.T) {
 // Under the race detector, this shows that views share nothing that the ledger writes.
 func TestViewsAreSafeOnOtherGoroutines(t *testing.T) {
 	h := newHistory(1, 150)
-	r := ledgertest.New(t, h.valid[0])
+	valid := slices.DeleteFunc(h.all, func(v op.Verified) bool { return h.refused[v.Op()] != nil })
+	r := ledgertest.New(t, valid[0])
 	var wg sync.WaitGroup
-	for i, v := range h.valid[1:] {
-		r.Stage(h.valid[i+1 : min(i+5, len(h.valid))]...)
+	for i, v := range valid[1:] {
+		r.Stage(valid[i+1 : min(i+5, len(valid))]...)
 		r.Abort()
 		before := r.View()
 		r.Add(v)
 		view, log, past := r.View(), r.Log().Snapshot(), must(r.PastView(positions(r, v), positions(r, v)))
 		wg.Go(func() {
-			view.Changes(before)
-			must(past.View(context.Background())).Changes(view)
+			for g := range view.ChangedGrants(before) {
+				view.Spent(g.Local)
+			}
+			for range must(past.View(context.Background())).ChangedRevocations(view) {
+			}
 			for p := range view.Len {
 				must(view.CatalogOf(log, p+1))
 			}
@@ -309,32 +317,37 @@ func TestRestoredDeviceKeepsToTheBranchThatItWroteOn(t *testing.T) {
 	if len(tips) != 2 {
 		t.Fatalf("one restore made %d branches", len(tips))
 	}
-	r.Add(g.founder.Next(op.Merge{}, r.Get(tips[0]), r.Get(tips[1])))
-	if merge := r.Do(g.lead.Signer, op.Merge{}); !slices.Contains(merge.Op().Parents, g.lead.Prev) {
-		t.Error("its merge does not name its other branch")
-	}
 }
 
-// A thief must not be able to put off its revocation by forking.
+// A thief must not be able to put off its revocation by forking, or to choose what is kept.
 func TestRevokingMoreBranchesThanACutHolds(t *testing.T) {
 	g := newGroup()
-	r := g.replica(t)
-	r.Add(g.volunteer.Next(report("a", "1", 1)))
+	first := g.volunteer.Next(report("a", "1", 1))
 	var forks []op.Verified
 	for i := range 1000 {
 		forks = append(forks, with(g.volunteer).Next(report("a", "2", int64(i%400))))
 		g.volunteer.Time++
 	}
-	owner := g.volunteer.Next(report("a", "1", 2))
-	r.Add(owner)
-	r.Add(forks...)
-	r.Add(g.volunteer.Next(report("a", "1", 3))) // a kept branch is kept to its end
-	for _, keep := range []ledger.Keep{{SinceMs: new(int64(1 << 60))}, {}} {
-		plan := must(r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), keep))
-		if len(plan.Revocations) != 1 || !strings.Contains(plan.Warning, "1001 branches") {
+	owner, later := g.volunteer.Next(report("a", "1", 2)), g.volunteer.Next(report("a", "1", 3))
+	all := slices.Concat([]op.Verified{first, owner}, forks, []op.Verified{later})
+	for _, c := range []struct {
+		keep      ledger.Keep
+		warning   string
+		cancelled []op.Verified
+	}{
+		{ledger.Keep{SinceMs: new(int64(1 << 60))}, "more branches than the 4", forks[3:]},
+		{ledger.Keep{}, "is suspended", all},
+	} {
+		r := g.replica(t)
+		r.Add(all...)
+		wantCancelled(t, r, all...)
+		plan := must(r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), c.keep))
+		if len(plan.Revocations) != 1 || !strings.Contains(plan.Warning, c.warning) {
 			t.Errorf("%d revocations, and the warning %q", len(plan.Revocations), plan.Warning)
 		}
+		_, err := r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), ledger.Keep{Through: positions(r, forks[:5]...)})
+		wantErr(t, err, op.ErrTooLarge)
+		revoke(t, r, g.lead.Signer, g.volunteer.Key(), c.keep)
+		wantCancelled(t, r, c.cancelled...)
 	}
-	revoke(t, r, g.lead.Signer, g.volunteer.Key(), ledger.Keep{})
-	wantCancelled(t, r, forks[893:]...)
 }

@@ -37,6 +37,15 @@ const (
 	KeyColumns  = 16        // columns in a primary key
 )
 
+// Costs, in bytes of an allowance. An operation also pays for its body, and 1 for each parent.
+const (
+	OpCost         = 200    // every operation
+	ChangeCost     = 32     // each row change
+	GrantCost      = 200    // each grant that is made or revoked
+	RevocationCost = 16_000 // a revocation or a withdrawal
+	HidingCost     = 2000   // an operation with changes that can hide other rows
+)
+
 // Schemas. Each is judged in the catalog of a schema change's own past, so
 // concurrent changes can add up to more: hence the room below Tables and Columns.
 const (

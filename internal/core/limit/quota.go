@@ -73,12 +73,22 @@ var (
 
 // The ledger's caches. A miss costs time, and changes no answer.
 const (
-	CachedCatalogs = 32  // merged from sets of schema changes other than the latest
-	CachedPasts    = 256 // sets of barriers that have gaps, at one bit a barrier
+	CachedCatalogs = 32 // merged from sets of schema changes other than the latest
+	CachedBranches = 64 // branches of forked keys whose spending is remembered
+	Searches       = 32 // searches of pasts for a forked key's branches, at up to 4 bytes an operation
 
-	// NotedBars is how many of the operations that a policy change cancels are
-	// listed with it in the log. If there are more, each start searches again.
-	NotedBars = 4 << 20
+	// SearchReads is how many records such a search reads before it lets other work go on.
+	SearchReads = 2048
+	// ReplayedFlips is how many verdicts may change before the log is asked for a checkpoint,
+	// so that no start has to change them again.
+	ReplayedFlips = 1 << 14
+	// GrantsConsidered is how many of a key's grants decide which groups it may read.
+	GrantsConsidered = 4096
+	// CancelledSearchBytes is how much of the cancelled operations is searched for the
+	// grants of a key that is being revoked.
+	CancelledSearchBytes = 64 << 20
+	// ReserveShare says that a writer keeps one part in so many of an allowance for revocations.
+	ReserveShare = 8
 )
 
 // Tables.

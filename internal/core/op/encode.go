@@ -65,6 +65,24 @@ func appendSeal(b []byte, sig Signature, cosigs []Cosignature) []byte {
 // and every operation that it mentions, in ascending order.
 func (d Draft) AllParents() []ID { return d.normalized().Parents }
 
+// Measure bounds the length of a body's encoding, and the number of operations that it mentions.
+func Measure(body Body) (bytes, mentions int) {
+	// Each mention is encoded here as place 0, which may be a byte too short.
+	switch body := body.(type) {
+	case Rows:
+		for i := range body {
+			if body[i].Cause != (ID{}) {
+				mentions++
+			}
+		}
+	case Revocation:
+		mentions = len(body.Grants) + len(body.Cut)
+	case Withdrawal:
+		mentions = 1
+	}
+	return len(body.appendTo(nil, nil)) + mentions, min(mentions, limit.Parents)
+}
+
 // normalized returns d with every mentioned operation among its parents, and
 // every set sorted. It shares no sorted slice with d.
 func (d Draft) normalized() Draft {

@@ -1,6 +1,7 @@
 package op
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -70,10 +71,10 @@ func (d *decoder) proofSeal(o *Op, body Proof) {
 		s.check(&d.Reader)
 		d.Fill(s.Content[:])
 		d.Fill(s.Sig[:])
-		if s.DB != o.DB || s.Partition != o.Partition || s.Author != o.Evidence[0].Author {
+		id := s.ID()
+		if cmp.Or(s.DB, id) != o.DB || s.Partition != o.Partition || s.Author != o.Evidence[0].Author {
 			d.Failf("a proof's signed headers must have one author, and its database and partition")
 		}
-		id := s.ID()
 		if i > 0 && last.Compare(id) >= 0 {
 			d.Failf("signed headers out of order")
 		}

@@ -9,6 +9,9 @@ import (
 // Unlimited is the allowance of a role that declares none.
 const Unlimited = math.MaxUint64
 
+// AnyGroup stands for a group in asking for an Allowance, which is the same in all of them.
+const AnyGroup = "any"
+
 // largestAllowance is a million GB. It keeps the sum of all the allowances that
 // one operation can hand on below 2^63.
 const largestAllowance = 1e15

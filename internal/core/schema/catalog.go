@@ -100,6 +100,7 @@ type Table struct {
 	options    tableOptions
 	keyOptions keyOptions
 
+	referenced     bool // a foreign key points at it
 	partitioned    bool // the table has PARTITION BY
 	partitionPlace int  // if so, that column's place in Key
 }

@@ -66,6 +66,7 @@ func merge(versions []*Version, keepsDropped bool) *Catalog {
 	for _, t := range c.Tables {
 		t.lay()
 	}
+	c.markReferenced()
 	return c
 }
 

@@ -154,7 +154,7 @@ func BenchmarkLog(b *testing.B) {
 				batch := t.batch(batchSize, width)
 				start := time.Now()
 				for _, s := range batch {
-					l.Append(s.v, s.parents, 2, nil)
+					l.Append(s.v, s.parents, Mark{Flags: 2}, nil)
 				}
 				appended := time.Now()
 				check(b, l.Sync(1.8e12))
@@ -180,7 +180,7 @@ func BenchmarkLog(b *testing.B) {
 	l.finalCheckpoint()
 	for range l.opts.CheckpointOps/100 - 1 {
 		for _, s := range t.batch(100, 100) {
-			l.Append(s.v, s.parents, 2, nil)
+			l.Append(s.v, s.parents, Mark{Flags: 2}, nil)
 		}
 		check(b, l.Sync(1.8e12))
 	}

@@ -1,6 +1,7 @@
 package oplog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -25,13 +26,13 @@ type checkpoint struct {
 	chains    []chain
 	heads     []Pos
 	specials  []Pos
-	marked    []Pos
+	attached  []byte
 	runEnds   []Pos
 }
 
 // checkpointMagic also versions the index file and the runs: after a change to
 // any of the three, a new one has them all rebuilt.
-const checkpointMagic = "tidewatch checkpoint 4\n"
+const checkpointMagic = "tidewatch checkpoint 5\n"
 
 // appendState encodes a checkpoint, up to its runs. Nothing may be staged.
 func (l *Log) appendState(b []byte, last *block) []byte {
@@ -53,8 +54,24 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 			b = anchor.appendTo(b)
 		}
 	}
-	return appendPositions(appendPositions(appendPositions(b, l.heads.all()), l.specials), l.marked)
+	b = codec.AppendBytes(b, l.Attached())
+	return appendPositions(appendPositions(b, l.heads.all()), l.specials)
 }
+
+// Attach has every later checkpoint carry what state returns. It is called while nothing is staged.
+func (l *Log) Attach(state func() []byte) { l.attach, l.attached = state, nil }
+
+// Attached is what the last checkpoint carried, if anything. That may describe a shorter
+// log, or another one: the caller must be able to tell.
+func (l *Log) Attached() []byte {
+	if l.attach != nil {
+		return l.attach()
+	}
+	return l.attached
+}
+
+// CheckpointSoon has the next Sync start a checkpoint, unless one is still running.
+func (l *Log) CheckpointSoon() { l.checkpointer.soon = true }
 
 func (a anchor) appendTo(b []byte) []byte { return codec.AppendInt(codec.AppendInt(b, a.seq), a.pos) }
 
@@ -106,7 +123,8 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 			c.chains[a].anchors = append(c.chains[a].anchors, readAnchor(&r))
 		}
 	}
-	for _, list := range []*[]Pos{&c.heads, &c.specials, &c.marked, &c.runEnds} {
+	c.attached = bytes.Clone(r.Bytes(math.MaxInt32, "the length of the owner's state"))
+	for _, list := range []*[]Pos{&c.heads, &c.specials, &c.runEnds} {
 		*list = readPositions(&r, c.len)
 	}
 	if n := len(c.runEnds); n == 0 || c.runEnds[n-1] != c.len {
@@ -123,6 +141,7 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 type checkpointer struct {
 	started  Pos           // the log's length at the last attempt
 	interval Pos           // the operations from then until the next attempt
+	soon     bool          // the owner has asked not to wait for that
 	running  chan struct{} // closed when that has ended; nil once this is noticed
 
 	// While an attempt runs, these are its own, as is the right to change the runs.
@@ -138,7 +157,7 @@ const overdue = 8
 // one before it has ended.
 func (c *checkpointer) due(length Pos) bool {
 	since := length - c.started
-	if since < c.interval {
+	if since < c.interval && !c.soon {
 		return false
 	}
 	if c.running == nil {
@@ -181,7 +200,8 @@ func (l *Log) forgetSealed() {
 
 func (l *Log) finalCheckpoint() {
 	l.awaitCheckpoint()
-	if l.checkpointer.done < l.saved && l.doubtful == 0 && l.Err() == nil {
+	stale := l.checkpointer.done < l.saved || l.checkpointer.soon
+	if stale && l.saved > 0 && l.doubtful == 0 && l.Err() == nil {
 		l.writeIndex(l.saved, 1)
 		l.startCheckpoint()
 		l.awaitCheckpoint()
@@ -191,7 +211,7 @@ func (l *Log) finalCheckpoint() {
 // startCheckpoint gives up unless all the index's full blocks are written.
 func (l *Log) startCheckpoint() {
 	c := &l.checkpointer
-	c.started = l.saved
+	c.started, c.soon = l.saved, false
 	l.drawInterval()
 	number, _ := locate(l.saved)
 	last, err := l.block(number)

@@ -180,7 +180,7 @@ func TestFramesOfAFailedSyncNeverReturn(t *testing.T) {
 	stageAlike := func() { // the same sizes each time, and a frame each
 		for range 4 {
 			it := h.add(signer(9+int(h.len())), 0, []Pos{h.len()}, row(1500))
-			l.Append(it.v, it.parents, 0, nil)
+			l.Append(it.v, it.parents, Mark{}, nil)
 			h.signers = append(h.signers, signer(8+int(h.len())))
 		}
 	}

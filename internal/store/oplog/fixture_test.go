@@ -40,7 +40,7 @@ type item struct {
 	parents  []Pos // ascending
 	prev     Pos
 	depth    uint32
-	mark     uint32
+	mark     Mark
 	note     []byte
 	received int64
 }
@@ -119,7 +119,9 @@ func (h *history) random() *item {
 	}
 	bodies := []op.Body{op.Merge{}, op.Schema{Text: "t"}, row(rng.IntN(60)), row(rng.IntN(60)), row(rng.IntN(1 + rng.IntN(1+rng.IntN(5000))))}
 	it := h.add(s, prev, parents, bodies[rng.IntN(len(bodies))])
-	if it.mark = rng.Uint32() >> rng.IntN(33); rng.IntN(10) == 0 {
+	flags := rng.Uint32() >> rng.IntN(33)
+	it.mark = Mark{flags, flags / 3, flags / 5}
+	if rng.IntN(10) == 0 {
 		it.note = fmt.Append(nil, "note ", h.clock)
 	}
 	return it
@@ -242,7 +244,7 @@ func (h *history) compare(t testing.TB, l *Log) {
 	equalLists(t, "IsHead", "", h.where(l.IsHead), l.Heads())
 	equal(t, "IsHead", h.len()+1, l.IsHead(h.len()+1), false)
 	equalLists(t, "Specials", "", l.Specials(), h.where(func(p Pos) bool { return h.op(p).Body.Kind() > op.KindRows }))
-	equalLists(t, "Marked", "", l.Marked(), h.where(func(p Pos) bool { return h.at(p).mark%2 == 1 }))
+
 	for _, s := range h.signers {
 		a, known := l.AuthorOf(s.Key())
 		names := earliest[s.Key()]

@@ -74,6 +74,9 @@ func (l *Log) Tips(a Author) []Pos {
 // Forked reports whether the author has more than one tip.
 func (l *Log) Forked(a Author) bool { return len(l.chain(a).tips) > 1 }
 
+// Branches is the number of the author's tips.
+func (l *Log) Branches(a Author) int { return len(l.chain(a).tips) }
+
 // Top is the author's greatest seq.
 func (l *Log) Top(a Author) uint32 { return l.chain(a).top.seq }
 
@@ -103,10 +106,6 @@ func (l *Log) IsHead(p Pos) bool { return l.heads.has(p) }
 // Specials are the operations that are neither rows nor merges, ascending. The
 // result is read-only.
 func (l *Log) Specials() []Pos { return slices.Clip(l.specials) }
-
-// Marked are the operations whose Mark is odd, ascending. They should be few.
-// The result is read-only.
-func (l *Log) Marked() []Pos { return slices.Clip(l.marked) }
 
 // A headSet is the set of heads, in which adding or covering one is O(1).
 type headSet struct {

@@ -21,10 +21,18 @@ type Entry struct {
 	Author Author
 	Seq    uint32
 	Depth  uint32 // 1 more than the greatest of its parents'; the genesis has 1
-	Mark   uint32
+	Mark   Mark
 	Kind   op.Kind
 
 	restBits uint8 // the base 2 logarithm of RestBound
+}
+
+// A Mark is what the log's owner needs to know of an operation without reading its
+// record. The log saves it, and gives it no meaning.
+type Mark struct {
+	Flags     uint32
+	Cost      uint32
+	RootDepth uint32
 }
 
 // RestBound is the length of the operation's rest, rounded up to a power of two.
@@ -49,13 +57,13 @@ type Digest = [16]byte
 //
 //	digest    16  of the log before the block
 //	base       8  the offset of the first entry's frame
-//	entries       id; author, seq, depth, mark and (frame-base)<<3|kind in 4 bytes each; prev and jump in 6;
-//	              restBits in 1
+//	entries       id; author, seq, depth, the mark's three fields and (frame-base)<<3|kind in 4 bytes each;
+//	              prev and jump in 6; restBits in 1
 //	checksum   4  seeded with the block's number
 const (
 	blockEntries = 16
 	blockHeader  = len(Digest{}) + 8
-	entryBytes   = idBytes + 5*4 + 2*posBytes + 1
+	entryBytes   = idBytes + 7*4 + 2*posBytes + 1
 	blockBytes   = blockHeader + blockEntries*entryBytes + 4
 	kindBits     = 3
 	posBytes     = 6
@@ -89,7 +97,7 @@ func (b *block) appendTo(buf []byte, number, n int) []byte {
 		e := &b.entries[i]
 		buf = append(buf, e.ID[:]...)
 		for _, field := range [...]uint32{
-			uint32(e.Author), e.Seq, e.Depth, e.Mark,
+			uint32(e.Author), e.Seq, e.Depth, e.Mark.Flags, e.Mark.Cost, e.Mark.RootDepth,
 			uint32(e.frame-base)<<kindBits | uint32(e.Kind),
 		} {
 			buf = le.AppendUint32(buf, field)
@@ -114,14 +122,14 @@ type rawBlock [blockBytes]byte
 func (raw *rawBlock) entry(place int) entry {
 	b := raw[blockHeader+place*entryBytes:][:entryBytes]
 	field := func(i int) uint32 { return le.Uint32(b[idBytes+4*i:]) }
-	positions := b[idBytes+5*4:]
+	positions := b[idBytes+7*4:]
 	return entry{
 		Entry: Entry{
 			ID: op.ID(b), Author: Author(field(0)), Seq: field(1), Depth: field(2), Prev: readPos(positions),
-			Mark: field(3), Kind: op.Kind(field(4) % (1 << kindBits)), restBits: b[entryBytes-1],
+			Mark: Mark{field(3), field(4), field(5)}, Kind: op.Kind(field(6) % (1 << kindBits)), restBits: b[entryBytes-1],
 		},
 		jump:  readPos(positions[posBytes:]),
-		frame: int64(le.Uint64(raw[len(Digest{}):])) + int64(field(4)>>kindBits),
+		frame: int64(le.Uint64(raw[len(Digest{}):])) + int64(field(6)>>kindBits),
 	}
 }
 

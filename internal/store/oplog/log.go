@@ -43,7 +43,6 @@ type Log struct {
 	chains           []chain // by Author
 	heads            headSet
 	specials         []Pos
-	marked           []Pos
 	ids              idIndex
 
 	undo      []chainUndo
@@ -55,6 +54,8 @@ type Log struct {
 
 	written      int // how many blocks the index file has
 	checkpointer checkpointer
+	attached     []byte // see Attach
+	attach       func() []byte
 
 	peeked frameReader // see Peek
 
@@ -91,7 +92,7 @@ func (l *Log) AuthorIn(k op.Key, partition string) (Author, bool) {
 //
 // If the operation does not fit the log, because those are not its parents or
 // it does not follow its prev, Append returns 0 and the next Sync fails.
-func (l *Log) Append(v op.Verified, parents []Pos, mark uint32, note []byte) Pos {
+func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 	o, p := v.Op(), l.len+1
 	l.parents = sortParents(l.parents[:0], parents, p)
 	e, err := l.link(o, l.parents, mark)
@@ -122,7 +123,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark uint32, note []byte) Pos
 }
 
 // link works out the entry of the next operation, but for its frame.
-func (l *Log) link(o *op.Op, parents []Pos, mark uint32) (entry, error) {
+func (l *Log) link(o *op.Op, parents []Pos, mark Mark) (entry, error) {
 	author, known := l.AuthorIn(o.Author, o.Partition)
 	if !known {
 		author = Author(len(l.keys))
@@ -213,9 +214,6 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
 	if isSpecial(e.Kind) {
 		l.specials = append(l.specials, p)
 	}
-	if e.Mark%2 == 1 {
-		l.marked = append(l.marked, p)
-	}
 	l.ids.add(&e.ID, p)
 }
 
@@ -240,7 +238,7 @@ func (l *Log) Rollback() {
 	}
 	l.undo, l.chains = nil, l.chains[:len(l.snapshot.keys)]
 	l.heads.rollback(l.saved)
-	l.specials, l.marked = through(l.specials, l.saved), through(l.marked, l.saved)
+	l.specials = through(l.specials, l.saved)
 	l.Reader = *l.snapshot
 	l.recent = slices.Clip(l.recent) // a caller may still hold a staged Record
 }

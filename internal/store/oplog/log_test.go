@@ -81,7 +81,7 @@ func TestWhatALookupReturnedNeverChanges(t *testing.T) {
 		record, err := l.Read(l.Len())
 		check(t, err)
 		rests, ops = append(rests, record.Rest), append(ops, h.op(h.len()))
-		for _, list := range [][]Pos{l.Tips(0), l.Heads(), l.Specials(), l.Marked()} {
+		for _, list := range [][]Pos{l.Tips(0), l.Heads(), l.Specials()} {
 			held, copies = append(held, list), append(copies, slices.Clone(list))
 		}
 		switch h.rng.IntN(6) {
@@ -109,11 +109,11 @@ func TestDigestsTellPrefixesApart(t *testing.T) {
 	}
 	a, b := mustOpen(t, disktest.New(), tiny), mustOpen(t, disktest.New(), Options{})
 	for _, it := range h.items {
-		a.Append(it.v, it.parents, 0, nil)
+		a.Append(it.v, it.parents, Mark{}, nil)
 	}
 	h.items[4], h.items[5] = h.items[5], h.items[4]
 	for _, it := range h.items {
-		b.Append(it.v, it.parents, 7, nil)
+		b.Append(it.v, it.parents, Mark{Flags: 7}, nil)
 	}
 	for p := Pos(1); p <= h.len(); p++ {
 		equal(t, "sameness", p, a.Digest(p) == b.Digest(p), p <= 4)
@@ -136,7 +136,7 @@ func TestAnOperationThatDoesNotFitIsNeverSaved(t *testing.T) {
 		h.prefix(h.len()).add(signer(0), othersPrev, nil, op.Merge{}),
 	} {
 		h.stage(t, l, 1)
-		if l.Append(it.v, it.parents, 0, nil) != 0 || h.sync(l) == nil {
+		if l.Append(it.v, it.parents, Mark{}, nil) != 0 || h.sync(l) == nil {
 			t.Fatalf("the log took %+v", it)
 		}
 	}
@@ -149,7 +149,7 @@ func TestFiftyThousandSiblings(t *testing.T) {
 	const siblings = 50_000
 	h, folder := newHistory(1, 1), disktest.New()
 	l := mustOpen(t, folder, Options{})
-	appendLast := func() { l.Append(h.at(h.len()).v, h.at(h.len()).parents, 0, nil) }
+	appendLast := func() { l.Append(h.at(h.len()).v, h.at(h.len()).parents, Mark{}, nil) }
 	h.add(signer(0), 0, nil, nil)
 	appendLast()
 	for i := range siblings + 1000 {
@@ -194,7 +194,7 @@ func TestTipsOutliveARollback(t *testing.T) {
 	h, l := newHistory(1, 1), mustOpen(t, disktest.New(), tiny)
 	stageRoot := func(author int) {
 		it := h.add(signer(author), 0, nil, op.Merge{})
-		l.Append(it.v, it.parents, 0, nil)
+		l.Append(it.v, it.parents, Mark{}, nil)
 	}
 	for range 5 {
 		stageRoot(0)

@@ -28,7 +28,7 @@ const partBytes = 1 << 30
 // The log's header is its magic and a checksum, which tells another version
 // from a damaged first one.
 const (
-	logMagic  = "tidewatch log 3\n"
+	logMagic  = "tidewatch log 4\n"
 	logHeader = int64(len(logMagic) + 4)
 )
 
@@ -104,6 +104,9 @@ func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, 
 	l, err := newLog(folder, o)
 	if err != nil {
 		return nil, err
+	}
+	if old != nil {
+		l.attached = old.attached
 	}
 	r := recovery{Log: l, old: old, resumed: resume}
 	if err := r.run(); err != nil {
@@ -223,7 +226,7 @@ func (r *recovery) resume(c *checkpoint) error {
 	if f.sum() != c.lastFrame.sum || c.lastFrame.offset+f.size() != c.end || f.first()+f.count()-1 != c.len {
 		return errors.New("the checkpoint is another log's")
 	}
-	r.len, r.keys, r.chains, r.specials, r.marked = c.len, c.keys, c.chains, c.specials, c.marked
+	r.len, r.keys, r.chains, r.specials = c.len, c.keys, c.chains, c.specials
 	r.tail, r.written = []*block{c.lastBlock}, int(c.len/blockEntries)
 	r.tailAt, _ = locate(c.len)
 	r.db = r.ID(1)

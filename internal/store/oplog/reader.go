@@ -111,22 +111,26 @@ func (r *Reader) AppendIDs(ids []op.ID, positions []Pos) []op.ID {
 	return ids
 }
 
-// Mark is Entry(p).Mark.
-func (r *Reader) Mark(p Pos) uint32 { return r.entry(p, new(entry)).Mark }
+// A Brief is the part of an Entry that validation needs of each of hundreds of parents.
+type Brief struct {
+	Author Author
+	Depth  uint32
+	Mark   Mark
+}
 
-// AppendMarks appends the mark of each position, faster than Mark would. It also
-// returns the greatest of their depths.
-func (r *Reader) AppendMarks(marks []uint32, positions []Pos) (_ []uint32, depth uint32) {
+// AppendBriefs appends the Brief of each position, faster than Entry would.
+func (r *Reader) AppendBriefs(briefs []Brief, positions []Pos) []Brief {
 	var spare entry
-	for _, p := range positions {
+	from := len(briefs)
+	briefs = slices.Grow(briefs, len(positions))[:from+len(positions)]
+	for i, p := range positions {
 		e := r.inTail(p)
 		if e == nil {
 			e = r.entry(p, &spare)
 		}
-		marks = append(marks, e.Mark)
-		depth = max(depth, e.Depth)
+		briefs[from+i] = Brief{e.Author, e.Depth, e.Mark}
 	}
-	return marks, depth
+	return briefs
 }
 
 // Entries yields the entries at from through to, both included, as far as the log

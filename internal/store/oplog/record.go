@@ -20,7 +20,7 @@ type Record struct {
 	Context  Context
 	Parents  []Pos  // ascending
 	Rest     []byte // see op.Op.Rest
-	Mark     uint32
+	Mark     Mark
 	Note     []byte
 	Received int64 // the time given to its Sync; zero while staged
 }
@@ -65,7 +65,8 @@ func appendRecord(b []byte, p Pos, r *Record, o *op.Op, flags uint64) []byte {
 	}
 	b = codec.AppendInt(b, uint64(r.Author)<<flagBits|flags)
 	b = codec.AppendInt(codec.AppendInt(b, r.Seq), r.Depth)
-	b = codec.AppendInt(codec.AppendInt(b, r.Context), r.Mark)
+	b = codec.AppendInt(codec.AppendInt(b, r.Context), r.Mark.Flags)
+	b = codec.AppendInt(codec.AppendInt(b, r.Mark.Cost), r.Mark.RootDepth)
 	if flags&hasContext != 0 {
 		c := contextOf(o)
 		b = c.appendTo(b)
@@ -99,7 +100,7 @@ func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error
 	s.Seq = readUint32(&r)
 	s.Depth = readUint32(&r)
 	s.Context = Context(readUint32(&r))
-	s.Mark = readUint32(&r)
+	s.Mark = Mark{readUint32(&r), readUint32(&r), readUint32(&r)}
 	if head&hasContext != 0 {
 		s.spelt = new(readContext(&r))
 	}

@@ -63,7 +63,7 @@ func TestAKeyHasAChainInEachPartition(t *testing.T) {
 			Uses: []op.GrantRef{{Op: genesis}}, Body: op.Merge{},
 		})
 		check(t, err)
-		l.Append(v, []Pos{1}, 0, nil)
+		l.Append(v, []Pos{1}, Mark{}, nil)
 	}
 	begin("west")
 	l.Rollback()

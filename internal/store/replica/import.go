@@ -146,7 +146,7 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 		im.wait(v, missing[0])
 		return nil, l.Log().Err()
 	}
-	valid, err := l.Check(v, parents)
+	valid, err := l.CheckFully(v, parents)
 	if errors.Is(err, ledger.ErrInvalid) {
 		im.refuse(o.ID, err.Error())
 		return nil, nil

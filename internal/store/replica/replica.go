@@ -179,7 +179,7 @@ func (r *Replica) saved(b ledger.Batch) Saved {
 		r.noteFounders()
 	}
 	if r.headsAt != r.Log.Len() {
-		r.heads, r.headsAt = r.Log.Heads(), r.Log.Len()
+		r.heads, r.headsAt = r.Ledger.Heads(), r.Log.Len()
 	}
 	return Saved{b, r.Ledger.View(), r.Log.Snapshot(), r.heads}
 }

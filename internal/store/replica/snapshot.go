@@ -37,7 +37,7 @@ func (s *Snapshot) View() *ledger.View { return &s.view }
 // Log is the operations themselves.
 func (s *Snapshot) Log() *oplog.Reader { return s.log }
 
-// Heads is the operations that have no child. A past view has none.
+// Heads is the heads of the history, which leaves out leftovers. A past view has none.
 func (s *Snapshot) Heads() []op.ID { return mapped(s.heads, s.log.ID) }
 
 // Hash is the state hash.

@@ -3,9 +3,11 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -35,6 +37,7 @@ type sqlDevice struct {
 	snapshot       *Snapshot
 	finder         *tables.WriteFinder // nil until it is needed
 	readMergeState bool
+	askedSpent     bool
 }
 
 func (d *sqlDevice) version() sandbox.Version {
@@ -42,6 +45,11 @@ func (d *sqlDevice) version() sandbox.Version {
 }
 
 func (d *sqlDevice) Key() op.Key { return d.snapshot.box.key }
+
+func (d *sqlDevice) Spent(grant int64) int64 {
+	d.askedSpent = true
+	return int64(min(d.snapshot.view.Spent(authority.GrantID(grant)), math.MaxInt64))
+}
 
 func (d *sqlDevice) MayDefine() error {
 	if !d.snapshot.box.soleFounder.Load() {
@@ -79,6 +87,9 @@ func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Res
 	}
 	if d.readMergeState {
 		reads = sandbox.Reads{} // its pages are not among them
+	}
+	if d.askedSpent {
+		reads = sandbox.Reads{} // Spending is in no page.
 	}
 	return result, reads, err
 }

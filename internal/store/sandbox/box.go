@@ -67,6 +67,8 @@ type Device interface {
 	Key() op.Key
 	// MayDefine fails unless the device is the sole founder, who may change the schema.
 	MayDefine() error
+	// Spent is what has been spent under a grant, which tidewatch_issued names by a local number.
+	Spent(grant int64) int64
 
 	// These are called only by a query for which NeedsMergeState holds.
 	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)

@@ -51,6 +51,7 @@ func (c *conn) defineFunctions() (err error) {
 	define("last_insert_rowid", 0, func(arguments) (op.Value, error) { return c.lastInsertID() })
 	define(requiredFunction, 1, required)
 	define("author", 0, func(arguments) (op.Value, error) { return op.Text(c.device.Key().String()), nil })
+	define("tidewatch_spent", 1, func(args arguments) (op.Value, error) { return op.Int(c.device.Spent(args[0].Int())), nil })
 	define("has_role", 1, c.hasRole)
 	define("has_role", 2, c.hasRole)
 	define("tidewatch_author", -1, func(args arguments) (op.Value, error) { return c.lastWrite(args, authorOf) })

@@ -12,36 +12,43 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// These tables hold nothing local, such as a position, so that replicas with the
-// same operations show the same. Times are Unix milliseconds by the author's
+// These tables show nothing local, such as a position, and nothing that is cancelled, so
+// that replicas with the same history show the same. Times are Unix milliseconds by the author's
 // clock. The founders' own grant is in the genesis, and is not listed. Apps read
-// tidewatch_grants, which joins each grant to its holder's name.
+// tidewatch_grants, which joins each grant to its holder's name and to its spending. That
+// changes with every write, so it is not stored: a function asks the ledger.
 const createAuthority = `
 	CREATE TABLE tidewatch_issued (
 		id TEXT PRIMARY KEY, op TEXT, key TEXT, role TEXT, scope TEXT, granted_by TEXT, time INTEGER, status TEXT,
-		role_id BLOB
+		role_id BLOB, partition TEXT, allowance INTEGER, local INTEGER
 	) WITHOUT ROWID;
 	CREATE INDEX _tw_issued_by_key ON tidewatch_issued (key);
 	CREATE VIEW tidewatch_grants AS SELECT id, op, key, role, scope, granted_by, time, status,
-		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name
+		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY n.partition) AS name,
+		allowance, tidewatch_spent(local) AS spent
 		FROM tidewatch_issued g;
 	CREATE TABLE tidewatch_revocations (
 		op TEXT, grant_id TEXT, key TEXT, role TEXT, scope TEXT, revoked_by TEXT, time INTEGER, keep_through TEXT, status TEXT,
 		PRIMARY KEY (op, grant_id)
 	) WITHOUT ROWID;
-	CREATE TABLE tidewatch_forks (key TEXT PRIMARY KEY, branches INTEGER) WITHOUT ROWID;`
+	CREATE TABLE tidewatch_forks (
+		key TEXT, branches INTEGER, suspended INTEGER, partition TEXT, PRIMARY KEY (key, partition)
+	) WITHOUT ROWID;`
 
 // A row that is already right is left alone, so that a restart dirties no pages.
 const (
 	ifChanged = ` ON CONFLICT DO UPDATE SET role = excluded.role, status = excluded.status
 		WHERE (role, status) <> (excluded.role, excluded.status)`
+	ifGrantChanged = ` ON CONFLICT DO UPDATE
+		SET role = excluded.role, status = excluded.status, allowance = excluded.allowance, local = excluded.local
+		WHERE (role, status, allowance, local) IS NOT (excluded.role, excluded.status, excluded.allowance, excluded.local)`
 
-	putGrant         literal = `INSERT INTO tidewatch_issued VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifChanged
+	putGrant         literal = `INSERT INTO tidewatch_issued VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifGrantChanged
 	putRevocation    literal = `INSERT INTO tidewatch_revocations VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifChanged
-	putFork          literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?)`
+	putFork          literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?, ?, ?)`
 	deleteGrant      literal = `DELETE FROM tidewatch_issued WHERE id = ?`
 	deleteRevocation literal = `DELETE FROM tidewatch_revocations WHERE op = ?`
-	deleteFork       literal = `DELETE FROM tidewatch_forks WHERE key = ?`
+	deleteFork       literal = `DELETE FROM tidewatch_forks WHERE key = ? AND partition = ?`
 	countAuthority   literal = `SELECT (SELECT count(*) FROM tidewatch_issued) + (SELECT count(*) FROM tidewatch_revocations)`
 )
 
@@ -52,12 +59,11 @@ func showAuthority(d *db, since, v ledger.View) {
 		d.script(`DELETE FROM tidewatch_forks`)
 	}
 	showForks(d, since.Forks(), v.Forks())
-	if since.Catalog != nil && v.Catalog != nil && sameRoleNames(since.Catalog, v.Catalog) {
-		grants, revocations := v.Changes(since)
-		for _, g := range grants {
+	if since.Catalog != nil && v.Catalog != nil && sameRoles(since.Catalog, v.Catalog) {
+		for g := range v.ChangedGrants(since) {
 			showGrant(d, v.Catalog, g)
 		}
-		for _, r := range revocations {
+		for r := range v.ChangedRevocations(since) {
 			showRevocation(d, r)
 		}
 		return
@@ -70,10 +76,12 @@ func showAuthority(d *db, since, v ledger.View) {
 	}
 }
 
-// sameRoleNames reports whether after calls each of before's roles what before does. A
-// concurrent schema change may take a role's name.
-func sameRoleNames(before, after *schema.Catalog) bool {
-	return before == after || !slices.ContainsFunc(before.Roles, func(r *schema.Role) bool { return after.RoleName(r.ID) != r.Name })
+// sameRoles reports whether each of before's roles has the same name and allowance in after.
+// A concurrent schema change may take a role's name.
+func sameRoles(before, after *schema.Catalog) bool {
+	return before == after || !slices.ContainsFunc(before.Roles, func(r *schema.Role) bool {
+		return after.RoleName(r.ID) != r.Name || after.Allowance(r.ID, schema.AnyGroup) != before.Allowance(r.ID, schema.AnyGroup)
+	})
 }
 
 func showEveryGrant(d *db, v ledger.View) (rows int) {
@@ -89,13 +97,18 @@ func showEveryGrant(d *db, v ledger.View) (rows int) {
 func hexOf[T op.ID | op.Key](x T) op.Value { return op.Text(op.ID(x).String()) }
 
 func showGrant(d *db, c *schema.Catalog, g ledger.Grant) (rows int) {
-	if g.Number == 0 || g.Status == authority.Absent {
+	if g.Local == authority.Founders || !g.Status.IsListed() {
 		d.exec(deleteGrant, hexOf(g.Ref.ID()))
 		return 0
 	}
 	role, _ := c.Role(g.Role)
+	var allowance op.Value
+	if g.Allowance != schema.Unlimited {
+		allowance = op.Int(int64(g.Allowance))
+	}
 	d.exec(putGrant, hexOf(g.Ref.ID()), hexOf(g.Ref.Op), hexOf(g.Key), op.Text(g.Role), op.Text(g.Scope),
-		hexOf(g.Granter), op.Int(g.Time), op.Text(string(g.Status)), op.Blob(role[:]))
+		hexOf(g.Granter), op.Int(g.Time), op.Text(string(g.Status)), op.Blob(role[:]),
+		op.Text(g.Partition), allowance, op.Int(int64(g.Local)))
 	return 1
 }
 
@@ -104,7 +117,7 @@ func showGrant(d *db, c *schema.Catalog, g ledger.Grant) (rows int) {
 const repeatedCut = 4
 
 func showRevocation(d *db, r ledger.Revocation) (rows int) {
-	if r.Status == authority.Absent {
+	if !r.Status.IsListed() {
 		d.exec(deleteRevocation, hexOf(r.Op))
 		return 0
 	}
@@ -125,19 +138,27 @@ func showForks(d *db, before, after []ledger.Fork) {
 	if slices.Equal(before, after) {
 		return
 	}
-	was := make(map[op.Key]int, len(before))
+	stale := make(map[ledger.Fork]bool, len(before))
 	for _, f := range before {
-		was[f.Key] = f.Branches
+		stale[f] = true
 	}
+	var fresh []ledger.Fork
 	for _, f := range after {
-		if was[f.Key] != f.Branches {
-			d.exec(putFork, hexOf(f.Key), op.Int(int64(f.Branches)))
+		if !stale[f] {
+			fresh = append(fresh, f)
 		}
-		delete(was, f.Key)
+		delete(stale, f)
 	}
 	for _, f := range before {
-		if _, gone := was[f.Key]; gone {
-			d.exec(deleteFork, hexOf(f.Key))
+		if stale[f] {
+			d.exec(deleteFork, hexOf(f.Key), op.Text(f.Partition))
 		}
+	}
+	for _, f := range fresh {
+		var suspended int64
+		if f.Suspended {
+			suspended = 1
+		}
+		d.exec(putFork, hexOf(f.Key), op.Int(int64(f.Branches)), op.Int(suspended), op.Text(f.Partition))
 	}
 }

@@ -66,7 +66,7 @@ func TestTheftAndItsUndoing(t *testing.T) {
 
 	revocation := r.revokeAll(grant)
 	r.expect(`SELECT * FROM stock`, `"rice" 37 "dry"`)
-	r.expect(`SELECT g.role, g.status, r.status, r.keep_through FROM tidewatch_grants g JOIN tidewatch_revocations r ON grant_id = id`,
+	r.expect(`SELECT g.role, g.status, r.status, r.keep_through FROM tidewatch_issued g JOIN tidewatch_revocations r ON grant_id = id`,
 		`"clerk" "revoked" "live" "[]"`)
 	if !slices.Equal(r.state.Cancelled, []Pos{gold - 1, gold}) || r.state.Hash() == before {
 		t.Errorf("cancelled %v, hash %x", r.state.Cancelled, r.state.Hash())
@@ -74,12 +74,12 @@ func TestTheftAndItsUndoing(t *testing.T) {
 
 	believed := r.pastOf([]Pos{gold}, []Pos{gold})
 	expect(t, believed, `SELECT * FROM stock`, `"gold" 1 ""`, `"rice" 5040 "gone"`)
-	expect(t, believed, `SELECT status FROM tidewatch_grants UNION ALL SELECT op FROM tidewatch_revocations`, `"live"`)
+	expect(t, believed, `SELECT status FROM tidewatch_issued UNION ALL SELECT op FROM tidewatch_revocations`, `"live"`)
 	if believed.Hash() != then {
 		t.Error("the past view's hash is not the one of that time")
 	}
 	expect(t, r.pastOf([]Pos{gold}, nil), `SELECT * FROM stock`, `"rice" 40 "dry"`)
-	expect(t, r.pastOf([]Pos{1}, nil), `SELECT * FROM tidewatch_grants`)
+	expect(t, r.pastOf([]Pos{1}, nil), `SELECT * FROM tidewatch_issued`)
 
 	h := must(History(context.Background(), r.flushed(), r.log(), r.state.Catalog.Tables[0].ID, []op.Value{op.Text("rice")}, 10))
 	var lines []string
@@ -109,17 +109,18 @@ func TestForksAreListed(t *testing.T) {
 		r.admit(must(ledgertest.Sign(founder, op.Draft{DB: db, Seq: 2, Prev: db, Time: time, Uses: []op.GrantRef{{Op: db}}})))
 		r.commit()
 	}
-	r.expect(`SELECT * FROM tidewatch_forks`, fmt.Sprintf(`"%v" 3`, founder.Key()))
+	r.expect(`SELECT key, branches FROM tidewatch_forks`, fmt.Sprintf(`"%v" 3`, founder.Key()))
 }
 
 func TestALongCutIsStoredOnce(t *testing.T) {
 	r := founded(t, stockSchema)
 	grant := op.Grant{Key: thief.Key(), Role: "clerk", Scope: "*"}
-	at := r.write(founder, 1, op.Grants{grant, grant, grant})
+	other := ledgertest.Signer("other")
+	at := r.write(founder, 1, op.Grants{grant, grant, {Key: other.Key(), Role: "clerk", Scope: "*"}})
 	made := r.log().ID(at)
 	revocation := op.Revocation{Grants: []op.GrantRef{{Op: made}, {Op: made, Index: 1}, {Op: made, Index: 2}}}
-	for range repeatedCut + 1 {
-		p := r.write(thief, 1, op.Merge{})
+	for i := range repeatedCut + 1 {
+		p := r.write([]*op.Signer{thief, other}[i%2], 1, op.Merge{})
 		revocation.Cut = append(revocation.Cut, r.log().ID(p))
 	}
 	r.write(founder, 1, revocation)
@@ -181,7 +182,7 @@ func TestASchemaChangeRevisitsGrantsOnlyIfItRenamesARole(t *testing.T) {
 	db := r.ledger.DB()
 	r.admit(must(ledgertest.Sign(founder, op.Draft{DB: db, Seq: 1, Uses: []op.GrantRef{{Op: db}}, Body: op.Schema{Text: "CREATE ROLE helper GRANTED BY founder"}})))
 	r.commit()
-	r.expect(`SELECT count(*) FROM tidewatch_grants WHERE role GLOB 'helper_*'`, fmt.Sprint(grants))
+	r.expect(`SELECT count(*) FROM tidewatch_issued WHERE role GLOB 'helper_*'`, fmt.Sprint(grants))
 }
 
 func TestRealDefaultsAreExact(t *testing.T) {

@@ -53,11 +53,12 @@ func IDs(ops ...op.Verified) []op.ID {
 // An Author extends one branch of a key's chain. Copy it to fork.
 type Author struct {
 	*op.Signer
-	DB   op.ID
-	Uses []op.GrantRef
-	Seq  uint32 // of Prev
-	Prev op.ID
-	Time int64
+	DB        op.ID
+	Partition string
+	Uses      []op.GrantRef
+	Seq       uint32 // of Prev
+	Prev      op.ID
+	Time      int64
 }
 
 // Founder continues the chain of the genesis's author, with the founders' grant.
@@ -74,7 +75,7 @@ func (a *Author) Next(body op.Body, parents ...op.Verified) op.Verified {
 	for _, parent := range parents {
 		Know(parent.Op())
 	}
-	v := must(Sign(a.Signer, op.Draft{DB: a.DB, Seq: a.Seq + 1, Prev: a.Prev, Parents: IDs(parents...), Time: a.Time, Uses: a.Uses, Body: body}))
+	v := must(Sign(a.Signer, op.Draft{DB: a.DB, Partition: a.Partition, Seq: a.Seq + 1, Prev: a.Prev, Parents: IDs(parents...), Time: a.Time, Uses: a.Uses, Body: body}))
 	a.Seq, a.Prev = v.Op().Seq, v.Op().ID
 	return v
 }
@@ -144,6 +145,13 @@ func (r *Replica) Crash() {
 	log := r.Log()
 	r.FS = r.FS.Crash(nil)
 	log.Close()
+	r.open()
+}
+
+// Restart stops the replica cleanly, which leaves a checkpoint, and starts it again.
+func (r *Replica) Restart() {
+	r.t.Helper()
+	r.check(r.Log().Close())
 	r.open()
 }
 

@@ -4,18 +4,21 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A judge gives the verdicts under one set of barriers.
 type judge struct {
 	h        *History
 	barriers []*node
+	seen     map[op.ID]bool // the operations that can make a mark come
 	verdicts map[*node]bool
 	standing map[*node]bool
+	kept     map[*node]map[op.ID]bool // by revocation
 }
 
-func (h *History) judge(b *barrierSet) *judge {
-	j := &judge{h: h, verdicts: map[*node]bool{}, standing: map[*node]bool{}}
+func (h *History) judge(b *barrierSet, seen map[op.ID]bool) *judge {
+	j := &judge{h: h, seen: seen, kept: map[*node]map[op.ID]bool{}, verdicts: map[*node]bool{}, standing: map[*node]bool{}}
 	for _, n := range h.barriers {
 		if b.has(n) {
 			j.barriers = append(j.barriers, n)
@@ -24,21 +27,75 @@ func (h *History) judge(b *barrierSet) *judge {
 	return j
 }
 
-// live holds if each grant that n uses was made by a live operation and each
-// standing revocation of it keeps n, and no schema change bars n.
+// live is the definition of that name in "Liveness".
 func (j *judge) live(n *node) bool {
 	return remember(j.verdicts, n, func() bool {
+		if n.Body.Kind() == op.KindProof {
+			return j.live(n.parents[0])
+		}
 		for _, g := range n.Uses {
 			if !j.live(j.h.byID[g.Op]) {
 				return false
 			}
-			for _, r := range j.barriers {
-				if revokes(r, g) && j.stands(r) && !r.keeps[n.ID] {
+			kept := false
+			for _, r := range j.standingRevocations(g) {
+				if !j.keeps(r, n) && !j.waitsFor(r, n) {
 					return false
 				}
+				kept = kept || j.keeps(r, n)
+			}
+			if !kept && j.suspended(g, n.Partition) {
+				return false
 			}
 		}
 		return !j.barred(n)
+	})
+}
+
+func (j *judge) standingRevocations(g op.GrantRef) (standing []*node) {
+	for _, r := range j.barriers {
+		if revokes(r, g) && j.stands(r) {
+			standing = append(standing, r)
+		}
+	}
+	return standing
+}
+
+func (j *judge) suspended(g op.GrantRef, partition string) bool {
+	return slices.ContainsFunc(j.barriers, func(p *node) bool {
+		proof, ok := p.Body.(op.Proof)
+		return ok && proof.Grant == g && p.Partition == partition
+	})
+}
+
+// fitting is the operation that fits a mark, or nil if the mark has not come.
+func (j *judge) fitting(m op.Mark) *node {
+	if n := j.h.byID[m.ID]; n != nil && j.seen[n.ID] && n.Mark() == m {
+		return n
+	}
+	return nil
+}
+
+func (j *judge) keeps(r, n *node) bool {
+	if j.kept[r] == nil {
+		j.kept[r] = map[op.ID]bool{}
+		body := r.Body.(op.Revocation)
+		tips := j.h.lookup(body.Cut)
+		for _, m := range body.Marks {
+			tips = append(tips, j.fitting(m))
+		}
+		for _, kept := range tips {
+			for ; kept != nil; kept = j.h.byID[kept.Prev] {
+				j.kept[r][kept.ID] = true
+			}
+		}
+	}
+	return j.kept[r][n.ID]
+}
+
+func (j *judge) waitsFor(r, n *node) bool {
+	return slices.ContainsFunc(op.MarksOf(r.Body), func(m op.Mark) bool {
+		return j.fitting(m) == nil && m.Partition == n.Partition && m.Author == n.Author && m.Seq >= n.Seq
 	})
 }
 
@@ -52,12 +109,40 @@ func (j *judge) stands(r *node) bool {
 	})
 }
 
-// inForce holds if n is live and, if it is a revocation, it is among the barriers and stands.
+// inForce holds if n is live. A revocation must also be among the barriers and stand. A proof
+// must be among them, and no revocation of its grant may stand.
 func (j *judge) inForce(n *node) bool {
-	if n.Body.Kind() == op.KindRevocation {
+	switch body := n.Body.(type) {
+	case op.Revocation:
 		return slices.Contains(j.barriers, n) && j.stands(n)
+	case op.Proof:
+		return slices.Contains(j.barriers, n) && j.usable(body.Grant)
 	}
 	return j.live(n)
+}
+
+// concurrent holds if the policy barrier v is concurrent with n.
+func (j *judge) concurrent(v, n *node) bool {
+	if n.past.has(v) {
+		return false
+	}
+	if n.Partition == schema.Root {
+		return !v.ancestors[n.ID]
+	}
+	var marked []*node
+	for _, m := range op.MarksOf(v.Body) {
+		if m.Partition == n.Partition {
+			marked = append(marked, j.fitting(m))
+		}
+	}
+	return !slices.Contains(marked, nil) && !closure(marked)[n.ID]
+}
+
+// wanted holds if n is live, or fits a mark of a standing revocation or of a schema change.
+func (j *judge) wanted(n *node) bool {
+	return j.live(n) || slices.ContainsFunc(j.barriers, func(b *node) bool {
+		return slices.Contains(op.MarksOf(b.Body), n.Mark()) && j.inForce(b)
+	})
 }
 
 // barred holds if the policy barriers that are concurrent with n, any one of them
@@ -70,7 +155,7 @@ func (j *judge) barred(n *node) bool {
 	}
 	var concurrent []*node
 	for _, v := range j.barriers {
-		if v.version != nil && v.version.IsBarrier() && !n.past.has(v) && !v.ancestors[n.ID] {
+		if v.version != nil && v.version.IsBarrier() && len(rows) > 0 && j.concurrent(v, n) {
 			if concurrent = append(concurrent, v); forbid(v) {
 				return true
 			}
@@ -79,11 +164,9 @@ func (j *judge) barred(n *node) bool {
 	return len(concurrent) > 1 && forbid(concurrent...)
 }
 
-// usable holds if a new operation could use the grant.
+// usable holds if the grant is live.
 func (j *judge) usable(g op.GrantRef) bool {
-	return j.live(j.h.byID[g.Op]) && !slices.ContainsFunc(j.barriers, func(r *node) bool {
-		return revokes(r, g) && j.stands(r)
-	})
+	return j.live(j.h.byID[g.Op]) && len(j.standingRevocations(g)) == 0
 }
 
 func revokes(r *node, g op.GrantRef) bool {

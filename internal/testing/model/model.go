@@ -27,11 +27,22 @@ var (
 // A History is a set of valid operations that is closed under ancestry. The
 // zero History is empty, and adopts the first genesis that it is given.
 type History struct {
-	nodes    []*node // as added, so parents come first
-	byID     map[op.ID]*node
-	barriers []*node // revocations, withdrawals and schema versions; a barrierSet counts in this
-	catalogs map[string]*schema.Catalog
+	nodes     []*node // as added, so parents come first
+	byID      map[op.ID]*node
+	barriers  []*node // revocations, withdrawals, proofs and schema versions; a barrierSet counts in this
+	catalogs  map[string]*schema.Catalog
+	chains    map[chain][]*node
+	forks     map[chain]int  // 1 less than each chain's branches
+	continued map[op.ID]bool // the operations that are another's prev
 }
+
+// A chain is one key's operations in one partition.
+type chain struct {
+	key       op.Key
+	partition string
+}
+
+func chainOf(n *node) chain { return chain{n.Author, n.Partition} }
 
 // A node is an operation, and facts about its past that can never change.
 type node struct {
@@ -41,8 +52,9 @@ type node struct {
 	past    barrierSet      // the barriers among its ancestors
 	catalog *schema.Catalog // of its past
 
+	spent map[op.GrantRef]uint64 // its spending under each grant that it uses
+
 	barrier   int             // its place in History.barriers, or -1
-	keeps     map[op.ID]bool  // of a revocation
 	version   *schema.Version // of a genesis or a schema change
 	ancestors map[op.ID]bool  // of a schema change
 }
@@ -105,26 +117,25 @@ func (h *History) Add(o *op.Op) error {
 }
 
 func (h *History) insert(n *node) {
-	switch body := n.Body.(type) {
-	case op.Revocation:
-		n.keeps = map[op.ID]bool{}
-		for _, id := range body.Cut {
-			for kept := h.byID[id]; kept != nil; kept = h.byID[kept.Prev] {
-				n.keeps[kept.ID] = true
-			}
-		}
+	switch n.Body.(type) {
 	case op.Schema:
 		n.ancestors = closure(n.parents)
 	case op.Genesis:
-		h.byID = map[op.ID]*node{}
+		h.byID, h.chains = map[op.ID]*node{}, map[chain][]*node{}
+		h.forks, h.continued = map[chain]int{}, map[op.ID]bool{}
 	}
 	switch n.Body.(type) {
-	case op.Revocation, op.Withdrawal, op.Schema, op.Genesis:
+	case op.Revocation, op.Withdrawal, op.Proof, op.Schema, op.Genesis:
 		n.barrier = len(h.barriers)
 		h.barriers = append(h.barriers, n)
 	}
 	h.nodes = append(h.nodes, n)
 	h.byID[n.ID] = n
+	if n.Seq == 1 && h.chains[chainOf(n)] != nil || n.Seq > 1 && h.continued[n.Prev] {
+		h.forks[chainOf(n)]++
+	}
+	h.continued[n.Prev] = true
+	h.chains[chainOf(n)] = append(h.chains[chainOf(n)], n)
 }
 
 // Len counts the operations.

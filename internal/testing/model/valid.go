@@ -23,21 +23,33 @@ func (h *History) validate(n *node) error {
 	if n.Depth != n.depth || n.Catalog != n.catalog.Hash() {
 		return errors.New("its header has the wrong depth or catalog")
 	}
-	if n.Partition != schema.Root {
+	if n.Partition != schema.Root && !n.catalog.Partitioned() {
 		return errors.New("the database has no groups")
 	}
-	if prev := h.byID[n.Prev]; n.Seq > 1 && (prev.Author != n.Author || prev.Seq != n.Seq-1) {
+	if slices.ContainsFunc(n.parents, func(p *node) bool { return p.Partition != schema.Root && p.Partition != n.Partition }) {
+		return errors.New("a parent is in another group")
+	}
+	if prev := h.byID[n.Prev]; n.Seq > 1 && (chainOf(prev) != chainOf(n) || prev.Seq != n.Seq-1) {
 		return errors.New("its prev is not its author's operation before it")
 	}
 	for _, ref := range n.Uses {
 		if g, ok := h.grant(ref); !ok || (ref != h.foundersGrant() && g.key != n.Author) {
 			return errors.New("it uses a grant that is not its author's")
 		}
+		if !h.works(ref, n.Partition) {
+			return errors.New("it uses a grant that does not work in its partition")
+		}
 	}
 	if err := h.validSigners(n); err != nil {
 		return err
 	}
-	return h.validBody(n)
+	if err := h.validBody(n); err != nil {
+		return err
+	}
+	if err := h.validSpending(n); err != nil {
+		return err
+	}
+	return h.validParents(n)
 }
 
 func (h *History) validGenesis(n *node, g op.Genesis) (err error) {
@@ -86,17 +98,20 @@ func (h *History) validBody(n *node) (err error) {
 		return h.validRevocation(n, body)
 	case op.Withdrawal:
 		revocation, ok := h.byID[body.Revocation].Body.(op.Revocation)
-		if !ok {
-			return errors.New("what it withdraws is no revocation")
+		if !ok || h.byID[body.Revocation].Partition != n.Partition {
+			return errors.New("what it withdraws is no revocation in its partition")
 		}
 		return h.mayRevoke(n, revocation.Grants)
 	case op.Proof:
-		if g, ok := h.grant(body.Grant); !ok || body.Grant == h.foundersGrant() || g.key != n.Evidence[0].Author {
+		if g, ok := h.grant(body.Grant); !ok || body.Grant == h.foundersGrant() || g.key != n.Evidence[0].Author || !h.works(body.Grant, n.Partition) {
 			return errors.New("its evidence is not by the key of a grant that can be suspended")
 		}
 	case op.Schema:
 		if !slices.Equal(n.Uses, []op.GrantRef{h.foundersGrant()}) {
 			return errors.New("a schema change uses the founders' grant and no other")
+		}
+		if n.Partition != schema.Root {
+			return errors.New("a schema change is in a group")
 		}
 		n.version, err = schema.Compile(n.catalog, n.ID, n.depth, body.Text)
 	}
@@ -112,6 +127,16 @@ func (h *History) validRows(n *node, rows op.Rows) error {
 		if err := n.catalog.Validate(&rows[i]); err != nil {
 			return err
 		}
+		table := n.catalog.TableByNumber(rows[i].Table)
+		if partition, ok := table.PartitionOf(rows[i].Key); !ok || partition != n.Partition {
+			return errors.New("a row is of another partition")
+		}
+		for number, fk := range table.ForeignKeys {
+			pointsAtRoot := n.Partition != schema.Root && n.catalog.TableByID(fk.Parent).PartitionColumn() < 0
+			if pointsAtRoot && rows[i].Named(number) > h.rootDepth(n) {
+				return errors.New("a generation is above the root's depth")
+			}
+		}
 		if err := n.catalog.Allows(&rows[i], n.Author, h.held(n)); err != nil {
 			return err
 		}
@@ -119,11 +144,24 @@ func (h *History) validRows(n *node, rows op.Rows) error {
 	return nil
 }
 
+// rootDepth is the greatest depth of a root operation in n's past.
+func (h *History) rootDepth(n *node) (depth uint32) {
+	for id := range closure(n.parents) {
+		if ancestor := h.byID[id]; ancestor.Partition == schema.Root {
+			depth = max(depth, ancestor.depth)
+		}
+	}
+	return depth
+}
+
 func (h *History) validGrants(n *node, grants op.Grants) error {
 	for _, g := range grants {
 		role, known := n.catalog.Role(g.Role)
 		if !known || !g.Key.Usable() {
 			return errors.New("it grants an unknown role, or to an unusable key")
+		}
+		if n.Partition != schema.Root && g.Scope != n.Partition {
+			return errors.New("it grants another scope than its group")
 		}
 		if !h.mayManage(n, schema.Held{Role: role, Scope: g.Scope}) {
 			return fmt.Errorf("it may not grant %s in %s", g.Role, g.Scope)
@@ -136,17 +174,26 @@ func (h *History) validRevocation(n *node, r op.Revocation) error {
 	if err := h.mayRevoke(n, r.Grants); err != nil {
 		return err
 	}
-	var authors []op.Key
+	if slices.ContainsFunc(r.Grants, func(g op.GrantRef) bool { return h.byID[g.Op].Partition != n.Partition }) {
+		return errors.New("it revokes a grant of another partition")
+	}
+	kept := map[chain]int{}
 	for _, id := range r.Cut {
-		authors = append(authors, h.byID[id].Author)
+		kept[chainOf(h.byID[id])]++
+		if h.byID[id].Partition != n.Partition {
+			return errors.New("its cut is in another partition")
+		}
 	}
 	for _, m := range r.Marks {
-		authors = append(authors, m.Author)
+		kept[chain{m.Author, m.Partition}]++
 	}
-	for _, author := range authors {
+	for c, count := range kept {
+		if count > 4 {
+			return errors.New("it keeps more than four branches")
+		}
 		byGrantee := func(ref op.GrantRef) bool {
 			g, _ := h.grant(ref)
-			return g.key == author
+			return g.key == c.key
 		}
 		if !slices.ContainsFunc(r.Grants, byGrantee) {
 			return errors.New("its cut has an operation of a key that it does not revoke")
@@ -198,6 +245,13 @@ func (h *History) grant(ref op.GrantRef) (grant, bool) {
 	return grant{g.Key, schema.Held{Role: role, Scope: g.Scope}}, true
 }
 
+// works holds if an operation in that partition may use a grant that exists.
+func (h *History) works(ref op.GrantRef, partition string) bool {
+	g, _ := h.grant(ref)
+	madeIn := h.byID[ref.Op].Partition
+	return madeIn == partition || madeIn == schema.Root && (g.Scope == "*" || g.Scope == partition)
+}
+
 // held is the roles and scopes of the grants that n uses.
 func (h *History) held(n *node) []schema.Held {
 	held := make([]schema.Held, len(n.Uses))
@@ -206,4 +260,97 @@ func (h *History) held(n *node) []schema.Held {
 		held[i] = g.Held
 	}
 	return held
+}
+
+// cost follows the table in "Costs and allowances".
+func cost(n *node) uint64 {
+	total := uint64(200 + n.BodySize() + len(n.parents))
+	switch body := n.Body.(type) {
+	case op.Rows:
+		total += 32 * uint64(len(body))
+		if slices.ContainsFunc(body, func(ch op.Change) bool { return n.catalog.CanHideRows(&ch) }) {
+			total += 2000
+		}
+	case op.Grants:
+		for _, g := range body {
+			role, _ := n.catalog.Role(g.Role)
+			total += 200
+			if each := n.catalog.Allowance(role, schema.AnyGroup); each != schema.Unlimited {
+				total += each
+				if n.catalog.Partitioned() && n.Partition == schema.Root {
+					total += n.catalog.Allowance(role, schema.Root)
+				}
+			}
+		}
+	case op.Revocation:
+		total += 16_000 + 200*uint64(len(body.Grants))
+	case op.Withdrawal:
+		total += 16_000
+	}
+	return total
+}
+
+func (h *History) validSpending(n *node) error {
+	n.spent = map[op.GrantRef]uint64{}
+	for _, ref := range n.Uses {
+		last := h.byID[n.Prev]
+		for last != nil && !slices.Contains(last.Uses, ref) {
+			last = h.byID[last.Prev]
+		}
+		n.spent[ref] = cost(n)
+		if last != nil {
+			n.spent[ref] += last.spent[ref]
+		}
+		if g, _ := h.grant(ref); n.spent[ref] > n.catalog.Allowance(g.Role, n.Partition) {
+			return errors.New("it overspends a grant")
+		}
+	}
+	return nil
+}
+
+// validParents is the parent rule.
+func (h *History) validParents(n *node) error {
+	for _, p := range n.parents {
+		if h.forks[chainOf(p)] < 4 || h.isExempt(n, p) {
+			continue
+		}
+		if branches(h.chains[chainOf(p)], closure(n.parents)) > 4 {
+			return errors.New("its past holds five branches of a parent's author")
+		}
+	}
+	return nil
+}
+
+func (h *History) isExempt(n, parent *node) bool {
+	grants, named := slices.Clone(n.Uses), []op.ID{h.nodes[0].ID}
+	switch body := n.Body.(type) {
+	case op.Revocation:
+		grants, named = append(grants, body.Grants...), append(named, body.Cut...)
+	case op.Withdrawal:
+		named = append(named, body.Revocation)
+	case op.Proof:
+		grants = append(grants, body.Grant)
+	}
+	for _, g := range grants {
+		named = append(named, g.Op)
+	}
+	marks := func(b *node) bool { return n.past.has(b) && slices.Contains(op.MarksOf(b.Body), parent.Mark()) }
+	return slices.Contains(named, parent.ID) || slices.Contains(parent.Uses, h.foundersGrant()) ||
+		parent.Partition != schema.Root && slices.ContainsFunc(h.barriers, marks)
+}
+
+// branches counts those of a chain's operations that are no other's prev, among some
+// that are closed under ancestry. Nil stands for all.
+func branches(ops []*node, among map[op.ID]bool) int {
+	count, continued := 0, map[op.ID]bool{}
+	for _, n := range slices.Backward(ops) {
+		if among != nil && !among[n.ID] {
+			continue
+		}
+		if !continued[n.ID] {
+			count++
+		}
+		continued[n.Prev] = true
+	}
+	return count
 }

@@ -16,6 +16,8 @@ type View struct {
 	Live      map[op.ID]bool // each of the version's operations is in this,
 	Cancelled map[op.ID]bool // or in this
 	Grants    []op.GrantRef  // the live ones, the founders' too, ascending
+	Proofs    []op.ID        // the live ones, ascending
+	Lapsed    map[op.ID]bool // the live operations that are not in force
 	Tables    []*Table       // as in Catalog
 }
 
@@ -41,8 +43,8 @@ func (h *History) View(at, from []op.ID) *View {
 	if len(from) > 0 {
 		fromHeads = h.lookup(from)
 	}
-	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Live: map[op.ID]bool{}, Cancelled: map[op.ID]bool{}}
-	j, shown := h.judge(barriersOf(fromHeads)), closure(atHeads)
+	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Lapsed: map[op.ID]bool{}, Live: map[op.ID]bool{}, Cancelled: map[op.ID]bool{}}
+	j, shown := h.judge(barriersOf(fromHeads), closure(slices.Concat(atHeads, fromHeads))), closure(atHeads)
 	var live []*node
 	for _, n := range h.nodes {
 		if shown[n.ID] && j.live(n) {
@@ -51,10 +53,44 @@ func (h *History) View(at, from []op.ID) *View {
 			v.Cancelled[n.ID] = true
 		}
 	}
+	for _, n := range live {
+		if !j.inForce(n) {
+			v.Lapsed[n.ID] = true
+		}
+		if n.Body.Kind() == op.KindProof {
+			v.Proofs = append(v.Proofs, n.ID)
+		}
+	}
+	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
 	v.Tables = fold(v.Catalog, live, func(id op.ID) bool { return j.inForce(h.byID[id]) })
 	return v
 }
+
+// Leftovers is the operations that are outside their partitions' histories, and the heads of
+// those histories, in the order added.
+func (h *History) Leftovers() (leftovers map[op.ID]bool, heads []op.ID) {
+	j := h.judge(barriersOf(h.nodes), closure(h.nodes))
+	leftovers = map[op.ID]bool{}
+	hasChild := map[op.ID]bool{}
+	for _, n := range slices.Backward(h.nodes) {
+		if !hasChild[n.ID] && !j.wanted(n) {
+			leftovers[n.ID] = true
+			continue
+		}
+		if !hasChild[n.ID] {
+			heads = append(heads, n.ID)
+		}
+		for _, p := range n.parents {
+			hasChild[p.ID] = hasChild[p.ID] || p.Partition == n.Partition
+		}
+	}
+	slices.Reverse(heads)
+	return leftovers, heads
+}
+
+// Cost is an operation's cost.
+func (h *History) Cost(id op.ID) uint64 { return cost(h.byID[id]) }
 
 func liveGrants(j *judge, live []*node) []op.GrantRef {
 	refs := []op.GrantRef{j.h.foundersGrant()}
@@ -77,6 +113,9 @@ func (v *View) String() string {
 	fmt.Fprintf(&b, "schema %x\n", v.Catalog.Hash())
 	for _, g := range v.Grants {
 		fmt.Fprintf(&b, "grant %s/%d\n", g.Op, g.Index)
+	}
+	for _, id := range v.Proofs {
+		fmt.Fprintf(&b, "proof %s\n", id)
 	}
 	for _, t := range v.Tables {
 		b.WriteString(t.String())

@@ -27,7 +27,7 @@ var refusals = []string{
 }
 
 var cases = []string{
-	"a fork", "a cut through a fork", "several grants used", "co-signed", "tied times", "the greatest time", "a tie that only ids break",
+	"a fork", "a proof", "a cut through a fork", "several grants used", "co-signed", "tied times", "the greatest time", "a tie that only ids break",
 	"cancelled rows", "cancelled grants", "cancelled revocation", "cancelled withdrawal", "cancelled by a policy",
 	"kept by a cut", "concurrent schema changes", "a name clash",
 	"cancelled after it showed", "revived", "a hidden row", "a past verdict unlike today's", "a past schema",

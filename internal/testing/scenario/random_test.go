@@ -117,10 +117,24 @@ func (d *delivery) batch(batch []op.Verified) {
 	}
 	d.stage(batch)
 	d.showBatch(must(d.Commit(time.Time{})))
+	d.noteSaved()
 	for _, v := range batch {
-		if d.g.refused[v.Op()] == nil {
-			check(d.given.Add(v.Op()))
+		if d.g.refused[v.Op()] == nil && !d.given.Has(v.Op().ID) {
+			panic(fmt.Sprintf("the valid operation %s was not saved", v.Op().ID.Short()))
 		}
+	}
+}
+
+// noteSaved gives the model what the replica has saved since. That must be operations that
+// it was offered, and the proofs that it has made.
+func (d *delivery) noteSaved() {
+	for p := replica.Pos(d.given.Len() + 1); p <= d.Log.Len(); p++ {
+		o := must(d.Log.Op(p))
+		if o.Body.Kind() != op.KindProof && d.g.byID[o.ID] == nil {
+			panic(fmt.Sprintf("the replica has %s, which nobody wrote", o.ID.Short()))
+		}
+		d.reached.when(o.Body.Kind() == op.KindProof, "a proof")
+		check(d.given.Add(o))
 	}
 }
 
@@ -151,11 +165,7 @@ func (d *delivery) crashDuring(batch []op.Verified) {
 	d.disk.SetHook(nil)
 	d.reopen(remains)
 	d.reached.add("a crash within a batch")
-	for _, v := range batch {
-		if d.g.refused[v.Op()] == nil && d.holds(v) {
-			check(d.given.Add(v.Op()))
-		}
-	}
+	d.noteSaved()
 	if d.given.Len() > 0 {
 		d.referee.current(d.device, &d.given)
 	}

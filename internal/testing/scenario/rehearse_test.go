@@ -60,6 +60,9 @@ func (d *delivery) foresee(coming []op.Verified) (cancelled bitmap.Set, found bo
 		}
 		cancelled = d.Ledger.Foresee(valid)
 		p := d.Ledger.Append(valid)
+		if d.Log.Len() > p {
+			return cancelled, true // It has opened a fifth branch, and the proof of that was not foreseen.
+		}
 		if more, fewer := bitmap.Diff(cancelled, d.Ledger.Foresee()); len(fewer) > 0 || len(more) > 0 && !slices.Equal(more, []replica.Pos{p}) {
 			panic("a barrier was foreseen to have another effect than it has when staged")
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -45,8 +46,7 @@ func (c *chaos) attack() {
 		case "fork":
 			c.runThief(thief, c.branches(thief))
 		case "collusion":
-			branches, fork := c.branches(thief), *colluder
-			c.runThief(colluder, append(branches, fork.Next(op.Merge{}, branches...)))
+			c.collude(thief, colluder)
 		case "forgery":
 			forger := liar.NewDealer(c.store, time.Millisecond)
 			c.attach(c.runActor(thief, forger), 3)
@@ -93,6 +93,25 @@ func (c *chaos) branches(a *ledgertest.Author) (ops []op.Verified) {
 		ops = append(ops, fork.Next(c.rows()))
 	}
 	return ops
+}
+
+// collude has one key fork and another name its branches. A replica's own ledger takes no
+// merge that names more than the parent rule allows, so a dealer delivers that one.
+func (c *chaos) collude(thief, colluder *ledgertest.Author) {
+	branches := c.branches(thief)
+	modest, greedy := *colluder, *colluder
+	allowed := branches[:min(len(branches), limit.KeyBranches)]
+	c.runThief(colluder, append(slices.Clone(branches), modest.Next(op.Merge{}, allowed...)))
+	if len(allowed) == len(branches) {
+		return
+	}
+	dealer := liar.NewDealer(c.store, time.Millisecond)
+	c.attach(c.runActor(colluder, dealer), 3)
+	var hand []*op.Op
+	for _, v := range append(branches, greedy.Next(op.Merge{}, branches...)) {
+		hand = append(hand, v.Op())
+	}
+	dealer.Deal(hand...)
 }
 
 // outrun has a forger spoil the signature of a write that was just saved, and get

@@ -91,13 +91,13 @@ func (c *chaos) dieInSave(n *node) {
 }
 
 // loseDisk puts back a backup, or nothing. The device then writes at once, and
-// so forks its chain, though no more often than an honest key is allowed to.
+// so forks its chain. The last time that it may do so can get it suspended.
 func (c *chaos) loseDisk(n *node, backup bool) bool {
 	if backup && c.backups[n] == nil {
 		c.backups[n] = n.fs.Crash(nil)
 		return false
 	}
-	if n == c.core[0] || c.restores[n] >= limit.Branches {
+	if n == c.core[0] || c.restores[n] >= limit.KeyBranches {
 		return false
 	}
 	c.restores[n]++

@@ -121,14 +121,14 @@ func (a *auditor) checkAcks(n *node) {
 	}
 }
 
-// write has n write, and checks that the write descends from all that n showed.
+// write has n write, and checks that the write descends from all the history that n showed.
 // It calls saved, which may be nil, if the write is saved.
 func (a *auditor) write(n *node, s *op.Signer, body op.Body, saved func(oplog.Pos)) {
 	var p oplog.Pos
 	n.change(change{
 		stage: func() {
 			shown := n.log.Snapshot()
-			heads := n.log.Heads()
+			heads := n.ledger.Heads()
 			p, _ = n.ledger.Write(s, n.clock().UnixMilli(), body)
 			if p == 0 || len(heads) >= limit.Parents/2 {
 				return
@@ -219,6 +219,11 @@ func (a *auditor) compareWithModel(n *node) {
 	for p := oplog.Pos(1); p <= n.log.Saved(); p++ {
 		if cancelled.Has(p) != want[n.log.ID(p)] {
 			a.w.failf("replica %d and the model disagree on whether %s is live", n.index, n.log.ID(p).Short())
+		}
+	}
+	for _, p := range n.log.Heads() {
+		if n.ledger.IsLeftover(p) && !want[n.log.ID(p)] {
+			a.w.failf("replica %d leaves %s out of its history, though it is live", n.index, n.log.ID(p).Short())
 		}
 	}
 }

@@ -1,0 +1,191 @@
+package authority
+
+import (
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// This file gives each kind of act its effect, and takes that away again. Whatever is
+// about to change what a grant allows calls touch first, so that Settle can revise the
+// verdicts on the operations that use the grant.
+
+// enact gives an act its effect if on is set, and otherwise takes that away.
+func (s *State) enact(a *Act, on bool) {
+	s.changes++
+	switch a.Kind {
+	case op.KindGenesis:
+		s.makers.set(a.ID, a.Pos)
+		s.sums.put(schema.Root, op.GrantRef{Op: a.ID}.ID(), true)
+	case op.KindGrants:
+		s.makers.set(a.ID, when(on, a.Pos))
+		for _, g := range a.Makes {
+			s.putGrant(g, a.ID, on)
+		}
+	case op.KindRevocation:
+		r := s.revocations.get(a.Pos)
+		r.enacted = on
+		s.putRevocation(a.Pos, r, a)
+	case op.KindWithdrawal:
+		r := s.revocations.get(a.Withdraws)
+		r.withdrawals += sign(on)
+		s.putRevocation(a.Withdraws, r, nil)
+	case op.KindProof:
+		s.touch(a.Suspends)
+		s.putProof(a.Suspends, proof{a.Pos, a.Partition, on})
+		s.reviseProofs(a.Suspends)
+	case op.KindSchema:
+		s.putMarks(&ending{by: a.Pos, marks: a.Marks}, on)
+	}
+}
+
+// when is value if on is set, and otherwise zero.
+func when[T any](on bool, value T) (result T) {
+	if on {
+		return value
+	}
+	return result
+}
+
+func sign(on bool) int {
+	if on {
+		return 1
+	}
+	return -1
+}
+
+// putGrant makes a grant, or unmakes it. Maker is the id of its operation.
+func (s *State) putGrant(g Grant, maker op.ID, made bool) {
+	s.touchAt(g.ID, g.Rank)
+	if made {
+		s.grants.set(g.ID, storedGrant{g.Key, s.terms.number(g.Terms)})
+	} else {
+		s.grants.set(g.ID, storedGrant{})
+	}
+	if g.Partition == schema.Root {
+		s.groups.set(g.Scope, s.groups.get(g.Scope)+sign(made))
+	}
+	if s.endings.get(g.ID) != nil {
+		s.ended.put(g.Key, g.ID, made)
+	} else {
+		s.putLive(g, maker, made)
+	}
+	s.reviseProofs(g.ID)
+}
+
+// putLive counts a grant among the live ones, or stops doing so.
+func (s *State) putLive(g Grant, maker op.ID, live bool) {
+	s.current.put(g.Key, g.ID, live)
+	if !s.sums.paused {
+		s.sums.put(g.Partition, op.GrantRef{Op: maker, Index: uint32(g.ID.Index())}.ID(), live)
+	}
+}
+
+// reviseProofs brings the verdicts on a grant's proofs up to date. A proof is live if the
+// grant is made. It is in force if, besides, no revocation has said what to keep.
+func (s *State) reviseProofs(g GrantID) {
+	for p := range s.proofs.get(g).values {
+		live := s.isMade(g)
+		if live == s.cancelled.Has(p.pos) {
+			s.cancelled.Put(p.pos, !live)
+			s.sums.put(p.partition, s.log.ID(p.pos), live)
+		}
+		s.lapsed.Put(p.pos, live && (!p.enacted || s.endings.get(g) != nil))
+	}
+}
+
+// putRevocation changes what is known of the revocation at p. Act is that revocation, or
+// nil if it is not at hand.
+func (s *State) putRevocation(p Pos, now revocationState, act *Act) {
+	stood := s.revocations.get(p).stands()
+	s.revocations.set(p, now)
+	s.reviseLapsed(p)
+	if now.stands() == stood {
+		return
+	}
+	if act == nil {
+		act = s.log.Act(p)
+	}
+	marks := map[op.Key][]op.Mark{}
+	for _, m := range act.Marks {
+		marks[m.Author] = append(marks[m.Author], m)
+	}
+	for _, target := range act.Revokes {
+		e := &ending{by: p, partition: act.Partition, grants: target.Grants, cut: target.Cut, marks: marks[target.Key]}
+		s.putEnding(e, now.stands())
+		s.putMarks(e, now.stands())
+	}
+}
+
+// reviseLapsed notes whether the revocation at p is live without standing.
+func (s *State) reviseLapsed(p Pos) {
+	s.lapsed.Put(p, !s.cancelled.Has(p) && !s.revocations.get(p).stands())
+}
+
+// putEnding adds an ending to each of its grants, or removes it from them.
+func (s *State) putEnding(e *ending, stands bool) {
+	shared := leaf(uint64(e.by), e)
+	for _, id := range e.grants {
+		s.touch(id)
+		before := s.endings.get(id)
+		after := before.without(shared.key)
+		if stands {
+			after = after.with(shared)
+		}
+		s.endings.set(id, after)
+		if (before == nil) != (after == nil) {
+			s.putRevoked(id, after != nil)
+		}
+	}
+}
+
+// putRevoked notes that a grant has gained its first standing revocation, or lost its last.
+func (s *State) putRevoked(id GrantID, revoked bool) {
+	if s.toggled == nil {
+		s.toggled = map[GrantID]bool{}
+	}
+	s.toggled[id/wordBits] = true
+	if g, made := s.Grant(id); made {
+		s.putLive(g, s.log.ID(id.Pos()), !revoked)
+		s.ended.put(g.Key, id, revoked)
+	}
+	s.reviseProofs(id)
+}
+
+// putMarks starts or stops watching for the operations that fit an ending's marks.
+func (s *State) putMarks(e *ending, on bool) {
+	shared := leaf(uint64(e.by), e)
+	for _, m := range e.marks {
+		state := s.marks.get(m)
+		if state.by == nil {
+			state.at = s.log.Locate(m)
+		}
+		state.by = state.by.without(shared.key)
+		if on {
+			state.by = state.by.with(shared)
+		}
+		if state.at != 0 {
+			s.marked.set(state.at, state.by != nil)
+		}
+		s.marks.set(m, when(state.by != nil, state))
+	}
+}
+
+// putArrival notes that the operation at p fits a mark, or with p zero, that none does.
+func (s *State) putArrival(m op.Mark, p Pos) {
+	state := s.marks.get(m)
+	if state.by == nil || state.at == p {
+		return
+	}
+	s.changes++
+	for e := range state.by.values {
+		for _, id := range e.grants {
+			s.touch(id)
+		}
+	}
+	s.marked.set(max(p, state.at), p != 0)
+	s.marks.set(m, markState{state.by, p})
+	// Reaches are remembered by node, so those that rested on the mark need new nodes.
+	for e := range state.by.values {
+		s.putEnding(e, true)
+	}
+}

@@ -1,0 +1,268 @@
+package authority
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// An ending is a standing revocation as it bears on one key. A schema change has one too,
+// without grants, for the sake of its marks.
+type ending struct {
+	by        Pos
+	partition string
+	grants    []GrantID
+	cut       []Pos
+	marks     []op.Mark // ascending
+}
+
+// A reach is the operations of one chain that a grant allows. It is closed under prev
+// links, and has a fixed size however many revocations went into it: what several spare
+// in common has no more branches than what any one of them does.
+type reach struct {
+	all     bool
+	through uint32                 // It has every operation up to this seq, for which a mark waits,
+	tips    [limit.KeyBranches]Pos // and these, with all before them. Zeros fill it up.
+
+	// keptBy is set for a suspended grant whose revocations all wait for marks. Waiting
+	// lifts no suspension, so an operation also needs one of these to keep it.
+	keptBy *trie[*ending]
+}
+
+type reachKey struct {
+	endings   *trie[*ending]
+	partition string
+}
+
+// reach is what a grant allows on a chain.
+func (s *State) reach(g GrantID, c Chain) reach {
+	if !s.isMade(g) {
+		return reach{}
+	}
+	endings, proofs := s.endings.get(g), s.proofs.get(g)
+	if endings == nil && proofs == nil {
+		return reach{all: true}
+	}
+	partition := s.log.Partition(c)
+	suspended := s.proof(g, partition).enacted
+	if endings == nil {
+		return reach{all: !suspended}
+	}
+	r := s.spared(endings, c, partition)
+	if suspended && r.through > 0 {
+		r.keptBy = endings
+	}
+	return r
+}
+
+// spared is what all of some revocations keep or wait for. The answer for each branch of
+// the trie is remembered, so one more revocation, or one less, costs only the trie's depth.
+func (s *State) spared(endings *trie[*ending], c Chain, partition string) reach {
+	if endings.isLeaf() {
+		return s.sparedBy(endings.value, partition)
+	}
+	key := reachKey{endings, partition}
+	r, known := s.reaches[key]
+	if !known {
+		r = s.intersect(c, s.spared(endings.left, c, partition), s.spared(endings.right, c, partition))
+		if s.reaches == nil {
+			s.reaches = map[reachKey]reach{}
+		}
+		s.reaches[key] = r
+	}
+	return r
+}
+
+func (s *State) sparedBy(e *ending, partition string) (r reach) {
+	if e.partition == partition {
+		copy(r.tips[:], e.cut)
+		return r
+	}
+	first, _ := slices.BinarySearchFunc(e.marks, partition, func(m op.Mark, partition string) int {
+		return strings.Compare(m.Partition, partition)
+	})
+	for i, m := range e.marks[first:] {
+		if m.Partition != partition {
+			break
+		}
+		r.tips[i] = s.marks.get(m).at
+		if r.tips[i] == 0 {
+			r.through = max(r.through, m.Seq)
+		}
+	}
+	return r
+}
+
+func (s *State) intersect(c Chain, a, b reach) reach {
+	if a.through < b.through {
+		a, b = b, a
+	}
+	// Whatever b has by seq alone, a has too. The rest of b is on its branches.
+	for i, tip := range b.tips {
+		b.tips[i] = s.lastWithin(c, a, tip)
+	}
+	return b
+}
+
+// lastWithin is the last operation of r on the branch that ends at tip, or zero. It
+// disregards keptBy.
+func (s *State) lastWithin(c Chain, r reach, tip Pos) (last Pos) {
+	if r.all || tip == 0 {
+		return tip
+	}
+	if r.through > 0 {
+		last = s.log.Ancestor(tip, min(r.through, s.log.Seq(tip)))
+	}
+	for _, other := range r.tips {
+		last = max(last, Meet(s.log, c, tip, other))
+	}
+	return last
+}
+
+// Meet is the last operation that two branches of a chain have in common, or zero.
+func Meet(log Log, c Chain, a, b Pos) Pos {
+	if a == 0 || b == 0 || a == b || !log.Forked(c) {
+		return min(a, b)
+	}
+	common := sort.Search(int(min(log.Seq(a), log.Seq(b))), func(below int) bool {
+		return log.Ancestor(a, uint32(below+1)) != log.Ancestor(b, uint32(below+1))
+	})
+	return log.Ancestor(a, uint32(common))
+}
+
+// contains reports whether r has o, which need not be in the log.
+func (s *State) contains(r reach, o Op) bool {
+	switch {
+	case r.all || s.onBranch(r, o):
+		return true
+	case o.Seq > r.through:
+		return false
+	case r.keptBy == nil:
+		return true
+	}
+	partition := s.log.Partition(o.Chain)
+	for e := range r.keptBy.values {
+		if s.onBranch(s.sparedBy(e, partition), o) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) onBranch(r reach, o Op) bool {
+	return slices.ContainsFunc(r.tips[:], func(tip Pos) bool {
+		return o.Pos <= tip && (!s.log.Forked(o.Chain) || s.log.Ancestor(tip, o.Seq) == o.Pos)
+	})
+}
+
+// Allows reports whether the grants that an operation uses leave it live.
+func (s *State) Allows(o Op) bool {
+	for _, g := range o.Uses {
+		if !s.contains(s.reach(g, o.Chain), o) {
+			return false
+		}
+	}
+	return true
+}
+
+// WouldAllow reports whether a grant would leave live an operation with that seq that is
+// not in the log. It counts a proof that has yet to have its effect.
+func (s *State) WouldAllow(g GrantID, partition string, seq uint32) bool {
+	if !s.isMade(g) || s.Proof(g, partition) != 0 {
+		return false
+	}
+	endings := s.endings.get(g)
+	return endings == nil || seq <= s.waitedFor(endings, g, partition)
+}
+
+// waitedFor is the greatest seq up to which all of a grant's revocations wait.
+func (s *State) waitedFor(endings *trie[*ending], g GrantID, partition string) uint32 {
+	for c := range s.accounts.of(g) {
+		if s.log.Partition(c) == partition {
+			return s.spared(endings, c, partition).through
+		}
+	}
+	least := ^uint32(0)
+	for e := range endings.values {
+		if least = min(least, s.sparedBy(e, partition).through); least == 0 {
+			break
+		}
+	}
+	return least
+}
+
+// WaitingFor is a revocation that spares an operation only until a mark comes, or zero.
+func (s *State) WaitingFor(o Op) Pos {
+	for _, g := range o.Uses {
+		for e := range s.endings.get(g).values {
+			if r := s.sparedBy(e, s.log.Partition(o.Chain)); o.Seq <= r.through && !s.onBranch(r, o) {
+				return e.by
+			}
+		}
+	}
+	return 0
+}
+
+// A Cause says why an operation is not live.
+type Cause struct {
+	Used  GrantID // the operation's own grant that fails it
+	Ended GrantID // Used, or a grant that Used was made under, directly or not
+	By    Pos     // the revocation or the proof that ends that grant too soon
+}
+
+// Blame finds the earliest cause that cancels an operation. It returns the zero Cause if
+// the operation's grants leave it live.
+func (s *State) Blame(o Op) Cause { return s.blame(o, map[Pos]Cause{}) }
+
+// BlameGrant finds the earliest cause for which a grant is revoked or cancelled, if it is.
+func (s *State) BlameGrant(g GrantID) Cause {
+	cause := s.blameMaker(g, map[Pos]Cause{})
+	for e := range s.endings.get(g).values {
+		return earlier(cause, Cause{g, g, e.by})
+	}
+	return cause
+}
+
+// blame remembers its answers for the operations that made grants, which many paths reach.
+func (s *State) blame(o Op, known map[Pos]Cause) (cause Cause) {
+	partition := s.log.Partition(o.Chain)
+	for _, g := range o.Uses {
+		cause = earlier(cause, s.blameMaker(g, known))
+		kept := false
+		for e := range s.endings.get(g).values {
+			spared := s.sparedBy(e, partition)
+			if !s.contains(spared, o) {
+				cause = earlier(cause, Cause{g, g, e.by})
+				break
+			}
+			kept = kept || s.onBranch(spared, o)
+		}
+		if p := s.proof(g, partition); p.enacted && !kept && cause.Used != g {
+			cause = earlier(cause, Cause{g, g, p.pos})
+		}
+	}
+	return cause
+}
+
+func (s *State) blameMaker(g GrantID, known map[Pos]Cause) Cause {
+	if s.isMade(g) {
+		return Cause{}
+	}
+	cause, ok := known[g.Pos()]
+	if !ok {
+		cause = s.blame(s.log.Op(g.Pos()), known)
+		known[g.Pos()] = cause
+	}
+	cause.Used = g
+	return cause
+}
+
+func earlier(a, b Cause) Cause {
+	if a.By == 0 || b.By != 0 && b.By < a.By {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,335 @@
+package authority
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A State is the verdicts on a log's operations, and the effects of its live acts.
+//
+// A grant is "made" if the operation that made it is live. Only those are in memory.
+type State struct {
+	log Log
+
+	// These are the grants that are made, revoked or not, apart from the founders'.
+	grants  table[GrantID, storedGrant]
+	makers  table[op.ID, Pos]  // the operations that made them
+	current grantLists[op.Key] // those that no revocation ends, by key
+	ended   grantLists[op.Key] // the others
+	groups  table[string, int] // how many that were made in the root have each scope
+	terms   termsTable
+
+	revocations table[Pos, revocationState]
+	endings     table[GrantID, *trie[*ending]] // the standing revocations of each grant, by position
+	marks       table[op.Mark, markState]      // of standing revocations and of schema changes
+	marked      table[Pos, bool]               // the operations that fit those marks
+	proofs      table[GrantID, *trie[proof]]   // every proof in the log, by position
+
+	accounts *accounts
+	sums     sums
+
+	cancelled bitmap.Editor
+	lapsed    bitmap.Editor
+	revoked   *trie[uint64]    // a bit for each key of endings, in words of 64
+	toggled   map[GrantID]bool // the words of revoked that may be out of date
+
+	// What has been appended since the last Settle, and has yet to have its effect.
+	pending []*Act
+	arrived []arrival
+
+	hidden   bitmap.Set // in a past view, the barriers that do not count
+	revision revision   // the work that the Settle in progress has left
+	reaches  map[reachKey]reach
+	changes  uint64 // see Changes
+}
+
+type storedGrant struct {
+	key   op.Key
+	terms uint32 // its number in State.terms, from 1
+}
+
+type revocationState struct {
+	enacted     bool // it is live, and counts
+	withdrawals int  // how many withdrawals of it are so
+}
+
+func (r revocationState) stands() bool { return r.enacted && r.withdrawals == 0 }
+
+type markState struct {
+	by *trie[*ending] // one for each barrier that has the mark, by its position
+	at Pos            // the operation that fits it, or zero until that has come
+}
+
+type proof struct {
+	pos       Pos
+	partition string
+	enacted   bool // it suspends the grant; false while it is pending or hidden
+}
+
+type arrival struct {
+	mark op.Mark
+	pos  Pos
+}
+
+// New returns the state of an empty log.
+func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
+
+func (s *State) journals() []journal {
+	return []journal{
+		&s.grants, &s.makers, &s.current.first, &s.current.links, &s.ended.first, &s.ended.links, &s.groups,
+		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs,
+		&s.accounts.byChain, &s.accounts.latest,
+	}
+}
+
+// Append judges the log's next operation. Act is nil for row changes and merges, and mark
+// is the one that the operation fits. The grants that it makes exist at once. Any other
+// effect waits for Settle, so that barriers which undo each other cost nothing.
+func (s *State) Append(o Op, act *Act, mark op.Mark) {
+	live := s.Allows(o)
+	if o.Kind == op.KindProof {
+		live = s.isMade(act.Suspends)
+		s.putProof(act.Suspends, proof{pos: o.Pos, partition: act.Partition})
+		if live {
+			s.sums.put(act.Partition, act.ID, true)
+		}
+	}
+	s.cancelled.Put(o.Pos, !live)
+	s.accounts.charge(o, live)
+	if s.marks.len() > 0 && s.marks.get(mark).by != nil {
+		s.arrived = append(s.arrived, arrival{mark, o.Pos})
+	}
+	switch {
+	case IsBarrier(o.Kind):
+		s.pending = append(s.pending, act)
+	case act != nil && live:
+		s.enact(act, true)
+	}
+}
+
+// Unsettled reports whether Settle has work to do.
+func (s *State) Unsettled() bool { return len(s.pending) > 0 || len(s.arrived) > 0 }
+
+// Changes counts the times that an act has gained or lost its effect, or a mark has come.
+func (s *State) Changes() uint64 { return s.changes }
+
+// A Savepoint is a settled state that Rollback can return to, until the next Commit.
+type Savepoint struct {
+	Verdicts Verdicts
+	journals []int // nil stands for the last Commit
+}
+
+// Savepoint settles the state, and identifies it.
+func (s *State) Savepoint() Savepoint {
+	point := Savepoint{Verdicts: s.Verdicts()}
+	for _, j := range s.journals() {
+		point.journals = append(point.journals, j.savepoint())
+	}
+	return point
+}
+
+// Rollback returns to a savepoint. One that has only the Verdicts of the last Commit
+// stands for that Commit.
+func (s *State) Rollback(point Savepoint) {
+	s.accounts.mu.Lock()
+	defer s.accounts.mu.Unlock()
+	for i, j := range s.journals() {
+		if point.journals == nil {
+			j.rollback(0)
+		} else {
+			j.rollback(point.journals[i])
+		}
+	}
+	v := point.Verdicts
+	s.cancelled, s.lapsed, s.revoked = v.Cancelled.Edit(), v.Lapsed.Edit(), v.revoked
+	s.sums = sums{frozen: v.sums}
+	s.toggled, s.pending, s.arrived = nil, nil, nil
+	s.reaches = nil // The positions in it may be used again.
+	s.changes++
+}
+
+// Commit makes the state permanent. It must be settled.
+func (s *State) Commit() {
+	s.accounts.mu.Lock()
+	defer s.accounts.mu.Unlock()
+	for _, j := range s.journals() {
+		j.commit()
+	}
+	if len(s.terms.list) > 2*s.grants.len()+keptRoom {
+		s.compactTerms()
+	}
+	if len(s.reaches) > 4*s.revocations.len()+keptRoom {
+		s.reaches = nil
+	}
+}
+
+// Clone returns a settled state's copy, which reads another view of the same log. The
+// copy may be used on another goroutine.
+func (s *State) Clone(log Log) *State {
+	v := s.Verdicts()
+	c := *s
+	c.log, c.reaches, c.revision = log, nil, revision{}
+	c.accounts = &accounts{byChain: s.accounts.byChain, latest: s.accounts.latest}
+	c.terms = termsTable{slices.Clip(s.terms.list), maps.Clone(s.terms.numbers)}
+	c.cancelled, c.lapsed = v.Cancelled.Edit(), v.Lapsed.Edit()
+	for _, j := range c.journals() {
+		j.unshare()
+	}
+	return &c
+}
+
+// A termsTable numbers Terms from 1, so that a grant need hold no pointer.
+type termsTable struct {
+	list    []Terms
+	numbers map[Terms]uint32
+}
+
+func (t *termsTable) number(terms Terms) uint32 {
+	if t.numbers[terms] == 0 {
+		if t.numbers == nil {
+			t.numbers = map[Terms]uint32{}
+		}
+		t.list = append(t.list, terms)
+		t.numbers[terms] = uint32(len(t.list))
+	}
+	return t.numbers[terms]
+}
+
+// compactTerms forgets the terms that no grant has any longer.
+func (s *State) compactTerms() {
+	var kept termsTable
+	for id, g := range s.grants.entries {
+		s.grants.entries[id] = storedGrant{g.key, kept.number(s.terms.list[g.terms-1])}
+	}
+	s.terms = kept
+}
+
+// Grant finds a grant whose operation is live. It does not find the founders'.
+func (s *State) Grant(id GrantID) (g Grant, made bool) {
+	stored := s.grants.get(id)
+	if stored.terms == 0 {
+		return Grant{}, false
+	}
+	return Grant{id, stored.key, s.terms.list[stored.terms-1]}, true
+}
+
+func (s *State) isMade(id GrantID) bool { return id == Founders || s.grants.get(id).terms != 0 }
+
+// GrantCount is how many grants are in memory.
+func (s *State) GrantCount() int { return s.grants.len() }
+
+// Maker is the position of the live operation with that id, if it makes grants, or else zero.
+func (s *State) Maker(id op.ID) Pos { return s.makers.get(id) }
+
+// LiveGrants yields a key's grants that are neither revoked nor cancelled, in no particular order.
+func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] { return s.current.all(k) }
+
+// RevokedGrants yields a key's revoked grants, in no particular order.
+func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.all(k) }
+
+// HasGroup reports whether a live operation in the root has made a grant with that scope.
+func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }
+
+// Groups yields the scopes for which HasGroup is true.
+func (s *State) Groups() iter.Seq[string] { return maps.Keys(s.groups.entries) }
+
+// IsMarked reports whether the operation at p fits a mark of a standing revocation or of
+// a schema change.
+func (s *State) IsMarked(p Pos) bool { return s.marked.get(p) }
+
+// Marked yields those operations.
+func (s *State) Marked() iter.Seq[Pos] { return maps.Keys(s.marked.entries) }
+
+// Mark reports whether a standing revocation or a schema change has the mark. If so, at is
+// the operation that fits it, or zero until that has come.
+func (s *State) Mark(m op.Mark) (at Pos, held bool) {
+	state := s.marks.get(m)
+	return state.at, state.by != nil
+}
+
+// Proof is the position of the proof against a grant in a partition, or zero. It may be
+// cancelled, or not have had its effect yet.
+func (s *State) Proof(g GrantID, partition string) Pos { return s.proof(g, partition).pos }
+
+func (s *State) proof(g GrantID, partition string) proof {
+	for p := range s.proofs.get(g).values {
+		if p.partition == partition {
+			return p
+		}
+	}
+	return proof{}
+}
+
+func (s *State) putProof(g GrantID, p proof) {
+	s.proofs.set(g, s.proofs.get(g).with(leaf(uint64(p.pos), p)))
+}
+
+// An Account is what has been done under one grant on one chain.
+type Account struct {
+	Total uint64 // the cost of all such operations in the log, on every branch
+	Live  uint64 // the cost of those that their grants leave live
+
+	first, last Pos
+	previous    Chain // 1 more than the chain that used the grant before this one did; zero if none
+}
+
+type accountKey struct {
+	grant GrantID
+	chain Chain
+}
+
+// accounts has an Account for each grant and chain that an operation has brought together,
+// cancelled or not. Other goroutines read it, so the State changes it under the lock.
+type accounts struct {
+	mu      sync.RWMutex
+	byChain table[accountKey, Account]
+	latest  table[GrantID, Chain] // 1 more than the chain that was last to begin using the grant
+}
+
+func (a *accounts) charge(o Op, live bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, g := range o.Uses {
+		if g == Founders {
+			continue
+		}
+		key := accountKey{g, o.Chain}
+		account := a.byChain.get(key)
+		if account.first == 0 {
+			account.first, account.previous = o.Pos, a.latest.get(g)
+			a.latest.set(g, o.Chain+1)
+		}
+		account.last = o.Pos
+		account.Total += o.Cost
+		if live {
+			account.Live += o.Cost
+		}
+		a.byChain.set(key, account)
+	}
+}
+
+func (a *accounts) of(g GrantID) iter.Seq2[Chain, Account] {
+	return func(yield func(Chain, Account) bool) {
+		for next := a.latest.get(g); next != 0; {
+			account := a.byChain.get(accountKey{g, next - 1})
+			if !yield(next-1, account) {
+				return
+			}
+			next = account.previous
+		}
+	}
+}
+
+// Account is what has been done under a grant on a chain. The founders' grant has none.
+func (s *State) Account(g GrantID, c Chain) Account { return s.accounts.byChain.get(accountKey{g, c}) }
+
+// Accounts yields the chains that have used a grant, of which there is one for each partition.
+func (s *State) Accounts(g GrantID) iter.Seq2[Chain, Account] { return s.accounts.of(g) }
+
+// UsedGrants yields the grants that any operation uses, apart from the founders'.
+func (s *State) UsedGrants() iter.Seq[GrantID] { return maps.Keys(s.accounts.latest.entries) }

@@ -1,0 +1,89 @@
+package authority
+
+import "math/bits"
+
+// A trie is an immutable map from integers, whose nil is empty. It is a big-endian
+// Patricia tree (Okasaki and Gill, "Fast Mergeable Integer Maps", 1998). A changed trie
+// shares all but one path with the old one, and no choice of keys makes it deeper than
+// they have bits.
+type trie[V any] struct {
+	key         uint64   // of a leaf, or of any leaf that is or was below a branch
+	bit         uint64   // the highest in which left's and right's keys differ; zero in a leaf
+	left, right *trie[V] // never nil in a branch
+	value       V        // of a leaf
+}
+
+func leaf[V any](key uint64, value V) *trie[V] { return &trie[V]{key: key, value: value} }
+
+func (t *trie[V]) isLeaf() bool { return t.bit == 0 }
+
+// spans reports whether key belongs below a branch.
+func (t *trie[V]) spans(key uint64) bool { return (key^t.key)>>1 < t.bit }
+
+// get returns the zero value for a key that is missing.
+func (t *trie[V]) get(key uint64) (value V) {
+	for t != nil && !t.isLeaf() {
+		if key&t.bit == 0 {
+			t = t.left
+		} else {
+			t = t.right
+		}
+	}
+	if t == nil || t.key != key {
+		return value
+	}
+	return t.value
+}
+
+// with adds a leaf, or replaces the one with its key.
+func (t *trie[V]) with(l *trie[V]) *trie[V] {
+	switch {
+	case t == nil || t.isLeaf() && t.key == l.key:
+		return l
+	case !t.spans(l.key):
+		bit := uint64(1) << (bits.Len64(t.key^l.key) - 1)
+		if l.key&bit == 0 {
+			return &trie[V]{key: l.key, bit: bit, left: l, right: t}
+		}
+		return &trie[V]{key: l.key, bit: bit, left: t, right: l}
+	case l.key&t.bit == 0:
+		return t.rejoin(t.left.with(l), t.right)
+	}
+	return t.rejoin(t.left, t.right.with(l))
+}
+
+func (t *trie[V]) without(key uint64) *trie[V] {
+	switch {
+	case t == nil || t.isLeaf() && t.key == key:
+		return nil
+	case !t.spans(key):
+		return t
+	case key&t.bit == 0:
+		return t.rejoin(t.left.without(key), t.right)
+	}
+	return t.rejoin(t.left, t.right.without(key))
+}
+
+// rejoin is a branch like t, with other children.
+func (t *trie[V]) rejoin(left, right *trie[V]) *trie[V] {
+	switch {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	}
+	return &trie[V]{key: t.key, bit: t.bit, left: left, right: right}
+}
+
+// values yields the values in the order of their keys.
+func (t *trie[V]) values(yield func(V) bool) { t.visit(yield) }
+
+func (t *trie[V]) visit(yield func(V) bool) (more bool) {
+	switch {
+	case t == nil:
+		return true
+	case t.isLeaf():
+		return yield(t.value)
+	}
+	return t.left.visit(yield) && t.right.visit(yield)
+}

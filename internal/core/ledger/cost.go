@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// ErrAllowanceSpent marks an operation that would overspend a grant's allowance.
+var ErrAllowanceSpent = errors.New("the allowance is spent")
+
+// cost is what an operation is charged, given its body, the length of that body's
+// encoding, and how many parents it has. A is its act, if it is one.
+func cost(c *schema.Catalog, body op.Body, a *act, bodyBytes, parents int) uint64 {
+	total := uint64(limit.OpCost + bodyBytes + parents)
+	switch body := body.(type) {
+	case op.Rows:
+		total += uint64(len(body)) * limit.ChangeCost
+		for i := range body {
+			if c.CanHideRows(&body[i]) {
+				return total + limit.HidingCost
+			}
+		}
+	case op.Grants:
+		for _, g := range a.Makes {
+			total += limit.GrantCost + handedOn(c, g.Terms)
+		}
+	case op.Revocation:
+		total += limit.RevocationCost + uint64(len(body.Grants))*limit.GrantCost
+	case op.Withdrawal:
+		total += limit.RevocationCost
+	}
+	return total
+}
+
+// handedOn is the allowance that making a grant costs its maker.
+func handedOn(c *schema.Catalog, g authority.Terms) uint64 {
+	each := c.Allowance(g.Role, schema.AnyGroup)
+	switch {
+	case each == schema.Unlimited:
+		return 0
+	case c.Partitioned() && g.Partition == schema.Root:
+		return each + c.Allowance(g.Role, schema.Root)
+	}
+	return each
+}
+
+// checkAllowance checks that an operation overspends none of its grants. Prev is its prev
+// if that is in the log, and ahead is its prev if that is not.
+func (l *Ledger) checkAllowance(v *Valid, grants []authority.Grant, prev Pos, ahead *Valid) error {
+	o := v.Op()
+	for _, g := range grants {
+		allowance := v.catalog.Allowance(g.Role, o.Partition)
+		if allowance == schema.Unlimited {
+			continue
+		}
+		// The account sums every branch, and so is an upper bound that is nearly always enough.
+		var before uint64
+		if ahead != nil {
+			if len(grants) > 1 || !slices.Equal(ahead.uses, v.uses) {
+				return ErrNeedsLog
+			}
+			before = ahead.spent
+		} else if prev != 0 {
+			before = l.authority.Account(g.ID, authority.Chain(v.chain)).Total
+		}
+		if !fits(before, v.cost, allowance) {
+			if ahead != nil {
+				return ErrNeedsLog
+			}
+			before = l.spentThrough(prev, g.ID)
+		}
+		if !fits(before, v.cost, allowance) {
+			return fmt.Errorf("%w: it costs %d bytes, and its chain has spent %d of the %d that grant %s allows",
+				ErrAllowanceSpent, v.cost, before, allowance, l.ref(g.ID).ID().Short())
+		}
+		v.spent = before + v.cost
+	}
+	return nil
+}
+
+func fits(spent, cost, allowance uint64) bool { return spent <= allowance && cost <= allowance-spent }
+
+// branchSpending remembers what some branches have spent under each grant, by their last operations.
+type branchSpending map[Pos]map[authority.GrantID]uint64
+
+// spentThrough is the cost of the operations that use a grant on the branch that ends at tip.
+func (l *Ledger) spentThrough(tip Pos, g authority.GrantID) uint64 {
+	if tip == 0 {
+		return 0
+	}
+	chain := l.log.Entry(tip).Author
+	total := l.authority.Account(g, authority.Chain(chain)).Total
+	if total == 0 || !l.log.Forked(chain) && l.source.Seq(tip) == l.log.Top(chain) {
+		return total
+	}
+	spent := map[authority.GrantID]uint64{}
+	for o := range l.walkBack([]Pos{tip}) {
+		if earlier := l.spending[o.Pos]; earlier != nil {
+			delete(l.spending, o.Pos)
+			for id, cost := range spent {
+				earlier[id] += cost
+			}
+			spent = earlier
+			break
+		}
+		for _, id := range o.Uses {
+			spent[id] += o.Cost
+		}
+	}
+	if l.spending == nil || len(l.spending) >= limit.CachedBranches {
+		l.spending = branchSpending{}
+	}
+	l.spending[tip] = spent
+	return spent[g]
+}
+
+// A Spender is what one key has spent under one live grant in one partition.
+type Spender struct {
+	Grant     Grant
+	Partition string
+	Spent     uint64 // by its live operations
+	Allowance uint64 // there; schema.Unlimited if the role has none
+}
+
+// Spending lists up to most of the live grants that have been used, for which keep returns
+// true, by what they have spent, greatest first. Nothing may be staged.
+func (l *Ledger) Spending(most int, keep func(key op.Key, spent, allowance uint64) bool) []Spender {
+	var all []Spender
+	for id := range l.authority.UsedGrants() {
+		g, made := l.authority.Grant(id)
+		if !made || l.view.verdicts.IsRevoked(id) {
+			continue
+		}
+		for chain, account := range l.authority.Accounts(id) {
+			partition := l.source.Partition(chain)
+			allowance := l.catalog().Allowance(g.Role, partition)
+			if keep(g.Key, account.Live, allowance) {
+				all = append(all, Spender{Grant{Local: id}, partition, account.Live, allowance})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Spender) int {
+		return cmp.Or(cmp.Compare(b.Spent, a.Spent), cmp.Compare(a.Grant.Local, b.Grant.Local), cmp.Compare(a.Partition, b.Partition))
+	})
+	all = all[:min(len(all), most)]
+	for i := range all {
+		all[i].Grant = l.view.grantAt(all[i].Grant.Local, &l.acts)
+	}
+	return all
+}
+
+// SpendingOf lists a key's live grants, earliest first and at most limit.Listed of them. Each
+// comes once for every partition in which it has been used, or else once, with nothing spent.
+// Nothing may be staged.
+func (l *Ledger) SpendingOf(k op.Key) (all []Spender) {
+	grants := l.liveGrants(k)
+	for _, g := range grants[:min(len(grants), limit.Listed)] {
+		described, used := l.view.grantAt(g.ID, &l.acts), false
+		for chain, account := range l.authority.Accounts(g.ID) {
+			partition := l.source.Partition(chain)
+			all = append(all, Spender{described, partition, account.Live, l.catalog().Allowance(g.Role, partition)})
+			used = true
+		}
+		if !used {
+			all = append(all, Spender{described, g.Partition, 0, described.Allowance})
+		}
+	}
+	return all
+}
+
+// A Carrier is a key whose operations have brought cancelled ones into the history.
+type Carrier struct {
+	Key op.Key
+	Ops int
+}
+
+// Carriers lists those since the ledger was opened, the greatest first. An honest device
+// carries a few, which it had seen before it learned of a revocation.
+func (l *Ledger) Carriers() []Carrier {
+	byKey := map[op.Key]int{}
+	for chain, ops := range l.carried {
+		byKey[l.log.KeyOf(chain)] += ops
+	}
+	var all []Carrier
+	for key, ops := range byKey {
+		all = append(all, Carrier{key, ops})
+	}
+	slices.SortFunc(all, func(a, b Carrier) int { return cmp.Or(cmp.Compare(b.Ops, a.Ops), a.Key.Compare(b.Key)) })
+	return all
+}

@@ -1,0 +1,293 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// This file has the parent rule: an operation is invalid if its past holds five branches of
+// a parent's author. It concerns only parents whose chains have five branches in the whole
+// log, and those are flagged, so that an ordinary operation pays one test for each parent.
+//
+// For a flagged chain, a search goes through the operation's past. A liar can make that as
+// long as the log. So it first goes back only a little, and further only if the answer is
+// still in doubt; it remembers what it finds; and it does a bounded part in each call.
+
+// ErrUnfinished means that Check needs more time for an operation. It keeps what it has
+// worked out, so the caller should do other things, and then ask again.
+var ErrUnfinished = errors.New("the operation has not been judged yet")
+
+// checkParents applies the parent rule, given the parents whose chains are flagged.
+func (l *Ledger) checkParents(v *Valid, flagged []Pos) error {
+	q := query{l: l, op: v.Op().ID, parents: v.parents, budget: limit.SearchReads}
+	tooMany := map[oplog.Author]bool{}
+	for _, p := range flagged {
+		parent := l.source.Op(p)
+		if p == authority.Founders.Pos() || slices.Contains(parent.Uses, authority.Founders) || v.names(p) {
+			continue
+		}
+		chain := oplog.Author(parent.Chain)
+		if _, known := tooMany[chain]; !known {
+			tooMany[chain] = q.hasTooManyBranches(chain)
+		}
+		broken := tooMany[chain] && !q.hasMarkOf(p)
+		if q.budget <= 0 {
+			return ErrUnfinished
+		}
+		if broken {
+			return fmt.Errorf("%w: its parent %s is by key %s, which has more than %d branches in its past",
+				schema.ErrForbidden, l.log.ID(p).Short(), l.log.KeyOf(chain).Short(), limit.KeyBranches)
+		}
+	}
+	return nil
+}
+
+// names reports whether the operation needs the parent at p for a grant, or for its body.
+func (v *Valid) names(p Pos) bool {
+	madeThere := func(g authority.GrantID) bool { return g.Pos() == p }
+	if slices.ContainsFunc(v.uses, madeThere) {
+		return true
+	}
+	if v.act == nil {
+		return false
+	}
+	for _, target := range v.act.Revokes {
+		if slices.ContainsFunc(target.Grants, madeThere) || slices.Contains(target.Cut, p) {
+			return true
+		}
+	}
+	return v.act.Withdraws == p || madeThere(v.act.Suspends)
+}
+
+// A query asks about one operation's past. Once its budget is spent, its answers mean nothing.
+type query struct {
+	l       *Ledger
+	op      op.ID
+	parents []Pos
+	budget  int // of records to read
+}
+
+func (q *query) hasTooManyBranches(chain oplog.Author) bool {
+	const firstReach, growth = 1024, 4
+	end := q.l.log.Len()
+	for reach := Pos(firstReach); q.budget > 0; reach *= growth {
+		// Bases are round numbers, so that queries share their searches.
+		base := (max(end/reach, 1) - 1) * reach
+		s := q.l.searches.get(searchKey{chain: chain, base: base}, &q.l.source)
+		recent := s.run(q)
+		if recent.overflows || !s.join(recent, s.before()).overflows {
+			return recent.overflows
+		}
+	}
+	return false
+}
+
+// hasMarkOf reports whether a barrier in the past, live or not, has a mark that p fits.
+func (q *query) hasMarkOf(p Pos) bool {
+	l := q.l
+	mark := l.markAt(p)
+	if mark.Partition == schema.Root {
+		return false
+	}
+	for _, barrier := range slices.Backward(l.marking) {
+		if _, fits := slices.BinarySearchFunc(l.source.act(barrier).Marks, mark, op.Mark.Compare); !fits {
+			continue
+		}
+		key := searchKey{chain: l.log.Entry(barrier).Author, only: barrier, base: barrier - 1}
+		if l.searches.get(key, &l.source).run(q) != (branches{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// markAt is the mark that the operation at p fits.
+func (l *Ledger) markAt(p Pos) op.Mark {
+	e := l.log.Entry(p)
+	return op.Mark{Partition: l.log.PartitionOf(e.Author), Author: l.log.KeyOf(e.Author), Seq: e.Seq, ID: e.ID}
+}
+
+// branches is the last operations of the branches in a part of one chain.
+type branches struct {
+	tips      [limit.KeyBranches]Pos // descending, and filled up with zeros
+	overflows bool                   // there are more than that; tips is then empty
+}
+
+// A searchKey says what a search looks for: the operations of a chain after a position.
+type searchKey struct {
+	chain oplog.Author
+	only  Pos // if not zero, no other operation counts
+	base  Pos
+}
+
+// A search works out, for operations after its base, which branches they and their pasts hold.
+type search struct {
+	searchKey
+	source *source
+
+	found   map[Pos]*[searchPage]uint32 // for each operation, 1 more than its answer's place in answers
+	answers []branches
+	numbers map[branches]uint32
+	stacks  map[op.ID][]Pos // where unfinished queries were
+	early   *branches       // see before
+}
+
+const searchPage = 256
+
+// searches is a cache, which may be emptied at any time.
+type searches struct {
+	byKey map[searchKey]*search
+}
+
+func (ss *searches) get(key searchKey, source *source) *search {
+	if ss.byKey[key] == nil {
+		if ss.byKey == nil {
+			ss.byKey = map[searchKey]*search{}
+		}
+		ss.evict()
+		ss.byKey[key] = &search{
+			searchKey: key, source: source,
+			found: map[Pos]*[searchPage]uint32{}, numbers: map[branches]uint32{}, stacks: map[op.ID][]Pos{},
+		}
+	}
+	return ss.byKey[key]
+}
+
+// evict makes room by dropping the search that is cheapest to repeat, so a long one is never
+// undone by short ones.
+func (ss *searches) evict() {
+	if len(ss.byKey) < limit.Searches {
+		return
+	}
+	smallest := slices.MinFunc(slices.Collect(maps.Values(ss.byKey)), func(a, b *search) int {
+		return cmp.Or(cmp.Compare(len(a.found), len(b.found)), cmp.Compare(a.base, b.base), cmp.Compare(a.chain, b.chain))
+	})
+	delete(ss.byKey, smallest.searchKey)
+}
+
+// answer is the number of what is known of the operation at p, or zero.
+func (s *search) answer(p Pos) uint32 {
+	if page := s.found[p/searchPage]; page != nil {
+		return page[p%searchPage]
+	}
+	return 0
+}
+
+func (s *search) setAnswer(p Pos, b branches) {
+	if s.numbers[b] == 0 {
+		s.answers = append(s.answers, b)
+		s.numbers[b] = uint32(len(s.answers))
+	}
+	if s.found[p/searchPage] == nil {
+		s.found[p/searchPage] = new([searchPage]uint32)
+	}
+	s.found[p/searchPage][p%searchPage] = s.numbers[b]
+}
+
+// run is the branches after the base in the past of a query's operation. It goes depth first.
+func (s *search) run(q *query) branches {
+	stack := s.stacks[q.op]
+	delete(s.stacks, q.op)
+	for q.budget > 0 && s.source.failure() == nil {
+		if len(stack) == 0 {
+			all, unknown := s.joinAll(q.parents)
+			if unknown == 0 {
+				return all
+			}
+			stack = append(stack, unknown)
+		}
+		p := stack[len(stack)-1]
+		record := s.source.read(p)
+		q.budget--
+		all, unknown := s.joinAll(record.Parents)
+		if unknown != 0 {
+			stack = append(stack, unknown)
+			continue
+		}
+		if record.Author == s.chain && (s.only == 0 || s.only == p) {
+			all = s.add(all, p)
+		}
+		s.setAnswer(p, all)
+		stack = stack[:len(stack)-1]
+	}
+	if len(s.stacks) >= limit.Searches {
+		clear(s.stacks)
+	}
+	s.stacks[q.op] = stack
+	q.budget = 0
+	return branches{}
+}
+
+// joinAll joins the answers for some operations, or else returns one that has none yet.
+func (s *search) joinAll(ps []Pos) (all branches, unknown Pos) {
+	var distinct []uint32
+	for _, p := range ps {
+		if p <= s.base {
+			continue
+		}
+		number := s.answer(p)
+		if number == 0 {
+			return branches{}, p
+		}
+		if !slices.Contains(distinct, number) {
+			distinct = append(distinct, number)
+		}
+	}
+	for _, number := range distinct {
+		all = s.join(all, s.answers[number-1])
+	}
+	return all, 0
+}
+
+func (s *search) join(a, b branches) branches {
+	if a == (branches{}) || b.overflows {
+		return b
+	}
+	for _, tip := range b.tips {
+		a = s.add(a, tip)
+	}
+	return a
+}
+
+// add is the branches that there are with one more operation, which may be zero.
+func (s *search) add(b branches, p Pos) branches {
+	precedes := func(early, late Pos) bool {
+		return early == 0 || early <= late && s.source.Ancestor(late, s.source.Seq(early)) == early
+	}
+	if b.overflows || slices.ContainsFunc(b.tips[:], func(tip Pos) bool { return precedes(p, tip) }) {
+		return b
+	}
+	tips := append(slices.DeleteFunc(b.tips[:], func(tip Pos) bool { return precedes(tip, p) }), p)
+	if len(tips) > limit.KeyBranches {
+		return branches{overflows: true}
+	}
+	slices.Sort(tips)
+	slices.Reverse(tips)
+	var with branches
+	copy(with.tips[:], tips)
+	return with
+}
+
+// before is the chain's branches up to the base, in the whole log. Taking all of those to be
+// in a past can only add to its branches.
+func (s *search) before() branches {
+	if s.early == nil {
+		s.early = new(branches)
+		for _, tip := range s.source.Tips(authority.Chain(s.chain)) {
+			if s.early.overflows {
+				break
+			}
+			*s.early = s.add(*s.early, s.source.lastThrough(tip, s.base))
+		}
+	}
+	return *s.early
+}

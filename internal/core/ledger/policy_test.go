@@ -1,0 +1,219 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// overlapping is a policy that lets any member report on any shelter.
+func overlapping(name string) string {
+	return "CREATE OR REPLACE POLICY " + name + " ON shelters FOR UPDATE USING (TRUE);"
+}
+
+// newConcurrentDrops is a short history in which two policies allow a volunteer's every
+// write, and the founder, from several devices, drops each and makes others.
+func newConcurrentDrops(seed uint64) *history {
+	founder, volunteer := signer("founder"), signer("volunteer")
+	genesis := ledgertest.Genesis(examples.Flood+overlapping("x")+overlapping("y"), 1, founder)
+	h := historyFrom(genesis, rand.New(rand.NewPCG(seed, 0)))
+	founders := op.GrantRef{Op: h.db}
+	h.write(founder, founders, op.Grants{{Key: volunteer.Key(), Role: "volunteer", Scope: "a"}})
+	grant := h.grants[1]
+
+	script := make([]op.Body, 16)
+	copy(script, []op.Body{
+		op.Schema{Text: "DROP POLICY x ON shelters"}, op.Schema{Text: "DROP POLICY y ON shelters"},
+		op.Schema{Text: pick(h.rng, []string{overlapping("x"), overlapping("z"), overlapping("z") + tighten(9)})},
+		op.Revocation{Grants: []op.GrantRef{grant}},
+	})
+	h.rng.Shuffle(len(script), func(i, j int) { script[i], script[j] = script[j], script[i] })
+	for _, body := range script {
+		if body == nil {
+			h.write(volunteer, grant, report("b", "s", 1))
+		} else {
+			h.write(founder, founders, body)
+		}
+	}
+	for _, r := range h.where(func(o *op.Op) bool { return o.Body.Kind() == op.KindRevocation }) {
+		h.write(founder, founders, op.Withdrawal{Revocation: r.ID})
+	}
+	return h
+}
+
+// write adds an operation that has seen one or two others, if that is valid. The volunteer's
+// operations keep to four branches, or it would be suspended.
+func (h *history) write(by *op.Signer, use op.GrantRef, body op.Body) {
+	d := op.Draft{DB: h.db, Seq: 1, Time: int64(len(h.valid)), Uses: []op.GrantRef{use}, Body: body}
+	if own := h.chain(by.Key(), schema.Root); use.Op != h.db && len(own) >= limit.KeyBranches {
+		prev := own[len(own)-limit.KeyBranches]
+		d.Seq, d.Prev = prev.Seq+1, prev.ID
+	}
+	for range 1 + h.rng.IntN(2) {
+		d.Parents = append(d.Parents, pick(h.rng, h.valid).ID)
+	}
+	h.try(must(ledgertest.Sign(by, d)))
+}
+
+func TestConcurrentPolicyChanges(t *testing.T) { tryHistories(t, newConcurrentDrops) }
+func TestRewordedPolicies(t *testing.T)        { tryHistories(t, newPatchwork) }
+
+func tryHistories(t *testing.T, newHistory func(seed uint64) *history) {
+	for seed := range uint64(*histories * 3) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(seed)
+			for _, batch := range []int{1, 4} {
+				tr := trial{T: t, history: h, r: ledgertest.New(t), reached: &census{counts: map[string]int{}}, statuses: map[op.ID]authority.Status{}}
+				tr.run(shuffled(h.rng, h.all), batch)
+			}
+		})
+	}
+}
+
+// newPatchwork is a history in which the founder, from several devices, rewords a few
+// policies in a few ways. Some wordings repeat, and some read columns that concurrent
+// changes number differently. Volunteers write under whatever they have seen.
+func newPatchwork(seed uint64) *history {
+	founder, volunteer := signer("founder"), signer("volunteer")
+	genesis := ledgertest.Genesis(examples.Flood, 1, founder)
+	h := historyFrom(genesis, rand.New(rand.NewPCG(seed, 1)))
+	founders := op.GrantRef{Op: h.db}
+	h.write(founder, founders, op.Grants{{Key: volunteer.Key(), Role: "volunteer", Scope: "a"}})
+	grant := h.grants[1]
+	for len(h.valid) < 50 {
+		if h.rng.IntN(5) < 2 {
+			h.write(founder, founders, op.Schema{Text: patch(h.rng)})
+			continue
+		}
+		var rows op.Rows
+		for i := range 1 + h.rng.IntN(2) {
+			ch := report(pick(h.rng, []string{"a", "a", "b"}), fmt.Sprint(i), 1+h.rng.Int64N(4))[0]
+			if h.rng.IntN(2) == 0 {
+				ch.Sets = append(ch.Sets, op.Set{Column: 9 + h.rng.IntN(2), Value: op.Int(h.rng.Int64N(2))})
+			}
+			rows = append(rows, ch)
+		}
+		h.write(volunteer, grant, rows)
+	}
+	return h
+}
+
+func patch(rng *rand.Rand) string {
+	name, column := pick(rng, []string{"report", "report", "x"}), pick(rng, []string{"pets", "cots"})
+	switch rng.IntN(8) {
+	case 0, 1:
+		return "ALTER TABLE shelters ADD COLUMN " + column + " INTEGER DEFAULT 0"
+	case 2:
+		return "DROP POLICY " + name + " ON shelters"
+	}
+	return "CREATE OR REPLACE POLICY " + name + " ON shelters FOR " + pick(rng, []string{
+		"UPDATE USING (TRUE)", "DELETE USING (TRUE)", "UPDATE OF occupancy USING (TRUE)", "UPDATE OF occupancy, " + column + " USING (TRUE)",
+		"UPDATE USING (org = 'a')", "UPDATE USING (org = 'b')",
+		"UPDATE WITH CHECK (occupancy < 3)", "UPDATE WITH CHECK (occupancy > 1)", "UPDATE WITH CHECK (" + column + " = 0)",
+	})
+}
+
+// A meter counts the bytes that are read from the log itself, and not from its indexes.
+type meter struct {
+	disk.FS
+	bytes int64
+}
+
+func (m *meter) Open(name string) (disk.File, error) {
+	f, err := m.FS.Open(name)
+	if err == nil && name == "ops.log" {
+		f = meteredFile{f, m}
+	}
+	return f, err
+}
+
+type meteredFile struct {
+	disk.File
+	*meter
+}
+
+func (f meteredFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.bytes += int64(len(b))
+	return f.File.ReadAt(b, offset)
+}
+
+// Every policy change here is concurrent with 12,000 writes, and with the other changes.
+func TestOldPolicyChangesReadOnlyWhatTheyThreaten(t *testing.T) {
+	const changes = 10
+	g := newGroup()
+	founder := *g.founder
+	for range 12_000 {
+		g.add(g.volunteer.Next(report("a", "s", 1)))
+	}
+	saved := g.replica(t)
+	size := must(must(saved.FS.Open("ops.log")).Size())
+	for _, c := range []struct {
+		name         string
+		texts        func(i int) []string
+		passes, open float64 // the most times that the log may be read
+	}{
+		{"a policy restated", func(int) []string { return []string{tighten(500)} }, 0.5, 0.5},
+		{"a policy that no write had seen", func(i int) []string {
+			return []string{overlapping(fmt.Sprint("p", i)), fmt.Sprintf("DROP POLICY p%d ON shelters", i)}
+		}, 0.5, 0.5},
+		{"a policy narrowed", func(i int) []string { return []string{tighten(100 + i)} }, changes + 1, 2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			_, fs := coldLedger(t, saved)
+			m := &meter{FS: fs.Crash(nil)}
+			log := must(oplog.Open(m, oplog.Options{Inline: true, RecentBytes: 1}))
+			defer log.Close()
+			l := must(ledger.Open(log, op.ID{}))
+			read := func(what string, most float64, do func()) {
+				m.bytes = 0
+				if do(); float64(m.bytes) > most*float64(size) {
+					t.Errorf("%s read the log %.1f times, want at most %.1f", what, float64(m.bytes)/float64(size), most)
+				}
+			}
+			read("saving them", c.passes, func() {
+				for i := range changes {
+					branch := founder
+					branch.Time += int64(i)
+					for _, text := range c.texts(i) {
+						must(l.Submit(branch.Next(op.Schema{Text: text})))
+						must(l.Commit(1))
+					}
+				}
+			})
+			read("a restart", c.open, func() { l = must(ledger.Open(log, op.ID{})) })
+			if n := l.Cancelled().Len(); n > 0 {
+				t.Errorf("%d operations are cancelled", n)
+			}
+		})
+	}
+}
+
+// Two founders' devices each add a column of one name, and restrict it in the same words.
+func TestTheSameWordsAboutAnotherColumnNarrowAPolicy(t *testing.T) {
+	const (
+		column = "ALTER TABLE shelters ADD COLUMN pets INTEGER DEFAULT 0"
+		policy = "CREATE OR REPLACE POLICY report ON shelters FOR UPDATE WITH CHECK (pets = 0)"
+	)
+	g := newGroup()
+	other := with(g.founder)
+	g.add(g.founder.Next(op.Schema{Text: column}))
+	first := g.add(g.founder.Next(op.Schema{Text: policy}))
+	g.add(other.Next(op.Merge{})) // so that its column comes second
+	second := g.add(other.Next(op.Schema{Text: column}))
+	g.add(other.Next(op.Schema{Text: policy}))
+
+	rows := report("a", "s", 1)
+	rows[0].Sets = append(rows[0].Sets, op.Set{Column: 10, Value: op.Int(1)})
+	g.cancels(t, g.add(g.volunteer.Next(rows, first, second)))
+}
