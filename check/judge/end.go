@@ -157,7 +157,7 @@ func (j *judge) judgeSuspensions(m *model.Model) {
 	}
 	for c, n := range branches {
 		j.most("branches of one key in the history, at most", n)
-		if n > keyBranches && hasLiveWork[c] && len(proven) > 0 {
+		if n > keyBranches && hasLiveWork[c] {
 			j.hold(record.Suspension, proven[c], 0, 0, "the key %.12s has %d branches, and is not suspended", c.author, n)
 		}
 	}

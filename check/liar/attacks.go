@@ -12,7 +12,8 @@ import (
 )
 
 // Attacks lists them all.
-var Attacks = slices.Concat(forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, wrongMessages, readers)
+var Attacks = slices.Concat(
+	forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, suspensions, allowances, wrongMessages, readers)
 
 // invalid sends one operation that must be refused.
 func invalid(name string, build func(*attempt) *wire.Op) Attack {

@@ -306,6 +306,8 @@ type member struct {
 	last  *wire.Op
 	// partition is where the chain is.
 	partition string
+	// granter made the grant, if that was a member too.
+	granter *member
 }
 
 // draft begins m's next operation. The liar's clock is often wrong.

@@ -1,11 +1,15 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,35 +35,138 @@ func (t *scenario) restore(a *agent.Agent, fromBackup bool) error {
 	return a.WriteKey()
 }
 
-// restores brings one device back from an old or empty disk, again and again.
-// It mostly writes before it has caught up, which forks its key.
+// keyBranches is how many branches a key may have. One more suspends it.
+const keyBranches = 4
+
+// A restoredKey is one key of the device that is restored again and again.
+type restoredKey struct {
+	*scenario
+	victim, peer *agent.Agent
+	restores     int     // so far. Each may add one branch
+	proof        wire.ID // against its grant
+	// endDoubt ends the span in which the key may be suspended, so that its clients may be refused.
+	endDoubt func()
+}
+
+// restores brings one device back from an old or empty disk, again and again. It mostly writes before it has caught up,
+// which forks its key. Every branch up to the fourth must reach the peers. The fifth must suspend the key everywhere:
+// the founders then say what to keep, and the device goes on under a new key.
 func (t *scenario) restores() error {
-	victim := t.anyone()
-	peer := t.other(victim)
-	return t.repeat(t.Size.Restores, func(round int) error {
-		if round%7 == 0 {
-			if err := errors.Join(t.backUpOne(t.ctx, victim), t.synced(victim)); err != nil {
-				return err
-			}
-			pause(t.ctx, t.Hold)
-		}
-		// The first rounds each leave a branch with the peers. Some of the rest are cut short.
-		ways := []func(*agent.Agent) (wire.ID, error){t.writeToBackup, t.writeToBackup, t.writeToFounding, t.writeCutOff, t.comeBackEmpty}
-		if round < Short.Restores {
-			ways = ways[:3]
-		}
-		written, err := ways[t.rng.IntN(len(ways))](victim)
-		if hasty := t.rng.IntN(3) == 0 && round >= Short.Restores; err != nil || hasty || written == (wire.ID{}) {
-			pause(t.ctx, t.upTo(t.Hold))
+	k := &restoredKey{scenario: t, victim: t.anyone()}
+	k.peer = t.other(k.victim)
+	if err := k.renew(); err != nil {
+		return err
+	}
+	if err := t.repeat(t.Size.Restores, k.round); err != nil {
+		return err
+	}
+	t.quiesce()
+	if k.isSuspendedAt(k.peer) {
+		return k.recover()
+	}
+	return k.renew()
+}
+
+func (k *restoredKey) round(round int) error {
+	if round%7 == 0 {
+		if err := errors.Join(k.backUpOne(k.ctx, k.victim), k.synced(k.victim)); err != nil {
 			return err
 		}
-		err = t.reaches(written, peer)
-		if round%6 == 5 {
-			t.quiesce()
+		pause(k.ctx, k.Hold)
+	}
+	if round == 0 {
+		// The key's first branch must go beyond the backup, or the first restore would not fork it.
+		if _, err := k.newWriteReaches(k.victim, k.peer); err != nil {
+			return err
 		}
-		pause(t.ctx, t.upTo(t.Hold/2))
+	}
+	if k.isSuspendedAt(k.victim) || k.isSuspendedAt(k.peer) {
+		if err := k.recover(); err != nil {
+			return err
+		}
+	}
+	k.restores++
+	if k.restores == keyBranches {
+		k.endDoubt = k.victim.Record.Span(record.Event{Kind: record.Fault, Name: record.SuspendedKey})
+	}
+	// The first rounds each leave a branch with the peers. Some of the rest are cut short.
+	ways := []func(*agent.Agent) (wire.ID, error){k.writeToBackup, k.writeToBackup, k.writeToFounding, k.writeCutOff, k.comeBackEmpty}
+	if round < Short.Restores {
+		ways = ways[:3]
+	}
+	written, err := ways[k.rng.IntN(len(ways))](k.victim)
+	hasty := k.rng.IntN(3) == 0 && round >= Short.Restores
+	if err != nil || hasty || written == (wire.ID{}) {
+		pause(k.ctx, k.upTo(k.Hold))
 		return err
-	})
+	}
+	if round == keyBranches-1 {
+		written = k.proof // This is certainly the fifth branch.
+	}
+	err = k.eventually(fmt.Sprintf("%.12s", written), func() bool { return k.peer.Shows(k.ctx, written) || k.isSuspendedAt(k.peer) })
+	if round%6 == 5 {
+		k.quiesce()
+	}
+	pause(k.ctx, k.upTo(k.Hold/2))
+	return err
+}
+
+func (k *restoredKey) isSuspendedAt(a *agent.Agent) bool { return a.Shows(k.ctx, k.proof) }
+
+// recover checks that the key is suspended everywhere, has the founders keep its longest branches, and replaces it.
+func (k *restoredKey) recover() error {
+	k.logf("replica %d is suspended, after %d restores", k.victim.Index, k.restores)
+	if k.restores < keyBranches {
+		k.victim.Record.Judge(record.Suspension, fmt.Errorf("a key was suspended after only %d restores", k.restores))
+	}
+	if err := errors.Join(k.reaches(k.proof, k.agents...), k.synced(k.victim)); err != nil {
+		return err
+	}
+	_, err := k.victim.Execute(k.ctx, k.transaction(app.NewShelter(app.Org(k.victim.Index), k.unique())))
+	var broken error
+	if replica.StatusOf(err) != http.StatusForbidden {
+		broken = fmt.Errorf("a write with a suspended key did not get 403: %v", err)
+	}
+	k.victim.Record.Judge(record.Suspension, broken)
+	k.quiesce()
+
+	cut, err := k.longestBranches()
+	if err != nil {
+		return err
+	}
+	revocation := k.world.ByFounders(&wire.Op{Kind: wire.Revocation, Revokes: []wire.Ref{k.victim.Grant()}, Cut: cut}, k.newKey())
+	if err := errors.Join(k.peer.Import(k.ctx, revocation), k.reaches(revocation.ID(), k.agents...)); err != nil {
+		return err
+	}
+	return k.renew()
+}
+
+// longestBranches is as many of the key's branches at the peer as a cut may keep.
+func (k *restoredKey) longestBranches() (cut []wire.ID, err error) {
+	ops, err := k.peer.Export(k.ctx, nil)
+	key := k.victim.Key().ID()
+	tips := map[wire.ID]uint64{} // their seqs
+	for _, op := range ops {
+		id := op.ID()
+		k.world.History.Add(id, op)
+		if op.Author == key {
+			delete(tips, op.Prev)
+			tips[id] = op.Seq
+		}
+	}
+	cut = slices.SortedFunc(maps.Keys(tips), func(a, b wire.ID) int { return cmp.Compare(tips[b], tips[a]) })
+	return cut[:min(len(cut), keyBranches)], err
+}
+
+// renew gives the device a new key, and lets its clients write the first branch.
+func (k *restoredKey) renew() error {
+	err := k.renewKey(k.ctx, k.victim)
+	if k.endDoubt != nil {
+		k.endDoubt()
+	}
+	k.endDoubt, k.restores = nil, 0
+	k.proof = k.world.ProofID(k.victim.Grant())
+	return errors.Join(err, k.synced(k.victim))
 }
 
 func (t *scenario) writeToBackup(a *agent.Agent) (wire.ID, error) {

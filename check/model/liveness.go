@@ -170,6 +170,11 @@ func (m *Model) updateHistory(e *entry) {
 		e := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
 		inHistory := e.childrenInHistory > 0 || m.isWanted(e)
+		if inHistory && e.childrenInHistory == 0 {
+			m.heads[e] = true
+		} else {
+			delete(m.heads, e)
+		}
 		if inHistory == e.inHistory {
 			continue
 		}

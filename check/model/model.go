@@ -96,10 +96,6 @@ func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
 func (m *Model) Add(op *Op) {
 	e := &entry{Op: op}
 	m.ops[op.ID] = e
-	m.heads[e] = true
-	for _, parent := range op.Parents {
-		delete(m.heads, m.ops[parent])
-	}
 	for _, g := range op.Uses {
 		m.users[g] = append(m.users[g], e)
 	}
