@@ -35,6 +35,8 @@ var Cases = []Case{
 	{record.Private, "the read-only token cannot write", (*fixture).readOnlyToken},
 	{record.WriteFate, "a write is unacknowledged until a peer has saved it", (*fixture).acknowledgements},
 	{record.WriteFate, "the loser of two concurrent writes is told", (*fixture).overwritten},
+	{record.Allowances, "a device stops at its allowance, and goes on after a top-up", (*fixture).topUp},
+	{record.Upgrades, "a build that lacks the rules says so, and still saves its writes", (*fixture).raise},
 }
 
 // A Config says how to run the cases.

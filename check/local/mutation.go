@@ -115,6 +115,9 @@ var Mutations = []*Mutation{
 	{Name: "each statement commits by itself", Breaks: []record.Promise{record.LibSQL}, Scenarios: []string{"contract"}, proxy: replace(`"(BEGIN|COMMIT)"`, `"SELECT 1"`)},
 	{Name: "every write counts as acknowledged", Breaks: []record.Promise{record.WriteFate}, Scenarios: []string{"contract"},
 		proxy: rewrite("/v1/status", `"unacknowledged":\d+`, `"unacknowledged":0`)},
+	{Name: "a write is charged too little", Breaks: []record.Promise{record.Allowances}, Scenarios: []string{"contract"}, proxy: replace("x{1000}", "")},
+	{Name: "a raise goes unnoticed", Breaks: []record.Promise{record.Upgrades}, Scenarios: []string{"contract"},
+		proxy: rewrite("/v1/status", `"upgrade_needed":true`, `"upgrade_needed":false`)},
 	{Name: "a wrong token works", Breaks: []record.Promise{record.Private}, Scenarios: []string{"api-access"}, proxy: func(x *exchange) {
 		x.statuses[http.StatusUnauthorized] = http.StatusOK
 	}},
