@@ -169,7 +169,8 @@ func (j *judge) judgeProof(proof *model.Op, key wire.ID) {
 		j.count("keys suspended: replicas' own", 1)
 	}
 	foreign := slices.ContainsFunc(proof.Evidence, func(h wire.SignedHeader) bool {
-		return h.Author != key || h.DB != j.world.DB || h.Partition != proof.Partition
+		inDatabase := h.DB == j.world.DB || h.ID() == j.world.DB
+		return h.Author != key || !inDatabase || h.Partition != proof.Partition
 	})
 	sound := !foreign && proof.ProvenBranches() > keyBranches && proof.WellSigned() && proof.Author == wire.ProofAuthor(proof.Suspends)
 	j.hold(record.Suspension, sound, 0, 0, "the proof %s does not show five branches of the key %.12s", short(proof.ID), key)

@@ -184,7 +184,8 @@ func (s *sender) record(number int) (b wire.Buffer) {
 	default:
 		b = b.Uint(1).ID(e.op.Prev)
 	}
-	if e.wrongDepth {
+	// A proof's evidence does not cover its depth, so a wrong one would be a plain lie.
+	if e.wrongDepth && e.op.Kind != wire.Proof {
 		b = b.Uint(e.op.Depth + 1)
 	} else {
 		b = b.Uint(e.op.Depth)
