@@ -188,7 +188,10 @@ func TestAReferenceNeedsExactlyItsParent(t *testing.T) {
 		REPLACE INTO p VALUES (2, 4) => !FOREIGN KEY
 		INSERT INTO names VALUES ('Ann')
 		INSERT INTO uses VALUES ('ANN') => !exactly that key
-		INSERT INTO uses VALUES ('Ann') RETURNING * => [["Ann"]]`)
+		INSERT INTO uses VALUES ('Ann') RETURNING * => [["Ann"]]
+		UPDATE names SET name = 'ANN' => !exactly that key
+		INSERT INTO names VALUES ('Bo'), ('Cy')
+		UPDATE OR REPLACE names SET name = 'Cy' WHERE name > 'Ann' => !one row at a time`)
 }
 
 func TestAClientChangesTheSchema(t *testing.T) {

@@ -388,6 +388,9 @@ func (c *compiler) dropTable(name token) bool {
 				"%s cannot be dropped while %s points at it", t.Name, child.Name)
 		}
 	}
+	if index := find(c.catalog.FullTexts, func(f *FullText) bool { return f.Table == t.ID }); index != nil {
+		refuse(name.at, "drop that first", "%s cannot be dropped while it has the full-text index %s", t.Name, index.Name)
+	}
 	c.removeFrom(t, func(t *Table) { t.catalog.removeTable(t) })
 	return true
 }

@@ -96,8 +96,8 @@ func (u *Unique) Value(dst []byte, row []op.Value) ([]byte, bool) {
 // layIndexes binds the indexes to the table's present numbering.
 func (t *Table) layIndexes() {
 	t.Uniques = nil
-	if u, needed := t.collatedKey(); needed {
-		t.Uniques = append(t.Uniques, u)
+	if t.HasCollatedKey() {
+		t.Uniques = append(t.Uniques, t.collatedKey())
 	}
 	for i := range t.Indexes {
 		ix := &t.Indexes[i]
@@ -120,15 +120,19 @@ func (t *Table) layIndexes() {
 	}
 }
 
-// collatedKey is the Unique that a key needs if it has a column such as TEXT COLLATE NOCASE.
-func (t *Table) collatedKey() (u Unique, needed bool) {
-	u = Unique{ID: t.ID, Columns: slices.Sorted(slices.Values(t.Key))}
+// HasCollatedKey reports whether the primary key has a column such as TEXT COLLATE NOCASE.
+func (t *Table) HasCollatedKey() bool {
+	return slices.ContainsFunc(t.Key, func(n int) bool { return t.Columns[n].collation != binaryCollation })
+}
+
+// collatedKey is the Unique that such a key needs.
+func (t *Table) collatedKey() Unique {
+	u := Unique{ID: t.ID, Columns: slices.Sorted(slices.Values(t.Key))}
 	for _, number := range t.Key {
 		c := t.Columns[number]
-		needed = needed || c.collation != binaryCollation
 		u.parts = append(u.parts, t.bind(&expr{root: &node{op: opColumn, collation: c.collation}, columns: []ColumnID{c.ID}}))
 	}
-	return u, needed
+	return u
 }
 
 type indexDecl struct {

@@ -53,16 +53,28 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		}
 		return s.changes.insert(t, values)
 	}
+	return s.captureUpdate(t, old, values, direct)
+}
+
+func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, direct bool) error {
+	// SQLite lists the rows to update by their rowids. Ours are listed by key, so a row that
+	// has replaced another would be updated again in its place.
+	if direct && len(s.moved) > 0 && s.moved[idOf(t, old, t.Key)] {
+		return fmt.Errorf("%w: this UPDATE would give several rows of %s one key; update one row at a time", schema.ErrConstraint, t.Name)
+	}
 	if slices.ContainsFunc(t.Key, func(n int) bool { return old[n] != values[n] }) {
+		if direct && !s.running.inserts && !t.GeneratesKey {
+			s.moved[idOf(t, values, t.Key)] = true
+		}
 		return errors.Join(s.changes.remove(t, old, false), s.changes.insert(t, values))
 	}
-	if direct {
-		return s.changes.update(t, old, values, s.running.sets)
-	}
 	sets := make([]setKind, len(values))
+	if direct {
+		copy(sets, s.running.sets)
+	}
 	for n := range sets {
 		switch inTriggers := s.running.triggerSets[t]; {
-		case old[n] == values[n]:
+		case old[n] == values[n] || sets[n] != untouched:
 		case inTriggers != nil && inTriggers[n] == added:
 			sets[n] = added
 		default:
@@ -139,6 +151,32 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	return nil
 }
 
+// checkChildren refuses to leave children under a key that has gone, where SQLite is content
+// with another that compares equal, as after changing a key from 'a' to 'A'.
+func (s *Scratch) checkChildren() error {
+	for _, r := range s.changes.history {
+		if r.verb != op.Delete || s.changes.latest[r.id] != r || !r.table.HasCollatedKey() {
+			continue
+		}
+		for _, child := range s.catalog.Tables {
+			for _, fk := range child.ForeignKeys {
+				if fk.Parent != r.table.ID {
+					continue
+				}
+				var found Result
+				query := "SELECT 1 FROM main." + Quote(child.Name) + " WHERE " + joinColumns(child, fk.Columns, " = ? COLLATE BINARY", " AND ") + " LIMIT 1"
+				if err := s.conn.runOwn(&found, query, r.id.key()...); err != nil {
+					return err
+				}
+				if len(found.Rows) > 0 {
+					return errInexactParent(child, r.table, r.id.key())
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // checkSelfReferences makes a statement fail at once where SQLite's check may have missed a
 // broken key. It is too late to take back only that statement.
 func (s *Scratch) checkSelfReferences(since mark) error {
@@ -172,8 +210,12 @@ func (s *Scratch) checkParent(t *schema.Table, fk *schema.ForeignKey, values []o
 		return err
 	}
 	if len(found.Rows) == 0 || !slices.Equal(found.Rows[0], key) {
-		return fmt.Errorf("%w: %w: a row of %s points at %s %.100v, and no row has exactly that key",
-			schema.ErrConstraint, errForeignKey, t.Name, parent.Name, key)
+		return errInexactParent(t, parent, key)
 	}
 	return nil
+}
+
+func errInexactParent(child, parent *schema.Table, key []op.Value) error {
+	return fmt.Errorf("%w: %w: a row of %s points at %s %.100v, and no row has exactly that key",
+		schema.ErrConstraint, errForeignKey, child.Name, parent.Name, key)
 }

@@ -20,6 +20,7 @@ type plan struct {
 	used   uint64
 
 	// A write has these.
+	inserts     bool
 	catalog     *schema.Catalog
 	sets        []setKind // by column of the table that it names
 	triggerSets map[*schema.Table][]setKind
@@ -114,6 +115,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 
 // planWrite completes the plan of a write that SQLite has accepted.
 func (c *conn) planWrite(p *plan, w *write) (err error) {
+	p.inserts = w.inserts
 	p.catalog, p.triggerSets = c.scratch.catalog, map[*schema.Table][]setKind{}
 	if err := c.noteTriggerSets(p, slices.Clone(c.within)); err != nil {
 		return err

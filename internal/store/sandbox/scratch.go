@@ -40,8 +40,9 @@ type Scratch struct {
 	defersKeys bool                       // PRAGMA defer_foreign_keys is on
 	savepoints []savepoint                // those that are open, outermost first
 
-	running *plan // the client's statement, while it runs
-	spoiled bool  // it has made a change that could not be captured
+	running *plan          // the client's statement, while it runs
+	moved   map[rowID]bool // the keys to which it has moved rows
+	spoiled bool           // it has made a change that could not be captured
 }
 
 // Scratch forks a version. The caller must Close it.
@@ -56,7 +57,7 @@ func (b *Box) Scratch(v Version) (*Scratch, error) {
 		<-b.scratches.turns
 		return nil, err
 	}
-	c.scratch = &Scratch{box: b, conn: c, version: v}
+	c.scratch = &Scratch{box: b, conn: c, version: v, moved: map[rowID]bool{}}
 	return c.scratch, nil
 }
 
@@ -192,6 +193,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	isWrite := s.running != nil && s.running.kind == Write
 	s.spoiled = s.spoiled || isWrite && err != nil && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
 	s.running = nil
+	clear(s.moved)
 	if err != nil {
 		return s.failed(err)
 	}
@@ -323,7 +325,7 @@ func (s *Scratch) Steps() ([]Step, error) {
 				return err
 			}
 		}
-		return nil
+		return s.checkChildren()
 	})
 	if err != nil {
 		return nil, err

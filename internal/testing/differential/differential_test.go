@@ -173,6 +173,9 @@ func newRun(t *testing.T, seed uint64, totals *tally) *run {
 // describe checks that SQLite would hold the state under its schema, and tells the generator what that has.
 func (r *run) describe() {
 	o, err := newOracle(r.schema, r.state, false)
+	if err != nil && r.apart && strings.Contains(err.Error(), "malformed JSON") {
+		r.Skip("the second device wrote a value on which the first one's new index fails, so SQLite is no further guide")
+	}
 	if err != nil {
 		r.Fatalf("SQLite would not hold the tables: %v%s", err, maskOf(r.state).state(r.state))
 	}
