@@ -116,6 +116,7 @@ func (f *fixture) found(schema string) (*device, error) {
 // notesSchema is for the cases that need only somewhere to write.
 const notesSchema = `
 CREATE ROLE member GRANTED BY founder ALLOWANCE 20 KB;
+CREATE ROLE guest GRANTED BY member ALLOWANCE 1 KB;
 CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT NOT NULL);
 CREATE POLICY anyone ON notes USING (has_role('member'));`
 
