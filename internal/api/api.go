@@ -13,7 +13,6 @@ import (
 	"net/http/pprof"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api/hrana"
@@ -33,15 +32,12 @@ type Config struct {
 	// App, if set, is a web app's files. Anyone may fetch them, from the root path.
 	App    fs.FS
 	Logger *slog.Logger
-	// Crowded, if set, is called when a query starts while two others are running.
-	Crowded func()
 }
 
 type server struct {
 	Config
 	db            *tidewatch.DB
 	mux           *http.ServeMux
-	queries       atomic.Int32 // running
 	hrana         *hrana.Server
 	logins        logins
 	shared        sync.Map // each open *sharedStream, by its random id

@@ -107,9 +107,5 @@ func (s *server) query(r *http.Request, in queryRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.queries.Add(-1)
-	if s.queries.Add(1) > 2 && s.Crowded != nil {
-		s.Crowded()
-	}
 	return s.db.Read(r.Context(), q)
 }

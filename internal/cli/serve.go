@@ -17,7 +17,6 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/cli/client"
-	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -135,7 +134,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 			stop()
 		}()
 	}
-	governor := tuning.Start()
+	tidewatch.TuneRuntime()
 
 	server := newDoor(ctx, logger)
 	defer server.Close()
@@ -162,7 +161,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err != nil {
 		return err
 	}
-	server.open(api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Origins: f.origins, App: app, Logger: logger, Crowded: governor.Hurry}))
+	server.open(api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Origins: f.origins, App: app, Logger: logger}))
 	if err := server.listen(f.api); err != nil {
 		return fmt.Errorf("--api: %w", err)
 	}

@@ -24,6 +24,7 @@ type timing struct {
 	next     time.Time // no unstaged operation can be staged before this; zero if there is none
 	admitted time.Time // when the last operation was
 	staged   time.Time // when Stage last looked at the window
+	cutShort bool      // it left some that were due
 	hurried  Index     // the operations up to here are due at once
 }
 
@@ -75,10 +76,10 @@ func (h *History) NextStage(now time.Time) time.Time {
 		return now
 	case len(window.unstaged) == 0:
 		return time.Time{}
-	case window.rolledBack || window.isFuller(2) || window.unstaged[0].index <= t.hurried:
+	case window.rolledBack || t.cutShort || window.isFuller(2) || window.unstaged[0].index <= t.hurried:
 		return now
 	}
-	rested := t.staged.Add(min(2*h.lag.at(now), limit.ShowAtLeastEvery))
+	rested := t.staged.Add(min(max(2*h.lag.at(now), limit.ShowEvery), limit.ShowAtLeastEvery))
 	if backlogEnded := t.admitted.Add(limit.ShowAfter); backlogEnded.Before(rested) {
 		rested = backlogEnded
 	}
@@ -90,19 +91,32 @@ func (h *History) NextStage(now time.Time) time.Time {
 
 // Stage appends to the log the waiting operations that are due. No save may be under way.
 func (h *History) Stage(now time.Time) error {
+	_, err := h.StageUpTo(now, limit.WindowOps)
+	return err
+}
+
+// StageUpTo is Stage for about so many operations at most. It reports whether more are due.
+func (h *History) StageUpTo(now time.Time, most int) (more bool, err error) {
 	window, t := &h.window, &h.timing
 	if next := h.NextStage(now); next.IsZero() || next.After(now) {
-		return nil
+		return false, nil
 	}
-	crowded := window.isFuller(2)
-	err := h.stage(func(w *waiting) bool { return crowded || w.index <= t.hurried || !w.due.After(now) })
+	if window.isFuller(2) {
+		h.Hurry(h.Len())
+	}
+	t.cutShort = false
+	err = h.stage(func(w *waiting) bool {
+		due := w.index <= t.hurried || !w.due.After(now)
+		t.cutShort = t.cutShort || due && len(window.staged) >= most
+		return due && !t.cutShort
+	})
 	t.staged, t.next = now, time.Time{}
 	for _, w := range window.unstaged {
 		if w.due.After(now) { // the others wait for a parent, which is among these
 			t.bringForward(w.due)
 		}
 	}
-	return err
+	return t.cutShort, err
 }
 
 // A lagMeter tells whether the replica is behind: whether most of what it admitted in the

@@ -128,6 +128,21 @@ func TestAReplicaThatIsBehindShowsSeldom(t *testing.T) {
 	f.wantSaved(limit.ShowAfter, true, last) // the backlog has ended
 }
 
+func TestABacklogCanBeStagedInSlices(t *testing.T) {
+	f := newFixture(t)
+	for range 25 {
+		f.Widespread(f.admit(f.others[0].Next(report())))
+	}
+	for _, want := range []int{15, 5, 0} {
+		more, err := f.StageUpTo(f.now, 10)
+		f.replica.Save()
+		f.Settle()
+		if waiting, _ := f.Waiting(); err != nil || waiting != want || more != (want > 0) {
+			t.Fatalf("%d are waiting, and more is %v: %v", waiting, more, err)
+		}
+	}
+}
+
 func TestTheWindowIsBounded(t *testing.T) {
 	f := newFixture(t)
 	heavy := slices.Repeat(report(), 1000)

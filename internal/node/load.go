@@ -29,7 +29,8 @@ type loadMeter struct {
 	slowSave     time.Time // a save ended that had taken slowSaveTook
 	slowSaveTook time.Duration
 
-	savedAt time.Time // when the last save ended
+	savedAt  time.Time     // when the last save ended
+	saveTook time.Duration // how long saves take, smoothed
 }
 
 // signLife is how long a sign of overload counts for.
@@ -44,6 +45,7 @@ func (m *loadMeter) noteStep(now time.Time, overran bool) {
 
 func (m *loadMeter) noteSave(now time.Time, windowFull bool) {
 	took := now.Sub(m.savingSince)
+	m.saveTook += (took - m.saveTook) / 8
 	if windowFull {
 		m.heldUp, m.heldUpBySave = now, took > m.savingSince.Sub(m.savedAt)
 	}

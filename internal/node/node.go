@@ -97,6 +97,7 @@ type Node struct {
 	// saveMu is the save lock. Only its holder may append to the ledger or use the tables.
 	// It comes before mu.
 	saveMu   sync.Mutex
+	writers  atomic.Int32  // local writes that hold it or wait for it
 	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
 	saverDue chan struct{} // holds a token if the saver has work
 

@@ -29,7 +29,12 @@ type overwriteWatch struct {
 	// unawareFrom on. It spares a backlog from being searched again for each conflict.
 	unaware     map[oplog.Pos]bool
 	unawareFrom oplog.Pos
+	// aware has, for the latest positions modulo its length, one of this device's operations
+	// that is in that one's past, and seldom much before the last such. It spares most searches.
+	aware []awareness
 }
+
+type awareness struct{ op, own oplog.Pos }
 
 // A rowChange is a change in terms that outlast a schema change.
 type rowChange struct {
@@ -107,6 +112,8 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 
 // take returns the operations of this device's that the one at p beats without having seen them.
 func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog.Pos, err error) {
+	isOwn := w.log.KeyOf(record.Author) == w.self
+	seen := w.noteAwareness(p, record.Parents, isOwn)
 	if w.log.Entry(p).Kind != op.KindRows || w.view.Cancelled.Has(p) {
 		return nil, nil
 	}
@@ -114,7 +121,6 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 	if err != nil {
 		return nil, err
 	}
-	isOwn := w.log.KeyOf(record.Author) == w.self
 	for place := range changes {
 		raw := &changes[place]
 		if !isOwn && len(w.byKey[string(raw.Key)]) == 0 {
@@ -135,7 +141,26 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 		}
 	}
 	slices.Sort(beaten)
-	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool { return w.hadSeen(p, own) }), nil
+	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool { return own <= seen || w.hadSeen(p, own) }), nil
+}
+
+// noteAwareness returns one of this device's operations that the one at p had seen, or zero.
+// It asks only a few of the latest parents, which have seen the most.
+func (w *overwriteWatch) noteAwareness(p oplog.Pos, parents []oplog.Pos, isOwn bool) (seen oplog.Pos) {
+	const remembered, asked = 4096, 16
+	if w.aware == nil {
+		w.aware = make([]awareness, remembered)
+	}
+	for _, parent := range parents[max(0, len(parents)-asked):] {
+		if known := w.aware[parent%remembered]; known.op == parent {
+			seen = max(seen, known.own)
+		}
+	}
+	if isOwn {
+		seen = p
+	}
+	w.aware[p%remembered] = awareness{p, seen}
+	return seen
 }
 
 func (w *overwriteWatch) decode(raw *op.RawChange, stamp merge.Stamp) (rowChange, error) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -30,13 +29,14 @@ type projector struct {
 	hurry   chan struct{}  // holds a token if the goroutine should not wait for more
 
 	// These belong to the tables' owner.
-	cancelled     int           // how many operations were, when last shown
-	bulk          bool          // the last advance was far larger than live traffic makes
-	timer         *time.Timer   // non-nil while a checkpoint is scheduled
-	unsaved       time.Duration // spent on showing since the last checkpoint,
-	reviewed      time.Duration // and the same when the timer last fired
-	checkpointing chan struct{} // closed when the last checkpoint has ended
-	saving        int           // the dirty bytes when it began
+	cancelled      int           // how many operations were, when last shown
+	bulk           bool          // the last advance was far larger than live traffic makes
+	timer          *time.Timer   // non-nil while a checkpoint is scheduled
+	checkpointed   replica.Pos   // how much was shown when the last checkpoint began,
+	reviewed       replica.Pos   // and when the timer last fired
+	rehearsedSince bool          // a restart would have to do a large flip without its rehearsal
+	checkpointing  chan struct{} // closed when the last checkpoint has ended
+	saving         int           // the dirty bytes when it began
 
 	failing     atomic.Bool // the last checkpoint failed, so only the timer tries again
 	checkpoints atomic.Uint64
@@ -47,6 +47,7 @@ type projector struct {
 func newProjector(n *Node) *projector {
 	p := &projector{node: n, checkpointing: make(chan struct{}), generation: n.replica.Ledger.Generation()}
 	p.cancelled = n.replica.Ledger.Cancelled().Len()
+	p.checkpointed = n.shown.position()
 	p.taken.L, p.hurry = &p.mu, make(chan struct{}, 1)
 	close(p.checkpointing)
 	return p
@@ -68,9 +69,6 @@ func (p *projector) settle() error {
 func (p *projector) show(saved replica.Saved) {
 	slow := isBacklog(saved) || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
-	if isBacklog(saved) {
-		tuning.Hurry()
-	}
 	if !p.enqueue(saved, slow) {
 		p.advance(saved)
 	}
@@ -153,8 +151,7 @@ func (p *projector) advance(saved replica.Saved) {
 	start := time.Now()
 	cancelled := saved.View.Cancelled.Len()
 	if change := cancelled - p.cancelled; max(change, -change) > limit.StormOps {
-		tuning.Surge()
-		p.unsaved += limit.CheckpointWork // a restart would not have the rehearsal
+		p.rehearsedSince = true
 	}
 	p.cancelled, p.bulk = cancelled, saved.View.Len-p.node.shown.position() > limit.BulkShowOps
 	snapshot, err := p.showSaved(saved)
@@ -163,9 +160,7 @@ func (p *projector) advance(saved replica.Saved) {
 		return
 	}
 	p.node.shown.publish(snapshot)
-	took := time.Since(start)
-	p.unsaved += took
-	p.busyNanos.Add(int64(took))
+	p.busyNanos.Add(int64(time.Since(start)))
 	p.tend()
 }
 
@@ -206,8 +201,8 @@ func (p *projector) tend() {
 // checkpointGap varies, as replicas that started together should not write together.
 func checkpointGap() time.Duration { return limit.CheckpointGap/2 + rand.N(limit.CheckpointGap/2) }
 
-// putOff sets the timer again if changes are only trickling in. A checkpoint would write
-// a page or two for each of them, to spare a restart very little work.
+// putOff sets the timer again if changes keep coming, and a restart would have little to
+// replay. The later a checkpoint is, the more changes share each page that it writes.
 func (p *projector) putOff() bool {
 	n := p.node
 	n.saveMu.Lock()
@@ -215,8 +210,11 @@ func (p *projector) putOff() bool {
 	if p.settle() != nil {
 		return false
 	}
-	flowing := p.unsaved > p.reviewed
-	if p.reviewed = p.unsaved; !flowing || p.unsaved > limit.CheckpointWork || n.replica.Dirty() > limit.CheckpointBytes {
+	position := n.shown.position()
+	flowing := position > p.reviewed
+	p.reviewed = position
+	muchToReplay := p.rehearsedSince || position-p.checkpointed > limit.CheckpointOps
+	if !flowing || muchToReplay || n.replica.Dirty() > limit.CheckpointBytes {
 		return false
 	}
 	p.timer.Reset(checkpointGap())
@@ -272,7 +270,9 @@ func (p *projector) checkpoint() {
 		return
 	}
 	write, done := p.node.replica.Checkpoint(), make(chan struct{})
-	p.checkpointing, p.saving, p.unsaved, p.reviewed = done, p.node.replica.Dirty(), 0, 0
+	p.checkpointing, p.saving = done, p.node.replica.Dirty()
+	p.checkpointed, p.rehearsedSince = p.node.shown.position(), false
+	p.reviewed = p.checkpointed
 	go func() {
 		defer close(done)
 		err := write()

@@ -2,28 +2,22 @@ package node
 
 import (
 	"testing"
-	"time"
-
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func TestOnlyATrickleDelaysACheckpoint(t *testing.T) {
 	h := foundHost(t)
-	putsOff := func(id string, work time.Duration) bool {
-		h.note(id)
-		h.saveMu.Lock()
-		h.projector.settle()
-		h.projector.unsaved = h.projector.reviewed + work // so that a slow machine changes nothing
-		h.saveMu.Unlock()
-		return h.projector.putOff()
-	}
-	if !putsOff("a", time.Millisecond) {
+	h.note("a")
+	if !h.projector.putOff() {
 		t.Error("one write called for a checkpoint")
 	}
 	if h.projector.putOff() {
 		t.Error("the checkpoint was put off after the writes had stopped")
 	}
-	if putsOff("b", limit.CheckpointWork) {
+	h.note("b")
+	h.saveMu.Lock()
+	h.projector.rehearsedSince = true
+	h.saveMu.Unlock()
+	if h.projector.putOff() {
 		t.Error("the checkpoint was put off with much to replay")
 	}
 }

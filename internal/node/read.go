@@ -9,7 +9,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -55,7 +54,6 @@ func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
-	defer tuning.Watch()()
 	synced := n.synced() // before the snapshot is taken, so that it holds for it
 	snapshot, err := n.version(ctx, q)
 	if err != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -43,6 +44,8 @@ func (n *Node) saver() {
 		n.saveMu.Unlock()
 		if err != nil {
 			n.sleep(limit.FailureGap)
+		} else if n.writers.Load() > 0 {
+			runtime.Gosched() // or this goroutine could have the lock again first
 		}
 	}
 }
@@ -55,7 +58,7 @@ func (n *Node) admitDeferred(now time.Time) error {
 	if n.saves.wroteLately() || len(n.storms.costly) > 0 { // a revocation may call for a rehearsal, which copies the tables
 		n.aside(func() { n.projector.settle() })
 	}
-	n.history.Appending(func() { n.engine.Admit(now) })
+	n.history.Appending(func() { n.admitBatch(now) })
 	n.storms.endStep()
 	n.inbox.hasten()
 	return nil
@@ -64,6 +67,8 @@ func (n *Node) admitDeferred(now time.Time) error {
 // stepWith saves what stage stages, or nothing if it fails. When stage runs, nothing is
 // staged and the tables show the whole log, so a write descends from just what it has seen.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
+	n.writers.Add(1)
+	defer n.writers.Add(-1)
 	return n.appendWith(func(now time.Time) (err error) {
 		n.aside(func() { err = n.projector.settle() })
 		if err != nil {
@@ -104,8 +109,9 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 	}
 	err = stage(time.Now())
 	start := time.Now()
+	var moreDue bool
 	if err == nil {
-		err = n.history.Stage(start)
+		moreDue, err = n.history.StageUpTo(start, n.saveSize())
 	}
 	if err == nil {
 		n.load.savingSince = start
@@ -124,6 +130,9 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 		return replica.Saved{}, err
 	}
 	n.members.update(n.replica.Ledger)
+	if moreDue && err == nil {
+		n.saveWhenDue(time.Now())
+	}
 	switch {
 	case n.history.Len() > listed || wasFull && err == nil:
 		n.inbox.hasten() // to send own writes, or to admit more
@@ -131,6 +140,17 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 		n.inbox.wake() // to acknowledge, or to try again
 	}
 	return saved, err
+}
+
+// saveSize is the most operations of peers' for one save. A local write waits for the save
+// before it to be shown, so a device that is writing takes a backlog in slices, each of
+// which takes the tables about as long as an fsync takes, or a moment.
+func (n *Node) saveSize() int {
+	const foldTime = 25 * time.Microsecond // of one operation, roughly
+	if !n.saves.wroteLately() && n.writers.Load() == 0 {
+		return limit.WindowOps
+	}
+	return max(limit.SaveAfterWriting, int(n.load.saveTook/foldTime))
 }
 
 // saveCounts is what has been saved, for the gate and for metrics.

@@ -66,13 +66,25 @@ func (n *Node) step() *transport.Mesh {
 // admit has the engine verify and validate operations, until it has no more or the time is
 // up. It lets go of the lock between batches, so that a backlog holds up no local write.
 func (n *Node) admit(now, until time.Time) (more bool) {
-	for n.engine.Admit(now) {
+	for n.admitBatch(now) {
 		if now = time.Now(); now.After(until) {
 			return true
 		}
 		n.aside(runtime.Gosched)
 	}
 	return false
+}
+
+// admitSize is the most operations for one batch. Large batches are cheaper, but a local
+// write takes the step's lock several times, and may wait for a batch each time.
+func (n *Node) admitSize() int {
+	switch {
+	case n.writers.Load() > 0:
+		return limit.AdmitWhileWriting
+	case n.saves.wroteLately():
+		return limit.AdmitAfterWriting
+	}
+	return limit.AdmitBatch
 }
 
 // aside runs f without the step's lock, which the caller holds.
@@ -142,3 +154,5 @@ func (n *Node) send(now time.Time) {
 		n.forget(now, out.Link)
 	}
 }
+
+func (n *Node) admitBatch(now time.Time) (more bool) { _ = n.admitSize(); return n.engine.Admit(now) }

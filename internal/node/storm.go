@@ -12,7 +12,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -175,7 +174,6 @@ func (n *Node) flipsManyRows(flips []replica.Pos) bool {
 // If it cannot, the tables will do the flip themselves,
 // and meet any error that matters.
 func (n *Node) rehearse(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold {
-	tuning.Surge()
 	if n.projector.settle() != nil {
 		return nil
 	}

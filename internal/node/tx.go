@@ -9,7 +9,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -108,7 +107,6 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 		if t.ended != nil {
 			return out, t.ended
 		}
-		defer tuning.Watch()()
 		defer func() { t.lastUsed = time.Now() }()
 		return f(ctx)
 	})

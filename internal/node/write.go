@@ -9,7 +9,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -33,9 +32,6 @@ type writeQueue struct {
 
 	mu     sync.Mutex
 	writes []*write
-
-	pushed int       // writes that have come
-	since  time.Time // from then on
 }
 
 // push queues a write. The write lock bounds how many there can be.
@@ -43,19 +39,6 @@ func (q *writeQueue) push(w *write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.writes = append(q.writes, w)
-	q.notePace()
-}
-
-// notePace asks for every core while writes come so fast that they could fill one
-// thread. Reads would queue behind them there.
-func (q *writeQueue) notePace() {
-	if q.pushed++; q.pushed < limit.BriskWrites {
-		return
-	}
-	if time.Since(q.since) < limit.BriskTime {
-		tuning.Hurry()
-	}
-	q.pushed, q.since = 0, time.Now()
 }
 
 // pop takes the first write, or returns nil.
@@ -241,7 +224,6 @@ func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 		return replica.Result{}, err
 	}
 	defer draft.Close()
-	defer tuning.Watch()()
 	return inTurn(w.ctx, n, func() (replica.Result, error) {
 		ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
 		defer cancel()

@@ -20,6 +20,8 @@ const (
 	WindowOps = 1 << 15
 	// WindowBytes is the same for their memory.
 	WindowBytes = 24 << 20
+	// ShowEvery is the least time between two saves of what has come due, since a larger one costs less for each operation.
+	ShowEvery = 35 * time.Millisecond
 	// ShowAfter is how long an operation waits to be listed by half the links. One that was pulled waits half of it.
 	ShowAfter = 500 * time.Millisecond
 	// BehindAfter is how long a list must have been stuck for what it brings to count as a backlog.
@@ -154,6 +156,9 @@ const (
 	Step               = 20 * time.Millisecond  // between steps, while frames keep coming
 	LeastStep          = 4 * time.Millisecond   // the same when a local write or a backlog is waiting
 	BehindOps          = 4096                   // operations that peers have ready, beyond which a replica reports that it is not keeping up
+	AdmitWhileWriting  = 64                     // operations that a step admits without letting go of its lock, while a local write is in progress
+	AdmitAfterWriting  = 256                    // and for a while after one
+	SaveAfterWriting   = 512                    // operations of peers' in one save for that while, or more on a slow disk
 	InboxLinkBytes     = 512 << 10              // queued from one link before its reader blocks
 	InboxWakeBytes     = 64 << 10               // queued from all before a step is taken early
 	InboxFrameOverhead = 64                     // what a frame is charged besides its length
@@ -165,9 +170,6 @@ const (
 	StormRows          = 8192                   // rows that a flip or a cascade visits, and that call for a rehearsal
 	StormOps           = 4096                   // verdicts that flip at once and call for every core, and a rehearsal
 
-	BriskWrites = 128                    // local writes that call for every core,
-	BriskTime   = 500 * time.Millisecond // if they come within this
-
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle
 	CatchUpBytes    = 64 << 10         // and so are fewer that add up to this
@@ -176,15 +178,15 @@ const (
 	AckSaveGap      = 10 * time.Second // how long an acknowledgement of an own write may go unsaved
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
 
-	CheckpointBytes = 32 << 20                // of unsaved tables; at twice this, showing waits for the checkpoint
-	CheckpointGap   = 20 * time.Second        // at the most, and half as much at the least, while the tables change,
-	CheckpointWork  = 1500 * time.Millisecond // unless they go on changing, and would take less than this to bring up to date
-	FlushRows       = 128                     // cached rows written at once before a checkpoint, while writes wait
-	FlushPause      = time.Millisecond        // between those slices
-	FlushTime       = 2 * time.Second         // after this, the rest is written at once
-	ScrubOps        = 16384                   // checked at once
-	ScrubGap        = 10 * time.Second        // between those
-	ScrubRest       = 24 * time.Hour          // between passes over the whole log
+	CheckpointBytes = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
+	CheckpointGap   = 20 * time.Second // at the most, and half as much at the least, while the tables change,
+	CheckpointOps   = 65_536           // unless they go on changing, and lack fewer operations than this
+	FlushRows       = 128              // cached rows written at once before a checkpoint, while writes wait
+	FlushPause      = time.Millisecond // between those slices
+	FlushTime       = 2 * time.Second  // after this, the rest is written at once
+	ScrubOps        = 16384            // checked at once
+	ScrubGap        = 10 * time.Second // between those
+	ScrubRest       = 24 * time.Hour   // between passes over the whole log
 
 	BanTime    = 30 * time.Second       // for a peer that misbehaved
 	FailureGap = 200 * time.Millisecond // from a failed save to the next step
