@@ -12,10 +12,11 @@ const (
 	WriterCacheBytes  = 1 << 20   // SQLite's cache in the writer
 	WriterHeapBytes   = 256 << 20 // all of SQLite's memory in the writer
 	WriterSpillBytes  = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
-	ConnCacheBytes    = 512 << 10 // SQLite's cache in any other connection
+	ConnCacheBytes    = 2 << 20   // SQLite's cache in any other connection
 	ConnHeapBytes     = 64 << 20  // all of SQLite's memory there
 	ConnSpillBytes    = 4 << 20   // pages of an overlay or a temporary file kept in memory
 	OverlayBytes      = 2 << 30   // all of such an overlay or file
+	AnalyzedRows      = 20_000    // entries of an index that are read to gather its statistics
 	ReadSetPages      = 4096      // a query that reads more depends on every page
 )
 

@@ -2,8 +2,10 @@ package tables
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime/pprof"
 	"strings"
 	"testing"
 	"time"
@@ -56,40 +58,37 @@ func plainCopy(b *testing.B, s *State) *sqlite3.Conn {
 	return plain
 }
 
-// repeat is how long work takes, on average over half a second.
-func repeat(work func()) time.Duration {
-	start, runs := time.Now(), 0
-	for ; time.Since(start) < time.Second/2; runs++ {
-		work()
-	}
-	return time.Since(start) / time.Duration(runs)
-}
-
 // BenchmarkQueries times queries after live traffic, beside plain SQLite on the same
-// rows, both without statistics and with them. Give it the lab's history with -log.
+// rows, both without statistics and with them. The three take turns, and the best time
+// of each counts. Give it the lab's history with -log.
 func BenchmarkQueries(b *testing.B) {
 	f := newFlood(b, *benchLive+1000)
 	f.run(*benchLive, 40)
-	box, plain := sandbox.New(f.tables.Store()), plainCopy(b, f.state)
+	box := sandbox.New(f.tables.Store())
 	defer box.Close()
-	onPlain := func() (times []time.Duration) {
-		d := newDB(plain)
-		defer d.forget()
-		for _, q := range comparedQueries {
-			times = append(times, repeat(func() { d.each(literal(q.sql), func(row *sqlite3.Stmt) { readColumns(nil, row) }) }))
+	version := sandbox.Version{Pages: f.state.Snapshot, Catalog: f.state.Catalog}
+	plain, analyzed := newDB(plainCopy(b, f.state)), newDB(plainCopy(b, f.state))
+	defer plain.forget()
+	defer analyzed.forget()
+	analyzed.script(`ANALYZE`)
+	for _, q := range comparedQueries {
+		on := func(d *db) func() {
+			return func() { d.each(literal(q.sql), func(row *sqlite3.Stmt) { readColumns(nil, row) }) }
 		}
-		check(b, d.err)
-		return times
-	}
-	without := onPlain()
-	check(b, plain.Exec(`ANALYZE`))
-	with := onPlain()
-	for i, q := range comparedQueries {
-		ours := repeat(func() {
-			_, _, err := box.Query(context.Background(), sandbox.Version{Pages: f.state.Snapshot, Catalog: f.state.Catalog}, sandbox.Statement{SQL: q.sql})
-			check(b, err)
-		})
-		b.Logf("%-8s %12v; plain SQLite %12v, and analyzed %12v", q.name, ours, without[i], with[i])
-		b.ReportMetric(float64(ours)/float64(min(without[i], with[i])), q.name+"-ratio")
+		ours := func() {
+			pprof.Do(context.Background(), pprof.Labels("query", q.name), func(ctx context.Context) {
+				_, _, err := box.Query(ctx, version, sandbox.Statement{SQL: q.sql})
+				check(b, err)
+			})
+		}
+		best := [3]time.Duration{time.Hour, time.Hour, time.Hour}
+		for start, runs := time.Now(), 0; runs < 3 || time.Since(start) < time.Second; runs++ {
+			for i, run := range []func(){ours, on(plain), on(analyzed)} {
+				best[i] = min(best[i], timed(run))
+			}
+		}
+		check(b, errors.Join(plain.err, analyzed.err))
+		fmt.Printf("%-8s %12v; plain SQLite %12v, and analyzed %12v\n", q.name, best[0], best[1], best[2])
+		b.ReportMetric(float64(best[0])/float64(min(best[1], best[2])), q.name+"-ratio")
 	}
 }
