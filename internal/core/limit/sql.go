@@ -16,7 +16,6 @@ const (
 	ConnHeapBytes     = 64 << 20  // all of SQLite's memory there
 	ConnSpillBytes    = 4 << 20   // pages of an overlay or a temporary file kept in memory
 	OverlayBytes      = 2 << 30   // all of such an overlay or file
-	AnalyzedRows      = 20_000    // entries of an index that are read to gather its statistics
 	ReadSetPages      = 4096      // a query that reads more depends on every page
 )
 

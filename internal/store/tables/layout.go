@@ -14,14 +14,10 @@ import (
 // checkpoint. Number and Slots follow the order of arrival and never change, so
 // that no schema change touches the merge state.
 type layout struct {
-	ID     schema.TableID
-	Number uint16
-	Slots  [][16]byte // the ids of columns and foreign keys, by slot from merge.FirstSlot on
-	// Rows is about how many show, Analyzed how many did when the statistics were
-	// gathered, and Churn how many have come or gone since.
-	Rows, Analyzed, Churn int
-
-	Written bool // some operation has written to it
+	ID      schema.TableID
+	Number  uint16
+	Slots   [][16]byte // the ids of columns and foreign keys, by slot from merge.FirstSlot on
+	Written bool       // some operation has written to it
 
 	// These are of the catalog that the rows are shown under, and nil if that lacks the table.
 	Columns, Constraints [][16]byte

@@ -221,11 +221,9 @@ func (f *fold) commit(t *table, o *outcome) {
 		f.update(t, o)
 	case o.showed:
 		f.db.exec(deleteRow{t}, o.primary...)
-		t.layout.noteRows(-1)
 		f.hash.note(t.partitionOf(o.primary), o.was, false)
 	case shows:
 		f.db.exec(insertRow{t}, o.values...)
-		t.layout.noteRows(+1)
 		f.hash.note(t.partitionOf(o.primary), o.is, true)
 	}
 	if !bytes.Equal(o.state, o.stored.state) {

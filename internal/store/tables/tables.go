@@ -224,7 +224,6 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 			f.append(&rowsOp{pos: p, depth: log.Entry(p).Depth, time: a.Op.Time, rows: rows, catalog: a.Catalog, bytes: len(a.Op.Rest())})
 		}
 		f.settle()
-		f.analyze()
 	})
 	s, err := t.publish()
 	if err != nil {
