@@ -107,7 +107,7 @@ const (
 	TableChangeBytes = 300
 	// TableCrewRows is the fewest rows of one table in one step that repay
 	// opening more connections to merge them on several cores.
-	TableCrewRows = 256
+	TableCrewRows = 2048
 	// TableStatements is how many prepared statements are kept.
 	TableStatements = 512
 )

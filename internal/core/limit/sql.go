@@ -9,7 +9,7 @@ const (
 	PatchedStoreBytes = 64 << 20  // a smaller database writes its pages whole
 	PagePatchBytes    = 1 << 10   // a page that differs more from its last whole copy is written whole
 	CooledPageBytes   = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
-	WriterCacheBytes  = 1 << 20   // SQLite's cache in the writer
+	WriterCacheBytes  = 2 << 20   // SQLite's cache in the writer
 	WriterHeapBytes   = 256 << 20 // all of SQLite's memory in the writer
 	WriterSpillBytes  = 4 << 20   // unpublished pages kept in memory, and as many again while they are written
 	ConnCacheBytes    = 2 << 20   // SQLite's cache in any other connection

@@ -67,7 +67,7 @@ func TestRandomChangesArePatched(t *testing.T) {
 
 // FuzzPatch holds that no patch panics, and that the differ finds a way to whatever one gives.
 func FuzzPatch(f *testing.F) {
-	f.Add([]byte{9<<2 | keep, 1<<2 | literal, 7, 20<<2 | move, 0xff, 0x0e})
+	f.Add([]byte{9*kinds + keep, 1*kinds + literal, 7, 20*kinds + move, 0xff, 0x0e})
 	base := randomPage(rand.New(rand.NewPCG(1, 3)))
 	f.Fuzz(func(t *testing.T, patch []byte) {
 		var changed page

@@ -43,6 +43,9 @@ func (s *Snapshot) Heads() []op.ID { return mapped(s.heads, s.log.ID) }
 // Hash is the state hash.
 func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
 
+// HashOf is the state hash of some partitions.
+func (s *Snapshot) HashOf(partitions ...string) op.ID { return s.state.HashOf(partitions...) }
+
 // Past builds a past view's tables. S must come from Flush, at the position at
 // which the view was begun.
 func (s *Snapshot) Past(ctx context.Context, past *ledger.Past) (*Snapshot, error) {

@@ -169,10 +169,10 @@ func recycle[T any](s []T) []T {
 
 // visit settles rows, but for those that must first have writes fetched.
 func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.Stamp) {
+	f.unsaved += len(rows)
 	// A row that was not cached will probably not be written again soon. In a
 	// small step it is saved while its pages are at hand, which costs the same
 	// as later and keeps flushes short. A large step gains more by sorting.
-	f.unsaved += len(rows)
 	writeThrough := len(rows) < f.options.CrewRows
 	finish := func(o *outcome) {
 		if o.loaded {

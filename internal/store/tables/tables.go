@@ -96,12 +96,18 @@ type State struct {
 }
 
 // Hash covers the schema, the live grants and every row that shows.
-func (s *State) Hash() [32]byte {
-	var catalog [32]byte
-	if s.Catalog != nil {
-		catalog = s.Catalog.Hash()
+func (s *State) Hash() [32]byte { return stateHash(s.catalogHash(), s.view.AuthorityHash, s.rows()) }
+
+// HashOf is Hash for the grants and rows of some partitions.
+func (s *State) HashOf(partitions ...string) [32]byte {
+	return stateHash(s.catalogHash(), s.view.AuthorityHashOf(partitions...), s.rowsOf(partitions))
+}
+
+func (s *State) catalogHash() [32]byte {
+	if s.Catalog == nil {
+		return [32]byte{}
 	}
-	return stateHash(catalog, s.view.AuthorityHash, s.rows())
+	return s.Catalog.Hash()
 }
 
 // rows is the sum over every partition.
