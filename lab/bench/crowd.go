@@ -184,7 +184,7 @@ func (c *crowdRun) attach(ctx context.Context) {
 	const group = 3
 	for _, replica := range c.rig.Replicas {
 		c.writer.Replicas[replica.Index] = replica
-		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.rig.Past.Len(), load.Sample{Every: 1}))
+		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.rig.Past.Len(), load.Sample{Every: 1}, nil))
 		c.boards = append(c.boards, load.OpenBoard(ctx, replica, group))
 		if c.Live != "" {
 			c.boards = append(c.boards, load.Subscribe(ctx, replica, cluster.Statement{SQL: c.Live}))

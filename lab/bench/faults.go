@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/load"
 )
 
 // at waits for a time of the run, and reports false if ctx ends first.
@@ -63,6 +64,7 @@ func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
 // starve holds some replicas to a share of the processor time that each used
 // between the warm-up and then.
 func (r *Run) starve(ctx context.Context, busy *sync.WaitGroup) {
+	const period = 100 * time.Millisecond
 	for _, seat := range r.starved(r.Common, r.record.Machines) {
 		i := r.place(seat)
 		if i < 0 {
@@ -71,15 +73,20 @@ func (r *Run) starve(ctx context.Context, busy *sync.WaitGroup) {
 		r.record.Replicas[i].Starved = true
 		replica := r.Replicas[i]
 		busy.Go(func() {
-			r.at(ctx, r.Warmup)
-			before := replica.CPU()
-			r.at(ctx, r.Starvation.From)
-			needed := float64(replica.CPU()-before) / float64(r.Starvation.From-r.Warmup)
+			needed := r.coresUsed(ctx, replica, load.Period{From: r.Warmup, To: r.Starvation.From})
 			starving, release := context.WithDeadline(ctx, r.Began.Add(r.Starvation.To))
 			defer release()
 			if needed > 0 {
-				replica.Throttle(starving, r.StarvedShare*needed)
+				replica.Throttle(starving, r.StarvedShare*needed, period)
 			}
 		})
 	}
+}
+
+// coresUsed waits for a period of the run, and returns how many cores a replica kept busy in it.
+func (r *Run) coresUsed(ctx context.Context, replica *cluster.Replica, p load.Period) float64 {
+	r.at(ctx, p.From)
+	before := replica.CPU()
+	r.at(ctx, p.To)
+	return float64(replica.CPU()-before) / float64(p.Length())
 }

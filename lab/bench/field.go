@@ -56,6 +56,7 @@ type Run struct {
 	writer   *load.Writer
 	watchers []*load.Watcher // for each of the Replicas
 	boards   []*load.Board   // likewise
+	town     *town           // nil without Writers
 	helpers  sync.WaitGroup
 	record   Record
 
@@ -76,8 +77,15 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 	if err := f.Check(); err != nil {
 		return nil, nil, err
 	}
-	f.History = f.History.Holding(f.Nodes)
-	rig, ctx, err := NewRig(ctx, f.Common, f.Nodes+f.Outsiders)
+	f.History = f.History.Holding(max(f.Nodes, f.Writers))
+	seats := f.Nodes + f.Outsiders
+	if f.Writers > 0 {
+		if f.Even || f.Link == "real" {
+			return nil, nil, errors.New("--writers takes neither --traffic even nor --hosts")
+		}
+		seats += f.Nodes // for their links
+	}
+	rig, ctx, err := NewRig(ctx, f.Common, seats)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -183,6 +191,9 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 	if _, err := r.Add(nil, seats...); err != nil {
 		return err
 	}
+	if err := r.settleTown(); err != nil {
+		return err
+	}
 	slog.Info("starting", "replicas", len(seats), "liars", len(r.liars))
 	for _, seat := range r.liars {
 		r.helpers.Go(func() {
@@ -195,6 +206,7 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 		return err
 	}
 	r.attach(ctx)
+	r.linkTown(ctx)
 	return nil
 }
 
@@ -241,7 +253,12 @@ func (r *Run) attach(ctx context.Context) {
 	phones := r.phones(r.Common)
 	for _, replica := range r.Replicas {
 		r.writer.Replicas[replica.Index] = replica
-		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.Past.Len(), r.sample(r.record.Machine)))
+		var each func(load.Tag)
+		if r.town != nil {
+			street := r.town.streets[replica.Index]
+			each = func(tag load.Tag) { street.Shown(uint64(tag)) }
+		}
+		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.Past.Len(), r.sample(r.record.Machine), each))
 		r.boards = append(r.boards, load.OpenBoard(ctx, replica, groups[replica.Index]))
 		r.record.Replicas = append(r.record.Replicas, ReplicaRecord{
 			Seat: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),
@@ -259,6 +276,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	var busy sync.WaitGroup
 	r.writer.Start = r.Began
 	busy.Go(func() { r.problem(r.writer.Run(limited, 0, len(r.writer.Plan))) })
+	r.writeInTown(limited, &busy)
 	r.churn(limited, &busy)
 	r.partition(limited, &busy)
 	r.starve(limited, &busy)
@@ -267,6 +285,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	defer recorders.Wait()
 	recording, stopRecording := context.WithCancel(ctx)
 	defer stopRecording()
+	r.limitProcessors(recording, &recorders)
 	recorders.Go(func() { r.keepTimelines(recording) })
 	recorders.Go(func() { r.problem(r.probeFsyncs(recording)) })
 
@@ -383,7 +402,7 @@ func (r *Run) finish(ctx context.Context) {
 		r.record.Replicas[i].DiskUsed = r.Replicas[i].DiskUsed()
 	}
 	r.record.setArrivals(r.Began, r.watchers)
-	log, err := r.ReadLog(r.Past.Len(), r.Keys(), r.writer)
+	log, err := r.ReadLog(r.Past.Len(), r.authors(), r.writer)
 	r.problem(err)
 	if log == nil {
 		log = new(check.Log)
@@ -395,5 +414,5 @@ func (r *Run) finish(ctx context.Context) {
 	r.record.setLog(r.Began, log)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.record.Facts = log.Audit(r.writer.Plan, r.writer.Answers(), r.Keys(), &r.record.Problems)
+	r.record.Facts = log.Audit(r.writer.Plan, r.writer.Answers(), r.authors(), &r.record.Problems)
 }

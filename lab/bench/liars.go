@@ -38,6 +38,15 @@ func withHistory(dir string, db op.ID, key op.Key, f func(*admitted.History) err
 	return errors.Join(f(h), h.Close(), log.Close())
 }
 
+// withPast runs f on the ledger of a copy of the history.
+func (r *Rig) withPast(f func(*ledger.Ledger) error) error {
+	dir := filepath.Join(r.Dir, "past")
+	if err := r.Past.CopyTo(dir); err != nil {
+		return err
+	}
+	return withHistory(dir, r.Past.DB(), op.Key{}, func(h *admitted.History) error { return f(h.Ledger()) })
+}
+
 // pen signs as a seat, going on from where the history left its chain.
 func (r *Rig) pen(seat int, l *ledger.Ledger) (liar.Pen, error) {
 	if seat >= len(r.members) {
@@ -66,21 +75,17 @@ func (r *Run) lie(ctx context.Context, seat cluster.Seat) error {
 // outsiders returns the seats after the nodes', and a pen for each. It also shows the
 // history's ledger to look, if that is set.
 func (r *Run) outsiders(look func(*ledger.Ledger) error) (seats []cluster.Seat, pens []liar.Pen, err error) {
-	dir := filepath.Join(r.Dir, "outsiders")
-	if err := r.Past.CopyTo(dir); err != nil {
-		return nil, nil, err
-	}
-	err = withHistory(dir, r.Past.DB(), op.Key{}, func(h *admitted.History) error {
+	err = r.withPast(func(l *ledger.Ledger) error {
 		for i := range r.field.Outsiders {
 			seat := r.Seat(r.Nodes + i)
-			pen, err := liar.NewPen(seat.Signer, h.Ledger())
+			pen, err := liar.NewPen(seat.Signer, l)
 			if err != nil {
 				return err
 			}
 			seats, pens = append(seats, seat), append(pens, pen)
 		}
 		if look != nil {
-			return look(h.Ledger())
+			return look(l)
 		}
 		return nil
 	})

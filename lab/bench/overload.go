@@ -19,8 +19,8 @@ const windowSeconds = 10
 
 // until ends a period shortly before the first fault that begins within it.
 func (s *Summary) until(p load.Period) load.Period {
-	for _, fault := range []load.Period{s.Starvation, s.Surge, s.Partition} {
-		if fault.Length() > 0 && fault.From > p.From {
+	for _, fault := range s.faults() {
+		if fault.From > p.From {
 			p.To = min(p.To, max(p.From, fault.From-inFlight))
 		}
 	}
@@ -35,10 +35,8 @@ func (s *Summary) since(from time.Duration) load.Period {
 // reportFaults says how the network bore each fault, and how soon it recovered.
 func (s *Summary) reportFaults(r *Result) {
 	first := s.measured().To
-	for _, fault := range []load.Period{s.Starvation, s.Surge, s.Partition} {
-		if fault.Length() > 0 {
-			first = min(first, fault.From)
-		}
+	for _, fault := range s.faults() {
+		first = min(first, fault.From)
 	}
 	if first == s.measured().To {
 		return
@@ -54,6 +52,10 @@ func (s *Summary) reportFaults(r *Result) {
 		r.Set("surge_s", figure(s.Surge.Length().Seconds()))
 		r.Set("surge_p99_ms", s.latencies(s.Surge, steady, steady).All.Quantile(0.99))
 		r.Set("recover_s", s.latencies(s.since(s.Surge.To), steady, steady).recovery())
+	}
+	if s.Stall.Length() > 0 {
+		r.Set("stall_s", figure(s.Stall.Length().Seconds()))
+		r.Set("recover_s", s.latencies(s.since(s.Stall.To), steady, steady).recovery())
 	}
 	if s.Partition.Length() > 0 {
 		healed := s.latencies(s.since(s.Partition.To), steady, steady)

@@ -4,6 +4,7 @@ package bench
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -36,6 +37,11 @@ type Scenario struct {
 
 	Surge       load.Period
 	SurgeFactor float64
+
+	// Writers, if set, is how many keys write. Those beyond the nodes' have no replica.
+	Writers int
+	Busy    float64     // if set, the share of its processor time that a replica needs in the calm
+	Stall   load.Period // in which no replica runs
 }
 
 // Check refuses a scenario that cannot be run, in the terms of the lab's flags.
@@ -49,14 +55,25 @@ func (s Scenario) Check() error {
 		return errors.New("a run needs two honest replicas: see --nodes and --liars")
 	case !percentage(s.Churn) || !percentage(s.CutOff) || !percentage(s.Phones) || !percentage(s.Starved):
 		return errors.New("--churn, --cut-off, --phones and --starve are percentages")
-	case !within(s.Partition) || !within(s.Starvation) || !within(s.Surge):
-		return errors.New("a partition, starvation or surge must end within --seconds")
+	case !within(s.Partition) || !within(s.Starvation) || !within(s.Surge) || !within(s.Stall):
+		return errors.New("a partition, starvation, surge or stall must end within --seconds")
+	case s.Writers != 0 && (s.Writers < s.Nodes || s.Writers > history.MostMembers || s.Nodes > history.Devices):
+		return fmt.Errorf("--writers must be from --nodes to %d", history.MostMembers)
+	case s.Busy < 0 || s.Busy > 1 || s.Busy > 0 && s.Warmup < 2*time.Second:
+		return errors.New("--busy is a share, and needs a --warmup in which to measure what replicas need")
+	case (s.Busy > 0 || s.Stall.Length() > 0) && s.Starvation.Length() > 0:
+		return errors.New("--starve goes with neither --busy nor --stall")
 	case s.Starvation.Length() > 0 && (s.StarvedShare <= 0 || s.Starvation.From-s.Warmup < time.Second):
 		return errors.New("--starve needs a --starve-share above 0, and a calm before it in which to measure what replicas need")
 	case s.Surge.Length() > 0 && s.SurgeFactor <= 0:
 		return errors.New("--surge must be above 0")
 	}
 	return nil
+}
+
+// faults lists the periods of the faults that there are.
+func (s Scenario) faults() []load.Period {
+	return slices.DeleteFunc([]load.Period{s.Starvation, s.Surge, s.Stall, s.Partition}, func(p load.Period) bool { return p.Length() == 0 })
 }
 
 // measured is the part of the run that the figures cover.
@@ -69,21 +86,25 @@ func (s Scenario) honest(c Common) []int {
 	return seats
 }
 
-// members says whose key each seat has. The honest seats draw first, so that every
+// members says whose key each seat has, and then each further writer. The honest seats draw first, so that every
 // group in which someone writes has a coordinator who does. It is nil for even
 // traffic, whose writers are coordinators in every group.
 func (s Scenario) members(c Common, past *history.History) ([]history.Member, error) {
 	if c.Even {
 		return nil, nil
 	}
-	drawn, err := past.Members(c.rng(streamMembers), s.Nodes)
+	drawn, err := past.Members(c.rng(streamMembers), max(s.Nodes, s.Writers))
 	if err != nil {
 		return nil, err
 	}
 	order := c.rng(streamLiars).Perm(s.Nodes)
-	bySeat := make([]history.Member, s.Nodes)
-	for i, seat := range slices.Concat(order[s.Liars:], order[:s.Liars]) {
-		bySeat[seat] = drawn[i]
+	authors := slices.Clone(order[s.Liars:])
+	for author := s.Nodes; author < s.Writers; author++ {
+		authors = append(authors, author)
+	}
+	bySeat := make([]history.Member, len(drawn))
+	for i, author := range append(authors, order[:s.Liars]...) {
+		bySeat[author] = drawn[i]
 	}
 	return bySeat, nil
 }
@@ -100,13 +121,30 @@ func (s Scenario) plan(c Common, past *history.History, here func(seat int) bool
 		return nil, err
 	}
 	var plan []load.Planned
-	for write := range s.schedule(c).Plan(c.rng(streamPlan), past.Pools, origins(s.honest(c), members)) {
+	for write := range s.schedule(c).Plan(c.rng(streamPlan), past.Pools, s.origins(c, members)) {
 		if !here(write.Origin) {
 			write.Changes = nil
 		}
 		plan = append(plan, write)
 	}
 	return plan, nil
+}
+
+// origins lists the writers. Those without a replica are dealt out among the honest seats.
+func (s Scenario) origins(c Common, members []history.Member) []load.Origin {
+	// The replicas' own writes are the only ones whose commits can be timed. So they make this share at least.
+	const ownShare = 0.01
+	honest := s.honest(c)
+	all := origins(honest, members)
+	if s.Writers == 0 {
+		return all
+	}
+	all = slices.Repeat(all, int(math.Ceil(ownShare*float64(s.Writers)/float64(len(all)))))
+	for author := s.Nodes; author < s.Writers; author++ {
+		m := members[author]
+		all = append(all, load.Origin{Seat: honest[author%len(honest)], Author: author, Group: m.Group, Coordinator: m.Coordinator})
+	}
+	return all
 }
 
 func everySeat(int) bool { return true }

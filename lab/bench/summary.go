@@ -140,6 +140,12 @@ func (s *Summary) Result() *Result {
 	r := s.records[0].Common.result(s.records[0].Name)
 	r.Set("nodes", s.Nodes)
 	r.Set("liars", s.Liars)
+	if s.Writers > 0 {
+		r.Set("writers", s.Writers)
+	}
+	if s.Busy > 0 {
+		r.Set("busy", figure(s.Busy))
+	}
 	r.Set("rate", figure(s.Rate))
 	r.Set("seconds", figure(s.Length.Seconds()))
 	r.Set("warmup_s", figure(s.Warmup.Seconds()))
@@ -215,8 +221,12 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 		if f.Tries > 1 {
 			retried++
 		}
-		if healthy(origin) {
+		// A replica that is stalled cannot answer, however it is built.
+		stalled := write.Due < s.Stall.To && f.Saved > s.Stall.From
+		if healthy(origin) && !stalled && !write.Remote() {
 			commit.Add(f.Saved - write.Due)
+		}
+		if healthy(origin) {
 			late.Add(f.Sent - write.Due)
 		}
 	}

@@ -120,6 +120,10 @@ func (l *Log) Audit(plan []load.Planned, answers []load.Answer, keys map[int]op.
 			continue
 		}
 		logged, ok := l.Writes[a.Op]
+		if !ok && plan[a.N].Remote() {
+			problems.Addf("write %d, by a key that has no replica, has not spread", a.N)
+			continue
+		}
 		if !ok {
 			problems.Addf("write %d was saved as %s, and is lost", a.N, a.Op.Short())
 			continue
@@ -127,7 +131,7 @@ func (l *Log) Audit(plan []load.Planned, answers []load.Answer, keys map[int]op.
 		write := plan[a.N]
 		asked := history.Rows(write.Write)
 		times, ok := logged.times(asked)
-		if !ok || logged.Author != keys[write.Origin] || int(a.Rows) != len(write.Changes) {
+		if !ok || logged.Author != keys[write.Author] || int(a.Rows) != len(write.Changes) {
 			problems.Addf("write %d asked replica %d for %v, and was told of %d rows, but %s has %v by %s",
 				a.N, write.Origin, asked, a.Rows, a.Op.Short(), logged.Rows, logged.Author.Short())
 			continue

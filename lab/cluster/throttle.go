@@ -10,12 +10,9 @@ import (
 
 // Throttle holds the replica to so many cores until ctx ends. It stops the process
 // whenever that has used more than its share, as the kernel's bandwidth control
-// would, but needs no privileges.
-func (r *Replica) Throttle(ctx context.Context, cores float64) {
-	const (
-		slice = time.Millisecond       // the process runs this long between looks
-		burst = 100 * time.Millisecond // an idle process saves up this long a share
-	)
+// would, but needs no privileges. An idle process saves up its share of one period.
+func (r *Replica) Throttle(ctx context.Context, cores float64, period time.Duration) {
+	const slice = time.Millisecond // the process runs this long between looks
 	defer r.signal(syscall.SIGCONT)
 	var credit time.Duration
 	used, looked := r.CPU(), time.Now()
@@ -23,10 +20,10 @@ func (r *Replica) Throttle(ctx context.Context, cores float64) {
 		usedNow, now := r.CPU(), time.Now()
 		earned := time.Duration(cores * float64(now.Sub(looked)))
 		spent := max(0, usedNow-used) // a restart sets the count back
-		credit = min(credit+earned-spent, time.Duration(cores*float64(burst)))
+		credit = min(credit+earned-spent, time.Duration(cores*float64(period)))
 		used, looked = usedNow, now
 		if credit < 0 {
-			r.Pause(ctx, time.Duration(float64(-credit)/cores)+burst/2)
+			r.Pause(ctx, time.Duration(float64(-credit)/cores)+period/2)
 		}
 	}
 }

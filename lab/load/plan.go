@@ -17,23 +17,28 @@ type Planned struct {
 	flood.Write
 	Due    time.Duration // from the start of the run
 	Origin int           // a seat
+	Author int           // whose key signs it: the same number, unless it is Remote
 }
+
+// Remote reports whether the write is made by another key than its origin's, which
+// only sees what that replica shows.
+func (p Planned) Remote() bool { return p.Author != p.Origin }
 
 // AnyGroup is the group of an origin that is a coordinator in all of them.
 const AnyGroup = -1
 
 // An Origin is a writer and what its grant allows.
 type Origin struct {
-	Seat        int
-	Group       int
-	Coordinator bool
+	Seat, Author int
+	Group        int
+	Coordinator  bool
 }
 
 // Everywhere makes origins of seats whose grants cover every group.
 func Everywhere(seats []int) []Origin {
 	origins := make([]Origin, len(seats))
 	for i, seat := range seats {
-		origins[i] = Origin{Seat: seat, Group: AnyGroup, Coordinator: true}
+		origins[i] = Origin{Seat: seat, Author: seat, Group: AnyGroup, Coordinator: true}
 	}
 	return origins
 }
@@ -129,7 +134,7 @@ func (s Schedule) Plan(rng *rand.Rand, pools *flood.Pools, origins []Origin) ite
 				able := coordinators[group]
 				origin = able[rng.IntN(len(able))]
 			}
-			if !yield(Planned{write, due, origin.Seat}) {
+			if !yield(Planned{write, due, origin.Seat, origin.Author}) {
 				return
 			}
 		}

@@ -60,7 +60,7 @@ func (w *Writer) Run(ctx context.Context, from, to int) error {
 	failure := make(chan error, 1)
 	for n := from; n < to; n++ {
 		origin := w.Replicas[w.Plan[n].Origin]
-		if origin == nil {
+		if origin == nil || w.Plan[n].Remote() {
 			continue
 		}
 		if _, answered := w.Answer(n); answered {

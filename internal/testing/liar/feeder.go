@@ -23,6 +23,7 @@ type feeder struct {
 	store   Store
 	waiting []item // to be listed
 	backlog uint64 // what it claims to have ready, beyond those
+	pushes  bool   // it sends each operation with its entry, as far as the reader allows
 
 	salt    wire.Salt
 	catalog [32]byte // the last that was sent
@@ -35,12 +36,14 @@ type feeder struct {
 	done   uint64 // the reader needs none of the entries before this one
 	limit  uint64 // its credit ends before this one
 
+	allowance uint64 // the bytes of records that it may push, over the life of the link
+	pushed    uint64
+
 	decoder wire.Decoder
 	frames  [][]byte
 }
 
-// An item is an entry, and what stands behind it: an operation, a record that no
-// operation fits, or nothing.
+// An item is an entry, and what stands behind it: an operation, a record, both or neither.
 type item struct {
 	wire.Entry
 	op     *op.Op
@@ -48,9 +51,17 @@ type item struct {
 }
 
 func newFeeder(store Store) *feeder {
-	f := &feeder{store: store}
+	f := &feeder{store: store, allowance: wire.FirstAllowance}
 	f.send(&wire.Hello{Version: wire.Version, Rules: anyRules}, &wire.Follow{Scope: wire.Everything})
 	return f
+}
+
+// id is nil for an entry that is made up, and has none.
+func (i *item) id() *op.ID {
+	if i.op != nil {
+		return &i.op.ID
+	}
+	return i.ID
 }
 
 // add puts operations at the end of the list.
@@ -108,8 +119,11 @@ func (f *feeder) handle(m wire.Message) {
 			f.start()
 		}
 	case *wire.Credit:
+		f.allowance = max(f.allowance, m.Allowance)
 		if m.Done >= f.first {
-			f.done = max(f.done, m.Done)
+			for ; f.done < min(m.Done, f.next()); f.done++ {
+				f.listed[f.done-f.first] = item{} // to free its memory
+			}
 			f.limit = max(f.limit, m.Done+m.Window)
 		}
 	case *wire.Pull:
@@ -130,11 +144,15 @@ func (f *feeder) handle(m wire.Message) {
 // next is the number of the next entry.
 func (f *feeder) next() uint64 { return f.first + uint64(len(f.listed)) }
 
+// undelivered is the operations that the reader has not taken, and all that is waiting.
+func (f *feeder) undelivered() []item {
+	left := slices.DeleteFunc(slices.Clone(f.listed), func(i item) bool { return i.op == nil })
+	return append(left, f.waiting...)
+}
+
 // start opens a list, with the operations that the reader had not taken from the last.
 func (f *feeder) start() {
-	left := f.listed[min(f.done, f.next())-f.first:]
-	left = slices.DeleteFunc(slices.Clone(left), func(i item) bool { return i.op == nil })
-	f.waiting = append(left, f.waiting...)
+	f.waiting = f.undelivered()
 	f.first, f.listed = f.next(), nil
 	f.done = f.first
 	f.limit = f.first + wire.FirstWindow
@@ -166,17 +184,42 @@ func (f *feeder) announce() {
 		m := wire.Entries{Backlog: f.backlog + uint64(len(f.waiting))}
 		for _, i := range items {
 			m.Entries = append(m.Entries, i.Entry)
-			if i.ID != nil {
-				m.Sum += f.salt.Hash(i.ID)
+			if id := i.id(); id != nil {
+				m.Sum += f.salt.Hash(id)
 			}
 		}
 		f.listed = append(f.listed, items...)
 		f.send(&m)
+		f.push(items)
 	}
 	if f.open && !f.level && f.backlog == 0 && len(f.waiting) == 0 {
 		f.level = true
 		f.send(&wire.Level{})
 	}
+}
+
+// push sends the records of the items that were listed last.
+func (f *feeder) push(items []item) {
+	for n := 0; n < len(items) && f.pushes; n++ {
+		record := f.recordOf(&items[n])
+		if f.pushed+uint64(len(record)) > f.allowance {
+			return
+		}
+		f.pushed += uint64(len(record))
+		f.send(&wire.Push{Back: uint64(len(items) - n), Hops: 1, Record: record})
+	}
+}
+
+// recordOf is nil for an item that has none. It first sends the catalog that the record needs.
+func (f *feeder) recordOf(i *item) []byte {
+	if i.op != nil && f.catalog != i.op.Catalog {
+		f.catalog = i.op.Catalog
+		f.send(&wire.Catalog{Hash: f.catalog})
+	}
+	if i.op != nil && i.record == nil {
+		return f.store.record(i.op)
+	}
+	return i.record
 }
 
 // pulled is the item that a pull names, or nil if the pull must go unanswered.
@@ -188,19 +231,16 @@ func (f *feeder) pulled(entry uint64) *item {
 }
 
 func (f *feeder) answer(entry uint64) {
-	switch i := f.pulled(entry); {
-	case i == nil:
-	case i.op != nil:
-		if f.catalog != i.op.Catalog {
-			f.catalog = i.op.Catalog
-			f.send(&wire.Catalog{Hash: f.catalog})
-		}
-		f.send(&wire.Answer{Record: f.store.record(i.op)})
-	case i.record != nil:
-		f.send(&wire.Answer{Record: i.record})
-	default:
-		f.stuck = true
+	i := f.pulled(entry)
+	if i == nil {
+		return
 	}
+	record := f.recordOf(i)
+	if record == nil {
+		f.stuck = true
+		return
+	}
+	f.send(&wire.Answer{Record: record})
 }
 
 func (f *feeder) answerInFull(entry uint64) {
@@ -220,10 +260,10 @@ func (f *feeder) identify(run wire.Run) {
 	}
 	var m wire.IDs
 	for _, i := range f.listed[run.First-f.first:][:run.Count] {
-		if i.ID == nil {
+		if i.id() == nil {
 			return
 		}
-		m.IDs = append(m.IDs, *i.ID)
+		m.IDs = append(m.IDs, *i.id())
 	}
 	f.send(&m)
 }

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -314,5 +315,45 @@ func TestAThiefSpendsMostOfItsAllowanceOnValidOperations(t *testing.T) {
 				t.Errorf("it spent %d of %d, on %v", spent, allowance, kinds)
 			}
 		})
+	}
+}
+
+func TestATownsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
+	const writers = 3
+	w := newWorld(t, 2+writers)
+	replica := w.honest(0)
+	var grants []*op.Op
+	var pens []Pen
+	for i := range writers {
+		pens = append(pens, w.pen(2+i))
+		grants = append(grants, pens[i].Past...)
+	}
+	street := NewTown(w.founder.Next(op.Merge{}).Op(), grants).NewStreet()
+	street.heads = []uint64{0} // the replica lacks that merge
+	w.link(0, w.add(1, street))
+	parents := func(id op.ID) []op.ID {
+		w.run(10 * StepEvery)
+		p := replica.Log().Find(id)
+		if p == 0 {
+			t.Fatalf("a write did not arrive; closed: %v", w.closed)
+		}
+		return replica.Get(p).Op().Parents
+	}
+	shown := func(id op.ID) { street.Shown(binary.BigEndian.Uint64(id[:])) }
+
+	first := street.Write(&pens[0], op.Merge{})
+	second := street.Write(&pens[1], op.Merge{})
+	if slices.Contains(parents(second), first) {
+		t.Error("a writer named its neighbour's write before that was shown")
+	}
+	shown(first)
+	shown(second)
+	third := street.Write(&pens[0], op.Merge{})
+	if got := parents(third); !slices.Contains(got, first) || !slices.Contains(got, second) {
+		t.Error("a writer did not name every head")
+	}
+	shown(third)
+	if got := parents(street.Write(&pens[2], op.Merge{})); len(got) != 2 || !slices.Contains(got, third) {
+		t.Errorf("a writer named %d parents, and not just the one head and its grant", len(got))
 	}
 }

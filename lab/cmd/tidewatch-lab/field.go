@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"path/filepath"
 	"time"
@@ -24,7 +25,7 @@ type fieldFlags struct {
 	spread bench.Spread
 	start  int64
 
-	partition, starvation, surge fault
+	partition, starvation, surge, stall fault
 }
 
 // A fault's times count from the warm-up's end.
@@ -53,13 +54,23 @@ func overloadCommand() *cobra.Command {
 	f.register()
 	f.cmd.Flags().Lookup("seconds").Usage += fmt.Sprint(" (default: until ", afterwards, " after the fault)")
 	f.cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		last := f.starvation
-		if f.field.SurgeFactor > 0 && !cmd.Flags().Changed("starve") {
-			f.field.Starved = 0
-			last = f.surge
+		s := &f.field.Scenario
+		// Starving is the fault, unless another is asked for.
+		defaults := map[string]string{}
+		if s.SurgeFactor > 0 || s.Writers > 0 || f.stall.length > 0 {
+			defaults["starve"] = "0"
 		}
-		if f.field.Length == 0 {
-			f.field.Length = last.at + last.length + afterwards
+		if s.Writers > 0 {
+			maps.Copy(defaults, map[string]string{"rate": "2000", "nodes": "40", "busy": "0.65", "warmup": "20"})
+		}
+		for name, value := range defaults {
+			if flag := cmd.Flags().Lookup(name); !flag.Changed {
+				_ = flag.Value.Set(value) // these are all valid
+			}
+		}
+		if s.Length == 0 {
+			f.schedule()
+			s.Length = max(f.stall.at, max(s.Starvation.To, s.Surge.To, s.Stall.To)-s.Warmup) + afterwards
 		}
 		return f.execute(cmd.Context())
 	}
@@ -71,6 +82,7 @@ func (f *fieldFlags) register() {
 	s.Settle = 40 * time.Second
 	f.starvation = fault{at: 25 * time.Second, length: 80 * time.Second}
 	f.surge = fault{at: 25 * time.Second, length: 20 * time.Second}
+	f.stall = fault{at: 25 * time.Second}
 
 	flags.IntVar(&s.Nodes, "nodes", 100, "replicas, liars included")
 	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
@@ -93,6 +105,10 @@ func (f *fieldFlags) register() {
 	flags.Float64Var(&s.SurgeFactor, "surge", 0, "multiply the rate by this for a while")
 	flags.Var((*seconds)(&f.surge.at), "surge-at", "when to, from the warm-up's end")
 	flags.Var((*seconds)(&f.surge.length), "surge-for", "how long to")
+	flags.IntVar(&s.Writers, "writers", 0, "keys that write, of which each replica stands for many (default: one for each)")
+	flags.Float64Var(&s.Busy, "busy", 0, "limit each replica's processor time, so that it needs this share of it in the calm")
+	flags.Var((*seconds)(&f.stall.length), "stall", "how long to stop every replica")
+	flags.Var((*seconds)(&f.stall.at), "stall-at", "when to, from the warm-up's end")
 
 	flags.StringSliceVar(&f.spread.Hosts, "hosts", nil, "run on these machines, over their real links")
 	flags.IntVar(&f.spread.Index, "index", 0, "with --hosts: this machine's place in the list, from 0")
@@ -100,12 +116,19 @@ func (f *fieldFlags) register() {
 	flags.Int64Var(&f.start, "start", 0, "with --hosts: when writing starts, in Unix seconds")
 }
 
-func (f *fieldFlags) execute(ctx context.Context) error {
+// schedule puts the faults in the scenario.
+func (f *fieldFlags) schedule() {
 	s := &f.field.Scenario
-	s.Liars = int(math.Round(f.liars * float64(s.Nodes) / 100))
 	s.Partition = f.partition.period(s.Warmup, f.partition.length > 0)
 	s.Starvation = f.starvation.period(s.Warmup, s.Starved > 0)
 	s.Surge = f.surge.period(s.Warmup, s.SurgeFactor != 0)
+	s.Stall = f.stall.period(s.Warmup, f.stall.length > 0)
+}
+
+func (f *fieldFlags) execute(ctx context.Context) error {
+	s := &f.field.Scenario
+	s.Liars = int(math.Round(f.liars * float64(s.Nodes) / 100))
+	f.schedule()
 	if err := s.Check(); err != nil {
 		return err
 	}

@@ -1,0 +1,216 @@
+package liar
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Town is thousands of honest writers who have no replicas of their own. They live in
+// Streets, each behind one real replica.
+//
+// A writer sees what its street's replica shows, and its own writes. Its write reaches that
+// replica over a link, like any other device's, and so its neighbours see it only once the
+// replica has shown it. Keys that wrote on one replica's log would instead name each other's
+// writes at once, and the network would have no more heads than it has replicas.
+type Town struct {
+	mu      sync.RWMutex
+	ops     []townOp       // numbered in the order of writing, after the history's last
+	numbers map[uint64]int // by the first eight bytes of the id
+	grants  map[op.ID]wire.Name
+}
+
+type townOp struct {
+	Parent
+	name    wire.Name
+	parents numberSet
+}
+
+// A numberSet is a bitmap that leaves out its first words.
+type numberSet struct {
+	skipped int
+	words   []uint64
+}
+
+// add takes numbers in ascending order.
+func (s *numberSet) add(n int) {
+	if len(s.words) == 0 {
+		s.skipped = n / 64
+	}
+	for s.skipped+len(s.words) <= n/64 {
+		s.words = append(s.words, 0)
+	}
+	s.words[n/64-s.skipped] |= 1 << (n % 64)
+}
+
+// NewTown makes one that writes after head, which descends from the whole history. Grants
+// are the operations that made the writers' grants.
+func NewTown(head *op.Op, grants []*op.Op) *Town {
+	t := &Town{numbers: map[uint64]int{}, grants: map[op.ID]wire.Name{}}
+	for _, o := range grants {
+		t.grants[o.ID] = shortName(o)
+	}
+	t.add(head, numberSet{})
+	return t
+}
+
+// shortName is enough for a chain that has not forked.
+func shortName(o *op.Op) wire.Name {
+	name := nameOf(o)
+	name.ID = nil
+	return name
+}
+
+func (t *Town) add(o *op.Op, parents numberSet) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.numbers[binary.BigEndian.Uint64(o.ID[:])] = len(t.ops)
+	t.ops = append(t.ops, townOp{Parent{o.ID, o.Depth}, shortName(o), parents})
+}
+
+// all is the operations so far, which never change.
+func (t *Town) all() []townOp {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.ops
+}
+
+// A Street is the writers behind one replica, and the Actor on their link to it.
+type Street struct {
+	town *Town
+
+	mu sync.Mutex
+	// heads is a bitmap of the town's operations that the replica has shown, and that
+	// none that it has shown names. It has none in the words before first.
+	heads []uint64
+	first int
+	fresh []item // written since the last Step
+
+	link   engine.LinkID
+	feeder *feeder
+}
+
+// NewStreet adds one, whose replica shows the history.
+func (t *Town) NewStreet() *Street { return &Street{town: t, heads: []uint64{1}} }
+
+// Shown tells the street of each operation that its replica shows, in order, by the first eight
+// bytes of its id. The writers ignore those that are not the town's.
+func (s *Street) Shown(prefix uint64) {
+	s.town.mu.RLock()
+	n, ours := s.town.numbers[prefix]
+	parents := s.town.ops[n].parents
+	s.town.mu.RUnlock()
+	if !ours {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.heads) <= n/64 {
+		s.heads = append(s.heads, 0)
+	}
+	s.heads[n/64] |= 1 << (n % 64)
+	for i, word := range parents.words {
+		s.heads[parents.skipped+i] &^= word
+	}
+	s.first = min(s.first, n/64)
+	for s.heads[s.first] == 0 {
+		s.first++
+	}
+}
+
+func (s *Street) headNumbers() (numbers []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := s.first; i < len(s.heads); i++ {
+		for word := s.heads[i]; word != 0; word &= word - 1 {
+			numbers = append(numbers, 64*i+bits.TrailingZeros64(word))
+		}
+	}
+	return numbers
+}
+
+// Write has a writer name every head that it sees, as the product does: with merges first,
+// if one operation cannot name them all. One goroutine must make all of a street's writes.
+func (s *Street) Write(pen *Pen, body op.Body) op.ID {
+	const room = limit.Parents - 2 // for prev and the grant
+	heads := s.headNumbers()
+	for ; len(heads) > room; heads = heads[room:] {
+		s.write(pen, op.Merge{}, heads[:room])
+	}
+	return s.write(pen, body, heads)
+}
+
+func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
+	s.town.mu.RLock()
+	prev, known := s.town.numbers[binary.BigEndian.Uint64(pen.Prev[:])]
+	s.town.mu.RUnlock()
+	at, named := slices.BinarySearch(heads, prev)
+	if known && !named {
+		heads = slices.Insert(slices.Clone(heads), at, prev)
+	}
+
+	ops := s.town.all()
+	var set numberSet
+	var parents []Parent
+	record := wire.Record{Author: pen.Key(), Far: []wire.Name{s.town.grants[pen.Grant.Op]}}
+	for _, n := range heads {
+		set.add(n)
+		parents = append(parents, ops[n].Parent)
+		if ops[n].ID != pen.Prev && ops[n].ID != pen.Grant.Op {
+			record.Far = append(record.Far, ops[n].name)
+		}
+	}
+	o := pen.Next(body, parents...)
+	record.Depth, record.Rest = o.Depth, o.Rest()
+	s.town.add(o, set)
+
+	entry := wire.Entry{Name: shortName(o), Class: wire.ClassOf(len(o.Rest()))}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fresh = append(s.fresh, item{Entry: entry, op: o, record: record.Append(nil, o.Seq)})
+	return o.ID
+}
+
+// Connect takes a link to the street's replica, and lists on it what the last link had not delivered.
+func (s *Street) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
+	f := newFeeder(nil)
+	f.pushes = true
+	if s.feeder != nil {
+		f.waiting = s.feeder.undelivered()
+	}
+	s.link, s.feeder = id, f
+}
+
+// Receive answers the replica.
+func (s *Street) Receive(_ time.Time, id engine.LinkID, frame []byte) {
+	if id == s.link {
+		s.feeder.receive(frame, nil)
+	}
+}
+
+// Disconnect waits for another link.
+func (s *Street) Disconnect(_ time.Time, id engine.LinkID) {
+	if id == s.link {
+		s.link = 0
+	}
+}
+
+// Step lists and pushes what has been written.
+func (s *Street) Step(time.Time, func(engine.LinkID) int) ([]engine.Output, error) {
+	if s.link == 0 {
+		return nil, nil
+	}
+	s.mu.Lock()
+	s.feeder.waiting = append(s.feeder.waiting, s.fresh...)
+	s.fresh = nil
+	s.mu.Unlock()
+	s.feeder.announce()
+	return s.feeder.flush(nil, s.link), nil
+}
