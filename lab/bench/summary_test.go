@@ -138,9 +138,16 @@ func TestEveryWrongAnswerIsCaught(t *testing.T) {
 		"that change rows":       func(f *fake) { f.log.Writes[op.ID{1}] = check.Logged{} },
 		"999 of 1000":            func(f *fake) { f.answers = f.answers[1:] },
 		"nobody deleted":         func(f *fake) { f.answers[5].Op = op.ID{} },
-		"2 honest replicas":      func(f *fake) { f.records = f.records[:1] },
-		"asked replica":          func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Sets[0].Value = op.Int(12345) },
-		"had shown before":       func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Lift = -4000 },
+		"chance does not": func(f *fake) {
+			for n, w := range f.plan {
+				if w.Changes[0].IsRecount() {
+					f.answers[n].Op = op.ID{}
+				}
+			}
+		},
+		"2 honest replicas": func(f *fake) { f.records = f.records[:1] },
+		"asked replica":     func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Sets[0].Value = op.Int(12345) },
+		"had shown before":  func(f *fake) { f.log.Writes[f.hottest()].Rows[0].Lift = -4000 },
 	} {
 		f := newFake()
 		spoil(f)

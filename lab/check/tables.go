@@ -26,8 +26,8 @@ func Changes(plan []load.Planned, facts []Fact) (changes []oracle.Stamped) {
 	return changes
 }
 
-// Complete checks a whole run's facts: every write was answered, none was said
-// to find no row unless the row was deleted, and logged counts no write besides.
+// Complete checks a whole run's facts: every write was answered, none wrote
+// nothing without a reason, and logged counts no write besides.
 func Complete(plan []load.Planned, facts []Fact, logged int, problems *Problems) {
 	if len(facts) != len(plan) {
 		problems.Addf("%d of %d writes were answered", len(facts), len(plan))
@@ -45,10 +45,24 @@ func Complete(plan []load.Planned, facts []Fact, logged int, problems *Problems)
 			deleted[c.Row] = true
 		}
 	}
+	var recounts, idleRecounts int
 	for _, f := range facts {
-		if row := plan[f.N].Changes[0].Row; f.Op == (op.ID{}) && !deleted[row] {
-			problems.Addf("write %d wrote nothing, though nobody deleted %v", f.N, row)
+		c := plan[f.N].Changes[0]
+		if c.IsRecount() {
+			recounts++
 		}
+		switch {
+		case f.Op != op.ID{} || deleted[c.Row]:
+		case c.IsRecount() && f.Rows == 1:
+			idleRecounts++
+		default:
+			problems.Addf("write %d wrote nothing, though nobody deleted %v", f.N, c.Row)
+		}
+	}
+	// A recount to the value that its writer holds changes nothing. The values are drawn at
+	// random, so this bound is five times the expected number, and a few more.
+	if most := 4 + 5*recounts/flood.RecountValues; idleRecounts > most {
+		problems.Addf("%d of %d recounts wrote nothing, which chance does not explain", idleRecounts, recounts)
 	}
 	if logged != len(saved) {
 		problems.Addf("clients were told of %d operations, and the log has %d that change rows", len(saved), logged)

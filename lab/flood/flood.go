@@ -73,6 +73,14 @@ type Change struct {
 	Sets []Set // by ascending column; an Insert has every column outside the key
 }
 
+// RecountValues is how many values a recount draws from.
+const RecountValues = 2000
+
+// IsRecount reports whether the change sets a counter, where most add to one.
+func (c Change) IsRecount() bool {
+	return c.Verb == Update && !c.Sets[0].Add && c.Table.Layout().Columns[c.Sets[0].Column] == "quantity"
+}
+
 // A Set gives a column a value (an int64, a float64 or a string), or adds to a counter.
 type Set struct {
 	Column int

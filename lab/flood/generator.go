@@ -130,7 +130,7 @@ func (g *Generator) count(w *Write) {
 	case kind < 28:
 		w.update(g.pick(w.Group, Shelters), add(Shelters, "occupancy", amount))
 	case kind < 30: // a recount
-		w.update(g.pick(w.Group, Supplies), set(Supplies, "quantity", int64(g.rng.IntN(2000))))
+		w.update(g.pick(w.Group, Supplies), set(Supplies, "quantity", int64(g.rng.IntN(RecountValues))))
 	case kind < 36: // one transaction moves stock between two rows
 		keys, n := g.pools[w.Group][Supplies].Keys, founding[Supplies]
 		from := g.rank(n)
