@@ -337,8 +337,6 @@ type Effect struct {
 	// Grants would change status, to the one that they have here.
 	Grants             []Grant
 	Cancelled, Revived []Pos // ascending
-	// Waiting counts the marks that have not come, each of which may cancel more when it does.
-	Waiting int
 }
 
 // Preview says what would change if the bodies were written now, by someone
@@ -362,11 +360,6 @@ func (l *Ledger) Preview(bodies ...op.Body) (e Effect, _ error) {
 			return Effect{}, err
 		}
 		acts, named = append(acts, n.act), append(named, revokedBy(n.act)...)
-		for _, m := range n.act.Marks {
-			if l.source.Locate(m) == 0 {
-				e.Waiting++
-			}
-		}
 	}
 	after := l.foresee(acts)
 	before := l.now

@@ -116,11 +116,17 @@ func (l *Ledger) partitionOfRows(rows op.Rows) (partition string, err error) {
 	return partition, nil
 }
 
-// PartitionOfGrant is where this replica would make a grant: in the root if its scope is
-// every group's or a new group's, or if its role may spend there, and otherwise in its group.
+// NeedsRoot reports whether a grant belongs in the root even if its group exists: its scope
+// is not one group, or its role may spend in the root.
+func (l *Ledger) NeedsRoot(g op.Grant) bool {
+	c := l.catalog()
+	role, _ := c.Role(g.Role)
+	return !c.Partitioned() || g.Scope == schema.EveryScope || c.Allowance(role, schema.Root) > 0
+}
+
+// PartitionOfGrant is where this replica would make a grant.
 func (l *Ledger) PartitionOfGrant(g op.Grant) string {
-	role, _ := l.catalog().Role(g.Role)
-	if !l.HasGroup(g.Scope) || l.catalog().Allowance(role, schema.Root) > 0 {
+	if l.NeedsRoot(g) || !l.HasGroup(g.Scope) {
 		return schema.Root
 	}
 	return g.Scope

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -21,11 +20,7 @@ func Check(text string) (err error) {
 		return &Error{Line: 1, Column: 1, Message: "the schema is empty", Hint: "begin with CREATE TABLE"}
 	}
 	defer catch(text, &err)
-	c := compile(nil, op.ID{}, 0, text)
-	c.requireParents()
-	if c.catalog.Partitioned() {
-		return errors.New("this build does not keep groups apart yet, so every member would hold every row: remove PARTITION BY and IN ROOT")
-	}
+	compile(nil, op.ID{}, 0, text).requireParents()
 	return nil
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -44,10 +45,11 @@ type Action struct {
 }
 
 // A plan is how an action is carried out: by no body if it would change nothing, and
-// by more than one only for a revocation that does not fit in one.
+// by more than one if it spans partitions, or is a revocation that does not fit in one.
 type plan struct {
 	names   op.Rows // written first, so that whoever sees a grant sees its name
 	bodies  []op.Body
+	groups  int             // how many of the last bodies make grants in groups
 	catalog *schema.Catalog // that a schema change leads to
 	steps   []string
 	warning string
@@ -85,23 +87,29 @@ func (r *Replica) plan(a Action) (plan, error) {
 }
 
 func (r *Replica) planGrants(grants []Grant) (plan, error) {
-	var body op.Grants
+	byPartition := map[string]op.Grants{}
 	var names namings
-	for _, g := range grants {
+	for i, partition := range r.placeGrants(grants) {
+		g := grants[i]
 		role, ok := r.Ledger.Catalog().Role(g.Role)
 		if !ok {
 			return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
 		}
-		body = append(body, op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope})
+		byPartition[partition] = append(byPartition[partition], g.body())
 		if g.Name == "" {
 			continue
 		}
 		if err := CheckName(g.Name); err != nil {
 			return plan{}, err
 		}
-		names.add(g.Key, schema.Held{Role: role, Scope: g.Scope}, g.Name)
+		names.add(g.Key, schema.Held{Role: role, Scope: g.Scope}, partition, g.Name)
 	}
-	return plan{names: names.rows, bodies: []op.Body{body}}, nil
+	p := plan{names: names.rows}
+	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
+		p.bodies = append(p.bodies, byPartition[partition])
+		p.groups += count(partition != schema.Root)
+	}
+	return p, nil
 }
 
 func count(conditions ...bool) (n int) {
@@ -172,11 +180,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 }
 
 func (r *Replica) stageAll(now time.Time, p plan) (last Pos, err error) {
-	bodies := p.bodies
-	if len(p.names) > 0 {
-		bodies = slices.Insert(slices.Clone(bodies), 0, op.Body(p.names))
-	}
-	for _, body := range bodies {
+	for _, body := range p.inOrder(r.Ledger.Catalog().Names) {
 		if last, err = r.Ledger.Write(r.Signer, millis(now), body); err != nil {
 			r.Ledger.Abort()
 			return 0, err
@@ -295,6 +299,9 @@ func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
 	}
 	if len(plan.bodies) == 0 {
 		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
+	}
+	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
+		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, Grant.body))}
 	}
 	if len(plan.bodies) > 1 { // refusing would let a thief escape by granting itself roles
 		plan.warning = strings.TrimSuffix("the key has more grants than one proposal can end; after submitting this one, "+

@@ -48,15 +48,16 @@ type namings struct {
 type namedGrant struct {
 	key op.Key
 	schema.Held
+	partition string
 }
 
-func (n *namings) add(key op.Key, grant schema.Held, name string) {
+func (n *namings) add(key op.Key, grant schema.Held, partition, name string) {
 	if n.seen == nil {
 		n.seen = map[namedGrant]bool{}
 	}
-	if row := (namedGrant{key, grant}); !n.seen[row] {
+	if row := (namedGrant{key, grant, partition}); !n.seen[row] {
 		n.seen[row] = true
-		n.rows = append(n.rows, schema.Naming(key, grant, schema.Root, name))
+		n.rows = append(n.rows, schema.Naming(key, grant, partition, name))
 	}
 }
 
@@ -65,14 +66,15 @@ func (r *Replica) planRename(to Rename) (plan, error) {
 		return plan{}, err
 	}
 	catalog, self := r.Ledger.Catalog(), r.Signer.Key()
-	var own, theirs []schema.Held
+	var own []schema.Held
+	var theirs []namedGrant
 	founders, _ := r.Ledger.Founders()
 	founder := schema.Held{Role: schema.Founder, Scope: schema.EveryScope}
 	if slices.Contains(founders, self) {
 		own = append(own, founder)
 	}
 	if slices.Contains(founders, to.Key) {
-		theirs = append(theirs, founder)
+		theirs = append(theirs, namedGrant{to.Key, founder, schema.Root})
 	}
 	for g := range r.Ledger.View().Grants() {
 		if g.Key != self && g.Key != to.Key {
@@ -83,7 +85,7 @@ func (r *Replica) planRename(to Rename) (plan, error) {
 			own = append(own, schema.Held{Role: role, Scope: g.Scope})
 		}
 		if g.Key == to.Key {
-			theirs = append(theirs, schema.Held{Role: role, Scope: g.Scope})
+			theirs = append(theirs, namedGrant{to.Key, schema.Held{Role: role, Scope: g.Scope}, g.Partition})
 		}
 	}
 	if len(theirs) == 0 {
@@ -91,9 +93,9 @@ func (r *Replica) planRename(to Rename) (plan, error) {
 	}
 	var names namings
 	for _, grant := range theirs {
-		naming := schema.Naming(to.Key, grant, schema.Root, to.Name)
+		naming := schema.Naming(to.Key, grant.Held, grant.partition, to.Name)
 		if len(names.rows) < limit.Grants && catalog.Allows(&naming, self, own) == nil {
-			names.add(to.Key, grant, to.Name)
+			names.add(to.Key, grant.Held, grant.partition, to.Name)
 		}
 	}
 	if len(names.rows) == 0 {

@@ -28,8 +28,11 @@ const (
 )
 
 func schemaText(name string) string {
-	if name == "flood" {
+	switch name {
+	case "flood":
 		return examples.Flood
+	case "groups":
+		return examples.FloodGroups
 	}
 	return string(must(os.ReadFile("testdata/" + name + ".sql")))
 }

@@ -60,8 +60,11 @@ func (w *world) replayIn(order []op.Verified, batchSize int, o replica.Options) 
 	defer d.close()
 	for batch := range slices.Chunk(order, batchSize) {
 		d.receive(w.now, batch)
-		for _, v := range batch {
-			check(given.Add(v.Op()))
+		for p := replica.Pos(given.Len() + 1); p <= d.Log.Len(); p++ {
+			check(given.Add(must(d.Log.Op(p))))
+		}
+		if slices.ContainsFunc(batch, func(v op.Verified) bool { return !given.Has(v.Op().ID) }) {
+			panic("a valid operation was not saved")
 		}
 		w.referee.current(d, given)
 	}

@@ -18,7 +18,7 @@ import (
 // first mentioned. Devices hear of each operation at once, unless either end is
 // offline. The clock gains a second at each command.
 //
-//	found SCHEMA by [K of] NAME...     SCHEMA is flood, or a file in testdata
+//	found SCHEMA by [K of] NAME...     SCHEMA is flood, groups, or a file in testdata
 //	cast                               found flood, and enrol the usual people: see usualCast
 //	copy NAME to NAME [at LABEL]       an offline device with the first one's key, and its
 //	                                   operations or just that version
@@ -42,7 +42,7 @@ import (
 //	forge ACTION                       sign it whatever the rules say, citing every grant held
 //	propose ACTION signed by NAME...
 //
-// An operation without a label is called after its device, as in carol.2. Each
+// An operation without a label is called after its device, as in carol.2, or else proof. Each
 // answer that speaks of all operations is also checked against the model.
 
 var rewrite = flag.Bool("rewrite", false, "regenerate the answers in testdata/*.txt")

@@ -104,7 +104,7 @@ func (w *world) catchUp(p *person) {
 }
 
 // saved is p's replica, with its inbox in the log. Each operation counts as
-// received when it was written.
+// received when it was written. A proof that it makes meanwhile is published.
 func (w *world) saved(p *person) *device {
 	if p.device == nil {
 		p.device = newDevice(w.t, p.signer, replica.Options{})
@@ -112,6 +112,11 @@ func (w *world) saved(p *person) *device {
 	for _, place := range p.inbox {
 		check(p.device.offer(w.ops[place].Verified))
 		p.device.unshown = new(must(p.device.Commit(w.ops[place].at)))
+		for _, applied := range p.device.unshown.Batch.Ops {
+			if !w.history.Has(applied.Op.ID) {
+				w.publish(p, must(op.Verify(applied.Op)), "proof")
+			}
+		}
 	}
 	p.inbox = nil
 	return p.device

@@ -1,0 +1,4 @@
+CREATE ROLE keeper GRANTED BY founder ALLOWANCE 160 KB;
+CREATE ROLE scribe GRANTED BY keeper ALLOWANCE 4 KB;
+CREATE TABLE notes (id INTEGER NOT NULL PRIMARY KEY, body TEXT NOT NULL);
+CREATE POLICY write ON notes FOR ALL USING (has_role('scribe', 'office'));
