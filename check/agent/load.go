@@ -119,6 +119,9 @@ func (a *Agent) executeWithRetries(ctx context.Context, r app.Request, after str
 	if after != "" {
 		request["after"] = after
 	}
+	if r.Client == app.DepotClient {
+		request["stale"] = true
+	}
 	for s := a.session(ctx); s != nil; s = a.session(ctx) {
 		event := record.Event{Kind: record.Write, Epoch: s.epoch, Begin: a.Record.Now(), Name: r.String(), After: record.Short(after)}
 		call, done := s.within(ctx, timeout)

@@ -105,6 +105,7 @@ func (s *eclipse) play(a eclipseRound) error {
 	}
 	tactics := slices.Concat(a.tactics, a.sybils)
 	s.logf("%s: %d liars at replica %d, which lacks %d operations", a.name, len(tactics), s.victim.Index, len(backlog))
+	defer s.victim.Record.Span(record.Event{Kind: record.Fault, Name: record.FalseTips})()
 	if slices.ContainsFunc(tactics, func(t liar.Tactic) bool { return t.Level }) {
 		defer s.victim.Record.Span(record.Event{Kind: record.Fault, Name: record.FalseLevel})()
 	}

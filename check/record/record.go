@@ -57,6 +57,7 @@ const (
 	FailingSync  = "failing fsync"
 	RevokedKey   = "revoked key"
 	SuspendedKey = "a key that may have five branches"
+	FalseTips    = "liars say that they hold none of its writes"
 	FalseLevel   = "a liar says that it has no backlog"
 )
 
