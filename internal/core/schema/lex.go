@@ -43,7 +43,7 @@ func lex(text string) []token {
 		t.end = at
 		tokens = append(tokens, t)
 	}
-	return append(tokens, token{kind: tokenEnd, at: len(text)})
+	return append(tokens, token{kind: tokenEnd, at: len(text), end: len(text)})
 }
 
 func checkText(text string) {

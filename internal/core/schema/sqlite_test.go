@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -179,4 +181,45 @@ func TestWarnings(t *testing.T) {
 		CREATE POLICY grow ON p FOR INSERT, UPDATE USING (TRUE); CREATE POLICY grow ON c FOR INSERT, UPDATE USING (TRUE)`
 	same(t, "warnings", len(Warnings(text)), 1)
 	same(t, "the flood schema's", len(Warnings(examples.Flood)), 0)
+}
+
+const alterations = `ALTER TABLE posts ADD late INT DEFAULT 1 CHECK (late > 0); ALTER TABLE posts ALTER CHECK (late > 0) TO (late >= 0);
+ALTER TABLE posts RENAME title TO heading; ALTER TABLE posts ALTER price TO price NUMERIC DEFAULT (1 + 1); ALTER TABLE posts DROP token;
+ALTER TABLE posts DROP UNIQUE (author, heading COLLATE NOCASE); ALTER TABLE posts DROP FOREIGN KEY (author); ALTER TABLE people RENAME TO folk;
+CREATE POLICY p ON posts FOR UPDATE OF late WITH CHECK (late IS NOT 3); DROP TABLE bios; DROP TABLE folk; DROP VIEW titles; DROP TRIGGER noted; DROP INDEX live`
+
+// Whatever text compiles, a replica must be able to store its tables, and to judge by it.
+func TestDamagedSchemasAreRefusedOrWork(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	whole := everything + alterations
+	load(t, whole)
+	var words []string
+	for _, token := range lex(whole) {
+		words = append(words, whole[token.at:token.end])
+	}
+	compiled := 0
+	for range 3000 {
+		damaged := slices.Clone(words)
+		for range 1 + rng.IntN(2) {
+			damaged[rng.IntN(len(damaged))] = pick(rng, []string{"", pick(rng, words), pick(rng, words) + " " + pick(rng, words)})
+		}
+		text := strings.Join(damaged, " ")
+		if _, err := tryExtend(nil, text); err != nil {
+			continue
+		}
+		compiled++
+		c := load(t, text)
+		var statements []string
+		for _, table := range c.Tables {
+			statements = append(statements, "CREATE TABLE "+quote(table.Name, `"`)+table.Stored().BareBody)
+		}
+		openSQLite(t, statements).Close()
+		if _, err := tryExtend(nil, c.SQL()); err != nil {
+			t.Fatalf("%v\n%s", err, c.SQL())
+		}
+		for _, ch := range changesOf(c, "x", 1) {
+			_, _ = c.Validate(ch), c.Allows(ch, me, nil)
+		}
+	}
+	same(t, "some compile", compiled > 100, true)
 }

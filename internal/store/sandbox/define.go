@@ -60,7 +60,7 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 func Extend(c *schema.Catalog, text string) (*schema.Catalog, error) {
 	hash := c.Hash()
 	id := sha256.Sum256(append(hash[:], text...))
-	depth := uint32(math.MaxUint32/2 + len(c.Versions())) // after every real version
+	depth := math.MaxUint32/2 + uint32(len(c.Versions())) // after every real version
 	version, err := schema.Compile(c, id, depth, text)
 	if err != nil || version.IsEmpty() {
 		return c, err
