@@ -19,14 +19,14 @@ var benchOps = flag.Int("ops", 300_000, "row changes in the benchmarks' history"
 
 // A network is a history on a real disk: 600 groups, 40,000 volunteers who were
 // each enrolled by an operation of their own, and 10,000 of them revoked. One
-// coordinator's 500 volunteers have written 50,000 operations, spread evenly.
+// lead's 500 volunteers have written 50,000 operations, spread evenly.
 type network struct {
 	*ledger.Ledger
 	fs         disk.FS
 	rng        *rand.Rand
 	founder    *ledgertest.Author
 	stolen     *ledgertest.Author
-	volunteers []*ledgertest.Author // the stolen coordinator's first
+	volunteers []*ledgertest.Author // the stolen lead's first
 	scopes     []string
 }
 
@@ -70,7 +70,8 @@ func newNetwork(b *testing.B) *network {
 	for g := range 600 {
 		coordinators = append(coordinators, n.enrol(n.enrol(steward, g, "lead", fmt.Sprint(g)), g, "coordinator", fmt.Sprint(g)))
 	}
-	n.stolen = coordinators[0]
+	n.stolen = n.enrol(steward, "stolen", "lead", "0")
+	coordinators[0] = n.stolen // No coordinator's allowance is enough for so many volunteers.
 	group := func(i int) int { return min(i/500, 1) * (1 + i%599) }
 	for i := range 40_000 {
 		n.scopes = append(n.scopes, fmt.Sprint(group(i)))
@@ -125,12 +126,12 @@ func BenchmarkOldPolicyChange(b *testing.B) {
 	b.Run("Open", n.benchOpen)
 }
 
-// benchCheck checks row changes with 100 recent parents, by authors at random.
+// benchCheck checks row changes with 400 recent parents, by authors at random.
 func (n *network) benchCheck(b *testing.B) {
 	ops, parents := make([]op.Verified, 2000), make([][]ledger.Pos, 2000)
 	for i := range ops {
 		v := n.rng.IntN(len(n.volunteers))
-		ops[i] = n.next(with(n.volunteers[v]), report(n.scopes[v], "s", 1), 100)
+		ops[i] = n.next(with(n.volunteers[v]), report(n.scopes[v], "s", 1), 400)
 		parents[i], _ = n.Resolve(ops[i].Op())
 	}
 	b.ReportAllocs()

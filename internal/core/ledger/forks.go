@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -13,29 +12,55 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A Fork is a key whose operations in one partition do not form one chain.
-type Fork struct {
-	Key       op.Key
-	Partition string
-	// Branches counts those that this replica holds, or that a proof shows.
-	Branches int
-	// Suspended is set while a proof cancels the key's work, and no revocation has said what to keep.
-	Suspended bool
-}
-
 // forkState is what the ledger knows of forks, staged ones included.
 type forkState struct {
 	chains  map[oplog.Author]int // the number of branches of each chain that has several
 	flagged bitmap.Editor        // the chains that have too many, as positions
 	opened  uint64               // changes whenever a branch is opened
-	listed  uint64               // opened, when the forks were last listed
 	proofs  []heldProof          // ascending
+
+	records  map[chainName]*forkRecord
+	unlisted map[chainName]bool // those that may have changed since the last forkList
+}
+
+// A chainName also names a chain of which the log has only a proof.
+type chainName struct {
+	key       op.Key
+	partition string
 }
 
 type heldProof struct {
-	pos       Pos
-	key       op.Key
-	partition string
+	pos   Pos
+	chain chainName
+}
+
+type forkRecord struct {
+	slot   int // in a forkList
+	proofs []Pos
+}
+
+func (f *forkState) record(name chainName) *forkRecord {
+	if f.records[name] == nil {
+		if f.records == nil {
+			f.records = map[chainName]*forkRecord{}
+		}
+		f.records[name] = &forkRecord{slot: len(f.records)}
+	}
+	return f.records[name]
+}
+
+func (f *forkState) relist(name chainName) {
+	if f.unlisted == nil {
+		f.unlisted = map[chainName]bool{}
+	}
+	f.unlisted[name] = true
+}
+
+func (f *forkState) addProof(p Pos, name chainName) {
+	f.proofs = append(f.proofs, heldProof{p, name})
+	record := f.record(name)
+	record.proofs = append(record.proofs, p)
+	f.relist(name)
 }
 
 func (f *forkState) isFlagged(chain oplog.Author) bool { return f.flagged.Has(Pos(chain)) }
@@ -55,6 +80,9 @@ func (f *forkState) count(log *oplog.Log, chain oplog.Author) {
 	}
 	f.flagged.Put(Pos(chain), branches > limit.KeyBranches)
 	f.opened++
+	if int(chain) < log.Authors() {
+		f.relist(chainName{log.KeyOf(chain), log.PartitionOf(chain)})
+	}
 }
 
 func (f *forkState) find(log *oplog.Log) {
@@ -67,39 +95,11 @@ func (f *forkState) rollback(log *oplog.Log) {
 	for chain := range f.chains {
 		f.count(log, chain)
 	}
-	f.proofs = slices.DeleteFunc(f.proofs, func(p heldProof) bool { return p.pos > log.Len() })
-}
-
-// listForks returns old if nothing has changed. Flipped is set if a verdict may have.
-func (l *Ledger) listForks(old []Fork, v View, flipped bool) []Fork {
-	f := &l.forks
-	if f.listed == f.opened && (!flipped || len(f.proofs) == 0) {
-		return old
+	for last := len(f.proofs) - 1; last >= 0 && f.proofs[last].pos > log.Len(); last-- {
+		record := f.record(f.proofs[last].chain)
+		record.proofs, f.proofs = through(record.proofs, log.Len()), f.proofs[:last]
 	}
-	f.listed = f.opened
-	var all []Fork
-	for chain, branches := range f.chains {
-		all = append(all, Fork{Key: l.log.KeyOf(chain), Partition: l.log.PartitionOf(chain), Branches: branches})
-	}
-	for _, p := range f.proofs {
-		if !v.Cancelled.Has(p.pos) {
-			all = append(all, Fork{p.key, p.partition, limit.KeyBranches + 1, v.InForce(p.pos)})
-		}
-	}
-	slices.SortFunc(all, func(a, b Fork) int { return cmp.Or(a.Key.Compare(b.Key), cmp.Compare(a.Partition, b.Partition)) })
-	var forks []Fork
-	for _, next := range all {
-		if n := len(forks) - 1; n >= 0 && forks[n].Key == next.Key && forks[n].Partition == next.Partition {
-			forks[n].Branches = max(forks[n].Branches, next.Branches)
-			forks[n].Suspended = forks[n].Suspended || next.Suspended
-		} else {
-			forks = append(forks, next)
-		}
-	}
-	if slices.Equal(forks, old) {
-		return old
-	}
-	return forks
+	f.unlisted = nil // The saved view's list is right again.
 }
 
 // watchForks follows the appending of an operation. If its chain has too many branches, it

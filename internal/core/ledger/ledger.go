@@ -323,7 +323,7 @@ func (l *Ledger) takeAct(a *act, version *schema.Version, past versionSet) {
 		l.source.schemas.add(a.Pos, version, past, a.Marks)
 	}
 	if a.Kind == op.KindProof {
-		l.forks.proofs = append(l.forks.proofs, heldProof{a.Pos, a.forker, a.Partition})
+		l.forks.addProof(a.Pos, chainName{a.forker, a.Partition})
 	}
 }
 
@@ -340,7 +340,7 @@ func (l *Ledger) settle() {
 	flipped := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)
 	next.history = l.reviseHistory(before.history, next.Cancelled, flipped)
 	next.Leftover = next.history.leftover
-	next.forks = l.listForks(before.forks, next, flipped)
+	next.forks = l.listForks(&before, &next)
 
 	anyActs := slices.ContainsFunc(l.unsettled, func(n newcomer) bool { return n.isAct })
 	if anyActs || next.changes != before.changes || !bitmap.Same(next.bars.all, before.bars.all) {

@@ -32,7 +32,7 @@ func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	}
 	l.replay()
 	l.forks.find(log)
-	l.now.forks = l.listForks(nil, l.now, true)
+	l.now.forks = l.listForks(&l.now, &l.now)
 	if err := l.failure(); err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ type View struct {
 	verdicts authority.Verdicts
 	bars     bars
 	history  history
-	forks    []Fork
+	forks    forkList
 
 	// In a past view, these are the operations outside at, and the barriers outside from.
 	absent, hidden bitmap.Set
@@ -282,10 +282,6 @@ func (v *View) acts(ps []Pos, test func(Pos) bool, kinds ...op.Kind) iter.Seq[*a
 		}
 	}
 }
-
-// Forks lists the forked keys, in order of key and partition. Views return the same slice
-// for as long as it is unchanged, and the caller must not modify it.
-func (v View) Forks() []Fork { return v.forks }
 
 // CatalogOf is the catalog that numbers the tables and columns of the row
 // changes at p. It reads nothing unless the schema has been changed.

@@ -58,7 +58,9 @@ func showAuthority(d *db, since, v ledger.View) {
 	if since.Catalog == nil {
 		d.script(`DELETE FROM tidewatch_forks`)
 	}
-	showForks(d, since.Forks(), v.Forks())
+	for fork := range v.ChangedForks(since) {
+		showFork(d, fork)
+	}
 	if since.Catalog != nil && v.Catalog != nil && sameRoles(since.Catalog, v.Catalog) {
 		for g := range v.ChangedGrants(since) {
 			showGrant(d, v.Catalog, g)
@@ -134,31 +136,14 @@ func showRevocation(d *db, r ledger.Revocation) (rows int) {
 	return len(r.Grants)
 }
 
-func showForks(d *db, before, after []ledger.Fork) {
-	if slices.Equal(before, after) {
+func showFork(d *db, f ledger.Fork) {
+	if f.Branches == 0 {
+		d.exec(deleteFork, hexOf(f.Key), op.Text(f.Partition))
 		return
 	}
-	stale := make(map[ledger.Fork]bool, len(before))
-	for _, f := range before {
-		stale[f] = true
+	var suspended int64
+	if f.Suspended {
+		suspended = 1
 	}
-	var fresh []ledger.Fork
-	for _, f := range after {
-		if !stale[f] {
-			fresh = append(fresh, f)
-		}
-		delete(stale, f)
-	}
-	for _, f := range before {
-		if stale[f] {
-			d.exec(deleteFork, hexOf(f.Key), op.Text(f.Partition))
-		}
-	}
-	for _, f := range fresh {
-		var suspended int64
-		if f.Suspended {
-			suspended = 1
-		}
-		d.exec(putFork, hexOf(f.Key), op.Int(int64(f.Branches)), op.Int(suspended), op.Text(f.Partition))
-	}
+	d.exec(putFork, hexOf(f.Key), op.Int(int64(f.Branches)), op.Int(suspended), op.Text(f.Partition))
 }
