@@ -26,21 +26,35 @@ const (
 // Sending.
 const (
 	ListBatch      = 24                     // entries that are worth a frame of their own
-	ListDelay      = 100 * time.Millisecond // fewer wait until the link has been silent for so long
+	ListDelay      = 200 * time.Millisecond // fewer wait until the link has been silent for so long
 	PushShare      = 32                     // a relay pushes at most one in so many of a list's operations
 	PushAge        = 100 * time.Millisecond // and only those that it admitted this lately
 	SendQueueBytes = 256 << 10              // a link with so much unsent gets no more records
 	ScanBatch      = 16_384                 // operations that one list may look at in one step
 )
 
+// Sharing a full uplink.
+const (
+	UplinkBytes = 32 << 10               // may always be on their way, over all links
+	UplinkQueue = 150 * time.Millisecond // the uplink is full when every receipt is this late
+	ShortTurn   = 2 * time.Second        // one reader is then served for so long,
+	LongTurn    = 8 * time.Second        // or so long if it passes on what it gets
+	NarrowBytes = 256 << 10              // a device whose uplink was full at less than this a second is a leaf,
+	NarrowTime  = time.Minute            // for so long
+	LeafDelay   = 250 * time.Millisecond // a leaf pushes only its own writes, and lists the rest this seldom
+)
+
 // Pulling.
 const (
-	OwedBytes   = 6 << 10   // any link may owe this much, which is about 16 operations
-	OwedFactor  = 4         // and so many times what it delivers in its quickest answer time
-	HedgeFactor = 2         // a link is asked for what another owes once that has taken so many of its own answer times
-	PushBytes   = 32 << 10  // a link may push this much ahead of the reader's credit
-	LinkBytes   = 256 << 10 // memory for what a link owes, and for its records that wait
-	EarnedPool  = 24 << 20  // more of it, which the links share by what they deliver
+	OwedBytes    = 6 << 10         // any link may owe this much, which is about 16 operations
+	OwedFactor   = 8               // and so many times what it delivers in its quickest answer time
+	HedgeFactor  = 2               // a link is asked for what another owes once that has taken so many of its own answer times
+	PushBytes    = 32 << 10        // a link may push this much ahead of the reader's credit
+	LinkBytes    = 256 << 10       // memory for what a link owes, and for its records that wait
+	EarnedPool   = 20 << 20        // more of it, which the links share by what they deliver
+	EarnedWindow = 98_304          // entries beyond their first windows, which they share likewise
+	LongBacklog  = 32_768          // of the lists that claim more entries than this, only a few get credit,
+	TrialTime    = 3 * time.Second // and others are tried for so long, in turn
 )
 
 // Admitting.
@@ -56,7 +70,7 @@ const (
 // What a peer may cost.
 var (
 	// WastedOps is operations that a key makes us check in vain. A spoilt one counts as 64.
-	WastedOps = Rate{32_768, 1024}
+	WastedOps = Rate{65_536, 1024}
 	// OldReads is lookups and reads of the log for one key. A member's burst grows by thrice the log's length.
 	OldReads = Rate{262_144, 16_384}
 	// Openings is how often a reader asks for the list of one link.

@@ -3,8 +3,9 @@
 // A list cannot bring an ancestor that it has passed, or left out. That happens to a cancelled
 // operation whose wanted descendant came too late to keep it, and to one whose name stood for
 // another branch. Whatever one honest replica has built on, all must take, so there is no limit
-// on how many are fetched. Memory is bounded all the same: on the way down a Walk remembers
-// only the ids at the bottom of each answer, and it asks for the answer again on the way up.
+// on how many are fetched. Memory is bounded all the same. On the way down a Walk keeps the
+// answers for which it has room. Of the others it remembers only what it asked for, and asks
+// again on the way up.
 package backfill
 
 import (
@@ -22,10 +23,12 @@ import (
 // what hashes lead to from those, so the link can add nothing of its own.
 type Walk struct {
 	history   dag.Reader
+	verify    func([]*op.Op) []op.Verified
 	partition string // every ancestor is in this partition or the root
 
 	// levels has ids that are missing. Those of each level are ancestors of the level before.
-	levels [][]op.ID
+	levels []level
+	kept   int // the bytes of their answers
 	// segment has what is still to be tried of the last answer, children before parents.
 	segment []op.Verified
 	// blocked has those of the segment that lack a parent, and below has the parents that lack in turn.
@@ -33,30 +36,40 @@ type Walk struct {
 	below   []op.ID
 }
 
+type level struct {
+	ids []op.ID
+	// answer is the message that answered for those, if it is kept.
+	answer []byte
+}
+
 // New starts a walk for the missing parents of an operation in that partition.
-func New(history dag.Reader, partition string, missing []op.ID) *Walk {
-	return &Walk{history: history, partition: partition, levels: [][]op.ID{missing}}
+func New(history dag.Reader, verify func([]*op.Op) []op.Verified, partition string, missing []op.ID) *Walk {
+	w := &Walk{history: history, verify: verify, partition: partition, levels: []level{{ids: missing}}}
+	w.dropHeld()
+	return w
 }
 
 // Done reports whether all that was missing is held.
 func (w *Walk) Done() bool { return len(w.levels) == 0 }
+
+func (w *Walk) lowest() *level { return &w.levels[len(w.levels)-1] }
 
 // Request is what to ask for next, or nil if the last answer is not used up.
 func (w *Walk) Request() *wire.WantAncestors {
 	if w.Done() || w.blocked != nil {
 		return nil
 	}
-	return &wire.WantAncestors{IDs: w.levels[len(w.levels)-1]}
+	return &wire.WantAncestors{IDs: w.lowest().ids}
 }
 
 // OnAncestors takes the answer to the last Request, and reports whether anything in it was of use.
 // An error shows that the link lied.
-func (w *Walk) OnAncestors(m *wire.Ancestors, verify func([]*op.Op) []op.Verified) (useful bool, err error) {
+func (w *Walk) OnAncestors(m *wire.Ancestors) (useful bool, err error) {
 	if w.Request() == nil {
 		return false, nil
 	}
 	linked := map[op.ID]bool{}
-	for _, id := range w.levels[len(w.levels)-1] {
+	for _, id := range w.lowest().ids {
 		linked[id] = true
 	}
 	var ops []*op.Op
@@ -81,18 +94,23 @@ func (w *Walk) OnAncestors(m *wire.Ancestors, verify func([]*op.Op) []op.Verifie
 			linked[parent] = true
 		}
 	}
-	verified := verify(ops)
+	verified := w.verify(ops)
 	if slices.Contains(verified, op.Verified{}) {
 		return false, fmt.Errorf("an ancestor: %w", op.ErrSignature)
 	}
 	w.segment, w.blocked = verified, map[op.ID]bool{}
+	if len(ops) > 0 && w.kept+size <= limit.AsideBytes {
+		w.lowest().answer = wire.Frame(m)
+		w.kept += len(w.lowest().answer)
+	}
 	return len(ops) > 0, nil
 }
 
-// Climb admits those of the last answer whose parents are held. If admit fails, Climb returns its
-// error, and a later call goes on from there.
+// Climb admits those of the last answer whose parents are held, and then makes ready the answer
+// of the level above, if that was kept. If admit fails, Climb returns its error, and a later call
+// goes on from there.
 func (w *Walk) Climb(admit func(v op.Verified, parents []dag.Index) error) error {
-	if w.blocked == nil {
+	if !w.HasWork() {
 		return nil
 	}
 	for ; len(w.segment) > 0; w.segment = w.segment[:len(w.segment)-1] {
@@ -104,12 +122,31 @@ func (w *Walk) Climb(admit func(v op.Verified, parents []dag.Index) error) error
 			return err
 		}
 	}
-	if len(w.below) > 0 {
-		w.descend(w.below)
-	}
+	below := w.below
 	w.segment, w.blocked, w.below = nil, nil, nil
+	if len(below) > 0 {
+		w.descend(below)
+		return nil
+	}
+	w.takeAnswer() // it has given all that it can
 	w.dropHeld()
+	if w.Done() {
+		return nil
+	}
+	for m := range new(wire.Decoder).Messages(w.takeAnswer()) {
+		w.OnAncestors(m.(*wire.Ancestors)) // it passed before
+	}
 	return nil
+}
+
+// HasWork reports whether Climb has an answer to go through.
+func (w *Walk) HasWork() bool { return w.blocked != nil }
+
+func (w *Walk) takeAnswer() []byte {
+	answer := w.lowest().answer
+	w.lowest().answer = nil
+	w.kept -= len(answer)
+	return answer
 }
 
 // parentsOf finds an operation's parents, and notes in below those that must be asked for.
@@ -132,27 +169,32 @@ func (w *Walk) parentsOf(o *op.Op) (parents []dag.Index, complete bool) {
 // first and the last. Those are found again by going down from the level before.
 func (w *Walk) descend(ids []op.ID) {
 	total := len(ids)
-	for _, level := range w.levels {
-		total += len(level)
+	for _, l := range w.levels {
+		total += len(l.ids)
 	}
 	if total > limit.BackfillIDs {
-		var kept [][]op.ID
-		for i := 0; i < len(w.levels); i += 2 {
-			kept = append(kept, w.levels[i])
+		var left []level
+		for i, l := range w.levels {
+			if i%2 == 0 {
+				left = append(left, l)
+			} else {
+				w.kept -= len(l.answer)
+			}
 		}
-		w.levels = kept
+		w.levels = left
 	}
-	w.levels = append(w.levels, ids)
+	w.levels = append(w.levels, level{ids: ids})
 }
 
 // dropHeld goes up to the lowest level of which something is still missing.
 func (w *Walk) dropHeld() {
 	for !w.Done() {
-		last := &w.levels[len(w.levels)-1]
-		*last = slices.DeleteFunc(*last, func(id op.ID) bool { return w.history.Find(id) != 0 })
-		if len(*last) > 0 {
+		lowest := w.lowest()
+		lowest.ids = slices.DeleteFunc(lowest.ids, func(id op.ID) bool { return w.history.Find(id) != 0 })
+		if len(lowest.ids) > 0 {
 			return
 		}
+		w.takeAnswer()
 		w.levels = w.levels[:len(w.levels)-1]
 	}
 }

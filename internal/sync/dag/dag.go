@@ -18,6 +18,9 @@ type (
 	Entry = history.Entry
 )
 
+// Recent is about how far from its end a history can find an operation without reading the disk.
+const Recent = 1 << 16
+
 // A Reader looks things up in a history. The methods are those of history.History.
 type Reader interface {
 	// DB is the database's id.

@@ -44,18 +44,14 @@ func scopeOf(groups []string, all bool) wire.Scope {
 
 // reviewAccess looks at every link again, since grants or verdicts have changed.
 func (e *Engine) reviewAccess() {
-	follows, revivals := followed(e.history), e.history.Revivals()
-	moved, revived := !follows.Equal(e.follows), revivals != e.revivals
-	e.follows, e.revivals = follows, revivals
+	follows := followed(e.history)
+	moved := !follows.Equal(e.follows)
+	e.follows = follows
 	for _, l := range e.links {
 		if moved {
 			l.out.add(&wire.Follow{Scope: follows})
 		}
 		l.judge()
-		if revived && l.greeted() {
-			l.feed.ForgetAcks()
-			l.sendAgain()
-		}
 	}
 }
 

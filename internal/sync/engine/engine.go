@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
@@ -20,6 +21,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/push"
 	"tidewatch.example/tidewatch/internal/sync/ring"
 	"tidewatch.example/tidewatch/internal/sync/score"
+	"tidewatch.example/tidewatch/internal/sync/uplink"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -81,10 +83,12 @@ type Engine struct {
 	reader    fetch.Reader
 	pool      *pending.Pool
 	accounts  score.Book
+	uplink    uplink.Uplink
+	leaf      bool // as the owner has asked
 
-	links []*link // oldest first
-	byID  map[LinkID]*link
-	inUse missing.Links
+	links    []*link // oldest first
+	byNumber [missing.MaxLinks]*link
+	byID     map[LinkID]*link
 
 	// These are the history's state when the Engine last looked.
 	observed             dag.Index
@@ -93,10 +97,14 @@ type Engine struct {
 	// barriers has the operations that may change who can read, and are not saved yet.
 	barriers ring.Ring[dag.Index]
 
-	outputs  []Output
-	refusals []Output // for links that there was no room for
-	deadline time.Time
-	counts   counts
+	outputs   []Output
+	refusals  []Output       // for links that there was no room for
+	waiting   []*uplink.Link // scratch space
+	flushes   int
+	wroteAt   time.Time // when an own write last joined the list
+	flushedAt time.Time
+	deadline  time.Time
+	counts    counts
 }
 
 // New makes an engine with no links.
@@ -108,7 +116,7 @@ func New(config Config, h History) *Engine {
 		observed: h.Len(), generation: h.Generation(), revivals: h.Revivals(), follows: followed(h),
 	}
 	e.feeds = feed.Source{History: h, Young: &e.young, Horizon: h.Len()}
-	e.reader = fetch.Reader{History: h, Table: e.table, OnListed: e.onListed}
+	e.reader = fetch.Reader{History: h, Table: e.table, OnListed: e.onListed, OnChecked: e.young.Confirm}
 	e.pool = pending.NewPool(pending.Config{
 		History: h, Table: e.table, Directory: e.directory, Verify: verifierFor(config), OnAdmitted: e.onAdmitted,
 	})
@@ -139,13 +147,12 @@ func (e *Engine) Connect(now time.Time, id LinkID, peer Peer) {
 	}
 	e.observe(now)
 	var number missing.Link
-	for e.inUse.Has(number) {
+	for e.byNumber[number] != nil {
 		number++
 	}
-	e.inUse.Add(number)
 	l := e.newLink(id, number, peer)
 	e.links = append(e.links, l)
-	e.byID[id] = l
+	e.byID[id], e.byNumber[number] = l, l
 }
 
 // Disconnect forgets a link, and what came by it and was not admitted.
@@ -157,7 +164,9 @@ func (e *Engine) Disconnect(now time.Time, id LinkID) {
 	l.charge(now)
 	e.pool.Remove(l.source)
 	e.reader.Remove(l.list)
-	e.inUse.Remove(l.number)
+	e.uplink.Remove(&l.share)
+	e.young.Forget(l.number)
+	e.byNumber[l.number] = nil
 	e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
 	delete(e.byID, id)
 }
@@ -183,10 +192,18 @@ func (e *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 
 // Admit verifies what has come, and hands it to the history. It does a bounded amount of work,
 // and reports whether more could be done at once.
-func (e *Engine) Admit(now time.Time) (more bool) {
+func (e *Engine) Admit(now time.Time) (more bool) { return e.AdmitUpTo(now, limit.AdmitBatch) }
+
+// AdmitUpTo is Admit for about that many operations at most, for when something else is waiting.
+func (e *Engine) AdmitUpTo(now time.Time, most int) (more bool) {
 	e.observe(now)
-	return e.history.Accepting() && e.pool.Admit(now)
+	return e.history.Accepting() && e.pool.Admit(now, most)
 }
+
+// SetLeaf says whether the device is to spare its uplink and its battery. A leaf pushes only its own
+// writes, and lists the rest late, so that its peers ask it last. It still counts as an honest path.
+// A device whose uplink proves narrow is a leaf in any case.
+func (e *Engine) SetLeaf(leaf bool) { e.leaf = leaf }
 
 // Deadline is when the next step is due if nothing happens, which may have passed. It is zero if
 // there is nothing to do.
@@ -207,6 +224,14 @@ func (e *Engine) observe(now time.Time) {
 		e.generation = generation
 		e.reviewAccess()
 	}
+	if revivals := e.history.Revivals(); revivals != e.revivals {
+		e.revivals = revivals
+		for _, l := range e.links {
+			if l.greeted() {
+				l.feed.Revived()
+			}
+		}
+	}
 	// A revocation takes effect when it is saved. Until then, what follows it might be for
 	// fewer eyes than we know.
 	for e.barriers.Len() > 0 && *e.barriers.Front() <= e.history.Saved() {
@@ -223,6 +248,7 @@ func (e *Engine) observeOwn(now time.Time, upTo dag.Index) {
 	const mostPushed = 1024 // of a large import
 	for i := max(e.observed, upTo-min(upTo, mostPushed)) + 1; i <= upTo; i++ {
 		e.young.Add(now, i, 0, missing.Links{}, missing.MaxLinks)
+		e.wroteAt = now
 	}
 	e.observed = upTo
 }
@@ -237,7 +263,10 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 	e.directory.Update()
 	listers := 0
 	for _, l := range e.links {
-		if l.shared != nil && l.shared.Has(entry.Author) {
+		if l.shared == nil || !l.shared.Has(entry.Author) {
+			continue
+		}
+		if l.diligence.Expect(now, listed.Has(l.number)) {
 			listers++
 		}
 	}
@@ -247,6 +276,11 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 }
 
 func (e *Engine) onListed(i dag.Index, by missing.Link) {
+	l := e.byNumber[by]
+	e.uplink.Listed(e.flushedAt, &l.share, i)
+	if e.young.IsYoung(e.flushedAt, i) {
+		l.diligence.Listed()
+	}
 	if e.young.Listed(i, by) {
 		e.history.Widespread(i)
 	}

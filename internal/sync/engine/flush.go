@@ -25,16 +25,27 @@ const tick = 25 * time.Millisecond
 // Flush returns what to send, which is valid until the next call. It asks queued how many of a
 // link's bytes have yet to be taken by its socket.
 func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
-	e.deadline = time.Time{}
+	e.flushedAt, e.deadline = now, time.Time{}
 	e.outputs = append(e.outputs[:0], e.refusals...)
 	e.refusals = nil
 	e.observe(now)
+	e.uplink.Probing = e.reader.Choke(now, e.uplink.Full(now))
+	if e.uplink.Probing {
+		e.wakeBy(now.Add(limit.ListDelay))
+	}
+	e.waiting = e.waiting[:0]
 	for _, l := range e.links {
 		l.review(now)
+		if l.wantsSlot(now) {
+			e.waiting = append(e.waiting, &l.share)
+		}
 	}
+	e.uplink.Review(now, e.waiting)
 	e.reader.Pull(now)
-	for _, l := range e.links {
-		if l.closing == nil {
+	// Each link is first in turn, since the first may use up the uplink's window.
+	e.flushes++
+	for i := range e.links {
+		if l := e.links[(i+e.flushes)%len(e.links)]; l.closing == nil {
 			l.fill(now, queued(l.id))
 		}
 	}
@@ -60,8 +71,12 @@ func (l *link) review(now time.Time) {
 		l.blame(l.source.Fault)
 	}
 	l.charge(now)
-	_, inDebt := l.inDebt(now)
-	l.list.Paused = inDebt || l.closing != nil || !l.engine.history.Accepting()
+	var inDebt bool
+	l.readsInDebt, inDebt = l.inDebt(now)
+	l.followChoking()
+	// A long list that is being opened afresh would only repeat what is held.
+	superseded := l.list.Long() && l.opener.Opening()
+	l.list.Paused = inDebt || l.list.Choked() || superseded || l.closing != nil || !l.engine.history.Accepting()
 	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
 	l.reviewList(now)
 }
@@ -83,11 +98,16 @@ func (l *link) fill(now time.Time, queued int) {
 		l.out.add(l.pong)
 		l.pong = nil
 	}
-	l.sendRequests(now)
-	if inDebt, _ := l.inDebt(now); l.greeted() && !inDebt {
-		l.serve(now, limit.SendQueueBytes-queued)
+	asReader, asSender := l.inDebt(now)
+	l.sendRequests(now, asSender)
+	if l.greeted() && !asReader {
+		l.serve(now, queued)
 	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
+	l.count(false)
+	if l.engine.uplink.WantsPing(now, &l.share, l.out.size() > 0) {
+		l.ping(now)
+	}
 	if l.list.Waiting() {
 		l.engine.wakeBy(now.Add(tick))
 	}
@@ -96,19 +116,10 @@ func (l *link) fill(now time.Time, queued int) {
 	}
 }
 
-// serve sends the peer what it reads, in about that many bytes.
-func (l *link) serve(now time.Time, room int) {
-	if room <= 0 {
-		l.engine.wakeBy(now.Add(tick))
-		return
-	}
-	l.answerRequests(now)
-	l.sendAnswers(room)
-	l.sendEntries(now, room == limit.SendQueueBytes)
-	l.sendQuiet(now)
-	if l.feed.Owes() {
-		l.engine.wakeBy(now)
-	}
+func (l *link) ping(now time.Time) {
+	nonce := l.engine.random.Uint32()
+	l.out.add(&wire.Ping{Nonce: nonce})
+	l.engine.uplink.Pinged(now, &l.share, nonce)
 }
 
 func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
@@ -127,13 +138,17 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 	return outputs
 }
 
+// usualFrameBytes is where frames are cut. Nothing in a frame can be used until all of it has come.
+const usualFrameBytes = 8 << 10
+
 // An outbox gathers a link's messages until the next Flush, and cuts them into frames.
 type outbox struct {
-	bytes  []byte
-	start  int // of the last frame in bytes
-	frames [][]byte
-	spare  []byte    // the bytes that the last take returned
-	sentAt time.Time // when that last returned anything
+	bytes   []byte
+	start   int // of the last frame in bytes
+	frames  [][]byte
+	spare   []byte    // the bytes that the last take returned
+	counted int       // how many of bytes the uplink has been told of
+	sentAt  time.Time // when that last returned anything
 }
 
 func (o *outbox) size() int { return len(o.bytes) }
@@ -142,7 +157,7 @@ func (o *outbox) add(m wire.Message) { o.set(m.Append(o.bytes)) }
 
 // set takes bytes with more messages appended, which must fit in one frame.
 func (o *outbox) set(bytes []byte) {
-	if len(bytes)-o.start > limit.FrameBytes {
+	if len(bytes)-o.start > usualFrameBytes && len(o.bytes) > o.start {
 		o.frames = append(o.frames, bytes[o.start:len(o.bytes)])
 		o.start = len(o.bytes)
 	}
@@ -153,7 +168,7 @@ func (o *outbox) set(bytes []byte) {
 func (o *outbox) take(now time.Time) [][]byte {
 	const mostKept = 16 << 10 // by a link that has stopped sending much
 	if len(o.bytes) == 0 {
-		if cap(o.bytes)+cap(o.spare) > mostKept {
+		if cap(o.bytes)+cap(o.spare) > mostKept && now.Sub(o.sentAt) > time.Second {
 			o.bytes, o.spare, o.frames = nil, nil, nil
 		}
 		return nil

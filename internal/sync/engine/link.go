@@ -8,7 +8,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/feed"
 	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/push"
 	"tidewatch.example/tidewatch/internal/sync/score"
+	"tidewatch.example/tidewatch/internal/sync/uplink"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -26,11 +28,13 @@ type link struct {
 	sending // in which the peer is the reader
 	reading // in which it is the sender
 
-	out     outbox
-	pong    *wire.Pong // to be sent
-	earned  int        // see Output.Earned
-	useless bool       // it is in debt, or has long left a pull unanswered
-	closing error      // the reason to close it, at the next Flush
+	out         outbox
+	share       uplink.Link
+	pong        *wire.Pong // to be sent
+	earned      int        // see Output.Earned
+	readsInDebt bool       // as of this step
+	useless     bool       // it is in debt, or has long left a pull unanswered
+	closing     error      // the reason to close it, at the next Flush
 }
 
 func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
@@ -42,6 +46,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.list = e.reader.Add(number, &l.salt)
 	l.source = e.pool.Add(l.list)
 	l.judge()
+	l.diligence = push.NewDiligence(l.permit.member)
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
 	l.out.add(&wire.Follow{Scope: e.follows})
 	l.opener.Open()
@@ -60,6 +65,7 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 	case *wire.Ping:
 		l.pong = &wire.Pong{Nonce: m.Nonce}
 	case *wire.Pong:
+		l.engine.uplink.OnPong(now, &l.share, m.Nonce)
 	case *wire.Follow, *wire.Locate, *wire.Open, *wire.Tips, *wire.Credentials,
 		*wire.Credit, *wire.Pull, *wire.PullFull, *wire.Identify, *wire.WantAncestors:
 		return l.fromReader(now, m)

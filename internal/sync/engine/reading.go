@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/names"
 	"tidewatch.example/tidewatch/internal/sync/pending"
@@ -21,6 +22,8 @@ type reading struct {
 	// shared is the part of the list's scope that the peer may follow, or nil if no list is open.
 	shared *names.View
 
+	diligence push.Diligence
+
 	started  bool        // some list has been opened
 	caughtUp bool        // and all that the peer had then has been held
 	ours     []wire.Name // operations of this device's key that the peer had, and that may not be held here
@@ -29,6 +32,8 @@ type reading struct {
 	refused       bool   // it has opened no list
 	provedInsider bool   // its refusal showed that it has read the genesis
 	showedOurs    bool   // we have shown it our credentials
+
+	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
 
 	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
 	quietAt   time.Time
@@ -106,6 +111,7 @@ func (l *link) onRefuse(m *wire.Refuse) error {
 	}
 	e := l.engine
 	l.voidList()
+	l.list.Unchoke()
 	l.refused, l.refusal = true, m.Reason
 	if m.Reason == "" {
 		l.refusal = "no reason was given"
@@ -185,6 +191,24 @@ func (l *link) reviewList(now time.Time) {
 	}
 }
 
+// followChoking keeps a link in step with whether its list is choked. Both its lists stand still
+// meanwhile, so if much has been admitted since, it is cheaper to open them afresh than to go on.
+func (l *link) followChoking() {
+	now := l.engine.history.Len() + 1
+	switch {
+	case l.list.Choked() && l.chokedAt == 0:
+		l.chokedAt = now
+	case !l.list.Choked() && l.chokedAt != 0:
+		if now-l.chokedAt > wire.FirstWindow {
+			l.opener.Open()
+			if l.feed.Levelled() {
+				l.sendAgain()
+			}
+		}
+		l.chokedAt = 0
+	}
+}
+
 // compareHeads opens the list again if two quiet replicas differ. It first leaves time for the
 // peer to list back anything that we have just sent it.
 func (l *link) compareHeads(now time.Time) {
@@ -205,11 +229,11 @@ func (l *link) compareHeads(now time.Time) {
 const tipsBytesPerWaste = 32
 
 // sendRequests sends all that we ask of the peer, but credit.
-func (l *link) sendRequests(now time.Time) {
+func (l *link) sendRequests(now time.Time, inDebt bool) {
 	out := &l.out
 	l.showCredentials()
 	out.set(l.list.AppendPulls(out.bytes))
-	if l.list.Paused {
+	if inDebt || !l.engine.history.Accepting() {
 		return
 	}
 	out.set(l.list.AppendIdentify(out.bytes))

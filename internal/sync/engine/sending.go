@@ -29,8 +29,9 @@ type sending struct {
 	identify  *wire.Run
 	ancestors []op.ID
 
-	listedAt  time.Time // when the list last had something new
-	quietSent bool      // since then
+	listedAt   time.Time // when the list last had something new
+	quietSent  bool      // since then
+	levelledAt time.Time // when the list was last made to end with its heads again
 }
 
 // openingReads is what it costs to open a list, most of it for finding the heads.
@@ -127,9 +128,6 @@ func (l *link) answerRequests(now time.Time) {
 			l.out.add(answer)
 		}
 	}
-	if l.ancestors != nil {
-		l.answerAncestors()
-	}
 }
 
 func (l *link) answerOpening(now time.Time) {
@@ -189,41 +187,6 @@ func (l *link) answerAncestors() {
 		return
 	}
 	l.out.add(answer)
-}
-
-// sendEntries announces what is new on the list. A few entries wait for company, unless a frame
-// is going anyway or the link has been silent.
-func (l *link) sendEntries(now time.Time, mayPush bool) {
-	before := l.feed.Announced()
-	for budget := limit.ScanBatch; ; {
-		budget -= l.feed.Scan(now, budget, mayPush)
-		due := l.out.size() > 0 || l.feed.Pressing() || now.Sub(l.out.sentAt) >= limit.ListDelay
-		if !l.feed.Waiting() || !due {
-			break
-		}
-		l.out.set(l.feed.AppendBatch(l.out.bytes))
-	}
-	if l.feed.Announced() != before {
-		l.listedAt, l.quietSent = now, false
-	}
-	if l.feed.Waiting() {
-		l.engine.wakeBy(l.out.sentAt.Add(limit.ListDelay))
-	}
-	if l.feed.CanScan() {
-		l.engine.wakeBy(now)
-	}
-}
-
-// sendAnswers answers pulls until the frame has that size.
-func (l *link) sendAnswers(size int) {
-	for l.feed.Owes() && l.out.size() < size {
-		frame, err := l.feed.AppendAnswer(l.out.bytes)
-		l.out.set(frame)
-		if err != nil {
-			l.close(fmt.Errorf("reading the log for a peer: %w", err))
-			return
-		}
-	}
 }
 
 // sendQuiet sends the hash of the heads, once the list has had nothing new for a while.

@@ -101,7 +101,9 @@ type Backlog struct {
 }
 
 // Backlog describes the work that is waiting.
-func (e *Engine) Backlog() Backlog { return Backlog{Ready: e.pool.Ready(), Missing: e.table.Len()} }
+func (e *Engine) Backlog() Backlog {
+	return Backlog{Ready: e.pool.Ready(), Missing: e.table.Len(), UplinkFull: e.uplink.Full(e.flushedAt)}
+}
 
 // counts are the totals that no other package keeps.
 type counts struct {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/names"
@@ -56,7 +55,6 @@ type Feed struct {
 	catalog   [32]byte // as last sent
 	allowance uint64   // the bytes that the reader lets us push in all
 	pushed    uint64   // and how many we have
-	budget    push.Budget
 	acked     acknowledgement
 	reads     int // the work on the log since TakeReads
 
@@ -74,6 +72,7 @@ type list struct {
 	told   told
 
 	phase      phase
+	stale      bool        // a leftover has come back since the heads were taken
 	heads      []dag.Index // those that remain to be listed before Level
 	levelEntry uint64      // the number of entries before Level, once that is sent
 	levelIndex dag.Index   // the history's length when the heads were taken
@@ -81,6 +80,7 @@ type list struct {
 	batch  wire.Entries
 	pushes []plannedPush
 	pulls  ring.Ring[pull]
+	pulled uint64 // no entry from this one on has been pulled
 	owed   uint64 // the entries in pulls
 }
 
@@ -107,7 +107,7 @@ type acknowledgement struct {
 
 // New makes the feed of a link, with no list yet. The salt is the reader's.
 func New(source *Source, link missing.Link, salt wire.Salt) *Feed {
-	return &Feed{source: source, link: link, salt: salt, allowance: wire.FirstAllowance, budget: push.NewBudget()}
+	return &Feed{source: source, link: link, salt: salt, allowance: wire.FirstAllowance}
 }
 
 // Start begins a list, and returns the number of its first entry.
@@ -162,7 +162,7 @@ func (f *Feed) OnCredit(m *wire.Credit) error {
 	f.limit = max(f.limit, m.Done+m.Window)
 	// Before Level the reader may lack something that the list has left out. A list that ends
 	// early leaves out heads too.
-	if f.phase == live && f.Until == 0 && m.Saved >= f.levelEntry && m.Saved > f.first {
+	if f.phase == live && !f.stale && f.Until == 0 && m.Saved >= f.levelEntry && m.Saved > f.first {
 		upTo := max(f.levelIndex, f.told.indexOf(m.Saved-1))
 		if f.acked.view == f.View {
 			upTo = max(upTo, f.acked.upTo)
@@ -177,8 +177,18 @@ func (f *Feed) OnCredit(m *wire.Credit) error {
 // leftovers. The view is nil if it has said nothing.
 func (f *Feed) Acked() (*names.View, dag.Index) { return f.acked.view, f.acked.upTo }
 
-// ForgetAcks is for when a leftover has come back to life, since the reader may never have had it.
-func (f *Feed) ForgetAcks() { f.acked = acknowledgement{} }
+// Revived is for when a leftover has come back into the history. The list may have left it out, so
+// what the reader has acknowledged no longer counts, and the heads and Level are sent again.
+func (f *Feed) Revived() {
+	f.acked = acknowledgement{}
+	f.stale = true
+}
+
+// Relevel makes a list that Revived has made stale end with its heads once more.
+func (f *Feed) Relevel() { f.phase, f.heads, f.stale = inBacklog, nil, false }
+
+// Stale reports whether the list needs Relevel.
+func (f *Feed) Stale() bool { return f.stale && f.open }
 
 // CanScan reports whether Scan has anything to look at.
 func (f *Feed) CanScan() bool {
@@ -195,22 +205,38 @@ func (f *Feed) atEnd() bool {
 	return f.cursor > f.source.History.Len() || f.Until != 0 && f.cursor > f.Until
 }
 
+// A Manner says how freely a feed may use the uplink.
+type Manner struct {
+	MayPush bool
+	// A Leaf pushes only its own writes, and leaves out what the reader has itself listed.
+	Leaf bool
+}
+
 // Scan adds to the batch the operations that are next on the list, and chooses which to push.
-// It looks at no more than that many, and returns how many it did.
-func (f *Feed) Scan(now time.Time, most int, mayPush bool) (scanned int) {
+// It looks at no more than most and adds no more than room, and returns how many it looked at.
+func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) {
 	if !f.open {
 		return 0
 	}
-	history := f.source.History
-	for end := f.end(); f.cursor <= end && scanned < most && f.hasRoom() && (f.phase == inBacklog || f.phase == live); f.cursor++ {
+	history, end := f.source.History, f.end()
+	if f.phase == atHeads || f.phase == levelDue {
+		end = 0 // the cursor waits for Level
+	}
+	for ; f.cursor <= end && scanned < most && room > 0 && f.hasRoom(); f.cursor++ {
 		scanned++
 		e := history.Entry(f.cursor)
 		if e.Leftover || !f.View.Has(e.Author) || f.Held != nil && f.Held.Has(f.cursor, &e) {
 			continue
 		}
-		if hops := f.source.Young.Decide(now, f.cursor, f.link, &f.budget); hops != 0 && mayPush && f.phase == live {
+		// The last is always listed, so that there is an entry to acknowledge.
+		if manner.Leaf && f.phase == live && f.cursor < end && f.source.Young.IsConfirmed(f.cursor, f.link) {
+			continue
+		}
+		hops := f.source.Young.Decide(now, f.cursor, f.link)
+		if hops != 0 && manner.MayPush && f.phase == live && (hops == 1 || !manner.Leaf) {
 			f.pushes = append(f.pushes, plannedPush{f.told.end, hops})
 		}
+		room--
 		f.told.add(f.cursor)
 		f.addToBatch(&e)
 	}
@@ -261,11 +287,19 @@ func (f *Feed) listHeads() {
 // Waiting reports whether there is a batch to send.
 func (f *Feed) Waiting() bool { return len(f.batch.Entries) > 0 || f.phase == levelDue }
 
-// Pressing reports whether the batch is worth a frame of its own. A frame's headers take as many
-// bytes as twenty entries, so at a low rate a few are gathered.
+// Lead is how many entries the list has beyond all that the reader has pulled or is done with.
+func (f *Feed) Lead() int { return int(f.told.end - max(f.pulled, f.done)) }
+
+// Gathered is the number of entries in the batch.
+func (f *Feed) Gathered() int { return len(f.batch.Entries) }
+
+// Pressing reports whether the batch should not wait for more entries.
 func (f *Feed) Pressing() bool {
-	return f.Waiting() && (len(f.batch.Entries) >= limit.ListBatch || len(f.pushes) > 0 || f.phase != live)
+	return f.Waiting() && (len(f.pushes) > 0 || f.phase != live || !f.hasRoom())
 }
+
+// Levelled reports whether the reader has been told of all that there was at some time.
+func (f *Feed) Levelled() bool { return f.phase == live }
 
 // Backlog is about how many entries remain to be listed after the batch.
 func (f *Feed) Backlog() uint64 {

@@ -27,6 +27,7 @@ func (f *Feed) OnPull(run wire.Run, full bool) error {
 		return nil
 	}
 	f.owed += run.Count
+	f.pulled = max(f.pulled, run.First+run.Count)
 	if f.owed > wire.MaxWindow {
 		return errors.New("too many pulls are unanswered")
 	}
@@ -37,12 +38,11 @@ func (f *Feed) OnPull(run wire.Run, full bool) error {
 // Owes reports whether a pull is unanswered.
 func (f *Feed) Owes() bool { return f.owed > 0 }
 
-// AppendAnswer answers the oldest pull that is still needed. An error is a failure to read the history.
+// Next is the operation that the oldest unanswered pull asks for. AppendSkips must come first.
+func (f *Feed) Next() dag.Index { return f.told.indexOf(f.pulls.Front().First) }
+
+// AppendAnswer answers the oldest pull. AppendSkips must come first. An error is a failure to read the history.
 func (f *Feed) AppendAnswer(frame []byte) ([]byte, error) {
-	frame = f.AppendSkips(frame)
-	if f.owed == 0 {
-		return frame, nil
-	}
 	before := len(frame)
 	frame, err := f.appendForm(frame, *f.pulls.Front())
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -36,6 +37,7 @@ func (r *rate) decay(elapsed time.Duration) {
 
 // Admitted credits the link with an operation whose copy took that much memory.
 func (l *List) Admitted(bytes int) {
+	l.brought += bytes
 	l.rate.ops++
 	l.rate.bytes += float64(bytes)
 }
@@ -49,47 +51,50 @@ func (l *List) Hold(bytes int) { l.held += bytes }
 // HasRoomFor reports whether a record that has come may be kept. Memory was reserved when it was
 // asked for, but only by a guess at its parents, which a liar could make a hundred times larger.
 func (l *List) HasRoomFor(entry uint64) bool {
-	return entry == l.head || l.held <= l.quota+4*limit.LinkBytes
+	return entry == l.head || l.held <= l.quota+limit.LinkBytes/4
 }
 
-// window is how far the sender may run ahead of the checked entries. An entry needs two exchanges,
-// one for its credit and one for its pull, and each may take a second on a full and lossy link.
-func (l *List) window() uint64 { return min(wire.FirstWindow+uint64(3*l.rate.ops), wire.MaxWindow) }
-
-// noteSaved moves the mark of acknowledgement. It stops for good at an entry that was passed
-// over and forgotten, and the list must then be opened again.
+// noteSaved moves the mark of acknowledgement. The mark also covers what the sender left out
+// because we had listed it, so it waits until all that was held at the time is saved.
 func (l *List) noteSaved() {
+	const mostMarks = 64
 	history := l.reader.History
-	end, saved := history.Len(), history.Saved()
-	for ; l.saved < l.cells.First(); l.saved++ {
-		if i, _ := l.Lookup(l.saved, end); i == 0 || i > saved {
-			break
-		}
+	held := l.firstUnheld()
+	if held > l.saved && l.marks.Len() < mostMarks && (l.marks.Len() == 0 || l.marks.Back().entry < held) {
+		l.marks.Push(mark{held, history.Len()})
 	}
-	if len(l.passed) > 0 && l.saved > l.passed[len(l.passed)-1].entry {
-		for _, p := range l.passed {
-			if l.indexes.Has(p.entry) {
-				*l.indexes.At(p.entry) = uint32(p.op.Index)
-			}
-		}
-		l.passed = nil
+	for l.marks.Len() > 0 && l.marks.Front().length <= history.Saved() {
+		l.saved = l.marks.Pop().entry
 	}
+}
+
+// firstUnheld is the first entry that was passed over and has not been admitted since, or else
+// the first that is unchecked.
+func (l *List) firstUnheld() uint64 {
+	for len(l.passed) > 0 && l.passed[0].op.Stage == missing.Held {
+		if p := l.passed[0]; l.indexes.Has(p.entry) {
+			*l.indexes.At(p.entry) = uint32(p.op.Index)
+		}
+		l.passed = l.passed[1:]
+	}
+	switch {
+	case l.forgot:
+		return l.saved
+	case len(l.passed) > 0:
+		return l.passed[0].entry
+	}
+	return l.cells.First()
 }
 
 // Stranded reports whether the mark of acknowledgement is held up by an entry that was passed
 // over, and says when an entry last was.
 func (l *List) Stranded() (since time.Time, stranded bool) {
-	if l.saved == l.cells.First() {
-		return time.Time{}, false
-	}
-	i, _ := l.Lookup(l.saved, l.reader.History.Len())
-	return l.passedAt, i == 0
+	return l.passedAt, l.firstUnheld() < l.cells.First()
 }
 
 // Unacknowledged reports whether the sender has yet to hear that a checked entry is saved.
 func (l *List) Unacknowledged() bool {
-	_, stranded := l.Stranded()
-	return l.view != nil && (l.credit.last.Saved < l.saved || l.saved < l.cells.First() && !stranded)
+	return l.view != nil && l.credit.last.Saved < l.firstUnheld()
 }
 
 // AppendCredit appends a Credit if the sender needs one, or if one is worth adding to a frame
@@ -102,7 +107,7 @@ func (l *List) AppendCredit(frame []byte, now time.Time, goingAnyway bool) []byt
 	c := &l.credit
 	next := wire.Credit{Done: l.cells.First(), Saved: l.saved, Allowance: c.last.Allowance}
 	if !l.Paused {
-		next.Window = l.window()
+		next.Window = l.window
 		if l.held < limit.LinkBytes {
 			next.Allowance = max(next.Allowance, c.pushed+limit.PushBytes)
 		}
@@ -115,8 +120,8 @@ func (l *List) AppendCredit(frame []byte, now time.Time, goingAnyway bool) []byt
 	// The sender can skip the answers that it owes for entries that are done.
 	news := next.Saved > c.last.Saved || l.debt.oldestIsIn(c.last.Done, next.Done)
 	age := now.Sub(c.sentAt)
-	needed = needed || news && age >= 4*limit.ListDelay
-	welcome = welcome || news && age >= 2*limit.ListDelay
+	needed = needed || news && age >= 2*limit.ListDelay
+	welcome = welcome || news && age >= limit.ListDelay
 	if !needed && !(welcome && goingAnyway) {
 		return frame
 	}

@@ -21,7 +21,8 @@ type debt struct {
 	// the very queue that a larger debt allows.
 	quickest time.Duration
 	// delivered is the weight of the answers in about the last quickest.
-	delivered float64
+	delivered  float64
+	answeredAt time.Time
 }
 
 type request struct {
@@ -64,6 +65,9 @@ func (d *debt) waited(now time.Time) time.Duration {
 	}
 	return now.Sub(d.owed.Front().at)
 }
+
+// silence is how long the link has owed something and answered nothing.
+func (d *debt) silence(now time.Time) time.Duration { return min(d.waited(now), now.Sub(d.answeredAt)) }
 
 // expected is how long an answer is likely to take.
 func (d *debt) expected(now time.Time) time.Duration {
@@ -134,6 +138,7 @@ func (l *List) OnAnswer(now time.Time, full bool) (Delivery, error) {
 	d.answerTime += (took - d.answerTime) / 16
 	d.quickest = min(d.quickest, took)
 	d.delivered += float64(answered.weight)
+	d.answeredAt = now
 	return l.delivery(answered.entry), nil
 }
 

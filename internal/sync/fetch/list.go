@@ -34,12 +34,14 @@ type List struct {
 	// Paused stops the List from pulling and from giving credit. The owner sets it.
 	Paused bool
 
+	choking
 	debt   debt
 	credit credit
 	rate   rate
-	held   int // the bytes of memory that the link's records take while they wait
-	quota  int // the most that those and its debt may take when it is asked for more
-	reads  int // the lookups of old operations since TakeReads
+	held   int    // the bytes of memory that the link's records take while they wait
+	quota  int    // the most that those and its debt may take when it is asked for more
+	window uint64 // how far the sender may run ahead of the checked entries
+	reads  int    // the lookups of old operations since TakeReads
 
 	listing
 }
@@ -65,8 +67,11 @@ type listing struct {
 	// passed has the latest of the checked entries that were unwanted, in order.
 	passed   []passedEntry
 	passedAt time.Time
-	// saved is the first entry that is not known to be durable here.
+	forgot   bool // there were earlier ones, so the list can never be acknowledged beyond them
+	// saved is the first entry that is not known to be durable here. It can move on to each of
+	// marks once the history has saved all that it held then.
 	saved uint64
+	marks ring.Ring[mark]
 
 	wants wants
 }
@@ -85,17 +90,18 @@ type batch struct {
 	at         time.Time
 }
 
+type mark struct {
+	entry  uint64
+	length dag.Index // the history's, when all before that entry were held
+}
+
 type passedEntry struct {
 	entry uint64
 	op    *missing.Op
 }
 
-const (
-	// mostPassed bounds List.passed. A child of an entry that is not there is fetched in full form.
-	mostPassed = 2048
-	// oldAfter is how far from the history's end an operation is dear to look up.
-	oldAfter = 1 << 16
-)
+// mostPassed bounds List.passed. A child of an entry that is not there is fetched in full form.
+const mostPassed = 2048
 
 var errNoList = errors.New("a message about a list, when none is open")
 
@@ -140,7 +146,7 @@ func (l *List) OnEntries(now time.Time, m *wire.Entries) error {
 		if o == nil {
 			id := history.ID(i)
 			b.heldSum += l.salt.Hash(&id)
-			if end-i > oldAfter {
+			if end-i > dag.Recent {
 				l.reads++
 			}
 			l.reader.OnListed(i, l.link)
@@ -151,6 +157,7 @@ func (l *List) OnEntries(now time.Time, m *wire.Entries) error {
 	b.end = l.cells.End()
 	l.batches.Push(b)
 	l.backlog = m.Backlog
+	l.noteLength()
 	return nil
 }
 
@@ -173,7 +180,7 @@ func (l *List) OnLevel() error {
 	if l.view == nil {
 		return errNoList
 	}
-	if l.level == 0 {
+	if !l.CaughtUp() {
 		l.level = l.cells.End()
 	}
 	return nil
@@ -209,19 +216,23 @@ func (l *List) sumOf(b *batch) uint64 {
 
 // retire lets go of the cells before end, which have been checked.
 func (l *List) retire(now time.Time, end uint64) {
+	length := l.reader.History.Len()
 	for n := l.cells.First(); n < end; n++ {
 		switch o := l.cells.At(n).op; {
 		case o == nil:
+			l.reader.OnChecked(l.expand(*l.indexes.At(n), length), l.link)
 		case o.Stage == missing.Held:
 			*l.indexes.At(n) = uint32(o.Index)
+			l.reader.OnChecked(o.Index, l.link)
 		default:
 			l.passed = append(l.passed, passedEntry{n, o})
 			l.passedAt = now
 		}
 	}
 	if len(l.passed) > 2*mostPassed {
-		l.passed = slices.Delete(l.passed, 0, len(l.passed)-mostPassed)
+		l.passed, l.forgot = slices.Delete(l.passed, 0, len(l.passed)-mostPassed), true
 	}
+	l.noteLength()
 	l.rate.addEntries(end - l.cells.First())
 	l.cells.DropBefore(end)
 	l.indexes.DropBefore(end - min(end, wire.MaxDistance))
@@ -329,7 +340,7 @@ func (l *List) Unconfirmed() bool { return l.guessed && !l.CaughtUp() }
 func (l *List) Behind() uint64 { return l.cells.End() - l.head + l.backlog }
 
 // HasPassed reports whether any entry has been passed over, as unwanted.
-func (l *List) HasPassed() bool { return len(l.passed) > 0 }
+func (l *List) HasPassed() bool { return len(l.passed) > 0 || l.forgot }
 
 // Lag is how far the list runs behind its sender: the time for which its head has waited, and
 // that which the sender's backlog will take at the present rate.

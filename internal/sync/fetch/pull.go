@@ -21,13 +21,17 @@ type Reader struct {
 	Table   *missing.Table
 	// OnListed is told of each entry whose operation was held when it was listed.
 	OnListed func(dag.Index, missing.Link)
+	// OnChecked is told of each entry whose operation is held when its checksum proves right.
+	OnChecked func(dag.Index, missing.Link)
 
 	// These count the pulls, those of them that another link owed already, the records that came
 	// when they were no longer needed, and the wrong checksums.
 	Pulls, Hedges, Duplicates, Mismatches uint64
 
-	lists    []*List // the quickest first, as of the last Pull
-	pulledAt time.Time
+	lists       []*List // the quickest first, as of the last Pull
+	pulledAt    time.Time
+	bestBrought int       // the most that long lists have brought in one period of Choke's
+	reviewAt    time.Time // when Choke next judges the lists
 }
 
 // wants is where a List stands in asking for its entries.
@@ -52,6 +56,9 @@ type wants struct {
 // work of a step does not grow with how far the replica is behind.
 const mostReviewed = 1024
 
+// reviewGap is the longest that they go unreviewed.
+const reviewGap = 100 * time.Millisecond
+
 // Add makes the List of a new link. The salt is the one that the link was sent.
 func (r *Reader) Add(link missing.Link, salt *wire.Salt) *List {
 	l := &List{reader: r, link: link, salt: salt}
@@ -71,11 +78,12 @@ func (r *Reader) Remove(l *List) {
 func (r *Reader) Pull(now time.Time) {
 	elapsed := min(max(now.Sub(r.pulledAt), 0), time.Minute)
 	r.pulledAt = now
-	var delivering float64
+	var total rate
 	for _, l := range r.lists {
 		l.debt.decay(elapsed)
 		l.rate.decay(elapsed)
-		delivering += l.rate.bytes
+		total.ops += l.rate.ops
+		total.bytes += l.rate.bytes
 	}
 	slices.SortStableFunc(r.lists, func(a, b *List) int { return cmp.Compare(a.debt.expected(now), b.debt.expected(now)) })
 
@@ -90,21 +98,35 @@ func (r *Reader) Pull(now time.Time) {
 			continue
 		}
 		round := round{List: l, now: now}
-		l.quota = limit.LinkBytes + int(2*l.rate.bytes*min(1, limit.EarnedPool/(2*delivering+1)))
+		l.quota = limit.LinkBytes + earned(l.rate.bytes, total.bytes, limit.EarnedPool)
+		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, total.ops, limit.EarnedWindow), wire.MaxWindow))
 		for _, debtor := range debtors {
-			if debtor.debt.waited(now) > limit.HedgeFactor*l.debt.expected(now) {
+			patience := limit.HedgeFactor * l.debt.expected(now)
+			if debtor.debt.waited(now) > patience {
 				round.late.Add(debtor.link)
+			}
+			if debtor.debt.silence(now) > patience {
+				round.stalled.Add(debtor.link)
 			}
 		}
 		round.run()
 	}
 }
 
+// earned is a link's part of a pool, given what it and all links brought in the last second.
+// It is a few seconds' worth, since each exchange can take one on a full and lossy link.
+func earned(brought, total float64, pool int) int {
+	const seconds = 6
+	return int(brought * min(seconds, float64(pool)/(total+1)))
+}
+
 // A round is one List's turn to ask.
 type round struct {
 	*List
-	now  time.Time
-	late missing.Links // the links that are late by its standard
+	now time.Time
+	// late has the links whose oldest pull has waited too long by its standard, and stalled those
+	// of them that have answered nothing for as long.
+	late, stalled missing.Links
 }
 
 func (r *round) run() {
@@ -113,17 +135,33 @@ func (r *round) run() {
 	for len(w.full) > 0 && (!r.lacks(w.full[0]) || r.ask(w.full[0], true, r.quota)) {
 		w.full = w.full[1:]
 	}
-	r.reviewSkipped()
-	// Some memory is kept back for the hedges and the full forms that the waiting records may need.
+	// Now and then it looks without a reason, as a link may have closed, or its copy failed.
+	if !r.stalled.Empty() || !w.squatters.Empty() || r.now.Sub(w.reviewedAt) >= reviewGap {
+		w.reviewedAt = r.now
+		r.reviewSkipped(r.stalled)
+	}
+	// A link that is only slow may be waiting for our own downlink, where a hedge gains nothing.
+	// So it is hedged against only if there is nothing new to ask for.
+	if r.askForNew() && r.late != r.stalled {
+		r.reviewSkipped(r.late)
+	}
+}
+
+// askForNew asks for the entries that have not been considered yet, unless another link owes them.
+// It reports whether the link could be asked for more than that.
+func (r *round) askForNew() (spare bool) {
+	w := &r.wants
 	for w.next = max(w.next, r.head); w.next < r.cells.End(); w.next++ {
 		switch {
 		case !r.lacks(w.next):
-		case !r.mayAsk(w.next):
+		case !r.mayAsk(w.next, r.stalled):
 			w.skipped = append(w.skipped, w.next)
+		// Some memory is kept back for the hedges and the full forms that the waiting records may need.
 		case !r.ask(w.next, false, r.quota*3/4):
-			return
+			return r.debt.allows(weightOf(r.cells.At(w.next).Class, false))
 		}
 	}
+	return true
 }
 
 // watchForSquatters looks for links that have sent a copy of the head which is still waiting for a
@@ -141,20 +179,15 @@ func (r *round) watchForSquatters() {
 	}
 }
 
-// reviewSkipped asks for what was left to links that have not brought it.
-func (r *round) reviewSkipped() {
+// reviewSkipped asks for what was left to other links, if it has not come and only those owe it.
+func (r *round) reviewSkipped(excused missing.Links) {
 	w := &r.wants
 	for len(w.skipped) > 0 && w.skipped[0] < r.head {
 		w.skipped = w.skipped[1:]
 	}
-	// Now and then it looks without a reason, as a link may have closed, or its copy failed.
-	if r.late.Empty() && w.squatters.Empty() && r.now.Sub(w.reviewedAt) < limit.ListDelay {
-		return
-	}
-	w.reviewedAt = r.now
 	reviewed := w.skipped[:min(len(w.skipped), mostReviewed)]
 	left := slices.DeleteFunc(reviewed, func(entry uint64) bool {
-		return !r.lacks(entry) || r.mayAsk(entry) && r.ask(entry, false, r.quota)
+		return !r.lacks(entry) || r.mayAsk(entry, excused) && r.ask(entry, false, r.quota)
 	})
 	removed := len(reviewed) - len(left)
 	copy(reviewed[removed:], left)
@@ -170,13 +203,13 @@ func (l *List) lacks(entry uint64) bool {
 	return o != nil && !o.Settled()
 }
 
-// mayAsk reports whether nobody can be counted on for an entry that is lacking.
-func (r *round) mayAsk(entry uint64) bool {
+// mayAsk reports whether no link but the excused can be counted on for an entry that is lacking.
+func (r *round) mayAsk(entry uint64, excused missing.Links) bool {
 	o := r.cells.At(entry).op
 	if o.Stage != missing.Lacking || o.Queued > 0 || o.Owed.Has(r.link) || o.Parked.Has(r.link) {
 		return false
 	}
-	return o.Owed.Within(r.late) && o.Parked.Within(r.wants.squatters)
+	return o.Owed.Within(excused) && o.Parked.Within(r.wants.squatters)
 }
 
 // ask pulls an entry, if the link's debt and its memory allow. The head needs no memory, since

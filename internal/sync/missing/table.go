@@ -30,6 +30,11 @@ type Op struct {
 	Stage Stage
 	// Queued counts the copies that have come and have not been looked at.
 	Queued uint16
+	// These, with prefix, are its name in the Table. They are zero if it was listed by its id.
+	length uint8
+	seq    uint32
+	prefix wire.Tag
+
 	// Index is set from Held on.
 	Index dag.Index
 	// ID is set from Assembled on, and from the start if the operation was listed by its id.
@@ -40,25 +45,30 @@ type Op struct {
 	Listed Links // have it on their lists
 	Owed   Links // have been asked for it, and have not answered
 	Parked Links // have sent a copy that waits for a parent
-
-	// name is its key in the Table, and is zero if that is its id.
-	name wire.Name
 }
+
+// A key is a name without an id. A liar can have thousands of Ops made, so these are kept small.
+type key struct {
+	prefix      wire.Tag
+	seq, length uint32
+}
+
+func keyOf(name wire.Name) key { return key{name.Prefix, name.Seq, uint32(name.Length)} }
 
 // Settled reports whether a list has nothing more to do for the operation.
 func (o *Op) Settled() bool { return o.Stage >= Aside }
 
 // KnownByID reports whether the operation was listed by its id, so that no other can pass for it.
-func (o *Op) KnownByID() bool { return o.name.Seq == 0 }
+func (o *Op) KnownByID() bool { return o.seq == 0 }
 
 // A Table has the Ops that are Lacking, Assembled or Aside.
 type Table struct {
-	byName map[wire.Name]*Op // no key has an id
+	byName map[key]*Op
 	byID   map[op.ID]*Op
 }
 
 // NewTable makes an empty table.
-func NewTable() *Table { return &Table{byName: map[wire.Name]*Op{}, byID: map[op.ID]*Op{}} }
+func NewTable() *Table { return &Table{byName: map[key]*Op{}, byID: map[op.ID]*Op{}} }
 
 // Len is about how many Ops there are.
 func (t *Table) Len() int { return len(t.byName) + len(t.byID) }
@@ -68,7 +78,7 @@ func (t *Table) Find(name wire.Name) *Op {
 	if name.ID != nil {
 		return t.byID[*name.ID]
 	}
-	return t.byName[name]
+	return t.byName[keyOf(name)]
 }
 
 // FindID returns the Op that was listed by that id or is Aside with it, or nil.
@@ -81,8 +91,8 @@ func (t *Table) Add(name wire.Name) *Op {
 		t.byID[o.ID] = o
 		return o
 	}
-	o := &Op{name: name}
-	t.byName[name] = o
+	o := &Op{prefix: name.Prefix, seq: name.Seq, length: name.Length}
+	t.byName[keyOf(name)] = o
 	return o
 }
 
@@ -107,9 +117,7 @@ func (t *Table) forgetIfUnlisted(o *Op) {
 // SetAside moves an Op from Assembled to Aside.
 func (t *Table) SetAside(o *Op) {
 	o.Stage = Aside
-	if t.byID[o.ID] == nil {
-		t.byID[o.ID] = o
-	}
+	t.byID[o.ID] = o
 }
 
 // Drop moves an Op from Aside to Dropped. If it is listed again, it is fetched again.
@@ -125,8 +133,8 @@ func (t *Table) Hold(o *Op, i dag.Index) {
 }
 
 func (t *Table) remove(o *Op) {
-	if t.byName[o.name] == o {
-		delete(t.byName, o.name)
+	if name := (key{o.prefix, o.seq, uint32(o.length)}); t.byName[name] == o {
+		delete(t.byName, name)
 	}
 	if t.byID[o.ID] == o {
 		delete(t.byID, o.ID)

@@ -30,11 +30,17 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 		p.spoil(now, a)
 	case waiting:
 		p.later = append(p.later, a)
-	case !p.History.Wanted(a.form) || len(a.unheld) > 0 && p.discredited[a.form.Author] && !s.Trusted:
+	case !p.History.Wanted(a.form) || p.mayNotCarry(a):
 		p.pass(now, a)
 	default:
 		p.accept(now, a)
 	}
+}
+
+// mayNotCarry reports whether a wanted operation has ancestors to be taken in, and has lost the right to that.
+func (p *Pool) mayNotCarry(a *arrival) bool {
+	p.findParents(a)
+	return len(a.unheld) > 0 && p.discredited[a.form.Author] && !a.source.Trusted
 }
 
 // gatherParents moves the parents that have been admitted from unheld to parents. It reports
@@ -107,13 +113,9 @@ func (p *Pool) fetchAncestors(a *arrival) {
 	case a.Number != s.list.Head():
 		s.park(a, forHead)
 	default:
-		var ids []op.ID
-		for _, parent := range a.unheld {
-			ids = append(ids, parent.ID)
-		}
-		walk := backfill.New(p.History, a.form.Partition, ids)
+		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.frontier(a))
 		s.park(a, forAncestors)
-		s.walk, a.carried = walk, true
+		a.walk, a.carried = walk, true
 	}
 }
 
@@ -147,6 +149,9 @@ func (p *Pool) admit(now time.Time, a *arrival) (dag.Index, error) {
 		}
 		p.Admitted++
 		s.Fetched++
+		if len(a.parents) >= freeOldParents {
+			s.dearCredit = min(s.dearCredit+2, mostDearCredit)
+		}
 		s.list.Admitted(a.bytes)
 		p.OnAdmitted(now, i, a.hops, listed)
 	}

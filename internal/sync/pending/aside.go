@@ -7,7 +7,9 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // A replica takes a cancelled operation only for the sake of a wanted descendant. While a
@@ -24,7 +26,6 @@ type aside struct {
 type asideCopy struct {
 	op    *missing.Op
 	bytes int
-	at    time.Time
 }
 
 // formBytes is about the memory that an assembled operation takes besides its bytes and its parents.
@@ -39,7 +40,8 @@ func (p *Pool) setAside(now time.Time, a *arrival) {
 	p.aside.copies[a.Op] = a
 
 	bytes := a.bytes + formBytes + 8*(len(a.parents)+len(a.unheld))
-	s.aside.Push(asideCopy{a.Op, bytes, now})
+	s.aside.Push(asideCopy{a.Op, bytes})
+	s.asideAt = now
 	s.asideBytes += bytes
 	p.aside.bytes += bytes
 	if !slices.Contains(p.sources, s) {
@@ -65,12 +67,48 @@ func (p *Pool) drop(o *missing.Op) {
 	}
 }
 
+// expireAside drops a link's copies once the latest has waited long enough, unless their own
+// ancestors are being fetched.
 func (p *Pool) expireAside(now time.Time) {
 	for _, s := range p.sources {
-		for s.aside.Len() > 0 && now.Sub(s.aside.Front().at) >= limit.PassedPatience {
+		if s.aside.Len() == 0 || s.Backfilling() || now.Sub(s.asideAt) < limit.PassedPatience {
+			continue
+		}
+		for s.aside.Len() > 0 {
 			p.dropOldestAside(s)
 		}
 	}
+}
+
+// frontier lists ids of the ancestors of a wanted operation that are neither held nor at hand.
+func (p *Pool) frontier(wanted *arrival) (ids []op.ID) {
+	seen := map[op.ID]bool{}
+	for next := []*arrival{wanted}; len(next) > 0 && len(ids) < wire.MaxWanted; {
+		child := next[len(next)-1]
+		next = next[:len(next)-1]
+		p.findParents(child)
+		for _, parent := range child.unheld {
+			if seen[parent.ID] || parent.Stage == missing.Held {
+				continue
+			}
+			seen[parent.ID] = true
+			if kept := p.keptFor(wanted, p.Table.FindID(parent.ID)); kept != nil {
+				next = append(next, kept)
+			} else {
+				ids = append(ids, parent.ID)
+			}
+		}
+	}
+	return ids[:min(len(ids), wire.MaxWanted)]
+}
+
+// keptFor is the copy of an operation that is Aside, if that could be an ancestor of the wanted one.
+func (p *Pool) keptFor(wanted *arrival, o *missing.Op) *arrival {
+	kept := p.aside.copies[o]
+	if kept == nil || kept.form.Partition != "" && kept.form.Partition != wanted.form.Partition {
+		return nil
+	}
+	return kept
 }
 
 // carry admits the ancestors of a wanted operation that were set aside, and reports whether its
@@ -82,8 +120,8 @@ func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) 
 	for path := []*arrival{wanted}; ; {
 		child := path[len(path)-1]
 		if parent := p.nextUnheld(child); parent != nil {
-			kept := p.aside.copies[parent]
-			if kept == nil || kept.form.Partition != "" && kept.form.Partition != wanted.form.Partition {
+			kept := p.keptFor(wanted, parent)
+			if kept == nil {
 				return false, nil
 			}
 			path = append(path, kept)
@@ -109,6 +147,7 @@ func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) 
 
 // nextUnheld returns a parent of an arrival that is still not held, or nil.
 func (p *Pool) nextUnheld(a *arrival) *missing.Op {
+	p.findParents(a)
 	for ; len(a.unheld) > 0; a.unheld = a.unheld[:len(a.unheld)-1] {
 		parent := a.unheld[len(a.unheld)-1]
 		if parent.Stage == missing.Dropped {

@@ -35,7 +35,7 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
 	genuine := a.Fits(tag) && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
 	if genuine && a.verified.Op() == nil && (impostor || now.Before(s.doubtedUntil)) {
-		a.verified = p.verifyNow(a.form)[0]
+		a.verified = p.verifyNow([]*op.Op{a.form})[0]
 		genuine = a.verified.Op() != nil
 	}
 	if !genuine {
@@ -52,14 +52,22 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	return true
 }
 
-// assembleFull finds the parents of a full form. It waits until it is the head, since an id does
-// not say which of the entries before it is that parent.
+// assembleFull has a full form wait until it is the head, since an id does not say which of the
+// entries before it is that parent. Its parents are looked for only if it proves to be needed.
 func (p *Pool) assembleFull(a *arrival) bool {
 	if a.Number != a.source.list.Head() {
 		a.source.park(a, forHead)
 		return false
 	}
-	a.parents = p.newParents(len(a.form.Parents))
+	return true
+}
+
+// findParents looks for the parents of a full form, unless that has been done.
+func (p *Pool) findParents(a *arrival) {
+	if a.record != nil || a.parents != nil {
+		return
+	}
+	a.parents = p.newParents(1 + len(a.form.Parents))
 	for _, id := range a.form.Parents {
 		if i := p.History.Find(id); i != 0 {
 			a.parents = append(a.parents, i)
@@ -67,7 +75,7 @@ func (p *Pool) assembleFull(a *arrival) bool {
 			a.unheld = append(a.unheld, &missing.Op{Stage: missing.Dropped, ID: id})
 		}
 	}
-	return true
+	p.work += len(a.form.Parents) / 4
 }
 
 func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
@@ -82,6 +90,11 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 	header := op.Header{Author: r.Author, Partition: r.Partition, Seq: a.Seq, Depth: r.Depth, Catalog: *a.catalog}
 	found.all(r, &header)
 	switch {
+	case found.hopeless && found.oldParents >= freeOldParents:
+		s.list.WantFull(a.Number)
+		s.Waste += freeOldParents
+		p.release(a)
+		return false
 	case found.hopeless:
 		p.giveUp(a)
 		return false
@@ -135,8 +148,9 @@ type search struct {
 	pool *Pool
 	end  dag.Index // the history's length
 
-	lacking  *missing.Op // the first parent that has not been assembled
-	hopeless bool        // a parent is neither held nor on its way
+	oldParents int
+	lacking    *missing.Op // the first parent that has not been assembled
+	hopeless   bool        // a parent is neither held nor on its way
 }
 
 // all finds the parents, and fills in the header's chain from prev.
@@ -157,10 +171,30 @@ func (f *search) all(r *wire.Record, header *op.Header) {
 		return
 	}
 	for _, name := range r.Far {
-		if f.add(f.byName(name)) && !thorough {
+		i, o := f.byName(name)
+		if f.add(i, o) && !thorough || i != 0 && f.end-i > dag.Recent && !f.affordsOld() {
 			return
 		}
 	}
+}
+
+// Finding an old parent by its name may read the disk, and comes before the signature is checked.
+// So a record with many is dear. Only a member's link may send such, and only a few more than
+// have been admitted. Otherwise the full form is fetched, whose signature needs no parents.
+const (
+	freeOldParents                  = 16
+	firstDearCredit, mostDearCredit = 4, 256
+)
+
+// affordsOld counts an old parent, and reports whether the search may go on.
+func (f *search) affordsOld() bool {
+	f.pool.work++
+	f.oldParents++
+	if s := f.source; f.oldParents == freeOldParents {
+		f.hopeless = f.hopeless || !s.Trusted || s.dearCredit == 0
+		s.dearCredit = max(s.dearCredit-1, 0)
+	}
+	return !f.hopeless
 }
 
 // add takes a parent that is held or else one that is not, and reports whether it holds the record up.

@@ -21,6 +21,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/backfill"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/missing"
@@ -65,6 +66,14 @@ type Pool struct {
 	// backfilledAt is when a backward fetch last began.
 	backfilledAt time.Time
 
+	// work counts the arrivals that this call of Admit has looked at, and its dear lookups.
+	work int
+	// budget is the most of that for this call, which began at calledAt, and batch for any.
+	budget, batch int
+	calledAt      time.Time
+	// first is the source that had the last turn.
+	first int
+
 	// The rest is scratch space.
 	record       wire.Record
 	ids, sorted  []op.ID
@@ -84,7 +93,8 @@ type arrival struct {
 
 	// These are set while it is parked.
 	waits  reason
-	parent *missing.Op // the one that it waits for
+	parent *missing.Op    // the one that it waits for
+	walk   *backfill.Walk // that fetches its ancestors
 
 	// These are set once it is assembled. Its parents are those that are held and those that are not.
 	form     *op.Op
@@ -98,7 +108,7 @@ type arrival struct {
 // NewPool makes an empty pool.
 func NewPool(config Config) *Pool {
 	return &Pool{
-		Config: config, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
+		Config: config, batch: limit.AdmitBatch / 4, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
 		aside: aside{copies: map[*missing.Op]*arrival{}},
 	}
 }
@@ -106,28 +116,41 @@ func NewPool(config Config) *Pool {
 // verifyBatch is how many signatures are handed over at once, to be checked while more are assembled.
 const verifyBatch = 256
 
-// Admit admits what it can of what has come, up to about limit.AdmitBatch operations. It reports
+// Admit admits what it can of what has come, up to about that many operations. It reports
 // whether more could be admitted at once.
-func (p *Pool) Admit(now time.Time) (more bool) {
+func (p *Pool) Admit(now time.Time, most int) (more bool) {
+	p.pace(now)
 	p.expireAside(now)
 	p.retry(now)
-	budget := limit.AdmitBatch - len(p.later)
-	for budget > 0 {
+	p.work, p.budget = 0, min(p.batch, most)
+	for p.work < p.budget && len(p.later) < limit.AdmitBatch {
 		p.Directory.Update()
 		for _, s := range p.sources {
 			s.reviewHead(now)
 		}
-		examined := p.round(now, budget)
-		if examined == 0 {
+		if !p.round(now) {
 			break
 		}
-		budget -= examined
 	}
 	p.Directory.Update()
 	for _, s := range p.sources {
 		s.list.Advance(now)
 	}
-	return budget <= 0 && len(p.later) < limit.AdmitBatch/2
+	return p.work >= p.budget && len(p.later) < limit.AdmitBatch/2
+}
+
+// pace sizes the batch by how long the last full one took, so that a slow processor goes on
+// answering its peers while it works through a backlog.
+func (p *Pool) pace(now time.Time) {
+	const leastBatch, longestStep = 64, 200 * time.Millisecond
+	switch took := now.Sub(p.calledAt); {
+	case p.work < p.batch:
+	case took > longestStep:
+		p.batch = max(p.batch/2, leastBatch)
+	case took < longestStep/2:
+		p.batch = min(p.batch*2, limit.AdmitBatch)
+	}
+	p.calledAt = now
 }
 
 // retry offers the history what it put off.
@@ -147,23 +170,27 @@ type batch struct {
 
 // round assembles queued arrivals, verifies them and offers them to the history. It takes a few
 // from each link in turn, so that one link's backlog does not delay another's live operations.
-// It returns how many it looked at.
-func (p *Pool) round(now time.Time, most int) (examined int) {
+// It reports whether there were any.
+func (p *Pool) round(now time.Time) (found bool) {
 	const turn = 64
 	var batches []batch
 	var assembled []*arrival
-	for before := -1; before < examined && examined < most; {
-		before = examined
-		for _, s := range p.sources {
-			for taken := 0; taken < turn && s.queue.Len() > 0; taken++ {
-				examined++
-				if a := s.dequeue(); p.assemble(now, a) {
-					assembled = append(assembled, a)
-				}
-				if len(assembled) == verifyBatch {
-					batches = append(batches, p.verify(assembled))
-					assembled = nil
-				}
+	for idle := 0; idle < len(p.sources) && p.work < p.budget; {
+		p.first = (p.first + 1) % len(p.sources)
+		s := p.sources[p.first]
+		if s.queue.Len() == 0 {
+			idle++
+			continue
+		}
+		idle, found = 0, true
+		for ends := p.work + turn; p.work < ends && s.queue.Len() > 0; {
+			p.work++
+			if a := s.dequeue(); p.assemble(now, a) {
+				assembled = append(assembled, a)
+			}
+			if len(assembled) == verifyBatch {
+				batches = append(batches, p.verify(assembled))
+				assembled = nil
 			}
 		}
 	}
@@ -180,7 +207,7 @@ func (p *Pool) round(now time.Time, most int) (examined int) {
 			p.offer(now, a)
 		}
 	}
-	return examined
+	return found
 }
 
 func (p *Pool) verify(arrivals []*arrival) batch {
@@ -199,7 +226,7 @@ func (p *Pool) startVerifying(ops []*op.Op) (wait func() []op.Verified) {
 	return p.Verify(ops)
 }
 
-func (p *Pool) verifyNow(ops ...*op.Op) []op.Verified { return p.startVerifying(ops)() }
+func (p *Pool) verifyNow(ops []*op.Op) []op.Verified { return p.startVerifying(ops)() }
 
 // wake queues the arrivals that were parked behind an operation.
 func (p *Pool) wake(parent *missing.Op) {

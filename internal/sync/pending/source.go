@@ -40,16 +40,18 @@ type Source struct {
 
 	// spoilt has the hash of the rest of each record that failed, to compare with its full form.
 	spoilt map[uint64][sha256.Size]byte
+	// dearCredit is how many more records with many old parents it may have looked up unchecked.
+	dearCredit int
 	// doubtedUntil is when the link's records may again share a batch with others'.
 	doubtedUntil time.Time
 
-	walk           *backfill.Walk // for the arrival at the head, if that waits for ancestors
-	walking        bool           // the walk has made a request
-	askedAncestors bool           // a request is unanswered, perhaps of an earlier walk
+	asker          *backfill.Walk // the walk that made the last request for ancestors
+	askedAncestors bool           // that request is unanswered
 	askAgainAt     time.Time
 
 	aside      ring.Ring[asideCopy] // the unwanted operations that it brought, oldest first
 	asideBytes int
+	asideAt    time.Time // when it last brought one
 }
 
 // A reason is what a parked arrival waits for.
@@ -66,7 +68,7 @@ const arrivalBytes = 192
 
 // Add makes the Source of a new link.
 func (p *Pool) Add(list *fetch.List) *Source {
-	s := &Source{pool: p, list: list, catalog: new([32]byte), parked: map[uint64]*arrival{}, spoilt: map[uint64][sha256.Size]byte{}}
+	s := &Source{pool: p, list: list, catalog: new([32]byte), dearCredit: firstDearCredit, parked: map[uint64]*arrival{}, spoilt: map[uint64][sha256.Size]byte{}}
 	p.sources = append(p.sources, s)
 	return s
 }
@@ -131,7 +133,7 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 		return fmt.Errorf("a record was not that of its full form: %w", op.ErrSignature)
 	}
 	delete(s.spoilt, d.Number)
-	verified := s.pool.verifyNow(o)[0]
+	verified := s.pool.verifyNow([]*op.Op{o})[0]
 	switch {
 	case verified.Op() == nil:
 		return fmt.Errorf("a full form: %w", op.ErrSignature)
@@ -199,10 +201,7 @@ func (s *Source) unpark(a *arrival) {
 	if a.parent != nil {
 		s.pool.stopWaiting(a)
 	}
-	if a.waits == forAncestors {
-		s.walk, s.walking = nil, false
-	}
-	a.waits = 0
+	a.waits, a.walk = 0, nil
 	a.Op.Parked.Remove(s.list.Link())
 	delete(s.parked, a.Number)
 }
@@ -227,41 +226,60 @@ func (s *Source) reviewHead(now time.Time) {
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
 		s.pool.giveUp(a)
-	case a.waits == forHead || a.waits == forAncestors && s.climb(now):
+	case a.waits == forHead || a.waits == forAncestors && s.climb(now, a.walk):
 		s.unpark(a)
 		s.enqueue(a)
+		s.asideAt = now
 	}
 }
 
 // climb admits the ancestors that have come, and reports whether none is missing any more.
-func (s *Source) climb(now time.Time) (done bool) {
-	err := s.walk.Climb(func(v op.Verified, parents []dag.Index) error {
+func (s *Source) climb(now time.Time, walk *backfill.Walk) (done bool) {
+	err := walk.Climb(func(v op.Verified, parents []dag.Index) error {
 		_, err := s.pool.admit(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents})
+		if err == nil {
+			s.Waste -= carriedRefund
+			s.pool.work++
+		}
 		return err
 	})
-	return err == nil && s.walk.Done()
+	return err == nil && walk.Done()
 }
 
 // backfillGap is the least time between the starts of two backward fetches. Every link that lists
 // an operation would otherwise be asked for the same ancestors at once.
 const backfillGap = time.Second
 
+// carriedRefund is the most that a backfilled operation has been charged by the time that it is
+// admitted: when it was passed over, on the way down, and on the way up.
+const carriedRefund = 3
+
+// walk is that of the arrival at the head, or nil if no such one waits for ancestors.
+func (s *Source) walk() *backfill.Walk {
+	if a := s.parked[s.list.Head()]; a != nil {
+		return a.walk
+	}
+	return nil
+}
+
+// isWalking reports whether the link has a walk that has begun.
+func (s *Source) isWalking() bool { return s.asker != nil && s.asker == s.walk() }
+
 // AppendRequest appends the request for ancestors that is due, if any.
 func (s *Source) AppendRequest(frame []byte, now time.Time) []byte {
-	if s.walk == nil || s.askedAncestors || now.Before(s.askAgainAt) || s.walk.Request() == nil {
+	p, walk := s.pool, s.walk()
+	if walk == nil || s.askedAncestors || now.Before(s.askAgainAt) || walk.Request() == nil {
 		return frame
 	}
-	p := s.pool
-	if !s.walking {
-		othersWalk := slices.ContainsFunc(p.sources, func(other *Source) bool { return other.walking })
-		if othersWalk && now.Sub(p.backfilledAt) < backfillGap {
+	if !s.isWalking() {
+		if now.Sub(p.backfilledAt) < backfillGap && slices.ContainsFunc(p.sources, (*Source).isWalking) {
 			return frame
 		}
-		s.walking, p.backfilledAt = true, now
+		p.backfilledAt = now
 	}
-	s.askedAncestors = true
+	s.asker, s.askedAncestors = walk, true
 	p.Backfills++
-	return s.walk.Request().Append(frame)
+	return walk.Request().Append(frame)
 }
 
 // OnAncestors takes the answer to a request for ancestors.
@@ -270,10 +288,11 @@ func (s *Source) OnAncestors(now time.Time, m *wire.Ancestors) error {
 		return errors.New("ancestors that were not asked for")
 	}
 	s.askedAncestors = false
-	if s.walk == nil {
+	if !s.isWalking() {
+		s.asker = nil
 		return nil
 	}
-	useful, err := s.walk.OnAncestors(m, func(ops []*op.Op) []op.Verified { return s.pool.verifyNow(ops...) })
+	useful, err := s.asker.OnAncestors(m)
 	if !useful {
 		s.askAgainAt = now.Add(backfillGap)
 	}
@@ -287,4 +306,4 @@ func (s *Source) OnAncestors(now time.Time, m *wire.Ancestors) error {
 func wasteOf(bytes int) int { return 1 + bytes/4096 }
 
 // Backfilling reports whether ancestors are being fetched from the link.
-func (s *Source) Backfilling() bool { return s.walk != nil }
+func (s *Source) Backfilling() bool { return s.walk() != nil }

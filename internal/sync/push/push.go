@@ -37,10 +37,11 @@ type Tracker struct {
 }
 
 type youngOp struct {
-	listed missing.Links
-	at     int64 // when it was admitted, in Unix nanoseconds
-	hops   uint8 // zero for an own write
-	quorum uint8 // the links that must list it for it to be widespread; zero once they have
+	listed    missing.Links // have an entry with its name
+	confirmed missing.Links // and a checksum with its id
+	at        int64         // when it was admitted, in Unix nanoseconds
+	hops      uint8         // zero for an own write
+	quorum    uint8         // the links that must list it for it to be widespread; zero once they have
 }
 
 // Add takes in an operation that has just been admitted. Links is how many lists could have it.
@@ -89,41 +90,50 @@ func (o *youngOp) reachesQuorum() bool {
 	return true
 }
 
-// A Budget is one link's allowance of pushes. Each entry on its list earns one part of a push.
-type Budget struct{ parts int }
+// IsYoung reports whether an operation was admitted within the last second.
+func (t *Tracker) IsYoung(now time.Time, i dag.Index) bool {
+	return t.young.Has(uint64(i)) && time.Duration(now.UnixNano()-t.young.At(uint64(i)).at) < time.Second
+}
 
-// burst is how many pushes a link can save up.
-const burst = 32
+// Confirm notes that a link's entry for an operation has passed its checksum.
+func (t *Tracker) Confirm(i dag.Index, link missing.Link) {
+	if t.young.Has(uint64(i)) {
+		t.young.At(uint64(i)).confirmed.Add(link)
+	}
+}
 
-// NewBudget returns a full budget.
-func NewBudget() Budget { return Budget{burst * limit.PushShare} }
+// IsConfirmed reports whether a link is known to have listed that very operation.
+func (t *Tracker) IsConfirmed(i dag.Index, link missing.Link) bool {
+	return t.young.Has(uint64(i)) && t.young.At(uint64(i)).confirmed.Has(link)
+}
 
-// Decide is called for each operation as it is listed on a link. It returns the hop count to
-// push it with, or zero if it is not to be pushed.
-func (t *Tracker) Decide(now time.Time, i dag.Index, link missing.Link, budget *Budget) (hops uint8) {
-	budget.parts = min(budget.parts+1, burst*limit.PushShare)
+// Forget is for a link that has closed, since another will get its number.
+func (t *Tracker) Forget(link missing.Link) {
+	for i := t.young.First(); i < t.young.End(); i++ {
+		t.young.At(i).listed.Remove(link)
+		t.young.At(i).confirmed.Remove(link)
+	}
+}
+
+// Decide returns the hop count with which to push an operation on a link, or zero if it is not to be pushed.
+func (t *Tracker) Decide(now time.Time, i dag.Index, link missing.Link) (hops uint8) {
 	if !t.young.Has(uint64(i)) {
 		return 0
 	}
 	o := t.young.At(uint64(i))
-	if o.hops > mostHops || o.listed.Has(link) || time.Duration(now.UnixNano()-o.at) > limit.PushAge {
+	if o.hops > mostHops || o.listed.Has(link) || time.Duration(now.UnixNano()-o.at) > limit.PushAge || !t.isRare(o.hops) {
 		return 0
-	}
-	if o.hops > 0 {
-		if budget.parts < limit.PushShare || !t.isRare(o.hops) {
-			return 0
-		}
-		budget.parts -= limit.PushShare
 	}
 	return o.hops + 1
 }
 
-// isRare reports whether all the operations that come in so few hops fit within the budget. The
-// larger the network, the more hops that allows. What came straight from its author always may.
+// isRare reports whether all the operations that peers push in so few hops fit within a relay's
+// share. The larger the network, the more hops that allows. In a small one it allows none: an
+// author's own pushes reach so many there that most of a relay's would be wasted.
 func (t *Tracker) isRare(hops uint8) bool {
 	fewer := 0
 	for _, count := range t.byHops[1 : hops+1] {
 		fewer += count
 	}
-	return hops == 1 || fewer*limit.PushShare <= t.total
+	return fewer*limit.PushShare <= t.total
 }

@@ -47,6 +47,9 @@ func (o *Opener) OpenExactly() {
 // Busy reports whether a round of requests is under way.
 func (o *Opener) Busy() bool { return o.awaits != nothing }
 
+// Opening reports whether a round is under way or due.
+func (o *Opener) Opening() bool { return o.wanted || o.Busy() }
+
 // DueAt says when Append will next have a request, and is false if it will have none.
 func (o *Opener) DueAt() (time.Time, bool) { return o.rounds.PaidAt(limit.Openings), o.wanted }
 

@@ -8,7 +8,8 @@ type Ring[T any] struct {
 	first, end uint64
 }
 
-const leastCapacity = 16
+// A Ring does not shrink below keptCapacity, since a queue that often empties would keep regrowing.
+const leastCapacity, keptCapacity = 16, 4096
 
 // First is the number of the oldest item, or End if there is none.
 func (r *Ring[T]) First() uint64 { return r.first }
@@ -53,7 +54,7 @@ func (r *Ring[T]) DropBefore(n uint64) {
 	for ; r.first < min(n, r.end); r.first++ {
 		*r.Front() = zero
 	}
-	if len(r.items) > 16*leastCapacity && r.Len() < len(r.items)/16 {
+	if len(r.items) > keptCapacity && r.Len() < len(r.items)/16 {
 		r.resize(len(r.items) / 4)
 	}
 }

@@ -17,10 +17,11 @@ type Bucket struct {
 	at    time.Time
 }
 
-// Spend takes tokens.
+// Spend takes tokens, or gives some back if the number is negative.
 func (b *Bucket) Spend(now time.Time, rate limit.Rate, tokens float64) {
 	refilled := now.Sub(b.at).Seconds() * rate.PerSecond
-	b.spent = max(b.spent-max(refilled, 0), 0) + tokens
+	left := max(b.spent-max(refilled, 0), 0)
+	b.spent = max(left+tokens, 0)
 	b.at = now
 }
 

@@ -1,0 +1,264 @@
+package engine_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
+)
+
+// race has a liar list some operations just before an honest peer does, and returns how long the
+// victim then takes to get them.
+func race(t *testing.T, ops []op.Verified, tamper func(*replica, wire.Message) []wire.Message) (victim *replica, took time.Duration) {
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, honest, liar := net.Add(), net.Add(), net.Add()
+	net.Link(victim, honest, liar)
+	net.Run(time.Second)
+	liar.Tamper = tamper
+	liar.Import(ops...)
+	net.Run(3 * syncnet.Step)
+	honest.Tamper = withhold[*wire.Push]
+	honest.Import(ops...)
+	return victim, net.Spread(time.Minute, last(ops), victim)
+}
+
+// records returns a Tamper that changes every record.
+func records(change func(record []byte) []byte) func(*replica, wire.Message) []wire.Message {
+	return func(_ *replica, m wire.Message) []wire.Message {
+		switch m := m.(type) {
+		case *wire.Push:
+			m.Record = change(m.Record)
+		case *wire.Answer:
+			m.Record = change(m.Record)
+		}
+		return []wire.Message{m}
+	}
+}
+
+func blamed(r *replica) bool {
+	return slices.ContainsFunc(r.Dropped, func(err error) bool { return errors.Is(err, engine.ErrMisbehaved) })
+}
+
+func TestALinkThatListsAndNeverAnswersIsHedged(t *testing.T) {
+	_, took := race(t, weave("member", 10, 10), withhold[*wire.Answer])
+	atMost(t, "time", took, 6*roundTrip)
+}
+
+func TestASpoiltCopyDoesNotBlockTheTrueOne(t *testing.T) {
+	victim, took := race(t, weave("member", 10, 100), records(func(record []byte) []byte {
+		record[len(record)-20]++
+		return record
+	}))
+	atMost(t, "time", took, 10*roundTrip)
+	if !blamed(victim) {
+		t.Error("the liar was not blamed")
+	}
+}
+
+// Every copy names a parent that the liar has listed, and never sends.
+func TestACopyWhoseParentNeverComesDoesNotBlockTheTrueOne(t *testing.T) {
+	ghost := wire.Name{Prefix: 1 << 60, Length: 3, Seq: 1}
+	haunt := records(func(b []byte) []byte {
+		var record wire.Record
+		record.Decode(b, 1)
+		record.Far = append(record.Far, ghost)
+		return record.Append(nil, 1)
+	})
+	_, took := race(t, weave("member", 100, 100), func(to *replica, m wire.Message) []wire.Message {
+		switch m := m.(type) {
+		case *wire.Entries:
+			m.Entries = append(m.Entries, wire.Entry{Name: ghost})
+		case *wire.Push:
+			m.Back++
+		case *wire.Answer, *wire.Full:
+			return nil
+		}
+		return haunt(to, m)
+	})
+	atMost(t, "time", took, 8*roundTrip)
+}
+
+func TestAnInvalidOperationIsALie(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, liar := net.Add(), net.Add()
+	liar.Tamper = unchanged
+	line(net, victim, liar)
+	victim.Invalid[liar.Write().Op().ID] = true
+	net.Until(time.Second, "the liar is blamed", func() bool { return blamed(victim) })
+}
+
+// An operation cannot be validated until its ancestors are admitted, and an invalid one is charged to nobody.
+func TestAnInvalidDescendantBringsInCancelledOperationsOnlyOnce(t *testing.T) {
+	thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")
+	net := syncnet.New(t, syncnet.Lossless)
+	victim := net.Add()
+	victim.Cancel(thief.Key(), true)
+	for range 5 {
+		branch := chainOf(thief.Fork(), 10)
+		carrier := colluder.Fork().Next(last(branch))
+		victim.Invalid[carrier.Op().ID] = true
+		liar := net.Add(append(branch, carrier)...)
+		liar.Tamper = unchanged
+		victim.Allow(liar.Author.Key(), history.Access{Reason: "a stranger"})
+		line(net, victim, liar)
+		net.Run(2 * time.Second)
+	}
+	atMost(t, "operations stored", int(victim.Len()), 11)
+}
+
+func TestAFloodOfUnwantedOperationsIsSlowed(t *testing.T) {
+	t.Parallel()
+	thief := syncnet.NewAuthor("thief")
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, liar, honest := net.Add(), net.Add(chainOf(thief, 80_000)...), net.Add()
+	victim.Cancel(thief.Key(), true)
+	net.Link(victim, liar, honest)
+	net.Run(10 * time.Second)
+	atMost(t, "operations checked", victim.Metric("verified"), int(limit.WastedOps.Burst+10*limit.WastedOps.PerSecond)*5/4)
+	atMost(t, "an honest write", net.Spread(time.Second, honest.Write(), victim), roundTrip)
+}
+
+func heapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// Each liar lists all that it may of chains that do not exist, and answers with large records
+// whose parents never come.
+func TestThirtyLiarsTakeBoundedMemory(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, liars := net.Add(), add(net, 30)
+	net.Link(victim, liars...)
+	net.Run(time.Second)
+	before := heapBytes()
+	for _, liar := range liars {
+		liar.Pause()
+		liar.Tamper = unchanged
+	}
+	for _, liar := range liars {
+		for range 3 {
+			var m wire.Entries
+			for range wire.MaxEntries {
+				m.Entries = append(m.Entries, wire.Entry{Name: wire.Name{Prefix: wire.Tag(net.Rand.Uint64()), Length: 8, Seq: 2}})
+			}
+			liar.Inject(victim, &m)
+		}
+	}
+	net.Run(time.Second)
+	orphan := wire.Record{Near: []uint32{1}, Far: slices.Repeat([]wire.Name{{Length: 8, Seq: 1, ID: new(op.ID)}}, 1000)}
+	for _, liar := range liars {
+		liar.Inject(victim, slices.Repeat([]wire.Message{&wire.Answer{Record: orphan.Append(nil, 2)}}, 20)...)
+	}
+	net.Run(10 * time.Second)
+	atMost(t, "megabytes", (heapBytes()-before)>>20, 32)
+	if len(victim.Dropped) > 0 || victim.Metric("missing_operations") < 90_000 {
+		t.Errorf("the attack did not land: %v", victim.Dropped)
+	}
+}
+
+func TestPullingTheSameEntriesForEverIsPaced(t *testing.T) {
+	t.Parallel()
+	ops := weave("member", 10, 1000)
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, liar := net.Add(ops...), net.Add()
+	victim.Line.Up = 0
+	liar.Line.Down = 0
+	liar.Later = true
+	line(net, victim, liar)
+	liar.Tamper = func(*replica, wire.Message) []wire.Message { return nil }
+	liar.Spy = nil
+	liar.Engine = engine.New(engine.Config{}, liar.History) // it knows no link, and so ignores what comes
+	const length = 60
+	for range length * 10 {
+		liar.Inject(victim, &wire.Pull{Runs: slices.Repeat([]wire.Run{{First: 0, Count: 1000}}, 3)})
+		net.Run(time.Second / 10)
+	}
+	atMost(t, "records served", victim.Metric("served"), int(limit.OldReads.Burst+length*limit.OldReads.PerSecond))
+}
+
+func TestBreakingARuleClosesTheLink(t *testing.T) {
+	name := wire.Name{Length: 3, Seq: 1}
+	full := &wire.Entries{Entries: slices.Repeat([]wire.Entry{{Name: name}}, wire.MaxEntries)}
+	heavy := &wire.Push{Back: 1, Hops: 1, Record: make([]byte, limit.PushBytes+1)}
+	for what, messages := range map[string][]wire.Message{
+		"a second greeting":           {&wire.Hello{Version: wire.Version}},
+		"entries beyond the credit":   slices.Repeat([]wire.Message{full}, 5),
+		"entries with no list":        {&wire.Again{}, full},
+		"a push beyond the allowance": {heavy},
+		"a push of no entry":          {&wire.Push{Back: 9, Hops: 1}},
+		"an answer to nothing":        {&wire.Answer{}},
+		"a skip of nothing":           {&wire.Skip{Count: 1}},
+		"ids unasked":                 {&wire.IDs{}},
+		"ancestors unasked":           {&wire.Ancestors{}},
+		"landmarks unasked":           {&wire.Landmarks{}},
+		"a start unasked":             {&wire.Start{First: 1}},
+		"a refusal unasked":           {&wire.Refuse{}},
+		"credit for the future":       {&wire.Credit{Done: 9}},
+		"a pull of the future":        {&wire.PullFull{Entry: 9}},
+		"ids of the future":           {&wire.Identify{Run: wire.Run{First: 9, Count: 1}}},
+		"credentials twice":           {&wire.Credentials{}, &wire.Credentials{}},
+	} {
+		net := syncnet.New(t, syncnet.Lossless)
+		victim, liar := net.Add(), net.Add()
+		liar.Tamper = unchanged
+		line(net, victim, liar)
+		liar.Inject(victim, messages...)
+		net.Run(time.Second)
+		if !blamed(victim) {
+			t.Errorf("%s went unpunished", what)
+		}
+	}
+}
+
+// FuzzConversation has one peer's messages changed, dropped and repeated at random, in a network
+// with forks and cancelled operations. The honest replicas must agree all the same.
+func FuzzConversation(f *testing.F) {
+	thief, forker := syncnet.NewAuthor("thief"), syncnet.NewAuthor("forker")
+	stolen := chainOf(thief, 30)
+	left := slices.Concat(stolen, syncnet.Weave([]*syncnet.Author{forker.Fork(), syncnet.NewAuthor("a")}, 60, stolen...))
+	right := syncnet.Weave([]*syncnet.Author{forker, syncnet.NewAuthor("b")}, 60)
+	for seed := range uint64(150) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		net := syncnet.New(t, simnet.FieldPath)
+		honest, liar := []*replica{net.Add(left...), net.Add(), net.Add(right...)}, net.Add(slices.Concat(right, left)...)
+		for _, r := range honest {
+			r.Cancel(thief.Key(), true)
+		}
+		odds := 2 << random.IntN(7)
+		liar.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+			if random.IntN(odds) > 0 {
+				return []wire.Message{m}
+			}
+			encoded := wire.Frame(m)
+			encoded[random.IntN(min(len(encoded), 1<<random.IntN(10)))] ^= 1 << random.IntN(8)
+			for changed, err := range new(wire.Decoder).Messages(encoded) {
+				if err == nil && random.IntN(4) > 0 {
+					return []wire.Message{changed}
+				}
+			}
+			return slices.Repeat([]wire.Message{m}, 2*random.IntN(2))
+		}
+		net.Link(liar, honest...)
+		net.Run(time.Duration(random.IntN(400)) * time.Millisecond)
+		line(net, honest...)
+		for _, r := range honest {
+			r.Write()
+		}
+		level(net, 30*time.Second, 1+len(left)+len(right)+len(honest), honest...)
+	})
+}

@@ -1,0 +1,180 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+)
+
+// What a link is sent falls in three classes, which the sender decides. Control always goes. Live
+// traffic, which is young operations and their entries, goes while the uplink's window has room.
+// Backlog goes only to the readers that hold an upload slot.
+
+const (
+	// packetBytes and packetHeaders are for counting what a frame takes on the uplink.
+	packetBytes, packetHeaders = 1400, 100
+	// mostLiveBytes is the size of the largest operation that counts as live.
+	mostLiveBytes = 16 << 10
+	// mostLiveEntries is how far a list may be behind for its entries to count as live.
+	mostLiveEntries = 1024
+	// slowLead is how far a backlog's entries run ahead of the reader's pulls while the uplink is
+	// scarce. A whole first window would take a phone a third of a second.
+	slowLead = 1024
+	// relevelGap is the least time between two listings of the heads.
+	relevelGap = 500 * time.Millisecond
+)
+
+// count tells the uplink of what has been added to the outbox.
+func (l *link) count(backlog bool) {
+	out := &l.out
+	bytes := out.size() - out.counted
+	if bytes == 0 {
+		return
+	}
+	bytes += bytes * packetHeaders / packetBytes
+	if out.counted == 0 {
+		bytes += packetHeaders
+	}
+	out.counted = out.size()
+	l.engine.uplink.Sent(&l.share, bytes, backlog)
+}
+
+// wantsSlot reports whether the peer is waiting for backlog.
+func (l *link) wantsSlot(now time.Time) bool {
+	if !l.greeted() || l.readsInDebt {
+		return false
+	}
+	l.out.set(l.feed.AppendSkips(l.out.bytes))
+	if l.ancestors != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
+		return true
+	}
+	return !l.hushed() && l.feed.CanScan() && l.feed.Backlog() > mostLiveEntries
+}
+
+// isBacklog reports whether an operation is too old or too large to count as live.
+func (l *link) isBacklog(now time.Time, i dag.Index) bool {
+	return !l.engine.young.IsYoung(now, i) || l.engine.history.Entry(i).Size > mostLiveBytes
+}
+
+// hushed reports whether the peer is told of nothing new. It has claimed to be far ahead of us, and
+// has been told of all that we had before, so it would only hear its own backlog listed back.
+func (l *link) hushed() bool { return l.list.Choked() && l.feed.Levelled() }
+
+// room is how many more bytes of one class the link may be sent now.
+func (l *link) room(now time.Time, queued int, backlog bool) int {
+	room := l.engine.uplink.BacklogRoom(now, &l.share)
+	if !backlog {
+		room = max(room, l.engine.uplink.LiveRoom(now))
+	}
+	return min(room, limit.SendQueueBytes-queued-l.out.size())
+}
+
+// serve sends the peer what it reads. Queued is how much its socket has yet to take.
+func (l *link) serve(now time.Time, queued int) {
+	e := l.engine
+	if queued < limit.SendQueueBytes {
+		l.answerRequests(now)
+	}
+	l.count(false)
+	if !l.hushed() {
+		l.sendEntries(now, queued)
+		l.sendQuiet(now)
+	}
+	l.sendAnswers(now, queued)
+	if l.ancestors != nil && l.room(now, queued, true) > 0 {
+		l.answerAncestors()
+		l.count(true)
+	}
+	switch {
+	case !l.feed.Owes() && l.ancestors == nil && (l.hushed() || !l.feed.CanScan()):
+	case l.out.size() >= limit.SendQueueBytes-queued && queued == 0:
+		e.wakeBy(now)
+	default:
+		e.wakeBy(now.Add(tick))
+	}
+}
+
+// sendAnswers answers pulls, for as long as the next one's class has room.
+func (l *link) sendAnswers(now time.Time, queued int) {
+	e := l.engine
+	for {
+		l.out.set(l.feed.AppendSkips(l.out.bytes))
+		if !l.feed.Owes() {
+			return
+		}
+		next := l.feed.Next()
+		backlog := l.isBacklog(now, next)
+		if l.room(now, queued, backlog) <= 0 {
+			return
+		}
+		frame, err := l.feed.AppendAnswer(l.out.bytes)
+		if err != nil {
+			l.close(fmt.Errorf("reading the log for a peer: %w", err))
+			return
+		}
+		l.out.set(frame)
+		l.count(backlog)
+		if backlog {
+			e.uplink.ServedBacklog(&l.share, next)
+		}
+		if l.share.NeedsReceipt() {
+			l.ping(now)
+		}
+	}
+}
+
+// sendEntries announces what is new on the list.
+func (l *link) sendEntries(now time.Time, queued int) {
+	e := l.engine
+	if due := l.levelledAt.Add(relevelGap); l.feed.Stale() && due.After(now) {
+		e.wakeBy(due)
+	} else if l.feed.Stale() {
+		l.feed.Relevel()
+		l.levelledAt = now
+	}
+	leaf := e.leaf || e.uplink.Narrow(now)
+	if due := l.listedAt.Add(limit.LeafDelay); leaf && l.feed.Levelled() && due.After(now) && !e.wroteAt.After(l.listedAt) {
+		if l.feed.CanScan() {
+			e.wakeBy(due)
+		}
+		return
+	}
+	manner := feed.Manner{Leaf: leaf, MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+
+	for budget := limit.ScanBatch; budget > 0; {
+		backlog := l.feed.Backlog() > mostLiveEntries
+		room := (l.room(now, queued, backlog) + entryBytes - 1) / entryBytes
+		if backlog && e.uplink.Scarce(now) {
+			room = min(room, slowLead-l.feed.Lead())
+		}
+		if room <= 0 {
+			return
+		}
+		budget -= l.feed.Scan(now, budget, room, manner)
+		if !l.feed.Waiting() {
+			return
+		}
+		if due := l.batchDue(now, leaf); due.After(now) {
+			e.wakeBy(due)
+			return
+		}
+		l.out.set(l.feed.AppendBatch(l.out.bytes))
+		l.count(backlog)
+		l.listedAt, l.quietSent = now, false
+	}
+}
+
+// batchDue is when the entries that have been gathered are to be sent. A frame's headers take as
+// many bytes as twenty entries, so a few wait for more, or for a frame that is going anyway.
+func (l *link) batchDue(now time.Time, leaf bool) time.Time {
+	switch {
+	case leaf || l.feed.Pressing() || l.feed.CanScan():
+		return now
+	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= limit.ListBatch:
+		return now
+	}
+	return l.out.sentAt.Add(limit.ListDelay)
+}

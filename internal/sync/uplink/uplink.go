@@ -1,0 +1,205 @@
+// Package uplink shares a device's uplink among its links.
+//
+// A phone that comes back with a megabyte and twenty peers can send one copy in eleven seconds.
+// If it serves them all alike, none ever has anything to pass on to another, and twenty copies
+// leave. So backlog goes only to the readers that hold an upload slot, and a full uplink has just
+// one slot. A reader keeps it while other peers announce what only it was sent, as in BitTorrent's
+// super-seeding (slots.go).
+//
+// What has left is learnt from receipts, since sockets and proxies hide their queues. A receipt
+// echoes a random number, so it cannot come early. One that comes late may be the reader's fault.
+// But if all come late, on whichever link, the queue is at this end.
+package uplink
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/ring"
+)
+
+// An Uplink estimates what is waiting to leave the device. The zero Uplink has sent nothing.
+type Uplink struct {
+	// Probing has pings sent even while little else is, since the owner wants to know of queues.
+	// A full downlink delays the receipts just as a full uplink does.
+	Probing bool
+
+	// live counts the bytes sent that were not backlog, and liveLeft those of them that were sent
+	// before the latest ping to be answered.
+	live, liveLeft int64
+	// open has the pings that were sent after that one, oldest first.
+	open      ring.Ring[ping]
+	pingedAt  time.Time
+	roundTrip time.Duration // the quickest of the link that answered it
+
+	delivered  meter // over all links
+	fullAt     time.Time
+	narrowTill time.Time
+
+	slots
+}
+
+type ping struct {
+	lateAt time.Time // when it has been unanswered for too long
+	live   int64     // Uplink.live when it was sent
+}
+
+// A Link is one link's state. The zero Link is new.
+type Link struct {
+	sent, received int64 // the bytes sent on it, and those for which there is a receipt
+	delivered      meter
+	quickest       time.Duration // of its round trips, or zero before the first
+
+	unanswered []receipt // its pings, oldest first
+	pinged     int64     // sent, as it was at the last of them
+
+	reader
+}
+
+// A receipt is what a link's ping will show, once it is answered.
+type receipt struct {
+	nonce  uint32
+	at     time.Time
+	covers int64  // Link.sent
+	number uint64 // in Uplink.open, or notOpen
+}
+
+// notOpen marks a ping that says nothing of the uplink, as it waits behind another on its own link.
+const notOpen = math.MaxUint64
+
+// A meter counts the bytes of about the last second.
+type meter struct {
+	bytes float64
+	at    time.Time
+}
+
+func (m *meter) rate(now time.Time) float64 { return m.bytes / (1 + max(now.Sub(m.at).Seconds(), 0)) }
+
+func (m *meter) add(now time.Time, bytes int64) { *m = meter{m.rate(now) + float64(bytes), now} }
+
+const (
+	pingGap = 25 * time.Millisecond
+	// pingBytes is how much a link is sent before it is asked for a receipt.
+	pingBytes = 4 << 10
+	// stepTime is allowed on top of a round trip, for the steps at each end.
+	stepTime = 50 * time.Millisecond
+	// firstRoundTrip is assumed of a link that has not answered.
+	firstRoundTrip = 300 * time.Millisecond
+	// mostOpen bounds the pings that are remembered while nobody answers.
+	mostOpen = 256
+)
+
+// Sent counts bytes that were handed to a link.
+func (u *Uplink) Sent(l *Link, bytes int, backlog bool) {
+	l.sent += int64(bytes)
+	if !backlog {
+		u.live += int64(bytes)
+	}
+}
+
+// liveWindow is a few times what leaves in a round trip, so it soon grows while the uplink keeps up.
+func (u *Uplink) liveWindow(now time.Time) int64 {
+	return max(limit.UplinkBytes, int64(4*u.delivered.rate(now)*(u.roundTrip+stepTime).Seconds()))
+}
+
+// LiveRoom is how many bytes of young operations and their entries may be sent now, on any links.
+func (u *Uplink) LiveRoom(now time.Time) int { return int(u.liveWindow(now) - (u.live - u.liveLeft)) }
+
+// BacklogRoom is how many bytes of backlog a link may be sent now. It is none without a slot.
+func (u *Uplink) BacklogRoom(now time.Time, l *Link) int {
+	if !l.holds || l.ending {
+		return 0
+	}
+	// A narrow link has half a second's worth on its way. A fast one must double its rate many times.
+	seconds := 2.0
+	if u.Narrow(now) {
+		seconds = 0.5
+	}
+	return limit.UplinkBytes + int(seconds*l.delivered.rate(now)) - int(l.sent-l.received)
+}
+
+// Full reports whether the uplink has had a queue within the last second.
+func (u *Uplink) Full(now time.Time) bool { return now.Sub(u.fullAt) < time.Second }
+
+// Narrow reports whether the uplink has lately been full at a rate too low to serve others well.
+func (u *Uplink) Narrow(now time.Time) bool { return now.Before(u.narrowTill) }
+
+// watchQueue notes whether the uplink has a queue: whether pings on several links are late, and
+// none that followed them has been answered.
+func (u *Uplink) watchQueue(now time.Time) (queued bool) {
+	const witnesses = 3
+	if u.open.Len() < witnesses {
+		return false
+	}
+	for n := range uint64(witnesses) {
+		if !now.After(u.open.At(u.open.First() + n).lateAt) {
+			return false
+		}
+	}
+	u.fullAt = now
+	if u.delivered.rate(now) < limit.NarrowBytes {
+		u.narrowTill = now.Add(limit.NarrowTime)
+	}
+	return true
+}
+
+// NeedsReceipt reports whether a link has been sent enough since its last ping to have another.
+func (l *Link) NeedsReceipt() bool {
+	return l.sent-l.pinged >= max(pingBytes, (l.sent-l.received)/8) && len(l.unanswered) < mostOpen
+}
+
+// WantsPing reports whether a link should be sent a ping at the end of a step. One is added to a
+// frame that is going anyway. It gets a frame of its own only on a new link, or if the uplink is
+// waiting for news.
+func (u *Uplink) WantsPing(now time.Time, l *Link, goingAnyway bool) bool {
+	silence := now.Sub(u.pingedAt)
+	switch {
+	case len(l.unanswered) > 0:
+		return goingAnyway && l.NeedsReceipt()
+	case l.quickest == 0 || l.NeedsReceipt():
+		return true
+	case goingAnyway:
+		return silence >= pingGap && u.live-u.liveLeft > u.liveWindow(now)/4
+	}
+	return silence >= 4*pingGap && (u.Probing || u.contended || u.live-u.liveLeft > u.liveWindow(now)/2)
+}
+
+// Pinged notes a ping, which follows all that Sent has counted.
+func (u *Uplink) Pinged(now time.Time, l *Link, nonce uint32) {
+	r := receipt{nonce: nonce, at: now, covers: l.sent, number: notOpen}
+	if !slices.ContainsFunc(l.unanswered, func(r receipt) bool { return u.open.Has(r.number) }) {
+		if u.open.Len() == mostOpen {
+			u.open.Pop()
+		}
+		r.number = u.open.End()
+		u.open.Push(ping{lateAt: now.Add(cmp.Or(l.quickest, firstRoundTrip) + limit.UplinkQueue), live: u.live})
+		if len(l.unanswered) == 0 {
+			u.pingedAt = now
+		}
+	}
+	l.unanswered, l.pinged = append(l.unanswered, r), l.sent
+}
+
+// OnPong takes in a receipt, which stands for the link's earlier ones too.
+func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
+	at := slices.IndexFunc(l.unanswered, func(r receipt) bool { return r.nonce == nonce })
+	if at < 0 {
+		return
+	}
+	answered := l.unanswered[at]
+	took := max(now.Sub(answered.at), time.Millisecond)
+	l.quickest = min(cmp.Or(l.quickest, took), took)
+	l.delivered.add(now, answered.covers-l.received)
+	u.delivered.add(now, answered.covers-l.received)
+	l.received = answered.covers
+	for _, r := range l.unanswered[:at+1] {
+		if u.open.Has(r.number) {
+			u.liveLeft, u.roundTrip = u.open.At(r.number).live, l.quickest
+			u.open.DropBefore(r.number + 1)
+		}
+	}
+	l.unanswered = slices.Delete(l.unanswered, 0, at+1)
+}
