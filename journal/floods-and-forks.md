@@ -86,7 +86,7 @@ bystanders as slow.
 
 ## What a forker gets in
 
-[docs/protocol.md](../docs/protocol.md#what-a-forker-gets-in) has the table. Alone, on 100 replicas: 38, 50 and 67 branches
+docs/protocol.md at b2573d9 has the table. Alone, on 100 replicas: 38, 50 and 67 branches
 from 30 links, and 136 and 176 from 100. Ten colluders who name branches get about a thousand in 30 s. Two who hide one behind the
 other get as many as they can send.
 
@@ -120,7 +120,7 @@ size, and this costs minutes for 256 branches.
 
 An allowance that never refills, and is counted along the colluder's own chain so that all replicas agree, would not have that
 fault. It was not built, because the colluder only has to fork, and a third key carries in the forks. In general, a rule that keeps
-the first law lets what gets in double with each key. [docs/protocol.md](../docs/protocol.md#why-colluders-cannot-be-held-to-less)
+the first law lets what gets in double with each key. docs/protocol.md at b2573d9
 has the argument. I also reasoned about putting floods that several peers announce first, and about a larger allowance for each
 further key. Ten keys can announce on ten links, and can stack ten deep.
 

@@ -59,19 +59,3 @@ const (
 	RuleHeight      = 200  // operators chained or nested in one rule
 	RuleCost        = 8192 // tokens and pattern bytes in all of one table's rules
 )
-
-// Peer messages. A peer that exceeds one of these is at fault.
-const (
-	SketchSymbols  = 8192    // in one Sync
-	ListedTips     = 16_384  // in one Tips
-	Landmarks      = 256     // in one message
-	HaveEntries    = 1024    // in one Have; also routes, subscriptions and ranges in their messages
-	ReferenceDepth = 12_288  // how far back in a feed an operation may name a parent by distance
-	FirstWindow    = 2048    // entries that a feed may announce before any Credit
-	LargestWindow  = 81_920  // entries that a Credit may allow beyond its head
-	AncestorIDs    = 1024    // ids in one WantAncestors
-	BundledOps     = 2048    // operations in one Ancestors
-	CredentialOps  = 64      // operations in one Credentials
-	ProofOps       = 16      // operations in one ForkProof
-	ReasonBytes    = 1 << 10 // a refusal's text
-)
