@@ -18,6 +18,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [signatures-at-40000-keys.md](signatures-at-40000-keys.md): keeping each key as a curve point
 - [page-store.md](page-store.md): SQLite on copy-on-write snapshots
 - [tables-speed.md](tables-speed.md): where the time goes in folding operations into tables
+- [tables-at-12-million.md](tables-at-12-million.md): page patches against Pebble, and why statistics did not help
 - [tables-flips.md](tables-flips.md): making a revocation cost only what it flips
 - [foreign-keys.md](foreign-keys.md): generations and causes, so that a reused key inherits no children
 - [rehearsed-flips.md](rehearsed-flips.md): letting writes go on during a large revocation

@@ -37,3 +37,11 @@ can so walk a whole hidden chain and show nothing. Tables without cycles, which 
 
 The random test of the tables has every action, a self-reference and a cycle of two tables, with arbitrary generations, causes and verdicts. It was seen to fail
 without either pass, without either kind of lookup by cause, and with an off-by-one in waking children.
+
+## UNIQUE, and dropping things
+
+Each `UNIQUE` value is a merge state of its own, whose one register is the key of its row, so it is cancelled and revived by the code that rows use. SQLite's own unique index stays, for the writer's sake. A step
+may write the new owner before it comes to the old one, so it writes with `OR REPLACE`, and a row that was deleted ahead of its turn is put back when that comes. Ordering the rows would not do, as two can swap values.
+
+Writes to a dropped table or column are still merged, because a past view may show them. A change of catalog that removes a column hashes every table again, and one that adds or removes a constraint judges the table and its descendants again
+from the merge state. Both read everything, and only founders can ask for them.

@@ -64,3 +64,18 @@ any flip at all, which adopted 69 rehearsals under its faults.
 
 Writes still wait for a policy change that cancels many operations, for an index that a schema change builds, and for a flip on a
 replica that had not written lately.
+
+## Later: by rows, and cascades too
+
+Counting verdicts missed most of the cost. Thirty operations can hold 300,000 rows, and one delete can hide 200,000, and a stolen coordinator's key held up honest writes for 14 s and 7 s that way.
+
+**Finding the cost.** Trying a step under a budget cannot work, since by then the operation has its place in the log. A counter of descendants in each parent would cost every insert a write to all its ancestors. So
+the tables are asked beforehand: a search through the indexes, which stops at 8,192 rows, and is made only for a flip or for a change to a table that has children. Changes that are small alone count together until the next save.
+
+**Rehearsing an operation** is harder than rehearsing verdicts, because a write is named by its position, and nobody knows that yet. It is folded under a provisional one. When it is in the log, one step cancels
+that and applies the true one, which changes no row (afd3078). Until that is shown, other changes that could cascade wait, since the tables would give a stale estimate: deleting a parent and inserting it again in one batch got through otherwise, by our reasoning.
+
+With 200,000 rows hidden and shown four times, the longest local write took 273 ms, on a machine with a load of 100.
+
+**Not covered.** A row that loses a `UNIQUE` value takes its children with it unforeseen. A recount reads about ten bytes for each addition after it, in the step. A device's own large cascade, and a schema change that drops or adds a
+constraint, are done in the step too. Whatever descends from a postponed operation waits with it.

@@ -105,9 +105,9 @@ const (
 	TableTailBytes = 200
 	// TableChangeBytes is the least that a changed row counts towards CheckpointBytes, and half the most.
 	TableChangeBytes = 300
-	// TableCrewRows is the fewest rows of one table in one step that repay
+	// TableParallelRows is the fewest rows of one table in one step that repay
 	// opening more connections to merge them on several cores.
-	TableCrewRows = 2048
+	TableParallelRows = 2048
 	// TableStatements is how many prepared statements are kept.
 	TableStatements = 512
 )

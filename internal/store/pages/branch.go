@@ -50,7 +50,7 @@ func (s *Store) changedSince(snap *Snapshot) (pages []uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for n := range uint32(len(s.versions.chunks) * placesPerPage) {
-		if s.versions.newest(n).generation > snap.generation {
+		if s.versions.newest(n).epoch > snap.epoch {
 			pages = append(pages, n)
 		}
 	}

@@ -41,7 +41,7 @@ func (s *Store) Checkpoint(snap *Snapshot) error {
 	}
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
-	if snap.generation <= s.saved.generation {
+	if snap.epoch <= s.saved.epoch {
 		return nil
 	}
 	var d draft
@@ -86,8 +86,8 @@ func (s *Store) writePages(snap *Snapshot) error {
 		s.mu.RLock()
 		for i := range placesPerPage {
 			n := uint32(c*placesPerPage + i)
-			if v := s.versions.at(n, snap.generation); v.buffer != 0 {
-				buffered = append(buffered, pin{n, v.generation})
+			if v := s.versions.at(n, snap.epoch); v.buffer != 0 {
+				buffered = append(buffered, pin{n, v.epoch})
 			}
 		}
 		s.mu.RUnlock()
@@ -101,9 +101,9 @@ func (s *Store) writeChunk(d *draft, snap *Snapshot, c int) error {
 	changed := d.maps[c].slot == 0
 	s.mu.RLock()
 	for i := range places {
-		v := s.versions.at(uint32(c*placesPerPage+i), snap.generation)
+		v := s.versions.at(uint32(c*placesPerPage+i), snap.epoch)
 		places[i] = v.place
-		changed = changed || v.generation > s.saved.generation
+		changed = changed || v.epoch > s.saved.epoch
 	}
 	s.mu.RUnlock()
 	if !changed {

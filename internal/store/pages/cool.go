@@ -24,13 +24,13 @@ func (w *warmth) fit(databaseBytes int64) {
 	w.most = int(max(int64(w.budget)-databaseBytes/Size/100, int64(w.budget)/4))
 }
 
-// span is how many generations may pass between two changes of a warm page. At the peak
+// span is how many epochs may pass between two changes of a warm page. At the peak
 // rate, pages that change less often would be pushed out before their next change.
 func (w *warmth) span() uint64 { return uint64(w.most / 10) }
 
 // note records a new version in memory, and reports whether it is warm.
 func (w *warmth) note(p pin, was *version) bool {
-	warm := was.buffer != 0 || was.generation == 0 || was.generation+w.span() > p.generation
+	warm := was.buffer != 0 || was.epoch == 0 || was.epoch+w.span() > p.epoch
 	if warm {
 		w.queue = append(w.queue, p)
 	}
@@ -43,7 +43,7 @@ func (w *warmth) takeCooled(cold []pin, versions *table) []pin {
 	excess := versions.buffered - len(cold) - w.most
 	gone := func(p pin) bool {
 		v := versions.newest(p.page)
-		return v.generation != p.generation || v.buffer == 0
+		return v.epoch != p.epoch || v.buffer == 0
 	}
 	for ; excess > 0 && len(w.queue) > 0; w.queue = w.queue[1:] {
 		if !gone(w.queue[0]) {
@@ -84,7 +84,7 @@ func (s *Store) evict(versions []pin, bases *baseRing) error {
 		frames, pins := s.packer.frames[:0], some[:0] // safe without the lock, since only evict takes their buffers
 		s.mu.RLock()
 		for _, p := range some {
-			if v := s.versions.at(p.page, p.generation); v.buffer != 0 {
+			if v := s.versions.at(p.page, p.epoch); v.buffer != 0 {
 				frames, pins = append(frames, s.versions.frameOf(v)), append(pins, p)
 			}
 		}

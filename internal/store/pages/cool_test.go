@@ -46,7 +46,7 @@ func TestColdPagesLeaveMemoryAndChangeNoAnswer(t *testing.T) {
 	}
 	for snap, want := range answers {
 		if got := ask(t, reader, snap, digest); got != want {
-			t.Errorf("generation %d has %q, want %q", snap.generation, got, want)
+			t.Errorf("epoch %d has %q, want %q", snap.epoch, got, want)
 		}
 		snap.Release()
 	}

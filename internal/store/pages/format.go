@@ -95,7 +95,7 @@ func appendPlaces(places []place, b []byte) []place {
 	return places
 }
 
-// load reads the last checkpoint's map, and makes it generation 1.
+// load reads the last checkpoint's map, and makes it epoch 1.
 func (s *Store) load() error {
 	// After a mere crash of the process, the newest root may not be on the disk
 	// yet. It must be, before the slots of the one before it are written over.
@@ -113,7 +113,7 @@ func (s *Store) load() error {
 	if err := s.loadMap(r, size/Size); err != nil {
 		return err
 	}
-	s.latest = &Snapshot{store: s, shape: shape{r.Bytes, r.Cookie}, schema: schemas.Add(1), generation: 1, chunks: len(s.versions.chunks)}
+	s.latest = &Snapshot{store: s, shape: shape{r.Bytes, r.Cookie}, schema: schemas.Add(1), epoch: 1, chunks: len(s.versions.chunks)}
 	s.latest.refs.Store(1)
 	s.saved = s.latest.Retain()
 	s.durable.sequence = r.Sequence
@@ -133,7 +133,7 @@ func (s *Store) loadMap(r *root, slotsInFile int64) error {
 		c := new(chunk)
 		for i, p := range places {
 			if p.slot != 0 && l.claim(p) {
-				c[i] = version{place: p, generation: 1}
+				c[i] = version{place: p, epoch: 1}
 			}
 		}
 		s.versions.chunks = append(s.versions.chunks, c)

@@ -20,7 +20,7 @@ type Snapshot struct {
 	frames map[uint32]frame
 
 	// A published snapshot has these. The list and the pins are guarded by store.mu.
-	generation   uint64
+	epoch        uint64
 	chunks       int
 	older, newer *Snapshot
 	pins         []pin // the replaced versions of which it is the newest reader
@@ -34,8 +34,8 @@ type shape struct {
 
 // A pin names a version.
 type pin struct {
-	page       uint32
-	generation uint64
+	page  uint32
+	epoch uint64
 }
 
 var schemas atomic.Uint64
@@ -87,7 +87,7 @@ func (s *Snapshot) read(dst *page, n uint32, bases *baseRing) error {
 			return s.store.slots.readFrame(dst, fr, nil)
 		}
 	}
-	return s.store.read(dst, n, s.generation, bases)
+	return s.store.read(dst, n, s.epoch, bases)
 }
 
 // A ReadSet is the pages that a connection read from a snapshot. It holds no
@@ -107,12 +107,12 @@ func (s *Snapshot) Touches(r ReadSet) bool {
 		return false
 	case from == nil || r.all || from.store != s.store || from.schema != s.schema:
 		return true
-	case from.parent != nil || s.parent != nil || s.generation < from.generation:
+	case from.parent != nil || s.parent != nil || s.epoch < from.epoch:
 		return true
 	}
 	s.store.mu.RLock()
 	defer s.store.mu.RUnlock()
 	return slices.ContainsFunc(r.pages, func(n uint32) bool {
-		return s.store.versions.at(n, s.generation).generation > from.generation
+		return s.store.versions.at(n, s.epoch).epoch > from.epoch
 	})
 }

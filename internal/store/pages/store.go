@@ -11,8 +11,8 @@
 // only a few bytes of it. So a page is written as a patch against the last whole copy
 // of itself, and the patches of many pages share a slot: see pack.go.
 //
-// A page has a short chain of versions, each stamped with the generation that
-// published it. A snapshot is only a generation: it sees the newest version
+// A page has a short chain of versions, each stamped with the epoch that
+// published it. A snapshot is only an epoch: it sees the newest version
 // that is no newer. A replaced version lives exactly as long as some snapshot
 // sees it. The last checkpoint is held as a snapshot too, which is what keeps
 // its slots from being written over.
@@ -82,6 +82,10 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 	return s, nil
 }
 
+// Shrink lowers the memory for pages that keep changing, and has pages written as patches
+// however small the database is. It lets a test reach what otherwise takes a large one.
+func (s *Store) Shrink(warmBytes int) { s.warmth.budget, s.patchedBytes = warmBytes/Size, 0 }
+
 // Remove deletes a store that is not open. A missing one is not an error.
 func Remove(fsys disk.FS, name string) error {
 	if err := fsys.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -134,15 +138,15 @@ func (s *Store) Publish() *Snapshot {
 		return old.Retain()
 	}
 	snap := old.successor(f.committed.shape)
-	snap.generation = old.generation + 1
+	snap.epoch = old.epoch + 1
 
 	cold := s.cold[:0]
 	s.warmth.fit(snap.size)
 	s.mu.Lock()
 	for n, fr := range f.committed.frames {
-		p, was := pin{n, snap.generation}, s.versions.at(n, old.generation)
-		if was.generation != 0 {
-			old.pins = append(old.pins, pin{n, was.generation})
+		p, was := pin{n, snap.epoch}, s.versions.at(n, old.epoch)
+		if was.epoch != 0 {
+			old.pins = append(old.pins, pin{n, was.epoch})
 		}
 		if fr.buf != nil {
 			if snap.size > s.patchedBytes {
@@ -153,7 +157,7 @@ func (s *Store) Publish() *Snapshot {
 				cold = append(cold, p)
 			}
 		}
-		s.versions.push(n, snap.generation, fr)
+		s.versions.push(n, snap.epoch, fr)
 	}
 	snap.chunks = len(s.versions.chunks)
 	snap.older, old.newer = old, snap
@@ -170,10 +174,10 @@ func (s *Store) Publish() *Snapshot {
 	return snap.Retain()
 }
 
-// read copies page n as of a generation.
-func (s *Store) read(dst *page, n uint32, generation uint64, bases *baseRing) error {
+// read copies page n as of an epoch.
+func (s *Store) read(dst *page, n uint32, epoch uint64, bases *baseRing) error {
 	s.mu.RLock()
-	fr := s.versions.frameOf(s.versions.at(n, generation))
+	fr := s.versions.frameOf(s.versions.at(n, epoch))
 	if fr.buf != nil {
 		*dst = *fr.buf // under the lock, as a checkpoint may recycle buf
 		s.mu.RUnlock()
@@ -190,7 +194,7 @@ func (s *Store) unlink(snap *Snapshot) {
 	defer s.mu.Unlock()
 	older := snap.older
 	for _, p := range snap.pins {
-		if older != nil && older.generation >= p.generation {
+		if older != nil && older.epoch >= p.epoch {
 			older.pins = append(older.pins, p)
 		} else {
 			s.slots.discard(s.versions.drop(p))

@@ -19,13 +19,13 @@ type frame struct {
 	place
 }
 
-// A version is a page's content from one generation until the next version's. It
+// A version is a page's content from one epoch until the next version's. It
 // has numbers in place of pointers, so that the garbage collector need not read it.
 type version struct {
 	place
-	generation uint64 // 0 for a page that was never written
-	buffer     uint32 // in table.buffers, or 0
-	older      uint32 // in table.replaced, or 0
+	epoch  uint64 // 0 for a page that was never written
+	buffer uint32 // in table.buffers, or 0
+	older  uint32 // in table.replaced, or 0
 }
 
 // A chunk holds the newest version of as many pages as one page of the map on
@@ -44,14 +44,14 @@ type table struct {
 // newest is the newest version of page n, which the table must have room for.
 func (t *table) newest(n uint32) *version { return &t.chunks[n/placesPerPage][n%placesPerPage] }
 
-// at finds the version of page n that a generation sees, or the zero version. The
+// at finds the version of page n that an epoch sees, or the zero version. The
 // result is good until the table changes.
-func (t *table) at(n uint32, generation uint64) *version {
+func (t *table) at(n uint32, epoch uint64) *version {
 	if int(n/placesPerPage) >= len(t.chunks) {
 		return &unwritten
 	}
 	v := t.newest(n)
-	for v.generation > generation {
+	for v.epoch > epoch {
 		if v.older == 0 {
 			return &unwritten
 		}
@@ -80,12 +80,12 @@ func (t *table) takeFrame(v *version) frame {
 }
 
 // push adds a newest version.
-func (t *table) push(n uint32, generation uint64, fr frame) {
+func (t *table) push(n uint32, epoch uint64, fr frame) {
 	for int(n/placesPerPage) >= len(t.chunks) {
 		t.chunks = append(t.chunks, new(chunk))
 	}
-	head, next := t.newest(n), version{place: fr.place, generation: generation}
-	if head.generation != 0 {
+	head, next := t.newest(n), version{place: fr.place, epoch: epoch}
+	if head.epoch != 0 {
 		next.older = t.replaced.add(*head)
 	}
 	if head.buffer != 0 {
@@ -101,7 +101,7 @@ func (t *table) push(n uint32, generation uint64, fr frame) {
 // drop removes a replaced version and hands over its frame.
 func (t *table) drop(p pin) frame {
 	newer := t.newest(p.page)
-	for t.replaced.at(newer.older).generation != p.generation {
+	for t.replaced.at(newer.older).epoch != p.epoch {
 		newer = t.replaced.at(newer.older)
 	}
 	number := newer.older
@@ -113,7 +113,7 @@ func (t *table) drop(p pin) frame {
 
 // evict records that a version in memory is now on disk, and hands over its old frame.
 func (t *table) evict(p pin, to place) frame {
-	v := t.at(p.page, p.generation)
+	v := t.at(p.page, p.epoch)
 	if v == t.newest(p.page) {
 		t.buffered--
 	}

@@ -52,7 +52,7 @@ func (l *layout) slot(id [16]byte) int {
 	return l.knownSlot(id)
 }
 
-// knownSlot is slot for one that has been added. It is safe on a crew.
+// knownSlot is slot for one that has been added. It is safe on several goroutines.
 func (l *layout) knownSlot(id [16]byte) int { return merge.FirstSlot + slices.Index(l.Slots, id) }
 
 func (f *fold) binding(own *schema.Table) *binding {

@@ -65,7 +65,7 @@ type fold struct {
 	parent    merge.Row
 	args      []op.Value
 	buf       []byte
-	crew      crew
+	workers   workerPool
 }
 
 func newFold(conn *sqlite3.Conn, o Options) *fold {

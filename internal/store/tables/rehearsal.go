@@ -41,7 +41,7 @@ func (t *Tables) Rehearse(cancelled bitmap.Set) (*Rehearsal, error) {
 	if err := f.resume(s, t.fold.log); err != nil {
 		return nil, fmt.Errorf("rehearse a flip: %w", errors.Join(err, conn.Close()))
 	}
-	f.crew.summon(s.Snapshot.Retain(), f.rows.drops)
+	f.workers.ready(s.Snapshot.Retain(), f.rows.drops)
 	return &Rehearsal{conn, f, cancelled}, nil
 }
 
@@ -69,7 +69,7 @@ func (r *Rehearsal) Speculate(ctx context.Context, o *op.Op, c *schema.Catalog) 
 func (r *Rehearsal) transact(ctx context.Context, work func()) error {
 	f := r.fold
 	defer r.conn.SetInterrupt(r.conn.SetInterrupt(ctx))
-	defer f.crew.dismiss()
+	defer f.workers.stop()
 	f.db.script(`BEGIN`)
 	f.db.guard(work)
 	f.db.ok(f.log.Err())
@@ -83,7 +83,7 @@ func (r *Rehearsal) transact(ctx context.Context, work func()) error {
 // Close frees it, unless the tables have adopted it.
 func (r *Rehearsal) Close() {
 	if r.conn != nil {
-		r.fold.crew.dismiss()
+		r.fold.workers.stop()
 		_ = r.conn.Close() // nothing of it is kept
 		r.conn = nil
 	}
@@ -118,7 +118,7 @@ func (t *Tables) AdvanceFrom(r *Rehearsal, log *oplog.Reader, v ledger.View, fre
 		_ = r.transact(context.Background(), func() { f.confirm(v) }) // an error is lasting
 	}
 	if d := t.fold.db; d.ok(r.fold.db.err) && d.ok(t.store.Adopt(r.conn)) {
-		r.fold.crew.dismiss()
+		r.fold.workers.stop()
 		t.fold, t.flushed, r.conn = r.fold, false, nil
 	}
 	return t.Advance(log, v, fresh)

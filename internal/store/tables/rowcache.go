@@ -56,18 +56,18 @@ func unpad(d *db, stored []byte) []byte {
 // A rowCache is a write-back cache of _tw_rows, so that a hot row's merge state
 // reaches SQLite once a checkpoint and not once a write.
 //
-// It has two generations. A row that is used is copied to the young one; when that
+// It has two segments. A row that is used is copied to the young one; when that
 // is full, the old one is written out, in order, and dropped.
 type rowCache struct {
 	db         *db
 	salt       keySalt
 	buf        []byte
-	young, old generation
+	young, old segment
 	dirty      int // bytes
-	drops      int // how many generations have been dropped, ever
+	drops      int // how many segments have been dropped, ever
 
-	early  float64 // the part of its room that the young generation will leave unused
-	tidied uint32  // how many of the old generation's rows tidy has looked at
+	early  float64 // the part of its room that the young segment will leave unused
+	tidied uint32  // how many of the old segment's rows tidy has looked at
 
 	queue []placedRow // what writeSome has yet to write
 }
@@ -112,7 +112,7 @@ func (c *rowCache) get(key string) (*cachedRow, []byte) {
 
 // peek reads a row's state and leaves the cache as it is.
 func (c *rowCache) peek(key string) []byte {
-	for _, g := range []*generation{&c.young, &c.old} {
+	for _, g := range []*segment{&c.young, &c.old} {
 		if r, _ := g.find(key); r != nil {
 			return g.read(r.state)
 		}
@@ -120,7 +120,7 @@ func (c *rowCache) peek(key string) []byte {
 	return c.load(c.db, key, nil).state
 }
 
-// load reads a row from d, and overwrites buf. It is safe on a crew.
+// load reads a row from d, and overwrites buf. It is safe on several goroutines.
 func (c *rowCache) load(d *db, key string, buf []byte) storedRow {
 	r := storedRow{state: buf[:0]}
 	for hash, collides := c.salt.hash([]byte(key)), true; collides; hash++ {
@@ -143,19 +143,19 @@ func (c *rowCache) put(r *cachedRow, state []byte) {
 	r.dirty, c.dirty = true, c.dirty+r.bytes()
 }
 
-// trim starts a new generation if the young one is full. It may hold up to most bytes.
+// trim starts a new segment if the young one is full. It may hold up to most bytes.
 // How many is random, since replicas hold the same rows, and should not all write at once.
 func (c *rowCache) trim(most int) {
 	if float64(c.young.bytes) > (1-c.early)*float64(most) {
 		c.write(&c.old)
 		clear(c.old.index)
-		c.young, c.old = generation{index: c.old.index}, c.young
+		c.young, c.old = segment{index: c.old.index}, c.young
 		c.drops++
 		c.early, c.tidied = rand.Float64()/4, 0
 	}
 }
 
-// tidy writes a part of the old generation once the young one is half full, so that
+// tidy writes a part of the old segment once the young one is half full, so that
 // little is left for trim to write at once. By then, the rows that are still in use
 // have moved on.
 func (c *rowCache) tidy(most int) {
@@ -167,19 +167,19 @@ func (c *rowCache) tidy(most int) {
 	}
 }
 
-// flush writes every changed row, and drops the old generation if a burst of
+// flush writes every changed row, and drops the old segment if a burst of
 // work has left it with more than most bytes.
 func (c *rowCache) flush(most int) {
 	c.write(&c.young, &c.old)
 	if c.old.bytes > most {
-		c.old = generation{}
+		c.old = segment{}
 		c.drops++
 	}
 }
 
-func (c *rowCache) write(generations ...*generation) {
+func (c *rowCache) write(segments ...*segment) {
 	c.queue = nil
-	for _, r := range dirtyRows(generations...) {
+	for _, r := range dirtyRows(segments...) {
 		c.save(r.in, r.cachedRow)
 	}
 }
@@ -192,7 +192,7 @@ func (c *rowCache) writeSome(n int) (more bool) {
 	}
 	n = min(n, len(c.queue))
 	for _, r := range c.queue[:n] {
-		if r.dirty { // or else it has been saved, or has moved to the young generation
+		if r.dirty { // or else it has been saved, or has moved to the young segment
 			c.save(r.in, r.cachedRow)
 		}
 	}
@@ -202,15 +202,15 @@ func (c *rowCache) writeSome(n int) (more bool) {
 	return c.queue != nil
 }
 
-// A placedRow is good until the cache drops a generation.
+// A placedRow is good until the cache drops a segment.
 type placedRow struct {
 	*cachedRow
-	in *generation
+	in *segment
 }
 
 // dirtyRows lists them in the order that suits SQLite.
-func dirtyRows(generations ...*generation) (rows []placedRow) {
-	for _, g := range generations {
+func dirtyRows(segments ...*segment) (rows []placedRow) {
+	for _, g := range segments {
 		for r := range g.all() {
 			if r.dirty {
 				rows = append(rows, placedRow{r, g})
@@ -226,7 +226,7 @@ func dirtyRows(generations ...*generation) (rows []placedRow) {
 	return rows
 }
 
-func (c *rowCache) save(g *generation, r *cachedRow) {
+func (c *rowCache) save(g *segment, r *cachedRow) {
 	c.buf = appendPadded(c.buf[:0], g.read(r.state), int(r.size))
 	r.size = uint32(len(c.buf))
 	if r.id != 0 {

@@ -100,7 +100,7 @@ func (f *fold) stepFull() bool {
 
 // settle finishes the current step.
 func (f *fold) settle() {
-	defer f.crew.dismiss()
+	defer f.workers.stop()
 	f.settleClaims()
 	for _, s := range f.strata {
 		f.settleStratum(s)
@@ -173,7 +173,7 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 	// A row that was not cached will probably not be written again soon. In a
 	// small step it is saved while its pages are at hand, which costs the same
 	// as later and keeps flushes short. A large step gains more by sorting.
-	writeThrough := len(rows) < f.options.CrewRows
+	writeThrough := len(rows) < f.options.ParallelRows
 	finish := func(o *outcome) {
 		if o.loaded {
 			o.cached = f.rows.add(o.key, o.stored)
@@ -187,7 +187,7 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 		}
 	}
 	for len(rows) > 0 && f.db.err == nil {
-		n := f.crew.merge(f, t, rows, finish)
+		n := f.workers.merge(f, t, rows, finish)
 		if n == 0 {
 			f.outcome.begin(rows[0], &f.rows)
 			if n = 1; f.own.merge(t, &f.outcome) {

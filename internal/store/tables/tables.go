@@ -47,20 +47,21 @@ type Pos = bitmap.Pos
 // Options trade memory for speed, and never change a result. Zero means the
 // default in package limit.
 type Options struct {
-	CacheBytes  int
-	StepChanges int
-	TailBytes   int
-	StepBytes   int
-	CrewRows    int // the fewest rows of a table that are merged on several goroutines
+	CacheBytes   int
+	StepChanges  int
+	TailBytes    int
+	StepBytes    int
+	WarmBytes    int // if set, see pages.Store.Shrink
+	ParallelRows int // the fewest rows of a table that are merged on several goroutines
 }
 
 func (o Options) withDefaults() Options {
 	return Options{
-		CacheBytes:  cmp.Or(o.CacheBytes, limit.TableCacheBytes),
-		StepChanges: cmp.Or(o.StepChanges, limit.TableStepChanges),
-		StepBytes:   cmp.Or(o.StepBytes, limit.TableStepBytes),
-		TailBytes:   cmp.Or(o.TailBytes, limit.TableTailBytes),
-		CrewRows:    cmp.Or(o.CrewRows, limit.TableCrewRows),
+		CacheBytes:   cmp.Or(o.CacheBytes, limit.TableCacheBytes),
+		StepChanges:  cmp.Or(o.StepChanges, limit.TableStepChanges),
+		StepBytes:    cmp.Or(o.StepBytes, limit.TableStepBytes),
+		TailBytes:    cmp.Or(o.TailBytes, limit.TableTailBytes),
+		ParallelRows: cmp.Or(o.ParallelRows, limit.TableParallelRows),
 	}
 }
 
@@ -154,6 +155,9 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.WarmBytes != 0 {
+		store.Shrink(o.WarmBytes)
+	}
 	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]merge.Known{}}
 	t.beginCheckpoint()
 	if err := t.fold.load(log); err != nil {
@@ -212,8 +216,8 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 	if fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len {
 		fresh = ledger.Batch{From: v.Len}
 	}
-	t.summonCrew()
-	defer f.crew.dismiss()
+	t.readyWorkers()
+	defer f.workers.stop()
 	t.transact(func() {
 		cancelled, revived = f.judge(v)
 		t.flushed = t.flushed && len(cancelled)+len(revived) == 0
@@ -258,10 +262,10 @@ func (t *Tables) commit() {
 	}
 }
 
-// summonCrew lets the next step use several cores. All must be committed.
-func (t *Tables) summonCrew() {
+// readyWorkers lets the next step use several cores. All must be committed.
+func (t *Tables) readyWorkers() {
 	if f := t.fold; f.db.err == nil {
-		f.crew.summon(t.store.Publish(), f.rows.drops)
+		f.workers.ready(t.store.Publish(), f.rows.drops)
 	}
 }
 
@@ -277,7 +281,7 @@ func (t *Tables) checkpointMidway() {
 		_ = t.store.Checkpoint(snap) // if this fails, go on in memory
 		snap.Release()
 	}
-	t.summonCrew()
+	t.readyWorkers()
 	f.db.exec(literal(`BEGIN`))
 }
 

@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
@@ -392,4 +393,38 @@ func TestConcurrentSchemaChangesCannotPassSQLitesLimit(t *testing.T) {
 	r.reopen(r.fs)
 	r.write(founder, 1, stock(op.Update, "rice", add(1)))
 	r.expect(`SELECT item, n FROM stock`, `"rice" 2`)
+}
+
+func TestEachPartitionHasAHashOfItsOwn(t *testing.T) {
+	r := founded(t, `CREATE ROLE clerk GRANTED BY founder;
+		CREATE TABLE notices (id INTEGER PRIMARY KEY);
+		CREATE TABLE stock (org TEXT, item INTEGER, PRIMARY KEY (org, item)) PARTITION BY (org);`)
+	r.write(founder, 1, op.Grants{{Key: thief.Key(), Role: "clerk", Scope: "north"}, {Key: thief.Key(), Role: "clerk", Scope: "south"}})
+	partitions := []string{schema.Root, "north", "south"}
+	hashes := func() (all [3][32]byte) {
+		for i, partition := range partitions {
+			all[i] = r.state.HashOf(partition)
+		}
+		return all
+	}
+	for i, change := range []op.Change{
+		{Key: []op.Value{op.Int(1)}},
+		{Table: 1, Key: []op.Value{op.Text("north"), op.Int(1)}},
+		{Table: 1, Key: []op.Value{op.Text("south"), op.Int(1)}},
+	} {
+		before := hashes()
+		r.write(founder, 1, op.Rows{change})
+		for j, after := range hashes() {
+			if changed := after != before[j]; changed != (i == j) {
+				t.Errorf("a write to %q: the hash of %q changed: %v", partitions[i], partitions[j], changed)
+			}
+		}
+	}
+	want := hashes()
+	check(t, r.tables.Checkpoint()())
+	r.reopen(r.fs)
+	r.commit()
+	if hashes() != want || r.state.HashOf(partitions...) != r.state.Hash() {
+		t.Error("the hashes changed at a restart, or do not add up to the whole")
+	}
 }

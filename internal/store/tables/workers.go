@@ -9,77 +9,77 @@ import (
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// A crew merges the rows of a large step on other cores, which leaves the
+// A workerPool merges the rows of a large step on other cores, which leaves the
 // fold's goroutine only the writing. Outcomes are committed in the same order as
 // without it, so it changes no result.
 //
-// Its members read merge state from a snapshot taken before the step. That is
+// Its workers read merge state from a snapshot taken before the step. That is
 // right for every row that is not cached, until the cache drops rows.
-type crew struct {
-	snapshot *pages.Snapshot // nil if there is no crew
+type workerPool struct {
+	snapshot *pages.Snapshot // nil if there are no workers
 	drops    int             // rowCache.drops at the snapshot
-	members  []member
+	workers  []worker
 	outcomes []outcome
 }
 
-type member struct {
+type worker struct {
 	conn *pages.Conn
 	*merger
 }
 
 const (
-	crewSize  = 5
-	crewShift = 4096 // rows between chances to trim the cache
-	crewBlock = 32   // rows that a member takes at a time
+	poolSize  = 5
+	roundRows = 4096 // rows between chances to trim the cache
+	blockRows = 32   // rows that a worker takes at a time
 )
 
-// summon takes over a reference to the writer's present state. It costs nothing
+// ready takes over a reference to the writer's present state. It costs nothing
 // unless the step turns out to be large.
-func (c *crew) summon(snapshot *pages.Snapshot, drops int) {
-	c.dismiss()
-	c.snapshot, c.drops = snapshot, drops
+func (p *workerPool) ready(snapshot *pages.Snapshot, drops int) {
+	p.stop()
+	p.snapshot, p.drops = snapshot, drops
 }
 
-func (c *crew) dismiss() {
-	for _, m := range c.members {
+func (p *workerPool) stop() {
+	for _, m := range p.workers {
 		if m.conn != nil {
 			_ = m.conn.Close() // it has only read
 		}
 	}
-	if c.snapshot != nil {
-		c.snapshot.Release()
+	if p.snapshot != nil {
+		p.snapshot.Release()
 	}
-	*c = crew{}
+	*p = workerPool{}
 }
 
 // merge passes the outcomes of the first n rows to finish, in order. N is zero if
 // the caller should do the work itself.
 //
-// A crew gives up if a member fails or the rows are too large to hold. The caller
+// A workerPool gives up if a worker fails or the rows are too large to hold. The caller
 // then works alone, and meets for itself any error that matters.
-func (c *crew) merge(f *fold, t *table, rows []touch, finish func(*outcome)) (n int) {
+func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome)) (n int) {
 	if t.stratum.cyclic { // committing one row may change the state of another
 		return 0
 	}
-	if len(rows) < f.options.CrewRows || c.snapshot == nil || c.drops != f.rows.drops || runtime.GOMAXPROCS(0) == 1 {
+	if len(rows) < f.options.ParallelRows || p.snapshot == nil || p.drops != f.rows.drops || runtime.GOMAXPROCS(0) == 1 {
 		return 0
 	}
-	if c.members == nil {
-		c.members = make([]member, min(crewSize, runtime.GOMAXPROCS(0)-1))
+	if p.workers == nil {
+		p.workers = make([]worker, min(poolSize, runtime.GOMAXPROCS(0)-1))
 	}
-	rows = rows[:min(len(rows), crewShift)]
-	c.outcomes = slices.Grow(c.outcomes[:0], len(rows))[:len(rows)]
+	rows = rows[:min(len(rows), roundRows)]
+	p.outcomes = slices.Grow(p.outcomes[:0], len(rows))[:len(rows)]
 	for i, r := range rows {
-		c.outcomes[i].begin(r, &f.rows)
+		p.outcomes[i].begin(r, &f.rows)
 	}
-	if n = c.shift(f, t, finish); n < len(rows) {
-		c.dismiss()
+	if n = p.round(f, t, finish); n < len(rows) {
+		p.stop()
 	}
 	return n
 }
 
-func (c *crew) shift(f *fold, t *table, finish func(*outcome)) (n int) {
-	blocks := slices.Collect(slices.Chunk(c.outcomes, crewBlock))
+func (p *workerPool) round(f *fold, t *table, finish func(*outcome)) (n int) {
+	blocks := slices.Collect(slices.Chunk(p.outcomes, blockRows))
 	done := make([]chan bool, len(blocks))
 	for i := range done {
 		done[i] = make(chan bool, 1)
@@ -88,11 +88,11 @@ func (c *crew) shift(f *fold, t *table, finish func(*outcome)) (n int) {
 	room.Store(int64(f.options.StepBytes))
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for i := range c.members {
+	for i := range p.workers {
 		wg.Go(func() {
-			m := &c.members[i]
+			m := &p.workers[i]
 			for b := int(taken.Add(1)) - 1; b < len(blocks); b = int(taken.Add(1)) - 1 {
-				done[b] <- m.join(f, c.snapshot) && m.work(t, blocks[b], &room)
+				done[b] <- m.join(f, p.snapshot) && m.work(t, blocks[b], &room)
 			}
 		})
 	}
@@ -105,7 +105,7 @@ func (c *crew) shift(f *fold, t *table, finish func(*outcome)) (n int) {
 	return n
 }
 
-func (m *member) join(f *fold, snapshot *pages.Snapshot) bool {
+func (m *worker) join(f *fold, snapshot *pages.Snapshot) bool {
 	if m.conn != nil {
 		return true
 	}
@@ -119,7 +119,7 @@ func (m *member) join(f *fold, snapshot *pages.Snapshot) bool {
 	return true
 }
 
-func (m *member) work(t *table, block []outcome, room *atomic.Int64) (finished bool) {
+func (m *worker) work(t *table, block []outcome, room *atomic.Int64) (finished bool) {
 	m.db.guard(func() {
 		for i := range block {
 			if room.Load() < 0 || !m.merge(t, &block[i]) {

@@ -5,12 +5,12 @@ import (
 	"iter"
 )
 
-// A generation is a set of rows' merge states, by key. Rows are only added, and
+// A segment is a set of rows' merge states, by key. Rows are only added, and
 // never move.
 //
 // It has no pointer for each row. A replica at the peak rate collects garbage twice
 // a second, and with them, its rows were half of what each collection had to follow.
-type generation struct {
+type segment struct {
 	index  map[uint64]uint32 // by the key's hash, or the next that is free
 	slabs  []*[slabRows]cachedRow
 	count  uint32
@@ -39,9 +39,9 @@ func (r *cachedRow) bytes() int { return rowOverhead + int(r.key.room+r.state.ro
 
 var keySeed = maphash.MakeSeed()
 
-func (g *generation) row(n uint32) *cachedRow { return &g.slabs[n/slabRows][n%slabRows] }
+func (g *segment) row(n uint32) *cachedRow { return &g.slabs[n/slabRows][n%slabRows] }
 
-func (g *generation) read(e extent) []byte {
+func (g *segment) read(e extent) []byte {
 	if e.size == 0 {
 		return nil
 	}
@@ -49,7 +49,7 @@ func (g *generation) read(e extent) []byte {
 }
 
 // find returns a key's row, or else where in the index it would go.
-func (g *generation) find(key string) (_ *cachedRow, free uint64) {
+func (g *segment) find(key string) (_ *cachedRow, free uint64) {
 	for h := maphash.String(keySeed, key); ; h++ {
 		n, ok := g.index[h]
 		if !ok {
@@ -62,7 +62,7 @@ func (g *generation) find(key string) (_ *cachedRow, free uint64) {
 }
 
 // add returns a key's row, which it makes from s if there is none.
-func (g *generation) add(key string, s storedRow) *cachedRow {
+func (g *segment) add(key string, s storedRow) *cachedRow {
 	r, free := g.find(key)
 	if r != nil {
 		return r
@@ -82,7 +82,7 @@ func (g *generation) add(key string, s storedRow) *cachedRow {
 }
 
 // set copies a state into a row. One that outgrows its room leaves that unused.
-func (g *generation) set(r *cachedRow, state []byte) {
+func (g *segment) set(r *cachedRow, state []byte) {
 	if n := len(state); n > int(r.state.room) {
 		r.state = g.reserve(n, n+16+int(r.state.room)/2)
 	}
@@ -90,7 +90,7 @@ func (g *generation) set(r *cachedRow, state []byte) {
 	copy(g.read(r.state), state)
 }
 
-func (g *generation) reserve(size, room int) extent {
+func (g *segment) reserve(size, room int) extent {
 	last := len(g.chunks) - 1
 	if last < 0 || cap(g.chunks[last])-len(g.chunks[last]) < room {
 		g.chunks, last = append(g.chunks, make([]byte, 0, max(room, chunkBytes))), last+1
@@ -100,7 +100,7 @@ func (g *generation) reserve(size, room int) extent {
 	return extent{uint32(last), uint32(from), uint32(size), uint32(room)}
 }
 
-func (g *generation) all() iter.Seq[*cachedRow] {
+func (g *segment) all() iter.Seq[*cachedRow] {
 	return func(yield func(*cachedRow) bool) {
 		for n := uint32(0); n < g.count && yield(g.row(n)); n++ {
 		}
