@@ -126,6 +126,7 @@ func (s *State) putEnding(e *ending, stands bool) {
 	shared := leaf(uint64(e.by), e)
 	for _, id := range e.grants {
 		s.touch(id)
+		s.forgetReaches(id, e.by)
 		before := s.endings.get(id)
 		after := before.without(shared.key)
 		if stands {

@@ -37,6 +37,11 @@ type reachKey struct {
 	partition string
 }
 
+type knownReach struct {
+	reach
+	known bool
+}
+
 // reach is what a grant allows on a chain.
 func (s *State) reach(g GrantID, c Chain) reach {
 	if !s.isMade(g) {
@@ -65,15 +70,29 @@ func (s *State) spared(endings *trie[*ending], c Chain, partition string) reach 
 		return s.sparedBy(endings.value, partition)
 	}
 	key := reachKey{endings, partition}
-	r, known := s.reaches[key]
-	if !known {
-		r = s.intersect(c, s.spared(endings.left, c, partition), s.spared(endings.right, c, partition))
-		if s.reaches == nil {
-			s.reaches = map[reachKey]reach{}
-		}
-		s.reaches[key] = r
+	if r := s.reaches.get(key); r.known {
+		return r.reach
+	}
+	r := s.intersect(c, s.spared(endings.left, c, partition), s.spared(endings.right, c, partition))
+	if endings.bit >= leastRemembered {
+		s.reaches.set(key, knownReach{r, true})
 	}
 	return r
+}
+
+// A branch with a lower bit than this has too few leaves to be worth remembering.
+const leastRemembered = 8
+
+// forgetReaches forgets the branches that will be replaced if the revocation at p is added
+// to a grant's endings, or removed.
+func (s *State) forgetReaches(g GrantID, p Pos) {
+	for branch := range s.endings.get(g).path(uint64(p)) {
+		for c := range s.accounts.of(g) {
+			if key := (reachKey{branch, s.log.Partition(c)}); s.reaches.get(key).known {
+				s.reaches.set(key, knownReach{})
+			}
+		}
+	}
 }
 
 func (s *State) sparedBy(e *ending, partition string) (r reach) {

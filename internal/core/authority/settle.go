@@ -230,9 +230,8 @@ func (s *State) Foresee(acts []*Act) Verdicts {
 	s.pending = acts
 	foreseen := s.Verdicts()
 	s.log, s.sums.paused = log, false
-	reaches := s.reaches
 	s.Rollback(point)
-	s.reaches, s.changes = reaches, changes // No position that a reach can hold has gone.
+	s.changes = changes
 	return foreseen
 }
 

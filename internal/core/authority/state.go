@@ -42,10 +42,10 @@ type State struct {
 	pending []*Act
 	arrived []arrival
 
-	hidden   bitmap.Set // in a past view, the barriers that do not count
-	revision revision   // the work that the Settle in progress has left
-	reaches  map[reachKey]reach
-	changes  uint64 // see Changes
+	hidden   bitmap.Set                  // in a past view, the barriers that do not count
+	revision revision                    // the work that the Settle in progress has left
+	reaches  table[reachKey, knownReach] // see spared
+	changes  uint64                      // see Changes
 }
 
 type storedGrant struct {
@@ -82,7 +82,7 @@ func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
 func (s *State) journals() []journal {
 	return []journal{
 		&s.grants, &s.makers, &s.current.first, &s.current.links, &s.ended.first, &s.ended.links, &s.groups,
-		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs,
+		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs, &s.reaches,
 		&s.accounts.byChain, &s.accounts.latest,
 	}
 }
@@ -149,7 +149,6 @@ func (s *State) Rollback(point Savepoint) {
 	s.cancelled, s.lapsed, s.revoked = v.Cancelled.Edit(), v.Lapsed.Edit(), v.revoked
 	s.sums = sums{frozen: v.sums}
 	s.toggled, s.pending, s.arrived = nil, nil, nil
-	s.reaches = nil // The positions in it may be used again.
 	s.changes++
 }
 
@@ -163,9 +162,6 @@ func (s *State) Commit() {
 	if len(s.terms.list) > 2*s.grants.len()+keptRoom {
 		s.compactTerms()
 	}
-	if len(s.reaches) > 4*s.revocations.len()+keptRoom {
-		s.reaches = nil
-	}
 }
 
 // Clone returns a settled state's copy, which reads another view of the same log. The
@@ -173,7 +169,7 @@ func (s *State) Commit() {
 func (s *State) Clone(log Log) *State {
 	v := s.Verdicts()
 	c := *s
-	c.log, c.reaches, c.revision = log, nil, revision{}
+	c.log, c.reaches, c.revision = log, table[reachKey, knownReach]{}, revision{}
 	c.accounts = &accounts{byChain: s.accounts.byChain, latest: s.accounts.latest}
 	c.terms = termsTable{slices.Clip(s.terms.list), maps.Clone(s.terms.numbers)}
 	c.cancelled, c.lapsed = v.Cancelled.Edit(), v.Lapsed.Edit()

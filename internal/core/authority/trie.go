@@ -1,6 +1,9 @@
 package authority
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // A trie is an immutable map from integers, whose nil is empty. It is a big-endian
 // Patricia tree (Okasaki and Gill, "Fast Mergeable Integer Maps", 1998). A changed trie
@@ -33,6 +36,19 @@ func (t *trie[V]) get(key uint64) (value V) {
 		return value
 	}
 	return t.value
+}
+
+// path yields the branches that a key belongs below, from the top.
+func (t *trie[V]) path(key uint64) iter.Seq[*trie[V]] {
+	return func(yield func(*trie[V]) bool) {
+		for t != nil && !t.isLeaf() && t.spans(key) && yield(t) {
+			if key&t.bit == 0 {
+				t = t.left
+			} else {
+				t = t.right
+			}
+		}
+	}
 }
 
 // with adds a leaf, or replaces the one with its key.

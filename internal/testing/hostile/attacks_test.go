@@ -135,7 +135,7 @@ var attacks = []attack{
 			p.add(p.thief.Revoke(puppet, kept))
 		}
 	}},
-	{"revocations with long cuts", 40, 8000, func(p *plot, n int) {
+	{"revocations with long cuts", 400, 8000, func(p *plot, n int) {
 		const cut = 50
 		var all op.Revocation
 		for _, puppet := range p.newPuppets(cut) {
