@@ -62,6 +62,9 @@ type planner struct {
 	target op.Key
 	keep   Keep
 	kept   map[string][]Pos // the last operations to keep, by partition
+
+	// skipsChain is set if a suspended chain is left out of kept, though nobody asked to keep less.
+	skipsChain bool
 }
 
 func (p *planner) plan(by op.Key) error {
@@ -81,6 +84,9 @@ func (p *planner) plan(by op.Key) error {
 	}
 	if err := p.chooseKept(theirs); err != nil {
 		return err
+	}
+	if p.skipsChain { // Revoking a grant again would cancel what its first revocation has kept there.
+		theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.now.verdicts.IsRevoked(g.ID) })
 	}
 	var partitions []string
 	byPartition := map[string][]authority.Grant{}
@@ -245,6 +251,7 @@ func (p *planner) chooseKept(grants []authority.Grant) error {
 	for _, chain := range slices.Sorted(maps.Keys(suspended)) {
 		if suspended[chain] && !since {
 			p.Warning = fmt.Sprintf("key %s is suspended, so its work stays cancelled; to bring some back, name the operations to keep, or a time", p.target.Short())
+			p.skipsChain = true
 			continue
 		}
 		p.keepChain(oplog.Author(chain))
