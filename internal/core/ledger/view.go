@@ -160,15 +160,7 @@ func (v *View) describeRevocation(a *act, acts *actCache) Revocation {
 		r.Grants = append(r.Grants, v.grantAt(id, acts))
 	}
 	slices.SortFunc(r.Grants, func(a, b Grant) int { return a.Ref.Compare(b.Ref) })
-	for _, target := range a.Revokes {
-		for _, p := range target.Cut {
-			r.Cut = append(r.Cut, v.source.ID(p))
-		}
-	}
-	slices.SortFunc(r.Cut, op.ID.Compare)
-	for _, m := range a.Marks {
-		r.Cut = append(r.Cut, m.ID)
-	}
+	r.Cut = v.cutOf(a)
 	return r
 }
 

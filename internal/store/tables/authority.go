@@ -2,7 +2,6 @@ package tables
 
 import (
 	"encoding/json"
-	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -12,128 +11,162 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// These tables show nothing local, such as a position, and nothing that is cancelled, so
-// that replicas with the same history show the same. Times are Unix milliseconds by the author's
-// clock. The founders' own grant is in the genesis, and is not listed. Apps read
-// tidewatch_grants, which joins each grant to its holder's name and to its spending. That
-// changes with every write, so it is not stored: a function asks the ledger.
+// Apps read tidewatch_grants, tidewatch_revocations and tidewatch_forks. Those show nothing
+// local, such as a position, and nothing that is cancelled, so that replicas with the same
+// history show the same. Times are Unix milliseconds by the author's clock. The founders' own
+// grant is in the genesis, and is not listed.
+//
+// One operation can make or revoke thousands of grants, and one revocation can cancel any
+// number of operations. So what an operation says is stored once, when it is first needed,
+// and a verdict changes only its row in tidewatch_local_acts. Spending changes with every
+// write, so it is not stored: a function asks the ledger.
 const createAuthority = `
-	CREATE TABLE tidewatch_issued (
-		id TEXT PRIMARY KEY, op TEXT, key TEXT, role TEXT, scope TEXT, granted_by TEXT, time INTEGER, status TEXT,
-		role_id BLOB, partition TEXT, allowance INTEGER, local INTEGER
-	) WITHOUT ROWID;
-	CREATE INDEX _tw_issued_by_key ON tidewatch_issued (key);
+	CREATE TABLE tidewatch_local_acts (
+		pos INTEGER PRIMARY KEY, status TEXT, ends INTEGER, op TEXT, author TEXT, time INTEGER
+	);
+	CREATE TABLE tidewatch_local_cuts (pos INTEGER PRIMARY KEY, cut TEXT);
+	CREATE TABLE tidewatch_local_grants (local INTEGER PRIMARY KEY, pos INTEGER, id TEXT, key TEXT, role_id BLOB, scope TEXT);
+	CREATE UNIQUE INDEX _tw_grants_by_id ON tidewatch_local_grants (id);
+	CREATE INDEX _tw_grants_by_key ON tidewatch_local_grants (key);
+	CREATE TABLE tidewatch_local_endings (local INTEGER, pos INTEGER, PRIMARY KEY (local, pos)) WITHOUT ROWID;
+	CREATE TABLE tidewatch_local_roles (role_id BLOB PRIMARY KEY, role TEXT, allowance INTEGER) WITHOUT ROWID;
+
+	CREATE VIEW tidewatch_issued AS SELECT id, op, key, role, scope, author AS granted_by, time,
+		iif(EXISTS (
+			SELECT 1 FROM tidewatch_local_endings e CROSS JOIN tidewatch_local_acts USING (pos) WHERE e.local = g.local AND ends
+		), 'revoked', 'live') AS status,
+		role_id, allowance, local
+		FROM tidewatch_local_grants g CROSS JOIN tidewatch_local_acts a USING (pos) CROSS JOIN tidewatch_local_roles USING (role_id)
+		WHERE a.status IS NOT NULL;
 	CREATE VIEW tidewatch_grants AS SELECT id, op, key, role, scope, granted_by, time, status,
-		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY n.partition) AS name,
+		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name,
 		allowance, tidewatch_spent(local) AS spent
-		FROM tidewatch_issued g;
-	CREATE TABLE tidewatch_revocations (
-		op TEXT, grant_id TEXT, key TEXT, role TEXT, scope TEXT, revoked_by TEXT, time INTEGER, keep_through TEXT, status TEXT,
-		PRIMARY KEY (op, grant_id)
-	) WITHOUT ROWID;
+		FROM tidewatch_issued g ORDER BY id;
+	CREATE VIEW tidewatch_revocations AS SELECT op, id AS grant_id, key, role, scope, author AS revoked_by, time,
+		(SELECT cut FROM tidewatch_local_cuts WHERE pos = e.pos) AS keep_through, status
+		FROM tidewatch_local_endings e JOIN tidewatch_local_acts USING (pos)
+		JOIN tidewatch_local_grants USING (local) CROSS JOIN tidewatch_local_roles USING (role_id)
+		WHERE status IS NOT NULL ORDER BY op, id;
 	CREATE TABLE tidewatch_forks (
 		key TEXT, branches INTEGER, suspended INTEGER, partition TEXT, PRIMARY KEY (key, partition)
 	) WITHOUT ROWID;`
 
-// A row that is already right is left alone, so that a restart dirties no pages.
 const (
-	ifChanged = ` ON CONFLICT DO UPDATE SET role = excluded.role, status = excluded.status
-		WHERE (role, status) <> (excluded.role, excluded.status)`
-	ifGrantChanged = ` ON CONFLICT DO UPDATE
-		SET role = excluded.role, status = excluded.status, allowance = excluded.allowance, local = excluded.local
-		WHERE (role, status, allowance, local) IS NOT (excluded.role, excluded.status, excluded.allowance, excluded.local)`
+	findAct      literal = `SELECT 1 FROM tidewatch_local_acts WHERE pos = ?`
+	listVerdicts literal = `SELECT pos, status, ends FROM tidewatch_local_acts WHERE status IS NOT NULL OR ends`
+	putVerdict   literal = `UPDATE tidewatch_local_acts SET status = nullif(?, ''), ends = ? WHERE pos = ?`
+	putAct       literal = `INSERT INTO tidewatch_local_acts VALUES (?, NULL, 0, ?, ?, ?)`
+	putCut       literal = `INSERT INTO tidewatch_local_cuts VALUES (?, ?)`
+	putGrant     literal = `INSERT INTO tidewatch_local_grants VALUES (?, ?, ?, ?, ?, ?)`
+	putEnding    literal = `INSERT INTO tidewatch_local_endings VALUES (?, ?)`
+	putFork      literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?, ?, ?)`
+	deleteFork   literal = `DELETE FROM tidewatch_forks WHERE key = ? AND partition = ?`
 
-	putGrant         literal = `INSERT INTO tidewatch_issued VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifGrantChanged
-	putRevocation    literal = `INSERT INTO tidewatch_revocations VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)` + ifChanged
-	putFork          literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?, ?, ?)`
-	deleteGrant      literal = `DELETE FROM tidewatch_issued WHERE id = ?`
-	deleteRevocation literal = `DELETE FROM tidewatch_revocations WHERE op = ?`
-	deleteFork       literal = `DELETE FROM tidewatch_forks WHERE key = ? AND partition = ?`
-	countAuthority   literal = `SELECT (SELECT count(*) FROM tidewatch_issued) + (SELECT count(*) FROM tidewatch_revocations)`
+	// A row that is already right is left alone, so that a restart dirties no pages.
+	putRole literal = `INSERT INTO tidewatch_local_roles VALUES (?, ?, ?) ON CONFLICT DO UPDATE
+		SET role = excluded.role, allowance = excluded.allowance WHERE (role, allowance) IS NOT (excluded.role, excluded.allowance)`
+
+	findLaterAct literal = `SELECT 1 FROM tidewatch_local_acts WHERE pos > ? LIMIT 1`
 )
 
-// showAuthority brings the tidewatch_ tables from one view to another. If since
-// is the zero View, they may hold anything.
-func showAuthority(d *db, since, v ledger.View) {
+// showAuthority brings the tidewatch_ tables from one view to another. If since is the zero
+// View, they are as a checkpoint left them.
+func (f *fold) showAuthority(since, v ledger.View) {
+	d := f.db
+	var stored map[Pos]ledger.Verdict
 	if since.Catalog == nil {
-		d.script(`DELETE FROM tidewatch_forks`)
+		stored = f.resumeAuthority()
 	}
 	for fork := range v.ChangedForks(since) {
 		showFork(d, fork)
 	}
-	if since.Catalog != nil && v.Catalog != nil && sameRoles(since.Catalog, v.Catalog) {
-		for g := range v.ChangedGrants(since) {
-			showGrant(d, v.Catalog, g)
-		}
-		for r := range v.ChangedRevocations(since) {
-			showRevocation(d, r)
-		}
-		return
+	if v.Catalog != nil && v.Catalog != since.Catalog {
+		showRoles(d, v.Catalog)
 	}
-	wanted, stored := showEveryGrant(d, v), 0
-	d.each(countAuthority, func(s *sqlite3.Stmt) { stored = s.ColumnInt(0) })
-	if stored != wanted { // the log has lost its end since the checkpoint
-		d.script(`DELETE FROM tidewatch_issued; DELETE FROM tidewatch_revocations`)
-		showEveryGrant(d, v)
+	for p, verdict := range v.ChangedVerdicts(since) {
+		if stored[p] != verdict || since.Catalog != nil {
+			storeAct(d, v, p)
+			showVerdict(d, p, verdict)
+		}
+		delete(stored, p)
+	}
+	for p := range stored {
+		showVerdict(d, p, ledger.Verdict{})
 	}
 }
 
-// sameRoles reports whether each of before's roles has the same name and allowance in after.
-// A concurrent schema change may take a role's name.
-func sameRoles(before, after *schema.Catalog) bool {
-	return before == after || !slices.ContainsFunc(before.Roles, func(r *schema.Role) bool {
-		return after.RoleName(r.ID) != r.Name || after.Allowance(r.ID, schema.AnyGroup) != before.Allowance(r.ID, schema.AnyGroup)
+// resumeAuthority returns the stored verdicts. It first forgets the operations beyond the
+// fold's position, since the log may have lost its end and have others there now.
+func (f *fold) resumeAuthority() map[Pos]ledger.Verdict {
+	d, position := f.db, op.Int(int64(f.position))
+	d.script(`DELETE FROM tidewatch_forks`)
+	if exists(d, findLaterAct, position) {
+		for _, table := range []string{"acts", "cuts", "grants", "endings"} {
+			d.scan(`DELETE FROM tidewatch_local_`+table+` WHERE pos > ?`, func(*sqlite3.Stmt) {}, position)
+		}
+	}
+	stored := map[Pos]ledger.Verdict{}
+	d.each(listVerdicts, func(s *sqlite3.Stmt) {
+		stored[Pos(s.ColumnInt64(0))] = ledger.Verdict{Status: authority.Status(s.ColumnText(1)), Ends: s.ColumnBool(2)}
 	})
+	return stored
 }
 
-func showEveryGrant(d *db, v ledger.View) (rows int) {
-	for g := range v.Grants() {
-		rows += showGrant(d, v.Catalog, g)
-	}
-	for r := range v.Revocations() {
-		rows += showRevocation(d, r)
-	}
-	return rows
+func exists(d *db, q query, args ...op.Value) (found bool) {
+	d.each(q, func(*sqlite3.Stmt) { found = true }, args...)
+	return found
 }
 
 func hexOf[T op.ID | op.Key](x T) op.Value { return op.Text(op.ID(x).String()) }
 
-func showGrant(d *db, c *schema.Catalog, g ledger.Grant) (rows int) {
-	if g.Local == authority.Founders || !g.Status.IsListed() {
-		d.exec(deleteGrant, hexOf(g.Ref.ID()))
-		return 0
+func truth(b bool) op.Value {
+	if b {
+		return op.Int(1)
 	}
-	role, _ := c.Role(g.Role)
-	var allowance op.Value
-	if g.Allowance != schema.Unlimited {
-		allowance = op.Int(int64(g.Allowance))
-	}
-	d.exec(putGrant, hexOf(g.Ref.ID()), hexOf(g.Ref.Op), hexOf(g.Key), op.Text(g.Role), op.Text(g.Scope),
-		hexOf(g.Granter), op.Int(g.Time), op.Text(string(g.Status)), op.Blob(role[:]),
-		op.Text(g.Partition), allowance, op.Int(int64(g.Local)))
-	return 1
+	return op.Int(0)
 }
 
-// repeatedCut is the longest cut that is stored with each of a revocation's grants. A
-// longer one goes with the first alone, or one operation could make 270 MB of rows.
-const repeatedCut = 4
-
-func showRevocation(d *db, r ledger.Revocation) (rows int) {
-	if !r.Status.IsListed() {
-		d.exec(deleteRevocation, hexOf(r.Op))
-		return 0
-	}
-	cut, err := json.Marshal(append([]op.ID{}, r.Cut...))
-	d.ok(err)
-	kept := op.Text(string(cut))
-	for _, g := range r.Grants {
-		d.exec(putRevocation, hexOf(r.Op), hexOf(g.Ref.ID()), hexOf(g.Key), op.Text(g.Role), op.Text(g.Scope),
-			hexOf(r.Author), op.Int(r.Time), kept, op.Text(string(r.Status)))
-		if len(r.Cut) > repeatedCut {
-			kept = op.Value{}
+func showRoles(d *db, c *schema.Catalog) {
+	for _, role := range c.Roles {
+		var allowance op.Value
+		if bytes := c.Allowance(role.ID, schema.AnyGroup); bytes != schema.Unlimited {
+			allowance = op.Int(int64(bytes))
 		}
+		d.exec(putRole, op.Blob(role.ID[:]), op.Text(role.Name), allowance)
 	}
-	return len(r.Grants)
+}
+
+func showVerdict(d *db, p Pos, verdict ledger.Verdict) {
+	d.exec(putVerdict, op.Text(string(verdict.Status)), truth(verdict.Ends), op.Int(int64(p)))
+}
+
+// storeAct stores what the operation at p says, unless that has been done. A revocation
+// also needs the operations that made its grants, even if they are cancelled.
+func storeAct(d *db, v ledger.View, p Pos) {
+	pos := op.Int(int64(p))
+	if exists(d, findAct, pos) {
+		return
+	}
+	a := v.Act(p)
+	d.exec(putAct, pos, hexOf(a.ID), hexOf(a.Author), op.Int(a.Time))
+	for i, g := range a.Makes {
+		ref := op.GrantRef{Op: a.ID, Index: uint32(i)}
+		d.exec(putGrant, op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope))
+	}
+	if len(a.Revokes) == 0 {
+		return
+	}
+	cut, err := json.Marshal(append([]op.ID{}, a.Cut...))
+	d.ok(err)
+	d.exec(putCut, pos, op.Text(string(cut)))
+	var maker Pos
+	for _, g := range a.Revokes {
+		if g.Pos() != maker {
+			maker = g.Pos()
+			storeAct(d, v, maker)
+		}
+		d.exec(putEnding, op.Int(int64(g)), pos)
+	}
 }
 
 func showFork(d *db, f ledger.Fork) {
@@ -141,9 +174,5 @@ func showFork(d *db, f ledger.Fork) {
 		d.exec(deleteFork, hexOf(f.Key), op.Text(f.Partition))
 		return
 	}
-	var suspended int64
-	if f.Suspended {
-		suspended = 1
-	}
-	d.exec(putFork, hexOf(f.Key), op.Int(int64(f.Branches)), op.Int(suspended), op.Text(f.Partition))
+	d.exec(putFork, hexOf(f.Key), op.Int(int64(f.Branches)), truth(f.Suspended), op.Text(f.Partition))
 }

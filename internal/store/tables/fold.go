@@ -197,7 +197,7 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	if f.view = v; v.Catalog != nil {
 		f.adopt(v.Catalog, forwards)
 	}
-	showAuthority(f.db, since, v)
+	f.showAuthority(since, v)
 	cancelled, revived = f.flips(v.Cancelled)
 	f.flip(v.Cancelled, cancelled, revived)
 	f.lapse(v.Lapsed)

@@ -92,7 +92,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 		f.flip(next, cancelled, revived)
 	}
 	f.lapse(v.Lapsed)
-	showAuthority(f.db, f.view, v)
+	f.showAuthority(f.view, v)
 	if f.view, f.cancelled = v, next; v.Catalog != nil {
 		f.adopt(v.Catalog, backwards)
 	}

@@ -113,19 +113,20 @@ func TestForksAreListed(t *testing.T) {
 	r.expect(`SELECT key, branches FROM tidewatch_forks`, fmt.Sprintf(`"%v" 3`, founder.Key()))
 }
 
-func TestALongCutIsStoredOnce(t *testing.T) {
+func TestACutIsStoredOnceAndShownWithEachGrant(t *testing.T) {
 	r := founded(t, stockSchema)
 	grant := op.Grant{Key: thief.Key(), Role: "clerk", Scope: "*"}
 	other := ledgertest.Signer("other")
 	at := r.write(founder, 1, op.Grants{grant, grant, {Key: other.Key(), Role: "clerk", Scope: "*"}})
 	made := r.log().ID(at)
 	revocation := op.Revocation{Grants: []op.GrantRef{{Op: made}, {Op: made, Index: 1}, {Op: made, Index: 2}}}
-	for i := range repeatedCut + 1 {
+	for i := range 5 {
 		p := r.write([]*op.Signer{thief, other}[i%2], 1, op.Merge{})
 		revocation.Cut = append(revocation.Cut, r.log().ID(p))
 	}
 	r.write(founder, 1, revocation)
-	r.expect(`SELECT count(*), count(keep_through) FROM tidewatch_revocations`, `3 1`)
+	r.expect(`SELECT count(*), count(keep_through) FROM tidewatch_revocations`, `3 3`)
+	r.expect(`SELECT count(*) FROM tidewatch_local_cuts`, `1`)
 }
 
 func TestStamp(t *testing.T) {
