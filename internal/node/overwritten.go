@@ -29,12 +29,14 @@ type overwriteWatch struct {
 	// unawareFrom on. It spares a backlog from being searched again for each conflict.
 	unaware     map[oplog.Pos]bool
 	unawareFrom oplog.Pos
-	// aware has, for the latest positions modulo its length, one of this device's operations
-	// that is in that one's past, and seldom much before the last such. It spares most searches.
-	aware []awareness
+	// recent has the awareness of the latest positions, modulo its length, and byAuthor that
+	// of each author's last operation. They spare nearly every search.
+	recent, byAuthor []awareness
 }
 
-type awareness struct{ op, own oplog.Pos }
+// An awareness bounds the position of the last of this device's operations in the past of
+// the operation at op, that one included.
+type awareness struct{ op, least, most oplog.Pos }
 
 // A rowChange is a change in terms that outlast a schema change.
 type rowChange struct {
@@ -113,7 +115,7 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 // take returns the operations of this device's that the one at p beats without having seen them.
 func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog.Pos, err error) {
 	isOwn := w.log.KeyOf(record.Author) == w.self
-	seen := w.noteAwareness(p, record.Parents, isOwn)
+	seen := w.noteAwareness(p, record, isOwn)
 	if w.log.Entry(p).Kind != op.KindRows || w.view.Cancelled.Has(p) {
 		return nil, nil
 	}
@@ -141,25 +143,36 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 		}
 	}
 	slices.Sort(beaten)
-	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool { return own <= seen || w.hadSeen(p, own) }), nil
+	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool {
+		return own <= seen.least || own <= seen.most && w.hadSeen(p, own)
+	}), nil
 }
 
-// noteAwareness returns one of this device's operations that the one at p had seen, or zero.
-// It asks only a few of the latest parents, which have seen the most.
-func (w *overwriteWatch) noteAwareness(p oplog.Pos, parents []oplog.Pos, isOwn bool) (seen oplog.Pos) {
-	const remembered, asked = 4096, 16
-	if w.aware == nil {
-		w.aware = make([]awareness, remembered)
+// noteAwareness works out the awareness of the operation at p from that of its parents.
+func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn bool) awareness {
+	const remembered = 4096
+	if w.recent == nil {
+		w.recent = make([]awareness, remembered)
 	}
-	for _, parent := range parents[max(0, len(parents)-asked):] {
-		if known := w.aware[parent%remembered]; known.op == parent {
-			seen = max(seen, known.own)
+	if missing := int(record.Author) + 1 - len(w.byAuthor); missing > 0 {
+		w.byAuthor = append(w.byAuthor, make([]awareness, missing)...)
+	}
+	seen, prev := awareness{op: p}, &w.byAuthor[record.Author]
+	for _, parent := range record.Parents {
+		known := &w.recent[parent%remembered]
+		if parent == prev.op {
+			known = prev
+		}
+		if known.op == parent {
+			seen.least, seen.most = max(seen.least, known.least), max(seen.most, known.most)
+		} else {
+			seen.most = max(seen.most, parent)
 		}
 	}
 	if isOwn {
-		seen = p
+		seen.least, seen.most = p, p
 	}
-	w.aware[p%remembered] = awareness{p, seen}
+	w.recent[p%remembered], *prev = seen, seen
 	return seen
 }
 
