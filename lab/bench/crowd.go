@@ -347,7 +347,7 @@ func (c *crowdRun) verify(ctx context.Context) {
 	for seat, pen := range c.pens {
 		keys[seat] = pen.Key()
 	}
-	log, err := c.rig.ReadLog(c.rig.Past.Len(), keys, c.writer)
+	log, err := c.rig.ReadLog(0, keys, c.writer)
 	c.problems.Add(err)
 	if log == nil {
 		return
@@ -356,5 +356,5 @@ func (c *crowdRun) verify(ctx context.Context) {
 	check.Complete(c.writer.Plan, facts, log.AllWritten(), &c.problems)
 	model := c.rig.Past.Model.Clone()
 	model.Play(check.Changes(c.writer.Plan, facts))
-	check.Compare(states, model.Digests(), &c.problems)
+	check.Compare(states, model, &c.problems)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
@@ -49,16 +51,17 @@ type Run struct {
 	Scenario
 	Began time.Time // when the warm-up does
 
-	field    Field
-	seats    []cluster.Seat    // on all machines
-	liars    []cluster.Seat    // on this one
-	network  cluster.Interface // that leads to the other machines, if there are any
-	writer   *load.Writer
-	watchers []*load.Watcher // for each of the Replicas
-	boards   []*load.Board   // likewise
-	town     *town           // nil without Writers
-	helpers  sync.WaitGroup
-	record   Record
+	field      Field
+	seats      []cluster.Seat    // on all machines
+	liars      []cluster.Seat    // on this one
+	network    cluster.Interface // that leads to the other machines, if there are any
+	writer     *load.Writer
+	watchers   []*load.Watcher          // for each of the Replicas
+	boards     []*load.Board            // likewise
+	town       *town                    // nil without Writers
+	rootChains func() map[wire.Tag]bool // see spy
+	helpers    sync.WaitGroup
+	record     Record
 
 	mu sync.Mutex // guards the record's Problems
 }
@@ -80,10 +83,13 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 	f.History = f.History.Holding(max(f.Nodes, f.Writers))
 	seats := f.Nodes + f.Outsiders
 	if f.Writers > 0 {
-		if f.Even || f.Link == "real" {
-			return nil, nil, errors.New("--writers takes neither --traffic even nor --hosts")
+		if f.Even || f.Link == "real" || f.History.Schema == flood.Partitioned {
+			return nil, nil, errors.New("--writers takes none of --traffic even, --hosts and --schema groups")
 		}
 		seats += f.Nodes // for their links
+	}
+	if f.Even && f.History.Schema == flood.Partitioned {
+		return nil, nil, errors.New("--schema groups does not take --traffic even")
 	}
 	rig, ctx, err := NewRig(ctx, f.Common, seats)
 	if err != nil {
@@ -101,10 +107,11 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 		rig.Close()
 		return nil, nil, err
 	}
-	for _, seat := range f.phones(f.Common) {
+	for _, seat := range f.phones(f.Common, rig.members) {
 		rig.link.SetRates(seat, link.Phone)
 	}
 	r := &Run{Rig: rig, Scenario: f.Scenario, field: f}
+	r.rootChains = sync.OnceValue(func() map[wire.Tag]bool { return chainPrefixes(rig.Past.Keys(flood.AllGroups), "") })
 	r.record = Record{Name: cmp.Or(f.Name, "field"), Common: f.Common, Scenario: f.Scenario, DB: rig.Past.DB()}
 	return r, ctx, nil
 }
@@ -116,10 +123,10 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 		return nil, err
 	}
 	defer r.close()
-	r.seats = r.Network(f.Nodes)
-	if r.Discovery {
-		r.introduce()
+	for i := range f.Nodes {
+		r.seats = append(r.seats, r.Seat(i))
 	}
+	r.connect(1)
 	if err := r.prepare(ctx, everySeat); err != nil {
 		return nil, err
 	}
@@ -144,13 +151,22 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	if last := len(r.Replicas) - 1; r.record.Replicas[last].State.Tables != summary.model.Digests() {
-		summary.Problems.Add(check.Explain(ctx, r.Replicas[last], summary.model))
-	}
+	r.explain(ctx, summary)
 	if f.Out != "" {
 		err = errors.Join(r.record.save(f.Out), summary.draw(f.Out))
 	}
 	return summary, err
+}
+
+// explain names a wrong row of a replica that has some, if one such is still running.
+func (r *Run) explain(ctx context.Context, summary *Summary) {
+	want := summary.model.ByGroup()
+	for i, replica := range r.Replicas {
+		if r.record.Replicas[i].State.Tables != want.Following(replica.Follows) && replica.Running() {
+			summary.Problems.Add(check.Explain(ctx, replica, r.Past.Schema, summary.model))
+			return
+		}
+	}
 }
 
 func (r *Run) close() {
@@ -210,6 +226,27 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 	return nil
 }
 
+// connect gives the seats their peers. Seat i is on machine i%machines.
+func (r *Run) connect(machines int) {
+	rng := r.rng(streamTopology)
+	if r.Past.Schema == flood.Plain {
+		connect(r.seats, cluster.Topology(rng, r.Nodes, machines))
+	} else {
+		honest := r.honest(r.Common)
+		groups := make([]int, r.Nodes)
+		for i, seat := range r.seats {
+			groups[i] = seat.Follows
+		}
+		connect(r.seats, cluster.GroupTopology(rng, groups, func(seat int) bool {
+			_, found := slices.BinarySearch(honest, seat)
+			return found
+		}))
+	}
+	if r.Discovery {
+		r.introduce()
+	}
+}
+
 // introduce gives each honest seat one address in place of its peers: that of an
 // earlier one. Liars still dial whom they like.
 func (r *Run) introduce() {
@@ -229,15 +266,22 @@ func (r *Run) furnish(ctx context.Context, seats []cluster.Seat) error {
 	if r.record.Restarted {
 		return nil
 	}
-	if err := r.Room(len(seats), len(r.writer.Plan)); err != nil {
+	copies, groups := float64(len(seats)), make([]int, len(seats))
+	for i, seat := range seats {
+		groups[i] = seat.Follows
+	}
+	if r.Past.Schema == flood.Partitioned {
+		copies *= 2 * followingShare // the root is in each
+	}
+	if err := errors.Join(r.Room(int(math.Ceil(copies)), len(r.writer.Plan)), r.Past.Split(ctx, groups)); err != nil {
 		return err
 	}
-	slog.Info("copying the history", "seats", len(seats), "mb_each", r.Past.Bytes()>>20)
+	slog.Info("copying the history", "seats", len(seats))
 	return cluster.Each(seats, min(8, runtime.NumCPU()), func(_ int, seat cluster.Seat) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return errors.Join(os.RemoveAll(seat.Dir), r.Past.CopyTo(seat.Dir))
+		return errors.Join(os.RemoveAll(seat.Dir), r.Past.CopyFollowing(seat.Dir, seat.Follows))
 	})
 }
 
@@ -247,10 +291,10 @@ func (r *Run) attach(ctx context.Context) {
 	for i := range groups {
 		groups[i] = draw.Group()
 		if r.Rig.members != nil {
-			groups[i] = r.Rig.members[i].Group
+			groups[i] = max(0, r.Rig.members[i].Group) // a hub shows the busiest
 		}
 	}
-	phones := r.phones(r.Common)
+	phones := r.phones(r.Common, r.Rig.members)
 	for _, replica := range r.Replicas {
 		r.writer.Replicas[replica.Index] = replica
 		var each func(load.Tag)
@@ -258,7 +302,7 @@ func (r *Run) attach(ctx context.Context) {
 			street := r.town.streets[replica.Index]
 			each = func(tag load.Tag) { street.Shown(uint64(tag)) }
 		}
-		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.Past.Len(), r.sample(r.record.Machine), each))
+		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.start(replica), r.sample(r.Common, r.record.Machine), each))
 		r.boards = append(r.boards, load.OpenBoard(ctx, replica, groups[replica.Index]))
 		r.record.Replicas = append(r.record.Replicas, ReplicaRecord{
 			Seat: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),
@@ -373,17 +417,27 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 // converge waits for one hash. It leaves the replicas alone until their change
 // streams have brought every write.
 func (r *Run) converge(ctx context.Context) error {
-	least := r.Past.Len() + load.Operations(r.writer.Answers())
+	written := map[int]int{} // by the writes' reach
+	for _, a := range r.writer.Answers() {
+		if a.Op != (op.ID{}) {
+			written[r.writer.Plan[a.N].Reach]++
+		}
+	}
+	all := load.Operations(r.writer.Answers())
 	err := cluster.Retry(ctx, 5*time.Millisecond, func() error {
-		for i, w := range r.watchers {
-			if position, _ := w.Progress(); position < least {
-				return fmt.Errorf("no convergence: %v shows %d operations of %d", r.Replicas[i], position, least)
+		for i, replica := range r.Replicas {
+			least := r.start(replica) + all
+			if replica.Follows != flood.AllGroups {
+				least = r.start(replica) + written[flood.AllGroups] + written[replica.Follows]
+			}
+			if position, _ := r.watchers[i].Progress(); position < least {
+				return fmt.Errorf("no convergence: %v shows %d operations of %d", replica, position, least)
 			}
 		}
 		return nil
 	})
 	if err == nil {
-		err = cluster.Converge(ctx, r.Replicas, least)
+		err = cluster.Converge(ctx, r.Replicas, 0)
 	}
 	r.record.Converged = time.Since(r.Began)
 	return err
@@ -402,7 +456,7 @@ func (r *Run) finish(ctx context.Context) {
 		r.record.Replicas[i].DiskUsed = r.Replicas[i].DiskUsed()
 	}
 	r.record.setArrivals(r.Began, r.watchers)
-	log, err := r.ReadLog(r.Past.Len(), r.authors(), r.writer)
+	log, err := r.ReadLog(0, r.authors(), r.writer)
 	r.problem(err)
 	if log == nil {
 		log = new(check.Log)
@@ -412,6 +466,7 @@ func (r *Run) finish(ctx context.Context) {
 		maps.DeleteFunc(log.Written, func(author op.Key, _ int) bool { return !slices.Contains(clients, author) })
 	}
 	r.record.setLog(r.Began, log)
+	r.record.Partial = r.witness().Follows != flood.AllGroups
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.Facts = log.Audit(r.writer.Plan, r.writer.Answers(), r.authors(), &r.record.Problems)

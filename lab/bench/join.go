@@ -20,6 +20,7 @@ import (
 type Join struct {
 	Common
 	Peers int // on the field's links, whatever the joiner's is
+	Group int // in a partitioned database, the joiner is a volunteer of this one
 }
 
 // Run runs it.
@@ -34,6 +35,9 @@ func (j Join) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	sources, empty := make([]cluster.Seat, j.Peers), rig.Seat(j.Peers)
+	if rig.Past.Schema == flood.Partitioned {
+		empty.Signer, empty.Follows = rig.Past.Signer(rig.Past.Volunteer(j.Group)), j.Group
+	}
 	for i := range sources {
 		sources[i] = rig.Seat(i)
 		if empty.Dial = append(empty.Dial, sources[i].Addr()); rig.link != nil {
@@ -59,6 +63,10 @@ func (j Join) Run(ctx context.Context) (*Result, error) {
 	r, joiner := j.result("history"), rig.Replicas[j.Peers]
 	r.Set("peers", j.Peers)
 	r.Set("authors", rig.Past.Authors())
+	if joiner.Follows != flood.AllGroups {
+		r.Set("group", j.Group)
+		r.Set("ops", rig.start(joiner))
+	}
 	memory := joiner.WatchMemory(ctx)
 	if err := j.fetch(ctx, rig, joiner, r); err != nil {
 		return nil, err
@@ -74,13 +82,15 @@ func (j Join) Run(ctx context.Context) (*Result, error) {
 	slog.Info("checking every row")
 	rig.Verify(ctx, rig.Past.Model, &problems)
 	problems.Add(joiner.Stop())
-	r.Set("disk_bytes_per_op", float64(max(used, joiner.DiskUsed()))/float64(rig.Past.Len()))
+	used = max(used, joiner.DiskUsed())
+	r.Set("disk_mb", megabytes(used))
+	r.Set("disk_bytes_per_op", float64(used)/float64(rig.start(joiner)))
 	return r.Judge(problems), nil
 }
 
 // fetch times the joiner from the start of its process.
 func (j Join) fetch(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *Result) error {
-	ops := rig.Past.Len()
+	ops := rig.start(joiner)
 	ctx, cancel := context.WithTimeout(ctx, guardLimit+time.Duration(ops)*100*time.Microsecond)
 	defer cancel()
 	slog.Info("joining", "ops", ops)
@@ -122,7 +132,7 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 		return err
 	}
 	r.Set("restart_s", time.Since(began).Seconds())
-	if answer.Position < rig.Past.Len() {
+	if answer.Position < rig.start(joiner) {
 		problems.Add(errors.New("after the restart, a query saw fewer operations than had been shown before"))
 	}
 	return nil
@@ -134,7 +144,7 @@ func startAndQuery(ctx context.Context, replica *cluster.Replica) (answer cluste
 		return answer, err
 	}
 	var query cluster.Statement
-	query.SQL, query.Params = flood.Board(0)
+	query.SQL, query.Params = flood.Board(max(0, replica.Follows))
 	err = cluster.Retry(ctx, 5*time.Millisecond, func() error {
 		answer, err = replica.Query(ctx, query)
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -32,7 +33,7 @@ func (s *Summary) findSamples() {
 		for place, tag := range m.Tags {
 			places[tag] = place
 		}
-		sample := s.sample(m.Machine)
+		sample := s.sample(m.Common, m.Machine)
 		for n, tag := range tags {
 			if !sample.Has(tag) || wroteNothing[n] || s.bySeat[s.plan[n].Origin].on == nil {
 				continue
@@ -89,6 +90,7 @@ func anyReplica(seated) bool { return true }
 func steady(r seated) bool   { return !r.Churned }
 func healthy(r seated) bool  { return !r.Churned && !r.Starved }
 func starved(r seated) bool  { return !r.Churned && r.Starved }
+func hub(r seated) bool      { return !r.Churned && r.State.Follows == flood.AllGroups }
 func phone(r seated) bool    { return !r.Churned && r.Phone }
 
 // Latencies are the times from a write's being due to its showing on another
@@ -113,7 +115,7 @@ func (s *Summary) latencies(period load.Period, from, to kind) *Latencies {
 		for _, w := range r.on.samples {
 			write := &s.plan[w.n]
 			origin := s.bySeat[write.Origin]
-			if !period.Has(write.Due) || origin.Seat == r.Seat || !from(origin) {
+			if !period.Has(write.Due) || origin.Seat == r.Seat || !write.Reaches(r.State.Follows) || !from(origin) {
 				continue
 			}
 			second := &l.BySecond[(write.Due-period.From)/time.Second]
@@ -182,7 +184,7 @@ func (s *Summary) lag(r seated, seconds int) []float64 {
 	var due, shown []time.Duration
 	for _, w := range r.on.samples {
 		write := &s.plan[w.n]
-		if !healthy(s.bySeat[write.Origin]) {
+		if !healthy(s.bySeat[write.Origin]) || !write.Reaches(r.State.Follows) {
 			continue
 		}
 		due = append(due, write.Due)

@@ -5,6 +5,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,9 +15,11 @@ import (
 	admitted "tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -68,8 +71,32 @@ func (r *Run) lie(ctx context.Context, seat cluster.Seat) error {
 	honestBefore, _ := slices.BinarySearch(r.honest(r.Common), seat.Index)
 	kind := liar.Kinds[(r.Seed+uint64(seat.Index-honestBefore))%uint64(len(liar.Kinds))]
 	return withHistory(seat.Dir, seat.DB, seat.Signer.Key(), func(h *admitted.History) error {
-		return r.act(ctx, seat, liar.NewMember(seat.Signer.Key(), h, kind, r.Seed<<16+uint64(seat.Index)))
+		member := liar.NewMember(seat.Signer.Key(), h, kind, r.Seed<<16+uint64(seat.Index))
+		if seat.Follows != flood.AllGroups {
+			member.Heard = r.spy(seat)
+		}
+		return r.act(ctx, seat, member)
 	})
+}
+
+// spy returns a check of each name that a liar's peers list to it. A liar asks for every
+// group, and must hear only of chains in its own and in the root.
+func (r *Run) spy(seat cluster.Seat) func(wire.Name) {
+	own := chainPrefixes(r.Past.Keys(seat.Follows), flood.GroupName(seat.Follows))
+	root := r.rootChains()
+	return func(name wire.Name) {
+		if prefix := name.Prefix.Prefix(wire.MinPrefix); !own[prefix] && !root[prefix] {
+			r.problem(fmt.Errorf("the liar in seat %d, of %s, was told of an operation in another group", seat.Index, flood.Describe(seat.Follows)))
+		}
+	}
+}
+
+func chainPrefixes(keys []op.Key, partition string) map[wire.Tag]bool {
+	prefixes := map[wire.Tag]bool{}
+	for _, key := range keys {
+		prefixes[wire.TagOf(key, partition).Prefix(wire.MinPrefix)] = true
+	}
+	return prefixes
 }
 
 // outsiders returns the seats after the nodes', and a pen for each. It also shows the

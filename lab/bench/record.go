@@ -43,6 +43,7 @@ type Record struct {
 	Converged time.Duration
 	Unsettled bool // it never did
 	Logged    int  // new operations that change rows, in one replica's log
+	Partial   bool // that replica follows only one group
 	// Saved counts all new operations there, and their parents, by the second in which it saved them.
 	Saved []check.Tally
 

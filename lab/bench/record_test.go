@@ -28,7 +28,7 @@ func TestTheRecordOfTenMinutesOn80MachinesIsSmall(t *testing.T) {
 	writes := int(r.Scenario.Rate * r.Scenario.Length.Seconds())
 	for n := range writes {
 		due := time.Duration(n) * time.Second / 2000
-		if rng.IntN(r.Scenario.sample(0).Every) == 0 {
+		if rng.IntN(r.Scenario.sample(r.Common, 0).Every) == 0 {
 			r.Tags = append(r.Tags, load.Tag(rng.Uint64()))
 			r.First = append(r.First, (due + time.Duration(rng.IntN(400))*time.Millisecond).Truncate(lagUnit))
 		}

@@ -22,6 +22,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/link"
 	"tidewatch.example/tidewatch/lab/load"
@@ -67,6 +68,9 @@ func (c Common) result(name string) *Result {
 	r.Set("bench", name)
 	r.Set("seed", c.Seed)
 	r.Set("history", c.History.Ops)
+	if c.History.Schema == flood.Partitioned {
+		r.Set("schema", "groups")
+	}
 	r.Set("link", c.Link)
 	r.Set("congestion", c.Congestion)
 	r.Set("traffic", map[bool]string{false: "field", true: "even"}[c.Even])
@@ -139,13 +143,24 @@ func (r *Rig) Signer(seat int) *op.Signer {
 	return r.Past.Device(seat - len(r.members))
 }
 
+// follows is the group that a seat follows, or flood.AllGroups.
+func (r *Rig) follows(seat int) int {
+	if r.Past.Schema == flood.Plain || seat >= len(r.members) {
+		return flood.AllGroups
+	}
+	return r.members[seat].Group
+}
+
+// start is a replica's position before anything is written.
+func (r *Rig) start(replica *cluster.Replica) int { return r.Past.LenFollowing(replica.Follows) }
+
 // Seat is a place on this machine, with no peers yet.
 func (r *Rig) Seat(i int) cluster.Seat {
 	ip := link.Addr(i).As4()
 	if r.link == nil {
 		ip[1] = r.octet
 	}
-	return cluster.Seat{Index: i, Signer: r.Signer(i), DB: r.Past.DB(),
+	return cluster.Seat{Index: i, Signer: r.Signer(i), DB: r.Past.DB(), Follows: r.follows(i),
 		Dir: filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
 }
 
@@ -219,13 +234,24 @@ func (r *Rig) Start(ctx context.Context) error {
 }
 
 // AwaitLinks waits until every replica is ready, and linked to each of its
-// seat's peers that is not a liar's. With discovery, it must have found enough itself.
+// seat's peers that is not a liar's. With discovery, it must have found enough itself,
+// and among them one that follows its group.
 func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
 	var fewest int
 	if r.discovery {
 		fewest = min(cluster.FewestPeers, len(r.Replicas)-1)
+	}
+	if r.Past.Schema == flood.Partitioned {
+		fewest /= 2 // a small group has few fellows to find
+	}
+	carriers := map[int]map[op.Key]bool{} // by the group that they follow
+	for _, replica := range r.Replicas {
+		if carriers[replica.Follows] == nil {
+			carriers[replica.Follows] = map[op.Key]bool{}
+		}
+		carriers[replica.Follows][replica.Signer.Key()] = true
 	}
 	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
 		wanted := map[op.Key]bool{}
@@ -239,7 +265,8 @@ func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 			for _, peer := range s.Peers {
 				delete(missing, peer.Key)
 			}
-			return s.Ready && len(missing) == 0 && len(s.Peers) >= fewest
+			carried := slices.ContainsFunc(s.Peers, func(p cluster.Peer) bool { return carriers[flood.AllGroups][p.Key] || carriers[replica.Follows][p.Key] })
+			return s.Ready && len(missing) == 0 && len(s.Peers) >= fewest && (carried || !r.discovery)
 		})
 		if err != nil {
 			return fmt.Errorf("%v did not get its %d peers: %w\n%s", replica, max(fewest, len(wanted)), err, replica.LogTail())
@@ -268,12 +295,13 @@ func (r *Rig) States(ctx context.Context) (map[int]check.State, error) {
 	read := make([]check.State, len(r.Replicas))
 	err := cluster.Each(r.Replicas, runtime.NumCPU(), func(i int, replica *cluster.Replica) (err error) {
 		if _, err = replica.Status(ctx); err == nil { // one that is down is not waited for
-			read[i], err = check.Read(ctx, replica)
+			read[i], err = check.Read(ctx, replica, r.Past.Schema)
 		}
 		return err
 	})
 	states := map[int]check.State{}
 	for i, replica := range r.Replicas {
+		read[i].Follows = replica.Follows
 		states[replica.Index] = read[i]
 	}
 	return states, err
@@ -283,30 +311,35 @@ func (r *Rig) States(ctx context.Context) (map[int]check.State, error) {
 func (r *Rig) Verify(ctx context.Context, model *oracle.Model, problems *check.Problems) {
 	states, err := r.States(ctx)
 	problems.Add(err)
-	want := model.Digests()
+	want := model.ByGroup()
 	for _, replica := range r.Replicas {
-		if err == nil && states[replica.Index].Tables != want {
-			problems.Add(check.Explain(ctx, replica, model))
+		if err == nil && states[replica.Index].Tables != want.Following(replica.Follows) {
+			problems.Add(check.Explain(ctx, replica, r.Past.Schema, model))
 			break
 		}
 	}
-	check.Compare(states, want, problems)
+	check.Compare(states, model, problems)
 }
 
-// ReadLog stops the first replica, and reads what its log has after a position. It
+// witness is the replica whose log is read: the first that follows all groups, if any does.
+func (r *Rig) witness() *cluster.Replica {
+	return r.Replicas[max(0, slices.IndexFunc(r.Replicas, func(replica *cluster.Replica) bool { return replica.Follows == flood.AllGroups }))]
+}
+
+// ReadLog stops the witness, and reads what its log has beyond the history and so many more. It
 // keeps the operations of these authors, by seat. A write is lost only if its own
 // replica's disk lacks it, so for any answer that the log lacks it reads that too.
-func (r *Rig) ReadLog(after int, authors map[int]op.Key, writer *load.Writer) (*check.Log, error) {
+func (r *Rig) ReadLog(more int, authors map[int]op.Key, writer *load.Writer) (*check.Log, error) {
 	read := func(replica *cluster.Replica, keys ...op.Key) (*check.Log, error) {
 		wanted := map[op.Key]bool{}
 		for _, key := range keys {
 			wanted[key] = true
 		}
 		stopErr := replica.Stop()
-		log, err := check.ReadLog(replica.Dir, after, func(key op.Key) bool { return wanted[key] })
+		log, err := check.ReadLog(replica.Dir, r.start(replica)+more, func(key op.Key) bool { return wanted[key] })
 		return log, errors.Join(stopErr, err)
 	}
-	log, err := read(r.Replicas[0], slices.Collect(maps.Values(authors))...)
+	log, err := read(r.witness(), slices.Collect(maps.Values(authors))...)
 	if log == nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
 )
@@ -98,6 +99,9 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 		return nil, err
 	}
 	order := c.rng(streamLiars).Perm(s.Nodes)
+	if past.Schema == flood.Partitioned {
+		drawn = withHubs(drawn)
+	}
 	authors := slices.Clone(order[s.Liars:])
 	for author := s.Nodes; author < s.Writers; author++ {
 		authors = append(authors, author)
@@ -107,6 +111,20 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 		bySeat[author] = drawn[i]
 	}
 	return bySeat, nil
+}
+
+// withHubs puts devices that follow every group in front of the members, and leaves out as
+// many at the end. They are one in a hundred, and at least one for every ten inhabited groups.
+func withHubs(members []history.Member) []history.Member {
+	inhabited := map[int]bool{}
+	for _, m := range members {
+		inhabited[m.Group] = true
+	}
+	hubs := make([]history.Member, max(percentOf(1, len(members)), percentOf(10, len(inhabited))))
+	for i := range hubs {
+		hubs[i] = history.Member{Author: i, Group: flood.AllGroups, Coordinator: true}
+	}
+	return append(hubs, members[:len(members)-len(hubs)]...)
 }
 
 func (s Scenario) schedule(c Common) load.Schedule {
@@ -161,17 +179,26 @@ func origins(seats []int, members []history.Member) []load.Origin {
 	return all
 }
 
+// followingShare is about how many of the replicas of a partitioned database get the mean write.
+const followingShare = 0.08
+
 // sample is the writes that one machine follows to each of its replicas. Machines
 // follow different ones, so that together they cover many.
-func (s Scenario) sample(machine int) load.Sample {
+func (s Scenario) sample(c Common, machine int) load.Sample {
 	const mostPairs = 8e6
-	pairs := s.schedule(Common{}).WritesBy(s.Warmup+s.Length) * float64(s.Nodes)
+	pairs := s.schedule(c).WritesBy(s.Warmup+s.Length) * float64(s.Nodes)
+	if c.History.Schema == flood.Partitioned {
+		pairs *= followingShare
+	}
 	return load.Sample{Every: max(1, int(math.Ceil(pairs/mostPairs))), Offset: machine}
 }
 
-// phones lists the seats that are on phone links.
-func (s Scenario) phones(c Common) []int {
-	return c.rng(streamPhones).Perm(s.Nodes)[:percentOf(s.Phones, s.Nodes)]
+// phones lists the seats that are on phone links. No hub of a partitioned database is.
+func (s Scenario) phones(c Common, members []history.Member) []int {
+	seats := slices.DeleteFunc(c.rng(streamPhones).Perm(s.Nodes), func(seat int) bool {
+		return members != nil && members[seat].Group == flood.AllGroups
+	})
+	return seats[:min(len(seats), percentOf(s.Phones, s.Nodes))]
 }
 
 // starved lists the honest seats that are starved. On several machines, they are

@@ -115,11 +115,8 @@ func (r *Run) layOut(ctx context.Context, s Spread) error {
 		r.seats[i] = r.Seat(i)
 		r.seats[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i/len(ips))).String()
 	}
-	connect(r.seats, cluster.Topology(r.rng(streamTopology), r.Nodes, len(ips)))
+	r.connect(len(ips))
 	r.network = cluster.InterfaceTo(r.seats[(s.Index+1)%len(ips)].Listen)
-	if r.Discovery {
-		r.introduce()
-	}
 	// A machine's own name may stand for its loopback, or for an address that is not on it.
 	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil {
 		for i := s.Index; i < r.Nodes; i += len(ips) {

@@ -219,7 +219,7 @@ func (s *storm) reportLoad() {
 
 // verify holds the tables after each half to the oracle: first without the theft, then with it.
 func (s *storm) verify(revoked, restored map[int]check.State) error {
-	log, err := s.rig.ReadLog(s.theft.Len, s.rig.Keys(), s.writer)
+	log, err := s.rig.ReadLog(s.theft.Len-s.rig.Past.Len(), s.rig.Keys(), s.writer)
 	if err != nil {
 		return err
 	}
@@ -229,7 +229,7 @@ func (s *storm) verify(revoked, restored map[int]check.State) error {
 	compare := func(states map[int]check.State, changes ...[]oracle.Stamped) {
 		model := s.rig.Past.Model.Clone()
 		model.Play(slices.Concat(changes...))
-		check.Compare(states, model.Digests(), &s.problems)
+		check.Compare(states, model, &s.problems)
 	}
 	compare(revoked, s.theft.Honest, check.Changes(plan, facts[:min(s.middle, len(facts))]))
 	compare(restored, s.theft.Honest, s.theft.Stolen, check.Changes(plan, facts))

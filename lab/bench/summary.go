@@ -42,6 +42,10 @@ type seated struct {
 
 // Summarize checks one run's records against the oracle.
 func Summarize(past *history.History, records []*Record) (*Summary, error) {
+	// The figures about the log are the first record's, so that should have all of it.
+	if whole := slices.IndexFunc(records, func(r *Record) bool { return !r.Partial }); whole > 0 {
+		records[0], records[whole] = records[whole], records[0]
+	}
 	first := records[0]
 	s := &Summary{Scenario: first.Scenario, records: records, bySeat: map[int]seated{}}
 	plan, err := s.Scenario.plan(first.Common, past, everySeat)
@@ -65,9 +69,10 @@ func Summarize(past *history.History, records []*Record) (*Summary, error) {
 	check.Complete(s.plan, s.facts, first.Logged, &s.Problems)
 	s.findSamples()
 	s.checkOrder()
+	s.checkReach()
 	s.model = past.Model.Clone()
 	s.model.Play(check.Changes(s.plan, s.facts))
-	check.Compare(states, s.model.Digests(), &s.Problems)
+	check.Compare(states, s.model, &s.Problems)
 	s.estimateClocks()
 	return s, nil
 }
@@ -82,8 +87,19 @@ func (s *Summary) adopt(r, first *Record) {
 		}
 	}
 	s.Problems.Count += r.Problems.Count - len(r.Problems.First)
-	if r.Logged != first.Logged {
+	if r.Logged != first.Logged && !r.Partial {
 		s.Problems.Addf("machine %d has %d writes in its log, and machine %d has %d", r.Machine, r.Logged, first.Machine, first.Logged)
+	}
+}
+
+// checkReach checks that no replica showed a sampled write of a group that it does not follow.
+func (s *Summary) checkReach() {
+	for _, r := range s.replicas {
+		for _, w := range r.on.samples {
+			if _, shown := r.shown(w); shown && !s.plan[w.n].Reaches(r.State.Follows) {
+				s.Problems.Addf("replica %d follows %s, and showed write %d of %s", r.Seat, flood.Describe(r.State.Follows), w.n, flood.Describe(s.plan[w.n].Reach))
+			}
+		}
 	}
 }
 
@@ -140,6 +156,14 @@ func (s *Summary) Result() *Result {
 	r := s.records[0].Common.result(s.records[0].Name)
 	r.Set("nodes", s.Nodes)
 	r.Set("liars", s.Liars)
+	if s.records[0].Common.History.Schema == flood.Partitioned {
+		groups := map[int]bool{}
+		for _, replica := range s.replicas {
+			groups[replica.State.Follows] = true
+		}
+		r.Set("hubs", s.count(hub))
+		r.Set("inhabited_groups", len(groups)-1)
+	}
 	if s.Writers > 0 {
 		r.Set("writers", s.Writers)
 	}
@@ -177,6 +201,9 @@ func (s *Summary) reportLatencies(r *Result) {
 		r.Set("phones", s.count(phone))
 		r.Set("phone_p99_ms", s.latencies(s.measured(), steady, phone).All.Quantile(0.99))
 	}
+	if s.count(hub) < s.count(steady) {
+		r.Set("hub_p99_ms", s.latencies(s.measured(), steady, hub).All.Quantile(0.99))
+	}
 	missing := l.All.never
 	if s.count(steady) < len(s.replicas) {
 		all := s.latencies(s.measured(), anyReplica, anyReplica).All
@@ -188,7 +215,7 @@ func (s *Summary) reportLatencies(r *Result) {
 	}
 	r.Set("pairs", l.All.total)
 	r.Set("pairs_missing", missing)
-	r.Set("sampled_one_write_in", s.sample(0).Every)
+	r.Set("sampled_one_write_in", s.sample(s.records[0].Common, 0).Every)
 	r.Set("p50_by_second_ms", whole(l.windows(1, 0.5)))
 	r.Set("p99_by_second_ms", whole(l.windows(1, 0.99)))
 }
@@ -253,10 +280,13 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 
 // converged is the seconds from a time of the run to one hash.
 func (s *Summary) converged(from time.Duration) (seconds float64) {
+	hashes := map[int]string{} // by the group that is followed
 	for _, r := range s.replicas {
-		if r.on.Unsettled || r.State.Hash != s.replicas[0].State.Hash {
+		hash, seen := hashes[r.State.Follows]
+		if r.on.Unsettled || seen && r.State.Hash != hash {
 			return math.Inf(1)
 		}
+		hashes[r.State.Follows] = r.State.Hash
 		seconds = max(seconds, (r.on.Converged - r.on.ahead - from).Seconds())
 	}
 	return seconds

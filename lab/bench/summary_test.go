@@ -34,7 +34,7 @@ var past = func() *history.History {
 	h := &history.History{Pools: new(flood.Pools), Model: oracle.New()}
 	g := flood.NewGenerator(rand.New(rand.NewPCG(1, 1)), h.Pools)
 	for group := range flood.Groups {
-		for _, c := range g.Found(group).Changes {
+		for _, c := range g.Found(group)[0].Changes {
 			if group == 0 { // the others would only slow the test down
 				h.Model.Play([]oracle.Stamped{{Change: c}})
 			}
@@ -68,7 +68,7 @@ func newFake() *fake {
 		}
 		for _, seat := range []int{m, m + 2} {
 			r.Replicas = append(r.Replicas, ReplicaRecord{Seat: seat, Lags: slices.Repeat([]uint32{1}, len(tags)),
-				State: check.State{Hash: "h", Tables: model.Digests()}})
+				State: check.State{Follows: flood.AllGroups, Hash: "h", Tables: model.Digests()}})
 		}
 		f.records = append(f.records, r)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/flood"
 )
 
 // A Series has one value for each second of a run, from the start of the warm-up.
@@ -125,11 +126,19 @@ func (r *Run) noteSecond(second int, before, now reading) {
 }
 
 func (r *Run) tellProgress(second int, before, now reading) {
+	all, byReach := 0, map[int]int{}
+	for i := 0; i < len(r.writer.Plan) && r.writer.Plan[i].Due < time.Duration(second)*time.Second; i++ {
+		all++
+		byReach[r.writer.Plan[i].Reach]++
+	}
 	// Merges count as positions too, so the backlogs are slightly low.
-	due := int(r.schedule(r.Common).WritesBy(time.Duration(second) * time.Second))
 	least, most := math.MaxInt, 0
-	for _, position := range now.position {
-		backlog := max(0, r.Past.Len()+due-position)
+	for i, replica := range r.Replicas {
+		due := all
+		if replica.Follows != flood.AllGroups {
+			due = byReach[flood.AllGroups] + byReach[replica.Follows]
+		}
+		backlog := max(0, r.start(replica)+due-now.position[i])
 		least, most = min(least, backlog), max(most, backlog)
 	}
 	idle, stolen := now.machine.SharesSince(before.machine)

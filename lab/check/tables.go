@@ -71,13 +71,15 @@ func Complete(plan []load.Planned, facts []Fact, logged int, problems *Problems)
 
 // A State is what a replica shows.
 type State struct {
-	Hash   string
-	Tables oracle.Digests
+	Follows int // a group, or flood.AllGroups
+	Hash    string
+	Tables  oracle.Digests
 }
 
 // Read reads every row. Writes must have stopped.
-func Read(ctx context.Context, r *cluster.Replica) (s State, err error) {
-	for table := range flood.Tables {
+func Read(ctx context.Context, r *cluster.Replica, schema flood.Schema) (s State, err error) {
+	s.Follows = r.Follows
+	for _, table := range schema.Tables() {
 		if err := r.Scan(ctx, table, func(row []any) { s.Tables[table].Add(oracle.Line(row)) }); err != nil {
 			return s, fmt.Errorf("%v: %w", r, err)
 		}
@@ -87,29 +89,38 @@ func Read(ctx context.Context, r *cluster.Replica) (s State, err error) {
 	return s, err
 }
 
-// Compare checks that the states, by seat, have one hash and the wanted tables.
-func Compare(states map[int]State, want oracle.Digests, problems *Problems) {
+// Compare checks that the states, by seat, have the model's tables, and that those which
+// follow the same groups have one hash.
+func Compare(states map[int]State, model *oracle.Model, problems *Problems) {
+	byGroup := model.ByGroup()
+	want := map[int]oracle.Digests{}
+	hashes := map[int]map[string]int{}
+	for _, s := range states {
+		if hashes[s.Follows] == nil {
+			want[s.Follows], hashes[s.Follows] = byGroup.Following(s.Follows), map[string]int{}
+		}
+		hashes[s.Follows][s.Hash]++
+	}
 	for table := range flood.Tables {
-		wrong := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(seat int) bool { return states[seat].Tables[table] == want[table] })
-		if len(wrong) > 0 {
+		right := func(seat int) bool { return states[seat].Tables[table] == want[states[seat].Follows][table] }
+		if wrong := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), right); len(wrong) > 0 {
+			first := states[wrong[0]]
 			problems.Addf("replica %d has the wrong %v: its %d rows are not the model's %d (wrong on %d replicas)",
-				wrong[0], table, states[wrong[0]].Tables[table].Rows, want[table].Rows, len(wrong))
+				wrong[0], table, first.Tables[table].Rows, want[first.Follows][table].Rows, len(wrong))
 		}
 	}
-	hashes := map[string]int{}
-	for _, s := range states {
-		hashes[s.Hash]++
-	}
-	if len(hashes) != 1 || hashes[""] > 0 {
-		problems.Addf("%d replicas have %d state hashes", len(states), len(hashes))
+	for _, group := range slices.Sorted(maps.Keys(hashes)) {
+		if counts := hashes[group]; len(counts) != 1 || counts[""] > 0 {
+			problems.Addf("the replicas that follow %s have %d state hashes", flood.Describe(group), len(counts))
+		}
 	}
 }
 
 // Explain names a row in which a running replica differs from the model. It
 // cannot tell about retired rows.
-func Explain(ctx context.Context, r *cluster.Replica, model *oracle.Model) (difference error) {
+func Explain(ctx context.Context, r *cluster.Replica, schema flood.Schema, model *oracle.Model) (difference error) {
 	seen := map[flood.Row]bool{}
-	for table := range flood.Tables {
+	for _, table := range schema.Tables() {
 		err := r.Scan(ctx, table, func(values []any) {
 			var key []string
 			for _, k := range values[:table.Layout().KeyLen] {
@@ -128,7 +139,8 @@ func Explain(ctx context.Context, r *cluster.Replica, model *oracle.Model) (diff
 		}
 	}
 	for row := range model.Rows {
-		if _, shows := model.Line(row); shows && !seen[row] {
+		followed := r.Follows == flood.AllGroups || row.Table == flood.RootShelters || row.Org() == flood.GroupName(r.Follows)
+		if _, shows := model.Line(row); shows && followed && !seen[row] {
 			return fmt.Errorf("%v lacks %v", r, row)
 		}
 	}

@@ -38,6 +38,9 @@ func (c *Client) init(connections int) {
 	c.streams.Transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true, ReadBufferSize: 32 << 10}
 }
 
+// Running reports whether the replica has been started, and not stopped since.
+func (c *Client) Running() bool { return c.at.Load() != nil }
+
 // A Refusal is the API's answer to a call that failed.
 type Refusal struct {
 	Status        int
@@ -208,11 +211,14 @@ type Status struct {
 	Position  int
 	Cancelled int
 	StateHash string `json:"state_hash"`
-	Peers     []struct {
-		Key      op.Key
-		BytesIn  int64 `json:"bytes_in"`
-		BytesOut int64 `json:"bytes_out"`
-	}
+	Peers     []Peer
+}
+
+// A Peer is one of a replica's links.
+type Peer struct {
+	Key      op.Key
+	BytesIn  int64 `json:"bytes_in"`
+	BytesOut int64 `json:"bytes_out"`
 }
 
 // Status asks for it.

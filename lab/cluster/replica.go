@@ -25,13 +25,14 @@ import (
 // A Seat is a place in a network. A Replica takes it, or anything else that
 // speaks the protocol, such as a liar.
 type Seat struct {
-	Index  int
-	Signer *op.Signer
-	DB     op.ID
-	Dir    string   // the folder
-	Listen string   // IP:PORT, to dial from as well
-	Dial   []string // KEY@IP:PORT of the peers that this side dials
-	Peers  []int    // the seats of those, and of the peers that dial this side
+	Index   int
+	Signer  *op.Signer
+	DB      op.ID
+	Follows int      // a group, or flood.AllGroups
+	Dir     string   // the folder
+	Listen  string   // IP:PORT, to dial from as well
+	Dial    []string // KEY@IP:PORT of the peers that this side dials
+	Peers   []int    // the seats of those, and of the peers that dial this side
 }
 
 // Addr is where a peer on this machine dials the seat.
@@ -180,18 +181,25 @@ func Each[T any](items []T, atOnce int, f func(i int, item T) error) error {
 	return group.Wait()
 }
 
-// Converge waits until all replicas have one state hash, and a position of at least least.
-// Positions may differ, by cancelled operations. Writes must have stopped.
+// Converge waits until all replicas have a position of at least least, and those that follow
+// the same groups have one state hash. Positions may differ, by cancelled operations. Writes
+// must have stopped.
 func Converge(ctx context.Context, replicas []*Replica, least int) error {
 	statuses := make([]Status, len(replicas))
 	return Retry(ctx, 10*time.Millisecond, func() error {
 		if err := Each(replicas, 64, func(i int, r *Replica) (err error) { statuses[i], err = r.Status(ctx); return err }); err != nil {
 			return err
 		}
+		firsts := map[int]int{}
 		for i, s := range statuses {
-			if first := statuses[0]; s.Position < least || s.StateHash != first.StateHash {
+			first, ok := firsts[replicas[i].Follows]
+			if !ok {
+				first = i
+				firsts[replicas[i].Follows] = i
+			}
+			if other := statuses[first]; s.Position < least || s.StateHash != other.StateHash {
 				return fmt.Errorf("no convergence on %d operations: %v has %d and hash %.12s, %v has %d and hash %.12s",
-					least, replicas[0], first.Position, first.StateHash, replicas[i], s.Position, s.StateHash)
+					least, replicas[first], other.Position, other.StateHash, replicas[i], s.Position, s.StateHash)
 			}
 		}
 		return nil

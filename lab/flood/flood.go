@@ -1,4 +1,5 @@
-// Package flood makes up the traffic of a flood response, for examples/flood.sql.
+// Package flood makes up the traffic of a flood response, for examples/flood.sql and
+// examples/flood-groups.sql.
 //
 // It says what clients ask for in plain terms of its own, and imports nothing
 // from the engine, so that package oracle can judge the engine by it.
@@ -16,7 +17,26 @@ const Groups = 600
 // the busiest.
 func GroupName(group int) string { return fmt.Sprintf("g%03d", group) }
 
-// A Table is one of the schema's tables, in the order in which it declares them.
+// AllGroups stands for every group, where one is expected.
+const AllGroups = -1
+
+// Describe names a group, or AllGroups, for people.
+func Describe(group int) string {
+	if group == AllGroups {
+		return "all groups"
+	}
+	return GroupName(group)
+}
+
+// A Schema is one of the two that the traffic is for.
+type Schema uint8
+
+const (
+	Plain       Schema = iota // flood.sql
+	Partitioned               // flood-groups.sql
+)
+
+// A Table is one of either schema's.
 type Table int
 
 const (
@@ -24,8 +44,19 @@ const (
 	Supplies
 	Tasks
 	Assignments
+	// The partitioned schema has these two in place of Shelters.
+	RootShelters
+	Reports
 	Tables // how many there are
 )
+
+var schemas = [...][]Table{
+	Plain:       {Shelters, Supplies, Tasks, Assignments},
+	Partitioned: {RootShelters, Reports, Supplies, Tasks, Assignments},
+}
+
+// Tables lists the schema's, in the order in which it declares them.
+func (s Schema) Tables() []Table { return schemas[s] }
 
 // A Layout lists a table's columns. The first KeyLen are the primary key.
 type Layout struct {
@@ -39,6 +70,8 @@ var layouts = [Tables]Layout{
 	{"supplies", strings.Fields("org shelter_org shelter item quantity note"), 4},
 	{"tasks", strings.Fields("org id title priority status shelter_org shelter"), 2},
 	{"assignments", strings.Fields("org task volunteer status note"), 3},
+	{"shelters", strings.Fields("org id name lat lon capacity state"), 2},
+	{"reports", strings.Fields("org shelter occupancy note"), 2},
 }
 
 // Layout describes t.
@@ -53,6 +86,12 @@ type Row struct {
 }
 
 func (r Row) String() string { return r.Table.String() + " " + r.Key }
+
+// Org is the name of the row's group.
+func (r Row) Org() string {
+	org, _, _ := strings.Cut(r.Key, "/")
+	return org
+}
 
 // KeyColumns is the primary key's values.
 func (r Row) KeyColumns() []string { return strings.Split(r.Key, "/") }
@@ -91,10 +130,22 @@ type Set struct {
 // A Write is one transaction within one group.
 type Write struct {
 	Group       int
+	Schema      Schema
 	Coordinator bool // a volunteer may not make it
 	Changes     []Change
 	// Retired rows are never written again after this Write.
 	Retired []Row
+}
+
+// InRoot reports whether every replica gets the write, whichever group it follows.
+func (w Write) InRoot() bool { return w.Schema == Plain || w.Changes[0].Table == RootShelters }
+
+// Partition is the name of the write's.
+func (w Write) Partition() string {
+	if w.InRoot() {
+		return ""
+	}
+	return GroupName(w.Group)
 }
 
 // SQL spells the change as an app would.

@@ -12,7 +12,7 @@ import (
 
 // Every group starts with this many rows in each table. They are the busiest,
 // they are never deleted, and only they are pointed at by foreign keys.
-var founding = [Tables]int{Shelters: 5, Supplies: 50, Tasks: 10, Assignments: 10}
+var founding = [Tables]int{Shelters: 5, Supplies: 50, Tasks: 10, Assignments: 10, RootShelters: 5, Reports: 5}
 
 // poolSize bounds the rows of one group and table that writes choose from.
 // Beyond it, the colder half of a pool is a uniform sample of all rows.
@@ -56,18 +56,32 @@ func Share(n int) float64 {
 	return zipf[n-1] / zipf[Groups-1]
 }
 
+// MedianGroup is the group of the median member, and of the median write.
+func MedianGroup() int {
+	group, _ := slices.BinarySearch(zipf[:Groups], zipf[Groups-1]/2)
+	return group
+}
+
 // A Generator makes the same writes from the same randomness and pools.
 type Generator struct {
 	// Grow lets later writes choose the rows that earlier ones insert. Leave
 	// it off when a writer may not have seen those yet.
-	Grow bool
+	Grow   bool
+	Schema Schema
 
 	rng   *rand.Rand
 	pools *Pools
 }
 
 // NewGenerator returns a Generator that changes pools as it goes.
-func NewGenerator(rng *rand.Rand, pools *Pools) *Generator { return &Generator{rng: rng, pools: pools} }
+// It is for the schema whose rows they have, or for the plain one if they are empty.
+func NewGenerator(rng *rand.Rand, pools *Pools) *Generator {
+	g := &Generator{rng: rng, pools: pools}
+	if pools != nil && len(pools[0][Reports].Keys) > 0 {
+		g.Schema = Partitioned
+	}
+	return g
+}
 
 // Group draws a group, by Zipf's law.
 func (g *Generator) Group() int { return g.rank(Groups) }
@@ -77,24 +91,32 @@ func (g *Generator) rank(n int) int {
 	return i
 }
 
-// Found inserts a group's first rows. Every group must be founded before Next.
-func (g *Generator) Found(group int) Write {
-	w := Write{Group: group, Coordinator: true}
+// Found inserts a group's first rows, in one write for each partition. Every group must be
+// founded before Next.
+func (g *Generator) Found(group int) []Write {
+	w := Write{Group: group, Schema: g.Schema, Coordinator: true}
+	var writes []Write
 	org := GroupName(group)
-	for t, rows := range founding {
-		for i := range rows {
+	for _, t := range g.Schema.Tables() {
+		for i := range founding[t] {
 			key := [Tables]string{
-				Shelters:    shelterName(i),
-				Supplies:    org + "/" + shelterName(0) + "/" + goods[i%len(goods)] + "-" + strconv.Itoa(i),
-				Tasks:       taskName(i),
-				Assignments: taskName(i) + "/" + g.volunteer(),
+				Shelters:     shelterName(i),
+				Supplies:     org + "/" + shelterName(0) + "/" + goods[i%len(goods)] + "-" + strconv.Itoa(i),
+				Tasks:        taskName(i),
+				Assignments:  taskName(i) + "/" + g.volunteer(),
+				RootShelters: shelterName(i),
+				Reports:      shelterName(i),
 			}[t]
-			row := Row{Table(t), org + "/" + key}
+			row := Row{t, org + "/" + key}
 			w.Changes = append(w.Changes, Change{row, Insert, g.columns(row.Table, org)})
 			g.pools[group][t].Keys = append(g.pools[group][t].Keys, row.Key)
 		}
+		if t == RootShelters {
+			writes = append(writes, w)
+			w.Changes = nil
+		}
 	}
-	return w
+	return append(writes, w)
 }
 
 // Next makes a write in a group that it draws.
@@ -102,7 +124,12 @@ func (g *Generator) Next() Write { return g.NextIn(g.Group()) }
 
 // NextIn makes a write: 50% counter updates, 30% other updates, 18% inserts and 2% deletes.
 func (g *Generator) NextIn(group int) Write {
-	w := Write{Group: group}
+	const rootOneIn = 400
+	w := Write{Group: group, Schema: g.Schema}
+	if g.Schema == Partitioned && g.rng.IntN(rootOneIn) == 0 {
+		g.changeRoot(&w)
+		return w
+	}
 	switch kind := g.rng.IntN(100); {
 	case kind < 50:
 		g.count(&w)
@@ -114,6 +141,27 @@ func (g *Generator) NextIn(group int) Write {
 		g.insert(&w)
 	}
 	return w
+}
+
+// changeRoot opens a shelter, or changes the state or the place of one.
+func (g *Generator) changeRoot(w *Write) {
+	w.Coordinator = true
+	switch kind := g.rng.IntN(100); {
+	case kind < 20:
+		g.insertRow(w, Row{RootShelters, GroupName(w.Group) + "/s" + g.unique()})
+	case kind < 90:
+		w.update(g.pick(w.Group, RootShelters), set(RootShelters, "state", g.oneOf("open", "full", "closed")))
+	default:
+		w.update(g.pick(w.Group, RootShelters), set(RootShelters, "lat", g.degrees(51)), set(RootShelters, "lon", g.degrees(5)))
+	}
+}
+
+// reports is the table that has a shelter's occupancy and note.
+func (g *Generator) reports() Table {
+	if g.Schema == Partitioned {
+		return Reports
+	}
+	return Shelters
 }
 
 func (g *Generator) pick(group int, t Table) Row {
@@ -128,7 +176,7 @@ func (g *Generator) count(w *Write) {
 	}
 	switch kind := g.rng.IntN(100); {
 	case kind < 28:
-		w.update(g.pick(w.Group, Shelters), add(Shelters, "occupancy", amount))
+		w.update(g.pick(w.Group, g.reports()), add(g.reports(), "occupancy", amount))
 	case kind < 30: // a recount
 		w.update(g.pick(w.Group, Supplies), set(Supplies, "quantity", int64(g.rng.IntN(RecountValues))))
 	case kind < 36: // one transaction moves stock between two rows
@@ -146,10 +194,10 @@ func (g *Generator) update(w *Write) {
 	w.Coordinator = kind >= 45
 	switch {
 	case kind < 15:
-		w.update(g.pick(w.Group, Shelters), set(Shelters, "note", g.words(3, 10)))
+		w.update(g.pick(w.Group, g.reports()), set(g.reports(), "note", g.words(3, 10)))
 	case kind < 45:
 		w.update(g.pick(w.Group, Supplies), set(Supplies, "note", g.words(2, 8)))
-	case kind < 48:
+	case kind < 48 && g.Schema == Plain:
 		w.update(g.pick(w.Group, Shelters), set(Shelters, "lat", g.degrees(51)), set(Shelters, "lon", g.degrees(5)))
 	case kind < 66:
 		w.update(g.pick(w.Group, Tasks), set(Tasks, "status", g.oneOf("open", "done", "cancelled")))
@@ -179,7 +227,7 @@ func (g *Generator) insert(w *Write) {
 	org := GroupName(w.Group)
 	var row Row
 	switch kind := g.rng.IntN(100); {
-	case kind < 2:
+	case kind < 2 && g.Schema == Plain:
 		row = Row{Shelters, org + "/s" + g.unique()}
 	case kind < 40:
 		host := org
@@ -193,8 +241,12 @@ func (g *Generator) insert(w *Write) {
 	default:
 		row = Row{Assignments, org + "/" + taskName(g.rng.IntN(founding[Tasks])) + "/" + g.volunteer()}
 	}
+	g.insertRow(w, row)
+}
+
+func (g *Generator) insertRow(w *Write, row Row) {
 	w.Coordinator = row.Table != Supplies
-	w.Changes = []Change{{row, Insert, g.columns(row.Table, org)}}
+	w.Changes = []Change{{row, Insert, g.columns(row.Table, row.Org())}}
 	if g.Grow {
 		w.Retired = g.enter(&g.pools[w.Group][row.Table], row)
 	}
@@ -237,6 +289,11 @@ func (g *Generator) columns(t Table, org string) []Set {
 		return []Set{set(t, "name", g.words(2, 3)), set(t, "lat", g.degrees(51)), set(t, "lon", g.degrees(5)),
 			set(t, "capacity", int64(20+g.rng.IntN(800))), set(t, "closed", int64(0)),
 			add(t, "occupancy", int64(g.rng.IntN(100))), set(t, "note", "")}
+	case RootShelters:
+		return []Set{set(t, "name", g.words(2, 3)), set(t, "lat", g.degrees(51)), set(t, "lon", g.degrees(5)),
+			set(t, "capacity", int64(20+g.rng.IntN(800))), set(t, "state", "open")}
+	case Reports:
+		return []Set{add(t, "occupancy", int64(g.rng.IntN(100))), set(t, "note", "")}
 	case Supplies:
 		return []Set{add(t, "quantity", int64(g.rng.IntN(1000))), set(t, "note", g.words(0, 3))}
 	case Tasks:

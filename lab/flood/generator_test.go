@@ -12,7 +12,7 @@ func TestTrafficHasTheStatedMixAndOnlyWritesRowsThatExist(t *testing.T) {
 	g.Grow = true
 	open := map[Row]bool{}
 	for group := range Groups {
-		for _, c := range g.Found(group).Changes {
+		for _, c := range g.Found(group)[0].Changes {
 			open[c.Row] = true
 		}
 	}

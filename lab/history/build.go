@@ -143,6 +143,10 @@ func (s *store) save(b *batch) (step, error) {
 			slog.Info("making a history", "done", pos)
 		}
 	}
+	return s.commit()
+}
+
+func (s *store) commit() (step, error) {
 	fresh, err := s.ledger.Commit(time.Now().UnixMilli())
 	return step{s.log.Snapshot(), s.ledger.View(), fresh}, err
 }

@@ -89,7 +89,7 @@ func (h *History) Theft(ctx context.Context, dir string, seed uint64, puppets, s
 	if err != nil {
 		return nil, err
 	}
-	if t.Revocation, err = h.signNext(&steward, op.Revocation{Grants: []op.GrantRef{{Op: steward.Tip.ID}}}); err != nil {
+	if t.Revocation, err = h.signNext(&steward, op.Revocation{Grants: []op.GrantRef{{Op: steward.Root.Tip.ID}}}); err != nil {
 		return nil, err
 	}
 	t.Withdrawal, err = h.signNext(&steward, op.Withdrawal{Revocation: t.Revocation.ID})
@@ -98,12 +98,12 @@ func (h *History) Theft(ctx context.Context, dir string, seed uint64, puppets, s
 
 // signNext carries on the first steward's chain, apart from any log.
 func (h *History) signNext(a *author, body op.Body) (*op.Op, error) {
-	v, err := signer(h.Seed, "author", firstSteward).Sign(op.Draft{DB: h.DB(), Seq: a.Seq + 1, Prev: a.Tip.ID,
-		Depth: a.Tip.Depth + 1, Catalog: schema.HashOfVersions(h.DB()),
+	v, err := signer(h.Seed, "author", firstSteward).Sign(op.Draft{DB: h.DB(), Seq: a.Root.Seq + 1, Prev: a.Root.Tip.ID,
+		Depth: a.Root.Tip.Depth + 1, Catalog: schema.HashOfVersions(h.DB()),
 		Time: h.End.Now.UnixMilli(), Uses: []op.GrantRef{{Op: a.Grant.ID, Index: a.GrantIndex}}, Body: body})
 	if err != nil {
 		return nil, err
 	}
-	a.Seq, a.Tip = a.Seq+1, ref{ID: v.Op().ID, Depth: v.Op().Depth}
+	a.Root.Seq, a.Root.Tip = a.Root.Seq+1, ref{ID: v.Op().ID, Depth: v.Op().Depth}
 	return v.Op(), nil
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/examples"
@@ -66,19 +67,22 @@ func everywhere(int) string { return "*" }
 func generate(ctx context.Context, p Params, out sink) *History {
 	rng := rand.New(rand.NewPCG(p.Seed, 0))
 	h := &History{Params: p, Pools: new(flood.Pools), Model: oracle.New()}
-	w := newWeaver(edge{Seed: p.Seed, Authors: make([]author, p.Authors()), Now: epoch}, rng, out)
+	w := newWeaver(edge{Seed: p.Seed, Authors: make([]author, p.Authors()), Now: epoch, Schema: p.Schema}, rng, out)
 	w.found()
 	w.enrolMembers()
 	w.enrolDevices()
-	w.enrolSpares()
+	if p.Schema == flood.Plain {
+		w.enrolSpares()
+	}
 
 	traffic := flood.NewGenerator(rng, h.Pools)
-	traffic.Grow = true
+	traffic.Grow, traffic.Schema = true, p.Schema
 	feed := feed{model: h.Model}
 	for group := range flood.Groups {
-		w.settle()
-		write := traffic.Found(group)
-		feed.add(w.write(firstLead+group, Rows(write)), write)
+		for _, write := range traffic.Found(group) {
+			w.settle()
+			feed.add(w.writeIn(write.Partition(), firstLead+group, Rows(write)), write)
+		}
 	}
 	w.settle()
 	period := min(p.Ops, 100_000)
@@ -89,7 +93,7 @@ func generate(ctx context.Context, p Params, out sink) *History {
 			w.step(quietRate)
 		}
 		write := traffic.Next()
-		feed.add(w.write(writer(rng, p.Authors(), write, 0, 1), Rows(write)), write)
+		feed.add(w.writeIn(write.Partition(), writer(rng, p.Authors(), write, 0, 1), Rows(write)), write)
 	}
 	feed.flush()
 	h.End = w.end()
@@ -97,7 +101,8 @@ func generate(ctx context.Context, p Params, out sink) *History {
 }
 
 func (w *weaver) found() {
-	w.write(founder, op.Genesis{Founders: []op.Key{w.signer(founder).Key()}, Threshold: 1, Schema: examples.Flood})
+	text := map[flood.Schema]string{flood.Plain: examples.Flood, flood.Partitioned: examples.FloodGroups}[w.Schema]
+	w.write(founder, op.Genesis{Founders: []op.Key{w.signer(founder).Key()}, Threshold: 1, Schema: text})
 	w.DB, w.Authors[founder].Grant = w.Head.ID, w.Head
 	w.grant(founder, firstSteward, stewards, "steward", everywhere)
 }
@@ -179,7 +184,7 @@ var verbs = [...]op.Verb{flood.Insert: op.Insert, flood.Update: op.Update, flood
 func Rows(write flood.Write) op.Rows {
 	rows := make(op.Rows, len(write.Changes))
 	for i, c := range write.Changes {
-		rows[i] = op.Change{Table: int(c.Table), Verb: verbs[c.Verb]}
+		rows[i] = op.Change{Table: slices.Index(write.Schema.Tables(), c.Table), Verb: verbs[c.Verb]}
 		for _, k := range c.KeyColumns() {
 			rows[i].Key = append(rows[i].Key, op.Text(k))
 		}

@@ -37,8 +37,9 @@ const Devices = 2048
 
 // Params decide a history, to the last bit of every id.
 type Params struct {
-	Ops  int // the grant tree and the founding rows take about 2,000, however few are asked for
-	Seed uint64
+	Ops    int // the grant tree and the founding rows take about 2,000, however few are asked for
+	Seed   uint64
+	Schema flood.Schema
 	// Crowded enrols all of MostMembers, however short the history is.
 	Crowded bool
 }
@@ -77,7 +78,8 @@ func Get(ctx context.Context, cache string, p Params) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry := filepath.Join(cache, fmt.Sprintf("history-%d-%d-%d-%s", p.Ops, p.Authors(), p.Seed, version))
+	kind := map[flood.Schema]string{flood.Plain: "history", flood.Partitioned: "groups"}[p.Schema]
+	entry := filepath.Join(cache, fmt.Sprintf("%s-%d-%d-%d-%s", kind, p.Ops, p.Authors(), p.Seed, version))
 	unlock, err := lock(ctx, entry)
 	if err != nil {
 		return nil, err
@@ -96,7 +98,7 @@ func Get(ctx context.Context, cache string, p Params) (*History, error) {
 }
 
 // format names the generator. Raise it when one seed gives another history.
-const format = 3
+const format = 4
 
 // fingerprint tells builds apart whose histories differ, so that they can share
 // one cache. It covers the format, the id of a genesis, and the names of the files
@@ -129,6 +131,8 @@ var fingerprint = sync.OnceValues(func() (string, error) {
 const (
 	folderName  = "replica"
 	summaryName = "summary"
+	// followerPrefix begins the names of the folders that Split adds later.
+	followerPrefix = "follower-of-"
 )
 
 // lock waits for whoever else is making the entry.
@@ -168,7 +172,11 @@ func read(entry string) (*History, error) {
 
 func create(ctx context.Context, entry string, p Params) (h *History, err error) {
 	folder := filepath.Join(entry, folderName)
-	if err := errors.Join(os.RemoveAll(filepath.Join(entry, summaryName)), os.RemoveAll(folder)); err != nil {
+	followers, _ := filepath.Glob(filepath.Join(entry, followerPrefix+"*"))
+	for _, old := range append([]string{filepath.Join(entry, summaryName), folder}, followers...) {
+		err = errors.Join(err, os.RemoveAll(old))
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := build(ctx, folder, func(ctx context.Context, out sink) { h = generate(ctx, p, out) }); err != nil {

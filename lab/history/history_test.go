@@ -65,13 +65,13 @@ func TestAtPeakAnOperationNamesAbout94Heads(t *testing.T) {
 }
 
 // digests reads the engine's tables in a folder.
-func digests(t *testing.T, dir string) (d oracle.Digests) {
+func digests(t *testing.T, schema flood.Schema, dir string) (d oracle.Digests) {
 	s, err := openStore(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer s.close()
-	for table := range flood.Tables {
+	for _, table := range schema.Tables() {
 		columns := table.Layout().Columns
 		rows, _, err := s.tables.Store().Writer().Prepare("SELECT " + strings.Join(columns, ", ") + " FROM " + table.String())
 		if err != nil {
@@ -104,7 +104,7 @@ func TestTheEngineAndTheOracleAgreeOnAHistory(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.Model.Play(slices.Concat(theft.Honest, theft.Stolen))
-	if got, want := digests(t, dir), h.Model.Digests(); got != want {
+	if got, want := digests(t, flood.Plain, dir), h.Model.Digests(); got != want {
 		t.Errorf("the engine has %v, and the oracle %v", got, want)
 	}
 
@@ -113,5 +113,33 @@ func TestTheEngineAndTheOracleAgreeOnAHistory(t *testing.T) {
 	}
 	if _, err := read(filepath.Dir(h.folder)); err == nil {
 		t.Error("a damaged folder was taken from the cache")
+	}
+}
+
+func TestAFollowerOfOneGroupHasItsRowsAndTheRoots(t *testing.T) {
+	h, err := Get(t.Context(), t.TempDir(), Params{Ops: 6000, Seed: 7, Schema: flood.Partitioned})
+	if err != nil {
+		t.Fatal(err)
+	}
+	groups := []int{0, 5, flood.AllGroups}
+	if err := h.Split(t.Context(), groups); err != nil {
+		t.Fatal(err)
+	}
+	for _, group := range groups {
+		dir := t.TempDir()
+		if err := h.CopyFollowing(dir, group); err != nil {
+			t.Fatal(err)
+		}
+		if got, want := digests(t, h.Schema, dir), h.Model.ByGroup().Following(group); got != want {
+			t.Errorf("following %d, the engine has %v, and the oracle %v", group, got, want)
+		}
+		s, err := openStore(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := int(s.log.Len()); got != h.LenFollowing(group) {
+			t.Errorf("following %d, the log has %d operations, of %d", group, got, h.LenFollowing(group))
+		}
+		s.close()
 	}
 }

@@ -15,7 +15,8 @@ const MostMembers = 40_000
 const coordinatorEvery = 4
 
 // A Member is a coordinator or a volunteer, whose grant covers only its own group.
-// It may have written in the history.
+// It may have written in the history. If its Group is flood.AllGroups it is instead the
+// Device that Author numbers.
 type Member struct {
 	Author      int
 	Group       int
@@ -67,7 +68,36 @@ func (p Params) Members(rng *rand.Rand, count int) ([]Member, error) {
 }
 
 // Signer is a member's key.
-func (h *History) Signer(m Member) *op.Signer { return signer(h.Seed, "author", m.Author) }
+func (h *History) Signer(m Member) *op.Signer {
+	if m.Group == flood.AllGroups {
+		return h.Device(m.Author)
+	}
+	return signer(h.Seed, "author", m.Author)
+}
+
+// Volunteer is one of a group's.
+func (p Params) Volunteer(group int) Member {
+	_, volunteers := members(p.Authors(), group)
+	return Member{Author: volunteers.first, Group: group}
+}
+
+// Keys lists every key that can have written in a group's partition, or with flood.AllGroups in the root.
+func (h *History) Keys(group int) (keys []op.Key) {
+	authors := []span{{0, h.Authors()}}
+	if group != flood.AllGroups {
+		coordinators, volunteers := members(h.Authors(), group)
+		authors = []span{{firstLead + group, 1}, coordinators, volunteers}
+	}
+	for _, s := range authors {
+		for i := range s.count {
+			keys = append(keys, signer(h.Seed, "author", s.first+i).Key())
+		}
+	}
+	for i := range Devices {
+		keys = append(keys, h.Device(i).Key())
+	}
+	return keys
+}
 
 // Spares is how many observers, volunteers and coordinators the busiest group has
 // besides its members, for a benchmark to steal. They have written nothing.
@@ -90,5 +120,5 @@ type Chain struct {
 // Chain finds a member's.
 func (h *History) Chain(m Member) Chain {
 	a := h.End.Authors[m.Author]
-	return Chain{op.GrantRef{Op: a.Grant.ID, Index: a.GrantIndex}, a.Seq, a.Tip.ID, max(a.Tip.Depth, a.Grant.Depth)}
+	return Chain{op.GrantRef{Op: a.Grant.ID, Index: a.GrantIndex}, a.Root.Seq, a.Root.Tip.ID, max(a.Root.Tip.Depth, a.Grant.Depth)}
 }

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/oracle"
 )
 
@@ -32,8 +33,14 @@ type ref struct {
 type author struct {
 	Grant      ref
 	GrantIndex uint32
-	Tip        ref
-	Seq        uint32
+	Root       chain
+	InGroup    chain // in its own group, if the database is partitioned
+}
+
+// A chain is the end of one key's operations in one partition.
+type chain struct {
+	Tip ref
+	Seq uint32
 }
 
 // An edge is a history's end, from which it can be carried on.
@@ -43,6 +50,8 @@ type edge struct {
 	Authors []author
 	Head    ref // the newest operation
 	Now     time.Time
+	Schema  flood.Schema
+	Lengths map[string]int // of each partition, if there are several
 }
 
 // A recent is an operation that some authors may not have seen yet.
@@ -63,17 +72,19 @@ type sink interface {
 // the heads of what has reached its author by then.
 type weaver struct {
 	edge
-	rng     *rand.Rand
-	signers map[int]*op.Signer
-	ring    [window]recent
-	floor   bitmap.Pos // has reached everyone
-	scratch big.Int
-	out     sink
+	rng       *rand.Rand
+	signers   map[int]*op.Signer
+	ring      [window]recent
+	floor     bitmap.Pos // has reached everyone
+	scratch   big.Int
+	frontiers map[string]*frontier // in place of the ring, if the database is partitioned
+	out       sink
 }
 
 // newWeaver carries on from an edge whose Head descends from everything.
 func newWeaver(e edge, rng *rand.Rand, out sink) *weaver {
-	w := &weaver{edge: e, rng: rng, signers: map[int]*op.Signer{}, floor: e.Head.Pos, out: out}
+	w := &weaver{edge: e, rng: rng, signers: map[int]*op.Signer{}, floor: e.Head.Pos, frontiers: map[string]*frontier{}, out: out}
+	w.Lengths = map[string]int{}
 	w.Authors = slices.Clone(e.Authors)
 	if e.Head.Pos > 0 {
 		w.ring[e.Head.Pos%window] = recent{ref: e.Head, at: e.Now, floor: e.Head.Pos - 1}
@@ -126,7 +137,7 @@ func (w *weaver) heads(a *author, r *recent) (heads []ref) {
 	r.past.SetInt64(0)
 	for pos := w.Head.Pos; pos > covered; pos-- {
 		p, back := &w.ring[pos%window], int(r.Pos-pos)
-		if r.past.Bit(back) == 1 || pos > w.floor && pos != a.Tip.Pos && w.Now.Sub(p.at) < w.delay() {
+		if r.past.Bit(back) == 1 || pos > w.floor && pos != a.Root.Tip.Pos && w.Now.Sub(p.at) < w.delay() {
 			continue
 		}
 		heads = append(heads, p.ref)
@@ -141,18 +152,39 @@ func (w *weaver) heads(a *author, r *recent) (heads []ref) {
 
 var one = big.NewInt(1)
 
-// write makes an author's next operation, now.
-func (w *weaver) write(who int, body op.Body) oracle.Stamp {
+// frontier is a partition's.
+func (w *weaver) frontier(partition string) *frontier {
+	if w.frontiers[partition] == nil {
+		w.frontiers[partition] = new(frontier)
+	}
+	return w.frontiers[partition]
+}
+
+// write makes an author's next operation in the root, now.
+func (w *weaver) write(who int, body op.Body) oracle.Stamp { return w.writeIn("", who, body) }
+
+// writeIn is write for any partition.
+func (w *weaver) writeIn(partition string, who int, body op.Body) oracle.Stamp {
 	a, pos := &w.Authors[who], w.Head.Pos+1
 	r := &w.ring[pos%window]
 	r.Pos, r.at, r.Depth = pos, w.Now, 1
-	parents := w.heads(a, r)
-	for _, named := range []ref{a.Tip, a.Grant} {
+	own := &a.Root
+	var parents []ref
+	switch {
+	case w.Schema == flood.Plain:
+		parents = w.heads(a, r)
+	case partition == "":
+		parents = slices.Clone(w.frontier("").heads(w.Now))
+	default:
+		own = &a.InGroup
+		parents = slices.Concat(w.frontier("").heads(w.Now), w.frontier(partition).heads(w.Now))
+	}
+	for _, named := range []ref{own.Tip, a.Grant} {
 		if named.Pos > 0 && !slices.Contains(parents, named) {
 			parents = append(parents, named)
 		}
 	}
-	draft := op.Draft{DB: w.DB, Seq: a.Seq + 1, Prev: a.Tip.ID, Time: w.Now.UnixMilli(), Body: body}
+	draft := op.Draft{DB: w.DB, Partition: partition, Seq: own.Seq + 1, Prev: own.Tip.ID, Time: w.Now.UnixMilli(), Body: body}
 	if pos > 1 {
 		draft.Catalog = schema.HashOfVersions(w.DB)
 		draft.Uses = []op.GrantRef{{Op: a.Grant.ID, Index: a.GrantIndex}}
@@ -170,7 +202,11 @@ func (w *weaver) write(who int, body op.Body) oracle.Stamp {
 		r.ID = u.ID()
 		w.out.add(u, positions)
 	}
-	a.Tip, a.Seq = r.ref, draft.Seq
+	*own = chain{r.ref, draft.Seq}
+	if w.Schema == flood.Partitioned {
+		w.frontier(partition).add(r.ref, w.Now)
+		w.Lengths[partition]++
+	}
 	w.Head = r.ref
 	return oracle.Stamp{Time: draft.Time, Depth: r.Depth, Op: r.ID}
 }
@@ -182,7 +218,12 @@ func (w *weaver) grant(by, first, count int, role string, scope func(i int) stri
 		grants[i] = op.Grant{Key: w.signer(first + i).Key(), Role: role, Scope: scope(i)}
 	}
 	w.settle()
-	w.write(by, grants)
+	// As the product does, it makes a grant in its group if the role may not write in the root.
+	var partition string
+	if w.Schema == flood.Partitioned && role == "volunteer" {
+		partition = scope(0)
+	}
+	w.writeIn(partition, by, grants)
 	for i := range grants {
 		w.Authors[first+i].Grant, w.Authors[first+i].GrantIndex = w.Head, uint32(i)
 	}

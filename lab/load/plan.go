@@ -17,20 +17,24 @@ type Planned struct {
 	flood.Write
 	Due    time.Duration // from the start of the run
 	Origin int           // a seat
-	Author int           // whose key signs it: the same number, unless it is Remote
+	// Reach is the group whose followers get it, or flood.AllGroups. It outlasts the Changes.
+	Reach  int
+	Author int // whose key signs it: the same number, unless it is Remote
+}
+
+// Reaches reports whether a replica that follows a group, or flood.AllGroups, should get the write.
+func (p *Planned) Reaches(group int) bool {
+	return group == p.Reach || group == flood.AllGroups || p.Reach == flood.AllGroups
 }
 
 // Remote reports whether the write is made by another key than its origin's, which
 // only sees what that replica shows.
 func (p Planned) Remote() bool { return p.Author != p.Origin }
 
-// AnyGroup is the group of an origin that is a coordinator in all of them.
-const AnyGroup = -1
-
 // An Origin is a writer and what its grant allows.
 type Origin struct {
 	Seat, Author int
-	Group        int
+	Group        int // or flood.AllGroups
 	Coordinator  bool
 }
 
@@ -38,7 +42,7 @@ type Origin struct {
 func Everywhere(seats []int) []Origin {
 	origins := make([]Origin, len(seats))
 	for i, seat := range seats {
-		origins[i] = Origin{Seat: seat, Author: seat, Group: AnyGroup, Coordinator: true}
+		origins[i] = Origin{Seat: seat, Author: seat, Group: flood.AllGroups, Coordinator: true}
 	}
 	return origins
 }
@@ -126,7 +130,7 @@ func (s Schedule) Plan(rng *rand.Rand, pools *flood.Pools, origins []Origin) ite
 		for due, i := range s.turns(rng, len(origins)) {
 			origin := origins[i]
 			group := origin.Group
-			if group == AnyGroup {
+			if group == flood.AllGroups {
 				group = traffic.Group()
 			}
 			write := traffic.NextIn(group)
@@ -134,7 +138,11 @@ func (s Schedule) Plan(rng *rand.Rand, pools *flood.Pools, origins []Origin) ite
 				able := coordinators[group]
 				origin = able[rng.IntN(len(able))]
 			}
-			if !yield(Planned{write, due, origin.Seat, origin.Author}) {
+			planned := Planned{Write: write, Due: due, Origin: origin.Seat, Author: origin.Author, Reach: group}
+			if write.InRoot() {
+				planned.Reach = flood.AllGroups
+			}
+			if !yield(planned) {
 				return
 			}
 		}

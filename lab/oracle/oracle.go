@@ -42,7 +42,7 @@ type Stamped struct {
 // A Model is the tables. Its fields are exported only so that it can be saved.
 type Model struct {
 	Rows    map[flood.Row]Row
-	Retired Digests // rows that will not change again, which need no memory
+	Retired ByGroup // rows that will not change again, which need no memory
 }
 
 // A Row is immutable, so that models can share it.
@@ -52,10 +52,10 @@ type Row struct {
 }
 
 // New returns empty tables.
-func New() *Model { return &Model{Rows: map[flood.Row]Row{}} }
+func New() *Model { return &Model{Rows: map[flood.Row]Row{}, Retired: ByGroup{}} }
 
 // Clone returns a model that changes apart from m.
-func (m *Model) Clone() *Model { return &Model{maps.Clone(m.Rows), m.Retired} }
+func (m *Model) Clone() *Model { return &Model{maps.Clone(m.Rows), maps.Clone(m.Retired)} }
 
 // Play sorts changes and applies them. They must all come after those of earlier calls.
 func (m *Model) Play(changes []Stamped) {
@@ -85,7 +85,7 @@ func (m *Model) apply(c flood.Change) {
 // Retire keeps only the digest of a row that will not be written again.
 func (m *Model) Retire(name flood.Row) {
 	if line, shows := m.Line(name); shows {
-		m.Retired[name.Table].Add(line)
+		m.Retired.add(name, line)
 	}
 	delete(m.Rows, name)
 }
@@ -103,16 +103,20 @@ func (m *Model) Line(name flood.Row) (line string, shows bool) {
 	return Line(append(values, row.Values...)), true
 }
 
-// Digests sums up every row that shows.
-func (m *Model) Digests() Digests {
-	d := m.Retired
+// ByGroup sums up every row that shows.
+func (m *Model) ByGroup() ByGroup {
+	d := ByGroup{}
+	maps.Copy(d, m.Retired)
 	for name := range m.Rows {
 		if line, shows := m.Line(name); shows {
-			d[name.Table].Add(line)
+			d.add(name, line)
 		}
 	}
 	return d
 }
+
+// Digests is what a replica that follows every group should show.
+func (m *Model) Digests() Digests { return m.ByGroup().Following(flood.AllGroups) }
 
 // Line spells a row's values in one way, whether they come from JSON or not.
 func Line(values []any) string {
@@ -148,4 +152,33 @@ func (d *Digest) Add(line string) {
 	hash := sha256.Sum256([]byte(line))
 	d.Rows++
 	d.Sum += binary.BigEndian.Uint64(hash[:])
+}
+
+// ByGroup has the digests of each group's rows, by its name. Those that every replica of a
+// partitioned database has are under the empty name.
+type ByGroup map[string]Digests
+
+func (g ByGroup) add(name flood.Row, line string) {
+	group := name.Org()
+	if name.Table == flood.RootShelters {
+		group = ""
+	}
+	d := g[group]
+	d[name.Table].Add(line)
+	g[group] = d
+}
+
+// Following is what a replica that follows one group, or flood.AllGroups, should show.
+func (g ByGroup) Following(group int) (sum Digests) {
+	followed := []string{"", flood.GroupName(group)}
+	if group == flood.AllGroups {
+		followed = slices.Collect(maps.Keys(g))
+	}
+	for _, name := range followed {
+		for table, d := range g[name] {
+			sum[table].Rows += d.Rows
+			sum[table].Sum += d.Sum
+		}
+	}
+	return sum
 }

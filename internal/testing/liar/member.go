@@ -7,11 +7,16 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // A Member is a replica without tables, which reads honestly and sends through a Relay.
 type Member struct {
 	*engine.Engine
+	// Heard, if set, is told of every entry that a peer lists.
+	Heard func(wire.Name)
+
+	decoder wire.Decoder
 	history *history.History
 	relay   *Relay
 	saved   time.Time
@@ -25,6 +30,21 @@ func NewMember(key op.Key, h *history.History, kind Kind, seed uint64) *Member {
 	c := engine.Config{Key: key}
 	binary.LittleEndian.PutUint64(c.Seed[:], seed)
 	return &Member{Engine: engine.New(c, h), history: h, relay: NewRelay(kind, seed)}
+}
+
+// Receive takes in a frame.
+func (m *Member) Receive(now time.Time, id engine.LinkID, frame []byte) {
+	m.Engine.Receive(now, id, frame)
+	if m.Heard == nil {
+		return
+	}
+	for message := range m.decoder.Messages(frame) {
+		if entries, ok := message.(*wire.Entries); ok {
+			for _, e := range entries.Entries {
+				m.Heard(e.Name)
+			}
+		}
+	}
 }
 
 // Disconnect forgets a link.

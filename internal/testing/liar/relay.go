@@ -274,6 +274,8 @@ func (v *victim) misreport(m wire.Message) bool {
 	case *wire.Entries:
 		v.relist(m)
 		return v.trick != silent
+	case *wire.Follow:
+		m.Scope = wire.Everything // in the hope of what it may not read
 	case *wire.IDs:
 		return v.trick != wrongSums && v.trick != boastNext
 	case *wire.Level:

@@ -37,12 +37,18 @@ func Run(ctx context.Context, config transport.Config, actor Actor) error {
 	}
 	defer m.Close()
 	defer cancel() // first, as Close waits for a deaf actor's links
+	// Like a replica, a Member leaves frames in the kernel until its next step, which is far cheaper.
+	_, batches := actor.(*Member)
 	for tick := time.Tick(StepEvery); err == nil; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-tick:
+			if batches {
+				m.Collect(s.Received)
+			}
 			err = s.step()
+			m.Hold(batches)
 		}
 	}
 	return err

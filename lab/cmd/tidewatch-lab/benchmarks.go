@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch/lab/bench"
+	"tidewatch.example/tidewatch/lab/flood"
 )
 
 // seconds is a flag for a duration, given in seconds.
@@ -77,11 +78,13 @@ func stormCommand() *cobra.Command {
 func historyCommand() *cobra.Command {
 	r := newRunner("history", "Time an empty replica's joining, and its restart", 12_000_000, "none")
 	peers := r.cmd.Flags().Int("peers", 1, "replicas that hold the history")
+	group := r.cmd.Flags().Int("group", flood.MedianGroup(), "with --schema groups: the joiner's, where 0 is the largest")
+	r.schemaFlag()
 	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
-		if *peers < 1 {
-			return nil, errors.New("--peers must be at least 1")
+		if *peers < 1 || *group < 0 || *group >= flood.Groups {
+			return nil, fmt.Errorf("--peers must be at least 1, and --group from 0 to %d", flood.Groups-1)
 		}
-		return bench.Join{Common: c, Peers: *peers}.Run(ctx)
+		return bench.Join{Common: c, Peers: *peers, Group: *group}.Run(ctx)
 	})
 }
 

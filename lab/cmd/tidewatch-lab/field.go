@@ -85,6 +85,7 @@ func (f *fieldFlags) register() {
 	f.stall = fault{at: 25 * time.Second}
 
 	flags.IntVar(&s.Nodes, "nodes", 100, "replicas, liars included")
+	f.schemaFlag()
 	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
 	flags.Float64Var(&s.Phones, "phones", 0, "percent of nodes on phone links")
 	flags.BoolVar(&s.Discovery, "discovery", false, "give each replica one address, and let it choose its peers")

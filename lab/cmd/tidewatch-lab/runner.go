@@ -20,6 +20,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/lab/bench"
 	"tidewatch.example/tidewatch/lab/check"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/link"
 )
 
@@ -55,6 +56,18 @@ func newRunner(name, short string, history int, link string) *runner {
 	flags.IntVar(&r.repeat, "repeat", 1, "runs, with successive seeds; prints the median and the worst")
 	r.output.register(r.cmd)
 	return r
+}
+
+// schemaFlag is for the benchmarks that can use either schema.
+func (r *runner) schemaFlag() {
+	r.cmd.Flags().Func("schema", "plain, or groups: each replica follows only its own (default plain)", func(name string) error {
+		schema, known := map[string]flood.Schema{"plain": flood.Plain, "groups": flood.Partitioned}[name]
+		if !known {
+			return errors.New("want plain or groups")
+		}
+		r.History.Schema = schema
+		return nil
+	})
 }
 
 // runs makes the runner's command run b.
