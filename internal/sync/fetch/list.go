@@ -138,21 +138,31 @@ func (l *List) OnEntries(now time.Time, m *wire.Entries) error {
 	if l.cells.End()+uint64(len(m.Entries)) > l.credit.limit {
 		return errors.New("entries beyond the credit")
 	}
-	history := l.reader.History
+	history, held := l.reader.History, &l.reader.Table.Held
 	end := history.Len()
+	var found op.ID
 	b := batch{sum: m.Sum, at: now}
-	for _, entry := range m.Entries {
-		i, o := l.bind(entry.Name)
+	for n := range m.Entries {
+		entry := &m.Entries[n]
+		i, id := held.Get(&entry.Name)
+		var o *missing.Op
+		if i == 0 {
+			i, o = l.bind(entry.Name)
+		}
+		if o == nil && id == nil {
+			found = history.ID(i)
+			id = &found
+			held.Put(&entry.Name, i, id)
+		}
 		if o == nil {
-			id := history.ID(i)
-			b.heldSum += l.salt.Hash(&id)
+			b.heldSum += l.salt.Hash(id)
 			if end-i > dag.Recent {
 				l.reads++
 			}
 			l.reader.OnListed(i, l.link)
 		}
 		l.indexes.Push(uint32(i))
-		l.cells.Push(cell{entry, o})
+		l.cells.Push(cell{*entry, o})
 	}
 	b.end = l.cells.End()
 	l.batches.Push(b)
@@ -253,6 +263,7 @@ func (l *List) OnIDs(m *wire.IDs) error {
 	}
 	for i, id := range m.IDs {
 		if n := first + uint64(i); l.idOf(n) != id {
+			l.reader.Table.Held.Forget(&l.cells.At(n).Name)
 			l.Rebind(n, id)
 			l.WantAgain(n)
 			l.head = min(l.head, n)
@@ -308,9 +319,26 @@ func (l *List) Lookup(entry uint64, end dag.Index) (dag.Index, *missing.Op) {
 		o = l.passed[at].op
 	}
 	if o != nil && o.Stage == missing.Held {
+		*l.indexes.At(entry) = uint32(o.Index)
 		return o.Index, nil
 	}
 	return 0, o
+}
+
+// AppendHeld is Lookup for the entries at some ascending distances before one, for as long as each
+// is known to be held. It appends their indexes, and returns the distances that are left.
+func (l *List) AppendHeld(indexes []dag.Index, entry uint64, distances []uint32, end dag.Index) ([]dag.Index, []uint32) {
+	if len(distances) == 0 || !l.indexes.Has(entry-uint64(distances[len(distances)-1])) {
+		return indexes, distances
+	}
+	for n, distance := range distances {
+		low := *l.indexes.At(entry - uint64(distance))
+		if low == 0 {
+			return indexes, distances[n:]
+		}
+		indexes = append(indexes, l.expand(low, end))
+	}
+	return indexes, nil
 }
 
 func compareEntry(p passedEntry, entry uint64) int { return int(int64(p.entry - entry)) }

@@ -6,6 +6,7 @@ package missing
 import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/names"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -63,12 +64,18 @@ func (o *Op) KnownByID() bool { return o.seq == 0 }
 
 // A Table has the Ops that are Lacking, Assembled or Aside.
 type Table struct {
+	// Held has the names of the operations that were admitted or found last.
+	Held names.Cache
+
 	byName map[key]*Op
 	byID   map[op.ID]*Op
 }
 
 // NewTable makes an empty table.
-func NewTable() *Table { return &Table{byName: map[key]*Op{}, byID: map[op.ID]*Op{}} }
+func NewTable() *Table {
+	const recentNames = 8192 // four seconds' worth at the peak rate
+	return &Table{Held: names.NewCache(recentNames), byName: map[key]*Op{}, byID: map[op.ID]*Op{}}
+}
 
 // Len is about how many Ops there are.
 func (t *Table) Len() int { return len(t.byName) + len(t.byID) }
@@ -130,6 +137,9 @@ func (t *Table) Drop(o *Op) {
 func (t *Table) Hold(o *Op, i dag.Index) {
 	t.remove(o)
 	o.Stage, o.Form, o.Index = Held, nil, i
+	if !o.KnownByID() {
+		t.Held.Put(&wire.Name{Prefix: o.prefix, Seq: o.seq, Length: o.length}, i, &o.ID)
+	}
 }
 
 func (t *Table) remove(o *Op) {

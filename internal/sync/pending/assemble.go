@@ -161,9 +161,11 @@ type search struct {
 func (f *search) all(r *wire.Record, header *op.Header) {
 	list := f.source.list
 	thorough := list.HasPassed()
-	for _, distance := range r.Near {
-		i, o := list.Lookup(f.Number-uint64(distance), f.end)
-		if f.add(i, o) && !thorough {
+	for near := r.Near; ; near = near[1:] {
+		if f.parents, near = list.AppendHeld(f.parents, f.Number, near, f.end); len(near) == 0 {
+			break
+		}
+		if f.add(list.Lookup(f.Number-uint64(near[0]), f.end)) && !thorough {
 			return
 		}
 	}
@@ -235,7 +237,14 @@ func (f *search) addPrev(r *wire.Record, header *op.Header) (blocked bool) {
 }
 
 func (f *search) byName(name wire.Name) (dag.Index, *missing.Op) {
+	p := f.pool
+	if i, _ := p.farParents.Get(&name); i != 0 {
+		return i, nil
+	}
 	if i := f.source.list.View().Find(name); i != 0 {
+		if name.Prefix != f.Prefix { // a prev is named only once
+			p.farParents.Put(&name, i, &op.ID{})
+		}
 		return i, nil
 	}
 	return 0, f.pool.Table.Find(name)

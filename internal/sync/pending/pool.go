@@ -66,6 +66,9 @@ type Pool struct {
 	// backfilledAt is when a backward fetch last began.
 	backfilledAt time.Time
 
+	// farParents has the old parents that were named last, most of which made grants. It keeps no ids.
+	farParents names.Cache
+
 	// work counts the arrivals that this call of Admit has looked at, and its dear lookups.
 	work int
 	// budget is the most of that for this call, which began at calledAt, and batch for any.
@@ -109,7 +112,8 @@ type arrival struct {
 func NewPool(config Config) *Pool {
 	return &Pool{
 		Config: config, batch: limit.AdmitBatch / 4, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
-		aside: aside{copies: map[*missing.Op]*arrival{}},
+		farParents: names.NewCache(2048),
+		aside:      aside{copies: map[*missing.Op]*arrival{}},
 	}
 }
 
