@@ -194,6 +194,30 @@ func TestAReferenceNeedsExactlyItsParent(t *testing.T) {
 		UPDATE OR REPLACE names SET name = 'Cy' WHERE name > 'Ann' => !one row at a time`)
 }
 
+func TestTriggersAndCyclesBreakNoForeignKey(t *testing.T) {
+	play(t, found(t, `CREATE TABLE teams (id INTEGER PRIMARY KEY, lead INTEGER REFERENCES people ON DELETE SET NULL);
+		CREATE TABLE people (id INTEGER PRIMARY KEY, team INTEGER REFERENCES teams ON DELETE CASCADE, tenured INT);
+		CREATE TRIGGER stay BEFORE DELETE ON people WHEN old.tenured BEGIN SELECT RAISE(IGNORE); END`), `
+		BEGIN
+		REPLACE INTO teams VALUES (1, 9) => !FOREIGN KEY
+		ROLLBACK
+		INSERT INTO teams VALUES (1, NULL), (2, NULL)
+		INSERT INTO people VALUES (1, 1, 1), (2, 2, 0)
+		REPLACE INTO teams VALUES (1, NULL) => !update the parent instead
+		REPLACE INTO teams VALUES (2, NULL)
+		SELECT id FROM people => [[1]]`)
+}
+
+func TestARenameKeepsTheOrderOfTriggers(t *testing.T) {
+	play(t, found(t, `CREATE TABLE log (line TEXT); CREATE TABLE notes (body TEXT);
+		CREATE TRIGGER b AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.body); END;
+		CREATE TRIGGER a AFTER INSERT ON notes BEGIN SELECT RAISE(IGNORE); END`), `
+		INSERT INTO notes VALUES ('before')
+		ALTER TABLE notes RENAME body TO words
+		INSERT INTO notes VALUES ('after')
+		SELECT count(*) FROM log => [[0]]`)
+}
+
 func TestAClientChangesTheSchema(t *testing.T) {
 	play(t, found(t, family), `
 		CREATE TABLE posts (id INTEGER PRIMARY KEY, author REFERENCES people, title VARCHAR(80), at DATETIME DEFAULT CURRENT_TIMESTAMP)

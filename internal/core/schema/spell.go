@@ -138,11 +138,14 @@ func (s speller) tableBody() string {
 		lines = append(lines, s.constraint(t.keyOptions.name)+s.primaryKey())
 	}
 	lines = slices.Concat(lines, s.uniques(false), s.foreignKeys())
+	if s.dialect == storedDialect {
+		lines = append(lines, s.generatedChecks()...)
+	}
 	if s.dialect != bareDialect {
 		lines = append(lines, s.checks()...)
 	}
 	if s.dialect == storedDialect {
-		lines = append(lines, s.writersChecks()...)
+		lines = append(lines, failWith(s.table.riskyIndexParts())...)
 	}
 	return "(\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.options()
 }

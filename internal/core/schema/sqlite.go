@@ -124,15 +124,21 @@ func startsWith(index, columns []int) bool {
 		slices.Equal(slices.Sorted(slices.Values(index[:len(columns)])), slices.Sorted(slices.Values(columns)))
 }
 
-// writersChecks are the CHECKs that only a stored table has. They make a writer fail
-// where SQLite would, though the guards give NULL there.
-func (s speller) writersChecks() (lines []string) {
+// generatedChecks are CHECKs that only a stored table has. They come before the table's
+// own, since SQLite computes a row's columns before it looks at any constraint.
+func (s speller) generatedChecks() []string {
+	lines := failWith(s.table.riskyColumns())
 	for _, c := range s.table.all {
 		if c.generated != nil && c.NotNull {
 			lines = append(lines, "CHECK ("+s.name(c.Name)+" IS NOT NULL)")
 		}
 	}
-	for _, e := range s.table.RiskyExpressions() {
+	return lines
+}
+
+// failWith spells CHECKs that make a writer fail where some expressions do, though their guards give NULL there.
+func failWith(expressions []string) (lines []string) {
+	for _, e := range expressions {
 		lines = append(lines, "CHECK (typeof("+e+") <> '')")
 	}
 	return lines
@@ -140,29 +146,36 @@ func (s speller) writersChecks() (lines []string) {
 
 // RiskyExpressions spells, for SQLite and without guards, those of the table's generated
 // columns and indexes that can fail.
-func (t *Table) RiskyExpressions() (texts []string) {
-	s := speller{catalog: t.catalog, table: t, dialect: plainDialect}
-	add := func(e, condition *expr) {
-		switch {
-		case e == nil || len(e.risks) == 0:
-		case condition == nil:
-			texts = append(texts, s.expr(e))
-		default:
-			texts = append(texts, "CASE WHEN "+s.expr(condition)+" THEN "+s.expr(e)+" END")
-		}
-	}
+func (t *Table) RiskyExpressions() []string { return append(t.riskyColumns(), t.riskyIndexParts()...) }
+
+func (t *Table) riskyColumns() (texts []string) {
 	for _, c := range t.all {
 		if c.generated != nil {
-			add(c.generated.expr, nil)
-		}
-	}
-	for _, ix := range t.Indexes {
-		add(ix.where, nil)
-		for _, part := range ix.parts {
-			add(part.expr, ix.where)
+			texts = t.appendIfRisky(texts, c.generated.expr, nil)
 		}
 	}
 	return texts
+}
+
+func (t *Table) riskyIndexParts() (texts []string) {
+	for _, ix := range t.Indexes {
+		texts = t.appendIfRisky(texts, ix.where, nil)
+		for _, part := range ix.parts {
+			texts = t.appendIfRisky(texts, part.expr, ix.where)
+		}
+	}
+	return texts
+}
+
+func (t *Table) appendIfRisky(texts []string, e, condition *expr) []string {
+	s := speller{catalog: t.catalog, table: t, dialect: plainDialect}
+	switch {
+	case e == nil || len(e.risks) == 0:
+		return texts
+	case condition == nil:
+		return append(texts, s.expr(e))
+	}
+	return append(texts, "CASE WHEN "+s.expr(condition)+" THEN "+s.expr(e)+" END")
 }
 
 // total spells an expression that is stored, so that it gives NULL where it would fail.

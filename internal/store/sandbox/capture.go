@@ -129,8 +129,8 @@ func checkTypes(t *schema.Table, values []op.Value) error {
 }
 
 // checkParents refuses an edit that points its row at a parent that is not there. SQLite
-// has checked that, but it can miss one with SET NULL in a table that points at
-// itself, if the statement might also replace or update a row. It also takes for the parent a key that only compares equal, as 'a' may to 'A'.
+// has checked that, but it takes for the parent a key that only compares equal, as 'a'
+// may to 'A'. See also checkNullable.
 func (s *Scratch) checkParents(edit *merge.Edit) error {
 	t := s.catalog.Tables[edit.Table]
 	if edit.Verb == op.Delete || len(t.ForeignKeys) == 0 {
@@ -151,25 +151,23 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 	return nil
 }
 
-// checkChildren refuses to leave children under a key that has gone, where SQLite is content
-// with another that compares equal, as after changing a key from 'a' to 'A'.
+// checkChildren refuses to leave children under a row that has gone. SQLite is content with
+// a parent whose key compares equal, as after changing it from 'a' to 'A', and with a new
+// row under the same key, if a trigger has skipped the ON DELETE action.
 func (s *Scratch) checkChildren() error {
 	for _, r := range s.changes.history {
-		if r.verb != op.Delete || s.changes.latest[r.id] != r || !r.table.HasCollatedKey() {
+		hasLeft := r.verb == op.Delete && r.table.HasCollatedKey()
+		isReplaced := r.verb == op.Insert && r.prior() == merge.Replaced && len(s.catalog.Triggers) > 0
+		if !hasLeft && !isReplaced || s.changes.latest[r.id] != r {
 			continue
 		}
 		for _, child := range s.catalog.Tables {
-			for _, fk := range child.ForeignKeys {
-				if fk.Parent != r.table.ID {
+			for i, fk := range child.ForeignKeys {
+				if fk.Parent != r.table.ID || isReplaced && fk.OnDelete != schema.Cascade && !fk.Nulls() {
 					continue
 				}
-				var found Result
-				query := "SELECT 1 FROM main." + Quote(child.Name) + " WHERE " + joinColumns(child, fk.Columns, " = ? COLLATE BINARY", " AND ") + " LIMIT 1"
-				if err := s.conn.runOwn(&found, query, r.id.key()...); err != nil {
+				if err := s.checkChildrenOf(r, child, &child.ForeignKeys[i]); err != nil {
 					return err
-				}
-				if len(found.Rows) > 0 {
-					return errInexactParent(child, r.table, r.id.key())
 				}
 			}
 		}
@@ -177,13 +175,38 @@ func (s *Scratch) checkChildren() error {
 	return nil
 }
 
-// checkSelfReferences makes a statement fail at once where SQLite's check may have missed a
-// broken key. It is too late to take back only that statement.
-func (s *Scratch) checkSelfReferences(since mark) error {
+// checkChildrenOf refuses any child of a deleted row, and those of a new row that have not been pointed at it.
+func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk *schema.ForeignKey) error {
+	var found Result
+	query := "SELECT " + joinColumns(child, child.Key, "", ", ") + " FROM main." + Quote(child.Name) + " WHERE " + joinColumns(child, fk.Columns, " = ? COLLATE BINARY", " AND ")
+	if err := s.conn.runOwn(&found, query, parent.id.key()...); err != nil {
+		return err
+	}
+	if parent.verb == op.Delete && len(found.Rows) > 0 {
+		return errInexactParent(child, parent.table, parent.id.key())
+	}
+	values := make([]op.Value, len(child.Columns))
+	for _, key := range found.Rows {
+		for i, n := range child.Key {
+			values[n] = key[i]
+		}
+		r := s.changes.latest[idOf(child, values, child.Key)]
+		if r == nil || r.verb == op.Update && !slices.ContainsFunc(fk.Columns, func(n int) bool { return r.kinds[n] == assigned }) {
+			return fmt.Errorf("%w: %w: a trigger has kept a row of %s from following its deleted parent, %s %.100v; update the parent instead of replacing it",
+				schema.ErrConstraint, errForeignKey, child.Name, parent.table.Name, parent.id.key())
+		}
+	}
+	return nil
+}
+
+// checkNullable makes a statement fail at once where SQLite's check may have missed a broken
+// key. It skips a key that has SET NULL in any statement that might also set off that action,
+// as a REPLACE in a cycle of tables might. It is too late to take back only that statement.
+func (s *Scratch) checkNullable(since mark) error {
 	for _, r := range s.changes.history[since.states:] {
 		for i := range r.table.ForeignKeys {
 			fk := &r.table.ForeignKeys[i]
-			isMissed := fk.Parent == r.table.ID && !fk.Deferred && (fk.Nulls() || fk.OnUpdate == schema.SetNull)
+			isMissed := !fk.Deferred && (fk.Nulls() || fk.OnUpdate == schema.SetNull)
 			if !isMissed || r.values == nil || s.changes.latest[r.id] != r || s.defersKeys {
 				continue
 			}

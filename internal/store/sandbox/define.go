@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -165,17 +164,25 @@ func (s *Scratch) withDependents(ctx context.Context, alter string) (string, err
 		})
 	})
 	var drops, creations string
-	for _, kind := range []string{"VIEW", "TRIGGER"} {
-		for _, key := range slices.SortedFunc(maps.Keys(after), func(a, b [2]string) int { return strings.Compare(a[1], b[1]) }) {
-			changed := after[key] != before[key]
-			if t := s.catalog.Trigger(key[1]); kind == "TRIGGER" && t != nil {
-				view := [2]string{"VIEW", s.catalog.Target(t)}
-				changed = changed || after[view] != before[view]
-			}
-			if key[0] == kind && changed {
-				drops = "DROP " + kind + " " + Quote(key[1]) + ";\n" + drops
-				creations += ";\n" + after[key]
-			}
+	hasChanged := func(key [2]string) bool { return after[key] != before[key] }
+	replace := func(key [2]string) {
+		drops = "DROP " + key[0] + " " + Quote(key[1]) + ";\n" + drops
+		creations += ";\n" + after[key]
+	}
+	for _, v := range s.catalog.Views {
+		if key := [2]string{"VIEW", v.Name}; hasChanged(key) {
+			replace(key)
+		}
+	}
+	// The triggers of one table or view are replaced together, so that they fire in the same order.
+	targets := map[string]bool{}
+	for _, t := range s.catalog.Triggers {
+		target := s.catalog.Target(t)
+		targets[target] = targets[target] || hasChanged([2]string{"TRIGGER", t.Name}) || hasChanged([2]string{"VIEW", target})
+	}
+	for _, t := range s.catalog.Triggers {
+		if key := [2]string{"TRIGGER", t.Name}; targets[s.catalog.Target(t)] && after[key] != "" {
+			replace(key)
 		}
 	}
 	return drops + alter + "\n" + creations, err

@@ -187,7 +187,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 		if err := s.conn.runClients(s.running, st, result); err != nil || s.running.kind != Write {
 			return err
 		}
-		return s.checkSelfReferences(before)
+		return s.checkNullable(before)
 	})
 	// A write whose rows could not all be read has been carried out all the same.
 	isWrite := s.running != nil && s.running.kind == Write

@@ -221,7 +221,7 @@ func (r *run) step() int {
 	}
 	racers.Wait()
 	for _, o := range slices.Concat(outcomes...) {
-		if errors.Is(o.err, tidewatch.ErrInternal) || errors.Is(o.err, tidewatch.ErrCatchingUp) || errors.Is(o.err, tidewatch.ErrTooLarge) {
+		if errors.Is(o.err, tidewatch.ErrInternal) || errors.Is(o.err, tidewatch.ErrCatchingUp) || errors.Is(o.err, tidewatch.ErrTooLarge) && !r.state.isLarge() {
 			r.Fatal(o.err)
 		}
 	}
@@ -246,9 +246,9 @@ var orders = map[int][][]int{1: {{0}}, 3: {{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 
 func (r *run) explain(txs []transaction, outcomes [][]outcome, after state) {
 	var best *replay
 	var first error
-	for _, clustered := range []bool{false, true} {
+	for _, a := range r.arrangements() {
 		for _, order := range orders[len(txs)] {
-			p := &replay{run: r, clustered: clustered, skipped: map[*outcome]bool{}}
+			p := &replay{run: r, arrangement: a, skipped: map[*outcome]bool{}}
 			err := errAgain
 			for errors.Is(err, errAgain) {
 				err = p.try(txs, outcomes, order, after)
@@ -260,7 +260,7 @@ func (r *run) explain(txs []transaction, outcomes [][]outcome, after state) {
 				best = p
 			}
 		}
-		if best != nil && len(best.refusals) == 0 {
+		if best != nil && (len(best.refusals) == 0 || a.clustered) {
 			break
 		}
 	}
@@ -275,12 +275,28 @@ func (r *run) explain(txs []transaction, outcomes [][]outcome, after state) {
 	}
 }
 
+// An arrangement settles orders that SQL leaves open.
+type arrangement struct {
+	clustered bool   // rows are visited by key
+	rebuilt   string // a table whose foreign keys act first, as they do once a migration has rebuilt it
+}
+
+func (r *run) arrangements() []arrangement {
+	all := []arrangement{{}, {clustered: true}}
+	if r.migrated {
+		for _, t := range r.tables {
+			all = append(all, arrangement{true, t.name})
+		}
+	}
+	return all
+}
+
 // A replay runs transactions on SQLite, leaving out what the replica refused.
 type replay struct {
 	*run
-	clustered bool
-	skipped   map[*outcome]bool
-	refusals  map[int]error // by transaction
+	arrangement
+	skipped  map[*outcome]bool
+	refusals map[int]error // by transaction
 
 	defined []string // the schema changes that were committed
 }
@@ -293,6 +309,9 @@ func (p *replay) try(txs []transaction, outcomes [][]outcome, order []int, after
 	defer o.Close()
 	if o.clustered {
 		o.indexChildren()
+	}
+	if p.rebuilt != "" {
+		o.declareLast(p.rebuilt)
 	}
 	p.defined = nil
 	for _, i := range order {
@@ -425,7 +444,9 @@ func (p *replay) isKeyless(sql string) bool {
 var particulars = regexp.MustCompile(`statement \d+: |[a-z]+\d+|\[[^\]]*\]|\([^)]*\)|"[^"]*"|x'..'|;.*`)
 
 func (p *replay) count(txs []transaction, outcomes [][]outcome) {
-	if p.clustered {
+	if p.rebuilt != "" {
+		p.totals.add("steps that depend on the order of foreign keys")
+	} else if p.clustered {
 		p.totals.add("steps that depend on the order of rows")
 	}
 	for i := range txs {

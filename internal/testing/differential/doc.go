@@ -5,8 +5,9 @@
 // counts and tables. Live queries, a second replica and a restart must show the same.
 //
 // Two things are not differences. Generated keys are not SQLite's, so any new one matches any
-// other; here they ascend as SQLite's do, so that both keep rows in one order. And SQL leaves open in which order a statement visits rows, so an outcome counts
-// if SQLite gives it with its tables laid out in either of two ways.
+// other; here they ascend as SQLite's do, so that both keep rows in one order. And SQL leaves
+// open in which order a statement visits rows and foreign keys, so an outcome counts if SQLite
+// gives it with its tables laid out in either of two ways, or with one of them declared last.
 //
 // For a long run:
 //

@@ -32,6 +32,11 @@ type outcome struct {
 // A state is the rows of every table and view, by name.
 type state map[string]outcome
 
+// isLarge reports whether triggers have so multiplied some rows that a write may meet the limit.
+func (s state) isLarge() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), func(o outcome) bool { return len(o.rows) > 500 })
+}
+
 // An oracle is plain SQLite, in memory.
 type oracle struct {
 	*sqlite3.Conn
@@ -122,6 +127,13 @@ func (o oracle) indexChildren() {
 		must(0, o.Exec(fmt.Sprintf("CREATE INDEX sqlite_children%d ON %s (%s)", i, row[0].Text(), row[1].Text())))
 	}
 	must(0, o.Exec("PRAGMA writable_schema = OFF"))
+}
+
+// declareLast moves a table to the end of the schema, with the indexes and triggers of all tables after it.
+func (o oracle) declareLast(name string) {
+	must(0, o.Exec(`PRAGMA writable_schema = ON;
+		UPDATE sqlite_schema SET rowid = rowid + 1000 WHERE tbl_name = '`+name+`' OR type <> 'table';
+		PRAGMA writable_schema = RESET`))
 }
 
 func (o oracle) strings(query string) (texts []string) {

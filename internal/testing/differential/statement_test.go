@@ -153,6 +153,9 @@ func (g *generator) transaction(mayMigrate bool) (tx transaction) {
 			statement = g.pick("ROLLBACK TO s", "ROLLBACK TO s", "RELEASE s")
 		}
 		tx.statements = append(tx.statements, statement)
+		if strings.HasPrefix(statement, "UPDATE") && g.chance(15) { // so that additions must be summed
+			tx.statements = append(tx.statements, statement)
+		}
 	}
 	if tx.interactive {
 		tx.statements = slices.Concat([]string{"BEGIN"}, tx.statements, []string{g.pick("COMMIT", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK")})
