@@ -69,6 +69,7 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	w.parents = newParentList(parents, w.index)
 	w.size = sizeOf(w.valid.Op(), w.parents)
 	h.window.add(w)
+	h.locator.set(w.index, w.pos)
 	h.authors.extend(w, tips)
 	h.schedule(now, w, how)
 	return w.index, nil
@@ -117,20 +118,12 @@ func (h *History) mayWait(o *op.Op, tips []Index) bool {
 
 // checkAhead validates an operation whose parents need not be in the log.
 func (h *History) checkAhead(w *waiting, parents []Index) (err error) {
-	logged, ahead := h.positions[:0], h.ahead[:0]
-	for _, i := range parents {
-		switch parent := h.window.at(i); {
-		case parent == nil:
-			logged = append(logged, h.order.posOf(i))
-		case parent.pos != 0:
-			logged = append(logged, parent.pos)
-		default:
-			ahead = append(ahead, &parent.valid)
-		}
+	logged, others := h.locate(parents)
+	h.ahead = h.ahead[:0]
+	for _, parent := range others {
+		h.ahead = append(h.ahead, &parent.valid)
 	}
-	w.valid, err = h.ledger.CheckAhead(w.op, logged, ahead)
-	clear(ahead)
-	h.positions, h.ahead = logged, ahead
+	w.valid, err = h.ledger.CheckAhead(w.op, logged, h.ahead)
 	return err
 }
 
@@ -146,7 +139,7 @@ func (h *History) checkAndAppend(w *waiting, parents []Index) (err error) {
 	if err := h.StageAll(); err != nil {
 		return err
 	}
-	positions := h.positionsOf(parents)
+	positions, _ := h.locate(parents)
 	if w.valid, err = h.ledger.Check(w.op, positions); err != nil {
 		return err
 	}
@@ -157,26 +150,10 @@ func (h *History) checkAndAppend(w *waiting, parents []Index) (err error) {
 	return nil
 }
 
-// positionsOf finds operations in the log, staged or saved. It returns nil if one is not there.
-// The result is valid until the next call.
-func (h *History) positionsOf(ops []Index) []Pos {
-	h.positions = slices.Grow(h.positions[:0], max(len(ops), 1))
-	for _, i := range ops {
-		switch w := h.window.at(i); {
-		case w == nil:
-			h.positions = append(h.positions, h.order.posOf(i))
-		case w.pos == 0:
-			return nil
-		default:
-			h.positions = append(h.positions, w.pos)
-		}
-	}
-	return h.positions
-}
-
 func (h *History) append(w *waiting, parents []Pos) {
 	w.pos = h.ledger.AppendAt(w.valid, parents)
 	h.window.staged = append(h.window.staged, w)
+	h.locator.set(w.index, w.pos)
 }
 
 // Deferred reports whether an operation is waiting for Appending.
@@ -200,14 +177,17 @@ func (h *History) stage(chosen func(*waiting) bool) (err error) {
 	left := window.unstaged[:0]
 	for _, w := range window.unstaged {
 		var positions []Pos
-		if err == nil && (window.rolledBack || chosen(w)) {
+		goes := err == nil && (window.rolledBack || chosen(w))
+		if goes {
+			var unlogged []*waiting
 			h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
-			positions = h.positionsOf(h.indexes)
+			positions, unlogged = h.locate(h.indexes)
+			goes = len(unlogged) == 0
 		}
-		if positions != nil && window.rolledBack {
+		if goes && window.rolledBack {
 			w.valid, err = h.ledger.CheckFully(w.op, positions)
 		}
-		if positions == nil || err != nil {
+		if !goes || err != nil {
 			left = append(left, w)
 			continue
 		}
@@ -236,7 +216,9 @@ func (h *History) Settle() {
 	for h.settled < h.log.Len() {
 		h.settled++
 		if len(staged) == 0 || staged[0].pos != h.settled {
-			h.order.add(window.addSaved(), h.settled)
+			i := window.addSaved()
+			h.order.add(i, h.settled)
+			h.locator.set(i, h.settled)
 			continue
 		}
 		w := staged[0]
@@ -257,6 +239,7 @@ func (h *History) takeBack() {
 	window.staged, window.unstaged, window.rolledBack = nil, nil, true
 	for w := range window.all {
 		w.pos = 0
+		h.locator.set(w.index, 0)
 		window.unstaged = append(window.unstaged, w)
 	}
 }

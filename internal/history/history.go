@@ -31,6 +31,7 @@ type History struct {
 	own    op.Key
 
 	order   *order
+	locator locator
 	window  window
 	authors authors
 	lag     lagMeter
@@ -44,9 +45,10 @@ type History struct {
 	appending bool // Admit may append to the log
 	deferred  bool // Admit has returned ErrLater because it might not
 
-	// These are scratch space, which no call leaves anything in.
+	// These are scratch space.
 	indexes   []Index
 	positions []Pos
+	unlogged  []*waiting
 	ahead     []*ledger.Valid
 }
 
@@ -57,6 +59,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 	return &History{
 		ledger: l, log: log, own: own,
 		order:   newOrder(folder, log.Len()),
+		locator: locator{first: Index(log.Len()) + 1},
 		window:  newWindow(Index(log.Len())),
 		authors: newAuthors(log.Authors()),
 		settled: log.Len(), heads: l.Heads(),
@@ -150,15 +153,11 @@ func (h *History) ID(i Index) op.ID {
 
 // AppendIDs appends the ids of some operations, in no particular order. It is quicker than ID.
 func (h *History) AppendIDs(ids []op.ID, of []Index) []op.ID {
-	h.positions = h.positions[:0]
-	for _, i := range of {
-		if w := h.window.at(i); w != nil {
-			ids = append(ids, w.ID)
-		} else {
-			h.positions = append(h.positions, h.order.posOf(i))
-		}
+	logged, others := h.locate(of)
+	for _, w := range others {
+		ids = append(ids, w.ID)
 	}
-	return h.log.AppendIDs(ids, h.positions)
+	return h.log.AppendIDs(ids, logged)
 }
 
 // Find is the Index of the operation with that id, or zero. Unless the operation is recent

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -112,8 +113,10 @@ func newParentList(parents []Index, child Index) parentList {
 }
 
 func (l parentList) appendTo(parents []Index, child Index) []Index {
-	for _, distance := range l.near {
-		parents = append(parents, child-Index(distance))
+	first := len(parents)
+	parents = slices.Grow(parents, len(l.near))[:first+len(l.near)]
+	for i, distance := range l.near {
+		parents[first+i] = child - Index(distance)
 	}
 	return append(parents, l.far...)
 }

@@ -58,7 +58,7 @@ func (n *Node) admitDeferred(now time.Time) error {
 	if n.saves.wroteLately() || len(n.storms.costly) > 0 { // a revocation may call for a rehearsal, which copies the tables
 		n.aside(func() { n.projector.settle() })
 	}
-	n.history.Appending(func() { n.admitBatch(now) })
+	n.history.Appending(func() { n.engine.AdmitUpTo(now, n.admitSize()) })
 	n.storms.endStep()
 	n.inbox.hasten()
 	return nil

@@ -66,7 +66,7 @@ func (n *Node) step() *transport.Mesh {
 // admit has the engine verify and validate operations, until it has no more or the time is
 // up. It lets go of the lock between batches, so that a backlog holds up no local write.
 func (n *Node) admit(now, until time.Time) (more bool) {
-	for n.admitBatch(now) {
+	for n.engine.AdmitUpTo(now, n.admitSize()) {
 		if now = time.Now(); now.After(until) {
 			return true
 		}
@@ -154,5 +154,3 @@ func (n *Node) send(now time.Time) {
 		n.forget(now, out.Link)
 	}
 }
-
-func (n *Node) admitBatch(now time.Time) (more bool) { _ = n.admitSize(); return n.engine.Admit(now) }
