@@ -26,7 +26,13 @@ type Rows struct {
 	// Position counts the operations that were visible.
 	Position int64 `json:"position"`
 	// Synced is true while the replica has a link to a member that it has caught up with.
+	// With groups, it needs one for each group that it follows, unless it follows all.
 	Synced bool `json:"synced"`
+	// Groups is the groups whose rows the answer covers, or just "*" for all. It is nil in a
+	// database without groups. Any other group reads as empty, or as it was when last followed.
+	Groups []string `json:"groups,omitzero"`
+	// UnsyncedGroups is those of them whose rows may be out of date or missing.
+	UnsyncedGroups []string `json:"unsynced_groups,omitempty"`
 }
 
 // An Update is a live query's whole answer, and how it differs from the last.

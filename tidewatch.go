@@ -125,6 +125,8 @@ type Options struct {
 	NoDiscovery bool
 	// Congestion is TCP's congestion control: "bbr", "cubic" or "auto".
 	Congestion string
+	// Follow, if not empty, narrows a database with groups to those, beside the root.
+	Follow []string
 	// Offline opens the database as if paused, and does not wait for peers.
 	Offline bool
 	// Logger hears what the replica does. Nil discards it.
@@ -153,6 +155,11 @@ func Open(dir string, o Options) (*DB, error) {
 	if _, err := os.Stat(dir); err != nil && o.DB == (ID{}) {
 		return nil, errorf(ErrNotFound, "there is no replica in %s: found a database, or give the id of one to fetch", dir)
 	}
+	for _, group := range o.Follow {
+		if !schema.IsGroupName(group) {
+			return nil, errorf(ErrBadRequest, "%.130q cannot be a group's name; to follow every group, name none", group)
+		}
+	}
 	folder, lock, signer, err := claim(dir)
 	if err != nil {
 		return nil, wrap(err)
@@ -162,7 +169,7 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
-		Listen: o.Listen, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion,
+		Listen: o.Listen, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
@@ -229,6 +236,8 @@ func (db *DB) CatchingUp() error { return db.wrap(db.node.Load().CatchingUp()) }
 type (
 	// A Status describes the replica at one moment.
 	Status = node.Status
+	// A Partition is the root, or one group that the replica follows.
+	Partition = node.Partition
 	// A Peer is a device that this one has a link to.
 	Peer = node.Peer
 	// A Metric is one measurement, named as Prometheus would have it.

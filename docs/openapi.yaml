@@ -766,6 +766,8 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         position: {type: integer, format: int64, description: "How many operations are visible here."}
         synced: {type: boolean}
+        groups: {type: array, items: {type: string}, description: "With groups: those that the answer covers, or just * for all."}
+        unsynced_groups: {type: array, items: {type: string}, description: "Those of them whose rows may be out of date or missing."}
     RowsChange:
       type: object
       required: [added, removed, order, position]
@@ -1108,6 +1110,17 @@ components:
         addrs: {type: array, items: {type: string}}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         forked: {$ref: "#/components/schemas/Hexes"}
+        partitions:
+          type: array
+          description: "With groups: the root, and then each group that is followed."
+          items:
+            type: object
+            required: [group, state_hash, position, synced]
+            properties:
+              group: {type: string, nullable: true}
+              state_hash: {type: string}
+              position: {type: integer, format: int64}
+              synced: {type: boolean}
     Peer:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]

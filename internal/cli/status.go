@@ -67,6 +67,7 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 		t.Add("peers", fmt.Sprint(len(s.Peers)))
 	}
 	t.Print(g.out, "")
+	g.printPartitions(s.Partitions)
 	if len(s.Peers) > 0 {
 		peers := terminal.NewTable("key", "address", "received", "sent", "state")
 		for _, p := range s.Peers {
@@ -74,6 +75,24 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 		}
 		peers.Print(g.out, "  ")
 	}
+}
+
+func (g *globals) printPartitions(partitions []tidewatch.Partition) {
+	if len(partitions) == 0 {
+		return
+	}
+	t := terminal.NewTable("group", "operations", "state hash", "state")
+	for _, p := range partitions {
+		name, state := "(the root)", "synced"
+		if p.Group != nil {
+			name = terminal.Line(*p.Group)
+		}
+		if !p.Synced {
+			state = "not synced"
+		}
+		t.Add(name, terminal.Number(p.Position), p.StateHash.Short(), state)
+	}
+	t.Print(g.out, "  ")
 }
 
 func syncedShare(s tidewatch.Status) float64 {

@@ -26,10 +26,13 @@ func (h *History) Revivals() uint64 { return h.ledger.Revivals() }
 func (h *History) Accepting() bool { return h.ledger.UpgradeNeeded() == 0 }
 
 // Follows is the groups that the replica wants, unless it wants all that it may read.
-func (h *History) Follows() (groups []string, all bool) { return nil, true }
+func (h *History) Follows() (groups []string, all bool) {
+	only := h.ledger.Narrowed()
+	return only, len(only) == 0
+}
 
 // Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
-func (h *History) Wanted(o *op.Op) bool { return h.ledger.Wanted(o) }
+func (h *History) Wanted(o *op.Op) bool { return h.ledger.Takes(o) && h.ledger.Wanted(o) }
 
 // CheckSigners reports a copy whose co-signatures are not the ones that it needs.
 func (h *History) CheckSigners(o *op.Op) error { return h.ledger.CheckSigners(o) }

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // members is a copy of who holds a grant, for the mesh's goroutines, which must
@@ -18,6 +19,8 @@ type members struct {
 
 	mu    sync.RWMutex
 	byKey map[op.Key]string // the scope, or "" for a former member
+	// outsiders are linked peers who have shown a grant that was made in a group which is not held here.
+	outsiders map[op.Key]bool
 }
 
 // update costs what has changed. The caller holds the step's lock.
@@ -56,8 +59,23 @@ func (m *members) update(l *ledger.Ledger) {
 func (m *members) group(k op.Key) (scope string, member bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	scope = m.byKey[k]
-	return scope, scope != ""
+	scope, known := m.byKey[k]
+	return scope, scope != "" || !known && m.outsiders[k]
+}
+
+// noteOutsiders takes in whom the sync engine has let read on the strength of their credentials.
+func (m *members) noteOutsiders(peers []engine.PeerStatus) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.outsiders == nil {
+		m.outsiders = map[op.Key]bool{}
+	}
+	clear(m.outsiders)
+	for _, p := range peers {
+		if _, known := m.byKey[p.Key]; p.Member && !known {
+			m.outsiders[p.Key] = true
+		}
+	}
 }
 
 func (m *members) keys() []op.Key {

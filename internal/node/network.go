@@ -36,7 +36,7 @@ func (n *Node) Resume() error {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
 		m, err := transport.Start(transport.Config{
-			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Enrol: n.enrol,
+			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Interest: n.interest, Enrol: n.enrol,
 			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
 		}, n.inbox)
 		if err != nil {

@@ -76,6 +76,7 @@ type Config struct {
 	Peers      []string
 	Discovery  bool
 	Congestion string
+	Follow     []string // if not empty, the only groups to follow
 
 	rebuildTables bool
 	inviter       []transport.Addr
@@ -113,6 +114,7 @@ type Node struct {
 	load    loadMeter
 	peers   peerWatch
 	saves   saveCounts
+	groups  groupWatch
 
 	inbox     *inbox
 	projector *projector
@@ -122,6 +124,8 @@ type Node struct {
 	writes    writeQueue
 	writeLock writeLock
 	members   members
+	following atomic.Pointer[following]
+	sizes     partitionSizes
 	invites   *invite.Book
 	streams   atomic.Int64
 	verifying sync.Mutex
@@ -160,12 +164,15 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.projector = newProjector(n)
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.aside
+	r.Ledger.SetFollower(n.key, c.Follow)
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.IsCostly, n.history.Postpone = n.isCostly, n.postpone
 	syncing := engine.Config{Key: n.key, Logger: c.Logger}
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.members.update(r.Ledger)
+	n.following.Store(&following{})
+	n.noteGroups(r.Ledger)
 	return n
 }
 

@@ -120,10 +120,11 @@ func (w *peerWatch) toSave() savedPeers {
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w, was := &n.peers, n.readiness.get()
-	if w.gate == nil && was.inTouch && !w.changed && now.Sub(w.reviewed) < time.Second {
+	if w.gate == nil && n.synced() && !w.changed && now.Sub(w.reviewed) < time.Second {
 		return time.Time{}
 	}
 	peers := n.engine.Peers()
+	n.members.noteOutsiders(peers)
 	for i := range peers { // the engine may learn of a grant a step later
 		_, member := n.members.group(peers[i].Key)
 		peers[i].Member = peers[i].Member || member
@@ -133,11 +134,13 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	n.notePeers(now, peers)
 
 	next := was
-	next.inTouch = slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Member && p.CaughtUp && p.Refusal == "" })
+	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)
 	if w.gate != nil {
 		again = n.reviewGate(now, peers, &next)
 	}
-	if !n.changeReadiness(now, was, next) {
+	groupsShown := n.reviewGroups(peers)
+	w.changed = w.changed || !groupsShown
+	if !n.changeReadiness(now, was, next) || !groupsShown {
 		return now
 	}
 	if next.waited && next.caughtUp {
@@ -145,6 +148,8 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	}
 	return again
 }
+
+func isCaughtUp(p engine.PeerStatus) bool { return p.Member && p.CaughtUp && p.Refusal == "" }
 
 // reviewGate sets what the gate decides. It returns when it must review again, or zero.
 func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyState) (again time.Time) {

@@ -32,13 +32,16 @@ type Rows struct {
 	Position int64 `json:"position"`
 	// Synced is true while the replica has a link to a member that it has caught up with.
 	Synced bool `json:"synced"`
+	// Groups and UnsyncedGroups are those of a Coverage.
+	Groups         []string `json:"groups,omitzero"`
+	UnsyncedGroups []string `json:"unsynced_groups,omitempty"`
 }
 
-func newRows(r sandbox.Result, position replica.Pos, synced bool) Rows {
+func newRows(r sandbox.Result, position replica.Pos, c Coverage) Rows {
 	if r.Rows == nil {
 		r.Rows = [][]op.Value{}
 	}
-	return Rows{r.Columns, r.Types, r.Rows, int64(position), synced}
+	return Rows{r.Columns, r.Types, r.Rows, int64(position), c.Synced, c.Groups, c.Unsynced}
 }
 
 // Query runs a SELECT.
@@ -54,7 +57,7 @@ func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
-	synced := n.synced() // before the snapshot is taken, so that it holds for it
+	covered := n.coverage() // before the snapshot is taken, so that it holds for it
 	snapshot, err := n.version(ctx, q)
 	if err != nil {
 		return Rows{}, nil, err
@@ -67,7 +70,7 @@ func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot)
 		return Rows{}, nil, err
 	}
 	position, generation := snapshot.Position(), snapshot.View().Generation
-	return newRows(result, position, synced), func(s *replica.Snapshot) bool {
+	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
 		switch {
 		case s.Position() <= position:
 			return false
@@ -78,7 +81,10 @@ func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot)
 	}, nil
 }
 
-func (n *Node) synced() bool {
+func (n *Node) synced() bool { return n.coverage().Synced }
+
+// rootSynced is synced for the root alone, which is all of a database without groups.
+func (n *Node) rootSynced() bool {
 	s := n.readiness.get()
 	return s.inTouch && s.waited && !s.damaged
 }

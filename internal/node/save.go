@@ -130,6 +130,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 		return replica.Saved{}, err
 	}
 	n.members.update(n.replica.Ledger)
+	n.noteGroups(n.replica.Ledger)
 	if moreDue && err == nil {
 		n.saveWhenDue(time.Now())
 	}

@@ -26,6 +26,8 @@ type Status struct {
 	Orphans   int     `json:"orphans"`   // held in memory, short of a parent
 	Heads     []op.ID `json:"heads"`
 	StateHash op.ID   `json:"state_hash"`
+	// Partitions is the root and then the followed groups, if the database has groups. StateHash covers them all.
+	Partitions []Partition `json:"partitions,omitempty"`
 
 	// Behind is about how many operations the peers have that this replica lacks,
 	// and SecondsLeft how long they will take at the recent pace, or 0.
@@ -100,7 +102,8 @@ func (n *Node) Status() (Status, error) {
 			return Status{}, err
 		}
 		defer snapshot.Release()
-		s.Position, s.Cancelled, s.StateHash = int64(snapshot.Position()), snapshot.View().Cancelled.Len(), snapshot.Hash()
+		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
+		s.Partitions, s.StateHash = n.partitions(snapshot)
 		s.Heads = snapshot.Heads()
 		for _, fork := range snapshot.View().Forks() {
 			s.Forked = append(s.Forked, fork.Key)

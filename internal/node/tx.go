@@ -32,10 +32,10 @@ const (
 // A Tx is an interactive transaction. As in SQLite, only one at a time may write, so
 // the transactions of one replica are serial. Syncing goes on meanwhile.
 type Tx struct {
-	node   *Node
-	ctx    context.Context
-	mode   TxMode
-	synced bool
+	node    *Node
+	ctx     context.Context
+	mode    TxMode
+	covered Coverage
 
 	mu      sync.Mutex
 	draft   *replica.Draft
@@ -76,7 +76,7 @@ func (n *Node) Begin(ctx context.Context) (*Tx, error) { return n.BeginMode(ctx,
 // BeginMode is Begin for a transaction that may outlive the call: it lasts until life ends.
 func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (*Tx, error) {
-		t := &Tx{node: n, ctx: life, mode: mode, synced: n.synced(), epoch: n.writeLock.epoch()}
+		t := &Tx{node: n, ctx: life, mode: mode, covered: n.coverage(), epoch: n.writeLock.epoch()}
 		var err error
 		if t.draft, err = n.newDraft(); err != nil {
 			return nil, err
@@ -128,7 +128,7 @@ func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Resu
 		if err == nil && !t.isWriting() && t.mode != ReadOnly {
 			t.reads = append(t.reads, read{st, digestOf(result)})
 		}
-		return newRows(result, t.draft.Position(), t.synced), err
+		return newRows(result, t.draft.Position(), t.covered), err
 	})
 	return result, rows, err
 }

@@ -47,6 +47,10 @@ export interface Answer<R> {
   rows: R[];
   position: number;
   synced: boolean;
+  /** With groups: those that the answer covers, or just `*` for all. */
+  groups?: string[];
+  /** Those of them whose rows may be out of date or missing. */
+  unsynced_groups?: string[];
 }
 
 /** A live query's whole answer, and how it differs from the one before. */
@@ -231,6 +235,8 @@ export interface Status {
   limited_by?: "processor" | "disk" | "link";
   /** About how late it then takes operations in. */
   lag_ms: number;
+  /** With groups: the root, whose `group` is null, and then each group that is followed. */
+  partitions?: { group: string | null; state_hash: string; position: number; synced: boolean }[];
   /** When `synced` was last true, in Unix milliseconds. */
   last_sync_ms: number | null;
   addrs: string[];

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch"
@@ -152,6 +153,9 @@ func (s *Shell) query(ctx context.Context, sql string) error {
 	}
 	if q.Stale && !rows.Synced && s.Format != JSON {
 		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
+	}
+	if rows.Groups != nil && !slices.Contains(rows.Groups, "*") && s.Format != JSON {
+		fmt.Fprintf(s.Notes, "note: of the groups, this device follows only %q\n", rows.Groups)
 	}
 	return s.printRows(rows)
 }

@@ -31,8 +31,9 @@ var (
 
 // A Ledger judges the operations in one log.
 type Ledger struct {
-	log    *oplog.Log
-	wanted op.ID // the database, if it was named before its genesis arrived
+	log      *oplog.Log
+	wanted   op.ID     // the database, if it was named before its genesis arrived
+	follower *follower // nil unless SetFollower has been called
 
 	// These include what is staged.
 	source    source

@@ -44,6 +44,9 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 		return l.stage(s, op.Draft{Seq: 1, Time: max(nowMs, 0), Body: genesis}, nil, nil)
 	}
 	d, need, err := l.draft(nowMs, body)
+	if err == nil {
+		err = l.checkFollowed(d.Partition)
+	}
 	var heads []Pos
 	if err == nil {
 		heads = l.HeadsIn(schema.Root, d.Partition)

@@ -2,6 +2,8 @@ package schema
 
 import (
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -35,7 +37,13 @@ func (t *Table) PartitionOf(key []op.Value) (partition string, ok bool) {
 		return Root, true
 	}
 	group := key[t.partitionPlace].Text()
-	return group, group != Root && group != EveryScope && len(group) <= limit.NameBytes
+	return group, IsGroupName(group)
+}
+
+// IsGroupName reports whether a group could have that name.
+func IsGroupName(name string) bool {
+	isText := utf8.ValidString(name) && !strings.Contains(name, "\x00")
+	return isText && name != Root && name != EveryScope && len(name) <= limit.NameBytes
 }
 
 // A partitionDecl is a table's PARTITION BY clause.

@@ -72,6 +72,12 @@ type frameID struct {
 // Snapshot returns the saved part of the log, for use on any goroutine.
 func (l *Log) Snapshot() *Reader { return l.snapshot }
 
+// Holds reports whether the log has an operation in a partition.
+func (l *Log) Holds(partition string) bool {
+	_, known := l.partitionNumbers[partition]
+	return known
+}
+
 // AuthorOf is AuthorIn for the root.
 func (l *Log) AuthorOf(k op.Key) (Author, bool) { return l.AuthorIn(k, "") }
 

@@ -141,6 +141,10 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 		im.report.Known++
 		return im.wake(o.ID), nil
 	}
+	if !l.Takes(o) {
+		im.refuse(o.ID, fmt.Sprintf("this device does not follow the group %q", o.Partition))
+		return nil, nil
+	}
 	parents, missing := l.Resolve(o)
 	if len(missing) > 0 {
 		im.wait(v, missing[0])
@@ -164,7 +168,7 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 // holds tries the operation's name first, which is far cheaper than its id.
 func (im *Importer) holds(o *op.Op) bool {
 	log := im.replica.Log
-	a, known := log.AuthorOf(o.Author)
+	a, known := log.AuthorIn(o.Author, o.Partition)
 	return known && o.Seq <= log.Top(a) && (log.ID(log.At(a, o.Seq)) == o.ID || log.Find(o.ID) != 0)
 }
 

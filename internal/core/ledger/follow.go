@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A follower is the device whose ledger this is. Nothing about it bears on a verdict.
+type follower struct {
+	key  op.Key
+	only []string // if not empty, the groups to which its user has narrowed it, ascending
+}
+
+// SetFollower says whose ledger this is, and so which groups it takes. If only is not empty,
+// it takes no others. A ledger that has not been told takes every group.
+func (l *Ledger) SetFollower(key op.Key, only []string) {
+	l.follower = &follower{key, slices.Compact(slices.Sorted(slices.Values(only)))}
+}
+
+// Narrowed is the groups to which the device is narrowed, ascending, or nil if it is not.
+func (l *Ledger) Narrowed() []string {
+	if l.follower == nil || l.log.Len() > 0 && !l.source.schemas.partitioned() {
+		return nil
+	}
+	return l.follower.only
+}
+
+// Followed is the groups that the device follows beside the root, ascending, unless it follows
+// all: those that its live grants cover, and that it has not been narrowed away from.
+func (l *Ledger) Followed() (groups []string, all bool) {
+	if l.follower == nil || l.log.Len() == 0 || !l.source.schemas.partitioned() {
+		return nil, true
+	}
+	a, only := l.Access(l.follower.key), l.follower.only
+	switch {
+	case len(only) == 0:
+		return a.Groups, a.All
+	case a.All:
+		return only, false
+	}
+	return slices.DeleteFunc(a.Groups, func(group string) bool { return !slices.Contains(only, group) }), false
+}
+
+// Takes reports whether an operation is in a partition that the device should store. Honest
+// peers send only what it may read, so this keeps out what a liar would fill its disk with.
+//
+// A grant that was made in a group comes with that group. So the device takes more than it
+// follows: any group while it knows of no grant of its own, a group that it has held before,
+// and a grant to its key together with that grant's ancestors.
+func (l *Ledger) Takes(o *op.Op) bool {
+	if l.follower == nil || o.Partition == schema.Root {
+		return true
+	}
+	if only := l.follower.only; len(only) > 0 {
+		return slices.Contains(only, o.Partition)
+	}
+	if l.log.Holds(o.Partition) {
+		return true
+	}
+	grants, _ := o.Body.(op.Grants)
+	if slices.ContainsFunc(grants, func(g op.Grant) bool { return g.Key == l.follower.key }) {
+		return true
+	}
+	a := l.Access(l.follower.key)
+	isNewcomer := !a.Member && a.Until == 0
+	return isNewcomer || a.All || slices.Contains(a.Groups, o.Partition)
+}
+
+// checkFollowed refuses a write to a group whose history the device is not keeping up with.
+func (l *Ledger) checkFollowed(partition string) error {
+	only := l.Narrowed()
+	if partition == schema.Root || len(only) == 0 || slices.Contains(only, partition) {
+		return nil
+	}
+	return fmt.Errorf("%w: this device does not follow the group %q; add it to --follow, or write from a device that follows it",
+		schema.ErrForbidden, partition)
+}

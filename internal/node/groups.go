@@ -1,0 +1,165 @@
+package node
+
+import (
+	"slices"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/transport/peering"
+)
+
+// following is which groups the replica follows, and which of them are synced. It is
+// immutable. The zero value is that of a database without groups.
+type following struct {
+	peering.Interest
+	// groups is the followed groups by name, ascending, also if the replica follows all.
+	groups []string
+	// unsynced is those of them that no linked peer has brought up to date.
+	unsynced []string
+}
+
+// groupWatch keeps a following up to date. The step's lock guards it.
+type groupWatch struct {
+	generation uint64 // the ledger's, when the groups were last listed
+
+	// These groups have been caught up with, and count as synced once the tables reach showing.
+	arriving []string
+	showing  milestone
+}
+
+// noteGroups lists the followed groups again, if the grants have changed. A group that is
+// new is not synced yet. The caller holds the step's lock.
+func (n *Node) noteGroups(l *ledger.Ledger) {
+	if l.Log().Len() == 0 || !l.Catalog().Partitioned() {
+		return
+	}
+	was := n.following.Load()
+	if was.Partitioned && n.groups.generation == l.Generation() {
+		return
+	}
+	n.groups.generation = l.Generation()
+	next := &following{Interest: peering.Interest{Partitioned: true}}
+	next.Groups, next.All = l.Followed()
+	next.groups = next.Groups
+	if next.All {
+		next.groups = l.Groups()
+	}
+	next.unsynced = slices.DeleteFunc(slices.Clone(next.groups), was.isSynced)
+	n.following.Store(next)
+	n.peers.changed = true
+}
+
+func (f *following) isSynced(group string) bool {
+	_, followed := slices.BinarySearch(f.groups, group)
+	_, unsynced := slices.BinarySearch(f.unsynced, group)
+	return followed && !unsynced
+}
+
+// reviewGroups works out which groups are synced. It reports false if some have yet to be shown.
+func (n *Node) reviewGroups(peers []engine.PeerStatus) (done bool) {
+	was, w := n.following.Load(), &n.groups
+	if !was.Partitioned {
+		return true
+	}
+	isFed := func(group string) bool {
+		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.Reads.Has(group) })
+	}
+	if len(w.arriving) == 0 {
+		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })
+		w.showing = milestone{}
+	}
+	var shown []string
+	if len(w.arriving) > 0 && w.showing.reached(n, readyState{}) {
+		shown, w.arriving = w.arriving, nil
+	}
+	next := *was
+	next.unsynced = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool {
+		return isFed(group) && (was.isSynced(group) || slices.Contains(shown, group))
+	})
+	n.following.Store(&next)
+	return len(w.arriving) == 0
+}
+
+func (n *Node) interest() peering.Interest { return n.following.Load().Interest }
+
+// A Coverage says which groups an answer covers. It is empty in a database without groups.
+type Coverage struct {
+	// Groups is the followed groups, or just "*" if all are.
+	Groups []string
+	// Unsynced is those whose rows may be out of date or missing.
+	Unsynced []string
+	// Synced is true if the replica is in touch, and none of its own groups is unsynced.
+	// One that follows all groups is not held to those whose members are all away.
+	Synced bool
+}
+
+func (n *Node) coverage() Coverage {
+	f := n.following.Load()
+	c := Coverage{Groups: f.Groups, Unsynced: f.unsynced, Synced: n.rootSynced()}
+	if !c.Synced {
+		c.Unsynced = f.groups
+	}
+	switch {
+	case f.All:
+		c.Groups = []string{schema.EveryScope}
+	case f.Partitioned:
+		c.Groups = append([]string{}, f.Groups...)
+		c.Synced = c.Synced && len(f.unsynced) == 0
+	}
+	return c
+}
+
+// A Partition is the root, whose Group is nil, or a group that the replica follows.
+type Partition struct {
+	Group     *string `json:"group"`
+	StateHash op.ID   `json:"state_hash"`
+	Position  int64   `json:"position"`
+	Synced    bool    `json:"synced"`
+}
+
+// partitions describes the followed partitions of a snapshot, and gives the hash of them
+// all. A database without groups has none to describe.
+func (n *Node) partitions(s *replica.Snapshot) (partitions []Partition, hash op.ID) {
+	f := n.following.Load()
+	if !f.Partitioned {
+		return nil, s.Hash()
+	}
+	names := append([]string{schema.Root}, f.groups...)
+	sizes, synced := n.sizes.of(s.Log(), names), n.rootSynced()
+	for i, name := range names {
+		p := Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced}
+		if name != schema.Root {
+			p.Group, p.Synced = &name, synced && f.isSynced(name)
+		}
+		partitions = append(partitions, p)
+	}
+	return partitions, s.HashOf(names...)
+}
+
+// partitionSizes counts the operations of each partition, reading each entry of the log once.
+type partitionSizes struct {
+	mu      sync.Mutex
+	counted oplog.Pos
+	byName  map[string]int64
+}
+
+func (c *partitionSizes) of(log *oplog.Reader, names []string) (sizes []int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byName == nil {
+		c.byName = map[string]int64{}
+	}
+	for p, entry := range log.Entries(c.counted+1, log.Len()) {
+		c.byName[log.PartitionOf(entry.Author)]++
+		c.counted = p
+	}
+	for _, name := range names {
+		sizes = append(sizes, c.byName[name])
+	}
+	return sizes
+}
