@@ -28,8 +28,9 @@ type ackBook struct {
 	history *history.History
 	key     op.Key
 
-	marks []engine.PeerStatus
-	acks  []ack
+	marks    []engine.PeerStatus
+	revivals uint64 // the history's, when those were made
+	acks     []ack
 
 	own     []history.Author // the device's chains,
 	scanned int              // among so many authors
@@ -64,6 +65,7 @@ func (b *ackBook) ownTips(yield func(history.Index) bool) {
 
 // note takes in a peer's mark, and reports whether it acknowledges more of the device's own operations.
 func (b *ackBook) note(p engine.PeerStatus) (news bool) {
+	b.dropStaleMarks()
 	at := slices.IndexFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == p.Key })
 	switch {
 	case p.Acked == 0 || at >= 0 && p.Acked <= b.marks[at].Acked:
@@ -74,10 +76,7 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 		b.marks = keepGreatest(append(b.marks, p), func(m engine.PeerStatus) history.Index { return m.Acked })
 	}
 	for tip := range b.ownTips {
-		if !b.inScope(p, tip) {
-			continue
-		}
-		seq := b.coveredSeq(tip, func(i history.Index) bool { return i <= p.Acked })
+		seq := b.coveredSeq(tip, func(i history.Index) bool { return b.marked(p, i) })
 		if seq > 0 && b.add(p.Key, b.history.Ancestor(tip, seq)) {
 			news = true
 		}
@@ -85,8 +84,20 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	return news
 }
 
-func (b *ackBook) inScope(p engine.PeerStatus, i history.Index) bool {
-	return p.Scope.Has(b.history.PartitionOf(b.history.Entry(i).Author))
+// marked reports whether a peer's mark covers an operation. Leftovers are never sent.
+func (b *ackBook) marked(p engine.PeerStatus, i history.Index) bool {
+	if i > p.Acked {
+		return false
+	}
+	e := b.history.Entry(i)
+	return !e.Leftover && p.Scope.Has(b.history.PartitionOf(e.Author))
+}
+
+// dropStaleMarks forgets the marks if a leftover has come back to life, since they passed over it.
+func (b *ackBook) dropStaleMarks() {
+	if revivals := b.history.Revivals(); revivals != b.revivals {
+		b.marks, b.revivals = nil, revivals
+	}
 }
 
 func keepGreatest[T any](list []T, index func(T) history.Index) []T {
@@ -131,8 +142,9 @@ func (b *ackBook) coveredSeq(tip history.Index, covered func(history.Index) bool
 
 // peers lists those who have saved the operation at i, perhaps twice.
 func (b *ackBook) peers(i history.Index) (keys []op.Key) {
+	b.dropStaleMarks()
 	for _, m := range b.marks {
-		if i <= m.Acked && b.inScope(m, i) {
+		if b.marked(m, i) {
 			keys = append(keys, m.Key)
 		}
 	}

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 func TestAcknowledgementsOutlastTheLinkAndTheRun(t *testing.T) {
@@ -50,4 +52,26 @@ func TestAcknowledgementsOutlastTheLinkAndTheRun(t *testing.T) {
 		s := must(a.Status())
 		return s.Synced && s.Unacknowledged == 0
 	})
+}
+
+func TestAWriteThatWasCancelledBeforeItWasSentIsNotAcknowledged(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("a", a.note("a"))
+	must(0, b.Pause())
+	unsent := b.note("b")
+
+	// A new grant lets b go on syncing, while its write is a leftover.
+	must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: b.key, KeepNone: true}}))
+	must(a.Do(a.ctx(), replica.Action{Grants: []replica.Grant{{Key: b.key, Role: "clerk", Scope: "*"}}}))
+	var file bytes.Buffer
+	must(0, a.Export(a.ctx(), &file, replica.Holdings{}))
+	must(b.Import(b.ctx(), &file, 0, nil))
+	must(0, b.Resume())
+	later := a.note("c")
+	b.wantNotes("ac", later)
+	b.eventually("a has acknowledged all that b sent", func() bool { return len(must(b.Op(b.ctx(), later)).AckedBy) == 1 })
+	if acked := must(b.Op(b.ctx(), unsent)).AckedBy; len(acked) > 0 || must(b.Status()).Unacknowledged != 1 {
+		t.Errorf("it is acknowledged by %v", acked)
+	}
 }

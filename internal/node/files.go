@@ -42,6 +42,9 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 		im.Postpone = n.postpone
 		err := n.importFile(ctx, im, r, size, replica.NewMeter(time.Now, progress))
 		report, _ := im.Finish()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
 		return report, err
 	})
 }

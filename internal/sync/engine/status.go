@@ -51,7 +51,7 @@ func (l *link) status() PeerStatus {
 	if l.shared != nil {
 		status.Reads = l.shared.Scope()
 	}
-	if l.greeted() {
+	if l.greeted() && l.engine.history.Revivals() == l.engine.revivals {
 		if view, upTo := l.feed.Acked(); view != nil {
 			status.Acked, status.Scope = upTo, view.Scope()
 		}
