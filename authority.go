@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/node/invite"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -115,6 +117,23 @@ func proposalOf(p replica.Proposal) Proposal {
 // Grant gives roles to devices, as one operation.
 func (db *DB) Grant(ctx context.Context, grants ...Grant) (Result, error) {
 	return db.Do(ctx, Action{Grants: grants})
+}
+
+// TopUp gives a device another allowance, by granting it its [DB.Renewals]. Let only a
+// person ask for that: an automatic top-up would race a revocation, and let a thief back in.
+func (db *DB) TopUp(ctx context.Context, device Key) (Result, error) {
+	grants, err := db.Renewals(ctx, device)
+	if err != nil {
+		return Result{}, err
+	}
+	return db.Grant(ctx, grants...)
+}
+
+// Renewals lists the grants that would top a device up: one for each role and scope
+// in which it has an allowance.
+func (db *DB) Renewals(ctx context.Context, device Key) ([]Grant, error) {
+	rights, err := db.node.Load().LimitedRights(ctx, device)
+	return mapped(rights, func(r invite.Right) Grant { return Grant{Key: device, Role: r.Role, Scope: r.Scope} }), db.wrap(err)
 }
 
 // Revoke ends a device's grants, and cancels what it did after the cut.

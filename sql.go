@@ -65,6 +65,9 @@ type Result struct {
 	// Op is nil if no row was written.
 	Op           *ID   `json:"op"`
 	RowsAffected int64 `json:"rows_affected"`
+	// Ops lists the operations of an Action, of which Op is the last. A revocation
+	// across groups takes several, and so does a grant with a name.
+	Ops []ID `json:"ops,omitempty"`
 	// Results has one entry for each statement given to Exec or Write.
 	Results []StatementResult `json:"results,omitempty"`
 	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
@@ -72,7 +75,7 @@ type Result struct {
 }
 
 func resultOf(r replica.Result) Result {
-	result := Result{Op: r.Op, RowsAffected: r.RowsAffected, Warning: r.Warning}
+	result := Result{Op: r.Op, Ops: r.Ops, RowsAffected: r.RowsAffected, Warning: r.Warning}
 	for _, each := range r.Results {
 		result.Results = append(result.Results, statementResultOf(each))
 	}

@@ -233,32 +233,6 @@ func (db *DB) Ready(ctx context.Context) error {
 // CatchingUp says why the replica is not ready, or returns nil.
 func (db *DB) CatchingUp() error { return db.wrap(db.node.Load().CatchingUp()) }
 
-type (
-	// A Status describes the replica at one moment.
-	Status = node.Status
-	// A Partition is the root, or one group that the replica follows.
-	Partition = node.Partition
-	// A Peer is a device that this one has a link to.
-	Peer = node.Peer
-	// A Metric is one measurement, named as Prometheus would have it.
-	Metric = node.Metric
-)
-
-// Status reports the replica's position, state hash and peers.
-func (db *DB) Status() (Status, error) {
-	s, err := db.node.Load().Status()
-	var names nameSlots
-	names.add(s.Key, &s.Name)
-	for i := range s.Peers {
-		names.add(s.Peers[i].Key, &s.Peers[i].Name)
-	}
-	names.fill(db.life, db)
-	return s, db.wrap(err)
-}
-
-// Metrics reports the replica's counters and gauges.
-func (db *DB) Metrics() []Metric { return db.node.Load().Metrics() }
-
 // AddPeer connects to an address, now and after every break. Once a member has answered
 // there, it does so after the next Open too.
 func (db *DB) AddPeer(addr string) error { return db.wrap(db.node.Load().AddPeer(addr)) }

@@ -104,6 +104,17 @@ paths:
         "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/top-ups:
+    post:
+      operationId: topUp
+      summary: Give a device another allowance.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TopUpRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/names:
     get:
       operationId: named
@@ -737,6 +748,7 @@ components:
       type: object
       required: [op]
       properties:
+        ops: {$ref: "#/components/schemas/Hexes"}
         op: {type: string, pattern: "^[0-9a-f]{64}$", nullable: true, description: "Null if nothing was written."}
         warning: {type: string, description: "Present if a revocation keeps less than was asked."}
     Executed:
@@ -1088,6 +1100,11 @@ components:
       type: object
       required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
       properties:
+        rules: {type: integer}
+        upgrade_needed: {type: boolean}
+        allowance: {type: object, nullable: true, properties: {left: {type: integer, format: int64}, each: {type: integer, format: int64}}}
+        alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+        writers: {type: array, items: {$ref: "#/components/schemas/Writer"}}
         paused: {type: boolean}
         name: {type: string}
         db: {$ref: "#/components/schemas/Hex"}
@@ -1121,10 +1138,34 @@ components:
               state_hash: {type: string}
               position: {type: integer, format: int64}
               synced: {type: boolean}
+    Alert:
+      type: object
+      required: [kind, key, message]
+      properties:
+        kind: {type: string, enum: [upgrade_needed, suspended, forked, low_allowance, heavy_writer, carrier]}
+        key: {$ref: "#/components/schemas/Hex"}
+        name: {type: string}
+        enrolled_by: {$ref: "#/components/schemas/Hex"}
+        enrolled_by_name: {type: string}
+        message: {type: string}
+        command: {type: string}
+    Writer:
+      type: object
+      required: [key, spent, recent]
+      properties:
+        key: {$ref: "#/components/schemas/Hex"}
+        name: {type: string}
+        spent: {type: integer, format: int64}
+        recent: {type: integer, format: int64}
+    TopUpRequest:
+      allOf:
+        - {$ref: "#/components/schemas/ActionOptions"}
+        - {type: object, required: [key], properties: {key: {$ref: "#/components/schemas/Prefix"}}}
     Peer:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]
       properties:
+        rules: {type: integer}
         name: {type: string}
         key: {$ref: "#/components/schemas/Hex"}
         addr: {type: string}

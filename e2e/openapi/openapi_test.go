@@ -305,6 +305,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 		return c.call(a, 200, call, `{%s, "after": %q, "request_id": %q}`, body, keep, call).At("op")
 	}
 	act("POST /v1/grants", `%s, "name": "Vera"`, grant)
+	act("POST /v1/top-ups", `"key": %q`, lost)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
 	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)

@@ -141,6 +141,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/execute", call(s.execute)},
 
 		{"POST /v1/grants", call(s.grant)},
+		{"POST /v1/top-ups", call(s.topUp)},
 		{"POST /v1/names", call(s.rename)},
 		{"POST /v1/invites", call(s.invite)},
 		{"GET /v1/invites", get(s.tickets)},

@@ -22,8 +22,9 @@ type dryRun struct {
 }
 
 type written struct {
-	Op      *tidewatch.ID `json:"op"`
-	Warning string        `json:"warning,omitempty"`
+	Op      *tidewatch.ID  `json:"op"`
+	Ops     []tidewatch.ID `json:"ops,omitempty"`
+	Warning string         `json:"warning,omitempty"`
 }
 
 func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ any, err error) {
@@ -36,7 +37,7 @@ func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ an
 	}
 	a.RequestID = o.RequestID
 	result, err := s.db.Do(r.Context(), a)
-	return written{result.Op, result.Warning}, err
+	return written{Op: result.Op, Ops: result.Ops, Warning: result.Warning}, err
 }
 
 type grant struct {
@@ -72,6 +73,23 @@ func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
 		in.Grants = append(in.Grants, in.grant)
 	}
 	grants, err := s.resolveGrants(in.Grants)
+	if err != nil {
+		return nil, err
+	}
+	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
+}
+
+type topUpRequest struct {
+	Key string `json:"key"`
+	actionOptions
+}
+
+func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
+	key, err := s.db.FindKey(in.Key)
+	if err != nil {
+		return nil, err
+	}
+	grants, err := s.db.Renewals(r.Context(), key)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ import (
 // out by itself (direct), or proposes it to the founders (proposeCommand).
 type action struct {
 	cmd *cobra.Command
+	// each says that done is said for each of several operations, and not only for the last.
+	each bool
 	// onDevice says that the first argument is a device, by its key or its name.
 	onDevice bool
 	// ask, if set, lets a person fill in what the flags left open.
@@ -50,8 +52,9 @@ type request struct {
 }
 
 type written struct {
-	Op      *tidewatch.ID `json:"op"`
-	Warning string        `json:"warning,omitempty"`
+	Op      *tidewatch.ID  `json:"op"`
+	Ops     []tidewatch.ID `json:"ops,omitempty"`
+	Warning string         `json:"warning,omitempty"`
 }
 
 type dryRun struct {
@@ -117,6 +120,13 @@ func direct(g *globals, define func() action) *cobra.Command {
 			return err
 		case result.Op == nil:
 			return g.showf(result, "There was nothing to change.\n")
+		}
+		if a.each && len(result.Ops) > 1 {
+			return g.show(result, func() {
+				for _, id := range result.Ops {
+					g.printf(a.done+"\n", id.Short())
+				}
+			})
 		}
 		return g.showf(result, a.done+"\n", result.Op.Short())
 	})
@@ -186,6 +196,24 @@ with id. For one that can reach this device, invite is easier.`,
 	}
 }
 
+func topUpAction() action {
+	return action{
+		cmd: &cobra.Command{
+			Use:   "top-up DEVICE",
+			Short: "Give a device another allowance",
+			Long: `Give a device another allowance, by granting it its roles again. That is taken from this
+device's own. Ask first why it needs one: a thief spends an allowance fast.`,
+			Example: "  tidewatch top-up Vera",
+			Args:    takes(1, 1),
+		},
+		onDevice: true,
+		request: func(args []string) (request, error) {
+			return request{http.MethodPost, "/v1/top-ups", client.Object{"key": args[0]}, nil}, nil
+		},
+		done: "Topped up, by operation %s.",
+	}
+}
+
 func unrevokeAction() action {
 	return action{
 		cmd: &cobra.Command{
@@ -209,7 +237,10 @@ func migrateAction() action {
 			Use:   "migrate FILE",
 			Short: "Change the schema",
 			Long: `Take the whole new schema, show how it differs from the present one, and ask before
-changing it on every replica. What is unsafe while devices are apart is refused.`,
+changing it on every replica. What is unsafe while devices are apart is refused.
+
+A file that says only RULES and a number raises the rules instead. That cuts off every device
+whose build lacks them, until it is upgraded.`,
 			Example: "  tidewatch migrate app.sql\n  tidewatch migrate app.sql --yes",
 			Args:    takes(1, 1),
 		},

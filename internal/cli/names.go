@@ -117,17 +117,21 @@ func devicesCommand(g *globals) *cobra.Command {
 		Example: "  tidewatch devices\n  tidewatch devices vera --all",
 		Args:    takes(0, 1),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
-			const sql = `SELECT key, name, role, scope, granted_by, status FROM tidewatch_grants
+			const sql = `SELECT key, name, role, scope, granted_by, status, sum(allowance - spent) AS allowance_left FROM tidewatch_grants
 				WHERE (?1 OR status = 'live') AND instr(lower(concat_ws(' ', name, key, role, scope)), lower(?2))
-				ORDER BY scope, name IS NULL, name, key`
+				GROUP BY key, role, scope, status ORDER BY scope, name IS NULL, name, key`
 			rows, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql, Params: []any{all, strings.Join(args, "")}}})
 			if err != nil {
 				return err
 			}
 			return g.show(rows, func() {
-				t := terminal.NewTable("key", "name", "role", "scope", "granted by", "status")
+				t := terminal.NewTable("key", "name", "role", "scope", "granted by", "status", "allowance left")
 				for _, row := range rows.Rows {
-					t.Add(fmt.Sprintf("%.12s", row[0].Text()), row[1].Text(), row[2].Text(), row[3].Text(), fmt.Sprintf("%.12s", row[4].Text()), row[5].Text())
+					left := ""
+					if row[5].Text() == "live" && row[6].Any() != nil {
+						left = terminal.Bytes(uint64(max(row[6].Int(), 0)))
+					}
+					t.Add(fmt.Sprintf("%.12s", row[0].Text()), row[1].Text(), row[2].Text(), row[3].Text(), fmt.Sprintf("%.12s", row[4].Text()), row[5].Text(), left)
 				}
 				t.Print(g.out, "")
 			})

@@ -35,6 +35,7 @@ leaving. It then shows what would be cancelled.`,
 	return action{
 		cmd:      cmd,
 		onDevice: true,
+		each:     true,
 		ask:      cut.ask,
 		request:  cut.request,
 		caution:  askIfAble,

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -25,7 +26,7 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"tidewatch": Main})
 }
 
-// TestScripts runs the scripts in testdata. Each has flood.sql, and these commands:
+// TestScripts runs the scripts in testdata. Each has flood.sql and groups.sql, and these commands:
 //
 //	capture NAME REGEXP        set $NAME to the group in the last output
 //	serving DIR                wait until a serve in the background answers
@@ -38,7 +39,9 @@ func TestScripts(t *testing.T) {
 			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
 				env.Setenv(name, os.Getenv(name))
 			}
-			return os.WriteFile(filepath.Join(env.WorkDir, "flood.sql"), []byte(examples.Flood), 0o600)
+			return errors.Join(
+				os.WriteFile(filepath.Join(env.WorkDir, "flood.sql"), []byte(examples.Flood), 0o600),
+				os.WriteFile(filepath.Join(env.WorkDir, "groups.sql"), []byte(examples.FloodGroups), 0o600))
 		},
 	})
 }

@@ -16,7 +16,7 @@ import (
 const historyFile = "sql-history"
 
 func sqlCommand(g *globals) *cobra.Command {
-	s := &shell.Shell{Attach: g.attach, Format: shell.Table, Out: g.out, Notes: g.notes, Data: os.Stdout}
+	s := &shell.Shell{Attach: g.attach, Warn: g.warnOfSelf, Format: shell.Table, Out: g.out, Notes: g.notes, Data: os.Stdout}
 	cmd := &cobra.Command{
 		Use:   "sql [STATEMENT]",
 		Short: "Run SQL, or start a shell",

@@ -55,6 +55,10 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	if !s.Synced && s.LastSyncMs != nil {
 		t.Add("last synced", time.UnixMilli(*s.LastSyncMs).Format(time.DateTime))
 	}
+	if s.Allowance != nil {
+		t.Add("allowance", terminal.Bytes(s.Allowance.Left)+" left")
+	}
+	t.Add("rules", fmt.Sprint(s.Rules))
 	t.Add("heads", shorts(s.Heads))
 	t.Add("state hash", s.StateHash.String())
 	if len(s.Forked) > 0 {
@@ -74,6 +78,45 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 			peers.Add(who(p.Key, p.Name), p.Addr, terminal.Bytes(p.BytesIn), terminal.Bytes(p.BytesOut), peerState(p))
 		}
 		peers.Print(g.out, "  ")
+	}
+	if len(s.Writers) > 0 {
+		g.printf("writing most\n")
+		writers := terminal.NewTable("key", "in the last minutes", "in all")
+		for _, w := range s.Writers {
+			writers.Add(who(w.Key, w.Name), terminal.Bytes(w.Recent), terminal.Bytes(w.Spent))
+		}
+		writers.Print(g.out, "  ")
+	}
+	for _, a := range s.Alerts {
+		g.printf("\n%s", spellAlert(a, s.Key))
+	}
+}
+
+func spellAlert(a tidewatch.Alert, self tidewatch.Key) string {
+	subject := who(a.Key, a.Name)
+	if a.Key == self {
+		subject = "This device"
+	}
+	text := "! " + terminal.Line(subject+" "+a.Message) + ".\n"
+	if a.EnrolledBy != (tidewatch.Key{}) {
+		text += "  enrolled by " + terminal.Line(who(a.EnrolledBy, a.EnrolledByName)) + "\n"
+	}
+	switch {
+	case a.Command != "" && a.Key == self:
+		text += "  on their device: " + a.Command + "\n"
+	case a.Command != "":
+		text += "  " + a.Command + "\n"
+	}
+	return text
+}
+
+// warnOfSelf prints the alerts that concern this device.
+func (g *globals) warnOfSelf(ctx context.Context, c *client.Client) {
+	s, _ := c.Status(ctx) // the warning is only a courtesy
+	for _, a := range s.Alerts {
+		if a.Key == s.Key {
+			fmt.Fprint(g.notes, spellAlert(a, s.Key))
+		}
 	}
 }
 
@@ -103,6 +146,8 @@ func stateOf(s tidewatch.Status, served bool) string {
 	switch {
 	case s.Position == 0 && !served:
 		return "empty: get a database with init, join, import or serve --db"
+	case s.UpgradeNeeded:
+		return "out of date: install a newer build"
 	case !s.Ready:
 		return s.Reason
 	case !served:

@@ -116,19 +116,20 @@ type Node struct {
 	saves   saveCounts
 	groups  groupWatch
 
-	inbox     *inbox
-	projector *projector
-	storms    storms
-	shown     shown
-	readiness readiness
-	writes    writeQueue
-	writeLock writeLock
-	members   members
-	following atomic.Pointer[following]
-	sizes     partitionSizes
-	invites   *invite.Book
-	streams   atomic.Int64
-	verifying sync.Mutex
+	inbox      *inbox
+	projector  *projector
+	storms     storms
+	shown      shown
+	readiness  readiness
+	writes     writeQueue
+	writeLock  writeLock
+	members    members
+	following  atomic.Pointer[following]
+	sizes      partitionSizes
+	invites    *invite.Book
+	alertCache alertCache
+	streams    atomic.Int64
+	verifying  sync.Mutex
 
 	// networkMu orders changes to the network, and guards config. It comes before both.
 	networkMu sync.Mutex
@@ -197,6 +198,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.loop)
 	n.busy.Go(n.saver)
 	n.busy.Go(n.scrub)
+	n.busy.Go(n.logAlerts)
 	if damaged {
 		n.busy.Go(n.repair)
 	}

@@ -45,6 +45,25 @@ func (n *Node) Rights(ctx context.Context, key op.Key) ([]invite.Right, error) {
 	})
 }
 
+// LimitedRights is those of a key's Rights that have an allowance.
+func (n *Node) LimitedRights(ctx context.Context, key op.Key) ([]invite.Right, error) {
+	rights, err := n.Rights(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	latest := n.shown.current()
+	defer latest.Release()
+	catalog := latest.View().Catalog
+	rights = slices.DeleteFunc(rights, func(r invite.Right) bool {
+		role, _ := catalog.Role(r.Role)
+		return catalog.Allowance(role, schema.AnyGroup) == schema.Unlimited
+	})
+	if len(rights) == 0 {
+		return nil, fmt.Errorf("%w: the device %s has no allowance to run out of", replica.ErrBadRequest, key.Short())
+	}
+	return rights, nil
+}
+
 // handOver gives a new device the rows that the policies reserve for a lost one,
 // by ordinary writes. Repeating it does no harm.
 func (n *Node) handOver(ctx context.Context, from, to op.Key) error {

@@ -54,6 +54,13 @@ func (s *shown) position() replica.Pos {
 	return s.latest.Position()
 }
 
+// upgradeNeeded reports whether the database has moved to rules that this build lacks.
+func (s *shown) upgradeNeeded() bool {
+	latest := s.current()
+	defer latest.Release()
+	return latest.View().UpgradeNeeded()
+}
+
 // watch begins waiting. The caller must call wait.
 func (s *shown) watch(wants func(*replica.Snapshot) bool) *watcher {
 	w := &watcher{s, wants, make(chan *replica.Snapshot, 1)}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/node/alert"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
@@ -12,56 +14,61 @@ import (
 // A Status describes a replica. Position, Cancelled, Heads and StateHash are of
 // one moment.
 type Status struct {
-	DB     op.ID  `json:"db"`
-	Key    op.Key `json:"key"`
-	Name   string `json:"name,omitempty"` // left to the caller, as a peer's is
-	Ready  bool   `json:"ready"`
-	Synced bool   `json:"synced"`
+	DB     op.ID
+	Key    op.Key
+	Ready  bool
+	Synced bool
 	// Reason says why it is not ready, or that it lacks what was cut from a damaged log.
-	Reason string `json:"reason,omitempty"`
+	Reason string
 
-	Position  int64   `json:"position"`  // visible operations
-	Cancelled int     `json:"cancelled"` // those of them that have no effect
-	Waiting   int     `json:"waiting"`   // saved, and not visible yet
-	Orphans   int     `json:"orphans"`   // held in memory, short of a parent
-	Heads     []op.ID `json:"heads"`
-	StateHash op.ID   `json:"state_hash"`
+	Position  int64 // visible operations
+	Cancelled int   // those of them that have no effect
+	Waiting   int   // saved, and not visible yet
+	Orphans   int   // held in memory, short of a parent
+	Heads     []op.ID
+	StateHash op.ID
 	// Partitions is the root and then the followed groups, if the database has groups. StateHash covers them all.
-	Partitions []Partition `json:"partitions,omitempty"`
+	Partitions []Partition
 
 	// Behind is about how many operations the peers have that this replica lacks,
 	// and SecondsLeft how long they will take at the recent pace, or 0.
-	Behind      int     `json:"behind"`
-	SecondsLeft float64 `json:"seconds_left"`
+	Behind      int
+	SecondsLeft float64
 	// LimitedBy is set while the replica is not keeping up, and says why. LagMs is then
 	// about how long operations wait between being announced here and being taken in.
-	LimitedBy Bottleneck `json:"limited_by,omitempty"`
-	LagMs     int64      `json:"lag_ms"`
+	LimitedBy Bottleneck
+	LagMs     int64
 
 	// Unacknowledged counts this device's operations that no peer has said that it saved.
-	Unacknowledged int `json:"unacknowledged"`
+	Unacknowledged int
 	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
-	LastSyncMs *int64 `json:"last_sync_ms"`
+	LastSyncMs *int64
 
-	Paused bool     `json:"paused"` // it is off the network on purpose
-	Addrs  []string `json:"addrs"`  // where peers can reach it; none while paused
-	Peers  []Peer   `json:"peers"`
-	Forked []op.Key `json:"forked"`
+	// Rules is the highest rules number held. UpgradeNeeded says that this build lacks it.
+	Rules         uint32
+	UpgradeNeeded bool
+	// Report may be a few seconds old.
+	alert.Report
+
+	Paused bool     // it is off the network on purpose
+	Addrs  []string // where peers can reach it; none while paused
+	Peers  []Peer
+	Forked []op.Key
 }
 
 // A Peer is the other end of a link.
 type Peer struct {
-	Key      op.Key `json:"key"`
-	Name     string `json:"name,omitempty"`
-	Addr     string `json:"addr"`
-	BytesIn  uint64 `json:"bytes_in"`
-	BytesOut uint64 `json:"bytes_out"`
-	Relayed  bool   `json:"relayed"`
-	Member   bool   `json:"member"`    // it may read here
-	CaughtUp bool   `json:"caught_up"` // this replica has had all that it had on connecting
-	Behind   int    `json:"behind"`    // about how many of its operations this replica lacks
+	Key      op.Key
+	Addr     string
+	BytesIn  uint64
+	BytesOut uint64
+	Relayed  bool
+	Member   bool   // it may read here
+	CaughtUp bool   // this replica has had all that it had on connecting
+	Behind   int    // about how many of its operations this replica lacks
+	Rules    uint64 // the highest rules number that its build has
 	// Refusal is why it does not let this replica read.
-	Refusal string `json:"refusal,omitempty"`
+	Refusal string
 }
 
 // Status describes the replica.
@@ -104,6 +111,7 @@ func (n *Node) Status() (Status, error) {
 		defer snapshot.Release()
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot)
+		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts()
 		s.Heads = snapshot.Heads()
 		for _, fork := range snapshot.View().Forks() {
 			s.Forked = append(s.Forked, fork.Key)
@@ -128,7 +136,7 @@ func (n *Node) describePeers(linked []engine.PeerStatus) []Peer {
 	for _, p := range linked {
 		link := n.links[p.Link]
 		in, out := link.Bytes()
-		peers = append(peers, Peer{p.Key, "", link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Refusal})
+		peers = append(peers, Peer{p.Key, link.Addr(), in, out, link.Relayed(), p.Member, p.CaughtUp, p.Behind, p.Rules, p.Refusal})
 	}
 	return peers
 }
@@ -142,9 +150,10 @@ func (n *Node) Metrics() []Metric {
 		return nil
 	}
 	defer n.busy.Done()
+	metrics := alertMetrics(n.alerts())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	metrics := n.engine.Metrics()
+	metrics = append(metrics, n.engine.Metrics()...)
 	gauge := func(name string, value int, help string) {
 		metrics = append(metrics, Metric{Name: name, Help: help, Value: float64(value)})
 	}

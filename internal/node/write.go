@@ -312,7 +312,13 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (replica.Effect, er
 		if err := n.vet(ctx, a); err != nil {
 			return replica.Effect{}, err
 		}
-		return locked(n, func() (replica.Effect, error) { return n.replica.DryRun(time.Now(), a) })
+		return locked(n, func() (replica.Effect, error) {
+			effect, err := n.replica.DryRun(time.Now(), a)
+			if rules, raises := a.Raise(); raises && len(effect.Steps) > 0 {
+				effect.Warning = n.raiseWarning(rules)
+			}
+			return effect, err
+		})
 	})
 }
 

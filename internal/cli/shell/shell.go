@@ -28,11 +28,14 @@ type Shell struct {
 	Version client.Query
 	Format  Format
 
+	// Warn is called after the first write, to say what a writer should know.
+	Warn       func(context.Context, *client.Client)
 	Out, Notes io.Writer // both escape what they are given
 	Data       io.Writer // for CSV, which is escaped only if it goes to a terminal
 
 	replica *client.Client
 	pending string // a statement that has yet to end
+	warned  bool
 	begun   bool
 	writes  []client.Statement // since BEGIN
 }
@@ -137,6 +140,10 @@ func (s *Shell) execute(ctx context.Context, statements ...client.Statement) err
 		return fmt.Errorf("%w; the write may have been saved, so look at the log before you repeat it", err)
 	} else if err != nil {
 		return err
+	}
+	if !s.warned {
+		s.warned = true
+		defer s.Warn(ctx, s.replica)
 	}
 	return s.printResult(result)
 }

@@ -73,6 +73,9 @@ func (r *Replica) plan(a Action) (plan, error) {
 		}
 		return plan{bodies: []op.Body{op.Withdrawal{Revocation: *a.Withdraw}}}, nil
 	}
+	if rules, ok := a.Raise(); ok {
+		return r.planRaise(rules), nil
+	}
 	m, err := schema.Diff(r.Ledger.Catalog(), a.Schema)
 	if err != nil || m.Text == "" {
 		return plan{}, err
@@ -84,6 +87,20 @@ func (r *Replica) plan(a Action) (plan, error) {
 		}
 	}
 	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, catalog: next, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}, err
+}
+
+// Raise reports whether the action's schema is only RULES and a number, and gives that number.
+func (a *Action) Raise() (rules uint32, ok bool) {
+	return schema.ParseRaise(strings.TrimRight(strings.TrimSpace(a.Schema), ";"))
+}
+
+func (r *Replica) planRaise(rules uint32) plan {
+	current := r.Ledger.View().Rules()
+	if rules <= current {
+		return plan{}
+	}
+	step := fmt.Sprintf("raise the rules from %d to %d", current, rules)
+	return plan{bodies: []op.Body{op.Schema{Text: schema.RaiseText(rules)}}, steps: []string{step}}
 }
 
 func (r *Replica) planGrants(grants []Grant) (plan, error) {
@@ -170,23 +187,29 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 			return Result{}, err
 		}
 	}
-	p, err := r.stageAll(now, plan)
+	staged, err := r.stageAll(now, plan)
 	if err != nil {
 		return Result{}, err
 	}
-	result := r.answer(a.RequestID, p, 0, nil)
-	result.Warning = plan.warning
+	var last Pos
+	if len(staged) > 0 {
+		last = staged[len(staged)-1]
+	}
+	result := r.answer(a.RequestID, last, 0, nil)
+	result.Ops, result.Warning = mapped(staged, r.Log.ID), plan.warning
 	return result, nil
 }
 
-func (r *Replica) stageAll(now time.Time, p plan) (last Pos, err error) {
+func (r *Replica) stageAll(now time.Time, p plan) (staged []Pos, err error) {
 	for _, body := range p.inOrder(r.Ledger.Catalog().Names) {
-		if last, err = r.Ledger.Write(r.Signer, millis(now), body); err != nil {
+		at, err := r.Ledger.Write(r.Signer, millis(now), body)
+		if err != nil {
 			r.Ledger.Abort()
-			return 0, err
+			return nil, err
 		}
+		staged = append(staged, at)
 	}
-	return last, nil
+	return staged, nil
 }
 
 // Try returns the error that StageAction would, and stages nothing. Nothing may be staged.

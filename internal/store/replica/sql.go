@@ -101,6 +101,9 @@ func (s *Snapshot) Affects(reads sandbox.Reads) bool {
 
 // VetSchema fails if the migration to a schema would not work with these rows, or with SQLite.
 func (s *Snapshot) VetSchema(ctx context.Context, text string) error {
+	if _, raises := (&Action{Schema: text}).Raise(); raises {
+		return nil
+	}
 	m, err := schema.Diff(s.view.Catalog, text)
 	if err != nil || m.Text == "" {
 		return err

@@ -19,6 +19,8 @@ type Result struct {
 	Op           *op.ID
 	RowsAffected int64
 	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
+	// Ops lists the operations of an action, of which Op is the last. A retry does not repeat it.
+	Ops []op.ID `json:"-"`
 	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
 	Warning string
 }

@@ -1,0 +1,276 @@
+// Package alert picks out of a ledger what people should hear of early: who is writing
+// most, who is running out of allowance, who is suspended, and who carried cancelled
+// work in. It decides nothing, and does no I/O.
+package alert
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// The kinds of alert.
+const (
+	UpgradeNeeded = "upgrade_needed"
+	Suspended     = "suspended"
+	Forked        = "forked"
+	LowAllowance  = "low_allowance"
+	HeavyWriter   = "heavy_writer"
+	Carrier       = "carrier"
+)
+
+// Kinds lists them, the gravest first.
+var Kinds = []string{UpgradeNeeded, Suspended, Forked, LowAllowance, HeavyWriter, Carrier}
+
+// An Alert is one thing that a person should look at.
+type Alert struct {
+	Kind       string
+	Key        op.Key // the device that it is about, which may be this one
+	EnrolledBy op.Key // who made its first live grant, or zero
+	Message    string // what to say after the device's name
+	Command    string // that deals with it, or ""
+}
+
+// A Writer is a device and the bytes that it has spent: in all, and within the last minute or two.
+type Writer struct {
+	Key           op.Key
+	Spent, Recent uint64
+}
+
+// A Budget is what a device may still spend in the role and partition where it has least to spare.
+type Budget struct {
+	Left uint64
+	Each uint64 // one grant's allowance there
+
+	role schema.Held
+}
+
+func (b *Budget) share() float64 { return float64(b.Left) / float64(b.Each) }
+
+// isLow reports whether at most half of one allowance is left.
+func (b *Budget) isLow() bool { return b != nil && b.Left <= b.Each/2 }
+
+// A Report is what a Watch has found.
+type Report struct {
+	Alerts  []Alert  // at most limit.Alerts of each kind
+	Writers []Writer // the few that write most
+	Own     *Budget  // nil if this device has no allowance
+}
+
+// A Watch remembers what each key had spent a while ago. Its zero value is ready.
+type Watch struct {
+	// older and newer are the spending at two moments, of which the later is newerAt.
+	// To stay small, they name a key by its first eight bytes.
+	older, newer map[uint64]uint64
+	newerAt      time.Time
+}
+
+func word(k op.Key) uint64 { return binary.LittleEndian.Uint64(k[:]) }
+
+// Look goes over every grant that has been used. Nothing may be staged.
+func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
+	if l.Catalog() == nil {
+		return Report{}
+	}
+	s := survey{ledger: l, self: self}
+	spent := make(map[op.Key]uint64, len(w.newer))
+	var halfSpent []op.Key
+	l.Spending(0, func(key op.Key, bytes, allowance uint64) bool {
+		spent[key] += bytes
+		if bytes >= allowance/2 {
+			halfSpent = append(halfSpent, key)
+		}
+		return false
+	})
+	delete(spent, op.Key{}) // the founders' grant has no key
+	s.Writers = w.rank(spent, now)
+	s.Own = s.budget(self)
+	s.checkRules()
+	s.checkForks()
+	s.checkAllowances(halfSpent)
+	s.checkWriters()
+	s.checkCarriers()
+	return s.Report
+}
+
+// rank lists the keys that have spent most of late, and then in all.
+func (w *Watch) rank(spent map[op.Key]uint64, now time.Time) (top []Writer) {
+	if now.Sub(w.newerAt) >= limit.RecentSpending {
+		current := make(map[uint64]uint64, len(spent))
+		for key, bytes := range spent {
+			current[word(key)] = bytes
+		}
+		w.older, w.newer, w.newerAt = w.newer, current, now
+		if w.older == nil {
+			w.older = current
+		}
+	}
+	order := func(a, b Writer) int {
+		return cmp.Or(cmp.Compare(b.Recent, a.Recent), cmp.Compare(b.Spent, a.Spent), a.Key.Compare(b.Key))
+	}
+	for key, bytes := range spent {
+		writer := Writer{key, bytes, bytes - min(bytes, w.older[word(key)])}
+		if at, _ := slices.BinarySearchFunc(top, writer, order); at < limit.TopWriters && bytes > 0 {
+			top = slices.Insert(top, at, writer)
+			top = top[:min(len(top), limit.TopWriters)]
+		}
+	}
+	return top
+}
+
+// A survey is one Look.
+type survey struct {
+	Report
+	ledger *ledger.Ledger
+	self   op.Key
+	counts map[string]int // of alerts, by kind
+}
+
+// add spells the key in a command where that has %s.
+func (s *survey) add(kind string, key op.Key, command, format string, args ...any) {
+	if s.counts == nil {
+		s.counts = map[string]int{}
+	}
+	if s.counts[kind] >= limit.Alerts && key != s.self {
+		return
+	}
+	s.counts[kind]++
+	a := Alert{Kind: kind, Key: key, Message: fmt.Sprintf(format, args...), Command: strings.ReplaceAll(command, "%s", key.Short())}
+	if grants := s.ledger.SpendingOf(key); len(grants) > 0 {
+		a.EnrolledBy = grants[0].Grant.Granter
+	}
+	s.Alerts = append(s.Alerts, a)
+}
+
+func (s *survey) checkRules() {
+	if s.ledger.UpgradeNeeded() != 0 {
+		s.add(UpgradeNeeded, s.self, "", "has a build that knows only rules %d, and the founders have moved on. It shows nothing new until "+
+			"a newer build is installed. Its own writes are still saved and sent", limit.Rules)
+	}
+}
+
+func (s *survey) checkForks() {
+	for _, f := range s.ledger.View().Forks() {
+		const replace = "Have a superior replace it, and join with that ticket from an empty folder"
+		switch {
+		case f.Suspended && f.Key == s.self:
+			s.add(Suspended, f.Key, "tidewatch replace %s --keep-through OP", "has forked too often, and its work is cancelled. "+replace)
+		case f.Suspended:
+			s.add(Suspended, f.Key, "tidewatch revoke %s --keep-through OP", "has forked too often. Its work is cancelled, until a revocation names what to keep")
+		case f.Key == s.self:
+			s.add(Forked, f.Key, "tidewatch replace %s --keep-all",
+				"has %d branches: it was restored, or its key was copied. At %d its work is cancelled. "+replace, f.Branches, limit.KeyBranches+1)
+		case len(s.ledger.SpendingOf(f.Key)) > 0: // otherwise it has been dealt with
+			s.add(Forked, f.Key, "tidewatch log --author %s", "has %d branches: it was restored, or its key was copied", f.Branches)
+		}
+	}
+}
+
+// budget adds up a key's grants of each role and scope, since a top-up is a further grant.
+func (s *survey) budget(key op.Key) (least *Budget) {
+	type account struct {
+		schema.Held
+		partition string
+	}
+	catalog := s.ledger.Catalog()
+	grants, spent := map[schema.Held]map[op.GrantRef]bool{}, map[account]uint64{}
+	for _, use := range s.ledger.SpendingOf(key) {
+		role, _ := catalog.Role(use.Grant.Role)
+		held := schema.Held{Role: role, Scope: use.Grant.Scope}
+		if grants[held] == nil {
+			grants[held] = map[op.GrantRef]bool{}
+		}
+		grants[held][use.Grant.Ref] = true
+		spent[account{held, use.Partition}] += use.Spent
+	}
+	for a, bytes := range spent {
+		each := catalog.Allowance(a.Role, a.partition)
+		if each == schema.Unlimited || each == 0 {
+			continue
+		}
+		total := each * uint64(len(grants[a.Held]))
+		b := &Budget{total - min(total, bytes), each, a.Held}
+		if least == nil || cmp.Or(cmp.Compare(b.share(), least.share()), cmp.Compare(b.Each, least.Each)) < 0 {
+			least = b
+		}
+	}
+	return least
+}
+
+// checkAllowances tells of this device, and of those that it could top up.
+func (s *survey) checkAllowances(halfSpent []op.Key) {
+	if s.Own.isLow() {
+		s.add(LowAllowance, s.self, "tidewatch top-up %s", "has %s left of an allowance of %s. Ask whoever enrolled it for a top-up", size(s.Own.Left), size(s.Own.Each))
+	}
+	mayGrant := s.authority()
+	if mayGrant == nil {
+		return
+	}
+	type candidate struct {
+		key op.Key
+		*Budget
+	}
+	var low []candidate
+	slices.SortFunc(halfSpent, op.Key.Compare)
+	for _, key := range slices.Compact(halfSpent) {
+		if b := s.budget(key); key != s.self && b.isLow() && mayGrant(b.role) {
+			low = append(low, candidate{key, b})
+		}
+	}
+	slices.SortStableFunc(low, func(a, b candidate) int { return cmp.Compare(a.share(), b.share()) })
+	for _, c := range low {
+		s.add(LowAllowance, c.key, "tidewatch top-up %s", "has %s left of an allowance of %s. If its owner cannot say why, revoke it instead", size(c.Left), size(c.Each))
+	}
+}
+
+// authority returns a test of whether this device could make a grant, or nil if it can make none.
+func (s *survey) authority() func(schema.Held) bool {
+	catalog := s.ledger.Catalog()
+	var own []schema.Held
+	if founders, _ := s.ledger.Founders(); slices.Contains(founders, s.self) {
+		own = append(own, schema.Held{Role: schema.Founder, Scope: schema.EveryScope})
+	}
+	for _, use := range s.ledger.SpendingOf(s.self) {
+		role, _ := catalog.Role(use.Grant.Role)
+		if slices.ContainsFunc(catalog.Roles, func(r *schema.Role) bool { return catalog.Outranks(role, r.ID) }) {
+			own = append(own, schema.Held{Role: role, Scope: use.Grant.Scope})
+		}
+	}
+	if len(own) == 0 {
+		return nil
+	}
+	return func(g schema.Held) bool {
+		return slices.ContainsFunc(own, func(h schema.Held) bool { return catalog.Outranks(h.Role, g.Role) && catalog.Covers(h.Scope, g.Scope) })
+	}
+}
+
+func (s *survey) checkWriters() {
+	for _, w := range s.Writers {
+		if w.Recent >= limit.HeavySpending && w.Key != s.self {
+			s.add(HeavyWriter, w.Key, "tidewatch log --author %s", "has written or handed on %s within two minutes. If it is stolen, revoke it", size(w.Recent))
+		}
+	}
+}
+
+func (s *survey) checkCarriers() {
+	for _, c := range s.ledger.Carriers() {
+		if c.Ops >= limit.HeavyCarrying && c.Key != s.self && len(s.ledger.SpendingOf(c.Key)) > 0 {
+			s.add(Carrier, c.Key, "tidewatch revoke %s --since TIME", "has brought in %d cancelled operations, which an honest device does only after a long time offline", c.Ops)
+		}
+	}
+}
+
+func size(bytes uint64) string {
+	if bytes < 1e6 {
+		return fmt.Sprintf("%d KB", bytes/1e3)
+	}
+	return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
+}

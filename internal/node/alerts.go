@@ -1,0 +1,138 @@
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/alert"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// alertRest is how many times as long as it took a report is reused. Making one holds
+// up the step, so however often the status is asked for, that gets a small share of the time.
+const alertRest = 1000
+
+// alertWait is how long a caller waits for a fresh report. Making one waits for the
+// disk, and the status must answer even while that has stalled.
+const alertWait = 250 * time.Millisecond
+
+// An alertCache keeps the last report.
+type alertCache struct {
+	watch alert.Watch // only the goroutine that makes a report uses it
+
+	mu       sync.Mutex
+	making   chan struct{} // closed once the report that is being made is there; nil if none is
+	report   alert.Report
+	position replica.Pos // that it is of
+	made     time.Time
+	took     time.Duration
+}
+
+// alerts returns a recent report, which the caller must not modify.
+func (n *Node) alerts() alert.Report {
+	c := &n.alertCache
+	if making := n.refreshAlerts(); making != nil {
+		select {
+		case <-making:
+		case <-time.After(alertWait):
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.report
+}
+
+// refreshAlerts starts to make a report if one is due, and returns what to wait on, or nil.
+func (n *Node) refreshAlerts() <-chan struct{} {
+	c := &n.alertCache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	age, position := time.Since(c.made), n.shown.position()
+	unchanged := position == c.position && age < limit.RecentSpending
+	resting := c.took > limit.QuickAlerts && age < min(alertRest*c.took, limit.RecentSpending)
+	if c.making != nil || unchanged || resting {
+		return c.making
+	}
+	c.making = make(chan struct{})
+	n.busy.Go(func() {
+		var began time.Time
+		report, _ := locked(n, func() (alert.Report, error) {
+			began = time.Now()
+			return c.watch.Look(n.replica.Ledger, n.key, began), nil
+		})
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		close(c.making)
+		c.making, c.report, c.position, c.made, c.took = nil, report, position, began, time.Since(began)
+	})
+	return c.making
+}
+
+// logAlerts writes each alert to the log when it begins. An idle replica does not wake for it.
+func (n *Node) logAlerts() {
+	type subject struct {
+		kind string
+		key  op.Key
+	}
+	var logged map[subject]bool
+	for {
+		position := n.shown.position()
+		standing := map[subject]bool{}
+		for _, a := range n.alerts().Alerts {
+			standing[subject{a.Kind, a.Key}] = true
+			if logged[subject{a.Kind, a.Key}] {
+				continue
+			}
+			names, _ := n.Names(n.life, []op.Key{a.Key})
+			n.logger.Warn("a device "+a.Message, "alert", a.Kind, "key", a.Key, "name", names[a.Key], "this_device", a.Key == n.key,
+				"enrolled_by", a.EnrolledBy.Short(), "command", a.Command)
+		}
+		logged = standing
+		if n.shown.reach(n.life, position+1) != nil {
+			return
+		}
+		select {
+		case <-n.life.Done():
+			return
+		case <-time.After(limit.AlertGap/2 + rand.N(limit.AlertGap/2)): // at random, so that replicas do not look together
+		}
+	}
+}
+
+func alertMetrics(r alert.Report) (metrics []Metric) {
+	for _, kind := range alert.Kinds {
+		m := Metric{Name: "alerts", Label: kind, Help: "Things that a person should look at, by kind. The status has the details."}
+		for _, a := range r.Alerts {
+			m.Value += float64(oneIf(a.Kind == kind))
+		}
+		metrics = append(metrics, m)
+	}
+	for _, a := range r.Alerts {
+		label := a.Kind + " " + a.Key.Short()
+		if m := (Metric{Name: "alert", Label: label, Value: 1, Help: "1 for each of those, by its kind and its device's key."}); !slices.Contains(metrics, m) {
+			metrics = append(metrics, m)
+		}
+	}
+	for _, w := range r.Writers {
+		metrics = append(metrics, Metric{Name: "top_writer_recent_bytes", Label: w.Key.Short(), Value: float64(w.Recent), Help: "What the keys that write most have spent in the last minute or two."})
+	}
+	if r.Own != nil {
+		metrics = append(metrics, Metric{Name: "allowance_left_bytes", Value: float64(r.Own.Left), Help: "What this device may still write."})
+	}
+	return metrics
+}
+
+// raiseWarning says how many of the linked peers a raise of the rules would cut off.
+func (n *Node) raiseWarning(rules uint32) string {
+	peers := n.engine.Peers()
+	behind := 0
+	for _, p := range peers {
+		behind += oneIf(p.Rules < uint64(rules))
+	}
+	return fmt.Sprintf("%d of the %d peers that are linked now lack rules %d. Every such device is cut off until it is upgraded", behind, len(peers), rules)
+}
