@@ -13,10 +13,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// alertRest is how many times as long as it took a report is reused. Making one holds
-// up the step, so however often the status is asked for, that gets a small share of the time.
-const alertRest = 1000
-
 // alertWait is how long a caller waits for a fresh report. Making one waits for the
 // disk, and the status must answer even while that has stalled.
 const alertWait = 250 * time.Millisecond
@@ -30,16 +26,18 @@ type alertCache struct {
 	report   alert.Report
 	position replica.Pos // that it is of
 	made     time.Time
-	took     time.Duration
 }
 
 // alerts returns a recent report, which the caller must not modify.
 func (n *Node) alerts() alert.Report {
 	c := &n.alertCache
-	if making := n.refreshAlerts(); making != nil {
+	position, timeout := n.shown.position(), time.After(alertWait)
+	for making := n.refreshAlerts(position); making != nil; {
 		select {
 		case <-making:
-		case <-time.After(alertWait):
+			making = n.refreshAlerts(position) // that one may have begun too early
+		case <-timeout:
+			making = nil
 		}
 	}
 	c.mu.Lock()
@@ -47,17 +45,22 @@ func (n *Node) alerts() alert.Report {
 	return c.report
 }
 
-// refreshAlerts starts to make a report if one is due, and returns what to wait on, or nil.
-func (n *Node) refreshAlerts() <-chan struct{} {
+// refreshAlerts returns nil if the last report will do for a position. Otherwise it sees
+// that one is being made. That holds up the step, so a large one is made only now and then.
+func (n *Node) refreshAlerts(wanted replica.Pos) <-chan struct{} {
 	c := &n.alertCache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	age, position := time.Since(c.made), n.shown.position()
-	unchanged := position == c.position && age < limit.RecentSpending
-	resting := c.took > limit.QuickAlerts && age < min(alertRest*c.took, limit.RecentSpending)
-	if c.making != nil || unchanged || resting {
+	age := time.Since(c.made)
+	current := c.position >= wanted && age < limit.RecentSpending
+	resting := c.report.Keys > limit.QuickAlerts && age < limit.AlertGap
+	if current || resting {
+		return nil
+	}
+	if c.making != nil {
 		return c.making
 	}
+	position := n.shown.position()
 	c.making = make(chan struct{})
 	n.busy.Go(func() {
 		var began time.Time
@@ -68,7 +71,7 @@ func (n *Node) refreshAlerts() <-chan struct{} {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		close(c.making)
-		c.making, c.report, c.position, c.made, c.took = nil, report, position, began, time.Since(began)
+		c.making, c.report, c.position, c.made = nil, report, position, began
 	})
 	return c.making
 }

@@ -112,6 +112,7 @@ func (n *Node) Status() (Status, error) {
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot)
 		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts()
+		s.Synced = s.Synced && !s.UpgradeNeeded
 		s.Heads = snapshot.Heads()
 		for _, fork := range snapshot.View().Forks() {
 			s.Forked = append(s.Forked, fork.Key)

@@ -62,6 +62,7 @@ func (b *Budget) isLow() bool { return b != nil && b.Left <= b.Each/2 }
 type Report struct {
 	Alerts  []Alert  // at most limit.Alerts of each kind
 	Writers []Writer // the few that write most
+	Keys    int      // that have written under a live grant
 	Own     *Budget  // nil if this device has no allowance
 }
 
@@ -92,6 +93,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 	})
 	delete(spent, op.Key{}) // the founders' grant has no key
 	s.Writers = w.rank(spent, now)
+	s.Keys = len(spent)
 	s.Own = s.budget(self)
 	s.checkRules()
 	s.checkForks()
