@@ -6,6 +6,7 @@ package judge
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -114,15 +115,8 @@ func Judge(records [][]record.Event) (*Report, error) {
 		return nil, err
 	}
 	j.gatherRequests()
-	var epochs sync.WaitGroup
-	for _, e := range slices.Concat(j.epochs...) {
-		epochs.Go(e.readLog)
-	}
-	epochs.Wait()
-	for _, e := range slices.Concat(j.epochs...) {
-		epochs.Go(e.judge)
-	}
-	epochs.Wait()
+	j.eachEpoch((*epoch).readLog)
+	j.eachEpoch((*epoch).judge)
 	j.judgeRequests()
 	j.judgeFaults()
 	j.judgeLies()
@@ -131,6 +125,22 @@ func Judge(records [][]record.Event) (*Report, error) {
 	j.judgeCommands()
 	j.judgeScenarios()
 	return j.Report, nil
+}
+
+// epochsAtOnce bounds the judge's memory, since each epoch builds a model of the whole history.
+const epochsAtOnce = 6
+
+func (j *judge) eachEpoch(do func(*epoch)) {
+	var all sync.WaitGroup
+	slots := make(chan struct{}, epochsAtOnce)
+	for _, e := range slices.Concat(j.epochs...) {
+		slots <- struct{}{}
+		all.Go(func() {
+			do(e)
+			<-slots
+		})
+	}
+	all.Wait()
 }
 
 func (j *judge) load(records [][]record.Event) error {
@@ -196,7 +206,7 @@ func (j *judge) all(kind record.Kind) func(func(int, *record.Event) bool) {
 	}
 }
 
-func short(id wire.ID) string { return record.Short(id.String()) }
+func short(id wire.ID) string { return hex.EncodeToString(id[:record.ShortLength/2]) }
 
 type set map[string]bool
 

@@ -110,8 +110,11 @@ type Event struct {
 	Index    int    `json:"index,omitempty"`
 }
 
+// ShortLength is how many hex digits of an operation's id a record keeps.
+const ShortLength = 12
+
 // Short is the name of an operation in a record.
-func Short(id string) string { return id[:min(len(id), 12)] }
+func Short(id string) string { return id[:min(len(id), ShortLength)] }
 
 // Shorts is the names of some operations.
 func Shorts(ops []*wire.Op) (ids []string) {
