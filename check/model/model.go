@@ -42,9 +42,10 @@ type Model struct {
 	loose    []*entry               // the operations that app.Tightening does not permit
 	scopes   map[string]policyScope // by name
 
-	rows   map[string]*row
-	tables [][]*row
-	causes map[wire.ID]*cause
+	rows           map[string]*row
+	tables         [][]*row
+	causes         map[wire.ID]*cause
+	causesAreStale bool
 
 	// The sums are brought up to date only when the hash is asked for.
 	authorities  []*entry // the operations that make grants, and the proofs
@@ -134,7 +135,7 @@ func (m *Model) Add(op *Op) {
 	m.rejudge(e)
 	m.updateMarked(e)
 	if op.IsBarrier() || len(markedBy) > 0 {
-		m.refreshCauses()
+		m.causesAreStale = true
 	}
 }
 

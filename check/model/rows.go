@@ -53,12 +53,17 @@ func (r *row) find(w write) int {
 }
 
 func (r *row) insert(w write) {
-	r.writes = slices.Insert(r.writes, r.find(w), w)
-	r.forget(w)
+	i := r.find(w)
+	r.writes = slices.Insert(r.writes, i, w)
+	r.states = r.states[:min(len(r.states), i)]
 }
 
 // forget drops the states that depend on w.
-func (r *row) forget(w write) { r.states = r.states[:min(len(r.states), r.find(w))] }
+func (r *row) forget(w write) {
+	if len(r.states) > 0 {
+		r.states = r.states[:min(len(r.states), r.find(w))]
+	}
+}
 
 // state is the row after all its writes.
 func (m *Model) state(r *row) *state {
@@ -145,8 +150,12 @@ func (m *Model) addCause(w write) {
 	m.causes[id].inserts = append(m.causes[id].inserts, w)
 }
 
-// refreshCauses is called when verdicts may have changed.
+// refreshCauses is called before rows are read, since verdicts may have changed.
 func (m *Model) refreshCauses() {
+	if !m.causesAreStale {
+		return
+	}
+	m.causesAreStale = false
 	for id, c := range m.causes {
 		if c.inForce == m.inForce(id) {
 			continue
@@ -209,6 +218,7 @@ func (s *state) cleared(fk app.ForeignKey) *state {
 
 // Row is the row with a table's number and a primary key, or nil if it does not show.
 func (m *Model) Row(key app.Row) app.Row {
+	m.refreshCauses()
 	if s := m.shown(m.rows[key.String()]); s != nil {
 		return s.values
 	}
@@ -217,6 +227,7 @@ func (m *Model) Row(key app.Row) app.Row {
 
 // Digest is the digest of the result of app.Query(tables).
 func (m *Model) Digest(tables int) (sum uint32) {
+	m.refreshCauses()
 	for _, table := range m.tables[:tables] {
 		for _, r := range table {
 			if s := m.shown(r); s != nil {
@@ -229,6 +240,7 @@ func (m *Model) Digest(tables int) (sum uint32) {
 
 // Rows is the result of app.Query(tables), as strings.
 func (m *Model) Rows(tables int) (rows []string) {
+	m.refreshCauses()
 	for _, r := range slices.Concat(m.tables[:tables]...) {
 		if s := m.shown(r); s != nil {
 			rows = append(rows, s.values.String())
