@@ -30,6 +30,11 @@ func TestPromises(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 30, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
+// The same in a partitioned database, with two replicas in each of two groups.
+func TestGroups(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 4, Groups: true, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
+}
+
 // The short form of each scenario.
 func TestScenarios(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Scenarios: local.ScenarioNames(), Size: local.Short})

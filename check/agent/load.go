@@ -44,8 +44,9 @@ func (a *Agent) Load(ctx context.Context) {
 
 // Lie makes attacks at random until ctx ends.
 func (a *Agent) Lie(ctx context.Context) {
+	attacks := liar.AttacksOn(a.World)
 	for rng := a.rand("attacks"); sleep(ctx, time.Duration(rng.IntN(600))*time.Millisecond); {
-		attack := liar.Attacks[rng.IntN(len(liar.Attacks))]
+		attack := attacks[rng.IntN(len(attacks))]
 		if rng.IntN(5) == 0 {
 			attack = liar.Theft
 		}

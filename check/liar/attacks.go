@@ -11,8 +11,8 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// Attacks lists them all.
-var Attacks = slices.Concat(
+// attacks lists those that fit any database.
+var attacks = slices.Concat(
 	forbidden, unfit, unauthorised, misplaced, malformed, falseProofs, signatures, copies, histories, suspensions, allowances, wrongMessages, readers)
 
 // invalid sends one operation that must be refused.
@@ -43,7 +43,7 @@ var forbidden = []Attack{
 	}),
 	invalid("a volunteer answers for another", func(s *attempt) *wire.Op {
 		key := []wire.Value{s.org, "t0", s.accomplice.id.String()}
-		return s.rows(s.volunteer, wire.Change{Table: app.Assignments, Verb: wire.Update, Key: key, Sets: []wire.Set{set(3, "done")}})
+		return s.rows(s.inGroup(s.volunteer), wire.Change{Table: app.Assignments, Verb: wire.Update, Key: key, Sets: []wire.Set{set(3, "done")}})
 	}),
 	invalid("one forbidden change among allowed ones", func(s *attempt) *wire.Op {
 		return s.rows(s.volunteer, s.arrivals(1), s.arrivals(2), s.shelter(wire.Delete), s.arrivals(3))
@@ -165,9 +165,10 @@ var misplaced = []Attack{
 		return s.sign(s.coordinator, op)
 	}),
 	invalid("a reference to a generation above its depth", func(s *attempt) *wire.Op {
-		op := s.rows(s.coordinator, s.task(app.Shelter(s.Rand)))
+		m := s.inGroup(s.coordinator)
+		op := s.rows(m, s.task(app.Shelter(s.Rand)))
 		op.Changes[0].References = []uint64{op.Depth + 1}
-		return s.sign(s.coordinator, op)
+		return s.sign(m, op)
 	}),
 	altered("another database's id", func(s *attempt, op *wire.Op) { op.DB = app.NewWorld(s.World.Seed+1, 1, false).DB }),
 	{"another database's history", func(s *attempt) {

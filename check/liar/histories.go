@@ -25,7 +25,7 @@ var histories = []Attack{
 		s.undo()
 	}},
 	{"valid: a row whose parent does not exist", func(s *attempt) {
-		s.sendValid(s.rows(s.coordinator, s.task("nowhere")))
+		s.sendValid(s.rows(s.inGroup(s.coordinator), s.task("nowhere")))
 	}},
 	{"valid: a delete with the greatest generation that it may have", func(s *attempt) {
 		op := s.rows(s.coordinator, s.shelter(wire.Delete))
@@ -107,6 +107,10 @@ func (s *attempt) pauseForClients() {
 func (s *attempt) branches(n int) (ops []*wire.Op) {
 	for range n {
 		s.volunteer.last = nil
+		if s.volunteer.partition != "" {
+			ops = append(ops, s.entry(s.volunteer))
+			continue
+		}
 		ops = append(ops, s.rows(s.volunteer, s.arrivals(1), s.shelter(wire.Update, set(app.Note, s.newKey().ID().String()))))
 	}
 	return ops

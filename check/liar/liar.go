@@ -217,12 +217,19 @@ func (s *attempt) send(payloads ...payload) {
 		s.prompt.deliver(s.link, payloads, nil, style, s.by != Pulled)
 		return
 	}
-	var parents []wire.ID
-	for _, p := range payloads {
-		parents = append(parents, p.id)
+	child := &wire.Op{Kind: wire.Merge}
+	s.adopt(child, payloads)
+	s.prompt.deliver(s.link, s.declare(s.World.ByFounders(child, s.newKey())), payloads, style, true)
+}
+
+// adopt makes some payloads the parents of an operation, and moves that to their group if they have one.
+func (s *attempt) adopt(child *wire.Op, parents []payload) {
+	for _, p := range parents {
+		child.Parents = append(child.Parents, p.id)
+		if s.World.Partitioned && p.op.Partition != "" {
+			child.Partition = p.op.Partition
+		}
 	}
-	child := s.byFounders(&wire.Op{Kind: wire.Merge}, parents...)
-	s.prompt.deliver(s.link, s.declare(child), payloads, style, true)
 }
 
 // condemn puts on record that these must never be stored.
@@ -288,9 +295,7 @@ func (s *attempt) sendAmongValid(bad ...payload) {
 // sendInvalid sends operations that must never be stored, with a child that vouches for them.
 func (s *attempt) sendInvalid(bad ...payload) {
 	child := s.draft(s.torsion, wire.Merge)
-	for _, p := range bad {
-		child.Parents = append(child.Parents, p.id)
-	}
+	s.adopt(child, bad)
 	if s.Rand.IntN(2) == 0 {
 		bad = append(bad, pack(s.sign(s.torsion, child)))
 	}

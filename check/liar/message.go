@@ -89,7 +89,10 @@ var layouts = map[byte]string{
 }
 
 // skip passes over the fields of a layout.
-func skip(r *wire.Reader, layout string) {
+func skip(r *wire.Reader, layout string) { walk(r, layout, func([]byte) {}) }
+
+// walk passes over the fields of a layout, and gives visit the start of the tag in each name.
+func walk(r *wire.Reader, layout string, visit func(prefix []byte)) {
 	for i := 0; i < len(layout); i++ {
 		switch layout[i] {
 		case '1', '4', '8':
@@ -102,7 +105,7 @@ func skip(r *wire.Reader, layout string) {
 			r.ID()
 		case 'n':
 			flags := r.Byte()
-			r.Take(uint64(3 + flags>>4&7))
+			visit(r.Take(uint64(3 + flags>>4&7)))
 			r.Uint()
 			if flags&withIDFlag != 0 {
 				r.ID()
@@ -114,7 +117,7 @@ func skip(r *wire.Reader, layout string) {
 		case '[':
 			item, _, _ := strings.Cut(layout[i+1:], "]")
 			for n := r.Uint(); n > 0 && !r.Failed; n-- {
-				skip(r, item)
+				walk(r, item, visit)
 			}
 			i += len(item) + 1
 		}

@@ -100,13 +100,14 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		}
 	}
 	world := app.NewWorld(r.Seed, r.Replicas, r.Groups)
-	latest := new(atomic.Pointer[string])
+	// An operation in a group can be named in "after" only within that group.
+	var latest [2]atomic.Pointer[string]
 	for i := range r.Replicas {
 		d := newDisk(filepath.Join(r.data, fmt.Sprint(i)), i%2 == 1)
 		r.disks = append(r.disks, d)
 		c := agent.Config{
 			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
-			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: latest, Clock: func() time.Duration { return time.Since(r.began) },
+			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: &latest[r.group(i)], Clock: func() time.Duration { return time.Since(r.began) },
 		}
 		if r.Discovery {
 			// Each replica is told of one other, and has to find the rest.
@@ -195,7 +196,7 @@ func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 	if !wait(ctx, agent.Convergence, func() (ok bool) { target, ok = a.Target(); return ok }) {
 		return
 	}
-	for i, attack := range liar.Attacks {
+	for i, attack := range liar.AttacksOn(a.World) {
 		for turn := range r.Deliveries {
 			if (i*r.Deliveries+turn)%r.Replicas == a.Index && ctx.Err() == nil {
 				a.Liar.Attack(ctx, target, attack, liar.Deliveries[(i+turn+int(r.Seed%uint64(len(liar.Deliveries))))%len(liar.Deliveries)], true)
@@ -204,16 +205,30 @@ func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 	}
 }
 
+// group is the same for replicas that follow the same partitions.
+func (r *run) group(replica int) int {
+	if r.Groups {
+		return replica % 2
+	}
+	return 0
+}
+
 // awaitAgreement waits until the replicas have agreed for a while, or are well past their time.
+// They agree if those that follow the same partitions have the same heads, and all have the same root.
 func (r *run) awaitAgreement(ctx context.Context, while time.Duration) (since time.Time, ok bool) {
-	var agreed []string
+	var heads [2][]string // by group
+	var root string
 	since = time.Now()
 	ok = wait(ctx, agent.Convergence+5*time.Second, func() bool {
 		for _, a := range r.agents {
-			if status := a.Status(); status == nil {
+			status := a.Status()
+			if status == nil {
 				since = time.Now()
-			} else if heads := slices.Sorted(slices.Values(status.Heads)); !slices.Equal(heads, agreed) {
-				agreed = heads
+				continue
+			}
+			own := slices.Sorted(slices.Values(status.Heads))
+			if !slices.Equal(own, heads[r.group(a.Index)]) || status.RootHash() != root {
+				heads[r.group(a.Index)], root = own, status.RootHash()
 				since = time.Now()
 			}
 		}

@@ -12,11 +12,13 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"sync"
 
 	"tidewatch.example/tidewatch/check/liar"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
 )
 
 // A Mutation is a bug that is put in from outside, to see the check catch it.
@@ -25,6 +27,7 @@ type Mutation struct {
 	Breaks    []record.Promise
 	Faults    []string // that it needs
 	Scenarios []string // likewise
+	Groups    bool     // whether it needs a partitioned database
 
 	proxy func(*exchange)                   // comes between each replica and its clients
 	act   func(context.Context, *run) error // is done behind the recorder's back
@@ -121,6 +124,13 @@ var Mutations = []*Mutation{
 	{Name: "a wrong token works", Breaks: []record.Promise{record.Private}, Scenarios: []string{"api-access"}, proxy: func(x *exchange) {
 		x.statuses[http.StatusUnauthorized] = http.StatusOK
 	}},
+	{Name: "a fifth branch suspends nobody", Breaks: []record.Promise{record.Suspension},
+		proxy: func(x *exchange) {
+			if strings.HasPrefix(x.path, "/v1/ops/") {
+				x.edit = hideProof
+			}
+		}},
+	{Name: "a replica follows a group that is not its own", Breaks: []record.Promise{record.Groups}, Groups: true, act: widenGrant},
 	{Name: "a revoked replica goes on", Breaks: []record.Promise{record.Revoked, record.MembersOnly}, act: func(ctx context.Context, r *run) error {
 		defer r.agents[0].Record.Span(record.Event{Kind: record.Excluded})()
 		pause(ctx, r.Hold)
@@ -134,6 +144,21 @@ func lagBehindFlips(x *exchange) {
 		row := regexp.MustCompile(`"south","h0","h0",[^\]]*`)
 		x.edit = func(line []byte) []byte { return row.ReplaceAllFunc(line, x.swap) }
 	}
+}
+
+// hideProof says of a proof that it is not visible.
+func hideProof(line []byte) []byte {
+	if bytes.Contains(line, []byte(`"kind":"proof"`)) {
+		return []byte(`{"status":"waiting"}`)
+	}
+	return line
+}
+
+// widenGrant has the founders let a replica read every group.
+func widenGrant(ctx context.Context, r *run) error {
+	a := r.agents[0]
+	grant := &wire.Op{Kind: wire.Grants, Grants: []wire.Grant{{Key: a.Key().ID(), Role: "observer", Scope: "*"}}}
+	return a.Import(ctx, a.World.ByFounders(grant, wire.DeriveKey(r.Seed, "mutation")))
 }
 
 // startAlone brings a replica back where it can reach nobody, until it has given up on its peers.

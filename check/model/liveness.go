@@ -40,7 +40,7 @@ func (m *Model) Stands(id wire.ID) bool {
 // InHistory reports whether an operation is wanted, or is an ancestor of one that is.
 func (m *Model) InHistory(id wire.ID) bool { return m.Has(id) && m.ops[id].inHistory }
 
-// Heads is the operations of the history that have no child there.
+// Heads is the operations of the history that have no child there in their own partition.
 func (m *Model) Heads() (heads []wire.ID) {
 	for e := range m.heads {
 		heads = append(heads, e.ID)
@@ -170,7 +170,7 @@ func (m *Model) updateHistory(e *entry) {
 		e := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
 		inHistory := e.childrenInHistory > 0 || m.isWanted(e)
-		if inHistory && e.childrenInHistory == 0 {
+		if inHistory && e.childrenInPartition == 0 {
 			m.heads[e] = true
 		} else {
 			delete(m.heads, e)
@@ -179,12 +179,15 @@ func (m *Model) updateHistory(e *entry) {
 			continue
 		}
 		e.inHistory = inHistory
+		step := -1
+		if inHistory {
+			step = 1
+		}
 		for _, id := range e.Parents {
 			parent := m.ops[id]
-			if inHistory {
-				parent.childrenInHistory++
-			} else {
-				parent.childrenInHistory--
+			parent.childrenInHistory += step
+			if parent.Partition == e.Partition {
+				parent.childrenInPartition += step
 			}
 			todo = append(todo, parent)
 		}

@@ -61,8 +61,9 @@ type entry struct {
 	liveSince int
 	barred    bool
 
-	inHistory         bool
-	childrenInHistory int
+	inHistory           bool
+	childrenInHistory   int
+	childrenInPartition int // those of them that are in its own partition
 
 	kept   map[*entry]bool // what it keeps, if it is a revocation
 	rules  []*app.Rule     // of its policy scope, that it has seen or is

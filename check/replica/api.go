@@ -95,6 +95,24 @@ type Status struct {
 	Heads, Addrs, Forked                  []string
 	Hash                                  string `json:"state_hash"`
 	Peers                                 []Peer
+	Partitions                            []Partition
+}
+
+// A Partition is one that the replica follows. The root's Group is empty.
+type Partition struct {
+	Group  string
+	Hash   string `json:"state_hash"`
+	Synced bool
+}
+
+// RootHash is the state hash of the root of a partitioned database.
+func (s *Status) RootHash() string {
+	for _, p := range s.Partitions {
+		if p.Group == "" {
+			return p.Hash
+		}
+	}
+	return ""
 }
 
 // A Peer is one of a Status's links.

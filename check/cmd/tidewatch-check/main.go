@@ -87,6 +87,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
 	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
 	flags.BoolVar(&c.Discovery, "discovery", false, "give each replica a network namespace, lose 2% of packets, and let the replicas find each other; needs root")
+	flags.BoolVar(&c.Groups, "groups", false, "partition the database, with half of the replicas in each of two groups")
 	flags.Func("faults", "only these, with commas between: none, "+strings.Join(local.FaultNames(), ", "), func(s string) error {
 		c.Faults = slices.DeleteFunc(strings.Split(s, ","), func(name string) bool { return name == "none" })
 		return nil
@@ -178,6 +179,7 @@ func mutations(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		}
 		c.Faults = append([]string{}, c.Mutation.Faults...)
 		c.Scenarios = c.Mutation.Scenarios
+		c.Groups = c.Mutation.Groups
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Mutation.Name, " ", "-"))
 		report, err := local.Run(ctx, c)
 		if err != nil {
@@ -202,6 +204,7 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	var c agent.Config
 	hosts := flags.String("hosts", "", "every machine, as HOST or HOST:PORT, with commas between; the port is 7400 unless given")
 	seed := flags.Uint64("seed", 1, "the same on every machine")
+	groups := flags.Bool("groups", false, "partition the database; the same on every machine")
 	start := flags.Int64("start", 0, "when the load begins, in Unix seconds; the same on every machine")
 	duration := flags.Duration("duration", 2*time.Minute, "how long the load lasts; the faults must end by then, and the check ends 35 s later")
 	flags.IntVar(&c.Index, "index", -1, "this machine's place in -hosts, from 0")
@@ -226,7 +229,7 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	if host != "127.0.0.1" {
 		host = "0.0.0.0"
 	}
-	c.World = app.NewWorld(*seed, len(addrs), false)
+	c.World = app.NewWorld(*seed, len(addrs), *groups)
 	c.Listen = net.JoinHostPort(host, port)
 	if c.Clock, err = agent.SteadyClock(c.Out, time.Unix(*start, 0)); err != nil {
 		return err
