@@ -38,9 +38,9 @@ func (m *Model) Stands(id wire.ID) bool {
 }
 
 // InHistory reports whether an operation is wanted, or is an ancestor of one that is.
-func (m *Model) InHistory(id wire.ID) bool { return m.Has(id) && m.ops[id].inHistory }
+func (m *Model) InHistory(id wire.ID) bool { return m.Has(id) && m.ops[id].anyHistory.in }
 
-// Heads is the operations of the history that have no child there in their own partition.
+// Heads is the heads of each partition's history.
 func (m *Model) Heads() (heads []wire.ID) {
 	for e := range m.heads {
 		heads = append(heads, e.ID)
@@ -164,32 +164,57 @@ func (m *Model) isWanted(e *entry) bool {
 	return e.live || slices.ContainsFunc(m.markedBy[e.Mark()], func(barrier *entry) bool { return m.Stands(barrier.ID) })
 }
 
-// updateHistory is called when e may have become wanted, or ceased to be. It carries that down to e's ancestors.
+// A membership says whether an operation is in a history, and how many of its children are.
+type membership struct {
+	in       bool
+	children int
+}
+
+// updateHistory is called when e may have become wanted, or ceased to be.
 func (m *Model) updateHistory(e *entry) {
+	m.spread(e, false)
+	m.spread(e, true)
+}
+
+// spread carries a change of e's membership down to its ancestors: in its own partition's history alone, or in any.
+// The two differ for a cancelled operation in the root whose only wanted descendants are in a group.
+func (m *Model) spread(e *entry, ownPartition bool) {
+	of := func(e *entry) *membership {
+		if ownPartition {
+			return &e.ownHistory
+		}
+		return &e.anyHistory
+	}
 	for todo := []*entry{e}; len(todo) > 0; {
 		e := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
-		inHistory := e.childrenInHistory > 0 || m.isWanted(e)
-		if inHistory && e.childrenInPartition == 0 {
-			m.heads[e] = true
-		} else {
-			delete(m.heads, e)
+		in := of(e).children > 0 || m.isWanted(e)
+		if ownPartition {
+			m.setHead(e, in && of(e).children == 0)
 		}
-		if inHistory == e.inHistory {
+		if in == of(e).in {
 			continue
 		}
-		e.inHistory = inHistory
-		step := -1
-		if inHistory {
-			step = 1
-		}
+		of(e).in = in
 		for _, id := range e.Parents {
 			parent := m.ops[id]
-			parent.childrenInHistory += step
-			if parent.Partition == e.Partition {
-				parent.childrenInPartition += step
+			if ownPartition && parent.Partition != e.Partition {
+				continue
+			}
+			if in {
+				of(parent).children++
+			} else {
+				of(parent).children--
 			}
 			todo = append(todo, parent)
 		}
+	}
+}
+
+func (m *Model) setHead(e *entry, isHead bool) {
+	if isHead {
+		m.heads[e] = true
+	} else {
+		delete(m.heads, e)
 	}
 }

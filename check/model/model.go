@@ -61,9 +61,8 @@ type entry struct {
 	liveSince int
 	barred    bool
 
-	inHistory           bool
-	childrenInHistory   int
-	childrenInPartition int // those of them that are in its own partition
+	ownHistory membership // in the history of its own partition
+	anyHistory membership // in that of any partition
 
 	kept   map[*entry]bool // what it keeps, if it is a revocation
 	rules  []*app.Rule     // of its policy scope, that it has seen or is
