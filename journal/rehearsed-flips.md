@@ -70,7 +70,7 @@ replica that had not written lately.
 Counting verdicts missed most of the cost. Thirty operations can hold 300,000 rows, and one delete can hide 200,000, and a stolen coordinator's key held up honest writes for 14 s and 7 s that way.
 
 **Finding the cost.** Trying a step under a budget cannot work, since by then the operation has its place in the log. A counter of descendants in each parent would cost every insert a write to all its ancestors. So
-the tables are asked beforehand: a search through the indexes, which stops at 8,192 rows, and is made only for a flip or for a change to a table that has children. Changes that are small alone count together until the next save.
+the tables are asked beforehand: a search through the indexes, which stops at 8,192 rows, and is made only for a flip or for a change to a table that has children. That took 2% of a replica's time at the peak rate, nearly all for new tasks, so a Bloom filter of the rows that have ever had a child now comes first. Changes that are small alone count together until the next save.
 
 **Rehearsing an operation** is harder than rehearsing verdicts, because a write is named by its position, and nobody knows that yet. It is folded under a provisional one. When it is in the log, one step cancels
 that and applies the true one, which changes no row (afd3078). Until that is shown, other changes that could cascade wait, since the tables would give a stale estimate: deleting a parent and inserting it again in one batch got through otherwise, by our reasoning.

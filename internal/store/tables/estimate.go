@@ -116,6 +116,9 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, flips bool) 
 			continue
 		}
 		key := t.layout.appendKey(nil, change.Key)
+		if !e.state.referenced.mayHave(key) {
+			continue
+		}
 		if flips {
 			e.count(subtree{table: t, key: key}, subtree{table: t, key: key, hidden: true})
 			continue

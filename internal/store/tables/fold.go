@@ -28,12 +28,13 @@ type fold struct {
 	own     *merger // on db
 
 	// What a checkpoint saves beside the rows: see meta.go.
-	position  Pos
-	cancelled bitmap.Set
-	lapsed    bitmap.Set // see ledger.View
-	hash      rowHash
-	savedSums sums // as _tw_sums has them
-	layouts   []*layout
+	position   Pos
+	cancelled  bitmap.Set
+	lapsed     bitmap.Set // see ledger.View
+	hash       rowHash
+	referenced *parentFilter
+	savedSums  sums // as _tw_sums has them
+	layouts    []*layout
 
 	unsaved int // rows visited since the last checkpoint began
 
@@ -71,7 +72,7 @@ type fold struct {
 func newFold(conn *sqlite3.Conn, o Options) *fold {
 	d := newDB(conn)
 	d.script(`PRAGMA recursive_triggers=ON`) // so that full-text indexes hear of the rows that OR REPLACE deletes
-	f := &fold{options: o, db: d, rows: rowCache{db: d}}
+	f := &fold{options: o, db: d, rows: rowCache{db: d}, referenced: new(parentFilter)}
 	f.own = newMerger(f, d)
 	return f
 }

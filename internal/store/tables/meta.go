@@ -16,7 +16,7 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 7
+const Format = 8
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
@@ -58,10 +58,18 @@ func (f *fold) flush() {
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.saveSums()
+	f.saveReferenced()
 	for _, set := range f.savedSets() {
 		encoded, err := set.AppendBinary(nil)
 		f.db.ok(err)
 		f.db.exec(putMeta, op.Text(set.name), op.Blob(encoded))
+	}
+}
+
+func (f *fold) saveReferenced() {
+	if f.referenced.changed {
+		f.db.exec(putMeta, op.Text("referenced"), op.Blob(f.referenced.encode()))
+		f.referenced.changed = false
 	}
 }
 
@@ -115,6 +123,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	f.db.each(literal(`SELECT 1 FROM sqlite_schema LIMIT 1`), func(*sqlite3.Stmt) { empty = false })
 	if empty && f.db.err == nil {
 		rand.Read(f.rows.salt[:])
+		f.referenced.salt = f.rows.salt
 		f.db.script(createInternals + createAuthority)
 		return f.db.err
 	}
@@ -136,5 +145,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		}
 	}
 	f.position, f.rows.salt, f.layouts = h.Position, h.Salt, h.Layouts
+	f.referenced.salt = h.Salt
+	f.referenced.decode(meta("referenced"))
 	return f.loadSums()
 }

@@ -109,6 +109,7 @@ func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) (bool, merge.B
 	if !points {
 		return true, merge.Blame{}
 	}
+	f.referenced.add(key)
 	named, parent := row.Named(fk.slot), row
 	if string(key) == o.key {
 		row.NoteReference(named)

@@ -87,9 +87,10 @@ type State struct {
 	Cancelled, Revived []Pos
 
 	view ledger.View
-	// These are the fold's. Only what describes the catalog may be read of them.
-	numbered map[uint16]*table
-	parents  map[schema.TableID]*table
+	// These are the fold's. Of a table, only what describes the catalog may be read.
+	referenced *parentFilter
+	numbered   map[uint16]*table
+	parents    map[schema.TableID]*table
 
 	partitions []string // those that have had rows, in the order of sums
 	sums       func() sums
@@ -298,7 +299,7 @@ func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
 	return &State{
 		Position: f.position, Catalog: f.catalog, Snapshot: snap,
-		view: f.view, numbered: f.numbered, parents: f.parents, partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
+		view: f.view, referenced: f.referenced, numbered: f.numbered, parents: f.parents, partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
 	}
 }
 
