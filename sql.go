@@ -26,7 +26,13 @@ type Rows struct {
 	// Position counts the operations that were visible.
 	Position int64 `json:"position"`
 	// Synced is true while the replica has a link to a member that it has caught up with.
+	// With groups, it needs one for each group that it follows, unless it follows all.
 	Synced bool `json:"synced"`
+	// Groups is the groups whose rows the answer covers, or just "*" for all. It is nil in a
+	// database without groups. Any other group reads as empty, or as it was when last followed.
+	Groups []string `json:"groups,omitzero"`
+	// UnsyncedGroups is those of them whose rows may be out of date or missing.
+	UnsyncedGroups []string `json:"unsynced_groups,omitempty"`
 }
 
 // An Update is a live query's whole answer, and how it differs from the last.
@@ -59,6 +65,9 @@ type Result struct {
 	// Op is nil if no row was written.
 	Op           *ID   `json:"op"`
 	RowsAffected int64 `json:"rows_affected"`
+	// Ops lists the operations of an Action, of which Op is the last. A revocation
+	// across groups takes several, and so does a grant with a name.
+	Ops []ID `json:"ops,omitempty"`
 	// Results has one entry for each statement given to Exec or Write.
 	Results []StatementResult `json:"results,omitempty"`
 	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
@@ -66,7 +75,7 @@ type Result struct {
 }
 
 func resultOf(r replica.Result) Result {
-	result := Result{Op: r.Op, RowsAffected: r.RowsAffected, Warning: r.Warning}
+	result := Result{Op: r.Op, Ops: r.Ops, RowsAffected: r.RowsAffected, Warning: r.Warning}
 	for _, each := range r.Results {
 		result.Results = append(result.Results, statementResultOf(each))
 	}

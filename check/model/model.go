@@ -42,9 +42,10 @@ type Model struct {
 	loose    []*entry               // the operations that app.Tightening does not permit
 	scopes   map[string]policyScope // by name
 
-	rows   map[string]*row
-	tables [][]*row
-	causes map[wire.ID]*cause
+	rows           map[string]*row
+	tables         [][]*row
+	causes         map[wire.ID]*cause
+	causesAreStale bool
 
 	// The sums are brought up to date only when the hash is asked for.
 	authorities  []*entry // the operations that make grants, and the proofs
@@ -60,8 +61,8 @@ type entry struct {
 	liveSince int
 	barred    bool
 
-	inHistory         bool
-	childrenInHistory int
+	ownHistory membership // in the history of its own partition
+	anyHistory membership // in that of any partition
 
 	kept   map[*entry]bool // what it keeps, if it is a revocation
 	rules  []*app.Rule     // of its policy scope, that it has seen or is
@@ -134,7 +135,7 @@ func (m *Model) Add(op *Op) {
 	m.rejudge(e)
 	m.updateMarked(e)
 	if op.IsBarrier() || len(markedBy) > 0 {
-		m.refreshCauses()
+		m.causesAreStale = true
 	}
 }
 

@@ -58,7 +58,7 @@ func (n *Node) admitDeferred(now time.Time) error {
 	if n.saves.wroteLately() || len(n.storms.costly) > 0 { // a revocation may call for a rehearsal, which copies the tables
 		n.aside(func() { n.projector.settle() })
 	}
-	n.history.Appending(func() { n.admitBatch(now) })
+	n.history.Appending(func() { n.engine.AdmitUpTo(now, n.admitSize()) })
 	n.storms.endStep()
 	n.inbox.hasten()
 	return nil
@@ -130,6 +130,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 		return replica.Saved{}, err
 	}
 	n.members.update(n.replica.Ledger)
+	n.noteGroups(n.replica.Ledger)
 	if moreDue && err == nil {
 		n.saveWhenDue(time.Now())
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch"
@@ -27,11 +28,14 @@ type Shell struct {
 	Version client.Query
 	Format  Format
 
+	// Warn is called after the first write, to say what a writer should know.
+	Warn       func(context.Context, *client.Client)
 	Out, Notes io.Writer // both escape what they are given
 	Data       io.Writer // for CSV, which is escaped only if it goes to a terminal
 
 	replica *client.Client
 	pending string // a statement that has yet to end
+	warned  bool
 	begun   bool
 	writes  []client.Statement // since BEGIN
 }
@@ -137,6 +141,10 @@ func (s *Shell) execute(ctx context.Context, statements ...client.Statement) err
 	} else if err != nil {
 		return err
 	}
+	if !s.warned {
+		s.warned = true
+		defer s.Warn(ctx, s.replica)
+	}
 	return s.printResult(result)
 }
 
@@ -152,6 +160,9 @@ func (s *Shell) query(ctx context.Context, sql string) error {
 	}
 	if q.Stale && !rows.Synced && s.Format != JSON {
 		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
+	}
+	if rows.Groups != nil && !slices.Contains(rows.Groups, "*") && s.Format != JSON {
+		fmt.Fprintf(s.Notes, "note: of the groups, this device follows only %q\n", rows.Groups)
 	}
 	return s.printRows(rows)
 }
