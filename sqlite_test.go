@@ -208,6 +208,17 @@ func TestTriggersAndCyclesBreakNoForeignKey(t *testing.T) {
 		SELECT id FROM people => [[1]]`)
 }
 
+func TestACascadeThatFailsHalfwaySavesNothing(t *testing.T) {
+	play(t, found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE);
+		CREATE TRIGGER stay BEFORE DELETE ON c BEGIN SELECT RAISE(FAIL, 'no'); END`), `
+		INSERT INTO p VALUES (1)
+		INSERT INTO c VALUES (1, 1)
+		BEGIN
+		DELETE FROM p WHERE id = 1 => !FOREIGN KEY
+		COMMIT => !aborted
+		SELECT * FROM p, c => [[1 1 1]]`)
+}
+
 func TestARenameKeepsTheOrderOfTriggers(t *testing.T) {
 	play(t, found(t, `CREATE TABLE log (line TEXT); CREATE TABLE notes (body TEXT);
 		CREATE TRIGGER b AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.body); END;

@@ -41,6 +41,7 @@ intends, so only sums add, only expressions that do not read the column recount,
 
 - That SQLite's own check of foreign keys is enough. Under `REPLACE` or an upsert, in a table that points at itself with `SET NULL`, it commits a dangling key. Checking only after a delete (644a7d4) missed the
   case with no old row, and checking only such tables missed cycles of two. Every written reference is now looked up.
+- That a statement which fails on a foreign key has changed nothing. If `RAISE(FAIL)` stops a cascade, SQLite may have kept no journal, and commits the orphans. Such a transaction is now aborted.
 - That the order of constraints in `CREATE TABLE` does not matter. An upsert with no target takes the first that fails, and the fuzzer found it in its first thousand transactions.
 - That a full-text index could read its text from the table, fed by the usual three triggers. `OR REPLACE` reaches into those, and an app's own trigger can change a row before they have run. The fuzzer got
   "database disk image is malformed" in 2 schemas of 100. The index now has its own copy, and a trigger copies the row as it is at that moment, which is right in any order.

@@ -50,3 +50,8 @@ var codeNames = map[sqlite3.ExtendedErrorCode]string{
 func (r *Refusal) Code() string {
 	return cmp.Or(codeNames[r.code], codeNames[r.code.Code().ExtendedCode()], "SQLITE_ERROR")
 }
+
+func isForeignKeyRefusal(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.code == sqlite3.CONSTRAINT_FOREIGNKEY
+}

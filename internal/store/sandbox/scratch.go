@@ -178,12 +178,12 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 			return err
 		}
 	}
+	before := s.changes.mark()
 	err = s.conn.guarded(ctx, func() (err error) {
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
 		}
 		s.noteCopies(s.running)
-		before := s.changes.mark()
 		if err := s.conn.runClients(s.running, st, result); err != nil || s.running.kind != Write {
 			return err
 		}
@@ -192,6 +192,8 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	// A write whose rows could not all be read has been carried out all the same.
 	isWrite := s.running != nil && s.running.kind == Write
 	s.spoiled = s.spoiled || isWrite && err != nil && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
+	// SQLite may be unable to take back a cascade that RAISE(FAIL) has stopped halfway.
+	s.spoiled = s.spoiled || isWrite && isForeignKeyRefusal(err) && s.changes.mark() != before
 	s.running = nil
 	clear(s.moved)
 	if err != nil {

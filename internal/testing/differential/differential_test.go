@@ -350,7 +350,7 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		if ours.err != nil && (theirs.err == nil || !isSameError(ours.err, theirs.err)) {
 			return p.skip(number, ours, theirs.err == nil)
 		}
-		if sql == "COMMIT" && ours.err == nil && theirs.err != nil && p.skipFailure(o, outcomes) {
+		if sql == "COMMIT" && ours.err == nil && p.skipFailure(o, outcomes, theirs.err == nil) {
 			return errAgain
 		}
 		if err := p.compare(sql, *ours, theirs); err != nil {
@@ -373,11 +373,11 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 	return nil
 }
 
-// skipFailure handles a fault of SQLite's. A statement that fails can leave it counting a
-// broken deferred key where its own check finds none, and it then refuses to commit.
-func (p *replay) skipFailure(o oracle, outcomes []outcome) bool {
+// skipFailure handles two faults of SQLite's after a statement has failed on a foreign key. It
+// may refuse to commit where its own check finds no broken key, or commit where that finds one.
+func (p *replay) skipFailure(o oracle, outcomes []outcome, committed bool) bool {
 	for i := range outcomes {
-		if ours := &outcomes[i]; tidewatch.SQLiteCode(ours.err) == "SQLITE_CONSTRAINT_FOREIGNKEY" && !p.skipped[ours] && o.run("PRAGMA foreign_key_check").rows == nil {
+		if ours := &outcomes[i]; tidewatch.SQLiteCode(ours.err) == "SQLITE_CONSTRAINT_FOREIGNKEY" && !p.skipped[ours] && committed == (o.run("PRAGMA foreign_key_check").rows != nil) {
 			p.skipped[ours] = true
 			return true
 		}
