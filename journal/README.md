@@ -7,6 +7,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 - [authority.md](authority.md): holes found by reading the rules as a thief would
 - [ledger.md](ledger.md): judging an operation without searching its past
+- [live-authority.md](live-authority.md): making grants and revocations cost what they touch, and forgetting cancelled ones
+- [bounding-a-thief.md](bounding-a-thief.md): allowances, proofs, leftovers and the parent rule, and the header that they need
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
