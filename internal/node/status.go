@@ -92,7 +92,7 @@ func (n *Node) Status() (Status, error) {
 			s.LastSyncMs = new(n.peers.lastSyncMs)
 		}
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.engine.Orphans()
-		s.Peers, s.Behind = n.describePeers(peers), mostBehind(peers)
+		s.Peers, s.Behind = n.describePeers(peers), n.lacking(now, peers)
 		lag, why := n.overload(now, s.Behind)
 		s.LagMs, s.LimitedBy = lag.Milliseconds(), why
 		s.Paused = n.mesh == nil
@@ -125,11 +125,21 @@ func (n *Node) Status() (Status, error) {
 	})
 }
 
-func mostBehind(peers []engine.PeerStatus) (most int) {
-	for _, p := range peers {
-		most = max(most, p.Behind)
+// lacking is about how many operations the peers have that the replica lacks. Any peer can
+// claim a backlog, so unless one is being delivered or awaited, it takes half of them.
+func (n *Node) lacking(now time.Time, peers []engine.PeerStatus) int {
+	if len(peers) == 0 {
+		return 0
 	}
-	return most
+	claims := make([]int, len(peers))
+	for i, p := range peers {
+		claims[i] = p.Behind
+	}
+	slices.Sort(claims)
+	if n.history.Lag(now) > 0 || !n.readiness.get().waited {
+		return claims[len(claims)-1]
+	}
+	return claims[len(claims)/2]
 }
 
 func (n *Node) describePeers(linked []engine.PeerStatus) []Peer {
@@ -174,7 +184,7 @@ func (n *Node) Metrics() []Metric {
 	admitted, admittedBytes := n.history.Waiting()
 	gauge("window_ops", admitted, "Operations that are admitted and relayed, and not saved yet.")
 	gauge("window_bytes", admittedBytes, "The memory that those take.")
-	behind := mostBehind(n.engine.Peers())
+	behind := n.lacking(time.Now(), n.engine.Peers())
 	lag, why := n.overload(time.Now(), behind)
 	gauge("behind_ops", behind, "About how many operations the peers have that this replica lacks.")
 	metrics = append(metrics, Metric{Name: "lag_seconds", Value: lag.Seconds(), Help: "How late it takes operations in, while it is not keeping up."})

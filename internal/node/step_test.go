@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
@@ -136,4 +137,14 @@ func TestTheBottleneckIsWhereOperationsWait(t *testing.T) {
 	save(300*time.Millisecond, 10*time.Millisecond, true)
 	want(Processor)
 	want(Link)
+}
+
+func TestOnePeersClaimDoesNotMakeAReplicaSayThatItIsBehind(t *testing.T) {
+	h := foundHost(t)
+	lacking := must(locked(h.Node, func() (int, error) {
+		return h.lacking(time.Now(), []engine.PeerStatus{{Behind: 1e6}, {Behind: 3}, {Behind: 2}}), nil
+	}))
+	if lacking != 3 {
+		t.Errorf("it lacks %d", lacking)
+	}
 }
