@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -43,11 +44,16 @@ type feeder struct {
 	frames  [][]byte
 }
 
-// An item is an entry, and what stands behind it: an operation, a record, both or neither.
+// An item is an entry, and what stands behind it: an operation, a record that fits none, or nothing.
 type item struct {
 	wire.Entry
 	op     *op.Op
 	record []byte
+	// encode, if set, makes the operation's record, given the number of its entry.
+	encode func(entry uint64) []byte
+	// listed, if set, is told that number.
+	listed func(entry uint64)
+	known  *op.ID // the id of an operation that the reader holds, and so will not pull
 }
 
 func newFeeder(store Store) *feeder {
@@ -61,7 +67,7 @@ func (i *item) id() *op.ID {
 	if i.op != nil {
 		return &i.op.ID
 	}
-	return i.ID
+	return cmp.Or(i.known, i.ID)
 }
 
 // add puts operations at the end of the list.
@@ -182,7 +188,10 @@ func (f *feeder) announce() {
 	f.waiting = f.waiting[len(items):]
 	if len(items) > 0 {
 		m := wire.Entries{Backlog: f.backlog + uint64(len(f.waiting))}
-		for _, i := range items {
+		for n, i := range items {
+			if i.listed != nil {
+				i.listed(f.next() + uint64(n))
+			}
 			m.Entries = append(m.Entries, i.Entry)
 			if id := i.id(); id != nil {
 				m.Sum += f.salt.Hash(id)
@@ -201,22 +210,30 @@ func (f *feeder) announce() {
 // push sends the records of the items that were listed last.
 func (f *feeder) push(items []item) {
 	for n := 0; n < len(items) && f.pushes; n++ {
-		record := f.recordOf(&items[n])
+		if items[n].op == nil {
+			continue
+		}
+		back := uint64(len(items) - n)
+		record := f.recordOf(f.next() - back)
 		if f.pushed+uint64(len(record)) > f.allowance {
 			return
 		}
 		f.pushed += uint64(len(record))
-		f.send(&wire.Push{Back: uint64(len(items) - n), Hops: 1, Record: record})
+		f.send(&wire.Push{Back: back, Hops: 1, Record: record})
 	}
 }
 
 // recordOf is nil for an item that has none. It first sends the catalog that the record needs.
-func (f *feeder) recordOf(i *item) []byte {
+func (f *feeder) recordOf(entry uint64) []byte {
+	i := &f.listed[entry-f.first]
 	if i.op != nil && f.catalog != i.op.Catalog {
 		f.catalog = i.op.Catalog
 		f.send(&wire.Catalog{Hash: f.catalog})
 	}
-	if i.op != nil && i.record == nil {
+	switch {
+	case i.encode != nil:
+		return i.encode(entry)
+	case i.op != nil:
 		return f.store.record(i.op)
 	}
 	return i.record
@@ -231,11 +248,10 @@ func (f *feeder) pulled(entry uint64) *item {
 }
 
 func (f *feeder) answer(entry uint64) {
-	i := f.pulled(entry)
-	if i == nil {
+	if f.pulled(entry) == nil {
 		return
 	}
-	record := f.recordOf(i)
+	record := f.recordOf(entry)
 	if record == nil {
 		f.stuck = true
 		return

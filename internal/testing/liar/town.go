@@ -68,11 +68,12 @@ func shortName(o *op.Op) wire.Name {
 	return name
 }
 
-func (t *Town) add(o *op.Op, parents numberSet) {
+func (t *Town) add(o *op.Op, parents numberSet) (number int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.numbers[binary.BigEndian.Uint64(o.ID[:])] = len(t.ops)
 	t.ops = append(t.ops, townOp{Parent{o.ID, o.Depth}, shortName(o), parents})
+	return len(t.ops) - 1
 }
 
 // all is the operations so far, which never change.
@@ -91,10 +92,11 @@ type Street struct {
 	// none that it has shown names. It has none in the words before first.
 	heads []uint64
 	first int
-	fresh []item // written since the last Step
+	fresh []item // shown or written since the last Step
 
-	link   engine.LinkID
-	feeder *feeder
+	link    engine.LinkID
+	feeder  *feeder
+	entries map[int]uint64 // the last under which each of the town's operations was listed
 }
 
 // NewStreet adds one, whose replica shows the history.
@@ -105,7 +107,7 @@ func (t *Town) NewStreet() *Street { return &Street{town: t, heads: []uint64{1}}
 func (s *Street) Shown(prefix uint64) {
 	s.town.mu.RLock()
 	n, ours := s.town.numbers[prefix]
-	parents := s.town.ops[n].parents
+	shown := &s.town.ops[n]
 	s.town.mu.RUnlock()
 	if !ours {
 		return
@@ -116,13 +118,19 @@ func (s *Street) Shown(prefix uint64) {
 		s.heads = append(s.heads, 0)
 	}
 	s.heads[n/64] |= 1 << (n % 64)
-	for i, word := range parents.words {
-		s.heads[parents.skipped+i] &^= word
+	for i, word := range shown.parents.words {
+		s.heads[shown.parents.skipped+i] &^= word
 	}
+	// Like any device, the street lists what it has, so that its records can name parents by distance.
+	s.fresh = append(s.fresh, item{Entry: wire.Entry{Name: shown.name}, known: &shown.ID, listed: s.noteEntry(n)})
 	s.first = min(s.first, n/64)
 	for s.heads[s.first] == 0 {
 		s.first++
 	}
+}
+
+func (s *Street) noteEntry(number int) func(uint64) {
+	return func(entry uint64) { s.entries[number] = entry }
 }
 
 func (s *Street) headNumbers() (numbers []int) {
@@ -159,23 +167,36 @@ func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
 	ops := s.town.all()
 	var set numberSet
 	var parents []Parent
-	record := wire.Record{Author: pen.Key(), Far: []wire.Name{s.town.grants[pen.Grant.Op]}}
 	for _, n := range heads {
 		set.add(n)
 		parents = append(parents, ops[n].Parent)
-		if ops[n].ID != pen.Prev && ops[n].ID != pen.Grant.Op {
-			record.Far = append(record.Far, ops[n].name)
-		}
 	}
 	o := pen.Next(body, parents...)
-	record.Depth, record.Rest = o.Depth, o.Rest()
-	s.town.add(o, set)
+	number := s.town.add(o, set)
 
-	entry := wire.Entry{Name: shortName(o), Class: wire.ClassOf(len(o.Rest()))}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.fresh = append(s.fresh, item{Entry: entry, op: o, record: record.Append(nil, o.Seq)})
+	s.fresh = append(s.fresh, item{Entry: wire.Entry{Name: shortName(o), Class: wire.ClassOf(len(o.Rest()))}, op: o,
+		listed: s.noteEntry(number), encode: func(entry uint64) []byte { return s.record(o, heads, entry) }})
 	return o.ID
+}
+
+// record is the short form of an operation that names those of the town's.
+func (s *Street) record(o *op.Op, parents []int, entry uint64) []byte {
+	ops := s.town.all()
+	r := wire.Record{Author: o.Author, Depth: o.Depth, Rest: o.Rest(), Far: []wire.Name{s.town.grants[o.Uses[0].Op]}}
+	for _, n := range parents {
+		at, listed := s.entries[n]
+		switch {
+		case ops[n].ID == o.Prev || ops[n].ID == o.Uses[0].Op:
+		case listed && s.feeder.first <= at && at < entry && entry-at <= wire.MaxDistance:
+			r.Near = append(r.Near, uint32(entry-at))
+		default:
+			r.Far = append(r.Far, ops[n].name)
+		}
+	}
+	slices.Sort(r.Near)
+	return r.Append(nil, o.Seq)
 }
 
 // Connect takes a link to the street's replica, and lists on it what the last link had not delivered.
@@ -185,7 +206,7 @@ func (s *Street) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
 	if s.feeder != nil {
 		f.waiting = s.feeder.undelivered()
 	}
-	s.link, s.feeder = id, f
+	s.link, s.feeder, s.entries = id, f, map[int]uint64{}
 }
 
 // Receive answers the replica.
