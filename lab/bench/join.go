@@ -127,7 +127,10 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 	defer cancel()
 	joiner.Kill()
 	began := time.Now()
-	answer, err := startAndQuery(ctx, joiner)
+	if err := joiner.Start(ctx); err != nil {
+		return err
+	}
+	answer, err := awaitAnswer(ctx, joiner, false)
 	if err != nil {
 		return err
 	}
@@ -138,12 +141,9 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 	return nil
 }
 
-// startAndQuery starts a replica, and returns its first answer to a query.
-func startAndQuery(ctx context.Context, replica *cluster.Replica) (answer cluster.Rows, err error) {
-	if err := replica.Start(ctx); err != nil {
-		return answer, err
-	}
-	var query cluster.Statement
+// awaitAnswer returns a starting replica's first answer to a query, which may be a stale one.
+func awaitAnswer(ctx context.Context, replica *cluster.Replica, stale bool) (answer cluster.Rows, err error) {
+	query := cluster.Statement{Stale: stale}
 	query.SQL, query.Params = flood.Board(max(0, replica.Follows))
 	err = cluster.Retry(ctx, 5*time.Millisecond, func() error {
 		answer, err = replica.Query(ctx, query)

@@ -41,7 +41,7 @@ type theft struct {
 	actor liar.Actor
 	lead  *cluster.Replica
 
-	revokeTook, restartTook time.Duration
+	revokeTook, reopenTook, restartTook time.Duration
 	// These are the first replica's.
 	calmMemory, laterMemory, restartedMemory int64
 	diskUsed                                 int64
@@ -61,7 +61,7 @@ func (t Thief) Run(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	run := &theft{Thief: t, revokeTook: math.MaxInt64, restartTook: math.MaxInt64}
+	run := &theft{Thief: t, revokeTook: math.MaxInt64, reopenTook: math.MaxInt64, restartTook: math.MaxInt64}
 	defer run.close()
 	f.Before, f.During, f.After = run.prepare, run.attack, run.restart
 	summary, err := f.Measure(ctx)
@@ -163,7 +163,8 @@ func (t *theft) attack(ctx context.Context, r *Run) error {
 	return nil
 }
 
-// restart kills the first replica, and times it until it answers a query again.
+// restart kills the first replica, and times it until it answers from its own tables again, and
+// until it has also stopped waiting for its peers, of which the thief never answers.
 func (t *theft) restart(ctx context.Context, r *Run) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
@@ -171,7 +172,14 @@ func (t *theft) restart(ctx context.Context, r *Run) error {
 	t.laterMemory = replica.Resident()
 	replica.Kill()
 	began := time.Now()
-	if _, err := startAndQuery(ctx, replica); err != nil {
+	if err := replica.Start(ctx); err != nil {
+		return err
+	}
+	if _, err := awaitAnswer(ctx, replica, true); err != nil {
+		return err
+	}
+	t.reopenTook = time.Since(began)
+	if _, err := awaitAnswer(ctx, replica, false); err != nil {
 		return err
 	}
 	t.restartTook = time.Since(began)
@@ -202,6 +210,7 @@ func (t *theft) report(summary *Summary) *Result {
 	r.Set("revoke_s", seconds(t.revokeTook))
 	r.Set("revoked_p99_ms", summary.latencies(load.Period{From: ended, To: ended + t.Aftermath}, steady, steady).All.Quantile(0.99))
 	r.Set("restart_s", seconds(t.restartTook))
+	r.Set("reopen_s", seconds(t.reopenTook))
 	r.Set("rss_growth_mb", megabytes(max(t.laterMemory, t.restartedMemory)-t.calmMemory))
 	r.Set("restarted_rss_growth_mb", megabytes(t.restartedMemory-t.calmMemory))
 	r.Set("disk_growth_mb", megabytes(t.diskUsed-int64(summary.records[0].Logged)*honestBytes))

@@ -148,6 +148,7 @@ type Statement struct {
 	SQL    string  `json:"sql"`
 	Params []any   `json:"params,omitempty"`
 	After  []op.ID `json:"after,omitempty"` // for a query
+	Stale  bool    `json:"stale,omitempty"` // likewise
 }
 
 // Execute makes a write. The id is zero if no row was written.
