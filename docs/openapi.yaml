@@ -945,7 +945,7 @@ components:
         op: {$ref: "#/components/schemas/Hex"}
         author: {$ref: "#/components/schemas/Hex"}
         seq: {type: integer, format: int64}
-        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis]}
+        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis, proof]}
         status: {$ref: "#/components/schemas/OpStatus"}
         position: {type: integer, format: int64}
         time_ms: {type: integer, format: int64, description: "What the author claims, which may be anything."}

@@ -43,6 +43,8 @@ type Options struct {
 	Listen, Peers string
 	// NoDiscovery dials only the addresses given.
 	NoDiscovery bool
+	// Follow narrows a * grant to some groups, one on each line.
+	Follow string
 	// Paused stays off the network until Resume.
 	Paused bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
@@ -74,6 +76,7 @@ func Open(dir string, options *Options) (*Replica, error) {
 	}
 	o := tidewatch.Options{
 		Listen: strings.Fields(options.Listen), Peers: strings.Fields(options.Peers),
+		Follow:      strings.FieldsFunc(options.Follow, func(r rune) bool { return r == '\n' }),
 		NoDiscovery: options.NoDiscovery, Offline: options.Paused,
 	}
 	var err error

@@ -263,6 +263,23 @@ func TestInvitingNamingAndReplacing(t *testing.T) {
 	page.See("tidewatch join tw1")
 }
 
+func TestADeviceThatRunsLowIsToppedUp(t *testing.T) {
+	page := browser.New(t)
+	hq := found(t, `CREATE ROLE member GRANTED BY founder ALLOWANCE 100 KB;
+		CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);
+		CREATE POLICY anyone ON notes USING (has_role('member'));`)
+	phone := hq.enrol("member")
+	phone.exec(`INSERT INTO notes VALUES (1, ?)`, strings.Repeat("x", 70_000))
+	own := page.NewTab().Open(phone.link())
+	own.See("This device has 29 KB left")
+	page.Front().Open(hq.link()).Press("1 alert about other devices")
+	page.See(phone.Key().Short()+" has 29 KB left", "Writing most")
+	page.Look("alerts")
+	page.Press("Top up")
+	page.SeeNo("KB left")
+	own.Front().SeeNo("KB left")
+}
+
 func TestCatchingUp(t *testing.T) {
 	page := browser.New(t)
 	hq := found(t, examples.Flood)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"strconv"
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
@@ -163,4 +164,24 @@ func TestACoordinatorInvitesAndWithdraws(t *testing.T) {
 	carla.Front().See("Tom Reyes", "Evening briefing volunteer · 1 of 20 used")
 	carla.Press("Withdraw")
 	carla.SeeNo("Evening briefing")
+}
+
+func TestACoordinatorTopsUpABusyVolunteer(t *testing.T) {
+	b := browser.New(t)
+	town := start(t, "field").URL
+	carla, priya := pickUp(b, town+"carla", "light"), pickUp(b, town+"priya", "light")
+	for round := range 3 { // of 0.8 MB each, out of 4
+		priya.Eval(`import("/tidewatch.js").then((client) => client.signIn({ remember: true })).then((db) => db.execute(%s, [%s]))`, `
+			WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 400)
+			INSERT INTO supplies (org, shelter_org, shelter, item, note) SELECT 'north', 'north', 'rowing', ? || '-' || i, hex(zeroblob(1000)) FROM n`, strconv.Itoa(round))
+	}
+	priya.See("Ask Carla Moreno for a top-up")
+	carla.Front().Press("People")
+	carla.See("Needs a top-up")
+	carla.Press("Priya Nair")
+	carla.See("1.5 MB left", "Allowance left")
+	carla.Picture("field-top-up")
+	carla.Press("Top up")
+	carla.SeeNo("MB left")
+	priya.Front().SeeNo("for a top-up")
 }

@@ -178,6 +178,18 @@ func TestRevokeAsks(t *testing.T) {
 	}
 }
 
+func TestACopiedFolderAsksBeforeItWrites(t *testing.T) {
+	dir := founded(t)
+	if err := os.CopyFS(filepath.Join(dir, "copy"), os.DirFS(filepath.Join(dir, "tidewatch-data"))); err != nil {
+		t.Fatal(err)
+	}
+	s := onScreen(t, dir, "grant", "--dir", "copy", run(t, dir, "id", "--dir", "phone"), "lead", "north")
+	s.answer(`(?s)copied or restored.*\[y/N\]`, "\r")
+	if s.cmd.Wait() == nil || !strings.Contains(run(t, dir, "status", "--dir", "copy", "--json"), `"position":1,`) {
+		t.Error("it wrote without a yes")
+	}
+}
+
 func TestInviteShowsACode(t *testing.T) {
 	onScreen(t, founded(t), "invite", "volunteer", "north").see(`(?s)█▀▀▀▀▀█.*tw1\w+`)
 }

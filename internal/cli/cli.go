@@ -146,7 +146,27 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
-	return client.Attach(ctx, g.dir, o, g.wait)
+	c, err := client.Attach(ctx, g.dir, o, g.wait)
+	if err == nil && c.Local != nil && client.IsCopy(g.dir) {
+		c.BeforeWrite = g.confirmCopy
+	}
+	return c, err
+}
+
+const copyWarning = "this folder has been copied or restored. If the original has written since, or is still in use, a write here " +
+	"forks this device's history, and at five branches its work is cancelled"
+
+// confirmCopy asks before the first write from a folder that was copied, or warns if it cannot ask.
+func (g *globals) confirmCopy(ctx context.Context) error {
+	if !client.IsCopy(g.dir) {
+		return nil
+	}
+	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync.\n", copyWarning)
+	if !g.json && terminal.CanAsk() && !terminal.Ask(ctx, "Write all the same?") {
+		return &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: "nothing was changed"}
+	}
+	client.MarkOrigin(g.dir)
+	return nil
 }
 
 // needKey keeps a mistyped --dir from becoming a replica.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
 )
 
 func initCommand(g *globals) *cobra.Command {
@@ -49,6 +50,7 @@ threshold, it takes that many of them to act: see propose.`,
 			if err != nil {
 				return err
 			}
+			client.MarkOrigin(g.dir)
 			return g.showf(map[string]any{"db": db, "key": key}, "database %s\nfounder  %s\n", db, key)
 		},
 	}

@@ -154,6 +154,10 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.checkPrefix(db); err != nil {
 		return err
 	}
+	if client.IsCopy(g.dir) {
+		logger.Warn(copyWarning + "; use only one of the two, and give any other device a key of its own")
+		client.MarkOrigin(g.dir)
+	}
 	folder, err := disk.Dir(g.dir)
 	if err != nil {
 		return err

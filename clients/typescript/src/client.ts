@@ -110,6 +110,12 @@ export class Tidewatch {
     return this.#act({ grants: [grants].flat() }, options);
   }
 
+  /** Gives a device another allowance. Let only a person ask for that: a thief spends one fast. */
+  topUp(key: T.Key, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
+    requestId ||= newRequestId();
+    return this.#transport.call({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id: requestId }, signal, requestId });
+  }
+
   /** Gives a device a name, or corrects it. */
   rename(key: T.Key, name: string, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written> {
     requestId ||= newRequestId();

@@ -1,6 +1,7 @@
 /** The API's codes, and two of the client's own: `unreachable` and `aborted`. */
 export type ErrorCode =
   | "syntax" | "bad_request" | "unauthorized" | "forbidden" | "not_found" | "constraint" | "too_large"
+  | "allowance_spent" | "cross_partition" | "upgrade_needed"
   | "ticket_wrong" | "ticket_used" | "ticket_void" | "ticket_expired"
   | "catching_up" | "overloaded" | "timeout" | "disk_full" | "internal"
   | "unreachable" | "aborted";

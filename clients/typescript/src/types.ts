@@ -66,6 +66,8 @@ export interface Update<R> {
 export interface Written {
   /** Null if there was nothing to write. */
   op: Id | null;
+  /** All the operations of an action, of which `op` is the last. A revocation across groups takes several. */
+  ops?: Id[];
   /** Present if a revocation keeps less than was asked. */
   warning?: string;
 }
@@ -140,7 +142,7 @@ export interface Entry {
   author: Key;
   author_name?: string;
   seq: number;
-  kind: "rows" | "grants" | "revocation" | "withdrawal" | "schema" | "merge" | "genesis";
+  kind: "rows" | "grants" | "revocation" | "withdrawal" | "schema" | "merge" | "genesis" | "proof";
   status: OpStatus;
   position: number;
   /** What the author claims, which may be anything. */
@@ -209,8 +211,21 @@ export interface Peer {
   relayed: boolean;
   member: boolean;
   caught_up: boolean;
+  rules: number;
   behind: number;
   refusal?: string;
+}
+
+/** Something that a person should look at, about one device, which may be this one. */
+export interface Alert {
+  kind: "upgrade_needed" | "suspended" | "forked" | "low_allowance" | "heavy_writer" | "carrier";
+  key: Key;
+  name?: string;
+  enrolled_by?: Key;
+  enrolled_by_name?: string;
+  /** Goes on from the device's name: "has 2 branches: ...". */
+  message: string;
+  command?: string;
 }
 
 export interface Status {
@@ -218,6 +233,14 @@ export interface Status {
   key: Key;
   name?: string;
   paused: boolean;
+  rules: number;
+  /** The founders have moved to rules that this build lacks, so it shows nothing new. */
+  upgrade_needed: boolean;
+  /** The bytes that this device may still write, and what one top-up gives. Null if it has no limit. */
+  allowance: { left: number; each: number } | null;
+  alerts: Alert[];
+  /** The few devices that write most: their bytes in all, and in the last minute or two. */
+  writers: { key: Key; name?: string; spent: number; recent: number }[];
   ready: boolean;
   synced: boolean;
   reason?: string;

@@ -276,6 +276,11 @@ test("the schema, the log, invites and peers", async (t) => {
   for await (const _ of a.db.log({ table: "items", row: ["north", 1] })) entries++;
   assert.equal(entries, 61);
 
+  await a.db.rename(b.key, "Vera Lind");
+  assert.deepEqual((await a.db.named("vera")).map((device) => [device.key, device.named_by]), [[b.key, a.key]]);
+  assert.match((await failureOf(a.db.topUp(b.key))).message, /no allowance/);
+  await a.db.voidTicket((await a.db.invite({ role: "member", scope: "north", uses: 3 })).id);
+  assert.equal((await a.db.tickets())[0]?.status, "void");
   assert.match((await a.db.invite({ role: "member", scope: "north" })).ticket, /^tw1/);
 
   await b.db.dropPeer(a.key);

@@ -1,6 +1,7 @@
 // The console's frame: signing in, the sections, and the replica's state.
 
 import { activity } from "./activity.js";
+import { othersAlerts, ownAlerts } from "./alerts.js";
 import { get, post, session, takeSecret } from "./api.js";
 import { recordHistory } from "./charts.js";
 import { field, fill, form, h, painter, problem } from "./dom.js";
@@ -44,6 +45,7 @@ function route() {
 
 function condition({ status, error }) {
   if (error) return badge(error.code === "catching_up" ? "repairing" : "no answer", "bad");
+  if (status.upgrade_needed) return badge("out of date", "bad");
   if (!status.ready || status.behind >= farBehind) return badge("catching up", "warn");
   if (!status.peers.length) return badge("no peers", "warn");
   return status.synced ? badge(plural(status.peers.length, "peer"), "good") : badge("not synced", "warn");
@@ -71,9 +73,12 @@ function progress({ position, behind, seconds_left: left, reason }) {
 function drawNotices() {
   const { status, error } = replica;
   if (error) return h("p.notice.bad", error.message, " What is shown may be out of date.");
+  const others = status && othersAlerts(status).length;
   return status && [
+    ownAlerts(status),
+    others > 0 && h("p.notice.warn", h("a", { href: "#/grants" }, `${plural(others, "alert")} about other devices`)),
     (!status.ready || status.behind >= farBehind) && progress(status),
-    status.ready && !status.synced && h("p.notice.warn", "This device is not in sync with any peer, so this may be out of date."),
+    status.ready && !status.synced && !status.upgrade_needed && h("p.notice.warn", "This device is not in sync with any peer, so this may be out of date."),
   ];
 }
 
@@ -116,7 +121,7 @@ async function showUntilSignedOut() {
   onPoll(signedIn.signal, () => {
     const { status: s, error } = replica;
     paintSummary([s?.position, s?.state_hash, s && condition(replica).textContent]);
-    paintNotices([error?.message, s?.ready, s?.synced, s?.reason, (!s?.ready || s.behind >= farBehind) && s?.behind]);
+    paintNotices([error?.message, s?.ready, s?.synced, s?.reason, s?.alerts, (!s?.ready || s.behind >= farBehind) && s?.behind]);
   });
   recordHistory(signedIn.signal);
   addEventListener("hashchange", route, { signal: signedIn.signal });

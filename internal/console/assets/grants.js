@@ -1,9 +1,10 @@
 // The grant tree. It asks only for the branches that are open, a page of each,
 // so its size on the page does not depend on how many grants there are.
 
+import { alerts, topUpButton, writers } from "./alerts.js";
 import { get, post, records, requestID } from "./api.js";
 import { dialog, empty, field, form, h, searchBox } from "./dom.js";
-import { badge, count, plural, tag, time } from "./format.js";
+import { badge, bytes, count, plural, tag, time } from "./format.js";
 import { drawGrant, keyLink, opLink } from "./history.js";
 import { inviteForm, roleSelect, tickets } from "./invites.js";
 import { live, replica } from "./live.js";
@@ -18,7 +19,7 @@ const branchSQL = (where) => `
     SELECT *, count(*) OVER () AS total FROM tidewatch_grants WHERE ${where} ORDER BY scope, role, key, id LIMIT :most),
   made AS (
     SELECT granted_by AS key, count(*) AS made FROM tidewatch_grants WHERE granted_by IN (SELECT key FROM page) GROUP BY 1)
-  SELECT id, op, key, name, role, scope, granted_by, status, total, coalesce(made, 0) AS made
+  SELECT id, op, key, name, role, scope, granted_by, status, allowance, spent, total, coalesce(made, 0) AS made
   FROM page LEFT JOIN made USING (key) ORDER BY scope, role, key, id`;
 
 // What several founders sign has a one-time key as its author, which holds no grant.
@@ -47,7 +48,7 @@ function renameForm(grant) {
   const { close } = dialog("Name a device", form("form.stack", submit, h("p", tag(grant.key, 64)), field("Name", name), h("button.primary", "Save")));
 }
 
-function tree(signal, view) {
+function tree(signal, view, failure) {
   const open = new Map([["", pageGrants]]); // by path of grant ids, how many to show beneath
   let founders;
 
@@ -79,11 +80,13 @@ function tree(signal, view) {
         h("span.line.grow",
           tag(g.key), g.name && h("bdi.name", g.name), h(g.status === "live" ? "span" : "del", drawGrant(g)),
           g.status !== "live" && badge(g.status), g.key === replica.status?.key && badge("this device"),
+          g.status === "live" && g.allowance > 0 && g.spent > 0 && h("span.muted", `${bytes(g.spent)} of ${bytes(g.allowance)} spent`),
           g.made > 0 && h("span.muted", `made ${plural(g.made, "grant")}`),
           view.search && h("span.muted", "from ", keyLink(g.granted_by))),
         h("span.line.tools",
           h("a", { href: `#/activity/${g.key}`, "data-key": `activity ${g.path}` }, "Activity"),
           h("button.link", { "data-key": `rename ${g.path}`, onclick: () => renameForm(g) }, "Rename"),
+          g.status === "live" && g.allowance > 0 && topUpButton(g.key, failure),
           g.status !== "cancelled" && h("button.link.danger", {
             "data-key": `revoke ${g.path}`, "aria-label": `Revoke ${g.key.slice(0, 12)}`, onclick: () => revoke(g.key),
           }, "Revoke"))),
@@ -115,7 +118,7 @@ function revocations(signal) {
 
 export function grants(signal, search) {
   const view = { search };
-  const branches = tree(signal, view);
+  const failure = h("div"), branches = tree(signal, view, failure);
   const find = (text) => {
     view.search = text;
     branches.reload();
@@ -123,6 +126,6 @@ export function grants(signal, search) {
   return [
     h("div.toolbar", h("h1", "Grants"), searchBox("Name, key, role or scope", find, search),
       h("button", { onclick: grantForm }, "Grant a role"), h("button.primary", { onclick: inviteForm }, "Invite")),
-    branches, tickets(signal), revocations(signal),
+    failure, alerts(signal, failure), branches, writers(signal), tickets(signal), revocations(signal),
   ];
 }

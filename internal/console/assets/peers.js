@@ -42,6 +42,10 @@ function drawPeer(peer, drop) {
       ["It says", peer.refusal && h("bdi", peer.refusal)]));
 }
 
+const drawPartition = (p) => h("li.entry", h("span.line.grow",
+  p.group === null ? h("em", "the root") : h("bdi", p.group), tag(p.state_hash, 8), h("span.muted", plural(p.position, "operation")),
+  !p.synced && badge("not synced", "warn")));
+
 function drawSelf(s) {
   const figure = (n, name) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));
   return [
@@ -49,8 +53,10 @@ function drawSelf(s) {
       figure(s.behind, "still to fetch"), figure(s.unacknowledged, "saved only here")),
     h("div.card.padded", facts(
       ["Key", keyLink(s.key, 64)], ["Database", tag(s.db, 64)], ["State hash", tag(s.state_hash, 64)],
+      ["Rules", s.rules], ["Allowance", s.allowance && `${bytes(s.allowance.left)} left`],
       ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
       ["Forked keys", s.forked.length && h("span.line", s.forked.slice(0, 100).map((key) => keyLink(key)))])),
+    s.partitions && [h("h2", "Groups that it follows"), h("ul.card.list", s.partitions.map(drawPartition))],
   ];
 }
 

@@ -469,6 +469,11 @@ var Tidewatch = class {
   grant(grants, options) {
     return this.#act({ grants: [grants].flat() }, options);
   }
+  /** Gives a device another allowance. Let only a person ask for that: a thief spends one fast. */
+  topUp(key, { after, signal, requestId } = {}) {
+    requestId ||= newRequestId();
+    return this.#transport.call({ method: "POST", path: "/v1/top-ups", body: { key, after, request_id: requestId }, signal, requestId });
+  }
   /** Gives a device a name, or corrects it. */
   rename(key, name, { after, signal, requestId } = {}) {
     requestId ||= newRequestId();

@@ -7,6 +7,7 @@ import { ClipboardList, House, Users } from "lucide-react";
 import { useState } from "react";
 import { createRoot } from "react-dom/client";
 import { signIn } from "tidewatch/browser";
+import type { Alert } from "tidewatch/index";
 import { TidewatchProvider, useStatus } from "tidewatch/react";
 
 import { nameOf, peopleSql, type Person, useRows, useWorld, WorldProvider } from "./data";
@@ -30,9 +31,10 @@ function App() {
 }
 
 function Frame({ stopped }: { stopped: boolean }) {
-  const { me } = useWorld();
+  const { me, status } = useWorld();
   const [chosen, setChosen] = useState<keyof typeof screens>("Shelters");
   const fresh = useMyTasks().filter((task) => task.status === "assigned").length;
+  const badges = { Shelters: 0, Tasks: fresh, People: status.alerts.filter((alert) => alert.key !== me.key).length };
   const tabs = (["Shelters", "Tasks", "People"] as const).filter((tab) => tab !== "People" || me.coordinates);
   const current = tabs.includes(chosen) ? chosen : "Shelters", { Screen } = screens[current];
   return (
@@ -50,7 +52,7 @@ function Frame({ stopped }: { stopped: boolean }) {
           const { Icon } = screens[tab];
           return (
             <button key={tab} aria-current={tab === current} onClick={() => setChosen(tab)}>
-              <Icon />{tab}{tab === "Tasks" && fresh > 0 && <i className="badge">{fresh}</i>}
+              <Icon />{tab}{badges[tab] > 0 && <i className="badge">{badges[tab]}</i>}
             </button>
           );
         })}
@@ -66,9 +68,12 @@ function Warning({ stopped }: { stopped: boolean }) {
   const superior = granter?.name ?? "your coordinator";
   const say = (tone: string, text: string) => <p className={`banner wide ${tone}`} role="alert">{text}</p>;
   if (stopped) return say("bad", "This phone's database has stopped. What you see may be out of date.");
+  const has = (kind: Alert["kind"]) => status.alerts.some((alert) => alert.kind === kind && alert.key === me.key);
+  if (status.upgrade_needed) return say("bad", "This app is too old to see new changes. Update it. What you enter is still saved and sent.");
   if (!me.live) return say("bad", `This phone's access was revoked. Ask ${superior} for a new invitation.`);
-  if (status.forked.includes(me.key)) return say("warn", `This phone was restored or copied. Ask ${superior} to replace it, or its work may be suspended.`);
-  if (me.left !== null && me.left < 0.5) return say("warn", `Over half of this phone's allowance is used. Ask ${superior} for a top-up.`);
+  if (has("suspended")) return say("bad", `This phone was restored or copied too often, and its work is on hold. Ask ${superior} to replace it.`);
+  if (has("forked")) return say("warn", `This phone was restored or copied. Ask ${superior} to replace it, or its work may be put on hold.`);
+  if (has("low_allowance")) return say("warn", `Over half of this phone's allowance is used. Ask ${superior} for a top-up.`);
   return null;
 }
 

@@ -45,7 +45,7 @@ export const rolesBelow = (role: string) => ranks.filter((other) => outranks(rol
 
 export const peopleSql = (where: string) => `
   SELECT key, name, role, scope, granted_by, max(status = 'live') AS live,
-    NULL AS "left"
+    1.0 * sum(iif(status = 'live', allowance - spent, NULL)) / max(allowance) AS "left"
   FROM tidewatch_grants WHERE ${where} GROUP BY key, role, scope ORDER BY live DESC, name IS NULL, name, key`;
 
 export interface Me extends Person {
@@ -75,8 +75,9 @@ export function WorldProvider({ status, children }: { status: Status; children: 
     const person = best ?? { key: status.key, name: null, role: "founder", scope: "*", granted_by: "", live: 1, left: null };
     const holds = (role: string) => person.live === 1 && !outranks(role, person.role);
     const org = person.scope === "*" ? firstOrg ?? "*" : person.scope;
-    return { ...person, name: status.name ?? null, org, reports: holds("volunteer"), coordinates: holds("coordinator") };
-  }, [grants.rows, status.key, status.name, firstOrg]);
+    const left = status.allowance && status.allowance.left / status.allowance.each;
+    return { ...person, name: status.name ?? null, left, org, reports: holds("volunteer"), coordinates: holds("coordinator") };
+  }, [grants.rows, status.key, status.name, status.allowance?.left, firstOrg]);
   return grants.loading ? null : <context.Provider value={{ me, status, shelters }}>{children}</context.Provider>;
 }
 

@@ -2,7 +2,7 @@
 
 import { ChevronRight, QrCode } from "lucide-react";
 import { useEffect, useState } from "react";
-import type { IssuedTicket, Ticket } from "tidewatch/index";
+import type { Alert, IssuedTicket, Ticket } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 import { encode } from "uqr";
 
@@ -10,10 +10,13 @@ import { count, nameOf, outranks, peopleSql, type Person, rolesBelow, useRows, u
 import { Avatar, Form, Meter, Sheet, useAttempt } from "./parts";
 import { Revoke } from "./revoke";
 
-const runningLow = (p: Person) => p.live === 1 && p.left !== null && p.left < 0.5;
+const alertLabels: Partial<Record<Alert["kind"], string>> = {
+  suspended: "On hold", forked: "Copied", low_allowance: "Needs a top-up", heavy_writer: "Writing a lot", carrier: "Suspicious",
+};
 
 export function People() {
-  const { me } = useWorld();
+  const { me, status } = useWorld();
+  const alertOf = (p: Person) => status.alerts.find((alert) => alert.key === p.key);
   const [search, setSearch] = useState("");
   const [picked, setPicked] = useState<Person>();
   const [inviting, setInviting] = useState(false);
@@ -26,14 +29,14 @@ export function People() {
       <h3>{count(everyone.filter((p) => p.live).length, "device")} <button className="primary small" onClick={() => setInviting(true)}><QrCode />Invite</button></h3>
       <input type="search" aria-label="Find by name" placeholder="Find by name" value={search} onChange={(e) => setSearch(e.target.value)} />
       <ul className="list">
-        {found.toSorted((a, b) => Number(runningLow(b)) - Number(runningLow(a))).map((p) => (
+        {found.toSorted((a, b) => Number(Boolean(alertOf(b))) - Number(Boolean(alertOf(a)))).map((p) => (
           <li key={p.key + p.role}>
             <button className={`row ${p.live ? "" : "gone"}`} aria-label={nameOf(p)} onClick={() => setPicked(p)}>
               <Avatar name={nameOf(p)} id={p.key} />
               <span className="grow"><b>{nameOf(p)}</b><small>{p.role} · {p.key.slice(0, 8)}</small></span>
               {!p.live && <span className="chip off">Revoked</span>}
               {p.live === 1 && namesakes(p) > 0 && <span className="chip bad">Same name</span>}
-              {runningLow(p) && <span className="chip warn">Needs a top-up</span>}
+              {alertOf(p) && <span className="chip warn">{alertLabels[alertOf(p)!.kind]}</span>}
               <ChevronRight />
             </button>
           </li>
@@ -41,13 +44,13 @@ export function People() {
       </ul>
       {found.length === 0 && <p className="empty">Nobody has that name.</p>}
       <Tickets refresh={`${inviting} ${open?.key} ${everyone.length}`} />
-      {open && <PersonSheet person={open} namesakes={namesakes(open)} onClose={() => setPicked(undefined)} />}
+      {open && <PersonSheet person={open} alert={alertOf(open)} namesakes={namesakes(open)} onClose={() => setPicked(undefined)} />}
       {inviting && <InviteSheet onClose={() => setInviting(false)} />}
     </section>
   );
 }
 
-function PersonSheet({ person: p, namesakes, onClose }: { person: Person; namesakes: number; onClose(): void }) {
+function PersonSheet({ person: p, alert, namesakes, onClose }: { person: Person; alert?: Alert; namesakes: number; onClose(): void }) {
   const db = useTidewatch(), { me } = useWorld();
   const [attempt, problem, busy] = useAttempt();
   const [step, setStep] = useState<"rename" | "revoke">();
@@ -56,12 +59,15 @@ function PersonSheet({ person: p, namesakes, onClose }: { person: Person; namesa
     if (p.name) db.named(p.name).then((all) => setNamedBy(all.find((n) => n.key === p.key)?.named_by), () => {});
   }, [p.key, p.name]);
   const [namer] = useRows<Person>(peopleSql("key = ?"), [namedBy ?? ""]);
+  // Spending is not a row, so the list's live query may not have noticed it. This one is fresh.
+  const left = useRows<Person>(peopleSql("key = ? AND role = ?"), [p.key, p.role])[0]?.left ?? null;
   // A name is only a claim, so the sheet always says whose.
   const source = namedBy && ` · named by ${namedBy === me.key ? "you" : nameOf(namer ?? { key: namedBy })}`;
   const mayManage = p.live === 1 && outranks(me.role, p.role);
   return (
     <Sheet title={nameOf(p)} note={<>{p.role} · {p.key.slice(0, 8)}{source}</>} onClose={onClose}>
       {namesakes > 0 && <p className="banner bad">Another device has this name. Check the key with its owner.</p>}
+      {!step && alert && <p className="banner warn">This phone {alert.message}.</p>}
       {step === "revoke" && <Revoke person={p} />}
       {step === "rename" && (
         <Form action="Save name" onSubmit={({ name }) => db.rename(p.key, name!).then(() => setStep(undefined))}>
@@ -69,12 +75,12 @@ function PersonSheet({ person: p, namesakes, onClose }: { person: Person; namesa
         </Form>
       )}
       {!step && !p.live && <p className="banner off">This device can no longer read or write.</p>}
-      {!step && p.live === 1 && p.left !== null && <><h3>Allowance left</h3><Meter share={p.left} tone={runningLow(p) ? "warn" : "good"} label="Allowance left" /></>}
+      {!step && left !== null && <><h3>Allowance left</h3><Meter share={left} tone={left < 0.5 ? "warn" : "good"} label="Allowance left" /></>}
       {problem}
       {!step && mayManage && (
         <>
           <div className="buttons">
-            {p.left !== null && <button disabled={busy} onClick={() => attempt(() => db.grant({ key: p.key, role: p.role, scope: p.scope }))}>Top up</button>}
+            {left !== null && <button disabled={busy} onClick={() => attempt(() => db.topUp(p.key))}>Top up</button>}
             <button onClick={() => setStep("rename")}>Correct the name</button>
           </div>
           <button className="danger" onClick={() => setStep("revoke")}>Stolen, lost or leaving</button>

@@ -14,6 +14,7 @@ const connected = (s: Status) => s.peers.filter((peer) => peer.member && !peer.r
 function summary(s: Status, me: Me) {
   if (!me.live) return { tone: "bad", Icon: CloudOff, text: "Shut out" };
   const waiting = s.unacknowledged > 0 ? ` · ${s.unacknowledged} unsent` : "";
+  if (s.upgrade_needed) return { tone: "bad", Icon: TriangleAlert, text: "Update needed" };
   if (connected(s).length === 0) return { tone: "warn", Icon: CloudOff, text: `Offline${waiting}` };
   if (!s.synced) return { tone: "info", Icon: RefreshCw, text: `Catching up${waiting}` };
   return waiting ? { tone: "info", Icon: RefreshCw, text: `Sending${waiting}` } : { tone: "good", Icon: Check, text: "Up to date" };
