@@ -2,9 +2,10 @@ package tidewatch
 
 import "tidewatch.example/tidewatch/internal/node/tuning"
 
-// TuneRuntime gives the whole process the settings that the command serve runs with: it
-// collects garbage sooner, unless GOGC is set, and on Linux lets timers be 2 ms late.
+// TuneRuntime gives the whole process the settings that the command serve runs with. It
+// collects garbage sooner, unless GOGC is set. It runs on two threads except while it keeps
+// both busy, unless GOMAXPROCS is set. On Linux it lets timers be 2 ms late.
 //
-// A replica works without them. They save about a third of its memory, so they suit an app
-// that does little else. Call it once, at the start.
+// A replica works without them. They save about a third of its memory, and some delay on a
+// busy machine, so they suit an app that does little else. Call it once, at the start.
 func TuneRuntime() { tuning.Apply() }

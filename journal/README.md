@@ -54,6 +54,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [cost-of-an-operation.md](cost-of-an-operation.md): the CPU and memory that it takes to follow the network
 - [a-thousand-for-less.md](a-thousand-for-less.md): the same among a thousand, where an operation has four hundred parents
 - [runtime-settings.md](runtime-settings.md): threads and garbage
+- [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
 
 **What people use**
 

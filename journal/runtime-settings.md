@@ -58,3 +58,4 @@ A replica allocates about 8 KB an operation, widely spread. The largest share, 2
 Less garbage would give the 6% back.
 
 Both choices were revisited in cost-of-an-operation.md: `serve` now rests on one thread.
+The new sync removed that governor, and step-and-threads.md has the simpler one that replaced it.

@@ -41,6 +41,7 @@ type inbox struct {
 	began  time.Time // when the last step did
 	usual  time.Time // the earliest time for the next, unless it is urgent
 	due    time.Time // when the timer fires; zero if it is stopped
+	armed  time.Time // when it was set
 }
 
 func newInbox() *inbox {
@@ -133,9 +134,19 @@ func (in *inbox) arm(due time.Time) {
 		due = earlier(due, in.began.Add(limit.LeastStep))
 	}
 	if !due.Equal(in.due) && !in.closed {
-		in.due = due
-		in.timer.Reset(time.Until(due))
+		in.due, in.armed = due, time.Now()
+		in.timer.Reset(due.Sub(in.armed))
 	}
+}
+
+// dueAt is when the timer should have fired, or zero if it was not set.
+func (in *inbox) dueAt() time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.due.Before(in.armed) {
+		return in.armed
+	}
+	return in.due
 }
 
 func (in *inbox) queued() int {

@@ -37,6 +37,7 @@ func (n *Node) step() *transport.Mesh {
 		return nil
 	}
 	start := time.Now()
+	wasDue := earlier(start, n.inbox.dueAt())
 	heard := n.receive(start)
 	more := n.admit(start, start.Add(limit.Step))
 	now := time.Now()
@@ -46,13 +47,14 @@ func (n *Node) step() *transport.Mesh {
 		return nil
 	}
 	n.load.noteStep(now, more)
+	n.pacer.noteStep(wasDue, time.Now())
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())
 	due = earlier(due, n.saveWhenDue(now))
 	if heard || more {
 		due = now
 	}
-	next := start.Add(limit.Step)
+	next := start.Add(n.pacer.interval())
 	if more {
 		next = now
 	}

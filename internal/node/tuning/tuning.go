@@ -6,17 +6,26 @@ package tuning
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	"sync"
 )
 
 // gcPercent is how much garbage may gather, as a percentage of the live heap. Go's own
 // 100 saves a few percent of the processor, and takes a third more memory.
 const gcPercent = 40
 
-// Apply makes the settings. GOGC, if it is set, still holds.
-func Apply() {
+// Apply makes the settings. GOGC and GOMAXPROCS, if they are set, still hold.
+func Apply() { once.Do(apply) }
+
+var once sync.Once
+
+func apply() {
 	loosenTimers()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > fewThreads {
+		go governThreads()
 	}
 }

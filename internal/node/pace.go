@@ -1,0 +1,43 @@
+package node
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// A pacer chooses the time between steps.
+//
+// Short steps relay sooner, and long ones cost less, since much of what a step costs is the
+// same however little it does. So the interval grows with the share of the time that steps
+// take, counting their waits for a processor. A longer interval lowers that share in turn.
+type pacer struct {
+	share float64   // of the time, averaged over about paceMemory
+	noted time.Time // when the last step ended
+}
+
+const (
+	// paceMemory is about how far back a pacer looks.
+	paceMemory = time.Second
+	// crowdedShare is the share of the time at which the interval reaches limit.LongestStep.
+	// Following 2,000 writes a second takes about half of it, on an otherwise idle laptop.
+	crowdedShare = 0.28
+)
+
+// noteStep records a step that should have begun at due, and has just ended.
+func (p *pacer) noteStep(due, now time.Time) {
+	elapsed := now.Sub(p.noted)
+	if elapsed <= 0 {
+		return
+	}
+	busy := min(max(now.Sub(due), 0), elapsed)
+	weight := min(float64(elapsed)/float64(paceMemory), 1)
+	p.share += weight * (float64(busy)/float64(elapsed) - p.share)
+	p.noted = now
+}
+
+// interval is the time from the start of one step to the start of the next.
+func (p *pacer) interval() time.Duration {
+	proportional := time.Duration(p.share / crowdedShare * float64(limit.LongestStep))
+	return min(max(proportional, limit.Step), limit.LongestStep)
+}
