@@ -41,7 +41,7 @@ const (
 	LongTurn    = 8 * time.Second        // or so long if it passes on what it gets
 	NarrowBytes = 256 << 10              // a device whose uplink was full at less than this a second is a leaf,
 	NarrowTime  = time.Minute            // for so long
-	LeafDelay   = 250 * time.Millisecond // a leaf pushes only its own writes, and lists the rest this seldom
+	LeafDelay   = 200 * time.Millisecond // a leaf pushes only its own writes, to a few, and lists all else this late and this seldom
 )
 
 // Pulling.

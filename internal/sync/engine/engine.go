@@ -101,7 +101,7 @@ type Engine struct {
 	refusals  []Output       // for links that there was no room for
 	waiting   []*uplink.Link // scratch space
 	flushes   int
-	wroteAt   time.Time // when an own write last joined the list
+	written   dag.Index // the last own write since the last Flush, or zero
 	flushedAt time.Time
 	deadline  time.Time
 	counts    counts
@@ -248,7 +248,9 @@ func (e *Engine) observeOwn(now time.Time, upTo dag.Index) {
 	const mostPushed = 1024 // of a large import
 	for i := max(e.observed, upTo-min(upTo, mostPushed)) + 1; i <= upTo; i++ {
 		e.young.Add(now, i, 0, missing.Links{}, missing.MaxLinks)
-		e.wroteAt = now
+	}
+	if upTo > e.observed {
+		e.written = upTo
 	}
 	e.observed = upTo
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -29,7 +30,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.outputs = append(e.outputs[:0], e.refusals...)
 	e.refusals = nil
 	e.observe(now)
-	e.uplink.Probing = e.reader.Choke(now, e.uplink.Full(now))
+	e.uplink.Probing = e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now)})
 	if e.uplink.Probing {
 		e.wakeBy(now.Add(limit.ListDelay))
 	}
@@ -42,6 +43,10 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	}
 	e.uplink.Review(now, e.waiting)
 	e.reader.Pull(now)
+	if e.written != 0 && e.isLeaf(now) {
+		e.chooseLeafPushes(e.written)
+	}
+	e.written = 0
 	// Each link is first in turn, since the first may use up the uplink's window.
 	e.flushes++
 	for i := range e.links {
@@ -74,8 +79,9 @@ func (l *link) review(now time.Time) {
 	var inDebt bool
 	l.readsInDebt, inDebt = l.inDebt(now)
 	l.followChoking()
-	// A long list that is being opened afresh would only repeat what is held.
-	superseded := l.list.Long() && l.opener.Opening()
+	// An unchoked list that is being opened afresh would only repeat what is held.
+	superseded := l.resuming && l.opener.Opening()
+	l.resuming = superseded
 	l.list.Paused = inDebt || l.list.Choked() || superseded || l.closing != nil || !l.engine.history.Accepting()
 	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
 	l.reviewList(now)

@@ -33,6 +33,7 @@ type reading struct {
 	provedInsider bool   // its refusal showed that it has read the genesis
 	showedOurs    bool   // we have shown it our credentials
 
+	resuming bool      // it has been unchoked, and is being opened afresh
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
 
 	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
@@ -201,9 +202,10 @@ func (l *link) followChoking() {
 	case !l.list.Choked() && l.chokedAt != 0:
 		if now-l.chokedAt > wire.FirstWindow {
 			l.opener.Open()
-			if l.feed.Levelled() {
-				l.sendAgain()
-			}
+			l.resuming = true
+		}
+		if l.feed.Levelled() && l.feed.Backlog() > wire.FirstWindow {
+			l.sendAgain()
 		}
 		l.chokedAt = 0
 	}

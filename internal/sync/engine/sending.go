@@ -31,6 +31,7 @@ type sending struct {
 
 	listedAt   time.Time // when the list last had something new
 	quietSent  bool      // since then
+	pushOwnTo  dag.Index // an own write that a leaf is to list and push on this link at once
 	levelledAt time.Time // when the list was last made to end with its heads again
 }
 

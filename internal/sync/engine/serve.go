@@ -61,7 +61,7 @@ func (l *link) isBacklog(now time.Time, i dag.Index) bool {
 
 // hushed reports whether the peer is told of nothing new. It has claimed to be far ahead of us, and
 // has been told of all that we had before, so it would only hear its own backlog listed back.
-func (l *link) hushed() bool { return l.list.Choked() && l.feed.Levelled() }
+func (l *link) hushed() bool { return l.list.Choked() && l.list.Long() && l.feed.Levelled() }
 
 // room is how many more bytes of one class the link may be sent now.
 func (l *link) room(now time.Time, queued int, backlog bool) int {
@@ -89,7 +89,7 @@ func (l *link) serve(now time.Time, queued int) {
 		l.count(true)
 	}
 	switch {
-	case !l.feed.Owes() && l.ancestors == nil && (l.hushed() || !l.feed.CanScan()):
+	case !l.feed.Owes() && l.ancestors == nil && (l.hushed() || !l.feed.CanScan() || e.isLeaf(now) && l.feed.Levelled()):
 	case l.out.size() >= limit.SendQueueBytes-queued && queued == 0:
 		e.wakeBy(now)
 	default:
@@ -126,6 +126,26 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 	}
 }
 
+func (e *Engine) isLeaf(now time.Time) bool { return e.leaf || e.uplink.Narrow(now) }
+
+// leafPushes is how many links a leaf pushes its own write on.
+const leafPushes = 4
+
+// chooseLeafPushes picks the links for a leaf's own write, at that index. They take turns, and
+// those that list promptly come first, since the others are leaves too.
+func (e *Engine) chooseLeafPushes(write dag.Index) {
+	left := leafPushes
+	for _, diligent := range []bool{true, false} {
+		for i := range e.links {
+			l := e.links[(i+e.flushes)%len(e.links)]
+			if left > 0 && l.diligence.Diligent() == diligent && l.greeted() && l.feed.Levelled() && l.feed.CanScan() && !l.hushed() {
+				l.pushOwnTo = write
+				left--
+			}
+		}
+	}
+}
+
 // sendEntries announces what is new on the list.
 func (l *link) sendEntries(now time.Time, queued int) {
 	e := l.engine
@@ -135,14 +155,18 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.feed.Relevel()
 		l.levelledAt = now
 	}
-	leaf := e.leaf || e.uplink.Narrow(now)
-	if due := l.listedAt.Add(limit.LeafDelay); leaf && l.feed.Levelled() && due.After(now) && !e.wroteAt.After(l.listedAt) {
+	manner := feed.Manner{Leaf: e.isLeaf(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	if manner.Leaf && l.feed.Levelled() {
 		if l.feed.CanScan() {
-			e.wakeBy(due)
+			e.wakeBy(now.Add(limit.LeafDelay / 4))
 		}
-		return
+		manner.UpTo, manner.MayPush = l.pushOwnTo, manner.MayPush && l.pushOwnTo != 0
+		l.pushOwnTo = 0
+		if manner.UpTo == 0 && now.Sub(l.listedAt) < limit.LeafDelay {
+			return
+		}
+		manner.UpTo = max(manner.UpTo, min(e.young.LastBefore(now.Add(-limit.LeafDelay)), e.observed))
 	}
-	manner := feed.Manner{Leaf: leaf, MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 
 	for budget := limit.ScanBatch; budget > 0; {
 		backlog := l.feed.Backlog() > mostLiveEntries
@@ -157,7 +181,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		if !l.feed.Waiting() {
 			return
 		}
-		if due := l.batchDue(now, leaf); due.After(now) {
+		if due := l.batchDue(now, manner.Leaf); due.After(now) {
 			e.wakeBy(due)
 			return
 		}

@@ -210,6 +210,8 @@ type Manner struct {
 	MayPush bool
 	// A Leaf pushes only its own writes, and leaves out what the reader has itself listed.
 	Leaf bool
+	// UpTo is the last operation that a Leaf lists, once its list is live.
+	UpTo dag.Index
 }
 
 // Scan adds to the batch the operations that are next on the list, and chooses which to push.
@@ -221,6 +223,8 @@ func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) 
 	history, end := f.source.History, f.end()
 	if f.phase == atHeads || f.phase == levelDue {
 		end = 0 // the cursor waits for Level
+	} else if manner.Leaf && f.phase == live {
+		end = min(end, manner.UpTo)
 	}
 	for ; f.cursor <= end && scanned < most && room > 0 && f.hasRoom(); f.cursor++ {
 		scanned++
@@ -229,7 +233,7 @@ func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) 
 			continue
 		}
 		// The last is always listed, so that there is an entry to acknowledge.
-		if manner.Leaf && f.phase == live && f.cursor < end && f.source.Young.IsConfirmed(f.cursor, f.link) {
+		if manner.Leaf && f.phase == live && f.cursor < f.end() && f.source.Young.IsConfirmed(f.cursor, f.link) {
 			continue
 		}
 		hops := f.source.Young.Decide(now, f.cursor, f.link)

@@ -46,23 +46,38 @@ func (l *List) Choked() bool { return l.choked }
 // Unchoke forgets the sender's claim, once it has refused to open a list.
 func (l *List) Unchoke() { l.long, l.choked = false, false }
 
-// Choke decides which lists with long backlogs get credit. It reports whether any is choked.
-//
-// Congested says that every link is queueing, so this device's own line is the limit. More
-// senders would then bring nothing more, and each trial takes its bytes from the backlog.
-func (r *Reader) Choke(now time.Time, congested bool) bool {
-	mostSenders, trials := mostSenders, trials
-	if congested {
-		mostSenders, trials = leastSenders, 1
+// A Line says what the device's own connection can bear.
+type Line struct {
+	// Congested is set if every link is queueing, so that the device's own line is the limit. More
+	// senders would then bring nothing more, and each trial takes its bytes from the backlog.
+	Congested bool
+	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog.
+	Narrow bool
+}
+
+// busyRate is the operations a second above which a narrow line reads only a few lists. Once writes
+// slow down it reads them all again, so no peer's operations are kept out for long.
+const busyRate = 150
+
+// Choke decides which lists get credit. It reports whether any is choked.
+func (r *Reader) Choke(now time.Time, line Line) bool {
+	frugal := line.Narrow && r.total.ops > busyRate
+	least, most, tried := leastSenders, mostSenders, trials
+	if line.Congested {
+		most, tried = leastSenders, 1
 	}
 	var active, choked []*List
 	for _, l := range r.lists {
-		switch {
-		case l.choked:
+		contends := l.long || frugal && (l.view != nil || l.choked)
+		l.choked = l.choked && contends
+		if l.choked {
 			choked = append(choked, l)
-		case l.long:
+		} else if contends {
 			active = append(active, l)
 		}
+	}
+	if !slices.ContainsFunc(active, (*List).Long) {
+		least, most, tried = mostSenders, mostSenders, 1
 	}
 	if len(active) == 0 { // the backlog has ended, or those that had it have gone
 		for _, l := range choked {
@@ -72,27 +87,26 @@ func (r *Reader) Choke(now time.Time, congested bool) bool {
 		return false
 	}
 
-	keep, fill := mostSenders+trials, leastSenders
+	keep, fill := most+tried, least
 	due, slowed := !now.Before(r.reviewAt), false
 	if due || len(active) > keep {
 		slices.SortStableFunc(active, func(a, b *List) int { return cmp.Compare(b.brought, a.brought) })
 	}
 	if due {
-		keep = leastSenders
-		for keep < min(len(active), mostSenders) && 2*active[keep].brought > active[0].brought {
+		keep = least
+		for keep < min(len(active), most) && 2*active[keep].brought > active[0].brought {
 			keep++
 		}
-		fill = keep + trials
-		slowed = r.hasSlowed(active)
+		fill, slowed = keep+tried, r.hasSlowed(active)
 		r.reviewAt = now.Add(limit.TrialTime)
 	} else if len(active) > keep {
-		keep = leastSenders + trials
+		keep = least + tried
 	}
 	keep = min(keep, len(active))
 
 	slices.SortStableFunc(choked, func(a, b *List) int { return a.trialAt.Compare(b.trialAt) })
 	for i, l := range choked[:min(max(fill-keep, 0), len(choked))] {
-		l.choked = keep+i >= leastSenders && l.trialAt.After(now) && !slowed
+		l.choked = keep+i >= least && l.trialAt.After(now) && !slowed
 	}
 	for i, l := range active {
 		if i >= keep {

@@ -30,6 +30,7 @@ type Reader struct {
 
 	lists       []*List // the quickest first, as of the last Pull
 	pulledAt    time.Time
+	total       rate      // over all lists, as of the last Pull
 	bestBrought int       // the most that long lists have brought in one period of Choke's
 	reviewAt    time.Time // when Choke next judges the lists
 }
@@ -78,12 +79,12 @@ func (r *Reader) Remove(l *List) {
 func (r *Reader) Pull(now time.Time) {
 	elapsed := min(max(now.Sub(r.pulledAt), 0), time.Minute)
 	r.pulledAt = now
-	var total rate
+	r.total = rate{}
 	for _, l := range r.lists {
 		l.debt.decay(elapsed)
 		l.rate.decay(elapsed)
-		total.ops += l.rate.ops
-		total.bytes += l.rate.bytes
+		r.total.ops += l.rate.ops
+		r.total.bytes += l.rate.bytes
 	}
 	slices.SortStableFunc(r.lists, func(a, b *List) int { return cmp.Compare(a.debt.expected(now), b.debt.expected(now)) })
 
@@ -98,8 +99,8 @@ func (r *Reader) Pull(now time.Time) {
 			continue
 		}
 		round := round{List: l, now: now}
-		l.quota = limit.LinkBytes + earned(l.rate.bytes, total.bytes, limit.EarnedPool)
-		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, total.ops, limit.EarnedWindow), wire.MaxWindow))
+		l.quota = limit.LinkBytes + earned(l.rate.bytes, r.total.bytes, limit.EarnedPool)
+		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, r.total.ops, limit.EarnedWindow), wire.MaxWindow))
 		for _, debtor := range debtors {
 			patience := limit.HedgeFactor * l.debt.expected(now)
 			if debtor.debt.waited(now) > patience {

@@ -34,5 +34,8 @@ func (d *Diligence) Expect(now time.Time, listed bool) bool {
 	return d.diligent
 }
 
+// Diligent reports whether the link counted in the last period.
+func (d *Diligence) Diligent() bool { return d.diligent }
+
 // Listed counts an entry for a young operation that was held already.
 func (d *Diligence) Listed() { d.listed++ }

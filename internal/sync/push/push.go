@@ -7,6 +7,7 @@
 package push
 
 import (
+	"sort"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -93,6 +94,13 @@ func (o *youngOp) reachesQuorum() bool {
 // IsYoung reports whether an operation was admitted within the last second.
 func (t *Tracker) IsYoung(now time.Time, i dag.Index) bool {
 	return t.young.Has(uint64(i)) && time.Duration(now.UnixNano()-t.young.At(uint64(i)).at) < time.Second
+}
+
+// LastBefore is the last operation that was admitted by that time, as far as is known.
+func (t *Tracker) LastBefore(at time.Time) dag.Index {
+	first := t.young.First()
+	later := func(n int) bool { return t.young.At(first+uint64(n)).at > at.UnixNano() }
+	return dag.Index(first + uint64(sort.Search(t.young.Len(), later)) - 1)
 }
 
 // Confirm notes that a link's entry for an operation has passed its checksum.

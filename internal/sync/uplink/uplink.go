@@ -35,7 +35,8 @@ type Uplink struct {
 	pingedAt  time.Time
 	roundTrip time.Duration // the quickest of the link that answered it
 
-	delivered  meter // over all links
+	delivered  meter     // over all links
+	timelyAt   time.Time // when a receipt last came without delay
 	fullAt     time.Time
 	narrowTill time.Time
 
@@ -127,11 +128,11 @@ func (u *Uplink) Full(now time.Time) bool { return now.Sub(u.fullAt) < time.Seco
 // Narrow reports whether the uplink has lately been full at a rate too low to serve others well.
 func (u *Uplink) Narrow(now time.Time) bool { return now.Before(u.narrowTill) }
 
-// watchQueue notes whether the uplink has a queue: whether pings on several links are late, and
-// none that followed them has been answered.
+// watchQueue notes whether the uplink has a queue: whether pings on several links are late, and no
+// link has been prompt for a while. Most of a fast device's peers may be phones with queues of their own.
 func (u *Uplink) watchQueue(now time.Time) (queued bool) {
 	const witnesses = 3
-	if u.open.Len() < witnesses {
+	if u.open.Len() < witnesses || now.Sub(u.timelyAt) < 4*limit.UplinkQueue {
 		return false
 	}
 	for n := range uint64(witnesses) {
@@ -192,6 +193,9 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	answered := l.unanswered[at]
 	took := max(now.Sub(answered.at), time.Millisecond)
 	l.quickest = min(cmp.Or(l.quickest, took), took)
+	if took < l.quickest+limit.UplinkQueue {
+		u.timelyAt = now
+	}
 	l.delivered.add(now, answered.covers-l.received)
 	u.delivered.add(now, answered.covers-l.received)
 	l.received = answered.covers
