@@ -411,6 +411,9 @@ func (l *Ledger) Abort() {
 	if len(l.staged) == 0 {
 		return
 	}
+	if l.now.Leftover.Len() > 0 { // what is staged may have made some of them leftovers
+		l.revivals++
+	}
 	l.log.Rollback()
 	saved := l.view
 	s := &l.source

@@ -87,3 +87,10 @@ func TestAFastUplinkThatStaysFull(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// In this seed a leftover came back during a save, and passed for acknowledged.
+func TestALeftoverThatComesBackDuringASave(t *testing.T) {
+	if _, err := Chaos(1096); err != nil {
+		t.Fatal(err)
+	}
+}
