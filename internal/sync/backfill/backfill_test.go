@@ -1,0 +1,101 @@
+package backfill_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/backfill"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
+)
+
+func answer(ops ...op.Verified) *wire.Ancestors {
+	m := new(wire.Ancestors)
+	for _, v := range slices.Backward(ops) {
+		m.Ops = append(m.Ops, v.Op().Encode())
+	}
+	return m
+}
+
+func chainOf(author *syncnet.Author, count int) (chain []op.Verified) {
+	for range count {
+		chain = append(chain, author.Next())
+	}
+	return chain
+}
+
+func start(wanted op.Verified) (*syncnet.History, *backfill.Walk) {
+	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	return h, backfill.New(h, syncnet.Verify, "", []op.ID{wanted.Op().ID})
+}
+
+// fetch walks down a chain, which a link gives in pieces of that many, and counts the requests.
+func fetch(t *testing.T, chain []op.Verified, piece int) (requests int) {
+	h, walk := start(chain[len(chain)-1])
+	for climbs := 0; !walk.Done(); climbs++ {
+		if request := walk.Request(); request != nil {
+			requests++
+			end := 1 + slices.IndexFunc(chain, func(v op.Verified) bool { return v.Op().ID == request.IDs[0] })
+			if useful, err := walk.OnAncestors(answer(chain[max(end-piece, 0):end]...)); !useful || err != nil {
+				t.Fatal(useful, err)
+			}
+		}
+		walk.Climb(func(v op.Verified, parents []dag.Index) error {
+			h.Later = climbs%3 == 0
+			_, err := h.Admit(time.Time{}, v, parents, history.Arrival{})
+			return err
+		})
+	}
+	if !h.Has(chain...) {
+		t.Errorf("it is done with %d operations of %d", h.Len()-1, len(chain))
+	}
+	return requests
+}
+
+func TestAChainThatFitsIsFetchedOnce(t *testing.T) {
+	if requests := fetch(t, chainOf(syncnet.NewAuthor("thief"), 1000), 100); requests > 10 {
+		t.Errorf("it took %d requests", requests)
+	}
+}
+
+func TestAChainThatDoesNotFitIsFetchedAgainOnTheWayUp(t *testing.T) {
+	heavy := syncnet.NewAuthor("thief")
+	heavy.Padding = 200 << 10
+	const count = 2 * limit.AsideBytes / (200 << 10)
+	if requests := fetch(t, chainOf(heavy, count), 1); requests < count*5/4 || requests > 2*count {
+		t.Errorf("%d operations took %d requests", count, requests)
+	}
+}
+
+func TestMoreLevelsThanAreRememberedAreFoundAgain(t *testing.T) {
+	chain := chainOf(syncnet.NewAuthor("thief"), limit.BackfillIDs+100)
+	if requests := fetch(t, chain, 1); requests <= len(chain) || requests > 3*len(chain) {
+		t.Errorf("it took %d requests", requests)
+	}
+}
+
+func TestALinkCanAddNothingOfItsOwn(t *testing.T) {
+	wanted, other := syncnet.NewAuthor("thief").Next(), syncnet.NewAuthor("other").Next()
+	_, walk := start(wanted)
+	if useful, err := walk.OnAncestors(answer(other)); useful || err != nil {
+		t.Errorf("an operation that no hash leads to: %t, %v", useful, err)
+	}
+
+	_, walk = start(wanted)
+	spoilt := answer(wanted)
+	spoilt.Ops[0][len(spoilt.Ops[0])-9]++
+	if _, err := walk.OnAncestors(spoilt); err == nil || walk.HasWork() {
+		t.Error("a bad signature was taken")
+	}
+
+	foreign := syncnet.NewAuthor("thief").In("south").Next()
+	_, walk = start(foreign)
+	if _, err := walk.OnAncestors(answer(foreign)); err == nil {
+		t.Error("an operation of a group was taken as the ancestor of one in the root")
+	}
+}

@@ -1,0 +1,118 @@
+package feed_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/push"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
+)
+
+var now = time.Unix(1e9, 0)
+
+type fixture struct {
+	*feed.Feed
+	history *syncnet.History
+	source  *feed.Source
+	view    *names.View
+}
+
+// start begins a list at from, in a history of the genesis and some operations.
+func start(from dag.Index, ops ...op.Verified) fixture {
+	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	h.Add(ops...)
+	f := fixture{history: h, source: &feed.Source{History: h, Young: new(push.Tracker)}, view: names.NewDirectory(h).Within(wire.Everything)}
+	f.Feed = feed.New(f.source, 0, wire.Salt{1, 2, 3, 4})
+	f.Start(feed.Terms{View: f.view, From: from})
+	return f
+}
+
+// list returns the operations that the feed announces now, with a zero for Level.
+func (f fixture) list(manner feed.Manner) (listed []dag.Index) {
+	f.view.Update()
+	f.source.Horizon = f.history.Len()
+	for f.Scan(now, 1<<20, 1<<20, manner); f.Waiting(); f.Scan(now, 1<<20, 1<<20, manner) {
+		for m := range new(wire.Decoder).Messages(f.AppendBatch(nil)) {
+			switch m := m.(type) {
+			case *wire.Level:
+				listed = append(listed, 0)
+			case *wire.Entries:
+				for _, entry := range m.Entries {
+					listed = append(listed, f.view.Find(entry.Name))
+				}
+			}
+		}
+	}
+	return listed
+}
+
+func TestAListRunsOnlyAsFarAsItsCredit(t *testing.T) {
+	f := start(1, syncnet.Weave(syncnet.Authors("a", 1), 6000)...)
+	if got := len(f.list(feed.Manner{})); got != wire.FirstWindow || f.CanScan() || f.Backlog() != 6001-wire.FirstWindow {
+		t.Fatalf("it listed %d, and claims %d more", got, f.Backlog())
+	}
+	f.OnCredit(&wire.Credit{Done: 1000, Window: 4000})
+	if got := len(f.list(feed.Manner{})); got != 5000-wire.FirstWindow {
+		t.Errorf("it listed %d more", got)
+	}
+}
+
+func TestNothingIsAcknowledgedBeforeTheHeadsThatWereSkipped(t *testing.T) {
+	a := syncnet.NewAuthor("a")
+	f := start(4, syncnet.NewAuthor("straggler").Next(), a.Next(), a.Next())
+	if got := f.list(feed.Manner{}); !slices.Equal(got, []dag.Index{4, 2, 0}) {
+		t.Fatalf("it listed %v", got)
+	}
+	for saved, want := range []dag.Index{0, 0, 4} {
+		f.OnCredit(&wire.Credit{Done: 2, Saved: uint64(saved)})
+		if _, upTo := f.Acked(); upTo != want {
+			t.Errorf("with %d entries saved, all up to %d is acknowledged", saved, upTo)
+		}
+	}
+}
+
+func TestARecordGivesListedParentsAsDistancesAndTheRestByName(t *testing.T) {
+	a := syncnet.NewAuthor("a")
+	prev, near := a.Next(), syncnet.NewAuthor("b").Next()
+	f := start(3, prev, near, a.Next(near))
+	f.list(feed.Manner{})
+	f.OnPull(wire.Run{First: 0, Count: 2}, false)
+	f.OnCredit(&wire.Credit{Done: 1})
+	frame, _ := f.AppendAnswer(f.AppendSkips(nil))
+	var record wire.Record
+	skipped := false
+	for m := range new(wire.Decoder).Messages(frame) {
+		switch m := m.(type) {
+		case *wire.Skip:
+			skipped = m.Count == 1
+		case *wire.Answer:
+			record.Decode(m.Record, 2)
+		}
+	}
+	if !skipped || !slices.Equal(record.Near, []uint32{1}) || len(record.Far) != 1 || record.PrevDistance != 0 || record.PrevID != nil {
+		t.Errorf("skipped: %t; the record is %+v", skipped, record)
+	}
+}
+
+func TestALeafLeavesOutWhatItsReaderHasListed(t *testing.T) {
+	f := start(1)
+	f.list(feed.Manner{})
+	f.history.Add(syncnet.Weave(syncnet.Authors("a", 1), 4)...)
+	for i := dag.Index(2); i <= 5; i++ {
+		f.source.Young.Add(now, i, push.Pulled, missing.Links{}, 1)
+		f.source.Young.Listed(i, 0)
+		if i != 3 { // its name may have meant another operation
+			f.source.Young.Confirm(i, 0)
+		}
+	}
+	if got := f.list(feed.Manner{Leaf: true, UpTo: 5}); !slices.Equal(got, []dag.Index{3, 5}) {
+		t.Errorf("it listed %v", got)
+	}
+}

@@ -1,0 +1,204 @@
+package pending_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/names"
+	"tidewatch.example/tidewatch/internal/sync/pending"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
+)
+
+// A fixture is a pool with one link, which has listed some operations.
+type fixture struct {
+	*pending.Pool
+	history *syncnet.History
+	reader  fetch.Reader
+	list    *fetch.List
+	source  *pending.Source
+	now     time.Time
+	listed  []op.Verified
+}
+
+func nameOf(o *op.Op) wire.Name {
+	return wire.Name{Prefix: wire.TagOf(o.Author, o.Partition), Length: wire.MaxPrefix, Seq: o.Seq}
+}
+
+func newFixture(held, listed []op.Verified) *fixture {
+	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	h.Add(held...)
+	f := &fixture{history: h, now: time.Unix(1e9, 0), listed: listed}
+	ignore := func(dag.Index, missing.Link) {}
+	f.reader = fetch.Reader{History: h, Table: missing.NewTable(), OnListed: ignore, OnChecked: ignore}
+	directory := names.NewDirectory(h)
+	f.Pool = pending.NewPool(pending.Config{
+		History: h, Table: f.reader.Table, Directory: directory,
+		Verify:     func(ops []*op.Op) func() []op.Verified { return func() []op.Verified { return syncnet.Verify(ops) } },
+		OnAdmitted: func(time.Time, dag.Index, uint8, missing.Links) {},
+	})
+	salt := &wire.Salt{1, 2, 3, 4}
+	f.list = f.reader.Add(0, salt)
+	f.list.Start(0, directory.Within(wire.Everything), false)
+	f.source = f.Add(f.list)
+	f.source.OnCatalog(&wire.Catalog{Hash: [32]byte{1}})
+	var m wire.Entries
+	for _, v := range listed {
+		m.Entries = append(m.Entries, wire.Entry{Name: nameOf(v.Op()), Class: 1})
+		m.Sum += salt.Hash(&v.Op().ID)
+	}
+	f.list.OnEntries(f.now, &m)
+	return f
+}
+
+func (f *fixture) delivery(entry int) fetch.Delivery {
+	_, o := f.list.Lookup(uint64(entry), f.history.Len())
+	return fetch.Delivery{Number: uint64(entry), Entry: wire.Entry{Name: nameOf(f.listed[entry].Op()), Class: 1}, Op: o}
+}
+
+// send delivers the record of an entry, with every parent but prev by name. Change may alter it.
+func (f *fixture) send(entry int, change func(*wire.Record)) {
+	o := f.listed[entry].Op()
+	record := wire.Record{Author: o.Author, Depth: o.Depth, Rest: slices.Clone(o.Rest())}
+	for _, id := range o.Parents {
+		parent, _ := f.history.Op(max(f.history.Find(id), 1))
+		if at := slices.IndexFunc(f.listed, func(v op.Verified) bool { return v.Op().ID == id }); at >= 0 {
+			parent = f.listed[at].Op()
+		}
+		if id != o.Prev {
+			record.Far = append(record.Far, nameOf(parent))
+		}
+	}
+	if change != nil {
+		change(&record)
+	}
+	f.source.OnRecord(f.delivery(entry), record.Append(nil, o.Seq), 1)
+}
+
+func (f *fixture) admit() {
+	for f.Admit(f.now, limit.AdmitBatch) {
+	}
+}
+
+func (f *fixture) wantsFull() (full bool) {
+	f.reader.Pull(f.now)
+	for m := range new(wire.Decoder).Messages(f.list.AppendPulls(nil)) {
+		_, isFull := m.(*wire.PullFull)
+		full = full || isFull
+	}
+	return full
+}
+
+func chain(count int) []op.Verified { return syncnet.Weave(syncnet.Authors("a", 1), count) }
+
+func TestAChainThatComesBackwardsIsVerifiedInOneBatch(t *testing.T) {
+	f := newFixture(nil, chain(100))
+	for entry := 99; entry >= 0; entry-- {
+		f.send(entry, nil)
+	}
+	f.admit()
+	if !f.history.Has(f.listed...) || f.Batches != 1 || f.Len() != 0 || !f.list.Drained() {
+		t.Errorf("%d are held, after %d batches, and %d are left", f.history.Len(), f.Batches, f.Len())
+	}
+}
+
+func TestWhatIsPutOffIsNotVerifiedAgain(t *testing.T) {
+	f := newFixture(nil, chain(10))
+	f.history.Later = true
+	for entry := range f.listed {
+		f.send(entry, nil)
+	}
+	f.admit()
+	f.admit()
+	f.history.Later = false
+	f.admit()
+	if !f.history.Has(f.listed...) || f.Verified != 10 {
+		t.Errorf("%d are held, after %d checks", f.history.Len(), f.Verified)
+	}
+}
+
+func TestOnlyTheFullFormShowsWhetherASpoiltRecordWasALie(t *testing.T) {
+	for lie, change := range map[bool]func(*wire.Record){
+		false: func(r *wire.Record) { r.Depth++ }, // as a wrong parent would, this changes the id
+		true:  func(r *wire.Record) { r.Rest[len(r.Rest)-9]++ },
+	} {
+		f := newFixture(nil, chain(3))
+		f.send(0, change)
+		f.send(1, nil)
+		f.send(2, nil)
+		f.admit()
+		if f.history.Len() != 1 || f.source.Fault != nil || f.Spoilt != 1 || !f.wantsFull() {
+			t.Fatalf("%d are held and %d spoilt; the fault is %v", f.history.Len(), f.Spoilt, f.source.Fault)
+		}
+		err := f.source.OnFull(f.delivery(0), f.listed[0].Op().Encode())
+		f.admit()
+		if errors.Is(err, op.ErrSignature) != lie || f.history.Has(f.listed...) == lie {
+			t.Errorf("a lie: %t; the error is %v, and %d are held", lie, err, f.history.Len())
+		}
+	}
+}
+
+func TestACopyWithWrongCosignersDoesNotSettleItsEntry(t *testing.T) {
+	cosigned, _ := syncnet.NewAuthor("b").Cosign(chain(1)[0])
+	f := newFixture(nil, []op.Verified{cosigned})
+	f.history.Cancel(cosigned.Op().Author, true)
+	f.source.OnFull(f.delivery(0), cosigned.Op().Encode())
+	f.admit()
+	if f.source.Fault == nil || f.list.Head() != 0 {
+		t.Errorf("the fault is %v, and the head at %d", f.source.Fault, f.list.Head())
+	}
+}
+
+func TestManyOldParentsAreLookedUpOnlyForAMember(t *testing.T) {
+	held := syncnet.Weave(syncnet.Authors("a", 100), dag.Recent+200)
+	for _, trusted := range []bool{false, true} {
+		f := newFixture(held, []op.Verified{syncnet.NewAuthor("b").Next(held[:100]...)})
+		f.source.Trusted = trusted
+		f.send(0, nil)
+		f.admit()
+		if f.history.Has(f.listed...) != trusted || f.wantsFull() == trusted {
+			t.Errorf("trusted: %t; admitted: %t", trusted, f.history.Has(f.listed...))
+		}
+	}
+}
+
+func TestAHeadDoesNotWaitForEverForAParentThatOnlyALiarLists(t *testing.T) {
+	f := newFixture(nil, chain(1))
+	ghost := wire.Name{Length: 3, Seq: 1}
+	f.Table.Add(ghost).Listed.Add(1)
+	f.send(0, func(r *wire.Record) { r.Far = append(r.Far, ghost) })
+	f.admit()
+	if f.wantsFull() {
+		t.Fatal("it did not wait at all")
+	}
+	f.now = f.now.Add(limit.HeadPatience)
+	f.admit()
+	if !f.wantsFull() {
+		t.Error("it is still waiting")
+	}
+}
+
+func TestASlowProcessorTakesSmallerBatches(t *testing.T) {
+	f := newFixture(nil, chain(1000))
+	f.reader.Pull(f.now)
+	for entry := range f.listed {
+		f.send(entry, nil)
+	}
+	var sizes []dag.Index
+	for range 2 {
+		before := f.history.Len()
+		f.Admit(f.now, limit.AdmitBatch)
+		sizes = append(sizes, f.history.Len()-before)
+		f.now = f.now.Add(time.Second)
+	}
+	if sizes[1] != sizes[0]/2 {
+		t.Errorf("the batches have %v", sizes)
+	}
+}

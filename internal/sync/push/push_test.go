@@ -1,0 +1,67 @@
+package push
+
+import (
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+)
+
+var now = time.Unix(1e9, 0)
+
+// A replica with 16 links gets about 16 writers' operations in one hop, and 16 times as many in each further one.
+func TestTheLargerTheNetworkTheFurtherARelayPushes(t *testing.T) {
+	for writers, want := range map[int]uint8{100: 0, 1000: 1, 40_000: 2} {
+		var tracker Tracker
+		var i dag.Index
+		add := func(hops uint8) {
+			i++
+			tracker.Add(now, i, hops, missing.Links{}, 16)
+		}
+		for n := range 80_000 {
+			hops := uint8(1)
+			for reached := 16; n*7919%writers >= reached; reached *= 16 {
+				hops++
+			}
+			add(hops)
+		}
+		for hops := range uint8(4) {
+			add(hops)
+			if pushed := tracker.Decide(now, i, 0) != 0; pushed != (hops <= want) {
+				t.Errorf("with %d writers, what came %d hops is pushed: %t", writers, hops, pushed)
+			}
+		}
+	}
+}
+
+func TestNothingIsPushedThatIsOldOrListed(t *testing.T) {
+	var tracker Tracker
+	tracker.Add(now, 1, 0, missing.Links{}, 16)
+	tracker.Listed(1, 5)
+	if tracker.Decide(now, 1, 4) != 1 || tracker.Decide(now, 1, 5) != 0 || tracker.Decide(now.Add(2*limit.PushAge), 1, 4) != 0 {
+		t.Error("a wrong decision")
+	}
+	tracker.Confirm(1, 5)
+	tracker.Forget(5)
+	if tracker.Decide(now, 1, 5) != 1 || tracker.IsConfirmed(1, 5) {
+		t.Error("a new link is taken for the last that had its number")
+	}
+}
+
+func TestALinkCountsOnlyWhileItListsMostOperations(t *testing.T) {
+	d, at := NewDiligence(true), now
+	for _, phase := range []struct {
+		listedOfTen int
+		want        bool
+	}{{2, false}, {9, true}, {0, false}} {
+		for n := range 300 {
+			at = at.Add(10 * time.Millisecond)
+			d.Expect(at, n%10 < phase.listedOfTen)
+		}
+		if d.Diligent() != phase.want {
+			t.Errorf("listing %d in ten, it counts: %t", phase.listedOfTen, d.Diligent())
+		}
+	}
+}

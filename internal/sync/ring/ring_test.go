@@ -1,0 +1,35 @@
+package ring
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestItemsKeepTheirNumbersAsTheRingGrowsAndShrinks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var r Ring[uint64]
+	r.Reset(1000)
+	for range 200 {
+		for range random.IntN(1 << random.IntN(16)) {
+			r.Push(r.End())
+		}
+		r.DropBefore(r.End() - uint64(r.Len()>>random.IntN(12)))
+		for n := r.First(); n < r.End(); n++ {
+			if *r.At(n) != n {
+				t.Fatalf("item %d is %d", n, *r.At(n))
+			}
+		}
+		if r.Has(r.First()-1) || r.Has(r.End()) {
+			t.Fatal("it has an item beyond its ends")
+		}
+	}
+	for r.Len() > 0 {
+		r.Pop()
+	}
+	for range 4 {
+		r.DropBefore(r.End() + 1)
+	}
+	if r.Len() != 0 || len(r.items) > keptCapacity {
+		t.Errorf("emptied, it has %d items and room for %d", r.Len(), len(r.items))
+	}
+}
