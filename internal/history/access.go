@@ -19,9 +19,9 @@ func (h *History) Nonce() [16]byte { return h.ledger.Nonce() }
 // Generation changes whenever Follows or Access may have.
 func (h *History) Generation() uint64 { return h.ledger.Generation() }
 
-// Revivals changes whenever a leftover comes back into the history. It does so twice: when
-// Entry first says so, and when the save has ended and Heads does too.
-func (h *History) Revivals() uint64 { return h.ledger.Revivals() + h.revivals }
+// Revivals changes whenever a leftover comes back into the history. That happens only at the
+// end of a save, so Entry, Heads and Revivals always agree.
+func (h *History) Revivals() uint64 { return h.ledger.Revivals() }
 
 // Accepting is false once the database has moved to rules that this build lacks.
 func (h *History) Accepting() bool { return h.ledger.UpgradeNeeded() == 0 }

@@ -230,7 +230,6 @@ func (h *History) Settle() {
 	clear(window.staged)
 	window.staged, window.rolledBack = window.staged[:0], false
 	h.heads = h.ledger.Heads()
-	h.revivals = h.ledger.Revivals()
 	h.order.spill()
 }
 

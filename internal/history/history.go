@@ -39,9 +39,8 @@ type History struct {
 
 	// settled is the length of the log at the last Settle. Every position up to it is
 	// saved and has an Index, and heads is the heads of that much of the log.
-	settled  Pos
-	heads    []Pos
-	revivals uint64 // the ledger's count, as of the last Settle too
+	settled Pos
+	heads   []Pos
 
 	appending bool // Admit may append to the log
 	deferred  bool // Admit has returned ErrLater because it might not

@@ -310,3 +310,33 @@ func TestOldPagesOfTheOrderLeaveMemory(t *testing.T) {
 		t.Errorf("a damaged page gives %v", o.err)
 	}
 }
+
+// A list ends with the heads, and its acknowledgement covers all that is not a leftover. So an
+// operation that stopped being a leftover before it was among the heads would pass for acknowledged.
+func TestALeftoverComesBackOnlyWhenTheSaveEnds(t *testing.T) {
+	f := newFixture(t)
+	suspect := f.others[0]
+	write := f.admit(suspect.Next(report()))
+	f.wantSaved(limit.ShowAfter, true, write)
+	revocation := f.founder.Revoke(suspect)
+	f.replica.Add(revocation)
+	f.Settle()
+	revivals := f.Revivals()
+	check := func(when string, wantBack bool) {
+		isBack, isHead, isCounted := !f.Entry(write).Leftover, slices.Contains(f.Heads(), write), f.Revivals() != revivals
+		if isBack != wantBack || isHead != wantBack || isCounted != wantBack {
+			t.Errorf("%s: in the history %v, among the heads %v, counted %v", when, isBack, isHead, isCounted)
+		}
+	}
+
+	f.replica.Stage(f.founder.Next(op.Withdrawal{Revocation: revocation.Op().ID}))
+	_, err := f.replica.CommitAside(f.now.UnixMilli(), func(save func()) {
+		check("during the save", false)
+		save()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Settle()
+	check("after it", true)
+}

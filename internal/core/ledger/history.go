@@ -85,12 +85,12 @@ func (l *Ledger) isLogHead(p Pos) bool {
 }
 
 // IsLeftover reports whether the operation at p is outside its partition's history, and so
-// is not to be offered to peers. One that has been staged only just now is not.
+// is not to be offered to peers. It answers as of the last Commit, and not for what is staged.
 func (l *Ledger) IsLeftover(p Pos) bool {
-	return l.now.Leftover.Has(p) && !slices.Contains(l.source.schemas.unknown, p)
+	return l.view.Leftover.Has(p) && !slices.Contains(l.view.source.schemas.unknown, p)
 }
 
-// Revivals changes whenever a leftover comes back into the history.
+// Revivals changes whenever a Commit brings a leftover back into the history.
 func (l *Ledger) Revivals() uint64 { return l.revivals }
 
 // A historyEdit brings a history up to date.
@@ -178,7 +178,7 @@ func (e *historyEdit) adoptParents(child Pos) (revived int) {
 func (e *historyEdit) revive(p Pos) {
 	e.leftover.Put(p, false)
 	if p <= e.l.now.Len {
-		e.l.revivals++
+		e.l.reviving = true
 	}
 }
 

@@ -46,9 +46,10 @@ type Ledger struct {
 	now       View       // the verdicts at the last settle
 	view      View       // the verdicts at the last Commit
 	staged    []Applied
-	revising  bool   // a revocation, a withdrawal or a proof is staged
-	aborts    uint64 // how many times staged operations have been forgotten
-	revivals  uint64
+	revising  bool                 // a revocation, a withdrawal or a proof is staged
+	aborts    uint64               // how many times staged operations have been forgotten
+	reviving  bool                 // what is staged brings a leftover back into the history
+	revivals  uint64               // how many Commits have done so
 	carried   map[oplog.Author]int // see Carriers
 
 	// replayHeads stands in for the log's heads while the log is replayed, and is otherwise nil.
@@ -399,6 +400,10 @@ func (l *Ledger) publish() {
 	l.now.source.log, l.now.source.chains = l.log.Snapshot(), nil
 	l.now.grantCount = l.authority.GrantCount()
 	l.view = l.now
+	if l.reviving {
+		l.revivals++
+		l.reviving = false
+	}
 	l.staged, l.revising = make([]Applied, 0, min(len(l.staged), keptStaged)), false
 	if cap(l.unsettled) > keptStaged {
 		l.unsettled = nil
@@ -410,9 +415,6 @@ func (l *Ledger) Abort() {
 	l.aborts++
 	if len(l.staged) == 0 {
 		return
-	}
-	if l.now.Leftover.Len() > 0 { // what is staged may have made some of them leftovers
-		l.revivals++
 	}
 	l.log.Rollback()
 	saved := l.view
