@@ -237,7 +237,7 @@ func (r *Run) connect(machines int) {
 		for i, seat := range r.seats {
 			groups[i] = seat.Follows
 		}
-		connect(r.seats, cluster.GroupTopology(rng, groups, func(seat int) bool {
+		connect(r.seats, cluster.GroupTopology(rng, groups, machines, func(seat int) bool {
 			_, found := slices.BinarySearch(honest, seat)
 			return found
 		}))

@@ -13,7 +13,7 @@ import (
 // GroupTopology links nodes that each follow one group, or flood.AllGroups. Each group is
 // linked within itself as Topology would, and so are the hubs, which follow all. A few
 // honest members of each group are linked to hubs, and every member to two outsiders, for the root.
-func GroupTopology(rng *rand.Rand, groupOf []int, honest func(node int) bool) (edges []Edge) {
+func GroupTopology(rng *rand.Rand, groupOf []int, machines int, honest func(node int) bool) (edges []Edge) {
 	const (
 		outsiders      = 2
 		leastHubLinks  = 3
@@ -33,7 +33,8 @@ func GroupTopology(rng *rand.Rand, groupOf []int, honest func(node int) bool) (e
 	hubs, nextHub := groups[flood.AllGroups], 0
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
 		members := groups[group]
-		for _, e := range Topology(rng, len(members), 1) {
+		apart := func(a, b int) bool { return onDifferentMachines(members[a], members[b], machines) }
+		for _, e := range randomGraph(rng, len(members), apart) {
 			link(members[e.From], members[e.To])
 		}
 		if group == flood.AllGroups {

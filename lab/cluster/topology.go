@@ -20,7 +20,15 @@ type Edge struct{ From, To int }
 // Topology links nodes at random: each to 8 to 30 others, 16 on average, or to
 // all others in a network of 9 or fewer. Node i is on machine i%machines, and a
 // link stays within a machine only for want of another.
-func Topology(rng *rand.Rand, nodes, machines int) (edges []Edge) {
+func Topology(rng *rand.Rand, nodes, machines int) []Edge {
+	return randomGraph(rng, nodes, func(a, b int) bool { return onDifferentMachines(a, b, machines) })
+}
+
+// onDifferentMachines takes a run on one machine to have one for each node, since the lab emulates every link.
+func onDifferentMachines(a, b, machines int) bool { return machines == 1 || a%machines != b%machines }
+
+// randomGraph is Topology for any rule of which nodes are apart.
+func randomGraph(rng *rand.Rand, nodes int, apart func(a, b int) bool) (edges []Edge) {
 	peers, wanted := make([][]int, nodes), make([]int, nodes)
 	for i := range wanted {
 		wanted[i] = FewestPeers + int((MostPeers-FewestPeers+1)*math.Pow(rng.Float64(), 1.7))
@@ -39,7 +47,6 @@ func Topology(rng *rand.Rand, nodes, machines int) (edges []Edge) {
 			}
 		}
 	}
-	apart := func(a, b int) bool { return machines == 1 || a%machines != b%machines }
 	// In rounds, so that the last nodes are not left to link among themselves.
 	const rounds = 8
 	for round := 1; round <= rounds; round++ {
