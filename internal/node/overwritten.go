@@ -29,9 +29,14 @@ type overwriteWatch struct {
 	// unawareFrom on. It spares a backlog from being searched again for each conflict.
 	unaware     map[oplog.Pos]bool
 	unawareFrom oplog.Pos
-	// recent has the awareness of the latest positions, modulo its length, and byAuthor that
-	// of each author's last operation. They spare nearly every search.
-	recent, byAuthor []awareness
+
+	// recent has the awareness of the latest positions, modulo its length. It spares nearly
+	// every search.
+	recent     []awareness
+	remembered int // its length once it is needed, which is a power of two
+	// forgotten bounds the awareness of the other devices' operations that are not in recent.
+	forgotten oplog.Pos
+	parents   []oplog.Pos // scratch space
 }
 
 // An awareness bounds the position of the last of this device's operations in the past of
@@ -63,12 +68,15 @@ type ownChange struct {
 type overwrite struct{ own, by oplog.Pos }
 
 func newOverwriteWatch(self op.Key) *overwriteWatch {
-	return &overwriteWatch{self: self, byKey: map[string][]*ownChange{}}
+	return &overwriteWatch{self: self, remembered: 4096, byKey: map[string][]*ownChange{}}
 }
 
 // recall takes in this device's latest operations up to a position, given the tips of its chains.
 func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []oplog.Pos, upto oplog.Pos) error {
 	w.log, w.view = log, view
+	if len(tips) > 0 {
+		w.forgotten = upto
+	}
 	var own []oplog.Pos
 	for _, p := range tips {
 		for found := 0; p != 0 && found < limit.WatchedChanges; p = log.Entry(p).Prev {
@@ -100,7 +108,7 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 	if from > to {
 		return nil, log.Err()
 	}
-	for p, record := range log.Scan(from, to) {
+	for p, record := range log.Skim(from, to, &w.parents) {
 		beaten, err := w.take(p, &record)
 		if err != nil {
 			return nil, err
@@ -150,30 +158,39 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 
 // noteAwareness works out the awareness of the operation at p from that of its parents.
 func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn bool) awareness {
-	const remembered = 4096
 	if w.recent == nil {
-		w.recent = make([]awareness, remembered)
+		w.recent = make([]awareness, w.remembered)
 	}
-	if missing := int(record.Author) + 1 - len(w.byAuthor); missing > 0 {
-		w.byAuthor = append(w.byAuthor, make([]awareness, missing)...)
-	}
-	seen, prev := awareness{op: p}, &w.byAuthor[record.Author]
-	for _, parent := range record.Parents {
-		known := &w.recent[parent%remembered]
-		if parent == prev.op {
-			known = prev
-		}
-		if known.op == parent {
-			seen.least, seen.most = max(seen.least, known.least), max(seen.most, known.most)
-		} else {
-			seen.most = max(seen.most, parent)
+	recent, mask := w.recent, oplog.Pos(len(w.recent)-1)
+	least, most := p, p
+	if !isOwn {
+		least, most = 0, 0
+		for _, parent := range record.Parents {
+			known := &recent[parent&mask]
+			if known.op != parent {
+				known = new(w.awarenessOfOld(parent))
+			}
+			least, most = max(least, known.least), max(most, known.most)
 		}
 	}
-	if isOwn {
-		seen.least, seen.most = p, p
+	slot := &recent[p&mask]
+	if isAnothers := slot.least != slot.op; isAnothers {
+		w.forgotten = max(w.forgotten, slot.most)
 	}
-	w.recent[p%remembered], *prev = seen, seen
-	return seen
+	*slot = awareness{p, least, most}
+	return *slot
+}
+
+// awarenessOfOld is that of an operation which is not in w.recent.
+func (w *overwriteWatch) awarenessOfOld(p oplog.Pos) awareness {
+	precedesWatched := len(w.queue) == 0 || p < w.queue[0].stamp.Pos
+	switch {
+	case precedesWatched || p <= w.forgotten:
+		return awareness{op: p, most: p}
+	case w.log.KeyOf(w.log.Entry(p).Author) == w.self:
+		return awareness{op: p, least: p, most: p}
+	}
+	return awareness{op: p, most: w.forgotten}
 }
 
 func (w *overwriteWatch) decode(raw *op.RawChange, stamp merge.Stamp) (rowChange, error) {

@@ -297,8 +297,17 @@ func (r *Reader) Assemble(p Pos, record Record) (*op.Op, error) {
 
 // Scan yields the records at from through to, both included, as far as the log
 // has them. If it cannot read one it stops early and sets Err.
-func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
+func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] { return r.scan(from, to, nil) }
+
+// Skim is Scan for a caller that is done with each record's Parents before the next
+// record. They use the memory of *spare, which grows as needed.
+func (r *Reader) Skim(from, to Pos, spare *[]Pos) iter.Seq2[Pos, Record] {
+	return r.scan(from, to, spare)
+}
+
+func (r *Reader) scan(from, to Pos, spare *[]Pos) iter.Seq2[Pos, Record] {
 	return func(yield func(Pos, Record) bool) {
+		var parents []Pos
 		next, to := max(from, 1), min(to, r.len)
 		if next > to {
 			return
@@ -322,7 +331,14 @@ func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
 				if p < next {
 					continue
 				}
-				if record, err := r.decode(nil, b, p, f); err != nil || !yield(p, record) || p == to {
+				if spare != nil {
+					parents = *spare
+				}
+				record, err := r.decode(parents, b, p, f)
+				if spare != nil {
+					*spare = record.Parents
+				}
+				if err != nil || !yield(p, record) || p == to {
 					return
 				}
 			}

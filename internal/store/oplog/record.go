@@ -156,23 +156,24 @@ func appendParents(b []byte, p Pos, parents []Pos) []byte {
 
 // decodeParents fills parents from the start of b, and says how many bytes that took.
 func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
-	var digits uint
-	var gap uint64
-	for i, shift := len(parents)-1, uint(0); i >= 0; digits++ {
+	// Whether a digit is the last of its gap cannot be predicted, so the loop does not branch
+	// on that. It stores a parent after every digit, and moves on only after a last one.
+	var digits, shift uint
+	below := int64(p) - 1 // less the digits that have been read of the present gap
+	for i := len(parents) - 1; i >= 0; digits++ {
 		if digits/2 >= uint(len(b)) || shift > 8*posBytes {
 			return 0, false
 		}
-		digit := b[digits/2] >> (digits % 2 * 4)
-		if gap |= uint64(digit&7) << (shift & 63); digit&8 != 0 {
-			shift += 3
-			continue
-		}
-		if gap+1 >= uint64(p) {
+		digit := uint(b[digits/2] >> (digits % 2 * 4))
+		below -= int64(digit&7) << (shift & 63)
+		if below < 1 {
 			return 0, false
 		}
-		p -= Pos(gap + 1)
-		parents[i] = p
-		i, gap, shift = i-1, 0, 0
+		parents[i] = Pos(below)
+		more := digit >> 3 & 1
+		shift = (shift + 3) & -more
+		below -= int64(1 - more)
+		i -= int(1 - more)
 	}
 	return int(digits+1) / 2, true
 }

@@ -134,7 +134,7 @@ func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (e
 	}
 	found := i
 	i = 0
-	for p, r := range log.Scan(from, to) {
+	for p, r := range log.Skim(from, to, new([]Pos)) {
 		if p != positions[i] {
 			continue
 		}
