@@ -138,8 +138,13 @@ func (f *fixture) foundWithMember() (founder, member *device, err error) {
 	return founder, member, member.await(grant)
 }
 
-func (d *device) start(args ...string) (err error) {
-	args = append(args, "--listen", "127.0.0.1:0", "--no-discovery")
+func (d *device) start(args ...string) error {
+	return d.startWithDiscovery(append(args, "--no-discovery")...)
+}
+
+// startWithDiscovery listens only on loopback, so the device announces itself to nobody.
+func (d *device) startWithDiscovery(args ...string) (err error) {
+	args = append(args, "--listen", "127.0.0.1:0")
 	d.Process, err = d.folder.Serve(d.ctx, replica.Options{Args: args})
 	if err == nil && d.Tamper != nil {
 		d.API.Transport = d.Tamper(d.API.Transport)

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 
@@ -215,5 +216,28 @@ func (j *judge) judgeLies() {
 	}
 	for replica, e := range j.all(record.Stranger) {
 		j.hold(cmp.Or(e.Promise, record.MembersOnly), !e.Heard, replica, e.End, "a key was told what it may not read: %s", e.Name)
+	}
+}
+
+// judgeLeftovers demands that cancelled operations which were imported at one replica are never live there, and reach no other.
+// It looks no further than the first fault, since a replica that loses the revocation may rightly pass them on.
+func (j *judge) judgeLeftovers() {
+	firstFault := int64(math.MaxInt64)
+	for _, e := range j.all(record.Fault) {
+		firstFault = min(firstFault, cmp.Or(e.Begin, e.End))
+	}
+	importer := map[string]int{}
+	for replica, e := range j.all(record.Leftovers) {
+		for _, id := range e.Cancelled {
+			if e.Required {
+				importer[id] = replica
+			}
+		}
+	}
+	for replica, e := range j.all(record.Line) {
+		if at, ok := importer[e.Op]; ok && e.End < firstFault {
+			contained := replica == at && e.Name == "cancelled"
+			j.hold(record.Suspension, contained, replica, e.End, "%s is shown as %s, and was imported as a leftover at replica %d", e.Op, e.Name, at)
+		}
 	}
 }

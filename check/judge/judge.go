@@ -67,7 +67,7 @@ func (r *Report) Print(w io.Writer) {
 		case len(broken) > 0:
 			fmt.Fprintf(w, "%-13s BROKEN %d times in %d\n", p, len(broken), r.Checked[p])
 			for _, evidence := range broken[:min(len(broken), 4)] {
-				fmt.Fprintf(w, "    %.1500s\n", evidence)
+				fmt.Fprintf(w, "    %.6000s\n", evidence)
 			}
 		case r.Checked[p] == 0:
 			fmt.Fprintf(w, "%-13s not put to the test\n", p)
@@ -120,6 +120,7 @@ func Judge(records [][]record.Event) (*Report, error) {
 	j.judgeRequests()
 	j.judgeFaults()
 	j.judgeLies()
+	j.judgeLeftovers()
 	j.judgeHeaders()
 	j.judgeEnd()
 	j.judgeCommands()

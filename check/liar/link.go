@@ -169,6 +169,9 @@ func (l *link) listen() {
 		if _, err := io.ReadFull(in, frame.Rest); err != nil {
 			return
 		}
+		if tap, ok := l.behaviour.(*Tap); ok && isNote {
+			l.locked(func() { tap.heard.Bytes = append(tap.heard.Bytes, frame.Rest...) })
+		}
 		for !isNote && len(frame.Rest) > 0 {
 			if l.handle(frame) {
 				requested()

@@ -89,10 +89,16 @@ var layouts = map[byte]string{
 }
 
 // skip passes over the fields of a layout.
-func skip(r *wire.Reader, layout string) { walk(r, layout, func([]byte) {}) }
+func skip(r *wire.Reader, layout string) { walk(r, layout, func(ShortName) {}) }
 
-// walk passes over the fields of a layout, and gives visit the start of the tag in each name.
-func walk(r *wire.Reader, layout string, visit func(prefix []byte)) {
+// A ShortName is a name as a replica sent it, with only the start of its chain's tag.
+type ShortName struct {
+	Prefix []byte
+	Seq    uint64
+}
+
+// walk passes over the fields of a layout, and gives visit each name.
+func walk(r *wire.Reader, layout string, visit func(ShortName)) {
 	for i := 0; i < len(layout); i++ {
 		switch layout[i] {
 		case '1', '4', '8':
@@ -105,8 +111,7 @@ func walk(r *wire.Reader, layout string, visit func(prefix []byte)) {
 			r.ID()
 		case 'n':
 			flags := r.Byte()
-			visit(r.Take(uint64(3 + flags>>4&7)))
-			r.Uint()
+			visit(ShortName{Prefix: r.Take(uint64(3 + flags>>4&7)), Seq: r.Uint()})
 			if flags&withIDFlag != 0 {
 				r.ID()
 			}

@@ -28,12 +28,11 @@ var suspensions = concerning(record.Suspension, []Attack{
 	{"a suspended key goes on writing", func(s *attempt) {
 		branches := s.suspendVolunteer()
 		s.volunteer.last = branches[0]
-		more := []payload{pack(s.report(s.volunteer)), pack(s.branches(1)[0])}
-		s.sendWithoutChild(more...)
+		s.sendWithoutChild(s.report(s.volunteer), s.branches(1)[0])
 	}},
 	{"a revoked key goes on writing", func(s *attempt) {
 		s.sendValid(s.revoke(s.coordinator, s.volunteer.grant))
-		s.sendWithoutChild(pack(s.report(s.volunteer)), pack(s.report(s.volunteer)))
+		s.sendWithoutChild(s.report(s.volunteer), s.report(s.volunteer))
 	}},
 	{"valid: a proof from somebody else, of branches that the replica never sees", func(s *attempt) {
 		s.sendValid(s.report(s.volunteer))
@@ -86,13 +85,23 @@ func (s *attempt) suspendVolunteer() []*wire.Op {
 	return branches[:keyBranches]
 }
 
-// sendWithoutChild sends operations that are valid and cancelled. With no live descendant, they must not be stored.
-func (s *attempt) sendWithoutChild(cancelled ...payload) {
+// sendWithoutChild sends operations that are valid and cancelled. With no live descendant, they must not be taken from a peer.
+// From a file they must be taken, and then go no further.
+func (s *attempt) sendWithoutChild(ops ...*wire.Op) {
 	if s.err != nil {
 		return // The replica may not know that they are cancelled.
 	}
+	if s.by == File {
+		s.Record.Add(record.Event{Kind: record.Leftovers, Name: s.event.Name, Cancelled: record.Shorts(ops), Required: s.event.Required})
+		s.sendValid(ops...)
+		return
+	}
 	if s.by == Ancestors {
 		s.by = Named
+	}
+	var cancelled []payload
+	for _, op := range ops {
+		cancelled = append(cancelled, pack(op))
 	}
 	s.condemn(cancelled...)
 	s.sendAmongValid(cancelled...)

@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/check/agent"
 	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/contract"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/wire"
 )
@@ -63,7 +64,8 @@ var scenarios = []struct {
 	{"partial-exports", (*scenario).partialExports},
 	{"api-access", (*scenario).apiAccess},
 	{Eclipse, (*scenario).eclipse},
-	{"contract", (*scenario).contract},
+	{"contract", func(t *scenario) error { return t.contract(contract.Cases) }},
+	{"eavesdroppers", func(t *scenario) error { return t.contract(contract.Eavesdropping) }},
 }
 
 // Eclipse is the scenario that is played only when it is named, as it needs a short history.

@@ -38,6 +38,7 @@ const (
 	Op        Kind = "op"        // Bytes is an operation that the replica stored
 	Valid     Kind = "valid"     // a liar is about to send Kept, which are valid
 	Forged    Kind = "forged"    // a liar is about to send Op, which must never be stored: Name
+	Leftovers Kind = "leftovers" // a liar is about to import Cancelled, which nothing live descends from: Name, Required
 	Lie       Kind = "lie"       // the attack Name was made by Delivery: Heard (or else Detail), Refused, Required
 	Stranger  Kind = "stranger"  // a key with no grant asked to read: Heard if it was let
 	Scenario  Kind = "scenario"  // the scenario Name was played: Detail if it could not be
