@@ -56,6 +56,7 @@ type Delays struct {
 	DuplicateShare float64
 	ParentsPerOp   float64
 	ReplicaBytes   int // of memory, with the log, the ledger and the simulator's share
+	SyncBytes      int // the part of that which the sync engine holds
 }
 
 // A histogram counts delays, in milliseconds, out of those that there should be.
@@ -191,6 +192,10 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	for i := range watch.bySecond {
 		d.P99BySecond = append(d.P99BySecond, watch.bySecond[i].quantile(0.99))
 	}
+	for _, n := range w.nodes {
+		n.engine = nil
+	}
+	d.SyncBytes = d.ReplicaBytes - (heapBytes()-heap)/load.Replicas
 	return d, w.err
 }
 
