@@ -64,7 +64,7 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	if !a.Member && a.Until != 0 {
 		// A former member may read the root, and the group in which it was revoked.
 		group := h.log.PartitionOf(h.log.Entry(a.Until).Author)
-		access.All = !h.ledger.Catalog().Partitioned()
+		access.All = !h.ledger.Partitioned()
 		if group != schema.Root {
 			access.Groups = []string{group}
 		}

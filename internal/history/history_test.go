@@ -340,3 +340,20 @@ func TestALeftoverComesBackOnlyWhenTheSaveEnds(t *testing.T) {
 	f.Settle()
 	check("after it", true)
 }
+
+// A replica that joins may be sent the genesis, a grant and its revocation before its first save.
+func TestAccessIsAnsweredDuringTheFirstSave(t *testing.T) {
+	f := newFixture(t)
+	joiner := ledgertest.New(t)
+	h := New(joiner.Ledger, f.self.Key(), joiner.FS)
+	joiner.Stage(append(f.base, f.founder.Revoke(f.others[0]))...)
+	_, err := joiner.CommitAside(f.now.UnixMilli(), func(save func()) {
+		if access := h.Access(f.others[0].Key(), limit.Rules, nil); access.Member {
+			t.Errorf("a revoked key has %+v", access)
+		}
+		save()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -35,7 +35,7 @@ type groupWatch struct {
 // noteGroups lists the followed groups again, if the grants have changed. A group that is
 // new is not synced yet. The caller holds the step's lock.
 func (n *Node) noteGroups(l *ledger.Ledger) {
-	if l.Log().Len() == 0 || !l.Catalog().Partitioned() {
+	if l.Catalog() == nil || !l.Catalog().Partitioned() {
 		return
 	}
 	was := n.following.Load()

@@ -96,6 +96,9 @@ func (l *Ledger) DB() op.ID {
 // Catalog is the schema as of the last Commit, or nil before the genesis.
 func (l *Ledger) Catalog() *schema.Catalog { return l.view.Catalog }
 
+// Partitioned reports whether the database has groups. Unlike Catalog, it answers as soon as the genesis is staged.
+func (l *Ledger) Partitioned() bool { return l.source.schemas.partitioned() }
+
 // Cancelled is the operations that are not live, as of the last Commit.
 func (l *Ledger) Cancelled() bitmap.Set { return l.view.Cancelled }
 

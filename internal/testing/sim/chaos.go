@@ -56,9 +56,26 @@ func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 
 // A Variant makes Chaos take a path that it would seldom find.
 type Variant struct {
-	Backlogs bool // there are 40,000 members, and replicas come by thousands of their operations
-	Phones   bool // every line is a phone's
-	Restores bool // one device is restored about once a second
+	Backlogs  bool // there are 40,000 members, and replicas come by thousands of their operations
+	Phones    bool // every line is a phone's
+	Restores  bool // one device is restored about once a second
+	SlowDisks bool // a save takes up to half a second, so that whole exchanges fit inside one
+}
+
+// VariantFor gives each seed of a long search a variant. Of every twenty, ten have none, and one
+// has backlogs, which take the longest.
+func VariantFor(seed uint64) Variant {
+	switch n := seed % 20; {
+	case n == 0:
+		return Variant{Backlogs: true}
+	case n <= 3:
+		return Variant{Phones: true}
+	case n <= 6:
+		return Variant{Restores: true}
+	case n <= 9:
+		return Variant{SlowDisks: true}
+	}
+	return Variant{}
 }
 
 // Chaos is the function of that name, in this variant.
@@ -74,14 +91,17 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	if v.Phones {
 		w.line = simnet.PhoneLine
 	}
+	if v.SlowDisks {
+		w.costs.Fsync = 250 * time.Millisecond
+	}
 	c := &chaos{variant: v, world: w, auditor: newAuditor(w), faults: map[string]int{}, backups: map[*node]*disktest.FS{}, restores: map[*node]int{}}
 	defer func() {
 		if r := recover(); r != nil {
 			w.failf("panic: %v\n%s", r, debug.Stack())
 		}
 		w.close()
-		if err = w.err; err != nil {
-			err = fmt.Errorf("seed %d: %w", seed, err)
+		if w.err != nil {
+			err = fmt.Errorf("seed %d: %w", seed, w.err)
 		}
 	}()
 	c.populate()

@@ -36,8 +36,8 @@ func TestChaos(t *testing.T) {
 
 func TestChaosWithBacklogs(t *testing.T) { testVariant(t, Variant{Backlogs: true}, "--backlogs") }
 func TestChaosOnPhones(t *testing.T)     { testVariant(t, Variant{Phones: true}, "--phones") }
-
 func TestChaosWithRestores(t *testing.T) { testVariant(t, Variant{Restores: true}, "--restores") }
+func TestChaosOnSlowDisks(t *testing.T)  { testVariant(t, Variant{SlowDisks: true}, "--slow-disks") }
 
 func testVariant(t *testing.T, v Variant, flag string) {
 	t.Parallel()

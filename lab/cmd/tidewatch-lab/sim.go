@@ -34,6 +34,14 @@ func chaosCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&variant.Backlogs, "backlogs", false, "have 40,000 members, and backlogs of thousands of their operations")
 	cmd.Flags().BoolVar(&variant.Phones, "phones", false, "give every device a phone's line")
 	cmd.Flags().BoolVar(&variant.Restores, "restores", false, "restore one device from a backup again and again, while it writes")
+	cmd.Flags().BoolVar(&variant.SlowDisks, "slow-disks", false, "make a save take up to half a second")
+	mixed := cmd.Flags().Bool("mixed", false, "let each seed choose one of those variants, or none")
+	run := func(seed uint64) (sim.Outcome, error) {
+		if *mixed {
+			return sim.VariantFor(seed).Chaos(seed)
+		}
+		return variant.Chaos(seed)
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var (
 			next           atomic.Uint64
@@ -60,7 +68,11 @@ func chaosCommand() *cobra.Command {
 		}
 		for range runtime.GOMAXPROCS(0) {
 			wg.Go(func() {
-				for i := next.Add(1) - 1; i < *count && cmd.Context().Err() == nil && record(variant.Chaos(*first+i)); i = next.Add(1) - 1 {
+				for cmd.Context().Err() == nil {
+					i := next.Add(1) - 1
+					if i >= *count || !record(run(*first+i)) {
+						return
+					}
 				}
 			})
 		}
@@ -69,7 +81,8 @@ func chaosCommand() *cobra.Command {
 			fmt.Printf("%8d %s\n", total.Faults[kind], kind)
 		}
 		fmt.Printf("%d operations, up to %d replicas, slowest convergence %v\n", total.Operations, total.Replicas, total.Converged)
-		if fmt.Printf("%d passed, %d failed\n", passed, failed); failed > 0 {
+		fmt.Printf("%d passed, %d failed\n", passed, failed)
+		if failed > 0 {
 			return errReported
 		}
 		return cmd.Context().Err()
