@@ -30,8 +30,9 @@ type overwriteWatch struct {
 	unaware     map[oplog.Pos]bool
 	unawareFrom oplog.Pos
 
-	// recent has the awareness of the latest positions, modulo its length. It spares nearly
-	// every search.
+	// recent has the awareness of the latest positions, modulo its length, and byAuthor that
+	// of each author's last operation. They spare nearly every search.
+	byAuthor   []awareness
 	recent     []awareness
 	remembered int // its length once it is needed, which is a power of two
 	// forgotten bounds the awareness of the other devices' operations that are not in recent.
@@ -161,13 +162,19 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 	if w.recent == nil {
 		w.recent = make([]awareness, w.remembered)
 	}
+	if missing := int(record.Author) + 1 - len(w.byAuthor); missing > 0 {
+		w.byAuthor = append(w.byAuthor, make([]awareness, missing)...)
+	}
+	prev := &w.byAuthor[record.Author]
 	recent, mask := w.recent, oplog.Pos(len(w.recent)-1)
 	least, most := p, p
 	if !isOwn {
 		least, most = 0, 0
 		for _, parent := range record.Parents {
 			known := &recent[parent&mask]
-			if known.op != parent {
+			if parent == prev.op {
+				known = prev
+			} else if known.op != parent {
 				known = new(w.awarenessOfOld(parent))
 			}
 			least, most = max(least, known.least), max(most, known.most)
@@ -178,6 +185,7 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 		w.forgotten = max(w.forgotten, slot.most)
 	}
 	*slot = awareness{p, least, most}
+	*prev = *slot
 	return *slot
 }
 
