@@ -29,15 +29,22 @@ func TestMain(m *testing.M) {
 // TestScripts runs the scripts in testdata. Each has flood.sql and groups.sql, and these commands:
 //
 //	capture NAME REGEXP        set $NAME to the group in the last output
+//	expand FILE                put the variables' values into a file
 //	serving DIR                wait until a serve in the background answers
 //	until REGEXP COMMAND...    run a command until its output matches
-func TestScripts(t *testing.T) {
+func TestScripts(t *testing.T) { runScripts(t, "testdata", nil) }
+
+// runScripts runs the scripts in a folder, with some further environment variables.
+func runScripts(t *testing.T, dir string, variables map[string]string) {
 	testscript.Run(t, testscript.Params{
-		Dir:  "testdata",
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "serving": serving, "until": until},
+		Dir:  dir,
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "expand": expand, "serving": serving, "until": until},
 		Setup: func(env *testscript.Env) error {
 			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
 				env.Setenv(name, os.Getenv(name))
+			}
+			for name, value := range variables {
+				env.Setenv(name, value)
 			}
 			return errors.Join(
 				os.WriteFile(filepath.Join(env.WorkDir, "flood.sql"), []byte(examples.Flood), 0o600),
@@ -52,6 +59,10 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("nothing matches %s", args[1])
 	}
 	ts.Setenv(args[0], found[1])
+}
+
+func expand(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(os.Expand(ts.ReadFile(args[0]), ts.Getenv)), 0o600))
 }
 
 func serving(ts *testscript.TestScript, _ bool, args []string) {

@@ -217,7 +217,7 @@ func (l *Ledger) checkHeader(v *Valid, s *summary) error {
 		return fmt.Errorf("it claims depth %d, and its parents give it %d", o.Depth, uint64(s.depth)+1)
 	case o.Catalog != v.catalog.Hash():
 		return errors.New("it claims another catalog than that of its past")
-	case l.source.schemas.rules(v.catalog) > limit.Rules:
+	case v.catalog.Rules() > limit.Rules:
 		return ErrUpgradeNeeded
 	case o.Partition != schema.Root && !v.catalog.Partitioned():
 		return fmt.Errorf("it is in the group %q, and the database has no groups", o.Partition)
@@ -274,7 +274,7 @@ func (l *Ledger) checkGenesis(v *Valid, g op.Genesis) (err error) {
 		}
 	}
 	v.act = newAct(o)
-	v.version, err = schema.Compile(nil, o.ID, genesisDepth, g.Schema)
+	v.version, err = schema.CompileGenesis(o.ID, genesisDepth, g)
 	return err
 }
 

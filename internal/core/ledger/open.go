@@ -95,7 +95,7 @@ func (l *Ledger) compile(a *act, versions versionSet) (v *schema.Version, past v
 		if body.Rules > limit.Rules {
 			l.source.damage.CompareAndSwap(nil, &ErrUpgradeNeeded)
 		}
-		v, err = schema.Compile(nil, a.ID, depth, body.Schema)
+		v, err = schema.CompileGenesis(a.ID, depth, body)
 	case op.Schema:
 		past = versions.without(len(schemas.all))
 		v, err = schema.Compile(schemas.under(past), a.ID, depth, body.Text)

@@ -54,9 +54,6 @@ func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark
 	s.latest = schema.Merge(versions)
 }
 
-// rules is a catalog's rules number.
-func (s *schemas) rules(c *schema.Catalog) uint32 { return max(s.genesis.Rules, c.Raised()) }
-
 func (s *schemas) partitioned() bool { return s.latest != nil && s.latest.Partitioned() }
 
 // hasAll reports whether a set has every version.

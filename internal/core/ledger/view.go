@@ -61,7 +61,7 @@ func (v View) Rules() uint32 {
 	if v.Catalog == nil {
 		return 0
 	}
-	return v.source.schemas.rules(v.Catalog)
+	return v.Catalog.Rules()
 }
 
 // UpgradeNeeded reports whether the view holds a raise to rules that this build lacks.

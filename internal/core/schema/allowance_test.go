@@ -90,7 +90,7 @@ func TestARaiseHasOneSpelling(t *testing.T) {
 	version, third := extend(t, flood, "RULES 3")
 	_, second := extend(t, flood, "RULES 2")
 	same(t, "the version", version.Raise, 3)
-	same(t, "both", join(third, second).Raised(), 3)
+	same(t, "both", join(third, second).Rules(), 3)
 	for _, text := range []string{"3", "RULES 0", "RULES 03", "rules 3", "RULES 3;", "RULES +3", "RULES 4294967296"} {
 		if _, err := tryExtend(flood, text); err == nil {
 			t.Errorf("%q compiles", text)

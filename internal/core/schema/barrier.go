@@ -10,7 +10,7 @@ import (
 )
 
 // IsBarrier reports whether v can cancel operations that are concurrent with
-// it: it replaces or drops a policy.
+// it: it replaces or drops a policy, or is a raise that mends a hole.
 func (v *Version) IsBarrier() bool { return v.barrier }
 
 // IsEmpty reports whether v changes nothing, as CREATE TABLE IF NOT EXISTS may not.

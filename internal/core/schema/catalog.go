@@ -72,7 +72,7 @@ type Catalog struct {
 	withDropped  func() *Catalog // see Permits
 
 	partitioned bool   // some table of the genesis has PARTITION BY
-	raised      uint32 // the highest rules number in a raise
+	rules       uint32 // see Rules
 }
 
 // A Table is one table as a catalog numbers and names it.

@@ -1,17 +1,24 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// Compile checks the text of a genesis (past is nil) or of a schema change,
-// against the catalog of the operation's own past. Errors are *Error.
+// Compile checks the text of a schema change against the catalog of the operation's own
+// past. With a nil past, it checks a genesis under this build's rules. Errors are *Error.
 func Compile(past *Catalog, id op.ID, depth uint32, text string) (_ *Version, err error) {
 	defer catch(text, &err)
 	return compile(past, id, depth, text).version, nil
+}
+
+// CompileGenesis checks a genesis under the rules that it states.
+func CompileGenesis(id op.ID, depth uint32, g op.Genesis) (_ *Version, err error) {
+	defer catch(g.Schema, &err)
+	return compileUnder(cmp.Or(g.Rules, limit.Rules), nil, id, depth, g.Schema).version, nil
 }
 
 // Check says whether text could found a database.
@@ -36,13 +43,20 @@ type compiler struct {
 }
 
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {
+	return compileUnder(limit.Rules, past, id, depth, text)
+}
+
+// compileUnder takes the rules number from past, unless that is nil.
+func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text string) *compiler {
 	v := &Version{Op: id, Depth: depth, wordings: map[policyID]*wording{}}
 	if past != nil {
 		v.past = past.versions
 	}
 	c := &compiler{version: v, catalog: Merge(v.past), made: map[[16]byte]int{}}
-	if rules, ok := ParseRaise(text); ok && past != nil {
-		c.compileRaise(rules)
+	if past == nil {
+		c.stateRules(rules)
+	} else if raise, ok := ParseRaise(text); ok {
+		c.compileRaise(raise)
 		return c
 	}
 	c.parser = parser{text: text, tokens: lex(text)}

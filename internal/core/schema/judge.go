@@ -190,6 +190,9 @@ func (c *Catalog) Allows(ch *op.Change, author op.Key, held []Held) error {
 	if err != nil || t.allows(ch, author, held) {
 		return err
 	}
+	if rules := t.forbiddenSince(ch); rules != 0 {
+		return fmt.Errorf("%w: %s: rules number %d does not allow it", ErrForbidden, t.describe(ch), rules)
+	}
 	tried := "it has no policies, so only founders may write to it"
 	if t == c.Names {
 		tried = "only a device that could make a grant may name its holder"
@@ -200,6 +203,9 @@ func (c *Catalog) Allows(ch *op.Change, author op.Key, held []Held) error {
 }
 
 func (t *Table) allows(ch *op.Change, author op.Key, held []Held) bool {
+	if t.forbiddenSince(ch) != 0 {
+		return false
+	}
 	if t.Number == NamesNumber && t.catalog.mayName(ch, held) {
 		return true
 	}

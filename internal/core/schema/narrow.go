@@ -60,6 +60,9 @@ func (r rule) appendMeaning(b []byte) []byte {
 // Narrows reports whether v may take away anything that the policies of some other
 // versions allow. Those must hold the past of each, and come before their ancestors.
 func (v *Version) Narrows(others iter.Seq[*Version]) bool {
+	if v.mendsHole() {
+		return true
+	}
 	for id, w := range v.wordings {
 		if !w.amends {
 			continue
@@ -95,6 +98,9 @@ func (c *Catalog) Warrant(ch *op.Change, author op.Key, held []Held) Warrant {
 
 // Upsets reports whether v may take the warrant away.
 func (v *Version) Upsets(w *Warrant) bool {
+	if v.mendsHole() {
+		return true
+	}
 	if w.policy == nil {
 		return false
 	}

@@ -314,7 +314,7 @@ func (r *resolver) call(n *node) sort {
 		return r.result(r.want(sortAny, n.args...))
 	}
 	refuseClock(n)
-	if f := functions[n.name]; f != nil {
+	if f := r.catalog.function(n.name); f != nil {
 		return r.callFunction(n, f)
 	}
 	arity, known := opaqueFunctions[n.name]

@@ -61,7 +61,7 @@ func (h *History) validGenesis(n *node, g op.Genesis) (err error) {
 	case slices.ContainsFunc(g.Founders, func(k op.Key) bool { return !k.Usable() }):
 		return errors.New("a founder's key is unusable")
 	}
-	n.version, err = schema.Compile(nil, n.ID, n.depth, g.Schema)
+	n.version, err = schema.CompileGenesis(n.ID, n.depth, g)
 	return err
 }
 
