@@ -208,6 +208,23 @@ func TestTriggersAndCyclesBreakNoForeignKey(t *testing.T) {
 		SELECT id FROM people => [[1]]`)
 }
 
+func TestMovingRowsThatPointAtEachOtherOrphansNoChild(t *testing.T) {
+	play(t, found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY, boss INTEGER REFERENCES p ON DELETE SET NULL ON UPDATE SET NULL);
+		CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE RESTRICT)`), `
+		INSERT INTO p VALUES (1, 1), (3, NULL), (4, 1), (5, NULL)
+		INSERT INTO c VALUES (1, 1)
+		UPDATE OR REPLACE p SET id = id - 1 => !FOREIGN KEY
+		SELECT * FROM c => [[1 1]]`)
+}
+
+func TestRestrictStopsADropAsItStopsADelete(t *testing.T) {
+	play(t, found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, boss INTEGER REFERENCES t ON DELETE RESTRICT)`), `
+		INSERT INTO t VALUES (1, NULL), (2, 1)
+		DROP TABLE t => !FOREIGN KEY
+		DELETE FROM t WHERE id = 2
+		DROP TABLE t`)
+}
+
 func TestACascadeThatFailsHalfwaySavesNothing(t *testing.T) {
 	play(t, found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE);
 		CREATE TRIGGER stay BEFORE DELETE ON c BEGIN SELECT RAISE(FAIL, 'no'); END`), `

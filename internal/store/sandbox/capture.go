@@ -153,10 +153,11 @@ func (s *Scratch) checkParents(edit *merge.Edit) error {
 
 // checkChildren refuses to leave children under a row that has gone. SQLite is content with
 // a parent whose key compares equal, as after changing it from 'a' to 'A', and with a new
-// row under the same key, if a trigger has skipped the ON DELETE action.
+// row under the same key, if a trigger has skipped the ON DELETE action. It also only counts
+// broken keys, and can miscount when one statement moves rows that point at each other.
 func (s *Scratch) checkChildren() error {
 	for _, r := range s.changes.history {
-		hasLeft := r.verb == op.Delete && r.table.HasCollatedKey()
+		hasLeft := r.verb == op.Delete && (!r.cascaded || r.table.HasCollatedKey())
 		isReplaced := r.verb == op.Insert && r.prior() == merge.Replaced && len(s.catalog.Triggers) > 0
 		if !hasLeft && !isReplaced || s.changes.latest[r.id] != r {
 			continue
@@ -178,8 +179,10 @@ func (s *Scratch) checkChildren() error {
 // checkChildrenOf refuses any child of a deleted row, and those of a new row that have not been pointed at it.
 func (s *Scratch) checkChildrenOf(parent *row, child *schema.Table, fk *schema.ForeignKey) error {
 	var found Result
-	query := "SELECT " + joinColumns(child, child.Key, "", ", ") + " FROM main." + Quote(child.Name) + " WHERE " + joinColumns(child, fk.Columns, " = ? COLLATE BINARY", " AND ")
-	if err := s.conn.runOwn(&found, query, parent.id.key()...); err != nil {
+	// The first comparison can use the foreign key's index, and the second is exact.
+	query := fmt.Sprintf("SELECT %s FROM main.%s WHERE %s AND %s", joinColumns(child, child.Key, "", ", "), Quote(child.Name),
+		joinColumns(child, fk.Columns, " = ?", " AND "), joinColumns(child, fk.Columns, " = ? COLLATE BINARY", " AND "))
+	if err := s.conn.runOwn(&found, query, slices.Repeat(parent.id.key(), 2)...); err != nil {
 		return err
 	}
 	if parent.verb == op.Delete && len(found.Rows) > 0 {

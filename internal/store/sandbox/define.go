@@ -83,7 +83,7 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	if err := s.refuseRevival(steps, next); err != nil {
 		return err
 	}
-	for _, refuse := range []func(*schema.Catalog) error{s.refuseUniqueOverRows, s.refuseFailingExpressions} {
+	for _, refuse := range []func(*schema.Catalog) error{s.refuseUniqueOverRows, s.refuseFailingExpressions, s.refuseRestrictedDrop} {
 		if err := s.own(ctx, func() error { return refuse(next) }); err != nil {
 			return err
 		}
@@ -279,6 +279,31 @@ func (s *Scratch) refuseFailingExpressions(next *schema.Catalog) error {
 			}
 			if err := cmp.Or(stmt.Exec(), stmt.Close()); err != nil {
 				return err
+			}
+		}
+	}
+	return nil
+}
+
+// refuseRestrictedDrop refuses to drop a table whose rows point at each other with ON DELETE
+// RESTRICT. SQLite deletes the rows before it drops a table, and that stops it.
+func (s *Scratch) refuseRestrictedDrop(next *schema.Catalog) error {
+	for _, t := range s.catalog.Tables {
+		for _, fk := range t.ForeignKeys {
+			if fk.Parent != t.ID || fk.OnDelete != schema.Restrict || next.TableByID(t.ID) != nil {
+				continue
+			}
+			if err := s.reshape(); err != nil {
+				return err
+			}
+			var found Result
+			query := fmt.Sprintf("SELECT 1 FROM main.%s WHERE %s LIMIT 1", Quote(t.Name), joinColumns(t, fk.Columns, " IS NOT NULL", " AND "))
+			if err := s.conn.runOwn(&found, query); err != nil {
+				return err
+			}
+			if len(found.Rows) > 0 {
+				return fmt.Errorf("%w: %w: rows of %s point at each other with ON DELETE RESTRICT; delete them before you drop it",
+					schema.ErrConstraint, errForeignKey, t.Name)
 			}
 		}
 	}

@@ -346,7 +346,7 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		if sql == "ROLLBACK" && o.GetAutocommit() { // after OR ROLLBACK
 			continue
 		}
-		theirs := o.run(sql)
+		theirs := p.ask(o, sql)
 		if ours.err != nil && (theirs.err == nil || !isSameError(ours.err, theirs.err)) {
 			return p.skip(number, ours, theirs.err == nil)
 		}
@@ -371,6 +371,16 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		}
 	}
 	return nil
+}
+
+// ask runs a statement on SQLite. Laying a table out by its key makes that key NOT NULL, so
+// columns are described by the schema as it was written.
+func (p *replay) ask(o oracle, sql string) outcome {
+	if o.clustered && strings.Contains(sql, "pragma_table_xinfo") {
+		o = must(newOracle(p.schema, nil, false))
+		defer o.Close()
+	}
+	return o.run(sql)
 }
 
 // skipFailure handles two faults of SQLite's after a statement has failed on a foreign key. It
