@@ -1,10 +1,10 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -53,19 +53,40 @@ func TestImportsFollowTheArchitecture(t *testing.T) {
 }
 
 // What is valid, which rows show and the hashes must be the same under every release of Go
-// and of SQLite, and on every processor.
-func TestTheCoreUsesNothingThatVaries(t *testing.T) {
-	varying := regexp.MustCompile(`"unicode"\n|"golang.org/x/text|go-sqlite3|` +
-		`\b(strings|bytes)\.(ToLower|ToUpper|ToTitle|Title|EqualFold|TrimSpace)\(|\b(strings|bytes)\.Fields\([a-z]|\(\?i\)|` +
+// and of SQLite, and on every processor. The next three tests hold the code to that.
+func TestTheCoreDoesNotLinkSQLite(t *testing.T) {
+	linked := string(must(exec.Command("go", "list", "-deps", "./internal/core/...").Output()))
+	if !strings.Contains(linked, "core/schema") || strings.Contains(linked, "sqlite") {
+		t.Errorf("the core links these packages:\n%s", linked)
+	}
+}
+
+func TestNoVerdictUsesUnicodeTablesOrInexactMath(t *testing.T) {
+	varying := regexp.MustCompile(`"unicode"\n|"golang.org/x/text|\(\?i\)|\\[pP][{A-Z]|` +
+		`\b(strings|bytes)\.(ToLower|ToUpper|ToTitle|Title|EqualFold|TrimSpace)\(|\b(strings|bytes)\.Fields\([a-z]|` +
 		`\bmath\.(FMA|Pow|Exp|Log|Sin|Cos|Tan)`)
-	files, _ := filepath.Glob("internal/core/*/*.go")
-	for _, file := range files {
-		if found := varying.Find(must(os.ReadFile(file))); found != nil && !strings.HasSuffix(file, "_test.go") {
+	list := exec.Command("go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, "./internal/core/...", "./internal/store/tables")
+	for file := range strings.Lines(string(must(list.Output()))) {
+		file = strings.TrimSpace(file)
+		if found := varying.Find(must(os.ReadFile(file))); found != nil {
 			t.Errorf("%s uses %s", file, found)
 		}
 	}
-	if len(files) == 0 {
-		t.Error("there is no core")
+}
+
+// For arm64, Go turns x*y + z into one instruction, which rounds once where amd64 rounds twice.
+func TestTheCoreFusesNoFloats(t *testing.T) {
+	build := exec.Command("go", "build", "-gcflags=-S", "./internal/core/...")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOARCH=arm64")
+	assembly, err := build.CombinedOutput()
+	if err != nil || !bytes.Contains(assembly, []byte("\tFMULD\t")) {
+		t.Fatalf("compiling for arm64 gave no multiplication: %v\n%.2000s", err, assembly)
+	}
+	fused := regexp.MustCompile(`\tFN?M(ADD|SUB)[SD]\t`)
+	for line := range bytes.Lines(assembly) {
+		if bytes.Contains(line, []byte("\tF")) && fused.Match(line) {
+			t.Errorf("convert the product with float64(), so that it is rounded first: %s", line)
+		}
 	}
 }
 

@@ -78,7 +78,7 @@ func (s *source) note(p Pos, record *oplog.Record) note {
 }
 
 func (s *source) usualUses(chain oplog.Author) []authority.GrantID {
-	if int(chain) >= len(s.usual) {
+	if uint(chain) >= uint(len(s.usual)) {
 		return nil
 	}
 	return s.usual[chain : chain+1 : chain+1]
