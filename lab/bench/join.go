@@ -91,7 +91,11 @@ func (j Join) Run(ctx context.Context) (*Result, error) {
 // fetch times the joiner from the start of its process.
 func (j Join) fetch(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *Result) error {
 	ops := rig.start(joiner)
-	ctx, cancel := context.WithTimeout(ctx, guardLimit+time.Duration(ops)*100*time.Microsecond)
+	longestPerOp := 100 * time.Microsecond
+	if j.Link == "phone" {
+		longestPerOp = 2 * time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(ctx, guardLimit+time.Duration(ops)*longestPerOp)
 	defer cancel()
 	slog.Info("joining", "ops", ops)
 	began, machine := time.Now(), meterLoad()
