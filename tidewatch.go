@@ -138,6 +138,8 @@ type DB struct {
 	// node is replaced when it finds damage: repair is a restart, so that there
 	// is one way to recover. Calls in between fail with ErrCatchingUp.
 	node atomic.Pointer[node.Node]
+	// replacing is held while node is closed and replaced.
+	replacing sync.Mutex
 
 	dir        string
 	life       context.Context
@@ -181,6 +183,8 @@ func Open(dir string, o Options) (*DB, error) {
 	db.close = sync.OnceValue(func() error {
 		db.end()
 		db.supervised.Wait()
+		db.replacing.Lock()
+		defer db.replacing.Unlock()
 		return wrap(errors.Join(db.node.Load().Close(), lock.Close()))
 	})
 	db.supervised.Go(func() { db.supervise(o.Logger) })
@@ -196,10 +200,10 @@ func (db *DB) supervise(logger *slog.Logger) {
 			return
 		case <-old.Stopped():
 		}
-		n, err := old.Restart()
-		if err == nil {
-			db.node.Store(n)
-		} else {
+		db.replacing.Lock()
+		err := db.restart(old)
+		db.replacing.Unlock()
+		if err != nil {
 			logger.Error("cannot restart the replica; will try again", "error", err)
 		}
 		select {
@@ -207,6 +211,34 @@ func (db *DB) supervise(logger *slog.Logger) {
 		case <-time.After(limit.RestartGap):
 		}
 	}
+}
+
+// restart replaces a node, unless that has been done. The caller holds db.replacing.
+func (db *DB) restart(old *node.Node) error {
+	if db.node.Load() != old || db.life.Err() != nil {
+		return nil
+	}
+	n, err := old.Restart()
+	if err == nil {
+		db.node.Store(n)
+	}
+	return err
+}
+
+// DropGroup deletes this device's copy of a group that it no longer follows, and frees its
+// space. It fails with [ErrConstraint] while a write of this device's there has reached no peer.
+//
+// The replica restarts, and copies all that it keeps, so other calls fail with [ErrCatchingUp]
+// meanwhile. Positions from before mean nothing afterwards.
+func (db *DB) DropGroup(ctx context.Context, group string) error {
+	db.replacing.Lock()
+	defer db.replacing.Unlock()
+	old := db.node.Load()
+	if err := old.MayDropGroup(ctx, group); err != nil {
+		return db.wrap(err)
+	}
+	err := old.CloseAndDropGroup(group)
+	return db.wrap(errors.Join(err, db.restart(old)))
 }
 
 // Close stops the replica. Calls in progress end with [ErrClosed].

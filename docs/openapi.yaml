@@ -422,6 +422,16 @@ paths:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/groups/{group}:
+    delete:
+      operationId: dropGroup
+      summary: Delete this device's copy of a group that it no longer follows.
+      parameters:
+        - {name: group, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/logins:
     post:
       operationId: newLogin

@@ -160,6 +160,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/network", call(s.setNetwork)},
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
+		{"DELETE /v1/groups/{group}", get(s.dropGroup)},
 
 		{"/debug/pprof/", plain(pprof.Index)},
 		{"/debug/pprof/profile", plain(pprof.Profile)},

@@ -50,6 +50,10 @@ func (s *server) dropPeer(r *http.Request) (any, error) {
 	return struct{}{}, s.db.DropPeer(key)
 }
 
+func (s *server) dropGroup(r *http.Request) (any, error) {
+	return struct{}{}, s.db.DropGroup(r.Context(), r.PathValue("group"))
+}
+
 func metricsHandler(db *tidewatch.DB) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{db}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

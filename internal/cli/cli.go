@@ -86,7 +86,7 @@ and a device by its name.`,
 	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, topUpAction), direct(g, renameAction), ticketsCommand(g), direct(g, revokeAction), direct(g, unrevokeAction), replaceCommand(g),
 		proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
-	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g))
+	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g))
 	root.AddCommand(versionCommand(g))
 	return root
 }

@@ -18,6 +18,7 @@ const pollGap = 50 * time.Millisecond
 
 func syncCommand(g *globals) *cobra.Command {
 	var peers []string
+	var options tidewatch.Options
 	cmd := &cobra.Command{
 		Use:   "sync",
 		Short: "Trade changes with the peers, and stop once that is done",
@@ -30,7 +31,8 @@ It fails if nothing moves for as long as --wait.`,
 			if err := g.needKey(); err != nil {
 				return err
 			}
-			c, err := g.attachWith(ctx, tidewatch.Options{Listen: []string{usualListen(g.dir)}})
+			options.Listen = []string{usualListen(g.dir)}
+			c, err := g.attachWith(ctx, options)
 			if err != nil {
 				return err
 			}
@@ -38,6 +40,7 @@ It fails if nothing moves for as long as --wait.`,
 		}),
 	}
 	cmd.Flags().StringArrayVar(&peers, "peer", nil, "another peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
+	followFlag(cmd, &options)
 	return cmd
 }
 

@@ -23,7 +23,7 @@ type ack struct {
 //
 // For any operation it has each peer's last mark, which means something only in this run.
 // For the device's own it has each peer's latest ack on each branch, which can be saved.
-// It keeps at most limit.AwaitedPeers of each.
+// It keeps limit.AwaitedPeers of each, and at least one ack for each branch.
 type ackBook struct {
 	history *history.History
 	key     op.Key
@@ -73,7 +73,7 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	case at >= 0:
 		b.marks[at] = p
 	default:
-		b.marks = keepGreatest(append(b.marks, p), func(m engine.PeerStatus) history.Index { return m.Acked })
+		b.addMark(p)
 	}
 	for tip := range b.ownTips {
 		seq := b.coveredSeq(tip, func(i history.Index) bool { return b.marked(p, i) })
@@ -100,12 +100,13 @@ func (b *ackBook) dropStaleMarks() {
 	}
 }
 
-func keepGreatest[T any](list []T, index func(T) history.Index) []T {
-	if len(list) <= limit.AwaitedPeers {
-		return list
+// addMark adds a new peer's mark, if need be in place of the earliest.
+func (b *ackBook) addMark(p engine.PeerStatus) {
+	b.marks = append(b.marks, p)
+	if len(b.marks) > limit.AwaitedPeers {
+		slices.SortFunc(b.marks, func(x, y engine.PeerStatus) int { return cmp.Compare(y.Acked, x.Acked) })
+		b.marks = b.marks[:limit.AwaitedPeers]
 	}
-	slices.SortFunc(list, func(x, y T) int { return cmp.Compare(index(y), index(x)) })
-	return list[:limit.AwaitedPeers]
 }
 
 // add records that a peer has saved the own operation at i, and reports whether that is news.
@@ -114,8 +115,23 @@ func (b *ackBook) add(peer op.Key, i history.Index) bool {
 		return false
 	}
 	b.acks = slices.DeleteFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(i, a.index) })
-	b.acks = keepGreatest(append(b.acks, ack{peer, b.history.ID(i), i}), func(a ack) history.Index { return a.index })
+	b.acks = append(b.acks, ack{peer, b.history.ID(i), i})
+	if len(b.acks) > limit.AwaitedPeers {
+		b.forgetOneAck()
+	}
 	return true
+}
+
+// forgetOneAck forgets the oldest ack that another covers. The last word on a chain
+// stays, however old it is, or that chain would count as unacknowledged again.
+func (b *ackBook) forgetOneAck() {
+	slices.SortStableFunc(b.acks, func(x, y ack) int { return cmp.Compare(x.index, y.index) })
+	for i, old := range b.acks {
+		if slices.ContainsFunc(b.acks[i+1:], func(a ack) bool { return b.covers(a.index, old.index) }) {
+			b.acks = slices.Delete(b.acks, i, i+1)
+			return
+		}
+	}
 }
 
 // covers reports whether the operation at i is the one at tip, or precedes it on its chain.
@@ -157,7 +173,12 @@ func (b *ackBook) peers(i history.Index) (keys []op.Key) {
 }
 
 // unacknowledged counts the device's operations that no peer has saved.
-func (b *ackBook) unacknowledged() (count int) {
+func (b *ackBook) unacknowledged() int {
+	return b.unacknowledgedWhere(func(string) bool { return true })
+}
+
+// unacknowledgedWhere counts those of them that are in some partitions.
+func (b *ackBook) unacknowledgedWhere(counts func(partition string) bool) (count int) {
 	// Each tip counts back to where its branch meets an ack, or a branch that is counted.
 	var known []history.Index
 	for _, a := range b.acks {
@@ -167,7 +188,11 @@ func (b *ackBook) unacknowledged() (count int) {
 		return slices.ContainsFunc(known, func(tip history.Index) bool { return b.covers(tip, i) })
 	}
 	for tip := range b.ownTips {
-		count += int(b.history.Entry(tip).Seq - b.coveredSeq(tip, isKnown))
+		entry := b.history.Entry(tip)
+		if !counts(b.history.PartitionOf(entry.Author)) {
+			continue
+		}
+		count += int(entry.Seq - b.coveredSeq(tip, isKnown))
 		known = append(known, tip)
 	}
 	return count

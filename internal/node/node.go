@@ -223,7 +223,7 @@ func (n *Node) fail(err error) {
 // Restart closes the node, and starts another like it on the same folder.
 func (n *Node) Restart() (*Node, error) {
 	if err := n.Close(); err != nil {
-		n.logger.Warn("closing before a repair", "error", err)
+		n.logger.Warn("closing before a restart", "error", err)
 	}
 	n.networkMu.Lock()
 	c := n.config

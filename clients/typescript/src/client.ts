@@ -209,6 +209,11 @@ export class Tidewatch {
     await this.#transport.call({ method: "POST", path: "/v1/network", body: { paused }, signal });
   }
 
+  /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
+  async dropGroup(group: string, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal });
+  }
+
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
   async addPeer(addr: string, { signal }: T.CallOptions = {}): Promise<void> {
     await this.#transport.call({ method: "POST", path: "/v1/peers", body: { addr }, signal });

@@ -283,6 +283,7 @@ test("the schema, the log, invites and peers", async (t) => {
   assert.equal((await a.db.tickets())[0]?.status, "void");
   assert.match((await a.db.invite({ role: "member", scope: "north" })).ticket, /^tw1/);
 
+  assert.equal((await failureOf(b.db.dropGroup("north"))).code, "not_found");
   await b.db.dropPeer(a.key);
   await b.db.dropPeer(a.key);
   const { op } = await a.db.execute(restock);

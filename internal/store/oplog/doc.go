@@ -12,6 +12,8 @@
 //	ops.checkpoint  what is kept in memory, as of some position (checkpoint.go)
 //	ops.damaged     exists from the discovery of damage until its repair
 //	salvage         operations rescued from beyond damage (salvage.go)
+//	draft.*         a log that is being written to replace this one (replace.go)
+//	replacing       exists while a finished draft is moved into place
 //
 // The log and its index go on in further files after each GiB, such as
 // ops.log.part-000001 (series.go).

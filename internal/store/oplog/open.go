@@ -65,6 +65,9 @@ func (o Options) withDefaults() Options {
 // It drops a Sync that a crash cut short, rebuilds any index that needs it, and
 // repairs damage: see Log.Damage.
 func Open(folder disk.FS, o Options) (*Log, error) {
+	if err := settleDraft(folder); err != nil {
+		return nil, fmt.Errorf("finish replacing the log: %w", err)
+	}
 	l, err := open(folder, o.withDefaults())
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
+)
+
+func dropCommand(g *globals) *cobra.Command {
+	options := tidewatch.Options{Offline: true}
+	cmd := &cobra.Command{
+		Use:   "drop GROUP",
+		Short: "Delete this device's copy of a group that it no longer follows",
+		Long: `Free the space of a group that this device has lost its grant for, or that --follow leaves out.
+No other device is affected. It is refused while one of this device's writes there has reached no peer.
+The replica copies all that it keeps, and answers nothing meanwhile.`,
+		Example: "  tidewatch drop south\n  tidewatch drop south --follow north",
+		Args:    takes(1, 1),
+		RunE: interruptible(func(ctx context.Context, args []string) error {
+			if err := g.needKey(); err != nil {
+				return err
+			}
+			c, err := g.attachWith(ctx, options)
+			if err != nil {
+				return err
+			}
+			answer, err := client.Call[struct{}](ctx, c, http.MethodDelete, "/v1/groups/"+url.PathEscape(args[0]), nil)
+			if err == nil {
+				err = g.showf(answer, "Dropped the group %s.\n", args[0])
+			}
+			return errors.Join(err, c.Close())
+		}),
+	}
+	followFlag(cmd, &options)
+	return cmd
+}
+
+// followFlag is for a command that opens the replica itself if serve is not running.
+func followFlag(cmd *cobra.Command, options *tidewatch.Options) {
+	cmd.Flags().StringArrayVar(&options.Follow, "follow", nil, "if serve is not running, follow only this `group` and the root; may be repeated")
+}
