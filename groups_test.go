@@ -3,7 +3,10 @@ package tidewatch_test
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -118,20 +121,123 @@ func TestFollowingCanBeNarrowed(t *testing.T) {
 	wantCode(t, tidewatch.ErrBadRequest, second(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: c.id, Follow: []string{"*"}})))
 }
 
-func TestFollowingStartsAndStopsWithAGrant(t *testing.T) {
+func follows(t *testing.T, db *tidewatch.DB, groups ...string) func() bool {
+	return func() bool {
+		rows := tasksOf(t, db)
+		return slices.Equal(rows.Groups, groups) && rows.Synced
+	}
+}
+
+// fill adds so many tasks to a group, each in an operation of its own.
+func (c *county) fill(group string, tasks int) {
+	var writers sync.WaitGroup
+	const atOnce = 50
+	for writer := range atOnce {
+		writers.Go(func() {
+			for i := writer; i < tasks; i += atOnce {
+				must(addTask(c.t, c.hub, group, fmt.Sprint(i)))
+			}
+		})
+	}
+	writers.Wait()
+}
+
+const gainedTasks = 5000 // more than a list has before any credit
+
+// A coordinator's grant is in the root, and so comes before its group. A volunteer's is in the group.
+func TestAGainedGroupIsSyncedOnlyOnceItHasCome(t *testing.T) {
+	for _, role := range []string{"coordinator", "volunteer"} {
+		t.Run(role, func(t *testing.T) {
+			c := newCounty(t)
+			phone, _ := c.enrol("volunteer", "south")
+			c.fill("north", gainedTasks)
+			c.grant(phone.Key(), role, "north")
+			var rows tidewatch.Rows
+			eventually(t, "the phone follows both groups", func() bool {
+				rows = tasksOf(t, phone)
+				return len(rows.Groups) == 2 && rows.Synced
+			})
+			wantRows(t, fmt.Sprintf(`[["north" %d] ["south" 1]]`, gainedTasks+1), rows)
+			for _, m := range phone.Metrics() {
+				if m.Label == "unwanted" && m.Value > 0 {
+					t.Errorf("the phone fetched %v operations only to pass them over", m.Value)
+				}
+			}
+		})
+	}
+}
+
+func TestARevokedDeviceStopsFollowingAndKeepsItsRows(t *testing.T) {
 	c := newCounty(t)
 	phone, _ := c.enrol("volunteer", "south")
-	for i := range 300 {
-		must(addTask(t, c.hub, "north", fmt.Sprint(i)))
-	}
-	c.grant(phone.Key(), "volunteer", "north")
-	eventually(t, "the phone follows both groups", func() bool {
-		rows := tasksOf(t, phone)
-		return len(rows.Groups) == 2 && rows.Synced
-	})
-	wantRows(t, `[["north" 301] ["south" 1]]`, tasksOf(t, phone))
-
 	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
-	eventually(t, "the phone follows fewer groups", func() bool { return len(tasksOf(t, phone).Groups) < 2 })
-	wantRows(t, `[["north" 301] ["south" 1]]`, tasksOf(t, phone))
+	must(addTask(t, c.hub, "south", "secret"))
+	eventually(t, "the phone follows no group", func() bool { return len(tasksOf(t, phone).Groups) == 0 })
+	wantRows(t, `[["south" 1]]`, tasksOf(t, phone))
+}
+
+// The peers of a device that keeps another grant no longer list it the group that has its revocation.
+func TestADeviceLosesOneOfTwoGroupsAndDropsIt(t *testing.T) {
+	c := newCounty(t)
+	c.fill("south", 500)
+	coordinator, _ := c.enrol("coordinator", "south")
+	phone, dir := c.enrol("volunteer", "south")
+	c.grant(phone.Key(), "volunteer", "north")
+	eventually(t, "the phone follows both groups", follows(t, phone, "north", "south"))
+	wantCode(t, tidewatch.ErrConstraint, phone.DropGroup(t.Context(), "south"))
+	wantCode(t, tidewatch.ErrNotFound, phone.DropGroup(t.Context(), "east"))
+
+	must(0, phone.Pause())
+	revoked := must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(c.hub.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*revoked.Op}}))
+	must(addTask(t, c.hub, "south", "secret"))
+	must(addTask(t, c.hub, "north", "second"))
+	must(0, phone.Resume())
+	eventually(t, "the phone follows north alone", follows(t, phone, "north"))
+	must(addTask(t, c.hub, "north", "third"))
+	eventually(t, "north still flows", func() bool { return fmt.Sprint(tasksOf(t, phone).Rows) == `[["north" 3] ["south" 501]]` })
+
+	logBytes := func() int64 { return must(os.Stat(filepath.Join(dir, "ops.log"))).Size() }
+	before, hash := logBytes(), must(phone.Status()).StateHash
+	must(0, phone.DropGroup(t.Context(), "south"))
+	wantRows(t, `[["north" 3]]`, tasksOf(t, phone))
+	if after := logBytes(); after > before/2 || must(phone.Status()).StateHash != hash {
+		t.Errorf("the log went from %d bytes to %d, or the hash of what is followed changed", before, after)
+	}
+
+	// To a peer in south alone the phone is a former member, who may read south up to the revocation.
+	must(0, phone.AddPeer(must(coordinator.Status()).Addrs[0]))
+	eventually(t, "the phone has read all that the coordinator offers", func() bool {
+		return slices.ContainsFunc(must(phone.Status()).Peers, func(p tidewatch.Peer) bool { return p.Key == coordinator.Key() && p.CaughtUp })
+	})
+	eventually(t, "the phone is synced", follows(t, phone, "north"))
+	wantRows(t, `[["north" 3]]`, tasksOf(t, phone))
+}
+
+func TestAGroupIsNotDroppedWhileAWriteThereHasReachedNoPeer(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	reopen := func(follow ...string) {
+		must(0, laptop.Close())
+		laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: follow})
+		must(0, laptop.Ready(t.Context()))
+	}
+	must(0, laptop.Pause())
+	must(addTask(t, laptop, "south", "unsent"))
+	reopen("north")
+	wantCode(t, tidewatch.ErrConstraint, laptop.DropGroup(t.Context(), "south"))
+
+	reopen()
+	eventually(t, "the hub has the write", func() bool { return must(laptop.Status()).Unacknowledged == 0 })
+	reopen("north")
+	must(0, laptop.DropGroup(t.Context(), "south"))
+	wantRows(t, `[["north" 1]]`, tasksOf(t, laptop))
+
+	// It gets its own write back with the rest, and so does not fork its chain.
+	reopen()
+	must(addTask(t, laptop, "south", "later"))
+	wantRows(t, `[["north" 1] ["south" 3]]`, tasksOf(t, laptop))
+	if forked := must(laptop.Status()).Forked; len(forked) > 0 {
+		t.Errorf("%v has forked", forked)
+	}
 }

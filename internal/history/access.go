@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -54,6 +55,8 @@ type Access struct {
 	// not a member and has no Until may read nothing.
 	Until  Index
 	Reason string // why it may not read, or not to the end
+	// Lost has each other group in which a grant of the key's was revoked, and the revocation.
+	Lost map[string]Index
 }
 
 // Access says what a peer may read, given the highest rules number that it has and any
@@ -69,6 +72,15 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 			access.Groups = []string{group}
 		}
 	}
+	for group, revocation := range h.ledger.LostGroups(peer) {
+		if access.All || slices.Contains(access.Groups, group) {
+			continue
+		}
+		if access.Lost == nil {
+			access.Lost = map[string]Index{}
+		}
+		access.Lost[group] = max(access.Lost[group], h.IndexOf(revocation))
+	}
 	raise := h.IndexOf(h.ledger.FirstRaiseAbove(uint32(min(rules, math.MaxUint32))))
 	if raise != 0 && (a.Member || raise < access.Until) {
 		access.Until, access.Reason = raise, ledger.ErrUpgradeNeeded.Error()
@@ -77,8 +89,22 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 }
 
 // Credentials is the full forms of the operations that made this device's grants, in causal order.
-func (h *History) Credentials() (encoded [][]byte) {
-	for _, p := range h.ledger.Credentials(h.own) {
+func (h *History) Credentials() [][]byte { return h.encode(h.ledger.Credentials(h.own)) }
+
+// Granted is Credentials for a peer's grant in a group. It is nil if the grant comes before from.
+func (h *History) Granted(peer op.Key, group string, from Index) [][]byte {
+	chain := h.ledger.CredentialsIn(peer, group)
+	if len(chain) == 0 || h.IndexOf(chain[len(chain)-1]) < from {
+		return nil
+	}
+	return h.encode(chain)
+}
+
+// Expect takes in what a peer's Granted gave for this device.
+func (h *History) Expect(credentials []op.Verified) { h.ledger.Expect(credentials) }
+
+func (h *History) encode(positions []Pos) (encoded [][]byte) {
+	for _, p := range positions {
 		o, err := h.log.Op(p)
 		if err != nil {
 			return nil // the log remembers, and fails its next save

@@ -67,7 +67,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus) (done bool) {
 		return true
 	}
 	isFed := func(group string) bool {
-		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.Reads.Has(group) })
+		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) })
 	}
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })

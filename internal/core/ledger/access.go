@@ -128,6 +128,22 @@ func (l *Ledger) noteEnded(a *Access, id authority.GrantID) {
 	}
 }
 
+// LostGroups yields the group and the revocation of each grant of a key's that was revoked in a group.
+func (l *Ledger) LostGroups(k op.Key) iter.Seq2[string, Pos] {
+	return func(yield func(string, Pos) bool) {
+		for id := range atMost(limit.Uses, l.authority.RevokedGrants(k)) {
+			revocation := l.authority.BlameGrant(id).By
+			if revocation == 0 {
+				continue
+			}
+			group := l.log.PartitionOf(l.log.Entry(revocation).Author)
+			if group != schema.Root && !yield(group, revocation) {
+				return
+			}
+		}
+	}
+}
+
 // lastUsed is the grants of a key's latest operation in the root. They may be cancelled, and
 // so not be in memory.
 func (l *Ledger) lastUsed(k op.Key) []authority.GrantID {
@@ -206,6 +222,24 @@ func (l *Ledger) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
 // Credentials is the operations that show k to be a member, in causal order,
 // for a peer that holds the genesis. A founder needs none.
 func (l *Ledger) Credentials(k op.Key) []Pos {
+	g, ok := l.someGrant(k)
+	if !ok {
+		return nil
+	}
+	return l.credentialsOf(g.ID)
+}
+
+// CredentialsIn is Credentials for a live grant of k's whose scope is that group.
+func (l *Ledger) CredentialsIn(k op.Key, group string) []Pos {
+	for id := range atMost(limit.GrantsConsidered, l.authority.LiveGrants(k)) {
+		if g, _ := l.authority.Grant(id); g.Scope == group {
+			return l.credentialsOf(id)
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {
 	var chain []Pos
 	var add func(authority.GrantID)
 	add = func(g authority.GrantID) {
@@ -216,9 +250,7 @@ func (l *Ledger) Credentials(k op.Key) []Pos {
 			}
 		}
 	}
-	if g, ok := l.someGrant(k); ok {
-		add(g.ID)
-	}
+	add(grant)
 	slices.Sort(chain)
 	return chain
 }

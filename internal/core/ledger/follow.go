@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -12,12 +13,14 @@ import (
 type follower struct {
 	key  op.Key
 	only []string // if not empty, the groups to which its user has narrowed it, ascending
+	// expected is the groups in which a peer has shown it a grant of its own, which may not have arrived.
+	expected map[string]bool
 }
 
 // SetFollower says whose ledger this is, and so which groups it takes. If only is not empty,
 // it takes no others. A ledger that has not been told takes every group.
 func (l *Ledger) SetFollower(key op.Key, only []string) {
-	l.follower = &follower{key, slices.Compact(slices.Sorted(slices.Values(only)))}
+	l.follower = &follower{key, slices.Compact(slices.Sorted(slices.Values(only))), map[string]bool{}}
 }
 
 // Narrowed is the groups to which the device is narrowed, ascending, or nil if it is not.
@@ -44,12 +47,34 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 	return slices.DeleteFunc(a.Groups, func(group string) bool { return !slices.Contains(only, group) }), false
 }
 
+// Expect takes in the operations that made a grant to this device, in causal order. If they
+// show that it may read a group, it takes that group from now on, though the grant comes last.
+func (l *Ledger) Expect(credentials []op.Verified) {
+	if l.follower == nil || len(credentials) == 0 {
+		return
+	}
+	groups := l.AccessBy(l.follower.key, credentials).Groups
+	if l.log.Len() == 0 { // Nothing can be checked yet, and a newcomer takes any group.
+		grants, _ := credentials[len(credentials)-1].Op().Body.(op.Grants)
+		for _, g := range grants {
+			if g.Key == l.follower.key {
+				groups = append(groups, g.Scope)
+			}
+		}
+	}
+	for _, group := range groups {
+		if len(l.follower.expected) < limit.GrantsConsidered {
+			l.follower.expected[group] = true
+		}
+	}
+}
+
 // Takes reports whether an operation is in a partition that the device should store. Honest
 // peers send only what it may read, so this keeps out what a liar would fill its disk with.
 //
 // A grant that was made in a group comes with that group. So the device takes more than it
-// follows: any group while it knows of no grant of its own, a group that it has held before,
-// and a grant to its key together with that grant's ancestors.
+// follows: any group while it knows of no grant of its own, a group that it has held before
+// or expects, and a grant to its key together with that grant's ancestors.
 func (l *Ledger) Takes(o *op.Op) bool {
 	if l.follower == nil || o.Partition == schema.Root {
 		return true
@@ -57,7 +82,7 @@ func (l *Ledger) Takes(o *op.Op) bool {
 	if only := l.follower.only; len(only) > 0 {
 		return slices.Contains(only, o.Partition)
 	}
-	if l.log.Holds(o.Partition) {
+	if l.log.Holds(o.Partition) || l.follower.expected[o.Partition] {
 		return true
 	}
 	grants, _ := o.Body.(op.Grants)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -47,12 +49,23 @@ func (e *Engine) reviewAccess() {
 	follows := followed(e.history)
 	moved := !follows.Equal(e.follows)
 	e.follows = follows
+	before := e.own
+	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
+	// A device that knew of no grant has been taking every group.
+	gained := before.allowed() && !e.own.scope.Intersect(before.scope).Equal(e.own.scope)
 	for _, l := range e.links {
+		if gained {
+			l.readAgain()
+		}
 		if moved {
-			l.out.add(&wire.Follow{Scope: follows})
+			l.follow(follows)
 		}
 		l.judge()
 	}
+}
+
+func (e *Engine) permitFor(access history.Access) permit {
+	return permit{access.Member, scopeOf(access.Groups, access.All).Intersect(e.follows), access.Until, access.Reason}
 }
 
 // judge decides what the peer may read. If that has changed, its list must start again.
@@ -63,8 +76,13 @@ func (l *link) judge() {
 		rules = l.hello.Rules
 	}
 	access := e.history.Access(l.peer.Key, rules, l.credentials)
+	if revocation := lostAt(access, l.wants); revocation != 0 {
+		access.Groups = append(slices.Clip(access.Groups), l.wants.Groups[0])
+		access.Until = min(revocation, cmp.Or(access.Until, revocation))
+		access.Reason = fmt.Sprintf("its grant in the group %q has been revoked", l.wants.Groups[0])
+	}
 	before := l.permit
-	l.permit = permit{access.Member, scopeOf(access.Groups, access.All).Intersect(e.follows), access.Until, access.Reason}
+	l.permit = e.permitFor(access)
 	l.source.Trusted = access.Member && !l.account.Lied
 	if !l.permit.sameAs(before) {
 		l.sendAgain()
@@ -78,22 +96,39 @@ func (l *link) onCredentials(m *wire.Credentials) error {
 	}
 	l.credentialsShown = true
 	e := l.engine
-	ops := make([]*op.Op, len(m.Ops))
-	for i, encoded := range m.Ops {
-		var err error
-		if ops[i], err = op.Skim(encoded); err != nil {
-			return fmt.Errorf("a credential: %w", err)
-		}
-	}
-	verified := e.pool.Verify(ops)()
-	if slices.Contains(verified, op.Verified{}) {
-		return fmt.Errorf("a credential: %w", op.ErrSignature)
+	verified, err := e.verifyCredentials(m.Ops)
+	if err != nil {
+		return err
 	}
 	if !l.permit.member && e.history.Access(l.peer.Key, l.hello.Rules, verified).Member {
 		l.credentials = verified
 		l.judge()
 	}
 	return nil
+}
+
+func (e *Engine) verifyCredentials(fullForms [][]byte) ([]op.Verified, error) {
+	ops := make([]*op.Op, len(fullForms))
+	for i, encoded := range fullForms {
+		var err error
+		if ops[i], err = op.Skim(encoded); err != nil {
+			return nil, fmt.Errorf("a credential: %w", err)
+		}
+	}
+	verified := e.pool.Verify(ops)()
+	if slices.Contains(verified, op.Verified{}) {
+		return nil, fmt.Errorf("a credential: %w", op.ErrSignature)
+	}
+	return verified, nil
+}
+
+// canShow reports whether there are credentials, and they fit in one message.
+func canShow(credentials [][]byte) bool {
+	size := 0
+	for _, encoded := range credentials {
+		size += len(encoded)
+	}
+	return len(credentials) > 0 && len(credentials) <= wire.MaxCredentials && size <= limit.OpBytes
 }
 
 // showCredentials answers a refusal with this device's grants, in case the peer has yet to hear of
@@ -107,12 +142,7 @@ func (l *link) showCredentials() {
 	if !knownOrProved && (e.history.Len() > 0 || !l.peer.Dialled) {
 		return
 	}
-	ops := e.history.Credentials()
-	size := 0
-	for _, encoded := range ops {
-		size += len(encoded)
-	}
-	if len(ops) > 0 && len(ops) <= wire.MaxCredentials && size <= limit.OpBytes {
+	if ops := e.history.Credentials(); canShow(ops) {
 		l.out.add(&wire.Credentials{Ops: ops})
 	}
 	l.showedOurs = true

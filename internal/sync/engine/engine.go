@@ -43,6 +43,10 @@ type History interface {
 	Access(peer op.Key, rules uint64, credentials []op.Verified) history.Access
 	// Credentials is the full forms of the operations that made this device's grants.
 	Credentials() [][]byte
+	// Granted is the same for a peer's grant in a group, or nil if the grant comes before from.
+	Granted(peer op.Key, group string, from dag.Index) [][]byte
+	// Expect makes a group wanted, if these operations made a grant in it for this device.
+	Expect(credentials []op.Verified)
 	// Nonce is that of the genesis.
 	Nonce() [16]byte
 }
@@ -94,6 +98,7 @@ type Engine struct {
 	observed             dag.Index
 	generation, revivals uint64
 	follows              wire.Scope
+	own                  permit // what this device may read, as far as it knows
 	// barriers has the operations that may change who can read, and are not saved yet.
 	barriers ring.Ring[dag.Index]
 
@@ -113,8 +118,9 @@ func New(config Config, h History) *Engine {
 	e := &Engine{
 		config: config, history: h, random: rand.New(rand.NewChaCha8(config.Seed)),
 		directory: names.NewDirectory(h), table: missing.NewTable(), byID: map[LinkID]*link{},
-		observed: h.Len(), generation: h.Generation(), revivals: h.Revivals(), follows: followed(h),
+		observed: h.Len(), generation: h.Generation(), revivals: h.Revivals(),
 	}
+	e.reviewAccess()
 	e.feeds = feed.Source{History: h, Young: &e.young, Horizon: h.Len()}
 	e.reader = fetch.Reader{History: h, Table: e.table, OnListed: e.onListed, OnChecked: e.young.Confirm}
 	e.pool = pending.NewPool(pending.Config{

@@ -48,7 +48,8 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.judge()
 	l.diligence = push.NewDiligence(l.permit.member)
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
-	l.out.add(&wire.Follow{Scope: e.follows})
+	l.asked = e.follows
+	l.out.add(&wire.Follow{Scope: l.asked})
 	l.opener.Open()
 	return l
 }

@@ -21,6 +21,7 @@ type reading struct {
 	source *pending.Source
 	// shared is the part of the list's scope that the peer may follow, or nil if no list is open.
 	shared *names.View
+	groupReading
 
 	diligence push.Diligence
 
@@ -52,6 +53,8 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 		return l.onRefuse(m)
 	case *wire.Landmarks:
 		return l.opener.OnLandmarks(l.readerSampler(l.engine.directory.Within(wire.Everything)), m)
+	case *wire.Granted:
+		return l.onGranted(m)
 	case *wire.Start:
 		return l.onStart(m)
 	case *wire.Again:
@@ -134,6 +137,7 @@ func (l *link) onStart(m *wire.Start) error {
 		return err
 	}
 	l.updateShared()
+	l.noteScope(m)
 	l.started, l.refused, l.refusal, l.ours = true, false, m.Notice, m.Yours
 	l.source.WrongStart = false
 	l.reopenLag = time.Duration(l.engine.random.Int64N(int64(limit.PassedPatience)))
@@ -175,6 +179,7 @@ func (l *link) isPeers(name wire.Name) bool {
 // reviewList decides whether the list must be opened again.
 func (l *link) reviewList(now time.Time) {
 	l.caughtUp = l.caughtUp || l.list.CaughtUp()
+	l.reviewScope()
 	if l.source.WrongStart {
 		l.opener.OpenExactly()
 	}

@@ -20,6 +20,7 @@ type sending struct {
 
 	credentials      []op.Verified // that made the peer a member here
 	credentialsShown bool
+	grantsShown      []string // the groups for which the peer has been sent a Granted
 
 	// answered is set once the peer has had a Start or a Refuse that no Again has followed.
 	answered bool
@@ -45,6 +46,7 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 		if !m.Scope.Equal(l.wants) {
 			l.wants = m.Scope
 			l.sendAgain()
+			l.judge()
 		}
 	case *wire.Locate:
 		l.request = &wire.Locate{Samples: m.Samples}
@@ -151,6 +153,7 @@ func (l *link) answerOpening(now time.Time) {
 	case *wire.Tips:
 		terms.From, terms.Held = tips.First(sampler), tips
 	}
+	l.showGrants(terms)
 	start := wire.Start{First: l.feed.Start(terms), Scope: sampler.View.Scope()}
 	if terms.Until != 0 {
 		start.Notice = l.permit.reason

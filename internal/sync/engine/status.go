@@ -18,14 +18,16 @@ type PeerStatus struct {
 	Rules  uint64 // the highest rules number that it has, or zero if it has not said yet
 	Member bool   // it may read here
 
-	Started  bool       // it has opened a list for us
-	Reads    wire.Scope // the partitions that this list covers, and that the peer follows
-	Refusal  string     // why it will not let us read, or only so far
-	CaughtUp bool       // we have held all that it had at some time on this link
-	Behind   int        // about how many of its operations we lack, by its own word
-	Fetched  uint64     // operations admitted from it
-	HasOwn   bool       // it had operations of this device's key that we still lack
-	Useless  bool       // another peer would serve us better
+	Started  bool   // it has opened a list for us
+	Refusal  string // why it will not let us read, or only so far
+	CaughtUp bool   // we have held all that it had at some time on this link
+	Behind   int    // about how many of its operations we lack, by its own word
+	Fetched  uint64 // operations admitted from it
+	HasOwn   bool   // it had operations of this device's key that we still lack
+	Useless  bool   // another peer would serve us better
+
+	// CaughtUpIn is the groups for which CaughtUp holds, of those that the peer follows.
+	CaughtUpIn wire.Scope
 
 	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
 	Acked dag.Index
@@ -46,10 +48,7 @@ func (l *link) status() PeerStatus {
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.list.CaughtUp(),
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
-		Useless: l.refusal != "" || l.useless,
-	}
-	if l.shared != nil {
-		status.Reads = l.shared.Scope()
+		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(l.permit.scope),
 	}
 	if l.greeted() && l.engine.history.Revivals() == l.engine.revivals {
 		if view, upTo := l.feed.Acked(); view != nil {

@@ -79,6 +79,7 @@ var makers = [tagLimit]func() Message{
 	tagIDs:           fresh[IDs],
 	tagAncestors:     fresh[Ancestors],
 	tagQuiet:         fresh[Quiet],
+	tagGranted:       fresh[Granted],
 }
 
 func fresh[T any, M interface {

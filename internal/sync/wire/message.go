@@ -22,7 +22,8 @@ const (
 	MaxGroups      = 4096                   // in a Scope
 	MaxSamples     = 256                    // in a Locate or a Landmarks
 	MaxTips        = 4096                   // in one part of Tips
-	MaxCredentials = 64                     // operations in a Credentials
+	MaxCredentials = 64                     // operations in a Credentials or a Granted
+	MaxGranted     = 16                     // Granted messages on one link
 	MaxRuns        = 4096                   // in a Pull
 	MaxEntries     = 1024                   // in an Entries, an Identify or an IDs
 	MaxWanted      = 1024                   // ids in a WantAncestors
@@ -74,6 +75,7 @@ const (
 	tagIDs
 	tagAncestors
 	tagQuiet
+	tagGranted
 	tagLimit
 )
 
@@ -164,6 +166,13 @@ type Credentials struct{ Ops [][]byte }
 
 func (m *Credentials) Append(b []byte) []byte { return appendOps(append(b, tagCredentials), m.Ops) }
 func (m *Credentials) read(r *codec.Reader)   { m.Ops = readOps(r, MaxCredentials) }
+
+// Granted has the full forms of the operations that made one of the reader's grants, ahead of
+// a list that has the grant only after the history of its group.
+type Granted struct{ Ops [][]byte }
+
+func (m *Granted) Append(b []byte) []byte { return appendOps(append(b, tagGranted), m.Ops) }
+func (m *Granted) read(r *codec.Reader)   { m.Ops = readOps(r, MaxCredentials) }
 
 // Credit reports the reader's progress, and lets the sender go on.
 type Credit struct {

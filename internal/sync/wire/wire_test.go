@@ -22,7 +22,7 @@ func everyMessage() []Message {
 	return []Message{
 		&Hello{Version, 1, Salt{1, 2, 3, 4}}, &Ping{9}, &Pong{1 << 31},
 		&Follow{Everything}, &Follow{}, &Follow{Scope{Groups: []string{"a", "b"}}},
-		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}},
+		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}}, &Granted{[][]byte{{4}}},
 		&Credit{Done: 500, Saved: 400, Window: MaxWindow, Allowance: 1 << 40},
 		&Pull{[]Run{{100, 3}, {7, 1}, {4000, MaxWindow}}}, &PullFull{3}, &Identify{Run{4, 5}},
 		&WantAncestors{[]op.ID{{1}}}, &Refuse{"no", [32]byte{5}}, &Landmarks{samples},

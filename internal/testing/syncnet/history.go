@@ -269,6 +269,10 @@ func (h *History) Widespread(i dag.Index) {
 }
 
 // Access takes any credentials at all as proof of membership.
+// Granted and Expect have nothing to do, since this history wants every group that it is offered.
+func (h *History) Granted(op.Key, string, dag.Index) [][]byte { return nil }
+func (h *History) Expect([]op.Verified)                       {}
+
 func (h *History) Access(peer op.Key, _ uint64, credentials []op.Verified) history.Access {
 	if h.Len() == 0 {
 		return history.Access{Reason: "there is no database here yet"}

@@ -1,0 +1,151 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file has what changes when a device gains or loses one of several groups.
+//
+// A device takes no group that it does not know to be its own, and the grant that says so may
+// come after the group's whole history. So a sender shows the reader its grant first.
+//
+// A device may lose one of its groups and keep another. The revocation is in the lost group,
+// which a list to a member no longer covers, so the device would never hear of it. But a
+// former member of a group may read that group up to its revocation, if it asks for nothing else.
+//
+// So a reader asks for one group alone, once, when a peer withholds a group that both seem to
+// follow. And it declines a former member's list of a group that it knows not to be its own,
+// or it would fetch again what its user has dropped.
+
+// An inquiry is how far a reader has come in asking for one group alone.
+type inquiry uint8
+
+const (
+	notInquiring inquiry = iota
+	inquirySent          // the list that is open, if any, is still the usual one
+	inquiryOpen          // the list for that group has started
+)
+
+// groupReading is a reader's state that only a database with groups needs.
+type groupReading struct {
+	// levelWith is the partitions in which we have held all that the peer had at some time,
+	// and that it has listed ever since.
+	levelWith wire.Scope
+	// outgrown is set if the device has gained a group since the list started. Its
+	// operations may have been passed over.
+	outgrown bool
+
+	grantsSeen int // the number of Granted messages
+
+	asked    wire.Scope // in our last Follow
+	inquiry  inquiry
+	inquired []string // the groups that have been asked for alone, and have not been listed since
+}
+
+// showGrants sends the grants of a member of several groups that come in the list with these terms.
+func (l *link) showGrants(terms feed.Terms) {
+	if terms.Until != 0 || len(l.permit.scope.Groups) < 2 {
+		return
+	}
+	for _, group := range terms.View.Scope().Groups {
+		if slices.Contains(l.grantsShown, group) || len(l.grantsShown) == wire.MaxGranted {
+			continue
+		}
+		if ops := l.engine.history.Granted(l.peer.Key, group, terms.From); canShow(ops) {
+			l.grantsShown = append(l.grantsShown, group)
+			l.out.add(&wire.Granted{Ops: ops})
+		}
+	}
+}
+
+func (l *link) onGranted(m *wire.Granted) error {
+	l.grantsSeen++
+	if l.grantsSeen > wire.MaxGranted {
+		return errors.New("too many grants shown")
+	}
+	l.source.Waste += len(m.Ops)
+	verified, err := l.engine.verifyCredentials(m.Ops)
+	if err == nil {
+		l.engine.history.Expect(verified)
+	}
+	return err
+}
+
+// readAgain is for when this device has gained a group.
+func (l *link) readAgain() {
+	if l.list.View() != nil {
+		l.outgrown = true
+		l.opener.Open()
+	}
+}
+
+// lostAt is the revocation by which a reader lost the one group that it asks for, or zero.
+func lostAt(access history.Access, wants wire.Scope) dag.Index {
+	if len(wants.Groups) != 1 {
+		return 0
+	}
+	return access.Lost[wants.Groups[0]]
+}
+
+// follow asks for a scope, and reports whether that is a change, which the peer answers with a new list.
+func (l *link) follow(scope wire.Scope) (changed bool) {
+	if scope.Equal(l.asked) {
+		return false
+	}
+	l.asked = scope
+	l.out.add(&wire.Follow{Scope: scope})
+	return true
+}
+
+// noteScope takes in the start of a list.
+func (l *link) noteScope(start *wire.Start) {
+	l.outgrown = false
+	if l.inquiry != notInquiring {
+		l.inquiry = inquiryOpen
+		return
+	}
+	e := l.engine
+	l.levelWith = l.levelWith.Intersect(start.Scope)
+	l.inquired = slices.DeleteFunc(l.inquired, start.Scope.Has)
+
+	isForeign := func(group string) bool { return !e.own.scope.Has(group) }
+	switch {
+	case start.Notice == "":
+		l.follow(e.follows)
+	case e.own.member && slices.ContainsFunc(start.Scope.Groups, isForeign):
+		l.follow(e.own.scope)
+	}
+}
+
+// reviewScope begins or ends an inquiry, once the list that is open has been read to its end.
+func (l *link) reviewScope() {
+	if l.list.View() == nil || !l.list.CaughtUp() || l.inquiry == inquirySent {
+		return
+	}
+	if l.inquiry == inquiryOpen {
+		l.inquiry = notInquiring
+		l.follow(l.engine.follows)
+		return
+	}
+	listed := l.list.View().Scope()
+	if l.refusal == "" && !l.outgrown {
+		l.levelWith = listed.Intersect(l.engine.own.scope)
+	}
+	for _, group := range l.engine.own.scope.Groups {
+		isWithheld := l.permit.scope.Has(group) && !listed.Has(group)
+		if !isWithheld || slices.Contains(l.inquired, group) {
+			continue
+		}
+		l.inquired = append(l.inquired, group)
+		if l.follow(wire.Scope{Groups: []string{group}}) {
+			l.inquiry = inquirySent
+			return
+		}
+	}
+}
