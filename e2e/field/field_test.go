@@ -127,7 +127,7 @@ func TestACoordinatorRevokesAStolenPhoneByName(t *testing.T) {
 
 	replacement := b.NewTab().Phone("light").Open(town)
 	replacement.Enter("Ticket", ticket)
-	replacement.Press("Join")
+	replacement.Follow("Join")
 	replacement.See("Sam Okafor", "Up to date")
 	replacement.Press("Tasks")
 	replacement.Press("Accept: Sandbag")
@@ -158,7 +158,7 @@ func TestACoordinatorInvitesAndWithdraws(t *testing.T) {
 	newcomer := b.NewTab().Phone("light").Open(town)
 	newcomer.Enter("Ticket", ticket)
 	newcomer.Enter("Name", "Tom Reyes")
-	newcomer.Press("Join")
+	newcomer.Follow("Join")
 	newcomer.See("Tom Reyes", "Riverside School")
 
 	carla.Front().See("Tom Reyes", "Evening briefing volunteer · 1 of 20 used")

@@ -135,10 +135,34 @@ func Run[T any](b *Tab, action chromedp.Action[T]) T {
 	return result
 }
 
+// Open loads a page afresh, even if its address differs from the present one only in the fragment.
 func (b *Tab) Open(url string) *Tab {
 	b.t.Helper()
-	Run(b, chromedp.Steps(chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
+	for _, next := range []string{"about:blank", url} {
+		b.leaveBy(func() { must(chromedp.Call(b.ctx, page.Navigate, page.NavigateParams{URL: next})) })
+	}
 	return b
+}
+
+// Follow presses a control that leads to another page, and waits for that page.
+func (b *Tab) Follow(name string) {
+	b.t.Helper()
+	b.leaveBy(func() { b.Press(name) })
+}
+
+// leaveBy runs navigate, and waits until another document has loaded. It asks the document
+// itself, since a load event may be the late one of the document before.
+func (b *Tab) leaveBy(navigate func()) {
+	b.t.Helper()
+	b.Eval(`document.leaving = true`)
+	navigate()
+	b.Until("loads the next page", func() bool {
+		ctx, cancel := context.WithTimeout(b.ctx, patience)
+		defer cancel()
+		// A script fails if its document is replaced while it runs.
+		loaded, err := chromedp.Run(ctx, chromedp.Evaluate[bool](`!document.leaving && document.readyState === "complete"`))
+		return err == nil && loaded
+	})
 }
 
 // Eval awaits a JavaScript expression, whose arguments are written as JSON, and
