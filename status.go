@@ -52,6 +52,10 @@ type Status struct {
 	Alerts    []Alert    `json:"alerts"`  // the gravest first
 	Writers   []Writer   `json:"writers"` // the few that write most
 
+	// Metered and BatteryLow are what the app has said, by [DB.SetMetered] and [DB.SetBatteryLow].
+	Metered    bool `json:"metered"`
+	BatteryLow bool `json:"battery_low"`
+
 	Paused bool     `json:"paused"` // it is off the network on purpose
 	Addrs  []string `json:"addrs"`  // where peers can reach it; none while paused
 	Peers  []Peer   `json:"peers"`
@@ -118,7 +122,8 @@ func (db *DB) Status() (Status, error) {
 	if err != nil {
 		return Status{}, db.wrap(err)
 	}
-	s := statusOf(found)
+	s, told := statusOf(found), db.conditions.get()
+	s.Metered, s.BatteryLow = told.metered, told.batteryLow
 	var names nameSlots
 	names.add(s.Key, &s.Name)
 	for i := range s.Peers {

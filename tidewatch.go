@@ -141,6 +141,8 @@ type DB struct {
 	// replacing is held while node is closed and replaced.
 	replacing sync.Mutex
 
+	conditions sharedConditions
+
 	dir        string
 	life       context.Context
 	end        context.CancelFunc
@@ -264,17 +266,3 @@ func (db *DB) Ready(ctx context.Context) error {
 
 // CatchingUp says why the replica is not ready, or returns nil.
 func (db *DB) CatchingUp() error { return db.wrap(db.node.Load().CatchingUp()) }
-
-// AddPeer connects to an address, now and after every break. Once a member has answered
-// there, it does so after the next Open too.
-func (db *DB) AddPeer(addr string) error { return db.wrap(db.node.Load().AddPeer(addr)) }
-
-// DropPeer disconnects from a peer, and forgets its address.
-func (db *DB) DropPeer(k Key) error { return db.wrap(db.node.Load().DropPeer(k)) }
-
-// Pause closes every socket until Resume, as when an app goes into the
-// background. Reads and writes go on.
-func (db *DB) Pause() error { return db.wrap(db.node.Load().Pause()) }
-
-// Resume rejoins the network.
-func (db *DB) Resume() error { return db.wrap(db.node.Load().Resume()) }

@@ -103,8 +103,12 @@ func TestItRepairsItselfWhileOpen(t *testing.T) {
 	db = must(tidewatch.Open(dir, tidewatch.Options{}))
 	defer db.Close()
 
+	must(0, db.SetMetered(true))
 	must(0, os.Truncate(filepath.Join(dir, "tables.db"), 0))
 	wantCode(t, tidewatch.ErrCatchingUp, second(db.Query(ctx, `SELECT sum(count) FROM items`)))
 	must(0, db.Ready(ctx))
 	wantRows(t, `[[2000]]`, must(db.Query(ctx, `SELECT sum(count) FROM items`)))
+	if !isLeaf(db) {
+		t.Error("the repair made it forget that the link is metered")
+	}
 }

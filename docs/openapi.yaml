@@ -393,10 +393,15 @@ paths:
   /v1/network:
     post:
       operationId: setNetwork
-      summary: Leave the network, or rejoin it.
+      summary: Leave the network or rejoin it, or say that the link is metered or the battery low.
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [paused], properties: {paused: {type: boolean}}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              properties: {paused: {type: boolean}, metered: {type: boolean}, battery_low: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
@@ -792,7 +797,7 @@ components:
         unsynced_groups: {type: array, items: {type: string}, description: "Those of them whose rows may be out of date or missing."}
     RowsChange:
       type: object
-      required: [added, removed, order, position]
+      required: [added, removed, order, position, synced]
       properties:
         added: {type: array, items: {$ref: "#/components/schemas/Row"}}
         removed: {type: array, items: {$ref: "#/components/schemas/Row"}}
@@ -801,6 +806,9 @@ components:
           type: array
           items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
         position: {type: integer, format: int64}
+        synced: {type: boolean}
+        groups: {type: array, items: {type: string}}
+        unsynced_groups: {type: array, items: {type: string}}
     Change:
       type: object
       required: [position, op, author, status]
@@ -1116,6 +1124,8 @@ components:
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
         writers: {type: array, items: {$ref: "#/components/schemas/Writer"}}
         paused: {type: boolean}
+        metered: {type: boolean}
+        battery_low: {type: boolean}
         name: {type: string}
         db: {$ref: "#/components/schemas/Hex"}
         key: {$ref: "#/components/schemas/Hex"}

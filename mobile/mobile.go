@@ -48,7 +48,7 @@ type Options struct {
 	// Paused stays off the network until Resume.
 	Paused bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
-	// at once, and writes as soon as that cannot fork its chain.
+	// at once, and Execute waits only until a write cannot fork its chain.
 	Stale bool
 }
 
@@ -108,6 +108,13 @@ func (r *Replica) Pause() error { return coded(r.db.Pause()) }
 
 // Resume rejoins the network, and trades what was written meanwhile.
 func (r *Replica) Resume() error { return coded(r.db.Resume()) }
+
+// SetMetered says whether the link is paid for by the byte. While it is, or the battery is
+// low, the device leaves relaying to its peers as far as it can. Say it again after each Open.
+func (r *Replica) SetMetered(metered bool) error { return coded(r.db.SetMetered(metered)) }
+
+// SetBatteryLow says whether the battery is low. It has the effect of SetMetered.
+func (r *Replica) SetBatteryLow(low bool) error { return coded(r.db.SetBatteryLow(low)) }
 
 // AwaitReady waits until the replica has stopped catching up.
 func (r *Replica) AwaitReady(timeoutMillis int64) error {

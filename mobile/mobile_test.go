@@ -200,3 +200,27 @@ func TestAddedPeerIsDialledAfterARestart(t *testing.T) {
 		must(0, tablet.Close())
 	}
 }
+
+func TestARestartedPhoneWorksWhileItCatchesUp(t *testing.T) {
+	laptop, _ := newPair(t)
+	dir := t.TempDir()
+	must(laptop.Grant(must(mobile.DeviceKey(dir)), "cook", "home"))
+	options := &mobile.Options{Database: statusOf(laptop).DB, Peers: statusOf(laptop).Addrs[0], NoDiscovery: true, Stale: true}
+	phone := must(mobile.Open(dir, options))
+	must(0, phone.AwaitReady(60_000))
+	must(phone.Execute(`INSERT INTO items VALUES ('home', 'tea', 1)`, ""))
+	must(0, phone.Close())
+	must(0, laptop.Pause())
+
+	phone = must(mobile.Open(dir, options))
+	defer phone.Close()
+	if answer := must(phone.Query(stock, "")); rowsOf(answer) != `[["tea",1]]` || !strings.Contains(answer, `"synced":false`) {
+		t.Errorf("just after a restart, the answer is %s", answer)
+	}
+	must(0, laptop.Resume())
+	must(phone.Execute(`UPDATE items SET count = count + 1`, ""))
+	must(0, phone.AwaitReady(60_000))
+	if got := rowsOf(must(phone.Query(stock, ""))); got != `[["tea",2]]` {
+		t.Errorf("after the write: %s", got)
+	}
+}

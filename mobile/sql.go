@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"time"
 
 	"tidewatch.example/tidewatch"
 )
@@ -31,8 +32,23 @@ func (r *Replica) Execute(statement, params string) (*Result, error) {
 		return nil, err
 	}
 	t := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: statement, Args: args}}, Stale: r.stale}
-	return resultOf(r.db.Write(context.Background(), t))
+	deadline := time.Now().Add(stalePatience)
+	for {
+		result, err := r.db.Write(context.Background(), t)
+		tooEarly := r.stale && errors.Is(err, tidewatch.ErrCatchingUp)
+		if !tooEarly || time.Now().After(deadline) {
+			return resultOf(result, err)
+		}
+		time.Sleep(staleRetryGap)
+	}
 }
+
+// A restarted phone learns from its peers whether a write would fork its chain, or gives up
+// on them after 5 seconds. Execute waits that out, so that an app need not try again.
+const (
+	stalePatience = 10 * time.Second
+	staleRetryGap = 20 * time.Millisecond
+)
 
 // Query runs a SELECT, and returns {"columns", "rows", "position", "synced"}.
 func (r *Replica) Query(statement, params string) (string, error) {

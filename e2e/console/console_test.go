@@ -280,6 +280,19 @@ func TestADeviceThatRunsLowIsToppedUp(t *testing.T) {
 	own.Front().SeeNo("KB left")
 }
 
+func TestTheFollowedGroupsAreShown(t *testing.T) {
+	page := browser.New(t)
+	hq := found(t, examples.FloodGroups)
+	phone := hq.enrol("volunteer")
+	page.Open(phone.link()).See("the rows of north")
+	page.Press("See each group")
+	page.See("Groups that it follows", "the root", "synced")
+	page.SeeNo("may be out of date")
+	page.Look("groups")
+	must(0, hq.Pause())
+	page.See("1 group may be out of date", "not synced")
+}
+
 func TestCatchingUp(t *testing.T) {
 	page := browser.New(t)
 	hq := found(t, examples.Flood)
@@ -297,7 +310,8 @@ func TestCatchingUp(t *testing.T) {
 
 	// A real catch-up is over too soon to be sure of seeing, so the status is doctored.
 	page.Eval(`((real) => window.fetch = async (path, init) => path !== "/v1/status" ? real(path, init) :
-		Response.json({...await (await real(path, init)).json(), position: 100000, behind: 200000, seconds_left: 8.5}))(fetch)`)
+		Response.json({...await (await real(path, init)).json(), position: 100000, behind: 200000, seconds_left: 8.5, limited_by: "disk", lag_ms: 4000}))(fetch)`)
+	page.See("its disk is the limit", "about 4 s late")
 	page.See("about 200,000 operations to go, 9 s left")
 	page.Look("catching-up")
 	page.Eval(`window.fetch = () => Promise.reject()`)

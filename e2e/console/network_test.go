@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"os/exec"
@@ -13,17 +14,35 @@ import (
 	"tidewatch.example/tidewatch/internal/cli/demo"
 )
 
-func TestDemoPicture(t *testing.T) {
-	page := browser.New(t)
+// showDemo plays a network's story, and serves its picture until the test ends.
+func showDemo(t *testing.T, start func(context.Context, string) (*demo.Network, error)) *demo.Picture {
 	binary := filepath.Join(t.TempDir(), "tidewatch.exe")
 	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	network := must(demo.StartFlood(t.Context(), binary))
-	defer network.Close()
+	network := must(start(t.Context(), binary))
+	t.Cleanup(func() { network.Close() })
 	must(demo.Story(t.Context(), network, io.Discard, 0))
 	picture := must(demo.ServePicture(network))
-	defer picture.Close()
+	t.Cleanup(func() { picture.Close() })
+	return picture
+}
+
+func TestDemoPictureOfGroups(t *testing.T) {
+	page := browser.New(t)
+	page.Open(showDemo(t, demo.StartGroups).URL).See("All 5 members agree", "the reports of north.", "Bus depot 200 NULL")
+	page.Press("Count 5")
+	page.See("School gym 120 47")
+	page.Look("network-groups")
+	page.Press("hq")
+	page.See("the reports of north and south.", "School gym 120 47", "Bus depot 200 130")
+	page.Press("sam")
+	page.See("the reports of south.", "School gym 120 NULL")
+}
+
+func TestDemoPicture(t *testing.T) {
+	page := browser.New(t)
+	picture := showDemo(t, demo.StartFlood)
 
 	origin, _, _ := strings.Cut(picture.URL, "/console")
 	resp := must(http.Post(origin+"/devices/hq/console", "", nil))

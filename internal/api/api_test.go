@@ -181,7 +181,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	a.OK("POST /v1/revocations", `{"key": %q, "dry_run": true}`, b.Key).Want(t, "cancelled", "0")
 	revocation := a.OK("POST /v1/revocations", `{"key": %q, "keep_through": [%q]}`, b.Key[:12], honest[:12]).At("op")
 	a.WantRows("[[1]]", apitest.Occupancy)
-	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6}`)
+	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6,"synced":true}`)
 	wantChanges(changes, "6 "+revocation+" live", "6 "+theft+" cancelled")
 	wantChanges(a.Stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" cancelled")
 	wantChanges(a.Stream("GET /v1/changes?after=3", ""), "4 "+honest+" live", "5 "+theft+" cancelled", "6 "+revocation+" live")

@@ -20,14 +20,30 @@ func (s *server) readyz(w http.ResponseWriter, _ *http.Request) error {
 	return err
 }
 
+// A networkRequest changes only what it mentions.
 type networkRequest struct {
-	Paused *bool `json:"paused"`
+	Paused     *bool `json:"paused"`
+	Metered    *bool `json:"metered"`
+	BatteryLow *bool `json:"battery_low"`
 }
 
 func (s *server) setNetwork(_ *http.Request, in networkRequest) (any, error) {
+	if in == (networkRequest{}) {
+		return nil, badRequest(`give "paused", "metered" or "battery_low", as true or false`)
+	}
+	if in.Metered != nil {
+		if err := s.db.SetMetered(*in.Metered); err != nil {
+			return nil, err
+		}
+	}
+	if in.BatteryLow != nil {
+		if err := s.db.SetBatteryLow(*in.BatteryLow); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case in.Paused == nil:
-		return nil, badRequest(`give "paused": true or false`)
+		return struct{}{}, nil
 	case *in.Paused:
 		return struct{}{}, s.db.Pause()
 	}

@@ -73,11 +73,23 @@ func (s *stream) fail(err error) error {
 	return nil
 }
 
+// A changeEvent leads from a live query's last answer to its next one, and says what that covers.
 type changeEvent struct {
 	Added    [][]tidewatch.Value `json:"added"`
 	Removed  [][]tidewatch.Value `json:"removed"`
 	Order    [][2]int            `json:"order"`
 	Position int64               `json:"position"`
+
+	Synced         bool     `json:"synced"`
+	Groups         []string `json:"groups,omitzero"`
+	UnsyncedGroups []string `json:"unsynced_groups,omitempty"`
+}
+
+func changeEventOf(u tidewatch.Update) changeEvent {
+	return changeEvent{
+		Added: u.Added, Removed: u.Removed, Order: u.Order, Position: u.Answer.Position,
+		Synced: u.Answer.Synced, Groups: u.Answer.Groups, UnsyncedGroups: u.Answer.UnsyncedGroups,
+	}
 }
 
 func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
@@ -107,7 +119,7 @@ func (s *server) followQuery(ctx context.Context, q tidewatch.Query, emit emitte
 		case u.Reset:
 			err = emit("rows", u.Answer)
 		default:
-			err = emit("change", changeEvent{u.Added, u.Removed, u.Order, u.Answer.Position})
+			err = emit("change", changeEventOf(u))
 		}
 		if err != nil {
 			return err

@@ -16,33 +16,41 @@ import (
 )
 
 func demoCommand(g *globals) *cobra.Command {
-	var once bool
+	var once, groups bool
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Start a local network of replicas, and show it at work",
 		Long: `Start five replicas on this machine, in a temporary folder. They share data, heal a
 partition, refuse a forbidden write, and undo a theft. On a terminal they then keep
-running until Ctrl-C, with a picture in the browser to play with. Nothing is left behind.`,
-		Example: "  tidewatch demo\n  tidewatch demo --once",
+running until Ctrl-C, with a picture in the browser to play with. Nothing is left behind.
+
+With --groups they have a schema with groups instead, and each phone holds only its own.`,
+		Example: "  tidewatch demo\n  tidewatch demo --once\n  tidewatch demo --groups",
 		Args:    takes(0, 0),
 		RunE: interruptible(func(ctx context.Context, _ []string) error {
 			// A terminal or a pipe that closes must not cut the cleaning up short.
 			signal.Ignore(syscall.SIGPIPE)
 			ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
 			defer stop()
-			return g.demo(ctx, !once && !g.json && terminal.Is(os.Stdin) && terminal.Is(os.Stdout))
+			onTerminal := terminal.Is(os.Stdin) && terminal.Is(os.Stdout)
+			return g.demo(ctx, groups, onTerminal && !once && !g.json)
 		}),
 	}
 	cmd.Flags().BoolVar(&once, "once", false, "do not pause, and stop at the end of the story")
+	cmd.Flags().BoolVar(&groups, "groups", false, "show phones that hold only their own group's rows")
 	return cmd
 }
 
-func (g *globals) demo(ctx context.Context, attended bool) (err error) {
+func (g *globals) demo(ctx context.Context, groups, attended bool) (err error) {
 	binary, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	network, err := demo.StartFlood(ctx, binary)
+	start := demo.StartFlood
+	if groups {
+		start = demo.StartGroups
+	}
+	network, err := start(ctx, binary)
 	if err != nil {
 		return err
 	}

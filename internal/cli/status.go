@@ -58,6 +58,9 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	if s.Allowance != nil {
 		t.Add("allowance", terminal.Bytes(s.Allowance.Left)+" left")
 	}
+	if s.Metered || s.BatteryLow {
+		t.Add("relaying", "as little as it can: its app says that the link is metered or the battery low")
+	}
 	t.Add("rules", fmt.Sprint(s.Rules))
 	t.Add("heads", shorts(s.Heads))
 	t.Add("state hash", s.StateHash.String())

@@ -71,6 +71,17 @@ func (n *Node) Pause() error {
 	})
 }
 
+// SetLeaf says whether the device is to relay as little as it can. That outlasts a Restart.
+func (n *Node) SetLeaf(leaf bool) error {
+	return n.changeNetwork(func(*transport.Mesh) error {
+		n.config.leaf = leaf
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.engine.SetLeaf(leaf)
+		return nil
+	})
+}
+
 func (n *Node) leaveNetwork() error {
 	n.mu.Lock()
 	m := n.mesh

@@ -79,6 +79,7 @@ type Config struct {
 	Follow     []string // if not empty, the only groups to follow
 
 	rebuildTables bool
+	leaf          bool // as SetLeaf last said
 	inviter       []transport.Addr
 }
 
@@ -172,6 +173,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	syncing := engine.Config{Key: n.key, Logger: c.Logger}
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
+	n.engine.SetLeaf(c.leaf)
 	n.members.update(r.Ledger)
 	n.following.Store(&following{})
 	n.noteGroups(r.Ledger)

@@ -41,6 +41,8 @@ public class Check {
     });
     expect(heard.take(), "[[\"eggs\",12]]");
 
+    phone.setMetered(true);
+    expect(phone.status(), "\"metered\":true");
     phone.pause();
     laptop.execute("UPDATE items SET count = count - 3", "");
     phone.execute("UPDATE items SET count = count - :n", "{\"n\": 2}");

@@ -209,6 +209,11 @@ export class Tidewatch {
     await this.#transport.call({ method: "POST", path: "/v1/network", body: { paused }, signal });
   }
 
+  /** Says that the link is metered or the battery low. While either is so, the device leaves relaying to its peers. */
+  async setConditions(conditions: T.Conditions, { signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/v1/network", body: conditions, signal });
+  }
+
   /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
   async dropGroup(group: string, { signal }: T.CallOptions = {}): Promise<void> {
     await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal });

@@ -3,7 +3,7 @@
 import { TidewatchError } from "./errors.js";
 import { encode, type Value } from "./json.js";
 import type { Inbox } from "./shared.js";
-import type { Answer, Change, Fates, Update } from "./types.js";
+import type { Answer, Change, Coverage, Fates, Update } from "./types.js";
 
 type Values = Value[];
 
@@ -29,17 +29,18 @@ function without(rows: Values[], taken: Values[]): Values[] {
   });
 }
 
-type Table = Omit<Answer<Values>, "synced">;
+type Table = Answer<Values>;
 
-interface Difference {
+interface Difference extends Coverage {
   added: Values[];
+  removed: Values[];
   order: [start: number, length: number][];
   position: number;
 }
 
 /** Keeps only the latest answer, so a slow reader skips some and holds up no other. */
 export class LiveAnswer<R> implements Inbox<Update<R>> {
-  #latest: Table = { columns: [], rows: [], position: 0 };
+  #latest: Table = { columns: [], rows: [], position: 0, synced: false };
   #taken = this.#latest;
 
   constructor(readonly query: object, readonly arrays?: boolean) {
@@ -53,13 +54,15 @@ export class LiveAnswer<R> implements Inbox<Update<R>> {
   hear(event: string, data: unknown) {
     if (event === "rows") this.#latest = data as Table;
     if (event !== "change") return;
-    const { added, order, position } = data as Difference, { columns, rows } = this.#latest;
+    const { added, removed: _, order, ...standing } = data as Difference;
+    const { columns, rows } = this.#latest;
     const all = rows.concat(added);
-    this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), position };
+    this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), ...standing };
   }
 
   take(): Update<R> | undefined {
-    const before = this.#taken, { columns, rows, position } = this.#latest;
+    const before = this.#taken;
+    const { columns, rows, ...standing } = this.#latest;
     if (before === this.#latest) return;
     this.#taken = this.#latest;
     const sameShape = encode(columns) === encode(before.columns);
@@ -68,7 +71,7 @@ export class LiveAnswer<R> implements Inbox<Update<R>> {
       rows: shaped(columns, [...rows], this.arrays),
       added: shaped(columns, sameShape ? without(rows, before.rows) : rows, this.arrays),
       removed: shaped(before.columns, sameShape ? without(before.rows, rows) : before.rows, this.arrays),
-      position,
+      ...standing,
     };
   }
 }

@@ -3,7 +3,7 @@ import { createContext, useContext, useEffect, useState } from "react";
 import type { Tidewatch } from "./client.js";
 import type { TidewatchError } from "./errors.js";
 import { encode, type Params } from "./json.js";
-import type { QueryOptions, Row, Status } from "./types.js";
+import type { Coverage, QueryOptions, Row, Status } from "./types.js";
 
 const context = createContext<Tidewatch | null>(null);
 
@@ -16,7 +16,8 @@ export function useTidewatch(): Tidewatch {
   return db;
 }
 
-export interface Live<R> {
+/** A live query's state. The coverage is that of its latest answer: `useStatus` says how things stand now. */
+export interface Live<R> extends Partial<Coverage> {
   /** In the query's order, and empty until the first answer. */
   rows: R[];
   loading: boolean;
@@ -33,8 +34,8 @@ export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<Q
   useEffect(() => {
     const stop = new AbortController();
     (async () => {
-      for await (const { rows } of db.subscribe<R>(sql, params, { ...options, signal: stop.signal })) {
-        setLatest({ db, query, live: { rows, loading: false } });
+      for await (const { rows, synced, groups, unsynced_groups } of db.subscribe<R>(sql, params, { ...options, signal: stop.signal })) {
+        setLatest({ db, query, live: { rows, loading: false, synced, groups, unsynced_groups } });
       }
     })().catch((error) => setLatest({ db, query, live: { rows: [], loading: false, error } }));
     return () => stop.abort();

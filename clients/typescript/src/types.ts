@@ -42,10 +42,9 @@ export interface QueryOptions extends CallOptions {
   from?: Id | Id[];
 }
 
-export interface Answer<R> {
-  columns: string[];
-  rows: R[];
-  position: number;
+/** How far an answer could be relied on when it was made. */
+export interface Coverage {
+  /** The replica had a link to a member that it had caught up with. */
   synced: boolean;
   /** With groups: those that the answer covers, or just `*` for all. */
   groups?: string[];
@@ -53,14 +52,16 @@ export interface Answer<R> {
   unsynced_groups?: string[];
 }
 
-/** A live query's whole answer, and how it differs from the one before. */
-export interface Update<R> {
+export interface Answer<R> extends Coverage {
   columns: string[];
-  /** In the query's order. */
   rows: R[];
+  position: number;
+}
+
+/** A live query's whole answer, in the query's order, and how it differs from the one before. */
+export interface Update<R> extends Answer<R> {
   added: R[];
   removed: R[];
-  position: number;
 }
 
 export interface Written {
@@ -74,6 +75,8 @@ export interface Written {
 
 export interface Executed extends Written {
   rows_affected: number;
+  /** One for each statement. `rows` is what a query or a RETURNING gave. */
+  results?: { columns: string[]; rows: Value[][]; rows_affected: number; last_insert_id: number | bigint | null }[];
 }
 
 export type OpStatus = "live" | "cancelled" | "waiting";
@@ -228,7 +231,13 @@ export interface Alert {
   command?: string;
 }
 
-export interface Status {
+/** What an app knows about its device. A field that is left out stays as it was. */
+export interface Conditions {
+  metered?: boolean;
+  battery_low?: boolean;
+}
+
+export interface Status extends Required<Conditions> {
   db: Id;
   key: Key;
   name?: string;

@@ -177,6 +177,28 @@ test("a live query keeps its order, even by a column that it does not show", asy
   assert.equal(await names(), "tent,rope");
 });
 
+test("a live query says which groups it covers", async (t) => {
+  const a = await Replica.found(t, `
+    CREATE ROLE member GRANTED BY founder;
+    CREATE TABLE notes (org TEXT NOT NULL, id INTEGER NOT NULL, PRIMARY KEY (org, id)) PARTITION BY (org);`);
+  const b = await a.enrol();
+  const live = b.db.subscribe("SELECT org FROM notes ORDER BY org");
+  t.after(() => live.return());
+  assert.deepEqual((await next(live)).groups, ["north"]);
+  await a.db.grant({ key: b.key, role: "member", scope: "south" });
+  await a.db.execute("INSERT INTO notes VALUES ('south', 1)");
+  const { rows, groups } = await next(live);
+  assert.deepEqual({ rows, groups }, { rows: [{ org: "south" }], groups: ["north", "south"] });
+});
+
+test("the replica hears of the device's conditions", async (t) => {
+  const { db } = await Replica.found(t);
+  await db.setConditions({ metered: true });
+  await db.setConditions({ battery_low: false });
+  const { metered, battery_low } = await db.status();
+  assert.deepEqual({ metered, battery_low }, { metered: true, battery_low: false });
+});
+
 test("live queries share one connection, and neither a slow reader nor a bad query holds up the rest", async (t) => {
   const a = await Replica.found(t);
   let connections = 0;

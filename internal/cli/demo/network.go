@@ -26,6 +26,7 @@ const patience = time.Minute
 type Network struct {
 	binary, dir string
 	db          tidewatch.ID
+	grouped     bool // the schema is the one with groups
 
 	mu      sync.Mutex
 	devices []*Device
@@ -215,39 +216,4 @@ func (n *Network) Revoke(ctx context.Context, d *Device) (tidewatch.Effect, erro
 		_, err = client.Post[tidewatch.Result](ctx, superior.API, "/v1/revocations", body)
 	}
 	return effect, err
-}
-
-// Statuses asks each device how it stands.
-func Statuses(ctx context.Context, devices []*Device) (statuses []tidewatch.Status, err error) {
-	for _, d := range devices {
-		s, err := d.API.Status(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", d.Name, err)
-		}
-		statuses = append(statuses, s)
-	}
-	return statuses, nil
-}
-
-// Agree waits until these devices hold the same operations, and fails if their
-// tables then differ.
-func Agree(ctx context.Context, devices []*Device) error {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		statuses, err := Statuses(ctx, devices)
-		if err != nil {
-			return err
-		}
-		sameOps, sameHash := true, true
-		for _, s := range statuses {
-			slices.SortFunc(s.Heads, tidewatch.ID.Compare)
-			sameOps = sameOps && s.Ready && slices.Equal(s.Heads, statuses[0].Heads)
-			sameHash = sameHash && s.StateHash == statuses[0].StateHash
-		}
-		if sameOps && !sameHash {
-			return errors.New("the devices hold the same operations, and show different state hashes")
-		} else if sameOps {
-			return nil
-		}
-	}
-	return fmt.Errorf("the devices did not agree within %s", patience)
 }

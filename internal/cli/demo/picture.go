@@ -20,7 +20,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A Picture is a web page that shows a network from StartFlood, and acts on it.
+// A Picture is a web page that shows a network from StartFlood or StartGroups, and acts on it.
 type Picture struct {
 	// URL carries the page's token, which is good for this one network alone.
 	URL string
@@ -107,7 +107,12 @@ func (p *Picture) describeDevice(ctx context.Context, d *Device) (v deviceView, 
 	if v.Status, err = d.API.Status(ctx); err != nil {
 		return v, err
 	}
-	if v.Shelters, err = d.Query(ctx, "SELECT name AS shelter, capacity, occupancy FROM shelters ORDER BY org, id"); err != nil {
+	shelters := "SELECT name AS shelter, capacity, occupancy FROM shelters ORDER BY org, id"
+	if p.net.grouped {
+		shelters = `SELECT name AS shelter, capacity, occupancy FROM shelters s
+			LEFT JOIN reports r ON (r.org, r.shelter) = (s.org, s.id) ORDER BY s.org, s.id`
+	}
+	if v.Shelters, err = d.Query(ctx, shelters); err != nil {
 		return v, err
 	}
 	superior := p.net.superior(d)
@@ -161,7 +166,10 @@ func (p *Picture) write(ctx context.Context, d *Device) (outcome, error) {
 	if d.Scope == "south" {
 		org, shelter = "south", "depot"
 	}
-	const arrive = "UPDATE shelters SET occupancy = occupancy + ? WHERE org = ? AND id = ?"
+	arrive := "UPDATE shelters SET occupancy = occupancy + ? WHERE org = ? AND id = ?"
+	if p.net.grouped {
+		arrive = "UPDATE reports SET occupancy = occupancy + ? WHERE org = ? AND shelter = ?"
+	}
 	said := saidf("%s counts 5 people into the %s.", d.Name, shelter)
 	write := client.Statement{SQL: arrive, Params: []any{5, org, shelter}}
 	if _, stolen := p.net.Stolen(d); stolen && d.Role == "volunteer" {

@@ -26,7 +26,11 @@ var cast = []struct{ name, role, scope, sponsor string }{
 
 // StartFlood starts five devices that hold the flood schema, linked in a ring.
 func StartFlood(ctx context.Context, binary string) (*Network, error) {
-	n, err := Start(ctx, binary, examples.Flood, "hq")
+	return startCast(ctx, binary, examples.Flood)
+}
+
+func startCast(ctx context.Context, binary, schema string) (*Network, error) {
+	n, err := Start(ctx, binary, schema, "hq")
 	if err != nil {
 		return nil, err
 	}
@@ -63,15 +67,19 @@ type story struct {
 	err     error
 }
 
-// Story plays out a day on a network from StartFlood, pausing between scenes. All
-// that it prints is read from the replicas, and it fails if they do otherwise than
-// it says.
+// Story plays out a day on a network from StartFlood or StartGroups, pausing between
+// scenes. All that it prints is read from the replicas, and it fails if they do otherwise
+// than it says.
 func Story(ctx context.Context, n *Network, out io.Writer, pause time.Duration) (Summary, error) {
 	s := &story{
 		ctx: ctx, net: n, out: out, pause: pause, summary: Summary{DB: n.db, Replicas: len(n.Devices())},
 		hq: n.Device("hq"), lena: n.Device("lena"), carl: n.Device("carl"), vera: n.Device("vera"), sam: n.Device("sam"),
 	}
-	for _, scene := range []func(){s.introduce, s.share, s.partition, s.forbid, s.steal, s.undo} {
+	scenes := []func(){s.introduce, s.share, s.partition, s.forbid, s.steal, s.undo}
+	if n.grouped {
+		scenes = []func(){s.introduce, s.shareByGroup, s.lookAtPhones, s.searchDisks, s.lendVolunteer}
+	}
+	for _, scene := range scenes {
 		scene()
 	}
 	return s.summary, s.err
@@ -89,12 +97,16 @@ func (s *story) introduce() {
 
 func (s *story) share() {
 	s.scene("1. Each writes to its own copy, and all come to agree.")
-	s.write(s.carl, "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'School gym', 53.8, -1.5, 120)")
-	s.write(s.carl, "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'hall', 'Town hall', 53.9, -1.6, 80)")
-	s.write(s.sam, "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('south', 'depot', 'Bus depot', 53.7, -1.4, 200)")
+	s.openShelters()
 	s.agree(s.net.Devices())
 	s.shelters(s.vera)
 	s.hashes()
+}
+
+func (s *story) openShelters() {
+	s.write(s.carl, "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'School gym', 53.8, -1.5, 120)")
+	s.write(s.carl, "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'hall', 'Town hall', 53.9, -1.6, 80)")
+	s.write(s.sam, "INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('south', 'depot', 'Bus depot', 53.7, -1.4, 200)")
 }
 
 func (s *story) partition() {
@@ -114,13 +126,7 @@ func (s *story) partition() {
 
 func (s *story) forbid() {
 	s.scene("3. Vera tries to close a shelter, which a volunteer may not do.")
-	err := s.attempt(s.vera, "UPDATE shelters SET closed = 1 WHERE id = 'hall'")
-	if !errors.Is(err, tidewatch.ErrForbidden) {
-		s.must(err, errors.New("a forbidden write was not refused"))
-		return
-	}
-	s.summary.Refusal = err.Error()
-	s.say("  refused: %s", err)
+	s.refused(s.vera, "UPDATE shelters SET closed = 1 WHERE id = 'hall'")
 	s.say("Every device makes the same check, so a doctored app would gain nothing.")
 }
 
@@ -189,13 +195,15 @@ func (s *story) scene(title string) {
 }
 
 func (s *story) print(t *terminal.Table) {
-	if s.say(""); s.err == nil {
+	s.say("")
+	if s.err == nil {
 		t.Print(s.out, "    ")
 	}
 }
 
 func (s *story) attempt(d *Device, sql string) error {
-	if s.say("  %s> %s", d.Name, sql); s.err != nil {
+	s.say("  %s> %s", d.Name, sql)
+	if s.err != nil {
 		return s.err
 	}
 	_, err := d.Exec(s.ctx, sql)
@@ -204,6 +212,17 @@ func (s *story) attempt(d *Device, sql string) error {
 
 func (s *story) write(d *Device, sql string) { s.must(s.attempt(d, sql)) }
 
+// refused attempts a write that the device must not be allowed.
+func (s *story) refused(d *Device, sql string) {
+	err := s.attempt(d, sql)
+	if !errors.Is(err, tidewatch.ErrForbidden) {
+		s.must(err, errors.New("a forbidden write was not refused"))
+		return
+	}
+	s.summary.Refusal = err.Error()
+	s.say("  refused: %s", err)
+}
+
 func (s *story) agree(devices []*Device) {
 	if s.err == nil {
 		s.must(Agree(s.ctx, devices))
@@ -211,8 +230,13 @@ func (s *story) agree(devices []*Device) {
 }
 
 func (s *story) shelters(d *Device) {
-	rows, err := d.Query(s.ctx, "SELECT org, name, capacity, occupancy FROM shelters ORDER BY org, id")
-	if s.must(err); s.err == nil {
+	s.show(d, "SELECT org, name, capacity, occupancy FROM shelters ORDER BY org, id")
+}
+
+func (s *story) show(d *Device, sql string) {
+	rows, err := d.Query(s.ctx, sql)
+	s.must(err)
+	if s.err == nil {
 		s.say("\n  On %s's device:", d.Name)
 		shell.TableOf(rows).Print(s.out, "    ")
 	}
@@ -238,10 +262,14 @@ func (s *story) hashes() {
 // expect checks a query's one number on every honest device.
 func (s *story) expect(sql string, want int64) {
 	for _, d := range s.honest() {
-		rows, err := d.Query(s.ctx, sql)
-		if err == nil && (len(rows.Rows) != 1 || rows.Rows[0][0] != op.Int(want)) {
-			err = fmt.Errorf("on %s, %s gives %v and not %d", d.Name, sql, rows.Rows, want)
-		}
-		s.must(err)
+		s.expectOn(d, sql, want)
 	}
+}
+
+func (s *story) expectOn(d *Device, sql string, want int64) {
+	rows, err := d.Query(s.ctx, sql)
+	if err == nil && (len(rows.Rows) != 1 || rows.Rows[0][0] != op.Int(want)) {
+		err = fmt.Errorf("on %s, %s gives %v and not %d", d.Name, sql, rows.Rows, want)
+	}
+	s.must(err)
 }

@@ -158,13 +158,28 @@ func (s *Shell) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
-	if q.Stale && !rows.Synced && s.Format != JSON {
-		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
-	}
-	if rows.Groups != nil && !slices.Contains(rows.Groups, "*") && s.Format != JSON {
-		fmt.Fprintf(s.Notes, "note: of the groups, this device follows only %q\n", rows.Groups)
+	if s.Format != JSON { // JSON has the same as fields
+		s.noteCoverage(rows)
 	}
 	return s.printRows(rows)
+}
+
+// namedGroups is the most groups that a note lists by name.
+const namedGroups = 8
+
+// noteCoverage says what an answer may lack.
+func (s *Shell) noteCoverage(rows tidewatch.Rows) {
+	if s.Version.Stale && !rows.Synced {
+		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
+	}
+	if rows.Groups != nil && !slices.Contains(rows.Groups, "*") {
+		fmt.Fprintf(s.Notes, "note: of the groups, this device follows only %q\n", rows.Groups)
+	}
+	if unsynced := rows.UnsyncedGroups; len(unsynced) > namedGroups {
+		fmt.Fprintf(s.Notes, "note: %d groups are not synced, so their rows may be out of date or missing; status lists them\n", len(unsynced))
+	} else if len(unsynced) > 0 {
+		fmt.Fprintf(s.Notes, "note: the groups %q are not synced, so their rows may be out of date or missing\n", unsynced)
+	}
 }
 
 func (s *Shell) attach(ctx context.Context) (err error) {

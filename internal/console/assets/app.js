@@ -47,6 +47,7 @@ function condition({ status, error }) {
   if (error) return badge(error.code === "catching_up" ? "repairing" : "no answer", "bad");
   if (status.upgrade_needed) return badge("out of date", "bad");
   if (!status.ready || status.behind >= farBehind) return badge("catching up", "warn");
+  if (status.limited_by) return badge("behind", "warn");
   if (!status.peers.length) return badge("no peers", "warn");
   return status.synced ? badge(plural(status.peers.length, "peer"), "good") : badge("not synced", "warn");
 }
@@ -62,12 +63,31 @@ function drawSummary() {
 
 // A busy network always has some operations in flight, which is not worth a notice.
 const farBehind = 2000;
+const namedGroups = 5;
 
 function progress({ position, behind, seconds_left: left, reason }) {
   return h("div.notice.warn",
     behind ? `Catching up: about ${plural(behind, "operation")} to go` : `Not ready: ${reason}`,
     left > 0 && `, ${duration(left)} left`,
     h("progress", { "aria-label": "Catching up", max: position + behind, value: behind ? position : null }));
+}
+
+const overload = ({ limited_by: limit, lag_ms: lag }) =>
+  h("p.notice.warn", `This device is not keeping up: its ${limit} is the limit. Other devices' changes show about ${duration(lag / 1000)} late.`);
+
+/** followed names the groups in a status, up to a few, and counts those that are not synced. */
+function followed(status) {
+  const groups = status.partitions.filter((p) => p.group !== null);
+  const names = groups.length > namedGroups ? plural(groups.length, "group") : groups.map((p) => p.group).join(", ");
+  return { names, unsynced: groups.filter((p) => !p.synced).length };
+}
+
+function groupsNotice(status) {
+  const { names, unsynced } = followed(status);
+  return h(unsynced ? "p.notice.warn" : "p.notice",
+    "This device holds the shared tables", names ? [", and the rows of ", h("bdi", names)] : ", and no group's rows", ". ",
+    unsynced > 0 && `${plural(unsynced, "group")} may be out of date. `,
+    h("a", { href: "#/peers" }, "See each group"));
 }
 
 function drawNotices() {
@@ -78,6 +98,8 @@ function drawNotices() {
     ownAlerts(status),
     others > 0 && h("p.notice.warn", h("a", { href: "#/grants" }, `${plural(others, "alert")} about other devices`)),
     (!status.ready || status.behind >= farBehind) && progress(status),
+    status.limited_by && overload(status),
+    status.partitions && groupsNotice(status),
     status.ready && !status.synced && !status.upgrade_needed && h("p.notice.warn", "This device is not in sync with any peer, so this may be out of date."),
   ];
 }
@@ -121,7 +143,10 @@ async function showUntilSignedOut() {
   onPoll(signedIn.signal, () => {
     const { status: s, error } = replica;
     paintSummary([s?.position, s?.state_hash, s && condition(replica).textContent]);
-    paintNotices([error?.message, s?.ready, s?.synced, s?.reason, s?.alerts, (!s?.ready || s.behind >= farBehind) && s?.behind]);
+    paintNotices([
+      error?.message, s?.ready, s?.synced, s?.reason, s?.alerts, (!s?.ready || s.behind >= farBehind) && s?.behind,
+      s?.limited_by, s?.limited_by && duration(s.lag_ms / 1000), s?.partitions && followed(s),
+    ]);
   });
   recordHistory(signedIn.signal);
   addEventListener("hashchange", route, { signal: signedIn.signal });

@@ -91,6 +91,7 @@ function drawPanel(d) {
     h("div.line", h("h2", `On ${d.name}'s device`), trouble(d)),
     h("div.line.muted", `${plural(d.position, "operation")}, ${d.cancelled} cancelled`,
       h("button.link.push", { "data-key": "console", onclick: () => openConsole(d) }, "Its console")),
+    d.groups && h("p", `It holds every shelter, and the reports of ${d.groups.join(" and ") || "no group"}.`),
     h("div.actions",
       button(d.stolen ? "button" : "button.primary", d.stolen ? "Write a lie" : "Count 5 people in", "write"),
       d.superior && !d.stolen && button("button.danger", "Steal it", "steal"),
@@ -101,8 +102,18 @@ function drawPanel(d) {
 
 function drawSummary({ devices }) {
   const members = devices.filter((d) => !d.revoked);
-  const states = new Set(members.map((d) => d.hash)).size;
+  // With groups, devices need agree only on the partitions that they share.
+  const hashesOf = (group) => new Set(members.flatMap((d) => d.partitions.filter((p) => p.group === group).map((p) => p.hash)));
+  const states = Math.max(...members.flatMap((d) => d.partitions.map((p) => hashesOf(p.group).size)));
   return states > 1 ? badge(`${states} different states`, "warn") : badge(`All ${members.length} members agree`, "good");
+}
+
+/** brief keeps only what is drawn of a device, so that traffic alone redraws nothing. */
+function brief({ status, ...device }) {
+  const { state_hash: hash, position, cancelled } = status;
+  const partitions = status.partitions?.map((p) => ({ group: p.group, hash: p.state_hash })) ?? [{ group: null, hash }];
+  const groups = status.partitions?.map((p) => p.group).filter((group) => group !== null);
+  return { ...device, hash, position, cancelled, partitions, groups };
 }
 
 const painters = [painter(summary, drawSummary), painter(ring, drawRing), painter(panel, (n) => drawPanel(n.devices.find((d) => d.name === selected)))];
@@ -114,8 +125,6 @@ note("Cut both of a device's links and write on each side: the hashes part. Heal
 await poll(async () => {
   try {
     const { devices, links } = await get("/network");
-    // Only what is drawn is kept, so that traffic alone redraws nothing.
-    const brief = ({ status: { state_hash: hash, position, cancelled }, ...d }) => ({ ...d, hash, position, cancelled });
     network = { links, devices: devices.map(brief) };
     fill(notices);
     paint();

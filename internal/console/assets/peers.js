@@ -44,7 +44,7 @@ function drawPeer(peer, drop) {
 
 const drawPartition = (p) => h("li.entry", h("span.line.grow",
   p.group === null ? h("em", "the root") : h("bdi", p.group), tag(p.state_hash, 8), h("span.muted", plural(p.position, "operation")),
-  !p.synced && badge("not synced", "warn")));
+  p.synced ? badge("synced", "good") : badge("not synced", "warn")));
 
 function drawSelf(s) {
   const figure = (n, name) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));

@@ -98,7 +98,7 @@ var LiveAnswer = class {
   }
   query;
   arrays;
-  #latest = { columns: [], rows: [], position: 0 };
+  #latest = { columns: [], rows: [], position: 0, synced: false };
   #taken = this.#latest;
   request() {
     return { query: this.query };
@@ -106,12 +106,14 @@ var LiveAnswer = class {
   hear(event, data) {
     if (event === "rows") this.#latest = data;
     if (event !== "change") return;
-    const { added, order, position } = data, { columns, rows } = this.#latest;
+    const { added, removed: _, order, ...standing } = data;
+    const { columns, rows } = this.#latest;
     const all = rows.concat(added);
-    this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), position };
+    this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), ...standing };
   }
   take() {
-    const before = this.#taken, { columns, rows, position } = this.#latest;
+    const before = this.#taken;
+    const { columns, rows, ...standing } = this.#latest;
     if (before === this.#latest) return;
     this.#taken = this.#latest;
     const sameShape = encode(columns) === encode(before.columns);
@@ -120,7 +122,7 @@ var LiveAnswer = class {
       rows: shaped(columns, [...rows], this.arrays),
       added: shaped(columns, sameShape ? without(rows, before.rows) : rows, this.arrays),
       removed: shaped(before.columns, sameShape ? without(before.rows, rows) : before.rows, this.arrays),
-      position
+      ...standing
     };
   }
 };
@@ -548,6 +550,14 @@ var Tidewatch = class {
   /** Takes the replica off the network, as to save a battery, or puts it back. Reads and writes go on. */
   async setPaused(paused, { signal } = {}) {
     await this.#transport.call({ method: "POST", path: "/v1/network", body: { paused }, signal });
+  }
+  /** Says that the link is metered or the battery low. While either is so, the device leaves relaying to its peers. */
+  async setConditions(conditions, { signal } = {}) {
+    await this.#transport.call({ method: "POST", path: "/v1/network", body: conditions, signal });
+  }
+  /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
+  async dropGroup(group, { signal } = {}) {
+    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal });
   }
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
   async addPeer(addr, { signal } = {}) {

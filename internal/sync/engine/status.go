@@ -142,6 +142,10 @@ func (e *Engine) Metrics() []Metric {
 		m.Label = reason
 		return m
 	}
+	var sparing int
+	if e.leaf {
+		sparing = 1
+	}
 	pool, reader := e.pool, &e.reader
 	return []Metric{
 		count("admitted", pool.Admitted, "Operations admitted from peers."),
@@ -157,6 +161,7 @@ func (e *Engine) Metrics() []Metric {
 		count("mismatches", reader.Mismatches, "Entries whose checksum showed a fork or a lie."),
 		count("backfills", pool.Backfills, "Requests for ancestors."),
 		count("dropped_peers", e.counts.dropped, "Links closed by the sync protocol."),
+		gauge("leaf", sparing, "1 while its owner has asked it to leave relaying to its peers."),
 		gauge("pool_operations", pool.Len(), "Operations received and not yet admitted."),
 		gauge("ready_operations", pool.Ready(), "Those of them that wait only for the processor or the disk."),
 		gauge("missing_operations", e.table.Len(), "Operations that peers have listed, and that are not held."),

@@ -10,6 +10,7 @@ import { signIn } from "tidewatch/browser";
 import type { Alert } from "tidewatch/index";
 import { TidewatchProvider, useStatus } from "tidewatch/react";
 
+import { useDeviceConditions } from "./conditions";
 import { nameOf, peopleSql, type Person, useRows, useWorld, WorldProvider } from "./data";
 import { Avatar } from "./parts";
 import { People } from "./people";
@@ -25,6 +26,7 @@ const screens = {
 
 function App() {
   const { status, error } = useStatus(500);
+  useDeviceConditions();
   if (error?.code === "unauthorized") return <p className="empty">This page is signed out. Open it again by a new link.</p>;
   if (!status?.position) return <p className="empty">{status ? "Fetching the database…" : "Starting…"}</p>;
   return <WorldProvider status={status}><Frame stopped={Boolean(error)} /></WorldProvider>;

@@ -16,7 +16,7 @@ function summary(s: Status, me: Me) {
   const waiting = s.unacknowledged > 0 ? ` · ${s.unacknowledged} unsent` : "";
   if (s.upgrade_needed) return { tone: "bad", Icon: TriangleAlert, text: "Update needed" };
   if (connected(s).length === 0) return { tone: "warn", Icon: CloudOff, text: `Offline${waiting}` };
-  if (!s.synced) return { tone: "info", Icon: RefreshCw, text: `Catching up${waiting}` };
+  if (!s.synced || s.limited_by) return { tone: "info", Icon: RefreshCw, text: `Catching up${waiting}` };
   return waiting ? { tone: "info", Icon: RefreshCw, text: `Sending${waiting}` } : { tone: "good", Icon: Check, text: "Up to date" };
 }
 
@@ -45,6 +45,8 @@ function SyncSheet({ onClose }: { onClose(): void }) {
           : "Everything you have changed is on another device too."}
       </p>
       {s.behind > 0 && <p>About {count(s.behind, "change")} still to fetch.</p>}
+      {s.limited_by && <p>This phone's {s.limited_by} cannot keep up, so other people's changes show late.</p>}
+      {(s.metered || s.battery_low) && <p>To save {s.metered ? "data" : "battery"}, this phone leaves it to others to pass changes on.</p>}
       {peers.length > 0 && <><h3>In reach</h3><p>{peers.map(nameOf).join(", ")}</p></>}
       {me.left !== null && <><h3>Allowance left</h3><Meter share={me.left} tone={me.left < 0.5 ? "warn" : "good"} label="Allowance left" /></>}
       {problem}
