@@ -89,6 +89,10 @@ func TestAPhoneHoldsOnlyItsOwnGroup(t *testing.T) {
 		}
 	}
 
+	if allowance := must(phone.Status()).Allowance; allowance == nil || allowance.Left != 4e6 {
+		t.Errorf("before its first write, the phone's allowance is %+v", allowance)
+	}
+
 	// A file is no way round.
 	var file bytes.Buffer
 	must(0, c.hub.Export(t.Context(), &file, tidewatch.Holdings{}))

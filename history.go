@@ -125,7 +125,7 @@ func (db *DB) Explain(ctx context.Context, id ID) (Explanation, error) {
 		By:      found.By,
 	}
 	var names nameSlots
-	names.add(e.Author, &e.AuthorName)
+	names.addEntry(&e.Entry, found.Subject)
 	for _, chain := range e.Chains {
 		names.addGrants(chain)
 	}
@@ -161,7 +161,7 @@ func (db *DB) Log(ctx context.Context, f LogFilter) (LogPage, error) {
 	page := LogPage{mapped(found.Ops, entryOf), found.Next}
 	var names nameSlots
 	for i := range page.Ops {
-		names.add(page.Ops[i].Author, &page.Ops[i].AuthorName)
+		names.addEntry(&page.Ops[i], found.Ops[i].Subject)
 	}
 	names.fill(ctx, db)
 	return page, db.wrap(err)

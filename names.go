@@ -2,6 +2,8 @@ package tidewatch
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -38,11 +40,31 @@ func (db *DB) Named(ctx context.Context, name string) ([]Namesake, error) {
 // one query fills them all.
 type nameSlots struct {
 	keys  []Key
-	slots []*string
+	slots []func(name string)
 }
 
 func (s *nameSlots) add(key Key, slot *string) {
-	s.keys, s.slots = append(s.keys, key), append(s.slots, slot)
+	s.addFunc(key, func(name string) { *slot = name })
+}
+
+func (s *nameSlots) addFunc(key Key, set func(name string)) {
+	s.keys, s.slots = append(s.keys, key), append(s.slots, set)
+}
+
+// addEntry names an entry's author, and the device that its summary ends with, if any.
+func (s *nameSlots) addEntry(e *Entry, subject Key) {
+	s.add(e.Author, &e.AuthorName)
+	if subject == (Key{}) {
+		return
+	}
+	s.addFunc(subject, func(name string) {
+		// The scope comes earlier, and a liar may have put the same digits in that.
+		at := strings.LastIndex(e.Summary, subject.Short())
+		if name != "" && at >= 0 {
+			end := at + len(subject.Short())
+			e.Summary = fmt.Sprintf("%s %q%s", e.Summary[:end], name, e.Summary[end:])
+		}
+	})
 }
 
 func (s *nameSlots) addGrants(grants []GrantState) {
@@ -54,7 +76,7 @@ func (s *nameSlots) addGrants(grants []GrantState) {
 // fill does its best: an answer without names is better than none.
 func (s *nameSlots) fill(ctx context.Context, db *DB) {
 	names, _ := db.Names(ctx, s.keys...)
-	for i, slot := range s.slots {
-		*slot = names[s.keys[i]]
+	for i, set := range s.slots {
+		set(names[s.keys[i]])
 	}
 }

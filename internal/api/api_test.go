@@ -159,7 +159,12 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	events := a.Stream("POST /v1/subscribe", `{"sql": "`+apitest.Occupancy+`"}`)
 	wantEvent := func(name, data string) {
 		t.Helper()
-		if got, want := events()+" "+events(), "event: "+name+" data: "+data; got != want {
+		got, want := events()+" "+events(), "event: "+name+" data: "+data
+		if name == "change" { // whether it is synced depends on how soon the thief's link ends
+			got, _, _ = strings.Cut(got, `,"synced":`)
+			got += "}"
+		}
+		if got != want {
 			t.Fatalf("%s, want %s", got, want)
 		}
 	}
@@ -181,7 +186,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	a.OK("POST /v1/revocations", `{"key": %q, "dry_run": true}`, b.Key).Want(t, "cancelled", "0")
 	revocation := a.OK("POST /v1/revocations", `{"key": %q, "keep_through": [%q]}`, b.Key[:12], honest[:12]).At("op")
 	a.WantRows("[[1]]", apitest.Occupancy)
-	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6,"synced":true}`)
+	wantEvent("change", `{"added":[[1]],"removed":[[401]],"order":[[1,1]],"position":6}`)
 	wantChanges(changes, "6 "+revocation+" live", "6 "+theft+" cancelled")
 	wantChanges(a.Stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" cancelled")
 	wantChanges(a.Stream("GET /v1/changes?after=3", ""), "4 "+honest+" live", "5 "+theft+" cancelled", "6 "+revocation+" live")

@@ -266,8 +266,13 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 		}
 	}
 	revocations := terminal.NewTable("revocation", "by", "of", "becomes")
+	var keys []tidewatch.Key
 	for _, r := range e.Revocations {
-		revocations.Add(r.Op.Short(), r.Author.Short(), shorts(r.Keys), r.Status)
+		keys = append(append(keys, r.Author), r.Keys...)
+	}
+	names := rosterOf(ctx, c, keys[:min(len(keys), namesAtOnce)]...)
+	for _, r := range e.Revocations {
+		revocations.Add(r.Op.Short(), names.who(r.Author), names.list(r.Keys), r.Status)
 	}
 	section("Revocations that would change. One that is no longer live lets its key back in:", len(e.Revocations), revocations)
 	grants := terminal.NewTable("key", "role", "scope", "becomes")

@@ -136,14 +136,17 @@ func submitCommand(g *globals) *cobra.Command {
 }
 
 // shorts lists keys or ids by their prefixes.
-func shorts[T interface{ Short() string }](all []T) string {
+func shorts[T interface{ Short() string }](all []T) string { return listed(all, T.Short) }
+
+// listed spells the first few items of a list, and counts the rest.
+func listed[T any](all []T, spell func(T) string) string {
 	const most = 8
 	if len(all) == 0 {
 		return "none"
 	}
 	var words []string
 	for _, one := range all[:min(len(all), most)] {
-		words = append(words, one.Short())
+		words = append(words, spell(one))
 	}
 	if len(all) > most {
 		words = append(words, fmt.Sprintf("and %d more", len(all)-most))

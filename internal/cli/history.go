@@ -112,7 +112,8 @@ func setRow(ctx context.Context, c *client.Client, query url.Values, words []str
 	types := keyTypes(catalog, query.Get("table"))
 	key := make([]tidewatch.Value, len(words))
 	for i, word := range words {
-		if key[i] = op.Text(word); i < len(types) { // otherwise the replica says what is wrong
+		key[i] = op.Text(word)
+		if i < len(types) { // otherwise the replica says what is wrong
 			key[i] = parseValue(word, types[i])
 		}
 	}
@@ -207,12 +208,21 @@ func explainCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return g.show(e, func() { g.printExplanation(e) })
+			return g.show(e, func() { g.printExplanation(e, rosterOf(ctx, c, keysIn(e)...)) })
 		}),
 	}
 }
 
-func (g *globals) printExplanation(e tidewatch.Explanation) {
+// keysIn lists the devices that an explanation mentions without their names.
+func keysIn(e tidewatch.Explanation) []tidewatch.Key {
+	keys := slices.Clone(e.AckedBy)
+	for _, grant := range slices.Concat(e.Chains...) {
+		keys = append(keys, grant.Granter)
+	}
+	return keys
+}
+
+func (g *globals) printExplanation(e tidewatch.Explanation, names roster) {
 	t := terminal.NewTable()
 	t.Add("operation", e.Op.String())
 	t.Add("author", e.Author.String())
@@ -227,7 +237,7 @@ func (g *globals) printExplanation(e tidewatch.Explanation) {
 		t.Add("because", e.Reason)
 	}
 	t.Add("parents", shorts(e.Parents))
-	t.Add("acked by", shorts(e.AckedBy))
+	t.Add("acked by", names.list(e.AckedBy))
 	t.Print(g.out, "")
 	if e.Kind == op.KindMerge.String() {
 		g.printf("It is a merge: it joins its parents, and changes nothing.\n")
@@ -241,7 +251,7 @@ func (g *globals) printExplanation(e tidewatch.Explanation) {
 			if grant.Key == (tidewatch.Key{}) {
 				grants.Add("founder")
 			} else {
-				grants.Add(grant.Role+" in "+grant.Scope, "to "+who(grant.Key, grant.Name), "by "+grant.Granter.Short(), "in operation "+grant.Op.Short(), grant.Status)
+				grants.Add(grant.Role+" in "+grant.Scope, "to "+who(grant.Key, grant.Name), "by "+names.who(grant.Granter), "in operation "+grant.Op.Short(), grant.Status)
 			}
 		}
 		grants.Print(g.out, "  ")
@@ -263,7 +273,11 @@ func printContent(w io.Writer, c tidewatch.Content) {
 		line("%s %s (%s)%s", change.Verb, change.Table, strings.Join(key, ", "), strings.Join(sets, ""))
 	}
 	for _, grant := range c.Grants {
-		line("grant %s in %q to %s", grant.Role, grant.Scope, grant.Key)
+		if grant.Name == "" {
+			line("grant %s in %q to %s", grant.Role, grant.Scope, grant.Key)
+		} else {
+			line("grant %s in %q to %s (%s)", grant.Role, grant.Scope, grant.Key, grant.Name)
+		}
 	}
 	for _, id := range c.Revokes {
 		line("revoke the grant %s", id)

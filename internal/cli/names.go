@@ -26,6 +26,33 @@ func who(key tidewatch.Key, name string) string {
 	return key.Short() + " (" + name + ")"
 }
 
+// A roster holds the names of some devices.
+type roster map[tidewatch.Key]string
+
+// rosterOf looks names up. It does its best, since a key without its name is still right.
+func rosterOf(ctx context.Context, c *client.Client, keys ...tidewatch.Key) roster {
+	names := roster{}
+	for batch := range slices.Chunk(keys, namesAtOnce) {
+		spelt := make([]string, len(batch))
+		for i, key := range batch {
+			spelt[i] = key.String()
+		}
+		found, _ := client.Get[api.Namesakes](ctx, c, "/v1/names?keys="+strings.Join(spelt, ","))
+		for _, device := range found.Devices {
+			names[device.Key] = device.Name
+		}
+	}
+	return names
+}
+
+// namesAtOnce keeps the URL of a look-up short.
+const namesAtOnce = 100
+
+func (r roster) who(key tidewatch.Key) string { return who(key, r[key]) }
+
+// list spells the first few of some keys.
+func (r roster) list(keys []tidewatch.Key) string { return listed(keys, r.who) }
+
 var (
 	// keyPrefix matches what may be the start of a key, and plainKey what is never
 	// taken for a name: or a thief could hide by naming a device after its own key.
@@ -82,11 +109,8 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 
 func describeNamesakes(ctx context.Context, c *client.Client, devices ...tidewatch.Namesake) (text string) {
 	for _, d := range devices {
-		namer := ""
-		if found, _ := client.Get[api.Namesakes](ctx, c, "/v1/names?keys="+d.NamedBy.String()); len(found.Devices) > 0 {
-			namer = found.Devices[0].Name
-		}
-		text += "\n  " + terminal.Line(fmt.Sprintf("%s, %s in %s, %s, named by %s", who(d.Key, d.Name), d.Role, d.Scope, d.Status, who(d.NamedBy, namer)))
+		namer := rosterOf(ctx, c, d.NamedBy).who(d.NamedBy)
+		text += "\n  " + terminal.Line(fmt.Sprintf("%s, %s in %s, %s, named by %s", who(d.Key, d.Name), d.Role, d.Scope, d.Status, namer))
 	}
 	return text
 }

@@ -24,12 +24,12 @@ func statusCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return g.show(s, func() { g.printStatus(s, c.Local == nil) })
+			return g.show(s, func() { g.printStatus(s, rosterOf(ctx, c, s.Forked...), c.Local == nil) })
 		}),
 	}
 }
 
-func (g *globals) printStatus(s tidewatch.Status, served bool) {
+func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 	t := terminal.NewTable()
 	if s.DB != (tidewatch.ID{}) {
 		t.Add("database", s.DB.String())
@@ -65,7 +65,7 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 	t.Add("heads", shorts(s.Heads))
 	t.Add("state hash", s.StateHash.String())
 	if len(s.Forked) > 0 {
-		t.Add("forked keys", shorts(s.Forked))
+		t.Add("forked keys", names.list(s.Forked))
 	}
 	for _, addr := range s.Addrs {
 		t.Add("listening", addr)
@@ -74,7 +74,6 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 		t.Add("peers", fmt.Sprint(len(s.Peers)))
 	}
 	t.Print(g.out, "")
-	g.printPartitions(s.Partitions)
 	if len(s.Peers) > 0 {
 		peers := terminal.NewTable("key", "address", "received", "sent", "state")
 		for _, p := range s.Peers {
@@ -82,6 +81,7 @@ func (g *globals) printStatus(s tidewatch.Status, served bool) {
 		}
 		peers.Print(g.out, "  ")
 	}
+	g.printPartitions(s.Partitions)
 	if len(s.Writers) > 0 {
 		g.printf("writing most\n")
 		writers := terminal.NewTable("key", "in the last minutes", "in all")
@@ -127,6 +127,7 @@ func (g *globals) printPartitions(partitions []tidewatch.Partition) {
 	if len(partitions) == 0 {
 		return
 	}
+	g.printf("following\n")
 	t := terminal.NewTable("group", "operations", "state hash", "state")
 	for _, p := range partitions {
 		name, state := "(the root)", "synced"

@@ -59,9 +59,15 @@ type Access struct {
 	Lost map[string]Index
 }
 
+// ReasonEmpty is why a replica that is still fetching the database lets nobody read.
+const ReasonEmpty = "it does not hold the database yet"
+
 // Access says what a peer may read, given the highest rules number that it has and any
 // credentials that it has shown.
 func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) Access {
+	if h.Len() == 0 {
+		return Access{Reason: ReasonEmpty}
+	}
 	a := h.ledger.AccessBy(peer, credentials)
 	access := Access{Member: a.Member, Groups: a.Groups, All: a.All, Until: h.IndexOf(a.Until), Reason: a.Reason}
 	if !a.Member && a.Until != 0 {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -300,6 +301,9 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 func (n *Node) vet(ctx context.Context, a replica.Action) error {
 	if a.Schema == "" {
 		return nil
+	}
+	if rules, raises := a.Raise(); raises && rules > limit.Rules {
+		return fmt.Errorf("%w: it has rules %d, so it cannot raise them to %d; run this on a newer one", ErrOldBuild, limit.Rules, rules)
 	}
 	latest := n.shown.current()
 	defer latest.Release()

@@ -46,6 +46,8 @@ const drawPartition = (p) => h("li.entry", h("span.line.grow",
   p.group === null ? h("em", "the root") : h("bdi", p.group), tag(p.state_hash, 8), h("span.muted", plural(p.position, "operation")),
   p.synced ? badge("synced", "good") : badge("not synced", "warn")));
 
+const drawPartitions = (all) => all && [h("h2", "Groups that it follows"), h("ul.card.list.groups", all.map(drawPartition))];
+
 function drawSelf(s) {
   const figure = (n, name) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));
   return [
@@ -56,20 +58,21 @@ function drawSelf(s) {
       ["Rules", s.rules], ["Allowance", s.allowance && `${bytes(s.allowance.left)} left`],
       ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
       ["Forked keys", s.forked.length && h("span.line", s.forked.slice(0, 100).map((key) => keyLink(key)))])),
-    s.partitions && [h("h2", "Groups that it follows"), h("ul.card.list", s.partitions.map(drawPartition))],
   ];
 }
 
 export function peers(signal) {
-  const self = h("div"), list = h("div"), failure = h("div");
+  const self = h("div"), groups = h("div"), list = h("div"), failure = h("div");
   const drop = (key) => call("DELETE", `/v1/peers/${key}`).then(() => fill(failure), (e) => fill(failure, problem(e)));
   const measure = meter();
   const paintSelf = painter(self, drawSelf);
+  const paintGroups = painter(groups, drawPartitions);
   const paintList = painter(list, (peers) =>
     peers.length ? h("ul.cards", peers.map((p) => drawPeer(p, drop))) : empty("No peer is connected."));
   onPoll(signal, () => {
     if (!replica.status) return;
-    paintSelf({ ...replica.status, peers: null });
+    paintSelf({ ...replica.status, peers: null, partitions: null });
+    paintGroups(replica.status.partitions ?? null);
     paintList(measure(replica.status.peers));
   });
 
@@ -81,6 +84,7 @@ export function peers(signal) {
   return [
     h("h1", "Peers"), failure, list,
     form("form.inline", add, field("Add a peer", addr), h("button", "Connect")),
+    groups,
     h("h2", "The last three minutes"), history(signal),
     h("h2", "This replica"), self,
   ];

@@ -63,6 +63,15 @@ func (v View) Act(p Pos) Act {
 	return Act{a.ID, a.author, a.time, a.Makes, revokedBy(a), v.cutOf(a)}
 }
 
+// FirstRevoked describes the first of the grants that the revocation at p ends.
+func (v View) FirstRevoked(p Pos) (g Grant, found bool) {
+	revoked := v.Act(p).Revokes
+	if len(revoked) == 0 {
+		return Grant{}, false
+	}
+	return v.grantAt(revoked[0], new(actCache)), true
+}
+
 func (v *View) cutOf(revocation *act) (cut []op.ID) {
 	for _, target := range revocation.Revokes {
 		for _, p := range target.Cut {

@@ -192,6 +192,10 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 		}
 		grants[held][use.Grant.Ref] = true
 		spent[account{held, use.Partition}] += use.Spent
+		if catalog.Partitioned() {
+			// A grant that was made in the root has an allowance in its group before it is used there.
+			spent[account{held, schema.AnyGroup}] += 0
+		}
 	}
 	for a, bytes := range spent {
 		each := catalog.Allowance(a.Role, a.partition)

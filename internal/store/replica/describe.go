@@ -23,6 +23,8 @@ type Entry struct {
 	TimeMs     int64  `json:"time_ms"`
 	ReceivedMs int64  `json:"received_ms"`
 	Summary    string `json:"summary"`
+	// Subject is the device whose grant Summary speaks of, by its short key, or zero.
+	Subject op.Key `json:"-"`
 }
 
 // An Info is an operation, and where it stands on this replica.
@@ -94,8 +96,9 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 	return c
 }
 
-// summary is one short line, with control characters escaped.
-func (c Content) summary() string {
+// summary is one short line, with control characters escaped. Of an operation that makes
+// or ends grants, it names the first, which the caller gives.
+func (c Content) summary(grant Grant) string {
 	switch {
 	case len(c.Changes) > 0 && c.Changes[0].Table == "tidewatch_names" && len(c.Changes[0].Sets) > 0:
 		first := c.Changes[0]
@@ -105,10 +108,9 @@ func (c Content) summary() string {
 		key := strings.Join(mapped(first.Row, op.Value.String), ", ")
 		return fmt.Sprintf("%s %s (%.160s)%s", first.Verb, first.Table, key, andMore(len(c.Changes)))
 	case len(c.Grants) > 0:
-		first := c.Grants[0]
-		return fmt.Sprintf("grant %q in %q to %s%s", first.Role, first.Scope, first.Key.Short(), andMore(len(c.Grants)))
+		return fmt.Sprintf("grant %q in %q to %s%s", grant.Role, grant.Scope, grant.Key.Short(), andMore(len(c.Grants)))
 	case len(c.Revokes) > 0:
-		return "revoke grant " + c.Revokes[0].Short() + andMore(len(c.Revokes))
+		return fmt.Sprintf("revoke grant of %q in %q to %s%s", grant.Role, grant.Scope, grant.Key.Short(), andMore(len(c.Revokes)))
 	case c.Withdraws != nil:
 		return "withdraw revocation " + c.Withdraws.Short()
 	case len(c.Founders) > 0:
@@ -143,8 +145,24 @@ func (s *Snapshot) describe(p Pos) (e Explanation, err error) {
 		}
 	}
 	e.Content, e.Parents = contentOf(o.Body, catalog), append([]op.ID{}, o.Parents...)
-	e.Entry = Entry{o.ID, o.Author, o.Seq, o.Body.Kind().String(), s.Status(p), int64(p), o.Time, record.Received, e.summary()}
+	grant := s.firstGrant(p, e.Content)
+	e.Entry = Entry{
+		Op: o.ID, Author: o.Author, Seq: o.Seq, Kind: o.Body.Kind().String(), Status: s.Status(p), Position: int64(p),
+		TimeMs: o.Time, ReceivedMs: record.Received, Summary: e.summary(grant), Subject: grant.Key,
+	}
 	return e, nil
+}
+
+// firstGrant is the first grant that the operation at p makes or ends, or zero.
+func (s *Snapshot) firstGrant(p Pos, c Content) Grant {
+	switch {
+	case len(c.Grants) > 0:
+		return c.Grants[0]
+	case len(c.Revokes) > 0:
+		g, _ := s.view.FirstRevoked(p)
+		return Grant{Key: g.Key, Role: g.Role, Scope: g.Scope}
+	}
+	return Grant{}
 }
 
 // Explain describes the saved operation at p, as of the last Commit. It leaves

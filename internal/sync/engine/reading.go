@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/names"
@@ -121,7 +122,7 @@ func (l *link) onRefuse(m *wire.Refuse) error {
 		l.refusal = "no reason was given"
 	}
 	l.provedInsider = e.history.Len() > 0 && m.Proof == e.insiderProof(l.peer.Key, e.config.Key)
-	if !l.showedOurs {
+	if !l.showedOurs && m.Reason != history.ReasonEmpty {
 		e.config.Logger.Warn("a peer will not let this device read", "peer", l.peer.Key.Short(), "reason", m.Reason)
 	}
 	return nil
