@@ -4,9 +4,8 @@ import (
 	"context"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/node/invite"
-
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )

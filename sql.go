@@ -49,7 +49,7 @@ type Update struct {
 
 // A Change says that an operation has become visible, or that something has become of an earlier one.
 type Change struct {
-	// Position is that of the operation, or of the later one that flips or overwrites it.
+	// Position is that of the operation, or of the later one that cancels, revives or overwrites it.
 	Position int64    `json:"position"`
 	Op       ID       `json:"op"`
 	Author   Key      `json:"author"`
@@ -178,7 +178,7 @@ func (db *DB) Subscribe(ctx context.Context, q Query) iter.Seq2[Update, error] {
 const Now = -1
 
 // Changes yields, in batches, every operation after a position as it becomes
-// visible, and any operation whose status flips or that is overwritten, until the loop stops or an
+// visible, and any operation whose status changes or that is overwritten, until the loop stops or an
 // error ends it. The first batch comes at once, and may be empty. A batch is
 // valid until the next.
 func (db *DB) Changes(ctx context.Context, after int64) iter.Seq2[[]Change, error] {

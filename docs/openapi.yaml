@@ -55,7 +55,7 @@ paths:
   /v1/changes:
     get:
       operationId: changes
-      summary: Follow operations as they become visible, or their status flips.
+      summary: Follow operations as they become visible, or their status changes.
       parameters:
         - {name: after, in: query, schema: {type: integer, minimum: 0}, description: "A position. The default is now."}
       responses:

@@ -63,3 +63,19 @@ repeating reads until they matched. There was no way to say "wait until we have 
 
 An operation holds 10,000 rows, so a large file cannot be one transaction. Dry runs of each batch would miss a key that comes in two batches. So every
 row is first tried on one private copy of the tables, each as its own transaction, which also gives each error its line.
+
+## A metered link, or a low battery
+
+At first the only hint was `paused`, which stops a volunteer's writes from leaving too. The sync engine already had a leaf mode for a narrow uplink, so the
+hint switches that on, and there is no second mechanism. In a simulated mesh of 20 replicas at 100 writes a second for 10 seconds, one replica relayed
+1,236 operations as a usual member, and 37 as a leaf (`TestALeafIsAskedLastAndIsStillAPath`). It receives as much as before: only following fewer groups
+changes that. Keeping fewer links would save more, but a device with few links is easier to cut off, so we did not build it.
+
+Our first test counted pushes on three real replicas, and never saw one: a relay pushes only what seldom comes so few hops, which in a small network is nothing.
+
+## Two tests that failed on a busy machine
+
+- **A query after an import got `catching_up`.** The replica became ready only at its next step. That was the product's fault: an import now reviews readiness
+  before it answers (b87d273). Without that line the test failed 124 times in 1,000 on a loaded machine, and with it never. Pinned to one core, it never failed either way.
+- **The stolen phone's test threw in the browser.** We suspected the app. It was the harness, which could go on while the next document had no body yet. It now
+  marks the old document, and waits for a loaded one without the mark. It had failed once in 12 runs on three busy cores, and then passed 40 of 40.

@@ -153,7 +153,8 @@ func TestCancelledSubscriptionIsSilent(t *testing.T) {
 	subscription.Cancel()
 	must(laptop.Execute(`INSERT INTO items VALUES ('home', 'tea', 1)`, ""))
 	later, _ := watch(laptop, stock)
-	if later.shows(t, `[["tea",1]]`); len(cancelled) > 0 {
+	later.shows(t, `[["tea",1]]`)
+	if len(cancelled) > 0 {
 		t.Errorf("heard %s", <-cancelled)
 	}
 }

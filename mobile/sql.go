@@ -157,7 +157,8 @@ func (r *Replica) follow(ctx context.Context, q tidewatch.Query, listener Listen
 func arguments(params string) (args []any, err error) {
 	var listed []tidewatch.Value
 	var named map[string]tidewatch.Value
-	if params = strings.TrimSpace(params); strings.HasPrefix(params, "{") {
+	params = strings.TrimSpace(params)
+	if strings.HasPrefix(params, "{") {
 		err = json.Unmarshal([]byte(params), &named)
 	} else if params != "" {
 		err = json.Unmarshal([]byte(params), &listed)

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
-
 	"tidewatch.example/tidewatch/internal/cli/demo"
 )
 
@@ -46,7 +45,8 @@ func TestDemoPicture(t *testing.T) {
 
 	origin, _, _ := strings.Cut(picture.URL, "/console")
 	resp := must(http.Post(origin+"/devices/hq/console", "", nil))
-	if resp.Body.Close(); resp.StatusCode != http.StatusUnauthorized {
+	resp.Body.Close()
+	if resp.StatusCode != http.StatusUnauthorized {
 		t.Errorf("without the token: %s", resp.Status)
 	}
 

@@ -104,7 +104,8 @@ func TestStructsCrossBetweenReplicas(t *testing.T) {
 
 	var got []item
 	query, args, _ := sqlx.In(`SELECT * FROM items WHERE name IN (?) ORDER BY name`, []string{"eggs", "tea"})
-	if must(0, p.laptop.Select(&got, query, args...)); !reflect.DeepEqual(got, want) {
+	must(0, p.laptop.Select(&got, query, args...))
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v, want %+v", got, want)
 	}
 	var one item
@@ -149,7 +150,8 @@ func TestUnfinishedTransactionsWriteNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	tx = p.laptop.MustBeginTx(ctx, nil)
 	tx.MustExec(add, "home", "eggs", 1)
-	if cancel(); tx.Commit() == nil {
+	cancel()
+	if tx.Commit() == nil {
 		t.Error("committed after its context ended")
 	}
 

@@ -252,7 +252,8 @@ func TestServeAnswersWhileItOpens(t *testing.T) {
 	if !eventually(answers(http.StatusServiceUnavailable)) {
 		t.Error("nothing answers")
 	}
-	if lock.Close(); !eventually(answers(http.StatusOK)) {
+	lock.Close()
+	if !eventually(answers(http.StatusOK)) {
 		t.Error("it never gets ready")
 	}
 }

@@ -12,11 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/testing/apitest"
-
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
 
 func TestAccess(t *testing.T) {
@@ -39,7 +38,8 @@ func TestAccess(t *testing.T) {
 		{"GET /v1/status", "Host", "[::1]:80", 200},
 	} {
 		req := a.Request(test.call, "")
-		if req.Header.Set(test.header, test.value); test.header == "Host" {
+		req.Header.Set(test.header, test.value)
+		if test.header == "Host" {
 			req.Host = test.value
 		}
 		if got, body := apitest.Send(req); got != test.want {
@@ -210,7 +210,7 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	withdrawal := a.OK("DELETE /v1/revocations/"+revocation, "").At("op")
 	wantEvent("change", `{"added":[[401]],"removed":[[1]],"order":[[1,1]],"position":7}`)
 	wantChanges(changes, "7 "+withdrawal+" live", "7 "+theft+" live")
-	// A reader who resumes may have heard of the flip that has since been undone.
+	// A reader who resumes may have heard of the cancellation that has since been undone.
 	wantChanges(a.Stream("GET /v1/changes?after=5", ""), "6 "+revocation+" live", "6 "+theft+" live", "7 "+withdrawal+" live")
 	a.WantRows("[[402]]", apitest.Occupancy, b.Exec(apitest.Arrive))
 }

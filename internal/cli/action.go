@@ -83,7 +83,7 @@ func (g *globals) complete(ctx context.Context, c *client.Client, a action, args
 			return request{}, err
 		}
 	}
-	if a.ask != nil && mayAsk && !g.json && terminal.CanAsk() {
+	if a.ask != nil && mayAsk && g.canAsk() {
 		if err := a.ask(ctx); err != nil {
 			return request{}, err
 		}
@@ -135,8 +135,10 @@ func direct(g *globals, define func() action) *cobra.Command {
 
 // confirm shows what r would do, and says whether to go ahead.
 func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) (bool, error) {
-	asking := !yes && !g.json && terminal.CanAsk()
-	if level == goAhead || g.json && (yes || level == askIfAble) {
+	asking := !yes && g.canAsk()
+	// With --json nobody reads the effect, so it is shown only to explain a refusal.
+	unattended := g.json && (yes || level == askIfAble)
+	if level == goAhead || unattended {
 		return true, nil
 	}
 	if asking {
@@ -254,7 +256,7 @@ whose build lacks them, until it is upgraded.`,
 	}
 }
 
-// sampleOps is how many of the operations that would flip are described.
+// sampleOps is how many of the operations that would be cancelled or revived are described.
 const sampleOps = 10
 
 // printEffect puts revocations first: one that falls lets somebody back in.

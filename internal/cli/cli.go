@@ -162,12 +162,15 @@ func (g *globals) confirmCopy(ctx context.Context) error {
 		return nil
 	}
 	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync.\n", copyWarning)
-	if !g.json && terminal.CanAsk() && !terminal.Ask(ctx, "Write all the same?") {
+	if g.canAsk() && !terminal.Ask(ctx, "Write all the same?") {
 		return &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: "nothing was changed"}
 	}
 	client.MarkOrigin(g.dir)
 	return nil
 }
+
+// canAsk reports whether a person is there to answer a question.
+func (g *globals) canAsk() bool { return !g.json && terminal.CanAsk() }
 
 // needKey keeps a mistyped --dir from becoming a replica.
 func (g *globals) needKey() error {

@@ -97,7 +97,7 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 		return key, err
 	}
 	doubt := fmt.Sprintf("another device gave out the name %q:%s", text, describeNamesakes(ctx, c, *named))
-	if g.json || !terminal.CanAsk() {
+	if !g.canAsk() {
 		return "", errors.New(doubt + "\nIf that is the one that you mean, give its key.")
 	}
 	fmt.Fprintln(g.notes, "Note:", doubt)

@@ -77,10 +77,8 @@ func (f *serveFlags) parse(g *globals) (err error) {
 		if f.options.DB, err = tidewatch.ParseID(f.db); err != nil {
 			return fmt.Errorf("--db: %w; give the whole id, as status shows it on a member", err)
 		}
-	} else {
-		if err := g.needKey(); err != nil {
-			return err
-		}
+	} else if err := g.needKey(); err != nil {
+		return err
 	}
 	if len(f.options.Listen) == 0 {
 		f.options.Listen = []string{usualListen(g.dir)}
@@ -137,7 +135,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	}
 	tidewatch.TuneRuntime()
 
-	server := newDoor(ctx, logger)
+	server := newAPIServer(ctx, logger)
 	defer server.Close()
 	// A client that finds the API listening may count on its token being there.
 	if _, err := os.Stat(filepath.Join(g.dir, replica.TokenFile)); err == nil {
@@ -198,7 +196,9 @@ func (g *globals) open(ctx context.Context, o tidewatch.Options) (*tidewatch.DB,
 		if !errors.Is(err, tidewatch.ErrLocked) {
 			return db, err
 		}
-		if _, missing := os.Stat(filepath.Join(g.dir, client.AddrFile)); missing == nil || ctx.Err() != nil || time.Now().After(deadline) {
+		_, addrErr := os.Stat(filepath.Join(g.dir, client.AddrFile))
+		served := addrErr == nil
+		if served || ctx.Err() != nil || time.Now().After(deadline) {
 			return nil, fmt.Errorf("%s: %w; is another serve running on it?", g.dir, err)
 		}
 	}

@@ -332,7 +332,13 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 		if err := n.vet(ctx, a); err != nil {
 			return replica.Proposal{}, err
 		}
-		return locked(n, func() (replica.Proposal, error) { return n.replica.Propose(time.Now(), a) })
+		return locked(n, func() (replica.Proposal, error) {
+			proposal, err := n.replica.Propose(time.Now(), a)
+			if rules, raises := a.Raise(); raises {
+				proposal.Warning = n.raiseWarning(rules)
+			}
+			return proposal, err
+		})
 	})
 }
 

@@ -82,7 +82,7 @@ export class Tidewatch {
 
   /**
    * Yields each operation after a position as it becomes visible, and again if its
-   * status flips. It resumes where a connection broke, and may then repeat a status.
+   * status changes. It resumes where a connection broke, and may then repeat a status.
    * For "from now", pass the `position` from `status()`.
    */
   changes(after: number, { signal }: T.CallOptions = {}): AsyncGenerator<T.Change, void> {

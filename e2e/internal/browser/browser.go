@@ -60,7 +60,8 @@ func New(t *testing.T) *Tab {
 		if err == nil {
 			return (&Tab{t, ctx}).NewTab()
 		}
-		if t.Logf("starting %s: %v", path, err); attempt == 3 {
+		t.Logf("starting %s: %v", path, err)
+		if attempt == 3 {
 			t.FailNow()
 		}
 	}

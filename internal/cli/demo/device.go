@@ -45,7 +45,8 @@ func (d *Device) start(ctx context.Context, binary string, db tidewatch.ID) erro
 	d.process = exec.Command(binary, "serve", "--dir", d.Dir, "--db", db.String(), "--json",
 		"--listen", "127.0.0.1:0", "--no-discovery", "--until-stdin-closes", "--log-level", "warn")
 	d.process.Stderr = log
-	if d.lifeline, err = d.process.StdinPipe(); err != nil {
+	d.lifeline, err = d.process.StdinPipe()
+	if err != nil {
 		return err
 	}
 	out, err := d.process.StdoutPipe()

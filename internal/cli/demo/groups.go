@@ -64,7 +64,11 @@ func (s *story) searchDisks() {
 		if has != mayHave {
 			s.must(fmt.Errorf("whether %s has south's note is %t, and should be %t", d.Name, has, mayHave))
 		}
-		t.Add(d.Name, map[bool]string{true: "yes", false: "no"}[has])
+		answer := "no"
+		if has {
+			answer = "yes"
+		}
+		t.Add(d.Name, answer)
 	}
 	s.print(t)
 	s.say("\nSo whoever steals Vera's phone learns nothing of what south reports.")

@@ -61,7 +61,8 @@ func TableOf(rows tidewatch.Rows) *terminal.Table {
 func cells(row []tidewatch.Value, null string) []string {
 	out := make([]string, len(row))
 	for i, v := range row {
-		if out[i] = Cell(v); v.Type() == op.TypeNull {
+		out[i] = Cell(v)
+		if v.Type() == op.TypeNull {
 			out[i] = null
 		}
 	}

@@ -44,7 +44,8 @@ func (s *Shell) Interact(ctx context.Context, historyFile string) error {
 		case err != io.EOF:
 			return err
 		}
-		if entry = append(entry, strings.TrimSpace(line)); s.pending == "" {
+		entry = append(entry, strings.TrimSpace(line))
+		if s.pending == "" {
 			remember(editor, entry)
 			entry = nil
 		}

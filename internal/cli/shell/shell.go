@@ -191,7 +191,8 @@ func (s *Shell) attach(ctx context.Context) (err error) {
 
 func (s *Shell) detach() error {
 	c := s.replica
-	if s.replica = nil; c == nil {
+	s.replica = nil
+	if c == nil {
 		return nil
 	}
 	return c.Close()
