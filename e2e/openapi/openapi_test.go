@@ -222,6 +222,7 @@ func TestOpenAPIFitsRealCalls(t *testing.T) {
 	c.tourReplica(a, b)
 	c.tourAuthority(a, b.Key, written)
 	c.tourHistory(a, b.Key)
+	c.tourGroups()
 	for _, what := range slices.Sorted(maps.Keys(c.untried)) {
 		if c.untried[what] {
 			t.Errorf("described, and never tried by this test: %s", what)
@@ -336,6 +337,27 @@ func (c *contract) tourHistory(a *apitest.Replica, author string) {
 		c.call(a, 200, "GET /v1/ops/"+entry.Op.String(), "")
 		c.call(a, 200, "GET /v1/ops/"+entry.Op.String()+"/explain", "")
 	}
+}
+
+// tourGroups has a founder narrow what it follows, and drop the rest.
+func (c *contract) tourGroups() {
+	r := apitest.NewDevice(c.t)
+	must(tidewatch.Init(r.Dir, examples.FloodGroups))
+	r.Start(tidewatch.Options{})
+	for _, group := range []string{"north", "south"} {
+		r.OK("POST /v1/grants", `{"key": %q, "role": "coordinator", "scope": %q}`, apitest.NewDevice(c.t).Key, group)
+	}
+	r.Exec(`INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Gym', 1, 1, 9)`)
+	written := r.Exec(`INSERT INTO reports (org, shelter) VALUES ('north', 'gym')`)
+	r.Enrol("volunteer")
+	apitest.Eventually(c.t, "the write is acknowledged", func() bool { return r.OK("GET /v1/ops/"+written, "").At("acked_by.len") == "1" })
+	c.call(r, 200, "POST /v1/query", `{"sql": "SELECT * FROM reports"}`)
+	c.call(r, 200, "GET /v1/status", "")
+	c.call(r, 409, "DELETE /v1/groups/north", "")
+
+	r.Stop()
+	r.Start(tidewatch.Options{Follow: []string{"south"}, Offline: true})
+	c.call(r, 200, "DELETE /v1/groups/north", "")
 }
 
 func must[T any](v T, err error) T {
