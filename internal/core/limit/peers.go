@@ -29,6 +29,7 @@ const (
 	ListDelay      = 200 * time.Millisecond // fewer wait until the link has been silent for so long
 	PushShare      = 32                     // a relay pushes at most one in so many of a list's operations
 	PushAge        = 100 * time.Millisecond // and only those that it admitted this lately
+	SmallNetwork   = 12                     // and none if more than one in so many come straight from their authors
 	SendQueueBytes = 256 << 10              // a link with so much unsent gets no more records
 	ScanBatch      = 16_384                 // operations that one list may look at in one step
 )

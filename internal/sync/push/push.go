@@ -4,9 +4,12 @@
 // There are no routes. An author pushes to every peer. A relay pushes the operations that have
 // come the fewest hops, up to a fixed share of each list, and all else is pulled. Pushing is
 // worth most in the first hops, when hardly anyone has the operation and no copy is wasted.
+// The hop that would overflow the share is pushed on a random few of the links, and is the last.
+// The more replicas a push has reached, the fewer have no neighbour to pull from at the first try.
 package push
 
 import (
+	"math/rand/v2"
 	"sort"
 	"time"
 
@@ -22,6 +25,8 @@ const Pulled = 255
 const (
 	// mostHops is the most hops after which an operation could be pushed on.
 	mostHops = 6
+	// lastHop is the hop count of a push that is not to be pushed on.
+	lastHop = mostHops + 1
 	// mostYoung is how many operations are followed: those of a second at four times the peak rate.
 	mostYoung = 8192
 	// countedOps is about how many of the latest operations the shares of each hop count are taken over.
@@ -129,19 +134,43 @@ func (t *Tracker) Decide(now time.Time, i dag.Index, link missing.Link) (hops ui
 		return 0
 	}
 	o := t.young.At(uint64(i))
-	if o.hops > mostHops || o.listed.Has(link) || time.Duration(now.UnixNano()-o.at) > limit.PushAge || !t.isRare(o.hops) {
+	age := time.Duration(now.UnixNano() - o.at)
+	if o.hops > mostHops || o.listed.Has(link) || age > limit.PushAge {
 		return 0
 	}
-	return o.hops + 1
+	if o.hops == 0 {
+		return 1
+	}
+	room, count := t.roomFor(o.hops), t.byHops[o.hops]
+	switch {
+	case room <= 0:
+		return 0
+	case room >= count:
+		return o.hops + 1
+	case draw(i, link, count) < room:
+		return lastHop
+	}
+	return 0
 }
 
-// isRare reports whether all the operations that peers push in so few hops fit within a relay's
-// share. The larger the network, the more hops that allows. In a small one it allows none: an
-// author's own pushes reach so many there that most of a relay's would be wasted.
-func (t *Tracker) isRare(hops uint8) bool {
-	fewer := 0
-	for _, count := range t.byHops[1 : hops+1] {
-		fewer += count
+// roomFor is how much of a relay's share of the latest operations is left for those that came that
+// many hops, once all that came fewer have been pushed. The larger the network, the more hops that
+// allows. In a small one it allows none: an author's own pushes reach so many there that most of
+// a relay's would be wasted.
+func (t *Tracker) roomFor(hops uint8) int {
+	if t.byHops[1]*limit.SmallNetwork > t.total {
+		return 0
 	}
-	return fewer*limit.PushShare <= t.total
+	room := t.total / limit.PushShare
+	for _, count := range t.byHops[1:hops] {
+		room -= count
+	}
+	return room
+}
+
+// draw is a number below n that looks random, and differs for each operation and link.
+func draw(i dag.Index, link missing.Link, n int) int {
+	var source rand.PCG
+	source.Seed(uint64(i), uint64(link))
+	return int(source.Uint64() % uint64(n))
 }

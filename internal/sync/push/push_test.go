@@ -1,6 +1,7 @@
 package push
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -13,7 +14,8 @@ var now = time.Unix(1e9, 0)
 
 // A replica with 16 links gets about 16 writers' operations in one hop, and 16 times as many in each further one.
 func TestTheLargerTheNetworkTheFurtherARelayPushes(t *testing.T) {
-	for writers, want := range map[int]uint8{100: 0, 1000: 1, 40_000: 2} {
+	// These are the percentages of its links on which it pushes what has come 0, 1, 2 and 3 hops.
+	for writers, want := range map[int][4]int{100: {100}, 300: {100, 58}, 1000: {100, 100, 6}, 40_000: {100, 100, 100, 26}} {
 		var tracker Tracker
 		var i dag.Index
 		add := func(hops uint8) {
@@ -28,9 +30,21 @@ func TestTheLargerTheNetworkTheFurtherARelayPushes(t *testing.T) {
 			add(hops)
 		}
 		for hops := range uint8(4) {
-			add(hops)
-			if pushed := tracker.Decide(now, i, 0) != 0; pushed != (hops <= want) {
-				t.Errorf("with %d writers, what came %d hops is pushed: %t", writers, hops, pushed)
+			const ops, links = 10, 100
+			pushes := 0
+			for range ops {
+				add(hops)
+				for link := range missing.Link(links) {
+					switch next := tracker.Decide(now, i, link); {
+					case next == 0:
+					case next == hops+1 && want[hops] == 100, next == lastHop && want[hops] < 100:
+						pushes++
+					}
+				}
+			}
+			percent := float64(100*pushes) / (ops * links)
+			if math.Abs(percent-float64(want[hops])) > 4 {
+				t.Errorf("with %d writers, what came %d hops is pushed on %.0f%% of the links, want %d%%", writers, hops, percent, want[hops])
 			}
 		}
 	}
