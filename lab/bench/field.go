@@ -130,7 +130,7 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 	if err := r.prepare(ctx, everySeat); err != nil {
 		return nil, err
 	}
-	if err := r.AwaitLinks(ctx, r.liars...); err != nil {
+	if err := r.awaitNetwork(ctx); err != nil {
 		return nil, err
 	}
 	if f.Before != nil {
@@ -156,6 +156,29 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 		err = errors.Join(r.record.save(f.Out), summary.draw(f.Out))
 	}
 	return summary, err
+}
+
+// discoveryLimit is how long replicas get to find peers of their own before writing starts.
+const discoveryLimit = 30 * time.Second
+
+// awaitNetwork waits for the replicas' links, and records how long they took. Replicas that choose their
+// own peers are not waited for beyond discoveryLimit: writes then start on the links that there are.
+func (r *Run) awaitNetwork(ctx context.Context) error {
+	began := time.Now()
+	if !r.Discovery {
+		err := r.AwaitLinks(ctx, r.liars...)
+		r.record.Linked = time.Since(began)
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, discoveryLimit)
+	defer cancel()
+	err := r.AwaitLinks(limited, r.liars...)
+	r.record.Linked = time.Since(began)
+	if err != nil {
+		slog.Warn("starting before every replica has found its peers", "err", err)
+		r.record.Linked = never
+	}
+	return context.Cause(ctx)
 }
 
 // explain names a wrong row of a replica that has some, if one such is still running.

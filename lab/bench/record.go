@@ -40,6 +40,7 @@ type Record struct {
 	Tags     []load.Tag      // the sampled operations that any replica here showed
 	First    []time.Duration // when each first did
 
+	Linked    time.Duration // how long the replicas took to make their links, in a run on one machine
 	Converged time.Duration
 	Unsettled bool // it never did
 	Logged    int  // new operations that change rows, in one replica's log

@@ -183,3 +183,14 @@ func Combine(runs []*Result) *Result {
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 func megabytes(bytes int64) float64        { return float64(bytes) / 1e6 }
+
+// never is the time that something took which did not happen.
+const never time.Duration = math.MaxInt64
+
+// inSeconds is infinite for never.
+func inSeconds(d time.Duration) float64 {
+	if d == never {
+		return math.Inf(1)
+	}
+	return d.Seconds()
+}

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -163,6 +164,7 @@ func (s *Summary) Result() *Result {
 		}
 		r.Set("hubs", s.count(hub))
 		r.Set("inhabited_groups", len(groups)-1)
+		r.Set("busiest_hubs", s.busiestHubs())
 	}
 	if s.Writers > 0 {
 		r.Set("writers", s.Writers)
@@ -184,6 +186,27 @@ func (s *Summary) Result() *Result {
 		s.reportCourse(r)
 	}
 	return r.Judge(s.Problems)
+}
+
+// A hubLoad is what a replica that follows every group had to do.
+type hubLoad struct {
+	Seat  int    `json:"replica"`
+	Links int    `json:"links"`
+	Cores figure `json:"cores"`
+	Shown figure `json:"shown"` // operations, during the whole run
+}
+
+// busiestHubs lists the hubs that used the most processor time.
+func (s *Summary) busiestHubs() (loads []hubLoad) {
+	const most = 20
+	for _, r := range s.replicas {
+		if hub(r) {
+			cores := float64(r.Costs.CPU) / float64(r.Costs.Span)
+			loads = append(loads, hubLoad{r.Seat, r.Links, figure(cores), figure(r.Timeline.Shown.sum())})
+		}
+	}
+	slices.SortFunc(loads, func(a, b hubLoad) int { return cmp.Compare(b.Cores, a.Cores) })
+	return loads[:min(len(loads), most)]
 }
 
 // reportLatencies covers the pairs in which both replicas stayed up.
@@ -362,7 +385,9 @@ func (s *Summary) reportNetwork(r *Result) {
 	r.Set("mean_peers", figure(float64(links)/float64(len(s.replicas))))
 	r.Set("discovery", s.Discovery)
 	first := s.records[0]
-	if first.Machines > 0 {
+	if first.Machines == 0 {
+		r.Set("linked_s", inSeconds(first.Linked))
+	} else {
 		r.Set("links", ends/2)
 		r.Set("links_within_a_machine", endsWithin/2)
 	}

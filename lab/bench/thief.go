@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net/http"
 	"time"
 
@@ -61,7 +60,7 @@ func (t Thief) Run(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	run := &theft{Thief: t, revokeTook: math.MaxInt64, reopenTook: math.MaxInt64, restartTook: math.MaxInt64}
+	run := &theft{Thief: t, revokeTook: never, reopenTook: never, restartTook: never}
 	defer run.close()
 	f.Before, f.During, f.After = run.prepare, run.attack, run.restart
 	summary, err := f.Measure(ctx)
@@ -195,22 +194,16 @@ func (t *theft) report(summary *Summary) *Result {
 	r := t.result("thief", summary)
 	calm, attacked := t.latencies(summary)
 	ended := attackWarmup + t.Calm + t.Attack
-	seconds := func(d time.Duration) float64 {
-		if d == math.MaxInt64 {
-			return math.Inf(1)
-		}
-		return d.Seconds()
-	}
 	r.Set("role", t.Role)
 	r.Set("forks", t.Forks)
 	r.Set("mb_per_s", figure(t.MBPerSecond))
 	r.Set("calm_p99_ms", calm.All.Quantile(0.99))
 	r.Set("p99_ms", attacked.All.Quantile(0.99))
 	r.Set("p99_by_10s_ms", whole(attacked.windows(windowSeconds, 0.99)))
-	r.Set("revoke_s", seconds(t.revokeTook))
+	r.Set("revoke_s", inSeconds(t.revokeTook))
 	r.Set("revoked_p99_ms", summary.latencies(load.Period{From: ended, To: ended + t.Aftermath}, steady, steady).All.Quantile(0.99))
-	r.Set("restart_s", seconds(t.restartTook))
-	r.Set("reopen_s", seconds(t.reopenTook))
+	r.Set("restart_s", inSeconds(t.restartTook))
+	r.Set("reopen_s", inSeconds(t.reopenTook))
 	r.Set("rss_growth_mb", megabytes(max(t.laterMemory, t.restartedMemory)-t.calmMemory))
 	r.Set("restarted_rss_growth_mb", megabytes(t.restartedMemory-t.calmMemory))
 	r.Set("disk_growth_mb", megabytes(t.diskUsed-int64(summary.records[0].Logged)*honestBytes))
