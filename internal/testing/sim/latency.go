@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
@@ -21,6 +22,8 @@ type Load struct {
 	// Writers is how many of the replicas write. The rest share a few keys, so
 	// that memory does not grow with the square of the network.
 	Writers int
+	// Groups, if set, partitions the database into so many. Every replica then writes.
+	Groups  int
 	Offline int     // further members, who never come
 	Liars   float64 // a share of the replicas
 	Phones  float64 // likewise, of those on a phone's line
@@ -89,6 +92,7 @@ type stopwatch struct {
 	w        *world
 	began    time.Time
 	readers  map[*node]bool
+	audience map[string]int // the readers that follow each partition, once counted
 	due      map[op.ID]time.Time
 	all      histogram
 	bySecond []histogram
@@ -97,7 +101,7 @@ type stopwatch struct {
 }
 
 func newStopwatch(w *world, readers []*node) *stopwatch {
-	s := &stopwatch{w: w, began: w.Now(), readers: map[*node]bool{}, due: map[op.ID]time.Time{}}
+	s := &stopwatch{w: w, began: w.Now(), readers: map[*node]bool{}, audience: map[string]int{}, due: map[op.ID]time.Time{}}
 	for _, n := range readers {
 		s.readers[n] = true
 	}
@@ -122,14 +126,34 @@ func (s *stopwatch) second(t time.Time) *histogram {
 // write has n write, and times that if n is among the readers.
 func (s *stopwatch) write(n *node) {
 	due := s.w.Now()
-	n.write(n.author.Signer, s.w.report(), func(p oplog.Pos) {
+	partition, body := s.w.anyWrite(n)
+	n.write(n.author.Signer, body, func(p oplog.Pos) {
 		if record, err := n.log.Read(p); n.must(err) && s.readers[n] {
 			s.due[n.log.ID(p)] = due
 			s.parents += len(record.Parents)
-			s.all.total += len(s.readers) - 1
-			s.second(due).total += len(s.readers) - 1
+			s.all.total += s.followers(partition) - 1
+			s.second(due).total += s.followers(partition) - 1
 		}
 	})
+}
+
+func (s *stopwatch) followers(partition string) int {
+	if _, counted := s.audience[partition]; !counted {
+		for n := range s.readers {
+			if n.follows(partition) {
+				s.audience[partition]++
+			}
+		}
+	}
+	return s.audience[partition]
+}
+
+// anyWrite is a write for a node to make, and its partition.
+func (w *world) anyWrite(n *node) (partition string, body op.Rows) {
+	if w.isPartitioned() {
+		return w.groupWrite(n)
+	}
+	return schema.Root, w.report()
 }
 
 func (w *world) report() op.Rows {
@@ -139,13 +163,18 @@ func (w *world) report() op.Rows {
 // Latency measures how long writes take to spread, with 12 to 30 peers each.
 func Latency(seed uint64, load Load) (Delays, error) {
 	const drain = 30 * time.Second
+	newWorld, build := newWorld, (*world).build
+	if load.Groups > 0 {
+		newWorld, build = newGroupWorld, (*world).buildGroups
+	}
 	w, heap := newWorld(seed, load.Path, load.Line), heapBytes()
 	defer w.close()
-	writers, honest := w.build(load)
+	writers, honest := build(w, load)
 	w.Run(4 * time.Second)
 	unmeasured := func() {
 		n := pick(w, writers)
-		n.write(n.author.Signer, w.report(), nil)
+		_, body := w.anyWrite(n)
+		n.write(n.author.Signer, body, nil)
 	}
 	w.Poisson(load.Rate, w.Now().Add(load.Warmup), unmeasured)
 	w.Run(load.Warmup)

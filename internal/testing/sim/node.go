@@ -40,6 +40,9 @@ type node struct {
 	fs     *disktest.FS
 	skew   time.Duration // of its clock
 
+	scope       string // of its grant, in a partitioned database
+	coordinates bool   // that grant lets it write to the root
+
 	honest bool        // it runs the product as it is, on its own history
 	relay  *liar.Relay // if it lies about what it relays
 	actor  liar.Actor  // if it runs none of the product, and has no disk
@@ -115,6 +118,7 @@ func (n *node) start(ops ...op.Verified) {
 	if p.ledger, err = ledger.Open(p.log, w.genesis.Op().ID); !n.must(err) {
 		return
 	}
+	p.ledger.SetFollower(n.author.Key(), nil)
 	if n.shows {
 		if p.tables, err = tables.Open(n.fs, p.log.Snapshot(), tables.Options{}); !n.must(err) {
 			return

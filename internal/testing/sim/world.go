@@ -34,13 +34,22 @@ type world struct {
 	store    liar.Store    // that history, and whatever else a liar may need to name
 	verified map[verification]op.Verified
 
+	// These are empty unless the database is partitioned.
+	groups    []string
+	groupBase map[string][]op.Verified // what a group's followers start with, after base
+	founderIn map[string]*ledgertest.Author
+
 	// onSave hears of every operation that a replica saves.
 	onSave func(n *node, o *op.Op)
 }
 
 func newWorld(seed uint64, path simnet.Path, line simnet.Line) *world {
+	return newWorldOf(examples.Flood, seed, path, line)
+}
+
+func newWorldOf(schema string, seed uint64, path simnet.Path, line simnet.Line) *world {
 	founder := ledgertest.Signer("founder")
-	genesis := ledgertest.Genesis(examples.Flood, 1, founder)
+	genesis := ledgertest.Genesis(schema, 1, founder)
 	return &world{
 		Network: simnet.New(seed, path), line: line,
 		genesis: genesis, founder: ledgertest.Founder(founder, genesis), base: []op.Verified{genesis},

@@ -97,6 +97,7 @@ func latencyCommand() *cobra.Command {
 	liars := flags.Float64("liars", 5, "percent of replicas that lie")
 	flags.IntVar(&load.Replicas, "nodes", 1000, "replicas, liars included")
 	flags.IntVar(&load.Writers, "writers", 1000, "the most replicas that write")
+	flags.IntVar(&load.Groups, "groups", 0, "partition the database into so many groups, of which each replica follows its own")
 	flags.IntVar(&load.Offline, "offline", 0, "further members, who never come")
 	phones := flags.Float64("phones", 0, "percent of replicas that are on a phone's line")
 	flags.BoolVar(&load.Path.Cubic, "cubic", false, "take every loss for congestion")
