@@ -135,7 +135,9 @@ func (a *Agent) resume(earlier []record.Event) (started bool) {
 		next := r
 		next.N++
 		a.Record.Add(record.Event{Kind: record.Write, Name: next.String(), Begin: e.Begin, End: e.End})
-		a.unfinished = append(a.unfinished, r, next)
+		if r.Client != app.LibSQLClient {
+			a.unfinished = append(a.unfinished, r, next)
+		}
 	}
 	return started
 }
@@ -314,6 +316,22 @@ func (a *Agent) Verify(ctx context.Context) error {
 		err = fmt.Errorf("verify is not ok: %q", got.Result.Problems)
 	}
 	return err
+}
+
+// Diagnose saves the replica's status, metrics and goroutines beside its record, for whoever looks into a stall.
+func (a *Agent) Diagnose(ctx context.Context) {
+	s := a.current.Load()
+	if s == nil {
+		return
+	}
+	ctx, done := s.within(ctx, patience)
+	defer done()
+	var report []byte
+	for _, call := range []string{"GET /v1/status", "GET /metrics", "GET /debug/pprof/goroutine?debug=1"} {
+		answer, _ := s.API.Fetch(ctx, call, nil)
+		report = fmt.Appendf(report, "--- %s\n%s\n", call, answer)
+	}
+	os.WriteFile(filepath.Join(a.Out, fmt.Sprintf("stall-%.0f.txt", a.Clock().Seconds())), report, 0o644)
 }
 
 // Close kills the replica, and ends the record.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// writers share the rate. The client with this number makes the last write, and app.DepotClient writes as much as one more.
+	// writers share the rate. The client with this number makes the last write, and app.DepotClient and app.LibSQLClient each write as much as one more.
 	writers = 4
 	readers = 3
 	// patience outlasts the replica's own timeouts.
@@ -30,6 +30,7 @@ func (a *Agent) Load(ctx context.Context) {
 		clients.Go(func() { a.write(ctx, client) })
 	}
 	clients.Go(func() { a.write(ctx, app.DepotClient) })
+	clients.Go(func() { a.writeByLibSQL(ctx) })
 	for client := range readers {
 		clients.Go(func() { a.read(ctx, client) })
 	}
@@ -84,14 +85,23 @@ func (a *Agent) token(client int, rng *rand.Rand) string {
 	return ""
 }
 
+// writeGap is the time from one of a client's writes to its next.
+func (a *Agent) writeGap(rng *rand.Rand) time.Duration {
+	return time.Duration(rng.ExpFloat64() * writers / a.Rate * float64(time.Second))
+}
+
+func (a *Agent) awaitUnpaused(ctx context.Context) {
+	for a.Paused.Load() && sleep(ctx, 10*time.Millisecond) {
+	}
+}
+
 func (a *Agent) write(ctx context.Context, client int) {
 	rng := a.rand("writer", client)
 	r := app.Request{Replica: a.Index, Client: client, Boot: a.Record.Boot}
 	var before *session
 	for next := time.Now(); sleep(ctx, time.Until(next)); r.N++ {
-		next = time.Now().Add(time.Duration(rng.ExpFloat64() * writers / a.Rate * float64(time.Second)))
-		for a.Paused.Load() && sleep(ctx, 10*time.Millisecond) {
-		}
+		next = time.Now().Add(a.writeGap(rng))
+		a.awaitUnpaused(ctx)
 		// An answered request is repeated now and then, and always after a restart.
 		if s := a.session(ctx); r.N > 0 && (s != before || rng.IntN(30) == 0) {
 			previous := r

@@ -45,8 +45,12 @@ const insertShelter = "INSERT INTO shelters (org, id, name, lat, beds, reserved,
 // Shelter picks a shelter's id.
 func Shelter(rng *rand.Rand) string { return fmt.Sprint("s", rng.IntN(4)) }
 
-// DepotClient is the client that writes the depots and crates. The others write the rest.
-const DepotClient = 5
+const (
+	// DepotClient is the client that writes the depots and crates. The others write the rest.
+	DepotClient = 5
+	// LibSQLClient is the client that speaks libSQL's protocol, which has no request ids and does not name the operation.
+	LibSQLClient = 6
+)
 
 // Transaction makes up a request's statements. The first writes its receipt,
 // so a transaction that is saved in part, or twice, leaves a trace.

@@ -27,16 +27,26 @@ type Case struct {
 
 // Cases lists them all.
 var Cases = []Case{
-	{record.SQLRules, "random transactions do what they do in SQLite", func(f *fixture) error { return f.compareWithSQLite((*device).execute) }},
+	{record.SQLRules, "random transactions do what they do in SQLite", keysMirror.through((*device).execute)},
+	{record.SQLRules, "so do those with UNIQUE, triggers, views and savepoints", featuresMirror.through((*device).execute)},
+	{record.SQLRules, "a counter is added to, recounted, or refused", (*fixture).counters},
+	{record.SQLRules, "of two rows that take one UNIQUE value, one is hidden", (*fixture).uniqueClash},
+	{record.SQLRules, "an offline device's writes outlast renames, drops and a copy of the table", (*fixture).migrations},
 	{record.SQLRules, "a generated key fits in a JavaScript number", (*fixture).generatedKeys},
 	{record.SQLRules, "only a sole founder's SQL changes the schema", (*fixture).schemaChanges},
-	{record.LibSQL, "random transactions do what they do in SQLite", func(f *fixture) error { return f.compareWithSQLite((*device).executeByHrana) }},
+	{record.LibSQL, "random transactions do what they do in SQLite", keysMirror.through((*device).executeByHrana)},
+	{record.LibSQL, "so do those with UNIQUE, triggers, views and savepoints", featuresMirror.through((*device).executeByHrana)},
 	{record.LibSQL, "an open transaction shows nothing, and a committed one survives a kill", (*fixture).openTransaction},
 	{record.Private, "the read-only token cannot write", (*fixture).readOnlyToken},
 	{record.WriteFate, "a write is unacknowledged until a peer has saved it", (*fixture).acknowledgements},
 	{record.WriteFate, "the loser of two concurrent writes is told", (*fixture).overwritten},
 	{record.Allowances, "a device stops at its allowance, and goes on after a top-up", (*fixture).topUp},
 	{record.Upgrades, "a build that lacks the rules says so, and still saves its writes", (*fixture).raise},
+	{record.Upgrades, "a raise passes through such a build, while it writes and is killed", (*fixture).raiseUnderLoad},
+	{record.Groups, "a device follows the groups of its grants, or those that it is told to", (*fixture).following},
+	{record.Groups, "a device gains and loses groups with its grants", (*fixture).changingGroups},
+	{record.Groups, "dropping a group loses no write, and forks no key", (*fixture).dropping},
+	{record.Groups, "a tighter policy spares the work in a group that it had seen", (*fixture).policyMarks},
 }
 
 // A Config says how to run the cases.
@@ -152,14 +162,28 @@ func (d *device) startWithDiscovery(args ...string) (err error) {
 	return err
 }
 
+// restart kills the device, starts it again, and waits until it answers queries.
+func (d *device) restart(args ...string) error {
+	d.kill()
+	if err := d.start(args...); err != nil {
+		return err
+	}
+	return d.awaitRows("SELECT 1", "[[1]]")
+}
+
+// stop ends the device cleanly, or else kills it.
+func (d *device) stop() { d.Stop(patience) }
+
 func (d *device) kill() {
 	if d.Process != nil {
 		d.Kill()
 	}
 }
 
-func (d *device) grant(to *device) (op string, err error) {
-	request := map[string]any{"key": to.key.ID().String(), "role": "member", "scope": "all"}
+func (d *device) grant(to *device) (op string, err error) { return d.grantIn(to, "all") }
+
+func (d *device) grantIn(to *device, scope string) (op string, err error) {
+	request := map[string]any{"key": to.key.ID().String(), "role": "member", "scope": scope}
 	answer, err := replica.Call[replica.Op](d.ctx, d.API, "POST /v1/grants", request)
 	return answer.Op, err
 }

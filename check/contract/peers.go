@@ -123,28 +123,34 @@ func (f *fixture) topUp() error {
 	return errors.Join(err, founder.await(op), founder.expectRows("SELECT count(*) FROM notes", "[[6]]"))
 }
 
-// raise has the founder move to rules that no build has.
+// raiseRules has a sole founder move to rules that no build has, and returns the operation.
+func (d *device) raiseRules() (id wire.ID, err error) {
+	db, _ := wire.ParseID(d.db)
+	var index history.Index
+	if err := index.Fetch(d.ctx, d.API, d.key.ID(), db); err != nil {
+		return id, err
+	}
+	author := wire.DeriveKey(d.Seed, "raise")
+	raise := &wire.Op{Kind: wire.Schema, Text: "RULES 1000000", Parents: []wire.ID{db}, Uses: []wire.Ref{{Op: db}}}
+	raise.Header = wire.Header{Version: wire.Version, DB: db, Author: author.ID(), Seq: 1}
+	raise.Depth, raise.Catalog = index.Header(raise.Parents)
+	id = raise.ID()
+	raise.Signature = author.Sign(id)
+	raise.CoSignatures = []wire.CoSignature{{Key: d.key.ID(), Signature: d.key.Sign(id)}}
+	return id, d.importAll(db, []*wire.Op{raise})
+}
+
+func needsUpgrade(s replica.Status) bool { return s.UpgradeNeeded && !s.Synced }
+
 func (f *fixture) raise() error {
 	founder, member, err := f.foundWithMember()
 	if err != nil {
 		return err
 	}
-	db, _ := wire.ParseID(f.db)
-	var index history.Index
-	if err := index.Fetch(f.ctx, founder.API, founder.key.ID(), db); err != nil {
+	id, err := founder.raiseRules()
+	if err != nil {
 		return err
 	}
-	author := wire.DeriveKey(f.Seed, "raise")
-	raise := &wire.Op{Kind: wire.Schema, Text: "RULES 1000000", Parents: []wire.ID{db}, Uses: []wire.Ref{{Op: db}}}
-	raise.Header = wire.Header{Version: wire.Version, DB: db, Author: author.ID(), Seq: 1}
-	raise.Depth, raise.Catalog = index.Header(raise.Parents)
-	id := raise.ID()
-	raise.Signature = author.Sign(id)
-	raise.CoSignatures = []wire.CoSignature{{Key: founder.key.ID(), Signature: founder.key.Sign(id)}}
-	if _, err := founder.API.Fetch(f.ctx, "POST /v1/import", wire.Export(db, raise.Bytes())); err != nil {
-		return err
-	}
-	needsUpgrade := func(s replica.Status) bool { return s.UpgradeNeeded && !s.Synced }
 	for _, d := range []*device{founder, member} {
 		if err := d.awaitStatus("unsynced, with an upgrade needed", needsUpgrade); err != nil {
 			return err
@@ -163,4 +169,45 @@ func (f *fixture) raise() error {
 		return err
 	}
 	return errors.Join(member.awaitStatus("in need of an upgrade after a restart", needsUpgrade), member.expectRows("SELECT id FROM notes", "[[1]]"))
+}
+
+// raiseUnderLoad puts three devices in a line. The middle one writes and is killed while the raise passes through it.
+func (f *fixture) raiseUnderLoad() error {
+	founder, middle, err := f.foundWithMember()
+	if err != nil {
+		return err
+	}
+	far, err := f.newDevice()
+	if err != nil {
+		return err
+	}
+	grant, err := founder.grant(far)
+	if err = errors.Join(err, middle.await(grant), far.start("--db", f.db, "--peer", middle.Listen)); err != nil {
+		return err
+	}
+	if err := far.await(grant); err != nil {
+		return err
+	}
+	const writes, raiseAt, killAt = 40, 10, 11
+	for n := range writes {
+		switch n {
+		case raiseAt:
+			_, err = founder.raiseRules()
+		case killAt:
+			err = middle.restart("--peer", founder.Listen, "--peer", far.Listen)
+		}
+		insert := fmt.Sprintf("INSERT INTO notes VALUES (%d, 'a')", n)
+		if err = errors.Join(err, f.eventually(func() error { return middle.writeEach(insert) })); err != nil {
+			return err
+		}
+	}
+	for _, d := range f.devices {
+		if err := d.awaitStatus("unsynced, with an upgrade needed", needsUpgrade); err != nil {
+			return err
+		}
+	}
+	if err := middle.awaitStatus("linked to both its peers", func(s replica.Status) bool { return len(s.Peers) == 2 }); err != nil {
+		return err
+	}
+	return errors.Join(middle.restart(), middle.expectRows("SELECT count(*) FROM notes", fmt.Sprintf("[[%d]]", writes)))
 }

@@ -40,6 +40,10 @@ func (j *judge) gatherRequests() {
 		if r := j.requests[app.Receipt(op.Op)]; r != nil {
 			r.ops = append(r.ops, op)
 			j.sent[id] = r.attempts[0].Begin
+			// This client's answer does not name the operation. From here on it is judged as if it had.
+			if r.Client == app.LibSQLClient && answered(r.attempts[0]) {
+				r.attempts[0].Op = id
+			}
 		}
 	}
 }
@@ -86,7 +90,11 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 			return c.Table == app.Shelters && slices.Equal(c.Sets, []wire.Set{{Column: app.Occupancy, Add: true, Value: t.Adds}})
 		})
 	}
-	j.hold(record.Saved, ok, r.Replica, e.End, "request %s was answered with %q and %d rows, and no disk holds that as its transaction", e.Name, e.Op, e.Count)
+	const evidence = "request %s was answered with %q and %d rows, and no disk holds that as its transaction"
+	j.hold(record.Saved, ok, r.Replica, e.End, evidence, e.Name, e.Op, e.Count)
+	if r.Client == app.LibSQLClient {
+		j.hold(record.LibSQL, ok, r.Replica, e.End, evidence, e.Name, e.Op, e.Count)
+	}
 }
 
 // recountsInVain reports whether a recount was to the value that the operation's own past has, so that it is rightly left out.

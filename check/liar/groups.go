@@ -63,6 +63,24 @@ var groups = concerning(record.Groups, []Attack{
 		s.hangUp()
 		s.sendValid(s.report(s.accomplice))
 	}},
+	{"a false grant in another group, to have the replica take that group", func(s *attempt) {
+		s.by = Named
+		other := app.Org(s.Index + 1)
+		forger := s.inGroup(s.coordinator)
+		forger.partition = other
+		grant := s.grant(forger, s.target.Key, "volunteer", other)
+		s.condemn(pack(grant))
+		op := &wire.Op{Kind: wire.Rows, Changes: []wire.Change{app.Entry(other, "liar", "not yours")}}
+		op.Partition = other
+		s.connect()
+		if s.err == nil {
+			s.link.locked(func() { s.link.send(wire.Buffer{tagGranted}.Count(1).Bytes(grant.Bytes())) })
+		}
+		s.send(s.declare(s.byFounders(op))...)
+		s.pauseForClients()
+		s.hangUp()
+		s.sendValid(s.report(s.accomplice))
+	}},
 	{"a theft in a group, revoked from the root", func(s *attempt) {
 		thief := s.inGroup(s.volunteer)
 		kept, stolen := s.entry(thief), s.entry(thief)

@@ -40,6 +40,7 @@ const (
 	tagIDs
 	tagAncestors
 	tagQuiet
+	tagGranted
 )
 
 // The protocol's limits.
@@ -86,6 +87,7 @@ var layouts = map[byte]string{
 	tagIDs:           "[i]",
 	tagAncestors:     "[b]",
 	tagQuiet:         "8",
+	tagGranted:       "[b]",
 }
 
 // skip passes over the fields of a layout.

@@ -234,7 +234,14 @@ func (r *run) awaitAgreement(ctx context.Context, while time.Duration) (since ti
 		}
 		return time.Since(since) > while
 	})
+	if !ok {
+		r.diagnose(ctx)
+	}
 	return since, ok
+}
+
+func (r *run) diagnose(ctx context.Context) {
+	r.each(func(a *agent.Agent) error { a.Diagnose(ctx); return nil })
 }
 
 // quiesce stops the writes until the replicas agree. It comes before they all

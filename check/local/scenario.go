@@ -179,9 +179,11 @@ func (t *scenario) eventually(what string, arrived func() bool) error {
 		return nil
 	}
 	t.logf("%s is late: writes stop until it has arrived", what)
+	t.diagnose(t.ctx)
 	t.pauseClients(true)
 	defer t.pauseClients(false)
 	if !wait(t.ctx, agent.Convergence, arrived) {
+		t.diagnose(t.ctx)
 		return fmt.Errorf("%s did not reach every replica within 30 s of a break in the writes", what)
 	}
 	return nil
