@@ -108,6 +108,42 @@ func TestAnImpostorDoesNotSettleAnotherLinksEntry(t *testing.T) {
 	atMost(t, "the member's write", net.Spread(5*time.Second, v, victim), roundTrip)
 }
 
+// The slow link is asked first, and a liar then delivers the same operations under longer names.
+func TestAnOperationSettlesItsEntriesUnderEveryName(t *testing.T) {
+	author := syncnet.NewAuthor("author")
+	known := author.Next()
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, slow, liar := net.Add(known), net.Add(known), net.Add(known)
+	slow.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		switch m.(type) {
+		case *wire.Answer, *wire.Push, *wire.Skip:
+			return nil
+		}
+		return []wire.Message{m}
+	}
+	liar.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		if entries, ok := m.(*wire.Entries); ok {
+			for i := range entries.Entries {
+				entries.Entries[i].Prefix, entries.Entries[i].Length = wire.TagOf(author.Key(), ""), wire.MaxPrefix
+			}
+		}
+		return []wire.Message{m}
+	}
+	net.Link(victim, slow, liar)
+	net.Run(time.Second)
+	ops := chainOf(author, 10)
+	slow.Import(ops...)
+	net.Run(time.Second / 2)
+	if victim.Peer(slow).Behind != len(ops) {
+		t.Fatalf("the slow link is %d ahead", victim.Peer(slow).Behind)
+	}
+	liar.Import(ops...)
+	net.Spread(time.Second, ops[len(ops)-1], victim)
+	if behind := victim.Peer(slow).Behind; behind > 0 {
+		t.Errorf("%d operations that are held are still awaited from the slow link", behind)
+	}
+}
+
 // While a revocation spreads, a replica that has not heard of it builds on the thief's last writes.
 func TestCancelledAncestorsComeWithTheirDescendant(t *testing.T) {
 	thief := syncnet.NewAuthor("thief")

@@ -4,6 +4,8 @@
 package missing
 
 import (
+	"iter"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/names"
@@ -142,6 +144,23 @@ func (t *Table) Hold(o *Op, i dag.Index) {
 	o.Stage, o.Form, o.Index = Held, nil, i
 	if !o.KnownByID() {
 		t.Held.Put(&wire.Name{Prefix: o.prefix, Seq: o.seq, Length: o.length}, i, &o.ID)
+	}
+}
+
+// Aliases yields the Ops that are Lacking and stand for the operation with that id. Links may
+// list one operation by its id, and by prefixes of its chain's tag that are at least as long as
+// shortest. The caller may Hold each.
+func (t *Table) Aliases(id op.ID, tag wire.Tag, seq uint32, shortest uint8) iter.Seq[*Op] {
+	return func(yield func(*Op) bool) {
+		if o := t.byID[id]; o != nil && o.Stage == Lacking && !yield(o) {
+			return
+		}
+		for length := shortest; length <= wire.MaxPrefix; length++ {
+			o := t.byName[key{tag.Prefix(length), seq, uint32(length)}]
+			if o != nil && o.Stage == Lacking && !yield(o) {
+				return
+			}
+		}
 	}
 }
 

@@ -89,6 +89,15 @@ func (d *Directory) Name(e *dag.Entry) wire.Name {
 	return name
 }
 
+// Unambiguous returns a chain's tag, and how many bytes of it tell the chain's operations from all
+// others here. That is beyond wire.MaxPrefix if only their ids do.
+func (d *Directory) Unambiguous(c dag.Chain) (tag wire.Tag, length uint8) {
+	if d.history.Forked(c) {
+		return d.chains[c].tag, wire.MaxPrefix + 1
+	}
+	return d.chains[c].tag, d.chains[c].length
+}
+
 // A View is the part of a Directory that lies in some partitions.
 type View struct {
 	*Directory

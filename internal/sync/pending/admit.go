@@ -154,6 +154,21 @@ func (p *Pool) admit(now time.Time, a *arrival) (dag.Index, error) {
 		}
 		s.list.Admitted(a.bytes)
 		p.OnAdmitted(now, i, a.hops, listed)
+		p.holdAliases(i)
 	}
 	return i, err
+}
+
+// holdAliases settles the entries that list a new operation under other names, as they would have
+// been settled had they come a moment later. Otherwise whoever first lists an operation under an
+// unusual name would have it fetched again, and all its descendants would wait for that.
+func (p *Pool) holdAliases(i dag.Index) {
+	p.Directory.Update()
+	e := p.History.Entry(i)
+	tag, length := p.Directory.Unambiguous(e.Author)
+	for alias := range p.Table.Aliases(e.ID, tag, e.Seq, length) {
+		alias.ID = e.ID
+		p.Table.Hold(alias, i)
+		p.wake(alias)
+	}
 }
