@@ -252,6 +252,22 @@ func TestALostDiskCarriesOnItsChain(t *testing.T) {
 	}
 }
 
+func TestAStartDoesNotWaitForARevokedPeer(t *testing.T) {
+	a := foundHost(t)
+	thief := a.enrol()
+	a.wantNotes("a", thief.note("a"))
+	isRemembered := func(h *host) bool {
+		return must(locked(h.Node, func() (bool, error) { return !h.peers.seen[thief.key].IsZero(), nil }))
+	}
+	a.eventually("the peer is remembered", func() bool { return isRemembered(a) })
+	thief.Close()
+	must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.key}}))
+	a.Close()
+	if isRemembered(startHost(t, a.fs, a.config)) {
+		t.Error("it is still awaited")
+	}
+}
+
 func TestARunawayWriteHoldsUpNeitherSyncNorClose(t *testing.T) {
 	a := foundHost(t)
 	b := a.enrol()

@@ -58,6 +58,7 @@ func (n *Node) watchPeers(damaged bool) {
 		err = json.Unmarshal(text, &saved)
 	}
 	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers)+len(n.config.inviter) > 0
+	saved.Keys = slices.DeleteFunc(saved.Keys, n.isRevoked) // or every start would wait for a thief who has left
 	if len(saved.Addrs) == 0 {
 		saved.Addrs = n.config.inviter
 	}
@@ -80,6 +81,12 @@ func (n *Node) watchPeers(damaged bool) {
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
 	n.readiness.update(func(s *readyState) { s.damaged, s.alone = damaged, alone })
 	n.busy.Go(n.rememberPeers)
+}
+
+// isRevoked reports whether the log shows that a key has lost its last grant.
+func (n *Node) isRevoked(k op.Key) bool {
+	access := n.replica.Ledger.AccessBy(k, nil)
+	return !access.Member && access.Until != 0
 }
 
 // recallAdded dials again the addresses that were added in earlier runs. One that is
