@@ -3,6 +3,7 @@
 package hostile
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"regexp"
@@ -22,6 +23,7 @@ type plot struct {
 	founder, thief *ledgertest.Author
 	shelter        op.Verified
 	ops            []op.Verified
+	pauses         []int // lengths of ops at which the thief waits until the victim has them all
 	puppets        int
 }
 
@@ -40,6 +42,36 @@ func newPlot() *plot {
 func (p *plot) add(v op.Verified) op.Verified {
 	p.ops = append(p.ops, v)
 	return v
+}
+
+func (p *plot) pause() { p.pauses = append(p.pauses, len(p.ops)) }
+
+// stages is the operations between the pauses.
+func (p *plot) stages() (stages [][]op.Verified) {
+	from := 0
+	for _, to := range append(p.pauses, len(p.ops)) {
+		stages = append(stages, p.ops[from:to])
+		from = to
+	}
+	return stages
+}
+
+// stock has an author put so many rows of supplies in the shelter, and returns its last operation.
+func (p *plot) stock(a *ledgertest.Author, rows int) (last op.Verified) {
+	const supplies, quantity, note, rowsAtOnce = 1, 4, 5, 1000
+	for first := 0; first < rows; first += rowsAtOnce {
+		var changes op.Rows
+		for i := first; i < min(first+rowsAtOnce, rows); i++ {
+			item := fmt.Sprintf("%x", uint32(i)*2654435761) // in no order
+			changes = append(changes, op.Change{
+				Table: supplies, Verb: op.Insert,
+				Key:  []op.Value{op.Text(group), op.Text(group), op.Text("gym"), op.Text(item)},
+				Sets: []op.Set{{Column: quantity, Add: true, Value: op.Int(1)}, {Column: note, Value: op.Text("")}},
+			})
+		}
+		last = p.add(a.Next(changes))
+	}
+	return last
 }
 
 // enrol has the thief make a volunteer of each of some keys, in as few operations as it can.
@@ -98,7 +130,7 @@ type attack struct {
 }
 
 var attacks = []attack{
-	{"grants to itself", 2500, 320_000, func(p *plot, n int) {
+	{"grants to itself", 2500, 1_800_000, func(p *plot, n int) {
 		p.enrol(slices.Repeat([]*op.Signer{p.thief.Signer}, n))
 	}},
 	{"grants to itself, each of which it uses", 500, 40_000, func(p *plot, n int) {
@@ -218,6 +250,35 @@ var attacks = []attack{
 			rows[0].Sets[0].Value = op.Text(strings.Repeat("\U0010ffff", 120))
 			p.add(p.thief.Next(rows))
 			p.add(p.thief.Next(ledgertest.Report(group, "gym", []int64{math.MaxInt64, math.MinInt64}[i/3%2])))
+		}
+	}},
+	{"the largest values", 8, 2044, func(p *plot, n int) {
+		const files, content = 4, 1
+		table := p.add(p.founder.Next(op.Schema{Text: "CREATE TABLE files (id INT PRIMARY KEY, content BLOB); CREATE POLICY any ON files USING (TRUE)"}))
+		for i := range n {
+			sets := []op.Set{{Column: content, Value: op.Blob(bytes.Repeat([]byte{byte(i)}, limit.ValueBytes))}}
+			p.add(p.thief.Next(op.Rows{{Table: files, Verb: op.Insert, Key: []op.Value{op.Int(int64(i / 2))}, Sets: sets}}, table))
+		}
+	}},
+	{"many rows, revoked and restored", 3000, 1_200_000, func(p *plot, n int) {
+		volunteer, grant := p.founder.Enrol(ledgertest.Signer("volunteer"), "volunteer", group)
+		p.add(grant)
+		p.stock(volunteer, n)
+		for range 2 {
+			p.pause()
+			revocation := p.add(p.thief.Revoke(volunteer))
+			p.pause()
+			p.withdraw(revocation)
+		}
+	}},
+	{"a parent of many rows, deleted and inserted", 3000, 800_000, func(p *plot, n int) {
+		stocked := p.stock(p.founder, n)
+		for generation := range uint32(2) {
+			p.pause()
+			shelter := ledgertest.Shelter(group, "gym")
+			p.add(p.thief.Next(op.Rows{{Verb: op.Delete, Key: shelter[0].Key, Generation: generation + 1}}, stocked))
+			p.pause()
+			p.add(p.thief.Next(shelter))
 		}
 	}},
 	{"a schema change for every twenty writes", 200, 4000, func(p *plot, n int) {

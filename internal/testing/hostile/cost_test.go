@@ -17,23 +17,21 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// A cost is the work of one phase. None of it but Longest depends on how busy the machine is.
+// A cost is the work of one phase. None of it depends on how busy the machine is.
 type cost struct {
 	phase     string
 	allocated float64 // bytes
 	processor float64 // seconds
 	folder    float64 // bytes, afterwards
-	longest   time.Duration
 }
 
 // A victim is the founder's replica.
 type victim struct {
 	*replica.Replica
-	t       testing.TB
-	dir     string
-	signer  *op.Signer
-	shown   *replica.Snapshot
-	longest time.Duration // of the steps of this phase
+	t      testing.TB
+	dir    string
+	signer *op.Signer
+	shown  *replica.Snapshot
 }
 
 func (v *victim) check(err error) {
@@ -56,13 +54,6 @@ func (v *victim) close() {
 	v.check(v.Close())
 }
 
-// step does what an honest write might have to wait for.
-func (v *victim) step(do func()) {
-	start := time.Now()
-	do()
-	v.longest = max(v.longest, time.Since(start))
-}
-
 func (v *victim) save() {
 	saved, err := v.Commit(time.Now())
 	v.check(err)
@@ -76,30 +67,26 @@ func (v *victim) save() {
 func (v *victim) admit(ops []op.Verified) {
 	const batchOps, batchBytes = 16, 256 << 10
 	for len(ops) > 0 {
-		v.step(func() {
-			for n, size := 0, 0; len(ops) > 0 && n < batchOps && size < batchBytes; n, ops = n+1, ops[1:] {
-				parents, _ := v.Ledger.Resolve(ops[0].Op())
-				valid, err := v.Ledger.CheckFully(ops[0], parents)
-				v.check(err)
-				v.Ledger.Append(valid)
-				size += ops[0].Op().Size()
-			}
-			v.save()
-		})
+		for n, size := 0, 0; len(ops) > 0 && n < batchOps && size < batchBytes; n, ops = n+1, ops[1:] {
+			parents, _ := v.Ledger.Resolve(ops[0].Op())
+			valid, err := v.Ledger.CheckFully(ops[0], parents)
+			v.check(err)
+			v.Ledger.Append(valid)
+			size += ops[0].Op().Size()
+		}
+		v.save()
 	}
 }
 
 func (v *victim) revoke(thief op.Key) {
-	v.step(func() {
-		_, err := v.StageAction(time.Now(), replica.Action{Revoke: &replica.Revocation{Key: thief, KeepNone: true}})
-		v.check(err)
-		v.save()
-	})
+	_, err := v.StageAction(time.Now(), replica.Action{Revoke: &replica.Revocation{Key: thief, KeepNone: true}})
+	v.check(err)
+	v.save()
 }
 
 func (v *victim) restart() {
 	v.close()
-	v.step(v.open)
+	v.open()
 }
 
 func (v *victim) rebuild() {
@@ -108,7 +95,7 @@ func (v *victim) rebuild() {
 	fs, err := disk.Dir(v.dir)
 	v.check(err)
 	v.check(tables.Remove(fs))
-	v.step(v.open)
+	v.open()
 	if v.shown.Hash() != hash {
 		v.t.Error("the rebuilt tables have another hash")
 	}
@@ -116,11 +103,10 @@ func (v *victim) rebuild() {
 
 func (v *victim) measure(phase string, do func()) cost {
 	runtime.GC()
-	v.longest = 0
 	before := v.spent()
 	do()
 	after := v.spent()
-	return cost{phase, after.allocated - before.allocated, after.processor - before.processor, after.folder, v.longest}
+	return cost{phase, after.allocated - before.allocated, after.processor - before.processor, after.folder}
 }
 
 func (v *victim) spent() (c cost) {
@@ -148,7 +134,9 @@ func suffer(t testing.TB, a attack, n int) []cost {
 	defer v.close()
 	return []cost{
 		v.measure("admit", func() {
-			v.admit(p.ops)
+			for _, ops := range p.stages() {
+				v.admit(ops)
+			}
 			v.check(v.Checkpoint()())
 		}),
 		v.measure("restart", v.restart),
@@ -177,20 +165,6 @@ func TestCostsGrowLinearly(t *testing.T) {
 				}
 				if slices.Max(excess) > 0 {
 					t.Errorf("the phase %q costs more than in proportion to the history", s.phase)
-				}
-			}
-		})
-	}
-}
-
-// BenchmarkAttacks reports the longest step of each phase. A node takes most of a large
-// revocation's step to the background, which this does not.
-func BenchmarkAttacks(b *testing.B) {
-	for _, a := range attacks {
-		b.Run(a.name, func(b *testing.B) {
-			for b.Loop() {
-				for _, c := range suffer(b, a, a.large) {
-					b.ReportMetric(c.longest.Seconds(), c.phase+"-s")
 				}
 			}
 		})

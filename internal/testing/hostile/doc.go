@@ -2,8 +2,8 @@
 // of its own.
 //
 // Each attack is a history that a stolen key could write if no role had an allowance.
-// TestCostsGrowLinearly runs each at two sizes. BenchmarkAttacks runs each at a size that
-// takes minutes to write, and says how long the replica is held up:
+// TestCostsGrowLinearly runs each at two sizes. BenchmarkAttacks sends each, at a size that
+// takes minutes to write, to a real process, and says how long that is held up:
 //
-//	go test ./internal/testing/hostile -run - -bench . -benchtime 1x
+//	go test ./internal/testing/hostile -run - -bench . -benchtime 1x -timeout 1h
 package hostile
