@@ -346,6 +346,9 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		if sql == "ROLLBACK" && o.GetAutocommit() { // after OR ROLLBACK
 			continue
 		}
+		if errors.Is(ours.err, tidewatch.ErrTooLarge) { // SQLite has no limit, and triggers may run for hours
+			return p.skip(number, ours, true)
+		}
 		theirs := p.ask(o, sql)
 		if ours.err != nil && (theirs.err == nil || !isSameError(ours.err, theirs.err)) {
 			return p.skip(number, ours, theirs.err == nil)
@@ -399,6 +402,9 @@ func (p *replay) skipFailure(o oracle, outcomes []outcome, committed bool) bool 
 func (p *replay) refusedWhole(o oracle, number int, tx transaction, ours *outcome) error {
 	if p.skipped[ours] {
 		return nil
+	}
+	if errors.Is(ours.err, tidewatch.ErrTooLarge) {
+		return p.skip(number, ours, true)
 	}
 	for _, sql := range slices.Concat([]string{"BEGIN"}, tx.statements, []string{"COMMIT"}) {
 		if o.run(sql).err != nil {
