@@ -24,6 +24,7 @@ import (
 type batch struct {
 	terms      []term
 	baseWeight scalar.Scalar // Σ z·S
+	keyTerms   map[Key]int   // in terms; the signatures of one key share its term
 
 	// These slices are the terms as the library wants them. They are kept only
 	// for their memory.
@@ -40,6 +41,10 @@ type term struct {
 func (b *batch) verify(ops []*Op, keys *keyCache) bool {
 	b.terms = b.terms[:0]
 	b.baseWeight.Zero()
+	if b.keyTerms == nil {
+		b.keyTerms = map[Key]int{}
+	}
+	clear(b.keyTerms)
 	for _, o := range ops {
 		for s := range o.Signatures {
 			if !b.add(s, keys) {
@@ -57,14 +62,19 @@ func (b *batch) verify(ops []*Op, keys *keyCache) bool {
 	return sum.MultiscalarMulVartime(b.weights, b.points).IsSmallOrder()
 }
 
-// add appends a signature's two terms. It reports false if the signature or its
+// add takes in a signature. It reports false if the signature or its
 // key does not even decode.
 func (b *batch) add(s Signing, keys *keyCache) bool {
-	b.terms = append(b.terms, term{}, term{})
-	nonce, key := &b.terms[len(b.terms)-2], &b.terms[len(b.terms)-1]
-	if !keys.decompress(s.Key, &key.point) {
-		return false
+	keyTerm, seen := b.keyTerms[*s.Key]
+	if !seen {
+		keyTerm = len(b.terms)
+		b.terms, b.keyTerms[*s.Key] = append(b.terms, term{}), keyTerm
+		if !keys.decompress(s.Key, &b.terms[keyTerm].point) {
+			return false
+		}
 	}
+	b.terms = append(b.terms, term{})
+	nonce, key := &b.terms[len(b.terms)-1], &b.terms[keyTerm]
 	if _, err := nonce.point.SetCompressedY((*curve.CompressedEdwardsY)(s.Sig[:32])); err != nil {
 		return false
 	}
@@ -80,9 +90,10 @@ func (b *batch) add(s Signing, keys *keyCache) bool {
 	hashed := make([]byte, 0, 128)
 	hashed = append(append(hashed, s.Sig[:32]...), s.Key[:]...)
 	challenge := sha512.Sum512(append(hashed, message(*s.ID)...))
-	_, _ = key.weight.SetBytesModOrderWide(challenge[:])
+	var k scalar.Scalar
+	_, _ = k.SetBytesModOrderWide(challenge[:])
 
-	key.weight.Mul(&key.weight, &nonce.weight)
+	key.weight.Add(&key.weight, k.Mul(&k, &nonce.weight))
 	b.baseWeight.Add(&b.baseWeight, response.Mul(&response, &nonce.weight))
 	return true
 }
