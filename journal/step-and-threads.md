@@ -24,7 +24,7 @@ A long step saves 16 µs. In the prototype, on machines with room, steps of 50 m
 
 ## The choice
 
-**The step follows the load** (`node/pace.go`). It lasts 20 ms while steps take under a seventh of the time, counting their waits for a processor, and grows to 40 ms at twice that. A longer step lowers
+**The step follows the load** (`node/pace.go`). It lasts 20 ms while steps take under 18% of the time, counting their waits for a processor, and grows to 40 ms at twice that. A longer step lowers
 that share, so it settles. It needs no setting, and an app that embeds the library gets it too.
 
 **The process runs on two threads, and on all while it keeps two busy** (`node/tuning/threads.go`). The old governor guessed at load from the rate of allocation, and needed calls from seven places to

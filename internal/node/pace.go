@@ -21,7 +21,7 @@ const (
 	paceMemory = time.Second
 	// crowdedShare is the share of the time at which the interval reaches limit.LongestStep.
 	// Following 2,000 writes a second takes about half of it, on an otherwise idle laptop.
-	crowdedShare = 0.28
+	crowdedShare = 0.36
 )
 
 // noteStep records a step that should have begun at due, and has just ended.

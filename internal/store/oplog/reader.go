@@ -128,7 +128,10 @@ func (r *Reader) AppendBriefs(briefs []Brief, positions []Pos) []Brief {
 		if e == nil {
 			e = r.entry(p, &spare)
 		}
-		briefs[from+i] = Brief{e.Author, e.Depth, e.Mark}
+		// A composite literal would go through the stack, and wait there for each cache miss.
+		b := &briefs[from+i]
+		b.Author, b.Depth = e.Author, e.Depth
+		b.Mark.Flags, b.Mark.Cost, b.Mark.RootDepth = e.Mark.Flags, e.Mark.Cost, e.Mark.RootDepth
 	}
 	return briefs
 }
