@@ -36,13 +36,15 @@ const (
 
 // Sharing a full uplink.
 const (
-	UplinkBytes = 32 << 10               // may always be on their way, over all links
-	UplinkQueue = 150 * time.Millisecond // the uplink is full when every receipt is this late
-	ShortTurn   = 2 * time.Second        // one reader is then served for so long,
-	LongTurn    = 8 * time.Second        // or so long if it passes on what it gets
-	NarrowBytes = 256 << 10              // a device whose uplink was full at less than this a second is a leaf,
-	NarrowTime  = time.Minute            // for so long
-	LeafDelay   = 200 * time.Millisecond // a leaf pushes only its own writes, to a few, and lists all else this late and this seldom
+	UplinkBytes  = 32 << 10               // may always be on their way, over all links
+	UplinkQueue  = 150 * time.Millisecond // the uplink is full when every receipt is this late
+	ShortTurn    = 2 * time.Second        // one reader is then served for so long,
+	LongTurn     = 8 * time.Second        // or so long if it passes on what it gets
+	NarrowBytes  = 256 << 10              // a device whose uplink was full at less than this a second is a leaf,
+	NarrowTime   = 5 * time.Minute        // for so long
+	LeafDelay    = 100 * time.Millisecond // a leaf lists others' operations this late and this seldom,
+	LeafPushes   = 4                      // pushes only its own, to so many links,
+	LeafBusyRate = 150                    // and reads only a few lists while it admits more operations than this a second
 )
 
 // Pulling.
@@ -55,8 +57,11 @@ const (
 	LinkBytes    = 256 << 10       // memory for what a link owes, and for its records that wait
 	EarnedPool   = 20 << 20        // more of it, which the links share by what they deliver
 	EarnedWindow = 98_304          // entries beyond their first windows, which they share likewise
-	LongBacklog  = 32_768          // of the lists that claim more entries than this, only a few get credit,
-	TrialTime    = 3 * time.Second // and others are tried for so long, in turn
+	LongBacklog  = 32_768          // of the lists that claim more entries than this, only a few get credit:
+	LeastSenders = 4               // the best so many,
+	MostSenders  = 8               // or up to so many, which together outrun the peak rate on narrow links;
+	DemandShare  = 12              // a peer whose list is choked is sent ours only while it pulls one entry in so many
+	TrialTime    = 3 * time.Second // others are tried for so long, in turn
 )
 
 // Admitting.

@@ -286,7 +286,7 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 func (e *Engine) onListed(i dag.Index, by missing.Link) {
 	l := e.byNumber[by]
 	e.uplink.Listed(e.flushedAt, &l.share, i)
-	if e.young.IsYoung(e.flushedAt, i) {
+	if e.young.IsWithin(e.flushedAt, i, limit.ListDelay) {
 		l.diligence.Listed()
 	}
 	if e.young.Listed(i, by) {

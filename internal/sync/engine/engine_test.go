@@ -61,33 +61,40 @@ func level(net *syncnet.Net, most time.Duration, count int, replicas ...*replica
 	})
 }
 
-// load has writers write at that rate for a while, and returns the delays until readers admit
-// the writes, in ascending order. It waits for all of them.
-func load(net *syncnet.Net, rate float64, length time.Duration, writers, readers []*replica) (delays []time.Duration) {
+// timeWrites has writers write at that rate for a while, and adds to delays as readers admit the
+// writes. It returns at once. The count that it returns is how many delays are due so far.
+func timeWrites(net *syncnet.Net, rate float64, length time.Duration, writers, readers []*replica, delays *[]time.Duration) (pairs *int) {
 	written := map[op.ID]time.Time{}
 	for _, r := range readers {
 		r.OnAdmit = func(o *op.Op, _ history.Arrival) {
 			if at, found := written[o.ID]; found {
-				delays = append(delays, net.Now().Sub(at))
+				*delays = append(*delays, net.Now().Sub(at))
 			}
 		}
 	}
-	pairs := 0
+	pairs = new(int)
 	net.Poisson(rate, net.Now().Add(length), func() {
 		writer := writers[net.Rand.IntN(len(writers))]
 		written[writer.Write().Op().ID] = net.Now()
-		pairs += len(readers)
+		*pairs += len(readers)
 		if slices.Contains(readers, writer) {
-			pairs--
+			*pairs--
 		}
 	})
+	return pairs
+}
+
+// load is timeWrites, but waits for all the delays, and returns them.
+func load(net *syncnet.Net, rate float64, length time.Duration, writers, readers []*replica) (delays []time.Duration) {
+	pairs := timeWrites(net, rate, length, writers, readers, &delays)
 	net.Run(length)
-	net.Until(30*time.Second, "every write arrives", func() bool { return len(delays) == pairs })
-	slices.Sort(delays)
+	net.Until(30*time.Second, "every write arrives", func() bool { return len(delays) == *pairs })
 	return delays
 }
 
-func p99(delays []time.Duration) time.Duration { return delays[len(delays)*99/100] }
+func p99(delays []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(delays))[len(delays)*99/100]
+}
 
 func atMost[T int | float64 | time.Duration](t *testing.T, what string, got, most T) {
 	t.Helper()

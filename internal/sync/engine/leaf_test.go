@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
@@ -28,4 +31,90 @@ func TestALeafIsAskedLastAndIsStillAPath(t *testing.T) {
 	line(net, author, phone, beyond)
 	net.Spread(time.Second, author.Write(), beyond)
 	atMost(t, "a leaf's own write", net.Spread(time.Second, phone.Write(), beyond), roundTrip/2+syncnet.Step)
+}
+
+// busyPhone is a phone with 30 peers, who have written 500 times a second for a while, and go on for that long.
+func busyPhone(t *testing.T, length time.Duration) (net *syncnet.Net, phone *replica, peers []*replica) {
+	net = syncnet.New(t, simnet.FieldPath)
+	phone, peers = net.Add(), add(net, 30)
+	phone.Line = simnet.PhoneLine
+	net.Link(phone, peers...)
+	mesh(net, peers, 3)
+	const warmUp = 6 * time.Second
+	net.Poisson(500, net.Now().Add(warmUp+length), func() { peers[net.Rand.IntN(len(peers))].Write() })
+	net.Run(warmUp)
+	return net, phone, peers
+}
+
+// Thirty lists would fill its uplink, and leave its downlink no room for the operations.
+func TestAPhoneWithThirtyPeersKeepsUpAsALeaf(t *testing.T) {
+	t.Parallel()
+	const length = 4 * time.Second
+	net, phone, peers := busyPhone(t, length)
+	in, out, pushed := phone.BytesIn, phone.BytesOut, phone.Metric("pushed")
+	var took struct{ in, out []time.Duration }
+	timeWrites(net, 50, length, peers, []*replica{phone}, &took.in)
+	timeWrites(net, 5, length, []*replica{phone}, peers, &took.out)
+	net.Run(length)
+	atMost(t, "the share of its downlink", float64(phone.BytesIn-in)/length.Seconds()/phone.Line.Down, 0.8)
+	atMost(t, "the share of its uplink", float64(phone.BytesOut-out)/length.Seconds()/phone.Line.Up, 0.9)
+	atMost(t, "pushes", phone.Metric("pushed")-pushed, 150)
+	net.Run(3 * time.Second)
+	atMost(t, "p99 to it", p99(took.in), time.Second)
+	atMost(t, "p99 from it", p99(took.out), time.Second)
+	net.Until(5*time.Second, "every link is read and written again", func() bool {
+		return len(phone.Engine.AckedBy(phone.Len())) == len(peers)
+	})
+}
+
+func TestALeafGoesOnFeedingAPeerThatHasNoOther(t *testing.T) {
+	t.Parallel()
+	net := syncnet.New(t, simnet.FieldPath)
+	leaf, dependent, peers := net.Add(), net.Add(), add(net, 10)
+	leaf.Engine.SetLeaf(true)
+	net.Link(leaf, append(peers, dependent)...)
+	mesh(net, peers, 3)
+	atMost(t, "p99", p99(load(net, 300, 10*time.Second, peers, []*replica{dependent})), 1200*time.Millisecond)
+}
+
+func TestOnlyANarrowLineMakesALeaf(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(*syncnet.Net, *replica, []*replica){
+		"an outage": func(_ *syncnet.Net, r *replica, _ []*replica) {
+			for _, l := range r.Links() {
+				l.Stall(3 * time.Second)
+			}
+		},
+		"a slow processor": func(net *syncnet.Net, r *replica, _ []*replica) {
+			r.Cost = 4 * time.Millisecond
+			net.After(3*time.Second, func() { r.Cost = 0 })
+		},
+	} {
+		net := syncnet.New(t, simnet.FieldPath)
+		r, peers := net.Add(), add(net, 8)
+		net.Link(r, peers...)
+		mesh(net, peers, 2)
+		net.Poisson(400, net.Now().Add(6*time.Second), func() { peers[net.Rand.IntN(len(peers))].Write() })
+		net.Run(time.Second)
+		trouble(net, r, peers)
+		net.Run(5 * time.Second)
+		if r.Metric("leaf") != 0 {
+			t.Errorf("%s made it a leaf", name)
+		}
+	}
+}
+
+// A link that lists late would have every operation wait for it before it is shown.
+func TestALinkThatListsNothingDoesNotHoldUpShowing(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	hub, writer, silent := net.Add(), net.Add(), add(net, 4)
+	net.Link(hub, append(silent, writer)...)
+	net.Run(time.Second)
+	for _, peer := range silent {
+		peer.Tamper = withhold[*wire.Entries]
+	}
+	widespread := 0
+	hub.OnWidespread = func(dag.Index) { widespread++ }
+	load(net, 20, 5*time.Second, []*replica{writer}, []*replica{hub})
+	atMost(t, "operations that waited", int(hub.Len())-widespread, 40)
 }

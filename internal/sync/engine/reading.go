@@ -206,11 +206,11 @@ func (l *link) followChoking() {
 	case l.list.Choked() && l.chokedAt == 0:
 		l.chokedAt = now
 	case !l.list.Choked() && l.chokedAt != 0:
-		if now-l.chokedAt > wire.FirstWindow {
+		if now-l.chokedAt > mostLiveEntries/2 {
 			l.opener.Open()
 			l.resuming = true
 		}
-		if l.feed.Levelled() && l.feed.Backlog() > wire.FirstWindow {
+		if l.feed.Levelled() && l.feed.Backlog() > mostLiveEntries/2 {
 			l.sendAgain()
 		}
 		l.chokedAt = 0

@@ -59,9 +59,10 @@ func (l *link) isBacklog(now time.Time, i dag.Index) bool {
 	return !l.engine.young.IsYoung(now, i) || l.engine.history.Entry(i).Size > mostLiveBytes
 }
 
-// hushed reports whether the peer is told of nothing new. It has claimed to be far ahead of us, and
-// has been told of all that we had before, so it would only hear its own backlog listed back.
-func (l *link) hushed() bool { return l.list.Choked() && l.list.Long() && l.feed.Levelled() }
+// hushed reports whether the peer is told of nothing new. A replica that cannot afford to read every
+// list cannot afford to send them all either. So a link that is choked stands still both ways, once
+// the peer has been told of all that we had, unless the peer goes on pulling from it.
+func (l *link) hushed() bool { return l.list.Choked() && l.feed.Levelled() && !l.feed.InDemand() }
 
 // room is how many more bytes of one class the link may be sent now.
 func (l *link) room(now time.Time, queued int, backlog bool) int {
@@ -128,13 +129,10 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 
 func (e *Engine) isLeaf(now time.Time) bool { return e.leaf || e.uplink.Narrow(now) }
 
-// leafPushes is how many links a leaf pushes its own write on.
-const leafPushes = 4
-
 // chooseLeafPushes picks the links for a leaf's own write, at that index. They take turns, and
 // those that list promptly come first, since the others are leaves too.
 func (e *Engine) chooseLeafPushes(write dag.Index) {
-	left := leafPushes
+	left := limit.LeafPushes
 	for _, diligent := range []bool{true, false} {
 		for i := range e.links {
 			l := e.links[(i+e.flushes)%len(e.links)]

@@ -147,6 +147,15 @@ func (e *Engine) Metrics() []Metric {
 		sparing = 1
 	}
 	pool, reader := e.pool, &e.reader
+	leaf, choked := 0, 0
+	if e.isLeaf(e.flushedAt) {
+		leaf = 1
+	}
+	for _, l := range e.links {
+		if l.list.Choked() {
+			choked++
+		}
+	}
 	return []Metric{
 		count("admitted", pool.Admitted, "Operations admitted from peers."),
 		count("verified", pool.Verified, "Operations whose signatures were checked."),
@@ -165,6 +174,8 @@ func (e *Engine) Metrics() []Metric {
 		gauge("pool_operations", pool.Len(), "Operations received and not yet admitted."),
 		gauge("ready_operations", pool.Ready(), "Those of them that wait only for the processor or the disk."),
 		gauge("missing_operations", e.table.Len(), "Operations that peers have listed, and that are not held."),
+		gauge("leaf", leaf, "1 if this device spares its uplink, since it was told to or the uplink proved narrow."),
+		gauge("choked_links", choked, "Links whose lists are not being read, to spare the downlink."),
 		refused("protocol", e.counts.malformed),
 		refused("signature", e.counts.badSignatures),
 		refused("invalid", e.counts.invalid),

@@ -67,7 +67,7 @@ type list struct {
 	open   bool
 	first  uint64    // the number of its first entry
 	done   uint64    // the reader needs nothing before this entry
-	limit  uint64    // the reader has given credit for the entries before this one
+	limit  uint64    // the reader's latest credit is for the entries before this one
 	cursor dag.Index // the next operation to consider
 	told   told
 
@@ -82,6 +82,8 @@ type list struct {
 	pulls  ring.Ring[pull]
 	pulled uint64 // no entry from this one on has been pulled
 	owed   uint64 // the entries in pulls
+	// demand is for how many more entries the list counts as being of use. Each pull adds to it.
+	demand int
 }
 
 // A phase says how far a list has come.
@@ -115,13 +117,19 @@ func (f *Feed) Start(terms Terms) uint64 {
 	first := f.announced
 	f.list = list{
 		Terms: terms, open: true, cursor: terms.From, told: told{end: first},
-		first: first, done: first, limit: first + wire.FirstWindow,
+		first: first, done: first, limit: first + wire.FirstWindow, demand: mostDemand,
 	}
 	return first
 }
 
 // Stop voids the list.
 func (f *Feed) Stop() { f.list = list{} }
+
+// mostDemand is how many entries a list may go without a pull, and still be in demand.
+const mostDemand = 512
+
+// InDemand reports whether the list is new, or its reader has lately pulled a fair share of it.
+func (f *Feed) InDemand() bool { return f.demand > 0 }
 
 // Open reports whether there is a list.
 func (f *Feed) Open() bool { return f.open }
@@ -159,7 +167,7 @@ func (f *Feed) OnCredit(m *wire.Credit) error {
 		return nil
 	}
 	f.done = max(f.done, m.Done)
-	f.limit = max(f.limit, m.Done+m.Window)
+	f.limit = max(f.told.end, m.Done+m.Window)
 	// Before Level the reader may lack something that the list has left out. A list that ends
 	// early leaves out heads too.
 	if f.phase == live && !f.stale && f.Until == 0 && m.Saved >= f.levelEntry && m.Saved > f.first {
@@ -241,6 +249,7 @@ func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) 
 			f.pushes = append(f.pushes, plannedPush{f.told.end, hops})
 		}
 		room--
+		f.demand = max(f.demand-1, 0)
 		f.told.add(f.cursor)
 		f.addToBatch(&e)
 	}

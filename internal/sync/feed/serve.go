@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/names"
@@ -32,6 +33,7 @@ func (f *Feed) OnPull(run wire.Run, full bool) error {
 		return errors.New("too many pulls are unanswered")
 	}
 	f.pulls.Push(pull{run, full})
+	f.demand = min(f.demand+limit.DemandShare*int(run.Count), mostDemand)
 	return nil
 }
 

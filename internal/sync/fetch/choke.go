@@ -8,29 +8,20 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A replica that joins would be told of millions of operations by each of thirty peers, which is
-// as many bytes as the operations themselves. So of the lists that claim a long backlog, only a
-// few get credit, and the rest are choked. A slow liar looks just like a slow downlink until
-// another peer is tried, so the choked are tried in turn, as by BitTorrent's optimistic unchoke.
+// Every list that is read costs about six bytes an operation. Two kinds of reader cannot afford
+// that on every link: one that joins, which would be told of millions of operations by each of
+// thirty peers, and a leaf while the network is busy. Their lists contend. Those that bring most
+// get credit, and the rest are choked. A slow liar looks just like a slow downlink until another
+// peer is tried, so the choked are tried in turn, as by BitTorrent's optimistic unchoke.
 
 // choking is a List's part in that. It outlasts Start, since an unchoked list is opened afresh.
 type choking struct {
-	long     bool // its sender last claimed a long backlog
-	choked   bool
+	long     bool          // its sender last claimed a long backlog
+	choked   bool          // it gets no credit, and is asked for nothing
 	brought  int           // the bytes admitted from it since the last review
 	trialAt  time.Time     // when it may next be tried
 	patience time.Duration // how long it waited last time
 }
-
-const (
-	// The best leastSenders lists stay unchoked, and up to mostSenders if they bring at least
-	// half as much as the very best. That many narrow links together outrun the peak rate.
-	leastSenders, mostSenders = 3, 8
-	// trials is how many lists are tried at once.
-	trials = 4
-	// mostPatience bounds the wait between one list's trials.
-	mostPatience = 32 * limit.TrialTime
-)
 
 // noteLength decides whether the backlog is long. One that was stays so until it has nearly ended.
 func (l *List) noteLength() {
@@ -51,34 +42,41 @@ type Line struct {
 	// Congested is set if every link is queueing, so that the device's own line is the limit. More
 	// senders would then bring nothing more, and each trial takes its bytes from the backlog.
 	Congested bool
-	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog.
+	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog. Once
+	// writes slow down it reads them all again, so no peer's operations are kept out for long.
 	Narrow bool
 }
 
-// busyRate is the operations a second above which a narrow line reads only a few lists. Once writes
-// slow down it reads them all again, so no peer's operations are kept out for long.
-const busyRate = 150
+// A ration says how many of the contending lists are read.
+type ration struct {
+	// The best limit.LeastSenders are kept, and up to most if each brings one part in share of what the very best does.
+	most, share int
+	// trials is how many others are tried at a time.
+	trials int
+}
+
+func rationFor(line Line, backlog bool) ration {
+	switch {
+	case !backlog:
+		return ration{most: limit.MostSenders, share: 4, trials: 1}
+	case line.Congested:
+		return ration{most: limit.LeastSenders, trials: 1}
+	}
+	return ration{most: limit.MostSenders, share: 2, trials: limit.LeastSenders}
+}
+
+// worthKeeping is how many of some lists, the best first, deserve to stay unchoked.
+func (r ration) worthKeeping(ranked []*List) int {
+	keep := min(limit.LeastSenders, len(ranked))
+	for keep < min(len(ranked), r.most) && r.share*ranked[keep].brought > ranked[0].brought {
+		keep++
+	}
+	return keep
+}
 
 // Choke decides which lists get credit. It reports whether any is choked.
 func (r *Reader) Choke(now time.Time, line Line) bool {
-	frugal := line.Narrow && r.total.ops > busyRate
-	least, most, tried := leastSenders, mostSenders, trials
-	if line.Congested {
-		most, tried = leastSenders, 1
-	}
-	var active, choked []*List
-	for _, l := range r.lists {
-		contends := l.long || frugal && (l.view != nil || l.choked)
-		l.choked = l.choked && contends
-		if l.choked {
-			choked = append(choked, l)
-		} else if contends {
-			active = append(active, l)
-		}
-	}
-	if !slices.ContainsFunc(active, (*List).Long) {
-		least, most, tried = mostSenders, mostSenders, 1
-	}
+	active, choked := r.contenders(line.Narrow && r.total.ops > limit.LeafBusyRate)
 	if len(active) == 0 { // the backlog has ended, or those that had it have gone
 		for _, l := range choked {
 			l.choked = false
@@ -87,53 +85,68 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 		return false
 	}
 
-	keep, fill := most+tried, least
-	due, slowed := !now.Before(r.reviewAt), false
-	if due || len(active) > keep {
+	ration := rationFor(line, slices.ContainsFunc(active, (*List).Long))
+	due, crowded := !now.Before(r.reviewAt), len(active) > ration.most+ration.trials
+	keep, wanted, slowed := len(active), limit.LeastSenders, false
+	if due || crowded {
 		slices.SortStableFunc(active, func(a, b *List) int { return cmp.Compare(b.brought, a.brought) })
+		keep = min(limit.LeastSenders+ration.trials, len(active))
 	}
 	if due {
-		keep = least
-		for keep < min(len(active), most) && 2*active[keep].brought > active[0].brought {
-			keep++
-		}
-		fill, slowed = keep+tried, r.hasSlowed(active)
-		r.reviewAt = now.Add(limit.TrialTime)
-	} else if len(active) > keep {
-		keep = least + tried
+		keep = ration.worthKeeping(active)
+		wanted = max(keep, limit.LeastSenders) + ration.trials
+		slowed = r.endPeriod(now, active)
 	}
-	keep = min(keep, len(active))
+	for _, l := range active[keep:] {
+		l.choke(now, due)
+	}
 
 	slices.SortStableFunc(choked, func(a, b *List) int { return a.trialAt.Compare(b.trialAt) })
-	for i, l := range choked[:min(max(fill-keep, 0), len(choked))] {
-		l.choked = keep+i >= least && l.trialAt.After(now) && !slowed
-	}
-	for i, l := range active {
-		if i >= keep {
-			l.choke(now, due)
-		}
-		if due {
-			l.brought = 0
+	for i, l := range choked[:min(max(wanted-keep, 0), len(choked))] {
+		tooFew := keep+i < limit.LeastSenders
+		if tooFew || slowed || !l.trialAt.After(now) {
+			l.choked = false
 		}
 	}
 	return len(choked) > 0 || len(active) > keep
 }
 
-// hasSlowed reports whether some lists have brought much less in this period than came in the best.
-// The others then need not wait, since liars may have been quick only while those were tried.
-func (r *Reader) hasSlowed(active []*List) bool {
+// contenders sorts out the lists that contend, which is all that are open if the reader is a busy
+// leaf. It unchokes any that no longer does.
+func (r *Reader) contenders(all bool) (active, choked []*List) {
+	for _, l := range r.lists {
+		contends := l.long || all && (l.view != nil || l.choked)
+		switch {
+		case !contends:
+			l.choked, l.brought = false, int(l.rate.bytes) // for when it begins to
+		case l.choked:
+			choked = append(choked, l)
+		default:
+			active = append(active, l)
+		}
+	}
+	return active, choked
+}
+
+// endPeriod starts the counts afresh, and reports whether the active lists have brought much less in
+// this period than came in the best. The others then need not wait, since liars may have been quick
+// only while those were tried.
+func (r *Reader) endPeriod(now time.Time, active []*List) (slowed bool) {
 	brought := 0
 	for _, l := range active {
 		brought += l.brought
+		l.brought = 0
 	}
+	r.reviewAt = now.Add(limit.TrialTime)
 	r.bestBrought = max(r.bestBrought, brought)
 	return 2*brought <= r.bestBrought
 }
 
 // choke makes the List wait. One that has lost a fair trial waits longer each time.
 func (l *List) choke(now time.Time, tried bool) {
+	const longest = 32 * limit.TrialTime
 	if tried {
-		l.patience = min(4*max(l.patience, limit.TrialTime), mostPatience)
+		l.patience = min(4*max(l.patience, limit.TrialTime), longest)
 	}
 	l.choked, l.brought, l.trialAt = true, 0, now.Add(l.patience)
 }

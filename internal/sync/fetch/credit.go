@@ -10,14 +10,21 @@ import (
 
 // credit is what the sender has been told.
 type credit struct {
+	// last is the latest Credit, or what a list starts with. An honest sender keeps to that one,
+	// so a window of zero stops it within a round trip.
 	last   wire.Credit
 	sentAt time.Time
-	limit  uint64 // it may announce the entries before this one
-	pushed uint64 // the bytes of records that it has pushed, over the life of the link
+	// unsure is set if the sender may have taken a stop that was meant for the list before.
+	unsure bool
+	// limit is the greatest that it was ever given. Announcing that entry is a fault.
+	limit uint64
+	// pushed is the bytes of records that it has pushed, over the life of the link.
+	pushed uint64
 }
 
 func (c *credit) start(first uint64) {
-	c.last.Done, c.last.Saved = first, first
+	c.unsure = c.unsure || c.last.Window == 0
+	c.last.Done, c.last.Saved, c.last.Window = first, first, wire.FirstWindow
 	c.limit = first + wire.FirstWindow
 }
 
@@ -113,21 +120,34 @@ func (l *List) AppendCredit(frame []byte, now time.Time, goingAnyway bool) []byt
 		}
 	}
 
-	// A gain is needed once it is a large part of the whole, and welcome sooner.
-	gained := max(next.Done+next.Window, c.limit) - c.limit
-	needed := gained > 0 && gained >= next.Window/4 || next.Allowance-c.last.Allowance > limit.PushBytes/2
-	welcome := gained > 0 && gained >= next.Window/16
-	// The sender can skip the answers that it owes for entries that are done.
-	news := next.Saved > c.last.Saved || l.debt.oldestIsIn(c.last.Done, next.Done)
-	age := now.Sub(c.sentAt)
-	needed = needed || news && age >= 2*limit.ListDelay
-	welcome = welcome || news && age >= limit.ListDelay
+	needed, welcome := l.urgency(now, next)
 	if !needed && !(welcome && goingAnyway) {
 		return frame
 	}
-	c.last, c.sentAt = next, now
-	c.limit += gained
+	c.last, c.sentAt, c.unsure = next, now, false
+	c.limit = max(c.limit, next.Done+next.Window)
 	return next.Append(frame)
+}
+
+// urgency reports whether a Credit is worth a frame of its own, and whether it is worth its few bytes.
+func (l *List) urgency(now time.Time, next wire.Credit) (needed, welcome bool) {
+	c := &l.credit
+	stops := next.Window == 0 && c.last.Window > 0
+	if c.unsure || stops || next.Allowance-c.last.Allowance > limit.PushBytes/2 {
+		return true, true
+	}
+	granted := c.last.Done + c.last.Window
+	gained := max(next.Done+next.Window, granted) - granted
+	if next.Window > 0 {
+		needed, welcome = gained >= next.Window/4, gained >= next.Window/16
+	}
+	// The sender waits for acknowledgements, and can skip the answers that it owes for entries that are done.
+	if next.Saved > c.last.Saved || l.debt.oldestIsIn(c.last.Done, next.Done) {
+		age := now.Sub(c.sentAt)
+		needed = needed || age >= 2*limit.ListDelay
+		welcome = welcome || age >= limit.ListDelay
+	}
+	return needed, welcome
 }
 
 // AppendIdentify appends the request for the ids of a batch whose checksum was wrong, if there is one.

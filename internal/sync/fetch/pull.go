@@ -67,7 +67,7 @@ const reviewGap = 100 * time.Millisecond
 func (r *Reader) Add(link missing.Link, salt *wire.Salt) *List {
 	l := &List{reader: r, link: link, salt: salt}
 	l.debt.answerTime, l.debt.quickest = firstAnswerTime, firstAnswerTime
-	l.credit.last.Allowance = wire.FirstAllowance
+	l.credit.last = wire.Credit{Window: wire.FirstWindow, Allowance: wire.FirstAllowance}
 	r.lists = append(r.lists, l)
 	return l
 }

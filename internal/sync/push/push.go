@@ -97,8 +97,11 @@ func (o *youngOp) reachesQuorum() bool {
 }
 
 // IsYoung reports whether an operation was admitted within the last second.
-func (t *Tracker) IsYoung(now time.Time, i dag.Index) bool {
-	return t.young.Has(uint64(i)) && time.Duration(now.UnixNano()-t.young.At(uint64(i)).at) < time.Second
+func (t *Tracker) IsYoung(now time.Time, i dag.Index) bool { return t.IsWithin(now, i, time.Second) }
+
+// IsWithin reports whether an operation was admitted less than that long ago.
+func (t *Tracker) IsWithin(now time.Time, i dag.Index, age time.Duration) bool {
+	return t.young.Has(uint64(i)) && time.Duration(now.UnixNano()-t.young.At(uint64(i)).at) < age
 }
 
 // LastBefore is the last operation that was admitted by that time, as far as is known.

@@ -37,7 +37,9 @@ type Uplink struct {
 
 	delivered  meter     // over all links
 	timelyAt   time.Time // when a receipt last came without delay
-	fullAt     time.Time
+	lateSince  time.Time // when the first late one came after that, or zero
+	watchedAt  time.Time // when watchQueue last looked
+	fullAt     time.Time // when it last found a queue
 	narrowTill time.Time
 
 	slots
@@ -132,6 +134,10 @@ func (u *Uplink) Narrow(now time.Time) bool { return now.Before(u.narrowTill) }
 // link has been prompt for a while. Most of a fast device's peers may be phones with queues of their own.
 func (u *Uplink) watchQueue(now time.Time) (queued bool) {
 	const witnesses = 3
+	if now.Sub(u.watchedAt) > limit.UplinkQueue { // the processor may be what made them late
+		u.lateSince = time.Time{}
+	}
+	u.watchedAt = now
 	if u.open.Len() < witnesses || now.Sub(u.timelyAt) < 4*limit.UplinkQueue {
 		return false
 	}
@@ -141,7 +147,9 @@ func (u *Uplink) watchQueue(now time.Time) (queued bool) {
 		}
 	}
 	u.fullAt = now
-	if u.delivered.rate(now) < limit.NarrowBytes {
+	// An outage makes pings late too, but then no receipts come meanwhile.
+	trickling := !u.lateSince.IsZero() && now.Sub(u.lateSince) >= 2*limit.UplinkQueue
+	if trickling && !u.isFast(now) {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
 	return true
@@ -194,11 +202,16 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	took := max(now.Sub(answered.at), time.Millisecond)
 	l.quickest = min(cmp.Or(l.quickest, took), took)
 	if took < l.quickest+limit.UplinkQueue {
-		u.timelyAt = now
+		u.timelyAt, u.lateSince = now, time.Time{}
+	} else if u.lateSince.IsZero() {
+		u.lateSince = now
 	}
 	l.delivered.add(now, answered.covers-l.received)
 	u.delivered.add(now, answered.covers-l.received)
 	l.received = answered.covers
+	if u.isFast(now) {
+		u.narrowTill = time.Time{}
+	}
 	for _, r := range l.unanswered[:at+1] {
 		if u.open.Has(r.number) {
 			u.liveLeft, u.roundTrip = u.open.At(r.number).live, l.quickest
