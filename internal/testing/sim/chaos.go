@@ -247,6 +247,7 @@ var broadband = simnet.Line{Up: 10e6 / 8, Down: 50e6 / 8}
 // bound is how long the core may take to converge. That is the promise, unless links are
 // too slow to keep it: a phone's uplink, or a lossy path under CUBIC. Then the time is added
 // that it takes to send the heavy operations twice to every peer of the replica with most peers.
+// The grants of 40,000 members are heavy too, and count twice for each replica that still lacks them.
 func (c *chaos) bound() time.Duration {
 	const margin = 2
 	var secondsPerByte float64
@@ -258,7 +259,23 @@ func (c *chaos) bound() time.Duration {
 	if c.Path.Cubic {
 		secondsPerByte = max(secondsPerByte, 1/c.Path.StreamRate())
 	}
-	return convergeWithin + time.Duration(margin*float64(c.heavyBytes)*secondsPerByte*float64(time.Second))
+	seconds := float64(c.heavyBytes) * secondsPerByte
+	if secondsPerByte > 0 && c.variant.Backlogs {
+		seconds += float64(c.lackedBaseBytes()) / min(c.line.Up, c.Path.StreamRate())
+	}
+	return convergeWithin + time.Duration(margin*seconds*float64(time.Second))
+}
+
+// lackedBaseBytes is how much of the base history the honest replicas have yet to get, in all.
+func (c *chaos) lackedBaseBytes() (bytes int) {
+	for _, n := range slices.Concat(c.core, c.leaves) {
+		for _, v := range c.base {
+			if n.Up() && n.history.Find(v.Op().ID) == 0 {
+				bytes += v.Op().Size()
+			}
+		}
+	}
+	return bytes
 }
 
 // checkBlame checks that a replica whose peers are all honest has charged none.

@@ -270,7 +270,7 @@ func (n *Network) dial(e *edge) {
 	out.far, back.far = back, out
 	for _, l := range []*Link{out, back} {
 		for _, old := range l.host.Links() { // a new link replaces one that is half open
-			if old.edge == e {
+			if old.Peer() == l.Peer() {
 				old.end()
 			}
 		}
