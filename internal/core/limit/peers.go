@@ -55,7 +55,8 @@ const (
 	LateShare    = 3               // and at once, if over one in so many links list it within half an answer time
 	PushBytes    = 32 << 10        // a link may push this much ahead of the reader's credit
 	LinkBytes    = 256 << 10       // memory for what a link owes, and for its records that wait
-	EarnedPool   = 20 << 20        // more of it, which the links share by what they deliver
+	HeadBytes    = 32 << 10        // beyond that, for the first missing entries, which the rest may be waiting for
+	EarnedPool   = 20 << 20        // more memory, which the links share by what they deliver
 	EarnedWindow = 98_304          // entries beyond their first windows, which they share likewise
 	LongBacklog  = 32_768          // of the lists that claim more entries than this, only a few get credit:
 	LeastSenders = 4               // the best so many,
@@ -68,7 +69,7 @@ const (
 const (
 	AdmitBatch   = 2048                   // operations in one call of the engine's Admit
 	HeadPatience = 500 * time.Millisecond // a list's first missing entry waits so long for a parent that is not on the list
-	DoubtTime    = 10 * time.Second       // after a link's record has failed, its others are checked one by one for so long
+	DoubtTime    = 10 * time.Second       // after a link's record has failed, it is asked last and its records are checked one by one, for so long
 	AsideBytes   = 8 << 20                // memory for unwanted operations that wait for a descendant
 	BackfillIDs  = 8192                   // ids that one backward fetch remembers on its way down
 	Accounts     = 1024                   // keys whose debts outlast their links

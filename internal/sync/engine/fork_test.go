@@ -224,3 +224,19 @@ func TestWhatWasPassedOverIsFetchedOnceItIsWanted(t *testing.T) {
 	reader.Cancel(suspect.Key(), false)
 	atMost(t, "time", net.Spread(time.Minute, v, reader), 2*limit.PassedPatience)
 }
+
+func TestARestoredDeviceIsToldOfEachOfItsBranches(t *testing.T) {
+	device := syncnet.NewAuthor("restored")
+	short, long := chainOf(device.Fork(), 2), chainOf(device, 9)
+	net := syncnet.New(t, syncnet.Lossless)
+	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	h.Add(long...)
+	restored, peer := net.Start(device, h), net.Add(slices.Concat(long, short)...)
+	net.Link(restored, peer)
+	net.Until(5*time.Second, "it holds the short branch", func() bool {
+		if status := restored.Peer(peer); status.Started && !status.HasOwn && !restored.Has(short...) {
+			t.Fatal("it was told that it has all its own operations")
+		}
+		return restored.Has(short...)
+	})
+}

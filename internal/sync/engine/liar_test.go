@@ -19,7 +19,7 @@ import (
 
 // race has a liar list some operations just before an honest peer does, and returns how long the
 // victim then takes to get them.
-func race(t *testing.T, ops []op.Verified, tamper func(*replica, wire.Message) []wire.Message) (victim *replica, took time.Duration) {
+func race(t *testing.T, ops []op.Verified, tamper func(*replica, wire.Message) []wire.Message) time.Duration {
 	net := syncnet.New(t, syncnet.Lossless)
 	victim, honest, liar := net.Add(), net.Add(), net.Add()
 	net.Link(victim, honest, liar)
@@ -29,7 +29,7 @@ func race(t *testing.T, ops []op.Verified, tamper func(*replica, wire.Message) [
 	net.Run(3 * syncnet.Step)
 	honest.Tamper = withhold[*wire.Push]
 	honest.Import(ops...)
-	return victim, net.Spread(time.Minute, last(ops), victim)
+	return net.Spread(time.Minute, last(ops), victim)
 }
 
 // records returns a Tamper that changes every record.
@@ -50,19 +50,28 @@ func blamed(r *replica) bool {
 }
 
 func TestALinkThatListsAndNeverAnswersIsHedged(t *testing.T) {
-	_, took := race(t, weave("member", 10, 10), withhold[*wire.Answer])
+	took := race(t, weave("member", 10, 10), withhold[*wire.Answer])
 	atMost(t, "time", took, 6*roundTrip)
 }
 
 func TestASpoiltCopyDoesNotBlockTheTrueOne(t *testing.T) {
-	victim, took := race(t, weave("member", 10, 100), records(func(record []byte) []byte {
-		record[len(record)-20]++
-		return record
-	}))
-	atMost(t, "time", took, 10*roundTrip)
-	if !blamed(victim) {
-		t.Error("the liar was not blamed")
-	}
+	took := race(t, weave("member", 10, 100), records(spoilSignature))
+	atMost(t, "time", took, 4*roundTrip)
+}
+
+func spoilSignature(record []byte) []byte {
+	record[len(record)-20]++
+	return record
+}
+
+// Only the liar's own full form can convict it, so it escapes if an honest copy comes before that.
+func TestASpoiltCopyIsBlamedOnceItsFullFormComes(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, liar := net.Add(), net.Add()
+	line(net, victim, liar)
+	liar.Tamper = records(spoilSignature)
+	liar.Import(weave("member", 10, 100)...)
+	net.Until(10*roundTrip, "the liar is blamed", func() bool { return blamed(victim) })
 }
 
 // Every copy names a parent that the liar has listed, and never sends.
@@ -74,7 +83,7 @@ func TestACopyWhoseParentNeverComesDoesNotBlockTheTrueOne(t *testing.T) {
 		record.Far = append(record.Far, ghost)
 		return record.Append(nil, 1)
 	})
-	_, took := race(t, weave("member", 100, 100), func(to *replica, m wire.Message) []wire.Message {
+	took := race(t, weave("member", 100, 100), func(to *replica, m wire.Message) []wire.Message {
 		switch m := m.(type) {
 		case *wire.Entries:
 			m.Entries = append(m.Entries, wire.Entry{Name: ghost})
@@ -261,4 +270,72 @@ func FuzzConversation(f *testing.F) {
 		}
 		level(net, 30*time.Second, 1+len(left)+len(right)+len(honest), honest...)
 	})
+}
+
+// The liar is asked for a few operations, and then for many that an honest peer brings anyway.
+func TestAnOldPullIsHedgedThoughTheLatestAreNeedless(t *testing.T) {
+	withheld, others := weave("withheld", 1, 2), weave("others", 100, 2000)
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, honest, liar := net.Add(), net.Add(), net.Add()
+	net.Link(victim, honest, liar)
+	net.Run(time.Second)
+	answers := 0
+	liar.Tamper = func(to *replica, m wire.Message) []wire.Message {
+		if _, isAnswer := m.(*wire.Answer); isAnswer {
+			answers++
+		}
+		if answers <= 1000 {
+			return withhold[*wire.Push](to, m)
+		}
+		return withhold[*wire.Answer](to, m)
+	}
+	liar.Import(slices.Concat(others[:1000], withheld, others[1000:])...)
+	net.Run(3 * time.Second)
+	honest.Import(others...)
+	net.Spread(5*time.Second, last(others), victim)
+	honest.Tamper = withhold[*wire.Push]
+	honest.Import(withheld...)
+	atMost(t, "time", net.Spread(time.Minute, last(withheld), victim), time.Second)
+}
+
+// Each link's memory fills with records whose parents were left to the other.
+func TestSpoiltRecordsInABacklogDoNotStopTheHonestLink(t *testing.T) {
+	t.Parallel()
+	ops := weave("member", 500, 10_000)
+	net := syncnet.New(t, simnet.FieldPath)
+	victim, honest, relay := net.Add(), net.Add(ops...), net.Add(ops...)
+	relay.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		var record wire.Record
+		answer, isAnswer := m.(*wire.Answer)
+		if isAnswer && net.Rand.IntN(8) == 0 && record.Decode(answer.Record, 2) == nil && record.PrevDistance == 500 {
+			record.Depth++
+			answer.Record = record.Append(nil, 2)
+		}
+		return []wire.Message{m}
+	}
+	net.Link(victim, relay, honest)
+	atMost(t, "time", level(net, 5*time.Minute, len(ops)+1, victim), 3*time.Second)
+}
+
+// The colluder's valid operation is first offered by a stranger, who may no longer bring ancestors for it.
+func TestAStrangerCannotMakeAnOperationUnwanted(t *testing.T) {
+	thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")
+	net := syncnet.New(t, syncnet.Lossless)
+	victim, honest := net.Add(), net.Add()
+	victim.Cancel(thief.Key(), true)
+	line(net, victim, honest)
+	offer := func(valid bool) []op.Verified {
+		branch := chainOf(thief.Fork(), 3)
+		ops := append(branch, colluder.Fork().Next(last(branch)))
+		victim.Invalid[last(ops).Op().ID] = !valid
+		stranger := net.Add(ops...)
+		stranger.Tamper = unchanged
+		victim.Allow(stranger.Author.Key(), history.Access{Reason: "a stranger"})
+		line(net, victim, stranger)
+		return ops
+	}
+	offer(false)
+	ops := offer(true)
+	honest.Import(ops...)
+	atMost(t, "time", net.Spread(time.Minute, last(ops), victim), time.Second)
 }

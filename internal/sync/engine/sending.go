@@ -158,22 +158,25 @@ func (l *link) answerOpening(now time.Time) {
 	if terms.Until != 0 {
 		start.Notice = l.permit.reason
 	}
-	start.Yours = l.tipsOfPeer(sampler.View)
+	start.Yours = l.tipsOfPeer(terms)
 	l.out.add(&start)
 	l.answered, l.listedAt, l.quietSent = true, now, false
 }
 
-// tipsOfPeer names the last operation of each of the peer's own chains.
-func (l *link) tipsOfPeer(view *names.View) (tips []wire.Name) {
+// tipsOfPeer names the last operation of each branch of the peer's own chains, in a list with those terms.
+func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name) {
 	h := l.engine.history
-	for _, partition := range view.Partitions() {
+	for _, partition := range terms.View.Partitions() {
 		chain, found := h.AuthorIn(l.peer.Key, partition)
-		if !found || len(tips) > wire.MaxGroups {
+		if !found {
 			continue
 		}
-		tip := h.At(chain, h.Top(chain))
-		if entry := h.Entry(tip); tip <= l.readable() && !entry.Leftover {
-			tips = append(tips, view.Name(&entry))
+		for _, tip := range h.Tips(chain) {
+			entry := h.Entry(tip)
+			listed := !entry.Leftover && (terms.Until == 0 || tip <= terms.Until)
+			if listed && len(tips) <= wire.MaxGroups {
+				tips = append(tips, terms.View.Name(&entry))
+			}
 		}
 	}
 	return tips

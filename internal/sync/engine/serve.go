@@ -129,6 +129,15 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 
 func (e *Engine) isLeaf(now time.Time) bool { return e.leaf || e.uplink.Narrow(now) }
 
+// leafHorizon is the last operation that a leaf may list. It is limit.LeafDelay behind what a relay
+// would have listed, which gathers its entries for a while too.
+func (e *Engine) leafHorizon(now time.Time) dag.Index {
+	delayed := e.young.LastBefore(now.Add(-limit.LeafDelay))
+	gathered := delayed - min(delayed, limit.ListBatch/2)
+	overdue := e.young.LastBefore(now.Add(-limit.LeafDelay - limit.ListDelay))
+	return min(max(gathered, overdue), e.observed)
+}
+
 // chooseLeafPushes picks the links for a leaf's own write, at that index. They take turns, and
 // those that list promptly come first, since the others are leaves too.
 func (e *Engine) chooseLeafPushes(write dag.Index) {
@@ -163,7 +172,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		if manner.UpTo == 0 && now.Sub(l.listedAt) < limit.LeafDelay {
 			return
 		}
-		manner.UpTo = max(manner.UpTo, min(e.young.LastBefore(now.Add(-limit.LeafDelay)), e.observed))
+		manner.UpTo = max(manner.UpTo, e.leafHorizon(now))
 	}
 
 	for budget := limit.ScanBatch; budget > 0; {

@@ -57,8 +57,15 @@ func (l *List) Hold(bytes int) { l.held += bytes }
 
 // HasRoomFor reports whether a record that has come may be kept. Memory was reserved when it was
 // asked for, but only by a guess at its parents, which a liar could make a hundred times larger.
-func (l *List) HasRoomFor(entry uint64) bool {
-	return entry == l.head || l.held <= l.quota+limit.LinkBytes/4
+func (l *List) HasRoomFor(entry uint64, bytes int) bool {
+	return l.isNearHead(entry, bytes) || l.held <= l.quota+limit.LinkBytes/4
+}
+
+// isNearHead reports whether an entry of that size may be fetched even if the link's memory is full,
+// since all that fills it may be waiting for those entries. They are the head, and as many more
+// as would fit in limit.HeadBytes if all were of that size.
+func (l *List) isNearHead(entry uint64, bytes int) bool {
+	return entry <= l.head || (entry-l.head)*uint64(bytes) <= limit.HeadBytes
 }
 
 // noteSaved moves the mark of acknowledgement. The mark also covers what the sender left out

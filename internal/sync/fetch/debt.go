@@ -14,6 +14,8 @@ import (
 type debt struct {
 	owed  ring.Ring[request]
 	bytes int // the sum of their weights
+	// needless is a number in owed, before which every operation has been settled by another link.
+	needless uint64
 
 	// answerTime is the time from a pull to its answer, smoothed.
 	answerTime time.Duration
@@ -74,15 +76,13 @@ func (d *debt) expected(now time.Time) time.Duration {
 	return max(d.answerTime, d.waited(now), leastAnswerTime)
 }
 
-// matters reports whether the link owes something that has not come another way. It looks only
-// at the latest pulls, which are the likeliest.
+// matters reports whether the link owes something that has not come another way.
 func (d *debt) matters() bool {
-	for n := d.owed.End(); n > d.owed.First() && d.owed.End()-n < 64; n-- {
-		if d.owed.At(n-1).op.Stage == missing.Lacking {
-			return true
-		}
+	d.needless = max(d.needless, d.owed.First())
+	for d.needless < d.owed.End() && d.owed.At(d.needless).op.Settled() {
+		d.needless++
 	}
-	return false
+	return d.needless < d.owed.End()
 }
 
 func (d *debt) oldestIsIn(from, to uint64) bool {

@@ -43,6 +43,8 @@ type List struct {
 	window uint64 // how far the sender may run ahead of the checked entries
 	reads  int    // the lookups of old operations since TakeReads
 
+	doubtedUntil time.Time // see Doubt
+
 	listing
 }
 
@@ -298,6 +300,14 @@ func (l *List) Rebind(entry uint64, id op.ID) *missing.Op {
 	*l.indexes.At(entry) = 0
 	l.reads++
 	return o
+}
+
+// Decline passes over an unchecked entry whose id is known. Its operation stays missing for the other lists.
+func (l *List) Decline(d Delivery) {
+	if c := l.cells.At(d.Number); c.op == d.Op {
+		l.reader.Table.Unlist(d.Op, l.link)
+		c.op = &missing.Op{Stage: missing.Dropped, ID: d.Op.ID}
+	}
 }
 
 // expand is the latest Index up to end that has those low bits.

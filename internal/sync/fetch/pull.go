@@ -89,10 +89,14 @@ func (r *Reader) Pull(now time.Time) {
 		r.total.ops += l.rate.ops
 		r.total.bytes += l.rate.bytes
 	}
-	slices.SortStableFunc(r.lists, func(a, b *List) int { return cmp.Compare(a.debt.expected(now), b.debt.expected(now)) })
+	slices.SortStableFunc(r.lists, func(a, b *List) int { return cmp.Compare(a.rank(now), b.rank(now)) })
 
 	var debtors []*List // those that could be late for anyone
+	var doubted missing.Links
 	for _, l := range r.lists {
+		if l.Doubted(now) {
+			doubted.Add(l.link)
+		}
 		if l.debt.waited(now) > limit.HedgeFactor*r.lists[0].debt.expected(now) && l.debt.matters() {
 			debtors = append(debtors, l)
 		}
@@ -102,6 +106,10 @@ func (r *Reader) Pull(now time.Time) {
 			continue
 		}
 		round := round{List: l, now: now}
+		// Doubted links count on each other. A fork can cast doubt on all, and each would otherwise be asked for everything.
+		if !doubted.Has(l.link) {
+			round.doubted, round.stalled, round.late = doubted, doubted, doubted
+		}
 		l.quota = limit.LinkBytes + earned(l.rate.bytes, r.total.bytes, limit.EarnedPool)
 		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, r.total.ops, limit.EarnedWindow), wire.MaxWindow))
 		for _, debtor := range debtors {
@@ -117,6 +125,20 @@ func (r *Reader) Pull(now time.Time) {
 	}
 }
 
+// rank orders the links for pulling: the quickest first, and the doubted last.
+func (l *List) rank(now time.Time) time.Duration {
+	if l.Doubted(now) {
+		return l.debt.expected(now) + limit.DoubtTime
+	}
+	return l.debt.expected(now)
+}
+
+// Doubt is for a link whose record has failed. For a while, the other links do not count on it.
+func (l *List) Doubt(now time.Time) { l.doubtedUntil = now.Add(limit.DoubtTime) }
+
+// Doubted reports whether a record from the link has lately failed.
+func (l *List) Doubted(now time.Time) bool { return now.Before(l.doubtedUntil) }
+
 // earned is a link's part of a pool, given what it and all links brought in the last second.
 // It is a few seconds' worth, since each exchange can take one on a full and lossy link.
 func earned(brought, total float64, pool int) int {
@@ -131,6 +153,8 @@ type round struct {
 	// late has the links whose oldest pull has waited too long by its standard, and stalled those
 	// of them that have answered nothing for as long.
 	late, stalled missing.Links
+	// doubted has the links whose records it does not count on at all. They are late and stalled too.
+	doubted missing.Links
 }
 
 func (r *round) run() {
@@ -232,15 +256,14 @@ func (r *round) mayAsk(entry uint64, excused missing.Links) bool {
 	if o.Stage != missing.Lacking || o.Queued > 0 || o.Owed.Has(r.link) || o.Parked.Has(r.link) {
 		return false
 	}
-	return o.Owed.Within(excused) && o.Parked.Within(r.wants.squatters)
+	return o.Owed.Within(excused) && o.Parked.Within(r.wants.squatters.Union(r.doubted))
 }
 
-// ask pulls an entry, if the link's debt and its memory allow. The head needs no memory, since
-// all the rest may be waiting for it.
+// ask pulls an entry, if the link's debt and its memory allow.
 func (r *round) ask(entry uint64, full bool, quota int) bool {
 	c, w := r.cells.At(entry), &r.wants
 	weight := weightOf(c.Class, full)
-	fits := entry == r.head || r.debt.bytes+r.held+weight <= quota
+	fits := r.isNearHead(entry, weight) || r.debt.bytes+r.held+weight <= quota
 	if !fits || !r.debt.allows(weight) || len(w.pull.Runs) == wire.MaxRuns {
 		return false
 	}

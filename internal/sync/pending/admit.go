@@ -30,8 +30,10 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 		p.spoil(now, a)
 	case waiting:
 		p.later = append(p.later, a)
-	case !p.History.Wanted(a.form) || p.mayNotCarry(a):
+	case !p.History.Wanted(a.form):
 		p.pass(now, a)
+	case p.mayNotCarry(a):
+		p.decline(a)
 	default:
 		p.accept(now, a)
 	}
@@ -41,6 +43,17 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 func (p *Pool) mayNotCarry(a *arrival) bool {
 	p.findParents(a)
 	return len(a.unheld) > 0 && p.discredited[a.form.Author] && !a.source.Trusted
+}
+
+// decline passes over an operation on its own link alone, since another link may be allowed to bring it.
+func (p *Pool) decline(a *arrival) {
+	s := a.source
+	if s.isCurrent(a) {
+		s.list.Decline(a.Delivery)
+	}
+	p.Table.Withdraw(a.Op)
+	s.Waste += wasteOf(a.bytes)
+	p.release(a)
 }
 
 // gatherParents moves the parents that have been admitted from unheld to parents. It reports

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/missing"
@@ -34,7 +33,7 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	tag := wire.TagOf(a.form.Author, a.form.Partition)
 	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
 	genuine := a.Fits(tag) && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
-	if genuine && a.verified.Op() == nil && (impostor || now.Before(s.doubtedUntil)) {
+	if genuine && a.verified.Op() == nil && (impostor || s.list.Doubted(now)) {
 		a.verified = p.verifyNow([]*op.Op{a.form})[0]
 		genuine = a.verified.Op() != nil
 	}
@@ -270,12 +269,12 @@ const spoiltWaste = 64
 func (p *Pool) spoil(now time.Time, a *arrival) {
 	s := a.source
 	p.Spoilt++
-	if now.Before(s.doubtedUntil) {
+	if s.list.Doubted(now) {
 		s.Waste += 1 + wasteOf(a.bytes)
 	} else {
 		s.Waste += spoiltWaste
 	}
-	s.doubtedUntil = now.Add(limit.DoubtTime)
+	s.list.Doubt(now)
 	if s.isCurrent(a) {
 		if a.record != nil && p.decode(a) == nil {
 			s.spoilt[a.Number] = sha256.Sum256(p.record.Rest)

@@ -42,8 +42,6 @@ type Source struct {
 	spoilt map[uint64][sha256.Size]byte
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
-	// doubtedUntil is when the link's records may again share a batch with others'.
-	doubtedUntil time.Time
 
 	asker          *backfill.Walk // the walk that made the last request for ancestors
 	askedAncestors bool           // that request is unanswered
@@ -109,7 +107,7 @@ func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
 	case d.Op == nil:
 	case len(record) > d.Class.Bytes()+mostParentsBytes:
 		return errors.New("a record is larger than its entry said")
-	case !s.list.HasRoomFor(d.Number):
+	case !s.list.HasRoomFor(d.Number, len(record)):
 		s.list.WantAgain(d.Number)
 	default:
 		s.take(&arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog}, len(record))
@@ -137,7 +135,7 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 	switch {
 	case verified.Op() == nil:
 		return fmt.Errorf("a full form: %w", op.ErrSignature)
-	case !s.list.HasRoomFor(d.Number):
+	case !s.list.HasRoomFor(d.Number, len(encoded)):
 		s.list.WantFull(d.Number)
 	default:
 		s.take(&arrival{Delivery: d, hops: push.Pulled, form: o, verified: verified}, len(encoded))

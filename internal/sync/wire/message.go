@@ -297,7 +297,7 @@ func (m *Landmarks) read(r *codec.Reader) {
 type Start struct {
 	First  uint64 // the number of its first entry
 	Scope  Scope  // the partitions that it covers
-	Yours  []Name // the last operations, at the sender, of the reader's own chains
+	Yours  []Name // the last operations, at the sender, of each branch of the reader's own chains
 	Notice string // why the list ends early, if it does
 }
 
