@@ -203,7 +203,8 @@ func (a *Agent) Start(ctx context.Context) error {
 	}
 	killed := new(atomic.Bool)
 	epoch := a.epoch
-	a.process, a.killed = p, killed
+	a.process = p
+	a.killed = killed
 	go func() {
 		<-p.Exited
 		if !killed.Load() {
@@ -296,7 +297,8 @@ func (a *Agent) Shutdown() {
 // NewEpoch says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
 func (a *Agent) NewEpoch(suspect bool) {
 	a.detach()
-	a.epoch, a.cursor = a.epoch+1, 0
+	a.epoch++
+	a.cursor = 0
 	a.Record.Add(record.Event{Kind: record.Epoch, Epoch: a.epoch, Suspect: suspect})
 	if a.process != nil {
 		a.attach()

@@ -40,7 +40,8 @@ func (a *Agent) inspect(thorough bool) {
 		}
 		isHead[id] = true
 		fresh := !a.archived[id] && (author < 0 || author == a.Index)
-		if (thorough || fresh && author < 0) && !(op.WellSigned() && a.rightSigners(op)) {
+		mustCheck := thorough || fresh && author < 0
+		if mustCheck && !(op.WellSigned() && a.rightSigners(op)) {
 			event.Detail = fmt.Sprintf("%s is stored without the signatures that it needs", id)
 		}
 		if fresh {

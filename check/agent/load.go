@@ -72,7 +72,10 @@ func (a *Agent) session(ctx context.Context) *session {
 func (s *session) within(ctx context.Context, d time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	stop := context.AfterFunc(s, cancel)
-	return ctx, func() { stop(); cancel() }
+	return ctx, func() {
+		stop()
+		cancel()
+	}
 }
 
 // token is what a client names in "after". Only the first of each kind names anything.
@@ -175,7 +178,9 @@ func (a *Agent) read(ctx context.Context, client int) {
 
 func (a *Agent) readThePast(ctx context.Context) {
 	for rng := a.rand("past"); sleep(ctx, time.Duration(500+rng.IntN(8000))*time.Millisecond); {
-		if s, saved := a.session(ctx), a.saved.Load(); s != nil && saved != nil {
+		s := a.session(ctx)
+		saved := a.saved.Load()
+		if s != nil && saved != nil {
 			op := (*saved)[len(*saved)-1]
 			a.Record.Add(a.query(ctx, s, app.Diary, record.Event{Kind: record.Past, Op: record.Short(op)}, map[string]any{"at": op, "from": op}))
 		}
@@ -190,7 +195,9 @@ func (a *Agent) query(ctx context.Context, s *session, tables int, event record.
 	event.Epoch = s.epoch
 	event.Begin = a.Record.Now()
 	result, err := replica.Call[replica.Result](ctx, s.API, "POST /v1/query", request)
-	if event.End, event.Status = a.Record.Now(), replica.StatusOf(err); err != nil {
+	event.End = a.Record.Now()
+	event.Status = replica.StatusOf(err)
+	if err != nil {
 		if event.Status != 0 {
 			event.Name = err.Error()
 		}

@@ -83,7 +83,9 @@ func SteadyClock(dir string, start time.Time) (func() time.Duration, error) {
 
 	var first anchor
 	path := filepath.Join(dir, "clock.json")
-	if data, err := os.ReadFile(path); err == nil && json.Unmarshal(data, &first) == nil && first.Kernel == now.Kernel && seconds > 0 {
+	data, err := os.ReadFile(path)
+	hasAnchor := err == nil && json.Unmarshal(data, &first) == nil
+	if hasAnchor && first.Kernel == now.Kernel && seconds > 0 {
 		now.Clock = first.Clock + now.Uptime - first.Uptime
 	} else {
 		data, _ = json.Marshal(now)

@@ -101,8 +101,11 @@ func (r Row) fits() bool {
 	switch r[0] {
 	case int64(Shelters):
 		name, _ := c[Name].(string)
-		return name != "" && len(name) <= 120 && is[float64](c[Lat]) && is[int64](c[Beds], c[Reserved], c[Occupancy]) &&
-			c[Reserved].(int64) >= 0 && c[Reserved].(int64) <= c[Beds].(int64) && (c[Note] == nil || is[string](c[Note]))
+		reserved, _ := c[Reserved].(int64)
+		beds, _ := c[Beds].(int64)
+		numbersFit := is[float64](c[Lat]) && is[int64](c[Beds], c[Reserved], c[Occupancy])
+		textsFit := name != "" && len(name) <= 120 && (c[Note] == nil || is[string](c[Note]))
+		return numbersFit && textsFit && 0 <= reserved && reserved <= beds
 	case int64(Tasks):
 		return is[string](c[2], c[3])
 	case int64(Assignments):
@@ -118,5 +121,8 @@ func (r Row) fits() bool {
 }
 
 func is[T any](values ...wire.Value) bool {
-	return !slices.ContainsFunc(values, func(v wire.Value) bool { _, ok := v.(T); return !ok })
+	return !slices.ContainsFunc(values, func(v wire.Value) bool {
+		_, ok := v.(T)
+		return !ok
+	})
 }

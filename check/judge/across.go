@@ -75,7 +75,8 @@ func (j *judge) judgeRequests() {
 }
 
 func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
-	if !t.Refused && !(t.MayClash && e.Status == http.StatusConflict) && !j.forbiddenRightly(r.Replica, e) {
+	clashed := t.MayClash && e.Status == http.StatusConflict
+	if !t.Refused && !clashed && !j.forbiddenRightly(r.Replica, e) {
 		j.hold(record.ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}
 	op := j.ops[e.Op]
@@ -84,7 +85,9 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	}
 	j.count("writes answered", 1)
 	ok := op != nil && j.world.Replica(op.Author) == r.Replica && app.Receipt(op.Op) == e.Name
-	ok = ok && (len(op.Changes) == e.Count || len(op.Changes) == e.Count-1 && j.recountsInVain(op, t.Recount))
+	if ok && len(op.Changes) != e.Count {
+		ok = len(op.Changes) == e.Count-1 && j.recountsInVain(op, t.Recount)
+	}
 	if ok && t.Adds != 0 && len(op.Changes) > 1 {
 		ok = slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
 			return c.Table == app.Shelters && slices.Equal(c.Sets, []wire.Set{{Column: app.Occupancy, Add: true, Value: t.Adds}})
@@ -140,7 +143,8 @@ func (j *judge) judgeFaults() {
 		j.count("acknowledgements", 1)
 	}
 	for replica, fault := range j.all(record.Fault) {
-		switch j.count("faults: "+fault.Name, 1); fault.Name {
+		j.count("faults: "+fault.Name, 1)
+		switch fault.Name {
 		case record.DiskFull:
 			j.judgeFullDisk(replica, fault)
 		case record.FailingSync:

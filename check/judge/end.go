@@ -64,7 +64,8 @@ func (e *epoch) ending() ending {
 		case record.Quiet:
 			end.quiet = ev
 		case record.Final:
-			end.final, end.disk = ev, nil
+			end.final = ev
+			end.disk = nil
 		case record.Disk:
 			end.disk = ev
 		case record.Status:

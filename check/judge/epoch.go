@@ -111,11 +111,13 @@ func (e *epoch) readLog() {
 func (e *epoch) judge() {
 	lastLive := 0
 	for _, ev := range e.events {
-		if ev.Kind != record.Status && observes(ev) || ev.Kind == record.Past && answered(ev) {
+		readsPresent := ev.Kind != record.Status && observes(ev)
+		readsPast := ev.Kind == record.Past && answered(ev)
+		if readsPresent || readsPast {
 			e.hold(record.Constraints, ev.Detail == "", ev, "%s", ev.Detail)
 		}
 		switch {
-		case ev.Kind == record.Past && answered(ev):
+		case readsPast:
 			e.judgePast(ev)
 		case e.suspect:
 			if observes(ev) {
@@ -123,7 +125,7 @@ func (e *epoch) judge() {
 			}
 		case ev.Kind == record.Live && ev.Count > 0:
 			e.hold(record.LiveQueries, ev.Position >= lastLive, ev, "a live query went from position %d to %d", lastLive, ev.Position)
-		case ev.Kind != record.Status && observes(ev):
+		case readsPresent:
 			e.judgeMonotonic(ev)
 		case ev.Kind == record.Disk:
 			e.judgeDisk(ev)
@@ -167,8 +169,8 @@ func (e *epoch) judgeMonotonic(ev *record.Event) {
 	}
 }
 
-// largeFlip is the size from which a replica may rehearse a flip.
-const largeFlip = 4096
+// massInvalidation is the number of verdict changes from which a replica may apply them speculatively.
+const massInvalidation = 4096
 
 // replay steps the model through the log, and holds to it all that was seen at each position.
 func (e *epoch) replay() {
@@ -192,8 +194,8 @@ func (e *epoch) replay() {
 		}
 		cancelled := m.Cancelled()
 		m.Add(op)
-		if net := m.Cancelled() - cancelled; max(net, -net) >= largeFlip {
-			e.j.count("flips of 4,096 operations or more, at any replica", 1)
+		if net := m.Cancelled() - cancelled; max(net, -net) >= massInvalidation {
+			e.j.count("changes of 4,096 verdicts or more, at any replica", 1)
 		}
 		if command, ok := commands[id]; ok {
 			e.judgeEffect(m, command, cancelled)
@@ -324,7 +326,9 @@ func (e *epoch) judgeDisk(disk *record.Event) {
 
 	var missing []string
 	for _, ev := range e.events {
-		if (ev.Kind == record.Write || ev.Kind == record.Authority || ev.Kind == record.Command) && ev.Op != "" && ev.End < disk.End && !held[ev.Op] {
+		isWrite := ev.Kind == record.Write || ev.Kind == record.Authority || ev.Kind == record.Command
+		answeredBefore := ev.Op != "" && ev.End < disk.End
+		if isWrite && answeredBefore && !held[ev.Op] {
 			missing = append(missing, ev.Op)
 		}
 	}
@@ -333,7 +337,9 @@ func (e *epoch) judgeDisk(disk *record.Event) {
 	missing = nil
 	for _, ack := range e.j.all(record.Ack) {
 		// An operation from before this epoch may have been acknowledged by the disk that is gone.
-		if ack.Peer == e.replica && ack.End < disk.End-skew && e.j.sent[ack.Op] > e.begin && !held[ack.Op] {
+		ofThisEpoch := e.j.sent[ack.Op] > e.begin
+		acknowledgedBefore := ack.Peer == e.replica && ack.End < disk.End-skew
+		if ofThisEpoch && acknowledgedBefore && !held[ack.Op] {
 			missing = append(missing, ack.Op)
 		}
 	}

@@ -17,7 +17,8 @@ func (e *epoch) judgeStarts() {
 	wrote := map[string]bool{} // by partition
 	for _, ev := range e.events {
 		if ev.Kind == record.Start {
-			start, synced = ev, false
+			start = ev
+			synced = false
 			clear(wrote)
 		}
 		if start == nil || !answered(ev) || ev.Begin < start.End {

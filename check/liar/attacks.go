@@ -175,7 +175,10 @@ var misplaced = []Attack{
 		other := app.NewWorld(s.World.Seed+1, 1, false)
 		s.sendInvalid(pack(other.Founding[0]), pack(other.Founding[1]))
 	}},
-	altered("a parent that never comes", func(s *attempt, op *wire.Op) { op.Parents = append(op.Parents, s.newKey().ID()); s.World.Link(op) }),
+	altered("a parent that never comes", func(s *attempt, op *wire.Op) {
+		op.Parents = append(op.Parents, s.newKey().ID())
+		s.World.Link(op)
+	}),
 	altered("a prev by another author", func(s *attempt, op *wire.Op) {
 		s.sendValid(s.report(s.coordinator))
 		op.Seq = 2
@@ -225,7 +228,8 @@ var malformed = []Attack{
 	altered("references that end in 0", func(_ *attempt, op *wire.Op) { op.Changes[0].References = []uint64{1, 0} }),
 	invalid("a delete with a cause", func(s *attempt) *wire.Op {
 		change := s.shelter(wire.Delete)
-		change.Generation, change.Cause = 1, s.World.DB
+		change.Generation = 1
+		change.Cause = s.World.DB
 		return s.rows(s.coordinator, change)
 	}),
 	altered("a time of 2^63", func(_ *attempt, op *wire.Op) { op.Time = 1 << 63 }),
@@ -361,7 +365,8 @@ var copies = []Attack{
 		impostor := s.report(s.observer)
 		s.declare(op)
 		p := pack(impostor)
-		p.op, p.id = op, op.ID()
+		p.op = op
+		p.id = op.ID()
 		s.sendAmongValid(p)
 		s.sendValid(op)
 	}},

@@ -42,7 +42,10 @@ var histories = []Attack{
 	}},
 	{"valid: the founders add a column", func(s *attempt) { s.sendValid(s.byFounders(&wire.Op{Kind: wire.Schema, Text: app.Widening})) }},
 	{"a replaced policy is still cited", (*attempt).citeOldPolicy},
-	{"a fork", func(s *attempt) { s.forked = true; s.sendValid(s.branches(3)...) }},
+	{"a fork", func(s *attempt) {
+		s.forked = true
+		s.sendValid(s.branches(3)...)
+	}},
 	{"a flood of forks, different ones to two replicas", (*attempt).equivocate},
 }
 

@@ -368,6 +368,7 @@ func (s *attempt) grant(m *member, key wire.ID, role, scope string) *wire.Op {
 
 func (s *attempt) revoke(m *member, grant wire.Ref, cut ...wire.ID) *wire.Op {
 	op := s.draft(m, wire.Revocation)
-	op.Revokes, op.Cut = []wire.Ref{grant}, cut
+	op.Revokes = []wire.Ref{grant}
+	op.Cut = cut
 	return s.sign(m, op)
 }

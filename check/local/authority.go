@@ -96,8 +96,7 @@ func (t *scenario) policies() error {
 	})
 }
 
-// trickle imports operations one at a time, each with its ancestors among them. A replica need not take a write
-// that is cancelled when it comes, so only the other kinds must be taken.
+// trickle imports operations one at a time, each with its ancestors among them.
 func (t *scenario) trickle(a *agent.Agent, ops ...*wire.Op) error {
 	for i, op := range ops {
 		file := []*wire.Op{op}
@@ -108,9 +107,7 @@ func (t *scenario) trickle(a *agent.Agent, ops ...*wire.Op) error {
 			}
 		}
 		slices.Reverse(file)
-		err := a.Import(t.ctx, file...)
-		mayBeCancelled := op.Kind == wire.Rows && errors.Is(err, agent.ErrRefused)
-		if err != nil && !mayBeCancelled {
+		if err := a.Import(t.ctx, file...); err != nil {
 			return err
 		}
 	}
@@ -167,7 +164,8 @@ func (t *scenario) amend(scope string, past []*app.Rule, n int, most int64) *app
 	policy := past[t.rng.IntN(len(past))].Policy
 	dropped := slices.ContainsFunc(past, func(r *app.Rule) bool { return r.Policy == policy && r.Verb == app.Drop })
 	if verb := []string{app.Create, app.Drop, app.Replace, app.Replace, app.Replace}[t.rng.IntN(5)]; verb != app.Create && !dropped {
-		rule.Verb, rule.Policy = verb, policy
+		rule.Verb = verb
+		rule.Policy = policy
 	}
 	return rule
 }

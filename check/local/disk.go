@@ -79,7 +79,8 @@ func damage(path string, rng *rand.Rand) (how string, err error) {
 	at := int(share * float64(len(strings.TrimRight(string(data), "\x00"))))
 	switch way {
 	case 0:
-		how, data[at] = "flipped a bit at", data[at]^1<<(noise%8)
+		how = "flipped a bit at"
+		data[at] = data[at] ^ 1<<(noise%8)
 	case 1:
 		how = "zeroed 4 KiB from"
 		clear(data[at:min(at+4096, len(data))])
@@ -87,7 +88,8 @@ func damage(path string, rng *rand.Rand) (how string, err error) {
 		how = "scrambled 64 KiB from"
 		rand.NewChaCha8([32]byte{byte(noise)}).Read(data[at:min(at+64<<10, len(data))])
 	case 3:
-		how, data = "cut at", data[:at]
+		how = "cut at"
+		data = data[:at]
 	}
 	return fmt.Sprint(filepath.Base(path), ": ", how, " byte ", at), os.WriteFile(path, data, 0o600)
 }

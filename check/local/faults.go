@@ -46,8 +46,14 @@ type injection struct {
 }
 
 var faults = []fault{
-	{"kill", oneReplica, nil, func(s *injection) (func() error, error) { s.Crash(); return s.restart, nil }},
-	{"stop", oneReplica, nil, func(s *injection) (func() error, error) { s.Shutdown(); return s.restart, nil }},
+	{"kill", oneReplica, nil, func(s *injection) (func() error, error) {
+		s.Crash()
+		return s.restart, nil
+	}},
+	{"stop", oneReplica, nil, func(s *injection) (func() error, error) {
+		s.Shutdown()
+		return s.restart, nil
+	}},
 	{"pause", oneReplica, nil, func(s *injection) (func() error, error) {
 		signal := func(name string) error {
 			return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
@@ -62,7 +68,10 @@ var faults = []fault{
 			return s.healLAN, s.lan.filter(nil, congestedLoss)
 		}
 		s.net.slow(200 * time.Millisecond)
-		return func() error { s.net.slow(-200 * time.Millisecond); return nil }, nil
+		return func() error {
+			s.net.slow(-200 * time.Millisecond)
+			return nil
+		}, nil
 	}},
 	{record.DiskFull, oneSmallDisk, (*run).canMount, func(s *injection) (func() error, error) {
 		wait(s.ctx, agent.Convergence, s.Serving)
@@ -78,7 +87,7 @@ var faults = []fault{
 		return func() error { return s.crashUnder(undo, true) }, err
 	}},
 	{"kill all", allReplicas, nil, func(s *injection) (func() error, error) {
-		s.each(func(a *agent.Agent) error { a.Crash(); return nil })
+		s.all(func(a *agent.Agent) { a.Crash() })
 		return s.restartAll, nil
 	}},
 	{"damaged tables", oneReplica, nil, (*injection).damageTables},
@@ -189,7 +198,10 @@ func (s *injection) damageLog() (undo func() error, err error) {
 	if s.note, err = damage(filepath.Join(s.disk.folder, "ops.log"), s.rng); err != nil {
 		return nil, err
 	}
-	return func() error { defer s.NewEpoch(false); return s.repair() }, s.restart()
+	return func() error {
+		defer s.NewEpoch(false)
+		return s.repair()
+	}, s.restart()
 }
 
 // repair has the replica look for the damage, unless it has found it, and waits until it is whole.

@@ -13,15 +13,15 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A batch is a great many operations that flip together.
+// A batch is a great many operations whose verdicts change together.
 type batch struct {
-	leads []*agent.Agent // that can flip it
+	leads []*agent.Agent // that can cancel or revive it
 	last  wire.ID        // the latest operation that concerns it
-	// prepare returns what has a lead flip it some times in a row.
+	// prepare returns what has a lead cancel or revive it, some times in a row.
 	prepare func(lead *agent.Agent, times int) func() error
 }
 
-// invalidation flips three batches over and over: two thieves', by revocations and withdrawals,
+// invalidation cancels and revives three batches over and over: two thieves', by revocations and withdrawals,
 // and one by changes of policy. All but the first time, a fault strikes in the middle.
 func (t *scenario) invalidation() error {
 	var batches []*batch
@@ -44,9 +44,9 @@ func (t *scenario) invalidation() error {
 		return err
 	}
 	span := time.Since(began)
-	return t.repeat(t.Size.Flips, func(round int) error {
+	return t.repeat(t.Size.Invalidations, func(round int) error {
 		turn := slices.Concat(batches, batches)[2*round%3:]
-		return t.flipAmidFault(turn[:1+t.rng.IntN(2)], span)
+		return t.toggleAmidFault(turn[:1+t.rng.IntN(2)], span)
 	})
 }
 
@@ -94,7 +94,7 @@ func (t *scenario) stolenBatch(h *batch, replica int) error {
 	return h.leads[0].Import(t.ctx, ops...)
 }
 
-// revoker flips a batch by revoking its thief and withdrawing that in turn. It prepares with a dry run.
+// revoker cancels and revives a batch, by revoking its thief and withdrawing that in turn. It prepares with a dry run.
 func (t *scenario) revoker(h *batch, thief *app.Author, kept, stolen []*wire.Op) func(*agent.Agent, int) func() error {
 	revoked := false
 	next := func() agent.Command {
@@ -154,13 +154,13 @@ func (t *scenario) policyBatch(h *batch) error {
 	return t.anyone().Import(t.ctx, ops...)
 }
 
-// flipAmidFault flips some batches at once, and strikes within the span that a flip takes to go round.
-func (t *scenario) flipAmidFault(batches []*batch, span time.Duration) error {
-	var flips []func() error
+// toggleAmidFault cancels or revives some batches at once, and strikes within the span that this takes to go round.
+func (t *scenario) toggleAmidFault(batches []*batch, span time.Duration) error {
+	var toggles []func() error
 	var leads []*agent.Agent
 	for _, h := range batches {
 		lead := h.leads[t.rng.IntN(len(h.leads))]
-		flips = append(flips, h.prepare(lead, max(1, t.rng.IntN(4))))
+		toggles = append(toggles, h.prepare(lead, max(1, t.rng.IntN(4))))
 		leads = append(leads, lead)
 	}
 	victim := []*agent.Agent{leads[0], t.other(leads[0])}[t.rng.IntN(2)]
@@ -171,14 +171,17 @@ func (t *scenario) flipAmidFault(batches []*batch, span time.Duration) error {
 	if !slices.Contains(leads, victim) {
 		names = append(names, "empty disk")
 	}
-	errs := make([]error, len(flips)+1)
+	errs := make([]error, len(toggles)+1)
 	var all sync.WaitGroup
-	for i, flip := range flips {
-		all.Go(func() { pause(t.ctx, span/8); errs[i] = flip() })
+	for i, toggle := range toggles {
+		all.Go(func() {
+			pause(t.ctx, span/8)
+			errs[i] = toggle()
+		})
 	}
 	if f, ok := t.pick(names...); ok {
 		pause(t.ctx, t.upTo(span))
-		errs[len(flips)] = t.injectFor(f, victim, t.Hold/4+t.upTo(t.Hold))
+		errs[len(toggles)] = t.injectFor(f, victim, t.Hold/4+t.upTo(t.Hold))
 	}
 	all.Wait()
 	err := errors.Join(errs...)

@@ -143,6 +143,14 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	return r.each(func(a *agent.Agent) error { return a.Start(ctx) })
 }
 
+// all is each, for what cannot fail.
+func (r *run) all(do func(*agent.Agent)) {
+	r.each(func(a *agent.Agent) error {
+		do(a)
+		return nil
+	})
+}
+
 // each does something for every agent at once.
 func (r *run) each(do func(*agent.Agent) error) error {
 	errs := make([]error, len(r.agents))
@@ -166,7 +174,7 @@ func (r *run) play(ctx context.Context) error {
 	}
 	if r.Deliveries > 0 && r.Scenarios == nil {
 		r.logf("every attack, with no faults")
-		r.each(func(a *agent.Agent) error { r.runAttacks(ctx, a); return nil })
+		r.all(func(a *agent.Agent) { r.runAttacks(ctx, a) })
 	}
 	if r.Deliveries > 0 {
 		for _, a := range r.agents {
@@ -184,16 +192,20 @@ func (r *run) play(ctx context.Context) error {
 		return err
 	}
 	r.logf("faults and load have ended")
-	r.each(func(a *agent.Agent) error { a.Quiet(ctx); return nil })
+	r.all(func(a *agent.Agent) { a.Quiet(ctx) })
 	r.awaitAgreement(ctx, 2*time.Second)
 	r.logf("last reads")
-	return r.each(func(a *agent.Agent) error { a.Finish(ctx); return nil })
+	r.all(func(a *agent.Agent) { a.Finish(ctx) })
+	return nil
 }
 
 // runAttacks makes one replica's share of the attacks.
 func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 	var target liar.Target
-	if !wait(ctx, agent.Convergence, func() (ok bool) { target, ok = a.Target(); return ok }) {
+	if !wait(ctx, agent.Convergence, func() (ok bool) {
+		target, ok = a.Target()
+		return ok
+	}) {
 		return
 	}
 	for i, attack := range liar.AttacksOn(a.World) {
@@ -241,7 +253,7 @@ func (r *run) awaitAgreement(ctx context.Context, while time.Duration) (since ti
 }
 
 func (r *run) diagnose(ctx context.Context) {
-	r.each(func(a *agent.Agent) error { a.Diagnose(ctx); return nil })
+	r.all(func(a *agent.Agent) { a.Diagnose(ctx) })
 }
 
 // quiesce stops the writes until the replicas agree. It comes before they all

@@ -103,7 +103,7 @@ var Mutations = []*Mutation{
 		}
 	}},
 	{Name: "the status counts no cancellations", Breaks: []record.Promise{record.Revoked}, Scenarios: []string{"policies"}, proxy: rewrite("/v1/status", `"cancelled":\d+`, `"cancelled":0`)},
-	{Name: "a large flip shows before its effects", Breaks: []record.Promise{record.SameTables}, Scenarios: []string{"invalidation"}, proxy: lagBehindFlips},
+	{Name: "a mass invalidation shows before its effects", Breaks: []record.Promise{record.SameTables}, Scenarios: []string{"invalidation"}, proxy: lagBehindVerdicts},
 	{Name: "a used ticket works", Breaks: []record.Promise{record.Tickets}, Scenarios: []string{"invites"}, proxy: func(x *exchange) {
 		if x.path == "/v1/join" {
 			x.statuses[http.StatusForbidden] = http.StatusOK
@@ -138,8 +138,8 @@ var Mutations = []*Mutation{
 	}},
 }
 
-// lagBehindFlips gives a read, once, the occupancy of a batch's shelter from before it last changed.
-func lagBehindFlips(x *exchange) {
+// lagBehindVerdicts gives a read, once, the occupancy of a batch's shelter from before it last changed.
+func lagBehindVerdicts(x *exchange) {
 	if x.path == "/v1/query" && !bytes.Contains(x.request, []byte(`"at"`)) {
 		row := regexp.MustCompile(`"south","h0","h0",[^\]]*`)
 		x.edit = func(line []byte) []byte { return row.ReplaceAllFunc(line, x.swap) }
@@ -258,7 +258,8 @@ func (p *proxy) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	forged.Header, forged.Host = req.Header, req.Host
+	forged.Header = req.Header
+	forged.Host = req.Host
 	resp, err := p.honest.RoundTrip(forged)
 	if err != nil {
 		return nil, err

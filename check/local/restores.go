@@ -164,7 +164,8 @@ func (k *restoredKey) renew() error {
 	if k.endDoubt != nil {
 		k.endDoubt()
 	}
-	k.endDoubt, k.restores = nil, 0
+	k.endDoubt = nil
+	k.restores = 0
 	k.proof = k.world.ProofID(k.victim.Grant())
 	return errors.Join(err, k.synced(k.victim))
 }

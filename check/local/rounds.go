@@ -27,12 +27,16 @@ func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 		}
 	}
 	err := r.backUp(ctx)
-	for i := 0; err == nil && ctx.Err() == nil && len(faults) > 0 && (i < len(faults) || time.Now().Before(end)); i++ {
-		mix := []fault{faults[i%len(faults)]}
-		for i >= len(faults) && len(mix) < 4 && (len(mix) < 2 || r.rng.IntN(2) == 0) {
-			mix = append(mix, faults[r.rng.IntN(len(faults))])
+	for i := 0; err == nil && ctx.Err() == nil && len(faults) > 0; i++ {
+		mixed := i >= len(faults)
+		if mixed && !time.Now().Before(end) {
+			break
 		}
-		err = r.round(ctx, mix, i >= len(faults))
+		mix := []fault{faults[i%len(faults)]}
+		if mixed {
+			mix = r.addToMix(mix, faults)
+		}
+		err = r.round(ctx, mix, mixed)
 		if err == nil {
 			err = r.each(func(a *agent.Agent) error { return r.renewKeyIfForked(ctx, a) })
 		}
@@ -49,6 +53,19 @@ func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 		pause(ctx, time.Until(end))
 	}
 	return err
+}
+
+// largestMix is how many faults may come together.
+const largestMix = 4
+
+// addToMix adds one fault, and then each further one with even odds.
+func (r *run) addToMix(mix, faults []fault) []fault {
+	for {
+		mix = append(mix, faults[r.rng.IntN(len(faults))])
+		if len(mix) == largestMix || r.rng.IntN(2) != 0 {
+			return mix
+		}
+	}
 }
 
 func (r *run) someoneDied() bool {
@@ -136,11 +153,13 @@ type claims struct {
 func (c *claims) claim(r reach) (victim int, ok bool) {
 	switch r {
 	case theNetwork:
-		ok, c.network = !c.network, true
+		ok = !c.network
+		c.network = true
 	case allReplicas:
 		ok = !c.struck
 		if ok {
-			c.free, c.struck = nil, true
+			c.free = nil
+			c.struck = true
 		}
 	default:
 		// One replica is spared, so that the database always has a good copy.

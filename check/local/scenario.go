@@ -18,21 +18,21 @@ import (
 
 // A Size says how hard the scenarios are.
 type Size struct {
-	Rounds       int // of each scenario but these two:
-	Flips        int // rounds of the mass invalidation
-	Restores     int
-	Batch        int    // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
-	Transactions int    // in each comparison with SQLite
-	Backlog      int    // bytes behind the slow uplink
-	Tactics      string // the eclipse attack plays those whose names contain this
-	Patient      bool   // includes the cases in which a replica first waits 5 s for its peers
+	Rounds        int // of each scenario but these two:
+	Invalidations int // rounds of the mass invalidation
+	Restores      int
+	Batch         int    // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
+	Transactions  int    // in each comparison with SQLite
+	Backlog       int    // bytes behind the slow uplink
+	Tactics       string // the eclipse attack plays those whose names contain this
+	Patient       bool   // includes the cases in which a replica first waits 5 s for its peers
 }
 
 // Whole is the size of the whole check, and Short the least that reaches the limits that matter:
-// a flip of over 4,096 operations, and a key with five branches.
+// over 4,096 verdicts that change at once, and a key with five branches.
 var (
-	Whole = Size{Rounds: 4, Flips: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000, Patient: true}
-	Short = Size{Rounds: 1, Flips: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000}
+	Whole = Size{Rounds: 4, Invalidations: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000, Patient: true}
+	Short = Size{Rounds: 1, Invalidations: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000}
 )
 
 // A scenario is a story that random faults and attacks would not come upon. It is
@@ -104,7 +104,10 @@ func (r *run) playScenarios(ctx context.Context, faults []fault) error {
 		r.agents[0].Record.Add(event)
 		if event.Detail != "" {
 			// The scenario may have left replicas down. One that will not start is on the record.
-			r.each(func(a *agent.Agent) error { a.Crash(); return a.Start(ctx) })
+			r.each(func(a *agent.Agent) error {
+				a.Crash()
+				return a.Start(ctx)
+			})
 			break
 		}
 		t.quiesce()
@@ -222,7 +225,10 @@ func (t *scenario) cutOff(a *agent.Agent) (heal func()) {
 
 // synced waits until a replica has caught up with a peer.
 func (t *scenario) synced(a *agent.Agent) error {
-	if !wait(t.ctx, 2*agent.Convergence, func() bool { _, ok := a.Target(); return ok }) {
+	if !wait(t.ctx, 2*agent.Convergence, func() bool {
+		_, ok := a.Target()
+		return ok
+	}) {
 		return errors.New("a replica did not catch up within 60 s")
 	}
 	return nil

@@ -37,7 +37,12 @@ func (m *Model) addToPolicyScope(e *entry) {
 	if rule == nil {
 		d.writes = append(d.writes, e)
 		e.barred = d.bars(e)
-	} else if rule.Past, e.rules = e.rules, app.Union(e.rules, []*app.Rule{rule}); rule.Verb != app.Create {
+		m.scopes[scope] = d
+		return
+	}
+	rule.Past = e.rules
+	e.rules = app.Union(e.rules, []*app.Rule{rule})
+	if rule.Verb != app.Create {
 		d.barriers = append(d.barriers, barrier{rule, m.past(e, map[*entry]bool{})})
 		for i, write := range d.writes {
 			if i > 0 && d.alike(write, d.writes[i-1]) {

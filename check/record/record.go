@@ -32,7 +32,7 @@ const (
 	Read      Kind = "read"      // Status, Position, Digest, Detail (a broken constraint), Stale, Synced, After, Whole
 	Past      Kind = "past"      // a read at Op, and from there too unless From says otherwise
 	Live      Kind = "live"      // a live query's result; Count is 0 for the first
-	Line      Kind = "line"      // of the change stream: Position, Op, Name (the status); Count is 1 for a flip
+	Line      Kind = "line"      // of the change stream: Position, Op, Name (the status); Count is 1 for a verdict change
 	Status    Kind = "status"    // Position, Name (the hash), Heads, Count (cancelled)
 	Disk      Kind = "disk"      // the folder alone holds Heads and their past, Count in all; Detail if that is unsound
 	Op        Kind = "op"        // Bytes is an operation that the replica stored
@@ -171,7 +171,8 @@ func (w *Writer) Add(e Event) {
 	if w.err == nil {
 		w.err = json.NewEncoder(w.zip).Encode(e)
 	}
-	if w.err == nil && e.Kind != Line && e.Kind != Live && e.Kind != Op {
+	comesInFloods := e.Kind == Line || e.Kind == Live || e.Kind == Op
+	if w.err == nil && !comesInFloods {
 		w.err = w.zip.Flush()
 	}
 }

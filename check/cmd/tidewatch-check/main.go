@@ -103,8 +103,8 @@ func scenarios(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.IntVar(&c.Replicas, "replicas", 6, "how many replicas")
 	flags.Float64Var(&c.Rate, "rate", 40, "writes a second at each replica, at most")
 	flags.IntVar(&c.Deliveries, "liars", 1, "0 for no liars")
-	flags.IntVar(&c.Size.Batch, "batch", c.Size.Batch, "operations that each revocation of the mass invalidation flips")
-	flags.IntVar(&c.Size.Flips, "flips", c.Size.Flips, "rounds of the mass invalidation")
+	flags.IntVar(&c.Size.Batch, "batch", c.Size.Batch, "operations that each revocation of the mass invalidation cancels")
+	flags.IntVar(&c.Size.Invalidations, "invalidations", c.Size.Invalidations, "rounds of the mass invalidation")
 	flags.IntVar(&c.Size.Restores, "restores", c.Size.Restores, "how often one device is restored")
 	flags.IntVar(&c.Size.Backlog, "backlog", c.Size.Backlog, "bytes behind the slow uplink")
 	flags.StringVar(&c.Size.Tactics, "tactics", "", "with -only eclipse, just the tactics whose names contain this")
@@ -131,7 +131,7 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 			continue
 		}
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Size.Tactics, " ", "-"))
-		played = played + 1
+		played++
 		if failed := verdict(local.Run(ctx, c)); failed != nil {
 			err = errors.Join(err, fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, failed))
 		}
@@ -214,7 +214,9 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	flags.StringVar(&c.Out, "out", "", "the folder for the record, which must keep all that is written to it")
 	flags.Parse(args)
 	addrs := strings.Split(*hosts, ",")
-	if len(addrs) < 2 || c.Index < 0 || c.Index >= len(addrs) || *start == 0 || c.Folder.Binary == "" || c.Folder.Dir == "" || c.Out == "" {
+	hasPlace := len(addrs) >= 2 && c.Index >= 0 && c.Index < len(addrs)
+	hasPaths := c.Folder.Binary != "" && c.Folder.Dir != "" && c.Out != ""
+	if !hasPlace || !hasPaths || *start == 0 {
 		return errors.New("machine needs -hosts (two or more), -index, -start, -binary, -data and -out")
 	}
 	for i, addr := range addrs {
