@@ -10,8 +10,8 @@
 //	app      the schema, transactions and queries that the clients use
 //	model    what the tables and the state hash must be
 //	record   what was seen at a replica
-//	liar     the attacks
-//	contract cases for one or two devices, such as a comparison with SQLite
+//	liar     the attacks, and an eavesdropper
+//	contract cases for a few devices, such as a comparison with SQLite, or attempts to read another group
 //	agent    one replica with its clients and its liar; one machine's part
 //	judge    holds the records to the promises
 //	local    a whole check on one machine, with its faults, scenarios and planted bugs

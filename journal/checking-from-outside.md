@@ -38,3 +38,28 @@ nothing new may then be answered, shown or acknowledged. Only a power cut tests 
 I expected the first runs to find wrong answers under mixed faults. They found none, and missed a bug that three real machines showed at once: on loopback,
 dials never crossed. Links are now slowed while every replica restarts. The one bug that they did find, a panic in the HTTP server after a refused
 import, showed only because a valid import came next on the same connection. Since then any panic in a replica's log fails the check.
+
+## Trying to read another group
+
+A group's operations must reach nobody else, by any path. The first attack on that looked for two chains' names in the messages that it knew to carry names.
+
+- *One attack for each path, each with its own test of the answer.* It finds only leaks in the fields that its author thought of.
+- *One reader that asks for everything, and a search of every byte that it gets.* Chosen (68dbf35). The secrets are all that the hub's export has in the group, each known by its id, its signature
+  and its name. A message that is added later is searched without anyone thinking of it. What varies is the key's history, since that is where the rule is subtle: which
+  revocation ends a key's reading, when it has had several grants.
+
+Two true members run the same script and must be told of the secrets. Without them, a reader that had stopped understanding the protocol would pass.
+
+I expected a leak where a thief in another group gives a revoked key a new grant and revokes that too, so that "the revocation that ended its last grant" moves to the present. There was none.
+The search did need two exceptions, both by design: the ids in marks, and a replica's own credentials. Nothing else can prove membership to another group.
+
+## What the rebuilt engine's first full check found
+
+The short forms passed, and the full ones did not (3ddc4c8).
+
+- **The checker was wrong once.** It demanded that a revoked key's further writes are never stored, also from a file, and an import now keeps them on purpose. The short form
+  plays each attack by one delivery, and had never drawn that one. Now they must be stored, be cancelled, and reach no other replica.
+- **A stale write did not wait for every branch of its key.** It showed once in 1,056 starts. The record had the lacking branch's length, which suggested the cause, and a case of two seconds then
+  showed it every time. A failure that is rare under random faults is worth a scripted case before anyone tries to mend it.
+- **A restarted replica took nothing from its peers for 55 s.** The record showed which operation it lacked and that it had all the parents, but not why. So the check now saves each
+  replica's status, metrics and goroutines when one stalls.

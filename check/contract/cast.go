@@ -262,6 +262,13 @@ func (c *cast) addPuppets() {
 		c.add("the puppet of "+thief.name+", with a parent that nobody has", earlyBoth, c.puppet(thief.forked(), north, c.newKey().ID()))
 	}
 
+	// These are let in on their credentials, while the grants that made theirs are still live.
+	c.addLinked("the puppet of a key that is then revoked in the root", earlyBoth, c.puppet(c.revoked(c.founded("coordinator", north)), north))
+	c.addLinked("the puppet of a key that is then revoked in north", earlyBoth, c.puppet(c.revoked(c.grantedInNorth("coordinator")), north))
+	unseen := c.puppet(c.founded("coordinator", north), north)
+	c.revocations = append(c.revocations, unseen.grantOp())
+	c.addLinked("a key whose grant then arrives together with its revocation", earlyBoth, c.revoked(unseen))
+
 	lead := c.revoked(c.founded("lead", north))
 	c.add("the puppet of a thief, in the root", earlyBoth, c.puppet(lead, root))
 	c.add("the puppet of a thief's puppet", earlyBoth, c.puppet(c.enrol(lead, north, c.newKey(), "coordinator", north), north))
@@ -279,5 +286,5 @@ func (c *cast) addPuppets() {
 	for range 5 {
 		c.revocations = append(c.revocations, c.entry(forker.forked()))
 	}
-	c.add("the puppet of a suspended key", earlyBoth, c.puppet(forker, north))
+	c.addLinked("the puppet of a key that is then suspended", earlyBoth, c.puppet(forker, north))
 }

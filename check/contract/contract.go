@@ -1,4 +1,4 @@
-// Package contract tests the promises that need no load and no faults: what one or two devices do
+// Package contract tests the promises that need no random faults: what a few devices do
 // when they are asked. Each case founds a small database of its own.
 package contract
 
@@ -40,6 +40,7 @@ var Cases = []Case{
 	{record.Private, "the read-only token cannot write", (*fixture).readOnlyToken},
 	{record.WriteFate, "a write is unacknowledged until a peer has saved it", (*fixture).acknowledgements},
 	{record.WriteFate, "the loser of two concurrent writes is told", (*fixture).overwritten},
+	{record.Tickets, "a ticket for two devices lets in two", (*fixture).sharedTicket},
 	{record.Allowances, "a device stops at its allowance, and goes on after a top-up", (*fixture).topUp},
 	{record.Upgrades, "a build that lacks the rules says so, and still saves its writes", (*fixture).raise},
 	{record.Upgrades, "a raise passes through such a build, while it writes and is killed", (*fixture).raiseUnderLoad},

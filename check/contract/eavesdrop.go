@@ -175,11 +175,13 @@ func (a *attempt) probe(ctx context.Context, wanted []*wire.Op) {
 	if a.err == nil {
 		a.eavesdropper.Wanted = wanted
 		a.heard, a.err = a.tap.Probe(ctx)
+	} else if a.tap != nil {
+		a.heard = []liar.Transcript{a.tap.Close()}
 	}
 }
 
 // attemptsAtOnce keeps the spies below the number of strangers that a replica accepts.
-const attemptsAtOnce = 40
+const attemptsAtOnce = 24
 
 func (f *fixture) spiesOnLinks() error {
 	n, err := f.newNetwork()
@@ -202,43 +204,44 @@ func (f *fixture) spiesOnLinks() error {
 	if err != nil {
 		return err
 	}
-	stop := n.keepWriting()
-	for batch := range slices.Chunk(attempts, attemptsAtOnce) {
-		var probes sync.WaitGroup
-		for _, a := range batch {
-			probes.Go(func() { a.probe(f.ctx, wanted) })
+	if err := n.probeAll(attempts, wanted); err != nil {
+		return err
+	}
+
+	// A replica that has been killed must work out again who may read what. It also forgets whom it has banned.
+	n.hub.kill()
+	n.member.kill()
+	if err := errors.Join(n.hub.startWithDiscovery(), n.member.start("--peer", n.hub.Listen), n.writeSecrets()); err != nil {
+		return err
+	}
+	var again []*attempt
+	for _, s := range n.spies {
+		again = append(again, n.newAttempt(s, n.member))
+		// With peer exchange on, the hub has room for only a few.
+		if s.linkedEarly {
+			again = append(again, n.newAttempt(s, n.hub))
 		}
-		probes.Wait()
 	}
-	if err := stop(); err != nil {
+	if err := n.probeAll(again, wanted); err != nil {
 		return err
 	}
-	more, err := n.probeWithDiscovery(wanted)
-	if err != nil {
-		return err
-	}
-	return n.judge(append(attempts, more...))
+	return n.judge(append(attempts, again...))
 }
 
-// probeWithDiscovery starts the hub again with peer exchange on, which also makes it forget whom it has banned.
-func (n *network) probeWithDiscovery(wanted []*wire.Op) (attempts []*attempt, err error) {
-	n.hub.kill()
-	if err := n.hub.startWithDiscovery("--peer", n.member.Listen); err != nil {
-		return nil, err
-	}
-	if err := n.writeSecrets(); err != nil {
-		return nil, err
-	}
+// probeAll makes some attempts, while the replicas go on writing.
+func (n *network) probeAll(attempts []*attempt, wanted []*wire.Op) error {
+	stop := n.keepWriting()
+	slots := make(chan struct{}, attemptsAtOnce)
 	var probes sync.WaitGroup
-	for _, s := range n.spies {
-		if s.linkedEarly {
-			a := n.newAttempt(s, n.hub)
-			attempts = append(attempts, a)
-			probes.Go(func() { a.probe(n.ctx, wanted) })
-		}
+	for _, a := range attempts {
+		slots <- struct{}{}
+		probes.Go(func() {
+			a.probe(n.ctx, wanted)
+			<-slots
+		})
 	}
 	probes.Wait()
-	return attempts, nil
+	return stop()
 }
 
 // mayRead says whether a key with some access may be told of an operation.

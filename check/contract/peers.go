@@ -123,6 +123,36 @@ func (f *fixture) topUp() error {
 	return errors.Join(err, founder.await(op), founder.expectRows("SELECT count(*) FROM notes", "[[6]]"))
 }
 
+// sharedTicket has three devices show a ticket for two, with a kill of the inviter after the first.
+func (f *fixture) sharedTicket() error {
+	founder, member, err := f.foundWithMember()
+	if err != nil {
+		return err
+	}
+	request := map[string]any{"role": "member", "scope": "room", "uses": 2, "addrs": []string{founder.Listen}}
+	invite, err := replica.Call[struct{ Ticket string }](f.ctx, founder.API, "POST /v1/invites", request)
+	if err != nil {
+		return err
+	}
+	for n := range 3 {
+		guest, err := f.newDevice()
+		if err != nil {
+			return err
+		}
+		err = guest.folder.Run("join", invite.Ticket, "--addr", founder.Listen, "--name", fmt.Sprint("guest", n))
+		if joined := err == nil; joined != (n < 2) {
+			return fmt.Errorf("device %d was let in: %v; %v", n+1, joined, err)
+		}
+		if n == 0 {
+			err := errors.Join(founder.restart("--peer", member.Listen), founder.awaitStatus("synced", func(s replica.Status) bool { return s.Synced }))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return member.awaitRows("SELECT name FROM tidewatch_grants WHERE scope = 'room' ORDER BY name", "[[guest0] [guest1]]")
+}
+
 // raiseRules has a sole founder move to rules that no build has, and returns the operation.
 func (d *device) raiseRules() (id wire.ID, err error) {
 	db, _ := wire.ParseID(d.db)

@@ -61,17 +61,18 @@ const (
 	noteAsk          = 2
 )
 
-// Listen links to a replica as an ordinary reader of everything, and reads to the end of the list.
+// Listen links to a replica as an ordinary reader of everything, shows its credentials, and reads to the end of the list.
+// If it returns a tap, the caller closes that, also after an error.
 func (e *Eavesdropper) Listen(ctx context.Context, target Target) (*Tap, error) {
 	t, err := e.tap(ctx, target, hello(1, wire.ID{}), followEverything)
 	if err != nil {
 		return nil, err
 	}
 	if err := t.request(ctx, noTips); err != nil {
-		t.Close()
-		return nil, err
+		return t, err
 	}
-	return t, nil
+	t.send(e.credentials())
+	return t, t.request(ctx, noTips)
 }
 
 // Probe makes every kind of request on the link, and then on two more that open in unusual ways.
@@ -157,9 +158,8 @@ func (e *Eavesdropper) samples(start wire.Buffer, number uint64) wire.Buffer {
 
 func (t *Tap) askForEverything(ctx context.Context) error {
 	e := t.eavesdropper
-	t.send(e.credentials(), nil, wire.Buffer{noteAsk})
+	t.send(nil, wire.Buffer{noteAsk})
 	steps := []func() error{
-		func() error { return t.request(ctx, noTips) },
 		func() error { return t.wantAncestors(ctx, e.Wanted) },
 		func() error { return t.request(ctx, e.samples(wire.Buffer{tagLocate}, 1)) },
 		func() error { return t.request(ctx, wire.Buffer{tagOpen}.Uint(t.middleLandmark())) },
