@@ -79,3 +79,10 @@ Our first test counted pushes on three real replicas, and never saw one: a relay
   before it answers (b87d273). Without that line the test failed 124 times in 1,000 on a loaded machine, and with it never. Pinned to one core, it never failed either way.
 - **The stolen phone's test threw in the browser.** We suspected the app. It was the harness, which could go on while the next document had no body yet. It now
   marks the old document, and waits for a loaded one without the mark. It had failed once in 12 runs on three busy cores, and then passed 40 of 40.
+
+## The status of a starved replica
+
+We gave a real replica a twentieth of one core, by stopping it for 190 ms in every 200, while its peer wrote large transactions. Its status said that the *link* was the limit,
+and then did not answer for 30 seconds at a time. A process that is seldom run finds little work in each step, so no step overran; and the status waited for the
+tables to show the whole log, so `waiting` was always 0. Now steps that wait for a processor count, by the pacer's own measure, and so does a fold that has lasted a second.
+The status gives the tables one second. A save that is merely starved can still be taken for a slow disk, for two seconds.

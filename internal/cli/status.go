@@ -47,7 +47,7 @@ func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 		t.Add("not visible", fmt.Sprintf("%d saved, %d short of a parent", s.Waiting, s.Orphans))
 	}
 	if s.LimitedBy != "" {
-		t.Add("behind", fmt.Sprintf("by %.1f s; its %s is the limit", float64(s.LagMs)/1000, s.LimitedBy))
+		t.Add("behind", fmt.Sprintf("by %s; its %s is the limit", howFarBehind(s), s.LimitedBy))
 	}
 	if s.Unacknowledged > 0 {
 		t.Add("only here", fmt.Sprintf("%s of this device's writes", terminal.Number(s.Unacknowledged)))
@@ -140,6 +140,14 @@ func (g *globals) printPartitions(partitions []tidewatch.Partition) {
 		t.Add(name, terminal.Number(p.Position), p.StateHash.Short(), state)
 	}
 	t.Print(g.out, "  ")
+}
+
+// howFarBehind is in time if the replica can tell that, and otherwise in operations.
+func howFarBehind(s tidewatch.Status) string {
+	if s.LagMs == 0 {
+		return "about " + terminal.Count(s.Behind, "operation")
+	}
+	return fmt.Sprintf("%.1f s", float64(s.LagMs)/1000)
 }
 
 func syncedShare(s tidewatch.Status) float64 {

@@ -23,7 +23,7 @@ type loadMeter struct {
 	savingSince time.Time // when the save in progress began, or zero
 
 	// These are when each sign was last seen.
-	overran      time.Time // a step ended with operations that were ready to be verified
+	overran      time.Time // a step ended with operations that were ready to be verified, or steps were starved
 	heldUp       time.Time // a save ended with the window full
 	heldUpBySave bool      // the fsync had taken longer than the fold before it
 	slowSave     time.Time // a save ended that had taken slowSaveTook
@@ -66,13 +66,13 @@ func (m *loadMeter) diskLag(now time.Time) (lag time.Duration) {
 	return lag
 }
 
-// bottleneck is that of a replica that is behind.
-func (m *loadMeter) bottleneck(now time.Time) Bottleneck {
+// bottleneck is that of a replica that is behind. TablesLag is as projector.lag gives it.
+func (m *loadMeter) bottleneck(now time.Time, tablesLag time.Duration) Bottleneck {
 	heldUp := now.Sub(m.heldUp) < signLife
 	switch {
 	case m.diskLag(now) > 0 || heldUp && m.heldUpBySave:
 		return Disk
-	case heldUp || now.Sub(m.overran) < signLife:
+	case heldUp || tablesLag > 0 || now.Sub(m.overran) < signLife:
 		return Processor
 	}
 	return Link
@@ -82,12 +82,13 @@ func (m *loadMeter) bottleneck(now time.Time) Bottleneck {
 // Lacking is how many operations the peers say that they have for it. The caller holds the
 // step's lock.
 func (n *Node) overload(now time.Time, lacking int) (lag time.Duration, why Bottleneck) {
-	lag = max(n.history.Lag(now), n.load.diskLag(now))
+	tablesLag := n.projector.lag(now)
+	lag = max(n.history.Lag(now), n.load.diskLag(now), tablesLag)
 	switch {
 	case n.saves.failing:
 		return lag, Disk
 	case lag > 0 || lacking > limit.BehindOps:
-		return lag, n.load.bottleneck(now)
+		return lag, n.load.bottleneck(now, tablesLag)
 	}
 	return 0, ""
 }

@@ -22,6 +22,8 @@ const (
 	// crowdedShare is the share of the time at which the interval reaches limit.LongestStep.
 	// Following 2,000 writes a second takes about half of it, on an otherwise idle laptop.
 	crowdedShare = 0.36
+	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
+	starvedShare = 0.5
 )
 
 // noteStep records a step that should have begun at due, and has just ended.
@@ -41,3 +43,7 @@ func (p *pacer) interval() time.Duration {
 	proportional := time.Duration(p.share / crowdedShare * float64(limit.LongestStep))
 	return min(max(proportional, limit.Step), limit.LongestStep)
 }
+
+// isStarved reports whether steps, with their waits for a processor, take most of the time.
+// A process that is seldom run finds little work in each step, so that is the only sign.
+func (p *pacer) isStarved() bool { return p.share > starvedShare }

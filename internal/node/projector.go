@@ -42,6 +42,17 @@ type projector struct {
 	checkpoints atomic.Uint64
 	rehearsed   atomic.Uint64
 	busyNanos   atomic.Int64
+	// foldingSince is when the goroutine began on the batch that it is showing, or nil.
+	foldingSince atomic.Pointer[time.Time]
+}
+
+// lag is how long the batch that is being shown has taken so far, if that is too long.
+func (p *projector) lag(now time.Time) time.Duration {
+	since := p.foldingSince.Load()
+	if since == nil || now.Sub(*since) <= limit.BehindAfter {
+		return 0
+	}
+	return now.Sub(*since)
 }
 
 func newProjector(n *Node) *projector {
@@ -98,7 +109,10 @@ func (p *projector) enqueue(saved replica.Saved, slow bool) bool {
 func (p *projector) run() {
 	for saved := p.take(); saved != nil; saved = p.take() {
 		began, backlog := time.Now(), isBacklog(*saved)
-		if p.advance(*saved); backlog {
+		p.foldingSince.Store(&began)
+		p.advance(*saved)
+		p.foldingSince.Store(nil)
+		if backlog {
 			p.linger(began.Add(limit.ShowGap))
 		}
 	}

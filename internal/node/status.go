@@ -5,9 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/node/alert"
-
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/alert"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
@@ -101,14 +102,16 @@ func (n *Node) Status() (Status, error) {
 		}
 		rate := n.saves.rate
 		// Commits may be shown together, so this can be later than the log is now.
-		whole := n.shown.watch(reaches(n.history.Logged()))
+		logged := n.history.Logged()
+		whole := n.shown.watch(reaches(logged))
 		n.mu.Unlock()
 
-		snapshot, err := whole.wait(ctx)
+		snapshot, err := n.soonOrCurrent(ctx, whole)
 		if err != nil {
 			return Status{}, err
 		}
 		defer snapshot.Release()
+		s.Waiting = int(logged - min(logged, snapshot.Position()))
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot)
 		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts()
@@ -123,6 +126,18 @@ func (n *Node) Status() (Status, error) {
 		}
 		return s, snapshot.Log().Err()
 	})
+}
+
+// soonOrCurrent waits briefly for a snapshot, and otherwise takes the current one: the
+// status must answer while the tables are behind, in order to say so.
+func (n *Node) soonOrCurrent(ctx context.Context, w *watcher) (*replica.Snapshot, error) {
+	brief, cancel := context.WithTimeout(ctx, limit.BehindAfter)
+	defer cancel()
+	snapshot, err := w.wait(brief)
+	if err != nil && ctx.Err() == nil {
+		return n.shown.current(), nil
+	}
+	return snapshot, err
 }
 
 // lacking is about how many operations the peers have that the replica lacks. Any peer can

@@ -46,8 +46,8 @@ func (n *Node) step() *transport.Mesh {
 		n.fail(err)
 		return nil
 	}
-	n.load.noteStep(now, more)
 	n.pacer.noteStep(wasDue, time.Now())
+	n.load.noteStep(now, more || n.pacer.isStarved())
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())
 	due = earlier(due, n.saveWhenDue(now))

@@ -124,7 +124,7 @@ func TestTheBottleneckIsWhereOperationsWait(t *testing.T) {
 	}
 	want := func(want Bottleneck) {
 		t.Helper()
-		if got := m.bottleneck(now); got != want {
+		if got := m.bottleneck(now, 0); got != want {
 			t.Errorf("the bottleneck is %s, want %s", got, want)
 		}
 		save(signLife, 0, false)

@@ -73,7 +73,7 @@ function progress({ position, behind, seconds_left: left, reason }) {
 }
 
 const overload = ({ limited_by: limit, lag_ms: lag }) =>
-  h("p.notice.warn", `This device is not keeping up: its ${limit} is the limit. Other devices' changes show about ${duration(lag / 1000)} late.`);
+  h("p.notice.warn", `This device is not keeping up: its ${limit} is the limit.`, lag > 0 && ` Other devices' changes show about ${duration(lag / 1000)} late.`);
 
 /** followed names the groups in a status, up to a few, and counts those that are not synced. */
 function followed(status) {
