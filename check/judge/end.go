@@ -44,10 +44,25 @@ func (j *judge) judgeEnd() {
 		return
 	}
 	for _, end := range ends {
-		end.judgeConvergence(m, quiet)
+		end.judgeConvergence(j.followedView(m, end.replica), quiet)
 	}
 	j.judgeRevocations(m)
 	j.judgeSuspensions(m)
+}
+
+// followedView is the model of those final operations that a replica follows. A cancelled operation in the root
+// whose only live descendants are in another group is not in that history.
+func (j *judge) followedView(whole *model.Model, replica int) *model.Model {
+	if !j.world.Partitioned {
+		return whole
+	}
+	followed := set{}
+	for id := range j.finalSet {
+		if j.world.Follows(replica, j.ops[id].Partition) {
+			followed[id] = true
+		}
+	}
+	return j.view(followed)
 }
 
 // An ending is the last event of each kind in a replica's last epoch.
@@ -80,7 +95,7 @@ func (e ending) judgeConvergence(m *model.Model, quiet int64) {
 	needed, lacking := 0, 0
 	for id := range e.j.finalSet {
 		op := e.j.ops[id]
-		if !m.InHistory(op.ID) || !e.j.world.Follows(e.replica, op.Partition) {
+		if !m.InHistory(op.ID) {
 			continue
 		}
 		needed = max(needed, e.where(id))
@@ -95,9 +110,8 @@ func (e ending) judgeConvergence(m *model.Model, quiet int64) {
 	took := e.statuses[i].End - quiet
 	e.hold(record.Converges, took <= convergence, e.statuses[i], "it converged after %d ms", took/1000)
 	e.j.most("milliseconds to converge", int(took/1000))
-	if last := e.statuses[len(e.statuses)-1]; !e.j.world.Partitioned {
-		e.hold(record.Converges, last.Name == m.Hash().String(), last, "it ends with the hash %.12s, and all the operations give %.12s", last.Name, m.Hash())
-	}
+	last := e.statuses[len(e.statuses)-1]
+	e.hold(record.Converges, last.Name == m.Hash().String(), last, "it ends with the hash %.12s, and all the operations give %.12s", last.Name, m.Hash())
 }
 
 // judgeRevocations checks that each revocation and withdrawal did what it was asked to.
