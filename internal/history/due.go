@@ -79,7 +79,7 @@ func (h *History) NextStage(now time.Time) time.Time {
 	case window.rolledBack || t.cutShort || window.isFuller(2) || window.unstaged[0].index <= t.hurried:
 		return now
 	}
-	rested := t.staged.Add(min(max(2*h.lag.at(now), limit.ShowEvery), limit.ShowAtLeastEvery))
+	rested := t.staged.Add(min(max(2*h.lag.at(now), h.ShowEvery), limit.ShowAtLeastEvery))
 	if backlogEnded := t.admitted.Add(limit.ShowAfter); backlogEnded.Before(rested) {
 		rested = backlogEnded
 	}

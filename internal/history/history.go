@@ -3,8 +3,10 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -25,6 +27,9 @@ type History struct {
 	// Postpone, if set, is asked before an operation goes straight to the log. If it
 	// says yes, Admit returns ErrLater.
 	Postpone func(ledger.Valid) bool
+	// ShowEvery is the least time between two stagings of what has come due. It starts as
+	// limit.ShowEvery.
+	ShowEvery time.Duration
 
 	ledger *ledger.Ledger
 	log    *oplog.Log
@@ -57,6 +62,8 @@ type History struct {
 func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 	log := l.Log()
 	return &History{
+		ShowEvery: limit.ShowEvery,
+
 		ledger: l, log: log, own: own,
 		order:   newOrder(folder, log.Len()),
 		locator: locator{first: Index(log.Len()) + 1},

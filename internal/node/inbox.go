@@ -35,13 +35,12 @@ type inbox struct {
 	byLink map[*transport.Link]int
 	closed bool
 
-	wanted bool      // there is something for a step to do
-	urgent bool      // and it should not wait for its usual time
-	inStep bool      // the step in progress will call schedule
-	began  time.Time // when the last step did
-	usual  time.Time // the earliest time for the next, unless it is urgent
-	due    time.Time // when the timer fires; zero if it is stopped
-	armed  time.Time // when it was set
+	wanted time.Duration // if not zero, the next step should begin this soon after the last
+	inStep bool          // the step in progress will call schedule
+	began  time.Time     // when the last step did
+	usual  time.Time     // the time for the next, unless it is wanted sooner
+	due    time.Time     // when the timer fires; zero if it is stopped
+	armed  time.Time     // when it was set
 }
 
 func newInbox() *inbox {
@@ -76,26 +75,32 @@ func (in *inbox) put(e event) {
 	}
 	if !in.closed {
 		in.events = append(in.events, e)
-		in.want(e.kind != received || in.bytes > limit.InboxWakeBytes)
+		if e.kind != received || in.bytes > limit.InboxWakeBytes {
+			in.want(limit.LeastStep)
+		} else {
+			in.want(limit.LongestStep)
+		}
 	}
 }
 
 // wake asks for a step at the usual time.
-func (in *inbox) wake() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.want(false)
-}
+func (in *inbox) wake() { in.wakeWithin(limit.LongestStep) }
 
 // hasten asks for a step as soon as may be.
-func (in *inbox) hasten() {
+func (in *inbox) hasten() { in.wakeWithin(limit.LeastStep) }
+
+// wakeWithin asks for a step to begin so long after the last one did, or at the usual time
+// if that is sooner.
+func (in *inbox) wakeWithin(interval time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.want(true)
+	in.want(interval)
 }
 
-func (in *inbox) want(urgent bool) {
-	in.wanted, in.urgent = true, in.urgent || urgent
+func (in *inbox) want(interval time.Duration) {
+	if in.wanted == 0 || interval < in.wanted {
+		in.wanted = interval
+	}
 	if !in.inStep {
 		in.arm(in.due)
 	}
@@ -108,13 +113,13 @@ func (in *inbox) take(spare []event) []event {
 	events := in.events
 	clear(in.byLink)
 	in.events, in.bytes = spare[:0], 0
-	in.wanted, in.urgent, in.inStep = false, false, true
+	in.wanted, in.inStep = 0, true
 	in.room.Broadcast()
 	return events
 }
 
 // schedule ends a step. The next is at due, which may be zero, or sooner if one is wanted.
-// Unless it is urgent, it is not before usual.
+// Unless it is wanted sooner, it is not before usual.
 func (in *inbox) schedule(began, usual, due time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -127,11 +132,8 @@ func (in *inbox) schedule(began, usual, due time.Time) {
 }
 
 func (in *inbox) arm(due time.Time) {
-	if in.wanted {
-		due = earlier(due, in.usual)
-	}
-	if in.urgent {
-		due = earlier(due, in.began.Add(limit.LeastStep))
+	if in.wanted != 0 {
+		due = earlier(due, earlier(in.usual, in.began.Add(in.wanted)))
 	}
 	if !due.Equal(in.due) && !in.closed {
 		in.due, in.armed = due, time.Now()

@@ -19,11 +19,11 @@ type pacer struct {
 const (
 	// paceMemory is about how far back a pacer looks.
 	paceMemory = time.Second
-	// crowdedShare is the share of the time at which the interval reaches limit.LongestStep.
-	// Following 2,000 writes a second takes about half of it, on an otherwise idle laptop.
-	crowdedShare = 0.36
 	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
 	starvedShare = 0.5
+	// intervalPerShare is what the interval would be if steps took all of the time. They take
+	// about a sixth of it at 2,000 writes a second, on an otherwise idle laptop.
+	intervalPerShare = 110 * time.Millisecond
 )
 
 // noteStep records a step that should have begun at due, and has just ended.
@@ -38,12 +38,24 @@ func (p *pacer) noteStep(due, now time.Time) {
 	p.noted = now
 }
 
+// skip leaves out the time up to now. A step that works through a backlog takes all the time
+// that it is given, which says nothing about the processor.
+func (p *pacer) skip(now time.Time) { p.noted = now }
+
 // interval is the time from the start of one step to the start of the next.
 func (p *pacer) interval() time.Duration {
-	proportional := time.Duration(p.share / crowdedShare * float64(limit.LongestStep))
+	proportional := time.Duration(p.share * float64(intervalPerShare))
 	return min(max(proportional, limit.Step), limit.LongestStep)
 }
 
 // isStarved reports whether steps, with their waits for a processor, take most of the time.
 // A process that is seldom run finds little work in each step, so that is the only sign.
 func (p *pacer) isStarved() bool { return p.share > starvedShare }
+
+// writeInterval is the interval before a step that has a local write to send. Such a step
+// comes early, and splits a batch in two, so it too waits longer as the interval grows.
+func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.interval() - limit.Step }
+
+// saveInterval is the least time between two saves of what the peers have sent. It is a
+// little less than the interval, so that every long step is followed by one.
+func (p *pacer) saveInterval() time.Duration { return max(limit.ShowEvery, p.interval()*4/5) }

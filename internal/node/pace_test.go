@@ -23,7 +23,7 @@ func TestStepsLengthenWhileTheProcessorIsShort(t *testing.T) {
 	if got := settleAt(6 * time.Millisecond); got <= limit.Step || got >= limit.LongestStep {
 		t.Errorf("middling steps come every %v", got)
 	}
-	if got := settleAt(15 * time.Millisecond); got != limit.LongestStep {
+	if got := settleAt(70 * time.Millisecond); got != limit.LongestStep {
 		t.Errorf("slow steps come every %v", got)
 	}
 	if got := settleAt(2 * time.Millisecond); got != limit.Step {

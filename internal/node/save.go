@@ -135,8 +135,10 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 		n.saveWhenDue(time.Now())
 	}
 	switch {
-	case n.history.Len() > listed || wasFull && err == nil:
-		n.inbox.hasten() // to send own writes, or to admit more
+	case wasFull && err == nil:
+		n.inbox.hasten() // to admit more
+	case n.history.Len() > listed:
+		n.inbox.wakeWithin(n.pacer.writeInterval()) // to send own writes
 	case len(saved.Batch.Ops) > 0 || n.stuck:
 		n.inbox.wake() // to acknowledge, or to try again
 	}

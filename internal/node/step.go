@@ -46,7 +46,12 @@ func (n *Node) step() *transport.Mesh {
 		n.fail(err)
 		return nil
 	}
-	n.pacer.noteStep(wasDue, time.Now())
+	if more {
+		n.pacer.skip(now)
+	} else {
+		n.pacer.noteStep(wasDue, time.Now())
+	}
+	n.history.ShowEvery = n.pacer.saveInterval()
 	n.load.noteStep(now, more || n.pacer.isStarved())
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())

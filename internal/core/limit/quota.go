@@ -154,7 +154,7 @@ const (
 // The step loop, and upkeep.
 const (
 	Step               = 20 * time.Millisecond  // between steps, while frames keep coming
-	LongestStep        = 40 * time.Millisecond  // the same while the processor is short
+	LongestStep        = 80 * time.Millisecond  // the same while the processor is short
 	LeastStep          = 4 * time.Millisecond   // the same when a local write or a backlog is waiting
 	BehindOps          = 4096                   // operations that peers have ready, beyond which a replica reports that it is not keeping up
 	AdmitWhileWriting  = 64                     // operations that a step admits without letting go of its lock, while a local write is in progress
