@@ -206,7 +206,8 @@ func (s *State) waitedFor(endings *trie[*ending], g GrantID, partition string) u
 	}
 	least := ^uint32(0)
 	for e := range endings.values {
-		if least = min(least, s.sparedBy(e, partition).through); least == 0 {
+		least = min(least, s.sparedBy(e, partition).through)
+		if least == 0 {
 			break
 		}
 	}

@@ -177,7 +177,8 @@ func TestThiefFlipsTheSameWork(t *testing.T) {
 	l, fs := coldLedger(t, g.replica(t))
 	reads, judging := 0, false // Commit judges, and then writes
 	fs.SetHook(func(c disktest.Call) error {
-		if judging = judging && c.Kind == disktest.Read; judging {
+		judging = judging && c.Kind == disktest.Read
+		if judging {
 			reads++
 		}
 		return nil
@@ -192,7 +193,8 @@ func TestThiefFlipsTheSameWork(t *testing.T) {
 			must(l.Submit(g.coordinator.Revoke(g.volunteer)))
 		}
 		reads, judging = 0, true
-		if must(l.Commit(1)); l.Cancelled().Len() != cancelled {
+		must(l.Commit(1))
+		if l.Cancelled().Len() != cancelled {
 			t.Fatalf("%d cancelled, want %d", l.Cancelled().Len(), cancelled)
 		}
 		return reads
@@ -221,7 +223,8 @@ func TestCrashWhileSavingARevocation(t *testing.T) {
 	for _, r.FS = range append(images, r.FS) {
 		r.Crash()
 		saved := r.Pos(revocation) != 0
-		if outcomes[saved] = true; saved {
+		outcomes[saved] = true
+		if saved {
 			wantCancelled(t, r, g.ops[3], work)
 		} else {
 			wantCancelled(t, r)

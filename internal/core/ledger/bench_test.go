@@ -160,7 +160,8 @@ func (n *network) benchStorm(b *testing.B, flips int) {
 			must(n.Submit(n.next(n.founder, withdraw(n.add(n.founder, body, 1)), 1)))
 		}
 		r := n.add(n.founder, body, 1)
-		if must(n.Commit(1)); n.Cancelled().Len() != 50_500 {
+		must(n.Commit(1))
+		if n.Cancelled().Len() != 50_500 {
 			b.Fatal(n.Cancelled().Len(), "cancelled")
 		}
 		n.add(n.founder, withdraw(r), 1)

@@ -159,7 +159,8 @@ func TestGenesis(t *testing.T) {
 
 	r.Stage(ledgertest.Genesis(examples.Flood, 1, signer("other")))
 	r.Abort()
-	if r.Do(founder, genesis.Op().Body); r.DB() != r.Log().ID(1) || !r.Access(founder.Key()).Member || r.Access(signer("other").Key()).Member {
+	r.Do(founder, genesis.Op().Body)
+	if r.DB() != r.Log().ID(1) || !r.Access(founder.Key()).Member || r.Access(signer("other").Key()).Member {
 		t.Fatal("the genesis that was aborted left a trace")
 	}
 	if _, err := ledger.Open(r.Log(), op.ID{1}); err == nil {
@@ -182,14 +183,16 @@ func TestFoundersTwoOfThree(t *testing.T) {
 	// None of these may be held against the id, which the good copy shares.
 	for _, copy := range []op.Verified{proposal, one, must(signer("stranger").Cosign(one)), must(signer("stranger").Cosign(two))} {
 		_, err := r.Submit(copy)
-		if wantErr(t, err, ledger.ErrInvalid, op.ErrSignature); r.Wanted(copy.Op()) {
+		wantErr(t, err, ledger.ErrInvalid, op.ErrSignature)
+		if r.Wanted(copy.Op()) {
 			t.Fatal("a copy with the wrong signers has standing")
 		}
 	}
 	if have, need := r.Approvals(one.Op()); have != 1 || need != 2 {
 		t.Fatalf("%d of %d approvals", have, need)
 	}
-	if r.Add(two); !r.Access(signer("lead").Key()).Member || !r.Access(c.Key()).Member || r.Access(signer("once").Key()).Member {
+	r.Add(two)
+	if !r.Access(signer("lead").Key()).Member || !r.Access(c.Key()).Member || r.Access(signer("once").Key()).Member {
 		t.Fatal("the members are the lead and the founders")
 	}
 	_, err = r.Propose(signer("once"), 1, body)

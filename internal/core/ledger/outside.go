@@ -83,7 +83,8 @@ type walk struct {
 func (w *walk) include(ps []Pos) {
 	for _, p := range ps {
 		if !w.inside.has(p) {
-			if w.inside.set(p); w.reached.has(p) {
+			w.inside.set(p)
+			if w.reached.has(p) {
 				w.doubts--
 			}
 		}

@@ -177,7 +177,8 @@ func TestOldPolicyChangesReadOnlyWhatTheyThreaten(t *testing.T) {
 			l := must(ledger.Open(log, op.ID{}))
 			read := func(what string, most float64, do func()) {
 				m.bytes = 0
-				if do(); float64(m.bytes) > most*float64(size) {
+				do()
+				if float64(m.bytes) > most*float64(size) {
 					t.Errorf("%s read the log %.1f times, want at most %.1f", what, float64(m.bytes)/float64(size), most)
 				}
 			}

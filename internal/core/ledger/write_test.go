@@ -23,7 +23,8 @@ func wantUses(t *testing.T, v op.Verified, made ...op.Verified) {
 	for _, m := range made {
 		want = append(want, ledgertest.Ref(m, 0))
 	}
-	if slices.SortFunc(want, op.GrantRef.Compare); !slices.Equal(v.Op().Uses, want) {
+	slices.SortFunc(want, op.GrantRef.Compare)
+	if !slices.Equal(v.Op().Uses, want) {
 		t.Fatalf("uses %v, want %v", v.Op().Uses, want)
 	}
 }
@@ -41,7 +42,8 @@ func TestWriteCitesTheEarliestGrantsThatSuffice(t *testing.T) {
 	wantUses(t, r.Do(me, slices.Concat(report("a", "1", 1), report("z", "1", 1))), everywhere)
 	wantUses(t, r.Do(me, slices.Concat(grant("x", "volunteer", "c"), grant("x", "volunteer", "d"))), c, lead)
 	_, err := r.Write(me, 1, slices.Concat(grant("x", "volunteer", "c"), grant("x", "coordinator", "d")))
-	if wantErr(t, err, schema.ErrForbidden); !strings.Contains(err.Error(), "one operation for each") {
+	wantErr(t, err, schema.ErrForbidden)
+	if !strings.Contains(err.Error(), "one operation for each") {
 		t.Fatal(err)
 	}
 

@@ -109,7 +109,8 @@ func value(name string, e ast.Expr) string {
 		parts := shift.FindStringSubmatch(s)
 		n, _ := strconv.Atoi(parts[1])
 		by, _ := strconv.Atoi(parts[2])
-		switch n <<= by; {
+		n <<= by
+		switch {
 		case strings.Contains(name, "Bytes") && n >= 1<<20:
 			return fmt.Sprint(float64(n)/(1<<20), " MiB")
 		case strings.Contains(name, "Bytes"):

@@ -127,7 +127,8 @@ func (s *slot) read(in *codec.Reader, base *Stamp) {
 		}
 		s.winner, s.value = *base, op.ReadValue(in)
 	}
-	if s.counted = flags&hasCount != 0; s.counted {
+	s.counted = flags&hasCount != 0
+	if s.counted {
 		s.sum = in.Varint()
 		s.after = s.sum - in.Varint()
 	}

@@ -256,7 +256,8 @@ func (d *decoder) rows(time int64) Rows {
 		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
 			d.Failf("verb %d with %d columns", uint8(c.Verb), len(c.Sets))
 		}
-		if room -= c.footprint(); room < 0 {
+		room -= c.footprint()
+		if room < 0 {
 			rows, spare = nil, c.Sets
 		} else {
 			rows = append(rows, c)

@@ -153,7 +153,8 @@ func ReadValue(r *codec.Reader) Value {
 		v = Int(r.Varint())
 	case head == uint64(TypeReal):
 		bits := r.Uint64()
-		if v = Real(math.Float64frombits(bits)); v.num != bits {
+		v = Real(math.Float64frombits(bits))
+		if v.num != bits {
 			r.Failf("negative zero")
 		}
 	case head == tagHexText:

@@ -34,7 +34,8 @@ var (
 // parseMoment reads a date, a time, both, or a Julian day number. Like SQLite it takes
 // the 31st of any month, and counts on into the next.
 func parseMoment(v op.Value) (m moment, ok bool) {
-	if v = numericAffinity.compared(v); isNumber(v) {
+	v = numericAffinity.compared(v)
+	if isNumber(v) {
 		days := toReal(v)
 		m = moment(toInt(op.Real(float64(days*msPerDay) + 0.5))) // the conversion forbids fusing the two
 		return m, days >= 0 && m <= lastMoment

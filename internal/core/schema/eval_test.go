@@ -193,7 +193,8 @@ func TestEvaluatorAgreesWithSQLite(t *testing.T) {
 			compared++
 		}
 	}
-	if t.Logf("compared %d of %d", compared, tries); compared < tries/2 {
+	t.Logf("compared %d of %d", compared, tries)
+	if compared < tries/2 {
 		t.Error("too few")
 	}
 }

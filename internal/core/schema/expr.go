@@ -178,7 +178,8 @@ func (p *parser) closeExpression() {
 }
 
 func (p *parser) nested(read func() *node) *node {
-	if p.nesting++; p.nesting > limit.RuleNesting {
+	p.nesting++
+	if p.nesting > limit.RuleNesting {
 		refuse(p.peek().at, "flatten it, or split it into several rules", "a rule may nest %d deep", limit.RuleNesting)
 	}
 	n := read()

@@ -121,7 +121,8 @@ func isJSON(v op.Value) op.Value {
 }
 
 func sign(v op.Value) op.Value {
-	if v = numericAffinity.compared(v); !isNumber(v) {
+	v = numericAffinity.compared(v)
+	if !isNumber(v) {
 		return null
 	}
 	return op.Int(int64(compare(v, op.Int(0))))

@@ -54,7 +54,8 @@ func skipJSON(text string, at, depth int, visit func(name, member jsonValue)) in
 	for {
 		var name jsonValue
 		if open == '{' {
-			if name, at = readJSONName(text, at); at < 0 {
+			name, at = readJSONName(text, at)
+			if at < 0 {
 				return -1
 			}
 		}
@@ -65,7 +66,8 @@ func skipJSON(text string, at, depth int, visit func(name, member jsonValue)) in
 		if visit != nil {
 			visit(name, jsonValue(text[at:end]))
 		}
-		switch at = skipJSONSpaces(text, end); byteAt(text, at) {
+		at = skipJSONSpaces(text, end)
+		switch byteAt(text, at) {
 		case closing:
 			return at + 1
 		case ',':

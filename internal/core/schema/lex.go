@@ -106,7 +106,8 @@ func scan(text string, at int) (kind tokenKind, content string, end int) {
 	}
 	for _, s := range symbols {
 		if strings.HasPrefix(text[at:], s) {
-			if content = synonyms[s]; content == "" {
+			content = synonyms[s]
+			if content == "" {
 				content = s
 			}
 			return tokenSymbol, content, at + len(s)
@@ -121,7 +122,8 @@ func scanQuoted(text string, at int, quote byte) (content string, end int) {
 	var b strings.Builder
 	for i := at + 1; i < len(text); i++ {
 		if text[i] == quote {
-			if i++; quote == ']' || byteAt(text, i) != quote {
+			i++
+			if quote == ']' || byteAt(text, i) != quote {
 				return b.String(), i
 			}
 		}

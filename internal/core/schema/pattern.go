@@ -44,13 +44,15 @@ func globPattern(text string) pattern {
 	for rest := []rune(text); len(rest) > 0; {
 		r := rest[0]
 		e := element{ranges: [][2]rune{{r, r}}}
-		switch rest = rest[1:]; r {
+		rest = rest[1:]
+		switch r {
 		case '*':
 			e = element{run: true}
 		case '?':
 			e = anyCharacter
 		case '[':
-			if e, rest = class(rest); e.ranges == nil {
+			e, rest = class(rest)
+			if e.ranges == nil {
 				return nil
 			}
 		}
@@ -61,7 +63,8 @@ func globPattern(text string) pattern {
 
 // class reads what follows a [. A ] that comes first is a member.
 func class(text []rune) (e element, rest []rune) {
-	if e.negated = len(text) > 0 && text[0] == '^'; e.negated {
+	e.negated = len(text) > 0 && text[0] == '^'
+	if e.negated {
 		text = text[1:]
 	}
 	for len(text) > 1 {

@@ -162,7 +162,8 @@ func (p *parser) verbs(d *policyDecl) {
 		for verb := op.Insert; verb <= op.Delete; verb++ {
 			if !d.verbs.has(verb) && p.accept(verb.String()) {
 				d.verbs |= 1 << verb
-				if listing = verb == op.Update && p.accept("OF"); listing {
+				listing = verb == op.Update && p.accept("OF")
+				if listing {
 					d.of = append(d.of, p.name("column"))
 				}
 				return

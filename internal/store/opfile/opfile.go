@@ -104,7 +104,8 @@ func (r *Reader) header() error {
 
 // Next returns the next operation, or io.EOF after the last. Errors are sticky.
 func (r *Reader) Next() (*op.Op, error) {
-	if r.DB(); r.err != nil {
+	r.DB()
+	if r.err != nil {
 		return nil, r.err
 	}
 	r.count++

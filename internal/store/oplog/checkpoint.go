@@ -88,7 +88,8 @@ func readPositions(r *codec.Reader, most Pos) []Pos {
 	list := make([]Pos, r.Count(math.MaxInt32, 1, "a list's length"))
 	var last uint64
 	for i := range list {
-		if last += 1 + uint64(readPosition(r)); last > uint64(most) {
+		last += 1 + uint64(readPosition(r))
+		if last > uint64(most) {
 			r.Failf("position %d of %d", last, most)
 		}
 		list[i] = Pos(last)
@@ -244,7 +245,8 @@ func (c *checkpointer) write(log *Reader, runs *runSet, state []byte) error {
 		}
 	}
 	err := log.index.Sync()
-	if c.resync = err != nil; err != nil {
+	c.resync = err != nil
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(log.fs.Sync(), log.Err()); err != nil {

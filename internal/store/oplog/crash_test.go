@@ -110,7 +110,8 @@ func failAtEveryPoint(t *testing.T, options Options) {
 				if c.Kind == disktest.Read {
 					return nil
 				}
-				if calls++; calls < n || calls >= n+burst {
+				calls++
+				if calls < n || calls >= n+burst {
 					return nil
 				}
 				failed = true

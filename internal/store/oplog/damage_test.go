@@ -232,7 +232,8 @@ func TestDamageFoundLater(t *testing.T) {
 			t.Fatalf("%s: Err is %v", name, l.Err())
 		}
 		check(t, l.Close())
-		if l = mustOpen(t, folder, large); c.cut {
+		l = mustOpen(t, folder, large)
+		if c.cut {
 			s.expectCut(t, l, p)
 		} else {
 			s.compare(t, l)
@@ -252,7 +253,8 @@ func TestAnUnreadableLogIsNotCut(t *testing.T) {
 		removeCaches(t, folder)
 		folder.SetHook(func(c disktest.Call) error {
 			if c == (disktest.Call{Kind: disktest.Read, Name: logFile}) {
-				if reads++; reads == n {
+				reads++
+				if reads == n {
 					return disktest.ErrInjected
 				}
 			}

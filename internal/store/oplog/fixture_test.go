@@ -248,7 +248,8 @@ func (h *history) compare(t testing.TB, l *Log) {
 	for _, s := range h.signers {
 		a, known := l.AuthorOf(s.Key())
 		names := earliest[s.Key()]
-		if equal(t, "AuthorOf", s.Key(), known, names != nil); !known {
+		equal(t, "AuthorOf", s.Key(), known, names != nil)
+		if !known {
 			continue
 		}
 		equal(t, "Top", a, int(l.Top(a)), len(names))

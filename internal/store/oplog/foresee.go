@@ -25,7 +25,8 @@ func (r *Reader) Foresee(ids []op.ID, parents []Pos, f *Foresight) []op.ID {
 	}
 	for _, p := range parents {
 		e := r.entry(p, &spare)
-		if ids = append(ids, e.ID); r.saved-p < foreseenAge || p > r.saved {
+		ids = append(ids, e.ID)
+		if r.saved-p < foreseenAge || p > r.saved {
 			continue
 		}
 		keep(p, e)

@@ -152,10 +152,12 @@ func (r *frameReader) frame(offset int64) (frame, error) {
 }
 
 func (r *frameReader) try(offset int64) (f frame, ok bool, err error) {
-	if f, err = r.peek(offset, frameHeader); f == nil || !f.plausible() {
+	f, err = r.peek(offset, frameHeader)
+	if f == nil || !f.plausible() {
 		return nil, false, err
 	}
-	if f, err = r.peek(offset, f.size()); f == nil {
+	f, err = r.peek(offset, f.size())
+	if f == nil {
 		return nil, false, err
 	}
 	return f, f.sum() == checksum(f[4:], offset), nil

@@ -158,7 +158,8 @@ func (l *Log) link(o *op.Op, parents []Pos, mark Mark) (entry, error) {
 			e.Prev, e.jump = p, parent.jump
 		}
 	}
-	switch e.Depth = depth + 1; {
+	e.Depth = depth + 1
+	switch {
 	case mismatch != 0:
 		return e, errors.New("the positions are not those of its parents")
 	case o.Depth != e.Depth:
@@ -184,7 +185,8 @@ func (l *Log) stageRecord(record []byte, alone bool) int64 {
 		offset, l.recent = end, appendFrame(l.recent, l.len+1, l.saved)
 	}
 	l.recent = addRecord(l.recent, int(offset-l.recentAt), record)
-	if l.openFrame = offset; alone {
+	l.openFrame = offset
+	if alone {
 		l.openFrame = 0
 	}
 	return offset
@@ -198,7 +200,8 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
 		l.tail = append(l.tail, &block{before: l.Digest(l.len)})
 	}
 	l.tail[number-l.tailAt].entries[place] = *e
-	if l.len = p; p == 1 {
+	l.len = p
+	if p == 1 {
 		l.db = e.ID
 	}
 	if int(e.Author) == len(l.keys) {

@@ -13,7 +13,8 @@ func TestEveryLookupMatchesTheModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		h, folder, options := newHistory(seed, 2+5*int(seed)), disktest.New(), tiny
-		if options.Inline = seed%3 != 0; seed == 5 {
+		options.Inline = seed%3 != 0
+		if seed == 5 {
 			options = Options{}
 		}
 		l := mustOpen(t, folder, options)
@@ -38,7 +39,8 @@ func TestEveryLookupMatchesTheModel(t *testing.T) {
 				check(t, h.sync(l))
 			}
 			equal(t, "Damage", step, l.Damage(), nil)
-			if h.items = h.items[:l.Saved()]; step%10 == 5 {
+			h.items = h.items[:l.Saved()]
+			if step%10 == 5 {
 				h.compare(t, l)
 			}
 		}
@@ -154,7 +156,8 @@ func TestFiftyThousandSiblings(t *testing.T) {
 	appendLast()
 	for i := range siblings + 1000 {
 		h.add(h.signers[0], max(1, Pos(max(i-siblings+1, 0)*37)), nil, op.Merge{})
-		if appendLast(); i%100 == 99 {
+		appendLast()
+		if i%100 == 99 {
 			check(t, h.sync(l))
 		}
 	}
@@ -178,7 +181,8 @@ func TestIDsThatShareAPrefix(t *testing.T) {
 			l.Rollback()
 			equal(t, "Find", p, l.Find(id(p)), 0)
 			e := entry{Entry: Entry{ID: id(p), Seq: 1}, frame: l.stageRecord(nil, false)}
-			if l.stageEntry(&e, &op.Op{Draft: op.Draft{Author: op.Key{1}}}, nil); keep {
+			l.stageEntry(&e, &op.Op{Draft: op.Draft{Author: op.Key{1}}}, nil)
+			if keep {
 				check(t, l.Sync(0))
 			}
 		}

@@ -354,7 +354,8 @@ func (r *Reader) scan(from, to Pos, spare *[]Pos) iter.Seq2[Pos, Record] {
 // index entries, on the disk. It starts at from and says where to go on, which
 // is past Saved once it has reached the end.
 func (r *Reader) Scrub(from Pos, budget int) (next Pos, err error) {
-	if from = max(from, 1); from > r.saved {
+	from = max(from, 1)
+	if from > r.saved {
 		return from, nil
 	}
 	to := Pos(min(uint64(from)+uint64(max(budget, 1))-1, uint64(r.saved)))

@@ -45,7 +45,8 @@ func (r *sectorReader) readSector(part []byte, at int64) (err error) {
 	sector := at - at%sectorBytes
 	for try := 0; try < sectorTries && !r.bad[sector]; try++ {
 		var n int
-		if n, err = r.file.ReadAt(part, at); n == len(part) {
+		n, err = r.file.ReadAt(part, at)
+		if n == len(part) {
 			return nil
 		}
 	}

@@ -131,7 +131,8 @@ func TestFailureAtEveryCall(t *testing.T) {
 			if call.Kind == disktest.Read {
 				return nil
 			}
-			if calls++; calls == n {
+			calls++
+			if calls == n {
 				return disktest.ErrInjected
 			} else if calls > n {
 				h.check(t, fs.Crash(rng), fmt.Sprint(call, " after call ", n, " failed"))

@@ -169,7 +169,8 @@ func (l *loader) list(places []place, at place) []place {
 	if !l.claim(at) {
 		return places
 	}
-	if l.err = l.slots.read(&l.buf, at, nil); l.err != nil {
+	l.err = l.slots.read(&l.buf, at, nil)
+	if l.err != nil {
 		return places
 	}
 	return appendPlaces(places, l.buf[:])

@@ -104,7 +104,8 @@ func (d *differ) appendPatch(b []byte, base, page *page, most int) (_ []byte, fi
 // if there are too few. Shift is the distance of the last move, which often goes on.
 func (d *differ) match(at, shift int, search bool) (from, length int) {
 	if at > Size-shortestMove {
-		if length = matchLength(d.base[at:], d.page[at:]); at+length == Size {
+		length = matchLength(d.base[at:], d.page[at:])
+		if at+length == Size {
 			return at, length
 		}
 		return 0, 0
@@ -123,7 +124,8 @@ func (d *differ) match(at, shift int, search bool) (from, length int) {
 	case !search:
 		return 0, 0
 	default:
-		if from = d.search(word); wordAt(d.base, from) != word {
+		from = d.search(word)
+		if wordAt(d.base, from) != word {
 			return 0, 0
 		}
 	}

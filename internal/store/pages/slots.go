@@ -184,7 +184,8 @@ func (s *slots) sync() error {
 	number := s.syncs
 	s.mu.Unlock()
 	err := s.file.Sync()
-	if s.syncFailed = err != nil; err == nil {
+	s.syncFailed = err != nil
+	if err == nil {
 		s.synced = number
 	}
 	return err
@@ -259,7 +260,8 @@ func (s *slots) release(places ...place) {
 				continue
 			}
 			st := s.stateOf(slot)
-			if st.references--; st.references == 0 {
+			st.references--
+			if st.references == 0 {
 				i := int(slot - firstSlot)
 				s.used[i/64] &^= 1 << (i % 64)
 				s.lowest, st.awaits = min(s.lowest, i/64), 0

@@ -68,7 +68,8 @@ func (sp *spill) land(s *slots, to *layer) error {
 // land makes the pending layer whole again. An error loses nothing.
 func (f *file) land() error {
 	sp := f.leaving
-	if f.leaving = nil; sp == nil {
+	f.leaving = nil
+	if sp == nil {
 		return nil
 	}
 	return sp.land(f.slots, &f.pending)

@@ -33,7 +33,8 @@ func (d *device) wantCarried(to *device, except Holdings) (spare int) {
 	d.t.Helper()
 	sent := map[op.ID]bool{}
 	for _, o := range d.export(except) {
-		if sent[o.ID] = true; to.Log.Find(o.ID) != 0 {
+		sent[o.ID] = true
+		if to.Log.Find(o.ID) != 0 {
 			spare++
 		}
 	}

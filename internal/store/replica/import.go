@@ -195,7 +195,8 @@ func (im *Importer) wake(parent op.ID) []op.Verified {
 }
 
 func (im *Importer) refuse(id op.ID, reason string) {
-	if im.report.Refused++; len(im.report.Refusals) < limit.Listed {
+	im.report.Refused++
+	if len(im.report.Refusals) < limit.Listed {
 		im.report.Refusals = append(im.report.Refusals, Refusal{id, reason})
 	}
 }

@@ -446,7 +446,8 @@ func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 			t.Fatalf("warning %q, error %v", p.Warning, err)
 		}
 		must(a.StageProposal(must(OpenProposal(p.File))))
-		if must(0, a.commit()); a.Ledger.Access(clerk.Key()).Member != stays {
+		must(0, a.commit())
+		if a.Ledger.Access(clerk.Key()).Member != stays {
 			t.Fatalf("a member is %v, want %v", !stays, stays)
 		}
 	}

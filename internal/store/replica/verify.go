@@ -41,7 +41,8 @@ func (s *Snapshot) Verify(ctx context.Context, scratch disk.FS, meter *Meter) (V
 
 func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, report *VerifyReport) error {
 	for p, err := Pos(1), error(nil); p <= s.Position(); {
-		if p, err = s.log.Scrub(p, limit.ScrubOps); cmp.Or(err, ctx.Err()) != nil {
+		p, err = s.log.Scrub(p, limit.ScrubOps)
+		if cmp.Or(err, ctx.Err()) != nil {
 			return cmp.Or(err, ctx.Err())
 		}
 	}

@@ -281,7 +281,8 @@ func TestStale(t *testing.T) {
 	} {
 		_, reads, err := f.Query(t.Context(), f.version(), Statement{SQL: `SELECT * FROM notes WHERE id NOT IN (SELECT id FROM copies)`})
 		must(t, err)
-		if f.commit(tc.change); reads.Stale(f.version()) != tc.stale {
+		f.commit(tc.change)
+		if reads.Stale(f.version()) != tc.stale {
 			t.Errorf("%s: Stale = %v", tc.change, !tc.stale)
 		}
 	}

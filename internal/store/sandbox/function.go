@@ -35,7 +35,8 @@ func (c *conn) defineFunctions() (err error) {
 				args[i] = valueOf(raw[i])
 			}
 			v, err := compute(args)
-			if c.raised = err; err != nil {
+			c.raised = err
+			if err != nil {
 				ctx.ResultError(errors.New(err.Error()))
 			} else {
 				setResult(ctx, v)

@@ -47,7 +47,8 @@ func (c *conn) plan(sql string) (*plan, error) {
 		if p, err = c.compile(sql); err != nil {
 			return nil, err
 		}
-		if p.cached = len(sql) <= limit.CachedSQLBytes && p.kind != Pragma; p.cached {
+		p.cached = len(sql) <= limit.CachedSQLBytes && p.kind != Pragma
+		if p.cached {
 			c.makeRoom()
 			c.plans[key] = p
 		}
@@ -160,7 +161,8 @@ func (p *plan) bind(st Statement) error {
 	for i := 1; i <= p.stmt.BindCount(); i++ {
 		v, named := p.named(st, i)
 		if !named {
-			if positional++; positional > len(st.Params) {
+			positional++
+			if positional > len(st.Params) {
 				continue
 			}
 			v = st.Params[positional-1]

@@ -197,7 +197,8 @@ func (w *write) parseSource(ts []token) (rest []token) {
 
 func (w *write) parseSets(ts []token) {
 	for clause := 0; ; clause++ {
-		if _, ts = cut(ts, 0, "SET"); len(ts) == 0 {
+		_, ts = cut(ts, 0, "SET")
+		if len(ts) == 0 {
 			return
 		}
 		var sets []token

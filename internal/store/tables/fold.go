@@ -126,7 +126,8 @@ func readAll(log *oplog.Reader, v ledger.View, positions []Pos, ops []rowsOp) (e
 	i := 0
 	for p, e := range log.Entries(from, to) {
 		if p == positions[i] {
-			if ops[i].pos = p; e.Kind == op.KindRows {
+			ops[i].pos = p
+			if e.Kind == op.KindRows {
 				ops[i].depth = e.Depth
 			}
 			i++
@@ -195,7 +196,8 @@ func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) wi
 // what flipped.
 func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	since := f.view
-	if f.view = v; v.Catalog != nil {
+	f.view = v
+	if v.Catalog != nil {
 		f.adopt(v.Catalog, forwards)
 	}
 	f.showAuthority(since, v)
@@ -219,7 +221,8 @@ func (f *fold) flip(next bitmap.Set, cancelled, revived []Pos) {
 		} else {
 			f.enqueue(o, apply)
 		}
-		if f.flipped = o.pos; f.stepFull() {
+		f.flipped = o.pos
+		if f.stepFull() {
 			f.settle()
 		}
 		return true
@@ -247,7 +250,8 @@ func (f *fold) append(o *rowsOp) {
 	} else {
 		f.enqueue(o, record|apply)
 	}
-	if f.position = o.pos; f.stepFull() {
+	f.position = o.pos
+	if f.stepFull() {
 		f.settle()
 	}
 }

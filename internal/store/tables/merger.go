@@ -86,7 +86,8 @@ func (m *merger) decode(state []byte) *merge.Row {
 
 // merge fills in an outcome that has begun. It returns false after an error.
 func (m *merger) merge(t *table, o *outcome) bool {
-	if o.loaded = o.cached == nil; o.loaded {
+	o.loaded = o.cached == nil
+	if o.loaded {
 		o.stored = m.fold.rows.load(m.db, o.key, o.spare)
 		o.spare = o.stored.state
 	}
@@ -106,7 +107,8 @@ func (m *merger) merge(t *table, o *outcome) bool {
 		row.Reconsider()
 	}
 	m.layout, m.wanted, m.lacks, o.wanted = t.layout, nil, false, nil
-	if m.db.ok(asDamage(row.Resolve(&m.archive, m))); m.lacks {
+	m.db.ok(asDamage(row.Resolve(&m.archive, m)))
+	if m.lacks {
 		o.wanted = m.wanted
 	} else {
 		m.describe(t, o, row)

@@ -45,7 +45,8 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 	if err := f.load(log); err != nil {
 		return err
 	}
-	if f.view = s.view; s.Catalog != nil {
+	f.view = s.view
+	if s.Catalog != nil {
 		f.describe(s.Catalog)
 		return sandbox.FeedFullTexts(f.db.conn, s.Catalog)
 	}
@@ -93,7 +94,8 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	}
 	f.lapse(v.Lapsed)
 	f.showAuthority(f.view, v)
-	if f.view, f.cancelled = v, next; v.Catalog != nil {
+	f.view, f.cancelled = v, next
+	if v.Catalog != nil {
 		f.adopt(v.Catalog, backwards)
 	}
 	// A fork is never flipped again, so it needs no record of what is cancelled.

@@ -89,7 +89,8 @@ func randomHistory(rng *rand.Rand, size int) history {
 		n.catalog = h.catalog(n.past)
 		rows := randomRows(rng, n.catalog, d.Time)
 		addGenerations(rng, rows, n.depth, append(d.Parents, db))
-		if d.Body = rows; rng.IntN(15) == 0 {
+		d.Body = rows
+		if rng.IntN(15) == 0 {
 			d.Body = op.Schema{Text: pick(rng, randomMigrations...)}
 		}
 		n.Verified = must(ledgertest.Sign(founder, d))
@@ -298,7 +299,8 @@ func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
 		queries, want = append(queries, "SELECT * FROM "+sandbox.Quote(table.Name)), append(want, lines)
 	}
 	for i, got := range selectRows(t, s, queries...) {
-		if slices.Sort(want[i][1:]); !slices.Equal(got, want[i]) {
+		slices.Sort(want[i][1:])
+		if !slices.Equal(got, want[i]) {
 			t.Fatalf("%s:\n got %q\nwant %q", queries[i], got, want[i])
 		}
 	}

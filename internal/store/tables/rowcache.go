@@ -126,7 +126,8 @@ func (c *rowCache) load(d *db, key string, buf []byte) storedRow {
 	for hash, collides := c.salt.hash([]byte(key)), true; collides; hash++ {
 		collides = false
 		d.each(getRow, func(s *sqlite3.Stmt) {
-			if collides = string(s.ColumnRawBlob(1)) != key; !collides {
+			collides = string(s.ColumnRawBlob(1)) != key
+			if !collides {
 				stored := s.ColumnRawBlob(2)
 				r = storedRow{s.ColumnInt64(0), len(stored), append(r.state, unpad(d, stored)...)}
 			}
@@ -196,7 +197,8 @@ func (c *rowCache) writeSome(n int) (more bool) {
 			c.save(r.in, r.cachedRow)
 		}
 	}
-	if c.queue = c.queue[n:]; len(c.queue) == 0 {
+	c.queue = c.queue[n:]
+	if len(c.queue) == 0 {
 		c.queue = nil
 	}
 	return c.queue != nil
@@ -268,7 +270,8 @@ func (a *archive) Put(data []byte) (merge.Chunk, error) {
 }
 
 func (a *archive) Get(c merge.Chunk) ([]byte, error) {
-	if a.buf = a.db.blob(a.buf[:0], getChunk, op.Int(int64(c))); len(a.buf) == 0 {
+	a.buf = a.db.blob(a.buf[:0], getChunk, op.Int(int64(c)))
+	if len(a.buf) == 0 {
 		a.db.ok(fmt.Errorf("%w: history chunk %d is missing", ErrDamaged, c))
 	}
 	return a.buf, a.db.err

@@ -105,7 +105,8 @@ func (f *fold) settle() {
 	for _, s := range f.strata {
 		f.settleStratum(s)
 	}
-	if f.sets = f.sets[:0]; cap(f.sets) > keptSets {
+	f.sets = f.sets[:0]
+	if cap(f.sets) > keptSets {
 		f.sets = nil
 	}
 	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
@@ -135,7 +136,8 @@ func (f *fold) settleTable(t *table) {
 		f.fetch(wanted[0], math.MaxInt) // so that every round settles a row
 		f.fetch(slices.Concat(wanted[1:]...), f.options.StepBytes)
 		before := len(rows)
-		if rows, wanted = f.visit(t, rows); len(rows) == before {
+		rows, wanted = f.visit(t, rows)
+		if len(rows) == before {
 			f.db.ok(fmt.Errorf("%w: a row of %s has a write that the log lacks", ErrDamaged, t.Name))
 		}
 	}
@@ -182,7 +184,8 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 			again, wanted = append(again, o.touch), append(wanted, o.wanted)
 			return
 		}
-		if f.commit(t, o); writeThrough && o.loaded && o.cached.dirty {
+		f.commit(t, o)
+		if writeThrough && o.loaded && o.cached.dirty {
 			f.rows.save(&f.rows.young, o.cached)
 		}
 	}
@@ -190,7 +193,8 @@ func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.St
 		n := f.workers.merge(f, t, rows, finish)
 		if n == 0 {
 			f.outcome.begin(rows[0], &f.rows)
-			if n = 1; f.own.merge(t, &f.outcome) {
+			n = 1
+			if f.own.merge(t, &f.outcome) {
 				finish(&f.outcome)
 			}
 		}

@@ -276,7 +276,8 @@ func (t *Tables) checkpointMidway() {
 	f := t.fold
 	f.settle()
 	f.flush()
-	if t.commit(); f.db.err == nil {
+	t.commit()
+	if f.db.err == nil {
 		snap := t.store.Publish()
 		t.beginCheckpoint()
 		_ = t.store.Checkpoint(snap) // if this fails, go on in memory

@@ -256,7 +256,8 @@ func TestOpenKeepsOnlyWhatFitsTheLog(t *testing.T) {
 	check(t, r.tables.Checkpoint()())
 	r.write(founder, 1, stock(op.Delete, "3"))
 	saved := r.fs.(*disktest.FS).Crash(nil)
-	if r.reopen(saved.Crash(nil)); r.tables.Position() != 2 {
+	r.reopen(saved.Crash(nil))
+	if r.tables.Position() != 2 {
 		t.Errorf("opened at %d, want the checkpoint", r.tables.Position())
 	}
 
@@ -265,7 +266,8 @@ func TestOpenKeepsOnlyWhatFitsTheLog(t *testing.T) {
 	for _, r := range []*replica{shorter, other} {
 		want := r.state.Hash()
 		r.reopen(saved.Crash(nil))
-		if r.commit(); r.state.Hash() != want {
+		r.commit()
+		if r.state.Hash() != want {
 			t.Error("kept tables that were made from another log")
 		}
 	}
@@ -290,7 +292,8 @@ func TestDamageIsNeverShown(t *testing.T) {
 			}
 			continue
 		}
-		if check(t, err); s.Hash() != want {
+		check(t, err)
+		if s.Hash() != want {
 			t.Fatalf("damage at %d changed the hash", offset)
 		}
 	}
@@ -319,7 +322,8 @@ func TestGoesOnWithAFullDisk(t *testing.T) {
 	if r.tables.Dirty() != 0 {
 		t.Errorf("%d bytes are dirty after a checkpoint", r.tables.Dirty())
 	}
-	if r.reopen(fs.Crash(nil)); r.tables.Position() != 4 {
+	r.reopen(fs.Crash(nil))
+	if r.tables.Position() != 4 {
 		t.Errorf("opened at %d", r.tables.Position())
 	}
 }

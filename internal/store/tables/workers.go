@@ -72,7 +72,8 @@ func (p *workerPool) merge(f *fold, t *table, rows []touch, finish func(*outcome
 	for i, r := range rows {
 		p.outcomes[i].begin(r, &f.rows)
 	}
-	if n = p.round(f, t, finish); n < len(rows) {
+	n = p.round(f, t, finish)
+	if n < len(rows) {
 		p.stop()
 	}
 	return n

@@ -174,7 +174,8 @@ func (db database) lost(t *schema.Table, r *row) (givesWay []*schema.ForeignKey)
 func newRow(t *schema.Table, key []op.Value) *row {
 	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte]uint32{}}
 	for i, c := range t.Columns {
-		if r.values[i] = c.Default; c.Counter {
+		r.values[i] = c.Default
+		if c.Counter {
 			r.values[i] = op.Int(0)
 		}
 	}

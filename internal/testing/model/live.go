@@ -156,7 +156,8 @@ func (j *judge) barred(n *node) bool {
 	var concurrent []*node
 	for _, v := range j.barriers {
 		if v.version != nil && v.version.IsBarrier() && len(rows) > 0 && j.concurrent(v, n) {
-			if concurrent = append(concurrent, v); forbid(v) {
+			concurrent = append(concurrent, v)
+			if forbid(v) {
 				return true
 			}
 		}

@@ -165,7 +165,8 @@ func (h *History) Version(heads []op.ID) map[op.ID]bool { return closure(h.looku
 func (h *History) lookup(ids []op.ID) []*node {
 	nodes := make([]*node, len(ids))
 	for i, id := range ids {
-		if nodes[i] = h.byID[id]; nodes[i] == nil {
+		nodes[i] = h.byID[id]
+		if nodes[i] == nil {
 			panic("model: the history does not hold operation " + id.Short())
 		}
 	}

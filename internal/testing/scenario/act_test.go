@@ -146,7 +146,8 @@ func (a *act) draft(action string) op.Draft {
 
 func (a *act) forge(args []string) []string {
 	d := a.draft(args[0])
-	if d.Uses = a.grantsOf(a.by); len(d.Uses) == 0 {
+	d.Uses = a.grantsOf(a.by)
+	if len(d.Uses) == 0 {
 		d.Uses = []op.GrantRef{{Op: d.DB}}
 	}
 	for place, o := range a.ops {

@@ -100,7 +100,8 @@ func (d *device) offer(v op.Verified) error {
 	if errors.Is(err, ledger.ErrInvalid) {
 		return err
 	}
-	if check(err); !d.holds(v) {
+	check(err)
+	if !d.holds(v) {
 		d.Ledger.Append(valid)
 	}
 	return nil

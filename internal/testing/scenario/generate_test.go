@@ -129,7 +129,8 @@ func (g *generator) newTurn(a *actor) *turn {
 		grants, _ := o.Body.(op.Grants)
 		for i, grant := range grants {
 			ref := op.GrantRef{Op: o.ID, Index: uint32(i)}
-			if t.grants = append(t.grants, ref); grant.Key == a.Key() && slices.Contains(view.Grants, ref) {
+			t.grants = append(t.grants, ref)
+			if grant.Key == a.Key() && slices.Contains(view.Grants, ref) {
 				t.usable = append(t.usable, ref)
 			}
 		}
@@ -310,7 +311,8 @@ func (t *turn) twin(o *op.Op) {
 		others[i] = t.changeOf(t.catalog.Tables[c.Table])
 		others[i].Key, others[i].Lift = c.Key, c.Lift
 	}
-	if d.Body = others; t.try(t.actor, must(ledgertest.Sign(t.Signer, d)), false) {
+	d.Body = others
+	if t.try(t.actor, must(ledgertest.Sign(t.Signer, d)), false) {
 		t.heads = append(t.heads, o.ID)
 		t.twins++
 	}

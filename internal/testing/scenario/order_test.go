@@ -28,7 +28,8 @@ func newArrival(ops []op.Verified) *arrival {
 		if _, copied := place[v.Op().ID]; !copied {
 			place[v.Op().ID] = i
 		}
-		if a.waiting[i] = len(v.Op().Parents); a.waiting[i] == 0 {
+		a.waiting[i] = len(v.Op().Parents)
+		if a.waiting[i] == 0 {
 			a.ready = append(a.ready, i)
 		}
 	}
@@ -40,7 +41,8 @@ func (a *arrival) take(n int) {
 	i := a.ready[n]
 	a.ready, a.order = slices.Delete(a.ready, n, n+1), append(a.order, a.ops[i])
 	for _, child := range a.children[i] {
-		if a.waiting[child]--; a.waiting[child] == 0 {
+		a.waiting[child]--
+		if a.waiting[child] == 0 {
 			a.ready = append(a.ready, child)
 		}
 	}
@@ -71,7 +73,8 @@ func everyOrder(ops []op.Verified, most int) (orders [][]op.Verified, all bool) 
 			}
 			a.take(choice)
 		}
-		if orders = append(orders, a.order); last < 0 {
+		orders = append(orders, a.order)
+		if last < 0 {
 			return orders, true
 		}
 		choices[last]++

@@ -85,7 +85,8 @@ func (d *delivery) all(t *testing.T) {
 	for order := randomOrder(d.rng, d.g.ops); len(order) > 0; {
 		n := min(1+d.rng.IntN(most), len(order))
 		d.batch(order[:n])
-		if order = order[n:]; d.given.Len() > 0 {
+		order = order[n:]
+		if d.given.Len() > 0 {
 			d.look()
 			if d.rehearses {
 				d.rehearse(order)
@@ -156,7 +157,8 @@ func (d *delivery) crashDuring(batch []op.Verified) {
 	remains, calls := d.disk.Crash(d.rng), 0
 	d.disk.SetHook(func(c disktest.Call) error {
 		if c.Kind != disktest.Read {
-			if calls++; d.rng.IntN(calls) == 0 {
+			calls++
+			if d.rng.IntN(calls) == 0 {
 				remains = d.disk.Crash(d.rng)
 			}
 		}

@@ -54,7 +54,8 @@ func (d *delivery) foresee(coming []op.Verified) (cancelled bitmap.Set, found bo
 		if errors.Is(err, ledger.ErrInvalid) || d.holds(v) {
 			continue
 		}
-		if check(err); !valid.Revises() {
+		check(err)
+		if !valid.Revises() {
 			d.Ledger.Append(valid)
 			continue
 		}

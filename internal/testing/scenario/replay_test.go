@@ -85,13 +85,15 @@ func (w *world) importShuffled(rng *rand.Rand) {
 	in, importer := opfile.NewReader(&file), d.NewImporter()
 	for err := error(nil); !errors.Is(err, io.EOF); {
 		var batch replica.Checked
-		if batch, err = replica.ReadChecked(in, new(op.Verifier)); !errors.Is(err, io.EOF) {
+		batch, err = replica.ReadChecked(in, new(op.Verifier))
+		if !errors.Is(err, io.EOF) {
 			check(err)
 		}
 		check(importer.Stage(batch))
 	}
 	d.show(must(d.Commit(w.now)))
-	if w.referee.current(d, &w.history); len(shuffled) <= longScript {
+	w.referee.current(d, &w.history)
+	if len(shuffled) <= longScript {
 		w.referee.current(d, must(model.Of(shuffled))) // nor may the order matter to the model
 	}
 }
@@ -139,7 +141,8 @@ func (w *world) crashes(args []string) []string {
 		w.doing = fmt.Sprintf("coming back from crash %d of %d", i, len(wrecks))
 		d.reopen(wreck.disk)
 		held := d.holds(w.ops[n].Verified)
-		if outcomes[held]++; wreck.saved && !held {
+		outcomes[held]++
+		if wreck.saved && !held {
 			panic("the operation was saved, and is gone")
 		} else if !held {
 			w.referee.current(d, without)

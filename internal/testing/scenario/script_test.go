@@ -79,7 +79,8 @@ func (w *world) tell(script string) string {
 		if text[0] == '>' {
 			continue
 		}
-		if out.WriteString(text); text[0] == '#' || text[0] == '\n' {
+		out.WriteString(text)
+		if text[0] == '#' || text[0] == '\n' {
 			continue
 		}
 		w.doing = strings.Join(strings.Fields(text), " ")

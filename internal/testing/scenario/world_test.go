@@ -245,7 +245,8 @@ func (w *world) connect(args []string) []string {
 
 func (w *world) setClock(args []string) []string {
 	p := w.person(args[0])
-	if p.pinned = args[1] == "max"; !p.pinned {
+	p.pinned = args[1] == "max"
+	if !p.pinned {
 		p.skew = must(time.ParseDuration(args[1]))
 	}
 	return nil
