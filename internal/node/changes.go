@@ -155,10 +155,10 @@ func (n *Node) flippedSince(ctx context.Context, p replica.Pos, s *replica.Snaps
 	if p == 0 || p >= s.Position() {
 		return nil, nil
 	}
-	specials, _ := locked(n, func() ([]replica.Pos, error) { return slices.Clone(n.replica.Log.Specials()), nil })
+	controlOps, _ := locked(n, func() ([]replica.Pos, error) { return slices.Clone(n.replica.Log.ControlOps()), nil })
 	var flipped bitmap.Set
 	from := []replica.Pos{1}
-	for _, barrier := range specials {
+	for _, barrier := range controlOps {
 		if barrier > s.Position() || !isBarrier(s.Log().Entry(barrier).Kind) {
 			continue
 		}

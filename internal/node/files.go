@@ -111,7 +111,7 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 	for stage := func() error { return im.Stage(c.Checked) }; ; stage = im.Resume {
 		var postponed hold
 		err := take(func(time.Time) error {
-			defer func() { postponed = n.storms.endStep() }()
+			defer func() { postponed = n.speculator.endStep() }()
 			if err := n.history.StageAll(); err != nil { // the file may have the same operations
 				return err
 			}

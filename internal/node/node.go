@@ -22,7 +22,7 @@
 //
 // A writer makes a save itself, for all who are queued behind it, so a write waits for no
 // step. The saver's goroutine makes the others. A large batch is shown on a goroutine of its
-// own, while the next is saved. A revocation that flips many verdicts is rehearsed before it
+// own, while the next is saved. A revocation that changes many verdicts is applied speculatively before it
 // is staged (storm.go). Readers use immutable snapshots, and take neither lock.
 //
 // # Faults
@@ -122,7 +122,7 @@ type Node struct {
 
 	inbox      *inbox
 	projector  *projector
-	storms     storms
+	speculator speculator
 	shown      shown
 	readiness  readiness
 	writes     writeQueue
@@ -248,7 +248,7 @@ func (n *Node) shutDown() error {
 	n.busy.Wait()
 	err := n.leaveNetwork()
 	n.projector.close(context.Cause(n.life) == ErrStopped)
-	n.storms.estimator.Close()
+	n.speculator.estimator.Close()
 	return errors.Join(err, n.history.Close(), n.replica.Close())
 }
 

@@ -29,18 +29,18 @@ type projector struct {
 	hurry   chan struct{}  // holds a token if the goroutine should not wait for more
 
 	// These belong to the tables' owner.
-	cancelled      int           // how many operations were, when last shown
-	bulk           bool          // the last advance was far larger than live traffic makes
-	timer          *time.Timer   // non-nil while a checkpoint is scheduled
-	checkpointed   replica.Pos   // how much was shown when the last checkpoint began,
-	reviewed       replica.Pos   // and when the timer last fired
-	rehearsedSince bool          // a restart would have to do a large flip without its rehearsal
-	checkpointing  chan struct{} // closed when the last checkpoint has ended
-	saving         int           // the dirty bytes when it began
+	cancelled     int           // how many operations were, when last shown
+	bulk          bool          // the last advance was far larger than live traffic makes
+	timer         *time.Timer   // non-nil while a checkpoint is scheduled
+	checkpointed  replica.Pos   // how much was shown when the last checkpoint began,
+	reviewed      replica.Pos   // and when the timer last fired
+	muchChanged   bool          // a restart would have to do a large change of verdicts without its speculation
+	checkpointing chan struct{} // closed when the last checkpoint has ended
+	saving        int           // the dirty bytes when it began
 
 	failing     atomic.Bool // the last checkpoint failed, so only the timer tries again
 	checkpoints atomic.Uint64
-	rehearsed   atomic.Uint64
+	adopted     atomic.Uint64
 	busyNanos   atomic.Int64
 	// foldingSince is when the goroutine began on the batch that it is showing, or nil.
 	foldingSince atomic.Pointer[time.Time]
@@ -76,7 +76,7 @@ func (p *projector) settle() error {
 }
 
 // show shows a small batch at once, which is cheaper than waking a goroutine.
-// One that is large, or may flip verdicts, is left to overlap with the next save.
+// One that is large, or may change verdicts, is left to overlap with the next save.
 func (p *projector) show(saved replica.Saved) {
 	slow := isBacklog(saved) || saved.View.Generation != p.generation
 	p.generation = saved.View.Generation
@@ -164,8 +164,8 @@ func (p *projector) advance(saved replica.Saved) {
 	}
 	start := time.Now()
 	cancelled := saved.View.Cancelled.Len()
-	if change := cancelled - p.cancelled; max(change, -change) > limit.StormOps {
-		p.rehearsedSince = true
+	if change := cancelled - p.cancelled; max(change, -change) > limit.CostlyVerdicts {
+		p.muchChanged = true
 	}
 	p.cancelled, p.bulk = cancelled, saved.View.Len-p.node.shown.position() > limit.BulkShowOps
 	snapshot, err := p.showSaved(saved)
@@ -180,9 +180,9 @@ func (p *projector) advance(saved replica.Saved) {
 
 func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
 	r := p.node.replica
-	if rehearsal := p.node.storms.claim(func(rehearsal *replica.Rehearsal) bool { return r.Helps(rehearsal, saved) }); rehearsal != nil {
-		p.rehearsed.Add(1)
-		return r.ShowFrom(rehearsal, saved)
+	if speculation := p.node.speculator.claim(func(speculation *replica.Speculation) bool { return r.Helps(speculation, saved) }); speculation != nil {
+		p.adopted.Add(1)
+		return r.ShowFrom(speculation, saved)
 	}
 	return r.Show(saved)
 }
@@ -227,7 +227,7 @@ func (p *projector) putOff() bool {
 	position := n.shown.position()
 	flowing := position > p.reviewed
 	p.reviewed = position
-	muchToReplay := p.rehearsedSince || position-p.checkpointed > limit.CheckpointOps
+	muchToReplay := p.muchChanged || position-p.checkpointed > limit.CheckpointOps
 	if !flowing || muchToReplay || n.replica.Dirty() > limit.CheckpointBytes {
 		return false
 	}
@@ -285,7 +285,7 @@ func (p *projector) checkpoint() {
 	}
 	write, done := p.node.replica.Checkpoint(), make(chan struct{})
 	p.checkpointing, p.saving = done, p.node.replica.Dirty()
-	p.checkpointed, p.rehearsedSince = p.node.shown.position(), false
+	p.checkpointed, p.muchChanged = p.node.shown.position(), false
 	p.reviewed = p.checkpointed
 	go func() {
 		defer close(done)

@@ -15,7 +15,7 @@ func TestOnlyATrickleDelaysACheckpoint(t *testing.T) {
 	}
 	h.note("b")
 	h.saveMu.Lock()
-	h.projector.rehearsedSince = true
+	h.projector.muchChanged = true
 	h.saveMu.Unlock()
 	if h.projector.putOff() {
 		t.Error("the checkpoint was put off with much to replay")

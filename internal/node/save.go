@@ -55,11 +55,11 @@ func (n *Node) admitDeferred(now time.Time) error {
 	if !n.history.Deferred() {
 		return nil
 	}
-	if n.saves.wroteLately() || len(n.storms.costly) > 0 { // a revocation may call for a rehearsal, which copies the tables
+	if n.saves.wroteLately() || len(n.speculator.costly) > 0 { // a revocation may call for a speculation, which copies the tables
 		n.aside(func() { n.projector.settle() })
 	}
 	n.history.Appending(func() { n.engine.AdmitUpTo(now, n.admitSize()) })
-	n.storms.endStep()
+	n.speculator.endStep()
 	n.inbox.hasten()
 	return nil
 }

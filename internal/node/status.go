@@ -220,7 +220,7 @@ func (n *Node) Metrics() []Metric {
 	count("commit_seconds", n.saves.time.Seconds(), "Time spent saving operations.")
 	count("show_seconds", float64(n.projector.busyNanos.Load())/1e9, "Time spent bringing the tables up to date.")
 	count("checkpoints", float64(n.projector.checkpoints.Load()), "Checkpoints of the tables.")
-	count("rehearsed_flips", float64(n.projector.rehearsed.Load()), "Large revocations and withdrawals that were applied while writes went on.")
+	count("speculative_applies", float64(n.projector.adopted.Load()), "Large revocations and withdrawals that were applied while writes went on.")
 	return metrics
 }
 

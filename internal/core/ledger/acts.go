@@ -9,7 +9,7 @@ import (
 )
 
 // This file describes grants and revocations by the operation, for a copy that must follow a
-// flip at one step, however many grants the operation has.
+// change verdict at one step, however many grants the operation has.
 
 // A Verdict is on an operation that makes grants, or on a revocation.
 type Verdict struct {

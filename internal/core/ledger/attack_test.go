@@ -168,7 +168,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 }
 
 // The reads that a commit makes follow the net change, however often the thief flips.
-func TestThiefFlipsTheSameWork(t *testing.T) {
+func TestThiefRevokesAndRestoresTheSameWork(t *testing.T) {
 	const work = 2000
 	g := newGroup()
 	for range work {

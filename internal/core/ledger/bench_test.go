@@ -100,8 +100,8 @@ func BenchmarkNetwork(b *testing.B) {
 	n := newNetwork(b)
 	b.Run("Check", n.benchCheck)
 	b.Run("Grant", n.benchGrant)
-	b.Run("Storm", func(b *testing.B) { n.benchStorm(b, 0) })
-	b.Run("StormAfter100Flips", func(b *testing.B) { n.benchStorm(b, 100) })
+	b.Run("Storm", func(b *testing.B) { n.benchRevocation(b, 0) })
+	b.Run("After100Reversals", func(b *testing.B) { n.benchRevocation(b, 100) })
 	b.Run("Open", n.benchOpen)
 	n.add(n.founder, op.Revocation{Grants: n.stolen.Uses}, 1)
 	must(n.Commit(1))
@@ -152,8 +152,8 @@ func (n *network) benchGrant(b *testing.B) {
 	}
 }
 
-// benchStorm cancels 50,000 operations and revives them, in two commits.
-func (n *network) benchStorm(b *testing.B, flips int) {
+// benchRevocation cancels 50,000 operations and revives them, in two commits.
+func (n *network) benchRevocation(b *testing.B, flips int) {
 	body := op.Revocation{Grants: n.stolen.Uses}
 	for b.Loop() {
 		for range flips {
@@ -191,10 +191,10 @@ func (n *network) benchOpen(b *testing.B) {
 	runtime.KeepAlive(second)
 }
 
-// BenchmarkCheckAfterFlips is the worst case that is known: a thief has revoked
+// BenchmarkCheckAfterVerdictChanges is the worst case that is known: a thief has revoked
 // and restored one grant 10,000 times, and every check is under other barriers
 // than the last.
-func BenchmarkCheckAfterFlips(b *testing.B) {
+func BenchmarkCheckAfterVerdictChanges(b *testing.B) {
 	g := newGroup()
 	var ops [2]op.Verified
 	for i := range 10_000 {

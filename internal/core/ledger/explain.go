@@ -63,7 +63,7 @@ func (l *Ledger) chainsOf(uses []authority.GrantID) (chains [][]Grant) {
 
 // withdrawalOf is the first live withdrawal of the revocation at p.
 func (l *Ledger) withdrawalOf(p Pos) *act {
-	later := l.now.specials[len(through(l.now.specials, p)):]
+	later := l.now.controlOps[len(through(l.now.controlOps, p)):]
 	for w := range l.now.acts(later, func(q Pos) bool { return !l.now.Cancelled.Has(q) }, op.KindWithdrawal) {
 		if w.Withdraws == p {
 			return w

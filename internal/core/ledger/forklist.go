@@ -70,8 +70,8 @@ func (v View) ChangedForks(since View) iter.Seq[Fork] {
 func (l *Ledger) listForks(before, v *View) forkList {
 	f := &l.forks
 	if len(f.proofs) > 0 {
-		f.noteFlips(before.Cancelled, v.Cancelled)
-		f.noteFlips(before.Lapsed, v.Lapsed)
+		f.noteChanges(before.Cancelled, v.Cancelled)
+		f.noteChanges(before.Lapsed, v.Lapsed)
 	}
 	if len(f.unlisted) == 0 {
 		return before.forks
@@ -90,8 +90,8 @@ func (l *Ledger) listForks(before, v *View) forkList {
 	return list
 }
 
-// noteFlips finds the proofs that are in only one of two sets.
-func (f *forkState) noteFlips(before, after bitmap.Set) {
+// noteChanges finds the proofs that are in only one of two sets.
+func (f *forkState) noteChanges(before, after bitmap.Set) {
 	added, removed := bitmap.Diff(before, after)
 	for _, p := range append(added, removed...) {
 		if i, isProof := slices.BinarySearchFunc(f.proofs, p, func(h heldProof, p Pos) int { return cmp.Compare(h.pos, p) }); isProof {

@@ -101,13 +101,13 @@ type historyEdit struct {
 	changed                  bool // since the last settle, so newcomer.touches may be out of date
 }
 
-// reviseHistory takes in the newcomers. Flipped is set if an older verdict may have changed.
-func (l *Ledger) reviseHistory(h history, cancelled bitmap.Set, flipped bool) history {
+// reviseHistory takes in the newcomers. Revised is set if an older verdict may have changed.
+func (l *Ledger) reviseHistory(h history, cancelled bitmap.Set, revised bool) history {
 	e := historyEdit{l: l, cancelled: cancelled, leftover: h.leftover.Edit(), extra: h.extra.Edit(), exposed: h.exposed.Edit()}
 	for i, n := range l.unsettled {
 		e.add(l.now.Len+1+Pos(i), n)
 	}
-	if flipped {
+	if revised {
 		e.reviveWanted()
 		e.dropUnwanted()
 	}

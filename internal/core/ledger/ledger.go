@@ -342,8 +342,8 @@ func (l *Ledger) settle() {
 	next.setVerdicts(l.authority.Verdicts(), l.policy.settle(&l.source))
 	next.changes = l.authority.Changes()
 	next.Len, next.Catalog = l.source.length, l.catalog()
-	flipped := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)
-	next.history = l.reviseHistory(before.history, next.Cancelled, flipped)
+	revised := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)
+	next.history = l.reviseHistory(before.history, next.Cancelled, revised)
 	next.Leftover = next.history.leftover
 	next.forks = l.listForks(&before, &next)
 
@@ -351,7 +351,7 @@ func (l *Ledger) settle() {
 	if anyActs || next.changes != before.changes || !bitmap.Same(next.bars.all, before.bars.all) {
 		next.Generation = l.view.Generation + 1
 	}
-	next.source, next.specials = l.source, l.log.Specials()
+	next.source, next.controlOps = l.source, l.log.ControlOps()
 	l.now = next
 	clear(l.unsettled)
 	l.unsettled = l.unsettled[:0]
@@ -393,9 +393,9 @@ func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error
 // isDearToReplay reports whether what is staged has changed so much that a start should
 // not have to work it out again.
 func (l *Ledger) isDearToReplay() bool {
-	flips := l.now.Cancelled.Len() - l.view.Cancelled.Len()
+	change := l.now.Cancelled.Len() - l.view.Cancelled.Len()
 	grantsLost := l.view.grantCount - l.authority.GrantCount()
-	return max(flips, -flips, grantsLost) >= limit.ReplayedFlips || len(l.now.bars.by) > len(l.view.bars.by)
+	return max(change, -change, grantsLost) >= limit.ReplayedVerdicts || len(l.now.bars.by) > len(l.view.bars.by)
 }
 
 func (l *Ledger) publish() {

@@ -27,7 +27,7 @@ func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	if c := l.readCheckpoint(log.Attached()); c != nil {
 		l.restore(c)
 	}
-	if log.Len()-l.now.Len >= limit.ReplayedFlips {
+	if log.Len()-l.now.Len >= limit.ReplayedVerdicts {
 		log.CheckpointSoon()
 	}
 	l.replay()
@@ -177,7 +177,7 @@ func (l *Ledger) restore(c *checkpoint) {
 		l.replayHeads[p] = struct{}{}
 	}
 	needed := func(yield func(Pos) bool) {
-		for _, p := range through(l.log.Specials(), c.length) {
+		for _, p := range through(l.log.ControlOps(), c.length) {
 			if c.authority.Needs(p) && !yield(p) {
 				return
 			}
@@ -199,7 +199,7 @@ func (l *Ledger) restore(c *checkpoint) {
 	l.policy = newPolicyState(c.bars, &s.schemas)
 	l.now = View{
 		Len: c.length, Catalog: l.catalog(), Leftover: c.history.leftover,
-		history: c.history, changes: l.authority.Changes(), source: *s, specials: l.log.Specials(),
+		history: c.history, changes: l.authority.Changes(), source: *s, controlOps: l.log.ControlOps(),
 	}
 	l.now.setVerdicts(l.authority.Verdicts(), c.bars)
 }

@@ -72,7 +72,7 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	s := p.source
 	s.unseen = notAt.Intersect(notFrom)
 	var omitted, hidden []Pos
-	for _, act := range through(v.specials, v.Len) {
+	for _, act := range through(v.controlOps, v.Len) {
 		if notAt.Has(act) {
 			omitted = append(omitted, act)
 		}

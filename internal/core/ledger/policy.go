@@ -307,7 +307,7 @@ func (j *policyJudge) affectedAmong(ps bitmap.Set, changes versionSet) bitmap.Se
 func (w *write) isAffectedBy(changes []*schema.Version) bool {
 	for i := range w.rows {
 		warrant := w.catalog.Warrant(&w.rows[i], w.author, w.held)
-		if slices.ContainsFunc(changes, func(v *schema.Version) bool { return v.Upsets(&warrant) }) {
+		if slices.ContainsFunc(changes, func(v *schema.Version) bool { return v.Affects(&warrant) }) {
 			return true
 		}
 	}

@@ -149,7 +149,7 @@ func (f meteredFile) ReadAt(b []byte, offset int64) (int, error) {
 }
 
 // Every policy change here is concurrent with 12,000 writes, and with the other changes.
-func TestOldPolicyChangesReadOnlyWhatTheyThreaten(t *testing.T) {
+func TestOldPolicyChangesReadOnlyWhatTheyMayAffect(t *testing.T) {
 	const changes = 10
 	g := newGroup()
 	founder := *g.founder

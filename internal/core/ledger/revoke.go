@@ -129,7 +129,7 @@ func (l *Ledger) cancelledGrants(k op.Key) map[authority.GrantID]authority.Grant
 		}
 	}
 	budget := limit.CancelledSearchBytes
-	for _, p := range slices.Backward(l.log.Specials()) {
+	for _, p := range slices.Backward(l.log.ControlOps()) {
 		if budget <= 0 || len(found) >= limit.Grants {
 			break
 		}

@@ -28,15 +28,15 @@ type View struct {
 	Leftover      bitmap.Set
 	AuthorityHash [32]byte // of the live grants and proofs of all partitions
 	// Generation changes when anything but row changes and merges is saved, and
-	// whenever a verdict flips. It starts afresh at each Open.
+	// whenever a verdict changes. It starts afresh at each Open.
 	Generation uint64
 
-	source   source
-	specials []Pos // the acts, ascending; there may be more than Len allows
-	verdicts authority.Verdicts
-	bars     bars
-	history  history
-	forks    forkList
+	source     source
+	controlOps []Pos // the acts, ascending; there may be more than Len allows
+	verdicts   authority.Verdicts
+	bars       bars
+	history    history
+	forks      forkList
 
 	// In a past view, these are the operations outside at, and the barriers outside from.
 	absent, hidden bitmap.Set
@@ -232,7 +232,7 @@ func (v View) ChangedRevocations(since View) iter.Seq[Revocation] {
 
 // changedActs lists, ascending, the acts that are new, or may have another status.
 func (v *View) changedActs(since *View) []Pos {
-	acts := through(v.specials, v.Len)
+	acts := through(v.controlOps, v.Len)
 	old := through(acts, since.Len)
 	var changed []Pos
 	for _, sets := range [][2]bitmap.Set{

@@ -183,7 +183,7 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
 	if len(heads) <= room {
 		return heads, nil
 	}
-	// A rehearsal at full size, so that a refusal comes before any merge.
+	// A trial at full size, so that a refusal comes before any merge.
 	trial, _ := l.place(s.Key(), d, heads[:room])
 	if _, err := s.Prepare(trial); err != nil {
 		return nil, err

@@ -81,9 +81,9 @@ const (
 
 	// SearchReads is how many records such a search reads before it lets other work go on.
 	SearchReads = 2048
-	// ReplayedFlips is how many verdicts may change before the log is asked for a checkpoint,
+	// ReplayedVerdicts is how many verdicts may change before the log is asked for a checkpoint,
 	// so that no start has to change them again.
-	ReplayedFlips = 1 << 14
+	ReplayedVerdicts = 1 << 14
 	// GrantsConsidered is how many of a key's grants decide which groups it may read.
 	GrantsConsidered = 4096
 	// CancelledSearchBytes is how much of the cancelled operations is searched for the
@@ -168,8 +168,8 @@ const (
 	UnshownOps         = 60_000                 // saved and waiting for the tables; a little less than one of their steps
 	ShowGap            = time.Second            // a backlog is shown at least this often,
 	ShowPause          = 150 * time.Millisecond // and as soon as it has paused for this long
-	StormRows          = 8192                   // rows that a flip or a cascade visits, and that call for a rehearsal
-	StormOps           = 4096                   // verdicts that flip at once and call for every core, and a rehearsal
+	CostlyRows         = 8192                   // rows that new verdicts or a cascade visit, and that call for a speculation
+	CostlyVerdicts     = 4096                   // verdicts that change at once and call for every core, and a speculation
 
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle
@@ -194,13 +194,13 @@ const (
 	RestartGap = time.Second            // between repairs
 )
 
-// Rehearsing a large flip, so that local writes need not wait for it.
+// Applying a costly change speculatively, so that local writes need not wait for it.
 const (
-	WritingLately   = 5 * time.Second       // a replica rehearses if it has saved a write of its own this recently
-	ForesightTime   = 25 * time.Millisecond // spent in one step on finding what barriers would flip; later ones are not rehearsed
-	RehearsalLag    = 256                   // operations that a rehearsal may be behind when it ends,
-	RehearsalRounds = 4                     // unless it has tried this often to catch up
-	RehearsalLife   = 2 * time.Second       // how long it then waits for its barrier
+	WritingLately     = 5 * time.Second       // a replica speculates if it has saved a write of its own this recently
+	ForesightTime     = 25 * time.Millisecond // spent in one step on finding what barriers would change; later ones are not speculated on
+	SpeculationLag    = 256                   // operations that a speculation may be behind when it ends,
+	SpeculationRounds = 4                     // unless it has tried this often to catch up
+	SpeculationLife   = 2 * time.Second       // how long it then waits for its barrier
 )
 
 // The console's one-time links.

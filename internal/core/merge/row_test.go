@@ -158,7 +158,7 @@ func TestAgreesWithReplay(t *testing.T) {
 }
 
 // A hot row, whose clock a liar has pinned at the maximum.
-func TestFlipsDoNotReadTheHistory(t *testing.T) {
+func TestVerdictChangesDoNotReadTheHistory(t *testing.T) {
 	const name, count, note, n = 1, 2, 3, 20_000
 	w, r := &world{cancelled: map[bitmap.Pos]bool{}}, new(Row)
 	stamp := func(p bitmap.Pos) Stamp { return Stamp{Time: math.MaxInt64, Depth: uint32(p), Pos: p} }

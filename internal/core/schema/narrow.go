@@ -96,8 +96,8 @@ func (c *Catalog) Warrant(ch *op.Change, author op.Key, held []Held) Warrant {
 	return w
 }
 
-// Upsets reports whether v may take the warrant away.
-func (v *Version) Upsets(w *Warrant) bool {
+// Affects reports whether v may take the warrant away.
+func (v *Version) Affects(w *Warrant) bool {
 	if v.mendsHole() {
 		return true
 	}

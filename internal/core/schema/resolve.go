@@ -282,7 +282,10 @@ func (r *resolver) match(n *node) {
 		if n.pattern == nil || len(n.args) > 2 && characters(escape) != 1 {
 			refuse(n.at, "escape with one character, and do not end the pattern with it", "this pattern has a bad ESCAPE")
 		}
-	} else if n.pattern = globPattern(text); n.pattern == nil {
+		return
+	}
+	n.pattern = globPattern(text)
+	if n.pattern == nil {
 		refuse(n.args[1].at, "close it with ], write ranges from low to high, and put a literal - first or last", "this pattern has a bad [class]")
 	}
 }

@@ -209,7 +209,7 @@ func benchmarkLookups(b *testing.B, l *Log) {
 		do   func()
 	}{
 		{"ID/recent", func() { l.ID(recent()) }},
-		{"ID/grant", func() { l.ID(l.Specials()[rng.IntN(len(l.Specials()))]) }},
+		{"ID/grant", func() { l.ID(l.ControlOps()[rng.IntN(len(l.ControlOps()))]) }},
 		{"ID/old", func() { l.ID(old()) }},
 		{"Read/recent", func() { l.Read(recent()) }},
 		{"Read/old", func() { l.Read(old()) }},

@@ -17,17 +17,17 @@ import (
 // A checkpoint is what a Log keeps in memory, as of the end of some Sync. The
 // index file's full blocks up to there, and the runs, are durable before it is.
 type checkpoint struct {
-	len       Pos
-	end       int64
-	lastFrame frameID
-	lastBlock *block // the one that holds position len, which may not be full
-	keys      []chainName
-	contexts  []context
-	chains    []chain
-	heads     []Pos
-	specials  []Pos
-	attached  []byte
-	runEnds   []Pos
+	len        Pos
+	end        int64
+	lastFrame  frameID
+	lastBlock  *block // the one that holds position len, which may not be full
+	keys       []chainName
+	contexts   []context
+	chains     []chain
+	heads      []Pos
+	controlOps []Pos
+	attached   []byte
+	runEnds    []Pos
 }
 
 // checkpointMagic also versions the index file and the runs: after a change to
@@ -55,7 +55,7 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 		}
 	}
 	b = codec.AppendBytes(b, l.Attached())
-	return appendPositions(appendPositions(b, l.heads.all()), l.specials)
+	return appendPositions(appendPositions(b, l.heads.all()), l.controlOps)
 }
 
 // Attach has every later checkpoint carry what state returns. It is called while nothing is staged.
@@ -125,7 +125,7 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 		}
 	}
 	c.attached = bytes.Clone(r.Bytes(math.MaxInt32, "the length of the owner's state"))
-	for _, list := range []*[]Pos{&c.heads, &c.specials, &c.runEnds} {
+	for _, list := range []*[]Pos{&c.heads, &c.controlOps, &c.runEnds} {
 		*list = readPositions(&r, c.len)
 	}
 	if n := len(c.runEnds); n == 0 || c.runEnds[n-1] != c.len {
@@ -219,7 +219,7 @@ func (l *Log) startCheckpoint() {
 	if err != nil || l.written < int(l.saved/blockEntries) {
 		return
 	}
-	state := l.appendState(make([]byte, 0, 2*blockBytes+48*len(l.keys)+8*len(l.specials)), last)
+	state := l.appendState(make([]byte, 0, 2*blockBytes+48*len(l.keys)+8*len(l.controlOps)), last)
 	log, runs, running := l.snapshot, l.ids.runs, make(chan struct{})
 	c.running = running
 	write := func() {

@@ -23,7 +23,7 @@
 // damaged or belongs to another log.
 //
 // Memory holds the recent past, bounded caches, and what there is to know of
-// each author, head and special operation. Beyond that it grows by about a
+// each author, head and control operation. Beyond that it grows by about a
 // sixth of a byte an operation.
 //
 // # Errors

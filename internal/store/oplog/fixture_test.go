@@ -243,7 +243,7 @@ func (h *history) compare(t testing.TB, l *Log) {
 	equalLists(t, "Heads", "", l.Heads(), h.where(func(p Pos) bool { return !isParent[p] }))
 	equalLists(t, "IsHead", "", h.where(l.IsHead), l.Heads())
 	equal(t, "IsHead", h.len()+1, l.IsHead(h.len()+1), false)
-	equalLists(t, "Specials", "", l.Specials(), h.where(func(p Pos) bool { return h.op(p).Body.Kind() > op.KindRows }))
+	equalLists(t, "ControlOps", "", l.ControlOps(), h.where(func(p Pos) bool { return h.op(p).Body.Kind() > op.KindRows }))
 
 	for _, s := range h.signers {
 		a, known := l.AuthorOf(s.Key())

@@ -30,7 +30,7 @@ func (r *Reader) Foresee(ids []op.ID, parents []Pos, f *Foresight) []op.ID {
 			continue
 		}
 		keep(p, e)
-		if jump := e.jump; len(free) > 0 && !isSpecial(e.Kind) && jumpLength(e.Seq+1) > 1 {
+		if jump := e.jump; len(free) > 0 && !isControl(e.Kind) && jumpLength(e.Seq+1) > 1 {
 			keep(jump, r.entry(jump, &spare))
 		}
 	}

@@ -11,7 +11,7 @@ type chain struct {
 	// top is the earliest operation with the greatest seq. Every seq's earliest
 	// operation was once the top, and is an ancestor of the first anchor at or
 	// above it, or else of top. An anchor is left where the top moves to another
-	// branch, and at special operations, whose names stay in use.
+	// branch, and at control operations, whose names stay in use.
 	top     anchor
 	anchors []anchor
 
@@ -44,7 +44,7 @@ func (c *chain) add(p Pos, e *Entry) {
 		c.anchorTop()
 	}
 	c.top = anchor{e.Seq, p}
-	if isSpecial(e.Kind) {
+	if isControl(e.Kind) {
 		c.anchorTop()
 	}
 }
@@ -103,9 +103,9 @@ func (l *Log) Heads() []Pos { return slices.Clone(l.heads.all()) }
 // IsHead reports whether the operation at p has no child.
 func (l *Log) IsHead(p Pos) bool { return l.heads.has(p) }
 
-// Specials are the operations that are neither rows nor merges, ascending. The
+// ControlOps are the operations that are neither rows nor merges, ascending. The
 // result is read-only.
-func (l *Log) Specials() []Pos { return slices.Clip(l.specials) }
+func (l *Log) ControlOps() []Pos { return slices.Clip(l.controlOps) }
 
 // A headSet is the set of heads, in which adding or covering one is O(1).
 type headSet struct {

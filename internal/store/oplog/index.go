@@ -47,7 +47,7 @@ type entry struct {
 // noEntry is what a failed lookup finds.
 var noEntry entry
 
-func isSpecial(k op.Kind) bool { return k != op.KindRows && k != op.KindMerge }
+func isControl(k op.Kind) bool { return k != op.KindRows && k != op.KindMerge }
 
 // A Digest identifies a prefix of a log: which operations, in which order.
 // That of the empty prefix is zero.
@@ -163,7 +163,7 @@ type store struct {
 
 	mu         sync.Mutex
 	cacheLimit int
-	citable    atomic.Int64  // how many special operations there are
+	citable    atomic.Int64  // how many control operations there are
 	entries    []cachedEntry // by position, modulo the length
 	blocks     []cachedBlock // likewise by number; these serve scans
 }
@@ -218,7 +218,7 @@ var rawBlocks = sync.Pool{New: func() any { return new(rawBlock) }}
 // It reads without the lock, so that a slow disk holds up no other goroutine.
 //
 // A grant's operation is a parent again and again, and most others once. So
-// only a special entry may evict a special one, and a scan evicts no other.
+// only a control entry may evict another, and a scan evicts no other.
 func (s *store) load(p Pos, written int) entry {
 	if e, ok := s.cached(p, written); ok {
 		return e
@@ -235,7 +235,7 @@ func (s *store) load(p Pos, written int) entry {
 	defer s.mu.Unlock()
 	b := &s.blocks[number%cachedBlocks]
 	b.raw, b.number, b.filled = *raw, number, true
-	if slot := s.slot(p); isSpecial(e.Kind) || !isSpecial(slot.Kind) {
+	if slot := s.slot(p); isControl(e.Kind) || !isControl(slot.Kind) {
 		*slot = cachedEntry{e, p}
 	}
 	return e
@@ -262,7 +262,7 @@ func (s *store) cached(p Pos, written int) (entry, bool) {
 		return noEntry, false
 	}
 	e := b.raw.entry(place)
-	if isSpecial(e.Kind) {
+	if isControl(e.Kind) {
 		*slot = cachedEntry{e, p}
 	}
 	return e, true

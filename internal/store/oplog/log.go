@@ -42,7 +42,7 @@ type Log struct {
 	contextNumbers   map[context]Context
 	chains           []chain // by Author
 	heads            headSet
-	specials         []Pos
+	controlOps       []Pos
 	ids              idIndex
 
 	undo      []chainUndo
@@ -220,8 +220,8 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
 		l.heads.cover(parent)
 	}
 	l.heads.add(p)
-	if isSpecial(e.Kind) {
-		l.specials = append(l.specials, p)
+	if isControl(e.Kind) {
+		l.controlOps = append(l.controlOps, p)
 	}
 	l.ids.add(&e.ID, p)
 }
@@ -247,7 +247,7 @@ func (l *Log) Rollback() {
 	}
 	l.undo, l.chains = nil, l.chains[:len(l.snapshot.keys)]
 	l.heads.rollback(l.saved)
-	l.specials = through(l.specials, l.saved)
+	l.controlOps = through(l.controlOps, l.saved)
 	l.Reader = *l.snapshot
 	l.recent = slices.Clip(l.recent) // a caller may still hold a staged Record
 }

@@ -83,7 +83,7 @@ func TestWhatALookupReturnedNeverChanges(t *testing.T) {
 		record, err := l.Read(l.Len())
 		check(t, err)
 		rests, ops = append(rests, record.Rest), append(ops, h.op(h.len()))
-		for _, list := range [][]Pos{l.Tips(0), l.Heads(), l.Specials()} {
+		for _, list := range [][]Pos{l.Tips(0), l.Heads(), l.ControlOps()} {
 			held, copies = append(held, list), append(copies, slices.Clone(list))
 		}
 		switch h.rng.IntN(6) {

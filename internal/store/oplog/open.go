@@ -229,7 +229,7 @@ func (r *recovery) resume(c *checkpoint) error {
 	if f.sum() != c.lastFrame.sum || c.lastFrame.offset+f.size() != c.end || f.first()+f.count()-1 != c.len {
 		return errors.New("the checkpoint is another log's")
 	}
-	r.len, r.keys, r.chains, r.specials = c.len, c.keys, c.chains, c.specials
+	r.len, r.keys, r.chains, r.controlOps = c.len, c.keys, c.chains, c.controlOps
 	r.tail, r.written = []*block{c.lastBlock}, int(c.len/blockEntries)
 	r.tailAt, _ = locate(c.len)
 	r.db = r.ID(1)

@@ -138,7 +138,7 @@ func (l *Log) commit(last frameID, end int64) {
 
 func (l *Log) publish() {
 	l.snapshot = new(l.Reader)
-	l.citable.Store(int64(len(l.specials)))
+	l.citable.Store(int64(len(l.controlOps)))
 }
 
 // indexBatch is how many blocks are worth a write.

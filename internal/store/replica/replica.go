@@ -9,7 +9,7 @@
 //	show     Show: the tables take it in, and a Snapshot shows it
 //
 // A Replica has two halves, each for one goroutine at a time. Show, the flushes, Dirty,
-// Checkpoint and those in rehearsal.go use the tables, and all else the ledger, so one
+// Checkpoint and those in speculation.go use the tables, and all else the ledger, so one
 // batch can be shown while the next is checked. Staging SQL uses both, and needs the
 // tables to have shown all that is in the log. A Snapshot is safe on any goroutine.
 package replica

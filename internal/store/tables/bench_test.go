@@ -278,8 +278,8 @@ func BenchmarkFlood(b *testing.B) {
 	b.ReportMetric(c.longest.Seconds()*1e3, "longest-ms")
 }
 
-// BenchmarkFlips times 50,000 verdicts flipping and flipping back.
-func BenchmarkFlips(b *testing.B) {
+// BenchmarkVerdictChanges times 50,000 verdicts flipping and flipping back.
+func BenchmarkVerdictChanges(b *testing.B) {
 	const flips = 50_000
 	f := newFlood(b, *benchLive+1000)
 	storm, out, rng := f.view, make([]Pos, flips), rand.New(rand.NewPCG(2, 2))

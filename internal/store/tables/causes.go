@@ -55,8 +55,8 @@ type causeCursor struct {
 	next Pos // no operation between the last one and this is a cause
 }
 
-// flipped has the current step work out again the generations that depend on p.
-func (c *causeCursor) flipped(p Pos) {
+// verdictChanged has the current step work out again the generations that depend on p.
+func (c *causeCursor) verdictChanged(p Pos) {
 	if p < c.next {
 		return
 	}
@@ -75,7 +75,7 @@ func (f *fold) lapse(next bitmap.Set) {
 	for _, positions := range [][]Pos{lapsed, restored} {
 		causes := causeCursor{fold: f}
 		for _, p := range positions {
-			causes.flipped(p)
+			causes.verdictChanged(p)
 		}
 	}
 	if len(lapsed)+len(restored) > 0 {

@@ -14,7 +14,7 @@ import (
 
 // An Estimator says about how many rows a change would make the fold visit, before the
 // change is in the log. One small operation can show or hide any number of rows, and
-// whoever admits it may want to rehearse it first.
+// whoever admits it may want to apply it speculatively first.
 //
 // An estimate decides nothing but that. It stops at a limit, so it costs no more than
 // that many rows, and after an error it is simply low. It does not foresee the children
@@ -73,9 +73,9 @@ func (e *Estimator) Cascade(s *State, c *schema.Catalog, changes op.Rows, most i
 	return e.estimate(s, most, func() { e.addCascades(c, changes, false) })
 }
 
-// Flips counts, up to most, the rows that the operations at some positions write, and
+// VerdictChanges counts, up to most, the rows that the operations at some positions write, and
 // those that changing their verdicts would show or hide in s. The log must have them.
-func (e *Estimator) Flips(s *State, log *oplog.Reader, positions []Pos, most int) int {
+func (e *Estimator) VerdictChanges(s *State, log *oplog.Reader, positions []Pos, most int) int {
 	return e.estimate(s, most, func() {
 		for _, p := range positions {
 			if e.left <= 0 || p > s.Position || log.Entry(p).Kind != op.KindRows {
@@ -107,7 +107,7 @@ func (e *Estimator) estimate(s *State, most int, count func()) int {
 	return most - max(e.left, 0)
 }
 
-func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, flips bool) {
+func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, eitherWay bool) {
 	for i := 0; i < len(changes) && e.left > 0; i++ {
 		change := &changes[i]
 		own := c.TableByNumber(change.Table)
@@ -119,7 +119,7 @@ func (e *Estimator) addCascades(c *schema.Catalog, changes op.Rows, flips bool) 
 		if !e.state.referenced.mayHave(key) {
 			continue
 		}
-		if flips {
+		if eitherWay {
 			e.count(subtree{table: t, key: key}, subtree{table: t, key: key, hidden: true})
 			continue
 		}

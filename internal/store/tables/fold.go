@@ -49,12 +49,12 @@ type fold struct {
 	log  *oplog.Reader
 	view ledger.View // says which catalog each operation was written under
 
-	// While verdicts are flipping, those up to flipped are as in next, and the
+	// While verdicts are changing, those up to changedTo are as in next, and the
 	// rest still as in cancelled.
-	next    bitmap.Set
-	flipped Pos
+	next      bitmap.Set
+	changedTo Pos
 
-	speculation *speculation // or nil
+	provisional *provisionalOp // or nil
 
 	// The current step: see settle.go.
 	edits     []edit
@@ -193,7 +193,7 @@ func readWindow(log *oplog.Reader, v ledger.View, positions []Pos, share int) wi
 }
 
 // judge brings what is already folded under v's schema and verdicts, and returns
-// what flipped.
+// the verdicts that changed.
 func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	since := f.view
 	f.view = v
@@ -201,27 +201,27 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 		f.adopt(v.Catalog, forwards)
 	}
 	f.showAuthority(since, v)
-	cancelled, revived = f.flips(v.Cancelled)
-	f.flip(v.Cancelled, cancelled, revived)
+	cancelled, revived = f.verdictChanges(v.Cancelled)
+	f.changeVerdicts(v.Cancelled, cancelled, revived)
 	f.lapse(v.Lapsed)
 	return cancelled, revived
 }
 
-// flip changes the verdicts on the operations already folded to those of next.
+// changeVerdicts changes the verdicts on the operations already folded to those of next.
 // Both lists are ascending.
-func (f *fold) flip(next bitmap.Set, cancelled, revived []Pos) {
+func (f *fold) changeVerdicts(next bitmap.Set, cancelled, revived []Pos) {
 	positions := slices.Concat(cancelled, revived)
 	slices.Sort(positions)
 	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions), f.options.StepChanges))
 	causes := causeCursor{fold: f}
 	f.readEach(positions, func(o *rowsOp) bool {
-		causes.flipped(o.pos)
+		causes.verdictChanged(o.pos)
 		if next.Has(o.pos) {
 			f.enqueue(o, cancel)
 		} else {
 			f.enqueue(o, apply)
 		}
-		f.flipped = o.pos
+		f.changedTo = o.pos
 		if f.stepFull() {
 			f.settle()
 		}
@@ -230,11 +230,11 @@ func (f *fold) flip(next bitmap.Set, cancelled, revived []Pos) {
 	if len(positions) > 0 {
 		f.settle()
 	}
-	f.cancelled, f.next, f.flipped = next, bitmap.Set{}, 0
+	f.cancelled, f.next, f.changedTo = next, bitmap.Set{}, 0
 }
 
-// flips is how next differs from the verdicts on the operations already folded.
-func (f *fold) flips(next bitmap.Set) (cancelled, revived []Pos) {
+// verdictChanges is how next differs from the verdicts on the operations already folded.
+func (f *fold) verdictChanges(next bitmap.Set) (cancelled, revived []Pos) {
 	cancelled, revived = bitmap.Diff(f.cancelled, next)
 	folded := func(list []Pos) []Pos {
 		n, _ := slices.BinarySearch(list, f.position+1)

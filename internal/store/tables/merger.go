@@ -167,7 +167,7 @@ func (m *merger) ID(p Pos) op.ID {
 	if p < firstProvisional {
 		return m.fold.log.ID(p)
 	}
-	if s := m.fold.speculation; s != nil && s.pos == p {
+	if s := m.fold.provisional; s != nil && s.pos == p {
 		return s.id
 	}
 	return op.ID{} // it is cancelled for ever, so its place in the order does not matter
@@ -175,10 +175,10 @@ func (m *merger) ID(p Pos) op.ID {
 
 func (m *merger) Live(p Pos) bool {
 	if p >= firstProvisional {
-		s := m.fold.speculation
+		s := m.fold.provisional
 		return s != nil && s.pos == p && s.live
 	}
-	if p <= m.fold.flipped {
+	if p <= m.fold.changedTo {
 		return !m.fold.next.Has(p)
 	}
 	return !m.fold.cancelled.Has(p)

@@ -86,11 +86,11 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	// Emptying the tables reads every page, which is about this much cheaper
 	// than folding the operations that filled them.
 	const emptying = 50
-	cancelled, revived := f.flips(next)
+	cancelled, revived := f.verdictChanges(next)
 	if live := int(max(v.Len, f.position)) - next.Len(); live+int(f.position)/emptying < len(cancelled)+len(revived) {
 		f.empty()
 	} else {
-		f.flip(next, cancelled, revived)
+		f.changeVerdicts(next, cancelled, revived)
 	}
 	f.lapse(v.Lapsed)
 	f.showAuthority(f.view, v)
@@ -98,7 +98,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	if v.Catalog != nil {
 		f.adopt(v.Catalog, backwards)
 	}
-	// A fork is never flipped again, so it needs no record of what is cancelled.
+	// A fork is never judged again, so it needs no record of what is cancelled.
 	for from := f.position; from < v.Len && f.db.ok(ctx.Err()); from += stride {
 		var live []Pos
 		for _, p := range span(from, min(from+stride, v.Len)) {

@@ -4,7 +4,7 @@
 // The app's tables hold just the rows that show, so queries run on them as they
 // are. They are output: what decides them is each row's merge state (package
 // merge), kept apart in _tw_rows behind a write-back cache, with older history
-// in _tw_history. New operations and flipped verdicts take the same path, and
+// in _tw_history. New operations and changed verdicts take the same path, and
 // cost what they touch, never the size of the history.
 //
 // All of it is a cache of the log. A checkpoint records which prefix of which
@@ -82,7 +82,7 @@ type State struct {
 	Position Pos
 	Catalog  *schema.Catalog // nil before the genesis
 	Snapshot *pages.Snapshot
-	// Cancelled and Revived are the earlier operations whose verdict flipped in
+	// Cancelled and Revived are the earlier operations whose verdict changed in
 	// the Advance that made this state, ascending.
 	Cancelled, Revived []Pos
 

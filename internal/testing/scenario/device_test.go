@@ -30,7 +30,7 @@ type device struct {
 	shown   *replica.Snapshot
 	unshown *replica.Saved // the last Commit, if the tables are behind
 
-	rehearsal *replica.Rehearsal
+	speculation *replica.Speculation
 }
 
 func must[T any](v T, err error) T {
@@ -75,9 +75,9 @@ func (d *device) open(disk *disktest.FS, signer *op.Signer) {
 }
 
 func (d *device) close() {
-	if d.rehearsal != nil {
-		d.rehearsal.Close()
-		d.rehearsal = nil
+	if d.speculation != nil {
+		d.speculation.Close()
+		d.speculation = nil
 	}
 	d.shown.Release()
 	d.Close() // the disk may be failing on purpose

@@ -23,7 +23,7 @@ var (
 )
 
 const (
-	orders      = 3  // of each history, and then one more with rehearsals
+	orders      = 3  // of each history, and then one more with speculations
 	enoughSeeds = 30 // to reach every case that the census asks for
 )
 
@@ -52,7 +52,7 @@ func TestRandomHistories(t *testing.T) {
 			judge := newReferee()
 			for i := range orders + 1 {
 				doing = fmt.Sprint("order ", i)
-				run := &delivery{rng: rng, g: g, referee: judge, reached: reached, rehearses: i == orders}
+				run := &delivery{rng: rng, g: g, referee: judge, reached: reached, speculates: i == orders}
 				run.all(t)
 			}
 		})
@@ -70,7 +70,7 @@ type delivery struct {
 	given   model.History
 	before  *model.View
 
-	rehearses bool
+	speculates bool
 }
 
 func (d *delivery) all(t *testing.T) {
@@ -88,8 +88,8 @@ func (d *delivery) all(t *testing.T) {
 		order = order[n:]
 		if d.given.Len() > 0 {
 			d.look()
-			if d.rehearses {
-				d.rehearse(order)
+			if d.speculates {
+				d.speculate(order)
 			}
 			d.mishap()
 		}

@@ -10,28 +10,28 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// rehearse begins or continues a rehearsal, some way ahead of the barrier that it is
+// speculate begins or continues a speculation, some way ahead of the barrier that it is
 // for. Batches, checkpoints, schema changes and crashes come between, and it is adopted
 // at any time, so it is often wrong.
-func (d *delivery) rehearse(coming []op.Verified) {
+func (d *delivery) speculate(coming []op.Verified) {
 	d.FlushSome(d.rng.IntN(4)) // the other work that goes on between batches
-	if d.rehearsal == nil && d.rng.IntN(2) == 0 {
-		d.speculate(coming)
+	if d.speculation == nil && d.rng.IntN(2) == 0 {
+		d.applyAhead(coming)
 	}
-	if d.rehearsal == nil {
+	if d.speculation == nil {
 		cancelled, found := d.foresee(coming)
 		if !found {
 			return
 		}
-		d.rehearsal = must(d.Rehearse(cancelled))
+		d.speculation = must(d.Speculate(cancelled))
 	}
 	if d.rng.IntN(4) > 0 {
-		check(d.rehearsal.Follow(d.t.Context(), d.shown))
+		check(d.speculation.Follow(d.t.Context(), d.shown))
 	}
 }
 
-// speculate begins a rehearsal of the next valid row change, however little that touches.
-func (d *delivery) speculate(coming []op.Verified) {
+// applyAhead begins a speculation of the next valid row change, however little that touches.
+func (d *delivery) applyAhead(coming []op.Verified) {
 	i := slices.IndexFunc(coming, func(v op.Verified) bool {
 		return v.Op().Body.Kind() == op.KindRows && d.g.refused[v.Op()] == nil
 	})
@@ -39,9 +39,9 @@ func (d *delivery) speculate(coming []op.Verified) {
 		return
 	}
 	o := coming[i].Op()
-	d.rehearsal = must(d.Rehearse(d.Ledger.Cancelled()))
-	check(d.rehearsal.Follow(d.t.Context(), d.shown))
-	check(d.rehearsal.Speculate(d.t.Context(), o, d.g.history.Catalog(o.Parents)))
+	d.speculation = must(d.Speculate(d.Ledger.Cancelled()))
+	check(d.speculation.Follow(d.t.Context(), d.shown))
+	check(d.speculation.ApplyAhead(d.t.Context(), o, d.g.history.Catalog(o.Parents)))
 	d.reached.add("a row change rehearsed")
 }
 
@@ -72,20 +72,20 @@ func (d *delivery) foresee(coming []op.Verified) (cancelled bitmap.Set, found bo
 	return cancelled, false
 }
 
-// showBatch adopts the rehearsal if that helps, and sometimes if it does not.
+// showBatch adopts the speculation if that helps, and sometimes if it does not.
 func (d *delivery) showBatch(saved replica.Saved) {
-	if d.rehearsal == nil {
+	if d.speculation == nil {
 		d.show(saved)
 		return
 	}
-	helps := d.Helps(d.rehearsal, saved)
+	helps := d.Helps(d.speculation, saved)
 	if !helps && d.rng.IntN(6) > 0 {
 		d.show(saved)
 		return
 	}
-	d.reached.when(helps, "a rehearsal that helped")
-	d.reached.when(!helps, "a rehearsal that was wrong")
-	d.reached.when(d.rehearsal.Position() < d.shown.Position(), "a rehearsal that was behind")
-	d.replace(must(d.ShowFrom(d.rehearsal, saved)))
-	d.rehearsal = nil
+	d.reached.when(helps, "a speculation that helped")
+	d.reached.when(!helps, "a speculation that was wrong")
+	d.reached.when(d.speculation.Position() < d.shown.Position(), "a speculation that was behind")
+	d.replace(must(d.ShowFrom(d.speculation, saved)))
+	d.speculation = nil
 }

@@ -13,7 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A rehearsal can fold an operation that is not in the log yet, to get a large cascade out
+// A speculation can fold an operation that is not in the log yet, to get a large cascade out
 // of the way. Nobody knows which position that will have, so it takes a provisional one.
 // Once it is in the log, one step cancels it under that position and applies it under the
 // true one, which changes no row. The provisional writes stay in their rows' histories,
@@ -22,38 +22,38 @@ import (
 // firstProvisional is above any position of a log.
 const firstProvisional = bitmap.MaxPos + 1
 
-// A speculation is an operation that has been folded under a provisional position.
-type speculation struct {
+// A provisionalOp is an operation that has been folded under a provisional position.
+type provisionalOp struct {
 	id op.ID
 	rowsOp
 	live bool
 }
 
-// The rows that a speculation hid blame its provisional position. _tw_meta has the true
+// The rows that such an operation hid blame its provisional position. _tw_meta has the true
 // one, under this name.
 func provisionalName(p Pos) op.Value { return op.Text(fmt.Sprint("provisional ", p)) }
 
-// speculate folds a valid operation, whose catalog is c.
-func (f *fold) speculate(o *op.Op, c *schema.Catalog) {
+// foldProvisional folds a valid operation, whose catalog is c.
+func (f *fold) foldProvisional(o *op.Op, c *schema.Catalog) {
 	time, rows, err := op.SplitRows(o.Seq, o.Rest())
 	f.db.ok(err)
-	s := &speculation{id: o.ID, live: true}
+	s := &provisionalOp{id: o.ID, live: true}
 	s.rowsOp = rowsOp{pos: firstProvisional + f.position, depth: o.Depth, time: time, rows: rows, catalog: c}
 	const genesis = 1 // stands for every cause, since an honest one is in force
 	s.parents = make([]Pos, o.ParentCount())
 	for i := range s.parents {
 		s.parents[i] = genesis
 	}
-	f.speculation = s
+	f.provisional = s
 	f.enqueue(&s.rowsOp, record|apply)
 	f.settle()
 }
 
-// speculated is where the operation that was folded ahead is among those that the fold has
+// findProvisional is where the operation that was folded ahead is among those that the fold has
 // yet to follow up to v, or zero.
-func (f *fold) speculated(log *oplog.Reader, v ledger.View) Pos {
+func (f *fold) findProvisional(log *oplog.Reader, v ledger.View) Pos {
 	for p, e := range log.Entries(f.position+1, v.Len) {
-		if e.ID == f.speculation.id {
+		if e.ID == f.provisional.id {
 			return p
 		}
 	}
@@ -63,7 +63,7 @@ func (f *fold) speculated(log *oplog.Reader, v ledger.View) Pos {
 // confirm follows the log up to the operation that was folded ahead, and gives that its
 // true position. The verdicts stay as they are, so no row needs its provisional writes again.
 func (f *fold) confirm(v ledger.View) {
-	s, at := f.speculation, f.speculated(f.log, v)
+	s, at := f.provisional, f.findProvisional(f.log, v)
 	v.Cancelled, v.Lapsed = f.cancelled, f.lapsed
 	f.judge(v)
 	f.replay(context.Background(), at-1)
@@ -76,7 +76,7 @@ func (f *fold) confirm(v ledger.View) {
 	f.append(&o)
 	f.settle()
 	f.db.exec(putMeta, provisionalName(s.pos), op.Blob(codec.AppendInt(nil, at)))
-	f.speculation = nil
+	f.provisional = nil
 }
 
 // trueBlame replaces a provisional position.

@@ -17,7 +17,7 @@ import (
 
 // A local write descends from the whole log, so once a revocation is saved, writes
 // wait until the tables show its effects. If those are many, it is therefore not
-// saved yet. The flip is rehearsed on a copy of the tables, while writes go on and
+// saved yet. The change is applied speculatively on a copy of the tables, while writes go on and
 // are concurrent with the revocation, as if it had come a little later. Then it is
 // staged again, and the copy is shown with it.
 //
@@ -26,8 +26,8 @@ import (
 //
 // This changes only when an operation is admitted, and never what is shown with it.
 
-// storms holds the one rehearsal that there may be.
-type storms struct {
+// speculator holds the one speculation that there may be.
+type speculator struct {
 	// These are of the step in progress, and guarded by the step's lock.
 	foresight time.Duration
 	postponed hold
@@ -44,9 +44,9 @@ type storms struct {
 
 	mu       sync.Mutex
 	running  hold
-	ready    *replica.Rehearsal // it has ended, and waits for its barrier
-	readyFor op.ID              // the operation that it has folded ahead, or zero
-	claimed  chan struct{}      // closed when that is taken
+	ready    *replica.Speculation // it has ended, and waits for its barrier
+	readyFor op.ID                // the operation that it has folded ahead, or zero
+	claimed  chan struct{}        // closed when that is taken
 }
 
 // A hold is closed when a postponed barrier may be staged. Nil holds nothing.
@@ -66,13 +66,13 @@ func (h hold) wait(ctx context.Context) error {
 
 // endStep returns what to wait for, if the step postponed a barrier. Every step that
 // may have called postpone ends with it.
-func (s *storms) endStep() hold {
+func (s *speculator) endStep() hold {
 	postponed := s.postponed
 	s.foresight, s.postponed = 0, nil
 	return postponed
 }
 
-// postpone reports whether an operation should wait for a rehearsal.
+// postpone reports whether an operation should wait for a speculation.
 func (n *Node) postpone(v ledger.Valid) bool {
 	if v.Revises() {
 		return n.postponeStaged(v)
@@ -83,7 +83,7 @@ func (n *Node) postpone(v ledger.Valid) bool {
 // isCostly reports whether a row change would show or hide too many rows, together with
 // the others that have yet to be shown. A replica that is catching up does not ask.
 func (n *Node) isCostly(v ledger.Valid) bool {
-	s, id := &n.storms, v.Op().ID
+	s, id := &n.speculator, v.Op().ID
 	rows, _ := v.Op().Body.(op.Rows)
 	latest := n.shown.current()
 	defer latest.Release()
@@ -96,7 +96,7 @@ func (n *Node) isCostly(v ledger.Valid) bool {
 	if s.cascadingAt != latest.Position() {
 		s.cascading, s.cascadingAt = 0, latest.Position()
 	}
-	room := limit.StormRows - s.cascading
+	room := limit.CostlyRows - s.cascading
 	if cascade := s.estimator.Cascade(latest, v.Catalog(), rows, room); cascade < room {
 		s.cascading += cascade
 		return false
@@ -106,18 +106,18 @@ func (n *Node) isCostly(v ledger.Valid) bool {
 	return true
 }
 
-// awaitsCascade reports whether a rehearsed row change is in the log, and not yet shown.
+// awaitsCascade reports whether a row change that was applied speculatively is in the log, and not yet shown.
 func (n *Node) awaitsCascade(latest *replica.Snapshot) bool {
-	s := &n.storms
+	s := &n.speculator
 	if s.unshown != (op.ID{}) && n.replica.Log.Find(s.unshown) <= latest.Position() {
 		s.unshown = op.ID{}
 	}
 	return s.unshown != op.ID{}
 }
 
-// postponeCascade reports whether a costly row change must wait, and rehearses it if its turn has come.
+// postponeCascade reports whether a costly row change must wait, and begins its speculation if its turn has come.
 func (n *Node) postponeCascade(v ledger.Valid) bool {
-	s, id := &n.storms, v.Op().ID
+	s, id := &n.speculator, v.Op().ID
 	s.mu.Lock()
 	running, ready, readyFor := s.running, s.ready != nil, s.readyFor
 	s.mu.Unlock()
@@ -131,7 +131,7 @@ func (n *Node) postponeCascade(v ledger.Valid) bool {
 	case ready || s.unshown != op.ID{}:
 		s.postponed = holdFor(limit.Step)
 	default:
-		s.postponed = n.rehearse(n.replica.Ledger.Cancelled(), v.Op(), v.Catalog())
+		s.postponed = n.speculate(n.replica.Ledger.Cancelled(), v.Op(), v.Catalog())
 	}
 	return s.postponed != nil
 }
@@ -144,10 +144,10 @@ func holdFor(d time.Duration) hold {
 
 // postponeStaged is that for what is staged, together with next.
 //
-// After a rehearsal every barrier is let through, until that has been shown. So those
-// that arrive together cost one rehearsal, and are still judged together.
+// After a speculation every barrier is let through, until that has been shown. So those
+// that arrive together cost one speculation, and are still judged together.
 func (n *Node) postponeStaged(next ...ledger.Valid) bool {
-	s := &n.storms
+	s := &n.speculator
 	s.mu.Lock()
 	running, ready := s.running, s.ready != nil
 	s.mu.Unlock()
@@ -155,8 +155,8 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 	if running == nil && !ready && n.saves.wroteLately() && s.foresight < limit.ForesightTime {
 		start, l := time.Now(), n.replica.Ledger
 		foreseen := l.Foresee(next...)
-		if n.flipsManyRows(slices.Concat(bitmap.Diff(l.Cancelled(), foreseen))) {
-			running = n.rehearse(foreseen, nil, nil)
+		if n.changesManyRows(slices.Concat(bitmap.Diff(l.Cancelled(), foreseen))) {
+			running = n.speculate(foreseen, nil, nil)
 		}
 		s.foresight += time.Since(start)
 	}
@@ -164,25 +164,25 @@ func (n *Node) postponeStaged(next ...ledger.Valid) bool {
 	return running != nil
 }
 
-func (n *Node) flipsManyRows(flips []replica.Pos) bool {
+func (n *Node) changesManyRows(changed []replica.Pos) bool {
 	latest := n.shown.current()
 	defer latest.Release()
-	return len(flips) > limit.StormOps || n.storms.estimator.Flips(latest, flips, limit.StormRows) == limit.StormRows
+	return len(changed) > limit.CostlyVerdicts || n.speculator.estimator.VerdictChanges(latest, changed, limit.CostlyRows) == limit.CostlyRows
 }
 
-// rehearse starts a rehearsal of some verdicts and, unless it is nil, of an operation whose catalog is c.
-// If it cannot, the tables will do the flip themselves,
+// speculate starts a speculation of some verdicts and, unless it is nil, of an operation whose catalog is c.
+// If it cannot, the tables will do the work themselves,
 // and meet any error that matters.
-func (n *Node) rehearse(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold {
+func (n *Node) speculate(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold {
 	if n.projector.settle() != nil {
 		return nil
 	}
-	r, err := n.replica.Rehearse(cancelled)
+	r, err := n.replica.Speculate(cancelled)
 	if err != nil {
 		n.logger.Warn("writes will wait for a large change", "error", err)
 		return nil
 	}
-	s, running := &n.storms, make(hold)
+	s, running := &n.speculator, make(hold)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.running, s.readyFor = running, op.ID{}
@@ -198,17 +198,17 @@ func (n *Node) rehearse(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold 
 	return running
 }
 
-// catchUp does the flip or the cascade, and then what has been shown meanwhile.
-func (n *Node) catchUp(r *replica.Rehearsal, o *op.Op, c *schema.Catalog) error {
-	for round := range limit.RehearsalRounds {
+// catchUp does the costly work, and then what has been shown meanwhile.
+func (n *Node) catchUp(r *replica.Speculation, o *op.Op, c *schema.Catalog) error {
+	for round := range limit.SpeculationRounds {
 		latest := n.shown.current()
 		latest.Release()
-		if round > 0 && latest.Position()-r.Position() <= limit.RehearsalLag {
+		if round > 0 && latest.Position()-r.Position() <= limit.SpeculationLag {
 			break
 		}
 		err := r.Follow(n.life, latest)
 		if err == nil && round == 0 && o != nil {
-			err = r.Speculate(n.life, o, c)
+			err = r.ApplyAhead(n.life, o, c)
 		}
 		if err != nil {
 			return err
@@ -217,8 +217,8 @@ func (n *Node) catchUp(r *replica.Rehearsal, o *op.Op, c *schema.Catalog) error 
 	return nil
 }
 
-// offer lets the barriers through, and closes the rehearsal if it is not claimed soon.
-func (s *storms) offer(life context.Context, r *replica.Rehearsal) {
+// offer lets the barriers through, and closes the speculation if it is not claimed soon.
+func (s *speculator) offer(life context.Context, r *replica.Speculation) {
 	claimed := make(chan struct{})
 	s.mu.Lock()
 	close(s.running)
@@ -228,15 +228,15 @@ func (s *storms) offer(life context.Context, r *replica.Rehearsal) {
 	case <-claimed:
 		return
 	case <-life.Done():
-	case <-time.After(limit.RehearsalLife):
+	case <-time.After(limit.SpeculationLife):
 	}
-	if s.claim(func(ready *replica.Rehearsal) bool { return ready == r }) != nil {
+	if s.claim(func(ready *replica.Speculation) bool { return ready == r }) != nil {
 		r.Close()
 	}
 }
 
-// claim hands over the rehearsal, if one is ready and wanted.
-func (s *storms) claim(wanted func(*replica.Rehearsal) bool) *replica.Rehearsal {
+// claim hands over the speculation, if one is ready and wanted.
+func (s *speculator) claim(wanted func(*replica.Speculation) bool) *replica.Speculation {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.ready
@@ -251,12 +251,12 @@ func (s *storms) claim(wanted func(*replica.Rehearsal) bool) *replica.Rehearsal 
 var errPostponed = errors.New("postponed")
 
 // saveAct is saveOne for what may be a barrier. If that is postponed it is forgotten,
-// and made anew after the rehearsal, so it descends from the writes saved meanwhile.
+// and made anew after the speculation, so it descends from the writes saved meanwhile.
 func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
 	for {
 		var postponed hold
 		result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
-			defer func() { postponed = n.storms.endStep() }()
+			defer func() { postponed = n.speculator.endStep() }()
 			result, err := stage(now)
 			if err == nil && n.replica.Ledger.Revising() && n.postponeStaged() {
 				err = errPostponed

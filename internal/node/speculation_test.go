@@ -14,7 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-const stolen = limit.StormOps + 1
+const stolen = limit.CostlyVerdicts + 1
 
 // robbed is a founder and a clerk, which both hold a thief's many writes.
 func robbed(t *testing.T) (founder, clerk *host, thief op.Key) {
@@ -67,20 +67,20 @@ func (h *host) keepWriting(name string) (stop func()) {
 	return func() { close(done); wg.Wait() }
 }
 
-func (h *host) wantRehearsed(want uint64, barrier op.ID) {
+func (h *host) wantAdopted(want uint64, barrier op.ID) {
 	h.t.Helper()
 	must(h.notes(barrier))
-	if got := h.projector.rehearsed.Load(); got != want {
-		h.t.Errorf("%d flips were rehearsed, want %d", got, want)
+	if got := h.projector.adopted.Load(); got != want {
+		h.t.Errorf("%d speculations were adopted, want %d", got, want)
 	}
 }
 
-func TestALargeFlipIsRehearsedHoweverItArrives(t *testing.T) {
+func TestALargeRevocationIsAppliedSpeculativelyHoweverItArrives(t *testing.T) {
 	founder, clerk, thief := robbed(t)
 	stopFounder, stopClerk := founder.keepWriting("f"), clerk.keepWriting("c")
 	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief, KeepNone: true}})).Op
-	founder.wantRehearsed(1, revocation)
-	clerk.wantRehearsed(1, revocation)
+	founder.wantAdopted(1, revocation)
+	clerk.wantAdopted(1, revocation)
 
 	must(0, clerk.Pause())
 	withdrawal := *must(founder.Do(founder.ctx(), replica.Action{Withdraw: &revocation})).Op
@@ -91,8 +91,8 @@ func TestALargeFlipIsRehearsedHoweverItArrives(t *testing.T) {
 	if report := must(clerk.Import(clerk.ctx(), &file, 0, nil)); report.Refused > 0 || report.Imported < 2 {
 		t.Errorf("the import gave %+v", report)
 	}
-	founder.wantRehearsed(2, withdrawal)
-	clerk.wantRehearsed(2, after)
+	founder.wantAdopted(2, withdrawal)
+	clerk.wantAdopted(2, after)
 	stopClerk()
 	for _, h := range []*host{founder, clerk} {
 		if report := must(h.Verify(h.ctx(), nil)); !report.OK {
@@ -105,13 +105,13 @@ func TestWritesGoOnWhileABarrierIsPostponed(t *testing.T) {
 	founder := foundHost(t)
 	clerk, thief := founder.enrol(), founder.enrol()
 	clerk.wantNotes("t", thief.note("t"))
-	rehearsal := make(hold)
+	speculation := make(hold)
 	setRunning := func(h hold) {
-		clerk.storms.mu.Lock()
-		defer clerk.storms.mu.Unlock()
-		clerk.storms.running = h
+		clerk.speculator.mu.Lock()
+		defer clerk.speculator.mu.Unlock()
+		clerk.speculator.running = h
 	}
-	setRunning(rehearsal)
+	setRunning(speculation)
 	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}})).Op
 	clerk.eventually("the revocation waits in the pool", func() bool {
 		return must(locked(clerk.Node, func() (int, error) { return clerk.engine.Orphans(), nil })) > 0
@@ -119,12 +119,12 @@ func TestWritesGoOnWhileABarrierIsPostponed(t *testing.T) {
 	own := clerk.note("c")
 	clerk.wantNotes("ct")
 	setRunning(nil)
-	close(rehearsal)
+	close(speculation)
 	clerk.wantNotes("c", revocation)
 	founder.wantNotes("c", own)
 }
 
-var children = flag.Int("children", 2*limit.StormRows, "how many rows TestALargeCascadeIsRehearsed hides and shows")
+var children = flag.Int("children", 2*limit.CostlyRows, "how many rows TestALargeCascadeIsAppliedSpeculatively hides and shows")
 
 // forge saves row changes as they are, as a thief's program would.
 func (h *host) forge(rows op.Rows) (id op.ID) {
@@ -137,7 +137,7 @@ func (h *host) forge(rows op.Rows) (id op.ID) {
 }
 
 // Every change here is one operation of one row, and the clerk goes on writing throughout.
-func TestALargeCascadeIsRehearsed(t *testing.T) {
+func TestALargeCascadeIsAppliedSpeculatively(t *testing.T) {
 	founder := foundHost(t)
 	execute := func(h *host, sql string) op.ID {
 		return *must(h.Execute(h.ctx(), []sandbox.Statement{{SQL: sql}}, nil, "")).Op
@@ -150,9 +150,9 @@ func TestALargeCascadeIsRehearsed(t *testing.T) {
 		CREATE POLICY anything ON rooms USING (has_role('clerk'));`}))
 	execute(founder, `INSERT INTO sites VALUES (1)`)
 	last := execute(founder, `INSERT INTO rooms VALUES (1, 1)`)
-	for from := 0; from < *children; from += limit.StormRows {
+	for from := 0; from < *children; from += limit.CostlyRows {
 		last = execute(founder, fmt.Sprintf(`WITH RECURSIVE n(i) AS (VALUES (%d) UNION ALL SELECT i + 1 FROM n LIMIT %d)
-			INSERT INTO beds SELECT i, 1 FROM n`, from, min(limit.StormRows, *children-from)))
+			INSERT INTO beds SELECT i, 1 FROM n`, from, min(limit.CostlyRows, *children-from)))
 	}
 	clerk, thief := founder.enrol(), founder.enrol()
 	must(clerk.notes(last))
@@ -174,10 +174,10 @@ func TestALargeCascadeIsRehearsed(t *testing.T) {
 			longest = max(longest, time.Since(start))
 		}
 	}()
-	want := func(rehearsals uint64, beds int, after op.ID) {
+	want := func(speculations uint64, beds int, after op.ID) {
 		t.Helper()
 		clerk.eventually("the change is shown", func() bool { _, err := clerk.notes(after); return err == nil })
-		clerk.wantRehearsed(rehearsals, after)
+		clerk.wantAdopted(speculations, after)
 		count := must(clerk.Query(clerk.ctx(), Query{Statement: sandbox.Statement{SQL: `SELECT count(*) FROM beds`}})).Rows[0][0]
 		if count.Int() != int64(beds) {
 			t.Errorf("%v beds show, want %d", count, beds)
@@ -190,7 +190,7 @@ func TestALargeCascadeIsRehearsed(t *testing.T) {
 	want(2, *children, thief.forge(site(op.Insert, 0)))
 	want(3, 0, thief.forge(site(op.Delete, 1)))
 
-	// Typing the parents in again shows nothing more. Their cause is the rehearsed delete.
+	// Typing the parents in again shows nothing more. Their cause is the delete that was applied speculatively.
 	execute(clerk, `INSERT INTO sites VALUES (1)`)
 	want(3, 0, execute(clerk, `INSERT INTO rooms VALUES (1, 1)`))
 	want(4, *children, *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}})).Op)

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/tables"
+)
+
+// A Speculation changes verdicts on a copy of the tables, ahead of the barrier that
+// will call for it. It belongs to one goroutine at a time, which may be any.
+type Speculation struct{ tables *tables.Speculation }
+
+// Speculate begins a speculation of what Ledger.Foresee gave. The caller must Close
+// it, or pass it to ShowFrom.
+func (r *Replica) Speculate(cancelled bitmap.Set) (*Speculation, error) {
+	speculation, err := r.tables.Speculate(cancelled)
+	if err != nil {
+		return nil, err
+	}
+	return &Speculation{speculation}, nil
+}
+
+// Follow brings it up to a snapshot that has been shown since it began. The first
+// call changes the verdicts. The snapshot may have been released.
+func (r *Speculation) Follow(ctx context.Context, s *Snapshot) error {
+	return r.tables.Advance(ctx, s.log, s.view)
+}
+
+// ApplyAhead folds a valid operation ahead of its place in the log. Call Follow first.
+func (r *Speculation) ApplyAhead(ctx context.Context, o *op.Op, c *schema.Catalog) error {
+	return r.tables.ApplyAhead(ctx, o, c)
+}
+
+// Position is that of the last snapshot that it followed.
+func (r *Speculation) Position() Pos { return r.tables.Position() }
+
+// Close frees it.
+func (r *Speculation) Close() { r.tables.Close() }
+
+// Helps reports whether ShowFrom would be quicker than Show.
+func (r *Replica) Helps(speculation *Speculation, s Saved) bool {
+	return r.tables.Helps(speculation.tables, s.log, s.View)
+}
+
+// ShowFrom gives what Show would, whatever the speculation guessed. It closes the speculation.
+func (r *Replica) ShowFrom(speculation *Speculation, s Saved) (*Snapshot, error) {
+	state, err := r.tables.AdvanceFrom(speculation.tables, s.log, s.View, s.Batch)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{state, s.View, s.log, s.heads, r.box}, nil
+}
+
+// An Estimator says about how many rows a change would make the tables visit, up to a
+// limit. It belongs to one goroutine at a time, and must be closed before the replica is.
+type Estimator struct{ tables tables.Estimator }
+
+// MayCascade reports whether an operation's changes could show or hide other rows.
+func (s *Snapshot) MayCascade(c *schema.Catalog, rows op.Rows) bool {
+	return s.state.MayCascade(c, rows)
+}
+
+// Cascade counts those rows, as s has them.
+func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, rows op.Rows, most int) int {
+	return e.tables.Cascade(s.state, c, rows, most)
+}
+
+// VerdictChanges counts the rows that changing the verdicts at some positions would visit.
+func (e *Estimator) VerdictChanges(s *Snapshot, positions []Pos, most int) int {
+	return e.tables.VerdictChanges(s.state, s.log, positions, most)
+}
+
+// Close frees it.
+func (e *Estimator) Close() { e.tables.Close() }

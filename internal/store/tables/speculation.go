@@ -1,0 +1,125 @@
+package tables
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/pages"
+)
+
+// A Speculation is a private copy of the tables that follows the same log under other
+// verdicts: those that a barrier is expected to bring. It does a large change of verdicts on
+// another goroutine while the tables go on, and takes their place once the barrier
+// is saved. It can do the same for an operation with a large cascade: see ApplyAhead.
+//
+// It is only a guess, and a wrong one costs only time. Nobody reads it, no checkpoint
+// holds it, and AdvanceFrom takes it to the true verdicts before anything is shown.
+type Speculation struct {
+	conn      *pages.Conn // nil once it is closed or adopted
+	fold      *fold
+	cancelled bitmap.Set
+}
+
+// Speculate begins a speculation, which must be closed before the tables are.
+func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
+	s, err := t.Flush()
+	if err != nil {
+		return nil, err
+	}
+	defer s.Release()
+	conn, err := t.store.Branch(s.Snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("begin a speculation: %w", err)
+	}
+	f := newFold(conn.Conn, t.fold.options)
+	if err := f.resume(s, t.fold.log); err != nil {
+		return nil, fmt.Errorf("begin a speculation: %w", errors.Join(err, conn.Close()))
+	}
+	f.workers.ready(s.Snapshot.Retain(), f.rows.drops)
+	return &Speculation{conn, f, cancelled}, nil
+}
+
+// Position is how much of the log it has folded.
+func (r *Speculation) Position() Pos { return r.fold.position }
+
+// Advance is that of the tables, but for the verdicts. It may run on any one
+// goroutine. An error is lasting, and means that the speculation will not be used.
+func (r *Speculation) Advance(ctx context.Context, log *oplog.Reader, v ledger.View) error {
+	f := r.fold
+	f.log, v.Cancelled, v.Lapsed = log, r.cancelled, f.lapsed
+	return r.transact(ctx, func() {
+		f.judge(v)
+		f.replay(ctx, v.Len)
+		f.settle()
+	})
+}
+
+// ApplyAhead folds a valid operation that is not in the log yet, and whose catalog is c.
+// It may be called once, after Advance. The speculation then helps only with a view that has it.
+func (r *Speculation) ApplyAhead(ctx context.Context, o *op.Op, c *schema.Catalog) error {
+	return r.transact(ctx, func() { r.fold.foldProvisional(o, c) })
+}
+
+func (r *Speculation) transact(ctx context.Context, work func()) error {
+	f := r.fold
+	defer r.conn.SetInterrupt(r.conn.SetInterrupt(ctx))
+	defer f.workers.stop()
+	f.db.script(`BEGIN`)
+	f.db.guard(work)
+	f.db.ok(f.log.Err())
+	f.db.script(`COMMIT`)
+	if f.db.err != nil {
+		return fmt.Errorf("speculate: %w", r.conn.Cause(f.db.err))
+	}
+	return nil
+}
+
+// Close frees it, unless the tables have adopted it.
+func (r *Speculation) Close() {
+	if r.conn != nil {
+		r.fold.workers.stop()
+		_ = r.conn.Close() // nothing of it is kept
+		r.conn = nil
+	}
+}
+
+// Helps reports whether less work leads to v from the speculation than from the tables.
+func (t *Tables) Helps(r *Speculation, log *oplog.Reader, v ledger.View) bool {
+	switch {
+	case r.conn == nil || r.fold.db.err != nil:
+		return false
+	case r.fold.provisional != nil:
+		return r.fold.findProvisional(log, v) != 0
+	}
+	return r.fold.verdictChangeCount(v) < t.fold.verdictChangeCount(v)
+}
+
+// verdictChangeCount is how many verdicts an advance to v would change.
+func (f *fold) verdictChangeCount(v ledger.View) int {
+	cancelled, revived := f.verdictChanges(v.Cancelled)
+	return len(cancelled) + len(revived)
+}
+
+// AdvanceFrom is Advance by way of a speculation that has not failed, which it closes.
+// The state's Cancelled and Revived are only what the speculation had got wrong.
+func (t *Tables) AdvanceFrom(r *Speculation, log *oplog.Reader, v ledger.View, fresh ledger.Batch) (*State, error) {
+	defer r.Close()
+	if f := r.fold; f.provisional != nil {
+		if f.findProvisional(log, v) == 0 {
+			return t.Advance(log, v, fresh)
+		}
+		f.log = log
+		_ = r.transact(context.Background(), func() { f.confirm(v) }) // an error is lasting
+	}
+	if d := t.fold.db; d.ok(r.fold.db.err) && d.ok(t.store.Adopt(r.conn)) {
+		r.fold.workers.stop()
+		t.fold, t.flushed, r.conn = r.fold, false, nil
+	}
+	return t.Advance(log, v, fresh)
+}
