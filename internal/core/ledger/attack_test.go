@@ -167,7 +167,7 @@ func TestConcurrentSchemaChanges(t *testing.T) {
 	}
 }
 
-// The reads that a commit makes follow the net change, however often the thief flips.
+// The reads that a commit makes follow the net change, however often the thief reverses itself.
 func TestThiefRevokesAndRestoresTheSameWork(t *testing.T) {
 	const work = 2000
 	g := newGroup()
@@ -183,7 +183,7 @@ func TestThiefRevokesAndRestoresTheSameWork(t *testing.T) {
 		}
 		return nil
 	})
-	flip := func(times int, cancelled int) int {
+	reverse := func(times int, cancelled int) int {
 		for range times {
 			r := g.coordinator.Revoke(g.volunteer)
 			must(l.Submit(r))
@@ -199,10 +199,10 @@ func TestThiefRevokesAndRestoresTheSameWork(t *testing.T) {
 		}
 		return reads
 	}
-	if n := flip(100, 0); n > 0 {
+	if n := reverse(100, 0); n > 0 {
 		t.Fatalf("%d reads for no net change", n)
 	}
-	if n := flip(100, work); n == 0 || n > work {
+	if n := reverse(100, work); n == 0 || n > work {
 		t.Fatalf("%d reads to cancel %d operations", n, work)
 	}
 }

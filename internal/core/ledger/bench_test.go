@@ -153,10 +153,10 @@ func (n *network) benchGrant(b *testing.B) {
 }
 
 // benchRevocation cancels 50,000 operations and revives them, in two commits.
-func (n *network) benchRevocation(b *testing.B, flips int) {
+func (n *network) benchRevocation(b *testing.B, reversals int) {
 	body := op.Revocation{Grants: n.stolen.Uses}
 	for b.Loop() {
-		for range flips {
+		for range reversals {
 			must(n.Submit(n.next(n.founder, withdraw(n.add(n.founder, body, 1)), 1)))
 		}
 		r := n.add(n.founder, body, 1)

@@ -75,7 +75,7 @@ func (w *world) write(r *Row, s Stamp, items ...Item) {
 	}
 }
 
-func (w *world) flip(r *Row, p bitmap.Pos) {
+func (w *world) toggle(r *Row, p bitmap.Pos) {
 	w.cancelled[p] = !w.cancelled[p]
 	for _, wr := range w.writes {
 		if wr.Pos == p && w.Live(p) {
@@ -132,7 +132,7 @@ func TestAgreesWithReplay(t *testing.T) {
 				w.write(r, s, items...)
 			}
 			for range rng.IntN(4) {
-				w.flip(r, 1+bitmap.Pos(rng.IntN(int(pos))))
+				w.toggle(r, 1+bitmap.Pos(rng.IntN(int(pos))))
 			}
 			if r.Tail() > rng.IntN(200) {
 				must(t, r.Spill(w))
@@ -171,8 +171,8 @@ func TestVerdictChangesDoNotReadTheHistory(t *testing.T) {
 	}
 	w.write(r, stamp(n), item(name, false, op.Text("thief")), item(count, false, op.Int(5)), item(note, false, op.Int(0)))
 	must(t, r.Resolve(w, w))
-	w.flip(r, n)
-	w.flip(r, 17)
+	w.toggle(r, n)
+	w.toggle(r, 17)
 	must(t, r.Resolve(w, w))
 	for slot, want := range map[int]op.Value{name: op.Text("honest"), count: op.Int(n - 3), note: op.Int(n - 1)} {
 		if got := r.Value(slot, op.Int(0)); got != want {

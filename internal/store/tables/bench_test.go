@@ -278,17 +278,17 @@ func BenchmarkFlood(b *testing.B) {
 	b.ReportMetric(c.longest.Seconds()*1e3, "longest-ms")
 }
 
-// BenchmarkVerdictChanges times 50,000 verdicts flipping and flipping back.
+// BenchmarkVerdictChanges times 50,000 verdicts changing and changing back.
 func BenchmarkVerdictChanges(b *testing.B) {
-	const flips = 50_000
+	const changed = 50_000
 	f := newFlood(b, *benchLive+1000)
-	storm, out, rng := f.view, make([]Pos, flips), rand.New(rand.NewPCG(2, 2))
+	revoked, out, rng := f.view, make([]Pos, changed), rand.New(rand.NewPCG(2, 2))
 	for i := range out { // the first operations insert rows that very many others point at
 		out[i] = 50_000 + Pos(rng.Uint32N(uint32(f.view.Len-50_000)))
 	}
 	slices.Sort(out)
-	storm.Cancelled = storm.Cancelled.With(out, nil)
-	for i, v := range []ledger.View{storm, f.view} {
+	revoked.Cancelled = revoked.Cancelled.With(out, nil)
+	for i, v := range []ledger.View{revoked, f.view} {
 		f.quiesce()
 		b.ReportMetric(timed(func() { f.advance(v, ledger.Batch{}) }).Seconds()*1e3, []string{"cancel-ms", "revive-ms"}[i])
 	}

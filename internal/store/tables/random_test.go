@@ -334,7 +334,7 @@ func (r *run) deliver() {
 	}
 }
 
-func (r *run) flip() {
+func (r *run) toggle() {
 	if i := r.rng.IntN(len(r.history)); r.history[i].version == nil {
 		r.cancelled[i] = !r.cancelled[i]
 	}
@@ -377,7 +377,7 @@ func (r *run) step() {
 		r.deliver()
 	}
 	for range pick(r.rng, 0, 0, 3, 40) {
-		r.flip()
+		r.toggle()
 	}
 	fresh := must(r.ledger.Commit(0))
 	if len(r.held) == 0 {
@@ -409,7 +409,7 @@ var seeds = flag.Uint64("seeds", 3, "how many random histories to try")
 
 func (r *run) past(at map[int]bool) {
 	for range 5 {
-		r.flip()
+		r.toggle()
 	}
 	past, err := Past(context.Background(), r.flushed(), r.log(), r.view(at))
 	check(r.t, err)

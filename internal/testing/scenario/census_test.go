@@ -32,7 +32,7 @@ var cases = []string{
 	"kept by a cut", "concurrent schema changes", "a name clash",
 	"cancelled after it showed", "revived", "a hidden row", "a past verdict unlike today's", "a past schema",
 	"a batch abandoned", "a crash within a batch", "a kill", "a power loss",
-	"a row change rehearsed", "a speculation that helped", "a speculation that was wrong", "a speculation that was behind",
+	"a row change applied ahead", "a speculation that helped", "a speculation that was wrong", "a speculation that was behind",
 	"an honest insert", "an honest update", "an honest delete", "a dry run",
 }
 

@@ -154,24 +154,24 @@ func (w *world) crashes(args []string) []string {
 	return []string{fmt.Sprintf("some crashes left none of it: %v; some left all of it: %v; none left part", outcomes[false] > 0, outcomes[true] > 0)}
 }
 
-// flips counts the verdicts that a replica has to change when the operations
+// verdictChanges counts the verdicts that a replica has to change when the operations
 // after one arrive singly, and when they arrive together.
-func (w *world) flips(args []string) (lines []string) {
+func (w *world) verdictChanges(args []string) (lines []string) {
 	n := w.labels[args[0]] + 1
 	for _, way := range []struct {
 		name string
 		size int
 	}{{"one at a time", 1}, {"together", len(w.ops)}} {
-		d, flips := w.before(n, replica.Options{}), 0
+		d, verdictChanges := w.before(n, replica.Options{}), 0
 		for batch := range slices.Chunk(w.all()[n:], way.size) {
 			was := d.shown.View().Cancelled
 			d.receive(w.now, batch)
 			cancelled, revived := bitmap.Diff(was, d.shown.View().Cancelled)
-			flips += len(cancelled) + len(revived)
+			verdictChanges += len(cancelled) + len(revived)
 		}
 		w.referee.current(d, &w.history)
 		d.close()
-		lines = append(lines, fmt.Sprintf("%s: %d", way.name, flips))
+		lines = append(lines, fmt.Sprintf("%s: %d", way.name, verdictChanges))
 	}
 	return lines
 }

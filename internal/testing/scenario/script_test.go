@@ -29,7 +29,7 @@ import (
 //	[at LABEL] [from LABEL] SELECT ... query every operation so far, or a past view
 //	repeat N COMMAND [; then COMMAND]...
 //	crash at every call while receiving LABEL
-//	flips while receiving everything after LABEL
+//	verdicts changed while receiving everything after LABEL
 //	[LABEL =] NAME: ACTION
 //
 // An action is one of these. In SQL, $name is that device's key.
@@ -52,7 +52,7 @@ func TestScripts(t *testing.T) {
 	for _, path := range must(filepath.Glob("testdata/*.txt")) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
 			t.Parallel()
-			if racing && filepath.Base(path) == "flipping.txt" {
+			if racing && filepath.Base(path) == "revoked-and-restored.txt" {
 				t.Skip("it takes a minute under the race detector")
 			}
 			w := newWorld(t)
@@ -137,7 +137,7 @@ func init() {
 		when(`(?:at (\S+) )?(?:from (\S+) )?(SELECT .+)`, (*world).view),
 		when(`repeat (\d+) (.+)`, (*world).repeat),
 		when(`crash at every call while receiving (\S+)`, (*world).crashes),
-		when(`flips while receiving everything after (\S+)`, (*world).flips),
+		when(`verdicts changed while receiving everything after (\S+)`, (*world).verdictChanges),
 		when(`(?:(\w+) = )?(\w+): (.+)`, (*world).act),
 	}
 	actions = []command[*act]{

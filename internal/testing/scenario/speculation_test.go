@@ -42,7 +42,7 @@ func (d *delivery) applyAhead(coming []op.Verified) {
 	d.speculation = must(d.Speculate(d.Ledger.Cancelled()))
 	check(d.speculation.Follow(d.t.Context(), d.shown))
 	check(d.speculation.ApplyAhead(d.t.Context(), o, d.g.history.Catalog(o.Parents)))
-	d.reached.add("a row change rehearsed")
+	d.reached.add("a row change applied ahead")
 }
 
 // foresee stages what is coming as far as a revocation or withdrawal, and forgets it.
