@@ -8,6 +8,8 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
@@ -146,5 +148,25 @@ func TestOnePeersClaimDoesNotMakeAReplicaSayThatItIsBehind(t *testing.T) {
 	}))
 	if lacking != 3 {
 		t.Errorf("it lacks %d", lacking)
+	}
+}
+
+func TestAStaleWriteIsNotForbiddenWhileItsGrantMayBeOnItsWay(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("a", a.note("a"))
+	revocation := must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: b.key}}))
+	b.wantNotes("a", *revocation.Op)
+	must(0, b.Pause())
+	insert := []sandbox.Statement{{SQL: `INSERT INTO notes VALUES ('s', NULL)`}}
+	for waited, want := range map[bool]error{false: ErrCatchingUp, true: schema.ErrForbidden} {
+		must(locked(b.Node, func() (any, error) {
+			b.peers.gate = nil
+			b.readiness.update(func(s *readyState) { s.waited, s.ownChain = waited, true })
+			return nil, nil
+		}))
+		if _, err := b.ExecuteStale(b.ctx(), insert, nil, ""); !errors.Is(err, want) {
+			t.Errorf("ready is %t, and the write got %v", waited, err)
+		}
 	}
 }

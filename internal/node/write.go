@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -79,9 +81,16 @@ func (n *Node) Execute(ctx context.Context, statements []sandbox.Statement, afte
 }
 
 // ExecuteStale is Execute, but is also taken while the replica is catching up, once it is
-// known that the write will not fork this device's chain.
+// known that the write will not fork this device's chain. Until the replica has caught up,
+// a lack of rights is not final, since the grant may be among what has yet to arrive.
 func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
-	return n.execute(ctx, statements, after, requestID, n.mayWriteStale)
+	wasBehind := n.CatchingUp() != nil
+	result, err := n.execute(ctx, statements, after, requestID, n.mayWriteStale)
+	lacksRights := errors.Is(err, schema.ErrForbidden) || errors.Is(err, ledger.ErrAllowanceSpent)
+	if wasBehind && lacksRights {
+		return result, fmt.Errorf("%w: what has arrived so far does not allow this write (%v); try again", ErrCatchingUp, err)
+	}
+	return result, err
 }
 
 func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string, may func() error) (replica.Result, error) {
