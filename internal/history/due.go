@@ -9,7 +9,7 @@ import (
 
 // This file has the rule for when a waiting operation is shown.
 //
-// An operation is due once half the links have listed it, or limit.ShowAfter after it came.
+// An operation is due once two thirds of the links have listed it, or limit.ShowAfter after it came.
 // The links are a sample of the network, so the first replicas to get an operation wait for
 // the rest, and the last, who make the tail of the delay, do not wait at all.
 //
@@ -50,7 +50,7 @@ func (t *timing) bringForward(due time.Time) {
 	}
 }
 
-// Widespread says that half the links have listed the operation at i.
+// Widespread says that two thirds of the links have listed the operation at i.
 func (h *History) Widespread(i Index) {
 	if w := h.window.at(i); w != nil && w.pos == 0 {
 		w.due = h.timing.admitted

@@ -22,7 +22,7 @@ const (
 	WindowBytes = 24 << 20
 	// ShowEvery is the least time between two saves of what has come due, since a larger one costs less for each operation.
 	ShowEvery = 25 * time.Millisecond
-	// ShowAfter is how long an operation waits to be listed by half the links. One that was pulled waits half of it.
+	// ShowAfter is how long an operation waits to be listed by two thirds of the links. One that was pulled waits half of it.
 	ShowAfter = 500 * time.Millisecond
 	// BehindAfter is how long a list must have been stuck for what it brings to count as a backlog.
 	BehindAfter = time.Second

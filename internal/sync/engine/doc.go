@@ -15,7 +15,7 @@
 //  3. The peer pushes it on to some of its links, and only announces it to the rest. Those that
 //     lack it pull it from whichever link answers soonest, and ask another if that one is late
 //     (packages missing and fetch). So it spreads, with no routes and no trees.
-//  4. Once half of a replica's links have listed the operation, the history saves and shows it.
+//  4. Once two thirds of a replica's links have listed the operation, it is saved and shown.
 //     The replica's next credit acknowledges it.
 //
 // A backlog is only a longer list. When a link opens, the two ends find where the list should

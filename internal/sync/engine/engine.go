@@ -28,7 +28,7 @@ import (
 // History is what an Engine needs of a replica. The methods are those of history.History.
 type History interface {
 	dag.Writer
-	// Widespread is told when half the links have listed an operation.
+	// Widespread is told when two thirds of the links have listed an operation.
 	Widespread(i dag.Index)
 
 	// Generation changes whenever Follows or Access may have.

@@ -139,7 +139,7 @@ func TestOnlyWhatIsSavedIsAcknowledged(t *testing.T) {
 	net.Until(time.Second, "the second is acknowledged", func() bool { return len(a.Engine.AckedBy(second)) == 1 })
 }
 
-func TestAnOperationIsWidespreadOnceHalfTheLinksHaveListedIt(t *testing.T) {
+func TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksHaveListedIt(t *testing.T) {
 	net := syncnet.New(t, syncnet.Lossless)
 	hub, peers := net.Add(), add(net, 6)
 	net.Link(hub, peers...)
@@ -150,9 +150,9 @@ func TestAnOperationIsWidespreadOnceHalfTheLinksHaveListedIt(t *testing.T) {
 	var widespread []dag.Index
 	hub.OnWidespread = func(i dag.Index) { widespread = append(widespread, i) }
 	peers[0].Write()
-	for listers, peer := range peers[1:4] {
+	for listers, peer := range peers[1:5] {
 		net.Run(time.Second)
-		if want := (listers + 1) / 3; len(widespread) != want {
+		if want := (listers + 1) / 4; len(widespread) != want {
 			t.Fatalf("with %d of 6 links, it was reported %d times", listers+1, len(widespread))
 		}
 		peer.Later = false

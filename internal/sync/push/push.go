@@ -1,5 +1,5 @@
 // Package push follows young operations as they spread. It decides which are sent without being
-// asked for, and notices when one has been listed by half the links.
+// asked for, and notices when one has been listed by two thirds of the links.
 //
 // There are no routes. An author pushes to every peer. A relay pushes the operations that have
 // come the fewest hops, up to a fixed share of each list, and all else is pulled. Pushing is
@@ -59,10 +59,14 @@ func (t *Tracker) Add(now time.Time, i dag.Index, hops uint8, listed missing.Lin
 	if t.young.Len() == mostYoung {
 		t.young.Pop()
 	}
-	t.young.Push(youngOp{listed: listed, at: now.UnixNano(), hops: hops, quorum: uint8(max(links+1, 2) / 2)})
+	t.young.Push(youngOp{listed: listed, at: now.UnixNano(), hops: hops, quorum: quorumOf(links)})
 	t.count(hops)
 	return t.young.Back().reachesQuorum()
 }
+
+// quorumOf is two thirds of that many links, to the nearest, and at least one. With fewer, writes name
+// operations that their next hop often lacks. With more, showing waits for the unluckiest neighbours.
+func quorumOf(links int) uint8 { return uint8(max((2*links+1)/3, 1)) }
 
 func (t *Tracker) count(hops uint8) {
 	if hops <= mostHops {

@@ -79,3 +79,15 @@ func TestALinkCountsOnlyWhileItListsMostOperations(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksListIt(t *testing.T) {
+	for links, want := range map[int]int{1: 1, 2: 1, 3: 2, 8: 5, 30: 20} {
+		var tracker Tracker
+		tracker.Add(now, 1, Pulled, missing.Links{}, links)
+		for link := range links {
+			if widespread := tracker.Listed(1, missing.Link(link)); widespread != (link+1 == want) {
+				t.Errorf("when %d of %d links have listed it, it becomes widespread: %t", link+1, links, widespread)
+			}
+		}
+	}
+}

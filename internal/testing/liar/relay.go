@@ -33,7 +33,7 @@ const (
 	// mute lists everything and answers nothing. It hangs up every few seconds, so as
 	// to come back owing nothing, as do the other tricks that get stuck.
 	mute trick = iota
-	// silent lists nothing, so that the reader waits longer for half of its links.
+	// silent lists nothing, so that the reader waits longer for enough of its links.
 	silent
 	// trickle holds each answer for about as long as the reader will wait before it hedges.
 	trickle
