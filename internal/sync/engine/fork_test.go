@@ -182,6 +182,22 @@ func TestALongCancelledChainCrossesTwoHops(t *testing.T) {
 	atMost(t, "operations in memory", most, 20_000)
 }
 
+// A colluder brings the sender's leftovers back into the history, one with each of its writes.
+func TestLeftoversThatAreCarriedOneByOneAreFetchedTogether(t *testing.T) {
+	t.Parallel()
+	thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")
+	stolen := chainOf(thief, 2000)
+	net := syncnet.New(t, syncnet.Lossless)
+	sender, reader := net.Add(stolen...), net.Add()
+	sender.Cancel(thief.Key(), true)
+	reader.Cancel(thief.Key(), true)
+	line(net, sender, reader)
+	for _, v := range stolen {
+		sender.Import(colluder.Next(v))
+	}
+	atMost(t, "an honest write behind them", net.Spread(time.Minute, sender.Write(), reader), 5*time.Second)
+}
+
 func TestReplicasWithDifferentLeftoversAreQuiet(t *testing.T) {
 	thief := syncnet.NewAuthor("thief")
 	left, right := chainOf(thief.Fork(), 20), chainOf(thief, 30)

@@ -126,10 +126,36 @@ func (p *Pool) fetchAncestors(a *arrival) {
 	case a.Number != s.list.Head():
 		s.park(a, forHead)
 	default:
-		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.frontier(a))
+		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.appendLaterGaps(p.frontier(a), a))
+		s.lookAhead()
 		s.park(a, forAncestors)
 		a.walk, a.carried = walk, true
 	}
+}
+
+// appendLaterGaps adds the missing parents of the wanted full forms that wait behind a list's
+// head. Otherwise a colluder who carries cancelled operations in one by one would hold the list up
+// for two round trips with each.
+func (p *Pool) appendLaterGaps(ids []op.ID, head *arrival) []op.ID {
+	known := map[op.ID]bool{head.form.ID: true}
+	for _, id := range ids {
+		known[id] = true
+	}
+	for _, a := range head.source.parkedInOrder() {
+		isAlike := a.record == nil && a.form.Partition == head.form.Partition
+		if !isAlike || !p.History.Wanted(a.form) || p.discredited[a.form.Author] {
+			continue
+		}
+		known[a.form.ID], a.carried = true, true
+		for _, id := range a.form.Parents {
+			if len(ids) < wire.MaxWanted && !known[id] && p.History.Find(id) == 0 {
+				ids = append(ids, id)
+			}
+			known[id] = true
+		}
+		p.work += len(a.form.Parents) / 4
+	}
+	return ids
 }
 
 // discredit stops an author's operations from bringing ancestors over links that are not trusted.

@@ -155,11 +155,11 @@ type search struct {
 // all finds the parents, and fills in the header's chain from prev.
 //
 // It stops at the first that is lacking, and takes the nearest first, as the likeliest to be the
-// last to come. But where entries have been passed over it goes on, since a long chain of
+// last to come. But where entries have been passed over or left out it goes on, since a long chain of
 // cancelled operations would otherwise find its hopeless parents one round trip at a time.
 func (f *search) all(r *wire.Record, header *op.Header) {
 	list := f.source.list
-	thorough := list.HasPassed()
+	thorough := list.HasPassed() || f.source.hasGaps
 	for near := r.Near; ; near = near[1:] {
 		if f.parents, near = list.AppendHeld(f.parents, f.Number, near, f.end); len(near) == 0 {
 			break

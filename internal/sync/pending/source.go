@@ -1,9 +1,11 @@
 package pending
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +45,7 @@ type Source struct {
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
 
+	hasGaps        bool           // the list has left out an ancestor; see lookAhead
 	asker          *backfill.Walk // the walk that made the last request for ancestors
 	askedAncestors bool           // that request is unanswered
 	askAgainAt     time.Time
@@ -90,6 +93,7 @@ func (s *Source) Void() {
 		s.pool.release(a)
 	}
 	clear(s.spoilt)
+	s.hasGaps = false
 }
 
 // OnCatalog takes the catalog of the records that follow.
@@ -202,6 +206,26 @@ func (s *Source) unpark(a *arrival) {
 	a.waits, a.walk = 0, nil
 	a.Op.Parked.Remove(s.list.Link())
 	delete(s.parked, a.Number)
+}
+
+// parkedInOrder lists the parked arrivals by their entries.
+func (s *Source) parkedInOrder() []*arrival {
+	return slices.SortedFunc(maps.Values(s.parked), func(a, b *arrival) int { return cmp.Compare(a.Number, b.Number) })
+}
+
+// lookAhead is for when the list has first proved to leave out an ancestor. From then on every
+// parent of a record is looked for, so that the full forms which are needed are pulled together.
+func (s *Source) lookAhead() {
+	if s.hasGaps {
+		return
+	}
+	s.hasGaps = true
+	for _, a := range s.parkedInOrder() {
+		if a.waits == forParent {
+			s.unpark(a)
+			s.enqueue(a)
+		}
+	}
 }
 
 // reviewHead moves the list on, and sees to the arrival at its head if that is parked.
