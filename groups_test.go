@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -112,6 +113,34 @@ func TestAGroupWithNoPeerIsNotPassedOffAsSynced(t *testing.T) {
 	})
 	if rows := tasksOf(t, south); rows.Synced || !slices.Equal(rows.UnsyncedGroups, []string{"south"}) {
 		t.Errorf("the answer is said to cover %+v", rows)
+	}
+}
+
+// The device whose address they all have does not know their grants, and has no room for so many outsiders.
+func TestVolunteersFindTheirGroupFromOneCrowdedAddress(t *testing.T) {
+	c := newCounty(t)
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "coordinator", "*")
+	discover := func(dir string, peers ...string) *tidewatch.DB {
+		db := must(tidewatch.Open(dir, tidewatch.Options{DB: c.id, Listen: []string{"127.0.0.1:0"}, Peers: peers}))
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	enrolled := func(group string) string {
+		phone, dir := c.enrol("volunteer", group)
+		must(0, errors.Join(phone.Close(), os.Remove(filepath.Join(dir, "peers.json"))))
+		return dir
+	}
+	hub := discover(dir, must(c.hub.Status()).Addrs...)
+	crowded := discover(enrolled("north"), must(hub.Status()).Addrs...)
+	var dirs []string
+	for i := range 9 {
+		c.grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", fmt.Sprint(i))
+		dirs = append(dirs, enrolled(fmt.Sprint(i)))
+	}
+	for i, dir := range dirs {
+		phone := discover(dir, must(crowded.Status()).Addrs...)
+		eventually(t, "a phone's group is synced", follows(t, phone, fmt.Sprint(i)))
 	}
 }
 

@@ -12,10 +12,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 // Some tests need a mesh in a process of its own: in another network namespace,
@@ -31,6 +34,25 @@ type childConfig struct {
 	Hold       bool          // between bursts
 	Greeting   int           // bytes to send on every new link
 	Chatter    time.Duration // between bursts of one frame on every link
+	// Scopes, if set, partitions the database. It has the scope of each seed's grant that this mesh knows of.
+	Scopes map[byte]string
+}
+
+// partition gives a Config the Scopes. Any other key counts as having shown its grant once it has a link.
+func (c childConfig) partition(config *Config, mesh *atomic.Pointer[Mesh]) {
+	scopes := map[op.Key]string{}
+	for seed, scope := range c.Scopes {
+		scopes[childKey(seed)] = scope
+	}
+	config.Group = func(k op.Key) (string, bool) {
+		m := mesh.Load()
+		return scopes[k], scopes[k] != "" || m != nil && slices.ContainsFunc(m.Links(), func(l *Link) bool { return l.Peer() == k })
+	}
+	interest := peering.Interest{Partitioned: true, All: true}
+	if own := c.Scopes[c.Seed]; own != schema.EveryScope {
+		interest = peering.Interest{Partitioned: true, Groups: []string{own}}
+	}
+	config.Interest = func() peering.Interest { return interest }
 }
 
 func childKey(seed byte) op.Key { return op.NewSigner([32]byte{seed}).Key() }
@@ -53,14 +75,20 @@ func runChild(config string) error {
 	if err := json.Unmarshal([]byte(config), &c.childConfig); err != nil {
 		return err
 	}
-	m, err := Start(Config{
+	settings := Config{
 		Signer: op.NewSigner([32]byte{c.Seed}), DB: testDB, Listen: c.Listen, Peers: c.Peers,
 		Discovery: c.Discovery, Congestion: c.Congestion,
 		Logger: slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})),
-	}, &c)
+	}
+	var started atomic.Pointer[Mesh]
+	if c.Scopes != nil {
+		c.partition(&settings, &started)
+	}
+	m, err := Start(settings, &c)
 	if err != nil {
 		return err
 	}
+	started.Store(m)
 	defer m.Close()
 	fmt.Println("listening", strings.Join(m.Addrs(), " "))
 	go func() {

@@ -148,8 +148,8 @@ func (m *Mesh) linkToGiven(ctx context.Context, a Addr, g *givenPeer) (*Link, er
 	return l, err
 }
 
-// awaitNeed leaves a full peer alone while we have other links. A thousand
-// replicas may have been given its address.
+// awaitNeed leaves a full peer alone while we have other links, and they are not an island.
+// A thousand replicas may have been given its address.
 func (m *Mesh) awaitNeed(ctx context.Context, g *givenPeer) {
 	setFull := func(full bool) {
 		m.mu.Lock()
@@ -158,7 +158,11 @@ func (m *Mesh) awaitNeed(ctx context.Context, g *givenPeer) {
 	}
 	setFull(true)
 	defer setFull(false)
-	for until := time.Now().Add(fullRedial); sleep(ctx, tickTime) && time.Now().Before(until) && len(m.Links()) > 0; {
+	until := time.Now().Add(fullRedial)
+	for sleep(ctx, tickTime) {
+		if time.Now().After(until) || len(m.Links()) == 0 || m.discovery.stranded.Load() {
+			return
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ type discovery struct {
 	addrs    atomic.Pointer[contact] // our own, as we give them out
 	known    atomic.Pointer[[]Addr]
 	dialling atomic.Int32 // peers from an earlier run
+	stranded atomic.Bool  // as of the last step: see peering.Interest.Stranded
 
 	book     *peering.Book[Addr]
 	askWait  time.Duration
@@ -138,7 +139,9 @@ func (d *discovery) sourceOf(k op.Key) string {
 // step brings links and reservations closer to what they should be, and says
 // how long it can wait for the next.
 func (d *discovery) step() time.Duration {
-	now, links := time.Now(), d.mesh.Links()
+	now, interest := time.Now(), d.mesh.interest()
+	awaitsStranger := d.reviewStrangers(now, interest)
+	links := d.mesh.Links()
 	// A closed link counts until the book has heard why, or it would be redialled at once.
 	var peers []peering.Peer
 	for _, l := range d.mesh.allLinks() {
@@ -148,7 +151,8 @@ func (d *discovery) step() time.Duration {
 		}
 		peers = append(peers, p)
 	}
-	plan := d.book.Plan(now, d.mesh.interest(), peers)
+	plan := d.book.Plan(now, interest, peers)
+	d.stranded.Store(interest.Stranded(peers))
 	for _, c := range plan.Dial {
 		d.dial(c)
 	}
@@ -157,7 +161,7 @@ func (d *discovery) step() time.Duration {
 			l.dismiss()
 		}
 	}
-	d.keepRelays(now, links)
+	d.keepRelays(now, interest, links)
 
 	wait := lastAsk
 	if plan.Wanting {
@@ -171,10 +175,53 @@ func (d *discovery) step() time.Duration {
 			d.askedAt, d.askWait = now, min(2*d.askWait, lastAsk)
 		}
 	}
-	if len(links) == 0 {
+	switch {
+	case len(links) == 0:
 		return lastRedial
+	case awaitsStranger:
+		return firstAsk / 2
 	}
 	return min(wait, tickTime)
+}
+
+// reviewStrangers does for each stranger that has since proved to be a member what its link
+// would have had from the start. It reports whether any other is likely to prove so soon.
+func (d *discovery) reviewStrangers(now time.Time, interest peering.Interest) (awaited bool) {
+	m := d.mesh
+	for _, l := range m.Links() {
+		if !l.stranger.Load() {
+			continue
+		}
+		if !m.isMember(l.Peer()) {
+			awaited = awaited || now.Sub(l.opened) < tickTime
+			continue
+		}
+		l.stranger.Store(false)
+		if l.unanswered.Swap(false) {
+			l.sendNote(d.sample(l.pipe))
+		}
+		d.askFirst(l)
+		if !l.outbound {
+			d.admitAgain(now, interest, l)
+		}
+	}
+	return awaited
+}
+
+// admitAgain finds a member's slot for a link that came in a stranger's, or dismisses it.
+func (d *discovery) admitAgain(now time.Time, interest peering.Interest, l *Link) {
+	others := slices.DeleteFunc(d.mesh.Links(), func(other *Link) bool { return other == l || other.stranger.Load() })
+	peers := make([]peering.Peer, len(others))
+	for i, other := range others {
+		peers[i] = d.mesh.describe(other)
+	}
+	ok, evict := interest.Admit(now, peers, d.mesh.describe(l))
+	switch {
+	case !ok:
+		l.dismiss()
+	case evict >= 0:
+		others[evict].dismiss()
+	}
 }
 
 // dismiss ends a link whose slot is wanted, so that the peer does not take it for a fault.
@@ -209,12 +256,18 @@ func (d *discovery) linked(l *Link) {
 	if d == nil {
 		return
 	}
+	l.stranger.Store(!d.mesh.isMember(l.Peer()))
 	d.greet(l)
-	// A device that calls a hub often comes from another, which is how hubs hear of each other.
-	if l.outbound || d.mesh.interest().All {
+	d.askFirst(l)
+	d.wake()
+}
+
+// askFirst asks a new link for peers, if it is one that should be asked. A device that calls
+// a hub often comes from another, which is how hubs hear of each other.
+func (d *discovery) askFirst(l *Link) {
+	if (l.outbound || d.mesh.interest().All) && !l.asked.Load() {
 		d.ask(l)
 	}
-	d.wake()
 }
 
 // unlinked tells the book why a link ended.
@@ -270,8 +323,8 @@ func (d *discovery) publishKnown() {
 }
 
 // keepRelays reserves a way in through a few of the members that we reached
-// directly and that see us behind NAT.
-func (d *discovery) keepRelays(now time.Time, links []*Link) {
+// directly, that see us behind NAT, and that would let our fellows through.
+func (d *discovery) keepRelays(now time.Time, interest peering.Interest, links []*Link) {
 	active := 0
 	for l, r := range d.reserved {
 		if !slices.Contains(links, l) || !r.failed.IsZero() && now.Sub(r.failed) > relayRetry {
@@ -282,7 +335,8 @@ func (d *discovery) keepRelays(now time.Time, links []*Link) {
 		}
 	}
 	for _, l := range links {
-		if active < relays && d.reserved[l] == nil && l.outbound && l.pipe.socket != nil && l.translated.Load() && d.mesh.isMember(l.Peer()) {
+		isWayOut := l.outbound && l.pipe.socket != nil && l.translated.Load()
+		if active < relays && d.reserved[l] == nil && isWayOut && interest.KnowsOurFellows(d.mesh.describe(l)) {
 			d.reserve(l)
 			active++
 		}

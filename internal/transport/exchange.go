@@ -20,6 +20,8 @@ type exchangeState struct {
 	addrs      atomic.Pointer[contact] // where the peer says it can be reached
 	translated atomic.Bool             // it sees us at an address that is not ours
 	asked      atomic.Bool             // it owes us a list of peers
+	stranger   atomic.Bool             // it has not been known as a member since the link opened
+	unanswered atomic.Bool             // it has asked for peers as a stranger
 
 	// Only the link's goroutine uses these.
 	notes    *rate.Limiter
@@ -42,7 +44,9 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 	case note[0] == noteHello:
 		return d.greeted(l, note[1:])
 	case note[0] == noteAsk:
-		if m.isMember(l.Peer()) && time.Since(l.answered) >= firstAsk/2 {
+		member := m.isMember(l.Peer())
+		l.unanswered.Store(!member)
+		if member && time.Since(l.answered) >= firstAsk/2 {
 			l.answered = time.Now()
 			l.sendNote(d.sample(l.pipe))
 		}

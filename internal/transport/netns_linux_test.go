@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"strings"
@@ -128,6 +129,32 @@ func TestRelayWhereNoHoleCanBePunched(t *testing.T) {
 	w.sh("anat", "ip addr add 198.51.100.20/24 dev eth0")
 	a.await("greeted", short(3), "relayed")
 	b.await("greeted", short(2), "relayed")
+}
+
+// Each phone is given only an outsider's address. An outsider does not know the other phone's
+// grant, and so would not relay its call.
+func TestFellowsBehindNATsFindEachOtherFromAnOutsider(t *testing.T) {
+	t.Parallel()
+	const hub, outsider, otherOutsider, first, second = 1, 2, 3, 4, 5
+	w := newWorld(t)
+	w.plug("hub", "198.51.100.1")
+	w.plug("c", "198.51.100.2")
+	w.plug("d", "198.51.100.3")
+	w.behindNAT("a", "198.51.100.4", "fully-random")
+	w.behindNAT("b", "198.51.100.5", "fully-random")
+	north := map[byte]string{hub: "*", first: "north", second: "north"}
+	south := map[byte]string{hub: "*", outsider: "south", otherOutsider: "south"}
+	all := maps.Clone(north)
+	maps.Copy(all, south)
+	start := func(host string, seed byte, scopes map[byte]string, peers ...string) *child {
+		return w.start(host, childConfig{Seed: seed, Scopes: scopes, Discovery: true, Peers: peers, Greeting: 1})
+	}
+	start("hub", hub, all)
+	start("c", outsider, south, "198.51.100.1:7000")
+	start("d", otherOutsider, south, "198.51.100.1:7000")
+	a := start("a", first, north, "198.51.100.2:7000")
+	start("b", second, north, "198.51.100.3:7000")
+	a.await("greeted", short(second), "relayed")
 }
 
 func TestLocalNetworkNeedsNoAddress(t *testing.T) {

@@ -63,6 +63,9 @@ const (
 
 	inboundFellows   = 10
 	inboundOutsiders = 6
+	// inboundStrangers is the slots for callers who have yet to show their grants. Most keys
+	// are strangers at first, since a grant that was made in a group is known only there.
+	inboundStrangers = 6
 	// inboundAtHub lets one hub in a hundred devices take a link from each of the rest, with slack.
 	inboundAtHub = 160
 )
@@ -109,7 +112,8 @@ func (in Interest) quotas(links []Peer, secret string) []quota {
 	}
 }
 
-// Admit is Room.Admit with the slots that discovery has for the newcomer's kind.
+// Admit is Room.Admit with the slots that discovery has for the newcomer's kind. A stranger
+// must be admitted again once it has proved to be a member.
 func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict int) {
 	if !in.Partitioned {
 		return Room{Inbound, Inbound}.Admit(now, links, newcomer)
@@ -117,21 +121,35 @@ func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, e
 	isFellow := in.is(fellow)
 	var room Room
 	switch {
+	case !newcomer.Member:
+		room = Room{inboundStrangers, inboundStrangers}
 	case in.All && isFellow(newcomer):
-		room = Room{Inbound, 0}
+		room = Room{Links: Inbound}
 	case in.All:
-		room = Room{inboundAtHub, Inbound}
+		room = Room{Links: inboundAtHub}
 	case isFellow(newcomer):
-		room = Room{inboundFellows, 0}
+		room = Room{Links: inboundFellows}
 	default:
-		room = Room{inboundOutsiders, inboundOutsiders}
+		room = Room{Links: inboundOutsiders}
 	}
-	// A link that we made takes no slot, so that is how the other room's links are left out.
+	// A link that we made takes no slot, so that is how the other rooms' links are left out.
 	rivals := slices.Clone(links)
 	for i, p := range rivals {
-		rivals[i].Outbound = p.Outbound || isFellow(p) != isFellow(newcomer)
+		inOtherRoom := p.Member != newcomer.Member || isFellow(p) != isFellow(newcomer)
+		rivals[i].Outbound = p.Outbound || inOtherRoom
 	}
 	return room.Admit(now, rivals, newcomer)
+}
+
+// Stranded reports whether a replica has no good link to a hub. Its peers may then be an island.
+func (in Interest) Stranded(links []Peer) bool {
+	return in.Partitioned && count(links, func(p Peer) bool { return good(p) && p.Group == schema.EveryScope }) == 0
+}
+
+// KnowsOurFellows reports whether a peer holds the grants of this replica's fellows, as it
+// must if it is to relay their calls.
+func (in Interest) KnowsOurFellows(p Peer) bool {
+	return p.Member && (!in.Partitioned || !in.is(outsider)(p))
 }
 
 // distance ranks the hubs for a name, by rendezvous hashing. Members who each go to the
