@@ -44,6 +44,8 @@ func scopeOf(groups []string, all bool) wire.Scope {
 	return wire.Scope{Groups: groups[:min(len(groups), wire.MaxGroups)]}
 }
 
+func covers(outer, inner wire.Scope) bool { return inner.Intersect(outer).Equal(inner) }
+
 // reviewAccess looks at every link again, since grants or verdicts have changed.
 func (e *Engine) reviewAccess() {
 	follows := followed(e.history)
@@ -52,7 +54,7 @@ func (e *Engine) reviewAccess() {
 	before := e.own
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
 	// A device that knew of no grant has been taking every group.
-	gained := before.allowed() && !e.own.scope.Intersect(before.scope).Equal(e.own.scope)
+	gained := before.allowed() && !covers(before.scope, e.own.scope)
 	for _, l := range e.links {
 		if gained {
 			l.readAgain()
@@ -83,6 +85,7 @@ func (l *link) judge() {
 	}
 	before := l.permit
 	l.permit = e.permitFor(access)
+	l.list.Partial = access.Member && !covers(l.permit.scope, e.own.scope)
 	l.source.Trusted = access.Member && !l.account.Lied
 	if !l.permit.sameAs(before) {
 		l.sendAgain()

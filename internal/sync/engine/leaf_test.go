@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
@@ -117,4 +118,26 @@ func TestALinkThatListsNothingDoesNotHoldUpShowing(t *testing.T) {
 	hub.OnWidespread = func(dag.Index) { widespread++ }
 	load(net, 20, 5*time.Second, []*replica{writer}, []*replica{hub})
 	atMost(t, "operations that waited", int(hub.Len())-widespread, 40)
+}
+
+// Lists of different groups cannot stand in for each other, however little one of them brings.
+func TestABusyLeafGoesOnReadingTheOnlyListOfAGroup(t *testing.T) {
+	t.Parallel()
+	net := syncnet.New(t, simnet.FieldPath)
+	hub, members, peers := net.Add(), add(net, 6), add(net, 10)
+	hub.Engine.SetLeaf(true)
+	for i, member := range members {
+		hub.Allow(member.Author.Key(), history.Access{Member: true, Groups: []string{fmt.Sprint(i)}})
+		member.Allow(hub.Author.Key(), history.Access{Member: true, Groups: []string{fmt.Sprint(i)}})
+	}
+	net.Link(hub, append(members, peers...)...)
+	mesh(net, peers, 3)
+	busy := peers[0].Author.In("busy")
+	net.Poisson(300, net.Now().Add(20*time.Second), func() { peers[0].Import(busy.Next(syncnet.Genesis)) })
+	net.Run(8 * time.Second)
+	for i, member := range members {
+		write := member.Author.In(fmt.Sprint(i)).Next(syncnet.Genesis)
+		member.Import(write)
+		net.Spread(time.Second, write, hub)
+	}
 }

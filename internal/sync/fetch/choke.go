@@ -117,7 +117,7 @@ func (r *Reader) contenders(all bool) (active, choked []*List) {
 	for _, l := range r.lists {
 		contends := l.long || all && (l.view != nil || l.choked)
 		switch {
-		case !contends:
+		case !contends || l.Partial:
 			l.choked, l.brought = false, int(l.rate.bytes) // for when it begins to
 		case l.choked:
 			choked = append(choked, l)

@@ -33,6 +33,9 @@ type List struct {
 
 	// Paused stops the List from pulling and from giving credit. The owner sets it.
 	Paused bool
+	// Partial says that the sender follows only some of what the reader does. It may be the only
+	// carrier of its group, for which no better list can stand in, so it is never choked.
+	Partial bool
 
 	choking
 	debt   debt
