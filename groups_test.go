@@ -200,13 +200,54 @@ func TestAGainedGroupIsSyncedOnlyOnceItHasCome(t *testing.T) {
 	}
 }
 
-func TestARevokedDeviceStopsFollowingAndKeepsItsRows(t *testing.T) {
+func TestARevokedDeviceStopsFollowingAndKeepsItsData(t *testing.T) {
 	c := newCounty(t)
 	phone, _ := c.enrol("volunteer", "south")
-	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	before := must(phone.Status()).Position
+	revoked := must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
 	must(addTask(t, c.hub, "south", "secret"))
-	eventually(t, "the phone follows no group", func() bool { return len(tasksOf(t, phone).Groups) == 0 })
-	wantRows(t, `[["south" 1]]`, tasksOf(t, phone))
+	eventually(t, "the phone follows and shows no group", func() bool {
+		rows := tasksOf(t, phone)
+		return len(rows.Groups) == 0 && len(rows.Rows) == 0
+	})
+	if position := must(phone.Status()).Position; position != before+1 {
+		t.Errorf("it had %d operations, and with its revocation has %d", before, position)
+	}
+
+	must(c.hub.Do(t.Context(), tidewatch.Action{Withdraw: revoked.Op}))
+	eventually(t, "the phone follows south again", follows(t, phone, "south"))
+	wantRows(t, `[["south" 2]]`, tasksOf(t, phone))
+}
+
+func TestQueriesSeeOnlyTheGroupsThatAreFollowed(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	past := tidewatch.Query{SQL: `SELECT org FROM tasks`, At: must(laptop.Status()).Heads}
+	reopen := func(follow ...string) {
+		must(0, laptop.Close())
+		laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: follow})
+		must(0, laptop.Ready(t.Context()))
+		if report := must(laptop.Verify(t.Context(), nil)); !report.OK {
+			t.Fatalf("following %q: %+v", follow, report)
+		}
+	}
+	reopen("north")
+	wantRows(t, `[["north" 1]]`, tasksOf(t, laptop))
+	wantRows(t, `[["north"]]`, must(laptop.Read(t.Context(), past)))
+
+	// The root goes on deciding which of the hidden rows exist, and which columns they have.
+	must(c.hub.Exec(t.Context(), `ALTER TABLE supplies ADD COLUMN unit TEXT`))
+	must(c.hub.Exec(t.Context(), `DELETE FROM shelters`))
+	must(c.hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'gym', 'Gym', 50, 1, 100, 'open')`))
+	must(addTask(t, c.hub, "south", "second"))
+	reopen("north")
+	reopen("south")
+	wantRows(t, `[["south" 1]]`, tasksOf(t, laptop))
+	wantRows(t, `[["south"]]`, must(laptop.Read(t.Context(), past)))
+	reopen()
+	if ours, theirs := must(laptop.Status()).StateHash, must(c.hub.Status()).StateHash; ours != theirs {
+		t.Errorf("following all again, its hash is %v and not %v", ours, theirs)
+	}
 }
 
 // The peers of a device that keeps another grant no longer list it the group that has its revocation.
@@ -228,7 +269,7 @@ func TestADeviceLosesOneOfTwoGroupsAndDropsIt(t *testing.T) {
 	must(0, phone.Resume())
 	eventually(t, "the phone follows north alone", follows(t, phone, "north"))
 	must(addTask(t, c.hub, "north", "third"))
-	eventually(t, "north still flows", func() bool { return fmt.Sprint(tasksOf(t, phone).Rows) == `[["north" 3] ["south" 501]]` })
+	eventually(t, "north still flows", func() bool { return fmt.Sprint(tasksOf(t, phone).Rows) == `[["north" 3]]` })
 
 	logBytes := func() int64 { return must(os.Stat(filepath.Join(dir, "ops.log"))).Size() }
 	before, hash := logBytes(), must(phone.Status()).StateHash
@@ -244,7 +285,7 @@ func TestADeviceLosesOneOfTwoGroupsAndDropsIt(t *testing.T) {
 		return slices.ContainsFunc(must(phone.Status()).Peers, func(p tidewatch.Peer) bool { return p.Key == coordinator.Key() && p.CaughtUp })
 	})
 	eventually(t, "the phone is synced", follows(t, phone, "north"))
-	wantRows(t, `[["north" 3]]`, tasksOf(t, phone))
+	wantCode(t, tidewatch.ErrNotFound, phone.DropGroup(t.Context(), "south"))
 }
 
 func TestAGroupIsNotDroppedWhileAWriteThereHasReachedNoPeer(t *testing.T) {
@@ -257,14 +298,14 @@ func TestAGroupIsNotDroppedWhileAWriteThereHasReachedNoPeer(t *testing.T) {
 	}
 	must(0, laptop.Pause())
 	must(addTask(t, laptop, "south", "unsent"))
-	reopen("north")
+	must(0, laptop.Close())
+	laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{"north"}, Offline: true})
 	wantCode(t, tidewatch.ErrConstraint, laptop.DropGroup(t.Context(), "south"))
 
-	reopen()
+	must(0, laptop.Resume())
 	eventually(t, "the hub has the write", func() bool { return must(laptop.Status()).Unacknowledged == 0 })
-	reopen("north")
-	must(0, laptop.DropGroup(t.Context(), "south"))
 	wantRows(t, `[["north" 1]]`, tasksOf(t, laptop))
+	must(0, laptop.DropGroup(t.Context(), "south"))
 
 	// It gets its own write back with the rest, and so does not fork its chain.
 	reopen()

@@ -18,7 +18,15 @@ func (h *History) DB() op.ID { return h.ledger.DB() }
 func (h *History) Nonce() [16]byte { return h.ledger.Nonce() }
 
 // Generation changes whenever Follows or Access may have.
-func (h *History) Generation() uint64 { return h.ledger.Generation() }
+func (h *History) Generation() uint64 { return h.ledger.Generation() + h.lingerings }
+
+// Linger is the ledger's, for a caller whose sync engine may be running.
+func (h *History) Linger(groups []string) {
+	if !slices.Equal(groups, h.ledger.Lingering()) {
+		h.ledger.Linger(groups)
+		h.lingerings++
+	}
+}
 
 // Revivals changes whenever a leftover comes back into the history. That happens only at the
 // end of a save, so Entry, Heads and Revivals always agree.
@@ -30,7 +38,7 @@ func (h *History) Accepting() bool { return h.ledger.UpgradeNeeded() == 0 }
 // Follows is the groups that the replica wants, unless it wants all that it may read.
 func (h *History) Follows() (groups []string, all bool) {
 	only := h.ledger.Narrowed()
-	return only, len(only) == 0
+	return slices.Concat(only, h.ledger.Lingering()), len(only) == 0
 }
 
 // Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.

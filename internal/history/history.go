@@ -55,6 +55,8 @@ type History struct {
 	positions []Pos
 	unlogged  []*waiting
 	ahead     []*ledger.Valid
+
+	lingerings uint64 // how often Linger has changed anything
 }
 
 // New makes the history of a ledger in which nothing is staged. Own is the device's key.

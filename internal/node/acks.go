@@ -173,12 +173,15 @@ func (b *ackBook) peers(i history.Index) (keys []op.Key) {
 }
 
 // unacknowledged counts the device's operations that no peer has saved.
-func (b *ackBook) unacknowledged() int {
-	return b.unacknowledgedWhere(func(string) bool { return true })
+func (b *ackBook) unacknowledged() (count int) {
+	for _, inPartition := range b.unacknowledgedByPartition() {
+		count += inPartition
+	}
+	return count
 }
 
-// unacknowledgedWhere counts those of them that are in some partitions.
-func (b *ackBook) unacknowledgedWhere(counts func(partition string) bool) (count int) {
+// unacknowledgedByPartition leaves out the partitions that have none.
+func (b *ackBook) unacknowledgedByPartition() map[string]int {
 	// Each tip counts back to where its branch meets an ack, or a branch that is counted.
 	var known []history.Index
 	for _, a := range b.acks {
@@ -187,13 +190,13 @@ func (b *ackBook) unacknowledgedWhere(counts func(partition string) bool) (count
 	isKnown := func(i history.Index) bool {
 		return slices.ContainsFunc(known, func(tip history.Index) bool { return b.covers(tip, i) })
 	}
+	counts := map[string]int{}
 	for tip := range b.ownTips {
 		entry := b.history.Entry(tip)
-		if !counts(b.history.PartitionOf(entry.Author)) {
-			continue
+		if count := int(entry.Seq - b.coveredSeq(tip, isKnown)); count > 0 {
+			counts[b.history.PartitionOf(entry.Author)] += count
 		}
-		count += int(entry.Seq - b.coveredSeq(tip, isKnown))
 		known = append(known, tip)
 	}
-	return count
+	return counts
 }

@@ -44,9 +44,8 @@ func (n *Node) checkDrop(group string) error {
 	if !l.Access(n.key).Member {
 		return fmt.Errorf("%w: this device holds no grant any more; delete its whole folder instead", schema.ErrConstraint)
 	}
-	unsent := n.peers.acks.unacknowledgedWhere(func(partition string) bool { return partition == group })
-	if unsent > 0 {
-		return fmt.Errorf("%w: %d of this device's writes in the group %q have reached no peer; follow it until one of its members has them",
+	if unsent := n.peers.acks.unacknowledgedByPartition()[group]; unsent > 0 {
+		return fmt.Errorf("%w: %d of this device's writes in the group %q have reached no peer; sync with one of its members first",
 			schema.ErrConstraint, unsent, group)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -83,6 +84,16 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus) (done bool) {
 	})
 	n.following.Store(&next)
 	return len(w.arriving) == 0
+}
+
+// reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached no peer.
+func (n *Node) reviewLingering() {
+	only := n.replica.Ledger.Narrowed()
+	if len(only) == 0 {
+		return
+	}
+	unsent := slices.Sorted(maps.Keys(n.peers.acks.unacknowledgedByPartition()))
+	n.history.Linger(slices.DeleteFunc(unsent, func(group string) bool { return group == schema.Root || slices.Contains(only, group) }))
 }
 
 func (n *Node) interest() peering.Interest { return n.following.Load().Interest }

@@ -143,7 +143,7 @@ type Node struct {
 // Start opens the folder, shows all that it holds, and joins the network.
 func Start(c Config) (*Node, error) {
 	c.recallJoin()
-	r, snapshot, err := replica.Open(c.Folder, c.Signer, replica.Options{DB: c.DB, RebuildTables: c.rebuildTables})
+	r, snapshot, err := replica.Open(c.Folder, c.Signer, replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow})
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +169,6 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.projector = newProjector(n)
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.aside
-	r.Ledger.SetFollower(n.key, c.Follow)
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.IsCostly, n.history.Postpone = n.isCostly, n.postpone
 	syncing := engine.Config{Key: n.key, Logger: c.Logger}

@@ -139,6 +139,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w.changed, w.reviewed = false, now
 	n.noteAcks(now, peers)
 	n.notePeers(now, peers)
+	n.reviewLingering()
 
 	next := was
 	next.inTouch = slices.ContainsFunc(peers, isCaughtUp)

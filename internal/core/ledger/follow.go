@@ -15,13 +15,46 @@ type follower struct {
 	only []string // if not empty, the groups to which its user has narrowed it, ascending
 	// expected is the groups in which a peer has shown it a grant of its own, which may not have arrived.
 	expected map[string]bool
+	// lingering is the groups outside only that it still syncs, unshown, until its writes there have left.
+	lingering []string
 }
 
 // SetFollower says whose ledger this is, and so which groups it takes. If only is not empty,
 // it takes no others. A ledger that has not been told takes every group.
 func (l *Ledger) SetFollower(key op.Key, only []string) {
-	l.follower = &follower{key, slices.Compact(slices.Sorted(slices.Values(only))), map[string]bool{}}
+	l.follower = &follower{key: key, only: slices.Compact(slices.Sorted(slices.Values(only))), expected: map[string]bool{}}
+	l.now.Following = l.following()
+	l.view.Following = l.now.Following
 }
+
+// A Following is a set of partitions. The zero Following has them all.
+type Following struct {
+	Limited bool
+	Groups  []string // if Limited, those that it has beside the root, ascending
+}
+
+// Has reports whether a partition is in the set.
+func (f Following) Has(partition string) bool {
+	_, found := slices.BinarySearch(f.Groups, partition)
+	return found || !f.Limited || partition == schema.Root
+}
+
+// Equal reports whether the two sets are the same.
+func (f Following) Equal(other Following) bool {
+	return f.Limited == other.Limited && slices.Equal(f.Groups, other.Groups)
+}
+
+// following is Followed, except that a newcomer shows whatever it is sent.
+func (l *Ledger) following() Following {
+	groups, all := l.Followed()
+	if all || len(l.follower.only) == 0 && l.Access(l.follower.key).isNewcomer() {
+		return Following{}
+	}
+	return Following{Limited: true, Groups: groups}
+}
+
+// isNewcomer reports whether the key has never been known to hold a grant.
+func (a Access) isNewcomer() bool { return !a.Member && a.Until == 0 }
 
 // Narrowed is the groups to which the device is narrowed, ascending, or nil if it is not.
 func (l *Ledger) Narrowed() []string {
@@ -29,6 +62,17 @@ func (l *Ledger) Narrowed() []string {
 		return nil
 	}
 	return l.follower.only
+}
+
+// Linger has a narrowed device go on syncing these other groups, in place of those named before.
+func (l *Ledger) Linger(groups []string) { l.follower.lingering = groups }
+
+// Lingering is what Linger was given last.
+func (l *Ledger) Lingering() []string {
+	if l.follower == nil {
+		return nil
+	}
+	return l.follower.lingering
 }
 
 // Followed is the groups that the device follows beside the root, ascending, unless it follows
@@ -80,7 +124,7 @@ func (l *Ledger) Takes(o *op.Op) bool {
 		return true
 	}
 	if only := l.follower.only; len(only) > 0 {
-		return slices.Contains(only, o.Partition)
+		return slices.Contains(only, o.Partition) || slices.Contains(l.follower.lingering, o.Partition)
 	}
 	if l.log.Holds(o.Partition) || l.follower.expected[o.Partition] {
 		return true
@@ -90,8 +134,7 @@ func (l *Ledger) Takes(o *op.Op) bool {
 		return true
 	}
 	a := l.Access(l.follower.key)
-	isNewcomer := !a.Member && a.Until == 0
-	return isNewcomer || a.All || slices.Contains(a.Groups, o.Partition)
+	return a.isNewcomer() || a.All || slices.Contains(a.Groups, o.Partition)
 }
 
 // checkFollowed refuses a write to a group whose history the device is not keeping up with.

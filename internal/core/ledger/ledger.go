@@ -402,6 +402,9 @@ func (l *Ledger) publish() {
 	l.authority.Commit()
 	l.now.source.log, l.now.source.chains = l.log.Snapshot(), nil
 	l.now.grantCount = l.authority.GrantCount()
+	if l.now.Generation != l.view.Generation {
+		l.now.Following = l.following()
+	}
 	l.view = l.now
 	if l.reviving {
 		l.revivals++

@@ -30,6 +30,8 @@ type View struct {
 	// Generation changes when anything but row changes and merges is saved, and
 	// whenever a verdict changes. It starts afresh at each Open.
 	Generation uint64
+	// Following is the groups whose rows the device shows. It bears on no verdict.
+	Following Following
 
 	source     source
 	controlOps []Pos // the acts, ascending; there may be more than Len allows

@@ -52,9 +52,13 @@ func IsDamage(err error) bool {
 type Options struct {
 	DB            op.ID // zero to take the log's, or the first to be imported
 	RebuildTables bool
-	RequestLag    Pos // see limit.RequestLag
-	Log           oplog.Options
-	Tables        tables.Options
+	// Follower has the replica take and show only the groups that its grants cover, and of
+	// those only the ones in Follow, unless that is empty.
+	Follower   bool
+	Follow     []string
+	RequestLag Pos // see limit.RequestLag
+	Log        oplog.Options
+	Tables     tables.Options
 }
 
 // A Replica is an open folder. The caller holds its lock.
@@ -81,6 +85,9 @@ func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 	r, err := openLedger(folder, signer, o)
 	if err != nil {
 		return nil, nil, err
+	}
+	if o.Follower {
+		r.Ledger.SetFollower(signer.Key(), o.Follow)
 	}
 	snapshot, err := r.openTables(folder, o.Tables, o.RebuildTables)
 	if errors.Is(err, tables.ErrDamaged) {

@@ -84,6 +84,7 @@ func (s *Snapshot) replay(ctx context.Context, witness *Replica, scratch disk.FS
 	})
 	report.Recomputed, err = tables.Recompute(ctx, scratch, func(yield func(*oplog.Reader, ledger.View) bool) {
 		for saved := range judged {
+			saved.View.Following = s.view.Following
 			if !yield(saved.log, saved.View) {
 				return
 			}

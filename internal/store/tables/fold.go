@@ -31,6 +31,7 @@ type fold struct {
 	position   Pos
 	cancelled  bitmap.Set
 	lapsed     bitmap.Set // see ledger.View
+	following  ledger.Following
 	hash       rowHash
 	referenced *parentFilter
 	savedSums  sums // as _tw_sums has them
@@ -200,6 +201,7 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	if v.Catalog != nil {
 		f.adopt(v.Catalog, forwards)
 	}
+	f.showGroups(v.Following)
 	f.showAuthority(since, v)
 	cancelled, revived = f.verdictChanges(v.Cancelled)
 	f.changeVerdicts(v.Cancelled, cancelled, revived)

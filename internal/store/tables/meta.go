@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -32,11 +33,12 @@ const createInternals = `
 // A header says what the stored rows are a fold of. It is true only of a flushed
 // database, and no other is ever checkpointed or forked for a past view.
 type header struct {
-	Format   int
-	Position Pos
-	Digest   []byte // of the log up to Position
-	Salt     keySalt
-	Layouts  []*layout
+	Format    int
+	Position  Pos
+	Digest    []byte // of the log up to Position
+	Salt      keySalt
+	Layouts   []*layout
+	Following ledger.Following
 }
 
 const (
@@ -54,7 +56,7 @@ func digest(log *oplog.Reader, p Pos) []byte {
 // flush writes to SQLite all that the fold holds only in memory.
 func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
-	head, err := json.Marshal(header{Format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts})
+	head, err := json.Marshal(header{Format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts, f.following})
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.saveSums()
@@ -145,7 +147,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		}
 	}
 	f.position, f.rows.salt, f.layouts = h.Position, h.Salt, h.Layouts
-	f.referenced.salt = h.Salt
+	f.referenced.salt, f.following = h.Salt, h.Following
 	f.referenced.decode(meta("referenced"))
 	return f.loadSums()
 }

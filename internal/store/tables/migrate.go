@@ -62,12 +62,15 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 			f.hash.noteTable(f.db, t)
 		}
 	}
-	f.eachStoredRow(m.rejudged, func(keys []string) {
-		for _, key := range keys {
-			f.revisit(touch{key: key, recheck: true, reconsider: true})
-		}
-		f.settle()
-	})
+	f.eachStoredRow(m.rejudged, f.rejudge)
+}
+
+// rejudge decides afresh whether some rows show.
+func (f *fold) rejudge(keys []string) {
+	for _, key := range keys {
+		f.revisit(touch{key: key, recheck: true, reconsider: true})
+	}
+	f.settle()
 }
 
 // A migration is what a change of catalog takes, beyond changing SQLite's schema.
@@ -155,7 +158,7 @@ func (f *fold) eachStoredRow(tables map[*layout]bool, visit func(keys []string))
 	}
 }
 
-// unshow records that rows are not in their table, which has been dropped.
+// unshow records that rows are not in their table.
 func (f *fold) unshow(keys []string) {
 	for _, key := range keys {
 		cached, state := f.rows.get(key)
@@ -175,7 +178,7 @@ func (f *fold) refill(t *table) {
 	f.rows.flush(f.options.CacheBytes)
 	var values []op.Value
 	f.scanRows(t, func(key []op.Value, row *merge.Row) {
-		if row.Shown {
+		if row.Shown && !f.hides(t, key) {
 			values = t.values(values, key, row)
 			t.null(values, row)
 			f.db.exec(insertRow{t}, values...)

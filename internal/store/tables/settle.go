@@ -221,6 +221,7 @@ func (f *fold) commit(t *table, o *outcome) {
 		o.state = row.Append(o.state[:0])
 	}
 	switch {
+	case f.hides(t, o.primary):
 	case o.showed && shows:
 		f.update(t, o)
 	case o.showed:

@@ -212,7 +212,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 	}
 	t.Forget()
 	var cancelled, revived []Pos
-	t.flushed = t.flushed && v.Len == f.position && v.Generation == f.view.Generation
+	t.flushed = t.flushed && v.Len == f.position && v.Generation == f.view.Generation && v.Following.Equal(f.following)
 	f.log = log
 	if fresh.From < f.position || fresh.From+Pos(len(fresh.Ops)) != v.Len {
 		fresh = ledger.Batch{From: v.Len}
