@@ -95,7 +95,8 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	case s.tx != nil:
 		result, _, err := s.tx.Run(ctx, st)
 		s.tally = result.Tally
-		if err == nil && kind == sandbox.Release && s.bySavepoint && s.tx.Savepoints() == 0 {
+		mayCommit := kind == sandbox.Release && s.bySavepoint
+		if err == nil && mayCommit && s.tx.Savepoints() == 0 {
 			defer s.Close()
 			err = s.commit()
 		}

@@ -51,7 +51,8 @@ For an app that is served elsewhere, give its URL, and start serve with --allow-
 // showLink prints a one-time link, and opens it if a person is there.
 func (g *globals) showLink(link string, open bool) error {
 	err := g.showf(map[string]string{"url": link}, "This link works once, within %.0f minutes:\n\n  %s\n\n", limit.LoginLife.Minutes(), link)
-	if err == nil && open && !g.json && terminal.Is(os.Stdout) {
+	watched := !g.json && terminal.Is(os.Stdout)
+	if err == nil && open && watched {
 		openBrowser(link)
 	}
 	return err

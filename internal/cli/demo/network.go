@@ -148,7 +148,8 @@ func (n *Network) Cut(ctx context.Context, a, b *Device) error {
 
 func (n *Network) link(a, b *Device) *Link {
 	for i, l := range n.links {
-		if l.From == a && l.To == b || l.From == b && l.To == a {
+		forward, backward := l.From == a && l.To == b, l.From == b && l.To == a
+		if forward || backward {
 			return &n.links[i]
 		}
 	}

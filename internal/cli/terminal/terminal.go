@@ -41,7 +41,10 @@ func Escape(s string) string {
 
 func harmless(r rune) bool {
 	const nonJoiner, joiner = '\u200c', '\u200d' // part of ordinary spelling in several scripts
-	if ' ' <= r && r <= '~' || r == '\n' || r == '\t' || r == nonJoiner || r == joiner {
+	plainASCII := ' ' <= r && r <= '~'
+	layout := r == '\n' || r == '\t'
+	joining := r == nonJoiner || r == joiner
+	if plainASCII || layout || joining {
 		return true
 	}
 	return !unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp)
