@@ -196,7 +196,10 @@ func (l *Log) awaitCheckpoint() {
 
 // forgetSealed drops the ids that the runs hold from memory, but for the recent.
 func (l *Log) forgetSealed() {
-	l.ids.forget(min(l.ids.runs.end(), Pos(l.tailAt*blockEntries)))
+	// The operations that a peer names by id are nearly all among the last few thousand.
+	const mostKept = 8192
+	kept := Pos(min(l.opts.RecentOps, mostKept))
+	l.ids.forget(min(l.ids.runs.end(), max(l.saved, kept)-kept))
 }
 
 func (l *Log) finalCheckpoint() {

@@ -57,7 +57,8 @@ type Log struct {
 	attached     []byte // see Attach
 	attach       func() []byte
 
-	peeked frameReader // see Peek
+	peeked       frameReader // see Peek
+	laggingUntil Pos         // see tailLength
 
 	parents []Pos // scratch
 	scratch []byte
@@ -125,6 +126,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
 	e.frame = l.stageRecord(l.scratch, own)
 	l.stageEntry(&e, o, l.parents)
+	l.noteLag(l.parents)
 	return p
 }
 

@@ -38,7 +38,7 @@ type Options struct {
 	// is stored in a form that survives damage to anything but itself.
 	Own op.Key
 
-	RecentOps     int   // how many of the newest index entries stay in memory
+	RecentOps     int   // how many of the newest index entries may stay in memory
 	RecentBytes   int   // how much of the end of the log does
 	CachedEntries int   // how many older entries may
 	CheckpointOps int   // the operations between checkpoints

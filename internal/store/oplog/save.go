@@ -168,11 +168,35 @@ func (l *Log) writeIndex(durable Pos, batch int) {
 // trimTail lets go of the blocks that are written and no longer recent. Nothing
 // may be staged.
 func (l *Log) trimTail() {
-	old := l.written - l.opts.RecentOps/blockEntries - l.tailAt
+	old := l.written - l.tailLength()/blockEntries - l.tailAt
 	if old <= 0 {
 		return
 	}
 	l.tail = slices.Clone(l.tail[old:]) // A plain reslice would keep the old blocks alive.
 	l.tailAt += old
 	l.publish()
+}
+
+// usualTailShare is the part of Options.RecentOps that stays in memory while parents are recent.
+const usualTailShare = 5
+
+// tailLength is how many of the newest entries should stay in memory. All that are allowed
+// do while some writer lags. Otherwise the only old parents are prevs, which lie about as far
+// back as there are authors.
+func (l *Log) tailLength() int {
+	most := l.opts.RecentOps
+	if l.len < l.laggingUntil {
+		return most
+	}
+	return min(most, max(most/usualTailShare, 2*len(l.keys)))
+}
+
+// noteLag takes in the ascending parents of the last operation. If many of them are halfway to
+// leaving the usual tail, its writer is lagging, and the next one may be further behind.
+func (l *Log) noteLag(parents []Pos) {
+	const many = 16
+	halfway := Pos(l.opts.RecentOps / usualTailShare / 2)
+	if len(parents) > many && l.len-parents[many] > halfway {
+		l.laggingUntil = l.len + Pos(l.opts.RecentOps)
+	}
 }

@@ -83,3 +83,31 @@ func TestAKeyHasAChainInEachPartition(t *testing.T) {
 		equal(t, "AuthorIn", "west", known, false)
 	}
 }
+
+func TestTheTailIsLongOnlyWhileAWriterLags(t *testing.T) {
+	const recent = 1000
+	l, h := mustOpen(t, disktest.New(), Options{RecentOps: recent, Inline: true}), newHistory(1, 1)
+	defer l.Close()
+	// inMemoryAfter appends operations, each with twenty parents that are so far back.
+	inMemoryAfter := func(count int, back Pos) int {
+		for range count {
+			var parents []Pos
+			for n := Pos(0); n < 20 && back+n < h.len(); n++ {
+				parents = append(parents, h.len()-back-n)
+			}
+			it := h.add(h.signers[0], h.len(), parents, op.Merge{})
+			l.Append(it.v, it.parents, it.mark, it.note)
+			check(t, l.Sync(0))
+		}
+		return len(l.tail) * blockEntries
+	}
+	if n := inMemoryAfter(1200, 1); n > recent/2 {
+		t.Errorf("%d entries are in memory, though nobody lags", n)
+	}
+	if n := inMemoryAfter(1200, 150); n < recent {
+		t.Errorf("only %d entries are in memory, though the writer lags", n)
+	}
+	if n := inMemoryAfter(1200, 1); n > recent/2 {
+		t.Errorf("%d entries are in memory, though the writer has caught up", n)
+	}
+}

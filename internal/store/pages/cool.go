@@ -21,7 +21,7 @@ type warmth struct {
 // fit gives the warm pages the memory that the cache does not need. About one page in a
 // hundred is an interior one, and those are read far more often.
 func (w *warmth) fit(databaseBytes int64) {
-	w.most = int(max(int64(w.budget)-databaseBytes/Size/100, int64(w.budget)/4))
+	w.most = int(max(int64(w.budget)-databaseBytes/Size/100, int64(w.budget)/2))
 }
 
 // span is how many epochs may pass between two changes of a warm page. At the peak
