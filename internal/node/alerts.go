@@ -117,7 +117,8 @@ func alertMetrics(r alert.Report) (metrics []Metric) {
 	}
 	for _, a := range r.Alerts {
 		label := a.Kind + " " + a.Key.Short()
-		if m := (Metric{Name: "alert", Label: label, Value: 1, Help: "1 for each of those, by its kind and its device's key."}); !slices.Contains(metrics, m) {
+		m := Metric{Name: "alert", Label: label, Value: 1, Help: "1 for each of those, by its kind and its device's key."}
+		if !slices.Contains(metrics, m) {
 			metrics = append(metrics, m)
 		}
 	}

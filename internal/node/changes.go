@@ -13,7 +13,7 @@ import (
 )
 
 // A Change says that an operation has become visible, at Position, or that its
-// status has flipped, and then Position is that of an operation that flips it.
+// status has changed, and then Position is that of an operation that changes it.
 type Change struct {
 	Position int64          `json:"position"`
 	Op       op.ID          `json:"op"`
@@ -31,13 +31,13 @@ type Cursor struct {
 	node  *Node
 	after int64 // negative for now
 
-	to        *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
-	told      replica.Pos
-	flips     []replica.Pos // earlier operations that have another status in to
-	flipping  bool          // they are due now
-	batch     []Change
-	watch     *overwriteWatch
-	cancelled bitmap.Set // as the reader will have it, on reaching to
+	to          *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
+	told        replica.Pos
+	rejudged    []replica.Pos // earlier operations that have another status in to
+	rejudgedDue bool          // the reader should be told of those now
+	batch       []Change
+	watch       *overwriteWatch
+	cancelled   bitmap.Set // as the reader will have it, on reaching to
 }
 
 // Changes makes a cursor that starts after a position, or now if that is negative.
@@ -53,7 +53,7 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 			if err := c.begin(ctx); err != nil {
 				return nil, err
 			}
-		} else if c.told >= c.to.Position() && len(c.flips) == 0 {
+		} else if c.told >= c.to.Position() && len(c.rejudged) == 0 {
 			if err := c.node.follow(ctx, func(s *replica.Snapshot) bool { return s.Position() > c.told }); err != nil {
 				return nil, err
 			}
@@ -74,7 +74,7 @@ func (c *Cursor) begin(ctx context.Context) (err error) {
 	c.told, c.cancelled = c.to.Position(), c.to.View().Cancelled
 	if c.after >= 0 {
 		c.told = replica.Pos(c.after)
-		c.flips, err = c.node.flippedSince(ctx, c.told, c.to)
+		c.rejudged, err = c.node.rejudgedSince(ctx, c.told, c.to)
 	}
 	if err != nil || c.told == 0 {
 		return err
@@ -118,28 +118,28 @@ func (c *Cursor) aim() {
 	c.to = c.node.shown.current()
 	c.to.Release()
 	now := c.to.View().Cancelled
-	c.flips, c.cancelled = differing(c.cancelled, now, c.told), now
+	c.rejudged, c.cancelled = differing(c.cancelled, now, c.told), now
 }
 
-// fill puts the flips right after the first new operation that can cause any, so
-// that a reader who resumes from before that one hears of them again.
+// fill puts the changes of status right after the first new operation that can cause any,
+// so that a reader who resumes from before that one hears of them again.
 func (c *Cursor) fill() {
 	log := c.to.Log()
 	c.batch = c.batch[:0]
 	for len(c.batch) < limit.ChangeBatch {
 		var p replica.Pos
 		switch ended := c.told >= c.to.Position(); {
-		case len(c.flips) > 0 && (c.flipping || ended):
-			p, c.flips = c.flips[0], c.flips[1:]
+		case len(c.rejudged) > 0 && (c.rejudgedDue || ended):
+			p, c.rejudged = c.rejudged[0], c.rejudged[1:]
 		case ended:
-			c.flipping = false
+			c.rejudgedDue = false
 			return
 		default:
 			c.told++
 			p = c.told
 		}
 		e := log.Entry(p)
-		c.flipping = len(c.flips) > 0 && (p != c.told || isBarrier(e.Kind))
+		c.rejudgedDue = len(c.rejudged) > 0 && (p != c.told || isBarrier(e.Kind))
 		c.batch = append(c.batch, Change{Position: int64(c.told), Op: e.ID, Author: log.KeyOf(e.Author), Status: c.to.Status(p)})
 	}
 }
@@ -148,15 +148,15 @@ func isBarrier(k op.Kind) bool {
 	return k == op.KindRevocation || k == op.KindWithdrawal || k == op.KindSchema
 }
 
-// flippedSince is the operations up to p that have had another status than they
+// rejudgedSince is the operations up to p that have had another status than they
 // have in s, at any time since the log ended at p. The net difference would not do:
-// a reader who resumes at p may have been told of a flip that was undone later.
-func (n *Node) flippedSince(ctx context.Context, p replica.Pos, s *replica.Snapshot) ([]replica.Pos, error) {
+// a reader who resumes at p may have been told of a change that was undone later.
+func (n *Node) rejudgedSince(ctx context.Context, p replica.Pos, s *replica.Snapshot) ([]replica.Pos, error) {
 	if p == 0 || p >= s.Position() {
 		return nil, nil
 	}
 	controlOps, _ := locked(n, func() ([]replica.Pos, error) { return slices.Clone(n.replica.Log.ControlOps()), nil })
-	var flipped bitmap.Set
+	var rejudged bitmap.Set
 	from := []replica.Pos{1}
 	for _, barrier := range controlOps {
 		if barrier > s.Position() || !isBarrier(s.Log().Entry(barrier).Kind) {
@@ -167,11 +167,11 @@ func (n *Node) flippedSince(ctx context.Context, p replica.Pos, s *replica.Snaps
 			if err != nil {
 				return nil, err
 			}
-			flipped = flipped.With(differing(before, s.View().Cancelled, p), nil)
+			rejudged = rejudged.With(differing(before, s.View().Cancelled, p), nil)
 		}
 		from = append(from, barrier)
 	}
-	return slices.Collect(flipped.All()), s.Log().Err()
+	return slices.Collect(rejudged.All()), s.Log().Err()
 }
 
 // cancelledBy is what would be cancelled if there were no barriers but these.

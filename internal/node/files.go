@@ -86,7 +86,9 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 	var ops int64
 	for c := range chunks {
 		c.Wait()
-		if founded := c.Founds(); db != (op.ID{}) && founded != (op.ID{}) && founded != db && n.db() == (op.ID{}) {
+		founded := c.Founds()
+		foundsAnother := db != (op.ID{}) && founded != (op.ID{}) && founded != db
+		if foundsAnother && n.db() == (op.ID{}) {
 			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, db, founded)
 		}
 		if err := n.importChunk(ctx, im, c); err != nil {
@@ -120,7 +122,8 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 		if err != nil {
 			return err
 		}
-		if im.Saved(); !im.Postponed() {
+		im.Saved()
+		if !im.Postponed() {
 			return nil
 		}
 		if err := postponed.wait(ctx); err != nil {
@@ -132,7 +135,9 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 // checkDB returns the database that the file says it is of, unless this is another.
 func (n *Node) checkDB(file *opfile.Reader) (op.ID, error) {
 	db, err := file.DB()
-	if own := n.db(); err == nil && db != own && db != (op.ID{}) && own != (op.ID{}) {
+	own := n.db()
+	isAnothers := db != own && db != (op.ID{}) && own != (op.ID{})
+	if err == nil && isAnothers {
 		err = fmt.Errorf("%w: the file is of the database %s, and this is %s", replica.ErrBadRequest, db, own)
 	}
 	return db, err

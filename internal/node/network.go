@@ -86,7 +86,8 @@ func (n *Node) leaveNetwork() error {
 	n.mu.Lock()
 	m := n.mesh
 	n.noteAdded()
-	if n.mesh = nil; m != nil {
+	n.mesh = nil
+	if m != nil {
 		n.peers.addrs = m.Known()
 	}
 	now := time.Now()

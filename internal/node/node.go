@@ -23,7 +23,7 @@
 // A writer makes a save itself, for all who are queued behind it, so a write waits for no
 // step. The saver's goroutine makes the others. A large batch is shown on a goroutine of its
 // own, while the next is saved. A revocation that changes many verdicts is applied speculatively before it
-// is staged (storm.go). Readers use immutable snapshots, and take neither lock.
+// is staged (speculation.go). Readers use immutable snapshots, and take neither lock.
 //
 // # Faults
 //

@@ -264,7 +264,8 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 			w.unsaid = true
 		}
 	}
-	if n.noteAdded(); w.unsaid {
+	n.noteAdded()
+	if w.unsaid {
 		select {
 		case w.saving <- struct{}{}:
 		default:
@@ -283,9 +284,13 @@ func (n *Node) rememberPeers() {
 			case <-n.life.Done():
 			}
 		}
-		if err := n.savePeers(failures > 0); err == nil {
+		err := n.savePeers(failures > 0)
+		if err == nil {
 			failures = 0
-		} else if failures++; failures == 1 {
+			continue
+		}
+		failures++
+		if failures == 1 {
 			n.logger.Warn("cannot save the list of peers; will try again", "error", err)
 		}
 	}

@@ -180,7 +180,8 @@ func (p *projector) advance(saved replica.Saved) {
 
 func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
 	r := p.node.replica
-	if speculation := p.node.speculator.claim(func(speculation *replica.Speculation) bool { return r.Helps(speculation, saved) }); speculation != nil {
+	helps := func(speculation *replica.Speculation) bool { return r.Helps(speculation, saved) }
+	if speculation := p.node.speculator.claim(helps); speculation != nil {
 		p.adopted.Add(1)
 		return r.ShowFrom(speculation, saved)
 	}
@@ -200,7 +201,8 @@ func (p *projector) tend() {
 	}
 	due := r.Dirty() > limit.CheckpointBytes && !p.failing.Load() && !p.isCheckpointing()
 	if due && p.bulk {
-		if p.checkpoint(); p.timer != nil && p.timer.Stop() {
+		p.checkpoint()
+		if p.timer != nil && p.timer.Stop() {
 			p.timer.Reset(checkpointGap()) // or it would halt the saves until the tables caught up
 		}
 	}
@@ -262,7 +264,8 @@ func (p *projector) checkpointAfter(slice bool) (more bool) {
 	if slice && !p.bulk && n.replica.FlushSome(limit.FlushRows) {
 		return true
 	}
-	if p.timer = nil; n.replica.Dirty() > 0 {
+	p.timer = nil
+	if n.replica.Dirty() > 0 {
 		p.checkpoint()
 		p.tend() // in case it fails
 	}

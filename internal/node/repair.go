@@ -30,7 +30,8 @@ func (n *Node) scrub() {
 			n.fail(err)
 			return
 		}
-		if pause = limit.ScrubGap; next > latest.Position() {
+		pause = limit.ScrubGap
+		if next > latest.Position() {
 			next, pause = 1, limit.ScrubRest
 		}
 	}

@@ -17,9 +17,9 @@ import (
 
 // A local write descends from the whole log, so once a revocation is saved, writes
 // wait until the tables show its effects. If those are many, it is therefore not
-// saved yet. The change is applied speculatively on a copy of the tables, while writes go on and
-// are concurrent with the revocation, as if it had come a little later. Then it is
-// staged again, and the copy is shown with it.
+// saved yet. The change is applied speculatively on a copy of the tables, while writes
+// go on and are concurrent with the revocation, as if it had come a little later. Then
+// it is staged again, and the copy is shown with it.
 //
 // The same goes for a peer's row change that would show or hide many other rows. Both
 // are judged by the rows that they touch, which one operation can make any number.
@@ -170,9 +170,9 @@ func (n *Node) changesManyRows(changed []replica.Pos) bool {
 	return len(changed) > limit.CostlyVerdicts || n.speculator.estimator.VerdictChanges(latest, changed, limit.CostlyRows) == limit.CostlyRows
 }
 
-// speculate starts a speculation of some verdicts and, unless it is nil, of an operation whose catalog is c.
-// If it cannot, the tables will do the work themselves,
-// and meet any error that matters.
+// speculate starts a speculation of some verdicts and, unless it is nil, of an operation whose
+// catalog is c. If it cannot, the tables will do the work themselves, and meet any error that
+// matters.
 func (n *Node) speculate(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold {
 	if n.projector.settle() != nil {
 		return nil

@@ -74,7 +74,8 @@ func (n *Node) step() *transport.Mesh {
 // up. It lets go of the lock between batches, so that a backlog holds up no local write.
 func (n *Node) admit(now, until time.Time) (more bool) {
 	for n.engine.AdmitUpTo(now, n.admitSize()) {
-		if now = time.Now(); now.After(until) {
+		now = time.Now()
+		if now.After(until) {
 			return true
 		}
 		n.aside(runtime.Gosched)

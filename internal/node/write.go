@@ -179,7 +179,8 @@ type group []*write
 func (g group) finish(err error) {
 	lost := false
 	for _, w := range g {
-		if lost = err != nil && (lost || w.err == nil); lost {
+		lost = err != nil && (lost || w.err == nil)
+		if lost {
 			w.result, w.err = replica.Result{}, err
 		}
 		close(w.done)

@@ -92,9 +92,6 @@ func (v *Verifier) Start(ops []*Op) (wait func() []Verified) {
 	return func() []Verified { return <-done }
 }
 
-// VerifyBacklog is Verify for one of many batches, on one core.
-func VerifyBacklog(ops []*Op) []Verified { return new(Verifier).verify(ops, 1) }
-
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
 // verifyBatch checks ops together, and one by one only if some of them is bad.

@@ -138,7 +138,7 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	var v Verifier
 	check := func(ops []*Op) {
 		t.Helper()
-		for i, got := range slices.Concat(v.Verify(ops), VerifyBacklog(ops)) {
+		for i, got := range slices.Concat(v.Verify(ops), new(Verifier).Start(ops)()) {
 			i %= len(ops)
 			if refused := slices.Contains(bad, ops[i]); refused != (got.Op() == nil) || !refused && got.Op() != ops[i] {
 				t.Fatalf("wrong answer for %d of %d: %x", i, len(ops), ops[i].Encode())

@@ -28,8 +28,6 @@ type Reader struct {
 	tailAt   int      // the number of tail[0]
 	recent   []byte   // the newest bytes of the log, staged frames included
 	recentAt int64    // the offset of recent[0]
-
-	recalled Foresight
 }
 
 // Len is the number of operations, which is the position of the last. On a Log
@@ -80,11 +78,6 @@ func (r *Reader) entry(p Pos, spare *entry) *entry {
 	}
 	if number, place := locate(p); number >= r.tailAt {
 		return &r.tail[number-r.tailAt].entries[place]
-	}
-	for i := range r.recalled {
-		if c := &r.recalled[i]; c.pos == p {
-			return &c.entry
-		}
 	}
 	*spare = r.load(p, r.tailAt*blockEntries)
 	return spare
