@@ -35,6 +35,7 @@ type chaos struct {
 	core    []*node
 	leaves  []*node // honest too, but liable to be revoked
 	spare   []*ledgertest.Author
+	gangs   []gang   // in place of spare, in a partitioned database
 	targets []op.Key // keys that may be revoked
 	revoked []op.ID
 	forgers []*liar.Dealer
@@ -56,6 +57,7 @@ func Chaos(seed uint64) (Outcome, error) { return Variant{}.Chaos(seed) }
 
 // A Variant makes Chaos take a path that it would seldom find.
 type Variant struct {
+	Groups    bool // the database is partitioned, and most replicas follow one group
 	Backlogs  bool // there are 40,000 members, and replicas come by thousands of their operations
 	Phones    bool // every line is a phone's
 	Restores  bool // one device is restored about once a second
@@ -81,6 +83,9 @@ func VariantFor(seed uint64) Variant {
 // Chaos is the function of that name, in this variant.
 func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	w := newWorld(seed, simnet.Path{}, simnet.Line{})
+	if v.Groups {
+		w = newGroupWorld(seed, simnet.Path{}, simnet.Line{})
+	}
 	w.costs = LaptopCosts
 	w.costs.Fsync = pick(w, []time.Duration{time.Millisecond, 5 * time.Millisecond, 60 * time.Millisecond})
 	w.Path = simnet.Path{
@@ -104,18 +109,25 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 			err = fmt.Errorf("seed %d: %w", seed, w.err)
 		}
 	}()
-	c.populate()
+	populate, attack := c.populate, c.attack
+	if v.Groups {
+		populate, attack = c.populateGroups, c.attackGroups
+	}
+	populate()
 	length := 5*time.Second + w.UpTo(20*time.Second)
 	end := w.Now().Add(length)
 	w.Poisson(pick(w, []float64{0.5, 3, 15}), end, c.anyoneWrites)
 	w.Poisson(0.3, end, c.governs)
 	w.Poisson(pick(w, []float64{0.2, 1, 3}), end, c.fault)
-	w.Poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, c.attack)
+	w.Poisson(pick(w, []float64{0.01, 0.3, 0.6}), end, attack)
 	w.Poisson(pick(w, []float64{0.01, 0.5, 2}), end, c.churn)
 	if v.Backlogs {
 		for range 1 + w.Rand.IntN(2) {
 			w.After(w.UpTo(length), c.backlog)
 		}
+	}
+	if v.Groups {
+		w.Poisson(0.1, end, c.narrowPolicy)
 	}
 	if v.Restores {
 		c.restoreOften(end)
@@ -193,7 +205,7 @@ func (c *chaos) rows() op.Rows {
 
 func (c *chaos) anyoneWrites() {
 	n := c.anyHonest()
-	c.write(n, n.author.Signer, c.rows(), func(p oplog.Pos) { c.outrun(n, p) })
+	c.write(n, n.author.Signer, c.rowsFor(n), func(p oplog.Pos) { c.outrun(n, p) })
 }
 
 // governs has the founder revoke someone, or take a revocation back.
@@ -228,7 +240,7 @@ func (c *chaos) healAndConverge() time.Duration {
 		w.Run(100 * time.Millisecond)
 	}
 	start, bound := w.Now(), c.bound()
-	for w.err == nil && (!c.converged(c.core) || slices.ContainsFunc(c.core, (*node).isSaving)) {
+	for w.err == nil && (!c.coreConverged() || slices.ContainsFunc(c.core, (*node).isSaving)) {
 		w.Run(100 * time.Millisecond)
 		if w.Now().Sub(start) > bound {
 			w.failf("no convergence in %v:%s", bound, c.describe())
@@ -236,10 +248,21 @@ func (c *chaos) healAndConverge() time.Duration {
 	}
 	if w.err == nil {
 		c.compareWithModel(c.core[0])
+		if c.variant.Groups {
+			c.compareWithModel(c.core[1])
+			c.compareWithModel(pick(w, c.core))
+		}
 		c.compareTables(c.core[0], c.core[1])
 		c.checkBlame()
 	}
 	return w.Now().Sub(start)
+}
+
+func (c *chaos) coreConverged() bool {
+	if c.variant.Groups {
+		return c.groupsConverged()
+	}
+	return c.converged(c.core)
 }
 
 var broadband = simnet.Line{Up: 10e6 / 8, Down: 50e6 / 8}

@@ -114,7 +114,7 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 func (c *chaos) restoreOften(end time.Time) {
 	n := pick(c.world, c.core[1:])
 	backup := n.fs.Crash(nil)
-	c.Poisson(8, end, func() { c.write(n, n.author.Signer, c.rows(), nil) })
+	c.Poisson(8, end, func() { c.write(n, n.author.Signer, c.rowsFor(n), nil) })
 	c.Poisson(0.8, end, func() {
 		if !n.Up() || n.Paused() {
 			return
@@ -130,7 +130,7 @@ func (c *chaos) restoreOften(end time.Time) {
 		c.faults["restored again"]++
 		n.stop(disk, 0)
 		c.start(n, false)
-		c.write(n, n.author.Signer, c.rows(), nil)
+		c.write(n, n.author.Signer, c.rowsFor(n), nil)
 	})
 }
 
@@ -144,7 +144,7 @@ func (c *chaos) restart(n *node, disk *disktest.FS, sameDisk bool, notice time.D
 			c.faults["power loss at start"]++
 			c.restart(n, n.fs.Crash(c.Rand), true, simnet.DeadAfter)
 		default:
-			c.write(n, n.author.Signer, c.rows(), nil)
+			c.write(n, n.author.Signer, c.rowsFor(n), nil)
 		}
 	})
 }

@@ -118,7 +118,9 @@ func (n *node) start(ops ...op.Verified) {
 	if p.ledger, err = ledger.Open(p.log, w.genesis.Op().ID); !n.must(err) {
 		return
 	}
-	p.ledger.SetFollower(n.author.Key(), nil)
+	if n.honest {
+		p.ledger.SetFollower(n.author.Key(), nil)
+	}
 	if n.shows {
 		if p.tables, err = tables.Open(n.fs, p.log.Snapshot(), tables.Options{}); !n.must(err) {
 			return

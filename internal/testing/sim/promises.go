@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/tables"
 	"tidewatch.example/tidewatch/internal/testing/model"
@@ -54,6 +55,7 @@ func newAuditor(w *world) *auditor {
 
 // onSave checks that o is well signed, valid, new, and shown after its parents.
 func (a *auditor) onSave(n *node, o *op.Op) {
+	a.w.checkReach(n, o)
 	r := a.records[n]
 	if r == nil {
 		return
@@ -134,7 +136,11 @@ func (a *auditor) write(n *node, s *op.Signer, body op.Body, saved func(oplog.Po
 				return
 			}
 			record, err := n.log.Read(p)
-			unnamed := func(head oplog.Pos) bool { return head <= shown.Len() && !slices.Contains(record.Parents, head) }
+			unnamed := func(head oplog.Pos) bool {
+				partition := n.log.PartitionOf(n.log.Entry(head).Author)
+				mayBeNamed := partition == schema.Root || partition == n.log.PartitionOf(record.Author)
+				return mayBeNamed && head <= shown.Len() && !slices.Contains(record.Parents, head)
+			}
 			if n.must(err) && slices.ContainsFunc(heads, unnamed) {
 				a.w.failf("replica %d wrote without naming all that it had shown", n.index)
 			}
@@ -194,7 +200,8 @@ func (a *auditor) converged(nodes []*node) bool {
 	})
 }
 
-// compareTables checks that two replicas that have converged have one state hash.
+// compareTables checks that two replicas that have converged have one state hash, for all
+// that the second follows.
 func (a *auditor) compareTables(x, y *node) {
 	hash := func(n *node) op.ID {
 		state, err := n.tables.Flush()
@@ -202,6 +209,9 @@ func (a *auditor) compareTables(x, y *node) {
 			return op.ID{}
 		}
 		defer state.Release()
+		if a.w.isPartitioned() {
+			return state.HashOf(schema.Root, y.scope)
+		}
 		return state.Hash()
 	}
 	if hash(x) != hash(y) {

@@ -35,6 +35,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestChaosWithBacklogs(t *testing.T) { testVariant(t, Variant{Backlogs: true}, "--backlogs") }
+func TestChaosInGroups(t *testing.T)     { testVariant(t, Variant{Groups: true}, "--groups") }
 func TestChaosOnPhones(t *testing.T)     { testVariant(t, Variant{Phones: true}, "--phones") }
 func TestChaosWithRestores(t *testing.T) { testVariant(t, Variant{Restores: true}, "--restores") }
 func TestChaosOnSlowDisks(t *testing.T)  { testVariant(t, Variant{SlowDisks: true}, "--slow-disks") }
