@@ -22,7 +22,7 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 	s := a.source
 	failed, waiting := a.gatherParents()
 	switch {
-	case failed: // it was assembled on a parent's id that may be wrong, so its own signature says nothing
+	case failed || p.assumedWrongly(a): // it was assembled on a parent's id that may be wrong, so its own signature says nothing
 		p.Table.Withdraw(a.Op)
 		s.requeue(a)
 	case a.verified.Op() == nil:

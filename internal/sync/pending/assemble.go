@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -107,6 +108,9 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 	p.ids = p.History.AppendIDs(p.ids[:0], a.parents)
 	for _, parent := range a.unheld {
 		p.ids = append(p.ids, parent.ID)
+		if parent.Stage == missing.Assembled {
+			a.assumed = append(a.assumed, assumption{parent, parent.ID})
+		}
 	}
 	if len(p.ids) > 0 { // only the genesis has no parents, and its header names no database
 		header.DB = p.History.DB()
@@ -118,6 +122,22 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		return false
 	}
 	return true
+}
+
+// An assumption is the id that a parent was taken to have.
+type assumption struct {
+	parent *missing.Op
+	id     op.ID
+}
+
+// assumedWrongly reports whether a parent's name now stands for another id than the arrival was assembled with.
+func (p *Pool) assumedWrongly(a *arrival) bool {
+	return slices.ContainsFunc(a.assumed, func(taken assumption) bool {
+		if taken.parent.Stage == missing.Held {
+			return p.History.ID(taken.parent.Index) != taken.id
+		}
+		return taken.parent.ID != taken.id
+	})
 }
 
 // decode reads an arrival's record into the Pool's scratch space.

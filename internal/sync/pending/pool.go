@@ -104,6 +104,9 @@ type arrival struct {
 	verified op.Verified
 	parents  []dag.Index
 	unheld   []*missing.Op
+	// assumed has the parents that were still being checked when the record was assembled. Each
+	// may yet be withdrawn, and its name then come to stand for another branch.
+	assumed []assumption
 
 	carried bool // cancelled ancestors have been taken in for its sake
 }
@@ -271,7 +274,7 @@ func (p *Pool) disassemble(a *arrival) {
 	if a.parents != nil && len(p.spareParents) < mostSpare {
 		p.spareParents = append(p.spareParents, a.parents[:0])
 	}
-	a.parents, a.unheld = nil, nil
+	a.parents, a.unheld, a.assumed = nil, nil, nil
 	if a.record != nil {
 		a.form, a.verified = nil, op.Verified{}
 	}

@@ -202,3 +202,28 @@ func TestASlowProcessorTakesSmallerBatches(t *testing.T) {
 		t.Errorf("the batches have %v", sizes)
 	}
 }
+
+// The history trusts the parents that it is given. A wrong one blames an honest link, or fails the next save.
+func TestAChildIsNotAdmittedOnAnotherBranchOfItsParent(t *testing.T) {
+	author := syncnet.NewAuthor("forker")
+	twin := *author
+	parent := author.Next(syncnet.Genesis)
+	child := syncnet.NewAuthor("member").Next(parent)
+	other := syncnet.NewAuthor("other").Next(syncnet.Genesis)
+	branch := twin.Next(other)
+	f := newFixture([]op.Verified{other}, []op.Verified{parent, child})
+	named := f.delivery(0).Op
+	named.Stage, named.ID, named.Form = missing.Assembled, parent.Op().ID, parent.Op() // from another link's copy
+	f.send(1, nil)
+	f.admit()
+
+	// While the child waits, that copy is withdrawn, and the name comes to stand for the other branch.
+	f.history.Add(branch)
+	f.reader.Table.Withdraw(named)
+	named.ID = branch.Op().ID
+	f.reader.Table.Hold(named, f.history.Find(branch.Op().ID))
+	f.admit()
+	if f.history.Has(child) {
+		t.Error("the child was admitted without its parent")
+	}
+}
