@@ -64,7 +64,7 @@ type Variant struct {
 	SlowDisks bool // a save takes up to half a second, so that whole exchanges fit inside one
 }
 
-// VariantFor gives each seed of a long search a variant. Of every twenty, ten have none, and one
+// VariantFor gives each seed of a long search a variant. Of every twenty, seven have none, and one
 // has backlogs, which take the longest.
 func VariantFor(seed uint64) Variant {
 	switch n := seed % 20; {
@@ -76,6 +76,8 @@ func VariantFor(seed uint64) Variant {
 		return Variant{Restores: true}
 	case n <= 9:
 		return Variant{SlowDisks: true}
+	case n <= 12:
+		return Variant{Groups: true}
 	}
 	return Variant{}
 }
