@@ -86,7 +86,7 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	j.count("writes answered", 1)
 	ok := op != nil && j.world.Replica(op.Author) == r.Replica && app.Receipt(op.Op) == e.Name
 	if ok && len(op.Changes) != e.Count {
-		ok = len(op.Changes) == e.Count-1 && j.recountsInVain(op, t.Recount)
+		ok = len(op.Changes) == e.Count-1 && j.recountsInVain(r, e, t.Recount)
 	}
 	if ok && t.Adds != 0 && len(op.Changes) > 1 {
 		ok = slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
@@ -100,18 +100,43 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	}
 }
 
-// recountsInVain reports whether a recount was to the value that the operation's own past has, so that it is rightly left out.
-func (j *judge) recountsInVain(op *model.Op, recount *app.Recount) bool {
+// recountsInVain reports whether a recount was to the value that its writer held, so that it is rightly left out.
+// That is the value in the operation's own past, or in a state that the replica showed while the request was running.
+// The two differ when operations arrive between the request's SQL and its signing.
+func (j *judge) recountsInVain(r *request, answer *record.Event, recount *app.Recount) bool {
 	if recount == nil {
 		return false
 	}
-	m := j.view(j.past(short(op.ID)))
+	holdsValue := func(m *model.Model) bool {
+		row := m.Row(app.Row{int64(app.Shelters), recount.Org, recount.Shelter})
+		return row != nil && row[1+app.Occupancy] == recount.Occupancy
+	}
+	m := j.view(j.past(answer.Op))
 	if m == nil {
 		return true // Some of that past was lost with a damaged log.
 	}
 	j.count("recounts that changed nothing", 1)
-	row := m.Row(app.Row{int64(app.Shelters), recount.Org, recount.Shelter})
-	return row != nil && row[1+app.Occupancy] == recount.Occupancy
+	if holdsValue(m) {
+		return true
+	}
+	e := j.epochs[r.Replica][answer.Epoch]
+	begin := r.attempts[0].Begin
+	first := max(e.shown.before(begin), e.written.before(begin))
+	last := e.position[answer.Op] - 1
+	if first > last {
+		return false
+	}
+	m = j.view(j.past(e.log[:first]...))
+	if m == nil {
+		return false
+	}
+	for _, id := range e.log[first:last] {
+		if holdsValue(m) || !fitsModel(j.ops[id]) {
+			break
+		}
+		m.Add(j.ops[id])
+	}
+	return holdsValue(m)
 }
 
 func (j *judge) judgeRetries(r *request) {
