@@ -41,6 +41,7 @@ var Cases = []Case{
 	{record.WriteFate, "a write is unacknowledged until a peer has saved it", (*fixture).acknowledgements},
 	{record.WriteFate, "the loser of two concurrent writes is told", (*fixture).overwritten},
 	{record.Tickets, "a ticket for two devices lets in two", (*fixture).sharedTicket},
+	{record.CatchesUp, "a stale write waits for every branch of its key", (*fixture).staleWriteAfterRestore},
 	{record.Allowances, "a device stops at its allowance, and goes on after a top-up", (*fixture).topUp},
 	{record.Upgrades, "a build that lacks the rules says so, and still saves its writes", (*fixture).raise},
 	{record.Upgrades, "a raise passes through such a build, while it writes and is killed", (*fixture).raiseUnderLoad},
@@ -97,8 +98,12 @@ type device struct {
 }
 
 func (f *fixture) newDevice() (*device, error) {
-	n := len(f.devices)
-	d := &device{fixture: f, key: wire.DeriveKey(f.Seed, "device", n), folder: replica.Folder{Binary: f.Binary, Dir: filepath.Join(f.dir, fmt.Sprint(n))}}
+	return f.newDeviceWithKey(wire.DeriveKey(f.Seed, "device", len(f.devices)))
+}
+
+func (f *fixture) newDeviceWithKey(key wire.Key) (*device, error) {
+	folder := replica.Folder{Binary: f.Binary, Dir: filepath.Join(f.dir, fmt.Sprint(len(f.devices)))}
+	d := &device{fixture: f, key: key, folder: folder}
 	f.devices = append(f.devices, d)
 	return d, d.folder.WriteKey(d.key.PrivateKey)
 }
