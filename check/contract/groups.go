@@ -178,7 +178,7 @@ func (f *fixture) changingGroups() error {
 	if err := errors.Join(founder.expectRows(allTasks, before), member.start("--peer", founder.Listen)); err != nil {
 		return fmt.Errorf("after a revocation across groups: %w", err)
 	}
-	if err := errors.Join(founder.writeEach(insertTask(north, "after", 1)), member.awaitRows(allTasks+" LIMIT 1", "[[east a]]")); err != nil {
+	if err := errors.Join(member.awaitRows(allTasks, "[[east a]]"), member.awaitFollowing(founder, "east")); err != nil {
 		return fmt.Errorf("after a move to a third group: %w", err)
 	}
 	for _, group := range []string{north, south} {
@@ -208,6 +208,9 @@ func (f *fixture) dropping() error {
 	if err = errors.Join(err, member.restart("--follow", south)); err != nil {
 		return err
 	}
+	if err := member.expectRows(allTasks, "[[south a]]"); err != nil {
+		return fmt.Errorf("once it is told to follow one group: %w", err)
+	}
 	drop := func() error {
 		_, err := member.API.Fetch(f.ctx, "DELETE /v1/groups/"+north, nil)
 		return err
@@ -225,7 +228,7 @@ func (f *fixture) dropping() error {
 	if err := errors.Join(member.start("--peer", founder.Listen, "--follow", south), f.eventually(drop)); err != nil {
 		return err
 	}
-	if err := errors.Join(member.restart("--peer", founder.Listen, "--follow", south), member.expectRows("SELECT id FROM tasks WHERE org = 'north'", "[]"), member.verify()); err != nil {
+	if err := errors.Join(member.restart("--peer", founder.Listen, "--follow", south), member.expectRows(allTasks, "[[south a]]"), member.verify()); err != nil {
 		return fmt.Errorf("after a drop and a kill: %w", err)
 	}
 
