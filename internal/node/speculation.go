@@ -90,7 +90,7 @@ func (n *Node) isCostly(v ledger.Valid) bool {
 	if !latest.MayCascade(v.Catalog(), rows) || !n.saves.current && !n.saves.wroteLately() {
 		return false
 	}
-	if slices.Contains(s.costly, id) || n.awaitsCascade(latest) {
+	if slices.Contains(s.costly, id) || n.awaitsCascade() {
 		return true
 	}
 	if s.cascadingAt != latest.Position() {
@@ -107,9 +107,14 @@ func (n *Node) isCostly(v ledger.Valid) bool {
 }
 
 // awaitsCascade reports whether a row change that was applied speculatively is in the log, and not yet shown.
-func (n *Node) awaitsCascade(latest *replica.Snapshot) bool {
+func (n *Node) awaitsCascade() bool {
 	s := &n.speculator
-	if s.unshown != (op.ID{}) && n.replica.Log.Find(s.unshown) <= latest.Position() {
+	if s.unshown == (op.ID{}) {
+		return false
+	}
+	latest := n.shown.current()
+	defer latest.Release()
+	if n.replica.Log.Find(s.unshown) <= latest.Position() {
 		s.unshown = op.ID{}
 	}
 	return s.unshown != op.ID{}
@@ -128,7 +133,7 @@ func (n *Node) postponeCascade(v ledger.Valid) bool {
 		return false
 	case running != nil:
 		s.postponed = running
-	case ready || s.unshown != op.ID{}:
+	case ready || n.awaitsCascade():
 		s.postponed = holdFor(limit.Step)
 	default:
 		s.postponed = n.speculate(n.replica.Ledger.Cancelled(), v.Op(), v.Catalog())

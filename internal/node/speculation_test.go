@@ -201,3 +201,43 @@ func TestALargeCascadeIsAppliedSpeculatively(t *testing.T) {
 		t.Error(report.Problems)
 	}
 }
+
+// The second cascade waits for the first to be shown, and nothing comes after it to end the wait.
+func TestTwoLargeCascadesThatArriveTogetherAreBothShown(t *testing.T) {
+	founder := foundHost(t)
+	execute := func(sql string) op.ID {
+		return *must(founder.Execute(founder.ctx(), []sandbox.Statement{{SQL: sql}}, nil, "")).Op
+	}
+	must(founder.Do(founder.ctx(), replica.Action{Schema: testSchema + `
+		CREATE TABLE sites (id INTEGER PRIMARY KEY);
+		CREATE TABLE beds (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE);
+		CREATE POLICY anything ON sites USING (has_role('clerk'));`}))
+	last := execute(`INSERT INTO sites VALUES (1), (2)`)
+	for site := 1; site <= 2; site++ {
+		last = execute(fmt.Sprintf(`WITH RECURSIVE n(i) AS (VALUES (%d) UNION ALL SELECT i + 1 FROM n LIMIT %d)
+			INSERT INTO beds SELECT i, %d FROM n`, site*limit.CostlyRows, limit.CostlyRows, site))
+	}
+	thieves := []*host{founder.enrol(), founder.enrol()}
+	for _, thief := range thieves {
+		must(thief.notes(last))
+	}
+	must(founder.notes(thieves[0].note("so that the founder has a peer's fresh write")))
+
+	// The founder is the thieves' only peer. It judges both deletes before it may save either.
+	var deletes []op.ID
+	func() {
+		founder.saveMu.Lock()
+		defer founder.saveMu.Unlock()
+		for i, thief := range thieves {
+			deletes = append(deletes, thief.forge(op.Rows{{Table: 1, Verb: op.Delete, Key: []op.Value{op.Int(int64(i + 1))}}}))
+		}
+		founder.eventually("both deletes are found costly", func() bool {
+			founder.mu.Lock()
+			defer founder.mu.Unlock()
+			return len(founder.speculator.costly) == len(deletes)
+		})
+	}()
+	for _, id := range deletes {
+		founder.eventually("each delete is shown", func() bool { _, err := founder.notes(id); return err == nil })
+	}
+}
