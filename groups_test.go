@@ -101,6 +101,28 @@ func TestAPhoneHoldsOnlyItsOwnGroup(t *testing.T) {
 	wantRows(t, `[["south" 1]]`, tasksOf(t, phone))
 }
 
+func TestAnExportForADeviceHasOnlyItsGroups(t *testing.T) {
+	c := newCounty(t)
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "volunteer", "south")
+	phone := c.open(dir, tidewatch.Options{Offline: true})
+	carry := func() tidewatch.ImportReport {
+		var file bytes.Buffer
+		must(0, c.hub.Export(t.Context(), &file, must(phone.Holdings())))
+		if bytes.Contains(file.Bytes(), []byte("secret")) {
+			t.Error("the file has another group's row")
+		}
+		return must(phone.Import(t.Context(), &file, 0, nil))
+	}
+	must(addTask(t, c.hub, "north", "secret"))
+	carry()
+	must(addTask(t, c.hub, "south", "second"))
+	if report := carry(); report.Imported != 1 || report.Known+report.Refused > 0 {
+		t.Errorf("the second file gave %+v", report)
+	}
+	wantRows(t, `[["south" 2]]`, tasksOf(t, phone))
+}
+
 func TestAGroupWithNoPeerIsNotPassedOffAsSynced(t *testing.T) {
 	c := newCounty(t)
 	north, _ := c.enrol("volunteer", "north")

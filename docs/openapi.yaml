@@ -1049,6 +1049,7 @@ components:
         heads: {$ref: "#/components/schemas/Hexes"}
         tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
         landmarks: {$ref: "#/components/schemas/Hexes"}
+        key: {$ref: "#/components/schemas/Hex"}
     Tip:
       type: object
       required: [author, seq, op]

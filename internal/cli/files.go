@@ -68,6 +68,7 @@ func exportCommand(g *globals) *cobra.Command {
 		Short: "Write operations to a file, or the tables to a SQLite database",
 		Long: `Write every operation to a file, or with --except those that another device lacks, and
 perhaps a few more. The file holds no private key, and is not encrypted. '-' is standard output.
+In a database with groups, --except also leaves out the groups that the other device may not read.
 
 With --sqlite, write the tables as they are now, for any SQLite tool to read. That has no
 history, so it is no backup.`,
@@ -130,6 +131,9 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 	})
 	if err != nil {
 		return err
+	}
+	if except.Key != nil {
+		fmt.Fprintf(g.notes, "The file is for the device %s, and may have all that its grants let it read.\n", except.Key.Short())
 	}
 	return g.showf(client.Object{"file": file, "ops": ops}, "Wrote %s to %s.\n", terminal.Count(ops, "operation"), file)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/opfile"
@@ -27,11 +28,14 @@ type Holdings struct {
 	Tips  []Tip   `json:"tips"`
 	// Landmarks are earlier operations, for an exporter that lacks the tips.
 	Landmarks []op.ID `json:"landmarks,omitempty"`
+	// Key, if set, is the replica's. In a database with groups it is then given only those that its grants cover.
+	Key *op.Key `json:"key,omitempty"`
 }
 
 // Holdings sums up the log by its tips and landmarks. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {
 	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Landmarks: r.Log.AppendIDs(nil, landmarks(r.Log.Len()))}
+	h.Key = new(r.Signer.Key())
 	tips := r.tips()
 	for _, p := range tips[max(0, len(tips)-limit.HoldingsTips):] {
 		e := r.Log.Entry(p)
@@ -63,6 +67,8 @@ type Export struct {
 	log    *oplog.Reader
 	tips   []Pos // this log's
 	shared []Pos // what the holdings name, with 0 for what is not here
+	// readable is the partitions that the file may have.
+	readable ledger.Following
 }
 
 // PlanExport begins an export of all the saved operations that a replica with
@@ -72,10 +78,17 @@ func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 	for _, id := range slices.Concat(except.Heads, except.Landmarks) {
 		e.shared = append(e.shared, r.Log.Find(id))
 	}
+	partitioned := r.Log.Len() > 0 && r.Ledger.Catalog().Partitioned()
 	for _, tip := range except.Tips {
-		if a, known := r.Log.AuthorOf(tip.Author); known && tip.Seq <= r.Log.Top(a) { // or Find would fail, slowly
+		// Find is slow to fail, and a tip that is beyond its chain here would. A tip does not say which group it is in.
+		chain, known := r.Log.AuthorOf(tip.Author)
+		if partitioned || known && tip.Seq <= r.Log.Top(chain) {
 			e.shared = append(e.shared, r.Log.Find(tip.Op))
 		}
+	}
+	if partitioned && except.Key != nil {
+		access := r.Ledger.Access(*except.Key)
+		e.readable = ledger.Following{Limited: !access.All, Groups: access.Groups}
 	}
 	return e, r.Log.Err()
 }
@@ -88,7 +101,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	}
 	out := opfile.NewWriter(w, e.log.DB())
 	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
-		if held.has(p) {
+		if held.has(p) || !e.readable.Has(e.log.PartitionOf(record.Author)) {
 			continue
 		}
 		o, err := e.log.Assemble(p, record)
