@@ -73,7 +73,32 @@ func TestRandomHistories(t *testing.T) {
 				tr.run(shuffled(h.rng, h.all), batch)
 				tr.actHonestly()
 			}
+			if len(h.partitions) > 1 {
+				compareFollower(t, h, pick(h.rng, h.partitions), reached)
+			}
 		})
+	}
+}
+
+// compareFollower gives a replica only the root and one group. It must judge those as the model
+// does with every group at hand, whatever marks and parents were faked.
+func compareFollower(t *testing.T, h *history, group string, reached *census) {
+	isFollowed := func(o *op.Op) bool { return o.Partition == schema.Root || o.Partition == group }
+	everything := trial{T: t, history: h, r: ledgertest.New(t), reached: reached, statuses: map[op.ID]authority.Status{}}
+	everything.run(h.all, len(h.all))
+	follower := trial{T: t, history: h, r: ledgertest.New(t), reached: reached, statuses: map[op.ID]authority.Status{}}
+	follower.run(slices.DeleteFunc(shuffled(h.rng, h.all), func(v op.Verified) bool {
+		return !isFollowed(v.Op()) || h.refused[v.Op()] != nil
+	}), 6)
+
+	cancelled := everything.held.Current().Cancelled
+	for _, o := range h.where(isFollowed) {
+		if got := follower.r.Cancelled().Has(follower.r.Log().Find(o.ID)); got != cancelled[o.ID] {
+			t.Fatalf("a follower of %q takes %v %s to be cancelled: %v", group, o.Body.Kind(), o.ID.Short(), got)
+		}
+	}
+	if follower.r.View().AuthorityHashOf(schema.Root, group) != everything.r.View().AuthorityHashOf(schema.Root, group) {
+		t.Fatalf("a follower of %q has another authority hash", group)
 	}
 }
 
