@@ -37,8 +37,13 @@ type overwriteWatch struct {
 	remembered int // its length once it is needed, which is a power of two
 	// forgotten bounds the awareness of the other devices' operations that are not in recent.
 	forgotten oplog.Pos
-	parents   []oplog.Pos // scratch space
+	// own has a bit for each of the latest positions, modulo ownBits, which is set if the
+	// operation is this device's. It spares a read for each parent of a writer that lags.
+	own     []uint64
+	parents []oplog.Pos // scratch space
 }
+
+const ownBits = 1 << 18
 
 // An awareness bounds the position of the last of this device's operations in the past of
 // the operation at op, that one included.
@@ -160,7 +165,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 // noteAwareness works out the awareness of the operation at p from that of its parents.
 func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn bool) awareness {
 	if w.recent == nil {
-		w.recent = make([]awareness, w.remembered)
+		w.recent, w.own = make([]awareness, w.remembered), make([]uint64, ownBits/64)
 	}
 	if missing := int(record.Author) + 1 - len(w.byAuthor); missing > 0 {
 		w.byAuthor = append(w.byAuthor, make([]awareness, missing)...)
@@ -175,13 +180,18 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 			if parent == prev.op {
 				known = prev
 			} else if known.op != parent {
-				known = new(w.awarenessOfOld(parent))
+				known = new(w.awarenessOfOld(parent, p))
 			}
 			least, most = max(least, known.least), max(most, known.most)
 		}
 	}
+	word, bit := w.ownBit(p)
+	*word &^= bit
+	if isOwn {
+		*word |= bit
+	}
 	slot := &recent[p&mask]
-	if isAnothers := slot.least != slot.op; isAnothers {
+	if slot.least != slot.op { // it is another device's
 		w.forgotten = max(w.forgotten, slot.most)
 	}
 	*slot = awareness{p, least, most}
@@ -189,13 +199,19 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 	return *slot
 }
 
-// awarenessOfOld is that of an operation which is not in w.recent.
-func (w *overwriteWatch) awarenessOfOld(p oplog.Pos) awareness {
+func (w *overwriteWatch) ownBit(p oplog.Pos) (word *uint64, bit uint64) {
+	return &w.own[p%ownBits/64], 1 << (p % 64)
+}
+
+// awarenessOfOld is that of an operation which is not in w.recent, given its child's position.
+func (w *overwriteWatch) awarenessOfOld(p, child oplog.Pos) awareness {
+	word, bit := w.ownBit(p)
+	mayBeOwn := *word&bit != 0 || child-p > ownBits
 	precedesWatched := len(w.queue) == 0 || p < w.queue[0].stamp.Pos
 	switch {
 	case precedesWatched || p <= w.forgotten:
 		return awareness{op: p, most: p}
-	case w.log.KeyOf(w.log.Entry(p).Author) == w.self:
+	case mayBeOwn && w.log.KeyOf(w.log.Entry(p).Author) == w.self:
 		return awareness{op: p, least: p, most: p}
 	}
 	return awareness{op: p, most: w.forgotten}
