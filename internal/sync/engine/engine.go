@@ -206,11 +206,6 @@ func (e *Engine) AdmitUpTo(now time.Time, most int) (more bool) {
 	return e.history.Accepting() && e.pool.Admit(now, most)
 }
 
-// SetLeaf says whether the device is to spare its uplink and its battery. A leaf pushes only its own
-// writes, and lists the rest late, so that its peers ask it last. It still counts as an honest path.
-// A device whose uplink proves narrow is a leaf in any case.
-func (e *Engine) SetLeaf(leaf bool) { e.leaf = leaf }
-
 // Deadline is when the next step is due if nothing happens, which may have passed. It is zero if
 // there is nothing to do.
 func (e *Engine) Deadline() time.Time { return e.deadline }

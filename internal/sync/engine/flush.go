@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -30,10 +29,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.outputs = append(e.outputs[:0], e.refusals...)
 	e.refusals = nil
 	e.observe(now)
-	e.uplink.Probing = e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now)})
-	if e.uplink.Probing {
-		e.wakeBy(now.Add(limit.ListDelay))
-	}
+	e.chokeLists(now)
 	e.waiting = e.waiting[:0]
 	for _, l := range e.links {
 		l.review(now)

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,4 +141,21 @@ func TestABusyLeafGoesOnReadingTheOnlyListOfAGroup(t *testing.T) {
 		member.Import(write)
 		net.Spread(time.Second, write, hub)
 	}
+}
+
+// The reader's one good source goes, long after its other peers have stopped listing to it.
+func TestAReaderWakesTheLeavesThatHaveLetItsListsStandStill(t *testing.T) {
+	t.Parallel()
+	net := syncnet.New(t, syncnet.Lossless)
+	reader, leaves, relays := net.Add(), add(net, 3), add(net, 12)
+	for _, leaf := range leaves {
+		leaf.Engine.SetLeaf(true)
+		net.Link(leaf, append(relays, reader)...)
+	}
+	net.Link(reader, relays[0])
+	net.Link(relays[0], relays...)
+	net.Run(time.Second)
+	net.After(11*time.Second, func() { net.Part(reader.Host, relays[0].Host) })
+	delays := load(net, 250, 14*time.Second, relays, []*replica{reader})
+	atMost(t, "the longest delay", slices.Max(delays), 1500*time.Millisecond)
 }

@@ -37,6 +37,7 @@ type reading struct {
 
 	resuming bool      // it has been unchoked, and is being opened afresh
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
+	heardAt  time.Time // when the list last started, or brought entries
 
 	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
 	quietAt   time.Time
@@ -57,12 +58,13 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 	case *wire.Granted:
 		return l.onGranted(m)
 	case *wire.Start:
+		l.heardAt = now
 		return l.onStart(m)
 	case *wire.Again:
 		l.voidList()
 		l.opener.Open()
 	case *wire.Entries:
-		l.quiet = nil
+		l.quiet, l.heardAt = nil, now
 		l.earned += entryBytes * len(m.Entries)
 		return l.list.OnEntries(now, m)
 	case *wire.Level:
@@ -195,25 +197,6 @@ func (l *link) reviewList(now time.Time) {
 	}
 	if l.quiet != nil && l.shared != nil && l.list.Drained() {
 		l.compareHeads(now)
-	}
-}
-
-// followChoking keeps a link in step with whether its list is choked. Both its lists stand still
-// meanwhile, so if much has been admitted since, it is cheaper to open them afresh than to go on.
-func (l *link) followChoking() {
-	now := l.engine.history.Len() + 1
-	switch {
-	case l.list.Choked() && l.chokedAt == 0:
-		l.chokedAt = now
-	case !l.list.Choked() && l.chokedAt != 0:
-		if now-l.chokedAt > mostLiveEntries/2 {
-			l.opener.Open()
-			l.resuming = true
-		}
-		if l.feed.Levelled() && l.feed.Backlog() > mostLiveEntries/2 {
-			l.sendAgain()
-		}
-		l.chokedAt = 0
 	}
 }
 

@@ -51,18 +51,13 @@ func (l *link) wantsSlot(now time.Time) bool {
 	if l.ancestors != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
 		return true
 	}
-	return !l.hushed() && l.feed.CanScan() && l.feed.Backlog() > mostLiveEntries
+	return !l.dormant() && l.feed.CanScan() && l.feed.Backlog() > mostLiveEntries
 }
 
 // isBacklog reports whether an operation is too old or too large to count as live.
 func (l *link) isBacklog(now time.Time, i dag.Index) bool {
 	return !l.engine.young.IsYoung(now, i) || l.engine.history.Entry(i).Size > mostLiveBytes
 }
-
-// hushed reports whether the peer is told of nothing new. A replica that cannot afford to read every
-// list cannot afford to send them all either. So a link that is choked stands still both ways, once
-// the peer has been told of all that we had, unless the peer goes on pulling from it.
-func (l *link) hushed() bool { return l.list.Choked() && l.feed.Levelled() && !l.feed.InDemand() }
 
 // room is how many more bytes of one class the link may be sent now.
 func (l *link) room(now time.Time, queued int, backlog bool) int {
@@ -80,7 +75,7 @@ func (l *link) serve(now time.Time, queued int) {
 		l.answerRequests(now)
 	}
 	l.count(false)
-	if !l.hushed() {
+	if !l.dormant() {
 		l.sendEntries(now, queued)
 		l.sendQuiet(now)
 	}
@@ -90,7 +85,7 @@ func (l *link) serve(now time.Time, queued int) {
 		l.count(true)
 	}
 	switch {
-	case !l.feed.Owes() && l.ancestors == nil && (l.hushed() || !l.feed.CanScan() || e.isLeaf(now) && l.feed.Levelled()):
+	case !l.feed.Owes() && l.ancestors == nil && (l.dormant() || !l.feed.CanScan() || e.isLeaf(now) && l.feed.Levelled()):
 	case l.out.size() >= limit.SendQueueBytes-queued && queued == 0:
 		e.wakeBy(now)
 	default:
@@ -127,32 +122,6 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 	}
 }
 
-func (e *Engine) isLeaf(now time.Time) bool { return e.leaf || e.uplink.Narrow(now) }
-
-// leafHorizon is the last operation that a leaf may list. It is limit.LeafDelay behind what a relay
-// would have listed, which gathers its entries for a while too.
-func (e *Engine) leafHorizon(now time.Time) dag.Index {
-	delayed := e.young.LastBefore(now.Add(-limit.LeafDelay))
-	gathered := delayed - min(delayed, limit.ListBatch/2)
-	overdue := e.young.LastBefore(now.Add(-limit.LeafDelay - limit.ListDelay))
-	return min(max(gathered, overdue), e.observed)
-}
-
-// chooseLeafPushes picks the links for a leaf's own write, at that index. They take turns, and
-// those that list promptly come first, since the others are leaves too.
-func (e *Engine) chooseLeafPushes(write dag.Index) {
-	left := limit.LeafPushes
-	for _, diligent := range []bool{true, false} {
-		for i := range e.links {
-			l := e.links[(i+e.flushes)%len(e.links)]
-			if left > 0 && l.diligence.Diligent() == diligent && l.greeted() && l.feed.Levelled() && l.feed.CanScan() && !l.hushed() {
-				l.pushOwnTo = write
-				left--
-			}
-		}
-	}
-}
-
 // sendEntries announces what is new on the list.
 func (l *link) sendEntries(now time.Time, queued int) {
 	e := l.engine
@@ -163,16 +132,8 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.levelledAt = now
 	}
 	manner := feed.Manner{Leaf: e.isLeaf(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
-	if manner.Leaf && l.feed.Levelled() {
-		if l.feed.CanScan() {
-			e.wakeBy(now.Add(limit.LeafDelay / 4))
-		}
-		manner.UpTo, manner.MayPush = l.pushOwnTo, manner.MayPush && l.pushOwnTo != 0
-		l.pushOwnTo = 0
-		if manner.UpTo == 0 && now.Sub(l.listedAt) < limit.LeafDelay {
-			return
-		}
-		manner.UpTo = max(manner.UpTo, e.leafHorizon(now))
+	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
+		return
 	}
 
 	for budget := limit.ScanBatch; budget > 0; {

@@ -142,10 +142,6 @@ func (e *Engine) Metrics() []Metric {
 		m.Label = reason
 		return m
 	}
-	var sparing int
-	if e.leaf {
-		sparing = 1
-	}
 	pool, reader := e.pool, &e.reader
 	leaf, choked := 0, 0
 	if e.isLeaf(e.flushedAt) {
@@ -170,7 +166,6 @@ func (e *Engine) Metrics() []Metric {
 		count("mismatches", reader.Mismatches, "Entries whose checksum showed a fork or a lie."),
 		count("backfills", pool.Backfills, "Requests for ancestors."),
 		count("dropped_peers", e.counts.dropped, "Links closed by the sync protocol."),
-		gauge("leaf", sparing, "1 while its owner has asked it to leave relaying to its peers."),
 		gauge("pool_operations", pool.Len(), "Operations received and not yet admitted."),
 		gauge("ready_operations", pool.Ready(), "Those of them that wait only for the processor or the disk."),
 		gauge("missing_operations", e.table.Len(), "Operations that peers have listed, and that are not held."),

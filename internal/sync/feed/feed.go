@@ -64,12 +64,13 @@ type Feed struct {
 // A list is the state that Start and Stop reset.
 type list struct {
 	Terms
-	open   bool
-	first  uint64    // the number of its first entry
-	done   uint64    // the reader needs nothing before this entry
-	limit  uint64    // the reader's latest credit is for the entries before this one
-	cursor dag.Index // the next operation to consider
-	told   told
+	open    bool
+	first   uint64    // the number of its first entry
+	done    uint64    // the reader needs nothing before this entry
+	limit   uint64    // the reader's latest credit is for the entries before this one
+	stopped bool      // and gave no window at all
+	cursor  dag.Index // the next operation to consider
+	told    told
 
 	phase      phase
 	stale      bool        // a leftover has come back since the heads were taken
@@ -125,6 +126,9 @@ func (f *Feed) Start(terms Terms) uint64 {
 // Stop voids the list.
 func (f *Feed) Stop() { f.list = list{} }
 
+// Stopped reports whether the reader has choked the list, or cannot read for another reason.
+func (f *Feed) Stopped() bool { return f.stopped }
+
 // mostDemand is how many entries a list may go without a pull, and still be in demand.
 const mostDemand = 512
 
@@ -168,6 +172,7 @@ func (f *Feed) OnCredit(m *wire.Credit) error {
 	}
 	f.done = max(f.done, m.Done)
 	f.limit = max(f.told.end, m.Done+m.Window)
+	f.stopped = m.Window == 0
 	// Before Level the reader may lack something that the list has left out. A list that ends
 	// early leaves out heads too.
 	if f.phase == live && !f.stale && f.Until == 0 && m.Saved >= f.levelEntry && m.Saved > f.first {

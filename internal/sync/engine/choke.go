@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
+)
+
+// Package fetch decides which lists a replica reads, when it cannot afford to read them all. This
+// file has what follows from that for the links.
+//
+// Such a replica cannot afford to send every list either. So a choked link stands still both ways,
+// unless the peer goes on pulling. A peer that later runs short of sources opens the list again,
+// and then has some hundreds of entries in which to show that it needs it.
+
+// chokeLists decides which lists are read in this step.
+func (e *Engine) chokeLists(now time.Time) {
+	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now)})
+	e.uplink.Probing = anyChoked
+	if anyChoked {
+		e.wakeBy(now.Add(limit.ListDelay))
+	}
+	e.wakeDormantList(now)
+}
+
+// dormant reports whether the peer is told of nothing new. It has been told of all that we had before.
+func (l *link) dormant() bool { return l.list.Choked() && l.feed.Levelled() && !l.feed.InDemand() }
+
+// followChoking keeps a link in step with whether its list is choked. If much has been admitted
+// while its two lists stood still, it is cheaper to open them afresh than to go on.
+func (l *link) followChoking() {
+	const much = mostLiveEntries / 2
+	next := l.engine.history.Len() + 1
+	switch {
+	case l.list.Choked() && l.chokedAt == 0:
+		l.chokedAt = next
+	case !l.list.Choked() && l.chokedAt != 0:
+		if next-l.chokedAt > much {
+			l.opener.Open()
+			l.resuming = true
+		}
+		if l.feed.Levelled() && l.feed.Backlog() > much {
+			l.sendAgain()
+		}
+		l.chokedAt = 0
+	}
+}
+
+// wakeDormantList opens a list again that its sender has let stand still, unless enough others
+// are moving. It takes the one that has been silent for longest.
+func (e *Engine) wakeDormantList(now time.Time) {
+	const enough, silence = 2, 2 * limit.ListDelay
+	var dormant *link
+	moving := 0
+	for _, l := range e.links {
+		if !l.greeted() || l.list.Choked() {
+			continue
+		}
+		chokesUs := l.feed.Stopped() && l.feed.Levelled()
+		if chokesUs {
+			e.wakeBy(now.Add(limit.ListDelay))
+		}
+		switch {
+		case now.Sub(l.heardAt) < silence || chokesUs && l.opener.Busy():
+			moving++
+		case chokesUs && !l.opener.Opening() && (dormant == nil || l.heardAt.Before(dormant.heardAt)):
+			dormant = l
+		}
+	}
+	if dormant != nil && moving < enough {
+		dormant.opener.Open()
+	}
+}
