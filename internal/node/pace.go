@@ -21,9 +21,9 @@ const (
 	paceMemory = time.Second
 	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
 	starvedShare = 0.5
-	// intervalPerShare is what the interval would be if steps took all of the time. They take
-	// about a sixth of it at 2,000 writes a second, on an otherwise idle laptop.
-	intervalPerShare = 110 * time.Millisecond
+	// The interval grows from limit.Step to limit.LongestStep between these shares. Steps take
+	// about a sixth of the time at 2,000 writes a second, on an otherwise idle laptop.
+	calmShare, crowdedShare = 0.22, 0.45
 )
 
 // noteStep records a step that should have begun at due, and has just ended.
@@ -44,8 +44,8 @@ func (p *pacer) skip(now time.Time) { p.noted = now }
 
 // interval is the time from the start of one step to the start of the next.
 func (p *pacer) interval() time.Duration {
-	proportional := time.Duration(p.share * float64(intervalPerShare))
-	return min(max(proportional, limit.Step), limit.LongestStep)
+	crowding := min(max((p.share-calmShare)/(crowdedShare-calmShare), 0), 1)
+	return limit.Step + time.Duration(crowding*float64(limit.LongestStep-limit.Step))
 }
 
 // isStarved reports whether steps, with their waits for a processor, take most of the time.

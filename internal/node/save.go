@@ -150,11 +150,14 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 // which takes the tables about as long as an fsync takes, or a moment.
 func (n *Node) saveSize() int {
 	const foldTime = 25 * time.Microsecond // of one operation, roughly
-	if !n.saves.wroteLately() && n.writers.Load() == 0 {
+	if !n.isWriting() {
 		return limit.WindowOps
 	}
-	return max(limit.SaveAfterWriting, int(n.load.saveTook/foldTime))
+	return max(limit.SaveWhileWriting, int(n.load.saveTook/foldTime))
 }
+
+// isWriting reports whether a local write is in progress, or was lately.
+func (n *Node) isWriting() bool { return n.writers.Load() > 0 || n.saves.wroteLately() }
 
 // saveCounts is what has been saved, for the gate and for metrics.
 type saveCounts struct {

@@ -86,11 +86,8 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 // admitSize is the most operations for one batch. Large batches are cheaper, but a local
 // write takes the step's lock several times, and may wait for a batch each time.
 func (n *Node) admitSize() int {
-	switch {
-	case n.writers.Load() > 0:
+	if n.isWriting() {
 		return limit.AdmitWhileWriting
-	case n.saves.wroteLately():
-		return limit.AdmitAfterWriting
 	}
 	return limit.AdmitBatch
 }
