@@ -3,6 +3,7 @@
 package api
 
 import (
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +12,10 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"tidewatch.example/tidewatch"
@@ -239,7 +243,45 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return errorf(tidewatch.ErrTooLarge, "a request may have %d bytes", limit.RequestBytes)
 	}
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return wrongType(mismatch)
+	}
 	return badRequest("reading the request's JSON: %v", err)
+}
+
+// wrongType describes a value of the wrong type in JSON's terms. The decoder's
+// own message names Go types, which mean nothing to a client.
+func wrongType(mismatch *json.UnmarshalTypeError) error {
+	place := "the request"
+	if mismatch.Field != "" {
+		// The rest of the path can hold the names of embedded Go structs.
+		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:]
+		place = strconv.Quote(field)
+	}
+	return badRequest("%s has a JSON %s where %s belongs", place, mismatch.Value, jsonType(mismatch.Type))
+}
+
+// jsonType names the JSON values that decode into a Go type.
+func jsonType(t reflect.Type) string {
+	if reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()) {
+		return "a string"
+	}
+	switch t.Kind() {
+	case reflect.Pointer:
+		return jsonType(t.Elem())
+	case reflect.Struct, reflect.Map:
+		return "an object"
+	case reflect.Slice, reflect.Array:
+		return "an array"
+	case reflect.String:
+		return "a string"
+	case reflect.Bool:
+		return "true or false"
+	case reflect.Float32, reflect.Float64:
+		return "a number"
+	default:
+		return "a whole number in the field's range"
+	}
 }
 
 func writeJSON(w http.ResponseWriter, status int, v any) {
