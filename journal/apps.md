@@ -86,3 +86,18 @@ We gave a real replica a twentieth of one core, by stopping it for 190 ms in eve
 and then did not answer for 30 seconds at a time. A process that is seldom run finds little work in each step, so no step overran; and the status waited for the
 tables to show the whole log, so `waiting` was always 0. Now steps that wait for a processor count, by the pacer's own measure, and so does a fold that has lasted a second.
 The status gives the tables one second. A save that is merely starved can still be taken for a slow disk, for two seconds.
+
+## A first outside developer
+
+A developer who had read the documents and none of the source built a tool library: two roles, loans that point at tools, a `UNIQUE` tag and a counter.
+The README's commands did what it says, and the app worked in Chromium. These were in the way:
+
+- **A row vanished, and its writer was not told.** Two devices gave one tag to two tools while apart. The loser's page said "In sync", and `fates()` said nothing.
+  The guide's table of a write's stages looked complete, and lacked this one. It now has it, with a live query of `tidewatch_hidden`.
+  Our first query picked this device's rows with `tidewatch_author`, and showed nothing, since that is NULL for a hidden row. The row must name its writer.
+  A line in `fates()` would be better, and is not built: the stream matches operations by primary key, and these two rows have different keys.
+- **The guide named `invite` without its arguments, and `transaction` not at all.** A wrong guess got "cannot unmarshal string into Go value of type
+  api.inviteRequest". The guide now shows both calls, and the API says which field has which JSON type, and which belongs there.
+- **The guide's notice read "update tools (3528245538036354)",** since a summary names a row by its key. The guide now shows what `explain` returns.
+- **`serve --listen ... &` followed at once by `invite` made a dead ticket.** `invite` opened the folder first, and chose a port that `serve` then did not use.
+  It says so in its last line, which a script does not read. The guide now warns of it; the race remains.
