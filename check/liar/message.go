@@ -51,7 +51,7 @@ const (
 	largestWindow      = 65_536
 	firstPushAllowance = 16_384
 	entriesPerMessage  = 1024
-	maxDistance        = 32_768
+	maxDistance        = 63_488
 	ancestorsBytes     = 256 << 10
 	largestSizeClass   = 13
 )

@@ -74,6 +74,8 @@ type Table struct {
 
 	byName map[key]*Op
 	byID   map[op.ID]*Op
+	// named counts the Ops in byName by the length of their prefix, which is nearly always the same.
+	named [wire.MaxPrefix + 1]int
 }
 
 // NewTable makes an empty table.
@@ -105,6 +107,7 @@ func (t *Table) Add(name wire.Name) *Op {
 	}
 	o := &Op{prefix: name.Prefix, seq: name.Seq, length: name.Length}
 	t.byName[keyOf(name)] = o
+	t.named[name.Length]++
 	return o
 }
 
@@ -156,6 +159,9 @@ func (t *Table) Aliases(id op.ID, tag wire.Tag, seq uint32, shortest uint8) iter
 			return
 		}
 		for length := shortest; length <= wire.MaxPrefix; length++ {
+			if t.named[length] == 0 {
+				continue
+			}
 			o := t.byName[key{tag.Prefix(length), seq, uint32(length)}]
 			if o != nil && o.Stage == Lacking && !yield(o) {
 				return
@@ -167,6 +173,7 @@ func (t *Table) Aliases(id op.ID, tag wire.Tag, seq uint32, shortest uint8) iter
 func (t *Table) remove(o *Op) {
 	if name := (key{o.prefix, o.seq, uint32(o.length)}); t.byName[name] == o {
 		delete(t.byName, name)
+		t.named[o.length]--
 	}
 	if t.byID[o.ID] == o {
 		delete(t.byID, o.ID)

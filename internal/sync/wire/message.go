@@ -30,7 +30,7 @@ const (
 	MaxAncestors   = 2048                   // operations in an Ancestors
 	AncestorsBytes = 256 << 10              // in an Ancestors that has more than one operation
 	MaxRecordBytes = limit.OpBytes + 32<<10 // in a record
-	MaxDistance    = 1 << 15                // from an entry back to a near parent
+	MaxDistance    = 62 << 10               // from an entry back to a near parent: half a minute at the peak rate
 	FirstWindow    = 4096                   // entries that a list may have before any Credit
 	MaxWindow      = 1 << 16                // entries that a Credit may allow, and pulls that may be unanswered
 	FirstAllowance = 16 << 10               // bytes of records that may be pushed before any Credit
