@@ -346,10 +346,11 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		if sql == "ROLLBACK" && o.GetAutocommit() { // after OR ROLLBACK
 			continue
 		}
-		if errors.Is(ours.err, tidewatch.ErrTooLarge) { // SQLite has no limit, and triggers may run for hours
-			return p.skip(number, ours, true)
+		theirs := p.ask(o, sql, ours)
+		if isIgnoredFailure(sql, *ours, theirs) {
+			p.totals.add("schemas given up, as OR IGNORE skipped a row on which SQLite's generated column fails")
+			p.Skip("this difference is in docs/schema.md")
 		}
-		theirs := p.ask(o, sql)
 		if ours.err != nil && (theirs.err == nil || !isSameError(ours.err, theirs.err)) {
 			return p.skip(number, ours, theirs.err == nil)
 		}
@@ -376,9 +377,22 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 	return nil
 }
 
-// ask runs a statement on SQLite. Laying a table out by its key makes that key NOT NULL, so
-// columns are described by the schema as it was written.
-func (p *replay) ask(o oracle, sql string) outcome {
+// isIgnoredFailure recognises the one known case in which the replica succeeds and SQLite does not.
+// SQLite computes a row's generated columns before it finds that a NOT NULL has it skipped.
+func isIgnoredFailure(sql string, ours, theirs outcome) bool {
+	isMalformed := theirs.err != nil && strings.Contains(theirs.err.Error(), "malformed JSON")
+	return ours.err == nil && isMalformed && strings.Contains(sql, " OR IGNORE ") && strings.Contains(sql, "NULL")
+}
+
+// ask runs a statement on SQLite, given what the replica made of it.
+func (p *replay) ask(o oracle, sql string, ours *outcome) outcome {
+	// Triggers that the replica's refusal cut short can keep SQLite busy for hours.
+	if ours.err != nil {
+		ctx, cancel := context.WithTimeout(p.Context(), 5*time.Second)
+		defer cancel()
+		defer o.SetInterrupt(o.SetInterrupt(ctx))
+	}
+	// Laying a table out by its key makes that key NOT NULL, which the schema does not say.
 	if o.clustered && strings.Contains(sql, "pragma_table_xinfo") {
 		o = must(newOracle(p.schema, nil, false))
 		defer o.Close()
@@ -403,11 +417,8 @@ func (p *replay) refusedWhole(o oracle, number int, tx transaction, ours *outcom
 	if p.skipped[ours] {
 		return nil
 	}
-	if errors.Is(ours.err, tidewatch.ErrTooLarge) {
-		return p.skip(number, ours, true)
-	}
 	for _, sql := range slices.Concat([]string{"BEGIN"}, tx.statements, []string{"COMMIT"}) {
-		if o.run(sql).err != nil {
+		if p.ask(o, sql, ours).err != nil {
 			return nil
 		}
 	}

@@ -8,6 +8,7 @@
 // other; here they ascend as SQLite's do, so that both keep rows in one order. And SQL leaves
 // open in which order a statement visits rows and foreign keys, so an outcome counts if SQLite
 // gives it with its tables laid out in either of two ways, or with one of them declared last.
+// One rare difference is known, and is counted: see isIgnoredFailure.
 //
 // For a long run:
 //
