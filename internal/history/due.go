@@ -105,10 +105,15 @@ func (h *History) StageUpTo(now time.Time, most int) (more bool, err error) {
 		h.Hurry(h.Len())
 	}
 	t.cutShort = false
+	bulk := 0
 	err = h.stage(func(w *waiting) bool {
 		due := w.index <= t.hurried || !w.due.After(now)
-		t.cutShort = t.cutShort || due && len(window.staged) >= most
-		return due && !t.cutShort
+		t.cutShort = t.cutShort || due && len(window.staged)+bulk >= most
+		if !due || t.cutShort {
+			return false
+		}
+		bulk += w.op.Op().Bulk()
+		return true
 	})
 	t.staged, t.next = now, time.Time{}
 	for _, w := range window.unstaged {

@@ -152,6 +152,10 @@ func (s *State) Rollback(point Savepoint) {
 	s.changes++
 }
 
+// Uncommitted counts the changes to grants and revocations since the last Commit. It is a
+// measure of the work that they took.
+func (s *State) Uncommitted() int { return s.grants.savepoint() + s.endings.savepoint() }
+
 // Commit makes the state permanent. It must be settled.
 func (s *State) Commit() {
 	s.accounts.mu.Lock()
@@ -215,9 +219,6 @@ func (s *State) Grant(id GrantID) (g Grant, made bool) {
 }
 
 func (s *State) isMade(id GrantID) bool { return id == Founders || s.grants.get(id).terms != 0 }
-
-// GrantCount is how many grants are in memory.
-func (s *State) GrantCount() int { return s.grants.len() }
 
 // Maker is the position of the live operation with that id, if it makes grants, or else zero.
 func (s *State) Maker(id op.ID) Pos { return s.makers.get(id) }

@@ -394,14 +394,16 @@ func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error
 // not have to work it out again.
 func (l *Ledger) isDearToReplay() bool {
 	change := l.now.Cancelled.Len() - l.view.Cancelled.Len()
-	grantsLost := l.view.grantCount - l.authority.GrantCount()
-	return max(change, -change, grantsLost) >= limit.ReplayedVerdicts || len(l.now.bars.by) > len(l.view.bars.by)
+	work := max(change, -change)
+	if l.revising {
+		work += l.authority.Uncommitted()
+	}
+	return work >= limit.ReplayedVerdicts || len(l.now.bars.by) > len(l.view.bars.by)
 }
 
 func (l *Ledger) publish() {
 	l.authority.Commit()
 	l.now.source.log, l.now.source.chains = l.log.Snapshot(), nil
-	l.now.grantCount = l.authority.GrantCount()
 	if l.now.Generation != l.view.Generation {
 		l.now.Following = l.following()
 	}

@@ -43,8 +43,7 @@ type View struct {
 	// In a past view, these are the operations outside at, and the barriers outside from.
 	absent, hidden bitmap.Set
 
-	changes    uint64 // the authority's count of them
-	grantCount int    // how many grants the authority held
+	changes uint64 // the authority's count of them
 }
 
 func (v *View) setVerdicts(verdicts authority.Verdicts, b bars) {

@@ -12,6 +12,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // An ID is the hash of all that an operation's author signs. It does not cover the
@@ -137,6 +139,10 @@ type Cosignature struct {
 // included. The log and the links name the header and the parents in shorter
 // ways of their own, carry Rest as it is, and call Assemble.
 func (o *Op) Rest() []byte { return o.rest }
+
+// Bulk is about how many more ordinary operations' work this one is, by its size. Whatever
+// bounds a batch by its operations adds this, since one can hold thousands of rows or grants.
+func (o *Op) Bulk() int { return len(o.rest) / limit.BulkBytes }
 
 // BodySize is the length of the body's encoding.
 func (o *Op) BodySize() int { return o.bodySize }

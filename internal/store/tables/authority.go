@@ -85,7 +85,7 @@ func (f *fold) showAuthority(since, v ledger.View) {
 	}
 	for p, verdict := range v.ChangedVerdicts(since) {
 		if stored[p] != verdict || since.Catalog != nil {
-			storeAct(d, v, p)
+			f.storeAct(v, p)
 			showVerdict(d, p, verdict)
 		}
 		delete(stored, p)
@@ -142,12 +142,13 @@ func showVerdict(d *db, p Pos, verdict ledger.Verdict) {
 
 // storeAct stores what the operation at p says, unless that has been done. A revocation
 // also needs the operations that made its grants, even if they are cancelled.
-func storeAct(d *db, v ledger.View, p Pos) {
-	pos := op.Int(int64(p))
+func (f *fold) storeAct(v ledger.View, p Pos) {
+	d, pos := f.db, op.Int(int64(p))
 	if exists(d, findAct, pos) {
 		return
 	}
 	a := v.Act(p)
+	f.unsaved += 1 + len(a.Makes) + len(a.Revokes)
 	d.exec(putAct, pos, hexOf(a.ID), hexOf(a.Author), op.Int(a.Time))
 	for i, g := range a.Makes {
 		ref := op.GrantRef{Op: a.ID, Index: uint32(i)}
@@ -163,7 +164,7 @@ func storeAct(d *db, v ledger.View, p Pos) {
 	for _, g := range a.Revokes {
 		if g.Pos() != maker {
 			maker = g.Pos()
-			storeAct(d, v, maker)
+			f.storeAct(v, maker)
 		}
 		d.exec(putEnding, op.Int(int64(g)), pos)
 	}

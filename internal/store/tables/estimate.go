@@ -86,7 +86,7 @@ func (e *Estimator) VerdictChanges(s *State, log *oplog.Reader, positions []Pos,
 				return
 			}
 			_, changes, _ := op.ReadRows(record.Seq, record.Rest)
-			e.left -= len(changes)
+			e.left -= len(changes) + len(record.Rest)/bytesPerVisit
 			if c, err := s.view.CatalogOf(log, p); err == nil {
 				e.addCascades(c, changes, true)
 			}

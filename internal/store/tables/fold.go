@@ -37,7 +37,7 @@ type fold struct {
 	savedSums  sums // as _tw_sums has them
 	layouts    []*layout
 
-	unsaved int // rows visited since the last checkpoint began
+	unsaved int // rows visited, or their like in other work, since the last checkpoint began
 
 	catalog  *schema.Catalog
 	tables   []*table                  // by the catalog's numbers

@@ -98,6 +98,9 @@ func (f *fold) stepFull() bool {
 	return len(f.edits)+len(f.claims) >= f.options.StepChanges || f.stepBytes >= f.options.StepBytes
 }
 
+// bytesPerVisit is how many bytes of large values take as long as visiting one more row.
+const bytesPerVisit = 2048
+
 // settle finishes the current step.
 func (f *fold) settle() {
 	defer f.workers.stop()
@@ -109,6 +112,7 @@ func (f *fold) settle() {
 	if cap(f.sets) > keptSets {
 		f.sets = nil
 	}
+	f.unsaved += f.stepBytes / bytesPerVisit
 	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
 	f.rows.trim(f.options.CacheBytes / 2)
 	f.rows.tidy(f.options.CacheBytes / 2)

@@ -128,8 +128,8 @@ const verifyBatch = 256
 func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.pace(now)
 	p.expireAside(now)
-	p.retry(now)
 	p.work, p.budget = 0, min(p.batch, most)
+	p.retry(now)
 	for p.work < p.budget && len(p.later) < limit.AdmitBatch {
 		p.Directory.Update()
 		for _, s := range p.sources {
@@ -160,12 +160,21 @@ func (p *Pool) pace(now time.Time) {
 	p.calledAt = now
 }
 
-// retry offers the history what it put off.
+// retry offers the history what it put off. Only their bulk counts against the budget, so that
+// barriers which came together are judged together.
 func (p *Pool) retry(now time.Time) {
 	later := p.later
 	p.later = nil
-	for _, a := range later {
+	for i, a := range later {
+		if p.work >= p.budget {
+			p.later = append(p.later, later[i:]...)
+			return
+		}
+		bulk, before := a.form.Bulk(), p.Admitted
 		p.offer(now, a)
+		if p.Admitted > before {
+			p.work += bulk
+		}
 	}
 }
 
@@ -194,6 +203,7 @@ func (p *Pool) round(now time.Time) (found bool) {
 			p.work++
 			if a := s.dequeue(); p.assemble(now, a) {
 				assembled = append(assembled, a)
+				p.work += a.form.Bulk()
 			}
 			if len(assembled) == verifyBatch {
 				batches = append(batches, p.verify(assembled))
