@@ -28,27 +28,33 @@ var ErrUnfinished = errors.New("the operation has not been judged yet")
 
 // checkParents applies the parent rule, given the parents whose chains are flagged.
 func (l *Ledger) checkParents(v *Valid, flagged []Pos) error {
-	q := query{l: l, op: v.Op().ID, parents: v.parents, budget: limit.SearchReads}
-	tooMany := map[oplog.Author]bool{}
+	id := v.Op().ID
+	q := query{l: l, parents: v.parents, budget: limit.SearchReads, progress: l.searches.resume(id, l.log.Len())}
 	for _, p := range flagged {
-		parent := l.source.Op(p)
-		if p == authority.Founders.Pos() || slices.Contains(parent.Uses, authority.Founders) || v.names(p) {
+		if q.passed[p] {
 			continue
 		}
-		chain := oplog.Author(parent.Chain)
-		if _, known := tooMany[chain]; !known {
-			tooMany[chain] = q.hasTooManyBranches(chain)
-		}
-		broken := tooMany[chain] && !q.hasMarkOf(p)
+		broken := q.breaksRule(v, p)
 		if q.budget <= 0 {
+			l.searches.suspend(id, q.progress)
 			return ErrUnfinished
 		}
 		if broken {
 			return fmt.Errorf("%w: its parent %s is by key %s, which has more than %d branches in its past",
-				schema.ErrForbidden, l.log.ID(p).Short(), l.log.KeyOf(chain).Short(), limit.KeyBranches)
+				schema.ErrForbidden, l.log.ID(p).Short(), l.log.KeyOf(l.log.Entry(p).Author).Short(), limit.KeyBranches)
 		}
+		q.passed[p] = true
 	}
 	return nil
+}
+
+// breaksRule reports whether the parent at p makes the operation invalid.
+func (q *query) breaksRule(v *Valid, p Pos) bool {
+	parent := q.l.source.Op(p)
+	if p == authority.Founders.Pos() || slices.Contains(parent.Uses, authority.Founders) || v.names(p) {
+		return false
+	}
+	return q.hasTooManyBranches(oplog.Author(parent.Chain)) && !q.hasMarkOf(p)
 }
 
 // names reports whether the operation needs the parent at p for a grant, or for its body.
@@ -71,20 +77,53 @@ func (v *Valid) names(p Pos) bool {
 // A query asks about one operation's past. Once its budget is spent, its answers mean nothing.
 type query struct {
 	l       *Ledger
-	op      op.ID
 	parents []Pos
 	budget  int // of records to read
+	*progress
+}
+
+// A progress is what has been worked out about one operation. It does not depend on the cache of
+// searches, so an operation that keeps its progress is judged after finitely many calls.
+type progress struct {
+	end     Pos                    // the log's length at the first call, from which the searches reach back
+	passed  map[Pos]bool           // the parents that keep to the rule
+	results map[searchKey]branches // of the searches that have finished
+	doubted map[searchKey]bool     // those of them that did not reach back far enough
+	search  *search                // the one that is under way, which the cache may have dropped
+	stack   []Pos                  // where that one is
+	askedAt uint64                 // searches.calls when the operation was last asked about
+}
+
+// find is the branches that a search finds in the operation's past. It also returns the search, or
+// nil if the result is an earlier call's.
+func (q *query) find(key searchKey) (branches, *search) {
+	if found, done := q.results[key]; done {
+		return found, nil
+	}
+	if q.budget <= 0 {
+		return branches{}, nil
+	}
+	if q.search == nil || q.search.searchKey != key {
+		q.search, q.stack = q.l.searches.get(key, &q.l.source), nil
+	}
+	found := q.search.run(q)
+	if q.budget <= 0 {
+		return branches{}, nil
+	}
+	q.results[key] = found
+	return found, q.search
 }
 
 func (q *query) hasTooManyBranches(chain oplog.Author) bool {
 	const firstReach, growth = 1024, 4
-	end := q.l.log.Len()
 	for reach := Pos(firstReach); q.budget > 0; reach *= growth {
 		// Bases are round numbers, so that queries share their searches.
-		base := (max(end/reach, 1) - 1) * reach
-		s := q.l.searches.get(searchKey{chain: chain, base: base}, &q.l.source)
-		recent := s.run(q)
-		if recent.overflows || !s.join(recent, s.before()).overflows {
+		key := searchKey{chain: chain, base: (max(q.end/reach, 1) - 1) * reach}
+		recent, s := q.find(key)
+		if s != nil {
+			q.doubted[key] = !recent.overflows && s.join(recent, s.before()).overflows
+		}
+		if !q.doubted[key] {
 			return recent.overflows
 		}
 	}
@@ -103,7 +142,7 @@ func (q *query) hasMarkOf(p Pos) bool {
 			continue
 		}
 		key := searchKey{chain: l.log.Entry(barrier).Author, only: barrier, base: barrier - 1}
-		if l.searches.get(key, &l.source).run(q) != (branches{}) {
+		if found, _ := q.find(key); found != (branches{}) {
 			return true
 		}
 	}
@@ -137,15 +176,40 @@ type search struct {
 	found   map[Pos]*[searchPage]uint32 // for each operation, 1 more than its answer's place in answers
 	answers []branches
 	numbers map[branches]uint32
-	stacks  map[op.ID][]Pos // where unfinished queries were
-	early   *branches       // see before
+	early   *branches // see before
 }
 
 const searchPage = 256
 
-// searches is a cache, which may be emptied at any time.
+// searches has a cache of searches, and the progress of a few unfinished operations.
 type searches struct {
-	byKey map[searchKey]*search
+	byKey      map[searchKey]*search
+	unfinished map[op.ID]*progress
+	calls      uint64 // that have ended unfinished
+}
+
+// resume takes out an operation's progress, or begins it.
+func (ss *searches) resume(id op.ID, end Pos) *progress {
+	if kept := ss.unfinished[id]; kept != nil {
+		delete(ss.unfinished, id)
+		return kept
+	}
+	return &progress{end: end, passed: map[Pos]bool{}, results: map[searchKey]branches{}, doubted: map[searchKey]bool{}}
+}
+
+// suspend keeps an operation's progress if there is room. An operation holds its place for as
+// long as it is asked about, so those that have places finish, and make room for the rest.
+func (ss *searches) suspend(id op.ID, p *progress) {
+	// Callers ask about all that wait in turn, and have no more than a batch or two of those.
+	const abandonedAfter = 2 * limit.AdmitBatch
+	ss.calls++
+	maps.DeleteFunc(ss.unfinished, func(_ op.ID, other *progress) bool { return ss.calls-other.askedAt > abandonedAfter })
+	if ss.unfinished == nil {
+		ss.unfinished = map[op.ID]*progress{}
+	}
+	if len(ss.unfinished) < limit.UnfinishedChecks {
+		p.askedAt, ss.unfinished[id] = ss.calls, p
+	}
 }
 
 func (ss *searches) get(key searchKey, source *source) *search {
@@ -156,7 +220,7 @@ func (ss *searches) get(key searchKey, source *source) *search {
 		ss.evict()
 		ss.byKey[key] = &search{
 			searchKey: key, source: source,
-			found: map[Pos]*[searchPage]uint32{}, numbers: map[branches]uint32{}, stacks: map[op.ID][]Pos{},
+			found: map[Pos]*[searchPage]uint32{}, numbers: map[branches]uint32{},
 		}
 	}
 	return ss.byKey[key]
@@ -195,8 +259,8 @@ func (s *search) setAnswer(p Pos, b branches) {
 
 // run is the branches after the base in the past of a query's operation. It goes depth first.
 func (s *search) run(q *query) branches {
-	stack := s.stacks[q.op]
-	delete(s.stacks, q.op)
+	stack := q.stack
+	q.stack = nil
 	for q.budget > 0 && s.source.failure() == nil {
 		if len(stack) == 0 {
 			all, unknown := s.joinAll(q.parents)
@@ -219,11 +283,7 @@ func (s *search) run(q *query) branches {
 		s.setAnswer(p, all)
 		stack = stack[:len(stack)-1]
 	}
-	if len(s.stacks) >= limit.Searches {
-		clear(s.stacks)
-	}
-	s.stacks[q.op] = stack
-	q.budget = 0
+	q.stack, q.budget = stack, 0
 	return branches{}
 }
 

@@ -79,6 +79,8 @@ const (
 	CachedBranches = 64 // branches of forked keys whose spending is remembered
 	Searches       = 32 // searches of pasts for a forked key's branches, at up to 4 bytes an operation
 
+	// UnfinishedChecks is how many operations keep their own progress in those searches. Others wait their turn.
+	UnfinishedChecks = 8
 	// SearchReads is how many records such a search reads before it lets other work go on.
 	SearchReads = 2048
 	// ReplayedVerdicts is how many verdicts may change before the log is asked for a checkpoint,
