@@ -49,7 +49,7 @@ type Tap struct {
 	first, next int  // the first entry of the list, and the next to be announced
 	owed        int  // pulls that are unanswered
 	ancestors   bool // a WantAncestors is unanswered
-	landmarks   []uint64
+	checkpoints []uint64
 }
 
 const (
@@ -162,7 +162,7 @@ func (t *Tap) askForEverything(ctx context.Context) error {
 	steps := []func() error{
 		func() error { return t.wantAncestors(ctx, e.Wanted) },
 		func() error { return t.request(ctx, e.samples(wire.Buffer{tagLocate}, 1)) },
-		func() error { return t.request(ctx, wire.Buffer{tagOpen}.Uint(t.middleLandmark())) },
+		func() error { return t.request(ctx, wire.Buffer{tagOpen}.Uint(t.middleCheckpoint())) },
 		func() error { return t.request(ctx, e.samples(wire.Buffer{tagTips, 1}, 0)) },
 		func() error {
 			t.send(e.followGroup())
@@ -177,10 +177,10 @@ func (t *Tap) askForEverything(ctx context.Context) error {
 	return nil
 }
 
-func (t *Tap) middleLandmark() (position uint64) {
+func (t *Tap) middleCheckpoint() (position uint64) {
 	t.link.locked(func() {
-		if len(t.landmarks) > 0 {
-			position = t.landmarks[len(t.landmarks)/2]
+		if len(t.checkpoints) > 0 {
+			position = t.checkpoints[len(t.checkpoints)/2]
 		}
 	})
 	return position
@@ -267,9 +267,9 @@ func (t *Tap) react(l *link, tag byte, fields wire.Reader) {
 	switch tag {
 	case tagRefuse:
 		t.requestOpen = false
-	case tagLandmarks:
+	case tagCheckpoints:
 		t.requestOpen = false
-		t.landmarks = wire.List(&fields, func() uint64 {
+		t.checkpoints = wire.List(&fields, func() uint64 {
 			skip(&fields, "n4")
 			return fields.Uint()
 		})

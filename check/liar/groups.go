@@ -142,7 +142,7 @@ func (s *attempt) readAnotherGroup() {
 	l := s.link
 	s.wait(s.patience, func() bool { return l.count(tagLevel) > 0 || l.hungUp() })
 	l.send(wire.Buffer{tagWantAncestors}.IDs([]wire.ID{secret.ID()}), wire.Buffer{tagLocate, 0})
-	s.wait(s.patience, func() bool { return l.count(tagAncestors, tagLandmarks) > 1 || l.hungUp() })
+	s.wait(s.patience, func() bool { return l.count(tagAncestors, tagCheckpoints) > 1 || l.hungUp() })
 	l.locked(func() {
 		told := reader.sawSecret || l.received.ancestors[secret.ID()]
 		s.Record.Add(record.Event{Kind: record.Stranger, Name: s.event.Name, Promise: s.event.Promise, Heard: told})

@@ -63,7 +63,7 @@ func (r *received) add(tag byte, fields wire.Reader) {
 		fallthrough
 	case tagLocate, tagCredentials, tagIDs:
 		r.named = r.named || fields.Uint() > 0
-	case tagStart, tagLandmarks, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted:
+	case tagStart, tagCheckpoints, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted:
 		r.named = true
 	case tagAncestors:
 		for _, data := range wire.List(&fields, fields.Bytes) {

@@ -27,7 +27,7 @@ const (
 
 const (
 	tagRefuse = 16 + iota
-	tagLandmarks
+	tagCheckpoints
 	tagStart
 	tagAgain
 	tagEntries
@@ -74,7 +74,7 @@ var layouts = map[byte]string{
 	tagIdentify:      "uu",
 	tagWantAncestors: "[i]",
 	tagRefuse:        "bi",
-	tagLandmarks:     "[n4u]",
+	tagCheckpoints:   "[n4u]",
 	tagStart:         "us[n]b",
 	tagAgain:         "",
 	tagEntries:       "u[n]8",

@@ -282,7 +282,7 @@ func (s *attempt) askToRead() {
 	requests := []wire.Buffer{noTips, {tagLocate, 0}, {tagOpen, 0}, wire.Buffer{tagWantAncestors}.IDs([]wire.ID{s.accomplice.grant.Op})}
 	// The link opened with a request. The replica may be slow to answer one that asks often.
 	for i, request := range append(requests, nil) {
-		answered := func() bool { return l.count(tagRefuse, tagStart, tagLandmarks, tagAncestors) > i || l.hungUp() }
+		answered := func() bool { return l.count(tagRefuse, tagStart, tagCheckpoints, tagAncestors) > i || l.hungUp() }
 		if !s.wait(time.Second, answered) || request == nil {
 			break
 		}

@@ -54,7 +54,7 @@ func (s *sender) receive(tag byte, r *wire.Reader) []wire.Buffer {
 		skip(fields, "uu")
 		s.salt = fields.ID()
 	case tagLocate:
-		return []wire.Buffer{{tagLandmarks, 0}}
+		return []wire.Buffer{{tagCheckpoints, 0}}
 	case tagOpen:
 		s.startDue = true
 	case tagTips:

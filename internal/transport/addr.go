@@ -88,7 +88,8 @@ func spellMultiaddr(hostPort string) (string, error) {
 	}
 	kind := "dns"
 	if ip, err := netip.ParseAddr(host); err == nil {
-		if kind = "ip6"; ip.Is4() {
+		kind = "ip6"
+		if ip.Is4() {
 			kind = "ip4"
 		}
 	}

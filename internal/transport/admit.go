@@ -29,12 +29,13 @@ func (m *Mesh) claim(k op.Key, direct bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	old := m.linkTo(k)
+	replacesRelay := direct && old != nil && old.Relayed() && old.outbound
 	switch {
 	case k == m.key:
 		return errSelf
 	case m.banned(k):
 		return errBanned
-	case m.claimed[k], old != nil && !(direct && old.Relayed() && old.outbound):
+	case m.claimed[k], old != nil && !replacesRelay:
 		return errDuplicate
 	}
 	m.claimed[k] = true
@@ -112,10 +113,11 @@ func (m *Mesh) makeRoom(l *Link, interest peering.Interest, described map[op.Key
 	links := slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.Peer() == l.Peer() })
 	peers := make([]peering.Peer, len(links))
 	for i, other := range links {
-		var ok bool
-		if peers[i], ok = described[other.Peer()]; !ok { // it came just now
-			peers[i] = other.arrival
+		peer, known := described[other.Peer()]
+		if !known { // it came just now
+			peer = other.arrival
 		}
+		peers[i] = peer
 	}
 	ok, evict := admit(l.opened, peers, described[l.Peer()])
 	if evict >= 0 {

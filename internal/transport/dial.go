@@ -105,7 +105,8 @@ func (m *Mesh) keepLinked(ctx context.Context, a Addr, g *givenPeer) {
 			return // every replica may be given the same list
 		}
 		if err != nil {
-			if failures++; failures == 4 {
+			failures++
+			if failures == 4 {
 				m.log.Warn("cannot reach a peer; will keep trying", "addr", a.String(), "err", err)
 			}
 			continue

@@ -267,7 +267,8 @@ func (l *Link) closeLocked(reason error) {
 	if l.reason != nil {
 		return
 	}
-	if l.reason = reason; reason == nil {
+	l.reason = reason
+	if reason == nil {
 		l.reason = ErrClosed
 	}
 	l.closing.Store(true)

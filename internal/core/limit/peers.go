@@ -2,8 +2,10 @@ package limit
 
 import "time"
 
-// These are all the tunables of the packages under internal/sync. Like those in quota.go they
-// are local: each may delay an operation or close a link, and none judges an operation.
+// These are the tunables of the packages under internal/sync: the numbers that trade delay, bytes
+// and memory against each other. Like those in quota.go they are local: each may delay an operation
+// or close a link, and none judges an operation. The sizes of caches and batches, the weights of
+// costs, and first guesses at a link's speed are beside the code that uses them.
 
 // A Rate is a token bucket's size and refill.
 type Rate struct{ Burst, PerSecond float64 }
@@ -17,7 +19,7 @@ const (
 // Opening a list.
 const (
 	ExactChains    = 1024            // a reader with no more chains than this sends their tips, and does not guess
-	LandmarkGap    = 2048            // a reader asks for closer landmarks if its place lies between two that are further apart
+	LocateGap      = 2048            // a reader asks for closer checkpoints if its place lies between two that are further apart
 	LeadIn         = 3072            // the most entries with which a guessed list opens before that place
 	QuietAfter     = 2 * time.Second // a list with nothing new for so long sends the hash of its heads
 	PassedPatience = 3 * time.Second // an unwanted operation waits so long for a descendant, and its list is then opened again

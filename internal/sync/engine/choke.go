@@ -64,7 +64,8 @@ func (e *Engine) wakeDormantList(now time.Time) {
 		switch {
 		case now.Sub(l.heardAt) < silence || chokesUs && l.opener.Busy():
 			moving++
-		case chokesUs && !l.opener.Opening() && (dormant == nil || l.heardAt.Before(dormant.heardAt)):
+		case !chokesUs || l.opener.Opening():
+		case dormant == nil || l.heardAt.Before(dormant.heardAt):
 			dormant = l
 		}
 	}

@@ -21,6 +21,20 @@
 // A backlog is only a longer list. When a link opens, the two ends find where the list should
 // start (package reconcile), and from then on there is one mode.
 //
+// # When the line is the limit
+//
+// A replica that joins reads only the few lists that deliver best, and chokes the rest (choke.go).
+// One whose uplink is full serves backlog to a reader at a time (package uplink). If that uplink is
+// narrow too, the replica becomes a leaf, and leaves relaying to its peers (leaf.go).
+//
+// # Where to look
+//
+// A link holds two conversations: this replica as the reader of the peer's list (reading.go), and
+// as the sender of its own (sending.go, serve.go). Flush drives both (flush.go). Who may read what
+// is in access.go and groups.go. Package wire has the messages, package names the short names in
+// them, and package backfill fetches the ancestors that a list has left out. The tunables are in
+// peers.go of package limit, and ../mechanisms_test.go names the test that needs each mechanism.
+//
 // # Two laws
 //
 // Falling behind makes a replica cheaper, for itself and for its peers. A list runs only as far

@@ -269,7 +269,7 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 		if l.shared == nil || !l.shared.Has(entry.Author) {
 			continue
 		}
-		if l.diligence.Expect(now, listed.Has(l.number)) {
+		if l.promptness.Expect(now, listed.Has(l.number)) {
 			listers++
 		}
 	}
@@ -282,7 +282,7 @@ func (e *Engine) onListed(i dag.Index, by missing.Link) {
 	l := e.byNumber[by]
 	e.uplink.Listed(e.flushedAt, &l.share, i)
 	if e.young.IsWithin(e.flushedAt, i, limit.ListDelay) {
-		l.diligence.Listed()
+		l.promptness.Listed()
 	}
 	if e.young.Listed(i, by) {
 		e.history.Widespread(i)

@@ -204,7 +204,7 @@ func TestARejoinCostsWhatDiffers(t *testing.T) {
 	}
 }
 
-// A few old operations lie where no landmark falls, and nothing later descends from them.
+// A few old operations lie where no checkpoint falls, and nothing later descends from them.
 func TestWhatAGuessMissesIsFound(t *testing.T) {
 	shared := weave("member", 2*limit.ExactChains, 20_000)
 	straggler := syncnet.Weave([]*syncnet.Author{syncnet.NewAuthor("straggler").In("north")}, 3)

@@ -60,7 +60,8 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 			e.wakeBy(now.Add(tick)) // others may be asked for what it owed
 		}
 	}
-	if e.history.Accepting() && e.pool.Ready() > 0 || e.pool.Waiting() || e.barriers.Len() > 0 {
+	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
+	if canAdmit || e.pool.Waiting() || e.barriers.Len() > 0 {
 		e.wakeBy(now.Add(tick))
 	}
 	return e.outputs
@@ -76,9 +77,10 @@ func (l *link) review(now time.Time) {
 	l.readsInDebt, inDebt = l.inDebt(now)
 	l.followChoking()
 	// An unchoked list that is being opened afresh would only repeat what is held.
-	superseded := l.resuming && l.opener.Opening()
-	l.resuming = superseded
-	l.list.Paused = inDebt || l.list.Choked() || superseded || l.closing != nil || !l.engine.history.Accepting()
+	l.resuming = l.resuming && l.opener.Opening()
+	mustWait := inDebt || l.list.Choked() || l.resuming
+	isOver := l.closing != nil || !l.engine.history.Accepting()
+	l.list.Paused = mustWait || isOver
 	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
 	l.reviewList(now)
 }

@@ -22,10 +22,10 @@ func (e *Engine) isLeaf(now time.Time) bool { return e.leaf || e.uplink.Narrow(n
 // those that list promptly come first, since the others are leaves too.
 func (e *Engine) chooseLeafPushes(write dag.Index) {
 	left := limit.LeafPushes
-	for _, diligent := range []bool{true, false} {
+	for _, prompt := range []bool{true, false} {
 		for i := range e.links {
 			l := e.links[(i+e.flushes)%len(e.links)]
-			if left > 0 && l.diligence.Diligent() == diligent && l.takesPushes() {
+			if left > 0 && l.promptness.Prompt() == prompt && l.takesPushes() {
 				l.pushOwnTo = write
 				left--
 			}

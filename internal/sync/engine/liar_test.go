@@ -211,7 +211,7 @@ func TestBreakingARuleClosesTheLink(t *testing.T) {
 		"a skip of nothing":           {&wire.Skip{Count: 1}},
 		"ids unasked":                 {&wire.IDs{}},
 		"ancestors unasked":           {&wire.Ancestors{}},
-		"landmarks unasked":           {&wire.Landmarks{}},
+		"checkpoints unasked":         {&wire.Checkpoints{}},
 		"a start unasked":             {&wire.Start{First: 1}},
 		"a refusal unasked":           {&wire.Refuse{}},
 		"credit for the future":       {&wire.Credit{Done: 9}},

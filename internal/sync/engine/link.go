@@ -46,7 +46,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.list = e.reader.Add(number, &l.salt)
 	l.source = e.pool.Add(l.list)
 	l.judge()
-	l.diligence = push.NewDiligence(l.permit.member)
+	l.promptness = push.NewPromptness(l.permit.member)
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
 	l.asked = e.follows
 	l.out.add(&wire.Follow{Scope: l.asked})

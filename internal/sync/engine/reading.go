@@ -24,7 +24,7 @@ type reading struct {
 	shared *names.View
 	groupReading
 
-	diligence push.Diligence
+	promptness push.Promptness
 
 	started  bool        // some list has been opened
 	caughtUp bool        // and all that the peer had then has been held
@@ -53,8 +53,8 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Refuse:
 		return l.onRefuse(m)
-	case *wire.Landmarks:
-		return l.opener.OnLandmarks(l.readerSampler(l.engine.directory.Within(wire.Everything)), m)
+	case *wire.Checkpoints:
+		return l.opener.OnCheckpoints(l.readerSampler(l.engine.directory.Within(wire.Everything)), m)
 	case *wire.Granted:
 		return l.onGranted(m)
 	case *wire.Start:

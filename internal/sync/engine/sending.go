@@ -146,7 +146,7 @@ func (l *link) answerOpening(now time.Time) {
 	terms := feed.Terms{View: sampler.View, Until: l.permit.until}
 	switch request := request.(type) {
 	case *wire.Locate:
-		l.out.add(sampler.Landmarks(request, l.readable()))
+		l.out.add(sampler.Checkpoints(request, l.readable()))
 		return
 	case *wire.Open:
 		terms.From = reconcile.StartFor(e.history, request.Position, l.readable())

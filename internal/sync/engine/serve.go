@@ -84,11 +84,15 @@ func (l *link) serve(now time.Time, queued int) {
 		l.answerAncestors()
 		l.count(true)
 	}
-	switch {
-	case !l.feed.Owes() && l.ancestors == nil && (l.dormant() || !l.feed.CanScan() || e.isLeaf(now) && l.feed.Levelled()):
-	case l.out.size() >= limit.SendQueueBytes-queued && queued == 0:
+
+	heldBack := e.isLeaf(now) && l.feed.Levelled() // holdBack sets its own deadline
+	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
+	if !hasEntries && !l.feed.Owes() && l.ancestors == nil {
+		return
+	}
+	if queued == 0 && l.out.size() >= limit.SendQueueBytes { // only the size of one step stopped it
 		e.wakeBy(now)
-	default:
+	} else {
 		e.wakeBy(now.Add(tick))
 	}
 }
@@ -125,11 +129,8 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 // sendEntries announces what is new on the list.
 func (l *link) sendEntries(now time.Time, queued int) {
 	e := l.engine
-	if due := l.levelledAt.Add(relevelGap); l.feed.Stale() && due.After(now) {
-		e.wakeBy(due)
-	} else if l.feed.Stale() {
-		l.feed.Relevel()
-		l.levelledAt = now
+	if l.feed.Stale() {
+		l.relevel(now)
 	}
 	manner := feed.Manner{Leaf: e.isLeaf(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
@@ -157,6 +158,16 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.count(backlog)
 		l.listedAt, l.quietSent = now, false
 	}
+}
+
+// relevel has the list end with the heads again, unless it did so only just now.
+func (l *link) relevel(now time.Time) {
+	if due := l.levelledAt.Add(relevelGap); due.After(now) {
+		l.engine.wakeBy(due)
+		return
+	}
+	l.feed.Relevel()
+	l.levelledAt = now
 }
 
 // batchDue is when the entries that have been gathered are to be sent. A frame's headers take as

@@ -175,7 +175,8 @@ func (f *Feed) OnCredit(m *wire.Credit) error {
 	f.stopped = m.Window == 0
 	// Before Level the reader may lack something that the list has left out. A list that ends
 	// early leaves out heads too.
-	if f.phase == live && !f.stale && f.Until == 0 && m.Saved >= f.levelEntry && m.Saved > f.first {
+	isWhole := f.phase == live && !f.stale && f.Until == 0
+	if isWhole && m.Saved >= f.levelEntry && m.Saved > f.first {
 		upTo := max(f.levelIndex, f.told.indexOf(m.Saved-1))
 		if f.acked.view == f.View {
 			upTo = max(upTo, f.acked.upTo)
@@ -208,7 +209,13 @@ func (f *Feed) CanScan() bool {
 	if !f.open || !f.hasRoom() {
 		return false
 	}
-	return f.phase == atHeads || f.phase != levelDue && f.cursor <= f.end() || f.phase == inBacklog && f.atEnd()
+	switch f.phase {
+	case inBacklog:
+		return f.cursor <= f.end() || f.atEnd()
+	case live:
+		return f.cursor <= f.end()
+	}
+	return f.phase == atHeads
 }
 
 func (f *Feed) hasRoom() bool { return f.told.end < f.limit && len(f.batch.Entries) < wire.MaxEntries }
@@ -242,16 +249,11 @@ func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) 
 	for ; f.cursor <= end && scanned < most && room > 0 && f.hasRoom(); f.cursor++ {
 		scanned++
 		e := history.Entry(f.cursor)
-		if e.Leftover || !f.View.Has(e.Author) || f.Held != nil && f.Held.Has(f.cursor, &e) {
+		if f.leavesOut(&e, manner) {
 			continue
 		}
-		// The last is always listed, so that there is an entry to acknowledge.
-		if manner.Leaf && f.phase == live && f.cursor < f.end() && f.source.Young.IsConfirmed(f.cursor, f.link) {
-			continue
-		}
-		hops := f.source.Young.Decide(now, f.cursor, f.link)
-		if hops != 0 && manner.MayPush && f.phase == live && (hops == 1 || !manner.Leaf) {
-			f.pushes = append(f.pushes, plannedPush{f.told.end, hops})
+		if manner.MayPush && f.phase == live {
+			f.planPush(now, manner)
 		}
 		room--
 		f.demand = max(f.demand-1, 0)
@@ -268,6 +270,29 @@ func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) 
 		f.listHeads()
 	}
 	return scanned
+}
+
+// leavesOut reports whether the operation at the cursor, which e describes, is not to be listed.
+func (f *Feed) leavesOut(e *dag.Entry, manner Manner) bool {
+	switch {
+	case e.Leftover || !f.View.Has(e.Author):
+		return true
+	case f.Held != nil:
+		return f.Held.Has(f.cursor, e)
+	case manner.Leaf && f.phase == live:
+		// The last is always listed, so that there is an entry to acknowledge.
+		return f.cursor < f.end() && f.source.Young.IsConfirmed(f.cursor, f.link)
+	}
+	return false
+}
+
+// planPush has the operation at the cursor pushed with its entry, if it should be.
+func (f *Feed) planPush(now time.Time, manner Manner) {
+	hops := f.source.Young.Decide(now, f.cursor, f.link)
+	isOwn, isRelayed := hops == 1, hops > 1
+	if isOwn || isRelayed && !manner.Leaf {
+		f.pushes = append(f.pushes, plannedPush{f.told.end, hops})
+	}
 }
 
 // scansPerRead is how many index entries can be scanned in order for the cost of one read.

@@ -74,7 +74,11 @@ func (l *List) noteSaved() {
 	const mostMarks = 64
 	history := l.reader.History
 	held := l.firstUnheld()
-	if held > l.saved && l.marks.Len() < mostMarks && (l.marks.Len() == 0 || l.marks.Back().entry < held) {
+	marked := l.saved
+	if l.marks.Len() > 0 {
+		marked = l.marks.Back().entry
+	}
+	if held > marked && l.marks.Len() < mostMarks {
 		l.marks.Push(mark{held, history.Len()})
 	}
 	for l.marks.Len() > 0 && l.marks.Front().length <= history.Saved() {
@@ -149,7 +153,7 @@ func (l *List) urgency(now time.Time, next wire.Credit) (needed, welcome bool) {
 		needed, welcome = gained >= next.Window/4, gained >= next.Window/16
 	}
 	// The sender waits for acknowledgements, and can skip the answers that it owes for entries that are done.
-	if next.Saved > c.last.Saved || l.debt.oldestIsIn(c.last.Done, next.Done) {
+	if next.Saved > c.last.Saved || l.pipeline.oldestIsIn(c.last.Done, next.Done) {
 		age := now.Sub(c.sentAt)
 		needed = needed || age >= 2*limit.ListDelay
 		welcome = welcome || age >= limit.ListDelay

@@ -38,13 +38,13 @@ type List struct {
 	Partial bool
 
 	choking
-	debt   debt
-	credit credit
-	rate   rate
-	held   int    // the bytes of memory that the link's records take while they wait
-	quota  int    // the most that those and its debt may take when it is asked for more
-	window uint64 // how far the sender may run ahead of the checked entries
-	reads  int    // the lookups of old operations since TakeReads
+	pipeline pipeline
+	credit   credit
+	rate     rate
+	held     int    // the bytes of memory that the link's records take while they wait
+	quota    int    // the most that those and its pipeline may take when it is asked for more
+	window   uint64 // how far the sender may run ahead of the checked entries
+	reads    int    // the lookups of old operations since TakeReads
 
 	doubtedUntil time.Time // see Doubt
 
@@ -128,7 +128,7 @@ func (l *List) Void() {
 			l.reader.Table.Unlist(o, l.link)
 		}
 	}
-	l.debt.forgive(l.link)
+	l.pipeline.forgive(l.link)
 	end := l.cells.End()
 	l.listing = listing{first: end, head: end, saved: end, wants: wants{next: end}}
 	l.cells.Reset(end)

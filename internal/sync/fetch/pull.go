@@ -47,9 +47,9 @@ type wants struct {
 	// full has the entries whose full forms are to be asked for.
 	full []uint64
 
-	// squatters are the links whose waiting copies this List does not count on, until the time.
-	squatters     missing.Links
-	squattersEnds time.Time
+	// stalledHolders are the links whose waiting copies this List does not count on, until the time.
+	stalledHolders missing.Links
+	distrustEnds   time.Time
 
 	// These are the requests that are still to be sent, in this order.
 	pullFull []uint64
@@ -66,7 +66,7 @@ const reviewGap = 100 * time.Millisecond
 // Add makes the List of a new link. The salt is the one that the link was sent.
 func (r *Reader) Add(link missing.Link, salt *wire.Salt) *List {
 	l := &List{reader: r, link: link, salt: salt}
-	l.debt.answerTime, l.debt.quickest = firstAnswerTime, firstAnswerTime
+	l.pipeline.answerTime, l.pipeline.quickest = firstAnswerTime, firstAnswerTime
 	l.credit.last = wire.Credit{Window: wire.FirstWindow, Allowance: wire.FirstAllowance}
 	r.lists = append(r.lists, l)
 	return l
@@ -84,7 +84,7 @@ func (r *Reader) Pull(now time.Time) {
 	r.pulledAt = now
 	r.total = rate{}
 	for _, l := range r.lists {
-		l.debt.decay(elapsed)
+		l.pipeline.decay(elapsed)
 		l.rate.decay(elapsed)
 		r.total.ops += l.rate.ops
 		r.total.bytes += l.rate.bytes
@@ -97,7 +97,7 @@ func (r *Reader) Pull(now time.Time) {
 		if l.Doubted(now) {
 			doubted.Add(l.link)
 		}
-		if l.debt.waited(now) > limit.HedgeFactor*r.lists[0].debt.expected(now) && l.debt.matters() {
+		if l.pipeline.waited(now) > limit.HedgeFactor*r.lists[0].pipeline.expected(now) && l.pipeline.matters() {
 			debtors = append(debtors, l)
 		}
 	}
@@ -113,11 +113,11 @@ func (r *Reader) Pull(now time.Time) {
 		l.quota = limit.LinkBytes + earned(l.rate.bytes, r.total.bytes, limit.EarnedPool)
 		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, r.total.ops, limit.EarnedWindow), wire.MaxWindow))
 		for _, debtor := range debtors {
-			patience := limit.HedgeFactor * l.debt.expected(now)
-			if debtor.debt.waited(now) > patience {
+			patience := limit.HedgeFactor * l.pipeline.expected(now)
+			if debtor.pipeline.waited(now) > patience {
 				round.late.Add(debtor.link)
 			}
-			if debtor.debt.silence(now) > patience {
+			if debtor.pipeline.silence(now) > patience {
 				round.stalled.Add(debtor.link)
 			}
 		}
@@ -128,9 +128,9 @@ func (r *Reader) Pull(now time.Time) {
 // rank orders the links for pulling: the quickest first, and the doubted last.
 func (l *List) rank(now time.Time) time.Duration {
 	if l.Doubted(now) {
-		return l.debt.expected(now) + limit.DoubtTime
+		return l.pipeline.expected(now) + limit.DoubtTime
 	}
-	return l.debt.expected(now)
+	return l.pipeline.expected(now)
 }
 
 // Doubt is for a link whose record has failed. For a while, the other links do not count on it.
@@ -159,12 +159,12 @@ type round struct {
 
 func (r *round) run() {
 	w := &r.wants
-	r.watchForSquatters()
+	r.watchForStalledHolders()
 	for len(w.full) > 0 && (!r.lacks(w.full[0]) || r.ask(w.full[0], true, r.quota)) {
 		w.full = w.full[1:]
 	}
 	// Now and then it looks without a reason, as a link may have closed, or its copy failed.
-	if !r.stalled.Empty() || !w.squatters.Empty() || r.now.Sub(w.reviewedAt) >= reviewGap {
+	if !r.stalled.Empty() || !w.stalledHolders.Empty() || r.now.Sub(w.reviewedAt) >= reviewGap {
 		w.reviewedAt = r.now
 		r.reviewSkipped(r.stalled)
 	}
@@ -187,7 +187,7 @@ func (r *round) askForNew() (spare bool) {
 			w.skipped = append(w.skipped, w.next)
 		// Some memory is kept back for the hedges and the full forms that the waiting records may need.
 		case !r.ask(w.next, false, r.quota*3/4):
-			return r.debt.allows(weightOf(r.cells.At(w.next).Class, false))
+			return r.pipeline.allows(weightOf(r.cells.At(w.next).Class, false))
 		}
 	}
 	return true
@@ -206,22 +206,22 @@ func (r *round) needsSecondSource(entry uint64) bool {
 		return false
 	}
 	sinceAsked := time.Duration(r.now.UnixNano() - o.AskedAt)
-	justAsked := 0 < sinceAsked && sinceAsked < r.debt.expected(r.now)/2
+	justAsked := 0 < sinceAsked && sinceAsked < r.pipeline.expected(r.now)/2
 	listers := o.Listed.Len()
 	return justAsked && listers >= leastListers && listers*limit.LateShare > len(r.reader.lists)
 }
 
-// watchForSquatters looks for links that have sent a copy of the head which is still waiting for a
+// watchForStalledHolders looks for links that have sent a copy of the head which is still waiting for a
 // parent. This list's head has all its parents, so such a copy is not the true one.
-func (r *round) watchForSquatters() {
+func (r *round) watchForStalledHolders() {
 	w := &r.wants
-	if r.now.After(w.squattersEnds) {
-		w.squatters = missing.Links{}
+	if r.now.After(w.distrustEnds) {
+		w.stalledHolders = missing.Links{}
 	}
 	if r.lacks(r.head) {
 		if o := r.cells.At(r.head).op; o.Stage == missing.Lacking && !o.Parked.Empty() && !o.Parked.Has(r.link) {
-			w.squatters = w.squatters.Union(o.Parked)
-			w.squattersEnds = r.now.Add(limit.DoubtTime)
+			w.stalledHolders = w.stalledHolders.Union(o.Parked)
+			w.distrustEnds = r.now.Add(limit.DoubtTime)
 		}
 	}
 }
@@ -253,18 +253,20 @@ func (l *List) lacks(entry uint64) bool {
 // mayAsk reports whether no link but the excused can be counted on for an entry that is lacking.
 func (r *round) mayAsk(entry uint64, excused missing.Links) bool {
 	o := r.cells.At(entry).op
-	if o.Stage != missing.Lacking || o.Queued > 0 || o.Owed.Has(r.link) || o.Parked.Has(r.link) {
+	hasCome := o.Stage != missing.Lacking || o.Queued > 0
+	wasAsked := o.Owed.Has(r.link) || o.Parked.Has(r.link)
+	if hasCome || wasAsked {
 		return false
 	}
-	return o.Owed.Within(excused) && o.Parked.Within(r.wants.squatters.Union(r.doubted))
+	return o.Owed.Within(excused) && o.Parked.Within(r.wants.stalledHolders.Union(r.doubted))
 }
 
-// ask pulls an entry, if the link's debt and its memory allow.
+// ask pulls an entry, if the link's pipeline and its memory allow.
 func (r *round) ask(entry uint64, full bool, quota int) bool {
 	c, w := r.cells.At(entry), &r.wants
 	weight := weightOf(c.Class, full)
-	fits := r.isNearHead(entry, weight) || r.debt.bytes+r.held+weight <= quota
-	if !fits || !r.debt.allows(weight) || len(w.pull.Runs) == wire.MaxRuns {
+	fits := r.isNearHead(entry, weight) || r.pipeline.bytes+r.held+weight <= quota
+	if !fits || !r.pipeline.allows(weight) || len(w.pull.Runs) == wire.MaxRuns {
 		return false
 	}
 	if full {
@@ -279,8 +281,8 @@ func (r *round) ask(entry uint64, full bool, quota int) bool {
 		r.reader.Hedges++
 	}
 	c.op.Owed.Add(r.link)
-	r.debt.owed.Push(request{entry, c.op, r.now, int32(weight), full})
-	r.debt.bytes += weight
+	r.pipeline.owed.Push(request{entry, c.op, r.now, int32(weight), full})
+	r.pipeline.bytes += weight
 	return true
 }
 

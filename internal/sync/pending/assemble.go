@@ -25,7 +25,7 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 		p.release(a)
 		return false
 	}
-	if a.record == nil && !p.assembleFull(a) || a.record != nil && !p.assembleRecord(now, a) {
+	if !p.assembleForm(now, a) {
 		return false
 	}
 
@@ -34,7 +34,8 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	tag := wire.TagOf(a.form.Author, a.form.Partition)
 	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
 	genuine := a.Fits(tag) && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
-	if genuine && a.verified.Op() == nil && (impostor || s.list.Doubted(now)) {
+	checkAlone := impostor || s.list.Doubted(now) // a bad signature would spoil a whole batch
+	if genuine && checkAlone && a.verified.Op() == nil {
 		a.verified = p.verifyNow([]*op.Op{a.form})[0]
 		genuine = a.verified.Op() != nil
 	}
@@ -50,6 +51,14 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	a.Op.Stage, a.Op.ID, a.Op.Form = missing.Assembled, a.form.ID, a.form
 	p.wake(a.Op)
 	return true
+}
+
+// assembleForm reports whether the arrival now has its whole form, and so its id.
+func (p *Pool) assembleForm(now time.Time, a *arrival) bool {
+	if a.record == nil {
+		return p.assembleFull(a)
+	}
+	return p.assembleRecord(now, a)
 }
 
 // assembleFull has a full form wait until it is the head, since an id does not say which of the
@@ -181,7 +190,8 @@ func (f *search) all(r *wire.Record, header *op.Header) {
 	list := f.source.list
 	thorough := list.HasPassed() || f.source.hasGaps
 	for near := r.Near; ; near = near[1:] {
-		if f.parents, near = list.AppendHeld(f.parents, f.Number, near, f.end); len(near) == 0 {
+		f.parents, near = list.AppendHeld(f.parents, f.Number, near, f.end)
+		if len(near) == 0 {
 			break
 		}
 		if f.add(list.Lookup(f.Number-uint64(near[0]), f.end)) && !thorough {
@@ -193,7 +203,11 @@ func (f *search) all(r *wire.Record, header *op.Header) {
 	}
 	for _, name := range r.Far {
 		i, o := f.byName(name)
-		if f.add(i, o) && !thorough || i != 0 && f.end-i > dag.Recent && !f.affordsOld() {
+		if f.add(i, o) && !thorough {
+			return
+		}
+		isOld := i != 0 && f.end-i > dag.Recent
+		if isOld && !f.affordsOld() {
 			return
 		}
 	}

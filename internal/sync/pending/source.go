@@ -128,7 +128,9 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("a full form: %w", err)
 	}
-	if !d.Fits(wire.TagOf(o.Author, o.Partition)) || o.Seq != d.Seq || d.ID != nil && o.ID != *d.ID || len(o.Rest()) > d.Class.Bytes() {
+	hasName := d.Fits(wire.TagOf(o.Author, o.Partition)) && o.Seq == d.Seq
+	hasID := d.ID == nil || o.ID == *d.ID
+	if !hasName || !hasID || len(o.Rest()) > d.Class.Bytes() {
 		return errors.New("a full form is not that of its entry")
 	}
 	if sum, wasSpoilt := s.spoilt[d.Number]; wasSpoilt && sum != sha256.Sum256(o.Rest()) {
@@ -290,7 +292,8 @@ func (s *Source) isWalking() bool { return s.asker != nil && s.asker == s.walk()
 // AppendRequest appends the request for ancestors that is due, if any.
 func (s *Source) AppendRequest(frame []byte, now time.Time) []byte {
 	p, walk := s.pool, s.walk()
-	if walk == nil || s.askedAncestors || now.Before(s.askAgainAt) || walk.Request() == nil {
+	mayAsk := !s.askedAncestors && !now.Before(s.askAgainAt)
+	if !mayAsk || walk == nil || walk.Request() == nil {
 		return frame
 	}
 	if !s.isWalking() {

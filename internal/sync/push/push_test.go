@@ -65,7 +65,7 @@ func TestNothingIsPushedThatIsOldOrListed(t *testing.T) {
 }
 
 func TestALinkCountsOnlyWhileItListsMostOperations(t *testing.T) {
-	d, at := NewDiligence(true), now
+	d, at := NewPromptness(true), now
 	for _, phase := range []struct {
 		listedOfTen int
 		want        bool
@@ -74,8 +74,8 @@ func TestALinkCountsOnlyWhileItListsMostOperations(t *testing.T) {
 			at = at.Add(10 * time.Millisecond)
 			d.Expect(at, n%10 < phase.listedOfTen)
 		}
-		if d.Diligent() != phase.want {
-			t.Errorf("listing %d in ten, it counts: %t", phase.listedOfTen, d.Diligent())
+		if d.Prompt() != phase.want {
+			t.Errorf("listing %d in ten, it counts: %t", phase.listedOfTen, d.Prompt())
 		}
 	}
 }

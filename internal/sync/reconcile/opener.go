@@ -25,11 +25,11 @@ type answer uint8
 
 const (
 	nothing answer = iota
-	landmarks
+	checkpoints
 	start
 )
 
-// mostLocates bounds a round, since a sender could give useless landmarks for ever.
+// mostLocates bounds a round, since a sender could give useless checkpoints for ever.
 const mostLocates = 3
 
 var errUnasked = errors.New("an answer to a request for a list that was not made")
@@ -73,20 +73,20 @@ func (o *Opener) Append(frame []byte, now time.Time, s Sampler) []byte {
 	case s.View != nil && (exactly || s.hasFewChains()):
 		return s.appendTips(frame)
 	}
-	o.awaits, o.guessed, o.locates = landmarks, true, 1
+	o.awaits, o.guessed, o.locates = checkpoints, true, 1
 	if s.View == nil {
 		return new(wire.Locate).Append(frame)
 	}
 	return s.locate().Append(frame)
 }
 
-// OnLandmarks takes the answer to a Locate. The sampler's view is all that the reader holds.
-func (o *Opener) OnLandmarks(s Sampler, m *wire.Landmarks) error {
-	if o.awaits != landmarks || o.next != nil {
+// OnCheckpoints takes the answer to a Locate. The sampler's view is all that the reader holds.
+func (o *Opener) OnCheckpoints(s Sampler, m *wire.Checkpoints) error {
+	if o.awaits != checkpoints || o.next != nil {
 		return errUnasked
 	}
 	held, gap := s.lastHeld(m.Samples)
-	if held.Number != 0 && gap > limit.LandmarkGap && o.locates < mostLocates {
+	if held.Number != 0 && gap > limit.LocateGap && o.locates < mostLocates {
 		o.locates++
 		held.Number = gap
 		o.next = &wire.Locate{Samples: []wire.Sample{held}}

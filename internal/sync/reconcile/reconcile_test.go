@@ -36,9 +36,9 @@ func open(t *testing.T, opener *reconcile.Opener, reader, sender reconcile.Sampl
 		for m := range new(wire.Decoder).Messages(request) {
 			switch m := m.(type) {
 			case *wire.Locate:
-				answer := sender.Landmarks(m, end)
+				answer := sender.Checkpoints(m, end)
 				bytes += len(wire.Frame(answer))
-				if err := opener.OnLandmarks(reader, answer); err != nil {
+				if err := opener.OnCheckpoints(reader, answer); err != nil {
 					t.Fatal(err)
 				}
 			case *wire.Open:
@@ -60,7 +60,7 @@ func open(t *testing.T, opener *reconcile.Opener, reader, sender reconcile.Sampl
 	return listed, trips, bytes
 }
 
-func TestLandmarksFindWhereTwoHistoriesPart(t *testing.T) {
+func TestCheckpointsFindWhereTwoHistoriesPart(t *testing.T) {
 	shared := syncnet.Weave(syncnet.Authors("member", 2*limit.ExactChains), 10_000)
 	ours := syncnet.Weave(syncnet.Authors("ours", 10), 20_000, shared...)
 	theirs := syncnet.Weave(syncnet.Authors("theirs", 10), 20_000, shared...)
@@ -68,7 +68,7 @@ func TestLandmarksFindWhereTwoHistoriesPart(t *testing.T) {
 		var opener reconcile.Opener
 		opener.Open()
 		listed, trips, bytes := open(t, &opener, sampler(shared, ours[:apart[0]]), sampler(shared, theirs[:apart[1]]))
-		if extra := len(listed) - apart[1]; extra < 0 || extra > limit.LandmarkGap+100 || trips > 3 || bytes > 4000 {
+		if extra := len(listed) - apart[1]; extra < 0 || extra > limit.LocateGap+100 || trips > 3 || bytes > 4000 {
 			t.Errorf("%v apart: %d entries too many, after %d round trips and %d bytes", apart, extra, trips, bytes)
 		}
 	}

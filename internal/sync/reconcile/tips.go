@@ -35,7 +35,8 @@ const mostTipsBytes = limit.OpBytes * 3 / 4
 func (s Sampler) hasFewChains() bool {
 	count := 0
 	for range s.View.All() {
-		if count++; count > limit.ExactChains {
+		count++
+		if count > limit.ExactChains {
 			return false
 		}
 	}

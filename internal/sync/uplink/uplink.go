@@ -173,7 +173,8 @@ func (u *Uplink) WantsPing(now time.Time, l *Link, goingAnyway bool) bool {
 	case goingAnyway:
 		return silence >= pingGap && u.live-u.liveLeft > u.liveWindow(now)/4
 	}
-	return silence >= 4*pingGap && (u.Probing || u.contended || u.live-u.liveLeft > u.liveWindow(now)/2)
+	wantsNews := u.Probing || u.contended || u.live-u.liveLeft > u.liveWindow(now)/2
+	return wantsNews && silence >= 4*pingGap
 }
 
 // Pinged notes a ping, which follows all that Sent has counted.

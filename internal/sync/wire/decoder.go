@@ -66,7 +66,7 @@ var makers = [tagLimit]func() Message{
 	tagIdentify:      fresh[Identify],
 	tagWantAncestors: fresh[WantAncestors],
 	tagRefuse:        fresh[Refuse],
-	tagLandmarks:     fresh[Landmarks],
+	tagCheckpoints:   fresh[Checkpoints],
 	tagStart:         fresh[Start],
 	tagAgain:         fresh[Again],
 	tagEntries:       fresh[Entries],

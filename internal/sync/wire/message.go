@@ -20,7 +20,7 @@ const Version = 2
 const (
 	MaxText        = 1024                   // bytes in a Hello, a refusal's reason or a notice
 	MaxGroups      = 4096                   // in a Scope
-	MaxSamples     = 256                    // in a Locate or a Landmarks
+	MaxSamples     = 256                    // in a Locate or a Checkpoints
 	MaxTips        = 4096                   // in one part of Tips
 	MaxCredentials = 64                     // operations in a Credentials or a Granted
 	MaxGranted     = 16                     // Granted messages on one link
@@ -62,7 +62,7 @@ const (
 
 const (
 	tagRefuse = 16 + iota
-	tagLandmarks
+	tagCheckpoints
 	tagStart
 	tagAgain
 	tagEntries
@@ -129,7 +129,7 @@ type Follow struct{ Scope Scope }
 func (m *Follow) Append(b []byte) []byte { return m.Scope.append(append(b, tagFollow)) }
 func (m *Follow) read(r *codec.Reader)   { m.Scope = readScope(r) }
 
-// Locate asks for Landmarks. It has samples of what the reader holds, newest first. The
+// Locate asks for Checkpoints. It has samples of what the reader holds, newest first. The
 // Number of each is how many places lie between it and the one before it.
 type Locate struct{ Samples []Sample }
 
@@ -279,16 +279,18 @@ func (m *Refuse) read(r *codec.Reader) {
 	r.Fill(m.Proof[:])
 }
 
-// Landmarks has samples of the sender's list. The Number of each is its position, and they ascend.
-type Landmarks struct{ Samples []Sample }
+// Checkpoints has samples of the sender's list. The Number of each is its position, and they ascend.
+type Checkpoints struct{ Samples []Sample }
 
-func (m *Landmarks) Append(b []byte) []byte { return appendSamples(append(b, tagLandmarks), m.Samples) }
+func (m *Checkpoints) Append(b []byte) []byte {
+	return appendSamples(append(b, tagCheckpoints), m.Samples)
+}
 
-func (m *Landmarks) read(r *codec.Reader) {
+func (m *Checkpoints) read(r *codec.Reader) {
 	m.Samples = readSamples(r, MaxSamples)
 	for i := 1; i < len(m.Samples); i++ {
 		if m.Samples[i].Number <= m.Samples[i-1].Number {
-			r.Failf("landmarks are out of order")
+			r.Failf("checkpoints are out of order")
 		}
 	}
 }

@@ -25,7 +25,7 @@ func everyMessage() []Message {
 		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}}, &Granted{[][]byte{{4}}},
 		&Credit{Done: 500, Saved: 400, Window: MaxWindow, Allowance: 1 << 40},
 		&Pull{[]Run{{100, 3}, {7, 1}, {4000, MaxWindow}}}, &PullFull{3}, &Identify{Run{4, 5}},
-		&WantAncestors{[]op.ID{{1}}}, &Refuse{"no", [32]byte{5}}, &Landmarks{samples},
+		&WantAncestors{[]op.ID{{1}}}, &Refuse{"no", [32]byte{5}}, &Checkpoints{samples},
 		&Start{8, Everything, []Name{short}, "until then"}, &Again{},
 		&Entries{3, []Entry{{short, 1}, {long, largestClass}}, 77}, &Level{}, &Catalog{[32]byte{1}},
 		&Push{1, 2, []byte{3}}, &Answer{[]byte{4}}, &Full{[]byte{5}}, &Skip{6},
@@ -75,7 +75,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"saved beyond done":    Frame(&Credit{Done: 1, Saved: 2}),
 		"a run before entry 0": {tagPull, 1, 1, 1},
 		"groups out of order":  Frame(&Follow{Scope{Groups: []string{"b", "a"}}}),
-		"landmarks descend":    Frame(&Landmarks{[]Sample{samples[1], samples[0]}}),
+		"checkpoints descend":  Frame(&Checkpoints{[]Sample{samples[1], samples[0]}}),
 		"a push of no hops":    Frame(&Push{Back: 1}),
 	} {
 		for m, err := range new(Decoder).Messages(frame) {

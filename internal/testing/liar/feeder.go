@@ -117,7 +117,7 @@ func (f *feeder) handle(m wire.Message) {
 	case *wire.Ping:
 		f.send(&wire.Pong{Nonce: m.Nonce})
 	case *wire.Locate:
-		f.send(&wire.Landmarks{})
+		f.send(&wire.Checkpoints{})
 	case *wire.Open:
 		f.start()
 	case *wire.Tips:

@@ -27,7 +27,7 @@ const (
 	ParentBombs                 // records that name a thousand parents in 130 bytes
 	OldParents                  // records that name a thousand of the victim's oldest operations
 	MessageBombs                // frames of a million bytes of the shortest messages
-	Requests                    // requests for landmarks, lists and ancestors, without end
+	Requests                    // requests for checkpoints, lists and ancestors, without end
 	HeldEntries                 // lists back what the victim has long held
 	AnnounceEarly               // lists each author's next operation before it exists
 	NeverReads                  // asks for everything, and reads nothing

@@ -22,7 +22,7 @@ const mostNames = 1 << 16
 
 func (r *reader) handle(m wire.Message) {
 	switch m.(type) {
-	case *wire.Start, *wire.Landmarks, *wire.Refuse, *wire.Ancestors:
+	case *wire.Start, *wire.Checkpoints, *wire.Refuse, *wire.Ancestors:
 		r.awaited = max(0, r.awaited-1)
 	}
 	switch m := m.(type) {

@@ -151,7 +151,8 @@ func (c *chaos) populate() {
 	c.spare = w.enrol("coordinator", 16)
 	for i, a := range slices.Concat(core, leaves) {
 		n := w.newNode(a)
-		if n.shows = i < 2; w.Rand.IntN(4) == 0 {
+		n.shows = i < 2
+		if w.Rand.IntN(4) == 0 {
 			n.skew = w.UpTo(2*365*24*time.Hour) - 365*24*time.Hour
 		}
 		if w.Rand.IntN(4) == 0 {

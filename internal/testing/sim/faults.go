@@ -78,11 +78,13 @@ func (c *chaos) dieInSave(n *node) {
 		if call.Kind == disktest.Read || atSync && call.Kind != disktest.Sync {
 			return nil
 		}
-		if calls--; calls != 0 || n.fs != fs {
+		calls--
+		if calls != 0 || n.fs != fs {
 			return nil
 		}
 		left := fs.Kill()
-		if n.dying = true; !killed {
+		n.dying = true
+		if !killed {
 			left = fs.Crash(c.Rand)
 		}
 		c.After(0, func() { c.restart(n, left, true, simnet.DeadAfter) })

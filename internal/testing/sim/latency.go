@@ -258,7 +258,10 @@ func (w *world) build(load Load) (writers, honest []*node) {
 		n.honest = w.Rand.Float64() >= load.Liars
 		if !n.honest {
 			n.relay = liar.NewRelay(pick(w, liar.Kinds), w.Rand.Uint64())
-		} else if honest = append(honest, n); i < len(authors) {
+		} else {
+			honest = append(honest, n)
+		}
+		if n.honest && i < len(authors) {
 			writers = append(writers, n)
 		}
 		n.start(w.base...)

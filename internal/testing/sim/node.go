@@ -319,7 +319,8 @@ func (n *node) save() {
 			n.w.After(n.w.UpTo(2*n.w.costs.Fsync), func() { n.Do(carryOn) })
 			return
 		}
-		if p.abandon = nil; len(p.queue) > 0 {
+		p.abandon = nil
+		if len(p.queue) > 0 {
 			n.save()
 		}
 	}
@@ -350,7 +351,8 @@ func (n *node) commit(p *process, aside func(func())) {
 		if !p.failing {
 			n.must(err) // or one operation could stop every save
 		}
-		if p.failed = n.clock(); stuck {
+		p.failed = n.clock()
+		if stuck {
 			p.queue = nil
 		}
 		n.stepBy(p.usual)

@@ -202,7 +202,8 @@ func (l *Link) cut(bytes int) burst {
 		ended++
 	}
 	b := burst{bytes: bytes, frames: l.frames[:ended:ended]}
-	if l.frames = l.frames[ended:]; len(l.frames) == 0 {
+	l.frames = l.frames[ended:]
+	if len(l.frames) == 0 {
 		l.frames = nil
 	}
 	return b

@@ -127,7 +127,10 @@ func Verify(ops []*op.Op) []op.Verified {
 	for i, o := range ops {
 		if known, found := signed.Load(o.ID); found && string(known.(op.Verified).Op().Rest()) == string(o.Rest()) {
 			results[i] = known.(op.Verified)
-		} else if results[i], _ = op.Verify(o); len(o.Parents) > 0 && results[i].Op() != nil {
+			continue
+		}
+		results[i], _ = op.Verify(o)
+		if len(o.Parents) > 0 && results[i].Op() != nil {
 			signed.Store(o.ID, results[i])
 		}
 	}

@@ -97,7 +97,8 @@ func (h *Host) makeSwarm() error {
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
-	if h.host = blankhost.NewBlankHost(h.swarm, blankhost.WithEventBus(bus)); h.host == nil {
+	h.host = blankhost.NewBlankHost(h.swarm, blankhost.WithEventBus(bus))
+	if h.host == nil {
 		return errors.Join(errors.New("cannot make a libp2p host"), h.swarm.Close(), store.Close())
 	}
 	h.swarm.SetStreamHandler(h.negotiate)
@@ -167,7 +168,9 @@ func (h *Host) forget(id peer.ID) {
 func (h *Host) Sweep(age time.Duration) {
 	for _, c := range h.swarm.Conns() {
 		_, reserved := h.nat.reserved.Load(c)
-		if s := c.Stat(); s.Direction == network.DirOutbound && s.NumStreams == 0 && !reserved && time.Since(s.Opened) >= age {
+		s := c.Stat()
+		isUnused := s.NumStreams == 0 && !reserved
+		if isUnused && s.Direction == network.DirOutbound && time.Since(s.Opened) >= age {
 			c.Close()
 		}
 	}

@@ -80,7 +80,8 @@ func (w *window) ReserveMemory(n int, _ uint8) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.add(n)
-	if w.bytes > limit.MuxedFreeBytes && (!member || w.bytes > limit.MuxedConnBytes || m.pooled > limit.MuxedPoolBytes) {
+	mayPool := member && w.bytes <= limit.MuxedConnBytes && m.pooled <= limit.MuxedPoolBytes
+	if w.bytes > limit.MuxedFreeBytes && !mayPool {
 		w.add(-n)
 		return errWindows
 	}

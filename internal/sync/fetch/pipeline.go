@@ -10,8 +10,8 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// A debt is the pulls that a link has not answered, and how quickly it answers.
-type debt struct {
+// A pipeline is the pulls that a link has not answered, and how quickly it answers.
+type pipeline struct {
 	owed  ring.Ring[request]
 	bytes int // the sum of their weights
 	// needless is a number in owed, before which every operation has been settled by another link.
@@ -19,8 +19,8 @@ type debt struct {
 
 	// answerTime is the time from a pull to its answer, smoothed.
 	answerTime time.Duration
-	// quickest is the least such time. It sizes the debt, since a smoothed time would grow with
-	// the very queue that a larger debt allows.
+	// quickest is the least such time. It sizes the pipeline, since a smoothed time would grow with
+	// the very queue that a larger pipeline allows.
 	quickest time.Duration
 	// delivered is the weight of the answers in about the last quickest.
 	delivered  float64
@@ -53,7 +53,7 @@ func weightOf(class wire.Class, full bool) int {
 }
 
 // allows reports whether the link may be asked for that much more.
-func (d *debt) allows(weight int) bool {
+func (d *pipeline) allows(weight int) bool {
 	if d.owed.Len() == wire.MaxWindow {
 		return false
 	}
@@ -61,7 +61,7 @@ func (d *debt) allows(weight int) bool {
 }
 
 // waited is how long the oldest pull has gone unanswered.
-func (d *debt) waited(now time.Time) time.Duration {
+func (d *pipeline) waited(now time.Time) time.Duration {
 	if d.owed.Len() == 0 {
 		return 0
 	}
@@ -69,15 +69,17 @@ func (d *debt) waited(now time.Time) time.Duration {
 }
 
 // silence is how long the link has owed something and answered nothing.
-func (d *debt) silence(now time.Time) time.Duration { return min(d.waited(now), now.Sub(d.answeredAt)) }
+func (d *pipeline) silence(now time.Time) time.Duration {
+	return min(d.waited(now), now.Sub(d.answeredAt))
+}
 
 // expected is how long an answer is likely to take.
-func (d *debt) expected(now time.Time) time.Duration {
+func (d *pipeline) expected(now time.Time) time.Duration {
 	return max(d.answerTime, d.waited(now), leastAnswerTime)
 }
 
 // matters reports whether the link owes something that has not come another way.
-func (d *debt) matters() bool {
+func (d *pipeline) matters() bool {
 	d.needless = max(d.needless, d.owed.First())
 	for d.needless < d.owed.End() && d.owed.At(d.needless).op.Settled() {
 		d.needless++
@@ -85,30 +87,30 @@ func (d *debt) matters() bool {
 	return d.needless < d.owed.End()
 }
 
-func (d *debt) oldestIsIn(from, to uint64) bool {
+func (d *pipeline) oldestIsIn(from, to uint64) bool {
 	return d.owed.Len() > 0 && from <= d.owed.Front().entry && d.owed.Front().entry < to
 }
 
-func (d *debt) decay(elapsed time.Duration) {
+func (d *pipeline) decay(elapsed time.Duration) {
 	span := max(d.quickest, leastAnswerTime)
 	d.delivered *= float64(span) / float64(span+elapsed)
 }
 
-func (d *debt) pop(link missing.Link) request {
+func (d *pipeline) pop(link missing.Link) request {
 	oldest := d.owed.Pop()
 	oldest.op.Owed.Remove(link)
 	d.bytes -= int(oldest.weight)
 	return oldest
 }
 
-func (d *debt) forgive(link missing.Link) {
+func (d *pipeline) forgive(link missing.Link) {
 	for d.owed.Len() > 0 {
 		d.pop(link)
 	}
 }
 
 // Unanswered is how long the link's oldest pull has waited.
-func (l *List) Unanswered(now time.Time) time.Duration { return l.debt.waited(now) }
+func (l *List) Unanswered(now time.Time) time.Duration { return l.pipeline.waited(now) }
 
 // A Delivery is an entry whose bytes have come. It is zero if they are no longer needed.
 type Delivery struct {
@@ -129,7 +131,7 @@ func (l *List) delivery(entry uint64) Delivery {
 
 // OnAnswer takes the oldest pull as answered, with a record or else with a full form.
 func (l *List) OnAnswer(now time.Time, full bool) (Delivery, error) {
-	d := &l.debt
+	d := &l.pipeline
 	if d.owed.Len() == 0 || d.owed.Front().full != full {
 		return Delivery{}, errors.New("an answer that was not asked for")
 	}
@@ -144,7 +146,7 @@ func (l *List) OnAnswer(now time.Time, full bool) (Delivery, error) {
 
 // OnSkip takes that many pulls as answered with nothing.
 func (l *List) OnSkip(now time.Time, count uint64) error {
-	d := &l.debt
+	d := &l.pipeline
 	// A link that is always too late to matter must not keep the answer time that it once had.
 	d.answerTime += max(d.waited(now)-d.answerTime, 0) / 16
 	for range count {

@@ -3,12 +3,12 @@
 // A reader with few chains names the tip of each, and the sender lists all else (tips.go).
 // A reader with many cannot afford that on every link. But a write descends from all that its
 // author had, so whoever holds one operation on a list holds nearly all that is before it. The
-// two look for that place by trading samples, much as Git negotiates a fetch (landmarks.go).
+// two look for that place by trading samples, much as Git negotiates a fetch (checkpoints.go).
 //
 // The second way is a guess, and nothing rests on it. A list ends its backlog with the sender's
 // heads, so whatever the guess left out shows as a missing parent. The reader then sends its tips.
 //
-// An Opener is the reader's side of both. The sender's side is Landmarks, StartFor and Holdings.
+// An Opener is the reader's side of both. The sender's side is Checkpoints, StartFor and Holdings.
 package reconcile
 
 import (
@@ -31,8 +31,8 @@ const (
 	leastGap = 16
 	// Going back from the end of a list, each gap is this fraction of the distance so far.
 	gapShare = 3
-	// evenLandmarks is how many are spread over the gap in which two histories seem to part.
-	evenLandmarks = 128
+	// evenCheckpoints is how many are spread over the gap in which two histories seem to part.
+	evenCheckpoints = 128
 	// searchDepth is how far before a position a sample may be taken, if that is out of view.
 	searchDepth = 512
 )
@@ -76,7 +76,7 @@ func receding(end dag.Index) (positions []dag.Index) {
 		positions = append(positions, end-distance)
 	}
 	slices.Reverse(positions)
-	return positions[max(len(positions)-(wire.MaxSamples-evenLandmarks), 0):]
+	return positions[max(len(positions)-(wire.MaxSamples-evenCheckpoints), 0):]
 }
 
 // locate is the reader's first request.
@@ -92,13 +92,13 @@ func (s Sampler) locate() *wire.Locate {
 	return &wire.Locate{Samples: samples}
 }
 
-// Landmarks answers a Locate, for a list that ends at end.
-func (s Sampler) Landmarks(request *wire.Locate, end dag.Index) *wire.Landmarks {
+// Checkpoints answers a Locate, for a list that ends at end.
+func (s Sampler) Checkpoints(request *wire.Locate, end dag.Index) *wire.Checkpoints {
 	positions := receding(end)
 	for _, sample := range request.Samples {
 		if from := s.find(sample); from != 0 && from <= end {
 			span := min(dag.Index(sample.Number), end-from)
-			step := max(leastGap, span/evenLandmarks+1)
+			step := max(leastGap, span/evenCheckpoints+1)
 			for offset := dag.Index(0); offset < span; offset += step {
 				positions = append(positions, from+offset)
 			}
@@ -106,17 +106,17 @@ func (s Sampler) Landmarks(request *wire.Locate, end dag.Index) *wire.Landmarks 
 		}
 	}
 	slices.Sort(positions)
-	return &wire.Landmarks{Samples: s.samplesAt(positions)}
+	return &wire.Checkpoints{Samples: s.samplesAt(positions)}
 }
 
-// lastHeld is the landmark before the first that the reader lacks, and the distance between the
-// two. The landmark is zero if the reader lacks the very first.
-func (s Sampler) lastHeld(landmarks []wire.Sample) (held wire.Sample, gap uint64) {
-	for _, landmark := range landmarks {
-		if s.find(landmark) == 0 {
-			return held, landmark.Number - held.Number
+// lastHeld is the checkpoint before the first that the reader lacks, and the distance between the
+// two. The checkpoint is zero if the reader lacks the very first.
+func (s Sampler) lastHeld(checkpoints []wire.Sample) (held wire.Sample, gap uint64) {
+	for _, checkpoint := range checkpoints {
+		if s.find(checkpoint) == 0 {
+			return held, checkpoint.Number - held.Number
 		}
-		held = landmark
+		held = checkpoint
 	}
 	return held, 0
 }
