@@ -181,3 +181,23 @@ func TestARejoinFillsALossyLinkBothWays(t *testing.T) {
 	net.Link(a, b)
 	atMost(t, "time", level(net, time.Minute, 1+2*apart, a, b), 6*time.Second)
 }
+
+func TestPullsThatWereFilledElsewhereAreNotAnswered(t *testing.T) {
+	heavy := syncnet.NewAuthor("heavy")
+	heavy.Padding = 30_000
+	ops := chainOf(heavy, 40)
+	net := syncnet.New(t, syncnet.Lossless)
+	reader, slow, quick := net.Add(), net.Add(), net.Add()
+	line(net, slow, reader, quick)
+	slow.Import(ops...)
+	net.Spread(5*time.Second, ops[9], reader)
+	slow.Line.Up = 20_000
+	skipped := 0
+	reader.Spy = func(_ *replica, m wire.Message) {
+		if skip, ok := m.(*wire.Skip); ok {
+			skipped += int(skip.Count)
+		}
+	}
+	quick.Import(ops...)
+	net.Until(time.Minute, "the slow link skips some", func() bool { return skipped > 0 })
+}

@@ -186,15 +186,25 @@ func TestPullingTheSameEntriesForEverIsPaced(t *testing.T) {
 	liar.Line.Down = 0
 	liar.Later = true
 	line(net, victim, liar)
-	liar.Tamper = func(*replica, wire.Message) []wire.Message { return nil }
-	liar.Spy = nil
 	liar.Engine = engine.New(engine.Config{}, liar.History) // it knows no link, and so ignores what comes
-	const length = 60
-	for range length * 10 {
-		liar.Inject(victim, &wire.Pull{Runs: slices.Repeat([]wire.Run{{First: 0, Count: 1000}}, 3)})
-		net.Run(time.Second / 10)
+	liar.Tamper = unchanged
+	// It gives receipts, and asks again for all that it is sent.
+	liar.Spy = func(_ *replica, m wire.Message) {
+		if ping, ok := m.(*wire.Ping); ok {
+			liar.Inject(victim, &wire.Pong{Nonce: ping.Nonce})
+		}
 	}
-	atMost(t, "records served", victim.Metric("served"), int(limit.OldReads.Burst+length*limit.OldReads.PerSecond))
+	const length, backlog = 20, 40_000
+	for asked, ends := 0, net.Now().Add(length*time.Second); net.Now().Before(ends); net.Run(syncnet.Step) {
+		for ; asked < victim.Metric("served")+backlog; asked += len(ops) {
+			liar.Inject(victim, &wire.Pull{Runs: []wire.Run{{First: 0, Count: uint64(len(ops))}}})
+		}
+	}
+	served, allowed := victim.Metric("served"), int(limit.OldReads.Burst+length*limit.OldReads.PerSecond)
+	atMost(t, "records served", served, allowed*21/20)
+	if served < allowed/2 {
+		t.Errorf("the attack did not land: %d were served", served)
+	}
 }
 
 func TestBreakingARuleClosesTheLink(t *testing.T) {

@@ -1,0 +1,182 @@
+package sync
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var switchOff = flag.Bool("switch-off", false, "switch off each mechanism in turn, which takes some minutes")
+
+// A mechanism is one thing that the protocol does. It stays only while a test fails without it.
+type mechanism struct {
+	name string
+	// The test that needs it is in that package.
+	pkg, test string
+	// It is switched off by replacing one text in a file with another.
+	file, on, off string
+}
+
+var mechanisms = []mechanism{
+	// Spreading.
+	{"an author pushes its writes", "engine", "TestARelayPushesOnlyWhatSeldomComesSoFewHops",
+		"push/push.go", "\tif o.hops == 0 {", "\tif o.hops == 0 {\n\t\treturn 0"},
+	{"a relay pushes what came few hops", "engine", "TestARelayPushesOnlyWhatSeldomComesSoFewHops",
+		"push/push.go", "case room <= 0:", "case true:"},
+	{"entries are gathered", "engine", "TestEntriesAreGatheredAtALowRate",
+		"engine/serve.go", "return l.out.sentAt.Add(limit.ListDelay)", "return now"},
+	{"half the links make an operation widespread", "engine", "TestAnOperationIsWidespreadOnceHalfTheLinksHaveListedIt",
+		"push/push.go", "if o.quorum == 0 ||", "if true ||"},
+	{"only prompt links count for that", "engine", "TestALinkThatListsNothingDoesNotHoldUpShowing",
+		"push/promptness.go", "prompt: 2*d.listed >= d.expected", "prompt: true"},
+
+	// Pulling.
+	{"a link may owe more as it delivers", "engine", "TestARejoinFillsALossyLinkBothWays",
+		"fetch/pipeline.go", "limit.OwedFactor*d.delivered", "0"},
+	{"a link may owe only so much", "fetch", "TestALinkMayOweMoreOnlyAsItDelivers",
+		"fetch/pipeline.go", "return d.bytes == 0 ||", "return true ||"},
+	{"a late link is hedged against", "engine", "TestALinkThatListsAndNeverAnswersIsHedged",
+		"fetch/pull.go", "debtors = append(debtors, l)", "_ = l"},
+	{"the last to hear asks two links", "fetch", "TestOnlyAReplicaThatIsLastToHearAsksTwoLinks",
+		"fetch/pull.go", "return justAsked &&", "return false && justAsked &&"},
+	{"a copy whose parent never comes is not counted on", "engine", "TestACopyWhoseParentNeverComesDoesNotBlockTheTrueOne",
+		"fetch/pull.go", "\tr.watchForStalledHolders()\n", ""},
+	{"nor is a link whose record has failed", "engine", "TestSpoiltRecordsInABacklogDoNotStopTheHonestLink",
+		"fetch/pull.go", "l.doubtedUntil = now.Add(limit.DoubtTime)", "_ = now"},
+	{"the first missing entries need no memory", "engine", "TestSpoiltRecordsInABacklogDoNotStopTheHonestLink",
+		"fetch/credit.go", "<= limit.HeadBytes", "<= 0"},
+	{"memory and credit are earned", "engine", "TestARejoinFillsALossyLinkBothWays",
+		"fetch/pull.go", "const seconds = 6", "const seconds = 0"},
+	{"a record is dropped if its link has no memory", "engine", "TestThirtyLiarsTakeBoundedMemory",
+		"fetch/credit.go", "l.held <= l.quota+limit.LinkBytes/4", "true"},
+	{"a list runs only as far as its credit", "feed", "TestAListRunsOnlyAsFarAsItsCredit",
+		"feed/feed.go", "return f.told.end < f.limit &&", "return"},
+	{"pulls that were filled elsewhere are skipped", "engine", "TestPullsThatWereFilledElsewhereAreNotAnswered",
+		"feed/serve.go", "for f.owed > 0 && f.pulls.Front().First < f.done {", "for false {"},
+
+	// Choking, and leaves.
+	{"only a few long lists are read", "fetch", "TestOnlyTheLongListsThatBringMostGetCredit",
+		"fetch/choke.go", "contends := l.long ||", "contends :="},
+	{"the choked are tried in turn", "engine", "TestLiarsCannotKeepAnHonestSenderWaiting",
+		"fetch/choke.go", "max(keep, limit.LeastSenders) + ration.trials", "limit.LeastSenders"},
+	{"a narrow uplink makes a leaf", "engine", "TestAPhoneWithThirtyPeersKeepsUpAsALeaf",
+		"engine/leaf.go", "e.leaf || e.uplink.Narrow(now)", "e.leaf"},
+	{"an outage does not", "engine", "TestOnlyANarrowLineMakesALeaf",
+		"uplink/uplink.go", "if trickling &&", "if (trickling || true) &&"},
+	{"a busy leaf reads only a few lists", "engine", "TestAPhoneWithThirtyPeersKeepsUpAsALeaf",
+		"engine/choke.go", "Narrow: e.isLeaf(now)", "Narrow: false"},
+	{"a choked link is sent no list", "engine", "TestAPhoneWithThirtyPeersKeepsUpAsALeaf",
+		"engine/choke.go", "return l.list.Choked() && l.feed.Levelled()", "return false && l.feed.Levelled()"},
+	{"unless its peer pulls", "engine", "TestALeafGoesOnFeedingAPeerThatHasNoOther",
+		"feed/feed.go", "return f.demand > 0", "return false"},
+	{"or wakes it", "engine", "TestAReaderWakesTheLeavesThatHaveLetItsListsStandStill",
+		"engine/choke.go", "\te.wakeDormantList(now)\n", ""},
+	{"a leaf lists late", "engine", "TestALeafIsAskedLastAndIsStillAPath",
+		"engine/leaf.go", "max(own, e.leafHorizon(now))", "e.observed"},
+	{"a leaf pushes on a few links", "engine", "TestAPhoneWithThirtyPeersKeepsUpAsALeaf",
+		"engine/leaf.go", "left := limit.LeafPushes", "left := 128"},
+	{"a leaf leaves out what its reader has listed", "feed", "TestALeafLeavesOutWhatItsReaderHasListed",
+		"feed/feed.go", "return f.cursor < f.end() && f.source", "return false && f.source"},
+
+	// Sharing the uplink.
+	{"backlog needs an upload slot", "engine", "TestABacklogLeavesAPhoneAboutOnce",
+		"uplink/uplink.go", "if !l.holds || l.ending {", "if false {"},
+	{"slots grow while there is no queue", "uplink", "TestAnUplinkWithRoomServesEveryReader",
+		"uplink/slots.go", "2*u.extra+1, now", "0, now"},
+	{"a reader that passes backlog on keeps its slot", "uplink", "TestAReaderKeepsItsSlotWhileOthersAnnounceWhatItWasSent",
+		"uplink/slots.go", "leader.spreads = true", "_ = leader"},
+	{"a reader that does not goes last", "engine", "TestABacklogLeavesAPhoneAboutOnce",
+		"uplink/slots.go", "l.rank = now.Add(leechRank)", "l.rank = now"},
+	{"a scarce uplink lists only a little ahead", "engine", "TestABacklogLeavesAPhoneAboutOnce",
+		"engine/serve.go", "if backlog && e.uplink.Scarce(now) {", "if false {"},
+	{"live traffic keeps to a window", "engine", "TestABacklogLeavesAPhoneAboutOnce",
+		"uplink/uplink.go", "return int(u.liveWindow(now) - (u.live - u.liveLeft))", "return 1 << 30"},
+
+	// Opening a list.
+	{"a reader with many chains guesses", "engine", "TestARejoinCostsWhatDiffers",
+		"reconcile/opener.go", "(exactly || s.hasFewChains())", "true"},
+	{"a wrong guess is followed by tips", "engine", "TestWhatAGuessMissesIsFound",
+		"engine/reading.go", "if l.source.WrongStart {", "if false {"},
+	{"a backlog ends with the heads", "engine", "TestWhatAGuessMissesIsFound",
+		"feed/feed.go", "f.heads = append(f.heads, head)", "_ = head"},
+	{"quiet replicas compare their heads", "engine", "TestQuietReplicasThatDifferOpenTheirListsAgain",
+		"engine/reading.go", "if sums[0] != sums[1] &&", "if false &&"},
+	{"a list that passed an entry over is opened again", "engine", "TestWhatWasPassedOverIsFetchedOnceItIsWanted",
+		"engine/reading.go", "stranded && !l.source.Backfilling()", "stranded && false"},
+
+	// Names and forks.
+	{"checksums are compared", "engine", "TestBranchesThatShareANameAreToldApart",
+		"fetch/list.go", "if !b.identified && l.sumOf(b) != b.sum {", "if false {"},
+	{"an impostor does not settle another link's entry", "engine", "TestAnImpostorDoesNotSettleAnotherLinksEntry",
+		"pending/assemble.go", "impostor := !a.Op.KnownByID() &&", "impostor := false &&"},
+
+	// Cancelled ancestors.
+	{"unwanted operations are kept for a while", "engine", "TestCancelledAncestorsComeWithTheirDescendant",
+		"pending/aside.go", "for p.aside.bytes > limit.AsideBytes {", "for p.aside.bytes > 0 {"},
+	{"the others are fetched backwards", "engine", "TestALongCancelledChainCrossesTwoHops",
+		"pending/source.go", "if !mayAsk ||", "if true || !mayAsk ||"},
+	{"an invalid descendant discredits its author", "engine", "TestAnInvalidDescendantBringsInCancelledOperationsOnlyOnce",
+		"pending/admit.go", "p.discredited[author] = true", "_ = author"},
+
+	// Bounding what a peer costs.
+	{"wasted checks are charged", "engine", "TestAFloodOfUnwantedOperationsIsSlowed",
+		"engine/link.go", "float64(l.source.Waste))", "0)"},
+	{"reads of the log are charged", "engine", "TestPullingTheSameEntriesForEverIsPaced",
+		"engine/link.go", "l.readRate(), float64(reads))", "l.readRate(), 0)"},
+	{"a head waits only so long for a parent", "pending", "TestAHeadDoesNotWaitForEverForAParentThatOnlyALiarLists",
+		"pending/source.go", "now.Sub(s.headAt) >= limit.HeadPatience", "false"},
+	{"many old parents are looked up only for a member", "pending", "TestManyOldParentsAreLookedUpOnlyForAMember",
+		"pending/assemble.go", "f.oldParents == freeOldParents {", "false {"},
+	{"a slow processor takes smaller batches", "pending", "TestASlowProcessorTakesSmallerBatches",
+		"pending/pool.go", "\tp.pace(now)\n", ""},
+
+	// Acknowledging, and who may read.
+	{"only what is saved is acknowledged", "engine", "TestOnlyWhatIsSavedIsAcknowledged",
+		"fetch/credit.go", "l.marks.Front().length <= history.Saved()", "true"},
+	{"nothing is listed beyond an unsaved revocation", "engine", "TestNothingIsListedBeyondARevocationThatIsNotSaved",
+		"engine/engine.go", "e.barriers.Push(i)", "_ = i"},
+	{"a refused newcomer shows its grants", "engine", "TestNewcomersWhoHaveNotHeardOfEachOtherShowCredentials",
+		"engine/reading.go", "\tl.showCredentials()\n", ""},
+}
+
+// Run it with: go test ./internal/sync -switch-off -parallel 4
+func TestEachMechanismIsNeeded(t *testing.T) {
+	if !*switchOff {
+		t.Skip("it builds and runs a test for each mechanism, so it needs -switch-off")
+	}
+	for _, m := range mechanisms {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^"+m.test+"$", "./"+m.pkg).CombinedOutput()
+			if !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
+				t.Errorf("%s does not fail without it:\n%s", m.test, output)
+			}
+		})
+	}
+}
+
+// overlay writes the files that have the go command build the protocol without the mechanism.
+func (m mechanism) overlay(t *testing.T) (path string) {
+	source, err := os.ReadFile(m.file)
+	if err != nil || strings.Count(string(source), m.on) != 1 {
+		t.Fatalf("the code has moved: %s must have %q just once (%v)", m.file, m.on, err)
+	}
+	write := func(name string, content []byte) string {
+		path := filepath.Join(t.TempDir(), name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	changed := write("changed.go", bytes.Replace(source, []byte(m.on), []byte(m.off), 1))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.file: changed}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write("overlay.json", overlay)
+}
