@@ -34,6 +34,9 @@ type Walk struct {
 	// blocked has those of the segment that lack a parent, and below has the parents that lack in turn.
 	blocked map[op.ID]bool
 	below   []op.ID
+
+	// children has, for the parents of the operations that were seen last, one that names each.
+	children map[op.ID]op.ID
 }
 
 type level struct {
@@ -47,6 +50,22 @@ func New(history dag.Reader, verify func([]*op.Op) []op.Verified, partition stri
 	w := &Walk{history: history, verify: verify, partition: partition, levels: []level{{ids: missing}}}
 	w.dropHeld()
 	return w
+}
+
+// Note remembers that an operation names its parents, for ChildOf.
+func (w *Walk) Note(child *op.Op) {
+	if w.children == nil || len(w.children) > 4*limit.BackfillIDs {
+		w.children = map[op.ID]op.ID{}
+	}
+	for _, parent := range child.Parents {
+		w.children[parent] = child.ID
+	}
+}
+
+// ChildOf is an operation that names an ancestor as a parent, if one is remembered.
+func (w *Walk) ChildOf(ancestor op.ID) (child op.ID, known bool) {
+	child, known = w.children[ancestor]
+	return child, known
 }
 
 // Done reports whether all that was missing is held.
@@ -90,6 +109,7 @@ func (w *Walk) OnAncestors(m *wire.Ancestors) (useful bool, err error) {
 			return false, errors.New("an ancestor is in another group")
 		}
 		ops = append(ops, o)
+		w.Note(o)
 		for _, parent := range o.Parents {
 			linked[parent] = true
 		}

@@ -198,6 +198,31 @@ func TestLeftoversThatAreCarriedOneByOneAreFetchedTogether(t *testing.T) {
 	atMost(t, "an honest write behind them", net.Spread(time.Minute, sender.Write(), reader), 5*time.Second)
 }
 
+func TestAnOperationThatNamesManyBranchesBringsInFew(t *testing.T) {
+	for _, listsBranches := range []bool{true, false} {
+		thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")
+		grant := syncnet.NewAuthor("founder").Next()
+		thief.Grant = grant.Op().ID
+		var branches []op.Verified
+		for range 100 {
+			branches = append(branches, thief.Fork().Next())
+		}
+		net := syncnet.New(t, syncnet.Lossless)
+		liar, victim := net.Add(grant), net.Add(grant)
+		liar.Import(branches...)
+		liar.Tamper = func(_ *replica, m wire.Message) []wire.Message { return []wire.Message{m} }
+		liar.Cancel(thief.Key(), !listsBranches)
+		victim.Cancel(thief.Key(), true)
+		line(net, liar, victim)
+		before := victim.Len()
+		liar.Import(colluder.Next(branches...))
+		net.Run(time.Second)
+		if taken := victim.Len() - before; taken != limit.KeyBranches+2 { // the first is no fork yet
+			t.Errorf("with the branches listed (%v), it took %d operations", listsBranches, taken)
+		}
+	}
+}
+
 func TestReplicasWithDifferentLeftoversAreQuiet(t *testing.T) {
 	thief := syncnet.NewAuthor("thief")
 	left, right := chainOf(thief.Fork(), 20), chainOf(thief, 30)

@@ -109,6 +109,10 @@ func (p *Pool) accept(now time.Time, a *arrival) {
 		}
 		p.Table.Withdraw(a.Op)
 		p.release(a)
+	case errors.Is(err, backfill.ErrTooManyBranches):
+		p.discredit(a.form.Author)
+		p.Table.Withdraw(a.Op)
+		p.release(a)
 	case err != nil:
 		p.later = append(p.later, a)
 	default:
@@ -127,6 +131,7 @@ func (p *Pool) fetchAncestors(a *arrival) {
 		s.park(a, forHead)
 	default:
 		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.appendLaterGaps(p.frontier(a), a))
+		walk.Note(a.form)
 		s.lookAhead()
 		s.park(a, forAncestors)
 		a.walk, a.carried = walk, true

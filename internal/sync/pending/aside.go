@@ -142,6 +142,9 @@ func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) 
 		delete(p.aside.copies, child.Op)
 		p.Table.Hold(child.Op, i)
 		path = path[:len(path)-1]
+		if err := wanted.source.countParent(path[len(path)-1].form.ID, child.form, i); err != nil {
+			return false, err
+		}
 	}
 }
 

@@ -45,6 +45,7 @@ type Source struct {
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
 
+	fanIn          backfill.FanIn // of the operations for which it has had ancestors taken in
 	hasGaps        bool           // the list has left out an ancestor; see lookAhead
 	asker          *backfill.Walk // the walk that made the last request for ancestors
 	askedAncestors bool           // that request is unanswered
@@ -250,7 +251,7 @@ func (s *Source) reviewHead(now time.Time) {
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
 		s.pool.giveUp(a)
-	case a.waits == forHead || a.waits == forAncestors && s.climb(now, a.walk):
+	case a.waits == forHead || a.waits == forAncestors && s.climb(now, a):
 		s.unpark(a)
 		s.enqueue(a)
 		s.asideAt = now
@@ -258,16 +259,36 @@ func (s *Source) reviewHead(now time.Time) {
 }
 
 // climb admits the ancestors that have come, and reports whether none is missing any more.
-func (s *Source) climb(now time.Time, walk *backfill.Walk) (done bool) {
+func (s *Source) climb(now time.Time, head *arrival) (done bool) {
+	if s.Fault != nil {
+		return false
+	}
+	walk := head.walk
 	err := walk.Climb(func(v op.Verified, parents []dag.Index) error {
-		_, err := s.pool.admit(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents})
-		if err == nil {
-			s.Waste -= carriedRefund
-			s.pool.work++
+		i, err := s.pool.admit(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents})
+		if err != nil {
+			return err
 		}
-		return err
+		s.Waste -= carriedRefund
+		s.pool.work++
+		if child, known := walk.ChildOf(v.Op().ID); known {
+			return s.countParent(child, v.Op(), i)
+		}
+		return nil
 	})
+	if errors.Is(err, backfill.ErrTooManyBranches) {
+		s.pool.discredit(head.form.Author)
+	}
 	return err == nil && walk.Done()
+}
+
+// countParent blames the link if a parent that has been taken in shows its child to be invalid.
+func (s *Source) countParent(child op.ID, parent *op.Op, i dag.Index) error {
+	err := s.fanIn.Add(s.pool.History, child, parent, i)
+	if err != nil {
+		s.blame(err)
+	}
+	return err
 }
 
 // backfillGap is the least time between the starts of two backward fetches. Every link that lists

@@ -1,6 +1,7 @@
 package syncnet
 
 import (
+	"cmp"
 	"runtime"
 	"strings"
 	"sync"
@@ -22,6 +23,8 @@ type Author struct {
 	Partition string
 	// Padding is how many more bytes each operation has. Without any, its rest takes about 125.
 	Padding int
+	// Grant is the operation whose grant it uses, which must have depth 2. Zero means the genesis.
+	Grant op.ID
 
 	last  link
 	count int64 // makes the operations of a copy differ, once Fork has changed it
@@ -61,8 +64,11 @@ func (a *Author) prepare(parents []link) op.Unsigned {
 	a.count++
 	d := op.Draft{
 		DB: DB, Partition: a.Partition, Seq: a.last.seq + 1, Prev: a.last.id, Depth: max(a.last.depth, 1) + 1,
-		Catalog: [32]byte{1}, Time: 1<<40 + a.count, Uses: []op.GrantRef{{Op: DB}},
+		Catalog: [32]byte{1}, Time: 1<<40 + a.count, Uses: []op.GrantRef{{Op: cmp.Or(a.Grant, DB)}},
 		Body: op.Rows{{Verb: op.Delete, Key: []op.Value{op.Text(strings.Repeat("x", 44+a.Padding/2)), op.Text(strings.Repeat("y", a.Padding/2))}}},
+	}
+	if a.Grant != (op.ID{}) {
+		d.Depth = max(d.Depth, 3)
 	}
 	for _, parent := range parents {
 		d.Parents = append(d.Parents, parent.id)
