@@ -342,6 +342,9 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	slog.Info("writing", "rate", r.Rate, "warmup", r.Warmup, "for", r.Length)
 	var busy sync.WaitGroup
 	r.writer.Start = r.Began
+	if r.town != nil {
+		r.writer.OnSaved = r.adopt
+	}
 	busy.Go(func() { r.problem(r.writer.Run(limited, 0, len(r.writer.Plan))) })
 	r.writeInTown(limited, &busy)
 	r.churn(limited, &busy)

@@ -148,19 +148,21 @@ func (s Scenario) plan(c Common, past *history.History, here func(seat int) bool
 	return plan, nil
 }
 
-// origins lists the writers. Those without a replica are dealt out among the honest seats.
+// origins lists the writers. Those without a replica are dealt out among three quarters of the
+// honest seats, which then make no writes of their own: those would show at once, and cover all their heads.
 func (s Scenario) origins(c Common, members []history.Member) []load.Origin {
 	// The replicas' own writes are the only ones whose commits can be timed. So they make this share at least.
 	const ownShare = 0.01
 	honest := s.honest(c)
-	all := origins(honest, members)
 	if s.Writers == 0 {
-		return all
+		return origins(honest, members)
 	}
+	writing := len(honest) / 4
+	all, streets := origins(honest[:max(writing, 1)], members), honest[writing:]
 	all = slices.Repeat(all, int(math.Ceil(ownShare*float64(s.Writers)/float64(len(all)))))
 	for author := s.Nodes; author < s.Writers; author++ {
 		m := members[author]
-		all = append(all, load.Origin{Seat: honest[author%len(honest)], Author: author, Group: m.Group, Coordinator: m.Coordinator})
+		all = append(all, load.Origin{Seat: streets[author%len(streets)], Author: author, Group: m.Group, Coordinator: m.Coordinator})
 	}
 	return all
 }

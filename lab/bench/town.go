@@ -6,20 +6,25 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
 // A town is the Scenario's Writers that have no replica. See liar.Town.
 type town struct {
+	*liar.Town
 	pens    []liar.Pen           // by author, the replicas' own included
 	streets map[int]*liar.Street // by their replica's seat
+	// past has the operations of the history that the real replicas' writes have named.
+	past sync.Map
 }
 
 // settleTown prepares the writers, if there are any.
@@ -51,12 +56,40 @@ func (r *Run) settleTown() error {
 		if err != nil {
 			return err
 		}
-		writers := liar.NewTown(head, grants)
+		r.town.Town = liar.NewTown(head, grants)
 		for _, replica := range r.Replicas {
-			r.town.streets[replica.Index] = writers.NewStreet()
+			r.town.streets[replica.Index] = r.town.NewStreet()
 		}
 		return nil
 	})
+}
+
+// adopt tells the town of a replica's write, after any ancestors that it does not know yet.
+func (r *Run) adopt(ctx context.Context, origin *cluster.Replica, id op.ID) error {
+	if _, isPast := r.town.past.Load(id); isPast || r.town.Knows(id) {
+		return nil
+	}
+	var o struct {
+		Author   op.Key
+		Seq      uint32
+		Position int
+		Parents  []op.ID
+	}
+	describe := func() error { return origin.Call(ctx, http.MethodGet, "/v1/ops/"+id.String(), nil, &o) }
+	if err := cluster.Retry(ctx, 100*time.Millisecond, describe); err != nil {
+		return fmt.Errorf("describing %s to the town: %w", id.Short(), err)
+	}
+	if o.Position <= r.start(origin) {
+		r.town.past.Store(id, true)
+		return nil
+	}
+	for _, parent := range o.Parents {
+		if err := r.adopt(ctx, origin, parent); err != nil {
+			return err
+		}
+	}
+	r.town.Adopt(id, o.Author, o.Seq, o.Parents)
+	return nil
 }
 
 // linkTown gives each street its link, from an address of its own, until ctx ends.

@@ -356,4 +356,13 @@ func TestATownsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
 	if got := parents(street.Write(&pens[2], op.Merge{})); len(got) != 2 || !slices.Contains(got, third) {
 		t.Errorf("a writer named %d parents, and not just the one head and its grant", len(got))
 	}
+
+	// A real replica's write covers heads too, once the town has been told of it.
+	real := op.ID{1}
+	shown(real)
+	street.town.Adopt(real, op.Key{1}, 1, []op.ID{third})
+	shown(street.Write(&pens[1], op.Merge{}))
+	if heads := street.headNumbers(); len(heads) != 2 || street.town.all()[heads[0]].ID != real {
+		t.Errorf("the street's heads are %v, and not the real write and the one beside it", heads)
+	}
 }

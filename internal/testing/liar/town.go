@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
@@ -19,7 +18,8 @@ import (
 // A writer sees what its street's replica shows, and its own writes. Its write reaches that
 // replica over a link, like any other device's, and so its neighbours see it only once the
 // replica has shown it. Keys that wrote on one replica's log would instead name each other's
-// writes at once, and the network would have no more heads than it has replicas.
+// writes at once, and the network would have no more heads than it has replicas. For the same
+// reason a street's replica must make no writes itself. Other replicas may, if Adopt is told of them.
 type Town struct {
 	mu      sync.RWMutex
 	ops     []townOp       // numbered in the order of writing, after the history's last
@@ -57,7 +57,7 @@ func NewTown(head *op.Op, grants []*op.Op) *Town {
 	for _, o := range grants {
 		t.grants[o.ID] = shortName(o)
 	}
-	t.add(head, numberSet{})
+	t.add(Parent{head.ID, head.Depth}, shortName(head), numberSet{})
 	return t
 }
 
@@ -68,12 +68,50 @@ func shortName(o *op.Op) wire.Name {
 	return name
 }
 
-func (t *Town) add(o *op.Op, parents numberSet) (number int) {
+// add numbers an operation, unless it has a number already.
+func (t *Town) add(o Parent, name wire.Name, parents numberSet) (number int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.numbers[binary.BigEndian.Uint64(o.ID[:])] = len(t.ops)
-	t.ops = append(t.ops, townOp{Parent{o.ID, o.Depth}, shortName(o), parents})
+	if number, known := t.numbers[o.ID.Word()]; known {
+		return number
+	}
+	t.numbers[o.ID.Word()] = len(t.ops)
+	t.ops = append(t.ops, townOp{o, name, parents})
 	return len(t.ops) - 1
+}
+
+// number finds an operation by the first eight bytes of its id.
+func (t *Town) number(prefix uint64) (n int, known bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n, known = t.numbers[prefix]
+	return n, known
+}
+
+// Knows reports whether an operation is the town's, or has been adopted.
+func (t *Town) Knows(id op.ID) bool {
+	_, known := t.number(id.Word())
+	return known
+}
+
+// Adopt tells the town of a real replica's write. It must know all the parents but those in the history.
+func (t *Town) Adopt(id op.ID, author op.Key, seq uint32, parents []op.ID) {
+	var numbers []int
+	for _, parent := range parents {
+		if n, known := t.number(parent.Word()); known {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	var set numberSet
+	var depth uint32
+	ops := t.all()
+	for _, n := range numbers {
+		set.add(n)
+		depth = max(depth, ops[n].Depth)
+	}
+	name := wire.Name{Prefix: wire.TagOf(author, ""), Length: wire.MaxPrefix, Seq: seq}
+	t.add(Parent{id, depth + 1}, name, set)
 }
 
 // all is the operations so far, which never change.
@@ -93,6 +131,8 @@ type Street struct {
 	heads []uint64
 	first int
 	fresh []item // shown or written since the last Step
+	// unseen has what the replica has shown from the first operation that the town does not know yet.
+	unseen []uint64
 
 	link    engine.LinkID
 	feeder  *feeder
@@ -103,17 +143,24 @@ type Street struct {
 func (t *Town) NewStreet() *Street { return &Street{town: t, heads: []uint64{1}} }
 
 // Shown tells the street of each operation that its replica shows, in order, by the first eight
-// bytes of its id. The writers ignore those that are not the town's.
+// bytes of its id. The writers see nothing beyond a real replica's write until that is adopted.
 func (s *Street) Shown(prefix uint64) {
-	s.town.mu.RLock()
-	n, ours := s.town.numbers[prefix]
-	shown := &s.town.ops[n]
-	s.town.mu.RUnlock()
-	if !ours {
-		return
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.unseen = append(s.unseen, prefix)
+	for len(s.unseen) > 0 {
+		n, known := s.town.number(s.unseen[0])
+		if !known {
+			return
+		}
+		s.see(n)
+		s.unseen = s.unseen[1:]
+	}
+}
+
+// see makes an operation a head, in place of its parents.
+func (s *Street) see(n int) {
+	shown := &s.town.all()[n]
 	for len(s.heads) <= n/64 {
 		s.heads = append(s.heads, 0)
 	}
@@ -156,9 +203,7 @@ func (s *Street) Write(pen *Pen, body op.Body) op.ID {
 }
 
 func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
-	s.town.mu.RLock()
-	prev, known := s.town.numbers[binary.BigEndian.Uint64(pen.Prev[:])]
-	s.town.mu.RUnlock()
+	prev, known := s.town.number(pen.Prev.Word())
 	at, named := slices.BinarySearch(heads, prev)
 	if known && !named {
 		heads = slices.Insert(slices.Clone(heads), at, prev)
@@ -172,7 +217,7 @@ func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
 		parents = append(parents, ops[n].Parent)
 	}
 	o := pen.Next(body, parents...)
-	number := s.town.add(o, set)
+	number := s.town.add(Parent{o.ID, o.Depth}, shortName(o), set)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
