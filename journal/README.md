@@ -45,6 +45,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
 - [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [link-cost.md](link-cost.md): what a frame costs on each transport
+- [where-the-delay-goes.md](where-the-delay-goes.md): the second round of pulls, lost packets, and when to show
 
 **Running a replica**
 

@@ -49,7 +49,7 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	}
 	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
 	if costly || errors.Is(err, ledger.ErrNeedsLog) {
-		err = h.checkAndAppend(w, parents)
+		err = h.checkAndAppend(w, parents, tips)
 	}
 	if failure := h.Err(); failure != nil {
 		return 0, failure
@@ -103,9 +103,13 @@ func (h *History) prevAmong(o *op.Op, tips, parents []Index) Index {
 //
 // An operation with this device's key cannot, or the next own write would fork the chain.
 func (h *History) mayWait(o *op.Op, tips []Index) bool {
-	if kind := o.Body.Kind(); kind != op.KindRows && kind != op.KindMerge || o.Author == h.own {
-		return false
-	}
+	kind := o.Body.Kind()
+	isPlain := kind == op.KindRows || kind == op.KindMerge
+	return isPlain && o.Author != h.own && h.extendsChain(o, tips)
+}
+
+// extendsChain reports whether o comes next on a chain that has not forked, given that chain's tips.
+func (h *History) extendsChain(o *op.Op, tips []Index) bool {
 	// An import may have staged more of the chain than has an Index.
 	if inLog, ok := h.log.AuthorIn(o.Author, o.Partition); ok && (h.log.Forked(inLog) || h.log.Top(inLog) >= o.Seq) {
 		return false
@@ -128,7 +132,7 @@ func (h *History) checkAhead(w *waiting, parents []Index) (err error) {
 }
 
 // checkAndAppend validates an operation against the log, and stages it there.
-func (h *History) checkAndAppend(w *waiting, parents []Index) (err error) {
+func (h *History) checkAndAppend(w *waiting, parents, tips []Index) (err error) {
 	if !h.appending {
 		h.deferred = true
 		return ErrLater
@@ -136,11 +140,18 @@ func (h *History) checkAndAppend(w *waiting, parents []Index) (err error) {
 	if h.hasUnindexed() && h.log.Find(w.op.Op().ID) != 0 {
 		return ErrLater // an import has staged it, and it gets an Index when that is saved
 	}
-	if err := h.StageAll(); err != nil {
+	if h.window.holding && h.extendsChain(w.op.Op(), tips) {
+		h.chooseAncestors(parents)
+		err = h.stage(isChosen)
+	} else {
+		err = h.StageAll()
+	}
+	if err != nil {
 		return err
 	}
 	positions, _ := h.locate(parents)
-	if w.valid, err = h.ledger.Check(w.op, positions); err != nil {
+	w.valid, err = h.ledger.Check(w.op, positions)
+	if err != nil {
 		return err
 	}
 	if h.Postpone != nil && h.Postpone(w.valid) {
@@ -171,6 +182,8 @@ func (h *History) StageAll() error {
 	return h.stage(func(*waiting) bool { return true })
 }
 
+func isChosen(w *waiting) bool { return w.chosen }
+
 // stage appends the waiting operations that are chosen, and whose parents are in the log.
 func (h *History) stage(chosen func(*waiting) bool) (err error) {
 	window := &h.window
@@ -180,8 +193,7 @@ func (h *History) stage(chosen func(*waiting) bool) (err error) {
 		goes := err == nil && (window.rolledBack || chosen(w))
 		if goes {
 			var unlogged []*waiting
-			h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
-			positions, unlogged = h.locate(h.indexes)
+			positions, unlogged = h.locate(h.parentsOf(w))
 			goes = len(unlogged) == 0
 		}
 		if goes && window.rolledBack {

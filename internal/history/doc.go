@@ -8,7 +8,8 @@
 // arrived, its writes would name operations that are still spreading, and would wait for
 // them at every hop. So an operation from a peer is admitted as soon as it is found valid,
 // and can be relayed from then on, but waits in the window until it is due (see due.go).
-// Only then is it appended to the log, saved, and shown in the tables.
+// Only then is it appended to the log, saved, and shown in the tables. A busy replica holds
+// it back longer if it would make more heads than one write can name (see frontier.go).
 //
 // The log is thus in the order of showing, which differs a little from that of admitting.
 // An Index is a place in the second order, and a Pos a place in the first. The two agree
@@ -17,7 +18,8 @@
 //
 // Only row changes and merges that extend another device's unforked chain wait in the
 // window. Anything else can change how later operations are judged, so it is appended to the
-// log when it is admitted, after all that was waiting.
+// log when it is admitted, after all that was waiting. While operations are being held back,
+// it takes only its ancestors along, unless it forks a chain.
 //
 // Own writes and imports go straight to the log. They get an Index once they are saved, so
 // no peer can learn of a write that a crash might take back.

@@ -17,15 +17,26 @@ import (
 // name nothing but its last, where they would otherwise name hundreds of old operations,
 // which are dear for everyone. Falling behind must make a replica cheaper for its peers.
 //
-// Whatever the above says, all is shown when the window is half full.
+// Whatever the above says, all is due when the window is half full. What is due may still be held
+// back, if there would be too many heads (see frontier.go).
 
 // timing is what decides when the next Stage has work.
 type timing struct {
-	next     time.Time // no unstaged operation can be staged before this; zero if there is none
-	admitted time.Time // when the last operation was
-	staged   time.Time // when Stage last looked at the window
-	cutShort bool      // it left some that were due
-	hurried  Index     // the operations up to here are due at once
+	next       time.Time // no unstaged operation can be staged before this; zero if there is none
+	admitted   time.Time // when the last operation was
+	staged     time.Time // when Stage last looked at the window
+	unfinished bool      // there are some that the next Stage must not put off
+	pressed    Index     // the operations up to here are due, since the window was half full
+	hurried    Index     // those up to here are due, and may not be held back
+}
+
+func (t *timing) isDue(now time.Time, w *waiting) bool {
+	return w.chosen || w.index <= max(t.pressed, t.hurried) || !w.due.After(now)
+}
+
+// isOverdue reports whether an operation must be shown, however many heads that makes.
+func (t *timing) isOverdue(now time.Time, w *waiting) bool {
+	return w.index <= t.hurried || now.Sub(w.due) > limit.HoldTime
 }
 
 // schedule sets when an operation that has just been admitted is due.
@@ -58,14 +69,21 @@ func (h *History) Widespread(i Index) {
 	}
 }
 
-// Hurry makes the operation at i due at once, with all before it, since a client waits for it.
+// Hurry has the next Stage append the operation at i and all before it, however many heads that makes.
 func (h *History) Hurry(i Index) { h.timing.hurried = max(h.timing.hurried, i) }
 
-// HurryID is Hurry for an operation that may or may not be waiting. It reads no disk.
-func (h *History) HurryID(id op.ID) { h.Hurry(h.window.byID[id]) }
+// HurryID has the next Stage append an operation and its ancestors, if it is waiting. It reads no disk.
+func (h *History) HurryID(id op.ID) {
+	if i := h.window.byID[id]; i != 0 && h.chooseAncestors([]Index{i}) > 0 {
+		h.timing.unfinished = true
+	}
+}
 
 // Lag is by how much the replica is behind its peers, or zero if it is not.
 func (h *History) Lag(now time.Time) time.Duration { return h.lag.at(now) }
+
+// restPerHeld lengthens the time between stages while operations are held, since each stage looks at them all.
+const restPerHeld = 5 * time.Microsecond
 
 // NextStage is when Stage will next have something to append, which may be now or earlier.
 // It is zero if nothing is waiting.
@@ -76,8 +94,12 @@ func (h *History) NextStage(now time.Time) time.Time {
 		return now
 	case len(window.unstaged) == 0:
 		return time.Time{}
-	case window.rolledBack || t.cutShort || window.isFuller(2) || window.unstaged[0].index <= t.hurried:
+	case window.rolledBack || window.isFuller(2):
 		return now
+	case t.unfinished || window.unstaged[0].index <= t.hurried:
+		return now
+	case window.holding:
+		return t.staged.Add(h.ShowEvery + restPerHeld*time.Duration(len(window.unstaged)))
 	}
 	rested := t.staged.Add(min(max(2*h.lag.at(now), h.ShowEvery), limit.ShowAtLeastEvery))
 	if backlogEnded := t.admitted.Add(limit.ShowAfter); backlogEnded.Before(rested) {
@@ -102,53 +124,38 @@ func (h *History) StageUpTo(now time.Time, most int) (more bool, err error) {
 		return false, nil
 	}
 	if window.isFuller(2) {
-		h.Hurry(h.Len())
-	}
-	t.cutShort = false
-	bulk := 0
-	err = h.stage(func(w *waiting) bool {
-		due := w.index <= t.hurried || !w.due.After(now)
-		t.cutShort = t.cutShort || due && len(window.staged)+bulk >= most
-		if !due || t.cutShort {
-			return false
+		t.pressed = h.Len()
+		if window.holding {
+			h.Hurry(h.Len())
 		}
-		bulk += w.op.Op().Bulk()
-		return true
-	})
+	}
+	if h.mayOverflow(now, most) {
+		t.unfinished = h.chooseNarrowly(now, most-len(window.staged))
+		err = h.stage(isChosen)
+	} else {
+		window.holding = false
+		t.unfinished, err = h.stageDue(now, most)
+	}
 	t.staged, t.next = now, time.Time{}
 	for _, w := range window.unstaged {
 		if w.due.After(now) { // the others wait for a parent, which is among these
 			t.bringForward(w.due)
 		}
 	}
-	return t.cutShort, err
+	return t.unfinished, err
 }
 
-// A lagMeter tells whether the replica is behind: whether most of what it admitted in the
-// last second came by lists that were stuck. A link sways that only by what it delivers,
-// and not by what it claims.
-type lagMeter struct {
-	since    time.Time     // when the second that is being counted began
-	majority int           // the operations in it that were late, less those that were not
-	behind   bool          // the verdict on the second before it
-	mean     time.Duration // of the lag of about the last thousand operations
-}
-
-func (m *lagMeter) observe(now time.Time, lag time.Duration) {
-	if age := now.Sub(m.since); age >= time.Second {
-		m.since, m.behind, m.majority = now, m.majority > 0 && age < 2*time.Second, 0
-	}
-	m.mean += (lag - m.mean) / 1024
-	if lag > limit.BehindAfter {
-		m.majority++
-	} else {
-		m.majority--
-	}
-}
-
-func (m *lagMeter) at(now time.Time) time.Duration {
-	if !m.behind || now.Sub(m.since) >= 2*time.Second {
-		return 0
-	}
-	return m.mean
+// stageDue appends what is due and has its parents in the log, until that many are staged.
+func (h *History) stageDue(now time.Time, most int) (more bool, err error) {
+	bulk := 0
+	err = h.stage(func(w *waiting) bool {
+		due := h.timing.isDue(now, w)
+		more = more || due && len(h.window.staged)+bulk >= most
+		if !due || more {
+			return false
+		}
+		bulk += w.op.Op().Bulk()
+		return true
+	})
+	return more, err
 }

@@ -42,6 +42,8 @@ type History struct {
 	lag     lagMeter
 	timing  timing
 
+	mostHeads int // limit.ShownHeads, except in tests
+
 	// settled is the length of the log at the last Settle. Every position up to it is
 	// saved and has an Index, and heads is the heads of that much of the log.
 	settled Pos
@@ -51,6 +53,7 @@ type History struct {
 	deferred  bool // Admit has returned ErrLater because it might not
 
 	// These are scratch space.
+	frontier  frontier
 	indexes   []Index
 	positions []Pos
 	unlogged  []*waiting
@@ -66,7 +69,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 	return &History{
 		ShowEvery: limit.ShowEvery,
 
-		ledger: l, log: log, own: own,
+		ledger: l, log: log, own: own, mostHeads: limit.ShownHeads,
 		order:   newOrder(folder, log.Len()),
 		locator: locator{first: Index(log.Len()) + 1},
 		window:  newWindow(Index(log.Len())),

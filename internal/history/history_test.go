@@ -174,7 +174,7 @@ func TestValidityDoesNotDependOnWhereTheParentsAre(t *testing.T) {
 	}
 }
 
-// The test drives a history at random, through forks, revocations, own writes and
+// The test drives a history at random, through forks, revocations, own writes, held operations and
 // failed saves, and compares every lookup with a plain list of what was admitted.
 func TestLookupsAgreeWithAPlainList(t *testing.T) {
 	for seed := range uint64(40) {
@@ -202,6 +202,9 @@ func TestLookupsAgreeWithAPlainList(t *testing.T) {
 			return author.Next(report(), parents...)
 		}
 		for range 60 {
+			if seed%2 == 1 {
+				f.mostHeads, f.lag.since, f.lag.wasBusy = 2, f.now, true
+			}
 			for range random.IntN(6) {
 				if f.Stuck() {
 					break
@@ -235,7 +238,7 @@ func TestLookupsAgreeWithAPlainList(t *testing.T) {
 			f.replica.FS.SetHook(nil)
 			f.compare(list)
 		}
-		f.wantSaved(limit.ShowAfter, true, f.Len())
+		f.wantSaved(2*time.Second, true, f.Len())
 		if int(f.replica.Log().Saved()) != len(list) {
 			t.Fatalf("seed %d: the log has %d of %d", seed, f.replica.Log().Saved(), len(list))
 		}

@@ -127,7 +127,8 @@ func (o *order) drop(mayGo func(*page) bool) {
 
 func (o *order) write(number int, p *page) (err error) {
 	if o.file == nil {
-		if o.file, err = o.folder.Open(orderFile); err != nil {
+		o.file, err = o.folder.Open(orderFile)
+		if err != nil {
 			return err
 		}
 	}

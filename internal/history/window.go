@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A waiting operation is admitted, and not saved yet.
@@ -22,7 +23,16 @@ type waiting struct {
 
 	due time.Time // when it may be shown, if its parents are
 	pos Pos       // where it is staged in the log, or zero
+
+	chosen       bool // the next Stage appends it, due or not, as it does all its ancestors
+	held         bool // it came due when the frontier had no room for it
+	hasHeldChild bool // so it will be shown along with that child
 }
+
+// weight is how many small operations would take as long to show.
+func (w *waiting) weight() int { return 1 + w.op.Op().Bulk() }
+
+func (w *waiting) isInRoot() bool { return w.op.Op().Partition == schema.Root }
 
 // A window holds the waiting operations by Index.
 type window struct {
@@ -37,6 +47,8 @@ type window struct {
 	// rolledBack is set when a failed save has undone what the verdicts of the unstaged
 	// operations rest on. They must then be checked again, and staged in order.
 	rolledBack bool
+	// holding is set while operations that are due wait for room in the frontier.
+	holding bool
 }
 
 func newWindow(base Index) window { return window{base: base, byID: map[op.ID]Index{}} }
@@ -61,7 +73,11 @@ func (w *window) all(yield func(*waiting) bool) {
 
 // isFuller reports whether the window has reached 1/divisor of a limit.
 func (w *window) isFuller(divisor int) bool {
-	return len(w.slots) >= limit.WindowOps/divisor || w.bytes >= limit.WindowBytes/divisor
+	ops, bytes := limit.WindowOps/divisor, limit.WindowBytes/divisor
+	if w.holding {
+		ops, bytes = ops*limit.HoldingFactor, bytes*limit.HoldingFactor
+	}
+	return len(w.slots) >= ops || w.bytes >= bytes
 }
 
 // add puts an operation at the end. Its index must be the next.

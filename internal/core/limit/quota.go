@@ -16,7 +16,7 @@ const (
 
 // The window of operations that are admitted and not shown yet.
 const (
-	// WindowOps is how many operations the window holds. At half of it, all are shown.
+	// WindowOps is how many operations the window holds. At half of it, all are due.
 	WindowOps = 1 << 15
 	// WindowBytes is the same for their memory.
 	WindowBytes = 24 << 20
@@ -28,6 +28,14 @@ const (
 	BehindAfter = time.Second
 	// ShowAtLeastEvery is how seldom a replica that is behind may show what it has admitted.
 	ShowAtLeastEvery = 10 * time.Second
+	// ShownHeads is the most heads that a busy replica shows. It holds back operations that would make more.
+	ShownHeads = 1000
+	// BusyRate is the operations a second from which a replica counts as busy.
+	BusyRate = 256
+	// HoldTime is the longest that an operation is held back.
+	HoldTime = time.Minute
+	// HoldingFactor is how many times as large the window may be meanwhile. At half of that, all are shown.
+	HoldingFactor = 8
 	// OrderPages is how many pages of the order of admitting stay in memory, at 1,024 operations and 8 KB each.
 	OrderPages = 128
 )

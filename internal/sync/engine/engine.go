@@ -28,6 +28,8 @@ import (
 // History is what an Engine needs of a replica. The methods are those of history.History.
 type History interface {
 	dag.Writer
+	// IsSaved reports whether the operation at i is durable.
+	IsSaved(i dag.Index) bool
 	// Widespread is told when two thirds of the links have listed an operation.
 	Widespread(i dag.Index)
 
@@ -235,7 +237,7 @@ func (e *Engine) observe(now time.Time) {
 	}
 	// A revocation takes effect when it is saved. Until then, what follows it might be for
 	// fewer eyes than we know.
-	for e.barriers.Len() > 0 && *e.barriers.Front() <= e.history.Saved() {
+	for e.barriers.Len() > 0 && e.history.IsSaved(*e.barriers.Front()) {
 		e.barriers.Pop()
 	}
 	e.feeds.Horizon = e.observed

@@ -184,6 +184,7 @@ func (h *History) op(i dag.Index) *op.Op { return h.entries[i-1].op.Op() }
 func (h *History) DB() op.ID                      { return h.db }
 func (h *History) Len() dag.Index                 { return dag.Index(len(h.entries)) }
 func (h *History) Saved() dag.Index               { return h.Len() - min(dag.Index(h.Unsaved), h.Len()) }
+func (h *History) IsSaved(i dag.Index) bool       { return i <= h.Saved() }
 func (h *History) ID(i dag.Index) op.ID           { return h.op(i).ID }
 func (h *History) Live(i dag.Index) bool          { return h.Wanted(h.op(i)) }
 func (h *History) Find(id op.ID) dag.Index        { return h.byID[id] }

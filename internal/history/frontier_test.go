@@ -1,0 +1,135 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+const fewHeads = 8
+
+// A crowd is a busy fixture that has room for fewHeads, and has admitted five times as many concurrent writes.
+type crowd struct {
+	*fixture
+	writes []op.Verified
+}
+
+func newCrowd(t *testing.T, own op.Key) crowd {
+	c := crowd{fixture: newFixture(t)}
+	c.own, c.mostHeads = own, fewHeads
+	for i := range 5 * fewHeads {
+		author, grant := c.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
+		c.replica.Add(grant)
+		c.writes = append(c.writes, author.Next(report()))
+	}
+	c.Settle()
+	c.keepBusy(0)
+	for _, v := range c.writes {
+		c.Widespread(c.admit(v))
+	}
+	c.wantSaved(limit.ShowEvery, true)
+	return c
+}
+
+// keepBusy lets time pass, and then admits a second's worth of one author's writes.
+func (c crowd) keepBusy(after time.Duration) {
+	c.now = c.now.Add(after)
+	for range limit.BusyRate {
+		c.Widespread(c.admit(c.others[0].Next(report())))
+	}
+}
+
+// split returns the writes that are shown, and those that are held back.
+func (c crowd) split() (shown, held []op.Verified) {
+	for _, v := range c.writes {
+		if c.IsSaved(c.Find(v.Op().ID)) {
+			shown = append(shown, v)
+		} else {
+			held = append(held, v)
+		}
+	}
+	return shown, held
+}
+
+func (c crowd) wantHeads(most int) {
+	c.t.Helper()
+	if heads := len(c.replica.Heads()); heads > most {
+		c.t.Fatalf("it shows %d heads, want at most %d", heads, most)
+	}
+}
+
+func TestABusyReplicaShowsNoMoreHeadsThanAWriteCanName(t *testing.T) {
+	var choices [][]op.Verified
+	for own := range byte(2) {
+		c := newCrowd(t, op.Key{own})
+		c.wantHeads(fewHeads)
+		shown, held := c.split()
+
+		// A write that names the heads brings its other parents into view, and makes room for more.
+		cover := c.admit(c.others[1].Next(report(), append(shown, held[:10]...)...))
+		c.Widespread(cover)
+		c.wantSaved(2*limit.ShowEvery, true, cover)
+		c.wantHeads(fewHeads)
+		nowShown, _ := c.split()
+		if want := len(shown) + 10 + len(shown) - 1; len(nowShown) < want {
+			t.Errorf("%d writes are shown, want %d", len(nowShown), want)
+		}
+		choices = append(choices, nowShown)
+	}
+	if slices.EqualFunc(choices[0], choices[1], func(a, b op.Verified) bool { return a.Op().ID == b.Op().ID }) {
+		t.Error("two replicas filled the room with the same operations")
+	}
+}
+
+func TestWhatCannotWaitIsShownWithItsAncestorsAlone(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	_, held := c.split()
+	c.HurryID(held[0].Op().ID)
+	c.wantSaved(0, true, c.Find(held[0].Op().ID))
+
+	revocation := c.founder.Next(op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(c.base[len(c.base)-1], 0)}}, held[1])
+	if _, err := c.offer(revocation, Arrival{}); !errors.Is(err, ErrLater) {
+		t.Fatal(err)
+	}
+	c.Appending(func() { c.admit(revocation) })
+	c.wantSaved(0, true, c.Len(), c.Find(held[1].Op().ID))
+	c.wantHeads(fewHeads + 2)
+}
+
+func TestNothingIsHeldBackForLong(t *testing.T) {
+	quiet := newCrowd(t, op.Key{})
+	quiet.wantSaved(2*time.Second, true)
+	if _, held := quiet.split(); len(held) > 0 || !quiet.NextStage(quiet.now).IsZero() {
+		t.Errorf("%d writes are held back, though no more have come", len(held))
+	}
+
+	// A liar keeps this one busy with writes that cover nothing.
+	busy := newCrowd(t, op.Key{})
+	for _, wantHeld := range []bool{true, false} {
+		busy.keepBusy(limit.HoldTime/2 + time.Second)
+		busy.wantSaved(0, true)
+		if _, held := busy.split(); len(held) > 0 != wantHeld {
+			t.Errorf("%d writes are held back", len(held))
+		}
+	}
+}
+
+func TestWhatIsHeldBackIsBounded(t *testing.T) {
+	c := newCrowd(t, op.Key{})
+	heavy := slices.Repeat(report(), 1000)
+	for c.window.holding {
+		c.Widespread(c.admit(c.others[1].Next(heavy)))
+		if _, bytes := c.Waiting(); bytes > limit.HoldingFactor*limit.WindowBytes/2+1<<20 {
+			t.Fatalf("%d bytes are waiting", bytes)
+		}
+		c.wantSaved(0, true)
+	}
+	if _, held := c.split(); len(held) > 0 {
+		t.Errorf("%d writes are held back", len(held))
+	}
+}
