@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -129,4 +130,19 @@ func TestAListCoversOnlyTheGroupsThatItsReaderMayFollow(t *testing.T) {
 	phone.Follow("north", "south")
 	phone.Wake()
 	net.Spread(2*time.Second, last(south), phone)
+}
+
+func TestADeviceNarrowedToAGroupThatItHasLostIsQuiet(t *testing.T) {
+	lead := syncnet.NewAuthor("lead")
+	root := chainOf(lead, 5)
+	north := chainOf(lead.In("north"), 20, root...)
+	net := syncnet.New(t, syncnet.Lossless)
+	hub, phone := net.Add(slices.Concat(root, north)...), net.Add(slices.Concat(root, north)...)
+	access := history.Access{Member: true, Groups: []string{"south"}, Lost: map[string]dag.Index{"north": hub.Len()}}
+	hub.Allow(phone.Author.Key(), access)
+	phone.Allow(phone.Author.Key(), access)
+	phone.Follow("north")
+	line(net, hub, phone)
+	net.Run(time.Minute)
+	atMost(t, "lists opened", phone.Metric("reconciliations"), 4)
 }

@@ -114,7 +114,8 @@ func (l *link) noteScope(start *wire.Start) {
 	l.levelWith = l.levelWith.Intersect(start.Scope)
 	l.inquired = slices.DeleteFunc(l.inquired, start.Scope.Has)
 
-	isForeign := func(group string) bool { return !e.own.scope.Has(group) }
+	// A group that the user has named is wanted, lost or not.
+	isForeign := func(group string) bool { return e.follows.All && !e.own.scope.Has(group) }
 	switch {
 	case start.Notice == "":
 		l.follow(e.follows)
