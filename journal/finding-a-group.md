@@ -47,3 +47,15 @@ A `*` grant is therefore worth guarding, and a small group should give its devic
 
 The test of liars failed at first, with 10% cut off in small groups where it allows 9%. The cause was that a phone with four fellows kept only one hub. It now keeps two
 until it has eight fellows.
+
+## What the model left out
+
+With real processes, `bench field --schema groups --discovery` never finished linking. Of 123 replicas, 20 were still on islands with no hub after 16 s, and stayed there.
+The model above takes every key to be a known member. In truth three keys in four are *strangers* to a given device, since a volunteer's grant is held only in its group.
+A stranger that found the six outsiders' slots taken was refused before it could show its credentials, and so got no referral. It then left that address alone for five minutes,
+because it had links, all of them to its own island.
+
+Since 7d0b5c7 strangers have slots of their own, are introduced as soon as they prove to be members, and only then compete for a member's slot. A device with no hub keeps
+redialling what it was given. 130 replicas then linked in 7 s, 200 over lossy links in 10 s, and 400 in 11 s. The same commit has a phone behind NAT choose only relays that know its fellows.
+
+The lesson is that a simulation of one package proves that package's assumptions, and nothing more. The tables above still come from that model.

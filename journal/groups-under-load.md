@@ -1,0 +1,37 @@
+# Groups under load
+
+**The problem.** The whole network is 40,000 processes on 256 machines of 8 cores, which is 156 a machine. The first run at that density (832eacd, 3,744 processes on 24 machines)
+had a median of 12 s, and did not converge.
+
+**A small cluster predicts a large one.** The largest group always has 18% of the members and 375 of the 2,000 writes a second, so a machine's load depends only on how many processes it has.
+
+| processes a machine | p99, ms | idle | commit |
+| --- | --- | --- | --- |
+| 72 | 803 | 50% | 3a4e37e; one machine's receivers |
+| 100 | 1,069 | 28% | the same |
+| 156 | never arrived | 7% | 832eacd |
+
+**Where the time goes.** An operation that arrives alone pays for a whole step, an fsync, a fold and a live query. From the run at 156:
+
+| operations shown a second | 8 | 30 | 93 | 184 | 248 | 547, a hub |
+| --- | --- | --- | --- | --- | --- | --- |
+| percent of a core | 1.6 | 2.8 | 3.7 | 4.4 | 4.8 | 9.3 |
+| µs an operation | 1,929 | 904 | 403 | 238 | 193 | 171 |
+
+Had the largest group and the hubs kept up, I estimate that the replicas would have needed 7.5 cores. The machines' network tunnels took 2 more, and the lab half of one.
+The profile of a quiet member is flat: a fifth is switching threads, a sixth the runtime's monitor, and nothing else of ours is over a tenth.
+
+**Wrong guesses.**
+
+- I expected longer steps to save a quiet member a fifth. Side by side in one run, 45 ms against 20 ms cost 4.05% of a core against 4.11%. It was not committed.
+- A profile suggested that holding and releasing sockets was dear. It is 1.2%.
+- I expected phones' links to be what failed. With processors to spare, the simulator (`sim latency --groups 600 --nodes 400 --rate 2000 --phones 66`) gave 1,161 ms before leaves were reworked
+  in 3a4e37e, and 897 after. Only the largest group is near the bar. The others are at 600.
+
+**Hubs starve first.** A fair scheduler gives every process what it wants up to an equal share, so the ones that want most get the whole shortfall. Hubs showed 547 of 2,000 operations a second,
+and small groups that meet only at hubs waited for them. In the field a hub has its own processor, so the lab now gives it nine times the weight (e835edc).
+
+A starved hub also took its own late steps for a narrow uplink, and choked all but its best lists. Those of other groups cannot stand in for a group's only carrier, so such a list is now never choked (ccca1f2).
+
+**Joining.** Over a phone's link, from 12 million operations, one run each: the median volunteer took 169 s and 77 MB for 210,533 operations, and a member of the largest group
+1,858 s and 745 MB for 2,286,107. Both ran at 1,240 operations a second, which is the link's limit at 150 bytes each.
