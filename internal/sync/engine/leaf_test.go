@@ -159,3 +159,13 @@ func TestAReaderWakesTheLeavesThatHaveLetItsListsStandStill(t *testing.T) {
 	delays := load(net, 250, 14*time.Second, relays, []*replica{reader})
 	atMost(t, "the longest delay", slices.Max(delays), 1500*time.Millisecond)
 }
+
+func TestALeafSendsItsWriteOnlyAFewTimes(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	leaf, peers := net.Add(), add(net, 20)
+	leaf.Engine.SetLeaf(true)
+	net.Link(leaf, peers...)
+	mesh(net, peers, 4)
+	net.Spread(time.Second, leaf.Write(), peers...)
+	atMost(t, "copies", leaf.Metric("pushed")+leaf.Metric("served"), len(peers)/2)
+}

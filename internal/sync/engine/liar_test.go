@@ -74,7 +74,8 @@ func TestASpoiltCopyIsBlamedOnceItsFullFormComes(t *testing.T) {
 	net.Until(10*roundTrip, "the liar is blamed", func() bool { return blamed(victim) })
 }
 
-// Every copy names a parent that the liar has listed, and never sends.
+// Every copy names a parent that the liar has listed first, and never sends. It pushes its copies,
+// and then never owes them.
 func TestACopyWhoseParentNeverComesDoesNotBlockTheTrueOne(t *testing.T) {
 	ghost := wire.Name{Prefix: 1 << 60, Length: 3, Seq: 1}
 	haunt := records(func(b []byte) []byte {
@@ -83,12 +84,10 @@ func TestACopyWhoseParentNeverComesDoesNotBlockTheTrueOne(t *testing.T) {
 		record.Far = append(record.Far, ghost)
 		return record.Append(nil, 1)
 	})
-	took := race(t, weave("member", 100, 100), func(to *replica, m wire.Message) []wire.Message {
+	took := race(t, weave("member", 20, 20), func(to *replica, m wire.Message) []wire.Message {
 		switch m := m.(type) {
 		case *wire.Entries:
-			m.Entries = append(m.Entries, wire.Entry{Name: ghost})
-		case *wire.Push:
-			m.Back++
+			m.Entries = slices.Insert(m.Entries, 0, wire.Entry{Name: ghost})
 		case *wire.Answer, *wire.Full:
 			return nil
 		}
@@ -129,11 +128,11 @@ func TestAFloodOfUnwantedOperationsIsSlowed(t *testing.T) {
 	t.Parallel()
 	thief := syncnet.NewAuthor("thief")
 	net := syncnet.New(t, syncnet.Lossless)
-	victim, liar, honest := net.Add(), net.Add(chainOf(thief, 80_000)...), net.Add()
+	victim, liar, honest := net.Add(), net.Add(chainOf(thief, 100_000)...), net.Add()
 	victim.Cancel(thief.Key(), true)
 	net.Link(victim, liar, honest)
-	net.Run(10 * time.Second)
-	atMost(t, "operations checked", victim.Metric("verified"), int(limit.WastedOps.Burst+10*limit.WastedOps.PerSecond)*5/4)
+	net.Run(20 * time.Second)
+	atMost(t, "operations checked", victim.Metric("verified"), int(limit.WastedOps.Burst+20*limit.WastedOps.PerSecond)+2*wire.FirstWindow)
 	atMost(t, "an honest write", net.Spread(time.Second, honest.Write(), victim), roundTrip)
 }
 

@@ -20,9 +20,6 @@ const (
 	mostLiveBytes = 16 << 10
 	// mostLiveEntries is how far a list may be behind for its entries to count as live.
 	mostLiveEntries = 1024
-	// slowLead is how far a backlog's entries run ahead of the reader's pulls while the uplink is
-	// scarce. A whole first window would take a phone a third of a second.
-	slowLead = 1024
 	// relevelGap is the least time between two listings of the heads.
 	relevelGap = 500 * time.Millisecond
 )
@@ -140,9 +137,6 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	for budget := limit.ScanBatch; budget > 0; {
 		backlog := l.feed.Backlog() > mostLiveEntries
 		room := (l.room(now, queued, backlog) + entryBytes - 1) / entryBytes
-		if backlog && e.uplink.Scarce(now) {
-			room = min(room, slowLead-l.feed.Lead())
-		}
 		if room <= 0 {
 			return
 		}

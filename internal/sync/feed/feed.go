@@ -81,7 +81,6 @@ type list struct {
 	batch  wire.Entries
 	pushes []plannedPush
 	pulls  ring.Ring[pull]
-	pulled uint64 // no entry from this one on has been pulled
 	owed   uint64 // the entries in pulls
 	// demand is for how many more entries the list counts as being of use. Each pull adds to it.
 	demand int
@@ -329,9 +328,6 @@ func (f *Feed) listHeads() {
 
 // Waiting reports whether there is a batch to send.
 func (f *Feed) Waiting() bool { return len(f.batch.Entries) > 0 || f.phase == levelDue }
-
-// Lead is how many entries the list has beyond all that the reader has pulled or is done with.
-func (f *Feed) Lead() int { return int(f.told.end - max(f.pulled, f.done)) }
 
 // Gathered is the number of entries in the batch.
 func (f *Feed) Gathered() int { return len(f.batch.Entries) }

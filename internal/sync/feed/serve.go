@@ -28,7 +28,6 @@ func (f *Feed) OnPull(run wire.Run, full bool) error {
 		return nil
 	}
 	f.owed += run.Count
-	f.pulled = max(f.pulled, run.First+run.Count)
 	if f.owed > wire.MaxWindow {
 		return errors.New("too many pulls are unanswered")
 	}

@@ -25,7 +25,7 @@ type credit struct {
 func (c *credit) start(first uint64) {
 	c.unsure = c.unsure || c.last.Window == 0
 	c.last.Done, c.last.Saved, c.last.Window = first, first, wire.FirstWindow
-	c.limit = first + wire.FirstWindow
+	c.limit = max(c.limit, first+wire.FirstWindow) // a Credit that crossed the Start counts too
 }
 
 // rate measures what a link has brought in about the last second. A link gets more credit and

@@ -177,3 +177,28 @@ func TestOnlyTheLongListsThatBringMostGetCredit(t *testing.T) {
 		t.Errorf("%d lists were tried", len(tried))
 	}
 }
+
+// A Credit that crosses a Start counts for the new list, if the old one was drained.
+func TestACreditThatCrossesAStartStillCounts(t *testing.T) {
+	f := newFixture(1)
+	l := f.lists[0]
+	for range 1000 {
+		l.Admitted(100)
+	}
+	f.pull(0)
+	for range 1000 {
+		l.Admitted(100)
+	}
+	f.pull(time.Millisecond)
+	var window uint64
+	for m := range new(wire.Decoder).Messages(l.AppendCredit(nil, f.now, true)) {
+		window = m.(*wire.Credit).Window
+	}
+	l.Start(0, names.NewDirectory(f.History).Within(wire.Everything), false)
+	for seq := range uint32(window) {
+		m := wire.Entries{Entries: []wire.Entry{{Name: wire.Name{Length: 3, Seq: seq + 1}}}}
+		if err := l.OnEntries(f.now, &m); err != nil {
+			t.Fatalf("entry %d of a window of %d: %v", seq, window, err)
+		}
+	}
+}

@@ -32,8 +32,8 @@ type reader struct {
 	from, served dag.Index
 	// spreads is set once another peer has announced one of those, without having been sent it.
 	spreads bool
-	// rank orders the readers that wait. It is when the last turn ended, and later than that if
-	// the turn fed nobody else.
+	// rank orders the readers that wait. It is when the last turn ended, or when a new link first
+	// waited, so that connecting again does not get a reader to the front.
 	rank time.Time
 }
 
@@ -42,8 +42,6 @@ func (l *Link) isSpreading() bool { return l.spreads }
 const (
 	// idleTurn is how long a holder may want nothing, as it does between its pulls.
 	idleTurn = 500 * time.Millisecond
-	// leechRank is how far back in the line a reader goes whose turn fed nobody else.
-	leechRank = time.Minute
 	// slowBytes is half of what a phone sends in a second.
 	slowBytes = 48 << 10
 	// growthGap is the time between doublings of the slots. A narrow uplink adds one, four times as seldom.
@@ -57,9 +55,12 @@ func (u *Uplink) Review(now time.Time, wanting []*Link) {
 	for _, l := range wanting {
 		if l.holds {
 			l.activeAt = now
-		} else {
-			waiting = append(waiting, l)
+			continue
 		}
+		if l.rank.IsZero() {
+			l.rank = now
+		}
+		waiting = append(waiting, l)
 	}
 	u.resize(now, queued, len(waiting) > 0)
 	u.endTurns(now, len(waiting) > 0)
@@ -67,14 +68,11 @@ func (u *Uplink) Review(now time.Time, wanting []*Link) {
 	slices.SortStableFunc(waiting, func(a, b *Link) int { return a.rank.Compare(b.rank) })
 	free := max(1+u.extra-len(u.holders), 0)
 	for _, l := range waiting[:min(free, len(waiting))] {
-		l.reader = reader{holds: true, began: now, activeAt: now, served: l.served}
+		l.reader = reader{holds: true, began: now, activeAt: now, served: l.served, rank: l.rank}
 		u.holders = append(u.holders, l)
 	}
 	u.contended = len(waiting) > free
 }
-
-// Scarce reports whether readers are waiting for an uplink that has not proved fast.
-func (u *Uplink) Scarce(now time.Time) bool { return u.contended && !u.isFast(now) }
 
 func (u *Uplink) isFast(now time.Time) bool { return u.delivered.rate(now) >= limit.NarrowBytes }
 
@@ -138,9 +136,6 @@ func (u *Uplink) endTurns(now time.Time, othersWait bool) {
 			return false
 		}
 		l.holds, l.rank = false, now
-		if !l.spreads && l.from != 0 {
-			l.rank = now.Add(leechRank)
-		}
 		return true
 	})
 }

@@ -131,3 +131,23 @@ func TestAReaderKeepsItsSlotWhileOthersAnnounceWhatItWasSent(t *testing.T) {
 		}
 	}
 }
+
+func TestReadersThatReconnectDoNotKeepAnotherWaiting(t *testing.T) {
+	const rate, readers, seconds = 90_000, 6, 120
+	l := newLine(rate, readers)
+	honest := l.links[0]
+	l.run(15*time.Second, 1e6)
+	before := l.got[honest]
+	for range 10 * seconds {
+		l.run(time.Second/10, 1e6)
+		for i, link := range l.links[1:] {
+			if !link.holds && link.sent > 0 { // it has been served
+				l.Remove(link)
+				l.links[1+i] = new(Link)
+			}
+		}
+	}
+	if got, fair := l.got[honest]-before, rate*seconds/readers; got < fair/2 {
+		t.Errorf("the honest reader got %d bytes, where a fair share is %d", got, fair)
+	}
+}
