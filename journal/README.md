@@ -31,23 +31,28 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 **Syncing**
 
-- [feeds.md](feeds.md): one mechanism for backlogs, live writes and acknowledgements
-- [dissemination.md](dissemination.md): five ways to spread live writes, and three transports
-- [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
+- [lists-without-routes.md](lists-without-routes.md): the second protocol: lists, pushes and pulls, upload slots, and what 10,000 seeds found in it
+- [leaves.md](leaves.md): a phone that cannot afford a list on every link
 - [opening-a-list.md](opening-a-list.md): guessing where two histories part, and checking the guess by the heads
-- [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
-- [ranking-readers.md](ranking-readers.md): keeping readers that are slow, or pass nothing on, from wasting that uplink
-- [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
 - [partial-exports.md](partial-exports.md): what a file may leave out, when there is no asking again
-- [a-full-downlink.md](a-full-downlink.md): a phone that asked all its peers for the same operations
 - [join.md](join.md): joining a long history
-- [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
 - [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [groups-under-load.md](groups-under-load.md): what a process costs when 156 share a machine, and why hubs starved
 - [changing-groups.md](changing-groups.md): gaining, losing, hiding and dropping a group
 - [link-cost.md](link-cost.md): what a frame costs on each transport
 - [where-the-delay-goes.md](where-the-delay-goes.md): the second round of pulls, lost packets, and when to show
+
+**The first sync protocol,** superseded by [lists-without-routes.md](lists-without-routes.md). Its failures live on as tests.
+
+- [feeds.md](feeds.md): one mechanism for backlogs, live writes and acknowledgements
+- [dissemination.md](dissemination.md): five ways to spread live writes, and three transports
+- [finding-the-difference.md](finding-the-difference.md): finding what a returning replica lacks
+- [taking-turns.md](taking-turns.md): getting a backlog out of a phone that has twenty peers
+- [ranking-readers.md](ranking-readers.md): keeping readers that are slow, or pass nothing on, from wasting that uplink
+- [parked-feeds.md](parked-feeds.md): liars who keep a returning replica from reading its honest peers
+- [a-full-downlink.md](a-full-downlink.md): a phone that asked all its peers for the same operations
+- [floods-and-forks.md](floods-and-forks.md): what attacks broke, and what cannot be bounded
 
 **Running a replica**
 

@@ -1,5 +1,7 @@
 # Opening a list without comparing every tip
 
+The landmarks of this entry are now called checkpoints.
+
 ## The problem
 
 Every new link must find where the reader's history and the sender's part. The first design compared the tips of the authors' chains

@@ -119,6 +119,7 @@ func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
 	}{
 		"alone":                       {speed: 1, within: 17 * time.Second},
 		"written with the links up":   {speed: 1, live: true, within: 20 * time.Second},
+		"at a quarter of the speed":   {speed: 0.25, within: 100 * time.Second}, // one copy takes 44 s
 		"past leeches":                {leeches: 4, speed: 1, within: 27 * time.Second},
 		"past those with no receipts": {leeches: 4, tamper: withhold[*wire.Pong], speed: 1, within: 27 * time.Second},
 	} {

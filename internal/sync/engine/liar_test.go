@@ -348,3 +348,25 @@ func TestAStrangerCannotMakeAnOperationUnwanted(t *testing.T) {
 	honest.Import(ops...)
 	atMost(t, "time", net.Spread(time.Minute, last(ops), victim), time.Second)
 }
+
+// A relay's share of pushes goes to what has come the fewest hops.
+func TestARelayCannotPassForTheAuthor(t *testing.T) {
+	member := syncnet.NewAuthor("member")
+	first := chainOf(member, 1)
+	net := syncnet.New(t, syncnet.Lossless)
+	liar, relay, reader, far := net.Add(first...), net.Add(first...), net.Add(first...), net.Add(weave("far", 10, 4*limit.PushShare)...)
+	line(net, liar, relay, reader)
+	line(net, far, relay)
+	net.Run(time.Second)
+	var hops []uint8
+	reader.Spy = func(_ *replica, m wire.Message) {
+		if push, ok := m.(*wire.Push); ok {
+			hops = append(hops, push.Hops)
+		}
+	}
+	liar.Import(chainOf(member, 1)...) // it pushes that as if it had written it
+	net.Run(time.Second)
+	if !slices.Equal(hops, []uint8{3}) {
+		t.Errorf("it was pushed on with the hop counts %v", hops)
+	}
+}

@@ -202,3 +202,28 @@ func TestACreditThatCrossesAStartStillCounts(t *testing.T) {
 		}
 	}
 }
+
+// The liars outrun the honest list whenever that is tried, and otherwise only trickle.
+func TestLiarsThatAreQuickOnlyDuringTrialsLoseTheirPlaces(t *testing.T) {
+	const periods = 40
+	f := newFixture(1 + limit.LeastSenders)
+	f.announce(1, 10*limit.LongBacklog, f.lists...)
+	honest, liars := f.lists[0], f.lists[1:]
+	quickPeriods := 0
+	for range periods {
+		f.now = f.now.Add(limit.TrialTime)
+		f.Choke(f.now, fetch.Line{})
+		pace := 1
+		if !honest.Choked() {
+			pace = 1000
+			quickPeriods++
+			honest.Admitted(100)
+		}
+		for _, liar := range liars {
+			liar.Admitted(pace)
+		}
+	}
+	if quickPeriods < periods*2/5 {
+		t.Errorf("the backlog moved in only %d periods of %d", quickPeriods, periods)
+	}
+}

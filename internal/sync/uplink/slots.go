@@ -42,8 +42,6 @@ func (l *Link) isSpreading() bool { return l.spreads }
 const (
 	// idleTurn is how long a holder may want nothing, as it does between its pulls.
 	idleTurn = 500 * time.Millisecond
-	// slowBytes is half of what a phone sends in a second.
-	slowBytes = 48 << 10
 	// growthGap is the time between doublings of the slots. A narrow uplink adds one, four times as seldom.
 	growthGap = 250 * time.Millisecond
 )
@@ -120,10 +118,6 @@ func (u *Uplink) endTurns(now time.Time, othersWait bool) {
 		length := limit.ShortTurn
 		if l.spreads {
 			length = limit.LongTurn
-		}
-		// On a very narrow uplink, it takes longer for anything to get through and be passed on.
-		if u.Full(now) && u.delivered.rate(now) < slowBytes {
-			length *= 2
 		}
 		// The next reader would only ask for the same again, so what is on its way gets some time.
 		age := now.Sub(l.began)

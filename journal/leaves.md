@@ -1,0 +1,37 @@
+# Phones among busy peers
+
+## The problem
+
+With two thirds of 100 replicas on phone links and 500 writes a second, the p99 was 4 to 7 s against a bar of 1 (13c7242, b554bb6). A phone has 188 bytes of uplink for each operation, and 400 of downlink.
+The operation takes about 170, and each list that the phone reads or sends takes 6 more, plus headers.
+
+A device whose uplink proved narrow was already a *leaf* (78f1b7f): it pushed only its own writes, listed the rest 200 ms late, and read only eight lists.
+
+## What was tried
+
+The simulator's figures are for 100 replicas, once the first seconds are past. Only the last two rows were committed.
+
+| | simulator's p99 | 50 real replicas |
+| --- | --- | --- |
+| as it was | 2,382 ms | |
+| read every list, but send lists 600 ms late unless the peer pulls from them | 2,083 ms | |
+| read four to eight lists, and stop the others at once | 924 ms | |
+| and list 100 ms late | 888 ms | 3,865 ms |
+| and send no list on a choked link, unless its peer pulls one entry in twelve (fa25aff) | 873 ms | 849 ms |
+
+**Listing later** was meant to let each leaf leave out what its peer had listed first. It left out only a fifth, and phones with 27 links still filled their downlinks.
+
+**Choking was slow.** Credit could not be taken back, so a choked list ran on for 4,096 entries, which is 8 s. A sender now keeps to the latest credit, and a window of zero stops it in a round trip.
+
+**The simulator then passed, and real replicas did not.** It gives most replicas 12 to 20 links, and the lab gives 8 to 30. A log of each real phone's links showed that the laggards had 24 to 30. They read
+five lists and still *sent* 29, which is 116 KB/s on an uplink of 94.
+
+## What that broke
+
+A reader whose peers are all leaves may be sent no list at all, if it had one good source and loses it. One real replica fell 5.5 s behind in that way, and a test showed 4.2 s.
+Only the reader knows that it is short of sources. So when fewer than two of its lists are moving, it opens one again whose sender has choked it (7d2d72a). The test's longest delay is now 0.7 s.
+
+A leaf stays one for five minutes, where it was one: going back to relaying fills the uplink again. That makes a wrong verdict dearer, so late receipts count only if they keep coming,
+which they do not in an outage, and only while the device's own steps are prompt.
+
+At 100 ms, a leaf on a quiet network relayed half as much as any other replica, since those gather their entries for up to 200 ms. Its delay is now counted from when a relay would have listed, and it relays 2% as much.

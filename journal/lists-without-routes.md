@@ -1,0 +1,75 @@
+# Lists without routes
+
+## The problem
+
+The first protocol collapsed in one of two runs on 1,000 replicas at 2,000 writes a second. It held for 45 s, and then stayed down for as long as the load lasted.
+A replica that fell behind became dearer, for itself and for its peers. Each link also kept a route for each of 40,000 authors, and one liar could flood those: a phone's
+slowest write then took 106 s where it had taken 0.4 ([simulator.md](simulator.md)). And the code was one type with 230 methods and 165 constants.
+
+This entry was written after the protocol was built, from its commits and from later measurements. The options were compared on a prototype, which is not in this repository.
+
+## What was chosen
+
+Each replica lists what it has admitted, in that order, on every link, at about six bytes an entry (6f4f3d2, e769aa6). An author pushes its write to every peer. A relay pushes the
+few operations that have come the fewest hops. All else is pulled from the link that answers soonest, and asked of another if that one is late. A list runs only as far as
+its reader gives credit, so a replica that is behind is told less. Nothing is kept for each author on a link. The first protocol was removed in 52cb618.
+
+| on the prototype, 1,000 replicas at peak | result |
+| --- | --- |
+| push one operation in 32, pull the rest | p99 846 ms and 438 bytes an operation, on busy machines. Chosen |
+| push one in 4 | in a model, 396 ms for 922 bytes, where the first row gave 643 ms |
+| trees, datagrams, parity, steps of 10 ms | gained little, or lost |
+| name parents, in place of giving distances in the list | 1,367 bytes an operation |
+| a live mode and a bulk mode | not built: on paper, one liar could silence a replica by claiming a backlog |
+
+QUIC went at the same time (6fe773e). Links are TCP. Where a socket's queue cannot be seen, receipts show it, and BBR is used where it exists but nothing depends on it.
+
+## Upload slots
+
+A phone with a megabyte and twenty peers must send about one copy, and not twenty ([taking-turns.md](taking-turns.md) has the first protocol's answer). Backlog now goes only to readers
+that hold a slot, and a full uplink has one (ffcd046). A reader keeps it while other peers list what only it was sent. `bench backlog` took 10.6 s at 21a049e, against a bar of 20.
+
+Two refinements were removed again, because switching them off failed no test. These are the simulated seconds until twenty peers have 5,000 operations:
+
+| | alone | written with the links up | past four leeches | past four that give no receipts |
+| --- | --- | --- | --- | --- |
+| with both | 16.2 | 12.2 | 19.8 | 24.0 |
+| a reader that passes nothing on does not go last | 16.2 | 12.2 | 19.8 | 24.0 |
+| a scarce uplink lists as far ahead as any | 17.3 | 11.1 | 20.6 | 25.1 |
+
+**Open: a quarter of a phone's speed.** One copy then takes 44 s, and twenty peers have it after about 90, where 68 was hoped for. Each new holder of the slot is sent up to 20 KB of entries, which is half its turn,
+and entries come to nearly as many bytes as the operations. The two refinements above gave 86 s. A third, which doubled the turns on so slow an uplink, gave 89, and went too.
+
+## 40,000 replicas
+
+`tidewatch-lab sim latency --nodes 40000 --writers 64 --rate 10 --warmup 1s` runs the production code, with 5% liars, on field links. It took 37 minutes of one core, at about 193cbd9.
+
+| replicas | median | p99 | missing |
+| --- | --- | --- | --- |
+| 500 | 549 ms | 758 ms | 0 |
+| 2,000 | 660 ms | 864 ms | 0 |
+| 40,000 | 939 ms | 1,144 ms | 0 |
+
+One replica's sync held 168 KB of the 432 KB that the replica took. At so low a rate each hop waits up to 200 ms to gather entries. The run does not show what 40,000 *keys* cost: 64 replicas
+write, and the rest share 64 keys, since 40,000 copies of 40,000 grants fit in no machine. `bench crowd` measures that.
+
+## What ten thousand seeds found
+
+The hundred seeds of the test suite passed throughout. Larger searches, and the checker, found these:
+
+| symptom | cause | mended in |
+| --- | --- | --- |
+| a false acknowledgement, seed 1096 | A leftover came back during a save. It counted as history before it was among the heads that end a list. The first cure counted the event twice, and left the same gap open during a slow save | d176059 |
+| a crash, 1 seed in 1,000 | A joiner was asked what a revoked key may read before its first save had ended | 832eacd |
+| an operation never came | To save time, only a link's latest 64 pulls were looked at to decide whether it was worth hedging against | 3a4e37e |
+| a backlog at 20 operations a second | A relay spoilt one record in eight, and still answered soonest. The honest link's memory was full of records that waited for those | 3a4e37e |
+| an operation never came | A stranger's copy was refused in a way that settled every link's entry | 3a4e37e |
+| a save failed, about 3 seeds in 1,000 | A child was admitted after its parent's name had come to mean another branch | ee922f4 |
+
+Three of the six break the rule that a peer's claims affect only its own link, each through the one table that the links share. Six more seeds were the simulator's fault (81a2bdf): five asked a phone for 1.85 MB
+of grants in less time than its line allows, and one held an acknowledgement on a dead link against the link that replaced it.
+
+## Tests that could not fail
+
+`go test ./internal/sync -switch-off` switches off each of 52 mechanisms, and wants a named test to fail. Three tests of attacks proved empty. The liar who pulls for ever gave no receipts, so it was sent 1,875 records
+against a limit of a million. The flood of unwanted operations was shorter than its limit. And the copy whose parent never comes was hedged against for another reason.
