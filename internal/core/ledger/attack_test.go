@@ -234,3 +234,16 @@ func TestCrashWhileSavingARevocation(t *testing.T) {
 		t.Fatal("the crashes all fell on one side of the fsync")
 	}
 }
+
+// A puppet may read up to its maker's revocation. Revoking it by name must not move that on.
+func TestRevokingACancelledKeyShowsItNothingMore(t *testing.T) {
+	g := newGroup()
+	g.add(g.volunteer.Next(report("a", "gym", 1)))
+	first := g.add(g.lead.Revoke(g.coordinator))
+	g.add(g.lead.Next(shelter("a", "secret")))
+	g.add(g.lead.Revoke(g.volunteer))
+	r := g.replica(t)
+	if a := r.Access(g.volunteer.Key()); a.Member || a.Until != r.Pos(first) {
+		t.Errorf("it has %+v, and may read only up to %d", a, r.Pos(first))
+	}
+}

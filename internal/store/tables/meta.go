@@ -34,6 +34,7 @@ const createInternals = `
 // database, and no other is ever checkpointed or forked for a past view.
 type header struct {
 	Format    int
+	SQLite    string // the version that computed the generated columns and filled the indexes
 	Position  Pos
 	Digest    []byte // of the log up to Position
 	Salt      keySalt
@@ -53,10 +54,15 @@ func digest(log *oplog.Reader, p Pos) []byte {
 	return d[:]
 }
 
+func (f *fold) sqliteVersion() (version string) {
+	f.db.each(literal(`SELECT sqlite_version()`), func(s *sqlite3.Stmt) { version = s.ColumnText(0) })
+	return version
+}
+
 // flush writes to SQLite all that the fold holds only in memory.
 func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
-	head, err := json.Marshal(header{Format, f.position, digest(f.log, f.position), f.rows.salt, f.layouts, f.following})
+	head, err := json.Marshal(header{Format, f.sqliteVersion(), f.position, digest(f.log, f.position), f.rows.salt, f.layouts, f.following})
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.saveSums()
@@ -135,7 +141,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, f.db.err)
 	}
 	var h header
-	if json.Unmarshal(head, &h) != nil || h.Format != Format ||
+	if json.Unmarshal(head, &h) != nil || h.Format != Format || h.SQLite != f.sqliteVersion() ||
 		h.Position > log.Len() || !bytes.Equal(h.Digest, digest(log, h.Position)) {
 		return errStale
 	}

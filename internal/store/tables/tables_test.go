@@ -273,6 +273,19 @@ func TestOpenKeepsOnlyWhatFitsTheLog(t *testing.T) {
 	}
 }
 
+func TestTablesThatAnotherSQLiteMadeAreRebuilt(t *testing.T) {
+	r := founded(t, stockSchema)
+	r.fill(10)
+	check(t, r.tables.Checkpoint()())
+	check(t, r.tables.store.Writer().Exec(
+		`UPDATE _tw_meta SET value = CAST(replace(CAST(value AS TEXT), sqlite_version(), '3.0.0') AS BLOB) WHERE name = 'header'`))
+	check(t, r.tables.Checkpoint()())
+	r.reopen(r.fs.(*disktest.FS).Crash(nil))
+	if r.tables.Position() != 0 {
+		t.Errorf("opened at %d, want the beginning", r.tables.Position())
+	}
+}
+
 func TestDamageIsNeverShown(t *testing.T) {
 	r := founded(t, stockSchema)
 	r.fill(300)
