@@ -9,6 +9,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [ledger.md](ledger.md): judging an operation without searching its past
 - [live-authority.md](live-authority.md): making grants and revocations cost what they touch, and forgetting cancelled ones
 - [bounding-a-thief.md](bounding-a-thief.md): allowances, proofs, leftovers and the parent rule, and the header that they need
+- [attacks-on-real-processes.md](attacks-on-real-processes.md): what valid operations cost a replica with links and a writer, and what still misses
+- [two-builds.md](two-builds.md): testing a rules number that does not exist yet, and other processors
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations

@@ -45,3 +45,14 @@ intends, so only sums add, only expressions that do not read the column recount,
 - That the order of constraints in `CREATE TABLE` does not matter. An upsert with no target takes the first that fails, and the fuzzer found it in its first thousand transactions.
 - That a full-text index could read its text from the table, fed by the usual three triggers. `OR REPLACE` reaches into those, and an app's own trigger can change a row before they have run. The fuzzer got
   "database disk image is malformed" in 2 schemas of 100. The index now has its own copy, and a trigger copies the row as it is at that moment, which is right in any order.
+
+## 100,000 transactions
+
+The fuzzer's short run had been clean for a long time. The first long one failed on 4 schemas of 1,000.
+
+- **A row was lost silently.** SQLite only counts broken keys, and miscounts when `UPDATE OR REPLACE` moves rows that point at each other. It committed an orphan, which the fold then hid. Every row that a transaction removes is now checked for children (ec495d8).
+- `DROP TABLE` went ahead where `ON DELETE RESTRICT` stops SQLite. It is refused.
+- One was the oracle's fault: laying a table out by its key changed what a pragma says.
+- `OR IGNORE` skips a row for a NULL where SQLite first fails on its generated column. A trigger on every such table could raise that error, but it concerns a row that is thrown away. It is documented and counted instead.
+
+At ab2f3ca, 129,099 transactions gave that last case once and no other difference. Of the 92,341 that SQLite accepts, 1,032 were refused with a reason.
