@@ -30,24 +30,9 @@ type overwriteWatch struct {
 	unaware     map[oplog.Pos]bool
 	unawareFrom oplog.Pos
 
-	// recent has the awareness of the latest positions, modulo its length, and byAuthor that
-	// of each author's last operation. They spare nearly every search.
-	byAuthor   []awareness
-	recent     []awareness
-	remembered int // its length once it is needed, which is a power of two
-	// forgotten bounds the awareness of the other devices' operations that are not in recent.
-	forgotten oplog.Pos
-	// own has a bit for each of the latest positions, modulo ownBits, which is set if the
-	// operation is this device's. It spares a read for each parent of a writer that lags.
-	own     []uint64
-	parents []oplog.Pos // scratch space
+	awareness awarenessIndex // it spares nearly every search
+	parents   []oplog.Pos    // scratch space
 }
-
-const ownBits = 1 << 18
-
-// An awareness bounds the position of the last of this device's operations in the past of
-// the operation at op, that one included.
-type awareness struct{ op, least, most oplog.Pos }
 
 // A rowChange is a change in terms that outlast a schema change.
 type rowChange struct {
@@ -74,14 +59,14 @@ type ownChange struct {
 type overwrite struct{ own, by oplog.Pos }
 
 func newOverwriteWatch(self op.Key) *overwriteWatch {
-	return &overwriteWatch{self: self, remembered: 4096, byKey: map[string][]*ownChange{}}
+	return &overwriteWatch{self: self, awareness: awarenessIndex{remembered: rememberedOps}, byKey: map[string][]*ownChange{}}
 }
 
 // recall takes in this device's latest operations up to a position, given the tips of its chains.
 func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []oplog.Pos, upto oplog.Pos) error {
 	w.log, w.view = log, view
 	if len(tips) > 0 {
-		w.forgotten = upto
+		w.awareness.forgotten = upto
 	}
 	var own []oplog.Pos
 	for _, p := range tips {
@@ -108,7 +93,7 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 // scan takes in the next operations of the log, and returns what they overwrite, in order.
 func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to oplog.Pos) (found []overwrite, err error) {
 	w.log, w.view = log, view
-	for from <= to && len(w.queue) == 0 && log.KeyOf(log.Entry(from).Author) != w.self {
+	for from <= to && len(w.queue) == 0 && !w.isOwn(from) {
 		from++ // a device that only reads need not decode anything
 	}
 	if from > to {
@@ -162,60 +147,20 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 	}), nil
 }
 
-// noteAwareness works out the awareness of the operation at p from that of its parents.
+// noteAwareness returns the awareness of the operation at p, which is the next.
 func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn bool) awareness {
-	if w.recent == nil {
-		w.recent, w.own = make([]awareness, w.remembered), make([]uint64, ownBits/64)
-	}
-	if missing := int(record.Author) + 1 - len(w.byAuthor); missing > 0 {
-		w.byAuthor = append(w.byAuthor, make([]awareness, missing)...)
-	}
-	prev := &w.byAuthor[record.Author]
-	recent, mask := w.recent, oplog.Pos(len(w.recent)-1)
-	least, most := p, p
-	if !isOwn {
-		least, most = 0, 0
-		for _, parent := range record.Parents {
-			known := &recent[parent&mask]
-			if parent == prev.op {
-				known = prev
-			} else if known.op != parent {
-				known = new(w.awarenessOfOld(parent, p))
-			}
-			least, most = max(least, known.least), max(most, known.most)
-		}
-	}
-	word, bit := w.ownBit(p)
-	*word &^= bit
 	if isOwn {
-		*word |= bit
+		w.awareness.addOwn(p, record.Author)
+		return awareness{p, p}
 	}
-	slot := &recent[p&mask]
-	if slot.least != slot.op { // it is another device's
-		w.forgotten = max(w.forgotten, slot.most)
+	oldest := p
+	if len(w.queue) > 0 {
+		oldest = w.queue[0].stamp.Pos
 	}
-	*slot = awareness{p, least, most}
-	*prev = *slot
-	return *slot
+	return w.awareness.add(p, record, oldest, w.isOwn)
 }
 
-func (w *overwriteWatch) ownBit(p oplog.Pos) (word *uint64, bit uint64) {
-	return &w.own[p%ownBits/64], 1 << (p % 64)
-}
-
-// awarenessOfOld is that of an operation which is not in w.recent, given its child's position.
-func (w *overwriteWatch) awarenessOfOld(p, child oplog.Pos) awareness {
-	word, bit := w.ownBit(p)
-	mayBeOwn := *word&bit != 0 || child-p > ownBits
-	precedesWatched := len(w.queue) == 0 || p < w.queue[0].stamp.Pos
-	switch {
-	case precedesWatched || p <= w.forgotten:
-		return awareness{op: p, most: p}
-	case mayBeOwn && w.log.KeyOf(w.log.Entry(p).Author) == w.self:
-		return awareness{op: p, least: p, most: p}
-	}
-	return awareness{op: p, most: w.forgotten}
-}
+func (w *overwriteWatch) isOwn(p oplog.Pos) bool { return w.log.KeyOf(w.log.Entry(p).Author) == w.self }
 
 func (w *overwriteWatch) decode(raw *op.RawChange, stamp merge.Stamp) (rowChange, error) {
 	catalog, err := w.view.CatalogOf(w.log, stamp.Pos)

@@ -41,7 +41,7 @@ func TestAwarenessIsBoundedWhenParentsAreOld(t *testing.T) {
 
 	log, view := replica.Log().Snapshot(), replica.View()
 	watch := newOverwriteWatch(founder.Key())
-	watch.remembered = 4
+	watch.awareness.remembered = 4
 	truth := map[oplog.Pos]oplog.Pos{}
 	for p, record := range log.Scan(first, log.Len()) {
 		for _, parent := range record.Parents {
@@ -56,7 +56,7 @@ func TestAwarenessIsBoundedWhenParentsAreOld(t *testing.T) {
 		if len(watch.queue) == 0 {
 			continue
 		}
-		got, oldest := watch.recent[int(p)%watch.remembered], watch.queue[0].stamp.Pos
+		got, oldest := watch.awareness.byAuthor[record.Author].awareness, watch.queue[0].stamp.Pos
 		if got.least > truth[p] || got.most < truth[p] {
 			t.Fatalf("the operation at %d has seen %d, which is not within %+v", p, truth[p], got)
 		}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"math"
+
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// An awareness bounds the position of the last of this device's operations in the past of
+// some operation, that one included.
+type awareness struct{ least, most oplog.Pos }
+
+// An awarenessIndex works out each operation's awareness from that of its parents, in the
+// order of the log. The bounds are equal unless some ancestor had a parent that was forgotten.
+type awarenessIndex struct {
+	// remembered is the most operations in recent. It is a power of two.
+	remembered oplog.Pos
+
+	// recent has the operations from first up to next, by their distance from first, modulo remembered.
+	recent      []distances
+	first, next oplog.Pos
+	// byAuthor has each author's last operation, which may be a parent however old it is.
+	byAuthor []lastOp
+	// forgotten bounds the awareness of the other devices' operations that are not in recent.
+	forgotten oplog.Pos
+}
+
+// distances is an awareness, as how far before its operation the bounds lie.
+type distances struct{ least, most uint32 }
+
+// tooFar stands for any greater distance too.
+const tooFar = math.MaxUint32
+
+type lastOp struct {
+	pos oplog.Pos
+	awareness
+}
+
+// rememberedOps is half a minute at the peak rate, so that it covers a writer that lags.
+const rememberedOps = 1 << 16
+
+func (a awareness) before(p oplog.Pos) distances {
+	return distances{uint32(min(p-a.least, tooFar)), uint32(min(p-a.most, tooFar))}
+}
+
+func (d distances) from(p oplog.Pos) awareness {
+	if d.least == tooFar {
+		return awareness{most: p - oplog.Pos(d.most)}
+	}
+	return awareness{p - oplog.Pos(d.least), p - oplog.Pos(d.most)}
+}
+
+// addOwn takes in an operation of this device's.
+func (x *awarenessIndex) addOwn(p oplog.Pos, author oplog.Author) {
+	x.put(p, author, awareness{p, p})
+}
+
+// add takes in another device's operation, and returns its awareness. Operations before
+// oldest do not matter, and isOwn tells whether a later one is this device's.
+func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Record, oldest oplog.Pos, isOwn func(oplog.Pos) bool) awareness {
+	var seen awareness
+	var prev lastOp
+	if int(r.Author) < len(x.byAuthor) {
+		prev = x.byAuthor[r.Author]
+	}
+	for _, parent := range r.Parents {
+		var known awareness
+		switch {
+		case x.next-1-parent < oplog.Pos(len(x.recent)):
+			known = x.recent[(parent-x.first)&(x.remembered-1)].from(parent)
+		case parent == prev.pos:
+			known = prev.awareness
+		case parent >= oldest && isOwn(parent):
+			known = awareness{parent, parent}
+		case parent >= oldest:
+			known.most = min(parent, x.forgotten)
+		default:
+			known.most = parent
+		}
+		seen = awareness{max(seen.least, known.least), max(seen.most, known.most)}
+	}
+	x.put(p, r.Author, seen)
+	return seen
+}
+
+// put starts afresh if it has not been told of the operation before p. The caller sees to
+// it that forgotten then covers whatever matters of what came before.
+func (x *awarenessIndex) put(p oplog.Pos, author oplog.Author, seen awareness) {
+	if p != x.next {
+		x.recent, x.first = x.recent[:0], p
+	}
+	x.next = p + 1
+	if missing := int(author) + 1 - len(x.byAuthor); missing > 0 {
+		x.byAuthor = append(x.byAuthor, make([]lastOp, missing)...)
+	}
+	x.byAuthor[author] = lastOp{p, seen}
+
+	if p-x.first < x.remembered {
+		x.recent = append(x.recent, seen.before(p))
+		return
+	}
+	slot := &x.recent[(p-x.first)&(x.remembered-1)]
+	if slot.least != 0 { // the operation that goes is another device's
+		x.forgotten = max(x.forgotten, slot.from(p-x.remembered).most)
+	}
+	*slot = seen.before(p)
+}
