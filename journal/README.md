@@ -64,6 +64,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [cost-of-an-operation.md](cost-of-an-operation.md): the CPU and memory that it takes to follow the network
 - [a-thousand-for-less.md](a-thousand-for-less.md): the same among a thousand, where an operation has four hundred parents
 - [runtime-settings.md](runtime-settings.md): threads and garbage
+- [what-is-left-of-the-cost.md](what-is-left-of-the-cost.md): where an operation's time and a replica's memory go, and what did not help
 - [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
 
 **What people use**

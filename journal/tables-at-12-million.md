@@ -59,7 +59,7 @@ and hashing. Over half of the page reads are for merge state. The next thing to 
 
 ## A miss: three joins
 
-`BenchmarkQueries` runs nine queries beside plain SQLite on the same rows, and takes the better of SQLite's times with and without statistics. Six take 0.6 to 2.4 times as long. Three joins over whole tables take 3.4, 4.0 and 5.2 times.
+`BenchmarkQueries` runs nine queries beside plain SQLite on the same rows, and takes the better of SQLite's times with and without statistics. Six take 0.6 to 2.4 times as long. Three joins over whole tables take 3.4, 4.0 and 5.2 times. A later run, at df4f3f3, gave 3.7, 4.2 and 4.8.
 
 We guessed that statistics were missing, and gathered them (4552c4f). That was wrong: three joins became 10 to 29 times slower than plain SQLite, and it was removed (e6ec27f). The cause is that a table with a composite key is
 stored `WITHOUT ROWID`. Every index then holds the whole key, the planner prefers such indexes, and it underrates the second lookup. Storing rowids would give plain SQLite's tables and so its plans, and cost 1 to 7% more time in the fold. We did not,
