@@ -252,6 +252,33 @@ func TestDealersGetTheirBranchesIn(t *testing.T) {
 	}
 }
 
+// A forker that has no colluder gets in only what each replica takes before it has a proof.
+func TestAForkerAloneGetsFewBranchesIn(t *testing.T) {
+	w := newWorld(t, 4)
+	near, _, far := w.honest(0), w.honest(1), w.honest(2)
+	w.link(0, 1)
+	w.link(1, 2)
+	store, pen := Store{}, w.pen(3)
+	store.Add(pen.Past...)
+	forker := w.add(3, Equivocate(store, store.Add(Branches(pen, 2000, op.Merge{})...), 2))
+	w.link(0, forker)
+	w.link(1, forker)
+	w.run(10 * time.Second)
+	stored := func(h honest) int {
+		a, ok := h.history.AuthorIn(pen.Key(), "")
+		if !ok {
+			return 0
+		}
+		return len(h.history.Tips(a))
+	}
+	if stored(near) <= safeBranches {
+		t.Errorf("the attack did not land: %d branches stored", stored(near))
+	}
+	if max(stored(near), stored(far)) > 2*(safeBranches+1) || len(w.closed) > 0 {
+		t.Errorf("%d branches stored, and %d two hops away; closed: %v", stored(near), stored(far), w.closed)
+	}
+}
+
 func TestAReplicaFollowsACrowd(t *testing.T) {
 	const authors, peers, writes = 3, 2, 50
 	w := newWorld(t, 1+authors+peers)

@@ -29,6 +29,7 @@ func (c *chaos) attack() {
 		chain := c.heavyChain(*thief)
 		for _, v := range chain {
 			c.heavyBytes += v.Op().Size()
+			c.carriage.add(v)
 		}
 		c.runThief(thief, chain)
 		return

@@ -47,7 +47,8 @@ type chaos struct {
 	restores map[*node]int
 	healed   bool
 
-	heavyBytes int // of the heavy chains and backlogs that have been written
+	heavyBytes int       // of the heavy chains and backlogs that have been written
+	carriage   *carriage // of the heavy chains
 }
 
 // Chaos runs a random network through writes, revocations, faults and liars,
@@ -102,6 +103,7 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 		w.costs.Fsync = 250 * time.Millisecond
 	}
 	c := &chaos{variant: v, world: w, auditor: newAuditor(w), faults: map[string]int{}, backups: map[*node]*disktest.FS{}, restores: map[*node]int{}}
+	c.carriage, w.onFrame = newCarriage(), c.noteCarriage
 	defer func() {
 		if r := recover(); r != nil {
 			w.failf("panic: %v\n%s", r, debug.Stack())
@@ -249,6 +251,7 @@ func (c *chaos) healAndConverge() time.Duration {
 			w.failf("no convergence in %v:%s", bound, c.describe())
 		}
 	}
+	c.checkPhonesWereBusy(start)
 	if w.err == nil {
 		c.compareWithModel(c.core[0])
 		if c.variant.Groups {
@@ -266,6 +269,27 @@ func (c *chaos) coreConverged() bool {
 		return c.groupsConverged()
 	}
 	return c.converged(c.core)
+}
+
+// checkPhonesWereBusy keeps a stall from hiding in the bound, which can be many minutes on phones.
+// All the time since healing counts against the promise, except while a first copy of a heavy
+// operation was on its way. That does not cover backlogs, or paths that CUBIC makes narrow.
+func (c *chaos) checkPhonesWereBusy(healed time.Time) {
+	if c.line != simnet.PhoneLine || c.Path.Cubic || c.variant.Backlogs {
+		return
+	}
+	took := c.Now().Sub(healed)
+	carrying := c.carriage.between(healed, c.Now())
+	if took-carrying > convergeWithin {
+		c.failf("converging took %v, of which only %v went on first copies of heavy operations:%s", took, carrying, c.describe())
+	}
+}
+
+// noteCarriage records the frames that go to or from the core.
+func (c *chaos) noteCarriage(from, to *node, frame []byte) {
+	if slices.Contains(c.core, from) || slices.Contains(c.core, to) {
+		c.carriage.note(c.Now(), to, frame, c.line.Up)
+	}
 }
 
 var broadband = simnet.Line{Up: 10e6 / 8, Down: 50e6 / 8}

@@ -103,6 +103,7 @@ func (c *chaos) loseDisk(n *node, backup bool) bool {
 		return false
 	}
 	c.restores[n]++
+	c.carriage.forget(n)
 	disk := disktest.New()
 	if backup {
 		disk = c.backups[n].Crash(nil)

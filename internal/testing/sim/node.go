@@ -192,6 +192,9 @@ func (n *node) Disconnected(l *simnet.Link) {
 }
 
 func (n *node) Received(l *simnet.Link, frame []byte) {
+	if n.w.onFrame != nil {
+		n.w.onFrame(nodeOf(l.Peer()), n, frame)
+	}
 	if n.actor != nil {
 		n.actor.Receive(n.clock(), engine.LinkID(l.ID), frame)
 		return

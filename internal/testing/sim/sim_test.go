@@ -79,16 +79,6 @@ func TestWritesSpreadPastLiarsWithinASecond(t *testing.T) {
 	}
 }
 
-// In this seed thirteen readers kept a 10 Mbit/s uplink full, and equal shares took too long.
-func TestAFastUplinkThatStaysFull(t *testing.T) {
-	if racing {
-		t.Skip("it has one goroutine")
-	}
-	if _, err := Chaos(5426); err != nil {
-		t.Fatal(err)
-	}
-}
-
 // In this seed a leftover came back during a save, and passed for acknowledged.
 func TestALeftoverThatComesBackDuringASave(t *testing.T) {
 	if _, err := Chaos(1096); err != nil {

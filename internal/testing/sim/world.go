@@ -41,6 +41,8 @@ type world struct {
 
 	// onSave hears of every operation that a replica saves.
 	onSave func(n *node, o *op.Op)
+	// onFrame, if set, hears of every frame that a device receives.
+	onFrame func(from, to *node, frame []byte)
 }
 
 func newWorld(seed uint64, path simnet.Path, line simnet.Line) *world {
