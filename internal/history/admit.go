@@ -19,7 +19,8 @@ var ErrLater = errors.New("the operation cannot be admitted yet")
 type Arrival struct {
 	// Pulled is set if it was asked for, and not pushed. It has then been spreading for a while.
 	Pulled bool
-	// Lag is how long the first missing entry of the list that brought it had been missing.
+	// Lag is how far the list that brought it runs behind its sender: the time for which its first
+	// missing entry has waited, and that which the backlog claimed by the sender will take.
 	Lag time.Duration
 }
 

@@ -238,7 +238,11 @@ func TestLookupsAgreeWithAPlainList(t *testing.T) {
 			f.replica.FS.SetHook(nil)
 			f.compare(list)
 		}
-		f.wantSaved(2*time.Second, true, f.Len())
+		wait := limit.ShowAfter
+		if seed%2 == 1 {
+			wait = 2 * time.Second // until the replica no longer counts as busy, and so holds nothing back
+		}
+		f.wantSaved(wait, true, f.Len())
 		if int(f.replica.Log().Saved()) != len(list) {
 			t.Fatalf("seed %d: the log has %d of %d", seed, f.replica.Log().Saved(), len(list))
 		}

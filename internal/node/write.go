@@ -112,10 +112,10 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 
 func changesSchema(st sandbox.Statement) bool { return sandbox.KindOf(st.SQL) == sandbox.Define }
 
-// errTooSlow means that a write's SQL must run outside the step.
+// errTooSlow means that a write's SQL must run outside a save, which it would hold up.
 var errTooSlow = errors.New("the SQL is too slow for a step")
 
-// writeQuickly has a step run and save a write.
+// writeQuickly queues a write, whose SQL then runs within the next save.
 func (n *Node) writeQuickly(w *write) (replica.Result, error) {
 	if err := n.writeLock.acquire(w.ctx, shared); err != nil {
 		return replica.Result{}, err
@@ -171,10 +171,10 @@ func (n *Node) takeTurn(own *write) {
 	g.finish(err)
 }
 
-// A group is the writes that share a step.
+// A group is the writes that share a save.
 type group []*write
 
-// finish answers them, given the outcome of the step's commit. If that failed, so does
+// finish answers them, given the outcome of the save's commit. If that failed, so does
 // a refusal that may rest on an earlier write of the group: "the key is taken" would be untrue.
 func (g group) finish(err error) {
 	lost := false
@@ -224,7 +224,7 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 	return staged, nil
 }
 
-// writeSlowly runs w's SQL outside the step, while no other local write is in progress.
+// writeSlowly runs w's SQL outside any save, while no other local write is in progress.
 func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 	if err := n.writeLock.acquire(w.ctx, exclusive); err != nil {
 		return replica.Result{}, err
@@ -260,7 +260,7 @@ func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID st
 	})
 }
 
-// save takes a step, and waits until what stage staged or saw is shown. If the
+// save makes a save, and waits until what stage staged or saw is shown. If the
 // node stops first, it is saved all the same, and shown before the next read.
 func (n *Node) save(stage func(now time.Time) error) error {
 	var last replica.Pos

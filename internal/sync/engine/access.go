@@ -70,7 +70,8 @@ func (e *Engine) permitFor(access history.Access) permit {
 	return permit{access.Member, scopeOf(access.Groups, access.All).Intersect(e.follows), access.Until, access.Reason}
 }
 
-// judge decides what the peer may read. If that has changed, its list must start again.
+// judge decides what the peer may read, and how far its link is trusted.
+// If what it may read has changed, its list must start again.
 func (l *link) judge() {
 	e := l.engine
 	rules := uint64(limit.Rules)

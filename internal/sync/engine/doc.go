@@ -21,6 +21,18 @@
 // A backlog is only a longer list. When a link opens, the two ends find where the list should
 // start (package reconcile), and from then on there is one mode.
 //
+// # Words
+//
+//   - A list, in the code, is the part of that one list which a link has been told since its last
+//     Start. Entries are numbered for each link, and are not the history's indexes.
+//   - A name is the first bytes of the hash of a chain, and a seq. It is only a guess at an id,
+//     until a signature or the checksum of its batch of entries confirms it.
+//   - A record is an operation's short form, with distances and names for parents. The full form
+//     has their ids, and is fetched when a record fails. The rest is the body and signatures in either.
+//   - An entry is settled once its operation is held, or has been passed over as unwanted.
+//   - The head of a list is its first entry that is not settled. It is not a head of the DAG.
+//   - Level is the message that ends a backlog. A list that has sent it is live.
+//
 // # When the line is the limit
 //
 // A replica that joins reads only the few lists that deliver best, and chokes the rest (choke.go).

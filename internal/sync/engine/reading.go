@@ -41,7 +41,7 @@ type reading struct {
 
 	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
 	quietAt   time.Time
-	unequal   [2]uint64     // the last two sums that differed
+	unequal   [2]uint64     // the last two sums that differed, for which the list is not opened twice
 	reopenLag time.Duration // a random part of the wait before a stranded list is opened again
 }
 

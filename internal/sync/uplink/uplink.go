@@ -7,8 +7,8 @@
 // super-seeding (slots.go).
 //
 // What has left is learnt from receipts, since sockets and proxies hide their queues. A receipt
-// echoes a random number, so it cannot come early. One that comes late may be the reader's fault.
-// But if all come late, on whichever link, the queue is at this end.
+// is a Pong, which echoes a random number, so it cannot come early. One that comes late may be the
+// reader's fault. But if all come late, on whichever link, the queue is at this end.
 package uplink
 
 import (

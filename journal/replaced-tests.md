@@ -1,0 +1,68 @@
+# Fault tests that were changed
+
+When a fault test fails, the system is mended. A test may be replaced only if it was wrong, by one as strict, and someone who did not write the change
+checks that. This is that check, for everything since the parent of 439a422. It compared the names of all tests before and after, and read the changes to
+the simulator, to the tests of crashes and disks, to the limits and judges of `check`, and to what makes a benchmark `ok`.
+
+## Weakened: the first sync's tests
+
+52cb618 removed `internal/gossip` with its tests, whose failure cases were to become tests of the new sync. Many did. These did not, or came back with
+easier limits. Each was written again for the new engine, with its old workload and limit, on lossless links as before. The times are simulated. The
+simulated network now also charges for packet headers, about 7%, which explains none of the misses.
+
+| case | limit | found | now |
+| --- | --- | --- | --- |
+| A member earns memory with 25,000 operations, and then stalls its list. What it still holds afterwards | 1 MB | **30,689 records, about 10 MB, a minute later.** Four such hold 120,666 | open |
+| 600 KB leaves a phone for five readers, behind four that announce nothing | 15 s | **19.7 s.** Behind four slow ones, 15.0 s | open |
+| A phone's uplink with eight readers becomes fast | 4 s | **7.4 s** | open |
+| A joiner takes 20,000 operations from six peers. Duplicates | 2% | **5.8%** | open |
+| A phone takes 30,000 operations from twelve peers | 30 s | **34.5 s** | open |
+| The same phone's requests | 60,000 | 35,052 | restored |
+| A megabyte leaves a phone for twenty readers | 30 s | 24.9 s | restored |
+| Readers that announce nothing are served | 30 s | 8.7 s | restored |
+| Ten readers stall, and another needs 8 MB | 7 s | 6.2 s | restored |
+| No reader gives up while it waits for its turn | | holds | restored |
+| Serving a rejoin delays no live write | 50 ms more | holds | restored |
+| Liars who claim a backlog and deliver their own writes keep an honest sender waiting | 30 s | 3.6 s | restored |
+| An honest backlog behind a stalled sender | 6 s | 2.1 s | restored |
+| 25,000 cancelled operations cross two hops. It had become 28 s, on lossy links | 15 s | 13.5 s | restored, beside the other |
+| Branches that a lone forker gets in. Only lower bounds were left | 10 | holds | restored |
+
+The restored ones are in `readers_test.go` and `senders_test.go` of `sync/engine`, and in `testing/liar`. The open ones are not in the tree, since they fail.
+
+Some limits went with the design that they measured, and were not restored.
+
+- `TestEveryWriteIsFetchedAboutOnce` allowed 20% duplicates among 40 replicas. Its successor bounds only the delay, and **duplicates are now 34%**.
+  Asking two links at once is deliberate, but no test now bounds what it costs.
+- A flood of the shortest messages had to close its link. It no longer does, and the flooders' test excuses it. That test also lost its bound on memory,
+  for which `TestThirtyLiarsTakeBoundedMemory` stands in, though only for liars that have earned nothing.
+- A rejoin may take 400 ms to its first operation, where 250 were allowed, and a small one 16 KB, where 13 were.
+- A postponed revocation was passed on meanwhile. It now waits.
+- The tests of devices restored 127 times, of vouching and of routes have no subject left. Five branches now suspend a key, by design.
+
+## Weakened: the simulator
+
+| change | why it was made | verdict |
+| --- | --- | --- |
+| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), except with backlogs or CUBIC, which it never covered. The worst of 160 seeds used 21 s of the 30 |
+| `TestAFastUplinkThatStaysFull` kept seed 5426 while the generator changed | By accident | **It had stopped testing anything.** The seed now gives a phone's line and no heavy chain. The case is now set up directly, in `sync/engine`: 23.9 s of 30 |
+| 81a2bdf: the bound allows for the grants that a joiner lacks | One seed needed 45 s for the grants alone, of 47 | Sound: no protocol could have passed. With backlogs on narrow lines, the loose bound is still the only one |
+| 81a2bdf: a new link replaces any half-open one to the same host | The transport does so | Sound. The model was wrong, and no check changed |
+| Replicas have converged when their live operations agree, and not all that they hold | Leftovers are no longer passed on | Sound. It now compares state hashes too |
+| The forgery "after its own revocation" and its planted bug are gone | d923890 dropped that rule | Sound. A forged header takes its place |
+
+## Other changes
+
+| change | why it was made | verdict |
+| --- | --- | --- |
+| 3a4e37e: `TestASpoiltCopyDoesNotBlockTheTrueOne` is split | The honest copy now comes before the proof of the lie | Acceptable. The race is stricter, and the protocol promises no blame without the full form. But nothing shows that such a liar is charged |
+| d513892: the test of endless pulls is shorter, with 5% of slack | Its attack never reached the limit | Sound, and stricter in effect: it now fails if the attack does not land |
+| `TestLookupsAgreeWithAPlainList` waited 2 s for the last save, and not 500 ms | Half its seeds now hold operations back | Looser than needed. The other half have 500 ms again |
+| `TestADamagedLogWithNoPeerIsServedAsNotSynced` reads the mark of damage | A replica with no peer is never synced now, so the old check could not fail | Sound |
+| 68dbf35: cancelled operations that come by file must be stored | The protocol says that an import keeps them | Sound. They must also show as cancelled, and reach no other replica |
+| 8f89151: with groups, a replica needs only the history of what it follows | The protocol asks no more | Sound, and it now demands the final hash too |
+| 6c47b16, 7f65486: a recount may be left out if its writer held that value during the request | A slow write runs on an earlier snapshot than its parents | Acceptable. The window is no wider than the request. But the documents were changed to match the system, so this is a weaker promise and not only a mended test |
+| 426129b: `check` gives a device a new key at three branches | Five suspend it | Sound, as it follows from the design |
+| The benchmarks accept a few recounts that write nothing, and compare hashes by group | A recount to the held value changes nothing | Sound. The number is bounded by what chance explains |
+
+The tests of crashes, power loss and damage in `oplog`, `pages` and `node` were only added to. The 30 s of `check`, its seeds and its sizes are as they were.
