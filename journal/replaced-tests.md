@@ -44,7 +44,7 @@ Some limits went with the design that they measured, and were not restored.
 
 | change | why it was made | verdict |
 | --- | --- | --- |
-| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), except with backlogs or CUBIC, which it never covered. The worst of 160 seeds used 21 s of the 30 |
+| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), where it did before: under `--phones`, without CUBIC. Of seeds 1 to 160, **101 fails it, with 30.3 s**, which is open. The next worst used 21 s |
 | `TestAFastUplinkThatStaysFull` kept seed 5426 while the generator changed | By accident | **It had stopped testing anything.** The seed now gives a phone's line and no heavy chain. The case is now set up directly, in `sync/engine`: 23.9 s of 30 |
 | 81a2bdf: the bound allows for the grants that a joiner lacks | One seed needed 45 s for the grants alone, of 47 | Sound: no protocol could have passed. With backlogs on narrow lines, the loose bound is still the only one |
 | 81a2bdf: a new link replaces any half-open one to the same host | The transport does so | Sound. The model was wrong, and no check changed |

@@ -273,9 +273,9 @@ func (c *chaos) coreConverged() bool {
 
 // checkPhonesWereBusy keeps a stall from hiding in the bound, which can be many minutes on phones.
 // All the time since healing counts against the promise, except while a first copy of a heavy
-// operation was on its way. That does not cover backlogs, or paths that CUBIC makes narrow.
+// operation was on its way. It is for the Phones variant, on paths that CUBIC does not narrow.
 func (c *chaos) checkPhonesWereBusy(healed time.Time) {
-	if c.line != simnet.PhoneLine || c.Path.Cubic || c.variant.Backlogs {
+	if !c.variant.Phones || c.Path.Cubic || c.variant.Backlogs {
 		return
 	}
 	took := c.Now().Sub(healed)
