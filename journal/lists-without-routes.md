@@ -71,5 +71,5 @@ of grants in less time than its line allows, and one held an acknowledgement on 
 
 ## Tests that could not fail
 
-`go test ./internal/sync -switch-off` switches off each of 52 mechanisms, and wants a named test to fail. Three tests of attacks proved empty. The liar who pulls for ever gave no receipts, so it was sent 1,875 records
+`go test ./internal/sync -switch-off` switches off each of 54 mechanisms, and wants a named test to fail. Three tests of attacks proved empty. The liar who pulls for ever gave no receipts, so it was sent 1,875 records
 against a limit of a million. The flood of unwanted operations was shorter than its limit. And the copy whose parent never comes was hedged against for another reason.

@@ -116,6 +116,8 @@ var mechanisms = []mechanism{
 		"fetch/list.go", "if !b.identified && l.sumOf(b) != b.sum {", "if false {"},
 	{"an impostor does not settle another link's entry", "engine", "TestAnImpostorDoesNotSettleAnotherLinksEntry",
 		"pending/assemble.go", "impostor := !a.Op.KnownByID() &&", "impostor := false &&"},
+	{"a child is checked against the parents that it assumed", "pending", "TestAChildIsNotAdmittedOnAnotherBranchOfItsParent",
+		"pending/admit.go", "failed || p.assumedWrongly(a)", "failed"},
 
 	// Cancelled ancestors.
 	{"unwanted operations are kept for a while", "engine", "TestCancelledAncestorsComeWithTheirDescendant",
@@ -130,6 +132,8 @@ var mechanisms = []mechanism{
 		"engine/link.go", "float64(l.source.Waste))", "0)"},
 	{"reads of the log are charged", "engine", "TestPullingTheSameEntriesForEverIsPaced",
 		"engine/link.go", "l.readRate(), float64(reads))", "l.readRate(), 0)"},
+	{"a link that stalls cannot keep the memory that it earned", "engine", "TestASenderThatStallsLosesWhatItEarned",
+		"engine/flush.go", "\tl.reviewMemory(now)\n", ""},
 	{"a head waits only so long for a parent", "pending", "TestAHeadDoesNotWaitForEverForAParentThatOnlyALiarLists",
 		"pending/source.go", "now.Sub(s.headAt) >= limit.HeadPatience", "now.Sub(s.headAt) >= 1e6*limit.HeadPatience"},
 	{"many old parents are looked up only for a member", "pending", "TestManyOldParentsAreLookedUpOnlyForAMember",

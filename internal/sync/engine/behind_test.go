@@ -202,3 +202,24 @@ func TestPullsThatWereFilledElsewhereAreNotAnswered(t *testing.T) {
 	quick.Import(ops...)
 	net.Until(time.Minute, "the slow link skips some", func() bool { return skipped > 0 })
 }
+
+func TestAnEmptyReplicaDrawsFromSeveralPeersOnce(t *testing.T) {
+	t.Parallel()
+	ops := weave("member", 1, 20_000)
+	net := syncnet.New(t, syncnet.Lossless)
+	joiner, peers := net.Add(), add(net, 6, ops...)
+	net.Link(joiner, peers...)
+	net.Spread(30*time.Second, last(ops), joiner)
+	net.Run(2 * time.Second)
+	atMost(t, "duplicates", joiner.Metric("duplicates"), len(ops)/50)
+	drawn := 0
+	for _, status := range joiner.Engine.Peers() {
+		drawn += min(int(status.Fetched), 1)
+		if !status.CaughtUp {
+			t.Errorf("not caught up: %+v", status)
+		}
+	}
+	if drawn < 3 {
+		t.Errorf("it drew from %d peers", drawn)
+	}
+}

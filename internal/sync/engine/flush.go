@@ -83,6 +83,23 @@ func (l *link) review(now time.Time) {
 	l.list.Paused = mustWait || isOver
 	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
 	l.reviewList(now)
+	l.reviewMemory(now)
+}
+
+// reviewMemory closes a link that has long kept memory which it earned before it stalled. Otherwise
+// liars could each earn the whole pool in turn. Only the sender can end a list, so nothing less will do.
+func (l *link) reviewMemory(now time.Time) {
+	if l.list.IsLarge() {
+		l.engine.wakeBy(now.Add(time.Second))
+	}
+	switch {
+	case !l.list.Hoards():
+		l.hoardingSince = time.Time{}
+	case l.hoardingSince.IsZero():
+		l.hoardingSince = now
+	case now.Sub(l.hoardingSince) > uselessAfter:
+		l.close(errors.New("the peer has stalled with much of a backlog half sent"))
+	}
 }
 
 // uselessAfter is how long a pull may go unanswered before another peer would be better. It is

@@ -39,6 +39,8 @@ type reading struct {
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
 	heardAt  time.Time // when the list last started, or brought entries
 
+	hoardingSince time.Time // see reviewMemory; zero if the list does not hoard
+
 	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
 	quietAt   time.Time
 	unequal   [2]uint64     // the last two sums that differed, for which the list is not opened twice

@@ -68,6 +68,26 @@ func (l *List) isNearHead(entry uint64, bytes int) bool {
 	return entry <= l.head || (entry-l.head)*uint64(bytes) <= limit.HeadBytes
 }
 
+// IsLarge reports whether the list takes more memory than one may that has earned nothing.
+func (l *List) IsLarge() bool {
+	return l.held > 3*limit.LinkBytes || l.cells.Len() > 2*wire.FirstWindow
+}
+
+// Hoards reports whether the list takes far more memory than its link still earns, and waits for
+// its sender and not for this replica.
+func (l *List) Hoards() bool {
+	tooManyRecords := l.held > l.quota+2*limit.LinkBytes
+	tooManyEntries := uint64(l.cells.Len()) > l.window+wire.FirstWindow
+	if !tooManyRecords && !tooManyEntries {
+		return false
+	}
+	if !l.lacks(l.head) {
+		return l.identifying
+	}
+	head := l.cells.At(l.head).op
+	return head.Stage == missing.Lacking && head.Queued == 0
+}
+
 // noteSaved moves the mark of acknowledgement. The mark also covers what the sender left out
 // because we had listed it, so it waits until all that was held at the time is saved.
 func (l *List) noteSaved() {

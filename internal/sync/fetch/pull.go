@@ -102,6 +102,8 @@ func (r *Reader) Pull(now time.Time) {
 		}
 	}
 	for _, l := range r.lists {
+		l.quota = limit.LinkBytes + earned(l.rate.bytes, r.total.bytes, limit.EarnedPool)
+		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, r.total.ops, limit.EarnedWindow), wire.MaxWindow))
 		if l.view == nil || l.Paused {
 			continue
 		}
@@ -110,8 +112,6 @@ func (r *Reader) Pull(now time.Time) {
 		if !doubted.Has(l.link) {
 			round.doubted, round.stalled, round.late = doubted, doubted, doubted
 		}
-		l.quota = limit.LinkBytes + earned(l.rate.bytes, r.total.bytes, limit.EarnedPool)
-		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, r.total.ops, limit.EarnedWindow), wire.MaxWindow))
 		for _, debtor := range debtors {
 			patience := limit.HedgeFactor * l.pipeline.expected(now)
 			if debtor.pipeline.waited(now) > patience {
