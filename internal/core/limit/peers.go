@@ -54,7 +54,6 @@ const (
 	OwedBytes    = 6 << 10         // any link may owe this much, which is about 16 operations
 	OwedFactor   = 8               // and so many times what it delivers in its quickest answer time
 	HedgeFactor  = 2               // a link is asked for what another owes once that has taken so many of its own answer times
-	LateShare    = 3               // and at once, if over one in so many links list it within half an answer time
 	PushBytes    = 32 << 10        // a link may push this much ahead of the reader's credit
 	LinkBytes    = 256 << 10       // memory for what a link owes, and for its records that wait
 	HeadBytes    = 32 << 10        // beyond that, for the first missing entries, which the rest may be waiting for

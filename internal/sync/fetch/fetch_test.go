@@ -69,34 +69,6 @@ func TestAnotherLinkIsAskedOnlyOnceTheFirstIsLate(t *testing.T) {
 	}
 }
 
-func TestOnlyAReplicaThatIsLastToHearAsksTwoLinks(t *testing.T) {
-	for name, c := range map[string]struct {
-		first, then int // how many links list the operations
-		after       time.Duration
-		backlog     uint64
-		want        int
-	}{
-		"most list them moments later": {first: 1, then: 3, after: 20 * time.Millisecond, want: 10},
-		"few do":                       {first: 1, then: 1, after: 20 * time.Millisecond, want: 5},
-		"most do, a round trip later":  {first: 1, then: 3, after: 150 * time.Millisecond, want: 5},
-		"they are in a backlog":        {first: 1, then: 3, after: 20 * time.Millisecond, backlog: 100, want: 5},
-		"all list them during a stall": {first: 4, after: 20 * time.Millisecond, want: 5},
-	} {
-		f := newFixture(4)
-		f.announce(5, c.backlog, f.lists[:c.first]...)
-		before := f.pull(0)
-		f.announce(5, c.backlog, f.lists[c.first:][:c.then]...)
-		after := f.pull(c.after)
-		pulls := 0
-		for i := range f.lists {
-			pulls += before[i] + after[i]
-		}
-		if pulls != c.want {
-			t.Errorf("if %s, the links are asked for %v and then %v, want %d in all", name, before, after, c.want)
-		}
-	}
-}
-
 func TestWhatAClosedLinkOwedIsAskedOfAnother(t *testing.T) {
 	f := newFixture(2)
 	f.announce(5, 0, f.lists...)

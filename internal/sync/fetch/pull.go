@@ -16,9 +16,6 @@ import (
 // It asks for an operation as soon as it is listed, and goes to the quickest links first. There
 // are no timeouts. Link B is asked for what link A owes once A has taken twice as long as B's
 // answers do, which is the hedged request of Dean and Barroso ("The Tail at Scale", 2013).
-//
-// That is for links that stall. A lost packet is made good before any such hedge could be answered.
-// So a replica that is among the last to hear of an operation asks two links from the start.
 type Reader struct {
 	History dag.Reader
 	Table   *missing.Table
@@ -182,7 +179,6 @@ func (r *round) askForNew() (spare bool) {
 	for w.next = max(w.next, r.head); w.next < r.cells.End(); w.next++ {
 		switch {
 		case !r.lacks(w.next):
-		case r.needsSecondSource(w.next) && r.ask(w.next, false, r.quota*3/4):
 		case !r.mayAsk(w.next, r.stalled):
 			w.skipped = append(w.skipped, w.next)
 		// Some memory is kept back for the hedges and the full forms that the waiting records may need.
@@ -191,24 +187,6 @@ func (r *round) askForNew() (spare bool) {
 		}
 	}
 	return true
-}
-
-// needsSecondSource reports whether this link should be asked for an entry that one other link has
-// just been asked for. That is so if a third of the links list it within moments of the first: most
-// replicas have it already, and any further delay here would be in the tail of its spread.
-//
-// A replica that was stalled, or is reading a backlog, hears of operations from many links before it
-// asks at all, or long after. So it still asks only once.
-func (r *round) needsSecondSource(entry uint64) bool {
-	const leastListers = 3
-	o := r.cells.At(entry).op
-	if r.backlog > 0 || o.Owed.Len() != 1 || !r.mayAsk(entry, o.Owed) {
-		return false
-	}
-	sinceAsked := time.Duration(r.now.UnixNano() - o.AskedAt)
-	justAsked := 0 < sinceAsked && sinceAsked < r.pipeline.expected(r.now)/2
-	listers := o.Listed.Len()
-	return justAsked && listers >= leastListers && listers*limit.LateShare > len(r.reader.lists)
 }
 
 // watchForStalledHolders looks for links that have sent a copy of the head which is still waiting for a
@@ -275,9 +253,7 @@ func (r *round) ask(entry uint64, full bool, quota int) bool {
 		w.pull.Add(entry)
 	}
 	r.reader.Pulls++
-	if c.op.Owed.Empty() {
-		c.op.AskedAt = r.now.UnixNano()
-	} else {
+	if !c.op.Owed.Empty() {
 		r.reader.Hedges++
 	}
 	c.op.Owed.Add(r.link)

@@ -48,9 +48,6 @@ type Op struct {
 	Listed Links // have it on their lists
 	Owed   Links // have been asked for it, and have not answered
 	Parked Links // have sent a copy that waits for a parent
-
-	// AskedAt is when the first of Owed was asked, in Unix nanoseconds.
-	AskedAt int64
 }
 
 // A key is a name without an id. A liar can have thousands of Ops made, so these are kept small.
