@@ -380,6 +380,8 @@ func (f *fixture) spiesWithDevices() error {
 	secrets := slices.DeleteFunc(held, func(op *wire.Op) bool { return op.Partition != north })
 	err = errors.Join(
 		outsider.answersLack(secrets, outsider.API),
+		n.hub.exportLacks(secrets, outsider),
+		n.member.exportLacks(secrets, outsider),
 		n.hub.answersLack(secrets, n.hub.withoutToken()),
 		n.member.answersLack(secrets, n.member.withoutToken()),
 	)
@@ -440,6 +442,19 @@ func (d *device) answersLack(secrets []*wire.Op, api *replica.API) error {
 		}
 	}
 	return nil
+}
+
+// exportLacks fails if the export that is made for another device's holdings has one of the secrets.
+func (d *device) exportLacks(secrets []*wire.Op, other *device) error {
+	holdings, err := other.API.Fetch(d.ctx, "GET /v1/holdings", nil)
+	if err != nil {
+		return err
+	}
+	file, err := d.API.Fetch(d.ctx, "POST /v1/export", holdings)
+	if revealsAny(file, secrets) {
+		return errors.New("an export for a device of south has an operation of north")
+	}
+	return err
 }
 
 func (d *device) folderLacks(secrets []*wire.Op) error {
