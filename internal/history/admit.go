@@ -34,11 +34,13 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	o := v.Op()
 	author, known := h.AuthorIn(o.Author, o.Partition)
 	var tips []Index
+	isFirst := true // with its seq
 	if known {
 		if i := h.findOnChain(author, o); i != 0 {
 			return i, nil
 		}
 		tips = h.Tips(author)
+		isFirst = o.Seq > h.Top(author)
 	}
 	if h.window.rolledBack || h.Full() {
 		return 0, ErrLater
@@ -72,6 +74,9 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	h.window.add(w)
 	h.locator.set(w.index, w.pos)
 	h.authors.extend(w, tips)
+	if isFirst {
+		h.recent.add(author, o.Seq, w.index)
+	}
 	h.schedule(now, w, how)
 	return w.index, nil
 }

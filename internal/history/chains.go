@@ -119,6 +119,9 @@ func (h *History) hasUnindexed() bool { return int(h.log.Len()-h.settled) > len(
 
 // At is the first that was admitted of the author's operations with that seq, or zero.
 func (h *History) At(a Author, seq uint32) Index {
+	if i := h.recent.at(a, seq, h.Len()); i != 0 {
+		return i
+	}
 	if i := h.IndexOf(h.log.At(h.authors.toLog[a], seq)); i != 0 {
 		return i
 	}

@@ -39,6 +39,7 @@ type History struct {
 	locator locator
 	window  window
 	authors authors
+	recent  recentChains
 	lag     lagMeter
 	timing  timing
 

@@ -364,3 +364,28 @@ func TestAccessIsAnsweredDuringTheFirstSave(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestRecentOperationsAreFoundWithoutTheLog(t *testing.T) {
+	const authors, end = 100, 3 * recentOps
+	var r recentChains
+	for i := Index(1); i <= end; i++ {
+		// The first author writes alone for a while, and never again.
+		if i <= recentOps {
+			r.add(0, uint32(i), i)
+		} else {
+			r.add(Author(1+i%authors), uint32(i/authors), i)
+		}
+	}
+	for i := Index(end - recentOps); i <= end; i++ {
+		if found := r.at(Author(1+i%authors), uint32(i/authors), end); found != i {
+			t.Fatalf("operation %d is found at %d", i, found)
+		}
+	}
+	kept := 0
+	for _, c := range r.byAuthor {
+		kept += len(c.indexes)
+	}
+	if kept > recentOps+2*authors || r.at(1, end, end) != 0 {
+		t.Errorf("%d are kept, or one that has not come is found", kept)
+	}
+}

@@ -159,10 +159,10 @@ func (v *View) Matches(name wire.Name) iter.Seq[dag.Chain] {
 // several, Find picks one, so its answer is a guess until a checksum or a signature confirms it.
 func (v *View) Find(name wire.Name) dag.Index {
 	for c := range v.Matches(name) {
-		if name.Seq > v.history.Top(c) {
+		i := v.history.At(c, name.Seq)
+		if i == 0 {
 			continue
 		}
-		i := v.history.At(c, name.Seq)
 		if name.ID == nil || v.history.ID(i) == *name.ID {
 			return i
 		}
