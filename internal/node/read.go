@@ -139,6 +139,7 @@ type Subscription struct {
 	last     Rows
 	outdated func(*replica.Snapshot) bool // nil before the first answer
 	rested   time.Time                    // it does not run again before this
+	lastTook time.Duration                // the length of its last run
 }
 
 // Subscribe makes a live query.
@@ -163,7 +164,7 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			if s.last, s.outdated, err = n.run(ctx, &s.query); err != nil {
 				return Update{}, err
 			}
-			s.rested = began.Add((1 + limit.LiveQueryRest) * time.Since(began))
+			s.noteRun(began, time.Now())
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
 				return Update{Answer: s.last, Reset: true}, nil
 			}
@@ -172,6 +173,14 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			}
 		}
 	})
+}
+
+// noteRun sets how long the query rests. The shorter of its last two runs counts, since the process
+// may have been suspended during one, and an app that wakes must not show stale rows for four times as long.
+func (s *Subscription) noteRun(began, ended time.Time) {
+	took := ended.Sub(began)
+	s.rested = ended.Add(limit.LiveQueryRest * min(took, s.lastTook))
+	s.lastTook = took
 }
 
 // awaitChange waits until the answer may have changed, and the query has rested.
