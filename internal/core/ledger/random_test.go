@@ -54,6 +54,9 @@ func (c *census) when(reached bool, what string) {
 var rareRefusals = []string{"overspends", "five branches", "more than four", "another group", "does not work", "root's depth"}
 
 func TestRandomHistories(t *testing.T) {
+	if testing.Short() {
+		*histories = 8
+	}
 	reached := &census{counts: map[string]int{}}
 	t.Cleanup(func() {
 		t.Log(reached.counts)

@@ -190,6 +190,9 @@ CREATE POLICY p ON posts FOR UPDATE OF late WITH CHECK (late IS NOT 3); DROP TAB
 
 // Whatever text compiles, a replica must be able to store its tables, and to judge by it.
 func TestDamagedSchemasAreRefusedOrWork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under an emulator")
+	}
 	rng := rand.New(rand.NewPCG(1, 2))
 	whole := everything + alterations
 	load(t, whole)

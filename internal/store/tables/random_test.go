@@ -418,6 +418,9 @@ func (r *run) past(at map[int]bool) {
 }
 
 func TestAgreesWithReplay(t *testing.T) {
+	if testing.Short() {
+		*seeds = 1
+	}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -231,6 +231,9 @@ func TestLargestValues(t *testing.T) {
 // Each set of changed columns has a statement of its own. If those kept their last
 // values, a few hundred updates would use up SQLite's memory.
 func TestCachedStatementsKeepNoLargeValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under an emulator")
+	}
 	const flags = 9
 	r := founded(t, `CREATE TABLE t (k INTEGER PRIMARY KEY, data TEXT,
 		a INTEGER, b INTEGER, c INTEGER, d INTEGER, e INTEGER, f INTEGER, g INTEGER, h INTEGER, i INTEGER)`)
