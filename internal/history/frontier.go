@@ -100,6 +100,8 @@ func (h *History) chooseNarrowly(now time.Time, most int) (more bool) {
 		}
 	}
 
+	// The choice is scattered, so that any two replicas share some heads, and can show each other's writes.
+	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(h.own[:]), uint64(h.Len())))
 	tips := h.heldTips()
 	for n := range tips {
 		if f.count >= h.mostHeads {
@@ -108,7 +110,9 @@ func (h *History) chooseNarrowly(now time.Time, most int) (more bool) {
 		if most <= 0 {
 			return true
 		}
-		most -= h.choose(tips[(h.firstTip(len(tips))+n)%len(tips)])
+		pick := n + random.IntN(len(tips)-n)
+		most -= h.choose(tips[pick])
+		tips[pick] = tips[n]
 	}
 	window.holding = false
 	return false
@@ -142,13 +146,6 @@ func (h *History) heldTips() []*waiting {
 	}
 	h.unlogged = tips
 	return tips
-}
-
-// firstTip is where to start among that many tips. It differs from one replica to another, and over time.
-func (h *History) firstTip(count int) int {
-	var source rand.PCG
-	source.Seed(binary.BigEndian.Uint64(h.own[:]), uint64(h.Len()))
-	return int(source.Uint64() % uint64(count))
 }
 
 // choose marks an operation to be staged, with its ancestors, and returns their weight.
