@@ -59,3 +59,7 @@ Since 7d0b5c7 strangers have slots of their own, are introduced as soon as they 
 redialling what it was given. 130 replicas then linked in 7 s, 200 over lossy links in 10 s, and 400 in 11 s. The same commit has a phone behind NAT choose only relays that know its fellows.
 
 The lesson is that a simulation of one package proves that package's assumptions, and nothing more. The tables above still come from that model.
+
+A second such assumption: hubs here took 160 callers, and the sync engine had room for 128 links. It closed the rest, which their diallers took for a fault. Both now come from
+one limit of 192, which leaves 150 for callers.
+I first tried to fit hubs within 128. At 8,000 devices that left 16 cut off after 60 s with 86 callers, and 2 with about 100, and the dialling never died down. With 150 there are none.

@@ -66,6 +66,7 @@ const (
 	LinkQueueBytes  = 32 << 20         // unsent on one link before it is closed: a backstop, as callers watch the queue
 	LinkQueueFrames = 1 << 16          // likewise
 	Handshakes      = 64               // incoming connections that are not yet links, enrolments among them
+	Links           = 192              // of all kinds, which only a hub comes near
 	InboundLinks    = 128              // with discovery off; with it on, see package peering
 	StrangerLinks   = 32               // of those, with keys that are not known to be members'
 	MuxedConns      = 128              // incoming multiplexed connections

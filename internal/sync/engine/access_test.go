@@ -146,3 +146,12 @@ func TestADeviceNarrowedToAGroupThatItHasLostIsQuiet(t *testing.T) {
 	net.Run(time.Minute)
 	atMost(t, "lists opened", phone.Metric("reconciliations"), 4)
 }
+
+func TestAHubServesAllTheCallersThatDiscoveryLetsIn(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	hub, callers := net.Add(), add(net, 180)
+	net.Link(hub, callers...)
+	net.Run(time.Second)
+	net.Spread(time.Second, callers[len(callers)-1].Write(), callers...)
+	atMost(t, "links closed", hub.Metric("dropped_peers"), 0)
+}

@@ -197,8 +197,8 @@ func (r *round) watchForStalledHolders() {
 		w.stalledHolders = missing.Links{}
 	}
 	if r.lacks(r.head) {
-		if o := r.cells.At(r.head).op; o.Stage == missing.Lacking && !o.Parked.Empty() && !o.Parked.Has(r.link) {
-			w.stalledHolders = w.stalledHolders.Union(o.Parked)
+		if o := r.cells.At(r.head).op; o.Stage == missing.Lacking && !o.Parked().Empty() && !o.Parked().Has(r.link) {
+			w.stalledHolders = w.stalledHolders.Union(o.Parked())
 			w.distrustEnds = r.now.Add(limit.DoubtTime)
 		}
 	}
@@ -232,11 +232,11 @@ func (l *List) lacks(entry uint64) bool {
 func (r *round) mayAsk(entry uint64, excused missing.Links) bool {
 	o := r.cells.At(entry).op
 	hasCome := o.Stage != missing.Lacking || o.Queued > 0
-	wasAsked := o.Owed.Has(r.link) || o.Parked.Has(r.link)
+	wasAsked := o.Owed.Has(r.link) || o.Parked().Has(r.link)
 	if hasCome || wasAsked {
 		return false
 	}
-	return o.Owed.Within(excused) && o.Parked.Within(r.wants.stalledHolders.Union(r.doubted))
+	return o.Owed.Within(excused) && o.Parked().Within(r.wants.stalledHolders.Union(r.doubted))
 }
 
 // ask pulls an entry, if the link's pipeline and its memory allow.

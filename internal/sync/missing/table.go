@@ -47,7 +47,8 @@ type Op struct {
 
 	Listed Links // have it on their lists
 	Owed   Links // have been asked for it, and have not answered
-	Parked Links // have sent a copy that waits for a parent
+	// parked is nil until a copy has had to wait. A liar can have thousands of Ops made by listing alone.
+	parked *Links
 }
 
 // A key is a name without an id. A liar can have thousands of Ops made, so these are kept small.
@@ -57,6 +58,29 @@ type key struct {
 }
 
 func keyOf(name wire.Name) key { return key{name.Prefix, name.Seq, uint32(name.Length)} }
+
+// Parked is the links that have sent a copy which waits for a parent.
+func (o *Op) Parked() Links {
+	if o.parked == nil {
+		return Links{}
+	}
+	return *o.parked
+}
+
+// Park adds a link to Parked.
+func (o *Op) Park(l Link) {
+	if o.parked == nil {
+		o.parked = new(Links)
+	}
+	o.parked.Add(l)
+}
+
+// Unpark takes a link out of Parked.
+func (o *Op) Unpark(l Link) {
+	if o.parked != nil {
+		o.parked.Remove(l)
+	}
+}
 
 // Settled reports whether a list has nothing more to do for the operation.
 func (o *Op) Settled() bool { return o.Stage >= Aside }

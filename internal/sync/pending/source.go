@@ -198,7 +198,7 @@ func (s *Source) park(a *arrival, waits reason) {
 	}
 	s.pool.disassemble(a)
 	a.waits = waits
-	a.Op.Parked.Add(s.list.Link())
+	a.Op.Park(s.list.Link())
 	s.parked[a.Number] = a
 }
 
@@ -207,7 +207,7 @@ func (s *Source) unpark(a *arrival) {
 		s.pool.stopWaiting(a)
 	}
 	a.waits, a.walk = 0, nil
-	a.Op.Parked.Remove(s.list.Link())
+	a.Op.Unpark(s.list.Link())
 	delete(s.parked, a.Number)
 }
 

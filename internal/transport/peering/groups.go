@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -67,7 +68,8 @@ const (
 	// are strangers at first, since a grant that was made in a group is known only there.
 	inboundStrangers = 6
 	// inboundAtHub lets one hub in a hundred devices take a link from each of the rest, with slack.
-	inboundAtHub = 160
+	// It is what a hub has left after its other kinds of link, and a few that its user gave.
+	inboundAtHub = limit.Links - Inbound - inboundStrangers - Own - Spare - ownOutsiders - 4
 )
 
 // A quota is how many good links of one kind a replica should make.
