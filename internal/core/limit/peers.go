@@ -42,7 +42,7 @@ const (
 	UplinkQueue  = 150 * time.Millisecond // the uplink is full when every receipt is this late
 	ShortTurn    = 2 * time.Second        // one reader is then served for so long,
 	LongTurn     = 8 * time.Second        // or so long if it passes on what it gets
-	NarrowBytes  = 256 << 10              // a device whose uplink was full at less than this a second is a leaf,
+	NarrowBytes  = 256 << 10              // a device whose uplink is full while its line carries less than this a second each way is a leaf,
 	NarrowTime   = 5 * time.Minute        // for so long
 	LeafDelay    = 100 * time.Millisecond // a leaf lists others' operations this late and this seldom,
 	LeafPushes   = 4                      // pushes only its own, to so many links,

@@ -36,6 +36,7 @@ type Uplink struct {
 	roundTrip time.Duration // the quickest of the link that answered it
 
 	delivered  meter     // over all links
+	received   meter     // likewise
 	timelyAt   time.Time // when a receipt last came without delay
 	lateSince  time.Time // when the first late one came after that, or zero
 	watchedAt  time.Time // when watchQueue last looked
@@ -130,6 +131,15 @@ func (u *Uplink) Full(now time.Time) bool { return now.Sub(u.fullAt) < time.Seco
 // Narrow reports whether the uplink has lately been full at a rate too low to serve others well.
 func (u *Uplink) Narrow(now time.Time) bool { return now.Before(u.narrowTill) }
 
+// Received counts bytes that came by any link.
+func (u *Uplink) Received(now time.Time, bytes int) { u.received.add(now, int64(bytes)) }
+
+// isBroad reports whether the line carries too much, either way, for the device to be a leaf. Loss
+// can make every link queue on a broad line, and a device then needs all the links that it has.
+func (u *Uplink) isBroad(now time.Time) bool {
+	return u.isFast(now) || u.received.rate(now) >= limit.NarrowBytes
+}
+
 // watchQueue notes whether the uplink has a queue: whether pings on several links are late, and no
 // link has been prompt for a while. Most of a fast device's peers may be phones with queues of their own.
 func (u *Uplink) watchQueue(now time.Time) (queued bool) {
@@ -149,7 +159,7 @@ func (u *Uplink) watchQueue(now time.Time) (queued bool) {
 	u.fullAt = now
 	// An outage makes pings late too, but then no receipts come meanwhile.
 	trickling := !u.lateSince.IsZero() && now.Sub(u.lateSince) >= 2*limit.UplinkQueue
-	if trickling && !u.isFast(now) {
+	if trickling && !u.isBroad(now) {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
 	return true
@@ -210,7 +220,7 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	l.delivered.add(now, answered.covers-l.received)
 	u.delivered.add(now, answered.covers-l.received)
 	l.received = answered.covers
-	if u.isFast(now) {
+	if u.isBroad(now) {
 		u.narrowTill = time.Time{}
 	}
 	for _, r := range l.unanswered[:at+1] {

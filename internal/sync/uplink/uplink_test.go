@@ -151,3 +151,15 @@ func TestReadersThatReconnectDoNotKeepAnotherWaiting(t *testing.T) {
 		t.Errorf("the honest reader got %d bytes, where a fair share is %d", got, fair)
 	}
 }
+
+// Under CUBIC, loss makes each link narrow. A leaf reads only a few, and those cannot carry the peak rate.
+func TestALineThatReceivesMuchIsNotNarrow(t *testing.T) {
+	l := newLine(90_000, 20)
+	for range 100 {
+		l.Received(l.now, 50_000)
+		l.run(100*time.Millisecond, 1e6)
+	}
+	if l.Narrow(l.now) {
+		t.Error("it is found to be narrow")
+	}
+}
