@@ -90,9 +90,10 @@ func (w *world) failf(format string, args ...any) {
 }
 
 type verification struct {
-	id    op.ID
-	seal  [32]byte
-	whole bool // it has its Parents
+	id      op.ID
+	seal    [32]byte
+	whole   bool // it has its Parents
+	outline bool
 }
 
 // verify checks each distinct copy of an operation once for all replicas, and
@@ -100,7 +101,7 @@ type verification struct {
 func (w *world) verify(ops []*op.Op) []op.Verified {
 	out := make([]op.Verified, len(ops))
 	for i, o := range ops {
-		key := verification{o.ID, sha256.Sum256(o.Rest()), o.Parents != nil}
+		key := verification{o.ID, sha256.Sum256(o.Rest()), o.Parents != nil, o.IsOutline()}
 		v, ok := w.verified[key]
 		if !ok {
 			v, _ = op.Verify(o)
