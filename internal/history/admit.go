@@ -22,8 +22,6 @@ type Arrival struct {
 	// Lag is how far the list that brought it runs behind its sender: the time for which its first
 	// missing entry has waited, and that which the backlog claimed by the sender will take.
 	Lag time.Duration
-	// Absent counts the parents of an outline that have no Index yet. Supply must follow for each.
-	Absent int
 }
 
 // Admit validates an operation from a peer, and gives it the next Index. The caller
@@ -48,20 +46,13 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 		return 0, ErrLater
 	}
 	w := &waiting{op: v, index: h.Len() + 1}
-	err := errEarlyParent
-	if how.Absent == 0 {
-		err = h.complete(w, parents)
+	err := ledger.ErrNeedsLog
+	if h.mayWait(o, tips) {
+		err = h.checkAhead(w, parents)
 	}
-	o = w.op.Op()
-	mayWait := h.mayWait(o, tips)
-	if err == nil {
-		err = h.check(w, parents, mayWait)
-	}
-	if errors.Is(err, errEarlyParent) {
-		if !mayWait {
-			return 0, ErrLater
-		}
-		w.early, err = &early{absent: how.Absent}, nil
+	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
+	if costly || errors.Is(err, ledger.ErrNeedsLog) {
+		err = h.checkAndAppend(w, parents, tips)
 	}
 	if failure := h.Err(); failure != nil {
 		return 0, failure
@@ -79,32 +70,15 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	w.Entry = Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: o.Depth, Kind: o.Body.Kind(), Size: 1 << bits.Len(uint(len(o.Rest())-1))}
 	w.prev = h.prevAmong(o, tips, parents)
 	w.parents = newParentList(parents, w.index)
-	w.size = sizeOf(o, w.parents)
+	w.size = sizeOf(w.valid.Op(), w.parents)
 	h.window.add(w)
 	h.locator.set(w.index, w.pos)
 	h.authors.extend(w, tips)
 	if isFirst {
 		h.recent.add(author, o.Seq, w.index)
 	}
-	h.hashes[w.index%knownHashes] = knownHash{w.index, o.ParentsHash()}
 	h.schedule(now, w, how)
-	if w.early != nil {
-		h.awaitParents(w)
-	}
 	return w.index, nil
-}
-
-// check validates an operation, and stages it unless it may wait.
-func (h *History) check(w *waiting, parents []Index, mayWait bool) error {
-	err := ledger.ErrNeedsLog
-	if mayWait {
-		err = h.checkAhead(w, parents)
-	}
-	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
-	if costly || errors.Is(err, ledger.ErrNeedsLog) {
-		err = h.checkAndAppend(w, parents, nil)
-	}
-	return err
 }
 
 // findOnChain is Find for an operation whose author is known. It seldom has to search by id.
@@ -157,9 +131,6 @@ func (h *History) checkAhead(w *waiting, parents []Index) (err error) {
 	logged, others := h.locate(parents)
 	h.ahead = h.ahead[:0]
 	for _, parent := range others {
-		if parent.early != nil {
-			return errEarlyParent
-		}
 		h.ahead = append(h.ahead, &parent.valid)
 	}
 	w.valid, err = h.ledger.CheckAhead(w.op, logged, h.ahead)
@@ -184,11 +155,9 @@ func (h *History) checkAndAppend(w *waiting, parents, tips []Index) (err error) 
 	if err != nil {
 		return err
 	}
-	positions, unlogged := h.locate(parents)
-	if len(unlogged) > 0 {
-		return errEarlyParent
-	}
-	if w.valid, err = h.ledger.Check(w.op, positions); err != nil {
+	positions, _ := h.locate(parents)
+	w.valid, err = h.ledger.Check(w.op, positions)
+	if err != nil {
 		return err
 	}
 	if h.Postpone != nil && h.Postpone(w.valid) {
@@ -289,9 +258,7 @@ func (h *History) takeBack() {
 	for w := range window.all {
 		w.pos = 0
 		h.locator.set(w.index, 0)
-		if w.early == nil {
-			window.unstaged = append(window.unstaged, w)
-		}
+		window.unstaged = append(window.unstaged, w)
 	}
 }
 

@@ -49,15 +49,8 @@ func (h *History) schedule(now time.Time, w *waiting, how Arrival) {
 		wait /= 2
 	}
 	w.due = now.Add(wait)
-	h.enqueue(w)
-}
-
-// enqueue has an operation staged when it is due, if it is valid and is not staged already.
-func (h *History) enqueue(w *waiting) {
-	if w.early == nil && w.pos == 0 {
-		h.window.unstaged = append(h.window.unstaged, w)
-		h.timing.bringForward(w.due)
-	}
+	h.window.unstaged = append(h.window.unstaged, w)
+	h.timing.bringForward(w.due)
 }
 
 func (t *timing) bringForward(due time.Time) {

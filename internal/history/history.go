@@ -53,17 +53,12 @@ type History struct {
 	appending bool // Admit may append to the log
 	deferred  bool // Admit has returned ErrLater because it might not
 
-	unblocked []*waiting // early operations whose parents are all valid
-	hashes    [knownHashes]knownHash
-
 	// These are scratch space.
-	frontier     frontier
-	earlyParents []Index
-	ids, sorted  []op.ID
-	indexes      []Index
-	positions    []Pos
-	unlogged     []*waiting
-	ahead        []*ledger.Valid
+	frontier  frontier
+	indexes   []Index
+	positions []Pos
+	unlogged  []*waiting
+	ahead     []*ledger.Valid
 
 	lingerings uint64 // how often Linger has changed anything
 }
@@ -229,9 +224,6 @@ func (h *History) Op(i Index) (*op.Op, error) {
 	w := h.window.at(i)
 	if w == nil {
 		return h.log.Op(h.PosOf(i))
-	}
-	if w.op.Op().IsOutline() {
-		return nil, errEarlyParent
 	}
 	ids := h.AppendIDs(nil, w.parents.appendTo(nil, i))
 	return w.op.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()

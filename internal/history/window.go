@@ -19,8 +19,7 @@ type waiting struct {
 	parents parentList
 	op      op.Verified
 	valid   ledger.Valid
-	early   *early // nil once it is valid
-	size    int    // the memory that all this takes
+	size    int // the memory that all this takes
 
 	due time.Time // when it may be shown, if its parents are
 	pos Pos       // where it is staged in the log, or zero

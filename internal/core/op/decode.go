@@ -76,8 +76,7 @@ func assemble(h Header, parents []ID, rest []byte, skim bool) (*Op, error) {
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	o.parentsHash = ParentsHash(parents)
-	o.content = contentHashOver(&o.parentsHash, signed)
+	o.content = contentHash(parents, signed)
 	o.ID = h.id(&o.content)
 	return o, nil
 }

@@ -85,11 +85,7 @@ func (h *Header) id(content *[32]byte) ID {
 
 // contentHash covers all that an author signs outside the header.
 func contentHash(parents []ID, signedRest []byte) (content [32]byte) {
-	parentsHash := ParentsHash(parents)
-	return contentHashOver(&parentsHash, signedRest)
-}
-
-func contentHashOver(parentsHash *[32]byte, signedRest []byte) (content [32]byte) {
+	parentsHash := sha256.Sum256(idBytes(parents))
 	h := sha256.New()
 	h.Write(parentsHash[:])
 	h.Write(signedRest)

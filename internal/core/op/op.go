@@ -127,9 +127,6 @@ type Op struct {
 	bodySize   int
 	parents    int // even if they are left out
 	parentsSum uint64
-
-	parentsHash [32]byte
-	outline     bool // see Outline
 }
 
 // A Cosignature is a founder's approval of an operation by another key.

@@ -34,7 +34,6 @@ type Reader interface {
 	ID(i Index) op.ID
 	AppendIDs(ids []op.ID, of []Index) []op.ID
 	Record(spare []Index, i Index) (history.Record, error)
-	ParentsHash(i Index, parents []Index) [32]byte
 	Op(i Index) (*op.Op, error)
 	// Live reports whether the operation at i is not cancelled.
 	Live(i Index) bool
@@ -65,7 +64,4 @@ type Writer interface {
 	// Admit validates an operation, wanted or not, and returns its Index. An error that wraps
 	// ledger.ErrInvalid is a verdict. After any other, the operation may be offered again.
 	Admit(now time.Time, v op.Verified, parents []Index, how history.Arrival) (Index, error)
-	// Supply gives an operation a parent that was absent, and Validate validates what that has unblocked.
-	Supply(child, parent Index)
-	Validate()
 }

@@ -128,7 +128,6 @@ func New(config Config, h History) *Engine {
 	e.pool = pending.NewPool(pending.Config{
 		History: h, Table: e.table, Directory: e.directory, Verify: verifierFor(config), OnAdmitted: e.onAdmitted,
 	})
-	e.feeds.Absent = e.pool.Absent
 	return e
 }
 

@@ -23,8 +23,6 @@ import (
 type Source struct {
 	History dag.Reader
 	Young   *push.Tracker
-	// Absent, if set, names the parents of an operation that have not come.
-	Absent func(dag.Index) []wire.Name
 	// Horizon is the last operation that may be listed or served. The owner keeps it up to date.
 	Horizon dag.Index
 	// Pushed and Served count the records that were sent unasked, and on request.

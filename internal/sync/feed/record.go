@@ -3,7 +3,6 @@ package feed
 import (
 	"math/bits"
 
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -22,8 +21,7 @@ type encoder struct {
 // That costs no more than making it once, since a replica sends about one copy of each operation.
 func (f *Feed) encode(entry uint64) (record []byte, catalog [32]byte, err error) {
 	history, scratch := f.source.History, &f.source.encoder
-	i := f.told.indexOf(entry)
-	stored, err := history.Record(scratch.parents, i)
+	stored, err := history.Record(scratch.parents, f.told.indexOf(entry))
 	if err != nil {
 		return nil, catalog, err
 	}
@@ -34,14 +32,8 @@ func (f *Feed) encode(entry uint64) (record []byte, catalog [32]byte, err error)
 		r.Author, r.Partition = history.KeyOf(stored.Author), history.PartitionOf(stored.Author)
 	}
 
-	if f.source.Absent != nil {
-		r.Far = append(r.Far, f.source.Absent(i)...)
-	}
-	// The reader is sure to have had the parents only of an old operation that was listed after them.
-	outOfOrder := len(r.Far) > 0
 	var listed run // the run of the last parent, which the next is most likely in too
 	for _, parent := range stored.Parents {
-		outOfOrder = outOfOrder || parent > i
 		if !listed.has(parent) {
 			listed = f.told.runOf(parent)
 		}
@@ -60,12 +52,6 @@ func (f *Feed) encode(entry uint64) (record []byte, catalog [32]byte, err error)
 		default:
 			e := history.Entry(parent)
 			r.Far = append(r.Far, f.View.Name(&e))
-		}
-	}
-	const young = 2048
-	if kind := history.Entry(i).Kind; (outOfOrder || history.Len()-i < young) && (kind == op.KindRows || kind == op.KindMerge) {
-		if hash := history.ParentsHash(i, stored.Parents); hash != [32]byte{} {
-			r.ParentsHash = &hash
 		}
 	}
 	r.Near = scratch.distances.drain(r.Near)

@@ -200,6 +200,3 @@ func (t *Table) remove(o *Op) {
 		delete(t.byID, o.ID)
 	}
 }
-
-// Name is that under which the operation was listed, unless it is KnownByID.
-func (o *Op) Name() wire.Name { return wire.Name{Prefix: o.prefix, Seq: o.seq, Length: o.length} }

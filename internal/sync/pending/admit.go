@@ -30,8 +30,6 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 		p.spoil(now, a)
 	case waiting:
 		p.later = append(p.later, a)
-	case a.form.IsOutline():
-		p.accept(now, a)
 	case !p.History.Wanted(a.form):
 		p.pass(now, a)
 	case p.mayNotCarry(a):
@@ -179,8 +177,7 @@ func (p *Pool) discredit(author op.Key) {
 func (p *Pool) admit(now time.Time, a *arrival) (dag.Index, error) {
 	s := a.source
 	before := p.History.Len()
-	p.findAbsent(a)
-	how := history.Arrival{Pulled: a.hops == push.Pulled, Lag: s.list.Lag(now), Absent: len(a.absent)}
+	how := history.Arrival{Pulled: a.hops == push.Pulled, Lag: s.list.Lag(now)}
 	i, err := p.History.Admit(now, a.verified, a.parents, how)
 	switch {
 	case errors.Is(err, ledger.ErrInvalid):
@@ -194,7 +191,6 @@ func (p *Pool) admit(now time.Time, a *arrival) (dag.Index, error) {
 		if a.Op != nil {
 			listed = a.Op.Listed
 		}
-		p.adopt(a, i)
 		p.Admitted++
 		s.Fetched++
 		if len(a.parents) >= freeOldParents {

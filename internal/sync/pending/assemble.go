@@ -114,9 +114,6 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		return false
 	}
 
-	if len(a.absent) > 0 {
-		return p.assembleOutline(now, a, header)
-	}
 	p.ids = p.History.AppendIDs(p.ids[:0], a.parents)
 	for _, parent := range a.unheld {
 		p.ids = append(p.ids, parent.ID)
@@ -150,15 +147,6 @@ func (p *Pool) assumedWrongly(a *arrival) bool {
 		}
 		return taken.parent.ID != taken.id
 	})
-}
-
-func (p *Pool) assembleOutline(now time.Time, a *arrival, header op.Header) bool {
-	header.DB = p.History.DB()
-	var err error
-	if a.form, err = op.Outline(header, *p.record.ParentsHash, p.record.Rest); err != nil {
-		p.spoil(now, a)
-	}
-	return err == nil
 }
 
 // decode reads an arrival's record into the Pool's scratch space.
@@ -206,12 +194,7 @@ func (f *search) all(r *wire.Record, header *op.Header) {
 		if len(near) == 0 {
 			break
 		}
-		i, o := list.Lookup(f.Number-uint64(near[0]), f.end)
-		if r.ParentsHash != nil && o != nil && o.Stage == missing.Lacking && !o.KnownByID() {
-			f.absent = append(f.absent, o.Name())
-			continue
-		}
-		if f.add(i, o) && !thorough {
+		if f.add(list.Lookup(f.Number-uint64(near[0]), f.end)) && !thorough {
 			return
 		}
 	}
@@ -220,10 +203,6 @@ func (f *search) all(r *wire.Record, header *op.Header) {
 	}
 	for _, name := range r.Far {
 		i, o := f.byName(name)
-		if r.ParentsHash != nil && i == 0 && name.ID == nil && (o == nil || o.Stage == missing.Lacking) {
-			f.absent = append(f.absent, name)
-			continue
-		}
 		if f.add(i, o) && !thorough {
 			return
 		}
@@ -280,10 +259,10 @@ func (f *search) addPrev(r *wire.Record, header *op.Header) (blocked bool) {
 	}
 	switch history := f.pool.History; {
 	case i != 0:
-		prev := history.Entry(i)
-		header.Author, header.Partition, header.Prev = history.KeyOf(prev.Author), history.PartitionOf(prev.Author), prev.ID
+		chain := history.Entry(i).Author
+		header.Author, header.Partition = history.KeyOf(chain), history.PartitionOf(chain)
 	case o != nil && o.Form != nil:
-		header.Author, header.Partition, header.Prev = o.Form.Author, o.Form.Partition, o.ID
+		header.Author, header.Partition = o.Form.Author, o.Form.Partition
 	case o != nil && o.Stage == missing.Dropped:
 		o = nil // its id is not enough
 	}

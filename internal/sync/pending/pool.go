@@ -59,9 +59,8 @@ type Pool struct {
 	// waiters has the arrivals that are parked behind each operation that is Lacking.
 	waiters map[*missing.Op][]*arrival
 	// later has the verified arrivals that the history has put off, and their descendants, in order.
-	later   []*arrival
-	aside   aside
-	orphans orphans
+	later []*arrival
+	aside aside
 	// discredited has the authors who had ancestors taken in for an operation that proved invalid.
 	discredited map[op.Key]bool
 	// backfilledAt is when a backward fetch last began.
@@ -105,7 +104,6 @@ type arrival struct {
 	verified op.Verified
 	parents  []dag.Index
 	unheld   []*missing.Op
-	absent   []wire.Name // the rest, if its form is an outline
 	// assumed has the parents that were still being checked when the record was assembled. Each
 	// may yet be withdrawn, and its name then come to stand for another branch.
 	assumed []assumption
@@ -117,7 +115,6 @@ type arrival struct {
 func NewPool(config Config) *Pool {
 	return &Pool{
 		Config: config, batch: limit.AdmitBatch / 4, waiters: map[*missing.Op][]*arrival{}, discredited: map[op.Key]bool{},
-		orphans:    orphans{absent: map[dag.Index][]wire.Name{}, waiting: map[orphanKey][]dag.Index{}},
 		farParents: names.NewCache(2048),
 		aside:      aside{copies: map[*missing.Op]*arrival{}},
 	}
@@ -142,7 +139,6 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 			break
 		}
 	}
-	p.History.Validate()
 	p.Directory.Update()
 	for _, s := range p.sources {
 		s.list.Advance(now)
@@ -288,7 +284,7 @@ func (p *Pool) disassemble(a *arrival) {
 	if a.parents != nil && len(p.spareParents) < mostSpare {
 		p.spareParents = append(p.spareParents, a.parents[:0])
 	}
-	a.parents, a.unheld, a.assumed, a.absent = nil, nil, nil, nil
+	a.parents, a.unheld, a.assumed = nil, nil, nil
 	if a.record != nil {
 		a.form, a.verified = nil, op.Verified{}
 	}

@@ -21,9 +21,6 @@ type Record struct {
 	PrevDistance uint32
 	PrevID       *op.ID
 
-	// ParentsHash, if set, lets the reader check the signature before it has the parents.
-	ParentsHash *[32]byte
-
 	Depth uint32
 	Far   []Name   // the parents that are not on the list, prev apart
 	Near  []uint32 // the distances back to those that are, ascending
@@ -41,9 +38,6 @@ func (m *Record) Append(b []byte, seq uint32) []byte {
 		b = append(append(b, 1), m.PrevID[:]...)
 	default:
 		b = append(b, 0)
-	}
-	if m.ParentsHash != nil {
-		b = append(append(b, 0), m.ParentsHash[:]...)
 	}
 	b = codec.AppendInt(b, m.Depth)
 	b = appendNames(b, m.Far)
@@ -65,11 +59,6 @@ func (m *Record) Decode(b []byte, seq uint32) error {
 		most--
 	}
 	m.Depth = uint32(r.AtMost(math.MaxUint32, "a depth"))
-	if m.Depth == 0 {
-		m.ParentsHash = new([32]byte)
-		r.Fill(m.ParentsHash[:])
-		m.Depth = uint32(r.AtMost(math.MaxUint32, "a depth"))
-	}
 	m.Far = readNames(&r, m.Far, most)
 	m.Near = readDistances(&r, m.Near, most-len(m.Far))
 	m.Rest = r.Take(r.Len())

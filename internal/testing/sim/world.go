@@ -90,10 +90,9 @@ func (w *world) failf(format string, args ...any) {
 }
 
 type verification struct {
-	id      op.ID
-	seal    [32]byte
-	whole   bool // it has its Parents
-	outline bool
+	id    op.ID
+	seal  [32]byte
+	whole bool // it has its Parents
 }
 
 // verify checks each distinct copy of an operation once for all replicas, and
@@ -101,7 +100,7 @@ type verification struct {
 func (w *world) verify(ops []*op.Op) []op.Verified {
 	out := make([]op.Verified, len(ops))
 	for i, o := range ops {
-		key := verification{o.ID, sha256.Sum256(o.Rest()), o.Parents != nil, o.IsOutline()}
+		key := verification{o.ID, sha256.Sum256(o.Rest()), o.Parents != nil}
 		v, ok := w.verified[key]
 		if !ok {
 			v, _ = op.Verify(o)

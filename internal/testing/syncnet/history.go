@@ -298,8 +298,3 @@ func (h *History) Admit(_ time.Time, v op.Verified, parents []dag.Index, how his
 		return i, nil
 	}
 }
-
-// ParentsHash is zero, so that a light history is sent no outlines.
-func (h *History) ParentsHash(dag.Index, []dag.Index) [32]byte { return [32]byte{} }
-func (h *History) Supply(child, parent dag.Index)              {}
-func (h *History) Validate()                                   {}
