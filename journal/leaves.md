@@ -35,3 +35,10 @@ A leaf stays one for five minutes, where it was one: going back to relaying fill
 which they do not in an outage, and only while the device's own steps are prompt.
 
 At 100 ms, a leaf on a quiet network relayed half as much as any other replica, since those gather their entries for up to 200 ms. Its delay is now counted from when a relay would have listed, and it relays 2% as much.
+
+**Under CUBIC it made things worse.** Loss makes every link queue, so a tenth of the replicas on broad lines took themselves for leaves, read four narrow links, and fell behind for good at the peak rate (6596b7b).
+A line that receives over 256 KB a second is now never narrow (07674a7).
+
+## Open
+
+On 100 real replicas for two minutes (6596b7b) the p99 was 996 ms. It was about 940 for 70 s, and between 1,070 and 2,020 in each ten seconds after that. The cause is not known.

@@ -69,6 +69,19 @@ The hundred seeds of the test suite passed throughout. Larger searches, and the 
 Three of the six break the rule that a peer's claims affect only its own link, each through the one table that the links share. Six more seeds were the simulator's fault (81a2bdf): five asked a phone for 1.85 MB
 of grants in less time than its line allows, and one held an acknowledgement on a dead link against the link that replaced it.
 
+A reviewer found three more by reading, and by porting the first protocol's tests. A `Credit` that crossed a `Start` could get an honest sender blamed. A reader that connected again went to the front
+of the line for a slot. And a member that earned memory and then stalled kept 10 MB for as long as its link lasted; such a link is now closed (8ddda70).
+
+**Open: three of the first protocol's tests still miss their limits,** and are not in the tree.
+
+| | simulated time | the old limit | what was tried |
+| --- | --- | --- | --- |
+| a phone's backlog past four readers that are mute, or slow and relaying | 20 and 21 s | 15 s | turns half as long: 25 and 21 s |
+| an uplink that turns fast | 9.6 s | 4 s | adding slots sooner: no change |
+| a phone takes 30,000 operations from twelve peers | 34.5 s | 30 s | never hedging against a link that is only slow: 30.4 s. The phone does not notice that its own downlink is the queue |
+
+About one seed in 200 of `sim chaos --phones` also fails, for spending 34 to 47 s on anything but first copies of heavy operations, where 30 are allowed (4000091 and 4000332 at e1149f2).
+
 ## Tests that could not fail
 
 `go test ./internal/sync -switch-off` switches off each of 54 mechanisms, and wants a named test to fail. Three tests of attacks proved empty. The liar who pulls for ever gave no receipts, so it was sent 1,875 records
