@@ -12,7 +12,7 @@ sent, at a large size, through one `serve` to another that takes a write every 2
 | two colluders who name 1,022 branches at a time | 9,007 branches stored, on 10 replicas | 23 and 26 on 8, direct and hidden (b07a7c4) | An operation was judged only after all its ancestors were in |
 | more suspended parents than cached searches | never judged | judged (6596b7b) | The parent rule kept its progress only in a cache, and searches evicted each other |
 | a start after a thief has left | 5.5 s | 1.0 s (c10f31d) | The replica waited for the revoked peer |
-| 4,096 grants in each operation | a write waited 11 s | see below (dcbe04a) | Batches and checkpoints counted operations, and not what those hold |
+| 4,096 grants in each operation | a write waited 11 s | not shown to be better: still 11 s, on a busier machine (dcbe04a) | Batches and checkpoints counted operations, and not what those hold |
 
 **A wrong guess:** that old parents were slow because they are read from disk. That is 10 ms for each merge, and the processor was 15% busy. A log of each arrival showed the replica pulling operations that it had held for seconds.
 
@@ -40,6 +40,10 @@ These are from before dcbe04a, in seconds. The aims are 2 for a write, and 3 for
 
 ## What still misses
 
+- **Nested forks do not converge within 30 s.** With `equivocate --colluders 2 --style nested`, each replica must take over 30,000 cancelled operations, well within the bound on storage. They outgrow the memory
+  for operations that are set aside, so most are verified, dropped and fetched again backwards, at about 1,000 a second. Replicas were still making progress when the run gave up.
+  Letting fetches of different ancestors start together, and not a second apart, brought the first 29,000 in about 19 s in place of 23. A tail of 100 a second remained, while lists of 25,000 entries were opened again and again, so that was not kept.
+  What to try next: keep operations that are set aside on disk, and do not reopen a list while a backward fetch is bringing what it passed over.
 - **The ledger revises verdicts under the step's lock,** at about 4 µs for each grant, chain or revoked grant, and twice if the change is applied speculatively. The cure is to do that on a copy too.
 - **A crash just after a large change repeats it at the next start,** since the tables are a cache and their checkpoint follows by seconds. The benchmark kills at just that moment.
 - **`bench thief --role coordinator`.** Its puppets write 230,000 rows, and each revocation or withdrawal of those takes every replica about 4 s. Local writes go on, but whatever descends from the barrier waits, and a replica
