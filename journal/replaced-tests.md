@@ -12,11 +12,11 @@ simulated network now also charges for packet headers, about 7%, which explains 
 
 | case | limit | found | now |
 | --- | --- | --- | --- |
-| A member earns memory with 25,000 operations, and then stalls its list. What it still holds afterwards | 1 MB | **30,689 records, about 10 MB, a minute later.** Four such hold 120,666 | open |
-| 600 KB leaves a phone for five readers, behind four that announce nothing | 15 s | **19.7 s.** Behind four slow ones, 15.0 s | open |
-| A phone's uplink with eight readers becomes fast | 4 s | **7.4 s** | open |
-| A joiner takes 20,000 operations from six peers. Duplicates | 2% | **5.8%** | open |
-| A phone takes 30,000 operations from twelve peers | 30 s | **34.5 s** | open |
+| A member earns memory with 25,000 operations, and then stalls its list. What it still holds afterwards | 1 MB | **30,689 records, about 10 MB, a minute later.** Four such hold 120,666 | mended in 8ddda70, and restored |
+| 600 KB leaves a phone for five readers, behind four that announce nothing | 15 s | **19.7 s.** Behind four slow ones that relay, 8.5 s | open. At da8618e, 19.7 and **21.3 s** |
+| A phone's uplink with eight readers becomes fast | 4 s | **7.4 s** | open. At da8618e, **9.6 s** |
+| A joiner takes 20,000 operations from six peers. Duplicates | 2% | **5.8%** | none since the round's last fixes, and restored |
+| A phone takes 30,000 operations from twelve peers | 30 s | **34.5 s** | open. At da8618e, 35.0 s |
 | The same phone's requests | 60,000 | 35,052 | restored |
 | A megabyte leaves a phone for twenty readers | 30 s | 24.9 s | restored |
 | Readers that announce nothing are served | 30 s | 8.7 s | restored |
@@ -32,10 +32,8 @@ The restored ones are in `readers_test.go` and `senders_test.go` of `sync/engine
 
 Some limits went with the design that they measured, and were not restored.
 
-- `TestEveryWriteIsFetchedAboutOnce` allowed 20% duplicates among 40 replicas. Its successor bounds only the delay, and **duplicates are now 34%**.
-  Asking two links at once is deliberate, but no test now bounds what it costs.
 - A flood of the shortest messages had to close its link. It no longer does, and the flooders' test excuses it. That test also lost its bound on memory,
-  for which `TestThirtyLiarsTakeBoundedMemory` stands in, though only for liars that have earned nothing.
+  for which `TestThirtyLiarsTakeBoundedMemory` stands in, though only for liars that have earned nothing. The first case above covers the others.
 - A rejoin may take 400 ms to its first operation, where 250 were allowed, and a small one 16 KB, where 13 were.
 - A postponed revocation was passed on meanwhile. It now waits.
 - The tests of devices restored 127 times, of vouching and of routes have no subject left. Five branches now suspend a key, by design.
@@ -44,7 +42,8 @@ Some limits went with the design that they measured, and were not restored.
 
 | change | why it was made | verdict |
 | --- | --- | --- |
-| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), where it did before: under `--phones`, without CUBIC. Of seeds 1 to 160, **101 fails it, with 30.3 s**, which is open. The next worst used 21 s |
+| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), where it did before: under `--phones`, without CUBIC. Of seeds 1 to 160, **101 failed it, with 30.3 s**, and the next worst used 21 s. That is open: at da8618e, seed 101 uses **47 s** |
+| `TestEveryWriteIsFetchedAboutOnce` became a test of delay alone | The new sync pulls by design | **Looser.** It had allowed 20% duplicates, and they had risen to 34%. Since e1149f2 the bound holds again, and is restored |
 | `TestAFastUplinkThatStaysFull` kept seed 5426 while the generator changed | By accident | **It had stopped testing anything.** The seed now gives a phone's line and no heavy chain. The case is now set up directly, in `sync/engine`: 23.9 s of 30 |
 | 81a2bdf: the bound allows for the grants that a joiner lacks | One seed needed 45 s for the grants alone, of 47 | Sound: no protocol could have passed. With backlogs on narrow lines, the loose bound is still the only one |
 | 81a2bdf: a new link replaces any half-open one to the same host | The transport does so | Sound. The model was wrong, and no check changed |
@@ -57,6 +56,11 @@ Some limits went with the design that they measured, and were not restored.
 | --- | --- | --- |
 | 3a4e37e: `TestASpoiltCopyDoesNotBlockTheTrueOne` is split | The honest copy now comes before the proof of the lie | Acceptable. The race is stricter, and the protocol promises no blame without the full form. But nothing shows that such a liar is charged |
 | d513892: the test of endless pulls is shorter, with 5% of slack | Its attack never reached the limit | Sound, and stricter in effect: it now fails if the attack does not land |
+| 32579ee: the flood of unwanted operations is longer, and the copies whose parent never comes are 20, not 100 | Both passed with their mechanisms off | Sound. The flood's slack is smaller, and the 20 are few enough to be pushed, which is the attack |
+| A backlog leaves a phone "at a quarter of the speed" within 100 s, where 68 was first written | 68 was a guess, and 89 was seen | **Loosened after it failed.** One copy takes 44 s, so nothing shows that 68 was wrong. The test guards against regressions only, and [the miss is open](lists-without-routes.md) |
+| `TestAPhoneWithThirtyPeersKeepsUpAsALeaf` has 1 s, where 800 and 900 ms were first written, and no bound on records served | The first bounds were guesses | Loosened after it failed, but acceptable: 1 s is the benchmark's own bar, and the share of the uplink bounds what is served |
+| 974ccdc: a replica that is behind shows in large batches, and not seldom | The mechanism was replaced | Sound. It is not a fault test |
+| 50cd422: with discovery, a benchmark starts after 30 s whatever links there are | It used to give up after 3 minutes | Acceptable. The run is harsher, but too few peers no longer fails it, and shows only in `linked_s` |
 | `TestLookupsAgreeWithAPlainList` waited 2 s for the last save, and not 500 ms | Half its seeds now hold operations back | Looser than needed. The other half have 500 ms again |
 | `TestADamagedLogWithNoPeerIsServedAsNotSynced` reads the mark of damage | A replica with no peer is never synced now, so the old check could not fail | Sound |
 | 68dbf35: cancelled operations that come by file must be stored | The protocol says that an import keeps them | Sound. They must also show as cancelled, and reach no other replica |
@@ -66,3 +70,11 @@ Some limits went with the design that they measured, and were not restored.
 | The benchmarks accept a few recounts that write nothing, and compare hashes by group | A recount to the held value changes nothing | Sound. The number is bounded by what chance explains |
 
 The tests of crashes, power loss and damage in `oplog`, `pages` and `node` were only added to. The 30 s of `check`, its seeds and its sizes are as they were.
+
+## Bugs found on the way
+
+Reading the sync protocol for this check found three more. Each is mended, and has a test.
+
+- A `Credit` that crossed a `Start` let an honest sender run past the reader's limit, and be banned for it.
+- A reader that connected again went to the front of the line for upload slots. Five such left an honest one 1.7% of a phone's uplink.
+- A device that followed only a group which it had lost opened its lists again for ever.

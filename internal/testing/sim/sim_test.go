@@ -74,7 +74,7 @@ func TestWritesSpreadPastLiarsWithinASecond(t *testing.T) {
 		Replicas: 40, Writers: 40, Liars: 0.1, Rate: 200, Warmup: time.Second, Length: 3 * time.Second,
 		Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: LaptopCosts,
 	})
-	if err != nil || d.Missing > 0 || d.P99 > time.Second {
+	if err != nil || d.Missing > 0 || d.P99 > time.Second || d.DuplicateShare > 0.2 {
 		t.Errorf("%+v, %v", d, err)
 	}
 }
