@@ -44,6 +44,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [changing-groups.md](changing-groups.md): gaining, losing, hiding and dropping a group
 - [link-cost.md](link-cost.md): what a frame costs on each transport
 - [where-the-delay-goes.md](where-the-delay-goes.md): the second round of pulls, lost packets, and when to show
+- [when-to-relay.md](when-to-relay.md): relaying after validation, against after the signature alone
+- [too-many-heads.md](too-many-heads.md): how 40,000 writers recover from a stall
 
 **The first sync protocol,** superseded by [lists-without-routes.md](lists-without-routes.md). Its failures live on as tests.
 

@@ -33,10 +33,10 @@ One run each. Copies are the duplicates that a replica receives for each operati
 | --- | --- | --- | --- |
 | before | 508 | 721 | 0.22 |
 | **fill the share** with a random part of the next hop (79cf950) | 440 | 663 | 0.32 |
-| **and ask two links** if over a third list it within moments (af52871) | 438 | 639 | 0.48 |
-| **and show at two thirds** of the links, not half (7d4c595) | 445 | 617 | 0.47 |
+| and ask two links if over a third list it within moments (af52871, removed in e1149f2) | 438 | 639 | 0.48 |
+| and show at two thirds of the links, not half (7d4c595) | 445 | 617 | 0.47 |
 | the same at three quarters; at 85% | 464; 499 | 624; 655 | 0.46 |
-| two thirds, without the second link | 456 | 642 | 0.33 |
+| **two thirds, without the second link** | 456 | 642 | 0.33 |
 | two thirds, with a share of 1/24 | 427 | 596 | 0.59 |
 
 | 1,000 replicas, 500 writes/s | p50 | p99 | copies |
@@ -53,7 +53,9 @@ On machines, the twelve replicas whose records were kept had 413 and 560 ms amon
 
 ## The choice
 
-All three rows in bold stay. Showing later is free. The other two buy 150 to 550 ms for each copy, and `PushShare` is the dial if there are bytes to spare.
+Relays fill their share, and showing waits for two thirds of the links, which is free. `PushShare` is the dial if there are bytes to spare.
+
+The second link bought 25 ms for 0.14 copies, and was taken out again. On 1,000 real replicas (d1f4570) an operation took 510 bytes with it, duplicates were 29% of all, and the processors were the limit.
 
 - The budget of copies (spray and wait, Spyropoulos and others) is a little better than filling the share, as it makes up for an author with few links. But it needs the size of the network, and a number on the wire that a liar could raise.
 - A flag on each entry, saying that the sender had to pull it, tells a reader exactly that it is in the second round. At 100 replicas it gave 600 ms where counting links gave 607, so the wire stays as it is.
@@ -63,4 +65,5 @@ All three rows in bold stay. Showing later is free. The other two buy 150 to 550
 
 - That hedging sooner would cure lost packets. TCP has made the loss good before a hedge can be answered. With no liars, a patience of eight answer times gave the same p99 as three.
 - That the hedge's patience could then be raised, to pay for the second link. Three answer times saved 0.16 copies, but a mute liar then delayed a new link by 700 ms, and twelve narrow links were used less well. Both tests failed, and the patience stayed.
+- That 100 bytes were free to spend. They were at 300 replicas. At 1,000 the further 200 parents take most of them.
 - That a short run at full size would do. With 1.6 s of warm-up, 1,000 replicas were still widening their windows, and the figures were 100 ms and 300 bytes too high.

@@ -1,0 +1,59 @@
+# Too many heads: 40,000 writers after a stall
+
+## The problem
+
+A write names every head that its replica shows, and there are as many heads as writes in flight. At 2,000 writes a second that is about 570 in the calm, and 10,000 after a stall of five seconds.
+An operation can name 1,024, so each write then needs ten merges. That is more work, so more delay, so more heads. A thousand writers cannot make more than a thousand heads, which hides the loop.
+
+`overload --writers 40000 --stall 5` showed it, with processors 65% busy. Eight replicas at af52871 had a p99 of 730 ms before the stall, and never recovered: 44,000 merges for 110,000 writes, and 2,300 bytes an operation at the end.
+
+## The rule
+
+A busy replica shows at most 1,000 heads, and 32 while it is behind (`history/frontier.go`). What is due and would make more is held back in the window.
+
+- An operation that names a head is shown with all its ancestors, since it takes that head's place.
+- Any room that this leaves goes to held operations chosen at random. So different replicas' writes name different ones, and soon cover them all. This is the tip selection of the Tangle (Popov, 2018).
+- Grants, revocations and whatever `after` names show at once, with their ancestors alone.
+- All is shown after two seconds with under 256 operations a second, after a minute in any case, and when the window reaches 96 MB.
+
+It is a rule about showing only. No write waits, the write path is unchanged, and so is the format. It replaced the rule that a replica which is behind shows only every few seconds (974ccdc).
+That did nothing for a device that writes once in 20 s, and a half-full window forced it to show every two or three seconds anyway.
+
+We had planned that a few writes, chosen by lot, would name all that their replica holds. That puts ten merges and a fold of 10,000 operations in the way of a commit. It was not built.
+
+## What was measured
+
+**The simulator, at a sixteenth of the scale:** 125 writes a second, 64 parents to an operation, work sixteen times as dear, and every replica a writer. Nothing is validated for 5 s. The scaling was not committed.
+
+| replicas | heads shown | p99 under 1 s again, after the stall |
+| --- | --- | --- |
+| 200 | all | never: 5 to 7 s, with the processors full |
+| 600 | all | never: over 19 s, and rising |
+| 200; 600 | 61 | 11 s; 11 to 13 s |
+| 200 | 61, and 6 to 20 while behind | 10 to 12 s |
+| 200, after four times the rate for 20 s | 61 | 98 s, which is what the spare 35% allows |
+
+**Real processes,** one run each.
+
+| | replicas | µs an operation, before and after | parents after | outcome |
+| --- | --- | --- | --- | --- |
+| no rule (8765749) | 20, quiet machine | 190; 280 to 400 | 840, and 48,000 merges | never recovers |
+| 1,000 heads (c5bbf34) | 20, quiet machine | 215; 340 to 370 | 950, and 2,900 merges | never recovers |
+| and 32 while behind (974ccdc) | 6, busy machine | 300; 250 to 390 | 560 to 680 | the backlog is gone in about 22 s, and the run is `ok` |
+
+The last machine's calm p99 was 1.3 s, so that run has no `recover_s`. Its `commit_p99_ms` was 1,100, against a bar of 100: a replica that is catching up uses all its processor time, and a commit waits its turn.
+
+## What it costs
+
+- While a network recovers, others' writes are validated and relayed, but show a round or two of writes later.
+- The window may grow to four times its usual limit.
+- Whoever has a thousand keys, or delivers most of a replica's operations while claiming a backlog, can delay its showing of writes that name none of its heads, by a minute at most.
+
+## Wrong guesses
+
+- **That stopping the merges would be enough.** The simulator said so, as it charges the same for every parent. A real old parent misses every cache, and one that is named and not counted back had to be found by walking its chain in the log.
+  On 1,000 replicas those walks were 14% of the processor time, and a table of recent operations replaced them (1e0f04a). A network that is behind catches up only if its writes are cheaper than in the calm, not merely bounded.
+- **That the benchmark's writers could ignore the real replicas' writes.** A replica then counted as covered the heads that its writers still named, and the first run with the rule had as many merges as without.
+  They now name those writes, and live behind replicas that make none (8765749).
+- **That each replica could take a run of consecutive operations,** which is cheaper to name. Two replicas then seldom shared a head, so neither could show the other's writes (09f2627).
+- **That only the rates needed scaling in the simulator.** Every replica took its uplink for a phone's, and nothing recovered, with or without the rule.
