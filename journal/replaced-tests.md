@@ -61,6 +61,8 @@ Some limits went with the design that they measured, and were not restored.
 | `TestAPhoneWithThirtyPeersKeepsUpAsALeaf` has 1 s, where 800 and 900 ms were first written, and no bound on records served | The first bounds were guesses | Loosened after it failed, but acceptable: 1 s is the benchmark's own bar, and the share of the uplink bounds what is served |
 | 974ccdc: a replica that is behind shows in large batches, and not seldom | The mechanism was replaced | Sound. It is not a fault test |
 | 50cd422: with discovery, a benchmark starts after 30 s whatever links there are | It used to give up after 3 minutes | Acceptable. The run is harsher, but too few peers no longer fails it, and shows only in `linked_s` |
+| ca6bc1c: in `overload --writers`, the writers without replicas name the real replicas' writes too | They named heads that their replica had covered, which no device would | Sound. Limits, rate and seeds are the same. The real writes now come from a quarter of the replicas, so earlier figures are not comparable |
+| 7d4c595: an operation is widespread at four of six links, not three | The rule changed | Sound. It is not a fault test |
 | `TestLookupsAgreeWithAPlainList` waited 2 s for the last save, and not 500 ms | Half its seeds now hold operations back | Looser than needed. The other half have 500 ms again |
 | `TestADamagedLogWithNoPeerIsServedAsNotSynced` reads the mark of damage | A replica with no peer is never synced now, so the old check could not fail | Sound |
 | 68dbf35: cancelled operations that come by file must be stored | The protocol says that an import keeps them | Sound. They must also show as cancelled, and reach no other replica |
