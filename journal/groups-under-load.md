@@ -33,5 +33,10 @@ and small groups that meet only at hubs waited for them. In the field a hub has 
 
 A starved hub also took its own late steps for a narrow uplink, and choked all but its best lists. Those of other groups cannot stand in for a group's only carrier, so such a list is now never choked (ccca1f2).
 
+**400 replicas on one machine miss their bar.** At e1149f2, with two thirds phones and discovery, the p99 was 1.3 s in the first ten seconds and grew to 50 s, and several replicas had not
+converged 40 s after the end. The machine was 14% idle, an fsync took 85 to 160 ms, and hubs used half to three quarters of a core each while falling behind. The simulator passes the same load with hubs 4.5 times
+as slow as a laptop, so the cause is something that it lacks. One candidate was mended afterwards and has not been measured: hubs closed links beyond 128, which were redialled without end (b218d3d).
+The next things to try are 300 replicas, a hub's profile under that load, and fewer links to hubs from members of large groups.
+
 **Joining.** Over a phone's link, from 12 million operations, one run each: the median volunteer took 169 s and 77 MB for 210,533 operations, and a member of the largest group
 1,858 s and 745 MB for 2,286,107. Both ran at 1,240 operations a second, which is the link's limit at 150 bytes each.
