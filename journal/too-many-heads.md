@@ -43,6 +43,8 @@ We had planned that a few writes, chosen by lot, would name all that their repli
 
 The last machine's calm p99 was 1.3 s, so that run has no `recover_s`. Its `commit_p99_ms` was 1,100, against a bar of 100: a replica that is catching up uses all its processor time, and a commit waits its turn.
 
+On 1,000 real replicas, the same commit cured a collapse that followed the release of starved machines: an operation then cost 182 to 188 µs, where it had cost 286.
+
 ## What it costs
 
 - While a network recovers, others' writes are validated and relayed, but show a round or two of writes later.

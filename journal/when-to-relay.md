@@ -24,15 +24,17 @@ Field links, 5% liars, 2,000 writes a second, one run each.
 | | signed, shown at once | 337 | 578 | 93 | 562 |
 | 300 replicas on 24 machines, of which 12 receivers' records were kept | validated | 413 | 560 | | |
 | | signed, shown at half the links | 398 | 541 | | |
+| **1,000 replicas on 80 machines,** short of processor time, 30 s | validated, at 176 µs an operation | 750 | 1,170 to 1,250 | 333 | 500 |
+| | signed, shown at once, at 199 µs; 122 replicas fell behind | 698 | 10,992 | 218 | 573 |
 | 40,000 writers behind 6 replicas, on a busy machine; the range of three runs | validated | 709 to 862 | 3,102, in one | 521 to 613 | 335 to 356 |
 | | signed, shown at two thirds | 783 to 1,242 | 2,089, in one | 563 to 627 | 385 to 409 |
 
 The simulator counts about 70 bytes more than a real link does. The last two rows took 320 and 332 µs an operation. They show the cost in bytes, and are too noisy to say more.
-The two ways were not compared on 1,000 replicas, where the one run was short of processor time, which the signed way does not save.
+On the 1,000, the signed way was built on 21ddd76 and the other on d1f4570, a little later, so not all of the difference in processor time need be its own.
 
 ## The choice
 
-Validation stays, and the other way was removed in the next commit. It gains 20 to 45 ms at the p99 and 110 at the median, for 75 bytes. Spent on pushing, a third of those bytes buys 28 ms.
+Validation stays, and the other way was removed in the next commit. Where processors have room it gains 20 to 45 ms at the p99, and up to 110 at the median, for 75 bytes. Where they have none it loses. Spent on pushing, a third of those bytes buys 28 ms.
 Only the first hop ever waits for parents, so there was little to gain ([where-the-delay-goes.md](where-the-delay-goes.md)).
 
 And as built it is not safe. No invalid operation is ever shown, but a liar can stall a replica, and have honest ones pass the means on:
