@@ -28,7 +28,7 @@ simulated network now also charges for packet headers, about 7%, which explains 
 | 25,000 cancelled operations cross two hops. It had become 28 s, on lossy links | 15 s | 13.5 s | restored, beside the other |
 | Branches that a lone forker gets in. Only lower bounds were left | 10 | holds | restored |
 
-The restored ones are in `readers_test.go` and `senders_test.go` of `sync/engine`, and in `testing/liar`. The open ones are not in the tree, since they fail.
+The restored ones are in `readers_test.go` and `senders_test.go` of `sync/engine`, and in `testing/liar`. The open ones still fail: `go test ./internal/sync/engine -known-misses` runs them.
 
 Some limits went with the design that they measured, and were not restored.
 
@@ -57,7 +57,7 @@ Some limits went with the design that they measured, and were not restored.
 | 3a4e37e: `TestASpoiltCopyDoesNotBlockTheTrueOne` is split | The honest copy now comes before the proof of the lie | Acceptable. The race is stricter, and the protocol promises no blame without the full form. But nothing shows that such a liar is charged |
 | d513892: the test of endless pulls is shorter, with 5% of slack | Its attack never reached the limit | Sound, and stricter in effect: it now fails if the attack does not land |
 | 32579ee: the flood of unwanted operations is longer, and the copies whose parent never comes are 20, not 100 | Both passed with their mechanisms off | Sound. The flood's slack is smaller, and the 20 are few enough to be pushed, which is the attack |
-| A backlog leaves a phone "at a quarter of the speed" within 100 s, where 68 was first written | 68 was a guess, and 89 was seen | **Loosened after it failed.** One copy takes 44 s, so nothing shows that 68 was wrong. The test guards against regressions only, and [the miss is open](lists-without-routes.md) |
+| A backlog leaves a phone "at a quarter of the speed" within 100 s, where 68 was first written | 68 was a guess, and 89 was seen | **Loosened after it failed.** One copy takes 44 s, so nothing shows that 68 was wrong. The limit of 68 s is restored among the `-known-misses`. That of 100 guards against regressions only, and [the miss is open](lists-without-routes.md) |
 | `TestAPhoneWithThirtyPeersKeepsUpAsALeaf` has 1 s, where 800 and 900 ms were first written, and no bound on records served | The first bounds were guesses | Loosened after it failed, but acceptable: 1 s is the benchmark's own bar, and the share of the uplink bounds what is served |
 | 974ccdc: a replica that is behind shows in large batches, and not seldom | The mechanism was replaced | Sound. It is not a fault test |
 | 50cd422: with discovery, a benchmark starts after 30 s whatever links there are | It used to give up after 3 minutes | Acceptable. The run is harsher, but too few peers no longer fails it, and shows only in `linked_s` |

@@ -1,0 +1,65 @@
+# What a replica that is behind costs the others
+
+## The problem
+
+The second protocol's first law is that falling behind makes a replica cheaper. At 1,000 replicas it did not hold. The run is `field` on 80 machines of 8 cores, at 2,000
+writes a second. A tenth of the machines get a quarter of the processor time that they need from 150 s to 210 s, and the network is cut in two from 245 s to 275 s.
+
+At d1f4570 the healthy replicas hardly noticed the starved ones. But within ten seconds of their **release**, all 950 honest replicas were behind. An operation cost 286 µs in place of 178, and the network never recovered.
+
+## How we found the cause
+
+A second run took profiles of 14 healthy replicas, before the fault and 13 s after the release. In µs an operation:
+
+| | calm | after the release |
+| --- | --- | --- |
+| finding a parent or an entry by its author and seq | 1 | 34 |
+| the id, validation and appending, which go over every parent | 43 | 58 |
+| everything | 170 | 226 |
+
+A write names all the heads that its replica shows, about 330. A replica that is 50 s behind names heads that are 50 s old. Those are too far back for distances, so each went by name, and each name was a
+walk along a chain in every other replica's log. Old parents also miss the processor's caches in every later pass.
+
+The rule against this was to *show seldom*: a replica that is behind showed only every twice its lag, so that most of its writes named nothing but its last. But what waits to be shown must be bounded in memory.
+At 2 KB an operation the window was half full after 6,000, so a replica that was catching up quickly had to show every second or two. The rule thus failed just when the starved replicas were released.
+
+## The options
+
+| | what it does | result |
+| --- | --- | --- |
+| A larger window | Ten seconds of catching up is 40,000 operations, or 80 MB | Not built. It is too much for a phone |
+| Distances of 62K entries, not 32K (d1f4570) | Covers 31 s of lag, for no more memory | In the failed run already. It only moves the edge |
+| A table of the latest operations by author and seq (1e0f04a) | Makes a name cheap | Kept, since late lists need it too. It leaves the cache misses and the bytes |
+| **Show few heads while behind** (974ccdc) | Shows only the pasts of at most 32 operations | Kept. Showing seldom was removed |
+
+The last avoids the problem. An operation's past holds nearly everything that is a second older than it, so a replica can show almost all that it has with a frontier of 32 heads. Its writes then name 32
+parents however often it shows, and it holds back only the last second. The mechanism was there already, to keep [40,000 writers](too-many-heads.md) from naming over 1,000. It is now one rule with two limits.
+
+The last two were measured together, at ce35062, and not apart. One run each, on different machines that were equally slow: a prototype of the protocol had a p99 of 804 and 796 ms on them.
+
+| | d1f4570 | ce35062 |
+| --- | --- | --- |
+| µs an operation, 10 s after the release | 286 | 182 |
+| replicas over 2 s behind, 30 s after the release, of which 100 were starved | 950 | 136 |
+| µs an operation, and parents, 20 s after the partition heals | 344 and 117 | 147 and 82 |
+| one hash, after the partition heals | not within 70 s | 59 s |
+
+![Replicas' lag at d1f4570](figures/behind-before.svg)
+
+![Replicas' lag at ce35062](figures/behind-after.svg)
+
+## What still misses
+
+The network now recovers, but it meets none of this run's bars on these machines. While calm the median was 750 ms and the p99 was 1.4 to 2.6 s, against 876, which is 1.1 times the prototype's.
+
+- **The machines have no room.** An operation costs 175 µs where the prototype's costs 146. Thirteen replicas then take 4.6 cores, the lab and the machine's network about 1.4, and up to 29% of some machines' time was stolen.
+  The replicas on those few machines make the p99. Among 300 replicas, with 123 parents and 135 µs, it was 745 ms at 832eacd.
+- **The new rule may have lengthened the calm tail,** which was 1.2 to 1.8 s at d1f4570. A replica that is only a second behind now shows half a second later, and holds some back. More time was stolen in the second run, so this is not proved.
+- **The starved replicas do not catch up** while the load lasts, since their machines have only a few percent to spare.
+
+All three come down to [what an operation costs](what-is-left-of-the-cost.md). About 50 µs of it is for parents, so fewer parents in the calm is the first thing to try.
+
+## Wrong guesses
+
+- That 300 replicas would show what 1,000 do. They have a third of the parents, and so a quarter more room.
+- That the starving was the fault to survive. It was the recovery that did the harm.
