@@ -13,9 +13,7 @@ import (
 // The links are a sample of the network, so the first replicas to get an operation wait for
 // the rest, and the last, who make the tail of the delay, do not wait at all.
 //
-// A replica that is behind shows what is due only now and then. Most of its writes then
-// name nothing but its last, where they would otherwise name hundreds of old operations,
-// which are dear for everyone. Falling behind must make a replica cheaper for its peers.
+// A replica that is behind shows what is due in larger batches, which cost it less.
 //
 // Whatever the above says, all is due when the window is half full. What is due may still be held
 // back, if there would be too many heads (see frontier.go).
@@ -98,10 +96,15 @@ func (h *History) NextStage(now time.Time) time.Time {
 		return now
 	case t.unfinished || window.unstaged[0].index <= t.hurried:
 		return now
-	case window.holding:
-		return t.staged.Add(h.ShowEvery + restPerHeld*time.Duration(len(window.unstaged)))
 	}
-	rested := t.staged.Add(min(max(2*h.lag.at(now), h.ShowEvery), limit.ShowAtLeastEvery))
+	rest := h.ShowEvery
+	if h.Lag(now) > 0 {
+		rest = limit.BehindShowEvery
+	}
+	if window.holding {
+		return t.staged.Add(rest + restPerHeld*time.Duration(len(window.unstaged)))
+	}
+	rested := t.staged.Add(rest)
 	if backlogEnded := t.admitted.Add(limit.ShowAfter); backlogEnded.Before(rested) {
 		rested = backlogEnded
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
@@ -20,12 +21,16 @@ import (
 // When that leaves room, each replica fills it with a different part of what it holds. Writes made
 // on different replicas so name different operations, and between them bring everything into view.
 //
+// A replica that is behind keeps to limit.BehindHeads. Its heads are old by the time that its writes
+// reach anyone else, and an old parent costs every replica several times as much as a recent one.
+//
 // Nothing is held while few operations come, or for longer than limit.HoldTime. Only the root
 // partition counts, since a group has few writers.
 
 // A frontier is the heads of the root that would be shown, were the chosen operations staged.
 type frontier struct {
 	count int
+	limit int // an operation that would take count past this is held back
 	// recent has a bit for each of the last frontierSpan operations, by its distance from end.
 	// Heads that are older than those are only counted.
 	recent []uint64
@@ -75,7 +80,15 @@ func (h *History) mayOverflow(now time.Time, most int) bool {
 			due++
 		}
 	}
-	return due > 0 && len(h.heads)+min(due, most) > h.mostHeads
+	return due > 0 && len(h.heads)+min(due, most) > h.headLimit(now)
+}
+
+// headLimit is how wide the frontier may be.
+func (h *History) headLimit(now time.Time) int {
+	if h.Lag(now) > 0 {
+		return min(h.mostHeads, limit.BehindHeads)
+	}
+	return h.mostHeads
 }
 
 // chooseNarrowly chooses about that many of the operations that are due, and holds back those for
@@ -83,6 +96,7 @@ func (h *History) mayOverflow(now time.Time, most int) bool {
 func (h *History) chooseNarrowly(now time.Time, most int) (more bool) {
 	window, f := &h.window, &h.frontier
 	f.reset(h.Len())
+	f.limit = h.headLimit(now)
 	for _, p := range h.ledger.HeadsIn(schema.Root) {
 		f.add(h.IndexOf(p))
 	}
@@ -102,7 +116,7 @@ func (h *History) chooseNarrowly(now time.Time, most int) (more bool) {
 
 	tips := h.heldTips()
 	for n := range tips {
-		if f.count >= h.mostHeads {
+		if f.count >= f.limit {
 			return false
 		}
 		if most <= 0 {
@@ -117,7 +131,7 @@ func (h *History) chooseNarrowly(now time.Time, most int) (more bool) {
 // fits reports whether an operation can be shown without making the frontier too wide. Once
 // others are being held, any room is theirs.
 func (h *History) fits(w *waiting) bool {
-	if !w.isInRoot() || !h.window.holding && h.frontier.count < h.mostHeads {
+	if !w.isInRoot() || !h.window.holding && h.frontier.count < h.frontier.limit {
 		return true
 	}
 	return slices.ContainsFunc(h.parentsOf(w), h.frontier.has)

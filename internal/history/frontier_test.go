@@ -133,3 +133,34 @@ func TestWhatIsHeldBackIsBounded(t *testing.T) {
 		t.Errorf("%d writes are held back", len(held))
 	}
 }
+
+// Each write names the round before its own, so the whole history is always that many heads wide.
+func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
+	const width, rounds = 4 * limit.BehindHeads, 24
+	f := newFixture(t)
+	var authors []*ledgertest.Author
+	for i := range width {
+		author, grant := f.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
+		f.replica.Add(grant)
+		authors = append(authors, author)
+	}
+	f.Settle()
+	var previous []op.Verified
+	var indexes [rounds][]Index
+	for round := range rounds {
+		var writes []op.Verified
+		for _, author := range authors {
+			write := author.Next(report(), previous...)
+			i, _ := f.offer(write, Arrival{Lag: time.Minute})
+			f.Widespread(i)
+			writes, indexes[round] = append(writes, write), append(indexes[round], i)
+		}
+		previous = writes
+		f.wantSaved(limit.BehindShowEvery/2, true)
+	}
+	if heads := len(f.replica.Heads()); heads > limit.BehindHeads {
+		t.Errorf("it shows %d heads, want at most %d", heads, limit.BehindHeads)
+	}
+	f.wantSaved(0, true, indexes[rounds-5]...)             // it keeps up nonetheless
+	f.wantSaved(2*time.Second, true, indexes[rounds-1]...) // the backlog has ended
+}

@@ -108,7 +108,7 @@ func TestAnOperationIsShownOnceItIsWidespreadOrOld(t *testing.T) {
 	f.wantSaved(0, true, awaited)
 }
 
-func TestAReplicaThatIsBehindShowsSeldom(t *testing.T) {
+func TestAReplicaThatIsBehindShowsInLargeBatches(t *testing.T) {
 	f := newFixture(t)
 	const lag, gap = 2 * time.Second, 2 * time.Millisecond
 	var shows []time.Time
@@ -122,7 +122,8 @@ func TestAReplicaThatIsBehindShowsSeldom(t *testing.T) {
 			shows = append(shows, f.now)
 		}
 	}
-	if len(shows) < 2 || len(shows) > 3 || f.Lag(f.now) < lag*9/10 {
+	want := int(10 * time.Second / limit.BehindShowEvery)
+	if len(shows) < want-1 || len(shows) > want || f.Lag(f.now) < lag*9/10 {
 		t.Errorf("it showed %d times in 10 s, at a lag of %v", len(shows), f.Lag(f.now))
 	}
 	f.wantSaved(limit.ShowAfter, true, last) // the backlog has ended
