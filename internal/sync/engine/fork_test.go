@@ -281,3 +281,22 @@ func TestARestoredDeviceIsToldOfEachOfItsBranches(t *testing.T) {
 		return restored.Has(short...)
 	})
 }
+
+// The peer knows of no fork, and the device has written as many operations as it lost.
+func TestARestoredDeviceDoesNotTakeItsNewWriteForALostOne(t *testing.T) {
+	device := syncnet.NewAuthor("restored")
+	backup := chainOf(device, 4)
+	lost := chainOf(device.Fork(), 1)
+	net := syncnet.New(t, syncnet.Lossless)
+	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	h.Add(backup...)
+	restored, peer := net.Start(device, h), net.Add(slices.Concat(backup, lost)...)
+	restored.Write()
+	net.Link(restored, peer)
+	net.Until(5*time.Second, "it holds the lost write", func() bool {
+		if status := restored.Peer(peer); status.Started && !status.HasOwn && !restored.Has(lost...) {
+			t.Fatal("it was told that it has all its own operations")
+		}
+		return restored.Has(lost...)
+	})
+}

@@ -175,7 +175,9 @@ func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name) {
 			entry := h.Entry(tip)
 			listed := !entry.Leftover && (terms.Until == 0 || tip <= terms.Until)
 			if listed && len(tips) <= wire.MaxGroups {
-				tips = append(tips, terms.View.Name(&entry))
+				name := terms.View.Name(&entry)
+				name.ID = &entry.ID // The peer may have written another operation with that seq.
+				tips = append(tips, name)
 			}
 		}
 	}
