@@ -39,9 +39,13 @@ We had planned that a few writes, chosen by lot, would name all that their repli
 | --- | --- | --- | --- | --- |
 | no rule (8765749) | 20, quiet machine | 190; 280 to 400 | 840, and 48,000 merges | never recovers |
 | 1,000 heads (c5bbf34) | 20, quiet machine | 215; 340 to 370 | 950, and 2,900 merges | never recovers |
+| and 200 while behind (not kept) | 20, quiet machine | | | draining, at 1,900 to 2,600 shown a second, but not done when the run ended |
 | and 32 while behind (974ccdc) | 6, busy machine | 300; 250 to 390 | 560 to 680 | the backlog is gone in about 22 s, and the run is `ok` |
 
 The last machine's calm p99 was 1.3 s, so that run has no `recover_s`. Its `commit_p99_ms` was 1,100, against a bar of 100: a replica that is catching up uses all its processor time, and a commit waits its turn.
+
+**A surge is not cured.** After four times the rate for 20 s, the six replicas had not recovered three minutes later. The backlog is about 90,000 operations, and a write that covers them comes that far behind.
+They do not fit in the window, so it most likely showed them all, and the merges returned. The load generator then fell behind too, so the run says no more than that. The cure is probably to keep held operations on disk.
 
 On 1,000 real replicas, the same commit cured a collapse that followed the release of starved machines: an operation then cost 182 to 188 µs, where it had cost 286.
 
