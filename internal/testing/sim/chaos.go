@@ -265,6 +265,10 @@ func (c *chaos) healAndConverge() time.Duration {
 }
 
 func (c *chaos) coreConverged() bool {
+	// A fault that began before the healing may still take a replica down after it.
+	if slices.ContainsFunc(c.core, func(n *node) bool { return !n.Up() }) {
+		return false
+	}
 	if c.variant.Groups {
 		return c.groupsConverged()
 	}
