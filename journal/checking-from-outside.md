@@ -63,3 +63,11 @@ The short forms passed, and the full ones did not (3ddc4c8).
   showed it every time. A failure that is rare under random faults is worth a scripted case before anyone tries to mend it.
 - **A restarted replica took nothing from its peers for 55 s.** The record showed which operation it lacked and that it had all the parents, but not why. So the check now saves each
   replica's status, metrics and goroutines when one stalls.
+
+The dumps showed thousands of operations that were ready and never admitted. I first blamed the mass invalidation, since both stalls came in that scenario. A plain run with long pauses and liars then stalled twice, which ruled that out.
+The cause was a search for the parent rule that never finished (6596b7b).
+
+The judge was wrong twice more, each time by assuming more than the protocol says.
+
+- With groups, it demanded of every replica the cancelled operations in the root whose only live descendants are in another group. It now judges each replica by what it follows, and so can demand its hash too.
+- It took a write's parents for what its SQL had read. A slow write runs on an earlier snapshot, so a recount that changed nothing is now judged by any state that was shown during the request.
