@@ -72,7 +72,7 @@ of grants in less time than its line allows, and one held an acknowledgement on 
 A reviewer found three more by reading, and by porting the first protocol's tests. A `Credit` that crossed a `Start` could get an honest sender blamed. A reader that connected again went to the front
 of the line for a slot. And a member that earned memory and then stalled kept 10 MB for as long as its link lasted; such a link is now closed (8ddda70).
 
-**Open: three of the first protocol's tests still miss their limits,** and are not in the tree.
+**Open: three of the first protocol's tests still miss their limits.** `go test ./internal/sync/engine -known-misses` runs them.
 
 | | simulated time | the old limit | what was tried |
 | --- | --- | --- | --- |
@@ -81,6 +81,13 @@ of the line for a slot. And a member that earned memory and then stalled kept 10
 | a phone takes 30,000 operations from twelve peers | 34.5 s | 30 s | never hedging against a link that is only slow: 30.4 s. The phone does not notice that its own downlink is the queue |
 
 About one seed in 200 of `sim chaos --phones` also fails, for spending 34 to 47 s on anything but first copies of heavy operations, where 30 are allowed (4000091 and 4000332 at e1149f2).
+
+At da8618e, `sim chaos --mixed` ran 10,080 fresh seeds from 4000000, of which **16 failed**, and ran again those from 2000000, of which 7 did. None showed a wrong answer. Twenty broke that rule for phones, with up to 104 s.
+Two more, on phones' lines, had not converged in 30 s: 2004618 takes 42 s, and 4003001 passes at a later commit without anything having been mended for it. The last was a fault in the simulator, which
+looked at a replica that had died just after the healing (2003627, mended in c3aeb79).
+
+The checker found one more bug. A peer named the last of a restored device's writes by its seq alone. A device that had since written offline took its own new operation for that one, and so
+believed that it held all of its chain (523a334).
 
 ## Tests that could not fail
 
