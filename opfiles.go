@@ -11,8 +11,8 @@ import (
 type Holdings struct {
 	Heads []ID  `json:"heads"`
 	Tips  []Tip `json:"tips"`
-	// Landmarks are earlier operations, for an exporter that lacks the tips.
-	Landmarks []ID `json:"landmarks,omitempty"`
+	// Checkpoints are earlier operations, for an exporter that lacks the tips.
+	Checkpoints []ID `json:"checkpoints,omitempty"`
 	// Key, if set, is the replica's. In a database with groups it is then given only those that its grants cover.
 	Key *Key `json:"key,omitempty"`
 }
@@ -66,14 +66,14 @@ type VerifyReport struct {
 // Holdings sums up what this replica has, for another's Export.
 func (db *DB) Holdings() (Holdings, error) {
 	h, err := db.node.Load().Holdings()
-	return Holdings{h.Heads, mapped(h.Tips, func(t replica.Tip) Tip { return Tip(t) }), h.Landmarks, h.Key}, db.wrap(err)
+	return Holdings{h.Heads, mapped(h.Tips, func(t replica.Tip) Tip { return Tip(t) }), h.Checkpoints, h.Key}, db.wrap(err)
 }
 
 // Export writes as a file the operations that a replica with these holdings
 // lacks, which for the zero Holdings is all of them. It may add some that the replica has.
 func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
 	tips := mapped(except.Tips, func(t Tip) replica.Tip { return replica.Tip(t) })
-	return db.wrap(db.node.Load().Export(ctx, w, replica.Holdings{Heads: except.Heads, Tips: tips, Landmarks: except.Landmarks, Key: except.Key}))
+	return db.wrap(db.node.Load().Export(ctx, w, replica.Holdings{Heads: except.Heads, Tips: tips, Checkpoints: except.Checkpoints, Key: except.Key}))
 }
 
 // Import saves the operations in an exported file, checking each like anything

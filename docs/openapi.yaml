@@ -1048,7 +1048,7 @@ components:
       properties:
         heads: {$ref: "#/components/schemas/Hexes"}
         tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
-        landmarks: {$ref: "#/components/schemas/Hexes"}
+        checkpoints: {$ref: "#/components/schemas/Hexes"}
         key: {$ref: "#/components/schemas/Hex"}
     Tip:
       type: object

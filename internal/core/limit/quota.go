@@ -127,8 +127,8 @@ const (
 
 // The holdings that a replica gives for another's partial export.
 const (
-	HoldingsTips    = 46_000 // the newest are listed; with the landmarks, they fit in RequestBytes
-	HoldingsDensity = 256    // a landmark's distance from the end of the log, over the gap to the next
+	HoldingsTips    = 46_000 // the newest are listed; with the checkpoints, they fit in RequestBytes
+	HoldingsDensity = 256    // a checkpoint's distance from the end of the log, over the gap to the next
 )
 
 // Clients of a running replica.

@@ -26,15 +26,15 @@ type Tip struct {
 type Holdings struct {
 	Heads []op.ID `json:"heads"`
 	Tips  []Tip   `json:"tips"`
-	// Landmarks are earlier operations, for an exporter that lacks the tips.
-	Landmarks []op.ID `json:"landmarks,omitempty"`
+	// Checkpoints are earlier operations, for an exporter that lacks the tips.
+	Checkpoints []op.ID `json:"checkpoints,omitempty"`
 	// Key, if set, is the replica's. In a database with groups it is then given only those that its grants cover.
 	Key *op.Key `json:"key,omitempty"`
 }
 
-// Holdings sums up the log by its tips and landmarks. Nothing may be staged.
+// Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {
-	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Landmarks: r.Log.AppendIDs(nil, landmarks(r.Log.Len()))}
+	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
 	h.Key = new(r.Signer.Key())
 	tips := r.tips()
 	for _, p := range tips[max(0, len(tips)-limit.HoldingsTips):] {
@@ -53,9 +53,9 @@ func (r *Replica) tips() (tips []Pos) {
 	return tips
 }
 
-// landmarks go back from the end of a log, ever further apart. Wherever another
+// checkpoints go back from the end of a log, ever further apart. Wherever another
 // log parts from it, one lies shortly before, and descends from nearly all that came earlier.
-func landmarks(end Pos) (marks []Pos) {
+func checkpoints(end Pos) (marks []Pos) {
 	for p := end; p > 0; p -= min(p, max(1, (end-p)/limit.HoldingsDensity)) {
 		marks = append(marks, p)
 	}
@@ -75,7 +75,7 @@ type Export struct {
 // these holdings lacks, and of any that they do not prove it to have.
 func (r *Replica) PlanExport(except Holdings) (*Export, error) {
 	e := &Export{log: r.Log.Snapshot(), tips: r.tips()}
-	for _, id := range slices.Concat(except.Heads, except.Landmarks) {
+	for _, id := range slices.Concat(except.Heads, except.Checkpoints) {
 		e.shared = append(e.shared, r.Log.Find(id))
 	}
 	partitioned := r.Log.Len() > 0 && r.Ledger.Catalog().Partitioned()

@@ -86,11 +86,11 @@ func TestExportLeavesOutNothingThatIsLacked(t *testing.T) {
 			from.write(fmt.Sprint(step), rng.IntN(3))
 			h := must(to.Holdings())
 			if spare := from.wantCarried(to, h); spare != 0 {
-				t.Fatalf("seed %d: %d spare operations, though every one is a landmark", seed, spare)
+				t.Fatalf("seed %d: %d spare operations, though every one is a checkpoint", seed, spare)
 			}
 			from.wantCarried(to, Holdings{Tips: h.Tips})
 			from.wantCarried(to, Holdings{Heads: to.latest.Heads()})
-			from.wantCarried(to, Holdings{Landmarks: slices.DeleteFunc(h.Landmarks, func(op.ID) bool { return rng.IntN(4) > 0 })})
+			from.wantCarried(to, Holdings{Checkpoints: slices.DeleteFunc(h.Checkpoints, func(op.ID) bool { return rng.IntN(4) > 0 })})
 			if rng.IntN(3) == 0 {
 				to.pull(from)
 			}
@@ -100,8 +100,8 @@ func TestExportLeavesOutNothingThatIsLacked(t *testing.T) {
 
 func TestTheLargestHoldingsFitInARequest(t *testing.T) {
 	h := Holdings{
-		Tips:      slices.Repeat([]Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
-		Landmarks: make([]op.ID, len(landmarks(math.MaxUint32))),
+		Tips:        slices.Repeat([]Tip{{Seq: math.MaxUint32}}, limit.HoldingsTips),
+		Checkpoints: make([]op.ID, len(checkpoints(math.MaxUint32))),
 	}
 	if size := len(must(json.Marshal(h))); size >= limit.RequestBytes {
 		t.Fatalf("they take %d bytes", size)
