@@ -59,7 +59,9 @@ Some limits went with the design that they measured, and were not restored.
 | 32579ee: the flood of unwanted operations is longer, and the copies whose parent never comes are 20, not 100 | Both passed with their mechanisms off | Sound. The flood's slack is smaller, and the 20 are few enough to be pushed, which is the attack |
 | A backlog leaves a phone "at a quarter of the speed" within 100 s, where 68 was first written | 68 was a guess, and 89 was seen | **Loosened after it failed.** One copy takes 44 s, so nothing shows that 68 was wrong. The limit of 68 s is restored among the `-known-misses`. That of 100 guards against regressions only, and [the miss is open](lists-without-routes.md) |
 | `TestAPhoneWithThirtyPeersKeepsUpAsALeaf` has 1 s, where 800 and 900 ms were first written, and no bound on records served | The first bounds were guesses | Loosened after it failed, but acceptable: 1 s is the benchmark's own bar, and the share of the uplink bounds what is served |
-| c3aeb79: a replica that is down counts as not converged | The simulator crashed on it | **Not checked by anyone else yet.** The bound is unchanged |
+| c3aeb79: a replica that is down counts as not converged | The simulator crashed on it | Sound. The bound is unchanged, and the time that it is down counts against it |
+| `sim chaos --mixed` gives 3 seeds in 20 to groups | Groups had no search | Sound. No seed of the test suite changes. To replay an older seed that is 10 to 12 modulo 20, leave out `--mixed` |
+| 1b7cd69: four cases that fail run only with `-known-misses` | The suite must pass | Their workloads and limits are the old ones. **The suite is less strict than it was** until they are mended |
 | 974ccdc: a replica that is behind shows in large batches, and not seldom | The mechanism was replaced | Sound. It is not a fault test |
 | 50cd422: with discovery, a benchmark starts after 30 s whatever links there are | It used to give up after 3 minutes | Acceptable. The run is harsher, but too few peers no longer fails it, and shows only in `linked_s` |
 | ca6bc1c: in `overload --writers`, the writers without replicas name the real replicas' writes too | They named heads that their replica had covered, which no device would | Sound. Limits, rate and seeds are the same. The real writes now come from a quarter of the replicas, so earlier figures are not comparable |
