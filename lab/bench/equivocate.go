@@ -161,7 +161,8 @@ func (p *conspiracy) report(summary *Summary) *Result {
 	calm, attacked := p.latencies(summary)
 	r.Set("branches", p.Branches)
 	r.Set("links", p.Links)
-	if r.Set("colluders", p.Colluders); p.Colluders > 0 {
+	r.Set("colluders", p.Colluders)
+	if p.Colluders > 0 {
 		r.Set("style", p.Style)
 	}
 	r.Set("branches_sent", max(0, p.Branches-p.actors[0].Unsent()))

@@ -58,7 +58,8 @@ func (h *Histogram) Quantile(q float64) float64 {
 	}
 	left := max(1, int(math.Ceil(q*float64(h.total))))
 	for i, n := range h.buckets {
-		if left -= n; left <= 0 {
+		left -= n
+		if left <= 0 {
 			return math.Expm1(float64(i+1) / perE)
 		}
 	}

@@ -40,7 +40,8 @@ func (j Join) Run(ctx context.Context) (*Result, error) {
 	}
 	for i := range sources {
 		sources[i] = rig.Seat(i)
-		if empty.Dial = append(empty.Dial, sources[i].Addr()); rig.link != nil {
+		empty.Dial = append(empty.Dial, sources[i].Addr())
+		if rig.link != nil {
 			rig.link.SetRates(i, link.Field)
 		}
 		if err := rig.Past.CopyTo(sources[i].Dir); err != nil {

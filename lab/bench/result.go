@@ -162,7 +162,8 @@ func Combine(runs []*Result) *Result {
 			}
 			same = same && fmt.Sprint(run.Get(name)) == fmt.Sprint(runs[0].Get(name))
 		}
-		if slices.Sort(figures); slices.Contains(moreIsBetter, name) {
+		slices.Sort(figures)
+		if slices.Contains(moreIsBetter, name) {
 			slices.Reverse(figures)
 		}
 		if len(figures) > 0 {

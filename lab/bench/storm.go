@@ -191,7 +191,8 @@ func (s *storm) read(ctx context.Context) (stop func() error) {
 					err := cluster.Retry(ctx, 5*time.Millisecond, func() error { _, err := replica.Query(ctx, query); return err })
 					mu.Lock()
 					defer mu.Unlock()
-					if s.reads.Add(time.Since(due)); err != nil {
+					s.reads.Add(time.Since(due))
+					if err != nil {
 						failure = err
 					}
 				})

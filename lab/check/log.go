@@ -170,7 +170,8 @@ func (p *Problems) Add(err error) {
 
 // Addf notes a problem.
 func (p *Problems) Addf(format string, args ...any) {
-	if p.Count++; len(p.First) < 10 {
+	p.Count++
+	if len(p.First) < 10 {
 		p.First = append(p.First, fmt.Sprintf(format, args...))
 	}
 }

@@ -77,7 +77,8 @@ func build(ctx context.Context, dir string, weave func(context.Context, sink)) e
 	}()
 	go func() {
 		for full := range b.batches {
-			if full.signing.Wait(); ctx.Err() != nil {
+			full.signing.Wait()
+			if ctx.Err() != nil {
 				continue
 			}
 			if next, err := s.save(full); err != nil {

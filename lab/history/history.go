@@ -161,7 +161,8 @@ func read(entry string) (*History, error) {
 	}
 	defer f.Close()
 	h := new(History)
-	if err = gob.NewDecoder(bufio.NewReader(f)).Decode(h); err == nil {
+	err = gob.NewDecoder(bufio.NewReader(f)).Decode(h)
+	if err == nil {
 		err = probe(filepath.Join(entry, folderName), h.End.Head)
 	}
 	if err != nil {

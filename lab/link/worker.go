@@ -38,7 +38,8 @@ type wheel struct {
 
 func (w *wheel) push(p *packet) {
 	s := &w.slots[max(int64(p.due/tick), w.at)%slots]
-	if p.next = nil; s.first == nil {
+	p.next = nil
+	if s.first == nil {
 		s.first = p
 	} else {
 		s.last.next = p
@@ -105,7 +106,8 @@ func (w *worker) take() (n int) {
 			w.release(p)
 			break
 		}
-		if p.size = int(size); !w.send(p, now) {
+		p.size = int(size)
+		if !w.send(p, now) {
 			w.release(p)
 		}
 	}

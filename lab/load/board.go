@@ -37,7 +37,8 @@ func OpenBoard(ctx context.Context, r *cluster.Replica, group int) *Board {
 func Subscribe(ctx context.Context, r *cluster.Replica, query cluster.Statement) *Board {
 	b := &Board{replica: r, query: query, rows: map[string]int{}}
 	go func() {
-		for b.follow(ctx); cluster.Sleep(ctx, 100*time.Millisecond); {
+		b.follow(ctx)
+		for cluster.Sleep(ctx, 100*time.Millisecond) {
 			b.follow(ctx)
 		}
 	}()

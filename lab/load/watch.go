@@ -54,7 +54,8 @@ type Watcher struct {
 func Watch(ctx context.Context, r *cluster.Replica, position int, sample Sample, each func(Tag)) *Watcher {
 	w := &Watcher{replica: r, position: position, sample: sample, each: each}
 	go func() {
-		for w.follow(ctx); cluster.Sleep(ctx, 50*time.Millisecond); {
+		w.follow(ctx)
+		for cluster.Sleep(ctx, 50*time.Millisecond) {
 			w.follow(ctx)
 		}
 	}()
@@ -68,7 +69,7 @@ func (w *Watcher) Progress() (position int, at time.Time) {
 	return w.position, w.last
 }
 
-// Arrivals lists those so far. One whose status flipped is there again.
+// Arrivals lists those so far. An operation whose verdict changed is listed again.
 func (w *Watcher) Arrivals() []Arrival {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -70,7 +70,8 @@ func (chart Chart) SVG() []byte {
 	var most Point
 	for _, line := range chart.Lines {
 		for _, p := range line.Points {
-			if most.X = max(most.X, p.X); p.Y > most.Y && !math.IsInf(p.Y, 0) {
+			most.X = max(most.X, p.X)
+			if p.Y > most.Y && !math.IsInf(p.Y, 0) {
 				most.Y = p.Y
 			}
 		}

@@ -59,6 +59,20 @@ func readSet(dir string) (set, error) {
 	return results, nil
 }
 
+// quotes are figures that are given as text, by row and then by field.
+type quotes map[string]map[string]string
+
+func readQuotes(path string) (q quotes, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &q)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return q, nil
+}
+
 // The table lies between these lines of the page.
 const (
 	page        = "benchmarks.md"
@@ -72,7 +86,8 @@ func Generate(docs string) (map[string][]byte, error) {
 	now, err1 := readSet(filepath.Join(docs, "results"))
 	baseline, err2 := readSet(filepath.Join(docs, "results", "baseline"))
 	text, err3 := os.ReadFile(filepath.Join(docs, page))
-	if err := errors.Join(err1, err2, err3); err != nil {
+	first, err4 := readQuotes(filepath.Join(docs, "results", "baseline", "first.json"))
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		return nil, err
 	}
 	before, rest, ok1 := strings.Cut(string(text), tableBegins)
@@ -81,7 +96,7 @@ func Generate(docs string) (map[string][]byte, error) {
 		return nil, fmt.Errorf("%s lacks the lines that mark its table", page)
 	}
 	files := map[string][]byte{}
-	generated := table(now, baseline)
+	generated := table(now, baseline, first)
 	for _, row := range Rows {
 		if chart := row.chart(now[row.Name], baseline[row.Name]); chart != nil {
 			path := "figures/" + row.Name + ".svg"
@@ -106,12 +121,13 @@ func Publish(docs string) error {
 	return err
 }
 
-func table(now, baseline set) string {
+// table sets the results beside the second baseline, which this lab measured, and the first, which is quoted.
+func table(now, baseline set, first quotes) string {
 	var b strings.Builder
-	b.WriteString("| run | figure | bar | result | baseline |\n| --- | --- | --- | --- | --- |\n")
+	b.WriteString("| run | figure | bar | result | second baseline | first baseline |\n| --- | --- | --- | --- | --- | --- |\n")
 	var unmeasured []string
 	for _, row := range Rows {
-		if now[row.Name] == nil && baseline[row.Name] == nil {
+		if now[row.Name] == nil && baseline[row.Name] == nil && first[row.Name] == nil {
 			unmeasured = append(unmeasured, "`"+row.Name+"`")
 			continue
 		}
@@ -119,9 +135,10 @@ func table(now, baseline set) string {
 		if row.Args != "" {
 			title += ": `" + row.Args + "`"
 		}
-		fmt.Fprintf(&b, "| %s | | | %s | %s |\n", title, origin(now[row.Name]), origin(baseline[row.Name]))
+		fmt.Fprintf(&b, "| %s | | | %s | %s | |\n", title, origin(now[row.Name]), origin(baseline[row.Name]))
 		for _, bar := range row.Bars {
-			fmt.Fprintf(&b, "| | `%s` | %s | %s | %s |\n", bar.Field, bar.describe(row), bar.cell(row, now), bar.cell(row, baseline))
+			fmt.Fprintf(&b, "| | `%s` | %s | %s | %s | %s |\n",
+				bar.Field, bar.describe(row), bar.cell(row, now), bar.cell(row, baseline), first[row.Name][bar.Field])
 		}
 	}
 	if len(unmeasured) > 0 {
@@ -130,7 +147,7 @@ func table(now, baseline set) string {
 	return b.String()
 }
 
-// origin says where a result comes from, and whether its answers were right.
+// origin says where a result comes from, what was noted of its conditions, and whether its answers were right.
 func origin(s saved) string {
 	if s == nil {
 		return "not run"
@@ -138,6 +155,9 @@ func origin(s saved) string {
 	text := fmt.Sprint(s["commit"], ", one run")
 	if s.runs() > 1 {
 		text = fmt.Sprint(s["commit"], ", ", s.runs(), " runs")
+	}
+	if note, ok := s["note"].(string); ok {
+		text += ", " + note
 	}
 	if s["ok"] != true {
 		text += ", **not `ok`**"
@@ -230,7 +250,7 @@ func (row Row) chart(now, baseline saved) *plot.Chart {
 			result, _ = runs[0].(map[string]any)
 		}
 		windows, _ := result["timeline"].([]any)
-		line := plot.Line{Name: []string{"result", "baseline"}[i]}
+		line := plot.Line{Name: []string{"result", "second baseline"}[i]}
 		for _, w := range windows {
 			window, _ := w.(map[string]any)
 			line.Points = append(line.Points, plot.Point{X: saved(window).number("from_s"), Y: saved(window).number("p99_ms") / 1000})

@@ -162,7 +162,8 @@ func (r *runner) prepare(ctx context.Context) (cleanUp func(), err error) {
 		return nil, err
 	}
 	cleanUp = func() {
-		if lock.Close(); !r.Keep {
+		lock.Close()
+		if !r.Keep {
 			os.RemoveAll(r.data)
 		}
 	}
@@ -220,7 +221,8 @@ func (r *runner) isolate(ctx context.Context) error {
 	if err := link.Isolate(inner); err != nil {
 		return err
 	}
-	if err = inner.Wait(); inner.ProcessState.ExitCode() == 1 {
+	err = inner.Wait()
+	if inner.ProcessState.ExitCode() == 1 {
 		return errReported
 	}
 	return err
