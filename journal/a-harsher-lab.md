@@ -29,3 +29,25 @@ The first protocol and store under the new lab, on a quiet 32-core machine where
 
 We expected about 4.6 signature checks for `crowd`, and got 3.4. The microseconds are above the 174 that were measured before; it is this machine's signature check that is slow, 58 µs against 38.
 So a ratio to `verify_us` does not carry from one kind of processor to another as well as we had hoped.
+
+The third part of this baseline, the simulator's route flood, is in [simulator.md](simulator.md).
+
+## What it found on the new engine
+
+The first runs were at 13c7242. Each line gives the first figure and the last.
+
+| row | first | last |
+| --- | --- | --- |
+| `field` | p99 14 s at 155 µs an operation, with the machine full | 915 ms at 124 µs (5630f64) |
+| `--phones 66` | 6,973 ms | 996 ms (6596b7b) |
+| `--congestion cubic` | 23.6 s at 6596b7b: a tenth of the replicas fell behind for good, and it took minutes to show in full | 906 ms over 60 s (5630f64) |
+| `--writers 40000 --stall 5` | never converged | converges, but misses both bars (5630f64) |
+| `--schema groups` | never converged | converged once in a run of 20 s (21ddd76), but not in one of 120 s (e1149f2) |
+| `thief`, observer and volunteer | 20 and 29 s | 552 and 484 ms (da8618e) |
+| `thief`, coordinator | 25 s | 41 s, on a smaller machine (da8618e) |
+| `equivocate --colluders 2` | 22,254 branches at 50cd422 | 26 (e1149f2) |
+
+**The run of 100 replicas has too little slack.** They need 24 of the 32 cores, and the lab takes 3. Its p99 was 0.9 s while the host stole nothing, and 5.7 to 7.5 s while it stole 9 to 15%, at much the same cost an operation.
+I profiled the lab in the hope of giving a core back. The link is 39% of it, nearly all in system calls, and the five liars are 27%. I found nothing cheap to remove.
+
+**A wrong guess.** A join used only 2.2 of its 8 cores, and I blamed the limit of two threads. With `GOMAXPROCS=8` it was no faster, so some stage is serial.
