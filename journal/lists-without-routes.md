@@ -27,7 +27,7 @@ QUIC went at the same time (6fe773e). Links are TCP. Where a socket's queue cann
 ## Upload slots
 
 A phone with a megabyte and twenty peers must send about one copy, and not twenty ([taking-turns.md](taking-turns.md) has the first protocol's answer). Backlog now goes only to readers
-that hold a slot, and a full uplink has one (ffcd046). A reader keeps it while other peers list what only it was sent. `bench backlog` took 10.6 s at 21a049e, against a bar of 20.
+that hold a slot, and a full uplink has one (ffcd046). A reader keeps it while other peers list what only it was sent. `bench backlog` took 10.6 s at 193cbd9, before that was rebased, against a bar of 20.
 
 Two refinements were removed again, because switching them off failed no test. These are the simulated seconds until twenty peers have 5,000 operations:
 

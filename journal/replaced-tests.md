@@ -64,7 +64,7 @@ Some limits went with the design that they measured, and were not restored.
 | 1b7cd69: four cases that fail run only with `-known-misses` | The suite must pass | Their workloads and limits are the old ones. **The suite is less strict than it was** until they are mended |
 | 974ccdc: a replica that is behind shows in large batches, and not seldom | The mechanism was replaced | Sound. It is not a fault test |
 | 50cd422: with discovery, a benchmark starts after 30 s whatever links there are | It used to give up after 3 minutes | Acceptable. The run is harsher, but too few peers no longer fails it, and shows only in `linked_s` |
-| ca6bc1c: in `overload --writers`, the writers without replicas name the real replicas' writes too | They named heads that their replica had covered, which no device would | Sound. Limits, rate and seeds are the same. The real writes now come from a quarter of the replicas, so earlier figures are not comparable |
+| 8765749: in `overload --writers`, the writers without replicas name the real replicas' writes too | They named heads that their replica had covered, which no device would | Sound. Limits, rate and seeds are the same. The real writes now come from a quarter of the replicas, so earlier figures are not comparable |
 | 7d4c595: an operation is widespread at four of six links, not three | The rule changed | Sound. It is not a fault test |
 | `TestLookupsAgreeWithAPlainList` waited 2 s for the last save, and not 500 ms | Half its seeds now hold operations back | Looser than needed. The other half have 500 ms again |
 | `TestADamagedLogWithNoPeerIsServedAsNotSynced` reads the mark of damage | A replica with no peer is never synced now, so the old check could not fail | Sound |
