@@ -48,7 +48,7 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	w := &waiting{op: v, index: h.Len() + 1}
 	err := ledger.ErrNeedsLog
 	if h.mayWait(o, tips) {
-		err = h.checkAhead(w, parents)
+		err = h.checkAhead(w, parents, tips)
 	}
 	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
 	if costly || errors.Is(err, ledger.ErrNeedsLog) {
@@ -69,9 +69,10 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	}
 	w.Entry = Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: o.Depth, Kind: o.Body.Kind(), Size: 1 << bits.Len(uint(len(o.Rest())-1))}
 	w.prev = h.prevAmong(o, tips, parents)
-	w.parents = newParentList(parents, w.index)
+	w.parents = slices.Clone(h.sorter.Sort(parents, w.index))
 	w.size = sizeOf(w.valid.Op(), w.parents)
 	h.window.add(w)
+	h.latest.add(o.ID, h.depthIfOrdinary(w))
 	h.locator.set(w.index, w.pos)
 	h.authors.extend(w, tips)
 	if isFirst {
@@ -126,8 +127,30 @@ func (h *History) extendsChain(o *op.Op, tips []Index) bool {
 	return len(tips) == 1 && h.ID(tips[0]) == o.Prev
 }
 
-// checkAhead validates an operation whose parents need not be in the log.
-func (h *History) checkAhead(w *waiting, parents []Index) (err error) {
+// depthIfOrdinary is the depth of an operation that has just been checked, or zero if its
+// children must look at more than that.
+func (h *History) depthIfOrdinary(w *waiting) uint32 {
+	if w.pos != 0 || !h.ledger.IsOrdinary(&w.valid) {
+		return 0
+	}
+	return w.Depth
+}
+
+// checkAhead validates an operation whose parents need not be in the log. Tips has its prev, if it has one.
+func (h *History) checkAhead(w *waiting, parents, tips []Index) error {
+	h.latest.enter(h.ledger.Era())
+	h.indexes = h.latest.telling(h.indexes, parents)
+	if len(tips) > 0 && !slices.Contains(h.indexes, tips[0]) {
+		h.indexes = append(h.indexes, tips[0])
+	}
+	err := h.checkAheadBy(w, h.indexes)
+	if errors.Is(err, ledger.ErrNeedsAllParents) {
+		return h.checkAheadBy(w, parents)
+	}
+	return err
+}
+
+func (h *History) checkAheadBy(w *waiting, parents []Index) (err error) {
 	logged, others := h.locate(parents)
 	h.ahead = h.ahead[:0]
 	for _, parent := range others {
@@ -235,6 +258,7 @@ func (h *History) Settle() {
 		h.settled++
 		if len(staged) == 0 || staged[0].pos != h.settled {
 			i := window.addSaved()
+			h.latest.add(h.log.ID(h.settled), 0)
 			h.order.add(i, h.settled)
 			h.locator.set(i, h.settled)
 			continue

@@ -194,6 +194,6 @@ func (h *History) chooseAncestors(ops []Index) (weight int) {
 
 // parentsOf is valid until the next call.
 func (h *History) parentsOf(w *waiting) []Index {
-	h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
+	h.indexes = w.parents.AppendTo(h.indexes[:0])
 	return h.indexes
 }

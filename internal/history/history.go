@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -37,6 +38,7 @@ type History struct {
 
 	order   *order
 	locator locator
+	latest  latest
 	window  window
 	authors authors
 	recent  recentChains
@@ -55,6 +57,7 @@ type History struct {
 
 	// These are scratch space.
 	frontier  frontier
+	sorter    bitmap.Sorter[Index]
 	indexes   []Index
 	positions []Pos
 	unlogged  []*waiting
@@ -73,6 +76,7 @@ func New(l *ledger.Ledger, own op.Key, folder disk.FS) *History {
 		ledger: l, log: log, own: own, mostHeads: limit.ShownHeads,
 		order:   newOrder(folder, log.Len()),
 		locator: locator{first: Index(log.Len()) + 1},
+		latest:  newLatest(Index(log.Len())),
 		window:  newWindow(Index(log.Len())),
 		authors: newAuthors(log.Authors()),
 		settled: log.Len(), heads: l.Heads(),
@@ -166,7 +170,8 @@ func (h *History) ID(i Index) op.ID {
 
 // AppendIDs appends the ids of some operations, in no particular order. It is quicker than ID.
 func (h *History) AppendIDs(ids []op.ID, of []Index) []op.ID {
-	logged, others := h.locate(of)
+	ids, h.indexes = h.latest.appendIDs(ids, h.indexes, of)
+	logged, others := h.locate(h.indexes)
 	for _, w := range others {
 		ids = append(ids, w.ID)
 	}
@@ -189,7 +194,7 @@ type Record struct {
 	Depth   uint32
 	Catalog [32]byte
 	Prev    Index   // zero if Seq is 1
-	Parents []Index // in no particular order; Prev is among them
+	Parents []Index // ascending; Prev is among them
 	Rest    []byte  // see op.Op.Rest
 }
 
@@ -200,7 +205,7 @@ func (h *History) Record(spare []Index, i Index) (Record, error) {
 		o := w.op.Op()
 		return Record{
 			Author: w.Author, Seq: w.Seq, Depth: w.Depth, Catalog: o.Catalog,
-			Prev: w.prev, Parents: w.parents.appendTo(spare[:0], i), Rest: o.Rest(),
+			Prev: w.prev, Parents: w.parents.AppendTo(spare[:0]), Rest: o.Rest(),
 		}, nil
 	}
 	at := h.PosOf(i)
@@ -213,6 +218,7 @@ func (h *History) Record(spare []Index, i Index) (Record, error) {
 	for _, p := range r.Parents {
 		parents = append(parents, h.order.indexOf(p))
 	}
+	parents = h.sorter.Sort(parents, i).AppendTo(parents[:0])
 	return Record{
 		Author: h.authors.fromLog[r.Author], Seq: r.Seq, Depth: r.Depth, Catalog: h.log.Header(r).Catalog,
 		Prev: h.order.indexOf(h.log.Entry(at).Prev), Parents: parents, Rest: r.Rest,
@@ -225,7 +231,7 @@ func (h *History) Op(i Index) (*op.Op, error) {
 	if w == nil {
 		return h.log.Op(h.PosOf(i))
 	}
-	ids := h.AppendIDs(nil, w.parents.appendTo(nil, i))
+	ids := h.AppendIDs(nil, w.parents.AppendTo(nil))
 	return w.op.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()
 }
 
@@ -237,7 +243,7 @@ func (h *History) Heads() []Index {
 	}
 	for w := range h.window.all {
 		heads[w.index] = struct{}{}
-		h.indexes = w.parents.appendTo(h.indexes[:0], w.index)
+		h.indexes = w.parents.AppendTo(h.indexes[:0])
 		for _, parent := range h.indexes {
 			if _, isHead := heads[parent]; isHead && h.PartitionOf(h.Entry(parent).Author) == w.op.Op().Partition {
 				delete(heads, parent)

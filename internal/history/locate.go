@@ -1,6 +1,9 @@
 package history
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A locator knows where in the log the latest operations are, staged or saved. Every parent
 // of every operation is looked up several times, and this takes one read of a small array.
@@ -31,21 +34,37 @@ func (l *locator) set(i Index, p Pos) {
 	}
 }
 
+// fill puts in positions those of the first of some operations, as long as it has them, and
+// returns how many that is.
+func (l *locator) fill(positions []Pos, ops []Index) int {
+	first, end, shifts := l.first, l.end, l.shifts
+	positions = positions[:len(ops)]
+	for n, i := range ops {
+		if end-i >= Index(len(shifts)) {
+			return n
+		}
+		shift := shifts[(i-first)%locatedOps]
+		if shift == unlogged {
+			return n
+		}
+		positions[n] = Pos(int64(i) + int64(shift))
+	}
+	return len(ops)
+}
+
 // locate finds some operations. It returns the positions of those that are in the log,
 // staged or saved, and the others. Both are valid until the next call.
 func (h *History) locate(ops []Index) (logged []Pos, others []*waiting) {
-	logged, others = h.positions[:0], h.unlogged[:0]
-	first, end, shifts := h.locator.first, h.locator.end, h.locator.shifts
-	for _, i := range ops {
-		if end-i < Index(len(shifts)) {
-			if shift := shifts[(i-first)%locatedOps]; shift != unlogged {
-				logged = append(logged, Pos(int64(i)+int64(shift)))
-				continue
-			}
+	logged, others = slices.Grow(h.positions[:0], len(ops)), h.unlogged[:0]
+	for ; ; ops = ops[1:] {
+		filled := h.locator.fill(logged[len(logged):], ops)
+		logged, ops = logged[:len(logged)+filled], ops[filled:]
+		if len(ops) == 0 {
+			break
 		}
-		switch w := h.window.at(i); {
+		switch w := h.window.at(ops[0]); {
 		case w == nil:
-			logged = append(logged, h.order.posOf(i))
+			logged = append(logged, h.order.posOf(ops[0]))
 		case w.pos != 0:
 			logged = append(logged, w.pos)
 		default:

@@ -1,10 +1,9 @@
 package history
 
 import (
-	"math"
-	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -16,7 +15,7 @@ type waiting struct {
 	Entry
 	index   Index
 	prev    Index // zero if Seq is 1
-	parents parentList
+	parents bitmap.Sparse[Index]
 	op      op.Verified
 	valid   ledger.Valid
 	size    int // the memory that all this takes
@@ -110,38 +109,11 @@ func (w *window) remove(o *waiting) {
 	}
 }
 
-// A parentList holds an operation's parents, of which there are hundreds, in about two bytes each.
-type parentList struct {
-	near []uint16 // how far before the operation they are
-	far  []Index
-}
-
-func newParentList(parents []Index, child Index) parentList {
-	list := parentList{near: make([]uint16, 0, len(parents))}
-	for _, parent := range parents {
-		if distance := child - parent; distance <= math.MaxUint16 {
-			list.near = append(list.near, uint16(distance))
-		} else {
-			list.far = append(list.far, parent)
-		}
-	}
-	return list
-}
-
-func (l parentList) appendTo(parents []Index, child Index) []Index {
-	first := len(parents)
-	parents = slices.Grow(parents, len(l.near))[:first+len(l.near)]
-	for i, distance := range l.near {
-		parents[first+i] = child - Index(distance)
-	}
-	return append(parents, l.far...)
-}
-
 // sizeOf estimates the memory of a waiting operation. Decoded row changes can take twenty
 // times as much as their encoding.
-func sizeOf(o *op.Op, parents parentList) int {
+func sizeOf(o *op.Op, parents bitmap.Sparse[Index]) int {
 	const fixed, perChange, perValue = 800, 128, 48
-	size := fixed + 2*len(o.Rest()) + len(o.Parents)*len(o.ID) + 2*cap(parents.near) + 8*cap(parents.far)
+	size := fixed + 2*len(o.Rest()) + len(o.Parents)*len(o.ID) + bitmap.WordBytes*cap(parents)
 	rows, _ := o.Body.(op.Rows)
 	for i := range rows {
 		size += perChange + perValue*(len(rows[i].Key)+len(rows[i].Sets))

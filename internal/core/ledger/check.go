@@ -16,6 +16,8 @@ import (
 var (
 	// ErrNeedsLog means that an operation can be judged only once all its parents are in the log.
 	ErrNeedsLog = errors.New("the operation's parents must be appended first")
+	// ErrNeedsAllParents means that an operation cannot be judged with its ordinary parents left out.
+	ErrNeedsAllParents = errors.New("all the operation's parents must be given")
 	// ErrCrossPartition marks an operation that would belong to more than one partition.
 	ErrCrossPartition = errors.New("one operation cannot span partitions")
 )
@@ -68,6 +70,8 @@ func (l *Ledger) Check(v op.Verified, parents []Pos) (Valid, error) {
 // valid and are not in the log yet. Those must be row changes or merges that each extend
 // an unforked chain. It keeps neither slice. For anything unusual it returns ErrNeedsLog.
 //
+// Of the parents that are ordinary in this Era, the caller may leave out all but prev and the deepest.
+//
 // The verdict outlasts an Abort, unless that dropped one of the operation's ancestors.
 func (l *Ledger) CheckAhead(v op.Verified, logged []Pos, ahead []*Valid) (Valid, error) {
 	if authority.IsAct(v.Op().Body.Kind()) {
@@ -76,6 +80,22 @@ func (l *Ledger) CheckAhead(v op.Verified, logged []Pos, ahead []*Valid) (Valid,
 	valid, err := l.checkAll(v, logged, ahead)
 	valid.parents = nil
 	return valid, err
+}
+
+// An Era lasts until the schema gains a version, a branch is opened, or the ledger aborts. The
+// operations that are ordinary in one Era differ, as parents, only in their depths.
+type Era struct {
+	versions      int
+	forks, aborts uint64
+}
+
+// Era is the present one.
+func (l *Ledger) Era() Era { return Era{len(l.source.schemas.all), l.forks.opened, l.aborts} }
+
+// IsOrdinary reports whether an operation that has just passed CheckAhead is in the root, has
+// seen every version of the schema, and is on a chain that the parent rule leaves alone.
+func (l *Ledger) IsOrdinary(v *Valid) bool {
+	return v.partition == schema.Root && l.source.schemas.hasAll(v.past) && !l.forks.isFlagged(v.chain)
 }
 
 // CheckFully is Check for a caller that has nothing else to do meanwhile.
@@ -99,11 +119,14 @@ func (l *Ledger) checkAll(v op.Verified, parents []Pos, ahead []*Valid) (Valid, 
 		return Valid{}, failure
 	case err == nil:
 		return valid, nil
-	case errors.Is(err, ErrNeedsLog) || errors.Is(err, ErrUnfinished) || errors.Is(err, ErrUpgradeNeeded):
+	case slices.ContainsFunc(undecided, func(kind error) bool { return errors.Is(err, kind) }):
 		return Valid{}, err
 	}
 	return Valid{}, invalid{err}
 }
+
+// undecided has the errors of check that are no verdict.
+var undecided = []error{ErrNeedsLog, ErrNeedsAllParents, ErrUnfinished, ErrUpgradeNeeded}
 
 // invalid wraps both ErrInvalid and the reason.
 type invalid struct{ reason error }
@@ -146,6 +169,8 @@ func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	switch {
 	case s.stale || len(s.flagged) > 0 && len(ahead) > 0:
 		return ErrNeedsLog
+	case len(s.flagged) > 0 && len(v.parents) < o.ParentCount():
+		return ErrNeedsAllParents
 	case len(s.flagged) > 0:
 		return l.checkParents(v, s.flagged)
 	}
@@ -162,7 +187,7 @@ type summary struct {
 	stale     bool  // a branch has been opened since one that is ahead of the log was checked
 }
 
-// summarize is the hot loop of validation: an ordinary write has hundreds of parents.
+// summarize leaves the Briefs of the parents that are in the log in l.briefs.
 func (l *Ledger) summarize(partition string, parents []Pos, ahead []*Valid) (s summary) {
 	l.briefs = l.log.AppendBriefs(l.briefs[:0], parents)
 	for i := range l.briefs {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
@@ -55,7 +56,7 @@ func FuzzParents(f *testing.F) {
 		}
 		backward := slices.Clone(parents)
 		slices.Reverse(backward)
-		equalLists(t, "sortParents", p, sortParents(nil, backward, Pos(p)), parents)
+		equalLists(t, "Sort", p, new(bitmap.Sorter[Pos]).Sort(backward, Pos(p)).AppendTo(nil), parents)
 		decodeParents(backward, appendParents(nil, Pos(p), parents)[1:], Pos(p))
 		equalLists(t, "decodeParents", p, backward, parents)
 	})

@@ -2,7 +2,10 @@ package oplog
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 )
 
 // A chain is what is known of one author's tree of prev links.
@@ -128,18 +131,24 @@ func (h *headSet) add(p Pos) {
 	h.count++
 }
 
-func (h *headSet) remove(p Pos) bool {
-	was := h.has(p)
-	if was {
+func (h *headSet) remove(p Pos) {
+	if h.has(p) {
 		h.bitmap[p/64] &^= 1 << (p % 64)
 		h.count--
 	}
-	return was
 }
 
-func (h *headSet) cover(p Pos) {
-	if h.remove(p) {
-		h.covered = append(h.covered, p)
+// cover removes those of an operation's parents that are heads.
+func (h *headSet) cover(parents bitmap.Sparse[Pos]) {
+	for _, word := range parents {
+		if int(word.First/64) >= len(h.bitmap) {
+			return
+		}
+		for heads := word.Bits & h.bitmap[word.First/64]; heads != 0; heads &= heads - 1 {
+			p := word.First + Pos(bits.TrailingZeros64(heads))
+			h.remove(p)
+			h.covered = append(h.covered, p)
+		}
 	}
 }
 

@@ -42,6 +42,7 @@ type Log struct {
 	contextNumbers   map[context]Context
 	chains           []chain // by Author
 	heads            headSet
+	stamps           stamps
 	controlOps       []Pos
 	ids              idIndex
 
@@ -60,7 +61,9 @@ type Log struct {
 	peeked       frameReader // see Peek
 	laggingUntil Pos         // see tailLength
 
-	parents []Pos // scratch
+	// These are scratch space.
+	sorter  bitmap.Sorter[Pos]
+	parents []Pos
 	scratch []byte
 }
 
@@ -101,7 +104,8 @@ func (l *Log) AuthorIn(k op.Key, partition string) (Author, bool) {
 // it does not follow its prev, Append returns 0 and the next Sync fails.
 func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 	o, p := v.Op(), l.len+1
-	l.parents = sortParents(l.parents[:0], parents, p)
+	set := l.sorter.Sort(parents, p)
+	l.parents = set.AppendTo(l.parents[:0])
 	e, err := l.link(o, l.parents, mark)
 	if err == nil && len(note) > noteBytes {
 		err = fmt.Errorf("its note has %d bytes", len(note))
@@ -125,7 +129,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 	record := Record{Author: e.Author, Seq: o.Seq, Depth: o.Depth, Context: context, Parents: l.parents, Rest: o.Rest(), Mark: mark, Note: note}
 	l.scratch = appendRecord(l.scratch[:0], p, &record, o, flags)
 	e.frame = l.stageRecord(l.scratch, own)
-	l.stageEntry(&e, o, l.parents)
+	l.stageEntry(&e, o, set)
 	l.noteLag(l.parents)
 	return p
 }
@@ -147,17 +151,21 @@ func (l *Log) link(o *op.Op, parents []Pos, mark Mark) (entry, error) {
 		return e, errors.New("the positions are not those of its parents")
 	}
 	var spare entry
-	mismatch := o.ParentsSum() // catches a caller's mistake, which would be saved for ever
+	mismatch := uint32(o.ParentsSum()) // catches a caller's mistake, which would be saved for ever
+	prevWord := uint32(o.Prev.Word())
 	var depth uint32
 	for _, p := range parents {
-		parent := l.inTail(p)
-		if parent == nil {
-			parent = l.entry(p, &spare)
+		parent, known := l.stamps.at(p, l.len)
+		if !known {
+			parent = stampOf(l.entry(p, &spare))
 		}
-		mismatch -= parent.ID.Word()
-		depth = max(depth, parent.Depth)
-		if parent.Author == author && parent.Seq+1 == o.Seq && parent.ID == o.Prev {
-			e.Prev, e.jump = p, parent.jump
+		mismatch -= parent.word
+		depth = max(depth, parent.depth)
+		if parent.word != prevWord {
+			continue
+		}
+		if prev := l.entry(p, &spare); prev.Author == author && prev.Seq+1 == o.Seq && prev.ID == o.Prev {
+			e.Prev, e.jump = p, prev.jump
 		}
 	}
 	e.Depth = depth + 1
@@ -195,7 +203,7 @@ func (l *Log) stageRecord(record []byte, alone bool) int64 {
 }
 
 // stageEntry adds the next operation to every index. Rollback undoes it.
-func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
+func (l *Log) stageEntry(e *entry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	p := l.len + 1
 	number, place := locate(p)
 	if place == 0 {
@@ -203,6 +211,7 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
 	}
 	l.tail[number-l.tailAt].entries[place] = *e
 	l.len = p
+	l.stamps.set(p, stampOf(e))
 	if p == 1 {
 		l.db = e.ID
 	}
@@ -218,9 +227,7 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents []Pos) {
 		c.undoneTo = p
 	}
 	c.add(p, &e.Entry)
-	for _, parent := range parents {
-		l.heads.cover(parent)
-	}
+	l.heads.cover(parents)
 	l.heads.add(p)
 	if isControl(e.Kind) {
 		l.controlOps = append(l.controlOps, p)

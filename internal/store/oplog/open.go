@@ -346,7 +346,7 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	}
 	r.numberContext(c)
 	e.frame = frame
-	r.stageEntry(&e, o, s.Parents)
+	r.stageEntry(&e, o, r.sorter.Sort(s.Parents, r.len+1))
 	return true
 }
 

@@ -2,7 +2,6 @@ package oplog
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -136,23 +135,43 @@ func readPosition(r *codec.Reader) Pos { return Pos(r.AtMost(uint64(bitmap.MaxPo
 // peak about one recent operation in five is a parent, so most take one digit.
 func appendParents(b []byte, p Pos, parents []Pos) []byte {
 	b = codec.AppendInt(b, len(parents))
-	var digits uint64 // not yet appended
-	held := uint(0)   // their bits
+	const mostBytes = 8 // of one gap, since a position has 48 bits
+	at := len(b)
+	b = slices.Grow(b, mostBytes*(len(parents)+1))
+	b = b[:cap(b)]
+	var digits uint64 // those of the byte at b[at], and later
+	var held uint     // their bits
 	for i := len(parents) - 1; i >= 0; i-- {
-		for gap := p - parents[i] - 1; ; gap >>= 3 {
-			if held == 64 {
-				b, digits, held = le.AppendUint64(b, digits), 0, 0
-			}
-			if gap < 8 {
-				digits, held = digits|uint64(gap)<<(held&63), held+4
-				break
-			}
-			digits, held = digits|uint64(gap&7|8)<<(held&63), held+4
-		}
+		gap := p - parents[i] - 1
 		p = parents[i]
+		for last := false; !last; gap >>= 3 {
+			code := gapCode{uint8(gap&7 | 8), 4}
+			if last = gap < Pos(len(gapCodes)); last {
+				code = gapCodes[gap]
+			}
+			digits |= uint64(code.digits) << (held & 63)
+			held += uint(code.bits)
+			le.PutUint16(b[at:], uint16(digits))
+			at += int(held / 8)
+			digits >>= held &^ 7 & 63
+			held %= 8
+		}
 	}
-	return le.AppendUint64(b, digits)[:len(b)+int(held+7)/8]
+	return b[:at+int(held+7)/8]
 }
+
+type gapCode struct{ digits, bits uint8 }
+
+// gapCodes has the codes of one and two digits, since a branch on which it is cannot be predicted.
+var gapCodes = func() (codes [64]gapCode) {
+	for gap := range uint8(len(codes)) {
+		codes[gap].digits, codes[gap].bits = gap, 4
+		if gap >= 8 {
+			codes[gap].digits, codes[gap].bits = gap>>3<<4|gap&7|8, 8
+		}
+	}
+	return codes
+}()
 
 // decodeParents fills parents from the start of b, and says how many bytes that took.
 func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
@@ -176,31 +195,6 @@ func decodeParents(parents []Pos, b []byte, p Pos) (size int, ok bool) {
 		i -= int(1 - more)
 	}
 	return int(digits+1) / 2, true
-}
-
-// sortParents appends to dst the distinct parents of p in ascending order. Most
-// are near p, and a bitmap orders those without comparing them.
-func sortParents(dst, parents []Pos, p Pos) []Pos {
-	var near [256]uint64
-	const span = Pos(64 * len(near))
-	base := max(p, span) - span
-	first := span
-	for _, parent := range parents {
-		if i := parent - base; i < span {
-			near[i/64] |= 1 << (i % 64)
-			first = min(first, i)
-		} else {
-			dst = append(dst, parent)
-		}
-	}
-	slices.Sort(dst)
-	dst = slices.Compact(dst)
-	for w := first / 64; w < Pos(len(near)); w++ {
-		for word := near[w]; word != 0; word &= word - 1 {
-			dst = append(dst, base+w*64+Pos(bits.TrailingZeros64(word)))
-		}
-	}
-	return dst
 }
 
 // assemble rebuilds the operation, given the ids of positions. It shares no

@@ -344,14 +344,17 @@ func (l *List) AppendHeld(indexes []dag.Index, entry uint64, distances []uint32,
 	if len(distances) == 0 || !l.indexes.Has(entry-uint64(distances[len(distances)-1])) {
 		return indexes, distances
 	}
+	from, listed := len(indexes), l.indexes
+	indexes = slices.Grow(indexes, len(distances))
+	added := indexes[from:][:len(distances)]
 	for n, distance := range distances {
-		low := *l.indexes.At(entry - uint64(distance))
+		low := *listed.At(entry - uint64(distance))
 		if low == 0 {
-			return indexes, distances[n:]
+			return indexes[:from+n], distances[n:]
 		}
-		indexes = append(indexes, l.expand(low, end))
+		added[n] = l.expand(low, end)
 	}
-	return indexes, nil
+	return indexes[:from+len(added)], nil
 }
 
 func compareEntry(p passedEntry, entry uint64) int { return int(int64(p.entry - entry)) }

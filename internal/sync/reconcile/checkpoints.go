@@ -132,7 +132,6 @@ func StartFor(history dag.Reader, position uint64, end dag.Index) dag.Index {
 		return 1
 	}
 	leadIn := dag.Index(leastGap)
-	slices.Sort(record.Parents)
 	// Its prev and its grant may be of any age.
 	if oldOnes := 2; len(record.Parents) > oldOnes {
 		leadIn += next - record.Parents[oldOnes]

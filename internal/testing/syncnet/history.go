@@ -106,6 +106,7 @@ func (h *History) add(v op.Verified, parents []dag.Index) dag.Index {
 		h.chains = append(h.chains, chain{chainName: name})
 	}
 	e := entry{op: v, chain: h.byChain[name], prev: h.byID[o.Prev], parents: slices.Clone(parents), leftover: true}
+	slices.Sort(e.parents)
 	h.entries = append(h.entries, e)
 	i := h.Len()
 	h.byID[o.ID] = i
