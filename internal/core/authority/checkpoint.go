@@ -14,7 +14,7 @@ func (s *State) AppendCheckpoint(b []byte) []byte {
 	v := s.Verdicts()
 	b = v.Cancelled.AppendTo(b)
 	b = codec.AppendInt(b, s.accounts.byChain.len())
-	for g := range s.accounts.latest.entries {
+	for g := range s.accounts.latest.entries.Keys() {
 		for c, account := range s.accounts.of(g) {
 			b = codec.AppendInt(codec.AppendInt(b, g), c)
 			b = codec.AppendInt(codec.AppendInt(b, account.Total), account.Total-account.Live)
@@ -22,7 +22,7 @@ func (s *State) AppendCheckpoint(b []byte) []byte {
 		}
 	}
 	var proofs bitmap.Editor
-	for _, against := range s.proofs.entries {
+	for _, against := range s.proofs.entries.All() {
 		for p := range against.values {
 			proofs.Put(p.pos, true)
 		}

@@ -259,7 +259,7 @@ func (s *State) Rewind(barriers []Pos, unseen bitmap.Set) {
 			s.enact(s.log.Act(p), false)
 		}
 	}
-	for m, state := range s.marks.entries {
+	for m, state := range s.marks.entries.All() {
 		if unseen.Has(state.at) {
 			s.putArrival(m, 0)
 		}

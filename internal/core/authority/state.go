@@ -203,8 +203,8 @@ func (t *termsTable) number(terms Terms) uint32 {
 // compactTerms forgets the terms that no grant has any longer.
 func (s *State) compactTerms() {
 	var kept termsTable
-	for id, g := range s.grants.entries {
-		s.grants.entries[id] = storedGrant{g.key, kept.number(s.terms.list[g.terms-1])}
+	for id, g := range s.grants.entries.All() {
+		s.grants.store(id, storedGrant{g.key, kept.number(s.terms.list[g.terms-1])})
 	}
 	s.terms = kept
 }
@@ -233,14 +233,14 @@ func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.all(k
 func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }
 
 // Groups yields the scopes for which HasGroup is true.
-func (s *State) Groups() iter.Seq[string] { return maps.Keys(s.groups.entries) }
+func (s *State) Groups() iter.Seq[string] { return s.groups.entries.Keys() }
 
 // IsMarked reports whether the operation at p fits a mark of a standing revocation or of
 // a schema change.
 func (s *State) IsMarked(p Pos) bool { return s.marked.get(p) }
 
 // Marked yields those operations.
-func (s *State) Marked() iter.Seq[Pos] { return maps.Keys(s.marked.entries) }
+func (s *State) Marked() iter.Seq[Pos] { return s.marked.entries.Keys() }
 
 // Mark reports whether a standing revocation or a schema change has the mark. If so, at is
 // the operation that fits it, or zero until that has come.
@@ -329,4 +329,4 @@ func (s *State) Account(g GrantID, c Chain) Account { return s.accounts.byChain.
 func (s *State) Accounts(g GrantID) iter.Seq2[Chain, Account] { return s.accounts.of(g) }
 
 // UsedGrants yields the grants that any operation uses, apart from the founders'.
-func (s *State) UsedGrants() iter.Seq[GrantID] { return maps.Keys(s.accounts.latest.entries) }
+func (s *State) UsedGrants() iter.Seq[GrantID] { return s.accounts.latest.entries.Keys() }

@@ -2,15 +2,15 @@ package authority
 
 import (
 	"iter"
-	"maps"
+
+	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 // A table is a map whose changes can be undone. It does not store zero values: a key that
 // is missing reads as zero, and setting a key to zero removes it.
 type table[K, V comparable] struct {
-	entries map[K]V
+	entries flat.Map[K, V]
 	undo    []tableEntry[K, V] // the earlier values, since the last commit
-	peak    int                // the most entries that the map has had
 }
 
 type tableEntry[K, V comparable] struct {
@@ -30,26 +30,24 @@ type journal interface {
 	unshare()
 }
 
-func (t *table[K, V]) get(key K) V { return t.entries[key] }
-
-func (t *table[K, V]) len() int { return len(t.entries) }
-
-func (t *table[K, V]) set(key K, value V) {
-	t.undo = append(t.undo, tableEntry[K, V]{key, t.entries[key]})
-	t.store(key, value)
+func (t *table[K, V]) get(key K) V {
+	value, _ := t.entries.Get(key)
+	return value
 }
 
-func (t *table[K, V]) store(key K, value V) {
+func (t *table[K, V]) len() int { return t.entries.Len() }
+
+func (t *table[K, V]) set(key K, value V) {
+	t.undo = append(t.undo, tableEntry[K, V]{key, t.store(key, value)})
+}
+
+// store sets a key in a way that cannot be undone, and returns its earlier value.
+func (t *table[K, V]) store(key K, value V) (old V) {
 	var zero V
 	if value == zero {
-		delete(t.entries, key)
-		return
+		return t.entries.Delete(key)
 	}
-	if t.entries == nil {
-		t.entries = map[K]V{}
-	}
-	t.entries[key] = value
-	t.peak = max(t.peak, len(t.entries))
+	return t.entries.Set(key, value)
 }
 
 func (t *table[K, V]) savepoint() int { return len(t.undo) }
@@ -71,15 +69,10 @@ func (t *table[K, V]) commit() {
 	if cap(t.undo) > keptRoom {
 		t.undo = nil
 	}
-	// Go's maps never shrink by themselves.
-	if t.peak > 2*len(t.entries)+keptRoom {
-		t.entries = maps.Collect(maps.All(t.entries))
-		t.peak = len(t.entries)
-	}
 }
 
 func (t *table[K, V]) unshare() {
-	t.entries = maps.Clone(t.entries)
+	t.entries = t.entries.Clone()
 	t.undo = nil
 }
 

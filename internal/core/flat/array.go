@@ -1,0 +1,128 @@
+// Package flat has arrays and hash tables for state that is large and lives long.
+//
+// Go's collector lets garbage gather in proportion to the live heap, so each megabyte that stays
+// there takes two of memory. A library cannot change that ratio for the app that embeds it. So a
+// large Array whose items hold no pointers has a memory mapping of its own, outside the heap, where
+// room that has not been used yet is not resident either.
+//
+// Nothing needs closing: a mapping is returned once the collector finds that no Array has it.
+package flat
+
+import (
+	"reflect"
+	"runtime"
+	"sync/atomic"
+	"unsafe"
+)
+
+// An Array is like a slice. The zero Array is empty. A copy made by assignment shares its items
+// with the original until one of them grows, and keeps them in memory.
+type Array[T any] struct {
+	items   []T
+	mapping *mapping // nil if the items are in the heap
+}
+
+// Make returns an array of zero items.
+func Make[T any](length int) Array[T] {
+	var item T
+	size := length * int(unsafe.Sizeof(item))
+	if size >= leastMapped && !hasPointers(reflect.TypeFor[T]()) {
+		if m := newMapping(size); m != nil {
+			return Array[T]{unsafe.Slice((*T)(unsafe.Pointer(&m.bytes[0])), length), m}
+		}
+	}
+	return Array[T]{items: make([]T, length)}
+}
+
+// Len is the number of items.
+func (a *Array[T]) Len() int { return len(a.items) }
+
+// Get returns an item.
+func (a *Array[T]) Get(i int) T {
+	item := a.items[i]
+	runtime.KeepAlive(a.mapping)
+	return item
+}
+
+// Set replaces an item.
+func (a *Array[T]) Set(i int, item T) {
+	a.items[i] = item
+	runtime.KeepAlive(a.mapping)
+}
+
+// At points at an item. Unlike a pointer into a slice, this one does not keep the item in memory:
+// it may be used only until the array next grows or shrinks, and while the array is reachable.
+func (a *Array[T]) At(i int) *T { return &a.items[i] }
+
+// Append adds an item at the end.
+func (a *Array[T]) Append(item T) {
+	if len(a.items) == cap(a.items) {
+		*a = a.withCapacity(max(2*len(a.items), 4))
+	}
+	a.items = a.items[:len(a.items)+1]
+	a.Set(len(a.items)-1, item)
+}
+
+// Truncate keeps the first items, and gives back the room once it is mostly unused.
+func (a *Array[T]) Truncate(length int) {
+	clear(a.items[length:])
+	a.items = a.items[:length]
+	if cap(a.items) > keptItems && length < cap(a.items)/4 {
+		*a = a.withCapacity(2 * length)
+	}
+}
+
+// keptItems is the most room that is not worth giving back.
+const keptItems = 1024
+
+// Clone returns a copy that shares nothing.
+func (a *Array[T]) Clone() Array[T] { return a.withCapacity(cap(a.items)) }
+
+func (a *Array[T]) withCapacity(capacity int) Array[T] {
+	moved := Make[T](capacity)
+	moved.items = moved.items[:copy(moved.items, a.items)]
+	runtime.KeepAlive(a.mapping)
+	return moved
+}
+
+func hasPointers(t reflect.Type) bool {
+	switch t.Kind() {
+	case reflect.Array:
+		return hasPointers(t.Elem())
+	case reflect.Struct:
+		for field := range t.Fields() {
+			if hasPointers(field.Type) {
+				return true
+			}
+		}
+		return false
+	}
+	return t.Kind() > reflect.Complex128 // The kinds up to there are the booleans and numbers.
+}
+
+// leastMapped is the size from which an array is worth a system call, and one of the 65,530
+// mappings that Linux allows a process.
+const leastMapped = 128 << 10
+
+// A mapping is memory from outside the heap, which lasts as long as this object is reachable.
+type mapping struct{ bytes []byte }
+
+var mapped atomic.Int64
+
+// Mapped is how many bytes all arrays have outside the heap, used or not.
+func Mapped() int { return int(mapped.Load()) }
+
+// newMapping returns nil if the system will not give one.
+func newMapping(size int) *mapping {
+	bytes := mapMemory(size)
+	if bytes == nil {
+		return nil
+	}
+	mapped.Add(int64(size))
+	m := &mapping{bytes}
+	runtime.AddCleanup(m, func(bytes []byte) {
+		mapped.Add(-int64(len(bytes)))
+		unmapMemory(bytes)
+	}, bytes)
+	return m
+}

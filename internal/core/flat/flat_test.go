@@ -1,0 +1,105 @@
+package flat
+
+import (
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAMapAgreesWithGos(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	var ours, clone Map[uint64, uint64]
+	var cloned map[uint64]uint64
+	want := map[uint64]uint64{}
+	for round, setPercent := range []int{90, 1, 50, 0} {
+		for range 200_000 {
+			key, value := rng.Uint64N(30_000), rng.Uint64()
+			before, had := want[key]
+			if got, found := ours.Get(key); got != before || found != had {
+				t.Fatalf("key %d has %d, %v; want %d, %v", key, got, found, before, had)
+			}
+			var old uint64
+			if rng.IntN(100) < setPercent {
+				old, want[key] = ours.Set(key, value), value
+			} else {
+				old = ours.Delete(key)
+				delete(want, key)
+			}
+			if old != before {
+				t.Fatalf("key %d had %d, want %d", key, old, before)
+			}
+		}
+		if ours.Len() != len(want) || !maps.Equal(maps.Collect(ours.All()), want) || !maps.Equal(maps.Collect(clone.All()), cloned) {
+			t.Fatalf("the entries are wrong after round %d", round)
+		}
+		clone, cloned = ours.Clone(), maps.Clone(want)
+	}
+	for key := range ours.Keys() {
+		ours.Delete(key)
+	}
+	if ours.Len() != 0 || cap(ours.entries.items) > keptItems || ours.index.slots.Len() > keptItems {
+		t.Errorf("an emptied map has %d entries, room for %d, and %d slots", ours.Len(), cap(ours.entries.items), ours.index.slots.Len())
+	}
+}
+
+func TestAnIndexKeepsItemsWhoseHashesCollide(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	hashOf := func(item int) uint32 { return uint32(item%7 - 3) } // These straddle the end of the slots.
+	var x Index
+	held := map[int]bool{}
+	for range 5000 {
+		item := rng.IntN(60)
+		if held[item] {
+			x.Remove(hashOf(item), item)
+		} else {
+			x.Add(hashOf(item), item)
+		}
+		held[item] = !held[item]
+		for other := range 60 {
+			if slices.Contains(slices.Collect(x.Candidates(hashOf(other))), other) != held[other] {
+				t.Fatalf("item %d is found: %v", other, !held[other])
+			}
+		}
+	}
+}
+
+func TestOnlyItemsWithoutPointersLeaveTheHeap(t *testing.T) {
+	type nested struct {
+		numbers [2]uint32
+		texts   [1]struct{ text string }
+	}
+	if Make[nested](leastMapped).mapping != nil || Make[*int](leastMapped).mapping != nil || Make[[]byte](leastMapped).mapping != nil {
+		t.Error("the collector would not see these pointers")
+	}
+}
+
+func TestAMappingLastsAsLongAsAnyCopyOfItsArray(t *testing.T) {
+	const length = 1 << 20
+	grown := Make[uint64](length)
+	if grown.mapping == nil {
+		t.Skip("this build keeps every array in the heap")
+	}
+	grown.Set(7, 8)
+	snapshot := grown
+	grown.Append(9)
+	awaitMapped(t, 3*8*length)
+	if snapshot.Get(7) != 8 || grown.Get(7) != 8 || grown.Get(length) != 9 {
+		t.Error("growing lost an item")
+	}
+	awaitMapped(t, 0)
+}
+
+func awaitMapped(t *testing.T, want int) {
+	t.Helper()
+	for range 1000 {
+		runtime.GC()
+		time.Sleep(10 * time.Millisecond)
+		if Mapped() == want {
+			return
+		}
+	}
+	t.Fatalf("%d bytes are mapped, want %d", Mapped(), want)
+}
