@@ -3,13 +3,11 @@ package op
 import (
 	"crypto/rand"
 	"crypto/sha512"
-	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"tidewatch.example/tidewatch/internal/core/ifma"
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
@@ -20,136 +18,84 @@ import (
 //	[8] ( Σ [z]R + Σ [z·k]A − [Σ z·S]B )
 //
 // is the identity if all are good, and otherwise with a chance of 2^-128.
+//
+// The library's own batch takes keys only as bytes, which it decompresses every
+// time, or as tables of 1.5 KB each, which are too large for 40,000 authors.
 type batch struct {
-	nonces   []term      // each R, with z
-	keys     []term      // each A, with the sum of its z·k; and last B, with −Σ z·S
-	keyTerms map[Key]int // the place of each key in keys
+	terms      []term
+	baseWeight scalar.Scalar // Σ z·S
+	keyTerms   map[Key]int   // in terms; the signatures of one key share its term
 
-	// These are kept only for their memory.
-	vectorSum *ifma.Sum
-	encoded   []ifma.Term
-	decoded   []curve.EdwardsPoint
-	weights   []*scalar.Scalar
-	points    []*curve.EdwardsPoint
+	// These slices are the terms as the library wants them. They are kept only
+	// for their memory.
+	weights []*scalar.Scalar
+	points  []*curve.EdwardsPoint
 }
 
 type term struct {
 	weight scalar.Scalar
-	point  curve.CompressedEdwardsY
+	point  curve.EdwardsPoint
 }
 
 // verify reports whether every signature of every operation is good.
 func (b *batch) verify(ops []*Op, keys *keyCache) bool {
-	if !b.setTerms(ops) {
-		return false
-	}
-	// A lone signature would leave most of a vector's lanes idle.
-	if ifma.Supported && len(b.nonces) > 1 {
-		return b.sumInVectors()
-	}
-	return b.sumPortably(keys)
-}
-
-// setTerms states the equation. It reports false if some S or key is not in its canonical form.
-func (b *batch) setTerms(ops []*Op) bool {
-	b.nonces, b.keys = b.nonces[:0], b.keys[:0]
+	b.terms = b.terms[:0]
+	b.baseWeight.Zero()
 	if b.keyTerms == nil {
 		b.keyTerms = map[Key]int{}
 	}
 	clear(b.keyTerms)
-	base := term{point: *curve.ED25519_BASEPOINT_COMPRESSED}
 	for _, o := range ops {
 		for s := range o.Signatures {
-			key := b.termOf(s.Key)
-			var response scalar.Scalar
-			_, err := response.SetCanonicalBytes(s.Sig[32:])
-			if err != nil || !key.point.IsCanonicalVartime() {
+			if !b.add(s, keys) {
 				return false
 			}
-			z, k := randomWeight(), challenge(s)
-			b.nonces = append(b.nonces, term{z, curve.CompressedEdwardsY(s.Sig[:32])})
-			key.weight.Add(&key.weight, k.Mul(&k, &z))
-			base.weight.Sub(&base.weight, response.Mul(&response, &z))
 		}
 	}
-	b.keys = append(b.keys, base)
-	return true
-}
-
-// termOf returns the term that the signatures of one key share.
-func (b *batch) termOf(key *Key) *term {
-	place, seen := b.keyTerms[*key]
-	if !seen {
-		place = len(b.keys)
-		b.keyTerms[*key] = place
-		b.keys = append(b.keys, term{point: curve.CompressedEdwardsY(*key)})
-	}
-	return &b.keys[place]
-}
-
-func randomWeight() (z scalar.Scalar) {
-	var bytes [scalar.ScalarSize]byte
-	rand.Read(bytes[:16])
-	_, _ = z.SetBits(bytes[:]) // It fails only on a wrong length.
-	return z
-}
-
-// challenge is the k of RFC 8032.
-func challenge(s Signing) (k scalar.Scalar) {
-	hashed := make([]byte, 0, 128)
-	hashed = append(append(hashed, s.Sig[:32]...), s.Key[:]...)
-	hash := sha512.Sum512(append(hashed, message(*s.ID)...))
-	_, _ = k.SetBytesModOrderWide(hash[:]) // It fails only on a wrong length.
-	return k
-}
-
-// sumInVectors checks the equation with AVX-512. That decompresses a key in
-// about the time that it takes to find one in a cache, so it uses none.
-func (b *batch) sumInVectors() bool {
-	if b.vectorSum == nil {
-		b.vectorSum = new(ifma.Sum)
-	}
-	sum := b.vectorSum
-	sum.Reset()
-	return sum.Add(b.encode(b.nonces), true) && sum.Add(b.encode(b.keys), false) && sum.IsSmallOrder()
-}
-
-// encode returns the terms as package ifma wants them, until it is called again.
-func (b *batch) encode(terms []term) []ifma.Term {
-	b.encoded = slices.Grow(b.encoded[:0], len(terms))[:len(terms)]
-	for i := range terms {
-		b.encoded[i].Point = terms[i].point
-		_ = terms[i].weight.ToBytes(b.encoded[i].Weight[:]) // It fails only on a wrong length.
-	}
-	return b.encoded
-}
-
-// sumPortably checks the equation with the library's curve arithmetic. The library's own batch
-// takes keys only as bytes, which it decompresses every time, or as tables of 1.5 KB each, which
-// are too large for 40,000 authors.
-func (b *batch) sumPortably(cache *keyCache) bool {
-	count := len(b.nonces) + len(b.keys)
-	b.decoded = slices.Grow(b.decoded[:0], count)[:count]
-	b.weights, b.points = b.weights[:0], b.points[:0]
-	next := func(t *term) *curve.EdwardsPoint {
-		point := &b.decoded[len(b.points)]
-		b.weights, b.points = append(b.weights, &t.weight), append(b.points, point)
-		return point
-	}
-	for i := range b.nonces {
-		nonce := &b.nonces[i]
-		if _, err := next(nonce).SetCompressedY(&nonce.point); err != nil {
-			return false
-		}
-	}
-	for i := range b.keys {
-		key := &b.keys[i]
-		if !cache.decompress((*Key)(&key.point), next(key)) {
-			return false
-		}
+	b.weights = append(b.weights[:0], b.baseWeight.Neg(&b.baseWeight))
+	b.points = append(b.points[:0], curve.ED25519_BASEPOINT_POINT)
+	for i := range b.terms {
+		b.weights = append(b.weights, &b.terms[i].weight)
+		b.points = append(b.points, &b.terms[i].point)
 	}
 	var sum curve.EdwardsPoint
 	return sum.MultiscalarMulVartime(b.weights, b.points).IsSmallOrder()
+}
+
+// add takes in a signature. It reports false if the signature or its
+// key does not even decode.
+func (b *batch) add(s Signing, keys *keyCache) bool {
+	keyTerm, seen := b.keyTerms[*s.Key]
+	if !seen {
+		keyTerm = len(b.terms)
+		b.terms, b.keyTerms[*s.Key] = append(b.terms, term{}), keyTerm
+		if !keys.decompress(s.Key, &b.terms[keyTerm].point) {
+			return false
+		}
+	}
+	b.terms = append(b.terms, term{})
+	nonce, key := &b.terms[len(b.terms)-1], &b.terms[keyTerm]
+	if _, err := nonce.point.SetCompressedY((*curve.CompressedEdwardsY)(s.Sig[:32])); err != nil {
+		return false
+	}
+	var response scalar.Scalar
+	if _, err := response.SetCanonicalBytes(s.Sig[32:]); err != nil {
+		return false
+	}
+
+	// Neither call on a scalar can fail, since the lengths are right.
+	var z [scalar.ScalarSize]byte
+	rand.Read(z[:16])
+	_, _ = nonce.weight.SetBits(z[:])
+	hashed := make([]byte, 0, 128)
+	hashed = append(append(hashed, s.Sig[:32]...), s.Key[:]...)
+	challenge := sha512.Sum512(append(hashed, message(*s.ID)...))
+	var k scalar.Scalar
+	_, _ = k.SetBytesModOrderWide(challenge[:])
+
+	key.weight.Add(&key.weight, k.Mul(&k, &nonce.weight))
+	b.baseWeight.Add(&b.baseWeight, response.Mul(&response, &nonce.weight))
+	return true
 }
 
 // A keyCache keeps usable keys as curve points, which saves a square root for
