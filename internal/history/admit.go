@@ -33,13 +33,13 @@ type Arrival struct {
 func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arrival) (Index, error) {
 	o := v.Op()
 	author, known := h.AuthorIn(o.Author, o.Partition)
-	var tips []Index
+	var end chainEnd
 	isFirst := true // with its seq
 	if known {
 		if i := h.findOnChain(author, o); i != 0 {
 			return i, nil
 		}
-		tips = h.Tips(author)
+		end = h.endOf(author)
 		isFirst = o.Seq > h.Top(author)
 	}
 	if h.window.rolledBack || h.Full() {
@@ -47,12 +47,12 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	}
 	w := &waiting{op: v, index: h.Len() + 1}
 	err := ledger.ErrNeedsLog
-	if h.mayWait(o, tips) {
-		err = h.checkAhead(w, parents, tips)
+	if h.mayWait(o, end) {
+		err = h.checkAhead(w, parents, end.tip)
 	}
 	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
 	if costly || errors.Is(err, ledger.ErrNeedsLog) {
-		err = h.checkAndAppend(w, parents, tips)
+		err = h.checkAndAppend(w, parents, end)
 	}
 	if failure := h.Err(); failure != nil {
 		return 0, failure
@@ -68,13 +68,13 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 		author = h.authors.number(chainOf(o))
 	}
 	w.Entry = Entry{ID: o.ID, Author: author, Seq: o.Seq, Depth: o.Depth, Kind: o.Body.Kind(), Size: 1 << bits.Len(uint(len(o.Rest())-1))}
-	w.prev = h.prevAmong(o, tips, parents)
+	w.prev = h.prevAmong(o, end, parents)
 	w.parents = slices.Clone(h.sorter.Sort(parents, w.index))
 	w.size = sizeOf(w.valid.Op(), w.parents)
 	h.window.add(w)
 	h.latest.add(o.ID, h.depthIfOrdinary(w))
 	h.locator.set(w.index, w.pos)
-	h.authors.extend(w, tips)
+	h.authors.extend(w, end)
 	if isFirst {
 		h.recent.add(author, o.Seq, w.index)
 	}
@@ -95,36 +95,36 @@ func (h *History) findOnChain(a Author, o *op.Op) Index {
 }
 
 // prevAmong finds the prev of a valid operation. That is a tip, unless it forks its chain.
-func (h *History) prevAmong(o *op.Op, tips, parents []Index) Index {
+func (h *History) prevAmong(o *op.Op, end chainEnd, parents []Index) Index {
 	if o.Seq == 1 {
 		return 0
 	}
 	isPrev := func(i Index) bool { return h.ID(i) == o.Prev }
-	if len(tips) == 1 && isPrev(tips[0]) {
-		return tips[0]
+	if end.tip != 0 && isPrev(end.tip) {
+		return end.tip
 	}
 	return parents[slices.IndexFunc(parents, isPrev)]
 }
 
-// mayWait reports whether o can wait in the window, given the tips of its author's chain.
+// mayWait reports whether o can wait in the window, given how its author's chain ends.
 //
 // An operation with this device's key cannot, or the next own write would fork the chain.
-func (h *History) mayWait(o *op.Op, tips []Index) bool {
+func (h *History) mayWait(o *op.Op, end chainEnd) bool {
 	kind := o.Body.Kind()
 	isPlain := kind == op.KindRows || kind == op.KindMerge
-	return isPlain && o.Author != h.own && h.extendsChain(o, tips)
+	return isPlain && o.Author != h.own && h.extendsChain(o, end)
 }
 
-// extendsChain reports whether o comes next on a chain that has not forked, given that chain's tips.
-func (h *History) extendsChain(o *op.Op, tips []Index) bool {
+// extendsChain reports whether o comes next on a chain that has not forked, given how that chain ends.
+func (h *History) extendsChain(o *op.Op, end chainEnd) bool {
 	// An import may have staged more of the chain than has an Index.
 	if inLog, ok := h.log.AuthorIn(o.Author, o.Partition); ok && (h.log.Forked(inLog) || h.log.Top(inLog) >= o.Seq) {
 		return false
 	}
-	if len(tips) == 0 {
-		return o.Seq == 1
+	if end.tip == 0 {
+		return !end.forked && o.Seq == 1
 	}
-	return len(tips) == 1 && h.ID(tips[0]) == o.Prev
+	return h.ID(end.tip) == o.Prev
 }
 
 // depthIfOrdinary is the depth of an operation that has just been checked, or zero if its
@@ -136,12 +136,12 @@ func (h *History) depthIfOrdinary(w *waiting) uint32 {
 	return w.Depth
 }
 
-// checkAhead validates an operation whose parents need not be in the log. Tips has its prev, if it has one.
-func (h *History) checkAhead(w *waiting, parents, tips []Index) error {
+// checkAhead validates an operation whose parents need not be in the log. Prev is zero if it has none.
+func (h *History) checkAhead(w *waiting, parents []Index, prev Index) error {
 	h.latest.enter(h.ledger.Era())
 	h.indexes = h.latest.telling(h.indexes, parents)
-	if len(tips) > 0 && !slices.Contains(h.indexes, tips[0]) {
-		h.indexes = append(h.indexes, tips[0])
+	if prev != 0 && !slices.Contains(h.indexes, prev) {
+		h.indexes = append(h.indexes, prev)
 	}
 	err := h.checkAheadBy(w, h.indexes)
 	if errors.Is(err, ledger.ErrNeedsAllParents) {
@@ -161,7 +161,7 @@ func (h *History) checkAheadBy(w *waiting, parents []Index) (err error) {
 }
 
 // checkAndAppend validates an operation against the log, and stages it there.
-func (h *History) checkAndAppend(w *waiting, parents, tips []Index) (err error) {
+func (h *History) checkAndAppend(w *waiting, parents []Index, end chainEnd) (err error) {
 	if !h.appending {
 		h.deferred = true
 		return ErrLater
@@ -169,7 +169,7 @@ func (h *History) checkAndAppend(w *waiting, parents, tips []Index) (err error) 
 	if h.hasUnindexed() && h.log.Find(w.op.Op().ID) != 0 {
 		return ErrLater // an import has staged it, and it gets an Index when that is saved
 	}
-	if h.window.holding && h.extendsChain(w.op.Op(), tips) {
+	if h.window.holding && h.extendsChain(w.op.Op(), end) {
 		h.chooseAncestors(parents)
 		err = h.stage(isChosen)
 	} else {

@@ -33,9 +33,9 @@ const notInLog = ^oplog.Author(0)
 
 // An extension is the waiting operations of one author.
 type extension struct {
-	name chainName
-	ops  []*waiting // by Seq, then by Index
-	tips []Index    // of the whole chain, ascending
+	name   chainName
+	ops    []*waiting // by Seq, then by Index
+	forked bool       // the whole chain has more than one tip
 }
 
 func newAuthors(count int) authors {
@@ -138,21 +138,36 @@ func (x *extension) search(seq uint32) (at int, found bool) {
 }
 
 // Tips lists the leaves of the author's tree of prev links, ascending, in a new slice.
-// More than one means that it has forked.
+// More than one means that it has forked. A liar can make thousands, so admitting never asks for them.
 func (h *History) Tips(a Author) []Index {
-	if x := h.authors.extensions[a]; x != nil {
-		return slices.Clone(x.tips)
+	x := h.authors.extensions[a]
+	if x != nil && !x.forked {
+		return []Index{x.ops[len(x.ops)-1].index}
 	}
-	var tips, buried []Index
+	tips := h.tipsInLog(a)
+	if x != nil {
+		extended := map[Index]bool{}
+		for _, w := range x.ops {
+			extended[w.prev] = true
+			tips = append(tips, w.index)
+		}
+		tips = slices.DeleteFunc(tips, func(tip Index) bool { return extended[tip] })
+	}
+	slices.Sort(tips)
+	return slices.Compact(tips)
+}
+
+// tipsInLog is Tips, in no order, for the operations that are in the log and have an Index.
+func (h *History) tipsInLog(a Author) (tips []Index) {
+	var buried []Index
 	for _, tip := range h.log.Tips(h.authors.toLog[a]) {
-		p := h.lastSaved(tip) // the author has nothing waiting, so no later one has an Index
-		if p == tip {
-			tips = append(tips, h.IndexOf(p))
-		} else if p != 0 {
-			buried = append(buried, h.IndexOf(p))
+		if i := h.IndexOf(tip); i != 0 {
+			tips = append(tips, i)
+		} else if i := h.lastIndexed(tip); i != 0 {
+			buried = append(buried, i)
 		}
 	}
-	// A staged operation may have forked the chain, and then its prev was no tip.
+	// An operation that has no Index may have forked the chain, and then its prev was no tip.
 	slices.Sort(buried)
 	for _, i := range slices.Backward(buried) {
 		seq := h.Entry(i).Seq
@@ -160,25 +175,37 @@ func (h *History) Tips(a Author) []Index {
 			tips = append(tips, i)
 		}
 	}
-	slices.Sort(tips)
 	return tips
 }
 
-// lastSaved is the last saved operation on the prev-chain that ends at tip, or zero.
-func (h *History) lastSaved(tip Pos) Pos {
-	if tip <= h.settled {
-		return tip
-	}
-	saved := sort.Search(int(h.log.Entry(tip).Seq), func(below int) bool { return h.log.Ancestor(tip, uint32(below+1)) > h.settled })
-	return h.log.Ancestor(tip, uint32(saved))
+// lastIndexed is the last operation that has an Index on the prev-chain that ends at tip, or zero.
+func (h *History) lastIndexed(tip Pos) Index {
+	lacksIndex := func(below int) bool { return h.IndexOf(h.log.Ancestor(tip, uint32(below+1))) == 0 }
+	seq := sort.Search(int(h.log.Entry(tip).Seq), lacksIndex)
+	return h.IndexOf(h.log.Ancestor(tip, uint32(seq)))
 }
 
 // Forked reports whether the author has more than one tip.
 func (h *History) Forked(a Author) bool {
 	if x := h.authors.extensions[a]; x != nil {
-		return len(x.tips) > 1
+		return x.forked
 	}
-	return h.log.Forked(h.authors.toLog[a]) && (!h.hasUnindexed() || len(h.Tips(a)) > 1)
+	branches := h.log.Branches(h.authors.toLog[a])
+	unindexed := int(h.log.Len()-h.settled) - len(h.window.staged) // each of which may have opened one
+	return branches > 1 && (branches > 1+unindexed || len(h.Tips(a)) > 1)
+}
+
+// A chainEnd says how a chain ends. It is zero for a chain that has no operation.
+type chainEnd struct {
+	forked bool
+	tip    Index // zero if the chain has forked
+}
+
+func (h *History) endOf(a Author) chainEnd {
+	if h.Forked(a) {
+		return chainEnd{forked: true}
+	}
+	return chainEnd{tip: h.At(a, h.Top(a))}
 }
 
 // Ancestor is the operation numbered seq on the prev-chain that ends at i, i included, or zero.
@@ -200,8 +227,8 @@ func (h *History) Ancestor(i Index, seq uint32) Index {
 	return 0
 }
 
-// extend adds a waiting operation to its author's chain, whose tips were those given.
-func (a *authors) extend(w *waiting, tips []Index) {
+// extend adds a waiting operation to its author's chain, which ended as given.
+func (a *authors) extend(w *waiting, end chainEnd) {
 	x := a.extensions[w.Author]
 	if x == nil {
 		x = &extension{name: chainOf(w.op.Op())}
@@ -209,8 +236,7 @@ func (a *authors) extend(w *waiting, tips []Index) {
 	}
 	at, _ := x.search(w.Seq + 1)
 	x.ops = slices.Insert(x.ops, at, w)
-	tips = slices.DeleteFunc(tips, func(tip Index) bool { return tip == w.prev })
-	x.tips = append(tips, w.index)
+	x.forked = end.forked || w.prev != end.tip
 }
 
 // retire takes a saved operation out of its author's extension.

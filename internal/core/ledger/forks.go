@@ -130,6 +130,15 @@ func (l *Ledger) watchForks(o authority.Op) {
 	}
 }
 
+// provedAt is the position of the first proof against a chain, or the log's length if there is none.
+func (l *Ledger) provedAt(chain oplog.Author) Pos {
+	record := l.forks.records[chainName{l.log.KeyOf(chain), l.log.PartitionOf(chain)}]
+	if record == nil || len(record.proofs) == 0 {
+		return l.log.Len()
+	}
+	return record.proofs[0]
+}
+
 // grantsUsedOn lists, ascending, the grants that any operation of a chain uses.
 func (l *Ledger) grantsUsedOn(chain oplog.Author) []authority.GrantID {
 	used := map[authority.GrantID]bool{}

@@ -19,8 +19,9 @@ import (
 // log, and those are flagged, so that an ordinary operation pays one test for each parent.
 //
 // For a flagged chain, a search goes through the operation's past. A liar can make that as
-// long as the log. So it first goes back only a little, and further only if the answer is
-// still in doubt; it remembers what it finds; and it does a bounded part in each call.
+// long as the log. So it first goes back only to a little before the proof of the fork, and further
+// only if the answer is still in doubt. It remembers what it finds, so each operation is read once
+// for each chain, and it does a bounded part in each call.
 
 // ErrUnfinished means that Check needs more time for an operation. It keeps what it has
 // worked out, so the caller should do other things, and then ask again.
@@ -85,7 +86,7 @@ type query struct {
 // A progress is what has been worked out about one operation. It does not depend on the cache of
 // searches, so an operation that keeps its progress is judged after finitely many calls.
 type progress struct {
-	end     Pos                    // the log's length at the first call, from which the searches reach back
+	end     Pos                    // the log's length at the first call
 	passed  map[Pos]bool           // the parents that keep to the rule
 	results map[searchKey]branches // of the searches that have finished
 	doubted map[searchKey]bool     // those of them that did not reach back far enough
@@ -116,9 +117,11 @@ func (q *query) find(key searchKey) (branches, *search) {
 
 func (q *query) hasTooManyBranches(chain oplog.Author) bool {
 	const firstReach, growth = 1024, 4
+	// A search that begins after the chain was flagged could never clear an operation.
+	from := min(q.end, q.l.provedAt(chain))
 	for reach := Pos(firstReach); q.budget > 0; reach *= growth {
 		// Bases are round numbers, so that queries share their searches.
-		key := searchKey{chain: chain, base: (max(q.end/reach, 1) - 1) * reach}
+		key := searchKey{chain: chain, base: (max(from/reach, 1) - 1) * reach}
 		recent, s := q.find(key)
 		if s != nil {
 			q.doubted[key] = !recent.overflows && s.join(recent, s.before()).overflows
