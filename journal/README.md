@@ -14,6 +14,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
+- [the-cost-of-parents.md](the-cost-of-parents.md): why there cannot be fewer, and validating by the few that differ
 
 **Storage and SQL**
 

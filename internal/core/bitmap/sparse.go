@@ -37,6 +37,7 @@ func (s Sparse[N]) AppendTo(numbers []N) []N {
 // A Sorter is the scratch space for making Sparse sets. It holds nothing between calls.
 type Sorter[N ~uint64] struct {
 	near  [sortedWords]uint64
+	used  [sortedWords / lineWords]bool // which parts of near have any bit set
 	far   []N
 	words Sparse[N]
 }
@@ -44,12 +45,15 @@ type Sorter[N ~uint64] struct {
 // A Sorter needs no comparisons for the numbers in the last sortedWords of the bitmap.
 const sortedWords = 1 << 10
 
+// lineWords is how many words are passed over at once if they are unused.
+const lineWords = 16
+
 // Sort makes a set of numbers that are below end. It is valid until the next call.
 func (s *Sorter[N]) Sort(numbers []N, end N) Sparse[N] {
 	s.words = s.words[:0]
 	firstWord := max(end/64+1, sortedWords) - sortedWords
 	s.far = slices.Grow(s.far[:0], len(numbers))
-	far, lowest := s.mark(numbers, firstWord)
+	far := s.mark(numbers, firstWord)
 
 	slices.Sort(far)
 	for _, number := range far {
@@ -59,20 +63,18 @@ func (s *Sorter[N]) Sort(numbers []N, end N) Sparse[N] {
 		}
 		s.words[len(s.words)-1].Bits |= 1 << (number % 64)
 	}
-	for w := lowest; w <= end/64-firstWord; w++ {
-		if s.near[w] != 0 {
-			s.words = append(s.words, Word[N]{64 * (firstWord + w), s.near[w]})
-			s.near[w] = 0
+	for line, isUsed := range &s.used {
+		if isUsed {
+			s.drain(N(line), firstWord)
 		}
 	}
 	return s.words
 }
 
-// mark sets the bits of the numbers that are near. It returns the others, and the lowest word that it used.
-// Its loop makes no call, so that the compiler can keep all in registers.
-func (s *Sorter[N]) mark(numbers []N, firstWord N) (far []N, lowest N) {
-	far, lowest = s.far[:len(numbers)], sortedWords
-	farCount := 0
+// mark sets the bits of the numbers that are near, and returns the others. Its loop makes no
+// call, so that the compiler can keep all in registers.
+func (s *Sorter[N]) mark(numbers []N, firstWord N) []N {
+	far, farCount := s.far[:len(numbers)], 0
 	for _, number := range numbers {
 		w := number/64 - firstWord
 		if w >= sortedWords {
@@ -81,7 +83,18 @@ func (s *Sorter[N]) mark(numbers []N, firstWord N) (far []N, lowest N) {
 			continue
 		}
 		s.near[w] |= 1 << (number % 64)
-		lowest = min(lowest, w)
+		s.used[w/lineWords] = true
 	}
-	return far[:farCount], lowest
+	return far[:farCount]
+}
+
+// drain moves one line of the bitmap to the set.
+func (s *Sorter[N]) drain(line, firstWord N) {
+	for w := line * lineWords; w < (line+1)*lineWords; w++ {
+		if s.near[w] != 0 {
+			s.words = append(s.words, Word[N]{64 * (firstWord + w), s.near[w]})
+			s.near[w] = 0
+		}
+	}
+	s.used[line] = false
 }
