@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -23,14 +24,15 @@ type ack struct {
 //
 // For any operation it has each peer's last mark, which means something only in this run.
 // For the device's own it has each peer's latest ack on each branch, which can be saved.
-// It keeps limit.AwaitedPeers of each, and at least one ack for each branch.
+// It keeps about limit.AwaitedPeers of each, and at least one ack for each branch. A device that
+// follows every group may have a chain in each, so no work on one chain looks at the others' acks.
 type ackBook struct {
 	history *history.History
 	key     op.Key
 
 	marks    []engine.PeerStatus
-	revivals uint64 // the history's, when those were made
-	acks     []ack
+	revivals uint64                   // the history's, when those were made
+	acks     map[history.Author][]ack // by chain, the oldest operation first
 
 	own     []history.Author // the device's chains,
 	scanned int              // among so many authors
@@ -38,13 +40,21 @@ type ackBook struct {
 
 // newAckBook restores saved acks, but for those whose operation the log has lost.
 func newAckBook(h *history.History, own op.Key, saved []ack) *ackBook {
-	b := &ackBook{history: h, key: own}
+	b := &ackBook{history: h, key: own, acks: map[history.Author][]ack{}}
 	for _, a := range saved {
 		if i := h.Find(a.Op); i != 0 {
 			b.add(a.Peer, i)
 		}
 	}
 	return b
+}
+
+// all lists the acks, for saving.
+func (b *ackBook) all() (acks []ack) {
+	for _, chain := range slices.Sorted(maps.Keys(b.acks)) {
+		acks = append(acks, b.acks[chain]...)
+	}
+	return acks
 }
 
 // ownTips yields the ends of the device's chains.
@@ -67,15 +77,22 @@ func (b *ackBook) ownTips(yield func(history.Index) bool) {
 func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	b.dropStaleMarks()
 	at := slices.IndexFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == p.Key })
+	var noted history.Index // the peer's last mark has dealt with the operations up to here
 	switch {
 	case p.Acked == 0 || at >= 0 && p.Acked <= b.marks[at].Acked:
 		return false
 	case at >= 0:
+		if b.marks[at].Scope.Equal(p.Scope) {
+			noted = b.marks[at].Acked
+		}
 		b.marks[at] = p
 	default:
 		b.addMark(p)
 	}
 	for tip := range b.ownTips {
+		if tip <= noted || !p.Scope.Has(b.history.PartitionOf(b.chainOf(tip))) {
+			continue
+		}
 		seq := b.coveredSeq(tip, func(i history.Index) bool { return b.marked(p, i) })
 		if seq > 0 && b.add(p.Key, b.history.Ancestor(tip, seq)) {
 			news = true
@@ -111,27 +128,36 @@ func (b *ackBook) addMark(p engine.PeerStatus) {
 
 // add records that a peer has saved the own operation at i, and reports whether that is news.
 func (b *ackBook) add(peer op.Key, i history.Index) bool {
-	if slices.ContainsFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(a.index, i) }) {
+	chain := b.chainOf(i)
+	acks := b.acks[chain]
+	if slices.ContainsFunc(acks, func(a ack) bool { return a.Peer == peer && b.covers(a.index, i) }) {
 		return false
 	}
-	b.acks = slices.DeleteFunc(b.acks, func(a ack) bool { return a.Peer == peer && b.covers(i, a.index) })
-	b.acks = append(b.acks, ack{peer, b.history.ID(i), i})
-	if len(b.acks) > limit.AwaitedPeers {
-		b.forgetOneAck()
-	}
+	acks = slices.DeleteFunc(acks, func(a ack) bool { return a.Peer == peer && b.covers(i, a.index) })
+	at := sort.Search(len(acks), func(n int) bool { return acks[n].index > i })
+	b.acks[chain] = slices.Insert(acks, at, ack{peer, b.history.ID(i), i})
+	b.trim(chain)
 	return true
 }
 
-// forgetOneAck forgets the oldest ack that another covers. The last word on a chain
-// stays, however old it is, or that chain would count as unacknowledged again.
-func (b *ackBook) forgetOneAck() {
-	slices.SortStableFunc(b.acks, func(x, y ack) int { return cmp.Compare(x.index, y.index) })
-	for i, old := range b.acks {
-		if slices.ContainsFunc(b.acks[i+1:], func(a ack) bool { return b.covers(a.index, old.index) }) {
-			b.acks = slices.Delete(b.acks, i, i+1)
-			return
+// trim brings a chain down to its share of the acks, by forgetting the oldest that another covers.
+// The last word on a branch stays, however old it is, or that branch would count as unacknowledged again.
+func (b *ackBook) trim(chain history.Author) {
+	acks, share := b.acks[chain], limit.AwaitedPeers/len(b.acks)
+	for i := 0; i < len(acks) && len(acks) > share; {
+		if b.anyCovers(acks[i+1:], acks[i].index) {
+			acks = slices.Delete(acks, i, i+1)
+		} else {
+			i++
 		}
 	}
+	b.acks[chain] = acks
+}
+
+func (b *ackBook) chainOf(i history.Index) history.Author { return b.history.Entry(i).Author }
+
+func (b *ackBook) anyCovers(acks []ack, i history.Index) bool {
+	return slices.ContainsFunc(acks, func(a ack) bool { return b.covers(a.index, i) })
 }
 
 // covers reports whether the operation at i is the one at tip, or precedes it on its chain.
@@ -164,7 +190,7 @@ func (b *ackBook) peers(i history.Index) (keys []op.Key) {
 			keys = append(keys, m.Key)
 		}
 	}
-	for _, a := range b.acks {
+	for _, a := range b.acks[b.chainOf(i)] {
 		if b.covers(a.index, i) {
 			keys = append(keys, a.Peer)
 		}
@@ -183,20 +209,16 @@ func (b *ackBook) unacknowledged() (count int) {
 // unacknowledgedByPartition leaves out the partitions that have none.
 func (b *ackBook) unacknowledgedByPartition() map[string]int {
 	// Each tip counts back to where its branch meets an ack, or a branch that is counted.
-	var known []history.Index
-	for _, a := range b.acks {
-		known = append(known, a.index)
-	}
-	isKnown := func(i history.Index) bool {
-		return slices.ContainsFunc(known, func(tip history.Index) bool { return b.covers(tip, i) })
-	}
+	counted := map[history.Author][]ack{}
 	counts := map[string]int{}
 	for tip := range b.ownTips {
 		entry := b.history.Entry(tip)
+		chain := entry.Author
+		isKnown := func(i history.Index) bool { return b.anyCovers(b.acks[chain], i) || b.anyCovers(counted[chain], i) }
 		if count := int(entry.Seq - b.coveredSeq(tip, isKnown)); count > 0 {
-			counts[b.history.PartitionOf(entry.Author)] += count
+			counts[b.history.PartitionOf(chain)] += count
 		}
-		known = append(known, tip)
+		counted[chain] = append(counted[chain], ack{index: tip})
 	}
 	return counts
 }

@@ -120,7 +120,7 @@ func (w *peerWatch) toSave() savedPeers {
 	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
 	return savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added,
-		Acks: slices.Clone(w.acks.acks), LastSyncMs: w.lastSyncMs,
+		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs,
 	}
 }
 
