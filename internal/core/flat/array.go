@@ -63,6 +63,15 @@ func (a *Array[T]) Append(item T) {
 	a.Set(len(a.items)-1, item)
 }
 
+// Extend adds zero items until there are at least that many. They take no memory until they are set,
+// if the array has a mapping. It must not be used on an array that another copy has appended to.
+func (a *Array[T]) Extend(length int) {
+	if length > cap(a.items) {
+		*a = a.withCapacity(max(2*len(a.items), length))
+	}
+	a.items = a.items[:max(len(a.items), length)]
+}
+
 // Truncate keeps the first items, and gives back the room once it is mostly unused.
 func (a *Array[T]) Truncate(length int) {
 	clear(a.items[length:])

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -21,9 +22,9 @@ type checkpoint struct {
 	end        int64
 	lastFrame  frameID
 	lastBlock  *block // the one that holds position len, which may not be full
-	keys       []chainName
+	keys       flat.Array[chainName]
 	contexts   []context
-	chains     []chain
+	chains     chainTable
 	heads      []Pos
 	controlOps []Pos
 	attached   []byte
@@ -44,11 +45,11 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 	for i := range l.contexts {
 		b = l.contexts[i].appendTo(b)
 	}
-	b = codec.AppendInt(b, len(l.keys))
-	for a := range l.keys {
-		c := &l.chains[a]
-		b = codec.AppendInt(append(b, l.keys[a].key[:]...), l.keys[a].partition)
-		b = appendPositions(b, c.tips)
+	b = codec.AppendInt(b, l.keys.Len())
+	for a := range l.keys.Len() {
+		name, c := l.keys.Get(a), l.chains.get(Author(a))
+		b = codec.AppendInt(append(b, name.key[:]...), name.partition)
+		b = appendPositions(b, l.Tips(Author(a)))
 		b = codec.AppendInt(c.top.appendTo(b), len(c.anchors))
 		for _, anchor := range c.anchors {
 			b = anchor.appendTo(b)
@@ -97,6 +98,17 @@ func readPositions(r *codec.Reader, most Pos) []Pos {
 	return list
 }
 
+func readChain(r *codec.Reader, length Pos) (c chain) {
+	if tips := readPositions(r, length); len(tips) > 1 {
+		c.tips = tips
+	}
+	c.top = readAnchor(r)
+	for range r.Count(math.MaxInt32/2, 2, "the number of anchors") {
+		c.anchors = append(c.anchors, readAnchor(r))
+	}
+	return c
+}
+
 func readAnchor(r *codec.Reader) anchor { return anchor{readUint32(r), readPosition(r)} }
 
 func readOffset(r *codec.Reader) int64 { return int64(r.AtMost(1<<62, "an offset")) }
@@ -114,15 +126,12 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 	for range r.Count(math.MaxInt32/idBytes, idBytes, "the number of contexts") {
 		c.contexts = append(c.contexts, readContext(&r))
 	}
-	c.keys = make([]chainName, r.Count(math.MaxInt32/len(op.Key{}), len(op.Key{}), "the number of authors"))
-	c.chains = make([]chain, len(c.keys))
-	for a := range c.keys {
-		r.Fill(c.keys[a].key[:])
-		c.keys[a].partition = Context(readUint32(&r))
-		c.chains[a] = chain{tips: readPositions(&r, c.len), top: readAnchor(&r)}
-		for range r.Count(math.MaxInt32/2, 2, "the number of anchors") {
-			c.chains[a].anchors = append(c.chains[a].anchors, readAnchor(&r))
-		}
+	for a := range r.Count(math.MaxInt32/len(op.Key{}), len(op.Key{}), "the number of authors") {
+		var name chainName
+		r.Fill(name.key[:])
+		name.partition = Context(readUint32(&r))
+		c.keys.Append(name)
+		c.chains.set(Author(a), readChain(&r, c.len))
 	}
 	c.attached = bytes.Clone(r.Bytes(math.MaxInt32, "the length of the owner's state"))
 	for _, list := range []*[]Pos{&c.heads, &c.controlOps, &c.runEnds} {
@@ -182,7 +191,7 @@ func (c *checkpointer) due(length Pos) bool {
 // at once. The last frame's checksum differs between replicas, and repeats when a
 // simulation is run again.
 func (l *Log) drawInterval() {
-	most := Pos(max(l.opts.CheckpointOps, len(l.keys)))
+	most := Pos(max(l.opts.CheckpointOps, l.keys.Len()))
 	l.checkpointer.interval = most - Pos(l.lastFrame.sum)%(most/2+1)
 }
 
@@ -222,7 +231,7 @@ func (l *Log) startCheckpoint() {
 	if err != nil || l.written < int(l.saved/blockEntries) {
 		return
 	}
-	state := l.appendState(make([]byte, 0, 2*blockBytes+48*len(l.keys)+8*len(l.controlOps)), last)
+	state := l.appendState(make([]byte, 0, 2*blockBytes+48*l.keys.Len()+8*len(l.controlOps)), last)
 	log, runs, running := l.snapshot, l.ids.runs, make(chan struct{})
 	c.running = running
 	write := func() {

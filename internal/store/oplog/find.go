@@ -2,11 +2,11 @@ package oplog
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -14,35 +14,48 @@ import (
 // ever writing at a random place: new ones are in memory, until a checkpoint
 // seals them in a sorted run.
 type idIndex struct {
-	young   map[uint32]Pos
-	clashes map[op.ID]Pos // young ones whose prefix was taken
-	runs    *runSet
-	found   []Pos // lately found in the runs, by prefix modulo the length
+	// young has a hash of each id from position first on, and byHash finds their places in it.
+	first  Pos
+	young  flat.Array[uint32]
+	byHash flat.Index
+
+	runs  *runSet
+	found flat.Array[Pos] // lately found in the runs, by prefix modulo the length
 }
 
 const foundIDs = 1 << 15
 
 func prefixOf(id *op.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
+// add takes the id at the position after the last.
 func (x *idIndex) add(id *op.ID, p Pos) {
-	if _, taken := x.young[prefixOf(id)]; taken {
-		x.clashes[*id] = p
-	} else {
-		x.young[prefixOf(id)] = p
+	if x.young.Len() == 0 {
+		x.first = p
 	}
+	x.addHash(flat.Hash(*id))
 }
 
-func (x *idIndex) remove(id op.ID, p Pos) {
-	if x.young[prefixOf(&id)] == p {
-		delete(x.young, prefixOf(&id))
-	}
-	delete(x.clashes, id)
+func (x *idIndex) addHash(hash uint32) {
+	x.byHash.Add(hash, x.young.Len())
+	x.young.Append(hash)
+}
+
+func (x *idIndex) removeLast() {
+	last := x.young.Len() - 1
+	x.byHash.Remove(x.young.Get(last), last)
+	x.young.Truncate(last)
 }
 
 // forget drops from memory the positions up to sealed, which the runs must hold.
 func (x *idIndex) forget(sealed Pos) {
-	maps.DeleteFunc(x.young, func(_ uint32, p Pos) bool { return p <= sealed })
-	maps.DeleteFunc(x.clashes, func(_ op.ID, p Pos) bool { return p <= sealed })
+	if sealed < x.first {
+		return
+	}
+	old, dropped := x.young, int(sealed+1-x.first)
+	x.first, x.young, x.byHash = sealed+1, flat.Array[uint32]{}, flat.Index{}
+	for i := dropped; i < old.Len(); i++ {
+		x.addHash(old.Get(i))
+	}
 }
 
 // Find is the position of the operation with that id, or 0. Unless that is
@@ -50,14 +63,14 @@ func (x *idIndex) forget(sealed Pos) {
 // author and seq are known, Top and At are cheaper.
 func (l *Log) Find(id op.ID) Pos {
 	x, prefix := &l.ids, prefixOf(&id)
-	if p, ok := x.young[prefix]; ok && l.ID(p) == id {
-		return p
+	for i := range x.byHash.Candidates(flat.Hash(id)) {
+		if p := x.first + Pos(i); l.ID(p) == id {
+			return p
+		}
 	}
-	if p, ok := x.clashes[id]; ok {
-		return p
-	}
-	if x.found != nil {
-		if p := x.found[prefix%foundIDs]; p != 0 && l.ID(p) == id {
+	slot := int(prefix % foundIDs)
+	if x.found.Len() > 0 {
+		if p := x.found.Get(slot); p != 0 && l.ID(p) == id {
 			return p
 		}
 	}
@@ -66,10 +79,9 @@ func (l *Log) Find(id op.ID) Pos {
 		if l.ID(p) != id {
 			return true
 		}
-		if x.found == nil {
-			x.found = make([]Pos, foundIDs)
-		}
-		x.found[prefix%foundIDs], found = p, p
+		x.found.Extend(foundIDs)
+		x.found.Set(slot, p)
+		found = p
 		return false
 	})
 	return found
@@ -94,22 +106,17 @@ func (l *Log) FindPrefix(hex string) []Pos {
 		return nil
 	}
 	low, high := uint32(start), uint32(start+1<<(32-4*len(digits))-1)
-	var young, found []Pos
-	for prefix, p := range l.ids.young {
-		if low <= prefix && prefix <= high {
-			young = append(young, p)
-		}
-	}
-	young = slices.AppendSeq(young, maps.Values(l.ids.clashes))
-	slices.Sort(young)
+	var found []Pos
 	consider := func(p Pos) (more bool) {
 		if len(found) < prefixMatches && !slices.Contains(found, p) && strings.HasPrefix(l.ID(p).String(), hex) {
 			found = append(found, p)
 		}
 		return len(found) < prefixMatches
 	}
-	for _, p := range young {
-		consider(p)
+	for p, e := range l.Entries(l.len+1-Pos(l.ids.young.Len()), l.len) {
+		if prefix := prefixOf(&e.ID); low <= prefix && prefix <= high {
+			consider(p)
+		}
 	}
 	l.searchRuns(low, high, consider)
 	slices.Sort(found)

@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 // A chain is what is known of one author's tree of prev links.
 type chain struct {
-	tips []Pos // ascending
+	tips []Pos // ascending; nil until the chain forks, since top is then its only tip
 	// top is the earliest operation with the greatest seq. Every seq's earliest
 	// operation was once the top, and is an ancestor of the first anchor at or
 	// above it, or else of top. An anchor is left where the top moves to another
@@ -33,13 +34,12 @@ type chainUndo struct {
 }
 
 func (c *chain) add(p Pos, e *Entry) {
-	if i, wasTip := slices.BinarySearch(c.tips, e.Prev); wasTip {
-		if !c.ownsTips {
-			c.tips, c.ownsTips = slices.Clone(c.tips), true
-		}
-		c.tips = slices.Delete(c.tips, i, i+1)
+	if c.tips == nil && e.Prev != c.top.pos {
+		c.tips, c.ownsTips = []Pos{c.top.pos}, true
 	}
-	c.tips = append(c.tips, p)
+	if c.tips != nil {
+		c.moveTip(e.Prev, p)
+	}
 	if e.Seq <= c.top.seq {
 		return
 	}
@@ -52,40 +52,103 @@ func (c *chain) add(p Pos, e *Entry) {
 	}
 }
 
+// moveTip makes p a tip of a forked chain, in place of its prev if that was one.
+func (c *chain) moveTip(prev, p Pos) {
+	if i, wasTip := slices.BinarySearch(c.tips, prev); wasTip {
+		if !c.ownsTips {
+			c.tips, c.ownsTips = slices.Clone(c.tips), true
+		}
+		c.tips = slices.Delete(c.tips, i, i+1)
+	}
+	c.tips = append(c.tips, p)
+}
+
 func (c *chain) anchorTop() {
 	if n := len(c.anchors); n == 0 || c.anchors[n-1] != c.top {
 		c.anchors = append(c.anchors, c.top)
 	}
 }
 
-// chain returns an author's chain, or an empty one.
-func (l *Log) chain(a Author) *chain {
-	if uint64(a) >= uint64(len(l.chains)) {
-		return &chain{}
+// A chainTable has each author's chain. Nearly all have neither forks nor anchors, and
+// those take 24 bytes and no pointer.
+type chainTable struct {
+	tops     flat.Array[chainTop] // by Author
+	detailed map[Author]chain     // the chains that have forks or anchors
+}
+
+type chainTop struct {
+	seq           uint32
+	isDetailed    bool
+	pos, undoneTo Pos
+}
+
+// top is zero if there is no such author.
+func (t *chainTable) top(a Author) chainTop {
+	if uint64(a) >= uint64(t.tops.Len()) {
+		return chainTop{}
 	}
-	return &l.chains[a]
+	return t.tops.Get(int(a))
+}
+
+// get returns an author's chain, or an empty one.
+func (t *chainTable) get(a Author) chain {
+	top := t.top(a)
+	if top.isDetailed {
+		return t.detailed[a]
+	}
+	return chain{top: anchor{top.seq, top.pos}, undoneTo: top.undoneTo}
+}
+
+// set replaces an author's chain, or adds that of the next author.
+func (t *chainTable) set(a Author, c chain) {
+	if int(a) == t.tops.Len() {
+		t.tops.Append(chainTop{})
+	}
+	isDetailed := len(c.tips) > 0 || len(c.anchors) > 0
+	switch {
+	case isDetailed && t.detailed == nil:
+		t.detailed = map[Author]chain{a: c}
+	case isDetailed:
+		t.detailed[a] = c
+	case t.top(a).isDetailed:
+		delete(t.detailed, a)
+	}
+	t.tops.Set(int(a), chainTop{c.top.seq, isDetailed, c.top.pos, c.undoneTo})
 }
 
 // Tips are the leaves of the author's tree of prev links, ascending. More than
 // one means that it has forked. The result is read-only, and never changes.
 func (l *Log) Tips(a Author) []Pos {
-	c := l.chain(a)
+	c := l.chains.get(a)
+	switch {
+	case c.top.pos == 0:
+		return nil
+	case c.tips == nil:
+		return []Pos{c.top.pos}
+	}
 	c.ownsTips = false
+	l.chains.set(a, c)
 	return slices.Clip(c.tips)
 }
 
 // Forked reports whether the author has more than one tip.
-func (l *Log) Forked(a Author) bool { return len(l.chain(a).tips) > 1 }
+func (l *Log) Forked(a Author) bool { return l.Branches(a) > 1 }
 
 // Branches is the number of the author's tips.
-func (l *Log) Branches(a Author) int { return len(l.chain(a).tips) }
+func (l *Log) Branches(a Author) int {
+	top := l.chains.top(a)
+	if top.isDetailed {
+		return max(len(l.chains.detailed[a].tips), 1)
+	}
+	return int(min(top.seq, 1))
+}
 
 // Top is the author's greatest seq.
-func (l *Log) Top(a Author) uint32 { return l.chain(a).top.seq }
+func (l *Log) Top(a Author) uint32 { return l.chains.top(a).seq }
 
 // At is the earliest of the author's operations with that seq, or 0.
 func (l *Log) At(a Author, seq uint32) Pos {
-	c := l.chain(a)
+	c := l.chains.get(a)
 	if seq > c.top.seq {
 		return 0
 	}
@@ -112,28 +175,26 @@ func (l *Log) ControlOps() []Pos { return slices.Clip(l.controlOps) }
 
 // A headSet is the set of heads, in which adding or covering one is O(1).
 type headSet struct {
-	bitmap  []uint64
+	bitmap  flat.Array[uint64] // a bit for each position
 	count   int
 	list    []Pos // ascending: the heads, and some that no longer are
 	covered []Pos // since the last commit
 }
 
 func (h *headSet) has(p Pos) bool {
-	return int(p/64) < len(h.bitmap) && h.bitmap[p/64]&(1<<(p%64)) != 0
+	return int(p/64) < h.bitmap.Len() && h.bitmap.Get(int(p/64))&(1<<(p%64)) != 0
 }
 
 func (h *headSet) add(p Pos) {
-	if short := int(p/64) + 1 - len(h.bitmap); short > 0 {
-		h.bitmap = append(h.bitmap, make([]uint64, short)...)
-	}
-	h.bitmap[p/64] |= 1 << (p % 64)
+	h.bitmap.Extend(int(p/64) + 1)
+	*h.bitmap.At(int(p / 64)) |= 1 << (p % 64)
 	h.list = append(h.list, p)
 	h.count++
 }
 
 func (h *headSet) remove(p Pos) {
 	if h.has(p) {
-		h.bitmap[p/64] &^= 1 << (p % 64)
+		*h.bitmap.At(int(p / 64)) &^= 1 << (p % 64)
 		h.count--
 	}
 }
@@ -141,10 +202,10 @@ func (h *headSet) remove(p Pos) {
 // cover removes those of an operation's parents that are heads.
 func (h *headSet) cover(parents bitmap.Sparse[Pos]) {
 	for _, word := range parents {
-		if int(word.First/64) >= len(h.bitmap) {
+		if int(word.First/64) >= h.bitmap.Len() {
 			return
 		}
-		for heads := word.Bits & h.bitmap[word.First/64]; heads != 0; heads &= heads - 1 {
+		for heads := word.Bits & h.bitmap.Get(int(word.First/64)); heads != 0; heads &= heads - 1 {
 			p := word.First + Pos(bits.TrailingZeros64(heads))
 			h.remove(p)
 			h.covered = append(h.covered, p)

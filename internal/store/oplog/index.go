@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -163,9 +164,10 @@ type store struct {
 
 	mu         sync.Mutex
 	cacheLimit int
-	citable    atomic.Int64  // how many control operations there are
-	entries    []cachedEntry // by position, modulo the length
-	blocks     []cachedBlock // likewise by number; these serve scans
+	citable    atomic.Int64            // how many control operations there are
+	tops       flat.Map[Pos, entry]    // see keepTops
+	entries    flat.Array[cachedEntry] // by position, modulo the length
+	blocks     []cachedBlock           // likewise by number; these serve scans
 }
 
 type cachedEntry struct {
@@ -241,15 +243,18 @@ func (s *store) load(p Pos, written int) entry {
 	return e
 }
 
-func (s *store) slot(p Pos) *cachedEntry { return &s.entries[int(p)&(len(s.entries)-1)] }
+func (s *store) slot(p Pos) *cachedEntry { return s.entries.At(int(p) & (s.entries.Len() - 1)) }
 
 // cached looks in the caches, which it first grows to suit the index's size.
 func (s *store) cached(p Pos, written int) (entry, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if e, isTop := s.tops.Get(p); isTop {
+		return e, true
+	}
 	// The old entries that are read again and again are those of grants.
-	if size := min(written, s.cacheLimit, max(leastCachedEntries, 4*int(s.citable.Load()))); len(s.entries) < size {
-		s.entries = make([]cachedEntry, 1<<bits.Len(uint(size-1)))
+	if size := min(written, s.cacheLimit, max(leastCachedEntries, 4*int(s.citable.Load()))); s.entries.Len() < size {
+		s.entries = flat.Make[cachedEntry](1 << bits.Len(uint(size-1)))
 		s.blocks = make([]cachedBlock, cachedBlocks)
 	}
 	slot := s.slot(p)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -37,10 +38,10 @@ type Log struct {
 	damage   *Damage
 	closed   bool
 
-	authors          map[chainName]Author
+	authors          flat.Index // of keys
 	partitionNumbers map[string]Context
 	contextNumbers   map[context]Context
-	chains           []chain // by Author
+	chains           chainTable
 	heads            headSet
 	stamps           stamps
 	controlOps       []Pos
@@ -92,8 +93,13 @@ func (l *Log) AuthorIn(k op.Key, partition string) (Author, bool) {
 	if !known {
 		return 0, false
 	}
-	a, ok := l.authors[chainName{k, number}]
-	return a, ok
+	name := chainName{k, number}
+	for a := range l.authors.Candidates(flat.Hash(name)) {
+		if l.keys.Get(a) == name {
+			return Author(a), true
+		}
+	}
+	return 0, false
 }
 
 // Append stages an operation that the log does not hold yet, and returns its
@@ -115,7 +121,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 		return 0
 	}
 	var flags uint64
-	if int(e.Author) == len(l.keys) {
+	if int(e.Author) == l.keys.Len() {
 		flags = hasKey
 	}
 	own := o.Author == l.opts.Own
@@ -138,7 +144,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 func (l *Log) link(o *op.Op, parents []Pos, mark Mark) (entry, error) {
 	author, known := l.AuthorIn(o.Author, o.Partition)
 	if !known {
-		author = Author(len(l.keys))
+		author = Author(l.keys.Len())
 	}
 	e := entry{Entry: Entry{ID: o.ID, Author: author, Seq: o.Seq, Kind: o.Body.Kind(), Mark: mark}}
 	e.restBits = uint8(bits.Len(uint(len(o.Rest()) - 1)))
@@ -215,18 +221,19 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents bitmap.Sparse[Pos]) {
 	if p == 1 {
 		l.db = e.ID
 	}
-	if int(e.Author) == len(l.keys) {
+	if int(e.Author) == l.keys.Len() {
 		name := chainName{o.Author, l.partitionNumbers[o.Partition]}
-		l.authors[name] = e.Author
-		l.keys, l.chains = append(l.keys, name), append(l.chains, chain{})
+		l.authors.Add(flat.Hash(name), l.keys.Len())
+		l.keys.Append(name)
 	}
-	c := &l.chains[e.Author]
+	c := l.chains.get(e.Author)
 	if c.undoneTo <= l.saved {
 		c.ownsTips = false
-		l.undo = append(l.undo, chainUndo{e.Author, *c})
+		l.undo = append(l.undo, chainUndo{e.Author, c})
 		c.undoneTo = p
 	}
 	c.add(p, &e.Entry)
+	l.chains.set(e.Author, c)
 	l.heads.cover(parents)
 	l.heads.add(p)
 	if isControl(e.Kind) {
@@ -242,19 +249,20 @@ func (l *Log) Rollback() {
 		return
 	}
 	for p := l.len; p > l.saved; p-- {
-		l.ids.remove(l.ID(p), p)
+		l.ids.removeLast()
 	}
 	for _, u := range l.undo {
 		u.before.tips = slices.Clip(u.before.tips)
-		l.chains[u.author] = u.before
+		l.chains.set(u.author, u.before)
 	}
-	for _, key := range l.keys[len(l.snapshot.keys):] {
-		delete(l.authors, key)
+	for a := l.snapshot.keys.Len(); a < l.keys.Len(); a++ {
+		l.authors.Remove(flat.Hash(l.keys.Get(a)), a)
 	}
 	for _, c := range l.contexts[len(l.snapshot.contexts):] {
 		l.forgetContext(c)
 	}
-	l.undo, l.chains = nil, l.chains[:len(l.snapshot.keys)]
+	l.undo = nil
+	l.chains.tops.Truncate(l.snapshot.keys.Len())
 	l.heads.rollback(l.saved)
 	l.controlOps = through(l.controlOps, l.saved)
 	l.Reader = *l.snapshot

@@ -9,6 +9,7 @@ import (
 	"math"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -133,10 +134,9 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 	l := &Log{
 		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
 		opts:             o,
-		authors:          map[chainName]Author{},
 		partitionNumbers: map[string]Context{},
 		contextNumbers:   map[context]Context{},
-		ids:              idIndex{young: map[uint32]Pos{}, clashes: map[op.ID]Pos{}, runs: &runSet{}},
+		ids:              idIndex{runs: &runSet{}},
 	}
 	l.publish()
 	return l, nil
@@ -233,8 +233,8 @@ func (r *recovery) resume(c *checkpoint) error {
 	r.tail, r.written = []*block{c.lastBlock}, int(c.len/blockEntries)
 	r.tailAt, _ = locate(c.len)
 	r.db = r.ID(1)
-	for a, key := range c.keys {
-		r.authors[key] = Author(a)
+	for a := range c.keys.Len() {
+		r.authors.Add(flat.Hash(c.keys.Get(a)), a)
 	}
 	for _, context := range c.contexts {
 		r.numberContext(context)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -20,9 +21,9 @@ type Reader struct {
 	saved Pos
 	end   int64 // where the saved frames end in the log file
 
-	// The Log only appends to these slices and to the last block, so a snapshot
+	// The Log only appends to these arrays and to the last block, so a snapshot
 	// needs no copy and no lock.
-	keys     []chainName
+	keys     flat.Array[chainName]
 	contexts []context
 	tail     []*block // the newest blocks; all before them are in the index file
 	tailAt   int      // the number of tail[0]
@@ -41,22 +42,22 @@ func (r *Reader) Saved() Pos { return r.saved }
 func (r *Reader) DB() op.ID { return r.db }
 
 // Authors is the number of authors.
-func (r *Reader) Authors() int { return len(r.keys) }
+func (r *Reader) Authors() int { return r.keys.Len() }
 
 // KeyOf is an author's key, or zero if there is no such author.
 func (r *Reader) KeyOf(a Author) op.Key {
-	if uint64(a) >= uint64(len(r.keys)) {
+	if uint64(a) >= uint64(r.keys.Len()) {
 		return op.Key{}
 	}
-	return r.keys[a].key
+	return r.keys.Get(int(a)).key
 }
 
 // PartitionOf is the partition of an author's chain, or the root if there is no such author.
 func (r *Reader) PartitionOf(a Author) string {
-	if uint64(a) >= uint64(len(r.keys)) {
+	if uint64(a) >= uint64(r.keys.Len()) {
 		return ""
 	}
-	c, _ := r.context(r.keys[a].partition)
+	c, _ := r.context(r.keys.Get(int(a)).partition)
 	return c.partition
 }
 

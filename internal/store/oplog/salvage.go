@@ -166,8 +166,8 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 // keyOf returns an author's key, or zero if every mention of it is lost.
 func (s *salvager) keyOf(a Author) op.Key {
 	key := cmp.Or(s.KeyOf(a), s.newKeys[a])
-	if key == (op.Key{}) && s.old != nil && uint64(a) < uint64(len(s.old.keys)) {
-		return s.old.keys[a].key
+	if key == (op.Key{}) && s.old != nil && uint64(a) < uint64(s.old.keys.Len()) {
+		return s.old.keys.Get(int(a)).key
 	}
 	return key
 }
