@@ -26,7 +26,7 @@ type authors struct {
 	toLog   []oplog.Author // notInLog for the others
 
 	unsaved    map[chainName]Author // those others
-	extensions map[Author]*extension
+	extensions []*extension         // by Author; nil if it has nothing waiting
 }
 
 const notInLog = ^oplog.Author(0)
@@ -39,7 +39,7 @@ type extension struct {
 }
 
 func newAuthors(count int) authors {
-	a := authors{unsaved: map[chainName]Author{}, extensions: map[Author]*extension{}}
+	a := authors{unsaved: map[chainName]Author{}, extensions: make([]*extension, count)}
 	for i := range count {
 		a.fromLog, a.toLog = append(a.fromLog, Author(i)), append(a.toLog, oplog.Author(i))
 	}
@@ -50,6 +50,7 @@ func newAuthors(count int) authors {
 func (a *authors) number(name chainName) Author {
 	author := Author(len(a.toLog))
 	a.toLog, a.unsaved[name] = append(a.toLog, notInLog), author
+	a.extensions = append(a.extensions, nil)
 	return author
 }
 
@@ -244,7 +245,7 @@ func (a *authors) retire(w *waiting) {
 	x := a.extensions[w.Author]
 	switch at := slices.Index(x.ops, w); {
 	case len(x.ops) == 1:
-		delete(a.extensions, w.Author)
+		a.extensions[w.Author] = nil
 	case at == 0:
 		x.ops[0] = nil
 		x.ops = x.ops[1:]

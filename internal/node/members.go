@@ -1,11 +1,11 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -17,16 +17,24 @@ import (
 type members struct {
 	view ledger.View // as of the last update; guarded by the step's lock
 
-	mu    sync.RWMutex
-	byKey map[op.Key]string // the scope, or "" for a former member
+	mu     sync.RWMutex
+	byKey  flat.Map[op.Key, uint32] // the place in scopes of each one's scope, which is "" for a former member
+	scopes []string
+	places map[string]uint32 // the inverse of scopes
 	// outsiders are linked peers who have shown a grant that was made in a group which is not held here.
 	outsiders map[op.Key]bool
 }
 
 // update costs what has changed. The caller holds the step's lock.
 func (m *members) update(l *ledger.Ledger) {
-	if m.byKey != nil && l.Generation() == m.view.Generation {
+	if m.places != nil && l.Generation() == m.view.Generation {
 		return
+	}
+	// A thief's puppets can leave many scopes behind, which only starting afresh removes.
+	const spareScopes = 1024
+	afresh := m.places == nil || len(m.scopes) > m.byKey.Len()+spareScopes
+	if afresh {
+		m.view = ledger.View{}
 	}
 	changed := map[op.Key]bool{} // whether the key is still to be listed, if it has no live grant
 	for g := range l.View().ChangedGrants(m.view) {
@@ -38,29 +46,38 @@ func (m *members) update(l *ledger.Ledger) {
 	founders, _ := l.Founders()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.byKey == nil {
-		m.byKey = make(map[op.Key]string, len(changed))
+	if afresh {
+		m.byKey, m.scopes, m.places = flat.Map[op.Key, uint32]{}, nil, map[string]uint32{}
 	}
-	before := len(m.byKey)
 	for key, listed := range changed {
-		m.byKey[key] = l.Scope(key)
-		if m.byKey[key] == "" && !listed {
-			delete(m.byKey, key)
+		if scope := l.Scope(key); scope != "" || listed {
+			m.set(key, scope)
+		} else {
+			m.byKey.Delete(key)
 		}
 	}
-	if len(m.byKey) < before/2 { // A thief's puppets have gone, and a map does not shrink by itself.
-		m.byKey = maps.Collect(maps.All(m.byKey))
-	}
 	for _, k := range founders {
-		m.byKey[k] = schema.EveryScope
+		m.set(k, schema.EveryScope)
 	}
+}
+
+func (m *members) set(k op.Key, scope string) {
+	place, known := m.places[scope]
+	if !known {
+		place = uint32(len(m.scopes))
+		m.scopes, m.places[scope] = append(m.scopes, scope), place
+	}
+	m.byKey.Set(k, place)
 }
 
 func (m *members) group(k op.Key) (scope string, member bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	scope, known := m.byKey[k]
-	return scope, scope != "" || !known && m.outsiders[k]
+	place, known := m.byKey.Get(k)
+	if !known {
+		return "", m.outsiders[k]
+	}
+	return m.scopes[place], m.scopes[place] != ""
 }
 
 // noteOutsiders takes in whom the sync engine has let read on the strength of their credentials.
@@ -72,7 +89,7 @@ func (m *members) noteOutsiders(peers []engine.PeerStatus) {
 	}
 	clear(m.outsiders)
 	for _, p := range peers {
-		if _, known := m.byKey[p.Key]; p.Member && !known {
+		if _, known := m.byKey.Get(p.Key); p.Member && !known {
 			m.outsiders[p.Key] = true
 		}
 	}
@@ -81,5 +98,5 @@ func (m *members) noteOutsiders(peers []engine.PeerStatus) {
 func (m *members) keys() []op.Key {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return slices.Collect(maps.Keys(m.byKey))
+	return slices.Collect(m.byKey.Keys())
 }

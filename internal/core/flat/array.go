@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"runtime"
 	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
@@ -118,8 +119,19 @@ type mapping struct{ bytes []byte }
 
 var mapped atomic.Int64
 
-// Mapped is how many bytes all arrays have outside the heap, used or not.
-func Mapped() int { return int(mapped.Load()) }
+// LiveBytes collects garbage, and returns the size of the heap and of all mappings, used or not.
+// It takes some milliseconds, and is for measurements.
+func LiveBytes() int {
+	for settled := false; !settled; {
+		before := mapped.Load()
+		runtime.GC()
+		time.Sleep(5 * time.Millisecond) // Cleanups run on another goroutine.
+		settled = mapped.Load() >= before
+	}
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc) + int(mapped.Load())
+}
 
 // newMapping returns nil if the system will not give one.
 func newMapping(size int) *mapping {

@@ -92,14 +92,14 @@ func TestAMappingLastsAsLongAsAnyCopyOfItsArray(t *testing.T) {
 	awaitMapped(t, 0)
 }
 
-func awaitMapped(t *testing.T, want int) {
+func awaitMapped(t *testing.T, want int64) {
 	t.Helper()
 	for range 1000 {
 		runtime.GC()
 		time.Sleep(10 * time.Millisecond)
-		if Mapped() == want {
+		if mapped.Load() == want {
 			return
 		}
 	}
-	t.Fatalf("%d bytes are mapped, want %d", Mapped(), want)
+	t.Fatalf("%d bytes are mapped, want %d", mapped.Load(), want)
 }

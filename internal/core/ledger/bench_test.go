@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -171,12 +172,7 @@ func (n *network) benchRevocation(b *testing.B, reversals int) {
 }
 
 func (n *network) benchOpen(b *testing.B) {
-	heap := func() float64 {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&m)
-		return float64(m.HeapAlloc) / 1e6
-	}
+	heap := func() float64 { return float64(flat.LiveBytes()) / 1e6 }
 	var log *oplog.Log
 	for b.Loop() {
 		b.StopTimer()

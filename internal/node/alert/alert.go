@@ -69,9 +69,30 @@ type Report struct {
 // A Watch remembers what each key had spent a while ago. Its zero value is ready.
 type Watch struct {
 	// older and newer are the spending at two moments, of which the later is newerAt.
-	// To stay small, they name a key by its first eight bytes.
-	older, newer map[uint64]uint64
+	older, newer spending
 	newerAt      time.Time
+}
+
+// A spending is what each key had spent, in order of word. To stay small, it names a key by its first eight bytes.
+type spending []spender
+
+type spender struct{ word, bytes uint64 }
+
+func newSpending(spent map[op.Key]uint64) spending {
+	s := make(spending, 0, len(spent))
+	for key, bytes := range spent {
+		s = append(s, spender{word(key), bytes})
+	}
+	slices.SortFunc(s, func(a, b spender) int { return cmp.Or(cmp.Compare(a.word, b.word), cmp.Compare(a.bytes, b.bytes)) })
+	return s
+}
+
+func (s spending) of(k op.Key) uint64 {
+	i, found := slices.BinarySearchFunc(s, word(k), func(e spender, word uint64) int { return cmp.Compare(e.word, word) })
+	if !found {
+		return 0
+	}
+	return s[i].bytes
 }
 
 func word(k op.Key) uint64 { return binary.LittleEndian.Uint64(k[:]) }
@@ -106,10 +127,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, now time.Time) Report {
 // rank lists the keys that have spent most of late, and then in all.
 func (w *Watch) rank(spent map[op.Key]uint64, now time.Time) (top []Writer) {
 	if now.Sub(w.newerAt) >= limit.RecentSpending {
-		current := make(map[uint64]uint64, len(spent))
-		for key, bytes := range spent {
-			current[word(key)] = bytes
-		}
+		current := newSpending(spent)
 		w.older, w.newer, w.newerAt = w.newer, current, now
 		if w.older == nil {
 			w.older = current
@@ -119,7 +137,7 @@ func (w *Watch) rank(spent map[op.Key]uint64, now time.Time) (top []Writer) {
 		return cmp.Or(cmp.Compare(b.Recent, a.Recent), cmp.Compare(b.Spent, a.Spent), a.Key.Compare(b.Key))
 	}
 	for key, bytes := range spent {
-		writer := Writer{key, bytes, bytes - min(bytes, w.older[word(key)])}
+		writer := Writer{key, bytes, bytes - min(bytes, w.older.of(key))}
 		if at, _ := slices.BinarySearchFunc(top, writer, order); at < limit.TopWriters && bytes > 0 {
 			top = slices.Insert(top, at, writer)
 			top = top[:min(len(top), limit.TopWriters)]

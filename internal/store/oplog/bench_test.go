@@ -3,12 +3,12 @@ package oplog
 import (
 	"flag"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -131,12 +131,7 @@ func folderSize(b *testing.B, folder disk.FS) (sizes map[string]float64) {
 	return sizes
 }
 
-func heapMB() float64 {
-	runtime.GC()
-	var m runtime.MemStats
-	runtime.ReadMemStats(&m)
-	return float64(m.HeapAlloc) / 1e6
-}
+func heapMB() float64 { return float64(flat.LiveBytes()) / 1e6 }
 
 // BenchmarkLog writes one log to the real disk, nine tenths in bulk and a tenth
 // at peak, and then reads it. Run it once, as in: -bench Log -ops 12000000

@@ -3,11 +3,11 @@ package engine_test
 import (
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
@@ -136,13 +136,6 @@ func TestAFloodOfUnwantedOperationsIsSlowed(t *testing.T) {
 	atMost(t, "an honest write", net.Spread(time.Second, honest.Write(), victim), roundTrip)
 }
 
-func heapBytes() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
 // Each liar lists all that it may of chains that do not exist, and answers with large records
 // whose parents never come.
 func TestThirtyLiarsTakeBoundedMemory(t *testing.T) {
@@ -150,7 +143,7 @@ func TestThirtyLiarsTakeBoundedMemory(t *testing.T) {
 	victim, liars := net.Add(), add(net, 30)
 	net.Link(victim, liars...)
 	net.Run(time.Second)
-	before := heapBytes()
+	before := flat.LiveBytes()
 	for _, liar := range liars {
 		liar.Pause()
 		liar.Tamper = unchanged
@@ -170,7 +163,7 @@ func TestThirtyLiarsTakeBoundedMemory(t *testing.T) {
 		liar.Inject(victim, slices.Repeat([]wire.Message{&wire.Answer{Record: orphan.Append(nil, 2)}}, 20)...)
 	}
 	net.Run(10 * time.Second)
-	atMost(t, "megabytes", (heapBytes()-before)>>20, 32)
+	atMost(t, "megabytes", (flat.LiveBytes()-before)>>20, 32)
 	if len(victim.Dropped) > 0 || victim.Metric("missing_operations") < 90_000 {
 		t.Errorf("the attack did not land: %v", victim.Dropped)
 	}

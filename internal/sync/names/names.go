@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -13,9 +14,9 @@ import (
 // A Directory finds a history's chains by the first bytes of their tags.
 type Directory struct {
 	history dag.Reader
-	chains  []chain // by their numbers in the history
+	chains  flat.Array[chain] // by their numbers in the history
 	// newest has, for each prefix of the shortest length, the last chain whose tag has it.
-	newest map[uint32]dag.Chain
+	newest flat.Index
 
 	partitions []string
 	numbers    map[string]uint32 // each one's place in partitions
@@ -35,7 +36,7 @@ const none = ^dag.Chain(0)
 
 // NewDirectory makes the directory of a history.
 func NewDirectory(history dag.Reader) *Directory {
-	d := &Directory{history: history, newest: make(map[uint32]dag.Chain, history.Authors()), numbers: map[string]uint32{}}
+	d := &Directory{history: history, numbers: map[string]uint32{}}
 	d.Update()
 	return d
 }
@@ -43,8 +44,8 @@ func NewDirectory(history dag.Reader) *Directory {
 // Update takes in the chains that the history has gained. It must be called before any other
 // method once the history has grown.
 func (d *Directory) Update() {
-	for count := d.history.Authors(); len(d.chains) < count; {
-		d.add(dag.Chain(len(d.chains)))
+	for count := d.history.Authors(); d.chains.Len() < count; {
+		d.add(dag.Chain(d.chains.Len()))
 	}
 }
 
@@ -58,28 +59,38 @@ func (d *Directory) add(c dag.Chain) {
 	}
 	tag := wire.TagOf(d.history.KeyOf(c), partition)
 	added := chain{tag: tag, partition: number, earlier: d.newestLike(tag), length: wire.MinPrefix}
-	for other := added.earlier; other != none; other = d.chains[other].earlier {
-		rival := &d.chains[other]
+	for other := added.earlier; other != none; other = d.chain(other).earlier {
+		rival := d.chain(other)
 		needed := uint8(bits.LeadingZeros64(uint64(tag^rival.tag))/8 + 1)
 		rival.length = max(rival.length, needed)
 		added.length = max(added.length, needed)
 	}
-	d.chains = append(d.chains, added)
-	d.newest[shortestPrefix(tag)] = c
+	d.chains.Append(added)
+	hash := flat.Hash(shortestPrefix(tag))
+	if added.earlier != none {
+		d.newest.Remove(hash, int(added.earlier))
+	}
+	d.newest.Add(hash, int(c))
 }
+
+// chain is valid until the next Update.
+func (d *Directory) chain(c dag.Chain) *chain { return d.chains.At(int(c)) }
 
 func shortestPrefix(tag wire.Tag) uint32 { return uint32(tag >> (64 - 8*wire.MinPrefix)) }
 
 func (d *Directory) newestLike(tag wire.Tag) dag.Chain {
-	if c, found := d.newest[shortestPrefix(tag)]; found {
-		return c
+	prefix := shortestPrefix(tag)
+	for c := range d.newest.Candidates(flat.Hash(prefix)) {
+		if shortestPrefix(d.chains.Get(c).tag) == prefix {
+			return dag.Chain(c)
+		}
 	}
 	return none
 }
 
 // Name is the shortest name that means only that operation here.
 func (d *Directory) Name(e *dag.Entry) wire.Name {
-	c := &d.chains[e.Author]
+	c := d.chain(e.Author)
 	length := min(c.length, wire.MaxPrefix)
 	name := wire.Name{Prefix: c.tag.Prefix(length), Length: length, Seq: e.Seq}
 	if c.length > wire.MaxPrefix || d.history.Forked(e.Author) {
@@ -93,9 +104,9 @@ func (d *Directory) Name(e *dag.Entry) wire.Name {
 // others here. That is beyond wire.MaxPrefix if only their ids do.
 func (d *Directory) Unambiguous(c dag.Chain) (tag wire.Tag, length uint8) {
 	if d.history.Forked(c) {
-		return d.chains[c].tag, wire.MaxPrefix + 1
+		return d.chain(c).tag, wire.MaxPrefix + 1
 	}
-	return d.chains[c].tag, d.chains[c].length
+	return d.chain(c).tag, d.chain(c).length
 }
 
 // A View is the part of a Directory that lies in some partitions.
@@ -116,7 +127,7 @@ func (v *View) Has(c dag.Chain) bool {
 	if v.scope.All {
 		return true
 	}
-	partition := int(v.chains[c].partition)
+	partition := int(v.chain(c).partition)
 	for len(v.inScope) <= partition {
 		v.inScope = append(v.inScope, v.scope.Has(v.partitions[len(v.inScope)]))
 	}
@@ -126,7 +137,7 @@ func (v *View) Has(c dag.Chain) bool {
 // All yields the chains in view.
 func (v *View) All() iter.Seq[dag.Chain] {
 	return func(yield func(dag.Chain) bool) {
-		for c := range dag.Chain(len(v.chains)) {
+		for c := range dag.Chain(v.chains.Len()) {
 			if v.Has(c) && !yield(c) {
 				return
 			}
@@ -147,8 +158,8 @@ func (v *View) Partitions() (partitions []string) {
 // Matches yields the chains in view that a name fits. There is seldom more than one.
 func (v *View) Matches(name wire.Name) iter.Seq[dag.Chain] {
 	return func(yield func(dag.Chain) bool) {
-		for c := v.newestLike(name.Prefix); c != none; c = v.chains[c].earlier {
-			if name.Fits(v.chains[c].tag) && v.Has(c) && !yield(c) {
+		for c := v.newestLike(name.Prefix); c != none; c = v.chain(c).earlier {
+			if name.Fits(v.chain(c).tag) && v.Has(c) && !yield(c) {
 				return
 			}
 		}
@@ -177,7 +188,7 @@ func (v *View) Find(name wire.Name) dag.Index {
 func (v *View) Shadows(name wire.Name, tag wire.Tag) bool {
 	taken := false
 	for c := range v.Matches(name) {
-		if v.chains[c].tag == tag {
+		if v.chain(c).tag == tag {
 			return false
 		}
 		taken = true

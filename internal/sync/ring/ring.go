@@ -1,10 +1,12 @@
 // Package ring has a queue whose items keep their numbers as older ones are dropped.
 package ring
 
+import "tidewatch.example/tidewatch/internal/core/flat"
+
 // A Ring holds the items numbered from First up to End. Its memory follows its length.
 // The zero Ring is empty, and its first item will be number 0.
 type Ring[T any] struct {
-	items      []T // item n is at n modulo the length, which is a power of two
+	items      flat.Array[T] // item n is at n modulo the length, which is a power of two
 	first, end uint64
 }
 
@@ -24,7 +26,7 @@ func (r *Ring[T]) Len() int { return int(r.end - r.first) }
 func (r *Ring[T]) Has(n uint64) bool { return r.first <= n && n < r.end }
 
 // At is item n, which must be held. The pointer is good until the Ring next changes.
-func (r *Ring[T]) At(n uint64) *T { return &r.items[n&uint64(len(r.items)-1)] }
+func (r *Ring[T]) At(n uint64) *T { return r.items.At(int(n) & (r.items.Len() - 1)) }
 
 // Front is the oldest item. There must be one.
 func (r *Ring[T]) Front() *T { return r.At(r.first) }
@@ -34,8 +36,8 @@ func (r *Ring[T]) Back() *T { return r.At(r.end - 1) }
 
 // Push adds an item.
 func (r *Ring[T]) Push(item T) {
-	if r.Len() == len(r.items) {
-		r.resize(max(2*len(r.items), leastCapacity))
+	if r.Len() == r.items.Len() {
+		r.resize(max(2*r.items.Len(), leastCapacity))
 	}
 	r.end++
 	*r.Back() = item
@@ -54,8 +56,8 @@ func (r *Ring[T]) DropBefore(n uint64) {
 	for ; r.first < min(n, r.end); r.first++ {
 		*r.Front() = zero
 	}
-	if len(r.items) > keptCapacity && r.Len() < len(r.items)/16 {
-		r.resize(len(r.items) / 4)
+	if r.items.Len() > keptCapacity && r.Len() < r.items.Len()/16 {
+		r.resize(r.items.Len() / 4)
 	}
 }
 
@@ -64,8 +66,8 @@ func (r *Ring[T]) Reset(n uint64) { *r = Ring[T]{first: n, end: n} }
 
 func (r *Ring[T]) resize(capacity int) {
 	old := *r
-	r.items = make([]T, capacity)
+	r.items = flat.Make[T](capacity)
 	for n := r.first; n < r.end; n++ {
-		*r.At(n) = *old.At(n)
+		*r.At(n) = old.items.Get(int(n) & (old.items.Len() - 1))
 	}
 }

@@ -29,7 +29,7 @@ func TestItemsKeepTheirNumbersAsTheRingGrowsAndShrinks(t *testing.T) {
 	for range 4 {
 		r.DropBefore(r.End() + 1)
 	}
-	if r.Len() != 0 || len(r.items) > keptCapacity {
-		t.Errorf("emptied, it has %d items and room for %d", r.Len(), len(r.items))
+	if r.Len() != 0 || r.items.Len() > keptCapacity {
+		t.Errorf("emptied, it has %d items and room for %d", r.Len(), r.items.Len())
 	}
 }

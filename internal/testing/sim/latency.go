@@ -3,10 +3,10 @@ package sim
 import (
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -167,7 +167,7 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	if load.Groups > 0 {
 		newWorld, build = newGroupWorld, (*world).buildGroups
 	}
-	w, heap := newWorld(seed, load.Path, load.Line), heapBytes()
+	w, heap := newWorld(seed, load.Path, load.Line), flat.LiveBytes()
 	defer w.close()
 	writers, honest := build(w, load)
 	w.Run(4 * time.Second)
@@ -216,7 +216,7 @@ func Latency(seed uint64, load Load) (Delays, error) {
 		PulledShare:    (after.pulled - before.pulled) / pairs,
 		DuplicateShare: (after.duplicates - before.duplicates) / pairs,
 		ParentsPerOp:   float64(watch.parents) / float64(len(watch.due)),
-		ReplicaBytes:   (heapBytes() - heap) / load.Replicas,
+		ReplicaBytes:   (flat.LiveBytes() - heap) / load.Replicas,
 	}
 	for i := range watch.bySecond {
 		d.P99BySecond = append(d.P99BySecond, watch.bySecond[i].quantile(0.99))
@@ -224,7 +224,7 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	for _, n := range w.nodes {
 		n.engine = nil
 	}
-	d.SyncBytes = d.ReplicaBytes - (heapBytes()-heap)/load.Replicas
+	d.SyncBytes = d.ReplicaBytes - (flat.LiveBytes()-heap)/load.Replicas
 	return d, w.err
 }
 
@@ -232,13 +232,6 @@ func Latency(seed uint64, load Load) (Delays, error) {
 func (w *world) bounce(n *node) {
 	n.stop(n.fs.Kill(), 0)
 	n.start()
-}
-
-func heapBytes() int {
-	var m runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&m)
-	return int(m.HeapAlloc)
 }
 
 func (w *world) build(load Load) (writers, honest []*node) {
