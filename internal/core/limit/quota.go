@@ -114,6 +114,8 @@ const (
 	// A step, which is what is sorted by row in memory, ends at either bound.
 	TableStepChanges = 1 << 16
 	TableStepBytes   = 12 << 20 // the other bound
+	// TableShardBytes is the size of a shard of the merge states, and so about the most that is rewritten at once.
+	TableShardBytes = 2 << 20
 	// TableTailBytes is how much history stays with a row before it is archived.
 	TableTailBytes = 200
 	// TableChangeBytes is the least that a changed row counts towards CheckpointBytes, and half the most.

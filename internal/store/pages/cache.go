@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +31,13 @@ func (c cache) setOf(slot uint32) *cacheSet { return &c[int(slot)%len(c)] }
 func isInterior(p *page) bool {
 	const interiorIndex, interiorTable = 2, 5
 	return p[0] == interiorIndex || p[0] == interiorTable
+}
+
+// isOneRecord reports whether a page is a table's leaf that one record fills. Such a page is
+// replaced whole, so a patch would not be short. A wrong answer only costs time.
+func isOneRecord(p *page) bool {
+	const leafTable, cellCount, contentStart = 13, 3, 5
+	return p[0] == leafTable && binary.BigEndian.Uint16(p[cellCount:]) == 1 && binary.BigEndian.Uint16(p[contentStart:]) < Size/8
 }
 
 func (c cache) get(dst *page, p place) bool {
@@ -91,6 +99,8 @@ type baseRing struct {
 	slots [ringPages]uint32
 	bufs  [ringPages]*page
 	next  int
+	// patching says that the database is large enough for its pages to be written as patches.
+	patching bool
 }
 
 // ringPages covers the leaves that a step reads at the peak rate.
@@ -107,18 +117,22 @@ func (r *baseRing) find(slot uint32) *page {
 	return nil
 }
 
-// add keeps a buffer, and returns one that the caller may have in exchange.
-func (r *baseRing) add(slot uint32, buf *page) *page {
-	r.slots[r.next], r.bufs[r.next], buf = slot, buf, r.bufs[r.next]
-	r.next = (r.next + 1) % ringPages
-	if buf == nil {
-		return new(page)
+// wants reports whether a patch may be made against a page that has just been read.
+func (r *baseRing) wants(base *page) bool { return r != nil && r.patching && !isOneRecord(base) }
+
+// add returns the buffer that the caller must fill with the content of a slot.
+func (r *baseRing) add(slot uint32) *page {
+	i := r.next
+	r.next = (i + 1) % ringPages
+	r.slots[i] = slot
+	if r.bufs[i] == nil {
+		r.bufs[i] = new(page)
 	}
-	return buf
+	return r.bufs[i]
 }
 
 // reset forgets every slot, as it must before any of them can be freed and written again.
-func (r *baseRing) reset() {
+func (r *baseRing) reset(patching bool) {
 	clear(r.slots[:])
-	r.next = 0
+	r.next, r.patching = 0, patching
 }

@@ -113,24 +113,27 @@ func (s *slots) read(dst *page, p place, bases *baseRing) error {
 }
 
 func (s *slots) readUnchecked(dst *page, p place, bases *baseRing) error {
-	if p.patch.slot == 0 && bases == nil {
-		return s.readAt(dst[:], p.slot, 0)
+	if p.patch.slot == 0 {
+		err := s.readAt(dst[:], p.slot, 0)
+		if err == nil && bases.wants(dst) {
+			*bases.add(p.slot) = *dst
+		}
+		return err
 	}
 	base, room := buffers.Get().(*page), buffers.Get().(*page)
+	defer buffers.Put(base)
+	defer buffers.Put(room)
 	patch := room[:min(p.patch.size, Size)]
-	err := s.readAt(base[:], p.slot, 0)
-	if err == nil && len(patch) > 0 {
-		err = s.readAt(patch, p.patch.slot, p.patch.offset)
+	if err := s.readAt(base[:], p.slot, 0); err != nil {
+		return err
 	}
-	if err == nil {
-		err = applyPatch(dst, base, patch)
+	if err := s.readAt(patch, p.patch.slot, p.patch.offset); err != nil {
+		return err
 	}
-	if err == nil && bases != nil {
-		base = bases.add(p.slot, base)
+	if bases.wants(base) {
+		*bases.add(p.slot) = *base
 	}
-	buffers.Put(room)
-	buffers.Put(base)
-	return err
+	return applyPatch(dst, base, patch)
 }
 
 func (s *slots) readAt(b []byte, slot uint32, offset uint16) error {

@@ -140,7 +140,7 @@ func (s *Store) Publish() *Snapshot {
 	snap := old.successor(f.committed.shape)
 	snap.epoch = old.epoch + 1
 
-	cold := s.cold[:0]
+	cold, patching := s.cold[:0], snap.size > s.patchedBytes
 	s.warmth.fit(snap.size)
 	s.mu.Lock()
 	for n, fr := range f.committed.frames {
@@ -148,8 +148,12 @@ func (s *Store) Publish() *Snapshot {
 		if was.epoch != 0 {
 			old.pins = append(old.pins, pin{n, was.epoch})
 		}
-		if fr.buf != nil {
-			if snap.size > s.patchedBytes {
+		switch {
+		case fr.buf == nil:
+		case isOneRecord(fr.buf):
+			cold = append(cold, p)
+		default:
+			if patching {
 				fr.slot = was.slot
 				s.slots.retain(fr.place)
 			}
@@ -167,7 +171,7 @@ func (s *Store) Publish() *Snapshot {
 	f.committed.forget()
 	s.cool(cold)
 	s.cold = cold[:0:min(cap(cold), limit.CooledPageBytes/Size)]
-	f.bases.reset() // while the old snapshot still keeps their slots from being freed
+	f.bases.reset(patching) // while the old snapshot still keeps their slots from being freed
 	f.base = snap.Retain()
 	old.Release() // the writer's
 	old.Release() // the store's

@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -184,7 +183,7 @@ func (e *Estimator) countHidden(row subtree) {
 	e.db.each(someWaiting, func(s *sqlite3.Stmt) {
 		e.left--
 		key := s.ColumnRawBlob(0)
-		if t := e.state.numbered[binary.BigEndian.Uint16(key)]; t != nil && len(t.children) > 0 {
+		if t := e.state.numbered[tableNumber(key)]; t != nil && len(t.children) > 0 {
 			e.queue = append(e.queue, subtree{table: t, key: slices.Clone(key), hidden: true})
 		}
 	}, op.Blob(row.key), op.Int(int64(row.named)), op.Int(int64(e.left)))

@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -56,7 +55,7 @@ func (f *fold) eachRowIn(tables map[*layout]bool, wanted func(partition string) 
 
 func (f *fold) splitKey(key string) (t *table, primary []op.Value) {
 	encoded := []byte(key)
-	return f.numbered[binary.BigEndian.Uint16(encoded)], decodeKey(nil, encoded)
+	return f.numbered[tableNumber(encoded)], decodeKey(nil, encoded)
 }
 
 // removeRows takes those of some rows that show out of their tables and the hash.

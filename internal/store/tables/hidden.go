@@ -20,19 +20,31 @@ func Conflicts(ctx context.Context, s *State, log *oplog.Reader, table schema.Ta
 		return fmt.Errorf("there is no table with id %v", table)
 	}
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		t, more := f.tableOf(s.Catalog.TableByID(table)), true
-		f.scanRows(t, func(key []op.Value, row *merge.Row) {
-			nulled := slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
-			if more && row.Exists() && (!row.Shown || nulled) {
-				more = visit(f.conflictOf(t, key, row))
-				f.rows.trim(f.options.CacheBytes)
+		t := f.tableOf(s.Catalog.TableByID(table))
+		for _, key := range f.conflictingKeys(t) {
+			row := f.own.decode(f.rows.peek(key))
+			if f.db.err != nil || !visit(f.conflictOf(t, decodeKey(nil, []byte(key)), row)) {
+				return
 			}
-		})
+			f.rows.trim(f.options.CacheBytes)
+		}
 	})
 	if err != nil {
 		return fmt.Errorf("list the hidden rows: %w", err)
 	}
 	return nil
+}
+
+// conflictingKeys lists the rows that Conflicts visits, in an order that is the same on every replica.
+func (f *fold) conflictingKeys(t *table) (keys []string) {
+	f.scanRows(t, func(key []op.Value, row *merge.Row) {
+		nulled := slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
+		if row.Exists() && (!row.Shown || nulled) {
+			keys = append(keys, string(t.layout.appendKey(nil, key)))
+		}
+	})
+	slices.Sort(keys)
+	return keys
 }
 
 func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Conflict {

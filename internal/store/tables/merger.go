@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/lsm"
 )
 
 // An outcome is what a step's edits make of one row. Working it out changes
@@ -14,8 +15,9 @@ import (
 type outcome struct {
 	touch
 	cached *cachedRow
-	stored storedRow
-	loaded bool          // stored came from SQLite, and is not in the cache yet
+	stored []byte        // its state before the edits
+	loaded bool          // stored came from the tree, and is not in the cache yet
+	hash   lsm.Hash      // of the key, if it was loaded
 	spare  []byte        // for that
 	wanted []merge.Stamp // if any, the rest is void: fetch these and try again
 
@@ -84,14 +86,15 @@ func (m *merger) decode(state []byte) *merge.Row {
 	return &m.row
 }
 
-// merge fills in an outcome that has begun. It returns false after an error.
-func (m *merger) merge(t *table, o *outcome) bool {
+// merge fills in an outcome that has begun. Index describes the states in m.db. It returns
+// false after an error.
+func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	o.loaded = o.cached == nil
 	if o.loaded {
-		o.stored = m.fold.rows.load(m.db, o.key, o.spare)
-		o.spare = o.stored.state
+		o.hash, o.stored = m.fold.rows.load(m.db, index, o.key, o.spare)
+		o.spare = o.stored
 	}
-	row, edits := m.decode(o.stored.state), m.fold.edits
+	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	o.showed, o.floors = row.Shown && !t.dropped, row.Floors()
 	o.links, o.cancelled = o.recheck, 0

@@ -17,13 +17,13 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 8
+const Format = 9
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
 	CREATE TABLE _tw_sums (number INTEGER PRIMARY KEY, partition TEXT NOT NULL, sum BLOB NOT NULL);
-	CREATE TABLE _tw_keys (hash INTEGER PRIMARY KEY, id INTEGER NOT NULL);
-	CREATE TABLE _tw_rows (id INTEGER PRIMARY KEY, key BLOB NOT NULL, state BLOB NOT NULL);
+	CREATE TABLE _tw_runs (id INTEGER PRIMARY KEY, summary BLOB NOT NULL);
+	CREATE TABLE _tw_blocks (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE _tw_history (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE _tw_waiting (
 		parent BLOB, plain INTEGER, named INTEGER, child BLOB, PRIMARY KEY (parent, plain, named, child)
@@ -124,7 +124,7 @@ func (f *fold) savedSets() []savedSet {
 // errStale means that what is stored is sound, but of no use.
 var errStale = errors.New("the tables were made from another log, or by another version")
 
-// load is the inverse of flush. In an empty database it starts from nothing.
+// load is the inverse of flush, but for the rows: see rowCache.open. In an empty database it starts from nothing.
 func (f *fold) load(log *oplog.Reader) error {
 	f.log = log
 	empty := true

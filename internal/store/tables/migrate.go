@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -9,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -139,23 +139,19 @@ func (f *fold) drop(l *layout) {
 // eachStoredRow visits the keys of every row that some tables have ever had, a batch at
 // a time. It reads the keys of all other tables too.
 func (f *fold) eachStoredRow(tables map[*layout]bool, visit func(keys []string)) {
-	const batch literal = `SELECT id, key FROM _tw_rows WHERE id > ? LIMIT 8192`
 	if len(tables) == 0 {
 		return
 	}
-	f.rows.flush(f.options.CacheBytes)
-	for last, more := int64(0), true; more; {
+	f.rows.eachShard(f.options.CacheBytes, func(rows []lsm.Entry) {
 		var keys []string
-		more = false
-		f.db.each(batch, func(s *sqlite3.Stmt) {
-			last, more = s.ColumnInt64(0), true
-			key := s.ColumnRawBlob(1)
-			if number := int(binary.BigEndian.Uint16(key)); number < len(f.layouts) && tables[f.layouts[number]] {
-				keys = append(keys, string(key))
+		for _, row := range rows {
+			number := tableNumber(row.Key)
+			if int(number) < len(f.layouts) && tables[f.layouts[number]] {
+				keys = append(keys, string(row.Key))
 			}
-		}, op.Int(last))
+		}
 		visit(keys)
-	}
+	})
 }
 
 // unshow records that rows are not in their table.
@@ -175,7 +171,6 @@ func (f *fold) refill(t *table) {
 	if !t.layout.Written {
 		return
 	}
-	f.rows.flush(f.options.CacheBytes)
 	var values []op.Value
 	f.scanRows(t, func(key []op.Value, row *merge.Row) {
 		if row.Shown && !f.hides(t, key) {
@@ -186,12 +181,15 @@ func (f *fold) refill(t *table) {
 	})
 }
 
-// scanRows visits every row that a table has ever had, as of the last flush.
+// scanRows visits every row that a table has ever had. It reads those of all other tables too.
 func (f *fold) scanRows(t *table, visit func(key []op.Value, row *merge.Row)) {
-	from, to := t.layout.appendKey(nil, nil), (&layout{Number: t.layout.Number + 1}).appendKey(nil, nil)
 	var key []op.Value
-	f.db.scan(`SELECT key, state FROM _tw_rows WHERE key >= ? AND key < ?`, func(s *sqlite3.Stmt) {
-		key = decodeKey(key[:0], s.ColumnRawBlob(0))
-		visit(key, f.own.decode(unpad(f.db, s.ColumnRawBlob(1))))
-	}, op.Blob(from), op.Blob(to))
+	f.rows.eachShard(f.options.CacheBytes, func(rows []lsm.Entry) {
+		for _, row := range rows {
+			if tableNumber(row.Key) == t.layout.Number {
+				key = decodeKey(key[:0], row.Key)
+				visit(key, f.own.decode(row.Value))
+			}
+		}
+	})
 }

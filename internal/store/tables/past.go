@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -45,6 +46,7 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 	if err := f.load(log); err != nil {
 		return err
 	}
+	f.rows.open(s.states, f.options)
 	f.view = s.view
 	if s.Catalog != nil {
 		f.describe(s.Catalog)
@@ -116,7 +118,8 @@ func (f *fold) empty() {
 	for _, l := range f.layouts {
 		f.drop(l)
 	}
-	f.db.script(`DELETE FROM _tw_keys; DELETE FROM _tw_rows; DELETE FROM _tw_history; DELETE FROM _tw_waiting; DELETE FROM _tw_causes`)
+	f.db.script(`DELETE FROM _tw_runs; DELETE FROM _tw_blocks; DELETE FROM _tw_history; DELETE FROM _tw_waiting; DELETE FROM _tw_causes`)
+	f.rows.open(lsm.Index{}, f.options)
 	f.clearHash()
 	f.position, f.cancelled, f.layouts, f.catalog = 0, bitmap.Set{}, nil, nil
 }

@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -204,7 +203,7 @@ func (f *fold) wake(parent string, plain bool, floor merge.Floor) {
 func (f *fold) recheck(key []byte) { f.revisit(touch{key: string(key), recheck: true}) }
 
 func (f *fold) revisit(row touch) {
-	if t := f.numbered[binary.BigEndian.Uint16([]byte(row.key[:keyPrefix]))]; t != nil {
+	if t := f.numbered[tableNumber([]byte(row.key[:keyPrefix]))]; t != nil {
 		t.touched = append(t.touched, row)
 	}
 }

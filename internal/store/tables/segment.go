@@ -3,6 +3,8 @@ package tables
 import (
 	"hash/maphash"
 	"iter"
+
+	"tidewatch.example/tidewatch/internal/store/lsm"
 )
 
 // A segment is a set of rows' merge states, by key. Rows are only added, and
@@ -11,11 +13,17 @@ import (
 // It has no pointer for each row. A replica at the peak rate collects garbage twice
 // a second, and with them, its rows were half of what each collection had to follow.
 type segment struct {
-	index  map[uint64]uint32 // by the key's hash, or the next that is free
+	// index is a hash table with linear probing. Its length is a power of two, and it is at most half full.
+	index  []indexSlot
 	slabs  []*[slabRows]cachedRow
 	count  uint32
 	chunks [][]byte
 	bytes  int
+}
+
+type indexSlot struct {
+	tag uint32 // a quick hash of the key
+	row uint32 // counts from 1; the slot is free if this is 0
 }
 
 const (
@@ -24,20 +32,19 @@ const (
 )
 
 type cachedRow struct {
-	id         int64  // in _tw_rows; zero if it is not there yet
 	key, state extent // the state is an encoded merge.Row; empty if the row was never written
-	size       uint32 // of the state in _tw_rows, with its padding
+	hash       lsm.Hash
 	dirty      bool
 }
 
 // An extent is a part of a chunk, and the room that it has to grow.
 type extent struct{ chunk, from, size, room uint32 }
 
-const rowOverhead = 80 // a cachedRow and its place in the index
-
-func (r *cachedRow) bytes() int { return rowOverhead + int(r.key.room+r.state.room) }
+const rowOverhead = 64 // a cachedRow and its place in the index
 
 var keySeed = maphash.MakeSeed()
+
+func tagOf(key string) uint32 { return uint32(maphash.String(keySeed, key)) }
 
 func (g *segment) row(n uint32) *cachedRow { return &g.slabs[n/slabRows][n%slabRows] }
 
@@ -48,37 +55,71 @@ func (g *segment) read(e extent) []byte {
 	return g.chunks[e.chunk][e.from:][:e.size:e.size]
 }
 
-// find returns a key's row, or else where in the index it would go.
-func (g *segment) find(key string) (_ *cachedRow, free uint64) {
-	for h := maphash.String(keySeed, key); ; h++ {
-		n, ok := g.index[h]
-		if !ok {
-			return nil, h
+// find returns a key's row, or nil.
+func (g *segment) find(key string) *cachedRow {
+	if g.count == 0 {
+		return nil
+	}
+	tag, mask := tagOf(key), uint32(len(g.index)-1)
+	for i := tag & mask; g.index[i].row != 0; i = (i + 1) & mask {
+		if g.index[i].tag != tag {
+			continue
 		}
-		if r := g.row(n); string(g.read(r.key)) == key {
-			return r, 0
+		if r := g.row(g.index[i].row - 1); string(g.read(r.key)) == key {
+			return r
 		}
 	}
+	return nil
 }
 
-// add returns a key's row, which it makes from s if there is none.
-func (g *segment) add(key string, s storedRow) *cachedRow {
-	r, free := g.find(key)
-	if r != nil {
+// add returns a key's row, which it makes if there is none.
+func (g *segment) add(key string, hash lsm.Hash, state []byte) *cachedRow {
+	if r := g.find(key); r != nil {
 		return r
 	}
-	if g.index == nil {
-		g.index = map[uint64]uint32{}
+	if int(g.count) >= len(g.index)/2 {
+		g.growIndex()
 	}
 	if g.count%slabRows == 0 {
 		g.slabs = append(g.slabs, new([slabRows]cachedRow))
 	}
-	r, g.index[free] = g.row(g.count), g.count
-	g.count, g.bytes = g.count+1, g.bytes+rowOverhead
-	r.id, r.size, r.key = s.id, uint32(s.size), g.reserve(len(key), len(key))
+	r := g.row(g.count)
+	g.count++
+	g.bytes += rowOverhead
+	g.enter(indexSlot{tagOf(key), g.count})
+	r.hash = hash
+	r.key = g.reserve(len(key), len(key))
 	copy(g.read(r.key), key)
-	g.set(r, s.state)
+	g.set(r, state)
 	return r
+}
+
+func (g *segment) enter(slot indexSlot) {
+	mask := uint32(len(g.index) - 1)
+	i := slot.tag & mask
+	for g.index[i].row != 0 {
+		i = (i + 1) & mask
+	}
+	g.index[i] = slot
+}
+
+func (g *segment) growIndex() {
+	old := g.index
+	g.index = make([]indexSlot, max(2*len(old), 64))
+	for _, slot := range old {
+		if slot.row != 0 {
+			g.enter(slot)
+		}
+	}
+}
+
+// emptied returns an empty segment that takes over g's index, unless a burst has made that large.
+func (g *segment) emptied() segment {
+	if len(g.index) > 8*int(g.count) {
+		return segment{}
+	}
+	clear(g.index)
+	return segment{index: g.index}
 }
 
 // set copies a state into a row. One that outgrows its room leaves that unused.
@@ -93,16 +134,21 @@ func (g *segment) set(r *cachedRow, state []byte) {
 func (g *segment) reserve(size, room int) extent {
 	last := len(g.chunks) - 1
 	if last < 0 || cap(g.chunks[last])-len(g.chunks[last]) < room {
-		g.chunks, last = append(g.chunks, make([]byte, 0, max(room, chunkBytes))), last+1
+		g.chunks = append(g.chunks, make([]byte, 0, max(room, chunkBytes)))
+		last++
 	}
 	from := len(g.chunks[last])
-	g.chunks[last], g.bytes = g.chunks[last][:from+room], g.bytes+room
+	g.chunks[last] = g.chunks[last][:from+room]
+	g.bytes += room
 	return extent{uint32(last), uint32(from), uint32(size), uint32(room)}
 }
 
 func (g *segment) all() iter.Seq[*cachedRow] {
 	return func(yield func(*cachedRow) bool) {
-		for n := uint32(0); n < g.count && yield(g.row(n)); n++ {
+		for n := range g.count {
+			if !yield(g.row(n)) {
+				return
+			}
 		}
 	}
 }

@@ -115,7 +115,7 @@ func (f *fold) settle() {
 	f.unsaved += f.stepBytes / bytesPerVisit
 	f.edits, f.stepBytes, f.fetched = recycle(f.edits), 0, nil
 	f.rows.trim(f.options.CacheBytes / 2)
-	f.rows.tidy(f.options.CacheBytes / 2)
+	f.rows.writeAhead(f.options.CacheBytes / 2)
 }
 
 // settleTable visits the touched rows, and then again those that lost a winner
@@ -176,29 +176,22 @@ func recycle[T any](s []T) []T {
 // visit settles rows, but for those that must first have writes fetched.
 func (f *fold) visit(t *table, rows []touch) (again []touch, wanted [][]merge.Stamp) {
 	f.unsaved += len(rows)
-	// A row that was not cached will probably not be written again soon. In a
-	// small step it is saved while its pages are at hand, which costs the same
-	// as later and keeps flushes short. A large step gains more by sorting.
-	writeThrough := len(rows) < f.options.ParallelRows
 	finish := func(o *outcome) {
 		if o.loaded {
-			o.cached = f.rows.add(o.key, o.stored)
+			o.cached = f.rows.young.add(o.key, o.hash, o.stored)
 		}
 		if len(o.wanted) > 0 {
 			again, wanted = append(again, o.touch), append(wanted, o.wanted)
 			return
 		}
 		f.commit(t, o)
-		if writeThrough && o.loaded && o.cached.dirty {
-			f.rows.save(&f.rows.young, o.cached)
-		}
 	}
 	for len(rows) > 0 && f.db.err == nil {
 		n := f.workers.merge(f, t, rows, finish)
 		if n == 0 {
 			f.outcome.begin(rows[0], &f.rows)
 			n = 1
-			if f.own.merge(t, &f.outcome) {
+			if f.own.merge(t, &f.outcome, f.rows.tree.Index()) {
 				finish(&f.outcome)
 			}
 		}
@@ -235,7 +228,7 @@ func (f *fold) commit(t *table, o *outcome) {
 		f.db.exec(insertRow{t}, o.values...)
 		f.hash.note(t.partitionOf(o.primary), o.is, true)
 	}
-	if !bytes.Equal(o.state, o.stored.state) {
+	if !bytes.Equal(o.state, o.stored) {
 		f.rows.put(o.cached, o.state)
 	}
 }

@@ -41,7 +41,7 @@ func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 	if err := f.resume(s, t.fold.log); err != nil {
 		return nil, fmt.Errorf("begin a speculation: %w", errors.Join(err, conn.Close()))
 	}
-	f.workers.ready(s.Snapshot.Retain(), f.rows.drops)
+	f.workers.ready(s.Snapshot.Retain(), &f.rows)
 	return &Speculation{conn, f, cancelled}, nil
 }
 

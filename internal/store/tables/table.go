@@ -32,7 +32,7 @@ type table struct {
 	presumed []touch        // rows that show only by merge.Row.PresumedFloors so far
 }
 
-// A row's key, in _tw_rows and everywhere here, is its table's local number and
+// A row's key, everywhere here, is its table's local number and
 // then its primary key's values.
 
 func (l *layout) appendKey(b []byte, key []op.Value) []byte {
@@ -44,6 +44,8 @@ func (l *layout) appendKey(b []byte, key []op.Value) []byte {
 }
 
 const keyPrefix = 2
+
+func tableNumber(key []byte) uint16 { return binary.BigEndian.Uint16(key) }
 
 func decodeKey(values []op.Value, key []byte) []op.Value {
 	for r := codec.NewReader(key[keyPrefix:]); r.Len() > 0; {

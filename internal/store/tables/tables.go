@@ -3,7 +3,7 @@
 //
 // The app's tables hold just the rows that show, so queries run on them as they
 // are. They are output: what decides them is each row's merge state (package
-// merge), kept apart in _tw_rows behind a write-back cache, with older history
+// merge), kept apart in a log-structured merge tree behind a write-back cache, with older history
 // in _tw_history. New operations and changed verdicts take the same path, and
 // cost what they touch, never the size of the history.
 //
@@ -31,6 +31,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -51,6 +52,8 @@ type Options struct {
 	StepChanges  int
 	TailBytes    int
 	StepBytes    int
+	BlockBytes   int // of the tree of merge states: see lsm.Options
+	ShardBytes   int
 	WarmBytes    int // if set, see pages.Store.Shrink
 	ParallelRows int // the fewest rows of a table that are merged on several goroutines
 }
@@ -61,6 +64,8 @@ func (o Options) withDefaults() Options {
 		StepChanges:  cmp.Or(o.StepChanges, limit.TableStepChanges),
 		StepBytes:    cmp.Or(o.StepBytes, limit.TableStepBytes),
 		TailBytes:    cmp.Or(o.TailBytes, limit.TableTailBytes),
+		BlockBytes:   cmp.Or(o.BlockBytes, blockBytes),
+		ShardBytes:   cmp.Or(o.ShardBytes, limit.TableShardBytes),
 		ParallelRows: cmp.Or(o.ParallelRows, limit.TableParallelRows),
 	}
 }
@@ -86,7 +91,8 @@ type State struct {
 	// the Advance that made this state, ascending.
 	Cancelled, Revived []Pos
 
-	view ledger.View
+	view   ledger.View
+	states lsm.Index // of the merge states in Snapshot
 	// These are the fold's. Of a table, only what describes the catalog may be read.
 	referenced *parentFilter
 	numbered   map[uint16]*table
@@ -161,8 +167,13 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	}
 	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]merge.Known{}}
 	t.beginCheckpoint()
-	if err := t.fold.load(log); err != nil {
+	f := t.fold
+	if err := f.load(log); err != nil {
 		return nil, errors.Join(err, t.Close())
+	}
+	f.rows.open(stateStorage{f.db}.loadIndex(), f.options)
+	if f.db.err != nil {
+		return nil, errors.Join(f.db.err, store.Err(), t.Close())
 	}
 	return t, nil
 }
@@ -266,7 +277,7 @@ func (t *Tables) commit() {
 // readyWorkers lets the next step use several cores. All must be committed.
 func (t *Tables) readyWorkers() {
 	if f := t.fold; f.db.err == nil {
-		f.workers.ready(t.store.Publish(), f.rows.drops)
+		f.workers.ready(t.store.Publish(), &f.rows)
 	}
 }
 
@@ -300,7 +311,8 @@ func (f *fold) state(snap *pages.Snapshot) *State {
 	hash := f.hash
 	return &State{
 		Position: f.position, Catalog: f.catalog, Snapshot: snap,
-		view: f.view, referenced: f.referenced, numbered: f.numbered, parents: f.parents, partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
+		view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents,
+		partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
 	}
 }
 
@@ -318,7 +330,7 @@ func (t *Tables) Flush() (*State, error) {
 	return s, nil
 }
 
-// FlushSome does a part of the next Flush's work, on up to n rows, and reports whether
+// FlushSome does a part of the next Flush's work, on about n rows, and reports whether
 // there is more. An error is left for Flush to report.
 func (t *Tables) FlushSome(n int) (more bool) {
 	if !t.flushed {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
@@ -17,6 +18,7 @@ import (
 // right for every row that is not cached, until the cache drops rows.
 type workerPool struct {
 	snapshot *pages.Snapshot // nil if there are no workers
+	index    lsm.Index       // of the states in the snapshot
 	drops    int             // rowCache.drops at the snapshot
 	workers  []worker
 	outcomes []outcome
@@ -35,9 +37,9 @@ const (
 
 // ready takes over a reference to the writer's present state. It costs nothing
 // unless the step turns out to be large.
-func (p *workerPool) ready(snapshot *pages.Snapshot, drops int) {
+func (p *workerPool) ready(snapshot *pages.Snapshot, rows *rowCache) {
 	p.stop()
-	p.snapshot, p.drops = snapshot, drops
+	p.snapshot, p.index, p.drops = snapshot, rows.tree.Index(), rows.drops
 }
 
 func (p *workerPool) stop() {
@@ -93,7 +95,7 @@ func (p *workerPool) round(f *fold, t *table, finish func(*outcome)) (n int) {
 		wg.Go(func() {
 			m := &p.workers[i]
 			for b := int(taken.Add(1)) - 1; b < len(blocks); b = int(taken.Add(1)) - 1 {
-				done[b] <- m.join(f, p.snapshot) && m.work(t, blocks[b], &room)
+				done[b] <- m.join(f, p.snapshot) && m.work(t, blocks[b], p.index, &room)
 			}
 		})
 	}
@@ -120,10 +122,10 @@ func (m *worker) join(f *fold, snapshot *pages.Snapshot) bool {
 	return true
 }
 
-func (m *worker) work(t *table, block []outcome, room *atomic.Int64) (finished bool) {
+func (m *worker) work(t *table, block []outcome, index lsm.Index, room *atomic.Int64) (finished bool) {
 	m.db.guard(func() {
 		for i := range block {
-			if room.Load() < 0 || !m.merge(t, &block[i]) {
+			if room.Load() < 0 || !m.merge(t, &block[i], index) {
 				return
 			}
 			room.Add(-int64(len(block[i].state)))

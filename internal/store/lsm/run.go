@@ -1,0 +1,190 @@
+package lsm
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+)
+
+// A run is entries in ascending order, in blocks. All the entries that have one hash are in the
+// same block. A run is immutable, and its summary is all of it but the entries:
+//
+//	summary = shard's low hash  bytes  count {block's id  first hash}  count {filter's word}
+//	block   = count {hash  key's length  value's length  key  value}  padding
+//
+// Hashes take four bytes, the filter's words eight, and the other numbers are varints.
+type run struct {
+	id     RunID
+	bytes  int // of its encoded entries
+	blocks []BlockID
+	fences []Hash // the first hash in each block
+	filter filter
+}
+
+const hashBytes = 4
+
+// blockOf returns the only block that may hold a hash.
+func (r *run) blockOf(hash Hash) BlockID {
+	i, isFence := slices.BinarySearch(r.fences, hash)
+	if !isFence && i > 0 {
+		i--
+	}
+	return r.blocks[i]
+}
+
+func (r *run) appendSummary(b []byte, low Hash) []byte {
+	b = appendHash(b, low)
+	b = codec.AppendInt(b, r.bytes)
+	b = codec.AppendInt(b, len(r.blocks))
+	for i, id := range r.blocks {
+		b = codec.AppendInt(b, id)
+		b = appendHash(b, r.fences[i])
+	}
+	b = codec.AppendInt(b, len(r.filter))
+	for _, word := range r.filter {
+		b = binary.LittleEndian.AppendUint64(b, word)
+	}
+	return b
+}
+
+func decodeSummary(id RunID, summary []byte) (low Hash, _ *run, _ error) {
+	in := codec.NewReader(summary)
+	low = readHash(&in)
+	r := &run{id: id, bytes: int(in.AtMost(math.MaxInt32, "a run's size"))}
+	count := in.Count(len(summary), 1+hashBytes, "the number of blocks")
+	r.blocks, r.fences = make([]BlockID, count), make([]Hash, count)
+	for i := range count {
+		r.blocks[i] = BlockID(in.AtMost(math.MaxUint32, "a block's id"))
+		r.fences[i] = readHash(&in)
+	}
+	r.filter = make(filter, in.Count(len(summary), 8, "a filter's length"))
+	for i := range r.filter {
+		r.filter[i] = in.Uint64()
+	}
+	if len(r.blocks) == 0 || len(r.filter) == 0 {
+		in.Failf("a run is empty")
+	}
+	return low, r, in.Finish()
+}
+
+func appendHash(b []byte, hash Hash) []byte { return binary.LittleEndian.AppendUint32(b, uint32(hash)) }
+
+func readHash(in *codec.Reader) Hash {
+	b := in.Take(hashBytes)
+	if b == nil {
+		return 0
+	}
+	return Hash(binary.LittleEndian.Uint32(b))
+}
+
+// size is the length of the entry in a block.
+func (e *Entry) size() int {
+	return hashBytes + varintSize(len(e.Key)) + varintSize(len(e.Value)) + len(e.Key) + len(e.Value)
+}
+
+func varintSize(n int) (size int) {
+	for size = 1; n >= 0x80; n >>= 7 {
+		size++
+	}
+	return size
+}
+
+func sizeOf(entries []Entry) (bytes int) {
+	for i := range entries {
+		bytes += entries[i].size()
+	}
+	return bytes
+}
+
+// prefixWithin returns how many of the entries fit in so many bytes. It takes at least one,
+// and never parts entries that have the same hash.
+func prefixWithin(entries []Entry, bytes int) (n int) {
+	for ; n < len(entries); n++ {
+		bytes -= entries[n].size()
+		if bytes < 0 && n > 0 && entries[n].Hash != entries[n-1].Hash {
+			break
+		}
+	}
+	return n
+}
+
+// countBytes is the room that a block needs for its count.
+const countBytes = 2
+
+// appendBlock encodes entries as a block of at least size bytes.
+func appendBlock(b []byte, entries []Entry, size int) []byte {
+	end := len(b) + size
+	b = codec.AppendInt(b, len(entries))
+	for i := range entries {
+		e := &entries[i]
+		b = appendHash(b, e.Hash)
+		b = codec.AppendInt(b, len(e.Key))
+		b = codec.AppendInt(b, len(e.Value))
+		b = append(b, e.Key...)
+		b = append(b, e.Value...)
+	}
+	return append(b, make([]byte, max(end-len(b), 0))...)
+}
+
+func readCount(in *codec.Reader) int { return in.Count(in.Len(), hashBytes, "the number of entries") }
+
+// readEntry's result aliases the block.
+func readEntry(in *codec.Reader) Entry {
+	hash := readHash(in)
+	keyBytes := in.Count(in.Len(), 1, "a key's length")
+	valueBytes := in.Count(in.Len(), 1, "a value's length")
+	return Entry{Hash: hash, Key: in.Take(keyBytes), Value: in.Take(valueBytes)}
+}
+
+// findInBlock's result aliases the block.
+func findInBlock(block []byte, hash Hash, key string) (value []byte, found bool, err error) {
+	in := codec.NewReader(block)
+	for range readCount(&in) {
+		e := readEntry(&in)
+		if e.Hash > hash {
+			break
+		}
+		if e.Hash == hash && string(e.Key) == key {
+			return e.Value, true, in.Err()
+		}
+	}
+	return nil, false, in.Err()
+}
+
+// A filter is a blocked Bloom filter (Putze, Sanders and Singler, 2007). All the bits of one
+// hash are in one word, so a probe costs one access to memory.
+type filter []uint64
+
+// filterBits is the room for each key. About one absent key in fifty then passes.
+const filterBits = 10
+
+func newFilter(entries []Entry) filter {
+	f := make(filter, len(entries)*filterBits/64+1)
+	for i := range entries {
+		word, bits := f.locate(entries[i].Hash)
+		f[word] |= bits
+	}
+	return f
+}
+
+func (f filter) mayHave(hash Hash) bool {
+	word, bits := f.locate(hash)
+	return f[word]&bits == bits
+}
+
+func (f filter) locate(hash Hash) (word int, bits uint64) {
+	mixed := mix(uint64(hash)) // the hashes of one shard share their high bits
+	for i := range 4 {
+		bits |= 1 << (mixed >> (6 * i) % 64)
+	}
+	return int(mixed >> 32 * uint64(len(f)) >> 32), bits
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
