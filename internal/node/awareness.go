@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
@@ -58,16 +59,18 @@ func (x *awarenessIndex) addOwn(p oplog.Pos, author oplog.Author) {
 // add takes in another device's operation, and returns its awareness. Operations before
 // oldest do not matter, and isOwn tells whether a later one is this device's.
 func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Record, oldest oplog.Pos, isOwn func(oplog.Pos) bool) awareness {
-	var seen awareness
 	var prev lastOp
 	if int(r.Author) < len(x.byAuthor) {
 		prev = x.byAuthor[r.Author]
 	}
-	for _, parent := range r.Parents {
+	if p != x.next {
+		x.restart(p)
+	}
+	firstRecent, _ := slices.BinarySearch(r.Parents, p-oplog.Pos(len(x.recent)))
+	seen := x.ofRecent(p, r.Parents[firstRecent:])
+	for _, parent := range r.Parents[:firstRecent] {
 		var known awareness
 		switch {
-		case x.next-1-parent < oplog.Pos(len(x.recent)):
-			known = x.recent[(parent-x.first)&(x.remembered-1)].from(parent)
 		case parent == prev.pos:
 			known = prev.awareness
 		case parent >= oldest && isOwn(parent):
@@ -83,11 +86,37 @@ func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Record, oldest oplog.Pos, isO
 	return seen
 }
 
-// put starts afresh if it has not been told of the operation before p. The caller sees to
-// it that forgotten then covers whatever matters of what came before.
+// ofRecent is the awareness that the operation at p has from parents that are all in recent.
+// Its loop runs hundreds of times for each operation, and so has no branch.
+func (x *awarenessIndex) ofRecent(p oplog.Pos, parents []oplog.Pos) awareness {
+	least, most := p, p // as distances from p
+	recent, first, mask := x.recent, x.first, x.remembered-1
+	for _, parent := range parents {
+		d := recent[(parent-first)&mask]
+		least = min(least, p-parent+oplog.Pos(d.least))
+		most = min(most, p-parent+oplog.Pos(d.most))
+	}
+	if least >= tooFar {
+		least = p
+	}
+	return awareness{p - least, p - most}
+}
+
+// learn raises the lower bound of the operation that was added last, whose past a search has
+// found to hold this device's at own. Its descendants are then spared that search.
+func (x *awarenessIndex) learn(own oplog.Pos) {
+	p := x.next - 1
+	slot := &x.recent[(p-x.first)&(x.remembered-1)]
+	slot.least = uint32(min(oplog.Pos(slot.least), p-own))
+}
+
+// restart forgets recent, when the index has not been told of the operation before p. The
+// caller sees to it that forgotten then covers whatever matters of what came before.
+func (x *awarenessIndex) restart(p oplog.Pos) { x.recent, x.first, x.next = x.recent[:0], p, p }
+
 func (x *awarenessIndex) put(p oplog.Pos, author oplog.Author, seen awareness) {
 	if p != x.next {
-		x.recent, x.first = x.recent[:0], p
+		x.restart(p)
 	}
 	x.next = p + 1
 	if missing := int(author) + 1 - len(x.byAuthor); missing > 0 {

@@ -235,7 +235,7 @@ func (w *overwriteWatch) sweep(key string) {
 	}
 }
 
-// hadSeen reports whether the past of the operation at p holds this device's at own,
+// hadSeen reports whether the past of the operation at p, which was taken last, holds this device's at own,
 // or a later one of this device's. It searches depth first, which finds one in about
 // as many steps as their depths differ.
 func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
@@ -258,6 +258,7 @@ func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
 			}
 			entry := w.log.Entry(parent)
 			if w.log.KeyOf(entry.Author) == w.self {
+				w.awareness.learn(parent)
 				return true
 			}
 			visited[parent] = true
