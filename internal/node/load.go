@@ -30,7 +30,8 @@ type loadMeter struct {
 	slowSaveTook time.Duration
 
 	savedAt  time.Time     // when the last save ended
-	saveTook time.Duration // how long saves take, smoothed
+	waited   time.Duration // how long the save in progress has waited for the disk
+	diskTook time.Duration // the same for recent saves, smoothed
 }
 
 // signLife is how long a sign of overload counts for.
@@ -43,9 +44,13 @@ func (m *loadMeter) noteStep(now time.Time, overran bool) {
 	}
 }
 
+func (m *loadMeter) beginSave(now time.Time) { m.savingSince, m.waited = now, 0 }
+
 func (m *loadMeter) noteSave(now time.Time, windowFull bool) {
 	took := now.Sub(m.savingSince)
-	m.saveTook += (took - m.saveTook) / 8
+	if m.waited > 0 {
+		m.diskTook += (m.waited - m.diskTook) / 8
+	}
 	if windowFull {
 		m.heldUp, m.heldUpBySave = now, took > m.savingSince.Sub(m.savedAt)
 	}

@@ -21,7 +21,7 @@
 // the tables.
 //
 // A writer makes a save itself, for all who are queued behind it, so a write waits for no
-// step. The saver's goroutine makes the others. A large batch is shown on a goroutine of its
+// step but one that has begun. The saver's goroutine makes the others. A large batch is shown on a goroutine of its
 // own, while the next is saved. A revocation that changes many verdicts is applied speculatively before it
 // is staged (speculation.go). Readers use immutable snapshots, and take neither lock.
 //
@@ -101,7 +101,7 @@ type Node struct {
 	// saveMu is the save lock. Only its holder may append to the ledger or use the tables.
 	// It comes before mu.
 	saveMu   sync.Mutex
-	writers  atomic.Int32  // local writes that hold it or wait for it
+	writers  writers       // local writes that hold it or wait for it
 	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
 	saverDue chan struct{} // holds a token if the saver has work
 
@@ -160,6 +160,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
 		replica: r, links: map[engine.LinkID]*transport.Link{}, inbox: newInbox(), invites: invite.NewBook(c.Folder),
 		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
+		writers:   writers{left: make(chan struct{}, 1)},
 		saves:     saveCounts{since: time.Now()},
 		writes:    writeQueue{turn: make(chan struct{}, 1)},
 		writeLock: writeLock{shares: semaphore.NewWeighted(exclusive)},
@@ -168,7 +169,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.close = sync.OnceValue(n.shutDown)
 	n.projector = newProjector(n)
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
-	r.Aside = n.aside
+	r.Aside = n.waitAside
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.IsCostly, n.history.Postpone = n.isCostly, n.postpone
 	syncing := engine.Config{Key: n.key, Logger: c.Logger}

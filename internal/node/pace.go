@@ -59,3 +59,6 @@ func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.inter
 // saveInterval is the least time between two saves of what the peers have sent. It is a
 // little less than the interval, so that every long step is followed by one.
 func (p *pacer) saveInterval() time.Duration { return max(limit.ShowEvery, p.interval()*4/5) }
+
+// patience is the longest that a step waits for a local write to end.
+func (p *pacer) patience() time.Duration { return p.interval() / 2 }

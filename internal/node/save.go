@@ -40,11 +40,11 @@ func (n *Node) saver() {
 		case <-n.saverDue:
 		}
 		n.saveMu.Lock()
-		err := n.commit(n.admitDeferred)
+		err := n.commit(n.admitDeferred, n.saveSize)
 		n.saveMu.Unlock()
 		if err != nil {
 			n.sleep(limit.FailureGap)
-		} else if n.writers.Load() > 0 {
+		} else if n.writers.any() {
 			runtime.Gosched() // or this goroutine could have the lock again first
 		}
 	}
@@ -67,41 +67,49 @@ func (n *Node) admitDeferred(now time.Time) error {
 // stepWith saves what stage stages, or nothing if it fails. When stage runs, nothing is
 // staged and the tables show the whole log, so a write descends from just what it has seen.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
-	n.writers.Add(1)
-	defer n.writers.Add(-1)
-	return n.appendWith(func(now time.Time) (err error) {
-		n.aside(func() { err = n.projector.settle() })
-		if err != nil {
-			return err
-		}
-		return stage(now)
-	})
+	n.writers.enter()
+	defer n.writers.leave()
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
+	if err := n.saveAgain(); err != nil {
+		return err
+	}
+	if err := n.projector.settle(); err != nil {
+		return err
+	}
+	return n.commit(stage, n.ridingSize)
 }
 
 // appendWith is stepWith for a stage that does not use the tables.
 func (n *Node) appendWith(stage func(now time.Time) error) error {
 	n.saveMu.Lock()
 	defer n.saveMu.Unlock()
-	if n.stuck {
-		// The peers know of what the last save lost, and it may be this device's own.
-		if err := n.commit(func(time.Time) error { return nil }); err != nil {
-			return err
-		}
+	if err := n.saveAgain(); err != nil {
+		return err
 	}
-	return n.commit(stage)
+	return n.commit(stage, n.saveSize)
 }
 
-// commit saves what stage stages, with whatever else is due, and then shows it. The caller
-// holds saveMu. Stage runs under the step's lock, and the fsync and the fold outside it.
-func (n *Node) commit(stage func(now time.Time) error) error {
-	saved, err := n.stageAndSave(stage)
+// saveAgain saves what the last save lost, if anything. The peers know of that, and it may be
+// this device's own, so it must be in the log before another write. The caller holds saveMu.
+func (n *Node) saveAgain() error {
+	if !n.stuck {
+		return nil
+	}
+	return n.commit(func(time.Time) error { return nil }, n.saveSize)
+}
+
+// commit saves what stage stages, with as many due operations as size says, and then shows it.
+// The caller holds saveMu. Stage and size run under the step's lock, and the fsync and the fold outside it.
+func (n *Node) commit(stage func(now time.Time) error, size func() int) error {
+	saved, err := n.stageAndSave(stage, size)
 	if len(saved.Batch.Ops) > 0 {
 		n.projector.show(saved)
 	}
 	return err
 }
 
-func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Saved, err error) {
+func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (saved replica.Saved, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
@@ -111,10 +119,10 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 	start := time.Now()
 	var moreDue bool
 	if err == nil {
-		moreDue, err = n.history.StageUpTo(start, n.saveSize())
+		moreDue, err = n.history.StageUpTo(start, size())
 	}
 	if err == nil {
-		n.load.savingSince = start
+		n.load.beginSave(start)
 		saved, err = n.replica.Commit(start)
 		n.load.noteSave(time.Now(), n.history.Full())
 		n.noteSave(saved.Batch, time.Since(start), err)
@@ -146,18 +154,34 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 }
 
 // saveSize is the most operations of peers' for one save. A local write waits for the save
-// before it to be shown, so a device that is writing takes a backlog in slices, each of
-// which takes the tables about as long as an fsync takes, or a moment.
+// before it to be shown, so a device that is writing takes a backlog in slices.
 func (n *Node) saveSize() int {
-	const foldTime = 25 * time.Microsecond // of one operation, roughly
 	if !n.isWriting() {
 		return limit.WindowOps
 	}
-	return max(limit.SaveWhileWriting, int(n.load.saveTook/foldTime))
+	return max(limit.SaveWhileWriting, n.ridingSize())
+}
+
+// ridingSize is the most operations of peers' that share a local write's save. They would
+// otherwise need an fsync of their own, so the write takes as many as cost less than that.
+func (n *Node) ridingSize() int {
+	const opTime = 100 * time.Microsecond // to stage and show one, on a busy processor
+	return int(n.load.diskTook / opTime)
+}
+
+// waitAside is aside for what the replica waits for: the disk, or a client's SQL.
+func (n *Node) waitAside(f func()) {
+	var took time.Duration
+	n.aside(func() {
+		start := time.Now()
+		f()
+		took = time.Since(start)
+	})
+	n.load.waited += took
 }
 
 // isWriting reports whether a local write is in progress, or was lately.
-func (n *Node) isWriting() bool { return n.writers.Load() > 0 || n.saves.wroteLately() }
+func (n *Node) isWriting() bool { return n.writers.any() || n.saves.wroteLately() }
 
 // saveCounts is what has been saved, for the gate and for metrics.
 type saveCounts struct {

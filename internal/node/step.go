@@ -31,6 +31,7 @@ func (n *Node) loop() {
 // While frames keep coming, they are left in the kernel until the next step. It returns the
 // mesh to collect them from.
 func (n *Node) step() *transport.Mesh {
+	gaveWay := n.writers.giveWay(n.pacer.patience())
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
@@ -49,7 +50,7 @@ func (n *Node) step() *transport.Mesh {
 	if more {
 		n.pacer.skip(now)
 	} else {
-		n.pacer.noteStep(wasDue, time.Now())
+		n.pacer.noteStep(wasDue.Add(gaveWay), time.Now())
 	}
 	n.history.ShowEvery = n.pacer.saveInterval()
 	n.load.noteStep(now, more || n.pacer.isStarved())
@@ -78,13 +79,16 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 		if now.After(until) {
 			return true
 		}
-		n.aside(runtime.Gosched)
+		n.aside(func() {
+			runtime.Gosched()
+			n.writers.giveWay(n.pacer.patience())
+		})
 	}
 	return false
 }
 
 // admitSize is the most operations for one batch. Large batches are cheaper, but a local
-// write takes the step's lock several times, and may wait for a batch each time.
+// write waits for the one in progress.
 func (n *Node) admitSize() int {
 	if n.isWriting() {
 		return limit.AdmitWhileWriting

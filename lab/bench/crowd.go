@@ -162,6 +162,7 @@ func (c *crowdRun) play(ctx context.Context) error {
 		c.problems.Add(board.Check(ctx))
 	}
 	c.reportShowing()
+	c.reportCommits()
 	return context.Cause(ctx)
 }
 
@@ -311,6 +312,25 @@ func (c *crowdRun) reportCosts(before, after []Costs) {
 	set("disk_write_bytes_per_op", func(a, b Costs) float64 { return float64(b.DiskWritten-a.DiskWritten) / ops })
 	set("rss_mb", func(_, b Costs) float64 { return megabytes(b.Peak) })
 	set("rss_anonymous_mb", func(_, b Costs) float64 { return megabytes(b.Anonymous) })
+}
+
+// reportCommits times the replicas' own writes, from when each was due.
+func (c *crowdRun) reportCommits() {
+	commits := make([]Histogram, len(c.rig.Replicas))
+	for _, a := range c.writer.Answers() {
+		planned := c.writer.Plan[a.N]
+		if planned.Origin < len(commits) && planned.Due >= c.Warmup {
+			commits[planned.Origin].Add(a.Saved - planned.Due)
+		}
+	}
+	c.result.Set("commit_p99_ms", commits[0].Quantile(0.99))
+	var beside []figure
+	for i := range commits[1:] {
+		beside = append(beside, figure(commits[1+i].Quantile(0.99)))
+	}
+	if beside != nil {
+		c.result.Set("beside_commit_p99_ms", beside)
+	}
 }
 
 // reportShowing times each measured operation on the first replica, to when it was

@@ -172,8 +172,8 @@ const (
 	LongestStep        = 80 * time.Millisecond  // the same while the processor is short
 	LeastStep          = 4 * time.Millisecond   // the same when a local write or a backlog is waiting
 	BehindOps          = 4096                   // operations that peers have ready, beyond which a replica reports that it is not keeping up
-	AdmitWhileWriting  = 256                    // operations that a step admits without letting go of its lock, on a device that is writing
-	SaveWhileWriting   = 512                    // operations of peers' in one save there, or more on a slow disk
+	AdmitWhileWriting  = 128                    // operations that a step admits without letting go of its lock, on a device that is writing
+	SaveWhileWriting   = 256                    // operations of peers' in one save there, or more on a slow disk
 	BulkBytes          = 256                    // of a large operation, that count as one more in a batch
 	InboxLinkBytes     = 512 << 10              // queued from one link before its reader blocks
 	InboxWakeBytes     = 64 << 10               // queued from all before a step is taken early
