@@ -49,7 +49,7 @@ func (s *Store) Adopt(branch *Conn) error {
 func (s *Store) changedSince(snap *Snapshot) (pages []uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for n := range uint32(len(s.versions.chunks) * placesPerPage) {
+	for n := range uint32(s.versions.chunks.Len() * placesPerPage) {
 		if s.versions.newest(n).epoch > snap.epoch {
 			pages = append(pages, n)
 		}

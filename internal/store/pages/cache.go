@@ -3,8 +3,11 @@ package pages
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 // A cache keeps copies of pages by their place. It is set-associative, and is safe
@@ -13,19 +16,35 @@ import (
 // Most of it is kept for the interior pages of SQLite's B-trees. There are fifty times
 // fewer of them than leaves, and each is passed on the way to fifty leaves, but SQLite's own cache
 // lets every leaf push one out.
-type cache []cacheSet
+type cache struct {
+	sets  []cacheSet
+	pages flat.Array[[cacheWays]page] // by set
+}
 
 const cacheWays = 16
 
 type cacheSet struct {
 	sync.Mutex
 	places [cacheWays]place
-	bufs   [cacheWays]*page
 }
 
-func newCache(bytes int) cache { return make(cache, bytes/Size/cacheWays) }
+func newCache(bytes int) cache {
+	sets := bytes / Size / cacheWays
+	return cache{make([]cacheSet, sets), flat.Make[[cacheWays]page](sets)}
+}
 
-func (c cache) setOf(slot uint32) *cacheSet { return &c[int(slot)%len(c)] }
+// lock locks the set that a slot belongs to, and returns it with its pages.
+func (c *cache) lock(slot uint32) (*cacheSet, *[cacheWays]page) {
+	i := int(slot) % len(c.sets)
+	c.sets[i].Lock()
+	return &c.sets[i], c.pages.At(i)
+}
+
+// unlock also keeps the pages in memory up to here.
+func (c *cache) unlock(set *cacheSet) {
+	set.Unlock()
+	runtime.KeepAlive(c)
+}
 
 // isInterior reads the type in a B-tree page's header. A wrong answer only costs time.
 func isInterior(p *page) bool {
@@ -40,13 +59,12 @@ func isOneRecord(p *page) bool {
 	return p[0] == leafTable && binary.BigEndian.Uint16(p[cellCount:]) == 1 && binary.BigEndian.Uint16(p[contentStart:]) < Size/8
 }
 
-func (c cache) get(dst *page, p place) bool {
-	set := c.setOf(p.slot)
-	set.Lock()
-	defer set.Unlock()
+func (c *cache) get(dst *page, p place) bool {
+	set, pages := c.lock(p.slot)
+	defer c.unlock(set)
 	for way := range set.places {
 		if set.places[way] == p {
-			*dst = *set.bufs[way]
+			*dst = pages[way]
 			return true
 		}
 	}
@@ -57,10 +75,9 @@ func (c cache) get(dst *page, p place) bool {
 const leafWays = 3
 
 // put replaces another version of the page, or else fills an empty way, or else takes one at random.
-func (c cache) put(src *page, p place) {
-	set := c.setOf(p.slot)
-	set.Lock()
-	defer set.Unlock()
+func (c *cache) put(src *page, p place) {
+	set, pages := c.lock(p.slot)
+	defer c.unlock(set)
 	from, to := 0, leafWays
 	if isInterior(src) {
 		from, to = leafWays, cacheWays
@@ -74,17 +91,13 @@ func (c cache) put(src *page, p place) {
 		chosen = rand.N(len(ways))
 	}
 	chosen += from
-	if set.bufs[chosen] == nil {
-		set.bufs[chosen] = new(page)
-	}
-	set.places[chosen], *set.bufs[chosen] = p, *src
+	set.places[chosen], pages[chosen] = p, *src
 }
 
 // evict forgets what was in a slot.
-func (c cache) evict(slot uint32) {
-	set := c.setOf(slot)
-	set.Lock()
-	defer set.Unlock()
+func (c *cache) evict(slot uint32) {
+	set, _ := c.lock(slot)
+	defer c.unlock(set)
 	for way := range set.places {
 		if set.places[way].slot == slot {
 			set.places[way] = place{}

@@ -113,7 +113,7 @@ func (s *Store) load() error {
 	if err := s.loadMap(r, size/Size); err != nil {
 		return err
 	}
-	s.latest = &Snapshot{store: s, shape: shape{r.Bytes, r.Cookie}, schema: schemas.Add(1), epoch: 1, chunks: len(s.versions.chunks)}
+	s.latest = &Snapshot{store: s, shape: shape{r.Bytes, r.Cookie}, schema: schemas.Add(1), epoch: 1, chunks: s.versions.chunks.Len()}
 	s.latest.refs.Store(1)
 	s.saved = s.latest.Retain()
 	s.durable.sequence = r.Sequence
@@ -130,13 +130,13 @@ func (s *Store) loadMap(r *root, slotsInFile int64) error {
 	var places []place
 	for _, at := range d.maps {
 		places = l.list(places[:0], at)
-		c := new(chunk)
+		var c chunk
 		for i, p := range places {
 			if p.slot != 0 && l.claim(p) {
 				c[i] = version{place: p, epoch: 1}
 			}
 		}
-		s.versions.chunks = append(s.versions.chunks, c)
+		s.versions.chunks.Append(c)
 	}
 	return l.err
 }

@@ -91,8 +91,8 @@ func (s *slots) inUse() (n int) {
 	for _, word := range s.used {
 		n += bits.OnesCount64(word)
 	}
-	for _, st := range s.states {
-		n += int(st.references)
+	for i := range s.states.Len() {
+		n += int(s.states.Get(i).references)
 	}
 	return n
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -40,10 +41,10 @@ type slots struct {
 	cache  cache
 
 	mu     sync.Mutex
-	used   []uint64 // a bit for each slot from firstSlot on
-	states []state  // of the same slots
-	lowest int      // no word of used before this one has a free slot
-	syncs  uint32   // how many have been begun
+	used   []uint64          // a bit for each slot from firstSlot on
+	states flat.Array[state] // of the same slots
+	lowest int               // no word of used before this one has a free slot
+	syncs  uint32            // how many have been begun
 
 	// These belong to the caller of sync.
 	synced     uint32 // the number of the last sync that succeeded
@@ -58,7 +59,7 @@ type state struct {
 }
 
 func (s *slots) stateOf(slot uint32) *state {
-	return &s.states[slot-firstSlot]
+	return s.states.At(int(slot - firstSlot))
 }
 
 func (s *slots) close() error {
@@ -236,7 +237,10 @@ func (s *slots) allocate() uint32 {
 func (s *slots) refer(slot uint32) {
 	i := int(slot - firstSlot)
 	for i/64 >= len(s.used) {
-		s.used, s.states = append(s.used, 0), append(s.states, make([]state, 64)...)
+		s.used = append(s.used, 0)
+		for range 64 {
+			s.states.Append(state{})
+		}
 	}
 	s.used[i/64] |= 1 << (i % 64)
 	s.stateOf(slot).references++

@@ -163,7 +163,7 @@ func (s *Store) Publish() *Snapshot {
 		}
 		s.versions.push(n, snap.epoch, fr)
 	}
-	snap.chunks = len(s.versions.chunks)
+	snap.chunks = s.versions.chunks.Len()
 	snap.older, old.newer = old, snap
 	s.latest = snap
 	s.mu.Unlock()

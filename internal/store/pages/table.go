@@ -1,6 +1,10 @@
 package pages
 
-import "sync"
+import (
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/flat"
+)
 
 // Size is the size of a page in bytes.
 const Size = 4096
@@ -34,7 +38,7 @@ type chunk [placesPerPage]version
 
 // A table holds every version of every page, numbered from 0.
 type table struct {
-	chunks   []*chunk
+	chunks   flat.Array[chunk]
 	replaced slab[version]
 	buffers  slab[*page]
 	// buffered counts the pages whose newest version is in memory.
@@ -42,12 +46,14 @@ type table struct {
 }
 
 // newest is the newest version of page n, which the table must have room for.
-func (t *table) newest(n uint32) *version { return &t.chunks[n/placesPerPage][n%placesPerPage] }
+func (t *table) newest(n uint32) *version {
+	return &t.chunks.At(int(n / placesPerPage))[n%placesPerPage]
+}
 
 // at finds the version of page n that an epoch sees, or the zero version. The
 // result is good until the table changes.
 func (t *table) at(n uint32, epoch uint64) *version {
-	if int(n/placesPerPage) >= len(t.chunks) {
+	if int(n/placesPerPage) >= t.chunks.Len() {
 		return &unwritten
 	}
 	v := t.newest(n)
@@ -81,8 +87,8 @@ func (t *table) takeFrame(v *version) frame {
 
 // push adds a newest version.
 func (t *table) push(n uint32, epoch uint64, fr frame) {
-	for int(n/placesPerPage) >= len(t.chunks) {
-		t.chunks = append(t.chunks, new(chunk))
+	for int(n/placesPerPage) >= t.chunks.Len() {
+		t.chunks.Append(chunk{})
 	}
 	head, next := t.newest(n), version{place: fr.place, epoch: epoch}
 	if head.epoch != 0 {

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"iter"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/lsm"
 )
 
@@ -18,6 +20,7 @@ type segment struct {
 	slabs  []*[slabRows]cachedRow
 	count  uint32
 	chunks [][]byte
+	arena  arena
 	bytes  int
 }
 
@@ -113,13 +116,14 @@ func (g *segment) growIndex() {
 	}
 }
 
-// emptied returns an empty segment that takes over g's index, unless a burst has made that large.
+// emptied returns an empty segment that takes over g's memory, but for what a burst has added.
 func (g *segment) emptied() segment {
-	if len(g.index) > 8*int(g.count) {
-		return segment{}
+	next := segment{arena: arena{chunks: g.arena.chunks}}
+	if len(g.index) <= 8*int(g.count) {
+		clear(g.index)
+		next.index = g.index
 	}
-	clear(g.index)
-	return segment{index: g.index}
+	return next
 }
 
 // set copies a state into a row. One that outgrows its room leaves that unused.
@@ -134,7 +138,7 @@ func (g *segment) set(r *cachedRow, state []byte) {
 func (g *segment) reserve(size, room int) extent {
 	last := len(g.chunks) - 1
 	if last < 0 || cap(g.chunks[last])-len(g.chunks[last]) < room {
-		g.chunks = append(g.chunks, make([]byte, 0, max(room, chunkBytes)))
+		g.chunks = append(g.chunks, g.arena.allocate(room))
 		last++
 	}
 	from := len(g.chunks[last])
@@ -151,4 +155,30 @@ func (g *segment) all() iter.Seq[*cachedRow] {
 			}
 		}
 	}
+}
+
+// An arena gives a segment its chunks. Most lie outside the collected heap, and are used again
+// by a later segment. They stay in memory for as long as the fold is reachable.
+type arena struct {
+	chunks flat.Array[[chunkBytes]byte]
+	taken  int
+}
+
+// heapChunks is how many chunks come from the heap first, so that a small fold maps no memory.
+const heapChunks = 4
+
+// allocate returns an empty chunk with room for at least so many bytes.
+func (a *arena) allocate(room int) []byte {
+	if room > chunkBytes {
+		return make([]byte, 0, room)
+	}
+	next := a.taken - heapChunks
+	a.taken++
+	if next == 0 && a.chunks.Len() == 0 {
+		a.chunks = flat.Make[[chunkBytes]byte](limit.TableCacheBytes / 2 / chunkBytes)
+	}
+	if next < 0 || next >= a.chunks.Len() {
+		return make([]byte, 0, chunkBytes)
+	}
+	return a.chunks.At(next)[:0]
 }
