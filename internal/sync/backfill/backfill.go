@@ -20,20 +20,26 @@ import (
 )
 
 // A Walk fetches some missing operations, and all that they need, from one link. It takes only
-// what hashes lead to from those, so the link can add nothing of its own.
+// what hashes lead to from those, so the link can add nothing of its own. For the same reason it
+// checks no signature on the way down, but each one just before its operation is admitted.
 type Walk struct {
 	history   dag.Reader
 	verify    func([]*op.Op) []op.Verified
 	partition string // every ancestor is in this partition or the root
 
+	goals   map[op.ID]bool // the operations that it set out to fetch
+	brought int            // the bytes of missing ancestors that the link has sent
+
 	// levels has ids that are missing. Those of each level are ancestors of the level before.
 	levels []level
 	kept   int // the bytes of their answers
-	// segment has what is still to be tried of the last answer, children before parents.
-	segment []op.Verified
-	// blocked has those of the segment that lack a parent, and below has the parents that lack in turn.
-	blocked map[op.ID]bool
-	below   []op.ID
+
+	// answered is set from when an answer is taken until Climb has gone through it.
+	answered bool
+	// ready has those of that answer whose ancestors are all held or ready, parents first.
+	ready []op.Verified
+	// below has the missing parents of the others, which must be asked for next.
+	below []op.ID
 
 	// children has, for the parents of the operations that were seen last, one that names each.
 	children map[op.ID]op.ID
@@ -47,10 +53,29 @@ type level struct {
 
 // New starts a walk for the missing parents of an operation in that partition.
 func New(history dag.Reader, verify func([]*op.Op) []op.Verified, partition string, missing []op.ID) *Walk {
-	w := &Walk{history: history, verify: verify, partition: partition, levels: []level{{ids: missing}}}
-	w.dropHeld()
+	w := &Walk{history: history, verify: verify, partition: partition, goals: map[op.ID]bool{}, levels: []level{{ids: missing}}}
+	for _, id := range missing {
+		w.goals[id] = true
+	}
 	return w
 }
+
+// Overlap reports whether another walk has some of this one's goals, and whether it has no others.
+func (w *Walk) Overlap(other *Walk) (some, only bool) {
+	shared := 0
+	for id := range other.goals {
+		if w.goals[id] {
+			shared++
+		}
+	}
+	return shared > 0, shared == len(other.goals)
+}
+
+// Brought is the bytes of missing ancestors that the link has sent.
+func (w *Walk) Brought() int { return w.brought }
+
+// Kept is the memory that is taken by the answers which are kept for the way up.
+func (w *Walk) Kept() int { return w.kept }
 
 // Note remembers that an operation names its parents, for ChildOf.
 func (w *Walk) Note(child *op.Op) {
@@ -73,116 +98,156 @@ func (w *Walk) Done() bool { return len(w.levels) == 0 }
 
 func (w *Walk) lowest() *level { return &w.levels[len(w.levels)-1] }
 
-// Request is what to ask for next, or nil if the last answer is not used up.
+// Request is what to ask for next, or nil if there is nothing, or the last answer is not used up.
+// It looks whether each id has come meanwhile, so it is called only in order to ask.
 func (w *Walk) Request() *wire.WantAncestors {
-	if w.Done() || w.blocked != nil {
+	if w.answered {
+		return nil
+	}
+	w.dropHeld()
+	if w.Done() {
 		return nil
 	}
 	return &wire.WantAncestors{IDs: w.lowest().ids}
 }
 
-// OnAncestors takes the answer to the last Request, and reports whether anything in it was of use.
-// An error shows that the link lied.
-func (w *Walk) OnAncestors(m *wire.Ancestors) (useful bool, err error) {
-	if w.Request() == nil {
-		return false, nil
+// OnAncestors takes the answer to the last Request, and keeps it for the way up if it fits in
+// room. It returns how many of its bytes were of use. An error shows that the link lied.
+func (w *Walk) OnAncestors(m *wire.Ancestors, room int) (useful int, err error) {
+	if w.Done() || w.answered {
+		return 0, nil
 	}
-	linked := map[op.ID]bool{}
+	useful, err = w.sortAnswer(m)
+	w.brought += useful
+	if len(w.below) > 0 && useful > 0 {
+		if answer := wire.Frame(m); len(answer) <= room {
+			w.dropAnswer()
+			w.lowest().answer = answer
+			w.kept += len(answer)
+		}
+	}
+	return useful, err
+}
+
+// sortAnswer finds which operations of an answer for the lowest level are ready, and what is below the others.
+func (w *Walk) sortAnswer(m *wire.Ancestors) (useful int, err error) {
+	ops, err := w.linked(m)
+	if err != nil {
+		return 0, err
+	}
+	var ready []*op.Op
+	var below []op.ID
+	isReady := map[op.ID]bool{} // for each id that has been met: whether it is held or ready
+	for _, o := range slices.Backward(ops) {
+		useful += o.Size()
+		complete := true
+		for _, id := range o.Parents {
+			if _, met := isReady[id]; !met {
+				isReady[id] = w.history.Find(id) != 0
+				if !isReady[id] && len(below) < wire.MaxWanted {
+					below = append(below, id)
+				}
+			}
+			complete = complete && isReady[id]
+		}
+		isReady[o.ID] = complete
+		if complete {
+			ready = append(ready, o)
+		}
+	}
+	var verified []op.Verified
+	if len(ready) > 0 {
+		verified = w.verify(ready)
+	}
+	if slices.Contains(verified, op.Verified{}) {
+		return 0, fmt.Errorf("an ancestor: %w", op.ErrSignature)
+	}
+	w.answered, w.ready, w.below = true, verified, below
+	return useful, nil
+}
+
+// linked lists the missing operations in an answer to which hashes lead from the lowest level, children first.
+func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
+	isLinked := map[op.ID]bool{} // false once the operation has been met
 	for _, id := range w.lowest().ids {
-		linked[id] = true
+		isLinked[id] = true
 	}
-	var ops []*op.Op
 	size := 0
 	for i, encoded := range m.Ops {
 		size += len(encoded)
 		if i > 0 && size > wire.AncestorsBytes {
-			return false, errors.New("too many bytes of ancestors")
+			return nil, errors.New("too many bytes of ancestors")
 		}
 		o, err := op.Skim(encoded)
 		if err != nil {
-			return false, fmt.Errorf("an ancestor: %w", err)
+			return nil, fmt.Errorf("an ancestor: %w", err)
 		}
-		if !linked[o.ID] {
+		if !isLinked[o.ID] || w.history.Find(o.ID) != 0 {
 			continue
 		}
 		if o.Partition != "" && o.Partition != w.partition {
-			return false, errors.New("an ancestor is in another group")
+			return nil, errors.New("an ancestor is in another group")
 		}
 		ops = append(ops, o)
 		w.Note(o)
+		isLinked[o.ID] = false
 		for _, parent := range o.Parents {
-			linked[parent] = true
+			if _, met := isLinked[parent]; !met {
+				isLinked[parent] = true
+			}
 		}
 	}
-	verified := w.verify(ops)
-	if slices.Contains(verified, op.Verified{}) {
-		return false, fmt.Errorf("an ancestor: %w", op.ErrSignature)
-	}
-	w.segment, w.blocked = verified, map[op.ID]bool{}
-	if len(ops) > 0 && w.kept+size <= limit.AsideBytes {
-		w.lowest().answer = wire.Frame(m)
-		w.kept += len(w.lowest().answer)
-	}
-	return len(ops) > 0, nil
+	return ops, nil
 }
 
-// Climb admits those of the last answer whose parents are held, and then makes ready the answer
-// of the level above, if that was kept. If admit fails, Climb returns its error, and a later call
-// goes on from there.
+// ErrLied wraps the fault in an answer that was kept, and found out only on the way up.
+var ErrLied = errors.New("ancestors that were sent earlier are false")
+
+// Climb admits those of the last answer that are ready, and then makes ready the answer of the
+// level above, if that was kept. If admit fails, Climb returns its error, and a later call goes
+// on from there.
 func (w *Walk) Climb(admit func(v op.Verified, parents []dag.Index) error) error {
-	if !w.HasWork() {
+	if !w.answered {
 		return nil
 	}
-	for ; len(w.segment) > 0; w.segment = w.segment[:len(w.segment)-1] {
-		earliest := w.segment[len(w.segment)-1]
-		parents, complete := w.parentsOf(earliest.Op())
-		if !complete {
-			w.blocked[earliest.Op().ID] = true
-		} else if err := admit(earliest, parents); err != nil {
+	var parents []dag.Index
+	for ; len(w.ready) > 0; w.ready = w.ready[1:] {
+		parents = parents[:0]
+		for _, id := range w.ready[0].Op().Parents {
+			parents = append(parents, w.history.Find(id))
+		}
+		if slices.Contains(parents, 0) {
+			return errors.New("the history cannot find an operation that it has admitted")
+		}
+		if err := admit(w.ready[0], parents); err != nil {
 			return err
 		}
 	}
 	below := w.below
-	w.segment, w.blocked, w.below = nil, nil, nil
+	w.answered, w.ready, w.below = false, nil, nil
 	if len(below) > 0 {
 		w.descend(below)
 		return nil
 	}
-	w.takeAnswer() // it has given all that it can
+	w.dropAnswer() // it has given all that it can
 	w.dropHeld()
 	if w.Done() {
 		return nil
 	}
-	for m := range new(wire.Decoder).Messages(w.takeAnswer()) {
-		w.OnAncestors(m.(*wire.Ancestors)) // it passed before
+	for m := range new(wire.Decoder).Messages(w.lowest().answer) {
+		if _, err := w.sortAnswer(m.(*wire.Ancestors)); err != nil {
+			return fmt.Errorf("%w: %w", ErrLied, err)
+		}
 	}
 	return nil
 }
 
 // HasWork reports whether Climb has an answer to go through.
-func (w *Walk) HasWork() bool { return w.blocked != nil }
+func (w *Walk) HasWork() bool { return w.answered }
 
-func (w *Walk) takeAnswer() []byte {
-	answer := w.lowest().answer
+func (w *Walk) dropAnswer() {
+	w.kept -= len(w.lowest().answer)
 	w.lowest().answer = nil
-	w.kept -= len(answer)
-	return answer
-}
-
-// parentsOf finds an operation's parents, and notes in below those that must be asked for.
-func (w *Walk) parentsOf(o *op.Op) (parents []dag.Index, complete bool) {
-	for _, id := range o.Parents {
-		if w.blocked[id] {
-			continue
-		}
-		if i := w.history.Find(id); i != 0 {
-			parents = append(parents, i)
-		} else if len(w.below) < wire.MaxWanted {
-			w.below = append(w.below, id)
-			w.blocked[id] = true
-		}
-	}
-	return parents, len(parents) == len(o.Parents)
 }
 
 // descend adds a level. If that makes too many ids, it forgets every other level between the
@@ -214,7 +279,7 @@ func (w *Walk) dropHeld() {
 		if len(lowest.ids) > 0 {
 			return
 		}
-		w.takeAnswer()
+		w.dropAnswer()
 		w.levels = w.levels[:len(w.levels)-1]
 	}
 }

@@ -50,6 +50,17 @@ type reading struct {
 // entryBytes is about what an entry takes on the link.
 const entryBytes = 8
 
+// sizeOf is about what some entries take. Those of a forked chain have ids.
+func sizeOf(entries []wire.Entry) int {
+	size := entryBytes * len(entries)
+	for i := range entries {
+		if id := entries[i].ID; id != nil {
+			size += len(id)
+		}
+	}
+	return size
+}
+
 // fromSender handles a message of the peer's as the sender.
 func (l *link) fromSender(now time.Time, m wire.Message) error {
 	switch m := m.(type) {
@@ -67,7 +78,7 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 		l.opener.Open()
 	case *wire.Entries:
 		l.quiet, l.heardAt = nil, now
-		l.earned += entryBytes * len(m.Entries)
+		l.earned += sizeOf(m.Entries)
 		return l.list.OnEntries(now, m)
 	case *wire.Level:
 		return l.list.OnLevel()
@@ -94,9 +105,6 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 	case *wire.IDs:
 		return l.list.OnIDs(m)
 	case *wire.Ancestors:
-		for _, encoded := range m.Ops {
-			l.earned += len(encoded)
-		}
 		return l.source.OnAncestors(now, m)
 	case *wire.Quiet:
 		l.quiet, l.quietAt = &wire.Quiet{Sum: m.Sum}, now
@@ -230,7 +238,10 @@ func (l *link) sendRequests(now time.Time, inDebt bool) {
 		return
 	}
 	out.set(l.list.AppendIdentify(out.bytes))
-	out.set(l.source.AppendRequest(out.bytes, now))
+	if request := l.source.Request(now); request != nil {
+		out.add(request)
+		l.earned += wire.AncestorsBytes // beforehand, as the answer is one frame
+	}
 
 	if !l.opener.Busy() {
 		at, wanted := l.opener.DueAt()

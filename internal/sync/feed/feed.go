@@ -10,6 +10,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/names"
@@ -28,7 +29,17 @@ type Source struct {
 	// Pushed and Served count the records that were sent unasked, and on request.
 	Pushed, Served uint64
 
+	bulk    bitmap.Editor // see LeaveOut
 	encoder encoder
+}
+
+// LeaveOut keeps an operation off the lists while it is cancelled. That is for the bulk of a large
+// set of cancelled ancestors. No reader could set so many aside until their descendant came, so
+// it would be told of them on every link, check them, drop them, and fetch them backwards after all.
+func (s *Source) LeaveOut(i dag.Index) { s.bulk.Put(bitmap.Pos(i), true) }
+
+func (s *Source) isLeftOut(i dag.Index) bool {
+	return s.bulk.Has(bitmap.Pos(i)) && (i > s.History.Saved() || !s.History.Live(i))
 }
 
 // Terms say what a list covers.
@@ -249,6 +260,10 @@ func (f *Feed) Scan(now time.Time, most, room int, manner Manner) (scanned int) 
 		scanned++
 		e := history.Entry(f.cursor)
 		if f.leavesOut(&e, manner) {
+			continue
+		}
+		if f.source.isLeftOut(f.cursor) {
+			f.stale = f.stale || f.phase == live // an acknowledgement must not cover it before its descendant
 			continue
 		}
 		if manner.MayPush && f.phase == live {

@@ -171,12 +171,12 @@ func (t *Table) Hold(o *Op, i dag.Index) {
 	}
 }
 
-// Aliases yields the Ops that are Lacking and stand for the operation with that id. Links may
+// Aliases yields the Ops that are Lacking or Aside and stand for the operation with that id. Links may
 // list one operation by its id, and by prefixes of its chain's tag that are at least as long as
 // shortest. The caller may Hold each.
 func (t *Table) Aliases(id op.ID, tag wire.Tag, seq uint32, shortest uint8) iter.Seq[*Op] {
 	return func(yield func(*Op) bool) {
-		if o := t.byID[id]; o != nil && o.Stage == Lacking && !yield(o) {
+		if o := t.byID[id]; o != nil && o.Stage != Assembled && !yield(o) {
 			return
 		}
 		for length := shortest; length <= wire.MaxPrefix; length++ {

@@ -2,6 +2,7 @@ package pending
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 	case failed || p.assumedWrongly(a): // it was assembled on a parent's id that may be wrong, so its own signature says nothing
 		p.Table.Withdraw(a.Op)
 		s.requeue(a)
+	case a.verified.Op() == nil && a.ID != nil: // its id is right, so no parent can have been mistaken
+		s.blame(fmt.Errorf("a record: %w", op.ErrSignature))
+		p.Table.Withdraw(a.Op)
+		p.release(a)
 	case a.verified.Op() == nil:
 		p.Table.Withdraw(a.Op)
 		p.spoil(now, a)
@@ -117,50 +122,8 @@ func (p *Pool) accept(now time.Time, a *arrival) {
 		p.later = append(p.later, a)
 	default:
 		p.Table.Withdraw(a.Op)
-		p.fetchAncestors(a)
+		p.fetchAncestors(now, a)
 	}
-}
-
-// fetchAncestors parks a wanted operation whose ancestors are not all at hand.
-func (p *Pool) fetchAncestors(a *arrival) {
-	s := a.source
-	switch {
-	case !s.isCurrent(a):
-		p.release(a)
-	case a.Number != s.list.Head():
-		s.park(a, forHead)
-	default:
-		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.appendLaterGaps(p.frontier(a), a))
-		walk.Note(a.form)
-		s.lookAhead()
-		s.park(a, forAncestors)
-		a.walk, a.carried = walk, true
-	}
-}
-
-// appendLaterGaps adds the missing parents of the wanted full forms that wait behind a list's
-// head. Otherwise a colluder who carries cancelled operations in one by one would hold the list up
-// for two round trips with each.
-func (p *Pool) appendLaterGaps(ids []op.ID, head *arrival) []op.ID {
-	known := map[op.ID]bool{head.form.ID: true}
-	for _, id := range ids {
-		known[id] = true
-	}
-	for _, a := range head.source.parkedInOrder() {
-		isAlike := a.record == nil && a.form.Partition == head.form.Partition
-		if !isAlike || !p.History.Wanted(a.form) || p.discredited[a.form.Author] {
-			continue
-		}
-		known[a.form.ID], a.carried = true, true
-		for _, id := range a.form.Parents {
-			if len(ids) < wire.MaxWanted && !known[id] && p.History.Find(id) == 0 {
-				ids = append(ids, id)
-			}
-			known[id] = true
-		}
-		p.work += len(a.form.Parents) / 4
-	}
-	return ids
 }
 
 // discredit stops an author's operations from bringing ancestors over links that are not trusted.
@@ -212,6 +175,7 @@ func (p *Pool) holdAliases(i dag.Index) {
 	tag, length := p.Directory.Unambiguous(e.Author)
 	for alias := range p.Table.Aliases(e.ID, tag, e.Seq, length) {
 		alias.ID = e.ID
+		delete(p.aside.copies, alias)
 		p.Table.Hold(alias, i)
 		p.wake(alias)
 	}

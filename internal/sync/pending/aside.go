@@ -131,7 +131,7 @@ func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) 
 			return true, nil
 		}
 		wanted.carried = true
-		i, err := p.admit(now, child)
+		i, err := p.admitAncestor(now, child, wanted)
 		if errors.Is(err, ledger.ErrInvalid) { // perhaps only that copy is
 			p.drop(child.Op)
 			return false, nil

@@ -34,7 +34,8 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 	tag := wire.TagOf(a.form.Author, a.form.Partition)
 	impostor := !a.Op.KnownByID() && s.list.View().Shadows(a.Name, tag)
 	genuine := a.Fits(tag) && (!a.Op.KnownByID() || a.form.ID == a.Op.ID)
-	checkAlone := impostor || s.list.Doubted(now) // a bad signature would spoil a whole batch
+	// A bad signature would spoil a whole batch. But if the link gave the id, that is the last thing it does.
+	checkAlone := impostor || s.list.Doubted(now) && a.ID == nil
 	if genuine && checkAlone && a.verified.Op() == nil {
 		a.verified = p.verifyNow([]*op.Op{a.form})[0]
 		genuine = a.verified.Op() != nil

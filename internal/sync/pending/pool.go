@@ -39,6 +39,8 @@ type Config struct {
 	// OnAdmitted is told of each operation that is new, with the hops that it came and the
 	// links that had listed it.
 	OnAdmitted func(now time.Time, i dag.Index, hops uint8, listed missing.Links)
+	// OnBulk is then told of it again, if it is one of many cancelled ancestors of one operation.
+	OnBulk func(i dag.Index)
 }
 
 // Counts are totals since the Pool was made.
@@ -63,8 +65,6 @@ type Pool struct {
 	aside aside
 	// discredited has the authors who had ancestors taken in for an operation that proved invalid.
 	discredited map[op.Key]bool
-	// backfilledAt is when a backward fetch last began.
-	backfilledAt time.Time
 
 	// farParents has the old parents that were named last, most of which made grants. It keeps no ids.
 	farParents names.Cache
@@ -108,7 +108,8 @@ type arrival struct {
 	// may yet be withdrawn, and its name then come to stand for another branch.
 	assumed []assumption
 
-	carried bool // cancelled ancestors have been taken in for its sake
+	carried   bool // cancelled ancestors have been taken in for its sake, or are being fetched
+	ancestors int  // how many have been admitted
 }
 
 // NewPool makes an empty pool.

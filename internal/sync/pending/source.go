@@ -11,8 +11,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/sync/backfill"
-	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/push"
 	"tidewatch.example/tidewatch/internal/sync/ring"
@@ -45,11 +43,7 @@ type Source struct {
 	// dearCredit is how many more records with many old parents it may have looked up unchecked.
 	dearCredit int
 
-	fanIn          backfill.FanIn // of the operations for which it has had ancestors taken in
-	hasGaps        bool           // the list has left out an ancestor; see lookAhead
-	asker          *backfill.Walk // the walk that made the last request for ancestors
-	askedAncestors bool           // that request is unanswered
-	askAgainAt     time.Time
+	backfilling
 
 	aside      ring.Ring[asideCopy] // the unwanted operations that it brought, oldest first
 	asideBytes int
@@ -216,21 +210,6 @@ func (s *Source) parkedInOrder() []*arrival {
 	return slices.SortedFunc(maps.Values(s.parked), func(a, b *arrival) int { return cmp.Compare(a.Number, b.Number) })
 }
 
-// lookAhead is for when the list has first proved to leave out an ancestor. From then on every
-// parent of a record is looked for, so that the full forms which are needed are pulled together.
-func (s *Source) lookAhead() {
-	if s.hasGaps {
-		return
-	}
-	s.hasGaps = true
-	for _, a := range s.parkedInOrder() {
-		if a.waits == forParent {
-			s.unpark(a)
-			s.enqueue(a)
-		}
-	}
-}
-
 // reviewHead moves the list on, and sees to the arrival at its head if that is parked.
 func (s *Source) reviewHead(now time.Time) {
 	s.list.Advance(now)
@@ -258,98 +237,5 @@ func (s *Source) reviewHead(now time.Time) {
 	}
 }
 
-// climb admits the ancestors that have come, and reports whether none is missing any more.
-func (s *Source) climb(now time.Time, head *arrival) (done bool) {
-	if s.Fault != nil {
-		return false
-	}
-	walk := head.walk
-	err := walk.Climb(func(v op.Verified, parents []dag.Index) error {
-		i, err := s.pool.admit(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents})
-		if err != nil {
-			return err
-		}
-		s.Waste -= carriedRefund
-		s.pool.work++
-		if child, known := walk.ChildOf(v.Op().ID); known {
-			return s.countParent(child, v.Op(), i)
-		}
-		return nil
-	})
-	if errors.Is(err, backfill.ErrTooManyBranches) {
-		s.pool.discredit(head.form.Author)
-	}
-	return err == nil && walk.Done()
-}
-
-// countParent blames the link if a parent that has been taken in shows its child to be invalid.
-func (s *Source) countParent(child op.ID, parent *op.Op, i dag.Index) error {
-	err := s.fanIn.Add(s.pool.History, child, parent, i)
-	if err != nil {
-		s.blame(err)
-	}
-	return err
-}
-
-// backfillGap is the least time between the starts of two backward fetches. Every link that lists
-// an operation would otherwise be asked for the same ancestors at once.
-const backfillGap = time.Second
-
-// carriedRefund is the most that a backfilled operation has been charged by the time that it is
-// admitted: when it was passed over, on the way down, and on the way up.
-const carriedRefund = 3
-
-// walk is that of the arrival at the head, or nil if no such one waits for ancestors.
-func (s *Source) walk() *backfill.Walk {
-	if a := s.parked[s.list.Head()]; a != nil {
-		return a.walk
-	}
-	return nil
-}
-
-// isWalking reports whether the link has a walk that has begun.
-func (s *Source) isWalking() bool { return s.asker != nil && s.asker == s.walk() }
-
-// AppendRequest appends the request for ancestors that is due, if any.
-func (s *Source) AppendRequest(frame []byte, now time.Time) []byte {
-	p, walk := s.pool, s.walk()
-	mayAsk := !s.askedAncestors && !now.Before(s.askAgainAt)
-	if !mayAsk || walk == nil || walk.Request() == nil {
-		return frame
-	}
-	if !s.isWalking() {
-		if now.Sub(p.backfilledAt) < backfillGap && slices.ContainsFunc(p.sources, (*Source).isWalking) {
-			return frame
-		}
-		p.backfilledAt = now
-	}
-	s.asker, s.askedAncestors = walk, true
-	p.Backfills++
-	return walk.Request().Append(frame)
-}
-
-// OnAncestors takes the answer to a request for ancestors.
-func (s *Source) OnAncestors(now time.Time, m *wire.Ancestors) error {
-	if !s.askedAncestors {
-		return errors.New("ancestors that were not asked for")
-	}
-	s.askedAncestors = false
-	if !s.isWalking() {
-		s.asker = nil
-		return nil
-	}
-	useful, err := s.asker.OnAncestors(m)
-	if !useful {
-		s.askAgainAt = now.Add(backfillGap)
-	}
-	for _, encoded := range m.Ops {
-		s.Waste += wasteOf(len(encoded))
-	}
-	return err
-}
-
 // wasteOf is what it costs to check an operation of that size in vain.
 func wasteOf(bytes int) int { return 1 + bytes/4096 }
-
-// Backfilling reports whether ancestors are being fetched from the link.
-func (s *Source) Backfilling() bool { return s.walk() != nil }
