@@ -123,7 +123,7 @@ var mechanisms = []mechanism{
 	{"unwanted operations are kept for a while", "engine", "TestCancelledAncestorsComeWithTheirDescendant",
 		"pending/aside.go", "for p.aside.bytes > limit.AsideBytes {", "for p.aside.bytes > 0 {"},
 	{"the others are fetched backwards", "engine", "TestALongCancelledChainCrossesTwoHops",
-		"pending/source.go", "if !mayAsk ||", "if true || !mayAsk ||"},
+		"pending/ancestors.go", "if !mayAsk ||", "if true || !mayAsk ||"},
 	{"an invalid descendant discredits its author", "engine", "TestAnInvalidDescendantBringsInCancelledOperationsOnlyOnce",
 		"pending/admit.go", "p.discredited[author] = true", "_ = author"},
 

@@ -37,7 +37,9 @@ type Walk struct {
 	// answered is set from when an answer is taken until Climb has gone through it.
 	answered bool
 	// ready has those of that answer whose ancestors are all held or ready, parents first.
-	ready []op.Verified
+	ready []*op.Op
+	// checked has the next few to be admitted, which have left ready.
+	checked []op.Verified
 	// below has the missing parents of the others, which must be asked for next.
 	below []op.ID
 
@@ -59,6 +61,9 @@ func New(history dag.Reader, verify func([]*op.Op) []op.Verified, partition stri
 	}
 	return w
 }
+
+// Seeks reports whether an operation is one of those that the walk set out to fetch.
+func (w *Walk) Seeks(id op.ID) bool { return w.goals[id] }
 
 // Overlap reports whether another walk has some of this one's goals, and whether it has no others.
 func (w *Walk) Overlap(other *Walk) (some, only bool) {
@@ -129,44 +134,57 @@ func (w *Walk) OnAncestors(m *wire.Ancestors, room int) (useful int, err error) 
 	return useful, err
 }
 
+// A standing says how near an operation is to being admitted. One is no nearer than its parents.
+type standing uint8
+
+const (
+	held standing = iota
+	ready
+	blocked // it lacks an ancestor that is not in the answer
+)
+
 // sortAnswer finds which operations of an answer for the lowest level are ready, and what is below the others.
 func (w *Walk) sortAnswer(m *wire.Ancestors) (useful int, err error) {
 	ops, err := w.linked(m)
 	if err != nil {
 		return 0, err
 	}
-	var ready []*op.Op
-	var below []op.ID
-	isReady := map[op.ID]bool{} // for each id that has been met: whether it is held or ready
+	w.answered = true
+	standings := make(map[op.ID]standing, len(ops))
 	for _, o := range slices.Backward(ops) {
-		useful += o.Size()
-		complete := true
+		worst := held
 		for _, id := range o.Parents {
-			if _, met := isReady[id]; !met {
-				isReady[id] = w.history.Find(id) != 0
-				if !isReady[id] && len(below) < wire.MaxWanted {
-					below = append(below, id)
-				}
+			if _, met := standings[id]; !met {
+				standings[id] = w.lookBelow(id)
 			}
-			complete = complete && isReady[id]
+			worst = max(worst, standings[id])
 		}
-		isReady[o.ID] = complete
-		if complete {
-			ready = append(ready, o)
+		if worst == held && w.history.Find(o.ID) == 0 {
+			worst = ready
+		}
+		standings[o.ID] = worst
+		if worst == ready {
+			w.ready = append(w.ready, o)
+		}
+		if worst != held {
+			useful += o.Size()
 		}
 	}
-	var verified []op.Verified
-	if len(ready) > 0 {
-		verified = w.verify(ready)
-	}
-	if slices.Contains(verified, op.Verified{}) {
-		return 0, fmt.Errorf("an ancestor: %w", op.ErrSignature)
-	}
-	w.answered, w.ready, w.below = true, verified, below
 	return useful, nil
 }
 
-// linked lists the missing operations in an answer to which hashes lead from the lowest level, children first.
+// lookBelow is the standing of a parent that is not in the answer. It notes one that must be asked for.
+func (w *Walk) lookBelow(id op.ID) standing {
+	if w.history.Find(id) != 0 {
+		return held
+	}
+	if len(w.below) < wire.MaxWanted {
+		w.below = append(w.below, id)
+	}
+	return blocked
+}
+
+// linked lists the operations in an answer to which hashes lead from the lowest level, children first.
 func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
 	isLinked := map[op.ID]bool{} // false once the operation has been met
 	for _, id := range w.lowest().ids {
@@ -182,7 +200,7 @@ func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("an ancestor: %w", err)
 		}
-		if !isLinked[o.ID] || w.history.Find(o.ID) != 0 {
+		if !isLinked[o.ID] {
 			continue
 		}
 		if o.Partition != "" && o.Partition != w.partition {
@@ -200,46 +218,74 @@ func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
 	return ops, nil
 }
 
-// ErrLied wraps the fault in an answer that was kept, and found out only on the way up.
-var ErrLied = errors.New("ancestors that were sent earlier are false")
+// ErrBadSignature shows that the link has sent an ancestor that is badly signed.
+var ErrBadSignature = fmt.Errorf("an ancestor: %w", op.ErrSignature)
 
-// Climb admits those of the last answer that are ready, and then makes ready the answer of the
-// level above, if that was kept. If admit fails, Climb returns its error, and a later call goes
-// on from there.
-func (w *Walk) Climb(admit func(v op.Verified, parents []dag.Index) error) error {
+// Climb admits some of the last answer that are ready, and no more than most. After the last, it
+// makes ready the answer of the level above, if that was kept. If admit fails, Climb returns its
+// error, and a later call goes on from there.
+func (w *Walk) Climb(most int, admit func(v op.Verified, parents []dag.Index) error) error {
 	if !w.answered {
 		return nil
 	}
+	if len(w.checked) == 0 {
+		w.check(most)
+	}
 	var parents []dag.Index
-	for ; len(w.ready) > 0; w.ready = w.ready[1:] {
+	for ; len(w.checked) > 0; w.checked = w.checked[1:] {
+		next := w.checked[0]
+		if next.Op() == nil {
+			return ErrBadSignature
+		}
 		parents = parents[:0]
-		for _, id := range w.ready[0].Op().Parents {
+		for _, id := range next.Op().Parents {
 			parents = append(parents, w.history.Find(id))
 		}
 		if slices.Contains(parents, 0) {
 			return errors.New("the history cannot find an operation that it has admitted")
 		}
-		if err := admit(w.ready[0], parents); err != nil {
+		if err := admit(next, parents); err != nil {
 			return err
 		}
 	}
-	below := w.below
-	w.answered, w.ready, w.below = false, nil, nil
-	if len(below) > 0 {
-		w.descend(below)
-		return nil
-	}
-	w.dropAnswer() // it has given all that it can
-	w.dropHeld()
-	if w.Done() {
-		return nil
-	}
-	for m := range new(wire.Decoder).Messages(w.lowest().answer) {
-		if _, err := w.sortAnswer(m.(*wire.Ancestors)); err != nil {
-			return fmt.Errorf("%w: %w", ErrLied, err)
-		}
+	if len(w.ready) == 0 {
+		w.leaveAnswer()
 	}
 	return nil
+}
+
+// check checks the signatures of the next that are ready, but for any that another link has brought meanwhile.
+func (w *Walk) check(most int) {
+	var ops []*op.Op
+	lacking := map[op.ID]bool{}
+	for ; len(w.ready) > 0 && len(ops) < most; w.ready = w.ready[1:] {
+		o := w.ready[0]
+		if lacking[o.Prev] || w.history.Find(o.ID) == 0 {
+			lacking[o.ID] = true
+			ops = append(ops, o)
+		}
+	}
+	if len(ops) > 0 {
+		w.checked = w.verify(ops)
+	}
+}
+
+// leaveAnswer goes down from an answer that is used up, or else up.
+func (w *Walk) leaveAnswer() {
+	below := w.below
+	w.answered, w.ready, w.checked, w.below = false, nil, nil, nil
+	if len(below) > 0 {
+		w.descend(below)
+		return
+	}
+	w.dropAnswer()
+	w.dropHeld()
+	if w.Done() {
+		return
+	}
+	for m := range new(wire.Decoder).Messages(w.lowest().answer) {
+		w.sortAnswer(m.(*wire.Ancestors)) // it passed before
+	}
 }
 
 // HasWork reports whether Climb has an answer to go through.

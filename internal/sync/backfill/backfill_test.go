@@ -1,6 +1,7 @@
 package backfill_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -41,11 +42,11 @@ func fetch(t *testing.T, chain []op.Verified, piece int) (requests int) {
 		if request := walk.Request(); request != nil {
 			requests++
 			end := 1 + slices.IndexFunc(chain, func(v op.Verified) bool { return v.Op().ID == request.IDs[0] })
-			if useful, err := walk.OnAncestors(answer(chain[max(end-piece, 0):end]...)); !useful || err != nil {
+			if useful, err := walk.OnAncestors(answer(chain[max(end-piece, 0):end]...), limit.AsideBytes-walk.Kept()); useful == 0 || err != nil {
 				t.Fatal(useful, err)
 			}
 		}
-		walk.Climb(func(v op.Verified, parents []dag.Index) error {
+		walk.Climb(64, func(v op.Verified, parents []dag.Index) error {
 			h.Later = climbs%3 == 0
 			_, err := h.Admit(time.Time{}, v, parents, history.Arrival{})
 			return err
@@ -82,20 +83,21 @@ func TestMoreLevelsThanAreRememberedAreFoundAgain(t *testing.T) {
 func TestALinkCanAddNothingOfItsOwn(t *testing.T) {
 	wanted, other := syncnet.NewAuthor("thief").Next(), syncnet.NewAuthor("other").Next()
 	_, walk := start(wanted)
-	if useful, err := walk.OnAncestors(answer(other)); useful || err != nil {
-		t.Errorf("an operation that no hash leads to: %t, %v", useful, err)
+	if useful, err := walk.OnAncestors(answer(other), 0); useful > 0 || err != nil {
+		t.Errorf("an operation that no hash leads to: %d, %v", useful, err)
 	}
 
 	_, walk = start(wanted)
 	spoilt := answer(wanted)
 	spoilt.Ops[0][len(spoilt.Ops[0])-9]++
-	if _, err := walk.OnAncestors(spoilt); err == nil || walk.HasWork() {
+	walk.OnAncestors(spoilt, 0)
+	if err := walk.Climb(1, nil); !errors.Is(err, op.ErrSignature) {
 		t.Error("a bad signature was taken")
 	}
 
 	foreign := syncnet.NewAuthor("thief").In("south").Next()
 	_, walk = start(foreign)
-	if _, err := walk.OnAncestors(answer(foreign)); err == nil {
+	if _, err := walk.OnAncestors(answer(foreign), 0); err == nil {
 		t.Error("an operation of a group was taken as the ancestor of one in the root")
 	}
 }

@@ -2,6 +2,7 @@ package pending
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -66,7 +67,7 @@ func (p *Pool) appendLaterGaps(ids []op.ID, head *arrival) []op.ID {
 		}
 		known[a.form.ID], a.carried = true, true
 		for _, id := range a.form.Parents {
-			if len(ids) < wire.MaxWanted && !known[id] && p.History.Find(id) == 0 {
+			if len(ids) < wire.MaxWanted && !known[id] && !p.isSought(id) && p.History.Find(id) == 0 {
 				ids = append(ids, id)
 			}
 			known[id] = true
@@ -74,6 +75,11 @@ func (p *Pool) appendLaterGaps(ids []op.ID, head *arrival) []op.ID {
 		p.work += len(a.form.Parents) / 4
 	}
 	return ids
+}
+
+// isSought reports whether some link's walk has set out to fetch an operation.
+func (p *Pool) isSought(id op.ID) bool {
+	return slices.ContainsFunc(p.sources, func(s *Source) bool { return s.Backfilling() && s.walk().Seeks(id) })
 }
 
 // lookAhead is for when the list has first proved to leave out an ancestor. From then on every
@@ -188,19 +194,35 @@ func (s *Source) roomForAnswers() int {
 // admitted: when it was passed over, on the way down, and on the way up.
 const carriedRefund = 3
 
-// climb admits the ancestors that have come, and reports whether none is missing any more.
-func (s *Source) climb(now time.Time, head *arrival) (done bool) {
-	if s.Fault != nil {
-		return false
+// climbAll admits ancestors that have come, about as many as the budget. The links take turns. It
+// reports whether the budget ran out.
+func (p *Pool) climbAll(now time.Time) (more bool) {
+	left := p.budget
+	for idle := 0; idle < len(p.sources) && left > 0; {
+		p.climber = (p.climber + 1) % len(p.sources)
+		s := p.sources[p.climber]
+		idle++
+		if !s.Backfilling() || s.Fault != nil {
+			continue
+		}
+		before := p.Admitted
+		s.climb(now, s.parked[s.list.Head()], min(left, verifyBatch))
+		if admitted := int(p.Admitted - before); admitted > 0 {
+			idle, left = 0, left-admitted
+		}
 	}
+	return left <= 0
+}
+
+// climb admits some of the ancestors that have come for the head of the link's list.
+func (s *Source) climb(now time.Time, head *arrival, most int) {
 	walk := head.walk
-	err := walk.Climb(func(v op.Verified, parents []dag.Index) error {
+	err := walk.Climb(most, func(v op.Verified, parents []dag.Index) error {
 		i, err := s.pool.admitAncestor(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents}, head)
 		if err != nil {
 			return err
 		}
 		s.Waste -= carriedRefund
-		s.pool.work++
 		s.extendPromptness(now, limit.BackfillPatience*time.Duration(v.Op().Size())/wire.AncestorsBytes)
 		if child, known := walk.ChildOf(v.Op().ID); known {
 			return s.countParent(child, v.Op(), i)
@@ -210,10 +232,9 @@ func (s *Source) climb(now time.Time, head *arrival) (done bool) {
 	switch {
 	case errors.Is(err, backfill.ErrTooManyBranches):
 		s.pool.discredit(head.form.Author)
-	case errors.Is(err, backfill.ErrLied):
+	case errors.Is(err, backfill.ErrBadSignature):
 		s.blame(err)
 	}
-	return err == nil && walk.Done()
 }
 
 // admitAncestor is admit for an operation that is taken for the sake of a wanted one.

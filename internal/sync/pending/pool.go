@@ -74,8 +74,8 @@ type Pool struct {
 	// budget is the most of that for this call, which began at calledAt, and batch for any.
 	budget, batch int
 	calledAt      time.Time
-	// first is the source that had the last turn.
-	first int
+	// first is the source that had the last turn with its arrivals, and climber with its ancestors.
+	first, climber int
 
 	// The rest is scratch space.
 	record       wire.Record
@@ -131,6 +131,8 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.expireAside(now)
 	p.work, p.budget = 0, min(p.batch, most)
 	p.retry(now)
+	// Ancestors have a budget of their own, so that a flood of them and other operations hold each other up little.
+	moreAncestors := p.climbAll(now)
 	for p.work < p.budget && len(p.later) < limit.AdmitBatch {
 		p.Directory.Update()
 		for _, s := range p.sources {
@@ -144,7 +146,7 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	for _, s := range p.sources {
 		s.list.Advance(now)
 	}
-	return p.work >= p.budget && len(p.later) < limit.AdmitBatch/2
+	return moreAncestors || p.work >= p.budget && len(p.later) < limit.AdmitBatch/2
 }
 
 // pace sizes the batch by how long the last full one took, so that a slow processor goes on

@@ -230,7 +230,7 @@ func (s *Source) reviewHead(now time.Time) {
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
 		s.pool.giveUp(a)
-	case a.waits == forHead || a.waits == forAncestors && s.climb(now, a):
+	case a.waits == forHead || a.waits == forAncestors && a.walk.Done():
 		s.unpark(a)
 		s.enqueue(a)
 		s.asideAt = now
