@@ -132,8 +132,8 @@ var ErrRefused = errors.New("it refused valid operations")
 func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
 	type answer struct {
 		Result *struct {
-			Refused  int
-			Refusals json.RawMessage
+			Imported, Known int
+			Refusals        json.RawMessage
 		}
 		Error json.RawMessage
 	}
@@ -147,7 +147,7 @@ func (a *Agent) Import(ctx context.Context, ops ...*wire.Op) error {
 		got, err := replica.Call[answer](ctx, s.API, "POST /v1/import", file)
 		if err == nil && got.Result == nil {
 			err = fmt.Errorf("an import at replica %d failed: %s", a.Index, got.Error)
-		} else if err == nil && got.Result.Refused > 0 {
+		} else if err == nil && got.Result.Imported+got.Result.Known < len(ops) {
 			err = fmt.Errorf("an import at replica %d: %w: %.500s", a.Index, ErrRefused, got.Result.Refusals)
 		}
 		return err

@@ -120,7 +120,9 @@ func (j *judge) recountsInVain(r *request, answer *record.Event, recount *app.Re
 		return true
 	}
 	e := j.epochs[r.Replica][answer.Epoch]
-	begin := r.attempts[0].Begin
+	// Only an attempt that was sent to this log, and was not turned down, can have run the SQL.
+	i := slices.IndexFunc(r.attempts, func(attempt *record.Event) bool { return attempt.Epoch == answer.Epoch && !definite(attempt) })
+	begin := r.attempts[i].Begin
 	first := max(e.shown.before(begin), e.written.before(begin))
 	last := e.position[answer.Op] - 1
 	if first > last {

@@ -96,18 +96,10 @@ func (t *scenario) policies() error {
 	})
 }
 
-// trickle imports operations one at a time, each with its ancestors among them.
+// trickle imports operations one at a time. A replica that drops a cancelled one cannot take its children.
 func (t *scenario) trickle(a *agent.Agent, ops ...*wire.Op) error {
-	for i, op := range ops {
-		file := []*wire.Op{op}
-		for _, earlier := range slices.Backward(ops[:i]) {
-			id := earlier.ID()
-			if slices.ContainsFunc(file, func(child *wire.Op) bool { return slices.Contains(child.Parents, id) }) {
-				file = append(file, earlier)
-			}
-		}
-		slices.Reverse(file)
-		if err := a.Import(t.ctx, file...); err != nil {
+	for _, op := range ops {
+		if err := a.Import(t.ctx, op); err != nil {
 			return err
 		}
 	}
