@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// writers share the rate. The client with this number makes the last write, and app.DepotClient and app.LibSQLClient each write as much as one more.
+	// writers share the rate. The client with this number makes the last write, and each of the clients that app names writes as much as one more.
 	writers = 4
 	readers = 3
 	// patience outlasts the replica's own timeouts.
@@ -30,6 +30,7 @@ func (a *Agent) Load(ctx context.Context) {
 		clients.Go(func() { a.write(ctx, client) })
 	}
 	clients.Go(func() { a.write(ctx, app.DepotClient) })
+	clients.Go(func() { a.write(ctx, app.RadioClient) })
 	clients.Go(func() { a.writeByLibSQL(ctx) })
 	for client := range readers {
 		clients.Go(func() { a.read(ctx, client) })

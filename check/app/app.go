@@ -42,6 +42,9 @@ const (
 	GroupReceipts
 	Depots
 	Crates
+	Radios
+	Batteries
+	Tallies
 	Diary
 )
 
@@ -61,6 +64,7 @@ type Table struct {
 	Columns []string
 	Key     int // how many columns, from the first, are the primary key
 	Counter int // the column that is a counter, or 0
+	Unique  int // the column that is UNIQUE together with org, or 0
 	Foreign []ForeignKey
 }
 
@@ -90,6 +94,9 @@ var Tables = []Table{
 	{Name: "depots", Columns: []string{"org", "id", "name"}, Key: 2},
 	{Name: "crates", Columns: []string{"org", "id", "depot", "origin_org", "origin"}, Key: 2,
 		Foreign: []ForeignKey{{[]int{0, 2}, Depots, NoAction}, {[]int{3, 4}, Depots, SetNull}}},
+	{Name: "radios", Columns: []string{"org", "id", "channel", "holder"}, Key: 2, Unique: 2},
+	{Name: "batteries", Columns: []string{"org", "id", "radio"}, Key: 2, Foreign: []ForeignKey{{[]int{0, 2}, Radios, Cascade}}},
+	{Name: "tallies", Columns: []string{"org", "id", "handovers"}, Key: 2, Counter: 2},
 	{Name: "diary", Columns: []string{"org", "id", "body"}, Key: 2},
 }
 

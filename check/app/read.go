@@ -59,6 +59,7 @@ func (r Row) Digest() uint32 {
 // Broken says how a result of Query breaks the schema, if it does.
 func Broken(rows []Row) string {
 	keys := map[string]bool{}
+	taken := map[UniqueValue]bool{}
 	for _, r := range rows {
 		if !r.fits() {
 			return "a row breaks a type or a CHECK: " + r.String()
@@ -68,6 +69,12 @@ func Broken(rows []Row) string {
 			return "two rows have the key " + key
 		}
 		keys[key] = true
+		if value, ok := r.UniqueValue(); ok {
+			if taken[value] {
+				return "two rows have the UNIQUE value of " + r.String()
+			}
+			taken[value] = true
+		}
 	}
 	for _, r := range rows {
 		for _, fk := range r.table().Foreign {
@@ -80,6 +87,18 @@ func Broken(rows []Row) string {
 }
 
 func (r Row) table() Table { return Tables[r[0].(int64)] }
+
+// A UniqueValue is a value under the one UNIQUE constraint.
+type UniqueValue struct{ Org, Channel wire.Value }
+
+// UniqueValue is the row's value, unless that has a NULL or the table has no UNIQUE constraint.
+func (r Row) UniqueValue() (value UniqueValue, ok bool) {
+	column := r.table().Unique
+	if column == 0 || r[1+column] == nil {
+		return value, false
+	}
+	return UniqueValue{r[1], r[1+column]}, true
+}
 
 // ParentKey is the String of the table and key that a foreign key points at, or "" if it has a NULL.
 func (r Row) ParentKey(fk ForeignKey) string {
@@ -114,7 +133,11 @@ func (r Row) fits() bool {
 		return is[string](c[2]) && is[int64](c[3])
 	case int64(Crates):
 		return is[string](c[2]) && (is[string](c[3], c[4]) || c[3] == nil && c[4] == nil)
-	case int64(Depots), int64(Diary):
+	case int64(Radios):
+		return (c[2] == nil || is[int64](c[2])) && is[string](c[3])
+	case int64(Tallies):
+		return is[int64](c[2])
+	case int64(Depots), int64(Batteries), int64(Diary):
 		return is[string](c[2])
 	}
 	return false

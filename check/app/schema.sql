@@ -65,6 +65,35 @@ CREATE TABLE crates (
   FOREIGN KEY (origin_org, origin) REFERENCES depots ON DELETE SET NULL
 );
 
+-- These three have a UNIQUE constraint, the children of the rows that it hides, and a trigger's total.
+CREATE TABLE radios (
+  org TEXT, id TEXT,
+  channel INTEGER,
+  holder  TEXT NOT NULL,
+  PRIMARY KEY (org, id),
+  UNIQUE (org, channel)
+);
+
+CREATE TABLE batteries (
+  org TEXT, id TEXT,
+  radio TEXT NOT NULL,
+  PRIMARY KEY (org, id),
+  FOREIGN KEY (org, radio) REFERENCES radios ON DELETE CASCADE
+);
+
+CREATE TABLE tallies (
+  org TEXT, id TEXT,
+  handovers COUNTER,
+  PRIMARY KEY (org, id)
+);
+
+CREATE TRIGGER issued AFTER INSERT ON radios BEGIN
+  INSERT INTO tallies VALUES (new.org, new.id, 1) ON CONFLICT DO UPDATE SET handovers = handovers + 1;
+END;
+CREATE TRIGGER handed_over AFTER UPDATE OF holder ON radios BEGIN
+  INSERT INTO tallies VALUES (new.org, new.id, 1) ON CONFLICT DO UPDATE SET handovers = handovers + 1;
+END;
+
 -- The one table that grows.
 CREATE TABLE diary (
   org TEXT, id TEXT,
@@ -83,6 +112,9 @@ CREATE POLICY manage ON receipts USING (has_role('lead', org));
 CREATE POLICY manage ON group_receipts USING (has_role('lead', org));
 CREATE POLICY manage ON depots USING (has_role('lead', org));
 CREATE POLICY manage ON crates USING (has_role('lead', org));
+CREATE POLICY manage ON radios USING (has_role('coordinator', org));
+CREATE POLICY manage ON batteries USING (has_role('lead', org));
+CREATE POLICY manage ON tallies USING (has_role('lead', org));
 CREATE POLICY manage ON diary USING (has_role('volunteer', org));
 CREATE POLICY learn ON tasks USING (has_role('trainee', org));
 CREATE POLICY learn ON diary USING (has_role('trainee', org));

@@ -32,6 +32,7 @@ type Transaction struct {
 	MayClash   bool  // it may break a constraint, depending on the rows at the time
 	Adds       int64 // what it adds to a shelter's occupancy, if that shelter shows
 	Recount    *Recount
+	Triggers   bool // if it changes a radio, a trigger adds 1 to that radio's tally
 }
 
 // A Recount sets a shelter's occupancy. If the writer already holds that value, it changes nothing.
@@ -50,6 +51,8 @@ const (
 	DepotClient = 5
 	// LibSQLClient is the client that speaks libSQL's protocol, which has no request ids and does not name the operation.
 	LibSQLClient = 6
+	// RadioClient is the client that writes the radios and batteries.
+	RadioClient = 7
 )
 
 // Transaction makes up a request's statements. The first writes its receipt,
@@ -58,9 +61,13 @@ func (w *World) Transaction(r Request) Transaction {
 	rng := rand.New(rand.NewPCG(w.Seed, uint64(r.Replica)<<52|uint64(r.Client)<<44|uint64(r.Boot)<<32|uint64(r.N)))
 	var t Transaction
 	table := uint64(Depots)
-	if r.Client == DepotClient {
+	switch r.Client {
+	case DepotClient:
 		t.writeDepots(r, rng)
-	} else {
+	case RadioClient:
+		table = Radios
+		t.writeRadios(r, rng)
+	default:
 		table = t.writeShelters(r, rng)
 	}
 	inGroup := w.Partition(table, Org(r.Replica)) != ""
@@ -162,6 +169,42 @@ func (t *Transaction) writeDepots(r Request, rng *rand.Rand) {
 	default:
 		t.Refused = true
 		t.do("INSERT INTO crates VALUES (?, ?, 'nowhere', NULL, NULL)", org, r.String())
+	}
+}
+
+// Radio picks a radio's id.
+func Radio(rng *rand.Rand) string { return fmt.Sprint("r", rng.IntN(3)) }
+
+// Channel picks a value for the UNIQUE column. There are few more than radios, so that writers often take the same one.
+func Channel(rng *rand.Rand) int64 { return rng.Int64N(4) }
+
+// writeRadios takes and gives up UNIQUE values, while other replicas take the same ones and give the rows children.
+func (t *Transaction) writeRadios(r Request, rng *rand.Rand) {
+	org, radio := Org(r.Replica), Radio(rng)
+	switch n := rng.IntN(100); {
+	case n < 40:
+		t.MayClash = true
+		t.Triggers = true
+		t.do("INSERT INTO radios VALUES (?, ?, ?, ?) ON CONFLICT (org, id) DO UPDATE SET channel = excluded.channel, holder = excluded.holder",
+			org, radio, Channel(rng), r.String())
+	case n < 55:
+		t.MayClash = true
+		t.Triggers = true
+		t.do("UPDATE radios SET channel = ?, holder = ? WHERE org = ? AND id = ?", Channel(rng), r.String(), org, radio)
+	case n < 62:
+		t.Triggers = true
+		t.do("UPDATE radios SET channel = NULL, holder = ? WHERE org = ? AND id = ?", r.String(), org, radio)
+	case n < 70:
+		t.Triggers = true
+		t.do("UPDATE radios SET holder = ? WHERE org = ? AND id = ?", r.String(), org, radio)
+	case n < 88:
+		t.MayClash = true
+		t.do("INSERT INTO batteries VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET radio = excluded.radio", org, fmt.Sprint("b", rng.IntN(3)), radio)
+	case n < 96:
+		t.do("DELETE FROM radios WHERE org = ? AND id = ?", org, radio)
+	default:
+		t.Refused = true
+		t.do("INSERT INTO radios VALUES (?1, ?2 || 'a', 99, 'twin'), (?1, ?2 || 'b', 99, 'twin')", org, r.String())
 	}
 }
 

@@ -85,7 +85,11 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	}
 	j.count("writes answered", 1)
 	ok := op != nil && j.world.Replica(op.Author) == r.Replica && app.Receipt(op.Op) == e.Name
-	if ok && len(op.Changes) != e.Count {
+	if ok && t.Triggers && e.Count > 1 {
+		// The answer counts the receipt and the radio, and not what the trigger wrote.
+		ok = len(op.Changes) == e.Count+1 && slices.ContainsFunc(op.Changes, talliesOne)
+		j.hold(record.SQLRules, ok, r.Replica, e.End, "the operation %s lacks what its trigger wrote", e.Op)
+	} else if ok && len(op.Changes) != e.Count {
 		ok = len(op.Changes) == e.Count-1 && j.recountsInVain(r, e, t.Recount)
 	}
 	if ok && t.Adds != 0 && len(op.Changes) > 1 {
@@ -98,6 +102,10 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	if r.Client == app.LibSQLClient {
 		j.hold(record.LibSQL, ok, r.Replica, e.End, evidence, e.Name, e.Op, e.Count)
 	}
+}
+
+func talliesOne(c wire.Change) bool {
+	return c.Table == app.Tallies && len(c.Sets) == 1 && c.Sets[0].Value == int64(1)
 }
 
 // recountsInVain reports whether a recount was to the value that its writer held, so that it is rightly left out.

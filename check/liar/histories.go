@@ -47,11 +47,26 @@ var histories = []Attack{
 		s.sendValid(s.branches(3)...)
 	}},
 	{"a flood of forks, different ones to two replicas", (*attempt).equivocate},
+	{"valid: a thief claims UNIQUE values, also for rows that do not exist", (*attempt).claimChannels},
 }
 
 // task inserts a task at a shelter.
 func (s *attempt) task(shelter string) wire.Change {
 	return wire.Change{Table: app.Tasks, Verb: wire.Insert, Key: []wire.Value{s.org, "t0"}, Sets: []wire.Set{set(2, s.org), set(3, shelter)}}
+}
+
+// claimChannels skips the triggers. Its operations descend from the grant alone, so some of the clients' claims beat them.
+func (s *attempt) claimChannels() {
+	radio := func(verb uint64, id string) wire.Change {
+		sets := []wire.Set{set(2, app.Channel(s.Rand)), set(3, "thief")}
+		return wire.Change{Table: app.Radios, Verb: verb, Key: []wire.Value{s.org, id}, Sets: sets}
+	}
+	s.sendValid(
+		s.rows(s.coordinator, radio(wire.Insert, app.Radio(s.Rand)), radio(wire.Insert, "spare")),
+		s.rows(s.coordinator, radio(wire.Update, "nowhere"), radio(wire.Update, app.Radio(s.Rand))),
+	)
+	s.pauseForClients()
+	s.undo()
 }
 
 // undo revokes the coordinator, keeping nothing.

@@ -44,6 +44,7 @@ type Model struct {
 
 	rows           map[string]*row
 	tables         [][]*row
+	claims         map[app.UniqueValue][]write // by depth, id and place
 	causes         map[wire.ID]*cause
 	causesAreStale bool
 
@@ -84,6 +85,7 @@ func New(world *app.World) *Model {
 		scopes:      map[string]policyScope{},
 		rows:        map[string]*row{},
 		tables:      make([][]*row, len(app.Tables)),
+		claims:      map[app.UniqueValue][]write{},
 		causes:      map[wire.ID]*cause{},
 	}
 	m.authoritySum.add(wire.Ref{Op: world.DB}.ID(), 1)
@@ -145,6 +147,7 @@ func (m *Model) addWrites(e *entry) {
 		r.insert(write{e, place})
 		e.rows = append(e.rows, r)
 		m.addCause(write{e, place})
+		m.addClaim(write{e, place})
 	}
 	if m.isLoose(e) {
 		m.loose = append(m.loose, e)

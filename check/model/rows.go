@@ -181,7 +181,7 @@ func (m *Model) shown(r *row) *state {
 		return nil
 	}
 	s := m.state(r)
-	if !s.exists {
+	if !s.exists || m.hasLostValue(r, s) {
 		return nil
 	}
 	shown := s
