@@ -110,6 +110,7 @@ func (e *epoch) readLog() {
 
 func (e *epoch) judge() {
 	lastLive := 0
+	views := map[string]*growingView{} // by partition
 	for _, ev := range e.events {
 		readsPresent := ev.Kind != record.Status && observes(ev)
 		readsPast := ev.Kind == record.Past && answered(ev)
@@ -117,6 +118,8 @@ func (e *epoch) judge() {
 			e.hold(record.Constraints, ev.Detail == "", ev, "%s", ev.Detail)
 		}
 		switch {
+		case readsPast && ev.From == "" && !ev.Whole:
+			e.judgeOwnPast(views, ev)
 		case readsPast:
 			e.judgePast(ev)
 		case e.suspect:
@@ -137,6 +140,20 @@ func (e *epoch) judge() {
 	if !e.suspect {
 		e.replay()
 		e.judgeStarts()
+	}
+}
+
+// judgeOwnPast judges a read at, and from, one of the replica's own writes.
+func (e *epoch) judgeOwnPast(views map[string]*growingView, ev *record.Event) {
+	op := e.j.ops[ev.Op]
+	if op == nil {
+		return // It was lost with its only disk.
+	}
+	if views[op.Partition] == nil {
+		views[op.Partition] = &growingView{}
+	}
+	if m := views[op.Partition].at(e.j, ev.Op); m != nil {
+		e.sameRows(record.PastViews, m, app.Diary, ev)
 	}
 }
 
