@@ -86,7 +86,8 @@ func (n *Node) logAlerts() {
 	for {
 		position := n.shown.position()
 		standing := map[subject]bool{}
-		for _, a := range n.alerts().Alerts {
+		report := n.alerts()
+		for _, a := range report.Alerts {
 			standing[subject{a.Kind, a.Key}] = true
 			if logged[subject{a.Kind, a.Key}] {
 				continue
@@ -99,12 +100,18 @@ func (n *Node) logAlerts() {
 		if n.shown.reach(n.life, position+1) != nil {
 			return
 		}
-		select {
-		case <-n.life.Done():
+		if !n.sleep(logGap(report.Keys)) {
 			return
-		case <-time.After(limit.AlertGap/2 + rand.N(limit.AlertGap/2)): // at random, so that replicas do not look together
 		}
 	}
+}
+
+// logGap is the time between two reports for the log. A report looks at every key that has
+// written, so the gap grows with them. It varies, so that replicas do not look together.
+func logGap(keys int) time.Duration {
+	gap := limit.AlertGap * time.Duration(max(keys/limit.QuickAlerts, 1))
+	gap = min(gap, limit.RecentSpending)
+	return gap/2 + rand.N(gap/2)
 }
 
 func alertMetrics(r alert.Report) (metrics []Metric) {

@@ -10,5 +10,5 @@ const (
 	HeavySpending  = 64_000_000       // recent bytes at which a key is pointed out, whatever its role
 	HeavyCarrying  = 100              // cancelled operations brought in, at which a key is pointed out
 	QuickAlerts    = 200              // keys that have written, up to which each status has a fresh report
-	AlertGap       = 10 * time.Second // between two reports on more, and between two for the log
+	AlertGap       = 10 * time.Second // between two reports on more. Those for the log are up to six times as far apart
 )
