@@ -11,46 +11,68 @@ import (
 // few threads, and takes all the cores only while it keeps those few busy: in a join, a
 // rebuild, a mass invalidation or a crowd of queries. A process that is starved cannot keep
 // them busy, and so does not add threads to a machine that is already short.
+//
+// Under a light load, waking even one spare thread is a tenth of all that the process does.
+// It then runs on one.
+type width int
+
 const (
-	// fewThreads lets a step run beside a save, or beside one long query.
-	fewThreads = 2
+	oneThread width = iota + 1
+	// twoThreads lets a step run beside a save, or beside one long query.
+	twoThreads
+	everyCore
+)
 
+const (
 	// These are in cores, averaged over the time between two looks.
-	widenAbove  = 1.25
-	narrowBelow = 0.9
-	idleBelow   = 0.02
+	twoAbove = 0.2
+	oneBelow = 0.12
+	// A width is outgrown when its threads are this busy.
+	oneFullAbove = 0.7
+	twoFullAbove = 1.25
+	twoBelow     = 0.9
 
-	lookGap     = 100 * time.Millisecond
-	idleLookGap = 500 * time.Millisecond
-	// narrowAfter is how long the use must stay low before the cores are given up.
+	lookGap      = 100 * time.Millisecond
+	lightLookGap = 500 * time.Millisecond
+	// narrowAfter is how long the use must stay low before threads are given up.
 	narrowAfter = time.Second
 )
 
-// A governor decides from the process's use of the processor whether it needs every core.
+// A governor decides from the process's use of the processor how many threads it needs.
 type governor struct {
-	wide bool          // it has every core
-	calm time.Duration // how long the use has been below narrowBelow
+	width width
+	calm  time.Duration // how long fewer would have done
 }
 
 // look takes in that the process has used so much processor time in the time elapsed since
 // the last look. It returns when to look again.
 func (g *governor) look(used, elapsed time.Duration) time.Duration {
-	cores := float64(used) / float64(elapsed)
-	if cores < narrowBelow {
-		g.calm += elapsed
-	} else {
-		g.calm = 0
+	needed := g.needed(float64(used) / float64(elapsed))
+	g.calm += elapsed
+	if needed >= g.width || g.calm >= narrowAfter {
+		g.width, g.calm = needed, 0
 	}
-	switch {
-	case cores > widenAbove:
-		g.wide = true
-	case g.calm >= narrowAfter:
-		g.wide = false
-	}
-	if cores < idleBelow {
-		return idleLookGap
+	if g.width == oneThread {
+		return lightLookGap
 	}
 	return lookGap
+}
+
+// needed is the width that suits a use of so many cores, at the present width.
+func (g *governor) needed(cores float64) width {
+	switch {
+	case g.width == oneThread && cores > oneFullAbove:
+		return everyCore
+	case g.width == oneThread && cores <= twoAbove:
+		return oneThread
+	case g.width == twoThreads && cores > twoFullAbove:
+		return everyCore
+	case g.width == twoThreads && cores < oneBelow:
+		return oneThread
+	case g.width == everyCore && cores >= twoBelow:
+		return everyCore
+	}
+	return twoThreads
 }
 
 // governThreads sets GOMAXPROCS for as long as the process runs. It returns at once on a
@@ -60,18 +82,19 @@ func governThreads() {
 	if !known {
 		return
 	}
-	g := governor{wide: true}
+	g := governor{width: everyCore}
 	for looked, gap := time.Now(), lookGap; ; {
 		time.Sleep(gap)
-		now, wasWide := time.Now(), g.wide
+		now, was := time.Now(), g.width
 		usedNow, _ := processorTime()
 		gap = g.look(usedNow-used, now.Sub(looked))
 		looked, used = now, usedNow
 		switch {
-		case g.wide && !wasWide:
+		case g.width == was:
+		case g.width == everyCore:
 			runtime.SetDefaultGOMAXPROCS()
-		case wasWide && !g.wide:
-			runtime.GOMAXPROCS(fewThreads)
+		default:
+			runtime.GOMAXPROCS(int(g.width))
 		}
 	}
 }

@@ -6,25 +6,30 @@ import (
 )
 
 func TestGovernorTakesEveryCoreOnlyUnderLoad(t *testing.T) {
-	g := governor{wide: true}
+	g := governor{width: everyCore}
 	for _, phase := range []struct {
 		name   string
 		cores  float64
 		length time.Duration
-		wide   bool
+		width  width
 	}{
-		{"following", 0.3, 2 * time.Second, false},
-		{"one long query", 1.1, 5 * time.Second, false},
-		{"a join", 1.8, lookGap, true},
-		{"a pause in it", 0.1, narrowAfter / 2, true},
-		{"its serial part", 1, 5 * time.Second, true},
-		{"idle", 0, 2 * time.Second, false},
+		{"following", 0.3, 2 * time.Second, twoThreads},
+		{"one long query", 1.1, 5 * time.Second, twoThreads},
+		{"a join", 1.8, lookGap, everyCore},
+		{"a pause in it", 0.1, narrowAfter / 2, everyCore},
+		{"its serial part", 1, 5 * time.Second, everyCore},
+		{"a light load", 0.05, 3 * time.Second, oneThread},
+		{"a collection under it", 0.15, lookGap, oneThread},
+		{"the peak", 0.3, lookGap, twoThreads},
+		{"a lull in it", 0.05, narrowAfter / 2, twoThreads},
+		{"idle", 0, 2 * time.Second, oneThread},
+		{"a rebuild", 1, lookGap, everyCore},
 	} {
 		for range phase.length / lookGap {
 			g.look(time.Duration(phase.cores*float64(lookGap)), lookGap)
 		}
-		if g.wide != phase.wide {
-			t.Errorf("after %s, having every core is %v", phase.name, g.wide)
+		if g.width != phase.width {
+			t.Errorf("after %s, the width is %v, want %v", phase.name, g.width, phase.width)
 		}
 	}
 }
