@@ -52,7 +52,8 @@ func (n *Node) step() *transport.Mesh {
 	} else {
 		n.pacer.noteStep(wasDue.Add(gaveWay), time.Now())
 	}
-	n.history.ShowEvery = n.pacer.saveInterval()
+	cadence := n.engine.Cadence()
+	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
 	n.load.noteStep(now, more || n.pacer.isStarved())
 
 	due := earlier(n.reviewPeers(now), n.engine.Deadline())
@@ -60,7 +61,7 @@ func (n *Node) step() *transport.Mesh {
 	if heard || more {
 		due = now
 	}
-	next := start.Add(n.pacer.interval())
+	next := start.Add(max(n.pacer.interval(), cadence.Step))
 	if more {
 		next = now
 	}

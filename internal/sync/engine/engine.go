@@ -90,6 +90,7 @@ type Engine struct {
 	pool      *pending.Pool
 	accounts  score.Book
 	uplink    uplink.Uplink
+	traffic   traffic
 	leaf      bool // as the owner has asked
 
 	links    []*link // oldest first
@@ -155,6 +156,7 @@ func (e *Engine) Connect(now time.Time, id LinkID, peer Peer) {
 		return
 	}
 	e.observe(now)
+	e.traffic.linkedAt = now
 	var number missing.Link
 	for e.byNumber[number] != nil {
 		number++
@@ -188,6 +190,7 @@ func (e *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 	}
 	e.observe(now)
 	e.deadline = now
+	l.heard = true
 	e.uplink.Received(now, len(frame))
 	for m, err := range e.decoder.Messages(frame) {
 		if err == nil {
@@ -263,6 +266,7 @@ func (e *Engine) observeOwn(now time.Time, upTo dag.Index) {
 func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missing.Links) {
 	e.observeOwn(now, i-1)
 	e.observed = i
+	e.traffic.admitted++
 	entry := e.history.Entry(i)
 	if entry.Kind == op.KindRevocation || entry.Kind == op.KindWithdrawal || entry.Kind == op.KindSchema {
 		e.barriers.Push(i)

@@ -60,6 +60,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 			e.wakeBy(now.Add(tick)) // others may be asked for what it owed
 		}
 	}
+	e.traffic.endStep(now, e.feeds.Served)
 	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
 	if canAdmit || e.pool.Waiting() || e.barriers.Len() > 0 {
 		e.wakeBy(now.Add(tick))
@@ -149,6 +150,7 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 	}
 	earned := 2 * l.earned // for the headers, and for the next frame
 	l.earned = 0
+	l.heard = false
 	for _, frame := range l.out.take(now) {
 		outputs = append(outputs, Output{Link: l.id, Frame: frame, Earned: earned})
 		earned = 0

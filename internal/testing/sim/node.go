@@ -238,7 +238,7 @@ func (n *node) stepBy(t time.Time) {
 func (n *node) step() {
 	now := n.clock()
 	n.steps++
-	n.began, n.usual, n.due = now, now.Add(limit.Step), now
+	n.began, n.usual, n.due = now, now.Add(n.engine.Cadence().Step), now
 	for _, d := range n.inbox {
 		if n.open[d.link] != nil {
 			n.engine.Receive(now, d.link, d.frame)
@@ -253,6 +253,7 @@ func (n *node) step() {
 	for rounds := 0; more && rounds < 16 && (rounds == 0 || n.Worked-before < limit.Step); rounds++ {
 		more = n.engine.Admit(now)
 	}
+	n.history.ShowEvery = n.engine.Cadence().Save
 	n.Do(func() { n.endStep(heard, more) })
 }
 
