@@ -28,8 +28,7 @@ const (
 // Sending.
 const (
 	ListBatch      = 24                     // entries that are worth a frame of their own
-	ListDelay      = 200 * time.Millisecond // fewer wait until the link has been silent for so long,
-	ReplyDelay     = 80 * time.Millisecond  // or for so long, if they can go with the acknowledgement of a frame
+	ListDelay      = 200 * time.Millisecond // fewer wait until the link has been silent for so long
 	PushShare      = 32                     // a relay pushes at most one in so many of a list's operations
 	PushAge        = 100 * time.Millisecond // and only those that it admitted this lately
 	SmallNetwork   = 12                     // and none if more than one in so many come straight from their authors

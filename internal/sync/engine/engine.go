@@ -190,7 +190,6 @@ func (e *Engine) Receive(now time.Time, id LinkID, frame []byte) {
 	}
 	e.observe(now)
 	e.deadline = now
-	l.heard = true
 	e.uplink.Received(now, len(frame))
 	for m, err := range e.decoder.Messages(frame) {
 		if err == nil {

@@ -28,7 +28,6 @@ type link struct {
 	sending // in which the peer is the reader
 	reading // in which it is the sender
 
-	heard       bool // a frame has come since the last Flush
 	out         outbox
 	share       uplink.Link
 	pong        *wire.Pong // to be sent

@@ -165,15 +165,12 @@ func (l *link) relevel(now time.Time) {
 }
 
 // batchDue is when the entries that have been gathered are to be sent. A frame's headers take as
-// many bytes as twenty entries, so a few wait for more, or for a packet that is going anyway.
-// One is whenever a frame has just come, since TCP must acknowledge that.
+// many bytes as twenty entries, so a few wait for more, or for a frame that is going anyway.
 func (l *link) batchDue(now time.Time, leaf bool) time.Time {
 	switch {
 	case leaf || l.feed.Pressing() || l.feed.CanScan():
 		return now
 	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= limit.ListBatch:
-		return now
-	case l.heard && now.Sub(l.out.sentAt) >= limit.ReplyDelay:
 		return now
 	}
 	return l.out.sentAt.Add(limit.ListDelay)
