@@ -161,8 +161,7 @@ func (r *Rig) Seat(i int) cluster.Seat {
 		ip[1] = r.octet
 	}
 	return cluster.Seat{Index: i, Signer: r.Signer(i), DB: r.Past.DB(), Follows: r.follows(i),
-		Heavy: r.Past.Schema == flood.Partitioned && r.follows(i) == flood.AllGroups,
-		Dir:   filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
+		Dir: filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
 }
 
 // Network lays out seats on this machine, linked at random.

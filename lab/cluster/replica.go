@@ -28,14 +28,11 @@ type Seat struct {
 	Index   int
 	Signer  *op.Signer
 	DB      op.ID
-	Follows int // a group, or flood.AllGroups
-	// Heavy is set for a device with many times the work of most. In the field it has a processor
-	// of its own, and an equal share of a crowded machine would starve it before any other.
-	Heavy  bool
-	Dir    string   // the folder
-	Listen string   // IP:PORT, to dial from as well
-	Dial   []string // KEY@IP:PORT of the peers that this side dials
-	Peers  []int    // the seats of those, and of the peers that dial this side
+	Follows int      // a group, or flood.AllGroups
+	Dir     string   // the folder
+	Listen  string   // IP:PORT, to dial from as well
+	Dial    []string // KEY@IP:PORT of the peers that this side dials
+	Peers   []int    // the seats of those, and of the peers that dial this side
 }
 
 // Addr is where a peer on this machine dials the seat.
@@ -120,7 +117,7 @@ func (r *Replica) spawn() error {
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	// It dies with the lab, however that ends, and does not hear the terminal's signals.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := startOn(p.cmd, r.program.CPUs, r.Heavy); err != nil {
+	if err := startOn(p.cmd, r.program.CPUs); err != nil {
 		return err
 	}
 	r.process.Store(p)

@@ -37,21 +37,14 @@ func Hurry() (relax func()) {
 	return func() { renice(usualNice) }
 }
 
-// heavyNice is by how much a Heavy seat is put ahead, which gives it nine times the usual share.
-const heavyNice = 10
-
-// startOn starts cmd on some CPUs or all, at the usual priority unless it is heavy. It
-// inherits both from this thread.
-func startOn(cmd *exec.Cmd, cpus []int, heavy bool) error {
+// startOn starts cmd on some CPUs or all, at the usual priority. It inherits both from this thread.
+func startOn(cmd *exec.Cmd, cpus []int) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer unix.Setpriority(unix.PRIO_PROCESS, 0, nice())
 	var all, some unix.CPUSet
 	if err := errors.Join(unix.Setpriority(unix.PRIO_PROCESS, 0, usualNice), unix.SchedGetaffinity(0, &all)); err != nil {
 		return err
-	}
-	if heavy {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, max(usualNice-heavyNice, -20)) // where that is allowed
 	}
 	if len(cpus) == 0 {
 		return cmd.Start()
