@@ -7,7 +7,9 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"golang.org/x/sys/cpu"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
@@ -58,8 +60,25 @@ func (b *batch) verify(ops []*Op, keys *keyCache) bool {
 		b.weights = append(b.weights, &b.terms[i].weight)
 		b.points = append(b.points, &b.terms[i].point)
 	}
+	b.pad()
 	var sum curve.EdwardsPoint
 	return sum.MultiscalarMulVartime(b.weights, b.points).IsSmallOrder()
+}
+
+// The library sums by Straus's method below pippengerTerms, and by Pippenger's from there on. With
+// AVX2 the second is already faster from leastPadded terms, and makes a seventh of the garbage.
+const leastPadded, pippengerTerms = 80, 190
+
+var noWeight = scalar.New()
+
+// pad adds terms that have no weight, and so cost little, if that gets the faster method chosen.
+func (b *batch) pad() {
+	if !cpu.X86.HasAVX2 || len(b.points) < leastPadded {
+		return
+	}
+	for len(b.points) < pippengerTerms {
+		b.weights, b.points = append(b.weights, noWeight), append(b.points, curve.ED25519_BASEPOINT_POINT)
+	}
 }
 
 // add takes in a signature. It reports false if the signature or its
@@ -99,20 +118,18 @@ func (b *batch) add(s Signing, keys *keyCache) bool {
 }
 
 // A keyCache keeps usable keys as curve points, which saves a square root for
-// each signature. It holds no pointers, so the collector never walks it.
+// each signature. It holds no pointers, so it can lie outside the heap.
 type keyCache struct {
 	mu     sync.Mutex
-	places map[uint32]uint32 // in keys, by a key's first four bytes
-	keys   []cachedKey
-	next   uint32 // the place that the next key takes, once keys is full
+	keys   flat.Array[cachedKey]
+	places flat.Index // of keys
+	next   int        // the place that the next key takes, once keys is full
 }
 
 type cachedKey struct {
 	key   Key
 	point curve.EdwardsPoint
 }
-
-func (k *Key) prefix() uint32 { return uint32((*ID)(k).Word() >> 32) }
 
 // decompress is Key.decompress.
 func (c *keyCache) decompress(k *Key, p *curve.EdwardsPoint) bool {
@@ -129,31 +146,26 @@ func (c *keyCache) decompress(k *Key, p *curve.EdwardsPoint) bool {
 func (c *keyCache) get(k *Key, p *curve.EdwardsPoint) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	place, found := c.places[k.prefix()]
-	if !found || c.keys[place].key != *k {
-		return false
+	for place := range c.places.Candidates(flat.Hash(*k)) {
+		if cached := c.keys.At(place); cached.key == *k {
+			p.Set(&cached.point)
+			return true
+		}
 	}
-	p.Set(&c.keys[place].point)
-	return true
+	return false
 }
 
+// put may store a key twice, if two goroutines missed it at once. That only wastes a place.
 func (c *keyCache) put(k *Key, p *curve.EdwardsPoint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.places == nil {
-		c.places = map[uint32]uint32{}
+	place := c.keys.Len()
+	if place < limit.CachedKeys {
+		c.keys.Append(cachedKey{})
+	} else {
+		place, c.next = c.next, (c.next+1)%limit.CachedKeys
+		c.places.Remove(flat.Hash(c.keys.Get(place).key), place)
 	}
-	place, found := c.places[k.prefix()]
-	switch {
-	case found: // The key replaces another with the same prefix.
-	case len(c.keys) < limit.CachedKeys:
-		place = uint32(len(c.keys))
-		c.keys = append(c.keys, cachedKey{})
-	default:
-		place = c.next
-		c.next = (c.next + 1) % limit.CachedKeys
-		delete(c.places, c.keys[place].key.prefix())
-	}
-	c.places[k.prefix()] = place
-	c.keys[place] = cachedKey{*k, *p}
+	c.places.Add(flat.Hash(*k), place)
+	c.keys.Set(place, cachedKey{*k, *p})
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // point is n times the base point, plus the torsion-th point of small order.
@@ -156,7 +158,7 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 		check(append(slices.Repeat(good[:1], batchSize-1), o))
 		check(slices.Insert(slices.Clone(good), rng.IntN(len(good)+1), o))
 	}
-	for _, size := range []int{batchSize - 1, batchSize, batchSize + 1, 4*batchSize + 3} {
+	for _, size := range []int{leastPadded, batchSize - 1, batchSize, batchSize + 1, 4*batchSize + 3} {
 		ops := make([]*Op, size)
 		for i := range ops {
 			ops[i] = good[rng.IntN(len(good))]
@@ -171,8 +173,8 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 func TestGoodBatchesPassWhole(t *testing.T) {
 	good := parseAll(slices.Concat(goodSamples(), oddSamples()))
 	var keys keyCache
-	for range 2 {
-		if !new(batch).verify(good, &keys) {
+	for copies := 1; copies*len(good) < 2*pippengerTerms; copies++ {
+		if !new(batch).verify(slices.Repeat(good, copies), &keys) {
 			t.Error("a batch of good signatures failed")
 		}
 	}
@@ -185,14 +187,19 @@ func parseAll(samples []sample) (ops []*Op) {
 	return ops
 }
 
-func TestTheKeyCacheTellsKeysWithOnePrefixApart(t *testing.T) {
+func TestAFullKeyCacheGivesEachKeyItsOwnPoint(t *testing.T) {
 	var keys keyCache
-	for round := range 64 {
-		k := Key{0: 3, 20: byte(round % 32)}
-		var got, want curve.EdwardsPoint
-		usable := k.decompress(&want)
-		if keys.decompress(&k, &got) != usable || usable && got.Equal(&want) != 1 {
-			t.Fatalf("the cache gives another point for %v", k)
+	keyOf := func(i int) *Key { return &Key{byte(i), byte(i >> 8), byte(i >> 16)} }
+	pointOf := func(i int) *curve.EdwardsPoint { return curve.EIGHT_TORSION[i%7] }
+	const evicted = 100
+	for i := range limit.CachedKeys + evicted {
+		keys.put(keyOf(i), pointOf(i))
+	}
+	for i := range limit.CachedKeys + evicted {
+		var got curve.EdwardsPoint
+		found := keys.get(keyOf(i), &got)
+		if found != (i >= evicted) || found && got.Equal(pointOf(i)) != 1 {
+			t.Fatalf("key %d is found: %v, or has another's point", i, found)
 		}
 	}
 }

@@ -8,10 +8,12 @@ import "tidewatch.example/tidewatch/internal/core/flat"
 type Ring[T any] struct {
 	items      flat.Array[T] // item n is at n modulo the length, which is a power of two
 	first, end uint64
+	peak       int // the greatest length since the items last wrapped around
 }
 
-// A Ring does not shrink below keptCapacity, since a queue that often empties would keep regrowing.
-const leastCapacity, keptCapacity = 16, 4096
+// A Ring does not shrink below keptCapacity just for being empty, since a queue that often empties
+// would keep regrowing. It does once it has gone all the way round with most of its room unused.
+const leastCapacity, leastLapCapacity, keptCapacity = 16, 256, 4096
 
 // First is the number of the oldest item, or End if there is none.
 func (r *Ring[T]) First() uint64 { return r.first }
@@ -41,6 +43,18 @@ func (r *Ring[T]) Push(item T) {
 	}
 	r.end++
 	*r.Back() = item
+	r.peak = max(r.peak, r.Len())
+	if int(r.end)&(r.items.Len()-1) == 0 {
+		r.endLap()
+	}
+}
+
+// endLap gives up room that a whole lap has not needed. Going round more memory costs cache misses.
+func (r *Ring[T]) endLap() {
+	if r.items.Len() > leastLapCapacity && r.peak <= r.items.Len()/4 {
+		r.resize(r.items.Len() / 2)
+	}
+	r.peak = r.Len()
 }
 
 // Pop removes the oldest item. There must be one.

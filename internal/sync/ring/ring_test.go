@@ -33,3 +33,18 @@ func TestItemsKeepTheirNumbersAsTheRingGrowsAndShrinks(t *testing.T) {
 		t.Errorf("emptied, it has %d items and room for %d", r.Len(), r.items.Len())
 	}
 }
+
+func TestARingGivesUpRoomThatItNoLongerUses(t *testing.T) {
+	var r Ring[int]
+	for i := range 20 * keptCapacity {
+		r.Push(i)
+		for i > keptCapacity/2 && r.Len() > 10 {
+			if want := int(r.First()); r.Pop() != want {
+				t.Fatalf("item %d has changed", want)
+			}
+		}
+	}
+	if r.items.Len() != leastLapCapacity {
+		t.Errorf("10 items take the room of %d", r.items.Len())
+	}
+}
