@@ -8,12 +8,17 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // ErrLater means that an operation cannot be admitted just now, through no fault of its
 // own or of its sender's. The caller keeps it, and offers it again in its next step.
 var ErrLater = errors.New("the operation cannot be admitted yet")
+
+// ErrPaced is ErrLater for an operation that nobody but its sponsor is waiting for, and that
+// may have to wait for long. It must not hold up others meanwhile.
+var ErrPaced = fmt.Errorf("%w: its sponsor has had its share for now", ErrLater)
 
 // An Arrival says how an operation came.
 type Arrival struct {
@@ -22,6 +27,16 @@ type Arrival struct {
 	// Lag is how far the list that brought it runs behind its sender: the time for which its first
 	// missing entry has waited, and that which the backlog claimed by the sender will take.
 	Lag time.Duration
+	// Paced is set if it has had to wait for an ErrPaced, its own or an ancestor's.
+	Paced bool
+	// Listers is the peers that have listed it. If it is nil, the operation is never paced.
+	Listers Peers
+}
+
+// Peers is a set of peers' keys.
+type Peers interface {
+	// Any reports whether one of them passes a test.
+	Any(test func(op.Key) bool) bool
 }
 
 // Admit validates an operation from a peer, and gives it the next Index. The caller
@@ -45,14 +60,18 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if h.window.rolledBack || h.Full() {
 		return 0, ErrLater
 	}
+	turn := h.turnOf(now, o, how)
+	if err := h.awaitTurn(o, parents, turn, how); err != nil {
+		return 0, err
+	}
 	w := &waiting{op: v, index: h.Len() + 1}
 	err := ledger.ErrNeedsLog
 	if h.mayWait(o, end) {
 		err = h.checkAhead(w, parents, end.tip)
 	}
-	costly := err == nil && h.IsCostly != nil && h.IsCostly(w.valid)
-	if costly || errors.Is(err, ledger.ErrNeedsLog) {
-		err = h.checkAndAppend(w, parents, end)
+	needsLog := errors.Is(err, ledger.ErrNeedsLog)
+	if needsLog {
+		err = h.checkInLog(w, parents, end)
 	}
 	if failure := h.Err(); failure != nil {
 		return 0, failure
@@ -62,6 +81,12 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	}
 	if err != nil {
 		return 0, err
+	}
+	visits := h.visits(w.valid)
+	isCostly := visits >= limit.CostlyRows
+	if needsLog && !isCostly {
+		positions, _ := h.locate(parents)
+		h.append(w, positions)
 	}
 
 	if !known {
@@ -78,8 +103,33 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if isFirst {
 		h.recent.add(author, o.Seq, w.index)
 	}
-	h.schedule(now, w, how)
+	h.shares.take(now, turn, visits)
+	if how.Paced {
+		how.Lag = 0 // Its list is stuck by this replica's choice, which does not make the replica behind.
+	}
+	h.lag.observe(now, how.Lag)
+	h.timing.admitted = now
+	if isCostly {
+		h.keepBack(w)
+	} else if w.pos == 0 {
+		h.schedule(now, w, how)
+	}
 	return w.index, nil
+}
+
+// awaitTurn returns an error if an operation must wait for a costly one, or for its sponsor's share.
+func (h *History) awaitTurn(o *op.Op, parents []Index, t turn, how Arrival) error {
+	if c := h.costlyBefore(o, parents); c != nil {
+		if !h.isVouchedFor(how, c.sponsor) {
+			return ErrPaced
+		}
+		c.awaited = true
+		return ErrLater
+	}
+	if t.spent && !h.isVouchedFor(how, t.sponsor) {
+		return ErrPaced
+	}
+	return nil
 }
 
 // findOnChain is Find for an operation whose author is known. It seldom has to search by id.
@@ -160,8 +210,8 @@ func (h *History) checkAheadBy(w *waiting, parents []Index) (err error) {
 	return err
 }
 
-// checkAndAppend validates an operation against the log, and stages it there.
-func (h *History) checkAndAppend(w *waiting, parents []Index, end chainEnd) (err error) {
+// checkInLog stages an operation's parents, and validates it against the log.
+func (h *History) checkInLog(w *waiting, parents []Index, end chainEnd) (err error) {
 	if !h.appending {
 		h.deferred = true
 		return ErrLater
@@ -173,27 +223,27 @@ func (h *History) checkAndAppend(w *waiting, parents []Index, end chainEnd) (err
 		h.chooseAncestors(parents)
 		err = h.stage(isChosen)
 	} else {
-		err = h.StageAll()
+		err = h.stage(isAny)
 	}
 	if err != nil {
 		return err
 	}
 	positions, _ := h.locate(parents)
 	w.valid, err = h.ledger.Check(w.op, positions)
-	if err != nil {
-		return err
-	}
-	if h.Postpone != nil && h.Postpone(w.valid) {
-		return ErrLater
-	}
-	h.append(w, positions)
-	return nil
+	return err
 }
 
 func (h *History) append(w *waiting, parents []Pos) {
 	w.pos = h.ledger.AppendAt(w.valid, parents)
 	h.window.staged = append(h.window.staged, w)
 	h.locator.set(w.index, w.pos)
+	if h.horizon == 0 && mayChangeAccess(w.op.Op().Body.Kind()) {
+		h.horizon = max(h.Len(), w.index)
+	}
+}
+
+func mayChangeAccess(kind op.Kind) bool {
+	return kind == op.KindRevocation || kind == op.KindWithdrawal || kind == op.KindSchema
 }
 
 // Deferred reports whether an operation is waiting for Appending.
@@ -206,11 +256,16 @@ func (h *History) Appending(f func()) {
 	h.appending = false
 }
 
-// StageAll appends every waiting operation to the log. No save may be under way.
+// StageAll appends every waiting operation to the log, even a costly one. No save may be under way.
 func (h *History) StageAll() error {
-	return h.stage(func(*waiting) bool { return true })
+	for _, c := range h.window.costly {
+		h.window.release(c.waiting)
+	}
+	h.window.costly = nil
+	return h.stage(isAny)
 }
 
+func isAny(*waiting) bool      { return true }
 func isChosen(w *waiting) bool { return w.chosen }
 
 // stage appends the waiting operations that are chosen, and whose parents are in the log.
@@ -271,6 +326,7 @@ func (h *History) Settle() {
 	}
 	clear(window.staged)
 	window.staged, window.rolledBack = window.staged[:0], false
+	h.horizon = 0
 	h.heads = h.ledger.Heads()
 	h.order.spill()
 }
@@ -278,7 +334,8 @@ func (h *History) Settle() {
 // takeBack returns the staged operations to the window, after the log has dropped them.
 func (h *History) takeBack() {
 	window := &h.window
-	window.staged, window.unstaged, window.rolledBack = nil, nil, true
+	window.staged, window.unstaged, window.costly = nil, nil, nil
+	window.rolledBack = true
 	for w := range window.all {
 		w.pos = 0
 		h.locator.set(w.index, 0)

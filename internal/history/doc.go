@@ -21,6 +21,10 @@
 // log when it is admitted, after all that was waiting. While operations are being held back,
 // it takes only its ancestors along, unless it forks a chain.
 //
+// Two things keep a stolen key from holding up honest writes. An operation that would take
+// long to show waits in the window until its work has been done aside (costly.go). And while
+// others are writing, each key with an allowance gets only a share of the time (share.go).
+//
 // Own writes and imports go straight to the log. They get an Index once they are saved, so
 // no peer can learn of a write that a crash might take back.
 //

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -39,11 +40,6 @@ func (t *timing) isOverdue(now time.Time, w *waiting) bool {
 
 // schedule sets when an operation that has just been admitted is due.
 func (h *History) schedule(now time.Time, w *waiting, how Arrival) {
-	h.lag.observe(now, how.Lag)
-	h.timing.admitted = now
-	if w.pos != 0 {
-		return
-	}
 	wait := limit.ShowAfter
 	if how.Pulled {
 		wait /= 2
@@ -116,7 +112,7 @@ func (h *History) NextStage(now time.Time) time.Time {
 
 // Stage appends to the log the waiting operations that are due. No save may be under way.
 func (h *History) Stage(now time.Time) error {
-	_, err := h.StageUpTo(now, limit.WindowOps)
+	_, err := h.StageUpTo(now, math.MaxInt32)
 	return err
 }
 

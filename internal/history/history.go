@@ -22,12 +22,9 @@ type Pos = oplog.Pos
 
 // A History is a ledger's log together with the window.
 type History struct {
-	// IsCostly, if set, says whether showing a row change may take so long that it must
-	// not wait in the window, where nothing could hold it back once it is due.
-	IsCostly func(ledger.Valid) bool
-	// Postpone, if set, is asked before an operation goes straight to the log. If it
-	// says yes, Admit returns ErrLater.
-	Postpone func(ledger.Valid) bool
+	// Visits, if set, says about how many rows showing an operation would visit, besides those
+	// that it writes. From limit.CostlyRows on, the operation waits for StageCostly.
+	Visits func(ledger.Valid) int
 	// ShowEvery is the least time between two stagings of what has come due. It starts as
 	// limit.ShowEvery.
 	ShowEvery time.Duration
@@ -44,6 +41,7 @@ type History struct {
 	recent  recentChains
 	lag     lagMeter
 	timing  timing
+	shares  shares
 
 	mostHeads int // limit.ShownHeads, except in tests
 
@@ -51,6 +49,7 @@ type History struct {
 	// saved and has an Index, and heads is the heads of that much of the log.
 	settled Pos
 	heads   []Pos
+	horizon Index // see Horizon; zero while no barrier is staged
 
 	appending bool // Admit may append to the log
 	deferred  bool // Admit has returned ErrLater because it might not
@@ -101,6 +100,10 @@ func (h *History) Saved() Index { return h.window.base }
 
 // IsSaved reports whether the operation at i is durable.
 func (h *History) IsSaved(i Index) bool { return i != 0 && i <= h.Len() && h.window.at(i) == nil }
+
+// Horizon is the last operation that peers may be told of. A barrier changes who may read
+// once it is saved, so what is admitted after it was staged may be for fewer eyes than are known.
+func (h *History) Horizon() Index { return cmp.Or(h.horizon, h.Len()) }
 
 // Waiting counts the operations that are admitted and not saved, and the memory that they take.
 func (h *History) Waiting() (ops, bytes int) { return h.window.count, h.window.bytes }

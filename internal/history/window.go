@@ -41,8 +41,10 @@ type window struct {
 
 	count, bytes int // of the waiting operations
 
-	unstaged []*waiting // those that are not in the log, by Index
-	staged   []*waiting // the others, by Pos
+	// Each is in one of these.
+	unstaged []*waiting // those that go to the log when they are due, by Index
+	costly   []*costly  // those that wait for StageCostly, by Index
+	staged   []*waiting // those that are in the log, by Pos
 	// rolledBack is set when a failed save has undone what the verdicts of the unstaged
 	// operations rest on. They must then be checked again, and staged in order.
 	rolledBack bool
@@ -75,6 +77,9 @@ func (w *window) isFuller(divisor int) bool {
 	ops, bytes := limit.WindowOps/divisor, limit.WindowBytes/divisor
 	if w.holding {
 		ops, bytes = ops*limit.HoldingFactor, bytes*limit.HoldingFactor
+	}
+	if len(w.costly) > 0 { // The slots of all that have been saved since it came are still there.
+		return w.count >= ops || w.bytes >= bytes
 	}
 	return len(w.slots) >= ops || w.bytes >= bytes
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
@@ -39,7 +40,6 @@ func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings)
 func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
-		im.Postpone = n.postpone
 		err := n.importFile(ctx, im, r, size, replica.NewMeter(time.Now, progress))
 		report, _ := im.Finish()
 		n.mu.Lock()
@@ -110,26 +110,28 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 	if c.err != nil {
 		take = n.save // the last batch is shown before the answer
 	}
-	for stage := func() error { return im.Stage(c.Checked) }; ; stage = im.Resume {
-		var postponed hold
+	var costly *change
+	im.Postpone = func(v ledger.Valid) bool {
+		costly = n.forecaster.ofImported(v)
+		return costly != nil
+	}
+	save := func(stage func() error) error {
 		err := take(func(time.Time) error {
-			defer func() { postponed = n.speculator.endStep() }()
 			if err := n.history.StageAll(); err != nil { // the file may have the same operations
 				return err
 			}
 			return stage()
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			im.Saved()
 		}
-		im.Saved()
-		if !im.Postponed() {
-			return nil
-		}
-		if err := postponed.wait(ctx); err != nil {
-			return err
-		}
+		return err
 	}
+	err := save(func() error { return im.Stage(c.Checked) })
+	for err == nil && im.Postponed() {
+		err = n.speculateLocally(ctx, costly, func() error { return save(im.Resume) })
+	}
+	return err
 }
 
 // checkDB returns the database that the file says it is of, unless this is another.

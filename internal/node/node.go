@@ -122,7 +122,8 @@ type Node struct {
 
 	inbox      *inbox
 	projector  *projector
-	speculator speculator
+	speculator *speculator
+	forecaster forecaster
 	shown      shown
 	readiness  readiness
 	writes     writeQueue
@@ -167,11 +168,12 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	n.projector = newProjector(n)
+	n.projector, n.speculator = newProjector(n), newSpeculator()
+	n.forecaster.node = n
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.waitAside
 	n.history = history.New(r.Ledger, n.key, c.Folder)
-	n.history.IsCostly, n.history.Postpone = n.isCostly, n.postpone
+	n.history.Visits = n.forecaster.visits
 	syncing := engine.Config{Key: n.key, Logger: c.Logger}
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
@@ -202,6 +204,7 @@ func (n *Node) begin() error {
 	n.step()
 	n.busy.Go(n.loop)
 	n.busy.Go(n.saver)
+	n.busy.Go(n.showCostly)
 	n.busy.Go(n.scrub)
 	n.busy.Go(n.logAlerts)
 	if damaged {
@@ -248,7 +251,7 @@ func (n *Node) shutDown() error {
 	n.busy.Wait()
 	err := n.leaveNetwork()
 	n.projector.close(context.Cause(n.life) == ErrStopped)
-	n.speculator.estimator.Close()
+	n.forecaster.estimator.Close()
 	return errors.Join(err, n.history.Close(), n.replica.Close())
 }
 

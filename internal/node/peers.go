@@ -168,7 +168,7 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 		unreached = n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
 	}
 	g, held := n.peers.gate, n.holding()
-	g.current = n.saves.current
+	g.current = !n.saves.heard.IsZero()
 	again = g.review(now, peers, unreached, held)
 	s.waited = s.waited || again.IsZero() && held.ops > 0
 	s.caughtUp = g.synced

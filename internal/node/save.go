@@ -52,16 +52,15 @@ func (n *Node) saver() {
 
 // admitDeferred admits the operations that must go straight to the log, such as grants.
 func (n *Node) admitDeferred(now time.Time) error {
-	if !n.history.Deferred() {
-		return nil
+	if n.history.Deferred() {
+		n.admitAppending(now)
 	}
-	if n.saves.wroteLately() || len(n.speculator.costly) > 0 { // a revocation may call for a speculation, which copies the tables
-		n.aside(func() { n.projector.settle() })
-	}
-	n.history.Appending(func() { n.engine.AdmitUpTo(now, n.admitSize()) })
-	n.speculator.endStep()
-	n.inbox.hasten()
 	return nil
+}
+
+func (n *Node) admitAppending(now time.Time) {
+	n.history.Appending(func() { n.engine.AdmitUpTo(now, n.admitSize()) })
+	n.inbox.hasten()
 }
 
 // stepWith saves what stage stages, or nothing if it fails. When stage runs, nothing is
@@ -115,6 +114,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	if n.life.Err() != nil {
 		return saved, context.Cause(n.life)
 	}
+	n.forecaster.foresight = 0
 	err = stage(time.Now())
 	start := time.Now()
 	var moreDue bool
@@ -190,7 +190,7 @@ type saveCounts struct {
 	backlog           struct{ ops, bytes int } // all but the fresh operations
 	written           int                      // the fresh ones that are this device's
 	wrote             time.Time                // when the last of those was saved
-	current           bool                     // another's fresh operation, other than a merge, has been saved
+	heard             time.Time                // when another's fresh operation, other than a merge, last was
 	time              time.Duration
 	failing           bool
 
@@ -200,6 +200,10 @@ type saveCounts struct {
 }
 
 func (s *saveCounts) wroteLately() bool { return time.Since(s.wrote) < limit.WritingLately }
+
+func (s *saveCounts) anyoneWroteLately() bool {
+	return s.wroteLately() || time.Since(s.heard) < limit.WritingLately
+}
 
 // noteSave logs only the first of a run of failures: a full disk makes many.
 func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
@@ -213,8 +217,9 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 		case a.Op.Author == n.key:
 			s.written++
 			s.wrote = now
+			n.history.NoteOwnWrite(now)
 		case a.Op.Body.Kind() != op.KindMerge: // a replica that is catching up may write merges
-			s.current = true
+			s.heard = now
 		}
 	}
 	s.windowOps += ops

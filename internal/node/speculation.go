@@ -3,241 +3,42 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/bitmap"
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// A local write descends from the whole log, so once a revocation is saved, writes
-// wait until the tables show its effects. If those are many, it is therefore not
-// saved yet. The change is applied speculatively on a copy of the tables, while writes
-// go on and are concurrent with the revocation, as if it had come a little later. Then
-// it is staged again, and the copy is shown with it.
+// What is visible is a prefix of the log, and a local write descends from all of it. So once
+// a revocation is saved, every later write waits until the tables show its effects. If those
+// are many, it is therefore not saved yet. The change is first applied speculatively, on a
+// copy of the tables, while writes go on and are concurrent with the revocation, as if it
+// had come a little later. Then it is saved, and the copy is shown with it.
 //
-// The same goes for a peer's row change that would show or hide many other rows. Both
-// are judged by the rows that they touch, which one operation can make any number.
+// The same goes for a peer's row change that would show or hide many other rows. Package
+// history relays a peer's operation meanwhile, so that all replicas speculate at once.
 //
-// This changes only when an operation is admitted, and never what is shown with it.
+// This changes only when an operation is saved, and never what is shown with it.
 
-// speculator holds the one speculation that there may be.
+// A speculator has the one speculation that there may be at a time.
 type speculator struct {
-	// These are of the step in progress, and guarded by the step's lock.
-	foresight time.Duration
-	postponed hold
-	estimator replica.Estimator
-	// cascading counts the rows that the changes admitted since the tables were at
-	// cascadingAt will show or hide.
-	cascading   int
-	cascadingAt replica.Pos
-	// costly has the last few operations that were found so, which are offered again and again.
-	costly []op.ID
-	// unshown is a costly operation that has been let through. Until it is shown, the tables
-	// say nothing of what another would cost.
-	unshown op.ID
+	turn chan struct{} // holds a token while there is one
+	due  chan struct{} // holds a token if the history has a costly operation
 
-	mu       sync.Mutex
-	running  hold
-	ready    *replica.Speculation // it has ended, and waits for its barrier
-	readyFor op.ID                // the operation that it has folded ahead, or zero
-	claimed  chan struct{}        // closed when that is taken
+	mu    sync.Mutex
+	ready *replica.Speculation // it has ended, and what it was for is being saved
+
+	// The step's lock guards these.
+	local   int             // how many actions and imports have the turn or wait for it
+	working *history.Costly // the peer's operation that has the turn, or nil
+	abandon func()          // ends the speculation of that
 }
 
-// A hold is closed when a postponed barrier may be staged. Nil holds nothing.
-type hold chan struct{}
-
-func (h hold) wait(ctx context.Context) error {
-	if h == nil {
-		return nil
-	}
-	select {
-	case <-h:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// endStep returns what to wait for, if the step postponed a barrier. Every step that
-// may have called postpone ends with it.
-func (s *speculator) endStep() hold {
-	postponed := s.postponed
-	s.foresight, s.postponed = 0, nil
-	return postponed
-}
-
-// postpone reports whether an operation should wait for a speculation.
-func (n *Node) postpone(v ledger.Valid) bool {
-	if v.Revises() {
-		return n.postponeStaged(v)
-	}
-	return n.isCostly(v) && n.postponeCascade(v)
-}
-
-// isCostly reports whether a row change would show or hide too many rows, together with
-// the others that have yet to be shown. A replica that is catching up does not ask.
-func (n *Node) isCostly(v ledger.Valid) bool {
-	s, id := &n.speculator, v.Op().ID
-	rows, _ := v.Op().Body.(op.Rows)
-	latest := n.shown.current()
-	defer latest.Release()
-	if !latest.MayCascade(v.Catalog(), rows) || !n.saves.current && !n.saves.wroteLately() {
-		return false
-	}
-	if slices.Contains(s.costly, id) || n.awaitsCascade() {
-		return true
-	}
-	if s.cascadingAt != latest.Position() {
-		s.cascading, s.cascadingAt = 0, latest.Position()
-	}
-	room := limit.CostlyRows - s.cascading
-	if cascade := s.estimator.Cascade(latest, v.Catalog(), rows, room); cascade < room {
-		s.cascading += cascade
-		return false
-	}
-	const remembered = 64
-	s.costly = append(s.costly[max(0, len(s.costly)+1-remembered):], id)
-	return true
-}
-
-// awaitsCascade reports whether a row change that was applied speculatively is in the log, and not yet shown.
-func (n *Node) awaitsCascade() bool {
-	s := &n.speculator
-	if s.unshown == (op.ID{}) {
-		return false
-	}
-	latest := n.shown.current()
-	defer latest.Release()
-	if n.replica.Log.Find(s.unshown) <= latest.Position() {
-		s.unshown = op.ID{}
-	}
-	return s.unshown != op.ID{}
-}
-
-// postponeCascade reports whether a costly row change must wait, and begins its speculation if its turn has come.
-func (n *Node) postponeCascade(v ledger.Valid) bool {
-	s, id := &n.speculator, v.Op().ID
-	s.mu.Lock()
-	running, ready, readyFor := s.running, s.ready != nil, s.readyFor
-	s.mu.Unlock()
-	switch {
-	case ready && readyFor == id:
-		s.unshown = id
-		s.costly = slices.DeleteFunc(s.costly, func(other op.ID) bool { return other == id })
-		return false
-	case running != nil:
-		s.postponed = running
-	case ready || n.awaitsCascade():
-		s.postponed = holdFor(limit.Step)
-	default:
-		s.postponed = n.speculate(n.replica.Ledger.Cancelled(), v.Op(), v.Catalog())
-	}
-	return s.postponed != nil
-}
-
-func holdFor(d time.Duration) hold {
-	h := make(hold)
-	time.AfterFunc(d, func() { close(h) })
-	return h
-}
-
-// postponeStaged is that for what is staged, together with next.
-//
-// After a speculation every barrier is let through, until that has been shown. So those
-// that arrive together cost one speculation, and are still judged together.
-func (n *Node) postponeStaged(next ...ledger.Valid) bool {
-	s := &n.speculator
-	s.mu.Lock()
-	running, ready := s.running, s.ready != nil
-	s.mu.Unlock()
-	// With no writes to spare, the barrier is better saved at once.
-	if running == nil && !ready && n.saves.wroteLately() && s.foresight < limit.ForesightTime {
-		start, l := time.Now(), n.replica.Ledger
-		foreseen := l.Foresee(next...)
-		if n.changesManyRows(slices.Concat(bitmap.Diff(l.Cancelled(), foreseen))) {
-			running = n.speculate(foreseen, nil, nil)
-		}
-		s.foresight += time.Since(start)
-	}
-	s.postponed = running
-	return running != nil
-}
-
-func (n *Node) changesManyRows(changed []replica.Pos) bool {
-	latest := n.shown.current()
-	defer latest.Release()
-	return len(changed) > limit.CostlyVerdicts || n.speculator.estimator.VerdictChanges(latest, changed, limit.CostlyRows) == limit.CostlyRows
-}
-
-// speculate starts a speculation of some verdicts and, unless it is nil, of an operation whose
-// catalog is c. If it cannot, the tables will do the work themselves, and meet any error that
-// matters.
-func (n *Node) speculate(cancelled bitmap.Set, o *op.Op, c *schema.Catalog) hold {
-	if n.projector.settle() != nil {
-		return nil
-	}
-	r, err := n.replica.Speculate(cancelled)
-	if err != nil {
-		n.logger.Warn("writes will wait for a large change", "error", err)
-		return nil
-	}
-	s, running := &n.speculator, make(hold)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.running, s.readyFor = running, op.ID{}
-	if o != nil {
-		s.readyFor = o.ID
-	}
-	n.busy.Go(func() { // whoever takes a step is busy already
-		if err := n.catchUp(r, o, c); err != nil && n.life.Err() == nil {
-			n.logger.Warn("writes will wait for a large change", "error", err)
-		}
-		s.offer(n.life, r)
-	})
-	return running
-}
-
-// catchUp does the costly work, and then what has been shown meanwhile.
-func (n *Node) catchUp(r *replica.Speculation, o *op.Op, c *schema.Catalog) error {
-	for round := range limit.SpeculationRounds {
-		latest := n.shown.current()
-		latest.Release()
-		if round > 0 && latest.Position()-r.Position() <= limit.SpeculationLag {
-			break
-		}
-		err := r.Follow(n.life, latest)
-		if err == nil && round == 0 && o != nil {
-			err = r.ApplyAhead(n.life, o, c)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// offer lets the barriers through, and closes the speculation if it is not claimed soon.
-func (s *speculator) offer(life context.Context, r *replica.Speculation) {
-	claimed := make(chan struct{})
-	s.mu.Lock()
-	close(s.running)
-	s.running, s.ready, s.claimed = nil, r, claimed
-	s.mu.Unlock()
-	select {
-	case <-claimed:
-		return
-	case <-life.Done():
-	case <-time.After(limit.SpeculationLife):
-	}
-	if s.claim(func(ready *replica.Speculation) bool { return ready == r }) != nil {
-		r.Close()
-	}
+func newSpeculator() *speculator {
+	return &speculator{turn: make(chan struct{}, 1), due: make(chan struct{}, 1)}
 }
 
 // claim hands over the speculation, if one is ready and wanted.
@@ -248,31 +49,250 @@ func (s *speculator) claim(wanted func(*replica.Speculation) bool) *replica.Spec
 	if r == nil || !wanted(r) {
 		return nil
 	}
-	close(s.claimed)
 	s.ready = nil
 	return r
 }
 
-var errPostponed = errors.New("postponed")
+// offer makes a speculation the one that is ready, or none if it is nil. It closes any
+// that has not been claimed.
+func (s *speculator) offer(r *replica.Speculation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ready.Close()
+	s.ready = r
+}
 
-// saveAct is saveOne for what may be a barrier. If that is postponed it is forgotten,
-// and made anew after the speculation, so it descends from the writes saved meanwhile.
-func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
-	for {
-		var postponed hold
-		result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
-			defer func() { postponed = n.speculator.endStep() }()
-			result, err := stage(now)
-			if err == nil && n.replica.Ledger.Revising() && n.postponeStaged() {
-				err = errPostponed
-			}
-			return result, err
-		})
-		if !errors.Is(err, errPostponed) {
-			return result, err
+// reviewCostly sets showCostly to work if it has any. It abandons a speculation that a more
+// urgent one is waiting for, or that is of no use any more. The caller holds the step's lock.
+func (n *Node) reviewCostly() {
+	s := n.speculator
+	next, found := n.history.NextCostly()
+	if s.working != nil {
+		isSame := found && next.Op() == s.working.Op() && next.Wanted
+		if !isSame || s.local > 0 {
+			s.abandon()
 		}
-		if err := postponed.wait(ctx); err != nil {
-			return replica.Result{}, err
+	} else if found {
+		select {
+		case s.due <- struct{}{}:
+		default:
 		}
 	}
+}
+
+// showCostly shows the peers' costly operations, one after another.
+func (n *Node) showCostly() {
+	for {
+		select {
+		case <-n.life.Done():
+			return
+		case <-n.speculator.due:
+		}
+		if n.speculator.inTurn(n.life, n.showNextCostly) != nil {
+			n.sleep(limit.FailureGap)
+		}
+		n.inbox.wake()
+	}
+}
+
+func (s *speculator) inTurn(ctx context.Context, f func() error) error {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *Node) showNextCostly() error {
+	ctx, abandon := context.WithCancel(n.life)
+	defer abandon()
+	next, costly := n.beginNextCostly(abandon)
+	if next == nil {
+		return nil
+	}
+	defer n.stopWorking()
+
+	var speculation *replica.Speculation
+	var took time.Duration
+	if costly != nil {
+		began := time.Now()
+		speculation = n.speculate(ctx, costly)
+		took = time.Since(began)
+		n.awaitOtherReplicas(ctx, speculation, min(took, limit.CostlyPatience))
+		if ctx.Err() != nil {
+			speculation.Close()
+			return nil
+		}
+	}
+	return n.showWith(speculation, next.Op().Author, func() error {
+		return n.appendWith(func(now time.Time) error {
+			n.speculator.working = nil
+			if err := n.history.StageCostly(now, next.Op().ID, took); err != nil {
+				return err
+			}
+			n.admitAppending(now)
+			return nil
+		})
+	})
+}
+
+// beginNextCostly gives the turn to the next costly operation, if there is one. It also
+// returns what that would change, unless it has ceased to be much.
+func (n *Node) beginNextCostly(abandon func()) (next *history.Costly, costly *change) {
+	_, _ = settled(n, func() (struct{}, error) {
+		if c, found := n.history.NextCostly(); found && n.speculator.local == 0 {
+			next = &c
+			n.speculator.working, n.speculator.abandon = next, abandon
+		}
+		if next != nil && next.Wanted {
+			costly = n.forecaster.reconsider(next.Valid)
+		}
+		return struct{}{}, nil
+	})
+	return next, costly
+}
+
+func (n *Node) stopWorking() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.speculator.working = nil
+}
+
+// awaitOtherReplicas keeps a finished speculation up to date for a while, unless its operation
+// is urgent. Whoever shows that first makes writes that nobody else can show without it, so
+// the quickest replica gives the slower ones time.
+func (n *Node) awaitOtherReplicas(ctx context.Context, speculation *replica.Speculation, patience time.Duration) {
+	isUrgent := func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		next, found := n.history.NextCostly()
+		return !found || next.Urgent
+	}
+	for end := time.Now().Add(patience); speculation != nil && time.Now().Before(end) && !isUrgent(); {
+		n.sleep(limit.Step)
+		if ctx.Err() != nil || n.catchUp(ctx, speculation) != nil {
+			return
+		}
+	}
+}
+
+// speculate applies a change to a copy of the tables. If it cannot, it returns nil. The
+// tables will then do the work themselves, and meet any error that matters.
+func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
+	speculation, err := n.branch(c)
+	if err == nil {
+		err = speculation.Follow(ctx, n.lastShown())
+	}
+	if err == nil && c.cascade != nil {
+		err = speculation.ApplyAhead(ctx, c.cascade.Op(), c.cascade.Catalog())
+	}
+	if err == nil {
+		err = n.catchUp(ctx, speculation)
+	}
+	if err == nil {
+		return speculation
+	}
+	if ctx.Err() == nil {
+		n.logger.Warn("writes will wait for a large change", "error", err)
+	}
+	speculation.Close()
+	return nil
+}
+
+func (n *Node) branch(c *change) (*replica.Speculation, error) {
+	n.saveMu.Lock()
+	defer n.saveMu.Unlock()
+	if err := n.projector.settle(); err != nil {
+		return nil, err
+	}
+	return n.replica.Speculate(c.cancelled)
+}
+
+// lastShown is the latest snapshot, for a caller that does not read its tables.
+func (n *Node) lastShown() *replica.Snapshot {
+	latest := n.shown.current()
+	latest.Release()
+	return latest
+}
+
+// catchUp has a speculation follow what has been shown meanwhile, until it is close behind.
+func (n *Node) catchUp(ctx context.Context, speculation *replica.Speculation) error {
+	for range limit.SpeculationRounds {
+		latest := n.lastShown()
+		if latest.Position()-speculation.Position() <= limit.SpeculationLag {
+			break
+		}
+		if err := speculation.Follow(ctx, latest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// showWith runs save, and has the tables show what that saves by way of a speculation, if
+// there is one and it helps. It closes the speculation. Author is that of what was speculated on.
+func (n *Node) showWith(speculation *replica.Speculation, author op.Key, save func() error) error {
+	if speculation == nil {
+		return save()
+	}
+	n.forecaster.adopting.Store(&author)
+	defer n.forecaster.adopting.Store(nil)
+	n.speculator.offer(speculation)
+	defer n.speculator.offer(nil)
+	err := save()
+	n.mu.Lock()
+	saved := n.history.Logged()
+	n.mu.Unlock()
+	n.shown.reach(n.life, saved)
+	return err
+}
+
+// speculateLocally speculates on the change that an action or an import would make, ahead of
+// any peer's, and then runs save, which should make it.
+func (n *Node) speculateLocally(ctx context.Context, c *change, save func() error) error {
+	addLocal := func(delta int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.speculator.local += delta
+		n.reviewCostly()
+	}
+	addLocal(1)
+	defer addLocal(-1)
+	return n.speculator.inTurn(ctx, func() error {
+		speculation := n.speculate(ctx, c)
+		if err := ctx.Err(); err != nil {
+			speculation.Close()
+			return err
+		}
+		return n.showWith(speculation, c.author, save)
+	})
+}
+
+var errCostly = errors.New("the change must be applied speculatively first")
+
+// saveAct is saveOne for what may be a barrier. If that is costly it is forgotten, and
+// made anew after the speculation, so it descends from the writes saved meanwhile.
+func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
+	var costly *change
+	result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
+		result, err := stage(now)
+		if err == nil && n.replica.Ledger.Revising() && n.saves.wroteLately() {
+			costly = n.forecaster.ofStaged()
+		}
+		if costly != nil {
+			err = errCostly
+		}
+		return result, err
+	})
+	if !errors.Is(err, errCostly) {
+		return result, err
+	}
+	result = replica.Result{}
+	err = n.speculateLocally(ctx, costly, func() (err error) {
+		result, err = n.saveOne(stage)
+		return err
+	})
+	return result, err
 }

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 const stolen = limit.CostlyVerdicts + 1
@@ -101,27 +103,52 @@ func TestALargeRevocationIsAppliedSpeculativelyHoweverItArrives(t *testing.T) {
 	}
 }
 
-func TestWritesGoOnWhileABarrierIsPostponed(t *testing.T) {
-	founder := foundHost(t)
-	clerk, thief := founder.enrol(), founder.enrol()
-	clerk.wantNotes("t", thief.note("t"))
-	speculation := make(hold)
-	setRunning := func(h hold) {
-		clerk.speculator.mu.Lock()
-		defer clerk.speculator.mu.Unlock()
-		clerk.speculator.running = h
+// keepBack has the host find every revocation costly, and finish no speculation until release is called.
+func (h *host) keepBack() (release func()) {
+	h.speculator.turn <- struct{}{}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.history.Visits = func(v ledger.Valid) int {
+		if v.Revises() {
+			return limit.CostlyRows
+		}
+		return 0
 	}
-	setRunning(speculation)
+	return func() { <-h.speculator.turn }
+}
+
+func (h *host) keepsBack() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	_, found := h.history.NextCostly()
+	return found
+}
+
+func TestABarrierThatIsKeptBackIsRelayedAndHoldsUpNoWrite(t *testing.T) {
+	founder := foundHost(t)
+	thief, relay := founder.enrol(), founder.enrol()
+	stolen := thief.note("t")
+	relay.wantNotes("t", stolen)
+	thief.Close()
+
+	// The clerk's only peer is the relay.
+	signer, status := op.GenerateSigner(), must(relay.Status())
+	grant := must(founder.Do(founder.ctx(), replica.Action{Grants: []replica.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
+	must(relay.notes(*grant.Op))
+	clerk := startHost(t, disktest.New(), Config{Signer: signer, DB: status.DB, Peers: status.Addrs})
+	must(0, clerk.WaitReady(clerk.ctx()))
+
+	releaseRelay, releaseClerk := relay.keepBack(), clerk.keepBack()
 	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}})).Op
-	clerk.eventually("the revocation waits in the pool", func() bool {
-		return must(locked(clerk.Node, func() (int, error) { return clerk.engine.Orphans(), nil })) > 0
-	})
+	clerk.eventually("the revocation is relayed", clerk.keepsBack)
+	clerk.wantNotes("rt", relay.note("r"))
 	own := clerk.note("c")
-	clerk.wantNotes("ct")
-	setRunning(nil)
-	close(speculation)
-	clerk.wantNotes("c", revocation)
-	founder.wantNotes("c", own)
+	relay.wantNotes("crt", own)
+
+	releaseRelay()
+	releaseClerk()
+	clerk.wantNotes("cr", revocation)
+	founder.wantNotes("cr", own)
 }
 
 var children = flag.Int("children", 2*limit.CostlyRows, "how many rows TestALargeCascadeIsAppliedSpeculatively hides and shows")
@@ -234,7 +261,7 @@ func TestTwoLargeCascadesThatArriveTogetherAreBothShown(t *testing.T) {
 		founder.eventually("both deletes are found costly", func() bool {
 			founder.mu.Lock()
 			defer founder.mu.Unlock()
-			return len(founder.speculator.costly) == len(deletes)
+			return founder.history.Find(deletes[0]) != 0 && founder.history.Find(deletes[1]) != 0
 		})
 	}()
 	for _, id := range deletes {

@@ -141,11 +141,17 @@ var mechanisms = []mechanism{
 	{"a slow processor takes smaller batches", "pending", "TestASlowProcessorTakesSmallerBatches",
 		"pending/pool.go", "\tp.pace(now)\n", ""},
 
+	// Pacing.
+	{"what is paced holds up no other link", "engine", "TestAPacedKeyHoldsUpNobodyElse",
+		"pending/admit.go", "case waiting && a.hasPacedParent():", "case false:"},
+	{"what another link lists is not paced", "engine", "TestAPacedKeyHoldsUpNobodyElse",
+		"pending/paced.go", "a.Op != nil && a.Op.Listed.Has(s.list.Link())", "false"},
+
 	// Acknowledging, and who may read.
 	{"only what is saved is acknowledged", "engine", "TestOnlyWhatIsSavedIsAcknowledged",
 		"fetch/credit.go", "l.marks.Front().length <= history.Saved()", "true"},
 	{"nothing is listed beyond an unsaved revocation", "engine", "TestNothingIsListedBeyondARevocationThatIsNotSaved",
-		"engine/engine.go", "e.barriers.Push(i)", "_ = i"},
+		"engine/engine.go", "e.feeds.Horizon = e.history.Horizon()", "e.feeds.Horizon = e.observed"},
 	{"a refused newcomer shows its grants", "engine", "TestNewcomersWhoHaveNotHeardOfEachOtherShowCredentials",
 		"engine/reading.go", "\tl.showCredentials()\n", ""},
 }

@@ -215,13 +215,33 @@ const (
 	RestartGap = time.Second            // between repairs
 )
 
-// Applying a costly change speculatively, so that local writes need not wait for it.
+// Applying a costly change speculatively, so that other writes need not wait for it.
 const (
-	WritingLately     = 5 * time.Second       // a replica speculates if it has saved a write of its own this recently
+	WritingLately     = 5 * time.Second       // a replica speculates, and keeps sponsors to their shares, for so long after a write
 	ForesightTime     = 25 * time.Millisecond // spent in one step on finding what barriers would change; later ones are not speculated on
 	SpeculationLag    = 256                   // operations that a speculation may be behind when it ends,
 	SpeculationRounds = 4                     // unless it has tried this often to catch up
-	SpeculationLife   = 2 * time.Second       // how long it then waits for its barrier
+	CostlyPatience    = 10 * time.Second      // the longest that a finished speculation waits for the other replicas' to finish
+)
+
+// The share of a replica's time that one sponsor has, while others are writing.
+const (
+	// SmallShare is the rows a second that it may write in small operations: the whole network's peak.
+	SmallShare = 2048
+	// LargeShare is the same for the others. Cancelling them takes about a fiftieth as long as that.
+	LargeShare = 1024
+	// ShareBurst is how many rows it may write ahead of either.
+	ShareBurst = 8192
+	// VisitsPerRow is how many rows that a barrier or a cascade visits count as one that is written.
+	VisitsPerRow = 4
+	// SmallRows is the most rows of an operation that is counted apart from the large ones.
+	SmallRows = 8
+	// ActRows is how many rows a grant or a barrier counts for. Each needs a save to itself.
+	ActRows = 32
+	// CostlyRest is how many times as long as its speculation took a costly operation counts for.
+	CostlyRest = 4
+	// SponsoredGrants is the most grants that a key may have, and yet count as independent of a sponsor.
+	SponsoredGrants = 64
 )
 
 // The console's one-time links.

@@ -63,7 +63,7 @@ func assemble(h Header, parents []ID, rest []byte, skim bool) (*Op, error) {
 	}
 	o.parentsSum = sum
 	d.tail(&o.Draft)
-	o.bodySize = d.bodySize
+	o.bodySize, o.changes = int32(d.bodySize), int32(d.changes)
 	signed := rest[:len(rest)-d.Len()]
 	if proof, ok := o.Body.(Proof); ok {
 		d.proofSeal(o, proof)
@@ -130,7 +130,7 @@ type decoder struct {
 	ids     []ID // nil in ReadBody
 	skim    bool
 
-	bodySize int // set by tail
+	bodySize, changes int // set by tail
 }
 
 func (d *decoder) tail(o *Draft) {
@@ -237,6 +237,7 @@ func (d *decoder) grantRefs(most int) []GrantRef {
 
 func (d *decoder) rows(time int64) Rows {
 	count, room := d.some(limit.Changes, 5, "the number of changes"), math.MaxInt
+	d.changes = count
 	if d.skim {
 		room = d.Len() + skimSlack
 	}

@@ -124,8 +124,9 @@ type Op struct {
 
 	rest       []byte
 	content    [32]byte // the hash of the parents and the signed part of rest
-	bodySize   int
-	parents    int // even if they are left out
+	bodySize   int32
+	changes    int32 // even if they are left out
+	parents    int   // even if they are left out
 	parentsSum uint64
 }
 
@@ -140,12 +141,12 @@ type Cosignature struct {
 // ways of their own, carry Rest as it is, and call Assemble.
 func (o *Op) Rest() []byte { return o.rest }
 
-// Bulk is about how many more ordinary operations' work this one is, by its size. Whatever
-// bounds a batch by its operations adds this, since one can hold thousands of rows or grants.
-func (o *Op) Bulk() int { return len(o.rest) / limit.BulkBytes }
+// Bulk is about how many more ordinary operations' work this one is, by its size or its rows.
+// Whatever bounds a batch by its operations adds this, since one can hold thousands of rows or grants.
+func (o *Op) Bulk() int { return max(len(o.rest)/limit.BulkBytes, int(o.changes)-1) }
 
 // BodySize is the length of the body's encoding.
-func (o *Op) BodySize() int { return o.bodySize }
+func (o *Op) BodySize() int { return int(o.bodySize) }
 
 // ParentCount is the number of parents, even if SkimParts has left them out.
 func (o *Op) ParentCount() int { return o.parents }

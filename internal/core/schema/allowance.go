@@ -41,6 +41,9 @@ func (c *Catalog) Allowance(role RoleID, partition string) uint64 {
 	return r.allowance.each
 }
 
+// HasAllowance reports whether what a role's grants may write is limited.
+func (c *Catalog) HasAllowance(role RoleID) bool { return c.Allowance(role, AnyGroup) != Unlimited }
+
 // An allowanceDecl is an ALLOWANCE clause, in CREATE ROLE or ALTER ROLE.
 type allowanceDecl struct {
 	role token

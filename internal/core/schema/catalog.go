@@ -163,6 +163,14 @@ func (c *Catalog) Role(name string) (RoleID, bool) {
 	return RoleID{}, false
 }
 
+// GrantedBy is the roles that are directly above a role.
+func (c *Catalog) GrantedBy(id RoleID) []RoleID {
+	if r := c.roleIDs[id]; r != nil {
+		return r.GrantedBy
+	}
+	return nil
+}
+
 // RoleName is the role's name here, or "" if the catalog lacks it.
 func (c *Catalog) RoleName(id RoleID) string {
 	if r := c.roleIDs[id]; r != nil {

@@ -74,13 +74,15 @@ func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err err
 type Importer struct {
 	// Postpone, if set, is asked before an operation is staged. If it
 	// says yes, Stage returns, and the rest of the batch is left for Resume.
+	// It is not asked about that operation again.
 	Postpone func(ledger.Valid) bool
 
-	replica *Replica
-	report  ImportReport
-	staged  int
-	batch   []op.Verified // what is left of it
-	ready   []op.Verified // the last of these is next, and all come before the batch
+	replica   *Replica
+	report    ImportReport
+	staged    int
+	postponed op.ID         // the last operation that was
+	batch     []op.Verified // what is left of it
+	ready     []op.Verified // the last of these is next, and all come before the batch
 
 	waiting      map[op.ID][]op.Verified // by a missing parent
 	waitingBytes int
@@ -157,7 +159,8 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if im.Postpone != nil && im.Postpone(valid) {
+	if im.Postpone != nil && o.ID != im.postponed && im.Postpone(valid) {
+		im.postponed = o.ID
 		return nil, errPostponed
 	}
 	l.Append(valid)

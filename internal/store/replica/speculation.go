@@ -37,8 +37,12 @@ func (r *Speculation) ApplyAhead(ctx context.Context, o *op.Op, c *schema.Catalo
 // Position is that of the last snapshot that it followed.
 func (r *Speculation) Position() Pos { return r.tables.Position() }
 
-// Close frees it.
-func (r *Speculation) Close() { r.tables.Close() }
+// Close frees it. It may be nil.
+func (r *Speculation) Close() {
+	if r != nil {
+		r.tables.Close()
+	}
+}
 
 // Helps reports whether ShowFrom would be quicker than Show.
 func (r *Replica) Helps(speculation *Speculation, s Saved) bool {

@@ -19,7 +19,6 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/names"
 	"tidewatch.example/tidewatch/internal/sync/pending"
 	"tidewatch.example/tidewatch/internal/sync/push"
-	"tidewatch.example/tidewatch/internal/sync/ring"
 	"tidewatch.example/tidewatch/internal/sync/score"
 	"tidewatch.example/tidewatch/internal/sync/uplink"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -28,8 +27,8 @@ import (
 // History is what an Engine needs of a replica. The methods are those of history.History.
 type History interface {
 	dag.Writer
-	// IsSaved reports whether the operation at i is durable.
-	IsSaved(i dag.Index) bool
+	// Horizon is the last operation that peers may be told of, until the next save.
+	Horizon() dag.Index
 	// Widespread is told when two thirds of the links have listed an operation.
 	Widespread(i dag.Index)
 
@@ -102,8 +101,6 @@ type Engine struct {
 	generation, revivals uint64
 	follows              wire.Scope
 	own                  permit // what this device may read, as far as it knows
-	// barriers has the operations that may change who can read, and are not saved yet.
-	barriers ring.Ring[dag.Index]
 
 	outputs   []Output
 	refusals  []Output       // for links that there was no room for
@@ -239,15 +236,7 @@ func (e *Engine) observe(now time.Time) {
 			}
 		}
 	}
-	// A revocation takes effect when it is saved. Until then, what follows it might be for
-	// fewer eyes than we know.
-	for e.barriers.Len() > 0 && e.history.IsSaved(*e.barriers.Front()) {
-		e.barriers.Pop()
-	}
-	e.feeds.Horizon = e.observed
-	if e.barriers.Len() > 0 {
-		e.feeds.Horizon = *e.barriers.Front()
-	}
+	e.feeds.Horizon = e.history.Horizon()
 }
 
 // observeOwn takes in the own writes and the imports, up to that index. They are saved already.
@@ -267,9 +256,6 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 	e.observed = i
 	e.traffic.admitted++
 	entry := e.history.Entry(i)
-	if entry.Kind == op.KindRevocation || entry.Kind == op.KindWithdrawal || entry.Kind == op.KindSchema {
-		e.barriers.Push(i)
-	}
 	e.directory.Update()
 	listers := 0
 	for _, l := range e.links {

@@ -45,6 +45,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.wants = wire.Everything
 	l.list = e.reader.Add(number, &l.salt)
 	l.source = e.pool.Add(l.list)
+	l.source.Key = peer.Key
 	l.judge()
 	l.promptness = push.NewPromptness(l.permit.member)
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})

@@ -31,6 +31,8 @@ const (
 // An Op is what is known of one listed operation.
 type Op struct {
 	Stage Stage
+	// Paced is set while it is Assembled, and waits for its sponsor's turn.
+	Paced bool
 	// Queued counts the copies that have come and have not been looked at.
 	Queued uint16
 	// These, with prefix, are its name in the Table. They are zero if it was listed by its id.

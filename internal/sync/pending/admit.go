@@ -33,6 +33,8 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 	case a.verified.Op() == nil:
 		p.Table.Withdraw(a.Op)
 		p.spoil(now, a)
+	case waiting && a.hasPacedParent():
+		p.putAmongPaced(a)
 	case waiting:
 		p.later = append(p.later, a)
 	case !p.History.Wanted(a.form):
@@ -118,6 +120,8 @@ func (p *Pool) accept(now time.Time, a *arrival) {
 		p.discredit(a.form.Author)
 		p.Table.Withdraw(a.Op)
 		p.release(a)
+	case errors.Is(err, history.ErrPaced):
+		p.putAmongPaced(a)
 	case err != nil:
 		p.later = append(p.later, a)
 	default:
@@ -140,7 +144,7 @@ func (p *Pool) discredit(author op.Key) {
 func (p *Pool) admit(now time.Time, a *arrival) (dag.Index, error) {
 	s := a.source
 	before := p.History.Len()
-	how := history.Arrival{Pulled: a.hops == push.Pulled, Lag: s.list.Lag(now)}
+	how := history.Arrival{Pulled: a.hops == push.Pulled, Lag: s.list.Lag(now), Paced: a.paced, Listers: (*listers)(a)}
 	i, err := p.History.Admit(now, a.verified, a.parents, how)
 	switch {
 	case errors.Is(err, ledger.ErrInvalid):

@@ -62,6 +62,8 @@ type Pool struct {
 	waiters map[*missing.Op][]*arrival
 	// later has the verified arrivals that the history has put off, and their descendants, in order.
 	later []*arrival
+	// paced is the same for those that may have to wait for long: see paced.go.
+	paced []*arrival
 	aside aside
 	// discredited has the authors who had ancestors taken in for an operation that proved invalid.
 	discredited map[op.Key]bool
@@ -108,6 +110,7 @@ type arrival struct {
 	// may yet be withdrawn, and its name then come to stand for another branch.
 	assumed []assumption
 
+	paced     bool // it is or has been in the pool's list of that name
 	carried   bool // cancelled ancestors have been taken in for its sake, or are being fetched
 	ancestors int  // how many have been admitted
 }
@@ -131,6 +134,7 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.expireAside(now)
 	p.work, p.budget = 0, min(p.batch, most)
 	p.retry(now)
+	p.retryPaced(now)
 	// Ancestors have a budget of their own, so that a flood of them and other operations hold each other up little.
 	moreAncestors := p.climbAll(now)
 	for p.work < p.budget && len(p.later) < limit.AdmitBatch {
@@ -322,5 +326,5 @@ func (p *Pool) Ready() int {
 // Waiting reports whether time alone could give Admit something to do.
 func (p *Pool) Waiting() bool {
 	atHead := func(s *Source) bool { return s.parked[s.list.Head()] != nil }
-	return len(p.later) > 0 || len(p.aside.copies) > 0 || slices.ContainsFunc(p.sources, atHead)
+	return len(p.later)+len(p.paced) > 0 || len(p.aside.copies) > 0 || slices.ContainsFunc(p.sources, atHead)
 }

@@ -19,6 +19,8 @@ import (
 
 // A Source has the arrivals of one link.
 type Source struct {
+	// Key is the peer's. The owner sets it.
+	Key op.Key
 	// Trusted says that the link's key is a member's, and has never lied. The owner sets it.
 	Trusted bool
 

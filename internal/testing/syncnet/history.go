@@ -22,6 +22,8 @@ type History struct {
 	Unsaved int
 	// Later makes Admit put everything off.
 	Later bool
+	// Paced has the keys whose operations Admit paces, unless another key has listed them.
+	Paced map[op.Key]bool
 	// Invalid has the operations that Admit refuses.
 	Invalid map[op.ID]bool
 	// Shown has what Credentials returns.
@@ -180,12 +182,21 @@ func (h *History) Follow(groups ...string) {
 	h.generation++
 }
 
+// Horizon is the first revocation that is not saved, or else the last operation.
+func (h *History) Horizon() dag.Index {
+	for i := h.Saved() + 1; i < h.Len(); i++ {
+		if h.op(i).Body.Kind() == op.KindRevocation {
+			return i
+		}
+	}
+	return h.Len()
+}
+
 func (h *History) op(i dag.Index) *op.Op { return h.entries[i-1].op.Op() }
 
 func (h *History) DB() op.ID                      { return h.db }
 func (h *History) Len() dag.Index                 { return dag.Index(len(h.entries)) }
 func (h *History) Saved() dag.Index               { return h.Len() - min(dag.Index(h.Unsaved), h.Len()) }
-func (h *History) IsSaved(i dag.Index) bool       { return i <= h.Saved() }
 func (h *History) ID(i dag.Index) op.ID           { return h.op(i).ID }
 func (h *History) Live(i dag.Index) bool          { return h.Wanted(h.op(i)) }
 func (h *History) Find(id op.ID) dag.Index        { return h.byID[id] }
@@ -286,9 +297,12 @@ func (h *History) Access(peer op.Key, _ uint64, credentials []op.Verified) histo
 }
 
 func (h *History) Admit(_ time.Time, v op.Verified, parents []dag.Index, how history.Arrival) (dag.Index, error) {
+	author := v.Op().Author
 	switch before := h.Len(); {
 	case h.Later:
 		return 0, history.ErrLater
+	case h.Paced[author] && !how.Listers.Any(func(k op.Key) bool { return k != author }):
+		return 0, history.ErrPaced
 	case h.Invalid[v.Op().ID] || h.CheckSigners(v.Op()) != nil:
 		return 0, ledger.ErrInvalid
 	default:

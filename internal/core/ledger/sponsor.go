@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// A Sponsor is the key whose allowance pays for an operation in the end: the holder of the
+// highest grant with an allowance that the operation's own grant descends from. So a thief
+// and all its puppets have one sponsor. A key whose role has no allowance is its own.
+//
+// Sponsors decide only what a replica takes first. They bear on no verdict.
+type Sponsor struct {
+	Key op.Key
+	// Limited is false if no allowance applies, or if the operation's grant is cancelled.
+	Limited bool
+	// Rank is that of the operation's own grant. It is 0 for the founders', and greater for lower roles.
+	Rank int
+}
+
+// SponsorOf finds an operation's sponsor, by the first grant that it uses. The operation
+// need not have been checked.
+func (l *Ledger) SponsorOf(o *op.Op) Sponsor {
+	if len(o.Uses) > 0 {
+		if g, made := l.madeGrant(o.Uses[0]); made && g.Key == o.Author {
+			return l.sponsorOf(g)
+		}
+	}
+	return Sponsor{Key: o.Author}
+}
+
+func (l *Ledger) sponsorOf(g authority.Grant) Sponsor {
+	c, rank := l.catalog(), g.Rank
+	if !c.HasAllowance(g.Role) {
+		return Sponsor{Key: g.Key, Rank: rank}
+	}
+	for slices.ContainsFunc(c.GrantedBy(g.Role), c.HasAllowance) {
+		above, made := l.usualGrant(l.log.Entry(g.ID.Pos()).Author)
+		if !made || above.Rank >= g.Rank || !c.HasAllowance(above.Role) {
+			break
+		}
+		g = above
+	}
+	return Sponsor{Key: g.Key, Limited: true, Rank: rank}
+}
+
+// usualGrant is the grant that a chain began with, if that is made. Nearly always the chain
+// still uses it, and to be sure of that would take a read of the log.
+func (l *Ledger) usualGrant(chain oplog.Author) (g authority.Grant, made bool) {
+	for _, id := range l.source.usualUses(chain) {
+		g, made = l.authority.Grant(id)
+	}
+	return g, made
+}
+
+// IsIndependent reports whether a key is a member's that owes none of its grants to a sponsor.
+func (l *Ledger) IsIndependent(k op.Key, of Sponsor) bool {
+	if k == of.Key {
+		return false
+	}
+	grants := 0
+	for id := range l.authority.LiveGrants(k) {
+		g, _ := l.authority.Grant(id)
+		grants++
+		if grants > limit.SponsoredGrants || l.sponsorOf(g).Key == of.Key {
+			return false
+		}
+	}
+	return grants > 0 || l.isFounder(k)
+}

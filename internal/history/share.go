@@ -1,0 +1,144 @@
+package history
+
+import (
+	"maps"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// This file gives each sponsor a share of the replica's time, while others are writing.
+//
+// An allowance bounds what a stolen key can write, and not how fast. At the rate of a link
+// it would keep every replica's tables busy, and honest writes would queue behind it. So an
+// operation waits if its sponsor has used up its share (see ledger.Sponsor).
+//
+// What one honest replica has admitted, all others must, or they could not show its writes.
+// So nothing waits that a member who is independent of the sponsor has listed. It counts
+// against the share all the same. Every replica therefore keeps the same account, and a
+// thief gains nothing by turning from one to another.
+//
+// Nothing waits once the others have stopped writing, so this never delays convergence.
+
+// An account is one of a sponsor's. Each rank has its own, so that a thief's revocation never
+// waits for the thief. So have the small operations, so that the honest people whom a thief
+// once enrolled do not wait for its puppets' large ones.
+type account struct {
+	sponsor op.Key
+	rank    int
+	small   bool
+}
+
+// earns is how long the account takes to earn so many rows.
+func (a account) earns(rows int) time.Duration {
+	if a.small {
+		return time.Duration(rows) * time.Second / limit.SmallShare
+	}
+	return time.Duration(rows) * time.Second / limit.LargeShare
+}
+
+// shares paces each account by the generic cell rate algorithm, which is a token bucket
+// that needs only one time for each.
+type shares struct {
+	paidUntil map[account]time.Time // when the work that has been let in will have been earned
+	sweptAt   time.Time             // when the accounts that owe nothing were last forgotten
+
+	// These are the last two sponsors, different ones, whose live writes were admitted.
+	latest, previous liveWrite
+}
+
+type liveWrite struct {
+	sponsor op.Key
+	at      time.Time
+}
+
+// workOf is about how many rows would take as long to show as an operation does by itself.
+func workOf(o *op.Op) int {
+	if authority.IsAct(o.Body.Kind()) {
+		return limit.ActRows + o.Bulk()
+	}
+	return 1 + o.Bulk()
+}
+
+func accountOf(sponsor ledger.Sponsor, work int) account {
+	return account{sponsor.Key, sponsor.Rank, work <= limit.SmallRows}
+}
+
+// noteWrite notes a write that is part of no backlog.
+func (s *shares) noteWrite(now time.Time, sponsor op.Key) {
+	if sponsor != s.latest.sponsor {
+		s.previous = s.latest
+	}
+	s.latest = liveWrite{sponsor, now}
+}
+
+// isContended reports whether anyone else has written lately. The zero key stands for nobody.
+func (s *shares) isContended(now time.Time, sponsor op.Key) bool {
+	other := s.latest
+	if other.sponsor == sponsor {
+		other = s.previous
+	}
+	return !other.at.IsZero() && now.Sub(other.at) < limit.WritingLately
+}
+
+// isSpent reports whether an account has used up its share, at a time when that matters.
+func (s *shares) isSpent(now time.Time, a account) bool {
+	return s.paidUntil[a].Sub(now) > a.earns(limit.ShareBurst) && s.isContended(now, a.sponsor)
+}
+
+// charge adds to what an account owes. Work that could not be refused runs up no more debt
+// than its last piece, so that a backlog is not held against those who wrote it.
+func (s *shares) charge(now time.Time, a account, earnedIn time.Duration) {
+	if !s.isContended(now, a.sponsor) {
+		return
+	}
+	if s.paidUntil == nil {
+		s.paidUntil = map[account]time.Time{}
+	}
+	if now.Sub(s.sweptAt) > time.Second {
+		maps.DeleteFunc(s.paidUntil, func(_ account, until time.Time) bool { return until.Before(now) })
+		s.sweptAt = now
+	}
+	owed := max(s.paidUntil[a].Sub(now), 0)
+	s.paidUntil[a] = now.Add(max(owed, min(owed, a.earns(limit.ShareBurst))+earnedIn))
+}
+
+// NoteOwnWrite says that this device has written, which counts as others' writing does.
+func (h *History) NoteOwnWrite(now time.Time) { h.shares.noteWrite(now, h.own) }
+
+// A turn is an operation's standing with the shares.
+type turn struct {
+	sponsor ledger.Sponsor
+	work    int  // see workOf
+	spent   bool // its sponsor has used up its share
+	live    bool // it is part of no backlog
+}
+
+func (h *History) turnOf(now time.Time, o *op.Op, how Arrival) turn {
+	t := turn{work: workOf(o), live: how.Lag <= limit.BehindAfter}
+	if !t.live && !h.shares.isContended(now, op.Key{}) {
+		return t // A join need not look up any sponsor.
+	}
+	t.sponsor = h.ledger.SponsorOf(o)
+	t.spent = t.sponsor.Limited && h.shares.isSpent(now, accountOf(t.sponsor, t.work))
+	return t
+}
+
+// take charges an operation that has been admitted. Visits is the other rows that showing it will visit.
+func (s *shares) take(now time.Time, t turn, visits int) {
+	if t.live {
+		s.noteWrite(now, t.sponsor.Key)
+	}
+	if t.sponsor.Limited {
+		a := accountOf(t.sponsor, t.work)
+		s.charge(now, a, a.earns(t.work+visits/limit.VisitsPerRow))
+	}
+}
+
+// isVouchedFor reports whether a member who is independent of a sponsor has listed an operation.
+func (h *History) isVouchedFor(how Arrival, sponsor ledger.Sponsor) bool {
+	return how.Listers == nil || how.Listers.Any(func(k op.Key) bool { return h.ledger.IsIndependent(k, sponsor) })
+}
