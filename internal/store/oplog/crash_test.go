@@ -49,6 +49,35 @@ func inParts(options Options) Options {
 	return options
 }
 
+// preallocated has even a short log filled with zeros ahead of its end.
+func preallocated(options Options) Options {
+	options.zeroBytes = 3 * sectorBytes
+	return options
+}
+
+func TestMostSyncsDoNotLengthenAPreallocatedLog(t *testing.T) {
+	const syncs = 50
+	h, folder := newHistory(1, 6), disktest.New()
+	l := mustOpen(t, folder, preallocated(tiny))
+	sizes := map[int64]bool{}
+	for range syncs {
+		h.stage(t, l, 1)
+		check(t, h.sync(l))
+		size, err := l.log.Size()
+		check(t, err)
+		sizes[size] = true
+	}
+	if len(sizes) > syncs/10 {
+		t.Errorf("in %d syncs the file had %d sizes", syncs, len(sizes))
+	}
+}
+
+func TestACrashAtEveryPointOfAPreallocatedLog(t *testing.T) { crashAtEveryPoint(t, preallocated(tiny)) }
+
+func TestAFailureAtEveryPointOfAPreallocatedLog(t *testing.T) {
+	failAtEveryPoint(t, preallocated(tiny))
+}
+
 func TestACrashAtEveryPoint(t *testing.T) { crashAtEveryPoint(t, tiny) }
 
 func TestACrashAtEveryPointOfALogInParts(t *testing.T) { crashAtEveryPoint(t, inParts(tiny)) }

@@ -52,6 +52,7 @@ type Log struct {
 	openFrame int64 // the offset of the last staged frame, if it may take more
 	lastFrame frameID
 	dirtyTail bool  // a failed Sync may have left frames past end
+	zeroedTo  int64 // the file has been filled with zeros up to here: see preallocate
 	doubtful  int64 // if not zero, the frames from here to end may have been dropped by a failed fsync
 
 	written      int // how many blocks the index file has
@@ -278,6 +279,7 @@ func (l *Log) Close() error {
 	if l.dirtyTail {
 		_ = l.cutTail() // or else the next Open may find those operations saved after all
 	}
+	l.trimZeros()
 	l.finalCheckpoint()
 	return l.release()
 }

@@ -50,6 +50,7 @@ type Options struct {
 	Inline bool
 
 	partBytes int64 // Only tests set this, as the default is part of the format.
+	zeroBytes int64 // If set, so many zeros are preallocated however short the log is.
 }
 
 func (o Options) withDefaults() Options {

@@ -88,6 +88,7 @@ func (l *Log) writeFrames(frames []byte) error {
 	}
 	_, err := l.log.WriteAt(frames, l.end)
 	if err == nil {
+		l.preallocate(int64(len(frames)))
 		err = l.log.Sync()
 	}
 	if err != nil {
@@ -112,7 +113,7 @@ func (l *Log) cutTail() error {
 	if err := l.log.Sync(); err != nil {
 		return err
 	}
-	l.dirtyTail, l.doubtful = false, 0
+	l.dirtyTail, l.doubtful, l.zeroedTo = false, 0, 0
 	l.writeReceipt(l.saved, l.end)
 	return nil
 }
