@@ -56,6 +56,7 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 		t.layout.Columns, t.layout.Constraints = columnIDs(t.Table), constraintIDs(t.Table)
 	}
 	f.db.do(func(conn *sqlite3.Conn) error { return sandbox.CreateDerived(conn, c) })
+	f.storeStatistics()
 	if m.rehash || len(m.rejudged) > 0 {
 		f.clearHash()
 		for _, t := range f.tables {

@@ -19,6 +19,7 @@ import (
 var comparedQueries = []struct{ name, sql string }{
 	{"point", `SELECT * FROM shelters WHERE org = 'g003' AND id = 's1'`},
 	{"board", `SELECT item, quantity, note FROM supplies WHERE org = 'g003' AND shelter_org = 'g003' AND shelter = 's0' ORDER BY item`},
+	{"mine", `SELECT * FROM assignments WHERE org = 'g003' AND volunteer = 'nobody'`},
 	{"scan", `SELECT sum(quantity) FROM supplies`},
 	{"group", `SELECT s.name, count(*) FROM tasks t JOIN shelters s ON (s.org, s.id) = (t.shelter_org, t.shelter)
 		WHERE t.org = 'g003' AND t.status = 'open' GROUP BY s.id`},
