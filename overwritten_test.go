@@ -40,6 +40,8 @@ func TestAWriterHearsThatItWasOverwritten(t *testing.T) {
 	const schema = `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT, b TEXT, n COUNTER);
 		CREATE TABLE other (id TEXT PRIMARY KEY, a TEXT);
+		CREATE TABLE tools (id TEXT PRIMARY KEY, tag TEXT UNIQUE);
+		CREATE POLICY p ON tools USING (has_role('member'));
 		CREATE POLICY p ON t USING (has_role('member'));
 		CREATE POLICY p ON other USING (has_role('member'));`
 	for name, test := range map[string]struct {
@@ -58,6 +60,9 @@ func TestAWriterHearsThatItWasOverwritten(t *testing.T) {
 		"a recount":          {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = 7", told: true},
 		"an earlier delete":  {mine: "UPDATE t SET a = 'x'", theirs: "DELETE FROM t", theirsFirst: true, told: true},
 		"two deletes":        {mine: "DELETE FROM t", theirs: "DELETE FROM t"},
+		"one UNIQUE value":   {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'x')", told: true},
+		"two UNIQUE values":  {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'y')"},
+		"one UNIQUE row":     {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('a', 'x')"},
 		"inserts of one key": {mine: "INSERT INTO other VALUES ('k', 'x')", theirs: "INSERT INTO other VALUES ('k', 'y')", told: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -95,7 +95,7 @@ The README's commands did what it says, and the app worked in Chromium. These we
 - **A row vanished, and its writer was not told.** Two devices gave one tag to two tools while apart. The loser's page said "In sync", and `fates()` said nothing.
   The guide's table of a write's stages looked complete, and lacked this one. It now has it, with a live query of `tidewatch_hidden`.
   Our first query picked this device's rows with `tidewatch_author`, and showed nothing, since that is NULL for a hidden row. The row must name its writer.
-  A line in `fates()` would be better, and is not built: the stream matches operations by primary key, and these two rows have different keys.
+  A line in `fates()` would be better, and was built later: the stream now matches operations by their `UNIQUE` values as well as by primary key.
 - **The guide named `invite` without its arguments, and `transaction` not at all.** A wrong guess got "cannot unmarshal string into Go value of type
   api.inviteRequest". The guide now shows both calls, and the API says which field has which JSON type, and which belongs there.
 - **The guide's notice read "update tools (3528245538036354)",** since a summary names a row by its key. The guide now shows what `explain` returns.

@@ -24,6 +24,8 @@ type overwriteWatch struct {
 	view  *ledger.View
 	byKey map[string][]*ownChange // by the row's encoded primary key
 	queue []*ownChange            // the same, oldest first
+	// byClaim has the UNIQUE values that those wrote, and that no later write has taken.
+	byClaim map[merge.Claim]ownClaim
 
 	// unaware is operations whose past holds none of this device's from the position
 	// unawareFrom on. It spares a backlog from being searched again for each conflict.
@@ -51,15 +53,32 @@ type columnWrite struct {
 // An ownChange is one of this device's, less the columns that have been written since.
 type ownChange struct {
 	rowChange
-	key  string
-	done bool // nothing of it is left to beat
+	key    string
+	claims []merge.Claim
+	done   bool // nothing of it is left to beat
+}
+
+// An ownClaim is a UNIQUE value that one of this device's changes wrote.
+type ownClaim struct {
+	change *ownChange
+	// column is one that holds the value and is not in the primary key, or zero if there is none.
+	column schema.ColumnID
+}
+
+// matters reports whether the change's row still has the value.
+func (c ownClaim) matters() bool {
+	holdsIt := func(write columnWrite) bool { return write.id == c.column }
+	return !c.change.done && (c.column == schema.ColumnID{} || slices.ContainsFunc(c.change.columns, holdsIt))
 }
 
 // An overwrite says that the operation by has beaten some of the operation own.
 type overwrite struct{ own, by oplog.Pos }
 
 func newOverwriteWatch(self op.Key) *overwriteWatch {
-	return &overwriteWatch{self: self, awareness: awarenessIndex{remembered: rememberedOps}, byKey: map[string][]*ownChange{}}
+	return &overwriteWatch{
+		self: self, awareness: awarenessIndex{remembered: rememberedOps},
+		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{},
+	}
 }
 
 // recall takes in this device's latest operations up to a position, given the tips of its chains.
@@ -124,27 +143,59 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 	}
 	for place := range changes {
 		raw := &changes[place]
-		if !isOwn && len(w.byKey[string(raw.Key)]) == 0 {
+		if !isOwn && len(w.byClaim) == 0 && len(w.byKey[string(raw.Key)]) == 0 {
 			continue
 		}
-		change, err := w.decode(raw, merge.Stamp{Time: timeMs + raw.Lift, Depth: record.Depth, Pos: p, Place: place})
+		catalog, err := w.view.CatalogOf(w.log, p)
 		if err != nil {
 			return nil, err
 		}
-		for _, own := range w.byKey[string(raw.Key)] {
-			if w.supersedes(&change, own) && !isOwn && !w.view.Cancelled.Has(own.stamp.Pos) {
-				beaten = append(beaten, own.stamp.Pos)
-			}
-		}
-		w.sweep(string(raw.Key))
+		table := catalog.TableByNumber(raw.Table)
+		stamp := merge.Stamp{Time: timeMs + raw.Lift, Depth: record.Depth, Pos: p, Place: place}
+		beaten = w.appendOverwritten(beaten, table, raw, stamp)
+		beaten = w.appendDispossessed(beaten, table, raw, stamp)
 		if isOwn {
-			w.remember(&ownChange{rowChange: change, key: string(raw.Key)})
+			w.remember(table, raw, stamp)
 		}
+	}
+	if isOwn {
+		return nil, nil
 	}
 	slices.Sort(beaten)
 	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool {
-		return own <= seen.least || own <= seen.most && w.hadSeen(p, own)
+		return w.view.Cancelled.Has(own) || own <= seen.least || own <= seen.most && w.hadSeen(p, own)
 	}), nil
+}
+
+// appendOverwritten appends the operations of this device's whose writes to the same row a change beats.
+func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Table, raw *op.RawChange, stamp merge.Stamp) []oplog.Pos {
+	owns := w.byKey[string(raw.Key)]
+	if len(owns) == 0 {
+		return beaten
+	}
+	change := decodeChange(table, raw, stamp)
+	for _, own := range owns {
+		if w.supersedes(&change, own) {
+			beaten = append(beaten, own.stamp.Pos)
+		}
+	}
+	w.sweep(string(raw.Key))
+	return beaten
+}
+
+// appendDispossessed appends the operations of this device's from whose rows a change takes a UNIQUE value.
+func (w *overwriteWatch) appendDispossessed(beaten []oplog.Pos, table *schema.Table, raw *op.RawChange, stamp merge.Stamp) []oplog.Pos {
+	for _, claim := range merge.Claims(table, raw) {
+		own, found := w.byClaim[claim]
+		if !found || !merge.ClaimStamp(stamp).After(merge.ClaimStamp(own.change.stamp), idsOf{log: w.log}) {
+			continue
+		}
+		delete(w.byClaim, claim)
+		if own.change.key != string(raw.Key) && own.matters() {
+			beaten = append(beaten, own.change.stamp.Pos)
+		}
+	}
+	return beaten
 }
 
 // noteAwareness returns the awareness of the operation at p, which is the next.
@@ -162,12 +213,7 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 
 func (w *overwriteWatch) isOwn(p oplog.Pos) bool { return w.log.KeyOf(w.log.Entry(p).Author) == w.self }
 
-func (w *overwriteWatch) decode(raw *op.RawChange, stamp merge.Stamp) (rowChange, error) {
-	catalog, err := w.view.CatalogOf(w.log, stamp.Pos)
-	if err != nil {
-		return rowChange{}, err
-	}
-	table := catalog.TableByNumber(raw.Table)
+func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
 	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb}
 	for set := range raw.Sets.All() {
 		if set.Add && set.Value.Int() == 0 {
@@ -180,7 +226,7 @@ func (w *overwriteWatch) decode(raw *op.RawChange, stamp merge.Stamp) (rowChange
 		}
 		change.columns = append(change.columns, write)
 	}
-	return change, nil
+	return change
 }
 
 // supersedes takes from own whatever a later arrival replaces, by the rules of core/merge,
@@ -217,13 +263,30 @@ type idsOf struct {
 
 func (l idsOf) ID(p oplog.Pos) op.ID { return l.log.ID(p) }
 
-func (w *overwriteWatch) remember(own *ownChange) {
+// remember starts watching one of this device's changes.
+func (w *overwriteWatch) remember(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) {
+	own := &ownChange{rowChange: decodeChange(table, raw, stamp), key: string(raw.Key)}
+	for u, claim := range merge.Claims(table, raw) {
+		claimed := ownClaim{change: own}
+		for _, column := range u.Columns {
+			if !slices.Contains(table.Key, column) {
+				claimed.column = table.Columns[column].ID
+			}
+		}
+		own.claims = append(own.claims, claim)
+		w.byClaim[claim] = claimed
+	}
 	w.byKey[own.key] = append(w.byKey[own.key], own)
 	w.queue = append(w.queue, own)
 	if len(w.queue) > limit.WatchedChanges {
 		oldest := w.queue[0]
 		oldest.done, w.queue = true, w.queue[1:]
 		w.sweep(oldest.key)
+		for _, claim := range oldest.claims {
+			if w.byClaim[claim].change == oldest {
+				delete(w.byClaim, claim)
+			}
+		}
 	}
 }
 

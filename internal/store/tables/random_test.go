@@ -279,7 +279,7 @@ func (n naiveTables) hide(c *schema.Catalog) {
 func (n naiveTables) compare(t *testing.T, c *schema.Catalog, s *State) {
 	t.Helper()
 	n.hide(c)
-	queries := []string{`SELECT name FROM sqlite_schema WHERE name NOT GLOB '_tw_*' AND name NOT GLOB 'tidewatch_*' AND sql NOT NULL`}
+	queries := []string{`SELECT name FROM sqlite_schema WHERE name NOT GLOB '_tw_*' AND name NOT GLOB 'tidewatch_*' AND name NOT GLOB 'sqlite_stat?' AND sql NOT NULL`}
 	want := [][]string{{"name"}}
 	for _, table := range c.Tables {
 		var names []string

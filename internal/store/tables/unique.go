@@ -2,7 +2,6 @@ package tables
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,11 +22,9 @@ const (
 	ownerSlot    = 0
 )
 
-// claimKey is the key of the claim to a row's value, if it has one.
-func claimKey(u *schema.Unique, values []op.Value) (key string, has bool) {
-	value, has := u.Value(slices.Clone(u.ID[:]), values)
-	sum := sha256.Sum256(value)
-	return string(append([]byte{claimsNumber >> 8, claimsNumber & 0xff}, sum[:]...)), has
+// claimKey is where a claim's state is among the rows'.
+func claimKey(claim merge.Claim) string {
+	return string(append([]byte{claimsNumber >> 8, claimsNumber & 0xff}, claim[:]...))
 }
 
 // A claimEdit is one write of a value, waiting for its claim's turn.
@@ -40,20 +37,8 @@ type claimEdit struct {
 
 // enqueueClaims adds the values that a change writes to the current step.
 func (f *fold) enqueueClaims(own *schema.Table, c *op.RawChange, row []byte, write merge.Stamp, a action) {
-	values, isSet := make([]op.Value, len(own.Columns)), make([]bool, len(own.Columns))
-	for i, v := range decodeKey(nil, row) {
-		values[own.Key[i]] = v
-	}
-	for s := range c.Sets.All() {
-		values[s.Column], isSet[s.Column] = s.Value, true
-	}
-	write.Time = 0 // or a clock that is set far ahead would keep a value for ever
-	for i := range own.Uniques {
-		u := &own.Uniques[i]
-		writes := c.Verb == op.Insert || slices.ContainsFunc(u.Columns, func(column int) bool { return isSet[column] })
-		if key, has := claimKey(u, values); writes && has {
-			f.claims = append(f.claims, claimEdit{key, string(row), write, a})
-		}
+	for _, claim := range merge.Claims(own, c) {
+		f.claims = append(f.claims, claimEdit{claimKey(claim), string(row), merge.ClaimStamp(write), a})
 	}
 }
 
@@ -170,11 +155,11 @@ func (t *table) describeUniques() {
 // lost reports whether a row with these values has one that is not its own, and whose
 // write took it. A value that no live write claims is nobody's.
 func (f *fold) lost(u unique, key string, values []op.Value) (bool, merge.Blame) {
-	claimed, has := claimKey(u.Unique, values)
+	claim, has := merge.ClaimOf(u.Unique, values)
 	if !has {
 		return false, merge.Blame{}
 	}
-	_, state := f.rows.get(claimed)
+	_, state := f.rows.get(claimKey(claim))
 	f.db.ok(asDamage(f.parent.Decode(state)))
 	return ownerOf(&f.parent) != key, merge.Blame{Pos: f.parent.Winner(ownerSlot).Pos}
 }
