@@ -100,4 +100,5 @@ The README's commands did what it says, and the app worked in Chromium. These we
   api.inviteRequest". The guide now shows both calls, and the API says which field has which JSON type, and which belongs there.
 - **The guide's notice read "update tools (3528245538036354)",** since a summary names a row by its key. The guide now shows what `explain` returns.
 - **`serve --listen ... &` followed at once by `invite` made a dead ticket.** `invite` opened the folder first, and chose a port that `serve` then did not use.
-  It says so in its last line, which a script does not read. The guide now warns of it; the race remains.
+  It says so in its last line, which a script does not read. `invite` now leaves the folder to a starting `serve` for a second, and `serve` warns if it has moved away from open tickets.
+  Having `serve` listen on the old port too would be surer, but would open a port that its user did not ask for.

@@ -185,10 +185,18 @@ func (g *globals) listening(f func(ctx context.Context, c *client.Client, args [
 	})
 }
 
-// attachListening is attach for a ticket, which has to say where serve will be.
+// startingTime is how long a serve that has just been started may take to claim its folder.
+const startingTime = time.Second
+
+// attachListening is attach for a ticket, which has to say where serve will be. A serve that
+// is starting may have been told to listen elsewhere than last time, so it gets the folder first.
 func (g *globals) attachListening(ctx context.Context) (*client.Client, error) {
 	if err := g.needKey(); err != nil {
 		return nil, err
+	}
+	if c, err := client.AwaitServe(ctx, g.dir, min(startingTime, g.wait)); err == nil {
+		c.Patience = g.wait
+		return c, nil
 	}
 	c, err := g.attachWith(ctx, tidewatch.Options{Offline: true, NoDiscovery: true, Listen: []string{usualListen(g.dir)}})
 	if err != nil || c.Local == nil {

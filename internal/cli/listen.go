@@ -2,11 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -64,4 +67,16 @@ func withPort(hostOf, portOf string) string {
 		return ""
 	}
 	return net.JoinHostPort(host, port)
+}
+
+// warnOfStrandedTickets speaks up if serve has left the port that its open tickets are likely to lead to.
+func warnOfStrandedTickets(db *tidewatch.DB, logger *slog.Logger, last string, listening []string) {
+	hasLastPort := func(addr string) bool { return withPort(last, addr) == last }
+	if last == "" || len(listening) == 0 || slices.ContainsFunc(listening, hasLastPort) {
+		return
+	}
+	tickets, _ := db.Tickets() // whoever uses or lists them hears of any error
+	if slices.ContainsFunc(tickets, func(t tidewatch.IssuedTicket) bool { return t.Status == "open" }) {
+		logger.Warn("open tickets may lead to a port on which this device no longer listens; issue them again, or add that address with --listen", "address", last)
+	}
 }

@@ -212,6 +212,7 @@ func announce(g *globals, db *tidewatch.DB, f *serveFlags, addr string) error {
 	if err != nil {
 		return err
 	}
+	warnOfStrandedTickets(db, f.options.Logger, lastListen(g.dir), s.Addrs)
 	if err := rememberListen(g.dir, f.options.Listen[0], s.Addrs); err != nil {
 		fmt.Fprintln(g.notes, "cannot note the port for next time:", err)
 	}
