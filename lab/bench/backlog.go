@@ -25,27 +25,27 @@ func (b Backlog) Run(ctx context.Context) (*Result, error) {
 	if _, lossy := Links[b.Link]; !lossy || !known {
 		return nil, errors.New("--link and --device must each be field or phone")
 	}
-	rig, ctx, err := NewRig(ctx, b.Common, b.Nodes+1)
+	fixture, ctx, err := NewFixture(ctx, b.Common, b.Nodes+1)
 	if err != nil {
 		return nil, err
 	}
-	defer rig.Close()
-	rig.link.SetRates(b.Nodes, profile)
-	if err := rig.Room(b.Nodes+1, b.Missing); err != nil {
+	defer fixture.Close()
+	fixture.link.SetRates(b.Nodes, profile)
+	if err := fixture.Room(b.Nodes+1, b.Missing); err != nil {
 		return nil, err
 	}
-	branch, err := rig.Past.Branch(ctx, rig.Seat(b.Nodes).Dir, b.Seed, 0, b.Missing)
+	branch, err := fixture.Past.Branch(ctx, fixture.Node(b.Nodes).Dir, b.Seed, 0, b.Missing)
 	for i := 0; i < b.Nodes && err == nil; i++ {
-		err = rig.Past.CopyTo(rig.Seat(i).Dir)
+		err = fixture.Past.CopyTo(fixture.Node(i).Dir)
 	}
 	if err == nil {
-		_, err = rig.Add(nil, append(rig.Network(b.Nodes), rig.Seat(b.Nodes))...)
+		_, err = fixture.Add(nil, append(fixture.Network(b.Nodes), fixture.Node(b.Nodes))...)
 	}
 	if err == nil {
-		err = rig.Start(ctx)
+		err = fixture.Start(ctx)
 	}
 	if err == nil {
-		err = rig.AwaitLinks(ctx)
+		err = fixture.AwaitLinks(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -56,24 +56,24 @@ func (b Backlog) Run(ctx context.Context) (*Result, error) {
 	r.Set("device", b.Device)
 	r.Set("missing", b.Missing)
 	r.Set("authors", branch.Authors)
-	if err := b.spread(ctx, rig, r); err != nil {
+	if err := b.spread(ctx, fixture, r); err != nil {
 		return nil, err
 	}
 	var problems check.Problems
-	model := rig.Past.Model.Clone()
+	model := fixture.Past.Model.Clone()
 	model.Play(branch.Changes)
-	rig.Verify(ctx, model, &problems)
+	fixture.Verify(ctx, model, &problems)
 	return r.Judge(problems), nil
 }
 
 // spread times the network from the calls that make the device dial it.
-func (b Backlog) spread(ctx context.Context, rig *Rig, r *Result) error {
+func (b Backlog) spread(ctx context.Context, fixture *Fixture, r *Result) error {
 	ctx, cancel := context.WithTimeout(ctx, guardLimit)
 	defer cancel()
-	device, began := rig.Replicas[b.Nodes], time.Now()
-	err := cluster.Each(rig.Replicas[:b.Nodes], b.Nodes, func(_ int, peer *cluster.Replica) error { return device.AddPeer(ctx, peer.Addr()) })
+	device, began := fixture.Replicas[b.Nodes], time.Now()
+	err := cluster.Each(fixture.Replicas[:b.Nodes], b.Nodes, func(_ int, peer *cluster.Replica) error { return device.AddPeer(ctx, peer.Addr()) })
 	if err == nil {
-		err = cluster.Converge(ctx, rig.Replicas, rig.Past.Len()+b.Missing)
+		err = cluster.Converge(ctx, fixture.Replicas, fixture.Past.Len()+b.Missing)
 	}
 	if err != nil {
 		return err

@@ -124,7 +124,7 @@ func (m *machine) fsyncs(from, to int) Series {
 // doing in the five seconds before it first did.
 type straggler struct {
 	At       int    `json:"at_s"`
-	Seat     int    `json:"replica"`
+	Node     int    `json:"replica"`
 	Machine  int    `json:"machine"`
 	Links    int    `json:"links"`
 	WorstLag figure `json:"worst_lag_s"`
@@ -142,7 +142,7 @@ func (c *course) stragglers() (all []straggler) {
 			continue
 		}
 		from, to := max(0, at+1-before), at+1
-		s := straggler{At: at, Seat: r.Seat, Machine: r.on.Machine, Links: r.Links, WorstLag: figure(slices.Max(c.lags[i])),
+		s := straggler{At: at, Node: r.Node, Machine: r.on.Machine, Links: r.Links, WorstLag: figure(slices.Max(c.lags[i])),
 			Cores: figure(r.Timeline.CPUMillis.during(from, to).mean() / 1000), condition: r.on.fared(from, to)}
 		for _, lag := range c.lags[i] {
 			if lag >= behindSeconds {

@@ -45,18 +45,18 @@ const (
 	MostLag  = 30 * time.Second
 )
 
-// A crowdRun is a Crowd while it runs. The first seats are the replicas', then come
+// A crowdRun is a Crowd while it runs. The first nodes are the replicas', then come
 // the other authors', and then the peers'.
 type crowdRun struct {
 	Crowd
-	rig      *Rig
-	network  *liar.Crowd
-	pens     []liar.Pen // by seat
-	writer   *load.Writer
-	watchers []*load.Watcher // for each replica
-	boards   []*load.Board
-	result   *Result
-	problems check.Problems
+	fixture     *Fixture
+	network     *liar.Crowd
+	signers     []liar.Pen // by node
+	writer      *load.Writer
+	watchers    []*load.Watcher // for each replica
+	liveQueries []*load.LiveQuery
+	result      *Result
+	problems    check.Problems
 	// fastestCheck is the least time that a signature check has taken, in nanoseconds.
 	fastestCheck atomic.Int64
 }
@@ -65,36 +65,36 @@ type crowdRun struct {
 func (c Crowd) Run(ctx context.Context) (*Result, error) {
 	binaries := append([]string{c.Binary}, c.Beside...)
 	c.History = c.History.Holding(c.Authors)
-	rig, ctx, err := NewRig(ctx, c.Common, c.Authors+c.Peers*len(binaries))
+	fixture, ctx, err := NewFixture(ctx, c.Common, c.Authors+c.Peers*len(binaries))
 	if err != nil {
 		return nil, err
 	}
-	defer rig.Close()
+	defer fixture.Close()
 	if !c.Even {
-		if rig.members, err = rig.Past.Members(c.rng(streamMembers), c.Authors); err != nil {
+		if fixture.members, err = fixture.Past.Members(c.rng(streamMembers), c.Authors); err != nil {
 			return nil, err
 		}
 	}
-	if err := rig.Room(len(binaries)+1, int(c.Rate*(c.Warmup+c.Length).Seconds())); err != nil {
+	if err := fixture.Room(len(binaries)+1, int(c.Rate*(c.Warmup+c.Length).Seconds())); err != nil {
 		return nil, err
 	}
-	slog.Info("copying the history", "mb_each", rig.Past.Bytes()>>20)
+	slog.Info("copying the history", "mb_each", fixture.Past.Bytes()>>20)
 	for i, binary := range binaries {
-		seat := rig.Seat(i)
-		rig.Binary = binary
-		if err := rig.Past.CopyTo(seat.Dir); err != nil {
+		node := fixture.Node(i)
+		fixture.Binary = binary
+		if err := fixture.Past.CopyTo(node.Dir); err != nil {
 			return nil, err
 		}
-		if _, err := rig.Add(nil, seat); err != nil {
+		if _, err := fixture.Add(nil, node); err != nil {
 			return nil, err
 		}
 	}
-	dir := filepath.Join(rig.Dir, "crowd")
-	if err := errors.Join(rig.Past.CopyTo(dir), rig.Start(ctx)); err != nil {
+	dir := filepath.Join(fixture.Dir, "crowd")
+	if err := errors.Join(fixture.Past.CopyTo(dir), fixture.Start(ctx)); err != nil {
 		return nil, err
 	}
-	run := &crowdRun{Crowd: c, rig: rig, result: c.result("crowd")}
-	err = withHistory(dir, rig.Past.DB(), op.Key{}, func(h *admitted.History) error {
+	run := &crowdRun{Crowd: c, fixture: fixture, result: c.result("crowd")}
+	err = withHistory(dir, fixture.Past.DB(), op.Key{}, func(h *admitted.History) error {
 		run.network = liar.NewCrowd(h)
 		if err := run.prepare(h.Ledger()); err != nil {
 			return err
@@ -109,17 +109,17 @@ func (c Crowd) Run(ctx context.Context) (*Result, error) {
 }
 
 func (c *crowdRun) prepare(l *ledger.Ledger) error {
-	seats := make([]int, c.Authors)
-	for seat := range seats {
-		pen, err := c.rig.pen(seat, l)
+	nodes := make([]int, c.Authors)
+	for node := range nodes {
+		signer, err := c.fixture.signerAt(node, l)
 		if err != nil {
 			return err
 		}
-		seats[seat] = seat
-		c.pens = append(c.pens, pen)
+		nodes[node] = node
+		c.signers = append(c.signers, signer)
 	}
 	schedule := load.Schedule{Rate: c.Rate, Length: c.Warmup + c.Length, Even: c.Even}
-	plan := slices.Collect(schedule.Plan(c.rng(streamPlan), c.rig.Past.Pools, origins(seats, c.rig.members)))
+	plan := slices.Collect(schedule.Plan(c.rng(streamPlan), c.fixture.Past.Pools, origins(nodes, c.fixture.members)))
 	c.writer = &load.Writer{Name: fmt.Sprint(c.Seed), Plan: plan, Replicas: map[int]*cluster.Replica{}}
 	return nil
 }
@@ -146,8 +146,8 @@ func (c *crowdRun) play(ctx context.Context) error {
 	playing.Go(func() { written <- c.write(ctx) })
 	playing.Go(func() { c.tellProgress(ctx) })
 	cluster.Sleep(ctx, time.Until(c.writer.Start.Add(c.Warmup)))
-	before, machine := costsOf(ctx, c.rig), meterLoad()
-	profiled := c.rig.profile(ctx, c.rig.Replicas[0], c.Length)
+	before, machine := costsOf(ctx, c.fixture), meterLoad()
+	profiled := c.fixture.profile(ctx, c.fixture.Replicas[0], c.Length)
 	defer profiled()
 	if err := errors.Join(<-written, <-written); err != nil {
 		return err
@@ -155,11 +155,11 @@ func (c *crowdRun) play(ctx context.Context) error {
 
 	limited, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	c.problems.Add(cluster.Converge(limited, c.rig.Replicas, c.rig.Past.Len()+load.Operations(c.writer.Answers())))
-	c.reportCosts(before, costsOf(ctx, c.rig))
+	c.problems.Add(cluster.Converge(limited, c.fixture.Replicas, c.fixture.Past.Len()+load.Operations(c.writer.Answers())))
+	c.reportCosts(before, costsOf(ctx, c.fixture))
 	machine().report(c.result)
-	for _, board := range c.boards {
-		c.problems.Add(board.Check(ctx))
+	for _, query := range c.liveQueries {
+		c.problems.Add(query.Check(ctx))
 	}
 	c.reportShowing()
 	c.reportCommits()
@@ -168,13 +168,13 @@ func (c *crowdRun) play(ctx context.Context) error {
 
 // surround gives each replica its peers, until ctx ends.
 func (c *crowdRun) surround(ctx context.Context, playing *sync.WaitGroup) {
-	for i := range c.Peers * len(c.rig.Replicas) {
-		seat, replica := c.rig.Seat(c.Authors+i), c.rig.Replicas[i/c.Peers]
-		peer := c.network.Peer(seat.Signer, i < c.Peers)
-		config := transport.Config{Signer: seat.Signer, DB: seat.DB, Listen: []string{seat.Listen}, Peers: []string{replica.Addr()}}
+	for i := range c.Peers * len(c.fixture.Replicas) {
+		node, replica := c.fixture.Node(c.Authors+i), c.fixture.Replicas[i/c.Peers]
+		peer := c.network.Peer(node.Signer, i < c.Peers)
+		config := transport.Config{Signer: node.Signer, DB: node.DB, Listen: []string{node.Listen}, Peers: []string{replica.Addr()}}
 		playing.Go(func() {
 			if err := liar.Run(ctx, config, peer); err != nil {
-				c.rig.crashed(err)
+				c.fixture.crashed(err)
 			}
 		})
 	}
@@ -183,12 +183,12 @@ func (c *crowdRun) surround(ctx context.Context, playing *sync.WaitGroup) {
 // attach gives each replica its clients. They all show the same group, a fairly busy one.
 func (c *crowdRun) attach(ctx context.Context) {
 	const group = 3
-	for _, replica := range c.rig.Replicas {
+	for _, replica := range c.fixture.Replicas {
 		c.writer.Replicas[replica.Index] = replica
-		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.rig.Past.Len(), load.Sample{Every: 1}, nil))
-		c.boards = append(c.boards, load.OpenBoard(ctx, replica, group))
+		c.watchers = append(c.watchers, load.Watch(ctx, replica, c.fixture.Past.Len(), load.Sample{Every: 1}, nil))
+		c.liveQueries = append(c.liveQueries, load.OpenLiveQuery(ctx, replica, group))
 		if c.Live != "" {
-			c.boards = append(c.boards, load.Subscribe(ctx, replica, cluster.Statement{SQL: c.Live}))
+			c.liveQueries = append(c.liveQueries, load.Subscribe(ctx, replica, cluster.Statement{SQL: c.Live}))
 		}
 	}
 }
@@ -196,14 +196,14 @@ func (c *crowdRun) attach(ctx context.Context) {
 func (c *crowdRun) awaitPeers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
-	return cluster.Each(c.rig.Replicas, len(c.rig.Replicas), func(_ int, replica *cluster.Replica) error {
+	return cluster.Each(c.fixture.Replicas, len(c.fixture.Replicas), func(_ int, replica *cluster.Replica) error {
 		return replica.Await(ctx, 100*time.Millisecond, func(s cluster.Status) bool { return s.Ready && len(s.Peers) == c.Peers })
 	})
 }
 
 // tellProgress also times signature checks, so that a busy moment does not decide their cost.
 func (c *crowdRun) tellProgress(ctx context.Context) {
-	replica := c.rig.Replicas[0]
+	replica := c.fixture.Replicas[0]
 	used := replica.CPU()
 	for second := progressEvery; cluster.Sleep(ctx, time.Until(c.writer.Start.Add(time.Duration(second)*time.Second))); second += progressEvery {
 		fastest, _ := timeVerify()
@@ -211,7 +211,7 @@ func (c *crowdRun) tellProgress(ctx context.Context) {
 		position, _ := c.watchers[0].Progress()
 		usedNow := replica.CPU()
 		slog.Info("running", "second", second, "of", (c.Warmup + c.Length).Seconds(),
-			"backlog", max(0, c.rig.Past.Len()+c.writer.Answered()-position),
+			"backlog", max(0, c.fixture.Past.Len()+c.writer.Answered()-position),
 			"cpu_us_per_op", int(float64((usedNow-used).Microseconds())/progressEvery/c.Rate), "rss_mb", replica.Resident()/1e6)
 		used = usedNow
 	}
@@ -235,9 +235,9 @@ func (c *crowdRun) write(ctx context.Context) error {
 				parents = append(parents, lags[planned.Origin]+back)
 			}
 		}
-		pen := &c.pens[planned.Origin]
-		pen.Time = time.Now().UnixMilli()
-		id := c.network.Write(pen, history.Rows(planned.Write), parents)
+		signer := &c.signers[planned.Origin]
+		signer.Time = time.Now().UnixMilli()
+		id := c.network.Write(signer, history.Rows(planned.Write), parents)
 		w.Note(load.Answer{N: int64(n), Op: id, Rows: int32(len(planned.Changes)), Tries: 1})
 	}
 	if late := time.Since(w.Start.Add(c.Warmup + c.Length)); late > time.Second {
@@ -249,9 +249,9 @@ func (c *crowdRun) write(ctx context.Context) error {
 // lags draws how many of the latest operations each author has not seen, beyond the usual.
 func (c Crowd) lags(rng *rand.Rand) []int {
 	lags := make([]int, c.Authors)
-	for _, seat := range rng.Perm(c.Authors)[:percentOf(c.Lagging, c.Authors)] {
+	for _, node := range rng.Perm(c.Authors)[:percentOf(c.Lagging, c.Authors)] {
 		lag := LeastLag + time.Duration(rng.Int64N(int64(MostLag-LeastLag)))
-		lags[seat] = int(c.Rate * lag.Seconds())
+		lags[node] = int(c.Rate * lag.Seconds())
 	}
 	return lags
 }
@@ -269,11 +269,11 @@ func (c Crowd) chances() []float64 {
 	return chances
 }
 
-func costsOf(ctx context.Context, rig *Rig) []Costs {
-	costs := make([]Costs, len(rig.Replicas))
-	for i, replica := range rig.Replicas {
+func costsOf(ctx context.Context, fixture *Fixture) []Costs {
+	costs := make([]Costs, len(fixture.Replicas))
+	for i, replica := range fixture.Replicas {
 		costs[i].Usage, _ = replica.Usage() // a crash is reported anyway
-		costs[i].Received = rig.Received(ctx, replica)
+		costs[i].Received = fixture.Received(ctx, replica)
 	}
 	return costs
 }
@@ -316,7 +316,7 @@ func (c *crowdRun) reportCosts(before, after []Costs) {
 
 // reportCommits times the replicas' own writes, from when each was due.
 func (c *crowdRun) reportCommits() {
-	commits := make([]Histogram, len(c.rig.Replicas))
+	commits := make([]Histogram, len(c.fixture.Replicas))
 	for _, a := range c.writer.Answers() {
 		planned := c.writer.Plan[a.N]
 		if planned.Origin < len(commits) && planned.Due >= c.Warmup {
@@ -361,20 +361,20 @@ func (c *crowdRun) reportShowing() {
 // verify holds the replicas' tables to the oracle.
 func (c *crowdRun) verify(ctx context.Context) {
 	slog.Info("checking every answer")
-	states, err := c.rig.States(ctx)
+	states, err := c.fixture.States(ctx)
 	c.problems.Add(err)
 	keys := map[int]op.Key{}
-	for seat, pen := range c.pens {
-		keys[seat] = pen.Key()
+	for node, signer := range c.signers {
+		keys[node] = signer.Key()
 	}
-	log, err := c.rig.ReadLog(0, keys, c.writer)
+	log, err := c.fixture.ReadLog(0, keys, c.writer)
 	c.problems.Add(err)
 	if log == nil {
 		return
 	}
 	facts := log.Audit(c.writer.Plan, c.writer.Answers(), keys, &c.problems)
 	check.Complete(c.writer.Plan, facts, log.AllWritten(), &c.problems)
-	model := c.rig.Past.Model.Clone()
+	model := c.fixture.Past.Model.Clone()
 	model.Play(check.Changes(c.writer.Plan, facts))
 	check.Compare(states, model, &c.problems)
 }

@@ -57,8 +57,8 @@ func (e Equivocate) Run(ctx context.Context) (*Result, error) {
 type conspiracy struct {
 	Equivocate
 	keys   []op.Key       // the forker's first
-	seats  []cluster.Seat // of those that have links
-	actors []*liar.Dealer // for each of the seats
+	nodes  []cluster.Node // of those that have links
+	actors []*liar.Dealer // for each of the nodes
 
 	relayed [3][]int64 // each replica's bytes from honest peers: at the calm's start and end, and once converged
 	stored  int
@@ -80,7 +80,7 @@ func (e Equivocate) runStyle(ctx context.Context, style string) (*Result, error)
 }
 
 func (p *conspiracy) prepare(_ context.Context, r *Run) error {
-	seats, pens, err := r.outsiders(nil)
+	nodes, signers, err := r.outsiders(nil)
 	if err != nil {
 		return err
 	}
@@ -89,10 +89,10 @@ func (p *conspiracy) prepare(_ context.Context, r *Run) error {
 		Row: flood.Row{Table: flood.Shelters, Key: flood.GroupName(0) + "/nowhere"}, Verb: flood.Update,
 		Sets: []flood.Set{{Column: 8, Value: "go to the other shelter"}},
 	}}})
-	for i, actor := range liar.Conspire(liar.Style(p.Style), pens[:1+p.Colluders], p.Branches, body, p.Links) {
-		p.keys = append(p.keys, seats[i].Signer.Key())
+	for i, actor := range liar.Conspire(liar.Style(p.Style), signers[:1+p.Colluders], p.Branches, body, p.Links) {
+		p.keys = append(p.keys, nodes[i].Signer.Key())
 		if actor != nil {
-			p.seats, p.actors = append(p.seats, seats[i]), append(p.actors, actor)
+			p.nodes, p.actors = append(p.nodes, nodes[i]), append(p.actors, actor)
 		}
 	}
 	return nil
@@ -109,11 +109,11 @@ func (p *conspiracy) attack(ctx context.Context, r *Run) (err error) {
 	var liars sync.WaitGroup
 	rng := r.rng(streamAttack)
 	for i, actor := range p.actors {
-		seat := p.seats[i]
+		node := p.nodes[i]
 		for _, victim := range rng.Perm(r.Nodes)[:p.Links] {
-			seat.Dial = append(seat.Dial, r.Replicas[victim].Addr())
+			node.Dial = append(node.Dial, r.Replicas[victim].Addr())
 		}
-		liars.Go(func() { r.problem(r.act(during, seat, actor)) })
+		liars.Go(func() { r.problem(r.act(during, node, actor)) })
 	}
 	liars.Wait()
 	return err

@@ -18,9 +18,9 @@ func (r *Run) at(ctx context.Context, t time.Duration) bool {
 	return cluster.Sleep(ctx, time.Until(r.Began.Add(t)))
 }
 
-// place finds a seat among this machine's Replicas, or gives -1.
-func (r *Run) place(seat int) int {
-	return slices.IndexFunc(r.Replicas, func(replica *cluster.Replica) bool { return replica.Index == seat })
+// place finds a node among this machine's Replicas, or gives -1.
+func (r *Run) place(node int) int {
+	return slices.IndexFunc(r.Replicas, func(replica *cluster.Replica) bool { return replica.Index == node })
 }
 
 // churn picks replicas, and has each killed once and started again a few seconds later.
@@ -65,8 +65,8 @@ func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
 // between the warm-up and then.
 func (r *Run) starve(ctx context.Context, busy *sync.WaitGroup) {
 	const period = 100 * time.Millisecond
-	for _, seat := range r.starved(r.Common, r.record.Machines) {
-		i := r.place(seat)
+	for _, node := range r.starved(r.Common, r.record.Machines) {
+		i := r.place(node)
 		if i < 0 {
 			continue
 		}

@@ -32,7 +32,7 @@ type Field struct {
 	Name string // of the benchmark, if it is not "field"
 	Out  string // if set, a folder for the Record
 
-	// Outsiders is how many seats there are after the nodes', for During to use.
+	// Outsiders is how many further nodes there are, for During to use.
 	// What they write must change no row that shows in the end.
 	Outsiders int
 	// OutsiderRole is theirs, in the busiest group. If it is empty, they are coordinators of every group.
@@ -47,21 +47,21 @@ type Field struct {
 
 // A Run is this machine's part in a Field, while it goes on.
 type Run struct {
-	*Rig
+	*Fixture
 	Scenario
 	Began time.Time // when the warm-up does
 
-	field      Field
-	seats      []cluster.Seat    // on all machines
-	liars      []cluster.Seat    // on this one
-	network    cluster.Interface // that leads to the other machines, if there are any
-	writer     *load.Writer
-	watchers   []*load.Watcher          // for each of the Replicas
-	boards     []*load.Board            // likewise
-	town       *town                    // nil without Writers
-	rootChains func() map[wire.Tag]bool // see spy
-	helpers    sync.WaitGroup
-	record     Record
+	field       Field
+	nodes       []cluster.Node    // on all machines
+	liars       []cluster.Node    // on this one
+	network     cluster.Interface // that leads to the other machines, if there are any
+	writer      *load.Writer
+	watchers    []*load.Watcher          // for each of the Replicas
+	liveQueries []*load.LiveQuery        // likewise
+	population  *population              // nil without Writers
+	rootChains  func() map[wire.Tag]bool // see spy
+	helpers     sync.WaitGroup
+	record      Record
 
 	mu sync.Mutex // guards the record's Problems
 }
@@ -75,44 +75,44 @@ func (f Field) Run(ctx context.Context) (*Result, error) {
 	return summary.Result(), nil
 }
 
-// begin makes a Run that has no seats yet.
+// begin makes a Run that has no nodes yet.
 func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 	if err := f.Check(); err != nil {
 		return nil, nil, err
 	}
 	f.History = f.History.Holding(max(f.Nodes, f.Writers))
-	seats := f.Nodes + f.Outsiders
+	nodes := f.Nodes + f.Outsiders
 	if f.Writers > 0 {
 		if f.Even || f.Link == "real" || f.History.Schema == flood.Partitioned {
 			return nil, nil, errors.New("--writers takes none of --traffic even, --hosts and --schema groups")
 		}
-		seats += f.Nodes // for their links
+		nodes += f.Nodes // for their links
 	}
 	if f.Even && f.History.Schema == flood.Partitioned {
 		return nil, nil, errors.New("--schema groups does not take --traffic even")
 	}
-	rig, ctx, err := NewRig(ctx, f.Common, seats)
+	fixture, ctx, err := NewFixture(ctx, f.Common, nodes)
 	if err != nil {
 		return nil, nil, err
 	}
-	rig.discovery = f.Discovery
+	fixture.discovery = f.Discovery
 	for i := 0; i < f.Outsiders && f.OutsiderRole != ""; i++ {
-		rig.keys[f.Nodes+i] = rig.Past.Spare(f.OutsiderRole, i)
+		fixture.keys[f.Nodes+i] = fixture.Past.Spare(f.OutsiderRole, i)
 	}
-	rig.members, err = f.members(f.Common, rig.Past)
-	if err == nil && rig.link == nil && (f.Partition.Length() > 0 || f.Phones > 0) {
+	fixture.members, err = f.members(f.Common, fixture.Past)
+	if err == nil && fixture.link == nil && (f.Partition.Length() > 0 || f.Phones > 0) {
 		err = errors.New("--partition and --phones need the lab's own link: leave out --link none and --hosts")
 	}
 	if err != nil {
-		rig.Close()
+		fixture.Close()
 		return nil, nil, err
 	}
-	for _, seat := range f.phones(f.Common, rig.members) {
-		rig.link.SetRates(seat, link.Phone)
+	for _, node := range f.phones(f.Common, fixture.members) {
+		fixture.link.SetRates(node, link.Phone)
 	}
-	r := &Run{Rig: rig, Scenario: f.Scenario, field: f}
-	r.rootChains = sync.OnceValue(func() map[wire.Tag]bool { return chainPrefixes(rig.Past.Keys(flood.AllGroups), "") })
-	r.record = Record{Name: cmp.Or(f.Name, "field"), Common: f.Common, Scenario: f.Scenario, DB: rig.Past.DB()}
+	r := &Run{Fixture: fixture, Scenario: f.Scenario, field: f}
+	r.rootChains = sync.OnceValue(func() map[wire.Tag]bool { return chainPrefixes(fixture.Past.Keys(flood.AllGroups), "") })
+	r.record = Record{Name: cmp.Or(f.Name, "field"), Common: f.Common, Scenario: f.Scenario, DB: fixture.Past.DB()}
 	return r, ctx, nil
 }
 
@@ -124,10 +124,10 @@ func (f Field) Measure(ctx context.Context) (*Summary, error) {
 	}
 	defer r.close()
 	for i := range f.Nodes {
-		r.seats = append(r.seats, r.Seat(i))
+		r.nodes = append(r.nodes, r.Node(i))
 	}
 	r.connect(1)
-	if err := r.prepare(ctx, everySeat); err != nil {
+	if err := r.prepare(ctx, everyNode); err != nil {
 		return nil, err
 	}
 	if err := r.awaitNetwork(ctx); err != nil {
@@ -204,40 +204,40 @@ func (r *Run) problem(err error) {
 	r.record.Problems.Add(err)
 }
 
-// prepare fills and starts the seats that are on this machine, and their clients.
-func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
+// prepare fills and starts the nodes that are on this machine, and their clients.
+func (r *Run) prepare(ctx context.Context, here func(node int) bool) error {
 	r.record.Verify, _ = timeVerify()
 	plan, err := r.plan(r.Common, r.Past, here)
 	if err != nil {
 		return err
 	}
 	r.writer = &load.Writer{Plan: plan, Name: fmt.Sprint(r.Seed), Replicas: map[int]*cluster.Replica{}}
-	var seats []cluster.Seat
+	var nodes []cluster.Node
 	honest := r.honest(r.Common)
-	for i, seat := range r.seats {
+	for i, node := range r.nodes {
 		if _, ok := slices.BinarySearch(honest, i); ok && here(i) {
-			seats = append(seats, seat)
+			nodes = append(nodes, node)
 		} else if here(i) {
-			r.liars = append(r.liars, seat)
+			r.liars = append(r.liars, node)
 		}
 	}
-	if len(seats) == 0 {
+	if len(nodes) == 0 {
 		return errors.New("this machine has no honest replica: raise --nodes")
 	}
-	if err := r.furnish(ctx, slices.Concat(seats, r.liars)); err != nil {
+	if err := r.copyHistory(ctx, slices.Concat(nodes, r.liars)); err != nil {
 		return err
 	}
-	if _, err := r.Add(nil, seats...); err != nil {
+	if _, err := r.Add(nil, nodes...); err != nil {
 		return err
 	}
-	if err := r.settleTown(); err != nil {
+	if err := r.prepareVirtualWriters(); err != nil {
 		return err
 	}
-	slog.Info("starting", "replicas", len(seats), "liars", len(r.liars))
-	for _, seat := range r.liars {
+	slog.Info("starting", "replicas", len(nodes), "liars", len(r.liars))
+	for _, node := range r.liars {
 		r.helpers.Go(func() {
-			if err := r.lie(ctx, seat); ctx.Err() == nil {
-				r.crashed(fmt.Errorf("the liar in seat %d ended early: %w", seat.Index, err))
+			if err := r.lie(ctx, node); ctx.Err() == nil {
+				r.crashed(fmt.Errorf("the liar at node %d ended early: %w", node.Index, err))
 			}
 		})
 	}
@@ -245,23 +245,23 @@ func (r *Run) prepare(ctx context.Context, here func(seat int) bool) error {
 		return err
 	}
 	r.attach(ctx)
-	r.linkTown(ctx)
+	r.linkGateways(ctx)
 	return nil
 }
 
-// connect gives the seats their peers. Seat i is on machine i%machines.
+// connect gives the nodes their peers. Node i is on machine i%machines.
 func (r *Run) connect(machines int) {
 	rng := r.rng(streamTopology)
 	if r.Past.Schema == flood.Plain {
-		connect(r.seats, cluster.Topology(rng, r.Nodes, machines))
+		connect(r.nodes, cluster.Topology(rng, r.Nodes, machines))
 	} else {
 		honest := r.honest(r.Common)
 		groups := make([]int, r.Nodes)
-		for i, seat := range r.seats {
-			groups[i] = seat.Follows
+		for i, node := range r.nodes {
+			groups[i] = node.Follows
 		}
-		connect(r.seats, cluster.GroupTopology(rng, groups, machines, func(seat int) bool {
-			_, found := slices.BinarySearch(honest, seat)
+		connect(r.nodes, cluster.GroupTopology(rng, groups, machines, func(node int) bool {
+			_, found := slices.BinarySearch(honest, node)
 			return found
 		}))
 	}
@@ -270,28 +270,28 @@ func (r *Run) connect(machines int) {
 	}
 }
 
-// introduce gives each honest seat one address in place of its peers: that of an
+// introduce gives each honest node one address in place of its peers: that of an
 // earlier one. Liars still dial whom they like.
 func (r *Run) introduce() {
 	rng, honest := r.rng(streamDiscovery), r.honest(r.Common)
-	for i, seat := range honest {
+	for i, node := range honest {
 		known := honest[1]
 		if i > 0 {
 			known = honest[rng.IntN(i)]
 		}
-		r.seats[seat].Dial = []string{r.seats[known].Addr()}
-		r.seats[seat].Peers = nil
+		r.nodes[node].Dial = []string{r.nodes[known].Addr()}
+		r.nodes[node].Peers = nil
 	}
 }
 
-// furnish copies the history to the seats, unless an earlier try has.
-func (r *Run) furnish(ctx context.Context, seats []cluster.Seat) error {
+// copyHistory copies the history to the nodes, unless an earlier try has.
+func (r *Run) copyHistory(ctx context.Context, nodes []cluster.Node) error {
 	if r.record.Restarted {
 		return nil
 	}
-	copies, groups := float64(len(seats)), make([]int, len(seats))
-	for i, seat := range seats {
-		groups[i] = seat.Follows
+	copies, groups := float64(len(nodes)), make([]int, len(nodes))
+	for i, node := range nodes {
+		groups[i] = node.Follows
 	}
 	if r.Past.Schema == flood.Partitioned {
 		copies *= 2 * followingShare // the root is in each
@@ -299,36 +299,36 @@ func (r *Run) furnish(ctx context.Context, seats []cluster.Seat) error {
 	if err := errors.Join(r.Room(int(math.Ceil(copies)), len(r.writer.Plan)), r.Past.Split(ctx, groups)); err != nil {
 		return err
 	}
-	slog.Info("copying the history", "seats", len(seats))
-	return cluster.Each(seats, min(8, runtime.NumCPU()), func(_ int, seat cluster.Seat) error {
+	slog.Info("copying the history", "nodes", len(nodes))
+	return cluster.Each(nodes, min(8, runtime.NumCPU()), func(_ int, node cluster.Node) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return errors.Join(os.RemoveAll(seat.Dir), r.Past.CopyFollowing(seat.Dir, seat.Follows))
+		return errors.Join(os.RemoveAll(node.Dir), r.Past.CopyFollowing(node.Dir, node.Follows))
 	})
 }
 
 // attach gives each replica its clients.
 func (r *Run) attach(ctx context.Context) {
-	groups, draw := make([]int, r.Nodes), flood.NewGenerator(r.rng(streamBoards), nil)
+	groups, draw := make([]int, r.Nodes), flood.NewGenerator(r.rng(streamLiveQueries), nil)
 	for i := range groups {
 		groups[i] = draw.Group()
-		if r.Rig.members != nil {
-			groups[i] = max(0, r.Rig.members[i].Group) // a hub shows the busiest
+		if r.Fixture.members != nil {
+			groups[i] = max(0, r.Fixture.members[i].Group) // a hub shows the busiest
 		}
 	}
-	phones := r.phones(r.Common, r.Rig.members)
+	phones := r.phones(r.Common, r.Fixture.members)
 	for _, replica := range r.Replicas {
 		r.writer.Replicas[replica.Index] = replica
 		var each func(load.Tag)
-		if r.town != nil {
-			street := r.town.streets[replica.Index]
-			each = func(tag load.Tag) { street.Shown(uint64(tag)) }
+		if r.population != nil {
+			gateway := r.population.gateways[replica.Index]
+			each = func(tag load.Tag) { gateway.Shown(uint64(tag)) }
 		}
 		r.watchers = append(r.watchers, load.Watch(ctx, replica, r.start(replica), r.sample(r.Common, r.record.Machine), each))
-		r.boards = append(r.boards, load.OpenBoard(ctx, replica, groups[replica.Index]))
+		r.liveQueries = append(r.liveQueries, load.OpenLiveQuery(ctx, replica, groups[replica.Index]))
 		r.record.Replicas = append(r.record.Replicas, ReplicaRecord{
-			Seat: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),
+			Node: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),
 		})
 	}
 }
@@ -342,11 +342,11 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	slog.Info("writing", "rate", r.Rate, "warmup", r.Warmup, "for", r.Length)
 	var busy sync.WaitGroup
 	r.writer.Start = r.Began
-	if r.town != nil {
+	if r.population != nil {
 		r.writer.OnSaved = r.adopt
 	}
 	busy.Go(func() { r.problem(r.writer.Run(limited, 0, len(r.writer.Plan))) })
-	r.writeInTown(limited, &busy)
+	r.writeVirtually(limited, &busy)
 	r.churn(limited, &busy)
 	r.partition(limited, &busy)
 	r.starve(limited, &busy)
@@ -473,7 +473,7 @@ func (r *Run) converge(ctx context.Context) error {
 func (r *Run) finish(ctx context.Context) {
 	slog.Info("checking every answer")
 	if !r.record.Unsettled {
-		r.problem(cluster.Each(r.boards, len(r.boards), func(_ int, b *load.Board) error { return b.Check(ctx) }))
+		r.problem(cluster.Each(r.liveQueries, len(r.liveQueries), func(_ int, b *load.LiveQuery) error { return b.Check(ctx) }))
 	}
 	states, err := r.States(ctx)
 	r.problem(err)

@@ -30,8 +30,8 @@ const chainLength = 100_000
 type siege struct {
 	Hostile
 	attacks []liar.Attack
-	seats   []cluster.Seat
-	pens    []liar.Pen
+	nodes   []cluster.Node
+	signers []liar.Pen
 	arsenal *liar.Arsenal
 
 	drops             atomic.Int64
@@ -90,12 +90,12 @@ func (h Hostile) Run(ctx context.Context) (*Result, error) {
 }
 
 func (s *siege) prepare(_ context.Context, r *Run) (err error) {
-	if s.seats, s.pens, err = r.outsiders(nil); err != nil {
+	if s.nodes, s.signers, err = r.outsiders(nil); err != nil {
 		return err
 	}
-	s.arsenal = liar.NewArsenal(s.pens[s.Peers], chainLength)
-	for _, pen := range s.pens {
-		s.arsenal.Know(pen)
+	s.arsenal = liar.NewArsenal(s.signers[s.Peers], chainLength)
+	for _, signer := range s.signers {
+		s.arsenal.Know(signer)
 	}
 	return nil
 }
@@ -129,15 +129,15 @@ func (s *siege) attack(ctx context.Context, r *Run) error {
 // flood attacks until ctx ends. Every attack is made with a member's key, and
 // again without, by a peer that comes back under a new key whenever it is dropped.
 func (s *siege) flood(ctx context.Context, r *Run, i int) error {
-	seat, pen, attack := s.seats[i], s.pens[i], s.attacks[i%len(s.attacks)]
+	node, signer, attack := s.nodes[i], s.signers[i], s.attacks[i%len(s.attacks)]
 	keyless := i >= s.Peers*3/5
-	seat.Dial = []string{r.Replicas[0].Addr()}
+	node.Dial = []string{r.Replicas[0].Addr()}
 	for round := uint64(0); ctx.Err() == nil; round++ {
 		if keyless {
-			seat.Signer = op.GenerateSigner()
-			pen.Signer, pen.Seq, pen.Prev = seat.Signer, 0, op.ID{}
+			node.Signer = op.GenerateSigner()
+			signer.Signer, signer.Seq, signer.Prev = node.Signer, 0, op.ID{}
 		}
-		err := r.act(ctx, seat, liar.NewFlooder(attack, &pen, s.arsenal, r.Seed<<32+uint64(i)<<20+round))
+		err := r.act(ctx, node, liar.NewFlooder(attack, &signer, s.arsenal, r.Seed<<32+uint64(i)<<20+round))
 		if errors.Is(err, liar.ErrDropped) {
 			s.drops.Add(1)
 		} else if err != nil {

@@ -26,72 +26,72 @@ type Join struct {
 // Run runs it.
 func (j Join) Run(ctx context.Context) (*Result, error) {
 	const cores = 8
-	rig, ctx, err := NewRig(ctx, j.Common, j.Peers+1)
+	fixture, ctx, err := NewFixture(ctx, j.Common, j.Peers+1)
 	if err != nil {
 		return nil, err
 	}
-	defer rig.Close()
-	if err := rig.Room(j.Peers+1, 0); err != nil {
+	defer fixture.Close()
+	if err := fixture.Room(j.Peers+1, 0); err != nil {
 		return nil, err
 	}
-	sources, empty := make([]cluster.Seat, j.Peers), rig.Seat(j.Peers)
-	if rig.Past.Schema == flood.Partitioned {
-		empty.Signer, empty.Follows = rig.Past.Signer(rig.Past.Volunteer(j.Group)), j.Group
+	sources, empty := make([]cluster.Node, j.Peers), fixture.Node(j.Peers)
+	if fixture.Past.Schema == flood.Partitioned {
+		empty.Signer, empty.Follows = fixture.Past.Signer(fixture.Past.Volunteer(j.Group)), j.Group
 	}
 	for i := range sources {
-		sources[i] = rig.Seat(i)
+		sources[i] = fixture.Node(i)
 		empty.Dial = append(empty.Dial, sources[i].Addr())
-		if rig.link != nil {
-			rig.link.SetRates(i, link.Field)
+		if fixture.link != nil {
+			fixture.link.SetRates(i, link.Field)
 		}
-		if err := rig.Past.CopyTo(sources[i].Dir); err != nil {
+		if err := fixture.Past.CopyTo(sources[i].Dir); err != nil {
 			return nil, err
 		}
 	}
-	if _, err = rig.Add(cluster.CPUs(cores, cores), sources...); err == nil {
-		err = rig.Start(ctx)
+	if _, err = fixture.Add(cluster.CPUs(cores, cores), sources...); err == nil {
+		err = fixture.Start(ctx)
 	}
 	if err == nil {
-		err = rig.AwaitLinks(ctx)
+		err = fixture.AwaitLinks(ctx)
 	}
 	if err == nil {
-		_, err = rig.Add(cluster.CPUs(0, cores), empty)
+		_, err = fixture.Add(cluster.CPUs(0, cores), empty)
 	}
 	if err != nil {
 		return nil, err
 	}
 
-	r, joiner := j.result("history"), rig.Replicas[j.Peers]
+	r, joiner := j.result("history"), fixture.Replicas[j.Peers]
 	r.Set("peers", j.Peers)
-	r.Set("authors", rig.Past.Authors())
+	r.Set("authors", fixture.Past.Authors())
 	if joiner.Follows != flood.AllGroups {
 		r.Set("group", j.Group)
-		r.Set("ops", rig.start(joiner))
+		r.Set("ops", fixture.start(joiner))
 	}
 	memory := joiner.WatchMemory(ctx)
-	if err := j.fetch(ctx, rig, joiner, r); err != nil {
+	if err := j.fetch(ctx, fixture, joiner, r); err != nil {
 		return nil, err
 	}
 	used := joiner.DiskUsed()
 	var problems check.Problems
-	if err := j.restart(ctx, rig, joiner, r, &problems); err != nil {
+	if err := j.restart(ctx, fixture, joiner, r, &problems); err != nil {
 		return nil, err
 	}
 	most := memory()
 	r.Set("rss_mb", megabytes(most.Anonymous))
 	r.Set("mapped_mb", megabytes(most.Mapped))
 	slog.Info("checking every row")
-	rig.Verify(ctx, rig.Past.Model, &problems)
+	fixture.Verify(ctx, fixture.Past.Model, &problems)
 	problems.Add(joiner.Stop())
 	used = max(used, joiner.DiskUsed())
 	r.Set("disk_mb", megabytes(used))
-	r.Set("disk_bytes_per_op", float64(used)/float64(rig.start(joiner)))
+	r.Set("disk_bytes_per_op", float64(used)/float64(fixture.start(joiner)))
 	return r.Judge(problems), nil
 }
 
 // fetch times the joiner from the start of its process.
-func (j Join) fetch(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *Result) error {
-	ops := rig.start(joiner)
+func (j Join) fetch(ctx context.Context, fixture *Fixture, joiner *cluster.Replica, r *Result) error {
+	ops := fixture.start(joiner)
 	longestPerOp := 100 * time.Microsecond
 	if j.Link == "phone" {
 		longestPerOp = 2 * time.Millisecond
@@ -103,7 +103,7 @@ func (j Join) fetch(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *R
 	if err := joiner.Start(ctx); err != nil {
 		return err
 	}
-	defer rig.profile(ctx, joiner, min(time.Duration(ops)*10*time.Microsecond, time.Minute))()
+	defer fixture.profile(ctx, joiner, min(time.Duration(ops)*10*time.Microsecond, time.Minute))()
 	told := 0
 	err := joiner.Await(ctx, 20*time.Millisecond, func(s cluster.Status) bool {
 		if s.Position >= told+1_000_000 {
@@ -121,13 +121,13 @@ func (j Join) fetch(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *R
 	r.Set("join_ops_per_s", float64(ops)/took.Seconds())
 	r.Set("cpu_us_per_op", float64(usage.CPU.Microseconds())/float64(ops))
 	r.Set("disk_write_bytes_per_op", float64(usage.DiskWritten)/float64(ops))
-	r.Set("net_bytes_per_op", float64(rig.Received(ctx, joiner))/float64(ops))
+	r.Set("net_bytes_per_op", float64(fixture.Received(ctx, joiner))/float64(ops))
 	machine().report(r)
 	return err
 }
 
 // restart kills the joiner, and times it until it answers a query again.
-func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r *Result, problems *check.Problems) error {
+func (j Join) restart(ctx context.Context, fixture *Fixture, joiner *cluster.Replica, r *Result, problems *check.Problems) error {
 	ctx, cancel := context.WithTimeout(ctx, guardLimit)
 	defer cancel()
 	joiner.Kill()
@@ -140,7 +140,7 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 		return err
 	}
 	r.Set("restart_s", time.Since(began).Seconds())
-	if answer.Position < rig.start(joiner) {
+	if answer.Position < fixture.start(joiner) {
 		problems.Add(errors.New("after the restart, a query saw fewer operations than had been shown before"))
 	}
 	return nil
@@ -149,7 +149,7 @@ func (j Join) restart(ctx context.Context, rig *Rig, joiner *cluster.Replica, r 
 // awaitAnswer returns a starting replica's first answer to a query, which may be a stale one.
 func awaitAnswer(ctx context.Context, replica *cluster.Replica, stale bool) (answer cluster.Rows, err error) {
 	query := cluster.Statement{Stale: stale}
-	query.SQL, query.Params = flood.Board(max(0, replica.Follows))
+	query.SQL, query.Params = flood.LiveQuery(max(0, replica.Follows))
 	err = cluster.Retry(ctx, 5*time.Millisecond, func() error {
 		answer, err = replica.Query(ctx, query)
 		return err

@@ -35,7 +35,7 @@ func (s *Summary) findSamples() {
 		}
 		sample := s.sample(m.Common, m.Machine)
 		for n, tag := range tags {
-			if !sample.Has(tag) || wroteNothing[n] || s.bySeat[s.plan[n].Origin].on == nil {
+			if !sample.Has(tag) || wroteNothing[n] || s.byNode[s.plan[n].Origin].on == nil {
 				continue
 			}
 			place, shown := places[tag]
@@ -48,7 +48,7 @@ func (s *Summary) findSamples() {
 }
 
 // shown is when a sampled write showed, by the replica's machine's clock.
-func (r seated) shown(w sampled) (time.Duration, bool) {
+func (r attached) shown(w sampled) (time.Duration, bool) {
 	if w.place < 0 || r.Lags[w.place] == 0 {
 		return 0, false
 	}
@@ -65,7 +65,7 @@ func (s *Summary) estimateClocks() {
 				continue
 			}
 			write := s.plan[w.n]
-			pair := [2]*machine{s.bySeat[write.Origin].on, to}
+			pair := [2]*machine{s.byNode[write.Origin].on, to}
 			took := to.First[w.place] - write.Due
 			if least, ok := fastest[pair]; !ok || took < least {
 				fastest[pair] = took
@@ -84,14 +84,14 @@ func (s *Summary) estimateClocks() {
 }
 
 // A kind picks out some replicas.
-type kind func(seated) bool
+type kind func(attached) bool
 
-func anyReplica(seated) bool { return true }
-func steady(r seated) bool   { return !r.Churned }
-func healthy(r seated) bool  { return !r.Churned && !r.Starved }
-func starved(r seated) bool  { return !r.Churned && r.Starved }
-func hub(r seated) bool      { return !r.Churned && r.State.Follows == flood.AllGroups }
-func phone(r seated) bool    { return !r.Churned && r.Phone }
+func anyReplica(attached) bool { return true }
+func steady(r attached) bool   { return !r.Churned }
+func healthy(r attached) bool  { return !r.Churned && !r.Starved }
+func starved(r attached) bool  { return !r.Churned && r.Starved }
+func hub(r attached) bool      { return !r.Churned && r.State.Follows == flood.AllGroups }
+func phone(r attached) bool    { return !r.Churned && r.Phone }
 
 // Latencies are the times from a write's being due to its showing on another
 // honest replica, over (write, replica) pairs.
@@ -111,11 +111,11 @@ func (s *Summary) latencies(period load.Period, from, to kind) *Latencies {
 			continue
 		}
 		own := new(Histogram)
-		l.ByReplica[r.Seat] = own
+		l.ByReplica[r.Node] = own
 		for _, w := range r.on.samples {
 			write := &s.plan[w.n]
-			origin := s.bySeat[write.Origin]
-			if !period.Has(write.Due) || origin.Seat == r.Seat || !write.Reaches(r.State.Follows) || !from(origin) {
+			origin := s.byNode[write.Origin]
+			if !period.Has(write.Due) || origin.Node == r.Node || !write.Reaches(r.State.Follows) || !from(origin) {
 				continue
 			}
 			second := &l.BySecond[(write.Due-period.From)/time.Second]
@@ -180,11 +180,11 @@ func (l *Latencies) recovery() float64 {
 // lag gives, at the end of each of so many seconds, how long before that the healthy
 // replicas had been due to make as many writes as this one has shown. Going by a count,
 // it is not swayed by a few writes that are stuck at their origin.
-func (s *Summary) lag(r seated, seconds int) []float64 {
+func (s *Summary) lag(r attached, seconds int) []float64 {
 	var due, shown []time.Duration
 	for _, w := range r.on.samples {
 		write := &s.plan[w.n]
-		if !healthy(s.bySeat[write.Origin]) || !write.Reaches(r.State.Follows) {
+		if !healthy(s.byNode[write.Origin]) || !write.Reaches(r.State.Follows) {
 			continue
 		}
 		due = append(due, write.Due)

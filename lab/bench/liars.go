@@ -42,7 +42,7 @@ func withHistory(dir string, db op.ID, key op.Key, f func(*admitted.History) err
 }
 
 // withPast runs f on the ledger of a copy of the history.
-func (r *Rig) withPast(f func(*ledger.Ledger) error) error {
+func (r *Fixture) withPast(f func(*ledger.Ledger) error) error {
 	dir := filepath.Join(r.Dir, "past")
 	if err := r.Past.CopyTo(dir); err != nil {
 		return err
@@ -50,43 +50,43 @@ func (r *Rig) withPast(f func(*ledger.Ledger) error) error {
 	return withHistory(dir, r.Past.DB(), op.Key{}, func(h *admitted.History) error { return f(h.Ledger()) })
 }
 
-// pen signs as a seat, going on from where the history left its chain.
-func (r *Rig) pen(seat int, l *ledger.Ledger) (liar.Pen, error) {
-	if seat >= len(r.members) {
-		return liar.NewPen(r.Signer(seat), l)
+// signerAt signs as a node, going on from where the history left its chain.
+func (r *Fixture) signerAt(node int, l *ledger.Ledger) (liar.Pen, error) {
+	if node >= len(r.members) {
+		return liar.NewPen(r.Signer(node), l)
 	}
-	chain := r.Past.Chain(r.members[seat])
-	return liar.Pen{Signer: r.Signer(seat), DB: r.Past.DB(), Grant: chain.Grant, Seq: chain.Seq, Prev: chain.Tip, Depth: chain.Depth}, nil
+	chain := r.Past.Chain(r.members[node])
+	return liar.Pen{Signer: r.Signer(node), DB: r.Past.DB(), Grant: chain.Grant, Seq: chain.Seq, Prev: chain.Tip, Depth: chain.Depth}, nil
 }
 
-// act puts an actor in a seat until ctx ends.
-func (r *Run) act(ctx context.Context, seat cluster.Seat, actor liar.Actor) error {
+// act puts an actor in a node until ctx ends.
+func (r *Run) act(ctx context.Context, node cluster.Node, actor liar.Actor) error {
 	return liar.Run(ctx, transport.Config{
-		Signer: seat.Signer, DB: seat.DB, Listen: []string{seat.Listen}, Peers: seat.Dial, Congestion: r.Congestion,
+		Signer: node.Signer, DB: node.DB, Listen: []string{node.Listen}, Peers: node.Dial, Congestion: r.Congestion,
 	}, actor)
 }
 
 // lie plays a member who relays badly. The kinds take turns over all machines.
-func (r *Run) lie(ctx context.Context, seat cluster.Seat) error {
-	honestBefore, _ := slices.BinarySearch(r.honest(r.Common), seat.Index)
-	kind := liar.Kinds[(r.Seed+uint64(seat.Index-honestBefore))%uint64(len(liar.Kinds))]
-	return withHistory(seat.Dir, seat.DB, seat.Signer.Key(), func(h *admitted.History) error {
-		member := liar.NewMember(seat.Signer.Key(), h, kind, r.Seed<<16+uint64(seat.Index))
-		if seat.Follows != flood.AllGroups {
-			member.Heard = r.spy(seat)
+func (r *Run) lie(ctx context.Context, node cluster.Node) error {
+	honestBefore, _ := slices.BinarySearch(r.honest(r.Common), node.Index)
+	kind := liar.Kinds[(r.Seed+uint64(node.Index-honestBefore))%uint64(len(liar.Kinds))]
+	return withHistory(node.Dir, node.DB, node.Signer.Key(), func(h *admitted.History) error {
+		member := liar.NewMember(node.Signer.Key(), h, kind, r.Seed<<16+uint64(node.Index))
+		if node.Follows != flood.AllGroups {
+			member.Heard = r.spy(node)
 		}
-		return r.act(ctx, seat, member)
+		return r.act(ctx, node, member)
 	})
 }
 
 // spy returns a check of each name that a liar's peers list to it. A liar asks for every
 // group, and must hear only of chains in its own and in the root.
-func (r *Run) spy(seat cluster.Seat) func(wire.Name) {
-	own := chainPrefixes(r.Past.Keys(seat.Follows), flood.GroupName(seat.Follows))
+func (r *Run) spy(node cluster.Node) func(wire.Name) {
+	own := chainPrefixes(r.Past.Keys(node.Follows), flood.GroupName(node.Follows))
 	root := r.rootChains()
 	return func(name wire.Name) {
 		if prefix := name.Prefix.Prefix(wire.MinPrefix); !own[prefix] && !root[prefix] {
-			r.problem(fmt.Errorf("the liar in seat %d, of %s, was told of an operation in another group", seat.Index, flood.Describe(seat.Follows)))
+			r.problem(fmt.Errorf("the liar at node %d, of %s, was told of an operation in another group", node.Index, flood.Describe(node.Follows)))
 		}
 	}
 }
@@ -99,24 +99,24 @@ func chainPrefixes(keys []op.Key, partition string) map[wire.Tag]bool {
 	return prefixes
 }
 
-// outsiders returns the seats after the nodes', and a pen for each. It also shows the
+// outsiders returns the further nodes, and a signer for each. It also shows the
 // history's ledger to look, if that is set.
-func (r *Run) outsiders(look func(*ledger.Ledger) error) (seats []cluster.Seat, pens []liar.Pen, err error) {
+func (r *Run) outsiders(look func(*ledger.Ledger) error) (nodes []cluster.Node, signers []liar.Pen, err error) {
 	err = r.withPast(func(l *ledger.Ledger) error {
 		for i := range r.field.Outsiders {
-			seat := r.Seat(r.Nodes + i)
-			pen, err := liar.NewPen(seat.Signer, l)
+			node := r.Node(r.Nodes + i)
+			signer, err := liar.NewPen(node.Signer, l)
 			if err != nil {
 				return err
 			}
-			seats, pens = append(seats, seat), append(pens, pen)
+			nodes, signers = append(nodes, node), append(signers, signer)
 		}
 		if look != nil {
 			return look(l)
 		}
 		return nil
 	})
-	return seats, pens, err
+	return nodes, signers, err
 }
 
 // Attacked is a Field of honest replicas that is calm, and then attacked from outside.

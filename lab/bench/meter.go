@@ -75,7 +75,7 @@ func (l Load) report(r *Result) {
 
 // profile starts fetching a replica's CPU profile, and then its heap's, if
 // they are wanted. The result waits for them.
-func (r *Rig) profile(ctx context.Context, replica *cluster.Replica, length time.Duration) (wait func()) {
+func (r *Fixture) profile(ctx context.Context, replica *cluster.Replica, length time.Duration) (wait func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -94,7 +94,7 @@ func (r *Rig) profile(ctx context.Context, replica *cluster.Replica, length time
 	return func() { <-done }
 }
 
-func (r *Rig) fetch(ctx context.Context, replica *cluster.Replica, path, name string) error {
+func (r *Fixture) fetch(ctx context.Context, replica *cluster.Replica, path, name string) error {
 	body, err := replica.Stream(ctx, http.MethodGet, "/debug/pprof/"+path, nil)
 	if err != nil {
 		return err

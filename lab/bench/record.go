@@ -53,13 +53,13 @@ type Record struct {
 	Timeline                MachineTimeline
 	Metrics                 map[string]float64 // the replicas' own, when the load ended: the mean of each
 	Link                    *link.Stats
-	InterfaceBytes          int64 // a seat's share of what came from other machines while costs were read, if known
+	InterfaceBytes          int64 // a node's share of what came from other machines while costs were read, if known
 	Problems                check.Problems
 }
 
 // A ReplicaRecord is one honest replica's part.
 type ReplicaRecord struct {
-	Seat     int
+	Node     int
 	Peers    []int // that it was given
 	Links    int   // that it had when the load ended
 	Phone    bool

@@ -25,28 +25,28 @@ const guardLimit = 20 * time.Minute
 // Run runs it.
 func (j Rejoin) Run(ctx context.Context) (*Result, error) {
 	const cores = 4
-	rig, ctx, err := NewRig(ctx, j.Common, 2)
+	fixture, ctx, err := NewFixture(ctx, j.Common, 2)
 	if err != nil {
 		return nil, err
 	}
-	defer rig.Close()
-	if err := rig.Room(2, 2*j.Missing); err != nil {
+	defer fixture.Close()
+	if err := fixture.Room(2, 2*j.Missing); err != nil {
 		return nil, err
 	}
 	slog.Info("writing apart", "ops_each", j.Missing)
 	branches := make([]history.Branch, 2)
 	err = cluster.Each(branches, 2, func(side int, _ history.Branch) (err error) {
-		branches[side], err = rig.Past.Branch(ctx, rig.Seat(side).Dir, j.Seed, side, j.Missing)
+		branches[side], err = fixture.Past.Branch(ctx, fixture.Node(side).Dir, j.Seed, side, j.Missing)
 		return err
 	})
 	for side := 0; side < 2 && err == nil; side++ {
-		_, err = rig.Add(cluster.CPUs(side*cores, cores), rig.Seat(side))
+		_, err = fixture.Add(cluster.CPUs(side*cores, cores), fixture.Node(side))
 	}
 	if err == nil {
-		err = rig.Start(ctx)
+		err = fixture.Start(ctx)
 	}
 	if err == nil {
-		err = rig.AwaitLinks(ctx)
+		err = fixture.AwaitLinks(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -56,30 +56,30 @@ func (j Rejoin) Run(ctx context.Context) (*Result, error) {
 	r.Set("missing", j.Missing)
 	r.Set("authors", min(branches[0].Authors, branches[1].Authors))
 	r.Set("levels", min(branches[0].Levels, branches[1].Levels))
-	if err := j.join(ctx, rig, r); err != nil {
+	if err := j.join(ctx, fixture, r); err != nil {
 		return nil, err
 	}
 	var problems check.Problems
-	model := rig.Past.Model.Clone()
+	model := fixture.Past.Model.Clone()
 	model.Play(slices.Concat(branches[0].Changes, branches[1].Changes))
-	rig.Verify(ctx, model, &problems)
+	fixture.Verify(ctx, model, &problems)
 	return r.Judge(problems), nil
 }
 
 // join times the replicas from the call that makes one dial the other.
-func (j Rejoin) join(ctx context.Context, rig *Rig, r *Result) error {
+func (j Rejoin) join(ctx context.Context, fixture *Fixture, r *Result) error {
 	ctx, cancel := context.WithTimeout(ctx, guardLimit)
 	defer cancel()
 	defer cluster.Hurry()()
-	a, b := rig.Replicas[0], rig.Replicas[1]
-	held := rig.Past.Len() + j.Missing
+	a, b := fixture.Replicas[0], fixture.Replicas[1]
+	held := fixture.Past.Len() + j.Missing
 	memoryA, memoryB, machine := a.WatchMemory(ctx), b.WatchMemory(ctx), meterLoad()
-	defer rig.profile(ctx, a, 5*time.Second)()
+	defer fixture.profile(ctx, a, 5*time.Second)()
 	began := time.Now()
 	waits := make([]time.Duration, 2)
 	flowing := make(chan error, 1)
 	go func() {
-		flowing <- cluster.Each(rig.Replicas, 2, func(i int, replica *cluster.Replica) (err error) {
+		flowing <- cluster.Each(fixture.Replicas, 2, func(i int, replica *cluster.Replica) (err error) {
 			waits[i], err = firstFlow(ctx, replica, held)
 			return err
 		})
@@ -89,7 +89,7 @@ func (j Rejoin) join(ctx context.Context, rig *Rig, r *Result) error {
 		err = <-flowing
 	}
 	if err == nil {
-		err = cluster.Converge(ctx, rig.Replicas, held+j.Missing)
+		err = cluster.Converge(ctx, fixture.Replicas, held+j.Missing)
 	}
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (j Rejoin) join(ctx context.Context, rig *Rig, r *Result) error {
 		cluster.Sleep(ctx, 3*profile.RoundTrip) // for the last acknowledgements
 	}
 	r.Set("first_op_ms", milliseconds(slices.Max(waits)))
-	bytes := float64(rig.Received(ctx, a) + rig.Received(ctx, b))
+	bytes := float64(fixture.Received(ctx, a) + fixture.Received(ctx, b))
 	r.Set("net_bytes", bytes)
 	r.Set("net_bytes_per_op", bytes/float64(2*j.Missing))
 	ma, mb := memoryA(), memoryB()

@@ -15,7 +15,7 @@ import (
 )
 
 // A Scenario is what all machines in a run of Field agree on. With the seed and
-// the history, it decides every seat and every write. Its periods count from the
+// the history, it decides every node and every write. Its periods count from the
 // start of the warm-up.
 type Scenario struct {
 	Nodes     int
@@ -80,14 +80,14 @@ func (s Scenario) faults() []load.Period {
 // measured is the part of the run that the figures cover.
 func (s Scenario) measured() load.Period { return load.Period{From: s.Warmup, To: s.Warmup + s.Length} }
 
-// honest lists the seats that replicas take, in order.
+// honest lists the nodes that replicas take, in order.
 func (s Scenario) honest(c Common) []int {
-	seats := c.rng(streamLiars).Perm(s.Nodes)[s.Liars:]
-	slices.Sort(seats)
-	return seats
+	nodes := c.rng(streamLiars).Perm(s.Nodes)[s.Liars:]
+	slices.Sort(nodes)
+	return nodes
 }
 
-// members says whose key each seat has, and then each further writer. The honest seats draw first, so that every
+// members says whose key each node has, and then each further writer. The honest nodes draw first, so that every
 // group in which someone writes has a coordinator who does. It is nil for even
 // traffic, whose writers are coordinators in every group.
 func (s Scenario) members(c Common, past *history.History) ([]history.Member, error) {
@@ -106,11 +106,11 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 	for author := s.Nodes; author < s.Writers; author++ {
 		authors = append(authors, author)
 	}
-	bySeat := make([]history.Member, len(drawn))
+	byNode := make([]history.Member, len(drawn))
 	for i, author := range append(authors, order[:s.Liars]...) {
-		bySeat[author] = drawn[i]
+		byNode[author] = drawn[i]
 	}
-	return bySeat, nil
+	return byNode, nil
 }
 
 // withHubs puts devices that follow every group in front of the members, and leaves out as
@@ -133,7 +133,7 @@ func (s Scenario) schedule(c Common) load.Schedule {
 
 // plan draws every write. It keeps the statements only of those whose origin is
 // here, since the others' would take most of a machine's lab's memory.
-func (s Scenario) plan(c Common, past *history.History, here func(seat int) bool) ([]load.Planned, error) {
+func (s Scenario) plan(c Common, past *history.History, here func(node int) bool) ([]load.Planned, error) {
 	members, err := s.members(c, past)
 	if err != nil {
 		return nil, err
@@ -149,7 +149,7 @@ func (s Scenario) plan(c Common, past *history.History, here func(seat int) bool
 }
 
 // origins lists the writers. Those without a replica are dealt out among three quarters of the
-// honest seats, which then make no writes of their own: those would show at once, and cover all their heads.
+// honest nodes, which then make no writes of their own: those would show at once, and cover all their heads.
 func (s Scenario) origins(c Common, members []history.Member) []load.Origin {
 	// The replicas' own writes are the only ones whose commits can be timed. So they make this share at least.
 	const ownShare = 0.01
@@ -158,25 +158,25 @@ func (s Scenario) origins(c Common, members []history.Member) []load.Origin {
 		return origins(honest, members)
 	}
 	writing := len(honest) / 4
-	all, streets := origins(honest[:max(writing, 1)], members), honest[writing:]
+	all, gateways := origins(honest[:max(writing, 1)], members), honest[writing:]
 	all = slices.Repeat(all, int(math.Ceil(ownShare*float64(s.Writers)/float64(len(all)))))
 	for author := s.Nodes; author < s.Writers; author++ {
 		m := members[author]
-		all = append(all, load.Origin{Seat: streets[author%len(streets)], Author: author, Group: m.Group, Coordinator: m.Coordinator})
+		all = append(all, load.Origin{Node: gateways[author%len(gateways)], Author: author, Group: m.Group, Coordinator: m.Coordinator})
 	}
 	return all
 }
 
-func everySeat(int) bool { return true }
+func everyNode(int) bool { return true }
 
-// origins describes the writers in some seats. Without members, they may write anything.
-func origins(seats []int, members []history.Member) []load.Origin {
-	all := load.Everywhere(seats)
+// origins describes the writers in some nodes. Without members, they may write anything.
+func origins(nodes []int, members []history.Member) []load.Origin {
+	all := load.Everywhere(nodes)
 	if members == nil {
 		return all
 	}
-	for i, seat := range seats {
-		all[i].Group, all[i].Coordinator = members[seat].Group, members[seat].Coordinator
+	for i, node := range nodes {
+		all[i].Group, all[i].Coordinator = members[node].Group, members[node].Coordinator
 	}
 	return all
 }
@@ -195,15 +195,15 @@ func (s Scenario) sample(c Common, machine int) load.Sample {
 	return load.Sample{Every: max(1, int(math.Ceil(pairs/mostPairs))), Offset: machine}
 }
 
-// phones lists the seats that are on phone links. No hub of a partitioned database is.
+// phones lists the nodes that are on phone links. No hub of a partitioned database is.
 func (s Scenario) phones(c Common, members []history.Member) []int {
-	seats := slices.DeleteFunc(c.rng(streamPhones).Perm(s.Nodes), func(seat int) bool {
-		return members != nil && members[seat].Group == flood.AllGroups
+	nodes := slices.DeleteFunc(c.rng(streamPhones).Perm(s.Nodes), func(node int) bool {
+		return members != nil && members[node].Group == flood.AllGroups
 	})
-	return seats[:min(len(seats), percentOf(s.Phones, s.Nodes))]
+	return nodes[:min(len(nodes), percentOf(s.Phones, s.Nodes))]
 }
 
-// starved lists the honest seats that are starved. On several machines, they are
+// starved lists the honest nodes that are starved. On several machines, they are
 // all those of the first machines.
 func (s Scenario) starved(c Common, machines int) []int {
 	honest := s.honest(c)
@@ -211,7 +211,7 @@ func (s Scenario) starved(c Common, machines int) []int {
 		return nil
 	}
 	if machines > 0 {
-		return slices.DeleteFunc(honest, func(seat int) bool { return seat%machines >= percentOf(s.Starved, machines) })
+		return slices.DeleteFunc(honest, func(node int) bool { return node%machines >= percentOf(s.Starved, machines) })
 	}
 	c.rng(streamStarved).Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
 	return honest[:min(len(honest), percentOf(s.Starved, s.Nodes))]

@@ -20,9 +20,9 @@ import (
 // A Spread is one machine's place in a Field on several. The machines' labs
 // never talk to each other: each works out the whole run from the same flags.
 type Spread struct {
-	Hosts []string // seat i is on host i%len(Hosts)
+	Hosts []string // node i is on host i%len(Hosts)
 	Index int
-	Port  int // of each machine's first seat; the next listens one above it
+	Port  int // of each machine's first node; the next listens one above it
 	Start time.Time
 }
 
@@ -69,7 +69,7 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 	}
 	_, err := os.Stat(filepath.Join(r.Dir, beganFile))
 	r.record.Restarted = err == nil
-	if err := r.prepare(ctx, func(seat int) bool { return seat%len(s.Hosts) == s.Index }); err != nil {
+	if err := r.prepare(ctx, func(node int) bool { return node%len(s.Hosts) == s.Index }); err != nil {
 		return err
 	}
 	journal, err := r.resume()
@@ -100,7 +100,7 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 	return context.Cause(ctx)
 }
 
-// layOut places the seats on the hosts.
+// layOut places the nodes on the hosts.
 func (r *Run) layOut(ctx context.Context, s Spread) error {
 	ips := make([]netip.Addr, len(s.Hosts))
 	for i, host := range s.Hosts {
@@ -110,17 +110,17 @@ func (r *Run) layOut(ctx context.Context, s Spread) error {
 		}
 		ips[i] = found[0].Unmap()
 	}
-	r.seats = make([]cluster.Seat, r.Nodes)
-	for i := range r.seats {
-		r.seats[i] = r.Seat(i)
-		r.seats[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i/len(ips))).String()
+	r.nodes = make([]cluster.Node, r.Nodes)
+	for i := range r.nodes {
+		r.nodes[i] = r.Node(i)
+		r.nodes[i].Listen = netip.AddrPortFrom(ips[i%len(ips)], uint16(s.Port+i/len(ips))).String()
 	}
 	r.connect(len(ips))
-	r.network = cluster.InterfaceTo(r.seats[(s.Index+1)%len(ips)].Listen)
+	r.network = cluster.InterfaceTo(r.nodes[(s.Index+1)%len(ips)].Listen)
 	// A machine's own name may stand for its loopback, or for an address that is not on it.
 	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil {
 		for i := s.Index; i < r.Nodes; i += len(ips) {
-			r.seats[i].Listen = fmt.Sprint("0.0.0.0:", s.Port+i/len(ips))
+			r.nodes[i].Listen = fmt.Sprint("0.0.0.0:", s.Port+i/len(ips))
 		}
 	}
 	return nil

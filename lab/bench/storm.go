@@ -34,7 +34,7 @@ type Storm struct {
 // A storm is a Storm while it runs.
 type storm struct {
 	Storm
-	rig           *Rig
+	fixture       *Fixture
 	theft         *history.Theft
 	writer        *load.Writer
 	middle        int       // how many writes the first half has
@@ -45,12 +45,12 @@ type storm struct {
 
 // Run runs it.
 func (s Storm) Run(ctx context.Context) (*Result, error) {
-	rig, ctx, err := NewRig(ctx, s.Common, s.Nodes)
+	fixture, ctx, err := NewFixture(ctx, s.Common, s.Nodes)
 	if err != nil {
 		return nil, err
 	}
-	defer rig.Close()
-	run := &storm{Storm: s, rig: rig, result: s.result("storm")}
+	defer fixture.Close()
+	run := &storm{Storm: s, fixture: fixture, result: s.result("storm")}
 	if err := run.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -79,27 +79,27 @@ func (s Storm) Run(ctx context.Context) (*Result, error) {
 }
 
 func (s *storm) prepare(ctx context.Context) (err error) {
-	if err := s.rig.Room(s.Nodes, 2*s.Cancelled+int(2*s.Rate*s.Length.Seconds())); err != nil {
+	if err := s.fixture.Room(s.Nodes, 2*s.Cancelled+int(2*s.Rate*s.Length.Seconds())); err != nil {
 		return err
 	}
 	slog.Info("writing a theft", "ops", s.Cancelled, "authors", s.Authors)
-	seats := s.rig.Network(s.Nodes)
-	if s.theft, err = s.rig.Past.Theft(ctx, seats[0].Dir, s.Seed, s.Authors, s.Cancelled); err != nil {
+	nodes := s.fixture.Network(s.Nodes)
+	if s.theft, err = s.fixture.Past.Theft(ctx, nodes[0].Dir, s.Seed, s.Authors, s.Cancelled); err != nil {
 		return err
 	}
-	for _, seat := range seats[1:] {
-		if err := history.CopyFolder(seat.Dir, seats[0].Dir); err != nil {
+	for _, node := range nodes[1:] {
+		if err := history.CopyFolder(node.Dir, nodes[0].Dir); err != nil {
 			return err
 		}
 	}
-	if _, err := s.rig.Add(nil, seats...); err != nil {
+	if _, err := s.fixture.Add(nil, nodes...); err != nil {
 		return err
 	}
 	s.writer = &load.Writer{Name: fmt.Sprint(s.Seed), Replicas: map[int]*cluster.Replica{}}
 	var origins []int
-	for i, replica := range s.rig.Replicas {
+	for i, replica := range s.fixture.Replicas {
 		s.writer.Replicas[i], origins = replica, append(origins, i)
-		load.OpenBoard(ctx, replica, i)
+		load.OpenLiveQuery(ctx, replica, i)
 	}
 	schedule := load.Schedule{Rate: s.Rate, Length: 2 * s.Length, Even: s.Even}
 	for write := range schedule.Plan(s.rng(streamPlan), s.theft.Pools, load.Everywhere(origins)) {
@@ -108,10 +108,10 @@ func (s *storm) prepare(ctx context.Context) (err error) {
 			s.middle++
 		}
 	}
-	if err := s.rig.Start(ctx); err != nil {
+	if err := s.fixture.Start(ctx); err != nil {
 		return err
 	}
-	return s.rig.AwaitLinks(ctx)
+	return s.fixture.AwaitLinks(ctx)
 }
 
 // half runs half of the load with a barrier in it, and reads the tables afterwards.
@@ -124,7 +124,7 @@ func (s *storm) half(ctx context.Context, n int, name string, barrier *op.Op) (m
 	written := make(chan error, 1)
 	go func() { written <- s.writer.Run(ctx, n*middle, []int{middle, len(s.writer.Plan)}[n]) }()
 	if n == 0 {
-		defer s.rig.profile(ctx, s.rig.Replicas[0], s.Length)()
+		defer s.fixture.profile(ctx, s.fixture.Replicas[0], s.Length)()
 	}
 	cluster.Sleep(ctx, s.Length/3)
 
@@ -143,17 +143,17 @@ func (s *storm) half(ctx context.Context, n int, name string, barrier *op.Op) (m
 			s.writes.Add(a.Saved - due)
 		}
 	}
-	if err := cluster.Converge(ctx, s.rig.Replicas, s.theft.Len+n+1+load.Operations(answers)); err != nil {
+	if err := cluster.Converge(ctx, s.fixture.Replicas, s.theft.Len+n+1+load.Operations(answers)); err != nil {
 		return nil, err
 	}
-	return s.rig.States(ctx)
+	return s.fixture.States(ctx)
 }
 
 // apply hands the barrier to the first replica, and times each until it
 // answers a query with the barrier in view and counts its verdicts.
 func (s *storm) apply(ctx context.Context, barrier *op.Op) ([]time.Duration, error) {
 	began, took := time.Now(), make([]time.Duration, s.Nodes)
-	err := cluster.Each(s.rig.Replicas, s.Nodes, func(i int, replica *cluster.Replica) error {
+	err := cluster.Each(s.fixture.Replicas, s.Nodes, func(i int, replica *cluster.Replica) error {
 		if i == 0 {
 			if err := replica.Import(ctx, barrier); err != nil {
 				return fmt.Errorf("import the %v: %w", barrier.Body.Kind(), err)
@@ -181,11 +181,11 @@ func (s *storm) read(ctx context.Context) (stop func() error) {
 	var mu sync.Mutex
 	var failure error
 	wg.Go(func() {
-		groups := flood.NewGenerator(s.rng(streamBoards), nil)
+		groups := flood.NewGenerator(s.rng(streamLiveQueries), nil)
 		for due := time.Now(); cluster.Sleep(issuing, time.Until(due)); due = due.Add(5 * time.Millisecond) {
 			var query cluster.Statement
-			query.SQL, query.Params = flood.Board(groups.Group())
-			for _, replica := range s.rig.Replicas {
+			query.SQL, query.Params = flood.LiveQuery(groups.Group())
+			for _, replica := range s.fixture.Replicas {
 				due := due
 				wg.Go(func() {
 					err := cluster.Retry(ctx, 5*time.Millisecond, func() error { _, err := replica.Query(ctx, query); return err })
@@ -220,15 +220,15 @@ func (s *storm) reportLoad() {
 
 // verify holds the tables after each half to the oracle: first without the theft, then with it.
 func (s *storm) verify(revoked, restored map[int]check.State) error {
-	log, err := s.rig.ReadLog(s.theft.Len-s.rig.Past.Len(), s.rig.Keys(), s.writer)
+	log, err := s.fixture.ReadLog(s.theft.Len-s.fixture.Past.Len(), s.fixture.Keys(), s.writer)
 	if err != nil {
 		return err
 	}
 	plan := s.writer.Plan
-	facts := log.Audit(plan, s.writer.Answers(), s.rig.Keys(), &s.problems)
+	facts := log.Audit(plan, s.writer.Answers(), s.fixture.Keys(), &s.problems)
 	check.Complete(plan, facts, log.AllWritten(), &s.problems)
 	compare := func(states map[int]check.State, changes ...[]oracle.Stamped) {
-		model := s.rig.Past.Model.Clone()
+		model := s.fixture.Past.Model.Clone()
 		model.Play(slices.Concat(changes...))
 		check.Compare(states, model, &s.problems)
 	}

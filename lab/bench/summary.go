@@ -23,8 +23,8 @@ type Summary struct {
 
 	records  []*Record
 	machines []*machine
-	replicas []seated // all that are honest
-	bySeat   map[int]seated
+	replicas []attached // all that are honest
+	byNode   map[int]attached
 	plan     []load.Planned
 	facts    []check.Fact
 	model    *oracle.Model
@@ -36,7 +36,7 @@ type machine struct {
 	ahead   time.Duration // its clock, of the mean of all
 }
 
-type seated struct {
+type attached struct {
 	*ReplicaRecord
 	on *machine
 }
@@ -48,8 +48,8 @@ func Summarize(past *history.History, records []*Record) (*Summary, error) {
 		records[0], records[whole] = records[whole], records[0]
 	}
 	first := records[0]
-	s := &Summary{Scenario: first.Scenario, records: records, bySeat: map[int]seated{}}
-	plan, err := s.Scenario.plan(first.Common, past, everySeat)
+	s := &Summary{Scenario: first.Scenario, records: records, byNode: map[int]attached{}}
+	plan, err := s.Scenario.plan(first.Common, past, everyNode)
 	if err != nil {
 		return nil, err
 	}
@@ -58,14 +58,14 @@ func Summarize(past *history.History, records []*Record) (*Summary, error) {
 	for _, record := range records {
 		m := &machine{Record: record}
 		for i := range record.Replicas {
-			r := seated{&record.Replicas[i], m}
-			s.replicas, s.bySeat[r.Seat], states[r.Seat] = append(s.replicas, r), r, r.State
+			r := attached{&record.Replicas[i], m}
+			s.replicas, s.byNode[r.Node], states[r.Node] = append(s.replicas, r), r, r.State
 		}
 		s.machines, s.facts = append(s.machines, m), append(s.facts, record.Facts...)
 		s.adopt(record, first)
 	}
-	if len(s.bySeat) != s.Nodes-s.Liars {
-		s.Problems.Addf("%d records tell of %d honest replicas, of %d", len(records), len(s.bySeat), s.Nodes-s.Liars)
+	if len(s.byNode) != s.Nodes-s.Liars {
+		s.Problems.Addf("%d records tell of %d honest replicas, of %d", len(records), len(s.byNode), s.Nodes-s.Liars)
 	}
 	check.Complete(s.plan, s.facts, first.Logged, &s.Problems)
 	s.findSamples()
@@ -98,7 +98,7 @@ func (s *Summary) checkReach() {
 	for _, r := range s.replicas {
 		for _, w := range r.on.samples {
 			if _, shown := r.shown(w); shown && !s.plan[w.n].Reaches(r.State.Follows) {
-				s.Problems.Addf("replica %d follows %s, and showed write %d of %s", r.Seat, flood.Describe(r.State.Follows), w.n, flood.Describe(s.plan[w.n].Reach))
+				s.Problems.Addf("replica %d follows %s, and showed write %d of %s", r.Node, flood.Describe(r.State.Follows), w.n, flood.Describe(s.plan[w.n].Reach))
 			}
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Summary) checkOrder() {
 	}
 	for row, writes := range rows {
 		slices.SortFunc(writes, func(a, b write) int { return b.stamp.Compare(a.stamp) })
-		winnerShown := map[int]time.Duration{} // by seat: the first time it showed any write that beats the rest
+		winnerShown := map[int]time.Duration{} // by node: the first time it showed any write that beats the rest
 		for i, w := range writes {
 			planned := s.plan[w.N]
 			if at, ok := winnerShown[planned.Origin]; ok && at < planned.Due {
@@ -141,10 +141,10 @@ func (s *Summary) checkOrder() {
 			}
 			for _, seen := range sightings[int(w.N)] {
 				for j := range seen.on.Replicas {
-					r := seated{&seen.on.Replicas[j], seen.on}
+					r := attached{&seen.on.Replicas[j], seen.on}
 					at, shown := r.shown(seen.sampled)
-					if earlier, ok := winnerShown[r.Seat]; shown && (!ok || at < earlier) {
-						winnerShown[r.Seat] = at
+					if earlier, ok := winnerShown[r.Node]; shown && (!ok || at < earlier) {
+						winnerShown[r.Node] = at
 					}
 				}
 			}
@@ -190,7 +190,7 @@ func (s *Summary) Result() *Result {
 
 // A hubLoad is what a replica that follows every group had to do.
 type hubLoad struct {
-	Seat  int    `json:"replica"`
+	Node  int    `json:"replica"`
 	Links int    `json:"links"`
 	Cores figure `json:"cores"`
 	Shown figure `json:"shown"` // operations, during the whole run
@@ -202,7 +202,7 @@ func (s *Summary) busiestHubs() (loads []hubLoad) {
 	for _, r := range s.replicas {
 		if hub(r) {
 			cores := float64(r.Costs.CPU) / float64(r.Costs.Span)
-			loads = append(loads, hubLoad{r.Seat, r.Links, figure(cores), figure(r.Timeline.Shown.sum())})
+			loads = append(loads, hubLoad{r.Node, r.Links, figure(cores), figure(r.Timeline.Shown.sum())})
 		}
 	}
 	slices.SortFunc(loads, func(a, b hubLoad) int { return cmp.Compare(b.Cores, a.Cores) })
@@ -259,7 +259,7 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	var lastSaved time.Duration
 	for _, f := range s.facts {
 		write := s.plan[f.N]
-		origin := s.bySeat[write.Origin]
+		origin := s.byNode[write.Origin]
 		lastSaved = max(lastSaved, f.Saved-origin.on.ahead)
 		if write.Due < s.Warmup {
 			continue

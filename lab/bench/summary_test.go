@@ -47,7 +47,7 @@ var keys = map[int]op.Key{0: {1}, 1: {2}, 2: {3}, 3: {4}}
 
 func newFake() *fake {
 	scenario := Scenario{Nodes: 4, Rate: 200, Warmup: time.Second, Length: 4 * time.Second}
-	plan, err := scenario.plan(Common{Even: true}, past, everySeat)
+	plan, err := scenario.plan(Common{Even: true}, past, everyNode)
 	if err != nil {
 		panic(err)
 	}
@@ -66,8 +66,8 @@ func newFake() *fake {
 		for _, w := range f.plan {
 			r.First = append(r.First, w.Due+time.Duration(200+30*(m-w.Origin%2))*time.Millisecond)
 		}
-		for _, seat := range []int{m, m + 2} {
-			r.Replicas = append(r.Replicas, ReplicaRecord{Seat: seat, Lags: slices.Repeat([]uint32{1}, len(tags)),
+		for _, node := range []int{m, m + 2} {
+			r.Replicas = append(r.Replicas, ReplicaRecord{Node: node, Lags: slices.Repeat([]uint32{1}, len(tags)),
 				State: check.State{Follows: flood.AllGroups, Hash: "h", Tables: model.Digests()}})
 		}
 		f.records = append(f.records, r)

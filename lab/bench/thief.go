@@ -28,15 +28,15 @@ type Thief struct {
 
 // The outsiders of a Thief.
 const (
-	thiefSeat = iota
-	leadSeat
+	thiefNode = iota
+	leadNode
 	thiefOutsiders
 )
 
 // A theft is a Thief while it runs.
 type theft struct {
 	Thief
-	seat  cluster.Seat
+	node  cluster.Node
 	actor liar.Actor
 	lead  *cluster.Replica
 
@@ -81,9 +81,9 @@ func (t *theft) close() {
 
 func (t *theft) prepare(ctx context.Context, r *Run) error {
 	const oldOps = 8000
-	r.keys[r.Nodes+leadSeat] = r.Past.Lead()
+	r.keys[r.Nodes+leadNode] = r.Past.Lead()
 	var old []*op.Op
-	seats, pens, err := r.outsiders(func(l *ledger.Ledger) error {
+	nodes, signers, err := r.outsiders(func(l *ledger.Ledger) error {
 		for _, i := range r.rng(streamAttack).Perm(r.Past.Len())[:min(oldOps, r.Past.Len())] {
 			o, err := l.Log().Op(ledger.Pos(i + 1))
 			if err != nil {
@@ -96,10 +96,10 @@ func (t *theft) prepare(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
-	t.seat, t.actor = seats[thiefSeat], t.arm(pens[thiefSeat], old)
-	lead := seats[leadSeat]
+	t.node, t.actor = nodes[thiefNode], t.arm(signers[thiefNode], old)
+	lead := nodes[leadNode]
 	for _, replica := range r.Replicas[:min(len(r.Replicas), cluster.FewestPeers)] {
-		t.seat.Dial = append(t.seat.Dial, replica.Addr())
+		t.node.Dial = append(t.node.Dial, replica.Addr())
 		lead.Dial = append(lead.Dial, replica.Addr())
 	}
 	if err := r.Past.CopyTo(lead.Dir); err != nil {
@@ -112,10 +112,10 @@ func (t *theft) prepare(ctx context.Context, r *Run) error {
 }
 
 // arm makes the thief.
-func (t *theft) arm(pen liar.Pen, old []*op.Op) liar.Actor {
+func (t *theft) arm(signer liar.Pen, old []*op.Op) liar.Actor {
 	group := flood.GroupName(0)
 	if !t.Forks {
-		return liar.NewThief(liar.Theft{Pen: pen, Role: t.Role, Group: group, Shelter: flood.SpareShelter, Old: old,
+		return liar.NewThief(liar.Theft{Pen: signer, Role: t.Role, Group: group, Shelter: flood.SpareShelter, Old: old,
 			Length: t.Attack, BytesPerSecond: t.MBPerSecond * 1e6})
 	}
 	const branches = 4
@@ -123,11 +123,11 @@ func (t *theft) arm(pen liar.Pen, old []*op.Op) liar.Actor {
 	if t.Role != "observer" {
 		body = liar.LongNote(group)
 	}
-	trial := pen
+	trial := signer
 	trial.Next(body)
 	chain := liar.Allowances[t.Role] / liar.Cost(trial.Next(body))
 	links := min(t.Nodes, cluster.FewestPeers)
-	return liar.Nest(liar.Store{}, []liar.Pen{pen}, links*branches*chain, body, links)
+	return liar.Nest(liar.Store{}, []liar.Pen{signer}, links*branches*chain, body, links)
 }
 
 func (t *theft) attack(ctx context.Context, r *Run) error {
@@ -135,14 +135,14 @@ func (t *theft) attack(ctx context.Context, r *Run) error {
 	defer stop()
 	t.calmMemory = r.Replicas[0].Resident()
 	slog.Info("stealing", "role", t.Role, "for", t.Attack)
-	if err := r.act(during, t.seat, t.actor); err != nil {
+	if err := r.act(during, t.node, t.actor); err != nil {
 		return err
 	}
 
 	slog.Info("revoking")
 	began := time.Now()
 	var revocation struct{ Op op.ID }
-	request := map[string]any{"key": t.seat.Signer.Key(), "keep_none": true}
+	request := map[string]any{"key": t.node.Signer.Key(), "keep_none": true}
 	err := cluster.Retry(ctx, 10*time.Millisecond, func() error {
 		return t.lead.Call(ctx, http.MethodPost, "/v1/revocations", request, &revocation)
 	})

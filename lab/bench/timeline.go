@@ -51,7 +51,7 @@ type MachineTimeline struct {
 	IdlePermille   Series
 	StolenPermille Series
 	LabMillis      Series // the lab's own processor time, the liars' and the link's included
-	ReceivedKB     Series // by the mean seat, with headers; zero where that is unknown
+	ReceivedKB     Series // by the mean node, with headers; zero where that is unknown
 	// FsyncMicros has fsyncProbes values for each second.
 	FsyncMicros Series
 }
@@ -81,7 +81,7 @@ func (r *Run) read() reading {
 	return now
 }
 
-// meanReceived is the bytes that have reached the mean seat, or zero if neither the
+// meanReceived is the bytes that have reached the mean node, or zero if neither the
 // lab's link nor a network interface counts them.
 func (r *Run) meanReceived() (total int64) {
 	if r.link == nil {

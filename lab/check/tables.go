@@ -89,7 +89,7 @@ func Read(ctx context.Context, r *cluster.Replica, schema flood.Schema) (s State
 	return s, err
 }
 
-// Compare checks that the states, by seat, have the model's tables, and that those which
+// Compare checks that the states, by node, have the model's tables, and that those which
 // follow the same groups have one hash.
 func Compare(states map[int]State, model *oracle.Model, problems *Problems) {
 	byGroup := model.ByGroup()
@@ -102,7 +102,7 @@ func Compare(states map[int]State, model *oracle.Model, problems *Problems) {
 		hashes[s.Follows][s.Hash]++
 	}
 	for table := range flood.Tables {
-		right := func(seat int) bool { return states[seat].Tables[table] == want[states[seat].Follows][table] }
+		right := func(node int) bool { return states[node].Tables[table] == want[states[node].Follows][table] }
 		if wrong := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), right); len(wrong) > 0 {
 			first := states[wrong[0]]
 			problems.Addf("replica %d has the wrong %v: its %d rows are not the model's %d (wrong on %d replicas)",

@@ -22,9 +22,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A Seat is a place in a network. A Replica takes it, or anything else that
+// A Node is a place in a network. A Replica takes it, or anything else that
 // speaks the protocol, such as a liar.
-type Seat struct {
+type Node struct {
 	Index   int
 	Signer  *op.Signer
 	DB      op.ID
@@ -32,11 +32,11 @@ type Seat struct {
 	Dir     string   // the folder
 	Listen  string   // IP:PORT, to dial from as well
 	Dial    []string // KEY@IP:PORT of the peers that this side dials
-	Peers   []int    // the seats of those, and of the peers that dial this side
+	Peers   []int    // the numbers of those, and of the peers that dial this side
 }
 
-// Addr is where a peer on this machine dials the seat.
-func (s Seat) Addr() string { return s.Signer.Key().String() + "@" + s.Listen }
+// Addr is where a peer on this machine dials the node.
+func (s Node) Addr() string { return s.Signer.Key().String() + "@" + s.Listen }
 
 // A Program says how replicas run.
 type Program struct {
@@ -48,9 +48,9 @@ type Program struct {
 	Crashed     func(error) // hears when a process ends unasked
 }
 
-// A Replica is a seat's process, and the next after each restart.
+// A Replica is a node's process, and the next after each restart.
 type Replica struct {
-	Seat
+	Node
 	Client
 	program Program
 	process atomic.Pointer[process]
@@ -63,14 +63,14 @@ type process struct {
 	outcome error // set before exited is closed
 }
 
-// NewReplica puts the seat's key in its folder. It starts nothing.
-func NewReplica(seat Seat, program Program) (*Replica, error) {
-	r := &Replica{Seat: seat, program: program}
+// NewReplica puts the node's key in its folder. It starts nothing.
+func NewReplica(node Node, program Program) (*Replica, error) {
+	r := &Replica{Node: node, program: program}
 	r.init(program.Connections)
-	if err := os.MkdirAll(seat.Dir, 0o700); err != nil {
+	if err := os.MkdirAll(node.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	seed := seat.Signer.Seed()
+	seed := node.Signer.Seed()
 	return r, os.WriteFile(r.path("key"), []byte(hex.EncodeToString(seed[:])+"\n"), 0o600)
 }
 

@@ -176,8 +176,8 @@ func (c Change) SQL() (sql string, params []any) {
 	return "DELETE FROM " + layout.Name + where, key
 }
 
-// Board is the query that a group's devices keep open: its 50 busiest supplies.
-func Board(group int) (sql string, params []any) {
+// LiveQuery is the query that a group's devices keep open: its 50 busiest supplies.
+func LiveQuery(group int) (sql string, params []any) {
 	org := GroupName(group)
 	return "SELECT item, quantity, note FROM supplies WHERE org = ? AND shelter_org = ? AND shelter = ? ORDER BY item",
 		[]any{org, org, shelterName(0)}

@@ -234,7 +234,7 @@ func (g *Generator) insert(w *Write) {
 		if kind < 10 {
 			host = GroupName(g.Group())
 		}
-		shelter := shelterName(1 + g.rng.IntN(founding[Shelters]-1)) // shelter 0 holds the Board
+		shelter := shelterName(1 + g.rng.IntN(founding[Shelters]-1)) // shelter 0 holds the LiveQuery
 		row = Row{Supplies, org + "/" + host + "/" + shelter + "/" + g.oneOf(goods...) + "-" + g.unique()}
 	case kind < 78:
 		row = Row{Tasks, org + "/t" + g.unique()}

@@ -19,7 +19,7 @@ import (
 
 const batchOps = 4096
 
-// A batch is operations on their way from the weaver to the log.
+// A batch is operations on their way from the generator to the log.
 type batch struct {
 	unsigned []op.Unsigned
 	parents  [][]oplog.Pos
@@ -59,9 +59,9 @@ func (b *builder) flush() {
 	b.batches <- full
 }
 
-// build adds what weave writes to the replica in dir, which may be new. The
-// context that weave gets ends at the first failure.
-func build(ctx context.Context, dir string, weave func(context.Context, sink)) error {
+// build adds what generate writes to the replica in dir, which may be new. The
+// context that generate gets ends at the first failure.
+func build(ctx context.Context, dir string, generate func(context.Context, sink)) error {
 	s, err := openStore(dir)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func build(ctx context.Context, dir string, weave func(context.Context, sink)) e
 	b := &builder{open: new(batch), batches: make(chan *batch, 4), stop: stop}
 	saved := make(chan step, 4)
 	go func() {
-		weave(ctx, b)
+		generate(ctx, b)
 		b.flush()
 		close(b.batches)
 	}()

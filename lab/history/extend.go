@@ -11,12 +11,12 @@ import (
 )
 
 // extend copies the history to dir, and lets more be written there.
-func (h *History) extend(ctx context.Context, dir string, rng *rand.Rand, write func(context.Context, *weaver)) error {
+func (h *History) extend(ctx context.Context, dir string, rng *rand.Rand, write func(context.Context, *generator)) error {
 	if err := h.CopyTo(dir); err != nil {
 		return err
 	}
 	return build(ctx, dir, func(ctx context.Context, out sink) {
-		w := newWeaver(h.End, rng, out)
+		w := newGenerator(h.End, rng, out)
 		w.settle()
 		write(ctx, w)
 	})
@@ -34,7 +34,7 @@ type Branch struct {
 func (h *History) Branch(ctx context.Context, dir string, seed uint64, side, ops int) (Branch, error) {
 	var b Branch
 	rng := rand.New(rand.NewPCG(seed, uint64(10+side)))
-	err := h.extend(ctx, dir, rng, func(ctx context.Context, w *weaver) {
+	err := h.extend(ctx, dir, rng, func(ctx context.Context, w *generator) {
 		traffic := flood.NewGenerator(rng, h.Pools.Clone())
 		authors := map[int]bool{}
 		for n := 0; n < ops && ctx.Err() == nil; n++ {
@@ -66,7 +66,7 @@ func (h *History) Theft(ctx context.Context, dir string, seed uint64, puppets, s
 	t := &Theft{Pools: h.Pools.Clone()}
 	rng := rand.New(rand.NewPCG(seed, 20))
 	var steward author
-	err := h.extend(ctx, dir, rng, func(ctx context.Context, w *weaver) {
+	err := h.extend(ctx, dir, rng, func(ctx context.Context, w *generator) {
 		thief := len(w.Authors)
 		w.Authors = append(w.Authors, make([]author, 1+puppets)...)
 		w.grant(firstSteward, thief, 1, "lead", everywhere)

@@ -67,7 +67,7 @@ func everywhere(int) string { return "*" }
 func generate(ctx context.Context, p Params, out sink) *History {
 	rng := rand.New(rand.NewPCG(p.Seed, 0))
 	h := &History{Params: p, Pools: new(flood.Pools), Model: oracle.New()}
-	w := newWeaver(edge{Seed: p.Seed, Authors: make([]author, p.Authors()), Now: epoch, Schema: p.Schema}, rng, out)
+	w := newGenerator(edge{Seed: p.Seed, Authors: make([]author, p.Authors()), Now: epoch, Schema: p.Schema}, rng, out)
 	w.found()
 	w.enrolMembers()
 	w.enrolDevices()
@@ -100,14 +100,14 @@ func generate(ctx context.Context, p Params, out sink) *History {
 	return h
 }
 
-func (w *weaver) found() {
+func (w *generator) found() {
 	text := map[flood.Schema]string{flood.Plain: examples.Flood, flood.Partitioned: examples.FloodGroups}[w.Schema]
 	w.write(founder, op.Genesis{Founders: []op.Key{w.signer(founder).Key()}, Threshold: 1, Schema: text})
 	w.DB, w.Authors[founder].Grant = w.Head.ID, w.Head
 	w.grant(founder, firstSteward, stewards, "steward", everywhere)
 }
 
-func (w *weaver) enrolMembers() {
+func (w *generator) enrolMembers() {
 	const each = flood.Groups / stewards
 	for s := range stewards {
 		w.grant(firstSteward+s, firstLead+s*each, each, "lead", func(i int) string { return flood.GroupName(s*each + i) })
@@ -124,7 +124,7 @@ func (w *weaver) enrolMembers() {
 	}
 }
 
-func (w *weaver) enrolDevices() {
+func (w *generator) enrolDevices() {
 	for r := range regionals {
 		w.grant(firstSteward+r%stewards, firstRegional+r, 1, "lead", everywhere)
 		var grants op.Grants
@@ -136,7 +136,7 @@ func (w *weaver) enrolDevices() {
 	}
 }
 
-func (w *weaver) enrolSpares() {
+func (w *generator) enrolSpares() {
 	for _, role := range []string{"coordinator", "volunteer", "observer"} {
 		var grants op.Grants
 		for i := range Spares {

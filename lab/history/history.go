@@ -111,7 +111,7 @@ var fingerprint = sync.OnceValues(func() (string, error) {
 	defer os.RemoveAll(dir)
 	var head op.ID
 	err = build(context.Background(), dir, func(_ context.Context, out sink) {
-		w := newWeaver(edge{Authors: make([]author, firstRegional), Now: epoch}, rand.New(rand.NewPCG(0, 0)), out)
+		w := newGenerator(edge{Authors: make([]author, firstRegional), Now: epoch}, rand.New(rand.NewPCG(0, 0)), out)
 		w.found()
 		head = w.Head.ID
 	})

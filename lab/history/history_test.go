@@ -27,7 +27,7 @@ func (g *graph) fail(err error)                          { g.t.Fatal(err) }
 func TestAtPeakAnOperationNamesAbout94Heads(t *testing.T) {
 	const ops, authors = 2400, 1000
 	g := &graph{t: t}
-	w := newWeaver(edge{Authors: make([]author, authors), Now: epoch}, rand.New(rand.NewPCG(1, 1)), g)
+	w := newGenerator(edge{Authors: make([]author, authors), Now: epoch}, rand.New(rand.NewPCG(1, 1)), g)
 	w.found()
 	w.grant(founder, firstRegional, authors-firstRegional, "steward", everywhere)
 	w.settle()

@@ -16,7 +16,7 @@ import (
 type Planned struct {
 	flood.Write
 	Due    time.Duration // from the start of the run
-	Origin int           // a seat
+	Origin int           // a node
 	// Reach is the group whose followers get it, or flood.AllGroups. It outlasts the Changes.
 	Reach  int
 	Author int // whose key signs it: the same number, unless it is Remote
@@ -33,16 +33,16 @@ func (p Planned) Remote() bool { return p.Author != p.Origin }
 
 // An Origin is a writer and what its grant allows.
 type Origin struct {
-	Seat, Author int
+	Node, Author int
 	Group        int // or flood.AllGroups
 	Coordinator  bool
 }
 
-// Everywhere makes origins of seats whose grants cover every group.
-func Everywhere(seats []int) []Origin {
-	origins := make([]Origin, len(seats))
-	for i, seat := range seats {
-		origins[i] = Origin{Seat: seat, Author: seat, Group: flood.AllGroups, Coordinator: true}
+// Everywhere makes origins of nodes whose grants cover every group.
+func Everywhere(nodes []int) []Origin {
+	origins := make([]Origin, len(nodes))
+	for i, node := range nodes {
+		origins[i] = Origin{Node: node, Author: node, Group: flood.AllGroups, Coordinator: true}
 	}
 	return origins
 }
@@ -138,7 +138,7 @@ func (s Schedule) Plan(rng *rand.Rand, pools *flood.Pools, origins []Origin) ite
 				able := coordinators[group]
 				origin = able[rng.IntN(len(able))]
 			}
-			planned := Planned{Write: write, Due: due, Origin: origin.Seat, Author: origin.Author, Reach: group}
+			planned := Planned{Write: write, Due: due, Origin: origin.Node, Author: origin.Author, Reach: group}
 			if write.InRoot() {
 				planned.Reach = flood.AllGroups
 			}

@@ -32,7 +32,7 @@ type Answer struct {
 // A Writer sends the planned writes whose origins are its replicas.
 type Writer struct {
 	Plan     []Planned
-	Replicas map[int]*cluster.Replica // by seat
+	Replicas map[int]*cluster.Replica // by node
 	Start    time.Time
 	Name     string    // makes request ids unique to the run
 	Journal  io.Writer // if set, gets every answer as it comes

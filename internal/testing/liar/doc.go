@@ -5,7 +5,7 @@
 // writes, and a Member is the two together. A Flooder tries to exhaust one replica.
 // A Dealer hands out operations that no honest device would make, such as the branches
 // of a forked key. A Thief spends a stolen key's allowance on valid operations. A Crowd and
-// a Town are honest, but pass for thousands of devices.
+// a Population are honest, but pass for thousands of devices.
 //
 // Most attacks keep just inside the protocol's rules, because a peer that is banned at
 // once does little harm. None of these types does any I/O of its own: Run puts an Actor

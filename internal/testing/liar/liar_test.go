@@ -345,7 +345,7 @@ func TestAThiefSpendsMostOfItsAllowanceOnValidOperations(t *testing.T) {
 	}
 }
 
-func TestATownsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
+func TestAPopulationsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
 	const writers = 3
 	w := newWorld(t, 2+writers)
 	replica := w.honest(0)
@@ -355,9 +355,9 @@ func TestATownsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
 		pens = append(pens, w.pen(2+i))
 		grants = append(grants, pens[i].Past...)
 	}
-	street := NewTown(w.founder.Next(op.Merge{}).Op(), grants).NewStreet()
-	street.heads = []uint64{0} // the replica lacks that merge
-	w.link(0, w.add(1, street))
+	gateway := NewPopulation(w.founder.Next(op.Merge{}).Op(), grants).NewGateway()
+	gateway.heads = []uint64{0} // the replica lacks that merge
+	w.link(0, w.add(1, gateway))
 	parents := func(id op.ID) []op.ID {
 		w.run(10 * StepEvery)
 		p := replica.Log().Find(id)
@@ -366,30 +366,30 @@ func TestATownsWritersSeeOnlyWhatTheirReplicaShows(t *testing.T) {
 		}
 		return replica.Get(p).Op().Parents
 	}
-	shown := func(id op.ID) { street.Shown(binary.BigEndian.Uint64(id[:])) }
+	shown := func(id op.ID) { gateway.Shown(binary.BigEndian.Uint64(id[:])) }
 
-	first := street.Write(&pens[0], op.Merge{})
-	second := street.Write(&pens[1], op.Merge{})
+	first := gateway.Write(&pens[0], op.Merge{})
+	second := gateway.Write(&pens[1], op.Merge{})
 	if slices.Contains(parents(second), first) {
 		t.Error("a writer named its neighbour's write before that was shown")
 	}
 	shown(first)
 	shown(second)
-	third := street.Write(&pens[0], op.Merge{})
+	third := gateway.Write(&pens[0], op.Merge{})
 	if got := parents(third); !slices.Contains(got, first) || !slices.Contains(got, second) {
 		t.Error("a writer did not name every head")
 	}
 	shown(third)
-	if got := parents(street.Write(&pens[2], op.Merge{})); len(got) != 2 || !slices.Contains(got, third) {
+	if got := parents(gateway.Write(&pens[2], op.Merge{})); len(got) != 2 || !slices.Contains(got, third) {
 		t.Errorf("a writer named %d parents, and not just the one head and its grant", len(got))
 	}
 
-	// A real replica's write covers heads too, once the town has been told of it.
+	// A real replica's write covers heads too, once the population has been told of it.
 	real := op.ID{1}
 	shown(real)
-	street.town.Adopt(real, op.Key{1}, 1, []op.ID{third})
-	shown(street.Write(&pens[1], op.Merge{}))
-	if heads := street.headNumbers(); len(heads) != 2 || street.town.all()[heads[0]].ID != real {
-		t.Errorf("the street's heads are %v, and not the real write and the one beside it", heads)
+	gateway.population.Adopt(real, op.Key{1}, 1, []op.ID{third})
+	shown(gateway.Write(&pens[1], op.Merge{}))
+	if heads := gateway.headNumbers(); len(heads) != 2 || gateway.population.all()[heads[0]].ID != real {
+		t.Errorf("the gateway's heads are %v, and not the real write and the one beside it", heads)
 	}
 }

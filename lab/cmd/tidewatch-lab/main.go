@@ -102,7 +102,7 @@ as the replica of a coordinator of every group, ready for "tidewatch serve --dir
 		if err := past.CopyTo(dirs[0]); err != nil {
 			return err
 		}
-		_, err = cluster.NewReplica(cluster.Seat{Dir: dirs[0], Signer: past.Device(0)}, cluster.Program{})
+		_, err = cluster.NewReplica(cluster.Node{Dir: dirs[0], Signer: past.Device(0)}, cluster.Program{})
 		return err
 	}
 	return cmd

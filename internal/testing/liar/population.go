@@ -12,22 +12,22 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// A Town is thousands of honest writers who have no replicas of their own. They live in
-// Streets, each behind one real replica.
+// A Population is thousands of honest writers who have no replicas of their own. They sit behind
+// Gateways, each of which is linked to one real replica.
 //
-// A writer sees what its street's replica shows, and its own writes. Its write reaches that
+// A writer sees what its gateway's replica shows, and its own writes. Its write reaches that
 // replica over a link, like any other device's, and so its neighbours see it only once the
 // replica has shown it. Keys that wrote on one replica's log would instead name each other's
 // writes at once, and the network would have no more heads than it has replicas. For the same
-// reason a street's replica must make no writes itself. Other replicas may, if Adopt is told of them.
-type Town struct {
+// reason a gateway's replica must make no writes itself. Other replicas may, if Adopt is told of them.
+type Population struct {
 	mu      sync.RWMutex
-	ops     []townOp       // numbered in the order of writing, after the history's last
+	ops     []writtenOp    // numbered in the order of writing, after the history's last
 	numbers map[uint64]int // by the first eight bytes of the id
 	grants  map[op.ID]wire.Name
 }
 
-type townOp struct {
+type writtenOp struct {
 	Parent
 	name    wire.Name
 	parents numberSet
@@ -50,10 +50,10 @@ func (s *numberSet) add(n int) {
 	s.words[n/64-s.skipped] |= 1 << (n % 64)
 }
 
-// NewTown makes one that writes after head, which descends from the whole history. Grants
+// NewPopulation makes one that writes after head, which descends from the whole history. Grants
 // are the operations that made the writers' grants.
-func NewTown(head *op.Op, grants []*op.Op) *Town {
-	t := &Town{numbers: map[uint64]int{}, grants: map[op.ID]wire.Name{}}
+func NewPopulation(head *op.Op, grants []*op.Op) *Population {
+	t := &Population{numbers: map[uint64]int{}, grants: map[op.ID]wire.Name{}}
 	for _, o := range grants {
 		t.grants[o.ID] = shortName(o)
 	}
@@ -69,33 +69,33 @@ func shortName(o *op.Op) wire.Name {
 }
 
 // add numbers an operation, unless it has a number already.
-func (t *Town) add(o Parent, name wire.Name, parents numberSet) (number int) {
+func (t *Population) add(o Parent, name wire.Name, parents numberSet) (number int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if number, known := t.numbers[o.ID.Word()]; known {
 		return number
 	}
 	t.numbers[o.ID.Word()] = len(t.ops)
-	t.ops = append(t.ops, townOp{o, name, parents})
+	t.ops = append(t.ops, writtenOp{o, name, parents})
 	return len(t.ops) - 1
 }
 
 // number finds an operation by the first eight bytes of its id.
-func (t *Town) number(prefix uint64) (n int, known bool) {
+func (t *Population) number(prefix uint64) (n int, known bool) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	n, known = t.numbers[prefix]
 	return n, known
 }
 
-// Knows reports whether an operation is the town's, or has been adopted.
-func (t *Town) Knows(id op.ID) bool {
+// Knows reports whether an operation is the population's, or has been adopted.
+func (t *Population) Knows(id op.ID) bool {
 	_, known := t.number(id.Word())
 	return known
 }
 
-// Adopt tells the town of a real replica's write. It must know all the parents but those in the history.
-func (t *Town) Adopt(id op.ID, author op.Key, seq uint32, parents []op.ID) {
+// Adopt tells the population of a real replica's write. It must know all the parents but those in the history.
+func (t *Population) Adopt(id op.ID, author op.Key, seq uint32, parents []op.ID) {
 	var numbers []int
 	for _, parent := range parents {
 		if n, known := t.number(parent.Word()); known {
@@ -115,41 +115,41 @@ func (t *Town) Adopt(id op.ID, author op.Key, seq uint32, parents []op.ID) {
 }
 
 // all is the operations so far, which never change.
-func (t *Town) all() []townOp {
+func (t *Population) all() []writtenOp {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.ops
 }
 
-// A Street is the writers behind one replica, and the Actor on their link to it.
-type Street struct {
-	town *Town
+// A Gateway is the writers behind one replica, and the Actor on their link to it.
+type Gateway struct {
+	population *Population
 
 	mu sync.Mutex
-	// heads is a bitmap of the town's operations that the replica has shown, and that
+	// heads is a bitmap of the population's operations that the replica has shown, and that
 	// none that it has shown names. It has none in the words before first.
 	heads []uint64
 	first int
 	fresh []item // shown or written since the last Step
-	// unseen has what the replica has shown from the first operation that the town does not know yet.
+	// unseen has what the replica has shown from the first operation that the population does not know yet.
 	unseen []uint64
 
 	link    engine.LinkID
 	feeder  *feeder
-	entries map[int]uint64 // the last under which each of the town's operations was listed
+	entries map[int]uint64 // the last under which each of the population's operations was listed
 }
 
-// NewStreet adds one, whose replica shows the history.
-func (t *Town) NewStreet() *Street { return &Street{town: t, heads: []uint64{1}} }
+// NewGateway adds one, whose replica shows the history.
+func (t *Population) NewGateway() *Gateway { return &Gateway{population: t, heads: []uint64{1}} }
 
-// Shown tells the street of each operation that its replica shows, in order, by the first eight
+// Shown tells the gateway of each operation that its replica shows, in order, by the first eight
 // bytes of its id. The writers see nothing beyond a real replica's write until that is adopted.
-func (s *Street) Shown(prefix uint64) {
+func (s *Gateway) Shown(prefix uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unseen = append(s.unseen, prefix)
 	for len(s.unseen) > 0 {
-		n, known := s.town.number(s.unseen[0])
+		n, known := s.population.number(s.unseen[0])
 		if !known {
 			return
 		}
@@ -159,8 +159,8 @@ func (s *Street) Shown(prefix uint64) {
 }
 
 // see makes an operation a head, in place of its parents.
-func (s *Street) see(n int) {
-	shown := &s.town.all()[n]
+func (s *Gateway) see(n int) {
+	shown := &s.population.all()[n]
 	for len(s.heads) <= n/64 {
 		s.heads = append(s.heads, 0)
 	}
@@ -168,7 +168,7 @@ func (s *Street) see(n int) {
 	for i, word := range shown.parents.words {
 		s.heads[shown.parents.skipped+i] &^= word
 	}
-	// Like any device, the street lists what it has, so that its records can name parents by distance.
+	// Like any device, the gateway lists what it has, so that its records can name parents by distance.
 	s.fresh = append(s.fresh, item{Entry: wire.Entry{Name: shown.name}, known: &shown.ID, listed: s.noteEntry(n)})
 	s.first = min(s.first, n/64)
 	for s.heads[s.first] == 0 {
@@ -176,11 +176,11 @@ func (s *Street) see(n int) {
 	}
 }
 
-func (s *Street) noteEntry(number int) func(uint64) {
+func (s *Gateway) noteEntry(number int) func(uint64) {
 	return func(entry uint64) { s.entries[number] = entry }
 }
 
-func (s *Street) headNumbers() (numbers []int) {
+func (s *Gateway) headNumbers() (numbers []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := s.first; i < len(s.heads); i++ {
@@ -192,8 +192,8 @@ func (s *Street) headNumbers() (numbers []int) {
 }
 
 // Write has a writer name every head that it sees, as the product does: with merges first,
-// if one operation cannot name them all. One goroutine must make all of a street's writes.
-func (s *Street) Write(pen *Pen, body op.Body) op.ID {
+// if one operation cannot name them all. One goroutine must make all of a gateway's writes.
+func (s *Gateway) Write(pen *Pen, body op.Body) op.ID {
 	const room = limit.Parents - 2 // for prev and the grant
 	heads := s.headNumbers()
 	for ; len(heads) > room; heads = heads[room:] {
@@ -202,14 +202,14 @@ func (s *Street) Write(pen *Pen, body op.Body) op.ID {
 	return s.write(pen, body, heads)
 }
 
-func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
-	prev, known := s.town.number(pen.Prev.Word())
+func (s *Gateway) write(pen *Pen, body op.Body, heads []int) op.ID {
+	prev, known := s.population.number(pen.Prev.Word())
 	at, named := slices.BinarySearch(heads, prev)
 	if known && !named {
 		heads = slices.Insert(slices.Clone(heads), at, prev)
 	}
 
-	ops := s.town.all()
+	ops := s.population.all()
 	var set numberSet
 	var parents []Parent
 	for _, n := range heads {
@@ -217,7 +217,7 @@ func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
 		parents = append(parents, ops[n].Parent)
 	}
 	o := pen.Next(body, parents...)
-	number := s.town.add(Parent{o.ID, o.Depth}, shortName(o), set)
+	number := s.population.add(Parent{o.ID, o.Depth}, shortName(o), set)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -226,10 +226,10 @@ func (s *Street) write(pen *Pen, body op.Body, heads []int) op.ID {
 	return o.ID
 }
 
-// record is the short form of an operation that names those of the town's.
-func (s *Street) record(o *op.Op, parents []int, entry uint64) []byte {
-	ops := s.town.all()
-	r := wire.Record{Author: o.Author, Depth: o.Depth, Rest: o.Rest(), Far: []wire.Name{s.town.grants[o.Uses[0].Op]}}
+// record is the short form of an operation that names those of the population's.
+func (s *Gateway) record(o *op.Op, parents []int, entry uint64) []byte {
+	ops := s.population.all()
+	r := wire.Record{Author: o.Author, Depth: o.Depth, Rest: o.Rest(), Far: []wire.Name{s.population.grants[o.Uses[0].Op]}}
 	for _, n := range parents {
 		at, listed := s.entries[n]
 		switch {
@@ -244,8 +244,8 @@ func (s *Street) record(o *op.Op, parents []int, entry uint64) []byte {
 	return r.Append(nil, o.Seq)
 }
 
-// Connect takes a link to the street's replica, and lists on it what the last link had not delivered.
-func (s *Street) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
+// Connect takes a link to the gateway's replica, and lists on it what the last link had not delivered.
+func (s *Gateway) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
 	f := newFeeder(nil)
 	f.pushes = true
 	if s.feeder != nil {
@@ -255,21 +255,21 @@ func (s *Street) Connect(_ time.Time, id engine.LinkID, _ engine.Peer) {
 }
 
 // Receive answers the replica.
-func (s *Street) Receive(_ time.Time, id engine.LinkID, frame []byte) {
+func (s *Gateway) Receive(_ time.Time, id engine.LinkID, frame []byte) {
 	if id == s.link {
 		s.feeder.receive(frame, nil)
 	}
 }
 
 // Disconnect waits for another link.
-func (s *Street) Disconnect(_ time.Time, id engine.LinkID) {
+func (s *Gateway) Disconnect(_ time.Time, id engine.LinkID) {
 	if id == s.link {
 		s.link = 0
 	}
 }
 
 // Step lists and pushes what has been written.
-func (s *Street) Step(time.Time, func(engine.LinkID) int) ([]engine.Output, error) {
+func (s *Gateway) Step(time.Time, func(engine.LinkID) int) ([]engine.Output, error) {
 	if s.link == 0 {
 		return nil, nil
 	}

@@ -18,35 +18,35 @@ import (
 	"tidewatch.example/tidewatch/lab/load"
 )
 
-// A town is the Scenario's Writers that have no replica. See liar.Town.
-type town struct {
-	*liar.Town
-	pens    []liar.Pen           // by author, the replicas' own included
-	streets map[int]*liar.Street // by their replica's seat
+// A population is the Scenario's Writers that have no replica. See liar.Population.
+type population struct {
+	*liar.Population
+	signers  []liar.Pen            // by author, the replicas' own included
+	gateways map[int]*liar.Gateway // by their replica's node
 	// past has the operations of the history that the real replicas' writes have named.
 	past sync.Map
 }
 
-// settleTown prepares the writers, if there are any.
-func (r *Run) settleTown() error {
+// prepareVirtualWriters prepares the writers, if there are any.
+func (r *Run) prepareVirtualWriters() error {
 	if r.Writers == 0 {
 		return nil
 	}
 	return r.withPast(func(l *ledger.Ledger) error {
-		r.town = &town{streets: map[int]*liar.Street{}}
+		r.population = &population{gateways: map[int]*liar.Gateway{}}
 		var grants []*op.Op
 		seen := map[op.ID]bool{}
 		for author := range r.Writers {
-			pen, err := r.pen(author, l)
+			signer, err := r.signerAt(author, l)
 			if err != nil {
 				return err
 			}
-			r.town.pens = append(r.town.pens, pen)
-			if seen[pen.Grant.Op] {
+			r.population.signers = append(r.population.signers, signer)
+			if seen[signer.Grant.Op] {
 				continue
 			}
-			seen[pen.Grant.Op] = true
-			grant, err := l.Log().Op(l.Log().Find(pen.Grant.Op))
+			seen[signer.Grant.Op] = true
+			grant, err := l.Log().Op(l.Log().Find(signer.Grant.Op))
 			if err != nil {
 				return err
 			}
@@ -56,17 +56,17 @@ func (r *Run) settleTown() error {
 		if err != nil {
 			return err
 		}
-		r.town.Town = liar.NewTown(head, grants)
+		r.population.Population = liar.NewPopulation(head, grants)
 		for _, replica := range r.Replicas {
-			r.town.streets[replica.Index] = r.town.NewStreet()
+			r.population.gateways[replica.Index] = r.population.NewGateway()
 		}
 		return nil
 	})
 }
 
-// adopt tells the town of a replica's write, after any ancestors that it does not know yet.
+// adopt tells the population of a replica's write, after any ancestors that it does not know yet.
 func (r *Run) adopt(ctx context.Context, origin *cluster.Replica, id op.ID) error {
-	if _, isPast := r.town.past.Load(id); isPast || r.town.Knows(id) {
+	if _, isPast := r.population.past.Load(id); isPast || r.population.Knows(id) {
 		return nil
 	}
 	var o struct {
@@ -77,10 +77,10 @@ func (r *Run) adopt(ctx context.Context, origin *cluster.Replica, id op.ID) erro
 	}
 	describe := func() error { return origin.Call(ctx, http.MethodGet, "/v1/ops/"+id.String(), nil, &o) }
 	if err := cluster.Retry(ctx, 100*time.Millisecond, describe); err != nil {
-		return fmt.Errorf("describing %s to the town: %w", id.Short(), err)
+		return fmt.Errorf("describing %s to the population: %w", id.Short(), err)
 	}
 	if o.Position <= r.start(origin) {
-		r.town.past.Store(id, true)
+		r.population.past.Store(id, true)
 		return nil
 	}
 	for _, parent := range o.Parents {
@@ -88,44 +88,44 @@ func (r *Run) adopt(ctx context.Context, origin *cluster.Replica, id op.ID) erro
 			return err
 		}
 	}
-	r.town.Adopt(id, o.Author, o.Seq, o.Parents)
+	r.population.Adopt(id, o.Author, o.Seq, o.Parents)
 	return nil
 }
 
-// linkTown gives each street its link, from an address of its own, until ctx ends.
-func (r *Run) linkTown(ctx context.Context) {
-	if r.town == nil {
+// linkGateways gives each gateway its link, from an address of its own, until ctx ends.
+func (r *Run) linkGateways(ctx context.Context) {
+	if r.population == nil {
 		return
 	}
 	for i, replica := range r.Replicas {
-		seat := r.Seat(r.Nodes + i)
-		seat.Signer, seat.Dial = r.Past.Device(i), []string{replica.Addr()}
+		node := r.Node(r.Nodes + i)
+		node.Signer, node.Dial = r.Past.Device(i), []string{replica.Addr()}
 		r.helpers.Go(func() {
-			if err := r.act(ctx, seat, r.town.streets[replica.Index]); err != nil {
+			if err := r.act(ctx, node, r.population.gateways[replica.Index]); err != nil {
 				r.crashed(fmt.Errorf("the writers behind %v: %w", replica, err))
 			}
 		})
 	}
 }
 
-// writeInTown makes the planned writes of those who have no replica.
-func (r *Run) writeInTown(ctx context.Context, busy *sync.WaitGroup) {
-	if r.town == nil {
+// writeVirtually makes the planned writes of those who have no replica.
+func (r *Run) writeVirtually(ctx context.Context, busy *sync.WaitGroup) {
+	if r.population == nil {
 		return
 	}
-	for seat, street := range r.town.streets {
+	for node, gateway := range r.population.gateways {
 		busy.Go(func() {
 			for n, write := range r.writer.Plan {
-				if write.Origin != seat || !write.Remote() {
+				if write.Origin != node || !write.Remote() {
 					continue
 				}
 				if !r.at(ctx, write.Due) {
 					return
 				}
 				sent := time.Since(r.Began)
-				pen := &r.town.pens[write.Author]
-				pen.Time = time.Now().UnixMilli()
-				id := street.Write(pen, history.Rows(write.Write))
+				signer := &r.population.signers[write.Author]
+				signer.Time = time.Now().UnixMilli()
+				id := gateway.Write(signer, history.Rows(write.Write))
 				r.writer.Note(load.Answer{N: int64(n), Op: id, Sent: sent, Saved: time.Since(r.Began), Rows: int32(len(write.Changes)), Tries: 1})
 			}
 		})
@@ -135,9 +135,9 @@ func (r *Run) writeInTown(ctx context.Context, busy *sync.WaitGroup) {
 // authors has the key of everyone who writes on this machine.
 func (r *Run) authors() map[int]op.Key {
 	keys := r.Keys()
-	if r.town != nil {
-		for author, pen := range r.town.pens {
-			keys[author] = pen.Key()
+	if r.population != nil {
+		for author, signer := range r.population.signers {
+			keys[author] = signer.Key()
 		}
 	}
 	return keys

@@ -18,8 +18,8 @@ import (
 	"tidewatch.example/tidewatch/lab/oracle"
 )
 
-// A Board is a live query on a group's supplies, and the rows that an app would show from it.
-type Board struct {
+// A LiveQuery is a live query on a group's supplies, and the rows that an app would show from it.
+type LiveQuery struct {
 	replica *cluster.Replica
 	query   cluster.Statement
 
@@ -27,15 +27,15 @@ type Board struct {
 	rows map[string]int // how often each row shows
 }
 
-// OpenBoard subscribes to a group's supplies until ctx ends, across restarts.
-func OpenBoard(ctx context.Context, r *cluster.Replica, group int) *Board {
-	sql, params := flood.Board(group)
+// OpenLiveQuery subscribes to a group's supplies until ctx ends, across restarts.
+func OpenLiveQuery(ctx context.Context, r *cluster.Replica, group int) *LiveQuery {
+	sql, params := flood.LiveQuery(group)
 	return Subscribe(ctx, r, cluster.Statement{SQL: sql, Params: params})
 }
 
-// Subscribe is OpenBoard for any query.
-func Subscribe(ctx context.Context, r *cluster.Replica, query cluster.Statement) *Board {
-	b := &Board{replica: r, query: query, rows: map[string]int{}}
+// Subscribe is OpenLiveQuery for any query.
+func Subscribe(ctx context.Context, r *cluster.Replica, query cluster.Statement) *LiveQuery {
+	b := &LiveQuery{replica: r, query: query, rows: map[string]int{}}
 	go func() {
 		b.follow(ctx)
 		for cluster.Sleep(ctx, 100*time.Millisecond) {
@@ -45,7 +45,7 @@ func Subscribe(ctx context.Context, r *cluster.Replica, query cluster.Statement)
 	return b
 }
 
-func (b *Board) follow(ctx context.Context) {
+func (b *LiveQuery) follow(ctx context.Context) {
 	body, err := b.replica.Stream(ctx, http.MethodPost, "/v1/subscribe", b.query)
 	if err != nil {
 		return
@@ -77,8 +77,8 @@ func count(counts map[string]int, rows [][]any, by int) {
 	}
 }
 
-// Check compares the board with a plain query. Writes must have stopped.
-func (b *Board) Check(ctx context.Context) error {
+// Check compares the live query with a plain query. Writes must have stopped.
+func (b *LiveQuery) Check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
 	return cluster.Retry(ctx, 100*time.Millisecond, func() error {

@@ -68,9 +68,9 @@ type sink interface {
 	fail(error)
 }
 
-// A weaver writes operations as authors spread over a network would: each names
+// A generator writes operations as authors spread over a network would: each names
 // the heads of what has reached its author by then.
-type weaver struct {
+type generator struct {
 	edge
 	rng       *rand.Rand
 	signers   map[int]*op.Signer
@@ -81,9 +81,9 @@ type weaver struct {
 	out       sink
 }
 
-// newWeaver carries on from an edge whose Head descends from everything.
-func newWeaver(e edge, rng *rand.Rand, out sink) *weaver {
-	w := &weaver{edge: e, rng: rng, signers: map[int]*op.Signer{}, floor: e.Head.Pos, frontiers: map[string]*frontier{}, out: out}
+// newGenerator carries on from an edge whose Head descends from everything.
+func newGenerator(e edge, rng *rand.Rand, out sink) *generator {
+	w := &generator{edge: e, rng: rng, signers: map[int]*op.Signer{}, floor: e.Head.Pos, frontiers: map[string]*frontier{}, out: out}
 	w.Lengths = map[string]int{}
 	w.Authors = slices.Clone(e.Authors)
 	if e.Head.Pos > 0 {
@@ -97,7 +97,7 @@ func signer(seed uint64, kind string, n int) *op.Signer {
 	return op.NewSigner(sha256.Sum256(fmt.Append(nil, "tidewatch lab ", seed, " ", kind, " ", n)))
 }
 
-func (w *weaver) signer(who int) *op.Signer {
+func (w *generator) signer(who int) *op.Signer {
 	if w.signers[who] == nil {
 		w.signers[who] = signer(w.Seed, "author", who)
 	}
@@ -107,7 +107,7 @@ func (w *weaver) signer(who int) *op.Signer {
 // delay draws how long an operation takes to reach someone, in a network of
 // 1,000 devices with 16 peers each and 50 ms a hop. It gives about 94 parents
 // at 2,000 writes a second.
-func (w *weaver) delay() time.Duration {
+func (w *generator) delay() time.Duration {
 	hops := 4
 	switch n := w.rng.IntN(1000); {
 	case n < 16:
@@ -121,15 +121,15 @@ func (w *weaver) delay() time.Duration {
 }
 
 // step lets time pass until the next write, at so many a second.
-func (w *weaver) step(rate float64) {
+func (w *generator) step(rate float64) {
 	w.Now = w.Now.Add(time.Duration(w.rng.ExpFloat64() / rate * float64(time.Second)))
 }
 
 // settle lets everything reach everyone, so that the next write covers it all.
-func (w *weaver) settle() { w.Now = w.Now.Add(time.Second) }
+func (w *generator) settle() { w.Now = w.Now.Add(time.Second) }
 
 // heads finds what a's next operation descends from, and fills in r.
-func (w *weaver) heads(a *author, r *recent) (heads []ref) {
+func (w *generator) heads(a *author, r *recent) (heads []ref) {
 	for w.floor < w.Head.Pos && w.Now.Sub(w.ring[(w.floor+1)%window].at) >= horizon {
 		w.floor++
 	}
@@ -153,7 +153,7 @@ func (w *weaver) heads(a *author, r *recent) (heads []ref) {
 var one = big.NewInt(1)
 
 // frontier is a partition's.
-func (w *weaver) frontier(partition string) *frontier {
+func (w *generator) frontier(partition string) *frontier {
 	if w.frontiers[partition] == nil {
 		w.frontiers[partition] = new(frontier)
 	}
@@ -161,10 +161,10 @@ func (w *weaver) frontier(partition string) *frontier {
 }
 
 // write makes an author's next operation in the root, now.
-func (w *weaver) write(who int, body op.Body) oracle.Stamp { return w.writeIn("", who, body) }
+func (w *generator) write(who int, body op.Body) oracle.Stamp { return w.writeIn("", who, body) }
 
 // writeIn is write for any partition.
-func (w *weaver) writeIn(partition string, who int, body op.Body) oracle.Stamp {
+func (w *generator) writeIn(partition string, who int, body op.Body) oracle.Stamp {
 	a, pos := &w.Authors[who], w.Head.Pos+1
 	r := &w.ring[pos%window]
 	r.Pos, r.at, r.Depth = pos, w.Now, 1
@@ -212,7 +212,7 @@ func (w *weaver) writeIn(partition string, who int, body op.Body) oracle.Stamp {
 }
 
 // grant gives a role to the authors numbered from first, once all is quiet.
-func (w *weaver) grant(by, first, count int, role string, scope func(i int) string) {
+func (w *generator) grant(by, first, count int, role string, scope func(i int) string) {
 	grants := make(op.Grants, count)
 	for i := range grants {
 		grants[i] = op.Grant{Key: w.signer(first + i).Key(), Role: role, Scope: scope(i)}
@@ -230,7 +230,7 @@ func (w *weaver) grant(by, first, count int, role string, scope func(i int) stri
 }
 
 // end closes the history with a merge of every head.
-func (w *weaver) end() edge {
+func (w *generator) end() edge {
 	w.settle()
 	w.write(founder, op.Merge{})
 	return w.edge

@@ -51,7 +51,7 @@ const (
 	streamTopology = iota + 100
 	streamLiars
 	streamPlan
-	streamBoards
+	streamLiveQueries
 	streamChurn
 	streamAttack
 	streamPartition
@@ -77,15 +77,15 @@ func (c Common) result(name string) *Result {
 	return r
 }
 
-// A Rig is one run's folder, link and processes.
-type Rig struct {
+// A Fixture is one run's folder, link and processes.
+type Fixture struct {
 	Common
 	Past     *history.History
 	Replicas []*cluster.Replica
 
-	// members has the keys of the first seats. Later ones have the history's devices.
+	// members has the keys of the first nodes. Later ones have the history's devices.
 	members   []history.Member
-	keys      map[int]*op.Signer // by seat, in place of either
+	keys      map[int]*op.Signer // by node, in place of either
 	discovery bool               // replicas choose their own peers
 
 	link    *link.Link // nil without one
@@ -94,10 +94,10 @@ type Rig struct {
 	stop    context.CancelCauseFunc
 }
 
-// NewRig prepares for so many seats. The context that it returns ends if a
+// NewFixture prepares for so many nodes. The context that it returns ends if a
 // replica crashes.
-func NewRig(ctx context.Context, c Common, seats int) (*Rig, context.Context, error) {
-	if seats < 2 || seats > history.MostMembers+history.Devices || c.Even && seats > history.Devices {
+func NewFixture(ctx context.Context, c Common, nodes int) (*Fixture, context.Context, error) {
+	if nodes < 2 || nodes > history.MostMembers+history.Devices || c.Even && nodes > history.Devices {
 		return nil, nil, fmt.Errorf("--nodes must be from 2 to %d, or to %d with even traffic", history.MostMembers, history.Devices)
 	}
 	past, err := history.Get(ctx, c.Cache, c.History)
@@ -107,9 +107,9 @@ func NewRig(ctx context.Context, c Common, seats int) (*Rig, context.Context, er
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &Rig{Common: c, Past: past, keys: map[int]*op.Signer{}, octet: byte(10 + rand.IntN(240))}
+	r := &Fixture{Common: c, Past: past, keys: map[int]*op.Signer{}, octet: byte(10 + rand.IntN(240))}
 	if profile, lossy := Links[c.Link]; lossy {
-		if r.link, err = link.Start(profile, seats); err != nil {
+		if r.link, err = link.Start(profile, nodes); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -119,7 +119,7 @@ func NewRig(ctx context.Context, c Common, seats int) (*Rig, context.Context, er
 }
 
 // Close ends every process, and removes the link and the folder.
-func (r *Rig) Close() {
+func (r *Fixture) Close() {
 	r.stop(nil)
 	_ = cluster.Each(r.Replicas, 64, func(_ int, replica *cluster.Replica) error { replica.Kill(); return nil })
 	if r.link != nil {
@@ -132,63 +132,63 @@ func (r *Rig) Close() {
 	}
 }
 
-// Signer is a seat's key.
-func (r *Rig) Signer(seat int) *op.Signer {
-	if key := r.keys[seat]; key != nil {
+// Signer is a node's key.
+func (r *Fixture) Signer(node int) *op.Signer {
+	if key := r.keys[node]; key != nil {
 		return key
 	}
-	if seat < len(r.members) {
-		return r.Past.Signer(r.members[seat])
+	if node < len(r.members) {
+		return r.Past.Signer(r.members[node])
 	}
-	return r.Past.Device(seat - len(r.members))
+	return r.Past.Device(node - len(r.members))
 }
 
-// follows is the group that a seat follows, or flood.AllGroups.
-func (r *Rig) follows(seat int) int {
-	if r.Past.Schema == flood.Plain || seat >= len(r.members) {
+// follows is the group that a node follows, or flood.AllGroups.
+func (r *Fixture) follows(node int) int {
+	if r.Past.Schema == flood.Plain || node >= len(r.members) {
 		return flood.AllGroups
 	}
-	return r.members[seat].Group
+	return r.members[node].Group
 }
 
 // start is a replica's position before anything is written.
-func (r *Rig) start(replica *cluster.Replica) int { return r.Past.LenFollowing(replica.Follows) }
+func (r *Fixture) start(replica *cluster.Replica) int { return r.Past.LenFollowing(replica.Follows) }
 
-// Seat is a place on this machine, with no peers yet.
-func (r *Rig) Seat(i int) cluster.Seat {
+// Node is a place on this machine, with no peers yet.
+func (r *Fixture) Node(i int) cluster.Node {
 	ip := link.Addr(i).As4()
 	if r.link == nil {
 		ip[1] = r.octet
 	}
-	return cluster.Seat{Index: i, Signer: r.Signer(i), DB: r.Past.DB(), Follows: r.follows(i),
+	return cluster.Node{Index: i, Signer: r.Signer(i), DB: r.Past.DB(), Follows: r.follows(i),
 		Dir: filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
 }
 
-// Network lays out seats on this machine, linked at random.
-func (r *Rig) Network(nodes int) []cluster.Seat {
-	seats := make([]cluster.Seat, nodes)
-	for i := range seats {
-		seats[i] = r.Seat(i)
+// Network lays out nodes on this machine, linked at random.
+func (r *Fixture) Network(count int) []cluster.Node {
+	nodes := make([]cluster.Node, count)
+	for i := range nodes {
+		nodes[i] = r.Node(i)
 	}
-	connect(seats, cluster.Topology(r.rng(streamTopology), nodes, 1))
-	return seats
+	connect(nodes, cluster.Topology(r.rng(streamTopology), count, 1))
+	return nodes
 }
 
-func connect(seats []cluster.Seat, edges []cluster.Edge) {
+func connect(nodes []cluster.Node, edges []cluster.Edge) {
 	for _, e := range edges {
-		from, to := &seats[e.From], &seats[e.To]
+		from, to := &nodes[e.From], &nodes[e.To]
 		from.Dial = append(from.Dial, to.Addr())
 		from.Peers, to.Peers = append(from.Peers, e.To), append(to.Peers, e.From)
 	}
 }
 
-// Add makes replicas for seats, on some CPUs or all. It starts nothing.
-func (r *Rig) Add(cpus []int, seats ...cluster.Seat) ([]*cluster.Replica, error) {
-	program := r.program(len(seats))
+// Add makes replicas for nodes, on some CPUs or all. It starts nothing.
+func (r *Fixture) Add(cpus []int, nodes ...cluster.Node) ([]*cluster.Replica, error) {
+	program := r.program(len(nodes))
 	program.CPUs = cpus
 	first := len(r.Replicas)
-	for _, seat := range seats {
-		replica, err := cluster.NewReplica(seat, program)
+	for _, node := range nodes {
+		replica, err := cluster.NewReplica(node, program)
 		if err != nil {
 			return nil, err
 		}
@@ -198,7 +198,7 @@ func (r *Rig) Add(cpus []int, seats ...cluster.Seat) ([]*cluster.Replica, error)
 }
 
 // program says how to run so many replicas.
-func (r *Rig) program(replicas int) cluster.Program {
+func (r *Fixture) program(replicas int) cluster.Program {
 	return cluster.Program{Binary: r.Binary, Congestion: r.Congestion, Discovery: r.discovery, Crashed: r.crashed,
 		Connections: min(max(openFiles()/2/replicas, 4), 256)}
 }
@@ -210,7 +210,7 @@ func openFiles() int {
 }
 
 // Room fails unless the disk can take so many copies of the history, and more operations in each.
-func (r *Rig) Room(copies, moreOps int) error {
+func (r *Fixture) Room(copies, moreOps int) error {
 	const bytesPerOp = 400
 	var disk syscall.Statfs_t
 	if err := syscall.Statfs(r.Dir, &disk); err != nil {
@@ -227,16 +227,16 @@ func (r *Rig) Room(copies, moreOps int) error {
 const startupLimit = 3 * time.Minute
 
 // Start starts every replica.
-func (r *Rig) Start(ctx context.Context) error {
+func (r *Fixture) Start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
 	return cluster.Each(r.Replicas, runtime.NumCPU(), func(_ int, replica *cluster.Replica) error { return replica.Start(ctx) })
 }
 
 // AwaitLinks waits until every replica is ready, and linked to each of its
-// seat's peers that is not a liar's. With discovery, it must have found enough itself,
+// node's peers that is not a liar's. With discovery, it must have found enough itself,
 // and among them one that follows its group.
-func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
+func (r *Fixture) AwaitLinks(ctx context.Context, liars ...cluster.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, startupLimit)
 	defer cancel()
 	var fewest int
@@ -256,7 +256,7 @@ func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
 		wanted := map[op.Key]bool{}
 		for _, peer := range replica.Peers {
-			if !slices.ContainsFunc(liars, func(liar cluster.Seat) bool { return liar.Index == peer }) {
+			if !slices.ContainsFunc(liars, func(liar cluster.Node) bool { return liar.Index == peer }) {
 				wanted[r.Signer(peer).Key()] = true
 			}
 		}
@@ -277,7 +277,7 @@ func (r *Rig) AwaitLinks(ctx context.Context, liars ...cluster.Seat) error {
 
 // Received counts the bytes that have reached a replica. Without a link, these
 // are its own counts for its present peers, which leave out headers.
-func (r *Rig) Received(ctx context.Context, replica *cluster.Replica) (total int64) {
+func (r *Fixture) Received(ctx context.Context, replica *cluster.Replica) (total int64) {
 	if r.link != nil {
 		return r.link.Received(replica.Index)
 	}
@@ -289,7 +289,7 @@ func (r *Rig) Received(ctx context.Context, replica *cluster.Replica) (total int
 }
 
 // States reads every row of every replica.
-func (r *Rig) States(ctx context.Context) (map[int]check.State, error) {
+func (r *Fixture) States(ctx context.Context) (map[int]check.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	read := make([]check.State, len(r.Replicas))
@@ -308,7 +308,7 @@ func (r *Rig) States(ctx context.Context) (map[int]check.State, error) {
 }
 
 // Verify holds every replica, which must be running, to the model.
-func (r *Rig) Verify(ctx context.Context, model *oracle.Model, problems *check.Problems) {
+func (r *Fixture) Verify(ctx context.Context, model *oracle.Model, problems *check.Problems) {
 	states, err := r.States(ctx)
 	problems.Add(err)
 	want := model.ByGroup()
@@ -322,14 +322,14 @@ func (r *Rig) Verify(ctx context.Context, model *oracle.Model, problems *check.P
 }
 
 // witness is the replica whose log is read: the first that follows all groups, if any does.
-func (r *Rig) witness() *cluster.Replica {
+func (r *Fixture) witness() *cluster.Replica {
 	return r.Replicas[max(0, slices.IndexFunc(r.Replicas, func(replica *cluster.Replica) bool { return replica.Follows == flood.AllGroups }))]
 }
 
 // ReadLog stops the witness, and reads what its log has beyond the history and so many more. It
-// keeps the operations of these authors, by seat. A write is lost only if its own
+// keeps the operations of these authors, by node. A write is lost only if its own
 // replica's disk lacks it, so for any answer that the log lacks it reads that too.
-func (r *Rig) ReadLog(more int, authors map[int]op.Key, writer *load.Writer) (*check.Log, error) {
+func (r *Fixture) ReadLog(more int, authors map[int]op.Key, writer *load.Writer) (*check.Log, error) {
 	read := func(replica *cluster.Replica, keys ...op.Key) (*check.Log, error) {
 		wanted := map[op.Key]bool{}
 		for _, key := range keys {
@@ -363,8 +363,8 @@ func (r *Rig) ReadLog(more int, authors map[int]op.Key, writer *load.Writer) (*c
 	return log, errors.Join(err, ownErr)
 }
 
-// Keys are the replicas' keys, by seat.
-func (r *Rig) Keys() map[int]op.Key {
+// Keys are the replicas' keys, by node.
+func (r *Fixture) Keys() map[int]op.Key {
 	keys := map[int]op.Key{}
 	for _, replica := range r.Replicas {
 		keys[replica.Index] = replica.Signer.Key()
