@@ -12,8 +12,9 @@ import (
 // same however little it does. So the interval grows with the share of the time that steps
 // take, counting their waits for a processor. A longer interval lowers that share in turn.
 type pacer struct {
-	share float64   // of the time, averaged over about paceMemory
-	noted time.Time // when the last step ended
+	share float64       // of the time, averaged over about paceMemory
+	noted time.Time     // when the last step ended
+	took  time.Duration // how long that step took, with its waits
 }
 
 const (
@@ -35,12 +36,12 @@ func (p *pacer) noteStep(due, now time.Time) {
 	busy := min(max(now.Sub(due), 0), elapsed)
 	weight := min(float64(elapsed)/float64(paceMemory), 1)
 	p.share += weight * (float64(busy)/float64(elapsed) - p.share)
-	p.noted = now
+	p.noted, p.took = now, busy
 }
 
-// skip leaves out the time up to now. A step that works through a backlog takes all the time
+// skip leaves a step out of the share. One that works through a backlog takes all the time
 // that it is given, which says nothing about the processor.
-func (p *pacer) skip(now time.Time) { p.noted = now }
+func (p *pacer) skip(began, now time.Time) { p.noted, p.took = now, now.Sub(began) }
 
 // interval is the time from the start of one step to the start of the next.
 func (p *pacer) interval() time.Duration {
@@ -61,4 +62,8 @@ func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.inter
 func (p *pacer) saveInterval() time.Duration { return max(limit.ShowEvery, p.interval()*4/5) }
 
 // patience is the longest that a step waits for a local write to end.
-func (p *pacer) patience() time.Duration { return p.interval() / 2 }
+func (p *pacer) patience() time.Duration { return max(p.interval(), p.took) / 2 }
+
+// quickWriteTime is how long the SQL of the writes that share a save may take. It grows with the
+// steps, or a starved replica would take every write for a slow one, and save each by itself.
+func (p *pacer) quickWriteTime() time.Duration { return max(limit.QuickWriteTime, p.took) }

@@ -30,3 +30,17 @@ func TestStepsLengthenWhileTheProcessorIsShort(t *testing.T) {
 		t.Errorf("once they are brief again, steps come every %v", got)
 	}
 }
+
+func TestAStarvedReplicaAllowsItsWritesLonger(t *testing.T) {
+	var p pacer
+	began := time.Unix(1, 0)
+	p.skip(began, began.Add(time.Second))
+	if got := p.quickWriteTime(); got != time.Second {
+		t.Errorf("after a step of a second, writes may take %v", got)
+	}
+	began = began.Add(time.Second)
+	p.noteStep(began, began.Add(time.Millisecond))
+	if got := p.quickWriteTime(); got != limit.QuickWriteTime {
+		t.Errorf("after a brief step, writes may take %v", got)
+	}
+}

@@ -49,7 +49,7 @@ func (n *Node) step() *transport.Mesh {
 		return nil
 	}
 	if more {
-		n.pacer.skip(now)
+		n.pacer.skip(start, now)
 	} else {
 		n.pacer.noteStep(wasDue.Add(gaveWay), time.Now())
 	}

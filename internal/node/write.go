@@ -207,12 +207,13 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 		return nil, err
 	}
 	defer g.Close()
-	for start := time.Now(); len(staged) < limit.GroupWrites && g.Err() == nil && time.Since(start) < limit.QuickWriteTime; {
+	start, allowed := time.Now(), n.pacer.quickWriteTime()
+	for len(staged) < limit.GroupWrites && g.Err() == nil && time.Since(start) < allowed {
 		w := n.writes.pop()
 		if w == nil {
 			break
 		}
-		ctx, cancel := context.WithTimeout(w.ctx, limit.QuickWriteTime)
+		ctx, cancel := context.WithTimeout(w.ctx, allowed)
 		w.result, w.err = g.Stage(ctx, now, w.statements, w.requestID)
 		cancel()
 		if errors.Is(w.err, context.DeadlineExceeded) && w.ctx.Err() == nil {
