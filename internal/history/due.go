@@ -14,7 +14,8 @@ import (
 // The links are a sample of the network, so the first replicas to get an operation wait for
 // the rest, and the last, who make the tail of the delay, do not wait at all.
 //
-// A replica that is behind shows what is due in larger batches, which cost it less.
+// A replica that is behind shows what is due in larger batches, which cost it less. They add
+// an eighth to its lag at most.
 //
 // Whatever the above says, all is due when the window is half full. What is due may still be held
 // back, if there would be too many heads (see frontier.go).
@@ -74,10 +75,19 @@ func (h *History) HurryID(id op.ID) {
 }
 
 // Lag is by how much the replica is behind its peers, or zero if it is not.
-func (h *History) Lag(now time.Time) time.Duration { return h.lag.at(now) }
+func (h *History) Lag(now time.Time) time.Duration {
+	if lag := h.lag.at(now); lag > limit.BehindAfter {
+		return lag
+	}
+	return 0
+}
 
-// restPerHeld lengthens the time between stages while operations are held, since each stage looks at them all.
-const restPerHeld = 5 * time.Microsecond
+const (
+	// lagPerRest is how many times as long as the time between its stages the lag of a replica that is behind is.
+	lagPerRest = 8
+	// restPerHeld lengthens the time between stages while operations are held, since each stage looks at them all.
+	restPerHeld = 5 * time.Microsecond
+)
 
 // NextStage is when Stage will next have something to append, which may be now or earlier.
 // It is zero if nothing is waiting.
@@ -93,10 +103,7 @@ func (h *History) NextStage(now time.Time) time.Time {
 	case t.unfinished || window.unstaged[0].index <= t.hurried:
 		return now
 	}
-	rest := h.ShowEvery
-	if h.Lag(now) > 0 {
-		rest = limit.BehindShowEvery
-	}
+	rest := max(h.ShowEvery, min(h.Lag(now)/lagPerRest, limit.ShowAfter))
 	if window.holding {
 		return t.staged.Add(rest + restPerHeld*time.Duration(len(window.unstaged)))
 	}

@@ -21,8 +21,9 @@ import (
 // When that leaves room, each replica fills it with a different part of what it holds. Writes made
 // on different replicas so name different operations, and between them bring everything into view.
 //
-// A replica that is behind keeps to limit.BehindHeads. Its heads are old by the time that its writes
-// reach anyone else, and an old parent costs every replica several times as much as a recent one.
+// The further a replica is behind, the fewer heads it shows, down to limit.BehindHeads. A network that
+// is behind catches up only if its writes are cheaper than usual, and an old parent costs every replica
+// several times as much as a recent one. There is no threshold, so a short hiccup holds nothing back.
 //
 // Nothing is held while few operations come, or for longer than limit.HoldTime. Only the root
 // partition counts, since a group has few writers.
@@ -83,12 +84,12 @@ func (h *History) mayOverflow(now time.Time, most int) bool {
 	return due > 0 && len(h.heads)+min(due, most) > h.headLimit(now)
 }
 
-// headLimit is how wide the frontier may be.
+// headLimit is how wide the frontier may be. It falls in proportion as the lag grows beyond usualLag.
 func (h *History) headLimit(now time.Time) int {
-	if h.Lag(now) > 0 {
-		return min(h.mostHeads, limit.BehindHeads)
-	}
-	return h.mostHeads
+	const usualLag = limit.BehindAfter / 2 // a pull takes less, even if a packet is lost
+	lag := max(h.lag.at(now), usualLag)
+	heads := int(limit.ShownHeads * usualLag / lag)
+	return min(h.mostHeads, max(heads, limit.BehindHeads))
 }
 
 // chooseNarrowly chooses about that many of the operations that are due, and holds back those for

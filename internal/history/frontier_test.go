@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -134,10 +135,9 @@ func TestWhatIsHeldBackIsBounded(t *testing.T) {
 	}
 }
 
-// Each write names the round before its own, so the whole history is always that many heads wide.
-func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
-	const width, rounds = 4 * limit.BehindHeads, 24
-	f := newFixture(t)
+// admitRounds admits rounds of so many concurrent writes, four a second, with that lag. Each write
+// names the round before its own, so the whole history is always that many heads wide.
+func (f *fixture) admitRounds(rounds, width int, lag time.Duration) (indexes [][]Index) {
 	var authors []*ledgertest.Author
 	for i := range width {
 		author, grant := f.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
@@ -146,21 +146,51 @@ func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
 	}
 	f.Settle()
 	var previous []op.Verified
-	var indexes [rounds][]Index
+	indexes = make([][]Index, rounds)
 	for round := range rounds {
 		var writes []op.Verified
 		for _, author := range authors {
 			write := author.Next(report(), previous...)
-			i, _ := f.offer(write, Arrival{Lag: time.Minute})
+			i, _ := f.offer(write, Arrival{Lag: lag})
 			f.Widespread(i)
 			writes, indexes[round] = append(writes, write), append(indexes[round], i)
 		}
 		previous = writes
-		f.wantSaved(limit.BehindShowEvery/2, true)
+		f.wantSaved(time.Second/4, true)
 	}
+	return indexes
+}
+
+func TestAReplicaThatIsBehindShowsFewHeads(t *testing.T) {
+	const rounds = 24
+	f := newFixture(t)
+	indexes := f.admitRounds(rounds, 4*limit.BehindHeads, time.Minute)
 	if heads := len(f.replica.Heads()); heads > limit.BehindHeads {
 		t.Errorf("it shows %d heads, want at most %d", heads, limit.BehindHeads)
 	}
 	f.wantSaved(0, true, indexes[rounds-5]...)             // it keeps up nonetheless
 	f.wantSaved(2*time.Second, true, indexes[rounds-1]...) // the backlog has ended
+}
+
+func TestAReplicaThatIsALittleLateHoldsNothingBack(t *testing.T) {
+	f := newFixture(t)
+	for _, round := range f.admitRounds(12, 4*limit.BehindHeads, 3*limit.BehindAfter/2) {
+		f.wantSaved(0, true, round...)
+	}
+}
+
+func TestAMinorityOfLateOperationsDoesNotMakeAReplicaBehind(t *testing.T) {
+	var m lagMeter
+	random, now := rand.New(rand.NewPCG(1, 2)), time.Unix(1, 0)
+	for range 20_000 {
+		now = now.Add(100 * time.Microsecond)
+		lag := 100 * time.Millisecond
+		if random.IntN(3) == 0 {
+			lag = time.Minute
+		}
+		m.observe(now, lag)
+	}
+	if lag := m.at(now); lag != 100*time.Millisecond {
+		t.Errorf("the lag is %v", lag)
+	}
 }

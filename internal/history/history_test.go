@@ -110,7 +110,7 @@ func TestAnOperationIsShownOnceItIsWidespreadOrOld(t *testing.T) {
 
 func TestAReplicaThatIsBehindShowsInLargeBatches(t *testing.T) {
 	f := newFixture(t)
-	const lag, gap = 2 * time.Second, 2 * time.Millisecond
+	const lag, gap = 8 * time.Second, 2 * time.Millisecond
 	var shows []time.Time
 	var last Index
 	for start := f.now; f.now.Sub(start) < 15*time.Second; f.now = f.now.Add(gap) {
@@ -122,7 +122,7 @@ func TestAReplicaThatIsBehindShowsInLargeBatches(t *testing.T) {
 			shows = append(shows, f.now)
 		}
 	}
-	want := int(10 * time.Second / limit.BehindShowEvery)
+	want := int(10 * time.Second / limit.ShowAfter)
 	if len(shows) < want-1 || len(shows) > want || f.Lag(f.now) < lag*9/10 {
 		t.Errorf("it showed %d times in 10 s, at a lag of %v", len(shows), f.Lag(f.now))
 	}
@@ -204,7 +204,7 @@ func TestLookupsAgreeWithAPlainList(t *testing.T) {
 		}
 		for range 60 {
 			if seed%2 == 1 {
-				f.mostHeads, f.lag.since, f.lag.wasBusy = 2, f.now, true
+				f.mostHeads, f.lag.began, f.lag.wasBusy = 2, f.now, true
 			}
 			for range random.IntN(6) {
 				if f.Stuck() {

@@ -1,45 +1,67 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A lagMeter tells whether the replica is behind: whether most of what it admitted in the
-// last second came by lists that were stuck. A link sways that only by what it delivers,
-// and not by what it claims. The meter also tells whether the replica is busy.
+// A lagMeter tells how long the operations that are being admitted have waited, and whether many come.
+//
+// It takes the median over a period, so a link sways it only by delivering most of the operations,
+// and not by what it claims.
 type lagMeter struct {
-	since    time.Time     // when the second that is being counted began
-	majority int           // the operations in it that were late, less those that were not
-	count    int           // all the operations in it
-	wasBusy  bool          // the second before it had limit.BusyRate of them
-	behind   bool          // the verdict on the second before it
-	mean     time.Duration // of the lag of about the last thousand operations
+	// These describe the period that is being counted.
+	began   time.Time
+	count   int             // the operations in it
+	samples []time.Duration // the lag of one in every lagSampling of them
+
+	// These describe the period before it.
+	median  time.Duration
+	wasBusy bool
 }
+
+const (
+	lagPeriod   = 500 * time.Millisecond
+	lagSampling = 16
+	// lagMemory is how long after a period has begun the meter still goes by it.
+	lagMemory = 2 * time.Second
+	// busyOps is how many operations make a period busy.
+	busyOps = int(limit.BusyRate * lagPeriod / time.Second)
+)
 
 func (m *lagMeter) observe(now time.Time, lag time.Duration) {
-	if age := now.Sub(m.since); age >= time.Second {
-		recent := age < 2*time.Second
-		*m = lagMeter{since: now, behind: recent && m.majority > 0, wasBusy: recent && m.count >= limit.BusyRate, mean: m.mean}
+	if now.Sub(m.began) >= lagPeriod {
+		m.beginPeriod(now)
+	}
+	if m.count%lagSampling == 0 {
+		m.samples = append(m.samples, lag)
 	}
 	m.count++
-	m.mean += (lag - m.mean) / 1024
-	if lag > limit.BehindAfter {
-		m.majority++
-	} else {
-		m.majority--
-	}
 }
 
+func (m *lagMeter) beginPeriod(now time.Time) {
+	next := lagMeter{began: now, samples: m.samples[:0]}
+	if m.isCurrent(now) {
+		slices.Sort(m.samples)
+		next.median = m.samples[(len(m.samples)-1)/2]
+		next.wasBusy = m.count >= busyOps
+	}
+	*m = next
+}
+
+func (m *lagMeter) isCurrent(now time.Time) bool { return now.Sub(m.began) < lagMemory }
+
+// at is the median lag, or zero if nothing has been admitted lately.
 func (m *lagMeter) at(now time.Time) time.Duration {
-	if !m.behind || now.Sub(m.since) >= 2*time.Second {
+	if !m.isCurrent(now) {
 		return 0
 	}
-	return m.mean
+	return m.median
 }
 
 // isBusy reports whether operations come fast enough for their parents to matter.
 func (m *lagMeter) isBusy(now time.Time) bool {
-	return now.Sub(m.since) < 2*time.Second && (m.wasBusy || m.count >= limit.BusyRate)
+	return m.isCurrent(now) && (m.wasBusy || m.count >= busyOps)
 }

@@ -30,11 +30,9 @@ const (
 	ShowAfter = 500 * time.Millisecond
 	// BehindAfter is how long a list must have been stuck for what it brings to count as a backlog.
 	BehindAfter = time.Second
-	// BehindShowEvery is ShowEvery for a replica that is behind.
-	BehindShowEvery = 500 * time.Millisecond
 	// ShownHeads is the most heads that a busy replica shows. It holds back operations that would make more.
 	ShownHeads = 1000
-	// BehindHeads is the same for a replica that is behind.
+	// BehindHeads is the least that this falls to as the replica falls behind.
 	BehindHeads = 32
 	// BusyRate is the operations a second from which a replica counts as busy.
 	BusyRate = 256
