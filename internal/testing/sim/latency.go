@@ -22,6 +22,9 @@ type Load struct {
 	// Writers is how many of the replicas write. The rest share a few keys, so
 	// that memory does not grow with the square of the network.
 	Writers int
+	// Population, if set, is how many further members write in place of the replicas. They have
+	// no replicas of their own, and live behind three quarters of the honest ones.
+	Population int
 	// Groups, if set, partitions the database into so many. Every replica then writes.
 	Groups  int
 	Offline int     // further members, who never come
@@ -37,8 +40,9 @@ type Load struct {
 
 	// For the first TroubleLasts of Length, the rate is Surge times as high, if that is set,
 	// and a share Starved of the replicas have processors Slowdown times as slow.
-	// Delays to and from those are not counted.
+	// Delays to and from those are not counted. If Stall is set, no replica runs meanwhile.
 	TroubleLasts time.Duration
+	Stall        bool
 	Surge        float64
 	Starved      float64
 	Slowdown     float64
@@ -97,7 +101,7 @@ type stopwatch struct {
 	all      histogram
 	bySecond []histogram
 	arrived  int
-	parents  int
+	parents  int // over all that arrived
 }
 
 func newStopwatch(w *world, readers []*node) *stopwatch {
@@ -110,6 +114,7 @@ func newStopwatch(w *world, readers []*node) *stopwatch {
 			s.all.add(w.Now().Sub(due))
 			s.second(due).add(w.Now().Sub(due))
 			s.arrived++
+			s.parents += o.ParentCount()
 		}
 	}
 	return s
@@ -128,13 +133,20 @@ func (s *stopwatch) write(n *node) {
 	due := s.w.Now()
 	partition, body := s.w.anyWrite(n)
 	n.write(n.author.Signer, body, func(p oplog.Pos) {
-		if record, err := n.log.Read(p); n.must(err) && s.readers[n] {
+		if s.readers[n] {
 			s.due[n.log.ID(p)] = due
-			s.parents += len(record.Parents)
 			s.all.total += s.followers(partition) - 1
 			s.second(due).total += s.followers(partition) - 1
 		}
 	})
+}
+
+// writeRemotely has a remote writer write, and times that.
+func (s *stopwatch) writeRemotely(r *remoteWriter) {
+	now := s.w.Now()
+	s.due[s.w.writeRemotely(r)] = now
+	s.all.total += len(s.readers)
+	s.second(now).total += len(s.readers)
 }
 
 func (s *stopwatch) followers(partition string) int {
@@ -172,6 +184,10 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	writers, honest := build(w, load)
 	w.Run(4 * time.Second)
 	unmeasured := func() {
+		if load.Population > 0 {
+			w.writeRemotely(pick(w, w.remoteWriters))
+			return
+		}
 		n := pick(w, writers)
 		_, body := w.anyWrite(n)
 		n.write(n.author.Signer, body, nil)
@@ -187,6 +203,15 @@ func Latency(seed uint64, load Load) (Delays, error) {
 	}
 	watch, before := newStopwatch(w, healthy), totals(healthy)
 	measured := func() { watch.write(pick(w, writers)) }
+	if load.Population > 0 {
+		measured = func() { watch.writeRemotely(pick(w, w.remoteWriters)) }
+	}
+	if load.Stall {
+		for _, n := range honest {
+			n.Pause()
+			w.After(load.TroubleLasts, n.Resume)
+		}
+	}
 	w.Poisson(load.Rate, w.Now().Add(load.Length), measured)
 	if load.Surge > 1 {
 		w.Poisson(load.Rate*(load.Surge-1), w.Now().Add(load.TroubleLasts), measured)
@@ -215,7 +240,7 @@ func Latency(seed uint64, load Load) (Delays, error) {
 		StepsPerSecond: (after.steps - before.steps) / float64(len(healthy)) / load.Length.Seconds(),
 		PulledShare:    (after.pulled - before.pulled) / pairs,
 		DuplicateShare: (after.duplicates - before.duplicates) / pairs,
-		ParentsPerOp:   float64(watch.parents) / float64(len(watch.due)),
+		ParentsPerOp:   float64(watch.parents) / float64(watch.arrived),
 		ReplicaBytes:   (flat.LiveBytes() - heap) / load.Replicas,
 	}
 	for i := range watch.bySecond {
@@ -238,6 +263,7 @@ func (w *world) build(load Load) (writers, honest []*node) {
 	w.costs = load.Costs
 	authors, shared := w.enrol("volunteer", load.Writers), w.enrol("observer", min(load.Replicas-load.Writers, 64))
 	w.enrol("volunteer", load.Offline)
+	population := w.enrol("volunteer", load.Population)
 	for i := range load.Replicas {
 		var n *node
 		if i < len(authors) {
@@ -267,6 +293,9 @@ func (w *world) build(load Load) (writers, honest []*node) {
 				w.join(n, other)
 			}
 		}
+	}
+	if load.Population > 0 {
+		w.populate(population, honest[len(honest)/4:])
 	}
 	return writers, slices.Clip(honest)
 }

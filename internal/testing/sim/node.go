@@ -24,6 +24,7 @@ import (
 type Costs struct {
 	Step   time.Duration // whatever it does
 	Verify time.Duration // for each operation that is checked, valid or not
+	Parent time.Duration // for each parent of one that is checked
 	Show   time.Duration // for each that is saved and folded
 	Fsync  time.Duration
 }
@@ -146,7 +147,9 @@ func (n *node) submit(ops []op.Verified) {
 }
 
 func (n *node) verify(ops []*op.Op) []op.Verified {
-	n.Work(time.Duration(len(ops)) * n.w.costs.Verify)
+	for _, o := range ops {
+		n.Work(n.w.costs.Verify + time.Duration(o.ParentCount())*n.w.costs.Parent)
+	}
 	return n.w.verify(ops)
 }
 

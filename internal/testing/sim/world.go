@@ -26,7 +26,8 @@ type world struct {
 	nodes []*node
 	err   error // the first broken promise
 
-	costs Costs
+	costs         Costs
+	remoteWriters []*remoteWriter // see populate
 
 	genesis  op.Verified
 	founder  *ledgertest.Author
