@@ -274,6 +274,10 @@ func (r *Run) connect(machines int) {
 // earlier one. Liars still dial whom they like.
 func (r *Run) introduce() {
 	rng, honest := r.rng(streamDiscovery), r.honest(r.Common)
+	if r.Past.Schema == flood.Partitioned {
+		// The nodes are in the order of their groups, and the earliest would all be hubs.
+		rng.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+	}
 	for i, node := range honest {
 		known := honest[1]
 		if i > 0 {

@@ -114,8 +114,11 @@ func (s *Summary) latencies(period load.Period, from, to kind) *Latencies {
 		l.ByReplica[r.Node] = own
 		for _, w := range r.on.samples {
 			write := &s.plan[w.n]
+			if !period.Has(write.Due) || !write.Reaches(r.State.Follows) {
+				continue
+			}
 			origin := s.byNode[write.Origin]
-			if !period.Has(write.Due) || origin.Node == r.Node || !write.Reaches(r.State.Follows) || !from(origin) {
+			if origin.Node == r.Node || !from(origin) {
 				continue
 			}
 			second := &l.BySecond[(write.Due-period.From)/time.Second]
@@ -184,7 +187,7 @@ func (s *Summary) lag(r attached, seconds int) []float64 {
 	var due, shown []time.Duration
 	for _, w := range r.on.samples {
 		write := &s.plan[w.n]
-		if !healthy(s.byNode[write.Origin]) || !write.Reaches(r.State.Follows) {
+		if !write.Reaches(r.State.Follows) || !healthy(s.byNode[write.Origin]) {
 			continue
 		}
 		due = append(due, write.Due)

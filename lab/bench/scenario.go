@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -99,10 +100,14 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 		return nil, err
 	}
 	order := c.rng(streamLiars).Perm(s.Nodes)
+	authors := slices.Clone(order[s.Liars:])
 	if past.Schema == flood.Partitioned {
 		drawn = withHubs(drawn)
+		// A hub costs ten times what a member of a small group does. Successive nodes are on
+		// successive machines, so this order gives every machine the same mix.
+		slices.Sort(authors)
+		slices.SortStableFunc(drawn[:len(authors)], func(a, b history.Member) int { return cmp.Compare(a.Group, b.Group) })
 	}
-	authors := slices.Clone(order[s.Liars:])
 	for author := s.Nodes; author < s.Writers; author++ {
 		authors = append(authors, author)
 	}

@@ -4,6 +4,7 @@ package bench
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -165,6 +166,7 @@ func (s *Summary) Result() *Result {
 		r.Set("hubs", s.count(hub))
 		r.Set("inhabited_groups", len(groups)-1)
 		r.Set("busiest_hubs", s.busiestHubs())
+		r.Set("by_group", s.bands())
 	}
 	if s.Writers > 0 {
 		r.Set("writers", s.Writers)
@@ -207,6 +209,44 @@ func (s *Summary) busiestHubs() (loads []hubLoad) {
 	}
 	slices.SortFunc(loads, func(a, b hubLoad) int { return cmp.Compare(b.Cores, a.Cores) })
 	return loads[:min(len(loads), most)]
+}
+
+// A band is the replicas that follow a range of groups, and how they fared.
+type band struct {
+	Groups     string `json:"groups"`
+	Replicas   int    `json:"replicas"`
+	P50        figure `json:"p50_ms"`
+	P99        figure `json:"p99_ms"`
+	CPU        figure `json:"cpu_percent"` // of one core, for the mean replica
+	ResidentMB figure `json:"worst_rss_mb"`
+}
+
+// bands describes the hubs, and then the groups from the largest down, in ranges that grow fourfold.
+func (s *Summary) bands() (bands []band) {
+	add := func(name string, first, last int) {
+		within := func(r attached) bool { return steady(r) && first <= r.State.Follows && r.State.Follows <= last }
+		b := band{Groups: name, Replicas: s.count(within)}
+		if b.Replicas == 0 {
+			return
+		}
+		for _, r := range s.replicas {
+			if within(r) {
+				b.CPU += figure(100 * float64(r.Costs.CPU) / float64(r.Costs.Span) / float64(b.Replicas))
+				b.ResidentMB = max(b.ResidentMB, figure(megabytes(r.Costs.Peak)))
+			}
+		}
+		delays := s.latencies(s.measured(), steady, within).All
+		b.P50 = rounded(delays.Quantile(0.5))
+		b.P99 = rounded(delays.Quantile(0.99))
+		bands = append(bands, b)
+	}
+	add("all", flood.AllGroups, flood.AllGroups)
+	add("0", 0, 0)
+	for first := 1; first < flood.Groups; first *= 4 {
+		last := min(4*first, flood.Groups) - 1
+		add(fmt.Sprint(first, "-", last), first, last)
+	}
+	return bands
 }
 
 // reportLatencies covers the pairs in which both replicas stayed up.
