@@ -82,9 +82,12 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 	return s, nil
 }
 
-// Shrink lowers the memory for pages that keep changing, and has pages written as patches
-// however small the database is. It lets a test reach what otherwise takes a large one.
-func (s *Store) Shrink(warmBytes int) { s.warmth.budget, s.patchedBytes = warmBytes/Size, 0 }
+// SetWarmBytes sets the memory for pages that keep changing, in place of limit.WarmPageBytes.
+func (s *Store) SetWarmBytes(bytes int) { s.warmth.budget = bytes / Size }
+
+// AlwaysPatch has pages written as patches however small the database is. It lets a test reach
+// what otherwise takes a large one.
+func (s *Store) AlwaysPatch() { s.patchedBytes = 0 }
 
 // Remove deletes a store that is not open. A missing one is not an error.
 func Remove(fsys disk.FS, name string) error {

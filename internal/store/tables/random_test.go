@@ -433,8 +433,8 @@ func TestAgreesWithReplay(t *testing.T) {
 			hashes := map[[32]byte]bool{}
 			for _, o := range []Options{
 				{},
-				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, BlockBytes: 1, ShardBytes: 100, ParallelRows: 2, WarmBytes: 1},
-				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, BlockBytes: 200, ShardBytes: 1000, ParallelRows: 1, WarmBytes: 40 << 10},
+				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, BlockBytes: 1, ShardBytes: 100, ParallelRows: 2, WarmBytes: 1, AlwaysPatch: true},
+				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, BlockBytes: 200, ShardBytes: 1000, ParallelRows: 1, WarmBytes: 40 << 10, AlwaysPatch: true},
 			} {
 				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}, map[int]bool{}}
 				for len(r.held) < len(h) {

@@ -54,8 +54,9 @@ type Options struct {
 	StepBytes    int
 	BlockBytes   int // of the tree of merge states: see lsm.Options
 	ShardBytes   int
-	WarmBytes    int // if set, see pages.Store.Shrink
-	ParallelRows int // the fewest rows of a table that are merged on several goroutines
+	WarmBytes    int  // if set, see pages.Store.SetWarmBytes
+	AlwaysPatch  bool // see pages.Store.AlwaysPatch
+	ParallelRows int  // the fewest rows of a table that are merged on several goroutines
 }
 
 func (o Options) withDefaults() Options {
@@ -163,7 +164,10 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 		return nil, err
 	}
 	if o.WarmBytes != 0 {
-		store.Shrink(o.WarmBytes)
+		store.SetWarmBytes(o.WarmBytes)
+	}
+	if o.AlwaysPatch {
+		store.AlwaysPatch()
 	}
 	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]merge.Known{}}
 	t.beginCheckpoint()

@@ -65,7 +65,7 @@ func cramped(rng *rand.Rand) replica.Options {
 		Log: oplog.Options{RecentOps: 4 * n, RecentBytes: 512 * n, CachedEntries: 4 * n, CheckpointOps: 4 * n, Inline: true},
 		Tables: tables.Options{
 			CacheBytes: 256 * n, StepChanges: 2 * n, TailBytes: 8 * n, ParallelRows: 2 * n, WarmBytes: n << 12,
-			BlockBytes: 64 * n, ShardBytes: 256 * n,
+			BlockBytes: 64 * n, ShardBytes: 256 * n, AlwaysPatch: true,
 		},
 	}
 }
