@@ -176,6 +176,8 @@ func peerState(p tidewatch.Peer) (state string) {
 		state = "refuses this device: " + p.Refusal
 	case !p.Member:
 		state = "not a member"
+	case !p.CaughtUp && p.Behind == 0:
+		state = "catching up"
 	case !p.CaughtUp:
 		state = "has about " + terminal.Count(p.Behind, "more operation")
 	default:
