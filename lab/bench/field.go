@@ -215,6 +215,7 @@ func (r *Run) prepare(ctx context.Context, here func(node int) bool) error {
 	var nodes []cluster.Node
 	honest := r.honest(r.Common)
 	for i, node := range r.nodes {
+		node.Favoured = r.FavourHubs && node.Follows == flood.AllGroups
 		if _, ok := slices.BinarySearch(honest, i); ok && here(i) {
 			nodes = append(nodes, node)
 		} else if here(i) {
@@ -255,15 +256,11 @@ func (r *Run) connect(machines int) {
 	if r.Past.Schema == flood.Plain {
 		connect(r.nodes, cluster.Topology(rng, r.Nodes, machines))
 	} else {
-		honest := r.honest(r.Common)
 		groups := make([]int, r.Nodes)
 		for i, node := range r.nodes {
 			groups[i] = node.Follows
 		}
-		connect(r.nodes, cluster.GroupTopology(rng, groups, machines, func(node int) bool {
-			_, found := slices.BinarySearch(honest, node)
-			return found
-		}))
+		connect(r.nodes, cluster.GroupTopology(rng, groups, machines))
 	}
 	if r.Discovery {
 		r.introduce()

@@ -28,6 +28,10 @@ type Scenario struct {
 	Length    time.Duration // after that
 	Settle    time.Duration // after that, the most that answers and convergence may take
 
+	// FavourHubs raises the hubs' priority. In the field a hub has a processor of its own. A fair
+	// scheduler on a crowded machine gives the whole shortfall to those that need most.
+	FavourHubs bool
+
 	Churn float64 // percent of the honest replicas, each killed and restarted once
 
 	Partition load.Period

@@ -164,6 +164,7 @@ func (s *Summary) Result() *Result {
 			groups[replica.State.Follows] = true
 		}
 		r.Set("hubs", s.count(hub))
+		r.Set("hubs_favoured", s.FavourHubs)
 		r.Set("inhabited_groups", len(groups)-1)
 		r.Set("busiest_hubs", s.busiestHubs())
 		r.Set("by_group", s.bands())

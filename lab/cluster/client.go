@@ -242,7 +242,8 @@ func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
 		name, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
 		name, ours := strings.CutPrefix(name, "tidewatch_")
 		value, err := strconv.ParseFloat(digits, 64)
-		if ours && err == nil && !strings.Contains(name, "key=") && !strings.Contains(name, "_bucket") {
+		isAboutOneKey := strings.Contains(name, "key=") || strings.HasPrefix(name, "top_writer")
+		if ours && err == nil && !isAboutOneKey && !strings.Contains(name, "_bucket") {
 			metrics[name] = value
 		}
 	}

@@ -10,51 +10,100 @@ import (
 	"tidewatch.example/tidewatch/lab/flood"
 )
 
-// GroupTopology links nodes that each follow one group, or flood.AllGroups. Each group is
-// linked within itself as Topology would, and so are the hubs, which follow all. A few
-// honest members of each group are linked to hubs, and every member to two outsiders, for the root.
-func GroupTopology(rng *rand.Rand, groupOf []int, machines int, honest func(node int) bool) (edges []Edge) {
-	const (
-		outsiders      = 2
-		leastHubLinks  = 3
-		membersForEach = 100 // a group has one more link to a hub for so many
-	)
-	linked := map[Edge]bool{}
-	link := func(from, to int) {
-		if from != to && !linked[Edge{from, to}] && !linked[Edge{to, from}] {
-			linked[Edge{from, to}] = true
-			edges = append(edges, Edge{from, to})
-		}
-	}
+// These are the links that a member of a group makes when it chooses its own peers: see package
+// peering. It is given about as many again by the fellows and outsiders who choose it.
+const (
+	ownFellows   = 5
+	ownOutsiders = 2
+)
+
+// GroupTopology links nodes that each follow one group, or flood.AllGroups, in the shape that
+// discovery reaches. The hubs, which follow all, are linked as Topology would link them. Every other
+// node is linked to fellows from its group, to a hub, and to outsiders for the root. One with few
+// fellows has a second hub, and enough outsiders to make FewestPeers.
+func GroupTopology(rng *rand.Rand, groupOf []int, machines int) []Edge {
 	groups := map[int][]int{}
+	var members []int
 	for node, group := range groupOf {
 		groups[group] = append(groups[group], node)
+		if group != flood.AllGroups {
+			members = append(members, node)
+		}
 	}
-	hubs, nextHub := groups[flood.AllGroups], 0
+	hubs := groups[flood.AllGroups]
+	delete(groups, flood.AllGroups)
+
+	g := graph{rng: rng, machines: machines, peers: make([][]int, len(groupOf))}
+	apart := func(a, b int) bool { return onDifferentMachines(hubs[a], hubs[b], machines) }
+	for _, e := range randomGraph(rng, len(hubs), apart) {
+		g.link(hubs[e.From], hubs[e.To])
+	}
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
-		members := groups[group]
-		apart := func(a, b int) bool { return onDifferentMachines(members[a], members[b], machines) }
-		for _, e := range randomGraph(rng, len(members), apart) {
-			link(members[e.From], members[e.To])
-		}
-		if group == flood.AllGroups {
-			continue
-		}
-		gateways := slices.DeleteFunc(slices.Clone(members), func(node int) bool { return !honest(node) })
-		if len(gateways) == 0 {
-			gateways = members
-		}
-		for i := range leastHubLinks + len(members)/membersForEach {
-			link(gateways[i%len(gateways)], hubs[nextHub%len(hubs)])
-			nextHub++
-		}
-		for _, node := range members {
-			for range outsiders {
-				if other := rng.IntN(len(groupOf)); groupOf[other] != flood.AllGroups {
-					link(node, other)
-				}
-			}
+		for _, node := range groups[group] {
+			g.dial(node, ownFellows, groups[group])
 		}
 	}
-	return edges
+	g.shareOutHubs(members, hubs)
+	for _, node := range members {
+		g.dial(node, max(ownOutsiders, FewestPeers-len(g.peers[node])), members)
+	}
+	return g.edges
+}
+
+// A graph is a topology that is being drawn.
+type graph struct {
+	rng      *rand.Rand
+	machines int
+	peers    [][]int // by node
+	edges    []Edge
+}
+
+func (g *graph) link(from, to int) {
+	g.peers[from] = append(g.peers[from], to)
+	g.peers[to] = append(g.peers[to], from)
+	g.edges = append(g.edges, Edge{from, to})
+}
+
+// canLink reports whether a link would be new, and would cross the network.
+func (g *graph) canLink(from, to int) bool {
+	return from != to && onDifferentMachines(from, to, g.machines) && !slices.Contains(g.peers[from], to)
+}
+
+// dial gives a node so many more links to random candidates, or as many as it can find.
+func (g *graph) dial(node, count int, candidates []int) {
+	const triesEach = 20
+	for tries := count * triesEach; tries > 0 && count > 0; tries-- {
+		other := candidates[g.rng.IntN(len(candidates))]
+		if g.canLink(node, other) && len(g.peers[other]) < MostPeers-FewestPeers {
+			g.link(node, other)
+			count--
+		}
+	}
+}
+
+// shareOutHubs links the members, which have only their fellows so far, to the hubs in turn.
+func (g *graph) shareOutHubs(members, hubs []int) {
+	turn := 0
+	for _, i := range g.rng.Perm(len(members)) {
+		node, wanted := members[i], 1
+		if len(g.peers[node]) < FewestPeers {
+			wanted = 2
+		}
+		for tried := 0; wanted > 0 && tried < len(hubs); tried++ {
+			hub := hubs[turn%len(hubs)]
+			turn++
+			// A member is never left without a hub because the only ones are on its own machine.
+			isLastChance := tried == len(hubs)-1
+			if !g.canLink(node, hub) && !isLastChance {
+				continue
+			}
+			// Without discovery a hub takes fewer callers, so it makes half of these calls itself.
+			if g.rng.IntN(2) == 0 {
+				g.link(node, hub)
+			} else {
+				g.link(hub, node)
+			}
+			wanted--
+		}
+	}
 }

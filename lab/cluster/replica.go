@@ -33,6 +33,8 @@ type Node struct {
 	Listen  string   // IP:PORT, to dial from as well
 	Dial    []string // KEY@IP:PORT of the peers that this side dials
 	Peers   []int    // the numbers of those, and of the peers that dial this side
+	// Favoured gives the node's process a larger share of a crowded machine.
+	Favoured bool
 }
 
 // Addr is where a peer on this machine dials the node.
@@ -117,7 +119,7 @@ func (r *Replica) spawn() error {
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	// It dies with the lab, however that ends, and does not hear the terminal's signals.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := startOn(p.cmd, r.program.CPUs); err != nil {
+	if err := startOn(p.cmd, r.program.CPUs, r.Favoured); err != nil {
 		return err
 	}
 	r.process.Store(p)

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -37,14 +38,23 @@ func Hurry() (relax func()) {
 	return func() { renice(usualNice) }
 }
 
-// startOn starts cmd on some CPUs or all, at the usual priority. It inherits both from this thread.
-func startOn(cmd *exec.Cmd, cpus []int) error {
+// favouredNice is how far a Favoured node is put ahead, which gives it nine times the usual share.
+const favouredNice = 10
+
+// startOn starts cmd on some CPUs or all, at the usual priority unless it is favoured. It inherits
+// both from this thread.
+func startOn(cmd *exec.Cmd, cpus []int, favoured bool) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer unix.Setpriority(unix.PRIO_PROCESS, 0, nice())
 	var all, some unix.CPUSet
 	if err := errors.Join(unix.Setpriority(unix.PRIO_PROCESS, 0, usualNice), unix.SchedGetaffinity(0, &all)); err != nil {
 		return err
+	}
+	if favoured {
+		if err := unix.Setpriority(unix.PRIO_PROCESS, 0, max(usualNice-favouredNice, -20)); err != nil {
+			return fmt.Errorf("raise its priority: %w", err)
+		}
 	}
 	if len(cpus) == 0 {
 		return cmd.Start()

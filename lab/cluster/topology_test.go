@@ -4,7 +4,11 @@ package cluster
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/lab/flood"
 )
 
 func TestTopology(t *testing.T) {
@@ -26,6 +30,35 @@ func TestTopology(t *testing.T) {
 		}
 		if mean := 2 * float64(len(edges)) / float64(c.nodes); c.nodes == 1000 && (mean < 15.5 || mean > 16.5) {
 			t.Errorf("%+v: %.1f peers on average", c, mean)
+		}
+	}
+}
+
+func TestGroupTopology(t *testing.T) {
+	for _, c := range []struct{ nodes, hubs, machines int }{{20, 1, 2}, {400, 14, 1}, {40_000, 400, 256}} {
+		rng := rand.New(rand.NewPCG(1, 2))
+		groupOf, zipf := slices.Repeat([]int{flood.AllGroups}, c.hubs), flood.NewGenerator(rng, nil)
+		for len(groupOf) < c.nodes {
+			groupOf = append(groupOf, zipf.Group())
+		}
+		peers, callers := make([][]int, c.nodes), make([]int, c.nodes)
+		for _, e := range GroupTopology(rng, groupOf, c.machines) {
+			if e.From == e.To || slices.Contains(peers[e.From], e.To) {
+				t.Fatalf("%+v: bad link %v", c, e)
+			}
+			peers[e.From] = append(peers[e.From], e.To)
+			peers[e.To] = append(peers[e.To], e.From)
+			callers[e.To]++
+		}
+		for hub := range c.hubs {
+			if len(peers[hub]) > limit.Links || callers[hub] > limit.InboundLinks {
+				t.Errorf("%+v: hub %d has %d links, %d of them from callers", c, hub, len(peers[hub]), callers[hub])
+			}
+		}
+		for node := c.hubs; node < c.nodes; node++ {
+			if n := len(peers[node]); n < FewestPeers || n > MostPeers || slices.Min(peers[node]) >= c.hubs {
+				t.Errorf("%+v: node %d has the peers %v", c, node, peers[node])
+			}
 		}
 	}
 }

@@ -89,6 +89,7 @@ func (f *fieldFlags) register() {
 	flags.Float64Var(&f.liars, "liars", 5, "percent of nodes that lie")
 	flags.Float64Var(&s.Phones, "phones", 0, "percent of nodes on phone links")
 	flags.BoolVar(&s.Discovery, "discovery", false, "give each replica one address, and let it choose its peers")
+	flags.BoolVar(&s.FavourHubs, "favour-hubs", false, "with --schema groups: give hubs nine times the usual share of a crowded machine, which needs privileges")
 	flags.Float64Var(&s.Rate, "rate", s.Rate, "writes a second, in all; 0 measures idling")
 	flags.Var((*seconds)(&s.Length), "seconds", "how long to measure")
 	flags.Var((*seconds)(&s.Warmup), "warmup", "how long to write before measuring")
