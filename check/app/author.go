@@ -52,6 +52,11 @@ func Arrivals(org, shelter string, n int64) wire.Change {
 	return wire.Change{Table: Shelters, Verb: wire.Update, Key: []wire.Value{org, shelter}, Sets: []wire.Set{{Column: Occupancy, Add: true, Value: n}}}
 }
 
+// Handover adds 1 to a radio's tally.
+func Handover(org, radio string) wire.Change {
+	return wire.Change{Table: Tallies, Verb: wire.Update, Key: []wire.Value{org, radio}, Sets: []wire.Set{{Column: 2, Add: true, Value: int64(1)}}}
+}
+
 // NewShelter inserts an empty shelter.
 func NewShelter(org, id string) Statement {
 	return Statement{insertShelter + "(?, ?, ?, 0.5, 9, 0, 0)", []any{org, id, id}}

@@ -4,6 +4,8 @@ CREATE ROLE volunteer   GRANTED BY coordinator;
 CREATE ROLE observer    GRANTED BY coordinator;
 CREATE ROLE mentor      GRANTED BY coordinator ALLOWANCE 60 KB;
 CREATE ROLE trainee     GRANTED BY mentor      ALLOWANCE 20 KB;
+CREATE ROLE warden      GRANTED BY lead        ALLOWANCE 512 MB;
+CREATE ROLE helper      GRANTED BY warden      ALLOWANCE 4 MB;
 
 CREATE TABLE shelters (
   org TEXT, id TEXT,
@@ -116,5 +118,7 @@ CREATE POLICY manage ON radios USING (has_role('coordinator', org));
 CREATE POLICY manage ON batteries USING (has_role('lead', org));
 CREATE POLICY manage ON tallies USING (has_role('lead', org));
 CREATE POLICY manage ON diary USING (has_role('volunteer', org));
+CREATE POLICY help ON tallies USING (has_role('volunteer', org) OR has_role('helper', org));
+CREATE POLICY help ON diary USING (has_role('helper', org));
 CREATE POLICY learn ON tasks USING (has_role('trainee', org));
 CREATE POLICY learn ON diary USING (has_role('trainee', org));

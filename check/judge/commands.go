@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 
+	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/model"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/wire"
@@ -102,6 +103,34 @@ func (j *judge) judgeScenarios() {
 	}
 	for replica, e := range j.all(record.Excluded) {
 		j.judgeRevokedReplica(replica, e)
+	}
+	for replica, e := range j.all(record.Flood) {
+		j.judgeFlood(replica, e)
+	}
+}
+
+// judgeFlood demands that a replica goes on taking its clients' writes during a flood: it saves each, or rightly refuses it, within 30 s.
+// A write with "after" may time out, since it waits for another replica's. The libSQL client gives up by itself.
+func (j *judge) judgeFlood(replica int, flood *record.Event) {
+	isSettled := func(e *record.Event) bool { return answered(e) || e.Status/100 == 4 }
+	for _, r := range j.requests {
+		first := r.attempts[0]
+		sentDuring := r.Replica == replica && first.Begin > flood.Begin && first.Begin < flood.End
+		if !sentDuring || first.After != "" || r.Client == app.LibSQLClient {
+			continue
+		}
+		i := slices.IndexFunc(r.attempts, isSettled)
+		last := r.attempts[len(r.attempts)-1]
+		loadEndedFirst := i < 0 && last.Status == 0 && last.End-first.Begin < convergence
+		if loadEndedFirst {
+			continue
+		}
+		if !j.hold(record.Recovers, i >= 0, replica, first.Begin, "during %s, request %s was not taken: %d", flood.Name, first.Name, first.Status) {
+			continue
+		}
+		took := r.attempts[i].End - first.Begin
+		j.hold(record.Recovers, took <= convergence, replica, first.Begin, "during %s, request %s took %d ms", flood.Name, first.Name, took/1000)
+		j.most("milliseconds for a write, at most, in the scenario: "+flood.Name, int(took/1000))
 	}
 }
 

@@ -134,9 +134,6 @@ func (j *judge) judgeRevocations(m *model.Model) {
 	}
 }
 
-// keyBranches is how many branches a key may have. One more suspends it.
-const keyBranches = 4
-
 // A chain is one key's operations in one partition.
 type chain struct {
 	author    wire.ID
@@ -172,7 +169,7 @@ func (j *judge) judgeSuspensions(m *model.Model) {
 	}
 	for c, n := range branches {
 		j.most("branches of one key in the history, at most", n)
-		if n > keyBranches && hasLiveWork[c] {
+		if n > wire.KeyBranches && hasLiveWork[c] {
 			j.hold(record.Suspension, proven[c], 0, 0, "the key %.12s has %d branches, and is not suspended", c.author, n)
 		}
 	}
@@ -187,6 +184,6 @@ func (j *judge) judgeProof(proof *model.Op, key wire.ID) {
 		inDatabase := h.DB == j.world.DB || h.ID() == j.world.DB
 		return h.Author != key || !inDatabase || h.Partition != proof.Partition
 	})
-	sound := !foreign && proof.ProvenBranches() > keyBranches && proof.WellSigned() && proof.Author == wire.ProofAuthor(proof.Suspends)
+	sound := !foreign && proof.ProvenBranches() > wire.KeyBranches && proof.WellSigned() && proof.Author == wire.ProofAuthor(proof.Suspends)
 	j.hold(record.Suspension, sound, 0, 0, "the proof %s does not show five branches of the key %.12s", short(proof.ID), key)
 }

@@ -112,6 +112,11 @@ func (s *slowFeeder) run(ctx context.Context, l *link) {
 		ctx, cancel = context.WithTimeout(ctx, s.Life)
 		defer cancel()
 	}
+	l.everyTick(ctx, func(n int) { s.step(l, n) })
+}
+
+// everyTick calls step with the link's lock held, until ctx ends or the replica hangs up. It then closes the link.
+func (l *link) everyTick(ctx context.Context, step func(n int)) {
 	defer l.close()
 	stop := context.AfterFunc(ctx, l.close) // This ends a write that blocks.
 	defer stop()
@@ -119,7 +124,7 @@ func (s *slowFeeder) run(ctx context.Context, l *link) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for n := 0; ctx.Err() == nil && !l.hungUp(); n++ {
-		l.locked(func() { s.step(l, n) })
+		l.locked(func() { step(n) })
 		<-ticker.C
 	}
 }

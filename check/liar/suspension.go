@@ -8,14 +8,11 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// keyBranches is how many branches a key may have. One more suspends it.
-const keyBranches = 4
-
 // suspensions fork a key up to the limit and beyond it.
 var suspensions = concerning(record.Suspension, []Attack{
 	{"valid: four branches, and a merge of them", func(s *attempt) {
 		s.forked = true
-		branches := s.branches(keyBranches)
+		branches := s.branches(wire.KeyBranches)
 		s.sendValid(branches...)
 		s.sendValid(s.merge(s.accomplice, branches...))
 	}},
@@ -36,24 +33,24 @@ var suspensions = concerning(record.Suspension, []Attack{
 	}},
 	{"valid: a proof from somebody else, of branches that the replica never sees", func(s *attempt) {
 		s.sendValid(s.report(s.volunteer))
-		s.sendValid(s.proof(s.volunteer, s.branches(keyBranches+1)))
+		s.sendValid(s.proof(s.volunteer, s.branches(wire.KeyBranches+1)))
 	}},
 	{"a proof with false evidence ahead of the true one", func(s *attempt) {
-		proof := s.proof(s.volunteer, s.branches(keyBranches+1))
+		proof := s.proof(s.volunteer, s.branches(wire.KeyBranches+1))
 		s.declare(proof)
 		s.sendAmongValid(pack(s.proof(s.volunteer, s.forgedBranches(s.coordinator.key, func(*wire.Op) {}))))
 		s.sendValid(proof)
 	}},
 	{"a colluder names five branches as its parents", func(s *attempt) {
 		s.forked = true
-		branches := s.branches(keyBranches + 1)
+		branches := s.branches(wire.KeyBranches + 1)
 		carrier := pack(s.merge(s.coordinator, branches...))
 		s.condemn(carrier)
 		s.sendAmongValid(append(s.declare(branches...), carrier)...)
 	}},
 	{"a cut that keeps five branches", func(s *attempt) {
 		s.forked = true
-		branches := s.branches(keyBranches + 1)
+		branches := s.branches(wire.KeyBranches + 1)
 		var cut []wire.ID
 		for _, op := range branches {
 			cut = append(cut, op.ID())
@@ -78,11 +75,11 @@ func concerning(p record.Promise, attacks []Attack) []Attack {
 // suspendVolunteer sends four branches and then a fifth, waits for the replica to make the proof, and returns the four.
 func (s *attempt) suspendVolunteer() []*wire.Op {
 	s.forked = true
-	branches := s.branches(keyBranches + 1)
-	s.sendValid(branches[:keyBranches]...)
-	s.send(s.declare(branches[keyBranches])...)
+	branches := s.branches(wire.KeyBranches + 1)
+	s.sendValid(branches[:wire.KeyBranches]...)
+	s.send(s.declare(branches[wire.KeyBranches])...)
 	s.awaitShown(s.proof(s.volunteer, branches))
-	return branches[:keyBranches]
+	return branches[:wire.KeyBranches]
 }
 
 // sendWithoutChild sends operations that are valid and cancelled. With no live descendant, they must not be taken from a peer.

@@ -190,12 +190,7 @@ func (s *eclipse) reconnect(name string, heal func()) {
 	}
 	event := record.Event{Kind: record.Quiesce, Name: "eclipse, " + name, Begin: s.victim.Record.Now()}
 	heal()
-	event.Synced = wait(s.ctx, agent.Convergence+5*time.Second, func() bool {
-		for len(heads) > 0 && !slices.ContainsFunc(s.agents, func(a *agent.Agent) bool { return !a.Shows(s.ctx, heads[0]) }) {
-			heads = heads[1:]
-		}
-		return len(heads) == 0
-	})
+	event.Synced = s.showEverywhere(heads)
 	s.logf("caught up %v, after %.1f s; it answers: %v", event.Synced, float64(s.victim.Record.Now()-event.Begin)/1e6, s.victim.Serving())
 	s.victim.Record.Add(event)
 }

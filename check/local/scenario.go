@@ -21,18 +21,26 @@ type Size struct {
 	Rounds        int // of each scenario but these two:
 	Invalidations int // rounds of the mass invalidation
 	Restores      int
-	Batch         int    // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
-	Transactions  int    // in each comparison with SQLite
-	Backlog       int    // bytes behind the slow uplink
-	Tactics       string // the eclipse attack plays those whose names contain this
-	Patient       bool   // includes the cases in which a replica first waits 5 s for its peers
+	Batch         int           // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
+	Transactions  int           // in each comparison with SQLite
+	Backlog       int           // bytes behind the slow uplink
+	PuppetRows    int           // rows that a stolen coordinator cancels and revives
+	Attack        time.Duration // how long the clients go on writing during that attack
+	Tactics       string        // the eclipse attack plays those whose names contain this
+	Patient       bool          // includes the cases in which a replica first waits 5 s for its peers
 }
 
 // Whole is the size of the whole check, and Short the least that reaches the limits that matter:
 // over 4,096 verdicts that change at once, and a key with five branches.
 var (
-	Whole = Size{Rounds: 4, Invalidations: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000, Patient: true}
-	Short = Size{Rounds: 1, Invalidations: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000}
+	Whole = Size{
+		Rounds: 4, Invalidations: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000,
+		PuppetRows: 100_000, Attack: 10 * time.Second, Patient: true,
+	}
+	Short = Size{
+		Rounds: 1, Invalidations: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000,
+		PuppetRows: 10_000, Attack: time.Second,
+	}
 )
 
 // A scenario is a story that random faults and attacks would not come upon. It is
@@ -66,6 +74,7 @@ var scenarios = []struct {
 	{Eclipse, (*scenario).eclipse},
 	{"contract", func(t *scenario) error { return t.contract(contract.Cases) }},
 	{"eavesdroppers", func(t *scenario) error { return t.contract(contract.Eavesdropping) }},
+	{"stolen-coordinator", (*scenario).stolenCoordinator},
 }
 
 // Eclipse is the scenario that is played only when it is named, as it needs a short history.
@@ -161,6 +170,17 @@ func (t *scenario) withdrawal(of wire.ID, revived []*wire.Op) agent.Command {
 func (t *scenario) reaches(op wire.ID, agents ...*agent.Agent) error {
 	lacks := func(a *agent.Agent) bool { return !a.Shows(t.ctx, op) }
 	return t.eventually(fmt.Sprintf("%.12s", op), func() bool { return !slices.ContainsFunc(agents, lacks) })
+}
+
+// showEverywhere waits until every replica shows some operations, or is well past its time.
+func (t *scenario) showEverywhere(ops []wire.ID) bool {
+	lacksNext := func(a *agent.Agent) bool { return !a.Shows(t.ctx, ops[0]) }
+	return wait(t.ctx, agent.Convergence+5*time.Second, func() bool {
+		for len(ops) > 0 && !slices.ContainsFunc(t.agents, lacksNext) {
+			ops = ops[1:]
+		}
+		return len(ops) == 0
+	})
 }
 
 // newWriteReaches waits for the next write of one replica's clients, and until another replica shows it.

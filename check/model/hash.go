@@ -17,7 +17,7 @@ import (
 
 // Hash is the state hash.
 func (m *Model) Hash() wire.ID {
-	m.refreshCauses()
+	m.refresh()
 	if m.offsets == nil {
 		m.offsets = nameOffsets(m.world.Schema)
 	}

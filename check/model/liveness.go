@@ -62,10 +62,7 @@ func (m *Model) authorises(g wire.Ref, e *entry) bool {
 		return false
 	}
 	kept := false
-	for _, r := range m.revocations[g] {
-		if !m.Stands(r.ID) {
-			continue
-		}
+	for _, r := range m.standing[g] {
 		if !r.kept[e] && !m.waitsFor(r, e) {
 			return false
 		}
@@ -91,7 +88,7 @@ func (m *Model) fitting(mark wire.Mark) *entry {
 
 // GrantIsLive reports whether a grant is neither cancelled nor revoked.
 func (m *Model) GrantIsLive(g wire.Ref) bool {
-	return m.Live(g.Op) && !slices.ContainsFunc(m.revocations[g], func(r *entry) bool { return m.Stands(r.ID) })
+	return m.Live(g.Op) && len(m.standing[g]) == 0
 }
 
 // updateCut works out what a revocation keeps, with the marks that have come.
@@ -124,8 +121,10 @@ func (m *Model) rejudge(e *entry) {
 		m.alive--
 	}
 	m.updateHistory(e)
-	for place, r := range e.rows {
-		r.forget(write{e, place})
+	if m.rejudged[e] {
+		delete(m.rejudged, e)
+	} else {
+		m.rejudged[e] = true
 	}
 	for place := range e.Grants {
 		m.rejudgeUsers(wire.Ref{Op: e.ID, Place: uint64(place)})
@@ -146,6 +145,12 @@ func (m *Model) rejudgeUsers(g wire.Ref) {
 
 // rejudgeRevoked is called when a revocation has begun or ceased to stand, or when one of its marks has come.
 func (m *Model) rejudgeRevoked(r *entry) {
+	for _, g := range r.Revokes {
+		m.standing[g] = slices.DeleteFunc(m.standing[g], func(other *entry) bool { return other == r })
+		if m.Stands(r.ID) {
+			m.standing[g] = append(m.standing[g], r)
+		}
+	}
 	for _, g := range r.Revokes {
 		m.rejudgeUsers(g)
 	}

@@ -33,7 +33,7 @@ type Model struct {
 	heads map[*entry]bool // of the history
 
 	users       map[wire.Ref][]*entry  // of each grant, and the proofs against it
-	revocations map[wire.Ref][]*entry  // of each grant
+	standing    map[wire.Ref][]*entry  // the revocations of each grant that stand
 	withdrawals map[wire.ID][]*entry   // of each revocation
 	markedBy    map[wire.Mark][]*entry // the barriers that have each mark
 	suspended   map[suspension]bool
@@ -47,6 +47,7 @@ type Model struct {
 	claims         map[app.UniqueValue][]write // by depth, id and place
 	causes         map[wire.ID]*cause
 	causesAreStale bool
+	rejudged       map[*entry]bool // those whose verdict is not what it was when rows were last read
 
 	// The sums are brought up to date only when the hash is asked for.
 	authorities  []*entry // the operations that make grants, and the proofs
@@ -78,7 +79,7 @@ func New(world *app.World) *Model {
 		ops:         map[wire.ID]*entry{},
 		heads:       map[*entry]bool{},
 		users:       map[wire.Ref][]*entry{},
-		revocations: map[wire.Ref][]*entry{},
+		standing:    map[wire.Ref][]*entry{},
 		withdrawals: map[wire.ID][]*entry{},
 		markedBy:    map[wire.Mark][]*entry{},
 		suspended:   map[suspension]bool{},
@@ -86,6 +87,7 @@ func New(world *app.World) *Model {
 		rows:        map[string]*row{},
 		tables:      make([][]*row, len(app.Tables)),
 		claims:      map[app.UniqueValue][]write{},
+		rejudged:    map[*entry]bool{},
 		causes:      map[wire.ID]*cause{},
 	}
 	m.authoritySum.add(wire.Ref{Op: world.DB}.ID(), 1)
@@ -112,9 +114,6 @@ func (m *Model) Add(op *Op) {
 		e.hashed = make([]bool, len(op.Grants))
 		m.authorities = append(m.authorities, e)
 	case wire.Revocation:
-		for _, g := range op.Revokes {
-			m.revocations[g] = append(m.revocations[g], e)
-		}
 		e.kept = map[*entry]bool{}
 		m.updateCut(e)
 	case wire.Withdrawal:

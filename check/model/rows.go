@@ -150,8 +150,14 @@ func (m *Model) addCause(w write) {
 	m.causes[id].inserts = append(m.causes[id].inserts, w)
 }
 
-// refreshCauses is called before rows are read, since verdicts may have changed.
-func (m *Model) refreshCauses() {
+// refresh is called before rows are read, since verdicts may have changed.
+func (m *Model) refresh() {
+	for e := range m.rejudged {
+		for place, r := range e.rows {
+			r.forget(write{e, place})
+		}
+	}
+	m.rejudged = map[*entry]bool{}
 	if !m.causesAreStale {
 		return
 	}
@@ -170,7 +176,7 @@ func (m *Model) refreshCauses() {
 func (m *Model) inForce(id wire.ID) bool {
 	e := m.ops[id]
 	if e.Kind == wire.Proof {
-		return e.live && !slices.ContainsFunc(m.revocations[e.Suspends], func(r *entry) bool { return m.Stands(r.ID) })
+		return e.live && len(m.standing[e.Suspends]) == 0
 	}
 	return m.Stands(id)
 }
@@ -218,7 +224,7 @@ func (s *state) cleared(fk app.ForeignKey) *state {
 
 // Row is the row with a table's number and a primary key, or nil if it does not show.
 func (m *Model) Row(key app.Row) app.Row {
-	m.refreshCauses()
+	m.refresh()
 	if s := m.shown(m.rows[key.String()]); s != nil {
 		return s.values
 	}
@@ -227,7 +233,7 @@ func (m *Model) Row(key app.Row) app.Row {
 
 // Digest is the digest of the result of app.Query(tables).
 func (m *Model) Digest(tables int) (sum uint32) {
-	m.refreshCauses()
+	m.refresh()
 	for _, table := range m.tables[:tables] {
 		for _, r := range table {
 			if s := m.shown(r); s != nil {
@@ -240,7 +246,7 @@ func (m *Model) Digest(tables int) (sum uint32) {
 
 // Rows is the result of app.Query(tables), as strings.
 func (m *Model) Rows(tables int) (rows []string) {
-	m.refreshCauses()
+	m.refresh()
 	for _, r := range slices.Concat(m.tables[:tables]...) {
 		if s := m.shown(r); s != nil {
 			rows = append(rows, s.values.String())

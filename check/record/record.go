@@ -46,6 +46,7 @@ const (
 	DryRun    Kind = "dry run"   // of the command Name: Op, and that it would cancel Count (Cancelled) and revive Revived (Kept)
 	Ticket    Kind = "ticket"    // the devices with Keys showed one ticket, and Count were let in
 	Excluded  Kind = "excluded"  // from Begin to End, every replica showed the revocation of this one's key
+	Flood     Kind = "flood"     // from Begin to End, the liars of the scenario Name were at work, and the replica was left running
 	Verdict   Kind = "verdict"   // a scenario or an attack put the promise Name to the test by itself: Detail if it was broken
 	Quiesce   Kind = "quiesce"   // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the scenario, if any
 	Quiet     Kind = "quiet"     // faults and writes have ended: Detail if the last write failed

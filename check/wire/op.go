@@ -43,6 +43,9 @@ const (
 	Proof
 )
 
+// KeyBranches is how many branches a key may have. One more suspends it.
+const KeyBranches = 4
+
 // Version is the first byte of every operation.
 const Version = 2
 
