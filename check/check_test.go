@@ -35,6 +35,12 @@ func TestGroups(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 4, Groups: true, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
+// Crashes and damage while a table outgrows the replicas' caches.
+func TestLargeTables(t *testing.T) {
+	faults := []string{"kill", "stop", "kill all", "damaged tables"}
+	run(t, local.Config{Seed: 1, Replicas: 2, Rate: 10, Stock: 3000, Duration: 20 * time.Second, Hold: time.Second, Faults: faults})
+}
+
 // The short form of each scenario.
 func TestScenarios(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Scenarios: local.ScenarioNames(), Size: local.Short})

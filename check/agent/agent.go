@@ -32,10 +32,13 @@ type Config struct {
 	Listen string
 	Peers  []string
 	Rate   float64 // writes a second
+	Stock  float64 // rows a second that one more client changes in a large table
 	Clock  func() time.Duration
 
 	// Host, if set, is a network namespace for the replica, which then runs with discovery.
 	Host *Host
+	// NoFsync has RunMachine turn every fsync into nothing, once the replica has its key and its grant.
+	NoFsync bool
 	// KeepRows records the rows of each read, and not just their digest.
 	KeepRows bool
 	// Latest, if set, is where the agents of one process share an operation to name in "after".

@@ -15,7 +15,7 @@ func (a *Agent) writeByLibSQL(ctx context.Context) {
 	rng := a.rand("writer", app.LibSQLClient)
 	r := app.Request{Replica: a.Index, Client: app.LibSQLClient, Boot: a.Record.Boot}
 	for next := time.Now(); sleep(ctx, time.Until(next)); r.N++ {
-		next = time.Now().Add(a.writeGap(rng))
+		next = time.Now().Add(a.writeGap(app.LibSQLClient, rng))
 		a.awaitUnpaused(ctx)
 		s := a.session(ctx)
 		if s == nil {

@@ -32,6 +32,9 @@ func (a *Agent) Load(ctx context.Context) {
 	clients.Go(func() { a.write(ctx, app.DepotClient) })
 	clients.Go(func() { a.write(ctx, app.RadioClient) })
 	clients.Go(func() { a.writeByLibSQL(ctx) })
+	if a.Stock > 0 {
+		clients.Go(func() { a.write(ctx, app.StockClient) })
+	}
 	for client := range readers {
 		clients.Go(func() { a.read(ctx, client) })
 	}
@@ -90,8 +93,12 @@ func (a *Agent) token(client int, rng *rand.Rand) string {
 }
 
 // writeGap is the time from one of a client's writes to its next.
-func (a *Agent) writeGap(rng *rand.Rand) time.Duration {
-	return time.Duration(rng.ExpFloat64() * writers / a.Rate * float64(time.Second))
+func (a *Agent) writeGap(client int, rng *rand.Rand) time.Duration {
+	seconds := writers / a.Rate
+	if client == app.StockClient {
+		seconds = app.StockRows / a.Stock
+	}
+	return time.Duration(rng.ExpFloat64() * seconds * float64(time.Second))
 }
 
 func (a *Agent) awaitUnpaused(ctx context.Context) {
@@ -104,7 +111,7 @@ func (a *Agent) write(ctx context.Context, client int) {
 	r := app.Request{Replica: a.Index, Client: client, Boot: a.Record.Boot}
 	var before *session
 	for next := time.Now(); sleep(ctx, time.Until(next)); r.N++ {
-		next = time.Now().Add(a.writeGap(rng))
+		next = time.Now().Add(a.writeGap(client, rng))
 		a.awaitUnpaused(ctx)
 		// An answered request is repeated now and then, and always after a restart.
 		if s := a.session(ctx); r.N > 0 && (s != before || rng.IntN(30) == 0) {

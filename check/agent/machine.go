@@ -34,6 +34,11 @@ func RunMachine(ctx context.Context, c Config, duration time.Duration) (err erro
 		return err
 	}
 	defer func() { err = errors.Join(err, ctx.Err(), a.Close()) }()
+	if c.NoFsync {
+		if err := ignoreFsync(); err != nil {
+			return err
+		}
+	}
 	sleep(ctx, -c.Clock())
 	if err := a.Start(ctx); err != nil {
 		return err

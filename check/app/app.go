@@ -46,6 +46,7 @@ const (
 	Batteries
 	Tallies
 	Diary
+	Stock
 )
 
 // The numbers of the columns of shelters.
@@ -98,6 +99,7 @@ var Tables = []Table{
 	{Name: "batteries", Columns: []string{"org", "id", "radio"}, Key: 2, Foreign: []ForeignKey{{[]int{0, 2}, Radios, Cascade}}},
 	{Name: "tallies", Columns: []string{"org", "id", "handovers"}, Key: 2, Counter: 2},
 	{Name: "diary", Columns: []string{"org", "id", "body"}, Key: 2},
+	{Name: "stock", Columns: []string{"org", "id", "label", "quantity"}, Key: 2, Counter: 3},
 }
 
 // Org is the group that a replica leads. Org(replica+1) is the other one.
@@ -182,7 +184,7 @@ func (w *World) ProofID(grant wire.Ref) wire.ID {
 
 // Partition is where a group's rows of a table are.
 func (w *World) Partition(table uint64, org string) string {
-	if w.Partitioned && slices.Contains([]uint64{Tasks, Assignments, GroupReceipts, Diary}, table) {
+	if w.Partitioned && slices.Contains([]uint64{Tasks, Assignments, GroupReceipts, Diary, Stock}, table) {
 		return org
 	}
 	return ""

@@ -129,7 +129,7 @@ func (r Row) fits() bool {
 		return is[string](c[2], c[3])
 	case int64(Assignments):
 		return is[string](c[2], c[3]) && slices.Contains([]string{"assigned", "accepted", "done"}, c[3].(string))
-	case int64(Receipts), int64(GroupReceipts):
+	case int64(Receipts), int64(GroupReceipts), int64(Stock):
 		return is[string](c[2]) && is[int64](c[3])
 	case int64(Crates):
 		return is[string](c[2]) && (is[string](c[3], c[4]) || c[3] == nil && c[4] == nil)

@@ -96,10 +96,17 @@ CREATE TRIGGER handed_over AFTER UPDATE OF holder ON radios BEGIN
   INSERT INTO tallies VALUES (new.org, new.id, 1) ON CONFLICT DO UPDATE SET handovers = handovers + 1;
 END;
 
--- The one table that grows.
+-- These two grow. Most reads leave them out, and the state hash speaks for them.
 CREATE TABLE diary (
   org TEXT, id TEXT,
   body TEXT NOT NULL,
+  PRIMARY KEY (org, id)
+) /* by group */;
+
+CREATE TABLE stock (
+  org TEXT, id TEXT,
+  label    TEXT NOT NULL,
+  quantity COUNTER,
   PRIMARY KEY (org, id)
 ) /* by group */;
 
@@ -117,6 +124,7 @@ CREATE POLICY manage ON crates USING (has_role('lead', org));
 CREATE POLICY manage ON radios USING (has_role('coordinator', org));
 CREATE POLICY manage ON batteries USING (has_role('lead', org));
 CREATE POLICY manage ON tallies USING (has_role('lead', org));
+CREATE POLICY manage ON stock USING (has_role('lead', org));
 CREATE POLICY manage ON diary USING (has_role('volunteer', org));
 CREATE POLICY help ON tallies USING (has_role('volunteer', org) OR has_role('helper', org));
 CREATE POLICY help ON diary USING (has_role('helper', org));

@@ -53,6 +53,8 @@ const (
 	LibSQLClient = 6
 	// RadioClient is the client that writes the radios and batteries.
 	RadioClient = 7
+	// StockClient is the client that writes the stock, in large transactions.
+	StockClient = 8
 )
 
 // Transaction makes up a request's statements. The first writes its receipt,
@@ -67,6 +69,9 @@ func (w *World) Transaction(r Request) Transaction {
 	case RadioClient:
 		table = Radios
 		t.writeRadios(r, rng)
+	case StockClient:
+		table = Stock
+		t.writeStock(r, rng)
 	default:
 		table = t.writeShelters(r, rng)
 	}
@@ -206,6 +211,35 @@ func (t *Transaction) writeRadios(r Request, rng *rand.Rand) {
 		t.Refused = true
 		t.do("INSERT INTO radios VALUES (?1, ?2 || 'a', 99, 'twin'), (?1, ?2 || 'b', 99, 'twin')", org, r.String())
 	}
+}
+
+const (
+	// StockRows is how many rows one of StockClient's transactions names.
+	StockRows = 200
+	// stockKeys is how many rows a group's stock can have. Those of two groups are several times as large as a replica's caches.
+	stockKeys = 75_000
+)
+
+// writeStock changes rows from all over a large table. Most were last written long ago, so what becomes
+// of them depends on state that the replica has had to keep on its disk, through every fault since.
+func (t *Transaction) writeStock(r Request, rng *rand.Rand) {
+	const keys = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?3) SELECT 'k' || ((?4 + i * ?5) % ?6) AS id FROM n"
+	const chosen = " WHERE org = ?1 AND id IN (" + keys + ")"
+	label := r.String() + strings.Repeat(" rice", rng.IntN(30))
+	// The stride is too short to come round to a key twice.
+	first, stride := rng.IntN(stockKeys), 1+rng.IntN(stockKeys/StockRows)
+	var sql string
+	switch n := rng.IntN(100); {
+	case n < 70:
+		sql = "INSERT INTO stock SELECT ?1, id, ?2, 1 FROM (" + keys + ") WHERE true ON CONFLICT DO UPDATE SET quantity = quantity + 1"
+	case n < 85:
+		sql = "UPDATE stock SET label = ?2" + chosen
+	case n < 93:
+		sql = "UPDATE stock SET label = ?2, quantity = length(?2)" + chosen
+	default:
+		sql = "DELETE FROM stock" + chosen
+	}
+	t.do(sql, Org(r.Replica), label, StockRows, first, stride, stockKeys)
 }
 
 // Receipt is the id of the request that an operation came from, if any.

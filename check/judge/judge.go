@@ -171,6 +171,9 @@ func (j *judge) load(records [][]record.Event) error {
 		j.ops[short(op.ID())] = &model.Op{Op: op, ID: op.ID()}
 	}
 	j.count("operations", len(j.ops))
+	for _, op := range j.ops {
+		j.count("row changes", len(op.Changes))
+	}
 	return nil
 }
 

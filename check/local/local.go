@@ -34,6 +34,7 @@ type Config struct {
 	Discovery  bool // whether the replicas find each other, on a lossy lan
 	Replicas   int
 	Rate       float64       // writes a second at each replica
+	Stock      float64       // rows a second that each replica also changes in a large table
 	Duration   time.Duration // of the faults. Each kind comes once, however long that takes
 	Hold       time.Duration // how long a fault usually lasts
 	Faults     []string      // the kinds to use; nil for all that this machine allows
@@ -107,7 +108,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		r.disks = append(r.disks, d)
 		c := agent.Config{
 			World: world, Index: i, Folder: replica.Folder{Binary: r.Binary, Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
-			Listen: "127.0.0.1:0", Rate: r.Rate, KeepRows: true, Latest: &latest[r.group(i)], Clock: func() time.Duration { return time.Since(r.began) },
+			Listen: "127.0.0.1:0", Rate: r.Rate, Stock: r.Stock, KeepRows: true, Latest: &latest[r.group(i)],
+			Clock: func() time.Duration { return time.Since(r.began) },
 		}
 		if r.Discovery {
 			// Each replica is told of one other, and has to find the rest.

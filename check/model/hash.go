@@ -21,15 +21,17 @@ func (m *Model) Hash() wire.ID {
 	if m.offsets == nil {
 		m.offsets = nameOffsets(m.world.Schema)
 	}
-	for t, table := range m.tables {
+	// The small tables' rows can hide one another. A row of the large ones depends only on its own writes.
+	for _, table := range m.tables[:app.Diary] {
 		for _, r := range table {
-			if s := m.shown(r); s != r.hashed {
-				m.hashRow(t, r.hashed, -1)
-				m.hashRow(t, s, 1)
-				r.hashed = s
-			}
+			m.rehash(r)
 		}
 	}
+	for _, r := range m.touched {
+		m.rehash(r)
+		r.touched = false
+	}
+	m.touched = nil
 	for _, e := range m.authorities {
 		for place, was := range e.hashed {
 			g := wire.Ref{Op: e.ID, Place: uint64(place)}
@@ -58,10 +60,19 @@ func (m *Model) Hash() wire.ID {
 	return wire.Hash("state", catalog[:], authority[:], m.rowSum[:])
 }
 
-func (m *Model) hashRow(t int, s *state, sign int) {
+func (m *Model) rehash(r *row) {
+	if s := m.shown(r); s != r.hashed {
+		m.hashRow(r.hashed, -1)
+		m.hashRow(s, 1)
+		r.hashed = s
+	}
+}
+
+func (m *Model) hashRow(s *state, sign int) {
 	if s == nil {
 		return
 	}
+	t := s.values[0].(int64)
 	table, values := app.Tables[t], s.values[1:]
 	b := wire.Buffer(m.nameID(m.offsets[t][0]))
 	for _, v := range values[:table.Key] {

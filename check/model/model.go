@@ -51,6 +51,7 @@ type Model struct {
 
 	// The sums are brought up to date only when the hash is asked for.
 	authorities  []*entry // the operations that make grants, and the proofs
+	touched      []*row   // the rows that have had a write added or judged again since then
 	offsets      [][]int  // see nameOffsets
 	rowSum       ltHash
 	authoritySum ltHash
@@ -144,6 +145,7 @@ func (m *Model) addWrites(e *entry) {
 	for place, c := range e.Changes {
 		r := m.row(c)
 		r.insert(write{e, place})
+		m.touch(r)
 		e.rows = append(e.rows, r)
 		m.addCause(write{e, place})
 		m.addClaim(write{e, place})

@@ -8,11 +8,12 @@ import (
 )
 
 type row struct {
-	table  *app.Table
-	blank  *state
-	writes []write  // in order, cancelled ones included
-	states []*state // after each of the first writes
-	hashed *state   // what the state hash has of this row
+	table   *app.Table
+	blank   *state
+	writes  []write  // in order, cancelled ones included
+	states  []*state // after each of the first writes
+	hashed  *state   // what the state hash has of this row
+	touched bool     // whether it is in Model.touched
 }
 
 // A state is a row after some of its writes. It is never changed once it is made, but for what it caches.
@@ -45,6 +46,13 @@ func (m *Model) row(c wire.Change) *row {
 		m.tables[c.Table] = append(m.tables[c.Table], r)
 	}
 	return r
+}
+
+func (m *Model) touch(r *row) {
+	if !r.touched {
+		r.touched = true
+		m.touched = append(m.touched, r)
+	}
 }
 
 func (r *row) find(w write) int {
@@ -155,6 +163,7 @@ func (m *Model) refresh() {
 	for e := range m.rejudged {
 		for place, r := range e.rows {
 			r.forget(write{e, place})
+			m.touch(r)
 		}
 	}
 	m.rejudged = map[*entry]bool{}
@@ -169,6 +178,7 @@ func (m *Model) refresh() {
 		c.inForce = !c.inForce
 		for _, w := range c.inserts {
 			w.rows[w.place].forget(w)
+			m.touch(w.rows[w.place])
 		}
 	}
 }

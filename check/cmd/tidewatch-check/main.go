@@ -34,6 +34,8 @@ const usage = `usage:
   tidewatch-check mutations [flags]   plant bugs from outside, and see each caught
 Give -h after a command for its flags.`
 
+const stockUsage = "rows a second that each replica also changes in a table which outgrows its caches"
+
 var errBroken = errors.New("a promise was broken")
 
 func main() {
@@ -63,6 +65,7 @@ func localFlags(flags *flag.FlagSet, args []string, c *local.Config) (cleanUp fu
 	flags.StringVar(&c.Binary, "binary", "", "the tidewatch binary (default: build ./cmd/tidewatch)")
 	flags.StringVar(&c.Out, "out", "", "a new folder for the records (default: a temporary one, which is kept after a failure)")
 	flags.Uint64Var(&c.Seed, "seed", 1, "decides the keys, transactions, attacks and faults")
+	flags.Float64Var(&c.Stock, "stock", 0, stockUsage)
 	flags.Parse(args)
 	scratch, err := os.MkdirTemp("", "tidewatch-check")
 	if err != nil {
@@ -209,6 +212,8 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	duration := flags.Duration("duration", 2*time.Minute, "how long the load lasts; the faults must end by then, and the check ends 35 s later")
 	flags.IntVar(&c.Index, "index", -1, "this machine's place in -hosts, from 0")
 	flags.Float64Var(&c.Rate, "rate", 50, "writes a second on this machine, at most")
+	flags.Float64Var(&c.Stock, "stock", 0, stockUsage)
+	flags.BoolVar(&c.NoFsync, "no-fsync", false, "the control: have the kernel ignore the replica's fsyncs, so that a power cut must break a promise")
 	flags.StringVar(&c.Folder.Binary, "binary", "", "the tidewatch binary")
 	flags.StringVar(&c.Folder.Dir, "data", "", "the replica's folder, on the disk under test")
 	flags.StringVar(&c.Out, "out", "", "the folder for the record, which must keep all that is written to it")
