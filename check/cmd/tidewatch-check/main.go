@@ -82,6 +82,18 @@ func localFlags(flags *flag.FlagSet, args []string, c *local.Config) (cleanUp fu
 	return func() { os.RemoveAll(scratch) }, err
 }
 
+// partFlag adds a flag that splits a list among several machines. The result reports whether an item is this machine's.
+func partFlag(flags *flag.FlagSet) func(index int) bool {
+	part, parts := 1, 1
+	flags.Func("part", "K/N: just every Nth item, from the Kth", func(s string) error {
+		if _, err := fmt.Sscanf(s, "%d/%d", &part, &parts); err != nil || part < 1 || part > parts {
+			return errors.New("it must be K/N, with K from 1 to N")
+		}
+		return nil
+	})
+	return func(index int) bool { return index%parts == part-1 }
+}
+
 func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	c := local.Config{Log: os.Stderr}
 	flags.IntVar(&c.Replicas, "replicas", 6, "how many replicas")
@@ -124,15 +136,17 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.IntVar(&c.Replicas, "replicas", 3, "how many replicas")
 	flags.Float64Var(&c.Rate, "rate", 20, "writes a second at each replica, at most")
 	only := flags.String("only", "", "just the tactics whose names contain this")
+	inPart := partFlag(flags)
 	cleanUp, err := localFlags(flags, args, &c)
 	if err != nil {
 		return err
 	}
 	out, played := c.Out, 0
-	for _, c.Size.Tactics = range local.TacticNames() {
-		if !strings.Contains(c.Size.Tactics, *only) || ctx.Err() != nil {
+	for i, tactic := range local.TacticNames() {
+		if !inPart(i) || !strings.Contains(tactic, *only) || ctx.Err() != nil {
 			continue
 		}
+		c.Size.Tactics = tactic
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Size.Tactics, " ", "-"))
 		played++
 		if failed := verdict(local.Run(ctx, c)); failed != nil {
@@ -170,16 +184,18 @@ func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.
 func mutations(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	c := local.Config{Replicas: 3, Rate: 100, Duration: 10 * time.Second, Hold: time.Second, Deliveries: 1, Size: local.Short, Log: io.Discard}
 	only := flags.String("only", "", "just the bugs whose names contain this")
+	inPart := partFlag(flags)
 	cleanUp, err := localFlags(flags, args, &c)
 	if err != nil {
 		return err
 	}
 	defer cleanUp()
 	out, missed := c.Out, 0
-	for _, c.Mutation = range local.Mutations {
-		if !strings.Contains(c.Mutation.Name, *only) {
+	for i, mutation := range local.Mutations {
+		if !inPart(i) || !strings.Contains(mutation.Name, *only) {
 			continue
 		}
+		c.Mutation = mutation
 		c.Faults = append([]string{}, c.Mutation.Faults...)
 		c.Scenarios = c.Mutation.Scenarios
 		c.Groups = c.Mutation.Groups
