@@ -299,8 +299,11 @@ func (w *overwriteWatch) sweep(key string) {
 }
 
 // hadSeen reports whether the past of the operation at p, which was taken last, holds this device's at own,
-// or a later one of this device's. It searches depth first, which finds one in about
-// as many steps as their depths differ.
+// or a later one of this device's.
+//
+// It searches depth first, and takes the oldest parent first. That is often the author's previous
+// operation, so a few steps cross millions of operations. One that lands too near own, and has
+// not seen it, has few ancestors left to search.
 func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
 	if own < w.unawareFrom || w.unaware == nil || len(w.unaware) > limit.WatchedPast {
 		w.unaware = map[oplog.Pos]bool{}
@@ -315,7 +318,7 @@ func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
 		if err != nil {
 			return true // the reader keeps the error
 		}
-		for _, parent := range record.Parents {
+		for _, parent := range slices.Backward(record.Parents) {
 			if parent < own || visited[parent] || w.unaware[parent] {
 				continue
 			}
