@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -137,6 +138,9 @@ func (c *crowdRun) play(ctx context.Context) error {
 	}
 
 	defer cluster.Hurry()()
+	// The lab's collector takes every core that it may, for 80 ms of each second at 12 million
+	// operations. At the lab's priority that would stop the replica, as no real peer could.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.NumCPU()/2, 2)))
 	slog.Info("writing", "rate", c.Rate, "warmup", c.Warmup, "for", c.Length)
 	fastest, _ := timeVerify()
 	c.fastestCheck.Store(int64(fastest))
