@@ -58,6 +58,8 @@ const (
 	LogCheckpointOps = 1 << 15
 	// LogZeroedBytes is how far the log is filled with zeros ahead of its end, so that an fsync seldom lengthens it.
 	LogZeroedBytes = 512 << 10
+	// LogZeroedOps is how many of the latest operations must hold two of the device's own for that to be done.
+	LogZeroedOps = 8192
 	// LogCheckBytes is the largest log whose every checksum is tested at startup.
 	LogCheckBytes = 32 << 20
 	// LogBadSectors is the most unreadable sectors that are taken for damage, and not for a failing device.

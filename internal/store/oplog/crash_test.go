@@ -72,6 +72,21 @@ func TestMostSyncsDoNotLengthenAPreallocatedLog(t *testing.T) {
 	}
 }
 
+func TestOnlyADeviceThatWritesPreallocates(t *testing.T) {
+	const writer, reader = 1, 99
+	for _, own := range []int{writer, reader} {
+		h := newHistory(1, 6)
+		l := mustOpen(t, disktest.New(), Options{Own: signer(own).Key(), Inline: true})
+		for _, count := range []int{3000, 1} {
+			h.stage(t, l, count)
+			check(t, h.sync(l))
+		}
+		size, err := l.log.Size()
+		check(t, err)
+		equal(t, "whether zeros follow the log", own, size > l.end+frameHeader, own == writer)
+	}
+}
+
 func TestACrashAtEveryPointOfAPreallocatedLog(t *testing.T) { crashAtEveryPoint(t, preallocated(tiny)) }
 
 func TestAFailureAtEveryPointOfAPreallocatedLog(t *testing.T) {

@@ -62,6 +62,7 @@ type Log struct {
 
 	peeked       frameReader // see Peek
 	laggingUntil Pos         // see tailLength
+	lastOwn      [2]Pos      // the device's last two operations of this run, the older first: see preallocate
 
 	// These are scratch space.
 	sorter  bitmap.Sorter[Pos]
@@ -127,6 +128,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 	}
 	own := o.Author == l.opts.Own
 	if own {
+		l.lastOwn = [2]Pos{l.lastOwn[1], p}
 		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))
 	}
 	context, isNew := l.numberContext(contextOf(o))

@@ -50,7 +50,7 @@ type Options struct {
 	Inline bool
 
 	partBytes int64 // Only tests set this, as the default is part of the format.
-	zeroBytes int64 // If set, so many zeros are preallocated however short the log is.
+	zeroBytes int64 // If set, so many zeros are preallocated however short the log is, and whoever writes.
 }
 
 func (o Options) withDefaults() Options {

@@ -11,6 +11,9 @@ import (
 // filled with zeros ahead of its end, and most fsyncs only overwrite those. The blocks that
 // fallocate gives would not do, since the first write to each changes metadata too.
 //
+// That writes each byte twice, which wears a phone's flash. So it is done only on a device that
+// writes often, whose clients wait for fsyncs.
+//
 // Zeros are not a frame, so recovery treats them like the rest of a torn write.
 
 // zeroedShare is how many times as long a log is, at least, as the zeros that follow it.
@@ -22,6 +25,10 @@ var zeroSector [sectorBytes]byte
 // up the last. It leaves large writes alone, since their fsyncs would gain little from writing
 // everything twice. A failure only makes the next fsync slower.
 func (l *Log) preallocate(written int64) {
+	writesOften := l.lastOwn[0] != 0 && l.len < l.lastOwn[0]+limit.LogZeroedOps
+	if !writesOften && l.opts.zeroBytes == 0 {
+		return
+	}
 	end := l.end + written
 	ahead := cmp.Or(l.opts.zeroBytes, min(end/zeroedShare, limit.LogZeroedBytes)/sectorBytes*sectorBytes)
 	if end+frameHeader <= l.zeroedTo || ahead < 4*written {
