@@ -127,6 +127,10 @@ func NewPool(config Config) *Pool {
 // verifyBatch is how many signatures are handed over at once, to be checked while more are assembled.
 const verifyBatch = 256
 
+// batchesAhead is how many batches may be left to other cores while the oldest is offered. Their
+// signatures are then checked beside the admitting too, and not only beside the assembling.
+const batchesAhead = 2
+
 // Admit admits what it can of what has come, up to about that many operations. It reports
 // whether more could be admitted at once.
 func (p *Pool) Admit(now time.Time, most int) (more bool) {
@@ -216,6 +220,10 @@ func (p *Pool) round(now time.Time) (found bool) {
 				batches = append(batches, p.verify(assembled))
 				assembled = nil
 			}
+			if len(batches) > batchesAhead {
+				p.offerBatch(now, batches[0])
+				batches = batches[1:]
+			}
 		}
 	}
 	if len(assembled) > 0 {
@@ -223,15 +231,19 @@ func (p *Pool) round(now time.Time) (found bool) {
 	}
 
 	for _, b := range batches {
-		results := b.wait()
-		for _, a := range b.arrivals {
-			if a.verified.Op() == nil {
-				a.verified, results = results[0], results[1:]
-			}
-			p.offer(now, a)
-		}
+		p.offerBatch(now, b)
 	}
 	return found
+}
+
+func (p *Pool) offerBatch(now time.Time, b batch) {
+	results := b.wait()
+	for _, a := range b.arrivals {
+		if a.verified.Op() == nil {
+			a.verified, results = results[0], results[1:]
+		}
+		p.offer(now, a)
+	}
 }
 
 func (p *Pool) verify(arrivals []*arrival) batch {
