@@ -98,7 +98,7 @@ func (a *Array[T]) withCapacity(capacity int) Array[T] {
 func hasPointers(t reflect.Type) bool {
 	switch t.Kind() {
 	case reflect.Array:
-		return hasPointers(t.Elem())
+		return t.Len() > 0 && hasPointers(t.Elem())
 	case reflect.Struct:
 		for field := range t.Fields() {
 			if hasPointers(field.Type) {

@@ -3,6 +3,7 @@ package flat
 import (
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -73,6 +74,9 @@ func TestOnlyItemsWithoutPointersLeaveTheHeap(t *testing.T) {
 	}
 	if Make[nested](leastMapped).mapping != nil || Make[*int](leastMapped).mapping != nil || Make[[]byte](leastMapped).mapping != nil {
 		t.Error("the collector would not see these pointers")
+	}
+	if hasPointers(reflect.TypeFor[struct{ incomparable [0]func() }]()) {
+		t.Error("an empty array counts as a pointer")
 	}
 }
 
