@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -14,7 +15,7 @@ type latest struct {
 	end   Index // the last
 
 	// These are by Index less first, modulo latestOps.
-	ids    []op.ID
+	ids    flat.Array[op.ID]
 	depths []uint32 // zero unless the operation is ordinary: see ledger.Era
 
 	era      ledger.Era
@@ -30,11 +31,13 @@ func newLatest(end Index) latest { return latest{first: end + 1, end: end, eraBe
 func (l *latest) add(id op.ID, depth uint32) {
 	l.end++
 	slot := (l.end - l.first) % latestOps
-	if int(slot) == len(l.ids) {
-		l.ids, l.depths = append(l.ids, id), append(l.depths, depth)
+	if int(slot) == l.ids.Len() {
+		l.ids.Append(id)
+		l.depths = append(l.depths, depth)
 		return
 	}
-	l.ids[slot], l.depths[slot] = id, depth
+	l.ids.Set(int(slot), id)
+	l.depths[slot] = depth
 }
 
 // enter says what the ledger's era now is.
@@ -52,8 +55,8 @@ func (l *latest) appendIDs(ids []op.ID, spare, of []Index) (_ []op.ID, older []I
 	foundCount, olderCount := len(ids), 0
 	first, end, known := l.first, l.end, l.ids
 	for _, i := range of {
-		if end-i < Index(len(known)) {
-			found[foundCount] = known[(i-first)%latestOps]
+		if end-i < Index(known.Len()) {
+			found[foundCount] = *known.At(int((i - first) % latestOps))
 			foundCount++
 		} else {
 			older[olderCount] = i

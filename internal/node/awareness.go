@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -18,10 +19,10 @@ type awarenessIndex struct {
 	remembered oplog.Pos
 
 	// recent has the operations from first up to next, by their distance from first, modulo remembered.
-	recent      []distances
+	recent      flat.Array[distances]
 	first, next oplog.Pos
 	// byAuthor has each author's last operation, which may be a parent however old it is.
-	byAuthor []lastOp
+	byAuthor flat.Array[lastOp]
 	// forgotten bounds the awareness of the other devices' operations that are not in recent.
 	forgotten oplog.Pos
 }
@@ -60,13 +61,13 @@ func (x *awarenessIndex) addOwn(p oplog.Pos, author oplog.Author) {
 // oldest do not matter, and isOwn tells whether a later one is this device's.
 func (x *awarenessIndex) add(p oplog.Pos, r *oplog.Record, oldest oplog.Pos, isOwn func(oplog.Pos) bool) awareness {
 	var prev lastOp
-	if int(r.Author) < len(x.byAuthor) {
-		prev = x.byAuthor[r.Author]
+	if int(r.Author) < x.byAuthor.Len() {
+		prev = x.byAuthor.Get(int(r.Author))
 	}
 	if p != x.next {
 		x.restart(p)
 	}
-	firstRecent, _ := slices.BinarySearch(r.Parents, p-oplog.Pos(len(x.recent)))
+	firstRecent, _ := slices.BinarySearch(r.Parents, p-oplog.Pos(x.recent.Len()))
 	seen := x.ofRecent(p, r.Parents[firstRecent:])
 	for _, parent := range r.Parents[:firstRecent] {
 		var known awareness
@@ -92,7 +93,7 @@ func (x *awarenessIndex) ofRecent(p oplog.Pos, parents []oplog.Pos) awareness {
 	least, most := p, p // as distances from p
 	recent, first, mask := x.recent, x.first, x.remembered-1
 	for _, parent := range parents {
-		d := recent[(parent-first)&mask]
+		d := recent.Get(int((parent - first) & mask))
 		least = min(least, p-parent+oplog.Pos(d.least))
 		most = min(most, p-parent+oplog.Pos(d.most))
 	}
@@ -106,29 +107,34 @@ func (x *awarenessIndex) ofRecent(p oplog.Pos, parents []oplog.Pos) awareness {
 // found to hold this device's at own. Its descendants are then spared that search.
 func (x *awarenessIndex) learn(own oplog.Pos) {
 	p := x.next - 1
-	slot := &x.recent[(p-x.first)&(x.remembered-1)]
+	slot := x.slot(p)
 	slot.least = uint32(min(oplog.Pos(slot.least), p-own))
 }
 
 // restart forgets recent, when the index has not been told of the operation before p. The
 // caller sees to it that forgotten then covers whatever matters of what came before.
-func (x *awarenessIndex) restart(p oplog.Pos) { x.recent, x.first, x.next = x.recent[:0], p, p }
+func (x *awarenessIndex) restart(p oplog.Pos) {
+	x.recent.Truncate(0)
+	x.first, x.next = p, p
+}
+
+func (x *awarenessIndex) slot(p oplog.Pos) *distances {
+	return x.recent.At(int((p - x.first) & (x.remembered - 1)))
+}
 
 func (x *awarenessIndex) put(p oplog.Pos, author oplog.Author, seen awareness) {
 	if p != x.next {
 		x.restart(p)
 	}
 	x.next = p + 1
-	if missing := int(author) + 1 - len(x.byAuthor); missing > 0 {
-		x.byAuthor = append(x.byAuthor, make([]lastOp, missing)...)
-	}
-	x.byAuthor[author] = lastOp{p, seen}
+	x.byAuthor.Extend(int(author) + 1)
+	x.byAuthor.Set(int(author), lastOp{p, seen})
 
 	if p-x.first < x.remembered {
-		x.recent = append(x.recent, seen.before(p))
+		x.recent.Append(seen.before(p))
 		return
 	}
-	slot := &x.recent[(p-x.first)&(x.remembered-1)]
+	slot := x.slot(p)
 	if slot.least != 0 { // the operation that goes is another device's
 		x.forgotten = max(x.forgotten, slot.from(p-x.remembered).most)
 	}

@@ -56,7 +56,7 @@ func TestAwarenessIsBoundedWhenParentsAreOld(t *testing.T) {
 		if len(watch.queue) == 0 {
 			continue
 		}
-		got, oldest := watch.awareness.byAuthor[record.Author].awareness, watch.queue[0].stamp.Pos
+		got, oldest := watch.awareness.byAuthor.Get(int(record.Author)).awareness, watch.queue[0].stamp.Pos
 		if got.least > truth[p] || got.most < truth[p] {
 			t.Fatalf("the operation at %d has seen %d, which is not within %+v", p, truth[p], got)
 		}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"math"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
@@ -13,6 +14,8 @@ import (
 func (s *State) AppendCheckpoint(b []byte) []byte {
 	v := s.Verdicts()
 	b = v.Cancelled.AppendTo(b)
+	const usualAccountBytes = 20
+	b = slices.Grow(b, usualAccountBytes*s.accounts.byChain.len())
 	b = codec.AppendInt(b, s.accounts.byChain.len())
 	for g := range s.accounts.latest.entries.Keys() {
 		for c, account := range s.accounts.of(g) {

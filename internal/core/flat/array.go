@@ -68,7 +68,7 @@ func (a *Array[T]) Append(item T) {
 // if the array has a mapping. It must not be used on an array that another copy has appended to.
 func (a *Array[T]) Extend(length int) {
 	if length > cap(a.items) {
-		*a = a.withCapacity(max(2*len(a.items), length))
+		*a = a.withCapacity(2 * length)
 	}
 	a.items = a.items[:max(len(a.items), length)]
 }

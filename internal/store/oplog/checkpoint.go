@@ -37,6 +37,10 @@ const checkpointMagic = "tidewatch checkpoint 5\n"
 
 // appendState encodes a checkpoint, up to its runs. Nothing may be staged.
 func (l *Log) appendState(b []byte, last *block) []byte {
+	attached := l.Attached()
+	// Growing by degrees would make garbage of several times these megabytes.
+	const authorBytes = 48
+	b = slices.Grow(b, 4*blockBytes+authorBytes*l.keys.Len()+16*len(l.controlOps)+64*len(l.contexts)+len(attached))
 	b = codec.AppendInt(append(b, checkpointMagic...), l.len)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, l.end), l.lastFrame.offset), l.lastFrame.sum)
 	number, place := locate(l.len)
@@ -55,7 +59,7 @@ func (l *Log) appendState(b []byte, last *block) []byte {
 			b = anchor.appendTo(b)
 		}
 	}
-	b = codec.AppendBytes(b, l.Attached())
+	b = codec.AppendBytes(b, attached)
 	return appendPositions(appendPositions(b, l.heads.all()), l.controlOps)
 }
 
@@ -231,7 +235,7 @@ func (l *Log) startCheckpoint() {
 	if err != nil || l.written < int(l.saved/blockEntries) {
 		return
 	}
-	state := l.appendState(make([]byte, 0, 2*blockBytes+48*l.keys.Len()+8*len(l.controlOps)), last)
+	state := l.appendState(nil, last)
 	log, runs, running := l.snapshot, l.ids.runs, make(chan struct{})
 	c.running = running
 	write := func() {

@@ -84,7 +84,7 @@ func churn(rng *rand.Rand) string {
 		INSERT INTO t (v, pad) VALUES (1, zeroblob(%d))`, 1+rng.IntN(9), rng.IntN(97), rng.IntN(211), rng.IntN(20000))
 }
 
-func (s *slab[T]) len() int { return int(s.count) - len(s.free) }
+func (s *slab[T]) len() int { return s.values.Len() - len(s.free) }
 
 // inUse counts the slots in use, and the references to them.
 func (s *slots) inUse() (n int) {

@@ -130,25 +130,20 @@ func (t *table) evict(p pin, to place) frame {
 
 // A slab holds values under numbers from 1 on, which it uses again.
 type slab[T any] struct {
-	blocks []*[slabBlock]T
-	count  uint32 // of the numbers that have ever been used
+	values flat.Array[T] // for every number that has ever been used
 	free   []uint32
 }
 
-const slabBlock = 256
-
-func (s *slab[T]) at(number uint32) *T { return &s.blocks[(number-1)/slabBlock][(number-1)%slabBlock] }
+// at is good until the next add.
+func (s *slab[T]) at(number uint32) *T { return s.values.At(int(number - 1)) }
 
 func (s *slab[T]) add(value T) (number uint32) {
-	if last := len(s.free) - 1; last >= 0 {
-		number, s.free = s.free[last], s.free[:last]
-	} else {
-		if s.count%slabBlock == 0 {
-			s.blocks = append(s.blocks, new([slabBlock]T))
-		}
-		s.count++
-		number = s.count
+	last := len(s.free) - 1
+	if last < 0 {
+		s.values.Append(value)
+		return uint32(s.values.Len())
 	}
+	number, s.free = s.free[last], s.free[:last]
 	*s.at(number) = value
 	return number
 }

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -12,7 +13,7 @@ import (
 // It is direct-mapped, so a lookup reads one line of memory. A name may mean something else to
 // another link, but a cached answer is no more of a guess than View.Find's.
 type Cache struct {
-	slots []slot // as many as a power of two
+	slots flat.Array[slot] // as many as a power of two
 	most  int
 	puts  int // since it last grew
 }
@@ -26,12 +27,12 @@ type slot struct {
 }
 
 // NewCache makes a cache that grows with use, up to that power of two.
-func NewCache(most int) Cache { return Cache{slots: make([]slot, 16), most: most} }
+func NewCache(most int) Cache { return Cache{slots: flat.Make[slot](16), most: most} }
 
 func (c *Cache) slotOf(name *wire.Name) *slot {
 	const golden = 0x9e3779b97f4a7c15
 	hash := (uint64(name.Prefix>>32) + uint64(name.Seq)<<32) * golden
-	return &c.slots[hash>>40&uint64(len(c.slots)-1)]
+	return c.slots.At(int(hash>>40) & (c.slots.Len() - 1))
 }
 
 // Get returns an operation's index and its id, which is valid until the next Put. The index is
@@ -50,8 +51,8 @@ func (c *Cache) Put(name *wire.Name, i dag.Index, id *op.ID) {
 		return
 	}
 	c.puts++
-	if c.puts > len(c.slots) && len(c.slots) < c.most {
-		c.slots, c.puts = make([]slot, min(4*len(c.slots), c.most)), 0
+	if c.puts > c.slots.Len() && c.slots.Len() < c.most {
+		c.slots, c.puts = flat.Make[slot](min(4*c.slots.Len(), c.most)), 0
 	}
 	*c.slotOf(name) = slot{prefix: name.Prefix, seq: name.Seq, length: uint32(name.Length), index: i, id: *id}
 }
