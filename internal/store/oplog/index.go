@@ -165,7 +165,6 @@ type store struct {
 	mu         sync.Mutex
 	cacheLimit int
 	citable    atomic.Int64            // how many control operations there are
-	tops       flat.Map[Pos, entry]    // see keepTops
 	entries    flat.Array[cachedEntry] // by position, modulo the length
 	blocks     []cachedBlock           // likewise by number; these serve scans
 }
@@ -249,9 +248,6 @@ func (s *store) slot(p Pos) *cachedEntry { return s.entries.At(int(p) & (s.entri
 func (s *store) cached(p Pos, written int) (entry, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e, isTop := s.tops.Get(p); isTop {
-		return e, true
-	}
 	// The old entries that are read again and again are those of grants.
 	if size := min(written, s.cacheLimit, max(leastCachedEntries, 4*int(s.citable.Load()))); s.entries.Len() < size {
 		s.entries = flat.Make[cachedEntry](1 << bits.Len(uint(size-1)))

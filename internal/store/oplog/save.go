@@ -173,35 +173,17 @@ func (l *Log) trimTail() {
 	if old <= 0 {
 		return
 	}
-	l.keepTops(l.tail[:old])
 	l.tail = slices.Clone(l.tail[old:]) // A plain reslice would keep the old blocks alive.
 	l.tailAt += old
 	l.publish()
-}
-
-// keepTops takes the first blocks of the tail, which are about to leave it. It keeps the entries that
-// are the tops of their chains, since each is the prev of its author's next operation.
-func (l *Log) keepTops(leaving []*block) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p := Pos(l.tailAt * blockEntries)
-	for _, b := range leaving {
-		for i := range b.entries {
-			p++
-			e := &b.entries[i]
-			l.tops.Delete(e.Prev)
-			if l.chains.top(e.Author).pos == p && l.tops.Len() < l.cacheLimit {
-				l.tops.Set(p, *e)
-			}
-		}
-	}
 }
 
 // usualTailShare is the part of Options.RecentOps that stays in memory while parents are recent.
 const usualTailShare = 5
 
 // tailLength is how many of the newest entries should stay in memory. All that are allowed
-// do while some writer lags. Otherwise the only old parents are prevs, which keepTops keeps.
+// do while some writer lags. Otherwise the only old parents are grants, which are cached, and prevs,
+// which cost one read each.
 func (l *Log) tailLength() int {
 	most := l.opts.RecentOps
 	if l.len < l.laggingUntil {
