@@ -173,6 +173,9 @@ func (p *projector) advance(saved replica.Saved) {
 		p.node.fail(err)
 		return
 	}
+	if !p.bulk && p.node.replica.IsDearToReplay() {
+		p.checkpointNow()
+	}
 	p.node.shown.publish(snapshot)
 	p.busyNanos.Add(int64(time.Since(start)))
 	p.tend()
@@ -183,6 +186,7 @@ func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
 	helps := func(speculation *replica.Speculation) bool { return r.Helps(speculation, saved) }
 	if speculation := p.node.speculator.claim(helps); speculation != nil {
 		p.adopted.Add(1)
+		p.muchChanged = true
 		return r.ShowFrom(speculation, saved)
 	}
 	return r.Show(saved)
@@ -199,7 +203,8 @@ func (p *projector) tend() {
 	if r.Dirty() > most {
 		<-p.checkpointing
 	}
-	due := r.Dirty() > limit.CheckpointBytes && !p.failing.Load() && !p.isCheckpointing()
+	isLarge := r.Dirty() > limit.CheckpointBytes || p.muchChanged && r.Dirty() > 0
+	due := isLarge && !p.failing.Load() && !p.isCheckpointing()
 	if due && p.bulk {
 		p.checkpoint()
 		if p.timer != nil && p.timer.Stop() {
@@ -281,6 +286,16 @@ func (p *projector) isCheckpointing() bool {
 	}
 }
 
+// checkpointNow makes one, and waits for it. A start must show all that was shown before it,
+// and should not have to repeat a large change first.
+func (p *projector) checkpointNow() {
+	<-p.checkpointing
+	if !p.failing.Load() {
+		p.checkpoint()
+		<-p.checkpointing
+	}
+}
+
 // checkpoint starts one, unless one is under way.
 func (p *projector) checkpoint() {
 	if p.isCheckpointing() {
@@ -288,7 +303,7 @@ func (p *projector) checkpoint() {
 	}
 	write, done := p.node.replica.Checkpoint(), make(chan struct{})
 	p.checkpointing, p.saving = done, p.node.replica.Dirty()
-	p.checkpointed, p.muchChanged = p.node.shown.position(), false
+	p.checkpointed, p.muchChanged = p.node.replica.Folded(), false
 	p.reviewed = p.checkpointed
 	go func() {
 		defer close(done)

@@ -189,6 +189,9 @@ func (n *Node) speculate(ctx context.Context, c *change) *replica.Speculation {
 		err = speculation.ApplyAhead(ctx, c.cascade.Op(), c.cascade.Catalog())
 	}
 	if err == nil {
+		err = speculation.WriteOut(ctx)
+	}
+	if err == nil {
 		err = n.catchUp(ctx, speculation)
 	}
 	if err == nil {

@@ -268,3 +268,32 @@ func TestTwoLargeCascadesThatArriveTogetherAreBothShown(t *testing.T) {
 		founder.eventually("each delete is shown", func() bool { _, err := founder.notes(id); return err == nil })
 	}
 }
+
+// A start must show all that was shown before it, so it would have to repeat the change.
+func TestAChangeToVeryManyRowsIsCheckpointedBeforeItIsShown(t *testing.T) {
+	founder := foundHost(t)
+	execute := func(sql string) {
+		must(founder.Execute(founder.ctx(), []sandbox.Statement{{SQL: sql}}, nil, ""))
+	}
+	must(founder.Do(founder.ctx(), replica.Action{Schema: testSchema + `
+		CREATE TABLE sites (id INTEGER PRIMARY KEY);
+		CREATE TABLE beds (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE CASCADE);`}))
+	execute(`INSERT INTO sites VALUES (1)`)
+	for from := 0; from < limit.ReplayedRows; from += limit.CostlyRows {
+		execute(fmt.Sprintf(`WITH RECURSIVE n(i) AS (VALUES (%d) UNION ALL SELECT i + 1 FROM n LIMIT %d)
+			INSERT INTO beds SELECT i, 1 FROM n`, from, limit.CostlyRows))
+	}
+
+	before, isSaved := founder.shown.position(), false
+	watcher := founder.shown.watch(func(s *replica.Snapshot) bool {
+		if s.Position() > before { // The tables' owner is the caller.
+			isSaved = !founder.replica.IsDearToReplay() && !founder.projector.isCheckpointing()
+		}
+		return s.Position() > before
+	})
+	founder.forge(op.Rows{{Table: 1, Verb: op.Delete, Key: []op.Value{op.Int(1)}}})
+	must(watcher.wait(founder.ctx())).Release()
+	if !isSaved {
+		t.Error("the change was shown before its checkpoint")
+	}
+}

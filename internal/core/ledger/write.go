@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -34,6 +35,19 @@ func (l *Ledger) Memo(p Pos, rec oplog.Record) []byte {
 		return nil
 	}
 	return l.source.note(p, &rec).tail
+}
+
+// LocalRows yields the positions of the row changes in a range that were written in this
+// log, and so may have a memo. It reads only the index.
+func (l *Ledger) LocalRows(from, to Pos) iter.Seq[Pos] {
+	return func(yield func(Pos) bool) {
+		for p, e := range l.log.Entries(from, to) {
+			isLocal := flags(e.Mark.Flags)&flagLocal != 0
+			if isLocal && e.Kind == op.KindRows && !yield(p) {
+				return
+			}
+		}
+	}
 }
 
 func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Pos, error) {

@@ -57,6 +57,8 @@ const (
 	// LogCheckpointOps is the operations between checkpoints, and so about the
 	// most that a restart replays.
 	LogCheckpointOps = 1 << 15
+	// LogCheckpointBytes is the same for large operations.
+	LogCheckpointBytes = 64 << 20
 	// LogZeroedBytes is how far the log is filled with zeros ahead of its end, so that an fsync seldom lengthens it.
 	LogZeroedBytes = 512 << 10
 	// LogZeroedOps is how many of the latest operations must hold two of the device's own for that to be done.
@@ -209,6 +211,7 @@ const (
 	CheckpointBytes = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
 	CheckpointGap   = 20 * time.Second // at the most, and half as much at the least, while the tables change,
 	CheckpointOps   = 65_536           // unless they go on changing, and lack fewer operations than this
+	ReplayedRows    = 1 << 17          // rows that a restart may have to visit; a change to more is checkpointed before it is shown
 	FlushRows       = 128              // cached rows written at once before a checkpoint, while writes wait
 	FlushPause      = time.Millisecond // between those slices
 	FlushTime       = 2 * time.Second  // after this, the rest is written at once

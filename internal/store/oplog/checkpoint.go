@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -153,10 +154,11 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 // A checkpointer writes one checkpoint at a time. A failure costs only a longer
 // replay after a crash, so it is not reported, and the next is tried when due.
 type checkpointer struct {
-	started  Pos           // the log's length at the last attempt
-	interval Pos           // the operations from then until the next attempt
-	soon     bool          // the owner has asked not to wait for that
-	running  chan struct{} // closed when that has ended; nil once this is noticed
+	started   Pos           // the log's length at the last attempt
+	startedAt int64         // and its bytes
+	interval  Pos           // the operations from then until the next attempt, unless they are large
+	soon      bool          // the owner has asked not to wait for that
+	running   chan struct{} // closed when that has ended; nil once this is noticed
 
 	// While an attempt runs, these are its own, as is the right to change the runs.
 	done   Pos  // the length at the last success
@@ -167,11 +169,12 @@ type checkpointer struct {
 // it, which keeps memory and replay bounded.
 const overdue = 8
 
-// due reports whether to start a checkpoint of a log of that length. If so, the
-// one before it has ended.
-func (c *checkpointer) due(length Pos) bool {
+// due reports whether to start a checkpoint of a log of so many operations and bytes.
+// If so, the one before it has ended.
+func (c *checkpointer) due(length Pos, bytes int64) bool {
 	since := length - c.started
-	if since < c.interval && !c.soon {
+	isLarge := bytes-c.startedAt >= limit.LogCheckpointBytes
+	if since < c.interval && !isLarge && !c.soon {
 		return false
 	}
 	if c.running == nil {
@@ -228,7 +231,7 @@ func (l *Log) finalCheckpoint() {
 // startCheckpoint gives up unless all the index's full blocks are written.
 func (l *Log) startCheckpoint() {
 	c := &l.checkpointer
-	c.started, c.soon = l.saved, false
+	c.started, c.startedAt, c.soon = l.saved, l.end, false
 	l.drawInterval()
 	number, _ := locate(l.saved)
 	last, err := l.block(number)

@@ -243,7 +243,7 @@ func (r *recovery) resume(c *checkpoint) error {
 	for _, p := range c.heads {
 		r.heads.add(p)
 	}
-	r.checkpointer = checkpointer{started: c.len, done: c.len}
+	r.checkpointer = checkpointer{started: c.len, startedAt: c.end, done: c.len}
 	r.commit(c.lastFrame, c.end)
 	if err := r.checkIndex(c); err != nil {
 		return err

@@ -54,7 +54,7 @@ func (f *Flush) Save() {
 		return
 	}
 	l.writeReceipt(l.len, l.end+int64(len(f.frames)))
-	f.checkpoint = l.checkpointer.due(l.len)
+	f.checkpoint = l.checkpointer.due(l.len, l.end+int64(len(f.frames)))
 	if f.checkpoint {
 		l.writeIndex(l.len, 1)
 	} else {

@@ -17,6 +17,19 @@ func (s *Store) Branch(snap *Snapshot) (*Conn, error) {
 	return c, nil
 }
 
+// WriteOut moves what a branch has committed from memory to free slots, and waits for the
+// disk. The first checkpoint after Adopt then has little to do. A failure loses nothing.
+// The branch must not be in a transaction.
+func (s *Store) WriteOut(branch *Conn) error {
+	f := branch.file
+	if err := startSpill(s.slots, &f.committed).land(s.slots, &f.committed); err != nil {
+		return fmt.Errorf("write out a branch: %w", err)
+	}
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return s.slots.sync()
+}
+
 // Adopt makes a branch the writer, and publishes what it has committed. That undoes
 // all that the writer has done since the branch began, though its snapshots stay as
 // they are. Neither may be in a transaction. After a failure, close the branch.

@@ -236,8 +236,14 @@ func (r *Replica) Flush(latest *Snapshot) (*Snapshot, error) {
 	return &Snapshot{state, latest.view, latest.log, latest.heads, r.box}, nil
 }
 
+// Folded is how much of the log the tables have taken in.
+func (r *Replica) Folded() Pos { return r.tables.Position() }
+
 // Dirty is how many bytes of the tables are in memory only.
 func (r *Replica) Dirty() int { return r.tables.Dirty() }
+
+// IsDearToReplay reports whether a restart would take too long, unless there is a checkpoint first.
+func (r *Replica) IsDearToReplay() bool { return r.tables.Unsaved() >= limit.ReplayedRows }
 
 // FlushSome makes the next Checkpoint shorter, by work on up to n rows, and reports
 // whether there is more to do.

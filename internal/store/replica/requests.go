@@ -116,7 +116,11 @@ func (r *requests) add(a answer) answer {
 // recover reads the answers at the log's end.
 func (r *requests) recover(l *ledger.Ledger) error {
 	log := l.Log()
-	for p, record := range log.Scan(log.Len()-min(log.Len(), r.lag)+1, log.Len()) {
+	for p := range l.LocalRows(log.Len()-min(log.Len(), r.lag)+1, log.Len()) {
+		record, err := log.Read(p)
+		if err != nil {
+			return err
+		}
 		memo := l.Memo(p, record)
 		if len(memo) < memoBytes {
 			continue

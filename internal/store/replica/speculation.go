@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -32,6 +33,15 @@ func (r *Speculation) Follow(ctx context.Context, s *Snapshot) error {
 // ApplyAhead folds a valid operation ahead of its place in the log. Call Follow first.
 func (r *Speculation) ApplyAhead(ctx context.Context, o *op.Op, c *schema.Catalog) error {
 	return r.tables.ApplyAhead(ctx, o, c)
+}
+
+// WriteOut readies it for the checkpoint that must follow its adoption, if it has done so
+// much that one must: see IsDearToReplay.
+func (r *Speculation) WriteOut(ctx context.Context) error {
+	if r.tables.Unsaved() < limit.ReplayedRows {
+		return nil
+	}
+	return r.tables.WriteOut(ctx)
 }
 
 // Position is that of the last snapshot that it followed.

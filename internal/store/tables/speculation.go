@@ -21,6 +21,7 @@ import (
 // It is only a guess, and a wrong one costs only time. Nobody reads it, no checkpoint
 // holds it, and AdvanceFrom takes it to the true verdicts before anything is shown.
 type Speculation struct {
+	store     *pages.Store
 	conn      *pages.Conn // nil once it is closed or adopted
 	fold      *fold
 	cancelled bitmap.Set
@@ -42,7 +43,7 @@ func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 		return nil, fmt.Errorf("begin a speculation: %w", errors.Join(err, conn.Close()))
 	}
 	f.workers.ready(s.Snapshot.Retain(), &f.rows)
-	return &Speculation{conn, f, cancelled}, nil
+	return &Speculation{t.store, conn, f, cancelled}, nil
 }
 
 // Position is how much of the log it has folded.
@@ -64,6 +65,19 @@ func (r *Speculation) Advance(ctx context.Context, log *oplog.Reader, v ledger.V
 // It may be called once, after Advance. The speculation then helps only with a view that has it.
 func (r *Speculation) ApplyAhead(ctx context.Context, o *op.Op, c *schema.Catalog) error {
 	return r.transact(ctx, func() { r.fold.foldProvisional(o, c) })
+}
+
+// Unsaved is that of the tables, were they to adopt it.
+func (r *Speculation) Unsaved() int { return r.fold.unsaved }
+
+// WriteOut does ahead of time most of the work of the checkpoint that will follow its adoption.
+func (r *Speculation) WriteOut(ctx context.Context) error {
+	f := r.fold
+	if err := r.transact(ctx, func() { f.rows.flush(f.options.CacheBytes) }); err != nil {
+		return err
+	}
+	_ = r.store.WriteOut(r.conn) // The checkpoint will try again, and report what fails.
+	return nil
 }
 
 func (r *Speculation) transact(ctx context.Context, work func()) error {

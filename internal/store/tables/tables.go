@@ -205,6 +205,9 @@ func (t *Tables) Dirty() int {
 	return n
 }
 
+// Unsaved is about how many rows a restart would visit, to make up for what the last checkpoint lacks.
+func (t *Tables) Unsaved() int { return t.fold.unsaved }
+
 // beginCheckpoint starts the count for the next one. The weight is random because
 // replicas hold the same operations, and would otherwise all write at once.
 func (t *Tables) beginCheckpoint() {
