@@ -58,10 +58,13 @@ func ReadCheckpoint(r *codec.Reader, length Pos) *Checkpoint {
 		c.accounts.latest.store(key.grant, key.chain+1)
 	}
 	c.proofs = bitmap.Read(r, length)
+	saved := map[string]*lthash.Sum{}
 	for range r.Count(math.MaxInt32/lthash.Size, lthash.Size, "the number of partitions") {
 		partition := string(r.Bytes(math.MaxInt32, "a partition's length"))
-		r.Fill(c.sums.change(partition).Sum[:])
+		saved[partition] = new(lthash.Sum)
+		r.Fill(saved[partition][:])
 	}
+	c.sums.frozen = c.sums.frozen.plus(saved)
 	return c
 }
 

@@ -84,7 +84,7 @@ func (s *State) revise() {
 			s.setVerdict(o, s.Allows(o))
 		}
 	}
-	if len(r.spent) > 0 && !s.sums.paused {
+	if len(r.spent) > 0 && !s.foreseeing {
 		s.accounts.adjust(r.spent)
 	}
 	*r = revision{}
@@ -226,10 +226,10 @@ func (h *walkHeap) Pop() any {
 func (s *State) Foresee(acts []*Act) Verdicts {
 	point := s.Savepoint()
 	log, changes := s.log, s.changes
-	s.log, s.sums.paused = foreseenLog{log, acts}, true
+	s.log, s.sums.paused, s.foreseeing = foreseenLog{log, acts}, true, true
 	s.pending = acts
 	foreseen := s.Verdicts()
-	s.log, s.sums.paused = log, false
+	s.log, s.sums.paused, s.foreseeing = log, false, false
 	s.Rollback(point)
 	s.changes = changes
 	return foreseen

@@ -42,10 +42,11 @@ type State struct {
 	pending []*Act
 	arrived []arrival
 
-	hidden   bitmap.Set                  // in a past view, the barriers that do not count
-	revision revision                    // the work that the Settle in progress has left
-	reaches  table[reachKey, knownReach] // see spared
-	changes  uint64                      // see Changes
+	foreseeing bool                        // only the verdicts matter, and all will be rolled back
+	hidden     bitmap.Set                  // in a past view, the barriers that do not count
+	revision   revision                    // the work that the Settle in progress has left
+	reaches    table[reachKey, knownReach] // see spared
+	changes    uint64                      // see Changes
 }
 
 type storedGrant struct {
@@ -163,7 +164,8 @@ func (s *State) Commit() {
 	for _, j := range s.journals() {
 		j.commit()
 	}
-	if len(s.terms.list) > 2*s.grants.len()+keptRoom {
+	const spareTerms = 1024
+	if len(s.terms.list) > 2*s.grants.len()+spareTerms {
 		s.compactTerms()
 	}
 }

@@ -10,7 +10,7 @@ import (
 // is missing reads as zero, and setting a key to zero removes it.
 type table[K, V comparable] struct {
 	entries flat.Map[K, V]
-	undo    []tableEntry[K, V] // the earlier values, since the last commit
+	undo    flat.Array[tableEntry[K, V]] // the earlier values, since the last commit
 }
 
 type tableEntry[K, V comparable] struct {
@@ -38,7 +38,7 @@ func (t *table[K, V]) get(key K) V {
 func (t *table[K, V]) len() int { return t.entries.Len() }
 
 func (t *table[K, V]) set(key K, value V) {
-	t.undo = append(t.undo, tableEntry[K, V]{key, t.store(key, value)})
+	t.undo.Append(tableEntry[K, V]{key, t.store(key, value)})
 }
 
 // store sets a key in a way that cannot be undone, and returns its earlier value.
@@ -50,30 +50,21 @@ func (t *table[K, V]) store(key K, value V) (old V) {
 	return t.entries.Set(key, value)
 }
 
-func (t *table[K, V]) savepoint() int { return len(t.undo) }
+func (t *table[K, V]) savepoint() int { return t.undo.Len() }
 
 func (t *table[K, V]) rollback(savepoint int) {
-	for i := len(t.undo) - 1; i >= savepoint; i-- {
-		t.store(t.undo[i].key, t.undo[i].value)
+	for i := t.undo.Len() - 1; i >= savepoint; i-- {
+		earlier := t.undo.Get(i)
+		t.store(earlier.key, earlier.value)
 	}
-	clear(t.undo[savepoint:])
-	t.undo = t.undo[:savepoint]
+	t.undo.Truncate(savepoint)
 }
 
-// keptRoom is the most unused room, in entries, that is not worth giving back.
-const keptRoom = 1024
-
-func (t *table[K, V]) commit() {
-	clear(t.undo)
-	t.undo = t.undo[:0]
-	if cap(t.undo) > keptRoom {
-		t.undo = nil
-	}
-}
+func (t *table[K, V]) commit() { t.undo.Truncate(0) }
 
 func (t *table[K, V]) unshare() {
 	t.entries = t.entries.Clone()
-	t.undo = nil
+	t.undo = flat.Array[tableEntry[K, V]]{}
 }
 
 // A grantLists keeps a list of grants for each key, in no particular order. The lists are

@@ -100,9 +100,9 @@ func (v Verdicts) HashOf(partitions ...string) [32]byte {
 
 // sums keeps each partition's authority sum.
 type sums struct {
-	frozen *frozenSums                    // as of the last freeze
-	edited map[string]*lthash.Accumulator // the change to each partition's sum since then
-	paused bool                           // nothing is counted: the result will be thrown away
+	frozen *frozenSums              // as of the last freeze
+	edited map[string]*lthash.Tally // the change to each partition's sum since then
+	paused bool                     // nothing is counted: the result will be thrown away
 }
 
 type frozenSums struct {
@@ -116,42 +116,41 @@ func (s *sums) put(partition string, element [32]byte, present bool) {
 	if s.paused {
 		return
 	}
-	change := s.change(partition)
-	if present {
-		change.Add(element)
-	} else {
-		change.Remove(element)
-	}
-}
-
-func (s *sums) change(partition string) *lthash.Accumulator {
 	if s.edited[partition] == nil {
 		if s.edited == nil {
-			s.edited = map[string]*lthash.Accumulator{}
+			s.edited = map[string]*lthash.Tally{}
 		}
-		s.edited[partition] = new(lthash.Accumulator)
+		s.edited[partition] = new(lthash.Tally)
 	}
-	return s.edited[partition]
+	s.edited[partition].Put(element, present)
 }
 
 func (s *sums) freeze() *frozenSums {
 	if len(s.edited) == 0 {
 		return s.frozen
 	}
-	next := &frozenSums{byPartition: map[string]*lthash.Sum{}}
-	if s.frozen != nil {
-		maps.Copy(next.byPartition, s.frozen.byPartition)
-		next.total = s.frozen.total
+	changes := map[string]*lthash.Sum{}
+	for partition, tally := range s.edited {
+		changes[partition] = tally.Sum()
 	}
-	for partition, change := range s.edited {
-		next.total.Add(&change.Sum)
-		sum := new(change.Sum)
+	s.frozen, s.edited = s.frozen.plus(changes), nil
+	return s.frozen
+}
+
+// plus adds to some partitions' sums, of which f may be nil. It takes over the changes' memory.
+func (f *frozenSums) plus(changes map[string]*lthash.Sum) *frozenSums {
+	next := &frozenSums{byPartition: map[string]*lthash.Sum{}}
+	if f != nil {
+		maps.Copy(next.byPartition, f.byPartition)
+		next.total = f.total
+	}
+	for partition, sum := range changes {
+		next.total.Add(sum)
 		if before := next.byPartition[partition]; before != nil {
 			sum.Add(before)
 		}
 		next.byPartition[partition] = sum
 	}
 	next.hash = sha256.Sum256(next.total[:])
-	s.frozen, s.edited = next, nil
 	return next
 }

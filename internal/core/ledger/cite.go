@@ -28,10 +28,11 @@ type need struct {
 }
 
 // liveGrants is k's live grants, in order of arrival, without the founders'.
-func (l *Ledger) liveGrants(k op.Key) (grants []authority.Grant) {
-	for _, id := range slices.Sorted(l.authority.LiveGrants(k)) {
-		g, _ := l.authority.Grant(id)
-		grants = append(grants, g)
+func (l *Ledger) liveGrants(k op.Key) []authority.Grant {
+	ids := slices.Sorted(l.authority.LiveGrants(k))
+	grants := make([]authority.Grant, len(ids))
+	for i, id := range ids {
+		grants[i], _ = l.authority.Grant(id)
 	}
 	return grants
 }

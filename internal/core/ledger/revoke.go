@@ -182,9 +182,11 @@ func (l *Ledger) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Gr
 // of the others. The plan cancels those without naming them, and a thief may have made millions.
 func (p *planner) withoutDoomed(grants []authority.Grant) []authority.Grant {
 	l := p.l
-	planned := make(map[authority.GrantID]bool, len(grants))
+	planned := map[authority.GrantID]bool{} // those that have been used
 	for _, g := range grants {
-		planned[g.ID] = true
+		for range l.authority.Accounts(g.ID) {
+			planned[g.ID] = true
+		}
 	}
 	var maker Pos
 	var doomed bool
