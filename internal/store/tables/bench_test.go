@@ -314,6 +314,34 @@ func BenchmarkBusyParent(b *testing.B) {
 	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(2*children*b.N), "us/child")
 }
 
+// BenchmarkCancelInserts cancels 70,000 rows that a thief inserted among as many others.
+func BenchmarkCancelInserts(b *testing.B) {
+	const rows, rowsAtOnce = 70_000, 1000
+	r, g := founded(b, examples.Flood), traffic{rng: rand.New(rand.NewPCG(1, 1))}
+	g.rank = rand.NewZipf(g.rng, 1.1, 1, 1)
+	r.write(founder, 0, op.Rows{g.insert(0, shelters)})
+	var stolen []Pos
+	for range 2 * rows / rowsAtOnce {
+		var inserts op.Rows
+		for range rowsAtOnce {
+			inserts = append(inserts, g.insert(0, supplies))
+		}
+		stolen = append(stolen, r.write(founder, 0, inserts))
+	}
+	revoked := r.ledger.View()
+	revoked.Cancelled = revoked.Cancelled.With(stolen[len(stolen)/2:], nil)
+	var c cost
+	for b.Loop() {
+		check(b, r.tables.Checkpoint()())
+		r.reopen(r.fs)
+		r.advance(r.ledger.View(), ledger.Batch{})
+		c.measure(func() { r.advance(revoked, ledger.Batch{}) })
+		r.advance(r.ledger.View(), ledger.Batch{})
+	}
+	b.ReportMetric(c.cpu.Seconds()*1e6/float64(rows*b.N), "cpu-us/row")
+	b.ReportMetric(c.wall.Seconds()*1e6/float64(rows*b.N), "us/row")
+}
+
 // BenchmarkRestart opens tables that have 40,000 grants to check.
 func BenchmarkRestart(b *testing.B) {
 	r := founded(b, stockSchema)
