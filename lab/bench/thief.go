@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -22,6 +23,7 @@ import (
 type Thief struct {
 	Attacked
 	Role        string
+	Style       string  // a liar.Manner
 	MBPerSecond float64 // zero for the link's rate
 	Forks       bool
 }
@@ -51,6 +53,10 @@ func (t Thief) Run(ctx context.Context) (*Result, error) {
 	switch {
 	case liar.Allowances[t.Role] == 0:
 		return nil, errors.New("--role must be observer, volunteer or coordinator")
+	case !slices.Contains([]liar.Manner{liar.Hasty, liar.Patient, liar.Small}, liar.Manner(t.Style)):
+		return nil, errors.New("--style must be hasty, patient or small")
+	case liar.Manner(t.Style) == liar.Small && t.Role != "coordinator":
+		return nil, errors.New("--style small takes a coordinator, who can enrol puppets")
 	case t.MBPerSecond < 0:
 		return nil, errors.New("--mb-per-s must not be negative")
 	case t.Forks && t.Role == "coordinator":
@@ -116,7 +122,7 @@ func (t *theft) arm(signer liar.Pen, old []*op.Op) liar.Actor {
 	group := flood.GroupName(0)
 	if !t.Forks {
 		return liar.NewThief(liar.Theft{Pen: signer, Role: t.Role, Group: group, Shelter: flood.SpareShelter, Old: old,
-			Length: t.Attack, BytesPerSecond: t.MBPerSecond * 1e6})
+			Style: liar.Manner(t.Style), Length: t.Attack, BytesPerSecond: t.MBPerSecond * 1e6})
 	}
 	const branches = 4
 	var body op.Body = op.Merge{}
@@ -195,6 +201,7 @@ func (t *theft) report(summary *Summary) *Result {
 	calm, attacked := t.latencies(summary)
 	ended := attackWarmup + t.Calm + t.Attack
 	r.Set("role", t.Role)
+	r.Set("style", t.Style)
 	r.Set("forks", t.Forks)
 	r.Set("mb_per_s", figure(t.MBPerSecond))
 	r.Set("calm_p99_ms", calm.All.Quantile(0.99))

@@ -48,6 +48,9 @@ func newLoot(theft Theft) *loot {
 }
 
 func (l *loot) moves() []move {
+	if l.Style == Small {
+		return []move{l.runPuppets}
+	}
 	switch l.Role {
 	case "observer":
 		return []move{l.nameOldParents}
@@ -143,7 +146,10 @@ func (l *loot) shelterRow(verb op.Verb, generation uint32) op.Rows {
 
 // runPuppets makes a shelter, and enrols one volunteer after another to fill it with rows.
 func (l *loot) runPuppets(yield func(*op.Op) bool) {
-	const rowsAtOnce = 1000
+	rowsAtOnce := 1000
+	if l.Style == Small {
+		rowsAtOnce = limit.SmallRows
+	}
 	more := yield(l.Pen.Next(l.shelterRow(op.Insert, 0)))
 	for more {
 		key := l.newKey()

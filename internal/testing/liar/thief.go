@@ -2,6 +2,7 @@ package liar
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type Thief struct {
 	spent   int // by that move, of the allowance
 	bytes   int // that it has made
 
+	batch   int           // how many operations a patient thief last made at once,
+	batchAt time.Duration // and how far into the theft
+
 	made  []*op.Op
 	links []dealerLink
 }
@@ -36,9 +40,23 @@ type Theft struct {
 	// Old is operations from far back in the history, at least as many as one can name.
 	Old []*op.Op
 
+	Style          Manner
 	Length         time.Duration
 	BytesPerSecond float64 // zero for as fast as the links take them
 }
+
+// A Manner is how a thief deals with replicas that take only its share of their time.
+type Manner string
+
+const (
+	// Hasty writes at its full rate. Its later moves queue behind the first that exceeds its share.
+	Hasty Manner = "hasty"
+	// Patient writes only as fast as a replica takes its operations, so that every move is felt.
+	Patient Manner = "patient"
+	// Small has only puppets, who write in the small operations that have the greatest share.
+	// That leaves the most rows for its revocation to cancel. It needs a coordinator's key.
+	Small Manner = "small"
+)
 
 // A move yields operations for as long as it is asked. It must leave the pen unforked
 // wherever it is stopped.
@@ -116,7 +134,8 @@ func (t *Thief) steal(elapsed time.Duration) (fresh []*op.Op) {
 	if mayUse > rate*slice.Seconds() {
 		mayUse *= min(1, into.Seconds()/slice.Seconds())
 	}
-	for t.next != nil && float64(t.spent) < mayUse && float64(t.bytes) < rate*into.Seconds() {
+	most := t.mayMake(elapsed)
+	for t.next != nil && len(fresh) < most && float64(t.spent) < mayUse && float64(t.bytes) < rate*into.Seconds() {
 		o, more := t.next()
 		if !more {
 			break
@@ -131,12 +150,31 @@ func (t *Thief) steal(elapsed time.Duration) (fresh []*op.Op) {
 	return fresh
 }
 
+// mayMake is how many operations its style lets it make now. A patient thief waits until some
+// replica has taken its last batch, and doubles the next if that was quick.
+func (t *Thief) mayMake(elapsed time.Duration) int {
+	const quick, largest = time.Second, 256
+	if t.theft.Style != Patient {
+		return math.MaxInt
+	}
+	if !slices.ContainsFunc(t.links, func(l dealerLink) bool { return len(l.waiting) == 0 && l.done == l.next() }) {
+		return 0
+	}
+	if elapsed-t.batchAt < quick {
+		t.batch = min(2*t.batch, largest)
+	} else {
+		t.batch /= 2
+	}
+	t.batch, t.batchAt = max(t.batch, 1), elapsed
+	return t.batch
+}
+
 // begin ends the present move, and starts another if there is one.
 func (t *Thief) begin(move int) {
 	if t.stop != nil {
 		t.stop()
 	}
-	t.current, t.spent, t.bytes = move, 0, 0
+	t.current, t.spent, t.bytes, t.batch = move, 0, 0, 0
 	t.next, t.stop = nil, nil
 	if move < len(t.moves) {
 		t.next, t.stop = iter.Pull(iter.Seq[*op.Op](t.moves[move]))

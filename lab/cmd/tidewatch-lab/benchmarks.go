@@ -131,6 +131,7 @@ func thiefCommand() *cobra.Command {
 	flags := r.cmd.Flags()
 	flags.StringVar(&t.Role, "role", "volunteer", "the stolen key's: observer, volunteer or coordinator")
 	flags.Float64Var(&t.MBPerSecond, "mb-per-s", 1, "how fast it writes; 0 is its link's rate")
+	flags.StringVar(&t.Style, "style", "hasty", "hasty writes at that rate; patient only as fast as replicas take it; small has puppets write many small operations")
 	flags.BoolVar(&t.Forks, "forks", false, "give each replica four branches of its own, each of which spends the whole allowance")
 	return r.runs(func(ctx context.Context, c bench.Common) (*bench.Result, error) {
 		t.Common = c
