@@ -55,12 +55,17 @@ type liveWrite struct {
 	at      time.Time
 }
 
-// workOf is about how many rows would take as long to show as an operation does by itself.
+// workOf is how many rows an operation counts for by itself. It is at most limit.SmallRows if
+// the operation is small, and otherwise more.
 func workOf(o *op.Op) int {
+	work := 1 + o.Bulk()
 	if authority.IsAct(o.Body.Kind()) {
-		return limit.ActRows + o.Bulk()
+		return limit.ActRows + work
 	}
-	return 1 + o.Bulk()
+	if work <= limit.SmallRows {
+		return work
+	}
+	return max(o.ChangeCount(), len(o.Rest())/limit.LargeRowBytes, limit.SmallRows+1)
 }
 
 func accountOf(sponsor ledger.Sponsor, work int) account {

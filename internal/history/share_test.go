@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,7 +139,26 @@ func TestNothingIsPacedOnceTheOthersHaveStoppedWriting(t *testing.T) {
 	f.rows = 0
 	f.NoteOwnWrite(f.now)
 	f.offer(30, listedBy(f.thief))
-	f.wantRows(limit.ShareBurst - 2*bulkRows)
+	f.wantRows(int(limit.WritingLately.Seconds()) * limit.LargeShare) // what it earned in the lull
+}
+
+func TestRowsCountEvenIfTheyWereSkimmed(t *testing.T) {
+	o, err := op.Skim(newFixture(t).others[0].Next(bulk()).Op().Encode())
+	if err != nil || !o.Skimmed() {
+		t.Fatalf("the rows were not left out: %v", err)
+	}
+	if work := workOf(o); work != bulkRows {
+		t.Errorf("it counts for %d rows, want %d", work, bulkRows)
+	}
+}
+
+func TestLongValuesCountByTheirBytes(t *testing.T) {
+	const noteColumn, rowsWorth = 8, 100
+	rows := report()
+	rows[0].Sets = []op.Set{{Column: noteColumn, Value: op.Text(strings.Repeat("x", rowsWorth*limit.LargeRowBytes))}}
+	if work := workOf(newFixture(t).others[0].Next(rows).Op()); work != rowsWorth {
+		t.Errorf("it counts for %d rows, want %d", work, rowsWorth)
+	}
 }
 
 func TestARoleWithNoAllowanceIsNotPaced(t *testing.T) {

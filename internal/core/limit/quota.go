@@ -237,8 +237,10 @@ const (
 const (
 	// SmallShare is the rows a second that it may write in small operations: the whole network's peak.
 	SmallShare = 2048
-	// LargeShare is the same for the others. Cancelling them takes about a fiftieth as long as that.
-	LargeShare = 1024
+	// LargeShare is the same for the others. Cancelling a minute's worth takes a third of a second.
+	LargeShare = 256
+	// LargeRowBytes is how many bytes of those count as one row, if that makes more rows than they have.
+	LargeRowBytes = 1024
 	// ShareBurst is how many rows it may write ahead of either.
 	ShareBurst = 8192
 	// VisitsPerRow is how many rows that a barrier or a cascade visits count as one that is written.
@@ -246,7 +248,7 @@ const (
 	// SmallRows is the most rows of an operation that is counted apart from the large ones.
 	SmallRows = 8
 	// ActRows is how many rows a grant or a barrier counts for. Each needs a save to itself.
-	ActRows = 32
+	ActRows = 16
 	// CostlyRest is how many times as long as its speculation took a costly operation counts for.
 	CostlyRest = 4
 	// SponsoredGrants is the most grants that a key may have, and yet count as independent of a sponsor.

@@ -145,6 +145,9 @@ func (o *Op) Rest() []byte { return o.rest }
 // Whatever bounds a batch by its operations adds this, since one can hold thousands of rows or grants.
 func (o *Op) Bulk() int { return max(len(o.rest)/limit.BulkBytes, int(o.changes)-1) }
 
+// ChangeCount is the number of row changes, even if Skim has left them out.
+func (o *Op) ChangeCount() int { return int(o.changes) }
+
 // BodySize is the length of the body's encoding.
 func (o *Op) BodySize() int { return int(o.bodySize) }
 
