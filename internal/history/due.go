@@ -28,6 +28,9 @@ type timing struct {
 	unfinished bool      // there are some that the next Stage must not put off
 	pressed    Index     // the operations up to here are due, since the window was half full
 	hurried    Index     // those up to here are due, and may not be held back
+	// choseTooMany is set while a choice for the frontier is being staged in slices. One operation can
+	// bring thousands of ancestors into view, and a local write must not wait for them all.
+	choseTooMany bool
 }
 
 func (t *timing) isDue(now time.Time, w *waiting) bool {
@@ -135,12 +138,17 @@ func (h *History) StageUpTo(now time.Time, most int) (more bool, err error) {
 			h.Hurry(h.Len())
 		}
 	}
-	if h.mayOverflow(now, most) {
-		t.unfinished = h.chooseNarrowly(now, most-len(window.staged))
-		err = h.stage(isChosen)
-	} else {
+	switch {
+	case t.choseTooMany:
+		t.choseTooMany, err = h.stageSome(most, isChosen)
+		t.unfinished = true
+	case h.mayOverflow(now, most):
+		couldChooseMore := h.chooseNarrowly(now, most-len(window.staged))
+		t.choseTooMany, err = h.stageSome(most, isChosen)
+		t.unfinished = couldChooseMore || t.choseTooMany
+	default:
 		window.holding = false
-		t.unfinished, err = h.stageDue(now, most)
+		t.unfinished, err = h.stageSome(most, func(w *waiting) bool { return t.isDue(now, w) })
 	}
 	t.staged, t.next = now, time.Time{}
 	for _, w := range window.unstaged {
@@ -151,13 +159,13 @@ func (h *History) StageUpTo(now time.Time, most int) (more bool, err error) {
 	return t.unfinished, err
 }
 
-// stageDue appends what is due and has its parents in the log, until that many are staged.
-func (h *History) stageDue(now time.Time, most int) (more bool, err error) {
+// stageSome appends what is ready and has its parents in the log, until that many are staged.
+func (h *History) stageSome(most int, isReady func(*waiting) bool) (more bool, err error) {
 	bulk := 0
 	err = h.stage(func(w *waiting) bool {
-		due := h.timing.isDue(now, w)
-		more = more || due && len(h.window.staged)+bulk >= most
-		if !due || more {
+		ready := isReady(w)
+		more = more || ready && len(h.window.staged)+bulk >= most
+		if !ready || more {
 			return false
 		}
 		bulk += w.op.Op().Bulk()

@@ -84,11 +84,12 @@ func (h *History) mayOverflow(now time.Time, most int) bool {
 	return due > 0 && len(h.heads)+min(due, most) > h.headLimit(now)
 }
 
-// headLimit is how wide the frontier may be. It falls in proportion as the lag grows beyond usualLag.
+// headLimit is how wide the frontier may be. It falls with the square of the lag, since a
+// replica sees only its own part of the delay when a whole network is behind.
 func (h *History) headLimit(now time.Time) int {
-	const usualLag = limit.BehindAfter / 2 // a pull takes less, even if a packet is lost
-	lag := max(h.lag.at(now), usualLag)
-	heads := int(limit.ShownHeads * usualLag / lag)
+	const usualLag = 600 * time.Millisecond // a pull takes less, even if a packet is lost
+	lateness := float64(max(h.lag.at(now), usualLag)) / float64(usualLag)
+	heads := int(limit.ShownHeads / (lateness * lateness))
 	return min(h.mostHeads, max(heads, limit.BehindHeads))
 }
 

@@ -194,3 +194,63 @@ func TestAMinorityOfLateOperationsDoesNotMakeAReplicaBehind(t *testing.T) {
 		t.Errorf("the lag is %v", lag)
 	}
 }
+
+func TestALargeChoiceIsStagedInSlices(t *testing.T) {
+	const slice = 4
+	c := newCrowd(t, op.Key{})
+	cover := c.admit(c.others[1].Next(report(), c.writes...))
+	c.Widespread(cover)
+	c.now = c.now.Add(2 * limit.ShowEvery)
+	for more := true; more; {
+		before := c.Logged()
+		var err error
+		more, err = c.StageUpTo(c.now, slice)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.replica.Save()
+		c.Settle()
+		if saved := c.Logged() - before; saved > slice {
+			t.Fatalf("%d operations were saved at once, want at most %d", saved, slice)
+		}
+	}
+	if !c.IsSaved(cover) {
+		t.Error("the write that names them all is not shown")
+	}
+	c.wantHeads(fewHeads)
+}
+
+// A thief has as many keys as there is room for heads. It delivers nearly every operation, claims
+// a long backlog, and only ever extends its own heads, so that it never makes room.
+func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {
+	const round = time.Second / 4
+	f := newFixture(t)
+	var stolen []*ledgertest.Author
+	for i := range limit.BehindHeads {
+		author, grant := f.founder.Enrol(ledgertest.Signer("stolen", i), "volunteer", "g")
+		f.replica.Add(grant)
+		stolen = append(stolen, author)
+	}
+	f.Settle()
+	var aHead op.Verified
+	attack := func(length time.Duration) {
+		for range length / round {
+			for _, author := range slices.Repeat(stolen, 3) {
+				aHead = author.Next(report())
+				i, _ := f.offer(aHead, Arrival{Lag: time.Minute})
+				f.Widespread(i)
+			}
+			f.wantSaved(round, true)
+		}
+	}
+	attack(2 * time.Second)
+
+	apart := f.admit(f.others[0].Next(report()))
+	inTouch := f.admit(f.others[1].Next(report(), aHead))
+	attack(2 * limit.ShowAfter)
+	f.wantSaved(0, true, inTouch)
+	f.wantSaved(0, false, apart) // or the attack has no effect, and proves nothing
+
+	attack(limit.HoldTime + limit.ShowAfter)
+	f.wantSaved(0, true, apart)
+}
