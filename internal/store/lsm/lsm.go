@@ -116,9 +116,24 @@ func (x Index) Scan(r Reader, from Hash) ([]Entry, error) {
 	if len(x.shards) == 0 {
 		return nil, nil
 	}
-	entries, err := new(runMerger).merge(r, x.shards[x.find(from)].runs, nil)
-	first := sort.Search(len(entries), func(i int) bool { return entries[i].Hash >= from })
-	return entries[first:], err
+	runs, room := x.shards[x.find(from)].runs, 0
+	for _, run := range runs {
+		room += run.bytes
+	}
+	copies := make([]byte, 0, room)
+	keep := func(b []byte) []byte {
+		copies = append(copies, b...)
+		return slices.Clip(copies[len(copies)-len(b):])
+	}
+	var entries []Entry
+	merger := runMerger{reader: r}
+	err := merger.merge(runs, nil, func(e *Entry) error {
+		if e.Hash >= from {
+			entries = append(entries, Entry{e.Hash, keep(e.Key), keep(e.Value)})
+		}
+		return nil
+	})
+	return entries, err
 }
 
 // A Loader makes an Index from the runs that a Storage holds. The zero Loader is ready for use.

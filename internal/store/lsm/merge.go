@@ -6,64 +6,117 @@ import (
 	"tidewatch.example/tidewatch/internal/core/codec"
 )
 
-// A runMerger merges runs in memory. It keeps its buffers from one merge to the next.
+// A cursor goes through the entries of a run, with one block in memory.
+type cursor struct {
+	unread []BlockID
+	block  []byte       // a copy of the block that was read last
+	in     codec.Reader // what is left of that
+	left   int          // the number of entries there
+
+	entry Entry // the present one, which points into block
+	ended bool
+}
+
+// A runMerger merges runs as it reads them. It keeps its buffers from one merge to the next.
 type runMerger struct {
-	blocks      []byte  // copies of the blocks, which the entries point into
-	merged, out []Entry // the result so far, and the next one
+	reader Reader
+	// onRead, if set, is told of each block once the merge has no more need of it.
+	onRead  func(BlockID)
+	cursors []cursor // for the runs, oldest first
 }
 
-// merge returns the entries of some runs, given oldest first, and of newest, which is newer than
-// them all. Each key comes once, with its newest value. The result is good until the next call.
-func (m *runMerger) merge(r Reader, runs []*run, newest []Entry) ([]Entry, error) {
-	room := 0
-	for _, run := range runs {
-		room += run.bytes + run.bytes/8 // with the padding
-	}
-	m.blocks = slices.Grow(m.blocks[:0], room)
-	m.merged = append(m.merged[:0], newest...)
-	for _, run := range slices.Backward(runs) {
-		if err := m.addOlder(r, run); err != nil {
-			return nil, err
-		}
-	}
-	return m.merged, nil
-}
-
-// addOlder merges in a run that is older than all that m.merged has.
-func (m *runMerger) addOlder(r Reader, run *run) error {
-	newer, out := m.merged, m.out[:0]
-	for _, id := range run.blocks {
-		start := len(m.blocks)
-		if err := r.ReadBlock(id, func(block []byte) { m.blocks = append(m.blocks, block...) }); err != nil {
-			return err
-		}
-		in := codec.NewReader(m.blocks[start:])
-		for range readCount(&in) {
-			older := readEntry(&in)
-			for len(newer) > 0 && newer[0].Compare(&older) < 0 {
-				out = append(out, newer[0])
-				newer = newer[1:]
-			}
-			if len(newer) == 0 || newer[0].Compare(&older) > 0 {
-				out = append(out, older)
-			}
-		}
-		if err := in.Err(); err != nil {
+// merge visits in order the entries of some runs, given oldest first, and of newest, which is newer
+// than them all. Each key comes once, with its newest value. Visit must not keep an entry.
+func (m *runMerger) merge(runs []*run, newest []Entry, visit func(*Entry) error) error {
+	m.cursors = slices.Grow(m.cursors[:0], len(runs))[:len(runs)]
+	for i, run := range runs {
+		c := &m.cursors[i]
+		*c = cursor{unread: run.blocks, block: c.block}
+		if err := m.advance(c); err != nil {
 			return err
 		}
 	}
-	m.merged, m.out = append(out, newer...), m.merged
+	for {
+		next := m.least()
+		takesNewest := len(newest) > 0 && (next == nil || newest[0].Compare(next) <= 0)
+		if takesNewest {
+			next, newest = &newest[0], newest[1:]
+		}
+		if next == nil {
+			return nil
+		}
+		if err := visit(next); err != nil {
+			return err
+		}
+		if err := m.pass(next); err != nil {
+			return err
+		}
+	}
+}
+
+// least returns the cursors' least entry, from the newest run that has its key, or nil if all have ended.
+func (m *runMerger) least() (least *Entry) {
+	for i := range m.cursors {
+		c := &m.cursors[i]
+		if !c.ended && (least == nil || c.entry.Compare(least) <= 0) {
+			least = &c.entry
+		}
+	}
+	return least
+}
+
+// pass advances every cursor that is at an entry's key. If the entry is a cursor's own, that
+// cursor is the newest of them, and so the last to move.
+func (m *runMerger) pass(e *Entry) error {
+	for i := range m.cursors {
+		c := &m.cursors[i]
+		if &c.entry == e {
+			return m.advance(c)
+		}
+		if c.ended || c.entry.Compare(e) != 0 {
+			continue
+		}
+		if err := m.advance(c); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// release lets go of the caller's entries, and of buffers that hold more than so many bytes.
-func (m *runMerger) release(keptBytes int) {
-	if cap(m.blocks) > keptBytes || cap(m.merged) > keptBytes/entryBytes {
-		*m = runMerger{}
+// advance moves a cursor to its next entry.
+func (m *runMerger) advance(c *cursor) error {
+	for c.left == 0 && c.in.Err() == nil {
+		if len(c.unread) == 0 {
+			c.ended = true
+			return nil
+		}
+		if err := m.readBlock(c); err != nil {
+			return err
+		}
 	}
-	clear(m.merged[:cap(m.merged)])
-	clear(m.out[:cap(m.out)])
+	c.entry = readEntry(&c.in)
+	c.left--
+	return c.in.Err()
 }
 
-// entryBytes is about the memory of an Entry, and of the data that it points at.
-const entryBytes = 256
+func (m *runMerger) readBlock(c *cursor) error {
+	id := c.unread[0]
+	c.unread = c.unread[1:]
+	err := m.reader.ReadBlock(id, func(block []byte) { c.block = append(c.block[:0], block...) })
+	if err != nil {
+		return err
+	}
+	if m.onRead != nil {
+		m.onRead(id)
+	}
+	c.in = codec.NewReader(c.block)
+	c.left = readCount(&c.in)
+	return nil
+}
+
+// release lets go of the buffers if one has grown beyond so many bytes.
+func (m *runMerger) release(keptBytes int) {
+	if slices.ContainsFunc(m.cursors, func(c cursor) bool { return cap(c.block) > keptBytes }) {
+		m.cursors = nil
+	}
+}

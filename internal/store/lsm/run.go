@@ -98,34 +98,11 @@ func sizeOf(entries []Entry) (bytes int) {
 	return bytes
 }
 
-// prefixWithin returns how many of the entries fit in so many bytes. It takes at least one,
-// and never parts entries that have the same hash.
-func prefixWithin(entries []Entry, bytes int) (n int) {
-	for ; n < len(entries); n++ {
-		bytes -= entries[n].size()
-		if bytes < 0 && n > 0 && entries[n].Hash != entries[n-1].Hash {
-			break
-		}
-	}
-	return n
-}
-
-// countBytes is the room that a block needs for its count.
-const countBytes = 2
-
-// appendBlock encodes entries as a block of at least size bytes.
-func appendBlock(b []byte, entries []Entry, size int) []byte {
-	end := len(b) + size
-	b = codec.AppendInt(b, len(entries))
-	for i := range entries {
-		e := &entries[i]
-		b = appendHash(b, e.Hash)
-		b = codec.AppendInt(b, len(e.Key))
-		b = codec.AppendInt(b, len(e.Value))
-		b = append(b, e.Key...)
-		b = append(b, e.Value...)
-	}
-	return append(b, make([]byte, max(end-len(b), 0))...)
+func appendEntry(b []byte, e *Entry) []byte {
+	b = appendHash(b, e.Hash)
+	b = codec.AppendInt(b, len(e.Key))
+	b = codec.AppendInt(b, len(e.Value))
+	return append(append(b, e.Key...), e.Value...)
 }
 
 func readCount(in *codec.Reader) int { return in.Count(in.Len(), hashBytes, "the number of entries") }
@@ -160,10 +137,10 @@ type filter []uint64
 // filterBits is the room for each key. About one absent key in fifty then passes.
 const filterBits = 10
 
-func newFilter(entries []Entry) filter {
-	f := make(filter, len(entries)*filterBits/64+1)
-	for i := range entries {
-		word, bits := f.locate(entries[i].Hash)
+func newFilter(hashes []Hash) filter {
+	f := make(filter, len(hashes)*filterBits/64+1)
+	for _, hash := range hashes {
+		word, bits := f.locate(hash)
 		f[word] |= bits
 	}
 	return f

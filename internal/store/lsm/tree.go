@@ -9,7 +9,7 @@ import (
 type Options struct {
 	// BlockBytes is the size of a block. One is larger only if a single entry needs that.
 	BlockBytes int
-	// ShardBytes is the size beyond which a shard is split.
+	// ShardBytes is about the size beyond which a shard is split.
 	ShardBytes int
 }
 
@@ -26,12 +26,15 @@ type Tree struct {
 	free      []BlockID // the blocks up to lastBlock that no run uses; the last is used first
 
 	merger runMerger
-	buf    []byte
+	writer runWriter
 }
 
 // NewTree takes up a storage that an index describes.
 func NewTree(storage Storage, index Index, o Options) *Tree {
-	return &Tree{storage: storage, options: o, index: index}
+	t := &Tree{storage: storage, options: o, index: index}
+	t.merger = runMerger{reader: storage, onRead: func(id BlockID) { t.free = append(t.free, id) }}
+	t.writer = runWriter{storage: storage, blockBytes: o.BlockBytes, allocate: t.allocate}
+	return t
 }
 
 // Index describes the storage as it is now.
@@ -82,35 +85,63 @@ func (t *Tree) putInShard(entries []Entry) error {
 	number := Index{shards}.find(entries[0].Hash)
 	old := shards[number]
 	kept := t.runsToKeep(old, sizeOf(entries))
-
-	defer t.merger.release(t.options.ShardBytes / 4)
-	merged, err := t.merger.merge(t.storage, old.runs[kept:], entries)
+	replacements, err := t.rewrite(old, kept, entries)
 	if err != nil {
 		return err
 	}
-	for _, run := range old.runs[kept:] {
-		if err := t.removeRun(run); err != nil {
-			return err
-		}
-	}
-	parts := [][]Entry{merged}
-	if kept == 0 {
-		parts = t.split(merged)
-	}
-	var replacements []*shard
-	for i, part := range parts {
-		low := old.low
-		if i > 0 {
-			low = part[0].Hash
-		}
-		run, err := t.addRun(low, part)
-		if err != nil {
-			return err
-		}
-		replacements = append(replacements, &shard{low, append(old.runs[:kept:kept], run)})
-	}
 	t.index.shards = slices.Concat(shards[:number], replacements, shards[number+1:])
 	return nil
+}
+
+// rewrite merges entries with all but the first runs of a shard, and returns the shards that
+// take its place. Only one that is merged whole can be split.
+func (t *Tree) rewrite(old *shard, kept int, entries []Entry) (shards []*shard, err error) {
+	defer t.merger.release(2 * t.options.BlockBytes)
+	merged := old.runs[kept:]
+	for _, run := range merged {
+		if err := t.storage.RemoveRun(run.id); err != nil {
+			return nil, err
+		}
+	}
+	parts, total := 1, estimateMerged(merged, entries)
+	if kept == 0 && total > t.options.ShardBytes {
+		parts = 2 * total / t.options.ShardBytes
+	}
+	low := old.low
+	endPart := func() error {
+		t.lastRun++
+		run, err := t.writer.finish(t.lastRun, low)
+		shards = append(shards, &shard{low, append(old.runs[:kept:kept], run)})
+		return err
+	}
+	err = t.merger.merge(merged, entries, func(e *Entry) error {
+		isFull := len(shards)+1 < parts && t.writer.run.bytes >= total/parts
+		if isFull && t.writer.mayCutBefore(e) {
+			if err := endPart(); err != nil {
+				return err
+			}
+			low = e.Hash
+		}
+		return t.writer.add(e)
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = endPart()
+	return shards, err
+}
+
+// estimateMerged guesses the size of a merge's result. Half of what is newer than the oldest
+// run is taken to replace older values.
+func estimateMerged(runs []*run, entries []Entry) int {
+	if len(runs) == 0 {
+		return sizeOf(entries)
+	}
+	newer := sizeOf(entries)
+	for _, run := range runs[1:] {
+		newer += run.bytes
+	}
+	return runs[0].bytes + newer/2
 }
 
 // tierRatio is how many times as large as a run all that is newer must be for them to be merged.
@@ -136,50 +167,6 @@ func (t *Tree) runsToKeep(s *shard, added int) int {
 // its oldest, which bounds the room that replaced values take. The fraction differs from one
 // merge to the next. Shards grow at the same rate, and would otherwise all be merged at once.
 func (t *Tree) oldestDivisor(s *shard) int { return 2 + int(mix(uint64(s.runs[0].id))%3) }
-
-// split divides the entries of a whole shard, if they are too many, into parts of about equal size.
-func (t *Tree) split(entries []Entry) (parts [][]Entry) {
-	total := sizeOf(entries)
-	if total <= t.options.ShardBytes {
-		return [][]Entry{entries}
-	}
-	for left := 2 * total / t.options.ShardBytes; left > 1 && len(entries) > 0; left-- {
-		n := prefixWithin(entries, total/left)
-		parts = append(parts, entries[:n])
-		total -= sizeOf(entries[:n])
-		entries = entries[n:]
-	}
-	if len(entries) > 0 {
-		parts = append(parts, entries)
-	}
-	return parts
-}
-
-func (t *Tree) removeRun(r *run) error {
-	t.free = append(t.free, r.blocks...)
-	return t.storage.RemoveRun(r.id)
-}
-
-// addRun writes entries as a run of the shard that starts at low.
-func (t *Tree) addRun(low Hash, entries []Entry) (*run, error) {
-	t.lastRun++
-	r := &run{id: t.lastRun, bytes: sizeOf(entries), filter: newFilter(entries)}
-	for len(entries) > 0 {
-		n := prefixWithin(entries, t.options.BlockBytes-countBytes)
-		id := t.allocate()
-		t.buf = appendBlock(t.buf[:0], entries[:n], t.options.BlockBytes)
-		if err := t.storage.WriteBlock(id, t.buf); err != nil {
-			return nil, err
-		}
-		r.blocks = append(r.blocks, id)
-		r.fences = append(r.fences, entries[0].Hash)
-		entries = entries[n:]
-	}
-	if cap(t.buf) > 2*t.options.BlockBytes {
-		t.buf = nil
-	}
-	return r, t.storage.AddRun(r.id, r.appendSummary(nil, low))
-}
 
 // allocate prefers the block that was freed last, which the storage has just read.
 func (t *Tree) allocate() BlockID {
