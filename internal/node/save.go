@@ -58,8 +58,15 @@ func (n *Node) admitDeferred(now time.Time) error {
 	return nil
 }
 
+// admitAppending admits batch after batch for a while. Otherwise a device that is writing would
+// take a forked key's operations at one small batch for each fsync.
 func (n *Node) admitAppending(now time.Time) {
-	n.history.Appending(func() { n.engine.AdmitUpTo(now, n.admitSize()) })
+	until := now.Add(limit.AppendingTime)
+	n.history.Appending(func() {
+		for n.engine.AdmitUpTo(now, n.admitSize()) && time.Now().Before(until) {
+			now = time.Now()
+		}
+	})
 	n.inbox.hasten()
 }
 

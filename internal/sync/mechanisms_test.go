@@ -124,6 +124,10 @@ var mechanisms = []mechanism{
 		"pending/aside.go", "for p.aside.bytes > limit.AsideBytes {", "for p.aside.bytes > 0 {"},
 	{"the others are fetched backwards", "engine", "TestALongCancelledChainCrossesTwoHops",
 		"pending/ancestors.go", "if !mayAsk ||", "if true || !mayAsk ||"},
+	{"later gaps are asked for at the same time", "engine", "TestAChainThatIsCarriedInPiecesIsFetchedFromItsStart",
+		"pending/ancestors.go", "s.laterGaps(request.IDs))", "nil)"},
+	{"and served while they fit whole", "engine", "TestAChainThatIsCarriedInPiecesIsFetchedFromItsStart",
+		"feed/ancestors.go", "for len(later) > 0 &&", "for false &&"},
 	{"an invalid descendant discredits its author", "engine", "TestAnInvalidDescendantBringsInCancelledOperationsOnlyOnce",
 		"pending/admit.go", "p.discredited[author] = true", "_ = author"},
 

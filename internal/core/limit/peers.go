@@ -72,7 +72,7 @@ const (
 	HeadPatience     = 500 * time.Millisecond // a list's first missing entry waits so long for a parent that is not on the list
 	DoubtTime        = 10 * time.Second       // after a link's record has failed, it is asked last and its records are checked one by one, for so long
 	AsideBytes       = 8 << 20                // memory for unwanted operations that wait for a descendant
-	ListedAncestors  = 64                     // cancelled ancestors of one operation that are listed with it; peers fetch any others backwards
+	BulkAncestors    = 256                    // so many cancelled ancestors of one operation are not listed, and peers fetch them backwards
 	BackfillPatience = 2 * time.Second        // a link waits so long for another that is fetching the same ancestors, and longer while that delivers
 	BackfillIDs      = 8192                   // ids that one backward fetch remembers on its way down
 	Accounts         = 1024                   // keys whose debts outlast their links

@@ -28,7 +28,8 @@ type Walk struct {
 	partition string // every ancestor is in this partition or the root
 
 	goals   map[op.ID]bool // the operations that it set out to fetch
-	brought int            // the bytes of missing ancestors that the link has sent
+	extras  []op.ID        // see AskAlsoFor
+	brought int            // how many missing ancestors the link has sent
 
 	// levels has ids that are missing. Those of each level are ancestors of the level before.
 	levels []level
@@ -62,6 +63,13 @@ func New(history dag.Reader, verify func([]*op.Op) []op.Verified, partition stri
 	return w
 }
 
+// AskAlsoFor adds to the walk's first request some operations that will be needed later. It takes
+// those that the answer has room for with all their ancestors, and does not go after the rest.
+func (w *Walk) AskAlsoFor(request *wire.WantAncestors, ids []op.ID) {
+	w.extras = ids[:min(len(ids), wire.MaxWanted-len(request.IDs))]
+	request.IDs = slices.Concat(request.IDs, w.extras)
+}
+
 // Seeks reports whether an operation is one of those that the walk set out to fetch.
 func (w *Walk) Seeks(id op.ID) bool { return w.goals[id] }
 
@@ -76,7 +84,7 @@ func (w *Walk) Overlap(other *Walk) (some, only bool) {
 	return shared > 0, shared == len(other.goals)
 }
 
-// Brought is the bytes of missing ancestors that the link has sent.
+// Brought is how many missing ancestors the link has sent.
 func (w *Walk) Brought() int { return w.brought }
 
 // Kept is the memory that is taken by the answers which are kept for the way up.
@@ -122,8 +130,8 @@ func (w *Walk) OnAncestors(m *wire.Ancestors, room int) (useful int, err error) 
 	if w.Done() || w.answered {
 		return 0, nil
 	}
-	useful, err = w.sortAnswer(m)
-	w.brought += useful
+	count, useful, err := w.sortAnswer(m)
+	w.brought += count
 	if len(w.below) > 0 && useful > 0 {
 		if answer := wire.Frame(m); len(answer) <= room {
 			w.dropAnswer()
@@ -140,24 +148,28 @@ type standing uint8
 const (
 	held standing = iota
 	ready
-	blocked // it lacks an ancestor that is not in the answer
+	blocked // it has an ancestor that is absent
+	absent  // it is neither held nor in the answer
 )
 
 // sortAnswer finds which operations of an answer for the lowest level are ready, and what is below the others.
-func (w *Walk) sortAnswer(m *wire.Ancestors) (useful int, err error) {
+// It returns the number of those that are missing, and their bytes.
+func (w *Walk) sortAnswer(m *wire.Ancestors) (count, bytes int, err error) {
 	ops, err := w.linked(m)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	w.answered = true
 	standings := make(map[op.ID]standing, len(ops))
 	for _, o := range slices.Backward(ops) {
 		worst := held
 		for _, id := range o.Parents {
-			if _, met := standings[id]; !met {
-				standings[id] = w.lookBelow(id)
+			if _, met := standings[id]; !met && w.history.Find(id) == 0 {
+				standings[id] = absent
+			} else if !met {
+				standings[id] = held
 			}
-			worst = max(worst, standings[id])
+			worst = max(worst, min(standings[id], blocked))
 		}
 		if worst == held && w.history.Find(o.ID) == 0 {
 			worst = ready
@@ -167,27 +179,38 @@ func (w *Walk) sortAnswer(m *wire.Ancestors) (useful int, err error) {
 			w.ready = append(w.ready, o)
 		}
 		if worst != held {
-			useful += o.Size()
+			count++
+			bytes += o.Size()
 		}
 	}
-	return useful, nil
+	w.findBelow(ops, standings)
+	return count, bytes, nil
 }
 
-// lookBelow is the standing of a parent that is not in the answer. It notes one that must be asked for.
-func (w *Walk) lookBelow(id op.ID) standing {
-	if w.history.Find(id) != 0 {
-		return held
+// findBelow notes the absent parents to which an answer leads from the lowest level, leaving the extras aside.
+func (w *Walk) findBelow(ops []*op.Op, standings map[op.ID]standing) {
+	isNeeded := map[op.ID]bool{}
+	for _, id := range w.lowest().ids {
+		isNeeded[id] = true
 	}
-	if len(w.below) < wire.MaxWanted {
-		w.below = append(w.below, id)
+	for _, o := range ops {
+		if !isNeeded[o.ID] {
+			continue
+		}
+		for _, id := range o.Parents {
+			isNeeded[id] = true
+			if standings[id] == absent && len(w.below) < wire.MaxWanted {
+				w.below = append(w.below, id)
+				standings[id] = blocked // so that it is noted once
+			}
+		}
 	}
-	return blocked
 }
 
 // linked lists the operations in an answer to which hashes lead from the lowest level, children first.
 func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
 	isLinked := map[op.ID]bool{} // false once the operation has been met
-	for _, id := range w.lowest().ids {
+	for _, id := range slices.Concat(w.lowest().ids, w.extras) {
 		isLinked[id] = true
 	}
 	size := 0

@@ -80,6 +80,33 @@ func TestMoreLevelsThanAreRememberedAreFoundAgain(t *testing.T) {
 	}
 }
 
+// Asking for both again would bring the same answer for ever.
+func TestAGoalThatAnAnswerLeftOutIsAskedForAlone(t *testing.T) {
+	chain := chainOf(syncnet.NewAuthor("thief"), 2)
+	first, second := chain[0].Op().ID, chain[1].Op().ID
+	walk := backfill.New(syncnet.NewHistory(syncnet.DB, syncnet.Genesis), syncnet.Verify, "", []op.ID{first, second})
+	walk.OnAncestors(answer(chain[1]), 0)
+	walk.Climb(1, nil)
+	if ids := walk.Request().IDs; !slices.Equal(ids, []op.ID{first}) {
+		t.Errorf("it asks for %v", ids)
+	}
+}
+
+// A liar could otherwise keep a walk that other links count on busy with rubbish of its own.
+func TestAWalkDoesNotGoAfterItsExtras(t *testing.T) {
+	wanted, other := syncnet.NewAuthor("thief").Next(), chainOf(syncnet.NewAuthor("other"), 2)
+	h, walk := start(wanted)
+	walk.AskAlsoFor(walk.Request(), []op.ID{other[1].Op().ID})
+	walk.OnAncestors(answer(wanted, other[1]), 0)
+	walk.Climb(2, func(v op.Verified, _ []dag.Index) error {
+		h.Add(v)
+		return nil
+	})
+	if !walk.Done() || !h.Has(wanted) || h.Has(other[1]) {
+		t.Errorf("it holds %d operations, and asks for %v", h.Len(), walk.Request())
+	}
+}
+
 func TestALinkCanAddNothingOfItsOwn(t *testing.T) {
 	wanted, other := syncnet.NewAuthor("thief").Next(), syncnet.NewAuthor("other").Next()
 	_, walk := start(wanted)

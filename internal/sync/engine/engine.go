@@ -125,7 +125,7 @@ func New(config Config, h History) *Engine {
 	e.reader = fetch.Reader{History: h, Table: e.table, OnListed: e.onListed, OnChecked: e.young.Confirm}
 	e.pool = pending.NewPool(pending.Config{
 		History: h, Table: e.table, Directory: e.directory, Verify: verifierFor(config), OnAdmitted: e.onAdmitted,
-		OnBulk: e.feeds.LeaveOut,
+		Bulk: &e.feeds.Bulk,
 	})
 	return e
 }

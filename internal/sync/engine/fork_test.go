@@ -198,6 +198,49 @@ func TestLeftoversThatAreCarriedOneByOneAreFetchedTogether(t *testing.T) {
 	atMost(t, "an honest write behind them", net.Spread(time.Minute, sender.Write(), reader), 5*time.Second)
 }
 
+// Each piece is too long to be listed, and the next goes on from it. An answer for the last pieces
+// could not be admitted, and one for the first alone would be mostly what the reader holds.
+func TestAChainThatIsCarriedInPiecesIsFetchedFromItsStart(t *testing.T) {
+	t.Parallel()
+	const pieces = 80
+	thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")
+	stolen := chainOf(thief, pieces*limit.BulkAncestors)
+	net := syncnet.New(t, syncnet.Lossless)
+	r := []*replica{net.Add(stolen...), net.Add(), net.Add()}
+	for _, each := range r {
+		each.Cancel(thief.Key(), true)
+	}
+	line(net, r...)
+	for piece := range slices.Chunk(stolen, limit.BulkAncestors) {
+		r[0].Import(colluder.Next(piece[len(piece)-1]))
+	}
+	atMost(t, "an honest write behind them", net.Spread(time.Minute, r[0].Write(), r[2]), 10*time.Second)
+	atMost(t, "requests for ancestors", r[1].Metric("backfills"), pieces*2/3)
+}
+
+// The reader has passed over the branches and dropped them, so the record that names them needs a walk.
+func TestARecordThatNamesManyDroppedBranchesBringsInFew(t *testing.T) {
+	thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")
+	grant := syncnet.NewAuthor("founder").Next()
+	thief.Grant, thief.Padding = grant.Op().ID, 200<<10
+	var branches []op.Verified
+	for range 2 * limit.AsideBytes / thief.Padding {
+		branches = append(branches, thief.Fork().Next())
+	}
+	net := syncnet.New(t, syncnet.Lossless)
+	liar, victim := net.Add(grant), net.Add(grant)
+	liar.Tamper = func(_ *replica, m wire.Message) []wire.Message { return []wire.Message{m} }
+	victim.Cancel(thief.Key(), true)
+	line(net, liar, victim)
+	liar.Import(branches...)
+	liar.Import(colluder.Next(branches[:10]...))
+	before := victim.Len()
+	net.Run(20 * time.Second)
+	if taken := victim.Len() - before; taken != limit.KeyBranches+2 { // the first is no fork yet
+		t.Errorf("it took %d operations", taken)
+	}
+}
+
 func TestAnOperationThatNamesManyBranchesBringsInFew(t *testing.T) {
 	for _, listsBranches := range []bool{true, false} {
 		thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")

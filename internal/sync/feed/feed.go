@@ -26,20 +26,19 @@ type Source struct {
 	Young   *push.Tracker
 	// Horizon is the last operation that may be listed or served. The owner keeps it up to date.
 	Horizon dag.Index
+	// Bulk has operations that are not listed while they are cancelled. The owner adds the large sets
+	// that it admits for the sake of a descendant. No reader could set so many aside until that came,
+	// so it would be told of them on every link, check them, drop them, and fetch them backwards after all.
+	Bulk bitmap.Editor
 	// Pushed and Served count the records that were sent unasked, and on request.
 	Pushed, Served uint64
 
-	bulk    bitmap.Editor // see LeaveOut
 	encoder encoder
 }
 
-// LeaveOut keeps an operation off the lists while it is cancelled. That is for the bulk of a large
-// set of cancelled ancestors. No reader could set so many aside until their descendant came, so
-// it would be told of them on every link, check them, drop them, and fetch them backwards after all.
-func (s *Source) LeaveOut(i dag.Index) { s.bulk.Put(bitmap.Pos(i), true) }
-
+// isLeftOut reports whether an operation is bulk, and has not come back to life.
 func (s *Source) isLeftOut(i dag.Index) bool {
-	return s.bulk.Has(bitmap.Pos(i)) && (i > s.History.Saved() || !s.History.Live(i))
+	return s.Bulk.Has(bitmap.Pos(i)) && (i > s.History.Saved() || !s.History.Live(i))
 }
 
 // Terms say what a list covers.

@@ -2,12 +2,9 @@ package feed
 
 import (
 	"errors"
-	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
-	"tidewatch.example/tidewatch/internal/sync/names"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -113,55 +110,5 @@ func (f *Feed) Identify(run wire.Run) (*wire.IDs, error) {
 		answer.IDs = append(answer.IDs, f.source.History.ID(f.told.indexOf(run.First+entry)))
 	}
 	f.reads += len(answer.IDs)
-	return answer, nil
-}
-
-// readsPerFind is what searching the history for an id costs.
-const readsPerFind = 8
-
-// Ancestors answers a request for some operations and their ancestors, for a reader who may have
-// what is in the view, up to until. It goes on to prevs and to cancelled parents, as the reader
-// most likely holds the others. An error is a failure to read the history.
-func (f *Feed) Ancestors(ids []op.ID, view *names.View, until dag.Index) (*wire.Ancestors, error) {
-	history := f.source.History
-	var frontier []dag.Index // ascending
-	visit := func(i dag.Index) {
-		if at, found := slices.BinarySearch(frontier, i); !found && i != 0 {
-			frontier = slices.Insert(frontier, at, i)
-		}
-	}
-	f.reads += readsPerFind * len(ids)
-	for _, id := range ids {
-		// An operation's ancestors are earlier, and in its partition or the root, so they may be read too.
-		if i := history.Find(id); i != 0 && i <= until && view.Has(history.Entry(i).Author) {
-			visit(i)
-		}
-	}
-
-	answer := new(wire.Ancestors)
-	size := 0
-	for len(frontier) > 0 && len(answer.Ops) < wire.MaxAncestors {
-		latest := frontier[len(frontier)-1]
-		frontier = frontier[:len(frontier)-1]
-		o, err := history.Op(latest)
-		if err != nil {
-			return nil, err
-		}
-		size += o.Size()
-		if size > wire.AncestorsBytes && len(answer.Ops) > 0 {
-			break
-		}
-		answer.Ops = append(answer.Ops, o.Encode())
-		stored, err := history.Record(nil, latest)
-		if err != nil {
-			return nil, err
-		}
-		for _, parent := range stored.Parents {
-			if parent == stored.Prev || !history.Live(parent) {
-				visit(parent)
-			}
-		}
-	}
-	f.reads += len(answer.Ops) + size/bytesPerRead
 	return answer, nil
 }

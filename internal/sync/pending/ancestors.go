@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/backfill"
@@ -24,7 +25,8 @@ type backfilling struct {
 	fanIn   backfill.FanIn // of the operations for which the link has had ancestors taken in
 	hasGaps bool           // its list has left out an ancestor; see lookAhead
 
-	// needySince is when the head's walk was made.
+	// needy is the header of the operation for which the head's walk was made, and needySince is when.
+	needy      op.Header
 	needySince time.Time
 	// asker is the walk that made the last request for ancestors, and unanswered is set until the answer comes.
 	asker      *backfill.Walk
@@ -43,25 +45,25 @@ func (p *Pool) fetchAncestors(now time.Time, a *arrival) {
 	case a.Number != s.list.Head():
 		s.park(a, forHead)
 	default:
-		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.appendLaterGaps(p.frontier(a), a))
+		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.frontier(a))
 		walk.Note(a.form)
+		s.needy, s.needySince = a.form.Header(), now // A record loses its form when it is parked.
 		s.lookAhead()
 		s.park(a, forAncestors)
 		a.walk, a.carried = walk, true
-		s.needySince = now
 	}
 }
 
-// appendLaterGaps adds the missing parents of the wanted full forms that wait behind a list's
-// head. Otherwise a colluder who carries cancelled operations in one by one would hold the list up
-// for two round trips with each.
-func (p *Pool) appendLaterGaps(ids []op.ID, head *arrival) []op.ID {
-	known := map[op.ID]bool{head.form.ID: true}
-	for _, id := range ids {
+// laterGaps lists the missing parents of the wanted full forms that wait behind a list's head,
+// but for those that are asked for already. Otherwise a colluder who carries cancelled operations
+// in piece by piece would hold the list up for a round trip with each.
+func (s *Source) laterGaps(asked []op.ID) (ids []op.ID) {
+	p, known := s.pool, map[op.ID]bool{}
+	for _, id := range asked {
 		known[id] = true
 	}
-	for _, a := range head.source.parkedInOrder() {
-		isAlike := a.record == nil && a.form.Partition == head.form.Partition
+	for _, a := range s.parkedInOrder() {
+		isAlike := a.record == nil && a.form.Partition == s.needy.Partition
 		if !isAlike || !p.History.Wanted(a.form) || p.discredited[a.form.Author] {
 			continue
 		}
@@ -72,14 +74,13 @@ func (p *Pool) appendLaterGaps(ids []op.ID, head *arrival) []op.ID {
 			}
 			known[id] = true
 		}
-		p.work += len(a.form.Parents) / 4
 	}
 	return ids
 }
 
 // isSought reports whether some link's walk has set out to fetch an operation.
 func (p *Pool) isSought(id op.ID) bool {
-	return slices.ContainsFunc(p.sources, func(s *Source) bool { return s.Backfilling() && s.walk().Seeks(id) })
+	return slices.ContainsFunc(p.sources, func(s *Source) bool { return s.isWalking() && s.asker.Seeks(id) })
 }
 
 // lookAhead is for when the list has first proved to leave out an ancestor. From then on every
@@ -129,6 +130,7 @@ func (s *Source) Request(now time.Time) *wire.WantAncestors {
 	}
 	if !s.isWalking() {
 		s.promptUntil = now.Add(limit.BackfillPatience)
+		walk.AskAlsoFor(request, s.laterGaps(request.IDs))
 	}
 	s.asker, s.unanswered = walk, true
 	s.pool.Backfills++
@@ -138,7 +140,7 @@ func (s *Source) Request(now time.Time) *wire.WantAncestors {
 // countsOn reports whether another link is further on with the ancestors that this one needs.
 //
 // A liar's walk can share one goal with ours, and deliver only rubbish of its own. So past a
-// short wait, only a walk counts of which all is needed here too, or which waits for this replica.
+// short wait, a walk counts only if all that it fetches is needed here too.
 func (s *Source) countsOn(now time.Time, other *Source) bool {
 	if !other.isWalking() || s.isWalking() && s.asker.Brought() >= other.asker.Brought() {
 		return false
@@ -146,7 +148,7 @@ func (s *Source) countsOn(now time.Time, other *Source) bool {
 	some, only := s.walk().Overlap(other.asker)
 	isEarly := now.Sub(s.needySince) < limit.BackfillPatience
 	isDelivering := only && other.asker.Brought() > 0 && now.Before(other.promptUntil)
-	return some && (isEarly || isDelivering || other.asker.HasWork())
+	return some && (isEarly || isDelivering)
 }
 
 // uselessGap is how long a link is not asked again after an answer that was of no use.
@@ -166,16 +168,12 @@ func (s *Source) OnAncestors(now time.Time, m *wire.Ancestors) error {
 	if useful == 0 {
 		s.askAgainAt = now.Add(uselessGap)
 	}
-	s.extendPromptness(now, limit.BackfillPatience*time.Duration(useful)/wire.AncestorsBytes)
+	left, earned := max(s.promptUntil.Sub(now), 0), limit.BackfillPatience*time.Duration(useful)/wire.AncestorsBytes
+	s.promptUntil = now.Add(min(left+earned, limit.BackfillPatience))
 	for _, encoded := range m.Ops {
 		s.Waste += wasteOf(len(encoded))
 	}
 	return err
-}
-
-func (s *Source) extendPromptness(now time.Time, by time.Duration) {
-	left := max(s.promptUntil.Sub(now), 0)
-	s.promptUntil = now.Add(min(left+by, limit.BackfillPatience))
 }
 
 // roomForAnswers is how many more bytes the link's walk may keep for the way up. All walks share
@@ -206,24 +204,26 @@ func (p *Pool) climbAll(now time.Time) (more bool) {
 			continue
 		}
 		before := p.Admitted
-		s.climb(now, s.parked[s.list.Head()], min(left, verifyBatch))
+		s.climb(now, min(left, verifyBatch))
 		if admitted := int(p.Admitted - before); admitted > 0 {
 			idle, left = 0, left-admitted
+			if s.walk().HasWork() { // It is this replica that the walk waits for.
+				s.promptUntil = now.Add(limit.BackfillPatience)
+			}
 		}
 	}
 	return left <= 0
 }
 
 // climb admits some of the ancestors that have come for the head of the link's list.
-func (s *Source) climb(now time.Time, head *arrival, most int) {
-	walk := head.walk
+func (s *Source) climb(now time.Time, most int) {
+	walk := s.walk()
 	err := walk.Climb(most, func(v op.Verified, parents []dag.Index) error {
-		i, err := s.pool.admitAncestor(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents}, head)
+		i, err := s.pool.admitAncestor(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents}, walk.Brought())
 		if err != nil {
 			return err
 		}
 		s.Waste -= carriedRefund
-		s.extendPromptness(now, limit.BackfillPatience*time.Duration(v.Op().Size())/wire.AncestorsBytes)
 		if child, known := walk.ChildOf(v.Op().ID); known {
 			return s.countParent(child, v.Op(), i)
 		}
@@ -231,22 +231,27 @@ func (s *Source) climb(now time.Time, head *arrival, most int) {
 	})
 	switch {
 	case errors.Is(err, backfill.ErrTooManyBranches):
-		s.pool.discredit(head.form.Author)
+		s.pool.discredit(s.needy.Author)
 	case errors.Is(err, backfill.ErrBadSignature):
 		s.blame(err)
 	}
 }
 
-// admitAncestor is admit for an operation that is taken for the sake of a wanted one.
-func (p *Pool) admitAncestor(now time.Time, ancestor, wanted *arrival) (dag.Index, error) {
+// admitAncestor is admit for an operation that is taken for the sake of a wanted one, with about
+// that many others. It decides whether the operation is bulk.
+//
+// It is all of a large set or none, and then what builds on that too. Otherwise a colluder could
+// have lists filled with pieces that each lack a parent, and must be fetched in full form.
+func (p *Pool) admitAncestor(now time.Time, a *arrival, count int) (dag.Index, error) {
 	before := p.History.Len()
-	i, err := p.admit(now, ancestor)
+	isRecentBulk := func(parent dag.Index) bool { return before-parent < wire.FirstWindow && p.Bulk.Has(bitmap.Pos(parent)) }
+	i, err := p.admit(now, a)
 	if err != nil || i <= before {
 		return i, err
 	}
-	wanted.ancestors++
-	if wanted.ancestors > limit.ListedAncestors && !p.History.Wanted(ancestor.verified.Op()) {
-		p.OnBulk(i)
+	isBulk := count >= limit.BulkAncestors || slices.ContainsFunc(a.parents, isRecentBulk)
+	if isBulk && !p.History.Wanted(a.verified.Op()) {
+		p.Bulk.Put(bitmap.Pos(i), true)
 	}
 	return i, nil
 }

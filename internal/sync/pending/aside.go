@@ -2,6 +2,7 @@ package pending
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -80,26 +81,56 @@ func (p *Pool) expireAside(now time.Time) {
 	}
 }
 
-// frontier lists ids of the ancestors of a wanted operation that are neither held nor at hand.
-func (p *Pool) frontier(wanted *arrival) (ids []op.ID) {
-	seen := map[op.ID]bool{}
-	for next := []*arrival{wanted}; len(next) > 0 && len(ids) < wire.MaxWanted; {
-		child := next[len(next)-1]
-		next = next[:len(next)-1]
-		p.findParents(child)
-		for _, parent := range child.unheld {
-			if seen[parent.ID] || parent.Stage == missing.Held {
-				continue
-			}
-			seen[parent.ID] = true
-			if kept := p.keptFor(wanted, p.Table.FindID(parent.ID)); kept != nil {
-				next = append(next, kept)
-			} else {
-				ids = append(ids, parent.ID)
+// unheldAncestors yields the id of each ancestor of a wanted operation that is not held, as far as
+// the copies that are Aside lead, and whether it is one of those.
+func (p *Pool) unheldAncestors(wanted *arrival) iter.Seq2[op.ID, bool] {
+	return func(yield func(op.ID, bool) bool) {
+		seen := map[op.ID]bool{}
+		for next := []*arrival{wanted}; len(next) > 0; {
+			child := next[len(next)-1]
+			next = next[:len(next)-1]
+			p.findParents(child)
+			for _, parent := range child.unheld {
+				if seen[parent.ID] || parent.Stage == missing.Held {
+					continue
+				}
+				seen[parent.ID] = true
+				kept := p.keptFor(wanted, p.Table.FindID(parent.ID))
+				if kept != nil {
+					next = append(next, kept)
+				}
+				if !yield(parent.ID, kept != nil) {
+					return
+				}
 			}
 		}
 	}
-	return ids[:min(len(ids), wire.MaxWanted)]
+}
+
+// frontier lists ids of the ancestors of a wanted operation that are neither held nor at hand.
+func (p *Pool) frontier(wanted *arrival) (ids []op.ID) {
+	for id, isKept := range p.unheldAncestors(wanted) {
+		if !isKept {
+			ids = append(ids, id)
+		}
+		if len(ids) == wire.MaxWanted {
+			break
+		}
+	}
+	return ids
+}
+
+// countKept counts the ancestors of a wanted operation that are at hand, up to most.
+func (p *Pool) countKept(wanted *arrival, most int) (count int) {
+	for _, isKept := range p.unheldAncestors(wanted) {
+		if isKept {
+			count++
+		}
+		if count == most {
+			break
+		}
+	}
+	return count
 }
 
 // keptFor is the copy of an operation that is Aside, if that could be an ancestor of the wanted one.
@@ -117,6 +148,7 @@ func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) 
 	if len(wanted.unheld) == 0 {
 		return true, nil
 	}
+	count := p.countKept(wanted, limit.BulkAncestors)
 	for path := []*arrival{wanted}; ; {
 		child := path[len(path)-1]
 		if parent := p.nextUnheld(child); parent != nil {
@@ -131,7 +163,7 @@ func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) 
 			return true, nil
 		}
 		wanted.carried = true
-		i, err := p.admitAncestor(now, child, wanted)
+		i, err := p.admitAncestor(now, child, count)
 		if errors.Is(err, ledger.ErrInvalid) { // perhaps only that copy is
 			p.drop(child.Op)
 			return false, nil

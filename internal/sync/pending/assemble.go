@@ -106,7 +106,7 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		p.release(a)
 		return false
 	case found.hopeless:
-		p.giveUp(a)
+		p.giveUp(a, found.unlisted)
 		return false
 	case found.lacking != nil:
 		s.park(a, forParent)
@@ -180,6 +180,7 @@ type search struct {
 	oldParents int
 	lacking    *missing.Op // the first parent that has not been assembled
 	hopeless   bool        // a parent is neither held nor on its way
+	unlisted   bool        // one such is of a chain that has not forked, and is not on the list
 }
 
 // all finds the parents, and fills in the header's chain from prev.
@@ -241,6 +242,7 @@ func (f *search) add(i dag.Index, o *missing.Op) (blocked bool) {
 		return false
 	case o == nil:
 		f.hopeless = true
+		return f.unlisted // Otherwise the other parents may yet show the start of the list to be wrong.
 	case o.Stage != missing.Lacking:
 		f.unheld = append(f.unheld, o)
 		return false
@@ -281,13 +283,16 @@ func (f *search) byName(name wire.Name) (dag.Index, *missing.Op) {
 		}
 		return i, nil
 	}
-	return 0, f.pool.Table.Find(name)
+	o := p.Table.Find(name)
+	f.unlisted = f.unlisted || o == nil && name.ID == nil
+	return 0, o
 }
 
-// giveUp drops a record that has a parent which will not come by itself. If the list was started
-// at a guess, that is the likely reason. Otherwise the full form will give the parent's id.
-func (p *Pool) giveUp(a *arrival) {
-	if s := a.source; s.list.Unconfirmed() {
+// giveUp drops a record that has a parent which will not come by itself. If the list was started at
+// a guess, and should have had that parent, the guess is the likely reason. But lists leave out
+// the bulk of a forked key's cancelled work. The full form will then give the parent's id.
+func (p *Pool) giveUp(a *arrival, shouldBeListed bool) {
+	if s := a.source; shouldBeListed && s.list.Unconfirmed() {
 		s.WrongStart = true
 	} else {
 		s.list.WantFull(a.Number)

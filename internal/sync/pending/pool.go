@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/backfill"
@@ -39,8 +40,8 @@ type Config struct {
 	// OnAdmitted is told of each operation that is new, with the hops that it came and the
 	// links that had listed it.
 	OnAdmitted func(now time.Time, i dag.Index, hops uint8, listed missing.Links)
-	// OnBulk is then told of it again, if it is one of many cancelled ancestors of one operation.
-	OnBulk func(i dag.Index)
+	// Bulk gains the cancelled operations that are admitted in large sets, for the sake of a descendant.
+	Bulk *bitmap.Editor
 }
 
 // Counts are totals since the Pool was made.
@@ -110,9 +111,8 @@ type arrival struct {
 	// may yet be withdrawn, and its name then come to stand for another branch.
 	assumed []assumption
 
-	paced     bool // it is or has been in the pool's list of that name
-	carried   bool // cancelled ancestors have been taken in for its sake, or are being fetched
-	ancestors int  // how many have been admitted
+	paced   bool // it is or has been in the pool's list of that name
+	carried bool // cancelled ancestors have been taken in for its sake, or are being fetched
 }
 
 // NewPool makes an empty pool.

@@ -231,7 +231,7 @@ func (s *Source) reviewHead(now time.Time) {
 	case a == nil:
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
-		s.pool.giveUp(a)
+		s.pool.giveUp(a, true)
 	case a.waits == forHead || a.waits == forAncestors && a.walk.Done():
 		s.unpark(a)
 		s.enqueue(a)

@@ -10,10 +10,10 @@ import (
 func (s Sampler) appendTips(frame []byte) []byte {
 	var part wire.Tips
 	for chain := range s.View.All() {
-		for _, tip := range s.History.Tips(chain) {
+		for _, tip := range firstTips(s.History, chain) {
 			e := s.History.Entry(tip)
 			if e.Leftover && s.History.Forked(chain) {
-				continue // a forker may have left thousands
+				continue
 			}
 			if len(part.Samples) == wire.MaxTips {
 				frame = part.Append(frame)
@@ -28,15 +28,23 @@ func (s Sampler) appendTips(frame []byte) []byte {
 	return part.Append(frame)
 }
 
+// firstTips is the tips of as many of a chain's branches as are compared. A forker may have thousands.
+func firstTips(history dag.Reader, chain dag.Chain) []dag.Index {
+	tips := history.Tips(chain)
+	return tips[:min(len(tips), mostBranches)]
+}
+
 // mostTipsBytes keeps a request within one frame. The chains that it leaves out are listed whole.
 const mostTipsBytes = limit.OpBytes * 3 / 4
 
-// hasFewChains reports whether naming every tip is cheap.
+// hasFewChains reports whether naming every tip is cheap. It is not if a chain has more branches than
+// the sender will keep, since all its other branches would be listed again.
 func (s Sampler) hasFewChains() bool {
 	count := 0
-	for range s.View.All() {
+	for chain := range s.View.All() {
 		count++
-		if count > limit.ExactChains {
+		hasManyBranches := s.History.Forked(chain) && len(s.History.Tips(chain)) > mostBranches
+		if count > limit.ExactChains || hasManyBranches {
 			return false
 		}
 	}
@@ -52,6 +60,8 @@ type Holdings struct {
 	seqs []uint32
 	// branches has the tips that the reader named on chains that have.
 	branches map[dag.Chain][]dag.Index
+	// compared counts the tips that it has named on each of those chains, since each costs a search.
+	compared map[dag.Chain]int
 }
 
 // mostBranches is how many of a forked chain's tips are kept. The others' branches are listed again.
@@ -59,7 +69,7 @@ const mostBranches = 2 * limit.KeyBranches
 
 // NewHoldings is the holdings of a reader who has named nothing yet.
 func NewHoldings(history dag.Reader) *Holdings {
-	return &Holdings{history: history, branches: map[dag.Chain][]dag.Index{}}
+	return &Holdings{history: history, branches: map[dag.Chain][]dag.Index{}, compared: map[dag.Chain]int{}}
 }
 
 // Add takes in some of the reader's tips.
@@ -89,11 +99,11 @@ func (h *Holdings) addChain(s Sampler, chain dag.Chain, tip wire.Sample) {
 }
 
 func (h *Holdings) addBranch(s Sampler, chain dag.Chain, tip wire.Sample) {
-	if len(h.branches[chain]) == mostBranches {
+	if h.compared[chain] == mostBranches {
 		return
 	}
-	ours := h.history.Tips(chain)
-	for _, end := range ours[:min(len(ours), mostBranches)] {
+	h.compared[chain]++
+	for _, end := range firstTips(h.history, chain) {
 		if i := h.history.Ancestor(end, tip.Seq); i != 0 && s.confirms(i, tip) {
 			h.branches[chain] = append(h.branches[chain], i)
 			return

@@ -125,22 +125,79 @@ func (n *nest) branches(level, ops int) (tips []Parent) {
 	return tips
 }
 
+// suspend signs enough branches to have a pen's key suspended.
+func suspend(pen Pen, body op.Body) []*op.Op {
+	pen.Time += 1 << 30 // so that no later branch begins alike
+	return Branches(pen, safeBranches+1, body)
+}
+
+// Bury gives each link one operation of the carrier's, each on a branch of its own. Under it lies a
+// chain of the forker's that is not listed, of about count operations over all links. So no replica
+// sees the carrier fork before it has taken its whole hand.
+func Bury(store Store, forker, carrier Pen, count int, body op.Body, links int) *Dealer {
+	store.Add(slices.Concat(forker.Past, carrier.Past)...)
+	proof := suspend(forker, body)
+	d := NewDealer(store, 0)
+	for range links {
+		forker.Time += int64(count)
+		branch, fork := forker, carrier
+		var tip []*op.Op
+		for range max(1, count/links) {
+			tip = store.Add(branch.Next(body))
+		}
+		d.Deal(append(slices.Clone(proof), fork.Next(op.Merge{}, Parents(tip...)...))...)
+	}
+	return d
+}
+
+// Drip has a carrier that never forks bring in a suspended key's chains piece by piece, on every
+// link. The pieces are by turns just too long for honest replicas to list to each other, and just short enough.
+func Drip(store Store, forker, carrier Pen, count int, body op.Body, links int) *Dealer {
+	const piece = limit.BulkAncestors
+	store.Add(slices.Concat(forker.Past, carrier.Past)...)
+	hand := suspend(forker, body)
+	for range safeBranches {
+		forker.Time += int64(count)
+		branch := forker
+		for n := range max(1, count/safeBranches/piece) {
+			for range piece - n%2 {
+				hand = append(hand, branch.Next(body))
+			}
+			hand = append(hand, carrier.Next(op.Merge{}, Parents(hand[len(hand)-1])...))
+		}
+	}
+	d := NewDealer(store, 0)
+	for range links {
+		d.Deal(hand...)
+	}
+	return d
+}
+
 // A Style is how colluders carry a forked key's branches in.
 type Style string
 
 // The styles.
 const (
-	Direct Style = "direct" // see VouchDirectly
-	Hidden Style = "hidden" // see VouchHidden
-	Nested Style = "nested" // see Nest
+	Direct  Style = "direct"  // see VouchDirectly
+	Hidden  Style = "hidden"  // see VouchHidden
+	Nested  Style = "nested"  // see Nest
+	Buried  Style = "buried"  // see Bury
+	Dripped Style = "dripped" // see Drip
 )
 
 // Conspire has the first pen sign so many branches, and the others vouch for them.
 // It returns an actor for each pen, or nil for one that only signs.
 func Conspire(style Style, pens []Pen, count int, body op.Body, links int) []*Dealer {
 	store, actors := Store{}, make([]*Dealer, len(pens))
-	if style == Nested {
-		actors[len(pens)-1] = Nest(store, pens, count, body, links)
+	switch last := len(pens) - 1; style {
+	case Nested:
+		actors[last] = Nest(store, pens, count, body, links)
+		return actors
+	case Buried:
+		actors[last] = Bury(store, pens[0], pens[last], count, body, links)
+		return actors
+	case Dripped:
+		actors[last] = Drip(store, pens[0], pens[last], count, body, links)
 		return actors
 	}
 	store.Add(pens[0].Past...)

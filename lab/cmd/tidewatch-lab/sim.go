@@ -131,7 +131,7 @@ func collusionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "collusion", Short: "Measure what a forker and its colluders cost, over field links", Args: cobra.NoArgs}
 	plot, flags := sim.Plot{Load: sim.Load{Path: simnet.FieldPath, Line: simnet.FieldLine, Costs: sim.LaptopCosts}}, cmd.Flags()
 	seed := flags.Uint64("seed", 1, "decides the traffic and the network")
-	style := flags.String("style", string(liar.Hidden), "how the colluders vouch: direct or hidden")
+	style := flags.String("style", string(liar.Hidden), "how the colluders vouch: direct, hidden, nested, buried or dripped")
 	flags.IntVar(&plot.Replicas, "nodes", 100, "honest replicas")
 	flags.Float64Var(&plot.Rate, "rate", 100, "honest writes a second, in all")
 	flags.DurationVar(&plot.Length, "length", 30*time.Second, "simulated time for which the attack lasts")
