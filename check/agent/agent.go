@@ -288,6 +288,12 @@ func (a *Agent) Crash() {
 	a.inspect(false)
 }
 
+// Interrupt asks the replica to stop, and does not wait for that.
+func (a *Agent) Interrupt() {
+	a.killed.Store(true)
+	a.process.Signal(os.Interrupt)
+}
+
 // Shutdown asks the replica to stop, and records what its disk holds.
 func (a *Agent) Shutdown() {
 	a.killed.Store(true)

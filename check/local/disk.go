@@ -95,9 +95,13 @@ func damage(path string, rng *rand.Rand) (how string, err error) {
 }
 
 // traceFsync has strace do something to each of a process's fsyncs, from when it returns until undo.
-func traceFsync(pid int, what string) (undo func(), err error) {
+// If any paths are given, it leaves the other files alone.
+func traceFsync(pid int, what string, paths ...string) (undo func(), err error) {
 	const calls = "fsync,fdatasync"
 	cmd := exec.Command("strace", "-f", "-p", fmt.Sprint(pid), "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":"+what)
+	for _, path := range paths {
+		cmd.Args = append(cmd.Args, "-P", path)
+	}
 	stderr, err := cmd.StderrPipe()
 	if err != nil {
 		return nil, err

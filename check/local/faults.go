@@ -55,10 +55,7 @@ var faults = []fault{
 		return s.restart, nil
 	}},
 	{"pause", oneReplica, nil, func(s *injection) (func() error, error) {
-		signal := func(name string) error {
-			return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
-		}
-		return func() error { return signal("CONT") }, signal("STOP")
+		return func() error { return s.signal("CONT") }, s.signal("STOP")
 	}},
 	{"partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(false) }},
 	{"one-way partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(true) }},
@@ -98,6 +95,7 @@ var faults = []fault{
 	{"empty disk", oneReplica, nil, func(s *injection) (func() error, error) {
 		return s.replaceDisk(func(string) error { return s.WriteKey() })
 	}},
+	{"torn writes", oneReplica, (*run).canTrace, (*injection).tearWrites},
 }
 
 // FaultNames lists the kinds of fault.
@@ -106,6 +104,10 @@ func FaultNames() (names []string) {
 		names = append(names, f.name)
 	}
 	return names
+}
+
+func (s *injection) signal(name string) error {
+	return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
 }
 
 func (s *injection) restart() error { return s.Start(s.ctx) }
