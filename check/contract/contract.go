@@ -40,6 +40,10 @@ var Cases = []Case{
 	{record.Private, "the read-only token cannot write", (*fixture).readOnlyToken},
 	{record.WriteFate, "a write is unacknowledged until a peer has saved it", (*fixture).acknowledgements},
 	{record.WriteFate, "the loser of two concurrent writes is told", (*fixture).overwritten},
+	{record.WriteFate, "so is a writer whose UNIQUE value is taken", (*fixture).valueTaken},
+	{record.Refused, "an unknown field or too large a body saves nothing", (*fixture).badBodies},
+	{record.LiveQueries, "a client that stops reading holds up nobody", (*fixture).unreadStream},
+	{record.Once, "the oldest request that must be remembered is, after a kill", (*fixture).oldRequest},
 	{record.Tickets, "a ticket for two devices lets in two", (*fixture).sharedTicket},
 	{record.CatchesUp, "a stale write waits for every branch of its key", (*fixture).staleWriteAfterRestore},
 	{record.Allowances, "a device stops at its allowance, and goes on after a top-up", (*fixture).topUp},
@@ -57,6 +61,8 @@ type Config struct {
 	Seed   uint64
 	// Transactions is how many random ones a comparison with SQLite makes.
 	Transactions int
+	// Requests is how many a replica has to remember.
+	Requests int
 	// Tamper, if set, comes between the case and each replica.
 	Tamper func(http.RoundTripper) http.RoundTripper
 }

@@ -67,13 +67,30 @@ func (f *fixture) overwritten() error {
 	if err = errors.Join(err, founder.await(inserted)); err != nil {
 		return err
 	}
-	founder.kill()
-	loser, err := member.write("UPDATE notes SET body = 'earlier' WHERE id = 1")
+	// The second row's writer has seen its insert, so that insert is not overwritten.
+	return f.loserIsTold(founder, member, "UPDATE notes SET body = 'earlier' WHERE id = 1", "UPDATE notes SET body = 'later'", "[[1 later] [2 later]]")
+}
+
+func (f *fixture) valueTaken() error {
+	founder, member, err := f.foundWithMember()
 	if err != nil {
 		return err
 	}
-	// The second row's writer has seen its insert, so that insert is not overwritten.
-	if err := founder.folder.Run("sql", "UPDATE notes SET body = 'later'"); err != nil {
+	index, err := founder.write("CREATE UNIQUE INDEX one_of_each ON notes (body)")
+	if err = errors.Join(err, member.await(index)); err != nil {
+		return err
+	}
+	return f.loserIsTold(founder, member, "INSERT INTO notes VALUES (1, 'same')", "INSERT INTO notes VALUES (2, 'same')", "[[2 same]]")
+}
+
+// loserIsTold has the member and then the founder write while they are apart. The member's change stream must call its write overwritten, and no other.
+func (f *fixture) loserIsTold(founder, member *device, losing, winning, rows string) error {
+	founder.kill()
+	loser, err := member.write(losing)
+	if err != nil {
+		return err
+	}
+	if err := founder.folder.Run("sql", winning); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, patience)
@@ -93,7 +110,7 @@ func (f *fixture) overwritten() error {
 	if !slices.Equal(told, []string{loser}) {
 		return fmt.Errorf("the change stream calls %v overwritten, and not just %s", told, loser)
 	}
-	return member.expectRows("SELECT body FROM notes", "[[later] [later]]")
+	return member.expectRows("SELECT id, body FROM notes ORDER BY id", rows)
 }
 
 func (f *fixture) topUp() error {

@@ -90,7 +90,7 @@ func (t *scenario) apiAccess() error {
 // contract runs some cases that have databases of their own, all at once.
 func (t *scenario) contract(list []contract.Case) error {
 	recorder := t.agents[0]
-	config := contract.Config{Binary: t.Binary, Seed: t.Seed, Transactions: t.Size.Transactions, Tamper: recorder.Tamper}
+	config := contract.Config{Binary: t.Binary, Seed: t.Seed, Transactions: t.Size.Transactions, Requests: t.Size.Requests, Tamper: recorder.Tamper}
 	var cases sync.WaitGroup
 	for _, c := range list {
 		cases.Go(func() { recorder.Record.Judge(c.Promise, c.Run(t.ctx, config)) })

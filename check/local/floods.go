@@ -107,6 +107,44 @@ func (t *scenario) stolenCoordinator() error {
 	})
 }
 
+// bulkLoad has an honest warden, whose role has an allowance, load more than its share of rows, cancel them, and revive them.
+// A fault strikes each time, while the other replicas are putting that work off. All of it must arrive in the end.
+func (t *scenario) bulkLoad() error {
+	lead := t.anyone()
+	warden, err := t.enrol(lead, "warden")
+	if err != nil {
+		return err
+	}
+	helpers, ops := t.puppetsWork(warden, "helper", app.Org(lead.Index))
+	return t.repeat(1+2*t.Size.Rounds, func(round int) error {
+		last := ops[len(ops)-1]
+		if last.Kind == wire.Revocation {
+			ops = []*wire.Op{warden.Write(&wire.Op{Kind: wire.Withdrawal, Withdraws: last.ID()})}
+		} else if round > 0 {
+			ops = []*wire.Op{warden.Write(&wire.Op{Kind: wire.Revocation, Revokes: slices.Clone(helpers)})}
+		}
+		if err := lead.Import(t.ctx, ops...); err != nil {
+			return err
+		}
+		pause(t.ctx, t.upTo(t.Hold))
+		if f, ok := t.pick("kill", "stop", "pause", "partition", "torn writes"); ok {
+			if err := t.injectFor(f, t.anyone(), t.upTo(t.Hold)); err != nil {
+				return err
+			}
+		}
+		t.awaitWithoutWrites("the warden's work", ops[len(ops)-1].ID())
+		pause(t.ctx, t.Hold)
+		return t.each(t.synced)
+	})
+}
+
+// awaitWithoutWrites stops the clients until every replica shows an operation.
+func (t *scenario) awaitWithoutWrites(what string, op wire.ID) {
+	t.pauseClients(true)
+	defer t.pauseClients(false)
+	t.awaitEverywhere(what, func() []wire.ID { return []wire.ID{op} })
+}
+
 // puppetsWork has a thief enrol some puppets, who write a great many rows.
 func (t *scenario) puppetsWork(thief *app.Author, role, org string) (grants []wire.Ref, ops []*wire.Op) {
 	const puppets, rowsEach = 10, 500

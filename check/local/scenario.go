@@ -23,6 +23,7 @@ type Size struct {
 	Restores      int
 	Batch         int           // operations in each of the mass invalidation's three batches, and half of the eclipse attack's backlog
 	Transactions  int           // in each comparison with SQLite
+	Requests      int           // that a replica has to remember
 	Backlog       int           // bytes behind the slow uplink
 	PuppetRows    int           // rows that a stolen coordinator cancels and revives
 	Attack        time.Duration // how long the clients go on writing during that attack
@@ -35,11 +36,11 @@ type Size struct {
 var (
 	Whole = Size{
 		Rounds: 4, Invalidations: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000,
-		PuppetRows: 100_000, Attack: 10 * time.Second, Patient: true,
+		Requests: 65_536, PuppetRows: 100_000, Attack: 10 * time.Second, Patient: true,
 	}
 	Short = Size{
 		Rounds: 1, Invalidations: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000,
-		PuppetRows: 10_000, Attack: time.Second,
+		Requests: 1000, PuppetRows: 10_000, Attack: time.Second,
 	}
 )
 
@@ -75,6 +76,7 @@ var scenarios = []struct {
 	{"contract", func(t *scenario) error { return t.contract(contract.Cases) }},
 	{"eavesdroppers", func(t *scenario) error { return t.contract(contract.Eavesdropping) }},
 	{"stolen-coordinator", (*scenario).stolenCoordinator},
+	{"bulk-load", (*scenario).bulkLoad},
 }
 
 // Eclipse is the scenario that is played only when it is named, as it needs a short history.
