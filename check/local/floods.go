@@ -49,6 +49,83 @@ func (a *attack) feed(flood *liar.Flood, key wire.Key, to *agent.Agent) {
 	a.liars.Go(func() { flood.Feed(a.active, a.world, key, target) })
 }
 
+// nestedForks has stolen keys that all fork vouch for one another. Each replica is given a tree of its own, in which an
+// operation names four branches of the key below it, so that all are valid. In the first two rounds of four the replicas
+// are apart until their clients have built on the trees, so that every replica has to take every tree.
+func (t *scenario) nestedForks() error {
+	return t.repeat(t.Size.Rounds, func(round int) error {
+		keys := []int{3, 11}[round%2]
+		apart := round%4 < 2
+		thieves, enrolment := t.volunteers(keys)
+		if err := errors.Join(t.anyone().Import(t.ctx, enrolment), t.reaches(enrolment.ID(), t.agents...)); err != nil {
+			return err
+		}
+		floods := make([]liar.Flood, t.Replicas)
+		roots := make([]wire.ID, t.Replicas)
+		for i, replica := range t.agents {
+			var ops []*wire.Op
+			for range wire.KeyBranches {
+				ops = t.growTree(ops, thieves, t.Size.Forks/t.Replicas/wire.KeyBranches)
+			}
+			replica.Record.Add(record.Event{Kind: record.Valid, Kept: record.Shorts(ops)})
+			floods[i].Add(ops...)
+			roots[i] = ops[len(ops)-1].ID()
+		}
+
+		a := t.beginAttack(fmt.Sprintf("%d keys nest their forks; the replicas are apart: %v", keys, apart))
+		defer a.end()
+		if apart {
+			t.net.change(func() { t.net.blocked = func(int, int) bool { return true } })
+		}
+		for i, replica := range t.agents {
+			a.feed(&floods[i], thieves[keys-1].Key, replica)
+		}
+		if apart {
+			err := t.each(func(replica *agent.Agent) error { return t.buildOn(roots[replica.Index], replica) })
+			t.net.heal(false)
+			if err != nil {
+				return err
+			}
+		}
+		pause(t.ctx, t.Size.Attack)
+		t.quiesce()
+		return nil
+	})
+}
+
+// growTree appends to ops a tree of so many operations, whose root is a new branch of the last key, and comes last.
+func (t *scenario) growTree(ops []*wire.Op, keys []app.Author, size int) []*wire.Op {
+	level := len(keys) - 1
+	author := keys[level]
+	write := func(parents []wire.ID) {
+		entry := app.Entry(app.Org(level), t.unique(), "forked")
+		ops = append(ops, author.Write(&wire.Op{Kind: wire.Rows, Parents: parents, Changes: []wire.Change{entry}}))
+	}
+	if level == 0 {
+		for range size {
+			write(nil)
+		}
+		return ops
+	}
+	var children []wire.ID
+	for i := range min(wire.KeyBranches, size-1) {
+		ops = t.growTree(ops, keys[:level], (size-1+wire.KeyBranches-1-i)/wire.KeyBranches)
+		children = append(children, ops[len(ops)-1].ID())
+	}
+	write(children)
+	return ops
+}
+
+// buildOn waits until a replica shows an operation, and then until one of its clients has written.
+func (t *scenario) buildOn(op wire.ID, replica *agent.Agent) error {
+	if !wait(t.ctx, agent.Convergence, func() bool { return replica.Shows(t.ctx, op) }) {
+		replica.Diagnose(t.ctx)
+		return fmt.Errorf("replica %d did not take the valid tree %.12s within 30 s", replica.Index, op)
+	}
+	_, err := t.newWriteReaches(replica, replica)
+	return err
+}
+
 // A theft is one round of stolenCoordinator.
 type theft struct {
 	role, puppetRole string

@@ -25,8 +25,9 @@ type Size struct {
 	Transactions  int           // in each comparison with SQLite
 	Requests      int           // that a replica has to remember
 	Backlog       int           // bytes behind the slow uplink
+	Forks         int           // operations in all the trees of nested forks
 	PuppetRows    int           // rows that a stolen coordinator cancels and revives
-	Attack        time.Duration // how long the clients go on writing during that attack
+	Attack        time.Duration // how long the clients go on writing during those two attacks
 	Tactics       string        // the eclipse attack plays those whose names contain this
 	Patient       bool          // includes the cases in which a replica first waits 5 s for its peers
 }
@@ -36,11 +37,11 @@ type Size struct {
 var (
 	Whole = Size{
 		Rounds: 4, Invalidations: 16, Restores: 16, Batch: 20_000, Transactions: 3000, Backlog: 600_000,
-		Requests: 65_536, PuppetRows: 100_000, Attack: 10 * time.Second, Patient: true,
+		Requests: 65_536, Forks: 50_000, PuppetRows: 100_000, Attack: 10 * time.Second, Patient: true,
 	}
 	Short = Size{
 		Rounds: 1, Invalidations: 2, Restores: 5, Batch: 4500, Transactions: 200, Backlog: 100_000,
-		Requests: 1000, PuppetRows: 10_000, Attack: time.Second,
+		Requests: 1000, Forks: 3000, PuppetRows: 10_000, Attack: time.Second,
 	}
 )
 
@@ -75,6 +76,7 @@ var scenarios = []struct {
 	{Eclipse, (*scenario).eclipse},
 	{"contract", func(t *scenario) error { return t.contract(contract.Cases) }},
 	{"eavesdroppers", func(t *scenario) error { return t.contract(contract.Eavesdropping) }},
+	{"nested-forks", (*scenario).nestedForks},
 	{"stolen-coordinator", (*scenario).stolenCoordinator},
 	{"bulk-load", (*scenario).bulkLoad},
 }
