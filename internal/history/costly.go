@@ -101,7 +101,7 @@ func (h *History) StageCostly(now time.Time, id op.ID, took time.Duration) error
 	}
 	c := h.window.costly[at]
 	h.window.costly = slices.Delete(h.window.costly, at, at+1)
-	if c.sponsor.Limited {
+	if countsAgainst(c.sponsor, c.op.Op()) {
 		h.shares.charge(now, accountOf(c.sponsor, limit.CostlyRows), limit.CostlyRest*took)
 	}
 	h.window.release(c.waiting)

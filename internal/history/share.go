@@ -16,6 +16,10 @@ import (
 // it would keep every replica's tables busy, and honest writes would queue behind it. So an
 // operation waits if its sponsor has used up its share (see ledger.Sponsor).
 //
+// A role with no allowance may load any number of rows, and only its revocations and
+// withdrawals are paced. Each of those can cost a replica seconds, so if they came freely, the
+// quickest replica would draw ever further ahead of the others, who could not show its writes.
+//
 // What one honest replica has admitted, all others must, or they could not show its writes.
 // So nothing waits that a member who is independent of the sponsor has listed. It counts
 // against the share all the same. Every replica therefore keeps the same account, and a
@@ -118,6 +122,7 @@ func (h *History) NoteOwnWrite(now time.Time) { h.shares.noteWrite(now, h.own) }
 type turn struct {
 	sponsor ledger.Sponsor
 	work    int  // see workOf
+	counts  bool // against its sponsor's share
 	spent   bool // its sponsor has used up its share
 	live    bool // it is part of no backlog
 }
@@ -128,8 +133,15 @@ func (h *History) turnOf(now time.Time, o *op.Op, how Arrival) turn {
 		return t // A join need not look up any sponsor.
 	}
 	t.sponsor = h.ledger.SponsorOf(o)
-	t.spent = t.sponsor.Limited && h.shares.isSpent(now, accountOf(t.sponsor, t.work))
+	t.counts = countsAgainst(t.sponsor, o)
+	t.spent = t.counts && h.shares.isSpent(now, accountOf(t.sponsor, t.work))
 	return t
+}
+
+// countsAgainst reports whether an operation counts against its sponsor's share. The founders have none.
+func countsAgainst(sponsor ledger.Sponsor, o *op.Op) bool {
+	revises := o.Body.Kind() == op.KindRevocation || o.Body.Kind() == op.KindWithdrawal
+	return sponsor.Limited || revises && sponsor.Rank > 0
 }
 
 // take charges an operation that has been admitted. Visits is the other rows that showing it will visit.
@@ -137,7 +149,7 @@ func (s *shares) take(now time.Time, t turn, visits int) {
 	if t.live {
 		s.noteWrite(now, t.sponsor.Key)
 	}
-	if t.sponsor.Limited {
+	if t.counts {
 		a := accountOf(t.sponsor, t.work)
 		s.charge(now, a, a.earns(t.work+visits/limit.VisitsPerRow))
 	}

@@ -161,6 +161,27 @@ func TestLongValuesCountByTheirBytes(t *testing.T) {
 	}
 }
 
+func TestBarriersArePacedEvenWithoutAnAllowance(t *testing.T) {
+	f := newFlood(t)
+	lead, grant := f.founder.Enrol(ledgertest.Signer("lead"), "lead", "g")
+	if err := f.take(grant, Arrival{}); err != nil {
+		t.Fatal(err)
+	}
+	volunteer := f.enrol(lead, "the lead's")
+	f.admit(f.honest.Next(report()))
+	for range 20 {
+		if err := f.take(lead.Next(bulk()), listedBy(lead)); err != nil {
+			t.Fatalf("a bulk load: %v", err)
+		}
+	}
+	for range limit.ShareBurst / limit.ActRows {
+		if errors.Is(f.take(lead.Revoke(volunteer), listedBy(lead)), ErrPaced) {
+			return
+		}
+	}
+	t.Error("no revocation was paced")
+}
+
 func TestARoleWithNoAllowanceIsNotPaced(t *testing.T) {
 	f := newFlood(t)
 	f.admit(f.honest.Next(report()))

@@ -197,7 +197,7 @@ type saveCounts struct {
 	backlog           struct{ ops, bytes int } // all but the fresh operations
 	written           int                      // the fresh ones that are this device's
 	wrote             time.Time                // when the last of those was saved
-	heard             time.Time                // when another's fresh operation, other than a merge, last was
+	heard             time.Time                // when another's fresh row change last was
 	time              time.Duration
 	failing           bool
 
@@ -225,7 +225,7 @@ func (n *Node) noteSave(batch ledger.Batch, took time.Duration, err error) {
 			s.written++
 			s.wrote = now
 			n.history.NoteOwnWrite(now)
-		case a.Op.Body.Kind() != op.KindMerge: // a replica that is catching up may write merges
+		case a.Op.Body.Kind() == op.KindRows: // A flood of barriers goes quickest if none waits for a speculation.
 			s.heard = now
 		}
 	}

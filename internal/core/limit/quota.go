@@ -245,7 +245,7 @@ const (
 	// ShareBurst is how many rows it may write ahead of either.
 	ShareBurst = 8192
 	// VisitsPerRow is how many rows that a barrier or a cascade visits count as one that is written.
-	VisitsPerRow = 4
+	VisitsPerRow = 16
 	// SmallRows is the most rows of an operation that is counted apart from the large ones.
 	SmallRows = 8
 	// ActRows is how many rows a grant or a barrier counts for. Each needs a save to itself.
