@@ -6,6 +6,7 @@ import "time"
 const (
 	PageCacheBytes    = 10 << 20  // pages from the file that are kept for all connections
 	WarmPageBytes     = 4 << 20   // published pages that stay in memory while they go on changing; half of this in a large database
+	FramePoolBytes    = 6 << 20   // the warm pages, and those that wait to be written, stay outside the collected heap up to this
 	PatchedStoreBytes = 64 << 20  // a smaller database writes its pages whole
 	PagePatchBytes    = 1 << 10   // a page that differs more from its last whole copy is written whole
 	CooledPageBytes   = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too

@@ -40,7 +40,7 @@ func (s *Store) Adopt(branch *Conn) error {
 		if _, own := f.committed.frames[n]; own || int64(n)*Size >= f.committed.size {
 			continue
 		}
-		buf := buffers.Get().(*page)
+		buf := s.slots.frames.get()
 		f.committed.set(s.slots, n, frame{buf: buf})
 		if err := origin.read(buf, n, nil); err != nil {
 			latest.Release()

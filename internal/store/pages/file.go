@@ -169,9 +169,10 @@ func (f *file) WriteAt(b []byte, off int64) (done int, err error) {
 		n, at := uint32((off+int64(done))/Size), int((off+int64(done))%Size)
 		buf := f.pending.frames[n].buf
 		if buf == nil {
-			buf = buffers.Get().(*page)
+			buf = f.slots.frames.get()
 			if at != 0 || len(b)-done < Size {
 				if err := f.readPage(buf, n); err != nil {
+					f.slots.frames.put(buf)
 					return done, f.fail(err)
 				}
 			}

@@ -39,6 +39,7 @@ type slots struct {
 	closed atomic.Bool
 	damage atomic.Pointer[error]
 	cache  cache
+	frames framePool
 
 	mu     sync.Mutex
 	used   []uint64          // a bit for each slot from firstSlot on
@@ -282,7 +283,7 @@ func (p place) slots() [2]uint32 { return [2]uint32{p.slot, p.patch.slot} }
 // discard frees what a frame owns.
 func (s *slots) discard(fr frame) {
 	if fr.buf != nil {
-		buffers.Put(fr.buf)
+		s.frames.put(fr.buf)
 	}
 	if fr.slot != 0 {
 		s.release(fr.place)

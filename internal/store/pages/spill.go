@@ -53,7 +53,7 @@ func (sp *spill) land(s *slots, to *layer) error {
 	for i, n := range sp.numbers {
 		fr := frame{buf: sp.bufs[n]}
 		if sp.err == nil {
-			buffers.Put(fr.buf)
+			s.frames.put(fr.buf)
 			fr = frame{place: sp.places[i]}
 		}
 		if _, newer := to.frames[n]; newer {

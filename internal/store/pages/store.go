@@ -26,6 +26,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -67,6 +68,7 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
 	s := &Store{slots: &slots{file: f, cache: newCache(limit.PageCacheBytes)}, patchedBytes: limit.PatchedStoreBytes, durable: durable{dir: fsys}}
+	s.slots.frames.pages = flat.Make[page](limit.FramePoolBytes / Size)
 	s.packer.slots = s.slots
 	if err = s.load(); err == nil {
 		s.warmth = warmth{budget: limit.WarmPageBytes / Size}

@@ -1,18 +1,11 @@
 package pages
 
-import (
-	"sync"
-
-	"tidewatch.example/tidewatch/internal/core/flat"
-)
+import "tidewatch.example/tidewatch/internal/core/flat"
 
 // Size is the size of a page in bytes.
 const Size = 4096
 
 type page [Size]byte
-
-// buffers recycles pages: at the peak rate the writer replaces thousands a second.
-var buffers = sync.Pool{New: func() any { return new(page) }}
 
 // A frame is where one page's content is: in memory, or else on disk, or, if
 // neither, all zeros. Whoever holds a frame owns its buffer, and a reference to each
