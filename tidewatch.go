@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -187,7 +188,11 @@ func Open(dir string, o Options) (*DB, error) {
 		db.supervised.Wait()
 		db.replacing.Lock()
 		defer db.replacing.Unlock()
-		return wrap(errors.Join(db.node.Load().Close(), lock.Close()))
+		last := db.node.Load()
+		err := errors.Join(last.Close(), lock.Close())
+		db.node.Store(last.Remains())
+		flat.Reclaim()
+		return wrap(err)
 	})
 	db.supervised.Go(func() { db.supervise(o.Logger) })
 	return db, nil
@@ -244,6 +249,9 @@ func (db *DB) DropGroup(ctx context.Context, group string) error {
 }
 
 // Close stops the replica. Calls in progress end with [ErrClosed].
+//
+// Much of a replica's memory lies outside the Go heap, and is returned when the collector
+// next runs. So Close starts a collection, and does not wait for it.
 func (db *DB) Close() error { return db.close() }
 
 // Key is this device's key.

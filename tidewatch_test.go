@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 func must[T any](v T, err error) T {
@@ -44,6 +45,29 @@ func wantCode(t *testing.T, want tidewatch.Code, err error) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+// TestAClosedDatabaseKeepsNoMemory is not parallel, since it measures the whole process.
+func TestAClosedDatabaseKeepsNoMemory(t *testing.T) {
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, pantry))
+	const databases, mostBytes = 10, 32 << 20 // Each maps half of that while it is open.
+	before := flat.LiveBytes()
+	var closed []*tidewatch.DB
+	for range databases {
+		db := must(tidewatch.Open(dir, tidewatch.Options{}))
+		must(db.Query(t.Context(), `SELECT 1`))
+		if err := db.Close(); err != nil {
+			t.Fatal(err)
+		}
+		closed = append(closed, db)
+	}
+	if kept := flat.LiveBytes() - before; kept > mostBytes {
+		t.Errorf("%d closed databases keep %d bytes", databases, kept)
+	}
+	for _, db := range closed {
+		wantCode(t, tidewatch.ErrClosed, second(db.Query(t.Context(), `SELECT 1`)))
+	}
+}
 
 func TestArguments(t *testing.T) {
 	db, _ := foundPantry(t)

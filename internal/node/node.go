@@ -243,6 +243,11 @@ func (n *Node) Restart() (*Node, error) {
 // Close ends every call, and closes the sockets and the files.
 func (n *Node) Close() error { return n.close() }
 
+// Remains returns a stand-in for a closed node. It refuses every call in the same way, and holds none of its memory.
+func (n *Node) Remains() *Node {
+	return &Node{logger: n.logger, key: n.key, life: n.life, stop: n.stop, close: func() error { return nil }}
+}
+
 func (n *Node) shutDown() error {
 	n.entry.Lock()
 	n.stop(ErrStopped)

@@ -119,6 +119,14 @@ type mapping struct{ bytes []byte }
 
 var mapped atomic.Int64
 
+// Reclaim starts a collection in the background, unless nothing is mapped. The collector does not
+// count mappings, so whoever has let go of many should call it.
+func Reclaim() {
+	if mapped.Load() > 0 {
+		go runtime.GC()
+	}
+}
+
 // LiveBytes collects garbage, and returns the size of the heap and of all mappings, used or not.
 // It takes some milliseconds, and is for measurements.
 func LiveBytes() int {
