@@ -1,12 +1,17 @@
 // Package ring has a queue whose items keep their numbers as older ones are dropped.
 package ring
 
-import "tidewatch.example/tidewatch/internal/core/flat"
+import (
+	"runtime"
+
+	"tidewatch.example/tidewatch/internal/core/flat"
+)
 
 // A Ring holds the items numbered from First up to End. Its memory follows its length.
 // The zero Ring is empty, and its first item will be number 0.
 type Ring[T any] struct {
-	items      flat.Array[T] // item n is at n modulo the length, which is a power of two
+	items      flat.Array[T] // item n is at n less origin, modulo the length
+	origin     uint64        // at most first, and less than one lap before it
 	first, end uint64
 	peak       int // the greatest length since the items last wrapped around
 }
@@ -28,7 +33,13 @@ func (r *Ring[T]) Len() int { return int(r.end - r.first) }
 func (r *Ring[T]) Has(n uint64) bool { return r.first <= n && n < r.end }
 
 // At is item n, which must be held. The pointer is good until the Ring next changes.
-func (r *Ring[T]) At(n uint64) *T { return r.items.At(int(n) & (r.items.Len() - 1)) }
+func (r *Ring[T]) At(n uint64) *T {
+	slot := int(n - r.origin)
+	if slot >= r.items.Len() {
+		slot -= r.items.Len()
+	}
+	return r.items.At(slot)
+}
 
 // Front is the oldest item. There must be one.
 func (r *Ring[T]) Front() *T { return r.At(r.first) }
@@ -39,14 +50,21 @@ func (r *Ring[T]) Back() *T { return r.At(r.end - 1) }
 // Push adds an item.
 func (r *Ring[T]) Push(item T) {
 	if r.Len() == r.items.Len() {
-		r.resize(max(2*r.items.Len(), leastCapacity))
+		r.resize(r.Len() + r.growth())
 	}
 	r.end++
 	*r.Back() = item
 	r.peak = max(r.peak, r.Len())
-	if int(r.end)&(r.items.Len()-1) == 0 {
+	if r.end-r.origin == uint64(r.items.Len()) {
 		r.endLap()
 	}
+}
+
+// growth is how much room a full Ring gains. A large one does not double, since it goes round all
+// of its room, which therefore is all resident.
+func (r *Ring[T]) growth() int {
+	const doublesUpTo = 1 << 14
+	return max(min(r.Len(), doublesUpTo), r.Len()/4, leastCapacity)
 }
 
 // endLap gives up room that a whole lap has not needed. Going round more memory costs cache misses.
@@ -70,18 +88,22 @@ func (r *Ring[T]) DropBefore(n uint64) {
 	for ; r.first < min(n, r.end); r.first++ {
 		*r.Front() = zero
 	}
+	if r.first-r.origin >= uint64(r.items.Len()) {
+		r.origin += uint64(r.items.Len())
+	}
 	if r.items.Len() > keptCapacity && r.Len() < r.items.Len()/16 {
 		r.resize(r.items.Len() / 4)
 	}
 }
 
 // Reset empties the Ring. Its next item will be number n.
-func (r *Ring[T]) Reset(n uint64) { *r = Ring[T]{first: n, end: n} }
+func (r *Ring[T]) Reset(n uint64) { *r = Ring[T]{origin: n, first: n, end: n} }
 
 func (r *Ring[T]) resize(capacity int) {
 	old := *r
-	r.items = flat.Make[T](capacity)
+	r.items, r.origin = flat.Make[T](capacity), r.first
 	for n := r.first; n < r.end; n++ {
-		*r.At(n) = old.items.Get(int(n) & (old.items.Len() - 1))
+		*r.At(n) = *old.At(n)
 	}
+	runtime.KeepAlive(old)
 }

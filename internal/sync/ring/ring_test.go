@@ -48,3 +48,14 @@ func TestARingGivesUpRoomThatItNoLongerUses(t *testing.T) {
 		t.Errorf("10 items take the room of %d", r.items.Len())
 	}
 }
+
+func TestALargeRingDoesNotDoubleForOneMoreItem(t *testing.T) {
+	const length = 1<<16 + 1
+	var r Ring[uint32]
+	for range length {
+		r.Push(0)
+	}
+	if r.items.Len() > length*5/4 {
+		t.Errorf("%d items take the room of %d", length, r.items.Len())
+	}
+}
