@@ -97,6 +97,7 @@ func phone(r attached) bool    { return !r.Churned && r.Phone }
 // honest replica, over (write, replica) pairs.
 type Latencies struct {
 	All         Histogram
+	Root        Histogram          // of the writes to a partitioned database's root
 	Uncorrected Histogram          // by the machines' clocks as they were
 	ByReplica   map[int]*Histogram // by receiver
 	BySecond    []Histogram        // by when the write was due, from the period's start
@@ -122,15 +123,22 @@ func (s *Summary) latencies(period load.Period, from, to kind) *Latencies {
 				continue
 			}
 			second := &l.BySecond[(write.Due-period.From)/time.Second]
+			isInRoot := write.Reach == flood.AllGroups
 			at, shown := r.shown(w)
 			if !shown {
 				own.Never()
+				if isInRoot {
+					l.Root.Never()
+				}
 				second.Never()
 				l.Uncorrected.Never()
 				continue
 			}
 			delay := at - write.Due - (r.on.ahead - origin.on.ahead)
 			own.Add(delay)
+			if isInRoot {
+				l.Root.Add(delay)
+			}
 			second.Add(delay)
 			l.Uncorrected.Add(at - write.Due)
 		}

@@ -267,6 +267,8 @@ func (s *Summary) reportLatencies(r *Result) {
 	}
 	if s.count(hub) < s.count(steady) {
 		r.Set("hub_p99_ms", s.latencies(s.measured(), steady, hub).All.Quantile(0.99))
+		r.Set("root_p50_ms", l.Root.Quantile(0.5))
+		r.Set("root_p99_ms", l.Root.Quantile(0.99))
 	}
 	missing := l.All.never
 	if s.count(steady) < len(s.replicas) {
