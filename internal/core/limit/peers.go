@@ -36,6 +36,9 @@ const (
 	ScanBatch      = 16_384                 // operations that one list may look at in one step
 )
 
+// Sending, in a database with groups.
+var RootPushes = Rate{16, 16} // operations of the root that a hub pushes to the peers that are not hubs
+
 // Sharing a full uplink.
 const (
 	UplinkBytes  = 32 << 10               // may always be on their way, over all links

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
@@ -154,4 +155,29 @@ func TestAHubServesAllTheCallersThatDiscoveryLetsIn(t *testing.T) {
 	net.Run(time.Second)
 	net.Spread(time.Second, callers[len(callers)-1].Write(), callers...)
 	atMost(t, "links closed", hub.Metric("dropped_peers"), 0)
+}
+
+func TestAHubPushesTheRootToAFollowerWhileItIsQuiet(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	author, relay, hub, otherHub, phone := net.Add(), net.Add(), net.Add(), net.Add(), net.Add()
+	access := history.Access{Member: true, Groups: []string{"north"}}
+	hub.Allow(phone.Author.Key(), access)
+	phone.Allow(phone.Author.Key(), access)
+	line(net, author, relay, hub, phone)
+	line(net, hub, otherHub)
+	pushes := func(ops ...op.Verified) int {
+		before := hub.Metric("pushed")
+		author.Import(ops...)
+		net.Spread(5*time.Second, last(ops), phone, otherHub)
+		return hub.Metric("pushed") - before
+	}
+
+	lead := syncnet.NewAuthor("lead")
+	if got := pushes(lead.Next()); got != 1 {
+		t.Errorf("the hub pushed an operation of the root %d times, want once, to the phone", got)
+	}
+	if got := pushes(lead.In("north").Next()); got != 0 {
+		t.Errorf("the hub pushed an operation of a group %d times", got)
+	}
+	atMost(t, "pushes of a burst", pushes(chainOf(lead, 200)...), 2*int(limit.RootPushes.Burst))
 }

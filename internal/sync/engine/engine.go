@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/feed"
@@ -268,6 +269,9 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 	}
 	if e.young.Add(now, i, hops, listed, listers) {
 		e.history.Widespread(i)
+	}
+	if e.own.scope.All && e.history.PartitionOf(entry.Author) == schema.Root {
+		e.young.HandDown(now)
 	}
 }
 

@@ -301,7 +301,11 @@ func (f *Feed) leavesOut(e *dag.Entry, manner Manner) bool {
 
 // planPush has the operation at the cursor pushed with its entry, if it should be.
 func (f *Feed) planPush(now time.Time, manner Manner) {
-	hops := f.source.Young.Decide(now, f.cursor, f.link)
+	decide := f.source.Young.Decide
+	if !f.View.Scope().All {
+		decide = f.source.Young.DecideDownward
+	}
+	hops := decide(now, f.cursor, f.link)
 	isOwn, isRelayed := hops == 1, hops > 1
 	if isOwn || isRelayed && !manner.Leaf {
 		f.pushes = append(f.pushes, plannedPush{f.told.end, hops})

@@ -6,6 +6,9 @@
 // worth most in the first hops, when hardly anyone has the operation and no copy is wasted.
 // The hop that would overflow the share is pushed on a random few of the links, and is the last.
 // The more replicas a push has reached, the fewer have no neighbour to pull from at the first try.
+//
+// In a database with groups, a hub also hands the root's few operations down to every peer that is
+// not a hub. Each of those has only one or two hubs, which are nearly always the first to have them.
 package push
 
 import (
@@ -17,6 +20,7 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/ring"
+	"tidewatch.example/tidewatch/internal/sync/score"
 )
 
 // Pulled is the hop count of an operation that was asked for. It is never pushed on.
@@ -40,6 +44,8 @@ type Tracker struct {
 	// byHops counts the latest operations by the hops that they had come, out of total.
 	byHops [mostHops + 1]int
 	total  int
+
+	handedDown score.Bucket // for limit.RootPushes
 }
 
 type youngOp struct {
@@ -48,6 +54,7 @@ type youngOp struct {
 	at        int64         // when it was admitted, in Unix nanoseconds
 	hops      uint8         // zero for an own write
 	quorum    uint8         // the links that must list it for it to be widespread; zero once they have
+	handDown  bool          // see Tracker.HandDown
 }
 
 // Add takes in an operation that has just been admitted. Links is how many lists could have it.
@@ -155,6 +162,28 @@ func (t *Tracker) Decide(now time.Time, i dag.Index, link missing.Link) (hops ui
 	case room >= count:
 		return o.hops + 1
 	case draw(i, link, count) < room:
+		return lastHop
+	}
+	return 0
+}
+
+// HandDown marks the operation that was added last as one to push to the peers that are not hubs,
+// unless too many have been lately.
+func (t *Tracker) HandDown(now time.Time) {
+	if t.handedDown.PaidAt(limit.RootPushes).After(now) {
+		return
+	}
+	t.handedDown.Spend(now, limit.RootPushes, 1)
+	t.young.Back().handDown = true
+}
+
+// DecideDownward is Decide for a hub's link to a peer that is not one.
+func (t *Tracker) DecideDownward(now time.Time, i dag.Index, link missing.Link) (hops uint8) {
+	hops = t.Decide(now, i, link)
+	if hops > 0 || !t.IsWithin(now, i, limit.PushAge) {
+		return hops
+	}
+	if o := t.young.At(uint64(i)); o.handDown && !o.listed.Has(link) {
 		return lastHop
 	}
 	return 0
