@@ -349,6 +349,10 @@ func (c *chaos) checkBlame() {
 func (c *chaos) describe() (s string) {
 	s = fmt.Sprintf(" %+v, %+v, faults %v", c.Path, c.line, c.faults)
 	for _, n := range c.core[:min(len(c.core), 12)] {
+		if !n.Up() {
+			s += fmt.Sprintf("\nreplica %d: down", n.index)
+			continue
+		}
 		s += fmt.Sprintf("\nreplica %d: %d operations, %d cancelled, %d unsaved, %d orphans;", n.index,
 			n.log.Saved(), n.ledger.Cancelled().Len(), n.history.Len()-n.history.Saved(), n.engine.Orphans())
 		for _, p := range n.engine.Peers() {
