@@ -33,6 +33,7 @@ const (
 	PushAge        = 100 * time.Millisecond // and only those that it admitted this lately
 	SmallNetwork   = 12                     // and none if more than one in so many come straight from their authors
 	SendQueueBytes = 256 << 10              // a link with so much unsent gets no more records
+	LiveEntries    = 1024                   // a list that is further behind has a backlog
 	ScanBatch      = 16_384                 // operations that one list may look at in one step
 )
 
@@ -43,8 +44,9 @@ var RootPushes = Rate{16, 16} // operations of the root that a hub pushes to the
 const (
 	UplinkBytes  = 32 << 10               // may always be on their way, over all links
 	UplinkQueue  = 150 * time.Millisecond // the uplink is full when every receipt is this late
-	ShortTurn    = 2 * time.Second        // one reader is then served for so long,
-	LongTurn     = 8 * time.Second        // or so long if it passes on what it gets
+	TurnTime     = time.Second            // a reader of backlog holds the upload slot for so long,
+	TurnBytes    = 64 << 10               // and until the uplink has sent so much,
+	MostTurns    = 12                     // or for so many such turns if it passes on what it gets
 	NarrowBytes  = 256 << 10              // a device whose uplink is full while its line carries less than this a second each way is a leaf,
 	NarrowTime   = 5 * time.Minute        // for so long
 	LeafDelay    = 100 * time.Millisecond // a leaf lists others' operations this late and this seldom,
@@ -54,19 +56,20 @@ const (
 
 // Pulling.
 const (
-	OwedBytes    = 6 << 10         // any link may owe this much, which is about 16 operations
-	OwedFactor   = 8               // and so many times what it delivers in its quickest answer time
-	HedgeFactor  = 2               // a link is asked for what another owes once that has taken so many of its own answer times
-	PushBytes    = 32 << 10        // a link may push this much ahead of the reader's credit
-	LinkBytes    = 256 << 10       // memory for what a link owes, and for its records that wait
-	HeadBytes    = 32 << 10        // beyond that, for the first missing entries, which the rest may be waiting for
-	EarnedPool   = 20 << 20        // more memory, which the links share by what they deliver
-	EarnedWindow = 98_304          // entries beyond their first windows, which they share likewise
-	LongBacklog  = 32_768          // of the lists that claim more entries than this, only a few get credit:
-	LeastSenders = 4               // the best so many,
-	MostSenders  = 8               // or up to so many, which together outrun the peak rate on narrow links;
-	DemandShare  = 12              // a peer whose list is choked is sent ours only while it pulls one entry in so many
-	TrialTime    = 3 * time.Second // others are tried for so long, in turn
+	OwedBytes       = 6 << 10                // any link may owe this much, which is about 16 operations
+	OwedFactor      = 8                      // and so many times what it delivers in its quickest answer time
+	HedgeFactor     = 2                      // a link is asked for what another owes once that has taken so many of its own answer times
+	BacklogPatience = 250 * time.Millisecond // and so much more in a backlog
+	PushBytes       = 32 << 10               // a link may push this much ahead of the reader's credit
+	LinkBytes       = 256 << 10              // memory for what a link owes, and for its records that wait
+	HeadBytes       = 32 << 10               // beyond that, for the first missing entries, which the rest may be waiting for
+	EarnedPool      = 20 << 20               // more memory, which the links share by what they deliver
+	EarnedWindow    = 98_304                 // entries beyond their first windows, which they share likewise
+	LongBacklog     = 32_768                 // of the lists that claim more entries than this, only a few get credit:
+	LeastSenders    = 4                      // the best so many,
+	MostSenders     = 8                      // or up to so many, which together outrun the peak rate on narrow links;
+	DemandShare     = 12                     // a peer whose list is choked is sent ours only while it pulls one entry in so many
+	TrialTime       = 3 * time.Second        // others are tried for so long, in turn
 )
 
 // Admitting.

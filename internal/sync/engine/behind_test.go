@@ -116,19 +116,14 @@ func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
 		speed   float64
 		live    bool // it is written while the links are up
 		within  time.Duration
-		misses  bool // see knownMiss
 	}{
 		"alone":                       {speed: 1, within: 17 * time.Second},
 		"written with the links up":   {speed: 1, live: true, within: 20 * time.Second},
-		"at a quarter of the speed":   {speed: 0.25, within: 100 * time.Second}, // one copy takes 44 s
-		"and in four times the time":  {speed: 0.25, within: 68 * time.Second, misses: true},
+		"at a quarter of the speed":   {speed: 0.25, within: 68 * time.Second}, // one copy takes 44 s
 		"past leeches":                {leeches: 4, speed: 1, within: 27 * time.Second},
 		"past those with no receipts": {leeches: 4, tamper: withhold[*wire.Pong], speed: 1, within: 27 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.misses {
-				knownMiss(t)
-			}
 			t.Parallel()
 			ops := weave("volunteer", 1, 5000)
 			net := syncnet.New(t, simnet.FieldPath)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -17,7 +18,7 @@ import (
 // chokeLists decides which lists are read in this step.
 func (e *Engine) chokeLists(now time.Time) {
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now)})
-	e.uplink.Probing = anyChoked
+	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() })
 	if anyChoked {
 		e.wakeBy(now.Add(limit.ListDelay))
 	}
@@ -30,7 +31,7 @@ func (l *link) dormant() bool { return l.list.Choked() && l.feed.Levelled() && !
 // followChoking keeps a link in step with whether its list is choked. If much has been admitted
 // while its two lists stood still, it is cheaper to open them afresh than to go on.
 func (l *link) followChoking() {
-	const much = mostLiveEntries / 2
+	const much = limit.LiveEntries / 2
 	next := l.engine.history.Len() + 1
 	switch {
 	case l.list.Choked() && l.chokedAt == 0:

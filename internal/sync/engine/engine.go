@@ -104,8 +104,8 @@ type Engine struct {
 	own                  permit // what this device may read, as far as it knows
 
 	outputs   []Output
-	refusals  []Output       // for links that there was no room for
-	waiting   []*uplink.Link // scratch space
+	refusals  []Output // for links that there was no room for
+	order     []*link  // scratch space for sendingOrder
 	flushes   int
 	written   dag.Index // the last own write since the last Flush, or zero
 	flushedAt time.Time
@@ -173,7 +173,7 @@ func (e *Engine) Disconnect(now time.Time, id LinkID) {
 	l.charge(now)
 	e.pool.Remove(l.source)
 	e.reader.Remove(l.list)
-	e.uplink.Remove(&l.share)
+	e.uplink.Remove(l.share)
 	e.young.Forget(l.number)
 	e.byNumber[l.number] = nil
 	e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
@@ -277,7 +277,7 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 
 func (e *Engine) onListed(i dag.Index, by missing.Link) {
 	l := e.byNumber[by]
-	e.uplink.Listed(e.flushedAt, &l.share, i)
+	e.uplink.Listed(e.flushedAt, l.share, i)
 	if e.young.IsWithin(e.flushedAt, i, limit.ListDelay) {
 		l.promptness.Listed()
 	}

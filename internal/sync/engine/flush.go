@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -30,23 +31,20 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.refusals = nil
 	e.observe(now)
 	e.chokeLists(now)
-	e.waiting = e.waiting[:0]
 	for _, l := range e.links {
 		l.review(now)
-		if l.wantsSlot(now) {
-			e.waiting = append(e.waiting, &l.share)
-		}
+		l.share.Wants = l.wantsBacklog(now)
+		l.share.Suspect = l.share.Wants && l.isSuspect()
 	}
-	e.uplink.Review(now, e.waiting)
+	e.uplink.Review(now)
 	e.reader.Pull(now)
 	if e.written != 0 && e.isLeaf(now) {
 		e.chooseLeafPushes(e.written)
 	}
 	e.written = 0
-	// Each link is first in turn, since the first may use up the uplink's window.
 	e.flushes++
-	for i := range e.links {
-		if l := e.links[(i+e.flushes)%len(e.links)]; l.closing == nil {
+	for _, l := range e.sendingOrder() {
+		if l.closing == nil {
 			l.fill(now, queued(l.id))
 		}
 	}
@@ -66,6 +64,17 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		e.wakeBy(now.Add(tick))
 	}
 	return e.outputs
+}
+
+// sendingOrder lists the links in the order in which they may use up the uplink's window. Those
+// that are sent only live traffic come first, each first in turn, and then the readers of backlog.
+func (e *Engine) sendingOrder() []*link {
+	e.order = e.order[:0]
+	for i := range e.links {
+		e.order = append(e.order, e.links[(i+e.flushes)%len(e.links)])
+	}
+	slices.SortStableFunc(e.order, func(a, b *link) int { return a.share.Place() - b.share.Place() })
+	return e.order
 }
 
 // review settles a link's accounts, and decides whether to read from it.
@@ -127,7 +136,7 @@ func (l *link) fill(now time.Time, queued int) {
 	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
 	l.count(false)
-	if l.engine.uplink.WantsPing(now, &l.share, l.out.size() > 0) {
+	if l.engine.uplink.WantsPing(now, l.share, l.out.size() > 0) {
 		l.ping(now)
 	}
 	if l.list.Waiting() {
@@ -141,7 +150,8 @@ func (l *link) fill(now time.Time, queued int) {
 func (l *link) ping(now time.Time) {
 	nonce := l.engine.random.Uint32()
 	l.out.add(&wire.Ping{Nonce: nonce})
-	l.engine.uplink.Pinged(now, &l.share, nonce)
+	l.engine.uplink.Pinged(now, l.share, nonce)
+	l.out.endFrame()
 }
 
 func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
@@ -179,11 +189,18 @@ func (o *outbox) add(m wire.Message) { o.set(m.Append(o.bytes)) }
 
 // set takes bytes with more messages appended, which must fit in one frame.
 func (o *outbox) set(bytes []byte) {
-	if len(bytes)-o.start > usualFrameBytes && len(o.bytes) > o.start {
-		o.frames = append(o.frames, bytes[o.start:len(o.bytes)])
-		o.start = len(o.bytes)
+	if len(bytes)-o.start > usualFrameBytes {
+		o.endFrame()
 	}
 	o.bytes = bytes
+}
+
+// endFrame has the next message start a frame, so that those before it need not wait for it.
+func (o *outbox) endFrame() {
+	if len(o.bytes) > o.start {
+		o.frames = append(o.frames, o.bytes[o.start:])
+		o.start = len(o.bytes)
+	}
 }
 
 // take returns the frames, and empties the outbox.
@@ -195,7 +212,8 @@ func (o *outbox) take(now time.Time) [][]byte {
 		}
 		return nil
 	}
-	frames := append(o.frames, o.bytes[o.start:])
+	o.endFrame()
+	frames := o.frames
 	*o = outbox{bytes: o.spare[:0], spare: o.bytes, frames: frames[:0], sentAt: now}
 	return frames
 }

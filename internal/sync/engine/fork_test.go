@@ -343,3 +343,36 @@ func TestARestoredDeviceDoesNotTakeItsNewWriteForALostOne(t *testing.T) {
 		return restored.Has(lost...)
 	})
 }
+
+// The sender stops for a while between the chain and its descendant, as a phone does between two turns.
+func TestCancelledAncestorsOutlastAWaitForTheirSender(t *testing.T) {
+	thief := syncnet.NewAuthor("thief")
+	thief.Padding = 16_000
+	ops := chainOf(thief, 40)
+	net := syncnet.New(t, syncnet.Lossless)
+	sender, reader := net.Add(ops...), net.Add()
+	sender.Line.Up = 100_000
+	descendant := sender.Write()
+	reader.Cancel(thief.Key(), true)
+	net.Link(sender, reader)
+	net.Run(3 * time.Second)
+	sender.Pause()
+	net.Run(3 * limit.PassedPatience)
+	sender.Resume()
+	net.Spread(time.Minute, descendant, reader)
+	atMost(t, "bytes", reader.BytesIn, len(ops)*thief.Padding*5/4)
+}
+
+func TestAListThatLagsDoesNotKeepAWantedOperationAside(t *testing.T) {
+	suspect := syncnet.NewAuthor("suspect")
+	net := syncnet.New(t, syncnet.Lossless)
+	sender, reader, liar := net.Add(), net.Add(), net.Add(weave("liar", 1, 10)...)
+	liar.Tamper = withhold[*wire.Answer]
+	reader.Cancel(suspect.Key(), true)
+	line(net, sender, reader, liar)
+	v := suspect.In("north").Next()
+	sender.Import(v)
+	net.Run(time.Second)
+	reader.Cancel(suspect.Key(), false)
+	atMost(t, "time", net.Spread(time.Minute, v, reader), 3*limit.PassedPatience)
+}

@@ -29,7 +29,7 @@ type link struct {
 	reading // in which it is the sender
 
 	out         outbox
-	share       uplink.Link
+	share       *uplink.Link
 	pong        *wire.Pong // to be sent
 	earned      int        // see Output.Earned
 	readsInDebt bool       // as of this step
@@ -43,6 +43,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 		l.salt[i] = e.random.Uint64()
 	}
 	l.wants = wire.Everything
+	l.share = e.uplink.Add()
 	l.list = e.reader.Add(number, &l.salt)
 	l.source = e.pool.Add(l.list)
 	l.source.Key = peer.Key
@@ -67,7 +68,7 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 	case *wire.Ping:
 		l.pong = &wire.Pong{Nonce: m.Nonce}
 	case *wire.Pong:
-		l.engine.uplink.OnPong(now, &l.share, m.Nonce)
+		l.engine.uplink.OnPong(now, l.share, m.Nonce)
 	case *wire.Follow, *wire.Locate, *wire.Open, *wire.Tips, *wire.Credentials,
 		*wire.Credit, *wire.Pull, *wire.PullFull, *wire.Identify, *wire.WantAncestors:
 		return l.fromReader(now, m)

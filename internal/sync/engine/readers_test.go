@@ -118,3 +118,95 @@ func TestAFastUplinkThatStaysFull(t *testing.T) {
 	net.Link(hub, readers...)
 	atMost(t, "until all have it", net.Spread(5*time.Minute, last(ops), readers...), 30*time.Second)
 }
+
+// One copy takes 6.5 s to leave the phone. The four bad readers are there first.
+func TestBadReadersCostOthersLittle(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(net *syncnet.Net, bad, good *replica){
+		"mute": func(_ *syncnet.Net, bad, _ *replica) { bad.Tamper = announceNothing },
+		"slow": func(_ *syncnet.Net, bad, _ *replica) { bad.Line.Down = 5000 },
+		"slow, and relaying": func(net *syncnet.Net, bad, good *replica) {
+			bad.Line.Down = 10_000
+			net.Link(bad, good)
+		},
+	} {
+		ops := heavyChain(600_000, 5000)
+		net := syncnet.New(t, syncnet.Lossless)
+		phone, good := net.Add(ops...), add(net, 5)
+		phone.Line.Up = simnet.PhoneLine.Up
+		line(net, good...)
+		for i, bad := range add(net, 4) {
+			spoil(net, bad, good[i])
+			net.Link(phone, bad)
+		}
+		net.Run(time.Second)
+		net.Link(phone, good...)
+		atMost(t, name, net.Spread(5*time.Minute, last(ops), good...), 15*time.Second)
+	}
+}
+
+func TestAnUplinkThatBecomesFastIsSoonUsed(t *testing.T) {
+	t.Parallel()
+	ops := weave("member", 1, 6000)
+	net := syncnet.New(t, syncnet.Lossless)
+	hub, readers := net.Add(ops...), add(net, 8)
+	hub.Line.Up = simnet.PhoneLine.Up
+	net.Link(hub, readers...)
+	net.Run(25 * time.Second)
+	hub.Line.Up = simnet.FieldLine.Up
+	atMost(t, "the rest", net.Spread(5*time.Minute, last(ops), readers...), 4*time.Second)
+}
+
+// On a full downlink every peer is late.
+func TestAPhoneTakesABacklogFromTwelvePeersIn30Seconds(t *testing.T) {
+	t.Parallel()
+	ops := weave("member", 200, 30_000)
+	net := syncnet.New(t, syncnet.Lossless)
+	phone := net.Add()
+	phone.Line.Down = simnet.PhoneLine.Down
+	net.Link(phone, add(net, 12, ops...)...)
+	atMost(t, "time", net.Spread(5*time.Minute, last(ops), phone), 30*time.Second)
+	atMost(t, "operations asked for", phone.Metric("pulled"), 2*len(ops))
+}
+
+// Every change of turn would cost a second copy of what was on its way.
+func TestAReaderThatFeedsAllTheOthersKeepsItsTurn(t *testing.T) {
+	t.Parallel()
+	ops := heavyChain(3e6, 1000)
+	net := syncnet.New(t, syncnet.Lossless)
+	phone, readers := net.Add(ops...), add(net, 10)
+	phone.Line.Up = simnet.PhoneLine.Up
+	mesh(net, readers, 2)
+	net.Link(phone, readers...)
+	net.Spread(5*time.Minute, last(ops), readers...)
+	most := 0
+	for _, reader := range readers {
+		most = max(most, int(reader.Peer(phone).Fetched))
+	}
+	atMost(t, "operations that did not go through one reader", len(ops)-most, len(ops)/10)
+}
+
+// The slow sender lists all forty at once, and only it has the last.
+func TestLargeOperationsAreSkippedOneByOne(t *testing.T) {
+	t.Parallel()
+	ops := heavyChain(40*16_000, 16_000)
+	net := syncnet.New(t, syncnet.Lossless)
+	reader, slow := net.Add(), net.Add(ops...)
+	net.Link(reader, slow)
+	net.Spread(5*time.Second, ops[9], reader)
+	slow.Line.Up = 10_000
+	slow.Pause()
+	net.Link(reader, net.Add(ops[:len(ops)-1]...))
+	net.Spread(time.Minute, ops[len(ops)-2], reader)
+	skipped := 0
+	reader.Spy = func(_ *replica, m wire.Message) {
+		if skip, ok := m.(*wire.Skip); ok {
+			skipped += int(skip.Count)
+		}
+	}
+	slow.Resume()
+	net.Spread(5*time.Minute, last(ops), reader)
+	if skipped == 0 {
+		t.Error("the slow sender skipped nothing")
+	}
+}

@@ -197,8 +197,9 @@ func (l *link) reviewList(now time.Time) {
 		l.opener.OpenExactly()
 	}
 	// An honest sender lists an unwanted operation only with a descendant, once it knows what we
-	// know. If none has come, it has dropped the operation since, or we want it by now.
-	if passedAt, stranded := l.list.Stranded(); stranded && !l.source.Backfilling() {
+	// know. If none has come, it has dropped the operation since, or we want it by now. But a list
+	// that lags may yet bring the descendant.
+	if passedAt, stranded := l.list.Stranded(); stranded && !l.source.Backfilling() && !l.list.Lags(now) {
 		if due := passedAt.Add(limit.PassedPatience + l.reopenLag); due.After(now) {
 			l.engine.wakeBy(due)
 		} else {

@@ -11,15 +11,13 @@ import (
 
 // What a link is sent falls in three classes, which the sender decides. Control always goes. Live
 // traffic, which is young operations and their entries, goes while the uplink's window has room.
-// Backlog goes only to the readers that hold an upload slot.
+// Backlog goes to the reader that holds the upload slot, and to others only if there is room to spare.
 
 const (
 	// packetBytes and packetHeaders are for counting what a frame takes on the uplink.
 	packetBytes, packetHeaders = 1400, 100
 	// mostLiveBytes is the size of the largest operation that counts as live.
 	mostLiveBytes = 16 << 10
-	// mostLiveEntries is how far a list may be behind for its entries to count as live.
-	mostLiveEntries = 1024
 	// relevelGap is the least time between two listings of the heads.
 	relevelGap = 500 * time.Millisecond
 )
@@ -36,11 +34,11 @@ func (l *link) count(backlog bool) {
 		bytes += packetHeaders
 	}
 	out.counted = out.size()
-	l.engine.uplink.Sent(&l.share, bytes, backlog)
+	l.engine.uplink.Sent(l.share, bytes, backlog)
 }
 
-// wantsSlot reports whether the peer is waiting for backlog.
-func (l *link) wantsSlot(now time.Time) bool {
+// wantsBacklog reports whether the peer is waiting for backlog.
+func (l *link) wantsBacklog(now time.Time) bool {
 	if !l.greeted() || l.readsInDebt {
 		return false
 	}
@@ -48,7 +46,18 @@ func (l *link) wantsSlot(now time.Time) bool {
 	if l.ancestors != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
 		return true
 	}
-	return !l.dormant() && l.feed.CanScan() && l.feed.Backlog() > mostLiveEntries
+	return !l.dormant() && l.feed.CanScan() && l.feed.Backlog() > limit.LiveEntries
+}
+
+// isSuspect reports whether the peer's key is revoked, or has forked in the root or in its first group.
+func (l *link) isSuspect() bool {
+	groups := l.permit.scope.Groups
+	return !l.permit.member || l.hasForkedIn("") || len(groups) > 0 && l.hasForkedIn(groups[0])
+}
+
+func (l *link) hasForkedIn(partition string) bool {
+	chain, found := l.engine.history.AuthorIn(l.peer.Key, partition)
+	return found && l.engine.history.Forked(chain)
 }
 
 // isBacklog reports whether an operation is too old or too large to count as live.
@@ -58,9 +67,12 @@ func (l *link) isBacklog(now time.Time, i dag.Index) bool {
 
 // room is how many more bytes of one class the link may be sent now.
 func (l *link) room(now time.Time, queued int, backlog bool) int {
-	room := l.engine.uplink.BacklogRoom(now, &l.share)
+	uplink, room := &l.engine.uplink, 0
+	if backlog || uplink.Holds(l.share) {
+		room = uplink.BacklogRoom(now, l.share)
+	}
 	if !backlog {
-		room = max(room, l.engine.uplink.LiveRoom(now))
+		room = max(room, uplink.LiveRoom(now))
 	}
 	return min(room, limit.SendQueueBytes-queued-l.out.size())
 }
@@ -96,7 +108,6 @@ func (l *link) serve(now time.Time, queued int) {
 
 // sendAnswers answers pulls, for as long as the next one's class has room.
 func (l *link) sendAnswers(now time.Time, queued int) {
-	e := l.engine
 	for {
 		l.out.set(l.feed.AppendSkips(l.out.bytes))
 		if !l.feed.Owes() {
@@ -115,7 +126,7 @@ func (l *link) sendAnswers(now time.Time, queued int) {
 		l.out.set(frame)
 		l.count(backlog)
 		if backlog {
-			e.uplink.ServedBacklog(&l.share, next)
+			l.share.Served(next)
 		}
 		if l.share.NeedsReceipt() {
 			l.ping(now)
@@ -135,7 +146,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	}
 
 	for budget := limit.ScanBatch; budget > 0; {
-		backlog := l.feed.Backlog() > mostLiveEntries
+		backlog := l.feed.Backlog() > limit.LiveEntries
 		room := (l.room(now, queued, backlog) + entryBytes - 1) / entryBytes
 		if room <= 0 {
 			return

@@ -227,7 +227,15 @@ func (f *Feed) CanScan() bool {
 	return f.phase == atHeads
 }
 
-func (f *Feed) hasRoom() bool { return f.told.end < f.limit && len(f.batch.Entries) < wire.MaxEntries }
+func (f *Feed) hasRoom() bool { return f.told.end < f.limit && !f.batchIsFull() }
+
+// batchIsFull ends a batch after a large operation. Credit moves a batch at a time, and only what
+// it has passed can be skipped, so a long batch of such would be sent to a reader who had them.
+func (f *Feed) batchIsFull() bool {
+	const largeBytes = 8 << 10
+	count := len(f.batch.Entries)
+	return count == wire.MaxEntries || count > 0 && f.batch.Entries[count-1].Class.Bytes() > largeBytes
+}
 
 // atEnd reports whether the cursor has passed all that the reader may ever have of what is here.
 func (f *Feed) atEnd() bool {

@@ -31,6 +31,9 @@ func (l *List) noteLength() {
 // Long reports whether the sender claims a long backlog.
 func (l *List) Long() bool { return l.long }
 
+// HasBacklog reports whether the list is further behind than live traffic would leave it.
+func (l *List) HasBacklog() bool { return l.Behind() > limit.LiveEntries }
+
 // Choked reports whether the List is waiting for its turn. The owner must then pause it.
 func (l *List) Choked() bool { return l.choked }
 
@@ -49,8 +52,8 @@ type Line struct {
 
 // A ration says how many of the contending lists are read.
 type ration struct {
-	// The best limit.LeastSenders are kept, and up to most if each brings one part in share of what the very best does.
-	most, share int
+	// The best least are kept, and up to most if each brings one part in share of what the very best does.
+	least, most, share int
 	// trials is how many others are tried at a time.
 	trials int
 }
@@ -58,16 +61,18 @@ type ration struct {
 func rationFor(line Line, backlog bool) ration {
 	switch {
 	case !backlog:
-		return ration{most: limit.MostSenders, share: 4, trials: 1}
+		return ration{least: limit.LeastSenders, most: limit.MostSenders, share: 4, trials: 1}
+	case line.Narrow:
+		return ration{least: limit.LeastSenders / 2, most: limit.LeastSenders / 2, trials: 1}
 	case line.Congested:
-		return ration{most: limit.LeastSenders, trials: 1}
+		return ration{least: limit.LeastSenders, most: limit.LeastSenders, trials: 1}
 	}
-	return ration{most: limit.MostSenders, share: 2, trials: limit.LeastSenders}
+	return ration{least: limit.LeastSenders, most: limit.MostSenders, share: 2, trials: limit.LeastSenders}
 }
 
 // worthKeeping is how many of some lists, the best first, deserve to stay unchoked.
 func (r ration) worthKeeping(ranked []*List) int {
-	keep := min(limit.LeastSenders, len(ranked))
+	keep := min(r.least, len(ranked))
 	for keep < min(len(ranked), r.most) && r.share*ranked[keep].brought > ranked[0].brought {
 		keep++
 	}
@@ -76,6 +81,7 @@ func (r ration) worthKeeping(ranked []*List) int {
 
 // Choke decides which lists get credit. It reports whether any is choked.
 func (r *Reader) Choke(now time.Time, line Line) bool {
+	r.line = line
 	active, choked := r.contenders(line.Narrow && r.total.ops > limit.LeafBusyRate)
 	if len(active) == 0 { // the backlog has ended, or those that had it have gone
 		for _, l := range choked {
@@ -85,16 +91,16 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 		return false
 	}
 
-	ration := rationFor(line, slices.ContainsFunc(active, (*List).Long))
+	ration := rationFor(line, slices.ContainsFunc(active, (*List).HasBacklog))
 	due, crowded := !now.Before(r.reviewAt), len(active) > ration.most+ration.trials
-	keep, wanted, slowed := len(active), limit.LeastSenders, false
+	keep, wanted, slowed := len(active), ration.least, false
 	if due || crowded {
 		slices.SortStableFunc(active, func(a, b *List) int { return cmp.Compare(b.brought, a.brought) })
-		keep = min(limit.LeastSenders+ration.trials, len(active))
+		keep = min(ration.least+ration.trials, len(active))
 	}
 	if due {
 		keep = ration.worthKeeping(active)
-		wanted = max(keep, limit.LeastSenders) + ration.trials
+		wanted = max(keep, ration.least) + ration.trials
 		slowed = r.endPeriod(now, active)
 	}
 	for _, l := range active[keep:] {
@@ -103,7 +109,7 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 
 	slices.SortStableFunc(choked, func(a, b *List) int { return a.trialAt.Compare(b.trialAt) })
 	for i, l := range choked[:min(max(wanted-keep, 0), len(choked))] {
-		tooFew := keep+i < limit.LeastSenders
+		tooFew := keep+i < ration.least
 		if tooFew || slowed || !l.trialAt.After(now) {
 			l.choked = false
 		}

@@ -69,6 +69,35 @@ func TestAnotherLinkIsAskedOnlyOnceTheFirstIsLate(t *testing.T) {
 	}
 }
 
+func TestInABacklogAnotherLinkIsAskedLater(t *testing.T) {
+	for line, patience := range map[fetch.Line]time.Duration{{}: limit.BacklogPatience, {Narrow: true}: limit.TrialTime} {
+		f := newFixture(2)
+		f.Choke(f.now, line)
+		f.announce(5, 2*limit.LiveEntries, f.lists...)
+		f.pull(0)
+		if early, due := f.pull(patience+300*time.Millisecond), f.pull(200*time.Millisecond); early[1] != 0 || due[1] != 5 {
+			t.Errorf("on %+v the other link is asked for %d, and then for %d", line, early[1], due[1])
+		}
+	}
+}
+
+func TestASlowLinksBacklogIsStolenFromItsEnd(t *testing.T) {
+	f := newFixture(2)
+	f.announce(10, 2*limit.LiveEntries, f.lists...)
+	f.pull(0)
+	f.now = f.now.Add(time.Second)
+	first, _ := f.lists[0].OnAnswer(f.now, false)
+	first.Op.Queued++
+	f.Pull(f.now)
+	var runs []wire.Run
+	for m := range new(wire.Decoder).Messages(f.lists[1].AppendPulls(nil)) {
+		runs = append(runs, m.(*wire.Pull).Runs...)
+	}
+	if len(runs) == 0 || runs[0].First != 9 {
+		t.Errorf("the other link is asked for %v", runs)
+	}
+}
+
 func TestWhatAClosedLinkOwedIsAskedOfAnother(t *testing.T) {
 	f := newFixture(2)
 	f.announce(5, 0, f.lists...)

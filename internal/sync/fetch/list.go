@@ -396,6 +396,9 @@ func (l *List) Lag(now time.Time) time.Duration {
 	return now.Sub(l.batches.Front().at) + time.Duration(remaining*float64(time.Second))
 }
 
+// Lags reports whether the list is working through entries that came some time ago.
+func (l *List) Lags(now time.Time) bool { return l.Lag(now) > time.Second }
+
 // TakeReads returns how many old operations have been looked up for the link since the last call.
 func (l *List) TakeReads() int {
 	reads := l.reads

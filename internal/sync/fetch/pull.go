@@ -29,6 +29,7 @@ type Reader struct {
 	Pulls, Hedges, Duplicates, Mismatches uint64
 
 	lists       []*List // the quickest first, as of the last Pull
+	line        Line    // as Choke was last told
 	pulledAt    time.Time
 	total       rate      // over all lists, as of the last Pull
 	bestBrought int       // the most that long lists have brought in one period of Choke's
@@ -109,8 +110,8 @@ func (r *Reader) Pull(now time.Time) {
 		if !doubted.Has(l.link) {
 			round.doubted, round.stalled, round.late = doubted, doubted, doubted
 		}
+		patience := l.hedgeAfter(now)
 		for _, debtor := range debtors {
-			patience := limit.HedgeFactor * l.pipeline.expected(now)
 			if debtor.pipeline.waited(now) > patience {
 				round.late.Add(debtor.link)
 			}
@@ -120,6 +121,20 @@ func (r *Reader) Pull(now time.Time) {
 		}
 		round.run()
 	}
+}
+
+// hedgeAfter is how long another link may take before this one is asked for what it owes. In a
+// backlog that is longer, since a link then owes thousands, and a pause of one round trip is usual.
+// It is longer again on a full line, where a second copy would only join the queue behind the first.
+func (l *List) hedgeAfter(now time.Time) time.Duration {
+	patience := limit.HedgeFactor * l.pipeline.expected(now)
+	switch {
+	case !l.HasBacklog():
+		return patience
+	case l.reader.line.Narrow:
+		return patience + limit.TrialTime
+	}
+	return patience + limit.BacklogPatience
 }
 
 // rank orders the links for pulling: the quickest first, and the doubted last.
@@ -161,14 +176,33 @@ func (r *round) run() {
 		w.full = w.full[1:]
 	}
 	// Now and then it looks without a reason, as a link may have closed, or its copy failed.
-	if !r.stalled.Empty() || !w.stalledHolders.Empty() || r.now.Sub(w.reviewedAt) >= reviewGap {
+	isDue := r.now.Sub(w.reviewedAt) >= reviewGap
+	if isDue {
 		w.reviewedAt = r.now
+	}
+	if isDue || !r.stalled.Empty() || !w.stalledHolders.Empty() {
 		r.reviewSkipped(r.stalled)
 	}
 	// A link that is only slow may be waiting for our own downlink, where a hedge gains nothing.
 	// So it is hedged against only if there is nothing new to ask for.
-	if r.askForNew() && r.late != r.stalled {
+	switch spare := r.askForNew(); {
+	case !spare || r.late == r.stalled:
+	case !r.HasBacklog():
 		r.reviewSkipped(r.late)
+	case isDue:
+		r.stealFromLate()
+		r.reviewSkipped(r.late)
+	}
+}
+
+// stealFromLate asks for the last of what the slow links owe. They are working on the first, so
+// the two meet in the middle, as in work stealing, and the rest of their pulls are skipped.
+func (r *round) stealFromLate() {
+	skipped := r.wants.skipped
+	for _, entry := range slices.Backward(skipped[:min(len(skipped), wire.FirstWindow)]) {
+		if r.lacks(entry) && r.mayAsk(entry, r.late) && !r.ask(entry, false, r.quota*3/4) {
+			return
+		}
 	}
 }
 

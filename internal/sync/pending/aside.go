@@ -68,17 +68,33 @@ func (p *Pool) drop(o *missing.Op) {
 	}
 }
 
-// expireAside drops a link's copies once the latest has waited long enough, unless their own
-// ancestors are being fetched.
+// expireAside drops a link's copies once the latest has waited long enough. They are kept longer
+// while some list lags, since their descendant may be among the entries that it has yet to bring.
 func (p *Pool) expireAside(now time.Time) {
 	for _, s := range p.sources {
 		if s.aside.Len() == 0 || s.Backfilling() || now.Sub(s.asideAt) < limit.PassedPatience {
+			continue
+		}
+		anyLags := slices.ContainsFunc(p.sources, func(other *Source) bool { return other.list.Lags(now) })
+		if anyLags && !p.wantsAnyAside(s) {
+			s.asideAt = now
 			continue
 		}
 		for s.aside.Len() > 0 {
 			p.dropOldestAside(s)
 		}
 	}
+}
+
+// wantsAnyAside reports whether one of a link's copies has become wanted. It cannot be fetched
+// again until it has been dropped.
+func (p *Pool) wantsAnyAside(s *Source) bool {
+	for n := s.aside.First(); n < s.aside.End(); n++ {
+		if o := s.aside.At(n).op; o.Stage == missing.Aside && p.History.Wanted(o.Form) {
+			return true
+		}
+	}
+	return false
 }
 
 // unheldAncestors yields the id of each ancestor of a wanted operation that is not held, as far as

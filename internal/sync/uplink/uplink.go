@@ -2,9 +2,9 @@
 //
 // A phone that comes back with a megabyte and twenty peers can send one copy in eleven seconds.
 // If it serves them all alike, none ever has anything to pass on to another, and twenty copies
-// leave. So backlog goes only to the readers that hold an upload slot, and a full uplink has just
-// one slot. A reader keeps it while other peers announce what only it was sent, as in BitTorrent's
-// super-seeding (slots.go).
+// leave. So one reader at a time holds the upload slot, and keeps it while other peers announce
+// what it was sent, as in BitTorrent's super-seeding (turns.go). The other readers get whatever
+// the holder leaves spare (backlog.go).
 //
 // What has left is learnt from receipts, since sockets and proxies hide their queues. A receipt
 // is a Pong, which echoes a random number, so it cannot come early. One that comes late may be the
@@ -27,7 +27,9 @@ type Uplink struct {
 	// A full downlink delays the receipts just as a full uplink does.
 	Probing bool
 
-	// live counts the bytes sent that were not backlog, and liveLeft those of them that were sent
+	links []*Link
+	sent  int64 // the bytes handed to all of them
+	// live counts those that were not backlog, and liveLeft those of them that were sent
 	// before the latest ping to be answered.
 	live, liveLeft int64
 	// open has the pings that were sent after that one, oldest first.
@@ -43,7 +45,8 @@ type Uplink struct {
 	fullAt     time.Time // when it last found a queue
 	narrowTill time.Time
 
-	slots
+	turns
+	backlog
 }
 
 type ping struct {
@@ -51,7 +54,7 @@ type ping struct {
 	live   int64     // Uplink.live when it was sent
 }
 
-// A Link is one link's state. The zero Link is new.
+// A Link is one link's state.
 type Link struct {
 	sent, received int64 // the bytes sent on it, and those for which there is a receipt
 	delivered      meter
@@ -60,7 +63,10 @@ type Link struct {
 	unanswered []receipt // its pings, oldest first
 	pinged     int64     // sent, as it was at the last of them
 
-	reader
+	backlogEnd int64     // sent, as it was after the last byte of backlog
+	backlogAt  time.Time // when that was sent
+
+	Reader
 }
 
 // A receipt is what a link's ping will show, once it is answered.
@@ -82,6 +88,11 @@ type meter struct {
 
 func (m *meter) rate(now time.Time) float64 { return m.bytes / (1 + max(now.Sub(m.at).Seconds(), 0)) }
 
+// inRoundTrip is the bytes of that round trip, with the steps at each end.
+func (m *meter) inRoundTrip(now time.Time, roundTrip time.Duration) int64 {
+	return int64(m.rate(now) * (roundTrip + stepTime).Seconds())
+}
+
 func (m *meter) add(now time.Time, bytes int64) { *m = meter{m.rate(now) + float64(bytes), now} }
 
 const (
@@ -96,34 +107,41 @@ const (
 	mostOpen = 256
 )
 
-// Sent counts bytes that were handed to a link.
+// Add makes the state of a new link.
+func (u *Uplink) Add() *Link {
+	l := new(Link)
+	u.links = append(u.links, l)
+	return l
+}
+
+// Remove forgets a link.
+func (u *Uplink) Remove(l *Link) {
+	u.links = slices.DeleteFunc(u.links, func(other *Link) bool { return other == l })
+	if l == u.holder {
+		u.holder = nil
+	}
+}
+
+// Sent counts bytes that were handed to a link since the last Review.
 func (u *Uplink) Sent(l *Link, bytes int, backlog bool) {
 	l.sent += int64(bytes)
-	if !backlog {
+	u.sent += int64(bytes)
+	if backlog {
+		u.inFlight += int64(bytes)
+		u.lastMessage = min(int64(bytes), limit.UplinkBytes)
+		l.backlogEnd, l.backlogAt = l.sent, u.watchedAt
+	} else {
 		u.live += int64(bytes)
 	}
 }
 
 // liveWindow is a few times what leaves in a round trip, so it soon grows while the uplink keeps up.
 func (u *Uplink) liveWindow(now time.Time) int64 {
-	return max(limit.UplinkBytes, int64(4*u.delivered.rate(now)*(u.roundTrip+stepTime).Seconds()))
+	return max(limit.UplinkBytes, 4*u.delivered.inRoundTrip(now, u.roundTrip))
 }
 
 // LiveRoom is how many bytes of young operations and their entries may be sent now, on any links.
 func (u *Uplink) LiveRoom(now time.Time) int { return int(u.liveWindow(now) - (u.live - u.liveLeft)) }
-
-// BacklogRoom is how many bytes of backlog a link may be sent now. It is none without a slot.
-func (u *Uplink) BacklogRoom(now time.Time, l *Link) int {
-	if !l.holds || l.ending {
-		return 0
-	}
-	// A narrow link has half a second's worth on its way. A fast one must double its rate many times.
-	seconds := 2.0
-	if u.Narrow(now) {
-		seconds = 0.5
-	}
-	return limit.UplinkBytes + int(seconds*l.delivered.rate(now)) - int(l.sent-l.received)
-}
 
 // Full reports whether the uplink has had a queue within the last second.
 func (u *Uplink) Full(now time.Time) bool { return now.Sub(u.fullAt) < time.Second }
@@ -134,6 +152,8 @@ func (u *Uplink) Narrow(now time.Time) bool { return now.Before(u.narrowTill) }
 // Received counts bytes that came by any link.
 func (u *Uplink) Received(now time.Time, bytes int) { u.received.add(now, int64(bytes)) }
 
+func (u *Uplink) isFast(now time.Time) bool { return u.delivered.rate(now) >= limit.NarrowBytes }
+
 // isBroad reports whether the line carries too much, either way, for the device to be a leaf. Loss
 // can make every link queue on a broad line, and a device then needs all the links that it has.
 func (u *Uplink) isBroad(now time.Time) bool {
@@ -142,18 +162,18 @@ func (u *Uplink) isBroad(now time.Time) bool {
 
 // watchQueue notes whether the uplink has a queue: whether pings on several links are late, and no
 // link has been prompt for a while. Most of a fast device's peers may be phones with queues of their own.
-func (u *Uplink) watchQueue(now time.Time) (queued bool) {
+func (u *Uplink) watchQueue(now time.Time) {
 	const witnesses = 3
 	if now.Sub(u.watchedAt) > limit.UplinkQueue { // the processor may be what made them late
 		u.lateSince = time.Time{}
 	}
 	u.watchedAt = now
 	if u.open.Len() < witnesses || now.Sub(u.timelyAt) < 4*limit.UplinkQueue {
-		return false
+		return
 	}
 	for n := range uint64(witnesses) {
 		if !now.After(u.open.At(u.open.First() + n).lateAt) {
-			return false
+			return
 		}
 	}
 	u.fullAt = now
@@ -162,7 +182,6 @@ func (u *Uplink) watchQueue(now time.Time) (queued bool) {
 	if trickling && !u.isBroad(now) {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
-	return true
 }
 
 // NeedsReceipt reports whether a link has been sent enough since its last ping to have another.
@@ -172,16 +191,18 @@ func (l *Link) NeedsReceipt() bool {
 
 // WantsPing reports whether a link should be sent a ping at the end of a step. One is added to a
 // frame that is going anyway. It gets a frame of its own only on a new link, or if the uplink is
-// waiting for news.
+// waiting for news. All backlog is followed by one.
 func (u *Uplink) WantsPing(now time.Time, l *Link, goingAnyway bool) bool {
 	silence := now.Sub(u.pingedAt)
 	switch {
+	case l.backlogEnd > l.pinged:
+		return len(l.unanswered) < mostOpen
 	case len(l.unanswered) > 0:
 		return goingAnyway && l.NeedsReceipt()
 	case l.quickest == 0 || l.NeedsReceipt():
 		return true
 	case goingAnyway:
-		return silence >= pingGap && u.live-u.liveLeft > u.liveWindow(now)/4
+		return silence >= pingGap && (u.contended || u.live-u.liveLeft > u.liveWindow(now)/4)
 	}
 	wantsNews := u.Probing || u.contended || u.live-u.liveLeft > u.liveWindow(now)/2
 	return wantsNews && silence >= 4*pingGap
@@ -219,12 +240,14 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	}
 	l.delivered.add(now, answered.covers-l.received)
 	u.delivered.add(now, answered.covers-l.received)
+	u.slowStart(now, min(answered.covers-l.received, l.backlogInFlight()))
 	l.received = answered.covers
 	if u.isBroad(now) {
 		u.narrowTill = time.Time{}
 	}
 	for _, r := range l.unanswered[:at+1] {
 		if u.open.Has(r.number) {
+			u.adjustHeadroom(now, r.at, now.Sub(r.at)-l.quickest)
 			u.liveLeft, u.roundTrip = u.open.At(r.number).live, l.quickest
 			u.open.DropBefore(r.number + 1)
 		}

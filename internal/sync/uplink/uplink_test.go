@@ -1,10 +1,13 @@
 package uplink
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
 )
 
 // A line is an uplink with one queue, and readers that each want all that they can get.
@@ -12,9 +15,10 @@ type line struct {
 	Uplink
 	now, free time.Time
 	rate      float64 // bytes a second
-	links     []*Link
+	piece     int     // the size of a message
 	got       map[*Link]int
 	mute      map[*Link]bool // these send no receipts
+	live      bool           // what is sent is live traffic, and not backlog
 	pongs     []pong
 	nonce     uint32
 }
@@ -26,10 +30,11 @@ type pong struct {
 }
 
 func newLine(rate float64, readers int) *line {
-	l := &line{now: time.Unix(1e9, 0), rate: rate, got: map[*Link]int{}, mute: map[*Link]bool{}}
+	l := &line{now: time.Unix(1e9, 0), rate: rate, piece: 500, got: map[*Link]int{}, mute: map[*Link]bool{}}
 	for range readers {
-		l.links = append(l.links, new(Link))
+		l.Add().Wants = true
 	}
+	l.run(200*time.Millisecond, 0) // as the links' greetings would, this times their round trips
 	return l
 }
 
@@ -41,9 +46,16 @@ func (l *line) ping(link *Link) {
 	}
 }
 
+func (l *line) room(link *Link) int {
+	if l.live {
+		return l.LiveRoom(l.now)
+	}
+	return l.BacklogRoom(l.now, link)
+}
+
 // run takes steps in which each reader takes up to that many bytes a second.
 func (l *line) run(length time.Duration, appetite int) {
-	const step, piece = 20 * time.Millisecond, 500
+	const step = 20 * time.Millisecond
 	for end := l.now.Add(length); l.now.Before(end); l.now = l.now.Add(step) {
 		for len(l.pongs) > 0 && !l.pongs[0].at.After(l.now) {
 			l.OnPong(l.now, l.pongs[0].link, l.pongs[0].nonce)
@@ -52,12 +64,12 @@ func (l *line) run(length time.Duration, appetite int) {
 		if l.free.Before(l.now) {
 			l.free = l.now
 		}
-		l.Review(l.now, l.links)
-		for _, link := range l.links {
+		l.Review(l.now)
+		for _, link := range slices.SortedStableFunc(slices.Values(l.links), func(a, b *Link) int { return a.Place() - b.Place() }) {
 			sent := 0
-			for ; sent < appetite/50 && l.BacklogRoom(l.now, link) > 0; sent += piece {
-				l.Sent(link, piece, true)
-				l.free = l.free.Add(time.Duration(piece / l.rate * float64(time.Second)))
+			for ; sent < appetite/50 && l.room(link) > 0; sent += l.piece {
+				l.Sent(link, l.piece, !l.live)
+				l.free = l.free.Add(time.Duration(float64(l.piece) / l.rate * float64(time.Second)))
 			}
 			l.got[link] += sent
 			if l.WantsPing(l.now, link, sent > 0) {
@@ -67,17 +79,26 @@ func (l *line) run(length time.Duration, appetite int) {
 	}
 }
 
+// countServed is run, and returns how many readers were sent anything.
+func (l *line) countServed(length time.Duration, appetite int) (served int) {
+	before := maps.Clone(l.got)
+	l.run(length, appetite)
+	for link, got := range l.got {
+		if got > before[link] {
+			served++
+		}
+	}
+	return served
+}
+
 func TestAFullUplinkServesOneReaderAtATime(t *testing.T) {
 	l := newLine(90_000, 20)
 	l.run(3*time.Second, 1e6)
 	for range 50 {
-		l.run(100*time.Millisecond, 1e6)
-		if len(l.holders) > 2 || l.free.Sub(l.now) > 2*time.Second {
-			t.Fatalf("%d readers are served, behind a queue of %v", len(l.holders), l.free.Sub(l.now))
+		served := l.countServed(100*time.Millisecond, 1e6)
+		if served > 2 || l.free.Sub(l.now) > 2*time.Second {
+			t.Fatalf("%d readers are served, behind a queue of %v", served, l.free.Sub(l.now))
 		}
-	}
-	if !l.Narrow(l.now) {
-		t.Error("it is not found to be narrow")
 	}
 	l.run(time.Minute, 1e6)
 	for i, link := range l.links {
@@ -93,10 +114,10 @@ func TestAnUplinkWithRoomServesEveryReader(t *testing.T) {
 		l.mute[link] = true
 	}
 	l.run(15*time.Second, 100_000)
-	if len(l.holders) != len(l.links) || l.Narrow(l.now) {
-		t.Errorf("%d readers are served; narrow: %t", len(l.holders), l.Narrow(l.now))
+	if served := l.countServed(100*time.Millisecond, 100_000); served != 10 || l.Narrow(l.now) {
+		t.Errorf("%d of the 10 readers that send receipts are served; narrow: %t", served, l.Narrow(l.now))
 	}
-	if got := l.got[l.links[0]]; got > 2*limit.UplinkBytes {
+	if got := l.got[l.links[0]]; got == 0 || got > 2*limit.UplinkBytes {
 		t.Errorf("a reader that sends no receipts was sent %d bytes", got)
 	}
 }
@@ -120,14 +141,17 @@ func TestAReaderKeepsItsSlotWhileOthersAnnounceWhatItWasSent(t *testing.T) {
 	for _, spreads := range []bool{false, true} {
 		l := newLine(90_000, 5)
 		l.run(100*time.Millisecond, 1e6)
-		holder := l.holders[0]
-		l.ServedBacklog(holder, 10)
-		if spreads {
-			l.Listed(l.now, l.links[4], 10)
+		holder, held := l.holder, true
+		for i := range dag.Index(12) {
+			holder.Served(1 + i)
+			l.run(500*time.Millisecond, 1e6)
+			held = held && l.Holds(holder)
+			if spreads {
+				l.Listed(l.now, l.links[4], 1+i)
+			}
 		}
-		l.run(limit.LongTurn*3/4, 1e6)
-		if holder.holds != spreads {
-			t.Errorf("spreading: %t; holding: %t", spreads, holder.holds)
+		if held != spreads {
+			t.Errorf("spreading: %t; holding: %t", spreads, held)
 		}
 	}
 }
@@ -140,10 +164,10 @@ func TestReadersThatReconnectDoNotKeepAnotherWaiting(t *testing.T) {
 	before := l.got[honest]
 	for range 10 * seconds {
 		l.run(time.Second/10, 1e6)
-		for i, link := range l.links[1:] {
-			if !link.holds && link.sent > 0 { // it has been served
+		for _, link := range slices.Clone(l.links[1:]) {
+			if !l.Holds(link) && !link.began.at.IsZero() { // it has had a turn
 				l.Remove(link)
-				l.links[1+i] = new(Link)
+				l.Add().Wants = true
 			}
 		}
 	}
@@ -154,12 +178,51 @@ func TestReadersThatReconnectDoNotKeepAnotherWaiting(t *testing.T) {
 
 // Under CUBIC, loss makes each link narrow. A leaf reads only a few, and those cannot carry the peak rate.
 func TestALineThatReceivesMuchIsNotNarrow(t *testing.T) {
-	l := newLine(90_000, 20)
-	for range 100 {
-		l.Received(l.now, 50_000)
-		l.run(100*time.Millisecond, 1e6)
+	for received, narrow := range map[int]bool{0: true, 50_000: false} {
+		l := newLine(90_000, 20)
+		l.live = true
+		for range 80 {
+			l.Received(l.now, received)
+			l.run(100*time.Millisecond, 25_000)
+		}
+		if l.Narrow(l.now) != narrow {
+			t.Errorf("receiving %d bytes ten times a second, narrow is %t", received, !narrow)
+		}
 	}
-	if l.Narrow(l.now) {
-		t.Error("it is found to be narrow")
+}
+
+func TestSuspectsTogetherGetTheTurnsOfOneReader(t *testing.T) {
+	const rate, seconds = 90_000, 60
+	l := newLine(rate, 10)
+	for _, link := range l.links[1:] {
+		link.Suspect = true
+	}
+	l.run(seconds*time.Second, 1e6)
+	if got := l.got[l.links[0]]; got < rate*seconds/3 {
+		t.Errorf("the honest reader got %d bytes of %d", got, rate*seconds)
+	}
+}
+
+func TestOnlyTheHolderIsServedWhileItFeedsTheOthers(t *testing.T) {
+	l := newLine(90_000, 5)
+	l.run(500*time.Millisecond, 1e6)
+	holder := l.holder
+	for i := range dag.Index(8) {
+		holder.Served(1 + i)
+		l.Listed(l.now, l.links[4], 1+i)
+		l.headroom = limit.UplinkBytes
+		if served := l.countServed(500*time.Millisecond, 1e6); i > 0 && served != 1 {
+			t.Fatalf("%d readers are served", served)
+		}
+	}
+}
+
+func TestLargeOperationsFillANarrowUplink(t *testing.T) {
+	const rate, seconds = 90_000, 20
+	l := newLine(rate, 1)
+	l.piece, l.narrowTill = 30_000, l.now.Add(time.Hour)
+	l.run(seconds*time.Second, 1e6)
+	if got := l.got[l.links[0]]; got < rate*seconds*9/10 {
+		t.Errorf("the reader got %d bytes of %d", got, rate*seconds)
 	}
 }
