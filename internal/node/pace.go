@@ -15,6 +15,8 @@ type pacer struct {
 	share float64       // of the time, averaged over about paceMemory
 	noted time.Time     // when the last step ended
 	took  time.Duration // how long that step took, with its waits
+	// strainEnds is when the processor will have had room for long enough. See isStrained.
+	strainEnds time.Time
 }
 
 const (
@@ -24,7 +26,12 @@ const (
 	starvedShare = 0.5
 	// The interval grows from limit.Step to limit.LongestStep between these shares. Steps take
 	// about a sixth of the time at 2,000 writes a second, on an otherwise idle laptop.
-	calmShare, crowdedShare = 0.22, 0.45
+	calmShare, crowdedShare = 0.3, 0.6
+	// savesLead is how much sooner saves are spaced out, as a share. An operation waits for a
+	// step three times at every hop, and for a save only once.
+	savesLead = 0.1
+	// strainMemory is how long the processor must have had room for a strain to end.
+	strainMemory = 5 * time.Second
 )
 
 // noteStep records a step that should have begun at due, and has just ended.
@@ -44,8 +51,10 @@ func (p *pacer) noteStep(due, now time.Time) {
 func (p *pacer) skip(began, now time.Time) { p.noted, p.took = now, now.Sub(began) }
 
 // interval is the time from the start of one step to the start of the next.
-func (p *pacer) interval() time.Duration {
-	crowding := min(max((p.share-calmShare)/(crowdedShare-calmShare), 0), 1)
+func (p *pacer) interval() time.Duration { return intervalAt(p.share) }
+
+func intervalAt(share float64) time.Duration {
+	crowding := min(max((share-calmShare)/(crowdedShare-calmShare), 0), 1)
 	return limit.Step + time.Duration(crowding*float64(limit.LongestStep-limit.Step))
 }
 
@@ -53,13 +62,26 @@ func (p *pacer) interval() time.Duration {
 // A process that is seldom run finds little work in each step, so that is the only sign.
 func (p *pacer) isStarved() bool { return p.share > starvedShare }
 
+// isStrained reports whether the replica should do without its less useful links. That begins when it
+// is starved, or is behind for want of processor time. The saving would at once end those, so the
+// strain lasts until there is room to spare.
+func (p *pacer) isStrained(now time.Time, behind bool) bool {
+	goesOn := now.Before(p.strainEnds) && p.share > calmShare
+	if behind || p.isStarved() || goesOn {
+		p.strainEnds = now.Add(strainMemory)
+	}
+	return now.Before(p.strainEnds)
+}
+
 // writeInterval is the interval before a step that has a local write to send. Such a step
 // comes early, and splits a batch in two, so it too waits longer as the interval grows.
 func (p *pacer) writeInterval() time.Duration { return limit.LeastStep + p.interval() - limit.Step }
 
-// saveInterval is the least time between two saves of what the peers have sent. It is a
-// little less than the interval, so that every long step is followed by one.
-func (p *pacer) saveInterval() time.Duration { return max(limit.ShowEvery, p.interval()*4/5) }
+// saveInterval is the least time between two saves of what the peers have sent. At its
+// longest it is a little less than the interval, so that every step is followed by one.
+func (p *pacer) saveInterval() time.Duration {
+	return max(limit.ShowEvery, intervalAt(p.share+savesLead)*4/5)
+}
 
 // patience is the longest that a step waits for a local write to end.
 func (p *pacer) patience() time.Duration { return max(p.interval(), p.took) / 2 }

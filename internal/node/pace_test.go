@@ -20,7 +20,7 @@ func TestStepsLengthenWhileTheProcessorIsShort(t *testing.T) {
 	if got := settleAt(2 * time.Millisecond); got != limit.Step {
 		t.Errorf("brief steps come every %v", got)
 	}
-	if got := settleAt(6 * time.Millisecond); got <= limit.Step || got >= limit.LongestStep {
+	if got := settleAt(8 * time.Millisecond); got <= limit.Step || got >= limit.LongestStep {
 		t.Errorf("middling steps come every %v", got)
 	}
 	if got := settleAt(70 * time.Millisecond); got != limit.LongestStep {
@@ -42,5 +42,26 @@ func TestAStarvedReplicaAllowsItsWritesLonger(t *testing.T) {
 	p.noteStep(began, began.Add(time.Millisecond))
 	if got := p.quickWriteTime(); got != limit.QuickWriteTime {
 		t.Errorf("after a brief step, writes may take %v", got)
+	}
+}
+
+func TestAStrainLastsUntilTheProcessorHasRoom(t *testing.T) {
+	var p pacer
+	now := time.Unix(1, 0)
+	for _, phase := range []struct {
+		share        float64
+		behind, want bool
+	}{
+		{0.4, false, false}, {0.7, false, true}, {0.4, false, true}, {0.1, false, false}, {0.1, true, true},
+	} {
+		p.share = phase.share
+		var strained bool
+		for range 2 * strainMemory / time.Second {
+			now = now.Add(time.Second)
+			strained = p.isStrained(now, phase.behind)
+		}
+		if strained != phase.want {
+			t.Errorf("after %+v, strained is %v", phase, strained)
+		}
 	}
 }

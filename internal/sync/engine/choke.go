@@ -15,9 +15,16 @@ import (
 // unless the peer goes on pulling. A peer that later runs short of sources opens the list again,
 // and then has some hundreds of entries in which to show that it needs it.
 
+// SetStrained says whether the device's processor is short. Each list that is read or sent costs
+// about a hundredth of all that a replica does, so it then reads only the best.
+func (e *Engine) SetStrained(strained bool) { e.strained = strained }
+
 // chokeLists decides which lists are read in this step.
 func (e *Engine) chokeLists(now time.Time) {
-	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now)})
+	for _, l := range e.links {
+		l.list.Dependent = l.greeted() && l.feed.InDemand()
+	}
+	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now), Strained: e.strained})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() })
 	if anyChoked {
 		e.wakeBy(now.Add(limit.ListDelay))

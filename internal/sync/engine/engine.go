@@ -92,6 +92,7 @@ type Engine struct {
 	uplink    uplink.Uplink
 	traffic   traffic
 	leaf      bool // as the owner has asked
+	strained  bool // as the owner has said
 
 	links    []*link // oldest first
 	byNumber [missing.MaxLinks]*link

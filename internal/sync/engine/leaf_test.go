@@ -169,3 +169,25 @@ func TestALeafSendsItsWriteOnlyAFewTimes(t *testing.T) {
 	net.Spread(time.Second, leaf.Write(), peers...)
 	atMost(t, "copies", leaf.Metric("pushed")+leaf.Metric("served"), len(peers)/2)
 }
+
+func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
+	t.Parallel()
+	const length = 6 * time.Second
+	net := syncnet.New(t, simnet.FieldPath)
+	hub, dependents, peers := net.Add(), add(net, 3), add(net, 32)
+	linked, writers := peers[:24], peers[24:]
+	hub.Engine.SetStrained(true)
+	net.Link(hub, append(dependents, linked...)...)
+	mesh(net, peers, 6)
+	net.Poisson(500, net.Now().Add(2*length), func() { writers[net.Rand.IntN(len(writers))].Write() })
+	net.Run(length)
+
+	var took struct{ in, out []time.Duration }
+	timeWrites(net, 50, length, writers, dependents, &took.in)
+	timeWrites(net, 5, length, dependents, peers, &took.out)
+	net.Run(length - time.Second)
+	atMost(t, "lists that it reads", len(linked)+len(dependents)-hub.Metric("choked_links"), 18)
+	net.Run(4 * time.Second)
+	atMost(t, "p99 to the dependents", p99(took.in), 1500*time.Millisecond)
+	atMost(t, "p99 from them", p99(took.out), time.Second)
+}

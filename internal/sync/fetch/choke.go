@@ -8,11 +8,12 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// Every list that is read costs about six bytes an operation. Two kinds of reader cannot afford
+// Every list that is read costs about six bytes an operation. Three kinds of reader cannot afford
 // that on every link: one that joins, which would be told of millions of operations by each of
-// thirty peers, and a leaf while the network is busy. Their lists contend. Those that bring most
-// get credit, and the rest are choked. A slow liar looks just like a slow downlink until another
-// peer is tried, so the choked are tried in turn, as by BitTorrent's optimistic unchoke.
+// thirty peers, and, while the network is busy, a leaf and one whose processor is short. Their
+// lists contend. Those that bring most get credit, and the rest are choked. A slow liar looks just
+// like a slow downlink until another peer is tried, so the choked are tried in turn, as by
+// BitTorrent's optimistic unchoke.
 
 // choking is a List's part in that. It outlasts Start, since an unchoked list is opened afresh.
 type choking struct {
@@ -48,6 +49,9 @@ type Line struct {
 	// Narrow is set if it cannot carry a busy list from every peer, backlog or no backlog. Once
 	// writes slow down it reads them all again, so no peer's operations are kept out for long.
 	Narrow bool
+	// Strained is the same for the device's processor. Such a device may be the hub of a star, so
+	// it goes on reading the peers that depend on it.
+	Strained bool
 }
 
 // A ration says how many of the contending lists are read.
@@ -58,8 +62,11 @@ type ration struct {
 	trials int
 }
 
-func rationFor(line Line, backlog bool) ration {
+func rationFor(line Line, active []*List) ration {
+	backlog := slices.ContainsFunc(active, (*List).HasBacklog)
 	switch {
+	case !line.Narrow && !slices.ContainsFunc(active, (*List).Long): // only the processor is short
+		return ration{least: limit.MostSenders, most: limit.MostSenders, trials: 1}
 	case !backlog:
 		return ration{least: limit.LeastSenders, most: limit.MostSenders, share: 4, trials: 1}
 	case line.Narrow:
@@ -82,7 +89,7 @@ func (r ration) worthKeeping(ranked []*List) int {
 // Choke decides which lists get credit. It reports whether any is choked.
 func (r *Reader) Choke(now time.Time, line Line) bool {
 	r.line = line
-	active, choked := r.contenders(line.Narrow && r.total.ops > limit.LeafBusyRate)
+	active, choked := r.contenders(line)
 	if len(active) == 0 { // the backlog has ended, or those that had it have gone
 		for _, l := range choked {
 			l.choked = false
@@ -91,7 +98,7 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 		return false
 	}
 
-	ration := rationFor(line, slices.ContainsFunc(active, (*List).HasBacklog))
+	ration := rationFor(line, active)
 	due, crowded := !now.Before(r.reviewAt), len(active) > ration.most+ration.trials
 	keep, wanted, slowed := len(active), ration.least, false
 	if due || crowded {
@@ -117,11 +124,12 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 	return len(choked) > 0 || len(active) > keep
 }
 
-// contenders sorts out the lists that contend, which is all that are open if the reader is a busy
-// leaf. It unchokes any that no longer does.
-func (r *Reader) contenders(all bool) (active, choked []*List) {
+// contenders sorts out the lists that contend, and unchokes any that no longer does.
+func (r *Reader) contenders(line Line) (active, choked []*List) {
+	isBusy := r.total.ops > limit.LeafBusyRate
 	for _, l := range r.lists {
-		contends := l.long || all && (l.view != nil || l.choked)
+		isRationed := line.Narrow || line.Strained && !l.Dependent
+		contends := l.long || isBusy && isRationed && (l.view != nil || l.choked)
 		switch {
 		case !contends || l.Partial:
 			l.choked, l.brought = false, int(l.rate.bytes) // for when it begins to

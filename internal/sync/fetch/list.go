@@ -36,6 +36,8 @@ type List struct {
 	// Partial says that the sender follows only some of what the reader does. It may be the only
 	// carrier of its group, for which no better list can stand in, so it is never choked.
 	Partial bool
+	// Dependent is set by the owner while the peer pulls much from this replica, and so may have no other path.
+	Dependent bool
 
 	choking
 	pipeline pipeline
