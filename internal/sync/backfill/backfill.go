@@ -90,13 +90,13 @@ func (w *Walk) Brought() int { return w.brought }
 // Kept is the memory that is taken by the answers which are kept for the way up.
 func (w *Walk) Kept() int { return w.kept }
 
-// Note remembers that an operation names its parents, for ChildOf.
-func (w *Walk) Note(child *op.Op) {
+// Note remembers that an operation names some parents, for ChildOf.
+func (w *Walk) Note(child op.ID, parents ...op.ID) {
 	if w.children == nil || len(w.children) > 4*limit.BackfillIDs {
 		w.children = map[op.ID]op.ID{}
 	}
-	for _, parent := range child.Parents {
-		w.children[parent] = child.ID
+	for _, parent := range parents {
+		w.children[parent] = child
 	}
 }
 
@@ -230,7 +230,7 @@ func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
 			return nil, errors.New("an ancestor is in another group")
 		}
 		ops = append(ops, o)
-		w.Note(o)
+		w.Note(o.ID, o.Parents...)
 		isLinked[o.ID] = false
 		for _, parent := range o.Parents {
 			if _, met := isLinked[parent]; !met {

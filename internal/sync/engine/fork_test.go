@@ -233,7 +233,7 @@ func TestARecordThatNamesManyDroppedBranchesBringsInFew(t *testing.T) {
 	victim.Cancel(thief.Key(), true)
 	line(net, liar, victim)
 	liar.Import(branches...)
-	liar.Import(colluder.Next(branches[:10]...))
+	liar.Import(colluder.Next(slices.Concat(branches[:10], branches[len(branches)-1:])...))
 	before := victim.Len()
 	net.Run(20 * time.Second)
 	if taken := victim.Len() - before; taken != limit.KeyBranches+2 { // the first is no fork yet

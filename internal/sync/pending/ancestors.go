@@ -46,7 +46,9 @@ func (p *Pool) fetchAncestors(now time.Time, a *arrival) {
 		s.park(a, forHead)
 	default:
 		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.frontier(a))
-		walk.Note(a.form)
+		for _, parent := range a.unheld { // The form of a record has no Parents.
+			walk.Note(a.form.ID, parent.ID)
+		}
 		s.needy, s.needySince = a.form.Header(), now // A record loses its form when it is parked.
 		s.lookAhead()
 		s.park(a, forAncestors)
