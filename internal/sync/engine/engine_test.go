@@ -143,10 +143,16 @@ func TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksHaveListedIt(t *testing.T
 	net := syncnet.New(t, syncnet.Lossless)
 	hub, peers := net.Add(), add(net, 6)
 	net.Link(hub, peers...)
+	net.Run(time.Second)
+	for _, v := range chainOf(syncnet.NewAuthor("first"), 4) { // Every link proves prompt.
+		for _, peer := range peers {
+			peer.Import(v)
+		}
+		net.Run(time.Second)
+	}
 	for _, peer := range peers[1:] {
 		peer.Later = true
 	}
-	net.Run(time.Second)
 	var widespread []dag.Index
 	hub.OnWidespread = func(i dag.Index) { widespread = append(widespread, i) }
 	peers[0].Write()

@@ -121,6 +121,22 @@ func TestALinkThatListsNothingDoesNotHoldUpShowing(t *testing.T) {
 	atMost(t, "operations that waited", int(hub.Len())-widespread, 40)
 }
 
+func TestANewLinkDoesNotHoldUpShowing(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	hub, writer, silent := net.Add(), net.Add(), add(net, 4)
+	for _, peer := range silent {
+		peer.Tamper = withhold[*wire.Entries]
+	}
+	net.Link(hub, append(silent, writer)...)
+	net.Run(time.Second)
+	widespread := 0
+	hub.OnWidespread = func(dag.Index) { widespread++ }
+	net.Spread(time.Second, writer.Write(), hub)
+	if widespread != 1 {
+		t.Error("a write waited for links that have never listed anything")
+	}
+}
+
 // Lists of different groups cannot stand in for each other, however little one of them brings.
 func TestABusyLeafGoesOnReadingTheOnlyListOfAGroup(t *testing.T) {
 	t.Parallel()

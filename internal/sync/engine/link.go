@@ -8,7 +8,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/feed"
 	"tidewatch.example/tidewatch/internal/sync/missing"
-	"tidewatch.example/tidewatch/internal/sync/push"
 	"tidewatch.example/tidewatch/internal/sync/score"
 	"tidewatch.example/tidewatch/internal/sync/uplink"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -48,7 +47,6 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.source = e.pool.Add(l.list)
 	l.source.Key = peer.Key
 	l.judge()
-	l.promptness = push.NewPromptness(l.permit.member)
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
 	l.asked = e.follows
 	l.out.add(&wire.Follow{Scope: l.asked})

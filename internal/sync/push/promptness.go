@@ -4,7 +4,7 @@ import "time"
 
 // A Promptness says whether a link lists most operations about as soon as they are admitted here. Only such links
 // count towards an operation's being widespread. The others are leaves, are behind, or lie, and
-// would have every operation wait as long as it may.
+// would have every operation wait as long as it may. The zero Promptness is that of a new link, which does not count.
 type Promptness struct {
 	prompt bool // in the last period
 	// These describe the period that is being counted.
@@ -14,9 +14,6 @@ type Promptness struct {
 
 // A period lasts a second, and until this many operations have been admitted.
 const leastExpected = 4
-
-// NewPromptness is that of a link which has listed nothing yet.
-func NewPromptness(presumed bool) Promptness { return Promptness{prompt: presumed} }
 
 // Expect counts an operation that has just been admitted, which the link may have listed already.
 // It reports whether the link counts.

@@ -65,7 +65,7 @@ func TestNothingIsPushedThatIsOldOrListed(t *testing.T) {
 }
 
 func TestALinkCountsOnlyWhileItListsMostOperations(t *testing.T) {
-	d, at := NewPromptness(true), now
+	d, at := new(Promptness), now
 	for _, phase := range []struct {
 		listedOfTen int
 		want        bool
