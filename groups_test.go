@@ -13,6 +13,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A county is a database with the groups north and south, each with a task, and its founder's replica.
@@ -335,5 +336,26 @@ func TestAGroupIsNotDroppedWhileAWriteThereHasReachedNoPeer(t *testing.T) {
 	wantRows(t, `[["north" 1] ["south" 3]]`, tasksOf(t, laptop))
 	if forked := must(laptop.Status()).Forked; len(forked) > 0 {
 		t.Errorf("%v has forked", forked)
+	}
+}
+
+func TestAnEmptiedDeviceDoesNotAnswerWithOnlyTheRoot(t *testing.T) {
+	c := newCounty(t)
+	outsider, _ := c.enrol("volunteer", "north")
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "coordinator", "south")
+	root := func(db *tidewatch.DB) tidewatch.ID {
+		if partitions := must(db.Status()).Partitions; len(partitions) > 0 {
+			return partitions[0].StateHash
+		}
+		return tidewatch.ID{}
+	}
+	eventually(t, "the outsider knows of the grant", func() bool { return root(outsider) == root(c.hub) })
+
+	opened := time.Now()
+	phone := c.open(dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	eventually(t, "the phone gives up on its group", func() bool { return must(phone.Status()).Ready })
+	if waited := time.Since(opened); waited < limit.CatchUpPatience {
+		t.Errorf("it was ready after %v, without its group", waited)
 	}
 }

@@ -23,6 +23,12 @@ type gate struct {
 	// writes only when it has caught up, and what it writes descends from all that it has.
 	current     bool
 	outnumbered time.Time // since when it has been current, and caught up with most members
+
+	// lacksCarrier is set while the replica follows a group that no peer lists. A peer from
+	// another group has only the root, so catching up with it says nothing about that group.
+	lacksCarrier bool
+	// soughtCarrier is set once reachBy has been put off for that reason.
+	soughtCarrier bool
 }
 
 // A holding measures the log, but for fresh operations. It is zero only if the log is
@@ -85,7 +91,12 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 			wait(w.until)
 		}
 	}
-	if unreached > 0 || len(g.expected) > 0 {
+	// An empty replica learns its groups from the root, so the search for their members may begin only now.
+	if g.lacksCarrier && g.synced && !g.soughtCarrier {
+		g.soughtCarrier = true
+		g.reachBy = now.Add(g.patience)
+	}
+	if g.isReaching(unreached) {
 		wait(g.reachBy)
 	}
 	if g.outnumbered.IsZero() && g.current && g.mostAreDone(now) {
@@ -95,10 +106,18 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 	return again
 }
 
+// isReaching reports whether there is a peer to wait for that has not connected.
+func (g *gate) isReaching(unreached int) bool {
+	return unreached > 0 || len(g.expected) > 0 || g.lacksCarrier
+}
+
 // holdsOwnChain reports whether the replica has heard from every peer that it waits for,
 // and none of them holds an operation of this device's that it lacks.
 func (g *gate) holdsOwnChain(now time.Time, peers []engine.PeerStatus, unreached int) bool {
-	if (unreached > 0 || len(g.expected) > 0) && now.Before(g.reachBy) {
+	if g.isReaching(unreached) && now.Before(g.reachBy) {
+		return false
+	}
+	if g.lacksCarrier && !g.soughtCarrier {
 		return false
 	}
 	for _, p := range peers {

@@ -162,3 +162,36 @@ func TestTheOwnChainIsKnownOnceEveryAwaitedPeerHasSpoken(t *testing.T) {
 	want(false, started) // the one that has some may be back
 	want(true, started, engine.PeerStatus{Key: b, Started: true})
 }
+
+// The only peer is of another group, and takes longer than the gate's patience to bring the root.
+func TestAGroupsCarrierIsAwaitedOnceTheRootHasCome(t *testing.T) {
+	const rootAt = 10
+	for name, test := range map[string]struct{ carrierAt, opens int }{
+		"none comes":                {100, rootAt + 5},
+		"one brings a long backlog": {rootAt + 3, rootAt + 3 + 20},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		second := 0
+		for ; second < 100; second++ {
+			root := min(second, rootAt) * 1000
+			group := max(second-test.carrierAt, 0) * 1000
+			peers := []engine.PeerStatus{{Key: op.Key{1}, Member: true, Started: true, CaughtUp: second >= rootAt, Behind: rootAt*1000 - root}}
+			g.lacksCarrier = second < test.carrierAt
+			if !g.lacksCarrier {
+				isDone := group == 20_000
+				peers = append(peers, engine.PeerStatus{Key: op.Key{2}, Member: true, Started: true, HasOwn: !isDone, CaughtUp: isDone, Behind: 20_000 - group})
+			}
+			now := start.Add(time.Duration(second) * time.Second)
+			if g.review(now, peers, 0, holding{1 + root + group, 100 * (root + group)}).IsZero() {
+				break
+			}
+			if g.holdsOwnChain(now, peers, 0) {
+				t.Fatalf("%s: after %d s it would take a write", name, second)
+			}
+		}
+		if second != test.opens {
+			t.Errorf("%s: opens after %d s, want %d", name, second, test.opens)
+		}
+	}
+}

@@ -53,12 +53,23 @@ func (n *Node) noteGroups(l *ledger.Ledger) {
 	next.unsynced = slices.DeleteFunc(slices.Clone(next.groups), was.isSynced)
 	n.following.Store(next)
 	n.peers.changed = true
+	if n.peers.gate != nil && !slices.Equal(next.groups, was.groups) {
+		// The peers that were asked may not have the new group. The next review decides afresh.
+		n.readiness.update(func(s *readyState) { s.ownChain = false })
+	}
 }
 
 func (f *following) isSynced(group string) bool {
 	_, followed := slices.BinarySearch(f.groups, group)
 	_, unsynced := slices.BinarySearch(f.unsynced, group)
 	return followed && !unsynced
+}
+
+// lacksCarrier reports whether a followed group is on no peer's list.
+func (f *following) lacksCarrier(peers []engine.PeerStatus) bool {
+	return slices.ContainsFunc(f.groups, func(group string) bool {
+		return !slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Lists.Has(group) })
+	})
 }
 
 // reviewGroups works out which groups are synced. It reports false if some have yet to be shown.

@@ -168,7 +168,10 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 		unreached = n.unheardLinks() + n.mesh.Unreached() + n.unheardLinks()
 	}
 	g, held := n.peers.gate, n.holding()
-	g.current = !n.saves.heard.IsZero()
+	following := n.following.Load()
+	// What others have written in the root is no sign that the replica has its own groups.
+	g.current = !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
+	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
 	again = g.review(now, peers, unreached, held)
 	s.waited = s.waited || again.IsZero() && held.ops > 0
 	s.caughtUp = g.synced

@@ -26,6 +26,8 @@ type PeerStatus struct {
 	HasOwn   bool   // it had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
 
+	// Lists is the groups that its list for us covers, of those that the peer follows.
+	Lists wire.Scope
 	// CaughtUpIn is the groups for which CaughtUp holds, of those that the peer follows.
 	CaughtUpIn wire.Scope
 
@@ -49,6 +51,9 @@ func (l *link) status() PeerStatus {
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.list.CaughtUp(),
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(l.permit.scope),
+	}
+	if view := l.list.View(); view != nil {
+		status.Lists = view.Scope().Intersect(l.permit.scope)
 	}
 	if l.greeted() && l.engine.history.Revivals() == l.engine.revivals {
 		if view, upTo := l.feed.Acked(); view != nil {
