@@ -31,6 +31,7 @@ type projector struct {
 	// These belong to the tables' owner.
 	cancelled     int           // how many operations were, when last shown
 	bulk          bool          // the last advance was far larger than live traffic makes
+	hasSlack      bool          // it was, and yet the tables were not what slowed the backlog
 	timer         *time.Timer   // non-nil while a checkpoint is scheduled
 	checkpointed  replica.Pos   // how much was shown when the last checkpoint began,
 	reviewed      replica.Pos   // and when the timer last fired
@@ -167,7 +168,9 @@ func (p *projector) advance(saved replica.Saved) {
 	if change := cancelled - p.cancelled; max(change, -change) > limit.CostlyVerdicts {
 		p.muchChanged = true
 	}
-	p.cancelled, p.bulk = cancelled, saved.View.Len-p.node.shown.position() > limit.BulkShowOps
+	ops := saved.View.Len - p.node.shown.position()
+	p.cancelled, p.bulk = cancelled, ops > limit.BulkShowOps
+	p.hasSlack = p.bulk && ops < limit.UnshownOps*3/4
 	snapshot, err := p.showSaved(saved)
 	if err != nil {
 		p.node.fail(err)
@@ -193,8 +196,8 @@ func (p *projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
 }
 
 // tend bounds both the memory that the tables hold and what a restart replays.
-// In bulk it checkpoints at once. Otherwise writes may be waiting, so that is
-// left to the timer, which lets them in.
+// In bulk it checkpoints at once, and more often if the tables have time to spare.
+// Otherwise writes may be waiting, so that is left to the timer, which lets them in.
 func (p *projector) tend() {
 	r, most := p.node.replica, 2*limit.CheckpointBytes
 	if !p.bulk {
@@ -204,7 +207,8 @@ func (p *projector) tend() {
 		<-p.checkpointing
 	}
 	isLarge := r.Dirty() > limit.CheckpointBytes || p.muchChanged && r.Dirty() > 0
-	due := isLarge && !p.failing.Load() && !p.isCheckpointing()
+	isFree := p.hasSlack && r.Folded()-p.checkpointed > limit.CheckpointOps/4
+	due := (isLarge || isFree) && !p.failing.Load() && !p.isCheckpointing()
 	if due && p.bulk {
 		p.checkpoint()
 		if p.timer != nil && p.timer.Stop() {
