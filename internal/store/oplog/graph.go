@@ -160,7 +160,16 @@ func (l *Log) At(a Author, seq uint32) Pos {
 	if from.seq == seq {
 		return from.pos
 	}
-	return l.Ancestor(from.pos, seq)
+	if from.seq == seq+1 || len(c.tips) > 0 {
+		return l.Ancestor(from.pos, seq)
+	}
+	// A peer that is catching up lists all that it takes, in the order of this log. Trying the
+	// next position first spares each of its entries a walk, which reads the disk at every jump.
+	l.lastFound++
+	if e := l.entry(l.lastFound, new(entry)); e.Author != a || e.Seq != seq || seq == 0 {
+		l.lastFound = l.Ancestor(from.pos, seq)
+	}
+	return l.lastFound
 }
 
 // Heads are the operations with no child, ascending, in a new slice.

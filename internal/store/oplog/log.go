@@ -61,6 +61,7 @@ type Log struct {
 	attach       func() []byte
 
 	peeked       frameReader // see Peek
+	lastFound    Pos         // see At
 	laggingUntil Pos         // see tailLength
 	lastOwn      [2]Pos      // the device's last two operations of this run, the older first: see preallocate
 

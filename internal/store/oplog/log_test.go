@@ -212,3 +212,27 @@ func TestTipsOutliveARollback(t *testing.T) {
 	stageRoot(0)
 	equalLists(t, "the earlier Tips", 0, tips, []Pos{1, 2, 3, 4, 5, 6})
 }
+
+func TestFindingOperationsInTheOrderOfTheLogReadsEachBlockOnce(t *testing.T) {
+	const ops, authors = 2000, 50
+	h, folder := newHistory(1, authors), disktest.New()
+	l := mustOpen(t, folder, tiny)
+	for p := Pos(1); p <= ops; p++ {
+		it := h.add(h.signers[p%authors], max(p, authors)-authors, nil, row(1))
+		l.Append(it.v, it.parents, it.mark, nil)
+	}
+	check(t, h.sync(l))
+
+	reads := 0
+	folder.SetHook(func(disktest.Call) error {
+		reads++
+		return nil
+	})
+	for p := Pos(2); p <= ops; p++ {
+		author, _ := l.AuthorOf(h.op(p).Author)
+		equal(t, "At", p, l.At(author, h.op(p).Seq), p)
+	}
+	if reads > 2*ops/blockEntries {
+		t.Errorf("finding %d operations took %d reads", ops, reads)
+	}
+}
