@@ -40,7 +40,7 @@ These are from before dcbe04a, in seconds. The aims are 2 for a write, and 3 for
 
 ## What still misses
 
-- **Nested forks do not converge within 30 s.** With `equivocate --colluders 2 --style nested`, each replica must take over 30,000 cancelled operations, well within the bound on storage. They outgrow the memory
+- **Nested forks did not converge within 30 s,** until [later](nested-forks.md). With `equivocate --colluders 2 --style nested`, each replica must take over 30,000 cancelled operations, well within the bound on storage. They outgrow the memory
   for operations that are set aside, so most are verified, dropped and fetched again backwards, at about 1,000 a second. Replicas were still making progress when the run gave up.
   Letting fetches of different ancestors start together, and not a second apart, brought the first 29,000 in about 19 s in place of 23. A tail of 100 a second remained, while lists of 25,000 entries were opened again and again, so that was not kept.
   What to try next: keep operations that are set aside on disk, and do not reopen a list while a backward fetch is bringing what it passed over.
