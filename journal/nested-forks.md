@@ -53,6 +53,9 @@ The outside check's worst round went from 32.9 s to 2.5. A simulated replica tha
 Honest writes wait while the cancelled operations that they descend from are fetched. One chain comes over one link, 256 KiB for each round trip, which is about 2,000 operations a second on field links.
 So an attack that ends with the last write, and has got in much more than 50,000 operations, can still take over 30 s. Keeping two requests open would be the next step.
 
+By the code, and not yet by a test, a member who lies can do worse to its own peers. Other links leave a walk alone for as long as it brings 128 KiB a second, so a liar that is asked first could stretch
+one chain of 50,000 operations to about two minutes. A higher rate would have every link of a phone fetch the same chain. The cure is to try a second link, and keep the faster.
+
 ## Silent links and the quorum
 
 `bench hostile` missed its bar of twice the calm p99, and the whole tail was in the attack's first two seconds. **A wrong guess:** that thirty receive windows opening at once filled the downlink.
