@@ -82,7 +82,7 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if err != nil {
 		return 0, err
 	}
-	visits := h.visits(w.valid)
+	visits := h.visits(w.valid, turn, how)
 	isCostly := visits >= limit.CostlyRows
 	if needsLog && !isCostly {
 		positions, _ := h.locate(parents)

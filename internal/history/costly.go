@@ -51,11 +51,12 @@ func (h *History) mayKeepBack(o *op.Op) bool {
 
 // visits asks the owner how many other rows showing an operation would visit. It is zero
 // for one that could not be kept back.
-func (h *History) visits(v ledger.Valid) int {
+func (h *History) visits(v ledger.Valid, t turn, how Arrival) int {
 	if !h.mayKeepBack(v.Op()) {
 		return 0
 	}
-	return h.Visits(v)
+	isOverdue := v.Revises() && !t.live && h.isVouchedFor(how, t.sponsor)
+	return h.Visits(v, isOverdue)
 }
 
 func (h *History) keepBack(w *waiting) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ type theft struct {
 func newTheft(t *testing.T) *theft {
 	f := &theft{fixture: newFixture(t)}
 	f.thief, f.honest = f.others[0], f.others[1]
-	f.Visits = func(v ledger.Valid) int {
+	f.Visits = func(v ledger.Valid, _ bool) int {
 		if v.Revises() {
 			return limit.CostlyRows
 		}
@@ -117,4 +118,30 @@ func TestAForkWaitsForTheCostlyOperationOnItsChain(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.wantSaved(0, true, f.Len())
+}
+
+// The owner may let an overdue barrier pass unexamined, so a thief must not be able to make one so.
+func TestOnlyABacklogThatAnotherHasTakenIsOverdue(t *testing.T) {
+	f := newFixture(t)
+	thief, honest := f.others[0], f.others[1]
+	puppet := f.enrol(thief, "puppet")
+	var overdue []bool
+	f.Visits = func(_ ledger.Valid, isOverdue bool) int {
+		overdue = append(overdue, isOverdue)
+		return 0
+	}
+	f.admit(honest.Next(report()))
+	overdue = nil
+	for _, how := range []Arrival{
+		{Listers: keys{honest.Key()}},
+		{Listers: keys{thief.Key()}, Lag: time.Minute},
+		{Listers: keys{honest.Key()}, Lag: time.Minute},
+	} {
+		if err := f.take(thief.Revoke(puppet), how); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want := []bool{false, false, true}; !slices.Equal(overdue, want) {
+		t.Errorf("overdue: %v, want %v", overdue, want)
+	}
 }

@@ -24,7 +24,9 @@ type Pos = oplog.Pos
 type History struct {
 	// Visits, if set, says about how many rows showing an operation would visit, besides those
 	// that it writes. From limit.CostlyRows on, the operation waits for StageCostly.
-	Visits func(ledger.Valid) int
+	// IsOverdue is set for a barrier in a backlog that an honest peer has taken, so that this
+	// replica has to catch up with it, whatever that costs.
+	Visits func(v ledger.Valid, isOverdue bool) int
 	// ShowEvery is the least time between two stagings of what has come due. It starts as
 	// limit.ShowEvery.
 	ShowEvery time.Duration

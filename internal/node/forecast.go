@@ -38,31 +38,32 @@ type forecaster struct {
 
 // visits says how many rows showing an operation would visit, besides those that it writes,
 // up to limit.CostlyRows. While nobody writes, there is nobody to spare, and it says none.
-func (f *forecaster) visits(v ledger.Valid) int {
-	rows, _ := f.forecast(v)
+func (f *forecaster) visits(v ledger.Valid, isOverdue bool) int {
+	rows, _ := f.forecast(v, isOverdue)
 	return rows
 }
 
 // ofImported returns what an operation of a file would change, if that is costly.
 func (f *forecaster) ofImported(v ledger.Valid) *change {
-	_, costly := f.forecast(v)
+	_, costly := f.forecast(v, true)
 	return costly
 }
 
-func (f *forecaster) forecast(v ledger.Valid) (rows int, costly *change) {
+func (f *forecaster) forecast(v ledger.Valid, isOverdue bool) (rows int, costly *change) {
 	if !f.node.saves.anyoneWroteLately() {
 		return 0, nil
 	}
 	if v.Revises() {
-		return f.forecastBarrier(v)
+		return f.forecastBarrier(v, isOverdue)
 	}
 	return f.forecastCascade(v)
 }
 
-// forecastBarrier lets barriers pass unexamined just after a speculation, and once it has
-// spent too long on them. So a backlog of them costs only its net effect.
-func (f *forecaster) forecastBarrier(v ledger.Valid) (rows int, costly *change) {
-	if f.adopting.Load() != nil || f.foresight >= limit.ForesightTime {
+// forecastBarrier lets overdue barriers pass unexamined just after a speculation, and once it
+// has spent too long on them. So a backlog of them costs only its net effect.
+func (f *forecaster) forecastBarrier(v ledger.Valid, isOverdue bool) (rows int, costly *change) {
+	isBusy := f.adopting.Load() != nil || f.foresight >= limit.ForesightTime
+	if isOverdue && isBusy {
 		return 0, nil
 	}
 	start := time.Now()

@@ -108,7 +108,7 @@ func (h *host) keepBack() (release func()) {
 	h.speculator.turn <- struct{}{}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.history.Visits = func(v ledger.Valid) int {
+	h.history.Visits = func(v ledger.Valid, _ bool) int {
 		if v.Revises() {
 			return limit.CostlyRows
 		}
