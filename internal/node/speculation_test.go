@@ -255,9 +255,11 @@ func TestTwoLargeCascadesThatArriveTogetherAreBothShown(t *testing.T) {
 	func() {
 		founder.saveMu.Lock()
 		defer founder.saveMu.Unlock()
+		founder.mu.Lock() // Or it could relay the first, and the second would descend from that.
 		for i, thief := range thieves {
 			deletes = append(deletes, thief.forge(op.Rows{{Table: 1, Verb: op.Delete, Key: []op.Value{op.Int(int64(i + 1))}}}))
 		}
+		founder.mu.Unlock()
 		founder.eventually("both deletes are found costly", func() bool {
 			founder.mu.Lock()
 			defer founder.mu.Unlock()
