@@ -41,8 +41,10 @@ type Load struct {
 	// For the first TroubleLasts of Length, the rate is Surge times as high, if that is set,
 	// and a share Starved of the replicas have processors Slowdown times as slow.
 	// Delays to and from those are not counted. If Stall is set, no replica runs meanwhile.
+	// If Partition is, the network is cut in two halves.
 	TroubleLasts time.Duration
 	Stall        bool
+	Partition    bool
 	Surge        float64
 	Starved      float64
 	Slowdown     float64
@@ -211,6 +213,10 @@ func Latency(seed uint64, load Load) (Delays, error) {
 			n.Pause()
 			w.After(load.TroubleLasts, n.Resume)
 		}
+	}
+	if load.Partition {
+		w.Partition(func(h *simnet.Host) int { return nodeOf(h).index % 2 })
+		w.After(load.TroubleLasts, w.Heal)
 	}
 	w.Poisson(load.Rate, w.Now().Add(load.Length), measured)
 	if load.Surge > 1 {
