@@ -61,3 +61,4 @@ one chain of 50,000 operations to about two minutes. A higher rate would have ev
 `bench hostile` missed its bar of twice the calm p99, and the whole tail was in the attack's first two seconds. **A wrong guess:** that thirty receive windows opening at once filled the downlink.
 Thirty peers that sent 0.8 MB in all gave the same 630 to 680 ms. A member's new link was presumed to be prompt, so for a second each operation waited for two thirds of links that list nothing.
 A link now counts only once it has proved prompt (a8454b6), and the same thirty peers give 300 to 330 ms in those seconds.
+With all fifteen attacks, on 3 cores of a busy machine, two runs gave 487 and 452 ms against 449 and 290 when calm, and memory grew by 49 and 48 MB. One with 6 replicas gave 563 against 278, while the disk stalled.
