@@ -258,10 +258,20 @@ func (h *History) Appending(f func()) {
 
 // StageAll appends every waiting operation to the log, even a costly one. No save may be under way.
 func (h *History) StageAll() error {
+	return h.StageAllNeeded(func(*op.Op) bool { return true })
+}
+
+// StageAllNeeded is StageAll, but leaves the costly operations that are not needed.
+func (h *History) StageAllNeeded(isNeeded func(costly *op.Op) bool) error {
+	var left []*costly
 	for _, c := range h.window.costly {
-		h.window.release(c.waiting)
+		if isNeeded(c.op.Op()) {
+			h.window.release(c.waiting)
+		} else {
+			left = append(left, c)
+		}
 	}
-	h.window.costly = nil
+	h.window.costly = left
 	return h.stage(isAny)
 }
 

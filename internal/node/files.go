@@ -117,7 +117,8 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 	}
 	save := func(stage func() error) error {
 		err := take(func(time.Time) error {
-			if err := n.history.StageAll(); err != nil { // the file may have the same operations
+			mayNeed := func(o *op.Op) bool { return im.MayNeed(c.Checked, o) }
+			if err := n.history.StageAllNeeded(mayNeed); err != nil { // the file may have the same operations
 				return err
 			}
 			return stage()

@@ -151,6 +151,31 @@ func TestABarrierThatIsKeptBackIsRelayedAndHoldsUpNoWrite(t *testing.T) {
 	founder.wantNotes("cr", own)
 }
 
+func TestAnImportTakesABarrierThatIsKeptBackOnlyIfItNeedsThat(t *testing.T) {
+	founder := foundHost(t)
+	thief, clerk, offline := founder.enrol(), founder.enrol(), founder.enrol()
+	must(0, offline.Pause())
+	importFrom := func(from *host) {
+		var file bytes.Buffer
+		must(0, from.Export(from.ctx(), &file, must(clerk.Holdings())))
+		if report := must(clerk.Import(clerk.ctx(), &file, 0, nil)); report.Refused > 0 {
+			t.Fatalf("the import gave %+v", report)
+		}
+	}
+
+	defer clerk.keepBack()()
+	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}})).Op
+	clerk.eventually("the revocation is kept back", clerk.keepsBack)
+	unrelated := offline.note("o")
+	importFrom(offline)
+	clerk.wantNotes("o", unrelated)
+	if !clerk.keepsBack() {
+		t.Error("an import that has nothing to do with the revocation took it")
+	}
+	importFrom(founder)
+	clerk.wantNotes("o", revocation)
+}
+
 var children = flag.Int("children", 2*limit.CostlyRows, "how many rows TestALargeCascadeIsAppliedSpeculatively hides and shows")
 
 // forge saves row changes as they are, as a thief's program would.

@@ -106,6 +106,13 @@ func (im *Importer) Stage(c Checked) error {
 	return im.Resume()
 }
 
+// MayNeed reports whether an operation may have to be in the log before a batch is staged: the
+// batch may repeat it, fork its chain or descend from it.
+func (im *Importer) MayNeed(c Checked, o *op.Op) bool {
+	concerns := func(other *op.Op) bool { return other.Author == o.Author || slices.Contains(other.Parents, o.ID) }
+	return im.waitingBytes > 0 || im.Postponed() || slices.ContainsFunc(c.ops, concerns)
+}
+
 // Postponed reports whether some of the batch is left.
 func (im *Importer) Postponed() bool { return len(im.ready) > 0 }
 
