@@ -10,6 +10,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [live-authority.md](live-authority.md): making grants and revocations cost what they touch, and forgetting cancelled ones
 - [bounding-a-thief.md](bounding-a-thief.md): allowances, proofs, leftovers and the parent rule, and the header that they need
 - [nested-forks.md](nested-forks.md): why replicas did not converge after colluders nested their forks, and why silent links delayed writes
+- [pacing-a-thief.md](pacing-a-thief.md): relaying a costly operation while it waits, and giving each sponsor a share of the time
 - [attacks-on-real-processes.md](attacks-on-real-processes.md): what valid operations cost a replica with links and a writer, and what still misses
 - [two-builds.md](two-builds.md): testing a rules number that does not exist yet, and other processors
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge

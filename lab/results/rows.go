@@ -104,6 +104,8 @@ var Rows = []Row{
 	{Name: "thief-coordinator", Title: "A stolen coordinator", Args: "thief --role coordinator", Bars: afterTheft},
 	{Name: "thief-flood", Title: "The same, at its link's rate", Args: "thief --role coordinator --mb-per-s 0", Bars: []Bar{
 		report("p99_ms"), report("revoke_s"), report("disk_growth_mb")}},
+	{Name: "thief-patient", Title: "The same, only as fast as it is taken", Args: "thief --role coordinator --style patient", Bars: afterTheft},
+	{Name: "thief-small", Title: "The same, in small transactions", Args: "thief --role coordinator --style small", Bars: afterTheft},
 	{Name: "thief-forks", Title: "A stolen volunteer that forks too", Args: "thief --role volunteer --forks", Bars: []Bar{
 		report("p99_ms"), report("disk_growth_mb")}},
 }
