@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/wire"
@@ -11,6 +12,9 @@ import (
 // Holdings is what the stopped replica's folder holds by itself.
 func (a *Agent) Holdings() ([]*wire.Op, error) {
 	file, err := a.Folder.ExportCopy()
+	if err != nil && strings.Contains(err.Error(), "does not hold the database yet") {
+		return nil, nil // An emptied folder holds nothing until the genesis has come. The judge decides whether it should have held more.
+	}
 	if err != nil {
 		return nil, err
 	}
