@@ -11,6 +11,7 @@ package flat
 import (
 	"reflect"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -127,6 +128,31 @@ func Reclaim() {
 	}
 }
 
+// A pacer does for mappings what GOGC does for the heap. Without it, work that drops large arrays
+// and makes little other garbage, such as a query of a past version, could use up all memory.
+type pacer struct {
+	mu    sync.Mutex
+	least int64 // the fewest bytes that have been mapped since a collection was last due
+}
+
+var pace pacer
+
+// leastGrowth is the growth of the mappings that is not worth a collection, however few there were.
+const leastGrowth = 64 << 20
+
+// isDue takes the bytes that were mapped before and after a new mapping. It reports whether they
+// have doubled since it last said so.
+func (p *pacer) isDue(before, after int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.least = min(p.least, before)
+	if after-p.least < max(p.least, leastGrowth) {
+		return false
+	}
+	p.least = after
+	return true
+}
+
 // LiveBytes collects garbage, and returns the size of the heap and of all mappings, used or not.
 // It takes some milliseconds, and is for measurements.
 func LiveBytes() int {
@@ -147,7 +173,10 @@ func newMapping(size int) *mapping {
 	if bytes == nil {
 		return nil
 	}
-	mapped.Add(int64(size))
+	total := mapped.Add(int64(size))
+	if pace.isDue(total-int64(size), total) {
+		Reclaim()
+	}
 	m := &mapping{bytes}
 	runtime.AddCleanup(m, func(bytes []byte) {
 		mapped.Add(-int64(len(bytes)))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -69,8 +70,8 @@ func TestAnIndexKeepsItemsWhoseHashesCollide(t *testing.T) {
 
 func TestOnlyItemsWithoutPointersLeaveTheHeap(t *testing.T) {
 	type nested struct {
-		numbers [2]uint32
-		texts   [1]struct{ text string }
+		Numbers [2]uint32
+		Texts   [1]struct{ Text string }
 	}
 	if Make[nested](leastMapped).mapping != nil || Make[*int](leastMapped).mapping != nil || Make[[]byte](leastMapped).mapping != nil {
 		t.Error("the collector would not see these pointers")
@@ -94,6 +95,23 @@ func TestAMappingLastsAsLongAsAnyCopyOfItsArray(t *testing.T) {
 		t.Error("growing lost an item")
 	}
 	awaitMapped(t, 0)
+}
+
+func TestDroppedMappingsBringOnACollection(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	if Make[byte](leastMapped).mapping == nil {
+		t.Skip("this build keeps every array in the heap")
+	}
+	awaitMapped(t, 0)
+	for range 4000 {
+		before := mapped.Load()
+		Make[byte](1 << 20)
+		time.Sleep(time.Millisecond)
+		if mapped.Load() <= before {
+			return
+		}
+	}
+	t.Errorf("%d bytes are mapped, and no array has any of them", mapped.Load())
 }
 
 func awaitMapped(t *testing.T, want int64) {
