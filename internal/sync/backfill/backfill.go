@@ -28,7 +28,6 @@ type Walk struct {
 	partition string // every ancestor is in this partition or the root
 
 	goals   map[op.ID]bool // the operations that it set out to fetch
-	extras  []op.ID        // see AskAlsoFor
 	brought int            // how many missing ancestors the link has sent
 
 	// levels has ids that are missing. Those of each level are ancestors of the level before.
@@ -49,7 +48,8 @@ type Walk struct {
 }
 
 type level struct {
-	ids []op.ID
+	ids    []op.ID
+	extras []op.ID // what else the last request for them named: see AskAlsoFor
 	// answer is the message that answered for those, if it is kept.
 	answer []byte
 }
@@ -66,8 +66,9 @@ func New(history dag.Reader, verify func([]*op.Op) []op.Verified, partition stri
 // AskAlsoFor adds to the walk's first request some operations that will be needed later. It takes
 // those that the answer has room for with all their ancestors, and does not go after the rest.
 func (w *Walk) AskAlsoFor(request *wire.WantAncestors, ids []op.ID) {
-	w.extras = ids[:min(len(ids), wire.MaxWanted-len(request.IDs))]
-	request.IDs = slices.Concat(request.IDs, w.extras)
+	extras := ids[:min(len(ids), wire.MaxWanted-len(request.IDs))]
+	w.lowest().extras = extras
+	request.IDs = slices.Concat(request.IDs, extras)
 }
 
 // Seeks reports whether an operation is one of those that the walk set out to fetch.
@@ -121,6 +122,7 @@ func (w *Walk) Request() *wire.WantAncestors {
 	if w.Done() {
 		return nil
 	}
+	w.lowest().extras = nil // A liar could otherwise seem to deliver for ever, by repeating one of its own.
 	return &wire.WantAncestors{IDs: w.lowest().ids}
 }
 
@@ -210,7 +212,7 @@ func (w *Walk) findBelow(ops []*op.Op, standings map[op.ID]standing) {
 // linked lists the operations in an answer to which hashes lead from the lowest level, children first.
 func (w *Walk) linked(m *wire.Ancestors) (ops []*op.Op, err error) {
 	isLinked := map[op.ID]bool{} // false once the operation has been met
-	for _, id := range slices.Concat(w.lowest().ids, w.extras) {
+	for _, id := range slices.Concat(w.lowest().ids, w.lowest().extras) {
 		isLinked[id] = true
 	}
 	size := 0

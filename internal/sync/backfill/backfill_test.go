@@ -107,6 +107,19 @@ func TestAWalkDoesNotGoAfterItsExtras(t *testing.T) {
 	}
 }
 
+// Other links count on a walk for as long as its answers are of use.
+func TestExtrasAreOfUseOnlyInTheAnswerThatTheyWereAskedFor(t *testing.T) {
+	wanted, rubbish := syncnet.NewAuthor("thief").Next(), chainOf(syncnet.NewAuthor("other"), 2)[1]
+	_, walk := start(wanted)
+	walk.AskAlsoFor(walk.Request(), []op.ID{rubbish.Op().ID})
+	walk.OnAncestors(answer(rubbish), 0)
+	walk.Climb(1, nil)
+	walk.Request()
+	if useful, err := walk.OnAncestors(answer(rubbish), 0); useful > 0 || err != nil {
+		t.Errorf("the same extra again: %d, %v", useful, err)
+	}
+}
+
 func TestALinkCanAddNothingOfItsOwn(t *testing.T) {
 	wanted, other := syncnet.NewAuthor("thief").Next(), syncnet.NewAuthor("other").Next()
 	_, walk := start(wanted)
