@@ -32,7 +32,7 @@ func (n *Node) Named(ctx context.Context, name string) ([]replica.Namesake, erro
 	})
 }
 
-// stageAction stages an action within a step.
+// stageAction stages an action within a save.
 func (n *Node) stageAction(now time.Time, a replica.Action) (replica.Result, error) {
 	if a.WritesNames() || a.Schema != "" {
 		if err := n.projector.settle(); err != nil {

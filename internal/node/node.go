@@ -6,8 +6,8 @@
 //
 // A step (step.go) is the replica's dealing with its peers. Every 20 to 80 ms, one goroutine
 // reads the links, has the sync engine verify and admit what has come, and writes to each
-// link. It holds the step's lock, and never waits for the disk, the tables or a client.
-// What it admits goes into the history's window, and is relayed from there.
+// link. It holds the step's lock (Node.mu), and never waits under it for an fsync, the tables or
+// a client. What it admits goes into the history's window, and is relayed from there.
 //
 // A save (save.go) moves operations into the log and the tables:
 //

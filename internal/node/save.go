@@ -70,8 +70,9 @@ func (n *Node) admitAppending(now time.Time) {
 	n.inbox.hasten()
 }
 
-// stepWith saves what stage stages, or nothing if it fails. When stage runs, nothing is
-// staged and the tables show the whole log, so a write descends from just what it has seen.
+// stepWith makes a save, not a step, on the caller's goroutine. It saves what stage stages, or
+// nothing if stage fails. When stage runs, nothing is staged and the tables show the whole log,
+// so a write descends from just what it has seen.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
 	n.writers.enter()
 	defer n.writers.leave()

@@ -10,8 +10,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A writeLock makes one replica's transactions serial. Quick writes share it, since the
-// step runs those one after another. A transaction whose SQL runs outside the step holds
+// A writeLock makes one replica's transactions serial. Quick writes share it, since a
+// save runs those one after another. A transaction whose SQL runs outside a save holds
 // it alone. It is granted in the order of asking, and syncing never needs it.
 type writeLock struct {
 	shares   *semaphore.Weighted

@@ -28,7 +28,7 @@ func (w *writers) leave() {
 func (w *writers) any() bool { return w.count.Load() > 0 }
 
 // giveWay waits until a write that is in progress has ended, but for no longer than patience.
-// It never waits for a second, so writes cannot starve steps. It returns how long it waited,
+// It never waits for a second write, so writes cannot starve steps. It returns how long it waited,
 // and is for one goroutine at a time.
 func (w *writers) giveWay(patience time.Duration) time.Duration {
 	select {

@@ -1,8 +1,8 @@
-// Package limit gathers every bound in the system.
+// Package limit gathers the system's bounds, but for lesser ones that one package keeps to itself.
 //
 // The limits in protocol.go decide what is valid. Every replica must agree on
 // them for ever, so changing one needs a new rules number. The quotas in
-// quota.go are local: they may delay an operation, and never judge it.
+// the other files are local: they may delay an operation, and never judge it.
 package limit
 
 import "math"

@@ -1,5 +1,5 @@
 // Package dag says what the sync protocol needs of a replica's history. Package history is the
-// real one, and tests give the protocol a lighter.
+// real one, and tests give the protocol a lighter one.
 package dag
 
 import (

@@ -1,6 +1,7 @@
-// Package engine is the sync protocol, as a state machine. It does no I/O and reads no clock, and
-// no result depends on the timing of a goroutine, so the same code runs on real links and in the
-// simulator. "Peer messages" in docs/protocol.md specifies what it sends.
+// Package engine is the sync protocol, as a state machine. It opens no socket or file, and reads
+// the log only through its History. It reads no clock, and no result depends on the timing of a
+// goroutine, so the same code runs on real links and in the simulator. "Peer messages" in
+// docs/protocol.md specifies what it sends.
 //
 // # From a write to its being readable elsewhere
 //
@@ -12,40 +13,58 @@
 //  2. A peer finds the parents, which are given as distances back in the list. It works out the
 //     id, checks the signature in a batch with others, and has the history validate the
 //     operation (package pending). The operation then joins the peer's own list.
-//  3. The peer pushes it on to some of its links, and only announces it to the rest. Those that
-//     lack it pull it from whichever link answers soonest, and ask another if that one is late
-//     (packages missing and fetch). So it spreads, with no routes and no trees.
-//  4. Once two thirds of a replica's links have listed the operation, it is saved and shown.
-//     The replica's next credit acknowledges it.
+//  3. The peer announces it on its own links. It pushes the bytes too only in a large network, and
+//     only for the few operations that have come the fewest hops. Those that lack it pull it from
+//     whichever link answers soonest, and ask another if that one is late (packages missing and
+//     fetch). So it spreads, with no routes and no trees.
+//  4. Once two thirds of a replica's prompt links have listed the operation, or after
+//     limit.ShowAfter, it is saved and shown (package history). The replica's next Credit message
+//     acknowledges it.
 //
 // A backlog is only a longer list. When a link opens, the two ends find where the list should
 // start (package reconcile), and from then on there is one mode.
 //
 // # Words
 //
+// These add to docs/glossary.md.
+//
+//   - To list an operation, or to announce it, is to send its entry. The sender does that, and the
+//     reader gives credit, which says how many more entries it will take.
+//   - A link is prompt if it lists most operations about as soon as they are admitted here.
 //   - A list, in the code, is the part of that one list which a link has been told since its last
 //     Start. Entries are numbered for each link, and are not the history's indexes.
 //   - A name is the first bytes of the hash of a chain, and a seq. It is only a guess at an id,
 //     until a signature or the checksum of its batch of entries confirms it.
 //   - A record is an operation's short form, with distances and names for parents. The full form
-//     has their ids, and is fetched when a record fails. The rest is the body and signatures in either.
+//     has their ids, and is fetched when a record fails. Both forms end with the same bytes, the
+//     body and signatures, which the code calls the rest.
+//   - An operation is unwanted if it would be cancelled here, as a revoked key's is. It is admitted
+//     only as the ancestor of one that is wanted, which is said to carry it.
 //   - An entry is settled once its operation is held, or has been passed over as unwanted.
 //   - The head of a list is its first entry that is not settled. It is not a head of the DAG.
 //   - Level is the message that ends a backlog. A list that has sent it is live.
 //
 // # When the line is the limit
 //
-// A replica that joins reads only the few lists that deliver best, and chokes the rest (choke.go).
-// One whose uplink is full serves backlog to a reader at a time (package uplink). If that uplink is
-// narrow too, the replica becomes a leaf, and leaves relaying to its peers (leaf.go).
+// The line is the device's own connection, which all its links share. A replica whose uplink is
+// full serves backlog to one reader at a time (package uplink). If that uplink is narrow too, the
+// replica becomes a leaf, and leaves relaying to its peers (leaf.go).
+//
+// Three kinds of replica read only the few lists that deliver best, and choke the rest: one with
+// a long backlog to fetch, a busy leaf, and one whose processor is short. Package fetch chooses the
+// lists, and choke.go here has what follows for the links.
 //
 // # Where to look
 //
 // A link holds two conversations: this replica as the reader of the peer's list (reading.go), and
 // as the sender of its own (sending.go, serve.go). Flush drives both (flush.go). Who may read what
 // is in access.go and groups.go. Package wire has the messages, package names the short names in
-// them, and package backfill fetches the ancestors that a list has left out. The tunables are in
-// peers.go of package limit, and ../mechanisms_test.go names the test that needs each mechanism.
+// them, and package backfill fetches the ancestors that a list has left out. Package dag is the
+// interface to the history, and package ring is a queue.
+//
+// The main tunables are in peers.go of package limit. Those of Cadence are in its quota.go, and
+// many lesser ones are constants beside their use. ../mechanisms_test.go names the test that needs
+// each mechanism.
 //
 // # Two laws
 //
