@@ -120,8 +120,8 @@ const (
 	// TableCacheBytes is how much of the rows' merge state stays in memory. A
 	// large step may hold four times as much until the next checkpoint.
 	TableCacheBytes = 8 << 20
-	// GroupCacheShare divides that, and WarmPageBytes, on a device that follows only some groups when
-	// it starts. Even the busiest group has under a fifth of the peak rate.
+	// GroupCacheShare divides that, the caches of pages and what is kept of the log's end, on a device that
+	// follows only some groups when it starts. Even the busiest group has under a fifth of the peak rate.
 	GroupCacheShare = 4
 	// A step, which is what is sorted by row in memory, ends at either bound.
 	TableStepChanges = 1 << 16

@@ -178,6 +178,13 @@ func (l *Log) trimTail() {
 	l.publish()
 }
 
+// DivideRecent keeps in memory only one part in so many of the recent entries and bytes that the
+// options allow. It is for a log that grows slowly.
+func (l *Log) DivideRecent(parts int) {
+	l.opts.RecentOps = max(l.opts.RecentOps/parts, 1)
+	l.opts.RecentBytes /= parts
+}
+
 // usualTailShare is the part of Options.RecentOps that stays in memory while parents are recent.
 const usualTailShare = 5
 

@@ -87,6 +87,14 @@ func Open(fsys disk.FS, name string) (*Store, error) {
 // SetWarmBytes sets the memory for pages that keep changing, in place of limit.WarmPageBytes.
 func (s *Store) SetWarmBytes(bytes int) { s.warmth.budget = bytes / Size }
 
+// DivideCaches leaves the store one part in so many of the usual memory for pages. Nothing
+// but the writer may have used the store yet.
+func (s *Store) DivideCaches(parts int) error {
+	s.slots.cache = newCache(limit.PageCacheBytes / parts)
+	s.SetWarmBytes(limit.WarmPageBytes / parts)
+	return s.writer.Exec(fmt.Sprint("PRAGMA cache_size=", limit.WriterCacheBytes/parts/Size))
+}
+
 // AlwaysPatch has pages written as patches however small the database is. It lets a test reach
 // what otherwise takes a large one.
 func (s *Store) AlwaysPatch() { s.patchedBytes = 0 }

@@ -90,8 +90,8 @@ func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 		r.Ledger.SetFollower(signer.Key(), o.Follow)
 	}
 	if _, all := r.Ledger.Followed(); !all {
-		o.Tables.CacheBytes = cmp.Or(o.Tables.CacheBytes, limit.TableCacheBytes/limit.GroupCacheShare)
-		o.Tables.WarmBytes = cmp.Or(o.Tables.WarmBytes, limit.WarmPageBytes/limit.GroupCacheShare)
+		r.Log.DivideRecent(limit.GroupCacheShare)
+		o.Tables.CacheShare = limit.GroupCacheShare
 	}
 	snapshot, err := r.openTables(folder, o.Tables, o.RebuildTables)
 	if errors.Is(err, tables.ErrDamaged) {

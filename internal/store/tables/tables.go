@@ -48,6 +48,7 @@ type Pos = bitmap.Pos
 // Options trade memory for speed, and never change a result. Zero means the
 // default in package limit.
 type Options struct {
+	CacheShare   int // if set, divides the default size of each cache
 	CacheBytes   int
 	StepChanges  int
 	TailBytes    int
@@ -61,7 +62,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	return Options{
-		CacheBytes:   cmp.Or(o.CacheBytes, limit.TableCacheBytes),
+		CacheBytes:   cmp.Or(o.CacheBytes, limit.TableCacheBytes/max(o.CacheShare, 1)),
 		StepChanges:  cmp.Or(o.StepChanges, limit.TableStepChanges),
 		StepBytes:    cmp.Or(o.StepBytes, limit.TableStepBytes),
 		TailBytes:    cmp.Or(o.TailBytes, limit.TableTailBytes),
@@ -162,6 +163,11 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	store, err := pages.Open(fs, File)
 	if err != nil {
 		return nil, err
+	}
+	if o.CacheShare > 1 {
+		if err := store.DivideCaches(o.CacheShare); err != nil {
+			return nil, errors.Join(err, store.Close())
+		}
 	}
 	if o.WarmBytes != 0 {
 		store.SetWarmBytes(o.WarmBytes)
