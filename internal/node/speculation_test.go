@@ -277,10 +277,16 @@ func TestTwoLargeCascadesThatArriveTogetherAreBothShown(t *testing.T) {
 
 	// The founder is the thieves' only peer. It judges both deletes before it may save either.
 	var deletes []op.ID
+	isCostly := map[op.ID]bool{}
 	func() {
 		founder.saveMu.Lock()
 		defer founder.saveMu.Unlock()
 		founder.mu.Lock() // Or it could relay the first, and the second would descend from that.
+		founder.history.Visits = func(v ledger.Valid, isOverdue bool) int {
+			rows := founder.forecaster.visits(v, isOverdue)
+			isCostly[v.Op().ID] = rows >= limit.CostlyRows
+			return rows
+		}
 		for i, thief := range thieves {
 			deletes = append(deletes, thief.forge(op.Rows{{Table: 1, Verb: op.Delete, Key: []op.Value{op.Int(int64(i + 1))}}}))
 		}
@@ -288,7 +294,7 @@ func TestTwoLargeCascadesThatArriveTogetherAreBothShown(t *testing.T) {
 		founder.eventually("both deletes are found costly", func() bool {
 			founder.mu.Lock()
 			defer founder.mu.Unlock()
-			return founder.history.Find(deletes[0]) != 0 && founder.history.Find(deletes[1]) != 0
+			return isCostly[deletes[0]] && isCostly[deletes[1]]
 		})
 	}()
 	for _, id := range deletes {

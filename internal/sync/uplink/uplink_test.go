@@ -181,7 +181,7 @@ func TestALineThatReceivesMuchIsNotNarrow(t *testing.T) {
 	for received, narrow := range map[int]bool{0: true, 50_000: false} {
 		l := newLine(90_000, 20)
 		l.live = true
-		for range 80 {
+		for range 100 {
 			l.Received(l.now, received)
 			l.run(100*time.Millisecond, 25_000)
 		}
