@@ -72,7 +72,7 @@ of grants in less time than its line allows, and one held an acknowledgement on 
 A reviewer found three more by reading, and by porting the first protocol's tests. A `Credit` that crossed a `Start` could get an honest sender blamed. A reader that connected again went to the front
 of the line for a slot. And a member that earned memory and then stalled kept 10 MB for as long as its link lasted; such a link is now closed (8ddda70).
 
-**Open: three of the first protocol's tests still miss their limits.** `go test ./internal/sync/engine -known-misses` runs them.
+**Three of the first protocol's tests missed their limits**, until 6ff3075. They are [in the suite again](replaced-tests.md).
 
 | | simulated time | the old limit | what was tried |
 | --- | --- | --- | --- |

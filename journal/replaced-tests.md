@@ -3,6 +3,7 @@
 When a fault test fails, the system is mended. A test may be replaced only if it was wrong, by one as strict, and someone who did not write the change
 checks that. This is that check, for everything since the parent of 439a422. It compared the names of all tests before and after, and read the changes to
 the simulator, to the tests of crashes and disks, to the limits and judges of `check`, and to what makes a benchmark `ok`.
+The first three sections go up to 38b4a4f, and [the fourth](#from-38b4a4f-to-bf4384f) from there.
 
 ## Weakened: the first sync's tests
 
@@ -13,10 +14,10 @@ simulated network now also charges for packet headers, about 7%, which explains 
 | case | limit | found | now |
 | --- | --- | --- | --- |
 | A member earns memory with 25,000 operations, and then stalls its list. What it still holds afterwards | 1 MB | **30,689 records, about 10 MB, a minute later.** Four such hold 120,666 | mended in 8ddda70, and restored |
-| 600 KB leaves a phone for five readers, behind four that announce nothing | 15 s | **19.7 s.** Behind four slow ones that relay, 8.5 s | open. At da8618e, 19.7 and **21.3 s** |
-| A phone's uplink with eight readers becomes fast | 4 s | **7.4 s** | open. At da8618e, **9.6 s** |
+| 600 KB leaves a phone for five readers, behind four that announce nothing | 15 s | **19.7 s.** Behind four slow ones that relay, 8.5 s | mended in 6ff3075, and restored: 12.9 and 13.0 s |
+| A phone's uplink with eight readers becomes fast | 4 s | **7.4 s** | mended in 6ff3075, and restored: 3.7 s |
 | A joiner takes 20,000 operations from six peers. Duplicates | 2% | **5.8%** | none since the round's last fixes, and restored |
-| A phone takes 30,000 operations from twelve peers | 30 s | **34.5 s** | open. At da8618e, 35.0 s |
+| A phone takes 30,000 operations from twelve peers | 30 s | **34.5 s** | mended in 6ff3075, and restored: 28.9 s |
 | The same phone's requests | 60,000 | 35,052 | restored |
 | A megabyte leaves a phone for twenty readers | 30 s | 24.9 s | restored |
 | Readers that announce nothing are served | 30 s | 8.7 s | restored |
@@ -28,21 +29,21 @@ simulated network now also charges for packet headers, about 7%, which explains 
 | 25,000 cancelled operations cross two hops. It had become 28 s, on lossy links | 15 s | 13.5 s | restored, beside the other |
 | Branches that a lone forker gets in. Only lower bounds were left | 10 | holds | restored |
 
-The restored ones are in `readers_test.go` and `senders_test.go` of `sync/engine`, and in `testing/liar`. The open ones still fail: `go test ./internal/sync/engine -known-misses` runs them.
+All are now in the suite, in `readers_test.go` and `senders_test.go` of `sync/engine`, and in `testing/liar`.
 
 Some limits went with the design that they measured, and were not restored.
 
 - A flood of the shortest messages had to close its link. It no longer does, and the flooders' test excuses it. That test also lost its bound on memory,
   for which `TestThirtyLiarsTakeBoundedMemory` stands in, though only for liars that have earned nothing. The first case above covers the others.
 - A rejoin may take 400 ms to its first operation, where 250 were allowed, and a small one 16 KB, where 13 were.
-- A postponed revocation was passed on meanwhile. It now waits.
+- A postponed revocation was passed on meanwhile. It then waited, until 0157026 had it relayed again.
 - The tests of devices restored 127 times, of vouching and of routes have no subject left. Five branches now suspend a key, by design.
 
 ## Weakened: the simulator
 
 | change | why it was made | verdict |
 | --- | --- | --- |
-| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), where it did before: under `--phones`, without CUBIC. Of seeds 1 to 160, **101 failed it, with 30.3 s**, and the next worst used 21 s. That is open: at da8618e, seed 101 uses **47 s** |
+| e459061: on phones, a fixed bound in place of a clock that stopped during first copies | The heavy attack was to run everywhere | **Far looser.** The bounds were 2 to 29 minutes for runs of under 3, so a stall of minutes would pass. The old rule now applies as well (`carriage.go`), where it did before: under `--phones`, without CUBIC. Of seeds 1 to 160, **101 failed it, with 30.3 s**, and the next worst used 21 s. At da8618e, seed 101 used 47 s. At 83ece8b all 160 pass |
 | `TestEveryWriteIsFetchedAboutOnce` became a test of delay alone | The new sync pulls by design | **Looser.** It had allowed 20% duplicates, and they had risen to 34%. Since e1149f2 the bound holds again, and is restored |
 | `TestAFastUplinkThatStaysFull` kept seed 5426 while the generator changed | By accident | **It had stopped testing anything.** The seed now gives a phone's line and no heavy chain. The case is now set up directly, in `sync/engine`: 23.9 s of 30 |
 | 81a2bdf: the bound allows for the grants that a joiner lacks | One seed needed 45 s for the grants alone, of 47 | Sound: no protocol could have passed. With backlogs on narrow lines, the loose bound is still the only one |
@@ -57,11 +58,11 @@ Some limits went with the design that they measured, and were not restored.
 | 3a4e37e: `TestASpoiltCopyDoesNotBlockTheTrueOne` is split | The honest copy now comes before the proof of the lie | Acceptable. The race is stricter, and the protocol promises no blame without the full form. But nothing shows that such a liar is charged |
 | d513892: the test of endless pulls is shorter, with 5% of slack | Its attack never reached the limit | Sound, and stricter in effect: it now fails if the attack does not land |
 | 32579ee: the flood of unwanted operations is longer, and the copies whose parent never comes are 20, not 100 | Both passed with their mechanisms off | Sound. The flood's slack is smaller, and the 20 are few enough to be pushed, which is the attack |
-| A backlog leaves a phone "at a quarter of the speed" within 100 s, where 68 was first written | 68 was a guess, and 89 was seen | **Loosened after it failed.** One copy takes 44 s, so nothing shows that 68 was wrong. The limit of 68 s is restored among the `-known-misses`. That of 100 guards against regressions only, and [the miss is open](lists-without-routes.md) |
+| A backlog leaves a phone "at a quarter of the speed" within 100 s, where 68 was first written | 68 was a guess, and 89 was seen | **Loosened after it failed.** One copy takes 44 s, so nothing shows that 68 was wrong. Since 6ff3075 it takes 55 s, and the limit is 68 again |
 | `TestAPhoneWithThirtyPeersKeepsUpAsALeaf` has 1 s, where 800 and 900 ms were first written, and no bound on records served | The first bounds were guesses | Loosened after it failed, but acceptable: 1 s is the benchmark's own bar, and the share of the uplink bounds what is served |
 | c3aeb79: a replica that is down counts as not converged | The simulator crashed on it | Sound. The bound is unchanged, and the time that it is down counts against it |
 | `sim chaos --mixed` gives 3 seeds in 20 to groups | Groups had no search | Sound. No seed of the test suite changes. To replay an older seed that is 10 to 12 modulo 20, leave out `--mixed` |
-| 1b7cd69: four cases that fail run only with `-known-misses` | The suite must pass | Their workloads and limits are the old ones. **The suite is less strict than it was** until they are mended |
+| 1b7cd69: four cases that fail run only with `-known-misses` | The suite must pass | Their workloads and limits are the old ones. The suite was less strict until 6ff3075 mended them, and removed the flag |
 | 974ccdc: a replica that is behind shows in large batches, and not seldom | The mechanism was replaced | Sound. It is not a fault test |
 | 50cd422: with discovery, a benchmark starts after 30 s whatever links there are | It used to give up after 3 minutes | Acceptable. The run is harsher, but too few peers no longer fails it, and shows only in `linked_s` |
 | 8765749: in `overload --writers`, the writers without replicas name the real replicas' writes too | They named heads that their replica had covered, which no device would | Sound. Limits, rate and seeds are the same. The real writes now come from a quarter of the replicas, so earlier figures are not comparable |
@@ -76,6 +77,34 @@ Some limits went with the design that they measured, and were not restored.
 
 The tests of crashes, power loss and damage in `oplog`, `pages` and `node` were only added to. The 30 s of `check`, its seeds and its sizes are as they were.
 
+## From 38b4a4f to bf4384f
+
+This check read every line that was changed or removed in the tests, in `internal/testing`, in `check` and in `lab`. No limit on time, bytes or memory was
+raised, and no seed was changed. **One assertion is gone, and the code does not pass it:** the first row.
+
+| change | why it was made | verdict |
+| --- | --- | --- |
+| 6ff3075: `TestAFullUplinkServesOneReaderAtATime` no longer demands that the line is found to be narrow. `TestALineThatReceivesMuchIsNotNarrow` sends live traffic in place of backlog | Backlog now keeps to a window, and builds no long queue | **Less strict.** With the assertion put back, the test fails: a phone that only serves backlog need not become a leaf any more. One that is filled by live traffic still must, which the second test now demands. That test had also gone from 10 s to 8, and has 10 again |
+| 6ff3075: `-known-misses` is gone | The four cases were mended | Sound. They run in the suite with their old workloads and limits of 15, 4, 30 and 68 s, and take 13.0, 3.7, 28.9 and 55.3 s. The case with 100 s went, since that with 68 covers it |
+| 6ff3075: the other tests of `uplink` count the readers that are sent bytes, and not the holders of slots | There is now one slot | Sound. A reader must now be seen to spread again and again to keep its slot. Of ten readers that send no receipts, only one was shown to be served, and now all are again |
+| 0157026: `TestTwoLargeCascadesThatArriveTogetherAreBothShown` waited for both to be admitted, and not to be found costly | The list that it read was gone | Looser, since it could pass with no speculation. Restored |
+| 48b4106: the same test holds the founder's lock while the two are signed | On a slow machine the first was relayed, and the second descended from it | Sound. The test had failed to set up its own case, which is two concurrent cascades. No limit changed |
+| 0157026: `TestWritesGoOnWhileABarrierIsPostponed` became `TestABarrierThatIsKeptBackIsRelayedAndHoldsUpNoWrite` | The mechanism was replaced | Sound, and stricter: the barrier must be relayed, and a peer's write shown too |
+| 0157026: the test of listing beyond an unsaved revocation takes the horizon from a fake history | The history now works that out | Sound. `costly_test.go` of `history` tests the real one |
+| a8454b6: `TestAnOperationIsWidespreadOnceTwoThirdsOfTheLinksHaveListedIt` first lets its links prove prompt | A new link no longer counts | Sound. The rule changed, the assertions are the same, and a new test covers new links. It is not a fault test |
+| fe98520: a middling step in `pace_test.go` takes 8 ms, and not 6 | Steps lengthen from 30% of the time, and not from 22% | Sound. It follows a constant that was retuned, and is not a fault test |
+| 17f3ae5: `TestAReplicaThatIsBehindShowsInLargeBatches` lags by 8 s, and not 2 | Batches now grow with the lag | Sound. It is not a fault test. Nothing pins their size at a lag of 2 s any more |
+| bef32b4: an ancestor's bad signature is found on the way up, and not on the way down | Each is checked once | Sound. It is still found before the operation is admitted, and the link is blamed |
+| `TestThirtyLiarsTakeBoundedMemory` and the simulator count mappings as well as the heap | Large arrays left the heap | Sound, and needed. The bound of 32 MB is the same |
+| The test of the key cache evicts keys, and no longer has them share a prefix | The cache hashes whole keys | Sound. Collisions are tested in `flat` |
+| 865a337: `check` takes a folder that has no database yet to hold nothing, and not to be broken | An emptied replica was stopped before its genesis came | Sound. The judge still holds that disk to all that the replica had shown, answered and acknowledged |
+| 33fe482: `check` imports operations one by one, counts those taken, and judges a recount from the attempt that ran | | Stricter in all three |
+| c22fab2, a92385e: the benchmarks with groups are linked as discovery would link them, and every machine has the same mix | The old shape was not the product's | No bar changed, but every member now has a hub, so earlier figures are not comparable |
+| 4969440, c22fab2: hubs have a raised priority only with `--favour-hubs` | It had been silent | Stricter. The result says whether they were favoured |
+| 22b42d7: in `crowd`, the lab keeps to half of the cores | Its collector stopped the replica | Acceptable. No bar or load changed, but the replica has an easier time than in earlier figures |
+
+The tests of crashes and power loss were only added to: for the preallocated log, the tree of merge states, and torn sectors.
+
 ## Bugs found on the way
 
 Reading the sync protocol for this check found three more. Each is mended, and has a test.
@@ -83,3 +112,13 @@ Reading the sync protocol for this check found three more. Each is mended, and h
 - A `Credit` that crossed a `Start` let an honest sender run past the reader's limit, and be banned for it.
 - A reader that connected again went to the front of the line for upload slots. Five such left an honest one 1.7% of a phone's uplink.
 - A device that followed only a group which it had lost opened its lists again for ever.
+
+Reading the changes up to bf4384f found two more, which are mended and tested too.
+
+- A walk took its extras from every answer, and not only from the first. A liar could so repeat an operation of its own for ever, and seem to deliver, while
+  the honest links that needed the same ancestors left them to it (7cf2bcb).
+- Dropped mappings brought on no collection, so work that made little other garbage could pile them up without bound (b06e17e).
+
+No pointer into a mapping was found to outlive it. Besides reading for that, the tests of the store, the sync, the node and the simulator were run once with
+every array of 256 bytes or more mapped, and with a mapping made unreadable as soon as its array grew or shrank, but for the log's keys, which snapshots share. None faulted.
+All twenty of the simulator's planted bugs were caught at 83ece8b.

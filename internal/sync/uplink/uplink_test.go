@@ -117,8 +117,10 @@ func TestAnUplinkWithRoomServesEveryReader(t *testing.T) {
 	if served := l.countServed(100*time.Millisecond, 100_000); served != 10 || l.Narrow(l.now) {
 		t.Errorf("%d of the 10 readers that send receipts are served; narrow: %t", served, l.Narrow(l.now))
 	}
-	if got := l.got[l.links[0]]; got == 0 || got > 2*limit.UplinkBytes {
-		t.Errorf("a reader that sends no receipts was sent %d bytes", got)
+	for link := range l.mute {
+		if got := l.got[link]; got == 0 || got > 2*limit.UplinkBytes {
+			t.Errorf("a reader that sends no receipts was sent %d bytes", got)
+		}
 	}
 }
 
