@@ -10,12 +10,6 @@ import "time"
 // A Rate is a token bucket's size and refill.
 type Rate struct{ Burst, PerSecond float64 }
 
-// Forks.
-const (
-	Branches       = 4   // that a key may have without being suspended
-	MergedBranches = 128 // the most of its own that a device names in one merge
-)
-
 // Opening a list.
 const (
 	ExactChains    = 1024            // a reader with no more chains than this sends their tips, and does not guess
