@@ -2,6 +2,8 @@ package history
 
 import (
 	"cmp"
+	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -240,25 +242,29 @@ func (h *History) Op(i Index) (*op.Op, error) {
 	return w.op.Whole().Op().WithParents(op.AppendSorted(nil, ids)), h.Err()
 }
 
-// Heads lists the operations that have no child in their own partition, ascending. It goes through the whole window.
+// Heads lists the operations that have no child in their own partition, ascending. It goes through
+// the whole window, which is largest when the replica is behind, so it takes parents a word at a time.
 func (h *History) Heads() []Index {
-	heads := make(map[Index]struct{}, len(h.heads)+h.window.count)
+	heads := map[Index]uint64{} // the words of a bitmap, by their first Index
+	add := func(i Index) { heads[i-i%64] |= 1 << (i % 64) }
 	for _, p := range h.heads {
-		heads[h.order.indexOf(p)] = struct{}{}
+		add(h.order.indexOf(p))
 	}
 	for w := range h.window.all {
-		heads[w.index] = struct{}{}
-		h.indexes = w.parents.AppendTo(h.indexes[:0])
-		for _, parent := range h.indexes {
-			if _, isHead := heads[parent]; isHead && h.PartitionOf(h.Entry(parent).Author) == w.op.Op().Partition {
-				delete(heads, parent)
+		add(w.index)
+		for _, word := range w.parents {
+			for named := word.Bits & heads[word.First]; named != 0; named &= named - 1 {
+				bit := bits.TrailingZeros64(named)
+				if h.PartitionOf(h.Entry(word.First+Index(bit)).Author) == w.op.Op().Partition {
+					heads[word.First] &^= 1 << bit
+				}
 			}
 		}
 	}
-	sorted := make([]Index, 0, len(heads))
-	for i := range heads {
-		sorted = append(sorted, i)
+
+	var sorted bitmap.Sparse[Index]
+	for _, first := range slices.Sorted(maps.Keys(heads)) {
+		sorted = append(sorted, bitmap.Word[Index]{First: first, Bits: heads[first]})
 	}
-	slices.Sort(sorted)
-	return sorted
+	return sorted.AppendTo(nil)
 }
