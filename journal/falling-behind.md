@@ -59,6 +59,22 @@ The network now recovers, but it meets none of this run's bars on these machines
 
 All three come down to [what an operation costs](what-is-left-of-the-cost.md). About 50 µs of it is for parents, so fewer parents in the calm is the first thing to try.
 
+## Later: reading fewer lists
+
+With cheaper operations, the tail still came from the two or three machines whose hosts stole most. A replica there lengthened its steps, but went on paying for every one of its lists.
+So one whose processor is short now reads only the best lists, as a phone does, and spaces out its saves before its steps (fe98520).
+
+Its first run was far worse than the one before it, and we took it for a regression. That run had other hosts. These four ran one after another on the same 20 machines, with 280 replicas at peak for a minute each, at 986f9b4:
+
+| | median, ms | p99 | worst replica's p99 | µs an operation |
+| --- | --- | --- | --- | --- |
+| without fe98520 | 533 | 1,762 | 7,008 | 136 |
+| saves spaced out first | 527 | 1,400 | 3,550 | 139 |
+| **and fewer lists** | 512 | 772 | 1,457 | 133 |
+| and huge pages | 507 | 795 | 3,055 | 134 |
+
+That is one run each, and the worst machine lost 10 to 12% of its time in each. It does not help a machine that loses a quarter. Minutes later one of those machines did, and its replicas fell 20 s behind and stayed there, as did some on another.
+
 ## Wrong guesses
 
 - That 300 replicas would show what 1,000 do. They have a third of the parents, and so a quarter more room.

@@ -49,10 +49,33 @@ They do not fit in the window, so it most likely showed them all, and the merges
 
 On 1,000 real replicas, the same commit cured a collapse that followed the release of starved machines: an operation then cost 182 to 188 µs, where it had cost 286.
 
+## Later: the stall
+
+Three changes followed. The frontier narrows with the square of the lag, so that there is no threshold (17f3ae5, 1b5f49b). A large choice is staged in slices. And a local write goes before steps (04385b2, ccdc8df).
+Forty replicas then recovered from the stall for the first time: in 37 s at 986f9b4, with a `commit_p99_ms` of 204. [The table](../docs/benchmarks.md#results) has the later runs.
+
+## Later: the surge, which is still not cured
+
+Four times the rate for 20 s leaves a backlog of 150,000 operations. At 986f9b4, forty replicas had twice that three minutes later, and the lab then ran out of memory making the writers' merges.
+Sixteen replicas showed the same, so the trials below used those, and logged the window every two seconds. None was committed but the last.
+
+| trial | what happened |
+| --- | --- |
+| A window eight times as large, and holding for three minutes | No better. The window was not what gave way first. A replica that admitted under 256 operations a second for a moment took the network for quiet, and showed all that it held: 25,000 heads at once |
+| And a replica that is behind never counts as quiet | Most held on, to 190,000 operations and 390 MB. The quickest still let go, since their peers were slower and sent them little. But 37% of one replica's time went on finding its heads |
+| Find the heads a word of parents at a time (7e4cbaa) | Kept. Each list that was opened again went through every parent in the window, so falling behind had made a replica dearer |
+
+The second trial also lets a liar who trickles operations, and claims a backlog, hold back showing for a minute. It did not cure the surge, so it was not worth that.
+
+**The bottleneck** is that a replica must hold the whole backlog until later writes cover it, at 2 to 3 KB an operation. It cannot afford that, so it shows everything, and each write then needs dozens of merges.
+The benchmark makes this worse than the field would. Only its real replicas choose which held operations to name, so a dozen of them cover about 400 a second, where 40,000 devices would cover 60,000. The scaled simulator, in which every writer chooses, recovered in 98 s.
+
+What to try next: write held operations to the log without showing them, so that the window is no bound; and let each of the benchmark's writers make its own choice.
+
 ## What it costs
 
 - While a network recovers, others' writes are validated and relayed, but show a round or two of writes later.
-- The window may grow to four times its usual limit.
+- The window may grow to four times its usual limit, which is 96 MB.
 - Whoever has a thousand keys, or delivers most of a replica's operations while claiming a backlog, can delay its showing of writes that name none of its heads, by a minute at most.
 
 ## Wrong guesses
