@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -29,6 +30,8 @@ type gate struct {
 	lacksCarrier bool
 	// soughtCarrier is set once reachBy has been put off for that reason.
 	soughtCarrier bool
+	// unsynced is the followed groups that no linked peer has brought up to date.
+	unsynced []string
 }
 
 // A holding measures the log, but for fresh operations. It is zero only if the log is
@@ -174,7 +177,21 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
 		w.done, w.member, g.synced = true, p.Member, g.synced || p.Member
 	}
+	// The peer may have been caught up with before its list covered the group, or on an earlier link.
+	if w.done && g.awaitsGroupFrom(p) {
+		w.done = false
+		if now.Before(g.reachBy) {
+			w.until = now.Add(g.patience)
+		}
+	}
 	return w
+}
+
+// awaitsGroupFrom reports whether a peer lists a group that is not synced, and has yet to bring it.
+func (g *gate) awaitsGroupFrom(p engine.PeerStatus) bool {
+	return slices.ContainsFunc(g.unsynced, func(group string) bool {
+		return p.Lists.Has(group) && !(p.CaughtUp && p.CaughtUpIn.Has(group))
+	})
 }
 
 // progressed tells a peer that delivers from one that stalls or trickles. What

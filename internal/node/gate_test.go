@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 func TestGate(t *testing.T) {
@@ -184,6 +185,44 @@ func TestAGroupsCarrierIsAwaitedOnceTheRootHasCome(t *testing.T) {
 			}
 			now := start.Add(time.Duration(second) * time.Second)
 			if g.review(now, peers, 0, holding{1 + root + group, 100 * (root + group)}).IsZero() {
+				break
+			}
+			if g.holdsOwnChain(now, peers, 0) {
+				t.Fatalf("%s: after %d s it would take a write", name, second)
+			}
+		}
+		if second != test.opens {
+			t.Errorf("%s: opens after %d s, want %d", name, second, test.opens)
+		}
+	}
+}
+
+// The only peer was caught up with while its list covered just the root, or on a link that has since broken.
+func TestACarrierIsAwaitedAgainUntilItHasBroughtTheGroup(t *testing.T) {
+	const listsAt = 1
+	north := wire.Scope{Groups: []string{"north"}}
+	for name, test := range map[string]struct{ rate, opens int }{
+		"it delivers": {1000, listsAt + 20},
+		"it stalls":   {0, listsAt + 5},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.unsynced = north.Groups
+		second := 0
+		for ; second < 100; second++ {
+			got := max(second-listsAt, 0) * test.rate
+			peer := engine.PeerStatus{Key: op.Key{1}, Member: true, Started: true, CaughtUp: true}
+			g.lacksCarrier = second < listsAt
+			if !g.lacksCarrier {
+				peer.Lists, peer.HasOwn = north, true
+				peer.Behind = 20_000 - got
+				peer.CaughtUp = peer.Behind == 0
+			}
+			if peer.CaughtUp {
+				peer.CaughtUpIn = peer.Lists
+			}
+			now, peers := start.Add(time.Duration(second)*time.Second), []engine.PeerStatus{peer}
+			if g.review(now, peers, 0, holding{1 + got, 100 * got}).IsZero() {
 				break
 			}
 			if g.holdsOwnChain(now, peers, 0) {

@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -73,7 +74,7 @@ func (f *following) lacksCarrier(peers []engine.PeerStatus) bool {
 }
 
 // reviewGroups works out which groups are synced. It reports false if some have yet to be shown.
-func (n *Node) reviewGroups(peers []engine.PeerStatus) (done bool) {
+func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (done bool) {
 	was, w := n.following.Load(), &n.groups
 	if !was.Partitioned {
 		return true
@@ -86,7 +87,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus) (done bool) {
 		w.showing = milestone{}
 	}
 	var shown []string
-	if len(w.arriving) > 0 && w.showing.reached(n, readyState{}) {
+	if len(w.arriving) > 0 && w.showing.reached(n, readyState{}, position) {
 		shown, w.arriving = w.arriving, nil
 	}
 	next := *was

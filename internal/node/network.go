@@ -97,7 +97,7 @@ func (n *Node) leaveNetwork() error {
 	was := n.readiness.get()
 	apart := was
 	apart.inTouch = false
-	n.changeReadiness(now, was, apart)
+	n.changeReadiness(now, was, apart, n.shown.position())
 	n.mu.Unlock()
 	if m == nil {
 		return nil

@@ -146,9 +146,11 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if w.gate != nil {
 		again = n.reviewGate(now, peers, &next)
 	}
-	groupsShown := n.reviewGroups(peers)
+	// Both go by one position, or the replica could be ready a step before its groups are synced.
+	shown := n.shown.position()
+	groupsShown := n.reviewGroups(peers, shown)
 	w.changed = w.changed || !groupsShown
-	if !n.changeReadiness(now, was, next) || !groupsShown {
+	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		return now
 	}
 	if next.waited && next.caughtUp {
@@ -172,6 +174,7 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	// What others have written in the root is no sign that the replica has its own groups.
 	g.current = !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
 	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
+	g.unsynced = following.unsynced
 	again = g.review(now, peers, unreached, held)
 	s.waited = s.waited || again.IsZero() && held.ops > 0
 	s.caughtUp = g.synced
@@ -184,13 +187,13 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 
 // changeReadiness reports false if part of the change must wait. The replica may say that
 // it has what a peer had only once the tables show all that was admitted by then.
-func (n *Node) changeReadiness(now time.Time, was, next readyState) bool {
+func (n *Node) changeReadiness(now time.Time, was, next readyState, shown history.Pos) bool {
 	w := &n.peers
 	if n.synced() {
 		w.lastSyncMs = now.UnixMilli()
 	}
 	improves := next.waited != was.waited || next.caughtUp != was.caughtUp || next.inTouch && !was.inTouch
-	done := !improves || w.showing.reached(n, next)
+	done := !improves || w.showing.reached(n, next, shown)
 	if done {
 		w.showing = milestone{}
 	} else {
@@ -217,8 +220,8 @@ type milestone struct {
 	logged   history.Pos // the length of the log once all that was saved, or zero until then
 }
 
-// reached reports whether the tables show all that was admitted when it was first asked about this state.
-func (m *milestone) reached(n *Node, state readyState) bool {
+// reached reports whether the log up to shown has all that was admitted when it was first asked about this state.
+func (m *milestone) reached(n *Node, state readyState, shown history.Pos) bool {
 	state = readyState{waited: state.waited, caughtUp: state.caughtUp, inTouch: state.inTouch}
 	if m.admitted == 0 || m.state != state {
 		*m = milestone{state: state, admitted: n.history.Len()}
@@ -228,7 +231,7 @@ func (m *milestone) reached(n *Node, state readyState) bool {
 		return false
 	}
 	m.logged = cmp.Or(m.logged, n.history.Logged())
-	return n.shown.position() >= m.logged
+	return shown >= m.logged
 }
 
 // noteAcks copies the acknowledgements from the links, and has those of own writes saved now and then.
