@@ -170,6 +170,8 @@ var mechanisms = []mechanism{
 		"engine/flush.go", "\tl.reviewMemory(now)\n", ""},
 	{"a head waits only so long for a parent", "pending", "TestAHeadDoesNotWaitForEverForAParentThatOnlyALiarLists",
 		"pending/source.go", "now.Sub(s.headAt) >= limit.HeadPatience", "now.Sub(s.headAt) >= 1e6*limit.HeadPatience"},
+	{"and not at all for a copy under a later entry", "pending", "TestAHeadIsPulledThoughALaterEntryHasACopyOfIt",
+		"pending/source.go", "\t\ts.dropLaterCopy()\n", ""},
 	{"many old parents are looked up only for a member", "pending", "TestManyOldParentsAreLookedUpOnlyForAMember",
 		"pending/assemble.go", "f.oldParents == freeOldParents {", "false {"},
 	{"a slow processor takes smaller batches", "pending", "TestASlowProcessorTakesSmallerBatches",

@@ -373,6 +373,14 @@ func (l *List) First() uint64 { return l.first }
 // Head is the number of the first entry that is not settled, or of the next to come.
 func (l *List) Head() uint64 { return l.head }
 
+// HeadOp is the operation that the head stands for, or nil if that has not come or is settled.
+func (l *List) HeadOp() *missing.Op {
+	if !l.lacks(l.head) {
+		return nil
+	}
+	return l.cells.At(l.head).op
+}
+
 // CaughtUp reports whether all that the sender had when it sent Level is settled here.
 func (l *List) CaughtUp() bool { return l.level != 0 && l.cells.First() >= l.level }
 

@@ -227,3 +227,19 @@ func TestAChildIsNotAdmittedOnAnotherBranchOfItsParent(t *testing.T) {
 		t.Error("the child was admitted without its parent")
 	}
 }
+
+func TestAHeadIsPulledThoughALaterEntryHasACopyOfIt(t *testing.T) {
+	only := chain(1)[0]
+	f := newFixture(nil, []op.Verified{only, only})
+	f.source.OnFull(f.delivery(1), only.Op().Encode())
+	f.admit()
+	f.reader.Pull(f.now)
+	if f.list.AppendPulls(nil) == nil {
+		t.Fatal("the head waits for the copy, and the copy for the head")
+	}
+	f.send(0, nil)
+	f.admit()
+	if !f.history.Has(only) || f.Len() != 0 || !f.list.Drained() {
+		t.Errorf("%d are held, and %d are left", f.history.Len(), f.Len())
+	}
+}

@@ -229,6 +229,7 @@ func (s *Source) reviewHead(now time.Time) {
 	}
 	switch {
 	case a == nil:
+		s.dropLaterCopy()
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
 		s.pool.giveUp(a, true)
@@ -237,6 +238,23 @@ func (s *Source) reviewHead(now time.Time) {
 		s.enqueue(a)
 		s.asideAt = now
 	}
+}
+
+// dropLaterCopy is for a list that names the head's operation again further on. A copy that is
+// parked there waits for the head, which is not pulled while the link has a copy.
+func (s *Source) dropLaterCopy() {
+	o := s.list.HeadOp()
+	if o == nil || !o.Parked().Has(s.list.Link()) {
+		return
+	}
+	for _, a := range s.parkedInOrder() {
+		if a.Op == o {
+			s.unpark(a)
+			s.list.WantAgain(a.Number)
+			s.pool.release(a)
+		}
+	}
+	s.list.WantAgain(s.list.Head())
 }
 
 // wasteOf is what it costs to check an operation of that size in vain.
