@@ -25,7 +25,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [signatures-at-40000-keys.md](signatures-at-40000-keys.md): keeping each key as a curve point
 - [page-store.md](page-store.md): SQLite on copy-on-write snapshots
 - [tables-speed.md](tables-speed.md): where the time goes in folding operations into tables
-- [tables-at-12-million.md](tables-at-12-million.md): page patches against Pebble, and why statistics did not help
+- [tables-at-12-million.md](tables-at-12-million.md): page patches against Pebble, merge states in an LSM tree, and which statistics help the planner
 - [tables-flips.md](tables-flips.md): making a revocation cost only what it flips
 - [foreign-keys.md](foreign-keys.md): generations and causes, so that a reused key inherits no children
 - [rehearsed-flips.md](rehearsed-flips.md): letting writes go on during a large revocation
@@ -72,6 +72,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [runtime-settings.md](runtime-settings.md): threads and garbage
 - [what-is-left-of-the-cost.md](what-is-left-of-the-cost.md): where an operation's time and a replica's memory go, and what did not help
 - [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
+- [a-light-load.md](a-light-load.md): fewer steps, one thread and smaller caches when little comes, and what a hub does for its groups
 
 **What people use**
 

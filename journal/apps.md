@@ -33,6 +33,10 @@ profile), and only while a stream is open. The price is a second, small statemen
 
 We first thought that the winner's lift would show whether it had seen our write. It does not: a later clock gives the same order.
 
+**Later, asking the graph was made cheaper.** This paragraph was written afterwards, from the commits. Neither change was measured apart, and it is not known what else was tried.
+The stream works out from each operation's parents which of this device's writes it had seen, and searches its past only when that leaves doubt. That loop runs hundreds of times for each operation, so it now has no branch, and what a search
+finds is remembered for the operation's descendants (177baf0). The search takes the oldest parent first (22b3be5). That is often the author's previous operation, so a few steps cross millions.
+
 ## Names (9cd9961)
 
 The protocol makes a name a row, which whoever could make the grant may write. What was left to choose:

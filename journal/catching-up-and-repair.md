@@ -40,6 +40,15 @@ backlog and a slow link,** since it could as well have signed them all last week
 What remains: where nobody writes, or the liar is one of only two peers, it can still hold the gate, and `stale` reads are the way round. And a liar
 can supply the new write, so with enough new or lying peers it can end the wait for a slow honest one after that minute.
 
+## Waiting for a group's carrier
+
+This section was written afterwards, from the commits and their tests. [The check from outside](checking-from-outside.md) found both bugs. It is not known what other cures were considered.
+
+- **An emptied device answered with only the root.** A peer from another group has nothing else, so catching up with it says nothing about the device's own group. The replica now also waits for a peer that lists each group that
+  it follows (9f33567). It learns its groups from the root, so its five seconds for finding one start once it has the root.
+- **A peer counted as done for good once it had been caught up with,** even if that was before its list covered the group, or on an earlier link. Now it is awaited again while it lists a group that is not synced, and has yet to
+  bring it (eb43986). One that stalls is still given up on. Readiness and the groups' state are also judged at one position, or the replica could be ready a step before its groups were synced.
+
 ## The change stream has no queue
 
 A cursor holds a position and the set of cancelled operations that its reader knows, and compares those with the latest snapshot, so a slow

@@ -80,6 +80,15 @@ acknowledgements and revocations' effect on admission follow the log and not the
 large: those of 4,000 operations cost about 18 µs each where those of 60,000 cost 10. What it does cost is that a local write
 in the middle of a backlog waits for the tables to catch up.
 
+## Two later changes
+
+This section was written afterwards, from the commits. Neither change was measured apart, and it is not known what else was tried.
+
+- **The source tries the next position first** (7a152a4). A joiner lists all that it takes, in the order of the source's log, and finding each entry by its author's chain reads the disk at every jump. This is the idea of 81c2a29, which
+  was for the first protocol, and it is now in the log itself. A test holds 2,000 such lookups to two reads for each block of the index.
+- **A backlog checkpoints more often while the tables have time to spare** (3020431). If a step of theirs is under 45,000 operations, they are not what slows the backlog. They then checkpoint once they are 16,384 operations
+  past the last checkpoint, without waiting for enough dirty bytes. That leaves a restart less to replay.
+
 ## What is left
 
 - **The tables are the limit in the second half.** A step of 60,000 operations rewrites about 40,000 pages, and a quarter of its

@@ -37,8 +37,26 @@ Two refinements were removed again, because switching them off failed no test. T
 | a reader that passes nothing on does not go last | 16.2 | 12.2 | 19.8 | 24.0 |
 | a scarce uplink lists as far ahead as any | 17.3 | 11.1 | 20.6 | 25.1 |
 
-**Open: a quarter of a phone's speed.** One copy then takes 44 s, and twenty peers have it after about 90, where 68 was hoped for. Each new holder of the slot is sent up to 20 KB of entries, which is half its turn,
-and entries come to nearly as many bytes as the operations. The two refinements above gave 86 s. A third, which doubled the turns on so slow an uplink, gave 89, and went too.
+**A quarter of a phone's speed missed, until 6ff3075.** One copy then takes 44 s, and twenty peers had it after about 90, where 68 was hoped for. Each new holder of the slot was sent up to 20 KB of entries, which was half its turn,
+and entries came to nearly as many bytes as the operations. The two refinements above gave 86 s. A third, which doubled the turns on so slow an uplink, gave 89, and went too.
+
+### Later: one slot, and what it leaves spare
+
+This section was written afterwards, from 6ff3075 and its tests. That commit made these changes at once, so what each is worth is not known, nor is what else was tried.
+
+- **There is one slot.** Their number used to be found as TCP finds its window. Now the holder is sent all that its own window allows, and the others get what is spare of the uplink's window, whose headroom is found as in LEDBAT.
+  That fills the gaps between turns, and serves slow readers together.
+- **A turn is a second and 64 KiB,** where it was 2 s, since a slow uplink needs longer to show that a reader passes things on. One that does gets up to twelve turns, and keeps the slot for as long as it feeds all who wait.
+- **In a backlog a reader hedges later,** by 250 ms, since a pause of one round trip is then usual. On a narrow line it is 3 s, since a second copy would only queue behind the first. It asks first for the last of what a slow link owes, as in work stealing.
+
+| simulated seconds | limit | before (32a03c8) | after |
+| --- | --- | --- | --- |
+| a phone's backlog past four readers that are slow and relaying | 15 | 21.3 | 13.0 |
+| an uplink that turns fast | 4 | 9.6 | 3.7 |
+| a phone takes 30,000 operations from twelve peers | 30 | 35.0 | 28.9 |
+| a quarter of a phone's speed | 68 | 91.8 | 55.3 |
+
+In the third case the phone now asks for each operation once, where it made 35,767 pulls.
 
 ## 40,000 replicas
 
@@ -88,6 +106,11 @@ looked at a replica that had died just after the healing (2003627, mended in c3a
 
 The checker found one more bug. A peer named the last of a restored device's writes by its seq alone. A device that had since written offline took its own new operation for that one, and so
 believed that it held all of its chain (523a334).
+
+The last two searches were recorded afterwards. At 7e4cbaa, **3 of 10,080** seeds from 6000000 failed. Two were slow on phones' links, and spent 33 and 37 s beyond first copies. Seed 6008191 stalled for good.
+One list named the same operation under two entries. A copy waited at the later entry for the list's head, and the head was not pulled, since the link had a copy. That copy is now dropped, and the head is pulled (753c946).
+
+At 753c946, **1 of 10,080** fresh seeds from 7000000 failed: 7002521 spent 30.3 s beyond first copies on phones' links, where 30 are allowed.
 
 ## Tests that could not fail
 

@@ -29,7 +29,7 @@ There is no writer goroutine. Whoever gets the turn takes a step for everyone wh
 
 A sample of one replica among 42 at 2,000 writes/s, on a disk shared with other work, spent 16.2 s of about 26 in 953 commits:
 17 ms each. Alone, a test of 100 files, each appended to and synced 40 times a second, gave medians of 4.0 and 4.5 ms. Writing into
-zeroed space gave 3.0 and 3.4, and `fallocate` 3.3 and 5.2, so neither was built. What is left is to wait for fewer fsyncs.
+zeroed space gave 3.0 and 3.4, and `fallocate` 3.3 and 5.2, so neither was built then ([zeros came later](#later-zeros-ahead-of-the-log-and-writes-that-go-first)). What was left was to wait for fewer fsyncs.
 
 | step | commit | |
 | --- | --- | --- |
@@ -68,6 +68,19 @@ rose by 50 and 73%; in the last two, with the folders in memory, it did not move
 than their fsync, and otherwise takes the writes along as before (9ad426b). `BenchmarkCommitLatency` is unchanged: p99 10.3 and 34.5 ms, one run.
 
 With CPU to spare the bar is met: 60 replicas at the same rate left the machine 36 to 43% idle, and `commit_p99_ms` was 37, 33 and 47 (89198e7).
+
+## Later: zeros ahead of the log, and writes that go first
+
+This section was written afterwards, from the commits and their tests. **None of these changes was measured apart,** and the measurements that prompted them are not known.
+[too-many-heads.md](too-many-heads.md) has a run that includes the last two.
+
+- **The log is filled with zeros ahead of its end,** by up to 512 KiB (ab5ac59). An fsync that lengthens a file must also commit the file system's journal, behind every other program's. Most now only overwrite.
+  `fallocate` would not do, since the first write to each of its blocks changes metadata too. The zeros are written a sector at a time, because Linux caches a larger write as one unit, and would write all of it again at each fsync.
+  Recovery treats zeros as the rest of a torn write, and the crash tests run on such a log too.
+- **Only a device that writes often does so** (acd1d6d), which means two of its own among the latest 8,192 operations. At first every device did, but that writes each byte twice and wears a phone's flash.
+- **A local write goes before steps** (04385b2). A write takes the step's lock several times, and could wait for a whole step each time. A step now waits for one write to end, for at most half its interval, so writes cannot
+  starve it. A write's save takes along only as many of the peers' operations as cost less than an fsync of their own. On a device that is writing, batches were halved, to 128 operations admitted and 256 saved.
+- **The limits grow with the last step** (ccdc8df). With a fixed 25 ms for its SQL, a starved replica would take every write for a slow one, and save each by itself. The SQL may now take as long as the last step took, and a step waits up to half as long.
 
 ## Left
 

@@ -56,3 +56,11 @@ The fuzzer's short run had been clean for a long time. The first long one failed
 - `OR IGNORE` skips a row for a NULL where SQLite first fails on its generated column. A trigger on every such table could raise that error, but it concerns a row that is thrown away. It is documented and counted instead.
 
 At ab2f3ca, 129,099 transactions gave that last case once and no other difference. Of the 92,341 that SQLite accepts, 1,032 were refused with a reason.
+
+## One difference that is left
+
+This section was written afterwards, from the run's log. At 7e4cbaa the fuzzer ran 142,005 transactions on 1,100 schemas. Of the 101,670 that SQLite accepts, 1,136 were refused with a reason. Seed 294 met the documented case of `OR IGNORE`.
+
+**Seed 1018 still fails:** `go test ./internal/testing/differential -seed 1018 -transactions 100`. A table has a deferred foreign key to itself. `INSERT OR REPLACE` points a row at a parent that a later statement inserts.
+Our `COMMIT` succeeds, and no key is broken. SQLite refuses it, though its own `foreign_key_check` finds nothing. SQLite 3.40.1 accepts a reduced form of the transaction, so this is probably another miscount of SQLite's, but that is not proven.
+The fuzzer was left as it is, and [the difference is documented](../docs/schema.md#where-one-device-differs-from-sqlite).

@@ -57,10 +57,47 @@ A block is free once all its patches have been replaced. Nothing compacts blocks
 The tables take 35 to 37 µs at 600,000 operations and 55 at 12 million, not 25. The profile is flat: at 12 million a third is reading two pages an operation, a fifth making patches, a quarter SQLite, and the rest merging
 and hashing. Over half of the page reads are for merge state. The next thing to try is not reading that at all for a write that is newer than everything on disk, and merging such writes into it later, in order.
 
-## A miss: three joins
+## Later: merge states in an LSM tree
 
-`BenchmarkQueries` runs nine queries beside plain SQLite on the same rows, and takes the better of SQLite's times with and without statistics. Six take 0.6 to 2.4 times as long. Three joins over whole tables take 3.4, 4.0 and 5.2 times. A later run, at df4f3f3, gave 3.7, 4.2 and 4.8.
+This section was written afterwards, from the commits and from later measurements. It is not known what else was tried.
 
-We guessed that statistics were missing, and gathered them (4552c4f). That was wrong: three joins became 10 to 29 times slower than plain SQLite, and it was removed (e6ec27f). The cause is that a table with a composite key is
+A B-tree reads and writes a page for each key that it changes. So the merge states moved to a log-structured merge tree (a077bd8, `internal/store/lsm`). A batch is written as a run of full
+blocks, and a Bloom filter spares most reads for a key that is absent. The tree is sharded by a salted hash, so no merge is long and none runs in the background.
+The first version merged a whole shard in memory, which was the peak of the heap. Runs are now merged a block at a time (d7efb49).
+
+These are medians of three alternating runs of `BenchmarkFlood` at 12 million, on one core of a shared machine. Each change is below its parent.
+
+| commit | CPU, µs an operation | written, bytes an operation | garbage, bytes an operation | longest batch, ms |
+| --- | --- | --- | --- | --- |
+| c94d809 | 39.3 | 967 | 2,522 | 28 |
+| a077bd8, the tree | 31.5 | 1,025 | 3,334 | 72 |
+| 1b5f49b | 32.4 | 1,003 | 3,074 | 66 |
+| d7efb49, a block at a time | 31.9 | 1,013 | 2,452 | 52 |
+
+The tree saves a fifth of the time, which still misses 25 µs. It writes 6% more, and its longest batch is longer. The message of d7efb49 also reports fewer bytes written, 652 for 768,
+on a history whose size it does not give. That gain does not show at 12 million.
+
+This does not reverse the result against Pebble. Pebble held the app's rows, so queries went through virtual tables, and that is where it lost most. This tree holds only merge states, which queries do not read.
+Its blocks are rows in SQLite, so they share the transactions, snapshots and checkpoints of the app's tables. No measurement of Pebble for the merge states alone is known.
+
+## A miss: three joins, and now one
+
+`BenchmarkQueries` ran nine queries beside plain SQLite on the same rows, and took the better of SQLite's times with and without statistics. Six took 0.6 to 2.4 times as long. Three joins over whole tables took 3.4, 4.0 and 5.2 times. A later run, at df4f3f3, gave 3.7, 4.2 and 4.8.
+
+We guessed that statistics were missing, and measured them from the rows (4552c4f). That made it worse: three joins became 10 to 29 times slower than plain SQLite, and it was removed (e6ec27f). The cause is that a table with a composite key is
 stored `WITHOUT ROWID`. Every index then holds the whole key, the planner prefers such indexes, and it underrates the second lookup. Storing rowids would give plain SQLite's tables and so its plans, and cost 1 to 7% more time in the fold. We did not,
 because a query without `ORDER BY` would then list rows in a different order on each replica, and a rowid that means nothing elsewhere could be read.
+
+**Statistics that follow from the schema did help** (f763f0c). The rest of this section was written afterwards, from that commit and from later measurements. Measured statistics would differ between replicas,
+and so would the order of a query's rows. These are the same everywhere, and correct two of the planner's defaults. A parent is taken to be an eighth the size of its children. And a range of the primary key is taken
+to be as selective as an index that ends with that key.
+
+These are the ratios to plain SQLite at 7e4cbaa, at 12 million, as medians of three runs. The bar is 3. The commit was not measured apart from the others since df4f3f3.
+
+| `all` | `staffed` | `stocked` | `scan` | `sites` | `mine` | `point` | `three` | `group` | `board` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **3.79** | 2.83 | 1.57 | 1.46 | 1.31 | 1.05 | 0.95 | 0.87 | 0.84 | 0.75 |
+
+**`all` still misses,** at 4.04, 3.79 and 3.79. It sums by group the supplies of every shelter with a capacity over 700. It takes 251 ms, where plain SQLite takes 66 without statistics and 792 with them.
+The order of the join is not at fault: like plain SQLite without statistics, it scans the shelters and searches `supplies_by_shelter`. That index lacks `quantity`, so each supply needs a second lookup, by the composite key here
+and by rowid there. That is the likely cause, but no profile has confirmed it.
