@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,18 +72,6 @@ func (f *fixture) overwritten() error {
 	return f.loserIsTold(founder, member, "UPDATE notes SET body = 'earlier' WHERE id = 1", "UPDATE notes SET body = 'later'", "[[1 later] [2 later]]")
 }
 
-func (f *fixture) valueTaken() error {
-	founder, member, err := f.foundWithMember()
-	if err != nil {
-		return err
-	}
-	index, err := founder.write("CREATE UNIQUE INDEX one_of_each ON notes (body)")
-	if err = errors.Join(err, member.await(index)); err != nil {
-		return err
-	}
-	return f.loserIsTold(founder, member, "INSERT INTO notes VALUES (1, 'same')", "INSERT INTO notes VALUES (2, 'same')", "[[2 same]]")
-}
-
 // loserIsTold has the member and then the founder write while they are apart. The member's change stream must call its write overwritten, and no other.
 func (f *fixture) loserIsTold(founder, member *device, losing, winning, rows string) error {
 	founder.kill()
@@ -111,6 +100,130 @@ func (f *fixture) loserIsTold(founder, member *device, losing, winning, rows str
 		return fmt.Errorf("the change stream calls %v overwritten, and not just %s", told, loser)
 	}
 	return member.expectRows("SELECT id, body FROM notes ORDER BY id", rows)
+}
+
+// valueTaken has two devices give one UNIQUE value to different rows while they are apart.
+// Time plays no part in which row keeps the value, so either device may lose.
+// The loser's change stream must call its write overwritten, and neither stream may say that of any other.
+func (f *fixture) valueTaken() error {
+	founder, member, err := f.foundWithMember()
+	if err != nil {
+		return err
+	}
+	index, err := founder.write("CREATE UNIQUE INDEX one_of_each ON notes (body)")
+	if err = errors.Join(err, member.await(index)); err != nil {
+		return err
+	}
+	founder.kill()
+	if _, err := member.write("INSERT INTO notes VALUES (1, 'same')"); err != nil {
+		return err
+	}
+	if err := founder.folder.Run("sql", "INSERT INTO notes VALUES (2, 'same')"); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, patience)
+	defer cancel()
+	if err := founder.start("--peer", member.Listen); err != nil {
+		return err
+	}
+	streams := map[*device]<-chan replica.Change{founder: founder.changes(ctx), member: member.changes(ctx)}
+
+	losing, err := member.losingClaim()
+	if err != nil {
+		return err
+	}
+	// This write follows both claims, so a stream that has reached it has said all that it will of them.
+	last, err := member.write("INSERT INTO notes VALUES (3, 'last')")
+	if err != nil {
+		return err
+	}
+	rows := "[[2 same] [3 last]]"
+	if losing.Author == founder.key.ID().String() {
+		rows = "[[1 same] [3 last]]"
+	}
+	for d, stream := range streams {
+		var want []string
+		if losing.Author == d.key.ID().String() {
+			want = []string{losing.Op}
+		}
+		told, err := overwrittenBefore(stream, last)
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(told, want) {
+			return fmt.Errorf("the change stream of %s calls %v overwritten, and not %v", d.key.ID(), told, want)
+		}
+		if err := d.expectRows("SELECT id, body FROM notes ORDER BY id", rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A claim is an operation that gives a row a UNIQUE value.
+type claim struct {
+	Op, Author string
+	depth      uint64
+}
+
+// losingClaim waits until the device has two heads, and returns the one that the protocol puts first: by depth, and then by id.
+func (d *device) losingClaim() (claim, error) {
+	var heads []string
+	err := d.awaitStatus("one with two heads", func(s replica.Status) bool {
+		heads = s.Heads
+		return len(heads) == 2
+	})
+	if err != nil {
+		return claim{}, err
+	}
+	db, _ := wire.ParseID(d.db)
+	var index history.Index
+	if err := index.Fetch(d.ctx, d.API, d.key.ID(), db); err != nil {
+		return claim{}, err
+	}
+	var claims []claim
+	for _, head := range heads {
+		c, err := replica.Call[claim](d.ctx, d.API, "GET /v1/ops/"+head, nil)
+		if err != nil {
+			return claim{}, err
+		}
+		id, _ := wire.ParseID(head)
+		childDepth, _ := index.Header([]wire.ID{id})
+		c.depth = uint64(childDepth) - 1
+		claims = append(claims, c)
+	}
+	return slices.MinFunc(claims, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(a.depth, b.depth), cmp.Compare(a.Op, b.Op))
+	}), nil
+}
+
+// changes follows the device's change stream from its beginning. The channel is closed when the stream or ctx ends.
+func (d *device) changes(ctx context.Context) <-chan replica.Change {
+	stream := make(chan replica.Change)
+	go func() {
+		defer close(stream)
+		d.API.Changes(ctx, 0, func(change replica.Change) {
+			select {
+			case stream <- change:
+			case <-ctx.Done():
+			}
+		})
+	}()
+	return stream
+}
+
+// overwrittenBefore reads a change stream up to the operation last, and returns the operations that it calls overwritten.
+func overwrittenBefore(stream <-chan replica.Change, last string) ([]string, error) {
+	var told []string
+	for change := range stream {
+		if change.Overwritten {
+			told = append(told, change.Op)
+		}
+		if change.Op == last {
+			return told, nil
+		}
+	}
+	return nil, fmt.Errorf("the change stream ended before %s", last)
 }
 
 func (f *fixture) topUp() error {
