@@ -71,3 +71,56 @@ The judge was wrong twice more, each time by assuming more than the protocol say
 
 - With groups, it demanded of every replica the cancelled operations in the root whose only live descendants are in another group. It now judges each replica by what it follows, and so can demand its hash too.
 - It took a write's parents for what its SQL had read. A slow write runs on an earlier snapshot, so a recount that changed nothing is now judged by any state that was shown during the request.
+
+## Checking a store that the workload did not reach
+
+The store gained a log-structured tree of merge states, and a log that is filled with zeros ahead of its end. The check passed on both at once, and that said little.
+
+- **Its rows all fitted in the cache.** A few dozen hot rows and an append-only diary never make a replica read a merge state back from its disk. `-stock` (6a236d8) adds to counters all over
+  150,000 rows, so that a state which was lost or is stale changes the hash at the next status. The model had to stop visiting every row for every hash.
+- **No fault left a hole.** A kill keeps every write, and the power cuts at hand drop every unsynced one. In a file that is already long enough, a real disk may keep a later sector and lose an earlier one.
+  The fault "torn writes" (7ac6b73) makes such files. Mixing two copies of a folder is sound only if no fsync ended between them, so the first copy is taken while the replica is paused, and its fsyncs fail from then on.
+  Holding them up for ever did not work: `strace` then hangs with the killed process.
+- **The power cuts had no control.** A patch that removes the fsyncs would need someone who reads the engine, and goes stale. A seccomp filter makes them do nothing in any build. On five machines the control
+  lost 885 answered writes in its first cut, and the same binary without the filter lost none in 40 (a92385e).
+
+I expected the zeros to be the trouble, and the store held under all three. What failed was elsewhere:
+
+| what broke | shown by |
+| --- | --- |
+| Eleven keys that nest their forks kept three replicas apart for 32.9 s | `scenarios -only nested-forks -replicas 3 -rate 20` on 3 cores, at a92385e |
+| A thief with no allowance, who revokes and withdraws 2,500 times a second, held up its own revocation for over 57 s | `scenarios -only stolen-coordinator`, at a92385e. Three replicas had passed it |
+| With groups and discovery, a replica with an empty disk caught up with the root, from a peer of another group, and then wrote to its own group before it had that. It forked its key | `run -groups -discovery -replicas 4`, at 7ac6b73 |
+
+The checker was wrong once. It took a folder that had been emptied, and had not yet been sent the genesis, for one that cannot be read. Now such a folder holds nothing, and is judged as that.
+
+f172090 and dcfe4f1 were written for the first two. At 753c946, with six replicas on 8 cores, the nested forks agreed in 1.4 s and the thief's revocation showed in 5.4 s. The run on 3 cores was not repeated.
+
+The third was too rare under the usual faults to show whether it was mended, so it got a run of its own, with nothing but restores:
+`run -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`. At 7e4cbaa that broke `catches-up` 3 times in 391: a replica answered, unsynced, less than a second after its start.
+The engine was wrong, and eb43986 mended it. With the judge unchanged, the promise then held 778 times at 753c946.
+
+## A case that was a coin toss
+
+At 753c946, `scenarios -only contract,eavesdroppers` reported `write-fate` broken. A member and then the founder had given one `UNIQUE` value to different rows while apart, and the member was never told that it had lost.
+
+The record was not kept, so I played those writes 40 times, and read both devices' rows and change streams.
+
+| the greater id | times | the row that both showed | who was told |
+| --- | --- | --- | --- |
+| the founder's | 22 | the founder's | only the member |
+| the member's | 18 | the member's | only the founder |
+
+That is what [the protocol](../docs/protocol.md#unique) says: claims are ordered by depth and then id, and time plays no part. The two writes have one depth, and their ids differ from run to run.
+The case had borrowed its expectation from the one for an overwritten column, where the later write does win.
+
+- *Accept either winner, and demand that the other is told.* That would pass an engine that broke ties in the wrong way.
+- *Work out the loser from the protocol.* Chosen (d874af3). The writes are the same. Both streams are now read, up to a later write, so the winner's silence is checked too, and so are both devices' rows.
+
+The new case passed 60 times in 60, of which the member won 31. It failed 8 times in 8 behind each of three proxies: one that hides the notice, one that adds a false notice, and one that shows the other row.
+A new case should be played many times before it is trusted, since one pass says little when ids decide the outcome.
+
+## A planted bug that seemed to hang
+
+The run with `no-signature-check` did not end in the time that it was given. It was not stuck. With that patch, some attacks' valid operations never show, and the checker waits 30 s for each of them in turn.
+The forgeries had been shown within the first three seconds, as `judge` found from the unfinished record.
