@@ -3,7 +3,7 @@
 When a fault test fails, the system is mended. A test may be replaced only if it was wrong, by one as strict, and someone who did not write the change
 checks that. This is that check, for everything since the parent of 439a422. It compared the names of all tests before and after, and read the changes to
 the simulator, to the tests of crashes and disks, to the limits and judges of `check`, and to what makes a benchmark `ok`.
-The first three sections go up to 38b4a4f, and [the fourth](#from-38b4a4f-to-bf4384f) from there.
+The first three sections go up to 38b4a4f, and [the fourth](#from-38b4a4f-to-bf4384f) from there. [The fifth](#the-case-that-failed-at-753c946) is of one later case.
 
 ## Weakened: the first sync's tests
 
@@ -104,6 +104,17 @@ raised, and no seed was changed. **One assertion is gone, and the code does not 
 | 22b42d7: in `crowd`, the lab keeps to half of the cores | Its collector stopped the replica | Acceptable. No bar or load changed, but the replica has an easier time than in earlier figures |
 
 The tests of crashes and power loss were only added to: for the preallocated log, the tree of merge states, and torn sectors.
+
+## The case that failed at 753c946
+
+This check read the old case, the new one and the protocol. It ran neither case, so the counts of runs are [their author's](checking-from-outside.md#a-case-that-was-a-coin-toss).
+
+| change | why it was made | verdict |
+| --- | --- | --- |
+| d874af3: `valueTaken` of `check` works out which of two claims to a `UNIQUE` value loses, where it had demanded that the member's does | It failed whenever the member's id was the greater | Sound, and stricter. **The old case was wrong:** [the protocol](../docs/protocol.md#unique) orders claims by depth and then id, and has said "Time plays no part" since c8e5906, before the case was written (6d02f78). No engine that keeps to it could pass reliably. The two writes, the kill and the 30 s are the same. The loser comes from the checker's own depths and the ids, and not from the rows that the engine shows. Both devices' streams and rows are now judged, where only the member's were, and the streams are read up to a later write, so a false or repeated notice fails too |
+
+The ids decide who loses, so one run tries only one side, and would catch an engine in which the later write wins only half the time. The two claims have
+one depth, so this case does not try the order by depth.
 
 ## Bugs found on the way
 
