@@ -306,8 +306,10 @@ func (l *List) WantFull(entry uint64) {
 
 // WantAgain has an entry pulled again, since its copy was dropped through no fault of the sender's.
 func (l *List) WantAgain(entry uint64) {
-	at, _ := slices.BinarySearch(l.wants.skipped, entry)
-	l.wants.skipped = slices.Insert(l.wants.skipped, at, entry)
+	at, found := slices.BinarySearch(l.wants.skipped, entry)
+	if !found {
+		l.wants.skipped = slices.Insert(l.wants.skipped, at, entry)
+	}
 }
 
 // AppendPulls appends the requests that Pull chose.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
@@ -241,5 +242,19 @@ func TestAHeadIsPulledThoughALaterEntryHasACopyOfIt(t *testing.T) {
 	f.admit()
 	if !f.history.Has(only) || f.Len() != 0 || !f.list.Drained() {
 		t.Errorf("%d are held, and %d are left", f.history.Len(), f.Len())
+	}
+}
+
+func TestCopiesOfTheHeadUnderALaterEntryAreChargedAndLeaveNothingBehind(t *testing.T) {
+	const copies = 100_000
+	only := chain(1)[0]
+	f := newFixture(nil, []op.Verified{only, only})
+	before := flat.LiveBytes()
+	for range copies {
+		f.send(1, func(r *wire.Record) { r.Near = []uint32{1} }) // It names the head as a parent.
+		f.admit()
+	}
+	if grown := flat.LiveBytes() - before; grown > copies*4 || f.source.Waste < copies {
+		t.Errorf("the memory grew by %d bytes, and the link was charged for %d copies", grown, f.source.Waste)
 	}
 }

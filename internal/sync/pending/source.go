@@ -251,6 +251,7 @@ func (s *Source) dropLaterCopy() {
 		if a.Op == o {
 			s.unpark(a)
 			s.list.WantAgain(a.Number)
+			s.Waste += wasteOf(a.bytes)
 			s.pool.release(a)
 		}
 	}
