@@ -38,7 +38,7 @@ These are from before dcbe04a, in seconds. The aims are 2 for a write, and 3 for
 | 1,200,000 rows, revoked and restored | **2.8** | 0.1 | **89** | **96** |
 | a parent of 800,000 rows, deleted and inserted | **12.4** | 0.1 | **3.2** | 2.9 |
 
-## What still misses
+## What missed then
 
 - **Nested forks did not converge within 30 s,** until [later](nested-forks.md). With `equivocate --colluders 2 --style nested`, each replica must take over 30,000 cancelled operations, well within the bound on storage. They outgrow the memory
   for operations that are set aside, so most are verified, dropped and fetched again backwards, at about 1,000 a second. Replicas were still making progress when the run gave up.
@@ -49,3 +49,24 @@ These are from before dcbe04a, in seconds. The aims are 2 for a write, and 3 for
 - **`bench thief --role coordinator`.** Its puppets write 230,000 rows, and each revocation or withdrawal of those takes every replica about 4 s. Local writes go on, but whatever descends from the barrier waits, and a replica
   passes a barrier on only after its own work, so the hops add up. Honest writes took over 20 s to arrive. A faster fold cannot reach the bar. Relaying a barrier at once, and showing it only when the peers have had as long, might.
 - Barriers pass unexamined while a speculation waits to be adopted, and once a step has spent 25 ms looking ahead. That lets a burst cost only its net effect, but a thief can put a costly one there.
+
+## The same attacks, later
+
+Since then a large change is checkpointed before it is shown (c99b756), grants are hashed on other cores (d083024), and a thief is [paced](pacing-a-thief.md). These are from 7e4cbaa, one run each, on 8 cores of their own.
+The twelve attacks that are not listed all meet both aims.
+
+| attack | longest write, under attack | while revoking | start, before revoking | after |
+| --- | --- | --- | --- | --- |
+| 1,800,000 grants to itself | 1.5 | **8.1** | **8.0** | 0.7 |
+| 400,000 puppets that each write | 0.6 | **3.9** | **4.0** | 0.8 |
+| 8,000 revocations with cuts of 50 | 0.9 | **2.1** | 1.6 | 0.2 |
+| one withdrawal, 160,000 times | 0.09 | 0.5 | 0.5 | 0.2 |
+| 80,000 revocations, each withdrawn | 0.1 | 1.3 | 1.1 | 0.3 |
+| 10,000 merges of 1,020 old parents | 0.01 | 0.01 | 1.6 | 1.9 |
+| 40,000 of the longest keys | 0.09 | 0.1 | 1.6 | 0.1 |
+| 2,044 values of 512 KiB | 0.1 | 0.07 | 1.1 | 0.9 |
+| 1,200,000 rows, revoked and restored | 0.3 | 0.003 | 1.7 | 1.8 |
+| a parent of 800,000 rows, deleted and inserted | 0.2 | 0.1 | 1.3 | 1.2 |
+
+The three that miss have one cause: the ledger holds every live grant in memory, reads them all at a start, and revises their verdicts under the step's lock, at about 4 µs each.
+What to try next is to revise them on a copy, as the tables do, and to read cold grants from disk only when they are used.

@@ -44,16 +44,20 @@ func forks(branches float64) []Bar {
 	return []Bar{most("branches_stored", branches), most("flood_bytes_relayed", 1e6), within("p99_ms", 1.5, "calm_p99_ms"), most("converge_s", 30)}
 }
 
+var manyInGroups = []Bar{report("nodes"), report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}
+
+var revoking = []Bar{most("apply_ms", 1000), most("undo_ms", 1000), most("read_p99_ms", 50), most("write_max_ms", 500)}
+
 var nested = []Bar{report("ops_stored"), most("converge_s", 30)}
 
 // Rows are the table's, in order.
 var Rows = []Row{
 	{Name: "field-1000", Title: "1,000 replicas on 80 machines, at peak for ten minutes", Bars: []Bar{
-		most("worst_minute_p99_ms", 750), report("yardstick_p99_ms"), most("worst_replica_p99_ms", 2000),
+		report("p50_ms"), most("worst_minute_p99_ms", 750), report("yardstick_p99_ms"), most("worst_replica_p99_ms", 2000),
 		most("commit_p99_ms", 50), most("net_bytes_per_op", 480), most("converge_s", 5)}},
 	{Name: "field-1000-faults", Title: "The same, with a tenth of the machines starved, and then a partition", Bars: []Bar{
 		most("healthy_p99_ms", 1000), most("partition_recover_s", 30), most("converge_s", 30)}},
-	{Name: "field-10000", Title: "10,000 replicas on 160 machines, at 200 writes a second", Bars: oneSecond},
+	{Name: "field-10000", Title: "10,000 replicas on many machines, at 200 writes a second", Bars: oneSecond},
 	{Name: "field", Title: "100 replicas on one machine, at peak", Args: "field", Bars: []Bar{
 		most("p99_ms", 650), within("cpu_us_per_op", 2, "verify_us"), most("net_bytes_per_op", 375), most("rss_mb", 100), most("commit_p99_ms", 50)}},
 	{Name: "field-churn", Title: "A tenth are killed and restarted", Args: "field --churn 10", Bars: oneSecond},
@@ -81,15 +85,16 @@ var Rows = []Row{
 
 	{Name: "groups", Title: "400 replicas that follow only their own groups", Args: "field --schema groups --nodes 400 --phones 66 --discovery", Bars: []Bar{
 		most("p99_ms", 1000), most("phone_p99_ms", 1000), most("phone_rss_mb", 60)}},
-	{Name: "groups-40000", Title: "40,000 such processes, on many machines", Bars: []Bar{most("p99_ms", 1000), most("converge_s", 30)}},
+	{Name: "groups-4000", Title: "4,000 such processes, on 40 machines", Bars: manyInGroups},
+	{Name: "groups-largest", Title: "The most that have run, where the aim is 40,000", Bars: manyInGroups},
 	{Name: "groups-join", Title: "The median volunteer's phone joins", Args: "history --schema groups --link phone", Bars: []Bar{
 		most("join_s", 180), most("disk_mb", 100)}},
 
 	{Name: "rejoin", Title: "Two replicas meet, each lacking 200,000 operations", Args: "rejoin", Bars: []Bar{
 		most("seconds", 12), most("round_trips", 5), most("net_bytes_per_op", 220), most("rss_mb", 256)}},
 	{Name: "rejoin-few", Title: "Each lacking ten", Args: "rejoin --missing 10", Bars: []Bar{most("net_bytes", 20_000)}},
-	{Name: "storm", Title: "A late revocation cancels 50,000 operations", Args: "storm", Bars: []Bar{
-		most("apply_ms", 1000), most("undo_ms", 1000), most("read_p99_ms", 50), most("write_max_ms", 500)}},
+	{Name: "storm", Title: "A late revocation cancels 50,000 operations", Args: "storm", Bars: revoking},
+	{Name: "storm-12m", Title: "The same, in the real network's history", Args: "storm --history 12000000", Bars: revoking},
 	{Name: "equivocate", Title: "One key signs 50,000 branches", Args: "equivocate", Bars: forks(500)},
 	{Name: "equivocate-colluders", Title: "Two more vouch for them", Args: "equivocate --colluders 2 --style both", Bars: forks(1000)},
 	{Name: "equivocate-nested-2", Title: "Two more nest their own forks", Args: "equivocate --colluders 2 --style nested", Bars: nested},
