@@ -75,6 +75,27 @@ Its first run was far worse than the one before it, and we took it for a regress
 
 That is one run each, and the worst machine lost 10 to 12% of its time in each. It does not help a machine that loses a quarter. Minutes later one of those machines did, and its replicas fell 20 s behind and stayed there, as did some on another.
 
+## Where it ended
+
+At 753c946, 1,000 replicas held the peak for ten minutes. The p99 was 812 to 915 ms by the minute, and the prototype's was 742 on the same machines. An operation took 170 µs against its 138.
+Only 17 replicas ever fell 2 s behind. The run with faults followed on the same machines:
+
+| | ce35062 | 753c946 |
+| --- | --- | --- |
+| p99 before the faults, ms | 1,400 to 2,600 | 776 |
+| the healthy replicas' p99, from the starving until the partition | 4,698 | 5,652 |
+| µs an operation, before the release and at worst after it | 175 and 182 | 160 and 223 |
+| one hash, after the partition heals | 59 s | 59 s |
+
+So the calm is much better, and the recovery is not. Fewer than five healthy replicas fell behind while the others were starved, but 170 did after the release. The machines were then 13% idle on average, and 3% at the least.
+An operation then cost 40% more on average, though it had fewer parents. **The first law therefore still fails for a replica that is catching up.** We did not profile this run. The suspects are serving 10 million old operations from the log,
+and the released replicas' writes, whose parents are a minute old. The next step is that profile, and then to serve a backlog only with time that a replica has to spare.
+
+On one machine, `overload` has become worse in this respect. At 5630f64 the released replicas caught up in 25 s. At 7e4cbaa they showed only about 3,600 operations a second, and needed 46, though the healthy ones' p99
+had fallen from 2,379 ms to 1,107. We have not found which change traded the one for the other.
+
+After the partition the machines showed 2,300 to 2,600 operations a second, and had 30,000 to make up while 2,000 more came each second. That cannot take less than a minute until an operation is cheaper.
+
 ## Wrong guesses
 
 - That 300 replicas would show what 1,000 do. They have a third of the parents, and so a quarter more room.

@@ -38,5 +38,21 @@ converged 40 s after the end. The machine was 14% idle, an fsync took 85 to 160 
 as slow as a laptop, so the cause is something that it lacks. One candidate was mended afterwards and has not been measured: hubs closed links beyond 128, which were redialled without end (b218d3d).
 The next things to try are 300 replicas, a hub's profile under that load, and fewer links to hubs from members of large groups.
 
+They converge now. With the changes in [a-light-load.md](a-light-load.md), three runs at 7e4cbaa had a p99 of 901 to 962 ms, and 962 to 1,032 for the phones.
+
+**The largest runs.** Both had 100 processes a machine, and favoured their hubs. At 156, which 40,000 would need on the 256 machines that could be had, a rehearsal had a p99 of 25 s. So we ran the most that the budget allowed at 100.
+
+| processes | commit | median, ms | p99 | all but the 16 largest groups | the largest group | hubs | one hash |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,000 | 7e4cbaa | 560 | 2,027 | 772 to 787 | 1,472 | 62,006 | 13 s |
+| 20,000 | 753c946 | 727 | 35,774 | 1,146 to 1,193 | 3,658 | 96,277 | not in 30 s |
+
+The tail is the hubs. One needs about half a core, and some hosts took up to a third of their machines' time, so the hubs there fell further behind for as long as the load lasted. Members were held up much less.
+A hub shows eighteen times as many writes as the average member, so the 1% who are hubs make a sixth of the pairs. What to try next is a machine of their own for the hubs, as they would have in the field.
+
+One of the 200 machines was lost during the second run, and its record with it. The model therefore lacks 581 writes that the replicas hold, and could confirm no table. The run is not `ok`, and says nothing either way about wrong answers.
+
+A wrong guess: that a small cluster predicts a large one. It does for the load, but the p99 follows the worst few machines, and a large cluster has more of those.
+
 **Joining.** Over a phone's link, from 12 million operations, one run each: the median volunteer took 169 s and 77 MB for 210,533 operations, and a member of the largest group
 1,858 s and 745 MB for 2,286,107. Both ran at 1,240 operations a second, which is the link's limit at 150 bytes each.

@@ -68,7 +68,10 @@ In the third case the phone now asks for each operation once, where it made 35,7
 | 2,000 | 660 ms | 864 ms | 0 |
 | 40,000 | 939 ms | 1,144 ms | 0 |
 
-One replica's sync held 168 KB of the 432 KB that the replica took. At so low a rate each hop waits up to 200 ms to gather entries. The run does not show what 40,000 *keys* cost: 64 replicas
+At 7e4cbaa the 40,000 had a median of 983 ms and a p99 of 1,259, and a replica's sync held 198 KB. On real machines, 10,000 replicas at 200 writes a second had 651 and 2,356 ms (753c946).
+Those ran 77 to a machine, at 259 µs an operation, and the busiest machines were 4 to 11% idle.
+
+In the first run, one replica's sync held 168 KB of the 432 KB that the replica took. At so low a rate each hop waits up to 200 ms to gather entries. The run does not show what 40,000 *keys* cost: 64 replicas
 write, and the rest share 64 keys, since 40,000 copies of 40,000 grants fit in no machine. `bench crowd` measures that.
 
 ## What ten thousand seeds found
@@ -111,6 +114,9 @@ The last two searches were recorded afterwards. At 7e4cbaa, **3 of 10,080** seed
 One list named the same operation under two entries. A copy waited at the later entry for the list's head, and the head was not pulled, since the link had a copy. That copy is now dropped, and the head is pulled (753c946).
 
 At 753c946, **1 of 10,080** fresh seeds from 7000000 failed: 7002521 spent 30.3 s beyond first copies on phones' links, where 30 are allowed.
+
+A review of that last fix found that it let a liar grow a list of entries without bound, by sending such a copy again and again. 03709bc notes each entry once, and charges for the copies.
+SWEEP
 
 ## Tests that could not fail
 

@@ -52,7 +52,16 @@ On 1,000 real replicas, the same commit cured a collapse that followed the relea
 ## Later: the stall
 
 Three changes followed. The frontier narrows with the square of the lag, so that there is no threshold (17f3ae5, 1b5f49b). A large choice is staged in slices. And a local write goes before steps (04385b2, ccdc8df).
-Forty replicas then recovered from the stall for the first time: in 37 s at 986f9b4, with a `commit_p99_ms` of 204. [The table](../docs/benchmarks.md#results) has the later runs.
+Forty replicas then recovered from the stall for the first time: in 37 s at 986f9b4, with a `commit_p99_ms` of 204. That was its best run. In four later ones, at 7e4cbaa and 753c946, the p99 had not come back under a second when the writes stopped, 40 s after the stall.
+The rule is still needed. At 753c946, on one machine, one after the other:
+
+| | p99 of the whole run, s | one hash after the last write | `commit_p99_ms` |
+| --- | --- | --- | --- |
+| with the rule | 9.7 | 7.3 s | 172 |
+| with no limit on heads | 56, with 29,000 merges | not in 40 s | 191 |
+
+A stall leaves 10,000 operations to make up, and a replica that is behind pays about 220 µs for each operation where it paid 187. That leaves little of the 35% that it has to spare.
+Calm, the same 40,000 writers had a p99 of 787 ms.
 
 ## Later: the surge, which is still not cured
 
