@@ -96,3 +96,9 @@ This section was written afterwards, from the commits. Neither change was measur
 - **Larger steps for the tables** would cut the 2,700 bytes an operation that a join of 12M writes. But the file holds two
   versions of every page that a step touches, and is already at 293 of the 300 bytes allowed. Reasoned about, not built.
 - **A join waits for its checkpoints**, which bounds that file. While other work had saturated the disk, one ran at half speed.
+
+## Where it ended
+
+At 753c946, three joins of 12 million on a quiet machine ran at 26,302, 28,189 and 28,951 operations a second, in 249 MB, and restarted in a second. The bar of 50,000 is missed.
+An operation takes 86 µs of processor time, so the join keeps only about two and a half of its eight cores busy. The first protocol reached 80,000 at c1085e8, on a machine that may not have been the same.
+We have not profiled this commit. The steps above that took work off the step's goroutine were written for that protocol, and are the first thing to look at again.
