@@ -116,7 +116,9 @@ One list named the same operation under two entries. A copy waited at the later 
 At 753c946, **1 of 10,080** fresh seeds from 7000000 failed: 7002521 spent 30.3 s beyond first copies on phones' links, where 30 are allowed.
 
 A review of that last fix found that it let a liar grow a list of entries without bound, by sending such a copy again and again. 03709bc notes each entry once, and charges for the copies.
-SWEEP
+
+At 03709bc, **6 of 10,000** fresh seeds from 8000000 failed, all by being slow with chains of large operations. Five on phones' links spent 31 to 72 s beyond first copies: 8001021, 8001602, 8002243, 8003402 and 8008801.
+8004217 took 30.2 s on a 10 Mbit/s uplink. None gave a wrong answer or stalled. They are not mended. We would look first at hedged pulls of large operations, which cost a phone's uplink seconds each.
 
 ## Tests that could not fail
 
