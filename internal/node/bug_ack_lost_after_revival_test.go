@@ -1,0 +1,46 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+// The founder withdraws two revocations, one just after the other, each of which brings a leftover back, and then
+// writes. Its peer saves all that. The acknowledgement comes while the list is waiting to end with its heads again.
+func TestBugAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
+	knownbug.Expect(t, "ack-lost-after-revival")
+	a := foundHost(t)
+	peer := a.enrol()
+	for round := range 3 { // In case a busy machine lets the list end in time.
+		var revocations []op.ID
+		for _, name := range []string{"x", "y"} {
+			away := a.enrol()
+			must(0, away.Pause())
+			away.note(name + string(rune('0'+round)))
+			revocations = append(revocations, *must(a.Do(a.ctx(), replica.Action{Revoke: &replica.Revocation{Key: away.key}})).Op)
+			var file bytes.Buffer
+			must(0, away.Export(away.ctx(), &file, replica.Holdings{}))
+			must(a.Import(a.ctx(), &file, 0, nil))
+			must(0, away.Close())
+		}
+		time.Sleep(time.Second)
+
+		first := must(a.Do(a.ctx(), replica.Action{Withdraw: &revocations[0]}))
+		must(peer.notes(*first.Op))
+		must(a.Do(a.ctx(), replica.Action{Withdraw: &revocations[1]}))
+		last := a.note(string(rune('0' + round)))
+		must(peer.notes(last))
+
+		for deadline := time.Now().Add(10 * time.Second); must(a.Status()).Unacknowledged > 0; time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the peer has saved everything, and %d writes stay unacknowledged; acked_by is %v",
+					must(a.Status()).Unacknowledged, must(a.Op(a.ctx(), last)).AckedBy)
+			}
+		}
+	}
+}

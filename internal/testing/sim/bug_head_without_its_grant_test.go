@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
+)
+
+// A list may start in the wrong place, since it ends with the sender's heads, and whatever was left out then shows as a missing parent.
+// In both cases here, what is left out is the grant of the head's own author. Everybody is honest.
+func TestBugAHeadWhoseGrantWasLeftOutIsNeverTaken(t *testing.T) {
+	knownbug.Expect(t, "head-without-its-grant")
+	// A coordinator's device was lost and revoked. The reader keeps its last writes as leftovers, which the sender never had. The key is
+	// restored from a backup, gets a new grant, and enrols a volunteer. By its tips, the reader seems to be ahead on that chain.
+	byTips := func(t *testing.T, leftovers int) {
+		w, reader, sender := headGrantWorld()
+		coordinator := w.enrol("coordinator", 1)[0]
+		kept := coordinator.Next(ledgertest.Shelter(group, "kept"))
+		restored := *coordinator
+		var lost []op.Verified
+		for range leftovers {
+			lost = append(lost, coordinator.Next(ledgertest.Report(group, "kept", 1)))
+		}
+		revocation := w.founder.Revoke(coordinator, kept)
+		again, regrant := w.founder.Enrol(coordinator.Signer, "coordinator", group)
+		restored.Uses = again.Uses
+		volunteer, grant := restored.Enrol(ledgertest.Signer("volunteer"), "volunteer", group)
+		write := volunteer.Next(ledgertest.Report(group, "kept", 7))
+		reader.start(slices.Concat(w.base, []op.Verified{kept}, lost, []op.Verified{revocation, regrant})...)
+		sender.start(append(w.base, kept, revocation, regrant, grant, write)...)
+		headGrantConverge(t, w, reader, sender, write)
+	}
+	t.Run("by tips, control", func(t *testing.T) { byTips(t, 0) })
+	t.Run("by tips", func(t *testing.T) { byTips(t, 2) })
+
+	// There are too many chains for tips. A coordinator was once restored from a backup, and so has forked. The sender had that
+	// coordinator's grant and the volunteer's write from them before it caught up with everybody else.
+	byGuess := func(t *testing.T, forks bool) {
+		w, reader, sender := headGrantWorld()
+		coordinator, others := w.enrol("coordinator", 1)[0], w.enrol("volunteer", limit.ExactChains+100)
+		if forks {
+			backup := *coordinator
+			w.base = append(w.base, backup.Next(ledgertest.Shelter(group, "before the restore")))
+		}
+		volunteer, grant := coordinator.Enrol(ledgertest.Signer("volunteer"), "volunteer", group)
+		write := volunteer.Next(ledgertest.Report(group, "s", 7))
+		shared := []op.Verified{w.base[len(w.base)-1]}
+		for _, a := range others {
+			shared = append(shared, a.Next(ledgertest.Report(group, "s", 1), shared[len(shared)-1]))
+		}
+		reader.start(slices.Concat(w.base, shared)...)
+		sender.start(slices.Concat(w.base, []op.Verified{grant, write}, shared)...)
+		headGrantConverge(t, w, reader, sender, write)
+	}
+	t.Run("by a guess, control", func(t *testing.T) { byGuess(t, false) })
+	t.Run("by a guess", func(t *testing.T) { byGuess(t, true) })
+}
+
+func headGrantWorld() (w *world, reader, sender *node) {
+	w = newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
+	w.costs = LaptopCosts
+	members := w.enrol("observer", 2)
+	return w, w.newNode(members[0]), w.newNode(members[1])
+}
+
+func headGrantConverge(t *testing.T, w *world, reader, sender *node, write op.Verified) {
+	defer w.close()
+	w.join(reader, sender)
+	w.Run(10 * time.Minute)
+	if w.err != nil || !sender.history.Live(sender.history.Find(write.Op().ID)) {
+		t.Fatalf("the write should be live at the sender: %v", w.err)
+	}
+	if reader.history.Find(write.Op().ID) == 0 {
+		t.Errorf("after ten minutes the reader lacks a live grant and a live write; it has opened the list %v times, and says that it is caught up (%t) and %d behind",
+			reader.metric("sync_reconciliations_total", ""), reader.engine.Peers()[0].CaughtUp, reader.engine.Peers()[0].Behind)
+	}
+}
