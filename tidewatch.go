@@ -31,6 +31,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -100,6 +101,9 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 func claim(dir string) (disk.FS, io.Closer, *op.Signer, error) {
 	folder, err := disk.Dir(dir)
 	if err != nil {
+		return nil, nil, nil, err
+	}
+	if err := oplog.CheckVersion(folder); err != nil {
 		return nil, nil, nil, err
 	}
 	lock, err := replica.Lock(dir)

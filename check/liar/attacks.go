@@ -221,7 +221,8 @@ var malformed = []Attack{
 		p.Unsealed = slices.Insert(p.Unsealed, header+2, 0, 0, 0)
 	}),
 	altered("version 1", func(_ *attempt, op *wire.Op) { op.Version = 1 }),
-	altered("version 3", func(_ *attempt, op *wire.Op) { op.Version = 3 }),
+	altered("version 2", func(_ *attempt, op *wire.Op) { op.Version = 2 }),
+	altered("version 4", func(_ *attempt, op *wire.Op) { op.Version = 4 }),
 	altered("an unknown kind", func(_ *attempt, op *wire.Op) { op.Kind = 8 }),
 	altered("a prev at the start of a chain", func(_ *attempt, op *wire.Op) { op.Prev = op.Parents[0] }),
 	altered("an update with a generation", func(_ *attempt, op *wire.Op) { op.Changes[0].Generation = 1 }),

@@ -45,7 +45,7 @@ const (
 
 // The protocol's limits.
 const (
-	wireVersion        = 2
+	wireVersion        = 3
 	maxFrame           = 1<<20 + 64<<10
 	firstWindow        = 4096
 	largestWindow      = 65_536

@@ -157,7 +157,7 @@ func (r *Reader) value() Value {
 	return nil
 }
 
-const exportMagic = "tidewatch ops 2\n"
+const exportMagic = "tidewatch ops 3\n"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

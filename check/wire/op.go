@@ -47,7 +47,7 @@ const (
 const KeyBranches = 4
 
 // Version is the first byte of every operation.
-const Version = 2
+const Version = 3
 
 // The verbs of a change.
 const (

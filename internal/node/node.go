@@ -119,6 +119,8 @@ type Node struct {
 	peers   peerWatch
 	saves   saveCounts
 	groups  groupWatch
+	// warnedOfOlderPeer is when the log last said that a peer runs an older build. Anyone can cause that warning.
+	warnedOfOlderPeer time.Time
 
 	inbox      *inbox
 	projector  *projector

@@ -163,6 +163,10 @@ func (n *Node) send(now time.Time) {
 		if errors.Is(out.Drop, engine.ErrMisbehaved) && n.mesh != nil {
 			n.mesh.Ban(link.Peer(), limit.BanTime)
 		}
+		if errors.Is(out.Drop, engine.ErrOlderPeer) && now.Sub(n.warnedOfOlderPeer) >= time.Minute {
+			n.warnedOfOlderPeer = now
+			n.logger.Warn("cannot sync with a peer; both must run builds of one version", "peer", link.Peer(), "error", out.Drop)
+		}
 		n.forget(now, out.Link)
 	}
 }

@@ -253,3 +253,10 @@ func TestVoidTicketLetsNobodyElseIn(t *testing.T) {
 		t.Errorf("listed %v", all)
 	}
 }
+
+func TestTicketOfAnOlderBuildIsRefusedAsSuch(t *testing.T) {
+	_, err := Parse("tw1" + sample.String()[len(prefix):])
+	if !errors.Is(err, ErrWrong) || !strings.Contains(err.Error(), "older build") {
+		t.Errorf("parsing gave %v", err)
+	}
+}

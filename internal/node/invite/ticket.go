@@ -41,7 +41,7 @@ type Ticket struct {
 }
 
 const (
-	prefix   = "TW1"
+	prefix   = "TW2"
 	sumBytes = 4
 	lastTime = 1 << 40 // in Unix seconds; far off, and within what time.Time can spell
 )
@@ -63,10 +63,17 @@ func checksum(b []byte) []byte {
 	return sum[:sumBytes]
 }
 
+// oldPrefix began the tickets of builds whose operations had format version 2.
+const oldPrefix = "TW1"
+
 // Parse reads what String wrote, in either case, and with any white space that
 // copying put into it. Its errors wrap ErrWrong.
 func Parse(text string) (Ticket, error) {
-	body, ok := strings.CutPrefix(strings.ToUpper(strings.Join(strings.Fields(text), "")), prefix)
+	text = strings.ToUpper(strings.Join(strings.Fields(text), ""))
+	if strings.HasPrefix(text, oldPrefix) {
+		return Ticket{}, fmt.Errorf("%w: it was made by an older build, whose databases this one cannot read", ErrWrong)
+	}
+	body, ok := strings.CutPrefix(text, prefix)
 	if !ok {
 		return Ticket{}, fmt.Errorf("%w: a ticket starts with %s", ErrWrong, strings.ToLower(prefix))
 	}

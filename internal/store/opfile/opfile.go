@@ -18,10 +18,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-const magic = "tidewatch ops 2\n"
+const magic = "tidewatch ops 3\n"
 
-// oldMagic began the files of format version 1.
-const oldMagic = "tidewatch ops 1\n"
+// oldMagics began the files of earlier format versions.
+var oldMagics = []string{"tidewatch ops 1\n", "tidewatch ops 2\n"}
 
 var (
 	// ErrMalformed marks a file that is not an export, or is damaged.
@@ -90,7 +90,7 @@ func (r *Reader) DB() (op.ID, error) {
 
 func (r *Reader) header() error {
 	b, err := r.take(len(magic) + len(r.db))
-	if err == nil && string(b[:len(magic)]) == oldMagic {
+	if err == nil && slices.Contains(oldMagics, string(b[:len(magic)])) {
 		return fmt.Errorf("%w: this file was exported by an older build, whose operations this one cannot read", ErrMalformed)
 	}
 	if errors.Is(err, ErrTruncated) || err == nil && string(b[:len(magic)]) != magic {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -29,7 +28,7 @@ const partBytes = 1 << 30
 // The log's header is its magic and a checksum, which tells another version
 // from a damaged first one.
 const (
-	logMagic  = "tidewatch log 4\n"
+	logMagic  = "tidewatch log 5\n"
 	logHeader = int64(len(logMagic) + 4)
 )
 
@@ -194,17 +193,14 @@ func (r *recovery) checkHeader() error {
 	if bytes.Equal(got, header()) {
 		return nil
 	}
-	if magic, ok := checked(got, 0); ok {
-		return fmt.Errorf("%s is a %q, and this build reads only a %q; use the older or newer build that made the folder, or start a new folder",
-			logFile, bytes.TrimSpace(magic), strings.TrimSpace(logMagic))
+	if err := refuseOtherVersion(got); err != nil {
+		return err
 	}
 	if r.sectors.bad[0] {
 		return nil // settle writes it, once what follows has been salvaged
 	}
 	return r.writeHeader()
 }
-
-func header() []byte { return appendChecksum([]byte(logMagic), 0, 0) }
 
 func (r *recovery) writeHeader() error {
 	_, err := r.log.WriteAt(header(), 0)

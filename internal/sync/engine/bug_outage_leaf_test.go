@@ -34,7 +34,6 @@ func outageLeafSeeds(t *testing.T, outage time.Duration) (leaves []uint64) {
 }
 
 func TestBugOutageLeafControl(t *testing.T) {
-	knownbug.Expect(t, "outage-leaf")
 	t.Parallel()
 	if leaves := outageLeafSeeds(t, 0); len(leaves) > 0 {
 		t.Errorf("with no outage, it is a leaf on the seeds %v", leaves)

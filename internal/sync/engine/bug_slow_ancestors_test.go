@@ -83,7 +83,6 @@ func slowAncestorsHold(bytes int) time.Duration {
 }
 
 func TestBugSlowAncestorsControl(t *testing.T) {
-	knownbug.Expect(t, "slow-ancestors")
 	t.Parallel()
 	for _, length := range []int{8000, 50_000} {
 		if took := slowAncestorsRun(t, length, time.Minute, nil); took > 30*time.Second {

@@ -72,6 +72,9 @@ type Peer struct {
 	Dialled bool // this device made the call
 }
 
+// ErrOlderPeer marks the closing of a link to a build with which this one cannot sync.
+var ErrOlderPeer = errors.New("the peer runs an older build")
+
 // ErrMisbehaved marks the closing of a link that no honest peer could be at the end of.
 var ErrMisbehaved = errors.New("peer misbehaved")
 

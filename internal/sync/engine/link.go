@@ -83,7 +83,7 @@ func (l *link) onHello(m *wire.Hello) error {
 	l.hello = *m
 	l.feed = feed.New(&l.engine.feeds, l.number, m.Salt)
 	if m.Version < wire.Version {
-		l.close(fmt.Errorf("the peer speaks wire version %d, and this build only %d", m.Version, wire.Version))
+		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build only %d", ErrOlderPeer, m.Version, wire.Version))
 	}
 	l.judge()
 	return nil

@@ -47,7 +47,7 @@ func expectFailure(t *testing.T, slug string) {
 		t.Skipf("it failed as expected, because of the open bug %s", slug)
 	case err != nil:
 		t.Fatalf("starting the test's own process: %v", err)
-	case bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
+	case bytes.Contains(output, []byte("--- SKIP: "+t.Name())):
 		t.Skipf("it cannot run here:\n%s", output)
 	default:
 		t.Fatalf("it passed: if %s is fixed, remove the mark and the README's line\n%s", slug, output)

@@ -1,0 +1,66 @@
+package oplog
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
+)
+
+// previousMagic began the logs of the version before this one. Their frames read as ours
+// do, but their operations mean something else.
+const previousMagic = "tidewatch log 4\n"
+
+func header() []byte { return headerOf(logMagic) }
+
+func headerOf(magic string) []byte { return appendChecksum([]byte(magic), 0, 0) }
+
+// CheckVersion refuses a folder whose log is of another version, and changes nothing in it.
+// A header that is missing or cannot be read passes, since Open mends that or reports it.
+func CheckVersion(folder disk.FS) error {
+	exists, err := disk.Exists(folder, logFile)
+	if err != nil || !exists {
+		return err
+	}
+	file, err := folder.Open(logFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	got := make([]byte, logHeader)
+	if _, err := file.ReadAt(got, 0); err != nil {
+		return nil
+	}
+	return refuseOtherVersion(got)
+}
+
+// magicOf says which version wrote a header. A damaged one is taken for ours, unless the half
+// of it that is left is the previous version's. The checksum is asked first, since one bad bit
+// turns one version's magic into another's.
+func magicOf(got []byte) string {
+	if magic, sound := checked(got, 0); sound {
+		return string(magic)
+	}
+	sum := got[len(logMagic):]
+	switch {
+	case bytes.HasSuffix(header(), sum):
+		return logMagic
+	case bytes.HasSuffix(headerOf(previousMagic), sum), bytes.HasPrefix(got, []byte(previousMagic)):
+		return previousMagic
+	default:
+		return logMagic
+	}
+}
+
+// refuseOtherVersion returns an error if got is the header of another version's log.
+func refuseOtherVersion(got []byte) error {
+	magic := magicOf(got)
+	if magic == logMagic {
+		return nil
+	}
+	return fmt.Errorf("%s is a %q, and this build reads only a %q, so the folder was left as it is; "+
+		"use the older or newer build that made it, or carry its rows into a new database: "+
+		"write each table out as CSV with that build, and load it with tidewatch import --csv",
+		logFile, strings.TrimSpace(magic), strings.TrimSpace(logMagic))
+}
