@@ -121,6 +121,7 @@ func (n *Node) receive(now time.Time) (heard bool) {
 		id := engine.LinkID(e.link.ID())
 		switch e.kind {
 		case connected:
+			n.forgetClosedLinks(now)
 			n.links[id] = e.link
 			n.peers.changed = true
 			n.engine.Connect(now, id, engine.Peer{Key: e.link.Peer(), Dialled: e.link.Dialled()})
@@ -135,6 +136,19 @@ func (n *Node) receive(now time.Time) (heard bool) {
 	}
 	clear(n.events)
 	return heard
+}
+
+// forgetClosedLinks makes room in the engine if it is full. A link that the mesh has
+// closed lingers for a moment, and its slot may have been given to another by then.
+func (n *Node) forgetClosedLinks(now time.Time) {
+	if len(n.links) < limit.Links {
+		return
+	}
+	for id, link := range n.links {
+		if link.Err() != nil {
+			n.forget(now, id)
+		}
+	}
 }
 
 // forget ends a link, as far as the engine is concerned.

@@ -16,6 +16,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 	"tidewatch.example/tidewatch/internal/transport/sock"
 )
 
@@ -154,21 +155,26 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 	return err
 }
 
+// unreadBytes is more than an honest caller sends before it has heard from us.
+const unreadBytes = 64 << 10
+
 // finish sends last words, waits briefly for the peer to have read them, and closes.
 func (p *pipe) finish(ctx context.Context, last []byte) {
 	defer p.close()
 	defer context.AfterFunc(ctx, p.close)()
 	if p.writeAll(last) == nil && p.closeWrite() == nil {
-		_, _ = io.CopyN(io.Discard, p, limit.FrameBytes)
+		_, _ = io.CopyN(io.Discard, p, unreadBytes)
 	}
 }
 
 // A lobby bounds the incoming connections that are not yet links. It has no
 // limit for one address, since many honest peers may share it. But when it is
-// full, the address that holds the most places gives one up.
+// full, the address that holds the most places gives one up, or else one that has
+// had more turns than the newcomer's.
 type lobby struct {
 	mu     sync.Mutex
 	guests []*guest // oldest first
+	visits peering.Visits
 }
 
 type guest struct {
@@ -183,8 +189,7 @@ const guestGrace = 2 * time.Second
 
 // enter returns a context for the handshake, or nil if there is no room.
 func (l *lobby) enter(ctx context.Context, ip netip.Addr) (_ context.Context, leave func()) {
-	ip = ip.Unmap()
-	from, _ := ip.Prefix(min(ip.BitLen(), 56)) // one IPv6 customer has at least a /64
+	from := peering.NetworkOf(ip)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.guests) >= limit.Handshakes && !l.evictFor(from) {
@@ -193,6 +198,7 @@ func (l *lobby) enter(ctx context.Context, ip netip.Addr) (_ context.Context, le
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	g := &guest{from, time.Now(), cancel}
 	l.guests = append(l.guests, g)
+	l.visits.Add(from)
 	return ctx, func() {
 		cancel()
 		l.mu.Lock()
@@ -209,6 +215,9 @@ func (l *lobby) evictFor(newcomer netip.Prefix) bool {
 	}
 	i := slices.IndexFunc(l.guests, func(g *guest) bool { return places[g.from] == most })
 	if most < places[newcomer]+2 && time.Since(l.guests[i].arrived) < guestGrace {
+		i = slices.IndexFunc(l.guests, func(g *guest) bool { return l.visits.Count(g.from) >= l.visits.Count(newcomer)+2 })
+	}
+	if i < 0 {
 		return false
 	}
 	l.guests[i].evict()

@@ -1,12 +1,11 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
@@ -70,15 +69,13 @@ func (m *Mesh) supersedes(fresh, old *Link) bool {
 // open makes a link of p and starts it. If that fails, p is the caller's to close.
 func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	l := &Link{mesh: m, ticks: rand.IntN(restartTicks), pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
-	// Config.Group and Config.Interest are the caller's code, so they are not called under the lock.
-	interest := m.interest()
-	groups := map[op.Key]peering.Peer{}
-	l.arrival = peering.Peer{Outbound: true} // which is all that matters of one that we made
+	l.piped, l.endPiped = context.WithCancel(context.Background())
+	l.stranger.Store(!m.isMember(p.peer))
+	var rule admission
 	if !l.outbound {
-		for _, other := range append(m.Links(), l) {
-			groups[other.Peer()] = m.describe(other)
-		}
-		l.arrival = groups[l.Peer()]
+		m.reviewSlots()
+		rule = m.admission()
+		l.slot = m.describe(l)
 	}
 
 	m.mu.Lock()
@@ -94,36 +91,15 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	case old != nil && !m.supersedes(l, old):
 		old.sendNote(nil) // if it is dead after all, this finds out
 		return nil, errDuplicate
-	case !l.outbound && (old == nil || old.outbound) && !m.makeRoom(l, interest, groups):
+	case !l.outbound && !m.takeSlot(l, rule, old != nil && !old.outbound):
 		return nil, errFull
 	}
+	m.limitClosing()
 	l.id = lastLinkID.Add(1)
 	previous := m.links[p.peer]
 	m.links[p.peer] = l
 	m.running.Go(func() { m.run(l, previous) })
 	return l, nil
-}
-
-// makeRoom finds a slot for an incoming link. It needs m.mu.
-func (m *Mesh) makeRoom(l *Link, interest peering.Interest, described map[op.Key]peering.Peer) bool {
-	admit := peering.Room{Links: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit
-	if m.discovery != nil {
-		admit = interest.Admit
-	}
-	links := slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.Peer() == l.Peer() })
-	peers := make([]peering.Peer, len(links))
-	for i, other := range links {
-		peer, known := described[other.Peer()]
-		if !known { // it came just now
-			peer = other.arrival
-		}
-		peers[i] = peer
-	}
-	ok, evict := admit(l.opened, peers, described[l.Peer()])
-	if evict >= 0 {
-		links[evict].dismiss()
-	}
-	return ok
 }
 
 func (m *Mesh) interest() peering.Interest {

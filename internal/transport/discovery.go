@@ -140,7 +140,7 @@ func (d *discovery) sourceOf(k op.Key) string {
 // how long it can wait for the next.
 func (d *discovery) step() time.Duration {
 	now, interest := time.Now(), d.mesh.interest()
-	awaitsStranger := d.reviewStrangers(now, interest)
+	awaitsStranger := d.reviewStrangers(now)
 	links := d.mesh.Links()
 	// A closed link counts until the book has heard why, or it would be redialled at once.
 	var peers []peering.Peer
@@ -184,50 +184,38 @@ func (d *discovery) step() time.Duration {
 	return min(wait, tickTime)
 }
 
-// reviewStrangers does for each stranger that has since proved to be a member what its link
-// would have had from the start. It reports whether any other is likely to prove so soon.
-func (d *discovery) reviewStrangers(now time.Time, interest peering.Interest) (awaited bool) {
+// reviewStrangers welcomes each stranger that has since proved to be a member. It reports
+// whether any other is likely to prove so soon.
+func (d *discovery) reviewStrangers(now time.Time) (awaited bool) {
 	m := d.mesh
 	for _, l := range m.Links() {
-		if !l.stranger.Load() {
-			continue
-		}
-		if !m.isMember(l.Peer()) {
-			awaited = awaited || now.Sub(l.opened) < tickTime
-			continue
-		}
-		l.stranger.Store(false)
-		if l.unanswered.Swap(false) {
-			l.sendNote(d.sample(l.pipe))
-		}
-		d.askFirst(l)
-		if !l.outbound {
-			d.admitAgain(now, interest, l)
+		switch {
+		case !l.stranger.Load():
+		case m.isMember(l.Peer()):
+			d.welcome(l)
+		case now.Sub(l.opened) < tickTime:
+			awaited = true
 		}
 	}
+	m.reviewSlots()
 	return awaited
 }
 
-// admitAgain finds a member's slot for a link that came in a stranger's, or dismisses it.
-func (d *discovery) admitAgain(now time.Time, interest peering.Interest, l *Link) {
-	others := slices.DeleteFunc(d.mesh.Links(), func(other *Link) bool { return other == l || other.stranger.Load() })
-	peers := make([]peering.Peer, len(others))
-	for i, other := range others {
-		peers[i] = d.mesh.describe(other)
+// welcome does for a member that came as a stranger what its link would have had from the start.
+func (d *discovery) welcome(l *Link) {
+	if d == nil {
+		return
 	}
-	ok, evict := interest.Admit(now, peers, d.mesh.describe(l))
-	switch {
-	case !ok:
-		l.dismiss()
-	case evict >= 0:
-		others[evict].dismiss()
-	}
-}
-
-// dismiss ends a link whose slot is wanted, so that the peer does not take it for a fault.
-func (l *Link) dismiss() {
-	l.sendNote([]byte{noteFull})
-	l.Close(errSurplus)
+	l.welcomed.Do(func() {
+		if !l.stranger.Swap(false) {
+			return
+		}
+		// A caller asks as soon as it has a link, so its question may still be on the way.
+		if l.unanswered.Swap(false) || !l.outbound {
+			l.sendNote(d.sample(l.pipe))
+		}
+		d.askFirst(l)
+	})
 }
 
 func (d *discovery) dial(c peering.Candidate[Addr]) {
@@ -256,7 +244,6 @@ func (d *discovery) linked(l *Link) {
 	if d == nil {
 		return
 	}
-	l.stranger.Store(!d.mesh.isMember(l.Peer()))
 	d.greet(l)
 	d.askFirst(l)
 	d.wake()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ type exchangeState struct {
 	asked      atomic.Bool             // it owes us a list of peers
 	stranger   atomic.Bool             // it has not been known as a member since the link opened
 	unanswered atomic.Bool             // it has asked for peers as a stranger
+	welcomed   sync.Once               // see discovery.welcome
 
 	// Only the link's goroutine uses these.
 	notes    *rate.Limiter

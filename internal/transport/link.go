@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -58,8 +59,11 @@ type Link struct {
 	origin
 	opened time.Time
 	done   chan struct{} // closed after Handler.Disconnected
-	// arrival is what it counts as for links that open at the same moment.
-	arrival peering.Peer
+	// piped ends when the pipe is closed, by closePipe.
+	piped    context.Context
+	endPiped context.CancelFunc
+	// slot is what an incoming link counts as, as of the last review. Mesh.mu guards it.
+	slot peering.Peer
 
 	in, out  atomic.Uint64
 	queued   atomic.Int64
@@ -273,14 +277,20 @@ func (l *Link) closeLocked(reason error) {
 	}
 	l.closing.Store(true)
 	l.enqueued(0)
-	time.AfterFunc(lingerTime, l.pipe.close)
+	time.AfterFunc(lingerTime, l.closePipe)
+}
+
+// closePipe ends whatever the link's reader and writer are waiting for.
+func (l *Link) closePipe() {
+	l.endPiped()
+	l.pipe.close()
 }
 
 // abortOn ends the link at once, if there is an error.
 func (l *Link) abortOn(err error) {
 	if err != nil {
 		l.Close(err)
-		l.pipe.close()
+		l.closePipe()
 	}
 }
 
@@ -317,7 +327,9 @@ func (r linkReader) Read(b []byte) (int, error) {
 	n, err := r.l.pipe.Read(b)
 	r.l.in.Add(uint64(n))
 	r.l.unheard.Store(0)
-	r.l.pace(n)
+	if err := r.l.pace(n); err != nil {
+		return 0, err
+	}
 	return n, err
 }
 

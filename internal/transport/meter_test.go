@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -24,4 +27,30 @@ func TestLinkOwesWhatItHasNotEarned(t *testing.T) {
 	l.Earn(limit.EarnedBytes)
 	now = now.Add(time.Hour)
 	owes(burst+limit.EarnedBytes+1, 1)
+}
+
+func TestLinksThatEndWhileTheyWaitLeaveNoDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const second = 1000
+		a := newAllowance(limit.Rate{Burst: second, PerSecond: second})
+		a.wait(t.Context(), second)
+		var waiting sync.WaitGroup
+		var ends []context.CancelFunc
+		for range 100 {
+			ctx, end := context.WithCancel(t.Context())
+			ends = append(ends, end)
+			waiting.Go(func() { a.wait(ctx, second) })
+			synctest.Wait()
+		}
+		for _, end := range ends {
+			end()
+			synctest.Wait()
+		}
+		waiting.Wait()
+		began := time.Now()
+		a.wait(t.Context(), second)
+		if waited := time.Since(began); waited > time.Second {
+			t.Errorf("a second's worth took %s on the simulated clock", waited)
+		}
+	})
 }

@@ -23,8 +23,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
-	"golang.org/x/time/rate"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/muxed"
 	"tidewatch.example/tidewatch/internal/transport/peering"
@@ -94,12 +94,16 @@ type Mesh struct {
 	discovery *discovery // nil if it is off
 	listeners []io.Closer
 	lobby     lobby
-	allowance *rate.Limiter // nil unless links are metered
+
+	// Metered links draw on these for what they have not earned.
+	membersAllowance, strangersAllowance *allowance
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	closing sync.Once
+
+	reviewing sync.Mutex // held by reviewSlots, so that an old description never overwrites a newer
 
 	// Hold and Collect own these.
 	held    []*Link
@@ -111,6 +115,7 @@ type Mesh struct {
 	claimed map[op.Key]bool  // keys that a dial of ours is about to link to
 	given   map[Addr]*givenPeer
 	bans    map[op.Key]time.Time
+	visits  peering.Visits // of the strangers who were given slots
 }
 
 // Start listens, and begins to dial. The handler may be called before it returns.
@@ -131,11 +136,9 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 		log:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		links: map[op.Key]*Link{}, claimed: map[op.Key]bool{},
 		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{},
+		membersAllowance: newAllowance(limit.UnearnedBytes), strangersAllowance: newAllowance(limit.StrangerBytes),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	if config.Metered {
-		m.allowance = newAllowance()
-	}
 	if err := m.start(); err != nil {
 		m.Close()
 		return nil, err

@@ -78,8 +78,9 @@ const (
 	LinkQueueFrames = 1 << 16          // likewise
 	Handshakes      = 64               // incoming connections that are not yet links, enrolments among them
 	Links           = 192              // of all kinds, which only a hub comes near
-	InboundLinks    = 128              // with discovery off; with it on, see package peering
-	StrangerLinks   = 32               // of those, with keys that are not known to be members'
+	InboundLinks    = 128              // from members, with discovery off; with it on, see package peering
+	StrangerLinks   = 32               // likewise, from keys that are not known to be members'
+	ClosingLinks    = 32               // incoming links that have been closed, and still try to deliver what is queued
 	MuxedConns      = 128              // incoming multiplexed connections
 	MuxedFreeBytes  = 768 << 10        // receive windows that any multiplexed connection may have
 	MuxedConnBytes  = 8 << 20          // those that a member's may have
@@ -90,7 +91,8 @@ const (
 const EarnedBytes = 4 << 20 // the most that a link can have earned, by bringing operations, and not spent
 var (
 	FreeBytes     = Rate{16 << 10, 16 << 10} // for each link
-	UnearnedBytes = Rate{5 << 18, 1 << 20}   // beyond that, for all links together
+	UnearnedBytes = Rate{5 << 18, 1 << 20}   // beyond that, for all members' links together
+	StrangerBytes = Rate{5 << 18, 1 << 18}   // likewise, for all strangers' links
 )
 
 // The ledger's caches. A miss costs time, and changes no answer.

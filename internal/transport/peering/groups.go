@@ -64,9 +64,6 @@ const (
 
 	inboundFellows   = 10
 	inboundOutsiders = 6
-	// inboundStrangers is the slots for callers who have yet to show their grants. Most keys
-	// are strangers at first, since a grant that was made in a group is known only there.
-	inboundStrangers = 6
 	// inboundAtHub lets one hub in a hundred devices take a link from each of the rest, with slack.
 	// It is what a hub has left after its other kinds of link, and a few that its user gave.
 	inboundAtHub = limit.Links - Inbound - inboundStrangers - Own - Spare - ownOutsiders - 4
@@ -114,31 +111,24 @@ func (in Interest) quotas(links []Peer, secret string) []quota {
 	}
 }
 
-// Admit is Room.Admit with the slots that discovery has for the newcomer's kind. A stranger
-// must be admitted again once it has proved to be a member.
+// Admit is Room.Admit with the slots that discovery has for the newcomer's kind.
 func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict int) {
-	if !in.Partitioned {
-		return Room{Inbound, Inbound}.Admit(now, links, newcomer)
-	}
 	isFellow := in.is(fellow)
-	var room Room
+	room := Room{Strangers: inboundStrangers}
 	switch {
-	case !newcomer.Member:
-		room = Room{inboundStrangers, inboundStrangers}
-	case in.All && isFellow(newcomer):
-		room = Room{Links: Inbound}
+	case !in.Partitioned, in.All && isFellow(newcomer):
+		room.Members = Inbound
 	case in.All:
-		room = Room{Links: inboundAtHub}
+		room.Members = inboundAtHub
 	case isFellow(newcomer):
-		room = Room{Links: inboundFellows}
+		room.Members = inboundFellows
 	default:
-		room = Room{Links: inboundOutsiders}
+		room.Members = inboundOutsiders
 	}
-	// A link that we made takes no slot, so that is how the other rooms' links are left out.
+	// A link that we made takes no slot, so that is how the other kind's links are left out.
 	rivals := slices.Clone(links)
 	for i, p := range rivals {
-		inOtherRoom := p.Member != newcomer.Member || isFellow(p) != isFellow(newcomer)
-		rivals[i].Outbound = p.Outbound || inOtherRoom
+		rivals[i].Outbound = p.Outbound || isFellow(p) != isFellow(newcomer)
 	}
 	return room.Admit(now, rivals, newcomer)
 }

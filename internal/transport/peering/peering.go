@@ -15,12 +15,16 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// The slots of a replica with discovery on, 30 in all.
+// The slots that a replica with discovery on has for members, 30 in all.
 const (
 	Own     = 8  // links that it makes itself
 	Spare   = 4  // more of those, while it tries out replacements
 	Inbound = 18 // links that others make
 )
+
+// inboundStrangers is its slots for callers who have yet to show their grants. With groups most
+// keys are strangers at first, since a grant that was made in a group is known only there.
+const inboundStrangers = 6
 
 // Least is how many links a replica wants in all, and it makes more of its own if others
 // make too few. Under CUBIC a lossy link is narrow, and fewer do not carry the peak rate.
@@ -43,35 +47,62 @@ type Peer struct {
 	Useless  bool   // says the sync protocol
 	Source   string // the bucket that it was chosen from, or Regained
 	Since    time.Time
+
+	// These matter only for a stranger who called.
+	Visits    int  // how often strangers from its network have been let in lately: see Visits
+	Contested bool // it took its slot from another stranger
 }
 
-// Room bounds the links that others make.
-type Room struct{ Links, Strangers int }
+// Room bounds the links that others make. Members and strangers have slots of their own, so
+// that a member who is not known yet can show its grant however many members have called.
+type Room struct{ Members, Strangers int }
 
 // Admit says whether there is room for an incoming link, and which of links, if
-// any, must go to make it: its index, or -1.
+// any, must go to make it: its index, or -1. A stranger must be admitted again
+// once it has proved to be a member.
 func (r Room) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict int) {
-	if newcomer.Given {
-		return true, -1
+	rival := func(p Peer) bool { return !p.Outbound && !p.Given && p.Member == newcomer.Member }
+	slots := r.Strangers
+	if newcomer.Member {
+		slots = r.Members
 	}
-	inbound := func(p Peer) bool { return !p.Outbound && !p.Given }
-	stranger := func(p Peer) bool { return inbound(p) && !p.Member }
-	if count(links, inbound) < r.Links && (newcomer.Member || count(links, stranger) < r.Strangers) {
+	if newcomer.Given || count(links, rival) < slots {
 		return true, -1
 	}
 	if !newcomer.Member {
-		evict = oldest(links, func(p Peer) bool { return stranger(p) && now.Sub(p.Since) >= strangerGrace })
+		evict = mostVisited(links, func(p Peer) bool { return rival(p) && r.yields(now, p, newcomer) })
 		return evict >= 0, evict
 	}
-	if evict = oldest(links, func(p Peer) bool { return stranger(p) || inbound(p) && p.Useless }); evict >= 0 {
+	if evict = oldest(links, func(p Peer) bool { return rival(p) && p.Useless }); evict >= 0 {
 		return true, evict
 	}
 	// Take from a group only what leaves it no smaller than the newcomer's.
-	sizes, largest := groupSizes(links, inbound)
+	sizes, largest := groupSizes(links, rival)
 	if largest < sizes[newcomer.Group]+2 {
 		return false, -1
 	}
-	return true, oldest(links, func(p Peer) bool { return inbound(p) && sizes[p.Group] == largest })
+	return true, oldest(links, func(p Peer) bool { return rival(p) && sizes[p.Group] == largest })
+}
+
+// yields reports whether one stranger must give up its slot to another.
+func (r Room) yields(now time.Time, holder, newcomer Peer) bool {
+	hasHadItsTime := now.Sub(holder.Since) >= strangerGrace
+	hasHadMoreTurns := holder.Visits >= newcomer.Visits+2
+	// A caller that hangs up and calls again, under any key, finds its slot free. That must
+	// not renew its grace, even against callers from its own network.
+	mayBeRenewed := !holder.Contested && holder.Visits > r.Strangers && holder.Visits >= newcomer.Visits
+	return hasHadItsTime || hasHadMoreTurns || mayBeRenewed
+}
+
+// mostVisited is the index of the oldest link that matches and whose network has had the most visits, or -1.
+func mostVisited(links []Peer, match func(Peer) bool) int {
+	most := 0
+	for _, p := range links {
+		if match(p) {
+			most = max(most, p.Visits)
+		}
+	}
+	return oldest(links, func(p Peer) bool { return match(p) && p.Visits == most })
 }
 
 func count(links []Peer, match func(Peer) bool) (n int) {

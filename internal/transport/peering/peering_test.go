@@ -3,6 +3,7 @@ package peering
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -98,7 +99,7 @@ func (s *sim) run(d time.Duration) {
 }
 
 func (s *sim) call(k op.Key) bool {
-	ok, evict := Room{Inbound, Inbound}.Admit(s.now, s.links, peer(k, s.now))
+	ok, evict := Interest{}.Admit(s.now, s.links, peer(k, s.now))
 	if evict >= 0 {
 		s.links = slices.Delete(s.links, evict, evict+1)
 	}
@@ -228,7 +229,7 @@ func TestFewStrangersAreDialled(t *testing.T) {
 
 func TestIncomingSlots(t *testing.T) {
 	s := newSim(1)
-	for n := range Inbound {
+	for n := range inboundStrangers {
 		s.call(keyIn(strangers, n))
 	}
 	if s.call(keyIn(strangers, 100)) {
@@ -243,7 +244,76 @@ func TestIncomingSlots(t *testing.T) {
 			t.Fatal("strangers keep out a member")
 		}
 	}
-	if s.call(keyIn(1, 100)) || s.call(keyIn(strangers, 101)) || !s.call(keyIn(2, 0)) || len(s.links) != Inbound {
+	if s.call(keyIn(1, 100)) || !s.call(keyIn(2, 0)) || len(s.links) != Inbound+inboundStrangers {
 		t.Error("only another group should get in where one holds every slot")
+	}
+	if !s.call(keyIn(strangers, 101)) || count(s.links, good) != Inbound {
+		t.Error("a stranger must have its turn however many members there are, and take no member's slot")
+	}
+}
+
+// Strangers from some networks hold all the strangers' slots. They renew each just before its grace
+// ends, under a fresh key and from the next network, and call between times to push others out.
+func TestStrangersSlotsAreSharedByNetwork(t *testing.T) {
+	for _, networks := range []int{1, 6, 200} {
+		var visits Visits
+		var links []Peer
+		now, networkOf := time.Unix(1e9, 0), map[op.Key]netip.Prefix{}
+		call := func(network int) (op.Key, bool) {
+			p := peer(keyIn(strangers, len(networkOf)), now)
+			networkOf[p.Key] = NetworkOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(network)}))
+			p.Visits = visits.Count(networkOf[p.Key])
+			for i := range links {
+				links[i].Visits = visits.Count(networkOf[links[i].Key])
+			}
+			ok, evict := Interest{}.Admit(now, links, p)
+			if evict >= 0 {
+				links, p.Contested = slices.Delete(links, evict, evict+1), true
+			}
+			if ok {
+				links = append(links, p)
+				visits.Add(networkOf[p.Key])
+			}
+			return p.Key, ok
+		}
+		for turn := range 2 * rememberedVisits {
+			if turn%inboundStrangers == 0 {
+				now = now.Add(strangerGrace - time.Millisecond)
+			}
+			if len(links) == inboundStrangers {
+				links = links[1:]
+			}
+			call(turn % networks)
+		}
+		member, ok := call(255)
+		if !ok {
+			t.Fatalf("strangers from %d networks keep out a caller from another", networks)
+		}
+		now = now.Add(strangerGrace - time.Millisecond)
+		for turn := range 1000 {
+			call(turn % networks)
+		}
+		if !slices.ContainsFunc(links, func(p Peer) bool { return p.Key == member }) {
+			t.Errorf("strangers from %d networks push out a caller before it has had its time", networks)
+		}
+	}
+}
+
+// A replica that does not hold the database yet knows no members. On its local network it first finds some
+// keys with no grant, which take its calls and bring nothing. Then it finds an honest peer, which it must dial.
+func TestStrangersThatWereDialledMakeRoomForAnotherCandidate(t *testing.T) {
+	for _, useless := range []bool{true, false} {
+		s := newSim(1)
+		s.learn(keyIn(strangers, 0), s.keys(ownStrangers, func() int { return strangers })...)
+		s.step()
+		for i := range s.links {
+			s.links[i].Useless = useless
+		}
+		honest := keyIn(strangers, 0)
+		s.learn(honest, honest)
+		s.run(settleTime + 10*time.Second)
+		if !slices.ContainsFunc(s.links, func(p Peer) bool { return p.Key == honest }) {
+			t.Errorf("the honest peer is not dialled; the strangers are known to be useless: %t", useless)
+		}
 	}
 }

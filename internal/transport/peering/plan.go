@@ -41,6 +41,8 @@ type Plan[A comparable] struct {
 
 func regained(p Peer) bool { return p.Source == Regained }
 
+func chosenStranger(p Peer) bool { return !p.Member && !p.Given }
+
 // good links are those that fill our own slots.
 func good(p Peer) bool { return p.Member && !p.Useless && !regained(p) }
 
@@ -134,6 +136,9 @@ func (c *chooser[A]) surplus() int {
 	if bad >= 0 && (have >= c.wanted || len(c.own) >= c.wanted+c.spare && c.best(anyMember) != nil) {
 		return bad
 	}
+	if i := c.strangerInTheWay(settled); i >= 0 {
+		return i
+	}
 	if count(c.own, func(p Peer) bool { return regained(p) && settled(p) }) > regainedLinks {
 		return oldest(c.own, regained)
 	}
@@ -146,6 +151,22 @@ func (c *chooser[A]) surplus() int {
 	}
 	sizes, largest := groupSizes(c.own, droppable)
 	return oldest(c.own, func(p Peer) bool { return droppable(p) && sizes[p.Group] == largest })
+}
+
+// strangerInTheWay is the index of a settled stranger to drop so that another can be tried, or -1.
+// A replica that does not hold the database yet knows nobody but strangers.
+func (c *chooser[A]) strangerInTheWay(settled func(Peer) bool) int {
+	if count(c.own, good) >= c.wanted || count(c.own, chosenStranger) < ownStrangers {
+		return -1
+	}
+	i := oldest(c.own, func(p Peer) bool { return chosenStranger(p) && settled(p) && p.Useless })
+	if i < 0 {
+		i = oldest(c.own, func(p Peer) bool { return chosenStranger(p) && settled(p) })
+	}
+	if i < 0 || c.best(anyone) == nil {
+		return -1
+	}
+	return i
 }
 
 // furthest is the index of the own link that matches and is the worst meeting point, or -1.
@@ -175,6 +196,7 @@ type prospect struct {
 	sameGroup int // own links that lead to its group
 }
 
+func anyone(prospect) bool          { return true }
 func anyMember(p prospect) bool     { return p.member }
 func unheardMember(p prospect) bool { return p.member && p.unheard }
 
@@ -185,8 +207,8 @@ func (c *chooser[A]) next() *Candidate[A] {
 		if e == nil {
 			e = c.best(anyMember)
 		}
-		if e == nil && count(c.own, func(p Peer) bool { return !p.Member && !p.Given }) < ownStrangers {
-			e = c.best(func(prospect) bool { return true })
+		if e == nil && count(c.own, chosenStranger) < ownStrangers {
+			e = c.best(anyone)
 		}
 		return e
 	}

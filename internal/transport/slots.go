@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/transport/peering"
+)
+
+// An admission is peering.Room.Admit, or one like it.
+type admission func(now time.Time, links []peering.Peer, newcomer peering.Peer) (ok bool, evict int)
+
+// admission calls Config.Interest, which is the caller's code, so m.mu must not be held.
+func (m *Mesh) admission() admission {
+	if m.discovery != nil {
+		return m.interest().Admit
+	}
+	return peering.Room{Members: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit
+}
+
+// takeSlot finds room for an incoming link as what its slot says, and may dismiss another for it.
+// A link that replaces one of the same key and kind takes over its slot. It needs m.mu.
+func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
+	if replaces && m.links[l.Peer()].slot.Member == l.slot.Member {
+		l.slot.Since = m.links[l.Peer()].slot.Since
+		return true
+	}
+	others := slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.outbound || other.Peer() == l.Peer() })
+	holders := make([]peering.Peer, len(others))
+	for i, other := range others {
+		holders[i] = m.holder(other)
+	}
+	ok, evict := admit(time.Now(), holders, m.holder(l))
+	if evict >= 0 {
+		l.slot.Contested = true
+		others[evict].dismiss()
+	}
+	if ok && !l.slot.Member {
+		m.visits.Add(peering.NetworkOf(ipOf(l.pipe.remote)))
+	}
+	return ok
+}
+
+// holder describes an incoming link by its slot. It needs m.mu.
+func (m *Mesh) holder(l *Link) peering.Peer {
+	p := l.slot
+	if !p.Member {
+		p.Visits = m.visits.Count(peering.NetworkOf(ipOf(l.pipe.remote)))
+	}
+	return p
+}
+
+// reviewSlots brings the slots up to date. A link whose peer has become a member, or has
+// ceased to be one, must find a slot of the other kind or go.
+func (m *Mesh) reviewSlots() {
+	m.reviewing.Lock()
+	defer m.reviewing.Unlock()
+	admit := m.admission()
+	for _, l := range m.Links() {
+		if l.outbound {
+			continue
+		}
+		described := m.describe(l)
+		if described.Member {
+			m.discovery.welcome(l) // first, so that one for whom there is no room has its referral
+		}
+		m.mu.Lock()
+		moves := described.Member != l.slot.Member
+		described.Since, described.Contested = l.slot.Since, l.slot.Contested
+		l.slot = described
+		if moves && !l.closing.Load() && !m.takeSlot(l, admit, false) {
+			l.dismiss()
+		}
+		m.mu.Unlock()
+	}
+}
+
+// limitClosing cuts short the lingering of incoming links if there are too many, strangers'
+// first. They hold no slots, so nothing else bounds them. It needs m.mu.
+func (m *Mesh) limitClosing() {
+	var closing []*Link
+	for _, l := range m.links {
+		if !l.outbound && l.closing.Load() && l.piped.Err() == nil {
+			closing = append(closing, l)
+		}
+	}
+	slices.SortFunc(closing, func(a, b *Link) int {
+		switch {
+		case a.slot.Member == b.slot.Member:
+			return a.opened.Compare(b.opened)
+		case b.slot.Member:
+			return -1
+		}
+		return 1
+	})
+	for _, l := range closing[:max(len(closing)-limit.ClosingLinks, 0)] {
+		l.endPiped()
+		m.running.Go(l.pipe.close) // closing a multiplexed connection may wait
+	}
+}
+
+// dismiss ends a link whose slot is wanted, so that the peer does not take it for a fault.
+func (l *Link) dismiss() {
+	l.sendNote([]byte{noteFull})
+	l.Close(errSurplus)
+}

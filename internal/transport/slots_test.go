@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/peering"
+)
+
+// call opens a bare link to r under a key, and discards what r sends on it.
+func call(ctx context.Context, r *replica, s *op.Signer) (*pipe, error) {
+	e, err := newEndpoint(s, "auto")
+	if err != nil {
+		return nil, err
+	}
+	p, err := e.dial(ctx, Addr{at: string(r.listening[0].Bytes())}, linkProtocol(testDB), func(op.Key) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, p.close)
+	go io.Copy(io.Discard, p)
+	return p, nil
+}
+
+// Six keys with no grant take the strangers' slots, and each calls again once a second. A member
+// whose grant was made in another group needs one of those slots in order to show that grant.
+func TestStrangersCannotKeepTheirSlotsByCallingAgain(t *testing.T) {
+	for name, freshKeys := range map[string]bool{"under the same key": false, "after hanging up, under a fresh key": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			self := op.GenerateSigner()
+			victim := start(t, Config{
+				Signer: self, Discovery: true,
+				Group:    func(k op.Key) (string, bool) { return "north", k == self.Key() },
+				Interest: func() peering.Interest { return peering.Interest{Partitioned: true, Groups: []string{"north"}} },
+			})
+			ctx, stop := context.WithCancel(t.Context())
+			var strangers sync.WaitGroup
+			defer strangers.Wait()
+			defer stop()
+			for range 6 {
+				strangers.Go(func() {
+					for signer := op.GenerateSigner(); ctx.Err() == nil; {
+						p, err := call(ctx, victim, signer)
+						sleep(ctx, time.Second)
+						if err == nil && freshKeys {
+							p.close()
+							signer = op.GenerateSigner()
+						}
+					}
+				})
+			}
+			eventually(t, "the strangers have their links", func() bool { return len(victim.Links()) == 6 })
+
+			member := start(t, Config{Peers: victim.Addrs()})
+			for deadline := time.Now().Add(30 * time.Second); victim.current(member.key) == nil; time.Sleep(10 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("the member was turned away %d times in 30 s, and never had a link on which to show its grant", member.connections())
+				}
+			}
+		})
+	}
+}
+
+// Callers who prove to be members only once they have links must not get round the limit on members.
+func TestAStrangerWhoProvesToBeAMemberNeedsAMembersSlot(t *testing.T) {
+	var members sync.Map
+	r := start(t, Config{Discovery: true, Group: func(k op.Key) (string, bool) {
+		_, member := members.Load(k)
+		return "north", member
+	}})
+	for range 2 * peering.Inbound {
+		s := op.GenerateSigner()
+		if _, err := call(t.Context(), r, s); err != nil {
+			t.Fatal(err)
+		}
+		r.await(s.Key())
+		members.Store(s.Key(), true)
+	}
+	eventually(t, "only as many links as there are slots", func() bool { return len(r.Links()) == peering.Inbound })
+}
+
+// A caller that does not hang up when its link is closed keeps that link lingering, with no slot.
+func TestFewClosedLinksLinger(t *testing.T) {
+	r := start(t, Config{})
+	var lingering atomic.Int32
+	for range 3 * limit.ClosingLinks {
+		s := op.GenerateSigner()
+		if _, err := call(t.Context(), r, s); err != nil {
+			t.Fatal(err)
+		}
+		l := r.await(s.Key())
+		if n := lingering.Load(); n > limit.ClosingLinks+limit.ClosingLinks/2 {
+			t.Fatalf("%d closed links linger", n)
+		}
+		l.Close(nil)
+		lingering.Add(1)
+		context.AfterFunc(l.piped, func() { lingering.Add(-1) })
+	}
+}
+
+func TestLobbyFavoursTheAddressThatHasHadFewTurns(t *testing.T) {
+	var l lobby
+	for i := range limit.Handshakes {
+		from := netip.AddrFrom4([4]byte{192, 0, 2, byte(i)})
+		_, leave := l.enter(t.Context(), from)
+		leave()
+		l.enter(t.Context(), from)
+	}
+	if ctx, _ := l.enter(t.Context(), netip.MustParseAddr("198.51.100.1")); ctx == nil {
+		t.Fatal("callers from many addresses keep the lobby by hanging up and calling again")
+	}
+}
