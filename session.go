@@ -90,6 +90,9 @@ func (s *Session) Run(ctx context.Context, sql string, args ...any) (StatementRe
 func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
 	kind := sandbox.KindOf(st.SQL)
 	switch {
+	case ctx.Err() != nil && kind != sandbox.Rollback:
+		// Above all a COMMIT must not go ahead, since earlier statements may have failed for the same reason.
+		return sandbox.Result{}, ctx.Err()
 	case kind == sandbox.Begin || kind == sandbox.Commit || kind == sandbox.Rollback:
 		return sandbox.Result{}, s.control(ctx, kind, st.SQL)
 	case s.tx != nil:

@@ -126,7 +126,7 @@ func (db *DB) Write(ctx context.Context, t Transaction) (Result, error) {
 	for i, s := range t.Statements {
 		var err error
 		if statements[i], err = bind(s.SQL, s.Args); err != nil {
-			return Result{}, err
+			return db.unlessAnswered(ctx, t.RequestID, err)
 		}
 	}
 	n := db.node.Load()
@@ -136,6 +136,23 @@ func (db *DB) Write(ctx context.Context, t Transaction) (Result, error) {
 	}
 	result, err := execute(ctx, statements, t.After, t.RequestID)
 	return resultOf(result), db.wrap(err)
+}
+
+// Answered gives the first answer to a request id, if a write with that id has been saved.
+// [DB.Write] and [DB.Do] ask this themselves. It is for a caller who has to read in order
+// to make up its write, which may no longer work when the write is tried again.
+func (db *DB) Answered(ctx context.Context, requestID string) (first Result, found bool, err error) {
+	result, found, err := db.node.Load().Answered(ctx, requestID)
+	return resultOf(result), found, db.wrap(err)
+}
+
+// unlessAnswered refuses a write, unless it is the retry of one that was saved.
+func (db *DB) unlessAnswered(ctx context.Context, requestID string, refusal error) (Result, error) {
+	first, found, err := db.Answered(ctx, requestID)
+	if found || err != nil {
+		return first, err
+	}
+	return Result{}, refusal
 }
 
 // Query runs a SELECT.

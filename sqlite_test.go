@@ -321,3 +321,16 @@ func TestDroppingAForeignKeyBringsNoRowBack(t *testing.T) {
 		SELECT * FROM c => [[2 NULL]]
 		SELECT count(*) FROM tidewatch_hidden => [[0]]`)
 }
+
+func TestACommitWhoseContextHasEndedSavesNothing(t *testing.T) {
+	db := found(t, family)
+	session := db.Session()
+	defer session.Close()
+	must(session.Run(t.Context(), `BEGIN`))
+	must(session.Run(t.Context(), `INSERT INTO p (id) VALUES (1)`))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	wantCode(t, tidewatch.ErrTimeout, second(session.Run(ended, `COMMIT`)))
+	must(session.Run(ended, `ROLLBACK`))
+	play(t, db, `SELECT id FROM p => []`)
+}

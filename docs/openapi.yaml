@@ -203,6 +203,7 @@ paths:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
         - {name: dry_run, in: query, schema: {type: boolean}}
         - {name: request_id, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Prefix"}}}
       responses:
         "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}

@@ -14,7 +14,14 @@ import (
 type conn struct {
 	db      *tidewatch.DB
 	session *tidewatch.Session
+	// failed says that the last call failed, and so its caller knows that something is amiss.
+	failed bool
+	// abandoned says that a transaction was rolled back without anyone being told.
+	abandoned bool
 }
+
+var errAbandoned = badRequest("a transaction was left open on a pooled connection, and has been rolled back; " +
+	"this statement did not run; use Begin, or keep one Conn from BEGIN to COMMIT")
 
 var _ interface {
 	driver.ConnBeginTx
@@ -28,7 +35,19 @@ var _ interface {
 
 func (c *conn) Ping(ctx context.Context) error     { return c.db.Ready(ctx) }
 func (c *conn) ResetSession(context.Context) error { return nil }
-func (c *conn) IsValid() bool                      { return true }
+
+// IsValid is called when the connection goes back to the pool. A transaction must not go
+// with it, or the next caller's writes would join one that nobody commits.
+//
+// The next caller may be the one who sent BEGIN, and who means its statement to be part of
+// the transaction. That statement must not be saved by itself, so it fails.
+func (c *conn) IsValid() bool {
+	if c.session.InTransaction() {
+		c.session.Close()
+		c.abandoned = !c.failed
+	}
+	return true
+}
 
 // CheckNamedValue leaves arguments for the replica to convert or refuse.
 func (c *conn) CheckNamedValue(*driver.NamedValue) error { return nil }
@@ -41,6 +60,11 @@ func (c *conn) Close() error {
 // run runs a script, as SQLite's drivers do, and gives the last statement's result. Only
 // a single statement may have arguments.
 func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) (result tidewatch.StatementResult, err error) {
+	if c.abandoned {
+		c.abandoned = false
+		return result, errAbandoned
+	}
+	defer func() { c.failed = err != nil }()
 	statements := []string{text}
 	if len(named) == 0 && strings.Contains(text, ";") {
 		statements = tidewatch.SplitSQL(text)
@@ -126,7 +150,7 @@ func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, erro
 	if o.ReadOnly {
 		begin = "BEGIN READONLY"
 	}
-	if _, err := c.runWhenReady(ctx, begin, nil); err != nil {
+	if _, err := c.run(ctx, begin, nil); err != nil {
 		return nil, err
 	}
 	return transaction{c, ctx}, nil

@@ -17,6 +17,10 @@
 // writes on top, and may have savepoints. Commit checks the policies and saves
 // every write as one operation, which other replicas show whole or not at all.
 //
+// A transaction that SQL begins must end before its connection goes back to the pool:
+// within one script, or on one [sql.Conn]. Otherwise it is rolled back and, unless its
+// last call had failed, the connection's next statement fails and says so.
+//
 // One replica's transactions are serial, as SQLite's are: see [tidewatch.Tx].
 // Those of different devices merge, so a transaction cannot keep another device
 // from acting on what both have read, and levels of isolation that promise that
@@ -50,7 +54,7 @@ func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db}) }
 type connector struct{ db *tidewatch.DB }
 
 func (c connector) Connect(context.Context) (driver.Conn, error) {
-	return &conn{c.db, c.db.Session()}, nil
+	return &conn{db: c.db, session: c.db.Session()}, nil
 }
 func (c connector) Driver() driver.Driver { return folderDriver{} }
 

@@ -142,19 +142,19 @@ func (s *server) hranaRoutes() []route {
 // writeRoutes refuse the read-only token.
 func (s *server) writeRoutes() []route {
 	return []route{
-		{"POST /v1/execute", call(s.execute)},
+		{"POST /v1/execute", call(retrying(s, s.execute))},
 
-		{"POST /v1/grants", call(s.grant)},
-		{"POST /v1/top-ups", call(s.topUp)},
-		{"POST /v1/names", call(s.rename)},
+		{"POST /v1/grants", call(retrying(s, s.grant))},
+		{"POST /v1/top-ups", call(retrying(s, s.topUp))},
+		{"POST /v1/names", call(retrying(s, s.rename))},
 		{"POST /v1/invites", call(s.invite)},
 		{"GET /v1/invites", get(s.tickets)},
 		{"DELETE /v1/invites/{ticket}", get(s.voidTicket)},
 		{"POST /v1/replacements", call(s.replace)},
 		{"POST /v1/join", call(s.join)},
-		{"POST /v1/revocations", call(s.revoke)},
-		{"DELETE /v1/revocations/{op}", get(s.withdraw)},
-		{"POST /v1/schema", call(s.migrate)},
+		{"POST /v1/revocations", call(retrying(s, s.revoke))},
+		{"DELETE /v1/revocations/{op}", inQuery(retrying(s, s.withdraw))},
+		{"POST /v1/schema", call(retrying(s, s.migrate))},
 		{"POST /v1/proposals", call(s.propose)},
 		{"POST /v1/proposals/submit", call(s.submit)},
 

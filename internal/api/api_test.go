@@ -328,3 +328,13 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func TestARetriedTopUpGetsItsFirstAnswerAfterARevocation(t *testing.T) {
+	a := apitest.Found(t)
+	b := apitest.NewDevice(t)
+	a.OK("POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "north"}`, b.Key)
+	first := a.OK("POST /v1/top-ups", `{"key": %q, "request_id": "once"}`, b.Key)
+	a.OK("POST /v1/revocations", `{"key": %q}`, b.Key)
+	a.OK("POST /v1/top-ups", `{"key": %q, "request_id": "once"}`, b.Key).Want(t, "op", first.At("op"))
+	a.Refused("404 not_found", "POST /v1/top-ups", `{"key": %q, "request_id": "another"}`, b.Key)
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -12,6 +13,41 @@ type actionOptions struct {
 	DryRun    bool   `json:"dry_run"`
 	After     opList `json:"after"`
 	RequestID string `json:"request_id"`
+}
+
+// A retriable is a request that may have an id.
+type retriable interface {
+	// retryID is the request's id, or "" if it has none or is not meant to write.
+	retryID() string
+	// answer puts a result in the form that its call answers with.
+	answer(tidewatch.Result) any
+}
+
+func (o actionOptions) retryID() string {
+	if o.DryRun {
+		return ""
+	}
+	return o.RequestID
+}
+
+func (actionOptions) answer(r tidewatch.Result) any {
+	return written{Op: r.Op, Ops: r.Ops, Warning: r.Warning}
+}
+
+// retrying gives the retry of a saved write its first answer, also if f fails before it
+// gets to the write. A prefix may have become ambiguous, or a device may have been revoked.
+func retrying[In retriable](s *server, f func(*http.Request, In) (any, error)) func(*http.Request, In) (any, error) {
+	return func(r *http.Request, in In) (any, error) {
+		out, refusal := f(r, in)
+		if refusal == nil || in.retryID() == "" {
+			return out, refusal
+		}
+		first, found, err := s.db.Answered(r.Context(), in.retryID())
+		if !found {
+			return nil, cmp.Or(err, refusal)
+		}
+		return in.answer(first), nil
+	}
 }
 
 // dryRun is an Effect, shaped like the answer to a write that wrote nothing.
@@ -37,7 +73,7 @@ func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ an
 	}
 	a.RequestID = o.RequestID
 	result, err := s.db.Do(r.Context(), a)
-	return written{Op: result.Op, Ops: result.Ops, Warning: result.Warning}, err
+	return o.answer(result), err
 }
 
 type grant struct {
@@ -128,13 +164,20 @@ func (s *server) revoke(r *http.Request, in revokeRequest) (any, error) {
 	return s.act(r, tidewatch.Action{Revoke: revocation}, in.actionOptions)
 }
 
-func (s *server) withdraw(r *http.Request) (any, error) {
+// inQuery adapts a call that has no body, and takes its options from the URL's query.
+func inQuery(f func(*http.Request, actionOptions) (any, error)) handler {
+	return get(func(r *http.Request) (_ any, err error) {
+		o := actionOptions{RequestID: r.URL.Query().Get("request_id"), After: r.URL.Query()["after"]}
+		if o.DryRun, err = flag(r, "dry_run"); err != nil {
+			return nil, err
+		}
+		return f(r, o)
+	})
+}
+
+func (s *server) withdraw(r *http.Request, o actionOptions) (any, error) {
 	id, err := s.db.FindOp(r.PathValue("op"))
 	if err != nil {
-		return nil, err
-	}
-	o := actionOptions{RequestID: r.URL.Query().Get("request_id")}
-	if o.DryRun, err = flag(r, "dry_run"); err != nil {
 		return nil, err
 	}
 	return s.act(r, tidewatch.Action{Withdraw: &id}, o)

@@ -64,6 +64,10 @@ type executeRequest struct {
 	Stale      bool        `json:"stale"`
 }
 
+func (in executeRequest) retryID() string { return in.RequestID }
+
+func (executeRequest) answer(r tidewatch.Result) any { return r }
+
 func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
 	if len(in.Statements) == 0 {
 		return nil, badRequest(`give "statements": [{"sql": "...", "params": [...]}]`)

@@ -130,6 +130,7 @@ type Node struct {
 	readiness  readiness
 	writes     writeQueue
 	writeLock  writeLock
+	requests   requestLocks
 	members    members
 	following  atomic.Pointer[following]
 	sizes      partitionSizes

@@ -94,10 +94,8 @@ func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement,
 }
 
 func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string, may func() error) (replica.Result, error) {
-	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
-		if err := n.prepareIf(ctx, after, may); err != nil {
-			return replica.Result{}, err
-		}
+	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
+	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
 		if slices.ContainsFunc(statements, changesSchema) {
 			return n.writeSlowly(w)
@@ -108,6 +106,10 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 		}
 		return result, err
 	})
+	if err != nil {
+		return replica.Result{}, err
+	}
+	return result.WithResultsFor(statements), nil
 }
 
 func changesSchema(st sandbox.Statement) bool { return sandbox.KindOf(st.SQL) == sandbox.Define }
@@ -300,7 +302,8 @@ func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, er
 
 // Do carries out an action.
 func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error) {
-	return ready(ctx, n, a.After, func(ctx context.Context) (replica.Result, error) {
+	prepare := func(ctx context.Context) error { return n.prepare(ctx, a.After, false) }
+	return n.once(ctx, a.RequestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		if err := n.vet(ctx, a); err != nil {
 			return replica.Result{}, err
 		}

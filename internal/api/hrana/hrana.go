@@ -126,7 +126,7 @@ type pipelineResult struct {
 }
 
 // Pipeline answers POST /v2/pipeline and /v3/pipeline. Every request runs, even
-// after one has failed.
+// after one has been refused for what it says.
 func (s *Server) Pipeline(w http.ResponseWriter, r *http.Request, readOnly bool) {
 	var in struct {
 		Baton    *string   `json:"baton"`
@@ -148,9 +148,7 @@ func (s *Server) Pipeline(w http.ResponseWriter, r *http.Request, readOnly bool)
 			results[i] = pipelineResult{Type: "ok", Response: &response}
 		}
 	}
-	if r.Context().Err() != nil {
-		st.close() // nobody will get the baton
-	}
+	st.endCall(r.Context())
 	reply(w, http.StatusOK, struct {
 		continuation
 		Results []pipelineResult `json:"results"`
@@ -172,6 +170,7 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 		return
 	}
 	result, err := st.runBatch(r.Context(), in.Batch)
+	st.endCall(r.Context())
 	reply(w, http.StatusOK, continuation{Baton: s.park(st)})
 	type line = map[string]any
 	lines := json.NewEncoder(w) // it fails only if the client has gone

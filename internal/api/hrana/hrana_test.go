@@ -1,11 +1,16 @@
 package hrana_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
 
@@ -50,4 +55,50 @@ func TestABatchWithABadConditionRunsNothing(t *testing.T) {
 		a.OK("POST /v3/pipeline", `{"requests": [{"type": "batch", "batch": %s}]}`, batch).Want(t, "results.0.error.code", "HRANA_PROTO_ERROR")
 	}
 	a.WantRows("[]", apitest.Occupancy)
+}
+
+// transfer is a transaction of two writes, with a query between them.
+func transfer(query string) []string {
+	return []string{"BEGIN", insert, query, strings.Replace(insert, "gym", "hall", 1), "COMMIT"}
+}
+
+func TestABrokenConnectionCommitsNoPartOfATransaction(t *testing.T) {
+	a := apitest.Found(t)
+	server := hrana.NewServer(a.DB)
+	const endless = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n`
+	var requests, steps []string
+	for _, sql := range transfer(endless) {
+		requests = append(requests, execute(sql))
+		steps = append(steps, fmt.Sprintf(`{"stmt": {"sql": %q}}`, sql))
+	}
+	for body, serve := range map[string]func(http.ResponseWriter, *http.Request, bool){
+		`{"requests": [` + strings.Join(requests, ", ") + `]}`:      server.Pipeline,
+		`{"batch": {"steps": [` + strings.Join(steps, ", ") + `]}}`: server.Cursor,
+	} {
+		// On a busy machine, the shorter wait may end before the first write.
+		for _, patience := range []time.Duration{300 * time.Millisecond, time.Second} {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			serve(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "POST", "/", strings.NewReader(body)), false)
+			cancel()
+			a.WantRows("[]", "SELECT id FROM shelters")
+		}
+	}
+}
+
+func TestTheWritesOfATransactionThatCouldNotBeginAreNotSaved(t *testing.T) {
+	a := apitest.Found(t)
+	for {
+		tx, err := a.DB.Begin(t.Context())
+		if err != nil {
+			break // There is no room for another.
+		}
+		defer tx.Rollback()
+	}
+	var requests []string
+	for _, sql := range transfer("SELECT 1") {
+		requests = append(requests, execute(sql))
+	}
+	a.OK("POST /v3/pipeline", `{"requests": [%s]}`, strings.Join(requests, ", ")).
+		Want(t, "results.0.error.code", "SQLITE_BUSY", "results.2.error.code", "SQLITE_BUSY", "results.4.error.code", "SQLITE_BUSY")
+	a.WantRows("[]", "SELECT id FROM shelters")
 }

@@ -3,12 +3,16 @@ package hrana
 import (
 	"context"
 	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A stream is a session, and the SQL texts that its client has stored. It belongs
@@ -20,6 +24,9 @@ type stream struct {
 
 	stored      map[int32]string
 	storedBytes int
+
+	// setback is why a statement of the present call failed through no fault of its own, or nil.
+	setback error
 
 	// The Server sets these while the stream is between requests.
 	parkedAt time.Time
@@ -172,7 +179,7 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 		args = append(args, sql.Named(strings.TrimLeft(arg.Name, ":@$"), arg.Value.Value))
 	}
 	began := time.Now()
-	done, err := st.session.Run(ctx, text, args...)
+	done, err := st.run(ctx, text, args...)
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +199,33 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 	return result, nil
 }
 
+// run runs a statement, unless an earlier one of the same call has had a setback. The
+// client sent them together and could not foresee that. If a BEGIN or a write was lost so,
+// going on would save a part of its transaction.
+func (st *stream) run(ctx context.Context, text string, args ...any) (tidewatch.StatementResult, error) {
+	if st.setback != nil && sandbox.KindOf(text) != sandbox.Rollback {
+		return tidewatch.StatementResult{}, fmt.Errorf("the statement did not run, since an earlier one could not: %w", st.setback)
+	}
+	result, err := st.session.Run(ctx, text, args...)
+	if slices.ContainsFunc(setbacks, func(code error) bool { return errors.Is(err, code) }) {
+		st.setback = err
+	}
+	return result, err
+}
+
+// setbacks are the failures that come from the replica's state, and not from a statement.
+var setbacks = []error{
+	tidewatch.ErrTimeout, tidewatch.ErrOverloaded, tidewatch.ErrCatchingUp, tidewatch.ErrClosed, tidewatch.ErrDiskFull, tidewatch.ErrInternal,
+}
+
+// endCall readies the stream for its next call, or closes it if nobody will get its baton.
+func (st *stream) endCall(ctx context.Context) {
+	st.setback = nil
+	if ctx.Err() != nil {
+		st.close()
+	}
+}
+
 // runScript runs statements until one fails.
 func (st *stream) runScript(ctx context.Context, t text) error {
 	script, err := st.lookUp(t)
@@ -199,7 +233,7 @@ func (st *stream) runScript(ctx context.Context, t text) error {
 		return err
 	}
 	for _, statement := range tidewatch.SplitSQL(script) {
-		if _, err := st.session.Run(ctx, statement); err != nil {
+		if _, err := st.run(ctx, statement); err != nil {
 			return err
 		}
 	}

@@ -25,6 +25,10 @@ type Result struct {
 	Warning string
 }
 
+// Answered returns the first answer to a request id, if it stands. The answer to a write
+// that is only staged is true once Commit has succeeded.
+func (r *Replica) Answered(requestID string) (Result, bool) { return r.answered(requestID) }
+
 // answered returns the first answer to a request id, if it stands.
 func (r *Replica) answered(requestID string) (Result, bool) {
 	if requestID == "" {
@@ -83,9 +87,9 @@ func (a answer) result() Result {
 	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected)}
 }
 
-// withResultsFor gives a retry the results that are known without having been kept: no
+// WithResultsFor gives a retry the results that are known without having been kept: no
 // statement returned rows, and none changed any.
-func (r Result) withResultsFor(statements []sandbox.Statement) Result {
+func (r Result) WithResultsFor(statements []sandbox.Statement) Result {
 	returnsRows := func(st sandbox.Statement) bool {
 		return !sandbox.IsWrite(st.SQL) || slices.Contains(sandbox.Words(st.SQL), "RETURNING")
 	}
@@ -117,7 +121,7 @@ func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
 func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.Statement, requestID string) (Result, error) {
 	r, d := g.replica, g.draft
 	if result, ok := r.answered(requestID); ok {
-		return result.withResultsFor(statements), nil
+		return result.WithResultsFor(statements), nil
 	}
 	defer d.next()
 	var steps []sandbox.Step

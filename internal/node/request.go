@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// requestLocks lets one call at a time carry each request id, so that a retry waits for
+// the outcome of the try before it.
+type requestLocks struct {
+	mu   sync.Mutex
+	held map[string]chan struct{} // Each is closed when its call ends.
+}
+
+func (l *requestLocks) acquire(ctx context.Context, id string) error {
+	for {
+		released := l.tryAcquire(id)
+		if released == nil {
+			return nil
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// tryAcquire returns nil if it has taken the lock, and otherwise what to wait for.
+func (l *requestLocks) tryAcquire(id string) <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if released, isHeld := l.held[id]; isHeld {
+		return released
+	}
+	if l.held == nil {
+		l.held = map[string]chan struct{}{}
+	}
+	l.held[id] = make(chan struct{})
+	return nil
+}
+
+func (l *requestLocks) release(id string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	close(l.held[id])
+	delete(l.held, id)
+}
+
+// once is the way in for every write that may have a request id. It calls write, unless
+// the id has been answered, and then gives that answer.
+//
+// Prepare waits until the replica may write, or says why it may not. A retry gets its
+// answer even then, since a refusal would say that nothing was saved.
+func (n *Node) once(ctx context.Context, requestID string, prepare func(context.Context) error, write func(context.Context) (replica.Result, error)) (replica.Result, error) {
+	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
+		refusal := prepare(ctx)
+		if requestID != "" {
+			if err := n.requests.acquire(ctx, requestID); err != nil {
+				return replica.Result{}, err
+			}
+			defer n.requests.release(requestID)
+			if first, found, err := n.lookUp(requestID); found || err != nil {
+				return first, err
+			}
+		}
+		if refusal != nil {
+			return replica.Result{}, refusal
+		}
+		return write(ctx)
+	})
+}
+
+// lookUp finds the answer to a request id. The caller holds that id's lock, so nothing
+// that is staged carries it, and there is no need to wait for a save to end.
+func (n *Node) lookUp(requestID string) (first replica.Result, found bool, err error) {
+	n.writers.enter()
+	defer n.writers.leave()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	first, found = n.replica.Answered(requestID)
+	return first, found, n.replica.Log.Err()
+}
+
+// Answered gives the answer to an earlier write with a request id, if there is one. It
+// waits for a write with that id that is still running.
+func (n *Node) Answered(ctx context.Context, requestID string) (first replica.Result, found bool, err error) {
+	found = true
+	first, err = n.once(ctx, requestID, func(context.Context) error { return nil }, func(context.Context) (replica.Result, error) {
+		found = false
+		return replica.Result{}, nil
+	})
+	return first, found && err == nil, err
+}

@@ -1,0 +1,54 @@
+package tidewatch_test
+
+import (
+	"sync"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+)
+
+func request(id string, statements ...string) tidewatch.Transaction {
+	tx := tidewatch.Transaction{RequestID: id}
+	for _, sql := range statements {
+		tx.Statements = append(tx.Statements, tidewatch.Statement{SQL: sql})
+	}
+	return tx
+}
+
+func TestARetryOfWhatCannotRunTwiceGetsItsFirstAnswer(t *testing.T) {
+	t.Parallel()
+	ctx, db := t.Context(), found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)`)
+	for name, try := range map[string]func() (tidewatch.Result, error){
+		"a schema change with a write": func() (tidewatch.Result, error) {
+			return db.Write(ctx, request("a", `CREATE TABLE u (id TEXT PRIMARY KEY)`, `INSERT INTO u VALUES ('a')`))
+		},
+		"a migration that renames": func() (tidewatch.Result, error) {
+			return db.Do(ctx, tidewatch.Action{Schema: `ALTER TABLE t RENAME COLUMN v TO w`, RequestID: "b"})
+		},
+	} {
+		first := must(try())
+		if again, err := try(); err != nil || *again.Op != *first.Op {
+			t.Errorf("%s is saved, and its retry got %v, %v", name, again.Op, err)
+		}
+	}
+	unbindable := tidewatch.Transaction{RequestID: "a", Statements: []tidewatch.Statement{{SQL: "SELECT ?", Args: []any{struct{}{}}}}}
+	if again, err := db.Write(ctx, unbindable); err != nil || again.Op == nil {
+		t.Errorf("the id alone decides, and a retry with other statements got %v, %v", again.Op, err)
+	}
+}
+
+func TestARetryWaitsForASlowWriteThatIsRunning(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)`)
+	slow := request("once", `INSERT INTO t SELECT 1, max(i) FROM (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT i FROM n)`)
+	var tries sync.WaitGroup
+	for range 2 {
+		tries.Go(func() {
+			if result, err := db.Write(t.Context(), slow); err != nil || len(result.Results) != 1 {
+				t.Errorf("one of two tries of a write that is saved got %v, %v", result, err)
+			}
+		})
+	}
+	tries.Wait()
+	play(t, db, `SELECT count(*) FROM t => [[1]]`)
+}

@@ -1,0 +1,58 @@
+package sqldriver_test
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/sqldriver"
+)
+
+// found founds a database that stays off the network.
+func found(t *testing.T, schema string) (*sql.DB, *tidewatch.DB) {
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, schema))
+	replica := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+	db := sqldriver.Wrap(replica)
+	t.Cleanup(func() {
+		db.Close()
+		replica.Close()
+	})
+	return db, replica
+}
+
+func wantSaved(t *testing.T, replica *tidewatch.DB, want string) {
+	t.Helper()
+	if got := fmt.Sprint(must(replica.Query(t.Context(), `SELECT id FROM t ORDER BY id`)).Rows); got != want {
+		t.Fatalf("%s is saved, want %s", got, want)
+	}
+}
+
+func TestAWriteAfterAFailedScriptIsSaved(t *testing.T) {
+	db, replica := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`)
+	for _, begin := range []string{"BEGIN", "SAVEPOINT s"} {
+		if _, err := db.Exec(begin + `; INSERT INTO t VALUES ('a'); INSERT INTO t VALUES ('a'); COMMIT`); !errors.Is(err, tidewatch.ErrConstraint) {
+			t.Fatal(err)
+		}
+		must(db.Exec(`INSERT INTO t VALUES (?)`, begin))
+	}
+	wantSaved(t, replica, `[["BEGIN"] ["SAVEPOINT s"]]`)
+}
+
+func TestATransactionDoesNotSpanThePool(t *testing.T) {
+	db, replica := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`)
+	must(db.Exec(`BEGIN; INSERT INTO t VALUES ('first half')`))
+	if _, err := db.Exec(`INSERT INTO t VALUES ('second half')`); !errors.Is(err, tidewatch.ErrBadRequest) {
+		t.Fatalf("a statement of a transaction that was rolled back: %v", err)
+	}
+	must(db.Exec(`INSERT INTO t VALUES ('later')`))
+
+	conn := must(db.Conn(t.Context()))
+	defer conn.Close()
+	for _, statement := range []string{`BEGIN`, `INSERT INTO t VALUES ('whole')`, `COMMIT`} {
+		must(conn.ExecContext(t.Context(), statement))
+	}
+	wantSaved(t, replica, `[["later"] ["whole"]]`)
+}
