@@ -15,8 +15,17 @@ function parse(json) {
   return JSON.parse(marked, (_, value) => value?.$exact ? new Exact(value.$exact) : value);
 }
 
+/** stringify is JSON.stringify, but writes an Exact as a number, digit for digit. */
+function stringify(value) {
+  if (value instanceof Exact) return value.text;
+  if (Array.isArray(value)) return `[${value.map((item) => stringify(item ?? null))}]`;
+  if (value?.constructor !== Object) return JSON.stringify(value);
+  const fields = Object.entries(value).filter(([, field]) => field !== undefined);
+  return `{${fields.map(([name, field]) => `${JSON.stringify(name)}:${stringify(field)}`)}}`;
+}
+
 /** rowKey writes a primary key as the API takes it in a URL. */
-export const rowKey = (values) => `[${values.map((v) => v instanceof Exact ? v.text : JSON.stringify(v))}]`;
+export const rowKey = stringify;
 
 // sessionStorage belongs to one tab and one port. A cookie would go to every port of the host.
 export const session = {
@@ -37,7 +46,7 @@ export async function call(method, path, body) {
   try {
     response = await fetch(path, {
       method,
-      body: body && JSON.stringify(body),
+      body: body && stringify(body),
       headers: { Authorization: `Bearer ${session.token ?? ""}` },
       cache: "no-store",
     });
@@ -63,5 +72,20 @@ export async function records(sql, params) {
 
 /** requestID names a write, so that sending it twice saves it once. */
 export const requestID = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+/**
+ * writer returns a function that posts the writes of one form to path. A write keeps its request id
+ * until it has succeeded, so that sending it again after a lost answer saves it once.
+ */
+export function writer(path) {
+  const unanswered = new Map(); // the request ids, by the bodies that were sent under them
+  return async (body) => {
+    const text = stringify(body);
+    if (!unanswered.has(text)) unanswered.set(text, requestID());
+    const answer = await post(path, { ...body, request_id: unanswered.get(text) });
+    unanswered.delete(text);
+    return answer;
+  };
+}
 
 export const quote = (name) => `"${name.replaceAll('"', '""')}"`;

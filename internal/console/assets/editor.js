@@ -1,10 +1,18 @@
 // Adding, changing and deleting one row.
 
-import { Exact, post, quote, requestID } from "./api.js";
+import { Exact, quote, writer } from "./api.js";
 import { dialog, field, fill, form, h, problem } from "./dom.js";
 
-// The replica converts text to the column's type, so numbers go as they were typed.
-const param = (v) => v instanceof Exact ? v.text : v;
+const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
+
+/**
+ * typed is the value that was typed in place of old. The replica converts text to the column's type, but
+ * a column of any type may convert nothing. There, what spells a number is one, unless it replaces text.
+ */
+function typed(column, old, text) {
+  const isNumber = column.type === "ANY" && typeof old !== "string" && number.test(text.trim());
+  return isNumber ? new Exact(text.trim()) : text;
+}
 
 /** A control's edit() is undefined if it was left alone, or else the SQL for the new value and its parameter. */
 function plainControl(column, old, adding) {
@@ -21,7 +29,7 @@ function plainControl(column, old, adding) {
     element: h("div.control", input, !column.not_null && h("label.line", isNull, "NULL")),
     edit() {
       if (isNull.checked) return old === null ? undefined : ["?", null];
-      return !isBlob && (input.value !== shown || old === null) ? ["?", input.value] : undefined;
+      return !isBlob && (input.value !== shown || old === null) ? ["?", typed(column, old, input.value)] : undefined;
     },
   };
 }
@@ -45,10 +53,11 @@ export function editRow(table, values) {
   const controls = table.columns.map((column, i) =>
     values && column.type === "COUNTER" ? counterControl(column, values[i]) : plainControl(column, values?.[i], !values));
   const where = `WHERE ${table.key.map((name) => `${quote(name)} = ?`).join(" AND ")}`;
-  const key = values && table.key.map((name) => param(values[table.columns.findIndex((c) => c.name === name)]));
+  const key = values && table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)]);
+  const execute = writer("/v1/execute");
 
   async function write(statement) {
-    const { rows_affected: affected } = await post("/v1/execute", { statements: [statement], request_id: requestID() });
+    const { rows_affected: affected } = await execute({ statements: [statement] });
     if (affected === 0) throw new Error("That row is gone: another device has deleted it, or changed its key.");
     close();
   }

@@ -2,7 +2,7 @@
 // so its size on the page does not depend on how many grants there are.
 
 import { alerts, topUpButton, writers } from "./alerts.js";
-import { get, post, records, requestID } from "./api.js";
+import { get, records, writer } from "./api.js";
 import { dialog, empty, field, form, h, searchBox } from "./dom.js";
 import { badge, bytes, count, plural, tag, time } from "./format.js";
 import { drawGrant, keyLink, opLink } from "./history.js";
@@ -30,8 +30,9 @@ const matches = "substr(key, 1, length(:text)) = lower(:text) OR instr(lower(con
 function grantForm() {
   const key = h("input", { required: true, pattern: "\\s*[0-9a-f]{64}\\s*", title: "64 hex digits, from tidewatch id", spellcheck: "false" });
   const role = roleSelect(), scope = h("input", { required: true, placeholder: "a group, or * for all" }), name = h("input");
+  const grant = writer("/v1/grants");
   const submit = async () => {
-    await post("/v1/grants", { key: key.value.trim(), role: role.value, scope: scope.value.trim(), name: name.value.trim(), request_id: requestID() });
+    await grant({ key: key.value.trim(), role: role.value, scope: scope.value.trim(), name: name.value.trim() });
     close();
   };
   const { close } = dialog("Grant a role",
@@ -40,8 +41,9 @@ function grantForm() {
 
 function renameForm(grant) {
   const name = h("input", { required: true, value: grant.name });
+  const rename = writer("/v1/names");
   const submit = async () => {
-    await post("/v1/names", { key: grant.key, name: name.value.trim(), request_id: requestID() });
+    await rename({ key: grant.key, name: name.value.trim() });
     forgetNames();
     close();
   };

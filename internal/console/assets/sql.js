@@ -1,6 +1,6 @@
 // The SQL box.
 
-import { post, query, requestID } from "./api.js";
+import { query, writer } from "./api.js";
 import { empty, fill, form, h } from "./dom.js";
 import { count, plural, resultGrid } from "./format.js";
 import { opLink } from "./history.js";
@@ -41,14 +41,10 @@ function results(signal, sql) {
   ]);
 }
 
-// A write that got no answer keeps its id, so that running it again is safe.
-let unanswered = null;
+const execute = writer("/v1/execute");
 
 async function write(statements) {
-  const text = JSON.stringify(statements);
-  if (unanswered?.text !== text) unanswered = { text, id: requestID() };
-  const { op, rows_affected: rows } = await post("/v1/execute", { statements, request_id: unanswered.id });
-  unanswered = null;
+  const { op, rows_affected: rows } = await execute({ statements });
   return op ? h("p.notice.good", { role: "status" }, `Saved: ${plural(rows, "row")}, as operation `, opLink(op))
     : h("p.notice", { role: "status" }, "No row was written.");
 }

@@ -1,0 +1,59 @@
+package console_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+)
+
+// The row editor saves "and add 4", and the answer is lost on its way back. The page says that the replica does not
+// answer, and the user presses Save again. That must not add 4 again.
+func TestTheEditorSavesAnAdditionOnceAfterALostAnswer(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE supplies (item TEXT PRIMARY KEY, quantity COUNTER)`)
+	r.exec(`INSERT INTO supplies VALUES ('cots', 40)`)
+	page.Open(r.link()).See("cots")
+	page.Eval(`((real, lost) => window.fetch = async (path, init) => {
+		const response = await real(path, init);
+		if (path !== "/v1/execute" || lost) return response;
+		lost = true;
+		throw new TypeError("Failed to fetch");
+	})(fetch, false)`)
+	page.Press("Edit")
+	page.Enter("quantity", "4")
+	page.Press("Save")
+	page.See("does not answer")
+	page.Press("Save")
+	page.SeeNo("Edit a row")
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT quantity FROM supplies`)).Rows); got != "[[44]]" {
+		t.Errorf("40 and 4 more are %s", got)
+	}
+}
+
+// A column with no type converts nothing, so the editor has to send its numbers as numbers, and a key digit for digit.
+func TestTheEditorKeepsNumbersInUntypedColumns(t *testing.T) {
+	for name, c := range map[string]struct{ table, key string }{
+		"control":             {`(id INTEGER, name TEXT, cots INTEGER, PRIMARY KEY (id, name))`, "9007199254740993"},
+		"an untyped cell":     {`(id INTEGER, name TEXT, cots, PRIMARY KEY (id, name))`, "1"},
+		"an untyped REAL key": {`(id, name TEXT, cots INTEGER, PRIMARY KEY (id, name))`, "0.1"},
+		"an untyped key":      {`(id, name TEXT, cots INTEGER, PRIMARY KEY (id, name))`, "9007199254740993"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			page := browser.New(t)
+			r := found(t, `CREATE TABLE halls `+c.table)
+			r.exec(`INSERT INTO halls VALUES (` + c.key + `, 'School gym', 500)`)
+			page.Open(r.link()).See("School gym")
+			page.Press("Edit")
+			page.Enter("cots", "7")
+			page.Press("Save")
+			page.Until("closes the editor, or says why not", func() bool { return !page.Shows("Edit a row") || page.Shows("That row is gone") })
+			if page.Shows("That row is gone") {
+				t.Error("the page says that another device has deleted the row")
+			}
+			if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT cots, cots > 100 FROM halls`)).Rows); got != "[[7 0]]" {
+				t.Errorf("after 500 was changed to 7, cots and cots > 100 are %s", got)
+			}
+		})
+	}
+}
