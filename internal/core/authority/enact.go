@@ -77,7 +77,7 @@ func (s *State) putGrant(g Grant, maker op.ID, made bool) {
 
 // putLive counts a grant among the live ones, or stops doing so.
 func (s *State) putLive(g Grant, maker op.ID, live bool) {
-	s.current.put(g.Key, g.ID, live)
+	s.current.put(g, live)
 	if !s.sums.paused {
 		s.sums.put(g.Partition, op.GrantRef{Op: maker, Index: uint32(g.ID.Index())}.ID(), live)
 	}

@@ -187,6 +187,18 @@ func (s *State) Allows(o Op) bool {
 	return true
 }
 
+// Kept is the last operations, ascending, that all of a grant's revocations keep on a chain.
+// There are none if it has no revocation.
+func (s *State) Kept(g GrantID, c Chain) []Pos {
+	endings := s.endings.get(g)
+	if endings == nil {
+		return nil
+	}
+	tips := s.spared(endings, c, s.log.Partition(c)).tips
+	slices.Sort(tips[:])
+	return slices.DeleteFunc(slices.Compact(tips[:]), func(tip Pos) bool { return tip == 0 })
+}
+
 // WouldAllow reports whether a grant would leave live an operation with that seq that is
 // not in the log. It counts a proof that has yet to have its effect.
 func (s *State) WouldAllow(g GrantID, partition string, seq uint32) bool {

@@ -3,6 +3,7 @@ package authority
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -19,8 +20,8 @@ type State struct {
 	// These are the grants that are made, revoked or not, apart from the founders'.
 	grants  table[GrantID, storedGrant]
 	makers  table[op.ID, Pos]  // the operations that made them
-	current grantLists[op.Key] // those that no revocation ends, by key
-	ended   grantLists[op.Key] // the others
+	current holdings           // those that no revocation ends
+	ended   grantLists[op.Key] // the others, by key
 	groups  table[string, int] // how many that were made in the root have each scope
 	terms   termsTable
 
@@ -82,7 +83,8 @@ func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
 
 func (s *State) journals() []journal {
 	return []journal{
-		&s.grants, &s.makers, &s.current.first, &s.current.links, &s.ended.first, &s.ended.links, &s.groups,
+		&s.grants, &s.makers, &s.ended.ends, &s.ended.links, &s.groups,
+		&s.current.byScope.ends, &s.current.byScope.links, &s.current.firsts.ends, &s.current.firsts.links,
 		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs, &s.reaches,
 		&s.accounts.byChain, &s.accounts.latest,
 	}
@@ -228,8 +230,16 @@ func (s *State) Maker(id op.ID) Pos { return s.makers.get(id) }
 // LiveGrants yields a key's grants that are neither revoked nor cancelled, in no particular order.
 func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] { return s.current.all(k) }
 
-// RevokedGrants yields a key's revoked grants, in no particular order.
-func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.all(k) }
+// LiveGrantIn is the grant of a key's with just that scope that has been live the longest, or zero.
+func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
+	return s.current.byScope.first(holdingOf(k, scope))
+}
+
+// LiveScopes yields the LiveGrantIn of each scope in which a key has one, in no particular order.
+func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] { return s.current.firsts.all(k) }
+
+// RevokedGrants yields a key's revoked grants, the last to be revoked first.
+func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.backward(k) }
 
 // HasGroup reports whether a live operation in the root has made a grant with that scope.
 func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }
@@ -270,7 +280,7 @@ func (s *State) putProof(g GrantID, p proof) {
 
 // An Account is what has been done under one grant on one chain.
 type Account struct {
-	Total uint64 // the cost of all such operations in the log, on every branch
+	Total uint64 // the cost of all such operations in the log, on every branch, up to math.MaxUint64
 	Live  uint64 // the cost of those that their grants leave live
 
 	first, last Pos
@@ -304,7 +314,7 @@ func (a *accounts) charge(o Op, live bool) {
 			a.latest.set(g, o.Chain+1)
 		}
 		account.last = o.Pos
-		account.Total += o.Cost
+		account.Total += min(o.Cost, math.MaxUint64-account.Total)
 		if live {
 			account.Live += o.Cost
 		}

@@ -1,9 +1,13 @@
 package authority
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"iter"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A table is a map whose changes can be undone. It does not store zero values: a key that
@@ -67,29 +71,37 @@ func (t *table[K, V]) unshare() {
 	t.undo = flat.Array[tableEntry[K, V]]{}
 }
 
-// A grantLists keeps a list of grants for each key, in no particular order. The lists are
-// doubly linked, so that a key with a million grants loses one in constant time.
+// A grantLists keeps a list of grants for each key, in the order in which they were added.
+// The lists are doubly linked, so that a key with a million grants loses one in constant time.
 type grantLists[K comparable] struct {
-	first table[K, GrantID]
+	ends  table[K, listEnds]
 	links table[GrantID, neighbours] // A grant that is alone in its list has no entry.
 }
 
+type listEnds struct{ first, last GrantID }
+
 type neighbours struct{ before, after GrantID }
+
+func (l *grantLists[K]) first(key K) GrantID { return l.ends.get(key).first }
 
 // put adds a grant that is not in the key's list, or removes one that is.
 func (l *grantLists[K]) put(key K, g GrantID, present bool) {
+	ends := l.ends.get(key)
 	if present {
-		next := l.first.get(key)
-		l.first.set(key, g)
-		if next != 0 {
-			l.join(g, next)
+		if ends.last != 0 {
+			l.join(ends.last, g)
 		}
+		l.ends.set(key, listEnds{cmp.Or(ends.first, g), g})
 		return
 	}
 	n := l.links.get(g)
 	if n.before == 0 {
-		l.first.set(key, n.after)
+		ends.first = n.after
 	}
+	if n.after == 0 {
+		ends.last = n.before
+	}
+	l.ends.set(key, ends)
 	if n != (neighbours{}) {
 		l.links.set(g, neighbours{})
 		l.join(n.before, n.after)
@@ -108,8 +120,57 @@ func (l *grantLists[K]) join(before, after GrantID) {
 
 func (l *grantLists[K]) all(key K) iter.Seq[GrantID] {
 	return func(yield func(GrantID) bool) {
-		for g := l.first.get(key); g != 0 && yield(g); {
+		for g := l.first(key); g != 0 && yield(g); {
 			g = l.links.get(g).after
+		}
+	}
+}
+
+func (l *grantLists[K]) backward(key K) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		for g := l.ends.get(key).last; g != 0 && yield(g); {
+			g = l.links.get(g).before
+		}
+	}
+}
+
+// holdings has each key's live grants, by scope. So what a key may read is found in full,
+// however many grants a thief has given it in one scope.
+type holdings struct {
+	byScope grantLists[holding]
+	firsts  grantLists[op.Key] // the first grant of each of the key's lists in byScope
+}
+
+// A holding stands for a key and a scope. It is their hash, which holds no pointer.
+type holding [sha256.Size]byte
+
+func holdingOf(k op.Key, scope string) holding {
+	var room [len(k) + limit.NameBytes]byte
+	return sha256.Sum256(append(append(room[:0], k[:]...), scope...))
+}
+
+// put adds a grant that is not held, or removes one that is.
+func (h *holdings) put(g Grant, present bool) {
+	list := holdingOf(g.Key, g.Scope)
+	before := h.byScope.first(list)
+	h.byScope.put(list, g.ID, present)
+	after := h.byScope.first(list)
+	if before != after && before != 0 {
+		h.firsts.put(g.Key, before, false)
+	}
+	if before != after && after != 0 {
+		h.firsts.put(g.Key, after, true)
+	}
+}
+
+func (h *holdings) all(k op.Key) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		for first := range h.firsts.all(k) {
+			for g := first; g != 0; g = h.byScope.links.get(g).after {
+				if !yield(g) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -93,21 +93,19 @@ func (a *Access) admit(scope string) {
 
 // Access says whether k is a founder or holds a live grant, and what that lets it read.
 func (l *Ledger) Access(k op.Key) (a Access) {
-	if l.isFounder(k) {
-		a.admit(schema.EveryScope)
-		return a
+	if l.isFounder(k) || l.authority.LiveGrantIn(k, schema.EveryScope) != 0 {
+		return Access{Member: true, All: true}
 	}
-	for id := range atMost(limit.GrantsConsidered, l.authority.LiveGrants(k)) {
+	earliest := slices.Sorted(l.authority.LiveScopes(k))
+	if len(earliest) > 0 && !l.source.schemas.partitioned() {
+		return Access{Member: true, All: true}
+	}
+	for _, id := range earliest[:min(len(earliest), limit.ReadableGroups)] {
 		g, _ := l.authority.Grant(id)
-		if !l.source.schemas.partitioned() {
-			g.Scope = schema.EveryScope
-		}
-		a.admit(g.Scope)
-		if a.All {
-			break
-		}
+		a.Member, a.Groups = true, append(a.Groups, g.Scope)
 	}
 	if a.Member {
+		slices.Sort(a.Groups)
 		return a
 	}
 	a.Reason = fmt.Sprintf("no grant to key %s is known here", k.Short())
@@ -170,20 +168,20 @@ func (l *Ledger) isFounder(k op.Key) bool {
 	return slices.Contains(l.source.schemas.genesis.Founders, k)
 }
 
-// someGrant is one of k's live grants, or false if it has none. It is the earliest, unless
-// the key has very many.
+// someGrant is the earliest of k's live grants, or false if it has none. A grant that has been
+// dead for a time may count as later than it is.
 func (l *Ledger) someGrant(k op.Key) (authority.Grant, bool) {
 	if l.isFounder(k) {
 		return foundersGrant, true
 	}
-	ids := slices.Collect(atMost(limit.Uses, l.authority.LiveGrants(k)))
+	ids := slices.Collect(l.authority.LiveScopes(k))
 	if len(ids) == 0 {
 		return authority.Grant{}, false
 	}
 	return l.authority.Grant(slices.Min(ids))
 }
 
-// Scope is the scope of one of k's live grants, normally the earliest, or "" if it has none.
+// Scope is the scope of the earliest of k's live grants, or "" if it has none.
 func (l *Ledger) Scope(k op.Key) string {
 	g, _ := l.someGrant(k)
 	return g.Scope
@@ -231,12 +229,11 @@ func (l *Ledger) Credentials(k op.Key) []Pos {
 
 // CredentialsIn is Credentials for a live grant of k's whose scope is that group.
 func (l *Ledger) CredentialsIn(k op.Key, group string) []Pos {
-	for id := range atMost(limit.GrantsConsidered, l.authority.LiveGrants(k)) {
-		if g, _ := l.authority.Grant(id); g.Scope == group {
-			return l.credentialsOf(id)
-		}
+	id := l.authority.LiveGrantIn(k, group)
+	if id == 0 {
+		return nil
 	}
-	return nil
+	return l.credentialsOf(id)
 }
 
 func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {

@@ -254,3 +254,27 @@ func misplaced(a *ledgertest.Author, tamper func(*op.Draft)) op.Verified {
 	tamper(&d)
 	return must(a.Sign(d))
 }
+
+func TestAnOverspendIsInvalidWhateverElseIsHeld(t *testing.T) {
+	t.Parallel()
+	genesis := ledgertest.Genesis(`
+		CREATE ROLE coordinator GRANTED BY founder ALLOWANCE 1000000 GB;
+		CREATE ROLE volunteer GRANTED BY coordinator ALLOWANCE 600000 GB;
+		CREATE TABLE t (id TEXT PRIMARY KEY);`, 1, signer("founder"))
+	thief, made := ledgertest.Founder(signer("founder"), genesis).Enrol(signer("thief"), "coordinator", "a")
+	handOn := grant("puppet", "volunteer", "a")
+	var others []op.Verified
+	for i := range int64(30_744) { // With one more, these cost a little over 2^64 bytes.
+		branch := *thief
+		branch.Time = 1 + i
+		others = append(others, branch.Next(handOn))
+	}
+	r := ledgertest.New(t, genesis, made, thief.Next(handOn))
+	r.Add(others...)
+	overspend := thief.Next(handOn)
+	for range 2 {
+		_, err := r.Submit(overspend)
+		wantErr(t, err, ledger.ErrInvalid, ledger.ErrAllowanceSpent)
+		r.Restart()
+	}
+}

@@ -91,6 +91,19 @@ func (l *Ledger) Followed() (groups []string, all bool) {
 	return slices.DeleteFunc(a.Groups, func(group string) bool { return !slices.Contains(only, group) }), false
 }
 
+// followsAllOf reports whether the device follows every group that exists and that a scope covers.
+func (l *Ledger) followsAllOf(scope string) bool {
+	groups, all := l.Followed()
+	if all {
+		return true
+	}
+	followed := Following{Limited: true, Groups: groups}
+	if scope != schema.EveryScope {
+		return followed.Has(scope) || !l.HasGroup(scope)
+	}
+	return !slices.ContainsFunc(l.Groups(), func(group string) bool { return !followed.Has(group) })
+}
+
 // Expect takes in the operations that made a grant to this device, in causal order. If they
 // show that it may read a group, it takes that group from now on, though the grant comes last.
 func (l *Ledger) Expect(credentials []op.Verified) {
@@ -107,7 +120,7 @@ func (l *Ledger) Expect(credentials []op.Verified) {
 		}
 	}
 	for _, group := range groups {
-		if len(l.follower.expected) < limit.GrantsConsidered {
+		if len(l.follower.expected) < limit.ReadableGroups {
 			l.follower.expected[group] = true
 		}
 	}

@@ -324,6 +324,9 @@ func (l *Ledger) takeAct(a *act, version *schema.Version, past versionSet) {
 	if genesis, ok := a.body.(op.Genesis); ok {
 		l.source.schemas.genesis = genesis
 	}
+	if version != nil && version.Raise > limit.Rules {
+		a.Marks = nil // No write here descends from the raise, so none could name what it marks.
+	}
 	if version != nil {
 		l.source.schemas.add(a.Pos, version, past, a.Marks)
 	}

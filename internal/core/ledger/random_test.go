@@ -365,6 +365,8 @@ func (t *trial) actHonestly() {
 		p, err := t.r.Write(s, 1, rows)
 		if errors.Is(err, schema.ErrForbidden) && !strings.Contains(err.Error(), "in its past") || errors.Is(err, ledger.ErrAllowanceSpent) {
 			continue
+		} else if s == t.signers[0] && isOwnFork(err, s) {
+			continue // The founder's key has forked under other grants, which no honest build uses.
 		} else if err != nil {
 			t.Fatalf("an honest device cannot write: %v", err)
 		}
@@ -381,7 +383,7 @@ func (t *trial) actHonestly() {
 		return
 	}
 	for _, body := range must(plan, err).Revocations {
-		if _, err := t.r.Write(founder, 1, body); err != nil && strings.Contains(err.Error(), "in its past") && t.r.View().Forks() != nil {
+		if _, err := t.r.Write(founder, 1, body); isOwnFork(err, founder) {
 			return // The founder's own key has five branches, some under other grants.
 		} else if err != nil {
 			t.Fatalf("the founder cannot revoke: %v", err)
@@ -392,4 +394,9 @@ func (t *trial) actHonestly() {
 		t.Fatal("a revoked key is still a member")
 	}
 	t.reached.when(true, "an honest revocation")
+}
+
+// isOwnFork reports whether a write was refused because the writer's own key has five branches.
+func isOwnFork(err error, s *op.Signer) bool {
+	return err != nil && strings.Contains(err.Error(), "is by key "+s.Key().Short()+", which has more than")
 }

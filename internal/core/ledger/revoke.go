@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -15,14 +16,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A Keep says which of a revoked key's operations stay live. At most one field
-// may be set. With none, all that is here stays, unless the key is suspended.
-type Keep struct {
-	Through []Pos  // these, and what precedes them on the key's chains
-	None    bool   // nothing
-	SinceMs *int64 // what this replica had received by then, on its own clock
-}
-
 // revocationRoom is how many parents a revocation has for its cut and for the operations that
 // made the revoked grants. The rest are for the grants that it uses, its prev and a head.
 const revocationRoom = limit.Parents - limit.Uses - 2
@@ -30,7 +23,7 @@ const revocationRoom = limit.Parents - limit.Uses - 2
 // A Plan is the revocations that carry out one decision, in the order to write them.
 type Plan struct {
 	Revocations []op.Revocation
-	Warning     string // if they keep less than was asked
+	Warning     string // if they may not keep just what was asked
 }
 
 // PlanRevocation returns the revocations that end every grant of target's which
@@ -46,83 +39,140 @@ func (l *Ledger) PlanRevocation(by, target op.Key, keep Keep) (Plan, error) {
 		return Plan{}, ErrNoDatabase
 	case by == target:
 		return Plan{}, fmt.Errorf("%w: a device cannot revoke itself; ask someone of higher rank", schema.ErrForbidden)
+	case l.isFounder(by):
+		return l.PlanFoundersRevocation(target, keep)
 	}
 	l.settle()
-	p := planner{l: l, target: target, keep: keep, kept: map[string][]Pos{}}
-	err := p.plan(by)
+	return l.planRevocation(l.liveGrants(by), target, keep)
+}
+
+// PlanFoundersRevocation is PlanRevocation for the founders together, whoever drafts it.
+func (l *Ledger) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) {
+	if l.log.Len() == 0 {
+		return Plan{}, ErrNoDatabase
+	}
+	l.settle()
+	return l.planRevocation([]authority.Grant{foundersGrant}, target, keep)
+}
+
+func (l *Ledger) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
+	p := planner{l: l, mine: mine, target: target, keep: keep, chains: map[oplog.Author][]Pos{}}
+	err := p.plan()
 	if err := cmp.Or(l.failure(), err); err != nil {
 		return Plan{}, err
 	}
-	return p.Plan, nil
+	return Plan{p.revocations, strings.Join(p.warnings, "; ")}, nil
 }
 
 type planner struct {
-	Plan
 	l      *Ledger
+	mine   []authority.Grant // the revoker's
 	target op.Key
 	keep   Keep
-	kept   map[string][]Pos // the last operations to keep, by partition
 
-	// skipsChain is set if a suspended chain is left out of kept, though nobody asked to keep less.
-	skipsChain bool
+	named  cut                    // the operations of keep.Through
+	chains map[oplog.Author][]Pos // what keptOn has answered
+
+	revocations []op.Revocation
+	warnings    []string
 }
 
-func (p *planner) plan(by op.Key) error {
+func (p *planner) warn(format string, args ...any) {
+	warning := fmt.Sprintf(format, args...)
+	if !slices.Contains(p.warnings, warning) {
+		p.warnings = append(p.warnings, warning)
+	}
+}
+
+func (p *planner) plan() error {
 	l := p.l
-	theirs := l.grantsEverMade(p.target)
+	theirs, complete := l.grantsEverMade(p.target)
 	if len(theirs) == 0 && !l.isFounder(p.target) {
 		return fmt.Errorf("%w: key %s has never been granted a role", ErrNotFound, p.target.Short())
 	}
-	mine := l.liveGrants(by)
-	if l.isFounder(by) {
-		mine = []authority.Grant{foundersGrant}
-	}
-	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.firstAble(mine, g) < 0 })
+	theirs = slices.DeleteFunc(theirs, p.isOutOfReach)
 	if len(theirs) == 0 {
 		return fmt.Errorf("%w: this device holds no live grant above any of key %s's, in its scope; ask someone of higher rank",
 			schema.ErrForbidden, p.target.Short())
 	}
-	if err := p.chooseKept(theirs); err != nil {
+	if err := p.readKeep(); err != nil {
 		return err
 	}
-	if p.skipsChain { // Revoking a grant again would cancel what its first revocation has kept there.
-		theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return l.now.verdicts.IsRevoked(g.ID) })
-	}
-	var partitions []string
-	byPartition := map[string][]authority.Grant{}
-	for _, g := range p.withoutDoomed(theirs) {
-		if byPartition[g.Partition] == nil {
-			partitions = append(partitions, g.Partition)
+	for {
+		p.draft(theirs)
+		if complete {
+			return nil
 		}
-		byPartition[g.Partition] = append(byPartition[g.Partition], g)
+		// The search has left out some cancelled grants, and none of those may come back to life.
+		revived, err := p.revivedBesides(theirs)
+		if err != nil || len(revived) == 0 {
+			return err
+		}
+		theirs = append(theirs, revived...)
 	}
-	for _, partition := range partitions {
-		for _, grants := range l.groupByRevoker(mine, byPartition[partition]) {
-			p.pack(grants, partition)
+}
+
+func (p *planner) isOutOfReach(g authority.Grant) bool { return p.l.firstAble(p.mine, g) < 0 }
+
+// draft sets the revocations to those that end some grants.
+func (p *planner) draft(theirs []authority.Grant) {
+	p.revocations = nil
+	for _, b := range withoutDoomed(p.l, p.batches(theirs)) {
+		for _, grants := range p.l.groupByRevoker(p.mine, b.grants) {
+			p.pack(grants, b)
 		}
 	}
-	return nil
+}
+
+// revivedBesides is the key's grants that the revocations would bring back to life, and that
+// are not among those known.
+func (p *planner) revivedBesides(known []authority.Grant) (revived []authority.Grant, _ error) {
+	l := p.l
+	var acts []*act
+	for _, r := range p.revocations {
+		_, n, err := l.draft(0, r)
+		if err != nil {
+			return nil, err
+		}
+		acts = append(acts, n.act)
+	}
+	isKnown := map[authority.GrantID]bool{}
+	for _, g := range known {
+		isKnown[g.ID] = true
+	}
+	for at, e := range l.source.entries(l.now.Cancelled.Minus(l.foresee(acts).Cancelled).All()) {
+		if e.Kind != op.KindGrants {
+			continue
+		}
+		for _, g := range l.source.act(at).Makes {
+			if g.Key == p.target && !isKnown[g.ID] && !p.isOutOfReach(g) {
+				revived = append(revived, g)
+			}
+		}
+	}
+	return revived, nil
 }
 
 // grantsEverMade is a key's grants: first the live ones, so that the first revocation of a
-// plan ends some that are in force, then the revoked, and then the cancelled.
-func (l *Ledger) grantsEverMade(k op.Key) []authority.Grant {
-	grants := l.liveGrants(k)
+// plan ends some that are in force, then the revoked, and then the cancelled. It
+// reports whether it is sure to have all of those.
+func (l *Ledger) grantsEverMade(k op.Key) (grants []authority.Grant, complete bool) {
+	grants = l.liveGrants(k)
 	for _, id := range slices.Sorted(l.authority.RevokedGrants(k)) {
 		g, _ := l.authority.Grant(id)
 		grants = append(grants, g)
 	}
-	cancelled := l.cancelledGrants(k)
+	cancelled, complete := l.cancelledGrants(k)
 	for _, id := range slices.Sorted(maps.Keys(cancelled)) {
 		grants = append(grants, cancelled[id])
 	}
-	return grants
+	return grants, complete
 }
 
 // cancelledGrants finds a key's grants that are not in memory. It has those that the key last
 // used, and those of as many of the latest cancelled operations as can be read quickly.
-func (l *Ledger) cancelledGrants(k op.Key) map[authority.GrantID]authority.Grant {
-	found := map[authority.GrantID]authority.Grant{}
+func (l *Ledger) cancelledGrants(k op.Key) (found map[authority.GrantID]authority.Grant, complete bool) {
+	found = map[authority.GrantID]authority.Grant{}
 	for _, id := range l.lastUsed(k) {
 		if l.now.Cancelled.Has(id.Pos()) {
 			found[id], _ = l.grant(id)
@@ -131,9 +181,9 @@ func (l *Ledger) cancelledGrants(k op.Key) map[authority.GrantID]authority.Grant
 	budget := limit.CancelledSearchBytes
 	for _, p := range slices.Backward(l.log.ControlOps()) {
 		if budget <= 0 || len(found) >= limit.Grants {
-			break
+			return found, false
 		}
-		if !l.now.Cancelled.Has(p) {
+		if !l.now.Cancelled.Has(p) || l.log.Entry(p).Kind != op.KindGrants {
 			continue
 		}
 		const leastRead = 4096
@@ -148,7 +198,7 @@ func (l *Ledger) cancelledGrants(k op.Key) map[authority.GrantID]authority.Grant
 			}
 		}
 	}
-	return found
+	return found, true
 }
 
 // firstAble is the index of the first of mine that could revoke g, or -1.
@@ -180,37 +230,45 @@ func (l *Ledger) groupByRevoker(mine, theirs []authority.Grant) [][]authority.Gr
 
 // withoutDoomed leaves out the grants that the key made for itself beyond the cut, under one
 // of the others. The plan cancels those without naming them, and a thief may have made millions.
-func (p *planner) withoutDoomed(grants []authority.Grant) []authority.Grant {
-	l := p.l
-	planned := map[authority.GrantID]bool{} // those that have been used
-	for _, g := range grants {
-		for range l.authority.Accounts(g.ID) {
-			planned[g.ID] = true
+func withoutDoomed(l *Ledger, batches []*batch) []*batch {
+	cuts := map[authority.GrantID]cut{} // of the grants that have been used
+	for _, b := range batches {
+		for _, g := range b.grants {
+			for range l.authority.Accounts(g.ID) {
+				cuts[g.ID] = b.cut
+			}
 		}
+	}
+	isBeyondCut := func(o authority.Op) bool {
+		precedes := func(tip Pos) bool { return l.log.Ancestor(tip, o.Seq) == o.Pos }
+		return slices.ContainsFunc(o.Uses, func(id authority.GrantID) bool {
+			c, planned := cuts[id]
+			return planned && !slices.ContainsFunc(c[l.source.Partition(o.Chain)], precedes)
+		})
 	}
 	var maker Pos
 	var doomed bool
-	return slices.DeleteFunc(grants, func(g authority.Grant) bool {
-		if maker != g.ID.Pos() {
-			maker = g.ID.Pos()
-			o := l.source.Op(maker)
-			kept := slices.ContainsFunc(p.kept[g.Partition], func(tip Pos) bool { return l.log.Ancestor(tip, o.Seq) == maker })
-			doomed = !kept && slices.ContainsFunc(o.Uses, func(id authority.GrantID) bool { return planned[id] })
-		}
-		return doomed
-	})
+	for _, b := range batches {
+		b.grants = slices.DeleteFunc(b.grants, func(g authority.Grant) bool {
+			if maker != g.ID.Pos() {
+				maker = g.ID.Pos()
+				doomed = isBeyondCut(l.source.Op(maker))
+			}
+			return doomed
+		})
+	}
+	return batches
 }
 
-// pack spreads grants over as few revocations as hold them. A thief can give
-// itself more grants than one can name.
-func (p *planner) pack(grants []authority.Grant, partition string) {
+// pack spreads some of a batch's grants over as few revocations as hold them. A thief can
+// give itself more grants than one can name.
+func (p *planner) pack(grants []authority.Grant, b *batch) {
 	var keeps op.Revocation
-	for _, tip := range p.kept[partition] {
-		keeps.Cut = append(keeps.Cut, p.l.log.ID(tip))
-	}
-	for group, tips := range p.kept {
+	for partition, tips := range b.cut {
 		for _, tip := range tips {
-			if partition == schema.Root && group != schema.Root {
+			if partition == b.partition {
+				keeps.Cut = append(keeps.Cut, p.l.log.ID(tip))
+			} else {
 				keeps.Marks = append(keeps.Marks, p.l.markAt(tip))
 			}
 		}
@@ -227,114 +285,9 @@ func (p *planner) pack(grants []authority.Grant, partition string) {
 			}
 			r.Grants = append(r.Grants, p.l.ref(grants[count].ID))
 		}
-		p.Revocations = append(p.Revocations, r)
+		p.revocations = append(p.revocations, r)
 		grants = grants[count:]
 	}
-}
-
-// chooseKept fills in kept, for every partition in which one of the grants has been used.
-func (p *planner) chooseKept(grants []authority.Grant) error {
-	through, since := len(p.keep.Through) > 0, p.keep.SinceMs != nil
-	switch {
-	case through && since || p.keep.None && (through || since):
-		return fmt.Errorf("%w: say what to keep in one way only", schema.ErrConstraint)
-	case through:
-		return p.keepThrough()
-	case p.keep.None:
-		return nil
-	}
-	suspended := map[authority.Chain]bool{}
-	for _, g := range grants {
-		for chain := range p.l.authority.Accounts(g.ID) {
-			proof := p.l.authority.Proof(g.ID, p.l.source.Partition(chain))
-			suspended[chain] = suspended[chain] || proof != 0 && p.l.now.InForce(proof)
-		}
-	}
-	for _, chain := range slices.Sorted(maps.Keys(suspended)) {
-		if suspended[chain] && !since {
-			p.Warning = fmt.Sprintf("key %s is suspended, so its work stays cancelled; to bring some back, name the operations to keep, or a time", p.target.Short())
-			p.skipsChain = true
-			continue
-		}
-		p.keepChain(oplog.Author(chain))
-	}
-	return nil
-}
-
-func (p *planner) keepThrough() error {
-	for _, tip := range slices.Compact(slices.Sorted(slices.Values(p.keep.Through))) {
-		if tip == 0 || tip > p.l.log.Len() {
-			return fmt.Errorf("%w: there is no operation at position %d", ErrNotFound, tip)
-		}
-		m := p.l.markAt(tip)
-		if m.Author != p.target {
-			return errForeignCut(m)
-		}
-		precedes := func(earlier Pos) bool { return p.l.log.Ancestor(tip, p.l.source.Seq(earlier)) == earlier }
-		p.kept[m.Partition] = append(slices.DeleteFunc(p.kept[m.Partition], precedes), tip)
-		if len(p.kept[m.Partition]) > limit.KeyBranches {
-			return fmt.Errorf("%w: those operations are on more than %d branches, which is all that a revocation can keep; name fewer, or give a time",
-				op.ErrTooLarge, limit.KeyBranches)
-		}
-	}
-	return nil
-}
-
-// keepChain keeps what is here of a chain, or what was here at the time asked for. If that
-// has too many branches, it keeps those that began to arrive first: a thief chooses its
-// branches' lengths, but cannot arrive before the theft.
-func (p *planner) keepChain(chain oplog.Author) {
-	l := p.l
-	end := l.log.Len()
-	if p.keep.SinceMs != nil {
-		end = 0
-		for _, tip := range l.log.Tips(chain) {
-			end = max(end, l.receivedBy(tip, *p.keep.SinceMs))
-		}
-	}
-	var tips []Pos
-	for _, tip := range l.log.Tips(chain) {
-		tip = l.source.lastThrough(tip, end)
-		for p.keep.SinceMs == nil && l.now.Leftover.Has(tip) { // Naming a leftover would carry it to everyone.
-			tip = l.log.Entry(tip).Prev
-		}
-		if tip != 0 {
-			tips = append(tips, tip)
-		}
-	}
-	if len(tips) > 1 {
-		tips = p.firstBranches(tips)
-	}
-	p.kept[l.log.PartitionOf(chain)] = tips
-}
-
-// receivedBy is the last operation on a branch that was saved here by that time, or zero.
-func (l *Ledger) receivedBy(tip Pos, timeMs int64) Pos {
-	for o := range l.walkBack([]Pos{tip}) {
-		if o.Pos <= l.view.Len && l.source.read(o.Pos).Received <= timeMs {
-			return o.Pos
-		}
-	}
-	return 0
-}
-
-func (p *planner) firstBranches(tips []Pos) (kept []Pos) {
-	var links [][2]Pos
-	for o := range p.l.walkBack(slices.Compact(slices.Sorted(slices.Values(tips)))) {
-		links = append(links, [2]Pos{o.Prev, o.Pos})
-	}
-	for _, link := range slices.Backward(links) {
-		prev, next := link[0], link[1]
-		if i := slices.Index(kept, prev); i >= 0 {
-			kept[i] = next
-		} else if len(kept) < limit.KeyBranches {
-			kept = append(kept, next)
-		} else {
-			p.Warning = fmt.Sprintf("key %s has forked into more branches than the %d that a revocation can keep; those that reached this replica first are kept, and the rest cancelled",
-				p.target.Short(), limit.KeyBranches)
-		}
-	}
-	return kept
 }
 
 // An Effect is what some revocations or withdrawals would change.

@@ -6,7 +6,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // A Sponsor is the key whose allowance pays for an operation in the end: the holder of the
@@ -39,8 +38,8 @@ func (l *Ledger) sponsorOf(g authority.Grant) Sponsor {
 		return Sponsor{Key: g.Key, Rank: rank}
 	}
 	for slices.ContainsFunc(c.GrantedBy(g.Role), c.HasAllowance) {
-		above, made := l.usualGrant(l.log.Entry(g.ID.Pos()).Author)
-		if !made || above.Rank >= g.Rank || !c.HasAllowance(above.Role) {
+		above, paid := l.payerOf(g)
+		if !paid {
 			break
 		}
 		g = above
@@ -48,13 +47,15 @@ func (l *Ledger) sponsorOf(g authority.Grant) Sponsor {
 	return Sponsor{Key: g.Key, Limited: true, Rank: rank}
 }
 
-// usualGrant is the grant that a chain began with, if that is made. Nearly always the chain
-// still uses it, and to be sure of that would take a read of the log.
-func (l *Ledger) usualGrant(chain oplog.Author) (g authority.Grant, made bool) {
-	for _, id := range l.source.usualUses(chain) {
-		g, made = l.authority.Grant(id)
+// payerOf is the first grant with an allowance that was used to make g, which must be made.
+func (l *Ledger) payerOf(g authority.Grant) (payer authority.Grant, found bool) {
+	for _, id := range l.source.Op(g.ID.Pos()).Uses {
+		above, made := l.authority.Grant(id)
+		if made && l.catalog().HasAllowance(above.Role) {
+			return above, true
+		}
 	}
-	return g, made
+	return authority.Grant{}, false
 }
 
 // IsIndependent reports whether a key is a member's that owes none of its grants to a sponsor.

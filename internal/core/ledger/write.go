@@ -202,6 +202,9 @@ func (l *Ledger) narrow(s *op.Signer, d op.Draft, heads []Pos) ([]Pos, error) {
 	if _, err := s.Prepare(trial); err != nil {
 		return nil, err
 	}
+	// The root's heads go first. They bring in the marks that exempt a group's from the parent rule.
+	heads = slices.Clone(heads)
+	slices.SortStableFunc(heads, func(a, b Pos) int { return cmp.Compare(l.source.partitionAt(a), l.source.partitionAt(b)) })
 	d.Body = op.Merge{}
 	for len(heads) > room {
 		count := min(len(heads), limit.Parents-len(d.Uses)-1)

@@ -353,3 +353,58 @@ func TestRevokingMoreBranchesThanACutHolds(t *testing.T) {
 		wantCancelled(t, r, c.cancelled...)
 	}
 }
+
+// markedBranches leaves five marked branches of a puppet as the first heads of the north, and
+// more heads after them than one operation can name.
+func markedBranches() *group {
+	g := newPartitioned()
+	thief := g.enrol(g.lead, "thief", "coordinator", "north")
+	forker := g.enrol(thief, "forker", "observer", "north")
+	var marks []op.Mark
+	for _, v := range branches(in("north", forker), 5) {
+		marks = append(marks, g.add(v).Op().Mark())
+	}
+	var grants op.Grants
+	for i := range 1100 {
+		grants = append(grants, grant(fmt.Sprint("puppet", i), "observer", "north")...)
+	}
+	made := g.add(in("north", thief).Next(grants))
+	for i := range grants {
+		puppet := ledgertest.Author{Signer: signer(fmt.Sprint("puppet", i)), DB: thief.DB, Partition: "north", Uses: []op.GrantRef{ledgertest.Ref(made, i)}}
+		g.add(puppet.Next(op.Merge{}))
+	}
+	g.add(thief.Next(op.Revocation{Grants: forker.Uses, Marks: marks[:4]}))
+	g.add(thief.Next(op.Revocation{Grants: forker.Uses, Marks: marks[4:]}))
+	return g
+}
+
+func TestMergesKeepTheParentRule(t *testing.T) {
+	g := markedBranches()
+	r := g.replica(t)
+	for _, s := range []*op.Signer{g.lead.Signer, g.founder.Signer} {
+		p, err := r.Write(s, r.Now, grant("newcomer", "volunteer", "north"))
+		if err != nil || !slices.Equal(r.HeadsIn("north"), []ledger.Pos{p}) {
+			t.Errorf("a write in the group leaves %d heads: %v", len(r.HeadsIn("north")), err)
+		}
+		r.Abort()
+	}
+}
+
+// The raise marks four branches of a key. This device has a fifth, on which it has built.
+func TestAnOldBuildWritesOnAfterARaiseWithMarks(t *testing.T) {
+	g := newPartitioned()
+	forks := branches(in("north", g.enrol(g.founder, "forker", "volunteer", "north")), 5)
+	r, enrol := g.replica(t), grant("newcomer", "volunteer", "north")
+	r.Add(forks[0])
+	r.Do(g.lead.Signer, enrol)
+	var marks []op.Mark
+	for _, v := range forks[1:] {
+		r.Add(v)
+		marks = append(marks, v.Op().Mark())
+	}
+	r.Add(g.founder.Next(op.Schema{Text: "RULES 4000", Marks: marks}))
+	for _, start := range []func(){r.Crash, r.Restart, r.Restart} {
+		r.Do(g.lead.Signer, enrol)
+		start()
+	}
+}

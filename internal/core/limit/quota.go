@@ -108,8 +108,9 @@ const (
 	// ReplayedVerdicts is how many verdicts may change before the log is asked for a checkpoint,
 	// so that no start has to change them again.
 	ReplayedVerdicts = 1 << 14
-	// GrantsConsidered is how many of a key's grants decide which groups it may read.
-	GrantsConsidered = 4096
+	// ReadableGroups is how many groups a key may read without a grant for every scope. Of
+	// more, it reads those that it was given first.
+	ReadableGroups = 4096
 	// CancelledSearchBytes is how much of the cancelled operations is searched for the
 	// grants of a key that is being revoked.
 	CancelledSearchBytes = 64 << 20

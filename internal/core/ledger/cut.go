@@ -1,0 +1,259 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// This file works out what a revocation keeps, for each grant that it ends and each
+// partition in which that grant has been used.
+
+// A Keep says which of a revoked key's operations stay live. At most one field may be set.
+// With none, all that is here stays, except what a suspension has cancelled.
+type Keep struct {
+	// Through keeps these operations, and the key's earlier ones. In a partition that has none
+	// of them, those are their ancestors if it is the root, and otherwise what arrived before them.
+	Through []Pos
+	None    bool   // nothing
+	SinceMs *int64 // what this replica had received by then, on its own clock
+}
+
+// A cut has the last operations to keep, by partition, each list ascending.
+type cut map[string][]Pos
+
+// agreesWith reports whether two cuts keep the same in every partition that both speak of.
+func (c cut) agreesWith(other cut) bool {
+	for partition, tips := range other {
+		own, speaks := c[partition]
+		if speaks && !slices.Equal(own, tips) {
+			return false
+		}
+	}
+	return true
+}
+
+// A batch is some grants that were made in one partition, and can be revoked with one cut.
+type batch struct {
+	partition string
+	cut       cut
+	grants    []authority.Grant
+}
+
+// batches divides grants among as few batches as it readily can, and keeps their order.
+func (p *planner) batches(grants []authority.Grant) (all []*batch) {
+	byPartition := map[string][]*batch{}
+	for _, g := range grants {
+		c, candidates := p.cutOf(g), byPartition[g.Partition]
+		at := slices.IndexFunc(candidates, func(b *batch) bool { return b.cut.agreesWith(c) })
+		if at < 0 {
+			at, candidates = len(candidates), append(candidates, &batch{partition: g.Partition, cut: cut{}})
+			all, byPartition[g.Partition] = append(all, candidates[at]), candidates
+		}
+		b := candidates[at]
+		b.grants = append(b.grants, g)
+		maps.Copy(b.cut, c)
+	}
+	for _, b := range all {
+		p.fitMarks(b)
+	}
+	return all
+}
+
+// cutOf is what to keep of the work under one grant.
+func (p *planner) cutOf(g authority.Grant) cut {
+	l := p.l
+	if p.keep.None {
+		return nil
+	}
+	if g.Partition == schema.Root && !l.followsAllOf(g.Scope) {
+		p.warn("this device does not follow every group in which key %s could write, and keeps none of its work in those; "+
+			"to keep that, revoke it from a device that follows them", p.target.Short())
+	}
+	c := cut{}
+	isDefault := p.keep.SinceMs == nil && len(p.keep.Through) == 0
+	for chain := range l.authority.Accounts(g.ID) {
+		partition := l.source.Partition(chain)
+		if !isDefault || l.authority.Proof(g.ID, partition) == 0 {
+			c[partition] = p.keptOn(oplog.Author(chain))
+			continue
+		}
+		// An earlier revocation may have chosen among the branches, and that choice stands.
+		c[partition] = l.authority.Kept(g.ID, chain)
+		if !l.now.verdicts.IsRevoked(g.ID) {
+			p.warn("key %s is suspended, so the work that this has cancelled stays so; to bring some back, name the operations to keep, or a time", p.target.Short())
+		}
+	}
+	return c
+}
+
+// fitMarks leaves out of a batch's cut the groups that one operation has no room to mark. Cuts
+// intersect, so a second revocation could not keep those. It prefers the groups in which the key
+// wrote first, since a thief cannot arrive before the theft.
+func (p *planner) fitMarks(b *batch) {
+	chainIn := func(group string) oplog.Author {
+		chain, _ := p.l.log.AuthorIn(p.target, group)
+		return chain // Chains are numbered in order of arrival.
+	}
+	groups := slices.DeleteFunc(slices.Collect(maps.Keys(b.cut)), func(partition string) bool { return partition == b.partition })
+	slices.SortFunc(groups, func(x, y string) int { return cmp.Compare(chainIn(x), chainIn(y)) })
+	var room markRoom
+	for _, group := range groups {
+		if !room.take(group, len(b.cut[group])) {
+			delete(b.cut, group)
+			p.warn("key %s has written in more groups than a revocation can name; its work is kept in those where it wrote first, and cancelled in the rest", p.target.Short())
+		}
+	}
+}
+
+// A markRoom counts the marks that go into one operation.
+type markRoom struct{ marks, bytes int }
+
+// take makes room for some marks in a group, and reports whether there was any.
+func (r *markRoom) take(group string, count int) bool {
+	const (
+		markBytes = 2 + len(op.Key{}) + 5 + len(op.ID{}) // the most, besides the group's name
+		// The rest is for a schema's text or the revoked grants, the parents and the signatures.
+		mostBytes = limit.OpBytes - limit.SchemaBytes - 64<<10
+	)
+	next := markRoom{r.marks + count, r.bytes + count*(len(group)+markBytes)}
+	if next.marks > limit.Marks || next.bytes > mostBytes {
+		return false
+	}
+	*r = next
+	return true
+}
+
+// readKeep checks what was asked for, and sets named.
+func (p *planner) readKeep() error {
+	through, since := len(p.keep.Through) > 0, p.keep.SinceMs != nil
+	if through && since || p.keep.None && (through || since) {
+		return fmt.Errorf("%w: say what to keep in one way only", schema.ErrConstraint)
+	}
+	p.named = cut{}
+	for _, tip := range slices.Compact(slices.Sorted(slices.Values(p.keep.Through))) {
+		if tip == 0 || tip > p.l.log.Len() {
+			return fmt.Errorf("%w: there is no operation at position %d", ErrNotFound, tip)
+		}
+		m := p.l.markAt(tip)
+		if m.Author != p.target {
+			return errForeignCut(m)
+		}
+		precedes := func(earlier Pos) bool { return p.l.log.Ancestor(tip, p.l.source.Seq(earlier)) == earlier }
+		p.named[m.Partition] = append(slices.DeleteFunc(p.named[m.Partition], precedes), tip)
+		if len(p.named[m.Partition]) > limit.KeyBranches {
+			return fmt.Errorf("%w: those operations are on more than %d branches, which is all that a revocation can keep; name fewer, or give a time",
+				op.ErrTooLarge, limit.KeyBranches)
+		}
+	}
+	return nil
+}
+
+// keptOn is the last operations to keep of one of the key's chains, ascending.
+func (p *planner) keptOn(chain oplog.Author) []Pos {
+	tips, known := p.chains[chain]
+	if known {
+		return tips
+	}
+	tips = slices.DeleteFunc(p.endsOn(chain), func(tip Pos) bool { return tip == 0 })
+	if len(tips) > 1 {
+		tips = p.firstBranches(tips)
+	}
+	slices.Sort(tips)
+	p.chains[chain] = tips
+	return tips
+}
+
+// endsOn is the last operation to keep on each of a chain's branches, or zero.
+func (p *planner) endsOn(chain oplog.Author) []Pos {
+	l, partition := p.l, p.l.log.PartitionOf(chain)
+	switch {
+	case p.keep.SinceMs != nil:
+		return l.tipsThrough(chain, l.receivedBy(chain, *p.keep.SinceMs))
+	case len(p.keep.Through) == 0:
+		// Naming a leftover would carry it to everyone.
+		return l.tipsBefore(l.tipsThrough(chain, l.log.Len()), l.now.Leftover.Has)
+	case p.named[partition] != nil:
+		return p.named[partition]
+	}
+	last := slices.Max(p.keep.Through)
+	tips := l.tipsThrough(chain, last)
+	if partition != schema.Root {
+		// No operation descends from one in another group, so only their arrival orders the two.
+		p.warn("in the groups in which no operation is named, the work of key %s is kept if it reached this replica before the last one that is; "+
+			"to choose for a group, name an operation there too", p.target.Short())
+		return tips
+	}
+	tips = slices.DeleteFunc(tips, func(tip Pos) bool { return tip == 0 })
+	unseen, err := span{log: l.source.log, last: last, heads: tips}.outside(context.Background(), p.keep.Through)
+	l.source.fail(last, err)
+	return l.tipsBefore(tips, unseen.Has)
+}
+
+// tipsThrough is the last operation at or before a position on each of a chain's branches, or zero.
+func (l *Ledger) tipsThrough(chain oplog.Author, end Pos) (tips []Pos) {
+	for _, tip := range l.log.Tips(chain) {
+		tips = append(tips, l.source.lastThrough(tip, end))
+	}
+	return tips
+}
+
+// tipsBefore goes back from some operations of a chain, to the first on each branch that is
+// not to be dropped. It passes each operation once, however many branches share it.
+func (l *Ledger) tipsBefore(tips []Pos, drop func(Pos) bool) (kept []Pos) {
+	passed := map[Pos]bool{}
+	for _, at := range tips {
+		for at != 0 && !passed[at] && drop(at) {
+			passed[at] = true
+			at = l.log.Entry(at).Prev
+		}
+		if !passed[at] {
+			kept = append(kept, at)
+		}
+	}
+	return kept
+}
+
+// receivedBy is the last operation of a chain that was saved here by that time, or zero.
+func (l *Ledger) receivedBy(chain oplog.Author, timeMs int64) Pos {
+	for o := range l.walkBack(l.log.Tips(chain)) {
+		if o.Pos <= l.view.Len && l.source.read(o.Pos).Received <= timeMs {
+			return o.Pos
+		}
+	}
+	return 0
+}
+
+// firstBranches is the last operations of the branches that lead to some tips. If those are too
+// many, it keeps the ones that began to arrive first: a thief chooses its branches' lengths,
+// but cannot arrive before the theft.
+func (p *planner) firstBranches(tips []Pos) (kept []Pos) {
+	var links [][2]Pos
+	for o := range p.l.walkBack(slices.Compact(slices.Sorted(slices.Values(tips)))) {
+		links = append(links, [2]Pos{o.Prev, o.Pos})
+	}
+	overflows := false
+	for _, link := range slices.Backward(links) {
+		prev, next := link[0], link[1]
+		if i := slices.Index(kept, prev); i >= 0 {
+			kept[i] = next
+		} else if len(kept) < limit.KeyBranches {
+			kept = append(kept, next)
+		} else {
+			overflows = true
+		}
+	}
+	if overflows {
+		p.warn("key %s has forked into more branches than the %d that a revocation can keep; those that reached this replica first are kept, and the rest cancelled",
+			p.target.Short(), limit.KeyBranches)
+	}
+	return kept
+}

@@ -1,0 +1,163 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// newPartitioned is the flood database with groups, and a lead of the north.
+func newPartitioned() *group {
+	genesis := ledgertest.Genesis(examples.FloodGroups, 1, signer("founder"))
+	g := &group{ops: []op.Verified{genesis}, founder: ledgertest.Founder(signer("founder"), genesis)}
+	g.lead = g.enrol(g.founder, "lead", "lead", "north")
+	return g
+}
+
+// in is a at the start of its chain in a group.
+func in(partition string, a *ledgertest.Author) *ledgertest.Author {
+	b := *a
+	b.Partition, b.Seq, b.Prev = partition, 0, op.ID{}
+	return &b
+}
+
+// branches has a sign that many empty operations, each on a branch of its own.
+func branches(a *ledgertest.Author, count int) (ops []op.Verified) {
+	for i := range count {
+		branch := *a
+		branch.Time = int64(i)
+		ops = append(ops, branch.Next(op.Merge{}))
+	}
+	return ops
+}
+
+// The thief revokes the key's older grant itself, and has only a spare one suspended.
+func TestASuspendedGrantSparesNoOtherAndCancelsNoOthersWork(t *testing.T) {
+	g := newGroup()
+	asCoordinator := g.enrol(g.lead, "thief", "coordinator", "a")
+	thief := g.enrol(g.founder, "thief", "lead", "a")
+	g.add(thief.Next(shelter("a", "honest")))
+	g.add(thief.Revoke(asCoordinator))
+	spare := g.enrol(thief, "thief", "observer", "a")
+	made := g.last()
+	spare.Seq, spare.Prev = thief.Seq, thief.Prev
+	forks := branches(spare, 5)
+	var evidence []op.SignedHeader
+	for _, v := range forks {
+		evidence = append(evidence, v.Op().SignedHeader())
+	}
+	g.add(forks[0])
+	g.add(must(op.Verify(must(op.NewProof(spare.Uses[0], made.Op().Header(), evidence)))))
+
+	r := g.replica(t)
+	revoke(t, r, g.founder.Signer, thief.Key(), ledger.Keep{})
+	if r.Access(thief.Key()).Member {
+		t.Error("the key is still a member")
+	}
+	bogus := asCoordinator.Next(shelter("a", "bogus"))
+	r.Add(bogus)
+	wantCancelled(t, r, forks[0], bogus)
+}
+
+// The thief hides a cancelled grant behind more than are searched for. The cut would revive it.
+func TestARevocationEndsAGrantThatItRevives(t *testing.T) {
+	g := newGroup()
+	g.add(g.coordinator.Next(grant("lead", "volunteer", "a")))
+	spite := g.add(g.lead.Revoke(g.coordinator))
+	decoy := g.enrol(g.founder, "decoy", "lead", "a")
+	g.add(decoy.Next(slices.Repeat(grant("lead", "observer", "a"), limit.Grants)))
+	g.add(g.founder.Revoke(decoy))
+	r := g.replica(t)
+	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, g.ops[2])})
+	if !r.Cancelled().Has(r.Pos(spite)) || r.Access(g.lead.Key()).Member {
+		t.Fatalf("the revocation has left %+v", r.Access(g.lead.Key()))
+	}
+}
+
+func TestKeepingThroughOneOperationKeepsWhatCameBeforeInEveryPartition(t *testing.T) {
+	for _, lastIn := range []string{"", "north", "south"} {
+		t.Run("the last is in "+lastIn, func(t *testing.T) {
+			g := newPartitioned()
+			g.enrol(g.founder, "other", "lead", "south")
+			steward := g.enrol(g.founder, "steward", "steward", "*")
+			r := g.replica(t)
+			writeIn := func(partition string) op.Verified {
+				if partition == "" {
+					return r.Do(steward.Signer, op.Merge{})
+				}
+				return r.Do(steward.Signer, grant("newcomer", "volunteer", partition))
+			}
+			writeEverywhere := func() []op.Verified { return []op.Verified{writeIn(""), writeIn("north"), writeIn("south")} }
+			writeEverywhere()
+			last := writeIn(lastIn)
+			stolen := writeEverywhere()
+			revoke(t, r, g.founder.Signer, steward.Key(), ledger.Keep{Through: positions(r, last)})
+			wantCancelled(t, r, stolen...)
+		})
+	}
+}
+
+func TestKeepingThroughAGroupsOperationKeepsOnlyItsAncestorsInTheRoot(t *testing.T) {
+	g := newPartitioned()
+	last := in("north", g.lead).Next(op.Merge{}, g.add(g.lead.Next(op.Merge{})))
+	stolen := g.add(g.lead.Next(op.Merge{})) // The thief sends this ahead.
+	g.add(last)
+	r := g.replica(t)
+	revoke(t, r, g.founder.Signer, g.lead.Key(), ledger.Keep{Through: positions(r, last)})
+	wantCancelled(t, r, stolen)
+}
+
+// Reading an operation allocates, whether or not it is cached, so allocations count the reads.
+func TestARevocationByTimeReadsEachOperationOnce(t *testing.T) {
+	allocations := func(count int) float64 {
+		g := newGroup()
+		for range 2000 {
+			g.add(g.volunteer.Next(op.Merge{}))
+		}
+		g.ops = append(g.ops, branches(g.volunteer, count)...)
+		l, _ := coldLedger(t, g.replica(t))
+		return testing.AllocsPerRun(1, func() {
+			must(l.PlanRevocation(g.lead.Key(), g.volunteer.Key(), ledger.Keep{SinceMs: new(int64)}))
+		})
+	}
+	if few, many := allocations(5), allocations(100); many > 3*few {
+		t.Fatalf("a plan takes %v allocations with 5 branches, and %v with 100", few, many)
+	}
+}
+
+func TestAThiefCannotMakeItsRevocationTooLarge(t *testing.T) {
+	for name, c := range map[string]struct{ groups, nameBytes int }{"too many": {2049, 5}, "too long": {1400, limit.NameBytes}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newPartitioned()
+			thief := g.enrol(g.founder, "thief", "steward", "*")
+			honest := g.add(in("north", thief).Next(op.Merge{}))
+			var grants op.Grants
+			for i := range c.groups {
+				grants = append(grants, grant("puppet", "observer", fmt.Sprintf("%0*d", c.nameBytes, i))...)
+			}
+			g.add(thief.Next(grants))
+			for _, opened := range grants {
+				g.ops = append(g.ops, branches(in(opened.Scope, thief), 4)...)
+			}
+			r := g.replica(t)
+			for _, keep := range []ledger.Keep{{}, {SinceMs: new(r.Now)}} {
+				plan := must(r.PlanRevocation(g.founder.Key(), thief.Key(), keep))
+				for _, body := range plan.Revocations {
+					must(r.Write(g.founder.Signer, r.Now, body))
+				}
+				if r.Foresee().Has(r.Pos(honest)) || r.Access(thief.Key()).Member || !strings.Contains(plan.Warning, "more groups") {
+					t.Errorf("the plan, which warns %q, cancels the first group's work or leaves the key a member", plan.Warning)
+				}
+				r.Abort()
+			}
+		})
+	}
+}

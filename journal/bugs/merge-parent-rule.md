@@ -1,0 +1,15 @@
+# merge-parent-rule: nobody could write in a group, since the first merge broke the parent rule
+
+**Status:** fixed.
+
+**How it showed.** A coordinator left five marked branches of a puppet among 1,100 heads. Every write in the group failed with "its parent ... has more than 4 branches in its past".
+
+**Cause.** A marked head is exempt from the parent rule only if the marking barrier is in the operation's past. The heads were merged in the log's order, so the first merge lacked the root's.
+
+**Fix.** The root's heads are merged first. A proposal that must leave heads out leaves out those of chains with five branches.
+
+**Test.** `TestMergesKeepTheParentRule` in internal/core/ledger/write_test.go. It fails without the fix with the message above. The first reproduction now passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
