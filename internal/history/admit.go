@@ -117,8 +117,12 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	return w.index, nil
 }
 
-// awaitTurn returns an error if an operation must wait for a costly one, or for its sponsor's share.
+// awaitTurn returns an error if an operation must wait for a costly one, for its sponsor's share,
+// or for a peer that knows its group.
 func (h *History) awaitTurn(o *op.Op, parents []Index, t turn, how Arrival) error {
+	if h.ledger.IsStrayProof(o) && !h.isListedByFollower(how, o.Partition) {
+		return ErrPaced
+	}
 	if c := h.costlyBefore(o, parents); c != nil {
 		if !h.isVouchedFor(how, c.sponsor) {
 			return ErrPaced
@@ -130,6 +134,14 @@ func (h *History) awaitTurn(o *op.Op, parents []Index, t turn, how Arrival) erro
 		return ErrPaced
 	}
 	return nil
+}
+
+// isListedByFollower reports whether a member who may follow a group has listed an operation.
+func (h *History) isListedByFollower(how Arrival, group string) bool {
+	return how.Listers == nil || how.Listers.Any(func(k op.Key) bool {
+		access := h.ledger.Access(k)
+		return access.All || slices.Contains(access.Groups, group)
+	})
 }
 
 // findOnChain is Find for an operation whose author is known. It seldom has to search by id.
@@ -235,7 +247,7 @@ func (h *History) checkInLog(w *waiting, parents []Index, end chainEnd) (err err
 
 func (h *History) append(w *waiting, parents []Pos) {
 	w.pos = h.ledger.AppendAt(w.valid, parents)
-	h.window.staged = append(h.window.staged, w)
+	h.window.noteStaged(w)
 	h.locator.set(w.index, w.pos)
 	if h.horizon == 0 && mayChangeAccess(w.op.Op().Body.Kind()) {
 		h.horizon = max(h.Len(), w.index)
@@ -273,6 +285,18 @@ func (h *History) StageAllNeeded(isNeeded func(costly *op.Op) bool) error {
 	}
 	h.window.costly = left
 	return h.stage(isAny)
+}
+
+// StageBefore must precede the staging of an operation that came by hand. If the window has a
+// copy of it, or anything else of its chain, that goes to the log first. No save may be under way.
+func (h *History) StageBefore(o *op.Op) error {
+	isOfChain := func(other *op.Op) bool { return chainOf(other) == chainOf(o) }
+	for w := range h.window.all {
+		if isOfChain(w.op.Op()) {
+			return h.StageAllNeeded(isOfChain)
+		}
+	}
+	return nil
 }
 
 func isAny(*waiting) bool      { return true }
@@ -333,6 +357,9 @@ func (h *History) Settle() {
 		h.order.add(w.index, w.pos)
 		h.authors.retire(w)
 		window.remove(w)
+	}
+	if len(staged) > 0 {
+		panic("history: an operation was staged at a position that the save did not reach")
 	}
 	clear(window.staged)
 	window.staged, window.rolledBack = window.staged[:0], false

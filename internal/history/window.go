@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -90,6 +91,16 @@ func (w *window) add(o *waiting) {
 	w.byID[o.ID] = o.index
 	w.count++
 	w.bytes += o.size
+}
+
+// noteStaged puts an operation among the staged ones. Its place is nearly always the last, but
+// the ledger may have made a proof itself, before the window's copy had its turn.
+func (w *window) noteStaged(o *waiting) {
+	at := len(w.staged)
+	for at > 0 && w.staged[at-1].pos > o.pos {
+		at--
+	}
+	w.staged = slices.Insert(w.staged, at, o)
 }
 
 // addSaved gives the next Index to an operation that is saved already.

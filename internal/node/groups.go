@@ -34,14 +34,15 @@ type groupWatch struct {
 	showing  milestone
 }
 
-// noteGroups lists the followed groups again, if the grants have changed. A group that is
-// new is not synced yet. The caller holds the step's lock.
-func (n *Node) noteGroups(l *ledger.Ledger) {
+// noteGroups lists the followed groups again, if the grants have changed or a save has brought
+// the first of a group. A group that is new is not synced yet. The caller holds the step's lock.
+func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) {
 	if l.Catalog() == nil || !l.Catalog().Partitioned() {
 		return
 	}
 	was := n.following.Load()
-	if was.Partitioned && n.groups.generation == l.Generation() {
+	isUnlisted := func(a ledger.Applied) bool { return was.All && !was.has(a.Op.Partition) }
+	if was.Partitioned && n.groups.generation == l.Generation() && !slices.ContainsFunc(saved, isUnlisted) {
 		return
 	}
 	n.groups.generation = l.Generation()
@@ -60,10 +61,14 @@ func (n *Node) noteGroups(l *ledger.Ledger) {
 	}
 }
 
+func (f *following) has(partition string) bool {
+	_, listed := slices.BinarySearch(f.groups, partition)
+	return listed || partition == schema.Root
+}
+
 func (f *following) isSynced(group string) bool {
-	_, followed := slices.BinarySearch(f.groups, group)
 	_, unsynced := slices.BinarySearch(f.unsynced, group)
-	return followed && !unsynced
+	return f.has(group) && !unsynced
 }
 
 // lacksCarrier reports whether a followed group is on no peer's list.
@@ -137,6 +142,26 @@ func (n *Node) coverage() Coverage {
 	return c
 }
 
+// of fits a coverage to a snapshot that was taken after it, and so may follow other groups.
+func (c Coverage) of(shown ledger.Following) Coverage {
+	wasAll := slices.Equal(c.Groups, []string{schema.EveryScope})
+	switch {
+	case !shown.Limited && (wasAll || c.Groups == nil):
+		return c
+	case !shown.Limited:
+		return Coverage{Groups: []string{schema.EveryScope}, Unsynced: c.Unsynced}
+	}
+	fitted := Coverage{Groups: append([]string{}, shown.Groups...)}
+	for _, group := range shown.Groups {
+		wasFollowed := wasAll || slices.Contains(c.Groups, group)
+		if !wasFollowed || slices.Contains(c.Unsynced, group) {
+			fitted.Unsynced = append(fitted.Unsynced, group)
+		}
+	}
+	fitted.Synced = c.Synced && len(fitted.Unsynced) == 0
+	return fitted
+}
+
 // A Partition is the root, whose Group is nil, or a group that the replica follows.
 type Partition struct {
 	Group     *string `json:"group"`
@@ -145,14 +170,17 @@ type Partition struct {
 	Synced    bool    `json:"synced"`
 }
 
-// partitions describes the followed partitions of a snapshot, and gives the hash of them
-// all. A database without groups has none to describe.
-func (n *Node) partitions(s *replica.Snapshot) (partitions []Partition, hash op.ID) {
+// partitions describes the followed partitions of a snapshot. A database without groups has none to describe.
+func (n *Node) partitions(s *replica.Snapshot) (partitions []Partition) {
 	f := n.following.Load()
 	if !f.Partitioned {
-		return nil, s.Hash()
+		return nil
 	}
-	names := append([]string{schema.Root}, f.groups...)
+	groups := f.groups
+	if shown := s.View().Following; shown.Limited {
+		groups = shown.Groups
+	}
+	names := append([]string{schema.Root}, groups...)
 	sizes, synced := n.sizes.of(s.Log(), names), n.rootSynced()
 	for i, name := range names {
 		p := Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced}
@@ -161,7 +189,7 @@ func (n *Node) partitions(s *replica.Snapshot) (partitions []Partition, hash op.
 		}
 		partitions = append(partitions, p)
 	}
-	return partitions, s.HashOf(names...)
+	return partitions
 }
 
 // partitionSizes counts the operations of each partition, reading each entry of the log once.

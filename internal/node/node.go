@@ -183,7 +183,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.engine.SetLeaf(c.leaf)
 	n.members.update(r.Ledger)
 	n.following.Store(&following{})
-	n.noteGroups(r.Ledger)
+	n.noteGroups(r.Ledger, nil)
 	return n
 }
 

@@ -70,7 +70,7 @@ func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot)
 		return Rows{}, nil, err
 	}
 	position, generation := snapshot.Position(), snapshot.View().Generation
-	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
+	return newRows(result, position, covered.of(snapshot.View().Following)), func(s *replica.Snapshot) bool {
 		switch {
 		case s.Position() <= position:
 			return false

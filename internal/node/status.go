@@ -113,7 +113,7 @@ func (n *Node) Status() (Status, error) {
 		defer snapshot.Release()
 		s.Waiting = int(logged - min(logged, snapshot.Position()))
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
-		s.Partitions, s.StateHash = n.partitions(snapshot)
+		s.Partitions, s.StateHash = n.partitions(snapshot), snapshot.Hash()
 		s.Rules, s.UpgradeNeeded, s.Report = snapshot.View().Rules(), snapshot.View().UpgradeNeeded(), n.alerts()
 		s.Synced = s.Synced && !s.UpgradeNeeded
 		s.Heads = snapshot.Heads()

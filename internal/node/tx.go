@@ -81,6 +81,7 @@ func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
 		if t.draft, err = n.newDraft(); err != nil {
 			return nil, err
 		}
+		t.covered = t.covered.of(t.draft.Following())
 		n.busy.Add(1) // until end
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -359,6 +359,11 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 // Submit saves a proposal that they have signed.
 func (n *Node) Submit(ctx context.Context, v op.Verified) (replica.Result, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (replica.Result, error) {
-		return n.saveAct(ctx, func(time.Time) (replica.Result, error) { return n.replica.StageProposal(v) })
+		return n.saveAct(ctx, func(time.Time) (replica.Result, error) {
+			if err := n.history.StageBefore(v.Op()); err != nil {
+				return replica.Result{}, err
+			}
+			return n.replica.StageProposal(v)
+		})
 	})
 }

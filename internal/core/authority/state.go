@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A State is the verdicts on a log's operations, and the effects of its live acts.
@@ -243,6 +244,18 @@ func (s *State) RevokedGrants(k op.Key) iter.Seq[GrantID] { return s.ended.backw
 
 // HasGroup reports whether a live operation in the root has made a grant with that scope.
 func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }
+
+// Opener is the earliest such operation, or zero. It goes through every grant.
+func (s *State) Opener(name string) (earliest Pos) {
+	for id, stored := range s.grants.entries.All() {
+		terms := s.terms.list[stored.terms-1]
+		opens := terms.Scope == name && terms.Partition == schema.Root
+		if opens && (earliest == 0 || id.Pos() < earliest) {
+			earliest = id.Pos()
+		}
+	}
+	return earliest
+}
 
 // Groups yields the scopes for which HasGroup is true.
 func (s *State) Groups() iter.Seq[string] { return s.groups.entries.Keys() }

@@ -21,20 +21,18 @@ import (
 // Wanted reports whether an operation that is not in the log would be live here by its grants,
 // or fits a mark. Of its parents it needs only the operations that made those grants.
 func (l *Ledger) Wanted(o *op.Op) bool {
-	switch body := o.Body.(type) {
-	case op.Genesis:
+	if _, isGenesis := o.Body.(op.Genesis); isGenesis {
 		return l.DB() == op.ID{} || l.DB() == o.ID
-	case op.Proof:
-		g, made := l.madeGrant(body.Grant)
-		return made && g.ID != authority.Founders && g.Key == o.Evidence[0].Author && l.hasPartition(o.Partition)
 	}
-	if o.DB != l.DB() || l.log.Len() == 0 || l.checkSigners(o) != nil || !l.hasPartition(o.Partition) {
+	if o.DB != l.DB() || l.log.Len() == 0 || l.checkSigners(o) != nil {
 		return false
 	}
-	if o.Partition != schema.Root {
-		if _, marked := l.authority.Mark(o.Mark()); marked {
-			return true
-		}
+	if l.isMarked(o) {
+		return true
+	}
+	if proof, isProof := o.Body.(op.Proof); isProof {
+		g, made := l.madeGrant(proof.Grant)
+		return made && g.ID != authority.Founders && g.Key == o.Evidence[0].Author
 	}
 	for _, ref := range o.Uses {
 		g, made := l.madeGrant(ref)
@@ -46,6 +44,15 @@ func (l *Ledger) Wanted(o *op.Op) bool {
 	return true
 }
 
+// isMarked reports whether an operation fits a mark of a standing revocation or of a schema change.
+func (l *Ledger) isMarked(o *op.Op) bool {
+	if o.Partition == schema.Root {
+		return false
+	}
+	_, marked := l.authority.Mark(o.Mark())
+	return marked
+}
+
 // madeGrant finds a grant whose operation is live, without reading the log.
 func (l *Ledger) madeGrant(ref op.GrantRef) (authority.Grant, bool) {
 	id := authority.GrantAt(l.authority.Maker(ref.Op), int(ref.Index))
@@ -53,19 +60,6 @@ func (l *Ledger) madeGrant(ref op.GrantRef) (authority.Grant, bool) {
 		return foundersGrant, true
 	}
 	return l.authority.Grant(id)
-}
-
-func (l *Ledger) hasPartition(name string) bool { return name == schema.Root || l.HasGroup(name) }
-
-// HasGroup reports whether a group exists: the database is partitioned, and a grant in the
-// root that is not cancelled has that scope.
-func (l *Ledger) HasGroup(name string) bool {
-	return l.source.schemas.partitioned() && name != schema.EveryScope && l.authority.HasGroup(name)
-}
-
-// Groups lists the groups that exist, ascending.
-func (l *Ledger) Groups() []string {
-	return slices.DeleteFunc(slices.Sorted(l.authority.Groups()), func(name string) bool { return !l.HasGroup(name) })
 }
 
 // Access is what a key may read.

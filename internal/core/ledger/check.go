@@ -157,6 +157,9 @@ func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	if err != nil {
 		return err
 	}
+	if err := l.checkOpened(v, grants, ahead); err != nil {
+		return err
+	}
 	if err := l.checkBody(v, grants); err != nil {
 		return err
 	}

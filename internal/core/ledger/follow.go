@@ -44,10 +44,10 @@ func (f Following) Equal(other Following) bool {
 	return f.Limited == other.Limited && slices.Equal(f.Groups, other.Groups)
 }
 
-// following is Followed, except that a newcomer shows whatever it is sent.
+// following is Followed, as a set.
 func (l *Ledger) following() Following {
 	groups, all := l.Followed()
-	if all || len(l.follower.only) == 0 && l.Access(l.follower.key).isNewcomer() {
+	if all {
 		return Following{}
 	}
 	return Following{Limited: true, Groups: groups}
@@ -158,4 +158,9 @@ func (l *Ledger) checkFollowed(partition string) error {
 	}
 	return fmt.Errorf("%w: this device does not follow the group %q; add it to --follow, or write from a device that follows it",
 		schema.ErrForbidden, partition)
+}
+
+// Follows reports whether the operation at p is in a partition that the device follows.
+func (v View) Follows(p Pos) bool {
+	return !v.Following.Limited || v.Following.Has(v.source.partitionAt(p))
 }

@@ -194,8 +194,7 @@ func (t *trial) foresee(v op.Verified) {
 	after := with.Current()
 	leftovers, _ := with.Leftovers()
 	mayBeBarred := o.Body.Kind() == op.KindRows && len(after.Catalog.Versions()) > 1
-	exists := o.Partition == schema.Root || t.r.HasGroup(o.Partition)
-	if got := t.r.Wanted(o); exists && got == leftovers[o.ID] && !(got && mayBeBarred) {
+	if got := t.r.Wanted(o); got == leftovers[o.ID] && !(got && mayBeBarred) {
 		t.Fatalf("Wanted(%v %s) = %v", o.Body.Kind(), o.ID.Short(), got)
 	}
 	if kind := o.Body.Kind(); !after.Live[o.ID] || kind != op.KindRevocation && kind != op.KindWithdrawal || o.Partition != schema.Root {

@@ -246,6 +246,8 @@ func (l *Ledger) place(k op.Key, d op.Draft, heads []Pos) (op.Draft, []Pos) {
 		e := l.log.Entry(prev)
 		d.Seq, d.Prev = e.Seq+1, e.ID
 		parents = append(parents, prev)
+	} else if opener := l.openerFor(&d, parents); opener != 0 {
+		parents = append(parents, opener)
 	}
 	slices.Sort(parents)
 	parents = slices.Compact(parents)

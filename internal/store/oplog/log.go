@@ -159,6 +159,8 @@ func (l *Log) link(o *op.Op, parents []Pos, mark Mark) (entry, error) {
 		return e, errors.New("it belongs to another database")
 	case len(parents) != o.ParentCount():
 		return e, errors.New("the positions are not those of its parents")
+	case known && o.Seq <= l.Top(author) && l.Find(o.ID) != 0:
+		return e, errors.New("the log holds it already")
 	}
 	var spare entry
 	mismatch := uint32(o.ParentsSum()) // catches a caller's mistake, which would be saved for ever

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -313,6 +314,9 @@ func (d *Draft) CheckDeferred() error {
 	}
 	return d.scratch.CheckDeferred()
 }
+
+// Following is the groups whose rows the draft can read.
+func (d *Draft) Following() ledger.Following { return d.base.view.Following }
 
 // Position is that of the snapshot that the draft began on.
 func (d *Draft) Position() Pos { return d.base.Position() }

@@ -70,20 +70,29 @@ const (
 )
 
 // showAuthority brings the tidewatch_ tables from one view to another. If since is the zero
-// View, they are as a checkpoint left them.
+// View, they are as a checkpoint left them. A group that is not followed is left out, since what
+// is known of it may be out of date.
 func (f *fold) showAuthority(since, v ledger.View) {
 	d := f.db
+	if !since.Following.Equal(v.Following) {
+		since = ledger.View{}
+	}
 	var stored map[Pos]ledger.Verdict
 	if since.Catalog == nil {
 		stored = f.resumeAuthority()
 	}
 	for fork := range v.ChangedForks(since) {
-		showFork(d, fork)
+		if v.Following.Has(fork.Partition) {
+			showFork(d, fork)
+		}
 	}
 	if v.Catalog != nil && v.Catalog != since.Catalog {
 		showRoles(d, v.Catalog)
 	}
 	for p, verdict := range v.ChangedVerdicts(since) {
+		if !v.Follows(p) {
+			continue
+		}
 		if stored[p] != verdict || since.Catalog != nil {
 			f.storeAct(v, p)
 			showVerdict(d, p, verdict)

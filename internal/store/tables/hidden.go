@@ -39,7 +39,7 @@ func Conflicts(ctx context.Context, s *State, log *oplog.Reader, table schema.Ta
 func (f *fold) conflictingKeys(t *table) (keys []string) {
 	f.scanRows(t, func(key []op.Value, row *merge.Row) {
 		nulled := slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
-		if row.Exists() && (!row.Shown || nulled) {
+		if row.Exists() && (!row.Shown || nulled) && !f.hides(t, key) {
 			keys = append(keys, string(t.layout.appendKey(nil, key)))
 		}
 	})

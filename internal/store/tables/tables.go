@@ -105,8 +105,13 @@ type State struct {
 	flushed    bool
 }
 
-// Hash covers the schema, the live grants and every row that shows.
-func (s *State) Hash() [32]byte { return stateHash(s.catalogHash(), s.view.AuthorityHash, s.rows()) }
+// Hash covers the schema, every row that shows, and the live grants of the partitions that are followed.
+func (s *State) Hash() [32]byte {
+	if following := s.view.Following; following.Limited {
+		return s.HashOf(append([]string{schema.Root}, following.Groups...)...)
+	}
+	return stateHash(s.catalogHash(), s.view.AuthorityHash, s.rows())
+}
 
 // HashOf is Hash for the grants and rows of some partitions.
 func (s *State) HashOf(partitions ...string) [32]byte {

@@ -40,6 +40,9 @@ func (h *History) validate(n *node) error {
 			return errors.New("it uses a grant that does not work in its partition")
 		}
 	}
+	if err := h.validOpening(n); err != nil {
+		return err
+	}
 	if err := h.validSigners(n); err != nil {
 		return err
 	}
@@ -63,6 +66,24 @@ func (h *History) validGenesis(n *node, g op.Genesis) (err error) {
 	}
 	n.version, err = schema.CompileGenesis(n.ID, n.depth, g)
 	return err
+}
+
+// validOpening keeps a grant that has an allowance in every group out of groups that nobody has opened.
+func (h *History) validOpening(n *node) error {
+	isRoving := func(g schema.Held) bool {
+		return g.Scope == "*" && n.catalog.Allowance(g.Role, n.Partition) != schema.Unlimited
+	}
+	if n.Partition == schema.Root || !slices.ContainsFunc(h.held(n), isRoving) {
+		return nil
+	}
+	for _, p := range n.parents {
+		grants, _ := p.Body.(op.Grants)
+		opens := slices.ContainsFunc(grants, func(g op.Grant) bool { return g.Scope == n.Partition })
+		if opens || p.Partition == n.Partition && p.Body.Kind() != op.KindProof {
+			return nil
+		}
+	}
+	return errors.New("no parent opens its group, or is in it")
 }
 
 func (h *History) validSigners(n *node) error {

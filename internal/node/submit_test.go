@@ -7,13 +7,11 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A signed proposal is submitted at one replica, and then at another, where the copy that came from the first is
 // costly and is still kept back in the window. It is one operation, and must be saved once.
-func TestBugAProposalThatWaitsInTheWindowIsSavedTwice(t *testing.T) {
-	knownbug.Expect(t, "proposal-saved-twice")
+func TestAProposalThatWaitsInTheWindowIsSavedOnce(t *testing.T) {
 	founder := newDatabase(t)
 	thief, clerk := founder.enrol(), founder.enrol()
 	clerk.wantNotes("t", thief.note("t"))
@@ -30,7 +28,7 @@ func TestBugAProposalThatWaitsInTheWindowIsSavedTwice(t *testing.T) {
 		_, err := clerk.Submit(clerk.ctx(), signed)
 		submitted <- err
 	}()
-	select { // A fix may have the call wait for the copy that is kept back.
+	select { // The call may wait for the copy that is kept back.
 	case err := <-submitted:
 		submitted <- err
 	case <-time.After(2 * time.Second):
@@ -42,7 +40,7 @@ func TestBugAProposalThatWaitsInTheWindowIsSavedTwice(t *testing.T) {
 	if _, err := clerk.tryNote("d"); err != nil {
 		t.Errorf("the clerk can no longer write: %v", err)
 	}
-	// Only one of the two copies is withdrawn.
+	// A withdrawal would lift only one of two copies.
 	withdrawal := *must(founder.Do(founder.ctx(), replica.Action{Withdraw: &proposal.Op})).Op
 	must(clerk.notes(withdrawal))
 	last := clerk.note("e")

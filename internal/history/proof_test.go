@@ -5,15 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
-// restagedProofStory has a thief's fifth branch come, then an honest write, and then the proof of the
+// failToSaveProof has a thief's fifth branch come, then an honest write, and then the proof of the
 // five branches. The save of those fails once. The history must recover from that, and from later failures.
-func restagedProofStory(t *testing.T, fifthIsCostly bool) {
+func failToSaveProof(t *testing.T, fifthIsCostly bool) {
 	f := newFixture(t)
 	thief, honest := f.others[0], f.others[1]
 	admit := func(v op.Verified) { f.Appending(func() { f.admit(v) }) }
@@ -96,8 +97,44 @@ func restagedProofStory(t *testing.T, fifthIsCostly bool) {
 	}
 }
 
-func TestBugAFailedSaveOfAProofLeavesTheWindowSound(t *testing.T) {
-	knownbug.Expect(t, "proof-restaged")
-	t.Run("control: the fifth branch is cheap", func(t *testing.T) { restagedProofStory(t, false) })
-	t.Run("the fifth branch is costly", func(t *testing.T) { restagedProofStory(t, true) })
+func TestAFailedSaveOfAProofLeavesTheWindowSound(t *testing.T) {
+	t.Run("control: the fifth branch is cheap", func(t *testing.T) { failToSaveProof(t, false) })
+	t.Run("the fifth branch is costly", func(t *testing.T) { failToSaveProof(t, true) })
 }
+
+// A key with a grant for every group can make a proof against itself in any group that it invents,
+// also once it is revoked. Each is live, and yet only a member who may follow the group is believed.
+func TestAProofInAnUnknownGroupWaitsForAPeerThatMayFollowIt(t *testing.T) {
+	signer := ledgertest.Signer("founder")
+	genesis := ledgertest.Genesis(examples.FloodGroups, 1, signer)
+	founder := ledgertest.Founder(signer, genesis)
+	thief, granted := founder.Enrol(ledgertest.Signer("thief"), "lead", "*")
+	f := &fixture{t: t, now: time.Unix(1e9, 0), replica: ledgertest.New(t, genesis, granted, founder.Revoke(thief))}
+	f.History = New(f.replica.Ledger, op.Key{1}, f.replica.FS)
+	var evidence []op.SignedHeader
+	for i := range int64(5) {
+		branch := *thief
+		branch.Partition, branch.Time = "invented", i
+		evidence = append(evidence, branch.Next(op.Merge{}).Op().SignedHeader())
+	}
+	unchecked, err := op.NewProof(thief.Uses[0], granted.Op().Header(), evidence)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proof, err := op.Verify(unchecked)
+	if err != nil || !f.Wanted(unchecked) {
+		t.Fatalf("the proof is not wanted: %v", err)
+	}
+	f.Appending(func() {
+		if _, err := f.offer(proof, Arrival{Listers: onePeer(thief.Key())}); !errors.Is(err, ErrPaced) {
+			t.Errorf("from the thief: %v", err)
+		}
+		if _, err := f.offer(proof, Arrival{Listers: onePeer(signer.Key())}); err != nil {
+			t.Errorf("from a hub: %v", err)
+		}
+	})
+}
+
+type onePeer op.Key
+
+func (p onePeer) Any(test func(op.Key) bool) bool { return test(op.Key(p)) }

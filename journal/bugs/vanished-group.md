@@ -1,0 +1,22 @@
+# vanished-group: once a group's opening grant was cancelled, its live writes stopped spreading
+
+**Status:** fixed.
+
+**How it showed.** A steward wrote in a group while the key that had opened it was revoked. Two linked hubs then showed different rows for good, both said `synced`, and
+none of the steward's later writes was acknowledged.
+
+**Cause.** `Ledger.Wanted` also demanded that the group exist now. That test kept a `*` grant from spending its allowance in invented groups, but it depends on later
+revocations, and liveness does not ask it.
+
+**Fix.** `Wanted` follows from liveness alone. The bound has become a rule of validity, which depends only on the operation's past: under a `*` grant with an allowance,
+one parent must open the group or be work in it. A proof uses no grant, so that rule cannot cover it. A proof in a group of which nothing is known waits until a member
+who may follow the group lists it, which keeps a revoked key from making them without end. A device may also write in any group that has a history.
+
+**Test.** `TestALiveWriteSpreadsThoughTheGrantThatOpenedItsGroupIsCancelled` and `TestAThiefCannotSplitHubsByCancellingTheGrantThatOpenedAGroup` in groups_agree_test.go.
+They fail without the fix with "it did not come about within 30s that two linked hubs show the same tasks". The bounds are held by
+`TestAnAllowanceCannotBeSpentInAGroupThatNobodyHasOpened` in internal/core/ledger/groups_test.go and `TestAProofInAnUnknownGroupWaitsForAPeerThatMayFollowIt` in
+internal/history/proof_test.go. Both first reproductions now pass.
+
+**Cost.** A new rule of validity. A live key with a `*` grant can make hubs store proofs against itself in invented groups, outside its allowance, until it is revoked.
+
+**Attempts to break it.** None yet.
