@@ -71,6 +71,7 @@ func (db *DB) Holdings() (Holdings, error) {
 
 // Export writes as a file the operations that a replica with these holdings
 // lacks, which for the zero Holdings is all of them. It may add some that the replica has.
+// An export of all fails with [ErrCatchingUp] while a damaged log lacks some that it had.
 func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
 	tips := mapped(except.Tips, func(t Tip) replica.Tip { return replica.Tip(t) })
 	return db.wrap(db.node.Load().Export(ctx, w, replica.Holdings{Heads: except.Heads, Tips: tips, Checkpoints: except.Checkpoints, Key: except.Key}))

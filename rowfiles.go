@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -66,7 +65,11 @@ const progressGap = 200 * time.Millisecond
 // ExportSQLite writes the tables, as they are at one moment, as a plain SQLite database.
 // It has their indexes, views and triggers, and no history, roles or policies.
 func (db *DB) ExportSQLite(ctx context.Context, w io.Writer) error {
-	scratch, err := os.MkdirTemp(db.dir, exportingPrefix)
+	parent := filepath.Join(db.dir, scratchFolder)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return wrap(err)
+	}
+	scratch, err := os.MkdirTemp(parent, "exporting-")
 	if err != nil {
 		return wrap(err)
 	}
@@ -82,17 +85,4 @@ func (db *DB) ExportSQLite(ctx context.Context, w io.Writer) error {
 	defer file.Close()
 	_, err = io.Copy(w, file)
 	return wrap(err)
-}
-
-// exportingPrefix begins the name of a folder in which ExportSQLite works.
-const exportingPrefix = "exporting-"
-
-// removeExports frees what a crash has left of such folders.
-func removeExports(dir string) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), exportingPrefix) {
-			os.RemoveAll(filepath.Join(dir, entry.Name()))
-		}
-	}
 }

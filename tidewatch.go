@@ -138,6 +138,10 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+// scratchFolder is where Verify and ExportSQLite work, within the replica's folder. Open frees what
+// a crash has left there. The user may keep files beside it, and would give none of them this name.
+const scratchFolder = ".tidewatch-scratch"
+
 // A DB is a running replica.
 type DB struct {
 	// node is replaced when it finds damage: repair is a restart, so that there
@@ -177,13 +181,13 @@ func Open(dir string, o Options) (*DB, error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	n, err := node.Start(node.Config{
-		Folder: folder, Scratch: filepath.Join(dir, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
+		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
 	}
-	removeExports(dir)
+	os.RemoveAll(filepath.Join(dir, scratchFolder))
 	db := &DB{dir: dir}
 	db.node.Store(n)
 	db.life, db.end = context.WithCancel(context.Background())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,26 +22,55 @@ func (n *Node) Holdings() (replica.Holdings, error) {
 	return call(context.Background(), n, func(context.Context) (replica.Holdings, error) { return locked(n, n.replica.Holdings) })
 }
 
-// Export writes the operations that a replica with these holdings lacks.
+// errNoBackup keeps what is left of a log from replacing the backup that could mend it.
+var errNoBackup = fmt.Errorf("%w: this would be no whole backup, so keep the last one; %w", ErrCatchingUp, errDamaged)
+
+// Export writes the operations that a replica with these holdings lacks. With no holdings
+// that is a backup, which it refuses while operations that were cut from the log are missing.
 func (n *Node) Export(ctx context.Context, w io.Writer, except replica.Holdings) error {
-	return n.do(ctx, func(ctx context.Context) error {
-		if err := n.prepare(ctx, nil, true); err != nil {
-			return err
-		}
-		export, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
-		if err != nil {
-			return err
-		}
-		return export.Write(ctx, w)
+	// A write to w may never return, and so must not be made while the node's files are held.
+	from, to := io.Pipe()
+	var exporter sync.WaitGroup
+	defer exporter.Wait()
+	defer from.Close()
+	exporter.Go(func() {
+		to.CloseWithError(n.do(ctx, func(ctx context.Context) error {
+			defer context.AfterFunc(ctx, func() { to.CloseWithError(n.interruption(ctx)) })()
+			return n.export(ctx, to, except)
+		}))
 	})
+	_, err := io.Copy(w, from)
+	return err
+}
+
+// interruption says why the context of a call has ended.
+func (n *Node) interruption(ctx context.Context) error {
+	return cmp.Or(context.Cause(n.life), ctx.Err())
+}
+
+func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings) error {
+	if err := n.prepare(ctx, nil, true); err != nil {
+		return err
+	}
+	if except.IsZero() && n.readiness.get().damaged {
+		return errNoBackup
+	}
+	export, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
+	if err != nil {
+		return err
+	}
+	return export.Write(ctx, w)
 }
 
 // Import saves the operations in an export file, whose size may be 0 if unknown.
 // It works while catching up.
 func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
+	// A read from r may never return, and so is waited for only after the node's files are let go.
+	chunks, stop := readChunks(r)
+	defer stop()
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
-		err := n.importFile(ctx, im, r, size, replica.NewMeter(time.Now, progress))
+		err := n.importFile(ctx, im, chunks, size, replica.NewMeter(time.Now, progress))
 		report, _ := im.Finish()
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -52,44 +82,66 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 // A chunk is a batch of a file, and what ended the file if anything did.
 type chunk struct {
 	replica.Checked
+	db     op.ID // as the file's header says
 	offset int64
 	err    error
 }
 
-// importFile keeps several batches in flight: one is read, one is verified, one is
-// judged and saved, and the rest are shown.
-func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader, size int64, meter *replica.Meter) error {
-	counted := &countingReader{Reader: r}
-	file := opfile.NewReader(counted)
-	db, err := n.checkDB(file)
-	if err != nil {
-		return err
-	}
+// readChunks reads an export file on a goroutine, for which stop waits. The first chunk is the header alone.
+func readChunks(r io.Reader) (_ <-chan chunk, stop func()) {
+	chunks, stopped := make(chan chunk, 1), make(chan struct{})
 	var reader sync.WaitGroup
-	defer reader.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	chunks := make(chan chunk, 1)
 	reader.Go(func() {
-		defer close(chunks)
+		counted := &countingReader{Reader: r}
+		file := opfile.NewReader(counted)
 		var verifier op.Verifier
-		for c := (chunk{}); c.err == nil && ctx.Err() == nil; {
-			c.Checked, c.err = replica.ReadChecked(file, &verifier)
-			c.offset = counted.n
+		var c chunk
+		c.db, c.err = file.DB()
+		for {
 			select {
 			case chunks <- c:
-			case <-ctx.Done():
+			case <-stopped:
+				return
 			}
+			if c.err != nil {
+				return
+			}
+			c.Checked, c.err = replica.ReadChecked(file, &verifier)
+			c.offset = counted.n
 		}
 	})
+	return chunks, func() {
+		close(stopped)
+		reader.Wait()
+	}
+}
 
-	var ops int64
-	for c := range chunks {
+func nextChunk(ctx context.Context, chunks <-chan chunk) (chunk, error) {
+	select {
+	case c := <-chunks:
+		return c, ctx.Err()
+	case <-ctx.Done():
+		return chunk{}, ctx.Err()
+	}
+}
+
+// importFile keeps several batches in flight: one is read, one is verified, one is
+// judged and saved, and the rest are shown.
+func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-chan chunk, size int64, meter *replica.Meter) error {
+	header, err := nextChunk(ctx, chunks)
+	if err := cmp.Or(err, header.err, n.checkDB(header.db)); err != nil {
+		return err
+	}
+	for ops := int64(0); ; {
+		c, err := nextChunk(ctx, chunks)
+		if err != nil {
+			return err
+		}
 		c.Wait()
 		founded := c.Founds()
-		foundsAnother := db != (op.ID{}) && founded != (op.ID{}) && founded != db
+		foundsAnother := c.db != (op.ID{}) && founded != (op.ID{}) && founded != c.db
 		if foundsAnother && n.db() == (op.ID{}) {
-			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, db, founded)
+			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, c.db, founded)
 		}
 		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
@@ -102,7 +154,6 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, r io.Reader
 			return fmt.Errorf("after %d operations: %w", ops, c.err)
 		}
 	}
-	return ctx.Err()
 }
 
 func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) error {
@@ -135,15 +186,12 @@ func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) e
 	return err
 }
 
-// checkDB returns the database that the file says it is of, unless this is another.
-func (n *Node) checkDB(file *opfile.Reader) (op.ID, error) {
-	db, err := file.DB()
-	own := n.db()
-	isAnothers := db != own && db != (op.ID{}) && own != (op.ID{})
-	if err == nil && isAnothers {
-		err = fmt.Errorf("%w: the file is of the database %s, and this is %s", replica.ErrBadRequest, db, own)
+// checkDB refuses a file that says it is of another database.
+func (n *Node) checkDB(db op.ID) error {
+	if own := n.db(); db != own && db != (op.ID{}) && own != (op.ID{}) {
+		return fmt.Errorf("%w: the file is of the database %s, and this is %s", replica.ErrBadRequest, db, own)
 	}
-	return db, err
+	return nil
 }
 
 type countingReader struct {

@@ -112,8 +112,10 @@ func (n *Node) importSalvage() (stranded int, err error) {
 		return 0, err
 	}
 	defer file.Close()
+	chunks, stop := readChunks(file)
+	defer stop()
 	im := n.replica.NewImporter()
-	err = n.importFile(n.life, im, file, 0, replica.NewMeter(time.Now, nil))
+	err = n.importFile(n.life, im, chunks, 0, replica.NewMeter(time.Now, nil))
 	_, stranded = im.Finish()
 	if errors.Is(err, op.ErrMalformed) {
 		// What is beyond that cannot be read, so the file is kept for a person to see.

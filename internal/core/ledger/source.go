@@ -69,6 +69,9 @@ func (s *source) read(p Pos) oplog.Record {
 
 // note decodes the note of the record at p, and fills in the grants that it leaves unsaid.
 func (s *source) note(p Pos, record *oplog.Record) note {
+	if record.Seq == 0 {
+		return note{} // The record could not be read, so it is on no chain and uses no grant.
+	}
 	n, err := readNote(p, record)
 	s.fail(p, err)
 	if flags(record.Mark.Flags)&flagCites == 0 {
@@ -96,6 +99,9 @@ func (s *source) versions(m oplog.Mark) versionSet {
 // Op reads only the log's index, for an ordinary operation.
 func (s *source) Op(p Pos) authority.Op {
 	e := s.log.Entry(p)
+	if e.Seq == 0 {
+		return authority.Op{Pos: p} // There is no such entry, or it could not be read.
+	}
 	o := authority.Op{Pos: p, Prev: e.Prev, Chain: authority.Chain(e.Author), Seq: e.Seq, Kind: e.Kind, Cost: uint64(e.Mark.Cost)}
 	o.Uses = s.usualUses(e.Author)
 	if flags(e.Mark.Flags)&flagCites != 0 || e.Mark.Cost == math.MaxUint32 {
@@ -279,7 +285,7 @@ func (s *source) entries(ps iter.Seq[Pos]) iter.Seq2[Pos, oplog.Entry] {
 }
 
 // gather scans runs of ascending positions that are at most gap apart, and yields only
-// what is at those positions.
+// what is at those positions. It ends with the first scan that fails.
 func gather[T any](ps iter.Seq[Pos], gap Pos, scan func(from, to Pos) iter.Seq2[Pos, T]) iter.Seq2[Pos, T] {
 	const longest = 4096
 	return func(yield func(Pos, T) bool) {
@@ -295,8 +301,9 @@ func gather[T any](ps iter.Seq[Pos], gap Pos, scan func(from, to Pos) iter.Seq2[
 					return false
 				}
 			}
+			isWhole := next == len(run)
 			run = run[:0]
-			return true
+			return isWhole
 		}
 		for p := range ps {
 			ends := len(run) == longest || len(run) > 0 && p-run[len(run)-1] > gap

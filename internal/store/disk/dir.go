@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 )
@@ -83,16 +84,29 @@ func (f file) Size() (int64, error) {
 // ErrLocked means that a folder is already in use.
 var ErrLocked = errors.New("the folder is in use by another process")
 
-// Lock claims the folder at path, by its file "lock", until Close or the end
-// of the process. It does not wait.
+// Lock claims the folder at path until Close or the end of the process. It does not wait.
 func Lock(path string) (io.Closer, error) {
-	lock := flock.New(filepath.Join(path, "lock"))
-	locked, err := lock.TryLock()
-	if err == nil && !locked {
-		err = ErrLocked
+	var held locks
+	for _, lock := range locksOf(path) {
+		locked, err := lock.TryLock()
+		if err == nil && !locked {
+			err = ErrLocked
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), held.Close())
+		}
+		held = append(held, lock)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("lock %s: %w", path, err)
+	return held, nil
+}
+
+const lockFile = "lock"
+
+type locks []*flock.Flock
+
+func (held locks) Close() (err error) {
+	for _, lock := range slices.Backward(held) {
+		err = errors.Join(err, lock.Close())
 	}
-	return lock, nil
+	return err
 }

@@ -5,7 +5,10 @@ package disk
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
+
+	"github.com/gofrs/flock"
 )
 
 var fullErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG}
@@ -16,4 +19,10 @@ func syncDir(path string) error {
 		return err
 	}
 	return errors.Join(d.Sync(), d.Close())
+}
+
+// locksOf is the folder itself, which cannot be removed from under its holder as a file can,
+// and a file, which is all that a network file system locks against other machines.
+func locksOf(path string) locks {
+	return locks{flock.New(path, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(path, lockFile))}
 }

@@ -296,7 +296,8 @@ func rewrite(f disk.File, from, to int64) error {
 func sweepRuns(folder disk.FS, keep []*run) {
 	names, _ := folder.List()
 	for _, name := range names {
-		if strings.HasPrefix(name, runPrefix) && !slices.ContainsFunc(keep, func(r *run) bool { return r.name == name }) {
+		isRun := strings.HasPrefix(name, runPrefix) && ownName.MatchString(name)
+		if isRun && !slices.ContainsFunc(keep, func(r *run) bool { return r.name == name }) {
 			_ = folder.Remove(name)
 		}
 	}

@@ -44,6 +44,9 @@ type Options struct {
 	CheckpointOps int   // the operations between checkpoints
 	CheckBytes    int64 // a log up to this size is scrubbed whole by Open
 
+	// Suspect has Open check the whole log, because an earlier Log has found damage in it.
+	Suspect bool
+
 	// Inline has Sync write checkpoints itself instead of on a goroutine, so
 	// that calls reach the disk in a repeatable order.
 	Inline bool
@@ -85,7 +88,7 @@ func open(folder disk.FS, o Options) (*Log, error) {
 	if b, err := disk.ReadFile(folder, checkpointFile); err == nil {
 		old, _ = decodeCheckpoint(b)
 	}
-	if old != nil && !suspect {
+	if old != nil && !suspect && !o.Suspect {
 		l, err := recoverLog(folder, o, old, true)
 		if !errors.Is(err, ErrDamaged) {
 			return l, err

@@ -3,6 +3,7 @@ package oplog
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,14 +11,16 @@ import (
 )
 
 const (
-	// ownPrefix begins the name of every file of a log and of its indexes.
-	ownPrefix = "ops."
 	// draftPrefix comes before the names of a log that is to replace the folder's.
 	draftPrefix = "draft."
 	// replacingFile lists the files of a finished draft, one a line. Writing it is the
 	// commit point: until then the old log stands, and from then on the draft does.
 	replacingFile = "replacing"
 )
+
+// ownName matches the names of the files of a log and of its indexes. The folder may hold the
+// user's files too, so nothing is removed or renamed for the mere beginning of its name.
+var ownName = regexp.MustCompile(`^ops\.((log|index)(\.part-\d{6,})?|ids\.\d+-\d+|checkpoint(\.tmp)?|damaged)$`)
 
 // Replace puts a new log in place of the folder's, which must be closed. Fill is given
 // the old one, and the new one empty. A crash or a failure leaves one or the other, whole.
@@ -89,7 +92,10 @@ func settleDraft(folder disk.FS) error {
 	return nil
 }
 
-func isDraft(name string) bool { return strings.HasPrefix(name, draftPrefix) }
+func isDraft(name string) bool {
+	rest, found := strings.CutPrefix(name, draftPrefix)
+	return found && ownName.MatchString(rest)
+}
 
 func adoptDraft(folder disk.FS, present []string) error {
 	// An earlier process may have ended before the commit was durable.
@@ -102,13 +108,13 @@ func adoptDraft(folder disk.FS, present []string) error {
 	}
 	wanted := strings.Split(string(list), "\n")
 	if !slices.Contains(wanted, logFile) {
-		return fmt.Errorf("the file %q is damaged; rename each file %s* without that prefix, and remove it", replacingFile, draftPrefix)
+		return fmt.Errorf("the file %q is damaged; rename each file %sops.* to ops.*, and remove it", replacingFile, draftPrefix)
 	}
 	for _, name := range present {
 		switch {
 		case isDraft(name):
 			err = folder.Rename(name, strings.TrimPrefix(name, draftPrefix))
-		case strings.HasPrefix(name, ownPrefix) && !slices.Contains(wanted, name):
+		case ownName.MatchString(name) && !slices.Contains(wanted, name):
 			err = folder.Remove(name)
 		}
 		if err != nil {

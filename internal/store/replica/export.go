@@ -32,6 +32,9 @@ type Holdings struct {
 	Key *op.Key `json:"key,omitempty"`
 }
 
+// IsZero reports whether the holdings leave nothing out of an export.
+func (h Holdings) IsZero() bool { return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil }
+
 // Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {
 	h := Holdings{Heads: []op.ID{}, Tips: []Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}

@@ -71,6 +71,9 @@ func ReadChecked(file *opfile.Reader, verifier *op.Verifier) (c Checked, err err
 
 // An Importer stages operations that come in any order. One that comes before a
 // parent waits for it, within a bound on memory.
+//
+// It takes every valid operation, whatever the device follows. The file may be the device's own
+// backup or salvage, and a grant that was made in a group comes after that group's history.
 type Importer struct {
 	// Postpone, if set, is asked before an operation is staged. If it
 	// says yes, Stage returns, and the rest of the batch is left for Resume.
@@ -149,10 +152,6 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 	if im.holds(o) {
 		im.report.Known++
 		return im.wake(o.ID), nil
-	}
-	if !l.Takes(o) {
-		im.refuse(o.ID, fmt.Sprintf("this device does not follow the group %q", o.Partition))
-		return nil, nil
 	}
 	parents, missing := l.Resolve(o)
 	if len(missing) > 0 {

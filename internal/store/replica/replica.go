@@ -80,8 +80,17 @@ type Replica struct {
 }
 
 // Open opens a folder, and returns a snapshot that shows all that the log holds,
-// so reads never go back. It rebuilds tables that are missing or damaged.
+// so reads never go back. It rebuilds tables that are missing or damaged, and cuts a damaged log.
 func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, error) {
+	r, snapshot, err := open(folder, signer, o)
+	if errors.Is(err, oplog.ErrDamaged) { // A large log is checked only as it is read.
+		o.Log.Suspect = true
+		return open(folder, signer, o)
+	}
+	return r, snapshot, err
+}
+
+func open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, error) {
 	r, err := openLedger(folder, signer, o)
 	if err != nil {
 		return nil, nil, err

@@ -59,8 +59,12 @@ type touch struct {
 	reconsider  bool // see merge.Row.Reconsider
 }
 
-// enqueue adds an operation to the current step.
+// enqueue adds an operation to the current step. After a failure it does nothing, since
+// the step that failed has left rows in the tables' lists whose edits are gone.
 func (f *fold) enqueue(o *rowsOp, a action) {
+	if f.db.err != nil {
+		return
+	}
 	for place := range o.rows {
 		c := &o.rows[place]
 		own := o.catalog.TableByNumber(c.Table)

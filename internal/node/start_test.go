@@ -1,0 +1,97 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+// startOffline starts the host's device on another disk.
+func (h *host) startOffline(fs *disktest.FS) (*host, error) {
+	n, err := Start(Config{Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Offline: true, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return nil, err
+	}
+	h.t.Cleanup(func() { n.Close() })
+	return &host{n, h.t, fs}, nil
+}
+
+// decay inverts one bit of the first place in the log that holds some text.
+func decay(fs *disktest.FS, text string) {
+	fs.Flip(logFile, int64(bytes.Index(must(disk.ReadFile(fs, logFile)), []byte(text))), 2)
+}
+
+func (h *host) grantStranger(scope string) {
+	must(h.Do(h.ctx(), replica.Action{Grants: []replica.Grant{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: scope}}}))
+}
+
+// Each read that a start makes fails in turn, once.
+func TestAFailedReadAtTheStartLosesNothing(t *testing.T) {
+	a := foundHost(t)
+	for i := range 300 {
+		if i%50 == 0 {
+			a.grantStranger("*")
+		}
+		a.note(fmt.Sprint(i))
+	}
+	length := a.shown.position()
+	must(0, a.Close())
+
+	for nth, reads := 1, 1; reads >= nth-1; nth++ {
+		fs := a.fs.Kill()
+		reads = 0
+		fs.SetHook(func(c disktest.Call) error {
+			if c.Kind != disktest.Read {
+				return nil
+			}
+			reads++
+			if reads == nth {
+				return disktest.ErrInjected
+			}
+			return nil
+		})
+		r, snapshot, err := replica.Open(fs, a.config.Signer, replica.Options{Follower: true})
+		if err != nil {
+			continue
+		}
+		if snapshot.Position() != length {
+			t.Errorf("after read %d failed, it shows %d of %d operations", nth, snapshot.Position(), length)
+		}
+		snapshot.Release()
+		r.Close()
+	}
+}
+
+// A start does not check the whole of such a log, but reads its genesis and its live grants.
+func TestTheFirstStartRepairsALargeLog(t *testing.T) {
+	a := foundHost(t)
+	const rowBytes = 200_000
+	for i := range limit.LogCheckBytes/rowBytes + 20 {
+		if i%50 == 0 {
+			a.grantStranger(fmt.Sprint("scope", i))
+		}
+		must(a.Execute(a.ctx(), []sandbox.Statement{{SQL: fmt.Sprintf(`INSERT INTO notes VALUES (%d, zeroblob(%d))`, i, rowBytes)}}, nil, ""))
+	}
+	must(0, a.Close())
+
+	for _, text := range []string{"CREATE ROLE", "scope50"} {
+		fs := a.fs.Kill()
+		decay(fs, text)
+		started, err := a.startOffline(fs)
+		if err != nil {
+			t.Fatalf("with damage at %q, the start failed: %v", text, err)
+		}
+		if text != "CREATE ROLE" {
+			must(0, started.WaitReady(a.ctx()))
+		}
+		started.Close()
+	}
+}

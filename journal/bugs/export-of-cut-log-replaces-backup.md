@@ -1,0 +1,15 @@
+# export-of-cut-log-replaces-backup: after one bad bit, export replaced the good backup with the cut log
+
+**Status:** fixed.
+
+**How it showed.** `tidewatch export backup.ops` opened a damaged folder, cut its log, wrote what was left over the backup, and exited with 0. Ten rows became one.
+
+**Cause.** An export was prepared like a stale read, and did not ask whether the log was whole.
+
+**Fix.** An export of everything fails with `catching_up` for as long as the log lacks what was cut from it, and says to keep the last backup. The command replaces its file only on success. An export with holdings, which is no backup, still works.
+
+**Test.** `TestACutLogIsNotExportedAsABackup` in repair_test.go. It fails without the fix because the export succeeds. The first reproduction now passes.
+
+**Cost.** No backup can be made during a repair, until the loss is mended or accepted.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,95 @@
+package tidewatch_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+)
+
+// A volunteer's grant is made in its group, and so comes after that group's history.
+func TestABackupRestoresAllOfADevicesGroups(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("volunteer", "south")
+	c.grant(phone.Key(), "volunteer", "north")
+	eventually(t, "the phone follows both groups", follows(t, phone, "north", "south"))
+	must(0, phone.Pause())
+	unsent := *must(phone.Exec(t.Context(), `INSERT INTO reports VALUES ('north', 'gym', 7, 'unsent')`)).Op
+	var backup bytes.Buffer
+	must(0, phone.Export(t.Context(), &backup, tidewatch.Holdings{}))
+	want := must(phone.Status())
+
+	for _, follow := range [][]string{nil, {"south"}} {
+		fresh := t.TempDir()
+		must(0, os.WriteFile(filepath.Join(fresh, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+		restored := c.open(fresh, tidewatch.Options{Offline: true, Follow: follow})
+		report := must(restored.Import(t.Context(), bytes.NewReader(backup.Bytes()), 0, nil))
+		must(0, restored.Close())
+		restored = openOffline(t, fresh)
+		if got := must(restored.Status()); report.Refused > 0 || got.StateHash != want.StateHash {
+			t.Fatalf("following %q, it restored %d of %d operations: %v", follow, got.Position, want.Position, report.Refusals)
+		}
+		must(restored.Op(t.Context(), unsent))
+	}
+}
+
+func TestAFileBringsADeviceItsSecondGroup(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "north")
+	must(0, phone.Pause())
+	c.grant(phone.Key(), "volunteer", "south")
+	var file bytes.Buffer
+	must(0, c.hub.Export(t.Context(), &file, must(phone.Holdings())))
+	if report := must(phone.Import(t.Context(), &file, 0, nil)); report.Refused > 0 {
+		t.Errorf("it refused %v", report.Refusals)
+	}
+	wantRows(t, `[["north" 1] ["south" 1]]`, tasksOf(t, phone))
+}
+
+// stalls begin a call whose other end takes or gives a little, and then no more.
+var stalls = map[string]func(*testing.T, *tidewatch.DB){
+	"import": func(t *testing.T, db *tidewatch.DB) {
+		var file bytes.Buffer
+		must(0, db.Export(t.Context(), &file, tidewatch.Holdings{}))
+		stallReading(t, file.Bytes(), func(r io.Reader) { db.Import(context.Background(), r, 0, nil) })
+	},
+	"export": func(t *testing.T, db *tidewatch.DB) {
+		r, w := io.Pipe()
+		t.Cleanup(func() { r.Close() })
+		go db.Export(context.Background(), w, tidewatch.Holdings{})
+		must(r.Read(make([]byte, 1)))
+	},
+}
+
+func stallReading(t *testing.T, file []byte, read func(io.Reader)) {
+	r, w := io.Pipe()
+	t.Cleanup(func() { w.Close() })
+	go read(r)
+	must(w.Write(file[:len(file)/2]))
+	must(w.Write(file[len(file)/2:][:1])) // so the reader is past the header
+}
+
+func TestAStalledFileHoldsUpNeitherARepairNorClose(t *testing.T) {
+	for name, stall := range stalls {
+		t.Run(name, func(t *testing.T) {
+			db, dir := foundPantry(t)
+			must(db.Exec(t.Context(), `INSERT INTO items WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 2000) SELECT 'home', i, 1 FROM n`))
+			must(0, db.Close())
+			db = openOffline(t, dir)
+			stall(t, db)
+			must(0, os.Truncate(filepath.Join(dir, "tables.db"), 0))
+			wantCode(t, tidewatch.ErrCatchingUp, second(db.Query(t.Context(), `SELECT sum(count) FROM items`)))
+			eventually(t, "the replica has repaired itself", func() bool { return db.CatchingUp() == nil })
+
+			stall(t, db)
+			var closed atomic.Bool
+			go func() { closed.Store(db.Close() == nil) }()
+			eventually(t, "Close returns", closed.Load)
+		})
+	}
+}
