@@ -44,7 +44,7 @@ func (h *History) Follows() (groups []string, all bool) {
 // Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
 func (h *History) Wanted(o *op.Op) bool { return h.ledger.Takes(o) && h.ledger.Wanted(o) }
 
-// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
+// CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 func (h *History) CheckSigners(o *op.Op) error { return h.ledger.CheckSigners(o) }
 
 // Live reports whether the operation at i is not cancelled, as of the last save.

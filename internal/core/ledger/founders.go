@@ -58,11 +58,18 @@ func (l *Ledger) Approvals(o *op.Op) (have, need int) {
 	return have, need
 }
 
-// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
-// They are outside the id, so another copy of the same operation may be right.
+// CheckSigners reports a copy whose co-signatures are not the ones that it needs, or a proof whose
+// evidence is by the wrong key. Both are outside the id, so another copy of the same operation may
+// be right. A copy that cannot be judged yet passes.
 func (l *Ledger) CheckSigners(o *op.Op) error {
 	if o.DB != l.DB() || l.log.Len() == 0 {
 		return nil
+	}
+	if proof, isProof := o.Body.(op.Proof); isProof {
+		g, made := l.madeGrant(proof.Grant)
+		if made && g.Key != o.Evidence[0].Author {
+			return fmt.Errorf("%w: the evidence is not by the key of the grant", op.ErrSignature)
+		}
 	}
 	return l.checkSigners(o)
 }

@@ -38,8 +38,10 @@ var RootPushes = Rate{16, 16} // operations of the root that a hub pushes to the
 const (
 	UplinkBytes  = 32 << 10               // may always be on their way, over all links
 	UplinkQueue  = 150 * time.Millisecond // the uplink is full when every receipt is this late
+	LivePatience = time.Second            // entries that have had no room among those for so long go as backlog
 	TurnTime     = time.Second            // a reader of backlog holds the upload slot for so long,
 	TurnBytes    = 64 << 10               // and until the uplink has sent so much,
+	SpareTurns   = 2                      // for which it waits no longer than so many more times TurnTime, unless the uplink is narrow;
 	MostTurns    = 12                     // or for so many such turns if it passes on what it gets
 	NarrowBytes  = 256 << 10              // a device whose uplink is full while its line carries less than this a second each way is a leaf,
 	NarrowTime   = 5 * time.Minute        // for so long
@@ -54,6 +56,7 @@ const (
 	OwedFactor      = 8                      // and so many times what it delivers in its quickest answer time
 	HedgeFactor     = 2                      // a link is asked for what another owes once that has taken so many of its own answer times
 	BacklogPatience = 250 * time.Millisecond // and so much more in a backlog
+	PullPatience    = time.Second            // a list whose first missing entry has waited so much longer still stops counting on other links
 	PushBytes       = 32 << 10               // a link may push this much ahead of the reader's credit
 	LinkBytes       = 256 << 10              // memory for what a link owes, and for its records that wait
 	HeadBytes       = 32 << 10               // beyond that, for the first missing entries, which the rest may be waiting for

@@ -59,7 +59,7 @@ type Writer interface {
 	Reader
 	// Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
 	Wanted(o *op.Op) bool
-	// CheckSigners reports a copy whose co-signatures are not the ones that it needs.
+	// CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 	CheckSigners(o *op.Op) error
 	// Admit validates an operation, wanted or not, and returns its Index. An error that wraps
 	// ledger.ErrInvalid is a verdict. After any other, the operation may be offered again.

@@ -281,7 +281,9 @@ func (e *Engine) onAdmitted(now time.Time, i dag.Index, hops uint8, listed missi
 
 func (e *Engine) onListed(i dag.Index, by missing.Link) {
 	l := e.byNumber[by]
-	e.uplink.Listed(e.flushedAt, l.share, i)
+	if l.permit.member { // Keys with no grant are free, so their word counts for nothing.
+		e.uplink.Listed(e.flushedAt, l.share, i)
+	}
 	if e.young.IsWithin(e.flushedAt, i, limit.ListDelay) {
 		l.promptness.Listed()
 	}

@@ -1,13 +1,17 @@
 package engine_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
@@ -206,4 +210,108 @@ func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
 	net.Run(4 * time.Second)
 	atMost(t, "p99 to the dependents", p99(took.in), 1500*time.Millisecond)
 	atMost(t, "p99 from them", p99(took.out), time.Second)
+}
+
+// setBack is what time.Now would have given if the device's clock had been set back by that many
+// seconds: the same monotonic reading, and an earlier wall clock. Package time has no way to make one.
+func setBack(t *testing.T, now time.Time, seconds int64) time.Time {
+	set := now
+	*(*uint64)(unsafe.Pointer(&set)) -= uint64(seconds) << 30
+	if set.Sub(now) != 0 || now.Unix()-set.Unix() != seconds {
+		t.Skip("the layout of time.Time has changed")
+	}
+	return set
+}
+
+// A leaf is the only path between two replicas. Its clock is set back by an hour, as a phone's may be. It must go on relaying.
+func TestALeafWhoseClockIsSetBackGoesOnRelaying(t *testing.T) {
+	t.Run("control", func(t *testing.T) { relayWithClockSetBack(t, 0) })
+	t.Run("set back", func(t *testing.T) { relayWithClockSetBack(t, 3600) })
+}
+
+func relayWithClockSetBack(t *testing.T, seconds int64) {
+	const writer, leaf, reader = 0, 1, 2
+	var histories [3]*syncnet.History
+	var engines [3]*engine.Engine
+	for i := range engines {
+		histories[i] = syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+		engines[i] = engine.New(engine.Config{Key: op.Key{byte(i)}, Seed: [32]byte{byte(i)}}, histories[i])
+	}
+	engines[leaf].SetLeaf(true)
+	now, back := time.Now(), int64(0)
+	clock := func(i int) time.Time {
+		if i == leaf {
+			return setBack(t, now, back)
+		}
+		return now
+	}
+	for i := range 2 { // The link with the id i+1 joins i and i+1.
+		engines[i].Connect(now, engine.LinkID(i+1), engine.Peer{Key: op.Key{byte(i + 1)}})
+		engines[i+1].Connect(now, engine.LinkID(i+1), engine.Peer{Key: op.Key{byte(i)}})
+	}
+	run := func(d time.Duration) {
+		for end := now.Add(d); now.Before(end); now = now.Add(syncnet.Step) {
+			for i, e := range engines {
+				e.Admit(clock(i))
+				for _, out := range e.Flush(clock(i), func(engine.LinkID) int { return 0 }) {
+					to := 2*int(out.Link) - 1 - i
+					engines[to].Receive(clock(to), out.Link, bytes.Clone(out.Frame))
+				}
+			}
+		}
+	}
+
+	author := syncnet.NewAuthor("writer")
+	for range 10 {
+		histories[writer].Add(author.Next())
+		run(time.Second)
+	}
+	back = seconds
+	last := author.Next()
+	histories[writer].Add(last)
+	run(10 * time.Minute)
+	if !histories[leaf].Has(last) {
+		t.Fatal("the write did not reach the leaf")
+	}
+	if !histories[reader].Has(last) {
+		t.Error("the leaf has held the write for ten minutes, and has not listed it")
+	}
+}
+
+// leavesAfterOutage returns the seeds on which a device with a broad line is a leaf, two seconds
+// after all its links have stalled for a while. It is TestOnlyANarrowLineMakesALeaf on more seeds.
+func leavesAfterOutage(t *testing.T, outage time.Duration) (leaves []uint64) {
+	for seed := range uint64(24) {
+		net := syncnet.New(t, simnet.FieldPath)
+		net.Network = simnet.New(seed, simnet.FieldPath)
+		r, peers := net.Add(), add(net, 8)
+		net.Link(r, peers...)
+		mesh(net, peers, 2)
+		net.Poisson(400, net.Now().Add(6*time.Second), func() { peers[net.Rand.IntN(len(peers))].Write() })
+		net.Run(time.Second)
+		if outage > 0 {
+			for _, l := range r.Links() {
+				l.Stall(outage)
+			}
+		}
+		net.Run(5 * time.Second)
+		if r.Metric("leaf") != 0 {
+			leaves = append(leaves, seed)
+		}
+	}
+	return leaves
+}
+
+func TestABroadLineMakesNoLeaf(t *testing.T) {
+	t.Parallel()
+	if leaves := leavesAfterOutage(t, 0); len(leaves) > 0 {
+		t.Errorf("with no outage, it is a leaf on the seeds %v", leaves)
+	}
+}
+
+func TestAShortOutageMakesNoLeaf(t *testing.T) {
+	t.Parallel()
+	if leaves := leavesAfterOutage(t, 3*time.Second); len(leaves) > 0 {
+		t.Errorf("an outage of 3 s made it a leaf on the seeds %v of 24", leaves)
+	}
 }

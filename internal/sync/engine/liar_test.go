@@ -209,6 +209,7 @@ func TestBreakingARuleClosesTheLink(t *testing.T) {
 		"entries with no list":        {&wire.Again{}, full},
 		"a push beyond the allowance": {heavy},
 		"a push of no entry":          {&wire.Push{Back: 9, Hops: 1}},
+		"a second push of one entry":  {&wire.Entries{Entries: full.Entries[:1]}, &wire.Push{Back: 1, Hops: 1}, &wire.Push{Back: 1, Hops: 1}},
 		"an answer to nothing":        {&wire.Answer{}},
 		"a skip of nothing":           {&wire.Skip{Count: 1}},
 		"ids unasked":                 {&wire.IDs{}},

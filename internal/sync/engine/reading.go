@@ -152,7 +152,7 @@ func (l *link) onStart(m *wire.Start) error {
 	l.updateShared()
 	l.noteScope(m)
 	l.started, l.refused, l.refusal, l.ours = true, false, m.Notice, m.Yours
-	l.source.WrongStart = false
+	l.source.WrongStart, l.source.Unjudged = false, false
 	l.reopenLag = time.Duration(l.engine.random.Int64N(int64(limit.PassedPatience)))
 	return nil
 }
@@ -200,9 +200,13 @@ func (l *link) reviewList(now time.Time) {
 	// know. If none has come, it has dropped the operation since, or we want it by now. But a list
 	// that lags may yet bring the descendant.
 	if passedAt, stranded := l.list.Stranded(); stranded && !l.source.Backfilling() && !l.list.Lags(now) {
-		if due := passedAt.Add(limit.PassedPatience + l.reopenLag); due.After(now) {
+		due := passedAt.Add(limit.PassedPatience + l.reopenLag)
+		switch {
+		case due.After(now):
 			l.engine.wakeBy(due)
-		} else {
+		case l.source.Unjudged:
+			l.opener.OpenStrictly()
+		default:
 			l.opener.Open()
 		}
 	}

@@ -17,6 +17,8 @@ import (
 type sending struct {
 	feed  *feed.Feed // nil until the peer's Hello has come
 	wants wire.Scope // as the peer last said
+	// wantsChanged is set until the peer's permit has been worked out for that.
+	wantsChanged bool
 
 	credentials      []op.Verified // that made the peer a member here
 	credentialsShown bool
@@ -34,6 +36,8 @@ type sending struct {
 	quietSent  bool      // since then
 	pushOwnTo  dag.Index // an own write that a leaf is to list and push on this link at once
 	levelledAt time.Time // when the list was last made to end with its heads again
+
+	crowdedOutAt time.Time // since when it has had entries and no room for live traffic, or zero
 }
 
 // openingReads is what it costs to open a list, most of it for finding the heads.
@@ -44,9 +48,8 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Follow:
 		if !m.Scope.Equal(l.wants) {
-			l.wants = m.Scope
+			l.wants, l.wantsChanged = m.Scope, true
 			l.sendAgain()
-			l.judge()
 		}
 	case *wire.Locate:
 		l.request = &wire.Locate{Samples: m.Samples}
@@ -74,6 +77,16 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 		l.ancestors = m.IDs
 	}
 	return nil
+}
+
+// reviewWants works out what the peer may read of the scope that it last asked for. That may read
+// the log, so it is done once for any number of Follows, and is charged for.
+func (l *link) reviewWants(now time.Time) {
+	if l.wantsChanged {
+		l.wantsChanged = false
+		l.spendReads(now, openingReads)
+		l.judge()
+	}
 }
 
 // view is what the peer's list would cover if it began now.
@@ -118,6 +131,7 @@ func (l *link) sendAgain() {
 
 // answerRequests answers all that the peer is waiting for but its pulls.
 func (l *link) answerRequests(now time.Time) {
+	l.reviewWants(now)
 	if l.request != nil {
 		l.spendReads(now, openingReads)
 		l.answerOpening(now)

@@ -9,8 +9,9 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/feed"
 )
 
-// What a link is sent falls in three classes, which the sender decides. Control always goes. Live
-// traffic, which is young operations and their entries, goes while the uplink's window has room.
+// What a link is sent falls in three classes, which the sender decides. Control goes at once, but
+// for one large answer at a time. Live traffic, which is young operations and their entries, goes
+// while the uplink's window has room.
 // Backlog goes to the reader that holds the upload slot, and to others only if there is room to spare.
 
 const (
@@ -46,7 +47,14 @@ func (l *link) wantsBacklog(now time.Time) bool {
 	if l.ancestors != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
 		return true
 	}
-	return !l.dormant() && l.feed.CanScan() && l.feed.Backlog() > limit.LiveEntries
+	return !l.dormant() && l.feed.CanScan() && l.listsBacklog(now)
+}
+
+// listsBacklog reports whether the list's next entries count as backlog. They do if there are many,
+// or if other links have long left them no room as live traffic.
+func (l *link) listsBacklog(now time.Time) bool {
+	isStarved := !l.crowdedOutAt.IsZero() && now.Sub(l.crowdedOutAt) > limit.LivePatience
+	return isStarved || l.feed.Backlog() > limit.LiveEntries
 }
 
 // isSuspect reports whether the peer's key is revoked, or has forked in the root or in its first group.
@@ -80,10 +88,12 @@ func (l *link) room(now time.Time, queued int, backlog bool) int {
 // serve sends the peer what it reads. Queued is how much its socket has yet to take.
 func (l *link) serve(now time.Time, queued int) {
 	e := l.engine
-	if queued < limit.SendQueueBytes {
+	before := l.out.size()
+	if queued < limit.SendQueueBytes && l.share.MayAnswer() {
 		l.answerRequests(now)
 	}
 	l.count(false)
+	l.share.Answered(l.out.size() - before)
 	if !l.dormant() {
 		l.sendEntries(now, queued)
 		l.sendQuiet(now)
@@ -140,13 +150,19 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	if l.feed.Stale() {
 		l.relevel(now)
 	}
+	switch {
+	case e.uplink.LiveRoom(now) > 0 || !l.feed.CanScan() && !l.feed.Waiting():
+		l.crowdedOutAt = time.Time{}
+	case l.crowdedOutAt.IsZero():
+		l.crowdedOutAt = now
+	}
 	manner := feed.Manner{Leaf: e.isLeaf(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
 		return
 	}
 
 	for budget := limit.ScanBatch; budget > 0; {
-		backlog := l.feed.Backlog() > limit.LiveEntries
+		backlog := l.listsBacklog(now)
 		room := (l.room(now, queued, backlog) + entryBytes - 1) / entryBytes
 		if room <= 0 {
 			return

@@ -20,6 +20,8 @@ type credit struct {
 	limit uint64
 	// pushed is the bytes of records that it has pushed, over the life of the link.
 	pushed uint64
+	// nextPush is the entry after the last that it has pushed.
+	nextPush uint64
 }
 
 func (c *credit) start(first uint64) {
@@ -57,8 +59,9 @@ func (l *List) Hold(bytes int) { l.held += bytes }
 
 // HasRoomFor reports whether a record that has come may be kept. Memory was reserved when it was
 // asked for, but only by a guess at its parents, which a liar could make a hundred times larger.
+// Even an empty record takes memory.
 func (l *List) HasRoomFor(entry uint64, bytes int) bool {
-	return l.isNearHead(entry, bytes) || l.held <= l.quota+limit.LinkBytes/4
+	return l.isNearHead(entry, max(bytes, parentsBytes)) || l.held <= l.quota+limit.LinkBytes/4
 }
 
 // isNearHead reports whether an entry of that size may be fetched even if the link's memory is full,

@@ -167,5 +167,10 @@ func (l *List) OnPush(m *wire.Push) (Delivery, error) {
 	if l.credit.pushed > l.credit.last.Allowance {
 		return Delivery{}, errors.New("a push beyond the allowance")
 	}
-	return l.delivery(l.cells.End() - m.Back), nil
+	entry := l.cells.End() - m.Back
+	if entry < l.credit.nextPush {
+		return Delivery{}, errors.New("a push that is repeated, or out of order")
+	}
+	l.credit.nextPush = entry + 1
+	return l.delivery(entry), nil
 }

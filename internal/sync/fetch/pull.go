@@ -49,6 +49,12 @@ type wants struct {
 	stalledHolders missing.Links
 	distrustEnds   time.Time
 
+	// awaited is the head while it is left to other links, which it has been since awaitedSince.
+	awaited      *missing.Op
+	awaitedSince time.Time
+	// aloneUntil is until when the List counts on no other link at all: see watchForRepeatedPulls.
+	aloneUntil time.Time
+
 	// These are the requests that are still to be sent, in this order.
 	pullFull []uint64
 	pull     wire.Pull
@@ -103,6 +109,7 @@ func (r *Reader) Pull(now time.Time) {
 		l.quota = limit.LinkBytes + earned(l.rate.bytes, r.total.bytes, limit.EarnedPool)
 		l.window = uint64(min(wire.FirstWindow+earned(l.rate.ops, r.total.ops, limit.EarnedWindow), wire.MaxWindow))
 		if l.view == nil || l.Paused {
+			l.wants.awaited = nil
 			continue
 		}
 		round := round{List: l, now: now}
@@ -172,6 +179,7 @@ type round struct {
 func (r *round) run() {
 	w := &r.wants
 	r.watchForStalledHolders()
+	r.watchForRepeatedPulls()
 	for len(w.full) > 0 && (!r.lacks(w.full[0]) || r.ask(w.full[0], true, r.quota)) {
 		w.full = w.full[1:]
 	}
@@ -238,6 +246,22 @@ func (r *round) watchForStalledHolders() {
 	}
 }
 
+// watchForRepeatedPulls bounds how long the head is left to other links. One that answers promptly
+// with something of no use is asked again, and so is never late, however long the operation takes.
+// Any number of links could do that in turn, so the List then counts on none for a while.
+func (r *round) watchForRepeatedPulls() {
+	w, head := &r.wants, r.HeadOp()
+	isLeftToOthers := head != nil && head.Stage == missing.Lacking && !head.Owed.Has(r.link) && !head.Parked().Has(r.link)
+	switch {
+	case !isLeftToOthers:
+		w.awaited = nil
+	case head != w.awaited:
+		w.awaited, w.awaitedSince = head, r.now
+	case r.now.Sub(w.awaitedSince) > r.hedgeAfter(r.now)+limit.PullPatience && !head.Owed.Within(r.late):
+		w.aloneUntil = r.now.Add(limit.DoubtTime)
+	}
+}
+
 // reviewSkipped asks for what was left to other links, if it has not come and only those owe it.
 func (r *round) reviewSkipped(excused missing.Links) {
 	w := &r.wants
@@ -269,6 +293,9 @@ func (r *round) mayAsk(entry uint64, excused missing.Links) bool {
 	wasAsked := o.Owed.Has(r.link) || o.Parked().Has(r.link)
 	if hasCome || wasAsked {
 		return false
+	}
+	if r.now.Before(r.wants.aloneUntil) {
+		return true
 	}
 	return o.Owed.Within(excused) && o.Parked().Within(r.wants.stalledHolders.Union(r.doubted))
 }

@@ -168,10 +168,17 @@ func (v *View) Matches(name wire.Name) iter.Seq[dag.Chain] {
 
 // Find is an operation in view that has the name, or zero. If the name has no id and fits
 // several, Find picks one, so its answer is a guess until a checksum or a signature confirms it.
-func (v *View) Find(name wire.Name) dag.Index {
+//
+// It picks a leftover last. Peers never hear of that, so they never learn to use a longer name.
+func (v *View) Find(name wire.Name) (leftover dag.Index) {
 	for c := range v.Matches(name) {
 		i := v.history.At(c, name.Seq)
 		if i == 0 {
+			continue
+		}
+		isAmbiguous := name.ID == nil && name.Length < v.chain(c).length
+		if isAmbiguous && v.history.Entry(i).Leftover {
+			leftover = i
 			continue
 		}
 		if name.ID == nil || v.history.ID(i) == *name.ID {
@@ -181,7 +188,7 @@ func (v *View) Find(name wire.Name) dag.Index {
 			return v.history.Find(*name.ID)
 		}
 	}
-	return 0
+	return leftover
 }
 
 // Shadows reports whether a name is taken here: it fits a chain in view, and none with that tag.

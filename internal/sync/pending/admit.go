@@ -79,7 +79,7 @@ func (a *arrival) gatherParents() (failed, waiting bool) {
 
 // pass sets aside an unwanted operation, unless it is held already under another name.
 func (p *Pool) pass(now time.Time, a *arrival) {
-	// Anyone can strip a co-signature, and that copy must not settle the true one's entry.
+	// Anyone can strip a co-signature or replace evidence, and that copy must not settle the true one's entry.
 	if err := p.History.CheckSigners(a.form); err != nil {
 		a.source.blame(err)
 		p.Table.Withdraw(a.Op)
@@ -94,8 +94,20 @@ func (p *Pool) pass(now time.Time, a *arrival) {
 		return
 	}
 	p.Unwanted++
+	a.source.Unjudged = a.source.Unjudged || p.lacksGrant(a)
 	a.source.Waste += wasteOf(a.bytes)
 	p.setAside(now, a)
+}
+
+// lacksGrant reports whether an operation uses a grant whose maker is neither held nor aside. It is
+// then unwanted only for want of knowing better.
+func (p *Pool) lacksGrant(a *arrival) bool {
+	p.findParents(a)
+	return slices.ContainsFunc(a.unheld, func(parent *missing.Op) bool {
+		isMaker := func(g op.GrantRef) bool { return g.Op == parent.ID }
+		isProof := a.form.Body.Kind() == op.KindProof // whose one parent made the grant
+		return (isProof || slices.ContainsFunc(a.form.Uses, isMaker)) && p.Table.FindID(parent.ID) == nil
+	})
 }
 
 // accept admits a wanted operation, with its cancelled ancestors.

@@ -22,6 +22,8 @@ import (
 type aside struct {
 	copies map[*missing.Op]*arrival
 	bytes  int
+	// reviewedAt is when they were last judged.
+	reviewedAt time.Time
 }
 
 type asideCopy struct {
@@ -76,7 +78,7 @@ func (p *Pool) expireAside(now time.Time) {
 			continue
 		}
 		anyLags := slices.ContainsFunc(p.sources, func(other *Source) bool { return other.list.Lags(now) })
-		if anyLags && !p.wantsAnyAside(s) {
+		if anyLags {
 			s.asideAt = now
 			continue
 		}
@@ -86,15 +88,25 @@ func (p *Pool) expireAside(now time.Time) {
 	}
 }
 
-// wantsAnyAside reports whether one of a link's copies has become wanted. It cannot be fetched
-// again until it has been dropped.
-func (p *Pool) wantsAnyAside(s *Source) bool {
-	for n := s.aside.First(); n < s.aside.End(); n++ {
-		if o := s.aside.At(n).op; o.Stage == missing.Aside && p.History.Wanted(o.Form) {
-			return true
+// asideReviewGap is how often the copies that are aside are judged again.
+const asideReviewGap = 250 * time.Millisecond
+
+// reviewAside drops the copies that have become wanted, and those whose seals have proved wrong.
+// A copy that is aside settles the entries of every link, so the operation cannot be fetched until
+// it has gone. How long it is otherwise kept depends on its link, which may lie.
+func (p *Pool) reviewAside(now time.Time) {
+	if now.Sub(p.aside.reviewedAt) < asideReviewGap {
+		return
+	}
+	p.aside.reviewedAt = now
+	for _, s := range p.sources {
+		for n := s.aside.First(); n < s.aside.End(); n++ {
+			o := s.aside.At(n).op
+			if o.Stage == missing.Aside && (p.History.Wanted(o.Form) || p.History.CheckSigners(o.Form) != nil) {
+				p.drop(o)
+			}
 		}
 	}
-	return false
 }
 
 // unheldAncestors yields the id of each ancestor of a wanted operation that is not held, as far as

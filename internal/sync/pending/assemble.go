@@ -45,8 +45,10 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 		return false
 	}
 	if impostor {
+		mistaken := a.Op
 		a.Op = s.list.Rebind(a.Number, a.form.ID)
 		s.requeue(a)
+		s.wakeOwn(mistaken)
 		return false
 	}
 	a.Op.Stage, a.Op.ID, a.Op.Form = missing.Assembled, a.form.ID, a.form
@@ -318,6 +320,9 @@ func (p *Pool) spoil(now time.Time, a *arrival) {
 	if s.isCurrent(a) {
 		if a.record != nil && p.decode(a) == nil {
 			s.spoilt[a.Number] = sha256.Sum256(p.record.Rest)
+			for i := range p.record.Far { // One may have come to mean another operation since it was cached.
+				p.farParents.Forget(&p.record.Far[i])
+			}
 		}
 		s.list.WantFull(a.Number)
 	}

@@ -135,6 +135,7 @@ const batchesAhead = 2
 // whether more could be admitted at once.
 func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.pace(now)
+	p.reviewAside(now)
 	p.expireAside(now)
 	p.work, p.budget = 0, min(p.batch, most)
 	p.retry(now)

@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
+	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/push"
 	"tidewatch.example/tidewatch/internal/sync/ring"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -28,6 +29,7 @@ type Source struct {
 	Fault      error  // the link has lied
 	Waste      int    // operations checked in vain, which the owner resets
 	WrongStart bool   // the list's start was a wrong guess; the owner resets it
+	Unjudged   bool   // the list has had an operation without its grant, and so may have left that out; the owner resets it
 	Fetched    uint64 // operations that were admitted from the link
 
 	pool    *Pool
@@ -110,6 +112,7 @@ func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
 		return errors.New("a record is larger than its entry said")
 	case !s.list.HasRoomFor(d.Number, len(record)):
 		s.list.WantAgain(d.Number)
+		s.Waste += wasteOf(len(record))
 	default:
 		s.take(&arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog}, len(record))
 	}
@@ -140,6 +143,7 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 		return fmt.Errorf("a full form: %w", op.ErrSignature)
 	case !s.list.HasRoomFor(d.Number, len(encoded)):
 		s.list.WantFull(d.Number)
+		s.Waste += wasteOf(len(encoded))
 	default:
 		s.take(&arrival{Delivery: d, hops: push.Pulled, form: o, verified: verified}, len(encoded))
 	}
@@ -205,6 +209,16 @@ func (s *Source) unpark(a *arrival) {
 	a.waits, a.walk = 0, nil
 	a.Op.Unpark(s.list.Link())
 	delete(s.parked, a.Number)
+}
+
+// wakeOwn queues the link's own arrivals that were parked behind an operation.
+func (s *Source) wakeOwn(parent *missing.Op) {
+	for _, a := range slices.Clone(s.pool.waiters[parent]) {
+		if a.source == s {
+			s.unpark(a)
+			s.enqueue(a)
+		}
+	}
 }
 
 // parkedInOrder lists the parked arrivals by their entries.

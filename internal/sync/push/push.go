@@ -40,6 +40,9 @@ const (
 // A Tracker has the operations that were admitted last. The zero Tracker has none.
 type Tracker struct {
 	young ring.Ring[youngOp] // by Index
+	// epoch is when the first was admitted. Times are kept as durations since then, which follow
+	// the monotonic clock, and so do not change when the device's clock is set.
+	epoch time.Time
 
 	// byHops counts the latest operations by the hops that they had come, out of total.
 	byHops [mostHops + 1]int
@@ -51,7 +54,7 @@ type Tracker struct {
 type youngOp struct {
 	listed    missing.Links // have an entry with its name
 	confirmed missing.Links // and a checksum with its id
-	at        int64         // when it was admitted, in Unix nanoseconds
+	at        time.Duration // when it was admitted, since the epoch
 	hops      uint8         // zero for an own write
 	quorum    uint8         // the links that must list it for it to be widespread; zero once they have
 	handDown  bool          // see Tracker.HandDown
@@ -60,13 +63,16 @@ type youngOp struct {
 // Add takes in an operation that has just been admitted. Links is how many lists could have it.
 // Add reports whether it is widespread already.
 func (t *Tracker) Add(now time.Time, i dag.Index, hops uint8, listed missing.Links, links int) (widespread bool) {
+	if t.epoch.IsZero() {
+		t.epoch = now
+	}
 	if t.young.End() != uint64(i) {
 		t.young.Reset(uint64(i))
 	}
 	if t.young.Len() == mostYoung {
 		t.young.Pop()
 	}
-	t.young.Push(youngOp{listed: listed, at: now.UnixNano(), hops: hops, quorum: quorumOf(links)})
+	t.young.Push(youngOp{listed: listed, at: now.Sub(t.epoch), hops: hops, quorum: quorumOf(links)})
 	t.count(hops)
 	return t.young.Back().reachesQuorum()
 }
@@ -112,13 +118,13 @@ func (t *Tracker) IsYoung(now time.Time, i dag.Index) bool { return t.IsWithin(n
 
 // IsWithin reports whether an operation was admitted less than that long ago.
 func (t *Tracker) IsWithin(now time.Time, i dag.Index, age time.Duration) bool {
-	return t.young.Has(uint64(i)) && time.Duration(now.UnixNano()-t.young.At(uint64(i)).at) < age
+	return t.young.Has(uint64(i)) && now.Sub(t.epoch)-t.young.At(uint64(i)).at < age
 }
 
 // LastBefore is the last operation that was admitted by that time, as far as is known.
 func (t *Tracker) LastBefore(at time.Time) dag.Index {
 	first := t.young.First()
-	later := func(n int) bool { return t.young.At(first+uint64(n)).at > at.UnixNano() }
+	later := func(n int) bool { return t.young.At(first+uint64(n)).at > at.Sub(t.epoch) }
 	return dag.Index(first + uint64(sort.Search(t.young.Len(), later)) - 1)
 }
 
@@ -148,7 +154,7 @@ func (t *Tracker) Decide(now time.Time, i dag.Index, link missing.Link) (hops ui
 		return 0
 	}
 	o := t.young.At(uint64(i))
-	age := time.Duration(now.UnixNano() - o.at)
+	age := now.Sub(t.epoch) - o.at
 	if o.hops > mostHops || o.listed.Has(link) || age > limit.PushAge {
 		return 0
 	}

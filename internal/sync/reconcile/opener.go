@@ -14,6 +14,7 @@ import (
 type Opener struct {
 	wanted  bool         // a new round of requests is due
 	exactly bool         // and it must not guess
+	strict  bool         // nor let the sender take the reader to be ahead on any chain
 	awaits  answer       // to the request that is open
 	next    wire.Message // the request that goes on with this round, if it has not been sent
 	locates int          // the Locates in this round
@@ -44,6 +45,14 @@ func (o *Opener) OpenExactly() {
 	}
 }
 
+// OpenStrictly is OpenExactly for a list that may have left something out. Tips too can cause that,
+// where the reader seems to be ahead on a chain and is really on another branch.
+func (o *Opener) OpenStrictly() {
+	if !o.Busy() {
+		o.wanted, o.exactly, o.strict = true, true, true
+	}
+}
+
 // Busy reports whether a round of requests is under way.
 func (o *Opener) Busy() bool { return o.awaits != nothing }
 
@@ -65,13 +74,13 @@ func (o *Opener) Append(frame []byte, now time.Time, s Sampler) []byte {
 		return frame
 	}
 	o.rounds.Spend(now, limit.Openings, 1)
-	exactly := o.exactly || s.History.Len() == 0
+	exactly, strict := o.exactly || s.History.Len() == 0, o.strict
 	*o = Opener{awaits: start, rounds: o.rounds}
 	switch {
 	case s.View == nil && exactly:
 		return (&wire.Tips{Last: true}).Append(frame)
 	case s.View != nil && (exactly || s.hasFewChains()):
-		return s.appendTips(frame)
+		return s.appendTips(frame, strict)
 	}
 	o.awaits, o.guessed, o.locates = checkpoints, true, 1
 	if s.View == nil {

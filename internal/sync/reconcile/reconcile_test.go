@@ -110,3 +110,16 @@ func TestAReaderAsksOnlySoOften(t *testing.T) {
 		t.Errorf("it asked %d times at once", rounds)
 	}
 }
+
+func TestStrictTipsDoNotPassForBeingAhead(t *testing.T) {
+	author := syncnet.NewAuthor("restored")
+	short, long := syncnet.Weave([]*syncnet.Author{author.Fork()}, 2), syncnet.Weave([]*syncnet.Author{author}, 5)
+	var usual, strict reconcile.Opener
+	usual.OpenExactly()
+	strict.OpenStrictly()
+	for want, opener := range map[int]*reconcile.Opener{0: &usual, len(short): &strict} {
+		if listed, _, _ := open(t, opener, sampler(long), sampler(short)); len(listed) != want {
+			t.Errorf("%d operations are listed, want %d", len(listed), want)
+		}
+	}
+}

@@ -1,18 +1,30 @@
 package reconcile
 
 import (
+	"sort"
+
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
+// strictTip is the Number of a tip that shows nothing to a sender that lacks it.
+const strictTip = 1
+
 // appendTips appends a request that names the tip of every branch in view.
-func (s Sampler) appendTips(frame []byte) []byte {
+func (s Sampler) appendTips(frame []byte, strict bool) []byte {
 	var part wire.Tips
+	var number uint64
+	if strict {
+		number = strictTip
+	}
 	for chain := range s.View.All() {
 		for _, tip := range firstTips(s.History, chain) {
 			e := s.History.Entry(tip)
-			if e.Leftover && s.History.Forked(chain) {
+			if e.Leftover && !s.History.Forked(chain) {
+				e = s.History.Entry(lastInHistory(s.History, chain))
+			}
+			if e.Leftover || e.Seq == 0 {
 				continue
 			}
 			if len(part.Samples) == wire.MaxTips {
@@ -20,12 +32,23 @@ func (s Sampler) appendTips(frame []byte) []byte {
 				part.Samples = part.Samples[:0]
 			}
 			if len(frame) < mostTipsBytes {
-				part.Samples = append(part.Samples, s.sampleOf(&e, 0))
+				part.Samples = append(part.Samples, s.sampleOf(&e, number))
 			}
 		}
 	}
 	part.Last = true
 	return part.Append(frame)
+}
+
+// lastInHistory is the last operation that is no leftover, of a chain that has not forked, or zero.
+// No peer hears of a leftover, so none could tell that it is on another branch than the peer's own.
+func lastInHistory(history dag.Reader, chain dag.Chain) dag.Index {
+	isLeftover := func(n int) bool { return history.Entry(history.At(chain, uint32(n+1))).Leftover }
+	count := sort.Search(int(history.Top(chain)), isLeftover)
+	if count == 0 {
+		return 0
+	}
+	return history.At(chain, uint32(count))
 }
 
 // firstTips is the tips of as many of a chain's branches as are compared. A forker may have thousands.
@@ -88,7 +111,7 @@ func (h *Holdings) Add(s Sampler, tips []wire.Sample) {
 func (h *Holdings) addChain(s Sampler, chain dag.Chain, tip wire.Sample) {
 	top := h.history.Top(chain)
 	// A tip with an id is of a chain that has forked at the reader, so it may be ahead on another branch.
-	ahead := tip.Seq > top && tip.ID == nil
+	ahead := tip.Seq > top && tip.ID == nil && tip.Number != strictTip
 	if !ahead && (tip.Seq > top || !s.confirms(h.history.At(chain, tip.Seq), tip)) {
 		return
 	}

@@ -57,9 +57,15 @@ type moment struct {
 }
 
 // turnsSince is how many short turns have passed. Each takes both time and bytes, since a slow
-// uplink needs longer to show that a reader passes things on.
+// uplink needs longer to show that a reader passes things on. But it may be the holder that is slow,
+// and on purpose. So unless the uplink has proved narrow, the wait for the bytes is bounded.
 func (u *Uplink) turnsSince(now time.Time, m moment) int64 {
-	return min(int64(now.Sub(m.at)/limit.TurnTime), (u.sent-m.sent)/limit.TurnBytes)
+	byTime := int64(now.Sub(m.at) / limit.TurnTime)
+	turns := min(byTime, (u.sent-m.sent)/limit.TurnBytes)
+	if u.Narrow(now) {
+		return turns
+	}
+	return max(turns, byTime-limit.SpareTurns)
 }
 
 // Review notes any queue, passes the slot on if its holder's turn is over, and sets each link's Place.

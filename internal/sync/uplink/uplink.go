@@ -37,13 +37,15 @@ type Uplink struct {
 	pingedAt  time.Time
 	roundTrip time.Duration // the quickest of the link that answered it
 
-	delivered  meter     // over all links
-	received   meter     // likewise
-	timelyAt   time.Time // when a receipt last came without delay
-	lateSince  time.Time // when the first late one came after that, or zero
-	watchedAt  time.Time // when watchQueue last looked
-	fullAt     time.Time // when it last found a queue
-	narrowTill time.Time
+	delivered meter     // over all links
+	received  meter     // likewise
+	timelyAt  time.Time // when a receipt last came without delay
+	lateSince time.Time // when the first late one came after that, or zero
+	// lateAgainAt is when a late one last came for a ping that was sent after lateSince.
+	lateAgainAt time.Time
+	watchedAt   time.Time // when watchQueue last looked
+	fullAt      time.Time // when it last found a queue
+	narrowTill  time.Time
 
 	turns
 	backlog
@@ -65,6 +67,8 @@ type Link struct {
 
 	backlogEnd int64     // sent, as it was after the last byte of backlog
 	backlogAt  time.Time // when that was sent
+
+	answerEnd int64 // sent, as it was after the last large answer to a request
 
 	Reader
 }
@@ -135,6 +139,18 @@ func (u *Uplink) Sent(l *Link, bytes int, backlog bool) {
 	}
 }
 
+// Answered notes that the last so many bytes which Sent has counted answer requests other than pulls.
+func (l *Link) Answered(bytes int) {
+	if bytes > pingBytes {
+		l.answerEnd = l.sent
+	}
+}
+
+// MayAnswer reports whether the link has given a receipt for its last large answer. Such answers
+// do not wait for the window for live traffic, and yet they use it up. That window grows only with
+// receipts, so a link that gave none could otherwise keep it full for all the others.
+func (l *Link) MayAnswer() bool { return l.received >= l.answerEnd }
+
 // liveWindow is a few times what leaves in a round trip, so it soon grows while the uplink keeps up.
 func (u *Uplink) liveWindow(now time.Time) int64 {
 	return max(limit.UplinkBytes, 4*u.delivered.inRoundTrip(now, u.roundTrip))
@@ -177,8 +193,9 @@ func (u *Uplink) watchQueue(now time.Time) {
 		}
 	}
 	u.fullAt = now
-	// An outage makes pings late too, but then no receipts come meanwhile.
-	trickling := !u.lateSince.IsZero() && now.Sub(u.lateSince) >= 2*limit.UplinkQueue
+	// An outage makes pings late too, but only those that were sent before receipts came again.
+	isStillLate := !u.lateSince.IsZero() && u.lateAgainAt.After(u.lateSince)
+	trickling := isStillLate && now.Sub(u.lateSince) >= 2*limit.UplinkQueue
 	if trickling && !u.isBroad(now) {
 		u.narrowTill = now.Add(limit.NarrowTime)
 	}
@@ -191,11 +208,11 @@ func (l *Link) NeedsReceipt() bool {
 
 // WantsPing reports whether a link should be sent a ping at the end of a step. One is added to a
 // frame that is going anyway. It gets a frame of its own only on a new link, or if the uplink is
-// waiting for news. All backlog is followed by one.
+// waiting for news. All backlog is followed by one, and so is a large answer.
 func (u *Uplink) WantsPing(now time.Time, l *Link, goingAnyway bool) bool {
 	silence := now.Sub(u.pingedAt)
 	switch {
-	case l.backlogEnd > l.pinged:
+	case max(l.backlogEnd, l.answerEnd) > l.pinged:
 		return len(l.unanswered) < mostOpen
 	case len(l.unanswered) > 0:
 		return goingAnyway && l.NeedsReceipt()
@@ -237,6 +254,8 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 		u.timelyAt, u.lateSince = now, time.Time{}
 	} else if u.lateSince.IsZero() {
 		u.lateSince = now
+	} else if answered.at.After(u.lateSince) {
+		u.lateAgainAt = now
 	}
 	l.delivered.add(now, answered.covers-l.received)
 	u.delivered.add(now, answered.covers-l.received)

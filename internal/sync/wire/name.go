@@ -122,7 +122,7 @@ type Entry struct {
 type Sample struct {
 	Name
 	Check  uint32 // see Salt.Check
-	Number uint64 // a gap or a position, as the message says
+	Number uint64 // a gap, a position or a flag, as the message says
 }
 
 func appendSamples(b []byte, samples []Sample) []byte {

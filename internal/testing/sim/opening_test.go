@@ -7,19 +7,17 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // A list may start in the wrong place, since it ends with the sender's heads, and whatever was left out then shows as a missing parent.
 // In both cases here, what is left out is the grant of the head's own author. Everybody is honest.
-func TestBugAHeadWhoseGrantWasLeftOutIsNeverTaken(t *testing.T) {
-	knownbug.Expect(t, "head-without-its-grant")
+func TestAHeadWhoseGrantWasLeftOutIsTaken(t *testing.T) {
 	// A coordinator's device was lost and revoked. The reader keeps its last writes as leftovers, which the sender never had. The key is
 	// restored from a backup, gets a new grant, and enrols a volunteer. By its tips, the reader seems to be ahead on that chain.
 	byTips := func(t *testing.T, leftovers int) {
-		w, reader, sender := headGrantWorld()
+		w, reader, sender := readerAndSender()
 		coordinator := w.enrol("coordinator", 1)[0]
 		kept := coordinator.Next(ledgertest.Shelter(group, "kept"))
 		restored := *coordinator
@@ -34,7 +32,7 @@ func TestBugAHeadWhoseGrantWasLeftOutIsNeverTaken(t *testing.T) {
 		write := volunteer.Next(ledgertest.Report(group, "kept", 7))
 		reader.start(slices.Concat(w.base, []op.Verified{kept}, lost, []op.Verified{revocation, regrant})...)
 		sender.start(append(w.base, kept, revocation, regrant, grant, write)...)
-		headGrantConverge(t, w, reader, sender, write)
+		wantWriteToArrive(t, w, reader, sender, write)
 	}
 	t.Run("by tips, control", func(t *testing.T) { byTips(t, 0) })
 	t.Run("by tips", func(t *testing.T) { byTips(t, 2) })
@@ -42,7 +40,7 @@ func TestBugAHeadWhoseGrantWasLeftOutIsNeverTaken(t *testing.T) {
 	// There are too many chains for tips. A coordinator was once restored from a backup, and so has forked. The sender had that
 	// coordinator's grant and the volunteer's write from them before it caught up with everybody else.
 	byGuess := func(t *testing.T, forks bool) {
-		w, reader, sender := headGrantWorld()
+		w, reader, sender := readerAndSender()
 		coordinator, others := w.enrol("coordinator", 1)[0], w.enrol("volunteer", limit.ExactChains+100)
 		if forks {
 			backup := *coordinator
@@ -56,20 +54,20 @@ func TestBugAHeadWhoseGrantWasLeftOutIsNeverTaken(t *testing.T) {
 		}
 		reader.start(slices.Concat(w.base, shared)...)
 		sender.start(slices.Concat(w.base, []op.Verified{grant, write}, shared)...)
-		headGrantConverge(t, w, reader, sender, write)
+		wantWriteToArrive(t, w, reader, sender, write)
 	}
 	t.Run("by a guess, control", func(t *testing.T) { byGuess(t, false) })
 	t.Run("by a guess", func(t *testing.T) { byGuess(t, true) })
 }
 
-func headGrantWorld() (w *world, reader, sender *node) {
+func readerAndSender() (w *world, reader, sender *node) {
 	w = newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	w.costs = LaptopCosts
 	members := w.enrol("observer", 2)
 	return w, w.newNode(members[0]), w.newNode(members[1])
 }
 
-func headGrantConverge(t *testing.T, w *world, reader, sender *node, write op.Verified) {
+func wantWriteToArrive(t *testing.T, w *world, reader, sender *node, write op.Verified) {
 	defer w.close()
 	w.join(reader, sender)
 	w.Run(10 * time.Minute)

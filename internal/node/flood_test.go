@@ -12,7 +12,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
@@ -33,10 +32,9 @@ func (f *followFlooder) Received(_ *transport.Link, frame []byte) {
 	}
 }
 
-// A Follow takes two bytes, and each one that differs from the last has the sender's access worked out afresh, under
-// the step's lock and at no charge. For a revoked key, that reads its last operation, which it can have made a megabyte.
-func TestBugARevokedKeyFreezesAReplicaWithFollows(t *testing.T) {
-	knownbug.Expect(t, "follow-flood")
+// A Follow takes two bytes, and one that differs from the last has the sender's access worked out afresh, under
+// the step's lock. For a revoked key, that reads its last operation, which it can have made a megabyte.
+func TestAFloodOfFollowsReadsLittleOfTheLog(t *testing.T) {
 	const follows = 20_000 // 40 KB. One frame may have 27 times as many.
 	victim := newDatabase(t)
 	thief := victim.enrol()

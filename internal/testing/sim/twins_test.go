@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/wire"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
@@ -15,14 +14,13 @@ import (
 // A thief has ground a puppet's key whose tag begins with the same three bytes as a coordinator's. The victim took one
 // operation of the puppet's before it was revoked, and keeps it as a leftover, of which its peers never hear. No liar is
 // linked any more. The victim then rejoins an honest peer, which has 3,000 writes by that coordinator's volunteers.
-func TestBugALeftoverWithAnothersNameCostsARoundTripForEachOperation(t *testing.T) {
-	knownbug.Expect(t, "leftover-twin")
-	t.Run("control", func(t *testing.T) { leftoverTwinRun(t, false) })
-	t.Run("twin", func(t *testing.T) { leftoverTwinRun(t, true) })
+func TestALeftoverWithAnothersNameDoesNotSpoilRecords(t *testing.T) {
+	t.Run("control", func(t *testing.T) { rejoinWithALeftoverTwin(t, false) })
+	t.Run("twin", func(t *testing.T) { rejoinWithALeftoverTwin(t, true) })
 }
 
-// leftoverTwinKeys finds both keys at once, to be quick. To match a given key takes 2^24 tries, which is minutes.
-func leftoverTwinKeys() (a, b *op.Signer) {
+// twinKeys finds both keys at once, to be quick. To match a given key takes 2^24 tries, which is minutes.
+func twinKeys() (a, b *op.Signer) {
 	seen := map[wire.Tag]*op.Signer{}
 	for i := 0; ; i++ {
 		s := ledgertest.Signer("twin", i)
@@ -34,12 +32,12 @@ func leftoverTwinKeys() (a, b *op.Signer) {
 	}
 }
 
-func leftoverTwinRun(t *testing.T, collides bool) {
+func rejoinWithALeftoverTwin(t *testing.T, collides bool) {
 	const backlog = 3000
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	w.costs = LaptopCosts
-	coordinatorKey, puppetKey := leftoverTwinKeys()
+	coordinatorKey, puppetKey := twinKeys()
 	if !collides {
 		puppetKey = ledgertest.Signer("an ordinary puppet")
 	}
@@ -83,5 +81,50 @@ func leftoverTwinRun(t *testing.T, collides bool) {
 	if took > convergeWithin {
 		t.Errorf("two honest replicas took %v over %d operations, and %v of the honest peer's records were taken for spoilt",
 			took, backlog, victim.metric("sync_spoiled_total", ""))
+	}
+}
+
+// A thief has two puppets whose tags begin alike, which takes a few thousand tries. Before its revocation arrives, it gives the victim
+// one operation of the first, and an honest peer a chain of the second, on which that peer builds. No liar is linked any more.
+func TestChildrenOfAnEntryThatIsBoundAfreshAreWoken(t *testing.T) {
+	t.Run("control", func(t *testing.T) { fetchATwinsChain(t, false) })
+	t.Run("twins", func(t *testing.T) { fetchATwinsChain(t, true) })
+}
+
+func fetchATwinsChain(t *testing.T, collides bool) {
+	const length = 2000
+	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
+	defer w.close()
+	w.costs = LaptopCosts
+	firstKey, secondKey := twinKeys()
+	if !collides {
+		firstKey = ledgertest.Signer("an ordinary puppet")
+	}
+	members := w.enrol("coordinator", 3)
+	victim, honest, thief := w.newNode(members[0]), w.newNode(members[1]), members[2]
+	first, firstGrant := thief.Enrol(firstKey, "volunteer", group)
+	second, secondGrant := thief.Enrol(secondKey, "volunteer", group)
+	w.base = append(w.base, firstGrant, secondGrant)
+	var chain []op.Verified
+	for range length {
+		chain = append(chain, second.Next(op.Merge{}))
+	}
+	write := honest.author.Next(ledgertest.Shelter(group, "an honest write"), chain[length-1])
+	revocation := w.founder.Revoke(thief)
+	victim.start(slices.Concat(w.base, []op.Verified{first.Next(op.Merge{}), revocation})...)
+	honest.start(slices.Concat(w.base, chain, []op.Verified{write, revocation})...)
+	w.Join(victim.Host, honest.Host, 0)
+
+	began := w.Now()
+	for victim.history.Find(write.Op().ID) == 0 && w.err == nil && w.Now().Sub(began) < time.Hour {
+		w.Run(100 * time.Millisecond)
+	}
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
+	took := w.Now().Sub(began)
+	t.Logf("they converged after %v", took)
+	if took > convergeWithin {
+		t.Errorf("two honest replicas took %v over %d small operations", took, length)
 	}
 }

@@ -11,14 +11,11 @@ import (
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
-// A push of an empty record takes four bytes on the link, uses none of the push allowance, and passes
-// every test of the link's memory.
-func TestBugEmptyPushesPassTheQuotaOnOrphans(t *testing.T) {
-	knownbug.Expect(t, "empty-pushes")
+// A push of an empty record takes four bytes on the link, and uses none of the push allowance.
+func TestEmptyPushesKeepToTheQuotaOnOrphans(t *testing.T) {
 	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
 	stranger := op.Key{1}
 	h.Allow(stranger, history.Access{Reason: "a stranger"})
@@ -51,5 +48,40 @@ func TestBugEmptyPushesPassTheQuotaOnOrphans(t *testing.T) {
 	runtime.KeepAlive(frame)
 	if most := 4 * (limit.LinkBytes + limit.HeadBytes) / 192; e.Orphans() > most {
 		t.Errorf("one frame from a stranger left %d orphans, in %d MB, though a link may have %d KB", e.Orphans(), grown>>20, (limit.LinkBytes+limit.HeadBytes)>>10)
+	}
+}
+
+// Whenever a leftover comes back, each list names again the heads that it has not lately listed, such as those of
+// the groups in which nobody is writing. The sender must not keep a note of each of those entries for as long as the list lasts.
+func TestHeadsThatAreListedAgainAreForgotten(t *testing.T) {
+	const groups, peers, revivals = 600, 8, 600
+	puppet := syncnet.NewAuthor("puppet")
+	base := []op.Verified{puppet.In("the thief's").Next()}
+	for group := range groups {
+		base = append(base, syncnet.NewAuthor("lead").In(string(rune('一'+group))).Next())
+	}
+	net := syncnet.New(t, syncnet.Lossless)
+	hub := net.Add(base...)
+	for range peers {
+		net.Link(hub, net.Add(base...))
+	}
+	heapAfter := func(times int) int {
+		for range times { // A puppet is revoked, and the revocation is withdrawn.
+			hub.Cancel(puppet.Key(), true)
+			hub.Cancel(puppet.Key(), false)
+			hub.Wake()
+			net.Run(time.Second)
+		}
+		net.Run(time.Minute)
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := heapAfter(120) // by when every list's own record of recent entries is full
+	grown := heapAfter(revivals) - before
+	runtime.KeepAlive(net)
+	if grown > 16<<20 {
+		t.Errorf("%d revivals, with no new operation, left %d MB more in use on %d links", revivals, grown>>20, peers)
 	}
 }

@@ -1,0 +1,16 @@
+# free-checks: a liar had signatures checked without end, at no charge
+
+**Status:** fixed.
+
+**How it showed.** It parked 600 badly signed records behind one operation, and pushed that again and again. 901,500 signatures were checked in a minute.
+
+**Cause.** Each push woke the children, which were checked, and were queued again at no charge when the parent was withdrawn.
+
+**Fix.** An entry may be pushed only once ([empty-pushes](empty-pushes.md)).
+
+**Test.** `TestRecordsAreNotCheckedAgainAndAgainAtNoCharge` in internal/testing/sim/isolation_test.go. It fails without the fix with "signatures checked in
+vain". It is the first reproduction, under a new name, and now passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
