@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A Code is a kind of failure, under the name that the HTTP API gives it. Test
@@ -92,6 +93,7 @@ var codes = []struct {
 	{node.ErrOverloaded, ErrOverloaded},
 	{sandbox.ErrBusy, ErrOverloaded},
 	{replica.ErrSchemaChanged, ErrOverloaded},
+	{tables.ErrOvertaken, ErrOverloaded},
 	{invite.ErrWrong, ErrTicketWrong},
 	{invite.ErrUsed, ErrTicketUsed},
 	{invite.ErrVoid, ErrTicketVoid},

@@ -226,6 +226,8 @@ func follow[T any](ctx context.Context, db *DB, next func(context.Context) (T, e
 // and fails with [ErrOverloaded] if one of them has changed what it read. If it then
 // leaves them waiting for 5 seconds without a call, it is rolled back. It never holds up
 // reads or syncing: what other devices write meanwhile merges with it as concurrent writes do.
+// But if one of those has written a value that it replaces, or replaced a row that it points
+// at, Commit fails with [ErrOverloaded], and the transaction can be run again.
 type Tx struct {
 	db    *DB
 	tx    *node.Tx

@@ -31,14 +31,7 @@ type Transaction struct {
 	Refused    bool  // it breaks a rule, so it must never be saved
 	MayClash   bool  // it may break a constraint, depending on the rows at the time
 	Adds       int64 // what it adds to a shelter's occupancy, if that shelter shows
-	Recount    *Recount
-	Triggers   bool // if it changes a radio, a trigger adds 1 to that radio's tally
-}
-
-// A Recount sets a shelter's occupancy. If the writer already holds that value, it changes nothing.
-type Recount struct {
-	Org, Shelter string
-	Occupancy    int64
+	Triggers   bool  // if it changes a radio, a trigger adds 1 to that radio's tally
 }
 
 const insertShelter = "INSERT INTO shelters (org, id, name, lat, beds, reserved, occupancy) VALUES "
@@ -113,8 +106,7 @@ func (t *Transaction) writeShelters(r Request, rng *rand.Rand) (table uint64) {
 		t.Adds = 1 + rng.Int64N(9)
 		update("occupancy = occupancy + ?", t.Adds)
 	case n < 38:
-		t.Recount = &Recount{org, shelter, int64(rng.IntN(100))}
-		update("occupancy = ?", t.Recount.Occupancy)
+		update("occupancy = ?", int64(rng.IntN(100)))
 	case n < 45:
 		update("beds = reserved + ?", rng.IntN(3))
 	case n < 52:

@@ -22,8 +22,8 @@ func (f *fixture) counters() error {
 		}
 	}
 	op, err := d.write("UPDATE stock SET n = 12")
-	if op != "" || err != nil {
-		return fmt.Errorf("a recount to the value that it holds gives the operation %q: %v", op, err)
+	if op == "" || err != nil {
+		return fmt.Errorf("a recount to the value that it holds gives no operation: %v", err)
 	}
 	return d.expectRows("SELECT n FROM stock", "[[12]]")
 }

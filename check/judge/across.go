@@ -89,8 +89,8 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 		// The answer counts the receipt and the radio, and not what the trigger wrote.
 		ok = len(op.Changes) == e.Count+1 && slices.ContainsFunc(op.Changes, talliesOne)
 		j.hold(record.SQLRules, ok, r.Replica, e.End, "the operation %s lacks what its trigger wrote", e.Op)
-	} else if ok && len(op.Changes) != e.Count {
-		ok = len(op.Changes) == e.Count-1 && j.recountsInVain(r, e, t.Recount)
+	} else if ok {
+		ok = len(op.Changes) == e.Count
 	}
 	if ok && t.Adds != 0 && len(op.Changes) > 1 {
 		ok = slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
@@ -106,47 +106,6 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 
 func talliesOne(c wire.Change) bool {
 	return c.Table == app.Tallies && len(c.Sets) == 1 && c.Sets[0].Value == int64(1)
-}
-
-// recountsInVain reports whether a recount was to the value that its writer held, so that it is rightly left out.
-// That is the value in the operation's own past, or in a state that the replica showed while the request was running.
-// The two differ when operations arrive between the request's SQL and its signing.
-func (j *judge) recountsInVain(r *request, answer *record.Event, recount *app.Recount) bool {
-	if recount == nil {
-		return false
-	}
-	holdsValue := func(m *model.Model) bool {
-		row := m.Row(app.Row{int64(app.Shelters), recount.Org, recount.Shelter})
-		return row != nil && row[1+app.Occupancy] == recount.Occupancy
-	}
-	m := j.view(j.past(answer.Op))
-	if m == nil {
-		return true // Some of that past was lost with a damaged log.
-	}
-	j.count("recounts that changed nothing", 1)
-	if holdsValue(m) {
-		return true
-	}
-	e := j.epochs[r.Replica][answer.Epoch]
-	// Only an attempt that was sent to this log, and was not turned down, can have run the SQL.
-	i := slices.IndexFunc(r.attempts, func(attempt *record.Event) bool { return attempt.Epoch == answer.Epoch && !definite(attempt) })
-	begin := r.attempts[i].Begin
-	first := max(e.shown.before(begin), e.written.before(begin))
-	last := e.position[answer.Op] - 1
-	if first > last {
-		return false
-	}
-	m = j.view(j.past(e.log[:first]...))
-	if m == nil {
-		return false
-	}
-	for _, id := range e.log[first:last] {
-		if holdsValue(m) || !fitsModel(j.ops[id]) {
-			break
-		}
-		m.Add(j.ops[id])
-	}
-	return holdsValue(m)
 }
 
 func (j *judge) judgeRetries(r *request) {

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A write is a transaction in the queue.
@@ -228,11 +229,24 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 }
 
 // writeSlowly runs w's SQL outside any save, while no other local write is in progress.
+// It runs it again if what arrives meanwhile keeps it from being saved.
 func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 	if err := n.writeLock.acquire(w.ctx, exclusive); err != nil {
 		return replica.Result{}, err
 	}
 	defer n.writeLock.release(exclusive)
+	began := time.Now()
+	for runs := 1; ; runs++ {
+		result, err := n.runAndSave(w)
+		isOutdated := errors.Is(err, tables.ErrOvertaken) || errors.Is(err, replica.ErrSchemaChanged)
+		if !isOutdated || runs == limit.SlowWriteRuns || time.Since(began) > limit.StatementTime {
+			return result, err
+		}
+	}
+}
+
+// runAndSave runs w's SQL on the latest snapshot, and saves it. The caller holds the write lock.
+func (n *Node) runAndSave(w *write) (replica.Result, error) {
 	draft, err := n.newDraft()
 	if err != nil {
 		return replica.Result{}, err

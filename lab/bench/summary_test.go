@@ -138,7 +138,7 @@ func TestEveryWrongAnswerIsCaught(t *testing.T) {
 		"that change rows":       func(f *fake) { f.log.Writes[op.ID{1}] = check.Logged{} },
 		"999 of 1000":            func(f *fake) { f.answers = f.answers[1:] },
 		"nobody deleted":         func(f *fake) { f.answers[5].Op = op.ID{} },
-		"chance does not": func(f *fake) {
+		"wrote nothing": func(f *fake) {
 			for n, w := range f.plan {
 				if w.Changes[0].IsRecount() {
 					f.answers[n].Op = op.ID{}

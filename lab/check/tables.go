@@ -45,24 +45,10 @@ func Complete(plan []load.Planned, facts []Fact, logged int, problems *Problems)
 			deleted[c.Row] = true
 		}
 	}
-	var recounts, idleRecounts int
 	for _, f := range facts {
-		c := plan[f.N].Changes[0]
-		if c.IsRecount() {
-			recounts++
-		}
-		switch {
-		case f.Op != op.ID{} || deleted[c.Row]:
-		case c.IsRecount() && f.Rows == 1:
-			idleRecounts++
-		default:
+		if c := plan[f.N].Changes[0]; f.Op == (op.ID{}) && !deleted[c.Row] {
 			problems.Addf("write %d wrote nothing, though nobody deleted %v", f.N, c.Row)
 		}
-	}
-	// A recount to the value that its writer holds changes nothing. The values are drawn at
-	// random, so this bound is five times the expected number, and a few more.
-	if most := 4 + 5*recounts/flood.RecountValues; idleRecounts > most {
-		problems.Addf("%d of %d recounts wrote nothing, which chance does not explain", idleRecounts, recounts)
 	}
 	if logged != len(saved) {
 		problems.Addf("clients were told of %d operations, and the log has %d that change rows", len(saved), logged)

@@ -13,6 +13,8 @@ type Edit struct {
 	op.Change
 	// Prior says, for an insert, what became of the row that had its key.
 	Prior Prior
+	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
+	Unchanged []int
 }
 
 // A Prior says what a transaction did to a row before it inserted one with the same key.

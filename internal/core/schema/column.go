@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -92,6 +93,11 @@ func (t *Table) hasColumns(ids []ColumnID) bool {
 }
 
 func (t *Table) isFlexible(id ColumnID) bool { return t.anyColumnByID(id).Type == op.TypeNull }
+
+// ReplacesNull reports whether the column is declared NOT NULL ON CONFLICT REPLACE.
+func (c *Column) ReplacesNull() bool {
+	return strings.HasSuffix(strings.ToUpper(c.declared.onNull), "REPLACE")
+}
 
 // GeneratedApartFrom names the generated columns that are not computed from a column.
 func (t *Table) GeneratedApartFrom(column int) (names []string) {

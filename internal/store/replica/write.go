@@ -330,8 +330,8 @@ func (d *Draft) Close() {
 // Stage stages the draft's operation in r, unless its request id has been
 // answered. Nothing may be staged, and the tables must show the whole log.
 //
-// The operation descends from what arrived since the draft began, but has the
-// effect of a concurrent write with a later time.
+// The operation descends from what arrived since the draft began. If that makes it differ
+// from a concurrent write, Stage fails with tables.ErrOvertaken.
 func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID string) (Result, error) {
 	if result, ok := r.answered(requestID); ok {
 		return result, nil
@@ -345,6 +345,12 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	}
 	if len(steps) > 0 && d.base.view.Catalog.Hash() != r.Ledger.Catalog().Hash() {
 		return Result{}, ErrSchemaChanged
+	}
+	for _, step := range steps {
+		tx := tables.Transaction{Catalog: step.Catalog, Edits: step.Edits, Basis: d.Position()}
+		if err := r.tables.CheckOvertaken(tx, d.base.view.Cancelled); err != nil {
+			return Result{}, err
+		}
 	}
 	r.tables.Forget()
 	return r.stageSteps(now, d, steps, requestID)

@@ -32,6 +32,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 	if !direct && d.Op != sqlite3.AUTH_INSERT && s.conn.tally.wantsNoActions && slices.ContainsFunc(t.ForeignKeys, hasAction) {
 		return fmt.Errorf("%w: foreign keys cannot be turned off, and this statement would change rows of %s through one; set PRAGMA foreign_keys = ON", schema.ErrConstraint, t.Name)
 	}
+	named := s.frames.setsOf(t, d.Depth())
 	var old, values []op.Value
 	if d.Op != sqlite3.AUTH_INSERT {
 		if old, err = readRow(t, d.Old, d.OldRowID); err != nil {
@@ -53,10 +54,11 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		}
 		return s.changes.insert(t, values)
 	}
-	return s.captureUpdate(t, old, values, direct)
+	return s.captureUpdate(t, old, values, named, direct)
 }
 
-func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, direct bool) error {
+// captureUpdate records an update. Named is what its SET clause does, or nil if it is a foreign key's action.
+func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named []setKind, direct bool) error {
 	// SQLite lists the rows to update by their rowids. Ours are listed by key, so a row that
 	// has replaced another would be updated again in its place.
 	if direct && len(s.moved) > 0 && s.moved[idOf(t, old, t.Key)] {
@@ -69,14 +71,14 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, direct 
 		return errors.Join(s.changes.remove(t, old, false), s.changes.insert(t, values))
 	}
 	sets := make([]setKind, len(values))
-	if direct {
-		copy(sets, s.running.sets)
-	}
-	for n := range sets {
-		switch inTriggers := s.running.triggerSets[t]; {
-		case old[n] == values[n] || sets[n] != untouched:
-		case inTriggers != nil && inTriggers[n] == added:
-			sets[n] = added
+	copy(sets, named)
+	for n, kind := range sets {
+		switch {
+		case kind != untouched && kind != unclear:
+		case old[n] == values[n]:
+			sets[n] = untouched
+		case t.Columns[n].Counter:
+			return errUnclearInTrigger(t, n)
 		default:
 			sets[n] = assigned
 		}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -176,12 +177,18 @@ func (cs *changeSet) update(t *schema.Table, old, values []op.Value, sets []setK
 
 // set folds in one updated column. An addition after a recount is a recount.
 func (r *row) set(n int, kind setKind, old, value op.Value) {
+	isRecounted := r.kinds[n] == assigned || r.kinds[n] == restated
 	switch {
-	case kind == added && r.kinds[n] != assigned:
+	case kind == added && !isRecounted:
 		r.kinds[n] = added
 		r.values[n] = op.Int(r.values[n].Int() + value.Int() - old.Int()) // wrapping, as counters do
-	case r.table.Columns[n].Counter && value == old:
+	case kind == restated && value == old:
 		// Saving a whole row must not erase what other devices have added.
+		r.kinds[n] = cmp.Or(r.kinds[n], carried)
+	case kind == added, kind == restated && isRecounted:
+		r.values[n] = value
+	case kind == restated:
+		r.kinds[n], r.values[n] = restated, value
 	case kind == untouched && r.kinds[n] == untouched:
 		r.kinds[n], r.values[n] = carried, value
 	case kind == untouched:
@@ -203,7 +210,7 @@ func (cs *changeSet) edits() (edits []merge.Edit) {
 		case op.Insert:
 			edit.Sets, edit.Prior = r.inserted(), r.prior()
 		case op.Update:
-			edit.Sets = cs.updated(r)
+			edit.Sets, edit.Unchanged = cs.updated(r), r.unchanged()
 		}
 		isDerived := r.verb == op.Delete && (r.cascaded || !r.existed)
 		isEmpty := r.verb == op.Update && len(edit.Sets) == 0
@@ -252,7 +259,7 @@ func (cs *changeSet) updated(r *row) (sets []op.Set) {
 		}
 	}
 	isWritten := func(n int) bool {
-		isAssigned := r.kinds[n] == assigned && !r.isRecountToFirstValue(n)
+		isAssigned := r.kinds[n] == assigned || r.kinds[n] == restated && !r.isRecountToFirstValue(n)
 		return r.kinds[n] == added || isAssigned && !slices.Contains(cleared, n)
 	}
 	for n, c := range r.table.Columns {
@@ -261,6 +268,16 @@ func (cs *changeSet) updated(r *row) (sets []op.Set) {
 		}
 	}
 	return sets
+}
+
+// unchanged lists the counters that were saved back with the values that they had.
+func (r *row) unchanged() (counters []int) {
+	for n, c := range r.table.Columns {
+		if c.Counter && (r.kinds[n] == carried || r.kinds[n] == restated && r.isRecountToFirstValue(n)) {
+			counters = append(counters, n)
+		}
+	}
+	return counters
 }
 
 // isRecountToFirstValue reports whether a column is a counter whose written value is the

@@ -15,11 +15,26 @@ const (
 	untouched setKind = iota
 	assigned          // for a counter, a recount
 	added
-	carried // the column is written only because another of its cell is
+	// restated is for a counter in a row that is saved back, as an ORM does after it has read
+	// the row. That is a recount only if the value differs.
+	restated
+	// unclear is for a counter that a view's trigger sets from the view's own reading of it.
+	// Unless that changes nothing, it may be meant as an addition or as a recount.
+	unclear
+	// carried is for a column that is written only because another of its cell is, and for
+	// a counter that has been restated with the value that it had.
+	carried
 )
 
-// noteSets records in sets, by column, what a write's SET clauses do to a table.
-func (c *conn) noteSets(sets []setKind, w *write, t *schema.Table) error {
+// planUpdate works out what a write's SET clauses do to a table, which is nil for a view.
+func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
+	if t == nil || len(w.clauses) == 0 {
+		return update{}, nil
+	}
+	u := update{table: t}
+	for range w.clauses {
+		u.clauses = append(u.clauses, make([]setKind, len(t.Columns)))
+	}
 	for _, a := range w.assignments {
 		n := t.Column(a.column)
 		if n < 0 {
@@ -31,16 +46,47 @@ func (c *conn) noteSets(sets []setKind, w *write, t *schema.Table) error {
 		}
 		name := t.Columns[n].Name
 		if kind == untouched {
-			return fmt.Errorf("%w: %s.%s is a COUNTER, and it is not plain whether %.80q adds to it or recounts it; "+
+			return update{}, fmt.Errorf("%w: %s.%s is a COUNTER, and it is not plain whether %.80q adds to it or recounts it; "+
 				"write %[3]s = %[3]s + x or %[3]s = %[3]s - x to add, with any condition in WHERE, or a value that does not read %[3]s to recount",
 				ErrSyntax, t.Name, name, w.text(a.value))
 		}
-		if sets[n] != untouched && sets[n] != kind {
-			return fmt.Errorf("%w: one statement may both add to the COUNTER %s.%s and recount it; use two statements", ErrSyntax, t.Name, name)
+		if slices.ContainsFunc(u.clauses, func(sets []setKind) bool { return sets[n] != untouched && sets[n] != kind }) {
+			return update{}, fmt.Errorf("%w: one statement may both add to the COUNTER %s.%s and recount it; use two statements", ErrSyntax, t.Name, name)
 		}
-		sets[n] = kind
+		u.clauses[a.clause][n] = kind
 	}
-	return nil
+	for _, sets := range u.clauses {
+		noteRestated(t, sets)
+	}
+	return u, nil
+}
+
+// noteRestated marks the counters of a clause that saves a row back. Such a clause sets at
+// least half of the other columns: an app may leave some out, or not know of the newest.
+func noteRestated(t *schema.Table, sets []setKind) {
+	plain, named := 0, 0
+	for n, c := range t.Columns {
+		if c.Cell < 0 || c.Counter {
+			continue
+		}
+		plain++
+		if sets[n] != untouched {
+			named++
+		}
+	}
+	if named == 0 || 2*named < plain {
+		return
+	}
+	for n, c := range t.Columns {
+		if c.Counter && sets[n] == assigned {
+			sets[n] = restated
+		}
+	}
+}
+
+func errUnclearInTrigger(t *schema.Table, column int) error {
+	return fmt.Errorf("%w: %s.%s is a COUNTER, and a trigger sets it from a view's reading of it, so it is not plain whether that adds to it or recounts it; "+
+		"have the trigger add, as in %[3]s = %[3]s + new.%[3]s - old.%[3]s, or write to the table", ErrSyntax, t.Name, t.Columns[column].Name)
 }
 
 // A counterUse is a counter that a write sets.
@@ -61,6 +107,8 @@ func (u counterUse) classify(e []token) setKind {
 		return added
 	case own || others:
 		return untouched
+	case u.readsThroughView(e):
+		return unclear
 	}
 	return assigned
 }
@@ -119,15 +167,113 @@ func (u counterUse) reads(e []token) (own, others bool) {
 	probe := fmt.Sprintf("%s SELECT (%[2]s) IS (%[2]s) FROM (SELECT %s) AS %s%s",
 		w.with, u.spell(e), strings.Join(rest, ", "), Quote(w.alias), from)
 	c.onRead = func(table, column string) {
-		others = others || table == t.Name && column == t.Columns[u.column].Name
+		others = others || u.isSource(table, column)
 	}
 	defer func() { c.onRead = nil }()
 	own = !c.compiles(probe)
-	for i := 0; w.trigger != nil && i+2 < len(e); i++ {
-		isOwnRow := e[i].is("new", "old") && c.scratch.catalog.Target(w.trigger) == t.Name
-		others = others || isOwnRow && t.Column(e[i+2].name()) == u.column
+	for _, field := range u.triggerFields(e) {
+		others = others || u.isSource(c.scratch.catalog.Target(w.trigger), field.column)
 	}
 	return own, others
+}
+
+// isSource reports whether a table's column is the counter, or is generated from it.
+func (u counterUse) isSource(table, column string) bool {
+	t := u.table
+	if table != t.Name || !t.HasColumn(column) {
+		return false
+	}
+	if n := t.Column(column); n >= 0 {
+		return n == u.column
+	}
+	return !slices.ContainsFunc(t.GeneratedApartFrom(u.column), func(name string) bool { return strings.EqualFold(name, column) })
+}
+
+// A triggerField is a new.column or an old.column.
+type triggerField struct {
+	isNew  bool
+	column string
+}
+
+// triggerFields lists those in an expression, if it is in a trigger.
+func (u counterUse) triggerFields(e []token) (fields []triggerField) {
+	for i := 0; u.write.trigger != nil && i+2 < len(e); i++ {
+		row := strings.ToLower(e[i].name())
+		if (row == "new" || row == "old") && e[i+1].is(".") {
+			fields = append(fields, triggerField{row == "new", e[i+2].name()})
+		}
+	}
+	return fields
+}
+
+// readsThroughView reports whether an expression in a view's trigger uses a value that the
+// view may have taken from the counter.
+func (u counterUse) readsThroughView(e []token) bool {
+	trigger := u.write.trigger
+	if trigger == nil || hasWord(trigger.Event, "INSERT") {
+		return false
+	}
+	view := u.conn.scratch.catalog.View(u.conn.scratch.catalog.Target(trigger))
+	return view != nil && slices.ContainsFunc(u.triggerFields(e), func(f triggerField) bool {
+		if by := u.write.firedBy; f.isNew && by != nil {
+			if value := by.valueOf(f.column); value != nil {
+				return u.updateReads(view, by, value)
+			}
+		} else if f.isNew {
+			return u.viewReads(view, "*") // Some other trigger may have set it from any column.
+		}
+		return u.viewReads(view, Quote(f.column))
+	})
+}
+
+// valueOf is the expression that an update gives a column, or nil.
+func (w *write) valueOf(column string) []token {
+	for _, a := range w.assignments {
+		if strings.EqualFold(a.column, column) {
+			return a.value
+		}
+	}
+	return nil
+}
+
+// updateReads reports whether a value in an update of a view may come from the counter.
+func (u counterUse) updateReads(view *schema.View, w *write, value []token) bool {
+	hasSubquery := slices.ContainsFunc(value, func(t token) bool { return t.is("SELECT", "IN") })
+	if hasSubquery || len(w.from) > 0 {
+		return true
+	}
+	return slices.ContainsFunc(value, func(t token) bool { return t.isName() && u.viewReads(view, "v."+Quote(t.name())) })
+}
+
+// viewReads reports whether a view's column, or with "*" any of them, may come from the
+// counter. SQLite knows where a column comes from only if it is not computed. Any other
+// counts if the view reads the counter at all.
+func (u counterUse) viewReads(view *schema.View, column string) bool {
+	c, readsAtAll := u.conn, false
+	c.onRead = func(table, column string) { readsAtAll = readsAtAll || u.isSource(table, column) }
+	defer func() { c.onRead = nil }()
+	stmt, _, err := c.db.Prepare("SELECT " + column + " FROM main." + Quote(view.Name) + " AS v")
+	if err != nil {
+		return false // The view has no such column.
+	}
+	defer stmt.Close()
+	if !readsAtAll || column == "*" || isCompound(c.scratch.catalog, view, map[*schema.View]bool{}) {
+		return readsAtAll
+	}
+	return stmt.ColumnOriginName(0) == "" || u.isSource(stmt.ColumnTableName(0), stmt.ColumnOriginName(0))
+}
+
+// isCompound reports whether a view, or one that it names, joins several queries' rows. SQLite
+// then gives the origins of only one of those.
+func isCompound(catalog *schema.Catalog, view *schema.View, seen map[*schema.View]bool) bool {
+	seen[view] = true
+	for t := range tokens(view.Rest) {
+		inner := catalog.View(t.name())
+		if t.is("UNION") || inner != nil && !seen[inner] && isCompound(catalog, inner, seen) {
+			return true
+		}
+	}
+	return false
 }
 
 // spell gives the text of an expression without "main.", and with NULL for an upsert's

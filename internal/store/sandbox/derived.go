@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -87,27 +89,34 @@ func execOne(db *sqlite3.Conn, sql string) error {
 	return err
 }
 
-// createTrigger leaves out the statements that feed a full-text index, which keeps itself.
+// createTrigger has a trigger announce its writes. It leaves out the statements that feed a
+// full-text index, which keeps itself.
 func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
-	body := "SELECT 1;\n"
-	for _, sql := range t.Body {
+	body := ""
+	for i, sql := range t.Body {
+		sql = announcingExits(t, sql)
 		if KindOf(sql) == Write {
 			w := parseWrite(sql)
 			if catalog.InFullText(w.table) {
 				continue
 			}
 			if table := catalog.Table(w.table); table != nil {
+				w.trigger = t
+				w = w.announcing(table)
 				w.mayIgnore = true // if the statement that fires the trigger says so
 				sql = w.withKeys(table)
 			}
+			body += "SELECT " + stepOf(t, i) + ";\n"
 		}
 		body += sql + ";\n"
 	}
+	body += "SELECT " + stepOf(t, leaving) + ";\n"
 	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), t.When, body)
 }
 
-// noteTriggerSets records in a plan what the triggers that it may fire do to counters.
-func (c *conn) noteTriggerSets(p *plan, names []string) error {
+// planTriggers records in a client's plan what the statements of the triggers that it may fire set.
+func (c *conn) planTriggers(p *plan, client *write, names []string) error {
+	var writes []*write
 	for _, name := range names {
 		trigger := p.catalog.Trigger(name)
 		if trigger == nil {
@@ -115,18 +124,22 @@ func (c *conn) noteTriggerSets(p *plan, names []string) error {
 		}
 		for _, sql := range trigger.Body {
 			w := parseWrite(sql)
-			t := p.catalog.Table(w.table)
-			if t == nil || len(w.assignments) == 0 {
-				continue
-			}
-			if p.triggerSets[t] == nil {
-				p.triggerSets[t] = make([]setKind, len(t.Columns))
-			}
 			w.trigger = trigger
-			if err := c.noteSets(p.triggerSets[t], w, t); err != nil {
-				return fmt.Errorf("in the trigger %s: %w", trigger.Name, err)
-			}
+			writes = append(writes, w)
 		}
+	}
+	for _, w := range writes {
+		target := p.catalog.Target(w.trigger)
+		hasTarget := func(other *write) bool { return strings.EqualFold(other.table, target) }
+		if hasTarget(client) && !slices.ContainsFunc(writes, hasTarget) {
+			w.firedBy = client
+		}
+		u, err := c.planUpdate(w, p.catalog.Table(w.table))
+		if err != nil {
+			return fmt.Errorf("in the trigger %s: %w", w.trigger.Name, err)
+		}
+		p.inTriggers[w.trigger.Name] = append(p.inTriggers[w.trigger.Name], u)
+		p.replaces = p.replaces || w.replaces
 	}
 	return nil
 }

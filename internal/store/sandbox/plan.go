@@ -20,11 +20,12 @@ type plan struct {
 	used   uint64
 
 	// A write has these.
-	inserts     bool
-	catalog     *schema.Catalog
-	sets        []setKind // by column of the table that it names
-	triggerSets map[*schema.Table][]setKind
-	copies      [][2]schema.TableID // each table that an insert may read, and the one that it writes
+	inserts    bool
+	replaces   bool // it, or a statement in one of its triggers, says REPLACE
+	catalog    *schema.Catalog
+	own        update
+	inTriggers map[string][]update // by the trigger's name, and then by statement
+	copies     [][2]schema.TableID // each table that an insert may read, and the one that it writes
 }
 
 // Our own statements are cached apart, or a client could borrow a COMMIT.
@@ -116,9 +117,9 @@ func (c *conn) compile(sql string) (*plan, error) {
 
 // planWrite completes the plan of a write that SQLite has accepted.
 func (c *conn) planWrite(p *plan, w *write) (err error) {
-	p.inserts = w.inserts
-	p.catalog, p.triggerSets = c.scratch.catalog, map[*schema.Table][]setKind{}
-	if err := c.noteTriggerSets(p, slices.Clone(c.within)); err != nil {
+	p.inserts, p.replaces = w.inserts, w.replaces
+	p.catalog, p.inTriggers = c.scratch.catalog, map[string][]update{}
+	if err := c.planTriggers(p, w, slices.Clone(c.within)); err != nil {
 		return err
 	}
 	t := p.catalog.Table(w.table)
@@ -137,12 +138,13 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 			p.copies = append(p.copies, [2]schema.TableID{source.ID, t.ID})
 		}
 	}
-	p.sets = make([]setKind, len(t.Columns))
-	if err := c.noteSets(p.sets, w, t); err != nil {
+	if p.own, err = c.planUpdate(w, t); err != nil {
 		return err
 	}
+	original := w.sql
+	w = w.announcing(t)
 	w.mayIgnore = w.mayIgnore || t.HasKeyConflictClause()
-	if rewritten := w.withKeys(t); rewritten != w.sql {
+	if rewritten := w.withKeys(t); rewritten != original {
 		_ = p.stmt.Close()
 		p.stmt, _, err = c.db.Prepare(rewritten)
 	}

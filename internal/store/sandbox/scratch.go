@@ -41,6 +41,7 @@ type Scratch struct {
 	savepoints []savepoint                // those that are open, outermost first
 
 	running *plan          // the client's statement, while it runs
+	frames  callStack      // it, and the statements of its triggers that are running
 	moved   map[rowID]bool // the keys to which it has moved rows
 	spoiled bool           // it has made a change that could not be captured
 }
@@ -184,6 +185,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 			return err
 		}
 		s.noteCopies(s.running)
+		s.frames = append(s.frames, frame{update: s.running.own})
 		if err := s.conn.runClients(s.running, st, result); err != nil || s.running.kind != Write {
 			return err
 		}
@@ -194,7 +196,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	s.spoiled = s.spoiled || isWrite && err != nil && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
 	// SQLite may be unable to take back a cascade that RAISE(FAIL) has stopped halfway.
 	s.spoiled = s.spoiled || isWrite && isForeignKeyRefusal(err) && s.changes.mark() != before
-	s.running = nil
+	s.running, s.frames = nil, s.frames[:0]
 	clear(s.moved)
 	if err != nil {
 		return s.failed(err)
@@ -304,9 +306,9 @@ func (s *Scratch) CheckDeferred() error {
 // is at most one step. Its edits have been checked by the catalog's Validate: one a row, in
 // the order that rows were first written.
 //
-// An update sets whole cells: those that SET named, whether or not their values
-// changed, and those that a trigger or a foreign key changed. A recount to the value
-// that the counter held is left out. A change of key is a delete and an insert.
+// An update sets whole cells: those that a SET named, in a trigger too, whether or not
+// their values changed, and those that a foreign key changed. A counter that is only
+// saved back with its row is left out. A change of key is a delete and an insert.
 func (s *Scratch) Steps() ([]Step, error) {
 	if err := s.CheckDeferred(); err != nil {
 		return nil, err

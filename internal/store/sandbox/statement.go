@@ -107,7 +107,9 @@ type write struct {
 	with      string // the WITH clause before the verb, or ""
 	inserts   bool
 	mayIgnore bool            // it has a conflict clause
+	replaces  bool            // which is REPLACE
 	trigger   *schema.Trigger // whose body it is in, or nil
+	firedBy   *write          // the only statement that can fire that trigger, if that is known
 	table     string
 	alias     string // what the statement calls the table
 
@@ -115,13 +117,20 @@ type write struct {
 	source      []token  // an insert's VALUES, SELECT or DEFAULT VALUES
 	afterTarget int      // the offset at which the list of columns is, or would be
 
+	clauses     []setClause  // an upsert may have several
 	assignments []assignment // of every SET clause
 	from        []token      // what follows an update's FROM
 }
 
+// A setClause is where a SET clause is in its statement.
+type setClause struct {
+	end   int     // the offset after its last assignment
+	where []token // an upsert's condition, if it has one
+}
+
 // An assignment is one column of a SET clause, and its expression.
 type assignment struct {
-	clause      int // an upsert may have several
+	clause      int // its place in clauses
 	column      string
 	value       []token
 	sharesValue bool // value is a subquery that gives several columns
@@ -140,7 +149,8 @@ func parseWrite(sql string) *write {
 		verb-- // REPLACE, which is not reserved
 	}
 	w.with = sql[firstToken(sql).start:all[verb].start]
-	w.mayIgnore = all[verb].is("REPLACE")
+	w.replaces = all[verb].is("REPLACE")
+	w.mayIgnore = w.replaces
 	w.inserts = rest[0].is("INSERT", "INTO")
 	rest = w.parseTarget(all[verb+1:])
 	if w.inserts {
@@ -153,7 +163,7 @@ func parseWrite(sql string) *write {
 // parseTarget reads from after the verb to after the table's name and alias.
 func (w *write) parseTarget(ts []token) (rest []token) {
 	if len(ts) > 2 && ts[0].is("OR") {
-		w.mayIgnore = true
+		w.mayIgnore, w.replaces = true, ts[1].is("REPLACE")
 		ts = ts[2:]
 	}
 	if len(ts) > 1 && ts[0].is("INTO", "FROM") {
@@ -196,7 +206,7 @@ func (w *write) parseSource(ts []token) (rest []token) {
 }
 
 func (w *write) parseSets(ts []token) {
-	for clause := 0; ; clause++ {
+	for {
 		_, ts = cut(ts, 0, "SET")
 		if len(ts) == 0 {
 			return
@@ -206,9 +216,17 @@ func (w *write) parseSets(ts []token) {
 		if len(ts) > 0 && ts[0].is("FROM") {
 			w.from, _ = cut(ts[1:], 0, "WHERE", "RETURNING", "ORDER", "LIMIT", ";")
 		}
-		for _, set := range list(sets, 0) {
-			w.assign(clause, set)
+		if len(sets) == 0 {
+			return
 		}
+		clause := setClause{end: sets[len(sets)-1].end()}
+		if w.inserts && len(ts) > 0 && ts[0].is("WHERE") {
+			clause.where, _ = cut(ts[1:], 0, "ON", "RETURNING", ";")
+		}
+		for _, set := range list(sets, 0) {
+			w.assign(len(w.clauses), set)
+		}
+		w.clauses = append(w.clauses, clause)
 	}
 }
 

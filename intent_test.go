@@ -1,0 +1,250 @@
+package tidewatch_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// One device alone cannot show which columns an operation writes, or whether it adds or
+// recounts. These tests merge it with an earlier write that its device had not seen.
+
+// twoFounded gives a founder and a member who both hold what a transcript wrote. The
+// member may write to the table t.
+func twoFounded(t *testing.T, schema, transcript string) (founder, member *tidewatch.DB) {
+	t.Helper()
+	founder = found(t, `CREATE ROLE member GRANTED BY founder; CREATE POLICY members ON t USING (has_role('member'));`+schema)
+	member = must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(founder.Status()).DB, Offline: true}))
+	t.Cleanup(func() { member.Close() })
+	must(founder.Grant(t.Context(), tidewatch.Grant{Key: member.Key(), Role: "member", Scope: "*"}))
+	play(t, founder, transcript)
+	carry(t, founder, member)
+	must(0, member.Ready(t.Context()))
+	return founder, member
+}
+
+// A race is a statement, and what every device shows once it has met an earlier write.
+type race struct{ sql, want string }
+
+// refused stands for a race whose statement must be refused, and change nothing.
+const refused = "refused"
+
+func runRaces(t *testing.T, schema, transcript, earlier, query string, races []race) {
+	for _, r := range races {
+		t.Run(r.sql, func(t *testing.T) {
+			t.Parallel()
+			mine, theirs := twoFounded(t, schema, transcript)
+			play(t, theirs, earlier)
+			time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+			_, err := mine.Exec(t.Context(), r.sql)
+			isRefused := errors.Is(err, tidewatch.ErrSyntax) || errors.Is(err, tidewatch.ErrConstraint)
+			want := r.want
+			if want == refused && isRefused {
+				want = fmt.Sprint(must(theirs.Query(t.Context(), query)).Rows)
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			carry(t, theirs, mine)
+			carry(t, mine, theirs)
+			wantRows(t, want, must(mine.Query(t.Context(), query)))
+			wantRows(t, want, must(theirs.Query(t.Context(), query)))
+		})
+	}
+}
+
+func TestAnAdditionIsNeverTakenForARecount(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, guests COUNTER, copy AS (guests + 0), again AS (copy));
+		CREATE VIEW plain AS SELECT id, name, guests FROM t;
+		CREATE TRIGGER through INSTEAD OF UPDATE ON plain BEGIN UPDATE t SET name = new.name, guests = new.guests WHERE id = old.id; END;
+		CREATE VIEW doors AS SELECT id, guests AS inside, 0 AS arrived FROM plain;
+		CREATE TRIGGER arrival INSTEAD OF UPDATE ON doors BEGIN UPDATE t SET guests = old.inside + new.arrived WHERE id = old.id; END;
+		CREATE TRIGGER departure INSTEAD OF DELETE ON doors BEGIN UPDATE t SET guests = "old".inside - 1 WHERE id = old.id; END;
+		CREATE VIEW adding AS SELECT id, guests FROM t;
+		CREATE TRIGGER difference INSTEAD OF UPDATE ON adding BEGIN UPDATE t SET guests = guests + new.guests - old.guests WHERE id = old.id; END;
+		CREATE VIEW both AS SELECT name AS n FROM t WHERE 0 UNION ALL SELECT guests FROM t UNION ALL SELECT name FROM t WHERE 0;
+		CREATE TRIGGER bump INSTEAD OF DELETE ON both BEGIN UPDATE t SET guests = old.n + 1; END;
+		CREATE VIEW named AS SELECT id, name, guests FROM t;
+		CREATE TRIGGER measure INSTEAD OF DELETE ON named BEGIN UPDATE t SET guests = length(old.name); END;
+		CREATE TRIGGER copying AFTER UPDATE OF id ON t BEGIN UPDATE t SET guests = new.copy + 1; END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET guests = guests + 10`, `SELECT guests FROM t`, []race{
+		{`UPDATE t SET guests = guests + 1`, `[[111]]`},
+		{`UPDATE adding SET guests = guests + 1`, `[[111]]`},
+		{`UPDATE plain SET name = 'Hall'`, `[[110]]`},
+		{`UPDATE plain SET guests = 40`, `[[40]]`},
+		{`DELETE FROM named`, `[[3]]`},
+		{`UPDATE plain SET guests = guests + 1`, refused},
+		{`UPDATE plain SET guests = (SELECT guests + 1 FROM t)`, refused},
+		{`UPDATE doors SET arrived = 1`, refused},
+		{`DELETE FROM doors`, refused},
+		{`DELETE FROM both`, refused},
+		{`UPDATE t SET id = id`, refused},
+		{`UPDATE t SET guests = other.copy + 1 FROM t AS other WHERE other.id = t.id`, refused},
+		{`UPDATE t SET guests = (SELECT again + 1 FROM t)`, refused},
+	})
+}
+
+func TestARecountCountsEvenIfItConfirmsTheValue(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, quantity COUNTER, name TEXT, unit TEXT, note TEXT)`
+	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40, '', '', '')`, `UPDATE t SET quantity = quantity + 4`, `SELECT quantity FROM t`, []race{
+		{`UPDATE t SET quantity = 41`, `[[41]]`},
+		{`UPDATE t SET quantity = 40`, `[[40]]`},
+		{`UPDATE t SET quantity = 40, note = 'counted'`, `[[40]]`},
+		{`INSERT INTO t (id, quantity) VALUES ('cots', 40) ON CONFLICT DO UPDATE SET quantity = excluded.quantity`, `[[40]]`},
+
+		// These save a row back.
+		{`UPDATE t SET quantity = 40, name = 'Cots', unit = '', note = ''`, `[[44]]`},
+		{`UPDATE t SET quantity = 40, name = 'Cots', unit = ''`, `[[44]]`},
+		{`UPDATE t SET quantity = 41, name = 'Cots', unit = '', note = ''`, `[[41]]`},
+		{`REPLACE INTO t VALUES ('cots', 40, 'Cots', '', '')`, `[[44]]`},
+	})
+}
+
+func TestAddingNullDoesNotSubtractTheTotal(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER, m COUNTER NOT NULL ON CONFLICT REPLACE);
+		CREATE TABLE gifts (amount INTEGER);
+		CREATE TRIGGER total AFTER INSERT ON gifts BEGIN UPDATE t SET n = n + new.amount; END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40, 40)`, `UPDATE t SET n = 0, m = 0`, `SELECT n, m FROM t`, []race{
+		{`UPDATE OR REPLACE t SET n = NULL`, `[[0 0]]`},
+		{`UPDATE OR REPLACE t SET n = n + 1`, `[[1 0]]`},
+		{`UPDATE OR IGNORE t SET n = n + NULL`, `[[0 0]]`},
+		{`INSERT OR IGNORE INTO gifts VALUES (NULL)`, `[[0 0]]`},
+		{`REPLACE INTO gifts VALUES (2)`, `[[2 0]]`},
+		{`UPDATE OR REPLACE t SET n = n + NULL`, refused},
+		{`UPDATE OR REPLACE t SET (id, n) = (id, n - NULL)`, refused},
+		{`UPDATE t SET m = m + NULL`, refused},
+		{`REPLACE INTO gifts VALUES (NULL)`, refused},
+	})
+}
+
+func TestAnUpsertWritesOnlyTheClauseThatRan(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, email TEXT UNIQUE, seen TEXT, note TEXT);
+		CREATE TABLE visits (id TEXT, email TEXT);
+		CREATE TRIGGER visit AFTER INSERT ON visits BEGIN
+			INSERT INTO t (id, email) VALUES (new.id, new.email) ON CONFLICT (id) DO UPDATE SET seen = 'a' ON CONFLICT DO UPDATE SET note = 'b';
+		END;`
+	const clauses = ` ON CONFLICT (id) DO UPDATE SET seen = 'a' WHERE 0 OR 1 ON CONFLICT (email) DO UPDATE SET note = 'b' RETURNING id`
+	runRaces(t, schema, `INSERT INTO t VALUES ('ann', 'ann@', 'a', 'b'), ('bo', 'bo@', 'a', 'b')`, `UPDATE t SET seen = 'x', note = 'y'`,
+		`SELECT seen, note FROM t ORDER BY id`, []race{
+			{`INSERT INTO t (id, email) VALUES ('ann', 'new@')` + clauses, `[["a" "y"] ["x" "y"]]`},
+			{`INSERT INTO t (id, email) VALUES ('new', 'ann@')` + clauses, `[["x" "b"] ["x" "y"]]`},
+			{`INSERT INTO t (id, email) VALUES ('new', 'ann@'), ('bo', 'new@')` + clauses, `[["x" "b"] ["a" "y"]]`},
+			{`INSERT INTO visits VALUES ('new', 'ann@'), ('bo', 'new@')`, `[["x" "b"] ["a" "y"]]`},
+		})
+}
+
+func TestATriggerWritesWhatItSets(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, state TEXT, note TEXT, next TEXT REFERENCES t ON UPDATE CASCADE);
+		CREATE TABLE reports (kind TEXT);
+		CREATE TRIGGER latest AFTER INSERT ON reports BEGIN
+			UPDATE t SET state = 'flooded' WHERE new.kind = 'state';
+			UPDATE t SET note = 'none' WHERE new.kind IN ('note', 'skip');
+			UPDATE t SET id = 'c', state = 'flooded' WHERE new.kind = 'move' AND id = 'b';
+		END;
+		CREATE TRIGGER skip BEFORE UPDATE OF note ON t WHEN (SELECT kind FROM reports) = 'skip' AND old.id = 'b' BEGIN
+			UPDATE t SET state = 'closed' WHERE 0;
+			SELECT RAISE(IGNORE);
+		END;
+		CREATE TRIGGER first BEFORE UPDATE OF note ON t WHEN (SELECT kind FROM reports) = 'skip' AND old.id = 'a' BEGIN
+			UPDATE t SET state = 'closed' WHERE 0;
+		END;`
+	const rows = `INSERT INTO t VALUES ('b', 'flooded', 'none', NULL), ('a', 'flooded', 'none', 'b'), ('z', 'flooded', 'none', NULL)`
+	runRaces(t, schema, rows, `UPDATE t SET state = 'open', note = 'dry'`, `SELECT state, note FROM t WHERE id IN ('a', 'z') ORDER BY id`, []race{
+		{`INSERT INTO reports VALUES ('state')`, `[["flooded" "dry"] ["flooded" "dry"]]`},
+		{`INSERT INTO reports VALUES ('note')`, `[["open" "none"] ["open" "none"]]`},
+		{`INSERT INTO reports VALUES ('skip')`, `[["open" "none"] ["open" "none"]]`},
+		{`INSERT INTO reports VALUES ('move')`, `[["open" "dry"] ["open" "dry"]]`},
+	})
+}
+
+func TestATriggerSetsWhatAPolicyDemands(t *testing.T) {
+	t.Parallel()
+	_, member := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY);
+		CREATE TABLE roads (id TEXT PRIMARY KEY, state TEXT, edited_by TEXT);
+		CREATE POLICY signed ON roads USING (has_role('member')) WITH CHECK (edited_by = author());
+		CREATE TRIGGER sign AFTER UPDATE OF state ON roads BEGIN UPDATE roads SET edited_by = author() WHERE id = new.id; END;`,
+		`INSERT INTO roads VALUES ('A1', 'open', NULL)`)
+	play(t, member, `
+		UPDATE roads SET state = 'flooded'
+		UPDATE roads SET state = 'open'`)
+}
+
+// A transaction's operation descends from what arrives while it is open. It must merge
+// with that as a concurrent write would, and beat nothing in silence, or else be refused.
+func TestATransactionIsRefusedIfWhatArrivesClashesWithIt(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT, tag TEXT UNIQUE, n COUNTER);
+		CREATE TABLE doses (id TEXT PRIMARY KEY, bed TEXT REFERENCES t ON DELETE CASCADE);`
+	const reuse = "DELETE FROM t\nINSERT INTO t (id, note) VALUES ('7', 'Bob')"
+	var manyWrites string
+	for range 150 { // so that the first is no longer among the row's newest
+		manyWrites += "\nUPDATE t SET n = n + 0"
+	}
+	const query = `SELECT note, n, (SELECT count(*) FROM doses) FROM t WHERE id = '7'`
+	for name, test := range map[string]struct{ mine, theirs, want string }{
+		"another cell":            {`UPDATE t SET note = 'mine'`, `UPDATE t SET n = 1`, `[["mine" 1 0]]`},
+		"another row":             {`DELETE FROM t`, `INSERT INTO t (id) VALUES ('8')`, `[]`},
+		"two additions":           {`UPDATE t SET n = n + 1`, `UPDATE t SET n = n + 4`, `[["Ann" 45 0]]`},
+		"a parent's update":       {`INSERT INTO doses VALUES ('insulin', '7')`, `UPDATE t SET n = 1`, `[["Ann" 1 1]]`},
+		"the same cell":           {`UPDATE t SET note = 'mine' WHERE note = 'Ann'`, `UPDATE t SET note = 'theirs'`, refused},
+		"the same cell, long ago": {`UPDATE t SET note = 'mine'`, `UPDATE t SET note = 'theirs'` + manyWrites, refused},
+		"a recount":               {`UPDATE t SET n = 41`, `UPDATE t SET n = n + 4`, refused},
+		"a row saved back":        {`UPDATE t SET n = 40, note = 'counted'`, `UPDATE t SET n = n + 4`, refused},
+		"a delete":                {`DELETE FROM t`, `UPDATE t SET n = n + 4`, refused},
+		"a deleted row":           {`UPDATE t SET n = n + 1`, `DELETE FROM t`, refused},
+		"two inserts":             {`INSERT INTO t (id, note) VALUES ('8', 'mine')`, `INSERT INTO t (id, note) VALUES ('8', 'theirs')`, refused},
+		"two replacements":        {`REPLACE INTO t (id) VALUES ('7')`, `REPLACE INTO t (id) VALUES ('7')`, refused},
+		"a UNIQUE value":          {`UPDATE t SET tag = 'x'`, `INSERT INTO t (id, tag) VALUES ('8', 'x')`, refused},
+		"a new parent":            {`INSERT INTO doses SELECT 'insulin', id FROM t WHERE note = 'Ann'`, reuse, refused},
+		"a replaced parent":       {`INSERT INTO doses VALUES ('insulin', '7')`, `REPLACE INTO t (id) VALUES ('7')`, refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mine, theirs := twoFounded(t, schema, `INSERT INTO t VALUES ('7', 'Ann', NULL, 40)`)
+			play(t, theirs, test.theirs)
+			tx := must(mine.Begin(t.Context()))
+			must(tx.Exec(t.Context(), test.mine))
+			carry(t, theirs, mine)
+			_, err := tx.Commit()
+			if test.want != refused {
+				must(0, err)
+				wantRows(t, test.want, must(mine.Query(t.Context(), query)))
+				return
+			}
+			wantCode(t, tidewatch.ErrOverloaded, err)
+			if must(mine.Status()).StateHash != must(theirs.Status()).StateHash {
+				t.Error("the refused transaction has changed something")
+			}
+		})
+	}
+}
+
+func TestATransactionIsRefusedIfAWriteThatItBeatsIsRevived(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	mine, theirs := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT)`, `INSERT INTO t VALUES ('7', '')`)
+	play(t, theirs, `UPDATE t SET note = 'theirs'`)
+	carry(t, theirs, mine)
+	revocation := must(mine.Revoke(ctx, tidewatch.Revocation{Key: theirs.Key(), KeepNone: true}))
+	tx := must(mine.Begin(ctx))
+	must(tx.Exec(ctx, `UPDATE t SET note = 'mine'`))
+	must(mine.Do(ctx, tidewatch.Action{Withdraw: revocation.Op}))
+	wantCode(t, tidewatch.ErrOverloaded, second(tx.Commit()))
+	play(t, mine, `UPDATE t SET note = note || ', and mine' RETURNING note => [["theirs, and mine"]]`)
+}
+
+func TestASlowWriteRunsAgainOnWhatArrivedMeanwhile(t *testing.T) {
+	t.Parallel()
+	mine, theirs := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT)`, `INSERT INTO t VALUES ('7', '')`)
+	theirOp := *must(theirs.Exec(t.Context(), `UPDATE t SET note = 'theirs'`)).Op
+	const slow = `UPDATE t SET note = note || (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT max(i) > 0 FROM n)`
+	saved := make(chan tidewatch.Result)
+	go func() { saved <- must(mine.Exec(t.Context(), slow)) }()
+	time.Sleep(80 * time.Millisecond) // Whenever theirs arrives, the outcome must be right.
+	carry(t, theirs, mine)
+	if slices.Contains(must(mine.Op(t.Context(), *(<-saved).Op)).Parents, theirOp) {
+		play(t, mine, `SELECT note FROM t => [["theirs1"]]`)
+	}
+}

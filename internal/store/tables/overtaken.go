@@ -1,0 +1,131 @@
+package tables
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// ErrOvertaken marks a transaction that cannot be saved as it ran, because of what arrived meanwhile.
+var ErrOvertaken = errors.New("database is locked")
+
+// CheckOvertaken fails if a transaction's operation would not mean what its SQL did.
+// Cancelled is what was cancelled at its Basis.
+//
+// The operation descends from all that has arrived since, as if its author had seen that.
+// Mostly it merges with that just as a concurrent write would. It does not if it would
+// replace a value, for then neither writer would be told, or if it would name another
+// generation of a parent than the one that it read.
+func (t *Tables) CheckOvertaken(tx Transaction, cancelled bitmap.Set) error {
+	if tx.Basis == t.Position() {
+		return nil
+	}
+	m := meanwhile{fold: t.fold, basis: tx.Basis, cancelled: cancelled, from: tx.Basis}
+	if !bitmap.Same(cancelled, t.fold.cancelled) {
+		added, removed := bitmap.Diff(cancelled, t.fold.cancelled)
+		for _, p := range slices.Concat(added, removed) {
+			m.from = min(m.from, p-1)
+		}
+	}
+	var overtaken error
+	for i := 0; i < len(tx.Edits) && overtaken == nil; i++ {
+		overtaken = m.check(tx.Catalog, &tx.Edits[i])
+	}
+	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
+		return fmt.Errorf("read the tables: %w", err)
+	}
+	return overtaken
+}
+
+// A meanwhile is what has happened to the rows since a transaction began.
+type meanwhile struct {
+	fold      *fold
+	basis     Pos
+	cancelled bitmap.Set // as of basis
+	from      Pos        // no operation up to here has another verdict now
+}
+
+func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
+	table := c.TableByNumber(e.Table)
+	if table == nil {
+		return nil // Stamp refuses it.
+	}
+	if l := m.fold.layoutOf(table.ID); l != nil {
+		if m.touched(string(l.appendKey(nil, e.Key)), func(it merge.Item) bool { return clashes(e, table, l, it) }) {
+			return errOvertaken("%s %.100v", table.Name, e.Key)
+		}
+	}
+	for i := range table.ForeignKeys {
+		fk := &table.ForeignKeys[i]
+		key, sets := parentSetBy(&e.Change, table, fk)
+		l := m.fold.layoutOf(fk.Parent)
+		if sets && l != nil && m.touched(string(l.appendKey(nil, key)), func(it merge.Item) bool { return it.Slot == merge.Generation }) {
+			return errOvertaken("%s %.100v", c.TableByID(fk.Parent).Name, key)
+		}
+	}
+	for _, claim := range claimsOf(table, &e.Change) {
+		if m.touched(claimKey(claim), func(merge.Item) bool { return true }) {
+			return errOvertaken("a UNIQUE value of %s %.100v", table.Name, e.Key)
+		}
+	}
+	return nil
+}
+
+func errOvertaken(format string, args ...any) error {
+	return fmt.Errorf("%w: another device's change to %s arrived during the transaction; run it again", ErrOvertaken, fmt.Sprintf(format, args...))
+}
+
+// touched reports whether an item that matters has come into effect in a row or a claim, or gone out of it.
+func (m *meanwhile) touched(key string, matters func(merge.Item) bool) (found bool) {
+	own := m.fold.own
+	row := own.decode(m.fold.rows.peek(key))
+	err := row.Since(&own.archive, m.from, func(write merge.Stamp, it merge.Item) {
+		wasLive := write.Pos <= m.basis && !m.cancelled.Has(write.Pos)
+		found = found || wasLive != own.Live(write.Pos) && matters(it)
+	})
+	m.fold.db.ok(asDamage(err))
+	return found
+}
+
+// clashes reports whether an edit and another write's item to the same row can replace one another.
+func clashes(e *merge.Edit, table *schema.Table, l *layout, it merge.Item) bool {
+	switch {
+	case e.Verb == op.Insert && e.Prior == merge.Absent:
+		// Two inserts of a new key add their counters up.
+		return it.Effect == merge.Raise || it.Effect == merge.Set && it.Slot != merge.Existence
+	case e.Verb != op.Update || it.Slot == merge.Existence:
+		return true
+	}
+	isOf := func(column int) bool {
+		return it.Slot >= merge.FirstSlot && it.Slot == l.knownSlot(table.Columns[column].ID)
+	}
+	return slices.ContainsFunc(e.Unchanged, isOf) || slices.ContainsFunc(e.Sets, func(s op.Set) bool { return !s.Add && isOf(s.Column) })
+}
+
+// claimsOf lists the UNIQUE values that a change writes.
+func claimsOf(t *schema.Table, c *op.Change) (claims []merge.Claim) {
+	if len(t.Uniques) == 0 || c.Verb == op.Delete {
+		return nil
+	}
+	values := make([]op.Value, len(t.Columns))
+	for i, column := range t.Key {
+		values[column] = c.Key[i]
+	}
+	for _, s := range c.Sets {
+		values[s.Column] = s.Value
+	}
+	for i := range t.Uniques {
+		u := &t.Uniques[i]
+		writes := c.Verb == op.Insert || slices.ContainsFunc(c.Sets, func(s op.Set) bool { return slices.Contains(u.Columns, s.Column) })
+		if claim, has := merge.ClaimOf(u, values); writes && has {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
