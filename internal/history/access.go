@@ -63,8 +63,18 @@ type Access struct {
 	// not a member and has no Until may read nothing.
 	Until  Index
 	Reason string // why it may not read, or not to the end
-	// Lost has each other group in which a grant of the key's was revoked, and the revocation.
+	// Lost has each other group in which a grant of the key's was ended, and what ended it.
 	Lost map[string]Index
+}
+
+func (a *Access) noteLost(group string, at Index) {
+	if a.All || slices.Contains(a.Groups, group) {
+		return
+	}
+	if a.Lost == nil {
+		a.Lost = map[string]Index{}
+	}
+	a.Lost[group] = max(a.Lost[group], at)
 }
 
 // ReasonEmpty is why a replica that is still fetching the database lets nobody read.
@@ -87,13 +97,10 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 		}
 	}
 	for group, revocation := range h.ledger.LostGroups(peer) {
-		if access.All || slices.Contains(access.Groups, group) {
-			continue
-		}
-		if access.Lost == nil {
-			access.Lost = map[string]Index{}
-		}
-		access.Lost[group] = max(access.Lost[group], h.IndexOf(revocation))
+		access.noteLost(group, h.IndexOf(revocation))
+	}
+	for group, cause := range a.Lost {
+		access.noteLost(group, h.IndexOf(cause))
 	}
 	raise := h.IndexOf(h.ledger.FirstRaiseAbove(uint32(min(rules, math.MaxUint32))))
 	if raise != 0 && (a.Member || raise < access.Until) {

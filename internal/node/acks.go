@@ -79,7 +79,7 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	at := slices.IndexFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == p.Key })
 	var noted history.Index // the peer's last mark has dealt with the operations up to here
 	switch {
-	case p.Acked == 0 || at >= 0 && p.Acked <= b.marks[at].Acked:
+	case p.Acked == 0 || at >= 0 && p.Acked <= b.marks[at].Acked && p.Scope.Equal(b.marks[at].Scope):
 		return false
 	case at >= 0:
 		if b.marks[at].Scope.Equal(p.Scope) {

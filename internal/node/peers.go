@@ -127,8 +127,9 @@ func (w *peerWatch) toSave() savedPeers {
 // reviewPeers ends a step. It returns when the next must be at the latest.
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w, was := &n.peers, n.readiness.get()
-	if w.gate == nil && n.synced() && !w.changed && now.Sub(w.reviewed) < time.Second {
-		return time.Time{}
+	w.changed = n.engine.TakeNews() || w.changed
+	if due := w.reviewed.Add(time.Second); w.gate == nil && n.synced() && !w.changed && now.Before(due) {
+		return due
 	}
 	peers := n.engine.Peers()
 	n.members.noteOutsiders(peers)

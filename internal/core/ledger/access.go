@@ -73,6 +73,8 @@ type Access struct {
 	// grant, and otherwise zero.
 	Until  Pos
 	Reason string // why it is not a member
+	// Lost has each group in which one of the key's credentials was ended, and what ended it.
+	Lost map[string]Pos
 }
 
 func (a *Access) admit(scope string) {
@@ -252,34 +254,39 @@ func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {
 // Their ancestors are missing, so this cannot show them to be valid. It shows
 // that someone who may read here vouches for k, which is as good: a reader
 // could pass everything on anyway. An operation that is not here is beyond every
-// cut that is, so whatever it uses must be live.
+// cut that is, so it is cancelled unless all that it uses is live. Its grantee may then read up
+// to the cause, as its maker may, which is how it learns of that.
 func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 	a := l.Access(k)
 	if l.log.Len() == 0 {
 		return a
 	}
-	shown := map[op.ID][]authority.Grant{}
+	shown := map[op.ID]shownGrants{}
 	for _, v := range credentials {
 		o := v.Op()
 		grants, _ := o.Body.(op.Grants)
 		if p := l.find(o.ID); p != 0 {
-			if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == k }); i >= 0 && !a.Member {
-				l.noteEnded(&a, authority.GrantAt(p, i))
+			if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == k }); i >= 0 {
+				l.noteLost(&a, l.authority.BlameGrant(authority.GrantAt(p, i)))
 			}
 			continue
 		}
-		made, err := l.checkShown(o, grants, shown)
+		checked, err := l.checkShown(o, grants, shown)
 		if err != nil {
-			if !a.Member && a.Until == 0 {
+			if a.isNewcomer() {
 				a.Reason = fmt.Sprintf("credential %s: %v", o.ID.Short(), err)
 			}
-			break
+			continue
 		}
-		shown[o.ID] = made
-		for _, g := range made {
-			if g.Key == k && l.source.schemas.partitioned() {
+		shown[o.ID] = checked
+		for _, g := range checked.made {
+			switch {
+			case g.Key != k:
+			case checked.ended.By != 0:
+				l.noteLost(&a, checked.ended)
+			case l.source.schemas.partitioned():
 				a.admit(g.Scope)
-			} else if g.Key == k {
+			default:
 				a.admit(schema.EveryScope)
 			}
 		}
@@ -301,39 +308,73 @@ func (l *Ledger) CheckCredentials(k op.Key, credentials []op.Verified) error {
 	return nil
 }
 
-func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID][]authority.Grant) ([]authority.Grant, error) {
+// noteLost takes in what has ended a grant that a key has shown, if anything has.
+func (l *Ledger) noteLost(a *Access, cause authority.Cause) {
+	if cause.By == 0 {
+		return
+	}
+	if !a.Member && cause.By > a.Until {
+		a.Until, a.Reason = cause.By, l.describe(cause)
+	}
+	if group := l.source.partitionAt(cause.By); group != schema.Root {
+		if a.Lost == nil {
+			a.Lost = map[string]Pos{}
+		}
+		a.Lost[group] = max(a.Lost[group], cause.By)
+	}
+}
+
+// shownGrants is what a credential that is not in the log would make.
+type shownGrants struct {
+	made  []authority.Grant
+	ended authority.Cause // the earliest for which it would be cancelled, if there is any
+}
+
+func (s *shownGrants) endBy(cause authority.Cause) {
+	if cause.By != 0 && (s.ended.By == 0 || cause.By < s.ended.By) {
+		s.ended = cause
+	}
+}
+
+func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID]shownGrants) (checked shownGrants, err error) {
 	if len(grants) == 0 || o.DB != l.DB() {
-		return nil, errors.New("it makes no grants in this database")
+		return checked, errors.New("it makes no grants in this database")
 	}
 	if err := l.checkSigners(o); err != nil {
-		return nil, err
+		return checked, err
 	}
 	var held []schema.Held
 	for _, ref := range o.Uses {
 		g, ok := l.grantByRef(ref)
-		if made := shown[ref.Op]; !ok && int(ref.Index) < len(made) {
-			g, ok = made[ref.Index], true
+		if maker := shown[ref.Op]; !ok && int(ref.Index) < len(maker.made) {
+			g, ok = maker.made[ref.Index], true
+			checked.endBy(maker.ended)
 		} else if ok && !l.authority.WouldAllow(g.ID, o.Partition, math.MaxUint32) {
-			return nil, errors.New(l.whyUnusable(g.ID, o.Partition))
+			cause := l.whyUnusable(g.ID, o.Partition)
+			if cause.By == 0 {
+				return checked, errors.New("it uses a grant that has ended")
+			}
+			checked.endBy(cause)
 		}
 		if !ok || g.Key != o.Author && g.Role != schema.Founder || !g.WorksIn(o.Partition) {
-			return nil, errors.New("it uses a grant that is unknown, or not its author's")
+			return checked, errors.New("it uses a grant that is unknown, or not its author's")
 		}
 		held = append(held, g.Held)
 	}
 	a := &act{Act: authority.Act{Partition: o.Partition}, body: grants}
 	managed, err := l.resolveAct(a, l.catalog())
 	if err != nil {
-		return nil, err
+		return checked, err
 	}
-	return a.Makes, allowAct(l.catalog(), op.KindGrants, managed, held)
+	checked.made = a.Makes
+	return checked, allowAct(l.catalog(), op.KindGrants, managed, held)
 }
 
 // whyUnusable says why a new operation in a partition could not use a grant.
-func (l *Ledger) whyUnusable(id authority.GrantID, partition string) string {
+func (l *Ledger) whyUnusable(id authority.GrantID, partition string) authority.Cause {
 	cause := l.authority.BlameGrant(id)
 	if cause.By == 0 {
 		cause = authority.Cause{Used: id, Ended: id, By: l.authority.Proof(id, partition)}
 	}
-	return l.describe(cause)
+	return cause
 }

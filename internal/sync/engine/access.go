@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -55,7 +56,9 @@ func (e *Engine) reviewAccess() {
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
 	// A device that knew of no grant has been taking every group.
 	gained := before.allowed() && !covers(before.scope, e.own.scope)
+	e.credentials = map[string]credential{}
 	for _, l := range e.links {
+		l.credentialsDue = true
 		if gained {
 			l.readAgain()
 		}
@@ -91,24 +94,45 @@ func (l *link) judge() {
 	if !l.permit.sameAs(before) {
 		l.sendAgain()
 		l.updateShared()
+		e.news = true
 	}
 }
 
+// onCredentials keeps what shows that the peer is a member, or once was, for as long as there is room.
 func (l *link) onCredentials(m *wire.Credentials) error {
-	if l.credentialsShown {
-		return errors.New("credentials for a second time")
+	l.credentialsSeen++
+	if l.credentialsSeen > wire.MaxGranted {
+		return errors.New("too many credentials")
 	}
-	l.credentialsShown = true
 	e := l.engine
+	l.source.Waste += len(m.Ops)
 	verified, err := e.verifyCredentials(m.Ops)
 	if err != nil {
 		return err
 	}
-	if !l.permit.member && e.history.Access(l.peer.Key, l.hello.Rules, verified).Member {
-		l.credentials = verified
+	all := slices.Clone(l.credentials)
+	for _, v := range verified {
+		if !slices.ContainsFunc(all, func(kept op.Verified) bool { return kept.Op().ID == v.Op().ID }) {
+			all = append(all, v)
+		}
+	}
+	if len(all) == len(l.credentials) || !canKeep(all) {
+		return nil
+	}
+	if access := e.history.Access(l.peer.Key, l.hello.Rules, all); access.Member || access.Until != 0 {
+		l.credentials = all
 		l.judge()
 	}
 	return nil
+}
+
+// canKeep bounds a link's credentials in all to what one message may have.
+func canKeep(credentials []op.Verified) bool {
+	size := 0
+	for _, v := range credentials {
+		size += v.Op().Size()
+	}
+	return len(credentials) <= wire.MaxCredentials && size <= limit.OpBytes
 }
 
 func (e *Engine) verifyCredentials(fullForms [][]byte) ([]op.Verified, error) {
@@ -135,21 +159,67 @@ func canShow(credentials [][]byte) bool {
 	return len(credentials) > 0 && len(credentials) <= wire.MaxCredentials && size <= limit.OpBytes
 }
 
-// showCredentials answers a refusal with this device's grants, in case the peer has yet to hear of
-// them. They are part of the database, so a peer must first show that it has been let in.
+// A credential is the operations that made one of this device's grants, and the hash of the last.
+type credential struct {
+	ops    [][]byte
+	digest [32]byte
+}
+
+// credentialFor is for this device's grant in a group, or for its earliest grant if that is the
+// root. It has no operations if there is none that can be shown.
+func (e *Engine) credentialFor(partition string) credential {
+	c, known := e.credentials[partition]
+	if known {
+		return c
+	}
+	if partition == schema.Root {
+		c.ops = e.history.Credentials()
+	} else {
+		c.ops = e.history.Granted(e.config.Key, partition, 0)
+	}
+	if canShow(c.ops) {
+		c.digest = sha256.Sum256(c.ops[len(c.ops)-1])
+	} else {
+		c.ops = nil
+	}
+	e.credentials[partition] = c
+	return c
+}
+
+// showCredentials shows this device's grants to a peer that lets it read less than they allow.
+// The peer may not have heard of them, or may know that they have ended, and will then say how.
+// They are part of the database, so a peer must first show that it has been let in.
 func (l *link) showCredentials() {
 	e := l.engine
-	if !l.refused || l.showedOurs {
+	if !l.credentialsDue {
 		return
 	}
 	knownOrProved := l.permit.member || l.provedInsider && !l.permit.allowed()
 	if !knownOrProved && (e.history.Len() > 0 || !l.peer.Dialled) {
 		return
 	}
-	if ops := e.history.Credentials(); canShow(ops) {
-		l.out.add(&wire.Credentials{Ops: ops})
+	l.credentialsDue = false
+	if l.refusal != "" {
+		l.show(e.credentialFor(schema.Root))
+		l.showedOurs = true
 	}
-	l.showedOurs = true
+	view := l.list.View()
+	if view == nil {
+		return
+	}
+	for _, group := range e.own.scope.Groups {
+		isLeftOut := l.asked.Has(group) && !view.Scope().Has(group)
+		if isLeftOut && len(l.shown) < wire.MaxGranted {
+			l.show(e.credentialFor(group))
+		}
+	}
+}
+
+func (l *link) show(c credential) {
+	if c.ops != nil && len(l.shown) < wire.MaxGranted && !slices.Contains(l.shown, c.digest) {
+		l.shown = append(l.shown, c.digest)
+		l.out.add(&wire.Credentials{Ops: c.ops})
+	}
 }
 
 // insiderProof shows that sender has read the genesis, and is good only between these two keys.

@@ -106,6 +106,8 @@ type Engine struct {
 	generation, revivals uint64
 	follows              wire.Scope
 	own                  permit // what this device may read, as far as it knows
+	// credentials has what credentialFor has given in this generation.
+	credentials map[string]credential
 
 	outputs   []Output
 	refusals  []Output // for links that there was no room for
@@ -115,6 +117,7 @@ type Engine struct {
 	flushedAt time.Time
 	deadline  time.Time
 	counts    counts
+	news      bool // see TakeNews
 }
 
 // New makes an engine with no links.

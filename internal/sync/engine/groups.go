@@ -22,6 +22,9 @@ import (
 // So a reader asks for one group alone, once, when a peer withholds a group that both seem to
 // follow. And it declines a former member's list of a group that it knows not to be its own,
 // or it would fetch again what its user has dropped.
+//
+// A device that is narrowed to a group which it has lost is always asking for that group alone.
+// Once it has read that list, it asks for the root alone, where it may have more to hear.
 
 // An inquiry is how far a reader has come in asking for one group alone.
 type inquiry uint8
@@ -30,6 +33,8 @@ const (
 	notInquiring inquiry = iota
 	inquirySent          // the list that is open, if any, is still the usual one
 	inquiryOpen          // the list for that group has started
+	rootSent             // as inquirySent, for the root alone
+	rootOpen             // that list has started, and is read until the peer starts another
 )
 
 // groupReading is a reader's state that only a database with groups needs.
@@ -48,9 +53,10 @@ type groupReading struct {
 	inquired []string // the groups that have been asked for alone, and have not been listed since
 }
 
-// showGrants sends the grants of a member of several groups that come in the list with these terms.
+// showGrants sends the reader's grants that come in the list with these terms. It may know of
+// others, which it has lost since, and so not be taking every group as a newcomer does.
 func (l *link) showGrants(terms feed.Terms) {
-	if terms.Until != 0 || len(l.permit.scope.Groups) < 2 {
+	if terms.Until != 0 || l.permit.scope.All {
 		return
 	}
 	for _, group := range terms.View.Scope().Groups {
@@ -106,9 +112,16 @@ func (l *link) follow(scope wire.Scope) (changed bool) {
 // noteScope takes in the start of a list.
 func (l *link) noteScope(start *wire.Start) {
 	l.outgrown = false
-	if l.inquiry != notInquiring {
+	switch l.inquiry {
+	case inquirySent, inquiryOpen:
 		l.inquiry = inquiryOpen
 		return
+	case rootSent:
+		l.inquiry, l.levelWith = rootOpen, wire.Scope{}
+		return
+	case rootOpen:
+		l.inquiry = notInquiring
+		l.follow(l.engine.follows)
 	}
 	e := l.engine
 	l.levelWith = l.levelWith.Intersect(start.Scope)
@@ -126,12 +139,21 @@ func (l *link) noteScope(start *wire.Start) {
 
 // reviewScope begins or ends an inquiry, once the list that is open has been read to its end.
 func (l *link) reviewScope() {
-	if l.list.View() == nil || !l.list.CaughtUp() || l.inquiry == inquirySent {
+	if l.list.View() == nil || !l.list.CaughtUp() {
 		return
 	}
 	if l.inquiry == inquiryOpen {
 		l.inquiry = notInquiring
 		l.follow(l.engine.follows)
+		return
+	}
+	if l.inquiry != notInquiring {
+		return
+	}
+	isNarrowedToOne := len(l.engine.follows.Groups) == 1 && l.asked.Equal(l.engine.follows)
+	if l.refusal != "" && isNarrowedToOne && l.list.View().Scope().Equal(l.asked) {
+		l.follow(wire.Scope{})
+		l.inquiry = rootSent
 		return
 	}
 	listed := l.list.View().Scope()

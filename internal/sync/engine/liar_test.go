@@ -220,7 +220,7 @@ func TestBreakingARuleClosesTheLink(t *testing.T) {
 		"credit for the future":       {&wire.Credit{Done: 9}},
 		"a pull of the future":        {&wire.PullFull{Entry: 9}},
 		"ids of the future":           {&wire.Identify{Run: wire.Run{First: 9, Count: 1}}},
-		"credentials twice":           {&wire.Credentials{}, &wire.Credentials{}},
+		"credentials too often":       slices.Repeat([]wire.Message{&wire.Credentials{}}, wire.MaxGranted+1),
 	} {
 		net := syncnet.New(t, syncnet.Lossless)
 		victim, liar := net.Add(), net.Add()

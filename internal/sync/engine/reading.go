@@ -31,9 +31,11 @@ type reading struct {
 	ours     []wire.Name // operations of this device's key that the peer had, and that may not be held here
 
 	refusal       string // why the peer will not let us read, or only so far
-	refused       bool   // it has opened no list
 	provedInsider bool   // its refusal showed that it has read the genesis
-	showedOurs    bool   // we have shown it our credentials
+	showedOurs    bool   // we have answered a refusal with our credentials
+
+	credentialsDue bool       // its list or our grants have changed since we last looked for any to show
+	shown          [][32]byte // the digests of those that it has been shown
 
 	resuming bool      // it has been unchoked, and is being opened afresh
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
@@ -120,6 +122,7 @@ func (l *link) voidList() {
 	l.source.Void()
 	l.list.Void()
 	l.shared, l.quiet = nil, nil
+	l.engine.news = true
 }
 
 func (l *link) onRefuse(m *wire.Refuse) error {
@@ -129,7 +132,7 @@ func (l *link) onRefuse(m *wire.Refuse) error {
 	e := l.engine
 	l.voidList()
 	l.list.Unchoke()
-	l.refused, l.refusal = true, m.Reason
+	l.refusal, l.credentialsDue = m.Reason, true
 	if m.Reason == "" {
 		l.refusal = "no reason was given"
 	}
@@ -151,7 +154,8 @@ func (l *link) onStart(m *wire.Start) error {
 	}
 	l.updateShared()
 	l.noteScope(m)
-	l.started, l.refused, l.refusal, l.ours = true, false, m.Notice, m.Yours
+	l.started, l.refusal, l.ours = true, m.Notice, m.Yours
+	l.credentialsDue = true
 	l.source.WrongStart, l.source.Unjudged = false, false
 	l.reopenLag = time.Duration(l.engine.random.Int64N(int64(limit.PassedPatience)))
 	return nil

@@ -20,9 +20,9 @@ type sending struct {
 	// wantsChanged is set until the peer's permit has been worked out for that.
 	wantsChanged bool
 
-	credentials      []op.Verified // that made the peer a member here
-	credentialsShown bool
-	grantsShown      []string // the groups for which the peer has been sent a Granted
+	credentials     []op.Verified // that show the peer to be a member, or a former one
+	credentialsSeen int           // the number of Credentials messages
+	grantsShown     []string      // the groups for which the peer has been sent a Granted
 
 	// answered is set once the peer has had a Start or a Refuse that no Again has followed.
 	answered bool

@@ -45,6 +45,14 @@ func (e *Engine) Peers() []PeerStatus {
 	return peers
 }
 
+// TakeNews reports whether, since the last call, a peer has begun or refused a list, or has
+// gained or lost a right. All else in a PeerStatus can wait for a little.
+func (e *Engine) TakeNews() bool {
+	news := e.news
+	e.news = false
+	return news
+}
+
 func (l *link) status() PeerStatus {
 	status := PeerStatus{
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member,

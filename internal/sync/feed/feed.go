@@ -77,6 +77,7 @@ type list struct {
 	open    bool
 	first   uint64    // the number of its first entry
 	done    uint64    // the reader needs nothing before this entry
+	saved   uint64    // and has fsynced those before this one, as it last said
 	limit   uint64    // the reader's latest credit is for the entries before this one
 	stopped bool      // and gave no window at all
 	cursor  dag.Index // the next operation to consider
@@ -182,18 +183,24 @@ func (f *Feed) OnCredit(m *wire.Credit) error {
 	f.done = max(f.done, m.Done)
 	f.limit = max(f.told.end, m.Done+m.Window)
 	f.stopped = m.Window == 0
-	// Before Level the reader may lack something that the list has left out. A list that ends
-	// early leaves out heads too.
-	isWhole := f.phase == live && !f.stale && f.Until == 0
-	if isWhole && m.Saved >= f.levelEntry && m.Saved > f.first {
-		upTo := max(f.levelIndex, f.told.indexOf(m.Saved-1))
-		if f.acked.view == f.View {
-			upTo = max(upTo, f.acked.upTo)
-		}
-		f.acked = acknowledgement{f.View, upTo}
-	}
+	f.saved = m.Saved
+	f.acknowledge()
 	f.told.forgetBefore(f.done - min(f.done, wire.MaxDistance))
 	return nil
+}
+
+// acknowledge works out what the reader's last word covers. Before Level the reader may lack
+// something that the list has left out. A list that ends early leaves out heads too.
+func (f *Feed) acknowledge() {
+	isWhole := f.phase == live && !f.stale && f.Until == 0
+	if !isWhole || f.saved < f.levelEntry || f.saved <= f.first {
+		return
+	}
+	upTo := max(f.levelIndex, f.told.indexOf(f.saved-1))
+	if f.acked.view == f.View {
+		upTo = max(upTo, f.acked.upTo)
+	}
+	f.acked = acknowledgement{f.View, upTo}
 }
 
 // Acked says that the reader has fsynced every operation in the view up to that index, but for
@@ -391,6 +398,7 @@ func (f *Feed) AppendBatch(frame []byte) []byte {
 	if f.phase == levelDue {
 		frame = new(wire.Level).Append(frame)
 		f.phase, f.levelEntry = live, f.announced
+		f.acknowledge() // If no entry has come since its last Credit, the reader will not send another.
 	}
 	return frame
 }

@@ -55,12 +55,13 @@ type List struct {
 
 // A listing is the state that Start and Void reset.
 type listing struct {
-	view    *names.View // nil if no list is open
-	guessed bool        // it was started at a guess
-	first   uint64
-	head    uint64
-	level   uint64 // the number of entries before Level, or zero if that has not come
-	backlog uint64 // as the sender last claimed
+	view     *names.View // nil if no list is open
+	guessed  bool        // it was started at a guess
+	first    uint64
+	head     uint64
+	levelled bool   // Level has come
+	level    uint64 // the number of entries before it
+	backlog  uint64 // as the sender last claimed
 
 	// indexes has the low bits of each entry's Index, for as far back as a parent may lie. It has
 	// zero for an entry that was not held when it was listed or checked.
@@ -198,8 +199,10 @@ func (l *List) OnLevel() error {
 		return errNoList
 	}
 	if !l.CaughtUp() {
-		l.level = l.cells.End()
+		l.levelled, l.level = true, l.cells.End()
 	}
+	l.backlog = 0
+	l.noteLength()
 	return nil
 }
 
@@ -382,7 +385,7 @@ func (l *List) HeadOp() *missing.Op {
 }
 
 // CaughtUp reports whether all that the sender had when it sent Level is settled here.
-func (l *List) CaughtUp() bool { return l.level != 0 && l.cells.First() >= l.level }
+func (l *List) CaughtUp() bool { return l.levelled && l.cells.First() >= l.level }
 
 // Drained reports whether every entry so far is settled and checked.
 func (l *List) Drained() bool { return l.cells.Len() == 0 }

@@ -23,7 +23,7 @@ const (
 	MaxSamples     = 256                    // in a Locate or a Checkpoints
 	MaxTips        = 4096                   // in one part of Tips
 	MaxCredentials = 64                     // operations in a Credentials or a Granted
-	MaxGranted     = 16                     // Granted messages on one link
+	MaxGranted     = 16                     // Granted messages on one link, and likewise Credentials
 	MaxRuns        = 4096                   // in a Pull
 	MaxEntries     = 1024                   // in an Entries, an Identify or an IDs
 	MaxWanted      = 1024                   // ids in a WantAncestors

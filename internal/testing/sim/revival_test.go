@@ -2,32 +2,29 @@ package sim
 
 import (
 	"slices"
-
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // A founder withdraws two revocations, one just after the other, and then writes. Its only peer saves
 // all that, and stays linked. The write must come to be acknowledged.
-func TestBugAnAcknowledgementThatCrossesARevivalIsNeverRepeated(t *testing.T) {
-	knownbug.Expect(t, "ack-lost-after-revival")
+func TestAnAcknowledgementThatCrossesARevivalStillCounts(t *testing.T) {
 	for name, gap := range map[string]time.Duration{"control": time.Second, "in quick succession": 20 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			for lead := time.Duration(0); lead < time.Second; lead += 100 * time.Millisecond {
-				ackLostAfterRevival(t, lead, gap)
+				writeAfterRevivals(t, lead, gap)
 			}
 		})
 	}
 }
 
 // Lead is how long before the withdrawals the founder last wrote, which sets when the peer sends its credit.
-func ackLostAfterRevival(t *testing.T, lead, gap time.Duration) {
+func writeAfterRevivals(t *testing.T, lead, gap time.Duration) {
 	w := newWorld(1, simnet.Path{Delay: 5 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	w.costs = LaptopCosts

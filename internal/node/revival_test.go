@@ -7,13 +7,11 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The founder withdraws two revocations, one just after the other, each of which brings a leftover back, and then
 // writes. Its peer saves all that. The acknowledgement comes while the list is waiting to end with its heads again.
-func TestBugAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
-	knownbug.Expect(t, "ack-lost-after-revival")
+func TestAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
 	a := foundHost(t)
 	peer := a.enrol()
 	for round := range 3 { // In case a busy machine lets the list end in time.

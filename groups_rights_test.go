@@ -1,0 +1,239 @@
+package tidewatch_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// These tests hold that a device reads all that its grants allow, and hears when they have ended.
+
+const stock = `INSERT INTO supplies (org, shelter_org, shelter, item) VALUES ('south', 'north', 'gym', ?)`
+
+// await waits until a replica shows an operation.
+func await(t *testing.T, db *tidewatch.DB, written tidewatch.Result) {
+	must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*written.Op}}))
+}
+
+// A volunteer was enrolled by a coordinator, who is then revoked with a cut that cancels the volunteer's grant.
+func TestAVolunteerHearsThatItsGrantInAGroupIsCancelled(t *testing.T) {
+	for name, hubHasGrant := range map[string]bool{"the hub has the grant": true, "the hub never took it": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCounty(t)
+			coordinator, _ := c.enrol("coordinator", "south")
+			if !hubHasGrant {
+				must(0, c.hub.Pause())
+			}
+			dir := t.TempDir()
+			must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "volunteer", Scope: "south"}))
+			phone := c.open(dir, tidewatch.Options{Peers: must(coordinator.Status()).Addrs})
+			must(0, phone.Ready(t.Context()))
+			write := must(phone.Exec(t.Context(), stock, "cots"))
+			if hubHasGrant {
+				await(t, c.hub, write)
+				must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
+				eventually(t, "the phone is linked to the hub", func() bool { return len(must(phone.Status()).Peers) == 2 })
+			}
+			must(0, coordinator.Close())
+
+			must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: coordinator.Key(), KeepNone: true}))
+			secret := must(c.hub.Exec(t.Context(), `UPDATE shelters SET capacity = 90`))
+			must(0, c.hub.Resume())
+			must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
+			within(t, 20*time.Second, "the phone hears", func() bool { return must(phone.Op(t.Context(), *write.Op)).Status == tidewatch.Cancelled })
+			if second(phone.Exec(t.Context(), stock, "water")) == nil {
+				t.Error("the phone goes on taking writes")
+			}
+			if second(phone.Op(t.Context(), *secret.Op)) == nil {
+				t.Error("the phone has read beyond the revocation")
+			}
+		})
+	}
+}
+
+// A lead's grant was made in the south, so its revocation is there too,
+// which a list to a member of the north does not cover.
+func TestAMemberHearsThatItsOtherGrantFellInItsGroup(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE ROLE lead GRANTED BY founder ALLOWANCE 100 MB; CREATE ROLE clerk GRANTED BY lead ALLOWANCE 1 MB;
+		CREATE TABLE tasks (org TEXT, id TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
+		CREATE POLICY anything ON tasks USING (has_role('clerk', org));`
+	dir := t.TempDir()
+	c := &county{t: t, id: must(tidewatch.Init(dir, schema))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	c.grant(must(tidewatch.DeviceKey(t.TempDir())), "clerk", "south") // so that the lead's grant is in the group
+	lead, _ := c.enrol("lead", "south")
+	phone, _ := c.enrol("clerk", "north")
+	must(lead.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "clerk", Scope: "south"}))
+	eventually(t, "the phone follows both groups", follows(t, phone, "north", "south"))
+
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: lead.Key(), KeepNone: true}))
+	within(t, 20*time.Second, "the phone has lost the south", follows(t, phone, "north"))
+}
+
+// A clerk who has never written loses its grant with its lead's, in a database without groups.
+func TestADeviceWhoseGrantFallsHearsOfItAndIsNoLongerSynced(t *testing.T) {
+	const schema = `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk GRANTED BY lead;
+		CREATE TABLE notes (id TEXT PRIMARY KEY); CREATE POLICY anything ON notes USING (has_role('clerk'));`
+	// The cases differ in how long the link has been quiet, and so in when the phone last looked at its peers.
+	for quiet := 2500 * time.Millisecond; quiet <= 4500*time.Millisecond; quiet += 500 * time.Millisecond {
+		t.Run(fmt.Sprint(quiet), func(t *testing.T) {
+			t.Parallel()
+			dir, phoneDir := t.TempDir(), t.TempDir()
+			c := &county{t: t, id: must(tidewatch.Init(dir, schema))}
+			c.hub = c.open(dir, tidewatch.Options{})
+			lead, _ := c.enrol("lead", "*")
+			must(lead.Exec(t.Context(), `INSERT INTO notes VALUES ('stolen')`))
+			await(t, c.hub, must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(phoneDir)), Role: "clerk", Scope: "*"})))
+			must(0, lead.Close())
+			phone := c.open(phoneDir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+			must(0, phone.Ready(t.Context()))
+
+			time.Sleep(quiet)
+			must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: lead.Key(), KeepNone: true}))
+			must(c.hub.Exec(t.Context(), `INSERT INTO notes VALUES ('never sent')`))
+			within(t, 10*time.Second, "the phone is refused", func() bool {
+				s := must(phone.Status())
+				return len(s.Peers) == 1 && s.Peers[0].Refusal != ""
+			})
+			within(t, 8*time.Second, "the phone is not synced", func() bool { return !must(phone.Status()).Synced })
+			within(t, 20*time.Second, "the thief's row has gone", func() bool { return len(must(phone.Query(t.Context(), `SELECT * FROM notes`)).Rows) == 0 })
+		})
+	}
+}
+
+// Two volunteers of north are each also enrolled in south, by a different coordinator, and the coordinators
+// have not met. The volunteers are members of both groups, and are linked to each other.
+func TestTwoMembersOfTwoGroupsTradeTheSecond(t *testing.T) {
+	c := newCounty(t)
+	dirs := []string{t.TempDir(), t.TempDir()}
+	for _, dir := range dirs {
+		c.grant(must(tidewatch.DeviceKey(dir)), "volunteer", "north")
+	}
+	first, _ := c.enrol("coordinator", "*")
+	other, _ := c.enrol("coordinator", "*")
+	eventually(t, "the coordinators are level", func() bool { return must(first.Status()).Position == must(other.Status()).Position })
+	must(0, c.hub.Close())
+
+	var phones []*tidewatch.DB
+	for i, coordinator := range []*tidewatch.DB{first, other} {
+		must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: "south"}))
+		phone := c.open(dirs[i], tidewatch.Options{Peers: must(coordinator.Status()).Addrs})
+		must(0, phone.Ready(t.Context()))
+		must(0, coordinator.Close())
+		must(phone.Exec(t.Context(), stock, fmt.Sprint(i)))
+		phones = append(phones, phone)
+	}
+
+	must(0, phones[0].AddPeer(must(phones[1].Status()).Addrs[0]))
+	items := func(db *tidewatch.DB) int { return len(must(db.Query(t.Context(), `SELECT item FROM supplies`)).Rows) }
+	within(t, convergence, "two linked members of south converge", func() bool { return items(phones[0]) == 2 && items(phones[1]) == 2 })
+}
+
+// A volunteer of south has been promoted to coordinator, and runs with --follow south. Revoking it takes one
+// operation in south, and then one in the root.
+func TestANarrowedDeviceHearsTheLastOfItsRevocations(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "south", "south")
+	promoted := must(c.hub.Grant(t.Context(), tidewatch.Grant{Key: phone.Key(), Role: "coordinator", Scope: "south"}))
+	must(phone.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*promoted.Op}}))
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	within(t, 20*time.Second, "the phone follows no group", func() bool { return len(tasksOf(t, phone).Groups) == 0 })
+}
+
+// A device has a grant in south, and a later one in the root. It has heard the root's revocation before its link is made.
+func TestARevokedDeviceAsksForItsOtherGroupOnANewLink(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "south")
+	c.grant(phone.Key(), "coordinator", "north")
+	within(t, 20*time.Second, "the phone follows both groups", follows(t, phone, "north", "south"))
+	must(0, phone.Pause())
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	var file bytes.Buffer
+	must(0, c.hub.Export(t.Context(), &file, must(phone.Holdings())))
+	must(phone.Import(t.Context(), &file, 0, nil))
+	must(c.hub.Exec(t.Context(), `UPDATE shelters SET capacity = 90`)) // so the hub has no head that the phone may be told of
+	must(0, phone.Resume())
+	within(t, 20*time.Second, "the phone follows no group", func() bool { return len(tasksOf(t, phone).Groups) == 0 })
+}
+
+// A peer first acknowledges the root and north, and later follows south too, and saves the write there.
+func TestAnAcknowledgementCountsWhenOnlyItsScopeHasGrown(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*", "north")
+	write := *must(addTask(t, c.hub, "south", "second")).Op
+	last := *must(addTask(t, c.hub, "north", "second")).Op
+	within(t, 30*time.Second, "the north is acknowledged", func() bool { return len(must(c.hub.Op(t.Context(), last)).AckedBy) > 0 })
+
+	must(0, laptop.Close())
+	laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	must(laptop.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{write}}))
+	within(t, 15*time.Second, "every write is acknowledged", func() bool { return must(c.hub.Status()).Unacknowledged == 0 })
+}
+
+// slowLink is an address that leads to another, and brings back so many bytes a second.
+func slowLink(t *testing.T, to string, perSecond int) string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go func() { io.Copy(far, near); far.Close() }()
+			go func() {
+				defer near.Close()
+				b := make([]byte, 1024)
+				for {
+					n, err := far.Read(b)
+					if _, werr := near.Write(b[:n]); err != nil || werr != nil {
+						return
+					}
+					time.Sleep(time.Duration(n) * time.Second / time.Duration(perSecond))
+				}
+			}()
+		}
+	}()
+	return l.Addr().String()
+}
+
+// A volunteer has been moved from north to south, and has written there. Its phone is restored from a backup that
+// was made before the move. The hub delivers 50 kB a second throughout, so the phone must wait for it.
+func TestARestoredDeviceWaitsForTheGroupThatItWasMovedTo(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("volunteer", "north")
+	must(0, phone.Close())
+	backup := t.TempDir() + "/backup"
+	must(0, os.CopyFS(backup, os.DirFS(dir)))
+
+	c.fill("south", 2500)
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	c.grant(phone.Key(), "volunteer", "south")
+	must(c.hub.Exec(t.Context(), `UPDATE tasks SET title = hex(randomblob(90)) WHERE org = 'south' AND CAST(id AS INTEGER) % 4 = 0`))
+	phone = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	eventually(t, "the phone has moved", follows(t, phone, "south"))
+	own := *must(phone.Exec(t.Context(), stock, "cots")).Op
+	must(c.hub.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{own}}))
+	must(0, phone.Close())
+
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	defer cancel()
+	phone = c.open(backup, tidewatch.Options{Peers: []string{slowLink(t, must(c.hub.Status()).Addrs[0], 50_000)}})
+	must(0, phone.Ready(ctx))
+	if second(phone.Op(ctx, own)) != nil {
+		t.Errorf("it is ready without its own write, though the hub has sent it %d bytes and is still sending", must(phone.Status()).Peers[0].BytesIn)
+	}
+}
