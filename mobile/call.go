@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
@@ -121,6 +120,7 @@ func (w *response) WriteHeader(status int) {
 
 // ServeApp serves the web app in a folder, with the API, on a loopback port until
 // Close. It returns a link that signs a web view in, once. Call it again for another link.
+// Any app on the phone can fetch the folder's files, so one that holds the replica's is refused.
 func (r *Replica) ServeApp(dir string) (string, error) {
 	app, err := r.startApp(dir)
 	if err != nil {
@@ -145,11 +145,15 @@ func (r *Replica) startApp(dir string) (servedApp, error) {
 	if app, ok := r.apps[dir]; ok {
 		return app, nil
 	}
+	files, err := api.AppFiles(dir, r.dir)
+	if err != nil {
+		return servedApp{}, &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: err.Error()}
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return servedApp{}, err
 	}
-	app := servedApp{api.New(r.db, api.Config{Token: r.token, App: os.DirFS(dir)}), listener.Addr().String()}
+	app := servedApp{api.New(r.db, api.Config{Token: r.token, App: files}), listener.Addr().String()}
 	server := &http.Server{Handler: app.handler, ReadHeaderTimeout: 10 * time.Second}
 	go server.Serve(listener)
 	context.AfterFunc(r.life, func() { server.Close() })

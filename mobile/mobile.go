@@ -58,6 +58,7 @@ func NewOptions() *Options { return new(Options) }
 // A Replica is an open database.
 type Replica struct {
 	db    *tidewatch.DB
+	dir   string
 	stale bool
 	api   http.Handler
 	token string // the API's, which no other process learns
@@ -89,7 +90,7 @@ func Open(dir string, options *Options) (*Replica, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	r := &Replica{db: db, stale: options.Stale, token: rand.Text(), apps: map[string]servedApp{}}
+	r := &Replica{db: db, dir: dir, stale: options.Stale, token: rand.Text(), apps: map[string]servedApp{}}
 	r.api = api.New(db, api.Config{Token: r.token})
 	r.life, r.end = context.WithCancel(context.Background())
 	return r, nil

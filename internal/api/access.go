@@ -38,6 +38,7 @@ func ParseOrigin(text string) (string, error) {
 // its own Origin, and one that rebinds its name to this address sends that
 // name as the Host.
 func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
+	s.applyRun(w, r)
 	if !s.knownHost(r.Host) {
 		return errorf(tidewatch.ErrForbidden, "the API is not served under the name %q; use its address, or allow the name with --api-host", r.Host)
 	}

@@ -28,6 +28,10 @@ import (
 type Config struct {
 	// Token allows every call. [ReadOnlyToken] derives one that only reads.
 	Token string
+	// Run, if set, lets clients tell this server from whoever has its port later.
+	Run Run
+	// LoginsEndWithRun has login codes stand for the run's tokens, in place of those that last.
+	LoginsEndWithRun bool
 	// Hosts is the names that clients may reach the API by, besides localhost
 	// and IP addresses.
 	Hosts []string
@@ -40,12 +44,13 @@ type Config struct {
 
 type server struct {
 	Config
-	db            *tidewatch.DB
-	mux           *http.ServeMux
-	hrana         *hrana.Server
-	logins        logins
-	shared        sync.Map // each open *sharedStream, by its random id
-	readOnlyToken string
+	db               *tidewatch.DB
+	mux              *http.ServeMux
+	hrana            *hrana.Server
+	logins           logins
+	shared           sync.Map // each open *sharedStream, by its random id
+	readOnlyToken    string
+	readOnlyRunToken string
 }
 
 // A handler that has not begun its answer returns its error.
@@ -62,6 +67,7 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &server{Config: c, db: db, mux: http.NewServeMux(), hrana: hrana.NewServer(db), readOnlyToken: ReadOnlyToken(c.Token)}
+	s.readOnlyRunToken = ReadOnlyToken(c.Run.Token)
 	for _, r := range s.readRoutes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
 	}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
@@ -64,4 +66,56 @@ func (s *server) appFile(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	return errorf(tidewatch.ErrNotFound, "the app has no file %s", name)
+}
+
+// AppFiles returns a folder for [Config.App]. Anyone may fetch what is in it, so it
+// refuses one that holds the replica's own folder.
+func AppFiles(dir, replicaDir string) (fs.FS, error) {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return nil, fmt.Errorf("%s is a file; give the folder that holds index.html", dir)
+	}
+	if encloses(info, replicaDir) {
+		return nil, fmt.Errorf("anyone may fetch the files in %s, and the replica's key is among them; put the app in a folder of its own", dir)
+	}
+	return publicDir{dir, replicaDir}, nil
+}
+
+// encloses reports whether a path is in a folder, or would be once it is made.
+func encloses(folder fs.FileInfo, path string) bool {
+	path, _ = filepath.Abs(path)
+	for ; ; path = filepath.Dir(path) {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, folder) {
+			return true
+		}
+		if path == filepath.Dir(path) {
+			return false
+		}
+	}
+}
+
+// A publicDir is a folder out of which no symbolic link leads. It is opened and checked
+// for each file, since a build tool may replace the whole folder.
+type publicDir struct{ path, replicaDir string }
+
+func (d publicDir) Open(name string) (fs.File, error) {
+	root, err := os.OpenRoot(d.path)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	info, err := root.Stat(".")
+	if err != nil {
+		return nil, err
+	}
+	if encloses(info, d.replicaDir) {
+		return nil, fs.ErrPermission
+	}
+	return root.Open(name)
 }

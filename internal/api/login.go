@@ -64,9 +64,12 @@ type loginRequest struct {
 
 // newLogin never makes a code that is worth more than the caller's own token.
 func (s *server) newLogin(r *http.Request, in loginRequest) (any, error) {
-	token := s.readOnlyToken
-	if bears(r, s.Token) && !in.ReadOnly {
-		token = s.Token
+	token := s.Token
+	if s.LoginsEndWithRun {
+		token = s.Run.Token
+	}
+	if !bears(r, s.Token) || in.ReadOnly {
+		token = ReadOnlyToken(token)
 	}
 	code, err := s.logins.issue(token, time.Now())
 	return Login{code}, err

@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -101,43 +99,3 @@ func (g *globals) token() (string, error) {
 	defer lock.Close()
 	return replica.EnsureToken(folder)
 }
-
-// appFiles returns the files to serve for --app, or nil if there is no app.
-func appFiles(dir, replicaDir string) (fs.FS, error) {
-	if dir == "" {
-		return nil, nil
-	}
-	info, err := os.Stat(dir)
-	if err != nil {
-		return nil, err
-	}
-	if !info.IsDir() {
-		return nil, fmt.Errorf("%s is a file; give the folder that holds index.html", dir)
-	}
-	if encloses(info, replicaDir) {
-		return nil, fmt.Errorf("anyone may fetch the files in %s, and the replica's key is among them; put the app in a folder of its own", dir)
-	}
-	return publicDir(dir), nil
-}
-
-// encloses reports whether a path is in a folder, or would be once it is made.
-func encloses(folder fs.FileInfo, path string) bool {
-	path, _ = filepath.Abs(path)
-	for ; ; path = filepath.Dir(path) {
-		if resolved, err := filepath.EvalSymlinks(path); err == nil {
-			path = resolved
-		}
-		if info, err := os.Stat(path); err == nil && os.SameFile(info, folder) {
-			return true
-		}
-		if path == filepath.Dir(path) {
-			return false
-		}
-	}
-}
-
-// A publicDir is a folder out of which no symbolic link leads. It is opened for
-// each file, since a build tool may replace the whole folder.
-type publicDir string
-
-func (d publicDir) Open(name string) (fs.File, error) { return os.OpenInRoot(string(d), name) }

@@ -62,7 +62,7 @@ func TestConsoleLink(t *testing.T) {
 			if strings.Contains(announced+printed, login.Token) {
 				t.Error("the token was printed")
 			}
-			if own, _ := os.ReadFile(filepath.Join(dir, "api-token")); strings.Contains(string(own), login.Token) != served {
+			if own, _ := os.ReadFile(filepath.Join(dir, client.RunFile)); strings.Contains(string(own), login.Token) != served {
 				t.Error("the link is not to the replica's own serve")
 			}
 		})

@@ -116,14 +116,30 @@ func (f *serveFlags) checkPrefix(db *tidewatch.DB) error {
 	return nil
 }
 
+// apiConfig lacks only the token, which may not have been made yet.
+func (f *serveFlags) apiConfig(dir string) (c api.Config, err error) {
+	c = api.Config{Run: api.NewRun(), Hosts: f.apiHosts, Origins: f.origins, Logger: f.options.Logger}
+	// A page goes on calling its port after we have stopped, when anyone may have it.
+	// Only one that can find us there again has any use for a token that lasts.
+	_, port, _ := net.SplitHostPort(f.api)
+	c.LoginsEndWithRun = port == "0" || port == ""
+	if f.app == "" {
+		return c, nil
+	}
+	if c.App, err = api.AppFiles(f.app, dir); err != nil {
+		return c, fmt.Errorf("--app: %w", err)
+	}
+	return c, nil
+}
+
 func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.parse(g); err != nil {
 		return err
 	}
 	logger := f.options.Logger
-	app, err := appFiles(f.app, g.dir)
+	config, err := f.apiConfig(g.dir)
 	if err != nil {
-		return fmt.Errorf("--app: %w", err)
+		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -160,17 +176,16 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err != nil {
 		return err
 	}
-	token, err := replica.EnsureToken(folder)
-	if err != nil {
+	if config.Token, err = replica.EnsureToken(folder); err != nil {
 		return err
 	}
-	server.open(api.New(db, api.Config{Token: token, Hosts: f.apiHosts, Origins: f.origins, App: app, Logger: logger}))
+	server.open(api.New(db, config))
 	if err := server.listen(f.api); err != nil {
 		return fmt.Errorf("--api: %w", err)
 	}
 
 	addr := server.listener.Addr().String()
-	if err := disk.WriteFile(folder, client.AddrFile, []byte(addr+"\n")); err != nil {
+	if err := client.Publish(folder, addr, config.Run); err != nil {
 		logger.Warn("cannot write the API's address; other commands will not find this process", "error", err)
 	}
 	if err := announce(g, db, f, addr); err != nil {
@@ -181,7 +196,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	case <-ctx.Done():
 	}
 	logger.Info("stopping")
-	os.Remove(filepath.Join(g.dir, client.AddrFile))
+	_ = client.Unpublish(g.dir) // clients are ready for what a crash leaves
 	grace, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	server.Shutdown(grace) // lets answers to saved writes go out
@@ -191,6 +206,9 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 
 // open waits for another command to let go of the folder, but not for another serve.
 func (g *globals) open(ctx context.Context, o tidewatch.Options) (*tidewatch.DB, error) {
+	if _, err := os.Stat(filepath.Join(g.dir, client.AddrFile)); err == nil {
+		_ = client.ClearStale(g.dir) // Open reports a folder that is in use
+	}
 	for deadline := time.Now().Add(g.wait); ; {
 		db, err := tidewatch.Open(g.dir, o)
 		if !errors.Is(err, tidewatch.ErrLocked) {

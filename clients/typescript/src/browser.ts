@@ -7,6 +7,11 @@ export * from "./index.js";
 export interface SignInOptions extends Omit<Connection, "url" | "token"> {
   /** Stays signed in after the tab is closed. */
   remember?: boolean;
+  /**
+   * The origins that a link may name as the API's, such as `http://192.0.2.7:7401`. By default a page that a
+   * replica serves talks only to that replica, and any other page only to one on this machine.
+   */
+  apis?: string[];
 }
 
 const storageKey = "tidewatch.connection";
@@ -19,19 +24,39 @@ async function redeem(url: string, code: string): Promise<string> {
   return answer.token;
 }
 
+const isThisMachine = (url: URL) => /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(url.hostname);
+
+async function isReplica(origin: string): Promise<boolean> {
+  if (!origin.startsWith("http")) return false;
+  const response = await fetch(new URL("/readyz", origin)).catch((cause) => Promise.reject(classify(cause)));
+  const answer = await response.json().catch(() => null);
+  return answer?.ready === true || typeof answer?.error?.code === "string";
+}
+
+/** Says where to redeem a link's code. Anyone can make a link, so the API that it names is only a claim. */
+async function apiOf(link: URLSearchParams, apis?: string[]): Promise<string> {
+  const named = link.get("api");
+  if (named === null) return location.origin;
+  const url = new URL(named);
+  if (apis?.some((api) => new URL(api).origin === url.origin)) return url.origin;
+  if (await isReplica(location.origin)) return location.origin;
+  if (!apis && isThisMachine(url)) return url.origin;
+  throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list among its APIs`);
+}
+
 /**
  * Connects a page that was opened by the link from `tidewatch app`. It trades the
  * link's one-time code for a token, and keeps that for reloads.
  */
-export async function signIn({ remember, ...options }: SignInOptions = {}): Promise<Tidewatch> {
+export async function signIn({ remember, apis, ...options }: SignInOptions = {}): Promise<Tidewatch> {
   const storage = remember ? localStorage : sessionStorage;
   const link = new URLSearchParams(location.hash.slice(1)), code = link.get("code");
   // A link that is pasted into the app's own tab changes only the fragment.
   addEventListener("hashchange", () => location.hash.startsWith("#code=") && location.reload());
   if (code) {
     history.replaceState(null, "", location.pathname + location.search);
-    const url = link.get("api") ?? location.origin;
     try {
+      const url = await apiOf(link, apis);
       storage.setItem(storageKey, JSON.stringify({ url, token: await redeem(url, code) }));
     } catch (error) {
       if (!storage.getItem(storageKey)) throw error; // a used link, opened again, does not sign anyone out

@@ -86,7 +86,9 @@ test("a write that is given up says that it may be saved, and can be repeated", 
   let tries = 0;
   const db = await a.client({
     async fetch(url, init) {
-      if (tries++ > 0) return fetch(url, { ...init, headers: {} }); // refused, which says nothing of the first
+      const headers = new Headers(init?.headers);
+      headers.delete("Authorization");
+      if (tries++ > 0) return fetch(url, { ...init, headers }); // refused, which says nothing of the first
       await fetch(url, init);
       throw new TypeError("the answer was lost");
     },
@@ -241,7 +243,7 @@ test("a write is acknowledged once a peer has saved it", async (t) => {
 function choppy(): typeof fetch {
   let connections = 0;
   return async (url, init) => {
-    const { body } = await fetch(url, init);
+    const { body, headers } = await fetch(url, init);
     let lines = connections++;
     return new Response(body!.pipeThrough(new TransformStream<Uint8Array, Uint8Array>({
       transform(chunk, out) {
@@ -249,7 +251,7 @@ function choppy(): typeof fetch {
         out.enqueue(end < 0 ? chunk : chunk.subarray(0, Math.max(0, end - 20)));
         if (end >= 0) out.terminate();
       },
-    })));
+    })), { headers });
   };
 }
 

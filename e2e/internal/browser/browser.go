@@ -238,6 +238,7 @@ func (b *Tab) Choose(name, option string) {
 	b.Until("offers "+option, func() bool {
 		return b.Eval(`[...document.activeElement.options].some((o) => o.text === %s && (o.selected = true))`, option) == "true"
 	})
+	b.Eval(`document.activeElement.dispatchEvent(new Event("change", { bubbles: true }))`)
 }
 
 // Look checks that the page fits a phone, and takes its pictures if asked to.

@@ -5,38 +5,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/store/replica"
 )
-
-// AddrFile holds the API's HOST:PORT while serve runs.
-const AddrFile = "api-addr"
-
-// ClearStale removes the AddrFile that a crash left in a folder, so that nobody
-// sends the token to whatever listens there now. It fails with disk.ErrLocked if
-// the folder is in use.
-func ClearStale(dir string) error {
-	lock, err := disk.Lock(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := os.Remove(filepath.Join(dir, AddrFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
 
 // Attach returns a client of the serve that holds dir. If none does, it opens the
 // replica in this process with these options, and holds the folder until Close.
@@ -50,7 +27,7 @@ func Attach(ctx context.Context, dir string, o tidewatch.Options, patience time.
 			if db, err = tidewatch.Open(dir, o); err == nil {
 				return local(db), nil
 			}
-		} else if c := served(dir); c != nil {
+		} else if c := served(ctx, dir); c != nil {
 			c.Patience = patience
 			return c, nil
 		}
@@ -73,41 +50,12 @@ func AwaitServe(ctx context.Context, dir string, patience time.Duration) (*Clien
 		if !errors.Is(ClearStale(dir), disk.ErrLocked) {
 			continue
 		}
-		if c := served(dir); c != nil {
+		if c := served(ctx, dir); c != nil {
 			c.Patience = patience
 			return c, nil
 		}
 	}
 	return nil, errors.New("serve is not running")
-}
-
-// served returns nil unless the folder says where its API is, and it is there.
-func served(dir string) *Client {
-	addr, err := os.ReadFile(filepath.Join(dir, AddrFile))
-	if err != nil {
-		return nil
-	}
-	host, port, err := net.SplitHostPort(strings.TrimSpace(string(addr)))
-	if err != nil {
-		return nil
-	}
-	if net.ParseIP(host).IsUnspecified() {
-		host = "127.0.0.1"
-	}
-	probe, err := net.DialTimeout("tcp", net.JoinHostPort(host, port), time.Second)
-	if err != nil {
-		return nil
-	}
-	probe.Close()
-	folder, err := disk.Dir(dir)
-	if err != nil {
-		return nil
-	}
-	token, err := replica.ReadToken(folder)
-	if err != nil {
-		return nil
-	}
-	return New(net.JoinHostPort(host, port), token)
 }
 
 // local serves db through memory, so a command behaves the same with and without

@@ -581,14 +581,30 @@ async function redeem(url, code) {
   if (!response.ok) throw failure(answer);
   return answer.token;
 }
-async function signIn({ remember, ...options } = {}) {
+var isThisMachine = (url) => /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(url.hostname);
+async function isReplica(origin) {
+  if (!origin.startsWith("http")) return false;
+  const response = await fetch(new URL("/readyz", origin)).catch((cause) => Promise.reject(classify(cause)));
+  const answer = await response.json().catch(() => null);
+  return answer?.ready === true || typeof answer?.error?.code === "string";
+}
+async function apiOf(link, apis) {
+  const named = link.get("api");
+  if (named === null) return location.origin;
+  const url = new URL(named);
+  if (apis?.some((api) => new URL(api).origin === url.origin)) return url.origin;
+  if (await isReplica(location.origin)) return location.origin;
+  if (!apis && isThisMachine(url)) return url.origin;
+  throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list among its APIs`);
+}
+async function signIn({ remember, apis, ...options } = {}) {
   const storage = remember ? localStorage : sessionStorage;
   const link = new URLSearchParams(location.hash.slice(1)), code = link.get("code");
   addEventListener("hashchange", () => location.hash.startsWith("#code=") && location.reload());
   if (code) {
     history.replaceState(null, "", location.pathname + location.search);
-    const url = link.get("api") ?? location.origin;
     try {
+      const url = await apiOf(link, apis);
       storage.setItem(storageKey, JSON.stringify({ url, token: await redeem(url, code) }));
     } catch (error) {
       if (!storage.getItem(storageKey)) throw error;

@@ -12,7 +12,7 @@ import { TidewatchProvider, useStatus } from "tidewatch/react";
 
 import { useDeviceConditions } from "./conditions";
 import { nameOf, peopleSql, type Person, useRows, useWorld, WorldProvider } from "./data";
-import { Avatar } from "./parts";
+import { Avatar, Boundary } from "./parts";
 import { People } from "./people";
 import { Shelters } from "./shelters";
 import { Notices, SyncPill } from "./sync";
@@ -43,12 +43,13 @@ function Frame({ stopped }: { stopped: boolean }) {
     <>
       <header className="top">
         <Avatar name={nameOf(me)} id={me.key} />
-        <span className="grow"><b>{nameOf(me)}</b><small>{me.role} · {me.org}</small></span>
-        <SyncPill />
+        <span className="grow"><b>{nameOf(me)}</b><small>{me.role}{me.org && ` · ${me.org}`}</small></span>
+        <GroupChoice />
+        <Boundary><SyncPill /></Boundary>
       </header>
       <Warning stopped={stopped} />
-      <main><Screen /></main>
-      <Notices />
+      <main><Boundary key={current}><Screen /></Boundary></main>
+      <Boundary><Notices /></Boundary>
       <nav>
         {tabs.map((tab) => {
           const { Icon } = screens[tab];
@@ -60,6 +61,18 @@ function Frame({ stopped }: { stopped: boolean }) {
         })}
       </nav>
     </>
+  );
+}
+
+/** Lets the owner say which group the phone works for, if it could be another. */
+function GroupChoice() {
+  const { me } = useWorld();
+  if (me.orgs.every((org) => org === me.org)) return null;
+  return (
+    <select aria-label="Group" value={me.org} onChange={(e) => me.chooseOrg(e.target.value)}>
+      {!me.orgs.includes(me.org) && <option value={me.org} disabled>{me.org || "Choose a group"}</option>}
+      {me.orgs.map((org) => <option key={org}>{org}</option>)}
+    </select>
   );
 }
 
@@ -81,6 +94,6 @@ function Warning({ stopped }: { stopped: boolean }) {
 
 const root = createRoot(document.getElementById("root")!);
 signIn({ remember: true }).then(
-  (db) => root.render(<TidewatchProvider value={db}><App /></TidewatchProvider>),
+  (db) => root.render(<TidewatchProvider value={db}><Boundary><App /></Boundary></TidewatchProvider>),
   (error) => root.render(<p className="empty">Cannot sign in: {error.message}.</p>),
 );

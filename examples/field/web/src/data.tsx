@@ -1,11 +1,18 @@
 // Who is using the app, and what every screen needs to know.
 
-import { createContext, type ReactNode, useContext, useMemo } from "react";
+import { createContext, type ReactNode, useContext, useEffect, useMemo, useState } from "react";
 import type { Params, Status } from "tidewatch/index";
 import { useQuery, useTidewatch } from "tidewatch/react";
 
+/** Any device may write an integer that the client gives as a bigint. The app only shows numbers, so the nearest will do. */
+const withNumbers = <R,>(row: R) =>
+  Object.fromEntries(Object.entries(row as object).map(([name, value]) => [name, typeof value === "bigint" ? Number(value) : value])) as R;
+
 /** Follows a query. It reads what the phone holds even while that is catching up. */
-export const useRows = <R,>(sql: string, params?: Params) => useQuery<R>(sql, params, { stale: true }).rows;
+export function useRows<R>(sql: string, params?: Params): R[] {
+  const { rows } = useQuery<R>(sql, params, { stale: true });
+  return useMemo(() => rows.map(withNumbers), [rows]);
+}
 
 /** Returns a function that writes, also while the phone is catching up. */
 export function useWrite() {
@@ -48,9 +55,15 @@ export const peopleSql = (where: string) => `
     1.0 * sum(iif(status = 'live', allowance - spent, NULL)) / max(allowance) AS "left"
   FROM tidewatch_grants WHERE ${where} GROUP BY key, role, scope ORDER BY live DESC, name IS NULL, name, key`;
 
+/** This device, with its highest role in the group that it works for. */
 export interface Me extends Person {
-  /** The group that this device works for. */
+  /** The group that this device works for, or "" until there is one. */
   org: string;
+  /** The groups that its owner may choose. */
+  orgs: string[];
+  chooseOrg(org: string): void;
+  /** Whether any of its grants gives it a role, or a higher one, in a group. */
+  holds(role: string, org: string): boolean;
   reports: boolean;
   coordinates: boolean;
 }
@@ -65,24 +78,91 @@ const context = createContext<World | null>(null);
 
 export const useWorld = () => useContext(context)!;
 
-export function WorldProvider({ status, children }: { status: Status; children: ReactNode }) {
-  const grants = useQuery<Person>(peopleSql("key = ?"), [status.key], { stale: true });
-  const shelters = useRows<Shelter>("SELECT * FROM shelters ORDER BY name");
-  const firstOrg = shelters[0]?.org;
-  const me = useMemo((): Me => {
-    const best = grants.rows.toSorted((a, b) => b.live - a.live || ranks.indexOf(a.role) - ranks.indexOf(b.role))[0];
-    // Only a founder holds the database without a grant.
-    const person = best ?? { key: status.key, name: null, role: "founder", scope: "*", granted_by: "", live: 1, left: null };
-    const holds = (role: string) => person.live === 1 && !outranks(role, person.role);
-    const org = person.scope === "*" ? firstOrg ?? "*" : person.scope;
-    const left = status.allowance && status.allowance.left / status.allowance.each;
-    return { ...person, name: status.name ?? null, left, org, reports: holds("volunteer"), coordinates: holds("coordinator") };
-  }, [grants.rows, status.key, status.name, status.allowance?.left, firstOrg]);
-  return grants.loading ? null : <context.Provider value={{ me, status, shelters }}>{children}</context.Provider>;
+/** Whether a grant's scope reaches a group. */
+const covers = (person: Person, org: string) => person.scope === "*" || person.scope === org;
+
+/** Whether this device is a founder, or undefined until that is known. The founders' grant is not a row. */
+function useFounder({ db: genesis, key }: Status): boolean | undefined {
+  const db = useTidewatch();
+  const [founder, setFounder] = useState<boolean>();
+  useEffect(() => {
+    const stop = new AbortController(), { signal } = stop;
+    (async () => {
+      while (!signal.aborted) {
+        const found = await db.explain(genesis, { signal }).catch(() => undefined);
+        if (found) return setFounder(found.founders!.includes(key));
+        await new Promise((resolve) => setTimeout(resolve, 1000));
+      }
+    })();
+    return () => stop.abort();
+  }, [db, genesis, key]);
+  return founder;
 }
 
-/** Whether a grant's scope reaches a group. */
-export const covers = (person: Person, org: string) => person.scope === "*" || person.scope === org;
+/**
+ * The scope of the grant that reached this device first, or undefined until that is known. Any coordinator
+ * can give a device a further grant, and chooses its name and its time. It cannot choose the order of arrival.
+ */
+function useFirstScope(key: string): string | undefined {
+  const db = useTidewatch();
+  const grants = useRows<{ op: string; scope: string }>("SELECT DISTINCT op, scope FROM tidewatch_grants WHERE key = ?", [key]);
+  const scopes = new Set(grants.map((grant) => grant.scope));
+  const [first, setFirst] = useState<string>();
+  useEffect(() => {
+    if (scopes.size < 2) return;
+    const stop = new AbortController();
+    (async () => {
+      let earliest = { position: Infinity, scope: "" };
+      for (const { op, scope } of grants) {
+        const { position } = await db.op(op, { signal: stop.signal });
+        if (position < earliest.position) earliest = { position, scope };
+      }
+      setFirst(earliest.scope);
+    })().catch(() => {}); // the owner can still choose
+    return () => stop.abort();
+  }, [db, grants]);
+  return scopes.size === 1 ? grants[0]!.scope : first;
+}
+
+/** The group that this device works for. The first suggestion is kept, and then only the owner changes it. */
+function useOrg({ db, key }: Status, suggested?: string): [org: string, choose: (org: string) => void] {
+  const storageKey = `field.org.${db}.${key}`;
+  const [kept, setKept] = useState(() => localStorage.getItem(storageKey));
+  const org = kept ?? suggested ?? "";
+  useEffect(() => {
+    if (!org) return;
+    localStorage.setItem(storageKey, org);
+    setKept(org);
+  }, [storageKey, org]);
+  return [org, setKept];
+}
+
+export function WorldProvider({ status, children }: { status: Status; children: ReactNode }) {
+  const { key, allowance } = status;
+  const listed = useQuery<Person>(peopleSql("key = ?"), [key], { stale: true });
+  const shelters = useRows<Shelter>("SELECT * FROM shelters ORDER BY name");
+  const founder = useFounder(status), firstScope = useFirstScope(key);
+  const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
+  const grants = founder ? [{ ...nobody, role: "founder", scope: "*", live: 1 }] : listed.rows;
+  const sheltering = [...new Set(shelters.map((s) => s.org))];
+
+  // A grant for every group says nothing of which to work for, unless there is only one.
+  const scope = founder ? "*" : firstScope, onlyGroup = sheltering.length === 1 ? sheltering[0] : undefined;
+  const [org, chooseOrg] = useOrg(status, founder === undefined ? undefined : scope === "*" ? onlyGroup : scope);
+  if (listed.loading || founder === undefined) return <p className="empty">Starting…</p>;
+  if (grants.length === 0 && status.behind > 0) return <p className="empty">Fetching the database…</p>;
+
+  const live = grants.filter((grant) => grant.live);
+  const holds = (role: string, group: string) => group !== "" && live.some((grant) => covers(grant, group) && !outranks(role, grant.role));
+  const orgs = [...new Set(live.flatMap((grant) => grant.scope === "*" ? sheltering : [grant.scope]))].toSorted();
+  const best = grants.filter((grant) => !org || covers(grant, org)).toSorted((a, b) => b.live - a.live || ranks.indexOf(a.role) - ranks.indexOf(b.role))[0];
+  const me: Me = {
+    ...best ?? nobody, // a grant that was cancelled is not listed
+    name: status.name ?? null, left: allowance && Number(allowance.left) / Number(allowance.each),
+    org, orgs, chooseOrg, holds, reports: holds("volunteer", org), coordinates: holds("coordinator", org),
+  };
+  return <context.Provider value={{ me, status, shelters }}>{children}</context.Provider>;
+}
 
 export const nameOf = ({ key, name }: { key: string; name?: string | null }) => name ?? `Device ${key.slice(0, 6)}`;
 

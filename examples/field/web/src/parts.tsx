@@ -1,8 +1,20 @@
 // The controls that several screens share.
 
 import { Minus, Plus, X } from "lucide-react";
-import { type FormEvent, type ReactNode, useEffect, useRef, useState } from "react";
+import { Component, type FormEvent, type ReactNode, useEffect, useRef, useState } from "react";
 import { TidewatchError } from "tidewatch/index";
+
+/** Keeps what cannot be shown from blanking the rest of the app. Other devices write the rows, and some of them lie. */
+export class Boundary extends Component<{ children: ReactNode }, { failed: boolean }> {
+  override state = { failed: false };
+
+  static getDerivedStateFromError = () => ({ failed: true });
+
+  override render() {
+    if (!this.state.failed) return this.props.children;
+    return <p className="banner bad" role="alert">This part cannot be shown. <button className="link" onClick={() => this.setState({ failed: false })}>Try again</button></p>;
+  }
+}
 
 /** A dialog that slides up from the bottom of a phone's screen. */
 export function Sheet({ title, note, onClose, children }: { title: string; note?: ReactNode; onClose(): void; children: ReactNode }) {

@@ -1,7 +1,7 @@
 import { LocateFixed } from "lucide-react";
 import { useState } from "react";
 
-import { count, covers, type Shelter, useRows, useWorld, useWrite } from "./data";
+import { count, type Shelter, useRows, useWorld, useWrite } from "./data";
 import { kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
 
@@ -60,7 +60,7 @@ function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): vo
   const { me } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
   const [editing, setEditing] = useState(false);
-  const ours = covers(me, s.org), reports = ours && me.reports;
+  const ours = s.org === me.org, reports = me.holds("volunteer", s.org);
   const update = (set: string, value: string | number) => write(`UPDATE shelters SET ${set} WHERE org = ? AND id = ?`, [value, s.org, s.id]);
   // Adding, and never setting, keeps the people whom another phone counts in meanwhile.
   const countIn = (people: number) => attempt(() => update("occupancy = occupancy + ?", people));
@@ -81,7 +81,7 @@ function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): vo
         )
         : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
       <Stock shelter={s} />
-      {ours && me.coordinates && (
+      {me.holds("coordinator", s.org) && (
         <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => update("closed = ?", 1 - s.closed))}>
           {s.closed ? "Reopen this shelter" : "Mark as closed"}
         </button>
@@ -126,7 +126,7 @@ function Stock({ shelter: s }: { shelter: Shelter }) {
               value={quantity}
               less={`Take one: ${item}`}
               more={`Return one: ${item}`}
-              onStep={me.reports && covers(me, org) ? (by) => attempt(() => add(org, item, by)) : undefined}
+              onStep={me.holds("volunteer", org) ? (by) => attempt(() => add(org, item, by)) : undefined}
             />
           </li>
         ))}

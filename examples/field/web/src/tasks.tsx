@@ -56,7 +56,7 @@ export function Tasks() {
         return (
           <article className="card" key={`${task.org}/${task.id}`}>
             <div className="spread"><Heading task={task} /><span className={`chip ${tone}`}>{label}</span></div>
-            {next && me.reports && (
+            {next && me.holds("volunteer", task.org) && (
               <div className="buttons">
                 <button className="primary" aria-label={`${next[1]}: ${task.title}`} onClick={() => answer(task, next[0])}>{next[1]}</button>
                 {task.status === "assigned" && <button onClick={() => answer(task, "declined")}>I can't</button>}

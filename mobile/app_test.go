@@ -10,20 +10,16 @@ import (
 	"strings"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/mobile"
 )
 
 // ServeApp serves its folder to anyone who can reach loopback, which on a phone is every other app, and needs no token.
-// The command line refuses a folder that holds the replica's, and follows no link out of it. ServeApp must too: the
-// example in docs/platforms.md passes the very same folder to Mobile.open and to serveApp.
-func TestBugServeAppGivesAwayKey(t *testing.T) {
-	knownbug.Expect(t, "serve-app-gives-away-key")
+func TestServeAppKeepsTheKeyToItself(t *testing.T) {
 	for name, test := range map[string]struct{ app, keyURL string }{
-		"control: a folder of its own": {"app", "/../replica/key"},
-		"the replica's folder":         {"replica", "/key"},
-		"a folder above it":            {".", "/replica/key"},
-		"a link that leads out":        {"linked", "/data/key"},
+		"a folder of its own":   {"app", "/../replica/key"},
+		"the replica's folder":  {"replica", "/key"},
+		"a folder above it":     {".", "/replica/key"},
+		"a link that leads out": {"linked", "/data/key"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			files := t.TempDir()
@@ -43,8 +39,11 @@ func TestBugServeAppGivesAwayKey(t *testing.T) {
 			defer replica.Close()
 
 			link, err := replica.ServeApp(filepath.Join(files, test.app))
+			if holdsKey := test.app == "replica" || test.app == "."; holdsKey != (err != nil) {
+				t.Errorf("ServeApp answers %v", err)
+			}
 			if err != nil {
-				return // to refuse it is right
+				return
 			}
 			base, _, _ := strings.Cut(link, "/#")
 			response, err := http.Get(base + test.keyURL)

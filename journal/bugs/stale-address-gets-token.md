@@ -1,0 +1,17 @@
+# stale-address-gets-token: after a crash, the API's token was sent to whoever had taken the old port
+
+**Status:** fixed.
+
+**How it showed.** Another user of the machine listened on the port of a `serve` that had crashed. The TypeScript client sent it the token, and took its answer for a saved write. The command line did so while the next `serve` was opening the folder. The token worked after the restart.
+
+**Cause.** Clients trusted `api-addr`, which a crash leaves behind, and the only token was one that lasts. Removing the file sooner cannot cure that, since a client may have read it already.
+
+**Fix.** `serve` writes `api-run`, with the address, a token that ends with the run, and a secret that is never sent. An answer proves the secret if the request has a challenge. The command line has each connection proved before it uses it. `fromFolder` cannot choose its connection, so it asks for a proof before each try, and checks another in the answer. If the port changes hands between the two, the stranger sees that one request, with a token that is dead, and is not believed. A web page that was left open also went on calling the old port, so a login code now stands for the run's token, unless `--api` fixes the port. `serve` removes a stale address before it opens the folder.
+
+With a fixed port, a page keeps the lasting token, as docs/apps.md promises. Whoever takes that port can serve the page itself, so no client can guard against it.
+
+**Test.** `TestWhoeverHasADeadServersPortIsSentNothing` in internal/cli/client/attach_test.go, and three tests in clients/typescript/test/access.test.ts. Without the fix those three fail. Both first reproductions now pass.
+
+**Cost.** A client from `fromFolder` makes one more round trip on loopback for each call. The folder has one more file while `serve` runs.
+
+**Attempts to break it.** None yet.
