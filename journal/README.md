@@ -28,6 +28,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [tables-at-12-million.md](tables-at-12-million.md): page patches against Pebble, merge states in an LSM tree, and which statistics help the planner
 - [tables-flips.md](tables-flips.md): making a revocation cost only what it flips
 - [foreign-keys.md](foreign-keys.md): generations and causes, so that a reused key inherits no children
+- [stamps-and-theft.md](stamps-and-theft.md): why an insert never decides that the old row is over
 - [rehearsed-flips.md](rehearsed-flips.md): letting writes go on during a large revocation
 - [sql-sandbox.md](sql-sandbox.md): running clients' SQL, and turning writes into row changes
 - [sqlite-on-the-writer.md](sqlite-on-the-writer.md): letting SQLite enforce its own rules, and stopping a call that never ends

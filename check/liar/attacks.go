@@ -230,7 +230,7 @@ var malformed = []Attack{
 	invalid("a delete with a cause", func(s *attempt) *wire.Op {
 		change := s.shelter(wire.Delete)
 		change.Generation = 1
-		change.Cause = s.World.DB
+		change.Cause = [][]wire.Term{{{Op: s.World.DB}}}
 		return s.rows(s.coordinator, change)
 	}),
 	altered("a time of 2^63", func(_ *attempt, op *wire.Op) { op.Time = 1 << 63 }),

@@ -22,6 +22,8 @@ type state struct {
 	values app.Row
 	// generation and plainGeneration are as "Foreign keys" in docs/protocol.md defines them.
 	generation, plainGeneration uint64
+	// ended says that the row has had an ending since its counter's last opening. No table has two counters.
+	ended bool
 	// names has the generation that the row names for each of its foreign keys.
 	names []uint64
 
@@ -102,13 +104,15 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 		values:          slices.Clone(s.values),
 		generation:      s.generation,
 		plainGeneration: s.plainGeneration,
+		ended:           s.ended,
 		names:           slices.Clone(s.names),
 	}
-	hasCause := c.Cause != wire.ID{}
-	if !hasCause || m.causes[c.Cause].inForce {
+	isReplace := c.Verb == wire.Insert && c.Generation != 0 && len(c.Cause) == 0
+	if len(c.Cause) == 0 || slices.ContainsFunc(c.Cause, m.allTrue) {
 		next.generation = max(s.generation, c.Generation)
-		if hasCause || c.Verb == wire.Delete {
+		if c.Generation != 0 && !isReplace {
 			next.plainGeneration = max(s.plainGeneration, c.Generation)
+			next.ended = true
 		}
 	}
 	for i, fk := range table.Foreign {
@@ -130,7 +134,9 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 			continue // The column is app.Widening's.
 		}
 		v := &next.values[1+set.Column]
-		if set.Add {
+		if set.Add && c.Verb == wire.Insert && !isReplace && next.ended {
+			*v, next.ended = set.Value, false
+		} else if set.Add {
 			sum, _ := (*v).(int64)
 			amount, _ := set.Value.(int64)
 			*v = sum + amount
@@ -141,21 +147,23 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 	return next
 }
 
-// A cause is an operation that some inserts name as their cause.
+// A cause is an operation that the causes of some inserts mention.
 type cause struct {
-	inForce bool
+	live    bool
 	inserts []write
 }
 
 func (m *Model) addCause(w write) {
-	id := w.Changes[w.place].Cause
-	if id == (wire.ID{}) {
-		return
+	for _, term := range slices.Concat(w.Changes[w.place].Cause...) {
+		if m.causes[term.Op] == nil {
+			m.causes[term.Op] = &cause{live: m.ops[term.Op].live}
+		}
+		m.causes[term.Op].inserts = append(m.causes[term.Op].inserts, w)
 	}
-	if m.causes[id] == nil {
-		m.causes[id] = &cause{inForce: m.inForce(id)}
-	}
-	m.causes[id].inserts = append(m.causes[id].inserts, w)
+}
+
+func (m *Model) allTrue(terms []wire.Term) bool {
+	return !slices.ContainsFunc(terms, func(term wire.Term) bool { return m.causes[term.Op].live == term.Cancelled })
 }
 
 // refresh is called before rows are read, since verdicts may have changed.
@@ -172,23 +180,15 @@ func (m *Model) refresh() {
 	}
 	m.causesAreStale = false
 	for id, c := range m.causes {
-		if c.inForce == m.inForce(id) {
+		if c.live == m.ops[id].live {
 			continue
 		}
-		c.inForce = !c.inForce
+		c.live = !c.live
 		for _, w := range c.inserts {
 			w.rows[w.place].forget(w)
 			m.touch(w.rows[w.place])
 		}
 	}
-}
-
-func (m *Model) inForce(id wire.ID) bool {
-	e := m.ops[id]
-	if e.Kind == wire.Proof {
-		return e.live && len(m.standing[e.Suspends]) == 0
-	}
-	return m.Stands(id)
 }
 
 // shown is a row as queries see it, or nil if it does not show. The app's foreign keys have no cycle.

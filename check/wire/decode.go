@@ -126,9 +126,11 @@ func (r *Reader) change(parentAt func(place uint64) ID) Change {
 	c := Change{Table: header / 8, Verb: header % 4, Lift: r.Uint()}
 	if header&extraBit != 0 {
 		c.Generation = r.Uint()
-		if cause := r.Uint(); cause > 0 {
-			c.Cause = parentAt(cause - 1)
+		term := func() Term {
+			number := r.Uint()
+			return Term{parentAt(number / 2), number%2 == 1}
 		}
+		c.Cause = List(r, func() []Term { return List(r, term) })
 		c.References = List(r, r.Uint)
 	}
 	c.Key = List(r, r.value)

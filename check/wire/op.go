@@ -105,10 +105,16 @@ type Change struct {
 	Key               []Value
 	Sets              []Set
 
-	// These serve foreign keys. Cause is zero if there is none.
+	// These serve foreign keys. Cause is a list of alternatives, and empty if there is none.
 	Generation uint64
-	Cause      ID
+	Cause      [][]Term
 	References []uint64
+}
+
+// A Term of a cause says that an operation is live, or that it is cancelled.
+type Term struct {
+	Op        ID
+	Cancelled bool
 }
 
 // A CoSignature is a further founder's signature.
@@ -191,8 +197,8 @@ func (o *Op) Link() {
 		o.Parents = append(o.Parents, ref.Op)
 	}
 	for _, c := range o.Changes {
-		if c.Cause != (ID{}) {
-			o.Parents = append(o.Parents, c.Cause)
+		for _, term := range slices.Concat(c.Cause...) {
+			o.Parents = append(o.Parents, term.Op)
 		}
 	}
 	o.Parents = append(o.Parents, o.Cut...)
@@ -364,14 +370,21 @@ func (b Buffer) Value(v Value) Buffer {
 const extraBit = 4
 
 func (o *Op) change(b Buffer, c Change) Buffer {
-	cause := 0
-	if c.Cause != (ID{}) {
-		cause = 1 + o.place(c.Cause)
-	}
-	if c.Generation == 0 && cause == 0 && len(c.References) == 0 {
+	if c.Generation == 0 && len(c.Cause) == 0 && len(c.References) == 0 {
 		b = b.Uint(8*c.Table + c.Verb).Uint(c.Lift)
 	} else {
-		b = b.Uint(8*c.Table + extraBit + c.Verb).Uint(c.Lift).Uint(c.Generation).Count(cause).Count(len(c.References))
+		b = b.Uint(8*c.Table + extraBit + c.Verb).Uint(c.Lift).Uint(c.Generation).Count(len(c.Cause))
+		for _, terms := range c.Cause {
+			b = b.Count(len(terms))
+			for _, term := range terms {
+				number := 2 * o.place(term.Op)
+				if term.Cancelled {
+					number++
+				}
+				b = b.Count(number)
+			}
+		}
+		b = b.Count(len(c.References))
 		for _, generation := range c.References {
 			b = b.Uint(generation)
 		}

@@ -63,32 +63,46 @@ func lowerGenerations(c *schema.Catalog, rows op.Rows, b depthBounds) {
 	}
 }
 
-// chooseCauses replaces, in place, each cause that the operation cannot name with
-// the operation that made the writer's own grant.
-func (l *Ledger) chooseCauses(rows op.Rows, partition string, ownGrant op.ID) {
+// fitCauses takes out of the causes, in place, each operation that cannot be a parent, as if its
+// verdict were final. It refuses causes that need more parents than an operation has room for.
+func (l *Ledger) fitCauses(rows op.Rows, partition string) error {
+	isUnfit := func(term op.Term) bool { return !l.mayBeParent(term.Op, partition) }
+	staysFalse := func(terms []op.Term) bool {
+		return slices.ContainsFunc(terms, func(term op.Term) bool {
+			return isUnfit(term) && term.Cancelled != l.now.Cancelled.Has(l.log.Find(term.Op))
+		})
+	}
 	var named []op.ID
 	for i := range rows {
-		cause := &rows[i].Cause
-		if *cause == (op.ID{}) || slices.Contains(named, *cause) {
+		ch := &rows[i]
+		if len(ch.Cause) == 0 {
 			continue
 		}
-		if len(named) < mostCauses && l.mayBeCause(*cause, partition) {
-			named = append(named, *cause)
-		} else {
-			*cause = ownGrant
+		ch.Cause = slices.DeleteFunc(ch.Cause, staysFalse)
+		for k := range ch.Cause {
+			ch.Cause[k] = slices.DeleteFunc(ch.Cause[k], isUnfit)
 		}
+		if len(ch.Cause) == 0 {
+			ch.Generation = 0
+		}
+		named = ch.Cause.AppendOps(named)
 	}
+	slices.SortFunc(named, op.ID.Compare)
+	if count := len(slices.Compact(named)); count > mostCauses {
+		return fmt.Errorf("%w: the transaction enters rows again that %d different operations had removed, and can name only %d of those; split it",
+			op.ErrTooLarge, count, mostCauses)
+	}
+	return nil
 }
 
-// mostCauses leaves most of an operation's parents for heads.
-const mostCauses = limit.Parents / 4
+// mostCauses leaves some of an operation's parents for its grants, its prev and heads.
+const mostCauses = limit.Parents - 2*limit.Uses
 
-func (l *Ledger) mayBeCause(id op.ID, partition string) bool {
-	if id == op.UnknownCause {
-		return false
-	}
+// mayBeParent reports whether naming an operation brings no leftover into the history, and is
+// sure to be valid in a partition.
+func (l *Ledger) mayBeParent(id op.ID, partition string) bool {
 	p := l.log.Find(id)
-	if p == 0 || !l.now.InForce(p) {
+	if p == 0 || l.now.history.leftover.Has(p) {
 		return false
 	}
 	chain := l.log.Entry(p).Author

@@ -68,7 +68,7 @@ func (v View) Rules() uint32 {
 // UpgradeNeeded reports whether the view holds a raise to rules that this build lacks.
 func (v View) UpgradeNeeded() bool { return v.Rules() > limit.Rules }
 
-// InForce reports whether the operation at p can be the cause of an insert. It must be live.
+// InForce reports whether the operation at p has its effect. It must be live.
 // A revocation must also stand, and a proof's grant must not have been revoked.
 func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(p) }
 

@@ -23,7 +23,7 @@ func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
 }
 
 // WriteRows is Write for row changes, with a memo: bytes that are saved with the
-// operation, in this log only. Memo reads them back. It lowers generations and replaces
+// operation, in this log only. Memo reads them back. It lowers generations and shortens
 // causes, in place, as far as the operation needs to be valid.
 func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, memo []byte) (Pos, error) {
 	return l.write(s, nowMs, rows, memo)
@@ -61,6 +61,9 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 	if err == nil {
 		err = l.checkFollowed(d.Partition)
 	}
+	if rows, ok := d.Body.(op.Rows); ok && err == nil {
+		err = l.fitCauses(rows, d.Partition)
+	}
 	var heads []Pos
 	if err == nil {
 		heads = l.HeadsIn(schema.Root, d.Partition)
@@ -68,9 +71,6 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 	}
 	if err := cmp.Or(l.failure(), err); err != nil {
 		return 0, err
-	}
-	if rows, ok := d.Body.(op.Rows); ok {
-		l.chooseCauses(rows, d.Partition, d.Uses[0].Op)
 	}
 	if heads, err = l.narrow(s, d, heads); err != nil {
 		return 0, err

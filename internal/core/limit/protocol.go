@@ -35,6 +35,9 @@ const (
 	Columns     = 1024      // a column's number is below this
 	KeyBytes    = 1024      // the TEXT and BLOB values of a primary key together, and each value in a foreign key or an index
 	KeyColumns  = 16        // columns in a primary key
+
+	CauseAlternatives = 16 // alternatives in an insert's cause
+	CauseTerms        = 8  // terms in one of those
 )
 
 // Costs, in bytes of an allowance. An operation also pays for its body, and 1 for each parent.

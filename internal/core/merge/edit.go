@@ -31,30 +31,28 @@ const (
 	Displaced
 )
 
-// Known is what a writer knows of a row, from every write that it holds, cancelled
-// or not. The zero Known is that of a row that nobody has mentioned.
+// Known is what a writer needs to know of a row in order to stamp a change. The zero
+// Known is that of a row that nobody has mentioned.
 type Known struct {
-	Written bool
-	// Latest is the greatest time of any write.
+	// Latest is the greatest time of a live write. A cancelled write's clock orders nothing.
 	Latest int64
-	// Generation is the greatest that any write carries. A new reference names it.
+	// Generation is the greatest that any write carries, cancelled or not. A new reference
+	// names it, and so goes on holding if that write is revived.
 	Generation uint32
-	// Removed is why the row does not show, if that is known.
-	Removed Blame
 
 	// referenced is 1 more than the greatest generation that a reference has named, if
-	// that exceeds Generation or the row is not Written. Otherwise it may be 0.
+	// that exceeds Generation. Otherwise it may be 0.
 	referenced uint64
 }
 
 // Known summarises the row for a writer.
 func (r *Row) Known() Known {
-	return Known{Written: r.Written(), Latest: r.latest, Generation: r.held, Removed: r.Removed, referenced: r.referenced}
+	return Known{Latest: r.latest, Generation: r.held, referenced: r.referenced}
 }
 
 // covers reports whether the next generation will exceed named.
 func (k Known) covers(named uint32) bool {
-	return k.Written && named <= k.Generation || uint64(named) < k.referenced
+	return named <= k.Generation || uint64(named) < k.referenced
 }
 
 // next is a generation that ends every reference that the writer has seen.
@@ -63,24 +61,15 @@ func (k Known) next() uint32 {
 }
 
 // Stamp gives an edit its lift and its generation, so that it follows all that is
-// known of its row. It makes an insert recount the counters of a row that was written
-// before. It reports whether the insert uses a key again, and so needs a cause.
-func (k Known) Stamp(e *Edit, timeMs int64) (needsCause bool) {
+// known of its row. An insert must already have its cause, if it needs one.
+func (k Known) Stamp(e *Edit, timeMs int64) {
 	e.Lift = max(timeMs, k.Latest) - timeMs
-	switch {
-	case e.Verb == op.Delete, e.Verb == op.Insert && e.Prior == Replaced:
+	if e.Verb == op.Delete || e.Prior == Replaced || len(e.Cause) > 0 {
 		e.Generation = k.next()
-	case e.Verb == op.Insert && e.Prior == Absent && (k.Written || k.referenced != 0):
-		e.Generation = k.next()
-		for i := range e.Sets {
-			e.Sets[i].Add = e.Sets[i].Add && !k.Written
-		}
-		return true
 	}
-	return false
 }
 
 // After is what is known once a stamped change has been made.
 func (k Known) After(c *op.Change, timeMs int64) Known {
-	return Known{Written: true, Latest: timeMs + c.Lift, Generation: max(k.Generation, c.Generation), referenced: k.referenced}
+	return Known{Latest: timeMs + c.Lift, Generation: max(k.Generation, c.Generation), referenced: k.referenced}
 }

@@ -12,28 +12,30 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  [removed]  [held  referenced]  last  last.Pos - first  latest - last.Time  chunk  count  {slot}  tail
-//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [cause]  [trail] [trail]
+//	row  = flags  [held  referenced]  last  latest - last.Time  chunk  count  {slot}  tail
+//	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]  [ending  birth]  [trail] [trail] [trail]
 
 // A row's flags.
 const (
 	isShown = 1 << iota
-	hasRemoved
-	removedByCancelling
 	hasGenerations
 )
 
-// A slot's flags.
+// A slot's flags. The usual ones come first, and fit one byte.
 const (
 	hasWinner  = 1 << iota
 	sameWinner // as the slot before, which is usual: an insert sets them all
 	hasCount
 	isRaised
+	hasTrail // and the next two bits, for the other trails
+	_
+	_
 	isNulled
-	hasTrail // and the next bit, for additions or raises
+	hasBirth
+	isFresh
 )
 
-func flag(set bool, bit byte) byte {
+func flag(set bool, bit uint64) uint64 {
 	if set {
 		return bit
 	}
@@ -42,18 +44,13 @@ func flag(set bool, bit byte) byte {
 
 // Append appends the encoding of a resolved row.
 func (r *Row) Append(b []byte) []byte {
-	flags := flag(r.Shown, isShown) | flag(r.Removed.Pos != 0, hasRemoved) |
-		flag(r.Removed.Cancelled, removedByCancelling) | flag(r.held != 0 || r.referenced != 0, hasGenerations)
-	b = append(b, flags)
-	if flags&hasRemoved != 0 {
-		b = codec.AppendInt(b, r.Removed.Pos)
-	}
+	flags := flag(r.Shown, isShown) | flag(r.held != 0 || r.referenced != 0, hasGenerations)
+	b = append(b, byte(flags))
 	if flags&hasGenerations != 0 {
 		b = codec.AppendInt(codec.AppendInt(b, r.held), r.referenced)
 	}
 	b = appendStamp(b, r.last, Stamp{})
-	b = codec.AppendInt(b, r.last.Pos-r.first)
-	b = codec.AppendInt(b, r.latest-r.last.Time)
+	b = binary.AppendVarint(b, r.latest-r.last.Time)
 	b = codec.AppendInt(codec.AppendInt(b, r.chunk), len(r.slots))
 	base := r.last
 	for i := range r.slots {
@@ -63,27 +60,26 @@ func (r *Row) Append(b []byte) []byte {
 }
 
 func (s *slot) append(b []byte, base *Stamp) []byte {
-	flags := len(b)
-	b = append(b, flag(s.raised, isRaised)|flag(s.nulled, isNulled))
+	flags := flag(s.winner.Pos != 0, hasWinner) | flag(s.winner == *base, sameWinner) | flag(s.counted, hasCount) |
+		flag(s.raised, isRaised) | flag(s.nulled, isNulled) | flag(s.birth.Pos != 0, hasBirth) | flag(s.fresh, isFresh)
+	for i := range s.trails {
+		flags |= flag(s.trails[i].chunk != 0, hasTrail<<i)
+	}
+	b = binary.AppendUvarint(b, flags)
 	if s.winner.Pos != 0 {
-		b[flags] |= hasWinner
-		if s.winner == *base {
-			b[flags] |= sameWinner
-		} else {
+		if s.winner != *base {
 			b, *base = appendStamp(b, s.winner, *base), s.winner
 		}
 		b = op.AppendValue(b, s.value)
 	}
 	if s.counted {
-		b[flags] |= hasCount
 		b = binary.AppendVarint(binary.AppendVarint(b, s.sum), s.sum-s.after)
 	}
-	if s.raised {
-		b = codec.AppendInt(b, s.cause)
+	if s.birth.Pos != 0 {
+		b = appendStamp(appendStamp(b, s.ending, *base), s.birth, *base)
 	}
-	for i, t := range s.trails {
+	for _, t := range s.trails {
 		if t.chunk != 0 {
-			b[flags] |= hasTrail << i
 			b = appendTrail(b, t)
 		}
 	}
@@ -100,16 +96,12 @@ func (r *Row) Decode(encoded []byte) error {
 	in := codec.NewReader(encoded)
 	flags := in.Byte()
 	r.Shown = flags&isShown != 0
-	if flags&hasRemoved != 0 {
-		r.Removed = Blame{bitmap.Pos(in.Uvarint()), flags&removedByCancelling != 0}
-	}
 	if flags&hasGenerations != 0 {
 		r.held = uint32(in.AtMost(math.MaxUint32, "a generation"))
 		r.referenced = in.Uvarint()
 	}
 	r.last = readStamp(&in, Stamp{})
-	r.first = r.last.Pos - bitmap.Pos(in.Uvarint())
-	r.latest = r.last.Time + int64(in.Uvarint())
+	r.latest = r.last.Time + in.Varint()
 	r.chunk = Chunk(in.Uvarint())
 	base := r.last
 	for i := range in.Count(maxSlots, 1, "the number of slots") {
@@ -120,7 +112,7 @@ func (r *Row) Decode(encoded []byte) error {
 }
 
 func (s *slot) read(in *codec.Reader, base *Stamp) {
-	flags := in.Byte()
+	flags := in.Uvarint()
 	if flags&hasWinner != 0 {
 		if flags&sameWinner == 0 {
 			*base = readStamp(in, *base)
@@ -133,8 +125,10 @@ func (s *slot) read(in *codec.Reader, base *Stamp) {
 		s.after = s.sum - in.Varint()
 	}
 	s.raised, s.nulled = flags&isRaised != 0, flags&isNulled != 0
-	if s.raised {
-		s.cause = bitmap.Pos(in.Uvarint())
+	s.fresh = flags&isFresh != 0
+	if flags&hasBirth != 0 {
+		s.ending = readStamp(in, *base)
+		s.birth = readStamp(in, *base)
 	}
 	for i := range s.trails {
 		if flags&(hasTrail<<i) != 0 {

@@ -1,11 +1,10 @@
 package merge
 
 import (
-	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -38,7 +37,12 @@ func laneOf(slot int, e Effect) lane { return lane(slot<<effectBits | int(e)) }
 func (l lane) slot() int      { return int(l >> effectBits) }
 func (l lane) effect() Effect { return Effect(l & (1<<effectBits - 1)) }
 
-func (r *Row) trail(l lane) *trail { return &r.slot(l.slot()).trails[min(l.effect(), Add)] }
+// trailOf is the place of each effect's trail in a slot. No slot takes both additions and raises.
+var trailOf = [...]int{Set: 0, Add: 1, Raise: 1, Open: 2}
+
+func (r *Row) trail(l lane) *trail { return &r.slot(l.slot()).trails[trailOf[l.effect()]] }
+
+func (e Effect) hasAmount() bool { return e == Add || e == Raise }
 
 // A trail leads to the newest chunk with entries of a lane.
 type trail struct {
@@ -68,11 +72,11 @@ func (r *Row) Record(write Stamp, items []Item) {
 	b := codec.AppendInt(appendStamp(r.tail, write, base), len(items))
 	for _, it := range items {
 		b = codec.AppendInt(b, laneOf(it.Slot, it.Effect))
-		if it.Effect != Set {
+		if it.Effect.hasAmount() {
 			b = binary.AppendVarint(b, it.Value.Int())
 		}
 		if it.Effect == Raise {
-			b = codec.AppendInt(b, it.Cause)
+			b = append(codec.AppendInt(b, len(it.Cause)), it.Cause...)
 			r.slot(it.Slot).raised = true
 		}
 		if it.Slot == Generation {
@@ -80,7 +84,6 @@ func (r *Row) Record(write Stamp, items []Item) {
 		}
 	}
 	r.tail, r.last = b, write
-	r.first, r.latest = min(cmp.Or(r.first, write.Pos), write.Pos), max(r.latest, write.Time)
 }
 
 // Tail is how many bytes of history the row itself holds.
@@ -162,16 +165,35 @@ func scan(entries []byte, visit func(Stamp, Item)) error {
 		for range r.Count(maxLane, 1, "the number of items") {
 			l := readLane(&r)
 			it := Item{Slot: l.slot(), Effect: l.effect()}
-			if it.Effect != Set {
+			if it.Effect.hasAmount() {
 				it.Value = op.Int(r.Varint())
 			}
 			if it.Effect == Raise {
-				it.Cause = bitmap.Pos(r.Uvarint())
+				it.Cause = Cause(r.Take(r.Count(maxCauseBytes, 1, "the length of a cause")))
 			}
 			visit(write, it)
 		}
 	}
 	return r.Err()
+}
+
+// An Entry is what one recorded write did to one slot. A Set has no Value.
+type Entry struct {
+	Stamp
+	Item
+}
+
+// Entries returns the writes, live or not, that had an effect on a slot, in no order. If there are
+// over most, it may leave out those that were recorded first.
+func (r *Row) Entries(a Archive, slot int, e Effect, most int) (entries []Entry, err error) {
+	var floor Stamp
+	err = r.walk(a, laneOf(slot, e), &floor, func(write Stamp, it Item) {
+		entries = append(entries, Entry{write, it})
+		if len(entries) >= most {
+			floor = Stamp{Time: math.MaxInt64, Depth: math.MaxUint32}
+		}
+	})
+	return entries, err
 }
 
 // LastLive is the greatest live write, or zero.

@@ -3,7 +3,6 @@ package merge
 import (
 	"math"
 
-	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -85,40 +84,6 @@ func (r *Row) NoteReference(named uint32) bool {
 	r.referenced = uint64(named) + 1
 	return true
 }
-
-// A Blame says what took a row out of the tables: the operation at Pos, or its being
-// cancelled. It is local to a replica, since it depends on the order of arrival. It
-// becomes the cause of an insert that uses the row's key again. The zero Blame is unknown.
-type Blame struct {
-	Pos       bitmap.Pos
-	Cancelled bool
-}
-
-// BlameAsParent says why a reference to the row does not hold.
-func (r *Row) BlameAsParent(plain bool) Blame {
-	if !r.Shown {
-		return r.Removed
-	}
-	generation := r.slot(Generation)
-	if plain {
-		generation = r.slot(PlainGeneration)
-	}
-	if generation.cause != 0 {
-		return Blame{Pos: generation.cause}
-	}
-	return Blame{Pos: generation.winner.Pos}
-}
-
-// Hide takes the row out of the tables, or keeps it out. The first blame is kept.
-func (r *Row) Hide(blame Blame) {
-	if r.Shown || r.Removed == (Blame{}) {
-		r.Removed = blame
-	}
-	r.Shown = false
-}
-
-// Show puts the row in the tables, or keeps it there.
-func (r *Row) Show() { r.Shown, r.Removed = true, Blame{} }
 
 // A Conflict is a row that exists, and does not show as it was written.
 type Conflict struct {

@@ -8,8 +8,8 @@
 // of them or none. A counter is a slot that also takes additions. The generations,
 // and the foreign keys inside the primary key, are max registers.
 //
-// reference.go has the rules by which foreign keys hide rows, and edit.go those by
-// which a writer stamps its changes.
+// reference.go has the rules by which foreign keys hide rows, counter.go those by which a
+// counter starts afresh, and edit.go those by which a writer stamps its changes.
 //
 // A Row remembers every write, live or not, in about ten bytes: the newest in
 // the Row itself and the rest in immutable chunks (see history.go). Nothing here
@@ -87,8 +87,8 @@ type Item struct {
 	Slot   int
 	Effect Effect
 	Value  op.Value
-	// Cause, unless it is zero, must be in force for a Raise to count.
-	Cause bitmap.Pos
+	// Cause, unless it is empty, must hold for a Raise to count.
+	Cause Cause
 }
 
 // An Effect says how an Item's value combines with those of other writes.
@@ -102,23 +102,25 @@ const (
 	// Raise makes the slot at least the value, which is positive. A slot that is raised
 	// takes no other effect.
 	Raise
+	// Open goes with an Add by an insert that is no REPLACE. It has no value. See counter.go.
+	Open
 )
 
 // AppendExistence appends what an insert or a delete does to the slots that every row has.
-func AppendExistence(items []Item, verb op.Verb, generation uint32, cause bitmap.Pos) []Item {
+func AppendExistence(items []Item, verb op.Verb, generation uint32, cause Cause) []Item {
 	existence := Item{Slot: Existence, Value: Inserted}
 	if verb == op.Delete {
 		existence.Value = Deleted
 	}
 	items = AppendRaise(append(items, existence), Generation, generation, cause)
-	if verb == op.Delete || cause != 0 {
+	if verb == op.Delete || cause != "" {
 		items = AppendRaise(items, PlainGeneration, generation, cause)
 	}
 	return items
 }
 
 // AppendRaise appends an item that raises a slot, unless the generation is 0.
-func AppendRaise(items []Item, slot int, generation uint32, cause bitmap.Pos) []Item {
+func AppendRaise(items []Item, slot int, generation uint32, cause Cause) []Item {
 	if generation == 0 {
 		return items
 	}
@@ -128,28 +130,28 @@ func AppendRaise(items []Item, slot int, generation uint32, cause bitmap.Pos) []
 // A Log answers questions about the operations that a Row's writes came from.
 type Log interface {
 	ID(bitmap.Pos) op.ID
-	// Live must agree with what the Row was told by Apply and Cancel.
+	// Live must agree with what the Row was told by Apply and Cancel. For an operation
+	// in a cause, it must not change without a call to Reconsider.
 	Live(bitmap.Pos) bool
-	// InForce must not change without a call to Reconsider.
-	InForce(cause bitmap.Pos) bool
 	// Value is what a write set a slot to.
 	Value(write Stamp, slot int) (op.Value, error)
 }
 
 // A Row is the merge state of one row. The zero Row has had no writes.
 type Row struct {
-	// Shown says whether the row is in its table, and Removed why not. Show and Hide
-	// change them.
-	Shown   bool
-	Removed Blame
+	// Shown says whether the row is in its table.
+	Shown bool
 
 	slots []slot
 
-	// These are of all writes, cancelled or not. See Known.
-	first      bitmap.Pos
+	// These are as in Known.
 	latest     int64
 	held       uint32
 	referenced uint64
+
+	// These are set between a change and Resolve.
+	latestLost   bool // a write at the latest time was cancelled
+	endingsMoved bool // the writes that count for the plain generation may have changed
 
 	tail  []byte // the newest history entries
 	last  Stamp  // of the newest entry; zero if there is none at all
@@ -162,17 +164,22 @@ type slot struct {
 
 	counted bool  // there has been an addition
 	sum     int64 // of all live additions, so that losing the only recount needs no walk
-	after   int64 // of those that follow winner
+	after   int64 // of those that follow winner, or if fresh is set, of those from birth on
 
-	raised bool       // it is a max register, and winner is a write of the greatest value
-	cause  bitmap.Pos // that write's
-	nulled bool       // see Row.Nulled
+	// These are explained in counter.go.
+	ending, birth Stamp
+	fresh         bool // birth follows winner
 
-	trails [2]trail // of sets, and of additions or raises
+	raised bool // it is a max register, and winner is a write of the greatest value
+	nulled bool // see Row.Nulled
+
+	trails [3]trail // of sets, of additions or raises, and of openings
 
 	// Between a change and Resolve:
-	lost  bool // the winner was cancelled
-	moved bool // the winner changed, so after is out of date
+	lost      bool // the winner was cancelled
+	moved     bool // the winner or the birth changed, so after is out of date
+	opened    bool // an opening was applied or cancelled
+	birthLost bool // it was the birth, or precedes it
 }
 
 func (r *Row) slot(i int) *slot {
@@ -181,12 +188,6 @@ func (r *Row) slot(i int) *slot {
 	}
 	return &r.slots[i]
 }
-
-// Written reports whether the row has had any write, even a cancelled one.
-func (r *Row) Written() bool { return r.last.Pos != 0 }
-
-// First is the position of the row's first write, even a cancelled one, or zero.
-func (r *Row) First() bitmap.Pos { return r.first }
 
 // Exists reports whether the greatest live insert or delete is an insert.
 func (r *Row) Exists() bool { return r.Value(Existence, Deleted) == Inserted }
@@ -205,7 +206,10 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 		return initial
 	}
 	s, v := &r.slots[slot], initial
-	if s.winner.Pos != 0 {
+	switch {
+	case s.fresh:
+		v = op.Int(0)
+	case s.winner.Pos != 0:
 		v = s.value
 	}
 	if s.after != 0 {
@@ -217,6 +221,7 @@ func (r *Row) Value(slot int, initial op.Value) op.Value {
 // Apply gives effect to a recorded write, new or revived. Call Resolve before
 // reading or encoding the row.
 func (r *Row) Apply(write Stamp, items []Item, log Log) {
+	r.latest = max(r.latest, write.Time)
 	for _, it := range items {
 		s := r.slot(it.Slot)
 		switch {
@@ -224,6 +229,9 @@ func (r *Row) Apply(write Stamp, items []Item, log Log) {
 			s.add(write, it.Value.Int(), log)
 		case it.Effect == Raise:
 			s.raise(write, it, log)
+			r.endingsMoved = r.endingsMoved || it.Slot == PlainGeneration
+		case it.Effect == Open:
+			s.noteOpening(write, log)
 		case write.After(s.winner, log):
 			s.winner, s.value, s.moved = write, it.Value, true
 		}
@@ -232,35 +240,33 @@ func (r *Row) Apply(write Stamp, items []Item, log Log) {
 
 // Cancel undoes Apply. Call Resolve before reading or encoding the row.
 func (r *Row) Cancel(write Stamp, items []Item, log Log) {
+	r.latestLost = r.latestLost || write.Time == r.latest && write.Time != 0
 	for _, it := range items {
 		s := r.slot(it.Slot)
-		if it.Effect == Add {
+		switch {
+		case it.Effect == Add:
 			s.add(write, -it.Value.Int(), log)
-		} else if write == s.winner {
+		case it.Effect == Open:
+			s.noteOpening(write, log)
+		case write == s.winner:
 			s.lost, s.moved = true, true
 		}
+		r.endingsMoved = r.endingsMoved || it.Slot == PlainGeneration
 	}
 }
 
-// Reconsider says that the cause of one of the row's writes has come into force, or
-// has left it. Call Resolve before reading or encoding the row.
+// Reconsider says that the verdict has changed on an operation in the cause of one of the
+// row's writes. Call Resolve before reading or encoding the row.
 func (r *Row) Reconsider() {
+	r.endingsMoved = true
 	for i := range r.slots {
 		r.slots[i].lost = r.slots[i].lost || r.slots[i].raised
 	}
 }
 
 func (s *slot) raise(write Stamp, it Item, log Log) {
-	if it.Value.Int() > s.value.Int() && (it.Cause == 0 || log.InForce(it.Cause)) {
-		s.winner, s.value, s.cause = write, it.Value, it.Cause
-	}
-}
-
-func (s *slot) add(write Stamp, amount int64, log Log) {
-	s.counted = true
-	s.sum += amount
-	if write.After(s.winner, log) {
-		s.after += amount
+	if it.Value.Int() > s.value.Int() && it.Cause.Holds(log) {
+		s.winner, s.value = write, it.Value
 	}
 }
 
@@ -275,19 +281,30 @@ func (r *Row) Resolve(a Archive, log Log) error {
 				return err
 			}
 		}
+		if s.counted && (s.opened || r.endingsMoved) {
+			if err := r.findBirth(i, a, log); err != nil {
+				return err
+			}
+		}
 		if s.moved && s.counted {
 			if err := r.total(i, a, log); err != nil {
 				return err
 			}
 		}
-		s.lost, s.moved = false, false
+		s.lost, s.moved, s.opened, s.birthLost = false, false, false, false
 	}
-	return nil
+	r.endingsMoved = false
+	if !r.latestLost {
+		return nil
+	}
+	last, err := r.LastLive(a, log)
+	r.latest, r.latestLost = last.Time, false
+	return err
 }
 
 func (r *Row) elect(slot int, a Archive, log Log) error {
 	s := &r.slots[slot]
-	s.winner, s.value, s.cause = Stamp{}, op.Value{}, 0
+	s.winner, s.value = Stamp{}, op.Value{}
 	if s.raised {
 		return r.walk(a, laneOf(slot, Raise), &Stamp{}, func(write Stamp, it Item) {
 			if log.Live(write.Pos) {
@@ -304,18 +321,4 @@ func (r *Row) elect(slot int, a Archive, log Log) error {
 		s.value, err = log.Value(s.winner, slot)
 	}
 	return err
-}
-
-func (r *Row) total(slot int, a Archive, log Log) error {
-	s := &r.slots[slot]
-	if s.winner.Pos == 0 {
-		s.after = s.sum
-		return nil
-	}
-	s.after = 0
-	return r.walk(a, laneOf(slot, Add), &s.winner, func(write Stamp, it Item) {
-		if write.After(s.winner, log) && log.Live(write.Pos) {
-			s.after += it.Value.Int()
-		}
-	})
 }

@@ -33,8 +33,6 @@ func (w *world) ID(p bitmap.Pos) op.ID {
 
 func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
-func (w *world) InForce(p bitmap.Pos) bool { return w.Live(p) }
-
 // item sets a slot, or adds to it.
 func item(slot int, add bool, v op.Value) Item {
 	if add {

@@ -102,7 +102,7 @@ func (d *decoder) checkPlace(o *Op) {
 
 // ReadRows returns the time and row changes in the Rest of an operation that
 // is known to be well formed, without the cost of finding its parents' ids.
-// Every cause is UnknownCause. Other kinds of operation have no changes.
+// The ids in causes are left zero. Other kinds of operation have no changes.
 func ReadRows(seq uint32, rest []byte) (time int64, rows Rows, err error) {
 	time, body, err := ReadBody(seq, rest)
 	rows, _ = body.(Rows)
@@ -196,14 +196,6 @@ func (d *decoder) id(parent int) ID {
 	return d.ids[parent]
 }
 
-// cause is id, but never zero, which would mean that the change has no cause.
-func (d *decoder) cause(parent int) ID {
-	if parent >= len(d.ids) {
-		return UnknownCause
-	}
-	return d.ids[parent]
-}
-
 // some is Count for a list that may not be empty.
 func (d *decoder) some(most, size int, what string) int {
 	n := d.Count(most, size, what)
@@ -246,9 +238,7 @@ func (d *decoder) rows(time int64) Rows {
 	for range count {
 		raw := d.changeOpening(time)
 		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Generation: raw.Generation, References: raw.References}
-		if raw.Cause != 0 {
-			c.Cause = d.cause(raw.Cause - 1)
-		}
+		c.Cause = d.cause(raw.Cause)
 		c.Key = make([]Value, d.some(limit.KeyColumns, 1, "the number of key columns"))
 		for k := range c.Key {
 			c.Key[k] = ReadValue(&d.Reader)

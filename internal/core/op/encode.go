@@ -71,8 +71,8 @@ func Measure(body Body) (bytes, mentions int) {
 	switch body := body.(type) {
 	case Rows:
 		for i := range body {
-			if body[i].Cause != (ID{}) {
-				mentions++
+			for _, terms := range body[i].Cause {
+				mentions += len(terms)
 			}
 		}
 	case Revocation:
@@ -99,9 +99,7 @@ func (d Draft) normalized() Draft {
 		d.Body = Merge{}
 	case Rows:
 		for i := range body {
-			if body[i].Cause != (ID{}) {
-				parents = append(parents, body[i].Cause)
-			}
+			parents = body[i].Cause.AppendOps(parents)
 		}
 	case Revocation:
 		d.Body = Revocation{sortedSet(body.Grants, GrantRef.Compare), sortedSet(body.Cut, ID.Compare), sortedSet(body.Marks, Mark.Compare)}

@@ -1,7 +1,6 @@
 package op
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -17,9 +16,32 @@ const (
 	tableShift      = 3
 )
 
-// UnknownCause stands for a Change's Cause when the writer did not see what removed
-// the row. No operation has this id. The ledger names the writer's own grant instead.
-var UnknownCause = ID(bytes.Repeat([]byte{0xff}, len(ID{})))
+// A Cause is the condition under which an insert's generation counts. It is in disjunctive
+// normal form: it holds if every term of some one alternative is true. An empty Cause
+// is none, and one with an empty alternative always holds.
+type Cause [][]Term
+
+// A Term says that an operation is live, or that it is cancelled.
+type Term struct {
+	Op        ID
+	Cancelled bool
+}
+
+// A RawTerm is a Term whose operation is given by its place among the parents, sorted by id.
+type RawTerm struct {
+	Parent    uint16
+	Cancelled bool
+}
+
+// AppendOps appends the operation of each term.
+func (c Cause) AppendOps(ids []ID) []ID {
+	for _, terms := range c {
+		for _, term := range terms {
+			ids = append(ids, term.Op)
+		}
+	}
+	return ids
+}
 
 // Named is the generation that the change names for one of its table's foreign keys.
 func (c *Change) Named(foreignKey int) uint32 { return named(c.References, foreignKey) }
@@ -41,13 +63,13 @@ func (c *Change) appendOpening(b []byte, parents []ID) []byte {
 		references = references[:len(references)-1]
 	}
 	head := c.Table<<tableShift | int(c.Verb)
-	if c.Generation == 0 && c.Cause == (ID{}) && len(references) == 0 {
+	if c.Generation == 0 && len(c.Cause) == 0 && len(references) == 0 {
 		return codec.AppendInt(codec.AppendInt(b, head), c.Lift)
 	}
 	b = codec.AppendInt(b, head|flagGenerations)
 	b = codec.AppendInt(b, c.Lift)
 	b = codec.AppendInt(b, c.Generation)
-	b = codec.AppendInt(b, causeNumber(c.Cause, parents))
+	b = c.Cause.appendTo(b, parents)
 	b = codec.AppendInt(b, len(references))
 	for _, generation := range references {
 		b = codec.AppendInt(b, generation)
@@ -55,13 +77,47 @@ func (c *Change) appendOpening(b []byte, parents []ID) []byte {
 	return b
 }
 
-// causeNumber is 0 for no cause, and otherwise 1 more than its place among the parents.
-func causeNumber(cause ID, parents []ID) int {
-	if cause == (ID{}) {
-		return 0
+func (c Cause) appendTo(b []byte, parents []ID) []byte {
+	b = codec.AppendInt(b, len(c))
+	for _, terms := range c {
+		b = codec.AppendInt(b, len(terms))
+		for _, term := range terms {
+			place, _ := slices.BinarySearchFunc(parents, term.Op, ID.Compare)
+			number := 2 * place
+			if term.Cancelled {
+				number++
+			}
+			b = codec.AppendInt(b, number)
+		}
 	}
-	place, _ := slices.BinarySearchFunc(parents, cause, ID.Compare)
-	return place + 1
+	return b
+}
+
+func (d *decoder) rawCause() (cause [][]RawTerm) {
+	for range d.Count(limit.CauseAlternatives, 1, "the number of a cause's alternatives") {
+		terms := make([]RawTerm, d.Count(limit.CauseTerms, 1, "the number of an alternative's terms"))
+		for i := range terms {
+			number := d.Uvarint()
+			if number/2 >= uint64(d.parents) {
+				d.Failf("a cause mentions parent %d of %d", number/2, d.parents)
+			}
+			terms[i] = RawTerm{Parent: uint16(number / 2), Cancelled: number%2 == 1}
+		}
+		cause = append(cause, terms)
+	}
+	return cause
+}
+
+// cause gives each term its operation's id.
+func (d *decoder) cause(raw [][]RawTerm) (cause Cause) {
+	for _, rawTerms := range raw {
+		terms := make([]Term, len(rawTerms))
+		for i, term := range rawTerms {
+			terms[i] = Term{d.id(int(term.Parent)), term.Cancelled}
+		}
+		cause = append(cause, terms)
+	}
+	return cause
 }
 
 // changeOpening reads all of a change that comes before its key.
@@ -73,7 +129,7 @@ func (d *decoder) changeOpening(time int64) RawChange {
 		return c
 	}
 	c.Generation = uint32(d.AtMost(math.MaxUint32, "a change's generation"))
-	c.Cause = int(d.AtMost(uint64(d.parents), "a change's cause"))
+	c.Cause = d.rawCause()
 	last := c.Generation
 	for range d.Count(limit.TableParts, 1, "the number of references") {
 		last = uint32(d.AtMost(math.MaxUint32, "a reference's generation"))
@@ -84,7 +140,7 @@ func (d *decoder) changeOpening(time int64) RawChange {
 		d.Failf("a change's generations end with 0")
 	case c.Generation != 0 && c.Verb == Update:
 		d.Failf("an update has a generation")
-	case c.Cause != 0 && (c.Verb != Insert || c.Generation == 0):
+	case len(c.Cause) != 0 && (c.Verb != Insert || c.Generation == 0):
 		d.Failf("only an insert with a generation has a cause")
 	}
 	return c

@@ -250,7 +250,7 @@ type Change struct {
 	Table int
 	Verb  Verb
 	// Lift raises this change's time above the operation's, to reach the
-	// greatest time ever written to the row.
+	// greatest time of a live write to the row.
 	Lift int64
 	Key  []Value // in the primary key's order
 	Sets []Set   // by ascending column; none in a Delete, some in an Update
@@ -258,9 +258,9 @@ type Change struct {
 	// Generation, in an Insert or a Delete, ends the references to the row that
 	// name a lower one. So a key that is used again inherits no children.
 	Generation uint32
-	// Cause, in an Insert with a Generation, is the operation that had removed the
-	// row, or zero. The Generation counts only while that operation is in force.
-	Cause ID
+	// Cause, in an Insert with a Generation, says what had removed the row. The
+	// Generation counts only while that holds.
+	Cause Cause
 	// References has the generation of the parent row for each foreign key that the
 	// change sets, by the key's number in the table. Missing entries are 0.
 	References []uint32

@@ -49,7 +49,7 @@ var everyValue = Rows{
 
 var reusedKey = Rows{
 	{Verb: Delete, Key: []Value{Text("")}, Sets: []Set{}, Generation: 1},
-	{Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Generation: 300, Cause: early, References: []uint32{0, 2}},
+	{Table: 1, Verb: Insert, Key: []Value{Text("")}, Sets: []Set{}, Generation: 300, Cause: Cause{{{Op: early}, {Op: late, Cancelled: true}}, {}}, References: []uint32{0, 2}},
 }
 
 // forks is some of alice's headers in the group north, all with one prev.
@@ -195,7 +195,7 @@ func TestEncodingIsAsDocumented(t *testing.T) {
 func TestGenerationsAreEncodedAsDocumented(t *testing.T) {
 	want := byHand{body: "\x01\x02" +
 		"\x06\x00" + "\x01\x00\x00" + "\x01\x03\x00" +
-		"\x0c\x00" + "\xac\x02\x01\x02\x00\x02" + "\x01\x03\x00"}.bytes()
+		"\x0c\x00" + "\xac\x02" + "\x02\x02\x00\x03\x00" + "\x02\x00\x02" + "\x01\x03\x00"}.bytes()
 	if got := signed(reusedKey).Encode(); !bytes.Equal(got, want) {
 		t.Errorf("\n got %x\nwant %x", got, want)
 	}
@@ -262,9 +262,11 @@ func malformedSamples() []sample {
 		{"generations that are all empty", byHand{body: "\x01\x01\x06\x00\x00\x00\x00\x01\x03\x00"}},
 		{"references that end with 0", byHand{body: "\x01\x01\x04\x00\x01\x00\x02\x01\x00\x01\x03\x00"}},
 		{"an update with a generation", byHand{body: "\x01\x01\x05\x00\x01\x00\x00\x01\x03\x01\x02\x00"}},
-		{"a delete with a cause", byHand{body: "\x01\x01\x06\x00\x01\x01\x00\x01\x03\x00"}},
-		{"a cause without a generation", byHand{body: "\x01\x01\x04\x00\x00\x01\x01\x01\x01\x03\x00"}},
-		{"a cause that is no parent", byHand{body: "\x01\x01\x04\x00\x01\x03\x00\x01\x03\x00"}},
+		{"a delete with a cause", byHand{body: "\x01\x01\x06\x00\x01\x01\x00\x00\x01\x03\x00"}},
+		{"a cause without a generation", byHand{body: "\x01\x01\x04\x00\x00\x01\x00\x01\x01\x01\x03\x00"}},
+		{"a cause that is no parent", byHand{body: "\x01\x01\x04\x00\x01\x01\x01\x04\x00\x01\x03\x00"}},
+		{"a cause with 17 alternatives", byHand{body: "\x01\x01\x04\x00\x01\x11" + strings.Repeat("\x00", 17) + "\x00\x01\x03\x00"}},
+		{"an alternative with 9 terms", byHand{body: "\x01\x01\x04\x00\x01\x01\x09" + strings.Repeat("\x00", 9) + "\x00\x01\x03\x00"}},
 		{"negative zero", keyed("\x02\x00\x00\x00\x00\x00\x00\x00\x80")},
 		{"infinity", keyed("\x02\x00\x00\x00\x00\x00\x00\xf0\x7f")},
 		{"not a number", keyed("\x02\x01\x00\x00\x00\x00\x00\xf8\x7f")},
@@ -375,9 +377,7 @@ func joinRows(seq uint32, rest []byte) (time int64, rows Rows) {
 	for _, raw := range changes {
 		c := Change{Table: raw.Table, Verb: raw.Verb, Lift: raw.Lift, Sets: slices.Collect(raw.Sets.All())}
 		c.Generation, c.References = raw.Generation, raw.References
-		if raw.Cause != 0 {
-			c.Cause = UnknownCause
-		}
+		c.Cause = new(decoder).cause(raw.Cause)
 		for r := codec.NewReader(raw.Key); r.Len() > 0 && r.Err() == nil; {
 			c.Key = append(c.Key, ReadValue(&r))
 		}
@@ -417,8 +417,10 @@ func FuzzParse(f *testing.F) {
 		}
 		want, _ := o.Body.(Rows)
 		for i := range want {
-			if want[i].Cause != (ID{}) {
-				want[i].Cause = UnknownCause // neither ReadRows nor SplitRows has the parents
+			for _, terms := range want[i].Cause {
+				for k := range terms {
+					terms[k].Op = ID{} // neither ReadRows nor SplitRows has the parents
+				}
 			}
 		}
 		if time, rows, err := ReadRows(o.Seq, o.Rest()); err != nil || time != o.Time || !reflect.DeepEqual(rows, want) {

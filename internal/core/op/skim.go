@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A megabyte of NULLs decodes to over twenty. So an operation from a peer is
@@ -39,7 +40,7 @@ func (o *Op) Skimmed() bool {
 	return ok && len(rows) == 0
 }
 
-// Whole returns v with all of its Body. If v lacks its Parents, a cause may be UnknownCause.
+// Whole returns v with all of its Body. If v lacks its Parents, the ids in causes may be zero.
 func (v Verified) Whole() Verified {
 	if o := v.op; o.Skimmed() {
 		d := decoder{Reader: codec.NewReader(o.rest), parents: o.parents, ids: o.Parents}
@@ -60,5 +61,6 @@ const skimSlack = 1536
 const changeBytes = int(unsafe.Sizeof(Change{}))
 
 func (c *Change) footprint() int {
-	return changeBytes + 4*len(c.References) + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
+	causeBytes := len(c.Cause) * limit.CauseTerms * int(unsafe.Sizeof(Term{})) // at most
+	return changeBytes + causeBytes + 4*len(c.References) + len(c.Key)*int(unsafe.Sizeof(Value{})) + len(c.Sets)*int(unsafe.Sizeof(Set{}))
 }

@@ -16,9 +16,7 @@ type RawChange struct {
 	Sets  RawSets
 
 	Generation uint32
-	// Cause is 0 for none, or else 1 more than the cause's place among the
-	// operation's parents, sorted by id.
-	Cause      int
+	Cause      [][]RawTerm
 	References []uint32
 }
 

@@ -113,7 +113,7 @@ func (r *Replica) stampNames(now time.Time, names op.Rows) (op.Rows, error) {
 	// Nothing refers to a name, so its row needs no generation.
 	edits := mapped(names, func(c op.Change) merge.Edit { return merge.Edit{Change: c, Prior: merge.Displaced} })
 	rows, _, err := r.tables.Stamp(tables.Transaction{
-		Catalog: r.Ledger.Catalog(), Edits: edits, Basis: r.Log.Len(), TimeMs: millis(now), Cause: r.causes(),
+		Catalog: r.Ledger.Catalog(), Edits: edits, Basis: r.Log.Len(), TimeMs: millis(now),
 	})
 	return rows, err
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -205,7 +203,7 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, memo []byte) (Pos, error) {
 	rows, keep, err := r.tables.Stamp(tables.Transaction{
-		Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now), Cause: r.causes(),
+		Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
 	})
 	if err != nil {
 		return 0, err
@@ -215,20 +213,6 @@ func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, memo []
 		keep()
 	}
 	return p, err
-}
-
-// causes returns a function that names the operation that removed a row. If the row
-// went because a write was cancelled, that is the barrier that cancels it.
-func (r *Replica) causes() func(merge.Blame) op.ID {
-	known := map[merge.Blame]op.ID{{}: op.UnknownCause}
-	return func(blame merge.Blame) op.ID {
-		if _, ok := known[blame]; !ok && blame.Cancelled {
-			known[blame] = cmp.Or(r.Ledger.Explain(blame.Pos).By, op.UnknownCause)
-		} else if !ok {
-			known[blame] = r.Log.ID(blame.Pos)
-		}
-		return known[blame]
-	}
 }
 
 // A Draft is a transaction on a private copy of a snapshot. Until Stage it needs

@@ -77,17 +77,22 @@ func (f *fold) binding(own *schema.Table) *binding {
 
 // appendItems appends what a change does to each slot. It reports whether the change
 // bears on references: whether it is an insert or a delete, or sets a foreign key.
-func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause Pos) (_ []merge.Item, links bool) {
+func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.Cause) (_ []merge.Item, links bool) {
 	links = c.Verb != op.Update
 	if links {
 		items = merge.AppendExistence(items, c.Verb, c.Generation, cause)
 	}
+	isReplace := c.Generation != 0 && cause == ""
+	opens := c.Verb == op.Insert && !isReplace
 	for s := range c.Sets.All() {
 		item := merge.Item{Slot: b.slots[s.Column], Value: s.Value}
 		if s.Add {
 			item.Effect = merge.Add
 		}
 		items = append(items, item)
+		if s.Add && opens {
+			items = append(items, merge.Item{Slot: item.Slot, Effect: merge.Open})
+		}
 		for i, reference := range b.references {
 			if reference.column == s.Column {
 				items = append(items, merge.Item{Slot: reference.slot, Value: op.Int(int64(c.Named(i)))})
@@ -98,7 +103,7 @@ func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause Pos) (_
 	if c.Verb == op.Insert {
 		for i, reference := range b.references {
 			if reference.column < 0 {
-				items = merge.AppendRaise(items, reference.slot, c.Named(i), 0)
+				items = merge.AppendRaise(items, reference.slot, c.Named(i), "")
 			}
 		}
 	}

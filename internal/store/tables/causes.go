@@ -6,13 +6,13 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// An insert's generation counts only while its cause is in force. _tw_causes lists,
-// for each operation, the rows that have an insert with that cause.
+// An insert's generation counts only while its cause holds. _tw_causes lists, for each
+// operation, the rows that have an insert whose cause mentions it.
 const (
 	addCause  literal = `INSERT OR IGNORE INTO _tw_causes VALUES (?, ?)`
 	getCaused literal = `SELECT key FROM _tw_causes WHERE cause = ?`
@@ -33,26 +33,44 @@ func parentsByID(log *oplog.Reader, p Pos) ([]Pos, error) {
 	return record.Parents, nil
 }
 
-// causeOf is the position of the cause of one of o's changes, or zero.
-func (f *fold) causeOf(o *rowsOp, c *op.RawChange) Pos {
-	if c.Cause == 0 {
-		return 0
-	}
-	if o.parents == nil {
+// causeOf gives the terms of the cause of one of o's changes their positions.
+func (f *fold) causeOf(o *rowsOp, c *op.RawChange) (cause [][]merge.Term) {
+	if len(c.Cause) > 0 && o.parents == nil {
 		var err error
 		o.parents, err = parentsByID(f.log, o.pos)
 		if !f.db.ok(err) {
-			return 0
+			return nil
 		}
 	}
-	return o.parents[c.Cause-1]
+	for _, raw := range c.Cause {
+		terms := make([]merge.Term, len(raw))
+		for i, term := range raw {
+			terms[i] = merge.Term{Pos: o.parents[term.Parent], Cancelled: term.Cancelled}
+		}
+		cause = append(cause, terms)
+	}
+	return cause
 }
 
-// A causeCursor goes through operations that have come into force or left it, in the
-// log's order. It skips from one cause to the next, as most operations are none.
+// watchCause has a row reconsidered whenever the verdict changes on an operation in a cause.
+func (f *fold) watchCause(cause [][]merge.Term, row []byte) {
+	var positions []Pos
+	for _, terms := range cause {
+		for _, term := range terms {
+			positions = append(positions, term.Pos)
+		}
+	}
+	slices.Sort(positions)
+	for _, p := range slices.Compact(positions) {
+		f.db.exec(addCause, op.Int(int64(p)), op.Blob(row))
+	}
+}
+
+// A causeCursor goes through operations whose verdicts have changed, in the
+// log's order. It skips from one cause to the next, as most operations are in none.
 type causeCursor struct {
 	fold *fold
-	next Pos // no operation between the last one and this is a cause
+	next Pos // no operation between the last one and this is in a cause
 }
 
 // verdictChanged has the current step work out again the generations that depend on p.
@@ -66,19 +84,4 @@ func (c *causeCursor) verdictChanged(p Pos) {
 	}, cause)
 	c.next = math.MaxInt64
 	f.db.each(nextCause, func(s *sqlite3.Stmt) { c.next = Pos(s.ColumnInt64(0)) }, cause)
-}
-
-// lapse changes which live operations are not in force.
-func (f *fold) lapse(next bitmap.Set) {
-	lapsed, restored := bitmap.Diff(f.lapsed, next)
-	f.lapsed = next
-	for _, positions := range [][]Pos{lapsed, restored} {
-		causes := causeCursor{fold: f}
-		for _, p := range positions {
-			causes.verdictChanged(p)
-		}
-	}
-	if len(lapsed)+len(restored) > 0 {
-		f.settle()
-	}
 }

@@ -30,7 +30,6 @@ type fold struct {
 	// What a checkpoint saves beside the rows: see meta.go.
 	position   Pos
 	cancelled  bitmap.Set
-	lapsed     bitmap.Set // see ledger.View
 	following  ledger.Following
 	hash       rowHash
 	referenced *parentFilter
@@ -205,7 +204,6 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	f.showAuthority(since, v)
 	cancelled, revived = f.verdictChanges(v.Cancelled)
 	f.changeVerdicts(v.Cancelled, cancelled, revived)
-	f.lapse(v.Lapsed)
 	return cancelled, revived
 }
 
@@ -287,7 +285,7 @@ func span(from, to Pos) []Pos {
 // fetch adds writes to f.fetched until it has about most bytes of them.
 func (f *fold) fetch(wanted []merge.Stamp, most int) {
 	f.readWrites(wanted, func(write merge.Stamp, b *binding, c *op.RawChange) bool {
-		f.fetched[write], _ = b.appendItems(nil, c, 0)
+		f.fetched[write], _ = b.appendItems(nil, c, "")
 		most -= len(c.Sets)
 		return most > 0
 	})

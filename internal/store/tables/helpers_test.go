@@ -121,7 +121,6 @@ func (r *replica) write(s *op.Signer, time int64, body op.Body) Pos {
 func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func()) {
 	r.t.Helper()
 	tx := Transaction{Catalog: r.ledger.Catalog(), Basis: r.tables.Position(), TimeMs: time}
-	tx.Cause = func(merge.Blame) op.ID { return op.UnknownCause }
 	for _, c := range rows {
 		tx.Edits = append(tx.Edits, merge.Edit{Change: c})
 	}

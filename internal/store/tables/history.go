@@ -74,10 +74,13 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp) Write {
 	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
 	for _, it := range f.fetched[stamp] {
-		won := row.Winner(it.Slot) == stamp
+		if it.Effect == merge.Open {
+			continue
+		}
+		won := row.Winner(it.Slot) == stamp && !row.StartedAfresh(it.Slot)
 		adds := it.Effect == merge.Add
 		if adds {
-			won = w.Live && stamp.After(row.Winner(it.Slot), f.own)
+			won = w.Live && row.Counts(it.Slot, stamp, f.own)
 		}
 		switch {
 		case it.Slot != merge.Existence:

@@ -26,8 +26,6 @@ type outcome struct {
 	// links says that whether the row shows, or its children do, may have changed.
 	// Then changed and is have yet to be worked out, and no value is nulled.
 	links bool
-	// cancelled is an operation of an edit that bears on links and is being cancelled.
-	cancelled Pos
 
 	primary []op.Value
 	before  []op.Value // if it showed
@@ -41,24 +39,6 @@ type outcome struct {
 func (o *outcome) begin(t touch, rows *rowCache) {
 	o.touch = t
 	o.cached, o.stored = rows.find(t.key)
-}
-
-// blame is what to blame if the row is hidden: a cancelled edit, or else other.
-func (o *outcome) blame(other merge.Blame) merge.Blame {
-	if o.cancelled != 0 {
-		return merge.Blame{Pos: o.cancelled, Cancelled: true}
-	}
-	return other
-}
-
-// wroteAt reports whether one of the row's edits is of the operation at p.
-func (o *outcome) wroteAt(edits []edit, p Pos) bool {
-	for n := o.first; n != 0; n = edits[n-1].next {
-		if edits[n-1].write.Pos == p {
-			return true
-		}
-	}
-	return false
 }
 
 // A merger works out outcomes. It only reads its fold, and is its rows' merge.Log.
@@ -97,7 +77,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	o.showed, o.floors = row.Shown && !t.dropped, row.Floors()
-	o.links, o.cancelled = o.recheck, 0
+	o.links = o.recheck
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
 		t.null(o.before, row)
@@ -160,9 +140,6 @@ func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
 	o.links = o.links || links
-	if links && e.action&apply == 0 && (o.cancelled == 0 || e.verb == op.Insert) {
-		o.cancelled = e.write.Pos
-	}
 	e.action.do(row, e.write, m.items, m)
 }
 
@@ -187,8 +164,6 @@ func (m *merger) Live(p Pos) bool {
 	return !m.fold.cancelled.Has(p)
 }
 
-func (m *merger) InForce(p Pos) bool { return m.Live(p) && !m.fold.lapsed.Has(p) }
-
 // directPlaces is how many of an operation's changes are each read on the spot.
 // Doing so for all would decode an operation of 10,000 changes 10,000 times.
 const directPlaces = 2
@@ -205,7 +180,7 @@ func (m *merger) itemsOf(write merge.Stamp) ([]merge.Item, bool) {
 		if o, err := read(m.fold.log, m.fold.view, write.Pos); m.db.ok(err) && write.Place < len(o.rows) {
 			c := &o.rows[write.Place]
 			b := bind(o.catalog.TableByNumber(c.Table), m.layout.knownSlot)
-			m.readItems, _ = b.appendItems(m.readItems, c, 0)
+			m.readItems, _ = b.appendItems(m.readItems, c, "")
 		}
 	}
 	return m.readItems, true

@@ -118,7 +118,7 @@ type savedSet struct {
 }
 
 func (f *fold) savedSets() []savedSet {
-	return []savedSet{{"cancelled", &f.cancelled}, {"lapsed", &f.lapsed}}
+	return []savedSet{{"cancelled", &f.cancelled}}
 }
 
 // errStale means that what is stored is sound, but of no use.

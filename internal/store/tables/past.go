@@ -94,7 +94,6 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	} else {
 		f.changeVerdicts(next, cancelled, revived)
 	}
-	f.lapse(v.Lapsed)
 	f.showAuthority(f.view, v)
 	f.view, f.cancelled = v, next
 	if v.Catalog != nil {

@@ -2,12 +2,9 @@ package tables
 
 import (
 	"context"
-	"fmt"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
-	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/ledger"
-	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -29,17 +26,13 @@ type provisionalOp struct {
 	live bool
 }
 
-// The rows that such an operation hid blame its provisional position. _tw_meta has the true
-// one, under this name.
-func provisionalName(p Pos) op.Value { return op.Text(fmt.Sprint("provisional ", p)) }
-
 // foldProvisional folds a valid operation, whose catalog is c.
 func (f *fold) foldProvisional(o *op.Op, c *schema.Catalog) {
 	time, rows, err := op.SplitRows(o.Seq, o.Rest())
 	f.db.ok(err)
 	s := &provisionalOp{id: o.ID, live: true}
 	s.rowsOp = rowsOp{pos: firstProvisional + f.position, depth: o.Depth, time: time, rows: rows, catalog: c}
-	const genesis = 1 // stands for every cause, since an honest one is in force
+	const genesis = 1 // stands for every operation in a cause, since nearly all that honest writers name are live
 	s.parents = make([]Pos, o.ParentCount())
 	for i := range s.parents {
 		s.parents[i] = genesis
@@ -64,7 +57,7 @@ func (f *fold) findProvisional(log *oplog.Reader, v ledger.View) Pos {
 // true position. The verdicts stay as they are, so no row needs its provisional writes again.
 func (f *fold) confirm(v ledger.View) {
 	s, at := f.provisional, f.findProvisional(f.log, v)
-	v.Cancelled, v.Lapsed = f.cancelled, f.lapsed
+	v.Cancelled = f.cancelled
 	f.judge(v)
 	f.replay(context.Background(), at-1)
 	f.settle()
@@ -75,15 +68,5 @@ func (f *fold) confirm(v ledger.View) {
 	f.enqueue(&s.rowsOp, cancel)
 	f.append(&o)
 	f.settle()
-	f.db.exec(putMeta, provisionalName(s.pos), op.Blob(codec.AppendInt(nil, at)))
 	f.provisional = nil
-}
-
-// trueBlame replaces a provisional position.
-func (f *fold) trueBlame(blame merge.Blame) merge.Blame {
-	if blame.Pos < firstProvisional {
-		return blame
-	}
-	r := codec.NewReader(f.db.blob(nil, getMeta, provisionalName(blame.Pos)))
-	return merge.Blame{Pos: Pos(r.Uvarint())}
 }

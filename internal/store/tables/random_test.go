@@ -139,7 +139,7 @@ func addGenerations(rng *rand.Rand, rows op.Rows, depth uint32, parents []op.ID)
 			c.Generation = min(pick[uint32](rng, 0, 0, 0, 1, 2, 3), depth)
 		}
 		if c.Verb == op.Insert && c.Generation != 0 && rng.IntN(3) > 0 {
-			c.Cause = pick(rng, parents...)
+			c.Cause = ledgertest.RandomCause(rng, func() op.ID { return pick(rng, parents...) })
 		}
 		for range rng.IntN(5) {
 			c.References = append(c.References, min(pick[uint32](rng, 0, 1, 2, 3, 3, 3), depth))
@@ -168,14 +168,16 @@ type naiveRow struct {
 	shows  bool
 	values map[schema.ColumnID]op.Value
 
-	generation map[bool]uint32     // by whether it is the plain one
-	named      map[[16]byte]uint32 // by foreign key
+	generation map[bool]uint32          // by whether it is the plain one
+	named      map[[16]byte]uint32      // by foreign key
+	opened     map[schema.ColumnID]bool // the counters that an insert has opened since the last ending
+	ended      bool
 }
 
 type naiveTables map[schema.TableID]map[string]*naiveRow
 
 // replay sorts the changes of the live operations, and makes them one by one.
-func (h history) replay(live func(int) bool, inForce func(op.ID) bool) naiveTables {
+func (h history) replay(live func(int) bool, isLive func(op.ID) bool) naiveTables {
 	type write struct {
 		*node
 		op.Change
@@ -195,12 +197,12 @@ func (h history) replay(live func(int) bool, inForce func(op.ID) bool) naiveTabl
 	})
 	tables := naiveTables{}
 	for _, w := range writes {
-		tables.write(w.catalog.Tables[w.Table], w.Change, inForce)
+		tables.write(w.catalog.Tables[w.Table], w.Change, isLive)
 	}
 	return tables
 }
 
-func (n naiveTables) write(t *schema.Table, c op.Change, inForce func(op.ID) bool) {
+func (n naiveTables) write(t *schema.Table, c op.Change, isLive func(op.ID) bool) {
 	if n[t.ID] == nil {
 		n[t.ID] = map[string]*naiveRow{}
 	}
@@ -213,18 +215,24 @@ func (n naiveTables) write(t *schema.Table, c op.Change, inForce func(op.ID) boo
 	for i, k := range t.Key {
 		row.values[t.Columns[k].ID] = c.Key[i]
 	}
+	isReplace := c.Verb == op.Insert && c.Generation != 0 && c.Cause == nil
+	isFalse := func(term op.Term) bool { return isLive(term.Op) == term.Cancelled }
+	if c.Cause == nil || slices.ContainsFunc(c.Cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) }) {
+		row.generation[false] = max(row.generation[false], c.Generation)
+		if c.Generation != 0 && !isReplace {
+			row.generation[true] = max(row.generation[true], c.Generation)
+			row.ended, row.opened = true, map[schema.ColumnID]bool{}
+		}
+	}
 	for _, s := range c.Sets {
 		id := t.Columns[s.Column].ID
+		if s.Add && c.Verb == op.Insert && !isReplace && row.ended && !row.opened[id] {
+			s.Add, row.opened[id] = false, true
+		}
 		if s.Add {
 			s.Value = op.Int(row.values[id].Int() + s.Value.Int())
 		}
 		row.values[id] = s.Value
-	}
-	if c.Cause == (op.ID{}) || inForce(c.Cause) {
-		row.generation[false] = max(row.generation[false], c.Generation)
-		if c.Verb == op.Delete || c.Cause != (op.ID{}) {
-			row.generation[true] = max(row.generation[true], c.Generation)
-		}
 	}
 	for i, fk := range t.ForeignKeys { // each has one column
 		if slices.Contains(t.Key, fk.Columns[0]) && c.Verb == op.Insert {
@@ -315,7 +323,6 @@ type run struct {
 	history   history
 	held      map[int]bool
 	cancelled map[int]bool
-	lapsed    map[int]bool
 }
 
 func (r *run) deliver() {
@@ -338,26 +345,18 @@ func (r *run) toggle() {
 	if i := r.rng.IntN(len(r.history)); r.history[i].version == nil {
 		r.cancelled[i] = !r.cancelled[i]
 	}
-	if i := r.rng.IntN(len(r.history)); r.rng.IntN(4) == 0 {
-		r.lapsed[i] = !r.lapsed[i]
-	}
 }
 
 // view cancels what is cancelled or outside a version.
 func (r *run) view(at map[int]bool) ledger.View {
-	var out, lapsed []Pos
+	var out []Pos
 	for i := range r.held {
 		if r.cancelled[i] || !at[i] {
 			out = append(out, r.ledger.Log().Find(r.history[i].Op().ID))
 		}
-		if r.lapsed[i] {
-			lapsed = append(lapsed, r.ledger.Log().Find(r.history[i].Op().ID))
-		}
 	}
 	slices.Sort(out)
-	slices.Sort(lapsed)
 	v := r.ledger.View()
-	v.Lapsed = bitmap.Set{}.With(lapsed, nil)
 	v.Cancelled, v.Catalog = bitmap.Set{}.With(out, nil), r.history.catalog(at)
 	return v
 }
@@ -365,11 +364,11 @@ func (r *run) view(at map[int]bool) ledger.View {
 func (r *run) compare(s *State, at map[int]bool) {
 	r.t.Helper()
 	live := func(i int) bool { return at[i] && !r.cancelled[i] }
-	inForce := func(id op.ID) bool {
+	isLive := func(id op.ID) bool {
 		i := slices.IndexFunc(r.history, func(n node) bool { return n.Op().ID == id })
-		return live(i) && !r.lapsed[i]
+		return live(i)
 	}
-	r.history.replay(live, inForce).compare(r.t, r.history.catalog(at), s)
+	r.history.replay(live, isLive).compare(r.t, r.history.catalog(at), s)
 }
 
 func (r *run) step() {
@@ -436,11 +435,11 @@ func TestAgreesWithReplay(t *testing.T) {
 				{CacheBytes: 1, StepChanges: 3, StepBytes: 1, TailBytes: 1, BlockBytes: 1, ShardBytes: 100, ParallelRows: 2, WarmBytes: 1, AlwaysPatch: true},
 				{CacheBytes: 1000, StepBytes: 2000, TailBytes: 30, BlockBytes: 200, ShardBytes: 1000, ParallelRows: 1, WarmBytes: 40 << 10, AlwaysPatch: true},
 			} {
-				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}, map[int]bool{}}
+				r := &run{newReplica(t, o), t, rng, h, map[int]bool{}, map[int]bool{}}
 				for len(r.held) < len(h) {
 					r.step()
 				}
-				r.cancelled, r.lapsed = final, nil
+				r.cancelled = final
 				r.advance(r.view(r.held), ledger.Batch{})
 				r.compare(r.state, r.held)
 				hashes[r.state.Hash()] = true

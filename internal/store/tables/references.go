@@ -70,43 +70,37 @@ func (f *fold) drain(s *stratum) {
 // changes the row to say so. Its values are in o.values, with nothing nulled.
 func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
 	if !row.Exists() {
-		row.Hide(o.blame(merge.Blame{Pos: row.Winner(merge.Existence).Pos}))
+		row.Shown = false
 		return
 	}
 	for _, fk := range t.parents {
-		holds, blame := f.follow(fk, o, row)
-		if fk.Nulls() {
+		switch holds := f.follow(fk, o, row); {
+		case fk.Nulls():
 			row.SetNulled(fk.slot, !holds)
-			continue
-		}
-		if holds {
-			continue
-		}
-		if moved := row.Winner(fk.slot).Pos; o.showed && o.wroteAt(f.edits, moved) {
-			blame = merge.Blame{Pos: moved}
-		}
-		row.Hide(o.blame(blame))
-		return
-	}
-	for _, u := range t.uniques {
-		switch lost, blame := f.lost(u, o.key, o.values); {
-		case lost && u.nulls != nil:
-			row.SetNulled(u.nulls.slot, true)
-		case lost:
-			row.Hide(o.blame(blame))
+		case !holds:
+			row.Shown = false
 			return
 		}
 	}
-	row.Show()
+	for _, u := range t.uniques {
+		switch lost, _ := f.lost(u, o.key, o.values); {
+		case lost && u.nulls != nil:
+			row.SetNulled(u.nulls.slot, true)
+		case lost:
+			row.Shown = false
+			return
+		}
+	}
+	row.Shown = true
 }
 
 // follow reports whether one of a row's foreign keys holds or points at nothing. If
-// not, it leaves the row waiting for its parent, and says what is to blame.
-func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) (bool, merge.Blame) {
+// not, it leaves the row waiting for its parent.
+func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) bool {
 	key, points := fk.parentKey(f.buf[:0], o.values)
 	f.buf = key
 	if !points {
-		return true, merge.Blame{}
+		return true
 	}
 	f.referenced.add(key)
 	named, parent := row.Named(fk.slot), row
@@ -116,16 +110,16 @@ func (f *fold) follow(fk *foreignKey, o *outcome, row *merge.Row) (bool, merge.B
 		parent = f.referTo(string(key), named)
 	}
 	if parent.Floors().For(fk.Plain()).Admits(named) {
-		return true, merge.Blame{}
+		return true
 	}
 	t := fk.child
 	mayPresume := t.stratum.presuming && fk.parent.stratum == t.stratum && !fk.Nulls()
 	if mayPresume && parent.PresumedFloors().For(fk.Plain()).Admits(named) {
 		t.presumed = append(t.presumed, touch{key: o.key, recheck: true})
-		return true, merge.Blame{}
+		return true
 	}
 	f.db.exec(addWaiting, op.Blob(key), boolValue(fk.Plain()), op.Int(int64(named)), blobOf(o.key))
-	return false, parent.BlameAsParent(fk.Plain())
+	return false
 }
 
 // parentKey appends the key of the row that a child with these values points at, if any.

@@ -44,7 +44,7 @@ type edit struct {
 	verb       op.Verb
 	from, to   uint32 // its sets, in fold.sets
 	generation uint32
-	cause      Pos
+	cause      merge.Cause
 	references []uint32
 
 	action action
@@ -75,12 +75,12 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		cause := f.causeOf(o, c)
 		f.edits = append(f.edits, edit{
 			binding: b, write: write, verb: c.Verb, from: uint32(from), to: uint32(len(f.sets)),
-			generation: c.Generation, cause: cause, references: c.References, action: a,
+			generation: c.Generation, cause: merge.MakeCause(cause), references: c.References, action: a,
 		})
 		n, t := int32(len(f.edits)), b.table
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
-		if cause != 0 && a&record != 0 {
-			f.db.exec(addCause, op.Int(int64(cause)), op.Blob(f.buf))
+		if len(cause) > 0 && a&record != 0 {
+			f.watchCause(cause, f.buf)
 		}
 		if len(own.Uniques) > 0 {
 			f.enqueueClaims(own, c, f.buf, write, a)

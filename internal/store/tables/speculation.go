@@ -53,7 +53,7 @@ func (r *Speculation) Position() Pos { return r.fold.position }
 // goroutine. An error is lasting, and means that the speculation will not be used.
 func (r *Speculation) Advance(ctx context.Context, log *oplog.Reader, v ledger.View) error {
 	f := r.fold
-	f.log, v.Cancelled, v.Lapsed = log, r.cancelled, f.lapsed
+	f.log, v.Cancelled = log, r.cancelled
 	return r.transact(ctx, func() {
 		f.judge(v)
 		f.replay(ctx, v.Len)

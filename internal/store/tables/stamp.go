@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -20,8 +21,6 @@ type Transaction struct {
 	// in the operation's past, but the operation has the effect of a concurrent write.
 	Basis  Pos
 	TimeMs int64
-	// Cause names the operation that a blame stands for, or gives op.UnknownCause.
-	Cause func(merge.Blame) op.ID
 }
 
 type stampKey struct {
@@ -39,23 +38,21 @@ func stampKeyOf(table schema.TableID, key []op.Value) stampKey {
 
 // Stamp makes a transaction's edits into changes that follow all that this replica
 // has seen of their rows, with the lifts, generations and causes that
-// docs/protocol.md asks of an honest writer. It may modify the edits.
+// docs/protocol.md asks of an honest writer.
 //
 // It sees what has been advanced over, and the earlier transactions for which keep
 // was called. The operation must have no other writes in its past.
 func (t *Tables) Stamp(tx Transaction) (rows op.Rows, keep func(), err error) {
-	s := stamper{tables: t, tx: tx, stamped: make(map[stampKey]merge.Known, len(tx.Edits))}
-	rows = make(op.Rows, len(tx.Edits))
-	for i := range tx.Edits {
-		e := &tx.Edits[i]
+	for _, e := range tx.Edits {
 		if tx.Catalog.TableByNumber(e.Table) == nil {
 			return nil, nil, fmt.Errorf("%w: there is no table number %d", schema.ErrConstraint, e.Table)
 		}
-		s.stamp(e)
-		rows[i] = e.Change
 	}
-	for i := range rows { // last, as a parent may come after its child
-		s.name(&rows[i])
+	s := newStamper(t, tx, true)
+	rows = s.stampAll()
+	if len(s.removals.ids) > mostThoroughCauses {
+		s = newStamper(t, tx, false)
+		rows = s.stampAll()
 	}
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return nil, nil, fmt.Errorf("read the tables: %w", err)
@@ -63,53 +60,109 @@ func (t *Tables) Stamp(tx Transaction) (rows op.Rows, keep func(), err error) {
 	return rows, func() { maps.Copy(t.stamped, s.stamped) }, nil
 }
 
+// mostThoroughCauses is how many operations one transaction's causes may mention, before
+// they are cut down to what is essential. Each takes one of the operation's parents.
+const mostThoroughCauses = limit.Parents / 2
+
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
 // Advance does so too, as it is given all that were.
 func (t *Tables) Forget() { clear(t.stamped) }
 
-// A stamper stamps one transaction.
-type stamper struct {
-	tables  *Tables
-	tx      Transaction
-	stamped map[stampKey]merge.Known // the rows that it has looked at, with its own changes
+// A stagedRow is a row as of this device's changes that the tables do not show yet.
+type stagedRow struct {
+	merge.Known
+	written bool // one of those changes is to this row
+	deleted bool // the last of them is a delete
+	ended   bool // one of them ends the references to it, whatever else is cancelled
 }
 
-// known is what is known of a row. The Row is nil if a transaction has looked at it before.
-func (s *stamper) known(k stampKey) (merge.Known, *merge.Row) {
+// A stamper stamps one transaction.
+type stamper struct {
+	tables   *Tables
+	tx       Transaction
+	stamped  map[stampKey]stagedRow // the rows that it has looked at, with its own changes
+	removals *removals
+}
+
+func newStamper(t *Tables, tx Transaction, thorough bool) *stamper {
+	s := &stamper{tables: t, tx: tx, stamped: make(map[stampKey]stagedRow, len(tx.Edits))}
+	s.removals = &removals{fold: t.fold, thorough: thorough, endedHere: func(k stampKey) bool {
+		return s.stamped[k].ended || t.stamped[k].ended
+	}}
+	return s
+}
+
+func (s *stamper) stampAll() op.Rows {
+	rows := make(op.Rows, len(s.tx.Edits))
+	for i, e := range s.tx.Edits {
+		rows[i] = s.stamp(e)
+	}
+	for i := range rows { // last, as a parent may come after its child
+		s.name(&rows[i])
+	}
+	return rows
+}
+
+// known is what is known of a row.
+func (s *stamper) known(k stampKey) stagedRow {
 	if known, ok := s.stamped[k]; ok {
-		return known, nil
+		return known
 	}
 	if known, ok := s.tables.stamped[k]; ok {
-		return known, nil
+		return known
 	}
 	f := s.tables.fold
 	l := f.layoutOf(k.table)
 	if l == nil {
-		return merge.Known{}, nil
+		return stagedRow{}
 	}
 	row := f.own.decode(f.rows.peek(string(l.appendKey(nil, nil)) + k.key))
-	return row.Known(), row
+	return stagedRow{Known: row.Known()}
 }
 
-func (s *stamper) stamp(e *merge.Edit) {
+func (s *stamper) stamp(e merge.Edit) op.Change {
 	table := s.tx.Catalog.TableByNumber(e.Table)
 	k := stampKeyOf(table.ID, e.Key)
-	known, row := s.known(k)
-	seen := known
-	inserts := e.Verb == op.Insert && e.Prior == merge.Absent
-	if inserts && row != nil && row.First() > s.tx.Basis {
-		seen = merge.Known{Latest: known.Latest} // a recount would erase additions that it never saw
+	known := s.known(k)
+	var cause condition
+	if e.Verb == op.Insert && e.Prior == merge.Absent {
+		cause = s.causeOfAbsence(k, known)
+		e.Cause = s.removals.spell(cause)
 	}
-	reuses := seen.Stamp(e, s.tx.TimeMs)
-	switch {
-	case reuses && row != nil && row.Shown && s.tx.Basis < s.tables.Position():
-		e.Generation = 0 // the row came back meanwhile, and keeps the children that it has now
-	case reuses:
-		e.Cause = s.tx.Cause(s.tables.fold.trueBlame(known.Removed))
-	case e.Generation != 0 && hasUnseenChildren(s.tx.Catalog, table):
+	known.Stamp(&e, s.tx.TimeMs)
+	ends := e.Generation != 0 && (len(cause) == 0 || cause.isCertain())
+	if e.Generation != 0 && len(cause) == 0 && hasUnseenChildren(s.tx.Catalog, table) {
 		e.Generation = math.MaxUint32 // the ledger lowers this to the operation's depth
 	}
-	s.stamped[k] = known.After(&e.Change, s.tx.TimeMs)
+	s.stamped[k] = stagedRow{
+		Known: known.After(&e.Change, s.tx.TimeMs), written: true, deleted: e.Verb == op.Delete, ended: known.ended || ends,
+	}
+	return e.Change
+}
+
+// causeOfAbsence is the cause for an insert of a row that did not show when the transaction began.
+func (s *stamper) causeOfAbsence(k stampKey, known stagedRow) condition {
+	switch {
+	case known.deleted:
+		return never // that delete ends all that there is to end
+	case known.written:
+		return always // only this device's own cascade can have removed it since
+	}
+	f := s.tables.fold
+	if f.catalog == nil || f.catalog.TableByID(k.table) == nil {
+		return never // the table is new
+	}
+	row := s.removals.load(f.tableOf(f.catalog.TableByID(k.table)), k.key)
+	isBehind := s.tx.Basis < s.tables.Position() && len(s.tables.stamped) == 0
+	switch {
+	case row == nil:
+		return never
+	case row.Shown && isBehind:
+		return never // it has come meanwhile, so this is a concurrent insert
+	case row.Shown:
+		return always // a cascade of this device's has removed it, which the tables do not show yet
+	}
+	return s.removals.causeFor(row)
 }
 
 // hasUnseenChildren reports whether t is in the root, and a group's rows may point at it.
@@ -135,7 +188,7 @@ func (s *stamper) name(c *op.Change) {
 			continue
 		}
 		k := stampKeyOf(fk.Parent, key)
-		known, _ := s.known(k)
+		known := s.known(k)
 		s.stamped[k] = known
 		if known.Generation != 0 {
 			c.References = append(c.References, make([]uint32, i-len(c.References))...)

@@ -27,7 +27,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/lthash"
-	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -79,7 +78,7 @@ func (o Options) withDefaults() Options {
 type Tables struct {
 	store   *pages.Store
 	fold    *fold
-	stamped map[stampKey]merge.Known
+	stamped map[stampKey]stagedRow
 	weight  int  // see Dirty
 	flushed bool // nothing has changed since the last flush
 }
@@ -180,7 +179,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	if o.AlwaysPatch {
 		store.AlwaysPatch()
 	}
-	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]merge.Known{}}
+	t := &Tables{store: store, fold: newFold(store.Writer(), o.withDefaults()), stamped: map[stampKey]stagedRow{}}
 	t.beginCheckpoint()
 	f := t.fold
 	if err := f.load(log); err != nil {

@@ -131,26 +131,27 @@ func TestACutIsStoredOnceAndShownWithEachGrant(t *testing.T) {
 
 func TestStamp(t *testing.T) {
 	r := founded(t, stockSchema)
-	stamp := func(time int64, item string, lift int64, adds bool) func() {
+	stamp := func(time int64, item string, lift int64, endsOldRow bool) func() {
 		t.Helper()
 		rows, keep := r.stamp(stock(op.Insert, item, add(1), note("")), time)
-		if rows[0].Lift != lift || rows[0].Sets[0].Add != adds {
-			t.Fatalf("got %+v, want lift %d and add %v", rows[0], lift, adds)
+		if rows[0].Lift != lift || !rows[0].Sets[0].Add || (len(rows[0].Cause) > 0) != endsOldRow {
+			t.Fatalf("got %+v, want lift %d, an addition, and a cause: %v", rows[0], lift, endsOldRow)
 		}
 		return keep
 	}
-	stamp(100, "rice", 0, true)
-	stamp(90, "rice", 0, true)()
-	stamp(95, "rice", 0, false)
-	stamp(80, "rice", 10, false)
+	stamp(100, "rice", 0, false)
+	stamp(90, "rice", 0, false)()
+	stamp(95, "rice", 0, true)
+	stamp(80, "rice", 10, true)
 	r.tables.Forget()
-	stamp(80, "rice", 0, true)
+	stamp(80, "rice", 0, false)
 
 	grant := r.enrol(thief)
 	r.write(thief, 500, stock(op.Insert, "gold", add(1), note("")))
+	stamp(100, "gold", 400, true)
 	r.revokeAll(grant)
-	stamp(100, "gold", 400, false) // a cancelled write still counts
-	stamp(100, "rice", 0, true)
+	stamp(100, "gold", 0, false) // a cancelled write does not count
+	stamp(100, "rice", 0, false)
 }
 
 func TestAddingAColumnRewritesNoRows(t *testing.T) {

@@ -154,12 +154,12 @@ func (t *table) describeUniques() {
 
 // lost reports whether a row with these values has one that is not its own, and whose
 // write took it. A value that no live write claims is nobody's.
-func (f *fold) lost(u unique, key string, values []op.Value) (bool, merge.Blame) {
+func (f *fold) lost(u unique, key string, values []op.Value) (lost bool, takenBy Pos) {
 	claim, has := merge.ClaimOf(u.Unique, values)
 	if !has {
-		return false, merge.Blame{}
+		return false, 0
 	}
 	_, state := f.rows.get(claimKey(claim))
 	f.db.ok(asDamage(f.parent.Decode(state)))
-	return ownerOf(&f.parent) != key, merge.Blame{Pos: f.parent.Winner(ownerSlot).Pos}
+	return ownerOf(&f.parent) != key, f.parent.Winner(ownerSlot).Pos
 }

@@ -31,16 +31,19 @@ type row struct {
 	exists bool
 	values []op.Value // by column, the key's too
 	shows  bool
+	unmade bool // it does not exist, and an insert or a delete of it has been cancelled
 
 	generation, plainGeneration uint32
 	named                       map[[16]byte]uint32 // by the foreign key's id
+	// ended says, by column, that the row has had an ending since the last insert that opened that counter.
+	ended []bool
 }
 
 // A database has every row that was ever written, by table and spelt key.
 type database struct {
 	catalog *schema.Catalog
 	rows    map[schema.TableID]map[string]*row
-	inForce func(op.ID) bool
+	isLive  map[op.ID]bool
 	claims  map[claim]claimant // the last live write of each UNIQUE value
 }
 
@@ -56,7 +59,7 @@ type claimant struct {
 
 // fold sorts the live writes and plays them from the first to the last. A cell
 // is always written whole, so it needs no care here.
-func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Table {
+func fold(catalog *schema.Catalog, live, cancelled []*node, isLive map[op.ID]bool) []*Table {
 	var writes []write
 	for _, n := range live {
 		rows, _ := n.Body.(op.Rows)
@@ -66,7 +69,7 @@ func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Ta
 	}
 	slices.SortFunc(writes, compareWrites)
 
-	db := database{catalog, map[schema.TableID]map[string]*row{}, inForce, map[claim]claimant{}}
+	db := database{catalog, map[schema.TableID]map[string]*row{}, isLive, map[claim]claimant{}}
 	for _, t := range catalog.Stored() {
 		db.rows[t.ID] = map[string]*row{}
 	}
@@ -74,6 +77,9 @@ func fold(catalog *schema.Catalog, live []*node, inForce func(op.ID) bool) []*Ta
 		db.play(w)
 	}
 	db.decideWhatShows()
+	for _, n := range cancelled {
+		db.noteCancelled(n)
+	}
 	tables := make([]*Table, len(catalog.Tables))
 	for i, t := range catalog.Tables {
 		tables[i] = db.show(t)
@@ -98,12 +104,24 @@ func (db database) play(w write) {
 	if w.Verb != op.Update {
 		r.exists = w.Verb == op.Insert
 	}
+	isReplace := w.Verb == op.Insert && w.Generation != 0 && len(w.Cause) == 0
+	if db.holds(w.Cause) {
+		r.generation = max(r.generation, w.Generation)
+		if w.Generation != 0 && !isReplace {
+			r.plainGeneration = max(r.plainGeneration, w.Generation)
+			r.ended = slices.Repeat([]bool{true}, len(r.ended))
+		}
+	}
 	for _, s := range w.Sets {
 		column := t.ColumnByID(own.Columns[s.Column].ID)
 		if column < 0 {
 			continue // it has been dropped
 		}
 		value := &r.values[column]
+		opens := s.Add && w.Verb == op.Insert && !isReplace
+		if opens && r.ended[column] {
+			*value, r.ended[column] = op.Int(0), false
+		}
 		if s.Add {
 			*value = op.Int(value.Int() + s.Value.Int())
 		} else {
@@ -111,12 +129,6 @@ func (db database) play(w write) {
 		}
 	}
 	db.claim(w, own, r)
-	if w.Cause == (op.ID{}) || db.inForce(w.Cause) {
-		r.generation = max(r.generation, w.Generation)
-		if w.Verb == op.Delete || w.Cause != (op.ID{}) {
-			r.plainGeneration = max(r.plainGeneration, w.Generation)
-		}
-	}
 	for number, fk := range own.ForeignKeys {
 		setsColumn := func(s op.Set) bool { return slices.Contains(fk.Columns, s.Column) }
 		outsideKey := func(column int) bool { return !slices.Contains(own.Key, column) }
@@ -128,6 +140,12 @@ func (db database) play(w write) {
 			r.named[fk.ID] = max(r.named[fk.ID], w.Named(number))
 		}
 	}
+}
+
+// holds is true of no cause, and of one with an alternative that has no false term.
+func (db database) holds(cause op.Cause) bool {
+	isFalse := func(term op.Term) bool { return db.isLive[term.Op] == term.Cancelled }
+	return len(cause) == 0 || slices.ContainsFunc(cause, func(terms []op.Term) bool { return !slices.ContainsFunc(terms, isFalse) })
 }
 
 // claim gives r each UNIQUE value that w writes, unless a write that is later by depth,
@@ -172,7 +190,7 @@ func (db database) lost(t *schema.Table, r *row) (givesWay []*schema.ForeignKey)
 
 // newRow has what no write has touched: counters at 0, and defaults.
 func newRow(t *schema.Table, key []op.Value) *row {
-	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte]uint32{}}
+	r := &row{key: key, values: make([]op.Value, len(t.Columns)), named: map[[16]byte]uint32{}, ended: make([]bool, len(t.Columns))}
 	for i, c := range t.Columns {
 		r.values[i] = c.Default
 		if c.Counter {
@@ -238,6 +256,34 @@ func (db database) read(t *schema.Table, r *row) []op.Value {
 	return values
 }
 
+// noteCancelled marks the rows that a cancelled operation inserts or deletes. That changes no table.
+func (db database) noteCancelled(n *node) {
+	rows, _ := n.Body.(op.Rows)
+	for _, c := range rows {
+		t := db.catalog.TableByID(n.catalog.TableByNumber(c.Table).ID)
+		if t == nil || c.Verb == op.Update {
+			continue
+		}
+		r := cmp.Or(db.rows[t.ID][spell(c.Key)], newRow(t, c.Key))
+		r.unmade = !r.exists
+		db.rows[t.ID][spell(c.Key)] = r
+	}
+}
+
+func (db database) reachesUnmade(t *schema.Table, r *row, visited map[*row]bool) bool {
+	if r == nil || r.shows || visited[r] {
+		return false
+	}
+	visited[r] = true
+	return r.unmade || r.exists && slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
+		var key []op.Value
+		for _, column := range fk.Columns {
+			key = append(key, r.values[column])
+		}
+		return db.reachesUnmade(db.catalog.TableByID(fk.Parent), db.rows[fk.Parent][spell(key)], visited)
+	})
+}
+
 func (db database) show(t *schema.Table) *Table {
 	shown := &Table{Name: t.Name}
 	for _, c := range t.Columns {
@@ -249,6 +295,9 @@ func (db database) show(t *schema.Table) *Table {
 			shown.Rows = append(shown.Rows, db.read(t, r))
 		} else if r.exists {
 			shown.Hidden++
+		}
+		if !r.shows && db.reachesUnmade(t, r, map[*row]bool{}) {
+			shown.Unmade = append(shown.Unmade, r.values)
 		}
 	}
 	return shown

@@ -27,6 +27,9 @@ type Table struct {
 	Columns []string
 	Rows    [][]op.Value
 	Hidden  int // rows that exist, and that a foreign key hides
+	// Unmade is the rows that do not show, and whose own insert or an ancestor's may be all
+	// that they lack, since an insert or a delete of that row has been cancelled.
+	Unmade [][]op.Value
 }
 
 // Current is the view of everything, judged by everything. The history must
@@ -45,12 +48,12 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Lapsed: map[op.ID]bool{}, Live: map[op.ID]bool{}, Cancelled: map[op.ID]bool{}}
 	j, shown := h.judge(barriersOf(fromHeads), closure(slices.Concat(atHeads, fromHeads))), closure(atHeads)
-	var live []*node
+	var live, cancelled []*node
 	for _, n := range h.nodes {
 		if shown[n.ID] && j.live(n) {
 			live, v.Live[n.ID] = append(live, n), true
 		} else if shown[n.ID] {
-			v.Cancelled[n.ID] = true
+			cancelled, v.Cancelled[n.ID] = append(cancelled, n), true
 		}
 	}
 	for _, n := range live {
@@ -63,7 +66,7 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
-	v.Tables = fold(v.Catalog, live, func(id op.ID) bool { return j.inForce(h.byID[id]) })
+	v.Tables = fold(v.Catalog, live, cancelled, v.Live)
 	return v
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // migration draws on few names, so that concurrent changes clash.
@@ -62,13 +63,13 @@ func (t *turn) rows() op.Body {
 }
 
 // addGenerations draws on small numbers, so that references come and go, and now and
-// then on one that may be above the operation's depth. A cause is anything in the past.
+// then on one that may be above the operation's depth. A cause mentions anything in the past.
 func (t *turn) addGenerations(c *op.Change) {
 	if c.Verb != op.Update {
 		c.Generation = pick[uint32](t.rng, 0, 0, 0, 0, 1, 1, 2)
 	}
 	if c.Verb == op.Insert && c.Generation != 0 && t.chance(0.7) {
-		c.Cause = pick(t.rng, t.past...).ID
+		c.Cause = ledgertest.RandomCause(t.rng, func() op.ID { return pick(t.rng, t.past...).ID })
 	}
 	for range t.rng.IntN(4) {
 		c.References = append(c.References, pick[uint32](t.rng, 0, 1, 2, 2))

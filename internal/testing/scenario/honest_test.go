@@ -35,8 +35,10 @@ func (d *delivery) writeRow() {
 	if c.Key[0].Type() == op.TypeNull { // Only an insert gets this far, and it has generated its key.
 		c.Key[0] = op.Int(*result.Results[0].LastInsertID)
 	}
-	want := expectedRow(table, c, findRow(before, table, c.Key))
-	if got := findRow(d.commitOwn(), table, c.Key); !slices.Equal(got, want) {
+	want := expectedRow(table, c, findRow(before.Tables[table.Number].Rows, table, c.Key))
+	resumed := withCounts(table, want, findRow(before.Tables[table.Number].Unmade, table, c.Key))
+	got := findRow(d.commitOwn().Tables[table.Number].Rows, table, c.Key)
+	if !slices.Equal(got, want) && !slices.Equal(got, resumed) {
 		panic(fmt.Sprintf("after %+v the row is %v, not %v", statementOf(table, c), got, want))
 	}
 	d.reached.add("an honest " + c.Verb.String())
@@ -78,13 +80,24 @@ func statementOf(t *schema.Table, c op.Change) (st sandbox.Statement) {
 	return st
 }
 
-func findRow(v *model.View, t *schema.Table, key []op.Value) []op.Value {
-	for _, row := range v.Tables[t.Number].Rows {
+func findRow(rows [][]op.Value, t *schema.Table, key []op.Value) []op.Value {
+	for _, row := range rows {
 		if slices.EqualFunc(t.Key, key, func(column int, v op.Value) bool { return row[column] == v }) {
 			return row
 		}
 	}
 	return nil
+}
+
+// withCounts adds the counts of a row that only lacked a live insert, if there is one, to the row that is inserted.
+func withCounts(t *schema.Table, inserted, unmade []op.Value) []op.Value {
+	row := slices.Clone(inserted)
+	for i := range min(len(row), len(unmade)) {
+		if t.Columns[i].Counter {
+			row[i] = op.Int(row[i].Int() + unmade[i].Int())
+		}
+	}
+	return row
 }
 
 // expectedRow is what any SQL database would make of the row.

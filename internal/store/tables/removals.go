@@ -1,0 +1,570 @@
+package tables
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// An insert of a key that was used before must inherit neither the old row's children nor its
+// counts. But whatever removed the old row may be a thief's work, and once that is cancelled, all
+// must be as if the row had never gone. So the insert does not decide this. A delete ends the old
+// row by itself. A cascade is recorded nowhere, so the insert carries a cause: the condition on
+// verdicts under which the old row would be gone. The fold ends the old row only while that holds.
+//
+// This file works causes out, from the rows' present state and their histories. It remembers
+// nothing of how they came about, and it believes no cause apart from the write that carries it.
+// Replicas need not agree on any of this, since the result is signed.
+
+// These bound the work for one row, however much a liar has written.
+const (
+	mostEntries   = 256    // of one slot's history
+	mostPointers  = 8      // of the writes that set one foreign key
+	mostWitnesses = 4      // authors
+	mostAncestors = 10_000 // hidden rows above it
+	mostOpBytes   = 8 << 20
+)
+
+// A removals works out the causes for one transaction.
+type removals struct {
+	fold *fold
+	// thorough asks for causes that also allow for a thief's having written to a row that
+	// an honest cascade had removed. They mention more operations.
+	thorough bool
+	// endedHere reports whether a change that the tables do not show yet ends the references to a row.
+	endedHere func(stampKey) bool
+
+	ids    map[Pos]op.ID // the operations that spell has mentioned
+	broken map[reference]condition
+
+	// These belong to the search for one cause.
+	visited map[string]bool // the ancestors that it has come to
+	repeats int             // how often it has come to one again
+
+	ops     map[Pos]rowsOp
+	opBytes int
+}
+
+// A loadedRow is a private copy of a row's merge state.
+type loadedRow struct {
+	merge.Row
+	table *table
+	key   string
+}
+
+// A reference is what a row points at under one foreign key. Its parent is empty if that is nothing.
+type reference struct {
+	parent string
+	named  uint32
+	plain  bool
+	// endedAfter, unless it is zero, says that any generation which the log has after this position ends
+	// the reference, whatever that names.
+	endedAfter Pos
+}
+
+// A pointer is a write that sets a foreign key.
+type pointer struct {
+	by Pos
+	reference
+}
+
+// load is nil for a row that nobody has mentioned. Key is without the table's number.
+func (r *removals) load(t *table, key string) *loadedRow {
+	key = string(t.layout.appendKey(nil, nil)) + key
+	state := r.fold.rows.peek(key)
+	mayHaveChildren := len(t.children) > 0 && r.fold.referenced.mayHave([]byte(key))
+	if len(state) == 0 && !mayHaveChildren {
+		return nil
+	}
+	row := &loadedRow{table: t, key: key}
+	r.fold.db.ok(asDamage(row.Decode(state)))
+	return row
+}
+
+func (row *loadedRow) values() []op.Value {
+	return row.table.values(nil, decodeKey(nil, []byte(row.key)), &row.Row)
+}
+
+// spell gives a condition as the operation will carry it.
+func (r *removals) spell(c condition) (cause op.Cause) {
+	for _, a := range c {
+		terms := make([]op.Term, len(a))
+		for i, term := range a {
+			if r.ids == nil {
+				r.ids = map[Pos]op.ID{}
+			}
+			if _, found := r.ids[term.Pos]; !found {
+				r.ids[term.Pos] = r.fold.log.ID(term.Pos)
+			}
+			terms[i] = op.Term{Op: r.ids[term.Pos], Cancelled: term.Cancelled}
+		}
+		cause = append(cause, terms)
+	}
+	return cause
+}
+
+// causeFor is the cause for an insert of a row that does not show.
+func (r *removals) causeFor(row *loadedRow) condition {
+	r.visited = map[string]bool{row.key: true}
+	if !r.wasEverMade(row) {
+		return r.planted(row)
+	}
+	return r.outlivedDelete(row).or(r.hidden(row, r.witnesses(row)))
+}
+
+// wasEverMade reports whether a row has had an insert or a delete, even a cancelled one.
+func (r *removals) wasEverMade(row *loadedRow) bool {
+	return row.Winner(merge.Existence).Pos != 0 || len(r.entries(row, merge.Existence, merge.Set)) > 0
+}
+
+// planted holds while a row that was never made has counts or children. Only a liar can have given it those.
+func (r *removals) planted(row *loadedRow) (c condition) {
+	var writes []Pos
+	for _, column := range row.table.hashOrder {
+		if row.table.Columns[column].Counter {
+			slot := row.table.slots[column]
+			for _, e := range slices.Concat(r.entries(row, slot, merge.Add), r.entries(row, slot, merge.Set)) {
+				writes = append(writes, e.Pos)
+			}
+		}
+	}
+	children, _ := r.children(row, 0)
+	return r.anyLive(append(writes, children...))
+}
+
+// lastDelete is the delete that has removed a row. It is zero if the row exists, or lacks
+// only an insert that has been cancelled.
+func (r *removals) lastDelete(row *loadedRow) merge.Stamp {
+	last := row.Winner(merge.Existence)
+	if row.Exists() || last.Pos == 0 {
+		return merge.Stamp{}
+	}
+	for _, e := range r.entries(row, merge.Existence, merge.Set) {
+		if e.Pos >= firstProvisional || !e.After(last, r.fold.own) {
+			continue
+		}
+		if _, change := r.changeOf(e.Stamp); change != nil && change.Verb == op.Insert {
+			return merge.Stamp{}
+		}
+	}
+	return last
+}
+
+// outlivedDelete holds while a row is deleted, and has references that the delete has not
+// ended. Those name the generation of a concurrent write, or are lies.
+func (r *removals) outlivedDelete(row *loadedRow) (c condition) {
+	last := r.lastDelete(row)
+	if last.Pos == 0 {
+		return never
+	}
+	var generation uint32
+	for _, e := range r.entries(row, merge.PlainGeneration, merge.Raise) {
+		if e.Stamp == last {
+			generation = uint32(e.Value.Int())
+		}
+	}
+	if generation == 0 {
+		return whileLive(last.Pos) // it ends nothing by itself
+	}
+	children, greatestElsewhere := r.children(row, generation)
+	if greatestElsewhere != noChild && greatestElsewhere <= int64(row.Known().Generation) {
+		return whileLive(last.Pos)
+	}
+	// Children that this replica does not hold may name the generation of any other write.
+	if len(row.table.children) > 0 {
+		c = r.raisedAbove(row, merge.Generation, reference{named: generation - 1}, last)
+	}
+	return whileLive(last.Pos).and(c.or(r.anyLive(children)))
+}
+
+// hidden holds while a reference or a UNIQUE value keeps a row from showing. Held is the
+// condition that the row has anything to inherit, if all but its first write are cancelled.
+func (r *removals) hidden(row *loadedRow, held condition) (c condition) {
+	values := row.values()
+	for _, fk := range row.table.parents {
+		if !fk.Nulls() {
+			c = c.or(r.hiddenBy(fk, row, values, held).and(r.notOvertaken(row, fk.slot)))
+		}
+	}
+	for _, u := range row.table.uniques {
+		lost, takenBy := r.fold.lost(u, row.key, values)
+		if !lost || u.nulls != nil || !row.Exists() {
+			continue
+		}
+		clash := always
+		if takenBy != 0 {
+			clash = whileLive(takenBy)
+		}
+		for _, column := range u.Columns {
+			if row.table.Columns[column].Cell >= 0 {
+				slot := row.table.slots[column]
+				clash = clash.and(r.stillSet(row, slot)).and(r.notOvertaken(row, slot))
+			}
+		}
+		c = c.or(clash)
+	}
+	return c
+}
+
+// stillSet holds while a slot keeps its value. The only live write to set it needs no
+// mention, since without that write there would be no row.
+func (r *removals) stillSet(row *loadedRow, slot int) condition {
+	winner := row.Winner(slot)
+	entries := r.entries(row, slot, merge.Set)
+	isEarlier := func(e merge.Entry) bool { return e.Pos != winner.Pos && r.fold.own.Live(e.Pos) }
+	if winner.Pos != 0 && (len(entries) >= mostEntries || slices.ContainsFunc(entries, isEarlier)) {
+		return whileLive(winner.Pos)
+	}
+	return always
+}
+
+// notOvertaken holds until a cancelled write is revived that would prevail in a slot. A thief can
+// remove a row by revoking whoever gave it its parent, and that revocation falls with the thief.
+func (r *removals) notOvertaken(row *loadedRow, slot int) condition {
+	winner := row.Winner(slot)
+	var writes []Pos
+	for _, e := range r.entries(row, slot, merge.Set) {
+		if winner.Pos != 0 && e.After(winner, r.fold.own) {
+			writes = append(writes, e.Pos)
+		}
+	}
+	for _, e := range r.entries(row, slot, merge.Raise) {
+		if row.Winner(merge.Existence).Pos != 0 && e.Value.Int() > int64(row.Named(slot)) {
+			writes = append(writes, e.Pos)
+		}
+	}
+	writes = slices.DeleteFunc(writes, func(p Pos) bool { return p >= firstProvisional })
+	firsts, _ := byAuthor(r.fold.log, writes, func(p Pos) Pos { return p })
+	c := always
+	for _, p := range firsts[:min(len(firsts), mostWitnesses)] {
+		c = c.and(whileCancelled(p))
+	}
+	return c
+}
+
+// hiddenBy holds while one foreign key of a row is broken. Which parent that
+// names depends on which of the writes that set it are live.
+func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, held condition) (c condition) {
+	if !r.thorough {
+		c = r.isBroken(fk, referenceOf(fk, values, row.Named(fk.slot)))
+		if fk.isInKey() {
+			return c
+		}
+		return r.stillSet(row, fk.slot).and(c)
+	}
+	pointers, isAll := r.pointers(fk, row, values)
+	if len(pointers) == 0 {
+		return never
+	}
+	// The search for the present parent goes first, since no ancestor is searched twice.
+	broken := make([]condition, len(pointers))
+	for i, p := range pointers {
+		broken[i] = r.isBroken(fk, p.reference)
+	}
+	if first := len(pointers) - 1; isAll {
+		c = held.and(broken[first])
+		if len(held)*len(broken[first]) > limit.CauseAlternatives/2 {
+			c = broken[first]
+		}
+		pointers = pointers[:first]
+	}
+	for i, p := range slices.Backward(pointers) {
+		c = choose(p.by, broken[i], c)
+	}
+	return c
+}
+
+func (fk *foreignKey) isInKey() bool {
+	return !slices.ContainsFunc(fk.Columns, func(c int) bool { return fk.child.Columns[c].Cell >= 0 })
+}
+
+func referenceOf(fk *foreignKey, values []op.Value, named uint32) reference {
+	parent, points := fk.parentKey(nil, values)
+	if !points {
+		return reference{}
+	}
+	return reference{parent: string(parent), named: named, plain: fk.Plain()}
+}
+
+// pointers lists the live writes that set a foreign key, from the one that prevails, and reports
+// whether those are all. If there is none, it gives the cancelled write that would prevail.
+func (r *removals) pointers(fk *foreignKey, row *loadedRow, values []op.Value) (pointers []pointer, isAll bool) {
+	slot := fk.slot
+	if fk.isInKey() {
+		slot = merge.Existence
+	}
+	entries := r.entries(row, slot, merge.Set)
+	isAll = len(entries) < mostEntries
+	present := pointer{row.Winner(fk.slot).Pos, referenceOf(fk, values, row.Named(fk.slot))}
+	if len(entries) == 1 && row.Exists() {
+		return []pointer{present}, true
+	}
+	slices.SortFunc(entries, func(a, b merge.Entry) int { return b.Compare(a.Stamp, r.fold.own) })
+	for _, live := range []bool{true, false} {
+		for _, e := range entries {
+			if r.fold.own.Live(e.Pos) != live || e.Pos >= firstProvisional {
+				continue
+			}
+			if len(pointers) == mostPointers {
+				isAll = false
+				break
+			}
+			if p, sets := r.pointerOf(fk, e.Stamp, values); sets {
+				pointers = append(pointers, p)
+			}
+		}
+		if fk.isInKey() {
+			slices.SortStableFunc(pointers, func(a, b pointer) int { return cmp.Compare(b.named, a.named) })
+		}
+		if len(pointers) > 0 && !live && present.by == 0 {
+			pointers[0].endedAfter = r.lastLiveWrite(row) // What a thief named proves nothing.
+			return pointers[:1], true
+		}
+		if len(pointers) > 0 || present.by != 0 {
+			break
+		}
+	}
+	if present.by != 0 && (len(pointers) == 0 || pointers[0].reference != present.reference) {
+		pointers = slices.Insert(pointers, 0, present) // it was recorded long ago
+	}
+	return pointers, isAll
+}
+
+// lastLiveWrite is the position of the live write that the log has last, or zero. No later operation is in its past.
+func (r *removals) lastLiveWrite(row *loadedRow) (last Pos) {
+	stamps, err := row.History(&r.fold.own.archive, mostEntries)
+	r.fold.db.ok(asDamage(err))
+	for _, s := range stamps {
+		if r.fold.own.Live(s.Pos) {
+			last = max(last, s.Pos)
+		}
+	}
+	return last
+}
+
+// changeOf reads a write from the log, with its table as its author had that. It gives nil after an error.
+func (r *removals) changeOf(write merge.Stamp) (*schema.Table, *op.RawChange) {
+	f := r.fold
+	o, found := r.ops[write.Pos]
+	if !found {
+		var err error
+		o, err = read(f.log, f.view, write.Pos)
+		f.db.ok(err)
+		if r.ops == nil || r.opBytes > mostOpBytes {
+			r.ops, r.opBytes = map[Pos]rowsOp{}, 0
+		}
+		r.ops[write.Pos] = o
+		r.opBytes += o.bytes
+	}
+	if write.Place >= len(o.rows) {
+		return nil, nil
+	}
+	change := &o.rows[write.Place]
+	return o.catalog.TableByNumber(change.Table), change
+}
+
+// pointerOf is what a write made of a foreign key. Values has the row's key.
+func (r *removals) pointerOf(fk *foreignKey, write merge.Stamp, values []op.Value) (_ pointer, sets bool) {
+	t := fk.child
+	own, change := r.changeOf(write)
+	if change == nil || change.Verb == op.Delete {
+		return pointer{}, false
+	}
+	items, _ := bind(own, t.layout.knownSlot).appendItems(nil, change, "")
+	values = slices.Clone(values)
+	var named uint32
+	for _, it := range items {
+		if it.Slot == fk.slot {
+			named = uint32(it.Value.Int())
+		}
+		for _, column := range fk.Columns {
+			if t.Columns[column].Cell >= 0 && t.slots[column] == it.Slot {
+				values[column] = it.Value
+			}
+		}
+	}
+	return pointer{write.Pos, referenceOf(fk, values, named)}, true
+}
+
+// isBroken holds while a reference has been ended. One whose parent has only lost its insert has
+// not: it holds again when somebody enters that parent.
+func (r *removals) isBroken(fk *foreignKey, ref reference) condition {
+	if ref.parent == "" {
+		return never
+	}
+	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}) {
+		return always
+	}
+	if c, found := r.broken[ref]; found {
+		return c
+	}
+	parent := r.load(fk.parent, ref.parent[keyPrefix:])
+	if parent == nil || !r.wasEverMade(parent) || len(r.visited) > mostAncestors {
+		return always
+	}
+	slot := merge.Generation
+	if ref.plain {
+		slot = merge.PlainGeneration
+	}
+	c, repeats := r.raisedAbove(parent, slot, ref, merge.Stamp{}), r.repeats
+	if last := r.lastDelete(parent).Pos; last != 0 {
+		c = whileLive(last).or(c)
+	}
+	switch {
+	case parent.Shown:
+	case r.visited[parent.key]:
+		r.repeats++
+	default:
+		r.visited[parent.key] = true
+		c = c.or(r.hidden(parent, always))
+	}
+	if r.repeats == repeats { // or else c lacks what the search has found by another way
+		if r.broken == nil {
+			r.broken = map[reference]condition{}
+		}
+		r.broken[ref] = c
+	}
+	return c
+}
+
+// raisedAbove holds while one of a row's generations ends a reference, by any write but one.
+func (r *removals) raisedAbove(row *loadedRow, slot int, ref reference, except merge.Stamp) (c condition) {
+	entries := r.entries(row, slot, merge.Raise)
+	winner := row.Winner(slot)
+	if winner.Pos != 0 && !slices.ContainsFunc(entries, func(e merge.Entry) bool { return e.Stamp == winner }) {
+		entries = append(entries, merge.Entry{Stamp: winner, Item: merge.Item{Value: row.Value(slot, op.Int(0))}})
+	}
+	entries = slices.DeleteFunc(entries, func(e merge.Entry) bool {
+		ends := e.Value.Int() > int64(ref.named) || ref.endedAfter != 0 && e.Pos > ref.endedAfter
+		return !ends || e.Stamp == except || !r.fold.own.Live(e.Pos)
+	})
+	firsts, others := byAuthor(r.fold.log, entries, func(e merge.Entry) Pos { return e.Pos })
+	for i, e := range append(firsts, others...) {
+		isEnough := i >= limit.CauseAlternatives/2 || i >= len(firsts) && !r.thorough
+		if isEnough && c.holdsNow() {
+			break
+		}
+		c = c.or(whileLive(e.Pos).and(r.conditionOf(e.Cause)))
+	}
+	return c
+}
+
+// conditionOf leaves out the alternatives that would need an operation revived.
+func (r *removals) conditionOf(cause merge.Cause) (c condition) {
+	if cause == "" {
+		return always
+	}
+	needsRevival := func(t term) bool { return !t.isTrue && !t.Cancelled }
+	for _, terms := range cause.Alternatives() {
+		a := make(alternative, len(terms))
+		for i, t := range terms {
+			a[i] = term{t, t.IsTrue(r.fold.own)}
+		}
+		if !slices.ContainsFunc(a, needsRevival) {
+			c = c.or(condition{a})
+		}
+	}
+	return c
+}
+
+// witnesses holds while a row has a live write or a live child, and so anything to inherit. Without
+// it, a thief could plant a row under an old generation of a parent, and so make the first true
+// inserts of that row end one another.
+func (r *removals) witnesses(row *loadedRow) condition {
+	stamps, err := row.History(&r.fold.own.archive, mostEntries)
+	r.fold.db.ok(asDamage(err))
+	writes, greatestElsewhere := r.children(row, row.Named(merge.Generation))
+	if len(stamps) == mostEntries || greatestElsewhere != noChild {
+		return always
+	}
+	for _, s := range stamps {
+		writes = append(writes, s.Pos)
+	}
+	writes = slices.DeleteFunc(writes, func(p Pos) bool { return !r.fold.own.Live(p) })
+	firsts, _ := byAuthor(r.fold.log, writes, func(p Pos) Pos { return p })
+	if len(firsts) > mostWitnesses {
+		return always
+	}
+	return r.anyLive(firsts)
+}
+
+// anyLive holds while any of some operations is live.
+func (r *removals) anyLive(positions []Pos) (c condition) {
+	positions = slices.DeleteFunc(positions, func(p Pos) bool { return !r.fold.own.Live(p) })
+	firsts, others := byAuthor(r.fold.log, positions, func(p Pos) Pos { return p })
+	if r.thorough {
+		firsts = append(firsts, others...)
+	}
+	for _, p := range firsts[:min(len(firsts), limit.CauseAlternatives)] {
+		c = c.or(whileLive(p))
+	}
+	return c
+}
+
+// byAuthor sorts writes, and parts each author's first from the others. A cut keeps the start
+// of a chain, so an author's first write is the last to be cancelled.
+func byAuthor[W any](log *oplog.Reader, writes []W, pos func(W) Pos) (firsts, others []W) {
+	slices.SortFunc(writes, func(a, b W) int { return cmp.Compare(pos(a), pos(b)) })
+	seen := map[oplog.Author]bool{}
+	for _, w := range writes {
+		author := log.Entry(pos(w)).Author
+		if seen[author] {
+			others = append(others, w)
+		} else {
+			firsts = append(firsts, w)
+		}
+		seen[author] = true
+	}
+	return firsts, others
+}
+
+// noChild is below every generation.
+const noChild = -1
+
+// children lists the writes that make existing rows wait for this one, naming at least a generation.
+// A write in a group cannot be mentioned in the root, so of those it gives only the greatest that they name.
+func (r *removals) children(row *loadedRow, least uint32) (writes []Pos, greatestElsewhere int64) {
+	const someWaiting literal = `SELECT child FROM _tw_waiting WHERE parent = ? AND plain IN (0, 1) AND named >= ? LIMIT ?`
+	f := r.fold
+	greatestElsewhere = noChild
+	if len(row.table.children) == 0 {
+		return nil, noChild
+	}
+	var keys []string
+	f.db.each(someWaiting, func(s *sqlite3.Stmt) {
+		keys = append(keys, string(s.ColumnRawBlob(0)))
+	}, blobOf(row.key), op.Int(int64(least)), op.Int(mostEntries))
+	for _, key := range keys {
+		for _, fk := range row.table.children {
+			if fk.child.layout.Number != tableNumber([]byte(key)) {
+				continue
+			}
+			child := r.load(fk.child, key[keyPrefix:])
+			if child == nil || !child.Exists() {
+				continue
+			}
+			ref := referenceOf(fk, child.values(), child.Named(fk.slot))
+			switch {
+			case ref.parent != row.key || ref.named < least:
+			case inGroups(fk.child.Table) && !inGroups(row.table.Table):
+				greatestElsewhere = max(greatestElsewhere, int64(ref.named))
+			default:
+				writes = append(writes, cmp.Or(child.Winner(fk.slot).Pos, child.Winner(merge.Existence).Pos))
+			}
+		}
+	}
+	return writes, greatestElsewhere
+}
+
+func (r *removals) entries(row *loadedRow, slot int, e merge.Effect) []merge.Entry {
+	entries, err := row.Entries(&r.fold.own.archive, slot, e, mostEntries)
+	r.fold.db.ok(asDamage(err))
+	return entries
+}

@@ -1,0 +1,40 @@
+# Stamps and theft
+
+## The problem
+
+After a revocation, rows must be as if the thief's writes had never been made. The fold undid those writes correctly. What outlasted the revocation was what the thief had made honest
+devices sign. An insert of a key that had been used before recounted its counters for good, and named one operation as its cause, taken from a blame that the fold carried from step to step.
+The protocol, the slow model and the outside check all agreed on this, so none of them objected. Nine bugs in [bugs/](bugs/) came of it.
+
+## The rule
+
+**An insert never decides that the old row is over.** What removed the row decides that, for as long as it is live.
+
+- A delete ends its row by itself. It already ended the children, by its generation. Now it ends the counts too: an insert always adds, and the fold makes the first such addition after an ending a recount.
+  So the usual retyped row needs neither a generation nor a cause.
+- A cascade is recorded nowhere, so the insert stands in for it, with a cause. That is now a condition on verdicts, in disjunctive normal form. One operation was not enough. A row can be hidden by either of two deletes, or by a move and a delete together,
+  and a thief can cover an honest cascade with writes of its own, which takes a negated term to see through.
+- The writer works the cause out from the rows' histories when it signs. The fold keeps no blame, and the writer's own grant is never a cause.
+- A writer lifts its change only to the time of live writes.
+
+The fold only evaluates the condition, from the verdicts on the operation's own parents. So however the writer's search is bounded or mistaken, it cannot split replicas.
+
+## Options
+
+1. **Mend the blame, and keep one cause.** Only reasoned about. Whichever of two operations is chosen, revoking the other gives a wrong answer.
+2. **Have the fold decide whether a row had been removed,** with no cause at all. Only reasoned about. It is exact, but each insert would depend on the history of every row that its row ever pointed at, and a liar chooses how long those are.
+3. **Name causes by id, and not as parents,** which would lift the limit on their number. Only reasoned about. An id need not be in the operation's past, so the fold would have to watch for it to arrive.
+4. **The rule above.** Chosen.
+
+## What it costs
+
+- The format of a cause, and the meaning of an insert's addition after a delete.
+- An insert of a row that a cascade hid reads its ancestors' histories, and has a few more parents. A transaction whose causes need more than 896 is refused.
+- A row with a counter keeps one more byte of history for each insert, and a delete of it reads the newest part of that history.
+- A total that somebody types in again from memory is added to the old one when the thief is revoked, as two inserts of one key always were. The operation does not say whether a number is a delivery or a total.
+- A row that only lacked its cancelled insert gets its children and additions back when it is inserted, so that insert can show more than it wrote.
+
+## What remains
+
+- [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
+- The writer's search is bounded, as docs/protocol.md says. A thief who writes to a row that an honest cascade had already removed, often enough to fill those bounds, can make the old children and counts come back with the retyped row.
