@@ -42,3 +42,11 @@ const (
 	ContestedIdleTime = 5 * time.Second       // a transaction that has written may be idle while other writes wait
 	IdleTime          = time.Minute           // and while none does
 )
+
+// What SQLite may compute for one row. These decide no validity. But a generated column is
+// NULL where it could pass them, so replicas must agree on them to show the same values.
+const (
+	ComputedBytes     = SQLValueBytes // one generated column, or one index
+	GeneratedRowBytes = 32 << 20      // all of a table's generated columns
+	IndexedRowBytes   = 112 << 20     // all of its indexes
+)

@@ -66,7 +66,7 @@ func declaredColumn(t *Table, name token) *Column {
 func (c *compiler) renameColumn(t *Table) {
 	old := declaredColumn(t, c.name("column"))
 	c.expect("TO")
-	name := c.newName("column")
+	name := c.newColumnName()
 	if other := t.anyColumn(name.text); other != nil && other != old {
 		refuse(name.at, "choose another", "the name %s is taken", name.text)
 	}

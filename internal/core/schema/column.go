@@ -28,6 +28,9 @@ type Column struct {
 	generated *generation // nil for a column that holds values
 	late      bool        // it was added to a table that may have had rows
 	declared  declaration
+
+	// inputBytes is how long a value a generated column is computed from, if there is a bound. See boundSizes.
+	inputBytes int
 }
 
 // A declaration is the part of a column's definition that a later version may change.
@@ -92,6 +95,8 @@ func (t *Table) hasColumns(ids []ColumnID) bool {
 	return !slices.ContainsFunc(ids, func(id ColumnID) bool { return t.anyColumnByID(id) == nil })
 }
 
+func (t *Table) isImplicit(id ColumnID) bool { return t.anyColumnByID(id).Implicit }
+
 func (t *Table) isFlexible(id ColumnID) bool { return t.anyColumnByID(id).Type == op.TypeNull }
 
 // ReplacesNull reports whether the column is declared NOT NULL ON CONFLICT REPLACE.
@@ -112,6 +117,19 @@ func (t *Table) GeneratedApartFrom(column int) (names []string) {
 // Fields gives, for each column of SELECT *, its number in Columns, or -1 if it is
 // generated. The caller must not modify it.
 func (t *Table) Fields() []int { return t.fields }
+
+// listed gives the columns that the table's definition lists, and that SELECT * has. An implicit
+// key is among them only if concurrent versions have dropped all others that hold values,
+// since SQLite cannot have a table without one.
+func (t *Table) listed() []*Column {
+	if !t.hidesKey() {
+		return t.all
+	}
+	return slices.DeleteFunc(slices.Clone(t.all), func(c *Column) bool { return c.Implicit })
+}
+
+// hidesKey reports whether the key is a rowid that the table's definition does not list.
+func (t *Table) hidesKey() bool { return t.hasImplicitKey() && len(t.Columns) > 1 }
 
 // addColumn does nothing once concurrent versions have added as many as an operation can number.
 func (t *Table) addColumn(c Column) {
@@ -139,7 +157,7 @@ var afterType = []string{"CONSTRAINT", "PRIMARY", "NOT", "NULL", "UNIQUE", "CHEC
 
 // column reads a column's definition. Its constraints go into the script.
 func (p *parser) column(s *script, table token) columnDecl {
-	d := columnDecl{table: table, name: p.newName("column")}
+	d := columnDecl{table: table, name: p.newColumnName()}
 	d.typeName = p.typeName()
 	for {
 		name := p.constraintName()
@@ -310,6 +328,9 @@ func (g *generation) resolved(c *Catalog, t *Table, at int) *expr {
 	g.resolving = true
 	trial := &expr{root: g.expr.root.clone(), names: map[int]mention{}}
 	g.expr.resolve(c, t, clauseDerived)
+	if slices.ContainsFunc(g.expr.columns, t.isImplicit) {
+		refuse(at, "give the table an INTEGER PRIMARY KEY, and name that", "a generated column cannot read the rowid")
+	}
 	g.exact = succeeds(func() bool {
 		computed := (&resolver{c, t, clauseUnique, trial}).resolve(trial.root)
 		return computed == sortOf(g.column.Type) && computed != sortAny || g.column.affinity == blobAffinity

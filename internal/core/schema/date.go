@@ -23,9 +23,6 @@ const (
 // presentMoment lists the texts that ask SQLite for the clock.
 var presentMoment = []string{"now", "subsec", "subsecond"}
 
-// dateGuard holds where SQLite's date functions do not read the clock.
-const dateGuard = "lower(%s) NOT IN ('now', 'subsec', 'subsecond')"
-
 var (
 	datePattern = regexp.MustCompile(`^(\d{4})-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])[ T]*`)
 	timePattern = regexp.MustCompile(`^([01]\d|2[0-4]):([0-5]\d)(?::([0-5]\d)(?:\.(\d+))?)? *(?:[zZ]|([-+])(0\d|1[0-4]):([0-5]\d))? *$`)
@@ -78,6 +75,10 @@ func (m moment) format(layout string) string {
 // withMoment computes a function of a time. It fails on a request for the clock, and
 // gives NULL for what is no time.
 func withMoment(v op.Value, compute func(moment) op.Value) (op.Value, bool) {
+	if !isNumber(v) { // SQLite reads a blob as a text, and a text up to its first NUL.
+		text, _, _ := strings.Cut(v.Text(), "\x00")
+		v = op.Text(text)
+	}
 	if m, ok := parseMoment(v); ok {
 		return compute(m), true
 	}
@@ -86,7 +87,7 @@ func withMoment(v op.Value, compute func(moment) op.Value) (op.Value, bool) {
 
 func dateFunction(result sort, compute func(moment) op.Value) *function {
 	return &function{
-		params: []sort{sortAny}, required: 1, result: result, usage: "(column)", guard: dateGuard, modifiers: true,
+		params: []sort{sortAny}, required: 1, result: result, usage: "(column)", hazard: readsClock, modifiers: true,
 		compute: func(a arguments) (op.Value, bool) { return withMoment(a[0], compute) },
 	}
 }
@@ -97,7 +98,7 @@ func formatFunction(layout string) *function {
 
 var strftime = &function{
 	params: []sort{sortText, sortAny}, required: 2, result: sortText, usage: "('%Y-%m-%d', column)",
-	subject: 1, literals: timeFormats, guard: dateGuard, modifiers: true,
+	subject: 1, literals: timeFormats, hazard: readsClock, modifiers: true,
 	compute: func(a arguments) (op.Value, bool) {
 		return withMoment(a[1], func(m moment) op.Value { return op.Text(m.format(a[0].Text())) })
 	},

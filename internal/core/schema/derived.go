@@ -181,7 +181,7 @@ func (c *compiler) fullText(d fullTextDecl) {
 	t, index := lookUpTable(c.catalog, d.table), d.FullText
 	namesKey := t.GeneratesKey && t.Column(d.rowID.text) == t.Key[0]
 	namesRowID := d.rowID.text == "" || sameName(d.rowID.text, "rowid")
-	if !namesKey && (!namesRowID || t.options.withoutRowID || t.HasColumn("rowid") && !t.hasImplicitKey()) {
+	if !namesKey && (!namesRowID || t.options.withoutRowID) {
 		refuse(d.name.at, "give "+t.Name+" an INTEGER PRIMARY KEY, and name that as content_rowid", "a full-text index finds its rows by their rowid")
 	}
 	for _, name := range d.columns {

@@ -173,9 +173,9 @@ func (d *differ) tables() {
 		t.lay()
 		td := tableDiffer{
 			differ: d, at: d.wanted.made[t.ID],
-			was:   speller{d.current, d.current.Table(t.Name), foldedDialect},
-			now:   speller{d.wanted.catalog, t, foldedDialect},
-			spell: speller{d.wanted.catalog, t, ownDialect},
+			was:   speller{catalog: d.current, table: d.current.Table(t.Name), dialect: foldedDialect},
+			now:   speller{catalog: d.wanted.catalog, table: t, dialect: foldedDialect},
+			spell: speller{catalog: d.wanted.catalog, table: t, dialect: ownDialect},
 		}
 		if td.was.table == nil {
 			d.emit(td.at, td.spell.createTable(), "create table %s", t.Name)

@@ -18,21 +18,14 @@ type expr struct {
 	names   map[int]mention // by the offset of a token that names a column or a role
 	terms   []term
 	cost    int
-	risks   []risk // outermost first
-	opaque  bool   // it calls a function that only SQLite computes
+	hazards []*node // its own calls for which isHazardous holds
+	opaque  bool    // it calls a function that only SQLite computes
 }
 
 // A mention is what a name in an expr stands for, whatever it is called later.
 type mention struct {
 	column ColumnID
 	role   RoleID
-}
-
-// A risk is an argument on some values of which SQLite's function fails.
-type risk struct {
-	span
-	guard  string   // a condition on the argument, under which the function does not fail
-	column ColumnID // the argument, if it is just a column
 }
 
 // A span is the part of the schema text from one byte offset up to another.
@@ -92,7 +85,7 @@ const (
 type node struct {
 	op   operator
 	at   int
-	span span // of an argument of a call, or an operand of ->
+	span span // of -> or ->>, with both operands
 	args []*node
 
 	value     op.Value  // opLiteral
@@ -290,7 +283,6 @@ func (p *parser) joined() *node {
 	from := p.peek().at
 	for n := p.collated(); ; {
 		at := p.peek().at
-		n.span = span{from, at}
 		switch name := p.acceptAny("||", "->", "->>"); name {
 		case "":
 			return n
@@ -298,6 +290,7 @@ func (p *parser) joined() *node {
 			n = apply(opConcat, at, n, p.collated())
 		default:
 			n = &node{op: opCall, at: at, name: name, args: []*node{n, p.collated()}}
+			n.span = span{from, p.peek().at}
 		}
 	}
 }
@@ -365,16 +358,9 @@ func (p *parser) primary() *node {
 	}
 	n := &node{op: opCall, at: at, name: fold(name.text)}
 	if !p.sees(")") {
-		p.each(func() { n.args = append(n.args, p.argument()) })
+		p.each(func() { n.args = append(n.args, p.nested(p.or)) })
 	}
 	p.closeExpression()
-	return n
-}
-
-func (p *parser) argument() *node {
-	from := p.peek().at
-	n := p.nested(p.or)
-	n.span = span{from, p.peek().at}
 	return n
 }
 

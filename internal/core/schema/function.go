@@ -25,13 +25,23 @@ type function struct {
 	compute   func(arguments) (op.Value, bool)
 	takesNull bool
 
-	// A function that can fail has a guard: the condition on one argument, its subject,
-	// under which it does not. The other arguments must be texts that literals matches.
-	guard     string
+	// hazard says how SQLite's function can harm a replica that computes it for a liar's row.
+	hazard hazard
+	// If literals is set, every argument but one, the subject, must be a text that it matches.
 	subject   int
 	literals  *regexp.Regexp
 	modifiers bool // SQLite's function takes further texts, such as '+1 day'
 }
+
+type hazard uint8
+
+const (
+	harmless hazard = iota
+	overflows
+	parsesJSON
+	readsClock
+	searches // it takes the product of its two arguments' lengths
+)
 
 // arguments travel by value, to stay off the heap. One left out is NULL.
 type arguments [3]op.Value
@@ -39,7 +49,7 @@ type arguments [3]op.Value
 var functions = map[string]*function{
 	"abs": {
 		params: []sort{sortNumber}, required: 1, result: sortNumber, usage: "(number)",
-		compute: total(abs), guard: "(%s) IS NOT -9223372036854775808",
+		compute: total(abs), hazard: overflows,
 	},
 	"round": {params: []sort{sortNumber, sortNumber}, required: 1, result: sortNumber, usage: "(number, digits)", compute: total(round)},
 	"sign":  unary(sortNumber, sortNumber, sign),
@@ -53,7 +63,7 @@ var functions = map[string]*function{
 	"trim":         trimFunction(strings.TrimFunc),
 	"ltrim":        trimFunction(strings.TrimLeftFunc),
 	"rtrim":        trimFunction(strings.TrimRightFunc),
-	"instr":        {params: []sort{sortText, sortText}, required: 2, result: sortNumber, usage: "(text, part)", compute: total(instr)},
+	"instr":        {params: []sort{sortText, sortText}, required: 2, result: sortNumber, usage: "(text, part)", compute: total(instr), hazard: searches},
 	"substr":       substring,
 	"substring":    substring,
 	"replace": {
@@ -61,12 +71,12 @@ var functions = map[string]*function{
 		compute: replace, literals: regexp.MustCompile(`^(?s).{0,16}$`),
 	},
 
-	"json_valid":        unary(sortText, sortNumber, isJSON),
+	"json_valid":        {params: []sort{sortText}, required: 1, result: sortNumber, usage: "(x)", compute: isJSON},
 	"json_type":         jsonFunction(1, sortText, func(j jsonValue) op.Value { return op.Text(j.kind()) }),
 	"json_array_length": jsonFunction(1, sortNumber, jsonArrayLength),
 	"json_extract":      jsonFunction(2, sortAny, jsonValue.sql),
 	"->>":               jsonFunction(2, sortAny, jsonValue.sql),
-	"->":                {params: []sort{sortText, sortText}, required: 2, result: sortText, literals: jsonPath, guard: jsonGuard},
+	"->":                {params: []sort{sortText, sortText}, required: 2, result: sortText, literals: jsonPath, hazard: parsesJSON},
 
 	"date":      formatFunction("%F"),
 	"time":      formatFunction("%T"),
@@ -110,14 +120,14 @@ func trimFunction(trim func(string, func(rune) bool) string) *function {
 		}
 		return op.Text(trim(toText(a[0]), func(r rune) bool { return unwanted[r] }))
 	}
-	return &function{params: []sort{sortText, sortText}, required: 1, result: sortText, usage: "(text, characters)", compute: total(compute)}
+	return &function{params: []sort{sortText, sortText}, required: 1, result: sortText, usage: "(text, characters)", compute: total(compute), hazard: searches}
 }
 
 func typeOf(a arguments) op.Value { return op.Text(fold(a[0].Type().String())) }
 
-func isJSON(v op.Value) op.Value {
-	_, ok := parseJSON(v)
-	return boolean(ok)
+func isJSON(a arguments) (op.Value, bool) {
+	_, ok := parseJSON(a[0])
+	return boolean(ok), !mayBeJSONB(a[0])
 }
 
 func sign(v op.Value) op.Value {
@@ -193,25 +203,36 @@ func instr(a arguments) op.Value {
 // substr counts characters, or a BLOB's bytes, from 1, or from the end if start is
 // negative. A negative length takes those before start.
 func substr(a arguments) op.Value {
-	s := toText(a[0])
-	size := int64(len(s))
-	from := clamped(a[1]) - 1
-	if from < -1 {
-		from += length(a[0]).Int() + 1
-	}
-	to := size
+	s, size := toText(a[0]), length(a[0]).Int()
+	from, count := toInt(a[1]), int64(math.MaxInt64)
 	if !isNull(a[2]) {
-		to = from + clamped(a[2])
-		from, to = min(from, to), max(from, to)
+		count = toInt(a[2])
 	}
-	if a[0].Type() == op.TypeBlob {
-		return op.Blob([]byte(s[min(max(from, 0), size):min(max(to, 0), size)]))
+	if from < 0 {
+		from += size
+	} else {
+		from--
 	}
-	return op.Text(s[byteOffset(s, from):byteOffset(s, to)])
+	to := saturatingSum(from, count)
+	from, to = min(max(min(from, to), 0), size), min(max(from, to, 0), size)
+	if a[0].Type() != op.TypeBlob {
+		return op.Text(s[byteOffset(s, from):byteOffset(s, to)])
+	}
+	if s == "" { // SQLite takes it for NULL.
+		return null
+	}
+	return op.Blob([]byte(s[from:to]))
 }
 
-// clamped keeps positions far from overflow, and beyond the end of any text.
-func clamped(v op.Value) int64 { return min(max(toInt(v), -1<<61), 1<<61) }
+func saturatingSum(a, b int64) int64 {
+	switch sum, fits := integerArithmetic(opAdd, a, b); {
+	case fits:
+		return sum
+	case b > 0:
+		return math.MaxInt64
+	}
+	return math.MinInt64
+}
 
 func byteOffset(s string, characters int64) int {
 	for at := range s {

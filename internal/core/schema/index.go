@@ -21,6 +21,7 @@ type Index struct {
 	constraint bool // it is part of its table's definition
 	beforeKey  bool // and comes before the primary key there, which decides which SQLite checks first
 	onConflict string
+	oversized  bool // a stored table does without it: see boundSizes
 }
 
 // An indexPart is a column or an expression.
@@ -70,15 +71,28 @@ type Unique struct {
 	ID      [16]byte
 	Columns []int // all that it reads, ascending; those outside the key are one cell
 
-	parts []rule
-	where rule
+	parts   []rule
+	where   rule
+	mayFail bool
 }
 
 // Value appends a row's value to dst. Two values are the same bytes just if SQLite's index
 // takes them for equal. It reports false if the row has none, because a part is NULL or a
 // partial index leaves the row out. The row is by column, and only Columns are read.
+//
+// A row on which an expression fails has the empty value. No change that knows of
+// the Unique may write that, so nobody claims it, and the row does not show with it.
 func (u *Unique) Value(dst []byte, row []op.Value) ([]byte, bool) {
-	e := evaluator{row: row, places: u.where.places}
+	e := evaluator{row: row}
+	value, has := u.evaluate(dst, &e)
+	if e.failed {
+		return dst, true
+	}
+	return value, has
+}
+
+func (u *Unique) evaluate(dst []byte, e *evaluator) (_ []byte, has bool) {
+	e.places = u.where.places
 	if u.where.expr != nil && !isTrue(e.eval(u.where.root)) {
 		return dst, false
 	}
@@ -88,9 +102,51 @@ func (u *Unique) Value(dst []byte, row []op.Value) ([]byte, bool) {
 		if isNull(v) {
 			return dst, false
 		}
-		dst = op.AppendValue(dst, part.root.collation.key(equalInt(v)))
+		dst = op.AppendValue(dst, indexCollation(part.root).key(equalInt(v)))
 	}
 	return dst, true
+}
+
+// failsOn reports whether a change writes a value that cannot be computed.
+func (u *Unique) failsOn(ch *op.Change) bool {
+	if !u.mayFail || ch.Verb == op.Delete {
+		return false
+	}
+	e := evaluator{change: ch}
+	u.evaluate(nil, &e)
+	return e.failed && !e.unknown
+}
+
+// indexCollation is the one by which SQLite's index compares a part. A comparison would also
+// take one from inside the expression, but an index does not.
+func indexCollation(root *node) collation {
+	if root.op == opCollate || root.op == opColumn || root.op == opGenerated {
+		return root.collation
+	}
+	return binaryCollation
+}
+
+// isComputed reports whether the index does more than hold columns as they are.
+func (ix *Index) isComputed() bool {
+	return ix.where != nil || slices.ContainsFunc(ix.parts, func(p indexPart) bool { return p.plain() == ColumnID{} })
+}
+
+// buildsText reports whether the index has an operator that fails if its result is too long.
+func (ix *Index) buildsText() (found bool) {
+	for _, e := range ix.exprs() {
+		e.root.walk(func(n *node) { found = found || n.op == opConcat || n.op == opFunction && n.name == "replace" })
+	}
+	return found
+}
+
+// PlainColumns lists the columns that the Unique holds as they are. A row with NULL in one of them has no value.
+func (u *Unique) PlainColumns() (columns []int) {
+	for _, part := range u.parts {
+		if (indexPart{expr: part.expr}).plain() != (ColumnID{}) {
+			columns = append(columns, part.places[0].column)
+		}
+	}
+	return columns
 }
 
 // layIndexes binds the indexes to the table's present numbering.
@@ -114,6 +170,7 @@ func (t *Table) layIndexes() {
 			held = append(held, ix.where.columns...)
 		}
 		if ix.unique {
+			u.mayFail = ix.buildsText()
 			u.Columns = slices.Compact(slices.Sorted(slices.Values(t.numbers(held))))
 			t.Uniques = append(t.Uniques, u)
 		}
@@ -188,7 +245,7 @@ func (c *compiler) index(d indexDecl) {
 	}
 	for _, e := range index.exprs() {
 		e.resolve(c.catalog, t, in)
-		if slices.ContainsFunc(e.columns, func(id ColumnID) bool { return t.anyColumnByID(id).Implicit }) {
+		if slices.ContainsFunc(e.columns, t.isImplicit) {
 			refuse(e.tokens[0].at, "leave it out", "an index cannot hold the rowid")
 		}
 	}
@@ -197,6 +254,9 @@ func (c *compiler) index(d indexDecl) {
 		if len(part.names) == 0 || d.constraint && !isColumn {
 			refuse(part.tokens[0].at, "name a column; for an expression over columns, use CREATE INDEX", "this is not a column")
 		}
+	}
+	if t.contradicts(&index) {
+		refuse(d.at, "keep one of them", "conflicting ON CONFLICT clauses specified for the same columns")
 	}
 	c.editTable(t, func(t *Table) { t.addIndex(index) })
 	if d.unique {
@@ -212,7 +272,26 @@ func (t *Table) addIndex(index Index) {
 	if !index.constraint {
 		index.Name = t.catalog.takeName(index.Name, index.ID)
 	}
+	if t.contradicts(&index) { // A concurrent version's clause sorts first, and holds.
+		index.onConflict = ""
+	}
 	t.Indexes = append(t.Indexes, index)
+}
+
+// contradicts reports whether the key or a UNIQUE has a constraint's columns, and another
+// ON CONFLICT clause. SQLite refuses such a table.
+func (t *Table) contradicts(ix *Index) bool {
+	differs := func(clause string) bool { return clause != "" && ix.onConflict != "" && clause != ix.onConflict }
+	isAlike := func(a, b indexPart) bool {
+		return slices.Equal(a.named(), b.named()) && a.root.collation == b.root.collation
+	}
+	isKeyColumn := func(p indexPart, n int) bool {
+		return p.plain() == t.Columns[n].ID && p.root.collation == t.Columns[n].collation
+	}
+	return differs(t.keyOptions.onConflict) && slices.EqualFunc(ix.parts, t.Key, isKeyColumn) ||
+		slices.ContainsFunc(t.Indexes, func(other Index) bool {
+			return differs(other.onConflict) && slices.EqualFunc(other.parts, ix.parts, isAlike)
+		})
 }
 
 // requireSoundUnique refuses a UNIQUE that would not hold with its table's other rules.

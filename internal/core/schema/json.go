@@ -23,6 +23,14 @@ func parseJSON(v op.Value) (jsonValue, bool) {
 	return jsonValue(text), skipJSON(text, 0, 0, nil) == len(text)
 }
 
+// mayBeJSONB reports whether SQLite might read a blob that looks like JSON's text as its own
+// binary form instead. In that form, the top half of an ASCII first byte is the number of bytes
+// that follow it. SQLite sees through the commonest such text, which is an object's.
+func mayBeJSONB(v op.Value) bool {
+	b := v.Text()
+	return v.Type() == op.TypeBlob && b != "" && b[0] < 0x80 && len(b) == 1+int(b[0]>>4) && !strings.HasPrefix(b, `{"`)
+}
+
 const jsonSpaces = " \t\n\r"
 
 func skipJSONSpaces(text string, at int) int {
@@ -213,9 +221,10 @@ func (j jsonValue) find(path string) jsonValue {
 func jsonFunction(required int, result sort, compute func(jsonValue) op.Value) *function {
 	return &function{
 		params: []sort{sortText, sortText}, required: required, result: result, usage: "(json, '$.path')",
-		literals: jsonPath, guard: jsonGuard,
+		literals: jsonPath, hazard: parsesJSON,
 		compute: func(a arguments) (op.Value, bool) {
 			j, ok := parseJSON(a[0])
+			ok = ok && !mayBeJSONB(a[0])
 			if ok {
 				j = j.find(a[1].Text())
 			}
@@ -226,9 +235,6 @@ func jsonFunction(required int, result sort, compute func(jsonValue) op.Value) *
 		},
 	}
 }
-
-// jsonGuard holds where SQLite's JSON functions do not fail.
-const jsonGuard = "json_valid(%s, 10)"
 
 func jsonArrayLength(j jsonValue) op.Value {
 	var n int64

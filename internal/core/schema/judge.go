@@ -28,7 +28,18 @@ func (c *Catalog) Validate(ch *op.Change) error {
 	if problem != "" {
 		return fmt.Errorf("%w: %s: %s", ErrConstraint, t.describe(ch), problem)
 	}
-	return cmp.Or(t.checkKeySizes(ch), t.checkSizes(ch))
+	return cmp.Or(t.checkKeySizes(ch), t.checkSizes(ch), t.checkUniques(ch))
+}
+
+// checkUniques refuses a change for which a UNIQUE's value cannot be computed.
+func (t *Table) checkUniques(ch *op.Change) error {
+	for i := range t.Uniques {
+		if u := &t.Uniques[i]; u.failsOn(ch) {
+			return fmt.Errorf("%w: %w: %s: the UNIQUE on %s would compute a text of more than %d bytes",
+				ErrConstraint, op.ErrTooLarge, t.describe(ch), speller{table: t}.columns(u.Columns), longestResult)
+		}
+	}
+	return nil
 }
 
 // checkKeySizes bounds the values that replicas search by. Long ones would slow down

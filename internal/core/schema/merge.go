@@ -125,13 +125,12 @@ func (t *Table) lay() {
 		t.removeDependents()
 	}
 	t.fields = nil
-	for _, c := range t.all {
-		if !c.Implicit {
-			t.fields = append(t.fields, slices.Index(t.Columns, c))
-		}
+	for _, c := range t.listed() {
+		t.fields = append(t.fields, slices.Index(t.Columns, c))
 	}
 	t.layIndexes()
 	t.layCells()
+	t.boundSizes()
 }
 
 // layCells groups the columns outside the key that a constraint ties together. Only

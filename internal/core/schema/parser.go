@@ -99,6 +99,15 @@ func (p *parser) newName(what string) token {
 	return t
 }
 
+// newColumnName also refuses the two names that would change what other expressions mean to SQLite.
+func (p *parser) newColumnName() token {
+	t := p.newName("column")
+	if sameName(t.text, "true") || sameName(t.text, "false") {
+		refuse(t.at, "choose another", "SQLite would take every %s in the table's expressions for this column", upper(t.text))
+	}
+	return t
+}
+
 func checkNewName(t token) {
 	if t.text == "" || len(t.text) > limit.IdentifierBytes || strings.ContainsFunc(t.text, isControl) {
 		refuse(t.at, "choose another", "a name has 1 to %d bytes and no control characters", limit.IdentifierBytes)

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -58,7 +57,9 @@ func (e *expr) resolve(c *Catalog, t *Table, in clause) {
 		r.split(e.root)
 	}
 	e.dropQualifiers()
-	slices.SortStableFunc(e.risks, func(a, b risk) int { return cmp.Or(a.from-b.from, b.to-a.to) })
+	if in == clauseDerived { // Rules are counted with their table's. SQLite fails on a pattern that is very long.
+		checkCost(e.tokens[0].at, e.cost)
+	}
 }
 
 // dropQualifiers takes "table." out of the tokens, since the table may be renamed.
@@ -176,7 +177,7 @@ var clockNames = strings.Fields("current_date current_time current_timestamp now
 
 func refuseClock(n *node) {
 	isClock := slices.Contains(clockNames, fold(n.name))
-	if f := functions[n.name]; n.op == opCall && f != nil && f.guard == dateGuard {
+	if f := functions[n.name]; n.op == opCall && f != nil && f.hazard == readsClock {
 		isClock = len(n.args) <= f.subject || slices.Contains(presentMoment, fold(n.args[f.subject].value.Text()))
 	}
 	if isClock {
@@ -381,16 +382,8 @@ func (r *resolver) callFunction(n *node, f *function) sort {
 			r.expr.cost += len(arg.value.Text())
 		}
 	}
-	if f.guard != "" {
-		subject := args[f.subject]
-		risk := risk{span: subject.span, guard: f.guard}
-		if subject.op == opColumn {
-			risk.column = r.expr.columns[subject.slot]
-		}
-		r.expr.risks = append(r.expr.risks, risk)
-		if r.clause == clauseDerived && len(r.expr.risks) > mostRisks {
-			refuse(n.at, "split it among several generated columns", "an expression that is stored may have %d calls that can fail", mostRisks)
-		}
+	if isHazardous(f, args) {
+		r.expr.hazards = append(r.expr.hazards, n)
 	}
 	n.op, n.function = opFunction, f
 	return f.result
@@ -398,9 +391,6 @@ func (r *resolver) callFunction(n *node, f *function) sort {
 
 // exactFunctions are those that give what SQLite's do for every argument of the right type.
 var exactFunctions = strings.Fields("lower upper trim ltrim rtrim replace substr substring instr")
-
-// mostRisks is small because each guard repeats its argument.
-const mostRisks = 8
 
 func requireLiteral(arg *node, allowed *regexp.Regexp, f *function, call *node) {
 	if !allowed.MatchString(literalText(arg, "this argument")) {

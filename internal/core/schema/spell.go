@@ -46,6 +46,7 @@ type speller struct {
 	catalog *Catalog
 	table   *Table
 	dialect dialect
+	loose   bool // see Table.Loose
 }
 
 // A dialect is whom the text is for.
@@ -128,13 +129,11 @@ func (s speller) createTable() string {
 func (s speller) tableBody() string {
 	t := s.table
 	var lines []string
-	for _, c := range t.all {
-		if !c.Implicit {
-			lines = append(lines, s.column(c))
-		}
+	for _, c := range t.listed() {
+		lines = append(lines, s.column(c))
 	}
 	lines = append(lines, s.uniques(true)...)
-	if !t.hasImplicitKey() {
+	if !t.hidesKey() {
 		lines = append(lines, s.constraint(t.keyOptions.name)+s.primaryKey())
 	}
 	lines = slices.Concat(lines, s.uniques(false), s.foreignKeys())
@@ -145,13 +144,22 @@ func (s speller) tableBody() string {
 		lines = append(lines, s.checks()...)
 	}
 	if s.dialect == storedDialect {
-		lines = append(lines, failWith(s.table.riskyIndexParts())...)
+		lines = append(lines, failWith(s.indexRisks())...)
 	}
 	return "(\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.options()
 }
 
+// tableIndexes lists the indexes that the table has in this dialect.
+func (s speller) tableIndexes() []Index {
+	if !s.isStored() {
+		return s.table.Indexes
+	}
+	isLeftOut := func(ix Index) bool { return ix.oversized || s.loose && ix.unique && ix.isComputed() }
+	return slices.DeleteFunc(slices.Clone(s.table.Indexes), isLeftOut)
+}
+
 func (s speller) uniques(beforeKey bool) (lines []string) {
-	for _, ix := range s.table.Indexes {
+	for _, ix := range s.tableIndexes() {
 		if ix.constraint && ix.beforeKey == beforeKey {
 			lines = append(lines, s.index(ix))
 		}
@@ -208,7 +216,7 @@ func (s speller) column(c *Column) string {
 		text += " COLLATE " + collationNames[c.collation]
 	}
 	if c.generated != nil {
-		text += " GENERATED ALWAYS AS (" + s.total(c.generated.expr) + ")"
+		text += " GENERATED ALWAYS AS (" + s.generated(c) + ")"
 	}
 	if c.generated != nil && c.generated.stored {
 		text += " STORED"
@@ -312,7 +320,9 @@ func (s speller) indexParts(ix Index) string {
 // derived spells the full-text indexes, the views and the triggers.
 func (s speller) derived() (all []Definition) {
 	for _, f := range s.catalog.FullTexts {
-		all = append(all, Definition{f.Name, s.fullText(f)})
+		if s.isOwn() || s.catalog.canKeep(f) {
+			all = append(all, Definition{f.Name, s.fullText(f)})
+		}
 	}
 	for _, v := range s.catalog.Views {
 		all = append(all, Definition{v.Name, s.view(v)})
@@ -321,26 +331,6 @@ func (s speller) derived() (all []Definition) {
 		all = append(all, Definition{t.Name, s.trigger(t)})
 	}
 	return all
-}
-
-func (s speller) fullText(f *FullText) string {
-	s.table = s.catalog.TableByID(f.Table)
-	arguments := s.indexed(f)
-	for i := range arguments {
-		if f.unindexed[i] {
-			arguments[i] += " UNINDEXED"
-		}
-	}
-	if !s.isStored() {
-		arguments = append(arguments, "content = "+s.name(s.table.Name))
-	}
-	if !s.isStored() && s.table.GeneratesKey && !s.table.hasImplicitKey() {
-		arguments = append(arguments, "content_rowid = "+s.columns(s.table.Key))
-	}
-	for _, option := range f.options {
-		arguments = append(arguments, s.text(option))
-	}
-	return "CREATE VIRTUAL TABLE " + s.name(f.Name) + " USING fts5(" + strings.Join(arguments, ", ") + ")"
 }
 
 func (s speller) view(v *View) string { return "CREATE VIEW " + s.name(v.Name) + " " + s.text(v.Rest) }

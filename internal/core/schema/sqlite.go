@@ -3,7 +3,6 @@ package schema
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // A Definition is one statement that creates something in SQLite.
@@ -28,15 +27,30 @@ type Stored struct {
 	Body string
 	// BareBody leaves out the CHECKs and the computed defaults, for a SQLite that refuses one.
 	BareBody string
-	// Shape describes the rows on disk. A table whose shape begins with another's can read that one's rows.
-	Shape   []string
-	Indexes []StoredIndex
+	Records  Records
+	Indexes  []StoredIndex
+}
+
+// Records describes a table's rows as they are on disk.
+type Records struct {
+	// Parts names the table's trees, and then its columns in order.
+	Parts []string
+	// Needed is how many of the parts every record must have. SQLite gives a shorter
+	// record the present defaults of the other columns, which are right for it.
+	Needed int
+}
+
+// CanRead reports whether a table with these records reads older ones rightly.
+func (r Records) CanRead(older Records) bool {
+	n := len(older.Parts)
+	return r.Needed <= n && n <= len(r.Parts) && slices.Equal(r.Parts[:n], older.Parts)
 }
 
 // A StoredIndex is an index of a stored table.
 type StoredIndex struct {
 	Definition
-	Shape string // describes its entries, whatever its table and its columns are called
+	Shape  string // describes its entries, whatever its table and its columns are called
+	Unique bool
 }
 
 // HasEntriesOf reports whether two indexes differ at most in what those are called.
@@ -45,13 +59,29 @@ func (ix StoredIndex) HasEntriesOf(other StoredIndex) bool {
 }
 
 // Stored describes the table for a replica's own SQLite.
-func (t *Table) Stored() Stored {
+func (t *Table) Stored() Stored { return t.stored(false) }
+
+// Loose is Stored without the unique indexes that compute anything. It can hold two rows that have
+// different values for the evaluator, which decides what shows, and the same one for SQLite.
+// No such values are known, but a release of SQLite could bring some.
+func (t *Table) Loose() Stored {
+	stored := t.stored(true)
 	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
-	bare := speller{catalog: t.catalog, table: t, dialect: bareDialect}
-	stored := Stored{s.tableBody(), bare.tableBody(), t.shape(), s.childIndexes()}
-	for _, ix := range t.Indexes {
+	sql := fmt.Sprintf("CREATE INDEX %s ON %s (%s) WHERE 0", t.LooseMark(), s.name(t.Name), s.name(t.listed()[0].Name))
+	stored.Indexes = append(stored.Indexes, StoredIndex{Definition: Definition{t.LooseMark(), sql}})
+	return stored
+}
+
+// LooseMark names an empty index that only the Loose form of the table has.
+func (t *Table) LooseMark() string { return "_tw_loose_" + t.ID.String() }
+
+func (t *Table) stored(loose bool) Stored {
+	s := speller{catalog: t.catalog, table: t, dialect: storedDialect, loose: loose}
+	bare := speller{catalog: t.catalog, table: t, dialect: bareDialect, loose: loose}
+	stored := Stored{s.tableBody(), bare.tableBody(), s.records(), s.childIndexes()}
+	for _, ix := range s.tableIndexes() {
 		if !ix.constraint {
-			stored.Indexes = append(stored.Indexes, StoredIndex{Definition{ix.Name, s.index(ix)}, ix.shape(t)})
+			stored.Indexes = append(stored.Indexes, StoredIndex{Definition{ix.Name, s.index(ix)}, ix.shape(t), ix.unique})
 		}
 	}
 	return stored
@@ -60,7 +90,7 @@ func (t *Table) Stored() Stored {
 func (ix *Index) shape(t *Table) string {
 	shape := ix.ID.String()
 	for _, e := range ix.exprs() {
-		shape += fmt.Sprint(" ", len(t.risksOf(e)))
+		shape += fmt.Sprint(" ", len(t.hazardsOf(e)))
 	}
 	return shape
 }
@@ -71,33 +101,49 @@ func (t *Table) hasRowID() bool {
 	return t.GeneratesKey || slices.ContainsFunc(t.catalog.FullTexts, func(f *FullText) bool { return f.Table == t.ID })
 }
 
-func (t *Table) shape() []string {
+func (s speller) records() Records {
+	t := s.table
 	trees := fmt.Sprint(t.ID, t.ids(t.Key), t.hasRowID())
-	for _, ix := range t.Indexes {
+	for _, ix := range s.tableIndexes() {
 		if ix.constraint {
 			trees += " " + ix.ID.String()
 		}
 	}
-	shape := []string{trees}
-	for _, c := range t.all {
-		switch {
-		case c.generated != nil && c.generated.stored: // every row must have its value
-			shape[0] += " " + c.ID.String()
-		case c.Implicit: // it is in no row's record
-		case c.late: // the rows that came before it read its default
-			shape = append(shape, c.ID.String()+c.declared.defaultText)
-		default:
-			shape = append(shape, c.ID.String())
+	for _, ix := range t.Indexes {
+		if ix.unique && ix.oversized { // It may come back only to an empty table.
+			trees += " without " + ix.ID.String()
 		}
 	}
-	return shape
+	r := Records{Parts: []string{trees}, Needed: 1}
+	for _, c := range t.listed() {
+		part := c.ID.String()
+		if c.late { // Records that lack the column would change with its default.
+			part += c.declared.defaultText
+		}
+		if c.inputBytes != 0 {
+			part += fmt.Sprint(" ", c.inputBytes)
+		}
+		r.Parts = append(r.Parts, part)
+		if !c.mayBeLeftOut() {
+			r.Needed = len(r.Parts)
+		}
+	}
+	return r
+}
+
+// mayBeLeftOut reports whether SQLite reads the column rightly from a record that ends before it.
+func (c *Column) mayBeLeftOut() bool {
+	if c.generated != nil {
+		return !c.generated.stored
+	}
+	return c.late && !c.declared.computed && c.declared.defaultValue == c.Default
 }
 
 // childIndexes has an index for each foreign key by which nothing else can find a parent's children.
 func (s speller) childIndexes() (indexes []StoredIndex) {
 	t := s.table
 	served := [][]int{t.Key}
-	for _, ix := range t.Indexes {
+	for _, ix := range s.tableIndexes() {
 		var leading []int
 		for _, part := range ix.parts {
 			if ix.where != nil || part.root.op != opColumn {
@@ -112,7 +158,7 @@ func (s speller) childIndexes() (indexes []StoredIndex) {
 			served = append(served, fk.Columns)
 			name := fmt.Sprintf("_tw_children_%x", fk.ID)
 			sql := fmt.Sprintf("CREATE INDEX %s ON %s (%s)", name, s.name(t.Name), s.columns(fk.Columns))
-			indexes = append(indexes, StoredIndex{Definition{name, sql}, fmt.Sprint(fk.ids)})
+			indexes = append(indexes, StoredIndex{Definition: Definition{name, sql}, Shape: fmt.Sprint(fk.ids)})
 		}
 	}
 	return indexes
@@ -127,96 +173,13 @@ func startsWith(index, columns []int) bool {
 // generatedChecks are CHECKs that only a stored table has. They come before the table's
 // own, since SQLite computes a row's columns before it looks at any constraint.
 func (s speller) generatedChecks() []string {
-	lines := failWith(s.table.riskyColumns())
+	lines := failWith(s.table.columnRisks())
 	for _, c := range s.table.all {
 		if c.generated != nil && c.NotNull {
 			lines = append(lines, "CHECK ("+s.name(c.Name)+" IS NOT NULL)")
 		}
 	}
 	return lines
-}
-
-// failWith spells CHECKs that make a writer fail where some expressions do, though their guards give NULL there.
-func failWith(expressions []string) (lines []string) {
-	for _, e := range expressions {
-		lines = append(lines, "CHECK (typeof("+e+") <> '')")
-	}
-	return lines
-}
-
-// RiskyExpressions spells, for SQLite and without guards, those of the table's generated
-// columns and indexes that can fail.
-func (t *Table) RiskyExpressions() []string { return append(t.riskyColumns(), t.riskyIndexParts()...) }
-
-func (t *Table) riskyColumns() (texts []string) {
-	for _, c := range t.all {
-		if c.generated != nil {
-			texts = t.appendIfRisky(texts, c.generated.expr, nil)
-		}
-	}
-	return texts
-}
-
-func (t *Table) riskyIndexParts() (texts []string) {
-	for _, ix := range t.Indexes {
-		texts = t.appendIfRisky(texts, ix.where, nil)
-		for _, part := range ix.parts {
-			texts = t.appendIfRisky(texts, part.expr, ix.where)
-		}
-	}
-	return texts
-}
-
-func (t *Table) appendIfRisky(texts []string, e, condition *expr) []string {
-	s := speller{catalog: t.catalog, table: t, dialect: plainDialect}
-	switch {
-	case e == nil || len(e.risks) == 0:
-		return texts
-	case condition == nil:
-		return append(texts, s.expr(e))
-	}
-	return append(texts, "CASE WHEN "+s.expr(condition)+" THEN "+s.expr(e)+" END")
-}
-
-// total spells an expression that is stored, so that it gives NULL where it would fail.
-func (s speller) total(e *expr) string {
-	if !s.isStored() {
-		return s.expr(e)
-	}
-	return s.guarded(e, e.tokens, s.table.risksOf(e))
-}
-
-// risksOf leaves out those that the table's CHECKs rule out.
-func (t *Table) risksOf(e *expr) []risk {
-	return slices.DeleteFunc(slices.Clone(e.risks), func(r risk) bool { return r.guard == jsonGuard && t.holdsOnlyJSON(r.column) })
-}
-
-// guarded spells some of an expression's tokens, with a guard round each of the risks among them.
-func (s speller) guarded(e *expr, tokens []token, risks []risk) string {
-	if len(risks) == 0 {
-		return s.tokens(e, tokens)
-	}
-	r := risks[0]
-	offset := func(at int) int {
-		i, _ := slices.BinarySearchFunc(tokens, at, func(t token, at int) int { return t.at - at })
-		return i
-	}
-	inner := 1
-	for inner < len(risks) && risks[inner].from < r.to {
-		inner++
-	}
-	argument := s.guarded(e, tokens[offset(r.from):offset(r.to)], risks[1:inner])
-	return fmt.Sprintf("%s CASE WHEN %s THEN %s END %s",
-		s.tokens(e, tokens[:offset(r.from)]), fmt.Sprintf(r.guard, argument), argument, s.guarded(e, tokens[offset(r.to):], risks[inner:]))
-}
-
-// holdsOnlyJSON reports whether a column has CHECK (json_valid(column)).
-func (t *Table) holdsOnlyJSON(id ColumnID) bool {
-	return slices.ContainsFunc(t.checks, func(each check) bool {
-		r := each.rules[0]
-		isJSONValid := r.root.op == opFunction && r.root.name == "json_valid" && r.root.args[0].op == opColumn
-		return len(each.rules) == 1 && isJSONValid && r.columns[0] == id
-	})
 }
 
 // NullableKey lists the key's columns that SQLite would let hold NULL. Here they cannot.
@@ -229,53 +192,3 @@ func (t *Table) NullableKey() []int {
 
 // HasKeyConflictClause reports whether the primary key is declared with ON CONFLICT.
 func (t *Table) HasKeyConflictClause() bool { return t.keyOptions.onConflict != "" }
-
-// StoredFullText creates one of the catalog's full-text indexes, and fills it.
-//
-// The index keeps its own copy of the text. One that read it from the table would be
-// corrupted unless it heard of each change exactly once and in order, and REPLACE does
-// not promise that.
-func (c *Catalog) StoredFullText(f *FullText) Definition {
-	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
-	return Definition{f.Name, s.fullText(f) + ";\n" + s.fill(f)}
-}
-
-// fill copies every row into a full-text index.
-func (s speller) fill(f *FullText) string {
-	columns := strings.Join(s.indexed(f), ", ")
-	return fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %[2]s FROM %[4]s", s.name(f.Name), columns, s.rowID(), s.name(s.table.Name))
-}
-
-func (s speller) indexed(f *FullText) (names []string) {
-	for _, id := range f.columns {
-		names = append(names, s.name(s.table.anyColumnByID(id).Name))
-	}
-	return names
-}
-
-func (s speller) rowID() string {
-	if s.table.GeneratesKey {
-		return s.columns(s.table.Key)
-	}
-	return "rowid"
-}
-
-// FullTextTriggers creates the temporary triggers that keep a stored full-text index up to
-// date. Each copies the row as it is at that moment, which is right in any order.
-func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
-	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
-	changed := fmt.Sprintf("old.%s <> new.%[1]s", s.rowID())
-	for _, column := range s.indexed(f) {
-		changed += fmt.Sprintf(" OR old.%s IS NOT new.%[1]s COLLATE BINARY", column)
-	}
-	refresh := func(row string) string {
-		return fmt.Sprintf("DELETE FROM %s WHERE rowid = %s.%s; %s WHERE %[3]s = %[2]s.%[3]s;", s.name(f.Name), row, s.rowID(), s.fill(f))
-	}
-	for _, t := range []struct{ event, condition, body string }{
-		{"INSERT", "1", refresh("new")}, {"DELETE", "1", refresh("old")}, {"UPDATE", changed, refresh("old") + refresh("new")},
-	} {
-		script += fmt.Sprintf("CREATE TEMP TRIGGER _tw_%s_%x AFTER %[1]s ON main.%[3]s WHEN %s BEGIN %s END;\n",
-			t.event, f.ID, s.name(s.table.Name), t.condition, t.body)
-	}
-	return script
-}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	totalsql "tidewatch.example/tidewatch/internal/store/total"
 )
 
 // everything uses the parts of SQLite's language that the other examples do not.
@@ -47,7 +49,9 @@ func openSQLite(t *testing.T, statements []string) *sqlite3.Conn {
 	db, err := sqlite3.Open(":memory:")
 	if err == nil {
 		t.Cleanup(func() { db.Close() })
-		err = fts5.Register(db)
+		functions, failure := totalsql.Register(db)
+		t.Cleanup(functions.Close)
+		err = errors.Join(failure, fts5.Register(db))
 	}
 	for i := 0; err == nil && i < len(statements); i++ {
 		if err = db.Exec(statements[i]); err != nil {
@@ -74,9 +78,12 @@ func wantSQLiteToTake(t *testing.T, c *Catalog) *sqlite3.Conn {
 		for _, index := range s.Indexes {
 			stored = append(stored, index.SQL)
 		}
+		for _, f := range table.StoredFullTexts() {
+			stored = append(stored, f.SQL, f.Fill)
+		}
 	}
 	for _, f := range c.FullTexts {
-		stored = append(stored, c.StoredFullText(f).SQL, c.FullTextTriggers(f))
+		stored = append(stored, c.FullTextTriggers(f))
 	}
 	openSQLite(t, plain).Close()
 	openSQLite(t, bare).Close()

@@ -182,7 +182,7 @@ func (c *compiler) implicitKey(d tableDecl) {
 	})
 }
 
-func (t *Table) hasImplicitKey() bool { return t.Columns[t.Key[0]].Implicit }
+func (t *Table) hasImplicitKey() bool { return len(t.Key) > 0 && t.Columns[t.Key[0]].Implicit }
 
 // A check is a CHECK constraint.
 type check struct {
@@ -243,7 +243,11 @@ func (e *expr) mentioned() []ColumnID {
 	if e == nil {
 		return nil
 	}
-	ids := slices.Clone(e.columns)
+	return slices.Concat(e.columns, e.named())
+}
+
+// named lists the columns whose names an expression has, in order.
+func (e *expr) named() (ids []ColumnID) {
 	for _, t := range e.tokens {
 		if m := e.names[t.at]; m.column != (ColumnID{}) {
 			ids = append(ids, m.column)

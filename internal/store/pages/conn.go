@@ -10,6 +10,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 	"github.com/ncruces/go-sqlite3/vfs"
+
+	"tidewatch.example/tidewatch/internal/store/total"
 )
 
 // A Conn is a reusable connection, for one goroutine at a time. It reads the
@@ -23,6 +25,7 @@ type Conn struct {
 	*sqlite3.Conn
 	file   *file
 	vfs    string
+	total  *total.Functions
 	schema uint64 // the one that SQLite has parsed; 0 if unknown
 }
 
@@ -53,6 +56,9 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 	if err == nil {
 		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn))
 	}
+	if err == nil {
+		c.total, err = total.Register(c.Conn)
+	}
 	if err != nil {
 		_ = c.Close()
 		return nil, fmt.Errorf("connect to SQLite: %w", err)
@@ -60,12 +66,11 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 	return c, nil
 }
 
-// Enforce turns foreign keys, CHECKs and all but temporary triggers on or off. While they
-// are off, a row that REPLACE deletes fires its triggers, so that a full-text index hears of it.
+// Enforce turns foreign keys, CHECKs and all but temporary triggers on or off.
 func (c *Conn) Enforce(on bool) error {
 	_, keys := c.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
 	_, triggers := c.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, on)
-	return errors.Join(keys, triggers, c.Exec(fmt.Sprintf("PRAGMA ignore_check_constraints=%t; PRAGMA recursive_triggers=%[1]t", !on)))
+	return errors.Join(keys, triggers, c.Exec(fmt.Sprintf("PRAGMA ignore_check_constraints=%t", !on)))
 }
 
 // Attach moves the connection to a snapshot of its store, which it retains. Any
@@ -157,6 +162,7 @@ func (c *Conn) Close() error {
 		err = c.Conn.Close()
 	}
 	c.file.reset(nil)
+	c.total.Close()
 	vfs.Unregister(c.vfs)
 	return err
 }

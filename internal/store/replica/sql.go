@@ -58,6 +58,8 @@ func (d *sqlDevice) MayDefine() error {
 	return nil
 }
 
+func (d *sqlDevice) FollowsAll() bool { return !d.snapshot.view.Following.Limited }
+
 func (d *sqlDevice) LastWrite(table schema.TableID, key []op.Value) (w sandbox.LastWrite, found bool, err error) {
 	log := d.snapshot.log
 	d.readMergeState = true

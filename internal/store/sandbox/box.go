@@ -67,6 +67,8 @@ type Device interface {
 	Key() op.Key
 	// MayDefine fails unless the device is the sole founder, who may change the schema.
 	MayDefine() error
+	// FollowsAll reports whether the tables have the rows of every group.
+	FollowsAll() bool
 	// Spent is what has been spent under a grant, which tidewatch_issued names by a local number.
 	Spent(grant int64) int64
 

@@ -53,6 +53,7 @@ type fixture struct {
 type founder struct{ Device }
 
 func (founder) MayDefine() error { return nil }
+func (founder) FollowsAll() bool { return true }
 
 func (f *fixture) version() Version { return Version{f.snap, f.catalog, founder{}} }
 
@@ -63,7 +64,7 @@ func (f *fixture) reshape(c *schema.Catalog) {
 		if f.shapes[table.Name] == nil {
 			f.shapes[table.Name] = new(Shape)
 		}
-		must(f, f.shapes[table.Name].Complete(f.store.Writer(), c, table, func() {}))
+		must(f, f.shapes[table.Name].Complete(f.store.Writer(), table, func() {}))
 	}
 	f.commit("")
 }

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sqlvalue"
 )
 
 // observe is called before SQLite changes a row.
@@ -105,7 +106,7 @@ func readRow(t *schema.Table, column func(int) (sqlite3.Value, error), rowID int
 		if err != nil {
 			return nil, fmt.Errorf("read %s.%s: %w", t.Name, c.Name, err)
 		}
-		values[n] = valueOf(raw)
+		values[n] = sqlvalue.Of(raw)
 		if values[n].Type() == op.TypeInt && c.Type == op.TypeReal { // as SQLite stores a whole number
 			values[n] = op.Real(float64(values[n].Int()))
 		}

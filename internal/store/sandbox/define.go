@@ -76,6 +76,9 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	if err := checkSchema(s.catalog, next); err != nil {
 		return err
 	}
+	if err := s.refuseUnseenRows(next); err != nil {
+		return err
+	}
 	steps, err := s.Steps()
 	if err != nil {
 		return err
@@ -119,6 +122,9 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 	if err := fts5.Register(db); err != nil {
 		return err
 	}
+	if err := cmp.Or(checkFullTexts(current, next), checkSizes(current, next)); err != nil {
+		return err
+	}
 	known := slices.Concat(current.SQLite())
 	for _, d := range slices.Concat(next.SQLite()) {
 		if err := execOne(db, d.SQL); err != nil && !slices.Contains(known, d) {
@@ -135,6 +141,29 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 			return refusal(t.Name, err)
 		}
 		break
+	}
+	return nil
+}
+
+// checkFullTexts fails if the next catalog has names that a full-text index would have to work round.
+func checkFullTexts(current, next *schema.Catalog) error {
+	for _, f := range next.FullTexts {
+		isKnown := func(old *schema.FullText) bool { return old.ID == f.ID && current.FullTextObstacle(old) != "" }
+		if obstacle := next.FullTextObstacle(f); obstacle != "" && !slices.ContainsFunc(current.FullTexts, isKnown) {
+			return fmt.Errorf("%w: the full-text index %s: %s; choose another name", ErrSyntax, f.Name, obstacle)
+		}
+	}
+	return nil
+}
+
+// checkSizes fails if replicas would have to do without something that the next catalog adds.
+func checkSizes(current, next *schema.Catalog) error {
+	for _, t := range next.Tables {
+		old := current.TableByID(t.ID)
+		if what := t.Oversized(); what != "" && (old == nil || old.Oversized() == "") {
+			return fmt.Errorf("%w: for one row of %s, %s could need more memory than a replica has; simplify it, or have fewer",
+				op.ErrTooLarge, t.Name, what)
+		}
 	}
 	return nil
 }
@@ -188,6 +217,37 @@ func (s *Scratch) withDependents(ctx context.Context, alter string) (string, err
 	return drops + alter + "\n" + creations, err
 }
 
+// refuseUnseenRows refuses a change that depends on a table's rows, if the device lacks some groups' rows.
+func (s *Scratch) refuseUnseenRows(next *schema.Catalog) error {
+	if s.version.Device.FollowsAll() {
+		return nil
+	}
+	for _, old := range s.catalog.Tables {
+		t := next.TableByID(old.ID)
+		hasRows := s.version.Catalog.TableByID(old.ID) != nil
+		if t == nil || !hasRows || old.PartitionColumn() < 0 {
+			continue
+		}
+		purges := len(old.DroppedConstraints(next)) > 0 && s.version.Device.MayDefine() == nil
+		if purges || len(uniquesOverRows(old, t)) > 0 || len(t.NewRisks(old)) > 0 {
+			return fmt.Errorf("%w: this change depends on the rows of %s in every group, and this device follows only some; "+
+				"make it on a device that follows them all, and has caught up", schema.ErrForbidden, t.Name)
+		}
+	}
+	return nil
+}
+
+// uniquesOverRows lists the Uniques that a table gains, and for which its rows may have values.
+func uniquesOverRows(old, next *schema.Table) []schema.Unique {
+	isUnset := func(n int) bool {
+		return old.ColumnByID(next.Columns[n].ID) < 0 && next.Columns[n].Default.Type() == op.TypeNull
+	}
+	return slices.DeleteFunc(slices.Clone(next.Uniques), func(u schema.Unique) bool {
+		isKnown := slices.ContainsFunc(old.Uniques, func(each schema.Unique) bool { return each.ID == u.ID })
+		return isKnown || slices.ContainsFunc(u.PlainColumns(), isUnset)
+	})
+}
+
 // refuseRevival refuses to drop a foreign key after deleting parents in the same transaction.
 // Their children have gone only by that key, and would return.
 func (s *Scratch) refuseRevival(steps []Step, next *schema.Catalog) error {
@@ -214,10 +274,10 @@ func (s Step) removesRows() bool {
 func (s *Scratch) refuseUniqueOverRows(next *schema.Catalog) error {
 	for _, t := range next.Tables {
 		old := s.catalog.TableByID(t.ID)
-		for _, u := range t.Uniques {
-			if old == nil || slices.ContainsFunc(old.Uniques, func(each schema.Unique) bool { return each.ID == u.ID }) {
-				continue
-			}
+		if old == nil {
+			continue
+		}
+		for _, u := range uniquesOverRows(old, t) {
 			found, err := s.hasValue(old, t, &u)
 			if err != nil {
 				return err
@@ -265,15 +325,11 @@ func (s *Scratch) refuseFailingExpressions(next *schema.Catalog) error {
 		if old == nil {
 			continue
 		}
-		known := old.RiskyExpressions()
-		for _, e := range t.RiskyExpressions() {
-			if slices.Contains(known, e) {
-				continue
-			}
+		for _, risk := range t.NewRisks(old) {
 			if err := s.reshape(); err != nil {
 				return err
 			}
-			stmt, _, err := s.conn.db.Prepare("SELECT count(" + e + ") FROM main." + Quote(old.Name))
+			stmt, _, err := s.conn.db.Prepare("SELECT count(" + risk.SQL + ") FROM main." + Quote(old.Name))
 			if err != nil {
 				continue // it reads a column that is new, or has been renamed
 			}
@@ -346,9 +402,14 @@ func (s *Scratch) reshape() error {
 	err := errors.Join(DropDerived(c.db.Conn), c.db.Enforce(false))
 	shapes, fills := map[schema.TableID]*Shape{}, map[schema.TableID]string{}
 	for _, old := range from.Tables {
-		shape, wanted := shapeOf(from, old), Shape{}
+		var marks Result
+		if err == nil {
+			err = c.runOwn(&marks, "SELECT 1 FROM main.sqlite_schema WHERE name = ?", op.Text(old.LooseMark()))
+		}
+		loose := len(marks.Rows) > 0
+		shape, wanted := shapeOf(old, loose), Shape{}
 		if t := to.TableByID(old.ID); t != nil {
-			wanted = shapeOf(to, t)
+			wanted = shapeOf(t, loose)
 			if err == nil && !shape.keepsRows(&wanted) {
 				fills[t.ID], err = c.setAside(old, t)
 			}
@@ -356,6 +417,7 @@ func (s *Scratch) reshape() error {
 		if err == nil {
 			err = shape.shed(c.db.Conn, &wanted)
 		}
+		shape.Loose = loose
 		shapes[old.ID] = &shape
 	}
 	for _, t := range to.Tables {
@@ -364,7 +426,7 @@ func (s *Scratch) reshape() error {
 		}
 		var filling error
 		if err == nil {
-			err = shapes[t.ID].Complete(c.db.Conn, to, t, func() { filling = c.db.Exec(fills[t.ID]) })
+			err = shapes[t.ID].Complete(c.db.Conn, t, func() { filling = c.db.Exec(fills[t.ID]) })
 			err = errors.Join(err, filling)
 		}
 	}

@@ -57,7 +57,7 @@ func CreateDerived(db *sqlite3.Conn, catalog *schema.Catalog) error {
 func FeedFullTexts(db *sqlite3.Conn, catalog *schema.Catalog) error {
 	for _, f := range catalog.FullTexts {
 		// The SELECT fails if this SQLite could not create the index.
-		if err := execUnlessRefused(db, "SELECT 1 FROM "+Quote(f.Name)+" LIMIT 0;"+catalog.FullTextTriggers(f), ""); err != nil {
+		if err := execUnlessRefused(db, "SELECT 1 FROM "+Quote(f.Name)+" LIMIT 0;"+catalog.FullTextTriggers(f)); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sqlvalue"
 )
 
 // A Tally is what a SQLite connection remembers of its earlier statements. Connections
@@ -32,14 +33,14 @@ func (c *conn) defineFunctions() (err error) {
 		err = errors.Join(err, c.db.CreateFunction(name, arity, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, raw ...sqlite3.Value) {
 			args := make(arguments, len(raw))
 			for i := range raw {
-				args[i] = valueOf(raw[i])
+				args[i] = sqlvalue.Of(raw[i])
 			}
 			v, err := compute(args)
 			c.raised = err
 			if err != nil {
 				ctx.ResultError(errors.New(err.Error()))
 			} else {
-				setResult(ctx, v)
+				sqlvalue.SetResult(ctx, v)
 			}
 		}))
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sqlvalue"
 )
 
 // A hiddenTable is tidewatch_hidden, a virtual table of the rows that exist and do not
@@ -114,6 +115,6 @@ func (h *hiddenCursor) EOF() bool             { return h.at >= len(h.rows) }
 func (h *hiddenCursor) RowID() (int64, error) { return int64(h.at), nil }
 
 func (h *hiddenCursor) Column(ctx sqlite3.Context, n int) error {
-	setResult(ctx, h.rows[h.at][n])
+	sqlvalue.SetResult(ctx, h.rows[h.at][n])
 	return nil
 }

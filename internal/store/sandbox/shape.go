@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -19,35 +20,35 @@ import (
 // must not be enforcing the schema.
 type Shape struct {
 	Name      string
+	Loose     bool // see schema.Table.Loose
 	Body      string
-	Rows      []string // see schema.Stored
+	Records   schema.Records
 	Indexes   []schema.StoredIndex
-	FullTexts []schema.Definition
+	FullTexts []schema.StoredFullText
 }
 
-func shapeOf(c *schema.Catalog, t *schema.Table) Shape {
-	stored := t.Stored()
-	shape := Shape{Name: t.Name, Body: stored.Body, Rows: stored.Shape, Indexes: stored.Indexes}
-	for _, f := range c.FullTexts {
-		if f.Table == t.ID {
-			shape.FullTexts = append(shape.FullTexts, c.StoredFullText(f))
-		}
+func shapeOf(t *schema.Table, loose bool) Shape {
+	stored := storedOf(t, loose)
+	return Shape{Name: t.Name, Loose: loose, Body: stored.Body, Records: stored.Records, Indexes: stored.Indexes, FullTexts: t.StoredFullTexts()}
+}
+
+func storedOf(t *schema.Table, loose bool) schema.Stored {
+	if loose {
+		return t.Loose()
 	}
-	return shape
+	return t.Stored()
 }
 
 // keepsRows reports whether a table of the wanted shape can read the rows as they are.
-func (s *Shape) keepsRows(wanted *Shape) bool {
-	return len(wanted.Rows) >= len(s.Rows) && slices.Equal(wanted.Rows[:len(s.Rows)], s.Rows)
-}
+func (s *Shape) keepsRows(wanted *Shape) bool { return wanted.Records.CanRead(s.Records) }
 
 // Drop removes the table, if there is one.
 func (s *Shape) Drop(db *sqlite3.Conn) error { return s.shed(db, &Shape{}) }
 
 // Shed drops what the catalog's table t does not want, and frees the names that it does
 // not need. If the rows cannot stay as they are, it drops the whole table.
-func (s *Shape) Shed(db *sqlite3.Conn, c *schema.Catalog, t *schema.Table) error {
-	wanted := shapeOf(c, t)
+func (s *Shape) Shed(db *sqlite3.Conn, t *schema.Table) error {
+	wanted := shapeOf(t, s.Loose)
 	return s.shed(db, &wanted)
 }
 
@@ -57,7 +58,7 @@ func (s *Shape) shed(db *sqlite3.Conn, wanted *Shape) error {
 	}
 	var script []string
 	keepsRows := s.keepsRows(wanted)
-	s.FullTexts = slices.DeleteFunc(s.FullTexts, func(f schema.Definition) bool {
+	s.FullTexts = slices.DeleteFunc(s.FullTexts, func(f schema.StoredFullText) bool {
 		stale := !keepsRows || !slices.Contains(wanted.FullTexts, f)
 		if stale {
 			script = append(script, dropFullText(f))
@@ -81,7 +82,9 @@ func (s *Shape) shed(db *sqlite3.Conn, wanted *Shape) error {
 	return db.Exec(strings.Join(script, ";\n"))
 }
 
-func dropFullText(f schema.Definition) string { return "DROP TABLE IF EXISTS main." + Quote(f.Name) }
+func dropFullText(f schema.StoredFullText) string {
+	return "DROP TABLE IF EXISTS main." + Quote(f.Name)
+}
 
 // rename leaves other tables' references alone, since Complete spells those anew.
 func (s *Shape) rename(name string) string {
@@ -91,13 +94,14 @@ func (s *Shape) rename(name string) string {
 }
 
 // Complete makes what the database lacks of the catalog's table t. If it has to create
-// the table, it calls fill before it makes the indexes.
-func (s *Shape) Complete(db *sqlite3.Conn, c *schema.Catalog, t *schema.Table, fill func()) error {
-	wanted := shapeOf(c, t)
+// the table, it calls fill before it makes the indexes. The unique ones come first all the same:
+// if SQLite found a clash while it made one, that could not be taken back.
+func (s *Shape) Complete(db *sqlite3.Conn, t *schema.Table, fill func()) error {
+	wanted := shapeOf(t, s.Loose)
 	var err error
 	switch {
 	case s.Name == "":
-		if err = db.Exec(createTable(db, t)); err == nil {
+		if err = s.create(db, t, &wanted); err == nil {
 			fill()
 		}
 	case s.Name != t.Name:
@@ -107,22 +111,34 @@ func (s *Shape) Complete(db *sqlite3.Conn, c *schema.Catalog, t *schema.Table, f
 	}
 	for _, ix := range wanted.Indexes {
 		if err == nil && !slices.ContainsFunc(s.Indexes, ix.HasEntriesOf) {
-			err = execUnlessRefused(db, ix.SQL, "")
+			err = execUnlessRefused(db, ix.SQL)
 		}
 	}
 	for _, f := range wanted.FullTexts {
 		if err == nil && !slices.Contains(s.FullTexts, f) {
-			err = execUnlessRefused(db, f.SQL, dropFullText(f))
+			err = createFullText(db, f)
 		}
 	}
 	*s = wanted
 	return err
 }
 
+// create makes an empty table with its unique indexes.
+func (s *Shape) create(db *sqlite3.Conn, t *schema.Table, wanted *Shape) error {
+	err := db.Exec(s.createTable(db, t))
+	for _, ix := range wanted.Indexes {
+		if err == nil && ix.Unique {
+			err = execUnlessRefused(db, ix.SQL)
+			s.Indexes = append(s.Indexes, ix)
+		}
+	}
+	return err
+}
+
 // createTable spells the whole definition if this SQLite takes it. The writer of a schema
 // has checked that its own does, but a valid schema must never stop another replica.
-func createTable(db *sqlite3.Conn, t *schema.Table) string {
-	stored := t.Stored()
+func (s *Shape) createTable(db *sqlite3.Conn, t *schema.Table) string {
+	stored := storedOf(t, s.Loose)
 	probe, _, err := db.Prepare("CREATE TABLE _tw_probe " + stored.Body)
 	_ = probe.Close()
 	if errors.Is(err, sqlite3.ERROR) {
@@ -132,12 +148,33 @@ func createTable(db *sqlite3.Conn, t *schema.Table) string {
 }
 
 // execUnlessRefused creates something that a replica can do without, for the same reason.
-func execUnlessRefused(db *sqlite3.Conn, script, undo string) error {
-	err := db.Exec(script)
-	if errors.Is(err, sqlite3.ERROR) {
-		return db.Exec(undo)
+// SQLite must refuse it before it has written anything.
+func execUnlessRefused(db *sqlite3.Conn, script string) error {
+	if err := db.Exec(script); !errors.Is(err, sqlite3.ERROR) {
+		return err
 	}
-	return err
+	return nil
+}
+
+// createFullText creates and fills an index, unless SQLite refuses it. SQLite does that only
+// after it has begun to write, which a connection without a journal cannot take back. So
+// the index is first tried in an empty database.
+func createFullText(db *sqlite3.Conn, f schema.StoredFullText) error {
+	trial, err := sqlite3.Open(":memory:")
+	if err != nil {
+		return err
+	}
+	defer trial.Close()
+	if err := fts5.Register(trial); err != nil {
+		return err
+	}
+	switch err := execOne(trial, f.SQL); {
+	case errors.Is(err, sqlite3.ERROR):
+		return nil
+	case err != nil:
+		return err
+	}
+	return db.Exec(f.SQL + ";\n" + f.Fill)
 }
 
 // redefine changes the text of a table and of its indexes, and no rows. This is what
@@ -148,7 +185,7 @@ func (s *Shape) redefine(db *sqlite3.Conn, t *schema.Table, wanted *Shape) error
 	set := func(name, sql string) {
 		script += fmt.Sprintf("UPDATE main.sqlite_schema SET sql = %s WHERE type <> 'trigger' AND name = %s;\n", literal(op.Text(sql)), literal(op.Text(name)))
 	}
-	set(t.Name, createTable(db, t))
+	set(t.Name, s.createTable(db, t))
 	for _, ix := range wanted.Indexes {
 		if slices.ContainsFunc(s.Indexes, ix.HasEntriesOf) {
 			set(ix.Name, ix.SQL)

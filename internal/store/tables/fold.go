@@ -60,6 +60,7 @@ type fold struct {
 	edits     []edit
 	sets      []byte // theirs, end to end
 	claims    []claimEdit
+	refused   map[*table][]string // the keys of rows that show, and that SQLite would not take
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
 	outcome   outcome
@@ -71,7 +72,6 @@ type fold struct {
 
 func newFold(conn *sqlite3.Conn, o Options) *fold {
 	d := newDB(conn)
-	d.script(`PRAGMA recursive_triggers=ON`) // so that full-text indexes hear of the rows that OR REPLACE deletes
 	f := &fold{options: o, db: d, rows: rowCache{db: d}, referenced: new(parentFilter)}
 	f.own = newMerger(f, d)
 	return f

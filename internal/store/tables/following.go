@@ -25,7 +25,8 @@ func (f *fold) showGroups(next ledger.Following) {
 	f.following = next
 	partitioned := map[*layout]bool{}
 	for _, t := range f.tables {
-		if inGroups(t.Table) && t.layout.Written {
+		mayBeInGroups := inGroups(t.Table) || t.Table == f.catalog.Names
+		if mayBeInGroups && t.layout.Written {
 			partitioned[t.layout] = true
 		}
 	}

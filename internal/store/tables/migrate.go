@@ -44,19 +44,19 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 		if t := f.numbered[l.Number]; t == nil || m.refilled[l] || m.rejudged[l] {
 			f.drop(l)
 		} else if f.db.err == nil {
-			f.db.ok(l.Shape.Shed(f.db.conn, c, t.Table))
+			f.db.ok(l.Shape.Shed(f.db.conn, t.Table))
 		}
 		l.Columns, l.Constraints = nil, nil
 	}
 	f.eachStoredRow(m.rejudged, f.unshow)
 	for _, t := range f.tables {
-		if f.db.err == nil {
-			f.db.ok(t.layout.Shape.Complete(f.db.conn, c, t.Table, func() { f.refill(t) }))
-		}
+		f.complete(t)
 		t.layout.Columns, t.layout.Constraints = columnIDs(t.Table), constraintIDs(t.Table)
 	}
-	f.db.do(func(conn *sqlite3.Conn) error { return sandbox.CreateDerived(conn, c) })
-	f.storeStatistics()
+	f.createDerived()
+	if len(f.refused) > 0 {
+		f.settle()
+	}
 	if m.rehash || len(m.rejudged) > 0 {
 		f.clearHash()
 		for _, t := range f.tables {
@@ -64,6 +64,19 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 		}
 	}
 	f.eachStoredRow(m.rejudged, f.rejudge)
+}
+
+// complete gives SQLite what it lacks of a table, with its rows.
+func (f *fold) complete(t *table) {
+	if f.db.err == nil {
+		f.db.ok(t.layout.Shape.Complete(f.db.conn, t.Table, func() { f.refill(t) }))
+	}
+}
+
+// createDerived finishes a change of SQLite's schema.
+func (f *fold) createDerived() {
+	f.db.do(func(conn *sqlite3.Conn) error { return sandbox.CreateDerived(conn, f.catalog) })
+	f.storeStatistics()
 }
 
 // rejudge decides afresh whether some rows show.
@@ -177,7 +190,7 @@ func (f *fold) refill(t *table) {
 		if row.Shown && !f.hides(t, key) {
 			values = t.values(values, key, row)
 			t.null(values, row)
-			f.db.exec(insertRow{t}, values...)
+			f.insert(t, values)
 		}
 	})
 }

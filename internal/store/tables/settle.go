@@ -107,6 +107,14 @@ const bytesPerVisit = 2048
 
 // settle finishes the current step.
 func (f *fold) settle() {
+	f.settleTouched()
+	for len(f.refused) > 0 && f.db.err == nil {
+		f.loosen()
+		f.settleTouched()
+	}
+}
+
+func (f *fold) settleTouched() {
 	defer f.workers.stop()
 	f.settleClaims()
 	for _, s := range f.strata {
@@ -229,7 +237,7 @@ func (f *fold) commit(t *table, o *outcome) {
 		f.db.exec(deleteRow{t}, o.primary...)
 		f.hash.note(t.partitionOf(o.primary), o.was, false)
 	case shows:
-		f.db.exec(insertRow{t}, o.values...)
+		f.insert(t, o.values)
 		f.hash.note(t.partitionOf(o.primary), o.is, true)
 	}
 	if !bytes.Equal(o.state, o.stored) {
@@ -249,8 +257,8 @@ func (f *fold) update(t *table, o *outcome) {
 	}
 	f.args = append(f.args, o.primary...)
 	f.db.exec(updateRow{t, o.changed}, f.args...)
-	if len(t.uniques) > 0 && f.db.err == nil && f.db.conn.Changes() == 0 { // see insertRow
-		f.db.exec(insertRow{t}, o.values...)
+	if f.wroteNothing(t) { // see evict
+		f.insert(t, o.values)
 	}
 	f.hash.note(t.partitionOf(o.primary), o.was, false)
 	f.hash.note(t.partitionOf(o.primary), o.is, true)

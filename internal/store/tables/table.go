@@ -100,8 +100,8 @@ func (t *table) list(columns []int, suffix, separator string) string {
 }
 
 type (
-	// insertRow and updateRow write a row that owns its UNIQUE values. The step may not
-	// have come to their last owner yet. SQLite then deletes that row, ahead of its turn.
+	// insertRow and updateRow write a row that owns its UNIQUE values. If SQLite finds
+	// a clash all the same, they do nothing: see fold.loosen.
 	insertRow struct{ *table }
 	deleteRow struct{ *table }
 	// updateRow sets only what changed, or SQLite would rewrite every index.
@@ -130,7 +130,7 @@ func (t *table) onConflict() string {
 	if len(t.Uniques) == 0 {
 		return ""
 	}
-	return " OR REPLACE"
+	return " OR IGNORE"
 }
 
 func (t *table) allColumns() string {

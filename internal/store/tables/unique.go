@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A UNIQUE value belongs to the row of its last live write. Each value that was ever
@@ -87,6 +88,7 @@ func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
 	}
 	f.rows.put(cached, claim.Append(nil))
 	if after := ownerOf(claim); after != before {
+		f.evict(before, edits[0].key)
 		for _, row := range []string{before, after} {
 			if row != "" {
 				f.revisit(touch{key: row, recheck: true})
@@ -94,6 +96,72 @@ func (f *fold) settleClaim(edits []claimEdit, log *claimLog) bool {
 		}
 	}
 	return true
+}
+
+// evict takes a row out of its table, if it shows there with a value that it has just lost. The step
+// may come to the new owner first. When it comes to this row, it puts it back if it still shows.
+func (f *fold) evict(key, lostClaim string) {
+	if key == "" {
+		return
+	}
+	t, primary := f.splitKey(key)
+	_, state := f.rows.get(key)
+	row := f.own.decode(state)
+	if t == nil || !row.Shown {
+		return
+	}
+	values := t.values(nil, primary, row)
+	t.null(values, row)
+	for _, u := range t.uniques {
+		if claim, has := merge.ClaimOf(u.Unique, values); has && claimKey(claim) == lostClaim {
+			f.db.exec(deleteRow{t}, primary...)
+		}
+	}
+}
+
+// insert adds a row that shows to its table. Its values are by column.
+func (f *fold) insert(t *table, values []op.Value) {
+	f.db.exec(insertRow{t}, values...)
+	if !f.wroteNothing(t) {
+		return
+	}
+	var primary []op.Value
+	for _, c := range t.Key {
+		primary = append(primary, values[c])
+	}
+	if f.refused == nil {
+		f.refused = map[*table][]string{}
+	}
+	f.refused[t] = append(f.refused[t], string(t.layout.appendKey(nil, primary)))
+}
+
+// wroteNothing reports whether the last statement, on a table that has a UNIQUE, changed no row.
+func (f *fold) wroteNothing(t *table) bool {
+	return len(t.uniques) > 0 && f.db.err == nil && f.db.conn.Changes() == 0
+}
+
+// loosen makes room for the rows that SQLite has refused. Its idea of which values are equal
+// decides nothing, so their tables are filled again, without the indexes that can disagree with ours.
+func (f *fold) loosen() {
+	refused := f.refused
+	f.refused = nil
+	f.db.forget()
+	f.db.do(sandbox.DropDerived)
+	for _, t := range f.tables {
+		if len(refused[t]) == 0 {
+			continue
+		}
+		if t.layout.Shape.Loose {
+			f.db.ok(fmt.Errorf("%w: two rows of %s have one UNIQUE value", ErrDamaged, t.Name))
+		}
+		f.drop(t.layout)
+		t.layout.Shape.Loose = true
+		f.complete(t)
+		for _, key := range refused[t] { // A cascade may have missed them meanwhile.
+			f.revisit(touch{key: key, recheck: true})
+		}
+	}
+	f.createDerived()
 }
 
 func ownerOf(claim *merge.Row) string { return claim.Value(ownerSlot, op.Value{}).Text() }

@@ -1,0 +1,451 @@
+package tidewatch_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// These tests hold that the same operations give the same tables, and that no valid row or
+// merged schema stops a replica. The search in package tables looks for more such cases.
+
+// openToVolunteers begins a schema whose table t any volunteer may write.
+const openToVolunteers = `CREATE ROLE volunteer GRANTED BY founder ALLOWANCE 8 MB; CREATE POLICY own ON t USING (has_role('volunteer'));`
+
+// volunteerOf enrols a second device, and gives it the whole history at once.
+func volunteerOf(t *testing.T, founder *tidewatch.DB) *tidewatch.DB {
+	t.Helper()
+	db := must(tidewatch.Open(t.TempDir(), tidewatch.Options{Offline: true, DB: must(founder.Status()).DB}))
+	t.Cleanup(func() { db.Close() })
+	must(founder.Grant(t.Context(), tidewatch.Grant{Key: db.Key(), Role: "volunteer", Scope: "north"}))
+	exchange(t, founder, db)
+	return db
+}
+
+// twoFounders founds a database in which either founder may act alone.
+func twoFounders(t *testing.T, schema string) (a, b *tidewatch.DB) {
+	t.Helper()
+	dirOfA, dirOfB := t.TempDir(), t.TempDir()
+	id := must(tidewatch.InitShared(dirOfA, schema, []tidewatch.Key{must(tidewatch.DeviceKey(dirOfB))}, 1))
+	a = must(tidewatch.Open(dirOfA, tidewatch.Options{Offline: true}))
+	b = must(tidewatch.Open(dirOfB, tidewatch.Options{Offline: true, DB: id}))
+	t.Cleanup(func() { a.Close(); b.Close() })
+	exchange(t, a, b)
+	return a, b
+}
+
+// forgedInsert enrols a key as a volunteer, and returns a file in which it signs an insert into the first
+// table that no SQL has vetted. The values are those of the columns after the key.
+func forgedInsert(t *testing.T, db *tidewatch.DB, id int64, values ...op.Value) []byte {
+	t.Helper()
+	signer := ledgertest.Signer("forger", t.Name(), id)
+	granted := must(db.Grant(t.Context(), tidewatch.Grant{Key: signer.Key(), Role: "volunteer", Scope: "north"}))
+	for r := opfile.NewReader(bytes.NewReader(historyOf(t, db))); ; {
+		o, err := r.Next()
+		if err != nil {
+			break
+		}
+		ledgertest.Know(o)
+	}
+	change := op.Change{Verb: op.Insert, Key: []op.Value{op.Int(id)}}
+	for i, v := range values {
+		change.Sets = append(change.Sets, op.Set{Column: 1 + i, Value: v})
+	}
+	author := &ledgertest.Author{Signer: signer, DB: must(db.Status()).DB, Uses: []op.GrantRef{{Op: *granted.Op}}}
+	var file bytes.Buffer
+	w := opfile.NewWriter(&file, author.DB)
+	must(0, w.Write(author.Next(op.Rows{change}).Op()))
+	must(0, w.Close())
+	return file.Bytes()
+}
+
+func historyOf(t *testing.T, db *tidewatch.DB) []byte {
+	var file bytes.Buffer
+	must(0, db.Export(t.Context(), &file, tidewatch.Holdings{}))
+	return file.Bytes()
+}
+
+// foldFile imports a file, and waits until it shows. A replica whose fold fails would be waited for without end.
+func foldFile(t *testing.T, db *tidewatch.DB, file []byte) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := db.Import(ctx, bytes.NewReader(file), 0, nil)
+	if err == nil {
+		err = db.Ready(ctx)
+	}
+	if err != nil {
+		t.Fatalf("the replica has stopped: %v", err)
+	}
+}
+
+// playEverywhere plays queries on a replica, and on a new one that folds its whole history, before and after a restart.
+func playEverywhere(t *testing.T, db *tidewatch.DB, transcript string) {
+	t.Helper()
+	play(t, db, transcript)
+	dir, file := t.TempDir(), historyOf(t, db)
+	for range 2 {
+		other, err := tidewatch.Open(dir, tidewatch.Options{Offline: true, DB: must(db.Status()).DB})
+		if err != nil {
+			t.Fatalf("the replica cannot start again: %v", err)
+		}
+		t.Cleanup(func() { other.Close() })
+		foldFile(t, other, file)
+		play(t, other, transcript)
+		must(0, other.Close())
+	}
+}
+
+func TestOldRowsKeepTheDefaultThatAColumnWasAddedWith(t *testing.T) {
+	const schema = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT)`
+	const add = "ALTER TABLE t ADD COLUMN state TEXT NOT NULL DEFAULT 'open'\n"
+	for _, alteration := range []string{"SET DEFAULT 'closed'", "DROP DEFAULT", "SET DEFAULT CURRENT_TIMESTAMP"} {
+		t.Run(alteration, func(t *testing.T) {
+			founder := found(t, schema)
+			play(t, founder, `INSERT INTO t VALUES (1, 'school')`)
+			phone := volunteerOf(t, founder)
+			play(t, founder, add+"ALTER TABLE t ALTER COLUMN state "+alteration)
+			exchange(t, founder, phone)
+			for _, db := range []*tidewatch.DB{founder, phone} {
+				play(t, db, `SELECT * FROM t => [[1 "school" "open"]]`)
+			}
+		})
+	}
+	t.Run("in one transaction", func(t *testing.T) {
+		play(t, found(t, schema), `INSERT INTO t VALUES (1, 'school')
+			BEGIN
+			`+add+`ALTER TABLE t ALTER COLUMN state SET DEFAULT 'closed'
+			UPDATE t SET name = name || ' is ' || state
+			COMMIT
+			SELECT name FROM t => [["school is open"]]`)
+	})
+}
+
+func TestAStoredColumnKeepsItsValuesWhenAnotherComesBeforeIt(t *testing.T) {
+	a, b := twoFounders(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, capacity INTEGER)`)
+	play(t, a, `INSERT INTO t VALUES (1, 100)`)
+	exchange(t, a, b)
+	play(t, b, `ALTER TABLE t ADD COLUMN closed INTEGER NOT NULL DEFAULT 0`)
+	// The write makes this schema change the deeper one.
+	play(t, a, "UPDATE t SET capacity = 200\nALTER TABLE t ADD COLUMN meals INTEGER AS (3 * capacity) STORED")
+	exchange(t, a, b)
+	for _, db := range []*tidewatch.DB{a, b} {
+		play(t, db, `SELECT capacity, closed, meals FROM t => [[200 0 600]]`)
+	}
+}
+
+func TestAFunctionGivesNullWhereSQLitesFails(t *testing.T) {
+	for name, c := range map[string]struct {
+		column, expression string
+		value              op.Value
+	}{
+		"malformed JSON":          {"x TEXT", `x ->> 'depth'`, op.Text(`{"depth": deep`)},
+		"a long number in hex":    {"x TEXT", `json_extract(x, '$.depth')`, op.Text(`{"depth":0xFFFFFFFFFFFFFFFFF}`)},
+		"malformed JSONB":         {"x", `x -> 'a' ->> '$'`, op.Blob([]byte("\x6c\x19a5e00"))},
+		"now and a NUL":           {"x DATETIME", `date(x)`, op.Blob([]byte("now\x00"))},
+		"now and an escaped NUL":  {"x TEXT CHECK (json_valid(x))", `date(x ->> 'seen', '+1 day')`, op.Text(`{"seen":"now\u0000"}`)},
+		"the least INTEGER":       {"x INTEGER", `abs(x)`, op.Int(math.MinInt64)},
+		"two long blobs, trimmed": {"x BLOB", `trim(x, x)`, op.Blob(bytes.Repeat([]byte{0xff}, 100))},
+	} {
+		for _, use := range []string{`ALTER TABLE t ADD g AS (%s)`, `ALTER TABLE t ADD g AS (%s) STORED`, `CREATE INDEX i ON t (%s); ALTER TABLE t ADD g`} {
+			t.Run(name+"/"+use, func(t *testing.T) {
+				t.Parallel()
+				db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, `+c.column+`);`+fmt.Sprintf(use, c.expression))
+				values := []op.Value{c.value}
+				if strings.HasSuffix(use, "ADD g") {
+					values = append(values, op.Value{})
+				}
+				if _, err := db.Exec(t.Context(), `INSERT INTO t (x) VALUES (?)`, c.value.Any()); err == nil {
+					t.Error("an honest writer may store the value")
+				}
+				foldFile(t, db, forgedInsert(t, db, 1, values...))
+				playEverywhere(t, db, `SELECT id, g FROM t => [[1 NULL]]`)
+				play(t, db, "DELETE FROM t\nSELECT count(*) FROM t => [[0]]")
+			})
+		}
+	}
+}
+
+func TestAMigrationOutlivesAValueThatAnOfflineDeviceWrote(t *testing.T) {
+	founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, data TEXT)`)
+	phone := volunteerOf(t, founder)
+	play(t, founder, `ALTER TABLE t ADD COLUMN depth AS (data ->> 'depth')`)
+	play(t, phone, `INSERT INTO t VALUES (1, '{"depth":0xFFFFFFFFFFFFFFFFF}'), (2, '{depth:0xFF}')`)
+	foldFile(t, founder, historyOf(t, phone))
+	playEverywhere(t, founder, `SELECT depth FROM t ORDER BY id => [[NULL] [255]]`)
+}
+
+func TestACheckOfJSONKeepsOutWhatSQLiteTakesForJSONB(t *testing.T) {
+	db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, data JSON CHECK (json_valid(data)), value AS (data ->> '$'))`)
+	for id, blob := range []string{"false  ", `{"a":12}`, "[1]"} {
+		foldFile(t, db, forgedInsert(t, db, int64(id), op.Blob([]byte(blob))))
+	}
+	playEverywhere(t, db, `SELECT id, json_valid(data), value FROM t ORDER BY id => [[1 1 "{\"a\":12}"] [2 1 "[1]"]]`)
+}
+
+func TestAbsOfTheLeastRealIsANumber(t *testing.T) {
+	play(t, found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, level REAL, size AS (abs(level)))`), `
+		INSERT INTO t VALUES (1, -1e19), (2, -9223372036854775808.0)
+		SELECT size IS abs(level) FROM t => [[1] [1]]`)
+}
+
+func TestAMigrationFailsOnARowThatAsksForTheClock(t *testing.T) {
+	play(t, found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, due TEXT, title TEXT)`), `
+		INSERT INTO t VALUES (1, 'now', 'Sandbags')
+		ALTER TABLE t ADD COLUMN day AS (date(due)) => !non-deterministic
+		CREATE INDEX by_day ON t (date(due)) => !non-deterministic
+		ALTER TABLE t ADD COLUMN day AS (due ->> 'day') => !malformed JSON`)
+}
+
+func TestWhatIsComputedForARowHasABoundedSize(t *testing.T) {
+	const table = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT);`
+	widened := func(times int) string {
+		return strings.Repeat("replace(", times) + "body" + strings.Repeat(`, 'a', 'aaaaaaaaaaaaaaaa')`, times)
+	}
+	var copies strings.Builder
+	for i := range 240 {
+		fmt.Fprintf(&copies, "ALTER TABLE t ADD copy%d AS (body || body) STORED;", i)
+	}
+	long := strings.Repeat("a", 512<<10)
+	for name, c := range map[string]struct{ columns, body string }{
+		"too large for the fold":  {`ALTER TABLE t ADD g AS (` + widened(3) + `)`, long},
+		"too large for a reader":  {`ALTER TABLE t ADD g AS (length(` + widened(2) + `))`, long[:100<<10]},
+		"too many for one record": {copies.String() + `ALTER TABLE t ADD g AS (body)`, long},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			db := found(t, table+c.columns)
+			play(t, db, `INSERT INTO t (id, body) VALUES (1, 'aa')`)
+			if _, err := db.Exec(t.Context(), `INSERT INTO t (body) VALUES (?)`, c.body); err == nil || !strings.Contains(err.Error(), "could grow too large") {
+				t.Errorf("an honest writer gets %v", err)
+			}
+			foldFile(t, db, forgedInsert(t, db, 2, op.Text(c.body)))
+			playEverywhere(t, db, "SELECT * FROM t\nSELECT id, g IS NULL FROM t ORDER BY id => [[1 0] [2 1]]")
+		})
+	}
+	t.Run("a founder is refused such an index", func(t *testing.T) {
+		play(t, found(t, table), `CREATE INDEX i ON t (length(`+widened(3)+`)) => !more memory`)
+	})
+}
+
+// SQLite's own trim would take a quarter of an hour for this row.
+func TestATrimOfTwoLongColumnsDoesNotStallTheFold(t *testing.T) {
+	const size = 400 << 10
+	db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT, padding TEXT, bare AS (trim(body, padding)))`)
+	foldFile(t, db, forgedInsert(t, db, 1, op.Text(strings.Repeat("a", size)+"c"), op.Text(strings.Repeat("b", size)+"a")))
+	play(t, db, `SELECT bare FROM t => [["c"]]`)
+}
+
+func TestAnIndexComparesByTheCollationThatSQLiteDoes(t *testing.T) {
+	for expression, want := range map[string]string{
+		`(first || ' ' || last) COLLATE NOCASE`: "!UNIQUE",
+		`first || ' ' || last COLLATE NOCASE`:   "[]",
+		`trim(last COLLATE NOCASE)`:             "[]",
+		`+nick`:                                 "[]",
+		`nick`:                                  "!UNIQUE",
+	} {
+		db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, first TEXT, last TEXT, nick TEXT COLLATE NOCASE);
+			CREATE UNIQUE INDEX by_name ON t (`+expression+`)`)
+		play(t, db, `INSERT INTO t VALUES (1, 'Ann', 'DeVries', 'A')
+			INSERT INTO t VALUES (2, 'Ann', 'Devries', 'a') => `+want+`
+			SELECT min(id) FROM t => [[1]]
+			SELECT count(*) FROM tidewatch_hidden => [[0]]`)
+	}
+}
+
+func TestAUniqueOnSubstrGivesOneRowInAnyOrder(t *testing.T) {
+	a := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, number TEXT, start INTEGER);
+		CREATE UNIQUE INDEX by_local ON t (substr(number, start))`)
+	files := [][]byte{
+		forgedInsert(t, a, 1, op.Text("111"), op.Int(math.MinInt64)),
+		forgedInsert(t, a, 2, op.Text("112"), op.Int(math.MinInt64)),
+	}
+	var shown []string
+	for _, db := range []*tidewatch.DB{volunteerOf(t, a), a} {
+		for _, file := range files {
+			foldFile(t, db, file)
+		}
+		slices.Reverse(files)
+		shown = append(shown, fmt.Sprint(must(db.Query(t.Context(), `SELECT id FROM t`)).Rows))
+		play(t, db, `SELECT count(*), (SELECT count(*) FROM tidewatch_hidden) FROM t => [[1 1]]`)
+	}
+	if shown[0] != shown[1] {
+		t.Errorf("the replicas show %q", shown)
+	}
+}
+
+func TestARowForWhichAUniqueCannotBeComputedDoesNotShow(t *testing.T) {
+	const table = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, slug TEXT, body TEXT);`
+	body := strings.Repeat("&", 512<<10)
+	for _, condition := range []string{`body || ' ' || body <> ' '`, `replace(body, '&', '&amp;') <> ''`} {
+		t.Run(condition, func(t *testing.T) {
+			founder := found(t, table)
+			phone := volunteerOf(t, founder)
+			play(t, founder, `CREATE UNIQUE INDEX by_slug ON t (slug) WHERE `+condition+"\nINSERT INTO t VALUES (1, 'gym', 'short')")
+
+			// An honest writer is refused, and so is a liar.
+			_, err := founder.Exec(t.Context(), `INSERT INTO t VALUES (2, 'barn', ?)`, body)
+			if err == nil || !strings.Contains(err.Error(), "would compute a text") {
+				t.Errorf("an honest writer gets %v", err)
+			}
+			foldFile(t, founder, forgedInsert(t, founder, 3, op.Text("gym"), op.Text(body)))
+
+			// A device that has not heard of the index cannot be. Its rows are hidden, and listed.
+			must(phone.Exec(t.Context(), `INSERT INTO t VALUES (4, 'gym', ?)`, body))
+			must(phone.Exec(t.Context(), `INSERT INTO t VALUES (5, 'gym', ?)`, body))
+			exchange(t, founder, phone)
+			for _, db := range []*tidewatch.DB{founder, phone} {
+				play(t, db, `SELECT id FROM t => [[1]]
+					SELECT key FROM tidewatch_hidden => [["[4]"] ["[5]"]]`)
+			}
+		})
+	}
+}
+
+func TestConcurrentSchemaChangesMergeIntoOneThatWorks(t *testing.T) {
+	const search = `CREATE VIRTUAL TABLE search USING fts5(name, grade, content = 'people')`
+	const find = `INSERT INTO people VALUES ('b', 'Bob', 'medic')
+		SELECT name FROM search('medic') ORDER BY 1 => [["Ann"] ["Bob"]]`
+	for name, c := range map[string]struct{ a, b, after string }{
+		"an indexed column called rank":        {`ALTER TABLE people RENAME grade TO rank`, search, find},
+		"an indexed column called rowid":       {`ALTER TABLE people RENAME grade TO rowid`, search, find},
+		"an indexed column named as its index": {`ALTER TABLE people RENAME grade TO search`, search, find},
+		"a key called rowid":                   {`ALTER TABLE people RENAME id TO rowid`, search, find},
+		"no name left for the rowid": {
+			"ALTER TABLE people ADD rowid\nALTER TABLE people ADD oid\nALTER TABLE people ADD _rowid_", search,
+			"INSERT INTO people (id) VALUES ('b')\nSELECT count(*) FROM people => [[2]]",
+		},
+		"no column left": {
+			`ALTER TABLE scraps DROP line`, `ALTER TABLE scraps DROP level`,
+			`INSERT INTO scraps VALUES (7)
+			SELECT count(*), min(rowid) FROM scraps => [[2 7]]
+			ALTER TABLE scraps ADD line TEXT DEFAULT 'new'
+			SELECT * FROM scraps => [["new"] ["new"]]`,
+		},
+		"two conflict clauses": {
+			`ALTER TABLE scraps ADD UNIQUE (level) ON CONFLICT IGNORE`, `ALTER TABLE scraps ADD UNIQUE (level) ON CONFLICT REPLACE`,
+			"INSERT INTO scraps VALUES ('b', 2)\nSELECT count(*) FROM scraps => [[2]]",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := twoFounders(t, `CREATE TABLE people (id TEXT PRIMARY KEY, name TEXT, grade TEXT); CREATE TABLE scraps (line TEXT, level INTEGER)`)
+			play(t, a, "INSERT INTO people VALUES ('a', 'Ann', 'medic')\nINSERT INTO scraps VALUES ('a', NULL)")
+			exchange(t, a, b)
+			play(t, a, c.a)
+			play(t, b, c.b)
+			foldFile(t, a, historyOf(t, b))
+			playEverywhere(t, a, `SELECT name FROM people => [["Ann"]]
+				SELECT count(*) FROM pragma_table_info('people') WHERE name = 'name' => [[1]]`)
+			if _, err := a.DryRun(t.Context(), tidewatch.Action{Schema: must(a.Schema(t.Context())) + "CREATE TABLE more (x)"}); err != nil {
+				t.Errorf("adding to the schema that the database prints: %v", err)
+			}
+			if err := a.ExportSQLite(t.Context(), new(bytes.Buffer)); err != nil {
+				t.Errorf("exporting: %v", err)
+			}
+			play(t, a, c.after)
+		})
+	}
+}
+
+func TestAFounderMayNotTakeANameThatAFullTextIndexNeeds(t *testing.T) {
+	play(t, found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, body TEXT, source TEXT); CREATE VIRTUAL TABLE search USING fts5(body, content = 't')`), `
+		INSERT INTO t VALUES ('a', 'water', 'radio')
+		ALTER TABLE t RENAME source TO rowid => !choose another name
+		ALTER TABLE t ADD rowid TEXT => !choose another name
+		ALTER TABLE t RENAME body TO rank => !rank
+		SELECT count(*) FROM search('water') => [[1]]`)
+}
+
+func TestAFullTextIndexAndItsTableMayBeCalledOldOrNew(t *testing.T) {
+	for _, names := range [][2]string{{"search", "old"}, {"search", "new"}, {"new", "notes"}, {"old", "new"}} {
+		t.Run(fmt.Sprint(names), func(t *testing.T) {
+			index, table := names[0], names[1]
+			founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT);
+				CREATE VIRTUAL TABLE `+index+` USING fts5(body, content = 't', content_rowid = 'id')`)
+			play(t, founder, `INSERT INTO t VALUES (1, 'water'), (2, 'water'), (4, 'water')`)
+			phone := volunteerOf(t, founder)
+			play(t, founder, "ALTER TABLE t RENAME TO "+table)
+			play(t, phone, "UPDATE t SET body = 'food' WHERE id = 2\nINSERT INTO t VALUES (3, 'water')")
+			foldFile(t, founder, historyOf(t, phone))
+			play(t, founder, "DELETE FROM "+table+" WHERE id = 4\nINSERT INTO "+table+" VALUES (5, 'food')\nUPDATE "+table+" SET body = 'water' WHERE id = 5")
+			playEverywhere(t, founder, "SELECT rowid FROM "+index+"('water') ORDER BY 1 => [[1] [3] [5]]")
+		})
+	}
+}
+
+func TestAFullTextIndexHearsOfAnUpdateToAnEqualNumber(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, value); CREATE VIRTUAL TABLE search USING fts5(value, content = 't', content_rowid = 'id')`)
+	play(t, db, "INSERT INTO t VALUES (1, 5)\nUPDATE t SET value = 5.0")
+	playEverywhere(t, db, `SELECT rowid FROM search('0') => [[1]]`)
+}
+
+func TestAMigrationThatDependsOnRowsNeedsEveryGroup(t *testing.T) {
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, `CREATE ROLE coordinator GRANTED BY founder;
+		CREATE TABLE shelters (id TEXT PRIMARY KEY, code TEXT);
+		CREATE TABLE tasks (org TEXT, id TEXT, shelter TEXT REFERENCES shelters ON DELETE CASCADE, code TEXT, PRIMARY KEY (org, id)) PARTITION BY (org)`))
+	following := func(groups []string, use func(*tidewatch.DB)) {
+		db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true, Follow: groups}))
+		defer db.Close()
+		use(db)
+	}
+	following(nil, func(db *tidewatch.DB) {
+		must(db.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "south"}))
+		play(t, db, `INSERT INTO shelters (id) VALUES ('gym'), ('barn')
+			INSERT INTO tasks VALUES ('south', 'boats', 'gym', 'S1'), ('south', 'hay', 'barn', 'S2')
+			DELETE FROM shelters WHERE id = 'barn'`)
+	})
+	following([]string{"north"}, func(db *tidewatch.DB) {
+		play(t, db, `CREATE UNIQUE INDEX by_code ON tasks (org, code) => !follows only some
+			ALTER TABLE tasks DROP FOREIGN KEY (shelter) => !follows only some
+			ALTER TABLE tasks DROP shelter => !follows only some
+			ALTER TABLE tasks ADD kind AS (code ->> 'kind') => !follows only some
+			CREATE INDEX by_code ON tasks (code)
+			CREATE UNIQUE INDEX by_shelter_code ON shelters (code)`)
+		migration := tidewatch.Action{Schema: `ALTER TABLE tasks ADD UNIQUE (org, code)`}
+		if _, err := db.Do(t.Context(), migration); err == nil {
+			t.Error("migrate adds the UNIQUE")
+		}
+		migration.Schema = `ALTER TABLE tasks ADD tag TEXT; ALTER TABLE tasks ADD UNIQUE (org, tag)`
+		must(db.Do(t.Context(), migration))
+	})
+	following(nil, func(db *tidewatch.DB) { play(t, db, `SELECT id FROM tasks => [["boats"]]`) })
+}
+
+func TestNamesComeAndGoWithTheirGroup(t *testing.T) {
+	c := newCounty(t)
+	name := func(name string) {
+		must(c.hub.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: "south", Name: name}))
+	}
+	dir := t.TempDir()
+	c.grant(must(tidewatch.DeviceKey(dir)), "steward", "*")
+	name("Sam")
+	for _, stage := range []struct {
+		follow []string
+		names  string
+	}{{nil, `[["Sam"]]`}, {[]string{"north"}, `[]`}, {nil, `[["Sam"] ["Vera"]]`}} {
+		db := c.open(dir, tidewatch.Options{Offline: true, Follow: stage.follow})
+		foldFile(t, db, historyOf(t, c.hub))
+		play(t, db, `SELECT name FROM tidewatch_grants WHERE name IN ('Sam', 'Vera') ORDER BY 1 => `+stage.names)
+		if report := must(db.Verify(t.Context(), nil)); !report.OK {
+			t.Errorf("following %v, verify says %q", stage.follow, report.Problems)
+		}
+		if stage.follow != nil {
+			name("Vera")
+		} else if must(db.Status()).StateHash != must(c.hub.Status()).StateHash {
+			t.Error("the state hashes differ")
+		}
+		must(0, db.Close())
+	}
+}
