@@ -101,7 +101,7 @@ func (t *Table) isFlexible(id ColumnID) bool { return t.anyColumnByID(id).Type =
 
 // ReplacesNull reports whether the column is declared NOT NULL ON CONFLICT REPLACE.
 func (c *Column) ReplacesNull() bool {
-	return strings.HasSuffix(strings.ToUpper(c.declared.onNull), "REPLACE")
+	return strings.HasSuffix(c.declared.onNull, "REPLACE")
 }
 
 // GeneratedApartFrom names the generated columns that are not computed from a column.

@@ -92,9 +92,12 @@ func execOne(db *sqlite3.Conn, sql string) error {
 // createTrigger has a trigger announce its writes. It leaves out the statements that feed a
 // full-text index, which keeps itself.
 func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
+	writes := slices.ContainsFunc(t.Body, IsWrite)
 	body := ""
 	for i, sql := range t.Body {
-		sql = announcingExits(t, sql)
+		if writes {
+			sql = announcingExits(t, sql)
+		}
 		if KindOf(sql) == Write {
 			w := parseWrite(sql)
 			if catalog.InFullText(w.table) {
@@ -110,7 +113,9 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 		}
 		body += sql + ";\n"
 	}
-	body += "SELECT " + stepOf(t, leaving) + ";\n"
+	if writes {
+		body += "SELECT " + stepOf(t, leaving) + ";\n"
+	}
 	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), t.When, body)
 }
 
