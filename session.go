@@ -62,8 +62,12 @@ func (s *Session) InTransaction() bool { return s.tx != nil }
 // Saved is the outcome of the last transaction that the session committed.
 func (s *Session) Saved() Result { return s.saved }
 
-// LastInsertID is what last_insert_rowid() would say.
-func (s *Session) LastInsertID() int64 { return s.tally.LastInsertID }
+// LastInsertID is what last_insert_rowid() would say. It fails if the last insert failed,
+// or was into a table whose key is not generated.
+func (s *Session) LastInsertID() (int64, error) {
+	id, err := s.tally.RowID()
+	return id, wrap(err)
+}
 
 // Close rolls back any open transaction.
 func (s *Session) Close() {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"fmt"
 	"iter"
+	"reflect"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -310,7 +312,21 @@ func valueOf(arg any) (Value, error) {
 		return op.Text(arg.String()), nil
 	}
 	plain, err := driver.DefaultParameterConverter.ConvertValue(arg)
+	if err != nil {
+		return Value{}, err
+	}
+	// The converter leaves a decimal as it is, for the drivers that have such a type.
+	if decimal, ok := plain.(driver.Valuer); ok {
+		if v := reflect.ValueOf(decimal); v.Kind() == reflect.Pointer && v.IsNil() {
+			return Value{}, nil
+		}
+		if plain, err = decimal.Value(); err != nil {
+			return Value{}, err
+		}
+	}
 	switch plain := plain.(type) {
+	case nil:
+		return Value{}, nil
 	case int64:
 		return op.Int(plain), nil
 	case float64:
@@ -330,5 +346,5 @@ func valueOf(arg any) (Value, error) {
 		}
 		return op.Int(0), nil
 	}
-	return Value{}, err
+	return Value{}, fmt.Errorf("unsupported type %T; give it as text or as a number", arg)
 }

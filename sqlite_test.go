@@ -334,3 +334,59 @@ func TestACommitWhoseContextHasEndedSavesNothing(t *testing.T) {
 	must(session.Run(ended, `ROLLBACK`))
 	play(t, db, `SELECT id FROM p => []`)
 }
+
+func TestSQLiteMasterCannotBeJoinedWithATable(t *testing.T) {
+	play(t, found(t, `CREATE TABLE kept (name TEXT PRIMARY KEY); CREATE TABLE json_kept (name TEXT); CREATE VIEW seen AS SELECT * FROM kept;
+		CREATE VIRTUAL TABLE search USING fts5(name, content = 'kept')`), `
+		INSERT INTO kept VALUES ('kept')
+		SELECT m.name FROM sqlite_master m JOIN kept k ON k.name = m.name => !no other table
+		SELECT name FROM sqlite_master JOIN kept USING (name) => !no other table
+		SELECT name FROM sqlite_master NATURAL JOIN kept => !no other table
+		SELECT name FROM sqlite_master NATURAL JOIN seen => !no other table
+		SELECT name FROM sqlite_master JOIN search USING (name) => !no other table
+		SELECT j.name FROM sqlite_master, json_kept j => !no other table
+		SELECT name FROM pragma_table_list JOIN kept USING (name) => !no other table
+		SELECT p.name FROM sqlite_master m, pragma_table_info(m.name) p WHERE m.name = 'kept' => [["name"]]`)
+}
+
+func TestEveryKindOfKeyHasAHistory(t *testing.T) {
+	for kind, key := range map[string]any{"UUID": "7f3a-01", "DATE": "2027-01-04", "NUMERIC": "7", "": 7, "REAL": 7, "BLOB": []byte{7}} {
+		db := found(t, `CREATE TABLE t (id `+kind+` PRIMARY KEY)`)
+		must(db.Exec(t.Context(), `INSERT INTO t VALUES (?)`, key))
+		if writes, err := db.History(t.Context(), "t", key); len(writes) != 1 {
+			t.Errorf("a key of the type %q has %d writes: %v", kind, len(writes), err)
+		}
+	}
+}
+
+func TestViewsMayAskWhoWroteARow(t *testing.T) {
+	db := found(t, `CREATE TABLE tasks (id TEXT PRIMARY KEY, next TEXT REFERENCES tasks);
+		CREATE VIEW task AS SELECT id, tidewatch_author('tasks', id) AS who FROM tasks;
+		CREATE VIEW mine AS SELECT id FROM task WHERE who = author();
+		CREATE VIEW lost AS SELECT * FROM tidewatch_hidden;
+		CREATE VIEW losses AS SELECT count(*) FROM lost`)
+	play(t, db, `
+		INSERT INTO tasks VALUES ('a', NULL)
+		SELECT id FROM mine => [["a"]]
+		INSERT INTO tasks VALUES ('b', NULL)
+		SELECT * FROM losses => [[0]]`)
+	heads := must(db.Status()).Heads
+	wantRows(t, `[[2]]`, must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT count(*) AS task FROM tasks`, At: heads})))
+	for _, view := range []string{"mine", "losses"} {
+		wantCode(t, tidewatch.ErrBadRequest, second(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT * FROM ` + view, At: heads})))
+	}
+}
+
+func TestHiddenRowsMayExceedOneResult(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE CASCADE, body TEXT)`)
+	play(t, db, `INSERT INTO p VALUES (1)`)
+	for i := range 24 { // As JSON, each of these characters takes six bytes.
+		must(db.Exec(t.Context(), `INSERT INTO c VALUES (?, 1, printf('%.*c', 500000, char(1)))`, i))
+	}
+	play(t, db, `
+		DELETE FROM p
+		SELECT key FROM tidewatch_hidden LIMIT 1 => [["[0]"]]
+		SELECT count(*) FROM tidewatch_hidden WHERE table_name = 'c' => [[24]]
+		SELECT row FROM tidewatch_hidden => !too large`)
+}

@@ -3,6 +3,7 @@ package tidewatch_test
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"os"
@@ -78,6 +79,23 @@ func TestArguments(t *testing.T) {
 	wantRows(t, `[[1 NULL]]`, must(db.Query(t.Context(), `SELECT ? < ?, ?`, time.Unix(1, 0), time.Unix(1, 5e8), []byte(nil))))
 	wantCode(t, tidewatch.ErrBadRequest, second(tidewatch.ParseKey("12")))
 	wantCode(t, tidewatch.ErrBadRequest, second(db.Query(t.Context(), `SELECT ?`, struct{}{})))
+}
+
+// A bareDecimal has the method by which database/sql knows a decimal.
+type bareDecimal struct{}
+
+func (bareDecimal) Decompose([]byte) (form byte, negative bool, coefficient []byte, exponent int32) {
+	return 0, false, []byte{125}, -1
+}
+
+type decimal struct{ bareDecimal }
+
+func (decimal) Value() (driver.Value, error) { return "12.5", nil }
+
+func TestADecimalIsNotTakenForNull(t *testing.T) {
+	db, _ := foundPantry(t)
+	wantRows(t, `[["12.5" "12.5" NULL]]`, must(db.Query(t.Context(), `SELECT ?, ?, ?`, decimal{}, &decimal{}, (*decimal)(nil))))
+	wantCode(t, tidewatch.ErrBadRequest, second(db.Query(t.Context(), `SELECT ?`, bareDecimal{})))
 }
 
 func TestFolders(t *testing.T) {

@@ -99,12 +99,16 @@ func (c *conn) ExecContext(ctx context.Context, text string, named []driver.Name
 	if err != nil {
 		return nil, err
 	}
-	return counts{c.session.LastInsertID(), result.RowsAffected}, nil
+	id, noID := c.session.LastInsertID()
+	return counts{id, result.RowsAffected, noID}, nil
 }
 
-type counts struct{ lastInsertID, rowsAffected int64 }
+type counts struct {
+	lastInsertID, rowsAffected int64
+	noID                       error // why there is no lastInsertID, or nil
+}
 
-func (c counts) LastInsertId() (int64, error) { return c.lastInsertID, nil }
+func (c counts) LastInsertId() (int64, error) { return c.lastInsertID, c.noID }
 func (c counts) RowsAffected() (int64, error) { return c.rowsAffected, nil }
 
 func (c *conn) QueryContext(ctx context.Context, text string, named []driver.NamedValue) (driver.Rows, error) {

@@ -56,3 +56,15 @@ func TestATransactionDoesNotSpanThePool(t *testing.T) {
 	}
 	wantSaved(t, replica, `[["later"] ["whole"]]`)
 }
+
+func TestLastInsertIDIsNeverThatOfAnEarlierRow(t *testing.T) {
+	db, _ := found(t, `CREATE TABLE shelters (id INTEGER PRIMARY KEY); CREATE TABLE beds (id INT PRIMARY KEY)`)
+	for _, shelter := range []int64{5, 6} {
+		if id := must(must(db.Exec(`INSERT INTO shelters VALUES (?)`, shelter)).LastInsertId()); id != shelter {
+			t.Errorf("the id of shelter %d is given as %d", shelter, id)
+		}
+		if id, err := must(db.Exec(`INSERT INTO beds VALUES (?)`, 10*shelter)).LastInsertId(); err == nil {
+			t.Errorf("the id of a bed is given as %d", id)
+		}
+	}
+}

@@ -323,7 +323,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/proposals", `{"grants": [{%s}]}`, grant)
 	c.call(a, 200, "POST /v1/proposals", `{"schema": %q}`, schema+"CREATE ROLE guest GRANTED BY lead;")
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true", "")
-	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2", "")
+	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2&after="+revocation, "")
 	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).At("file")
 	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q}`, file)
 }

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/console"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // Config says who may call.
@@ -69,10 +71,10 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	s := &server{Config: c, db: db, mux: http.NewServeMux(), hrana: hrana.NewServer(db), readOnlyToken: ReadOnlyToken(c.Token)}
 	s.readOnlyRunToken = ReadOnlyToken(c.Run.Token)
 	for _, r := range s.readRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
+		s.mux.Handle(r.pattern, s.answering(s.authorized(r.strict)))
 	}
 	for _, r := range s.writeRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(r.handle))))
+		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(r.strict))))
 	}
 	for _, r := range s.openRoutes() {
 		s.mux.Handle(r.pattern, s.answering(r.handle))
@@ -110,7 +112,7 @@ func (s *server) readRoutes() []route {
 	return []route{
 		{"POST /v1/query", call(s.query)},
 		{"POST /v1/subscribe", s.subscribe},
-		{"GET /v1/changes", s.changes},
+		{"GET /v1/changes", bodiless(s.changes)},
 		{"POST /v1/streams", s.openShared},
 		{"POST /v1/streams/{stream}", call(s.editShared)},
 
@@ -123,7 +125,7 @@ func (s *server) readRoutes() []route {
 		{"GET /v1/history", get(s.history)},
 		{"GET /v1/holdings", get(s.holdings)},
 		{"POST /v1/export", s.export},
-		{"POST /v1/export/sqlite", s.exportSQLite},
+		{"POST /v1/export/sqlite", bodiless(s.exportSQLite)},
 
 		{"GET /v1/status", get(s.status)},
 		{"POST /v1/logins", call(s.newLogin)},
@@ -166,7 +168,7 @@ func (s *server) writeRoutes() []route {
 
 		{"POST /v1/import", s.importFile},
 		{"POST /v1/import/csv", s.importCSV},
-		{"POST /v1/verify", s.verify},
+		{"POST /v1/verify", bodiless(s.verify)},
 		{"POST /v1/network", call(s.setNetwork)},
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
@@ -206,19 +208,24 @@ func call[In any](f func(*http.Request, In) (any, error)) handler {
 		if err := decode(w, r, &in); err != nil {
 			return err
 		}
-		return get(func(r *http.Request) (any, error) { return f(r, in) })(w, r)
+		out, err := f(r, in)
+		return answer(w, out, err)
 	}
 }
 
 // get is call without a body.
 func get(f func(*http.Request) (any, error)) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
+	return bodiless(func(w http.ResponseWriter, r *http.Request) error {
 		out, err := f(r)
-		if err == nil {
-			writeJSON(w, http.StatusOK, out)
-		}
-		return err
+		return answer(w, out, err)
+	})
+}
+
+func answer(w http.ResponseWriter, out any, err error) error {
+	if err == nil {
+		writeJSON(w, http.StatusOK, out)
 	}
+	return err
 }
 
 func plain(h http.HandlerFunc) handler {
@@ -235,9 +242,18 @@ func noSuchCall(_ http.ResponseWriter, r *http.Request) error {
 // decode reads a body. It refuses unknown fields: a misspelt "dry_run" must
 // not revoke anyone. No body is the same as {}.
 func decode(w http.ResponseWriter, r *http.Request, into any) error {
-	d := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit.RequestBytes))
+	if r.Body == nil {
+		return nil
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit.RequestBytes))
+	if err == nil {
+		err = op.CheckJSONText(body)
+	}
+	d := json.NewDecoder(bytes.NewReader(body))
 	d.DisallowUnknownFields()
-	err := d.Decode(into)
+	if err == nil {
+		err = d.Decode(into)
+	}
 	if err == nil {
 		if _, err = d.Token(); err == nil {
 			err = errors.New("more follows the first value")

@@ -338,3 +338,49 @@ func TestARetriedTopUpGetsItsFirstAnswerAfterARevocation(t *testing.T) {
 	a.OK("POST /v1/top-ups", `{"key": %q, "request_id": "once"}`, b.Key).Want(t, "op", first.At("op"))
 	a.Refused("404 not_found", "POST /v1/top-ups", `{"key": %q, "request_id": "another"}`, b.Key)
 }
+
+func TestAMisplacedDryRunWritesNothing(t *testing.T) {
+	a := apitest.Found(t)
+	thief, vera := apitest.NewDevice(t).Key, apitest.NewDevice(t).Key
+	for _, key := range []string{thief, vera} {
+		a.OK("POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "north"}`, key)
+	}
+	withdraw := "DELETE /v1/revocations/" + a.OK("POST /v1/revocations", `{"key": %q}`, thief).At("op")
+	before := a.OK("GET /v1/status", "").At("position")
+	a.OK(withdraw+"?dry_run=true&after="+strings.Fields(strings.ReplaceAll(withdraw, "/", " "))[3], "{}")
+	for call, body := range map[string]string{
+		withdraw:                                          `{"dry_run": true}`,
+		withdraw + "?dryrun=true":                         ``,
+		withdraw + "?dry_run=true;":                       ``,
+		withdraw + "?dry_run=false&dry_run=true":          ``,
+		withdraw + "?after=xyz":                           ``,
+		"POST /v1/revocations?dry_run=true":               `{"key": "` + vera + `", "keep_none": true}`,
+		"POST /v1/import/csv?table=shelters&dry-run=true": "org,id,name,lat,lon,capacity\nnorth,1,Gym,1,2,3\n",
+		"DELETE /v1/groups/north":                         `{"dry_run": true}`,
+	} {
+		a.Refused("400 bad_request", call, "%s", body)
+	}
+	a.OK("GET /v1/status", "").Want(t, "position", before)
+}
+
+func TestTextThatWouldBeChangedIsRefused(t *testing.T) {
+	a := apitest.Found(t)
+	const sql = `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', '1', %s, 1, 2, 3)`
+	bodies := func(text string) map[string]string {
+		withParam := fmt.Sprintf(sql, "?")
+		return map[string]string{
+			`{"statements": [{"sql": "` + withParam + `", "params": ["` + text + `"]}]}`:                                                     "POST /v1/execute",
+			`{"statements": [{"sql": "` + fmt.Sprintf(sql, "'"+text+"'") + `"}]}`:                                                            "POST /v1/execute",
+			`{"requests": [{"type": "execute", "stmt": {"sql": "` + withParam + `", "args": [{"type": "text", "value": "` + text + `"}]}}]}`: "POST /v2/pipeline",
+		}
+	}
+	for _, text := range []string{"M\xfcller", `Ann \ud83d`, `\ude00\ud83d`, `\ud83d \ude00`, `\\\ud83d\u0041`} {
+		for body, call := range bodies(text) {
+			if status, _ := apitest.Send(a.Request(call, body)); status != http.StatusBadRequest {
+				t.Errorf("%q got %d", body, status)
+			}
+		}
+	}
+	a.WantRows("[]", "SELECT name FROM shelters")
+	a.OK("POST /v1/query", `{"sql": "SELECT hex(?)", "params": ["\ud83d\ude00\ufffd\\ud83d"]}`).Want(t, "rows", `[["F09F9880EFBFBD5C7564383364"]]`)
+}

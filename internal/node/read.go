@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A Query is a SELECT, and the version to run it on.
@@ -57,8 +59,21 @@ func (n *Node) Query(ctx context.Context, q Query) (Rows, error) {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (n *Node) run(ctx context.Context, q *Query) (Rows, func(*replica.Snapshot) bool, error) {
+	rows, outdated, err := n.runOn(ctx, q, func() (*replica.Snapshot, error) { return n.version(ctx, q) })
+	switch {
+	case !errors.Is(err, tables.ErrUnflushed):
+		return rows, outdated, err
+	case q.past():
+		return Rows{}, nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
+	}
+	// It has asked for the merge state, which takes a flush to read.
+	return n.runOn(ctx, q, func() (*replica.Snapshot, error) { return locked(n, n.projector.flushed) })
+}
+
+// runOn is run on the snapshot that take gives.
+func (n *Node) runOn(ctx context.Context, q *Query, take func() (*replica.Snapshot, error)) (Rows, func(*replica.Snapshot) bool, error) {
 	covered := n.coverage() // before the snapshot is taken, so that it holds for it
-	snapshot, err := n.version(ctx, q)
+	snapshot, err := take()
 	if err != nil {
 		return Rows{}, nil, err
 	}
@@ -91,17 +106,8 @@ func (n *Node) rootSynced() bool {
 
 // version returns the snapshot that q asks for.
 func (n *Node) version(ctx context.Context, q *Query) (*replica.Snapshot, error) {
-	current := n.shown.current()
-	needsMergeState := sandbox.NeedsMergeState(q.SQL, current.View().Catalog)
-	if !q.past() && !needsMergeState {
-		return current, nil
-	}
-	current.Release()
-	switch {
-	case needsMergeState && q.past():
-		return nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
-	case needsMergeState:
-		return locked(n, n.projector.flushed)
+	if !q.past() {
+		return n.shown.current(), nil
 	}
 	var past *ledger.Past
 	latest, err := settled(n, func() (*replica.Snapshot, error) {

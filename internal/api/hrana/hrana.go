@@ -6,11 +6,13 @@
 package hrana
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -19,6 +21,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A Server holds the streams that are between requests.
@@ -195,7 +198,10 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 
 // decode reads a body, or answers that it cannot. The protocol has unknown fields ignored.
 func decode(w http.ResponseWriter, r *http.Request, into any) bool {
-	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit.RequestBytes)).Decode(into)
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit.RequestBytes))
+	if err == nil {
+		err = cmp.Or(op.CheckJSONText(body), json.Unmarshal(body, into))
+	}
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		reply(w, http.StatusRequestEntityTooLarge, violation("a request may have %d bytes", limit.RequestBytes))
 	} else if err != nil {

@@ -102,3 +102,7 @@ func TestTheWritesOfATransactionThatCouldNotBeginAreNotSaved(t *testing.T) {
 		Want(t, "results.0.error.code", "SQLITE_BUSY", "results.2.error.code", "SQLITE_BUSY", "results.4.error.code", "SQLITE_BUSY")
 	a.WantRows("[]", "SELECT id FROM shelters")
 }
+
+func TestARowWithoutAGeneratedKeyHasNoRowID(t *testing.T) {
+	apitest.Found(t).OK("POST /v3/pipeline", `{"requests": [%s]}`, execute(insert)).Want(t, "results.0.response.result.last_insert_rowid", "null")
+}

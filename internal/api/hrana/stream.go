@@ -188,8 +188,8 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 		RowsAffected: done.RowsAffected, RowsRead: len(done.Rows), RowsWritten: done.RowsAffected,
 		DurationMs: time.Since(began).Seconds() * 1000,
 	}
-	if done.RowsAffected > 0 {
-		result.LastInsertID = new(strconv.FormatInt(st.session.LastInsertID(), 10))
+	if id, err := st.session.LastInsertID(); err == nil && done.RowsAffected > 0 {
+		result.LastInsertID = new(strconv.FormatInt(id, 10))
 	}
 	if s.WantRows == nil || *s.WantRows {
 		for _, row := range done.Rows {

@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/console"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // retryGap is the pause before asking again a replica that is catching up.
@@ -102,6 +103,9 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (_ io.Re
 	if in != nil {
 		if text, err = json.Marshal(in); err != nil {
 			return nil, err
+		}
+		if err := op.CheckEncodedJSON(text); err != nil {
+			return nil, &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: err.Error()}
 		}
 	}
 	for deadline := time.Now().Add(c.Patience); ; time.Sleep(retryGap) {

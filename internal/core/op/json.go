@@ -2,6 +2,7 @@ package op
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"math"
@@ -61,7 +62,7 @@ func (v *Value) UnmarshalJSON(b []byte) error {
 		*v = Int(0)
 	case '"':
 		*v = Text("")
-		return json.Unmarshal(b, &v.str)
+		return cmp.Or(CheckJSONText(b), json.Unmarshal(b, &v.str))
 	case '{':
 		var blob jsonBlob
 		if json.Unmarshal(b, &blob) != nil || blob.Blob == nil {

@@ -33,7 +33,9 @@ type Holdings struct {
 }
 
 // IsZero reports whether the holdings leave nothing out of an export.
-func (h Holdings) IsZero() bool { return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil }
+func (h Holdings) IsZero() bool {
+	return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil
+}
 
 // Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
 func (r *Replica) Holdings() (Holdings, error) {

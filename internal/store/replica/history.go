@@ -117,7 +117,7 @@ func (s *Snapshot) table(name string) (*schema.Table, error) {
 	return nil, fmt.Errorf("%w: there is no table %q", ErrNotFound, name)
 }
 
-// keyIn checks a primary key, and gives whole numbers the type of a REAL column.
+// keyIn checks a primary key, and converts its values as a write would.
 func keyIn(t *schema.Table, key []op.Value) ([]op.Value, error) {
 	if len(key) != len(t.Key) {
 		names := mapped(t.Key, func(c int) string { return t.Columns[c].Name })
@@ -125,11 +125,10 @@ func keyIn(t *schema.Table, key []op.Value) ([]op.Value, error) {
 	}
 	key = slices.Clone(key)
 	for i, v := range key {
-		switch c := t.Columns[t.Key[i]]; {
-		case c.Type == op.TypeReal && v.Type() == op.TypeInt:
-			key[i] = op.Real(float64(v.Int()))
-		case c.Type != v.Type():
-			return nil, fmt.Errorf("%w: %s.%s is %s, and %s is not", ErrBadRequest, t.Name, c.Name, c.Type, v)
+		c := t.Columns[t.Key[i]]
+		key[i] = c.Convert(v)
+		if !c.Holds(key[i]) {
+			return nil, fmt.Errorf("%w: %s.%s is %s, and cannot hold %s", ErrBadRequest, t.Name, c.Name, c.TypeName(), v)
 		}
 	}
 	return key, nil

@@ -80,7 +80,8 @@ func (d *sqlDevice) Conflicts(ctx context.Context, table schema.TableID, visit f
 	return tables.Conflicts(ctx, d.snapshot.state, d.snapshot.log, table, visit)
 }
 
-// Query runs a SELECT. If sandbox.NeedsMergeState holds for it, s must come from Flush.
+// Query runs a SELECT. One that asks who wrote a row, or which rows are hidden, fails with
+// tables.ErrUnflushed unless s comes from Flush.
 func (s *Snapshot) Query(ctx context.Context, st sandbox.Statement) (sandbox.Result, sandbox.Reads, error) {
 	d := &sqlDevice{snapshot: s}
 	result, reads, err := s.box.Query(ctx, d.version(), st)

@@ -72,7 +72,7 @@ type Device interface {
 	// Spent is what has been spent under a grant, which tidewatch_issued names by a local number.
 	Spent(grant int64) int64
 
-	// These are called only by a query for which NeedsMergeState holds.
+	// These are called only by a query outside a transaction, which fails with their error.
 	LastWrite(table schema.TableID, key []op.Value) (w LastWrite, found bool, err error)
 	Conflicts(ctx context.Context, table schema.TableID, visit func(merge.Conflict) bool) error
 }

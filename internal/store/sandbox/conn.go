@@ -44,10 +44,11 @@ type conn struct {
 
 	// These belong to the client's statement that is running.
 	tally        Tally
-	totalAtStart int64   // SQLite's count of changes when it began
-	inserted     bool    // it has inserted a row that has a rowid
-	raised       error   // why one of our functions has failed it
-	grants       *Result // this device's, once has_role() has asked
+	totalAtStart int64           // SQLite's count of changes when it began
+	inserted     bool            // it has inserted a row that has a rowid
+	raised       error           // why one of our functions has failed it
+	grants       *Result         // this device's, once has_role() has asked
+	cursors      []*hiddenCursor // those that are open
 }
 
 // A stopper is a context that can also be ended from inside SQLite's callbacks.
@@ -113,6 +114,7 @@ func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 				err = interrupted(ctx)
 			}
 		}
+		c.closeCursors()
 		c.trusted, c.stop = true, stopper{Context: context.Background()}
 		c.swollen = c.swollen || time.Since(start) > swellTime
 	}()

@@ -3,8 +3,6 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -22,6 +20,14 @@ type Tally struct {
 
 	unnumbered     bool // the last row inserted has no rowid, or was taken back
 	wantsNoActions bool // the client has asked for PRAGMA foreign_keys = OFF
+}
+
+// RowID is what last_insert_rowid() would say.
+func (t Tally) RowID() (int64, error) {
+	if t.unnumbered {
+		return 0, errNoRowID
+	}
+	return t.LastInsertID, nil
 }
 
 var errNoRowID = fmt.Errorf("%w: last_insert_rowid() has no value, since the last insert failed, or its table has no INTEGER PRIMARY KEY; use RETURNING", ErrSyntax)
@@ -105,14 +111,6 @@ type LastWrite struct {
 
 func authorOf(w LastWrite) op.Value { return op.Text(w.Author.String()) }
 func timeOf(w LastWrite) op.Value   { return op.Int(w.TimeMs) }
-
-// NeedsMergeState reports whether a query may ask who wrote a row, or which rows are hidden.
-func NeedsMergeState(sql string, catalog *schema.Catalog) bool {
-	asks := func(sql string) bool {
-		return containsFold(sql, "tidewatch_author") || containsFold(sql, "tidewatch_time") || containsFold(sql, "tidewatch_hidden")
-	}
-	return asks(sql) || slices.ContainsFunc(catalog.Views, func(v *schema.View) bool { return asks(v.Rest) && containsFold(sql, strings.ToLower(v.Name)) })
-}
 
 // lastWrite describes the last write to the row that a table's name and a key name.
 func (c *conn) lastWrite(args []op.Value, describe func(LastWrite) op.Value) (op.Value, error) {

@@ -1,14 +1,16 @@
 package sandbox
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -42,39 +44,49 @@ func (hiddenTable) BestIndex(info *sqlite3.IndexInfo) error {
 
 func (t hiddenTable) Open() (sqlite3.VTabCursor, error) { return &hiddenCursor{conn: t.conn}, nil }
 
+// A hiddenCursor makes each row as it comes to it, since together they may be far more
+// than one result may hold.
 type hiddenCursor struct {
 	conn *conn
-	rows [][]op.Value
-	at   int
+	next func() ([]op.Value, error, bool)
+	stop func()     // nil unless it is among the connection's open cursors
+	row  []op.Value // nil at the end
+	at   int64
 }
 
 func (h *hiddenCursor) Filter(_ int, _ string, names ...sqlite3.Value) error {
 	c := h.conn
-	h.rows, h.at = nil, 0
 	if c.scratch != nil {
 		c.raised = fmt.Errorf("%w: only a query outside a transaction can read tidewatch_hidden", ErrSyntax)
 		return c.raised
 	}
-	bytes := 0
-	for _, t := range c.catalog.Tables {
+	tables := slices.DeleteFunc(slices.Clone(c.catalog.Tables), func(t *schema.Table) bool {
 		isWanted := len(names) == 0 || strings.EqualFold(names[0].Text(), t.Name)
-		if !isWanted || len(t.ForeignKeys)+len(t.Uniques) == 0 {
-			continue
-		}
-		c.raised = c.device.Conflicts(c.stop.Context, t.ID, func(conflict merge.Conflict) bool {
-			row := describeConflict(c.catalog, t, conflict)
-			h.rows = append(h.rows, row)
-			bytes += len(row)*valueOverhead + len(row[len(row)-1].Text())
-			return bytes <= limit.ResultBytes
-		})
-		if bytes > limit.ResultBytes {
-			c.raised = ErrResultTooLarge
-		}
-		if c.raised != nil {
-			return errors.New(c.raised.Error())
+		return !isWanted || len(t.ForeignKeys)+len(t.Uniques) == 0
+	})
+	_ = h.Close()
+	h.next, h.stop = iter.Pull2(hiddenRows(c.stop.Context, c.device, c.catalog, tables))
+	h.at, c.cursors = 0, append(c.cursors, h)
+	return h.Next()
+}
+
+// hiddenRows yields the hidden rows of some tables, and at the end any error.
+func hiddenRows(ctx context.Context, device Device, catalog *schema.Catalog, tables []*schema.Table) iter.Seq2[[]op.Value, error] {
+	return func(yield func([]op.Value, error) bool) {
+		more := true
+		for _, t := range tables {
+			err := device.Conflicts(ctx, t.ID, func(conflict merge.Conflict) bool {
+				more = yield(describeConflict(catalog, t, conflict), nil)
+				return more
+			})
+			if more && err != nil {
+				yield(nil, err)
+			}
+			if !more || err != nil {
+				return
+			}
 		}
 	}
-	return nil
 }
 
 func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict) []op.Value {
@@ -106,15 +118,36 @@ func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict
 	return []op.Value{op.Text(t.Name), op.Text(string(key)), hidden, op.Text(strings.Join(reasons, "; ")), op.Text(string(values))}
 }
 
-func (h *hiddenCursor) Next() error {
+func (h *hiddenCursor) Next() (err error) {
 	h.at++
+	if h.row, err, _ = h.next(); err != nil {
+		h.conn.raised = err
+		return errors.New(err.Error())
+	}
 	return nil
 }
 
-func (h *hiddenCursor) EOF() bool             { return h.at >= len(h.rows) }
-func (h *hiddenCursor) RowID() (int64, error) { return int64(h.at), nil }
+// Close may be called more than once.
+func (h *hiddenCursor) Close() error {
+	if h.stop != nil {
+		h.stop()
+		h.stop = nil
+		h.conn.cursors = slices.DeleteFunc(h.conn.cursors, func(other *hiddenCursor) bool { return other == h })
+	}
+	return nil
+}
+
+// closeCursors ends those that SQLite has left open, as it does when it panics.
+func (c *conn) closeCursors() {
+	for len(c.cursors) > 0 {
+		_ = c.cursors[0].Close()
+	}
+}
+
+func (h *hiddenCursor) EOF() bool             { return h.row == nil }
+func (h *hiddenCursor) RowID() (int64, error) { return h.at, nil }
 
 func (h *hiddenCursor) Column(ctx sqlite3.Context, n int) error {
-	sqlvalue.SetResult(ctx, h.rows[h.at][n])
+	sqlvalue.SetResult(ctx, h.row[n])
 	return nil
 }

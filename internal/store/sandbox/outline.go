@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,6 +171,27 @@ func authorizeOutline(action sqlite3.AuthorizerActionCode, name string) error {
 		}
 	}
 	return errMixedOutline
+}
+
+// checkOpensNoTable refuses a query of the outline that would read one of its empty tables
+// without the authorizer hearing of it, as in a join with USING.
+func (c *conn) checkOpensNoTable(sql string) error {
+	first := firstToken(sql)
+	if first.is("EXPLAIN") {
+		return nil
+	}
+	program, _, err := c.db.Prepare("EXPLAIN " + sql[first.start:])
+	if err != nil {
+		return err
+	}
+	const opcode, rootPage, schemaPage = 1, 3, 1 // two of EXPLAIN's columns, and where sqlite_master is
+	for program.Step() {
+		opens := program.ColumnText(opcode) == "OpenRead" || program.ColumnText(opcode) == "ReopenIdx"
+		if opens && program.ColumnInt(rootPage) != schemaPage {
+			err = errMixedOutline
+		}
+	}
+	return cmp.Or(err, program.Close())
 }
 
 // definitions gives the text of each view and trigger, by its kind and name.

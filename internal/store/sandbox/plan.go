@@ -101,6 +101,8 @@ func (c *conn) compile(sql string) (*plan, error) {
 		err = fmt.Errorf("%w: send one statement at a time", ErrSyntax)
 	case !c.isOutline:
 		err = c.checkNames(sql)
+	case p.kind == Read:
+		err = c.checkOpensNoTable(sql)
 	}
 	if err == nil && p.kind == Write {
 		err = c.planWrite(p, parseWrite(sql))

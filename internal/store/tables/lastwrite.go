@@ -20,7 +20,7 @@ type WriteFinder struct {
 // NewWriteFinder opens a finder, which the caller must Close. S must come from Flush.
 func NewWriteFinder(s *State, log *oplog.Reader) (*WriteFinder, error) {
 	if !s.flushed {
-		return nil, errUnflushed
+		return nil, ErrUnflushed
 	}
 	conn, err := s.Snapshot.Store().NewConn()
 	if err != nil {

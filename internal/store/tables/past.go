@@ -14,12 +14,13 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-var errUnflushed = errors.New("the state did not come from Flush")
+// ErrUnflushed marks a question about the merge state of a State that does not have it.
+var ErrUnflushed = errors.New("the state did not come from Flush")
 
 // onFork runs work on a private copy of a flushed state.
 func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *pages.Conn)) error {
 	if !s.flushed {
-		return errUnflushed
+		return ErrUnflushed
 	}
 	conn, err := s.Snapshot.Store().NewConn()
 	if err != nil {

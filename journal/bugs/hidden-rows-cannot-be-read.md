@@ -1,0 +1,15 @@
+# hidden-rows-cannot-be-read: beyond 64 MB, no hidden row of a table could be read
+
+**Status:** fixed.
+
+**How it showed.** Once a table's hidden rows took 64 MB, every query of `tidewatch_hidden` failed as too large, whatever its `WHERE` and `LIMIT`.
+
+**Cause.** The virtual table built all its rows before SQLite filtered any.
+
+**Fix.** Its cursor keeps only the keys, and makes each row as it comes to it.
+
+**Test.** `TestHiddenRowsMayExceedOneResult` in sqlite_test.go. Without the fix it fails with "too large". The first reproduction now passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
