@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -455,4 +456,53 @@ func TestARevokedThiefsClockOrdersNoLaterWrites(t *testing.T) {
 	w.exec(vera, `UPDATE shelters SET occupancy = occupancy + 60, note = 'Full'`)
 	w.carry(vera, w.hq)
 	w.want(`[[100 "Full"]]`, `SELECT occupancy, note FROM shelters`)
+}
+
+func TestAnAdditionIsWhatItSaysWhateverTheCounterHolds(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, countIn, 200.0)
+	thief := w.enrol("coordinator")
+	w.exec(thief, countIn, 1<<61)
+	w.carry(thief, w.hq)
+	wantCode(t, tidewatch.ErrConstraint, second(w.hq.Exec(t.Context(), countIn, 4.0)))
+	wantCode(t, tidewatch.ErrConstraint, second(w.hq.Exec(t.Context(), countIn, "4.0")))
+	wantCode(t, tidewatch.ErrConstraint, second(w.hq.Exec(t.Context(), `UPDATE shelters SET (note, occupancy) = ('', occupancy + 4.0)`)))
+	w.exec(w.hq, countIn, 4)
+	w.revoke(thief.Key())
+	w.want(`[[204]]`, `SELECT occupancy FROM shelters`)
+}
+
+// deepReference has a volunteer record a delivery at a shelter that a thief has replaced, after many
+// other writes. The founder revokes the thief without having seen those.
+func (w *floodTown) deepReference() (vera *tidewatch.DB) {
+	w.exec(w.hq, enterGym)
+	thief, vera := w.enrol("coordinator"), w.enrol("volunteer")
+	for i := range 30 {
+		w.exec(thief, `UPDATE shelters SET capacity = ?`, i)
+	}
+	w.exec(thief, strings.Replace(enterGym, "INSERT", "REPLACE", 1))
+	w.carry(thief, vera)
+	w.exec(vera, addWater, 40)
+	w.revoke(thief.Key())
+	return vera
+}
+
+func TestADeleteEndsEveryReferenceThatItsWriterHasSeen(t *testing.T) {
+	for name, schema := range map[string]string{"without groups": examples.Flood, "with groups": examples.FloodGroups} {
+		t.Run(name, func(t *testing.T) {
+			w := newFloodTown(t, schema)
+			vera := w.deepReference()
+			w.carry(vera, w.hq)
+			w.want(`[["water" 40]]`, selectSupplies)
+			w.exec(w.hq, closeShelters)
+			w.want(`[]`, selectSupplies)
+			w.exec(w.hq, enterGym)
+			w.want(`[]`, selectSupplies)
+			w.exec(w.hq, addWater, 5)
+			w.want(`[["water" 5]]`, selectSupplies)
+			w.carry(w.hq, vera)
+			wantRows(t, `[["water" 5]]`, must(vera.Query(t.Context(), selectSupplies)))
+		})
+	}
 }

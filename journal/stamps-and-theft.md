@@ -37,4 +37,5 @@ The fold only evaluates the condition, from the verdicts on the operation's own 
 ## What remains
 
 - [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
+- [unseen-child-outlasts-delete](bugs/unseen-child-outlasts-delete.md).
 - The writer's search is bounded, as docs/protocol.md says. A thief who writes to a row that an honest cascade had already removed, often enough to fill those bounds, can make the old children and counts come back with the retyped row.

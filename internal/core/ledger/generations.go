@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -63,6 +64,48 @@ func lowerGenerations(c *schema.Catalog, rows op.Rows, b depthBounds) {
 	}
 }
 
+// deepened adds to the root's heads, if it must, a parent that gives the next operation this depth.
+//
+// A reference from a group may name a generation as great as the depth of the root in its past.
+// That past can hold a thief's operations which the root's own history has dropped, and then
+// no delete that follows only the root's heads is deep enough to end the reference. The parent
+// that this adds is one of those, so something live descends from it already.
+func (l *Ledger) deepened(heads []Pos, depth uint32) []Pos {
+	var reached uint32
+	for _, p := range heads {
+		reached = max(reached, l.log.Entry(p).Depth)
+	}
+	if depth <= reached+1 {
+		return heads
+	}
+	p := slices.MaxFunc(l.Heads(), func(a, b Pos) int { return cmp.Compare(l.rootDepthAt(a), l.rootDepthAt(b)) })
+	wanted := min(depth-1, l.rootDepthAt(p))
+	if wanted <= reached {
+		return heads
+	}
+	for l.source.partitionAt(p) != schema.Root || l.log.Entry(p).Depth > wanted {
+		record, err := l.log.Read(p)
+		deepEnough := slices.DeleteFunc(record.Parents, func(parent Pos) bool { return l.rootDepthAt(parent) < wanted })
+		if err != nil || len(deepEnough) == 0 {
+			return heads // The log keeps the error.
+		}
+		p = slices.Min(deepEnough)
+	}
+	if !l.keepsParentRule(p) {
+		return heads
+	}
+	return append(heads, p)
+}
+
+// rootDepthAt is the greatest depth of an operation in the root, among the one at p and its past.
+func (l *Ledger) rootDepthAt(p Pos) uint32 {
+	e := l.log.Entry(p)
+	if l.log.PartitionOf(e.Author) == schema.Root {
+		return e.Depth
+	}
+	return e.Mark.RootDepth
+}
+
 // fitCauses takes out of the causes, in place, each operation that cannot be a parent, as if its
 // verdict were final. It refuses causes that need more parents than an operation has room for.
 func (l *Ledger) fitCauses(rows op.Rows, partition string) error {
@@ -105,7 +148,10 @@ func (l *Ledger) mayBeParent(id op.ID, partition string) bool {
 	if p == 0 || l.now.history.leftover.Has(p) {
 		return false
 	}
-	chain := l.log.Entry(p).Author
-	keepsParentRule := !l.forks.isFlagged(chain) || slices.Contains(l.source.Op(p).Uses, authority.Founders)
-	return keepsParentRule && slices.Contains([]string{schema.Root, partition}, l.log.PartitionOf(chain))
+	return l.keepsParentRule(p) && slices.Contains([]string{schema.Root, partition}, l.source.partitionAt(p))
+}
+
+// keepsParentRule reports whether any operation may have the one at p as a parent, whatever else is in its past.
+func (l *Ledger) keepsParentRule(p Pos) bool {
+	return !l.forks.isFlagged(l.log.Entry(p).Author) || slices.Contains(l.source.Op(p).Uses, authority.Founders)
 }

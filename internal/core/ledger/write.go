@@ -19,14 +19,15 @@ import (
 // from the history of that partition and of the root. If those have more heads than one
 // operation can name, merges go first. A body that is refused stages nothing.
 func (l *Ledger) Write(s *op.Signer, nowMs int64, body op.Body) (Pos, error) {
-	return l.write(s, nowMs, body, nil)
+	return l.write(s, nowMs, body, 0, nil)
 }
 
 // WriteRows is Write for row changes, with a memo: bytes that are saved with the
 // operation, in this log only. Memo reads them back. It lowers generations and shortens
-// causes, in place, as far as the operation needs to be valid.
-func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, memo []byte) (Pos, error) {
-	return l.write(s, nowMs, rows, memo)
+// causes, in place, as far as the operation needs to be valid. In the root, it makes the
+// operation as deep as depth, if a reference from a group can call for that.
+func (l *Ledger) WriteRows(s *op.Signer, nowMs int64, rows op.Rows, depth uint32, memo []byte) (Pos, error) {
+	return l.write(s, nowMs, rows, depth, memo)
 }
 
 // Memo is what WriteRows was given for the operation at p, whose record is rec.
@@ -50,7 +51,7 @@ func (l *Ledger) LocalRows(from, to Pos) iter.Seq[Pos] {
 	}
 }
 
-func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Pos, error) {
+func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, memo []byte) (Pos, error) {
 	if genesis, ok := body.(op.Genesis); ok {
 		if l.log.Len() > 0 {
 			return 0, fmt.Errorf("%w: this folder already holds database %s", schema.ErrConstraint, l.DB())
@@ -67,6 +68,9 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, memo []byte) (Po
 	var heads []Pos
 	if err == nil {
 		heads = l.HeadsIn(schema.Root, d.Partition)
+		if d.Partition == schema.Root {
+			heads = l.deepened(heads, depth)
+		}
 		d.Uses, err = l.cite(s.Key(), &d, need, len(heads))
 	}
 	if err := cmp.Or(l.failure(), err); err != nil {

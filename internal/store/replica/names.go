@@ -112,10 +112,10 @@ func (r *Replica) stampNames(now time.Time, names op.Rows) (op.Rows, error) {
 	r.tables.Forget()
 	// Nothing refers to a name, so its row needs no generation.
 	edits := mapped(names, func(c op.Change) merge.Edit { return merge.Edit{Change: c, Prior: merge.Displaced} })
-	rows, _, err := r.tables.Stamp(tables.Transaction{
+	stamped, err := r.tables.Stamp(tables.Transaction{
 		Catalog: r.Ledger.Catalog(), Edits: edits, Basis: r.Log.Len(), TimeMs: millis(now),
 	})
-	return rows, err
+	return stamped.Rows, err
 }
 
 // namesSQL picks for each key the name of a founder, or else of its highest grant, live

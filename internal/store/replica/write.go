@@ -202,15 +202,15 @@ func (r *Replica) stageWithMemo(now time.Time, d *Draft, step sandbox.Step, requ
 }
 
 func (r *Replica) stageRows(now time.Time, basis Pos, step sandbox.Step, memo []byte) (Pos, error) {
-	rows, keep, err := r.tables.Stamp(tables.Transaction{
+	stamped, err := r.tables.Stamp(tables.Transaction{
 		Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
 	})
 	if err != nil {
 		return 0, err
 	}
-	p, err := r.Ledger.WriteRows(r.Signer, millis(now), rows, memo)
+	p, err := r.Ledger.WriteRows(r.Signer, millis(now), stamped.Rows, stamped.Depth, memo)
 	if err == nil {
-		keep()
+		stamped.Keep()
 	}
 	return p, err
 }

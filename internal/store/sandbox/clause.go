@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -24,6 +25,9 @@ const (
 	totalFunction = "tidewatch_total"
 
 	leaving = -1
+
+	// leastRounded is the size from which a REAL has no fraction, so that a rounded sum looks like an exact one.
+	leastRounded = 1 << 52
 )
 
 // An update is what the SET clauses of one statement do.
@@ -104,10 +108,12 @@ func (c *conn) noteClause(args []op.Value) (op.Value, error) {
 }
 
 // checkTotal refuses an addition of NULL where REPLACE may put the counter's default in
-// its place. That would be saved as a subtraction of the whole total.
+// its place. That would be saved as a subtraction of the whole total. It also refuses a total
+// that SQLite may have rounded, since the amount is taken to be the new total less the old.
 func (c *conn) checkTotal(args []op.Value) (op.Value, error) {
 	column, total := int(args[0].Int()), args[1]
-	if total.Type() != op.TypeNull || c.scratch == nil {
+	mayBeRounded := total.Type() == op.TypeReal && math.Abs(total.Real()) >= leastRounded
+	if total.Type() != op.TypeNull && !mayBeRounded || c.scratch == nil {
 		return total, nil
 	}
 	f := c.scratch.frames.top()
@@ -115,6 +121,10 @@ func (c *conn) checkTotal(args []op.Value) (op.Value, error) {
 		return total, nil
 	}
 	t := f.update.table
+	if mayBeRounded {
+		return total, fmt.Errorf("%w: the sum for the COUNTER %s.%s is a REAL, and too large to be exact; add an INTEGER that does not overflow it, or recount it",
+			schema.ErrConstraint, t.Name, t.Columns[column].Name)
+	}
 	if !c.scratch.running.replaces && !t.Columns[column].ReplacesNull() {
 		return total, nil // SQLite refuses it, or skips the row.
 	}
@@ -149,9 +159,7 @@ func (w *write) announcing(t *schema.Table) *write {
 		if n < 0 || !t.Columns[n].Counter || a.sharesValue || len(a.value) == 0 {
 			continue
 		}
-		if w.replaces || w.trigger != nil || t.Columns[n].ReplacesNull() {
-			insertions = append(insertions, around(a.value, fmt.Sprintf(" %s(%d, ", totalFunction, n), ") ")...)
-		}
+		insertions = append(insertions, around(a.value, fmt.Sprintf(" %s(%d, ", totalFunction, n), ") ")...)
 	}
 	for i, clause := range w.clauses {
 		call := fmt.Sprintf("%s(%d)", clauseFunction, i)

@@ -124,9 +124,9 @@ func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func())
 	for _, c := range rows {
 		tx.Edits = append(tx.Edits, merge.Edit{Change: c})
 	}
-	stamped, keep, err := r.tables.Stamp(tx)
+	s, err := r.tables.Stamp(tx)
 	check(r.t, err)
-	return stamped, keep
+	return s.Rows, s.Keep
 }
 
 func (r *replica) flushed() *State {

@@ -23,6 +23,16 @@ type Transaction struct {
 	TimeMs int64
 }
 
+// Stamped is a transaction's changes, ready to be signed.
+type Stamped struct {
+	Rows op.Rows
+	// Depth is how deep their operation must be for its generations to end every reference
+	// from a group that this replica holds. No generation may exceed the depth.
+	Depth uint32
+	// Keep has later calls of Stamp see these changes.
+	Keep func()
+}
+
 type stampKey struct {
 	table schema.TableID
 	key   string
@@ -40,24 +50,24 @@ func stampKeyOf(table schema.TableID, key []op.Value) stampKey {
 // has seen of their rows, with the lifts, generations and causes that
 // docs/protocol.md asks of an honest writer.
 //
-// It sees what has been advanced over, and the earlier transactions for which keep
+// It sees what has been advanced over, and the earlier transactions for which Keep
 // was called. The operation must have no other writes in its past.
-func (t *Tables) Stamp(tx Transaction) (rows op.Rows, keep func(), err error) {
+func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 	for _, e := range tx.Edits {
 		if tx.Catalog.TableByNumber(e.Table) == nil {
-			return nil, nil, fmt.Errorf("%w: there is no table number %d", schema.ErrConstraint, e.Table)
+			return Stamped{}, fmt.Errorf("%w: there is no table number %d", schema.ErrConstraint, e.Table)
 		}
 	}
 	s := newStamper(t, tx, true)
-	rows = s.stampAll()
+	rows := s.stampAll()
 	if len(s.removals.ids) > mostThoroughCauses {
 		s = newStamper(t, tx, false)
 		rows = s.stampAll()
 	}
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
-		return nil, nil, fmt.Errorf("read the tables: %w", err)
+		return Stamped{}, fmt.Errorf("read the tables: %w", err)
 	}
-	return rows, func() { maps.Copy(t.stamped, s.stamped) }, nil
+	return Stamped{rows, s.depth, func() { maps.Copy(t.stamped, s.stamped) }}, nil
 }
 
 // mostThoroughCauses is how many operations one transaction's causes may mention, before
@@ -82,6 +92,7 @@ type stamper struct {
 	tx       Transaction
 	stamped  map[stampKey]stagedRow // the rows that it has looked at, with its own changes
 	removals *removals
+	depth    uint32 // see Stamped
 }
 
 func newStamper(t *Tables, tx Transaction, thorough bool) *stamper {
@@ -131,8 +142,11 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 	}
 	known.Stamp(&e, s.tx.TimeMs)
 	ends := e.Generation != 0 && (len(cause) == 0 || cause.isCertain())
-	if e.Generation != 0 && len(cause) == 0 && hasUnseenChildren(s.tx.Catalog, table) {
-		e.Generation = math.MaxUint32 // the ledger lowers this to the operation's depth
+	if e.Generation != 0 && hasUnseenChildren(s.tx.Catalog, table) {
+		s.depth = max(s.depth, e.Generation)
+		if len(cause) == 0 {
+			e.Generation = math.MaxUint32 // the ledger lowers this to the operation's depth
+		}
 	}
 	s.stamped[k] = stagedRow{
 		Known: known.After(&e.Change, s.tx.TimeMs), written: true, deleted: e.Verb == op.Delete, ended: known.ended || ends,
