@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -114,4 +115,180 @@ func TestACutLogIsNotExportedAsABackup(t *testing.T) {
 	must(0, db.Export(t.Context(), io.Discard, must(openOffline(t, t.TempDir()).Holdings())))
 	must(db.Import(t.Context(), &backup, 0, nil))
 	eventually(t, "the mended log is exported", func() bool { return db.Export(t.Context(), io.Discard, tidewatch.Holdings{}) == nil })
+}
+
+// awaitOp waits until a replica holds an operation.
+func awaitOp(t *testing.T, db *tidewatch.DB, id tidewatch.ID) {
+	t.Helper()
+	eventually(t, "the replica has the operation", func() bool { return second(db.Op(t.Context(), id)) == nil })
+}
+
+// awaitRepair waits until a replica has caught up after a cut, and has tried its salvage file.
+func awaitRepair(t *testing.T, db *tidewatch.DB) {
+	t.Helper()
+	eventually(t, "the replica is synced", func() bool { return must(db.Status()).Synced })
+}
+
+func link(from, to *tidewatch.DB) {
+	must(0, from.Resume())
+	must(0, to.Resume())
+	must(0, from.AddPeer(must(to.Status()).Addrs[0]))
+}
+
+func TestARepairKeepsAnUnsentWriteInAGroupThatIsNotFollowed(t *testing.T) {
+	for _, parentGroup := range []string{"north", "south"} {
+		t.Run(parentGroup, func(t *testing.T) {
+			c := newCounty(t)
+			laptop, dir := c.enrol("lead", "*")
+			awaitOp(t, laptop, *must(addTask(t, c.hub, parentGroup, decaying)).Op)
+			must(0, laptop.Pause())
+			unsent := *must(addTask(t, laptop, "south", "unsent")).Op
+			must(0, laptop.Close())
+			decay(dir, decaying)
+
+			laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{"north"}})
+			awaitOp(t, c.hub, unsent)
+			awaitRepair(t, laptop)
+			wantRows(t, fmt.Sprintf(`[["north" %d]]`, 1+strings.Count(parentGroup, "north")), tasksOf(t, laptop))
+		})
+	}
+}
+
+// The damage hits the phone's grant for north, and the first peer that it meets is from south.
+func TestARepairKeepsAnUnsentWriteWhoseGrantWasCut(t *testing.T) {
+	c := newCounty(t)
+	neighbour, _ := c.enrol("volunteer", "south")
+	phone, dir := c.enrol("volunteer", "south")
+	c.grant(phone.Key(), "volunteer", "north")
+	eventually(t, "the phone follows both groups", follows(t, phone, "north", "south"))
+	must(0, phone.Pause())
+	unsent := *must(phone.Exec(t.Context(), `INSERT INTO reports VALUES ('north', 'gym', 7, 'unsent')`)).Op
+	key := phone.Key()
+	must(0, phone.Close())
+
+	path := filepath.Join(dir, "ops.log")
+	log := must(os.ReadFile(path))
+	north := bytes.LastIndex(log, []byte("first"))
+	log[north] ^= 1
+	log[north+bytes.Index(log[north:], key[:])+1] ^= 1
+	must(0, os.WriteFile(path, log, 0o600))
+	must(0, os.Remove(filepath.Join(dir, "peers.json")))
+
+	phone = c.open(dir, tidewatch.Options{Peers: must(neighbour.Status()).Addrs})
+	awaitRepair(t, phone)
+	if s := must(phone.Status()); s.Unacknowledged != 1 || s.Reason == "" || must(phone.Verify(t.Context(), nil)).OK {
+		t.Errorf("while the write waits for its parents, %d are unacknowledged, and the reason is %q", s.Unacknowledged, s.Reason)
+	}
+	wantCode(t, tidewatch.ErrCatchingUp, phone.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
+	must(0, phone.Close())
+
+	phone = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	awaitOp(t, c.hub, unsent)
+	eventually(t, "the repair is over", func() bool { return must(phone.Status()).Reason == "" })
+}
+
+// The lost parents are leftovers at the peer, which no list offers. They take several answers.
+func TestARepairRecoversAWriteWhoseLostParentsAreCancelled(t *testing.T) {
+	founder, _ := foundNotes(t)
+	thief, _ := enrolClerk(t, founder)
+	phone, dir := enrolClerk(t, founder)
+	revoked := must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	const parents = 5
+	for i := range parents {
+		addNote(t, thief, i, fmt.Sprint(decaying, i, strings.Repeat(".", 100_000)))
+	}
+	carry(t, thief, phone)
+	carry(t, thief, founder)
+	unsent := addNote(t, phone, 100, "unsent")
+	must(0, phone.Close())
+	for i := range parents {
+		decay(dir, fmt.Sprint(decaying, i))
+	}
+
+	phone = openOffline(t, dir)
+	link(phone, founder)
+	awaitOp(t, founder, unsent)
+	awaitOp(t, phone, *revoked.Op)
+	eventually(t, "the salvage file is gone", func() bool { return os.IsNotExist(second(os.Stat(filepath.Join(dir, "salvage")))) })
+}
+
+// Catching up with a peer does not bring back a write that only the backup has.
+func TestALogThatHasLostAnUnsentWriteIsNotExportedAsABackup(t *testing.T) {
+	founder, _ := foundNotes(t)
+	phone, dir := enrolClerk(t, founder)
+	unsent := addNote(t, phone, 1, decaying)
+	var backup bytes.Buffer
+	must(0, phone.Export(t.Context(), &backup, tidewatch.Holdings{}))
+	must(0, phone.Close())
+	decay(dir, decaying)
+
+	phone = openOffline(t, dir)
+	link(phone, founder)
+	awaitRepair(t, phone)
+	wantCode(t, tidewatch.ErrCatchingUp, phone.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
+	must(phone.Import(t.Context(), &backup, 0, nil))
+	awaitOp(t, founder, unsent)
+	eventually(t, "the repair is over", func() bool { return must(phone.Status()).Reason == "" })
+}
+
+// A cancelled operation whose parent no device has any more stays in the salvage file, and holds nothing up.
+func TestAnothersStrandedOperationDoesNotProlongARepair(t *testing.T) {
+	founder, _ := foundNotes(t)
+	thief, _ := enrolClerk(t, founder)
+	phone, dir := enrolClerk(t, founder)
+	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key()}))
+	for i, body := range []string{decaying, "stranded"} {
+		addNote(t, thief, i, body)
+		carry(t, thief, phone)
+	}
+	must(0, phone.Close())
+	decay(dir, decaying)
+
+	phone = openOffline(t, dir)
+	link(phone, founder)
+	awaitRepair(t, phone)
+	must(0, phone.Close())
+	must(0, openOffline(t, dir).Export(t.Context(), io.Discard, tidewatch.Holdings{}))
+	if !bytes.Contains(must(os.ReadFile(filepath.Join(dir, "salvage"))), []byte("stranded")) {
+		t.Error("the stranded operation is gone")
+	}
+}
+
+// Without serve, the command that finds the damage and the one that imports are two runs.
+func TestAnImportInALaterRunEndsARepair(t *testing.T) {
+	db, dir := foundNotes(t)
+	for i, body := range []string{"before", decaying, "after"} {
+		addNote(t, db, i, body)
+	}
+	var backup bytes.Buffer
+	must(0, db.Export(t.Context(), &backup, tidewatch.Holdings{}))
+	must(0, db.Close())
+	decay(dir, decaying)
+	must(0, openOffline(t, dir).Close())
+
+	db = openOffline(t, dir)
+	must(db.Import(t.Context(), &backup, 0, nil))
+	must(0, db.Close())
+	db = openOffline(t, dir)
+	must(0, db.Ready(t.Context()))
+	if report := must(db.Verify(t.Context(), nil)); !report.OK {
+		t.Errorf("every operation is back, and verify says %q", report.Problems)
+	}
+}
+
+func TestAReplicaStartsAfterDamageToItsGenesis(t *testing.T) {
+	db, dir := foundNotes(t)
+	peer, _ := enrolClerk(t, db)
+	last := addNote(t, db, 1, "sound")
+	carry(t, db, peer)
+	must(0, db.Close())
+	decay(dir, "CREATE ROLE")
+
+	must(0, peer.Resume())
+	db, err := tidewatch.Open(dir, tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDiscovery: true, Peers: must(peer.Status()).Addrs})
+	if err != nil {
+		t.Fatalf("the replica does not start: %v", err)
+	}
+	defer db.Close()
+	awaitOp(t, db, last)
 }

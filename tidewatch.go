@@ -241,7 +241,8 @@ func (db *DB) restart(old *node.Node) error {
 }
 
 // DropGroup deletes this device's copy of a group that it no longer follows, and frees its
-// space. It fails with [ErrConstraint] while a write of this device's there has reached no peer.
+// space. It fails with [ErrConstraint] unless a linked peer that follows the group confirms,
+// within a few seconds, that it has all that this device has there.
 //
 // The replica restarts, and copies all that it keeps, so other calls fail with [ErrCatchingUp]
 // meanwhile. Positions from before mean nothing afterwards.
@@ -249,7 +250,7 @@ func (db *DB) DropGroup(ctx context.Context, group string) error {
 	db.replacing.Lock()
 	defer db.replacing.Unlock()
 	old := db.node.Load()
-	if err := old.MayDropGroup(ctx, group); err != nil {
+	if err := old.StopToDropGroup(ctx, group); err != nil {
 		return db.wrap(err)
 	}
 	err := old.CloseAndDropGroup(group)

@@ -65,7 +65,9 @@ func (r *received) add(tag byte, fields wire.Reader) {
 		r.named = r.named || fields.Uint() > 0
 	case tagStart, tagCheckpoints, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted:
 		r.named = true
-	case tagAncestors:
+	case tagWantLost, tagConfirm:
+		r.named = true
+	case tagAncestors, tagLost:
 		for _, data := range wire.List(&fields, fields.Bytes) {
 			r.named = true
 			if op, err := wire.Decode(data); err == nil {

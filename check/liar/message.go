@@ -23,6 +23,8 @@ const (
 	tagPullFull
 	tagIdentify
 	tagWantAncestors
+	tagWantLost
+	tagConfirm
 )
 
 const (
@@ -41,6 +43,8 @@ const (
 	tagAncestors
 	tagQuiet
 	tagGranted
+	tagLost
+	tagConfirmed
 )
 
 // The protocol's limits.
@@ -87,6 +91,10 @@ var layouts = map[byte]string{
 	tagIDs:           "[i]",
 	tagAncestors:     "[b]",
 	tagQuiet:         "8",
+	tagWantLost:      "[i]",
+	tagConfirm:       "b[i]",
+	tagLost:          "[b]",
+	tagConfirmed:     "u",
 	tagGranted:       "[b]",
 }
 

@@ -349,7 +349,7 @@ func (c *contract) tourGroups() {
 	}
 	r.Exec(`INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Gym', 1, 1, 9)`)
 	written := r.Exec(`INSERT INTO reports (org, shelter) VALUES ('north', 'gym')`)
-	r.Enrol("volunteer")
+	volunteer := r.Enrol("volunteer")
 	apitest.Eventually(c.t, "the write is acknowledged", func() bool { return r.OK("GET /v1/ops/"+written, "").At("acked_by.len") == "1" })
 	c.call(r, 200, "POST /v1/query", `{"sql": "SELECT * FROM reports"}`)
 	c.call(r, 200, "GET /v1/status", "")
@@ -357,6 +357,12 @@ func (c *contract) tourGroups() {
 
 	r.Stop()
 	r.Start(tidewatch.Options{Follow: []string{"south"}, Offline: true})
+	c.call(r, 409, "DELETE /v1/groups/north", "")
+
+	r.Stop()
+	options := volunteer.AsPeer()
+	options.Follow = []string{"south"}
+	must(0, r.Start(options).DB.Ready(c.t.Context()))
 	c.call(r, 200, "DELETE /v1/groups/north", "")
 }
 

@@ -13,12 +13,13 @@ import (
 )
 
 func dropCommand(g *globals) *cobra.Command {
-	options := tidewatch.Options{Offline: true}
+	var options tidewatch.Options
 	cmd := &cobra.Command{
 		Use:   "drop GROUP",
 		Short: "Delete this device's copy of a group that it no longer follows",
 		Long: `Free the space of a group that this device has lost its grant for, or that --follow leaves out.
-No other device is affected. It is refused while one of this device's writes there has reached no peer.
+No other device is affected. A peer that follows the group must confirm that it has all that this
+device has there, so if serve is not running, this connects to the peers for just that long.
 The replica copies all that it keeps, and answers nothing meanwhile.`,
 		Example: "  tidewatch drop south\n  tidewatch drop south --follow north",
 		Args:    takes(1, 1),
@@ -26,6 +27,7 @@ The replica copies all that it keeps, and answers nothing meanwhile.`,
 			if err := g.needKey(); err != nil {
 				return err
 			}
+			options.Listen = []string{usualListen(g.dir)}
 			c, err := g.attachWith(ctx, options)
 			if err != nil {
 				return err

@@ -41,6 +41,12 @@ func (h *History) Follows() (groups []string, all bool) {
 	return slices.Concat(only, h.ledger.Lingering()), len(only) == 0
 }
 
+// Keeps reports whether the replica follows a group, and does not merely linger in it.
+func (h *History) Keeps(group string) bool {
+	groups, all := h.ledger.Followed()
+	return all || slices.Contains(groups, group)
+}
+
 // Wanted reports whether an operation would be taken for its own sake. Its parents need not be held.
 func (h *History) Wanted(o *op.Op) bool { return h.ledger.Takes(o) && h.ledger.Wanted(o) }
 

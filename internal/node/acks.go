@@ -57,10 +57,17 @@ func (b *ackBook) all() (acks []ack) {
 	return acks
 }
 
+// isOwn reports whether a chain is the device's to look after: that of its key, or that of a
+// proposal which was submitted here. A proposal is the only operation of a key that is made for it.
+func (b *ackBook) isOwn(a history.Author) bool {
+	h := b.history
+	return h.KeyOf(a) == b.key || h.Top(a) == 1 && h.Ledger().IsLocal(h.PosOf(h.At(a, 1)))
+}
+
 // ownTips yields the ends of the device's chains.
 func (b *ackBook) ownTips(yield func(history.Index) bool) {
 	for ; b.scanned < b.history.Authors(); b.scanned++ {
-		if a := history.Author(b.scanned); b.history.KeyOf(a) == b.key {
+		if a := history.Author(b.scanned); b.isOwn(a) {
 			b.own = append(b.own, a)
 		}
 	}

@@ -1,23 +1,99 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// MayDropGroup says why a group may not be dropped, or returns nil. A group that is not
-// followed takes no local writes, so the answer still holds once the node has closed.
-func (n *Node) MayDropGroup(ctx context.Context, group string) error {
-	return n.do(ctx, func(context.Context) error {
-		_, err := locked(n, func() (struct{}, error) { return struct{}{}, n.checkDrop(group) })
-		return err
+// StopToDropGroup stops the node if a group may be dropped, and otherwise says why not.
+//
+// A group may be dropped once linked peers that follow it have confirmed that they have all that
+// is here. Old acknowledgements do not count, since those who gave them may have dropped it too.
+func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
+	return n.do(ctx, func(ctx context.Context) error {
+		patience, cancel := context.WithTimeout(ctx, limit.CatchUpPatience)
+		defer cancel()
+		confirmed := map[op.ID]bool{}
+		for {
+			unconfirmed, err := locked(n, func() ([]op.ID, error) { return n.stopIfConfirmed(group, confirmed) })
+			if err != nil || len(unconfirmed) == 0 {
+				return err
+			}
+			ids := unconfirmed[:min(len(unconfirmed), wire.MaxWanted)]
+			if !n.confirm(patience, group, ids) {
+				return cmp.Or(ctx.Err(), n.whyUnconfirmed(group))
+			}
+			for _, id := range ids {
+				confirmed[id] = true
+			}
+		}
 	})
+}
+
+// stopIfConfirmed returns the operations that a peer has yet to confirm. If there are none, it
+// stops the node, under the same locks, so that nothing more of the group is saved and acknowledged.
+func (n *Node) stopIfConfirmed(group string, confirmed map[op.ID]bool) (unconfirmed []op.ID, err error) {
+	if err := n.checkDrop(group); err != nil {
+		return nil, err
+	}
+	// A peer that has an operation has its ancestors. Leftovers are never sent, so only the device's own count.
+	last := n.replica.Log.AppendIDs(nil, n.replica.Ledger.HeadsIn(group))
+	for tip := range n.peers.acks.ownTips {
+		if e := n.history.Entry(tip); e.Leftover && n.history.PartitionOf(e.Author) == group {
+			last = append(last, e.ID)
+		}
+	}
+	unconfirmed = slices.DeleteFunc(last, func(id op.ID) bool { return confirmed[id] })
+	if err := n.history.Err(); err != nil {
+		return nil, err
+	}
+	if len(unconfirmed) == 0 {
+		n.stop(ErrStopped)
+	}
+	return unconfirmed, nil
+}
+
+// confirm asks the peers until one says that it follows a group and has those operations.
+// It reports false if none has by the end of the context, or if the node is off the network.
+func (n *Node) confirm(ctx context.Context, group string, ids []op.ID) bool {
+	const askGap = 250 * time.Millisecond // A peer may be fetching them, or be about to connect.
+	q := engine.Confirmation(group, ids)
+	for askedAt := (time.Time{}); ctx.Err() == nil; time.Sleep(answerGap) {
+		if time.Since(askedAt) > askGap {
+			n.ask(q)
+			askedAt = time.Now()
+		}
+		n.mu.Lock()
+		confirmed, isPaused := q.Confirmed, n.mesh == nil
+		n.mu.Unlock()
+		if confirmed || isPaused {
+			return confirmed
+		}
+	}
+	return false
+}
+
+func (n *Node) whyUnconfirmed(group string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if unsent := n.peers.acks.unacknowledgedByPartition()[group]; unsent > 0 {
+		return fmt.Errorf("%w: %d of this device's writes in the group %q have reached no peer; sync with one of its members first",
+			schema.ErrConstraint, unsent, group)
+	}
+	return fmt.Errorf("%w: no peer that follows the group %q has confirmed that it has all that this device has there; connect to one, "+
+		"and if that is not enough, sync with it without --follow, or have it import an export of this device", schema.ErrConstraint, group)
 }
 
 func (n *Node) checkDrop(group string) error {
@@ -28,12 +104,8 @@ func (n *Node) checkDrop(group string) error {
 	if l.UpgradeNeeded() != 0 {
 		return ledger.ErrUpgradeNeeded
 	}
-	repairing, err := replica.NeedsRepair(n.folder)
-	if err != nil {
-		return err
-	}
-	if repairing {
-		return fmt.Errorf("%w: the log is being repaired; drop the group once that is done", ErrCatchingUp)
+	if n.readiness.get().isCut() {
+		return fmt.Errorf("%w: no group is dropped during a repair; %w", ErrCatchingUp, errDamaged)
 	}
 
 	followed, all := l.Followed()
@@ -44,14 +116,10 @@ func (n *Node) checkDrop(group string) error {
 	if !l.Access(n.key).Member {
 		return fmt.Errorf("%w: this device holds no grant any more; delete its whole folder instead", schema.ErrConstraint)
 	}
-	if unsent := n.peers.acks.unacknowledgedByPartition()[group]; unsent > 0 {
-		return fmt.Errorf("%w: %d of this device's writes in the group %q have reached no peer; sync with one of its members first",
-			schema.ErrConstraint, unsent, group)
-	}
 	return nil
 }
 
-// CloseAndDropGroup closes the node, and removes from its folder a group that MayDropGroup
+// CloseAndDropGroup closes the node, and removes from its folder a group that StopToDropGroup
 // has allowed. Whether or not that fails, Restart is next.
 func (n *Node) CloseAndDropGroup(group string) error {
 	n.logger.Info("restarting to drop a group", "group", group)

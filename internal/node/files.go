@@ -52,7 +52,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 	if err := n.prepare(ctx, nil, true); err != nil {
 		return err
 	}
-	if except.IsZero() && n.readiness.get().damaged {
+	if except.IsZero() && n.readiness.get().isCut() {
 		return errNoBackup
 	}
 	export, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
@@ -230,7 +230,7 @@ func (n *Node) Verify(ctx context.Context, progress func(replica.Progress)) (rep
 		if report.Damage != nil {
 			n.fail(report.Damage)
 		}
-		if n.readiness.get().damaged {
+		if s := n.readiness.get(); s.damaged || s.strandedOwn > 0 {
 			report.OK, report.Problems = false, append(report.Problems, errDamaged.Error())
 		}
 		return report, err

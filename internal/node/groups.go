@@ -32,6 +32,8 @@ type groupWatch struct {
 	// These groups have been caught up with, and count as synced once the tables reach showing.
 	arriving []string
 	showing  milestone
+
+	stranded []string // the groups in which salvaged operations wait for a parent
 }
 
 // noteGroups lists the followed groups again, if the grants have changed or a save has brought
@@ -103,13 +105,16 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	return len(w.arriving) == 0
 }
 
-// reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached no peer.
+// reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached
+// no peer, or a repair needs something from there.
 func (n *Node) reviewLingering() {
 	only := n.replica.Ledger.Narrowed()
 	if len(only) == 0 {
 		return
 	}
-	unsent := slices.Sorted(maps.Keys(n.peers.acks.unacknowledgedByPartition()))
+	unsent := slices.AppendSeq(slices.Clone(n.groups.stranded), maps.Keys(n.peers.acks.unacknowledgedByPartition()))
+	slices.Sort(unsent)
+	unsent = slices.Compact(unsent)
 	n.history.Linger(slices.DeleteFunc(unsent, func(group string) bool { return group == schema.Root || slices.Contains(only, group) }))
 }
 

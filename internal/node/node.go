@@ -192,12 +192,12 @@ func (n *Node) begin() error {
 	if damage := log.Damage(); damage != nil {
 		n.logger.Error("the log is damaged; fetching the rest again from peers", "damage", damage.String())
 	}
-	damaged, err := replica.NeedsRepair(n.folder)
+	repair, err := n.newRepair()
 	if err != nil {
 		return err
 	}
 	n.logger.Info("opened", "db", n.replica.Ledger.DB(), "key", n.key, "position", log.Len())
-	n.watchPeers(damaged)
+	n.watchPeers(repair != nil && !repair.loss.Mended)
 	if !n.config.Offline {
 		if err := n.Resume(); err != nil {
 			return err
@@ -210,8 +210,8 @@ func (n *Node) begin() error {
 	n.busy.Go(n.showCostly)
 	n.busy.Go(n.scrub)
 	n.busy.Go(n.logAlerts)
-	if damaged {
-		n.busy.Go(n.repair)
+	if repair != nil {
+		n.busy.Go(repair.run)
 	}
 	return nil
 }

@@ -31,7 +31,14 @@ type readyState struct {
 	inTouch  bool // that is so of a member to whom it has a link now
 	damaged  bool // operations that were cut from the log may still be missing
 	salvaged bool // all the same, it has tried the salvage file since the gate opened
+
+	// These may outlast damaged, since no peer need have what this device wrote.
+	lacksOwn    bool // some of the device's own operations that were cut from the log are not back
+	strandedOwn int  // how many of them wait in the salvage file for a parent
 }
+
+// isCut reports whether the log may lack something that it had, and that no peer is going to bring.
+func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
 
 // whole reports whether the replica holds all that its key wrote in earlier runs, as far as it can tell.
 func (s readyState) whole() bool { return s.waited && (s.caughtUp || s.alone) && !s.damaged }

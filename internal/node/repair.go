@@ -1,13 +1,19 @@
 package node
 
 import (
-	"context"
 	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // sleep reports whether the node still runs.
@@ -37,90 +43,284 @@ func (n *Node) scrub() {
 	}
 }
 
-// repair follows a cut of the log. Peers bring back what they have, and the
+// A repair follows a cut of the log. Peers bring back what they have, and the
 // salvage file the rest, such as this device's writes that had reached nobody.
 //
 // The replica waits for its peers like one with an old disk, and then answers. It is
-// synced only once it has caught up with one, or is as long as it was. Salvaged
-// operations whose parents are still missing stay in the file, and are tried again as
-// the log grows.
-func (n *Node) repair() {
-	var had replica.Pos // zero if the cut was made in an earlier run
-	if damage := n.replica.Log.Damage(); damage != nil {
-		had = damage.Had
+// synced only once it has caught up with one, or has all that it had. Salvaged
+// operations whose parents are still missing are stranded. They stay in the file, and
+// the peers are asked for those parents by id, since no list offers a leftover.
+type repair struct {
+	*Node
+	loss      oplog.Loss
+	knowsLoss bool
+
+	// These are as of the last import of the salvage file.
+	stranded replica.Stranded
+	isSpoilt bool    // the file is damaged too, and what is beyond that cannot be read
+	ownLost  []op.ID // the device's own operations that are neither in the file nor back
+	trimmed  int     // how many operations the file was last cut down to, or -1
+
+	search *engine.Question // the last that was put to the peers
+	sought []op.ID          // what that asks for
+}
+
+// repairGap is the first pause between two rounds of a repair.
+const repairGap = 100 * time.Millisecond
+
+// newRepair returns nil if the log needs none.
+func (n *Node) newRepair() (*repair, error) {
+	needed, err := replica.NeedsRepair(n.folder)
+	if err != nil || !needed && n.replica.Log.Damage() == nil {
+		return nil, err
 	}
-	for pause := 100 * time.Millisecond; ; {
-		changed, before, state := n.readiness.next(), n.shown.position(), n.readiness.get()
-		stranded, err := n.importSalvage()
-		if replica.IsDamage(err) {
-			n.fail(err)
-		}
-		whole := state.caughtUp && state.waited || stranded == 0 && n.regained(had)
-		if err == nil && whole && stranded == 0 {
-			err = replica.EndRepair(n.folder)
-		}
-		if err != nil && n.life.Err() == nil {
-			n.logger.Warn("cannot import the salvaged operations; will try again", "error", err)
-		}
-		if err == nil && whole && state.damaged {
-			n.logger.Info("the log is repaired", "position", n.shown.position(), "stranded", stranded)
-			n.readiness.update(func(s *readyState) { s.damaged = false })
-		}
-		if state.waited && !state.salvaged {
-			n.readiness.update(func(s *readyState) { s.salvaged = true })
-		}
-		if err == nil && whole && stranded == 0 || !n.awaitNews(changed, before, pause, err != nil) {
+	r := &repair{Node: n, trimmed: -1}
+	if n.replica.Log.Damage() == nil || n.replica.Log.Damage().Needs == 0 {
+		r.loss, r.knowsLoss = oplog.ReadLoss(n.folder)
+	}
+	return r, nil
+}
+
+func (r *repair) run() {
+	if damage := r.replica.Log.Damage(); damage != nil && damage.Needs > 0 {
+		r.awaitRoom(damage.Needs)
+		return
+	}
+	for pause := repairGap; r.life.Err() == nil; pause = min(2*pause, time.Minute) {
+		before := r.outlook()
+		done, err := r.round(before)
+		if done {
 			return
 		}
-		pause = min(2*pause, time.Minute)
-	}
-}
-
-// regained reports whether the log has its old length again, not counting what this
-// device has written since the start.
-func (n *Node) regained(had replica.Pos) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return had > 0 && int(n.shown.position())-n.saves.written >= int(had)
-}
-
-// awaitNews waits for a change of readiness, or for a pause and then for the log
-// to grow, unless there is a failure to retry. It reports whether the node runs.
-func (n *Node) awaitNews(changed <-chan struct{}, position replica.Pos, pause time.Duration, retry bool) bool {
-	ctx, cancel := context.WithCancel(n.life)
-	defer cancel()
-	go func() {
-		select {
-		case <-changed:
-			cancel()
-		case <-ctx.Done():
+		if replica.IsDamage(err) {
+			r.fail(err)
+		} else if err != nil && r.life.Err() == nil {
+			r.logger.Warn("cannot import the salvaged operations; will try again", "error", err)
 		}
-	}()
-	select {
-	case <-time.After(pause):
-	case <-ctx.Done():
+		if before.waited && !r.readiness.get().salvaged {
+			r.readiness.update(func(s *readyState) { s.salvaged = true })
+		}
+		r.awaitNews(before, pause, err != nil || before.inTouch)
 	}
-	if !retry {
-		n.shown.reach(ctx, position+1)
-	}
-	return n.life.Err() == nil
 }
 
-func (n *Node) importSalvage() (stranded int, err error) {
-	file, err := replica.OpenSalvage(n.folder)
+// awaitRoom is for a disk that is too full for the cut. The replica serves what lies before the
+// damage, and starts again once there is room.
+func (r *repair) awaitRoom(bytes int64) {
+	for pause := repairGap; r.sleep(pause); pause = min(2*pause, limit.ScrubGap) {
+		if s := r.readiness.get(); s.waited && !s.salvaged {
+			r.readiness.update(func(s *readyState) { s.salvaged = true })
+		}
+		if oplog.HasRoom(r.folder, bytes) {
+			r.fail(fmt.Errorf("%w, and the disk now has room for its repair", oplog.ErrDamaged))
+		}
+	}
+}
+
+// An outlook is what decides how far a round of a repair can get.
+type outlook struct {
+	waited, inTouch bool
+	level           bool // the replica has had all that its peers have, in each of its own groups
+	position        replica.Pos
+}
+
+func (r *repair) outlook() outlook {
+	s, f := r.readiness.get(), r.following.Load()
+	return outlook{s.waited, s.inTouch, s.waited && s.caughtUp && (f.All || len(f.unsynced) == 0), r.shown.position()}
+}
+
+// awaitNews waits until the outlook has changed. Mere growth of the log counts only after a pause,
+// and so does no change at all, if there is something to retry.
+func (r *repair) awaitNews(before outlook, pause time.Duration, retry bool) {
+	for due := time.Now().Add(pause); r.sleep(repairGap); {
+		now := r.outlook()
+		hasGrown := now.position != before.position
+		now.position = before.position
+		if now != before || (hasGrown || retry) && time.Now().After(due) {
+			return
+		}
+	}
+}
+
+// round brings back what it can, and reports whether the repair is over.
+func (r *repair) round(o outlook) (done bool, err error) {
+	for again := true; again; {
+		if err := r.importSalvage(); err != nil {
+			return false, err
+		}
+		again = false
+		if o.waited && o.inTouch {
+			if again, err = r.fetch(slices.Concat(r.stranded.Missing, r.ownLost)); err != nil {
+				return false, err
+			}
+		}
+	}
+	lacksOwn := r.stranded.Own+len(r.ownLost) > 0 || r.isSpoilt
+	isAllBack := r.stranded.Count == 0 && !lacksOwn
+	r.readiness.update(func(s *readyState) { s.lacksOwn, s.strandedOwn = lacksOwn, r.stranded.Own })
+	isWhole := o.level || !r.readiness.get().damaged || isAllBack && r.hasRegained()
+	if !isWhole {
+		return false, nil
+	}
+	if isAllBack {
+		err = oplog.EndRepair(r.folder)
+	} else {
+		err = r.keepStranded(lacksOwn)
+	}
+	if err == nil && r.readiness.get().damaged {
+		r.logger.Info("the log is repaired", "position", r.shown.position(), "stranded", r.stranded.Count)
+		r.readiness.update(func(s *readyState) { s.damaged = false })
+	}
+	return err == nil && isAllBack, err
+}
+
+// keepStranded cuts the salvage file down to what is not back, so that trying it again is cheap.
+// Unless some of the device's own are missing, later starts take the log for whole.
+func (r *repair) keepStranded(lacksOwn bool) error {
+	if s := r.stranded; !r.isSpoilt && len(s.Ops) == s.Count && s.Count != r.trimmed {
+		if err := oplog.TrimSalvage(r.folder, r.db(), s.Ops); err != nil {
+			return err
+		}
+		r.trimmed = s.Count
+	}
+	if lacksOwn || r.loss.Mended {
+		return nil
+	}
+	r.loss.Mended = true
+	return r.loss.Save(r.folder)
+}
+
+// hasRegained reports whether the log has all that it is known to have had, and its
+// old length, not counting what this device has written since the cut.
+func (r *repair) hasRegained() bool {
+	regained, err := locked(r.Node, func() (bool, error) {
+		log, l := r.replica.Log, r.replica.Ledger
+		if !r.knowsLoss || log.Len() < r.loss.Had || len(r.absent(r.loss.Others)) > 0 {
+			return false, nil
+		}
+		length := log.Len()
+		for a := range oplog.Author(log.Authors()) {
+			if log.KeyOf(a) != r.key {
+				continue
+			}
+			for _, p := range log.Tips(a) {
+				for ; p > r.loss.Kept && l.IsLocal(p) && length > 0; p = log.Entry(p).Prev {
+					length--
+				}
+			}
+		}
+		return length >= r.loss.Had, log.Err()
+	})
+	return regained && err == nil
+}
+
+// absent is those of some operations that are not in the log. The caller holds both locks.
+func (r *repair) absent(ids []op.ID) []op.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id op.ID) bool { return r.replica.Log.Find(id) != 0 })
+}
+
+func (r *repair) importSalvage() error {
+	file, err := replica.OpenSalvage(r.folder)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer file.Close()
 	chunks, stop := readChunks(file)
 	defer stop()
-	im := n.replica.NewImporter()
-	err = n.importFile(n.life, im, chunks, 0, replica.NewMeter(time.Now, nil))
-	_, stranded = im.Finish()
-	if errors.Is(err, op.ErrMalformed) {
-		// What is beyond that cannot be read, so the file is kept for a person to see.
-		n.logger.Error("the salvage file is damaged too", "error", err)
-		return stranded + 1, nil
+	im := r.replica.NewImporter()
+	im.Local = r.loss.Submitted
+	err = r.importFile(r.life, im, chunks, 0, replica.NewMeter(time.Now, nil))
+	isSpoilt := errors.Is(err, op.ErrMalformed)
+	if err != nil && !isSpoilt {
+		return err
 	}
-	return stranded, err
+	if isSpoilt && !r.isSpoilt {
+		r.logger.Error("the salvage file is damaged too, and is kept for a person to see", "error", err)
+	}
+	r.stranded, r.isSpoilt = im.Stranded(), isSpoilt
+	r.ownLost, err = locked(r.Node, func() ([]op.ID, error) {
+		r.groups.stranded = r.stranded.Groups
+		r.reviewLingering()
+		r.inbox.wake()
+		return r.absent(r.loss.Own), r.replica.Log.Err()
+	})
+	return err
+}
+
+// fetch imports from the peers some missing operations and their ancestors, and reports whether it saved any.
+func (r *repair) fetch(missing []op.ID) (saved bool, err error) {
+	for ids := range slices.Chunk(missing, wire.MaxWanted) {
+		im := r.replica.NewImporter()
+		for len(ids) > 0 && err == nil {
+			if im.IsCrowded() { // What waits is fetched again, once the ancestors below it are in.
+				im = r.replica.NewImporter()
+			}
+			ids, err = r.descend(im, ids[:min(len(ids), wire.MaxWanted)])
+		}
+		report, _ := im.Finish()
+		saved = saved || report.Imported > 0
+	}
+	return saved, err
+}
+
+// descend imports the peers' answers for some operations, until one of them helps. It
+// returns the ancestors that are then missing, or none if no answer has helped.
+func (r *repair) descend(im *replica.Importer, ids []op.ID) (below []op.ID, err error) {
+	waiting := im.Stranded().Count
+	for answer := range r.answersFor(ids) {
+		c := chunk{Checked: replica.CheckAncestors(ids, answer), err: io.EOF}
+		if c.Len() == 0 {
+			continue
+		}
+		c.Wait()
+		if err := r.importChunk(r.life, im, c); err != nil {
+			return nil, err
+		}
+		s := im.Stranded()
+		isDeeper := s.Count != waiting && !slices.Equal(s.Missing, ids)
+		absent, err := locked(r.Node, func() ([]op.ID, error) { return r.absent(ids), r.replica.Log.Err() })
+		if err != nil {
+			return nil, err
+		}
+		if isDeeper || len(absent) == 0 {
+			return s.Missing, nil
+		}
+	}
+	return nil, nil
+}
+
+// answersFor asks the peers for some operations, and yields each answer that comes in time.
+// One that comes later is there for the next call about the same operations.
+func (r *repair) answersFor(ids []op.ID) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		if !slices.Equal(ids, r.sought) {
+			r.search, r.sought = engine.Search(ids), ids
+		}
+		r.ask(r.search)
+		for until := time.Now().Add(limit.CatchUpPatience); r.sleep(answerGap) && time.Now().Before(until); {
+			r.mu.Lock()
+			answers, open := r.search.Answers, r.search.Open
+			r.search.Answers = nil
+			r.mu.Unlock()
+			for _, answer := range answers {
+				if !yield(answer) {
+					return
+				}
+			}
+			if open == 0 {
+				return
+			}
+		}
+	}
+}
+
+// answerGap is the pause between two looks at the peers' answers to a question.
+const answerGap = 20 * time.Millisecond
+
+// ask puts a question to the linked peers.
+func (n *Node) ask(q *engine.Question) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.engine.Ask(time.Now(), q)
+	n.inbox.wake()
 }

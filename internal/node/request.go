@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -81,7 +82,10 @@ func (n *Node) lookUp(requestID string) (first replica.Result, found bool, err e
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	first, found = n.replica.Answered(requestID)
-	return first, found, n.replica.Log.Err()
+	if !found && n.readiness.get().isCut() && n.replica.IsInDoubt(requestID) {
+		err = errRepairing // The first try may be among what is missing, and may yet come back.
+	}
+	return first, found, cmp.Or(n.replica.Log.Err(), err)
 }
 
 // Answered gives the answer to an earlier write with a request id, if there is one. It

@@ -78,14 +78,14 @@ func (n *Node) Status() (Status, error) {
 		s := Status{Key: n.key, Ready: true, Addrs: []string{}, Forked: []op.Key{}}
 		if err := n.CatchingUp(); err != nil {
 			s.Ready, s.Reason = false, err.Error()
-		} else if n.readiness.get().damaged {
+		} else if n.readiness.get().isCut() {
 			s.Reason = errDamaged.Error()
 		}
 		n.mu.Lock()
 		now := time.Now()
 		peers := n.engine.Peers()
 		n.noteAcks(now, peers)
-		s.Synced, s.Unacknowledged = n.synced(), n.peers.acks.unacknowledged()
+		s.Synced, s.Unacknowledged = n.synced(), n.unacknowledged()
 		if s.Synced {
 			n.peers.lastSyncMs = now.UnixMilli()
 		}
@@ -126,6 +126,11 @@ func (n *Node) Status() (Status, error) {
 		}
 		return s, snapshot.Log().Err()
 	})
+}
+
+// unacknowledged counts the device's operations that no peer has saved, in the log or in the salvage file.
+func (n *Node) unacknowledged() int {
+	return n.peers.acks.unacknowledged() + n.readiness.get().strandedOwn
 }
 
 // soonOrCurrent waits briefly for a snapshot, and otherwise takes the current one: the
@@ -193,7 +198,7 @@ func (n *Node) Metrics() []Metric {
 	shown := n.shown.position()
 	gauge("ready", oneIf(n.CatchingUp() == nil), "1 if the replica answers, 0 while it is catching up.")
 	gauge("synced", oneIf(n.synced()), "1 while it has a link to a member that it has caught up with.")
-	gauge("unacknowledged_ops", n.peers.acks.unacknowledged(), "This device's operations that no peer has saved.")
+	gauge("unacknowledged_ops", n.unacknowledged(), "This device's operations that no peer has saved.")
 	gauge("position", int(shown), "Visible operations.")
 	gauge("waiting_ops", int(n.history.Logged()-shown), "Operations that are saved and not visible yet.")
 	admitted, admittedBytes := n.history.Waiting()

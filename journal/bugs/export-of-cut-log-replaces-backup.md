@@ -6,9 +6,9 @@
 
 **Cause.** An export was prepared like a stale read, and did not ask whether the log was whole.
 
-**Fix.** An export of everything fails with `catching_up` for as long as the log lacks what was cut from it, and says to keep the last backup. The command replaces its file only on success. An export with holdings, which is no backup, still works.
+**Fix.** An export of everything fails with `catching_up` for as long as the log lacks what was cut from it, and says to keep the last backup. That lasts beyond catching up with a peer, if a write of the device's own is known to be missing. The command replaces its file only on success. An export with holdings, which is no backup, still works.
 
-**Test.** `TestACutLogIsNotExportedAsABackup` in repair_test.go. It fails without the fix because the export succeeds. The first reproduction now passes.
+**Test.** `TestACutLogIsNotExportedAsABackup` and `TestALogThatHasLostAnUnsentWriteIsNotExportedAsABackup` in repair_test.go. They fail without the fix because the export succeeds. The first reproduction now passes.
 
 **Cost.** No backup can be made during a repair, until the loss is mended or accepted.
 

@@ -114,5 +114,5 @@ func (l *Ledger) Submit(v op.Verified) (Pos, error) {
 	if err != nil {
 		return 0, err
 	}
-	return l.Append(valid), nil
+	return l.AppendLocal(valid), nil
 }

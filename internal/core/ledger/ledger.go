@@ -207,7 +207,11 @@ func (l *Ledger) Append(v Valid) Pos {
 	l.prepare(&e)
 	mark := l.markOf(&v, &e)
 	l.note = e.note.appendTo(l.note[:0], e.Pos, flags(mark.Flags))
-	p := l.log.Append(v.op, v.parents, mark, l.note)
+	appendToLog := l.log.Append
+	if v.local {
+		appendToLog = l.log.AppendOwn
+	}
+	p := appendToLog(v.op, v.parents, mark, l.note)
 	if cap(l.note) > keptStaged {
 		l.note = nil
 	}

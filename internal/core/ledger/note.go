@@ -25,8 +25,8 @@ const (
 	flagGapped
 	// flagSpells: that set is new, and the note spells it.
 	flagSpells
-	// flagLocal: it was written in this log, and not received. Its author's key does not
-	// tell, as a restored device receives its own old operations.
+	// flagLocal: it was written or submitted in this log, and not received. Its author's key does
+	// not tell, as a restored device receives its own old operations.
 	flagLocal
 
 	flagBits = iota

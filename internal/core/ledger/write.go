@@ -277,6 +277,15 @@ func (l *Ledger) stage(s *op.Signer, d op.Draft, parents []Pos, memo []byte) (Po
 	} else if err != nil {
 		return 0, err
 	}
-	valid.memo, valid.local = memo, true
-	return l.Append(valid), nil
+	valid.memo = memo
+	return l.AppendLocal(valid), nil
 }
+
+// AppendLocal is Append for an operation that begins on this device, whoever has signed it.
+func (l *Ledger) AppendLocal(v Valid) Pos {
+	v.local = true
+	return l.Append(v)
+}
+
+// IsLocal reports whether the operation at p was written or submitted in this log, and not received.
+func (l *Ledger) IsLocal(p Pos) bool { return flags(l.log.Entry(p).Mark.Flags)&flagLocal != 0 }

@@ -37,6 +37,9 @@ type File interface {
 	// written since the last Sync may never reach the disk, even though it
 	// reads back and a later Sync succeeds: it must be written again.
 	Sync() error
+	// Uncache forgets the system's copy of all that is not waiting to be written, so
+	// that reads show what the disk has. What a failed Sync has dropped is then gone.
+	Uncache() error
 	Close() error
 }
 

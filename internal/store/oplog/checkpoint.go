@@ -221,7 +221,7 @@ func (l *Log) forgetSealed() {
 func (l *Log) finalCheckpoint() {
 	l.awaitCheckpoint()
 	stale := l.checkpointer.done < l.saved || l.checkpointer.soon
-	if stale && l.saved > 0 && l.doubtful == 0 && l.Err() == nil {
+	if stale && l.saved > 0 && l.doubtful == 0 && l.uncut == nil && l.Err() == nil {
 		l.writeIndex(l.saved, 1)
 		l.startCheckpoint()
 		l.awaitCheckpoint()

@@ -292,10 +292,9 @@ func TestOpensOnADiskThatRefusesEveryChange(t *testing.T) {
 	h.grow(t, l, 3)
 	h.stage(t, l, 10)
 	var killed *disktest.FS
-	var whole *history
 	folder.SetHook(func(c disktest.Call) error {
 		if c.Kind == disktest.Truncate && killed == nil {
-			killed, whole = folder.Kill(), h.prefix(h.len()) // the last frames read back, and are not on the disk
+			killed = folder.Kill() // the last frames read back, and are not on the disk
 		}
 		if c.Kind == disktest.Sync {
 			return disktest.ErrInjected
@@ -305,21 +304,28 @@ func TestOpensOnADiskThatRefusesEveryChange(t *testing.T) {
 	if h.sync(l) == nil {
 		t.Fatal("the failure was not injected")
 	}
-	killed.SetHook(func(c disktest.Call) error {
-		if c.Kind == disktest.Write || c.Kind == disktest.Truncate {
-			return disk.ErrFull
+	// Neither has a receipt. In one the last Sync has failed, and in the other it has succeeded.
+	failed := h.prefix(h.len())
+	folder.SetHook(nil)
+	h.grow(t, l, 1)
+	for left, whole := range map[*disktest.FS]*history{killed: failed, folder.Crash(nil): h} {
+		left.SetHook(func(c disktest.Call) error {
+			if c.Kind == disktest.Write || c.Kind == disktest.Truncate {
+				return disk.ErrFull
+			}
+			return nil
+		})
+		l = mustOpen(t, left, tiny)
+		whole.compare(t, l)
+		expectLen(t, tiny, left.Crash(nil), whole.len())
+		whole.stage(t, l, 1)
+		if err := whole.sync(l); !disk.IsFull(err) {
+			t.Fatal(err)
 		}
-		return nil
-	})
-	l = mustOpen(t, killed, tiny)
-	whole.compare(t, l)
-	whole.stage(t, l, 1)
-	if err := whole.sync(l); !disk.IsFull(err) {
-		t.Fatal(err)
+		left.SetHook(nil)
+		whole.grow(t, l, 1)
+		expectIntact(t, left.Crash(nil), whole, whole.len())
 	}
-	killed.SetHook(nil)
-	whole.grow(t, l, 1)
-	expectIntact(t, killed.Crash(nil), whole, whole.len())
 }
 
 func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {

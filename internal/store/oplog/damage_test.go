@@ -108,10 +108,19 @@ func TestOwnOperationsAreSalvagedOnANearlyFullDisk(t *testing.T) {
 	s := newSpecimen(t, 3)
 	folder := s.flipped(3)
 	folder.SetLimit(folder.Used() + 10)
-	if _, err := Open(folder, tiny); !disk.IsFull(err) {
-		t.Fatalf("with no room at all, Open returned %v", err)
+	before, _ := disk.ReadFile(folder, logFile)
+	uncut := mustOpen(t, folder, tiny)
+	s.expectCut(t, uncut, 3)
+	h := s.prefix(uncut.Len())
+	h.stage(t, uncut, 1)
+	if err := h.sync(uncut); !disk.IsFull(err) || uncut.Damage().Needs == 0 {
+		t.Fatalf("with no room at all, the damage is %v, and a Sync returned %v", uncut.Damage(), err)
 	}
-	room := 100
+	check(t, uncut.Close())
+	after, _ := disk.ReadFile(folder, logFile)
+	equal(t, "the log is untouched", "", slices.Equal(before, after), true)
+
+	room := 100 + 200 // for the salvage file's header, and the record of the loss
 	for _, p := range s.where(s.isOwn) {
 		room += s.op(p).Size() + 8
 	}
@@ -326,4 +335,55 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 		t.Fatalf("with nothing readable, Open returned %v", err)
 	}
 	expectLen(t, tiny, folder, s.len())
+}
+
+// The sector cannot be read for the whole of one run, and is sound.
+func TestOwnOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead(t *testing.T) {
+	t.Parallel()
+	s := newSpecimen(t, 8)
+	for from := int64(0); from < s.frames[len(s.frames)-1]; from += sectorBytes {
+		folder := s.folder.Kill()
+		expectOwn := func(after *disktest.FS) {
+			l := mustOpen(t, after, tiny)
+			s.prefix(l.Len()).compare(t, l)
+			if l.Len() < s.len() {
+				expectAmong(t, salvaged(t, after), s.survivors(l.Len(), s.isOwn))
+			}
+		}
+		if from == 2*sectorBytes {
+			atEveryWrite(folder, func() { expectOwn(folder.Crash(s.rng)) })
+		}
+		check(t, mustOpen(t, &badDisk{folder, from, from + sectorBytes}, tiny).Close())
+		folder.SetHook(nil)
+		expectOwn(folder)
+		if files, _ := listUnread(folder); len(files) > 0 {
+			t.Fatalf("%s is still there", files[0].name())
+		}
+	}
+}
+
+// The whole disk fails some reads in a row, and then works again.
+func TestAPassingFaultOfTheDiskCutsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSpecimen(t, 10)
+	for _, failures := range []int{3, 5, 6, 8, 13, 40} {
+		for first := 1; first <= 12; first++ {
+			folder, reads := s.folder.Kill(), 0
+			removeCaches(t, folder)
+			folder.SetHook(func(c disktest.Call) error {
+				if c != (disktest.Call{Kind: disktest.Read, Name: logFile}) {
+					return nil
+				}
+				reads++
+				if first <= reads && reads < first+failures {
+					return disktest.ErrInjected
+				}
+				return nil
+			})
+			if l, err := Open(folder, tiny); err == nil {
+				check(t, l.Close())
+			}
+			expectLen(t, tiny, folder.Kill(), s.len())
+		}
+	}
 }

@@ -12,7 +12,9 @@
 //	ops.checkpoint  what is kept in memory, as of some position (checkpoint.go)
 //	ops.damaged     exists from the discovery of damage until its repair
 //	salvage         operations rescued from beyond damage (salvage.go)
-//	draft.*         a log that is being written to replace this one (replace.go)
+//	salvage.json    what the damage has lost (loss.go)
+//	salvage.unread.*  a file of the log that had an unreadable sector (unread.go)
+//	draft.ops.*     a log that is being written to replace this one (replace.go)
 //	replacing       exists while a finished draft is moved into place
 //
 // The log and its index go on in further files after each GiB, such as

@@ -190,7 +190,12 @@ func (r *frameReader) peek(offset, size int64) ([]byte, error) {
 // survivors calls visit with every good frame from offset on, searching for
 // the next wherever they break off. The records before offset number held.
 func (r *frameReader) survivors(offset int64, held Pos, visit func(frame) error) error {
-	for start := offset; offset+frameHeader <= r.end; {
+	return r.search(offset, offset, held, visit)
+}
+
+// search is survivors for when the records are counted only up to an earlier offset, start.
+func (r *frameReader) search(offset, start int64, held Pos, visit func(frame) error) error {
+	for offset+frameHeader <= r.end {
 		head, err := r.peek(offset, frameHeader)
 		// Keeping the position within what the file has room for spares most
 		// checksums, and bounds the claims of a value that imitates a frame.

@@ -53,6 +53,7 @@ type Log struct {
 	lastFrame frameID
 	dirtyTail bool  // a failed Sync may have left frames past end
 	zeroedTo  int64 // the file has been filled with zeros up to here: see preallocate
+	uncut     error // why the log could not be cut at its damage; nothing may be written over that
 	doubtful  int64 // if not zero, the frames from here to end may have been dropped by a failed fsync
 
 	written      int // how many blocks the index file has
@@ -112,6 +113,16 @@ func (l *Log) AuthorIn(k op.Key, partition string) (Author, bool) {
 // If the operation does not fit the log, because those are not its parents or
 // it does not follow its prev, Append returns 0 and the next Sync fails.
 func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
+	return l.append(v, parents, mark, note, v.Op().Author == l.opts.Own)
+}
+
+// AppendOwn is Append for an operation that begins on this device, whoever has signed it.
+// It is stored as those of Options.Own are.
+func (l *Log) AppendOwn(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
+	return l.append(v, parents, mark, note, true)
+}
+
+func (l *Log) append(v op.Verified, parents []Pos, mark Mark, note []byte, own bool) Pos {
 	o, p := v.Op(), l.len+1
 	set := l.sorter.Sort(parents, p)
 	l.parents = set.AppendTo(l.parents[:0])
@@ -127,7 +138,6 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 	if int(e.Author) == l.keys.Len() {
 		flags = hasKey
 	}
-	own := o.Author == l.opts.Own
 	if own {
 		l.lastOwn = [2]Pos{l.lastOwn[1], p}
 		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))

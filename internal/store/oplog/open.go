@@ -73,13 +73,25 @@ func Open(folder disk.FS, o Options) (*Log, error) {
 		return nil, fmt.Errorf("finish replacing the log: %w", err)
 	}
 	l, err := open(folder, o.withDefaults())
+	for try := 1; errors.Is(err, errReadDiffers) && try < openTries; try++ {
+		l, err = open(folder, o.withDefaults())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
 	return l, nil
 }
 
+// errReadDiffers ends a recovery whose view of the log the disk has not borne out. Nothing has been cut.
+var errReadDiffers = errors.New("the log reads differently from one time to the next")
+
+// openTries is how many times Open begins afresh for that reason.
+const openTries = 3
+
 func open(folder disk.FS, o Options) (*Log, error) {
+	if err := finishSettingAside(folder); err != nil {
+		return nil, err
+	}
 	suspect, err := disk.Exists(folder, damagedFile)
 	if err != nil {
 		return nil, err
@@ -171,19 +183,69 @@ func (r *recovery) run() error {
 	if r.resumed && len(r.sectors.bad) > 0 {
 		return fmt.Errorf("%w: a sector cannot be read", ErrDamaged) // it may lie before the checkpoint
 	}
-	if known > r.saved {
-		if r.damage, err = r.salvage(known); err != nil {
-			return err
-		}
-	}
-	// The last Sync may have been killed before its fsync, or just after one that failed.
 	if known < r.saved && r.lastSync != 0 {
-		if err := r.log.Sync(); err != nil {
+		if err := r.confirmLastSync(); err != nil {
 			return err
 		}
-		r.doubtful = r.lastSync
 	}
-	return r.settle()
+	if known > r.saved {
+		err = r.cut(known)
+	} else {
+		err = r.settle()
+	}
+	if err == nil && r.uncut == nil {
+		r.rescueUnread()
+	}
+	return err
+}
+
+// confirmLastSync is for a last Sync that has no receipt. It may have been killed before its
+// fsync, or its fsync may have failed, after which it reads back and is never written. Or only
+// the receipt is lost, and the Sync has been shown. Writing it again makes it durable in any case.
+// If the disk refuses that, what the disk itself has decides whether it counts.
+func (r *recovery) confirmLastSync() error {
+	err := rewrite(r.log, r.lastSync, r.end)
+	if err == nil {
+		err = r.log.Sync()
+	}
+	if !disk.IsFull(err) {
+		return err
+	}
+	if err := errors.Join(r.log.Sync(), r.log.Uncache()); err != nil {
+		return err
+	}
+	onDisk := frameReader{file: r.log, end: r.end}
+	for offset := r.lastSync; offset < r.end; {
+		f, ok, err := onDisk.try(offset)
+		if !ok || f.count() == 0 || f.first()+f.count()-1 > r.saved {
+			return cmp.Or(err, errReadDiffers)
+		}
+		offset += f.size()
+	}
+	r.doubtful = r.lastSync // The system may have kept pages that it was told to forget.
+	return nil
+}
+
+// cut sets aside what lies beyond damage, and then drops it. If the disk is too full for that,
+// it leaves the log as it is, to be read up to the damage and not written.
+func (r *recovery) cut(had Pos) error {
+	if err := r.sectors.confirm(r.log); err != nil {
+		return err
+	}
+	r.damage = &Damage{Offset: r.end, Kept: r.saved, Had: had}
+	err := r.salvage()
+	if err == nil {
+		err = r.keepUnread()
+	}
+	if err == nil {
+		err = r.settle()
+	}
+	if !disk.IsFull(err) {
+		return err
+	}
+	r.uncut, r.dirtyTail = err, false
+	r.damage.Needs = r.roomToCut()
+	return nil
 }
 
 // checkHeader refuses a log of another version, and mends a missing or damaged

@@ -27,9 +27,16 @@ type Damage struct {
 	Kept     Pos   // how many operations the log still has
 	Had      Pos   // how many it had saved, at least
 	Salvaged int   // how many of those cut are in SalvageFile
+	// Needs is zero, unless the disk was too full for the cut. The log then saves nothing,
+	// and must be opened again once about that many bytes are free.
+	Needs int64
 }
 
 func (d *Damage) String() string {
+	if d.Needs > 0 {
+		return fmt.Sprintf("%s is damaged at byte %d, after %d of at least %d operations, and its repair needs %d free bytes",
+			logFile, d.Offset, d.Kept, d.Had, d.Needs)
+	}
 	return fmt.Sprintf("%s was damaged and has been cut at byte %d: of at least %d operations, %d were kept and %d salvaged",
 		logFile, d.Offset, d.Had, d.Kept, d.Salvaged)
 }
@@ -38,31 +45,54 @@ func (d *Damage) String() string {
 func (l *Log) Damage() *Damage { return l.damage }
 
 // salvage durably saves what it can from beyond the end of the replay.
-func (r *recovery) salvage(had Pos) (*Damage, error) {
-	n, err := r.writeSalvage(false)
+func (r *recovery) salvage() error {
+	s := r.salvagerOfTail()
+	err := s.saveAll()
 	if disk.IsFull(err) {
 		// Full forms are several times larger. Others' operations have another home.
-		n, err = r.writeSalvage(true)
+		s = r.salvagerOfTail()
+		err = s.save()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged after operation %d, and what follows could not be set aside: %w", logFile, r.saved, err)
+		return fmt.Errorf("%s is damaged after operation %d, and what follows could not be set aside: %w", logFile, r.saved, err)
 	}
-	return &Damage{Offset: r.end, Kept: r.saved, Had: had, Salvaged: n}, nil
+	r.damage.Salvaged = s.count
+	return nil
+}
+
+// roomToCut is about how many free bytes the least salvage takes, with all else that a cut writes.
+func (r *recovery) roomToCut() int64 {
+	const lesserFiles = 1 << 20
+	room := byteCounter(lesserFiles)
+	if r.sectors.hides(r.end) {
+		room += byteCounter(r.end % r.opts.partBytes)
+	}
+	_ = r.salvagerOfTail().fill(&room) // A failure only makes the estimate low.
+	return int64(room)
+}
+
+type byteCounter int64
+
+func (c *byteCounter) Write(b []byte) (int, error) {
+	*c += byteCounter(len(b))
+	return len(b), nil
 }
 
 // A salvager rebuilds operations from the good frames beyond damage.
 type salvager struct {
 	*recovery
-	onlyOwn     bool
+	frames      func(visit func(frame) error) error
 	db          op.ID
 	newKeys     map[Author]op.Key
 	newContexts map[Context]context
-	idFile      disk.File
+	idFile      disk.File  // nil if only the device's own operations are salvaged
 	idCache     []cachedID // by position, modulo the length
 
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
 	count int
+	loss  Loss
+	next  Pos // the operations before this one are salvaged, or noted as lost
 }
 
 type cachedID struct {
@@ -70,32 +100,75 @@ type cachedID struct {
 	pos Pos
 }
 
-func (r *recovery) writeSalvage(onlyOwn bool) (int, error) {
-	ids, err := r.fs.Open(salvageIDs)
-	if err != nil {
-		return 0, err
+func (r *recovery) salvagerOfTail() *salvager {
+	s := r.newSalvager(func(visit func(frame) error) error { return r.file.survivors(r.end, r.saved, visit) })
+	s.loss.Had = r.damage.Had
+	return s
+}
+
+func (r *recovery) newSalvager(frames func(visit func(frame) error) error) *salvager {
+	s := &salvager{recovery: r, frames: frames, newKeys: map[Author]op.Key{}, newContexts: map[Context]context{}}
+	s.loss, s.next = Loss{Kept: r.saved, Had: r.saved}, r.saved+1
+	s.db = r.db
+	if r.saved == 0 {
+		s.db = s.indexed(1).ID
 	}
-	defer r.fs.Remove(salvageIDs)
-	defer ids.Close()
-	if err := ids.Truncate(0); err != nil {
-		return 0, err
+	return s
+}
+
+// saveAll is save for others' operations too.
+func (s *salvager) saveAll() (err error) {
+	if s.idFile, err = s.fs.Open(salvageIDs); err != nil {
+		return err
 	}
-	s := salvager{recovery: r, onlyOwn: onlyOwn, idFile: ids, idCache: make([]cachedID, 1<<14)}
-	s.newKeys = map[Author]op.Key{}
-	s.newContexts = map[Context]context{}
-	s.db = s.idOf(1)
-	err = disk.Replace(r.fs, SalvageFile, func(out io.Writer) error {
-		s.out = out
-		// What an earlier salvage holds may descend from these, but not the reverse.
-		if err := r.file.survivors(r.end, r.saved, s.rescue); err != nil {
+	defer s.fs.Remove(salvageIDs)
+	defer s.idFile.Close()
+	if err := s.idFile.Truncate(0); err != nil {
+		return err
+	}
+	s.idCache = make([]cachedID, 1<<14)
+	return s.save()
+}
+
+// save writes the salvage file, and before that is in place, the record of what it lacks.
+func (s *salvager) save() error {
+	return disk.Replace(s.fs, SalvageFile, func(out io.Writer) error {
+		if err := s.fill(out); err != nil {
 			return err
 		}
-		if err := s.keepEarlier(); err != nil {
-			return err
-		}
-		return cmp.Or(r.Err(), s.writer().Close())
+		return s.loss.addTo(s.fs)
 	})
-	return s.count, err
+}
+
+func (s *salvager) fill(out io.Writer) error {
+	s.out = out
+	// What an earlier salvage holds may descend from these, but not the reverse.
+	if err := s.frames(s.rescue); err != nil {
+		return err
+	}
+	s.noteLost(s.loss.Had + 1)
+	if err := s.keepEarlier(); err != nil {
+		return err
+	}
+	return cmp.Or(s.Err(), s.writer().Close())
+}
+
+// noteLost records the operations that have been passed over before a position.
+func (s *salvager) noteLost(end Pos) {
+	for ; s.next < min(end, s.loss.Had+1); s.next++ {
+		e := s.indexed(s.next)
+		switch {
+		case e.ID == op.ID{}:
+		case s.keyOf(e.Author) == s.opts.Own:
+			s.loss.Own = appendLatest(s.loss.Own, e.ID)
+		case s.idFile != nil: // Otherwise the disk has no room for a long list.
+			s.loss.Others = appendLatest(s.loss.Others, e.ID)
+		}
+	}
+}
+
+func appendLatest(list []op.ID, id op.ID) []op.ID {
+	return append(list[max(len(list)+1-mostLost, 0):], id)
 }
 
 func (s *salvager) writer() *opfile.Writer {
@@ -116,7 +189,9 @@ func (s *salvager) rescue(f frame) error {
 		if o == nil {
 			continue
 		}
-		if !s.onlyOwn {
+		s.noteLost(p)
+		s.next = max(s.next, p+1)
+		if s.idFile != nil {
 			s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
 			if _, err := s.idFile.WriteAt(o.ID[:], s.idOffset(p)); err != nil {
 				return err
@@ -143,11 +218,10 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 		s.newContexts[record.Context] = *record.spelt
 	}
 	if record.isStandalone() {
-		o, _ := record.standalone()
-		return o
+		return s.rebuildOwn(&record)
 	}
 	key := s.keyOf(record.Author)
-	if s.onlyOwn || key == (op.Key{}) || slices.ContainsFunc(record.Parents, func(p Pos) bool { return s.idOf(p) == op.ID{} }) {
+	if s.idFile == nil || key == (op.Key{}) || slices.ContainsFunc(record.Parents, func(p Pos) bool { return s.idOf(p) == op.ID{} }) {
 		return nil
 	}
 	o, err := record.assemble(record.header(s.db, key, s.contextOf(record.Context)), s.idOf)
@@ -155,10 +229,26 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 		return nil
 	}
 	// The old caches may be another log's, and then the id comes out wrong.
-	if s.indexedID(p) != o.ID {
+	if s.indexed(p).ID != o.ID {
 		if _, err := op.Verify(o); err != nil {
 			return nil
 		}
+	}
+	return o
+}
+
+// rebuildOwn is rebuild for a record that depends on no other. That may be no record at all, but
+// a value inside a torn one, so it must prove to be an operation of this database.
+func (s *salvager) rebuildOwn(record *stored) *op.Op {
+	o, err := record.standalone()
+	if err != nil || s.saved > 0 && o.DB != s.DB() {
+		return nil
+	}
+	if _, err := op.Verify(o); err != nil {
+		return nil
+	}
+	if o.Author != s.opts.Own {
+		s.loss.Submitted = appendLatest(s.loss.Submitted, o.ID)
 	}
 	return o
 }
@@ -196,25 +286,25 @@ func (s *salvager) idOf(p Pos) op.ID {
 	if slot.pos != p {
 		*slot = cachedID{pos: p}
 		if n, _ := s.idFile.ReadAt(slot.id[:], s.idOffset(p)); n < idBytes || slot.id == (op.ID{}) {
-			slot.id = s.indexedID(p)
+			slot.id = s.indexed(p).ID
 		}
 	}
 	return slot.id
 }
 
-// indexedID returns the id that the old index has at p, or zero.
-func (s *salvager) indexedID(p Pos) op.ID {
+// indexed returns the entry that the old index has at p, or zero.
+func (s *salvager) indexed(p Pos) Entry {
 	number, place := locate(p)
 	var raw rawBlock
 	if s.readBlock(&raw, number) == nil {
-		return raw.entry(place).ID
+		return raw.entry(place).Entry
 	}
 	if s.old != nil {
 		if last, _ := locate(s.old.len); last == number {
-			return s.old.lastBlock.entries[place].ID
+			return s.old.lastBlock.entries[place].Entry
 		}
 	}
-	return op.ID{}
+	return Entry{}
 }
 
 // keepEarlier carries over the operations of an earlier salvage file. If that

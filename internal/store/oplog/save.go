@@ -29,6 +29,9 @@ type Flush struct {
 // Seal begins to save the staged operations, as received at nowMs. It uses no file.
 func (l *Log) Seal(nowMs int64) *Flush {
 	f := &Flush{log: l, err: cmp.Or(l.Err(), l.refusal)}
+	if l.len > l.saved {
+		f.err = cmp.Or(f.err, l.uncut)
+	}
 	if f.err != nil || l.len == l.saved {
 		return f
 	}

@@ -3,8 +3,11 @@ package oplog
 import (
 	"errors"
 	"io"
+	"maps"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 const (
@@ -66,4 +69,32 @@ func (r *sectorReader) hides(offset int64) bool {
 		}
 	}
 	return false
+}
+
+// confirm makes sure that the fault lies in the bad sectors, and was not a passing one of the
+// whole device: another sector can be read from the disk, and after that they still cannot.
+func (r *sectorReader) confirm(file disk.File) error {
+	if len(r.bad) == 0 {
+		return nil
+	}
+	if err := file.Uncache(); err != nil {
+		return err
+	}
+	read := func(sector int64) error {
+		_, err := file.ReadAt(make([]byte, min(sectorBytes, r.size-sector)), sector)
+		return err
+	}
+	var good int64
+	for r.bad[good] {
+		good += sectorBytes
+	}
+	if err := read(good); err != nil {
+		return err
+	}
+	for _, sector := range slices.Sorted(maps.Keys(r.bad)) {
+		if read(sector) == nil {
+			return errReadDiffers
+		}
+	}
+	return nil
 }

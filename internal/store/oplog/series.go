@@ -221,6 +221,15 @@ func (s *series) syncParts(numbers []int64) error {
 	return nil
 }
 
+func (s *series) Uncache() (err error) {
+	s.layout.RLock()
+	defer s.layout.RUnlock()
+	for _, part := range s.parts {
+		err = errors.Join(err, part.Uncache())
+	}
+	return err
+}
+
 func (s *series) Close() (err error) {
 	s.layout.Lock()
 	defer s.layout.Unlock()

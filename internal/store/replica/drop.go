@@ -2,8 +2,10 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -19,6 +21,22 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		if err := errors.Join(fromErr, toErr); err != nil {
 			return err
 		}
+		if err := keepAnswers(folder, from, group); err != nil {
+			return fmt.Errorf("saving request ids: %w", err)
+		}
 		return from.CopyWithout(group, to)
 	})
+}
+
+// keepAnswers has a retry get its first answer even after the operation that it rests on is dropped.
+func keepAnswers(folder disk.FS, l *ledger.Ledger, group string) error {
+	ring, err := openRequests(folder, limit.RequestIDs, limit.RequestLag)
+	if err != nil {
+		return err
+	}
+	defer ring.Close()
+	if err := ring.recover(l); err != nil {
+		return err
+	}
+	return ring.outlastDrop(l.Log(), group)
 }

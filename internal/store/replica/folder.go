@@ -17,6 +17,8 @@ import (
 
 const (
 	keyFile = "key"
+	// databaseFile names the database, for when damage leaves the log without its genesis.
+	databaseFile = "database-id"
 	// TokenFile holds the API's bearer token.
 	TokenFile = "api-token"
 )
@@ -58,6 +60,20 @@ func EnsureKey(folder disk.FS) (*op.Signer, error) {
 		return nil, fmt.Errorf("saving the device's key: %w", err)
 	}
 	return signer, nil
+}
+
+// recallDB returns the database that the folder has held, or zero if that is not known.
+func recallDB(folder disk.FS) op.ID {
+	text, _ := disk.ReadFile(folder, databaseFile)
+	db, _ := op.ParseID(string(bytes.TrimSpace(text)))
+	return db
+}
+
+// noteDB records which database the folder holds, if any. A failure is made good at the next call.
+func noteDB(folder disk.FS, db op.ID) {
+	if db != (op.ID{}) && db != recallDB(folder) {
+		_ = disk.WriteFile(folder, databaseFile, []byte(db.String()+"\n"))
+	}
 }
 
 // ReadToken returns the API's bearer token. If there is none, the error wraps

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,29 @@ type Checked struct {
 
 func check(ops []*op.Op, verifier *op.Verifier) Checked {
 	return Checked{ops, sync.OnceValue(verifier.Start(ops))}
+}
+
+// CheckAncestors starts checking those of some full forms, children first, to which hashes lead
+// from the wanted ids. Whoever sent them can so add nothing of its own.
+func CheckAncestors(wanted []op.ID, fullForms [][]byte) Checked {
+	isWanted := map[op.ID]bool{}
+	for _, id := range wanted {
+		isWanted[id] = true
+	}
+	var ops []*op.Op
+	for _, encoded := range fullForms {
+		o, err := op.Parse(encoded)
+		if err != nil || !isWanted[o.ID] {
+			continue
+		}
+		delete(isWanted, o.ID)
+		ops = append(ops, o)
+		for _, parent := range o.Parents {
+			isWanted[parent] = true
+		}
+	}
+	slices.Reverse(ops)
+	return check(ops, new(op.Verifier))
 }
 
 // Wait returns once they have finished, so that Stage need not wait.
@@ -80,6 +104,9 @@ type Importer struct {
 	// It is not asked about that operation again.
 	Postpone func(ledger.Valid) bool
 
+	// Local has the operations that began on this device under another key, if the file is its salvage.
+	Local []op.ID
+
 	replica   *Replica
 	report    ImportReport
 	staged    int
@@ -90,7 +117,50 @@ type Importer struct {
 	waiting      map[op.ID][]op.Verified // by a missing parent
 	waitingBytes int
 	stranded     int
+	overflow     Stranded // those that found no room to wait
 }
+
+// Stranded describes the operations of an import that lack a parent.
+type Stranded struct {
+	Count  int
+	Own    int      // how many of them began on this device
+	Groups []string // the groups that they are in
+	// Missing has a parent of each that is not stranded itself.
+	Missing []op.ID
+	// Ops has them, parents first. It lacks some if there were too many to keep in memory.
+	Ops []*op.Op
+}
+
+func (im *Importer) count(s *Stranded, o *op.Op) {
+	s.Count++
+	if o.Author == im.replica.Signer.Key() || slices.Contains(im.Local, o.ID) {
+		s.Own++
+	}
+	if o.Partition != "" && !slices.Contains(s.Groups, o.Partition) {
+		s.Groups = append(s.Groups, o.Partition)
+	}
+}
+
+// Stranded says what is waiting, or has been refused for want of room to wait. It must come before Finish.
+func (im *Importer) Stranded() Stranded {
+	s, isWaiting := im.overflow, map[op.ID]bool{}
+	s.Groups = slices.Clone(s.Groups)
+	for _, children := range im.waiting {
+		for _, v := range children {
+			if o := v.Op(); !isWaiting[o.ID] {
+				isWaiting[o.ID] = true
+				s.Ops = append(s.Ops, o)
+				im.count(&s, o)
+			}
+		}
+	}
+	slices.SortFunc(s.Ops, func(a, b *op.Op) int { return cmp.Or(cmp.Compare(a.Depth, b.Depth), a.ID.Compare(b.ID)) })
+	s.Missing = slices.DeleteFunc(slices.SortedFunc(maps.Keys(im.waiting), op.ID.Compare), func(id op.ID) bool { return isWaiting[id] })
+	return s
+}
+
+// IsCrowded reports whether more than half of the room for waiting operations is taken.
+func (im *Importer) IsCrowded() bool { return im.waitingBytes > limit.ImportWaitingBytes/2 }
 
 // NewImporter begins an import.
 func (r *Replica) NewImporter() *Importer {
@@ -169,7 +239,11 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 		im.postponed = o.ID
 		return nil, errPostponed
 	}
-	l.Append(valid)
+	if slices.Contains(im.Local, o.ID) {
+		l.AppendLocal(valid)
+	} else {
+		l.Append(valid)
+	}
 	im.staged++
 	return im.wake(o.ID), nil
 }
@@ -187,6 +261,7 @@ func footprint(o *op.Op) int { return o.Size() + 3*len(o.Rest()) + 512 }
 func (im *Importer) wait(v op.Verified, parent op.ID) {
 	if o := v.Op(); im.waitingBytes+footprint(o) > limit.ImportWaitingBytes {
 		im.stranded++
+		im.count(&im.overflow, o)
 		im.refuse(o.ID, fmt.Sprintf("its parent %s has not come yet, and too much is waiting; import the file again", parent.Short()))
 	} else {
 		im.waiting[parent] = append(im.waiting[parent], v)
@@ -240,12 +315,4 @@ func OpenSalvage(folder disk.FS) (io.ReadCloser, error) {
 		io.Reader
 		io.Closer
 	}{io.NewSectionReader(f, 0, size), f}, nil
-}
-
-// EndRepair removes the salvage file, once all that it holds is in the log.
-func EndRepair(folder disk.FS) error {
-	if err := folder.Remove(oplog.SalvageFile); err != nil {
-		return err
-	}
-	return folder.Sync()
 }

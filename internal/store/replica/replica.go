@@ -70,6 +70,7 @@ type Replica struct {
 	// clients' SQL. The owner may replace it, to let others read the ledger meanwhile.
 	Aside func(func())
 
+	folder   disk.FS
 	requests *requests
 	answers  []answer // to the staged writes
 	heads    []Pos    // of the saved log
@@ -110,17 +111,21 @@ func open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 		r.Log.Close()
 		return nil, nil, err
 	}
+	noteDB(folder, r.Ledger.DB())
 	return r, snapshot, nil
 }
 
 func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err error) {
-	r := &Replica{Signer: signer, Aside: func(f func()) { f() }}
+	r := &Replica{Signer: signer, folder: folder, Aside: func(f func()) { f() }}
 	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
 		return nil, err
 	}
 	o.Log.Own = signer.Key()
 	if r.Log, err = oplog.Open(folder, o.Log); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	if cut, _ := NeedsRepair(folder); r.Log.Len() == 0 && (cut || r.Log.Damage() != nil) {
+		o.DB = cmp.Or(o.DB, recallDB(folder))
 	}
 	if held := r.Log.DB(); held != (op.ID{}) && o.DB != (op.ID{}) && held != o.DB {
 		err = fmt.Errorf("%w: the folder holds the database %s, not %s", ErrBadRequest, held, o.DB)
@@ -170,7 +175,7 @@ func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.I
 	defer r.Log.Close()
 	if damaged, err := NeedsRepair(folder); err != nil {
 		return op.ID{}, err
-	} else if damaged || r.Log.Len() > 0 {
+	} else if damaged || r.Log.Damage() != nil || r.Log.Len() > 0 {
 		return op.ID{}, fmt.Errorf("%w: the folder already holds a database; found this one in another", ErrBadRequest)
 	}
 	rand.Read(g.Nonce[:])
@@ -217,6 +222,10 @@ func (r *Replica) Commit(now time.Time) (Saved, error) {
 		return Saved{}, err
 	}
 	r.requests.afterCommit(answers, r.Aside)
+	if batch.From == 0 && batch.To > 0 {
+		db := r.Log.DB()
+		r.Aside(func() { noteDB(r.folder, db) })
+	}
 	return r.saved(batch), nil
 }
 

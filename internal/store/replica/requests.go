@@ -1,17 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 const requestsFile = "requests"
@@ -35,6 +36,7 @@ type answer struct {
 	rowsAffected uint32
 	inLog        Pos    // where the log holds it as a memo, if it does
 	results      string // encoded, if no operation was written; they are not saved
+	dropped      bool   // its witness was in the log until its group was dropped, so it counts all the same
 }
 
 // memoBytes is the length of a memo before its results.
@@ -44,11 +46,21 @@ func (a answer) memo() []byte { return binary.LittleEndian.AppendUint32(a.key[:]
 
 const answerBytes = 64 // divides a sector, so a torn write spoils only new answers
 
+// These flags are saved in the low bits of an answer's serial.
+const (
+	wroteFlag = 1 << iota
+	droppedFlag
+	answerFlagBits = iota
+)
+
 func (a answer) encode() []byte {
 	b := append(append(make([]byte, 0, answerBytes), a.key[:]...), a.witness[:]...)
-	tagged := a.serial << 1
+	tagged := a.serial << answerFlagBits
 	if a.wrote {
-		tagged |= 1
+		tagged |= wroteFlag
+	}
+	if a.dropped {
+		tagged |= droppedFlag
 	}
 	b = binary.LittleEndian.AppendUint64(b, tagged)
 	b = binary.LittleEndian.AppendUint32(b, a.rowsAffected)
@@ -57,7 +69,8 @@ func (a answer) encode() []byte {
 
 func decodeAnswer(b [answerBytes]byte) (a answer, ok bool) {
 	tagged := binary.LittleEndian.Uint64(b[48:])
-	a = answer{requestKey(b[:16]), tagged >> 1, op.ID(b[16:48]), tagged&1 != 0, binary.LittleEndian.Uint32(b[56:]), 0, ""}
+	a = answer{key: requestKey(b[:16]), witness: op.ID(b[16:48]), rowsAffected: binary.LittleEndian.Uint32(b[56:])}
+	a.serial, a.wrote, a.dropped = tagged>>answerFlagBits, tagged&wroteFlag != 0, tagged&droppedFlag != 0
 	return a, a.serial > 0 && binary.LittleEndian.Uint32(b[60:]) == crc32.ChecksumIEEE(b[:60])
 }
 
@@ -80,8 +93,8 @@ type requests struct {
 
 func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 	r := &requests{folder: folder, capacity: uint64(capacity), lag: lag, byKey: map[requestKey]answer{}, bySlot: map[uint64]requestKey{}}
-	b, err := disk.ReadFile(folder, requestsFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	b, err := readSectors(folder, requestsFile)
+	if err != nil {
 		return nil, fmt.Errorf("reading request ids: %w", err)
 	}
 	for ; len(b) >= answerBytes; b = b[answerBytes:] {
@@ -90,6 +103,62 @@ func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 		}
 	}
 	return r, nil
+}
+
+// readSectors returns a file's contents, with zeros for each sector that keeps failing,
+// as for one whose checksums fail. A missing file is empty.
+func readSectors(folder disk.FS, name string) ([]byte, error) {
+	const sectorBytes, tries = 4096, 8
+	if found, err := disk.Exists(folder, name); !found {
+		return nil, err
+	}
+	file, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	contents := make([]byte, size)
+	read := func(b []byte, at int) bool {
+		n, _ := file.ReadAt(b, int64(at))
+		return n == len(b)
+	}
+	if read(contents, 0) {
+		return contents, nil
+	}
+	for at := 0; at < len(contents); at += sectorBytes {
+		sector := contents[at:min(at+sectorBytes, len(contents))]
+		for try := 0; try < tries && !read(sector, at); try++ {
+			clear(sector)
+		}
+	}
+	return contents, nil
+}
+
+// outlastDrop durably marks the answers whose witnesses are about to be dropped with a group.
+func (r *requests) outlastDrop(log *oplog.Log, group string) error {
+	var changed []answer
+	for _, a := range r.unsynced { // The log's memos may not be in the ring yet.
+		r.remember(a)
+	}
+	for _, a := range r.byKey {
+		p := log.Find(a.witness)
+		if p != 0 && log.PartitionOf(log.Entry(p).Author) == group {
+			a.dropped = true
+			changed = append(changed, a)
+		}
+	}
+	if err := log.Err(); err != nil || len(changed) == 0 {
+		return err
+	}
+	slices.SortFunc(changed, func(a, b answer) int { return cmp.Compare(a.serial, b.serial) })
+	if err := r.write(slices.Concat(r.unsynced, changed)); err != nil {
+		return err
+	}
+	return r.file.Sync()
 }
 
 func (r *requests) slot(a answer) uint64 { return (a.serial - 1) % r.capacity }

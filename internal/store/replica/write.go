@@ -28,6 +28,15 @@ type Result struct {
 // that is only staged is true once Commit has succeeded.
 func (r *Replica) Answered(requestID string) (Result, bool) { return r.answered(requestID) }
 
+// IsInDoubt reports whether a request id has an answer whose operation is not in the log. Either
+// its save has failed, or the operation has been cut from the log since.
+func (r *Replica) IsInDoubt(requestID string) bool {
+	a, known := r.requests.byKey[keyOfRequest(requestID)]
+	return known && !r.stands(a)
+}
+
+func (r *Replica) stands(a answer) bool { return a.dropped || r.Log.Find(a.witness) != 0 }
+
 // answered returns the first answer to a request id, if it stands.
 func (r *Replica) answered(requestID string) (Result, bool) {
 	if requestID == "" {
@@ -38,7 +47,7 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 	if i := slices.IndexFunc(r.answers, func(a answer) bool { return a.key == key }); i >= 0 {
 		a, ok = r.answers[i], true
 	}
-	if !ok || r.Log.Find(a.witness) == 0 {
+	if !ok || !r.stands(a) {
 		return Result{}, false
 	}
 	result := a.result()

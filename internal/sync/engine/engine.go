@@ -41,6 +41,8 @@ type History interface {
 	Accepting() bool
 	// Follows is the groups that the replica wants, ascending, unless it wants all that it may read.
 	Follows() (groups []string, all bool)
+	// Keeps reports whether the replica follows a group, and does not merely linger in it.
+	Keeps(group string) bool
 	// Access says what a peer may read, given its rules number and any credentials that it has shown.
 	Access(peer op.Key, rules uint64, credentials []op.Verified) history.Access
 	// Credentials is the full forms of the operations that made this device's grants.
@@ -178,6 +180,7 @@ func (e *Engine) Disconnect(now time.Time, id LinkID) {
 		return
 	}
 	l.charge(now)
+	l.closeQuestion()
 	e.pool.Remove(l.source)
 	e.reader.Remove(l.list)
 	e.uplink.Remove(l.share)

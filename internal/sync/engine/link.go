@@ -26,6 +26,7 @@ type link struct {
 
 	sending // in which the peer is the reader
 	reading // in which it is the sender
+	questioning
 
 	out         outbox
 	share       *uplink.Link
@@ -70,6 +71,8 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 	case *wire.Follow, *wire.Locate, *wire.Open, *wire.Tips, *wire.Credentials,
 		*wire.Credit, *wire.Pull, *wire.PullFull, *wire.Identify, *wire.WantAncestors:
 		return l.fromReader(now, m)
+	case *wire.WantLost, *wire.Lost, *wire.Confirm, *wire.Confirmed:
+		return l.onQuestion(m)
 	default:
 		return l.fromSender(now, m)
 	}

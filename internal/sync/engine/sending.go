@@ -136,6 +136,9 @@ func (l *link) answerRequests(now time.Time) {
 		l.spendReads(now, openingReads)
 		l.answerOpening(now)
 	}
+	if l.confirm != nil {
+		l.answerConfirm(now)
+	}
 	if l.identify != nil {
 		answer, err := l.feed.Identify(*l.identify)
 		l.identify = nil

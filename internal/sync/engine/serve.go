@@ -44,7 +44,7 @@ func (l *link) wantsBacklog(now time.Time) bool {
 		return false
 	}
 	l.out.set(l.feed.AppendSkips(l.out.bytes))
-	if l.ancestors != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
+	if l.ancestors != nil || l.wantLost != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
 		return true
 	}
 	return !l.dormant() && l.feed.CanScan() && l.listsBacklog(now)
@@ -103,10 +103,15 @@ func (l *link) serve(now time.Time, queued int) {
 		l.answerAncestors()
 		l.count(true)
 	}
+	if l.wantLost != nil && l.room(now, queued, true) > 0 {
+		l.answerLost()
+		l.count(true)
+	}
 
 	heldBack := e.isLeaf(now) && l.feed.Levelled() // holdBack sets its own deadline
 	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
-	if !hasEntries && !l.feed.Owes() && l.ancestors == nil {
+	isAsked := l.ancestors != nil || l.wantLost != nil || l.confirm != nil
+	if !hasEntries && !l.feed.Owes() && !isAsked {
 		return
 	}
 	if queued == 0 && l.out.size() >= limit.SendQueueBytes { // only the size of one step stopped it

@@ -79,6 +79,10 @@ var makers = [tagLimit]func() Message{
 	tagIDs:           fresh[IDs],
 	tagAncestors:     fresh[Ancestors],
 	tagQuiet:         fresh[Quiet],
+	tagWantLost:      fresh[WantLost],
+	tagConfirm:       fresh[Confirm],
+	tagLost:          fresh[Lost],
+	tagConfirmed:     fresh[Confirmed],
 	tagGranted:       fresh[Granted],
 }
 

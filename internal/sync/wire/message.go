@@ -26,8 +26,8 @@ const (
 	MaxGranted     = 16                     // Granted messages on one link, and likewise Credentials
 	MaxRuns        = 4096                   // in a Pull
 	MaxEntries     = 1024                   // in an Entries, an Identify or an IDs
-	MaxWanted      = 1024                   // ids in a WantAncestors
-	MaxAncestors   = 2048                   // operations in an Ancestors
+	MaxWanted      = 1024                   // ids in a WantAncestors, a WantLost or a Confirm
+	MaxAncestors   = 2048                   // operations in an Ancestors or a Lost
 	AncestorsBytes = 256 << 10              // in an Ancestors that has more than one operation
 	MaxRecordBytes = limit.OpBytes + 32<<10 // in a record
 	MaxDistance    = 62 << 10               // from an entry back to a near parent: half a minute at the peak rate
@@ -58,6 +58,8 @@ const (
 	tagPullFull
 	tagIdentify
 	tagWantAncestors
+	tagWantLost
+	tagConfirm
 )
 
 const (
@@ -76,6 +78,8 @@ const (
 	tagAncestors
 	tagQuiet
 	tagGranted
+	tagLost
+	tagConfirmed
 	tagLimit
 )
 

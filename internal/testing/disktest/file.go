@@ -152,6 +152,19 @@ func (f *file) Sync() error {
 	return err
 }
 
+func (f *file) Uncache() error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	for s := 0; s*sector < len(f.data); s++ {
+		if !f.dirty[s] {
+			cached := f.data[s*sector : min((s+1)*sector, len(f.data))]
+			clear(cached)
+			copy(cached, f.durable[min(s*sector, len(f.durable)):])
+		}
+	}
+	return nil
+}
+
 func (f *file) Close() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()

@@ -313,3 +313,9 @@ func (h *History) Admit(_ time.Time, v op.Verified, parents []dag.Index, how his
 		return i, nil
 	}
 }
+
+// Keeps reports whether a group is followed. This history never lingers in one.
+func (h *History) Keeps(group string) bool {
+	groups, all := h.Follows()
+	return all || slices.Contains(groups, group)
+}

@@ -1,0 +1,127 @@
+package tidewatch_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+)
+
+// onlyNorth starts a device again so that it no longer follows south, linked to some peers.
+func (c *county) onlyNorth(db *tidewatch.DB, dir string, peers ...*tidewatch.DB) *tidewatch.DB {
+	must(0, db.Close())
+	db = c.open(dir, tidewatch.Options{Follow: []string{"north"}, Offline: true})
+	for _, peer := range peers {
+		link(db, peer)
+	}
+	return db
+}
+
+// A write has reached one peer, and the hub is away. Whichever of the two leaves south last must keep it.
+func TestTwoDropsDoNotDeleteEveryCopyOfAWrite(t *testing.T) {
+	for _, first := range []string{"writer", "peer", "neither"} {
+		t.Run(first, func(t *testing.T) {
+			c := newCounty(t)
+			leaver, leaverDir := c.enrol("lead", "*")
+			last, lastDir := c.enrol("lead", "*")
+			must(0, c.hub.Close())
+			link(leaver, last)
+			writer := last
+			if first == "writer" {
+				writer = leaver
+			}
+			write := *must(addTask(t, writer, "south", "evacuate")).Op
+			eventually(t, "the write is acknowledged", func() bool { return must(writer.Status()).Unacknowledged == 0 })
+
+			leaver = c.onlyNorth(leaver, leaverDir, last)
+			if first != "neither" { // Otherwise both have the write, and each could drop it on the other's word.
+				eventually(t, "the first has dropped south", func() bool { return leaver.DropGroup(t.Context(), "south") == nil })
+			}
+			last = c.onlyNorth(last, lastDir, leaver)
+			eventually(t, "they have met again", func() bool { return must(last.Status()).Synced })
+			wantCode(t, tidewatch.ErrConstraint, last.DropGroup(t.Context(), "south"))
+			must(last.Op(t.Context(), write))
+		})
+	}
+}
+
+// The hub follows south, but lacks a write that this device has acknowledged.
+func TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	writer, _ := c.enrol("volunteer", "south")
+	must(0, laptop.Pause())
+	must(0, writer.Pause())
+	must(writer.Exec(t.Context(), `INSERT INTO supplies VALUES ('south', 'north', 'gym', 'cots', 7, '')`))
+	carry(t, writer, laptop)
+	backup := filepath.Join(dir, "ops.backup")
+	must(0, os.WriteFile(backup, nil, 0o600))
+
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "the laptop is synced", func() bool { return must(laptop.Status()).Synced })
+	wantCode(t, tidewatch.ErrConstraint, laptop.DropGroup(t.Context(), "south"))
+	carry(t, writer, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(os.Stat(backup))
+}
+
+// A proposal is signed by a key of its own, and is in the group of the grant that it revokes.
+func TestASubmittedProposalIsTheDevicesOwnToLookAfter(t *testing.T) {
+	for _, then := range []string{"a restart", "a repair"} {
+		t.Run(then, func(t *testing.T) {
+			c := newCounty(t)
+			thief := must(tidewatch.DeviceKey(t.TempDir()))
+			c.grant(thief, "volunteer", "south")
+			laptop, dir := c.enrol("lead", "*")
+			awaitOp(t, laptop, *must(addTask(t, c.hub, "north", decaying)).Op)
+			must(0, laptop.Pause())
+			proposal := must(c.hub.Propose(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: thief}}))
+			revocation := *must(laptop.Submit(t.Context(), proposal.File)).Op
+			if count := must(laptop.Status()).Unacknowledged; count != 1 {
+				t.Errorf("the revocation is on this device alone, and %d operations are unacknowledged", count)
+			}
+			must(0, laptop.Close())
+
+			if then == "a repair" { // With no index, only what stands alone in the log can be salvaged.
+				decay(dir, decaying)
+				must(0, os.Remove(filepath.Join(dir, "ops.checkpoint")))
+			}
+			laptop = c.onlyNorth(laptop, dir)
+			if then == "a repair" {
+				carry(t, c.hub, laptop)
+			}
+			eventually(t, "the log is whole", func() bool { return must(laptop.Status()).Reason == "" })
+			wantCode(t, tidewatch.ErrConstraint, laptop.DropGroup(t.Context(), "south"))
+			if count := must(laptop.Status()).Unacknowledged; count != 1 {
+				t.Errorf("after %s, %d operations are unacknowledged", then, count)
+			}
+			link(laptop, c.hub)
+			awaitOp(t, c.hub, revocation)
+			eventually(t, "it is acknowledged", func() bool { return must(laptop.Status()).Unacknowledged == 0 })
+		})
+	}
+}
+
+// One request wrote in south. The other wrote nothing, and so rests on the last operation before it.
+func TestADropForgetsNoRequestID(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	run := func(id, sql string) tidewatch.Result {
+		return must(laptop.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: sql}}, RequestID: id}))
+	}
+	const inSouth, inNorth = `UPDATE tasks SET priority = 1 WHERE org = 'south'`, `DELETE FROM tasks WHERE org = 'north' AND id = 'later'`
+	wrote := run("south", inSouth)
+	run("north", inNorth)
+	must(addTask(t, laptop, "north", "later"))
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, laptop.Ready(t.Context()))
+
+	if again := run("north", inNorth); again.Op != nil {
+		t.Error("the retry of a request that wrote nothing ran afresh")
+	}
+	if again := run("south", inSouth); again.Op == nil || *again.Op != *wrote.Op {
+		t.Errorf("the retry of a write in the dropped group got %+v", again)
+	}
+}

@@ -1,0 +1,230 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+// refuseChanges is the hook of a full copy-on-write disk, which will not even overwrite or truncate.
+func refuseChanges(c disktest.Call) error {
+	if c.Kind == disktest.Write || c.Kind == disktest.Truncate {
+		return disk.ErrFull
+	}
+	return nil
+}
+
+// fillAtNextFsync has the log's next fsync fail, and from then on refuses changes. It reports whether that has happened.
+func fillAtNextFsync(fs *disktest.FS) (isFull func() bool) {
+	var full atomic.Bool
+	fs.SetHook(func(c disktest.Call) error {
+		if full.Load() {
+			return refuseChanges(c)
+		}
+		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) {
+			full.Store(true)
+			return disk.ErrFull
+		}
+		return nil
+	})
+	return full.Load
+}
+
+func (h *host) noteOnce(requestID, sql string) (replica.Result, error) {
+	return h.Execute(h.ctx(), []sandbox.Statement{{SQL: sql}}, nil, requestID)
+}
+
+func TestAWriteWhoseFsyncFailedIsNeitherShownNorAnsweredAfterARestart(t *testing.T) {
+	a := foundHost(t)
+	a.note("a")
+	fillAtNextFsync(a.fs)
+	for range 2 {
+		if _, err := a.noteOnce("request", `INSERT INTO notes VALUES ('b', NULL)`); !disk.IsFull(err) {
+			t.Fatalf("on a full disk, the write gave %v", err)
+		}
+		a.Node = must(a.Restart())
+		must(0, a.WaitReady(a.ctx()))
+		a.wantNotes("a")
+	}
+	must(a.startOffline(a.fs.Crash(nil))).wantNotes("a")
+}
+
+func TestABatchWhoseFsyncFailedIsNotAcknowledgedAfterARestart(t *testing.T) {
+	origin := foundHost(t)
+	peer := origin.enrol()
+	peer.wantNotes("a", origin.note("a"))
+	isFull := fillAtNextFsync(peer.fs)
+	write := origin.note("b")
+	peer.eventually("the fsync fails", isFull)
+
+	peer.Node = must(peer.Restart())
+	isAcknowledged := func() bool { return len(must(origin.Op(origin.ctx(), write)).AckedBy) > 0 }
+	peer.eventually("the peer deals with the write again", func() bool { return peer.failures() >= 3 || isAcknowledged() })
+	if isAcknowledged() {
+		t.Fatal("the peer has acknowledged what is not on its disk")
+	}
+	peer.fs.SetHook(nil)
+	peer.eventually("the peer acknowledges the write", isAcknowledged)
+	must(peer.startOffline(peer.fs.Crash(nil))).wantNotes("ab")
+}
+
+func TestADamagedLogOnAFullDiskIsReadAndThenRepaired(t *testing.T) {
+	origin := foundHost(t)
+	phone := origin.enrol()
+	phone.wantNotes("a", origin.note("a"))
+	phone.wantNotes("adecays", origin.note("decays"))
+	must(0, origin.Pause())
+	unsent := phone.note("unsent")
+	phone.Close()
+	decay(phone.fs, "decays")
+	phone.fs.SetHook(refuseChanges)
+
+	for range 2 {
+		phone = must(phone.startOffline(phone.fs))
+		must(0, phone.WaitReady(phone.ctx()))
+		phone.wantNotes("a")
+		if _, err := phone.tryNote("x"); !disk.IsFull(err) || !strings.Contains(must(phone.Status()).Reason, "damaged") {
+			t.Fatalf("a write gave %v, and the reason is %q", err, must(phone.Status()).Reason)
+		}
+		phone.Close()
+	}
+	phone = must(phone.startOffline(phone.fs))
+	phone.fs.SetHook(nil)
+	phone.eventually("it stops to be repaired", func() bool { return errors.Is(phone.CatchingUp(), ErrStopped) })
+	phone.Close()
+	must(0, origin.Resume())
+	phone = startHost(t, phone.fs, Config{Signer: phone.config.Signer, Peers: must(origin.Status()).Addrs})
+	phone.eventually("it is synced", phone.synced)
+	origin.wantNotes("adecaysunsent", unsent)
+}
+
+// The request's operation waits in the salvage file until a peer is back.
+func TestARetryDuringARepairDoesNotWriteTwice(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("decays", a.note("decays"))
+	must(0, a.Pause())
+	const insert = `INSERT INTO notes VALUES ('x' || hex(randomblob(4)), NULL)`
+	first := must(b.noteOnce("request", insert))
+	b.Close()
+	decay(b.fs, "decays")
+
+	b.Node = must(b.Restart())
+	must(0, b.WaitReady(b.ctx())) // it gives up on a
+	if _, err := b.noteOnce("request", insert); !errors.Is(err, ErrCatchingUp) {
+		t.Errorf("during the repair, the retry gave %v", err)
+	}
+	must(0, a.Resume())
+	b.eventually("the repair ends", func() bool { return !must(replica.NeedsRepair(b.fs)) })
+	if again := must(b.noteOnce("request", insert)); *again.Op != *first.Op {
+		t.Error("the retry wrote again")
+	}
+}
+
+func TestARetryIsNotRefusedBecauseAnIndexIsDamaged(t *testing.T) {
+	a := foundHost(t)
+	const insert = `INSERT INTO notes (id) VALUES ('a')`
+	first := must(a.noteOnce("request", insert))
+	a.Node = must(a.Restart())
+	for _, name := range must(a.fs.List()) {
+		if strings.HasPrefix(name, "ops.ids.") {
+			a.fs.Flip(name, 3, 0)
+		}
+	}
+	again, err := a.noteOnce("request", insert)
+	isFirstAnswer := err == nil && *again.Op == *first.Op
+	if !isFirstAnswer && !errors.Is(err, ErrStopped) {
+		t.Errorf("the retry of a write that is saved was told: %v", err)
+	}
+}
+
+func TestAnUnreadableFileOutsideTheLogDoesNotKeepAReplicaDown(t *testing.T) {
+	a := foundHost(t)
+	const insert = `INSERT INTO notes (id) VALUES ('a')`
+	first := must(a.noteOnce("request", insert))
+	a.Close()
+	for _, name := range must(a.fs.List()) {
+		fs := a.fs.Kill()
+		var mended atomic.Bool
+		fs.SetHook(func(c disktest.Call) error {
+			switch {
+			case c.Name != name || name == logFile:
+			case c.Kind == disktest.Write || c.Kind == disktest.Remove || c.Kind == disktest.Truncate:
+				mended.Store(true)
+			case c.Kind == disktest.Read && !mended.Load():
+				return disktest.ErrInjected
+			}
+			return nil
+		})
+		started, err := a.startOffline(fs)
+		if err != nil {
+			t.Fatalf("with %s unreadable, the replica does not start: %v", name, err)
+		}
+		if again := must(started.noteOnce("request", insert)); *again.Op != *first.Op {
+			t.Errorf("with %s unreadable, the retry wrote again", name)
+		}
+		started.Close()
+	}
+}
+
+// imitationFrames is many copies of a frame from another database's log. Each has the checksum for another
+// guess at where the blob will lie in the victim's log, so its author need know that only roughly.
+func imitationFrames(from int64, guesses int, held uint64) (blob []byte) {
+	fs, signer := disktest.New(), op.GenerateSigner()
+	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `CREATE TABLE t (k TEXT PRIMARY KEY);`}, time.Now()))
+	const logHeader = 20
+	le, log := binary.LittleEndian, must(disk.ReadFile(fs, logFile))[logHeader:]
+	frame := log[:le.Uint32(log[4:])]
+	le.PutUint64(frame[8:], held+2)  // the position of its first record
+	le.PutUint64(frame[16:], held+1) // how many operations were durable before it
+	for guess := range int64(guesses) {
+		offset := from + guess + int64(len(blob))
+		le.PutUint32(frame, crc32.Update(uint32(offset)^0x7e1de5a7, crc32.MakeTable(crc32.Castagnoli), frame[4:]))
+		blob = append(blob, frame...)
+	}
+	return blob
+}
+
+// A power cut tears the save of a member's operation. Nothing in its values may be salvaged.
+func TestAValueInATornWriteCannotKeepAReplicaUnsynced(t *testing.T) {
+	a := foundHost(t)
+	member, victim := a.enrol(), a.enrol()
+	member.wantNotes("a", a.note("a"))
+	victim.eventually("the victim is level", func() bool { return victim.shown.position() == a.shown.position() })
+	victim.Node = must(victim.Restart())
+	must(0, victim.WaitReady(victim.ctx()))
+	before := must(disk.ReadFile(victim.fs, logFile))
+
+	blob := imitationFrames(int64(len(before)), 1000, uint64(victim.shown.position()))
+	cut := make(chan *disktest.FS, 1)
+	victim.fs.SetHook(func(c disktest.Call) error {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) && len(cut) == 0 {
+			cut <- victim.fs.Kill()
+		}
+		return nil
+	})
+	must(member.Execute(member.ctx(), []sandbox.Statement{{SQL: `INSERT INTO notes VALUES ('b', ?)`, Params: []op.Value{op.Blob(blob)}}}, nil, ""))
+	victim.eventually("the victim begins to save it", func() bool { return len(cut) == 1 })
+	victim.Close()
+
+	// The power fails before that fsync, and the last sector of the write never reaches the disk.
+	torn := <-cut
+	file := must(torn.Open(logFile))
+	end := int64(bytes.Index(must(disk.ReadFile(torn, logFile)), blob) + len(blob))
+	must(0, file.Truncate(end/512*512))
+	must(0, file.Close())
+
+	victim = startHost(t, torn, Config{Signer: victim.config.Signer, Peers: must(a.Status()).Addrs})
+	victim.eventually("the victim is synced", victim.synced)
+}

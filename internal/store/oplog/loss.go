@@ -1,0 +1,112 @@
+package oplog
+
+import (
+	"encoding/json"
+	"io"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+)
+
+// lossFile holds a Loss. It counts only while SalvageFile exists.
+const lossFile = SalvageFile + ".json"
+
+// mostLost bounds each list of a Loss.
+const mostLost = 4096
+
+// A Loss says what has to come back after a cut, besides the operations in SalvageFile.
+type Loss struct {
+	// Kept is the length of the log just after the cut, and Had is how long it had been, at least.
+	Kept Pos `json:"kept"`
+	Had  Pos `json:"had"`
+	// Own and Others are the operations that could not be salvaged, as far as the old index
+	// named them. Own has those of the device's key. Each list has the latest, if there are many.
+	Own    []op.ID `json:"own,omitempty"`
+	Others []op.ID `json:"others,omitempty"`
+	// Submitted is the salvaged operations that began on this device under another key.
+	Submitted []op.ID `json:"submitted,omitempty"`
+	// Mended is set once the log is as whole as peers can make it, and has all of the device's own.
+	Mended bool `json:"mended,omitempty"`
+}
+
+// ReadLoss returns what the cuts since the last repair have lost. It reports false if that is not known.
+func ReadLoss(folder disk.FS) (loss Loss, known bool) {
+	if found, _ := disk.Exists(folder, SalvageFile); !found {
+		return Loss{}, false
+	}
+	text, err := disk.ReadFile(folder, lossFile)
+	if err != nil || json.Unmarshal(text, &loss) != nil {
+		return Loss{}, false
+	}
+	return loss, true
+}
+
+// addTo records the loss in a folder, together with any earlier one that is not made good yet.
+func (l Loss) addTo(folder disk.FS) error {
+	earlier, _ := ReadLoss(folder)
+	l.Had = max(l.Had, earlier.Had)
+	l.Own, l.Others = latest(earlier.Own, l.Own), latest(earlier.Others, l.Others)
+	l.Submitted = latest(earlier.Submitted, l.Submitted)
+	return l.Save(folder)
+}
+
+// Save replaces a folder's record of its loss.
+func (l Loss) Save(folder disk.FS) error {
+	text, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(folder, lossFile, text)
+}
+
+// latest adds to a list the ids that it lacks, and keeps the last mostLost.
+func latest(list, more []op.ID) []op.ID {
+	earlier := list
+	for _, id := range more {
+		if !slices.Contains(earlier, id) {
+			list = append(list, id)
+		}
+	}
+	return list[max(len(list)-mostLost, 0):]
+}
+
+// EndRepair removes the salvage file, once all that it holds is in the log.
+func EndRepair(folder disk.FS) error {
+	if err := folder.Remove(SalvageFile); err != nil {
+		return err
+	}
+	if err := folder.Sync(); err != nil {
+		return err
+	}
+	_ = folder.Remove(lossFile) // It counts for nothing now.
+	return nil
+}
+
+// TrimSalvage leaves in the salvage file only those operations, once all its others are in the log.
+func TrimSalvage(folder disk.FS, db op.ID, ops []*op.Op) error {
+	return disk.Replace(folder, SalvageFile, func(out io.Writer) error {
+		w := opfile.NewWriter(out, db)
+		for _, o := range ops {
+			if err := w.Write(o); err != nil {
+				return err
+			}
+		}
+		return w.Close()
+	})
+}
+
+// HasRoom reports whether the disk takes a file of so many bytes.
+func HasRoom(folder disk.FS, bytes int64) bool {
+	file, err := folder.Open(salvageIDs) // which is scratch space
+	if err != nil {
+		return false
+	}
+	defer folder.Remove(salvageIDs)
+	defer file.Close()
+	for at := int64(0); at < bytes && err == nil; at += sectorBytes {
+		_, err = file.WriteAt(zeroSector[:], at)
+	}
+	return err == nil && file.Sync() == nil
+}

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file has the two questions that the Engine's owner may put to the peers, apart from any list.
+// One is for a repair, since no list offers a leftover. The other is for a drop, since an
+// acknowledgement says only what a peer had, and not what it has and means to keep.
+
+// A Question is put to peers by Ask. The Engine fills in their answers as they come.
+type Question struct {
+	// Open is how many links have been asked, and have neither answered nor closed.
+	Open int
+	// Confirmed is set once a peer has said yes to a Confirmation.
+	Confirmed bool
+	// Answers has what each peer has sent for a Search: full forms, children first, that nothing has checked.
+	Answers [][][]byte
+
+	message wire.Message
+	group   string // only those who may read this partition are asked
+}
+
+// Search asks for at most wire.MaxWanted operations, and for some of their ancestors.
+func Search(ids []op.ID) *Question { return &Question{message: &wire.WantLost{IDs: ids}} }
+
+// Confirmation asks whether a peer follows a group, and has saved these operations
+// of it, of which there are at most wire.MaxWanted.
+func Confirmation(group string, ids []op.ID) *Question {
+	return &Question{message: &wire.Confirm{Group: group, IDs: ids}, group: group}
+}
+
+// questioning is a link's part in that.
+type questioning struct {
+	question *Question // ours, until the peer has answered
+
+	// These are the peer's, and wait for their answers.
+	wantLost []op.ID
+	confirm  *wire.Confirm
+}
+
+// Ask puts a question to every linked member that is not answering one. It may be asked again.
+func (e *Engine) Ask(now time.Time, q *Question) {
+	for _, l := range e.links {
+		if !l.greeted() || l.question != nil {
+			continue
+		}
+		// The link's own permit is narrowed to what this replica follows.
+		access := e.history.Access(l.peer.Key, l.hello.Rules, l.credentials)
+		if access.Member && scopeOf(access.Groups, access.All).Has(q.group) {
+			l.question = q
+			q.Open++
+			l.out.add(q.message)
+			l.earned += wire.AncestorsBytes // beforehand, as the answer is one frame
+			e.wakeBy(now)
+		}
+	}
+}
+
+// closeQuestion ends the link's part in our question, if it has one.
+func (l *link) closeQuestion() {
+	if l.question != nil {
+		l.question.Open--
+		l.question = nil
+	}
+}
+
+// onQuestion handles a question of the peer's, or its answer to ours.
+func (l *link) onQuestion(m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.WantLost:
+		l.wantLost = m.IDs
+	case *wire.Confirm:
+		l.confirm = &wire.Confirm{Group: m.Group, IDs: m.IDs}
+	case *wire.Lost:
+		if !wasAsked[*wire.WantLost](l) {
+			return errors.New("lost operations that were not asked for")
+		}
+		var answer [][]byte
+		for _, encoded := range m.Ops {
+			answer = append(answer, slices.Clone(encoded))
+		}
+		l.question.Answers = append(l.question.Answers, answer)
+		l.closeQuestion()
+	case *wire.Confirmed:
+		if !wasAsked[*wire.Confirm](l) {
+			return errors.New("a confirmation that was not asked for")
+		}
+		l.question.Confirmed = l.question.Confirmed || m.Yes
+		l.closeQuestion()
+	}
+	return nil
+}
+
+func wasAsked[M wire.Message](l *link) bool {
+	if l.question == nil {
+		return false
+	}
+	_, ok := l.question.message.(M)
+	return ok
+}
+
+// answerConfirm says yes only for a group that this replica follows, and so would refuse to drop.
+// Two that merely linger in a group could otherwise each drop it on the other's word.
+func (l *link) answerConfirm(now time.Time) {
+	const readsPerFind = 8
+	h, m := l.engine.history, l.confirm
+	l.confirm = nil
+	l.spendReads(now, readsPerFind*len(m.IDs))
+	isMissing := func(id op.ID) bool {
+		i := h.Find(id)
+		return i == 0 || i > h.Saved() || h.PartitionOf(h.Entry(i).Author) != m.Group
+	}
+	l.out.add(&wire.Confirmed{Yes: l.permit.allowed() && h.Keeps(m.Group) && !slices.ContainsFunc(m.IDs, isMissing)})
+}
+
+func (l *link) answerLost() {
+	ids := l.wantLost
+	l.wantLost = nil
+	if !l.permit.allowed() {
+		ids = nil
+	}
+	answer, err := l.feed.Ancestors(ids, l.view(), l.readable())
+	if err != nil {
+		l.close(fmt.Errorf("reading the log for a peer: %w", err))
+		return
+	}
+	l.out.add(&wire.Lost{Ops: answer.Ops})
+}

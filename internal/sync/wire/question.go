@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// This file has the questions that stand apart from any list, and their answers.
+
+// WantLost asks for operations that the reader has lost to damage, and their ancestors.
+type WantLost struct{ IDs []op.ID }
+
+func (m *WantLost) Append(b []byte) []byte { return appendIDs(append(b, tagWantLost), m.IDs) }
+
+func (m *WantLost) read(r *codec.Reader) {
+	m.IDs = readIDs(r, MaxWanted)
+	atLeastOne(r, len(m.IDs))
+}
+
+// Lost answers WantLost, as Ancestors answers WantAncestors.
+type Lost struct{ Ops [][]byte }
+
+func (m *Lost) Append(b []byte) []byte { return appendOps(append(b, tagLost), m.Ops) }
+func (m *Lost) read(r *codec.Reader)   { m.Ops = readOps(r, MaxAncestors) }
+
+// Confirm asks whether the peer follows a group, and has saved these operations of it.
+type Confirm struct {
+	Group string
+	IDs   []op.ID
+}
+
+func (m *Confirm) Append(b []byte) []byte {
+	return appendIDs(codec.AppendBytes(append(b, tagConfirm), m.Group), m.IDs)
+}
+
+func (m *Confirm) read(r *codec.Reader) {
+	m.Group = string(r.Bytes(limit.NameBytes, "a group's name"))
+	m.IDs = readIDs(r, MaxWanted)
+	atLeastOne(r, len(m.IDs))
+}
+
+// Confirmed answers Confirm.
+type Confirmed struct{ Yes bool }
+
+func (m *Confirmed) Append(b []byte) []byte {
+	if m.Yes {
+		return append(b, tagConfirmed, 1)
+	}
+	return append(b, tagConfirmed, 0)
+}
+
+func (m *Confirmed) read(r *codec.Reader) { m.Yes = r.AtMost(1, "a yes or no") == 1 }

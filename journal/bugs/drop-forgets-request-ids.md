@@ -1,0 +1,15 @@
+# drop-forgets-request-ids: after a drop, the retry of a request wrote afresh
+
+**Status:** fixed.
+
+**How it showed.** A request in one group wrote nothing. Another group was dropped, and the retry then wrote.
+
+**Cause.** An answer counts only while its witness is in the log. For a request that wrote nothing that is the last operation before it, in whatever group.
+
+**Fix.** Before a drop, the answers whose witnesses are in the group are durably marked as counting all the same. That includes those of writes in the group.
+
+**Test.** `TestADropForgetsNoRequestID` in drop_test.go. It fails without the fix with "the retry of a request that wrote nothing ran afresh". The first reproduction now passes.
+
+**Cost.** The file `requests` has one more flag.
+
+**Attempts to break it.** None yet.
