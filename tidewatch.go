@@ -124,6 +124,8 @@ type Options struct {
 	DB ID
 	// Listen is where peers may connect: HOST:PORT or multiaddrs.
 	Listen []string
+	// AnyPort takes any port for the first of those if its own is taken. Port 0 implies it after a pause.
+	AnyPort bool
 	// Peers is whom to connect to: HOST:PORT, KEY@HOST:PORT or multiaddrs.
 	Peers []string
 	// NoDiscovery dials only the addresses given, never one that was learnt.
@@ -182,7 +184,7 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
-		Listen: o.Listen, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
+		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

@@ -22,7 +22,7 @@ const listenFile = "listen"
 // and noted under the folder's lock, so that a serve and an invite that start
 // together agree.
 func usualListen(dir string) string {
-	fresh := cmp.Or(os.Getenv("TIDEWATCH_LISTEN"), "0.0.0.0:0")
+	fresh := freshListen()
 	claim := disk.Lock
 	if lastListen(dir) == "" {
 		claim = replica.Lock // whoever has it may be choosing, so wait
@@ -41,6 +41,9 @@ func usualListen(dir string) string {
 	}
 	return fresh
 }
+
+// freshListen is where a replica listens that has no address to go back to.
+func freshListen() string { return cmp.Or(os.Getenv("TIDEWATCH_LISTEN"), "0.0.0.0:0") }
 
 func lastListen(dir string) string {
 	text, _ := os.ReadFile(filepath.Join(dir, listenFile))

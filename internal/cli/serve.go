@@ -81,7 +81,7 @@ func (f *serveFlags) parse(g *globals) (err error) {
 		return err
 	}
 	if len(f.options.Listen) == 0 {
-		f.options.Listen = []string{usualListen(g.dir)}
+		f.options.Listen, f.options.AnyPort = []string{usualListen(g.dir)}, strings.HasSuffix(freshListen(), ":0")
 	}
 	for i, origin := range f.origins {
 		if f.origins[i], err = api.ParseOrigin(origin); err != nil {

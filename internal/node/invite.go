@@ -80,8 +80,8 @@ func (n *Node) draftTicket(now time.Time, offer invite.Offer, addrs []string) (i
 		return t, fmt.Errorf("%w: a ticket needs 1 to %d addresses; listen for peers, or give some", replica.ErrBadRequest, limit.TicketAddrs)
 	}
 	for _, addr := range t.Addrs {
-		if _, err := transport.ParseAddr(addr); err != nil || len(addr) > limit.TicketAddrBytes {
-			return t, fmt.Errorf("%w: %.80q is not HOST:PORT or a multiaddr", replica.ErrBadRequest, addr)
+		if _, err := transport.ParsePeer(addr); err != nil || len(addr) > limit.TicketAddrBytes {
+			return t, fmt.Errorf("%w: %.80q is not HOST:PORT or a multiaddr that can be dialled", replica.ErrBadRequest, addr)
 		}
 	}
 	// Unlike a dry run, this also refuses a founder who cannot act alone.
@@ -112,6 +112,7 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 	switch {
 	case err == nil:
 		e.DB = n.db()
+		n.expectCall(peer)
 		n.logger.Info("enrolled a device", "key", peer, "name", e.Name, "role", e.Role, "scope", e.Scope, "op", e.Op)
 	case errors.Is(err, invite.ErrUsed):
 		n.logger.Warn("one device too many tried a used ticket", "key", peer)
@@ -149,6 +150,16 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		n.logger.Warn("cannot honour a ticket", "key", c.Key, "error", err)
 	}
 	return made, to, err
+}
+
+// expectCall keeps room for a device that has just been enrolled. It knows no other peer, and
+// cannot go on until it has fetched its grant from this one.
+func (n *Node) expectCall(k op.Key) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.mesh != nil {
+		n.mesh.Expect(k)
+	}
 }
 
 func (n *Node) db() op.ID {
@@ -198,7 +209,7 @@ type joined struct {
 func (n *Node) dialInviter(t invite.Ticket) error {
 	j := joined{DB: t.DB}
 	for _, text := range t.Addrs {
-		if addr, err := transport.ParseAddr(text); err == nil {
+		if addr, err := transport.ParsePeer(text); err == nil {
 			addr.Key = t.Inviter
 			j.Inviter = append(j.Inviter, addr)
 			n.AddPeer(addr.String()) // one has just worked, so the others may fail

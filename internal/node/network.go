@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,19 +31,28 @@ func (n *Node) Resume() error {
 		}
 		c := &n.config
 		n.mu.Lock()
-		db, known := n.replica.Ledger.DB(), n.peers.addrs
+		db, known, lost := n.replica.Ledger.DB(), n.peers.addrs, n.peers.lost
 		n.mu.Unlock()
 		if db == (op.ID{}) {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
-		m, err := transport.Start(transport.Config{
+		config := transport.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Interest: n.interest, Enrol: n.enrol,
-			Listen: c.Listen, Peers: c.Peers, Known: known, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
-		}, n.inbox)
+			Listen: c.Listen, Peers: c.Peers, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
+		}
+		m, err := transport.Start(config, n.inbox)
+		if err != nil && c.AnyPort {
+			config.Listen = withFirstPort(c.Listen, "0")
+			m, err = transport.Start(config, n.inbox)
+		}
 		if err != nil {
 			return fmt.Errorf("joining the network: %w", err)
 		}
-		c.Offline, c.Listen = false, samePort(c.Listen, m.Addrs())
+		c.Offline = false
+		// Peers should find the replica at the same port after a pause or a repair, if that is free.
+		if got := firstPort(m.Addrs()); got != "" && firstPort(config.Listen) == "0" {
+			c.Listen, c.AnyPort = withFirstPort(c.Listen, got), true
+		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.mesh = m
@@ -50,17 +60,22 @@ func (n *Node) Resume() error {
 	})
 }
 
-// samePort replaces a first listening port of 0 by the one that it got, so that
-// peers find the replica again after a pause or a repair.
-func samePort(listen, got []string) []string {
-	if len(listen) == 0 || len(got) == 0 {
-		return listen
+// firstPort is the port of the first address, or "" unless that is HOST:PORT.
+func firstPort(addrs []string) string {
+	if len(addrs) == 0 {
+		return ""
 	}
-	host, port, _ := net.SplitHostPort(listen[0])
-	if _, given, err := net.SplitHostPort(got[0]); err == nil && port == "0" {
-		return append([]string{net.JoinHostPort(host, given)}, listen[1:]...)
+	_, port, _ := net.SplitHostPort(addrs[0])
+	return port
+}
+
+// withFirstPort changes the port of the first address, if that is HOST:PORT.
+func withFirstPort(addrs []string, port string) []string {
+	if firstPort(addrs) == "" {
+		return addrs
 	}
-	return listen
+	host, _, _ := net.SplitHostPort(addrs[0])
+	return append([]string{net.JoinHostPort(host, port)}, addrs[1:]...)
 }
 
 // Pause closes every socket.
@@ -86,9 +101,10 @@ func (n *Node) leaveNetwork() error {
 	n.mu.Lock()
 	m := n.mesh
 	n.noteAdded()
+	n.noteAnswers()
 	n.mesh = nil
 	if m != nil {
-		n.peers.addrs = m.Known()
+		n.peers.addrs, n.peers.lost = m.Known(), m.Lost()
 	}
 	now := time.Now()
 	for id := range n.links {
@@ -108,7 +124,7 @@ func (n *Node) leaveNetwork() error {
 // AddPeer dials an address until DropPeer. Once a member has answered there, later runs
 // dial it too.
 func (n *Node) AddPeer(addr string) error {
-	parsed, err := transport.ParseAddr(addr)
+	parsed, err := transport.ParsePeer(addr)
 	if err != nil {
 		return fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
 	}
@@ -136,22 +152,14 @@ func (n *Node) DropPeer(k op.Key) error {
 		defer n.mu.Unlock()
 		_, known := n.peers.seen[k]
 		delete(n.peers.seen, k)
-		n.noteAdded()
-		n.peers.added = slices.DeleteFunc(n.peers.added, func(a transport.Addr) bool { return a.Key == k })
-		n.peers.unsaid = true
-		var at string
+		known = n.forgetAddresses(k) || known
 		for id, link := range n.links {
 			if link.Peer() == k {
-				at = link.Addr()
 				n.forget(time.Now(), id)
 			}
 		}
 		n.reviewPeers(time.Now())
 		n.inbox.wake()
-		n.config.Peers = slices.DeleteFunc(slices.Clone(n.config.Peers), func(given string) bool {
-			addr, _ := transport.ParseAddr(given)
-			return addr.Key == k || given == at
-		})
 		err := transport.ErrNoSuchPeer
 		if m != nil {
 			err = m.Drop(k)
@@ -164,4 +172,42 @@ func (n *Node) DropPeer(k op.Key) error {
 		}
 		return nil
 	})
+}
+
+// noteAnswers keeps who has answered at each given address, which a mesh knows only
+// while it runs. The caller holds both locks.
+func (n *Node) noteAnswers() {
+	if n.mesh == nil {
+		return
+	}
+	answered := map[transport.Addr]op.Key{}
+	for _, text := range n.config.Peers {
+		a, _ := transport.ParsePeer(text) // the mesh has taken it
+		answered[a] = cmp.Or(n.mesh.KeyAt(a), n.config.answered[a])
+	}
+	n.config.answered = answered
+}
+
+// forgetAddresses removes every address that leads to a key, and reports whether any had
+// been given. The caller holds both locks.
+func (n *Node) forgetAddresses(k op.Key) (wasGiven bool) {
+	n.noteAnswers()
+	w, c := &n.peers, &n.config
+	leadsThere := func(a transport.Addr) bool { return a.Key == k || c.answered[a] == k }
+	c.Peers = slices.DeleteFunc(slices.Clone(c.Peers), func(text string) bool {
+		a, _ := transport.ParsePeer(text)
+		if !leadsThere(a) {
+			return false
+		}
+		if n.mesh != nil {
+			n.mesh.Remove(a)
+		}
+		wasGiven = true
+		return true
+	})
+	w.added = slices.DeleteFunc(w.added, leadsThere)
+	w.addrs = slices.DeleteFunc(slices.Clone(w.addrs), leadsThere)
+	w.lost = slices.DeleteFunc(slices.Clone(w.lost), func(p transport.LostPeer) bool { return p.Key == k })
+	w.unsaid = true
+	return wasGiven
 }

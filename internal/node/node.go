@@ -75,6 +75,7 @@ type Config struct {
 
 	Offline    bool // start paused, and wait for no peer
 	Listen     []string
+	AnyPort    bool // if the first port in Listen is taken, any will do
 	Peers      []string
 	Discovery  bool
 	Congestion string
@@ -83,6 +84,7 @@ type Config struct {
 	rebuildTables bool
 	leaf          bool // as SetLeaf last said
 	inviter       []transport.Addr
+	answered      map[transport.Addr]op.Key // at each of Peers, in earlier meshes
 }
 
 // A Node is a running replica. Its methods are safe on any goroutine.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -21,9 +22,10 @@ const peersFile = "peers.json"
 
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
-	Keys  []op.Key         `json:"keys"`            // members it had links with, so it waits for them
-	Addrs []transport.Addr `json:"addrs"`           // for discovery to start from
-	Added []transport.Addr `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
+	Keys  []op.Key             `json:"keys"`            // members it had links with, so it waits for them
+	Addrs []transport.Addr     `json:"addrs"`           // for discovery to start from
+	Added []transport.Addr     `json:"added,omitempty"` // given to AddPeer, each with the member who answered there
+	Lost  []transport.LostPeer `json:"lost,omitempty"`  // for discovery to look for
 
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
@@ -37,7 +39,8 @@ type peerWatch struct {
 
 	seen   map[op.Key]time.Time // when each member last had a link
 	addrs  []transport.Addr
-	added  []transport.Addr // given to AddPeer; the key is zero until someone has answered
+	lost   []transport.LostPeer
+	added  []transport.Addr // given to AddPeer; the key is zero until a member has answered
 	unsaid bool             // seen has changed since it was saved
 	saving chan struct{}    // wakes rememberPeers
 
@@ -62,12 +65,15 @@ func (n *Node) watchPeers(damaged bool) {
 	if len(saved.Addrs) == 0 {
 		saved.Addrs = n.config.inviter
 	}
-	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, saving: make(chan struct{}, 1)}
+	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, lost: saved.Lost, saving: make(chan struct{}, 1)}
 	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.history, n.key, saved.Acks), saved.LastSyncMs
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
 	n.recallAdded(saved.Added)
+	if access := n.replica.Ledger.AccessBy(n.key, nil); !access.Member && access.Until == 0 {
+		n.recallAdded(n.config.inviter) // the join was cut before the grant had arrived
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
@@ -93,7 +99,11 @@ func (n *Node) isRevoked(k op.Key) bool {
 // also given now is left as it is given, since another device may have it by now.
 func (n *Node) recallAdded(added []transport.Addr) {
 	for _, a := range added {
-		n.peers.added = append(n.peers.added, a)
+		if _, err := transport.ParsePeer(a.String()); err != nil {
+			n.logger.Warn("forgetting a peer that cannot be dialled", "error", err)
+			continue
+		}
+		n.peers.added = append(slices.DeleteFunc(n.peers.added, a.SamePlace), a)
 		if !slices.ContainsFunc(n.config.Peers, func(text string) bool {
 			given, _ := transport.ParseAddr(text)
 			return given.SamePlace(a)
@@ -103,13 +113,15 @@ func (n *Node) recallAdded(added []transport.Addr) {
 	}
 }
 
-// noteAdded learns who has answered at the addresses that were added.
+// noteAdded learns which members have answered at the addresses that were added.
 func (n *Node) noteAdded() {
 	w := &n.peers
 	for i, a := range w.added {
-		if a.Key == (op.Key{}) && n.mesh != nil {
-			w.added[i].Key = n.mesh.KeyAt(a)
-			w.unsaid = w.unsaid || w.added[i] != a
+		if a.Key != (op.Key{}) || n.mesh == nil {
+			continue
+		}
+		if k := n.mesh.KeyAt(a); !w.seen[k].IsZero() {
+			w.added[i].Key, w.unsaid = k, true
 		}
 	}
 }
@@ -119,7 +131,7 @@ func (n *Node) noteAdded() {
 func (w *peerWatch) toSave() savedPeers {
 	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
 	return savedPeers{
-		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added,
+		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs,
 	}
 }
@@ -308,8 +320,9 @@ func (n *Node) savePeers(again bool) error {
 	n.mu.Lock()
 	w := &n.peers
 	if n.mesh != nil {
-		addrs := n.mesh.Known()
-		w.unsaid, w.addrs = w.unsaid || !slices.Equal(addrs, w.addrs), addrs
+		addrs, lost := n.mesh.Known(), n.mesh.Lost()
+		w.unsaid = w.unsaid || !slices.Equal(addrs, w.addrs) || !reflect.DeepEqual(lost, w.lost)
+		w.addrs, w.lost = addrs, lost
 	}
 	n.noteAdded()
 	now := time.Now()

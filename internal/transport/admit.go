@@ -98,6 +98,7 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	l.id = lastLinkID.Add(1)
 	previous := m.links[p.peer]
 	m.links[p.peer] = l
+	delete(m.dropped, p.peer)
 	m.running.Go(func() { m.run(l, previous) })
 	return l, nil
 }

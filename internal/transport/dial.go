@@ -18,6 +18,8 @@ const (
 	lastRedial  = 2 * time.Second
 	// fullRedial is the wait when it had no room, and discovery has found others.
 	fullRedial = 5 * time.Minute
+	// lastRecheck is the longest wait before we look again who is at an address whose link leads elsewhere.
+	lastRecheck = time.Minute
 )
 
 // An origin says how a link came to be. The zero value is an incoming one.
@@ -34,7 +36,8 @@ type givenPeer struct {
 	cancel context.CancelFunc
 }
 
-func parsePeer(s string) (Addr, error) {
+// ParsePeer is ParseAddr for an address that is to be dialled.
+func ParsePeer(s string) (Addr, error) {
 	a, err := ParseAddr(s)
 	if err != nil {
 		return a, err
@@ -49,7 +52,7 @@ func parsePeer(s string) (Addr, error) {
 
 // Add dials an address, now and whenever its link ends, until Drop or Close.
 func (m *Mesh) Add(addr string) error {
-	a, err := parsePeer(addr)
+	a, err := ParsePeer(addr)
 	if err != nil {
 		return err
 	}
@@ -69,6 +72,16 @@ func (m *Mesh) add(a Addr) error {
 		m.running.Go(func() { m.keepLinked(ctx, a, g) })
 	}
 	return nil
+}
+
+// Remove stops dialling an address. It leaves any link open.
+func (m *Mesh) Remove(a Addr) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if g := m.given[a]; g != nil {
+		g.cancel()
+		delete(m.given, a)
+	}
 }
 
 // KeyAt is the key that last answered at a given address, or zero.
@@ -98,13 +111,14 @@ func (m *Mesh) reached(g *givenPeer) bool {
 }
 
 func (m *Mesh) keepLinked(ctx context.Context, a Addr, g *givenPeer) {
+	if a.Key == m.key {
+		return // every replica may be given the same list
+	}
+	var recheck time.Duration
 	for wait, failures := time.Duration(0), 0; sleep(ctx, wait/2+rand.N(wait/2+1)); {
 		wait = min(max(2*wait, firstRedial), lastRedial)
 		l, err := m.linkToGiven(ctx, a, g)
-		if errors.Is(err, errSelf) {
-			return // every replica may be given the same list
-		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errSelf) {
 			failures++
 			if failures == 4 {
 				m.log.Warn("cannot reach a peer; will keep trying", "addr", a.String(), "err", err)
@@ -112,11 +126,25 @@ func (m *Mesh) keepLinked(ctx context.Context, a Addr, g *givenPeer) {
 			continue
 		}
 		failures = 0
+		// That a key once answered here does not show that it is here now, unless we
+		// still have that very link. A name may move, and anyone on the path can answer once.
+		var ended <-chan struct{}
+		var doubt <-chan time.Time
+		if l != nil {
+			ended = l.done
+		}
+		if l == nil || a.Key == (op.Key{}) && l.dialled != a {
+			recheck = min(max(2*recheck, lastRedial), lastRecheck)
+			doubt = time.After(recheck)
+		}
 		select {
-		case <-l.done:
+		case <-ended:
+		case <-doubt:
+			continue
 		case <-ctx.Done():
 			return
 		}
+		recheck = 0
 		if time.Since(l.opened) > lastRedial {
 			wait = firstRedial
 		}
@@ -126,14 +154,12 @@ func (m *Mesh) keepLinked(ctx context.Context, a Addr, g *givenPeer) {
 	}
 }
 
-// linkToGiven returns the link to whoever is at a, dialling if there is none.
+// linkToGiven returns the link to whoever is at a, or failing that to whoever last was.
 func (m *Mesh) linkToGiven(ctx context.Context, a Addr, g *givenPeer) (*Link, error) {
-	existing := func() *Link {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		return m.linkTo(g.key)
-	}
-	if l := existing(); l != nil {
+	m.mu.Lock()
+	l := m.linkTo(a.Key)
+	m.mu.Unlock()
+	if l != nil {
 		return l, nil
 	}
 	l, err := m.link(ctx, origin{dialled: a}, func(k op.Key) {
@@ -141,12 +167,18 @@ func (m *Mesh) linkToGiven(ctx context.Context, a Addr, g *givenPeer) (*Link, er
 		defer m.mu.Unlock()
 		g.key = k
 	})
-	if errors.Is(err, errDuplicate) {
-		if l := existing(); l != nil {
-			return l, nil
-		}
+	if err == nil || errors.Is(err, errSelf) {
+		return l, err
 	}
-	return l, err
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if g.key == m.key {
+		g.key = a.Key // it leads here no longer, so it is unreached
+	}
+	if l := m.linkTo(g.key); l != nil {
+		return l, nil
+	}
+	return nil, err
 }
 
 // awaitNeed leaves a full peer alone while we have other links, and they are not an island.

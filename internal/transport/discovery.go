@@ -42,6 +42,7 @@ type discovery struct {
 	woken    chan struct{}
 	addrs    atomic.Pointer[contact] // our own, as we give them out
 	known    atomic.Pointer[[]Addr]
+	lost     atomic.Pointer[[]LostPeer]
 	dialling atomic.Int32 // peers from an earlier run
 	stranded atomic.Bool  // as of the last step: see peering.Interest.Stranded
 
@@ -67,7 +68,11 @@ func newDiscovery(m *Mesh) (*discovery, error) {
 	for _, c := range byKey(m.config.Known) {
 		d.learn(sourceKnown, c)
 	}
+	for _, p := range m.config.Lost {
+		d.book.Miss(time.Now(), p)
+	}
 	d.known.Store(&m.config.Known)
+	d.lost.Store(&m.config.Lost)
 	d.addrs.Store(new(d.ownAddrs()))
 	return d, m.host.EnableRelay()
 }
@@ -234,6 +239,9 @@ func (d *discovery) dial(c peering.Candidate[Addr]) {
 		}
 		d.do(func() {
 			d.book.Dialled(time.Now(), c, err == nil)
+			if err != nil && c.Source == sourceKnown {
+				d.miss(c.Key, c.Addrs) // it was lost while we were not running
+			}
 			d.dialling.Add(-awaited)
 		})
 	})
@@ -278,7 +286,16 @@ func (d *discovery) unlinked(l *Link) {
 		if l.outbound {
 			d.askWait = firstAsk
 		}
+		if l.outbound && why == peering.Lost {
+			d.miss(l.Peer(), l.contact())
+		}
 	})
+}
+
+func (d *discovery) miss(k op.Key, at contact) {
+	if now := time.Now(); d.mesh.isMember(k) && !d.mesh.isClosed() {
+		d.book.Miss(now, LostPeer{Key: k, Addrs: at, Since: now})
+	}
 }
 
 // publishKnown prefers the peers that we chose and that work, then the book's.
@@ -286,6 +303,7 @@ func (d *discovery) publishKnown() {
 	if d.mesh.isClosed() {
 		return // keep the links that we had
 	}
+	d.lost.Store(new(d.book.Missing()))
 	var contacts []contact
 	add := func(c contact) {
 		if len(c) > 0 && len(contacts) < knownPeers && !slices.ContainsFunc(contacts, func(o contact) bool { return o[0].Key == c[0].Key }) {

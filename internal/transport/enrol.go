@@ -33,7 +33,7 @@ func RequestEnrolment(ctx context.Context, s *op.Signer, db op.ID, inviter op.Ke
 	defer cancel()
 
 	p, err := first(ctx, addrs, func(ctx context.Context, s string) (*pipe, error) {
-		a, err := parsePeer(s)
+		a, err := ParsePeer(s)
 		if err != nil {
 			return nil, err
 		}

@@ -63,7 +63,7 @@ func (d *discovery) announce(service string, addrs []ma.Multiaddr) (stop func())
 func (d *discovery) foundLocally(spelt []string) {
 	var addrs []Addr
 	for _, s := range spelt[:min(len(spelt), addrsForPeer)] {
-		if a, err := parsePeer(s); err == nil {
+		if a, err := ParsePeer(s); err == nil {
 			addrs = append(addrs, a)
 		}
 	}

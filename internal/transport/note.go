@@ -98,6 +98,12 @@ func (c contact) toldBy(teller netip.Addr) (kept contact) {
 	return kept
 }
 
+// mayName is toldBy for one address that has not been checked yet.
+func mayName(teller, named ma.Multiaddr) bool {
+	a, err := newAddr(op.Key{}, named)
+	return err == nil && len(contact{a}.toldBy(ipOf(teller))) > 0
+}
+
 // reach orders addresses by how far away they mean the same thing.
 func reach(ip netip.Addr) int {
 	switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
@@ -19,6 +20,15 @@ func (m *Mesh) admission() admission {
 	return peering.Room{Members: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit
 }
 
+// Expect promises a slot to a member's next call.
+func (m *Mesh) Expect(k op.Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !slices.Contains(m.expected, k) {
+		m.expected = append(m.expected[max(len(m.expected)+1-limit.TicketUses, 0):], k)
+	}
+}
+
 // takeSlot finds room for an incoming link as what its slot says, and may dismiss another for it.
 // A link that replaces one of the same key and kind takes over its slot. It needs m.mu.
 func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
@@ -30,6 +40,9 @@ func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
 	holders := make([]peering.Peer, len(others))
 	for i, other := range others {
 		holders[i] = m.holder(other)
+	}
+	if i := slices.Index(m.expected, l.Peer()); i >= 0 && l.slot.Member {
+		m.expected, l.slot.Expected = slices.Delete(m.expected, i, i+1), true
 	}
 	ok, evict := admit(time.Now(), holders, m.holder(l))
 	if evict >= 0 {
@@ -67,7 +80,7 @@ func (m *Mesh) reviewSlots() {
 		}
 		m.mu.Lock()
 		moves := described.Member != l.slot.Member
-		described.Since, described.Contested = l.slot.Since, l.slot.Contested
+		described.Since, described.Contested, described.Expected = l.slot.Since, l.slot.Contested, l.slot.Expected
 		l.slot = described
 		if moves && !l.closing.Load() && !m.takeSlot(l, admit, false) {
 			l.dismiss()

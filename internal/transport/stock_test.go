@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
@@ -244,4 +245,35 @@ func TestIdleStrangersAreEvicted(t *testing.T) {
 	eventually(t, "the oldest three being closed", func() bool {
 		return slices.IndexFunc(hosts, func(h host.Host) bool { return len(h.Network().Conns()) > 0 }) == 3
 	})
+}
+
+// A thief in the south enrols puppets, which each take a place at a relay and then do nothing. A member
+// of the north must still get a place there, as it would get a link by displacing one of them.
+func TestOneGroupCannotTakeEveryPlaceAtARelay(t *testing.T) {
+	honest, honestKey := stockHost(t)
+	r := start(t, Config{Discovery: true, Group: func(k op.Key) (string, bool) {
+		if k == honestKey {
+			return "north", true
+		}
+		return "south", true
+	}})
+	relay := infoOf(t, r.key, r.Addrs()[0])
+	for range limit.MuxedConns {
+		puppet, err := libp2p.New(libp2p.NoListenAddrs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer puppet.Close()
+		if _, err := client.Reserve(t.Context(), puppet, relay); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var err error
+	for range 10 {
+		if _, err = client.Reserve(t.Context(), honest, relay); err == nil {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	t.Fatalf("the member of the north gets no place at the relay: %v", err)
 }

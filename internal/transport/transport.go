@@ -54,6 +54,8 @@ type Config struct {
 	Discovery bool
 	// Known is what Mesh.Known returned in an earlier run.
 	Known []Addr
+	// Lost is likewise what Mesh.Lost returned.
+	Lost []LostPeer
 	// Congestion is "auto" (the default), "bbr" or "cubic".
 	Congestion string
 	// Metered limits reading to what links Earn, and an allowance that they share.
@@ -109,13 +111,15 @@ type Mesh struct {
 	held    []*Link
 	collect func(*Link, []byte)
 
-	mu      sync.Mutex
-	closed  bool
-	links   map[op.Key]*Link // until the handler has heard that it ended
-	claimed map[op.Key]bool  // keys that a dial of ours is about to link to
-	given   map[Addr]*givenPeer
-	bans    map[op.Key]time.Time
-	visits  peering.Visits // of the strangers who were given slots
+	mu       sync.Mutex
+	closed   bool
+	links    map[op.Key]*Link // until the handler has heard that it ended
+	claimed  map[op.Key]bool  // keys that a dial of ours is about to link to
+	given    map[Addr]*givenPeer
+	bans     map[op.Key]time.Time
+	dropped  map[op.Key]bool // by the user, and not linked since
+	expected []op.Key        // see Expect; oldest first
+	visits   peering.Visits  // of the strangers who were given slots
 }
 
 // Start listens, and begins to dial. The handler may be called before it returns.
@@ -123,7 +127,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 	peers := make([]Addr, len(config.Peers))
 	for i, s := range config.Peers {
 		var err error
-		if peers[i], err = parsePeer(s); err != nil {
+		if peers[i], err = ParsePeer(s); err != nil {
 			return nil, err
 		}
 	}
@@ -135,7 +139,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 		endpoint: e, config: config, handler: handler,
 		log:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		links: map[op.Key]*Link{}, claimed: map[op.Key]bool{},
-		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{},
+		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{}, dropped: map[op.Key]bool{},
 		membersAllowance: newAllowance(limit.UnearnedBytes), strangersAllowance: newAllowance(limit.StrangerBytes),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -153,7 +157,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 }
 
 func (m *Mesh) start() (err error) {
-	m.host, err = muxed.New(muxed.Config{Key: m.private, Member: m.isMemberID, Connect: m.connectShared})
+	m.host, err = muxed.New(muxed.Config{Key: m.private, Member: m.isMemberID, Group: m.groupOfID, MayName: mayName, Connect: m.connectShared})
 	if err != nil {
 		return err
 	}
@@ -233,6 +237,12 @@ func (m *Mesh) isMemberID(id peer.ID) bool {
 	return err == nil && m.isMember(k)
 }
 
+func (m *Mesh) groupOfID(id peer.ID) string {
+	k, _ := keyOf(id) // it is asked only of members
+	scope, _ := m.group(k)
+	return scope
+}
+
 func (m *Mesh) connectShared(ctx context.Context, at ma.Multiaddr) (manet.Conn, error) {
 	c, err := m.connect(ctx, at, true)
 	if err != nil {
@@ -288,10 +298,29 @@ func (m *Mesh) interfaceAddrs() (addrs []ma.Multiaddr) {
 // Known returns addresses worth passing to the next Start. With discovery off
 // that is Config.Known, which is kept but not used.
 func (m *Mesh) Known() []Addr {
-	if m.discovery == nil {
-		return slices.Clone(m.config.Known)
+	known := m.config.Known
+	if m.discovery != nil {
+		known = *m.discovery.known.Load()
 	}
-	return slices.Clone(*m.discovery.known.Load())
+	return slices.DeleteFunc(slices.Clone(known), func(a Addr) bool { return m.isDropped(a.Key) })
+}
+
+// A LostPeer is a member that could once be reached, and has not been since.
+type LostPeer = peering.LostPeer[Addr]
+
+// Lost is Known for the peers that discovery goes on looking for.
+func (m *Mesh) Lost() []LostPeer {
+	lost := m.config.Lost
+	if m.discovery != nil {
+		lost = *m.discovery.lost.Load()
+	}
+	return slices.DeleteFunc(slices.Clone(lost), func(p LostPeer) bool { return m.isDropped(p.Key) })
+}
+
+func (m *Mesh) isDropped(k op.Key) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.dropped[k]
 }
 
 // Unreached counts the given peers with no link, and the known ones that are
@@ -315,6 +344,7 @@ func (m *Mesh) Unreached() int {
 // The peer may dial us again.
 func (m *Mesh) Drop(k op.Key) error {
 	m.mu.Lock()
+	m.dropped[k] = true
 	l, found := m.links[k]
 	for a, g := range m.given {
 		if g.key == k {

@@ -36,6 +36,7 @@ type Book struct {
 	// entries is nil until it is needed. Its key is the secret's hash, so a copy of
 	// the file lets nobody in. It may be ahead of the file, and is never behind it.
 	entries map[op.ID]*entry
+	filed   bool // the file has been read or written, so if it is missing it was deleted
 }
 
 // A Right is a role within a scope.
@@ -288,13 +289,28 @@ func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry,
 func (b *Book) settle(id op.ID, number int, p place) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if e := b.entries[id]; e != nil {
-		e.Places[number] = p
+	if err := b.load(); err != nil {
+		return err
 	}
+	e := b.entries[id]
+	if e == nil {
+		return nil
+	}
+	e.Places[number] = p
 	return b.save()
 }
 
+// load brings the entries in, or forgets them if the file has been deleted, which voids every ticket.
 func (b *Book) load() error {
+	if b.filed {
+		names, err := b.folder.List()
+		if err != nil {
+			return fmt.Errorf("looking for %s: %w", bookFile, err)
+		}
+		if !slices.Contains(names, bookFile) {
+			b.entries, b.filed = nil, false
+		}
+	}
 	if b.entries != nil {
 		return nil
 	}
@@ -306,7 +322,7 @@ func (b *Book) load() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading %s, which can be deleted to void every ticket: %w", bookFile, err)
 	}
-	b.entries = map[op.ID]*entry{}
+	b.entries, b.filed = map[op.ID]*entry{}, err == nil
 	for id, e := range entries {
 		if len(e.Rights) > 0 {
 			e.inherited = true
@@ -321,5 +337,7 @@ func (b *Book) save() error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(b.folder, bookFile, text)
+	err = disk.WriteFile(b.folder, bookFile, text)
+	b.filed = b.filed || err == nil
+	return err
 }

@@ -7,8 +7,10 @@
 package muxed
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +32,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 // negotiateTime is how long a new stream has to say what it is for.
@@ -40,6 +43,10 @@ type Config struct {
 	Key crypto.PrivKey
 	// Member says who may use the relay and hold large buffers.
 	Member func(peer.ID) bool
+	// Group is a member's group. Places are shared between groups. Nil puts all in one.
+	Group func(peer.ID) string
+	// MayName reports whether a peer at teller may have us dial an address. Nil allows none.
+	MayName func(teller, named ma.Multiaddr) bool
 	// Connect dials TCP from the port that is listened on.
 	Connect func(context.Context, ma.Multiaddr) (manet.Conn, error)
 }
@@ -122,9 +129,10 @@ func (h *Host) negotiate(s network.Stream) {
 	_ = handle(proto, s) // our handlers report nothing
 }
 
-// connected keeps the incoming connections within bounds. A peer dials only if
-// it has no connection, so its earlier ones are dead. Beyond that the oldest
-// stranger makes room, and failing one the newcomer is turned away.
+// connected keeps the incoming connections within bounds. A peer dials only if it has no
+// connection, so its earlier ones are dead. Beyond that a stranger makes room, from the network
+// that has the most. Failing one, a member does whose group has at least two more than the
+// newcomer's had. Otherwise the newcomer is turned away.
 func (h *Host) connected(_ network.Network, fresh network.Conn) {
 	h.nat.announce()
 	if fresh.Stat().Direction != network.DirInbound {
@@ -132,25 +140,56 @@ func (h *Host) connected(_ network.Network, fresh network.Conn) {
 	}
 	h.admitting.Lock()
 	defer h.admitting.Unlock()
-	var strangers []network.Conn
-	count := 0
+	var strangers, members []network.Conn
 	for _, c := range h.swarm.Conns() {
 		switch {
 		case c.Stat().Direction != network.DirInbound:
 		case c.RemotePeer() == fresh.RemotePeer() && Relayed(c) == Relayed(fresh) && c.Stat().Opened.Before(fresh.Stat().Opened):
 			c.Close()
-		case !h.config.Member(c.RemotePeer()):
-			strangers = append(strangers, c)
-			fallthrough
+		case h.config.Member(c.RemotePeer()):
+			members = append(members, c)
 		default:
-			count++
+			strangers = append(strangers, c)
 		}
 	}
-	if len(strangers) > limit.StrangerLinks || count > limit.MuxedConns && len(strangers) > 0 {
-		slices.MinFunc(strangers, func(a, b network.Conn) int { return a.Stat().Opened.Compare(b.Stat().Opened) }).Close()
-	} else if count > limit.MuxedConns {
-		fresh.Close()
+	full := len(strangers)+len(members) > limit.MuxedConns
+	switch {
+	case len(strangers) > limit.StrangerLinks, full && len(strangers) > 0:
+		oldest, _ := oldestOfLargest(strangers, networkOf)
+		oldest.Close()
+	case full:
+		oldest, sizes := oldestOfLargest(members, h.groupOf)
+		if sizes[h.groupOf(oldest)] > sizes[h.groupOf(fresh)] {
+			oldest.Close()
+		} else {
+			fresh.Close()
+		}
 	}
+}
+
+func (h *Host) groupOf(c network.Conn) string {
+	if h.config.Group == nil {
+		return ""
+	}
+	return h.config.Group(c.RemotePeer())
+}
+
+func networkOf(c network.Conn) netip.Prefix {
+	ip, _ := manet.ToIP(c.RemoteMultiaddr())
+	addr, _ := netip.AddrFromSlice(ip)
+	return peering.NetworkOf(addr)
+}
+
+// oldestOfLargest sorts some connections into classes, and returns the oldest in a largest class, with each class's size.
+func oldestOfLargest[C comparable](conns []network.Conn, classOf func(network.Conn) C) (oldest network.Conn, sizes map[C]int) {
+	classes, sizes := map[network.Conn]C{}, map[C]int{}
+	for _, c := range conns {
+		classes[c] = classOf(c)
+		sizes[classes[c]]++
+	}
+	return slices.MinFunc(conns, func(a, b network.Conn) int {
+		return cmp.Or(cmp.Compare(sizes[classes[b]], sizes[classes[a]]), a.Stat().Opened.Compare(b.Stat().Opened))
+	}), sizes
 }
 
 // disconnected keeps the peerstore from remembering every key that ever called.

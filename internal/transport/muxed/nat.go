@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -170,7 +171,7 @@ func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn,
 	h.nat.outside = outside
 	if h.nat.puncher == nil && !h.nat.closed {
 		// Made only now, because until it has an address it polls for one.
-		h.nat.puncher, err = holepunch.NewService(punchingHost{h.host}, noIdentify{}, h.nat.outsideAddrs, holepunch.DirectDialTimeout(punchTime))
+		h.nat.puncher, err = holepunch.NewService(punchingHost{h.host, h.config.MayName}, noIdentify{}, h.nat.outsideAddrs, holepunch.DirectDialTimeout(punchTime))
 	}
 	return conn, err
 }
@@ -235,11 +236,19 @@ func (h *Host) AwaitDirect(ctx context.Context, id peer.ID) (network.Conn, error
 
 // punchingHost dials even when there is a relayed connection, which the blank
 // host would take as being connected.
-type punchingHost struct{ host.Host }
+type punchingHost struct {
+	host.Host
+	mayName func(teller, named ma.Multiaddr) bool
+}
 
 func (h punchingHost) Connect(ctx context.Context, to peer.AddrInfo) error {
-	// The far end chooses the addresses, and ours offers one.
-	h.Peerstore().AddAddrs(to.ID, to.Addrs[:min(len(to.Addrs), 2)], peerstore.TempAddrTTL)
+	// The far end chooses the addresses, and ours offers one. It may have spoken through any of its connections.
+	conns := h.Network().ConnsToPeer(to.ID)
+	addrs := ma.FilterAddrs(to.Addrs, func(named ma.Multiaddr) bool {
+		forbids := func(c network.Conn) bool { return !h.mayName(c.RemoteMultiaddr(), named) }
+		return h.mayName != nil && len(conns) > 0 && !slices.ContainsFunc(conns, forbids)
+	})
+	h.Peerstore().AddAddrs(to.ID, addrs[:min(len(addrs), 2)], peerstore.TempAddrTTL)
 	_, err := h.Network().DialPeer(ctx, to.ID)
 	return err
 }

@@ -57,6 +57,7 @@ type Book[A comparable] struct {
 	buckets [][]*entry[A] // none is empty
 	dials   map[op.Key]Peer
 	shunned map[op.Key]time.Time
+	missing []*missingPeer[A] // in the order of Miss
 	// unheard is the groups that were in the book at the first Plan, and have yet
 	// to be dialled. Nothing that peers say later adds to it.
 	unheard map[string]bool
@@ -65,7 +66,7 @@ type Book[A comparable] struct {
 }
 
 // timers pace the dials that a replica makes although its slots are full.
-type timers struct{ nextTrial, nextRotation time.Time }
+type timers struct{ nextTrial, nextRotation, nextSearch time.Time }
 
 // NewBook returns an empty book. Group gives a key's group, and whether it is a member.
 func NewBook[A comparable](self op.Key, group func(op.Key) (string, bool), r *rand.Rand) *Book[A] {

@@ -47,6 +47,7 @@ type Peer struct {
 	Useless  bool   // says the sync protocol
 	Source   string // the bucket that it was chosen from, or Regained
 	Since    time.Time
+	Expected bool // a member that this replica had just enrolled when it called
 
 	// These matter only for a stranger who called.
 	Visits    int  // how often strangers from its network have been let in lately: see Visits
@@ -73,15 +74,29 @@ func (r Room) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict 
 		evict = mostVisited(links, func(p Peer) bool { return rival(p) && r.yields(now, p, newcomer) })
 		return evict >= 0, evict
 	}
-	if evict = oldest(links, func(p Peer) bool { return rival(p) && p.Useless }); evict >= 0 {
+	// A device that has just been enrolled holds nothing, and so is useless at first.
+	isFetching := func(p Peer) bool { return p.Expected && now.Sub(p.Since) < settleTime }
+	if evict = oldest(links, func(p Peer) bool { return rival(p) && p.Useless && !isFetching(p) }); evict >= 0 {
 		return true, evict
 	}
 	// Take from a group only what leaves it no smaller than the newcomer's.
 	sizes, largest := groupSizes(links, rival)
-	if largest < sizes[newcomer.Group]+2 {
+	crowded := func(p Peer) bool { return rival(p) && sizes[p.Group] == largest }
+	if largest >= sizes[newcomer.Group]+2 {
+		return true, oldest(links, crowded)
+	}
+	if !newcomer.Expected {
 		return false, -1
 	}
-	return true, oldest(links, func(p Peer) bool { return rival(p) && sizes[p.Group] == largest })
+	// It knows nobody else, as those who have been here for a while do. Its own group pays if it can.
+	pays := crowded
+	if sizes[newcomer.Group] > 0 {
+		pays = func(p Peer) bool { return rival(p) && p.Group == newcomer.Group }
+	}
+	if evict = oldest(links, func(p Peer) bool { return pays(p) && !p.Expected }); evict < 0 {
+		evict = oldest(links, pays)
+	}
+	return evict >= 0, evict
 }
 
 // yields reports whether one stranger must give up its slot to another.

@@ -64,6 +64,9 @@ func (s *sim) end(match func(Peer) bool, why Ending) {
 		if match(p) {
 			s.learn(p.Key, p.Key)
 			s.book.Ended(s.now, p, why)
+			if why == Lost && p.Outbound {
+				s.book.Miss(s.now, LostPeer[op.Key]{p.Key, []op.Key{p.Key}, s.now})
+			}
 		}
 		return match(p)
 	})
@@ -189,6 +192,47 @@ func TestHealedPartitionIsFound(t *testing.T) {
 		if count(s.links, far) == 0 {
 			t.Errorf("seed %d: no link across", seed)
 		}
+	}
+}
+
+// For three days the replica hears only of its own side, where every four hours a peer leaves for good.
+func TestPartitionThatHealsAfterDaysIsFound(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		s := newSim(seed)
+		s.tells = func(op.Key) []op.Key { return s.keys(16, func() int { return s.rand.IntN(600) }) }
+		s.learn(keyIn(0, 0), s.tells(op.Key{})...)
+		s.run(time.Minute)
+		side := groupNumber(s.links[0].Key) % 2
+		far := func(p Peer) bool { return groupNumber(p.Key)%2 == side }
+
+		gone, healed := map[op.Key]bool{}, false
+		s.reachable = func(k op.Key) bool { return !gone[k] && (healed || !far(Peer{Key: k})) }
+		s.tells = func(op.Key) []op.Key { return s.keys(16, func() int { return 2*s.rand.IntN(300) + 1 - side }) }
+		for range 18 {
+			s.run(4 * time.Hour)
+			gone[s.links[0].Key] = true
+		}
+		healed = true
+		for began := s.now; count(s.links, far) == 0; s.step() {
+			if s.now.Sub(began) > 10*time.Minute {
+				t.Fatalf("seed %d: no link across after ten minutes", seed)
+			}
+		}
+	}
+}
+
+func TestLaterLossesDoNotFlushEarlierOnes(t *testing.T) {
+	s := newSim(1)
+	miss := func(k op.Key) { s.book.Miss(s.now, LostPeer[op.Key]{k, []op.Key{k}, s.now}) }
+	early := keyIn(1, 0)
+	miss(early)
+	for n := range 3 * 24 * 60 {
+		s.now = s.now.Add(time.Minute)
+		miss(keyIn(2+n%30, n))
+	}
+	if lost := s.book.Missing(); len(lost) != missingPeers || lost[0].Key != early {
+		t.Errorf("%d peers are missed, the first since %s", len(lost), lost[0].Since)
 	}
 }
 

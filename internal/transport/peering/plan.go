@@ -52,6 +52,7 @@ func (b *Book[A]) Plan(now time.Time, in Interest, links []Peer) (plan Plan[A]) 
 	if b.unheard == nil {
 		b.unheard = b.groups()
 	}
+	b.reviewMissing(now, links)
 	taken := map[op.Key]bool{}
 	var own []Peer
 	for _, p := range links {
@@ -84,6 +85,9 @@ func (c *chooser[A]) fill(plan *Plan[A]) {
 	}
 	for len(c.own) < c.wanted+c.spare {
 		e := c.next()
+		if e == nil {
+			e = c.nextMissing()
+		}
 		if e == nil {
 			break
 		}

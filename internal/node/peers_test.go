@@ -8,13 +8,11 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A replica has two links, on which nothing happens for over ten minutes. One peer then goes away for a moment.
 // It has not been away for ten minutes, so a restart must still dial it and wait for it.
-func TestBugAPeerThatHasOnlyJustLeftAQuietReplicaIsRemembered(t *testing.T) {
-	knownbug.Expect(t, "idle-peer-forgotten")
+func TestAPeerThatHasOnlyJustLeftAQuietReplicaIsRemembered(t *testing.T) {
 	a := foundHost(t)
 	leaves, _ := a.enrol(), a.enrol()
 	must(0, a.AddPeer(leaves.key.String()+"@"+must(leaves.Status()).Addrs[0]))

@@ -16,13 +16,11 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A member on the internet calls a replica through its relay. When the replica proposes a hole
 // punch, the member names a port on the replica's own loopback interface. Nothing may call there.
-func TestBugAHolePunchCannotSendUsInwards(t *testing.T) {
-	knownbug.Expect(t, "hole-punch-dials-inwards")
+func TestAHolePunchCannotSendUsInwards(t *testing.T) {
 	if os.Getenv("PUNCH_INWARDS_INSIDE") == "" { // The test needs public addresses, so it runs in a network of its own.
 		if exec.Command("unshare", "--net", "ip", "link", "set", "lo", "up").Run() != nil {
 			t.Skip("needs root, unshare and ip")

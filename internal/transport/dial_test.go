@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"io"
 	"net"
 	"sync/atomic"
@@ -9,11 +8,10 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// abandonedName is an address that leads to different replicas at different times, as a host's name may.
-func abandonedName(t *testing.T) (addr string, leadsTo *atomic.Pointer[string], calls *atomic.Int32) {
+// movingAddress is an address that leads to different replicas at different times, as a host's name may.
+func movingAddress(t *testing.T) (addr string, leadsTo *atomic.Pointer[string], calls *atomic.Int32) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +37,7 @@ func abandonedName(t *testing.T) (addr string, leadsTo *atomic.Pointer[string], 
 	return l.Addr().String(), leadsTo, calls
 }
 
-func abandonedWantLink(t *testing.T, r, hub *replica) {
+func wantHubDialled(t *testing.T, r, hub *replica) {
 	for deadline := time.Now().Add(20 * time.Second); r.current(hub.key) == nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the hub has been at the given address for 20 s, and is not dialled; the replica counts %d addresses as unreached", r.Unreached())
@@ -49,47 +47,41 @@ func abandonedWantLink(t *testing.T, r, hub *replica) {
 
 // The given address leads once to the replica itself, and from then on to the hub. A name with several
 // addresses does that, and so can anyone on the path, with no key, by sending one call back.
-func TestBugAGivenAddressIsDialledAgainAfterItLedToOurselves(t *testing.T) {
-	knownbug.Expect(t, "given-address-abandoned")
+func TestAGivenAddressIsDialledAgainAfterItLedToOurselves(t *testing.T) {
 	hub, r := start(t, Config{}), start(t, Config{})
-	addr, leadsTo, calls := abandonedName(t)
+	addr, leadsTo, calls := movingAddress(t)
 	leadsTo.Store(&r.Addrs()[0])
 	if err := r.Add(addr); err != nil {
 		t.Fatal(err)
 	}
 	eventually(t, "the first call", func() bool { return calls.Load() > 0 })
 	leadsTo.Store(&hub.Addrs()[0])
-	abandonedWantLink(t, r, hub)
+	wantHubDialled(t, r, hub)
 }
 
-// A key with no grant answers at the given address once, and also calls from elsewhere.
-// From then on the hub is at that address. In the control, the stranger does not call.
-func TestBugAGivenAddressIsDialledAgainAfterAStrangerAnswered(t *testing.T) {
-	knownbug.Expect(t, "given-address-abandoned")
-	for name, callsIn := range map[string]bool{"control": false, "the stranger stays linked": true} {
+// Another key answers at the given address once, and also calls from elsewhere.
+// From then on the hub is at that address.
+func TestAGivenAddressIsDialledAgainAfterAnotherAnswered(t *testing.T) {
+	for name, isMember := range map[string]bool{"a stranger": false, "a member": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			hub, key := start(t, Config{}), op.GenerateSigner()
-			r := start(t, Config{Group: func(k op.Key) (string, bool) { return "north", k != key.Key() }})
+			r := start(t, Config{Group: func(k op.Key) (string, bool) { return "north", isMember || k != key.Key() }})
 			stranger := start(t, Config{Signer: key})
-			addr, leadsTo, _ := abandonedName(t)
+			addr, leadsTo, _ := movingAddress(t)
 			leadsTo.Store(&stranger.Addrs()[0])
 			if err := r.Add(addr); err != nil {
 				t.Fatal(err)
 			}
 			r.await(key.Key())
 			leadsTo.Store(&hub.Addrs()[0])
-			if callsIn {
-				time.Sleep(crossingTime + 200*time.Millisecond)
-				e, _ := newEndpoint(key, "auto")
-				p, err := e.dial(context.Background(), mustParse(t, r.Addrs()[0]), linkProtocol(testDB), func(op.Key) error { return nil })
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer p.close()
-				eventually(t, "the stranger's own call has its link", func() bool { l := r.current(key.Key()); return l != nil && !l.Dialled() })
+			time.Sleep(crossingTime + 200*time.Millisecond)
+			if _, err := call(t.Context(), r, key); err != nil {
+				t.Fatal(err)
 			}
+			eventually(t, "the stranger's own call has its link", func() bool { l := r.current(key.Key()); return l != nil && !l.Dialled() })
 			stranger.Close()
-			abandonedWantLink(t, r, hub)
+			wantHubDialled(t, r, hub)
 		})
 	}
 }

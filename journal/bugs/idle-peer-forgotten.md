@@ -1,0 +1,15 @@
+# idle-peer-forgotten: a quiet replica forgot a peer as soon as it left
+
+**Status:** fixed.
+
+**How it showed.** After ten quiet minutes, a peer whose link ended was forgotten at once, with its added address.
+
+**Cause.** A peer's time was noted only in a review, and an idle replica has none.
+
+**Fix.** It is also noted when the link ends, in `Node.forget`.
+
+**Test.** `TestAPeerThatHasOnlyJustLeftAQuietReplicaIsRemembered` in internal/node is the first reproduction, and now passes. It fails without the fix with "it is remembered: false".
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
