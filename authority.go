@@ -105,12 +105,17 @@ type Proposal struct {
 	DB      ID     `json:"db"`
 	Signers []Key  `json:"signers"`
 	Need    int    `json:"need,omitempty"`    // how many founders must sign, where that is known
-	Warning string `json:"warning,omitempty"` // if it does less than was asked
+	Warning string `json:"warning,omitempty"` // if it does less than was asked, or has not been checked
+
+	// A policy change cancels the forbidden writes that it neither descends from nor marks.
+	Parents []ID   `json:"parents"`
+	Depth   uint32 `json:"depth"`           // the length of the longest path to it from the genesis
+	Group   string `json:"group,omitempty"` // in which it acts, unless that is the root
 	Content
 }
 
 func proposalOf(p replica.Proposal) Proposal {
-	return Proposal{p.File, p.Op, p.DB, p.Signers, p.Need, p.Warning, contentOf(p.Content)}
+	return Proposal{p.File, p.Op, p.DB, p.Signers, p.Need, p.Warning, p.Parents, p.Depth, p.Group, contentOf(p.Content)}
 }
 
 // Grant gives roles to devices, as one operation.
@@ -150,22 +155,28 @@ func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
 // DryRun says what Do would do now, and writes nothing.
 func (db *DB) DryRun(ctx context.Context, a Action) (Effect, error) {
 	found, err := db.node.Load().DryRun(ctx, a.internal())
+	return db.namedEffect(ctx, found), db.wrap(err)
+}
+
+func (db *DB) namedEffect(ctx context.Context, found replica.Effect) Effect {
 	effect := effectOf(found)
 	var names nameSlots
 	names.addGrants(effect.Grants)
 	names.fill(ctx, db)
-	return effect, db.wrap(err)
+	return effect
 }
 
 // Propose drafts an Action that takes several founders, signed by this device
 // if it is one. The others add their signatures to its File with [Cosign], and
-// anyone hands that to [DB.Submit].
+// anyone hands that to [DB.Submit]. It saves nothing, except merges if a schema
+// change could not otherwise descend from all that is here.
 func (db *DB) Propose(ctx context.Context, a Action) (Proposal, error) {
 	proposal, err := db.node.Load().Propose(ctx, a.internal())
 	return proposalOf(proposal), db.wrap(err)
 }
 
-// ReadProposal checks a proposal's signatures, and says what it would do.
+// ReadProposal checks a proposal's signatures, and says what its file holds. What that
+// would do takes a replica to tell: see [DB.ReviewProposal].
 func ReadProposal(file []byte) (Proposal, error) {
 	v, err := replica.OpenProposal(file)
 	if err != nil {
@@ -185,8 +196,8 @@ func Cosign(dir string, file []byte) (Proposal, error) {
 	if err != nil {
 		return Proposal{}, wrap(err)
 	}
-	if v, err = signer.Cosign(v); err != nil {
-		return Proposal{}, errorf(ErrBadRequest, "%v", err)
+	if v, err = replica.CosignProposal(signer, v); err != nil {
+		return Proposal{}, wrap(err)
 	}
 	return proposalOf(replica.DescribeProposal(v)), nil
 }
@@ -199,12 +210,35 @@ func readKey(dir string) (*op.Signer, error) {
 	return replica.ReadKey(folder)
 }
 
-// Submit saves a proposal that enough founders have signed.
+// ReviewProposal says what a proposal would do if it were submitted here now, and writes
+// nothing. The Warning is set if its parents or marks make that differ from what its words say.
+// Each founder should see this before signing.
+func (db *DB) ReviewProposal(ctx context.Context, file []byte) (Effect, error) {
+	v, err := replica.OpenProposal(file)
+	if err != nil {
+		return Effect{}, wrap(err)
+	}
+	found, err := db.node.Load().ReviewProposal(ctx, v)
+	return db.namedEffect(ctx, found), db.wrap(err)
+}
+
+// Submit saves a proposal that enough founders have signed. It refuses, with [ErrConstraint],
+// a policy change that would cancel anything here, and whatever else this replica cannot
+// show to do just what its words say.
 func (db *DB) Submit(ctx context.Context, file []byte) (Result, error) {
+	return db.submit(ctx, file, false)
+}
+
+// ForceSubmit is Submit without those refusals, for someone who has seen [DB.ReviewProposal].
+func (db *DB) ForceSubmit(ctx context.Context, file []byte) (Result, error) {
+	return db.submit(ctx, file, true)
+}
+
+func (db *DB) submit(ctx context.Context, file []byte, force bool) (Result, error) {
 	v, err := replica.OpenProposal(file)
 	if err != nil {
 		return Result{}, wrap(err)
 	}
-	result, err := db.node.Load().Submit(ctx, v)
+	result, err := db.node.Load().Submit(ctx, v, force)
 	return resultOf(result), db.wrap(err)
 }

@@ -49,10 +49,21 @@ type Content struct {
 	Grants    []Grant     `json:"grants,omitempty"`
 	Revokes   []ID        `json:"revokes,omitempty"` // the grants' ids
 	Cut       []ID        `json:"cut,omitempty"`     // the last operations that a revocation keeps
+	Marks     []Mark      `json:"marks,omitempty"`
 	Withdraws *ID         `json:"withdraws,omitempty"`
 	Schema    string      `json:"schema,omitempty"`
 	Founders  []Key       `json:"founders,omitempty"`
 	Threshold int         `json:"threshold,omitempty"`
+}
+
+// A Mark names an operation in a group, which a revocation or a schema change spares with all
+// before it. No such operation need exist. Until it comes, a revocation spares all of its
+// author's there up to Seq, and a schema change does nothing in that group.
+type Mark struct {
+	Group  string `json:"group"`
+	Author Key    `json:"author"`
+	Seq    uint32 `json:"seq"`
+	Op     ID     `json:"op"`
 }
 
 // A RowChange is what an operation did to one row.
@@ -75,7 +86,8 @@ func contentOf(c replica.Content) Content {
 		return RowChange{c.Table, c.Verb, c.Row, mapped(c.Sets, func(s replica.Set) Set { return Set(s) })}
 	})
 	grants := mapped(c.Grants, func(g replica.Grant) Grant { return Grant(g) })
-	return Content{changes, grants, c.Revokes, c.Cut, c.Withdraws, c.Schema, c.Founders, c.Threshold}
+	marks := mapped(c.Marks, func(m replica.Mark) Mark { return Mark(m) })
+	return Content{changes, grants, c.Revokes, c.Cut, marks, c.Withdraws, c.Schema, c.Founders, c.Threshold}
 }
 
 // An Explanation is an Op, what it did, and by whose authority.

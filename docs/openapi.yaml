@@ -252,7 +252,7 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}}
       responses:
-        "200": {$ref: "#/components/responses/Written"}
+        "200": {$ref: "#/components/responses/Acted"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/ops/{op}:
@@ -725,6 +725,8 @@ components:
       required: [file]
       properties:
         file: {type: string, format: byte}
+        dry_run: {type: boolean, description: "Only say what it would do here, whoever has signed it so far."}
+        force: {type: boolean, description: "Submit it although its parents or marks have it do what its words do not say."}
     InviteRequest:
       type: object
       required: [role, scope]
@@ -905,6 +907,9 @@ components:
             signers: {$ref: "#/components/schemas/Hexes"}
             need: {type: integer, format: int64}
             warning: {type: string, description: "Present if it does less than was asked."}
+            parents: {$ref: "#/components/schemas/Hexes"}
+            depth: {type: integer, format: int64}
+            group: {type: string, description: "In which it acts, unless that is the root."}
     Invites:
       type: object
       required: [invites]
@@ -987,6 +992,17 @@ components:
         grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         revokes: {$ref: "#/components/schemas/Hexes"}
         cut: {$ref: "#/components/schemas/Hexes"}
+        marks:
+          description: The operations in groups that a revocation or a schema change spares, with all before them.
+          type: array
+          items:
+            type: object
+            required: [group, author, seq, op]
+            properties:
+              group: {type: string}
+              author: {$ref: "#/components/schemas/Hex"}
+              seq: {type: integer, format: int64}
+              op: {$ref: "#/components/schemas/Hex"}
         withdraws: {$ref: "#/components/schemas/Hex"}
         schema: {type: string}
         founders: {$ref: "#/components/schemas/Hexes"}

@@ -325,6 +325,8 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true", "")
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2&after="+revocation, "")
 	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).At("file")
+	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q, "dry_run": true}`, file)
+	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q, "force": true}`, file)
 	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q}`, file)
 }
 

@@ -133,10 +133,10 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 }
 
 type revocation struct {
-	Key         string    `json:"key"`
-	KeepThrough opList    `json:"keep_through"`
-	KeepNone    bool      `json:"keep_none"`
-	Since       time.Time `json:"since"`
+	Key         string     `json:"key"`
+	KeepThrough opList     `json:"keep_through"`
+	KeepNone    bool       `json:"keep_none"`
+	Since       *time.Time `json:"since"`
 }
 
 type revokeRequest struct {
@@ -153,7 +153,14 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 		return nil, err
 	}
 	through, err := s.findOps(in.KeepThrough)
-	return &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone, Since: in.Since}, err
+	out := &tidewatch.Revocation{Key: key, KeepThrough: through, KeepNone: in.KeepNone}
+	if in.Since != nil {
+		out.Since = *in.Since
+		if out.Since.IsZero() { // which in Go means that no time was given
+			out.Since = out.Since.Add(time.Nanosecond)
+		}
+	}
+	return out, err
 }
 
 func (s *server) revoke(r *http.Request, in revokeRequest) (any, error) {
@@ -234,10 +241,20 @@ func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) 
 }
 
 type submitRequest struct {
-	File []byte `json:"file"`
+	File   []byte `json:"file"`
+	DryRun bool   `json:"dry_run"`
+	Force  bool   `json:"force"`
 }
 
 func (s *server) submit(r *http.Request, in submitRequest) (any, error) {
-	result, err := s.db.Submit(r.Context(), in.File)
-	return written{Op: result.Op}, err
+	if in.DryRun {
+		effect, err := s.db.ReviewProposal(r.Context(), in.File)
+		return dryRun{nil, true, effect}, err
+	}
+	submit := s.db.Submit
+	if in.Force {
+		submit = s.db.ForceSubmit
+	}
+	result, err := submit(r.Context(), in.File)
+	return written{Op: result.Op, Warning: result.Warning}, err
 }

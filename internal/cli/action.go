@@ -141,10 +141,11 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	if level == goAhead || unattended {
 		return true, nil
 	}
-	if asking {
-		r.pinCut(time.Now())
-	}
+	began := time.Now()
 	effect, err := r.dryRun(ctx, c)
+	if asking && effect.Warning == "" { // A time would bring back the work of a key that is suspended.
+		r.pinCut(began)
+	}
 	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
 		return false, err
 	}

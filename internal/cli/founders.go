@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -60,8 +62,7 @@ func (g *globals) propose(ctx context.Context, c *client.Client, r request, file
 	}
 	return g.show(p, func() {
 		printProposal(g.out, p)
-		if effect, err := r.dryRun(ctx, c); err == nil { // only a founder may try it out
-			effect.Warning = "" // the proposal's says it too
+		if effect, err := reviewProposal(ctx, c, p.File); err == nil {
 			printEffect(ctx, g.out, c, effect.Effect)
 		}
 		printWarning(g.out, p.Warning)
@@ -74,18 +75,80 @@ func printProposal(w io.Writer, p tidewatch.Proposal) {
 	t.Add("proposal", p.Op.String())
 	t.Add("database", p.DB.String())
 	t.Add("signed by", shorts(p.Signers))
+	if p.Group != "" {
+		t.Add("group", p.Group)
+	}
+	if p.Schema != "" { // The parents of any other kind do not bear on its effect.
+		t.Add("depth", terminal.Number(int(p.Depth)))
+		for _, parent := range p.Parents {
+			t.Add("follows", parent.String())
+		}
+	}
 	t.Print(w, "")
 	printContent(w, p.Content)
 }
 
+const submitPath = "/v1/proposals/submit"
+
+// reviewProposal asks a replica what a proposal would do there.
+func reviewProposal(ctx context.Context, c *client.Client, file []byte) (dryRun, error) {
+	return client.Post[dryRun](ctx, c, submitPath, client.Object{"file": file, "dry_run": true})
+}
+
+// vetProposal tries a proposal out on the replica in dir, or else on this device's, if there is
+// one. It returns an error if a person should not sign without a second thought.
+func (g *globals) vetProposal(ctx context.Context, p tidewatch.Proposal, dir string) (checked bool, _ error) {
+	if dir == "" && !holdsDatabase(g.dir) {
+		printWarning(g.notes, p.Warning)
+		return false, nil
+	}
+	warning, err := g.showReview(ctx, cmp.Or(dir, g.dir), p.File)
+	if err != nil {
+		printWarning(g.notes, "it could not be tried out: "+err.Error())
+	}
+	// A founder's own replica is often out of date. That must not hold up a proposal whose
+	// words say all that it does, but a thief can also hold back a parent to evade the check.
+	mustCheck := dir != "" || p.Schema != "" || len(p.Marks) > 0
+	if warning != "" || err != nil && mustCheck {
+		return false, errors.New("nothing was signed, because of that warning; to sign all the same, add --force")
+	}
+	return err == nil, nil
+}
+
+// showReview prints what a proposal would do on the replica in dir, and returns the warning, if any.
+func (g *globals) showReview(ctx context.Context, dir string, file []byte) (warning string, err error) {
+	there := *g
+	there.dir = dir
+	c, err := there.attach(ctx)
+	if err != nil {
+		return "", err
+	}
+	effect, err := reviewProposal(ctx, c, file)
+	if err == nil {
+		printEffect(ctx, g.notes, c, effect.Effect)
+	}
+	return effect.Warning, errors.Join(err, c.Close())
+}
+
+// holdsDatabase reports whether a folder has more in it than a key.
+func holdsDatabase(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, "ops.log"))
+	return err == nil
+}
+
 func cosignCommand(g *globals) *cobra.Command {
-	var yes bool
+	var yes, force bool
+	var replica string
 	cmd := &cobra.Command{
 		Use:   "cosign FILE",
 		Short: "Add this device's signature to a proposal",
 		Long: `Show what a proposal does, ask, and add this device's signature to the file. It needs
-only the device's key: no network, and no copy of the database.`,
-		Example: "  tidewatch cosign steward.proposal",
+only the device's key: no network, and no copy of the database.
+
+What a revocation or a new policy cancels depends on what its drafter had, or pretended
+to have. So the proposal is tried out on this folder's replica, or on the one that
+--replica names. With neither, run submit --dry-run on a device that you trust first.`,
+		Example: "  tidewatch cosign steward.proposal\n  tidewatch cosign policy.proposal --dir stick --replica hq",
 		Args:    takes(1, 1),
 		RunE: interruptible(func(ctx context.Context, args []string) error {
 			file, err := os.ReadFile(args[0])
@@ -97,11 +160,18 @@ only the device's key: no network, and no copy of the database.`,
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			printProposal(g.notes, p)
+			checked, err := g.vetProposal(ctx, p, replica)
+			if err != nil && !force {
+				return err
+			}
 			if !yes && !(terminal.CanAsk() && terminal.Ask(ctx, "Sign it?")) {
 				return errors.New("nothing was signed; answer yes, or add --yes")
 			}
 			if p, err = tidewatch.Cosign(g.dir, file); err != nil {
 				return err
+			}
+			if checked {
+				p.Warning = ""
 			}
 			if err := writeFile(args[0], p.File); err != nil {
 				return err
@@ -110,29 +180,56 @@ only the device's key: no network, and no copy of the database.`,
 		}),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	cmd.Flags().StringVar(&replica, "replica", "", "the `folder` of a replica to try the proposal out on")
+	cmd.Flags().BoolVar(&force, "force", false, "sign even if that replica warns of it")
 	return cmd
 }
 
 func submitCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
-		Use:     "submit FILE",
-		Short:   "Carry out a proposal that enough founders have signed",
-		Example: "  tidewatch submit steward.proposal",
+	var onlyShow, force bool
+	cmd := &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Carry out a proposal that enough founders have signed",
+		Long: `Carry out a proposal that enough founders have signed. It refuses a new policy that would
+cancel writes which its drafter lacked, and a proposal that marks operations which are not here.`,
+		Example: "  tidewatch submit steward.proposal\n  tidewatch submit policy.proposal --dry-run",
 		Args:    takes(1, 1),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
 			file, err := os.ReadFile(args[0])
 			if err != nil {
 				return err
 			}
-			result, err := client.Post[struct {
-				Op tidewatch.ID `json:"op"`
-			}](ctx, c, "/v1/proposals/submit", client.Object{"file": file})
+			if onlyShow {
+				return g.showProposal(ctx, c, file)
+			}
+			result, err := client.Post[written](ctx, c, submitPath, client.Object{"file": file, "force": force})
 			if err != nil {
 				return err
 			}
-			return g.showf(result, "Submitted, as operation %s.\n", result.Op.Short())
+			return g.show(result, func() {
+				printWarning(g.out, result.Warning)
+				g.printf("Submitted, as operation %s.\n", result.Op.Short())
+			})
 		}),
 	}
+	cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change, whoever has signed so far")
+	cmd.Flags().BoolVar(&force, "force", false, "submit it in spite of the dry run's warning")
+	return cmd
+}
+
+func (g *globals) showProposal(ctx context.Context, c *client.Client, file []byte) error {
+	p, err := tidewatch.ReadProposal(file)
+	if err != nil {
+		return err
+	}
+	effect, err := reviewProposal(ctx, c, file)
+	if err != nil {
+		return err
+	}
+	return g.show(effect, func() {
+		printProposal(g.out, p)
+		printEffect(ctx, g.out, c, effect.Effect)
+	})
 }
 
 // shorts lists keys or ids by their prefixes.

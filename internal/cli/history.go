@@ -285,7 +285,10 @@ func printContent(w io.Writer, c tidewatch.Content) {
 	for _, id := range c.Cut {
 		line("keep through the operation %s", id)
 	}
-	if len(c.Revokes) > 0 && len(c.Cut) == 0 {
+	for _, m := range c.Marks {
+		line("in the group %q, keep through the operation %s, number %d of %s", m.Group, m.Op, m.Seq, m.Author)
+	}
+	if len(c.Revokes) > 0 && len(c.Cut)+len(c.Marks) == 0 {
 		line("keep nothing")
 	}
 	if c.Withdraws != nil {

@@ -107,7 +107,9 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 
 // parseTime reads a moment in the past as a person would give it.
 func parseTime(text string, now time.Time) (time.Time, error) {
-	if t, err := time.Parse(time.RFC3339, text); err == nil {
+	if t, err := time.Parse(time.RFC3339, text); err == nil && t.Truncate(time.Second).After(now) {
+		return t, fmt.Errorf("--since: %s has not come yet; check its time zone", text)
+	} else if err == nil {
 		return t, nil
 	}
 	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {

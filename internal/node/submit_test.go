@@ -21,11 +21,11 @@ func TestAProposalThatWaitsInTheWindowIsSavedOnce(t *testing.T) {
 	proposal := must(founder.Propose(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: thief.Key(), KeepNone: true}}))
 	signed := must(op.Verify(must(op.Parse(proposal.File))))
 	release := clerk.keepBack()
-	must(founder.Submit(founder.ctx(), signed))
+	must(founder.Submit(founder.ctx(), signed, false))
 	clerk.eventually("the revocation is kept back", clerk.keepsBack)
 	submitted := make(chan error, 1)
 	go func() {
-		_, err := clerk.Submit(clerk.ctx(), signed)
+		_, err := clerk.Submit(clerk.ctx(), signed, false)
 		submitted <- err
 	}()
 	select { // The call may wait for the copy that is kept back.

@@ -360,24 +360,37 @@ func (n *Node) Propose(ctx context.Context, a replica.Action) (replica.Proposal,
 		if err := n.vet(ctx, a); err != nil {
 			return replica.Proposal{}, err
 		}
-		return locked(n, func() (replica.Proposal, error) {
+		draft := func() (replica.Proposal, error) {
 			proposal, err := n.replica.Propose(time.Now(), a)
 			if rules, raises := a.Raise(); raises {
 				proposal.Warning = n.raiseWarning(rules)
 			}
 			return proposal, err
-		})
+		}
+		proposal, err := locked(n, draft)
+		// A device with no grant of its own cannot merge, and gets the refusal, which says who can.
+		if errors.Is(err, ledger.ErrTooManyHeads) && n.save(n.replica.StageMerge) == nil {
+			return locked(n, draft)
+		}
+		return proposal, err
+	})
+}
+
+// ReviewProposal says what a proposal would do here.
+func (n *Node) ReviewProposal(ctx context.Context, v op.Verified) (replica.Effect, error) {
+	return ready(ctx, n, nil, func(context.Context) (replica.Effect, error) {
+		return locked(n, func() (replica.Effect, error) { return n.replica.ReviewProposal(v) })
 	})
 }
 
 // Submit saves a proposal that they have signed.
-func (n *Node) Submit(ctx context.Context, v op.Verified) (replica.Result, error) {
+func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.Result, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (replica.Result, error) {
 		return n.saveAct(ctx, func(time.Time) (replica.Result, error) {
 			if err := n.history.StageBefore(v.Op()); err != nil {
 				return replica.Result{}, err
 			}
-			return n.replica.StageProposal(v)
+			return n.replica.StageProposal(v, force)
 		})
 	})
 }

@@ -174,6 +174,7 @@ export interface Explanation extends Op {
   grants?: Grant[];
   revokes?: Id[];
   cut?: Id[];
+  marks?: { group: string; author: Key; seq: number; op: Id }[];
   withdraws?: Id;
   schema?: string;
   founders?: Key[];

@@ -80,7 +80,7 @@ function drawOp(e) {
       ["Author", [keyLink(e.author), `, its operation number ${e.seq}`]],
       ["Written", [time(e.time_ms), " by the author's clock"]], ["Saved here", time(e.received_ms)],
       ["Also saved by", plural(e.acked_by.length, "peer")], ["Parents", ops(e.parents)],
-      ["Ends", e.revokes && plural(e.revokes.length, "grant")], ["Keeps through", ops(e.cut)],
+      ["Ends", e.revokes && plural(e.revokes.length, "grant")], ["Keeps through", ops(e.marks ? [...(e.cut ?? []), ...e.marks.map((m) => m.op)] : e.cut)],
       ["Withdraws", e.withdraws && opLink(e.withdraws)],
       ["Founders", e.founders && [joined(e.founders.map((key) => tag(key))), `, of whom ${e.threshold} must sign`]]),
     section("Changes", e.changes && h("ol.stack", some(e.changes, drawChange))),

@@ -25,6 +25,7 @@ var (
 type need struct {
 	act     *act // nil for row changes and merges
 	managed []schema.Held
+	spared  []Pos // for a schema change, the root's leftovers that it must name besides the heads
 }
 
 // liveGrants is k's live grants, in order of arrival, without the founders'.

@@ -10,6 +10,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
+// ErrTooManyHeads marks a proposed schema change that cannot descend from the whole history until
+// a merge has been written. It must, since it would be concurrent with whatever it left out.
+var ErrTooManyHeads = errors.New("the history has more heads than a proposal can name")
+
 // Propose makes an operation that uses the founders' grant and lacks only their
 // signatures, which op.Signer.Cosign adds. It stages nothing.
 //
@@ -22,29 +26,40 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 	if _, used := l.log.AuthorOf(oneTime.Key()); used {
 		return op.Verified{}, fmt.Errorf("%w: a proposal needs a key that has written nothing", schema.ErrConstraint)
 	}
-	d, _, err := l.draft(nowMs, body)
+	d, n, err := l.draft(nowMs, body)
 	if err != nil {
 		return op.Verified{}, err
 	}
 	d.Uses = []op.GrantRef{{Op: l.DB()}}
-	// The key cannot write merges. If the heads are too many, the latest must do.
-	heads := l.HeadsIn(schema.Root, d.Partition)
-	room := max(limit.Parents-len(d.AllParents()), 0)
-	d, parents := l.place(oneTime.Key(), d, heads[max(len(heads)-room, 0):])
+	heads := append(l.HeadsIn(schema.Root, d.Partition), n.spared...)
+	if room := limit.Parents - len(d.AllParents()); len(heads) > room { // The key cannot write merges.
+		if body.Kind() == op.KindSchema {
+			return op.Verified{}, fmt.Errorf("%w: %w; have any member write something, which merges them, and propose again", op.ErrTooLarge, ErrTooManyHeads)
+		}
+		heads = l.someHeads(heads, room)
+	}
+	d, parents := l.place(oneTime.Key(), d, heads)
 	signed, err := oneTime.Sign(d)
 	if err != nil {
 		return op.Verified{}, err
 	}
-	for err = ErrUnfinished; errors.Is(err, ErrUnfinished); {
-		err = l.check(&Valid{op: signed, parents: parents}, nil)
-	}
-	if failure := l.failure(); failure != nil {
-		err = failure
-	}
-	if err != nil {
+	if err := l.checkUnsigned(&Valid{op: signed, parents: parents}); err != nil {
 		return op.Verified{}, err
 	}
 	return signed, nil
+}
+
+// someHeads chooses at most room parents for a proposal whose effect does not depend on them.
+// It takes the schema's versions, which the body may need, and then the latest heads. It leaves
+// out those that would break the parent rule unless some other were named too.
+func (l *Ledger) someHeads(heads []Pos, room int) []Pos {
+	heads = slices.DeleteFunc(heads, func(p Pos) bool { return l.forks.isFlagged(l.log.Entry(p).Author) })
+	for _, change := range l.source.schemas.all {
+		if !slices.Contains(l.source.schemas.unknown, change.pos) {
+			heads = append(heads, change.pos)
+		}
+	}
+	return heads[max(len(heads)-max(room, 0), 0):]
 }
 
 // Approvals is how many founders have signed o, and how many must.
@@ -103,16 +118,26 @@ func (l *Ledger) Submit(v op.Verified) (Pos, error) {
 	if p := l.log.Find(o.ID); p != 0 {
 		return p, nil
 	}
-	parents, missing := l.Resolve(o)
-	if err := l.failure(); err != nil {
+	parents, err := l.parentsOf(o)
+	if err != nil {
 		return 0, err
-	}
-	if foreign := l.log.Len() > 0 && o.DB != l.DB(); len(missing) > 0 && !foreign {
-		return 0, fmt.Errorf("%w: the operation follows %s, which has not reached this replica; sync, and try again", ErrNotFound, missing[0].Short())
 	}
 	valid, err := l.CheckFully(v, parents)
 	if err != nil {
 		return 0, err
 	}
 	return l.AppendLocal(valid), nil
+}
+
+// parentsOf finds the parents of an operation that came by hand. That one belongs to another
+// database is left for its check to report.
+func (l *Ledger) parentsOf(o *op.Op) ([]Pos, error) {
+	parents, missing := l.Resolve(o)
+	if err := l.failure(); err != nil {
+		return nil, err
+	}
+	if foreign := l.log.Len() > 0 && o.DB != l.DB(); len(missing) > 0 && !foreign {
+		return nil, fmt.Errorf("%w: the operation follows %s, which has not reached this replica; sync, and try again", ErrNotFound, missing[0].Short())
+	}
+	return parents, nil
 }

@@ -218,3 +218,18 @@ func TestTheSameWordsAboutAnotherColumnNarrowAPolicy(t *testing.T) {
 	rows[0].Sets = append(rows[0].Sets, op.Set{Column: 10, Value: op.Int(1)})
 	g.cancels(t, g.add(g.volunteer.Next(rows, first, second)))
 }
+
+// The revoker had not seen the reports, so they are leftovers at the founder, who had.
+func TestAPolicySparesTheLeftoversThatItWouldBar(t *testing.T) {
+	g := newGroup()
+	g.add(g.volunteer.Next(report("a", "1", 400)))
+	harmless := g.add(g.volunteer.Next(report("a", "1", 1)))
+	revocation := g.add(g.coordinator.Revoke(g.volunteer))
+	r := g.replica(t)
+	r.Do(g.founder.Signer, op.Schema{Text: tighten(100)})
+	if !r.IsLeftover(r.Pos(harmless)) {
+		t.Error("the change carries in work that it would not have barred")
+	}
+	r.Do(g.coordinator.Signer, withdraw(revocation))
+	wantCancelled(t, r)
+}

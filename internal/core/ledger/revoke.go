@@ -304,7 +304,7 @@ type Effect struct {
 // Preview says what would change if the bodies were written now, by someone
 // entitled to. Only revocations and withdrawals change anything: a new policy
 // bars nothing that it descends from.
-func (l *Ledger) Preview(bodies ...op.Body) (e Effect, _ error) {
+func (l *Ledger) Preview(bodies ...op.Body) (Effect, error) {
 	if l.log.Len() == 0 {
 		return Effect{}, ErrNoDatabase
 	}
@@ -324,7 +324,11 @@ func (l *Ledger) Preview(bodies ...op.Body) (e Effect, _ error) {
 		acts, named = append(acts, n.act), append(named, revokedBy(n.act)...)
 	}
 	after := l.foresee(acts)
-	before := l.now
+	return effectBetween(l.now, after, named), l.failure()
+}
+
+// effectBetween compares two views. Named is the grants that the later one's new revocations end.
+func effectBetween(before, after View, named []authority.GrantID) (e Effect) {
 	e.Cancelled, e.Revived = bitmap.Diff(before.Cancelled, after.Cancelled)
 	e.Revocations = slices.Collect(atMost(limit.Listed, after.ChangedRevocations(before)))
 	e.Grants = slices.Collect(atMost(limit.Listed, after.toggledGrants(&before, named)))
@@ -332,5 +336,5 @@ func (l *Ledger) Preview(bodies ...op.Body) (e Effect, _ error) {
 	slices.SortFunc(e.Grants, func(a, b Grant) int { return cmp.Compare(a.Local, b.Local) })
 	e.Grants = slices.Compact(e.Grants)
 	e.Grants = e.Grants[:min(len(e.Grants), limit.Listed)]
-	return e, l.failure()
+	return e
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -67,7 +66,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, me
 	}
 	var heads []Pos
 	if err == nil {
-		heads = l.HeadsIn(schema.Root, d.Partition)
+		heads = append(l.HeadsIn(schema.Root, d.Partition), need.spared...)
 		if d.Partition == schema.Root {
 			heads = l.deepened(heads, depth)
 		}
@@ -108,7 +107,9 @@ func (l *Ledger) draft(nowMs int64, body op.Body) (d op.Draft, n need, err error
 	case op.Withdrawal:
 		d.Partition = l.source.partitionAt(l.log.Find(body.Revocation))
 	case op.Schema:
-		d.Body, err = l.draftSchema(body)
+		var change schemaDraft
+		change, err = l.draftSchema(body)
+		d.Body, n.spared = change.Schema, change.spared
 	default:
 		err = fmt.Errorf("%w: nobody writes a %s", schema.ErrConstraint, body.Kind())
 	}
@@ -166,29 +167,6 @@ func (l *Ledger) partitionOfGrants(grants op.Grants) (partition string, err erro
 		partition = next
 	}
 	return partition, checkGrantees(grants)
-}
-
-// draftSchema checks a schema change, and marks the groups' heads if it can bar anything.
-func (l *Ledger) draftSchema(change op.Schema) (op.Schema, error) {
-	v, err := schema.Compile(l.catalog(), op.ID{}, math.MaxUint32, change.Text)
-	switch {
-	case err != nil:
-		return change, err
-	case v.Raise > limit.Rules || l.UpgradeNeeded() != 0:
-		return change, ErrUpgradeNeeded
-	case change.Marks != nil || !v.IsBarrier() && v.Raise == 0:
-		return change, nil
-	}
-	for _, p := range l.Heads() {
-		if l.source.partitionAt(p) != schema.Root {
-			change.Marks = append(change.Marks, l.markAt(p))
-		}
-	}
-	if len(change.Marks) > limit.Marks {
-		return change, fmt.Errorf("%w: the groups have %d heads, and a schema change can mark %d; try again when fewer devices are writing",
-			op.ErrTooLarge, len(change.Marks), limit.Marks)
-	}
-	return change, nil
 }
 
 // narrow writes merges until d can name every head, and returns the heads that are left.

@@ -111,6 +111,8 @@ const (
 	// ReadableGroups is how many groups a key may read without a grant for every scope. Of
 	// more, it reads those that it was given first.
 	ReadableGroups = 4096
+	// ClientClockLead is how far ahead of this replica's clock the time of a revocation's cut may be.
+	ClientClockLead = time.Minute
 	// CancelledSearchBytes is how much of the cancelled operations is searched for the
 	// grants of a key that is being revoked.
 	CancelledSearchBytes = 64 << 20

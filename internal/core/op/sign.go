@@ -82,6 +82,17 @@ func (u Unsigned) Sign() Verified {
 	return Verified{u.op}
 }
 
+// WithCosigners returns v without the co-signatures of any other keys. The id stays the same.
+func (v Verified) WithCosigners(keys []Key) (Verified, error) {
+	o := v.op
+	cosigs := slices.DeleteFunc(slices.Clone(o.Cosigs), func(c Cosignature) bool { return !slices.Contains(keys, c.Key) })
+	if len(cosigs) == len(o.Cosigs) {
+		return v, nil
+	}
+	o, err := Assemble(o.Header(), o.Parents, appendSeal(o.appendTail(nil), o.Sig, cosigs))
+	return Verified{o}, err
+}
+
 // Cosign returns v with s's signature added. The id stays the same.
 func (s *Signer) Cosign(v Verified) (Verified, error) {
 	o := v.op

@@ -55,7 +55,15 @@ type plan struct {
 	warning string
 }
 
-func (r *Replica) plan(a Action) (plan, error) {
+// An actor is who will carry out a plan.
+type actor int
+
+const (
+	byThisDevice actor = iota
+	byFounders
+)
+
+func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	switch {
 	case count(len(a.Grants) > 0, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
 		return plan{}, fmt.Errorf("%w: give exactly one of grants, a name, a revocation, a withdrawal and a schema", ErrBadRequest)
@@ -66,7 +74,7 @@ func (r *Replica) plan(a Action) (plan, error) {
 	case a.Rename != nil:
 		return r.planRename(*a.Rename)
 	case a.Revoke != nil:
-		return r.planRevocation(*a.Revoke)
+		return r.planRevocation(now, *a.Revoke, by)
 	case a.Withdraw != nil:
 		if p := r.Log.Find(*a.Withdraw); p == 0 || r.Log.Entry(p).Kind != op.KindRevocation {
 			return plan{}, fmt.Errorf("%w: there is no revocation %s here", ErrNotFound, a.Withdraw)
@@ -85,6 +93,13 @@ func (r *Replica) plan(a Action) (plan, error) {
 		if len(t.DroppedConstraints(next)) > 0 && !r.box.soleFounder.Load() {
 			m.Warnings = append(m.Warnings, "the rows of "+t.Name+" that a dropped constraint hides will show again, as only a sole founder can delete them first")
 		}
+	}
+	if err != nil {
+		return plan{}, err
+	}
+	forfeits, err := r.Ledger.Forfeits(op.Schema{Text: m.Text})
+	if forfeits {
+		m.Warnings = append(m.Warnings, "it cannot spare all the cancelled work that its policies forbid, so withdrawing a revocation afterwards would not bring that back; withdraw it first")
 	}
 	return plan{bodies: []op.Body{op.Schema{Text: m.Text}}, catalog: next, steps: m.Steps, warning: strings.Join(m.Warnings, "; ")}, err
 }
@@ -138,9 +153,13 @@ func count(conditions ...bool) (n int) {
 	return n
 }
 
-func (r *Replica) planRevocation(rev Revocation) (_ plan, err error) {
+func (r *Replica) planRevocation(now time.Time, rev Revocation, by actor) (_ plan, err error) {
 	if count(len(rev.KeepThrough) > 0, rev.KeepNone, !rev.Since.IsZero()) > 1 {
 		return plan{}, fmt.Errorf("%w: give at most one of keep_through, keep_none and since", ErrBadRequest)
+	}
+	if rev.Since.After(now.Add(limit.ClientClockLead)) {
+		return plan{}, fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
+			ErrBadRequest, rev.Since.Format(time.RFC3339))
 	}
 	keep := ledger.Keep{None: rev.KeepNone}
 	if keep.Through, err = r.Positions(rev.KeepThrough); err != nil {
@@ -149,7 +168,12 @@ func (r *Replica) planRevocation(rev Revocation) (_ plan, err error) {
 	if !rev.Since.IsZero() {
 		keep.SinceMs = new(rev.Since.UnixMilli())
 	}
-	planned, err := r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
+	var planned ledger.Plan
+	if by == byFounders {
+		planned, err = r.Ledger.PlanFoundersRevocation(rev.Key, keep)
+	} else {
+		planned, err = r.Ledger.PlanRevocation(r.Signer.Key(), rev.Key, keep)
+	}
 	return plan{bodies: mapped(planned.Revocations, func(body op.Revocation) op.Body { return body }), warning: planned.Warning}, err
 }
 
@@ -174,7 +198,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if result, ok := r.answered(a.RequestID); ok {
 		return result, nil
 	}
-	plan, err := r.plan(a)
+	plan, err := r.planFor(now, a, byThisDevice)
 	if err != nil {
 		return Result{}, err
 	}
@@ -214,7 +238,7 @@ func (r *Replica) stageAll(now time.Time, p plan) (staged []Pos, err error) {
 
 // Try returns the error that StageAction would, and stages nothing. Nothing may be staged.
 func (r *Replica) Try(now time.Time, a Action) error {
-	plan, err := r.plan(a)
+	plan, err := r.planFor(now, a, byThisDevice)
 	if err != nil {
 		return err
 	}
@@ -281,7 +305,7 @@ func listed[T any](all []T) []T { return all[:min(len(all), limit.Listed)] }
 // DryRun says what an action would do. It refuses what StageAction would, except
 // for want of other founders' signatures. Nothing may be staged.
 func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
-	plan, err := r.plan(a)
+	plan, err := r.planFor(now, a, byThisDevice)
 	if err != nil {
 		return Effect{}, err
 	}
@@ -291,86 +315,15 @@ func (r *Replica) DryRun(now time.Time, a Action) (Effect, error) {
 		return Effect{}, err
 	}
 	e, err := r.Ledger.Preview(plan.bodies...)
+	effect := r.effectOf(e)
+	effect.Steps, effect.Warning = plan.steps, plan.warning
+	return effect, err
+}
+
+func (r *Replica) effectOf(e ledger.Effect) Effect {
 	return Effect{
 		Revocations: mapped(listed(e.Revocations), revocationState), Grants: mapped(listed(e.Grants), grantState),
 		Cancelled: len(e.Cancelled), CancelledOps: mapped(listed(e.Cancelled), r.Log.ID),
 		Revived: len(e.Revived), RevivedOps: mapped(listed(e.Revived), r.Log.ID),
-		Steps: plan.steps, Warning: plan.warning,
-	}, err
-}
-
-// A Proposal is an operation that is gathering the founders' signatures.
-type Proposal struct {
-	File    []byte   `json:"file"` // the operation in its full form
-	Op      op.ID    `json:"op"`
-	DB      op.ID    `json:"db"`
-	Signers []op.Key `json:"signers"`
-	Need    int      `json:"need,omitempty"`    // how many founders must sign, where that is known
-	Warning string   `json:"warning,omitempty"` // if it does less than was asked
-	Content
-}
-
-// Propose drafts an action for the founders to sign, and signs it if this device
-// is one of them. Of a revocation that takes several operations, it drafts the first.
-func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
-	plan, err := r.plan(a)
-	if err != nil {
-		return Proposal{}, err
 	}
-	if len(plan.names) > 0 {
-		return Proposal{}, fmt.Errorf("%w: a proposal cannot name a device; leave the name out", ErrBadRequest)
-	}
-	if len(plan.bodies) == 0 {
-		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
-	}
-	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
-		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, Grant.body))}
-	}
-	if len(plan.bodies) > 1 { // refusing would let a thief escape by granting itself roles
-		plan.warning = strings.TrimSuffix("the key has more grants than one proposal can end; after submitting this one, "+
-			"propose again for as long as tidewatch_grants shows any of them live; "+plan.warning, "; ")
-	}
-	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
-	founders, need := r.Ledger.Founders()
-	if err == nil && slices.Contains(founders, r.Signer.Key()) {
-		v, err = r.Signer.Cosign(v)
-	}
-	if err != nil {
-		return Proposal{}, err
-	}
-	p := DescribeProposal(v)
-	p.Need, p.Warning = need, plan.warning
-	return p, nil
-}
-
-// OpenProposal reads a proposal's file, and checks its signatures. It refuses row
-// changes, which could not be shown to a signer who lacks the schema.
-func OpenProposal(file []byte) (op.Verified, error) {
-	o, err := op.Parse(file)
-	if err != nil {
-		return op.Verified{}, fmt.Errorf("this is not a proposal: %w", err)
-	}
-	if k := o.Body.Kind(); k == op.KindRows || k == op.KindMerge || k == op.KindGenesis {
-		return op.Verified{}, fmt.Errorf("%w: an operation of the kind %q is not a proposal", ErrBadRequest, k)
-	}
-	return op.Verify(o)
-}
-
-// DescribeProposal says what a proposal does and who has signed it.
-func DescribeProposal(v op.Verified) Proposal {
-	o := v.Op()
-	signers := mapped(o.Cosigs, func(c op.Cosignature) op.Key { return c.Key })
-	return Proposal{File: o.Encode(), Op: o.ID, DB: o.DB, Signers: signers, Content: contentOf(o.Body, nil)}
-}
-
-// StageProposal stages a proposal that enough founders have signed.
-func (r *Replica) StageProposal(v op.Verified) (Result, error) {
-	if have, need := r.Ledger.Approvals(v.Op()); have < need && v.Op().DB == r.Ledger.DB() {
-		return Result{}, fmt.Errorf("%w: %d of the founders have signed, and it takes %d", schema.ErrForbidden, have, need)
-	}
-	p, err := r.Ledger.Submit(v)
-	if err != nil {
-		return Result{}, err
-	}
-	return r.answer("", p, 0, nil), nil
 }

@@ -52,10 +52,21 @@ type Content struct {
 	Grants    []Grant     `json:"grants,omitempty"`
 	Revokes   []op.ID     `json:"revokes,omitempty"` // the grants' ids
 	Cut       []op.ID     `json:"cut,omitempty"`
+	Marks     []Mark      `json:"marks,omitempty"`
 	Withdraws *op.ID      `json:"withdraws,omitempty"`
 	Schema    string      `json:"schema,omitempty"`
 	Founders  []op.Key    `json:"founders,omitempty"`
 	Threshold int         `json:"threshold,omitempty"`
+}
+
+// A Mark names an operation in a group, which a revocation or a schema change spares with all
+// before it. No such operation need exist. Until it comes, a revocation spares all of its
+// author's there up to Seq, and a schema change does nothing in that group.
+type Mark struct {
+	Group  string `json:"group"`
+	Author op.Key `json:"author"`
+	Seq    uint32 `json:"seq"`
+	Op     op.ID  `json:"op"`
 }
 
 // A RowChange is what an operation did to one row.
@@ -75,6 +86,9 @@ type Set struct {
 
 // contentOf needs a catalog only for row changes.
 func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
+	for _, m := range op.MarksOf(body) {
+		c.Marks = append(c.Marks, Mark{m.Partition, m.Author, m.Seq, m.ID})
+	}
 	switch body := body.(type) {
 	case op.Rows:
 		c.Changes = mapped(body, func(change op.Change) RowChange {

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// What a proposal does depends on its parents and its marks, as well as on its words. Its
+// drafter chose those, and may be out of date or a thief. This file checks them against the log.
+
+// A Review is what a proposal would do if it were saved now.
+type Review struct {
+	Effect
+	// Warning says how that differs, or may differ, from what its words suggest.
+	Warning string
+}
+
+// ReviewProposal tries a proposal out, whoever has signed it so far. Nothing may be staged.
+func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
+	if l.log.Len() == 0 {
+		return Review{}, ErrNoDatabase
+	}
+	if l.log.Find(v.Op().ID) != 0 {
+		return Review{Warning: "it has been submitted already"}, l.failure()
+	}
+	parents, err := l.parentsOf(v.Op())
+	if err != nil {
+		return Review{}, err
+	}
+	valid := Valid{op: v, parents: parents, aborts: l.aborts}
+	if err := l.checkUnsigned(&valid); err != nil {
+		return Review{}, err
+	}
+	defer l.Abort()
+	before := l.now
+	l.Append(valid)
+	l.settle()
+	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act))
+	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
+}
+
+// checkUnsigned is CheckFully without the rules about co-signers.
+func (l *Ledger) checkUnsigned(v *Valid) (err error) {
+	for err = ErrUnfinished; errors.Is(err, ErrUnfinished); {
+		err = l.check(v, nil)
+	}
+	return cmp.Or(l.failure(), err)
+}
+
+// SubmitProposal is Submit for a proposal. Unless force is set, it refuses one that would not do
+// here just what its words say, and the caller must then Abort.
+func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning string, err error) {
+	l.settle()
+	before := l.now
+	at, err = l.Submit(v)
+	if err != nil || at <= before.Len {
+		return at, "", err
+	}
+	l.settle()
+	a := l.source.act(at)
+	doubts := l.doubtsAbout(a, &before)
+	if err := l.failure(); err != nil {
+		return 0, "", err
+	}
+	if len(doubts) > 0 && !force {
+		return 0, "", fmt.Errorf("%w: nothing was submitted, since %s. Draft it again on a replica that is in sync, or look at its dry run and force it",
+			schema.ErrConstraint, strings.Join(doubts, "; "))
+	}
+	return at, strings.Join(slices.Concat(doubts, l.survivorsOf(a)), "; "), nil
+}
+
+// doubtsAbout lists what the parents and marks of an act that has just been settled do that its
+// words do not say. Before is the view without it.
+func (l *Ledger) doubtsAbout(a *act, before *View) (doubts []string) {
+	absent := slices.DeleteFunc(slices.Clone(a.Marks), func(m op.Mark) bool { return l.source.Locate(m) != 0 })
+	if len(absent) > 0 {
+		effect := "the change does nothing in that group"
+		if a.Kind == op.KindRevocation {
+			effect = fmt.Sprintf("key %s can go on writing there, up to its operation number %d", absent[0].Author.Short(), absent[0].Seq)
+		}
+		doubts = append(doubts, fmt.Sprintf("this replica lacks %d of the operations that it marks, such as %s in %s, and until that comes %s",
+			len(absent), absent[0].ID.Short(), describePartition(absent[0].Partition), effect))
+	}
+	if a.Kind != op.KindSchema {
+		return doubts
+	}
+	schemas := &l.source.schemas
+	change := schemas.all[len(schemas.all)-1]
+	if !schemas.hasAll(change.past) {
+		doubts = append(doubts, "it was drafted without the latest changes to the schema")
+	}
+	if barred := l.now.bars.all.Minus(before.bars.all).Len(); barred > 0 {
+		doubts = append(doubts, fmt.Sprintf("it does not descend from all that this replica holds, and would cancel for good %d of those operations, which its policies forbid", barred))
+	}
+	if change.version.IsBarrier() && !l.followsAllOf(schema.EveryScope) {
+		doubts = append(doubts, "this device does not follow every group, and cannot tell what it would cancel in the others")
+	}
+	return doubts
+}
+
+// survivorsOf warns of a key that still has a live grant after its revocation has been settled.
+func (l *Ledger) survivorsOf(a *act) []string {
+	for _, target := range a.Revokes {
+		for range l.authority.LiveGrants(target.Key) {
+			return []string{fmt.Sprintf("it leaves key %s a live grant", target.Key.Short())}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A Proposal is an operation that is gathering the founders' signatures.
+type Proposal struct {
+	File    []byte   `json:"file"` // the operation in its full form
+	Op      op.ID    `json:"op"`
+	DB      op.ID    `json:"db"`
+	Signers []op.Key `json:"signers"`
+	Need    int      `json:"need,omitempty"`    // how many founders must sign, where that is known
+	Warning string   `json:"warning,omitempty"` // if it does less than was asked, or has not been checked
+
+	// A policy change cancels the forbidden writes that it neither descends from nor marks.
+	Parents []op.ID `json:"parents"`
+	Depth   uint32  `json:"depth"`           // the length of the longest path to it from the genesis
+	Group   string  `json:"group,omitempty"` // in which it acts, unless that is the root
+	Content
+}
+
+// Propose drafts an action for the founders to sign, and signs it if this device
+// is one of them. Of a revocation that takes several operations, it drafts the first.
+func (r *Replica) Propose(now time.Time, a Action) (Proposal, error) {
+	plan, err := r.planFor(now, a, byFounders)
+	if err != nil {
+		return Proposal{}, err
+	}
+	if len(plan.names) > 0 {
+		return Proposal{}, fmt.Errorf("%w: a proposal cannot name a device; leave the name out", ErrBadRequest)
+	}
+	if len(plan.bodies) == 0 {
+		return Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
+	}
+	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
+		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, Grant.body))}
+	}
+	if len(plan.bodies) > 1 { // refusing would let a thief escape by granting itself roles
+		plan.warning = strings.TrimSuffix("the key has more grants than one proposal can end; after submitting this one, "+
+			"propose again for as long as tidewatch_grants shows any of them live; "+plan.warning, "; ")
+	}
+	v, err := r.Ledger.Propose(op.GenerateSigner(), millis(now), plan.bodies[0])
+	founders, need := r.Ledger.Founders()
+	if err == nil && slices.Contains(founders, r.Signer.Key()) {
+		v, err = r.Signer.Cosign(v)
+	}
+	if err != nil {
+		return Proposal{}, err
+	}
+	p := describeProposal(v)
+	p.Need, p.Warning = need, plan.warning
+	return p, nil
+}
+
+// OpenProposal reads a proposal's file, and checks its signatures. It refuses row
+// changes, which could not be shown to a signer who lacks the schema.
+func OpenProposal(file []byte) (op.Verified, error) {
+	o, err := op.Parse(file)
+	if err != nil {
+		return op.Verified{}, fmt.Errorf("this is not a proposal: %w", err)
+	}
+	if k := o.Body.Kind(); k == op.KindRows || k == op.KindMerge || k == op.KindGenesis {
+		return op.Verified{}, fmt.Errorf("%w: an operation of the kind %q is not a proposal", ErrBadRequest, k)
+	}
+	// Another grant could be revoked or suspended, and take the founders' decision down with it.
+	if !slices.Equal(o.Uses, []op.GrantRef{{Op: o.DB}}) {
+		return op.Verified{}, fmt.Errorf("%w: a proposal uses the founders' grant, and no other", ErrBadRequest)
+	}
+	return op.Verify(o)
+}
+
+// CosignProposal adds a signature to a proposal.
+func CosignProposal(signer *op.Signer, v op.Verified) (op.Verified, error) {
+	change, _ := v.Op().Body.(op.Schema)
+	if rules, raises := schema.ParseRaise(change.Text); raises && rules > limit.Rules {
+		return op.Verified{}, fmt.Errorf("%w: this build has rules %d, so it cannot sign a raise to %d; use a newer one", ErrBadRequest, limit.Rules, rules)
+	}
+	signed, err := signer.Cosign(v)
+	if err != nil {
+		return op.Verified{}, fmt.Errorf("%w: %w", ErrBadRequest, err)
+	}
+	return signed, nil
+}
+
+// DescribeProposal says what a proposal does and who has signed it, as far as its file tells.
+func DescribeProposal(v op.Verified) Proposal {
+	p := describeProposal(v)
+	if kind := v.Op().Body.Kind(); kind == op.KindSchema || kind == op.KindRevocation {
+		p.Warning = "what this cancels depends on its parents, cut and marks, which have not been checked against a replica; " +
+			"before you sign, see its dry run on one that you trust"
+	}
+	return p
+}
+
+func describeProposal(v op.Verified) Proposal {
+	o := v.Op()
+	return Proposal{
+		File: o.Encode(), Op: o.ID, DB: o.DB, Signers: mapped(o.Cosigs, func(c op.Cosignature) op.Key { return c.Key }),
+		Parents: o.Parents, Depth: o.Depth, Group: o.Partition, Content: contentOf(o.Body, nil),
+	}
+}
+
+// ReviewProposal says what a proposal would do here, whoever has signed it. Nothing may be staged.
+func (r *Replica) ReviewProposal(v op.Verified) (Effect, error) {
+	review, err := r.Ledger.ReviewProposal(v)
+	effect := r.effectOf(review.Effect)
+	effect.Warning = review.Warning
+	return effect, err
+}
+
+// StageProposal stages a proposal that enough founders have signed. Unless force is set, it
+// refuses one whose parents or marks would have it do here what its words do not say.
+func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
+	founders, _ := r.Ledger.Founders()
+	v, err := v.WithCosigners(founders) // Anyone can add a signature, and this copy would be invalid with it.
+	if err != nil {
+		return Result{}, err
+	}
+	if have, need := r.Ledger.Approvals(v.Op()); have < need && v.Op().DB == r.Ledger.DB() {
+		return Result{}, fmt.Errorf("%w: %d of the founders have signed, and it takes %d", schema.ErrForbidden, have, need)
+	}
+	p, warning, err := r.Ledger.SubmitProposal(v, force)
+	if err != nil {
+		return Result{}, err
+	}
+	result := r.answer("", p, 0, nil)
+	result.Warning = warning
+	return result, nil
+}
+
+// StageMerge stages an empty operation that descends from all the root's heads.
+func (r *Replica) StageMerge(now time.Time) error {
+	_, err := r.Ledger.Write(r.Signer, millis(now), op.Merge{})
+	return err
+}

@@ -1,0 +1,15 @@
+# proposal-revokes-too-little: a proposed revocation ended only the grants that its drafter outranked
+
+**Status:** fixed.
+
+**How it showed.** A member drafted the revocation of an equal, who had given itself a lesser role. The founders signed, and only that role ended.
+
+**Cause.** The proposal was planned with the drafter's grants.
+
+**Fix.** It is planned with the founders' grant. The review of a proposal, and `submit`, also warn if it leaves the key a live grant.
+
+**Test.** `TestAProposedRevocationEndsWhatTheFoundersOutrank` in proposal_test.go. It fails without the fix with "this device holds no live grant above any of key ...'s". The first reproduction now passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,15 @@
+# since-keeps-the-thiefs-work: a zero or future time for `since` silently kept everything
+
+**Status:** fixed.
+
+**How it showed.** `revoke --since 0001-01-01T00:00:00Z`, or a local time with `Z` added, cancelled nothing and gave no warning.
+
+**Cause.** The API took Go's zero time for "not given", and only some of the command's forms were checked for the future.
+
+**Fix.** The API tells an absent time from any that is given. The replica refuses one that is over a minute ahead of its clock, for every client, and the command refuses any that has not come. On a terminal, `--keep-all` is no longer turned into a time if the dry run has a warning, since a time would bring back a suspended key's work.
+
+**Test.** `TestACutInTheFutureIsRefused` in proposal_test.go, and internal/cli/testdata/proposals.txtar for the zero time. The first fails without the fix with "the dry run gives the error <nil>". The first reproduction now passes.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
