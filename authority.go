@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/node/invite"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -34,9 +33,10 @@ type Rename struct {
 	Name string
 }
 
-// An Action changes who may do what, or the schema. Exactly one of its first five fields is set.
+// An Action changes who may do what, or the schema. Exactly one of its first six fields is set.
 type Action struct {
 	Grants   []Grant
+	TopUp    *Key // a device: see [DB.TopUp]
 	Rename   *Rename
 	Revoke   *Revocation
 	Withdraw *ID    // a revocation
@@ -49,7 +49,7 @@ type Action struct {
 func (a Action) internal() replica.Action {
 	return replica.Action{
 		Grants: mapped(a.Grants, func(g Grant) replica.Grant { return replica.Grant(g) }),
-		Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
+		TopUp:  a.TopUp, Rename: (*replica.Rename)(a.Rename), Revoke: (*replica.Revocation)(a.Revoke), Withdraw: a.Withdraw, Schema: a.Schema,
 		After: a.After, RequestID: a.RequestID,
 	}
 }
@@ -126,18 +126,16 @@ func (db *DB) Grant(ctx context.Context, grants ...Grant) (Result, error) {
 // TopUp gives a device another allowance, by granting it its [DB.Renewals]. Let only a
 // person ask for that: an automatic top-up would race a revocation, and let a thief back in.
 func (db *DB) TopUp(ctx context.Context, device Key) (Result, error) {
-	grants, err := db.Renewals(ctx, device)
-	if err != nil {
-		return Result{}, err
-	}
-	return db.Grant(ctx, grants...)
+	return db.Do(ctx, Action{TopUp: &device})
 }
 
-// Renewals lists the grants that would top a device up: one for each role and scope
-// in which it has an allowance.
+// Renewals lists the grants that would top a device up: one for each role and scope in which it
+// has an allowance, and which this device could grant. A role must have come with the device's
+// enrolment, from this device or from the founders, since one that a thief gave would outlast
+// the thief. TopUp warns of any that are left out.
 func (db *DB) Renewals(ctx context.Context, device Key) ([]Grant, error) {
-	rights, err := db.node.Load().LimitedRights(ctx, device)
-	return mapped(rights, func(r invite.Right) Grant { return Grant{Key: device, Role: r.Role, Scope: r.Scope} }), db.wrap(err)
+	grants, _, err := db.node.Load().Renewals(ctx, device, true)
+	return mapped(grants, func(g replica.Grant) Grant { return Grant(g) }), db.wrap(err)
 }
 
 // Revoke ends a device's grants, and cancels what it did after the cut.

@@ -99,6 +99,7 @@ var codes = []struct {
 	{invite.ErrVoid, ErrTicketVoid},
 	{invite.ErrExpired, ErrTicketExpired},
 	{invite.ErrRefused, ErrForbidden},
+	{invite.ErrRevoked, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},

@@ -2,6 +2,7 @@ package tidewatch
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -96,11 +97,12 @@ type Replacement struct {
 }
 
 // Replace revokes a lost device, and issues a ticket for the same roles and name.
+// The roles are chosen as in [DB.Renewals], and the result warns of any that are left out.
 // When a device joins with it, this one also hands over the lost device's rows: it
 // writes the new key into each column that a policy compares with author().
 func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
 	n := db.node.Load()
-	rights, err := n.Rights(ctx, r.Key)
+	grants, leftOut, err := n.Renewals(ctx, r.Key, false)
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}
@@ -108,6 +110,7 @@ func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if err != nil {
 		return Result{}, Ticket{}, err
 	}
+	rights := mapped(grants, func(g replica.Grant) invite.Right { return invite.Right{Role: g.Role, Scope: g.Scope} })
 	offer := invite.Offer{Rights: rights, Label: "replaces " + r.Key.Short(), Replaces: r.Key}
 	if replica.CheckName(names[r.Key]) == nil { // a liar may have written one that will not do
 		offer.Name = names[r.Key]
@@ -121,6 +124,7 @@ func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error
 		n.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
 		return Result{}, Ticket{}, err
 	}
+	result.Warning = strings.Trim(result.Warning+"; "+leftOut, "; ")
 	return result, ticketOf(t), nil
 }
 

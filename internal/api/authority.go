@@ -125,11 +125,7 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	grants, err := s.db.Renewals(r.Context(), key)
-	if err != nil {
-		return nil, err
-	}
-	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
+	return s.act(r, tidewatch.Action{TopUp: &key}, in.actionOptions)
 }
 
 type revocation struct {

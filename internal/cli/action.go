@@ -128,7 +128,12 @@ func direct(g *globals, define func() action) *cobra.Command {
 				}
 			})
 		}
-		return g.showf(result, a.done+"\n", result.Op.Short())
+		return g.show(result, func() {
+			if a.caution == goAhead { // Otherwise the dry run has said it.
+				printWarning(g.out, result.Warning)
+			}
+			g.printf(a.done+"\n", result.Op.Short())
+		})
 	})
 	return a.cmd
 }
@@ -205,7 +210,10 @@ func topUpAction() action {
 			Use:   "top-up DEVICE",
 			Short: "Give a device another allowance",
 			Long: `Give a device another allowance, by granting it its roles again. That is taken from this
-device's own. Ask first why it needs one: a thief spends an allowance fast.`,
+device's own. Ask first why it needs one: a thief spends an allowance fast.
+
+It renews the roles that the device was enrolled with, or has from this one or the founders,
+and names any other. One that a thief gave would outlast the thief.`,
 			Example: "  tidewatch top-up Vera",
 			Args:    takes(1, 1),
 		},

@@ -110,6 +110,7 @@ assignments. The cut is chosen as for revoke.`,
 			return err
 		}
 		return g.show(replaced, func() {
+			printWarning(g.notes, replaced.Warning)
 			fmt.Fprintln(g.notes, "The old device is revoked.")
 			g.printInvite(replaced.Invite, 1, c.Local == nil)
 		})

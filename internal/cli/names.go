@@ -82,21 +82,46 @@ func findDevice(ctx context.Context, c *client.Client, text string) (string, *ti
 	case slices.ContainsFunc(devices, func(d tidewatch.Namesake) bool { return d.Key != devices[0].Key }):
 		return "", nil, fmt.Errorf("more than one device is named %q; give the key of the one that you mean:%s", text, describeNamesakes(ctx, c, devices...))
 	}
-	return devices[0].Key.String(), &devices[0], nil
+	return devices[0].Key.String(), &devices[0], refuseLookalike(ctx, c, text, devices[0])
 }
 
-// findTarget is findDevice for a command that acts on the device. It trusts only a
-// name that this device wrote, and otherwise has a person confirm the key.
+// refuseLookalike refuses a device's name that is also the start of another's key. A thief could
+// otherwise hide behind a decoy of that name.
+func refuseLookalike(ctx context.Context, c *client.Client, text string, named tidewatch.Namesake) error {
+	if !keyPrefix.MatchString(text) {
+		return nil
+	}
+	const sql = `SELECT key FROM tidewatch_grants WHERE key >= lower(?1) AND key < lower(?1) || 'g' AND key <> ?2 LIMIT 1`
+	rows, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql, Params: []any{text, named.Key.String()}}})
+	if err != nil || len(rows.Rows) == 0 {
+		return err
+	}
+	return fmt.Errorf("%q is the start of the key %.12s, and also the name of another device; give eight or more digits of the key that you mean:%s",
+		text, rows.Rows[0][0].Text(), describeNamesakes(ctx, c, named))
+}
+
+// findTarget is findDevice for a command that acts on the device. It trusts only a name that
+// this device chose, for a member, and otherwise has a person confirm the key.
 func (g *globals) findTarget(ctx context.Context, c *client.Client, text string) (string, error) {
 	key, named, err := findDevice(ctx, c, text)
-	if named == nil {
+	if named == nil || err != nil {
 		return key, err
 	}
 	self, err := tidewatch.DeviceKey(g.dir)
-	if err != nil || named.NamedBy == self {
-		return key, err
+	var doubt string
+	switch {
+	case err != nil:
+		return "", err
+	case named.Status != "live":
+		doubt = "the only device named %q has been revoked, and may be a thief's:%s"
+	case named.NamedBy != self:
+		doubt = "another device gave out the name %q:%s"
+	case named.Asked:
+		doubt = "a device chose the name %q for itself:%s"
+	default:
+		return key, nil
 	}
-	doubt := fmt.Sprintf("another device gave out the name %q:%s", text, describeNamesakes(ctx, c, *named))
+	doubt = fmt.Sprintf(doubt, text, describeNamesakes(ctx, c, *named))
 	if !g.canAsk() {
 		return "", errors.New(doubt + "\nIf that is the one that you mean, give its key.")
 	}

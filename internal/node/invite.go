@@ -107,6 +107,11 @@ func (n *Node) enrol(peer op.Key, request []byte) []byte {
 		name = "" // an honest device has checked it
 	}
 	e, err := ready(context.Background(), n, nil, func(ctx context.Context) (invite.Enrolment, error) {
+		if revoked, _ := locked(n, func() (bool, error) { return n.replica.Ledger.WasRevoked(peer), nil }); revoked {
+			if err := n.invites.Refuse(secret, peer); err != nil {
+				return invite.Enrolment{}, err
+			}
+		}
 		return n.invites.Redeem(time.Now(), secret, peer, name, n.honour)
 	})
 	switch {

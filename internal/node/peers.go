@@ -60,8 +60,8 @@ func (n *Node) watchPeers(damaged bool) {
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
 	}
-	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers)+len(n.config.inviter) > 0
 	saved.Keys = slices.DeleteFunc(saved.Keys, n.isRevoked) // or every start would wait for a thief who has left
+	now, knowsPeers := time.Now(), len(saved.Keys)+len(n.config.Peers)+len(n.config.inviter) > 0
 	if len(saved.Addrs) == 0 {
 		saved.Addrs = n.config.inviter
 	}

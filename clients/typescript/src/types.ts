@@ -119,6 +119,7 @@ export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: 
 export interface Namesake extends Required<Grant> {
   status: GrantState["status"];
   named_by: Key;
+  asked: boolean;
 }
 
 export interface GrantState extends Grant {

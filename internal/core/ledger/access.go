@@ -114,6 +114,15 @@ func (l *Ledger) Access(k op.Key) (a Access) {
 	return a
 }
 
+// WasRevoked reports whether a key is no member, and a revocation names one of its grants. One
+// whose grant has only fallen with its granter's is under no such suspicion.
+func (l *Ledger) WasRevoked(k op.Key) bool {
+	for range l.authority.RevokedGrants(k) {
+		return !l.Access(k).Member
+	}
+	return false
+}
+
 // noteEnded lets a key that is no member read up to the end of one of its grants. That is
 // the earliest cause, so that revoking a key again shows it nothing more.
 func (l *Ledger) noteEnded(a *Access, id authority.GrantID) {

@@ -86,7 +86,7 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	p.cost = estimateCost(c, d.Body, n.act, heads)
 	if i := slices.IndexFunc(uses, p.isShort); i >= 0 {
 		short := uses[i]
-		uses, err = earliestSufficient(slices.DeleteFunc(slices.Clone(candidates), p.isShort), allows)
+		uses, err = earliestSufficient(slices.DeleteFunc(l.topUpsFirst(candidates), p.isShort), allows)
 		if err != nil {
 			return nil, p.refusal(short)
 		}
@@ -99,6 +99,39 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 		refs[i] = l.ref(g.ID)
 	}
 	return refs, nil
+}
+
+// topUpsFirst returns some grants, which are in order of arrival, with those of each role and
+// scope reordered among themselves. After the first come those made by the keys that it rests on
+// already, and then the rest. So one that a thief planted does not go before a later top-up.
+func (l *Ledger) topUpsFirst(grants []authority.Grant) []authority.Grant {
+	places := map[schema.Held][]int{}
+	for i, g := range grants {
+		places[g.Held] = append(places[g.Held], i)
+	}
+	ordered := slices.Clone(grants)
+	for _, at := range places {
+		if len(at) < 3 {
+			continue
+		}
+		above := map[op.Key]bool{}
+		for _, p := range l.credentialsOf(grants[at[0]].ID) {
+			above[l.authorAt(p)] = true
+		}
+		var known, others []authority.Grant
+		for _, i := range at {
+			maker := grants[i].ID.Pos()
+			if above[l.authorAt(maker)] || slices.Contains(l.source.Op(maker).Uses, authority.Founders) {
+				known = append(known, grants[i])
+			} else {
+				others = append(others, grants[i])
+			}
+		}
+		for n, g := range append(known, others...) {
+			ordered[at[n]] = g
+		}
+	}
+	return ordered
 }
 
 func (l *Ledger) whyNoGrant(k op.Key, partition string) string {

@@ -254,6 +254,40 @@ func (b *Book) Redeem(now time.Time, s Secret, key op.Key, name string, grant Gr
 	}
 }
 
+// Refuse is the answer to a key that has been revoked, or nil if the key has one of the ticket's
+// places and is only asking again.
+func (b *Book) Refuse(s Secret, key op.Key) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.load(); err != nil {
+		return err
+	}
+	e := b.entries[s.ID()]
+	switch {
+	case e == nil:
+		return ErrWrong
+	case slices.ContainsFunc(e.Places, func(p place) bool { return p.Key == key }):
+		return nil
+	}
+	return ErrRevoked
+}
+
+// AskedFor reports whether a device chose a name for itself when it joined.
+func (b *Book) AskedFor(key op.Key, name string) (bool, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.load(); err != nil {
+		return false, err
+	}
+	for _, e := range b.entries {
+		chose := func(p place) bool { return p.Key == key && p.Name == name && name != e.Name }
+		if slices.ContainsFunc(e.Places, chose) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // claim binds a place to a key, and returns its number with a copy of the entry.
 func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry, number int, err error) {
 	b.mu.Lock()
@@ -270,6 +304,8 @@ func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry,
 	case number >= 0 && e.Places[number].settled():
 	case number < 0 && len(e.Places) >= e.Uses:
 		err = ErrUsed
+	case key == e.Replaces:
+		err = ErrRevoked
 	case e.Void:
 		err = ErrVoid
 	case now.After(e.Expires):

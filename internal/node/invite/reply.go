@@ -9,7 +9,9 @@ import (
 
 // Why an inviter cannot honour a good ticket.
 var (
-	ErrRefused     = errors.New("the inviter may no longer grant that role")
+	ErrRefused = errors.New("the inviter may no longer grant that role")
+	ErrRevoked = errors.New("this folder's key has been revoked, and whoever has a copy of it would be let back in too; " +
+		"join from a new folder, with the same ticket")
 	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
 	ErrCutOff      = errors.New("the inviter has restarted since it issued this ticket, and has met none of its peers, so it cannot tell " +
 		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
@@ -22,7 +24,7 @@ type reply struct {
 }
 
 // Anyone may ask, so a refusal is one of these words and gives nothing else away.
-var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "void": ErrVoid, "expired": ErrExpired, "refused": ErrRefused, "cut off": ErrCutOff}
+var refusals = map[string]error{"wrong": ErrWrong, "used": ErrUsed, "void": ErrVoid, "expired": ErrExpired, "refused": ErrRefused, "cut off": ErrCutOff, "revoked": ErrRevoked}
 
 // Reply is the inviter's answer, given what Redeem returned.
 func Reply(e Enrolment, err error) []byte {

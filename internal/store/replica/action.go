@@ -32,9 +32,10 @@ type Revocation struct {
 	Since       time.Time // keep what this replica had received by then
 }
 
-// An Action is a write that is not to rows. Exactly one of its first five fields is set.
+// An Action is a write that is not to rows. Exactly one of its first six fields is set.
 type Action struct {
 	Grants   []Grant
+	TopUp    *op.Key
 	Rename   *Rename
 	Revoke   *Revocation
 	Withdraw *op.ID // a revocation
@@ -65,12 +66,14 @@ const (
 
 func (r *Replica) planFor(now time.Time, a Action, by actor) (plan, error) {
 	switch {
-	case count(len(a.Grants) > 0, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
-		return plan{}, fmt.Errorf("%w: give exactly one of grants, a name, a revocation, a withdrawal and a schema", ErrBadRequest)
+	case count(len(a.Grants) > 0, a.TopUp != nil, a.Rename != nil, a.Revoke != nil, a.Withdraw != nil, a.Schema != "") != 1:
+		return plan{}, fmt.Errorf("%w: give exactly one of grants, a top-up, a name, a revocation, a withdrawal and a schema", ErrBadRequest)
 	case len(a.Grants) > limit.Grants:
 		return plan{}, fmt.Errorf("%w: one operation may make %d grants, not %d", op.ErrTooLarge, limit.Grants, len(a.Grants))
 	case len(a.Grants) > 0:
 		return r.planGrants(a.Grants)
+	case a.TopUp != nil:
+		return r.planTopUp(*a.TopUp)
 	case a.Rename != nil:
 		return r.planRename(*a.Rename)
 	case a.Revoke != nil:
@@ -142,6 +145,32 @@ func (r *Replica) planGrants(grants []Grant) (plan, error) {
 		p.groups += count(partition != schema.Root)
 	}
 	return p, nil
+}
+
+func (r *Replica) planTopUp(device op.Key) (plan, error) {
+	grants, warning, err := r.Renewals(device, true)
+	if err != nil {
+		return plan{}, err
+	}
+	p, err := r.planGrants(grants)
+	p.warning = warning
+	return p, err
+}
+
+// Renewals lists the grants of another device that this one may make again, highest first, and
+// warns of any others. For a top-up, those are only the ones that have an allowance.
+func (r *Replica) Renewals(device op.Key, topUp bool) (grants []Grant, warning string, _ error) {
+	renewal, err := r.Ledger.PlanRenewal(r.Signer.Key(), device, topUp)
+	if err != nil {
+		return nil, "", err
+	}
+	if len(renewal.Roles) == 0 {
+		return nil, "", fmt.Errorf("%w: the device %s has no allowance to run out of", ErrBadRequest, device.Short())
+	}
+	for _, held := range renewal.Roles {
+		grants = append(grants, Grant{Key: device, Role: r.Ledger.Catalog().RoleName(held.Role), Scope: held.Scope})
+	}
+	return grants, renewal.Warning, nil
 }
 
 func count(conditions ...bool) (n int) {

@@ -118,12 +118,16 @@ func (r *Replica) stampNames(now time.Time, names op.Rows) (op.Rows, error) {
 	return stamped.Rows, err
 }
 
-// namesSQL picks for each key the name of a founder, or else of its highest grant, live
-// ones first. So nobody can change what a superior is called by granting it a lesser role.
+// namesSQL picks for each key the name of a founder, or else that of one of its grants, live ones
+// first. It prefers the scope of the first grant to have arrived, and then the highest role. So
+// nobody can change what a device is called by granting it a role elsewhere, or a lesser one.
 const namesSQL = `SELECT value, coalesce(
 	(SELECT name FROM tidewatch_names WHERE key = value AND role = ?2),
-	(SELECT name FROM tidewatch_grants WHERE key = value AND name IS NOT NULL
-		ORDER BY status <> 'live', instr(?3, json_quote(role)), time, id))
+	(SELECT name FROM (
+		SELECT g.*, (SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name,
+			first_value(scope) OVER (ORDER BY status <> 'live', local) AS home
+		FROM tidewatch_issued g WHERE key = value)
+		WHERE name IS NOT NULL ORDER BY status <> 'live', scope NOT IN (home, '*'), instr(?3, json_quote(role)), local))
 	FROM (SELECT value FROM json_each(?1))`
 
 // Names says what each of some devices is called, if it has a name.
@@ -153,6 +157,7 @@ type Namesake struct {
 	Scope   string `json:"scope"`
 	Status  string `json:"status"` // of the grant
 	NamedBy op.Key `json:"named_by"`
+	Asked   bool   `json:"asked"` // the device chose the name itself, when it joined with a ticket of this one's
 }
 
 // namesakes is the most that Named lists.

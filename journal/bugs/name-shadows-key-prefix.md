@@ -1,0 +1,15 @@
+# name-shadows-key-prefix: `revoke` with a key's prefix revoked a decoy of that name
+
+**Status:** fixed.
+
+**How it showed.** A ticket's holder joined under the name `9c41`. `revoke 9c41` then revoked that decoy without a question, and the stolen key 9c41... stayed a member.
+
+**Cause.** Short text was looked up as a name first, and a name that a joiner asked for counted as the inviter's own word.
+
+**Fix.** Text that is one device's name and the start of another's key is refused, by every command. The inviter's book says which names were asked for, and a command has a person confirm those.
+
+**Test.** internal/cli/testdata/lookalikes.txtar. It fails without the fix with "unexpected command success". The first reproduction now passes.
+
+**Cost.** A script must give the key of a device that named itself. The mark on such a name goes when its ticket is pruned from the book, or the book is deleted.
+
+**Attempts to break it.** None yet.

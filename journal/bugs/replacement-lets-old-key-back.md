@@ -1,0 +1,15 @@
+# replacement-lets-old-key-back: a replacement ticket let the revoked key back in
+
+**Status:** fixed.
+
+**How it showed.** After `replace`, the owner joined from the same folder. The copied key got its roles again, and the thief wrote on.
+
+**Cause.** Nothing refused a revoked key.
+
+**Fix.** No ticket lets in the key that it replaces, or any key that has been revoked and is no member. The refusal comes before a place is bound, and says to use a new folder. A device that only repeats its join still gets its first answer.
+
+**Test.** `TestNoTicketLetsARevokedKeyBackIn` in renew_test.go. It fails without the fix with "joining with the revoked key gives the error <nil>". The first reproduction now passes.
+
+**Cost.** The enrolment protocol has a new refusal, `revoked`. Someone who left and comes back needs a new folder, or a grant to the key.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,131 @@
+package tidewatch_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// newTown is a county without groups.
+func newTown(t *testing.T) *county {
+	t.Parallel()
+	dir := t.TempDir()
+	c := &county{t: t, id: must(tidewatch.Init(dir, examples.Flood))}
+	c.hub = c.open(dir, tidewatch.Options{})
+	return c
+}
+
+// spread waits until some devices have an operation.
+func (c *county) spread(r tidewatch.Result, to ...*tidewatch.DB) {
+	for _, db := range to {
+		eventually(c.t, "the operation has spread", func() bool { return second(db.Op(c.t.Context(), *r.Op)) == nil })
+	}
+}
+
+func (c *county) wantRoles(db *tidewatch.DB, key tidewatch.Key, want string) {
+	c.t.Helper()
+	const sql = `SELECT role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live' AND granted_by = ?`
+	wantRows(c.t, want, must(db.Query(c.t.Context(), sql, key, db.Key())))
+}
+
+func TestARenewalMakesNoThiefsGrantLast(t *testing.T) {
+	for _, thief := range []struct{ role, scope, gives string }{
+		{"lead", "north", "coordinator"},     // The renewer could grant this,
+		{"coordinator", "south", "observer"}, // and this must not block the renewal.
+	} {
+		t.Run(thief.role, func(t *testing.T) {
+			c, ctx := newTown(t), t.Context()
+			volunteer := must(tidewatch.DeviceKey(t.TempDir()))
+			enroller, _ := c.enrol("coordinator", "north")
+			planter, _ := c.enrol(thief.role, thief.scope)
+			lead, _ := c.enrol("lead", "north")
+			c.spread(must(enroller.Grant(ctx, tidewatch.Grant{Key: volunteer, Role: "volunteer", Scope: "north"})), planter, lead)
+			c.spread(must(planter.Grant(ctx, tidewatch.Grant{Key: volunteer, Role: thief.gives, Scope: thief.scope})), lead)
+			wantWarning := func(r tidewatch.Result) {
+				t.Helper()
+				if !strings.Contains(r.Warning, thief.gives) || !strings.Contains(r.Warning, planter.Key().Short()) {
+					t.Errorf("the warning %q does not say what is left out, and who gave it", r.Warning)
+				}
+			}
+
+			wantWarning(must(lead.TopUp(ctx, volunteer)))
+			c.wantRoles(lead, volunteer, `[["volunteer" "north"]]`)
+
+			result, ticket, err := lead.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: volunteer}})
+			wantWarning(must(result, err))
+			successor := c.open(t.TempDir(), tidewatch.Options{})
+			must(successor.Join(ctx, ticket))
+			c.wantRoles(lead, successor.Key(), `[["volunteer" "north"]]`)
+		})
+	}
+}
+
+func TestAThiefsGrantCannotStandInForAnEnrolment(t *testing.T) {
+	c, ctx := newTown(t), t.Context()
+	accomplice := must(tidewatch.DeviceKey(t.TempDir()))
+	c.grant(accomplice, "volunteer", "north")
+	thief, _ := c.enrol("lead", "north")
+	must(thief.Revoke(ctx, tidewatch.Revocation{Key: accomplice}))
+	c.spread(must(thief.Grant(ctx, tidewatch.Grant{Key: accomplice, Role: "coordinator", Scope: "north"})), c.hub)
+	if _, err := c.hub.TopUp(ctx, accomplice); !errors.Is(err, tidewatch.ErrForbidden) {
+		t.Errorf("a top-up gives the error %v", err)
+	}
+}
+
+func TestADeviceWithRowsInTwoGroupsCanBeReplaced(t *testing.T) {
+	c, ctx := newCounty(t), t.Context()
+	lost := must(tidewatch.DeviceKey(t.TempDir()))
+	for _, group := range []string{"north", "south"} {
+		c.grant(lost, "volunteer", group)
+		must(c.hub.Exec(ctx, `INSERT INTO assignments (org, task, volunteer) VALUES (?, 'first', ?)`, group, lost))
+	}
+	_, ticket, err := c.hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost}})
+	phone := c.open(t.TempDir(), tidewatch.Options{})
+	must(phone.Join(ctx, must(ticket, err)))
+	wantRows(t, `[[2]]`, must(c.hub.Query(ctx, `SELECT count(*) FROM assignments WHERE volunteer = ?`, phone.Key())))
+}
+
+func TestNoTicketLetsARevokedKeyBackIn(t *testing.T) {
+	c, ctx := newTown(t), t.Context()
+	copied, _ := c.enrol("volunteer", "north")
+	_, replacement, err := c.hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: copied.Key()}})
+	invitation := must(c.hub.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	for _, ticket := range []tidewatch.Ticket{must(replacement, err), invitation} {
+		if _, err := copied.Join(ctx, ticket); !errors.Is(err, tidewatch.ErrForbidden) {
+			t.Fatalf("joining with the revoked key gives the error %v", err)
+		}
+		must(c.open(t.TempDir(), tidewatch.Options{}).Join(ctx, ticket))
+	}
+	c.wantRoles(c.hub, copied.Key(), `[]`)
+}
+
+func TestAnotherGroupCannotRenameAVolunteer(t *testing.T) {
+	c, ctx := newCouncil(t, examples.Flood), t.Context()
+	carla, vera := c.enrol("coordinator", "north"), must(tidewatch.DeviceKey(t.TempDir()))
+	must(carla.Grant(ctx, tidewatch.Grant{Key: vera, Role: "volunteer", Scope: "north", Name: "Vera Lind"}))
+	carry(t, carla, c.hq)
+	wantName := func() {
+		t.Helper()
+		carry(t, c.hq, carla)
+		if name := must(carla.Names(ctx, vera))[vera]; name != "Vera Lind" {
+			t.Errorf("her own coordinator's device calls the volunteer %q", name)
+		}
+	}
+
+	backdater := c.forger("coordinator", "south") // Its clock says 1970.
+	role := must(carla.Query(ctx, `SELECT role FROM tidewatch_names`)).Rows[0][0]
+	c.receive(backdater.Next(op.Grants{{Key: vera, Role: "volunteer", Scope: "south"}}), backdater.Next(op.Rows{{
+		Table: 4095, Verb: op.Insert, Key: []op.Value{op.Text(vera.String()), role, op.Text("south"), op.Text("")},
+		Sets: []op.Set{{Column: 4, Value: op.Text("Carla Moreno")}},
+	}}))
+	wantName()
+
+	lead := c.enrol("lead", "south")
+	must(lead.Grant(ctx, tidewatch.Grant{Key: vera, Role: "coordinator", Scope: "south", Name: "Carla Moreno"}))
+	carry(t, lead, c.hq)
+	wantName()
+}
