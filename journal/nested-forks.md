@@ -56,6 +56,8 @@ So an attack that ends with the last write, and has got in much more than 50,000
 By the code, and not yet by a test, a member who lies can do worse to its own peers. Other links leave a walk alone for as long as it brings 128 KiB a second, so a liar that is asked first could stretch
 one chain of 50,000 operations to about two minutes. A higher rate would have every link of a phone fetch the same chain. The cure is to try a second link, and keep the faster.
 
+The backward fetch has since been replaced: see [branch-flood](bugs/branch-flood.md), [slow-ancestors](bugs/slow-ancestors.md) and [cancelled-hops](bugs/cancelled-hops.md).
+
 ## Silent links and the quorum
 
 `bench hostile` missed its bar of twice the calm p99, and the whole tail was in the attack's first two seconds. **A wrong guess:** that thirty receive windows opening at once filled the downlink.

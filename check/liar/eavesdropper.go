@@ -212,7 +212,7 @@ func (t *Tap) wantAncestors(ctx context.Context, ops []*wire.Op) error {
 		}
 		t.link.locked(func() {
 			t.ancestors = true
-			t.link.send(wire.Buffer{tagWantAncestors}.IDs(ids))
+			t.link.send(wantAncestors(ids))
 		})
 		if err := t.await(ctx, func() bool { return !t.ancestors }); err != nil {
 			return err
@@ -296,7 +296,7 @@ func (t *Tap) react(l *link, tag byte, fields wire.Reader) {
 	case tagIDs:
 		t.identifying = false
 	case tagAncestors:
-		t.ancestors = false
+		t.ancestors = fields.Byte() == 1 // another part follows
 	}
 }
 

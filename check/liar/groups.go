@@ -141,7 +141,7 @@ func (s *attempt) readAnotherGroup() {
 	}
 	l := s.link
 	s.wait(s.patience, func() bool { return l.count(tagLevel) > 0 || l.hungUp() })
-	l.send(wire.Buffer{tagWantAncestors}.IDs([]wire.ID{secret.ID()}), wire.Buffer{tagLocate, 0})
+	l.send(wantAncestors([]wire.ID{secret.ID()}), wire.Buffer{tagLocate, 0})
 	s.wait(s.patience, func() bool { return l.count(tagAncestors, tagCheckpoints) > 1 || l.hungUp() })
 	l.locked(func() {
 		told := reader.sawSecret || l.received.ancestors[secret.ID()]

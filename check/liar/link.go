@@ -68,6 +68,9 @@ func (r *received) add(tag byte, fields wire.Reader) {
 	case tagWantLost, tagConfirm:
 		r.named = true
 	case tagAncestors, tagLost:
+		if tag == tagAncestors {
+			fields.Byte() // whether another part follows
+		}
 		for _, data := range wire.List(&fields, fields.Bytes) {
 			r.named = true
 			if op, err := wire.Decode(data); err == nil {

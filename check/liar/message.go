@@ -76,7 +76,7 @@ var layouts = map[byte]string{
 	tagPull:          "[uu]",
 	tagPullFull:      "u",
 	tagIdentify:      "uu",
-	tagWantAncestors: "[i]",
+	tagWantAncestors: "[i]u[i]",
 	tagRefuse:        "bi",
 	tagCheckpoints:   "[n4u]",
 	tagStart:         "us[n]b",
@@ -89,13 +89,18 @@ var layouts = map[byte]string{
 	tagFull:          "b",
 	tagSkip:          "u",
 	tagIDs:           "[i]",
-	tagAncestors:     "[b]",
+	tagAncestors:     "1[b]",
 	tagQuiet:         "8",
 	tagWantLost:      "[i]",
 	tagConfirm:       "b[i]",
 	tagLost:          "[b]",
 	tagConfirmed:     "u",
 	tagGranted:       "[b]",
+}
+
+// wantAncestors asks for an answer of the usual size, and names nothing as held.
+func wantAncestors(ids []wire.ID) wire.Buffer {
+	return wire.Buffer{tagWantAncestors}.IDs(ids).Uint(0).Count(0)
 }
 
 // skip passes over the fields of a layout.

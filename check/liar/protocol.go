@@ -49,7 +49,7 @@ func fixed(name string, messages ...wire.Buffer) Attack {
 var wrongMessages = []Attack{
 	raw("a frame that is too long", func(*attempt) wire.Buffer { return wire.Buffer{}.Uint(1 << 40) }),
 	framed("a list that claims 2^60 items", func(s *attempt) []wire.Buffer {
-		starts := []wire.Buffer{{tagFollow}, {tagLocate}, {tagTips, 1}, {tagCredentials}, {tagPull}, {tagWantAncestors}, {tagEntries, 0}, {tagIDs}, {tagAncestors}}
+		starts := []wire.Buffer{{tagFollow}, {tagLocate}, {tagTips, 1}, {tagCredentials}, {tagPull}, {tagWantAncestors}, {tagEntries, 0}, {tagIDs}, {tagAncestors, 0}}
 		return []wire.Buffer{starts[s.Rand.IntN(len(starts))].Uint(1 << 60)}
 	}),
 	{"messages of the right shape, with random fields, from a member", (*attempt).sendRandomMessages},
@@ -80,7 +80,7 @@ var wrongMessages = []Attack{
 	framed("a forbidden operation that nobody asked for", func(s *attempt) []wire.Buffer {
 		op := s.report(s.observer)
 		s.condemn(pack(op))
-		messages := []wire.Buffer{wire.Buffer{tagAncestors}.Count(1), wire.Buffer{tagCredentials}.Count(1), {tagFull}}
+		messages := []wire.Buffer{wire.Buffer{tagAncestors, 0}.Count(1), wire.Buffer{tagCredentials}.Count(1), {tagFull}}
 		return []wire.Buffer{messages[s.Rand.IntN(len(messages))].Bytes(op.Bytes())}
 	}),
 	framed("a million false heads", func(s *attempt) (messages []wire.Buffer) {
@@ -279,7 +279,7 @@ func (s *attempt) askToRead() {
 		return
 	}
 	l := s.link
-	requests := []wire.Buffer{noTips, {tagLocate, 0}, {tagOpen, 0}, wire.Buffer{tagWantAncestors}.IDs([]wire.ID{s.accomplice.grant.Op})}
+	requests := []wire.Buffer{noTips, {tagLocate, 0}, {tagOpen, 0}, wantAncestors([]wire.ID{s.accomplice.grant.Op})}
 	// The link opened with a request. The replica may be slow to answer one that asks often.
 	for i, request := range append(requests, nil) {
 		answered := func() bool { return l.count(tagRefuse, tagStart, tagCheckpoints, tagAncestors) > i || l.hungUp() }
@@ -301,7 +301,7 @@ func (s *attempt) readAfterRevocation() {
 		return
 	}
 	l := s.link
-	l.send(wire.Buffer{tagWantAncestors}.IDs([]wire.ID{secret.ID()}))
+	l.send(wantAncestors([]wire.ID{secret.ID()}))
 	s.wait(s.patience, func() bool { return l.count(tagAncestors) > 0 || l.hungUp() })
 	l.locked(func() {
 		s.Record.Add(record.Event{Kind: record.Stranger, Name: s.event.Name, Heard: l.received.ancestors[secret.ID()]})

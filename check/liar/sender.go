@@ -237,5 +237,5 @@ func (s *sender) ancestors(from []payload, most int) wire.Buffer {
 			wanted[parent] = true
 		}
 	}
-	return append(wire.Buffer{tagAncestors}.Count(count), ops...)
+	return append(wire.Buffer{tagAncestors, 0}.Count(count), ops...)
 }

@@ -6,7 +6,8 @@
 
 **Cause.** Each push woke the children, which were checked, and were queued again at no charge when the parent was withdrawn.
 
-**Fix.** An entry may be pushed only once ([empty-pushes](empty-pushes.md)).
+**Fix.** An entry may be pushed only once ([empty-pushes](empty-pushes.md)). And a check that was in vain since a parent was withdrawn is charged to the link
+that sent the parent, so listing the parent many times gains nothing either.
 
 **Test.** `TestRecordsAreNotCheckedAgainAndAgainAtNoCharge` in internal/testing/sim/isolation_test.go. It fails without the fix with "signatures checked in
 vain". It is the first reproduction, under a new name, and now passes.

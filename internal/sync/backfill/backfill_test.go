@@ -30,36 +30,64 @@ func chainOf(author *syncnet.Author, count int) (chain []op.Verified) {
 	return chain
 }
 
-func start(wanted op.Verified) (*syncnet.History, *backfill.Walk) {
+// A fixture is the walk for an operation that names some parents.
+type fixture struct {
+	*backfill.Walk
+	history *syncnet.History
+	loans   backfill.Loans
+}
+
+func start(parents ...op.Verified) *fixture {
 	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
-	return h, backfill.New(h, syncnet.Verify, "", []op.ID{wanted.Op().ID})
+	config := backfill.Config{History: h, Verify: syncnet.Verify, Cache: backfill.NewCache(h), Aside: func(op.ID) (none backfill.Copy) { return none }}
+	wanted := syncnet.NewAuthor("carrier").Next(parents...).Op()
+	return &fixture{Walk: backfill.New(config, backfill.Copy{Op: wanted, Others: wanted.Parents}), history: h}
+}
+
+func (f *fixture) climb() error {
+	return f.Climb(64, func(a *backfill.Ancestor, parents []dag.Index) error {
+		i, err := f.history.Admit(time.Time{}, a.Verified, parents, history.Arrival{})
+		if err != nil {
+			return err
+		}
+		return f.loans.Add(f.history, backfill.Borrower{}, 1, a, i)
+	})
+}
+
+// give asks for what the walk needs, and answers.
+func (f *fixture) give(m *wire.Ancestors) error {
+	f.climb()
+	f.Cache.Request(f.Goals(wire.MaxWanted), nil, limit.AncestorsBytes)
+	return f.Cache.OnAncestors(m)
 }
 
 // fetch walks down a chain, which a link gives in pieces of that many, and counts the requests.
-func fetch(t *testing.T, chain []op.Verified, piece int) (requests int) {
-	h, walk := start(chain[len(chain)-1])
-	for climbs := 0; !walk.Done(); climbs++ {
-		if request := walk.Request(); request != nil {
+func fetch(t *testing.T, chain []op.Verified, piece, room int) (requests int) {
+	places := map[op.ID]int{}
+	for i, v := range chain {
+		places[v.Op().ID] = i
+	}
+	f := start(chain[len(chain)-1])
+	for climbs := 0; !f.Done(); climbs++ {
+		if id, needs := f.Needs(); needs {
 			requests++
-			end := 1 + slices.IndexFunc(chain, func(v op.Verified) bool { return v.Op().ID == request.IDs[0] })
-			if useful, err := walk.OnAncestors(answer(chain[max(end-piece, 0):end]...), limit.AsideBytes-walk.Kept()); useful == 0 || err != nil {
-				t.Fatal(useful, err)
+			f.Cache.Request([]op.ID{id}, nil, room)
+			end := 1 + places[id]
+			if err := f.Cache.OnAncestors(answer(chain[max(end-piece, 0):end]...)); err != nil || f.Cache.Bytes() > room {
+				t.Fatalf("the cache takes %d bytes: %v", f.Cache.Bytes(), err)
 			}
 		}
-		walk.Climb(64, func(v op.Verified, parents []dag.Index) error {
-			h.Later = climbs%3 == 0
-			_, err := h.Admit(time.Time{}, v, parents, history.Arrival{})
-			return err
-		})
+		f.history.Later = climbs%3 == 0
+		f.climb()
 	}
-	if !h.Has(chain...) {
-		t.Errorf("it is done with %d operations of %d", h.Len()-1, len(chain))
+	if !f.history.Has(chain...) || f.Cache.Bytes() > 0 {
+		t.Errorf("it is done with %d operations of %d, and keeps %d bytes", f.history.Len()-1, len(chain), f.Cache.Bytes())
 	}
 	return requests
 }
 
 func TestAChainThatFitsIsFetchedOnce(t *testing.T) {
-	if requests := fetch(t, chainOf(syncnet.NewAuthor("thief"), 1000), 100); requests > 10 {
+	if requests := fetch(t, chainOf(syncnet.NewAuthor("thief"), 1000), 100, limit.AncestorsBytes); requests > 10 {
 		t.Errorf("it took %d requests", requests)
 	}
 }
@@ -67,77 +95,72 @@ func TestAChainThatFitsIsFetchedOnce(t *testing.T) {
 func TestAChainThatDoesNotFitIsFetchedAgainOnTheWayUp(t *testing.T) {
 	heavy := syncnet.NewAuthor("thief")
 	heavy.Padding = 200 << 10
-	const count = 2 * limit.AsideBytes / (200 << 10)
-	if requests := fetch(t, chainOf(heavy, count), 1); requests < count*5/4 || requests > 2*count {
+	const room = 8 << 20
+	const count = 2 * room / (200 << 10)
+	if requests := fetch(t, chainOf(heavy, count), 1, room); requests < count*5/4 || requests > 2*count {
 		t.Errorf("%d operations took %d requests", count, requests)
 	}
 }
 
-func TestMoreLevelsThanAreRememberedAreFoundAgain(t *testing.T) {
-	chain := chainOf(syncnet.NewAuthor("thief"), limit.BackfillIDs+100)
-	if requests := fetch(t, chain, 1); requests <= len(chain) || requests > 3*len(chain) {
+func TestMoreStepsThanAreRememberedAreFoundAgain(t *testing.T) {
+	chain := chainOf(syncnet.NewAuthor("thief"), 2*limit.BackfillIDs+100)
+	if requests := fetch(t, chain, 1, 2*wire.AncestorsBytes); requests <= len(chain) || requests > 3*len(chain) {
 		t.Errorf("it took %d requests", requests)
 	}
 }
 
-// Asking for both again would bring the same answer for ever.
-func TestAGoalThatAnAnswerLeftOutIsAskedForAlone(t *testing.T) {
-	chain := chainOf(syncnet.NewAuthor("thief"), 2)
-	first, second := chain[0].Op().ID, chain[1].Op().ID
-	walk := backfill.New(syncnet.NewHistory(syncnet.DB, syncnet.Genesis), syncnet.Verify, "", []op.ID{first, second})
-	walk.OnAncestors(answer(chain[1]), 0)
-	walk.Climb(1, nil)
-	if ids := walk.Request().IDs; !slices.Equal(ids, []op.ID{first}) {
-		t.Errorf("it asks for %v", ids)
+func TestNothingIsAdmittedForAChildWhosePrevIsWithheld(t *testing.T) {
+	thief, other := syncnet.NewAuthor("thief"), syncnet.NewAuthor("other").Next()
+	thief.Next()
+	child := thief.Next(other)
+	f := start(child)
+	if err := errors.Join(f.give(answer(other, child)), f.climb()); err != nil || f.history.Len() > 1 {
+		t.Errorf("%d operations are held: %v", f.history.Len(), err)
 	}
 }
 
-// A liar could otherwise keep a walk that other links count on busy with rubbish of its own.
-func TestAWalkDoesNotGoAfterItsExtras(t *testing.T) {
-	wanted, other := syncnet.NewAuthor("thief").Next(), chainOf(syncnet.NewAuthor("other"), 2)
-	h, walk := start(wanted)
-	walk.AskAlsoFor(walk.Request(), []op.ID{other[1].Op().ID})
-	walk.OnAncestors(answer(wanted, other[1]), 0)
-	walk.Climb(2, func(v op.Verified, _ []dag.Index) error {
-		h.Add(v)
-		return nil
-	})
-	if !walk.Done() || !h.Has(wanted) || h.Has(other[1]) {
-		t.Errorf("it holds %d operations, and asks for %v", h.Len(), walk.Request())
+// Every operation names four branches and the one before, so no list of parents shows five.
+func TestAFifthBranchBelowOneChildIsALie(t *testing.T) {
+	thief := syncnet.NewAuthor("thief")
+	var ops []op.Verified
+	for range 50 {
+		parents := slices.Clone(ops[max(len(ops)-1, 0):])
+		for range limit.KeyBranches {
+			parents = append(parents, thief.Fork().Next())
+		}
+		ops = append(append(ops, parents[len(parents)-limit.KeyBranches:]...), thief.Fork().Next(parents...))
 	}
-}
-
-// Other links count on a walk for as long as its answers are of use.
-func TestExtrasAreOfUseOnlyInTheAnswerThatTheyWereAskedFor(t *testing.T) {
-	wanted, rubbish := syncnet.NewAuthor("thief").Next(), chainOf(syncnet.NewAuthor("other"), 2)[1]
-	_, walk := start(wanted)
-	walk.AskAlsoFor(walk.Request(), []op.ID{rubbish.Op().ID})
-	walk.OnAncestors(answer(rubbish), 0)
-	walk.Climb(1, nil)
-	walk.Request()
-	if useful, err := walk.OnAncestors(answer(rubbish), 0); useful > 0 || err != nil {
-		t.Errorf("the same extra again: %d, %v", useful, err)
+	f := start(ops[len(ops)-1])
+	err := errors.Join(f.give(answer(ops...)), f.climb())
+	if !errors.Is(err, backfill.ErrTooManyBranches) || f.history.Len() > 4*limit.KeyBranches {
+		t.Errorf("%d operations are held: %v", f.history.Len(), err)
 	}
 }
 
 func TestALinkCanAddNothingOfItsOwn(t *testing.T) {
 	wanted, other := syncnet.NewAuthor("thief").Next(), syncnet.NewAuthor("other").Next()
-	_, walk := start(wanted)
-	if useful, err := walk.OnAncestors(answer(other), 0); useful > 0 || err != nil {
-		t.Errorf("an operation that no hash leads to: %d, %v", useful, err)
+	f := start(wanted)
+	if err := f.give(answer(other)); f.Cache.Bytes() > 0 || err != nil {
+		t.Errorf("an operation that no hash leads to takes %d bytes: %v", f.Cache.Bytes(), err)
 	}
 
-	_, walk = start(wanted)
+	f = start(wanted)
 	spoilt := answer(wanted)
 	spoilt.Ops[0][len(spoilt.Ops[0])-9]++
-	walk.OnAncestors(spoilt, 0)
-	if err := walk.Climb(1, nil); !errors.Is(err, op.ErrSignature) {
+	if err := errors.Join(f.give(spoilt), f.climb()); !errors.Is(err, op.ErrSignature) {
 		t.Error("a bad signature was taken")
 	}
 
 	foreign := syncnet.NewAuthor("thief").In("south").Next()
-	_, walk = start(foreign)
-	if _, err := walk.OnAncestors(answer(foreign), 0); err == nil {
+	f = start(foreign)
+	if err := errors.Join(f.give(answer(foreign)), f.climb()); !errors.Is(err, backfill.ErrForeign) {
 		t.Error("an operation of a group was taken as the ancestor of one in the root")
+	}
+
+	f = start(wanted)
+	padded := answer(slices.Repeat([]op.Verified{other}, wire.AncestorsBytes/other.Op().Size()*2/3)...)
+	padded.More = true
+	if f.give(padded) != nil || f.Cache.OnAncestors(padded) == nil {
+		t.Error("the parts of an answer may have more bytes than were asked for")
 	}
 }

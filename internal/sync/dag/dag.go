@@ -16,6 +16,8 @@ type (
 	Chain = history.Author
 	// An Entry describes an operation.
 	Entry = history.Entry
+	// A Record is an operation as it is stored, with indexes for parents.
+	Record = history.Record
 )
 
 // Recent is about how far from its end a history can find an operation without reading the disk.

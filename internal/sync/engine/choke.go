@@ -25,7 +25,8 @@ func (e *Engine) chokeLists(now time.Time) {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now), Strained: e.strained})
-	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() })
+	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() || l.source.Backfilling() })
+	e.pool.Congested = e.uplink.Full(now)
 	if anyChoked {
 		e.wakeBy(now.Add(limit.ListDelay))
 	}

@@ -47,6 +47,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.list = e.reader.Add(number, &l.salt)
 	l.source = e.pool.Add(l.list)
 	l.source.Key = peer.Key
+	l.source.OnLie = func() { e.distrust(l.account) }
 	l.judge()
 	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
 	l.asked = e.follows
@@ -102,9 +103,19 @@ func (l *link) close(reason error) {
 // blame closes the link for a lie.
 func (l *link) blame(lie error) {
 	if l.closing == nil {
-		l.account.Lied = true
+		l.engine.distrust(l.account)
 		l.engine.counts.blame(lie)
 		l.close(fmt.Errorf("%w: %w", ErrMisbehaved, lie))
+	}
+}
+
+// distrust notes that a key has lied, whether or not the link on which it did is still open.
+func (e *Engine) distrust(account *score.Account) {
+	account.Lied = true
+	for _, l := range e.links {
+		if l.account == account {
+			l.source.Trusted = false
+		}
 	}
 }
 

@@ -126,10 +126,10 @@ func (l *link) answerLost() {
 	if !l.permit.allowed() {
 		ids = nil
 	}
-	answer, err := l.feed.Ancestors(ids, l.view(), l.readable())
+	answer, err := l.feed.Lost(ids, l.view(), l.readable())
 	if err != nil {
 		l.close(fmt.Errorf("reading the log for a peer: %w", err))
 		return
 	}
-	l.out.add(&wire.Lost{Ops: answer.Ops})
+	l.out.add(answer)
 }

@@ -249,7 +249,7 @@ func (l *link) sendRequests(now time.Time, inDebt bool) {
 	out.set(l.list.AppendIdentify(out.bytes))
 	if request := l.source.Request(now); request != nil {
 		out.add(request)
-		l.earned += wire.AncestorsBytes // beforehand, as the answer is one frame
+		l.earned += int(request.Bytes) // beforehand, as the answer may be one frame
 	}
 
 	if !l.opener.Busy() {

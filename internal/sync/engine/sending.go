@@ -30,7 +30,7 @@ type sending struct {
 	request   wire.Message // a Locate, an Open or the last part of Tips
 	tips      *reconcile.Holdings
 	identify  *wire.Run
-	ancestors []op.ID
+	ancestors *wire.WantAncestors
 
 	listedAt   time.Time // when the list last had something new
 	quietSent  bool      // since then
@@ -74,7 +74,8 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 		run := m.Run
 		l.identify = &run
 	case *wire.WantAncestors:
-		l.ancestors = m.IDs
+		request := *m
+		l.ancestors = &request
 	}
 	return nil
 }
@@ -201,13 +202,24 @@ func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name) {
 	return tips
 }
 
+// owesAncestors reports whether a request for ancestors has not been answered in full.
+func (l *link) owesAncestors() bool { return l.ancestors != nil || l.feed.OwesAncestors() }
+
+// answerAncestors sends the next part of the answer to a request for ancestors.
 func (l *link) answerAncestors() {
-	ids := l.ancestors
-	l.ancestors = nil
-	if !l.permit.allowed() {
-		ids = nil
+	var until dag.Index
+	if l.permit.allowed() {
+		until = l.readable()
 	}
-	answer, err := l.feed.Ancestors(ids, l.view(), l.readable())
+	var answer *wire.Ancestors
+	var err error
+	if !l.feed.OwesAncestors() {
+		err = l.feed.OnWantAncestors(l.ancestors, l.view(), until)
+		l.ancestors = nil
+	}
+	if err == nil {
+		answer, err = l.feed.Ancestors(l.view(), until)
+	}
 	if err != nil {
 		l.close(fmt.Errorf("reading the log for a peer: %w", err))
 		return

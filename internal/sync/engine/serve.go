@@ -44,7 +44,7 @@ func (l *link) wantsBacklog(now time.Time) bool {
 		return false
 	}
 	l.out.set(l.feed.AppendSkips(l.out.bytes))
-	if l.ancestors != nil || l.wantLost != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
+	if l.owesAncestors() || l.wantLost != nil || l.feed.Owes() && l.isBacklog(now, l.feed.Next()) {
 		return true
 	}
 	return !l.dormant() && l.feed.CanScan() && l.listsBacklog(now)
@@ -99,9 +99,12 @@ func (l *link) serve(now time.Time, queued int) {
 		l.sendQuiet(now)
 	}
 	l.sendAnswers(now, queued)
-	if l.ancestors != nil && l.room(now, queued, true) > 0 {
+	for l.owesAncestors() && l.closing == nil && l.room(now, queued, true) > 0 {
 		l.answerAncestors()
 		l.count(true)
+		if l.share.NeedsReceipt() {
+			l.ping(now)
+		}
 	}
 	if l.wantLost != nil && l.room(now, queued, true) > 0 {
 		l.answerLost()
@@ -110,7 +113,7 @@ func (l *link) serve(now time.Time, queued int) {
 
 	heldBack := e.isLeaf(now) && l.feed.Levelled() // holdBack sets its own deadline
 	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
-	isAsked := l.ancestors != nil || l.wantLost != nil || l.confirm != nil
+	isAsked := l.owesAncestors() || l.wantLost != nil || l.confirm != nil
 	if !hasEntries && !l.feed.Owes() && !isAsked {
 		return
 	}

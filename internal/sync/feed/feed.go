@@ -66,7 +66,8 @@ type Feed struct {
 	allowance uint64   // the bytes that the reader lets us push in all
 	pushed    uint64   // and how many we have
 	acked     acknowledgement
-	reads     int // the work on the log since TakeReads
+	ancestors []dag.Index // those that are still to be sent in answer to a request, ascending
+	reads     int         // the work on the log since TakeReads
 
 	list
 }

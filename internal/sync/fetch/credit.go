@@ -31,7 +31,7 @@ func (c *credit) start(first uint64) {
 }
 
 // rate measures what a link has brought in about the last second. A link gets more credit and
-// more memory only by bringing operations that are admitted, which no liar can fake.
+// more memory only by bringing operations that are admitted, which no liar can fake. But see Passed.
 type rate struct {
 	ops, bytes float64 // that were admitted from it
 	entries    float64 // that were settled, from whichever link
@@ -49,6 +49,16 @@ func (l *List) Admitted(bytes int) {
 	l.brought += bytes
 	l.rate.ops++
 	l.rate.bytes += float64(bytes)
+}
+
+// Passed gives a member's link more memory for an operation that is well signed and unwanted, since its
+// list may have tens of thousands before their descendant. A liar can fake those, but is charged for
+// each. They at most double the window, which is how far a list can run beyond what its key can pay for.
+func (l *List) Passed(bytes int) {
+	l.rate.bytes += float64(bytes)
+	if l.rate.ops*earnedSeconds < wire.FirstWindow {
+		l.rate.ops++
+	}
 }
 
 // Rate is the bytes that were admitted from the link in about the last second.

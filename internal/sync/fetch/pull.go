@@ -158,11 +158,12 @@ func (l *List) Doubt(now time.Time) { l.doubtedUntil = now.Add(limit.DoubtTime) 
 // Doubted reports whether a record from the link has lately failed.
 func (l *List) Doubted(now time.Time) bool { return now.Before(l.doubtedUntil) }
 
+// earnedSeconds is how many seconds' worth a link earns, since each exchange can take one on a full and lossy link.
+const earnedSeconds = 6
+
 // earned is a link's part of a pool, given what it and all links brought in the last second.
-// It is a few seconds' worth, since each exchange can take one on a full and lossy link.
 func earned(brought, total float64, pool int) int {
-	const seconds = 6
-	return int(brought * min(seconds, float64(pool)/(total+1)))
+	return int(brought * min(earnedSeconds, float64(pool)/(total+1)))
 }
 
 // A round is one List's turn to ask.

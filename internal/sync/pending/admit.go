@@ -24,6 +24,8 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 	failed, waiting := a.gatherParents()
 	switch {
 	case failed || p.assumedWrongly(a): // it was assembled on a parent's id that may be wrong, so its own signature says nothing
+		p.chargeForParent(a)
+		s.noteGaps(a)
 		p.Table.Withdraw(a.Op)
 		s.requeue(a)
 	case a.verified.Op() == nil && a.ID != nil: // its id is right, so no parent can have been mistaken
@@ -46,10 +48,24 @@ func (p *Pool) offer(now time.Time, a *arrival) {
 	}
 }
 
+// chargeForParent charges a check that was in vain, since a parent was withdrawn, to the link that
+// sent the parent. That link could otherwise have all its descendants checked again and again.
+func (p *Pool) chargeForParent(a *arrival) {
+	if at := slices.IndexFunc(a.unheld, func(parent *missing.Op) bool { return parent.Stage == missing.Lacking }); at >= 0 {
+		a.Op.From = a.unheld[at].From
+	}
+	for _, s := range p.sources {
+		if s.list.Link() == a.Op.From {
+			s.Waste += wasteOf(a.bytes)
+		}
+	}
+}
+
 // mayNotCarry reports whether a wanted operation has ancestors to be taken in, and has lost the right to that.
 func (p *Pool) mayNotCarry(a *arrival) bool {
 	p.findParents(a)
-	return len(a.unheld) > 0 && p.discredited[a.form.Author] && !a.source.Trusted
+	isDiscredited := p.discredited[a.form.Author] && !a.source.Trusted
+	return len(a.unheld) > 0 && (isDiscredited || a.overdrawn)
 }
 
 // decline passes over an operation on its own link alone, since another link may be allowed to bring it.
@@ -96,6 +112,10 @@ func (p *Pool) pass(now time.Time, a *arrival) {
 	p.Unwanted++
 	a.source.Unjudged = a.source.Unjudged || p.lacksGrant(a)
 	a.source.Waste += wasteOf(a.bytes)
+	a.walk = nil
+	if a.source.Trusted {
+		a.source.list.Passed(a.bytes)
+	}
 	p.setAside(now, a)
 }
 
@@ -128,8 +148,9 @@ func (p *Pool) accept(now time.Time, a *arrival) {
 		}
 		p.Table.Withdraw(a.Op)
 		p.release(a)
-	case errors.Is(err, backfill.ErrTooManyBranches):
-		p.discredit(a.form.Author)
+	case errors.Is(err, backfill.ErrOverdrawn):
+		p.decline(a)
+	case err != nil && a.source.Fault != nil:
 		p.Table.Withdraw(a.Op)
 		p.release(a)
 	case errors.Is(err, history.ErrPaced):
@@ -138,7 +159,7 @@ func (p *Pool) accept(now time.Time, a *arrival) {
 		p.later = append(p.later, a)
 	default:
 		p.Table.Withdraw(a.Op)
-		p.fetchAncestors(now, a)
+		p.fetchAncestors(a)
 	}
 }
 

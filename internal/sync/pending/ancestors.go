@@ -6,196 +6,173 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/backfill"
 	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/push"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// This file fetches the ancestors that a list has left out, or that were not kept aside.
-//
-// A wanted operation at the head of a list gets a walk of package backfill, on that link. Links
-// that lack different ancestors walk side by side. Of those that lack the same, only one asks for
-// as long as it delivers, since every link that lists an operation would otherwise be asked for them all.
+// This file admits the missing ancestors of a wanted operation, by a walk of package backfill.
+// They are those that are aside, and those that its link has sent on request (backfill.go).
 
-// backfilling is a Source's part in that.
-type backfilling struct {
-	fanIn   backfill.FanIn // of the operations for which the link has had ancestors taken in
-	hasGaps bool           // its list has left out an ancestor; see lookAhead
-
-	// needy is the header of the operation for which the head's walk was made, and needySince is when.
-	needy      op.Header
-	needySince time.Time
-	// asker is the walk that made the last request for ancestors, and unanswered is set until the answer comes.
-	asker      *backfill.Walk
-	unanswered bool
-	askAgainAt time.Time
-	// promptUntil is until when that walk counts as delivering. Each answer adds to it, by its size.
-	promptUntil time.Time
+// A carrying is the walk of one arrival.
+type carrying struct {
+	*backfill.Walk
+	number   uint64 // in the Pool's count of walks
+	borrower backfill.Borrower
 }
 
-// fetchAncestors parks a wanted operation whose ancestors are not all at hand.
-func (p *Pool) fetchAncestors(now time.Time, a *arrival) {
+// startWalk gives a wanted operation whose parents are not all held a walk.
+func (p *Pool) startWalk(a *arrival) {
 	s := a.source
+	config := backfill.Config{History: p.History, Verify: p.verifyNow, Cache: s.cache, Aside: p.asideCopy}
+	wanted := copyOf(a)
+	wanted.Held = nil
+	p.walks++
+	a.walk = &carrying{Walk: backfill.New(config, wanted), number: p.walks, borrower: backfill.Borrower{Carrier: a.form.Author}}
+	if s.Trusted {
+		a.walk.borrower.Peer = s.Key
+	}
+}
+
+// copyOf is for an arrival whose parents have been found.
+func copyOf(a *arrival) backfill.Copy {
+	c := backfill.Copy{Op: a.form, Verified: a.verified, Held: a.parents}
+	for _, parent := range a.unheld {
+		c.Others = append(c.Others, parent.ID)
+	}
+	return c
+}
+
+func (p *Pool) asideCopy(id op.ID) backfill.Copy {
+	kept := p.aside.copies[p.Table.FindID(id)]
+	if kept == nil {
+		return backfill.Copy{}
+	}
+	p.findParents(kept)
+	return copyOf(kept)
+}
+
+// carry admits the ancestors of a wanted operation that are at hand, and reports whether its
+// parents are then all held. If they are not, and there is no error, some must be fetched.
+func (p *Pool) carry(now time.Time, a *arrival) (complete bool, err error) {
+	if len(a.unheld) == 0 {
+		return true, nil
+	}
+	if a.walk == nil {
+		p.startWalk(a)
+	}
+	before := p.Admitted
+	err = p.climb(now, a, p.budget)
+	p.work += int(p.Admitted - before)
+	_, needs := a.walk.Needs()
 	switch {
-	case !s.isCurrent(a):
-		p.release(a)
-	case a.Number != s.list.Head():
-		s.park(a, forHead)
-	default:
-		walk := backfill.New(p.History, p.verifyNow, a.form.Partition, p.frontier(a))
-		for _, parent := range a.unheld { // The form of a record has no Parents.
-			walk.Note(a.form.ID, parent.ID)
-		}
-		s.needy, s.needySince = a.form.Header(), now // A record loses its form when it is parked.
-		s.lookAhead()
-		s.park(a, forAncestors)
-		a.walk, a.carried = walk, true
+	case err != nil || needs:
+		return false, err
+	case !a.walk.Done():
+		return false, errUnfinished
 	}
-}
-
-// laterGaps lists the missing parents of the wanted full forms that wait behind a list's head,
-// but for those that are asked for already. Otherwise a colluder who carries cancelled operations
-// in piece by piece would hold the list up for a round trip with each.
-func (s *Source) laterGaps(asked []op.ID) (ids []op.ID) {
-	p, known := s.pool, map[op.ID]bool{}
-	for _, id := range asked {
-		known[id] = true
-	}
-	for _, a := range s.parkedInOrder() {
-		isAlike := a.record == nil && a.form.Partition == s.needy.Partition
-		if !isAlike || !p.History.Wanted(a.form) || p.discredited[a.form.Author] {
-			continue
+	for _, parent := range a.unheld {
+		i := p.History.Find(parent.ID)
+		if i == 0 {
+			return false, errUnfinished
 		}
-		known[a.form.ID], a.carried = true, true
-		for _, id := range a.form.Parents {
-			if len(ids) < wire.MaxWanted && !known[id] && !p.isSought(id) && p.History.Find(id) == 0 {
-				ids = append(ids, id)
-			}
-			known[id] = true
+		if parent.Stage == missing.Dropped {
+			p.Table.Hold(parent, i)
 		}
 	}
-	return ids
-}
-
-// isSought reports whether some link's walk has set out to fetch an operation.
-func (p *Pool) isSought(id op.ID) bool {
-	return slices.ContainsFunc(p.sources, func(s *Source) bool { return s.isWalking() && s.asker.Seeks(id) })
-}
-
-// lookAhead is for when the list has first proved to leave out an ancestor. From then on every
-// parent of a record is looked for, so that the full forms which are needed are pulled together.
-func (s *Source) lookAhead() {
-	if s.hasGaps {
-		return
+	for _, parent := range a.unheld {
+		a.parents = append(a.parents, p.History.Find(parent.ID))
 	}
-	s.hasGaps = true
-	for _, a := range s.parkedInOrder() {
-		if a.waits == forParent {
-			s.unpark(a)
-			s.enqueue(a)
+	a.unheld, a.walk = nil, nil
+	return true, nil
+}
+
+var errUnfinished = errors.New("more ancestors are at hand than one step admits")
+
+// climb admits about most of an arrival's ancestors. It blames the link for a lie, and marks the
+// arrival if the link may bring no more for it.
+func (p *Pool) climb(now time.Time, a *arrival, most int) error {
+	s, walk := a.source, a.walk
+	var badCopy bool
+	err := walk.Climb(most, func(next *backfill.Ancestor, parents []dag.Index) error {
+		a.carried = true
+		err := p.admitAncestor(now, a, next, parents)
+		badCopy = next.WasAside && errors.Is(err, ledger.ErrInvalid)
+		if badCopy {
+			p.dropAside(next.Op.ID)
 		}
-	}
-}
-
-// walk is that of the arrival at the head, or nil if no such one waits for ancestors.
-func (s *Source) walk() *backfill.Walk {
-	if a := s.parked[s.list.Head()]; a != nil {
-		return a.walk
-	}
-	return nil
-}
-
-// Backfilling reports whether the link's list waits for ancestors.
-func (s *Source) Backfilling() bool { return s.walk() != nil }
-
-// isWalking reports whether the link has a walk that has begun.
-func (s *Source) isWalking() bool { return s.asker != nil && s.asker == s.walk() }
-
-// Request returns the request for ancestors that is due, or nil. The caller must send it.
-func (s *Source) Request(now time.Time) *wire.WantAncestors {
-	walk := s.walk()
-	mayAsk := !s.unanswered && !now.Before(s.askAgainAt)
-	if !mayAsk || walk == nil || walk.HasWork() {
-		return nil
-	}
-	for _, other := range s.pool.sources {
-		if s.countsOn(now, other) {
-			return nil
-		}
-	}
-	request := walk.Request()
-	if request == nil {
-		return nil
-	}
-	if !s.isWalking() {
-		s.promptUntil = now.Add(limit.BackfillPatience)
-		walk.AskAlsoFor(request, s.laterGaps(request.IDs))
-	}
-	s.asker, s.unanswered = walk, true
-	s.pool.Backfills++
-	return request
-}
-
-// countsOn reports whether another link is further on with the ancestors that this one needs.
-//
-// A liar's walk can share one goal with ours, and deliver only rubbish of its own. So past a
-// short wait, a walk counts only if all that it fetches is needed here too.
-func (s *Source) countsOn(now time.Time, other *Source) bool {
-	if !other.isWalking() || s.isWalking() && s.asker.Brought() >= other.asker.Brought() {
-		return false
-	}
-	some, only := s.walk().Overlap(other.asker)
-	isEarly := now.Sub(s.needySince) < limit.BackfillPatience
-	isDelivering := only && other.asker.Brought() > 0 && now.Before(other.promptUntil)
-	return some && (isEarly || isDelivering)
-}
-
-// uselessGap is how long a link is not asked again after an answer that was of no use.
-const uselessGap = time.Second
-
-// OnAncestors takes the answer to a request for ancestors.
-func (s *Source) OnAncestors(now time.Time, m *wire.Ancestors) error {
-	if !s.unanswered {
-		return errors.New("ancestors that were not asked for")
-	}
-	s.unanswered = false
-	if !s.isWalking() {
-		s.asker = nil
-		return nil
-	}
-	useful, err := s.asker.OnAncestors(m, s.roomForAnswers())
-	if useful == 0 {
-		s.askAgainAt = now.Add(uselessGap)
-	}
-	left, earned := max(s.promptUntil.Sub(now), 0), limit.BackfillPatience*time.Duration(useful)/wire.AncestorsBytes
-	s.promptUntil = now.Add(min(left+earned, limit.BackfillPatience))
-	for _, encoded := range m.Ops {
-		s.Waste += wasteOf(len(encoded))
+		return err
+	})
+	switch {
+	case badCopy: // Perhaps only that copy is invalid, and it may be another link's.
+		walk.Restart()
+		return errUnfinished
+	case errors.Is(err, backfill.ErrOverdrawn):
+		a.overdrawn = true
+	case errors.Is(err, backfill.ErrTooManyBranches), errors.Is(err, backfill.ErrForeign):
+		p.discredit(walk.Wanted().Author)
+		s.blame(err)
+	case errors.Is(err, backfill.ErrBadSignature):
+		s.blame(err)
 	}
 	return err
 }
 
-// roomForAnswers is how many more bytes the link's walk may keep for the way up. All walks share
-// limit.AsideBytes, but each has room for an answer whatever the others do.
-func (s *Source) roomForAnswers() int {
-	room := limit.AsideBytes
-	for _, other := range s.pool.sources {
-		if other.isWalking() {
-			room -= other.asker.Kept()
+// carriedRefund is about what an ancestor has been charged by the time that it is admitted.
+const carriedRefund = 2
+
+// admitAncestor is admit for an operation that is taken for the sake of a wanted one.
+func (p *Pool) admitAncestor(now time.Time, wanted *arrival, next *backfill.Ancestor, parents []dag.Index) error {
+	s, walk := wanted.source, wanted.walk
+	isLoan := !p.History.Wanted(next.Op)
+	if isLoan {
+		if err := p.loans.Allow(p.History, walk.borrower, next); err != nil {
+			return err
 		}
 	}
-	return max(room, limit.LinkBytes+limit.HeadBytes-s.asker.Kept())
+	a := &arrival{source: s, hops: push.Pulled, verified: next.Verified, parents: parents}
+	if next.WasAside {
+		kept := p.aside.copies[p.Table.FindID(next.Op.ID)]
+		if kept == nil || kept.verified != next.Verified { // It has been dropped, and its link is not known.
+			walk.Restart()
+			return errUnfinished
+		}
+		a.source, a.Op, a.hops, a.bytes = kept.source, kept.Op, kept.hops, kept.bytes
+	}
+	before := p.History.Len()
+	i, err := p.admit(now, a)
+	if err != nil || i <= before {
+		return err
+	}
+	s.noteAdmitted(i)
+	if !next.WasAside {
+		s.Waste -= carriedRefund
+	}
+	if !isLoan {
+		return nil
+	}
+	p.markIfBulk(i, parents, walk.Size())
+	return p.loans.Add(p.History, walk.borrower, walk.number, next, i)
 }
 
-// carriedRefund is the most that a backfilled operation has been charged by the time that it is
-// admitted: when it was passed over, on the way down, and on the way up.
-const carriedRefund = 3
+// markIfBulk decides whether an unwanted operation, one of about that many, is left off the lists.
+//
+// It is all of a large set or none, and then what builds on that too. Otherwise a colluder could
+// have lists filled with pieces that each lack a parent, and must be fetched in full form.
+func (p *Pool) markIfBulk(i dag.Index, parents []dag.Index, count int) {
+	isRecentBulk := func(parent dag.Index) bool { return i-parent <= wire.FirstWindow && p.Bulk.Has(bitmap.Pos(parent)) }
+	if count >= limit.BulkAncestors || slices.ContainsFunc(parents, isRecentBulk) {
+		p.Bulk.Put(bitmap.Pos(i), true)
+	}
+}
 
-// climbAll admits ancestors that have come, about as many as the budget. The links take turns. It
-// reports whether the budget ran out.
+// climbAll admits ancestors that have come for the heads of lists, about as many as the budget.
+// The links take turns. It reports whether the budget ran out.
 func (p *Pool) climbAll(now time.Time) (more bool) {
 	left := p.budget
 	for idle := 0; idle < len(p.sources) && left > 0; {
@@ -205,64 +182,19 @@ func (p *Pool) climbAll(now time.Time) (more bool) {
 		if !s.Backfilling() || s.Fault != nil {
 			continue
 		}
-		before := p.Admitted
-		s.climb(now, min(left, verifyBatch))
+		a, before := s.parked[s.list.Head()], p.Admitted
+		if p.walkIsOver(a) {
+			continue
+		}
+		p.climb(now, a, min(left, verifyBatch)) // It has seen to any error, or can be tried again.
 		if admitted := int(p.Admitted - before); admitted > 0 {
 			idle, left = 0, left-admitted
-			if s.walk().HasWork() { // It is this replica that the walk waits for.
-				s.promptUntil = now.Add(limit.BackfillPatience)
-			}
 		}
 	}
 	return left <= 0
 }
 
-// climb admits some of the ancestors that have come for the head of the link's list.
-func (s *Source) climb(now time.Time, most int) {
-	walk := s.walk()
-	err := walk.Climb(most, func(v op.Verified, parents []dag.Index) error {
-		i, err := s.pool.admitAncestor(now, &arrival{source: s, hops: push.Pulled, verified: v, parents: parents}, walk.Brought())
-		if err != nil {
-			return err
-		}
-		s.Waste -= carriedRefund
-		if child, known := walk.ChildOf(v.Op().ID); known {
-			return s.countParent(child, v.Op(), i)
-		}
-		return nil
-	})
-	switch {
-	case errors.Is(err, backfill.ErrTooManyBranches):
-		s.pool.discredit(s.needy.Author)
-	case errors.Is(err, backfill.ErrBadSignature):
-		s.blame(err)
-	}
-}
-
-// admitAncestor is admit for an operation that is taken for the sake of a wanted one, with about
-// that many others. It decides whether the operation is bulk.
-//
-// It is all of a large set or none, and then what builds on that too. Otherwise a colluder could
-// have lists filled with pieces that each lack a parent, and must be fetched in full form.
-func (p *Pool) admitAncestor(now time.Time, a *arrival, count int) (dag.Index, error) {
-	before := p.History.Len()
-	isRecentBulk := func(parent dag.Index) bool { return before-parent < wire.FirstWindow && p.Bulk.Has(bitmap.Pos(parent)) }
-	i, err := p.admit(now, a)
-	if err != nil || i <= before {
-		return i, err
-	}
-	isBulk := count >= limit.BulkAncestors || slices.ContainsFunc(a.parents, isRecentBulk)
-	if isBulk && !p.History.Wanted(a.verified.Op()) {
-		p.Bulk.Put(bitmap.Pos(i), true)
-	}
-	return i, nil
-}
-
-// countParent blames the link if a parent that has been taken in shows its child to be invalid.
-func (s *Source) countParent(child op.ID, parent *op.Op, i dag.Index) error {
-	err := s.fanIn.Add(s.pool.History, child, parent, i)
-	if err != nil {
-		s.blame(err)
-	}
-	return err
+// walkIsOver reports whether an arrival that waits for ancestors has no more reason to.
+func (p *Pool) walkIsOver(a *arrival) bool {
+	return a.walk.Done() || a.overdrawn || !p.History.Wanted(a.walk.Wanted())
 }

@@ -1,16 +1,12 @@
 package pending
 
 import (
-	"errors"
-	"iter"
 	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/missing"
-	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // A replica takes a cancelled operation only for the sake of a wanted descendant. While a
@@ -109,121 +105,9 @@ func (p *Pool) reviewAside(now time.Time) {
 	}
 }
 
-// unheldAncestors yields the id of each ancestor of a wanted operation that is not held, as far as
-// the copies that are Aside lead, and whether it is one of those.
-func (p *Pool) unheldAncestors(wanted *arrival) iter.Seq2[op.ID, bool] {
-	return func(yield func(op.ID, bool) bool) {
-		seen := map[op.ID]bool{}
-		for next := []*arrival{wanted}; len(next) > 0; {
-			child := next[len(next)-1]
-			next = next[:len(next)-1]
-			p.findParents(child)
-			for _, parent := range child.unheld {
-				if seen[parent.ID] || parent.Stage == missing.Held {
-					continue
-				}
-				seen[parent.ID] = true
-				kept := p.keptFor(wanted, p.Table.FindID(parent.ID))
-				if kept != nil {
-					next = append(next, kept)
-				}
-				if !yield(parent.ID, kept != nil) {
-					return
-				}
-			}
-		}
+// dropAside drops the copy of an operation that has proved invalid.
+func (p *Pool) dropAside(id op.ID) {
+	if o := p.Table.FindID(id); o != nil {
+		p.drop(o)
 	}
-}
-
-// frontier lists ids of the ancestors of a wanted operation that are neither held nor at hand.
-func (p *Pool) frontier(wanted *arrival) (ids []op.ID) {
-	for id, isKept := range p.unheldAncestors(wanted) {
-		if !isKept {
-			ids = append(ids, id)
-		}
-		if len(ids) == wire.MaxWanted {
-			break
-		}
-	}
-	return ids
-}
-
-// countKept counts the ancestors of a wanted operation that are at hand, up to most.
-func (p *Pool) countKept(wanted *arrival, most int) (count int) {
-	for _, isKept := range p.unheldAncestors(wanted) {
-		if isKept {
-			count++
-		}
-		if count == most {
-			break
-		}
-	}
-	return count
-}
-
-// keptFor is the copy of an operation that is Aside, if that could be an ancestor of the wanted one.
-func (p *Pool) keptFor(wanted *arrival, o *missing.Op) *arrival {
-	kept := p.aside.copies[o]
-	if kept == nil || kept.form.Partition != "" && kept.form.Partition != wanted.form.Partition {
-		return nil
-	}
-	return kept
-}
-
-// carry admits the ancestors of a wanted operation that were set aside, and reports whether its
-// parents are then all held. An error is the history's reason for putting one off.
-func (p *Pool) carry(now time.Time, wanted *arrival) (complete bool, err error) {
-	if len(wanted.unheld) == 0 {
-		return true, nil
-	}
-	count := p.countKept(wanted, limit.BulkAncestors)
-	for path := []*arrival{wanted}; ; {
-		child := path[len(path)-1]
-		if parent := p.nextUnheld(child); parent != nil {
-			kept := p.keptFor(wanted, parent)
-			if kept == nil {
-				return false, nil
-			}
-			path = append(path, kept)
-			continue
-		}
-		if child == wanted {
-			return true, nil
-		}
-		wanted.carried = true
-		i, err := p.admitAncestor(now, child, count)
-		if errors.Is(err, ledger.ErrInvalid) { // perhaps only that copy is
-			p.drop(child.Op)
-			return false, nil
-		}
-		if err != nil {
-			return false, err
-		}
-		delete(p.aside.copies, child.Op)
-		p.Table.Hold(child.Op, i)
-		path = path[:len(path)-1]
-		if err := wanted.source.countParent(path[len(path)-1].form.ID, child.form, i); err != nil {
-			return false, err
-		}
-	}
-}
-
-// nextUnheld returns a parent of an arrival that is still not held, or nil.
-func (p *Pool) nextUnheld(a *arrival) *missing.Op {
-	p.findParents(a)
-	for ; len(a.unheld) > 0; a.unheld = a.unheld[:len(a.unheld)-1] {
-		parent := a.unheld[len(a.unheld)-1]
-		if parent.Stage == missing.Dropped {
-			if i := p.History.Find(parent.ID); i != 0 {
-				p.Table.Hold(parent, i)
-			} else if again := p.Table.FindID(parent.ID); again != nil && again.Stage == missing.Aside {
-				return again
-			}
-		}
-		if parent.Stage != missing.Held {
-			return parent
-		}
-		a.parents = append(a.parents, parent.Index)
-	}
-	return nil
 }

@@ -52,6 +52,7 @@ func (p *Pool) assemble(now time.Time, a *arrival) bool {
 		return false
 	}
 	a.Op.Stage, a.Op.ID, a.Op.Form = missing.Assembled, a.form.ID, a.form
+	a.Op.From = s.list.Link()
 	p.wake(a.Op)
 	return true
 }
@@ -108,11 +109,12 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 		p.release(a)
 		return false
 	case found.hopeless:
+		s.lostParent = s.lostParent || a.hasWaited
 		p.giveUp(a, found.unlisted)
 		return false
 	case found.lacking != nil:
 		s.park(a, forParent)
-		a.parent = found.lacking
+		a.parent, a.hasWaited = found.lacking, true
 		p.waiters[a.parent] = append(p.waiters[a.parent], a)
 		return false
 	}

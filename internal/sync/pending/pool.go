@@ -8,6 +8,8 @@
 //	verified    its signature has been checked, in a batch with others
 //	admitted, or set aside if it is unwanted (admit.go, aside.go)
 //
+// A wanted operation may first need its cancelled ancestors (ancestors.go, backfill.go).
+//
 // An operation can be assembled as soon as its parents have been, so a chain of any depth is
 // verified in one batch. If a parent then fails, its children are queued again.
 //
@@ -57,6 +59,8 @@ type Counts struct {
 type Pool struct {
 	Config
 	Counts
+	// Congested says that the device's own line is full. The owner sets it.
+	Congested bool
 
 	sources []*Source
 	// waiters has the arrivals that are parked behind each operation that is Lacking.
@@ -68,6 +72,8 @@ type Pool struct {
 	aside aside
 	// discredited has the authors who had ancestors taken in for an operation that proved invalid.
 	discredited map[op.Key]bool
+	loans       backfill.Loans
+	walks       uint64 // how many have been started
 
 	// farParents has the old parents that were named last, most of which made grants. It keeps no ids.
 	farParents names.Cache
@@ -99,8 +105,7 @@ type arrival struct {
 
 	// These are set while it is parked.
 	waits  reason
-	parent *missing.Op    // the one that it waits for
-	walk   *backfill.Walk // that fetches its ancestors
+	parent *missing.Op // the one that it waits for
 
 	// These are set once it is assembled. Its parents are those that are held and those that are not.
 	form     *op.Op
@@ -111,8 +116,13 @@ type arrival struct {
 	// may yet be withdrawn, and its name then come to stand for another branch.
 	assumed []assumption
 
-	paced   bool // it is or has been in the pool's list of that name
-	carried bool // cancelled ancestors have been taken in for its sake, or are being fetched
+	// walk is set while its ancestors are being admitted, whether it is assembled or parked for them.
+	walk *carrying
+
+	hasWaited bool // it has been parked behind a parent
+	paced     bool // it is or has been in the pool's list of that name
+	carried   bool // cancelled ancestors have been taken in for its sake
+	overdrawn bool // and its link may have no more taken in
 }
 
 // NewPool makes an empty pool.
@@ -154,6 +164,7 @@ func (p *Pool) Admit(now time.Time, most int) (more bool) {
 	p.Directory.Update()
 	for _, s := range p.sources {
 		s.list.Advance(now)
+		s.expireCache(now)
 	}
 	return moreAncestors || p.work >= p.budget && len(p.later) < limit.AdmitBatch/2
 }
@@ -304,7 +315,7 @@ func (p *Pool) disassemble(a *arrival) {
 	if a.parents != nil && len(p.spareParents) < mostSpare {
 		p.spareParents = append(p.spareParents, a.parents[:0])
 	}
-	a.parents, a.unheld, a.assumed = nil, nil, nil
+	a.parents, a.unheld, a.assumed, a.walk = nil, nil, nil, nil
 	if a.record != nil {
 		a.form, a.verified = nil, op.Verified{}
 	}
@@ -338,6 +349,8 @@ func (p *Pool) Ready() int {
 
 // Waiting reports whether time alone could give Admit something to do.
 func (p *Pool) Waiting() bool {
-	atHead := func(s *Source) bool { return s.parked[s.list.Head()] != nil }
-	return len(p.later)+len(p.paced) > 0 || len(p.aside.copies) > 0 || slices.ContainsFunc(p.sources, atHead)
+	waits := func(s *Source) bool {
+		return s.parked[s.list.Head()] != nil || s.cache.Bytes() > 0 && !s.cache.Awaits()
+	}
+	return len(p.later)+len(p.paced) > 0 || len(p.aside.copies) > 0 || slices.ContainsFunc(p.sources, waits)
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/backfill"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/missing"
 	"tidewatch.example/tidewatch/internal/sync/push"
@@ -22,6 +23,8 @@ import (
 type Source struct {
 	// Key is the peer's. The owner sets it.
 	Key op.Key
+	// OnLie, if set, is told of the link's first lie. That may show only after the link has gone.
+	OnLie func()
 	// Trusted says that the link's key is a member's, and has never lied. The owner sets it.
 	Trusted bool
 
@@ -69,6 +72,7 @@ const arrivalBytes = 192
 // Add makes the Source of a new link.
 func (p *Pool) Add(list *fetch.List) *Source {
 	s := &Source{pool: p, list: list, catalog: new([32]byte), dearCredit: firstDearCredit, parked: map[uint64]*arrival{}, spoilt: map[uint64][sha256.Size]byte{}}
+	s.cache = backfill.NewCache(p.History)
 	p.sources = append(p.sources, s)
 	return s
 }
@@ -92,6 +96,7 @@ func (s *Source) Void() {
 		s.pool.release(a)
 	}
 	clear(s.spoilt)
+	s.cache.Clear()
 	s.hasGaps = false
 }
 
@@ -159,8 +164,12 @@ func (s *Source) take(a *arrival, size int) {
 
 // blame notes the link's first lie.
 func (s *Source) blame(lie error) {
-	if s.Fault == nil {
-		s.Fault = lie
+	if s.Fault != nil {
+		return
+	}
+	s.Fault = lie
+	if s.OnLie != nil {
+		s.OnLie()
 	}
 }
 
@@ -229,6 +238,7 @@ func (s *Source) parkedInOrder() []*arrival {
 // reviewHead moves the list on, and sees to the arrival at its head if that is parked.
 func (s *Source) reviewHead(now time.Time) {
 	s.list.Advance(now)
+	s.reviewParked(now)
 	head := s.list.Head()
 	for entry := max(s.head, s.list.First()); entry < head && len(s.parked)+len(s.spoilt) > 0; entry++ {
 		delete(s.spoilt, entry)
@@ -247,7 +257,7 @@ func (s *Source) reviewHead(now time.Time) {
 	case a.waits == forParent && now.Sub(s.headAt) >= limit.HeadPatience:
 		s.unpark(a)
 		s.pool.giveUp(a, true)
-	case a.waits == forHead || a.waits == forAncestors && a.walk.Done():
+	case a.waits == forHead || a.waits == forAncestors && s.pool.walkIsOver(a):
 		s.unpark(a)
 		s.enqueue(a)
 		s.asideAt = now

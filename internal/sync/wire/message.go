@@ -18,22 +18,24 @@ const Version = 3
 
 // These bounds are part of the protocol. A peer that exceeds one is at fault.
 const (
-	MaxText        = 1024                   // bytes in a Hello, a refusal's reason or a notice
-	MaxGroups      = 4096                   // in a Scope
-	MaxSamples     = 256                    // in a Locate or a Checkpoints
-	MaxTips        = 4096                   // in one part of Tips
-	MaxCredentials = 64                     // operations in a Credentials or a Granted
-	MaxGranted     = 16                     // Granted messages on one link, and likewise Credentials
-	MaxRuns        = 4096                   // in a Pull
-	MaxEntries     = 1024                   // in an Entries, an Identify or an IDs
-	MaxWanted      = 1024                   // ids in a WantAncestors, a WantLost or a Confirm
-	MaxAncestors   = 2048                   // operations in an Ancestors or a Lost
-	AncestorsBytes = 256 << 10              // in an Ancestors that has more than one operation
-	MaxRecordBytes = limit.OpBytes + 32<<10 // in a record
-	MaxDistance    = 62 << 10               // from an entry back to a near parent: half a minute at the peak rate
-	FirstWindow    = 4096                   // entries that a list may have before any Credit
-	MaxWindow      = 1 << 16                // entries that a Credit may allow, and pulls that may be unanswered
-	FirstAllowance = 16 << 10               // bytes of records that may be pushed before any Credit
+	MaxText            = 1024                   // bytes in a Hello, a refusal's reason or a notice
+	MaxGroups          = 4096                   // in a Scope
+	MaxSamples         = 256                    // in a Locate or a Checkpoints
+	MaxTips            = 4096                   // in one part of Tips
+	MaxCredentials     = 64                     // operations in a Credentials or a Granted
+	MaxGranted         = 16                     // Granted messages on one link, and likewise Credentials
+	MaxRuns            = 4096                   // in a Pull
+	MaxEntries         = 1024                   // in an Entries, an Identify or an IDs
+	MaxWanted          = 1024                   // ids in a WantAncestors, a WantLost or a Confirm
+	MaxHeld            = 64                     // ids that a WantAncestors says are held
+	MaxAncestors       = 2048                   // operations in an Ancestors or a Lost
+	AncestorsBytes     = 256 << 10              // that an answer of more than one operation may have in all its parts,
+	MostAncestorsBytes = 4 << 20                // unless the request allows more, up to so many
+	MaxRecordBytes     = limit.OpBytes + 32<<10 // in a record
+	MaxDistance        = 62 << 10               // from an entry back to a near parent: half a minute at the peak rate
+	FirstWindow        = 4096                   // entries that a list may have before any Credit
+	MaxWindow          = 1 << 16                // entries that a Credit may allow, and pulls that may be unanswered
+	FirstAllowance     = 16 << 10               // bytes of records that may be pushed before any Credit
 )
 
 // A Message is a pointer to one of this package's message types.
@@ -259,13 +261,22 @@ func (m *Identify) read(r *codec.Reader) {
 }
 
 // WantAncestors asks for some operations, and their ancestors, in full form.
-type WantAncestors struct{ IDs []op.ID }
+type WantAncestors struct {
+	IDs   []op.ID
+	Bytes uint64  // that the answer may have, if that is more than AncestorsBytes
+	Held  []op.ID // operations that the reader holds, at which the answer may stop
+}
 
-func (m *WantAncestors) Append(b []byte) []byte { return appendIDs(append(b, tagWantAncestors), m.IDs) }
+func (m *WantAncestors) Append(b []byte) []byte {
+	b = appendIDs(append(b, tagWantAncestors), m.IDs)
+	return appendIDs(codec.AppendInt(b, m.Bytes), m.Held)
+}
 
 func (m *WantAncestors) read(r *codec.Reader) {
 	m.IDs = readIDs(r, MaxWanted)
 	atLeastOne(r, len(m.IDs))
+	m.Bytes = r.AtMost(MostAncestorsBytes, "the size of an answer")
+	m.Held = readIDs(r, MaxHeld)
 }
 
 // Refuse says that the reader may not read.
@@ -407,11 +418,24 @@ type IDs struct{ IDs []op.ID }
 func (m *IDs) Append(b []byte) []byte { return appendIDs(append(b, tagIDs), m.IDs) }
 func (m *IDs) read(r *codec.Reader)   { m.IDs = readIDs(r, MaxEntries) }
 
-// Ancestors answers WantAncestors with full forms, children before parents.
-type Ancestors struct{ Ops [][]byte }
+// Ancestors is a part of the answer to WantAncestors, which has full forms, children before parents.
+type Ancestors struct {
+	More bool // another part follows
+	Ops  [][]byte
+}
 
-func (m *Ancestors) Append(b []byte) []byte { return appendOps(append(b, tagAncestors), m.Ops) }
-func (m *Ancestors) read(r *codec.Reader)   { m.Ops = readOps(r, MaxAncestors) }
+func (m *Ancestors) Append(b []byte) []byte {
+	more := byte(0)
+	if m.More {
+		more = 1
+	}
+	return appendOps(append(b, tagAncestors, more), m.Ops)
+}
+
+func (m *Ancestors) read(r *codec.Reader) {
+	m.More = r.AtMost(1, "the mark of a further part") == 1
+	m.Ops = readOps(r, MaxAncestors)
+}
 
 // Quiet has the sum of the hashes of the sender's heads, once its list has had nothing new for a while.
 type Quiet struct{ Sum uint64 }

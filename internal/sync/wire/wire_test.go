@@ -25,11 +25,11 @@ func everyMessage() []Message {
 		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}}, &Granted{[][]byte{{4}}},
 		&Credit{Done: 500, Saved: 400, Window: MaxWindow, Allowance: 1 << 40},
 		&Pull{[]Run{{100, 3}, {7, 1}, {4000, MaxWindow}}}, &PullFull{3}, &Identify{Run{4, 5}},
-		&WantAncestors{[]op.ID{{1}}}, &Refuse{"no", [32]byte{5}}, &Checkpoints{samples},
+		&WantAncestors{[]op.ID{{1}}, 7, []op.ID{{2}}}, &Refuse{"no", [32]byte{5}}, &Checkpoints{samples},
 		&Start{8, Everything, []Name{short}, "until then"}, &Again{},
 		&Entries{3, []Entry{{short, 1}, {long, largestClass}}, 77}, &Level{}, &Catalog{[32]byte{1}},
 		&Push{1, 2, []byte{3}}, &Answer{[]byte{4}}, &Full{[]byte{5}}, &Skip{6},
-		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{[][]byte{{1}}}, &Quiet{8},
+		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{true, [][]byte{{1}}}, &Quiet{8},
 		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.ID{{1}}}, &Confirmed{true},
 	}
 }

@@ -1,0 +1,171 @@
+package backfill
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// A Cache asks one link for ancestors, and keeps those that are missing. It takes only what hashes
+// lead to from the ids that it asked for, so the link can add nothing of its own. It outlasts a
+// Walk, since one answer may have the ancestors of many operations.
+type Cache struct {
+	history dag.Reader
+
+	ops   map[op.ID][]byte // the full forms
+	order []op.ID          // their ids as they came, among some that have gone
+	bytes int              // the memory that they take
+
+	// answer is set from a request until the last part of its answer.
+	answer *answer
+	// below has some missing parents at which the last answer stopped.
+	below []op.ID
+	// useful is the bytes of the last answer that were kept. It sizes the next.
+	useful int
+}
+
+// An answer is what is known of one that is coming.
+type answer struct {
+	left   int // the bytes that it may still have
+	count  int // the operations that it has had
+	useful int
+	// linked has the ids to which hashes lead, and is false for those that have come. They are in found too.
+	linked map[op.ID]bool
+	found  []op.ID
+}
+
+// entryBytes is about the memory that an operation takes in a Cache besides its bytes.
+const entryBytes = 96
+
+// NewCache makes an empty cache.
+func NewCache(history dag.Reader) *Cache { return &Cache{history: history} }
+
+func (c *Cache) has(id op.ID) bool { return c.ops[id] != nil }
+
+func (c *Cache) get(id op.ID) *op.Op {
+	o, _ := op.Skim(c.ops[id]) // It passed when it came.
+	return o
+}
+
+func (c *Cache) remove(id op.ID) {
+	if encoded := c.ops[id]; encoded != nil {
+		c.bytes -= len(encoded) + entryBytes
+		delete(c.ops, id)
+	}
+}
+
+// Has reports whether an operation is in the Cache, or has been asked for.
+func (c *Cache) Has(id op.ID) bool { return c.has(id) || c.answer != nil && c.answer.linked[id] }
+
+// Bytes is the memory that the Cache takes, or has promised to the answer that is coming.
+func (c *Cache) Bytes() int {
+	if c.answer != nil {
+		return c.bytes + c.answer.left
+	}
+	return c.bytes
+}
+
+// Awaits reports whether a request has not been answered in full.
+func (c *Cache) Awaits() bool { return c.answer != nil }
+
+// Trim drops the operations that came first, until the rest take no more than room.
+func (c *Cache) Trim(room int) {
+	for c.bytes > max(room, 0) {
+		c.remove(c.order[0])
+		c.order = c.order[1:]
+	}
+	if len(c.order) > 2*len(c.ops) {
+		c.order = slices.DeleteFunc(c.order, func(id op.ID) bool { return !c.has(id) })
+	}
+}
+
+// Clear drops all that the Cache has, and the rest of the answer that is coming.
+func (c *Cache) Clear() {
+	*c = Cache{history: c.history, answer: c.answer}
+	if c.answer != nil {
+		c.answer.linked, c.answer.found = nil, nil
+	}
+}
+
+// Below lists some missing parents at which the last answer stopped.
+func (c *Cache) Below() []op.ID { return c.below }
+
+// Request asks for some operations, and makes room for the answer within that much memory. Each
+// answer may be larger than the last by a factor, if that was all of use, as in TCP's slow start.
+func (c *Cache) Request(ids, held []op.ID, room int) *wire.WantAncestors {
+	const growth = 4
+	bytes := max(min(growth*c.useful, room/2, wire.MostAncestorsBytes), wire.AncestorsBytes)
+	c.Trim(room - bytes)
+	c.answer = &answer{left: bytes, linked: map[op.ID]bool{}}
+	for _, id := range ids {
+		c.answer.link(id)
+	}
+	return &wire.WantAncestors{IDs: ids, Bytes: uint64(bytes), Held: held}
+}
+
+func (a *answer) link(id op.ID) {
+	if _, met := a.linked[id]; !met {
+		a.linked[id] = true
+		a.found = append(a.found, id)
+	}
+}
+
+// OnAncestors takes a part of the answer. An error shows that the link lied.
+func (c *Cache) OnAncestors(m *wire.Ancestors) error {
+	a := c.answer
+	if a == nil {
+		return errors.New("ancestors that were not asked for")
+	}
+	for _, encoded := range m.Ops {
+		a.left -= len(encoded)
+		a.count++
+		if a.left < 0 && a.count > 1 {
+			return errors.New("too many bytes of ancestors")
+		}
+		o, err := op.Skim(encoded)
+		if err != nil {
+			return fmt.Errorf("an ancestor: %w", err)
+		}
+		if a.linked[o.ID] {
+			c.take(o, encoded)
+		}
+	}
+	if !m.More {
+		c.endAnswer()
+	}
+	return nil
+}
+
+func (c *Cache) take(o *op.Op, encoded []byte) {
+	a := c.answer
+	a.linked[o.ID] = false
+	if c.history.Find(o.ID) != 0 {
+		return
+	}
+	for _, id := range o.Parents {
+		a.link(id)
+	}
+	if c.has(o.ID) {
+		return
+	}
+	if c.ops == nil {
+		c.ops = map[op.ID][]byte{}
+	}
+	c.ops[o.ID], c.order = slices.Clone(encoded), append(c.order, o.ID)
+	c.bytes += len(encoded) + entryBytes
+	a.useful += len(encoded)
+}
+
+func (c *Cache) endAnswer() {
+	a := c.answer
+	c.answer, c.useful, c.below = nil, a.useful, nil
+	for _, id := range a.found {
+		if len(c.below) < wire.MaxWanted && a.linked[id] && !c.has(id) && c.history.Find(id) == 0 {
+			c.below = append(c.below, id)
+		}
+	}
+}
