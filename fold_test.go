@@ -5,10 +5,15 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/big"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -447,5 +452,83 @@ func TestNamesComeAndGoWithTheirGroup(t *testing.T) {
 			t.Error("the state hashes differ")
 		}
 		must(0, db.Close())
+	}
+}
+
+func TestGeneratedMathIsRoundedToTheNearestFloat(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, level REAL, flow REAL AS (exp(level)) STORED)`)
+	play(t, db, `INSERT INTO t WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500) SELECT i, i / 100.0 FROM n
+		SELECT count(*) FROM t WHERE flow <> exp(level) => [[0]]`)
+	// Only one float is the nearest, so no processor can give another.
+	for _, row := range must(db.Query(t.Context(), `SELECT level, flow FROM t`)).Rows {
+		const bits = 200
+		level, term, sum := big.NewFloat(row[0].Real()), big.NewFloat(1).SetPrec(bits), big.NewFloat(1).SetPrec(bits)
+		for n := 1.0; n < 100; n++ {
+			sum.Add(sum, term.Quo(term.Mul(term, level), big.NewFloat(n)))
+		}
+		if want, _ := sum.Float64(); row[1].Real() != want {
+			t.Fatalf("exp(%v) is %v, want %v", row[0], row[1], want)
+		}
+	}
+}
+
+func TestAGeneratedColumnThatIsNotNullNeverReadsNull(t *testing.T) {
+	const people = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, phone TEXT, email TEXT, n INTEGER%s);`
+	const columns = `, contact TEXT AS (coalesce(phone, email)) NOT NULL, size AS (abs(n)) NOT NULL`
+	t.Run("under two writes that each pass, or a liar's", func(t *testing.T) {
+		founder := found(t, fmt.Sprintf(people, columns))
+		play(t, founder, `INSERT INTO t VALUES (1, '555', 'a@b', 1)
+			UPDATE t SET phone = NULL, email = NULL => !constraint`)
+		phone := volunteerOf(t, founder)
+		play(t, founder, `UPDATE t SET phone = NULL`)
+		play(t, phone, `UPDATE t SET email = NULL`)
+		exchange(t, founder, phone)
+		foldFile(t, founder, forgedInsert(t, founder, 2, op.Value{}, op.Value{}, op.Int(1)))
+		foldFile(t, founder, forgedInsert(t, founder, 3, op.Text("555"), op.Value{}, op.Int(math.MinInt64)))
+		playEverywhere(t, founder, `SELECT id, typeof(contact), size FROM t => [[1 "text" 1]]`)
+		if effect := must(founder.DryRun(t.Context(), tidewatch.Action{Schema: must(founder.Schema(t.Context()))})); len(effect.Steps) > 0 {
+			t.Errorf("the printed schema differs by %q", effect.Steps)
+		}
+		play(t, founder, "ALTER TABLE t DROP contact\nUPDATE t SET phone = NULL, email = NULL")
+	})
+	t.Run("over rows that exist", func(t *testing.T) {
+		play(t, found(t, fmt.Sprintf(people, "")), `INSERT INTO t VALUES (1, NULL, NULL, NULL)
+			ALTER TABLE t ADD contact TEXT AS (coalesce(phone, email)) NOT NULL => !leave out NOT NULL`)
+	})
+	t.Run("over a key that may be cleared", func(t *testing.T) {
+		play(t, found(t, fmt.Sprintf(people, "")),
+			`CREATE TABLE u (id INTEGER PRIMARY KEY, t INTEGER REFERENCES t ON DELETE SET NULL, g AS (t) NOT NULL) => !cannot clear`)
+	})
+}
+
+func TestAFailingExpressionDoesNotStopTheExport(t *testing.T) {
+	founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, data TEXT, due TEXT) STRICT`)
+	phone := volunteerOf(t, founder)
+	play(t, founder, `CREATE INDEX by_depth ON t (data ->> 'depth')
+		CREATE INDEX by_due ON t (due)
+		ALTER TABLE t ADD depth INTEGER AS (data ->> 'depth')
+		ALTER TABLE t ADD twice INTEGER AS (2 * depth)
+		ALTER TABLE t ADD day TEXT AS (date(due)) STORED`)
+	play(t, phone, `INSERT INTO t VALUES (1, 'knee deep', 'now'), (2, '{"depth":3}', '2027-01-05 10:00'), (3, '{"depth":"deep"}', NULL)`)
+	exchange(t, founder, phone)
+
+	path := filepath.Join(t.TempDir(), "export.db")
+	file := must(os.Create(path))
+	defer file.Close()
+	if err := founder.ExportSQLite(t.Context(), file); err != nil {
+		t.Fatal(err)
+	}
+	exported := must(sqlite3.Open(path))
+	defer exported.Close()
+	const query = `SELECT (SELECT group_concat(concat_ws(',', id, depth, twice, day), ' ') FROM t), (SELECT group_concat(name) FROM pragma_index_list('t')),
+		(SELECT * FROM pragma_integrity_check)`
+	s, _, err := exported.Prepare(query)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	s.Step()
+	if got, want := fmt.Sprint(s.ColumnText(0), "; ", s.ColumnText(1), "; ", s.ColumnText(2)), "1 2,3,6,2027-01-05 3,deep,0; by_due; ok"; got != want {
+		t.Errorf("the export has %s, want %s; %v", got, want, s.Err())
 	}
 }

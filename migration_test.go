@@ -3,6 +3,7 @@ package tidewatch_test
 import (
 	"bytes"
 	"os"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -86,4 +87,88 @@ func TestOtherToolsSchemasCanBeSentAsSQL(t *testing.T) {
 		}
 		play(t, db, check)
 	}
+}
+
+func TestDroppingAForeignKeyKeepsARowThatLostAUniqueValue(t *testing.T) {
+	founder := found(t, openToVolunteers+`CREATE TABLE cots (id INTEGER PRIMARY KEY);
+		CREATE TABLE t (id INTEGER PRIMARY KEY, cot INTEGER UNIQUE REFERENCES cots ON DELETE SET NULL)`)
+	play(t, founder, `INSERT INTO cots VALUES (7)`)
+	phone := volunteerOf(t, founder)
+	play(t, founder, `INSERT INTO t VALUES (1, 7)`)
+	play(t, phone, `INSERT INTO t VALUES (2, 7)`)
+	exchange(t, founder, phone)
+	play(t, founder, `
+		SELECT count(*), count(cot) FROM t => [[2 1]]
+		ALTER TABLE t DROP FOREIGN KEY (cot)
+		SELECT count(*), count(cot) FROM t => [[2 1]]`)
+}
+
+func TestACheckOutlivesAColumnThatItNoLongerReads(t *testing.T) {
+	founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, capacity INTEGER, cots INTEGER, CHECK (capacity >= 0 AND cots <= capacity))`)
+	phone := volunteerOf(t, founder)
+	play(t, phone, `INSERT INTO t VALUES (1, 5, 2)`)
+	play(t, founder, `
+		ALTER TABLE t ALTER CHECK (capacity >= 0 AND cots <= capacity) TO (capacity >= 0)
+		ALTER TABLE t DROP COLUMN cots
+		INSERT INTO t VALUES (2, -5) => !CHECK`)
+	exchange(t, founder, phone)
+	play(t, phone, "UPDATE t SET capacity = -1 => !CHECK\nSELECT * FROM t => [[1 5]]")
+}
+
+// Rows that passed the first wording need not hold JSON, even when only the second is left.
+func TestARewordedCheckDoesNotVouchForJSON(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, data TEXT, raw INTEGER, CHECK (raw OR json_valid(data)))`)
+	play(t, db, `
+		INSERT INTO t VALUES (1, 'not JSON', 1)
+		ALTER TABLE t ALTER CHECK (raw OR json_valid(data)) TO (json_valid(data))
+		ALTER TABLE t DROP COLUMN raw
+		CREATE INDEX by_kind ON t (data ->> 'kind') => !malformed JSON`)
+}
+
+func TestACheckInALaterRunMayNotReadAColumnThatIsSetToNull(t *testing.T) {
+	_, err := tidewatch.Init(t.TempDir(), `CREATE TABLE shelters (id INTEGER PRIMARY KEY);
+		CREATE TABLE guests (id INTEGER PRIMARY KEY, shelter INTEGER REFERENCES shelters ON DELETE SET NULL, address TEXT);
+		DROP VIEW IF EXISTS old_guests;
+		ALTER TABLE guests ADD CHECK (shelter IS NOT NULL OR address IS NOT NULL)`)
+	if err == nil || !strings.Contains(err.Error(), "cannot clear shelter") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAColumnsNewDefinitionHoldsOrIsRefused(t *testing.T) {
+	const schema = `CREATE TABLE teams (id INTEGER PRIMARY KEY);
+		CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER NOT NULL DEFAULT 1, b TEXT CHECK (b <> 'x'), c INTEGER REFERENCES teams, d TEXT UNIQUE, e TEXT, UNIQUE (e))`
+	play(t, found(t, schema), `
+		ALTER TABLE t ALTER a TO a INTEGER NOT NULL ON CONFLICT IGNORE DEFAULT 1
+		ALTER TABLE t ALTER a SET DEFAULT 2
+		INSERT INTO t (a) VALUES (NULL)
+		SELECT count(*) FROM t => [[0]]
+		ALTER TABLE t ALTER id TO id INTEGER => !has PRIMARY KEY
+		ALTER TABLE t ALTER b TO b TEXT => !has a CHECK
+		ALTER TABLE t ALTER c TO c INTEGER => !has REFERENCES
+		ALTER TABLE t ALTER c TO c INTEGER REFERENCES teams ON DELETE CASCADE => !has REFERENCES
+		ALTER TABLE t ALTER d TO d TEXT => !has UNIQUE
+		ALTER TABLE t ALTER b TO b TEXT DEFAULT 'b' CHECK (b <> 'x')
+		ALTER TABLE t ALTER c TO c INT REFERENCES teams
+		ALTER TABLE t ALTER d TO d TEXT UNIQUE DEFAULT 'd'
+		ALTER TABLE t ALTER e TO e TEXT DEFAULT 'e'
+		INSERT INTO t DEFAULT VALUES RETURNING a, b, d, e => [[2 "b" "d" "e"]]
+		INSERT INTO t (d) VALUES ('other') => !UNIQUE`)
+
+	db := found(t, schema)
+	wanted := strings.NewReplacer("NOT NULL", "NOT NULL ON CONFLICT IGNORE", "TEXT", "VARCHAR(9)", "c INTEGER", "c INT", "PRIMARY KEY, a", "NOT NULL PRIMARY KEY, a").Replace(schema)
+	must(db.Do(t.Context(), tidewatch.Action{Schema: wanted}))
+	if steps := must(db.DryRun(t.Context(), tidewatch.Action{Schema: wanted})).Steps; len(steps) > 0 {
+		t.Errorf("the migration has left %q undone", steps)
+	}
+}
+
+func TestANewUniqueMayNotLeaveAPolicyWithPartOfACell(t *testing.T) {
+	play(t, found(t, `CREATE ROLE volunteer GRANTED BY founder;
+		CREATE TABLE beds (id INTEGER PRIMARY KEY, guest TEXT);
+		CREATE POLICY assign ON beds FOR UPDATE OF guest USING (has_role('volunteer'))`), `
+		ALTER TABLE beds ADD COLUMN night TEXT
+		CREATE UNIQUE INDEX one_bed ON beds (guest, night) => !lists night too
+		CREATE OR REPLACE POLICY assign ON beds FOR UPDATE OF guest, night USING (has_role('volunteer'))
+		CREATE UNIQUE INDEX one_bed ON beds (guest, night)`)
 }

@@ -85,11 +85,12 @@ func (c *compiler) editColumn(t *Table, col *Column, e func(*Table, *Column)) {
 	})
 }
 
-// alterColumn changes a default or a type's name, or drops NOT NULL. Only what differs is
+// alterColumn changes a default, a type's name or an ON CONFLICT clause, or drops NOT NULL. Only what differs is
 // changed, so concurrent alterations of different things all hold.
 func (c *compiler) alterColumn(t *Table, table token) {
 	name := c.name("column")
 	old := declaredColumn(t, name)
+	isWhole := c.sees("TO")
 	wanted := columnOf(c.alteredColumn(old, table, name), t.options.strict)
 	was, now := old.declared, wanted.declared
 	isKey := t.inKey(t.ColumnByID(old.ID))
@@ -103,6 +104,9 @@ func (c *compiler) alterColumn(t *Table, table token) {
 		refuse(name.at, "put the test in a policy's WITH CHECK, which judges writes from now on",
 			"%s.%s cannot become NOT NULL: rows that exist, or are on their way, may hold NULL", t.Name, old.Name)
 	}
+	if isWhole {
+		c.keepInlineConstraints(t, old, name.at)
+	}
 	c.editColumn(t, old, func(_ *Table, col *Column) {
 		d := &col.declared
 		if now.typeName != was.typeName {
@@ -110,6 +114,9 @@ func (c *compiler) alterColumn(t *Table, table token) {
 		}
 		if now.defaultText != was.defaultText {
 			d.defaultText, d.defaultValue, d.computed = now.defaultText, now.defaultValue, now.computed
+		}
+		if now.onNull != was.onNull {
+			d.onNull = now.onNull
 		}
 		if isKey {
 			d.notNull = now.notNull
@@ -129,7 +136,7 @@ func (c *compiler) alteredColumn(old *Column, table, name token) columnDecl {
 	case "SET NOT NULL", "DROP NOT NULL":
 		d.notNull = action == "SET NOT NULL"
 	case "SET DEFAULT", "DROP DEFAULT":
-		d.declaration = declaration{typeName: d.typeName, notNull: d.notNull}
+		d.declaration = declaration{typeName: d.typeName, notNull: d.notNull, onNull: d.onNull}
 		if action == "SET DEFAULT" {
 			c.defaultValue(&d)
 		}
@@ -139,12 +146,69 @@ func (c *compiler) alteredColumn(old *Column, table, name token) columnDecl {
 	return d
 }
 
+// keepInlineConstraints makes sure that a column's new definition, which is all that the script
+// has, repeats the constraints of the old one. It takes those out of the script, as they exist.
+func (c *compiler) keepInlineConstraints(t *Table, col *Column, at int) {
+	s := &c.script
+	require := func(repeated bool, what, drop string) {
+		if !repeated {
+			refuse(at, "repeat it as it is"+drop, "the definition of %s.%s has %s, which this one leaves out or changes", t.Name, col.Name, what)
+		}
+	}
+	if t.hasInlineKey(col) {
+		require(takeFirst(&s.keys, func(d keyDecl) bool { return d.onConflict == t.keyOptions.onConflict }), "PRIMARY KEY", "")
+	}
+	for _, each := range t.inlineChecks(col) {
+		isRepeat := func(d checkDecl) bool {
+			e := &expr{root: d.expr.root.clone(), tokens: slices.Clone(d.expr.tokens)}
+			e.resolve(c.catalog, t, clauseCheck)
+			return e.meaning() == each.latest().meaning()
+		}
+		require(takeFirst(&s.checks, isRepeat), "a CHECK", ", or first use ALTER CHECK or DROP CHECK")
+	}
+	for _, ix := range t.inlineUniques(col) {
+		require(takeFirst(&s.indexes, func(d indexDecl) bool { return d.onConflict == ix.onConflict }), "UNIQUE", ", or first use DROP UNIQUE")
+	}
+	for _, fk := range t.inlineForeignKeys(col) {
+		isRepeat := func(d foreignKeyDecl) bool {
+			hasActions := d.onDelete == fk.OnDelete && d.onUpdate == fk.OnUpdate && d.deferred == fk.Deferred
+			return hasActions && c.catalog.Table(d.parent.text) == c.catalog.TableByID(fk.Parent)
+		}
+		require(takeFirst(&s.foreignKeys, isRepeat), "REFERENCES", ", or first use DROP FOREIGN KEY")
+	}
+}
+
+// takeFirst removes the first item that matches, and reports whether there was one.
+func takeFirst[T any](list *[]T, matches func(T) bool) bool {
+	i := slices.IndexFunc(*list, matches)
+	if i >= 0 {
+		*list = slices.Delete(*list, i, i+1)
+	}
+	return i >= 0
+}
+
+// These give the constraints that were declared in a column's own definition.
+
+func (t *Table) hasInlineKey(c *Column) bool { return t.keyOptions.inline && t.Columns[t.Key[0]] == c }
+
+func (t *Table) inlineChecks(c *Column) []check {
+	return slices.DeleteFunc(t.declaredChecks(), func(each check) bool { return each.owner != c.ID })
+}
+
+func (t *Table) inlineUniques(c *Column) []Index {
+	return slices.DeleteFunc(slices.Clone(t.Indexes), func(ix Index) bool { return !ix.inline || ix.parts[0].named()[0] != c.ID })
+}
+
+func (t *Table) inlineForeignKeys(c *Column) []ForeignKey {
+	return slices.DeleteFunc(slices.Clone(t.ForeignKeys), func(fk ForeignKey) bool { return !fk.inline || fk.ids[0] != c.ID })
+}
+
 // lookUpCheck reads a condition, and finds the CHECK that has it.
 func (c *compiler) lookUpCheck(t *Table) *check {
 	e := c.condition()
 	e.resolve(c.catalog, t, clauseCheck)
 	meaning := e.meaning()
-	i := slices.IndexFunc(t.checks, func(each check) bool { return each.latest().meaning() == meaning })
+	i := slices.IndexFunc(t.checks, func(each check) bool { return !each.implied && each.latest().meaning() == meaning })
 	if i < 0 {
 		refuse(e.tokens[0].at, "write it as the schema has it", "%s has no such CHECK", t.Name)
 	}
@@ -160,15 +224,16 @@ func (c *compiler) alterCheck(t *Table) {
 	at, id := e.tokens[0].at, old.id
 	e.resolve(c.catalog, t, clauseCheck)
 	for _, column := range e.columns {
-		if !slices.Contains(old.rules[0].columns, column) {
+		if !slices.Contains(old.columns, column) {
 			refuse(at, "drop the CHECK, and put the test in a policy's WITH CHECK",
 				"the new wording may not read %s, which the old one did not: other devices write it apart from the rest", t.anyColumnByID(column).Name)
 		}
 	}
 	c.editTable(t, func(t *Table) {
 		for i := range t.checks {
-			if check := &t.checks[i]; check.id == id && t.canCompute(e) {
-				check.rules = append(check.rules, t.bind(e))
+			// If a concurrent version has dropped a column of the wording, removeDependents sees to it.
+			if check := &t.checks[i]; check.id == id {
+				check.rules, check.reworded = append(check.rules, t.bind(e)), true
 			}
 		}
 	})
@@ -177,7 +242,7 @@ func (c *compiler) alterCheck(t *Table) {
 
 func lookUpConstraint(t *Table, name token) [16]byte {
 	for _, check := range t.checks {
-		if sameName(check.name, name.text) {
+		if !check.implied && sameName(check.name, name.text) {
 			return check.id
 		}
 	}
@@ -280,7 +345,7 @@ func (t *Table) userOf(id ColumnID) string {
 		return "the primary key"
 	case isOnlyColumn:
 		return "a table with no other column"
-	case slices.ContainsFunc(t.checks, func(each check) bool { return hasWithOthers(each.latest().mentioned()) }):
+	case slices.ContainsFunc(t.declaredChecks(), func(each check) bool { return hasWithOthers(each.latest().mentioned()) }):
 		return "a CHECK with other columns"
 	case slices.ContainsFunc(t.ForeignKeys, func(fk ForeignKey) bool { return hasWithOthers(fk.ids) }):
 		return "a foreign key with other columns"
@@ -324,9 +389,12 @@ func (t *Table) removeColumn(id ColumnID) {
 func (t *Table) removeDependents() {
 	for t.removeOrphanedColumn() {
 	}
-	t.checks = slices.DeleteFunc(t.checks, func(each check) bool {
-		return slices.ContainsFunc(each.rules, func(r rule) bool { return !t.canCompute(r.expr) })
-	})
+	t.checks = slices.DeleteFunc(t.checks, func(each check) bool { return !t.canCompute(each.latest().expr) })
+	for i := range t.checks { // One whose last wording does without a dropped column stays.
+		each := &t.checks[i]
+		each.rules = slices.DeleteFunc(each.rules, func(r rule) bool { return !t.canCompute(r.expr) })
+		each.columns = slices.DeleteFunc(each.columns, func(id ColumnID) bool { return t.anyColumnByID(id) == nil })
+	}
 	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(fk ForeignKey) bool { return !t.hasColumns(fk.ids) })
 	t.pending = slices.DeleteFunc(t.pending, func(fk pendingKey) bool { return !t.hasColumns(fk.ids) })
 	t.removeIndexes(func(ix *Index) bool { return !t.hasColumns(ix.mentioned()) })

@@ -176,15 +176,22 @@ func (p *parser) column(s *script, table token) columnDecl {
 		case p.accept("PRIMARY KEY"):
 			key := keyDecl{table: table, columns: []token{d.name}, descending: p.acceptAny("ASC", "DESC") == "DESC"}
 			key.name, key.onConflict, key.autoincrement = name, p.conflictClause(), p.accept("AUTOINCREMENT")
+			key.inline = true
 			s.keys = append(s.keys, key)
 		case p.accept("UNIQUE"):
-			s.indexes = append(s.indexes, p.uniqueConstraint(table, name, at, []indexPart{partFor(d.name)}))
+			unique := p.uniqueConstraint(table, name, at, []indexPart{partFor(d.name)})
+			unique.inline = true
+			s.indexes = append(s.indexes, unique)
 		case p.accept("CHECK"):
-			s.checks = append(s.checks, checkDecl{table, name, p.condition()})
+			s.checks = append(s.checks, checkDecl{table: table, name: name, expr: p.condition(), owner: d.name.text})
 		case p.accept("REFERENCES"):
 			p.references(s, table, name, []token{d.name})
+			s.foreignKeys[len(s.foreignKeys)-1].inline = true
 		case name != "":
 			p.unexpected("write the constraint here")
+		case d.generated != nil && d.notNull:
+			s.checks = append(s.checks, notNullCheck(table, d.name))
+			return d
 		default:
 			return d
 		}

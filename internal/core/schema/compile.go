@@ -70,6 +70,7 @@ func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text stri
 		}
 	}
 	c.flush()
+	c.requireWholeCells()
 	return c
 }
 

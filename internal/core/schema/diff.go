@@ -229,7 +229,8 @@ func (d tableDiffer) columns() {
 		if previous == nil {
 			d.emit(at, d.alter("ADD COLUMN "+definition), "add column %s to %s", definition, t.Name)
 		} else if d.was.column(previous) != d.now.column(c) {
-			d.emitFirst(at, d.alter("ALTER COLUMN "+d.spell.name(c.Name)+" TO "+definition), "change a column of %s to %s", t.Name, definition)
+			whole := definition + d.spellOld().inlineConstraints(previous) // Later steps change those.
+			d.emitFirst(at, d.alter("ALTER COLUMN "+d.spell.name(c.Name)+" TO "+whole), "change a column of %s to %s", t.Name, definition)
 		}
 	}
 }
@@ -237,9 +238,9 @@ func (d tableDiffer) columns() {
 // checks takes a new CHECK that reads only what a missing one did for a new wording of that one.
 func (d tableDiffer) checks() {
 	old, t := d.was.table, d.now.table
-	missing := missingFrom(old.checks, d.was.check, t.checks, d.now.check)
+	missing := missingFrom(old.declaredChecks(), d.was.check, t.declaredChecks(), d.now.check)
 	condition := func(s speller, c check) string { return "(" + s.expr(c.latest().expr) + ")" }
-	for _, added := range missingFrom(t.checks, d.now.check, old.checks, d.was.check) {
+	for _, added := range missingFrom(t.declaredChecks(), d.now.check, old.declaredChecks(), d.was.check) {
 		at := d.wanted.made[added.id]
 		i := slices.IndexFunc(missing, func(each check) bool { return d.readsWithin(added, each) })
 		if i < 0 {
@@ -258,9 +259,9 @@ func (d tableDiffer) checks() {
 }
 
 func (d tableDiffer) readsWithin(added, old check) bool {
-	return !slices.ContainsFunc(added.columns(), func(id ColumnID) bool {
+	return !slices.ContainsFunc(added.columns, func(id ColumnID) bool {
 		previous := d.was.table.anyColumn(d.now.table.anyColumnByID(id).Name)
-		return previous == nil || !slices.Contains(old.rules[0].columns, previous.ID)
+		return previous == nil || !slices.Contains(old.columns, previous.ID)
 	})
 }
 

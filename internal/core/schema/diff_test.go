@@ -106,7 +106,7 @@ func TestDiffLoosensAndDrops(t *testing.T) {
 	same(t, "text", m.Text, `DROP VIEW open;
 ALTER TABLE shelters ALTER CHECK (capacity >= 0) TO (capacity >= -1);
 ALTER TABLE shelters DROP CHECK (closed IN (0, 1));
-ALTER TABLE tasks ALTER COLUMN priority TO priority INTEGER DEFAULT 2;
+ALTER TABLE tasks ALTER COLUMN priority TO priority INTEGER DEFAULT 2 CHECK (priority BETWEEN 1 AND 5);
 DROP INDEX tasks_by_shelter;
 CREATE VIEW open AS SELECT * FROM tasks WHERE status = 'open';
 `)

@@ -23,8 +23,9 @@ type ForeignKey struct {
 	OnUpdate Action
 	Deferred bool // the writer checks it at the end of the transaction
 
-	name string     // the constraint's, or ""
-	ids  []ColumnID // of Columns
+	name   string     // the constraint's, or ""
+	ids    []ColumnID // of Columns
+	inline bool       // it was declared in its column's definition
 }
 
 // A pendingKey is a foreign key whose parent has yet to be created, as SQLite allows.
@@ -63,7 +64,7 @@ type foreignKeyDecl struct {
 	name                   string
 	columns, parentColumns []token
 	onDelete, onUpdate     Action
-	deferred               bool
+	deferred, inline       bool
 }
 
 // references reads what follows the word REFERENCES.
@@ -121,7 +122,7 @@ func (c *compiler) foreignKey(d foreignKeyDecl) {
 		c.requireUnset(t, columns, at)
 	}
 	fk := pendingKey{parent: d.parent, parentColumns: d.parentColumns}
-	fk.ForeignKey = ForeignKey{OnDelete: d.onDelete, OnUpdate: d.onUpdate, Deferred: d.deferred, name: d.name, ids: t.ids(columns)}
+	fk.ForeignKey = ForeignKey{OnDelete: d.onDelete, OnUpdate: d.onUpdate, Deferred: d.deferred, name: d.name, ids: t.ids(columns), inline: d.inline}
 	fk.ID = deriveID(c.version.Op, at)
 	for _, name := range d.columns {
 		fk.columnsAt = append(fk.columnsAt, name.at)
@@ -256,7 +257,7 @@ func requireNullable(t *Table, added *ForeignKey, at int) {
 // constraintOn describes what constrains a column, other than one foreign key, or returns "".
 func (t *Table) constraintOn(column int, except [16]byte) string {
 	inOtherKey := func(fk ForeignKey) bool { return fk.ID != except && slices.Contains(fk.Columns, column) }
-	inCheck := func(each check) bool { return slices.Contains(each.columns(), t.Columns[column].ID) }
+	inCheck := func(each check) bool { return slices.Contains(each.columns, t.Columns[column].ID) }
 	switch {
 	case t.inKey(column):
 		return "in the primary key"
@@ -265,7 +266,7 @@ func (t *Table) constraintOn(column int, except [16]byte) string {
 	case slices.ContainsFunc(t.ForeignKeys, inOtherKey):
 		return "in another foreign key"
 	case slices.ContainsFunc(t.checks, inCheck):
-		return "in a CHECK"
+		return "in a CHECK, or in a generated column that is NOT NULL"
 	}
 	return ""
 }
@@ -288,14 +289,20 @@ func (s speller) foreignKeys() (lines []string) {
 	return lines
 }
 
-func (s speller) boundKey(fk ForeignKey) string {
-	parent := s
-	parent.table = s.catalog.TableByID(fk.Parent)
-	return s.foreignKey(fk, s.name(parent.table.Name)+" ("+parent.columns(parent.table.Key)+")")
+func (s speller) boundKey(fk ForeignKey) string { return s.foreignKey(fk, s.parent(fk)) }
+
+// parent spells the table and the columns that a foreign key points at.
+func (s speller) parent(fk ForeignKey) string {
+	s.table = s.catalog.TableByID(fk.Parent)
+	return s.name(s.table.Name) + " (" + s.columns(s.table.Key) + ")"
 }
 
 func (s speller) foreignKey(fk ForeignKey, parent string) string {
-	line := s.constraint(fk.name) + "FOREIGN KEY (" + s.columns(s.table.numbers(fk.ids)) + ") REFERENCES " + parent
+	return s.constraint(fk.name) + "FOREIGN KEY (" + s.columns(s.table.numbers(fk.ids)) + ") " + spellReference(fk, parent)
+}
+
+func spellReference(fk ForeignKey, parent string) string {
+	line := "REFERENCES " + parent
 	if fk.OnDelete != NoAction {
 		line += " ON DELETE " + fk.OnDelete.String()
 	}

@@ -93,10 +93,10 @@ func (s speller) fullTextColumns(f *FullText) []string {
 	return names
 }
 
-// hasOwnText reports whether the index is spelt with its own copy of the text. One whose
+// hasOwnText reports whether the index is spelt with its own copy of the text. To work, one whose
 // columns have other names than the table's must be.
 func (s speller) hasOwnText(f *FullText) bool {
-	return s.isStored() || !slices.Equal(s.fullTextColumns(f), s.indexed(f))
+	return s.isStored() || s.dialect == exportDialect && !slices.Equal(s.fullTextColumns(f), s.indexed(f))
 }
 
 func (s speller) fullText(f *FullText) string {
@@ -134,11 +134,11 @@ func (s speller) fill(f *FullText) string {
 		s.name(s.table.rowIDName()), strings.Join(s.indexed(f), ", "), s.name(s.table.Name))
 }
 
-// FillFullTexts lists the statements that fill the full-text indexes of the database that SQLite describes.
+// FillFullTexts lists the statements that fill the full-text indexes of the database that Export describes.
 func (c *Catalog) FillFullTexts() (fills []Definition) {
 	for _, f := range c.FullTexts {
 		if c.canKeep(f) {
-			s := speller{catalog: c, table: c.TableByID(f.Table), dialect: plainDialect}
+			s := speller{catalog: c, table: c.TableByID(f.Table), dialect: exportDialect}
 			fills = append(fills, Definition{f.Name, s.fill(f)})
 		}
 	}

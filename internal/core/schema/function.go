@@ -49,7 +49,7 @@ type arguments [3]op.Value
 var functions = map[string]*function{
 	"abs": {
 		params: []sort{sortNumber}, required: 1, result: sortNumber, usage: "(number)",
-		compute: total(abs), hazard: overflows,
+		compute: abs, hazard: overflows,
 	},
 	"round": {params: []sort{sortNumber, sortNumber}, required: 1, result: sortNumber, usage: "(number, digits)", compute: total(round)},
 	"sign":  unary(sortNumber, sortNumber, sign),
@@ -170,14 +170,14 @@ func replace(a arguments) (op.Value, bool) {
 // longestResult bounds the texts that a rule builds. A longer one is a failure.
 const longestResult = 2 * limit.ValueBytes
 
-func abs(a arguments) op.Value {
+func abs(a arguments) (op.Value, bool) {
 	if !isNumber(a[0]) {
 		a[0] = op.Real(toReal(a[0]))
 	}
 	if compare(a[0], op.Int(0)) < 0 {
-		return arithmetic(opSubtract, op.Int(0), a[0])
+		return arithmetic(opSubtract, op.Int(0), a[0]), a[0] != op.Int(math.MinInt64)
 	}
-	return a[0]
+	return a[0], true
 }
 
 func length(v op.Value) op.Value {

@@ -20,6 +20,7 @@ type Index struct {
 	unique     bool
 	constraint bool // it is part of its table's definition
 	beforeKey  bool // and comes before the primary key there, which decides which SQLite checks first
+	inline     bool // it was declared in its column's definition
 	onConflict string
 	oversized  bool // a stored table does without it: see boundSizes
 }

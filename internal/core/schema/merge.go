@@ -145,7 +145,7 @@ func (t *Table) layCells() {
 		t.tie(first, fk.Columns)
 	}
 	for _, check := range t.checks {
-		t.tie(first, t.numbers(check.columns()))
+		t.tie(first, t.numbers(check.columns))
 	}
 	for _, u := range t.Uniques {
 		t.tie(first, u.Columns)

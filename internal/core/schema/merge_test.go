@@ -194,7 +194,7 @@ func TestRandomHistories(t *testing.T) {
 func wantWholeChecks(t *testing.T, earlier, later *Table) {
 	for _, check := range later.checks {
 		cells := map[int]bool{}
-		for _, id := range check.columns() {
+		for _, id := range check.columns {
 			if n := earlier.ColumnByID(id); n >= 0 && earlier.Columns[n].Cell >= 0 {
 				cells[earlier.Columns[n].Cell] = true
 			}

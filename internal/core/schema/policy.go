@@ -156,6 +156,36 @@ func updatableColumns(t *Table, names []token) []int {
 	return numbers
 }
 
+// requireWholeCells refuses a new UNIQUE that would leave a policy for UPDATE OF a part of a cell. That would allow nothing.
+func (c *compiler) requireWholeCells() {
+	for _, t := range c.catalog.Tables {
+		for _, ix := range t.Indexes {
+			if !ix.unique || !c.isNew(ix.ID) || len(t.Policies) == 0 {
+				continue
+			}
+			t.lay()
+			for _, id := range ix.mentioned() {
+				if number := t.ColumnByID(id); number >= 0 && !t.inKey(number) {
+					requireWholeCell(t, t.Cells[t.Columns[number].Cell], c.made[ix.ID])
+				}
+			}
+		}
+	}
+}
+
+func requireWholeCell(t *Table, cell Cell, at int) {
+	for _, p := range t.Policies {
+		for _, d := range p.definitions {
+			left := slices.DeleteFunc(slices.Clone(cell.Columns), func(n int) bool { return slices.Contains(d.of, n) })
+			if len(left) > 0 && len(left) < len(cell.Columns) {
+				s := speller{table: t}
+				refuse(at, "first replace the policy with one that lists "+s.columns(left)+" too",
+					"this UNIQUE would have %s always written together, and the policy %s updates only some of them", s.columns(cell.Columns), p.Name)
+			}
+		}
+	}
+}
+
 // refuseTraps refuses a policy that would seem to protect what it does not.
 func refuseTraps(t *Table, d definition, at int) {
 	inserts, updates := d.verbs.has(op.Insert), d.verbs.has(op.Update)

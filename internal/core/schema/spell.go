@@ -46,7 +46,8 @@ type speller struct {
 	catalog *Catalog
 	table   *Table
 	dialect dialect
-	loose   bool // see Table.Loose
+	loose   bool       // see Table.Loose
+	failing [][16]byte // see Export
 }
 
 // A dialect is whom the text is for.
@@ -56,11 +57,13 @@ const (
 	ownDialect    dialect = iota // for Compile
 	foldedDialect                // the same with names in lowercase, for comparing
 	plainDialect                 // for any SQLite
+	exportDialect                // the same, for a database that has rows: see Export
 	storedDialect                // for a replica's own: see Stored
 	bareDialect
 )
 
 func (s speller) isOwn() bool    { return s.dialect <= foldedDialect }
+func (s speller) isPlain() bool  { return s.dialect == plainDialect || s.dialect == exportDialect }
 func (s speller) isStored() bool { return s.dialect >= storedDialect }
 
 // text is something that was kept as written.
@@ -151,10 +154,12 @@ func (s speller) tableBody() string {
 
 // tableIndexes lists the indexes that the table has in this dialect.
 func (s speller) tableIndexes() []Index {
-	if !s.isStored() {
+	if s.dialect < exportDialect {
 		return s.table.Indexes
 	}
-	isLeftOut := func(ix Index) bool { return ix.oversized || s.loose && ix.unique && ix.isComputed() }
+	isLeftOut := func(ix Index) bool {
+		return ix.oversized || s.loose && ix.unique && ix.isComputed() || slices.Contains(s.failing, [16]byte(ix.ID))
+	}
 	return slices.DeleteFunc(slices.Clone(s.table.Indexes), isLeftOut)
 }
 
@@ -174,9 +179,12 @@ var strictTypes = strings.Fields("INT INTEGER REAL TEXT BLOB ANY")
 // never STRICT: the writer refuses values of the wrong type by itself.
 func (s speller) options() string {
 	t := s.table
-	isLax := func(c *Column) bool { return !slices.Contains(strictTypes, upper(c.TypeName())) }
+	isLax := func(c *Column) bool {
+		mayMisfit := s.dialect == exportDialect && c.generated != nil // Nothing has held it to its type.
+		return mayMisfit || !slices.Contains(strictTypes, upper(c.TypeName()))
+	}
 	var options []string
-	if t.options.strict && (s.isOwn() || s.dialect == plainDialect && !slices.ContainsFunc(t.all, isLax)) {
+	if t.options.strict && (s.isOwn() || s.isPlain() && !slices.ContainsFunc(t.all, isLax)) {
 		options = append(options, " STRICT")
 	}
 	if t.options.withoutRowID || s.isStored() && !t.hasRowID() {
@@ -206,7 +214,8 @@ func (s speller) partition() string {
 
 func (s speller) column(c *Column) string {
 	text := s.name(c.Name) + s.typeName(c)
-	if c.declared.notNull && !(s.isStored() && c.generated != nil) || c.Counter || s.isStored() && s.table.inKey(s.table.ColumnByID(c.ID)) {
+	isFailing := slices.Contains(s.failing, [16]byte(c.ID))
+	if c.declared.notNull && !isFailing && !(s.isStored() && c.generated != nil) || c.Counter || s.isStored() && s.table.inKey(s.table.ColumnByID(c.ID)) {
 		text += " NOT NULL" + c.declared.onNull
 	}
 	if value := s.defaultValue(c.declared); value != "" {
@@ -215,11 +224,30 @@ func (s speller) column(c *Column) string {
 	if c.collation != binaryCollation {
 		text += " COLLATE " + collationNames[c.collation]
 	}
-	if c.generated != nil {
-		text += " GENERATED ALWAYS AS (" + s.generated(c) + ")"
+	if c.generated == nil || isFailing {
+		return text
 	}
-	if c.generated != nil && c.generated.stored {
+	text += " GENERATED ALWAYS AS (" + s.generated(c) + ")"
+	if c.generated.stored {
 		text += " STORED"
+	}
+	return text
+}
+
+// inlineConstraints spells those that were declared in a column's own definition, each with a space before it.
+func (s speller) inlineConstraints(c *Column) (text string) {
+	t := s.table
+	if t.hasInlineKey(c) {
+		text += " PRIMARY KEY" + t.keyOptions.onConflict
+	}
+	for _, each := range t.inlineChecks(c) {
+		text += " " + s.check(each)
+	}
+	for _, ix := range t.inlineUniques(c) {
+		text += " UNIQUE" + ix.onConflict
+	}
+	for _, fk := range t.inlineForeignKeys(c) {
+		text += " " + spellReference(fk, s.parent(fk))
 	}
 	return text
 }
@@ -251,7 +279,7 @@ func (s speller) defaultValue(d declaration) string {
 		return ""
 	case d.computed:
 		return s.text(d.defaultText)
-	case s.dialect == ownDialect || s.dialect == plainDialect:
+	case s.dialect == ownDialect || s.isPlain():
 		return d.defaultText
 	case isNull(d.defaultValue):
 		return ""
@@ -261,14 +289,14 @@ func (s speller) defaultValue(d declaration) string {
 
 func (s speller) primaryKey() string {
 	options, columns := s.table.keyOptions, s.columns(s.table.Key)
-	if options.autoincrement && (s.dialect == ownDialect || s.dialect == plainDialect) {
+	if options.autoincrement && (s.dialect == ownDialect || s.isPlain()) {
 		columns += " AUTOINCREMENT"
 	}
 	return "PRIMARY KEY (" + columns + ")" + options.onConflict
 }
 
 func (s speller) checks() (lines []string) {
-	for _, check := range s.table.checks {
+	for _, check := range s.table.declaredChecks() {
 		lines = append(lines, s.check(check))
 	}
 	return lines
@@ -284,7 +312,7 @@ func (s speller) check(c check) string {
 
 // indexes leaves out those that are part of the table's definition.
 func (s speller) indexes() (indexes []Definition) {
-	for _, ix := range s.table.Indexes {
+	for _, ix := range s.tableIndexes() {
 		if !ix.constraint {
 			indexes = append(indexes, Definition{ix.Name, s.index(ix)})
 		}

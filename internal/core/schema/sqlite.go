@@ -11,8 +11,27 @@ type Definition struct{ Name, SQL string }
 // SQLite is the catalog as a plain SQLite database would have it, without roles and
 // policies: first the tables, and then all else. Full-text indexes start empty.
 func (c *Catalog) SQLite() (tables, rest []Definition) {
-	s := speller{catalog: c, dialect: plainDialect}
-	for _, s.table = range c.Tables {
+	return speller{catalog: c, dialect: plainDialect}.definitions()
+}
+
+// Export is SQLite for a database that is to hold the rows. Failing has the ids of the Risks that some
+// row runs. Such a generated column becomes an ordinary one, and such an index is left out.
+func (c *Catalog) Export(failing [][16]byte) (tables, rest []Definition) {
+	return speller{catalog: c, dialect: exportDialect, failing: failing}.definitions()
+}
+
+// ExportedColumns names the columns to which Export's table must be given values.
+func (t *Table) ExportedColumns(failing [][16]byte) (names []string) {
+	for _, c := range t.listed() {
+		if c.generated == nil || slices.Contains(failing, [16]byte(c.ID)) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+func (s speller) definitions() (tables, rest []Definition) {
+	for _, s.table = range s.catalog.Tables {
 		tables = append(tables, Definition{s.table.Name, s.createTable()})
 		rest = append(rest, s.indexes()...)
 	}

@@ -27,7 +27,7 @@ CREATE TABLE IF NOT EXISTS main."posts" (
   title varchar(80) NOT NULL ON CONFLICT IGNORE DEFAULT "none", price decimal(10, 2) DEFAULT '1.0', flags smallint unsigned DEFAULT 0x10,
   at timestamp with time zone DEFAULT CURRENT_TIMESTAMP, token DEFAULT (lower(hex(randomblob(4)))),
   doc JSON CHECK (json_valid("posts"."doc")), extra TEXT, gone DATETIME,
-  slug TEXT GENERATED ALWAYS AS (lower(title)) STORED UNIQUE, kind AS (abs(extra -> 'a' ->> 0)) NOT NULL, day AS (date(at, '+1 day')),
+  slug TEXT GENERATED ALWAYS AS (lower(title)) STORED UNIQUE NOT NULL, kind AS (abs(extra -> 'a' ->> 0)), day AS (date(at, '+1 day')),
   CONSTRAINT one UNIQUE (author, title COLLATE NOCASE DESC) ON CONFLICT REPLACE CHECK (flags & 3 = 0)
 );
 CREATE TABLE sqlite_sequence(name,seq);

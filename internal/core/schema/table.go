@@ -23,7 +23,8 @@ type keyOptions struct {
 	name          string // the constraint's, or ""
 	onConflict    string
 	autoincrement bool
-	at            int // in the text that created the table
+	at            int  // in the text that created the table
+	inline        bool // it was declared in its column's definition
 }
 
 type keyDecl struct {
@@ -74,7 +75,7 @@ func (p *parser) tableConstraint(s *script, table token) bool {
 		p.expect("REFERENCES")
 		p.references(s, table, name, columns)
 	case p.accept("CHECK"):
-		s.checks = append(s.checks, checkDecl{table, name, p.condition()})
+		s.checks = append(s.checks, checkDecl{table: table, name: name, expr: p.condition()})
 		p.conflictClause() // SQLite ignores it too
 	case name != "":
 		p.unexpected("write PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK here")
@@ -191,46 +192,85 @@ type check struct {
 	// rules has the first wording, and then those that replaced it. A change is valid if
 	// it passes any of them, since its author may not have heard of the last.
 	rules []rule
+	// columns lists those that the first wording reads, less any that have been dropped. Every wording keeps within them.
+	columns []ColumnID
+	// reworded says that rows may have passed another wording than the last, even one that is no longer among the rules.
+	reworded bool
+
+	// owner is the column in whose definition it was declared, or the zero id.
+	owner ColumnID
+	// implied says that it stands for the NOT NULL of its owner, a generated column, and is not spelt by itself.
+	implied bool
 }
 
 func (c *check) latest() rule { return c.rules[len(c.rules)-1] }
 
-// columns lists those that any wording reads, perhaps more than once.
-func (c *check) columns() (ids []ColumnID) {
-	for _, r := range c.rules {
-		ids = append(ids, r.columns...)
-	}
-	return ids
+// declaredChecks leaves out those that are implied.
+func (t *Table) declaredChecks() []check {
+	return slices.DeleteFunc(slices.Clone(t.checks), func(each check) bool { return each.implied })
 }
 
 type checkDecl struct {
 	table token
 	name  string
 	expr  *expr
+
+	owner   string // the name of check.owner, or ""
+	implied bool
+}
+
+// notNullCheck stands for the NOT NULL of a generated column. Like any rule over several columns, it holds
+// only if those are written together, and if every replica can judge it.
+func notNullCheck(table, column token) checkDecl {
+	e := partFor(column).expr
+	e.root = apply(opNot, column.at, apply(opIsNull, column.at, e.root))
+	for _, word := range []string{"IS", "NOT", "NULL"} {
+		e.tokens = append(e.tokens, token{kind: tokenWord, text: word, at: -1})
+	}
+	return checkDecl{table: table, expr: e, owner: column.text, implied: true}
+}
+
+// ownerID is the id of the column with that name, or the zero id for "".
+func (t *Table) ownerID(name string) ColumnID {
+	if c := t.anyColumn(name); c != nil {
+		return c.ID
+	}
+	return ColumnID{}
 }
 
 func (c *compiler) check(d checkDecl) {
 	t, at := lookUpTable(c.catalog, d.table), d.expr.tokens[0].at
 	d.expr.resolve(c.catalog, t, clauseCheck)
 	if !c.isNew(t.ID) {
-		c.checkOldRows(t, t.bind(d.expr), at)
+		c.checkOldRows(t, t.bind(d.expr), d.implied, at)
 	}
 	id := deriveID(c.version.Op, at)
 	c.made[id] = at
+	declared := check{id: id, name: d.name, owner: t.ownerID(d.owner), implied: d.implied}
 	c.editTable(t, func(t *Table) {
 		if t.canCompute(d.expr) {
-			t.checks = append(t.checks, check{id, d.name, []rule{t.bind(d.expr)}})
+			added := declared
+			added.rules, added.columns = []rule{t.bind(d.expr)}, slices.Clone(d.expr.columns)
+			t.checks = append(t.checks, added)
 		}
 	})
+	for i := range t.ForeignKeys { // They may be from an earlier run of this text.
+		if fk := &t.ForeignKeys[i]; c.isNew(fk.ID) {
+			requireNullable(t, fk, at)
+		}
+	}
 	checkCost(at, t.cost())
 }
 
 // checkOldRows makes sure that rows written without knowing of a CHECK pass it.
-func (c *compiler) checkOldRows(t *Table, check rule, at int) {
+func (c *compiler) checkOldRows(t *Table, check rule, implied bool, at int) {
+	what, hint := "a new CHECK", "put the test in a policy's WITH CHECK, which judges writes from now on"
+	if implied {
+		what, hint = "a new generated column that is NOT NULL", "leave out NOT NULL"
+	}
 	for _, p := range check.places {
 		if col := t.Columns[p.column]; !c.isNew(col.ID) {
-			refuse(at, "put the test in a policy's WITH CHECK, which judges writes from now on",
-				"a new CHECK may not read the old column %s: rows that exist, or are on their way, may break it", col.Name)
+			refuse(at, hint, "%s may not read the old column %s: rows that exist, or are on their way, may break it", what, col.Name)
 		}
 	}
 	if !check.tolerates(&op.Change{Sets: t.withDefaults(nil)}) {

@@ -40,7 +40,7 @@ func (t *Table) holdsOnlyJSON(id ColumnID) bool {
 	return slices.ContainsFunc(t.checks, func(each check) bool {
 		r := each.rules[0]
 		isJSONValid := r.root.op == opFunction && r.root.name == "json_valid" && r.root.args[0].op == opColumn
-		return len(each.rules) == 1 && isJSONValid && r.columns[0] == id
+		return !each.reworded && isJSONValid && r.columns[0] == id
 	})
 }
 

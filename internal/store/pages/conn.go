@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 	"github.com/ncruces/go-sqlite3/vfs"
 
+	"tidewatch.example/tidewatch/internal/store/portable"
 	"tidewatch.example/tidewatch/internal/store/total"
 )
 
@@ -54,7 +55,7 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 			PRAGMA cache_size=%d`, Size, t.cacheBytes/Size))
 	}
 	if err == nil {
-		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn))
+		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn), portable.Register(c.Conn))
 	}
 	if err == nil {
 		c.total, err = total.Register(c.Conn)

@@ -51,7 +51,11 @@ func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition m
 	byPartition = map[string][]merge.Edit{}
 	isDropped := func(id [16]byte) bool { return slices.Contains(dropped, id) }
 	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), t.ID, func(c merge.Conflict) bool {
-		if !slices.ContainsFunc(slices.Concat(c.Broken, c.Lost), isDropped) {
+		// Without the foreign key through which it reads NULL, a row that has lost a value would be hidden.
+		wouldHide := !c.Hidden && slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
+			return isDropped(fk.ID) && readsNull(t, &fk, c)
+		})
+		if !wouldHide && !slices.ContainsFunc(slices.Concat(c.Broken, c.Lost), isDropped) {
 			return true
 		}
 		change := op.Change{Table: t.Number, Verb: op.Delete, Key: c.Key}
@@ -65,14 +69,19 @@ func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition m
 	return byPartition, err
 }
 
+// readsNull reports whether a foreign key gives way in a row, as its parent has gone or it has lost a UNIQUE value.
+func readsNull(t *schema.Table, fk *schema.ForeignKey, c merge.Conflict) bool {
+	isInLost := func(u schema.Unique) bool {
+		return slices.Contains(c.Lost, u.ID) && slices.ContainsFunc(fk.Columns, func(n int) bool { return slices.Contains(u.Columns, n) })
+	}
+	return fk.Nulls() && (slices.Contains(c.Broken, fk.ID) || slices.ContainsFunc(t.Uniques, isInLost))
+}
+
 // nulledCells sets the cells in which a row that shows reads NULL, to what it shows.
 func nulledCells(t *schema.Table, c merge.Conflict) (sets []op.Set) {
 	var nulled, cells []int
 	for _, fk := range t.ForeignKeys {
-		isInLost := func(u schema.Unique) bool {
-			return slices.Contains(c.Lost, u.ID) && slices.ContainsFunc(fk.Columns, func(n int) bool { return slices.Contains(u.Columns, n) })
-		}
-		if fk.Nulls() && (slices.Contains(c.Broken, fk.ID) || slices.ContainsFunc(t.Uniques, isInLost)) {
+		if readsNull(t, &fk, c) {
 			nulled, cells = append(nulled, fk.Columns...), append(cells, t.Columns[fk.Columns[0]].Cell)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -25,7 +24,11 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
 	catalog := s.view.Catalog
-	tables, rest := catalog.SQLite()
+	failing, err := s.failingRisks(ctx)
+	if err != nil {
+		return err
+	}
+	tables, rest := catalog.Export(failing)
 	// The rows have passed their constraints, and a child may come before its parent.
 	script := []string{"PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA foreign_keys=OFF; PRAGMA ignore_check_constraints=ON; BEGIN"}
 	for _, table := range tables {
@@ -35,7 +38,7 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 		return err
 	}
 	for _, table := range catalog.Tables {
-		if err := s.copyTable(ctx, db, table); err != nil {
+		if err := s.copyTable(ctx, db, table, table.ExportedColumns(failing)); err != nil {
 			return fmt.Errorf("copying %s: %w", table.Name, err)
 		}
 	}
@@ -49,13 +52,27 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 	return db.Exec(strings.Join(append(script, "COMMIT"), ";\n"))
 }
 
-// copyTable reads a table a page at a time, in the order of its key.
-func (s *Snapshot) copyTable(ctx context.Context, db *sqlite3.Conn, t *schema.Table) error {
+// failingRisks finds the generated columns and the indexes that give NULL for some row, where a plain SQLite would fail.
+func (s *Snapshot) failingRisks(ctx context.Context) (ids [][16]byte, err error) {
+	for _, t := range s.view.Catalog.Tables {
+		for _, risk := range t.Risks() {
+			_, _, err := s.Query(ctx, sandbox.Statement{SQL: "SELECT count(" + risk.SQL + ") FROM " + sandbox.Quote(t.Name)})
+			if errors.Is(err, sandbox.ErrSyntax) {
+				ids = append(ids, risk.ID)
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ids, nil
+}
+
+// copyTable reads a table a page at a time, in the order of its key. It copies the columns that stored names.
+func (s *Snapshot) copyTable(ctx context.Context, db *sqlite3.Conn, t *schema.Table, stored []string) error {
 	quoted := func(column int) string { return sandbox.Quote(t.Columns[column].Name) }
 	marks := func(n int) string { return "?" + strings.Repeat(", ?", n-1) }
 	key := strings.Join(mapped(t.Key, quoted), ", ")
-	stored := slices.DeleteFunc(slices.Clone(t.Fields()), func(column int) bool { return column < 0 })
-	columns := strings.Join(mapped(stored, quoted), ", ")
+	columns := strings.Join(mapped(stored, sandbox.Quote), ", ")
 	insert, _, err := db.Prepare(fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", sandbox.Quote(t.Name), columns, marks(len(stored))))
 	if err != nil {
 		return err

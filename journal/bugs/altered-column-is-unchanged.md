@@ -1,0 +1,17 @@
+# altered-column-is-unchanged: ALTER COLUMN with a whole definition was saved, and did nothing
+
+**Status:** fixed.
+
+**How it showed.** A definition that added `ON CONFLICT`, or left out the column's `CHECK`, `REFERENCES` or `UNIQUE`, was accepted, and the old one still held.
+
+**Cause.** Only the type's name, the default and `NOT NULL` were compared.
+
+**Fix.** A change of `ON CONFLICT` is carried out. The catalog remembers which constraints were declared in a column's own definition. A new definition must
+repeat those, and is otherwise refused with the statement that drops one. `migrate` repeats them by itself.
+
+**Test.** `TestAColumnsNewDefinitionHoldsOrIsRefused` in migration_test.go. It fails without the fix with "NOT NULL constraint failed". The first reproduction
+now passes.
+
+**Cost.** Validity has changed: a definition that leaves one out is invalid, and one that repeats it is valid.
+
+**Attempts to break it.** None yet.
