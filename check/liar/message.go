@@ -45,6 +45,7 @@ const (
 	tagGranted
 	tagLost
 	tagConfirmed
+	tagInsider
 )
 
 // The protocol's limits.
@@ -95,6 +96,7 @@ var layouts = map[byte]string{
 	tagConfirm:       "b[i]",
 	tagLost:          "[b]",
 	tagConfirmed:     "u",
+	tagInsider:       "i",
 	tagGranted:       "[b]",
 }
 

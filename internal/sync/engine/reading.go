@@ -31,7 +31,7 @@ type reading struct {
 	ours     []wire.Name // operations of this device's key that the peer had, and that may not be held here
 
 	refusal       string // why the peer will not let us read, or only so far
-	provedInsider bool   // its refusal showed that it has read the genesis
+	provedInsider bool   // it has shown that it has read the genesis
 	showedOurs    bool   // we have answered a refusal with our credentials
 
 	credentialsDue bool       // its list or our grants have changed since we last looked for any to show
@@ -68,6 +68,8 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Refuse:
 		return l.onRefuse(m)
+	case *wire.Insider:
+		l.checkProof(m.Proof)
 	case *wire.Checkpoints:
 		return l.opener.OnCheckpoints(l.readerSampler(l.engine.directory.Within(wire.Everything)), m)
 	case *wire.Granted:
@@ -136,11 +138,16 @@ func (l *link) onRefuse(m *wire.Refuse) error {
 	if m.Reason == "" {
 		l.refusal = "no reason was given"
 	}
-	l.provedInsider = e.history.Len() > 0 && m.Proof == e.insiderProof(l.peer.Key, e.config.Key)
+	l.checkProof(m.Proof)
 	if !l.showedOurs && m.Reason != history.ReasonEmpty {
 		e.config.Logger.Warn("a peer will not let this device read", "peer", l.peer.Key.Short(), "reason", m.Reason)
 	}
 	return nil
+}
+
+func (l *link) checkProof(proof [32]byte) {
+	e := l.engine
+	l.provedInsider = e.history.Len() > 0 && proof == e.insiderProof(l.peer.Key, e.config.Key)
 }
 
 func (l *link) onStart(m *wire.Start) error {

@@ -174,6 +174,8 @@ func (l *link) answerOpening(now time.Time) {
 	l.showGrants(terms)
 	start := wire.Start{First: l.feed.Start(terms), Scope: sampler.View.Scope()}
 	if terms.Until != 0 {
+		// The reader may have a later grant than those known here, which it shows only to an insider.
+		l.out.add(&wire.Insider{Proof: e.insiderProof(e.config.Key, l.peer.Key)})
 		start.Notice = l.permit.reason
 	}
 	start.Yours = l.tipsOfPeer(terms)

@@ -83,6 +83,7 @@ var makers = [tagLimit]func() Message{
 	tagConfirm:       fresh[Confirm],
 	tagLost:          fresh[Lost],
 	tagConfirmed:     fresh[Confirmed],
+	tagInsider:       fresh[Insider],
 	tagGranted:       fresh[Granted],
 }
 

@@ -82,6 +82,7 @@ const (
 	tagGranted
 	tagLost
 	tagConfirmed
+	tagInsider
 	tagLimit
 )
 
@@ -293,6 +294,12 @@ func (m *Refuse) read(r *codec.Reader) {
 	m.Reason = string(r.Bytes(MaxText, "a reason"))
 	r.Fill(m.Proof[:])
 }
+
+// Insider comes just before a Start that has a notice, and has the proof that a Refuse would.
+type Insider struct{ Proof [32]byte }
+
+func (m *Insider) Append(b []byte) []byte { return append(append(b, tagInsider), m.Proof[:]...) }
+func (m *Insider) read(r *codec.Reader)   { r.Fill(m.Proof[:]) }
 
 // Checkpoints has samples of the sender's list. The Number of each is its position, and they ascend.
 type Checkpoints struct{ Samples []Sample }

@@ -30,7 +30,7 @@ func everyMessage() []Message {
 		&Entries{3, []Entry{{short, 1}, {long, largestClass}}, 77}, &Level{}, &Catalog{[32]byte{1}},
 		&Push{1, 2, []byte{3}}, &Answer{[]byte{4}}, &Full{[]byte{5}}, &Skip{6},
 		&IDs{[]op.ID{{1}, {2}}}, &Ancestors{true, [][]byte{{1}}}, &Quiet{8},
-		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.ID{{1}}}, &Confirmed{true},
+		&WantLost{[]op.ID{{1}}}, &Lost{[][]byte{{1}}}, &Confirm{"a", []op.ID{{1}}}, &Confirmed{true}, &Insider{[32]byte{1}},
 	}
 }
 

@@ -1,0 +1,18 @@
+# reinstated-meets-newcomer: a device that was granted again and a new one never synced with each other
+
+**Status:** fixed.
+
+**How it showed.** One had been revoked and had a new grant. The other was enrolled after the revocation, and neither had heard of the other's grant.
+
+**Cause.** A reader shows its credentials to an unknown sender only if that proves to have read the genesis, and only a `Refuse` had the proof. A former member
+gets a list that ends early instead. The newcomer rightly shows nothing to a key that it knows as revoked.
+
+**Fix.** A list that ends early is preceded by `Insider`, which has the proof, and the reader then shows its credentials. A device that was reinstated by a
+*withdrawal* has no later grant to show. That case is still open, as `withdrawn-meets-newcomer`.
+
+**Test.** `TestADeviceThatWasGrantedAgainSyncsWithANewcomer` in internal/testing/sim/opening_test.go. It fails without the fix with "after ten minutes neither
+has anything of the other's". It is the first reproduction, under a new name, and now passes.
+
+**Cost.** One more message.
+
+**Attempts to break it.** None yet.
