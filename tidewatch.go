@@ -136,6 +136,12 @@ type Options struct {
 	Follow []string
 	// Offline opens the database as if paused, and does not wait for peers.
 	Offline bool
+	// Copied says that the folder is a copy, or was restored, and so may lack what this device
+	// wrote later. If it knows of peers, it then waits for one of them however long that takes,
+	// as it does when its log has been damaged.
+	Copied bool
+	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
+	AcceptOldDisk bool
 	// Logger hears what the replica does. Nil discards it.
 	Logger *slog.Logger
 }
@@ -185,6 +191,7 @@ func Open(dir string, o Options) (*DB, error) {
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
+		Copied: o.Copied, AcceptOldDisk: o.AcceptOldDisk,
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))

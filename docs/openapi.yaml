@@ -407,6 +407,34 @@ paths:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/sync:
+    post:
+      operationId: checkSync
+      summary: Ask whether the replica has what its peers had at some moment.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                since: {type: integer, description: "That of the last answer. Leave it out to begin."}
+                peers: {type: array, items: {type: string}, description: "Addresses that have been added, and must be among the peers."}
+      responses:
+        "200":
+          description: How far it has come.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [since, done, awaited, unreached]
+                properties:
+                  since: {type: integer}
+                  done: {type: boolean}
+                  awaited: {$ref: "#/components/schemas/Hexes"}
+                  unreached: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/peers:
     post:
       operationId: addPeer

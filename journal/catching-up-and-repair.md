@@ -2,6 +2,9 @@
 
 None of the alternatives here was built. The choices rest on argument, and on the tests in internal/node.
 
+Later changes have their own accounts: [a peer that is catching up](bugs/restored-peer-vouches.md), [a disk that is known to be old](bugs/old-disk-answers-when-cut-off.md) and
+[a member who holds the gate](bugs/held-gate.md).
+
 ## Repair is a restart
 
 Damage can show at the start, in a query, in a step, in a checkpoint or in the background scrub. Mending the tables or the log in place would

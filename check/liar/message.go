@@ -46,6 +46,9 @@ const (
 	tagLost
 	tagConfirmed
 	tagInsider
+	tagProbe
+	tagStanding
+	tagSigned
 )
 
 // The protocol's limits.
@@ -98,6 +101,9 @@ var layouts = map[byte]string{
 	tagConfirmed:     "u",
 	tagInsider:       "i",
 	tagGranted:       "[b]",
+	tagProbe:         "u",
+	tagStanding:      "uu",
+	tagSigned:        "iii",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

@@ -170,6 +170,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/import/csv", s.importCSV},
 		{"POST /v1/verify", bodiless(s.verify)},
 		{"POST /v1/network", call(s.setNetwork)},
+		{"POST /v1/sync", call(s.checkSync)},
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
 		{"DELETE /v1/groups/{group}", get(s.dropGroup)},

@@ -50,6 +50,15 @@ func (s *server) setNetwork(_ *http.Request, in networkRequest) (any, error) {
 	return struct{}{}, s.db.Resume()
 }
 
+type syncRequest struct {
+	Since uint64   `json:"since"`
+	Peers []string `json:"peers"`
+}
+
+func (s *server) checkSync(r *http.Request, in syncRequest) (any, error) {
+	return s.db.CheckSync(r.Context(), in.Since, in.Peers...)
+}
+
 type peerRequest struct {
 	Addr string `json:"addr"`
 }

@@ -18,6 +18,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -146,11 +147,41 @@ func (g *globals) attach(ctx context.Context) (*client.Client, error) {
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
+	o.Copied = client.IsCopy(g.dir)
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
-	if err == nil && c.Local != nil && client.IsCopy(g.dir) {
-		c.BeforeWrite = g.confirmCopy
+	switch {
+	case err != nil || c.Local == nil:
+	case client.IsCopy(g.dir):
+		g.guardCopy(c)
+	default:
+		client.MarkOrigin(g.dir)
 	}
 	return c, err
+}
+
+// guardCopy has a client confirm its first write from a folder that was copied. The folder
+// counts as a copy until something has been saved after that, which a dry run does not do.
+func (g *globals) guardCopy(c *client.Client) {
+	position := func() int64 {
+		s, _ := c.Local.Status() // If this fails, the only harm is another warning.
+		return s.Position
+	}
+	var confirmedAt atomic.Int64
+	c.BeforeWrite = func(ctx context.Context) error {
+		if confirmedAt.Load() != 0 {
+			return nil
+		}
+		err := g.confirmCopy(ctx)
+		if err == nil {
+			confirmedAt.Store(position())
+		}
+		return err
+	}
+	c.BeforeClose = func() {
+		if at := confirmedAt.Load(); at != 0 && position() > at {
+			client.MarkOrigin(g.dir)
+		}
+	}
 }
 
 const copyWarning = "this folder has been copied or restored. If the original has written since, or is still in use, a write here " +
@@ -165,7 +196,6 @@ func (g *globals) confirmCopy(ctx context.Context) error {
 	if g.canAsk() && !terminal.Ask(ctx, "Write all the same?") {
 		return &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: "nothing was changed"}
 	}
-	client.MarkOrigin(g.dir)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +56,7 @@ it did last time, and looks for the peers that it knew and for others on the loc
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
 	flags.StringArrayVar(&f.options.Peers, "peer", nil, "a peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	flags.StringArrayVar(&f.options.Follow, "follow", nil, "follow only this `group` and the root, of those that the grants cover; may be repeated")
+	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if no peer can be reached")
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
@@ -132,6 +134,25 @@ func (f *serveFlags) apiConfig(dir string) (c api.Config, err error) {
 	return c, nil
 }
 
+// markWhenReady marks a folder as in use here, though a copy only once it has caught up. Call the
+// result before closing it: that marks it again, so that a copy which was made meanwhile is known for one.
+func markWhenReady(db *tidewatch.DB, dir string, isCopy bool) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var marking sync.WaitGroup
+	marking.Go(func() {
+		if isCopy && db.Ready(ctx) != nil {
+			return
+		}
+		client.MarkOrigin(dir)
+		<-ctx.Done()
+		client.MarkOrigin(dir)
+	})
+	return func() {
+		cancel()
+		marking.Wait()
+	}
+}
+
 func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.parse(g); err != nil {
 		return err
@@ -158,6 +179,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		_ = server.listen(f.api) // whoever has the folder may have the port too, so this is tried again
 	}
 
+	f.options.Copied = client.IsCopy(g.dir)
 	db, err := g.open(ctx, f.options)
 	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {
 		return errors.New("--db: the folder holds no database, and to fetch one takes its whole id, as status shows it on a member")
@@ -168,10 +190,10 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if err := f.checkPrefix(db); err != nil {
 		return err
 	}
-	if client.IsCopy(g.dir) {
+	if f.options.Copied {
 		logger.Warn(copyWarning + "; use only one of the two, and give any other device a key of its own")
-		client.MarkOrigin(g.dir)
 	}
+	defer markWhenReady(db, g.dir, f.options.Copied)()
 	folder, err := disk.Dir(g.dir)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,7 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 			return err
 		}
 	}
-	s, err := awaitSync(ctx, c, g.wait, isLevel)
+	s, err := awaitLevel(ctx, c, g.wait, peers)
 	if err != nil {
 		return err
 	}
@@ -58,8 +59,64 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 	return g.showf(s, "In sync with %s. This device holds %s.\n", terminal.Count(members(s), "peer"), terminal.Count(s.Position, "operation"))
 }
 
-// isLevel reports whether the replica has had all that some member had, and a peer has saved its own writes.
-func isLevel(s tidewatch.Status) bool { return s.Ready && s.Synced && s.Unacknowledged == 0 }
+// awaitLevel shows the progress until the replica has what its peers had at the call, the named
+// ones among them, or until nothing that it waits for has moved for as long as patience.
+func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, named []string) (s tidewatch.Status, err error) {
+	bar := terminal.NewBar("syncing")
+	defer bar.Clear()
+	var state tidewatch.SyncState
+	var last progress
+	for moved := time.Now(); ; time.Sleep(pollGap) {
+		state, err = client.Post[tidewatch.SyncState](ctx, c, "/v1/sync", client.Object{"since": state.Since, "peers": named})
+		if err == nil {
+			s, err = c.Status(ctx)
+		}
+		if err != nil || state.Done {
+			return s, err
+		}
+		if present := progressOf(s, state); present.hasMovedFrom(last) {
+			last, moved = present, time.Now()
+		} else if time.Since(moved) > patience {
+			return s, stalledAt(s, state, patience)
+		}
+		bar.Show(s.Position, syncedShare(s), s.SecondsLeft)
+	}
+}
+
+// A progress measures what a sync is waiting for.
+type progress struct {
+	position       int64
+	unacknowledged int
+	bytes          uint64 // that have crossed the links which matter, either way
+}
+
+// progressOf leaves out other peers' traffic while some are awaited, or that could hide a stall for ever.
+func progressOf(s tidewatch.Status, state tidewatch.SyncState) progress {
+	isAwaiting := len(state.Awaited)+len(state.Unreached) > 0
+	p := progress{unacknowledged: s.Unacknowledged}
+	if !isAwaiting {
+		p.position = s.Position
+	}
+	for _, peer := range s.Peers {
+		if !isAwaiting && peer.Member || slices.Contains(state.Awaited, peer.Key) {
+			p.bytes += peer.BytesIn + peer.BytesOut
+		}
+	}
+	return p
+}
+
+func (p progress) hasMovedFrom(last progress) bool {
+	const idleBytes = 8 << 10 // more than a link with nothing to carry takes while one waits
+	return p.position != last.position || p.unacknowledged != last.unacknowledged || p.bytes < last.bytes || p.bytes > last.bytes+idleBytes
+}
+
+func stalledAt(s tidewatch.Status, state tidewatch.SyncState, patience time.Duration) error {
+	if len(state.Unreached) > 0 && len(s.Peers) > 0 {
+		message := fmt.Sprintf("no peer has answered at %s for %s; see that one is serving", state.Unreached[0], patience)
+		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
+	}
+	return stalled(s, patience)
+}
 
 // members counts the connected members that the replica has caught up with.
 func members(s tidewatch.Status) (n int) {

@@ -229,3 +229,15 @@ func (b *ackBook) unacknowledgedByPartition() map[string]int {
 	}
 	return counts
 }
+
+// awaitsAck reports whether a peer may yet acknowledge more of the device's operations. None takes a leftover.
+func (b *ackBook) awaitsAck() bool {
+	for tip := range b.ownTips {
+		entry := b.history.Entry(tip)
+		acked := b.coveredSeq(tip, func(i history.Index) bool { return b.anyCovers(b.acks[entry.Author], i) })
+		if acked < entry.Seq && !b.history.Entry(b.history.Ancestor(tip, acked+1)).Leftover {
+			return true
+		}
+	}
+	return false
+}

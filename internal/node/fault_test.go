@@ -206,6 +206,13 @@ func TestADamagedLogIsFetchedAgain(t *testing.T) {
 	for range 2 { // the damage is remembered
 		b.Node = must(b.Restart())
 	}
+	brief, cancel := context.WithTimeout(b.ctx(), limit.CatchUpPatience+time.Second)
+	defer cancel()
+	if b.WaitReady(brief) == nil {
+		t.Fatal("it answers from a log that it knows to be cut, and its owner has not said to")
+	}
+	b.config.AcceptOldDisk = true
+	b.Node = must(b.Restart())
 	must(0, b.WaitReady(b.ctx())) // it gives up on a
 	if s := must(b.Status()); s.Synced || !strings.Contains(s.Reason, "damaged") || must(b.Verify(b.ctx(), nil)).OK {
 		t.Fatalf("before the repair: %+v", s)

@@ -7,18 +7,36 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // A gate decides when a replica that has just started has waited long enough
 // for its peers. It cannot tell an old or empty disk from a good one, so it
 // waits for every peer that is delivering. It reads no clock.
+//
+// A peer that is itself catching up vouches for nothing, so the gate also waits for such a peer to
+// finish, unless another has vouched. Replicas that start together would then wait for each other.
+// They find that out as in Szymanski, Shy and Prywes's detection of termination: one that is still
+// fetching states wire.MaxRounds, and one that waits only for others to finish states one less than
+// the greatest that they do. So the count reaches zero only if nobody within so many links is fetching.
 type gate struct {
 	patience time.Duration
 	reachBy  time.Time            // when to give up on peers that have not connected
 	expected map[op.Key]struct{}  // peers of earlier runs that have not connected yet
 	waits    map[op.Key]*peerWait // by key, so that reconnecting buys no time
 	held     holding              // at the last review
-	synced   bool                 // it has had all that some member had
+	synced   bool                 // it has had all that some member had, who had itself caught up
+	rounds   int                  // how far it is from having caught up, as of the last review
+
+	// isOld is set while the disk is known to be a copy, or to have lost operations. The gate then
+	// stays shut until a member has vouched for the root, and for each group unless followsAll is set.
+	isOld, followsAll bool
+
+	// vouchedAt is when it was first synced. A member who delivers can hold
+	// the gate for only so long after that. While one still does, the replica is lagging: it
+	// answers, and does not call itself synced.
+	vouchedAt time.Time
+	lagsUntil time.Time // zero unless it is lagging
 
 	// current is set once it has saved what someone else wrote after its start. A replica
 	// writes only when it has caught up, and what it writes descends from all that it has.
@@ -58,13 +76,22 @@ type peerWait struct {
 	held    holding
 	done    bool
 	member  bool
+	known   bool // it has been a member, in this run or the last
+	vouched bool // it had itself caught up when it was done
 	refused bool
+	lists   wire.Scope
+	// provedOwn is set if it has proved that it holds an operation of this device that the replica lacks.
+	provedOwn bool
+	// rounds is its own, if the replica has all that it had and needs it to finish catching up. Otherwise it is zero.
+	rounds int
+	// startedReady is set if it was not catching up when it first spoke of this device's operations.
+	started, startedReady bool
 	// lacksOwn is set if it has said that it holds no operation of this device that the replica lacks.
 	lacksOwn bool
 }
 
 func newGate(now time.Time, patience time.Duration, held holding, expected []op.Key) *gate {
-	g := &gate{patience: patience, reachBy: now.Add(patience), held: held, expected: map[op.Key]struct{}{}, waits: map[op.Key]*peerWait{}}
+	g := &gate{patience: patience, reachBy: now.Add(patience), held: held, expected: map[op.Key]struct{}{}, waits: map[op.Key]*peerWait{}, rounds: wire.MaxRounds}
 	for _, k := range expected {
 		g.expected[k] = struct{}{}
 	}
@@ -81,11 +108,11 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 		}
 	}
 	for _, p := range peers {
-		delete(g.expected, p.Key)
 		// One that refuses may not have heard of this device's grant yet.
 		if w := g.track(now, p, held); !w.done && (p.Refusal == "" || !g.synced) {
 			wait(w.until)
 		}
+		delete(g.expected, p.Key)
 	}
 	for _, w := range g.waits {
 		// Its link may have broken, or lost to a crossing dial before it said
@@ -106,7 +133,80 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 		g.outnumbered = now
 	}
 	g.held = held
+
+	unfed := g.unfed(peers)
+	if g.synced && g.vouchedAt.IsZero() {
+		g.vouchedAt = now
+	}
+	isFetching := !again.IsZero() || held.ops == 0
+	wait(g.awaitVouchers(now, peers, unfed))
+	if isFetching || g.isOld && !g.synced && (unreached > 0 || len(g.expected) > 0) {
+		g.rounds = wire.MaxRounds
+	}
+	g.lagsUntil = time.Time{}
+	if isVouchedFor := g.synced && (g.followsAll || len(unfed) == 0); g.isOld && !isVouchedFor {
+		wait(now.Add(g.patience))
+	} else if g.isOverdue(now, unfed) {
+		g.lagsUntil, again = again, time.Time{}
+	}
 	return again
+}
+
+// unfed is the followed groups for which no member has vouched.
+func (g *gate) unfed(peers []engine.PeerStatus) []string {
+	return slices.DeleteFunc(slices.Clone(g.unsynced), func(group string) bool {
+		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.Has(group) })
+	})
+}
+
+// awaitVouchers works out the rounds, as they are if the replica is fetching nothing. It returns
+// until when to wait for the members that are catching up, or zero.
+func (g *gate) awaitVouchers(now time.Time, peers []engine.PeerStatus, unfed []string) (until time.Time) {
+	least := wire.MaxRounds + 1
+	for _, p := range peers {
+		w := g.waits[p.Key]
+		if w == nil {
+			continue
+		}
+		w.rounds = 0
+		if !w.done || !p.Member || g.synced && !slices.ContainsFunc(unfed, p.Lists.Has) {
+			continue
+		}
+		w.rounds = p.Rounds
+		if !p.CaughtUp || p.Refusal != "" { // It was done on an earlier link, and has yet to speak on this one.
+			w.rounds = wire.MaxRounds
+		}
+		least = min(least, w.rounds)
+	}
+	greatest := 0
+	for _, w := range g.waits {
+		// It needs one patience to reach its own peers, and another to give up on them.
+		due := w.until.Add(2 * g.patience)
+		if w.rounds > 0 && due.After(now) && (!g.synced || len(unfed) > 0) {
+			greatest, until = max(greatest, w.rounds), earlier(until, due)
+		}
+	}
+	if greatest == 0 && g.isOld && !g.synced {
+		greatest = least // It cannot give up, so it goes by whoever is nearest to finishing.
+	}
+	g.rounds = max(greatest-1, 0)
+	return until
+}
+
+// isOverdue reports whether the peers that are still delivering have had their time. One that
+// has proved that the disk is old is waited for all the same, since a write would fork the key. So is
+// one that brings a group for which nobody has vouched, though a hub waits so only for another hub.
+func (g *gate) isOverdue(now time.Time, unfed []string) bool {
+	if g.vouchedAt.IsZero() || now.Sub(g.vouchedAt) <= limit.CatchUpOvertime {
+		return false
+	}
+	for _, w := range g.waits {
+		isOnlySource := slices.ContainsFunc(unfed, w.lists.Has) && (w.lists.All || !g.followsAll)
+		if (w.provedOwn || isOnlySource) && !w.done && w.until.After(now) {
+			return false
+		}
+	}
+	return true
 }
 
 // isReaching reports whether there is a peer to wait for that has not connected.
@@ -128,19 +228,23 @@ func (g *gate) holdsOwnChain(now time.Time, peers []engine.PeerStatus, unreached
 			w.lacksOwn = p.Started && !p.HasOwn
 		}
 	}
+	// What a member says of this device while it is catching up may not be all.
+	isInDoubt, isConfirmed := g.isOld, false
 	for _, w := range g.waits {
 		if !w.done && !w.lacksOwn && w.until.After(now) {
 			return false
 		}
+		isInDoubt = isInDoubt || w.started && !w.startedReady
+		isConfirmed = isConfirmed || w.startedReady && w.lacksOwn && w.member
 	}
-	return true
+	return !isInDoubt || isConfirmed && !g.lacksCarrier
 }
 
 // mostAreDone reports whether it has caught up with more members than it is waiting for peers.
 func (g *gate) mostAreDone(now time.Time) bool {
 	lead := 0
 	for _, w := range g.waits {
-		if w.done && w.member {
+		if w.done && w.vouched {
 			lead++
 		} else if !w.done && w.until.After(now) {
 			lead--
@@ -164,18 +268,25 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 		if now.Before(g.reachBy) {
 			w.until = now.Add(g.patience)
 		}
-		if len(g.waits) < limit.AwaitedPeers {
+		if g.makeRoom(p) {
 			g.waits[p.Key] = w
 		}
 	}
+	if p.Started && !w.started {
+		w.started, w.startedReady = true, p.Rounds == 0
+	}
+	_, isExpected := g.expected[p.Key]
+	w.known = w.known || p.Member || isExpected
+	w.member, w.provedOwn, w.lists = p.Member, p.ProvedOwn, p.Lists
 	// Until the genesis comes there is nothing to serve, so no time is running.
-	if g.held.ops == 0 || g.progressed(w, p, held) && !g.outwaited(now) {
+	if g.held.ops == 0 || g.progressed(w, p, held) && (p.ProvedOwn || !g.outwaited(now)) {
 		w.until, w.behind, w.fetched, w.held = now.Add(g.patience), p.Behind, p.Fetched, held
 	}
 	w.behind, w.fetched = max(w.behind, p.Behind), min(w.fetched, p.Fetched)
 	w.refused = p.Refusal != ""
 	if p.CaughtUp && p.Refusal == "" && held.ops > 0 {
-		w.done, w.member, g.synced = true, p.Member, g.synced || p.Member
+		w.done, w.vouched = true, isCaughtUp(p)
+		g.synced = g.synced || w.vouched
 	}
 	// The peer may have been caught up with before its list covered the group, or on an earlier link.
 	if w.done && g.awaitsGroupFrom(p) {
@@ -185,6 +296,27 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 		}
 	}
 	return w
+}
+
+// makeRoom reports whether another peer can be tracked. If need be it forgets the one that has been
+// idle for longest, of the strangers, or of all if there is none. A stranger displaces nobody
+// until it has delivered something.
+func (g *gate) makeRoom(p engine.PeerStatus) bool {
+	if len(g.waits) < limit.AwaitedPeers {
+		return true
+	}
+	if _, isExpected := g.expected[p.Key]; !p.Member && !isExpected && p.Fetched == 0 {
+		return false
+	}
+	var idlest op.Key
+	var worst *peerWait
+	for k, w := range g.waits {
+		if worst == nil || worst.known && !w.known || worst.known == w.known && w.until.Before(worst.until) {
+			idlest, worst = k, w
+		}
+	}
+	delete(g.waits, idlest)
+	return true
 }
 
 // awaitsGroupFrom reports whether a peer lists a group that is not synced, and has yet to bring it.

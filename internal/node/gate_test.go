@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -37,6 +39,11 @@ func TestGate(t *testing.T) {
 		{name: "a link loses to a crossing dial before it has said anything", opens: 2, synced: true,
 			at: func(s int) ([]status, holding) {
 				return [][]status{{{Key: a, Member: true}}, nil, {done}}[min(s, 2)], holding{1, 0}
+			}},
+		{name: "a peer that was catching up starts again", opens: 3, synced: true,
+			at: func(s int) ([]status, holding) {
+				starting := status{Key: a, Member: true, CaughtUp: true, Rounds: wire.MaxRounds}
+				return [][]status{{starting}, nil, {{Key: a, Member: true}}, {done}}[min(s, 3)], holding{1, 0}
 			}},
 		{name: "a stranger is no evidence",
 			at: func(int) ([]status, holding) { return []status{{Key: a, CaughtUp: true}}, holding{1, 0} }},
@@ -85,31 +92,95 @@ func TestGate(t *testing.T) {
 // A member signs and delivers 200 back-dated operations a second, for ever. So might an
 // honest one with a long backlog, and then only the other peers can tell.
 func TestEndlessBacklog(t *testing.T) {
+	const never = 1000
 	for name, test := range map[string]struct {
-		others  int  // members that the replica has caught up with
-		writing bool // and it holds what is being written now
-		opens   int
+		others         int  // members that the replica has caught up with
+		rounds         int  // theirs
+		writing        bool // and it holds what is being written now
+		provedOwn      bool
+		opens, inTouch int
 	}{
-		"outnumbered, while others write":    {2, true, 65},
-		"the others may be as new as we are": {2, false, 1000},
-		"one other may be the liar":          {1, true, 1000},
+		"outnumbered, while others write":    {others: 2, writing: true, opens: 61, inTouch: 65},
+		"nobody writes":                      {others: 2, opens: 61, inTouch: never},
+		"one other may be the liar":          {others: 1, writing: true, opens: 61, inTouch: never},
+		"the others are as new as we are":    {others: 2, rounds: wire.MaxRounds, opens: never, inTouch: never},
+		"it has proved that our disk is old": {others: 2, writing: true, provedOwn: true, opens: never, inTouch: never},
 	} {
 		start := time.Unix(1e9, 0)
 		g := newGate(start, 5*time.Second, holding{1, 0}, nil)
-		s := 0
-		for ; s < 1000; s++ {
-			peers := []engine.PeerStatus{{Key: op.Key{9}, Member: true, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}}
+		opens, s := never, 0
+		for ; s < never; s++ {
+			peers := []engine.PeerStatus{{Key: op.Key{9}, Member: true, HasOwn: true, ProvedOwn: test.provedOwn, Behind: 1e6 - 200*s, Fetched: uint64(200 * s)}}
 			for i := range test.others {
-				peers = append(peers, engine.PeerStatus{Key: op.Key{byte(i)}, Member: true, CaughtUp: true})
+				peers = append(peers, engine.PeerStatus{Key: op.Key{byte(i)}, Member: true, CaughtUp: true, Rounds: test.rounds})
 			}
 			g.current = test.writing
-			if g.review(start.Add(time.Duration(s)*time.Second), peers, 0, holding{1 + 200*s, 20_000 * s}).IsZero() {
+			if !g.review(start.Add(time.Duration(s)*time.Second), peers, 0, holding{1 + 200*s, 20_000 * s}).IsZero() {
+				continue
+			}
+			opens = min(opens, s)
+			if g.lagsUntil.IsZero() {
 				break
 			}
 		}
-		if s < test.opens-2 || s > test.opens {
-			t.Errorf("%s: opens after %d s, want %d", name, s, test.opens)
+		if opens != test.opens || s < test.inTouch-2 || s > test.inTouch {
+			t.Errorf("%s: opens after %d s and may be synced after %d, want %d and %d", name, opens, s, test.opens, test.inTouch)
 		}
+	}
+}
+
+// Replicas in a line all start at once, and hear of each other's rounds a step later. The one at the far end
+// may be fetching from a peer of its own. None may finish before that has, and none may wait for longer.
+func TestReplicasThatStartTogetherFinishTogether(t *testing.T) {
+	const step = 50 * time.Millisecond
+	for _, fetching := range []time.Duration{0, 3 * time.Second} {
+		start := time.Unix(1e9, 0)
+		gates, rounds := make([]*gate, wire.MaxRounds), make([]int, wire.MaxRounds)
+		for i := range gates {
+			gates[i], rounds[i] = newGate(start, 5*time.Second, holding{ops: 1}, nil), wire.MaxRounds
+		}
+		for elapsed, open := time.Duration(0), 0; open < len(gates); elapsed += step {
+			heard := slices.Clone(rounds)
+			open = 0
+			for i, g := range gates {
+				var peers []engine.PeerStatus
+				for _, j := range []int{i - 1, i + 1} {
+					if j >= 0 && j < len(gates) {
+						peers = append(peers, engine.PeerStatus{Key: op.Key{byte(j)}, Member: true, CaughtUp: true, Rounds: heard[j]})
+					}
+				}
+				if g.review(start.Add(elapsed), peers, oneIf(i == 0 && elapsed < fetching), holding{ops: 1}).IsZero() {
+					open++
+					if elapsed < fetching || !g.synced {
+						t.Fatalf("replica %d answers after %s, with synced %t", i, elapsed, g.synced)
+					}
+				}
+				rounds[i] = g.rounds
+			}
+			if elapsed > fetching+3*wire.MaxRounds*step {
+				t.Fatalf("after %s only %d answer", elapsed, open)
+			}
+		}
+	}
+}
+
+// The only peer says for ever that it is catching up.
+func TestAPeerThatNeverFinishesIsGivenUpOn(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+	peers := []engine.PeerStatus{{Key: op.Key{1}, Member: true, Started: true, CaughtUp: true, Rounds: wire.MaxRounds}}
+	second := 0
+	for ; second < 100; second++ {
+		now := start.Add(time.Duration(second) * time.Second)
+		if g.review(now, peers, 0, holding{ops: 1}).IsZero() {
+			break
+		}
+		if g.holdsOwnChain(now, peers, 0) {
+			t.Fatalf("after %d s it would take a write", second)
+		}
+	}
+	if second != 15 || g.synced {
+		t.Errorf("opens after %d s, with synced %t", second, g.synced)
 	}
 }
 
@@ -232,5 +303,61 @@ func TestACarrierIsAwaitedAgainUntilItHasBroughtTheGroup(t *testing.T) {
 		if second != test.opens {
 			t.Errorf("%s: opens after %d s, want %d", name, second, test.opens)
 		}
+	}
+}
+
+// A replica has just started, and has caught up with its honest peers. A member who lies claims a backlog, and
+// delivers 25 back-dated operations of its own a second. The replica must not go on answering
+// with catching_up. A volunteer's allowance lasts for about ten minutes at that rate, and a coordinator's for a day.
+func TestOneMemberCannotKeepAStartingReplicaFromAnswering(t *testing.T) {
+	const rate, most, patience = 25, 3600, 120
+	for name, test := range map[string]struct {
+		honest  int
+		writing bool
+	}{
+		"control: two honest peers, and others write": {2, true},
+		"one honest peer, and others write":           {1, true},
+		"twenty honest peers, and nobody writes":      {20, false},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+		g.current = test.writing
+		second := 0
+		for ; second < most; second++ {
+			got := rate * second
+			peers := []engine.PeerStatus{{Key: op.Key{0xff}, Member: true, Behind: 1e6 - got, Fetched: uint64(got)}}
+			for i := range test.honest {
+				peers = append(peers, engine.PeerStatus{Key: op.Key{byte(i)}, Member: true, CaughtUp: true})
+			}
+			if g.review(start.Add(time.Duration(second)*time.Second), peers, 0, holding{1 + got, 100 * got}).IsZero() {
+				break
+			}
+		}
+		if second > patience {
+			t.Errorf("%s: it is still catching up after %d s", name, second)
+		}
+	}
+}
+
+// A replica starts from an old copy of its folder. In the first two seconds, strangers call and hang up. Then
+// the peer that it remembers connects, and delivers a minute's backlog at full speed. It must be waited for.
+func TestStrangersCannotEndTheWaitForAPeerThatDelivers(t *testing.T) {
+	for name, strangers := range map[string]int{"control": 200, "three hundred strangers": 300} {
+		t.Run(name, func(t *testing.T) {
+			start, held := time.Unix(1e9, 0), holding{ops: 1}
+			hub := engine.PeerStatus{Key: op.Key{1}, Member: true, Started: true, HasOwn: true, Behind: 60_000}
+			g := newGate(start, limit.CatchUpPatience, held, []op.Key{hub.Key})
+			for n := range strangers {
+				stranger := engine.PeerStatus{Key: op.Key{2, byte(n), byte(n >> 8)}}
+				g.review(start.Add(time.Duration(n)*5*time.Millisecond), []engine.PeerStatus{stranger}, 1, held)
+			}
+			for now := start.Add(2 * time.Second); hub.Behind > 0; now = now.Add(100 * time.Millisecond) {
+				if g.review(now, []engine.PeerStatus{hub}, 0, held).IsZero() {
+					t.Fatalf("after %s the replica takes writes, while its peer is delivering %d more operations, its own among them", now.Sub(start), hub.Behind)
+				}
+				hub.Behind, hub.Fetched = hub.Behind-100, hub.Fetched+100
+				held.ops, held.bytes = held.ops+100, held.bytes+30_000
+			}
+		})
 	}
 }

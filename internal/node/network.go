@@ -153,6 +153,9 @@ func (n *Node) DropPeer(k op.Key) error {
 		_, known := n.peers.seen[k]
 		delete(n.peers.seen, k)
 		known = n.forgetAddresses(k) || known
+		if n.peers.gate != nil {
+			delete(n.peers.gate.expected, k)
+		}
 		for id, link := range n.links {
 			if link.Peer() == k {
 				n.forget(time.Now(), id)

@@ -81,6 +81,9 @@ type Config struct {
 	Congestion string
 	Follow     []string // if not empty, the only groups to follow
 
+	Copied        bool // the folder may be an old copy
+	AcceptOldDisk bool // give up waiting for peers in the usual time, even so, or if the log was cut
+
 	rebuildTables bool
 	leaf          bool // as SetLeaf last said
 	inviter       []transport.Addr
@@ -241,6 +244,7 @@ func (n *Node) Restart() (*Node, error) {
 	c := n.config
 	n.networkMu.Unlock()
 	c.DB = n.replica.Ledger.DB()
+	c.Copied = c.Copied && !n.readiness.get().waited
 	c.rebuildTables = errors.Is(context.Cause(n.life), tables.ErrDamaged)
 	return Start(c)
 }

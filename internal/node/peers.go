@@ -47,6 +47,9 @@ type peerWatch struct {
 	// Showing is what must be visible before readiness changes as the last review found that it should.
 	showing milestone
 
+	// probes is the number of the engine's latest Probe. CheckSync adds probeBase, which differs in each run.
+	probes, probeBase uint64
+
 	acks       *ackBook
 	lastSyncMs int64     // when the replica was last seen to be synced, or 0
 	newAcks    bool      // acks has changed since it was saved
@@ -67,6 +70,7 @@ func (n *Node) watchPeers(damaged bool) {
 	}
 	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, lost: saved.Lost, saving: make(chan struct{}, 1)}
 	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.history, n.key, saved.Acks), saved.LastSyncMs
+	n.peers.probeBase = uint64(now.UnixMicro())
 	for _, k := range saved.Keys {
 		n.peers.seen[k] = now
 	}
@@ -85,7 +89,11 @@ func (n *Node) watchPeers(damaged bool) {
 	n.peers.gate = newGate(now, patience, n.holding(), saved.Keys)
 	// An empty folder has yet to meet whoever has the database.
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
-	n.readiness.update(func(s *readyState) { s.damaged, s.alone = damaged, alone })
+	isWary := !alone && !n.config.Offline && !n.config.AcceptOldDisk
+	n.readiness.update(func(s *readyState) {
+		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, n.config.Copied
+	})
+	n.engine.SetRounds(n.peers.gate.rounds)
 	n.busy.Go(n.rememberPeers)
 }
 
@@ -172,7 +180,10 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	return again
 }
 
-func isCaughtUp(p engine.PeerStatus) bool { return p.Member && p.CaughtUp && p.Refusal == "" }
+// isCaughtUp reports whether the replica has had all that a member had, who had itself caught up.
+func isCaughtUp(p engine.PeerStatus) bool {
+	return p.Member && p.CaughtUp && p.Rounds == 0 && p.Refusal == ""
+}
 
 // reviewGate sets what the gate decides. It returns when it must review again, or zero.
 func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyState) (again time.Time) {
@@ -187,13 +198,23 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	// What others have written in the root is no sign that the replica has its own groups.
 	g.current = !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
 	g.lacksCarrier = !s.alone && following.lacksCarrier(peers)
-	g.unsynced = following.unsynced
+	g.unsynced, g.followsAll = following.unsynced, following.All
+	g.isOld = !s.waited && s.wary && (s.copied || s.damaged)
 	again = g.review(now, peers, unreached, held)
 	s.waited = s.waited || again.IsZero() && held.ops > 0
-	s.caughtUp = g.synced
+	isLagging := !g.lagsUntil.IsZero()
+	s.caughtUp, s.inTouch = g.synced && !isLagging, s.inTouch && !isLagging
 	s.ownChain = held.ops > 0 && g.holdsOwnChain(now, peers, unreached)
-	if s.waited {
-		return time.Time{}
+
+	rounds := g.rounds
+	if s.waited && !isLagging {
+		rounds = 0
+	}
+	switch {
+	case n.engine.SetRounds(rounds):
+		return now
+	case s.waited:
+		return g.lagsUntil
 	}
 	return again
 }

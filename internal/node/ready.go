@@ -17,8 +17,11 @@ var (
 	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
 	errOwnChain   = fmt.Errorf("%w: the peers may hold writes of this device that it has lost; try again in a moment", ErrCatchingUp)
-	errRepairing  = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again", ErrCatchingUp)
-	errDamaged    = fmt.Errorf("the log was damaged, and what was lost has to come from a peer or an import; "+
+	errCopied     = fmt.Errorf(`%w: the folder is a copy, and may lack what this device wrote later, so it waits for a peer; `+
+		`read with "stale", or start it with --accept-old-disk if the copy is the latest`, ErrCatchingUp)
+	errRepairing = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again; "+
+		"if no peer can be reached, start it with --accept-old-disk", ErrCatchingUp)
+	errDamaged = fmt.Errorf("the log was damaged, and what was lost has to come from a peer or an import; "+
 		"to accept the loss, move the file %q out of the folder and start again", oplog.SalvageFile)
 )
 
@@ -26,6 +29,8 @@ var (
 type readyState struct {
 	waited   bool // the gate has opened
 	alone    bool // it knew of no peer when it started
+	copied   bool // its folder is a copy
+	wary     bool // if it is that or damaged, it waits for a peer however long that takes
 	ownChain bool // it holds all that its peers have of its own key, so a write will not fork that
 	caughtUp bool // it has had all that some member had
 	inTouch  bool // that is so of a member to whom it has a link now
@@ -87,6 +92,8 @@ func (n *Node) CatchingUp() error {
 		return nil
 	case n.shown.position() == 0:
 		return errNoDatabase
+	case s.copied && s.wary:
+		return errCopied
 	}
 	return errBehind
 }
@@ -103,7 +110,7 @@ func (n *Node) mayReadStale() error {
 func (n *Node) mayWriteStale() error {
 	err := n.CatchingUp()
 	switch {
-	case err != errBehind:
+	case err != errBehind && err != errCopied:
 		return err
 	case n.readiness.get().ownChain:
 		return nil

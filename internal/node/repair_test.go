@@ -120,6 +120,7 @@ func TestARetryDuringARepairDoesNotWriteTwice(t *testing.T) {
 	b.Close()
 	decay(b.fs, "decays")
 
+	b.config.AcceptOldDisk = true
 	b.Node = must(b.Restart())
 	must(0, b.WaitReady(b.ctx())) // it gives up on a
 	if _, err := b.noteOnce("request", insert); !errors.Is(err, ErrCatchingUp) {

@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // The founder withdraws two revocations, one just after the other, each of which brings a leftover back, and then
@@ -40,5 +41,28 @@ func TestAnAcknowledgementIsNotLostAfterTwoRevivals(t *testing.T) {
 					must(a.Status()).Unacknowledged, must(a.Op(a.ctx(), last)).AckedBy)
 			}
 		}
+	}
+}
+
+// A device knows that a key was revoked, and is switched off. Meanwhile the revocation is withdrawn, and that key writes.
+// The device's first synced read after its start must have all that its peer had shown.
+func TestAReplicaIsNotSyncedWhileItHasPassedOverALiveWrite(t *testing.T) {
+	founder := newDatabase(t)
+	found, reader := founder.enrol(), founder.enrol()
+	must(0, found.Pause())
+	revocation := *must(founder.Do(founder.ctx(), replica.Action{Revoke: &replica.Revocation{Key: found.Key()}})).Op
+	reader.wantNotes("", revocation)
+	reader.Close()
+
+	withdrawal := *must(founder.Do(founder.ctx(), replica.Action{Withdraw: &revocation})).Op
+	must(0, found.Resume())
+	found.wantNotes("", withdrawal)
+	founder.wantNotes("x", found.note("x"))
+
+	reader = startHost(t, reader.fs, reader.config)
+	must(0, reader.WaitReady(reader.ctx()))
+	rows := must(reader.Query(reader.ctx(), Query{Statement: sandbox.Statement{SQL: `SELECT count(*) FROM notes`}}))
+	if count := rows.Rows[0][0].Int(); rows.Synced && count != 1 {
+		t.Errorf("the first read is synced, and has %d rows where the only peer had shown 1; the status says that it is %d behind", count, must(reader.Status()).Behind)
 	}
 }

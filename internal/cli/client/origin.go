@@ -1,8 +1,11 @@
 package client
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -13,30 +16,39 @@ import (
 // the original, and a write from it forks the device's chain, which is allowed only a few times.
 const originFile = "origin"
 
-// origin sums up this machine and the folder's key file. Moving a folder within a disk
-// keeps it, and copying or restoring one does not.
+// stampFile gets new contents whenever the folder is marked. So whatever restores an older
+// folder over this one has to write that file, which gives it another identity.
+const stampFile = "origin-stamp"
+
+// origin sums up this machine and the folder's stamp. Moving a folder within a disk keeps
+// it, and copying or restoring one does not. It is empty if there is no stamp.
 func origin(dir string) string {
 	machine, _ := os.ReadFile("/etc/machine-id")
-	key, err := os.Stat(filepath.Join(dir, "key"))
-	if err != nil {
+	identity := fileIdentity(filepath.Join(dir, stampFile))
+	if identity == "" {
 		return ""
 	}
-	return fmt.Sprintf("%x\n", sha256.Sum256(append(machine, fileIdentity(key)...)))
+	return fmt.Sprintf("%x\n", sha256.Sum256(append(machine, identity...)))
 }
 
 // IsCopy reports whether a folder has been copied or restored since it was last marked.
-// It marks one that never was.
 func IsCopy(dir string) bool {
-	marked, err := os.ReadFile(filepath.Join(dir, originFile))
-	if err != nil {
-		MarkOrigin(dir)
-	}
-	return err == nil && string(marked) != origin(dir)
+	marked, _ := os.ReadFile(filepath.Join(dir, originFile))
+	present := origin(dir)
+	return len(marked) > 0 && present != "" && string(marked) != present
 }
 
-// MarkOrigin notes that a folder is in use here. If it cannot, the only harm is another warning.
+// MarkOrigin notes that a folder is in use here. If it fails part of the way, the folder is
+// left unmarked, and so is not taken for a copy.
 func MarkOrigin(dir string) {
-	if folder, err := disk.Dir(dir); err == nil {
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return
+	}
+	if err := os.Remove(filepath.Join(dir, originFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if disk.WriteFile(folder, stampFile, []byte(rand.Text())) == nil {
 		disk.WriteFile(folder, originFile, []byte(origin(dir)))
 	}
 }

@@ -2,13 +2,13 @@
 
 package client
 
-import (
-	"io/fs"
-	"os"
-)
+import "os"
 
-// fileIdentity tells only machines apart, as a file has no number here.
-func fileIdentity(fs.FileInfo) string {
+// fileIdentity tells only machines apart, as a file has no number here. It is empty if there is no such file.
+func fileIdentity(path string) string {
+	if _, err := os.Stat(path); err != nil {
+		return ""
+	}
 	name, _ := os.Hostname()
-	return name
+	return "on " + name
 }

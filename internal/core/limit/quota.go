@@ -209,7 +209,7 @@ const (
 	CatchUpPatience = 5 * time.Second  // with a peer that is unreachable, stalls or trickles
 	CatchUpOps      = 100              // operations in that time that are more than a trickle
 	CatchUpBytes    = 64 << 10         // and so are fewer that add up to this
-	CatchUpOvertime = time.Minute      // for peers that still deliver, once most are caught up with and new writes arrive
+	CatchUpOvertime = time.Minute      // for peers that still deliver, once a member has been caught up with
 	AwaitedPeers    = 256              // peers whose progress is tracked, or that are remembered
 	AckSaveGap      = 10 * time.Second // how long an acknowledgement of an own write may go unsaved
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for

@@ -38,10 +38,15 @@ func (k Key) decompress(p *curve.EdwardsPoint) bool {
 	return y.IsCanonicalVartime() && !p.IsSmallOrder()
 }
 
+// IsGood reports whether the signature verifies.
+func (s Signing) IsGood() bool {
+	return s.Key.Usable() && ed25519.VerifyWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215)
+}
+
 // Verify checks one operation's signatures.
 func Verify(o *Op) (Verified, error) {
 	for s := range o.Signatures {
-		if !s.Key.Usable() || !ed25519.VerifyWithOptions(s.Key[:], message(*s.ID), s.Sig[:], zip215) {
+		if !s.IsGood() {
 			return Verified{}, ErrSignature
 		}
 	}

@@ -89,7 +89,7 @@ func (l *link) judge() {
 	}
 	before := l.permit
 	l.permit = e.permitFor(access)
-	l.list.Partial = access.Member && !covers(l.permit.scope, e.own.scope)
+	l.partial = access.Member && !covers(l.permit.scope, e.own.scope)
 	l.source.Trusted = access.Member && !l.account.Lied
 	if !l.permit.sameAs(before) {
 		l.sendAgain()

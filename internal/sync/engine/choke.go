@@ -23,6 +23,7 @@ func (e *Engine) SetStrained(strained bool) { e.strained = strained }
 func (e *Engine) chokeLists(now time.Time) {
 	for _, l := range e.links {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
+		l.list.Partial = l.partial || l.isProbing()
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Narrow: e.isLeaf(now), Strained: e.strained})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() || l.source.Backfilling() })
@@ -34,7 +35,9 @@ func (e *Engine) chokeLists(now time.Time) {
 }
 
 // dormant reports whether the peer is told of nothing new. It has been told of all that we had before.
-func (l *link) dormant() bool { return l.list.Choked() && l.feed.Levelled() && !l.feed.InDemand() }
+func (l *link) dormant() bool {
+	return l.list.Choked() && l.feed.Levelled() && !l.feed.InDemand() && !l.owesStanding()
+}
 
 // followChoking keeps a link in step with whether its list is choked. If much has been admitted
 // while its two lists stood still, it is cheaper to open them afresh than to go on.

@@ -96,8 +96,10 @@ type Engine struct {
 	accounts  score.Book
 	uplink    uplink.Uplink
 	traffic   traffic
-	leaf      bool // as the owner has asked
-	strained  bool // as the owner has said
+	leaf      bool   // as the owner has asked
+	strained  bool   // as the owner has said
+	rounds    uint64 // see SetRounds
+	probes    uint64 // the number of the latest Probe
 
 	links    []*link // oldest first
 	byNumber [missing.MaxLinks]*link

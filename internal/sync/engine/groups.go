@@ -157,7 +157,7 @@ func (l *link) reviewScope() {
 		return
 	}
 	listed := l.list.View().Scope()
-	if l.refusal == "" && !l.outgrown {
+	if l.refusal == "" && !l.outgrown && l.isLevel() {
 		l.levelWith = listed.Intersect(l.engine.own.scope)
 	}
 	for _, group := range l.engine.own.scope.Groups {

@@ -22,7 +22,10 @@ type reading struct {
 	source *pending.Source
 	// shared is the part of the list's scope that the peer may follow, or nil if no list is open.
 	shared *names.View
+	// partial is set if the peer is a member who may follow only some of what this device does.
+	partial bool
 	groupReading
+	believing
 
 	promptness push.Promptness
 
@@ -110,6 +113,10 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 		return l.list.OnIDs(m)
 	case *wire.Ancestors:
 		return l.source.OnAncestors(now, m)
+	case *wire.Standing:
+		return l.onStanding(m)
+	case *wire.Signed:
+		return l.onSigned(m)
 	case *wire.Quiet:
 		l.quiet, l.quietAt = &wire.Quiet{Sum: m.Sum}, now
 	}
@@ -161,6 +168,8 @@ func (l *link) onStart(m *wire.Start) error {
 	}
 	l.updateShared()
 	l.noteScope(m)
+	l.caughtUp = l.caughtUp && l.refusal == "" // To have read a list that ended early says nothing of this one.
+	l.judgedIn, l.revisedAt, l.maySign = l.engine.history.Generation(), time.Time{}, true
 	l.started, l.refusal, l.ours = true, m.Notice, m.Yours
 	l.credentialsDue = true
 	l.source.WrongStart, l.source.Unjudged = false, false
@@ -202,7 +211,7 @@ func (l *link) isPeers(name wire.Name) bool {
 
 // reviewList decides whether the list must be opened again.
 func (l *link) reviewList(now time.Time) {
-	l.caughtUp = l.caughtUp || l.list.CaughtUp()
+	l.reviewStanding()
 	l.reviewScope()
 	if l.source.WrongStart {
 		l.opener.OpenExactly()
@@ -212,6 +221,9 @@ func (l *link) reviewList(now time.Time) {
 	// that lags may yet bring the descendant.
 	if passedAt, stranded := l.list.Stranded(); stranded && !l.source.Backfilling() && !l.list.Lags(now) {
 		due := passedAt.Add(limit.PassedPatience + l.reopenLag)
+		if retry := l.retryAt(now); !retry.IsZero() && retry.Before(due) {
+			due = retry
+		}
 		switch {
 		case due.After(now):
 			l.engine.wakeBy(due)
@@ -249,6 +261,7 @@ const tipsBytesPerWaste = 32
 func (l *link) sendRequests(now time.Time, inDebt bool) {
 	out := &l.out
 	l.showCredentials()
+	l.sendProbe()
 	out.set(l.list.AppendPulls(out.bytes))
 	if inDebt || !l.engine.history.Accepting() {
 		return

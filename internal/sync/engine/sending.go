@@ -24,6 +24,8 @@ type sending struct {
 	credentialsSeen int           // the number of Credentials messages
 	grantsShown     []string      // the groups for which the peer has been sent a Granted
 
+	stating
+
 	// answered is set once the peer has had a Start or a Refuse that no Again has followed.
 	answered bool
 	// These requests are waiting. A peer has one of each open at a time.
@@ -76,6 +78,8 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 	case *wire.WantAncestors:
 		request := *m
 		l.ancestors = &request
+	case *wire.Probe:
+		l.probe = m.Number
 	}
 	return nil
 }
@@ -178,13 +182,17 @@ func (l *link) answerOpening(now time.Time) {
 		l.out.add(&wire.Insider{Proof: e.insiderProof(e.config.Key, l.peer.Key)})
 		start.Notice = l.permit.reason
 	}
-	start.Yours = l.tipsOfPeer(terms)
+	var latest dag.Index
+	start.Yours, latest = l.tipsOfPeer(terms)
+	l.warn()
 	l.out.add(&start)
+	l.sendSigned(latest, terms)
 	l.answered, l.listedAt, l.quietSent = true, now, false
 }
 
 // tipsOfPeer names the last operation of each branch of the peer's own chains, in a list with those terms.
-func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name) {
+// It also returns the latest of them.
+func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name, latest dag.Index) {
 	h := l.engine.history
 	for _, partition := range terms.View.Partitions() {
 		chain, found := h.AuthorIn(l.peer.Key, partition)
@@ -197,11 +205,11 @@ func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name) {
 			if listed && len(tips) <= wire.MaxGroups {
 				name := terms.View.Name(&entry)
 				name.ID = &entry.ID // The peer may have written another operation with that seq.
-				tips = append(tips, name)
+				tips, latest = append(tips, name), max(latest, tip)
 			}
 		}
 	}
-	return tips
+	return tips, latest
 }
 
 // owesAncestors reports whether a request for ancestors has not been answered in full.

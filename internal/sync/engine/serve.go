@@ -94,8 +94,12 @@ func (l *link) serve(now time.Time, queued int) {
 	}
 	l.count(false)
 	l.share.Answered(l.out.size() - before)
+	if l.feed.Open() {
+		l.warn()
+	}
 	if !l.dormant() {
 		l.sendEntries(now, queued)
+		l.sendStanding()
 		l.sendQuiet(now)
 	}
 	l.sendAnswers(now, queued)

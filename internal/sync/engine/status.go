@@ -26,6 +26,13 @@ type PeerStatus struct {
 	HasOwn   bool   // it had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
 
+	// ProvedOwn is set if it has shown this device's signature of an operation that we still lack.
+	ProvedOwn bool
+	// Rounds is zero if it had itself caught up by the time that CaughtUp speaks of. See SetRounds.
+	Rounds int
+	// Probed is the latest Probe for which we hold all that it had then.
+	Probed uint64
+
 	// Lists is the groups that its list for us covers, of those that the peer follows.
 	Lists wire.Scope
 	// CaughtUpIn is the groups for which CaughtUp holds, of those that the peer follows.
@@ -56,9 +63,10 @@ func (e *Engine) TakeNews() bool {
 func (l *link) status() PeerStatus {
 	status := PeerStatus{
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member,
-		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.list.CaughtUp(),
+		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Behind(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(l.permit.scope),
+		ProvedOwn: l.provedOurs(), Rounds: int(l.believed.Rounds), Probed: l.believed.Probe,
 	}
 	if view := l.list.View(); view != nil {
 		status.Lists = view.Scope().Intersect(l.permit.scope)

@@ -154,6 +154,11 @@ func (f *Feed) Live() bool {
 	return f.phase == live && f.announced == f.told.end && f.cursor > f.end()
 }
 
+// HasListed reports whether whoever holds the entries that have been sent holds all of the list up to i.
+func (f *Feed) HasListed(i dag.Index) bool {
+	return f.phase == live && !f.stale && f.announced == f.told.end && f.cursor > i
+}
+
 // Announced is the number of entries that the link has been sent.
 func (f *Feed) Announced() uint64 { return f.announced }
 

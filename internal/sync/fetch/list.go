@@ -373,6 +373,12 @@ func (l *List) View() *names.View { return l.view }
 // First is the number of the list's first entry.
 func (l *List) First() uint64 { return l.first }
 
+// End is the number of the next entry to come.
+func (l *List) End() uint64 { return l.cells.End() }
+
+// Checked is the number of the first entry that is not both settled and checked.
+func (l *List) Checked() uint64 { return l.cells.First() }
+
 // Head is the number of the first entry that is not settled, or of the next to come.
 func (l *List) Head() uint64 { return l.head }
 

@@ -85,6 +85,9 @@ var makers = [tagLimit]func() Message{
 	tagConfirmed:     fresh[Confirmed],
 	tagInsider:       fresh[Insider],
 	tagGranted:       fresh[Granted],
+	tagProbe:         fresh[Probe],
+	tagStanding:      fresh[Standing],
+	tagSigned:        fresh[Signed],
 }
 
 func fresh[T any, M interface {

@@ -24,6 +24,7 @@ const (
 	MaxTips            = 4096                   // in one part of Tips
 	MaxCredentials     = 64                     // operations in a Credentials or a Granted
 	MaxGranted         = 16                     // Granted messages on one link, and likewise Credentials
+	MaxRounds          = 8                      // in a Standing
 	MaxRuns            = 4096                   // in a Pull
 	MaxEntries         = 1024                   // in an Entries, an Identify or an IDs
 	MaxWanted          = 1024                   // ids in a WantAncestors, a WantLost or a Confirm
@@ -83,6 +84,9 @@ const (
 	tagLost
 	tagConfirmed
 	tagInsider
+	tagProbe
+	tagStanding
+	tagSigned
 	tagLimit
 )
 
@@ -449,6 +453,42 @@ type Quiet struct{ Sum uint64 }
 
 func (m *Quiet) Append(b []byte) []byte { return littleEndian.AppendUint64(append(b, tagQuiet), m.Sum) }
 func (m *Quiet) read(r *codec.Reader)   { m.Sum = r.Uint64() }
+
+// Probe asks for a Standing with this number, after the entries for all that the sender has now.
+type Probe struct{ Number uint64 }
+
+func (m *Probe) Append(b []byte) []byte { return codec.AppendInt(append(b, tagProbe), m.Number) }
+func (m *Probe) read(r *codec.Reader)   { m.Number = readNumber(r) }
+
+// Standing says what the entries so far amount to. A sender that has sent none has caught up.
+type Standing struct {
+	Probe  uint64 // they have all that the sender had when the Probe with this number came
+	Rounds uint64 // zero if it has caught up, and otherwise how far it is from that
+}
+
+func (m *Standing) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(append(b, tagStanding), m.Probe), m.Rounds)
+}
+
+func (m *Standing) read(r *codec.Reader) {
+	m.Probe = readNumber(r)
+	m.Rounds = r.AtMost(MaxRounds, "the number of rounds")
+}
+
+// Signed has the reader's own signature of an operation that the sender holds.
+type Signed struct {
+	ID  op.ID
+	Sig op.Signature
+}
+
+func (m *Signed) Append(b []byte) []byte {
+	return append(append(append(b, tagSigned), m.ID[:]...), m.Sig[:]...)
+}
+
+func (m *Signed) read(r *codec.Reader) {
+	r.Fill(m.ID[:])
+	r.Fill(m.Sig[:])
+}
 
 func readNumber(r *codec.Reader) uint64 { return r.AtMost(maxNumber, "a number") }
 

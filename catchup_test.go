@@ -1,0 +1,136 @@
+package tidewatch_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// backUp copies the folder of a replica that is closed.
+func backUp(t *testing.T, dir string) string {
+	backup := filepath.Join(t.TempDir(), "backup")
+	must(0, os.CopyFS(backup, os.DirFS(dir)))
+	return backup
+}
+
+// A relayed is a phone whose only peer is a relay, whose own is the county's hub.
+type relayed struct {
+	*county
+	relay, phone       *tidewatch.DB
+	relayDir, phoneDir string
+}
+
+func newRelayed(t *testing.T) *relayed {
+	r := &relayed{county: newCounty(t), phoneDir: t.TempDir()}
+	r.grant(must(tidewatch.DeviceKey(r.phoneDir)), "lead", "*")
+	r.relay, r.relayDir = r.enrol("lead", "*")
+	r.openPhone(r.phoneDir)
+	must(0, r.phone.Ready(t.Context()))
+	return r
+}
+
+func (r *relayed) openPhone(dir string) {
+	r.phone = r.open(dir, tidewatch.Options{Peers: must(r.relay.Status()).Addrs})
+}
+
+// restoreAfter brings both back from copies that were made before f. The hub calls the relay only two seconds later.
+func (r *relayed) restoreAfter(f func()) {
+	t := r.t
+	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
+	oldRelay, oldPhone := backUp(t, r.relayDir), backUp(t, r.phoneDir)
+	r.relay = r.open(r.relayDir, tidewatch.Options{Peers: must(r.hub.Status()).Addrs})
+	r.openPhone(r.phoneDir)
+	must(0, r.phone.Ready(t.Context()))
+	f()
+	must(0, errors.Join(r.phone.Close(), r.relay.Close(), r.hub.Pause()))
+
+	r.relay = r.open(oldRelay, tidewatch.Options{})
+	r.openPhone(oldPhone)
+	addr := must(r.relay.Status()).Addrs[0]
+	late := time.AfterFunc(2*time.Second, func() {
+		r.hub.Resume()
+		r.hub.AddPeer(addr)
+	})
+	t.Cleanup(func() { late.Stop() })
+}
+
+func TestAPeerThatIsCatchingUpVouchesForNothing(t *testing.T) {
+	r := newRelayed(t)
+	r.restoreAfter(func() { await(t, r.hub, must(addTask(t, r.phone, "north", "own"))) })
+	must(0, r.phone.Ready(t.Context()))
+	rows := tasksOf(t, r.phone)
+	wantRows(t, `[["north" 2] ["south" 1]]`, rows)
+	if !rows.Synced {
+		t.Error("the phone is not synced")
+	}
+}
+
+func TestATicketWorksOnceThoughTheInvitersPeerIsRestoredToo(t *testing.T) {
+	r := newRelayed(t)
+	ticket := must(r.phone.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	join := func() (tidewatch.Enrolment, error) {
+		ticket.Addrs = must(r.phone.Status()).Addrs
+		device := r.open(t.TempDir(), tidewatch.Options{})
+		defer device.Close()
+		enrolment, err := device.Join(t.Context(), ticket)
+		if err == nil {
+			eventually(t, "the hub has the grant", func() bool {
+				return len(must(r.hub.Query(t.Context(), `SELECT 1 FROM tidewatch_grants WHERE key = ?`, device.Key())).Rows) > 0
+			})
+		}
+		return enrolment, err
+	}
+	r.restoreAfter(func() { must(join()) })
+	must(0, r.phone.Ready(t.Context()))
+	if _, err := join(); !errors.Is(err, tidewatch.ErrTicketUsed) {
+		t.Errorf("a second device: %v", err)
+	}
+}
+
+func TestACopyWaitsForAPeerUnlessItsOwnerAcceptsIt(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	must(0, phone.Close())
+	old, accepted := backUp(t, dir), backUp(t, dir)
+	options := tidewatch.Options{Peers: must(c.hub.Status()).Addrs}
+	phone = c.open(dir, options)
+	must(0, phone.Ready(t.Context()))
+	await(t, c.hub, must(addTask(t, phone, "north", "own")))
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+
+	options.Copied = true
+	phone = c.open(old, options)
+	options.AcceptOldDisk = true
+	other := c.open(accepted, options)
+	must(0, other.Ready(t.Context()))
+	must(0, other.Close())
+	brief, cancel := context.WithTimeout(t.Context(), limit.CatchUpPatience/2)
+	defer cancel()
+	if phone.Ready(brief) == nil || !errors.Is(second(addTask(t, phone, "north", "fork")), tidewatch.ErrCatchingUp) {
+		t.Fatal("the copy answers with no peer")
+	}
+	wantRows(t, `[["north" 1] ["south" 1]]`, tasksOf(t, phone)) // which is a stale read
+
+	must(0, c.hub.Resume())
+	must(0, phone.Ready(t.Context()))
+	wantRows(t, `[["north" 2] ["south" 1]]`, tasksOf(t, phone))
+}
+
+func TestCopiesThatAllStartAtOnceDoNotWaitForEachOtherForEver(t *testing.T) {
+	dir := t.TempDir()
+	c := &county{t: t, id: must(tidewatch.Init(dir, `CREATE ROLE lead GRANTED BY founder; CREATE TABLE notes (id TEXT PRIMARY KEY);`))}
+	t.Parallel()
+	c.hub = c.open(dir, tidewatch.Options{})
+	phone, phoneDir := c.enrol("lead", "*")
+	must(0, errors.Join(phone.Close(), c.hub.Close()))
+
+	c.hub = c.open(dir, tidewatch.Options{Copied: true})
+	phone = c.open(phoneDir, tidewatch.Options{Copied: true, Peers: must(c.hub.Status()).Addrs})
+	within(t, convergence, "both are synced", func() bool { return must(phone.Status()).Synced && must(c.hub.Status()).Synced })
+}

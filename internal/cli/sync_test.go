@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
+)
+
+// A field is an office and two clerks, who all begin with the same operations and no link.
+type field struct {
+	t                        *testing.T
+	office, phone, neighbour *tidewatch.DB
+}
+
+func newField(t *testing.T) *field {
+	t.Parallel()
+	f, dir := &field{t: t}, t.TempDir()
+	id, err := tidewatch.Init(dir, `CREATE ROLE clerk GRANTED BY founder;
+		CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT); CREATE POLICY anything ON notes USING (has_role('clerk'));`)
+	f.check(err)
+	open := func(dir string) *tidewatch.DB {
+		db, err := tidewatch.Open(dir, tidewatch.Options{DB: id, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true})
+		f.check(err)
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	f.office, f.phone, f.neighbour = open(dir), open(t.TempDir()), open(t.TempDir())
+	for _, db := range []*tidewatch.DB{f.phone, f.neighbour} {
+		_, err := f.office.Grant(t.Context(), tidewatch.Grant{Key: db.Key(), Role: "clerk", Scope: "*"})
+		f.check(err)
+	}
+	for _, db := range []*tidewatch.DB{f.phone, f.neighbour} {
+		f.check(db.AddPeer(f.addr(f.office)))
+		f.check(db.Ready(t.Context()))
+		f.check(db.DropPeer(f.office.Key()))
+	}
+	return f
+}
+
+func (f *field) check(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *field) addr(db *tidewatch.DB) string {
+	s, err := db.Status()
+	f.check(err)
+	return s.Addrs[0]
+}
+
+func (f *field) write(db *tidewatch.DB, notes, bytes int) {
+	for range notes {
+		_, err := db.Exec(f.t.Context(), `INSERT INTO notes (body) VALUES (hex(randomblob(?)))`, bytes/2)
+		f.check(err)
+	}
+}
+
+// sync runs the command at the phone.
+func (f *field) sync(wait time.Duration, peers ...string) error {
+	c, err := client.Serve(f.phone)
+	f.check(err)
+	defer c.Close()
+	g := &globals{dir: f.t.TempDir(), wait: wait, out: io.Discard, notes: io.Discard}
+	return g.sync(f.t.Context(), c, peers)
+}
+
+func (f *field) wantNotes(db *tidewatch.DB, want int) {
+	f.t.Helper()
+	rows, err := db.Query(f.t.Context(), `SELECT id FROM notes`)
+	if err != nil || len(rows.Rows) != want {
+		f.t.Fatalf("after sync there are %d notes of %d (%v)", len(rows.Rows), want, err)
+	}
+}
+
+// slowLine is an address that leads to a replica after a second, at so many bytes a second each way.
+func (f *field) slowLine(to *tidewatch.DB, perSecond int) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	f.check(err)
+	f.t.Cleanup(func() { listener.Close() })
+	carry := func(from, to net.Conn) {
+		defer to.Close()
+		for {
+			if _, err := io.CopyN(to, from, 1024); err != nil {
+				return
+			}
+			time.Sleep(1024 * time.Second / time.Duration(perSecond))
+		}
+	}
+	addr := f.addr(to)
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			time.Sleep(time.Second)
+			if far, err := net.Dial("tcp", addr); err == nil {
+				go carry(near, far)
+				go carry(far, near)
+			}
+		}
+	}()
+	return fmt.Sprint(listener.Addr())
+}
+
+func TestSyncWaitsForEveryPeer(t *testing.T) {
+	f := newField(t)
+	f.write(f.office, 1, 10)
+	f.check(f.sync(time.Minute, f.addr(f.neighbour), f.slowLine(f.office, 200_000)))
+	f.wantNotes(f.phone, 1)
+
+	f.write(f.office, 10, 50_000) // a backlog, on a link that has been caught up with
+	f.check(f.sync(time.Minute))
+	f.wantNotes(f.phone, 11)
+
+	if err := f.sync(time.Second, "127.0.0.1:1"); err == nil {
+		t.Error("it is in sync with an address where nobody answers")
+	}
+}
+
+func TestSyncGoesOnWhileItsWritesAreGoingOut(t *testing.T) {
+	f := newField(t)
+	f.write(f.phone, 100, 10_000)
+	f.check(f.sync(5*time.Second, f.slowLine(f.office, 100_000)))
+	f.wantNotes(f.office, 100)
+}

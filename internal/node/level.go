@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/transport"
+)
+
+// A SyncState says whether the replica has what its peers had at some moment.
+type SyncState struct {
+	// Since names that moment.
+	Since uint64 `json:"since"`
+	// Done is true if the replica is synced, shows all that each linked member and each named peer
+	// had then, and has an acknowledgement of each write of its own that peers would take.
+	Done bool `json:"done"`
+	// Awaited is the peers that it has yet to catch up with.
+	Awaited []op.Key `json:"awaited"`
+	// Unreached is the named addresses at which no peer is linked.
+	Unreached []string `json:"unreached"`
+}
+
+// CheckSync says how far the replica has come since a moment, which is now if since is zero.
+// Named is addresses that AddPeer has been given.
+func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (SyncState, error) {
+	return call(ctx, n, func(ctx context.Context) (SyncState, error) {
+		state, heads, err := n.checkSync(since, named)
+		if err != nil || !state.Done {
+			return state, err
+		}
+		brief, cancel := context.WithTimeout(ctx, limit.BehindAfter)
+		defer cancel()
+		state.Done = n.waitVisible(brief, heads) == nil
+		return state, ctx.Err()
+	})
+}
+
+// checkSync is CheckSync for what is admitted. If that is all, it also returns the heads.
+func (n *Node) checkSync(since uint64, named []string) (state SyncState, heads []op.ID, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if since <= n.peers.probeBase || since > n.peers.probeBase+n.peers.probes { // It may be of an earlier run.
+		n.peers.probes = n.engine.Probe()
+		since = n.peers.probeBase + n.peers.probes
+		n.inbox.wake()
+	}
+	state = SyncState{Since: since, Awaited: []op.Key{}, Unreached: []string{}}
+	peers := n.engine.Peers()
+	var namedKeys []op.Key
+	for _, text := range named {
+		addr, err := transport.ParseAddr(text)
+		if err != nil {
+			return state, nil, fmt.Errorf("%w: %w", replica.ErrBadRequest, err)
+		}
+		key := addr.Key
+		if key == (op.Key{}) && n.mesh != nil {
+			key = n.mesh.KeyAt(addr)
+		}
+		namedKeys = append(namedKeys, key)
+		if !slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == key }) {
+			state.Unreached = append(state.Unreached, text)
+		}
+	}
+	for _, p := range peers {
+		hasAnswered := n.peers.probeBase+p.Probed >= since && p.Refusal == ""
+		isSource := p.Member && p.Refusal == ""
+		isNamed := slices.Contains(namedKeys, p.Key)
+		if isNamed && !(hasAnswered && p.Rounds == 0) || isSource && !hasAnswered {
+			state.Awaited = append(state.Awaited, p.Key)
+		}
+	}
+	n.noteAcks(time.Now(), peers)
+	isLevel := len(state.Awaited)+len(state.Unreached) == 0
+	state.Done = isLevel && n.CatchingUp() == nil && n.synced() && !n.peers.acks.awaitsAck()
+	if state.Done {
+		heads = n.history.AppendIDs(nil, n.history.Heads())
+	}
+	return state, heads, n.history.Err()
+}

@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file has what it means to be level with a peer.
+//
+// Level says that the reader has all that the sender had. That is worth little if the sender has
+// just started from an old disk, or if it was an hour ago. So the sender also states its standing:
+// whether it has itself caught up, and the latest of the reader's probes that it has seen. It does so
+// after the entries for all that it had by then, and the reader believes it once it holds those.
+// Only word that the sender is further from having caught up counts at once.
+
+// stating is a sender's part.
+type stating struct {
+	probe  uint64        // the reader's latest
+	stated wire.Standing // what it was last told
+
+	// next is to be stated once the list has all up to nextAfter.
+	next      wire.Standing
+	nextAfter dag.Index
+}
+
+// believing is a reader's part.
+type believing struct {
+	probed   uint64        // the latest probe that the peer has been sent
+	believed wire.Standing // what is known to hold
+
+	// claimed is what the peer last stated, after that many entries.
+	claimed      wire.Standing
+	claimedAfter uint64
+
+	// judgedIn is the history's generation when the list started, and revisedAt is when that was
+	// found to have ended. What the list has passed over may be wanted by now.
+	judgedIn  uint64
+	revisedAt time.Time
+
+	// signed is an operation that this device has provably signed, and that it lacks and the peer has.
+	signed op.ID
+	// maySign is set from the start of a list until the peer has shown such a signature.
+	maySign bool
+}
+
+// SetRounds says how far this replica is from having caught up, from wire.MaxRounds down to zero,
+// which is how an Engine starts. It reports whether that is a change, which the next Flush sends.
+func (e *Engine) SetRounds(rounds int) (changed bool) {
+	changed = e.rounds != uint64(rounds)
+	e.rounds = uint64(rounds)
+	return changed
+}
+
+// Probe asks every peer, and all that link later, to list what it has now. It returns a number,
+// which a peer's Probed reaches once all that is held here.
+func (e *Engine) Probe() uint64 {
+	e.probes++
+	return e.probes
+}
+
+// warn tells the reader at once if this replica is further from having caught up than it has said.
+func (l *link) warn() {
+	if rounds := l.engine.rounds; rounds > l.stated.Rounds {
+		l.stated.Rounds = rounds
+		l.out.add(new(l.stated))
+	}
+}
+
+// owesStanding reports whether the reader has yet to be told of this replica's present standing.
+func (l *link) owesStanding() bool {
+	return l.feed.Open() && l.permit.until == 0 && l.stated != wire.Standing{Probe: l.probe, Rounds: l.engine.rounds}
+}
+
+// sendStanding states this replica's standing, once the list has all that goes with it.
+func (l *link) sendStanding() {
+	e := l.engine
+	if present := (wire.Standing{Probe: l.probe, Rounds: e.rounds}); present != l.next {
+		l.next, l.nextAfter = present, e.history.Len()
+	}
+	if l.owesStanding() && l.feed.HasListed(l.nextAfter) {
+		l.stated = l.next
+		l.out.add(new(l.stated))
+	}
+}
+
+func (l *link) sendProbe() {
+	if l.probed != l.engine.probes {
+		l.probed = l.engine.probes
+		l.out.add(&wire.Probe{Number: l.probed})
+	}
+}
+
+// isProbing reports whether the peer's list must be read for the sake of a probe.
+func (l *link) isProbing() bool { return l.permit.member && l.believed.Probe < l.engine.probes }
+
+func (l *link) onStanding(m *wire.Standing) error {
+	if m.Probe > l.probed {
+		return errors.New("an answer to a probe that was not sent")
+	}
+	l.claimed, l.claimedAfter = *m, l.list.End()
+	l.believed.Rounds = max(l.believed.Rounds, m.Rounds)
+	l.engine.news = true
+	return nil
+}
+
+// reviewStanding takes the peer at its word, as far as what it has listed is held.
+func (l *link) reviewStanding() {
+	if !l.isLevel() {
+		return
+	}
+	l.caughtUp = true
+	isWhole := l.refusal == "" && !l.outgrown && l.inquiry != inquiryOpen
+	if isWhole && l.claimed != l.believed && l.list.Checked() >= l.claimedAfter {
+		l.believed = l.claimed
+		l.engine.news = true
+	}
+}
+
+// isLevel reports whether all that is wanted of the list's backlog is held. An entry that was
+// passed over counts only if nothing has been admitted since that could have made it wanted.
+func (l *link) isLevel() bool {
+	if !l.list.CaughtUp() {
+		return false
+	}
+	history := l.engine.history
+	_, stranded := l.list.Stranded()
+	return !stranded || history.Generation() == l.judgedIn && history.Saved() == history.Len()
+}
+
+// retryAfter is how long after the grants have changed a list that has passed something over is opened
+// again, if somebody is waiting to be level with it. By then the copies that are now wanted have been dropped.
+const retryAfter = 500 * time.Millisecond
+
+// retryAt is when a stranded list is opened again for that reason, or zero.
+func (l *link) retryAt(now time.Time) time.Time {
+	isAwaited := !l.caughtUp || l.claimed != l.believed
+	if !isAwaited || !l.list.CaughtUp() || l.engine.history.Generation() == l.judgedIn {
+		return time.Time{}
+	}
+	if l.revisedAt.IsZero() {
+		l.revisedAt = now
+	}
+	return l.revisedAt.Add(retryAfter)
+}
+
+// sendSigned shows the reader its own signature of its latest operation, if the list has that.
+// The names in Start are only the sender's word, and this proves that the reader's disk is old.
+func (l *link) sendSigned(latest dag.Index, terms feed.Terms) {
+	history := l.engine.history
+	if latest == 0 || latest < terms.From {
+		return
+	}
+	if entry := history.Entry(latest); terms.Held != nil && terms.Held.Has(latest, &entry) {
+		return
+	}
+	if o, err := history.Op(latest); err == nil { // The history remembers a failure.
+		l.out.add(&wire.Signed{ID: o.ID, Sig: o.Sig})
+	}
+}
+
+func (l *link) onSigned(m *wire.Signed) error {
+	if !l.maySign {
+		return errors.New("a signature that follows no start of a list")
+	}
+	l.maySign = false
+	if !(op.Signing{Key: &l.engine.config.Key, ID: &m.ID, Sig: &m.Sig}).IsGood() {
+		return op.ErrSignature
+	}
+	l.signed = m.ID
+	return nil
+}
+
+// provedOurs reports whether the peer has proved that this device lacks an operation of its own.
+func (l *link) provedOurs() bool {
+	if l.signed != (op.ID{}) && l.engine.history.Find(l.signed) != 0 {
+		l.signed = op.ID{}
+	}
+	return l.signed != op.ID{}
+}
