@@ -111,7 +111,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	case kind == sandbox.Savepoint:
 		return s.beginBySavepoint(ctx, st)
 	case kind == sandbox.Pragma: // which may change the tally
-		if err := s.begin(ctx, node.ReadOnly); err != nil {
+		if err := s.begin(ctx, node.Deferred); err != nil {
 			return sandbox.Result{}, err
 		}
 		defer s.Close()
@@ -204,7 +204,7 @@ func (s *Session) commit() error {
 // Describe compiles a statement without running it.
 func (s *Session) Describe(ctx context.Context, sql string) (Description, error) {
 	if s.tx == nil {
-		if err := s.begin(ctx, node.ReadOnly); err != nil {
+		if err := s.begin(ctx, node.Deferred); err != nil {
 			return Description{}, s.db.wrap(err)
 		}
 		defer s.Close()

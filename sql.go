@@ -179,7 +179,8 @@ func (q Query) bound() (node.Query, error) {
 
 // Subscribe yields a query's answer at once, and again whenever it changes,
 // until the loop stops or an error ends it. A slow reader skips answers, and
-// holds nothing up.
+// holds nothing up. It fails with [ErrOverloaded] if all live queries' answers
+// together would take more than 256 MB.
 func (db *DB) Subscribe(ctx context.Context, q Query) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		query, err := q.bound()
@@ -187,7 +188,9 @@ func (db *DB) Subscribe(ctx context.Context, q Query) iter.Seq2[Update, error] {
 			yield(Update{}, err)
 			return
 		}
-		follow(ctx, db, db.node.Load().Subscribe(query).Next, func(u node.Update, err error) bool {
+		subscription := db.node.Load().Subscribe(query)
+		defer subscription.Close()
+		follow(ctx, db, subscription.Next, func(u node.Update, err error) bool {
 			return yield(Update{Rows(u.Answer), u.Reset, u.Added, u.Removed, u.Order}, err)
 		})
 	}

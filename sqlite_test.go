@@ -390,3 +390,68 @@ func TestHiddenRowsMayExceedOneResult(t *testing.T) {
 		SELECT count(*) FROM tidewatch_hidden WHERE table_name = 'c' => [[24]]
 		SELECT row FROM tidewatch_hidden => !too large`)
 }
+
+func TestASearchDoesNotFindARowThatWasReplaced(t *testing.T) {
+	play(t, found(t, `CREATE TABLE notes (name TEXT PRIMARY KEY, tag TEXT UNIQUE, body TEXT);
+		CREATE VIRTUAL TABLE search USING fts5(body, content = 'notes');
+		CREATE TABLE counts (n INTEGER);
+		CREATE TRIGGER counting AFTER INSERT ON notes BEGIN INSERT INTO counts SELECT count(*) FROM search('flooded') WHERE new.body = 'open'; END`), `
+		INSERT INTO notes VALUES ('a', '1', 'flooded'), ('b', '2', 'flooded'), ('c', '3', 'flooded'), ('d', '4', 'dry')
+		BEGIN
+		DELETE FROM counts
+		SAVEPOINT s
+		REPLACE INTO notes VALUES ('a', '2', 'open')
+		SELECT n FROM counts => [[1]]
+		UPDATE OR REPLACE notes SET tag = '3' WHERE name = 'd'
+		SELECT count(*) FROM search('flooded') => [[0]]
+		SELECT body FROM search ORDER BY 1 => [["dry"] ["open"]]
+		ROLLBACK TO s
+		SELECT count(*) FROM search('flooded') => [[3]]
+		CREATE TABLE more (id INTEGER)
+		REPLACE INTO notes VALUES ('a', '1', 'open')
+		SELECT count(*) FROM search('flooded') => [[2]]
+		COMMIT
+		SELECT count(*) FROM search('flooded') => [[2]]`)
+}
+
+func TestOpenTransactionsKeepNoWriteOut(t *testing.T) {
+	t.Parallel()
+	db := found(t, family)
+	holdAll := func(prepare func(*tidewatch.Session)) {
+		for {
+			session := db.Session()
+			t.Cleanup(session.Close)
+			prepare(session)
+			if _, err := session.Run(t.Context(), `BEGIN`); err != nil {
+				wantCode(t, tidewatch.ErrOverloaded, err)
+				return
+			}
+		}
+	}
+	holdAll((*tidewatch.Session).ForbidWrites)
+	play(t, db, `
+		PRAGMA foreign_keys = ON
+		BEGIN
+		INSERT INTO p (id, size) VALUES (1, 1)
+		COMMIT`)
+
+	holdAll(func(*tidewatch.Session) {})
+	play(t, db, `
+		INSERT INTO p (id) VALUES (2)
+		CREATE TABLE more (id INTEGER)`)
+	var clients sync.WaitGroup
+	for range 40 {
+		clients.Go(func() {
+			session := db.Session()
+			defer session.Close()
+			for _, sql := range []string{`BEGIN IMMEDIATE`, `UPDATE p SET size = size + 1`, `COMMIT`} {
+				if _, err := session.Run(t.Context(), sql); err != nil {
+					t.Errorf("%s: %v", sql, err)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	play(t, db, `SELECT size FROM p WHERE id = 1 => [[41]]`)
+}

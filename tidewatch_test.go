@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -153,4 +154,23 @@ func TestItRepairsItselfWhileOpen(t *testing.T) {
 	if !isLeaf(db) {
 		t.Error("the repair made it forget that the link is metered")
 	}
+}
+
+func TestLiveQueriesShareABoundOnMemory(t *testing.T) {
+	db, _ := foundPantry(t)
+	open := func(megabytes int) (stop func(), err error) {
+		const sql = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT zeroblob(1000000) FROM n`
+		next, stop := iter.Pull2(db.Subscribe(t.Context(), tidewatch.Query{SQL: sql, Args: []any{megabytes}}))
+		t.Cleanup(stop)
+		_, err, _ = next()
+		return stop, err
+	}
+	var stopOne func()
+	for range 5 {
+		stopOne = must(open(50))
+	}
+	wantCode(t, tidewatch.ErrOverloaded, second(open(50)))
+	must(open(0))
+	stopOne()
+	must(open(50))
 }

@@ -22,6 +22,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/console"
+	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -49,6 +50,7 @@ type server struct {
 	db               *tidewatch.DB
 	mux              *http.ServeMux
 	hrana            *hrana.Server
+	answers          *budget.Budget // for those that are being sent
 	logins           logins
 	shared           sync.Map // each open *sharedStream, by its random id
 	readOnlyToken    string
@@ -68,7 +70,8 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &server{Config: c, db: db, mux: http.NewServeMux(), hrana: hrana.NewServer(db), readOnlyToken: ReadOnlyToken(c.Token)}
+	answers := new(budget.Budget)
+	s := &server{Config: c, db: db, mux: http.NewServeMux(), hrana: hrana.NewServer(db, answers), answers: answers, readOnlyToken: ReadOnlyToken(c.Token)}
 	s.readOnlyRunToken = ReadOnlyToken(c.Run.Token)
 	for _, r := range s.readRoutes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(r.strict)))
@@ -110,7 +113,7 @@ func (s *server) openRoutes() []route {
 // readRoutes take either token.
 func (s *server) readRoutes() []route {
 	return []route{
-		{"POST /v1/query", call(s.query)},
+		{"POST /v1/query", s.query},
 		{"POST /v1/subscribe", s.subscribe},
 		{"GET /v1/changes", bodiless(s.changes)},
 		{"POST /v1/streams", s.openShared},

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/budget"
 )
 
 // params is a statement's arguments: a list, or an object for named ones.
@@ -106,10 +107,21 @@ func (s *server) resolveQuery(in queryRequest) (q tidewatch.Query, err error) {
 	return q, err
 }
 
-func (s *server) query(r *http.Request, in queryRequest) (any, error) {
+// query charges for its answer until that is sent, since a client may read it slowly, or never.
+func (s *server) query(w http.ResponseWriter, r *http.Request) error {
+	var in queryRequest
+	if err := decode(w, r, &in); err != nil {
+		return err
+	}
 	q, err := s.resolveQuery(in)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return s.db.Read(r.Context(), q)
+	rows, err := s.db.Read(r.Context(), q)
+	share := s.answers.Share()
+	defer share.Release()
+	if !share.Hold(budget.SizeOf(rows.Columns, rows.Rows)) {
+		return errorf(tidewatch.ErrOverloaded, "too many large answers are still being sent; try again, or ask for fewer rows")
+	}
+	return answer(w, rows, err)
 }

@@ -44,6 +44,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/node/invite"
@@ -127,22 +128,23 @@ type Node struct {
 	// warnedOfOlderPeer is when the log last said that a peer runs an older build. Anyone can cause that warning.
 	warnedOfOlderPeer time.Time
 
-	inbox      *inbox
-	projector  *projector
-	speculator *speculator
-	forecaster forecaster
-	shown      shown
-	readiness  readiness
-	writes     writeQueue
-	writeLock  writeLock
-	requests   requestLocks
-	members    members
-	following  atomic.Pointer[following]
-	sizes      partitionSizes
-	invites    *invite.Book
-	alertCache alertCache
-	streams    atomic.Int64
-	verifying  sync.Mutex
+	inbox       *inbox
+	projector   *projector
+	speculator  *speculator
+	forecaster  forecaster
+	shown       shown
+	readiness   readiness
+	writes      writeQueue
+	writeLock   writeLock
+	liveAnswers budget.Budget // for what live queries keep
+	requests    requestLocks
+	members     members
+	following   atomic.Pointer[following]
+	sizes       partitionSizes
+	invites     *invite.Book
+	alertCache  alertCache
+	streams     atomic.Int64
+	verifying   sync.Mutex
 
 	// networkMu orders changes to the network, and guards config. It comes before both.
 	networkMu sync.Mutex

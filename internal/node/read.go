@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -138,18 +140,39 @@ type Update struct {
 	Difference
 }
 
-// A Subscription is a live query. It holds nothing between calls.
+// A Subscription is a live query. Between calls it holds only its last answer.
 type Subscription struct {
 	node     *Node
 	query    Query
 	last     Rows
+	share    budget.Share                 // for the query and that answer
 	outdated func(*replica.Snapshot) bool // nil before the first answer
 	rested   time.Time                    // it does not run again before this
 	lastTook time.Duration                // the length of its last run
 }
 
-// Subscribe makes a live query.
-func (n *Node) Subscribe(q Query) *Subscription { return &Subscription{node: n, query: q} }
+// Subscribe makes a live query. The caller must Close it.
+func (n *Node) Subscribe(q Query) *Subscription {
+	return &Subscription{node: n, query: q, share: n.liveAnswers.Share()}
+}
+
+// Close lets go of the last answer.
+func (s *Subscription) Close() {
+	s.last = Rows{}
+	s.share.Release()
+}
+
+var errLiveAnswers = fmt.Errorf("%w: live queries may keep %d MB of answers together; close some, or ask for fewer rows", ErrOverloaded, limit.HeldBytes>>20)
+
+// holdLast charges the subscription for what it keeps.
+func (s *Subscription) holdLast() error {
+	arguments := [][]op.Value{s.query.Params, slices.Collect(maps.Values(s.query.Named))}
+	if !s.share.Hold(len(s.query.SQL) + budget.SizeOf(nil, arguments) + budget.SizeOf(s.last.Columns, s.last.Rows)) {
+		s.Close()
+		return errLiveAnswers
+	}
+	return nil
+}
 
 // Next returns the first answer, or waits for one that differs from the last.
 func (s *Subscription) Next(ctx context.Context) (Update, error) {
@@ -168,6 +191,9 @@ func (s *Subscription) Next(ctx context.Context) (Update, error) {
 			}
 			last, began := s.last, time.Now()
 			if s.last, s.outdated, err = n.run(ctx, &s.query); err != nil {
+				return Update{}, err
+			}
+			if err := s.holdLast(); err != nil {
 				return Update{}, err
 			}
 			s.noteRun(began, time.Now())

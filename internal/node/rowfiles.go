@@ -3,14 +3,12 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/csv"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -62,7 +60,7 @@ func (n *Node) ImportCSV(ctx context.Context, file []byte, table string, dryRun 
 		if rows, err = csvRows(file, s.View().Catalog, table); err != nil {
 			return nil, err
 		}
-		return tryRows(ctx, s, rows, &report, func(row csvRow) { progress(report.Rows, float64(row.bytesRead)/float64(len(file))/passes) })
+		return n.tryRows(ctx, s, rows, &report, func(row csvRow) { progress(report.Rows, float64(row.bytesRead)/float64(len(file))/passes) })
 	})
 	if err != nil || dryRun || report.Failed > 0 {
 		return report, err
@@ -87,8 +85,11 @@ func (n *Node) ImportCSV(ctx context.Context, file []byte, table string, dryRun 
 }
 
 // tryRows notes the rows' problems in the report, and returns how many rows go in each operation.
-func tryRows(ctx context.Context, s *replica.Snapshot, rows iter.Seq[csvRow], report *CSVReport, tried func(csvRow)) (batches []int, err error) {
-	trial, err := s.NewTrial(ctx)
+func (n *Node) tryRows(ctx context.Context, s *replica.Snapshot, rows iter.Seq[csvRow], report *CSVReport, tried func(csvRow)) (batches []int, err error) {
+	trial, err := s.NewTrial(ctx, func(rows op.Rows) error {
+		_, err := locked(n, func() (struct{}, error) { return struct{}{}, n.replica.TryRows(time.Now(), rows) })
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +128,10 @@ func csvRows(file []byte, catalog *schema.Catalog, tableName string) (iter.Seq[c
 		return nil, fmt.Errorf("%w: there is no table %q", replica.ErrNotFound, tableName)
 	}
 	file = bytes.TrimPrefix(file, []byte("\ufeff")) // spreadsheets begin with this mark
-	header, err := csv.NewReader(bytes.NewReader(file)).Read()
+	afterHeader := csvReader{rest: file}
+	for afterHeader.skipLineEnd() {
+	}
+	header, err := afterHeader.record()
 	if err != nil {
 		return nil, fmt.Errorf("%w: the first line must name the columns: %w", replica.ErrBadRequest, err)
 	}
@@ -143,18 +147,20 @@ func csvRows(file []byte, catalog *schema.Catalog, tableName string) (iter.Seq[c
 		columns = append(columns, table.Columns[number])
 	}
 	return func(yield func(csvRow) bool) {
-		records := csv.NewReader(bytes.NewReader(file))
-		records.Read()
-		for {
-			record, err := records.Read()
-			if err == io.EOF {
-				return
+		for records := afterHeader; !records.atEnd(); {
+			// An empty line is a row only if there is one column, whose field is then empty.
+			if len(columns) > 1 && records.skipLineEnd() {
+				continue
 			}
-			row := csvRow{bytesRead: records.InputOffset()}
-			if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-				row.line, row.err = malformed.StartLine, malformed.Err
-			} else {
-				row.line, _ = records.FieldPos(0)
+			row := csvRow{line: records.lines + 1}
+			record, err := records.record()
+			row.bytesRead = int64(len(file) - len(records.rest))
+			switch {
+			case err != nil:
+				row.err = err
+			case len(record) != len(columns):
+				row.err = fmt.Errorf("wrong number of fields: it has %d, and the first line has %d", len(record), len(columns))
+			default:
 				row.insert, row.err = insertOf(table, columns, record)
 			}
 			if !yield(row) {

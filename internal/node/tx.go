@@ -77,24 +77,30 @@ func (n *Node) Begin(ctx context.Context) (*Tx, error) { return n.BeginMode(ctx,
 func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (*Tx, error) {
 		t := &Tx{node: n, ctx: life, mode: mode, covered: n.coverage(), epoch: n.writeLock.epoch()}
-		var err error
-		if t.draft, err = n.newDraft(); err != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if err := t.open(ctx); err != nil {
 			return nil, err
 		}
 		t.covered = t.covered.of(t.draft.Following())
 		n.busy.Add(1) // until end
-		t.mu.Lock()
-		defer t.mu.Unlock()
 		caller, node := context.AfterFunc(life, t.Rollback), context.AfterFunc(n.life, t.Rollback)
 		t.unwatch = func() { caller(); node() }
-		if mode == Immediate {
-			if err := t.lock(ctx); err != nil {
-				t.end(errTxDone)
-				return nil, err
-			}
-		}
 		return t, nil
 	})
+}
+
+// open takes the transaction's first draft. One that waits for the write lock holds none meanwhile.
+func (t *Tx) open(ctx context.Context) (err error) {
+	switch t.mode {
+	case Immediate:
+		return t.lock(ctx)
+	case ReadOnly:
+		t.draft, err = t.node.newDraft(sandbox.Reader)
+	default:
+		t.draft, err = t.node.newDraft(sandbox.Client)
+	}
+	return err
 }
 
 // within runs one of the transaction's calls.
@@ -158,7 +164,7 @@ func (t *Tx) lock(ctx context.Context) error {
 }
 
 func (t *Tx) moveToLatest(ctx context.Context) error {
-	draft, err := t.node.newDraft()
+	draft, err := t.node.newDraft(sandbox.Writer)
 	if err != nil {
 		return err
 	}
@@ -171,7 +177,9 @@ func (t *Tx) moveToLatest(ctx context.Context) error {
 			return errTxOutdated
 		}
 	}
-	t.draft.Close()
+	if t.draft != nil {
+		t.draft.Close()
+	}
 	t.draft = draft
 	return nil
 }

@@ -247,7 +247,7 @@ func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 
 // runAndSave runs w's SQL on the latest snapshot, and saves it. The caller holds the write lock.
 func (n *Node) runAndSave(w *write) (replica.Result, error) {
-	draft, err := n.newDraft()
+	draft, err := n.newDraft(sandbox.Writer)
 	if err != nil {
 		return replica.Result{}, err
 	}
@@ -262,10 +262,10 @@ func (n *Node) runAndSave(w *write) (replica.Result, error) {
 	})
 }
 
-func (n *Node) newDraft() (*replica.Draft, error) {
+func (n *Node) newDraft(user sandbox.User) (*replica.Draft, error) {
 	latest := n.shown.current()
 	defer latest.Release()
-	return latest.NewDraft()
+	return latest.NewDraftFor(user)
 }
 
 func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID string) (replica.Result, error) {

@@ -20,20 +20,24 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A Server holds the streams that are between requests.
 type Server struct {
-	db *tidewatch.DB
+	db     *tidewatch.DB
+	memory *budget.Budget // for results until they are sent, and for stored texts
 
 	mu     sync.Mutex
 	parked map[string]*stream // by baton
 }
 
 // NewServer returns a server for a replica. It checks no token.
-func NewServer(db *tidewatch.DB) *Server { return &Server{db: db, parked: map[string]*stream{}} }
+func NewServer(db *tidewatch.DB, memory *budget.Budget) *Server {
+	return &Server{db: db, memory: memory, parked: map[string]*stream{}}
+}
 
 // A failure is how the protocol reports an error, of one request or of a whole call.
 type failure struct {
@@ -62,7 +66,7 @@ func (s *Server) resume(ctx context.Context, baton *string, readOnly bool) (*str
 		ctx, cancel := context.WithTimeout(ctx, limit.AfterWait)
 		defer cancel()
 		s.db.Ready(ctx)
-		return newStream(s.db, readOnly), nil
+		return newStream(s.db, s.memory, readOnly), nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -143,6 +147,7 @@ func (s *Server) Pipeline(w http.ResponseWriter, r *http.Request, readOnly bool)
 		reply(w, http.StatusBadRequest, failureOf(err))
 		return
 	}
+	defer st.beginCall(s.memory).end()
 	results := make([]pipelineResult, len(in.Requests))
 	for i, request := range in.Requests {
 		if response, err := st.handle(r.Context(), request); err != nil {
@@ -172,6 +177,7 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 		reply(w, http.StatusBadRequest, failureOf(err))
 		return
 	}
+	defer st.beginCall(s.memory).end()
 	result, err := st.runBatch(r.Context(), in.Batch)
 	st.endCall(r.Context())
 	reply(w, http.StatusOK, continuation{Baton: s.park(st)})

@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/api/hrana"
+	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
 
@@ -64,7 +65,7 @@ func transfer(query string) []string {
 
 func TestABrokenConnectionCommitsNoPartOfATransaction(t *testing.T) {
 	a := apitest.Found(t)
-	server := hrana.NewServer(a.DB)
+	server := hrana.NewServer(a.DB, new(budget.Budget))
 	const endless = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n`
 	var requests, steps []string
 	for _, sql := range transfer(endless) {

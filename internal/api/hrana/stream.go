@@ -3,16 +3,14 @@ package hrana
 import (
 	"context"
 	"database/sql"
-	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A stream is a session, and the SQL texts that its client has stored. It belongs
@@ -24,17 +22,17 @@ type stream struct {
 
 	stored      map[int32]string
 	storedBytes int
+	storedShare budget.Share
 
-	// setback is why a statement of the present call failed through no fault of its own, or nil.
-	setback error
+	call *call // the present one, or nil
 
 	// The Server sets these while the stream is between requests.
 	parkedAt time.Time
 	expiry   *time.Timer
 }
 
-func newStream(db *tidewatch.DB, readOnly bool) *stream {
-	st := &stream{session: db.Session(), readOnly: readOnly, stored: map[int32]string{}}
+func newStream(db *tidewatch.DB, memory *budget.Budget, readOnly bool) *stream {
+	st := &stream{session: db.Session(), readOnly: readOnly, stored: map[int32]string{}, storedShare: memory.Share()}
 	if readOnly {
 		st.session.ForbidWrites()
 	}
@@ -43,7 +41,8 @@ func newStream(db *tidewatch.DB, readOnly bool) *stream {
 
 func (st *stream) close() {
 	st.session.Close()
-	st.closed = true
+	st.storedShare.Release()
+	st.closed, st.stored = true, nil
 }
 
 // A text is SQL, or the number under which it was stored.
@@ -101,17 +100,19 @@ func (st *stream) store(t text) error {
 	if _, taken := st.stored[*t.SQLID]; taken {
 		return violation("the SQL text %d is stored already", *t.SQLID)
 	}
-	if len(st.stored) >= limit.HranaTexts || st.storedBytes+len(*t.SQL) > limit.RequestBytes {
+	bytes := st.storedBytes + len(*t.SQL)
+	if len(st.stored) >= limit.HranaTexts || bytes > limit.RequestBytes || !st.storedShare.Hold(bytes) {
 		return &failure{"this stream has stored too many SQL texts; close some", "SQL_STORE_TOO_MANY"}
 	}
 	st.stored[*t.SQLID] = *t.SQL
-	st.storedBytes += len(*t.SQL)
+	st.storedBytes = bytes
 	return nil
 }
 
 func (st *stream) forget(id *int32) {
 	if id != nil {
 		st.storedBytes -= len(st.stored[*id])
+		st.storedShare.Hold(st.storedBytes)
 		delete(st.stored, *id)
 	}
 }
@@ -179,7 +180,8 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 		args = append(args, sql.Named(strings.TrimLeft(arg.Name, ":@$"), arg.Value.Value))
 	}
 	began := time.Now()
-	done, err := st.run(ctx, text, args...)
+	wantsRows := s.WantRows == nil || *s.WantRows
+	done, err := st.run(ctx, text, wantsRows, args...)
 	if err != nil {
 		return nil, err
 	}
@@ -191,39 +193,12 @@ func (st *stream) execute(ctx context.Context, s statement) (*statementResult, e
 	if id, err := st.session.LastInsertID(); err == nil && done.RowsAffected > 0 {
 		result.LastInsertID = new(strconv.FormatInt(id, 10))
 	}
-	if s.WantRows == nil || *s.WantRows {
+	if wantsRows {
 		for _, row := range done.Rows {
 			result.Rows = append(result.Rows, valuesOf(row))
 		}
 	}
 	return result, nil
-}
-
-// run runs a statement, unless an earlier one of the same call has had a setback. The
-// client sent them together and could not foresee that. If a BEGIN or a write was lost so,
-// going on would save a part of its transaction.
-func (st *stream) run(ctx context.Context, text string, args ...any) (tidewatch.StatementResult, error) {
-	if st.setback != nil && sandbox.KindOf(text) != sandbox.Rollback {
-		return tidewatch.StatementResult{}, fmt.Errorf("the statement did not run, since an earlier one could not: %w", st.setback)
-	}
-	result, err := st.session.Run(ctx, text, args...)
-	if slices.ContainsFunc(setbacks, func(code error) bool { return errors.Is(err, code) }) {
-		st.setback = err
-	}
-	return result, err
-}
-
-// setbacks are the failures that come from the replica's state, and not from a statement.
-var setbacks = []error{
-	tidewatch.ErrTimeout, tidewatch.ErrOverloaded, tidewatch.ErrCatchingUp, tidewatch.ErrClosed, tidewatch.ErrDiskFull, tidewatch.ErrInternal,
-}
-
-// endCall readies the stream for its next call, or closes it if nobody will get its baton.
-func (st *stream) endCall(ctx context.Context) {
-	st.setback = nil
-	if ctx.Err() != nil {
-		st.close()
-	}
 }
 
 // runScript runs statements until one fails.
@@ -233,7 +208,7 @@ func (st *stream) runScript(ctx context.Context, t text) error {
 		return err
 	}
 	for _, statement := range tidewatch.SplitSQL(script) {
-		if _, err := st.run(ctx, statement); err != nil {
+		if _, err := st.run(ctx, statement, false); err != nil {
 			return err
 		}
 	}
@@ -256,7 +231,13 @@ func (st *stream) describe(ctx context.Context, t text) (description, error) {
 	if err != nil {
 		return description{}, err
 	}
+	if err := st.call.refusal(); err != nil {
+		return description{}, err
+	}
 	d, err := st.session.Describe(ctx, text)
+	if tooMuch := st.call.charge(budget.SizeOf(slices.Concat(d.Params, d.Columns), nil), err); tooMuch != nil {
+		return description{}, tooMuch
+	}
 	params := make([]parameter, len(d.Params))
 	for i := range params {
 		if d.Params[i] != "" {

@@ -145,6 +145,24 @@ func (c *Catalog) FillFullTexts() (fills []Definition) {
 	return fills
 }
 
+// FullTextSweepers creates temporary triggers for a connection on which the rows that REPLACE
+// deletes fire no trigger. They take those rows out of a stored full-text index. Next is
+// an expression that gives the rowid of another deleted row each time, and then NULL.
+func (c *Catalog) FullTextSweepers(f *FullText, next string) (script string) {
+	if !c.canKeep(f) {
+		return ""
+	}
+	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
+	gone := fmt.Sprintf("WITH RECURSIVE _tw_gone(_tw_id) AS (SELECT %s UNION ALL SELECT %[1]s FROM _tw_gone WHERE _tw_id IS NOT NULL) "+
+		"SELECT _tw_id FROM _tw_gone WHERE _tw_id IS NOT NULL AND NOT EXISTS (SELECT 1 FROM %s WHERE %s = _tw_id)",
+		next, s.name(s.table.Name), s.name(s.table.rowIDName()))
+	for _, event := range []string{"INSERT", "UPDATE"} {
+		script += fmt.Sprintf("CREATE TEMP TRIGGER _tw_sweep_%s_%x AFTER %[1]s ON main.%[3]s BEGIN DELETE FROM %s WHERE rowid IN (%s); END;\n",
+			event, f.ID, s.name(s.table.Name), s.name(f.Name), gone)
+	}
+	return script
+}
+
 // FullTextTriggers creates the temporary triggers that keep a stored full-text index up to
 // date. Each copies the row as it is at that moment, which is right in any order.
 func (c *Catalog) FullTextTriggers(f *FullText) (script string) {

@@ -2,6 +2,10 @@ package replica
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -13,16 +17,27 @@ import (
 type Trial struct {
 	draft *Draft
 	held  []schema.Held // this device's live grants
+
+	sign   func(op.Rows) error
+	signed map[string]bool // the combinations of tables and groups that have passed sign
 }
 
-// NewTrial begins a trial. The caller must Close it.
-func (s *Snapshot) NewTrial(ctx context.Context) (*Trial, error) {
+// TryRows returns the error that signing some row changes would, and stages nothing. Nothing may be staged.
+func (r *Replica) TryRows(now time.Time, rows op.Rows) error {
+	defer r.Ledger.Abort()
+	_, err := r.Ledger.Write(r.Signer, millis(now), rows)
+	return err
+}
+
+// NewTrial begins a trial. The caller must Close it. Sign calls TryRows, which is slow, and
+// so is asked only once about each combination of tables and groups that passes.
+func (s *Snapshot) NewTrial(ctx context.Context, sign func(op.Rows) error) (*Trial, error) {
 	const sql = `SELECT DISTINCT role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live'`
 	grants, _, err := s.Query(ctx, sandbox.Statement{SQL: sql, Params: []op.Value{op.Text(s.box.key.String())}})
 	if err != nil {
 		return nil, err
 	}
-	t := new(Trial)
+	t := &Trial{sign: sign, signed: map[string]bool{}}
 	if s.box.soleFounder.Load() {
 		t.held = append(t.held, schema.Held{Role: schema.Founder, Scope: schema.EveryScope})
 	}
@@ -59,8 +74,32 @@ func (t *Trial) Try(ctx context.Context, st sandbox.Statement) (f Footprint, err
 			}
 			f.add(step.Catalog, change)
 		}
+		if err := t.checkPlaces(step); err != nil {
+			return f, err
+		}
 	}
 	return f, d.scratch.Keep()
+}
+
+// checkPlaces has the ledger judge where a step writes. The policies do not know whether a
+// group exists or is followed, or whether this device's grants can be used there.
+func (t *Trial) checkPlaces(step sandbox.Step) error {
+	var rows op.Rows
+	var places []string
+	for _, edit := range step.Edits {
+		partition, isNamed := step.Catalog.TableByNumber(edit.Table).PartitionOf(edit.Key)
+		rows, places = append(rows, edit.Change), append(places, fmt.Sprintf("%d %t %q", edit.Table, isNamed, partition))
+	}
+	slices.Sort(places)
+	where := strings.Join(slices.Compact(places), " ")
+	if t.signed[where] {
+		return nil
+	}
+	err := t.sign(rows)
+	if err == nil {
+		t.signed[where] = true
+	}
+	return err
 }
 
 func (f *Footprint) add(c *schema.Catalog, change *op.Change) {

@@ -116,7 +116,7 @@ type Group struct {
 
 // NewGroup begins a group. Nothing may be staged, and latest must show the whole log.
 func (r *Replica) NewGroup(latest *Snapshot) (*Group, error) {
-	d, err := latest.NewDraft()
+	d, err := latest.NewDraftFor(sandbox.Writer)
 	if err != nil {
 		return nil, err
 	}
@@ -236,8 +236,11 @@ type Draft struct {
 }
 
 // NewDraft begins a transaction. The caller must Close it.
-func (s *Snapshot) NewDraft() (*Draft, error) {
-	scratch, err := s.box.Scratch((&sqlDevice{snapshot: s}).version())
+func (s *Snapshot) NewDraft() (*Draft, error) { return s.NewDraftFor(sandbox.Client) }
+
+// NewDraftFor is NewDraft for any user.
+func (s *Snapshot) NewDraftFor(user sandbox.User) (*Draft, error) {
+	scratch, err := s.box.ScratchFor(user, (&sqlDevice{snapshot: s}).version())
 	if err != nil {
 		return nil, err
 	}

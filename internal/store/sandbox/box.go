@@ -18,6 +18,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -94,15 +95,18 @@ func (r Reads) Stale(v Version) bool {
 type Box struct {
 	// Writes have connections of their own, so slow queries cannot hold them up.
 	queries, scratches pool
-	outline            chan *outline // holds the last that was used, if any
+	turns              chan struct{}            // holds a token for each query that is running
+	forks              [Writer + 1]atomic.Int32 // how many scratches each kind of user has open
+	outline            chan *outline            // holds the last that was used, if any
 }
 
 // New makes a Box. It opens connections as they are needed.
 func New(store *pages.Store) *Box {
 	return &Box{
 		outline:   make(chan *outline, 1),
-		queries:   pool{store: store, turns: make(chan struct{}, limit.Queries)},
-		scratches: pool{store: store, turns: make(chan struct{}, limit.Scratches), writes: true},
+		queries:   pool{store: store},
+		turns:     make(chan struct{}, limit.Queries),
+		scratches: pool{store: store, writes: true},
 	}
 }
 
@@ -120,8 +124,8 @@ func (b *Box) Close() {
 // Query runs a SELECT or a PRAGMA on a version that the caller holds.
 func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
 	select {
-	case b.queries.turns <- struct{}{}:
-		defer func() { <-b.queries.turns }()
+	case b.turns <- struct{}{}:
+		defer func() { <-b.turns }()
 	case <-ctx.Done():
 		return Result{}, Reads{}, fmt.Errorf("waiting for other queries: %w", ctx.Err())
 	}
@@ -143,11 +147,10 @@ func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads
 	return result, Reads{set: c.db.ReadSet(), catalog: v.Catalog.Hash()}, nil
 }
 
-// A pool bounds and reuses connections.
+// A pool reuses connections.
 type pool struct {
 	store  *pages.Store
 	writes bool
-	turns  chan struct{} // holds a token for each user
 
 	mu     sync.Mutex
 	idle   []*conn // the last is the warmest

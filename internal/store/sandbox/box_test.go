@@ -257,7 +257,7 @@ func TestSlowQueriesAreInterruptedAndHoldUpNoWrite(t *testing.T) {
 			}
 		})
 	}
-	for len(f.queries.turns) < limit.Queries {
+	for len(f.turns) < limit.Queries {
 		time.Sleep(time.Millisecond)
 	}
 	f.commit(`DELETE FROM notes`)

@@ -41,6 +41,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		}
 	}
 	if d.Op == sqlite3.AUTH_DELETE {
+		s.noteDeleted(t, d.OldRowID)
 		return s.changes.remove(t, old, true)
 	}
 	if values, err = readRow(t, d.New, d.NewRowID); err != nil {

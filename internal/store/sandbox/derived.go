@@ -9,6 +9,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
@@ -75,7 +76,44 @@ func (c *conn) feed() error {
 		return nil
 	}
 	c.feeds = c.catalog
-	return c.guardedOwn(context.Background(), func() error { return FeedFullTexts(c.db.Conn, c.catalog) })
+	return c.guardedOwn(context.Background(), func() error {
+		return errors.Join(FeedFullTexts(c.db.Conn, c.catalog), sweepFullTexts(c.db.Conn, c.catalog))
+	})
+}
+
+// deletedFunction takes a full-text index's name. It gives the rowid of a row that the
+// running statement has deleted from its table, each one once, or else NULL.
+const deletedFunction = "tidewatch_deleted"
+
+// sweepFullTexts completes FeedFullTexts for a connection that enforces the schema. There,
+// as in SQLite, the rows that REPLACE deletes fire no trigger. Only the hook hears of them.
+func sweepFullTexts(db *sqlite3.Conn, catalog *schema.Catalog) error {
+	for _, f := range catalog.FullTexts {
+		next := deletedFunction + "(" + literal(op.Text(f.Name)) + ")"
+		if err := execUnlessRefused(db, "SELECT 1 FROM "+Quote(f.Name)+" LIMIT 0;"+catalog.FullTextSweepers(f, next)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteDeleted is told of each row that a client's statement deletes.
+func (s *Scratch) noteDeleted(t *schema.Table, rowID int64) {
+	for _, f := range s.catalog.FullTexts {
+		if f.Table == t.ID {
+			s.deleted[f.Name] = append(s.deleted[f.Name], rowID)
+		}
+	}
+}
+
+func (c *conn) nextDeleted(args []op.Value) (op.Value, error) {
+	index := args[0].Text()
+	if c.scratch == nil || len(c.scratch.deleted[index]) == 0 {
+		return op.Value{}, nil
+	}
+	rowIDs := c.scratch.deleted[index]
+	c.scratch.deleted[index] = rowIDs[1:]
+	return op.Int(rowIDs[0]), nil
 }
 
 // execOne runs the first statement of a text that holds a schema's own words, and no more.

@@ -27,6 +27,7 @@ var (
 // can then only be undone. No failure affects the transactions that were kept.
 type Scratch struct {
 	box     *Box
+	user    User
 	conn    *conn   // nil once closed
 	version Version // that it forked
 
@@ -40,25 +41,38 @@ type Scratch struct {
 	defersKeys bool                       // PRAGMA defer_foreign_keys is on
 	savepoints []savepoint                // those that are open, outermost first
 
-	running *plan          // the client's statement, while it runs
-	frames  callStack      // it, and the statements of its triggers that are running
-	moved   map[rowID]bool // the keys to which it has moved rows
-	spoiled bool           // it has made a change that could not be captured
+	running *plan              // the client's statement, while it runs
+	frames  callStack          // it, and the statements of its triggers that are running
+	moved   map[rowID]bool     // the keys to which it has moved rows
+	deleted map[string][]int64 // the rows that it has deleted, by each full-text index that may still have them
+	spoiled bool               // it has made a change that could not be captured
 }
 
-// Scratch forks a version. The caller must Close it.
-func (b *Box) Scratch(v Version) (*Scratch, error) {
-	select {
-	case b.scratches.turns <- struct{}{}:
-	default:
+// A User is whom a scratch is for. Each kind has places of its own, so that no number of
+// open transactions can keep a write out.
+type User uint8
+
+const (
+	Client User = iota // a transaction that may go on to write
+	Reader             // one that may not
+	Writer             // a save, or the holder of the write lock
+)
+
+// Scratch forks a version for a Client. The caller must Close it.
+func (b *Box) Scratch(v Version) (*Scratch, error) { return b.ScratchFor(Client, v) }
+
+// ScratchFor is Scratch for any user.
+func (b *Box) ScratchFor(user User, v Version) (*Scratch, error) {
+	if b.forks[user].Add(1) > limit.Scratches {
+		b.forks[user].Add(-1)
 		return nil, ErrBusy
 	}
 	c, err := b.scratches.get(v)
 	if err != nil {
-		<-b.scratches.turns
+		b.forks[user].Add(-1)
 		return nil, err
 	}
-	c.scratch = &Scratch{box: b, conn: c, version: v, moved: map[rowID]bool{}}
+	c.scratch = &Scratch{box: b, user: user, conn: c, version: v, moved: map[rowID]bool{}, deleted: map[string][]int64{}}
 	return c.scratch, nil
 }
 
@@ -67,7 +81,7 @@ func (s *Scratch) Close() {
 	if s.conn != nil {
 		s.conn.scratch = nil
 		s.box.scratches.put(s.conn)
-		<-s.box.scratches.turns
+		s.box.forks[s.user].Add(-1)
 		s.conn, s.open = nil, false
 	}
 }
@@ -198,6 +212,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	s.spoiled = s.spoiled || isWrite && isForeignKeyRefusal(err) && s.changes.mark() != before
 	s.running, s.frames = nil, s.frames[:0]
 	clear(s.moved)
+	clear(s.deleted)
 	if err != nil {
 		return s.failed(err)
 	}

@@ -1,0 +1,96 @@
+package hrana
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/budget"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A call is one HTTP request, whose results are kept until they are all sent.
+type call struct {
+	bytes int // of those results
+	share budget.Share
+	// setback is why one of its statements failed through no fault of its own, or nil.
+	setback error
+}
+
+// setbacks are the failures that come from the replica's state, and not from a statement.
+var setbacks = []error{
+	tidewatch.ErrTimeout, tidewatch.ErrOverloaded, tidewatch.ErrCatchingUp, tidewatch.ErrClosed, tidewatch.ErrDiskFull, tidewatch.ErrInternal,
+}
+
+var (
+	errResults = &tidewatch.Error{Code: tidewatch.ErrTooLarge, Message: fmt.Sprintf("one call's results may have %d MB; split it", limit.ResultBytes>>20)}
+	errMemory  = &tidewatch.Error{Code: tidewatch.ErrOverloaded, Message: "too many large answers are still being sent; try again"}
+)
+
+// beginCall returns the stream's new call, which must end once its answer is sent.
+func (st *stream) beginCall(memory *budget.Budget) *call {
+	st.call = &call{share: memory.Share()}
+	return st.call
+}
+
+func (c *call) end() { c.share.Release() }
+
+// endCall readies the stream for its next call, or closes it if nobody will get its baton.
+func (st *stream) endCall(ctx context.Context) {
+	st.call = nil
+	if ctx.Err() != nil {
+		st.close()
+	}
+}
+
+// refusal says why no further statement may run, or is nil. The client sent them together
+// and could not foresee a setback. If a BEGIN or a write was lost to one, going on would
+// save a part of its transaction.
+func (c *call) refusal() error {
+	if c.setback == nil {
+		return nil
+	}
+	return fmt.Errorf("the statement did not run, because of an earlier one: %w", c.setback)
+}
+
+// charge counts a statement's outcome, which is so many bytes and perhaps a failure. It
+// fails if there is no room for that.
+func (c *call) charge(bytes int, failure error) error {
+	if failure != nil {
+		bytes += len(failure.Error())
+	}
+	if slices.ContainsFunc(setbacks, func(code error) bool { return errors.Is(failure, code) }) {
+		c.setback = failure
+	}
+	c.bytes += bytes
+	switch {
+	case c.bytes > limit.ResultBytes:
+		c.setback = errResults
+	case !c.share.Hold(c.bytes):
+		c.setback = errMemory
+	default:
+		return nil
+	}
+	return c.setback
+}
+
+// run runs a statement as a part of the present call. KeepsRows says that its rows will be in the answer.
+func (st *stream) run(ctx context.Context, text string, keepsRows bool, args ...any) (tidewatch.StatementResult, error) {
+	kind := sandbox.KindOf(text)
+	if err := st.call.refusal(); err != nil && kind != sandbox.Rollback {
+		return tidewatch.StatementResult{}, err
+	}
+	result, err := st.session.Run(ctx, text, args...)
+	kept := result.Rows
+	if !keepsRows {
+		kept = nil
+	}
+	// Any other kind of statement has taken effect, and must not be called a failure.
+	if tooMuch := st.call.charge(budget.SizeOf(result.Columns, kept), err); tooMuch != nil && kind == sandbox.Read {
+		return tidewatch.StatementResult{}, tooMuch
+	}
+	return result, err
+}
