@@ -1,7 +1,9 @@
 package tidewatch
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -94,6 +96,9 @@ type Replacement struct {
 	// Life and Addrs are the ticket's, as in an [Invitation].
 	Life  time.Duration
 	Addrs []string
+
+	After     []ID   // first wait until these are visible
+	RequestID string // a retry with the same one gets the first revocation, and the same ticket
 }
 
 // Replace revokes a lost device, and issues a ticket for the same roles and name.
@@ -101,6 +106,37 @@ type Replacement struct {
 // When a device joins with it, this one also hands over the lost device's rows: it
 // writes the new key into each column that a policy compares with author().
 func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
+	var notReady error
+	if len(r.After) > 0 {
+		_, notReady = db.Read(ctx, Query{SQL: "SELECT 1", After: r.After})
+	}
+	db.replacingDevice.Lock()
+	defer db.replacingDevice.Unlock()
+	first, isRetry, err := db.Answered(ctx, r.RequestID)
+	if isRetry {
+		return db.replacedBefore(ctx, first, r)
+	}
+	if err := cmp.Or(err, notReady); err != nil {
+		return Result{}, Ticket{}, err
+	}
+	return db.replace(ctx, r)
+}
+
+// replacedBefore answers a retry. The revocation is saved, so the lack of a ticket is no failure.
+func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (Result, Ticket, error) {
+	t, found, err := db.node.Load().TicketOf(ctx, r.RequestID, r.Addrs)
+	switch {
+	case err != nil:
+		first.Warning = "the device is revoked, but its ticket could not be given again: " + err.Error()
+	case !found:
+		first.Warning = "the device is revoked, but its ticket is no longer known; invite its owner afresh"
+	default:
+		return first, ticketOf(t), nil
+	}
+	return first, Ticket{}, nil
+}
+
+func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
 	n := db.node.Load()
 	grants, leftOut, err := n.Renewals(ctx, r.Key, false)
 	if err != nil {
@@ -115,13 +151,19 @@ func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if replica.CheckName(names[r.Key]) == nil { // a liar may have written one that will not do
 		offer.Name = names[r.Key]
 	}
+	if r.RequestID != "" {
+		offer.ForRequest(r.RequestID)
+	}
 	t, err := n.Invite(ctx, offer, r.Life, r.Addrs)
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}
-	result, err := db.Revoke(ctx, r.Revocation)
+	result, err := db.Do(ctx, Action{Revoke: &r.Revocation, RequestID: r.RequestID})
 	if err != nil {
-		n.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
+		// After a failure of the disk, the revocation may yet turn up, and a retry needs the ticket.
+		if mayTurnUp := errors.Is(err, ErrInternal) || errors.Is(err, ErrDiskFull); !mayTurnUp || r.RequestID == "" {
+			n.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
+		}
 		return Result{}, Ticket{}, err
 	}
 	result.Warning = strings.Trim(result.Warning+"; "+leftOut, "; ")

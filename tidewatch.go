@@ -157,6 +157,8 @@ type DB struct {
 	node atomic.Pointer[node.Node]
 	// replacing is held while node is closed and replaced.
 	replacing sync.Mutex
+	// replacingDevice makes calls of Replace serial, so that a retry waits for the try before it.
+	replacingDevice sync.Mutex
 
 	conditions sharedConditions
 

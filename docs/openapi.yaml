@@ -770,13 +770,13 @@ components:
         addrs: {type: array, items: {type: string}}
     ReplaceRequest:
       allOf:
+        - {$ref: "#/components/schemas/ActionOptions"}
         - {$ref: "#/components/schemas/Revocation"}
         - type: object
           properties:
             qr: {type: boolean, description: Also give the ticket as a QR code.}
             seconds: {type: integer, format: int64}
             addrs: {type: array, items: {type: string}}
-            dry_run: {type: boolean}
     JoinRequest:
       type: object
       required: [ticket]

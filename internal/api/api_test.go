@@ -443,3 +443,20 @@ func TestTheResultsOfAPipelineAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestARetriedReplacementGetsTheSameTicket(t *testing.T) {
+	a := apitest.Found(t)
+	lost := apitest.NewDevice(t)
+	a.OK("POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "north"}`, lost.Key)
+	const retried = `{"key": %q, "request_id": "first"}`
+	first := a.OK("POST /v1/replacements", retried, lost.Key)
+	a.OK("POST /v1/replacements", retried, lost.Key).Want(t, "op", first.At("op"), "ticket", first.At("ticket"))
+
+	a.Stop()
+	a.Start(tidewatch.Options{})
+	again := a.OK("POST /v1/replacements", retried, "not a key").Want(t, "op", first.At("op"), "id", first.At("id"))
+	a.OK("GET /v1/invites", "").Want(t, "invites.0.status", "open", "invites.1", "missing")
+	successor := apitest.NewDevice(t).Start(tidewatch.Options{DB: a.AsPeer().DB})
+	successor.OK("POST /v1/join", `{"ticket": %q}`, again.At("ticket")).Want(t, "role", "volunteer")
+	a.Refused("404 not_found", "POST /v1/replacements", `{"key": %q, "request_id": "second"}`, lost.Key)
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -100,7 +101,7 @@ func (s *server) voidTicket(r *http.Request) (any, error) {
 type replaceRequest struct {
 	revocation
 	ticketOptions
-	DryRun bool `json:"dry_run"`
+	actionOptions
 }
 
 // A Replaced is the answer of POST /v1/replacements: the revocation, and the ticket.
@@ -111,15 +112,25 @@ type Replaced struct {
 }
 
 func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
-	revocation, err := s.resolveRevocation(in.revocation)
-	if err != nil {
-		return nil, err
+	replacement := tidewatch.Replacement{Life: in.life(), Addrs: in.Addrs, RequestID: in.RequestID}
+	revocation, refusal := s.resolveRevocation(in.revocation)
+	if refusal == nil {
+		replacement.Revocation = *revocation
+		replacement.After, refusal = s.findOps(in.After)
+	}
+	if refusal != nil { // The id alone decides about a retry.
+		if _, isRetry, err := s.db.Answered(r.Context(), in.retryID()); !isRetry {
+			return nil, cmp.Or(err, refusal)
+		}
 	}
 	if in.DryRun {
-		return s.act(r, tidewatch.Action{Revoke: revocation}, actionOptions{DryRun: true})
+		return s.act(r, tidewatch.Action{Revoke: revocation}, in.actionOptions)
 	}
-	result, t, err := s.db.Replace(r.Context(), tidewatch.Replacement{Revocation: *revocation, Life: in.life(), Addrs: in.Addrs})
-	return Replaced{result.Op, result.Warning, in.answer(t)}, err
+	result, t, err := s.db.Replace(r.Context(), replacement)
+	if t.DB == (tidewatch.ID{}) {
+		return in.actionOptions.answer(result), err
+	}
+	return Replaced{result.Op, result.Warning, in.ticketOptions.answer(t)}, err
 }
 
 type joinRequest struct {

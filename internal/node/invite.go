@@ -36,9 +36,23 @@ func (n *Node) Invite(ctx context.Context, offer invite.Offer, life time.Duratio
 			}
 			return dates, nil
 		})
-		t.Secret, err = n.invites.Issue(now, offer, granted...)
-		return t, err
+		t.Secret = offer.NewSecret(n.replica.Signer)
+		return t, n.invites.IssueWith(t.Secret, now, offer, granted...)
 	})
+}
+
+// TicketOf gives again the ticket that was issued for a request id, if it is still in the book.
+func (n *Node) TicketOf(ctx context.Context, requestID string, addrs []string) (t invite.Ticket, found bool, err error) {
+	err = n.do(ctx, func(context.Context) (err error) {
+		var offer invite.Offer
+		if offer, found, err = n.invites.OfferOf(time.Now(), requestID); !found {
+			return err
+		}
+		t, err = locked(n, func() (invite.Ticket, error) { return n.addressTicket(offer, addrs) })
+		t.Secret = offer.NewSecret(n.replica.Signer)
+		return err
+	})
+	return t, found, err
 }
 
 func checkOffer(o invite.Offer, life time.Duration) error {
@@ -70,8 +84,17 @@ func (n *Node) VoidTicket(id op.ID) error {
 }
 
 func (n *Node) draftTicket(now time.Time, offer invite.Offer, addrs []string) (invite.Ticket, error) {
-	r := n.replica
-	t := invite.Ticket{DB: r.Ledger.DB(), Inviter: n.key, Expires: offer.Expires, Addrs: addrs}
+	t, err := n.addressTicket(offer, addrs)
+	if err != nil {
+		return t, err
+	}
+	// Unlike a dry run, this also refuses a founder who cannot act alone.
+	return t, n.replica.Try(now, grantsOf(offer, op.GenerateSigner().Key()))
+}
+
+// addressTicket makes all of a ticket but its secret. It needs n.mu.
+func (n *Node) addressTicket(offer invite.Offer, addrs []string) (invite.Ticket, error) {
+	t := invite.Ticket{DB: n.replica.Ledger.DB(), Inviter: n.key, Expires: offer.Expires, Addrs: addrs}
 	if len(t.Addrs) == 0 && n.mesh != nil {
 		t.Addrs = n.mesh.Addrs()
 		t.Addrs = t.Addrs[:min(len(t.Addrs), limit.TicketAddrs)]
@@ -84,8 +107,7 @@ func (n *Node) draftTicket(now time.Time, offer invite.Offer, addrs []string) (i
 			return t, fmt.Errorf("%w: %.80q is not HOST:PORT or a multiaddr that can be dialled", replica.ErrBadRequest, addr)
 		}
 	}
-	// Unlike a dry run, this also refuses a founder who cannot act alone.
-	return t, r.Try(now, grantsOf(offer, op.GenerateSigner().Key()))
+	return t, nil
 }
 
 func grantsOf(offer invite.Offer, key op.Key) (a replica.Action) {

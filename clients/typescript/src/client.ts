@@ -163,8 +163,10 @@ export class Tidewatch {
   }
 
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement: T.Revocation & T.TicketOptions, { signal }: T.CallOptions = {}): Promise<T.Written & T.Ticket> {
-    return this.#transport.call({ method: "POST", path: "/v1/replacements", body: replacement, signal });
+  replace(replacement: T.Revocation & T.TicketOptions, { after, signal, requestId }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
+    requestId ||= newRequestId();
+    const body = { ...replacement, after, request_id: requestId };
+    return this.#transport.call({ method: "POST", path: "/v1/replacements", body, signal, requestId });
   }
 
   async schema(options?: T.CallOptions): Promise<string> {

@@ -80,6 +80,21 @@ test("a write whose answer is lost in a crash is saved once", async (t) => {
   assert.equal(await stock(a.db), 1);
 });
 
+test("a replacement whose answer is lost still gives its ticket", async (t) => {
+  const a = await Replica.found(t), lost = await a.enrol();
+  let tries = 0;
+  const db = await a.client({
+    async fetch(url, init) {
+      const response = await fetch(url, init);
+      if (String(url).endsWith("/v1/replacements") && tries++ === 0) throw new TypeError("the answer was lost");
+      return response;
+    },
+  });
+  const replaced = await db.replace({ key: (await lost.db.status()).key });
+  assert.equal(tries, 2);
+  assert.deepEqual((await db.tickets()).filter((ticket) => ticket.status === "open").map((ticket) => ticket.id), [replaced.id]);
+});
+
 test("a write that is given up says that it may be saved, and can be repeated", async (t) => {
   const a = await Replica.found(t);
   await a.db.execute(add, [1, "rope"]);

@@ -96,7 +96,7 @@ export function revoke(key) {
     cuts.hidden = !stolen.checked;
     const cut = chosenCut();
     if (!cut) return null;
-    return replace.checked && !options.dry_run ? post("/v1/replacements", { key, ...cut, qr: true }) : post("/v1/revocations", { key, ...cut, ...options });
+    return replace.checked && !options.dry_run ? post("/v1/replacements", { key, ...cut, ...options, qr: true }) : post("/v1/revocations", { key, ...cut, ...options });
   }
 
   confirm("Revoke a device", "Revoke", act, [

@@ -514,8 +514,10 @@ var Tidewatch = class {
     await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
   }
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement, { signal } = {}) {
-    return this.#transport.call({ method: "POST", path: "/v1/replacements", body: replacement, signal });
+  replace(replacement, { after, signal, requestId } = {}) {
+    requestId ||= newRequestId();
+    const body = { ...replacement, after, request_id: requestId };
+    return this.#transport.call({ method: "POST", path: "/v1/replacements", body, signal, requestId });
   }
   async schema(options) {
     return (await this.#get("/v1/schema", options)).schema;

@@ -2,6 +2,7 @@ package invite
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -54,6 +55,25 @@ type Offer struct {
 	Name    string    `json:"name,omitempty"`  // for the new device
 	// Replaces is a lost device, whose rows pass to the new one.
 	Replaces op.Key `json:"replaces,omitzero"`
+	// Request stands for the id of the request that made the ticket, if it had one. The
+	// secret then follows from Salt and the inviter's private key, so a retry can be given it again.
+	Request op.ID  `json:"request,omitzero"`
+	Salt    string `json:"salt,omitempty"`
+}
+
+// ForRequest makes the offer one whose ticket a retry of a request can find.
+func (o *Offer) ForRequest(id string) { o.Request, o.Salt = sha256.Sum256([]byte(id)), rand.Text() }
+
+// NewSecret makes the secret of the offer's ticket. It is the same each time if the offer is ForRequest.
+func (o *Offer) NewSecret(inviter *op.Signer) (s Secret) {
+	if o.Salt == "" {
+		rand.Read(s[:])
+		return s
+	}
+	seed := inviter.Seed()
+	mac := hmac.New(sha256.New, seed[:])
+	mac.Write([]byte("tidewatch ticket\x00" + o.Salt))
+	return Secret(mac.Sum(nil))
 }
 
 // nameFor picks a device's name. The inviter's choice wins, unless it could not
@@ -114,18 +134,34 @@ func (s Secret) ID() op.ID { return sha256.Sum256(s[:]) }
 // Issue notes a new ticket, and returns its secret. Granted is the dates of the grants
 // that this device has made, in milliseconds.
 func (b *Book) Issue(now time.Time, o Offer, granted ...int64) (s Secret, err error) {
+	rand.Read(s[:])
+	return s, b.IssueWith(s, now, o, granted...)
+}
+
+// IssueWith is Issue for a secret that the caller has made.
+func (b *Book) IssueWith(s Secret, now time.Time, o Offer, granted ...int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
-		return s, err
+		return err
 	}
 	b.prune(now)
 	if len(b.entries) >= limit.Tickets {
-		return s, fmt.Errorf("%w: this device has issued %d; void some, or wait until they expire", ErrTooMany, len(b.entries))
+		return fmt.Errorf("%w: this device has issued %d; void some, or wait until they expire", ErrTooMany, len(b.entries))
 	}
-	rand.Read(s[:])
 	b.entries[s.ID()] = &entry{Offer: o, FirstDate: b.unusedDates(now, o.Uses, granted)}
-	return s, b.save()
+	return b.save()
+}
+
+// OfferOf finds the offer that was last issued for a request id.
+func (b *Book) OfferOf(now time.Time, requestID string) (o Offer, found bool, err error) {
+	all, err := b.List(now)
+	request := op.ID(sha256.Sum256([]byte(requestID)))
+	i := slices.IndexFunc(all, func(l Listing) bool { return l.Request == request })
+	if i < 0 {
+		return o, false, err
+	}
+	return all[i].Offer, true, nil
 }
 
 // unusedDates returns the first of n dates in a row that nothing has. They are
