@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -72,6 +73,9 @@ func (s *Snapshot) copyTable(ctx context.Context, db *sqlite3.Conn, t *schema.Ta
 	quoted := func(column int) string { return sandbox.Quote(t.Columns[column].Name) }
 	marks := func(n int) string { return "?" + strings.Repeat(", ?", n-1) }
 	key := strings.Join(mapped(t.Key, quoted), ", ")
+	if rowID := t.Columns[t.Key[0]]; rowID.Implicit && !slices.Contains(stored, rowID.Name) {
+		stored = append(stored, rowID.Name)
+	}
 	columns := strings.Join(mapped(stored, sandbox.Quote), ", ")
 	insert, _, err := db.Prepare(fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", sandbox.Quote(t.Name), columns, marks(len(stored))))
 	if err != nil {
