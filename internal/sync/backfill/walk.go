@@ -72,7 +72,7 @@ type Walk struct {
 
 	// path leads from the wanted operation to the ancestor that is being looked at. It is empty at the end.
 	path []step
-	// listed is at least the number of ids in the steps' lists of parents.
+	// listed is at least the number of ids that the steps' lists of parents have room for.
 	listed int
 	// ready has the ancestors whose parents are all held or before them in it, and isReady their ids.
 	ready   []Ancestor
@@ -209,7 +209,7 @@ func (w *Walk) descend(most int) error {
 func (w *Walk) top() *step { return &w.path[len(w.path)-1] }
 
 func (w *Walk) pop() {
-	w.listed -= len(w.top().left)
+	w.listed -= cap(w.top().left)
 	*w.top() = step{}
 	w.path = w.path[:len(w.path)-1]
 }
@@ -293,7 +293,6 @@ func (w *Walk) pushParent() bool {
 			return true
 		}
 		top.left = top.left[:len(top.left)-1]
-		w.listed--
 	}
 	return false
 }

@@ -36,3 +36,22 @@ func TestAPacedKeyHoldsUpNobodyElse(t *testing.T) {
 	reader.Paced = nil
 	net.Spread(time.Minute, flood[len(flood)-1], reader, honest)
 }
+
+// The thief is the first to bring an honest write, with ancestors of its own that the honest list leaves out.
+func TestWhatAnotherLinkHasBuiltOnIsNotPaced(t *testing.T) {
+	net := syncnet.New(t, syncnet.Lossless)
+	reader, thief, honest := net.Add(), net.Add(), net.Add()
+	stolen := chainOf(thief.Author, 2*limit.BulkAncestors)
+	write := syncnet.NewAuthor("unaware").Next(last(stolen))
+	thief.Import(append(stolen, write)...)
+	reader.Cancel(thief.Author.Key(), true)
+	honest.Cancel(thief.Author.Key(), true)
+	reader.Paced = map[op.Key]bool{thief.Author.Key(): true}
+	net.Link(thief, reader, honest)
+	net.Run(2 * time.Second)
+	if reader.Has(stolen[0]) || !honest.Has(write) {
+		t.Fatal("the thief was not paced at the reader alone")
+	}
+	net.Link(reader, honest)
+	net.Spread(time.Second, write, reader)
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/fetch"
@@ -49,6 +50,8 @@ type reading struct {
 	quiet     *wire.Quiet // the peer's, until it is compared or the list moves on
 	quietAt   time.Time
 	unequal   [2]uint64     // the last two sums that differed, for which the list is not opened twice
+	strictFor op.ID         // the operation for which the list was last opened strictly,
+	strictAt  time.Time     // and when
 	reopenLag time.Duration // a random part of the wait before a stranded list is opened again
 }
 
@@ -172,7 +175,7 @@ func (l *link) onStart(m *wire.Start) error {
 	l.judgedIn, l.revisedAt, l.maySign = l.engine.history.Generation(), time.Time{}, true
 	l.started, l.refusal, l.ours = true, m.Notice, m.Yours
 	l.credentialsDue = true
-	l.source.WrongStart, l.source.Unjudged = false, false
+	l.source.WrongStart, l.source.Unjudged = false, op.ID{}
 	l.reopenLag = time.Duration(l.engine.random.Int64N(int64(limit.PassedPatience)))
 	return nil
 }
@@ -227,7 +230,9 @@ func (l *link) reviewList(now time.Time) {
 		switch {
 		case due.After(now):
 			l.engine.wakeBy(due)
-		case l.source.Unjudged:
+		case l.opener.Busy():
+		case l.needsStrictOpening(now):
+			l.strictFor, l.strictAt = l.source.Unjudged, now
 			l.opener.OpenStrictly()
 		default:
 			l.opener.Open()
@@ -236,6 +241,14 @@ func (l *link) reviewList(now time.Time) {
 	if l.quiet != nil && l.shared != nil && l.list.Drained() {
 		l.compareHeads(now)
 	}
+}
+
+// needsStrictOpening reports whether the list may have left out the grant of an operation that it
+// has. Such an opening names every chain, so it is seldom repeated for one that stays unwanted.
+func (l *link) needsStrictOpening(now time.Time) bool {
+	const again = time.Minute
+	unjudged := l.source.Unjudged
+	return unjudged != op.ID{} && (unjudged != l.strictFor || now.Sub(l.strictAt) > again)
 }
 
 // compareHeads opens the list again if two quiet replicas differ. It first leaves time for the

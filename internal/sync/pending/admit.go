@@ -110,7 +110,9 @@ func (p *Pool) pass(now time.Time, a *arrival) {
 		return
 	}
 	p.Unwanted++
-	a.source.Unjudged = a.source.Unjudged || p.lacksGrant(a)
+	if p.lacksGrant(a) {
+		a.source.Unjudged = a.form.ID
+	}
 	a.source.Waste += wasteOf(a.bytes)
 	a.walk = nil
 	if a.source.Trusted {

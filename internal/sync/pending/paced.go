@@ -43,12 +43,14 @@ func (p *Pool) retryPaced(now time.Time) {
 	}
 }
 
-// listers is an arrival as history.Peers: the peers that have listed its operation.
+// listers is an arrival as history.Peers: the peers that have listed its operation, or the
+// descendant that it is taken for.
 type listers arrival
 
 func (a *listers) Any(test func(op.Key) bool) bool {
 	for _, s := range a.source.pool.sources {
 		lists := s == a.source || a.Op != nil && a.Op.Listed.Has(s.list.Link())
+		lists = lists || a.sake != nil && a.sake.Listed.Has(s.list.Link())
 		if lists && test(s.Key) {
 			return true
 		}

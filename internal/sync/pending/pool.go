@@ -116,6 +116,8 @@ type arrival struct {
 	// may yet be withdrawn, and its name then come to stand for another branch.
 	assumed []assumption
 
+	// sake is the wanted operation for which it is taken, if it is an ancestor.
+	sake *missing.Op
 	// walk is set while its ancestors are being admitted, whether it is assembled or parked for them.
 	walk *carrying
 

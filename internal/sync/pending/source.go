@@ -32,7 +32,7 @@ type Source struct {
 	Fault      error  // the link has lied
 	Waste      int    // operations checked in vain, which the owner resets
 	WrongStart bool   // the list's start was a wrong guess; the owner resets it
-	Unjudged   bool   // the list has had an operation without its grant, and so may have left that out; the owner resets it
+	Unjudged   op.ID  // the last operation on the list whose grant was lacking, and may have been left out; the owner resets it
 	Fetched    uint64 // operations that were admitted from the link
 
 	pool    *Pool
