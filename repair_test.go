@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 )
@@ -291,4 +292,29 @@ func TestAReplicaStartsAfterDamageToItsGenesis(t *testing.T) {
 	}
 	defer db.Close()
 	awaitOp(t, db, last)
+}
+
+// What lay beyond the damage comes back from a file, long after it was first received.
+func TestARepairKeepsTheTimesThatARevocationGoesBy(t *testing.T) {
+	hq, dir := foundNotes(t)
+	phone, _ := enrolClerk(t, hq)
+	for i, body := range []string{"honest", decaying, "honest", "honest"} {
+		addNote(t, phone, i, body)
+		carry(t, phone, hq)
+	}
+	time.Sleep(20 * time.Millisecond)
+	theft := time.Now()
+	time.Sleep(20 * time.Millisecond)
+	addNote(t, phone, 100, "stolen")
+	carry(t, phone, hq)
+	must(0, hq.Close())
+	decay(dir, decaying)
+
+	hq = openOffline(t, dir)
+	carry(t, phone, hq)
+	eventually(t, "the repair is over", func() bool { return must(hq.Status()).Reason == "" })
+	effect := must(hq.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: phone.Key(), Since: theft}}))
+	if effect.Cancelled != 1 {
+		t.Errorf("one operation came after that time, and the revocation would cancel %d", effect.Cancelled)
+	}
 }

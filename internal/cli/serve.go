@@ -207,9 +207,8 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	}
 
 	addr := server.listener.Addr().String()
-	if err := client.Publish(folder, addr, config.Run); err != nil {
-		logger.Warn("cannot write the API's address; other commands will not find this process", "error", err)
-	}
+	stopPublishing := publish(logger, func() error { return client.Publish(folder, addr, config.Run) })
+	defer stopPublishing()
 	if err := announce(g, db, f, addr); err != nil {
 		return err
 	}
@@ -218,12 +217,36 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	case <-ctx.Done():
 	}
 	logger.Info("stopping")
+	stopPublishing()
 	_ = client.Unpublish(g.dir) // clients are ready for what a crash leaves
 	grace, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	server.Shutdown(grace) // lets answers to saved writes go out
 	server.Close()
 	return errors.Join(err, db.Close())
+}
+
+// publish writes the API's address. If that fails, as on a full disk, it goes on trying until stop is called.
+func publish(logger *slog.Logger, write func() error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var trying sync.WaitGroup
+	if err := write(); err != nil {
+		logger.Warn("cannot write the API's address, so other commands may not find this process; will try again", "error", err)
+		trying.Go(func() {
+			for err != nil {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(time.Second):
+					err = write()
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		trying.Wait()
+	}
 }
 
 // open waits for another command to let go of the folder, but not for another serve.

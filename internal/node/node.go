@@ -293,6 +293,13 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	out, err = f(ctx)
+	// Not every error says that damage has caused it, since SQLite passes on only a code.
+	if damage := n.replica.Damage(); damage != nil {
+		n.fail(damage)
+		if err != nil {
+			err = damage
+		}
+	}
 	if replica.IsDamage(err) {
 		n.fail(err)
 	}

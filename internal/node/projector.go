@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -39,7 +40,8 @@ type projector struct {
 	checkpointing chan struct{} // closed when the last checkpoint has ended
 	saving        int           // the dirty bytes when it began
 
-	failing     atomic.Bool // the last checkpoint failed, so only the timer tries again
+	failure     atomic.Pointer[error] // why the last checkpoint failed, if it did; only the timer tries again
+	overfull    atomic.Bool           // more than limit.UnsavedTableBytes are in memory only
 	checkpoints atomic.Uint64
 	adopted     atomic.Uint64
 	busyNanos   atomic.Int64
@@ -206,9 +208,10 @@ func (p *projector) tend() {
 	if r.Dirty() > most {
 		<-p.checkpointing
 	}
+	p.overfull.Store(r.Dirty() > limit.UnsavedTableBytes)
 	isLarge := r.Dirty() > limit.CheckpointBytes || p.muchChanged && r.Dirty() > 0
 	isFree := p.hasSlack && r.Folded()-p.checkpointed > limit.CheckpointOps/4
-	due := (isLarge || isFree) && !p.failing.Load() && !p.isCheckpointing()
+	due := (isLarge || isFree) && p.failure.Load() == nil && !p.isCheckpointing()
 	if due && p.bulk {
 		p.checkpoint()
 		if p.timer != nil && p.timer.Stop() {
@@ -221,6 +224,15 @@ func (p *projector) tend() {
 	if due && !p.bulk && p.timer.Stop() {
 		p.timer.Reset(0)
 	}
+}
+
+// refusal says why nothing more may be saved, if the tables cannot be written and have filled their
+// share of memory. The log may still have room, but all that it takes must be shown.
+func (p *projector) refusal() error {
+	if failure := p.failure.Load(); failure != nil && p.overfull.Load() {
+		return fmt.Errorf("saving the tables: %w", *failure)
+	}
+	return nil
 }
 
 // checkpointGap varies, as replicas that started together should not write together.
@@ -294,7 +306,7 @@ func (p *projector) isCheckpointing() bool {
 // and should not have to repeat a large change first.
 func (p *projector) checkpointNow() {
 	<-p.checkpointing
-	if !p.failing.Load() {
+	if p.failure.Load() == nil {
 		p.checkpoint()
 		<-p.checkpointing
 	}
@@ -312,7 +324,11 @@ func (p *projector) checkpoint() {
 	go func() {
 		defer close(done)
 		err := write()
-		p.failing.Store(err != nil)
+		if err == nil {
+			p.failure.Store(nil)
+		} else {
+			p.failure.Store(&err)
+		}
 		switch {
 		case err == nil:
 			p.checkpoints.Add(1)

@@ -105,6 +105,9 @@ func (n *Node) tryRows(ctx context.Context, s *replica.Snapshot, rows iter.Seq[c
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		if replica.IsDamage(row.err) {
+			return nil, row.err
+		}
 		report.Rows++
 		if row.err != nil {
 			report.fail(row.line, row.err)

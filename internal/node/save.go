@@ -122,6 +122,10 @@ func (n *Node) stageAndSave(stage func(now time.Time) error, size func() int) (s
 	if n.life.Err() != nil {
 		return saved, context.Cause(n.life)
 	}
+	if err := n.projector.refusal(); err != nil {
+		n.noteSave(ledger.Batch{}, 0, err)
+		return saved, err
+	}
 	n.forecaster.foresight = 0
 	err = stage(time.Now())
 	start := time.Now()

@@ -8,7 +8,7 @@
 
 **Fix.** A drop asks its linked peers, with the new messages `Confirm` and `Confirmed`, whether they follow the group and have fsynced its heads here, and the device's own leftovers. A peer that only lingers in the group says no, so no two can drop on each other's word. The last look at the heads and the node's stop happen under one lock, so nothing is saved and acknowledged between them. Old acknowledgements play no part.
 
-**Test.** `TestTwoDropsDoNotDeleteEveryCopyOfAWrite` and `TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo` in drop_test.go. They fail without the fix because the last drop succeeds. The first reproductions no longer lose the write.
+**Test.** `TestTwoDropsDoNotDeleteEveryCopyOfAWrite` and `TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo` in drop_test.go. They fail without the fix because the last drop succeeds. The first reproduction with real processes now passes. The one in Go skips itself, as it does when its first drop, which is made off the network, is refused.
 
 **Cost.** Two new messages. A drop needs the network, and a refusal takes 5 s. `tidewatch drop` without `serve` now connects to the peers. A peer that lies in its answer can still make a device drop the last copy. Others' cancelled operations with no live descendant are not asked about.
 

@@ -25,6 +25,9 @@ func Attach(ctx context.Context, dir string, o tidewatch.Options, patience time.
 		if err == nil {
 			var db *tidewatch.DB
 			if db, err = tidewatch.Open(dir, o); err == nil {
+				if folder, err := disk.Dir(dir); err == nil {
+					keepSpare(folder)
+				}
 				return local(db), nil
 			}
 		} else if c := served(ctx, dir); c != nil {

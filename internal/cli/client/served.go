@@ -27,20 +27,51 @@ const (
 	RunFile = "api-run"
 )
 
+// spareFile keeps a block of the disk between runs, so that a serve can write its RunFile on a full one.
+const spareFile = "api-spare"
+
 // Publish tells clients where the folder's API is. Whoever finds the AddrFile finds the RunFile too.
+// After a failure it may be called again.
 func Publish(folder disk.FS, addr string, run api.Run) error {
-	if err := disk.WriteFile(folder, RunFile, fmt.Appendln(nil, addr, run.Token, run.Secret)); err != nil {
+	text := fmt.Appendln(nil, addr, run.Token, run.Secret)
+	if err := disk.WriteFile(folder, RunFile, text); err != nil {
+		return errors.Join(err, publishInSpare(folder, text))
+	}
+	keepSpare(folder)
+	return disk.WriteFile(folder, AddrFile, fmt.Appendln(nil, addr))
+}
+
+// keepSpare makes the spare file, if there is none and the disk has room. The caller holds the folder's lock.
+func keepSpare(folder disk.FS) {
+	if found, err := disk.Exists(folder, spareFile); !found && err == nil {
+		_ = disk.WriteFile(folder, spareFile, []byte("\n"))
+	}
+}
+
+// publishInSpare turns the spare file, if there is one, into the RunFile.
+func publishInSpare(folder disk.FS, text []byte) error {
+	if found, err := disk.Exists(folder, spareFile); !found {
 		return err
 	}
-	return disk.WriteFile(folder, AddrFile, fmt.Appendln(nil, addr))
+	file, err := folder.Open(spareFile)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(text, 0)
+	if err := errors.Join(err, file.Truncate(int64(len(text))), file.Close()); err != nil {
+		return err
+	}
+	return folder.Rename(spareFile, RunFile)
 }
 
 // Unpublish removes what Publish wrote. The caller holds the folder's lock.
 func Unpublish(dir string) error {
-	for _, name := range []string{AddrFile, RunFile} {
-		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := os.Remove(filepath.Join(dir, AddrFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// What the RunFile holds is of no use once the run has ended.
+	if err := os.Rename(filepath.Join(dir, RunFile), filepath.Join(dir, spareFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

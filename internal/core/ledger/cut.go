@@ -177,7 +177,7 @@ func (p *planner) endsOn(chain oplog.Author) []Pos {
 	l, partition := p.l, p.l.log.PartitionOf(chain)
 	switch {
 	case p.keep.SinceMs != nil:
-		return l.tipsThrough(chain, l.receivedBy(chain, *p.keep.SinceMs))
+		return l.tipsThrough(chain, p.receivedBy(chain, *p.keep.SinceMs))
 	case len(p.keep.Through) == 0:
 		// Naming a leftover would carry it to everyone.
 		return l.tipsBefore(l.tipsThrough(chain, l.log.Len()), l.now.Leftover.Has)
@@ -223,9 +223,16 @@ func (l *Ledger) tipsBefore(tips []Pos, drop func(Pos) bool) (kept []Pos) {
 }
 
 // receivedBy is the last operation of a chain that was saved here by that time, or zero.
-func (l *Ledger) receivedBy(chain oplog.Author, timeMs int64) Pos {
+func (p *planner) receivedBy(chain oplog.Author, timeMs int64) Pos {
+	l := p.l
+	if p.firstReceived == nil {
+		var err error
+		if p.firstReceived, err = l.log.FirstReceived(p.target); err != nil {
+			p.warn("the times from before a repair of the log cannot be read, so earlier work may be cancelled too: %v", err)
+		}
+	}
 	for o := range l.walkBack(l.log.Tips(chain)) {
-		if o.Pos <= l.view.Len && l.source.read(o.Pos).Received <= timeMs {
+		if o.Pos <= l.view.Len && p.firstReceived.Of(l.log.ID(o.Pos), l.source.read(o.Pos).Received) <= timeMs {
 			return o.Pos
 		}
 	}

@@ -216,16 +216,17 @@ const (
 	AckSaveGap      = 10 * time.Second // how long an acknowledgement of an own write may go unsaved
 	PeerMemory      = 10 * time.Minute // a peer that has been gone for this long is not waited for
 
-	CheckpointBytes = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
-	CheckpointGap   = 20 * time.Second // at the most, and half as much at the least, while the tables change,
-	CheckpointOps   = 65_536           // unless they go on changing, and lack fewer operations than this
-	ReplayedRows    = 1 << 17          // rows that a restart may have to visit; a change to more is checkpointed before it is shown
-	FlushRows       = 128              // cached rows written at once before a checkpoint, while writes wait
-	FlushPause      = time.Millisecond // between those slices
-	FlushTime       = 2 * time.Second  // after this, the rest is written at once
-	ScrubOps        = 16384            // checked at once
-	ScrubGap        = 10 * time.Second // between those
-	ScrubRest       = 24 * time.Hour   // between passes over the whole log
+	CheckpointBytes   = 32 << 20         // of unsaved tables; at twice this, showing waits for the checkpoint
+	UnsavedTableBytes = 128 << 20        // while checkpoints fail; beyond this, nothing more is saved
+	CheckpointGap     = 20 * time.Second // at the most, and half as much at the least, while the tables change,
+	CheckpointOps     = 65_536           // unless they go on changing, and lack fewer operations than this
+	ReplayedRows      = 1 << 17          // rows that a restart may have to visit; a change to more is checkpointed before it is shown
+	FlushRows         = 128              // cached rows written at once before a checkpoint, while writes wait
+	FlushPause        = time.Millisecond // between those slices
+	FlushTime         = 2 * time.Second  // after this, the rest is written at once
+	ScrubOps          = 16384            // checked at once
+	ScrubGap          = 10 * time.Second // between those
+	ScrubRest         = 24 * time.Hour   // between passes over the whole log
 
 	BanTime    = 30 * time.Second       // for a peer that misbehaved
 	FailureGap = 200 * time.Millisecond // from a failed save to the next step

@@ -14,6 +14,7 @@
 //	salvage         operations rescued from beyond damage (salvage.go)
 //	salvage.json    what the damage has lost (loss.go)
 //	salvage.unread.*  a file of the log that had an unreadable sector (unread.go)
+//	first-received  when the operations that were ever cut had been received (received.go)
 //	draft.ops.*     a log that is being written to replace this one (replace.go)
 //	replacing       exists while a finished draft is moved into place
 //

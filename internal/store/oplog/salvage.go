@@ -85,8 +85,9 @@ type salvager struct {
 	db          op.ID
 	newKeys     map[Author]op.Key
 	newContexts map[Context]context
-	idFile      disk.File  // nil if only the device's own operations are salvaged
-	idCache     []cachedID // by position, modulo the length
+	idFile      disk.File       // nil if only the device's own operations are salvaged
+	times       *receivedWriter // nil likewise
+	idCache     []cachedID      // by position, modulo the length
 
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
@@ -127,7 +128,14 @@ func (s *salvager) saveAll() (err error) {
 		return err
 	}
 	s.idCache = make([]cachedID, 1<<14)
-	return s.save()
+	var earliest int64
+	if last, ok, _ := s.file.try(s.lastFrame.offset); ok {
+		earliest = last.received()
+	}
+	if s.times, err = appendToReceived(s.fs, earliest); err != nil {
+		return err
+	}
+	return s.times.finish(s.save())
 }
 
 // save writes the salvage file, and before that is in place, the record of what it lacks.
@@ -146,7 +154,7 @@ func (s *salvager) fill(out io.Writer) error {
 	if err := s.frames(s.rescue); err != nil {
 		return err
 	}
-	s.noteLost(s.loss.Had + 1)
+	s.noteLost(s.loss.Had+1, 0)
 	if err := s.keepEarlier(); err != nil {
 		return err
 	}
@@ -154,11 +162,17 @@ func (s *salvager) fill(out io.Writer) error {
 }
 
 // noteLost records the operations that have been passed over before a position.
-func (s *salvager) noteLost(end Pos) {
+// They were received by that time, unless it is zero.
+func (s *salvager) noteLost(end Pos, received int64) {
 	for ; s.next < min(end, s.loss.Had+1); s.next++ {
 		e := s.indexed(s.next)
+		if e.ID == (op.ID{}) {
+			continue
+		}
+		if s.times != nil && received != 0 {
+			s.times.add(s.keyOf(e.Author), e.ID, received)
+		}
 		switch {
-		case e.ID == op.ID{}:
 		case s.keyOf(e.Author) == s.opts.Own:
 			s.loss.Own = appendLatest(s.loss.Own, e.ID)
 		case s.idFile != nil: // Otherwise the disk has no room for a long list.
@@ -187,11 +201,13 @@ func (s *salvager) rescue(f frame) error {
 	for p, b := range f.records() {
 		o := s.rebuild(b, p)
 		if o == nil {
+			s.noteLost(p+1, f.received())
 			continue
 		}
-		s.noteLost(p)
+		s.noteLost(p, f.received())
 		s.next = max(s.next, p+1)
 		if s.idFile != nil {
+			s.times.add(o.Author, o.ID, f.received())
 			s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
 			if _, err := s.idFile.WriteAt(o.ID[:], s.idOffset(p)); err != nil {
 				return err

@@ -254,6 +254,14 @@ func (r *Replica) Flush(latest *Snapshot) (*Snapshot, error) {
 	return &Snapshot{state, latest.view, latest.log, latest.heads, r.box}, nil
 }
 
+// Damage is the damage that any read of the log or the tables has met, or nil. It is safe on any goroutine.
+func (r *Replica) Damage() error {
+	if err := cmp.Or(r.tables.Store().Err(), r.Log.Err()); IsDamage(err) {
+		return err
+	}
+	return nil
+}
+
 // Folded is how much of the log the tables have taken in.
 func (r *Replica) Folded() Pos { return r.tables.Position() }
 
