@@ -90,3 +90,18 @@ func TestEveryCallThatMeetsDamagedTablesStartsARepair(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaStartsWhicheverPageOfItsTablesIsDamaged(t *testing.T) {
+	a := foundHost(t)
+	a.note("a")
+	a.Close()
+	for offset := int64(100); offset < a.size(tables.File); offset += 4096 {
+		fs := a.fs.Kill()
+		fs.Flip(tables.File, offset, 0)
+		h, err := a.startOffline(fs)
+		if err != nil {
+			t.Fatalf("with damage at byte %d, the start fails: %v", offset, err)
+		}
+		h.Close()
+	}
+}

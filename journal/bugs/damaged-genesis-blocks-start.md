@@ -6,7 +6,7 @@
 
 **Cause.** Only the log knew which database the folder held, and the cut left it empty.
 
-**Fix.** The file `database-id` is written when a folder first holds a database, and is read if damage has emptied the log.
+**Fix.** The file `database-id` is written when a folder first holds a database, and is read if the log is empty.
 
 **Test.** `TestAReplicaStartsAfterDamageToItsGenesis` in repair_test.go. It fails without the fix with "the folder holds no database". The first reproduction now passes.
 

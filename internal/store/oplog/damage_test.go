@@ -387,3 +387,24 @@ func TestAPassingFaultOfTheDiskCutsNothing(t *testing.T) {
 		}
 	}
 }
+
+// A power cut has taken the last Sync's receipt, and nothing else says that it was saved.
+func TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
+	s := newSpecimen(t, 3)
+	lastSync := s.where(func(p Pos) bool { return s.at(p).received == s.at(s.len()).received })
+	for _, p := range lastSync {
+		for _, offset := range []int64{0, frameHeader - 1, frameHeader + s.rng.Int64N(int64(minRecord))} {
+			folder := s.folder.Kill()
+			removeCaches(t, folder)
+			f, err := folder.Open(logFile)
+			check(t, errors.Join(err, f.Truncate(s.frames[len(s.frames)-1])))
+			folder.Flip(logFile, s.frames[p]+offset, s.rng.UintN(8))
+			l := mustOpen(t, folder, tiny)
+			if l.Damage() == nil {
+				t.Fatalf("with a bad bit in operation %d, the last %d were dropped in silence", p, s.len()-l.Len())
+			}
+			expectAmong(t, salvaged(t, folder), s.survivors(l.Len(), s.isOwn, p))
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -99,6 +100,24 @@ func (f frame) seal(offset, received int64, last bool) {
 // plausible reports whether the header could be a frame's.
 func (f frame) plausible() bool {
 	return f.size() >= frameHeader && f.size() <= maxFrame && f.saved() < f.first() && f[25] <= 1
+}
+
+// hasOneBadBit reports whether inverting a single bit would make the frame at offset sound. A
+// torn write loses whole sectors, so that is decay. A CRC is linear: what a bad bit adds to it
+// depends only on how far that bit is from the end.
+func (f frame) hasOneBadBit(offset int64) bool {
+	syndrome := f.sum() ^ checksum(f[4:f.size()], offset)
+	if bits.OnesCount32(syndrome) == 1 {
+		return true // It is in the checksum itself.
+	}
+	added := uint32(crc32.Castagnoli)
+	for range 8 * (f.size() - 4) {
+		if added == syndrome {
+			return true
+		}
+		added = added>>1 ^ added&1*crc32.Castagnoli
+	}
+	return false
 }
 
 // records yields count encoded records. Those that do not fit are empty, and

@@ -434,10 +434,21 @@ func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
 	if r.old != nil {
 		known = max(known, r.old.len)
 	}
+	// Next and last follow the first Sync that is not whole, to its first bad frame and to its end.
+	next, last := r.end, r.saved+1
 	err := r.file.survivors(r.end, r.saved, func(f frame) error {
 		known = max(known, f.saved())
+		if f.saved() == r.saved {
+			last = max(last, f.first()+f.count()-1)
+		}
 		return nil
 	})
+	for f, ok, _ := r.file.try(next); ok && !f.isLast(); f, ok, _ = r.file.try(next) {
+		next += f.size()
+	}
+	if f, _, _ := r.file.try(next); f != nil && f.hasOneBadBit(next) {
+		known = max(known, last)
+	}
 	if r.sectors.hides(r.end) { // what cannot be read is never taken for a torn write
 		known = max(known, r.saved+1)
 	}

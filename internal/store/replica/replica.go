@@ -59,6 +59,8 @@ type Options struct {
 	RequestLag Pos // see limit.RequestLag
 	Log        oplog.Options
 	Tables     tables.Options
+
+	founding bool // an empty log is for a new database, whichever the folder has held
 }
 
 // A Replica is an open folder. The caller holds its lock.
@@ -124,7 +126,7 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	if r.Log, err = oplog.Open(folder, o.Log); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
-	if cut, _ := NeedsRepair(folder); r.Log.Len() == 0 && (cut || r.Log.Damage() != nil) {
+	if r.Log.Len() == 0 && !o.founding {
 		o.DB = cmp.Or(o.DB, recallDB(folder))
 	}
 	if held := r.Log.DB(); held != (op.ID{}) && o.DB != (op.ID{}) && held != o.DB {
@@ -168,7 +170,7 @@ func Found(folder disk.FS, signer *op.Signer, g op.Genesis, now time.Time) (op.I
 	if err := sandbox.CheckSchema(g.Schema); err != nil {
 		return op.ID{}, err
 	}
-	r, err := openLedger(folder, signer, Options{})
+	r, err := openLedger(folder, signer, Options{founding: true})
 	if err != nil {
 		return op.ID{}, err
 	}

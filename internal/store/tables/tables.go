@@ -170,7 +170,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	}
 	if o.CacheShare > 1 {
 		if err := store.DivideCaches(o.CacheShare); err != nil {
-			return nil, errors.Join(err, store.Close())
+			return nil, errors.Join(err, store.Err(), store.Close())
 		}
 	}
 	if o.WarmBytes != 0 {
@@ -183,7 +183,7 @@ func open(fs disk.FS, log *oplog.Reader, o Options) (*Tables, error) {
 	t.beginCheckpoint()
 	f := t.fold
 	if err := f.load(log); err != nil {
-		return nil, errors.Join(err, t.Close())
+		return nil, errors.Join(err, store.Err(), t.Close())
 	}
 	f.rows.open(stateStorage{f.db}.loadIndex(), f.options)
 	if f.db.err != nil {

@@ -1,0 +1,15 @@
+# damaged-page-blocks-start: a bad bit in one of the first pages that a start reads of the tables kept the replica down
+
+**Status:** fixed.
+
+**How it showed.** The seeded run of disasters found it: every start failed with "open the tables: sqlite3: disk I/O error".
+
+**Cause.** While the fold loaded its own records, SQLite's error was returned without the page store's, so nothing said that the tables were damaged and should be rebuilt.
+
+**Fix.** Every failure in opening the tables carries the page store's error.
+
+**Test.** `TestAReplicaStartsWhicheverPageOfItsTablesIsDamaged` in internal/node/tables_test.go. It fails without the fix with that message.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.

@@ -1,0 +1,15 @@
+# decayed-last-sync-dropped: a bad bit in the log's last Sync was taken for a torn write, if that Sync had no receipt
+
+**Status:** fixed.
+
+**How it showed.** The seeded run of disasters found it. A failed write on a full disk had overwritten the receipt, and there was no checkpoint. One bad bit then had the whole last Sync dropped in silence, with any sound writes of the device's own that shared it. A power cut can take the receipt too.
+
+**Cause.** Only a later frame, the index or the checkpoint could show that a Sync had been saved.
+
+**Fix.** A torn write loses whole sectors. So a frame that one inverted bit would make sound, which its CRC shows, is damage whatever else is known. The rest of its Sync is salvaged.
+
+**Test.** `TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite` in internal/store/oplog/damage_test.go. It fails without the fix with "dropped in silence".
+
+**Cost.** Larger damage to such a Sync, or a bad bit in a frame's length or bounds, still cannot be told from a torn write. That would take a second fsync for every write.
+
+**Attempts to break it.** None yet.
