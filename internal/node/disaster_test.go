@@ -166,7 +166,7 @@ func (d *disaster) submit() {
 	grant := replica.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "south"}
 	proposal := must(d.hub.Propose(d.hub.ctx(), replica.Action{Grants: []replica.Grant{grant}}))
 	_ = carryAll(d.hub, d.phone)
-	result, err := d.phone.Submit(d.phone.ctx(), must(replica.OpenProposal(proposal.File)))
+	result, err := d.phone.Submit(d.phone.ctx(), must(replica.OpenProposal(proposal.File)), true)
 	d.t.Log("submit:", result.Op, err)
 	if err == nil {
 		d.answered = append(d.answered, *result.Op)

@@ -16,7 +16,9 @@ import (
 
 // startOffline starts the host's device on another disk.
 func (h *host) startOffline(fs *disktest.FS) (*host, error) {
-	n, err := Start(Config{Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Offline: true, Logger: slog.New(slog.DiscardHandler)})
+	n, err := Start(Config{
+		Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Follow: h.config.Follow, Offline: true, Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		return nil, err
 	}

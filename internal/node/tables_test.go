@@ -92,9 +92,12 @@ func TestEveryCallThatMeetsDamagedTablesStartsARepair(t *testing.T) {
 }
 
 func TestAReplicaStartsWhicheverPageOfItsTablesIsDamaged(t *testing.T) {
-	a := foundHost(t)
-	a.note("a")
+	t.Parallel()
+	a := foundWith(t, groupedNotes)
+	a.grantStranger("north")
+	must(a.noteOnce("", `INSERT INTO notes VALUES ('north', 'a', NULL)`))
 	a.Close()
+	a.config.Follow = []string{"north"} // A device that follows only some groups has smaller caches to set up.
 	for offset := int64(100); offset < a.size(tables.File); offset += 4096 {
 		fs := a.fs.Kill()
 		fs.Flip(tables.File, offset, 0)

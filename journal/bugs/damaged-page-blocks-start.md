@@ -4,7 +4,7 @@
 
 **How it showed.** The seeded run of disasters found it: every start failed with "open the tables: sqlite3: disk I/O error".
 
-**Cause.** While the fold loaded its own records, SQLite's error was returned without the page store's, so nothing said that the tables were damaged and should be rebuilt.
+**Cause.** A device that follows only some groups makes its caches smaller, which has SQLite read the schema. SQLite's error was returned without the page store's, so nothing said that the tables were damaged and should be rebuilt.
 
 **Fix.** Every failure in opening the tables carries the page store's error.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a later frame, the index or the checkpoint could show that a Sync had been saved.
 
-**Fix.** A torn write loses whole sectors. So a frame that one inverted bit would make sound, which its CRC shows, is damage whatever else is known. The rest of its Sync is salvaged.
+**Fix.** What a torn write loses reads as zeros. So a frame that one inverted bit would make sound, which its CRC shows, is damage whatever else is known, unless that bit's byte is zero. The rest of its Sync is salvaged.
 
 **Test.** `TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite` in internal/store/oplog/damage_test.go. It fails without the fix with "dropped in silence".
 

@@ -400,6 +400,9 @@ func TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite(t *testing.T) {
 			f, err := folder.Open(logFile)
 			check(t, errors.Join(err, f.Truncate(s.frames[len(s.frames)-1])))
 			folder.Flip(logFile, s.frames[p]+offset, s.rng.UintN(8))
+			if log, _ := disk.ReadFile(folder, logFile); log[s.frames[p]+offset] == 0 {
+				continue // A torn write can leave that too.
+			}
 			l := mustOpen(t, folder, tiny)
 			if l.Damage() == nil {
 				t.Fatalf("with a bad bit in operation %d, the last %d were dropped in silence", p, s.len()-l.Len())

@@ -102,18 +102,18 @@ func (f frame) plausible() bool {
 	return f.size() >= frameHeader && f.size() <= maxFrame && f.saved() < f.first() && f[25] <= 1
 }
 
-// hasOneBadBit reports whether inverting a single bit would make the frame at offset sound. A
-// torn write loses whole sectors, so that is decay. A CRC is linear: what a bad bit adds to it
-// depends only on how far that bit is from the end.
+// hasOneBadBit reports whether inverting a single bit would make the frame at offset sound, and
+// the byte with that bit is not zero. What a torn write loses reads as zeros, so that is decay.
+// A CRC is linear: what a bad bit adds to it depends only on how far that bit is from the end.
 func (f frame) hasOneBadBit(offset int64) bool {
 	syndrome := f.sum() ^ checksum(f[4:f.size()], offset)
-	if bits.OnesCount32(syndrome) == 1 {
-		return true // It is in the checksum itself.
+	if bits.OnesCount32(syndrome) == 1 { // It is in the checksum itself.
+		return f[bits.TrailingZeros32(syndrome)/8] != 0
 	}
 	added := uint32(crc32.Castagnoli)
-	for range 8 * (f.size() - 4) {
+	for bit := 8*f.size() - 1; bit >= 8*4; bit-- {
 		if added == syndrome {
-			return true
+			return f[bit/8] != 0
 		}
 		added = added>>1 ^ added&1*crc32.Castagnoli
 	}

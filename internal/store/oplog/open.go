@@ -446,13 +446,13 @@ func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
 	for f, ok, _ := r.file.try(next); ok && !f.isLast(); f, ok, _ = r.file.try(next) {
 		next += f.size()
 	}
-	if f, _, _ := r.file.try(next); f != nil && f.hasOneBadBit(next) {
+	if f, _, _ := r.file.try(next); f != nil && f.count() > 0 && f.hasOneBadBit(next) {
 		known = max(known, last)
 	}
 	if r.sectors.hides(r.end) { // what cannot be read is never taken for a torn write
 		known = max(known, r.saved+1)
 	}
-	return known, err
+	return known, cmp.Or(err, r.sectors.failure)
 }
 
 // settle drops all that lies beyond what was recovered, the caches first so

@@ -1,6 +1,7 @@
 package oplog
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -22,9 +23,14 @@ type sectorReader struct {
 	file io.ReaderAt
 	size int64
 	bad  map[int64]bool // by offset
+	// failure is set once too many are bad. Every later read fails too.
+	failure error
 }
 
 func (r *sectorReader) ReadAt(b []byte, offset int64) (int, error) {
+	if r.failure != nil {
+		return 0, r.failure
+	}
 	if len(r.bad) == 0 {
 		if n, err := r.file.ReadAt(b, offset); err == nil || errors.Is(err, io.EOF) {
 			return n, err
@@ -56,9 +62,9 @@ func (r *sectorReader) readSector(part []byte, at int64) (err error) {
 	clear(part)
 	r.bad[sector] = true
 	if len(r.bad) > limit.LogBadSectors || int64(len(r.bad))*sectorBytes >= r.size {
-		return err
+		r.failure = cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	return nil
+	return r.failure
 }
 
 // hides reports whether an unreadable sector reaches beyond an offset.
@@ -74,8 +80,8 @@ func (r *sectorReader) hides(offset int64) bool {
 // confirm makes sure that the fault lies in the bad sectors, and was not a passing one of the
 // whole device: another sector can be read from the disk, and after that they still cannot.
 func (r *sectorReader) confirm(file disk.File) error {
-	if len(r.bad) == 0 {
-		return nil
+	if len(r.bad) == 0 || r.failure != nil {
+		return r.failure
 	}
 	if err := file.Uncache(); err != nil {
 		return err
