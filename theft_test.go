@@ -152,12 +152,41 @@ func TestConcurrentDeliveriesAddUpWhateverAThiefEntered(t *testing.T) {
 }
 
 func TestConcurrentInsertsAfterADeleteAddUp(t *testing.T) {
+	for _, removal := range []string{`DELETE FROM supplies`, closeShelters} {
+		t.Run(removal, func(t *testing.T) {
+			w := newFloodTown(t, examples.Flood)
+			w.exec(w.hq, enterGym)
+			w.exec(w.hq, addWater, 7)
+			w.exec(w.hq, removal)
+			w.exec(w.hq, enterGym+` ON CONFLICT DO NOTHING`)
+			w.deliverApart(w.enrol("volunteer"), w.enrol("volunteer"))
+			w.want(`[["water" 520]]`, selectSupplies)
+		})
+	}
+}
+
+func TestConcurrentInsertsAfterACascadeAddUpWhoeverHoldsACancelledWrite(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
+	vera, thief := w.hiddenStockWithAThiefsGeneration()
+	w.revoke(thief)
+	w.exec(vera, addWater, 500)
+	w.exec(w.hq, addWater, 20)
+	w.carry(vera, w.hq)
+	w.want(`[["water" 520]]`, selectSupplies)
+}
+
+// hiddenStockWithAThiefsGeneration closes a stocked shelter and opens it again. A thief then raises the
+// generation of the old stock, which the founder hears of, and the volunteer does not.
+func (w *floodTown) hiddenStockWithAThiefsGeneration() (vera *tidewatch.DB, thief tidewatch.Key) {
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, addWater, 7)
-	w.exec(w.hq, `DELETE FROM supplies`)
-	w.deliverApart(w.enrol("volunteer"), w.enrol("volunteer"))
-	w.want(`[["water" 520]]`, selectSupplies)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	vera = w.enrol("volunteer")
+	forger, again := w.forger("volunteer", "north"), forgedSupplies("north", "water")
+	again[0].Generation = 3
+	w.send(forger.Next(again))
+	return vera, forger.Key()
 }
 
 func TestCountersComeBackWithARetypedRow(t *testing.T) {
@@ -505,4 +534,23 @@ func TestADeleteEndsEveryReferenceThatItsWriterHasSeen(t *testing.T) {
 			wantRows(t, `[["water" 5]]`, must(vera.Query(t.Context(), selectSupplies)))
 		})
 	}
+}
+
+func TestRowsInACycleThatAThiefHidComeBackWithTheirCounts(t *testing.T) {
+	const ring = `WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 1999)
+		INSERT INTO beads SELECT i, (i + 1) % 2000, (i + 1999) % 2000, iif(i = 700, 1, NULL), ? FROM n`
+	w := newFloodTown(t, `CREATE ROLE coordinator GRANTED BY founder;
+		CREATE TABLE hooks (id INTEGER PRIMARY KEY);
+		CREATE TABLE beads (id INTEGER PRIMARY KEY, next INTEGER REFERENCES beads, previous INTEGER REFERENCES beads,
+			hook INTEGER REFERENCES hooks ON DELETE CASCADE, n COUNTER);
+		CREATE POLICY manage ON hooks USING (has_role('coordinator'))`)
+	w.exec(w.hq, `INSERT INTO hooks VALUES (1)`)
+	w.exec(w.hq, ring, 40)
+	thief := w.forger("coordinator", "*")
+	w.send(thief.Next(op.Rows{{Verb: op.Delete, Key: []op.Value{op.Int(1)}, Generation: 1}}))
+	w.exec(w.hq, `INSERT INTO hooks VALUES (1)`)
+	w.exec(w.hq, ring, 2)
+	w.want(`[[2000 2 2]]`, `SELECT count(*), min(n), max(n) FROM beads`)
+	w.revoke(thief.Key())
+	w.want(`[[2000 42 42]]`, `SELECT count(*), min(n), max(n) FROM beads`)
 }

@@ -26,6 +26,16 @@ The fold only evaluates the condition, from the verdicts on the operation's own 
 3. **Name causes by id, and not as parents,** which would lift the limit on their number. Only reasoned about. An id need not be in the operation's past, so the fold would have to watch for it to arrive.
 4. **The rule above.** Chosen.
 
+## The judge
+
+`TestRowsAreAsIfThievesHadNeverWritten`, in internal/testing/scenario, keeps a book of what honest people did, and knows nothing of the protocol. On both flood schemas, two thieves write by SQL and forge any stamp, and are
+revoked and reinstated at random, while three honest devices write apart. At the end the tables must be what the book says. Honest deletes happen only while the honest devices are in touch, and the thieves neither fork nor revoke.
+
+It fails 86 of its first 200 seeds under the old rule. It found four faults in the first form of the rule. Concurrent inserts after a cascade took different generations because of a cancelled write, and do so still because of a live one. A child in a group could give a root row's insert a cause that outlasted the thief.
+And a thief's delete could keep a child from counting as something to inherit. To search further:
+
+    go test ./internal/testing/scenario -run AsIfThieves -first 1000 -seeds 2000
+
 ## What it costs
 
 - The format of a cause, and the meaning of an insert's addition after a delete.
@@ -37,5 +47,6 @@ The fold only evaluates the condition, from the verdicts on the operation's own 
 ## What remains
 
 - [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
+- [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md).
 - [unseen-child-outlasts-delete](bugs/unseen-child-outlasts-delete.md).
 - The writer's search is bounded, as docs/protocol.md says. A thief who writes to a row that an honest cascade had already removed, often enough to fill those bounds, can make the old children and counts come back with the retyped row.

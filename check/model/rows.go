@@ -24,6 +24,8 @@ type state struct {
 	generation, plainGeneration uint64
 	// ended says that the row has had an ending since its counter's last opening. No table has two counters.
 	ended bool
+	// reinserted is the generation of the last ending, if that was an insert.
+	reinserted uint64
 	// names has the generation that the row names for each of its foreign keys.
 	names []uint64
 
@@ -105,6 +107,7 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 		generation:      s.generation,
 		plainGeneration: s.plainGeneration,
 		ended:           s.ended,
+		reinserted:      s.reinserted,
 		names:           slices.Clone(s.names),
 	}
 	isReplace := c.Verb == wire.Insert && c.Generation != 0 && len(c.Cause) == 0
@@ -112,7 +115,11 @@ func (m *Model) apply(table *app.Table, s *state, c wire.Change) *state {
 		next.generation = max(s.generation, c.Generation)
 		if c.Generation != 0 && !isReplace {
 			next.plainGeneration = max(s.plainGeneration, c.Generation)
-			next.ended = true
+			next.ended = s.ended || c.Verb == wire.Delete || c.Generation != s.reinserted
+			next.reinserted = 0
+			if c.Verb == wire.Insert {
+				next.reinserted = c.Generation
+			}
 		}
 	}
 	for i, fk := range table.Foreign {

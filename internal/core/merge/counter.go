@@ -6,11 +6,13 @@ package merge
 //
 //   - An ending is a write that counts for the row's plain generation: a delete, or an
 //     insert whose cause holds.
+//   - Inserts that are endings one after another, with one generation, are concurrent and
+//     stand for the same cascade. Only the first of them bears on counters.
 //   - An opening is the addition of an insert that is no REPLACE.
 //   - The first opening at or after an ending is a recount. The last of those is the counter's birth.
 //
 // So cancelling a delete brings back what was counted before it, and concurrent inserts
-// that follow one delete add up.
+// that follow one delete or cascade add up.
 
 // StartedAfresh reports whether a counter's birth follows every write that sets it.
 func (r *Row) StartedAfresh(slot int) bool { return slot < len(r.slots) && r.slots[slot].fresh }
@@ -53,12 +55,7 @@ func (r *Row) findBirth(slot int, a Archive, log Log) error {
 		}
 	})
 	if err == nil && last.Pos != 0 {
-		err = r.walk(a, laneOf(PlainGeneration, Raise), &ending, func(write Stamp, it Item) {
-			isCandidate := log.Live(write.Pos) && write.After(ending, log) && !write.After(last, log)
-			if isCandidate && it.Cause.Holds(log) {
-				ending = write
-			}
-		})
+		ending, err = r.endingUpTo(last, a, log)
 	}
 	s := &r.slots[slot]
 	if err != nil || ending == s.ending && !s.birthLost {
@@ -75,6 +72,40 @@ func (r *Row) findBirth(slot int, a Archive, log Log) error {
 	s.moved = s.moved || birth != s.birth
 	s.ending, s.birth = ending, birth
 	return err
+}
+
+// endingUpTo is the last ending that bears on counters and does not follow a write, or zero.
+func (r *Row) endingUpTo(limit Stamp, a Archive, log Log) (Stamp, error) {
+	walkEndings := func(floor *Stamp, visit func(Entry)) error {
+		return r.walk(a, laneOf(PlainGeneration, Raise), floor, func(write Stamp, it Item) {
+			isBetween := write.After(*floor, log) && !write.After(limit, log)
+			if isBetween && log.Live(write.Pos) && it.Cause.Holds(log) {
+				visit(Entry{write, it})
+			}
+		})
+	}
+	var last Entry
+	err := walkEndings(&last.Stamp, func(e Entry) { last = e })
+	if err != nil || last.Cause == "" {
+		return last.Stamp, err
+	}
+	// It is an insert. Find the last ending that is not like it, and then the first after that.
+	var unlike Stamp
+	var alike []Stamp
+	err = walkEndings(&unlike, func(e Entry) {
+		if e.Cause == "" || e.Value != last.Value {
+			unlike = e.Stamp
+		} else {
+			alike = append(alike, e.Stamp)
+		}
+	})
+	first := last.Stamp
+	for _, write := range alike {
+		if write.After(unlike, log) && first.After(write, log) {
+			first = write
+		}
+	}
+	return first, err
 }
 
 // total works out what a counter has gained since its last recount or its birth.

@@ -171,7 +171,7 @@ type naiveRow struct {
 	generation map[bool]uint32          // by whether it is the plain one
 	named      map[[16]byte]uint32      // by foreign key
 	opened     map[schema.ColumnID]bool // the counters that an insert has opened since the last ending
-	ended      bool
+	ending     op.Change                // the last
 }
 
 type naiveTables map[schema.TableID]map[string]*naiveRow
@@ -221,12 +221,15 @@ func (n naiveTables) write(t *schema.Table, c op.Change, isLive func(op.ID) bool
 		row.generation[false] = max(row.generation[false], c.Generation)
 		if c.Generation != 0 && !isReplace {
 			row.generation[true] = max(row.generation[true], c.Generation)
-			row.ended, row.opened = true, map[schema.ColumnID]bool{}
+			if c.Verb == op.Delete || row.ending.Verb == op.Delete || row.ending.Generation != c.Generation {
+				row.opened = map[schema.ColumnID]bool{}
+			}
+			row.ending = c
 		}
 	}
 	for _, s := range c.Sets {
 		id := t.Columns[s.Column].ID
-		if s.Add && c.Verb == op.Insert && !isReplace && row.ended && !row.opened[id] {
+		if s.Add && c.Verb == op.Insert && !isReplace && row.ending.Generation != 0 && !row.opened[id] {
 			s.Add, row.opened[id] = false, true
 		}
 		if s.Add {

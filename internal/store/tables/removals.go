@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -41,12 +42,14 @@ type removals struct {
 	// endedHere reports whether a change that the tables do not show yet ends the references to a row.
 	endedHere func(stampKey) bool
 
-	ids    map[Pos]op.ID // the operations that spell has mentioned
-	broken map[reference]condition
+	ids     map[Pos]op.ID // the operations that spell has mentioned
+	parents map[reference]parentState
 
-	// These belong to the search for one cause.
-	visited map[string]bool // the ancestors that it has come to
-	repeats int             // how often it has come to one again
+	// These belong to hiddenAncestor.
+	ancestors map[string]condition
+	stack     []string       // the rows whose cycles are not yet complete
+	heights   map[string]int // of those, in stack
+	lowest    int            // the least height that the present row is known to reach
 
 	ops     map[Pos]rowsOp
 	opBytes int
@@ -67,6 +70,12 @@ type reference struct {
 	// endedAfter, unless it is zero, says that any generation which the log has after this position ends
 	// the reference, whatever that names.
 	endedAfter Pos
+}
+
+// A parentState is what a reference finds at its parent.
+type parentState struct {
+	ended  condition  // by a write to the parent itself
+	hidden *loadedRow // the parent, unless it shows
 }
 
 // A pointer is a write that sets a foreign key.
@@ -112,11 +121,26 @@ func (r *removals) spell(c condition) (cause op.Cause) {
 
 // causeFor is the cause for an insert of a row that does not show.
 func (r *removals) causeFor(row *loadedRow) condition {
-	r.visited = map[string]bool{row.key: true}
 	if !r.wasEverMade(row) {
 		return r.planted(row)
 	}
 	return r.outlivedDelete(row).or(r.hidden(row, r.witnesses(row)))
+}
+
+// liveGeneration is the greatest generation that a live write to a row carries, if no child names a
+// greater one. Writers who hold different cancelled writes agree on it.
+func (r *removals) liveGeneration(row *loadedRow) (generation uint32, isEnough bool) {
+	entries := r.entries(row, merge.Generation, merge.Raise)
+	for _, e := range entries {
+		if r.fold.own.Live(e.Pos) {
+			generation = max(generation, uint32(e.Value.Int()))
+		}
+	}
+	if len(entries) >= mostEntries || generation == math.MaxUint32 {
+		return 0, false
+	}
+	children, areMore := r.children(row, generation+1)
+	return generation, len(children) == 0 && !areMore
 }
 
 // wasEverMade reports whether a row has had an insert or a delete, even a cancelled one.
@@ -173,10 +197,7 @@ func (r *removals) outlivedDelete(row *loadedRow) (c condition) {
 	if generation == 0 {
 		return whileLive(last.Pos) // it ends nothing by itself
 	}
-	children, greatestElsewhere := r.children(row, generation)
-	if greatestElsewhere != noChild && greatestElsewhere <= int64(row.Known().Generation) {
-		return whileLive(last.Pos)
-	}
+	children, _ := r.children(row, generation)
 	// Children that this replica does not hold may name the generation of any other write.
 	if len(row.table.children) > 0 {
 		c = r.raisedAbove(row, merge.Generation, reference{named: generation - 1}, last)
@@ -263,7 +284,6 @@ func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, h
 	if len(pointers) == 0 {
 		return never
 	}
-	// The search for the present parent goes first, since no ancestor is searched twice.
 	broken := make([]condition, len(pointers))
 	for i, p := range pointers {
 		broken[i] = r.isBroken(fk, p.reference)
@@ -402,35 +422,67 @@ func (r *removals) isBroken(fk *foreignKey, ref reference) condition {
 	if r.endedHere(stampKey{fk.Parent, ref.parent[keyPrefix:]}) {
 		return always
 	}
-	if c, found := r.broken[ref]; found {
-		return c
+	parent, found := r.parents[ref]
+	if !found {
+		parent = r.findParent(fk.parent, ref)
+		if r.parents == nil {
+			r.parents = map[reference]parentState{}
+		}
+		r.parents[ref] = parent
 	}
-	parent := r.load(fk.parent, ref.parent[keyPrefix:])
-	if parent == nil || !r.wasEverMade(parent) || len(r.visited) > mostAncestors {
-		return always
+	if parent.hidden == nil {
+		return parent.ended
+	}
+	return parent.ended.or(r.hiddenAncestor(parent.hidden))
+}
+
+func (r *removals) findParent(t *table, ref reference) (state parentState) {
+	parent := r.load(t, ref.parent[keyPrefix:])
+	if parent == nil || !r.wasEverMade(parent) {
+		return parentState{ended: always} // The reference is a lie.
 	}
 	slot := merge.Generation
 	if ref.plain {
 		slot = merge.PlainGeneration
 	}
-	c, repeats := r.raisedAbove(parent, slot, ref, merge.Stamp{}), r.repeats
+	state.ended = r.raisedAbove(parent, slot, ref, merge.Stamp{})
 	if last := r.lastDelete(parent).Pos; last != 0 {
-		c = whileLive(last).or(c)
+		state.ended = whileLive(last).or(state.ended)
 	}
-	switch {
-	case parent.Shown:
-	case r.visited[parent.key]:
-		r.repeats++
-	default:
-		r.visited[parent.key] = true
-		c = c.or(r.hidden(parent, always))
+	if !parent.Shown {
+		state.hidden = parent
 	}
-	if r.repeats == repeats { // or else c lacks what the search has found by another way
-		if r.broken == nil {
-			r.broken = map[reference]condition{}
+	return state
+}
+
+// hiddenAncestor is hidden, worked out once for each row. Rows in a cycle hide one another, and so share
+// one condition. It finds those by Tarjan's algorithm.
+func (r *removals) hiddenAncestor(row *loadedRow) condition {
+	if c, found := r.ancestors[row.key]; found {
+		return c
+	}
+	if height, found := r.heights[row.key]; found {
+		r.lowest = min(r.lowest, height)
+		return never
+	}
+	height, outer := len(r.stack), r.lowest
+	if height == mostAncestors {
+		return always
+	}
+	if r.ancestors == nil {
+		r.ancestors, r.heights = map[string]condition{}, map[string]int{}
+	}
+	r.stack = append(r.stack, row.key)
+	r.heights[row.key], r.lowest = height, height
+	c := r.hidden(row, always)
+	if r.lowest == height {
+		for _, key := range r.stack[height:] {
+			r.ancestors[key] = c
+			delete(r.heights, key)
 		}
-		r.broken[ref] = c
+		r.stack = r.stack[:height]
 	}
+	r.lowest = min(r.lowest, outer)
 	return c
 }
 
@@ -480,8 +532,8 @@ func (r *removals) conditionOf(cause merge.Cause) (c condition) {
 func (r *removals) witnesses(row *loadedRow) condition {
 	stamps, err := row.History(&r.fold.own.archive, mostEntries)
 	r.fold.db.ok(asDamage(err))
-	writes, greatestElsewhere := r.children(row, row.Named(merge.Generation))
-	if len(stamps) == mostEntries || greatestElsewhere != noChild {
+	writes, areMore := r.children(row, 0)
+	if len(stamps) == mostEntries || areMore {
 		return always
 	}
 	for _, s := range stamps {
@@ -525,17 +577,13 @@ func byAuthor[W any](log *oplog.Reader, writes []W, pos func(W) Pos) (firsts, ot
 	return firsts, others
 }
 
-// noChild is below every generation.
-const noChild = -1
-
 // children lists the writes that make existing rows wait for this one, naming at least a generation.
-// A write in a group cannot be mentioned in the root, so of those it gives only the greatest that they name.
-func (r *removals) children(row *loadedRow, least uint32) (writes []Pos, greatestElsewhere int64) {
+// It reports whether there may be more: too many, or in a group, which the root cannot mention.
+func (r *removals) children(row *loadedRow, least uint32) (writes []Pos, areMore bool) {
 	const someWaiting literal = `SELECT child FROM _tw_waiting WHERE parent = ? AND plain IN (0, 1) AND named >= ? LIMIT ?`
 	f := r.fold
-	greatestElsewhere = noChild
 	if len(row.table.children) == 0 {
-		return nil, noChild
+		return nil, false
 	}
 	var keys []string
 	f.db.each(someWaiting, func(s *sqlite3.Stmt) {
@@ -554,13 +602,13 @@ func (r *removals) children(row *loadedRow, least uint32) (writes []Pos, greates
 			switch {
 			case ref.parent != row.key || ref.named < least:
 			case inGroups(fk.child.Table) && !inGroups(row.table.Table):
-				greatestElsewhere = max(greatestElsewhere, int64(ref.named))
+				areMore = true
 			default:
 				writes = append(writes, cmp.Or(child.Winner(fk.slot).Pos, child.Winner(merge.Existence).Pos))
 			}
 		}
 	}
-	return writes, greatestElsewhere
+	return writes, areMore || len(keys) == mostEntries
 }
 
 func (r *removals) entries(row *loadedRow, slot int, e merge.Effect) []merge.Entry {

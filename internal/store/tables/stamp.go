@@ -136,11 +136,18 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 	k := stampKeyOf(table.ID, e.Key)
 	known := s.known(k)
 	var cause condition
+	var hidden *loadedRow
 	if e.Verb == op.Insert && e.Prior == merge.Absent {
-		cause = s.causeOfAbsence(k, known)
+		cause, hidden = s.causeOfAbsence(k, known)
 		e.Cause = s.removals.spell(cause)
 	}
 	known.Stamp(&e, s.tx.TimeMs)
+	if len(cause) > 0 && hidden != nil && !hasUnseenChildren(s.tx.Catalog, table) {
+		// Concurrent inserts after one cascade end one another unless they take the same generation.
+		if live, isEnough := s.removals.liveGeneration(hidden); isEnough {
+			e.Generation = live + 1
+		}
+	}
 	ends := e.Generation != 0 && (len(cause) == 0 || cause.isCertain())
 	if e.Generation != 0 && hasUnseenChildren(s.tx.Catalog, table) {
 		s.depth = max(s.depth, e.Generation)
@@ -155,28 +162,29 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 }
 
 // causeOfAbsence is the cause for an insert of a row that did not show when the transaction began.
-func (s *stamper) causeOfAbsence(k stampKey, known stagedRow) condition {
+// It gives the row too, if the tables have it as it is.
+func (s *stamper) causeOfAbsence(k stampKey, known stagedRow) (condition, *loadedRow) {
 	switch {
 	case known.deleted:
-		return never // that delete ends all that there is to end
+		return never, nil // that delete ends all that there is to end
 	case known.written:
-		return always // only this device's own cascade can have removed it since
+		return always, nil // only this device's own cascade can have removed it since
 	}
 	f := s.tables.fold
 	if f.catalog == nil || f.catalog.TableByID(k.table) == nil {
-		return never // the table is new
+		return never, nil // the table is new
 	}
 	row := s.removals.load(f.tableOf(f.catalog.TableByID(k.table)), k.key)
 	isBehind := s.tx.Basis < s.tables.Position() && len(s.tables.stamped) == 0
 	switch {
 	case row == nil:
-		return never
+		return never, nil
 	case row.Shown && isBehind:
-		return never // it has come meanwhile, so this is a concurrent insert
+		return never, nil // it has come meanwhile, so this is a concurrent insert
 	case row.Shown:
-		return always // a cascade of this device's has removed it, which the tables do not show yet
+		return always, nil // a cascade of this device's has removed it, which the tables do not show yet
 	}
-	return s.removals.causeFor(row)
+	return s.removals.causeFor(row), row
 }
 
 // hasUnseenChildren reports whether t is in the root, and a group's rows may point at it.

@@ -37,6 +37,8 @@ type row struct {
 	named                       map[[16]byte]uint32 // by the foreign key's id
 	// ended says, by column, that the row has had an ending since the last insert that opened that counter.
 	ended []bool
+	// reinserted is the generation of the last ending, if that was an insert.
+	reinserted uint32
 }
 
 // A database has every row that was ever written, by table and spelt key.
@@ -109,7 +111,13 @@ func (db database) play(w write) {
 		r.generation = max(r.generation, w.Generation)
 		if w.Generation != 0 && !isReplace {
 			r.plainGeneration = max(r.plainGeneration, w.Generation)
-			r.ended = slices.Repeat([]bool{true}, len(r.ended))
+			if w.Verb == op.Delete || w.Generation != r.reinserted {
+				r.ended = slices.Repeat([]bool{true}, len(r.ended))
+			}
+			r.reinserted = 0
+			if w.Verb == op.Insert {
+				r.reinserted = w.Generation
+			}
 		}
 	}
 	for _, s := range w.Sets {

@@ -14,4 +14,7 @@
 //
 //	go test ./internal/testing/scenario -run Random -first 17 -seeds 1
 //	go test ./internal/testing/scenario -run Random -first 1000 -seeds 5000
+//
+// TestRowsAreAsIfThievesHadNeverWritten takes the same flags. Its judge is not the model, but
+// a book of what honest people did.
 package scenario
