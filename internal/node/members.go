@@ -23,6 +23,7 @@ type members struct {
 	places map[string]uint32 // the inverse of scopes
 	// outsiders are linked peers who have shown a grant that was made in a group which is not held here.
 	outsiders map[op.Key]bool
+	nonce     []byte // the genesis's, or nil until that is held
 }
 
 // update costs what has changed. The caller holds the step's lock.
@@ -56,6 +57,10 @@ func (m *members) update(l *ledger.Ledger) {
 			m.byKey.Delete(key)
 		}
 	}
+	if len(founders) > 0 {
+		nonce := l.Nonce()
+		m.nonce = nonce[:]
+	}
 	for _, k := range founders {
 		m.set(k, schema.EveryScope)
 	}
@@ -78,6 +83,13 @@ func (m *members) group(k op.Key) (scope string, member bool) {
 		return "", m.outsiders[k]
 	}
 	return m.scopes[place], m.scopes[place] != ""
+}
+
+// secret is what only those who have read the database know.
+func (m *members) secret() []byte {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.nonce
 }
 
 // noteOutsiders takes in whom the sync engine has let read on the strength of their credentials.

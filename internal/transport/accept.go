@@ -145,6 +145,9 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 		return m.answerEnrolment(ctx, p)
 	}
 	_, err := m.open(p, origin{})
+	if errors.Is(err, errFull) && m.showsPass(ctx, p) {
+		_, err = m.open(p, origin{insider: true})
+	}
 	if errors.Is(err, errFull) {
 		var notes []byte
 		for _, note := range m.discovery.referral(p) {

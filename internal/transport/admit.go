@@ -76,6 +76,7 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 		m.reviewSlots()
 		rule = m.admission()
 		l.slot = m.describe(l)
+		l.slot.Insider = from.insider
 	}
 
 	m.mu.Lock()
@@ -125,6 +126,9 @@ func (m *Mesh) run(l, previous *Link) {
 		<-previous.done
 	}
 	m.log.Debug("link up", "peer", l.Peer().Short(), "addr", l.Addr(), "outbound", l.outbound)
+	if pass := m.pass(m.key, l.Peer()); l.outbound && pass != nil {
+		l.sendNote(pass)
+	}
 	m.handler.Connected(l)
 	m.discovery.linked(l)
 

@@ -42,6 +42,8 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 	case len(note) == 0: // a beat
 	case note[0] == noteFull:
 		return errFull
+	case note[0] == notePass:
+		m.notePassShown(l, note)
 	case d == nil:
 	case note[0] == noteHello:
 		return d.greeted(l, note[1:])

@@ -17,6 +17,7 @@ const (
 	noteAsk              // tell me of peers
 	notePeers            // here are some
 	noteFull             // I have no room for this link
+	notePass             // I have read the database: see pass.go
 )
 
 const (

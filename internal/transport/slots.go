@@ -80,8 +80,7 @@ func (m *Mesh) reviewSlots() {
 		}
 		m.mu.Lock()
 		moves := described.Member != l.slot.Member
-		described.Since, described.Contested, described.Expected = l.slot.Since, l.slot.Contested, l.slot.Expected
-		l.slot = described
+		l.slot.Member, l.slot.Group, l.slot.Given, l.slot.Useless = described.Member, described.Group, described.Given, described.Useless
 		if moves && !l.closing.Load() && !m.takeSlot(l, admit, false) {
 			l.dismiss()
 		}

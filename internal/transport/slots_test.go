@@ -69,6 +69,28 @@ func TestStrangersCannotKeepTheirSlotsByCallingAgain(t *testing.T) {
 	}
 }
 
+// Strangers at the member's own address take every slot the moment that it can be had.
+func TestAPassPutsACallerFirstAmongStrangers(t *testing.T) {
+	secret := func(text string) func() []byte { return func() []byte { return []byte(text) } }
+	r := start(t, Config{Discovery: true, Secret: secret("nonce"), Group: func(op.Key) (string, bool) { return "", false }})
+	for range 6 {
+		s := op.GenerateSigner()
+		if _, err := call(t.Context(), r, s); err != nil {
+			t.Fatal(err)
+		}
+		l := r.await(s.Key())
+		r.mu.Lock()
+		l.slot.Since = time.Now().Add(time.Hour) // as if it were renewed without end
+		r.mu.Unlock()
+	}
+	liar := start(t, Config{Secret: secret("guess"), Peers: r.Addrs()})
+	eventually(t, "the liar being turned away", func() bool { return liar.connections() > 1 })
+	if r.connections() != 6 {
+		t.Fatal("a false pass got a slot")
+	}
+	exchange(r, start(t, Config{Secret: secret("nonce"), Peers: r.Addrs()}))
+}
+
 // Callers who prove to be members only once they have links must not get round the limit on members.
 func TestAStrangerWhoProvesToBeAMemberNeedsAMembersSlot(t *testing.T) {
 	var members sync.Map

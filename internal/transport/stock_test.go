@@ -113,6 +113,34 @@ func TestRelayServesOnlyMembers(t *testing.T) {
 	}
 }
 
+// Of the dials to a peer's addresses, all but the first to succeed are cancelled.
+func TestACancelledDialThroughARelayLeavesOurPlaceThere(t *testing.T) {
+	dialling, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var armed atomic.Bool
+	gaveUp := make(chan struct{})
+	relay := start(t, Config{Discovery: true, Group: func(op.Key) (string, bool) {
+		if armed.Load() { // the relay is asked where it sees us, and has yet to answer
+			cancel()
+			<-gaveUp
+		}
+		return "", true
+	}})
+	r, via := start(t, Config{Discovery: true}), infoOf(t, relay.key, relay.Addrs()[0])
+	var reserved atomic.Bool
+	go r.host.Reserve(t.Context(), via, func() { reserved.Store(true) })
+	eventually(t, "a reservation", reserved.Load)
+
+	caller, _ := stockHost(t)
+	circuit := via.Addrs[0].Encapsulate(ma.StringCast("/p2p/" + via.ID.String() + "/p2p-circuit"))
+	armed.Store(true)
+	_, _ = r.host.DialRelayed(dialling, caller.ID(), circuit)
+	close(gaveUp)
+	if err := caller.Connect(t.Context(), peer.AddrInfo{ID: idOf(r.key), Addrs: []ma.Multiaddr{circuit}}); err != nil {
+		t.Fatalf("the replica cannot be reached through its relay any more: %v", err)
+	}
+}
+
 func TestStrangerGetsFewStreams(t *testing.T) {
 	r := start(t, Config{Group: func(op.Key) (string, bool) { return "", false }})
 	h, _ := stockHost(t)

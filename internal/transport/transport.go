@@ -67,6 +67,8 @@ type Config struct {
 	// Interest says which groups this replica follows, under the same terms. Nil
 	// stands for a database without groups.
 	Interest func() peering.Interest
+	// Secret is known to all who hold the database, and is nil until this replica does. The same terms apply.
+	Secret func() []byte
 	// Enrol answers RequestEnrolment from anyone at all, on any goroutine.
 	// Requests and replies have at most limit.EnrolBytes.
 	Enrol func(peer op.Key, request []byte) (reply []byte)

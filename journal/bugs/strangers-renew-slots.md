@@ -8,10 +8,12 @@
 
 **Fix.** A link that replaces another keeps its age. The slots are shared by the network that a call comes from, by a count of the last 1,024 strangers that were let in (`Visits` and `Room.yields` in internal/transport/peering). A caller displaces at once one whose network has had two more turns. A network that has had more turns than there are slots gets no grace in a slot that it found free, so hanging up and calling under a fresh key renews nothing. The lobby for handshakes had the same fault for a caller with 64 addresses, and uses the same count.
 
-A caller that shares the member's own address cannot be told from it. The two then get turns in proportion to how often they call. So does an attacker with over a thousand networks.
+That was not enough against a stranger at the member's own address, as on a shared Wi-Fi network: at 380 calls a second under fresh keys, it kept a member out of a real `serve` for over 30 s. So a dialler now begins with a `Pass`, which proves that it has read the genesis, and displaces at once any stranger that has none (internal/transport/pass.go).
 
-**Test.** `TestStrangersCannotKeepTheirSlotsByCallingAgain` in internal/transport/slots_test.go, whose first case is the first reproduction, and now passes. It fails without the fix with "the member was turned away ... times in 30 s". `TestStrangersSlotsAreSharedByNetwork` and `TestLobbyFavoursTheAddressThatHasHadFewTurns` hold the sharing.
+Two kinds of attacker at the member's own address, or with over a thousand networks, still get turns in proportion to how often they call: a former member, who can make passes, and one who fills the lobby with handshakes that it never finishes.
 
-**Cost.** When many unknown members call from one address at once, some are displaced before their 3 seconds are up, and call again.
+**Test.** `TestStrangersCannotKeepTheirSlotsByCallingAgain` in internal/transport/slots_test.go, whose first case is the first reproduction, and now passes. It fails without the fix with "the member was turned away ... times in 30 s". `TestStrangersSlotsAreSharedByNetwork` and `TestLobbyFavoursTheAddressThatHasHadFewTurns` hold the sharing, and `TestAPassPutsACallerFirstAmongStrangers` the pass. Against a real `serve`, before the pass was added, 211,000 calls in five minutes from eight addresses, under fresh keys, added 18 MB, and five members that it had never heard of each synced within 0.3 s. With the pass, the member at the attacker's address synced in 0.2 s; the same attacker then made only 60 calls a second, since its silent calls wait for an answer.
+
+**Cost.** The link protocol has one more note. When many unknown members call from one address at once, some are displaced before their 3 seconds are up, and call again.
 
 **Attempts to break it.** None yet.

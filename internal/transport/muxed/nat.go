@@ -163,7 +163,11 @@ func (h *Host) reachRelay(ctx context.Context, via peer.AddrInfo) (network.Conn,
 	}
 	outside, err := h.observe(ctx, conn)
 	if err != nil {
-		conn.Close() // it may be left from an address that we no longer have
+		// The connection may be left from an address that we no longer have. But that our
+		// caller has given up says nothing against it, and other links may go through it.
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			conn.Close()
+		}
 		return nil, fmt.Errorf("asking the relay for our address: %w", err)
 	}
 	h.nat.mu.Lock()

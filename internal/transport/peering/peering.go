@@ -51,6 +51,7 @@ type Peer struct {
 
 	// These matter only for a stranger who called.
 	Visits    int  // how often strangers from its network have been let in lately: see Visits
+	Insider   bool // it has proved that it has read the database, as a member must have
 	Contested bool // it took its slot from another stranger
 }
 
@@ -102,6 +103,9 @@ func (r Room) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict 
 // yields reports whether one stranger must give up its slot to another.
 func (r Room) yields(now time.Time, holder, newcomer Peer) bool {
 	hasHadItsTime := now.Sub(holder.Since) >= strangerGrace
+	if holder.Insider != newcomer.Insider {
+		return hasHadItsTime || newcomer.Insider
+	}
 	hasHadMoreTurns := holder.Visits >= newcomer.Visits+2
 	// A caller that hangs up and calls again, under any key, finds its slot free. That must
 	// not renew its grace, even against callers from its own network.
