@@ -88,7 +88,12 @@ func TestAPassPutsACallerFirstAmongStrangers(t *testing.T) {
 	if r.connections() != 6 {
 		t.Fatal("a false pass got a slot")
 	}
-	exchange(r, start(t, Config{Secret: secret("nonce"), Peers: r.Addrs()}))
+	member := start(t, Config{Secret: secret("nonce"), Peers: r.Addrs()})
+	eventually(t, "an answer", func() bool { return r.current(member.key) != nil || member.connections() > 1 })
+	if member.connections() > 1 {
+		t.Fatal("a caller with a pass was turned away")
+	}
+	exchange(r, member)
 }
 
 // Callers who prove to be members only once they have links must not get round the limit on members.
