@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -171,5 +173,133 @@ func TestOverwritesMatchTheHistory(t *testing.T) {
 	}
 	if len(want) < 10 || !maps.Equal(got, want) {
 		t.Errorf("heard of %d overwrites, and the history has %d", len(got), len(want))
+	}
+}
+
+// A coordinator writes in its group while offline, and another's concurrent write beats that. The app opens
+// its stream after the write, as it does whenever it has been restarted or has lost its connection.
+func TestAStreamThatResumesTellsOfAnOverwrittenWriteInAGroup(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("coordinator", "south")
+	must(0, phone.Pause())
+	before := must(phone.Status()).Position
+	write := *must(phone.Exec(t.Context(), `UPDATE tasks SET title = 'Mine' WHERE org = 'south'`)).Op
+	time.Sleep(20 * time.Millisecond)
+	winner := *must(c.hub.Exec(t.Context(), `UPDATE tasks SET title = 'Theirs' WHERE org = 'south'`)).Op
+	must(0, phone.Resume())
+	wantRows(t, `[["Theirs"]]`, must(phone.Read(t.Context(), tidewatch.Query{SQL: `SELECT title FROM tasks`, After: []tidewatch.ID{winner}})))
+
+	if !slices.Contains(overwrites(t, phone, before), [2]tidewatch.ID{write, winner}) {
+		t.Fatal("control: a stream from before the write is not told")
+	}
+	if !slices.Contains(overwrites(t, phone, before+1), [2]tidewatch.ID{write, winner}) {
+		t.Error("a stream that resumes just after the write is never told that it was overwritten")
+	}
+}
+
+// A coordinator writes in its group and then in the root. Only the root's write gets through, by way of a
+// member of another group, and the winner descends from that one alone.
+func TestAWinnerWhoHasSeenOnlyALaterWriteInTheRootStillOverwrites(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("coordinator", "south")
+	outsider, _ := c.enrol("coordinator", "north")
+	must(0, phone.DropPeer(c.hub.Key()))
+	must(0, phone.Pause())
+	before := must(phone.Status()).Position
+	write := *must(phone.Exec(t.Context(), `UPDATE tasks SET title = 'Mine' WHERE org = 'south'`)).Op
+	inRoot := *must(phone.Exec(t.Context(), `INSERT INTO shelters VALUES ('south', 'hall', 'Hall', 50, 1, 100, 'open')`)).Op
+	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
+	must(0, phone.Resume())
+	must(c.hub.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{inRoot}}))
+	if second(c.hub.Op(t.Context(), write)) == nil {
+		t.Fatal("the hub has the group's write already")
+	}
+	winner := *must(c.hub.Exec(t.Context(), `UPDATE tasks SET title = 'Theirs' WHERE org = 'south'`)).Op
+	must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
+	wantRows(t, `[["Theirs"]]`, must(phone.Read(t.Context(), tidewatch.Query{SQL: `SELECT title FROM tasks`, After: []tidewatch.ID{winner}})))
+
+	if !slices.Contains(overwrites(t, phone, before), [2]tidewatch.ID{write, winner}) {
+		t.Error("the writer is never told that its write was overwritten by one whose author had not seen it")
+	}
+}
+
+// An openStream follows a replica's changes from when it was made.
+type openStream struct {
+	db       *tidewatch.DB
+	next     func() ([]tidewatch.Change, error, bool)
+	position int64
+	heard    [][2]tidewatch.ID // what was overwritten by what
+}
+
+func newOpenStream(t *testing.T, db *tidewatch.DB) *openStream {
+	s := &openStream{db: db, position: must(db.Status()).Position}
+	var stop func()
+	s.next, stop = iter.Pull2(db.Changes(t.Context(), s.position))
+	t.Cleanup(stop)
+	s.next()
+	return s
+}
+
+func (s *openStream) catchUp() {
+	for end := must(s.db.Status()).Position; s.position < end; {
+		batch, err, _ := s.next()
+		for _, c := range must(batch, err) {
+			s.position = c.Position
+			if c.Overwritten {
+				s.heard = append(s.heard, [2]tidewatch.ID{c.Op, c.By})
+			}
+		}
+	}
+}
+
+// In each story, "mine" is overwritten by "winner" or "taker", which its author wrote without having
+// seen it. A stream that is open must say so, and so must a replay from any earlier moment.
+func TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother(t *testing.T) {
+	for name, story := range map[string]string{
+		"the same value first": `mine UPDATE t SET a = 'x'; other UPDATE t SET a = 'x'; hear other; winner UPDATE t SET a = 'y'; hear other`,
+		"the same delete":      `mine DELETE FROM t; other DELETE FROM t; hear other; winner INSERT INTO t (id) VALUES ('k'); hear other`,
+		"the same UNIQUE":      `mine UPDATE t SET u = 'x'; other UPDATE t SET a = 'y'; other UPDATE t SET u = 'x'; hear other; thief UPDATE t SET a = '1'; thief UPDATE t SET a = '2'; thief UPDATE t SET a = '3'; taker INSERT INTO t (id, u) VALUES ('l', 'x'); hear thief`,
+		"a revived winner":     `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; revoke other; hear other; withdraw`,
+		"a revived forerunner": `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw`,
+		"a cancelled winner":   `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; thief UPDATE t SET a = 'z'; hear thief; hear other; revoke thief`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			me, other := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT, u TEXT UNIQUE)`, `INSERT INTO t (id) VALUES ('k')`)
+			thief := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(me.Status()).DB, Offline: true}))
+			defer thief.Close()
+			must(me.Grant(ctx, tidewatch.Grant{Key: thief.Key(), Role: "member", Scope: "*"}))
+			for _, db := range []*tidewatch.DB{thief, other} {
+				carry(t, me, db)
+				must(0, db.Ready(ctx))
+			}
+			devices := map[string]*tidewatch.DB{"mine": me, "other": other, "winner": other, "thief": thief, "taker": thief}
+			stream, ops, moments := newOpenStream(t, me), map[string]*tidewatch.ID{}, []int64{0}
+			for step := range strings.SplitSeq(story, "; ") {
+				moments = append(moments, must(me.Status()).Position)
+				switch verb, rest, _ := strings.Cut(step, " "); verb {
+				case "hear":
+					carry(t, devices[rest], me)
+				case "revoke":
+					ops[verb] = must(me.Revoke(ctx, tidewatch.Revocation{Key: devices[rest].Key(), KeepNone: true})).Op
+				case "withdraw":
+					must(me.Do(ctx, tidewatch.Action{Withdraw: ops["revoke"]}))
+				default:
+					time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
+					ops[verb] = must(devices[verb].Exec(ctx, rest)).Op
+				}
+				stream.catchUp()
+			}
+			want := [2]tidewatch.ID{*ops["mine"], *cmp.Or(ops["winner"], ops["taker"])}
+			if !slices.Contains(stream.heard, want) {
+				t.Errorf("the open stream told of %v, and not of %v", stream.heard, want)
+			}
+			for _, after := range slices.Compact(moments) {
+				if heard := overwrites(t, me, after); !slices.Contains(heard, want) {
+					t.Errorf("a replay from %d told of %v, and not of %v", after, heard, want)
+				}
+			}
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -31,13 +32,18 @@ type Cursor struct {
 	node  *Node
 	after int64 // negative for now
 
-	to          *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
-	told        replica.Pos
-	rejudged    []replica.Pos // earlier operations that have another status in to
-	rejudgedDue bool          // the reader should be told of those now
-	batch       []Change
-	watch       *overwriteWatch
-	cancelled   bitmap.Set // as the reader will have it, on reaching to
+	to   *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
+	told replica.Pos
+	// The reader has yet to hear that the earlier operations in rejudged have another status in
+	// to, and the news of what that has overwritten. Both follow the operation at newsAt.
+	rejudged []replica.Pos
+	news     []Change
+	newsAt   replica.Pos
+	// revived is the live operations that were cancelled for a time, in the part of the log that a replay covers.
+	revived   []replica.Pos
+	batch     []Change
+	watch     *overwriteWatch
+	cancelled bitmap.Set // as the reader will have it, on reaching to
 }
 
 // Changes makes a cursor that starts after a position, or now if that is negative.
@@ -53,11 +59,13 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 			if err := c.begin(ctx); err != nil {
 				return nil, err
 			}
-		} else if c.told >= c.to.Position() && len(c.rejudged) == 0 {
+		} else if c.told >= c.to.Position() && len(c.rejudged)+len(c.news) == 0 {
 			if err := c.node.follow(ctx, func(s *replica.Snapshot) bool { return s.Position() > c.told }); err != nil {
 				return nil, err
 			}
-			c.aim()
+			if err := c.aim(); err != nil {
+				return nil, err
+			}
 		}
 		from := c.told + 1
 		c.fill()
@@ -72,31 +80,66 @@ func (c *Cursor) begin(ctx context.Context) (err error) {
 	c.to = c.node.shown.current()
 	c.to.Release()
 	c.told, c.cancelled = c.to.Position(), c.to.View().Cancelled
+	var rejudged []replica.Pos
 	if c.after >= 0 {
 		c.told = replica.Pos(c.after)
-		c.rejudged, err = c.node.rejudgedSince(ctx, c.told, c.to)
+		rejudged, c.revived, err = c.rejudgedSince(ctx)
 	}
 	if err != nil || c.told == 0 {
 		return err
 	}
-	tips, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.ownTips(c.to.Position()), nil })
-	return c.watch.recall(c.to.Log(), c.to.View(), tips, c.told)
+	if err := c.watch.recall(c.to.Log(), c.to.View(), c.ownTips(), c.told); err != nil {
+		return err
+	}
+	return c.noteRejudged(rejudged)
 }
 
-// ownTips is the last operation, up to a position, on each of this device's branches. It needs n.mu.
-func (n *Node) ownTips(upto replica.Pos) (tips []replica.Pos) {
-	log := n.replica.Log
-	author, ok := log.AuthorOf(n.key)
-	if !ok {
+// ownTips is the last operation of the goal's on each of this device's branches, in every partition.
+func (c *Cursor) ownTips() []replica.Pos {
+	var chains []oplog.Author
+	for log, chain := c.to.Log(), oplog.Author(0); int(chain) < log.Authors(); chain++ {
+		if log.KeyOf(chain) == c.node.key {
+			chains = append(chains, chain)
+		}
+	}
+	tips, _ := locked(c.node, func() (tips []replica.Pos, _ error) {
+		log := c.node.replica.Log
+		for _, chain := range chains {
+			for _, p := range log.Tips(chain) {
+				for p > c.to.Position() {
+					p = log.Entry(p).Prev
+				}
+				tips = append(tips, p)
+			}
+		}
+		return tips, nil
+	})
+	return tips
+}
+
+// noteRejudged makes the news of some operations, up to told, that have another status in the goal.
+//
+// It goes right after the first new operation that can have caused that, so that a reader
+// who resumes from before that one hears of it again.
+func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
+	if len(rejudged) == 0 {
 		return nil
 	}
-	for _, p := range log.Tips(author) {
-		for p > upto {
-			p = log.Entry(p).Prev
-		}
-		tips = append(tips, p)
+	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
+	c.newsAt = slices.Min(append(points, c.to.Position()))
+	c.rejudged = rejudged
+
+	rewound, found, err := c.watch.reconsider(c.to.Log(), c.to.View(), rejudged, c.ownTips, c.told)
+	c.watch = rewound
+	for _, o := range found {
+		c.news = append(c.news, c.lineOf(o, c.newsAt))
 	}
-	return tips
+	return err
+}
+
+func (c *Cursor) lineOf(o overwrite, at replica.Pos) Change {
+	log := c.to.Log()
+	return Change{int64(at), log.ID(o.own), c.node.key, c.to.Status(o.own), true, log.ID(o.by)}
 }
 
 // addOverwrites puts a line for each overwritten write after that of the operation
@@ -105,7 +148,15 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 	log := c.to.Log()
 	found, err := c.watch.scan(log, c.to.View(), from, min(c.told, c.to.Position()))
 	for _, o := range found {
-		c.batch = append(c.batch, Change{int64(o.by), log.ID(o.own), c.node.key, c.to.Status(o.own), true, log.ID(o.by)})
+		c.batch = append(c.batch, c.lineOf(o, o.by))
+	}
+	if err == nil && len(c.revived) > 0 && c.told >= c.to.Position() {
+		var late []overwrite
+		late, err = c.watch.takeEarlier(c.revived)
+		for _, o := range late {
+			c.batch = append(c.batch, c.lineOf(o, c.told))
+		}
+		c.revived = nil
 	}
 	if len(found) > 0 {
 		slices.SortStableFunc(c.batch, func(a, b Change) int { return cmp.Compare(a.Position, b.Position) })
@@ -114,69 +165,91 @@ func (c *Cursor) addOverwrites(from replica.Pos) error {
 }
 
 // aim moves the goal to the latest snapshot.
-func (c *Cursor) aim() {
+func (c *Cursor) aim() error {
 	c.to = c.node.shown.current()
 	c.to.Release()
-	now := c.to.View().Cancelled
-	c.rejudged, c.cancelled = differing(c.cancelled, now, c.told), now
+	before := c.cancelled
+	c.cancelled = c.to.View().Cancelled
+	return c.noteRejudged(differing(before, c.cancelled, c.told))
 }
 
-// fill puts the changes of status right after the first new operation that can cause any,
-// so that a reader who resumes from before that one hears of them again.
+// fill makes the next batch, but for the overwrites among its new operations.
 func (c *Cursor) fill() {
 	log := c.to.Log()
 	c.batch = c.batch[:0]
 	for len(c.batch) < limit.ChangeBatch {
 		var p replica.Pos
-		switch ended := c.told >= c.to.Position(); {
-		case len(c.rejudged) > 0 && (c.rejudgedDue || ended):
+		switch isDue := c.told >= c.newsAt; {
+		case isDue && len(c.rejudged) > 0:
 			p, c.rejudged = c.rejudged[0], c.rejudged[1:]
-		case ended:
-			c.rejudgedDue = false
+		case isDue && len(c.news) > 0:
+			c.batch, c.news = append(c.batch, c.news[0]), c.news[1:]
+			continue
+		case c.told >= c.to.Position():
 			return
 		default:
 			c.told++
 			p = c.told
 		}
 		e := log.Entry(p)
-		c.rejudgedDue = len(c.rejudged) > 0 && (p != c.told || isBarrier(e.Kind))
 		c.batch = append(c.batch, Change{Position: int64(c.told), Op: e.ID, Author: log.KeyOf(e.Author), Status: c.to.Status(p)})
 	}
 }
 
-func isBarrier(k op.Kind) bool {
-	return k == op.KindRevocation || k == op.KindWithdrawal || k == op.KindSchema
+// rejudgedSince gives the operations up to told that have had another status than they
+// have in the goal, at any time since the log ended there. The net difference would not do:
+// a reader who resumes there may have been told of a change that was undone later.
+//
+// It also gives all the operations that are live in the goal, and have been cancelled.
+func (c *Cursor) rejudgedSince(ctx context.Context) (rejudged, revived []replica.Pos, err error) {
+	n, p, s := c.node, c.told, c.to
+	var changed bitmap.Set
+	for _, length := range c.lengthsToJudge() {
+		before, err := n.cancelledAt(ctx, length)
+		if err != nil {
+			return nil, nil, err
+		}
+		changed = changed.With(differing(before, s.View().Cancelled, length), nil)
+	}
+	for q := range changed.All() {
+		if q <= p {
+			rejudged = append(rejudged, q)
+		}
+		if !s.View().Cancelled.Has(q) {
+			revived = append(revived, q)
+		}
+	}
+	return rejudged, revived, s.Log().Err()
 }
 
-// rejudgedSince is the operations up to p that have had another status than they
-// have in s, at any time since the log ended at p. The net difference would not do:
-// a reader who resumes at p may have been told of a change that was undone later.
-func (n *Node) rejudgedSince(ctx context.Context, p replica.Pos, s *replica.Snapshot) ([]replica.Pos, error) {
-	if p == 0 || p >= s.Position() {
-		return nil, nil
+// lengthsToJudge lists a length of the log for each state of the verdicts that a replay
+// passes through, but the last. One from the start has no earlier operations to tell of, and
+// needs only the states in which this device wrote.
+func (c *Cursor) lengthsToJudge() (lengths []replica.Pos) {
+	points, _ := locked(c.node, func() ([]replica.Pos, error) { return c.node.replica.Ledger.TurningPoints(c.told), nil })
+	points = slices.DeleteFunc(points, func(p replica.Pos) bool { return p > c.to.Position() })
+	if len(points) == 0 {
+		return nil
 	}
-	controlOps, _ := locked(n, func() ([]replica.Pos, error) { return slices.Clone(n.replica.Log.ControlOps()), nil })
-	var rejudged bitmap.Set
-	from := []replica.Pos{1}
-	for _, barrier := range controlOps {
-		if barrier > s.Position() || !isBarrier(s.Log().Entry(barrier).Kind) {
-			continue
+	if c.told > 0 {
+		lengths = append(lengths, c.told)
+		for _, point := range points {
+			lengths = append(lengths, point-1)
 		}
-		if barrier > p {
-			before, err := n.cancelledBy(ctx, from)
-			if err != nil {
-				return nil, err
-			}
-			rejudged = rejudged.With(differing(before, s.View().Cancelled, p), nil)
-		}
-		from = append(from, barrier)
+		return slices.Compact(lengths)
 	}
-	return slices.Collect(rejudged.All()), s.Log().Err()
+	for _, own := range latestOwn(c.to.Log(), c.ownTips(), c.to.Position()) {
+		next, _ := slices.BinarySearch(points, own)
+		if next < len(points) && c.to.Log().Entry(own).Kind == op.KindRows {
+			lengths = append(lengths, points[next]-1)
+		}
+	}
+	return slices.Compact(lengths)
 }
 
-// cancelledBy is what would be cancelled if there were no barriers but these.
-func (n *Node) cancelledBy(ctx context.Context, from []replica.Pos) (bitmap.Set, error) {
-	past, err := locked(n, func() (*ledger.Past, error) { return n.replica.Ledger.PastView(nil, from) })
+// cancelledAt is what was cancelled, of the operations that it then had, when the log had a length.
+func (n *Node) cancelledAt(ctx context.Context, length replica.Pos) (bitmap.Set, error) {
+	past, err := locked(n, func() (*ledger.Past, error) { return n.replica.Ledger.PrefixView(length) })
 	if err != nil {
 		return bitmap.Set{}, err
 	}

@@ -48,6 +48,8 @@ type columnWrite struct {
 	id    schema.ColumnID
 	add   bool
 	value op.Value
+	// echo is the latest write that has given the column the same value since. Only what beats that shows.
+	echo merge.Stamp
 }
 
 // An ownChange is one of this device's, less the columns that have been written since.
@@ -56,6 +58,8 @@ type ownChange struct {
 	key    string
 	claims []merge.Claim
 	done   bool // nothing of it is left to beat
+	// echo is the latest delete of the same row, if the change is a delete.
+	echo merge.Stamp
 }
 
 // An ownClaim is a UNIQUE value that one of this device's changes wrote.
@@ -63,6 +67,8 @@ type ownClaim struct {
 	change *ownChange
 	// column is one that holds the value and is not in the primary key, or zero if there is none.
 	column schema.ColumnID
+	// stamp is that of the change, or of the latest write that has given its row the same value.
+	stamp merge.Stamp
 }
 
 // matters reports whether the change's row still has the value.
@@ -87,17 +93,7 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 	if len(tips) > 0 {
 		w.awareness.forgotten = upto
 	}
-	var own []oplog.Pos
-	for _, p := range tips {
-		for found := 0; p != 0 && found < limit.WatchedChanges; p = log.Entry(p).Prev {
-			if p <= upto {
-				own = append(own, p)
-				found++
-			}
-		}
-	}
-	slices.Sort(own)
-	for _, p := range slices.Compact(own) {
+	for _, p := range latestOwn(log, tips, upto) {
 		record, err := log.Read(p)
 		if err == nil {
 			_, err = w.take(p, &record)
@@ -107,6 +103,119 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 		}
 	}
 	return log.Err()
+}
+
+// latestOwn lists, ascending, as many of this device's operations up to a position as can be watched.
+func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog.Pos) {
+	for _, p := range tips {
+		for found := 0; p != 0 && found < limit.WatchedChanges; p = log.Entry(p).Prev {
+			if p <= upto {
+				own = append(own, p)
+				found++
+			}
+		}
+	}
+	slices.Sort(own)
+	return slices.Compact(own)
+}
+
+// reconsider is for when the verdicts have changed on some of the operations up to a position,
+// which the watch has taken. A revived write can beat one of this device's, and so can
+// one that a cancelled write had hidden. If any of them concerns a watched row, the log is
+// read again from the oldest watched write, by the watch that is returned.
+func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudged []oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
+	w.log, w.view = log, view
+	concerned, err := w.concernedBy(rejudged)
+	if err != nil || len(concerned) == 0 {
+		return w, nil, err
+	}
+	own := latestOwn(log, tips(), upto)
+	if len(own) == 0 {
+		return w, nil, log.Err()
+	}
+	again := newOverwriteWatch(w.self)
+	again.awareness.forgotten = own[0] - 1
+	found, err := again.scan(log, view, own[0], upto)
+	if err != nil {
+		return w, nil, err
+	}
+	earlier, err := again.takeEarlier(rejudged)
+	return again, slices.DeleteFunc(append(found, earlier...), func(o overwrite) bool { return !concerned[o.own] }), err
+}
+
+// concernedBy finds this device's operations that are among some, or write a row or a UNIQUE value that one of those does.
+func (w *overwriteWatch) concernedBy(ops []oplog.Pos) (concerned map[oplog.Pos]bool, err error) {
+	byKey, byClaim := map[string][]oplog.Pos{}, map[merge.Claim][]oplog.Pos{}
+	for _, own := range w.queue {
+		byKey[own.key] = append(byKey[own.key], own.stamp.Pos)
+		for _, claim := range own.claims {
+			byClaim[claim] = append(byClaim[claim], own.stamp.Pos)
+		}
+	}
+	concerned = map[oplog.Pos]bool{}
+	note := func(own []oplog.Pos) {
+		for _, p := range own {
+			concerned[p] = true
+		}
+	}
+	for i := 0; i < len(ops) && err == nil; i++ {
+		if w.isOwn(ops[i]) && w.log.Entry(ops[i]).Kind == op.KindRows {
+			concerned[ops[i]] = true
+		}
+		err = w.readChanges(ops[i], func(table *schema.Table, raw *op.RawChange, _ merge.Stamp) {
+			note(byKey[string(raw.Key)])
+			for _, claim := range merge.Claims(table, raw) {
+				note(byClaim[claim])
+			}
+		})
+	}
+	return concerned, err
+}
+
+// takeEarlier returns what the live ones among some operations overwrite, of this device's
+// writes that come after them in the log. A write made while another was cancelled does not follow that one.
+func (w *overwriteWatch) takeEarlier(ops []oplog.Pos) (found []overwrite, err error) {
+	for i := 0; i < len(ops) && err == nil; i++ {
+		p := ops[i]
+		if w.view.Cancelled.Has(p) || w.isOwn(p) {
+			continue
+		}
+		var beaten []oplog.Pos
+		err = w.readChanges(p, func(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) {
+			beaten = w.appendDispossessed(w.appendOverwritten(beaten, table, raw, stamp), table, raw, stamp)
+		})
+		slices.Sort(beaten)
+		for _, own := range slices.Compact(beaten) {
+			if own > p {
+				found = append(found, overwrite{own, p})
+			}
+		}
+	}
+	return found, err
+}
+
+// readChanges visits the row changes of the operation at p, unless nothing is watched.
+func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
+	if len(w.queue) == 0 || w.log.Entry(p).Kind != op.KindRows {
+		return w.log.Err()
+	}
+	record, err := w.log.Read(p)
+	if err != nil {
+		return err
+	}
+	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
+	if err != nil {
+		return err
+	}
+	catalog, err := w.view.CatalogOf(w.log, p)
+	if err != nil {
+		return err
+	}
+	for place := range changes {
+		raw := &changes[place]
+		visit(catalog.TableByNumber(raw.Table), raw, merge.Stamp{Time: timeMs + raw.Lift, Depth: record.Depth, Pos: p, Place: place})
+	}
+	return nil
 }
 
 // scan takes in the next operations of the log, and returns what they overwrite, in order.
@@ -163,7 +272,9 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Record) (beaten []oplog
 	}
 	slices.Sort(beaten)
 	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool {
-		return w.view.Cancelled.Has(own) || own <= seen.least || own <= seen.most && w.hadSeen(p, own)
+		// A later write of this device's descends from own only if it is in the same partition.
+		isSurelySeen := own <= seen.least && w.partitionAt(seen.least) == w.partitionAt(own)
+		return w.view.Cancelled.Has(own) || isSurelySeen || own <= seen.most && w.hadSeen(p, own)
 	}), nil
 }
 
@@ -187,11 +298,16 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 func (w *overwriteWatch) appendDispossessed(beaten []oplog.Pos, table *schema.Table, raw *op.RawChange, stamp merge.Stamp) []oplog.Pos {
 	for _, claim := range merge.Claims(table, raw) {
 		own, found := w.byClaim[claim]
-		if !found || !merge.ClaimStamp(stamp).After(merge.ClaimStamp(own.change.stamp), idsOf{log: w.log}) {
+		if !found || !merge.ClaimStamp(stamp).After(merge.ClaimStamp(own.stamp), idsOf{log: w.log}) {
+			continue
+		}
+		if own.change.key == string(raw.Key) {
+			own.stamp = stamp
+			w.byClaim[claim] = own
 			continue
 		}
 		delete(w.byClaim, claim)
-		if own.change.key != string(raw.Key) && own.matters() {
+		if own.matters() {
 			beaten = append(beaten, own.change.stamp.Pos)
 		}
 	}
@@ -213,13 +329,17 @@ func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Record, isOwn 
 
 func (w *overwriteWatch) isOwn(p oplog.Pos) bool { return w.log.KeyOf(w.log.Entry(p).Author) == w.self }
 
+func (w *overwriteWatch) partitionAt(p oplog.Pos) string {
+	return w.log.PartitionOf(w.log.Entry(p).Author)
+}
+
 func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
 	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb}
 	for set := range raw.Sets.All() {
 		if set.Add && set.Value.Int() == 0 {
 			continue
 		}
-		write := columnWrite{table.Columns[set.Column].ID, set.Add, set.Value}
+		write := columnWrite{id: table.Columns[set.Column].ID, add: set.Add, value: set.Value}
 		if text := set.Value.Text(); len(text) > sha256.Size { // values are only compared, and may be large
 			sum := sha256.Sum256([]byte(text))
 			write.value = op.Blob(sum[:])
@@ -235,22 +355,39 @@ func (w *overwriteWatch) supersedes(c *rowChange, own *ownChange) (differs bool)
 	if c.table != own.table {
 		return false
 	}
-	later := c.stamp.After(own.stamp, idsOf{log: w.log})
+	follows := func(stamp merge.Stamp) bool { return c.stamp.After(stamp, idsOf{log: w.log}) }
+	later := follows(own.stamp)
+	// Another device's write of the same thing changes nothing, and its next may.
+	echoes := !w.isOwn(c.stamp.Pos)
 	switch {
-	case c.verb == op.Delete && (later || own.verb == op.Update):
-		own.done = true
-		return own.verb != op.Delete
-	case !later:
+	case own.verb == op.Delete && (!later || !follows(own.echo)):
+		return false
+	case own.verb == op.Delete && c.verb == op.Delete:
+		own.echo, own.done = c.stamp, !echoes
 		return false
 	case own.verb == op.Delete:
 		own.done = c.verb == op.Insert
 		return own.done
+	case c.verb == op.Delete && (later || own.verb == op.Update):
+		own.done = true
+		return true
+	case !later:
+		return false
 	}
-	own.columns = slices.DeleteFunc(own.columns, func(mine columnWrite) bool {
+	kept := own.columns[:0]
+	for _, mine := range own.columns {
 		i := slices.IndexFunc(c.columns, func(theirs columnWrite) bool { return theirs.id == mine.id && !theirs.add })
-		differs = differs || i >= 0 && c.columns[i] != mine
-		return i >= 0
-	})
+		switch {
+		case i < 0 || !follows(mine.echo):
+			kept = append(kept, mine)
+		case mine.add || c.columns[i].value != mine.value:
+			differs = true
+		case echoes:
+			mine.echo = c.stamp
+			kept = append(kept, mine)
+		}
+	}
+	own.columns = kept
 	own.done = len(own.columns) == 0 && own.verb == op.Update
 	return differs
 }
@@ -267,7 +404,7 @@ func (l idsOf) ID(p oplog.Pos) op.ID { return l.log.ID(p) }
 func (w *overwriteWatch) remember(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) {
 	own := &ownChange{rowChange: decodeChange(table, raw, stamp), key: string(raw.Key)}
 	for u, claim := range merge.Claims(table, raw) {
-		claimed := ownClaim{change: own}
+		claimed := ownClaim{change: own, stamp: stamp}
 		for _, column := range u.Columns {
 			if !slices.Contains(table.Key, column) {
 				claimed.column = table.Columns[column].ID
@@ -299,7 +436,7 @@ func (w *overwriteWatch) sweep(key string) {
 }
 
 // hadSeen reports whether the past of the operation at p, which was taken last, holds this device's at own,
-// or a later one of this device's.
+// or a later one of this device's in the same partition.
 //
 // It searches depth first, and takes the oldest parent first. That is often the author's previous
 // operation, so a few steps cross millions of operations. One that lands too near own, and has
@@ -309,7 +446,7 @@ func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
 		w.unaware = map[oplog.Pos]bool{}
 	}
 	w.unawareFrom = own
-	depth := w.log.Entry(own).Depth
+	depth, partition := w.log.Entry(own).Depth, w.partitionAt(own)
 	visited := map[oplog.Pos]bool{}
 	for stack := []oplog.Pos{p}; len(stack) > 0 && len(visited) < limit.WatchedPast; {
 		next := stack[len(stack)-1]
@@ -323,6 +460,9 @@ func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
 				continue
 			}
 			entry := w.log.Entry(parent)
+			if w.log.PartitionOf(entry.Author) != partition {
+				continue // It is in the root, whose operations descend from none in a group.
+			}
 			if w.log.KeyOf(entry.Author) == w.self {
 				w.awareness.learn(parent)
 				return true

@@ -250,6 +250,20 @@ func (l foreseenLog) Act(p Pos) *Act {
 	return l.Log.Act(p)
 }
 
+// LateMarks lists, in no order, the operations that came after a barrier whose mark they fit.
+// It leaves out those of revocations that do not stand.
+func (s *State) LateMarks() (late []Pos) {
+	for _, state := range s.marks.entries.All() {
+		for e := range state.by.values {
+			if e.by < state.at {
+				late = append(late, state.at)
+				break
+			}
+		}
+	}
+	return late
+}
+
 // Rewind turns a Clone into the verdicts of a past view. The barriers at those positions
 // cease to count, and no mark has come that only an operation in unseen fits.
 func (s *State) Rewind(barriers []Pos, unseen bitmap.Set) {

@@ -18,6 +18,8 @@ type Past struct {
 	now      View
 	span     span
 	at, from []Pos
+	// prefix, unless it is zero, takes the place of from, and stands for the operations up to it.
+	prefix Pos
 
 	atVersions, fromVersions versionSet
 
@@ -53,6 +55,37 @@ func (l *Ledger) PastView(at, from []Pos) (*Past, error) {
 	return p, l.failure()
 }
 
+// PrefixView begins the view of all that is saved, as it was judged when the log had a
+// length. Nothing may be staged.
+func (l *Ledger) PrefixView(length Pos) (*Past, error) {
+	var versions []Pos
+	for _, version := range l.source.schemas.all {
+		if version.pos <= length {
+			versions = append(versions, version.pos)
+		}
+	}
+	p, err := l.PastView(nil, versions)
+	if err == nil {
+		p.prefix = length
+	}
+	return p, err
+}
+
+// TurningPoints lists, ascending, the operations after a position whose coming could change the
+// verdicts on earlier ones. They are the barriers, and those that fit the mark of an earlier barrier.
+func (l *Ledger) TurningPoints(after Pos) []Pos {
+	points := slices.DeleteFunc(l.authority.LateMarks(), func(p Pos) bool { return p <= after })
+	acts := l.log.ControlOps()
+	first, _ := slices.BinarySearch(acts, after+1)
+	for _, p := range acts[first:] {
+		if authority.IsBarrier(l.log.Entry(p).Kind) {
+			points = append(points, p)
+		}
+	}
+	slices.Sort(points)
+	return slices.Compact(points)
+}
+
 // View finishes the view, on any goroutine. Call it once. It reads the log back as far as
 // the earliest operation outside the versions. The operations outside at are among Cancelled,
 // and their grants and revocations are Absent. Catalog is at's, and Len stays today's.
@@ -63,7 +96,9 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	}
 	notAt, err := p.outside(ctx, p.at)
 	notFrom := notAt
-	if err == nil && !slices.Equal(p.at, p.from) {
+	if p.prefix != 0 {
+		notFrom = p.beyondPrefix()
+	} else if err == nil && !slices.Equal(p.at, p.from) {
 		notFrom, err = p.outside(ctx, p.from)
 	}
 	if err != nil {
@@ -71,6 +106,9 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	}
 	s := p.source
 	s.unseen = notAt.Intersect(notFrom)
+	if p.prefix != 0 {
+		s.unseen = notFrom
+	}
 	var omitted, hidden []Pos
 	for _, act := range through(v.controlOps, v.Len) {
 		if notAt.Has(act) {
@@ -92,6 +130,15 @@ func (p *Past) View(ctx context.Context) (View, error) {
 		return View{}, fmt.Errorf("judging a past version: %w", err)
 	}
 	return v, nil
+}
+
+func (p *Past) beyondPrefix() bitmap.Set {
+	last := p.now.Len
+	beyond := newDenseSet(last)
+	for q := p.prefix + 1; q <= last; q++ {
+		beyond.set(q)
+	}
+	return bitmap.FromBits(beyond)
 }
 
 func (p *Past) outside(ctx context.Context, version []Pos) (bitmap.Set, error) {

@@ -2,32 +2,41 @@ package tidewatch_test
 
 import (
 	"bytes"
-	"context"
 	"os"
 	"testing"
-	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// replayedStatus is the last status that a stream which resumes at a position gives an operation.
-func replayedStatus(t *testing.T, db *tidewatch.DB, after int64, id tidewatch.ID) (status tidewatch.OpStatus) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	for batch := range db.Changes(ctx, after) {
+// replayedStatus is the last status that a stream which resumes at a position gives an
+// operation, and the position on that line. The replay must fit in one batch.
+func replayedStatus(t *testing.T, db *tidewatch.DB, after int64, id tidewatch.ID) (status tidewatch.OpStatus, at int64) {
+	for batch, err := range db.Changes(t.Context(), after) {
+		must(0, err)
 		for _, change := range batch {
 			if change.Op == id {
-				status = change.Status
+				status, at = change.Status, change.Position
 			}
 		}
+		break
 	}
-	return status
+	return status, at
+}
+
+// wantReplayed demands the line, and that a reader whose stream breaks just before it gets it too.
+func wantReplayed(t *testing.T, db *tidewatch.DB, after int64, id tidewatch.ID, want tidewatch.OpStatus) {
+	t.Helper()
+	status, at := replayedStatus(t, db, after, id)
+	if status != want {
+		t.Fatalf("the write became %s after position %d, and a replay from there says %q", want, after, status)
+	}
+	if status, _ := replayedStatus(t, db, at-1, id); status != want {
+		t.Errorf("the line is at position %d, and a replay from just before that says %q", at, status)
+	}
 }
 
 // A key is suspended while the app's stream is closed.
-func TestBugAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
-	knownbug.Expect(t, "replay-misses-cancellation")
+func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 	c := newCounty(t)
 	phone, dir := c.enrol("coordinator", "south")
 	write := *must(addTask(t, phone, "south", "mine")).Op
@@ -51,14 +60,11 @@ func TestBugAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 	if status := must(phone.Op(t.Context(), write)).Status; status != tidewatch.Cancelled {
 		t.Fatalf("the write is %s", status)
 	}
-	if status := replayedStatus(t, phone, seen, write); status != tidewatch.Cancelled {
-		t.Errorf("the write was cancelled after position %d, and a replay from there says %q", seen, status)
-	}
+	wantReplayed(t, phone, seen, write, tidewatch.Cancelled)
 }
 
 // A stricter policy takes effect in a group only when its marks there have come, which is while the app's stream is closed.
-func TestBugAReplayTellsOfWritesThatALateMarkCancelled(t *testing.T) {
-	knownbug.Expect(t, "replay-misses-cancellation")
+func TestAReplayTellsOfWritesThatALateMarkCancelled(t *testing.T) {
 	c := newCounty(t)
 	phone, _ := c.enrol("coordinator", "south")
 	outsider, _ := c.enrol("coordinator", "north")
@@ -86,7 +92,5 @@ func TestBugAReplayTellsOfWritesThatALateMarkCancelled(t *testing.T) {
 	if status := must(phone.Op(t.Context(), write)).Status; status != tidewatch.Cancelled {
 		t.Fatalf("once the mark has come, the write is %s", status)
 	}
-	if status := replayedStatus(t, phone, seen, write); status != tidewatch.Cancelled {
-		t.Errorf("the write was cancelled after position %d, and a replay from there says %q", seen, status)
-	}
+	wantReplayed(t, phone, seen, write, tidewatch.Cancelled)
 }
