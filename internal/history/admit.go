@@ -290,7 +290,7 @@ func (h *History) StageAllNeeded(isNeeded func(costly *op.Op) bool) error {
 // StageBefore must precede the staging of an operation that came by hand. If the window has a
 // copy of it, or anything else of its chain, that goes to the log first. No save may be under way.
 func (h *History) StageBefore(o *op.Op) error {
-	isOfChain := func(other *op.Op) bool { return chainOf(other) == chainOf(o) }
+	isOfChain := func(other *op.Op) bool { return chainOf(other) == chainOf(o) || other.Accuses(o) }
 	for w := range h.window.all {
 		if isOfChain(w.op.Op()) {
 			return h.StageAllNeeded(isOfChain)

@@ -10,8 +10,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// This file keeps back the operations that would take long to show: a revocation or a
-// withdrawal that changes many verdicts, or a row change with a large cascade.
+// This file keeps back the operations that would take long to show: a revocation, a withdrawal,
+// a suspension or a policy change that changes many verdicts, or a row change with a large cascade.
 //
 // One is admitted, and so relayed, like any other. But it never comes due. It waits in the
 // window until the owner has done its work aside, and calls StageCostly. All replicas so do
@@ -39,20 +39,16 @@ type Costly struct {
 
 // mayKeepBack reports whether an operation can wait in the window, however long.
 //
-// One with this device's key cannot, or the next own write would fork the chain. Nor can a
-// proof, since the ledger may make the same one meanwhile.
-func (h *History) mayKeepBack(o *op.Op) bool {
-	switch o.Body.Kind() {
-	case op.KindRows, op.KindRevocation, op.KindWithdrawal:
-		return h.Visits != nil && o.Author != h.own
-	}
-	return false
+// One with this device's key cannot, or the next own write would fork the chain.
+func (h *History) mayKeepBack(v *ledger.Valid) bool {
+	o := v.Op()
+	return h.Visits != nil && o.Author != h.own && (o.Body.Kind() == op.KindRows || v.Revises())
 }
 
 // visits asks the owner how many other rows showing an operation would visit. It is zero
 // for one that could not be kept back.
 func (h *History) visits(v ledger.Valid, t turn, how Arrival) int {
-	if !h.mayKeepBack(v.Op()) {
+	if !h.mayKeepBack(&v) {
 		return 0
 	}
 	isOverdue := v.Revises() && !t.live && h.isVouchedFor(how, t.sponsor)
@@ -65,10 +61,13 @@ func (h *History) keepBack(w *waiting) {
 }
 
 // costlyBefore finds a costly operation that must be in the log before o can be judged: a
-// parent, or one on the same chain, which o would fork.
+// parent, or one on the same chain, which o would fork. A proof counts as on the chain that it
+// accuses too, since the ledger makes the same proof when that chain gains a fifth branch.
 func (h *History) costlyBefore(o *op.Op, parents []Index) *costly {
 	for _, c := range h.window.costly {
-		if chainOf(c.op.Op()) == chainOf(o) || slices.Contains(parents, c.index) {
+		other := c.op.Op()
+		isOfChain := chainOf(other) == chainOf(o) || other.Accuses(o) || o.Accuses(other)
+		if isOfChain || slices.Contains(parents, c.index) {
 			return c
 		}
 	}
@@ -84,7 +83,7 @@ func (h *History) NextCostly() (next Costly, found bool) {
 		return Costly{}, false
 	}
 	for _, c := range window.costly {
-		if !h.ledger.Wanted(c.op.Op()) {
+		if !h.ledger.Wanted(c.op.Op()) && !c.valid.Suspends() { // A cancelled branch suspends all the same.
 			return Costly{Valid: c.valid, Urgent: true}, true
 		}
 	}

@@ -36,15 +36,16 @@ type Valid struct {
 	spent     uint64 // at least what its chain has spent under its grant, if that is one and limited
 	uses      []authority.GrantID
 
-	op      op.Verified
-	parents []Pos
-	aborts  uint64
-	cost    uint64
-	catalog *schema.Catalog // of its past
-	act     *act            // nil for row changes and merges
-	version *schema.Version // for the genesis and schema changes
-	memo    []byte          // see WriteRows
-	local   bool            // see flagLocal
+	op       op.Verified
+	parents  []Pos
+	aborts   uint64
+	cost     uint64
+	catalog  *schema.Catalog // of its past
+	act      *act            // nil for row changes and merges
+	version  *schema.Version // for the genesis and schema changes
+	memo     []byte          // see WriteRows
+	suspends bool            // see Suspends
+	local    bool            // see flagLocal
 }
 
 // Op is the operation.
@@ -53,10 +54,17 @@ func (v *Valid) Op() *op.Op { return v.op.Op() }
 // Catalog is the schema of the operation's own past.
 func (v *Valid) Catalog() *schema.Catalog { return v.catalog }
 
-// Revises reports whether it is a revocation, a withdrawal or a proof.
+// Revises reports whether it can change the verdicts on other operations: it is a revocation,
+// a withdrawal, a proof, a policy change, or the branch that suspends its key.
 func (v *Valid) Revises() bool {
-	return v.act != nil && authority.IsBarrier(v.act.Kind) && v.act.Kind != op.KindSchema
+	if v.version != nil {
+		return v.version.IsBarrier()
+	}
+	return v.suspends || v.act != nil && authority.IsBarrier(v.act.Kind)
 }
+
+// Suspends reports whether it was one branch too many for its chain, when it was checked.
+func (v *Valid) Suspends() bool { return v.suspends }
 
 // Check judges an operation against its own causal past. The caller guarantees
 // that parents are the positions of its parents, in any order, and leaves them
@@ -152,6 +160,8 @@ func (l *Ledger) check(v *Valid, ahead []*Valid) error {
 	if o.Seq > 1 && prev == 0 && prevAhead == nil {
 		return fmt.Errorf("its prev, %s, is not its author's operation number %d", o.Prev.Short(), o.Seq-1)
 	}
+	hasLastBranch := len(l.forks.chains) > 0 && l.forks.chains[v.chain] == limit.KeyBranches
+	v.suspends = hasLastBranch && prevAhead == nil && !slices.Contains(l.log.Tips(v.chain), prev)
 	var room [2]authority.Grant
 	grants, err := l.appendUsed(room[:0], v)
 	if err != nil {

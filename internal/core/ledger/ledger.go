@@ -46,7 +46,7 @@ type Ledger struct {
 	now       View       // the verdicts at the last settle
 	view      View       // the verdicts at the last Commit
 	staged    []Applied
-	revising  bool                 // a revocation, a withdrawal or a proof is staged
+	revising  bool                 // an operation that Revises is staged
 	aborts    uint64               // how many times staged operations have been forgotten
 	reviving  bool                 // what is staged brings a leftover back into the history
 	revivals  uint64               // how many Commits have done so
@@ -459,33 +459,5 @@ func through(list []Pos, p Pos) []Pos {
 // trusted, since a failed read answers with zeros.
 func (l *Ledger) failure() error { return l.source.failure() }
 
-// Revising reports whether a revocation, a withdrawal or a proof is staged.
+// Revising reports whether an operation that Revises is staged.
 func (l *Ledger) Revising() bool { return l.revising }
-
-// Foresee is what would be cancelled if all that is staged were committed, and with it
-// next, for which Revises must be true. It changes nothing.
-func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
-	var acts []*act
-	for _, v := range next {
-		if l.Wanted(v.Op()) {
-			acts = append(acts, v.act)
-		}
-	}
-	return l.foresee(acts).Cancelled
-}
-
-// foresee is the view that there would be if some live barriers followed all that is staged.
-func (l *Ledger) foresee(next []*act) View {
-	l.settle()
-	foreseen := l.now
-	if len(next) == 0 {
-		return foreseen
-	}
-	acts := make([]*authority.Act, len(next))
-	for i, a := range next {
-		acts[i] = new(a.Act)
-		acts[i].Pos = l.log.Len() + 1 + Pos(i)
-	}
-	foreseen.setVerdicts(l.authority.Foresee(acts), foreseen.bars)
-	return foreseen
-}

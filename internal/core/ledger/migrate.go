@@ -49,25 +49,8 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 		}
 		d.Marks = append(d.Marks, l.markAt(p))
 	}
-	l.spare(&d, l.leftoversBarredBy(v), &room)
+	l.spare(&d, l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v), &room)
 	return d, nil
-}
-
-// leftoversBarredBy is the leftovers that a version does not permit, and that nothing bars yet.
-func (l *Ledger) leftoversBarredBy(v *schema.Version) bitmap.Set {
-	candidates := func(yield func(Pos) bool) {
-		for p, e := range l.source.entries(l.now.Leftover.Minus(l.now.bars.all).All()) {
-			if e.Kind == op.KindRows && !yield(p) {
-				return
-			}
-		}
-	}
-	var barred bitmap.Editor
-	j := policyJudge{source: &l.source}
-	for w := range j.writes(candidates) {
-		barred.Put(w.pos, !w.isPermitted(v.Permits))
-	}
-	return barred.Set()
 }
 
 // spare has a draft mark or name the last of some leftovers on each branch. Where it must choose,

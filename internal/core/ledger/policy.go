@@ -184,6 +184,30 @@ func (l *Ledger) missedBy(seen []Pos, matters func(partition string) bool) bitma
 	return kept.Set()
 }
 
+// forbiddenAmong is the writes among ps that a version which is not in the log does not permit.
+func (l *Ledger) forbiddenAmong(ps bitmap.Set, v *schema.Version) bitmap.Set {
+	s, narrows := &l.source, map[versionSet]bool{}
+	candidates := func(yield func(Pos) bool) {
+		for p, e := range s.entries(ps.All()) {
+			past := s.versions(e.Mark)
+			if _, known := narrows[past]; !known {
+				narrows[past] = v.Narrows(s.schemas.latestFirst(past))
+			}
+			// A write that lacks other versions may also be forbidden by what v inherits from those.
+			mayBeForbidden := narrows[past] || !s.schemas.hasAll(past)
+			if e.Kind == op.KindRows && mayBeForbidden && !yield(p) {
+				return
+			}
+		}
+	}
+	var forbidden bitmap.Editor
+	j := policyJudge{source: s}
+	for w := range j.writes(candidates) {
+		forbidden.Put(w.pos, !w.isPermitted(v.Permits))
+	}
+	return forbidden.Set()
+}
+
 func (ps *policyState) take(e *entrant, s *schemas) {
 	if e.Kind == op.KindRows && len(ps.bars.by) > 0 && !s.hasAll(e.past) {
 		ps.late = append(ps.late, e.Pos)

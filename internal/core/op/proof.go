@@ -109,3 +109,8 @@ func (o *Op) Signatures(yield func(Signing) bool) {
 		}
 	}
 }
+
+// Accuses reports whether o is a proof against the chain that other is on.
+func (o *Op) Accuses(other *Op) bool {
+	return len(o.Evidence) > 0 && o.Evidence[0].Author == other.Author && o.Partition == other.Partition
+}

@@ -180,9 +180,11 @@ func (im *Importer) Stage(c Checked) error {
 }
 
 // MayNeed reports whether an operation may have to be in the log before a batch is staged: the
-// batch may repeat it, fork its chain or descend from it.
+// batch may repeat it, fork its chain, descend from it, or make the ledger make it, if it is a proof.
 func (im *Importer) MayNeed(c Checked, o *op.Op) bool {
-	concerns := func(other *op.Op) bool { return other.Author == o.Author || slices.Contains(other.Parents, o.ID) }
+	concerns := func(other *op.Op) bool {
+		return other.Author == o.Author || o.Accuses(other) || slices.Contains(other.Parents, o.ID)
+	}
 	return im.waitingBytes > 0 || im.Postponed() || slices.ContainsFunc(c.ops, concerns)
 }
 

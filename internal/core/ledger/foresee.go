@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Foresee is what would be cancelled if all that is staged were committed, and with it
+// next, for which Revises must be true. It changes nothing.
+func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
+	l.settle()
+	var acts []*act
+	var barred bitmap.Set
+	for _, v := range next {
+		o := v.Op()
+		switch {
+		case v.suspends:
+			acts = append(acts, l.proofsAgainst(o.Author, o.Partition)...)
+		case v.version != nil:
+			barred = barred.Union(l.wouldBar(&v))
+		case v.act.Kind == op.KindProof:
+			acts = l.appendProof(acts, v.act.Suspends, o.Partition)
+		case l.Wanted(o):
+			acts = append(acts, v.act)
+		}
+	}
+	return l.foresee(acts).Cancelled.Union(barred)
+}
+
+// proofsAgainst stands for the proofs that one more branch of a chain would bring about.
+func (l *Ledger) proofsAgainst(k op.Key, partition string) (proofs []*act) {
+	chain, known := l.log.AuthorIn(k, partition)
+	if !known {
+		return nil
+	}
+	for _, g := range l.grantsUsedOn(chain) {
+		proofs = l.appendProof(proofs, g, partition)
+	}
+	return proofs
+}
+
+// appendProof appends an act that stands for the proof against a grant, if that would change anything.
+func (l *Ledger) appendProof(acts []*act, g authority.GrantID, partition string) []*act {
+	if _, made := l.authority.Grant(g); !made || l.authority.Proof(g, partition) != 0 {
+		return acts
+	}
+	return append(acts, &act{Act: authority.Act{Kind: op.KindProof, Partition: partition, Suspends: g}})
+}
+
+// wouldBar is the writes that a policy change which is not in the log would bar by itself.
+func (l *Ledger) wouldBar(change *Valid) bitmap.Set {
+	parents, missing := l.Resolve(change.Op())
+	if len(missing) > 0 {
+		return bitmap.Set{}
+	}
+	e := entrant{parents: parents, act: change.act}
+	l.prepareChange(&e)
+	return l.forbiddenAmong(e.activations[0].missed, change.version)
+}
+
+// foresee is the view that there would be if some live barriers followed all that is staged.
+func (l *Ledger) foresee(next []*act) View {
+	l.settle()
+	foreseen := l.now
+	if len(next) == 0 {
+		return foreseen
+	}
+	acts := make([]*authority.Act, len(next))
+	for i, a := range next {
+		acts[i] = new(a.Act)
+		acts[i].Pos = l.log.Len() + 1 + Pos(i)
+	}
+	foreseen.setVerdicts(l.authority.Foresee(acts), foreseen.bars)
+	return foreseen
+}
