@@ -138,3 +138,50 @@ func TestAProofInAnUnknownGroupWaitsForAPeerThatMayFollowIt(t *testing.T) {
 type onePeer op.Key
 
 func (p onePeer) Any(test func(op.Key) bool) bool { return test(op.Key(p)) }
+
+// The ledger makes the proof when the fifth branch comes, so the two must not both be admitted while one waits.
+func TestAProofThatIsKeptBackHoldsUpTheChainThatItAccuses(t *testing.T) {
+	f := newFixture(t)
+	thief := f.others[0]
+	var branches []op.Verified
+	var evidence []op.SignedHeader
+	for i := range int64(5) {
+		branch := *thief
+		branch.Time = i
+		branches = append(branches, branch.Next(report()))
+		evidence = append(evidence, branches[i].Op().SignedHeader())
+	}
+	maker, err := f.Op(f.Find(thief.Uses[0].Op))
+	if err != nil {
+		t.Fatal(err)
+	}
+	unchecked, err := op.NewProof(thief.Uses[0], maker.Header(), evidence)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proof, err := op.Verify(unchecked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Visits = func(v ledger.Valid, _ bool) int {
+		if v.Op().ID == unchecked.ID {
+			return limit.CostlyRows
+		}
+		return 0
+	}
+	f.Appending(func() {
+		for _, v := range append(branches[:4:4], proof) {
+			f.admit(v)
+		}
+		if _, err := f.offer(branches[4], Arrival{}); !errors.Is(err, ErrLater) {
+			t.Errorf("the fifth branch, while the proof waits: %v", err)
+		}
+	})
+	if err := errors.Join(f.StageCostly(f.now, unchecked.ID, time.Second), f.save()); err != nil {
+		t.Fatal(err)
+	}
+	f.Appending(func() { f.admit(branches[4]) })
+	if err := f.save(); err != nil || Pos(f.Len()) != f.replica.Log().Len() {
+		t.Errorf("the log has %d operations and the history %d: %v", f.replica.Log().Len(), f.Len(), err)
+	}
+}

@@ -18,7 +18,7 @@ import (
 // copy of the tables, while writes go on and are concurrent with the revocation, as if it
 // had come a little later. Then it is saved, and the copy is shown with it.
 //
-// The same goes for a peer's row change that would show or hide many other rows. Package
+// The same goes for a suspension, a policy change, and a peer's row change that would show or hide many other rows. Package
 // history relays a peer's operation meanwhile, so that all replicas speculate at once.
 //
 // This changes only when an operation is saved, and never what is shown with it.

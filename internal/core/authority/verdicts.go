@@ -66,15 +66,16 @@ func (v Verdicts) IsRevoked(g GrantID) bool {
 }
 
 // Spent is the most that the live operations under a grant have cost in any one partition.
+// Barred says how much of that on a chain is cancelled for other reasons than its grants.
 // It changes with every write, so it is not kept in Verdicts: this is the State's count now.
-func (v Verdicts) Spent(g GrantID) (spent uint64) {
+func (v Verdicts) Spent(g GrantID, barred func(Chain) uint64) (spent uint64) {
 	if v.accounts == nil {
 		return 0
 	}
 	v.accounts.mu.RLock()
 	defer v.accounts.mu.RUnlock()
-	for _, account := range v.accounts.of(g) {
-		spent = max(spent, account.Live)
+	for chain, account := range v.accounts.of(g) {
+		spent = max(spent, account.Live-min(account.Live, barred(chain)))
 	}
 	return spent
 }

@@ -233,3 +233,15 @@ func TestAPolicySparesTheLeftoversThatItWouldBar(t *testing.T) {
 	r.Do(g.coordinator.Signer, withdraw(revocation))
 	wantCancelled(t, r)
 }
+
+func TestSpendingLeavesOutBarredWrites(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	id := authority.GrantAt(r.Pos(g.last()), 0)
+	r.Add(g.founder.Next(op.Schema{Text: tighten(100)}), g.volunteer.Next(report("a", "1", 1)))
+	before := r.View().Spent(id)
+	r.Add(g.volunteer.Next(report("a", "1", 400)))
+	if after := r.View().Spent(id); after != before || before == 0 {
+		t.Errorf("the grant had spent %d, and with a barred leftover has spent %d", before, after)
+	}
+}

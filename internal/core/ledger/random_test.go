@@ -264,9 +264,6 @@ func (t *trial) compareMembers(view ledger.View, now *model.View) {
 			t.Fatalf("Access(%s) = %+v", s.Key().Short(), got)
 		}
 	}
-	if len(now.Catalog.Versions()) > 1 {
-		return // Spent counts barred writes, which the model does not tell from other cancelled ones.
-	}
 	for g := range view.Grants() {
 		spent := map[string]uint64{schema.Root: 0}
 		for _, o := range t.held.Ops() {

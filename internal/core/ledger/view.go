@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -33,12 +34,13 @@ type View struct {
 	// Following is the groups whose rows the device shows. It bears on no verdict.
 	Following Following
 
-	source     source
-	controlOps []Pos // the acts, ascending; there may be more than Len allows
-	verdicts   authority.Verdicts
-	bars       bars
-	history    history
-	forks      forkList
+	source      source
+	controlOps  []Pos // the acts, ascending; there may be more than Len allows
+	verdicts    authority.Verdicts
+	bars        bars
+	barredCosts *barredCosts // nil if nothing has ever been cancelled
+	history     history
+	forks       forkList
 
 	// In a past view, these are the operations outside at, and the barriers outside from.
 	absent, hidden bitmap.Set
@@ -48,7 +50,7 @@ type View struct {
 
 func (v *View) setVerdicts(verdicts authority.Verdicts, b bars) {
 	if !bitmap.Same(verdicts.Cancelled, v.verdicts.Cancelled) || !bitmap.Same(b.all, v.bars.all) {
-		v.Cancelled = verdicts.Cancelled.Union(b.all)
+		v.Cancelled, v.barredCosts = verdicts.Cancelled.Union(b.all), new(barredCosts)
 	}
 	v.verdicts, v.bars = verdicts, b
 	v.Lapsed, v.AuthorityHash = verdicts.Lapsed, verdicts.Hash()
@@ -74,7 +76,37 @@ func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(
 
 // Spent is the most that the live operations under a grant have cost in any one partition.
 // Every write changes it, so it is the ledger's count now, and not as of the view.
-func (v View) Spent(g authority.GrantID) uint64 { return v.verdicts.Spent(g) }
+func (v View) Spent(g authority.GrantID) uint64 {
+	var barred map[grantChain]uint64
+	if v.bars.all.Len() > 0 {
+		v.barredCosts.once.Do(func() { v.barredCosts.sums = v.sumBarred() })
+		barred = v.barredCosts.sums
+	}
+	return v.verdicts.Spent(g, func(c authority.Chain) uint64 { return barred[grantChain{g, c}] })
+}
+
+// barredCosts is the cost of the writes that only a policy change cancels. It is worked out when
+// it is first needed, and shared by the views that have the same verdicts.
+type barredCosts struct {
+	once sync.Once
+	sums map[grantChain]uint64
+}
+
+type grantChain struct {
+	grant authority.GrantID
+	chain authority.Chain
+}
+
+func (v *View) sumBarred() map[grantChain]uint64 {
+	sums := map[grantChain]uint64{}
+	for p := range v.bars.all.Minus(v.verdicts.Cancelled).All() {
+		o := v.source.Op(p)
+		for _, g := range o.Uses {
+			sums[grantChain{g, o.Chain}] += o.Cost
+		}
+	}
+	return sums
+}
 
 // A Grant describes one grant. The founders' has no Key.
 type Grant struct {
