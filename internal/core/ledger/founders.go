@@ -111,9 +111,11 @@ func (l *Ledger) checkSigners(o *op.Op) error {
 	return nil
 }
 
-// Submit stages an operation that came by hand, such as a signed proposal. If
-// the log has it already, it returns that position.
-func (l *Ledger) Submit(v op.Verified) (Pos, error) {
+// Submit checks and stages an operation that came from elsewhere. If the log has it already, it
+// returns that position.
+func (l *Ledger) Submit(v op.Verified) (Pos, error) { return l.submit(v, l.Append) }
+
+func (l *Ledger) submit(v op.Verified, stage func(Valid) Pos) (Pos, error) {
 	o := v.Op()
 	if p := l.log.Find(o.ID); p != 0 {
 		return p, nil
@@ -126,7 +128,7 @@ func (l *Ledger) Submit(v op.Verified) (Pos, error) {
 	if err != nil {
 		return 0, err
 	}
-	return l.AppendLocal(valid), nil
+	return stage(valid), nil
 }
 
 // parentsOf finds the parents of an operation that came by hand. That one belongs to another

@@ -53,12 +53,12 @@ func (l *Ledger) checkUnsigned(v *Valid) (err error) {
 	return cmp.Or(l.failure(), err)
 }
 
-// SubmitProposal is Submit for a proposal. Unless force is set, it refuses one that would not do
-// here just what its words say, and the caller must then Abort.
+// SubmitProposal is Submit for a proposal, which begins on this device. Unless force is set, it
+// refuses one that would not do here just what its words say, and the caller must then Abort.
 func (l *Ledger) SubmitProposal(v op.Verified, force bool) (at Pos, warning string, err error) {
 	l.settle()
 	before := l.now
-	at, err = l.Submit(v)
+	at, err = l.submit(v, l.AppendLocal)
 	if err != nil || at <= before.Len {
 		return at, "", err
 	}
