@@ -6,9 +6,9 @@
 
 **Cause.** Among the grants that could pay, a writer took the earliest to have arrived.
 
-**Fix.** When a grant is spent, a writer prefers one for the same role and scope that was made by the founders, or by a key that the first grant rests on already: its granter, that one's granter, and so on.
+**Fix.** Among grants for one role and scope, a writer prefers those made by the founders, or by a key that its own grant rests on already: its granter, that one's granter, and so on. Its own is the one that its chain began with, so a restored device is not misled by a planted grant that it fetches first.
 
-**Test.** `TestATopUpIsUsedBeforeAGrantThatAThiefPlanted` in internal/core/ledger/write_test.go. It fails without the fix with "uses ..., want ...". The first reproduction now passes.
+**Test.** `TestATopUpIsUsedBeforeAGrantThatAThiefPlanted` and `TestARestoredDeviceKeepsToItsOwnGrantThoughAPlantedOneComesFirst` in internal/core/ledger/write_test.go. Each fails without the fix with "uses ..., want ...". The first reproduction now passes.
 
 **Cost.** A device cannot tell two strangers apart. If the top-up too comes from outside that line, or the thief is in it, the earlier grant still goes first.
 

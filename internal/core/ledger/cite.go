@@ -78,6 +78,9 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	if len(candidates) == 0 {
 		return nil, l.refusal(k, fmt.Errorf("%w: %s", schema.ErrForbidden, l.whyNoGrant(k, d.Partition)))
 	}
+	if len(candidates) > 1 {
+		candidates = l.plantedLast(candidates, l.firstUsed(k, d.Partition))
+	}
 	uses, err := earliestSufficient(candidates, allows)
 	if err != nil {
 		return nil, l.refusal(k, err)
@@ -86,7 +89,7 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	p.cost = estimateCost(c, d.Body, n.act, heads)
 	if i := slices.IndexFunc(uses, p.isShort); i >= 0 {
 		short := uses[i]
-		uses, err = earliestSufficient(slices.DeleteFunc(l.topUpsFirst(candidates), p.isShort), allows)
+		uses, err = earliestSufficient(slices.DeleteFunc(slices.Clone(candidates), p.isShort), allows)
 		if err != nil {
 			return nil, p.refusal(short)
 		}
@@ -101,21 +104,35 @@ func (l *Ledger) cite(k op.Key, d *op.Draft, n need, heads int) ([]op.GrantRef, 
 	return refs, nil
 }
 
-// topUpsFirst returns some grants, which are in order of arrival, with those of each role and
-// scope reordered among themselves. After the first come those made by the keys that it rests on
-// already, and then the rest. So one that a thief planted does not go before a later top-up.
-func (l *Ledger) topUpsFirst(grants []authority.Grant) []authority.Grant {
+// firstUsed is the grant that k's chain in a partition began with, or zero.
+func (l *Ledger) firstUsed(k op.Key, partition string) authority.GrantID {
+	chain, known := l.log.AuthorIn(k, partition)
+	if !known {
+		return 0
+	}
+	return l.source.usualUses(chain)[0]
+}
+
+// plantedLast returns some grants, which are in order of arrival, with those of each role and scope
+// reordered among themselves. The device's own is the one that it began with, or else the first.
+// Those made by the keys that this rests on already go before the rest. So one that a thief
+// planted does not go before a later top-up, nor first at a restored device that fetched it first.
+func (l *Ledger) plantedLast(grants []authority.Grant, began authority.GrantID) []authority.Grant {
 	places := map[schema.Held][]int{}
 	for i, g := range grants {
 		places[g.Held] = append(places[g.Held], i)
 	}
 	ordered := slices.Clone(grants)
 	for _, at := range places {
-		if len(at) < 3 {
+		if len(at) == 1 {
 			continue
 		}
+		own := grants[at[0]].ID
+		if slices.ContainsFunc(at, func(i int) bool { return grants[i].ID == began }) {
+			own = began
+		}
 		above := map[op.Key]bool{}
-		for _, p := range l.credentialsOf(grants[at[0]].ID) {
+		for _, p := range l.credentialsOf(own) {
 			above[l.authorAt(p)] = true
 		}
 		var known, others []authority.Grant

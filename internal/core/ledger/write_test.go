@@ -423,3 +423,13 @@ func TestATopUpIsUsedBeforeAGrantThatAThiefPlanted(t *testing.T) {
 		wantUses(t, last, topUp)
 	}
 }
+
+func TestARestoredDeviceKeepsToItsOwnGrantThoughAPlantedOneComesFirst(t *testing.T) {
+	g := newGroup()
+	thief := g.enrol(g.lead, "thief", "coordinator", "a")
+	g.enrol(thief, "restored", "volunteer", "a")
+	restored := g.enrol(g.coordinator, "restored", "volunteer", "a")
+	own := g.last()
+	g.add(restored.Next(report("a", "1", 1)))
+	wantUses(t, g.replica(t).Do(restored.Signer, report("a", "1", 2)), own)
+}
