@@ -318,3 +318,26 @@ func TestARepairKeepsTheTimesThatARevocationGoesBy(t *testing.T) {
 		t.Errorf("one operation came after that time, and the revocation would cancel %d", effect.Cancelled)
 	}
 }
+
+// The salvage file decays in its turn, before the write that only it holds.
+func TestABadBitInTheSalvageFileLosesOnlyItsOperation(t *testing.T) {
+	founder, _ := foundNotes(t)
+	phone, dir := enrolClerk(t, founder)
+	for i, body := range []string{decaying, "salvaged"} {
+		addNote(t, founder, i, body)
+		carry(t, founder, phone)
+	}
+	unsent := addNote(t, phone, 100, "unsent")
+	must(0, phone.Close())
+	decay(dir, decaying)
+	must(0, openOffline(t, dir).Close())
+	path := filepath.Join(dir, "salvage")
+	salvage := must(os.ReadFile(path))
+	salvage[0] ^= 1
+	salvage[bytes.Index(salvage, []byte("salvaged"))] ^= 1
+	must(0, os.WriteFile(path, salvage, 0o600))
+
+	phone = openOffline(t, dir)
+	link(phone, founder)
+	awaitOp(t, founder, unsent)
+}

@@ -66,7 +66,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except replica.Holdings)
 // It works while catching up.
 func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(replica.Progress)) (replica.ImportReport, error) {
 	// A read from r may never return, and so is waited for only after the node's files are let go.
-	chunks, stop := readChunks(r)
+	chunks, stop := readChunks(r, opfile.NewReader)
 	defer stop()
 	return call(ctx, n, func(ctx context.Context) (replica.ImportReport, error) {
 		im := n.replica.NewImporter()
@@ -88,12 +88,12 @@ type chunk struct {
 }
 
 // readChunks reads an export file on a goroutine, for which stop waits. The first chunk is the header alone.
-func readChunks(r io.Reader) (_ <-chan chunk, stop func()) {
+func readChunks(r io.Reader, newReader func(io.Reader) *opfile.Reader) (_ <-chan chunk, stop func()) {
 	chunks, stopped := make(chan chunk, 1), make(chan struct{})
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		counted := &countingReader{Reader: r}
-		file := opfile.NewReader(counted)
+		file := newReader(counted)
 		var verifier op.Verifier
 		var c chunk
 		c.db, c.err = file.DB()

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -57,7 +58,7 @@ type repair struct {
 
 	// These are as of the last import of the salvage file.
 	stranded replica.Stranded
-	isSpoilt bool    // the file is damaged too, and what is beyond that cannot be read
+	isSpoilt bool    // the file is damaged too, and what it has lost may have been the device's own
 	ownLost  []op.ID // the device's own operations that are neither in the file nor back
 	trimmed  int     // how many operations the file was last cut down to, or -1
 
@@ -225,7 +226,7 @@ func (r *repair) importSalvage() error {
 		return err
 	}
 	defer file.Close()
-	chunks, stop := readChunks(file)
+	chunks, stop := readChunks(file, opfile.NewSalvageReader)
 	defer stop()
 	im := r.replica.NewImporter()
 	im.Local = r.loss.Submitted

@@ -133,6 +133,24 @@ func TestARetryDuringARepairDoesNotWriteTwice(t *testing.T) {
 	}
 }
 
+// The power fails before the file of request ids is fsynced, so only the log's end has the id, and that is cut.
+func TestARequestIDOutlastsAPowerCutAndARepair(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("decays", a.note("decays"))
+	const insert = `INSERT INTO notes VALUES ('x' || hex(randomblob(4)), NULL)`
+	first := must(b.noteOnce("request", insert))
+	left := b.fs.Crash(nil)
+	b.Close()
+	decay(left, "decays")
+
+	b = startHost(t, left, b.config)
+	b.eventually("the repair ends", b.synced)
+	if again := must(b.noteOnce("request", insert)); *again.Op != *first.Op {
+		t.Error("the retry wrote again")
+	}
+}
+
 func TestARetryIsNotRefusedBecauseAnIndexIsDamaged(t *testing.T) {
 	a := foundHost(t)
 	const insert = `INSERT INTO notes (id) VALUES ('a')`

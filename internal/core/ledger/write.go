@@ -37,6 +37,15 @@ func (l *Ledger) Memo(p Pos, rec oplog.Record) []byte {
 	return l.source.note(p, &rec).tail
 }
 
+// MemoOfCut is Memo for a record that is being cut from a damaged log.
+func MemoOfCut(cut oplog.CutRecord) []byte {
+	if flags(cut.Mark.Flags)&flagLocal == 0 || cut.Op.Body.Kind() != op.KindRows {
+		return nil
+	}
+	n, _ := readNote(cut.Pos, &cut.Record)
+	return n.tail
+}
+
 // LocalRows yields the positions of the row changes in a range that were written in this
 // log, and so may have a memo. It reads only the index.
 func (l *Ledger) LocalRows(from, to Pos) iter.Seq[Pos] {

@@ -73,6 +73,9 @@ type Reader struct {
 	count   int
 	buf     []byte
 	err     error
+
+	salvaging bool // see NewSalvageReader
+	skipped   bool // it has passed over damage
 }
 
 // NewReader reads from r.
@@ -80,7 +83,7 @@ func NewReader(r io.Reader) *Reader { return &Reader{r: bufio.NewReaderSize(r, 6
 
 // DB is the database that the file says it belongs to.
 func (r *Reader) DB() (op.ID, error) {
-	if !r.started {
+	if !r.started && !r.salvaging {
 		r.started = true
 		r.headErr = r.header()
 		r.err = r.headErr
@@ -109,7 +112,11 @@ func (r *Reader) Next() (*op.Op, error) {
 		return nil, r.err
 	}
 	r.count++
-	o, err := r.next()
+	next := r.next
+	if r.salvaging {
+		next = r.nextSound
+	}
+	o, err := next()
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = fmt.Errorf("operation %d of the file: %w", r.count, err)
 	}

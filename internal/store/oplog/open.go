@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
@@ -43,6 +44,10 @@ type Options struct {
 	CachedEntries int   // how many older entries may
 	CheckpointOps int   // the operations between checkpoints
 	CheckBytes    int64 // a log up to this size is scrubbed whole by Open
+
+	// BeforeCut, if set, is given the sound records of the device's own that a cut is about to
+	// remove, since salvage keeps no notes. If it fails, nothing is cut.
+	BeforeCut func(had Pos, own iter.Seq[CutRecord]) error
 
 	// Suspect has Open check the whole log, because an earlier Log has found damage in it.
 	Suspect bool
@@ -216,9 +221,9 @@ func (r *recovery) confirmLastSync() error {
 	}
 	onDisk := frameReader{file: r.log, end: r.end}
 	for offset := r.lastSync; offset < r.end; {
-		f, ok, err := onDisk.try(offset)
+		f, ok, _ := onDisk.try(offset) // What was never written may not even be readable.
 		if !ok || f.count() == 0 || f.first()+f.count()-1 > r.saved {
-			return cmp.Or(err, errReadDiffers)
+			return errReadDiffers
 		}
 		offset += f.size()
 	}
@@ -234,6 +239,9 @@ func (r *recovery) cut(had Pos) error {
 	}
 	r.damage = &Damage{Offset: r.end, Kept: r.saved, Had: had}
 	err := r.salvage()
+	if err == nil {
+		err = r.offerOwnRecords()
+	}
 	if err == nil {
 		err = r.keepUnread()
 	}

@@ -60,6 +60,37 @@ func (r *recovery) salvage() error {
 	return nil
 }
 
+// A CutRecord is a record beyond damage.
+type CutRecord struct {
+	Record
+	Pos Pos
+	Op  *op.Op
+}
+
+// offerOwnRecords calls Options.BeforeCut.
+func (r *recovery) offerOwnRecords() error {
+	if r.opts.BeforeCut == nil {
+		return nil
+	}
+	var failure error
+	err := r.opts.BeforeCut(r.damage.Had, func(yield func(CutRecord) bool) {
+		more := true
+		failure = r.file.survivors(r.end, r.saved, func(f frame) error {
+			for p, b := range f.records() {
+				record, err := decodeRecord(b, p, f.received())
+				if !more || err != nil || !record.isStandalone() || op.Key(record.key) != r.opts.Own {
+					continue
+				}
+				if o, err := record.standalone(); err == nil {
+					more = yield(CutRecord{record.Record, p, o})
+				}
+			}
+			return nil
+		})
+	})
+	return cmp.Or(failure, err)
+}
+
 // roomToCut is about how many free bytes the least salvage takes, with all else that a cut writes.
 func (r *recovery) roomToCut() int64 {
 	const lesserFiles = 1 << 20
@@ -338,7 +369,7 @@ func (s *salvager) keepEarlier() error {
 	if err != nil {
 		return err
 	}
-	for earlier := opfile.NewReader(io.NewSectionReader(f, 0, size)); ; {
+	for earlier := opfile.NewSalvageReader(io.NewSectionReader(f, 0, size)); ; {
 		o, err := earlier.Next()
 		switch {
 		case errors.Is(err, io.EOF):

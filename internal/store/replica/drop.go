@@ -14,29 +14,21 @@ import (
 // DropGroup rewrites the log of a folder that is not open, without one group's operations.
 // A crash leaves all of them or none. The tables then fit the log no more, so Open rebuilds them.
 func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error {
-	o.Own = own
+	ring, err := openRequests(folder, limit.RequestIDs, limit.RequestLag)
+	if err != nil {
+		return err
+	}
+	defer ring.Close()
+	o.Own, o.BeforeCut = own, ring.beforeCut
 	return oplog.Replace(folder, o, func(old, fresh *oplog.Log) error {
 		from, fromErr := ledger.Open(old, op.ID{})
 		to, toErr := ledger.Open(fresh, old.DB())
 		if err := errors.Join(fromErr, toErr); err != nil {
 			return err
 		}
-		if err := keepAnswers(folder, from, group); err != nil {
+		if err := ring.outlastDrop(from, group); err != nil {
 			return fmt.Errorf("saving request ids: %w", err)
 		}
 		return from.CopyWithout(group, to)
 	})
-}
-
-// keepAnswers has a retry get its first answer even after the operation that it rests on is dropped.
-func keepAnswers(folder disk.FS, l *ledger.Ledger, group string) error {
-	ring, err := openRequests(folder, limit.RequestIDs, limit.RequestLag)
-	if err != nil {
-		return err
-	}
-	defer ring.Close()
-	if err := ring.recover(l); err != nil {
-		return err
-	}
-	return ring.outlastDrop(l.Log(), group)
 }

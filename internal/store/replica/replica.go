@@ -111,6 +111,7 @@ func open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 	}
 	if err != nil {
 		r.Log.Close()
+		r.requests.Close()
 		return nil, nil, err
 	}
 	noteDB(folder, r.Ledger.DB())
@@ -122,8 +123,9 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	if r.requests, err = openRequests(folder, limit.RequestIDs, cmp.Or(o.RequestLag, limit.RequestLag)); err != nil {
 		return nil, err
 	}
-	o.Log.Own = signer.Key()
+	o.Log.Own, o.Log.BeforeCut = signer.Key(), r.requests.beforeCut
 	if r.Log, err = oplog.Open(folder, o.Log); err != nil {
+		r.requests.Close()
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
 	if r.Log.Len() == 0 && !o.founding {
@@ -139,6 +141,7 @@ func openLedger(folder disk.FS, signer *op.Signer, o Options) (_ *Replica, err e
 	}
 	if err != nil {
 		r.Log.Close()
+		r.requests.Close()
 		return nil, err
 	}
 	return r, nil

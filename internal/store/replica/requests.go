@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -139,11 +140,12 @@ func readSectors(folder disk.FS, name string) ([]byte, error) {
 }
 
 // outlastDrop durably marks the answers whose witnesses are about to be dropped with a group.
-func (r *requests) outlastDrop(log *oplog.Log, group string) error {
-	var changed []answer
-	for _, a := range r.unsynced { // The log's memos may not be in the ring yet.
-		r.remember(a)
+func (r *requests) outlastDrop(l *ledger.Ledger, group string) error {
+	if err := r.recover(l); err != nil {
+		return err
 	}
+	log := l.Log()
+	var changed []answer
 	for _, a := range r.byKey {
 		p := log.Find(a.witness)
 		if p != 0 && log.PartitionOf(log.Entry(p).Author) == group {
@@ -190,20 +192,42 @@ func (r *requests) recover(l *ledger.Ledger) error {
 		if err != nil {
 			return err
 		}
-		memo := l.Memo(p, record)
-		if len(memo) < memoBytes {
-			continue
-		}
-		a := answer{key: requestKey(memo), witness: log.ID(p), wrote: true, inLog: p}
-		a.rowsAffected = binary.LittleEndian.Uint32(memo[len(a.key):])
-		if known := r.byKey[a.key]; known.witness == a.witness && known.wrote {
-			a.serial = known.serial
-		} else {
-			a = r.add(a)
-		}
-		r.unsynced = append(r.unsynced, a)
+		r.recall(l.Memo(p, record), log.ID(p), p)
 	}
 	return log.Err()
+}
+
+// recall takes in the memo of the operation at p, if it has one.
+func (r *requests) recall(memo []byte, id op.ID, p Pos) {
+	if len(memo) < memoBytes {
+		return
+	}
+	a := answer{key: requestKey(memo), witness: id, wrote: true, inLog: p}
+	a.rowsAffected = binary.LittleEndian.Uint32(memo[len(a.key):])
+	if known := r.byKey[a.key]; known.witness == a.witness && known.wrote {
+		a.serial = known.serial
+	} else {
+		a = r.add(a)
+	}
+	r.unsynced = append(r.unsynced, a)
+}
+
+// beforeCut fsyncs the answers at the end of a damaged log, whose operations will come back without their memos.
+func (r *requests) beforeCut(had Pos, own iter.Seq[oplog.CutRecord]) error {
+	for cut := range own {
+		if cut.Pos+r.lag > had {
+			r.recall(ledger.MemoOfCut(cut), cut.Op.ID, cut.Pos)
+		}
+	}
+	if len(r.unsynced) == 0 {
+		return nil
+	}
+	answers := r.unsynced
+	r.unsynced = nil
+	if err := r.write(answers); err != nil {
+		return err
+	}
+	return r.file.Sync()
 }
 
 // beforeCommit fsyncs the ring if the log may not otherwise grow to length.
