@@ -237,3 +237,40 @@ func TestARestoredDeviceWaitsForTheGroupThatItWasMovedTo(t *testing.T) {
 		t.Errorf("it is ready without its own write, though the hub has sent it %d bytes and is still sending", must(phone.Status()).Peers[0].BytesIn)
 	}
 }
+
+// A phone has seen its revocation lifted. When that is undone, it must hear so, and nothing later.
+func TestADeviceHearsThatItsRevocationIsInForceAgain(t *testing.T) {
+	for _, how := range []string{"the withdrawal is cancelled", "the revoker is reinstated"} {
+		t.Run(how, func(t *testing.T) {
+			c := newCounty(t)
+			ctx := t.Context()
+			lead, _ := c.enrol("lead", "*")
+			phone, _ := c.enrol("coordinator", "south")
+			await(t, lead, must(c.hub.Exec(ctx, `UPDATE shelters SET capacity = 80`)))
+			revoked := must(lead.Revoke(ctx, tidewatch.Revocation{Key: phone.Key()}))
+			await(t, phone, revoked)
+
+			undo := tidewatch.Action{Revoke: &tidewatch.Revocation{Key: lead.Key(), KeepNone: true}}
+			var lifted tidewatch.Result
+			if how == "the withdrawal is cancelled" {
+				other, _ := c.enrol("lead", "*")
+				lifted = must(other.Do(ctx, tidewatch.Action{Withdraw: revoked.Op}))
+				undo.Revoke.Key = other.Key()
+			} else {
+				lifted = must(c.hub.Do(ctx, undo))
+				undo = tidewatch.Action{Withdraw: lifted.Op}
+			}
+			await(t, phone, lifted)
+			eventually(t, "the phone is a member again", follows(t, phone, "south"))
+
+			must(0, phone.Pause())
+			must(c.hub.Do(ctx, undo))
+			secret := must(c.hub.Exec(ctx, `UPDATE shelters SET capacity = 90`))
+			must(0, phone.Resume())
+			within(t, convergence, "the phone follows no group", func() bool { return len(tasksOf(t, phone).Groups) == 0 })
+			if second(phone.Op(ctx, *secret.Op)) == nil {
+				t.Error("the phone has read beyond the end of its right")
+			}
+		})
+	}
+}

@@ -126,8 +126,14 @@ func (l *Ledger) WasRevoked(k op.Key) bool {
 // noteEnded lets a key that is no member read up to the end of one of its grants. That is
 // the earliest cause, so that revoking a key again shows it nothing more.
 func (l *Ledger) noteEnded(a *Access, id authority.GrantID) {
-	if cause := l.authority.BlameGrant(id); cause.By > a.Until {
-		a.Until, a.Reason = cause.By, l.describe(cause)
+	if cause := l.authority.BlameGrant(id); cause.By != 0 {
+		l.extendUntil(a, cause, l.inForceAt(cause.By))
+	}
+}
+
+func (l *Ledger) extendUntil(a *Access, cause authority.Cause, until Pos) {
+	if !a.Member && until > a.Until {
+		a.Until, a.Reason = until, l.describe(cause)
 	}
 }
 
@@ -140,7 +146,7 @@ func (l *Ledger) LostGroups(k op.Key) iter.Seq2[string, Pos] {
 				continue
 			}
 			group := l.log.PartitionOf(l.log.Entry(revocation).Author)
-			if group != schema.Root && !yield(group, revocation) {
+			if group != schema.Root && !yield(group, l.inForceAt(revocation)) {
 				return
 			}
 		}
@@ -322,14 +328,13 @@ func (l *Ledger) noteLost(a *Access, cause authority.Cause) {
 	if cause.By == 0 {
 		return
 	}
-	if !a.Member && cause.By > a.Until {
-		a.Until, a.Reason = cause.By, l.describe(cause)
-	}
+	until := l.inForceAt(cause.By)
+	l.extendUntil(a, cause, until)
 	if group := l.source.partitionAt(cause.By); group != schema.Root {
 		if a.Lost == nil {
 			a.Lost = map[string]Pos{}
 		}
-		a.Lost[group] = max(a.Lost[group], cause.By)
+		a.Lost[group] = max(a.Lost[group], until)
 	}
 }
 

@@ -55,6 +55,8 @@ type Ledger struct {
 	// replayHeads stands in for the log's heads while the log is replayed, and is otherwise nil.
 	replayHeads map[Pos]struct{}
 
+	barriers barrierIndex // of what is saved, so Abort leaves it alone
+
 	// These are caches, which Abort empties since they hold positions.
 	acts     actCache
 	spending branchSpending

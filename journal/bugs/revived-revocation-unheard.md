@@ -1,0 +1,18 @@
+# revived-revocation-unheard: a device that had seen its revocation lifted never heard that it was in force again
+
+**Status:** fixed.
+
+**How it showed.** It was found by reading, while fixing [cancelled-grant-unheard](cancelled-grant-unheard.md). A revocation was withdrawn, or its author was revoked, and
+that was later undone. The phone went on showing its group and taking writes.
+
+**Cause.** A former member could read only up to the revocation itself, which it had long had.
+
+**Fix.** It may read up to the operation that undid the lifting, followed through any number of such steps. A revocation of the revoker counts only if it would have
+cancelled the revocation.
+
+**Test.** `TestADeviceHearsThatItsRevocationIsInForceAgain` in groups_rights_test.go. It fails without the fix with "it did not come about within 30s that the phone
+follows no group".
+
+**Cost.** Only the latest 256 withdrawals, and the latest 256 revocations that do not stand, are looked at, so that a thief cannot make this dear.
+
+**Attempts to break it.** None yet.
