@@ -134,3 +134,36 @@ func TestCopiesThatAllStartAtOnceDoNotWaitForEachOtherForEver(t *testing.T) {
 	phone = c.open(phoneDir, tidewatch.Options{Copied: true, Peers: must(c.hub.Status()).Addrs})
 	within(t, convergence, "both are synced", func() bool { return must(phone.Status()).Synced && must(c.hub.Status()).Synced })
 }
+
+// The grant that used the ticket is in the north, and the restored inviter's only peer is of the south.
+func TestATicketIsNotHonouredUntilItsGroupHasBeenSynced(t *testing.T) {
+	c := newCounty(t)
+	inviter, dir := c.enrol("coordinator", "north")
+	outsider, _ := c.enrol("volunteer", "south")
+	ticket := must(inviter.Invite(t.Context(), tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
+	join := func() error {
+		ticket.Addrs = must(inviter.Status()).Addrs
+		device := c.open(t.TempDir(), tidewatch.Options{})
+		defer device.Close()
+		return second(device.Join(t.Context(), ticket))
+	}
+	must(0, inviter.Close())
+	backup := backUp(t, dir)
+	inviter = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	must(0, inviter.Ready(t.Context()))
+	must(0, join())
+	eventually(t, "the hub has the grant", func() bool { return must(inviter.Status()).Unacknowledged == 0 })
+	must(0, errors.Join(inviter.Close(), c.hub.Pause()))
+
+	inviter = c.open(backup, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
+	must(0, inviter.Ready(t.Context()))
+	if err := join(); !errors.Is(err, tidewatch.ErrCatchingUp) {
+		t.Errorf("with only the root synced, a second device was told: %v", err)
+	}
+	must(0, c.hub.Resume())
+	must(0, inviter.AddPeer(must(c.hub.Status()).Addrs[0]))
+	eventually(t, "the inviter is synced", func() bool { return must(inviter.Status()).Synced })
+	if err := join(); !errors.Is(err, tidewatch.ErrTicketUsed) {
+		t.Errorf("once it is synced, a second device was told: %v", err)
+	}
+}

@@ -47,6 +47,9 @@ type Options struct {
 	Follow string
 	// Paused stays off the network until Resume.
 	Paused bool
+	// Copied says that the folder was restored from a backup. The replica then waits for a peer
+	// however long that takes, as it does when its log has been damaged, unless AcceptOldDisk is set.
+	Copied, AcceptOldDisk bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
 	// at once, and Execute waits only until a write cannot fork its chain.
 	Stale bool
@@ -79,6 +82,7 @@ func Open(dir string, options *Options) (*Replica, error) {
 		Listen: strings.Fields(options.Listen), Peers: strings.Fields(options.Peers),
 		Follow:      strings.FieldsFunc(options.Follow, func(r rune) bool { return r == '\n' }),
 		NoDiscovery: options.NoDiscovery, Offline: options.Paused,
+		Copied: options.Copied, AcceptOldDisk: options.AcceptOldDisk,
 	}
 	var err error
 	if options.Database != "" {

@@ -33,6 +33,8 @@ type groupWatch struct {
 	arriving []string
 	showing  milestone
 
+	everSynced map[string]bool // the groups that have been synced at some time in this run
+
 	stranded []string // the groups in which salvaged operations wait for a parent
 }
 
@@ -96,6 +98,9 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	var shown []string
 	if len(w.arriving) > 0 && w.showing.reached(n, readyState{}, position) {
 		shown, w.arriving = w.arriving, nil
+	}
+	for _, group := range shown {
+		w.everSynced[group] = true
 	}
 	next := *was
 	next.unsynced = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool {

@@ -158,7 +158,7 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		if made != (op.ID{}) {
 			return nil
 		}
-		if c.Inherited && !n.readiness.get().whole() {
+		if c.Inherited && !n.holdsEarlierGrants(c.Offer, c.Key) {
 			return invite.ErrCutOff
 		}
 		result, err := n.stageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
@@ -177,6 +177,23 @@ func (n *Node) honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		n.logger.Warn("cannot honour a ticket", "key", c.Key, "error", err)
 	}
 	return made, to, err
+}
+
+// holdsEarlierGrants reports whether the replica would hold a grant that it had made for an offer in
+// an earlier run. That may be in a group, of which the root says nothing. A hub is not held to
+// groups whose members are all away, unless its folder is a copy. The caller holds the step's lock.
+func (n *Node) holdsEarlierGrants(offer invite.Offer, key op.Key) bool {
+	s := n.readiness.get()
+	if !s.whole() || s.alone || n.following.Load().All && !s.copied {
+		return s.whole()
+	}
+	for _, right := range offer.Rights {
+		partition := n.replica.Ledger.PartitionOfGrant(op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
+		if partition != schema.Root && !n.groups.everSynced[partition] {
+			return false
+		}
+	}
+	return true
 }
 
 // expectCall keeps room for a device that has just been enrolled. It knows no other peer, and

@@ -190,6 +190,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.engine.SetLeaf(c.leaf)
 	n.members.update(r.Ledger)
 	n.following.Store(&following{})
+	n.groups.everSynced = map[string]bool{}
 	n.noteGroups(r.Ledger, nil)
 	return n
 }
