@@ -231,3 +231,12 @@ func TestAGroupThatIsNotFollowedReadsAsEmptyInEveryTable(t *testing.T) {
 	must(0, laptop.Ready(t.Context()))
 	wantRows(t, `[["south" "revoked"]]`, must(laptop.Query(t.Context(), `SELECT scope, status FROM tidewatch_grants WHERE key = ?`, thief)))
 }
+
+func TestAPastViewSaysWhichGroupsItCovers(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "south")
+	rows := must(phone.Read(t.Context(), tidewatch.Query{SQL: `SELECT org FROM tasks`, At: must(phone.Status()).Heads}))
+	if !slices.Equal(rows.Groups, []string{"south"}) || !rows.Synced {
+		t.Errorf("the answer is said to cover %+v", rows)
+	}
+}
