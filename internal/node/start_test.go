@@ -44,11 +44,12 @@ func TestAFailedReadAtTheStartLosesNothing(t *testing.T) {
 		}
 		a.note(fmt.Sprint(i))
 	}
-	length := a.shown.position()
-	must(0, a.Close())
+	a.Node = must(a.Restart())
+	a.grantStranger("*") // which is replayed on top of the checkpoint
+	length, killed := a.shown.position(), a.fs.Kill()
 
 	for nth, reads := 1, 1; reads >= nth-1; nth++ {
-		fs := a.fs.Kill()
+		fs := killed.Kill()
 		reads = 0
 		fs.SetHook(func(c disktest.Call) error {
 			if c.Kind != disktest.Read {

@@ -6,7 +6,7 @@
 
 **Cause.** The ledger went on to its next run of records after a scan had failed, and decoded a grant with no catalog. And only damaged tables made the replica open again.
 
-**Fix.** Gathering records ends at the first failure. After damage to the log, `replica.Open` opens once more and has the whole log checked.
+**Fix.** Gathering records ends at the first failure, and nothing is replayed on top of a checkpoint that could not be restored. After damage to the log, `replica.Open` opens once more and has the whole log checked.
 
 **Test.** `TestAFailedReadAtTheStartLosesNothing` and `TestTheFirstStartRepairsALargeLog` in internal/node/start_test.go. Both panic without the fix. The first reproductions now pass.
 

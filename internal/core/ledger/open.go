@@ -27,6 +27,9 @@ func Open(log *oplog.Log, db op.ID) (*Ledger, error) {
 	if c := l.readCheckpoint(log.Attached()); c != nil {
 		l.restore(c)
 	}
+	if err := l.failure(); err != nil {
+		return nil, err
+	}
 	if log.Len()-l.now.Len >= limit.ReplayedVerdicts {
 		log.CheckpointSoon()
 	}
