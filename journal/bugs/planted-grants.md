@@ -10,6 +10,6 @@
 
 **Test.** `TestPlantedGrantsTakeNoGroupAway` in internal/core/ledger/access_test.go. It fails without the fix with "a steward with the scope * may not read every group", and three more. The first reproduction now passes.
 
-**Cost.** One more table entry in memory for each key and scope, and one SHA-256 for each grant at a start.
+**Cost.** One more table entry in memory for each key and scope, and one SHA-256 whenever a grant is made, ended or read at a start. With 400,000 grants to one key, a start and their cancellation each took about a third longer, on a busy machine.
 
 **Attempts to break it.** None yet.

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"slices"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -18,7 +20,11 @@ func (s *State) enact(a *Act, on bool) {
 		s.sums.put(schema.Root, op.GrantRef{Op: a.ID}.ID(), true)
 	case op.KindGrants:
 		s.makers.set(a.ID, when(on, a.Pos))
-		for _, g := range a.Makes {
+		makes := slices.All(a.Makes)
+		if !on {
+			makes = slices.Backward(a.Makes) // Taking a list's last grant is cheaper than taking its first.
+		}
+		for _, g := range makes {
 			s.putGrant(g, a.ID, on)
 		}
 	case op.KindRevocation:

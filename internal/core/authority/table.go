@@ -84,15 +84,17 @@ type neighbours struct{ before, after GrantID }
 
 func (l *grantLists[K]) first(key K) GrantID { return l.ends.get(key).first }
 
-// put adds a grant that is not in the key's list, or removes one that is.
-func (l *grantLists[K]) put(key K, g GrantID, present bool) {
+// put adds a grant that is not in the key's list, or removes one that is. It returns the first
+// of the list before and after.
+func (l *grantLists[K]) put(key K, g GrantID, present bool) (before, after GrantID) {
 	ends := l.ends.get(key)
+	before = ends.first
 	if present {
 		if ends.last != 0 {
 			l.join(ends.last, g)
 		}
 		l.ends.set(key, listEnds{cmp.Or(ends.first, g), g})
-		return
+		return before, cmp.Or(before, g)
 	}
 	n := l.links.get(g)
 	if n.before == 0 {
@@ -106,6 +108,7 @@ func (l *grantLists[K]) put(key K, g GrantID, present bool) {
 		l.links.set(g, neighbours{})
 		l.join(n.before, n.after)
 	}
+	return before, ends.first
 }
 
 // join makes two grants neighbours. Either may be zero, for an end of the list.
@@ -151,10 +154,7 @@ func holdingOf(k op.Key, scope string) holding {
 
 // put adds a grant that is not held, or removes one that is.
 func (h *holdings) put(g Grant, present bool) {
-	list := holdingOf(g.Key, g.Scope)
-	before := h.byScope.first(list)
-	h.byScope.put(list, g.ID, present)
-	after := h.byScope.first(list)
+	before, after := h.byScope.put(holdingOf(g.Key, g.Scope), g.ID, present)
 	if before != after && before != 0 {
 		h.firsts.put(g.Key, before, false)
 	}
