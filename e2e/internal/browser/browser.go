@@ -236,9 +236,10 @@ func (b *Tab) Choose(name, option string) {
 	b.t.Helper()
 	b.Focus(name)
 	b.Until("offers "+option, func() bool {
-		return b.Eval(`[...document.activeElement.options].some((o) => o.text === %s && (o.selected = true))`, option) == "true"
+		// The event follows in the same task, as it does a person's choice. Otherwise the page could undo the choice first.
+		return b.Eval(`[...document.activeElement.options].some((o) => o.text === %s &&
+			(o.selected = true) && document.activeElement.dispatchEvent(new Event("change", { bubbles: true })))`, option) == "true"
 	})
-	b.Eval(`document.activeElement.dispatchEvent(new Event("change", { bubbles: true }))`)
 }
 
 // Look checks that the page fits a phone, and takes its pictures if asked to.
