@@ -326,9 +326,11 @@ func TestConcurrentSchemaChangesMergeIntoOneThatWorks(t *testing.T) {
 		"an indexed column called rowid":       {`ALTER TABLE people RENAME grade TO rowid`, search, find},
 		"an indexed column named as its index": {`ALTER TABLE people RENAME grade TO search`, search, find},
 		"a key called rowid":                   {`ALTER TABLE people RENAME id TO rowid`, search, find},
-		"no name left for the rowid": {
-			"ALTER TABLE people ADD rowid\nALTER TABLE people ADD oid\nALTER TABLE people ADD _rowid_", search,
-			"INSERT INTO people (id) VALUES ('b')\nSELECT count(*) FROM people => [[2]]",
+		"a rename that sorts after the index":  {"UPDATE people SET name = name\nALTER TABLE people RENAME grade TO rank", search, find},
+		"columns with every name of the rowid": {
+			"ALTER TABLE people ADD rowid\nALTER TABLE people ADD oid\nALTER TABLE people ADD _rowid_",
+			"UPDATE people SET name = name\n" + search,
+			"INSERT INTO people (id, grade) VALUES ('b', 'cook')\nSELECT id FROM search('cook') s JOIN people p ON p.rowid = s.rowid => [[\"b\"]]",
 		},
 		"no column left": {
 			`ALTER TABLE scraps DROP line`, `ALTER TABLE scraps DROP level`,

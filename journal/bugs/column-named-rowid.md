@@ -7,12 +7,12 @@ mismatch".
 
 **Cause.** The index's upkeep always spelt `rowid`, and the name was checked only when the index was made.
 
-**Fix.** The upkeep uses whichever of `rowid`, `_rowid_` and `oid` is free in the merged catalog, and a replica does without the index if none is. A founder's
-device refuses the name, since it would break the app's joins.
+**Fix.** The index reserves the name. A change that takes it is invalid, and a column that took it concurrently shows under a suffix. So the app's joins by
+`rowid` go on working too.
 
 **Test.** `TestAFounderMayNotTakeANameThatAFullTextIndexNeeds` and `TestConcurrentSchemaChangesMergeIntoOneThatWorks` in fold_test.go. Without the fix the first
 finds the name accepted, and the second fails with "the replica has stopped". Both first reproductions now pass.
 
-**Cost.** The check has moved from validity to the founder's device.
+**Cost.** Validity and merging have changed for these names.
 
 **Attempts to break it.** None yet.

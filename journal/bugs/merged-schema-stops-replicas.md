@@ -8,9 +8,10 @@ last two columns of a table with no key. No replica could start again. Two `UNIQ
 **Cause.** Only a writer asked SQLite whether it could make a schema. The merge could be one that it refuses, and SQLite refuses a full-text index only after it
 has begun to write, which the fold's connection cannot take back.
 
-**Fix.** Each of these now has a form that SQLite takes. A reserved name gets a suffix inside the index. A table with no other column lists its `rowid`. Of two
-conflict clauses, the first holds. A full-text index is tried in an empty database first, and left out if SQLite refuses it there. A generated column may not
-read an implicit rowid, and no column may be called `true` or `false`, since a rename would then change what other expressions mean.
+**Fix.** Each of these now has a form that SQLite takes. A column whose name a full-text index needs gets a suffix, as in any other clash of names. A table with
+no other column lists its `rowid`. Of two conflict clauses, the first holds. A full-text index is tried in an empty database first, and left out if SQLite
+refuses it there. A generated column may not read an implicit rowid, and no column may be called `true` or `false`, since a rename would then change what other
+expressions mean.
 
 **Test.** `TestConcurrentSchemaChangesMergeIntoOneThatWorks` in fold_test.go. It fails without the fix with "the replica has stopped". Both first reproductions
 now pass.

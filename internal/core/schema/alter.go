@@ -70,9 +70,10 @@ func (c *compiler) renameColumn(t *Table) {
 	if other := t.anyColumn(name.text); other != nil && other != old {
 		refuse(name.at, "choose another", "the name %s is taken", name.text)
 	}
+	refuseReserved(t, old.ID, name)
 	c.editColumn(t, old, func(t *Table, col *Column) {
 		col.Name = ""
-		col.Name = freeName(name.text, col.ID, t.HasColumn)
+		col.Name = t.freeColumnName(name.text, col.ID)
 	})
 }
 

@@ -137,7 +137,7 @@ func (t *Table) addColumn(c Column) {
 		return
 	}
 	t.added++
-	c.Name = freeName(c.Name, c.ID, t.HasColumn)
+	c.Name = t.freeColumnName(c.Name, c.ID)
 	t.all = append(t.all, &c)
 	if c.generated == nil {
 		t.Columns = append(t.Columns, &c)
@@ -300,6 +300,7 @@ func (c *compiler) column(d columnDecl) {
 	col := columnOf(d, t.options.strict)
 	col.ID = c.declare(d.name, "column", t.HasColumn(col.Name), len(t.all), limit.TableColumns)
 	requireRoom(d.name.at, "column in the table's history", t.added, limit.Columns)
+	refuseReserved(t, col.ID, d.name)
 	col.late = !c.isNew(t.ID)
 	switch at := d.name.at; {
 	case d.generated != nil && (d.defaultText != "" || col.Counter):

@@ -188,7 +188,12 @@ func (c *compiler) fullText(d fullTextDecl) {
 		index.columns = append(index.columns, lookUpAnyColumn(t, name).ID)
 	}
 	checkNewName(d.name)
-	index.Table = t.ID
+	index.Table, index.Name = t.ID, d.name.text
+	for _, col := range t.all {
+		if index.reserves(t, col.ID, col.Name) {
+			index.refuseName(token{text: col.Name, at: d.name.at})
+		}
+	}
 	index.ID = c.declare(d.name, "full-text index", c.catalog.clashesWithFullText(d.name.text), len(c.catalog.FullTexts), limit.TableParts)
 	c.editTable(t, func(t *Table) {
 		if !t.hasColumns(index.columns) {
@@ -197,6 +202,11 @@ func (c *compiler) fullText(d fullTextDecl) {
 		added, c := index, t.catalog
 		added.Name = freeName(d.name.text, added.ID, c.clashesWithFullText)
 		c.FullTexts = append(c.FullTexts, &added)
+		for _, col := range t.all { // A concurrent version may have given one a name that the index needs.
+			if added.reserves(t, col.ID, col.Name) {
+				col.Name = t.freeColumnName(col.Name, col.ID)
+			}
+		}
 	})
 }
 

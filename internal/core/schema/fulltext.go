@@ -6,10 +6,6 @@ import (
 	"strings"
 )
 
-// This file spells full-text indexes. SQLite restricts the names of their columns, and finds their
-// rows by a rowid whose names columns can take. A founder's device refuses a schema that meets
-// either difficulty, but concurrent versions can still make one.
-
 // A StoredFullText is how a replica's own SQLite holds a full-text index.
 //
 // The index keeps its own copy of the text. One that read it from the table would be
@@ -20,95 +16,76 @@ type StoredFullText struct {
 	Fill string // copies every row into it
 }
 
-// StoredFullTexts describes those of the table's full-text indexes that SQLite can keep.
+// StoredFullTexts describes the table's full-text indexes.
 func (t *Table) StoredFullTexts() (all []StoredFullText) {
 	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
 	for _, f := range t.catalog.FullTexts {
-		if f.Table == t.ID && t.catalog.canKeep(f) {
+		if f.Table == t.ID {
 			all = append(all, StoredFullText{Definition{f.Name, s.fullText(f)}, s.fill(f)})
 		}
 	}
 	return all
 }
 
-// canKeep reports whether SQL has any way to name the rowid of an index's table.
-func (c *Catalog) canKeep(f *FullText) bool { return c.TableByID(f.Table).rowIDName() != "" }
-
-// rowIDName is a name of the table's rowid, or "" if columns have taken them all.
-func (t *Table) rowIDName() string {
-	if t.GeneratesKey {
-		return t.Columns[t.Key[0]].Name
+// reserves reports whether the index keeps a column of its table from having a name. SQLite
+// has hidden columns in the index, and finds a row by "rowid" unless the key is generated.
+func (f *FullText) reserves(t *Table, column ColumnID, name string) bool {
+	isIndexed := slices.Contains(f.columns, column)
+	if sameName(name, "rowid") {
+		return f.Table == t.ID && (isIndexed || !t.GeneratesKey)
 	}
-	for _, name := range RowIDNames {
-		if !t.HasColumn(name) {
-			return name
-		}
-	}
-	return ""
+	return isIndexed && (sameName(name, "rank") || sameName(name, f.Name))
 }
 
-// FullTextObstacle says why SQLite cannot have a full-text index just as it is declared, or returns "".
-func (c *Catalog) FullTextObstacle(f *FullText) string {
-	t := c.TableByID(f.Table)
-	if !t.GeneratesKey && t.HasColumn("rowid") {
-		return "it finds its rows by their rowid, so " + t.Name + " cannot have a column of that name"
-	}
-	if i := slices.IndexFunc(t.indexedNames(f), f.reserves); i >= 0 {
-		return "it cannot have a column that is called " + t.indexedNames(f)[i]
-	}
-	return ""
+// reserver finds a full-text index that keeps a column from having a name, or returns nil.
+func (t *Table) reserver(column ColumnID, name string) *FullText {
+	return find(t.catalog.FullTexts, func(f *FullText) bool { return f.reserves(t, column, name) })
 }
 
-// reserves reports whether SQLite keeps a name for one of the index's hidden columns.
-func (f *FullText) reserves(name string) bool {
-	return sameName(name, "rank") || sameName(name, "rowid") || sameName(name, f.Name)
+// freeColumnName is freeName for a column.
+func (t *Table) freeColumnName(name string, column ColumnID) string {
+	return freeName(name, column, func(name string) bool { return t.HasColumn(name) || t.reserver(column, name) != nil })
 }
 
-// indexedNames lists what the table calls the columns of one of its full-text indexes.
-func (t *Table) indexedNames(f *FullText) (names []string) {
+// refuseReserved refuses a column's name if a full-text index reserves it.
+func refuseReserved(t *Table, column ColumnID, name token) {
+	if f := t.reserver(column, name.text); f != nil {
+		f.refuseName(name)
+	}
+}
+
+func (f *FullText) refuseName(name token) {
+	refuse(name.at, "choose another name for the column", "the full-text index %s needs the name %s for itself", f.Name, name.text)
+}
+
+func (s speller) indexed(f *FullText) (names []string) {
 	for _, id := range f.columns {
-		names = append(names, t.anyColumnByID(id).Name)
+		names = append(names, s.name(s.table.anyColumnByID(id).Name))
 	}
 	return names
 }
 
-// indexed spells what the table calls the index's columns.
-func (s speller) indexed(f *FullText) []string {
-	names := s.table.indexedNames(f)
-	for i, name := range names {
-		names[i] = s.name(name)
+func (s speller) rowID() string {
+	if s.table.GeneratesKey {
+		return s.columns(s.table.Key)
 	}
-	return names
-}
-
-// fullTextColumns spells what the index calls its columns. For SQLite, a name that is reserved gets a suffix.
-func (s speller) fullTextColumns(f *FullText) []string {
-	names := s.indexed(f)
-	isTaken := func(name string) bool { return f.reserves(name) || s.table.HasColumn(name) }
-	for i, name := range s.table.indexedNames(f) {
-		if f.reserves(name) && !s.isOwn() {
-			names[i] = s.name(freeName(name, f.columns[i], isTaken))
-		}
-	}
-	return names
-}
-
-// hasOwnText reports whether the index is spelt with its own copy of the text. To work, one whose
-// columns have other names than the table's must be.
-func (s speller) hasOwnText(f *FullText) bool {
-	return s.isStored() || s.dialect == exportDialect && !slices.Equal(s.fullTextColumns(f), s.indexed(f))
+	return "rowid"
 }
 
 func (s speller) fullText(f *FullText) string {
 	s.table = s.catalog.TableByID(f.Table)
-	arguments := s.fullTextColumns(f)
+	arguments := s.indexed(f)
 	for i := range arguments {
 		if f.unindexed[i] {
 			arguments[i] += " UNINDEXED"
 		}
 	}
-	if !s.hasOwnText(f) {
-		arguments = append(arguments, s.content()...)
+	if !s.isStored() {
+		arguments = append(arguments, "content = "+s.name(s.table.Name))
+	}
+	isPlainRowID := s.table.hidesKey() && sameName(s.table.Columns[s.table.Key[0]].Name, "rowid")
+	if !s.isStored() && s.table.GeneratesKey && !isPlainRowID {
+		arguments = append(arguments, "content_rowid = "+s.rowID())
 	}
 	for _, option := range f.options {
 		arguments = append(arguments, s.text(option))
@@ -116,46 +93,20 @@ func (s speller) fullText(f *FullText) string {
 	return "CREATE VIRTUAL TABLE " + s.name(f.Name) + " USING fts5(" + strings.Join(arguments, ", ") + ")"
 }
 
-// content spells the options by which a full-text index finds its text in the table.
-func (s speller) content() []string {
-	options := []string{"content = " + s.name(s.table.Name)}
-	rowID := s.table.rowIDName()
-	isDeclared := s.table.GeneratesKey && !s.table.hidesKey()
-	if isDeclared || !s.isOwn() && rowID != "rowid" {
-		options = append(options, "content_rowid = "+s.name(rowID))
-	}
-	return options
-}
-
 // fill copies every row into a full-text index.
 func (s speller) fill(f *FullText) string {
-	return fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %s FROM %s",
-		s.name(f.Name), strings.Join(s.fullTextColumns(f), ", "),
-		s.name(s.table.rowIDName()), strings.Join(s.indexed(f), ", "), s.name(s.table.Name))
-}
-
-// FillFullTexts lists the statements that fill the full-text indexes of the database that Export describes.
-func (c *Catalog) FillFullTexts() (fills []Definition) {
-	for _, f := range c.FullTexts {
-		if c.canKeep(f) {
-			s := speller{catalog: c, table: c.TableByID(f.Table), dialect: exportDialect}
-			fills = append(fills, Definition{f.Name, s.fill(f)})
-		}
-	}
-	return fills
+	columns := strings.Join(s.indexed(f), ", ")
+	return fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %[2]s FROM %[4]s", s.name(f.Name), columns, s.rowID(), s.name(s.table.Name))
 }
 
 // FullTextSweepers creates temporary triggers for a connection on which the rows that REPLACE
 // deletes fire no trigger. They take those rows out of a stored full-text index. Next is
 // an expression that gives the rowid of another deleted row each time, and then NULL.
 func (c *Catalog) FullTextSweepers(f *FullText, next string) (script string) {
-	if !c.canKeep(f) {
-		return ""
-	}
 	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
 	gone := fmt.Sprintf("WITH RECURSIVE _tw_gone(_tw_id) AS (SELECT %s UNION ALL SELECT %[1]s FROM _tw_gone WHERE _tw_id IS NOT NULL) "+
 		"SELECT _tw_id FROM _tw_gone WHERE _tw_id IS NOT NULL AND NOT EXISTS (SELECT 1 FROM %s WHERE %s = _tw_id)",
-		next, s.name(s.table.Name), s.name(s.table.rowIDName()))
+		next, s.name(s.table.Name), s.rowID())
 	for _, event := range []string{"INSERT", "UPDATE"} {
 		script += fmt.Sprintf("CREATE TEMP TRIGGER _tw_sweep_%s_%x AFTER %[1]s ON main.%[3]s BEGIN DELETE FROM %s WHERE rowid IN (%s); END;\n",
 			event, f.ID, s.name(s.table.Name), s.name(f.Name), gone)
@@ -166,11 +117,8 @@ func (c *Catalog) FullTextSweepers(f *FullText, next string) (script string) {
 // FullTextTriggers creates the temporary triggers that keep a stored full-text index up to
 // date. Each copies the row as it is at that moment, which is right in any order.
 func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
-	if !c.canKeep(f) {
-		return ""
-	}
 	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
-	rowID := s.name(s.table.rowIDName())
+	rowID := s.rowID()
 	changed := fmt.Sprintf("CASE WHEN old.%s <> new.%[1]s THEN 1", rowID) // A chain of ORs could be too deep for SQLite.
 	for _, column := range s.indexed(f) {
 		// The numbers 5 and 5.0 are equal, but they are different texts.

@@ -348,9 +348,7 @@ func (s speller) indexParts(ix Index) string {
 // derived spells the full-text indexes, the views and the triggers.
 func (s speller) derived() (all []Definition) {
 	for _, f := range s.catalog.FullTexts {
-		if s.isOwn() || s.catalog.canKeep(f) {
-			all = append(all, Definition{f.Name, s.fullText(f)})
-		}
+		all = append(all, Definition{f.Name, s.fullText(f)})
 	}
 	for _, v := range s.catalog.Views {
 		all = append(all, Definition{v.Name, s.view(v)})

@@ -47,8 +47,8 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 	for _, definition := range rest {
 		script = append(script, definition.SQL)
 	}
-	for _, fill := range catalog.FillFullTexts() {
-		script = append(script, fill.SQL)
+	for _, index := range catalog.FullTexts {
+		script = append(script, fmt.Sprintf("INSERT INTO %[1]s (%[1]s) VALUES ('rebuild')", sandbox.Quote(index.Name)))
 	}
 	return db.Exec(strings.Join(append(script, "COMMIT"), ";\n"))
 }

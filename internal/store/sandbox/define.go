@@ -122,7 +122,7 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 	if err := fts5.Register(db); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkFullTexts(current, next), checkSizes(current, next)); err != nil {
+	if err := checkSizes(current, next); err != nil {
 		return err
 	}
 	known := slices.Concat(current.SQLite())
@@ -141,17 +141,6 @@ func checkSchema(current, next *schema.Catalog) (err error) {
 			return refusal(t.Name, err)
 		}
 		break
-	}
-	return nil
-}
-
-// checkFullTexts fails if the next catalog has names that a full-text index would have to work round.
-func checkFullTexts(current, next *schema.Catalog) error {
-	for _, f := range next.FullTexts {
-		isKnown := func(old *schema.FullText) bool { return old.ID == f.ID && current.FullTextObstacle(old) != "" }
-		if obstacle := next.FullTextObstacle(f); obstacle != "" && !slices.ContainsFunc(current.FullTexts, isKnown) {
-			return fmt.Errorf("%w: the full-text index %s: %s; choose another name", ErrSyntax, f.Name, obstacle)
-		}
 	}
 	return nil
 }

@@ -150,7 +150,8 @@ func (g wild) script(past *schema.Catalog, text string, statements int) string {
 		}
 		return schema.Merge([]*schema.Version{v}), nil
 	}
-	for c := must(compile(text)); statements > 0; {
+	c := must(compile(text))
+	for tries := 0; statements > 0 && tries < 200; tries++ { // Views may have taken every name.
 		longer := text + g.statement(c) + ";\n"
 		if next, err := compile(longer); err == nil {
 			c, text, statements = next, longer, statements-1
