@@ -148,8 +148,8 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	}
 	began := time.Now()
 	effect, err := r.dryRun(ctx, c)
-	if asking && effect.Warning == "" { // A time would bring back the work of a key that is suspended.
-		r.pinCut(began)
+	if asking && err == nil {
+		r.pinCut(ctx, c, began, effect)
 	}
 	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
 		return false, err
@@ -175,11 +175,17 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	return true, nil
 }
 
-// pinCut makes a revocation with --keep-all keep what is here now, and not what
-// the thief adds while a person reads the question.
-func (r request) pinCut(now time.Time) {
-	if r.path == revocationsPath && len(r.body) == 1 {
-		r.body["since"] = now
+// pinCut makes a revocation with --keep-all keep what was here at some time, and not what the
+// thief adds while a person reads the question. It does not if that would revive more than was
+// shown, as a time does for a key that is suspended.
+func (r request) pinCut(ctx context.Context, c *client.Client, at time.Time, shown dryRun) {
+	if r.path != revocationsPath || len(r.body) != 1 {
+		return
+	}
+	r.body["since"] = at
+	pinned, err := r.dryRun(ctx, c)
+	if err == nil && pinned.Revived > shown.Revived {
+		delete(r.body, "since")
 	}
 }
 

@@ -8,7 +8,7 @@
 
 **Fix.** The root's heads are merged first. A proposal that must leave heads out leaves out those of chains with five branches.
 
-**Test.** `TestMergesKeepTheParentRule` in internal/core/ledger/write_test.go. It fails without the fix with the message above. The first reproduction now passes.
+**Test.** `TestMergesKeepTheParentRule` and `TestAProposalThatLeavesOutHeadsKeepsTheParentRule` in internal/core/ledger/write_test.go. Each fails without the fix with the message above. The first reproduction now passes.
 
 **Cost.** None known.
 

@@ -433,3 +433,16 @@ func TestARestoredDeviceKeepsToItsOwnGrantThoughAPlantedOneComesFirst(t *testing
 	g.add(restored.Next(report("a", "1", 1)))
 	wantUses(t, g.replica(t).Do(restored.Signer, report("a", "1", 2)), own)
 }
+
+func TestAProposalThatLeavesOutHeadsKeepsTheParentRule(t *testing.T) {
+	ops := markedBranches().ops
+	isBranch := func(v op.Verified) bool { return v.Op().Author == signer("forker").Key() }
+	inRoot := func(v op.Verified) bool { return v.Op().Partition == schema.Root }
+	// The marks come first, so the latest heads have the branches and not what exempts those.
+	r := ledgertest.New(t, slices.DeleteFunc(slices.Clone(ops), func(v op.Verified) bool { return !inRoot(v) })...)
+	r.Add(slices.DeleteFunc(slices.Clone(ops), isBranch)...)
+	r.Add(ops...)
+	if _, err := r.Propose(signer("once"), r.Now, grant("newcomer", "volunteer", "north")); err != nil {
+		t.Error(err)
+	}
+}
