@@ -318,9 +318,10 @@ func (d *disaster) deliver() {
 func (d *disaster) await(what string, holds func() bool) {
 	d.hub.eventually(what, func() bool {
 		if d.phone.life.Err() != nil {
-			d.phone.Node = must(d.phone.Restart())
-			n := d.phone.Node
+			n := must(d.phone.Restart())
 			d.t.Cleanup(func() { n.Close() })
+			d.phone.Node = n
+			d.link()
 		}
 		return holds()
 	})

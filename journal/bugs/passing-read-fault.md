@@ -6,9 +6,9 @@
 
 **Cause.** Three failures in a row condemned a sector, and the cut destroyed what could not be read.
 
-**Fix.** Before a cut, `Open` reads another sector from the disk itself and then the bad ones again. If the first fails or one of the others succeeds, nothing is cut. And since a fault of one sector can pass too, a file of the log that has an unreadable sector is never truncated. It is renamed to `salvage.unread.*`, and a copy of its good beginning takes its place. Each start tries it again, and salvages the device's own writes once it can.
+**Fix.** Before a cut, `Open` reads another sector from the disk itself and then the bad ones again. If the first fails or one of the others succeeds, nothing is cut. And since a fault of one sector can pass too, a file of the log that has an unreadable sector is never truncated. It is renamed to `salvage.unread.*`, and a copy of its good beginning takes its place. Each start tries it again, and salvages its operations once it can.
 
-**Test.** `TestAPassingFaultOfTheDiskCutsNothing` and `TestOwnOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead` in internal/store/oplog/damage_test.go. Without the fix the log is cut, and operations are not salvaged. The first reproduction now passes.
+**Test.** `TestAPassingFaultOfTheDiskCutsNothing` and `TestOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead` in internal/store/oplog/damage_test.go. Without the fix the log is cut, and operations are not salvaged. The first reproduction now passes.
 
 **Cost.** After a bad sector, up to 1 GiB is copied, and as much stays in use until the sector can be read or the file is removed.
 

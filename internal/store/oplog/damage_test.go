@@ -338,24 +338,24 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 }
 
 // The sector cannot be read for the whole of one run, and is sound.
-func TestOwnOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead(t *testing.T) {
+func TestOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead(t *testing.T) {
 	t.Parallel()
 	s := newSpecimen(t, 8)
 	for from := int64(0); from < s.frames[len(s.frames)-1]; from += sectorBytes {
 		folder := s.folder.Kill()
-		expectOwn := func(after *disktest.FS) {
+		expectAll := func(after *disktest.FS) {
 			l := mustOpen(t, after, tiny)
 			s.prefix(l.Len()).compare(t, l)
 			if l.Len() < s.len() {
-				expectAmong(t, salvaged(t, after), s.survivors(l.Len(), s.isOwn))
+				expectAmong(t, salvaged(t, after), s.survivors(l.Len(), all))
 			}
 		}
 		if from == 2*sectorBytes {
-			atEveryWrite(folder, func() { expectOwn(folder.Crash(s.rng)) })
+			atEveryWrite(folder, func() { expectAll(folder.Crash(s.rng)) })
 		}
 		check(t, mustOpen(t, &badDisk{folder, from, from + sectorBytes}, tiny).Close())
 		folder.SetHook(nil)
-		expectOwn(folder)
+		expectAll(folder)
 		if files, _ := listUnread(folder); len(files) > 0 {
 			t.Fatalf("%s is still there", files[0].name())
 		}

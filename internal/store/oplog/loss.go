@@ -2,7 +2,9 @@ package oplog
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
+	"io/fs"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -33,14 +35,22 @@ type Loss struct {
 
 // ReadLoss returns what the cuts since the last repair have lost. It reports false if that is not known.
 func ReadLoss(folder disk.FS) (loss Loss, known bool) {
-	if found, _ := disk.Exists(folder, SalvageFile); !found {
-		return Loss{}, false
+	const tries = 16 // A fault may pass, and one that does not must not hold up the repair.
+	for range tries {
+		found, err := disk.Exists(folder, SalvageFile)
+		if err != nil {
+			continue
+		}
+		text, err := disk.ReadFile(folder, lossFile)
+		if found && err != nil && !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if found && err == nil && json.Unmarshal(text, &loss) == nil {
+			return loss, true
+		}
+		break
 	}
-	text, err := disk.ReadFile(folder, lossFile)
-	if err != nil || json.Unmarshal(text, &loss) != nil {
-		return Loss{}, false
-	}
-	return loss, true
+	return Loss{}, false
 }
 
 // addTo records the loss in a folder, together with any earlier one that is not made good yet.

@@ -113,6 +113,8 @@ func (c *byteCounter) Write(b []byte) (int, error) {
 type salvager struct {
 	*recovery
 	frames      func(visit func(frame) error) error
+	before      Pos // the log supplies the ids up to this position, and the frames the rest
+	from        Pos // the frames' operations before this one are in the log, and only supply their ids
 	db          op.ID
 	newKeys     map[Author]op.Key
 	newContexts map[Context]context
@@ -141,7 +143,7 @@ func (r *recovery) salvagerOfTail() *salvager {
 func (r *recovery) newSalvager(frames func(visit func(frame) error) error) *salvager {
 	s := &salvager{recovery: r, frames: frames, newKeys: map[Author]op.Key{}, newContexts: map[Context]context{}}
 	s.loss, s.next = Loss{Kept: r.saved, Had: r.saved}, r.saved+1
-	s.db = r.db
+	s.db, s.before = r.db, r.saved
 	if r.saved == 0 {
 		s.db = s.indexed(1).ID
 	}
@@ -238,11 +240,17 @@ func (s *salvager) rescue(f frame) error {
 		s.noteLost(p, f.received())
 		s.next = max(s.next, p+1)
 		if s.idFile != nil {
-			s.times.add(o.Author, o.ID, f.received())
 			s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
 			if _, err := s.idFile.WriteAt(o.ID[:], s.idOffset(p)); err != nil {
 				return err
 			}
+		}
+		if p < s.from {
+			s.db = cmp.Or(o.DB, o.ID)
+			continue
+		}
+		if s.times != nil {
+			s.times.add(o.Author, o.ID, f.received())
 		}
 		if err := s.write(o); err != nil {
 			return err
@@ -288,7 +296,7 @@ func (s *salvager) rebuild(b []byte, p Pos) *op.Op {
 // a value inside a torn one, so it must prove to be an operation of this database.
 func (s *salvager) rebuildOwn(record *stored) *op.Op {
 	o, err := record.standalone()
-	if err != nil || s.saved > 0 && o.DB != s.DB() {
+	if err != nil || s.saved > 0 && cmp.Or(o.DB, o.ID) != s.DB() {
 		return nil
 	}
 	if _, err := op.Verify(o); err != nil {
@@ -302,7 +310,7 @@ func (s *salvager) rebuildOwn(record *stored) *op.Op {
 
 // keyOf returns an author's key, or zero if every mention of it is lost.
 func (s *salvager) keyOf(a Author) op.Key {
-	key := cmp.Or(s.KeyOf(a), s.newKeys[a])
+	key := cmp.Or(s.newKeys[a], s.KeyOf(a))
 	if key == (op.Key{}) && s.old != nil && uint64(a) < uint64(s.old.keys.Len()) {
 		return s.old.keys.Get(int(a)).key
 	}
@@ -312,21 +320,21 @@ func (s *salvager) keyOf(a Author) op.Key {
 // contextOf returns a context, or zero if every mention of it is lost. The id then
 // comes out wrong, and the operation is dropped.
 func (s *salvager) contextOf(number Context) context {
-	if c, known := s.context(number); known {
+	if c, known := s.newContexts[number]; known {
 		return c
 	}
-	c, known := s.newContexts[number]
+	c, known := s.context(number)
 	if !known && s.old != nil && uint64(number) < uint64(len(s.old.contexts)) {
 		return s.old.contexts[number]
 	}
 	return c
 }
 
-func (s *salvager) idOffset(p Pos) int64 { return int64(p-s.saved-1) * int64(idBytes) }
+func (s *salvager) idOffset(p Pos) int64 { return int64(p-s.before-1) * int64(idBytes) }
 
 // idOf returns the id at p, or zero if it is lost.
 func (s *salvager) idOf(p Pos) op.ID {
-	if p <= s.saved {
+	if p <= s.before {
 		return s.ID(p)
 	}
 	slot := &s.idCache[int(p)%len(s.idCache)]

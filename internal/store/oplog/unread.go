@@ -21,7 +21,7 @@ const keptSuffix = ".kept"
 // An unreadFile is a former part of the log. Its offsets are those of the whole log.
 type unreadFile struct {
 	number int   // tells apart those that agree in the rest
-	from   int64 // where the operations that were cut begin
+	from   Pos   // the first operation that was cut
 	bad    int64 // its first sector that could not be read
 }
 
@@ -57,8 +57,8 @@ func (r *recovery) keepUnread() error {
 		}
 		done = part
 		start := part * r.opts.partBytes
-		u := unreadFile{number, max(r.end, start), bad}
-		if err := r.log.setAside(part, u.name(), io.NewSectionReader(r.sectors, start, u.from-start)); err != nil {
+		u := unreadFile{number, r.saved + 1, bad}
+		if err := r.log.setAside(part, u.name(), io.NewSectionReader(r.sectors, start, max(r.end-start, 0))); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,7 @@ func finishSettingAside(folder disk.FS) error {
 	return err
 }
 
-// rescueUnread salvages the device's own operations from each file that has been set aside and
+// rescueUnread salvages the operations of each file that has been set aside and
 // can now be read to its end, and then removes that file. Whatever fails is left for the next Open.
 func (r *recovery) rescueUnread() {
 	files, _ := listUnread(r.fs)
@@ -136,8 +136,17 @@ func (r *recovery) rescueFrom(u unreadFile) error {
 		return err
 	}
 	frames := frameReader{file: part, end: part.start + size}
-	s := r.newSalvager(func(visit func(frame) error) error { return frames.search(u.from, 0, 0, visit) })
-	return s.save()
+	// The log may have been cut again or rewritten since, so the part's own beginning is the better
+	// source of its parents' ids. Whatever is rebuilt from wrong ones fails its signature.
+	var s *salvager
+	s = r.newSalvager(func(visit func(frame) error) error {
+		return frames.search(part.start, 0, 0, func(f frame) error {
+			s.before = min(s.before, f.first()-1)
+			return visit(f)
+		})
+	})
+	s.from = u.from
+	return s.saveAll()
 }
 
 // A shiftedReader reads a part of the log by the offsets of the whole.
