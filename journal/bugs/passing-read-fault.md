@@ -8,7 +8,7 @@
 
 **Fix.** Before a cut, `Open` reads another sector from the disk itself and then the bad ones again. If the first fails or one of the others succeeds, nothing is cut. And since a fault of one sector can pass too, a file of the log that has an unreadable sector is never truncated. It is renamed to `salvage.unread.*`, and a copy of its good beginning takes its place. Each start tries it again, and salvages its operations once it can.
 
-**Test.** `TestAPassingFaultOfTheDiskCutsNothing` and `TestOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead` in internal/store/oplog/damage_test.go. Without the fix the log is cut, and operations are not salvaged. The first reproduction now passes.
+**Test.** `TestAPassingFaultOfTheDiskCutsNothing` and `TestOperationsInAnUnreadableSectorAreSalvagedOnceItCanBeRead` in internal/store/oplog/damage_test.go. Without the fix the log is cut, and operations are not salvaged. The seeded run of disasters found two faults in the first form of this fix: it salvaged only the device's own operations from the renamed file, and it could copy a sector that failed just then as zeros. `TestAFailedReadIsNotCopiedAsZerosWhenAFileIsSetAside` holds the second. The first reproduction now passes.
 
 **Cost.** After a bad sector, up to 1 GiB is copied, and as much stays in use until the sector can be read or the file is removed.
 

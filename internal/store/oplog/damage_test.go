@@ -411,3 +411,27 @@ func TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite(t *testing.T) {
 		}
 	}
 }
+
+// Three reads in a row fail just as the good beginning of the file is being copied.
+func TestAFailedReadIsNotCopiedAsZerosWhenAFileIsSetAside(t *testing.T) {
+	t.Parallel()
+	s := newSpecimen(t, 8)
+	folder, failures := s.folder.Kill(), 0
+	folder.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Truncate && strings.Contains(c.Name, keptSuffix) {
+			failures = sectorTries
+		}
+		if c == (disktest.Call{Kind: disktest.Read, Name: logFile}) && failures > 0 {
+			failures--
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	if l, err := Open(&badDisk{folder, 4 * sectorBytes, 5 * sectorBytes}, tiny); err == nil {
+		check(t, l.Close())
+	}
+	folder = folder.Kill()
+	check(t, folder.Remove(checkpointFile))
+	l := mustOpen(t, folder, tiny)
+	expectAmong(t, salvaged(t, folder), s.survivors(l.Len(), all))
+}

@@ -23,7 +23,9 @@ type sectorReader struct {
 	file io.ReaderAt
 	size int64
 	bad  map[int64]bool // by offset
-	// failure is set once too many are bad. Every later read fails too.
+	// confirmed is set once the bad ones are settled. What fails after that has been read before, and is no damage.
+	confirmed bool
+	// failure is set once too many are bad, or a further one fails after that. Every later read fails too.
 	failure error
 }
 
@@ -60,8 +62,9 @@ func (r *sectorReader) readSector(part []byte, at int64) (err error) {
 		}
 	}
 	clear(part)
+	isLate := r.confirmed && !r.bad[sector]
 	r.bad[sector] = true
-	if len(r.bad) > limit.LogBadSectors || int64(len(r.bad))*sectorBytes >= r.size {
+	if isLate || len(r.bad) > limit.LogBadSectors || int64(len(r.bad))*sectorBytes >= r.size {
 		r.failure = cmp.Or(err, io.ErrUnexpectedEOF)
 	}
 	return r.failure
@@ -80,6 +83,7 @@ func (r *sectorReader) hides(offset int64) bool {
 // confirm makes sure that the fault lies in the bad sectors, and was not a passing one of the
 // whole device: another sector can be read from the disk, and after that they still cannot.
 func (r *sectorReader) confirm(file disk.File) error {
+	r.confirmed = true
 	if len(r.bad) == 0 || r.failure != nil {
 		return r.failure
 	}
