@@ -274,3 +274,17 @@ func TestADeviceHearsThatItsRevocationIsInForceAgain(t *testing.T) {
 		})
 	}
 }
+
+// The phone declines the list of the south, of which it knows nothing, and asks for the north alone. It must not go on asking for only that.
+func TestADeviceThatHasDeclinedAGroupHearsOfALaterGrant(t *testing.T) {
+	c := newCounty(t)
+	phone, _ := c.enrol("volunteer", "north")
+	must(0, phone.Pause())
+	c.grant(phone.Key(), "volunteer", "south")
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
+	must(0, phone.Resume())
+	within(t, convergence, "the phone follows no group", func() bool { return len(tasksOf(t, phone).Groups) == 0 })
+
+	c.grant(phone.Key(), "volunteer", "east")
+	within(t, convergence, "the phone follows the east", follows(t, phone, "east"))
+}

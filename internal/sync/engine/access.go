@@ -62,7 +62,8 @@ func (e *Engine) reviewAccess() {
 		if gained {
 			l.readAgain()
 		}
-		if moved {
+		// What it has declined, it declined by its grants as they were.
+		if moved || !e.own.sameAs(before) && l.inquiry == notInquiring {
 			l.follow(follows)
 		}
 		l.judge()
