@@ -339,8 +339,11 @@ func TestEveryReloadedRowGetsItsOwnBack(t *testing.T) {
 		thief := w.emptiedOneByOne(1100)
 		w.exec(w.hq, loadShelters, 1100)
 		wantCode(t, tidewatch.ErrTooLarge, second(w.hq.Exec(t.Context(), loadSupplies, 1)))
-		w.exec(w.hq, loadSupplies+` WHERE id < 's5'`, 1)
-		w.exec(w.hq, loadSupplies+` WHERE id >= 's5'`, 1)
+		file := bytes.NewBufferString("org,shelter_org,shelter,item,quantity\n")
+		for i := range 1100 {
+			fmt.Fprintf(file, "north,north,s%d,water,1\n", i+1)
+		}
+		must(w.hq.ImportCSV(t.Context(), file, tidewatch.CSVOptions{Table: "supplies"})) // This splits them by itself.
 		w.revoke(thief)
 		w.want(`[[1100 45100]]`, totals)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -65,23 +66,41 @@ func (n *Node) ImportCSV(ctx context.Context, file []byte, table string, dryRun 
 	if err != nil || dryRun || report.Failed > 0 {
 		return report, err
 	}
-	var batch []sandbox.Statement
-	firstLine := 0
+	var batch []csvRow
 	for row := range rows {
-		if len(batch) == 0 {
-			firstLine = row.line
-		}
-		batch = append(batch, row.insert)
-		if len(batch) < batches[report.Operations] {
+		batch = append(batch, row)
+		if len(batch) < batches[0] {
 			continue
 		}
-		if _, err := n.Execute(ctx, batch, nil, ""); err != nil {
-			return report, fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", report.Saved, firstLine, err)
+		if err := n.saveRows(ctx, batch, &report); err != nil {
+			return report, err
 		}
-		report.Saved, report.Operations, batch = report.Saved+len(batch), report.Operations+1, nil
+		batch, batches = nil, batches[1:]
 		progress(report.Saved, (1+float64(row.bytesRead)/float64(len(file)))/passes)
 	}
 	return report, nil
+}
+
+// saveRows saves rows as one operation, or in halves if that is too large. Rows that were
+// hidden need causes, and trying them one by one does not show how many those come to.
+func (n *Node) saveRows(ctx context.Context, rows []csvRow, report *CSVReport) error {
+	inserts := make([]sandbox.Statement, len(rows))
+	for i, row := range rows {
+		inserts[i] = row.insert
+	}
+	_, err := n.Execute(ctx, inserts, nil, "")
+	if half := len(rows) / 2; half > 0 && errors.Is(err, op.ErrTooLarge) {
+		if err := n.saveRows(ctx, rows[:half], report); err != nil {
+			return err
+		}
+		return n.saveRows(ctx, rows[half:], report)
+	}
+	if err != nil {
+		return fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", report.Saved, rows[0].line, err)
+	}
+	report.Saved += len(rows)
+	report.Operations++
+	return nil
 }
 
 // tryRows notes the rows' problems in the report, and returns how many rows go in each operation.

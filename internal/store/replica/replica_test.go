@@ -452,3 +452,26 @@ func TestProposalsEndMoreGrantsThanOneHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTransactionJoinsAGroupThatBringsCountsBack(t *testing.T) {
+	a, b := pair(t)
+	b.exec(`INSERT INTO stock VALUES ('north', 'rice', 1)`)
+	a.pull(b)
+	a.exec(`UPDATE stock SET n = n + 40`)
+	must(a.StageAction(epoch, Action{Revoke: &Revocation{Key: clerk.Key(), KeepNone: true}}))
+	must(0, a.commit())
+
+	g := must(a.NewGroup(a.latest))
+	for _, item := range []string{"oats", "rice"} {
+		if g.Err() != nil {
+			t.Fatalf("the group has ended before %s: %v", item, g.Err())
+		}
+		must(g.Stage(t.Context(), epoch, []sandbox.Statement{{SQL: `INSERT INTO stock VALUES ('north', '` + item + `', 2)`}}, ""))
+	}
+	if g.Err() == nil {
+		t.Error("a further transaction would read 2, where the tables will have 42")
+	}
+	g.Close()
+	must(0, a.commit())
+	a.wantStock(`[["oats" 2] ["rice" 42]]`)
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -146,8 +147,13 @@ func (g *Group) Stage(ctx context.Context, now time.Time, statements []sandbox.S
 	if err == nil {
 		d.err = d.scratch.Keep() // later transactions must see this one, or not run at all
 	}
+	if d.err == nil && r.tables.MayRevive() {
+		d.err = errRevived
+	}
 	return result, err
 }
+
+var errRevived = errors.New("a transaction of the group may have brought back rows that only the tables can show")
 
 // Err is why no further transaction can join the group, or nil.
 func (g *Group) Err() error { return g.draft.err }

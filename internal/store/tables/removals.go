@@ -163,6 +163,11 @@ func (r *removals) planted(row *loadedRow) (c condition) {
 	return r.anyLive(append(writes, children...))
 }
 
+// lacksOnlyInsert reports, of a row that does not show and has no cause that holds, whether no delete has ended it either.
+func (r *removals) lacksOnlyInsert(row *loadedRow) bool {
+	return r.wasEverMade(row) && r.lastDelete(row).Pos == 0
+}
+
 // lastDelete is the delete that has removed a row. It is zero if the row exists, or lacks
 // only an insert that has been cancelled.
 func (r *removals) lastDelete(row *loadedRow) merge.Stamp {

@@ -67,7 +67,11 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)
 	}
-	return Stamped{rows, s.depth, func() { maps.Copy(t.stamped, s.stamped) }}, nil
+	keep := func() {
+		maps.Copy(t.stamped, s.stamped)
+		t.mayRevive = t.mayRevive || s.mayRevive
+	}
+	return Stamped{rows, s.depth, keep}, nil
 }
 
 // mostThoroughCauses is how many operations one transaction's causes may mention, before
@@ -76,7 +80,14 @@ const mostThoroughCauses = limit.Parents / 2
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
 // Advance does so too, as it is given all that were.
-func (t *Tables) Forget() { clear(t.stamped) }
+func (t *Tables) Forget() {
+	clear(t.stamped)
+	t.mayRevive = false
+}
+
+// MayRevive reports whether the changes that Stamp remembers insert a row that only lacked its
+// cancelled insert. That brings back its counts and children, which their SQL did not see.
+func (t *Tables) MayRevive() bool { return t.mayRevive }
 
 // A stagedRow is a row as of this device's changes that the tables do not show yet.
 type stagedRow struct {
@@ -88,11 +99,12 @@ type stagedRow struct {
 
 // A stamper stamps one transaction.
 type stamper struct {
-	tables   *Tables
-	tx       Transaction
-	stamped  map[stampKey]stagedRow // the rows that it has looked at, with its own changes
-	removals *removals
-	depth    uint32 // see Stamped
+	tables    *Tables
+	tx        Transaction
+	stamped   map[stampKey]stagedRow // the rows that it has looked at, with its own changes
+	removals  *removals
+	depth     uint32 // see Stamped
+	mayRevive bool   // see Tables.MayRevive
 }
 
 func newStamper(t *Tables, tx Transaction, thorough bool) *stamper {
@@ -140,6 +152,9 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 	if e.Verb == op.Insert && e.Prior == merge.Absent {
 		cause, hidden = s.causeOfAbsence(k, known)
 		e.Cause = s.removals.spell(cause)
+	}
+	if hidden != nil && !cause.holdsNow() && s.removals.lacksOnlyInsert(hidden) {
+		s.mayRevive = true
 	}
 	known.Stamp(&e, s.tx.TimeMs)
 	if len(cause) > 0 && hidden != nil && !hasUnseenChildren(s.tx.Catalog, table) {
