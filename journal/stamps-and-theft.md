@@ -29,10 +29,10 @@ The fold only evaluates the condition, from the verdicts on the operation's own 
 ## The judge
 
 `TestRowsAreAsIfThievesHadNeverWritten`, in internal/testing/scenario, keeps a book of what honest people did, and knows nothing of the protocol. On both flood schemas, two thieves write by SQL and forge any stamp, and are
-revoked and reinstated at random, while three honest devices write apart. At the end the tables must be what the book says. Honest deletes happen only while the honest devices are in touch, and the thieves neither fork nor revoke.
+revoked and reinstated at random. One also revokes honest people. Meanwhile three honest devices write apart. At the end the tables must be what the book says. Honest deletes happen only while the honest devices are in touch, and the thieves do not fork.
 
-It fails 86 of its first 200 seeds under the old rule. It found four faults in the first form of the rule. Concurrent inserts after a cascade took different generations because of a cancelled write, and do so still because of a live one. A child in a group could give a root row's insert a cause that outlasted the thief.
-And a thief's delete could keep a child from counting as something to inherit. To search further:
+Before a thief could revoke in it, it failed 86 of its first 200 seeds under the old rule. It found faults in the first form of the rule. Concurrent inserts after a cascade took different generations because of a cancelled write, and do so still because of a live one. A child in a group could give a root row's insert a cause that outlasted the thief.
+A thief's delete could keep a child from counting as something to inherit. And a cause left out an honest delete that a thief's revocation had cancelled for the moment. To search further:
 
     go test ./internal/testing/scenario -run AsIfThieves -first 1000 -seeds 2000
 
@@ -49,4 +49,5 @@ And a thief's delete could keep a child from counting as something to inherit. T
 - [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md).
 - [unseen-child-outlasts-delete](bugs/unseen-child-outlasts-delete.md).
+- A writer from whom a thief's revocation hides honest work is in effect concurrent with that work. Its insert can then inherit the counts or the children of a row that had been removed.
 - The writer's search is bounded, as docs/protocol.md says. A thief who writes to a row that an honest cascade had already removed, often enough to fill those bounds, can make the old children and counts come back with the retyped row.

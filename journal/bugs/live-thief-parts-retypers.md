@@ -4,6 +4,7 @@
 
 **How it showed.** The judge of thefts found it. An honest delete removes a parent, and so a child row. A thief who is not yet revoked raises that row's generation, and only one of two honest devices hears of it.
 Both then enter the row again while they are apart. After the revocation the later insert still recounts the earlier, and the children of the one with the lesser generation are hidden.
+The same follows if the two hold different honest writes to the old row: when a thief's revocation cancels one of those for a while, or, with no thief, when one device has never had the old row's insert.
 
 **Cause.** Two inserts stand for one cascade only if they have the same generation, and a writer has to exceed every live generation that it holds. The cause of each holds for good, since the cascade was honest.
 

@@ -37,9 +37,22 @@ func whileCancelled(p Pos) condition { return condition{{{merge.Term{Pos: p, Can
 // onceCancelled is the condition that the operation at p, which is live, has been cancelled.
 func onceCancelled(p Pos) condition { return condition{{{merge.Term{Pos: p, Cancelled: true}, false}}} }
 
+// onceRevived is the condition that the operation at p, which is cancelled, has been revived.
+func onceRevived(p Pos) condition { return condition{{{merge.Term{Pos: p}, false}}} }
+
 func (c condition) isCertain() bool { return len(c) == 1 && len(c[0]) == 0 }
 
 func (c condition) holdsNow() bool { return slices.ContainsFunc(c, alternative.holdsNow) }
+
+// countHolding is how many alternatives hold now.
+func (c condition) countHolding() (count int) {
+	for _, a := range c {
+		if a.holdsNow() {
+			count++
+		}
+	}
+	return count
+}
 
 func (a alternative) holdsNow() bool { return a.falseTerms() == 0 }
 

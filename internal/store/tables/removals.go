@@ -80,7 +80,7 @@ type parentState struct {
 
 // A pointer is a write that sets a foreign key.
 type pointer struct {
-	by Pos
+	by merge.Stamp
 	reference
 }
 
@@ -216,7 +216,7 @@ func (r *removals) hidden(row *loadedRow, held condition) (c condition) {
 	values := row.values()
 	for _, fk := range row.table.parents {
 		if !fk.Nulls() {
-			c = c.or(r.hiddenBy(fk, row, values, held).and(r.notOvertaken(row, fk.slot)))
+			c = c.or(r.hiddenBy(fk, row, values, held))
 		}
 	}
 	for _, u := range row.table.uniques {
@@ -231,7 +231,7 @@ func (r *removals) hidden(row *loadedRow, held condition) (c condition) {
 		for _, column := range u.Columns {
 			if row.table.Columns[column].Cell >= 0 {
 				slot := row.table.slots[column]
-				clash = clash.and(r.stillSet(row, slot)).and(r.notOvertaken(row, slot))
+				clash = clash.and(r.stillSet(row, slot)).and(r.notOvertaken(row, slot, pointer{by: row.Winner(slot)}))
 			}
 		}
 		c = c.or(clash)
@@ -251,22 +251,21 @@ func (r *removals) stillSet(row *loadedRow, slot int) condition {
 	return always
 }
 
-// notOvertaken holds until a cancelled write is revived that would prevail in a slot. A thief can
+// notOvertaken holds until a cancelled write is revived that would prevail over another in a slot. A thief can
 // remove a row by revoking whoever gave it its parent, and that revocation falls with the thief.
-func (r *removals) notOvertaken(row *loadedRow, slot int) condition {
-	winner := row.Winner(slot)
+func (r *removals) notOvertaken(row *loadedRow, slot int, over pointer) condition {
 	var writes []Pos
 	for _, e := range r.entries(row, slot, merge.Set) {
-		if winner.Pos != 0 && e.After(winner, r.fold.own) {
+		if row.Winner(slot).Pos != 0 && e.After(over.by, r.fold.own) {
 			writes = append(writes, e.Pos)
 		}
 	}
 	for _, e := range r.entries(row, slot, merge.Raise) {
-		if row.Winner(merge.Existence).Pos != 0 && e.Value.Int() > int64(row.Named(slot)) {
+		if row.Winner(merge.Existence).Pos != 0 && e.Value.Int() > int64(over.named) {
 			writes = append(writes, e.Pos)
 		}
 	}
-	writes = slices.DeleteFunc(writes, func(p Pos) bool { return p >= firstProvisional })
+	writes = slices.DeleteFunc(writes, func(p Pos) bool { return p >= firstProvisional || r.fold.own.Live(p) })
 	firsts, _ := byAuthor(r.fold.log, writes, func(p Pos) Pos { return p })
 	c := always
 	for _, p := range firsts[:min(len(firsts), mostWitnesses)] {
@@ -279,7 +278,8 @@ func (r *removals) notOvertaken(row *loadedRow, slot int) condition {
 // names depends on which of the writes that set it are live.
 func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, held condition) (c condition) {
 	if !r.thorough {
-		c = r.isBroken(fk, referenceOf(fk, values, row.Named(fk.slot)))
+		present := presentPointer(fk, row, values)
+		c = r.isBroken(fk, present.reference).and(r.notOvertaken(row, fk.slot, present))
 		if fk.isInKey() {
 			return c
 		}
@@ -291,23 +291,27 @@ func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, h
 	}
 	broken := make([]condition, len(pointers))
 	for i, p := range pointers {
-		broken[i] = r.isBroken(fk, p.reference)
+		broken[i] = r.isBroken(fk, p.reference).and(r.notOvertaken(row, fk.slot, p))
 	}
 	if first := len(pointers) - 1; isAll {
 		c = held.and(broken[first])
-		if len(held)*len(broken[first]) > limit.CauseAlternatives/2 {
+		if len(held)*broken[first].countHolding() > limit.CauseAlternatives/2 {
 			c = broken[first]
 		}
 		pointers = pointers[:first]
 	}
 	for i, p := range slices.Backward(pointers) {
-		c = choose(p.by, broken[i], c)
+		c = choose(p.by.Pos, broken[i], c)
 	}
 	return c
 }
 
 func (fk *foreignKey) isInKey() bool {
 	return !slices.ContainsFunc(fk.Columns, func(c int) bool { return fk.child.Columns[c].Cell >= 0 })
+}
+
+func presentPointer(fk *foreignKey, row *loadedRow, values []op.Value) pointer {
+	return pointer{row.Winner(fk.slot), referenceOf(fk, values, row.Named(fk.slot))}
 }
 
 func referenceOf(fk *foreignKey, values []op.Value, named uint32) reference {
@@ -327,7 +331,7 @@ func (r *removals) pointers(fk *foreignKey, row *loadedRow, values []op.Value) (
 	}
 	entries := r.entries(row, slot, merge.Set)
 	isAll = len(entries) < mostEntries
-	present := pointer{row.Winner(fk.slot).Pos, referenceOf(fk, values, row.Named(fk.slot))}
+	present := presentPointer(fk, row, values)
 	if len(entries) == 1 && row.Exists() {
 		return []pointer{present}, true
 	}
@@ -348,15 +352,15 @@ func (r *removals) pointers(fk *foreignKey, row *loadedRow, values []op.Value) (
 		if fk.isInKey() {
 			slices.SortStableFunc(pointers, func(a, b pointer) int { return cmp.Compare(b.named, a.named) })
 		}
-		if len(pointers) > 0 && !live && present.by == 0 {
+		if len(pointers) > 0 && !live && present.by.Pos == 0 {
 			pointers[0].endedAfter = r.lastLiveWrite(row) // What a thief named proves nothing.
 			return pointers[:1], true
 		}
-		if len(pointers) > 0 || present.by != 0 {
+		if len(pointers) > 0 || present.by.Pos != 0 {
 			break
 		}
 	}
-	if present.by != 0 && (len(pointers) == 0 || pointers[0].reference != present.reference) {
+	if present.by.Pos != 0 && (len(pointers) == 0 || pointers[0].reference != present.reference) {
 		pointers = slices.Insert(pointers, 0, present) // it was recorded long ago
 	}
 	return pointers, isAll
@@ -415,7 +419,7 @@ func (r *removals) pointerOf(fk *foreignKey, write merge.Stamp, values []op.Valu
 			}
 		}
 	}
-	return pointer{write.Pos, referenceOf(fk, values, named)}, true
+	return pointer{write, referenceOf(fk, values, named)}, true
 }
 
 // isBroken holds while a reference has been ended. One whose parent has only lost its insert has
@@ -498,11 +502,19 @@ func (r *removals) raisedAbove(row *loadedRow, slot int, ref reference, except m
 	if winner.Pos != 0 && !slices.ContainsFunc(entries, func(e merge.Entry) bool { return e.Stamp == winner }) {
 		entries = append(entries, merge.Entry{Stamp: winner, Item: merge.Item{Value: row.Value(slot, op.Int(0))}})
 	}
-	entries = slices.DeleteFunc(entries, func(e merge.Entry) bool {
+	var live, cancelled []merge.Entry
+	for _, e := range entries {
 		ends := e.Value.Int() > int64(ref.named) || ref.endedAfter != 0 && e.Pos > ref.endedAfter
-		return !ends || e.Stamp == except || !r.fold.own.Live(e.Pos)
-	})
-	firsts, others := byAuthor(r.fold.log, entries, func(e merge.Entry) Pos { return e.Pos })
+		switch {
+		case !ends || e.Stamp == except || e.Pos >= firstProvisional:
+		case r.fold.own.Live(e.Pos):
+			live = append(live, e)
+		case r.thorough:
+			cancelled = append(cancelled, e)
+		}
+	}
+	position := func(e merge.Entry) Pos { return e.Pos }
+	firsts, others := byAuthor(r.fold.log, live, position)
 	for i, e := range append(firsts, others...) {
 		isEnough := i >= limit.CauseAlternatives/2 || i >= len(firsts) && !r.thorough
 		if isEnough && c.holdsNow() {
@@ -510,23 +522,24 @@ func (r *removals) raisedAbove(row *loadedRow, slot int, ref reference, except m
 		}
 		c = c.or(whileLive(e.Pos).and(r.conditionOf(e.Cause)))
 	}
+	// An honest delete may be cancelled only for as long as a thief's revocation stands.
+	firsts, _ = byAuthor(r.fold.log, cancelled, position)
+	for _, e := range firsts[:min(len(firsts), mostWitnesses)] {
+		c = c.or(onceRevived(e.Pos).and(r.conditionOf(e.Cause)))
+	}
 	return c
 }
 
-// conditionOf leaves out the alternatives that would need an operation revived.
 func (r *removals) conditionOf(cause merge.Cause) (c condition) {
 	if cause == "" {
 		return always
 	}
-	needsRevival := func(t term) bool { return !t.isTrue && !t.Cancelled }
 	for _, terms := range cause.Alternatives() {
 		a := make(alternative, len(terms))
 		for i, t := range terms {
 			a[i] = term{t, t.IsTrue(r.fold.own)}
 		}
-		if !slices.ContainsFunc(a, needsRevival) {
-			c = c.or(condition{a})
-		}
+		c = c.or(condition{a})
 	}
 	return c
 }

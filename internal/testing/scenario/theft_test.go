@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -63,7 +64,11 @@ func (h *heist) play(schemaName string) {
 	everyone := slices.Concat(honestPeople, thieves)
 	h.say("found %s by founder", schemaName)
 	for _, name := range everyone[1:] {
-		h.say("founder: grant %s coordinator north", name)
+		role := "coordinator"
+		if name == thieves[0] {
+			role = "lead"
+		}
+		h.say("founder: grant %s %s north", name, role)
 	}
 	h.say("offline %s", strings.Join(everyone, " "))
 	for _, table := range h.tables()[:pick(h.rng, 0, 1, len(h.tables()), len(h.tables()))] {
@@ -82,7 +87,9 @@ func (h *heist) play(schemaName string) {
 			h.say("%s: %s", pick(h.rng, thieves...), h.anyRow().statement(h.rng.IntN(2) == 0, 1000))
 		case n < 57:
 			h.forge(pick(h.rng, thieves...))
-		case n < 60:
+		case n < 58:
+			h.say("%s: revoke %s keep none", thieves[0], pick(h.rng, honestPeople[1:]...))
+		case n < 61:
 			h.toggleRevocation(pick(h.rng, thieves...))
 		default:
 			h.meet(pick(h.rng, everyone...), pick(h.rng, everyone...))
@@ -141,7 +148,7 @@ func (h *heist) anyRow() rowName {
 
 // writeHonestly enters a row, or adds to the one that is there.
 func (h *heist) writeHonestly(name string, r rowName) {
-	amount := 1+h.rng.Int64N(99)
+	amount := 1 + h.rng.Int64N(99)
 	p := h.people[name]
 	d := h.shown(p)
 	showed := len(d.query(d.shown, r.query()).Rows) > 0
@@ -151,19 +158,41 @@ func (h *heist) writeHonestly(name string, r rowName) {
 			"ON CONFLICT DO UPDATE SET occupancy = occupancy + %[2]d", r.place, amount)
 	}
 	if refusal := h.say("%s: %s", name, sql); refusal == nil {
-		h.noteRivals(r, p.heard)
+		if e := h.book.of(r); !showed && e.wasRemoved && h.lacksHonestWork(p) {
+			e.mayInherit = true
+		}
+		h.noteRivals(r, p)
 		h.book.write(r, len(h.ops)-1, p.heard, !showed, amount)
 	}
 }
 
+// lacksHonestWork reports whether a thief's revocation cancels some honest work on someone's device.
+func (h *heist) lacksHonestWork(p *person) bool {
+	return slices.ContainsFunc(h.ops, func(o written) bool {
+		return p.device.holds(o.Verified) && slices.Contains(honestPeople, o.by.name) && !p.sees(o)
+	})
+}
+
+// sees reports whether an operation is live in the tables that someone last read.
+func (p *person) sees(o written) bool {
+	at := p.device.Log.Find(o.Op().ID)
+	return at != 0 && (at > p.device.shown.Position() || p.device.shown.Status(at) == replica.Live)
+}
+
 // noteRivals excuses a row from the open bug live-thief-parts-retypers, and is the only part of the
-// judge that looks at operations. The last one has just been written by someone who has heard of these.
-func (h *heist) noteRivals(r rowName, heard map[int]bool) {
+// judge that looks into operations. The last one has just been written by p.
+func (h *heist) noteRivals(r rowName, p *person) {
 	changeAt := func(place int) op.Change { return h.ops[place].Op().Body.(op.Rows)[0] }
 	e, last := h.book.of(r), changeAt(len(h.ops)-1)
+	if !e.wasRemoved || last.Verb != op.Insert {
+		return
+	}
 	for _, place := range e.inserts {
-		isRival := !heard[place] && last.Verb == op.Insert && last.Generation != changeAt(place).Generation
-		e.isDoubtful = e.isDoubtful || e.wasRemoved && isRival && last.Generation != 0 && changeAt(place).Generation != 0
+		other := changeAt(place).Generation
+		bothEnd := min(other, last.Generation) != 0
+		if !p.sees(h.ops[place]) && other != last.Generation && (bothEnd || e.mayInherit) {
+			e.isDoubtful = true
+		}
 	}
 }
 
@@ -274,6 +303,9 @@ type entry struct {
 	wasRemoved bool
 	// mayLinger is for an assignment to a thief's task, which need not have been at the shelter that was removed.
 	mayLinger bool
+	// mayInherit says that an insert's writer could not see all honest work, and so was in effect
+	// concurrent with the removal. The row may then have more than it should, but never less.
+	mayInherit bool
 }
 
 func (b book) of(r rowName) *entry {
@@ -329,11 +361,11 @@ func (b book) shows(r rowName) (shows, isDoubtful bool) {
 func (b book) judge(r rowName, rows [][]op.Value) {
 	shows, isDoubtful := b.shows(r)
 	switch e := b.of(r); {
-	case shows && isDoubtful, !shows && e.mayLinger:
+	case shows && isDoubtful, !shows && (e.mayLinger || b.of(r.parent()).mayInherit):
 	case shows != (len(rows) > 0):
 		panic(fmt.Sprintf("%v should show: %v", r, shows))
 	case !shows || rows[0][0].Type() == op.TypeNull:
-	case rows[0][0].Int() > e.sum || rows[0][0].Int() < e.sum-e.doubtful:
+	case rows[0][0].Int() > e.sum && !e.mayInherit || rows[0][0].Int() < e.sum-e.doubtful:
 		panic(fmt.Sprintf("%v has the count %v, and should have %d, of which %d is in doubt", r, rows[0][0], e.sum, e.doubtful))
 	}
 }
