@@ -25,5 +25,6 @@ internal/node/flood_test.go are the first reproductions, and now pass. The first
 
 **Cost.** Loans are kept in memory, so a liar gets its quota again after a restart. A thief who can grant or revoke can build a valid operation that needs more
 than 256 exempt loans of one chain at once. That then comes only 256 branches at a time, from each member that a replica links to, or after each restart.
+On eight replicas of a busy machine, `bench equivocate --colluders 2` was `ok` in all three styles: 25 branches were stored with `both`, and `nested` converged in 9 s.
 
 **Attempts to break it.** None yet.

@@ -15,5 +15,7 @@ hops still add up, since nothing cancelled may be passed on before its descendan
 after 1m". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** Two messages have new fields. Fetched ancestors may take 32 MiB in place of 8, also at a liar's word.
+In `bench hostile --nodes 4 --rate 200 --history 20000`, on a busy machine, the victim grew by 65 MB, against the bar of 64 and 33 with 1 MiB for ancestors. The run was `ok`.
+Keeping the cache outside the collected heap should win back half of that.
 
 **Attempts to break it.** None yet.

@@ -23,7 +23,9 @@ type Outcome struct {
 	Replicas, Operations int
 	Faults               map[string]int
 	Converged            time.Duration // after the network healed
-	Trace                uint64        // equal for equal seeds
+	// Obstacle says what the links had to carry, if converging took longer than is promised.
+	Obstacle string
+	Trace    uint64 // equal for equal seeds
 }
 
 type chaos struct {
@@ -138,7 +140,24 @@ func (v Variant) Chaos(seed uint64) (out Outcome, err error) {
 	}
 	w.Run(length)
 	took := c.healAndConverge()
-	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, w.Trace}, nil
+	return Outcome{len(w.nodes), c.model.Len(), c.faults, took, c.obstacle(took), w.Trace}, nil
+}
+
+// obstacle is why a run may take that long and pass, or empty if it kept the promise. See bound.
+func (c *chaos) obstacle(took time.Duration) string {
+	load := "large operations"
+	if c.variant.Backlogs {
+		load = "a backlog"
+	}
+	switch {
+	case took <= convergeWithin:
+		return ""
+	case c.line.Up < broadband.Up:
+		return load + " on phones' lines"
+	case c.Path.Cubic:
+		return load + " over CUBIC with loss"
+	}
+	return "no known cause"
 }
 
 func (c *chaos) populate() {

@@ -49,6 +49,7 @@ func chaosCommand() *cobra.Command {
 			wg             sync.WaitGroup
 			mu             sync.Mutex
 			passed, failed int
+			slow           = map[string]int{}
 			total          = sim.Outcome{Faults: map[string]int{}}
 		)
 		record := func(out sim.Outcome, err error) (goOn bool) {
@@ -60,6 +61,9 @@ func chaosCommand() *cobra.Command {
 				return failed < *most
 			}
 			passed++
+			if out.Obstacle != "" {
+				slow[out.Obstacle]++
+			}
 			total.Operations += out.Operations
 			total.Replicas, total.Converged = max(total.Replicas, out.Replicas), max(total.Converged, out.Converged)
 			for kind, n := range out.Faults {
@@ -82,6 +86,9 @@ func chaosCommand() *cobra.Command {
 			fmt.Printf("%8d %s\n", total.Faults[kind], kind)
 		}
 		fmt.Printf("%d operations, up to %d replicas, slowest convergence %v\n", total.Operations, total.Replicas, total.Converged)
+		for _, obstacle := range slices.Sorted(maps.Keys(slow)) {
+			fmt.Printf("%d took over 30 s, with %s\n", slow[obstacle], obstacle)
+		}
 		fmt.Printf("%d passed, %d failed\n", passed, failed)
 		if failed > 0 {
 			return errReported

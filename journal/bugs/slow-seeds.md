@@ -1,0 +1,22 @@
+# slow-seeds: on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
+
+**Status:** open.
+
+**How it showed.** Eleven simulated runs took 30 to 218 s. In most, the only honest source of some large operations was a phone, which sent most of its bytes to
+devices that passed nothing on.
+
+**Cause.** Readers take turns on a full uplink, and a stolen device whose key has neither forked nor been revoked gets the turns of any member.
+
+**Fix.** None. The eleven seeds now pass, but any change to the protocol deals a seed another run. Of 1,000 fresh seeds of `sim chaos --mixed`, from 9100000,
+none failed, and 113 took over 30 s, which is the same 11% as before. The command now prints that number, and what the links had to carry.
+Giving forked and revoked readers no spare bytes, no renewed turns and one turn in nine was tried. Over 200 runs on phones' lines, 42 took over 30 s in place of
+46, and the total time fell by 7%. That was not kept, since an honest device that was once restored has forked too.
+No order of serving can cure the rest. A member who reads and passes nothing on looks just like an honest device that has no other peer, so among n such readers
+the honest one may be the last, and waits for n copies.
+
+**Test.** `TestBugThievesTakeMostOfAPhonesUplink` in internal/sync/engine/bug_slow_seeds_test.go is expected to fail, with "until the last reader has it:
+1m23.73s". It replaces the list of seeds.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.
