@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
@@ -178,11 +179,12 @@ func TestPassedOverParentsDoNotCostARoundTripEach(t *testing.T) {
 	for _, c := range []struct {
 		name                    string
 		before, carriers, after int // the sender's log has the revoked key's operations before and after the live key's
-		cancelled               bool
+		cancelled, byStranger   bool
 	}{
-		{"control", 16_000, 2000, 0, false},
-		{"one burst", 16_000, 2000, 0, true},
-		{"two bursts", 9000, 1000, 10_000, true},
+		{"control", 16_000, 2000, 0, false, false},
+		{"one burst", 16_000, 2000, 0, true, false},
+		{"one burst from a stranger, whose list runs less far ahead", 10_000, 2000, 0, true, true},
+		{"two bursts", 9000, 1000, 10_000, true, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			thief, carrier := syncnet.NewAuthor("thief"), syncnet.NewAuthor("carrier")
@@ -201,6 +203,9 @@ func TestPassedOverParentsDoNotCostARoundTripEach(t *testing.T) {
 			write := sender.Write()
 			sender.Cancel(thief.Key(), c.cancelled)
 			reader.Cancel(thief.Key(), c.cancelled)
+			if c.byStranger {
+				reader.Allow(sender.Author.Key(), history.Access{Reason: "a stranger"})
+			}
 			fullRounds, ancestorRounds, last := 0, 0, time.Time{}
 			sender.Spy = func(_ *syncnet.Replica, m wire.Message) {
 				switch m.(type) {

@@ -228,3 +228,13 @@ func TestLiarsThatAreQuickOnlyDuringTrialsLoseTheirPlaces(t *testing.T) {
 		t.Errorf("the backlog moved in only %d periods of %d", quickPeriods, periods)
 	}
 }
+
+// All that fills a link's memory may be waiting for its first missing entries.
+func TestTheFirstMissingEntriesArePulledThoughMemoryIsFull(t *testing.T) {
+	f := newFixture(1)
+	f.lists[0].Hold(2 * limit.LinkBytes)
+	f.announce(10, 0, f.lists...)
+	if got := f.pull(0); got[0] != 10 {
+		t.Errorf("the link is asked for %d", got[0])
+	}
+}
