@@ -1,6 +1,7 @@
 package tidewatch_test
 
 import (
+	"reflect"
 	"sync"
 	"testing"
 
@@ -51,4 +52,20 @@ func TestARetryWaitsForASlowWriteThatIsRunning(t *testing.T) {
 	}
 	tries.Wait()
 	play(t, db, `SELECT count(*) FROM t => [[1]]`)
+}
+
+func TestARetriedActionListsItsOperations(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, `CREATE ROLE member GRANTED BY founder`))
+	grant := tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "member", Scope: "*", Name: "Vera"}
+	var answers []tidewatch.Result
+	for range 2 {
+		db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
+		answers = append(answers, must(db.Do(t.Context(), tidewatch.Action{Grants: []tidewatch.Grant{grant}, RequestID: "once"})))
+		must(0, db.Close())
+	}
+	if len(answers[0].Ops) != 2 || !reflect.DeepEqual(answers[0], answers[1]) {
+		t.Errorf("the answer was %+v, and the retry's is %+v", answers[0], answers[1])
+	}
 }

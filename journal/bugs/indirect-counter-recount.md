@@ -15,6 +15,7 @@ columns, still work.
 
 **Test.** `TestAnAdditionIsNeverTakenForARecount` in intent_test.go. Without the fix its refused cases end with a count of 101 or 99. The first
 reproduction now passes.
+`TestAConcurrentWriteMergesAsItsSQLSays` in internal/testing/differential compares two devices with SQLite, on random views, triggers and upserts.
 
 **Cost.** A computed column of a view that reads the counter anywhere is taken to come from it, so some harmless recounts from such a column are
 refused. That refusal comes when the row changes, so it aborts an interactive transaction.

@@ -10,6 +10,7 @@ read a device's grants and resolved prefixes before it. Each of those failed aga
 
 **Fix.** Every write that can have an id goes through `Node.once`, which waits for any other call with that id and looks it up before any SQL runs. It
 gives the first answer also while the replica is catching up. The HTTP API asks again if a call fails before it gets that far.
+An action's answer now also counts its operations, so that a retry gets `ops` too (`TestARetriedActionListsItsOperations`).
 
 **Test.** `TestARetryOfWhatCannotRunTwiceGetsItsFirstAnswer` and `TestARetryWaitsForASlowWriteThatIsRunning` in retry_test.go, and
 `TestARetriedTopUpGetsItsFirstAnswerAfterARevocation` in internal/api/api_test.go. Without the fix they fail with "the name u is taken", "UNIQUE

@@ -14,6 +14,7 @@ internal/store/sandbox/clause.go.
 
 **Test.** `TestATriggerWritesWhatItSets` and `TestATriggerSetsWhatAPolicyDemands` in intent_test.go. Without the fix they fail with the earlier value,
 and with "forbidden". The first reproduction now passes.
+`TestAConcurrentWriteMergesAsItsSQLSays` in internal/testing/differential compares two devices with SQLite, on random views, triggers and upserts.
 
 **Cost.** A function call for each statement of a trigger. The triggers in tables.db are spelt differently. A policy must now allow every column that
 a trigger names, as for any statement.

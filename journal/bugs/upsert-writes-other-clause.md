@@ -10,6 +10,7 @@ was lost.
 **Fix.** Each clause has its own list of columns. An upsert with several is rewritten so that each clause's `WHERE` announces it, in triggers too.
 
 **Test.** `TestAnUpsertWritesOnlyTheClauseThatRan` in intent_test.go. Without the fix both columns are overwritten. The first reproduction now passes.
+`TestAConcurrentWriteMergesAsItsSQLSays` in internal/testing/differential compares two devices with SQLite, on random views, triggers and upserts.
 
 **Cost.** None known.
 

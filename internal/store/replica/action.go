@@ -248,7 +248,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if len(staged) > 0 {
 		last = staged[len(staged)-1]
 	}
-	result := r.answer(a.RequestID, last, 0, nil)
+	result := r.answer(a.RequestID, last, isAction|int64(len(staged)), nil)
 	result.Ops, result.Warning = mapped(staged, r.Log.ID), plan.warning
 	return result, nil
 }

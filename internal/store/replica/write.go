@@ -19,7 +19,7 @@ type Result struct {
 	Op           *op.ID
 	RowsAffected int64
 	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
-	// Ops lists the operations of an action, of which Op is the last. A retry does not repeat it.
+	// Ops lists the operations of an action, of which Op is the last.
 	Ops []op.ID `json:"-"`
 	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
 	Warning string
@@ -52,8 +52,32 @@ func (r *Replica) answered(requestID string) (Result, bool) {
 		return Result{}, false
 	}
 	result := a.result()
-	result.Results = r.resultsOf(a)
+	if a.rowsAffected&isAction != 0 {
+		result.Ops = r.opsEndingIn(a.witness, int(a.rowsAffected&^isAction))
+	} else {
+		result.Results = r.resultsOf(a)
+	}
 	return result, true
+}
+
+// isAction is set in the rowsAffected of an action's answer, whose other bits then count its operations.
+const isAction = 1 << 31
+
+// opsEndingIn lists an action's operations, given the last. They were saved in a row, but
+// for merges. It returns nil if a repair or a drop has parted them since.
+func (r *Replica) opsEndingIn(last op.ID, count int) (ids []op.ID) {
+	var timeMs int64
+	for p := r.Log.Find(last); p > 0 && len(ids) < count; p-- {
+		o, err := r.Log.Op(p)
+		if err != nil || o.Author != r.Signer.Key() || len(ids) > 0 && o.Time != timeMs {
+			return nil
+		}
+		if o.Body.Kind() != op.KindMerge {
+			ids, timeMs = append(ids, o.ID), o.Time
+		}
+	}
+	slices.Reverse(ids)
+	return ids
 }
 
 // resultsOf gives an answer's results. Those of a request that wrote nothing, or changed the schema, are kept
@@ -90,6 +114,9 @@ func (r *Replica) answer(requestID string, p Pos, rowsAffected int64, results []
 }
 
 func (a answer) result() Result {
+	if a.rowsAffected&isAction != 0 {
+		a.rowsAffected = 0
+	}
 	if !a.wrote {
 		return Result{RowsAffected: int64(a.rowsAffected)}
 	}

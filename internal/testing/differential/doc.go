@@ -10,6 +10,9 @@
 // gives it with its tables laid out in either of two ways, or with one of them declared last.
 // One rare difference is known, and is counted: see isIgnoredFailure.
 //
+// A second test compares two devices with SQLite, after a concurrent write. That shows which
+// columns an operation writes, and whether it adds to a counter or recounts it.
+//
 // For a long run:
 //
 //	go test ./internal/testing/differential -transactions 100000 -v
