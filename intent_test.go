@@ -60,6 +60,7 @@ func TestAnAdditionIsNeverTakenForARecount(t *testing.T) {
 	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, guests COUNTER, copy AS (guests + 0), again AS (copy));
 		CREATE VIEW plain AS SELECT id, name, guests FROM t;
 		CREATE TRIGGER through INSTEAD OF UPDATE ON plain BEGIN UPDATE t SET name = new.name, guests = new.guests WHERE id = old.id; END;
+		CREATE TRIGGER replacing INSTEAD OF DELETE ON plain BEGIN REPLACE INTO t (id, guests) VALUES (old.id, old.guests + 1); END;
 		CREATE VIEW doors AS SELECT id, guests AS inside, 0 AS arrived FROM plain;
 		CREATE TRIGGER arrival INSTEAD OF UPDATE ON doors BEGIN UPDATE t SET guests = old.inside + new.arrived WHERE id = old.id; END;
 		CREATE TRIGGER departure INSTEAD OF DELETE ON doors BEGIN UPDATE t SET guests = "old".inside - 1 WHERE id = old.id; END;
@@ -83,6 +84,13 @@ func TestAnAdditionIsNeverTakenForARecount(t *testing.T) {
 		{`DELETE FROM both`, refused},
 		{`UPDATE t SET id = id`, refused},
 		{`UPDATE t SET guests = other.copy + 1 FROM t AS other WHERE other.id = t.id`, refused},
+		{`REPLACE INTO t (id, guests) SELECT id, guests FROM t`, `[[110]]`},
+		{`REPLACE INTO t (id, guests) SELECT id, 40 FROM t`, `[[40]]`},
+		{`INSERT INTO t (id, guests) SELECT id, guests / 100 FROM t WHERE 1 ON CONFLICT DO UPDATE SET guests = guests + excluded.guests`, `[[111]]`},
+		{`REPLACE INTO t (id, guests) VALUES ('gym', coalesce((SELECT guests FROM t WHERE id = 'gym'), 0) + 1)`, refused},
+		{`WITH v AS (SELECT id, guests FROM plain) REPLACE INTO t (id, guests) SELECT id, guests + 1 FROM v`, refused},
+		{`INSERT INTO t (id, guests) SELECT id, guests + 1 FROM t WHERE 1 ON CONFLICT DO UPDATE SET guests = excluded.guests`, refused},
+		{`DELETE FROM plain`, refused},
 		{`UPDATE t SET guests = (SELECT again + 1 FROM t)`, refused},
 	})
 }

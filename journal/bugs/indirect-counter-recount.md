@@ -12,6 +12,7 @@ or a generated column passed for a recount.
 is asked where each `old.` and `new.` column comes from, and the client's own `SET` is followed. If the value may come from the counter and would
 change it, the statement is refused, and the error says how to write a trigger that adds. A recount through a view, and an update of its other
 columns, still work.
+The same goes for a `REPLACE`, or an upsert's `excluded.` value, whose rows are made by reading the counter.
 
 **Test.** `TestAnAdditionIsNeverTakenForARecount` in intent_test.go. Without the fix its refused cases end with a count of 101 or 99. The first
 reproduction now passes.

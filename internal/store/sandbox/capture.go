@@ -42,7 +42,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 	}
 	if d.Op == sqlite3.AUTH_DELETE {
 		s.noteDeleted(t, d.OldRowID)
-		return s.changes.remove(t, old, true)
+		return errors.Join(s.frames.top().checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, true))
 	}
 	if values, err = readRow(t, d.New, d.NewRowID); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		if direct {
 			s.conn.noteInsert(t.GeneratesKey)
 		}
-		return s.changes.insert(t, values)
+		return errors.Join(s.frames.top().checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values))
 	}
 	return s.captureUpdate(t, old, values, named, direct)
 }
@@ -80,7 +80,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		case old[n] == values[n]:
 			sets[n] = untouched
 		case t.Columns[n].Counter:
-			return errUnclearInTrigger(t, n)
+			return errUnclear(t, n)
 		default:
 			sets[n] = assigned
 		}

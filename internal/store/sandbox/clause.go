@@ -30,10 +30,12 @@ const (
 	leastRounded = 1 << 52
 )
 
-// An update is what the SET clauses of one statement do.
+// An update is what one statement does to rows that are there: by its SET clauses, or by REPLACE.
 type update struct {
-	table   *schema.Table // nil if the statement has no such clause, or writes to a view
+	table   *schema.Table // nil if the statement writes to a view, or is no write
 	clauses [][]setKind   // each by column
+	// fedBack lists the counters that an insert reads in order to make its rows.
+	fedBack []int
 }
 
 // A frame is a statement that is running: the client's, or one in a trigger.
@@ -44,6 +46,8 @@ type frame struct {
 	// depth is how deep SQLite says that the statement's own changes are, or -1 before the
 	// first. Deeper ones are the actions of foreign keys.
 	depth int
+	// replaced has the rows that it has deleted since its last insert, if it has counters in fedBack.
+	replaced [][]op.Value
 }
 
 // sets is what the clause that is running does, by column, or nil.
@@ -91,6 +95,28 @@ func (s callStack) setsOf(t *schema.Table, depth int) []setKind {
 		return nil
 	}
 	return f.sets()
+}
+
+// checkReplacement is told of every insert and delete, after setsOf. It refuses to let REPLACE
+// change a counter that the statement has read, which is how an addition is often spelt.
+func (f *frame) checkReplacement(t *schema.Table, depth int, deleted, inserted []op.Value) error {
+	if f.depth != depth || f.update.table != t || len(f.update.fedBack) == 0 {
+		return nil
+	}
+	if inserted == nil {
+		f.replaced = append(f.replaced, deleted)
+		return nil
+	}
+	replaced := f.replaced
+	f.replaced = nil
+	for _, old := range replaced {
+		for _, n := range f.update.fedBack {
+			if old[n] != inserted[n] && idOf(t, old, t.Key) == idOf(t, inserted, t.Key) {
+				return errUnclear(t, n)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *conn) noteStep(args []op.Value) (op.Value, error) {

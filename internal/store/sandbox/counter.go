@@ -18,7 +18,7 @@ const (
 	// restated is for a counter in a row that is saved back, as an ORM does after it has read
 	// the row. That is a recount only if the value differs.
 	restated
-	// unclear is for a counter that a view's trigger sets from the view's own reading of it.
+	// unclear is for a counter that is set from a view's reading of it, or from an upsert's.
 	// Unless that changes nothing, it may be meant as an addition or as a recount.
 	unclear
 	// carried is for a column that is written only because another of its cell is, and for
@@ -28,10 +28,15 @@ const (
 
 // planUpdate works out what a write's SET clauses do to a table, which is nil for a view.
 func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
-	if t == nil || len(w.clauses) == 0 {
+	if t == nil {
 		return update{}, nil
 	}
 	u := update{table: t}
+	for n, column := range t.Columns {
+		if column.Counter && (counterUse{c, w, t, n}).feedsBack() {
+			u.fedBack = append(u.fedBack, n)
+		}
+	}
 	for range w.clauses {
 		u.clauses = append(u.clauses, make([]setKind, len(t.Columns)))
 	}
@@ -43,6 +48,10 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 		kind := assigned
 		if t.Columns[n].Counter {
 			kind = counterUse{c, w, t, n}.classify(a.value)
+		}
+		isExcluded := func(t token) bool { return strings.EqualFold(t.name(), "excluded") }
+		if kind == assigned && slices.Contains(u.fedBack, n) && slices.ContainsFunc(a.value, isExcluded) {
+			kind = unclear
 		}
 		name := t.Columns[n].Name
 		if kind == untouched {
@@ -84,9 +93,9 @@ func noteRestated(t *schema.Table, sets []setKind) {
 	}
 }
 
-func errUnclearInTrigger(t *schema.Table, column int) error {
-	return fmt.Errorf("%w: %s.%s is a COUNTER, and a trigger sets it from a view's reading of it, so it is not plain whether that adds to it or recounts it; "+
-		"have the trigger add, as in %[3]s = %[3]s + new.%[3]s - old.%[3]s, or write to the table", ErrSyntax, t.Name, t.Columns[column].Name)
+func errUnclear(t *schema.Table, column int) error {
+	return fmt.Errorf("%w: %s.%s is a COUNTER, and its new value comes from a reading of it, so it is not plain whether that adds to it or recounts it; "+
+		"to add, write SET %[3]s = %[3]s + x, in an upsert too, or %[3]s = %[3]s + new.%[3]s - old.%[3]s in a view's trigger", ErrSyntax, t.Name, t.Columns[column].Name)
 }
 
 // A counterUse is a counter that a write sets.
@@ -175,6 +184,24 @@ func (u counterUse) reads(e []token) (own, others bool) {
 		others = others || u.isSource(c.scratch.catalog.Target(w.trigger), field.column)
 	}
 	return own, others
+}
+
+// feedsBack reports whether the write is an insert that reads the counter in order to make its rows.
+func (u counterUse) feedsBack() (reads bool) {
+	c, w := u.conn, u.write
+	if len(w.source) == 0 || w.trigger == nil && w.with == "" && !slices.ContainsFunc(w.source, func(t token) bool { return t.is("SELECT") }) {
+		return false
+	}
+	for _, field := range u.triggerFields(w.source) {
+		reads = reads || u.isSource(c.scratch.catalog.Target(w.trigger), field.column)
+	}
+	if reads || u.readsThroughView(w.source) {
+		return true
+	}
+	c.onRead = func(table, column string) { reads = reads || u.isSource(table, column) }
+	defer func() { c.onRead = nil }()
+	c.compiles(w.with + " SELECT * FROM (" + u.spell(w.source) + ")")
+	return reads
 }
 
 // isSource reports whether a table's column is the counter, or is generated from it.
