@@ -247,7 +247,7 @@ func TestASlowWriteRunsAgainOnWhatArrivedMeanwhile(t *testing.T) {
 	t.Parallel()
 	mine, theirs := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT)`, `INSERT INTO t VALUES ('7', '')`)
 	theirOp := *must(theirs.Exec(t.Context(), `UPDATE t SET note = 'theirs'`)).Op
-	const slow = `UPDATE t SET note = note || (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT max(i) > 0 FROM n)`
+	slow := `UPDATE t SET note = note || ` + slowly(t, mine)
 	saved := make(chan tidewatch.Result)
 	go func() { saved <- must(mine.Exec(t.Context(), slow)) }()
 	time.Sleep(80 * time.Millisecond) // Whenever theirs arrives, the outcome must be right.

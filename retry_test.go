@@ -1,9 +1,11 @@
 package tidewatch_test
 
 import (
+	"fmt"
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 )
@@ -14,6 +16,18 @@ func request(id string, statements ...string) tidewatch.Transaction {
 		tx.Statements = append(tx.Statements, tidewatch.Statement{SQL: sql})
 	}
 	return tx
+}
+
+// slowly spells the number 1 so that it takes a fifth of a second or so to work out, whatever the machine.
+func slowly(t *testing.T, db *tidewatch.DB) string {
+	for rows := 1000; ; rows *= 2 {
+		one := fmt.Sprintf(`(WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) SELECT min(i) FROM n)`, rows)
+		began := time.Now()
+		must(db.Query(t.Context(), "SELECT "+one))
+		if time.Since(began) > 200*time.Millisecond {
+			return one
+		}
+	}
 }
 
 func TestARetryOfWhatCannotRunTwiceGetsItsFirstAnswer(t *testing.T) {
@@ -41,7 +55,7 @@ func TestARetryOfWhatCannotRunTwiceGetsItsFirstAnswer(t *testing.T) {
 func TestARetryWaitsForASlowWriteThatIsRunning(t *testing.T) {
 	t.Parallel()
 	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)`)
-	slow := request("once", `INSERT INTO t SELECT 1, max(i) FROM (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT i FROM n)`)
+	slow := request("once", `INSERT INTO t SELECT 1, `+slowly(t, db))
 	var tries sync.WaitGroup
 	for range 2 {
 		tries.Go(func() {
