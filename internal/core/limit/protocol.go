@@ -60,5 +60,6 @@ const (
 	TableParts      = 64   // foreign keys, indexes and policies of one table, each
 	RuleNesting     = 32   // parentheses, CASEs, NOTs and signs inside one another
 	RuleHeight      = 200  // operators chained or nested in one rule
+	StoredHeight    = 64   // the same in a generated column or an index, with the generated columns that it reads
 	RuleCost        = 8192 // tokens and pattern bytes in all of one table's rules
 )

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -59,6 +60,10 @@ func (e *expr) resolve(c *Catalog, t *Table, in clause) {
 	e.dropQualifiers()
 	if in == clauseDerived { // Rules are counted with their table's. SQLite fails on a pattern that is very long.
 		checkCost(e.tokens[0].at, e.cost)
+	}
+	isStored := in == clauseDerived || in == clauseUnique
+	if isStored && e.root.height() > limit.StoredHeight { // SQLite would run out of stack.
+		refuse(e.tokens[0].at, "simplify it", "a generated column or an index may chain %d operators, with those of the generated columns that it reads", limit.StoredHeight)
 	}
 }
 

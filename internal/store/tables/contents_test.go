@@ -18,7 +18,7 @@ import (
 
 var (
 	firstWildSeed = flag.Uint64("wild-from", 0, "the seed of the first history with a random schema")
-	wildSeeds     = flag.Uint64("wild-seeds", 40, "how many of those to try")
+	wildSeeds     = flag.Uint64("wild-seeds", 130, "how many of those to try")
 )
 
 // Tables that are built step by step, in any order and batches, through restarts, changes of verdict

@@ -74,6 +74,23 @@ func (g wild) expression(columns []string, depth int) string {
 	return "replace(" + e() + ", " + g.of("'a'", "''") + ", " + g.of("''", "'aaaaaaaa'") + ")"
 }
 
+// text and number give expressions over the columns a and b of a typed table. Unlike most, a UNIQUE may have them.
+func (g wild) text(depth int) string {
+	if depth == 0 {
+		return "a"
+	}
+	x := g.text(depth - 1)
+	return g.of("substr("+x+", "+g.number()+g.maybe(3, ", "+g.number())+")", "substr("+x+", b)", "trim("+x+", a)", "("+x+" || a COLLATE NOCASE)",
+		"upper("+x+")", "nullif("+x+", 'a')", "replace("+x+", 'a', '')")
+}
+
+func (g wild) number() string { return g.of("b", "b", "-b", "b + 1", "b * b", "instr(a, 'a')", "-1") }
+
+func (g wild) typedTable(name string) string {
+	return "CREATE TABLE " + name + " (id INTEGER PRIMARY KEY, a TEXT" + g.maybe(4, " COLLATE NOCASE", " COLLATE RTRIM") + ", b INTEGER); " +
+		"CREATE UNIQUE INDEX " + name + "_value ON " + name + " (" + g.text(1+g.IntN(2)) + ")" + g.maybe(4, " WHERE "+g.number()+" < 2")
+}
+
 func (g wild) conflict() string { return g.maybe(3, " ON CONFLICT IGNORE", " ON CONFLICT REPLACE") }
 
 func (g wild) column(name string, others, tables []string) string {
@@ -89,6 +106,9 @@ func (g wild) column(name string, others, tables []string) string {
 }
 
 func (g wild) table(name string, tables []string) string {
+	if g.oneIn(6) {
+		return g.typedTable(name)
+	}
 	key, options := g.of("", "id INTEGER PRIMARY KEY, ", "id INTEGER PRIMARY KEY, ", "id "+g.of("TEXT", "TEXT COLLATE NOCASE", "")+" PRIMARY KEY"+g.conflict()+", "), ""
 	columns := wildColumns[:2+g.IntN(3)]
 	var lines []string

@@ -45,16 +45,27 @@ func TestOneDeviceBehavesAsSQLiteDoes(t *testing.T) {
 		}
 	})
 	for i := range uint64(*transactions / transactionsPerSchema) {
-		t.Run(fmt.Sprint("seed", *firstSeed+i), func(t *testing.T) {
-			t.Parallel()
-			r := newRun(t, *firstSeed+i, totals)
-			for done := 0; done < transactionsPerSchema; {
-				done += r.step()
-			}
-			r.follow()
-			r.clash()
-		})
+		trySeed(t, *firstSeed+i, totals)
 	}
+}
+
+// These have a commit that only SQLite's count refuses, a rename in a clustered oracle, and a stored random rowid.
+func TestRareCasesAreCompared(t *testing.T) {
+	for _, seed := range []uint64{1018, 51601, 51708} {
+		trySeed(t, seed, &tally{counts: map[string]int{}})
+	}
+}
+
+func trySeed(t *testing.T, seed uint64, totals *tally) {
+	t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+		t.Parallel()
+		r := newRun(t, seed, totals)
+		for done := 0; done < transactionsPerSchema; {
+			done += r.step()
+		}
+		r.follow()
+		r.clash()
+	})
 }
 
 const (
@@ -357,8 +368,16 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		if sql == "COMMIT" && ours.err == nil && p.skipFailure(o, outcomes, theirs.err == nil) {
 			return errAgain
 		}
+		if sql == "COMMIT" && ours.err == nil && isMiscounted(o, statements, theirs) {
+			p.totals.add("commits that SQLite refuses after a REPLACE, though no key is broken")
+			must(0, o.Exec("PRAGMA defer_foreign_keys = OFF")) // This clears its count, so the results can still be compared.
+			theirs = o.run(sql)
+		}
 		if err := p.compare(sql, *ours, theirs); err != nil {
 			return err
+		}
+		if p.isKeyless(sql) && theirs.affected > 0 { // The replica's rowid is random there, and SQLite's is small.
+			o.SetLastInsertRowID(1 << 55)
 		}
 		switch kind := sandbox.KindOf(sql); {
 		case theirs.err != nil:
@@ -377,11 +396,19 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 	return nil
 }
 
-// isIgnoredFailure recognises the one known case in which the replica succeeds and SQLite does not.
+// isIgnoredFailure recognises one of the two known cases in which the replica succeeds and SQLite does not.
 // SQLite computes a row's generated columns before it finds that a NOT NULL has it skipped.
 func isIgnoredFailure(sql string, ours, theirs outcome) bool {
 	isMalformed := theirs.err != nil && strings.Contains(theirs.err.Error(), "malformed JSON")
 	return ours.err == nil && isMalformed && strings.Contains(sql, " OR IGNORE ") && strings.Contains(sql, "NULL")
+}
+
+// isMiscounted recognises the other, which is in docs/schema.md too. After INSERT OR REPLACE, SQLite's count of
+// broken deferred keys can be too high, and it refuses a commit in which its own check finds none.
+func isMiscounted(o oracle, statements []string, theirs outcome) bool {
+	isRefused := theirs.err != nil && strings.Contains(theirs.err.Error(), "FOREIGN KEY")
+	replaces := slices.ContainsFunc(statements, func(sql string) bool { return strings.Contains(sql, "REPLACE INTO ") })
+	return isRefused && replaces && o.run("PRAGMA foreign_key_check").rows == nil
 }
 
 // ask runs a statement on SQLite, given what the replica made of it.

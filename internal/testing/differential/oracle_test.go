@@ -122,11 +122,10 @@ func (o oracle) run(sql string, params ...op.Value) (out outcome) {
 // indexChildren gives SQLite the indexes by which a replica finds a parent's children.
 func (o oracle) indexChildren() {
 	const keys = `SELECT m.name, group_concat(k."from") FROM sqlite_master m, pragma_foreign_key_list(m.name) k GROUP BY m.name, k.id`
-	must(0, o.Exec("PRAGMA writable_schema = ON")) // for names that the fuzzer's queries pass over
+	// The fuzzer's queries pass over these names. One that began with "sqlite_" would make every rename fail.
 	for i, row := range o.run(keys).rows {
-		must(0, o.Exec(fmt.Sprintf("CREATE INDEX sqlite_children%d ON %s (%s)", i, row[0].Text(), row[1].Text())))
+		must(0, o.Exec(fmt.Sprintf("CREATE INDEX sqlitechildren%d ON %s (%s)", i, row[0].Text(), row[1].Text())))
 	}
-	must(0, o.Exec("PRAGMA writable_schema = OFF"))
 }
 
 // declareLast moves a table to the end of the schema, with the indexes and triggers of all tables after it.
