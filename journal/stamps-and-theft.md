@@ -50,4 +50,6 @@ A thief's delete could keep a child from counting as something to inherit. And a
 - [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md).
 - [unseen-child-outlasts-delete](bugs/unseen-child-outlasts-delete.md).
 - A writer from whom a thief's revocation hides honest work is in effect concurrent with that work. Its insert can then inherit the counts or the children of a row that had been removed.
+- Two thieves can make a retyped row inherit one honest child. The child names a generation of the first, who has been revoked, and the second has deleted it when the row is typed in, so the writer does not see that it must exceed that generation.
+  The judge met this in one of its last 3,000 seeds, which is 52047.
 - The writer's search is bounded, as docs/protocol.md says. A thief who writes to a row that an honest cascade had already removed, often enough to fill those bounds, can make the old children and counts come back with the retyped row.
