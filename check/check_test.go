@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/check/local"
 	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/story"
 )
 
 func TestImportsNoneOfTheEngine(t *testing.T) {
@@ -44,6 +45,29 @@ func TestLargeTables(t *testing.T) {
 // The short form of each scenario.
 func TestScenarios(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Scenarios: local.ScenarioNames(), Size: local.Short})
+}
+
+// Each story once.
+func TestStories(t *testing.T) {
+	t.Parallel()
+	binary, err := replica.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	// They come one after another, so as not to slow the replicas of the tests that count seconds.
+	for _, s := range story.All {
+		t.Run(s.Name, func(t *testing.T) {
+			err := s.Run(t.Context(), binary, 1)
+			switch bug, open := story.Open[s.Name]; {
+			case open && err == nil:
+				t.Errorf("the bug %s is gone: take it out of story.Open", bug)
+			case open:
+				t.Skipf("it fails as expected, with the bug %s: %v", bug, err)
+			case err != nil:
+				t.Errorf("one of the promises %v was broken: %v", s.Promises, err)
+			}
+		})
+	}
 }
 
 func run(t *testing.T, c local.Config) {

@@ -12,6 +12,7 @@
 //	record   what was seen at a replica
 //	liar     the attacks, and an eavesdropper
 //	contract cases for a few devices, such as a comparison with SQLite, or attempts to read another group
+//	story    cases in which two features meet, played through the command line and the API alone
 //	agent    one replica with its clients and its liar; one machine's part
 //	judge    holds the records to the promises
 //	local    a whole check on one machine, with its faults, scenarios and planted bugs

@@ -275,11 +275,18 @@ func (a *Agent) Status() *replica.Status {
 // Stop kills the replica.
 func (a *Agent) Stop() {
 	if a.process != nil {
-		a.killed.Store(true)
+		a.expectExit()
 		a.process.Kill()
 		a.process = nil
 	}
 	a.detach()
+}
+
+// expectExit notes that the replica is about to end, and that this is no fault of its own.
+func (a *Agent) expectExit() {
+	if !a.killed.Swap(true) {
+		a.Record.Add(record.Event{Kind: record.Stop, Epoch: a.epoch})
+	}
 }
 
 // Crash kills the replica, and records what its disk holds.
@@ -290,13 +297,13 @@ func (a *Agent) Crash() {
 
 // Interrupt asks the replica to stop, and does not wait for that.
 func (a *Agent) Interrupt() {
-	a.killed.Store(true)
+	a.expectExit()
 	a.process.Signal(os.Interrupt)
 }
 
 // Shutdown asks the replica to stop, and records what its disk holds.
 func (a *Agent) Shutdown() {
-	a.killed.Store(true)
+	a.expectExit()
 	if err := a.process.Stop(Convergence); err != nil {
 		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: err.Error()})
 	}

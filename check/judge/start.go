@@ -35,7 +35,8 @@ func (e *epoch) judgeStarts() {
 			}
 		case ev.Kind != record.Read || ev.Stale || synced:
 		case !ev.Synced:
-			e.hold(record.CatchesUp, waited, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
+			ok := waited || e.caughtUpAndLostPeer(start, ev)
+			e.hold(record.CatchesUp, ok, ev, "it answered unsynced %d ms after its start", (ev.End-start.End)/1000)
 		default:
 			synced = true
 			e.judgeCatchUp(start, ev)
@@ -51,6 +52,19 @@ func (e *epoch) judgeCatchUp(start, read *record.Event) {
 	}
 	lacks := e.lackedHistory(known, read.Position)
 	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered as synced at position %d, without %d operations that all its peers had", read.Position, len(lacks))
+}
+
+// caughtUpAndLostPeer reports whether an early read may be unsynced because the replica had caught up, and its peer was then
+// stopped before any client had read. Such a read must have all that a synced one must.
+func (e *epoch) caughtUpAndLostPeer(start, read *record.Event) bool {
+	for replica, stop := range e.j.all(record.Stop) {
+		if replica != e.replica && start.End < stop.End && stop.End < read.End {
+			e.j.count("early unsynced reads, after a peer was stopped", 1)
+			known, ok := e.knownToPeers(start, read)
+			return ok && len(e.lackedHistory(known, read.Position)) == 0
+		}
+	}
+	return false
 }
 
 // judgeFirstWrite demands that a replica which has not given up on its peers holds its own earlier writes

@@ -23,6 +23,7 @@ type Kind string
 const (
 	Boot      Kind = "boot"      // the recorder began, after Count earlier runs: Seed, Replicas, Index
 	Start     Kind = "start"     // the replica was started
+	Stop      Kind = "stop"      // the replica is about to be killed, or asked to stop
 	Epoch     Kind = "epoch"     // the log may no longer be what it was: Suspect
 	Fault     Kind = "fault"     // Name was in force from Begin to End
 	Died      Kind = "died"      // the replica ended unasked, or would not start: Detail

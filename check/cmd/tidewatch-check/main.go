@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,12 +25,14 @@ import (
 	"tidewatch.example/tidewatch/check/liar"
 	"tidewatch.example/tidewatch/check/local"
 	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/story"
 )
 
 const usage = `usage:
   tidewatch-check run [flags]         run replicas, load, liars and faults on this machine, and judge them
   tidewatch-check scenarios [flags]   the same, with scripted failures in place of random ones: large revocations, restores, and more
   tidewatch-check eclipses [flags]    have liars try to keep a replica from catching up, by each tactic in turn
+  tidewatch-check stories [flags]     act out cases in which two features meet, each with a few replicas
   tidewatch-check machine [flags]     be one of several machines, with faults from outside
   tidewatch-check judge FOLDER...     judge the records of a run, one folder for each replica
   tidewatch-check mutations [flags]   plant bugs from outside, and see each caught
@@ -43,6 +47,7 @@ func main() {
 		"run":       run,
 		"scenarios": scenarios,
 		"eclipses":  eclipses,
+		"stories":   stories,
 		"machine":   machine,
 		"judge":     judgeFolders,
 		"mutations": mutations,
@@ -161,6 +166,46 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		return fmt.Errorf("no tactic's name contains %q; there are %q", *only, local.TacticNames())
 	}
 	return ctx.Err()
+}
+
+// stories plays the stories, a few at a time, and prints a line for each.
+func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	var c local.Config
+	only := flags.String("only", "", "just the stories whose names contain this")
+	atOnce := flags.Int("parallel", 4, "how many are played at once")
+	cleanUp, err := localFlags(flags, args, &c)
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
+	var all sync.WaitGroup
+	var broken atomic.Bool
+	slots := make(chan struct{}, max(1, *atOnce))
+	played := 0
+	for _, s := range story.All {
+		if !strings.Contains(s.Name, *only) {
+			continue
+		}
+		played++
+		slots <- struct{}{}
+		all.Go(func() {
+			defer func() { <-slots }()
+			if err := s.Run(ctx, c.Binary, c.Seed); err != nil {
+				broken.Store(true)
+				fmt.Printf("BROKEN  %s, of the promises %v\n        %v\n", s.Name, s.Promises, err)
+			} else {
+				fmt.Printf("held    %s, of the promises %v\n", s.Name, s.Promises)
+			}
+		})
+	}
+	all.Wait()
+	if played == 0 {
+		return fmt.Errorf("no story's name contains %q", *only)
+	}
+	if broken.Load() {
+		return errBroken
+	}
+	return nil
 }
 
 func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.Config) error {

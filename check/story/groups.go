@@ -1,0 +1,206 @@
+package story
+
+import (
+	"fmt"
+	"net/http"
+
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+var groupStories = []Story{
+	{"a writer and its only peer both drop a group", []int{2, 17, 126}, twoDrops},
+	{"a drop forgets no request", []int{23, 126}, dropAndRetry},
+	{"a narrowed founder cannot hide another group's rows", []int{17, 76, 124}, narrowedFounder},
+	{"a narrowed hub shows only what it follows", []int{122, 124, 125}, narrowedHub},
+	{"a member of two groups restores its backup", []int{17, 30, 104, 128}, backupOfTwoGroups},
+	{"members of two groups trade both", []int{8, 122, 125}, membersOfTwoGroups},
+	{"a repair keeps unsent writes in a group that is not followed", []int{17, 28, 125}, repairWhileNarrowed},
+	{"a cut in a group keeps what came before it in the root", []int{86, 127}, cutAcrossPartitions},
+	{"a device whose granter is revoked finds out", []int{83, 124, 125}, fallenGrant},
+}
+
+const groups = `
+CREATE ROLE lead GRANTED BY founder;
+CREATE ROLE member GRANTED BY lead ALLOWANCE 1 MB;
+CREATE TABLE sites (id TEXT PRIMARY KEY);
+CREATE TABLE tasks (org TEXT, id TEXT, title TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
+CREATE POLICY leads ON sites USING (has_role('lead'));
+CREATE POLICY ours ON tasks USING (has_role('member', org));`
+
+const allTasks = "SELECT org, id FROM tasks ORDER BY org, id"
+
+func task(org, id string) string {
+	return fmt.Sprintf("INSERT INTO tasks (org, id) VALUES ('%s', '%s')", org, id)
+}
+
+// foundGroups starts a founder, and opens the north and the south.
+func (s *stage) foundGroups() *device {
+	founder := s.found(groups)
+	for _, group := range []string{"north", "south"} {
+		founder.grant(s.device(group), "member", group)
+	}
+	return founder
+}
+
+// expectGroups requires an answer to cover these groups.
+func (d *device) expectGroups(want string) {
+	got := d.call(query, object{"sql": allTasks}).text("groups")
+	require(got == want, "%s covers the groups %s, and not %s", d.name, got, want)
+}
+
+func twoDrops(s *stage) {
+	founder := s.foundGroups()
+	writer, peer := founder.enrol("writer", "member", "*"), founder.enrol("peer", "member", "*")
+	writer.restart("--peer", peer.Listen)
+	writer.write(task("north", "only"))
+	writer.awaitStatus("unacknowledged", "0")
+	writer.stop()
+	peer.restart("--follow", "south")
+	writer.start("--follow", "south", "--peer", peer.Listen)
+	for _, d := range []*device{peer, writer} {
+		_, err := d.try("DELETE /v1/groups/north", nil)
+		require(err == nil || replica.StatusOf(err) == http.StatusConflict, "%s: the drop fails with %v", d.name, err)
+	}
+	writer.kill()
+	peer.restart()
+	writer.start()
+	s.agree(founder, writer, peer)
+	founder.expect(allTasks, "[[north only]]")
+}
+
+func dropAndRetry(s *stage) {
+	founder := s.foundGroups()
+	hub := founder.enrol("hub", "member", "*")
+	hub.write(task("south", "a"))
+	request := transaction("UPDATE tasks SET title = 'ran afresh' WHERE org = 'north'")
+	request["request_id"] = "writes nothing"
+	hub.call(execute, request)
+	hub.write(task("north", "a"))
+	founder.take(hub)
+	hub.restart("--follow", "north", "--peer", founder.Listen)
+	hub.refuses("409 constraint", "DELETE /v1/groups/north", nil)
+	s.eventually(func() { hub.call("DELETE /v1/groups/south", nil) })
+	s.eventually(func() { hub.call(execute, request) })
+	hub.await("SELECT org, title FROM tasks", "[[north <nil>]]")
+	hub.verify()
+}
+
+func narrowedFounder(s *stage) {
+	founder := s.foundGroups()
+	founder.write("INSERT INTO tasks VALUES ('south', 'a', 'sandbags')")
+	founder.restart("--follow", "north")
+	founder.expectGroups("[north]")
+	founder.rejects("CREATE UNIQUE INDEX one_title ON tasks (org, title)")
+	founder.restart()
+	s.agree(founder)
+	founder.expect(allTasks, "[[south a]]")
+}
+
+func narrowedHub(s *stage) {
+	founder := s.foundGroups()
+	lead := founder.enrol("lead", "lead", "south")
+	sam := s.device("sam")
+	lead.call("POST /v1/grants", object{"key": sam.key, "role": "member", "scope": "south", "name": "Sam"})
+	lead.write(task("south", "a"))
+	founder.take(lead)
+	founder.write(task("north", "a"))
+	hub := founder.enrol("hub", "member", "*")
+	hub.expectGroups("[*]")
+	hub.restart("--follow", "north")
+	hub.expectGroups("[north]")
+	hub.expect(allTasks, "[[north a]]")
+	hub.expectLiveGrants(sam, "[]")
+	hub.verify()
+	hub.restart()
+	s.agree(founder, hub)
+	hub.expect("SELECT scope FROM tidewatch_grants WHERE name = 'Sam'", "[[south]]")
+}
+
+// memberOfTwoGroups starts a device whose grants were each made in their own group.
+func memberOfTwoGroups(name string, north, south *device) *device {
+	member := north.enrol(name, "member", "north")
+	south.grant(member, "member", "south")
+	member.take(south)
+	member.eventually(func() { member.expectGroups("[north south]") })
+	return member
+}
+
+func backupOfTwoGroups(s *stage) {
+	founder := s.foundGroups()
+	founder.grant(s.device("east"), "member", "east")
+	founder.write(task("east", "secret"))
+	member := memberOfTwoGroups("member", founder.enrol("north lead", "lead", "north"), founder.enrol("south lead", "lead", "south"))
+	member.write(task("north", "unsent"))
+	member.write(task("south", "unsent"))
+	backup := member.export()
+	member.wipe()
+	member.startWith(backup)
+	member.expect(allTasks, "[[north unsent] [south unsent]]")
+	member.verify()
+	founder.take(member)
+	s.agree(founder)
+	founder.expect(allTasks, "[[east secret] [north unsent] [south unsent]]")
+}
+
+// membersOfTwoGroups links two devices, of which neither has heard of the other's grant in the south.
+func membersOfTwoGroups(s *stage) {
+	founder := s.foundGroups()
+	north := founder.enrol("north lead", "lead", "north")
+	firstSouth, secondSouth := founder.enrol("south lead", "lead", "south"), founder.enrol("other south lead", "lead", "south")
+	first, second := north.enrol("first", "member", "north"), north.enrol("second", "member", "north")
+	for member, lead := range map[*device]*device{first: firstSouth, second: secondSouth} {
+		lead.grant(member, "member", "south")
+		member.call("POST /v1/import", lead.export())
+		member.take(lead, north)
+		s.eventually(func() { member.write(task("south", member.name)) })
+	}
+	first.link(second)
+	for _, member := range []*device{first, second} {
+		member.await(allTasks, "[[south first] [south second]]")
+	}
+}
+
+func repairWhileNarrowed(s *stage) {
+	founder := s.foundGroups()
+	hub := founder.enrol("hub", "member", "*")
+	founder.write(task("north", "before the damage"))
+	founder.write(task("north", "to be damaged"))
+	hub.take(founder)
+	hub.write(task("south", "unsent"))
+	hub.stop()
+	hub.damage("to be damaged")
+	hub.start("--follow", "north", "--peer", founder.Listen)
+	hub.await(allTasks, "[[north before the damage] [north to be damaged]]")
+	founder.await("SELECT id FROM tasks WHERE org = 'south'", "[[unsent]]")
+	hub.restart("--peer", founder.Listen)
+	s.agree(founder, hub)
+}
+
+func cutAcrossPartitions(s *stage) {
+	founder := s.foundGroups()
+	lead := founder.enrol("lead", "lead", "north")
+	lead.write("INSERT INTO sites VALUES ('honest')")
+	last := lead.write(task("north", "honest"))
+	lead.write("INSERT INTO sites VALUES ('stolen')")
+	lead.write(task("north", "stolen"))
+	founder.take(lead)
+	founder.revoke(lead, last)
+	s.agree(founder)
+	founder.expect("SELECT id FROM sites", "[[honest]]")
+	founder.expect(allTasks, "[[north honest]]")
+}
+
+func fallenGrant(s *stage) {
+	founder := s.foundGroups()
+	founder.write(task("north", "a"))
+	lead := founder.enrol("lead", "lead", "north")
+	puppet := lead.enrol("puppet", "member", "north")
+	puppet.write(task("north", "b"))
+	founder.take(puppet)
+	founder.revoke(lead, "")
+	puppet.link(founder)
+	s.eventually(func() { puppet.expectGroups("[]") })
+	puppet.expect(allTasks, "[]")
+	puppet.refuses("403 forbidden", execute, transaction(task("north", "c")))
+	founder.expect(allTasks, "[[north a]]")
+}

@@ -1,0 +1,249 @@
+package story
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+)
+
+var recoveryStories = []Story{
+	{"a start waits for a peer that is away", []int{33, 34, 35, 36, 38}, peerIsAway},
+	{"a restored phone is not vouched for by a restored hub", []int{16, 36}, restoredHub},
+	{"an old disk answers nothing while it is cut off", []int{16, 31}, oldDiskCutOff},
+	{"a damaged log does not replace a good backup", []int{17, 28, 30}, exportOfADamagedLog},
+	{"a folder outlasts the loss of its small files", []int{1, 27, 107}, lostFiles},
+	{"sync ends only once writes are safe", []int{19, 20, 21, 107}, syncCommand},
+	{"a paused device has no links, and a metered one relays", []int{112, 113}, pausedAndMetered},
+	{"a roomful join with one ticket", []int{96, 98, 114}, roomful},
+}
+
+// A gate is a proxy to a replica, which holds connections until it is opened.
+type gate struct {
+	addr string
+	open func()
+}
+
+func (d *device) gate() gate {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	opened := make(chan struct{})
+	target := d.Listen
+	pass := func(near net.Conn) {
+		defer near.Close()
+		select {
+		case <-opened:
+		case <-d.ctx.Done():
+			return
+		}
+		far, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go io.Copy(far, near)
+		io.Copy(near, far)
+	}
+	go func() {
+		<-d.ctx.Done()
+		listener.Close()
+	}()
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go pass(near)
+		}
+	}()
+	return gate{listener.Addr().String(), sync.OnceFunc(func() { close(opened) })}
+}
+
+// get asks for a path with no token.
+func (d *device) get(path string) (*http.Response, string) {
+	response, err := http.Get("http://" + d.API.Addr + path)
+	must(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	must(err)
+	return response, string(body)
+}
+
+// giveUp is how long a replica waits for a peer that it cannot reach.
+const giveUp = 5 * time.Second
+
+func peerIsAway(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	phone.write("INSERT INTO notes VALUES (1, 'a')")
+	phone.kill()
+	away := founder.gate()
+	began := time.Now()
+	phone.launch("--peer", away.addr)
+	stale := phone.call(query, object{"sql": "SELECT id FROM notes", "stale": true})
+	require(stale.text("rows") == "[[1]]" && stale.text("synced") == "false", "a stale read gives %v", stale)
+	ready, _ := phone.get("/readyz")
+	require(ready.StatusCode == http.StatusServiceUnavailable || time.Since(began) >= giveUp, "/readyz gives %d while it catches up", ready.StatusCode)
+	phone.await("SELECT id FROM notes", "[[1]]")
+	require(time.Since(began) >= giveUp, "it answered %v after its start, without having reached its peer", time.Since(began))
+	require(phone.status().text("synced") == "false", "it is synced with no link")
+	ready, _ = phone.get("/readyz")
+	require(ready.StatusCode == http.StatusOK, "/readyz gives %d while it answers", ready.StatusCode)
+	_, metrics := phone.get("/metrics")
+	for _, line := range []string{"tidewatch_ready 1", "tidewatch_synced 0", "tidewatch_peers 0", "tidewatch_unacknowledged_ops 1"} {
+		require(strings.Contains(metrics, "\n"+line+"\n"), "the metrics lack %q", line)
+	}
+	away.open()
+	phone.awaitStatus("synced", "true")
+	founder.kill()
+	phone.awaitStatus("synced", "false")
+	phone.expect("SELECT id FROM notes", "[[1]]")
+}
+
+// restoredHub restores a phone and its only peer. The founder, which has the phone's write, is reached a moment later.
+func restoredHub(s *stage) {
+	founder := s.found(notes)
+	hub, phone := founder.enrol("hub", "member", "*"), founder.enrol("phone", "member", "*")
+	hub.take(founder)
+	hub.stop()
+	phone.stop()
+	restoreHub, restorePhone := hub.backUp(), phone.backUp()
+	phone.start()
+	phone.write("INSERT INTO notes VALUES (1, 'before the restore')")
+	founder.take(phone)
+	restoreHub()
+	restorePhone()
+	slow := founder.gate()
+	hub.launch("--peer", slow.addr)
+	phone.launch("--peer", hub.Listen)
+	time.AfterFunc(2*time.Second, slow.open)
+	var first object
+	s.eventually(func() { first = phone.call(query, object{"sql": "SELECT id FROM notes"}) })
+	require(first.text("rows") == "[[1]]", "the restored phone's first answer is %v", first)
+	phone.write("INSERT INTO notes VALUES (2, 'after it')")
+	s.agree(founder, hub, phone)
+	founder.expect("SELECT count(*) FROM tidewatch_forks", "[[0]]")
+}
+
+func oldDiskCutOff(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	phone.stop()
+	restore := phone.backUp()
+	phone.start()
+	phone.write("INSERT INTO notes VALUES (1, 'before the restore')")
+	founder.take(phone)
+	restore()
+	away := founder.gate()
+	phone.launch("--peer", away.addr)
+	time.Sleep(giveUp + 2*time.Second)
+	phone.refuses("503 catching_up", query, object{"sql": "SELECT id FROM notes"})
+	phone.refuses("503 catching_up", execute, transaction("INSERT INTO notes VALUES (2, 'a fork')"))
+	away.open()
+	phone.await("SELECT id FROM notes", "[[1]]")
+}
+
+func exportOfADamagedLog(s *stage) {
+	founder := s.found(notes)
+	for n := range 10 {
+		founder.write(fmt.Sprintf("INSERT INTO notes VALUES (%d, 'note number %[1]d')", n))
+	}
+	backup := filepath.Join(s.dir, "backup.ops")
+	founder.run("export", backup)
+	founder.stop()
+	founder.damage("note number 1")
+	// It may fail, but must not leave a backup with less in it.
+	founder.folder.Run("export", backup)
+	founder.run("import", backup)
+	founder.start()
+	founder.expect("SELECT count(*) FROM notes", "[[10]]")
+	s.agree(founder)
+}
+
+func lostFiles(s *stage) {
+	founder := s.found(notes)
+	remove := func(names ...string) {
+		for _, name := range names {
+			must(os.RemoveAll(filepath.Join(founder.folder.Dir, name)))
+		}
+	}
+	founder.write("INSERT INTO notes VALUES (1, 'a')")
+	remove("lock")
+	founder.run("sql", "INSERT INTO notes VALUES (2, 'by a command')")
+	founder.write("INSERT INTO notes VALUES (3, 'by the API')")
+	founder.kill()
+	remove("api-token", "api-addr", "origin", "lock", "sql-history", "tables.db")
+	require(founder.folder.Run("sql", "SELECT * FROM nothing_here") != nil, "a command that fails exits with 0")
+	founder.start()
+	founder.expect("SELECT id FROM notes ORDER BY id", "[[1] [2] [3]]")
+	s.agree(founder)
+}
+
+func syncCommand(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	other := founder.enrol("other", "member", "*")
+	phone.stop()
+	phone.run("sql", "INSERT INTO notes VALUES (1, 'offline')")
+	founder.write("INSERT INTO notes VALUES (2, 'waiting')")
+	away := founder.gate()
+	require(phone.folder.Run("sync", "--peer", away.addr, "--wait", "1s") != nil, "sync ends well with no peer")
+	phone.run("sync", "--peer", founder.Listen, "--wait", patience.String())
+	founder.await("SELECT id FROM notes ORDER BY id", "[[1] [2]]")
+	require(strings.Contains(phone.run("sql", "SELECT body FROM notes"), "waiting"), "after sync the phone lacks what its peer had")
+
+	// It is in sync with one peer, and is asked to sync with another too.
+	other.write("INSERT INTO notes VALUES (3, 'elsewhere')")
+	phone.start("--peer", founder.Listen)
+	phone.awaitStatus("synced", "true")
+	slow := other.gate()
+	time.AfterFunc(time.Second, slow.open)
+	phone.run("sync", "--peer", slow.addr, "--wait", patience.String())
+	phone.expect("SELECT id FROM notes ORDER BY id", "[[1] [2] [3]]")
+	require(phone.status().text("unacknowledged") == "0", "after sync a write is unacknowledged")
+}
+
+func pausedAndMetered(s *stage) {
+	founder := s.found(notes)
+	middle, far := founder.enrol("middle", "member", "*"), founder.enrol("far", "member", "*")
+	middle.link(founder)
+	middle.link(far)
+	middle.call("POST /v1/network", object{"metered": true, "battery_low": true})
+	founder.write("INSERT INTO notes VALUES (1, 'relayed')")
+	far.await("SELECT id FROM notes", "[[1]]")
+	middle.call("POST /v1/network", object{"paused": true})
+	middle.awaitStatus("synced", "false")
+	far.awaitStatus("synced", "false")
+	middle.write("INSERT INTO notes VALUES (2, 'while paused')")
+	middle.expect("SELECT count(*) FROM notes", "[[2]]")
+	far.expect("SELECT count(*) FROM notes", "[[1]]")
+	middle.call("POST /v1/network", object{"paused": false})
+	far.await("SELECT count(*) FROM notes", "[[2]]")
+	founder.await("SELECT count(*) FROM notes", "[[2]]")
+
+	// The peers that were added are dialled again after a restart.
+	middle.stop()
+	founder.write("INSERT INTO notes VALUES (3, 'after a restart')")
+	middle.start()
+	far.await("SELECT count(*) FROM notes", "[[3]]")
+}
+
+// roomful has more devices join, and stay linked, than the inviter has places for strangers.
+func roomful(s *stage) {
+	const guests = 22
+	founder := s.found(relief)
+	ticket := founder.invite("volunteer", object{"uses": guests}).text("ticket")
+	for n := range guests {
+		guest := s.device(fmt.Sprint("guest ", n))
+		guest.run("join", ticket, "--name", guest.name, "--wait", patience.String())
+		guest.start()
+	}
+	require(s.device("late").folder.Run("join", ticket) != nil, "the ticket let in one too many")
+	founder.expect("SELECT count(*) FROM tidewatch_grants", fmt.Sprintf("[[%d]]", guests))
+}

@@ -1,0 +1,206 @@
+package story
+
+import (
+	"fmt"
+	"strings"
+)
+
+var schemaStories = []Story{
+	{"defaults change in a batch", []int{3, 41, 72, 74}, defaultsInABatch},
+	{"two founders take one name", []int{3, 77}, twoFoundersTakeOneName},
+	{"a column takes a name that a full-text index needs", []int{29, 62, 77}, nameOfAFullTextIndex},
+	{"two founders each drop one of the last two columns", []int{29, 77}, lastTwoColumns},
+	{"a table with a full-text index is called new", []int{29, 62, 74}, tableCalledNew},
+	{"crafted values arrive under new indexes", []int{3, 29, 62, 74, 106}, craftedValues},
+	{"a generated column is never NULL", []int{41}, generatedNotNull},
+	{"a dropped foreign key hides no row", []int{56, 70, 75}, droppedForeignKey},
+	{"migrate changes only what differs, and refuses what is unsafe", []int{63, 73, 76, 79}, migrations},
+	{"a tighter policy cancels only what it forbids", []int{42, 78, 80}, tighterPolicy},
+	{"concurrent writes merge as documented", []int{66, 67, 68, 69, 71}, concurrentWrites},
+	{"a recount to the value held is a recount", []int{60, 67}, sameRecount},
+}
+
+const memberRole = "CREATE ROLE member GRANTED BY founder;"
+
+// openTo lets every member write some tables.
+func openTo(tables ...string) (policies string) {
+	for _, table := range tables {
+		policies += fmt.Sprintf("CREATE POLICY anyone ON %s USING (has_role('member'));", table)
+	}
+	return policies
+}
+
+// notes is for the stories that need only somewhere to write.
+var notes = memberRole + "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT NOT NULL);" + openTo("notes")
+
+func defaultsInABatch(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("INSERT INTO notes VALUES (1, 'old')")
+	meet(founder, phone)
+	phone.write("INSERT INTO notes VALUES (2, 'offline')")
+	founder.write("ALTER TABLE notes ADD COLUMN state TEXT DEFAULT 'closed'")
+	founder.write("ALTER TABLE notes ALTER COLUMN state SET DEFAULT 'open'")
+	founder.write("ALTER TABLE notes ADD COLUMN kind TEXT NOT NULL DEFAULT 'x'", "ALTER TABLE notes ALTER COLUMN kind DROP DEFAULT",
+		"INSERT INTO notes (id, body, kind) VALUES (3, 'new', 'y')")
+	s.agree(founder, phone)
+	phone.expect("SELECT id, state, kind FROM notes ORDER BY id", "[[1 closed x] [2 closed x] [3 open y]]")
+}
+
+func twoFoundersTakeOneName(s *stage) {
+	first, second := s.foundWithTwo(notes+"CREATE TABLE old (id INTEGER PRIMARY KEY, a TEXT, b TEXT);", 1)
+	first.write("CREATE TABLE due (id INTEGER PRIMARY KEY)", "INSERT INTO due VALUES (1)", "ALTER TABLE old DROP COLUMN a")
+	second.write("CREATE TABLE due (id TEXT PRIMARY KEY)", "INSERT INTO due VALUES ('two')", "CREATE INDEX by_a ON old (a)")
+	first.write("ALTER TABLE notes RENAME COLUMN body TO words")
+	second.write("INSERT INTO notes VALUES (1, 'kept')")
+	s.agree(first, second)
+	second.expect("SELECT count(*) FROM sqlite_master WHERE type = 'table' AND name LIKE 'due%'", "[[2]]")
+	second.expect("SELECT count(*) FROM sqlite_master WHERE name = 'by_a'", "[[0]]")
+	second.expect("SELECT words FROM notes", "[[kept]]")
+}
+
+func nameOfAFullTextIndex(s *stage) {
+	first, second := s.foundWithTwo("CREATE TABLE posts (id TEXT PRIMARY KEY, title TEXT, source TEXT);", 1)
+	first.write("ALTER TABLE posts RENAME COLUMN title TO rank", "ALTER TABLE posts RENAME COLUMN source TO rowid")
+	second.write("CREATE VIRTUAL TABLE search USING fts5(title, content = 'posts')")
+	first.write("INSERT INTO posts VALUES ('a', 'flood warning', 'radio')")
+	s.agree(first, second)
+	second.write("INSERT INTO posts VALUES ('b', 'flood over', 'web')")
+	s.agree(first, second)
+	first.expect("SELECT count(*) FROM search WHERE search MATCH 'flood'", "[[2]]")
+}
+
+func lastTwoColumns(s *stage) {
+	first, second := s.foundWithTwo("CREATE TABLE pairs (a TEXT, b TEXT);", 1)
+	first.write("INSERT INTO pairs VALUES ('a', 'b')", "ALTER TABLE pairs DROP COLUMN a")
+	second.write("ALTER TABLE pairs DROP COLUMN b")
+	s.agree(first, second)
+	second.write("ALTER TABLE pairs ADD COLUMN c TEXT DEFAULT 'c'")
+	s.agree(first, second)
+	first.expect("SELECT c FROM pairs", "[[c]]")
+}
+
+func tableCalledNew(s *stage) {
+	founder := s.found(notes + "CREATE VIRTUAL TABLE search USING fts5(body, content = 'notes', content_rowid = 'id');")
+	phone := founder.enrol("phone", "member", "*")
+	phone.write("INSERT INTO notes VALUES (1, 'offline water')")
+	founder.write(`ALTER TABLE notes RENAME TO "new"`)
+	founder.write(`INSERT INTO "new" VALUES (2, 'food')`)
+	founder.write(`UPDATE "new" SET body = 'more water'`)
+	s.agree(founder, phone)
+	phone.expect("SELECT rowid FROM search WHERE search MATCH 'water' ORDER BY rowid", "[[1] [2]]")
+}
+
+// craftedValues has a device that has not heard of some indexes write values on which their functions fail.
+func craftedValues(s *stage) {
+	founder := s.found(memberRole + "CREATE TABLE reports (id INTEGER PRIMARY KEY, body);" + openTo("reports"))
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("ALTER TABLE reports ADD COLUMN depth AS (json_extract(body, '$.depth'))")
+	founder.write("ALTER TABLE reports ADD COLUMN size AS (abs(body))")
+	founder.write("ALTER TABLE reports ADD COLUMN day AS (date(body))")
+	for _, name := range []string{"depth", "size", "day"} {
+		founder.write(fmt.Sprintf("CREATE INDEX by_%s ON reports (%[1]s)", name))
+	}
+	values := []string{
+		`'{"depth": 3}'`, `'not JSON'`, `'{"depth":0xFFFFFFFFFFFFFFFFF}'`, `'{"depth":1e999}'`, `'now'`, `x'6e6f7700'`, `x'cb'`, `x'00'`,
+		`-9223372036854775808`, `-9223372036854775808.0`, `1e308`, `NULL`, `printf('%.2000c', '[')`, `'{"depth":"\u0000"}'`,
+	}
+	for i, value := range values {
+		phone.write(fmt.Sprintf("INSERT INTO reports VALUES (%d, %s)", i, value))
+	}
+	s.agree(founder, phone)
+	phone.expect("SELECT count(*) FROM reports", fmt.Sprintf("[[%d]]", len(values)))
+	phone.expect("SELECT depth FROM reports WHERE id IN (0, 1) ORDER BY id", "[[3] [<nil>]]")
+	require(strings.HasPrefix(string(phone.fetch("POST /v1/export/sqlite", nil)), "SQLite format 3"), "the export is no SQLite database")
+}
+
+func generatedNotNull(s *stage) {
+	founder := s.found(memberRole + "CREATE TABLE people (id INTEGER PRIMARY KEY, phone TEXT, mail TEXT, contact AS (coalesce(phone, mail)) NOT NULL);" + openTo("people"))
+	founder.write("INSERT INTO people VALUES (1, '555', 'a@b')")
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("UPDATE people SET phone = NULL")
+	phone.write("UPDATE people SET mail = NULL")
+	s.agree(founder, phone)
+	phone.expect("SELECT count(contact) FROM people", "[[1]]")
+}
+
+func droppedForeignKey(s *stage) {
+	founder := s.found(memberRole + `
+		CREATE TABLE beds (id INTEGER PRIMARY KEY);
+		CREATE TABLE guests (id INTEGER PRIMARY KEY, bed INTEGER UNIQUE REFERENCES beds ON DELETE SET NULL);` + openTo("guests"))
+	founder.write("INSERT INTO beds VALUES (7)")
+	phone := founder.enrol("phone", "member", "*")
+	founder.write("INSERT INTO guests VALUES (1, 7)")
+	phone.write("INSERT INTO guests VALUES (2, 7)")
+	meet(founder, phone)
+	founder.expect("SELECT count(*), count(bed) FROM guests", "[[2 1]]")
+	before := founder.rows("SELECT * FROM guests ORDER BY id")
+	founder.write("ALTER TABLE guests DROP FOREIGN KEY (bed)")
+	s.agree(founder, phone)
+	phone.expect("SELECT * FROM guests ORDER BY id", before)
+}
+
+func migrations(s *stage) {
+	founder := s.found(notes + "CREATE TABLE tags (id INTEGER PRIMARY KEY, tag TEXT CHECK (tag <> ''));")
+	founder.write("INSERT INTO notes VALUES (1, 'a')", "INSERT INTO tags VALUES (1, 'a')")
+	printed := founder.call("GET /v1/schema", nil).text("schema")
+	require(founder.call("POST /v1/schema", object{"schema": printed})["op"] == nil, "the printed schema differs from itself")
+	_, err := founder.try("POST /v1/schema", object{"schema": notes})
+	require(err != nil, "a table that was left out was taken for one to drop")
+	_, err = founder.try("POST /v1/schema", object{"schema": printed + "\nCREATE TABLE bad (n COUNTER UNIQUE);"})
+	require(err != nil && strings.Contains(err.Error(), "line"), "a UNIQUE counter is not refused with its line: %v", err)
+	founder.rejects("CREATE UNIQUE INDEX one_of_each ON notes (body)")
+	founder.rejects("ALTER TABLE tags ALTER COLUMN tag SET NOT NULL")
+	founder.rejects("ALTER TABLE tags ALTER COLUMN tag TO tag INTEGER CHECK (tag <> '')")
+	founder.rejects("ALTER TABLE tags ALTER COLUMN tag TO tag TEXT")
+
+	founder.call("POST /v1/schema", object{"schema": printed + "\nCREATE TABLE more (id TEXT PRIMARY KEY, n COUNTER);"})
+	founder.expect("SELECT name, pk FROM pragma_table_info('more')", "[[id 1] [n 0]]")
+	founder.expect("SELECT name FROM sqlite_master WHERE type = 'table' ORDER BY name", "[[more] [notes] [tags]]")
+	founder.expect("SELECT author(), has_role('member'), tidewatch_author('notes', 1)", fmt.Sprintf("[[%s 1 %[1]s]]", founder.key))
+	s.agree(founder)
+}
+
+func tighterPolicy(s *stage) {
+	founder := s.found(notes + "CREATE TABLE secrets (id INTEGER PRIMARY KEY);")
+	phone := founder.enrol("phone", "member", "*")
+	phone.rejects("INSERT INTO notes VALUES (9, 'a')", "INSERT INTO secrets VALUES (1)")
+	phone.rejects("CREATE TABLE mine (id INTEGER PRIMARY KEY)")
+	phone.write("INSERT INTO notes VALUES (1, 'seen, and long')")
+	founder.take(phone)
+	phone.write("INSERT INTO notes VALUES (2, 'unseen, and long'), (3, 'with')")
+	phone.write("INSERT INTO notes VALUES (4, 'short')")
+	founder.write("CREATE OR REPLACE POLICY anyone ON notes USING (has_role('member')) WITH CHECK (length(body) < 6)")
+	s.agree(founder, phone)
+	phone.expect("SELECT id FROM notes ORDER BY id", "[[1] [4]]")
+}
+
+func concurrentWrites(s *stage) {
+	founder := s.found(relief)
+	founder.write("INSERT INTO shelters VALUES ('cells', 'a', 0), ('gone', 'a', 0), ('reused', 'a', 0)")
+	phone := founder.enrol("phone", "coordinator", "north")
+	phone.write("UPDATE shelters SET people = people + 3 WHERE id = 'cells'", "INSERT INTO shelters VALUES ('twice', 'earlier', 1)",
+		"INSERT INTO supplies VALUES ('reused', 'water', 9)")
+	founder.write("UPDATE shelters SET name = 'b', people = people + 4 WHERE id = 'cells'", "INSERT INTO shelters VALUES ('twice', 'later', 2)",
+		"DELETE FROM shelters WHERE id IN ('gone', 'reused')")
+	founder.write("INSERT INTO shelters VALUES ('reused', 'new', 0)")
+	phone.write("UPDATE shelters SET name = 'too late' WHERE id = 'gone'")
+	s.agree(founder, phone)
+	phone.expect(allShelters, "[[cells b 7] [reused new 0] [twice later 3]]")
+	phone.expect(allSupplies, "[]")
+	phone.expect("SELECT table_name, key FROM tidewatch_hidden", `[[supplies ["reused","water"]]]`)
+	phone.write("INSERT INTO supplies VALUES ('reused', 'water', 9)")
+	s.agree(founder, phone)
+	founder.expect(allSupplies, "[[reused water 9]]")
+}
+
+func sameRecount(s *stage) {
+	founder := s.found(relief)
+	founder.write("INSERT INTO shelters VALUES ('counted', 'a', 40), ('saved', 'a', 40)")
+	phone := founder.enrol("phone", "coordinator", "north")
+	phone.write("UPDATE shelters SET people = people + 4")
+	founder.write("UPDATE shelters SET people = 40 WHERE id = 'counted'")
+	founder.write("UPDATE shelters SET name = 'b', people = 40 WHERE id = 'saved'")
+	s.agree(founder, phone)
+	phone.expect(allShelters, "[[counted a 40] [saved b 44]]")
+}

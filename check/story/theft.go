@@ -1,0 +1,167 @@
+package story
+
+import (
+	"fmt"
+	"time"
+)
+
+// In these stories the thief runs the honest program with a stolen key. The rows that they expect are worked out from the
+// promise that a revocation leaves rows as if the cancelled writes had never been made, and not from the protocol.
+var theftStories = []Story{
+	{"a shelter is typed in again after a thief's delete", []int{83, 84, 87}, retypedShelter},
+	{"two deliveries follow a thief's entry", []int{67, 84}, deliveriesAfterATheft},
+	{"a thief inflates a counter", []int{84}, inflatedCounter},
+	{"a planted grant is not used", []int{83, 92}, func(s *stage) { plantedGrant(s, "north") }},
+	{"nor is one that was planted from another group", []int{83, 92}, func(s *stage) { plantedGrant(s, "south") }},
+	{"a top-up does not make a thief's grant last", []int{83, 90}, topUpAfterATheft},
+	{"a thief's revocations and puppets fall with it", []int{81, 82, 83, 86, 88, 99, 102}, thiefsRevocations},
+}
+
+const relief = `
+CREATE ROLE lead GRANTED BY founder;
+CREATE ROLE coordinator GRANTED BY lead ALLOWANCE 50 MB;
+CREATE ROLE volunteer GRANTED BY coordinator ALLOWANCE 20 KB;
+CREATE TABLE shelters (id TEXT PRIMARY KEY, name TEXT NOT NULL, people COUNTER);
+CREATE TABLE supplies (shelter TEXT REFERENCES shelters ON DELETE CASCADE, item TEXT, quantity COUNTER, PRIMARY KEY (shelter, item));
+CREATE TABLE shifts (who TEXT, id TEXT, note TEXT, PRIMARY KEY (who, id));
+CREATE POLICY run ON shelters USING (has_role('coordinator'));
+CREATE POLICY stock ON supplies USING (has_role('volunteer'));
+CREATE POLICY own ON shifts USING (who = author() AND has_role('volunteer'));
+CREATE POLICY plan ON shifts USING (has_role('coordinator'));`
+
+const (
+	allShelters = "SELECT * FROM shelters ORDER BY id"
+	allSupplies = "SELECT * FROM supplies ORDER BY shelter, item"
+)
+
+func (d *device) expectLiveGrants(of *device, want string) {
+	d.expect(fmt.Sprintf("SELECT role, scope FROM tidewatch_grants WHERE key = '%s' AND status = 'live' ORDER BY role, scope", of.key), want)
+}
+
+func retypedShelter(s *stage) {
+	founder := s.found(relief)
+	founder.write("INSERT INTO shelters VALUES ('hall', 'Hall', 190)", "INSERT INTO supplies VALUES ('hall', 'water', 400), ('hall', 'cots', 30)")
+	thief := founder.enrol("thief", "coordinator", "north")
+	thief.write("DELETE FROM shelters")
+	founder.take(thief)
+	// It takes the delete in one step with the older writes.
+	honest := founder.enrol("honest", "coordinator", "north")
+	honest.write("INSERT INTO shelters VALUES ('hall', 'Town hall', 2)", "INSERT INTO supplies VALUES ('hall', 'water', 5)")
+	founder.take(honest)
+	revocation := founder.revoke(thief, "")
+	s.agree(founder, honest)
+	honest.expect(allShelters, "[[hall Town hall 192]]")
+	honest.expect(allSupplies, "[[hall cots 30] [hall water 405]]")
+	founder.call("DELETE /v1/revocations/"+revocation, nil)
+	s.agree(founder, honest)
+	honest.expect(allShelters, "[[hall Town hall 2]]")
+	honest.expect(allSupplies, "[[hall water 5]]")
+}
+
+func deliveriesAfterATheft(s *stage) {
+	founder := s.found(relief)
+	founder.write("INSERT INTO shelters VALUES ('hall', 'Hall', 0)")
+	thief := founder.enrol("thief", "volunteer", "north")
+	thief.write("INSERT INTO supplies VALUES ('hall', 'water', 7)")
+	founder.take(thief)
+	founder.revoke(thief, "")
+	first, second := founder.enrol("first", "volunteer", "north"), founder.enrol("second", "volunteer", "north")
+	first.write("INSERT INTO supplies VALUES ('hall', 'water', 500)")
+	second.write("INSERT INTO supplies VALUES ('hall', 'water', 20)")
+	s.agree(founder, first, second)
+	founder.expect(allSupplies, "[[hall water 520]]")
+}
+
+func inflatedCounter(s *stage) {
+	founder := s.found(relief)
+	founder.write("INSERT INTO shelters VALUES ('added', 'a', 10), ('recounted', 'a', 10)")
+	thief := founder.enrol("thief", "coordinator", "north")
+	thief.write("UPDATE shelters SET name = 'lie', people = people + 2305843009213693952")
+	founder.take(thief)
+	// A REAL cannot be added exactly to such a total. It may be refused, but must not be rounded.
+	if _, err := founder.try(execute, transaction("UPDATE shelters SET people = people + 4.0 WHERE id = 'added'")); err != nil {
+		founder.write("UPDATE shelters SET people = people + 4 WHERE id = 'added'")
+	}
+	founder.write("UPDATE shelters SET people = 12 WHERE id = 'recounted'")
+	founder.revoke(thief, "")
+	s.agree(founder)
+	founder.expect(allShelters, "[[added a 14] [recounted a 12]]")
+}
+
+// plantedGrant has a thief's grant come before an honest top-up, and the volunteer then spend its first allowance.
+func plantedGrant(s *stage, scope string) {
+	founder := s.found(relief)
+	coordinator := founder.enrol("coordinator", "coordinator", "north")
+	thief := founder.enrol("thief", "coordinator", scope)
+	vera := coordinator.enrol("vera", "volunteer", "north")
+	thief.take(coordinator)
+	thief.grant(vera, "volunteer", scope)
+	coordinator.take(thief)
+	coordinator.call("POST /v1/top-ups", object{"key": vera.key})
+	vera.take(coordinator)
+	for n := range 8 {
+		vera.write(fmt.Sprintf("INSERT INTO shifts VALUES (author(), '%d', printf('%%.3000c', 'x'))", n))
+	}
+	founder.take(vera)
+	founder.revoke(thief, "")
+	s.agree(founder, coordinator, vera)
+	founder.expect("SELECT count(*) FROM shifts", "[[8]]")
+	founder.expectLiveGrants(vera, "[[volunteer north] [volunteer north]]")
+}
+
+func topUpAfterATheft(s *stage) {
+	founder := s.found(relief)
+	lead, thief := founder.enrol("lead", "lead", "north"), founder.enrol("thief", "lead", "north")
+	accomplice := s.device("accomplice")
+	lead.grant(accomplice, "volunteer", "north")
+	thief.take(lead)
+	thief.grant(accomplice, "coordinator", "north")
+	lead.take(thief)
+	lead.call("POST /v1/top-ups", object{"key": accomplice.key})
+	founder.take(lead)
+	founder.revoke(thief, "")
+	founder.write("ALTER ROLE volunteer ALLOWANCE 30 KB")
+	founder.rejects("ALTER ROLE volunteer ALLOWANCE 10 KB")
+	s.agree(founder, lead)
+	founder.expectLiveGrants(accomplice, "[[volunteer north] [volunteer north]]")
+	founder.expect("SELECT DISTINCT allowance FROM tidewatch_grants WHERE role = 'volunteer'", "[[30000]]")
+}
+
+func thiefsRevocations(s *stage) {
+	founder := s.found(relief)
+	equal := founder.enrol("equal", "coordinator", "north")
+	thief := founder.enrol("thief", "coordinator", "north")
+	thief.write("INSERT INTO shelters VALUES ('hall', 'Hall', 0)")
+	vera := thief.enrol("vera", "volunteer", "north")
+	vera.write("INSERT INTO supplies VALUES ('hall', 'water', 5)")
+	meet(founder, thief, vera)
+	time.Sleep(10 * time.Millisecond)
+	stolen := time.Now().UTC().Format(time.RFC3339Nano)
+	time.Sleep(10 * time.Millisecond)
+
+	for _, beyond := range []*device{equal, founder} {
+		_, err := thief.try("POST /v1/revocations", object{"key": beyond.key})
+		require(err != nil, "a coordinator revoked the %s", beyond.name)
+	}
+	thief.refuses("403 forbidden", "POST /v1/grants", object{"key": vera.key, "role": "coordinator", "scope": "north"})
+	thief.refuses("403 forbidden", "POST /v1/grants", object{"key": vera.key, "role": "volunteer", "scope": "south"})
+	unjust := thief.revoke(vera, "")
+	puppet := thief.enrol("puppet", "volunteer", "north")
+	lie := puppet.write("INSERT INTO supplies VALUES ('hall', 'lies', 1)")
+	founder.take(puppet)
+	founder.expect(allSupplies, "[[hall lies 1]]")
+
+	dry := founder.call("POST /v1/revocations", object{"key": thief.key, "since": stolen, "dry_run": true})
+	foretold := fmt.Sprint(column(dry.list("revocations"), "op"), dry["cancelled"], dry["revived"])
+	require(foretold == fmt.Sprint([]string{unjust}, "3", "1"), "the dry run says %v", dry)
+	founder.expect(allSupplies, "[[hall lies 1]]")
+	revocation := founder.call("POST /v1/revocations", object{"key": thief.key, "since": stolen}).text("op")
+	s.agree(founder, equal, vera)
+	equal.expect(allSupplies, "[[hall water 5]]")
+	equal.expect("SELECT op, key FROM tidewatch_revocations", fmt.Sprintf("[[%s %s]]", revocation, thief.key))
+	equal.expectLiveGrants(puppet, "[]")
+	equal.expectLiveGrants(vera, "[[volunteer north]]")
+	explained := founder.call("GET /v1/ops/"+lie+"/explain", nil)
+	told := explained.text("author") == puppet.key && explained.text("status") == "cancelled" && len(explained.list("changes")) == 1
+	require(told, "the puppet's write is explained as %v", explained)
+}
