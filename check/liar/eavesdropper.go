@@ -48,7 +48,7 @@ type Tap struct {
 	identifying bool // an Identify is unanswered
 	first, next int  // the first entry of the list, and the next to be announced
 	owed        int  // pulls that are unanswered
-	ancestors   bool // a WantAncestors is unanswered
+	ancestors   bool // a WantAncestors or a WantLost is unanswered
 	checkpoints []uint64
 }
 
@@ -203,19 +203,21 @@ func (t *Tap) request(ctx context.Context, message wire.Buffer) error {
 	return t.await(ctx, func() bool { return !t.requestOpen && !t.listing && t.owed == 0 })
 }
 
-// wantAncestors asks for operations by their ids, each time beside one that any member may read.
+// wantAncestors asks for operations by their ids, as ancestors and as lost ones, each time beside one that any member may read.
 func (t *Tap) wantAncestors(ctx context.Context, ops []*wire.Op) error {
 	for batch := range slices.Chunk(ops, wantedPerMessage) {
 		ids := []wire.ID{t.eavesdropper.World.Founding[1].ID()}
 		for _, op := range batch {
 			ids = append(ids, op.ID())
 		}
-		t.link.locked(func() {
-			t.ancestors = true
-			t.link.send(wantAncestors(ids))
-		})
-		if err := t.await(ctx, func() bool { return !t.ancestors }); err != nil {
-			return err
+		for _, request := range []wire.Buffer{wantAncestors(ids), wantLost(ids)} {
+			t.link.locked(func() {
+				t.ancestors = true
+				t.link.send(request)
+			})
+			if err := t.await(ctx, func() bool { return !t.ancestors }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -297,6 +299,8 @@ func (t *Tap) react(l *link, tag byte, fields wire.Reader) {
 		t.identifying = false
 	case tagAncestors:
 		t.ancestors = fields.Byte() == 1 // another part follows
+	case tagLost:
+		t.ancestors = false
 	}
 }
 

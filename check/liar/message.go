@@ -111,6 +111,9 @@ func wantAncestors(ids []wire.ID) wire.Buffer {
 	return wire.Buffer{tagWantAncestors}.IDs(ids).Uint(0).Count(0)
 }
 
+// wantLost asks for operations as a reader does that has lost them to damage.
+func wantLost(ids []wire.ID) wire.Buffer { return wire.Buffer{tagWantLost}.IDs(ids) }
+
 // skip passes over the fields of a layout.
 func skip(r *wire.Reader, layout string) { walk(r, layout, func(ShortName) {}) }
 

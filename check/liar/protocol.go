@@ -279,10 +279,11 @@ func (s *attempt) askToRead() {
 		return
 	}
 	l := s.link
-	requests := []wire.Buffer{noTips, {tagLocate, 0}, {tagOpen, 0}, wantAncestors([]wire.ID{s.accomplice.grant.Op})}
+	grant := []wire.ID{s.accomplice.grant.Op}
+	requests := []wire.Buffer{noTips, {tagLocate, 0}, {tagOpen, 0}, wantAncestors(grant), wantLost(grant)}
 	// The link opened with a request. The replica may be slow to answer one that asks often.
 	for i, request := range append(requests, nil) {
-		answered := func() bool { return l.count(tagRefuse, tagStart, tagCheckpoints, tagAncestors) > i || l.hungUp() }
+		answered := func() bool { return l.count(tagRefuse, tagStart, tagCheckpoints, tagAncestors, tagLost) > i || l.hungUp() }
 		if !s.wait(time.Second, answered) || request == nil {
 			break
 		}
@@ -303,6 +304,8 @@ func (s *attempt) readAfterRevocation() {
 	l := s.link
 	l.send(wantAncestors([]wire.ID{secret.ID()}))
 	s.wait(s.patience, func() bool { return l.count(tagAncestors) > 0 || l.hungUp() })
+	l.send(wantLost([]wire.ID{secret.ID()}))
+	s.wait(s.patience, func() bool { return l.count(tagLost) > 0 || l.hungUp() })
 	l.locked(func() {
 		s.Record.Add(record.Event{Kind: record.Stranger, Name: s.event.Name, Heard: l.received.ancestors[secret.ID()]})
 	})
