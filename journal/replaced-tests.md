@@ -133,3 +133,22 @@ Reading the changes up to bf4384f found two more, which are mended and tested to
 No pointer into a mapping was found to outlive it. Besides reading for that, the tests of the store, the sync, the node and the simulator were run once with
 every array of 256 bytes or more mapped, and with a mapping made unreadable as soon as its array grew or shrank, but for the log's keys, which snapshots share. None faulted.
 All twenty of the simulator's planted bugs were caught at 83ece8b.
+
+## Changes to `check/` that came with the fixes after b834b71
+
+These were made by those who fixed the engine. The author of this section has not read the engine, and held each change to the documents alone.
+
+| change | why it was made | verdict |
+| --- | --- | --- |
+| The formats' numbers; the attack "version 3" became "version 2" and "version 4" | The formats were raised | Sound, and stricter: the versions on both sides are tried |
+| `counters` demands an operation for a recount to the value held, where it had demanded none | [same-recount](bugs/same-recount.md) | Sound: [schema.md](../docs/schema.md#counters) now says so, and P67 always did. It left nothing testing a row that is saved back, so the story "a recount to the value held is a recount" now tests both |
+| The judge's `recountsInVain` is gone | The same | Stricter. Every recount must now be in its operation |
+| `wire` and `model` follow the new causes, and the rule for a counter's opening | The bugs of retyped rows | They agree with [the protocol](../docs/protocol.md#the-order-of-writes), clause by clause. But the model is no longer the work of someone who has not read the engine, and it would share a mistake in the new rule. The stories of thefts expect rows from the promise instead |
+| The liar knows the new messages, and the new fields of `WantAncestors` and `Ancestors` | The wire changed | The layouts agree with the protocol, and no assertion changed. But `WantLost` is a new way to ask for an operation by its id, and no stranger, former member or eavesdropper tried it. They now do. None tries `Confirm` |
+| `own-writes` lets a write lose to an ancestor that was cancelled on its replica when it was made | [cancelled-clock-lasts](bugs/cancelled-clock-lasts.md) | **Less strict, in one case.** For an ancestor that its author never saw live, the old rule asked more than is promised. But if the author had seen it before it was cancelled, and it has a fast clock and is revived, it now beats the honest write, and P65 says "always". The fix records that as its cost, and [the results](../docs/promises.md#results) list P65 as broken for it |
+
+One change is this section's author's own, and so wants another's check.
+
+| change | why it was made | why it is as strict |
+| --- | --- | --- |
+| `catches-up` lets a read be unsynced within 5 s of a start, if another replica was stopped between the start and the answer, and the read has all that the peers had | `TestLargeTables` failed once, with three such reads. Its first fault kills the only peer about 0.1 s after the start. A replica that has caught up by then must answer, and must say that it is not synced (P36), but the judge knew of a catch-up only from an earlier synced read. That run's record was not kept, so this cause is inferred | With no peer stopped, the rule is as it was. With one stopped, the read is held to all that a synced one is. What now passes is a replica that gives up early, in those seconds, and lacks nothing. The story "a start waits for a peer that is away" demands the whole 5 s of just such a replica |

@@ -3,6 +3,7 @@ package story
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"tidewatch.example/tidewatch/check/replica"
 )
@@ -17,6 +18,8 @@ var groupStories = []Story{
 	{"a repair keeps unsent writes in a group that is not followed", []int{17, 28, 125}, repairWhileNarrowed},
 	{"a cut in a group keeps what came before it in the root", []int{86, 127}, cutAcrossPartitions},
 	{"a device whose granter is revoked finds out", []int{83, 124, 125}, fallenGrant},
+	{"a phone with rows in two groups is replaced", []int{94, 123}, replacementInTwoGroups},
+	{"a revoked member reads no more of the root", []int{130}, revokedMemberAndTheRoot},
 }
 
 const groups = `
@@ -203,4 +206,36 @@ func fallenGrant(s *stage) {
 	puppet.expect(allTasks, "[]")
 	puppet.refuses("403 forbidden", execute, transaction(task("north", "c")))
 	founder.expect(allTasks, "[[north a]]")
+}
+
+func replacementInTwoGroups(s *stage) {
+	founder := s.found(groups + `
+		CREATE TABLE shifts (org TEXT, who TEXT, PRIMARY KEY (org, who)) PARTITION BY (org);
+		CREATE POLICY own ON shifts USING (who = author() AND has_role('member', org));`)
+	lost := s.device("lost")
+	for _, group := range []string{"north", "south"} {
+		founder.grant(lost, "member", group)
+		founder.write(fmt.Sprintf("INSERT INTO shifts VALUES ('%s', '%s')", group, lost.key))
+	}
+	founder.rejects(task("nowhere", "a"))
+	phone := s.device("phone")
+	phone.run("join", founder.call("POST /v1/replacements", object{"key": lost.key, "addrs": []string{founder.Listen}}).text("ticket"))
+	phone.start()
+	phone.await("SELECT org FROM shifts WHERE who = author() ORDER BY org", "[[north] [south]]")
+	s.agree(founder)
+}
+
+// revokedMemberAndTheRoot has a member whose grant and revocation are in the south dial a device of the north.
+func revokedMemberAndTheRoot(s *stage) {
+	founder := s.foundGroups()
+	lead := founder.enrol("lead", "lead", "south")
+	former := lead.enrol("former", "member", "south")
+	lead.revoke(former, "")
+	founder.take(lead)
+	founder.write("INSERT INTO sites VALUES ('after the revocation')")
+	north := founder.enrol("northerner", "member", "north")
+	north.link(founder)
+	former.link(north)
+	time.Sleep(3 * time.Second)
+	former.expect("SELECT id FROM sites", "[]")
 }

@@ -20,7 +20,10 @@ var recoveryStories = []Story{
 	{"a folder outlasts the loss of its small files", []int{1, 27, 107}, lostFiles},
 	{"sync ends only once writes are safe", []int{19, 20, 21, 107}, syncCommand},
 	{"a paused device has no links, and a metered one relays", []int{112, 113}, pausedAndMetered},
-	{"a roomful join with one ticket", []int{96, 98, 114}, roomful},
+	{"a roomful join with one ticket", []int{96, 98}, roomful},
+	{"strangers read nothing, and keep out no member", []int{8, 114, 130}, strangers},
+	{"a device that is restored from an export waits for its peers", []int{16, 30}, exportCutOff},
+	{"a write that a policy cancels does not hold up sync", []int{20, 21, 78}, cancelledLastWrite},
 }
 
 // A gate is a proxy to a replica, which holds connections until it is opened.
@@ -246,4 +249,53 @@ func roomful(s *stage) {
 	}
 	require(s.device("late").folder.Run("join", ticket) != nil, "the ticket let in one too many")
 	founder.expect("SELECT count(*) FROM tidewatch_grants", fmt.Sprintf("[[%d]]", guests))
+}
+
+// strangers has keys with no grant link to a replica, and then a member that it has not heard of.
+func strangers(s *stage) {
+	founder := s.found(relief)
+	founder.write("INSERT INTO shelters VALUES ('hall', 'Hall', 0)")
+	coordinator := founder.enrol("coordinator", "coordinator", "north")
+	vera := coordinator.enrol("vera", "volunteer", "north")
+	vera.write("INSERT INTO supplies VALUES ('hall', 'water', 5)")
+	var crowd []*device
+	for n := range 20 {
+		stranger := s.device(fmt.Sprint("stranger ", n))
+		stranger.launch("--peer", founder.Listen)
+		crowd = append(crowd, stranger)
+	}
+	vera.link(founder)
+	founder.await(allSupplies, "[[hall water 5]]")
+	for _, stranger := range crowd {
+		require(stranger.status().text("position") == "0", "%s has read something", stranger.name)
+	}
+}
+
+// exportCutOff restores a device from its key and an export, which lacks its last write.
+func exportCutOff(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	phone.write("INSERT INTO notes VALUES (1, 'in the backup')")
+	backup := s.file("backup.ops", phone.export())
+	phone.write("INSERT INTO notes VALUES (2, 'after it')")
+	founder.take(phone)
+	phone.wipe()
+	phone.run("import", backup)
+	away := founder.gate()
+	phone.launch("--peer", away.addr)
+	time.Sleep(giveUp + 2*time.Second)
+	phone.refuses("503 catching_up", query, object{"sql": "SELECT id FROM notes"})
+	away.open()
+	phone.await("SELECT id FROM notes ORDER BY id", "[[1] [2]]")
+}
+
+func cancelledLastWrite(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	phone.write("INSERT INTO notes VALUES (1, 'too long')")
+	founder.write("CREATE OR REPLACE POLICY anyone ON notes USING (has_role('member')) WITH CHECK (length(body) < 6)")
+	phone.take(founder)
+	phone.run("sync", "--peer", founder.Listen, "--wait", patience.String())
+	phone.write("INSERT INTO notes VALUES (2, 'short')")
+	founder.await("SELECT id FROM notes", "[[2]]")
 }

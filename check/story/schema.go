@@ -18,6 +18,10 @@ var schemaStories = []Story{
 	{"a tighter policy cancels only what it forbids", []int{42, 78, 80}, tighterPolicy},
 	{"concurrent writes merge as documented", []int{66, 67, 68, 69, 71}, concurrentWrites},
 	{"a recount to the value held is a recount", []int{60, 67}, sameRecount},
+	{"a CHECK is not tightened over rows that fail it", []int{41, 75}, tightenedCheck},
+	{"a merged schema that passes a limit can still be changed", []int{73, 77}, mergeBeyondALimit},
+	{"a view keeps its table when two tables have one name", []int{62, 77}, viewOfATwinTable},
+	{"a table has the name of a pragma's function", []int{56}, tableCalledPragma},
 }
 
 const memberRole = "CREATE ROLE member GRANTED BY founder;"
@@ -203,4 +207,48 @@ func sameRecount(s *stage) {
 	founder.write("UPDATE shelters SET name = 'b', people = 40 WHERE id = 'saved'")
 	s.agree(founder, phone)
 	phone.expect(allShelters, "[[counted a 40] [saved b 44]]")
+}
+
+func tightenedCheck(s *stage) {
+	founder := s.found("CREATE TABLE beds (id INTEGER PRIMARY KEY, size INTEGER CHECK (size < 100));")
+	founder.write("INSERT INTO beds VALUES (1, 50)")
+	founder.rejects("ALTER TABLE beds ALTER CHECK (size < 100) TO (size < 10)")
+	founder.write("ALTER TABLE beds ALTER CHECK (size < 100) TO (size < 1000)", "INSERT INTO beds VALUES (2, 500)")
+	s.agree(founder)
+}
+
+func mergeBeyondALimit(s *stage) {
+	first, second := s.foundWithTwo("CREATE TABLE wide (id INTEGER PRIMARY KEY);", 1)
+	for prefix, founder := range map[string]*device{"a": first, "b": second} {
+		columns := ""
+		for n := range 130 {
+			columns += fmt.Sprintf(", %s%d INTEGER", prefix, n)
+		}
+		founder.call("POST /v1/schema", object{"schema": "CREATE TABLE wide (id INTEGER PRIMARY KEY" + columns + ");"})
+	}
+	s.agree(first, second)
+	first.write("INSERT INTO wide (id, a0, b129) VALUES (1, 2, 3)")
+	printed := first.call("GET /v1/schema", nil).text("schema")
+	require(first.call("POST /v1/schema", object{"schema": printed})["op"] == nil, "the printed schema differs from itself")
+}
+
+func viewOfATwinTable(s *stage) {
+	first, second := s.foundWithTwo(notes, 1)
+	first.write("CREATE TABLE due (id TEXT PRIMARY KEY)", "CREATE VIEW of_first AS SELECT id FROM due", "INSERT INTO due VALUES ('first')")
+	second.write("CREATE TABLE due (id TEXT PRIMARY KEY)", "CREATE VIEW of_second AS SELECT id FROM due", "INSERT INTO due VALUES ('second')")
+	s.agree(first, second)
+	// A view of a table that was renamed meanwhile may fail, but must not give another table's rows.
+	for _, whose := range []string{"first", "second"} {
+		answer, err := first.try(query, object{"sql": "SELECT id FROM of_" + whose})
+		require(err != nil || answer.text("rows") == "[["+whose+"]]", "the view of the %s founder's table gives %v", whose, answer["rows"])
+	}
+}
+
+func tableCalledPragma(s *stage) {
+	founder := s.found(notes)
+	if _, err := founder.try(execute, transaction("CREATE TABLE pragma_table_info (id INTEGER PRIMARY KEY)")); err == nil {
+		founder.write("INSERT INTO pragma_table_info VALUES (1)")
+		founder.expect("SELECT id FROM pragma_table_info", "[[1]]")
+	}
+	s.agree(founder)
 }
