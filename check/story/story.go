@@ -35,7 +35,6 @@ var Open = map[string]string{
 	"a table has the name of a pragma's function":                  "table-named-pragma",
 	"a revoked member reads no more of the root":                   "revoked-reads-root",
 	"nor is one that was planted from another group":               "planted-grant-of-another-scope",
-	"every call that writes can be retried":                        "retry-of-migration-lacks-ops",
 }
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.
