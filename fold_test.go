@@ -523,7 +523,7 @@ func TestAFailingExpressionDoesNotStopTheExport(t *testing.T) {
 	exported := must(sqlite3.Open(path))
 	defer exported.Close()
 	const query = `SELECT (SELECT group_concat(concat_ws(',', id, depth, twice, day), ' ') FROM t), (SELECT group_concat(name) FROM pragma_index_list('t')),
-		(SELECT * FROM pragma_integrity_check)`
+		(SELECT * FROM pragma_integrity_check), (SELECT group_concat(name) FROM tidewatch_omitted)`
 	s, _, err := exported.Prepare(query)
 	if err != nil {
 		t.Fatal(err)
@@ -533,4 +533,79 @@ func TestAFailingExpressionDoesNotStopTheExport(t *testing.T) {
 	if got, want := fmt.Sprint(s.ColumnText(0), "; ", s.ColumnText(1), "; ", s.ColumnText(2)), "1 2,3,6,2027-01-05 3,deep,0; by_due; ok"; got != want {
 		t.Errorf("the export has %s, want %s; %v", got, want, s.Err())
 	}
+	if got, want := s.ColumnText(3), "t.depth,t.day,by_depth"; got != want {
+		t.Errorf("the export says that it lacks %s, want %s", got, want)
+	}
+}
+
+// Each text was valid beside a concurrent one that created a parent, and the merge then split the replicas.
+func TestAPendingForeignKeyIsHeldToTheRulesOfSetNull(t *testing.T) {
+	play(t, found(t, `CREATE TABLE other (id INTEGER PRIMARY KEY)`), `
+		CREATE TABLE t (id INTEGER PRIMARY KEY, p INTEGER REFERENCES a ON DELETE SET NULL REFERENCES b ON DELETE CASCADE) => !in another foreign key
+		CREATE TABLE t (id INTEGER PRIMARY KEY, p INTEGER REFERENCES a ON DELETE SET NULL, q INTEGER REFERENCES b ON DELETE SET NULL)
+		CREATE UNIQUE INDEX u ON t (coalesce(p, 0)) => !may not compute with them
+		CREATE UNIQUE INDEX u ON t (p, q) => !one foreign key
+		CREATE UNIQUE INDEX u ON t (p)`)
+}
+
+func TestAConcurrentParentThatDoesNotFitLeavesTheSchemaOpenToChange(t *testing.T) {
+	a, b := twoFounders(t, `CREATE TABLE other (id INTEGER PRIMARY KEY)`)
+	play(t, a, `CREATE TABLE child (id INTEGER PRIMARY KEY, p INTEGER REFERENCES parent)`)
+	play(t, b, `CREATE TABLE parent (id TEXT PRIMARY KEY)`)
+	exchange(t, a, b)
+	play(t, a, `ALTER TABLE parent RENAME TO misfit
+		ALTER TABLE misfit RENAME TO parent => !unlike parent.id
+		ALTER TABLE other RENAME TO parent
+		INSERT INTO parent VALUES (1)
+		INSERT INTO child VALUES (1, 1)`)
+	playEverywhere(t, a, `SELECT * FROM child => [[1 1]]`)
+}
+
+func TestNoJSONPathExhaustsTheStack(t *testing.T) {
+	column := func(steps int) string {
+		return `ALTER TABLE t ADD g AS (x -> '$` + strings.Repeat("[0]", steps) + `') STORED`
+	}
+	db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, x TEXT CHECK (json_valid(x)))`)
+	play(t, db, column(999)+" => !may have 64 steps\n"+column(64))
+	foldFile(t, db, forgedInsert(t, db, 1, op.Text(strings.Repeat("[", 1000)+strings.Repeat("]", 1000))))
+	playEverywhere(t, db, `SELECT length(g) FROM t => [[1872]]`)
+}
+
+func TestNoBoundOnAGeneratedColumnBreaksItsNotNull(t *testing.T) {
+	const table = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, x, y, g AS (%s) NOT NULL)`
+	binary, half := op.Blob(bytes.Repeat([]byte{0xff}, 100)), strings.Repeat("a", 400<<10)
+	for expression, values := range map[string][]op.Value{
+		`trim(x, y)`:       {binary, binary},
+		`(x || y) ->> '$'`: {op.Text(`"` + half), op.Text(half + `"`)},
+	} {
+		t.Run(expression, func(t *testing.T) {
+			db := found(t, fmt.Sprintf(table, expression))
+			foldFile(t, db, forgedInsert(t, db, 1, values...))
+			play(t, db, `INSERT INTO t VALUES (2, '1', '2')
+				SELECT id, g IS NULL FROM t => [[2 0]]`)
+		})
+	}
+	t.Run("other columns take the budget", func(t *testing.T) {
+		var copies strings.Builder
+		for i := range 40 {
+			fmt.Fprintf(&copies, "; ALTER TABLE t ADD copy%d AS (x || x) STORED", i)
+		}
+		db := found(t, fmt.Sprintf(table, "x || y")+copies.String())
+		foldFile(t, db, forgedInsert(t, db, 1, op.Text(half), op.Text(half)))
+		playEverywhere(t, db, `SELECT g IS NULL, copy0 IS NULL FROM t => [[0 1]]`)
+	})
+	t.Run("it could pass the budget by itself", func(t *testing.T) {
+		const widened = `replace(replace(x, 'a', 'aaaaaaaaaaaaaaaa'), 'b', 'bbbbbbbbbbbbbbbb')`
+		play(t, found(t, fmt.Sprintf(table, "x")), `
+			CREATE TABLE u (x TEXT, g AS (`+widened+`) NOT NULL) => !NOT NULL or in a CHECK
+			CREATE TABLE u (x TEXT, g AS (`+widened+`), h AS (length(g)), CHECK (h IS NOT NULL)) => !NOT NULL or in a CHECK
+			CREATE TABLE u (x TEXT, g AS (`+widened+`))`)
+	})
+}
+
+func TestATableMayHaveTheNameOfAPragma(t *testing.T) {
+	db := found(t, `CREATE TABLE pragma_table_info (id INTEGER PRIMARY KEY, note TEXT)`)
+	play(t, db, `INSERT INTO pragma_table_info VALUES (1, 'mine')
+		SELECT * FROM pragma_table_info => [[1 "mine"]]
+		SELECT count(*) FROM pragma_table_xinfo('pragma_table_info') => [[2]]`)
 }

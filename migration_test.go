@@ -172,3 +172,31 @@ func TestANewUniqueMayNotLeaveAPolicyWithPartOfACell(t *testing.T) {
 		CREATE OR REPLACE POLICY assign ON beds FOR UPDATE OF guest, night USING (has_role('volunteer'))
 		CREATE UNIQUE INDEX one_bed ON beds (guest, night)`)
 }
+
+// What another constraint does to a row may be a thief's doing, and must end with the thief's revocation.
+func TestDroppingAForeignKeyLeavesAloneWhatOtherConstraintsDo(t *testing.T) {
+	for name, c := range map[string]struct{ action, theft string }{
+		"a cascade hides the row": {"CASCADE", `DELETE FROM t`},
+		"a UNIQUE hides the row":  {"CASCADE", `INSERT INTO guests VALUES (2, NULL, NULL, 'A1')`},
+		"another key reads NULL":  {"SET NULL", `DELETE FROM t`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY);
+				CREATE TABLE cots (id INTEGER PRIMARY KEY);
+				CREATE TABLE guests (id INTEGER PRIMARY KEY, shelter INTEGER REFERENCES t ON DELETE `+c.action+`,
+					cot INTEGER REFERENCES cots ON DELETE SET NULL, badge TEXT UNIQUE ON CONFLICT REPLACE);
+				CREATE POLICY own ON guests USING (has_role('volunteer'))`)
+			play(t, founder, "INSERT INTO t VALUES (1)\nINSERT INTO cots VALUES (7)")
+			thief := volunteerOf(t, founder)
+			play(t, founder, "INSERT INTO guests VALUES (1, 1, 7, 'A1')\nDELETE FROM cots")
+			// The first writes make the theft the later claim to the badge.
+			play(t, thief, "INSERT INTO t VALUES (2)\nINSERT INTO t VALUES (3)\n"+c.theft)
+			exchange(t, founder, thief)
+			play(t, founder, `SELECT count(shelter) FROM guests => [[0]]
+				ALTER TABLE guests DROP FOREIGN KEY (cot)
+				SELECT count(shelter) FROM guests => [[0]]`)
+			must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			playEverywhere(t, founder, `SELECT * FROM guests => [[1 1 NULL "A1"]]`)
+		})
+	}
+}

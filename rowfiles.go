@@ -64,6 +64,7 @@ const progressGap = 200 * time.Millisecond
 
 // ExportSQLite writes the tables, as they are at one moment, as a plain SQLite database.
 // It has their indexes, views and triggers, and no history, roles or policies.
+// Whatever a plain SQLite cannot have with these rows is listed in its table tidewatch_omitted.
 func (db *DB) ExportSQLite(ctx context.Context, w io.Writer) error {
 	parent := filepath.Join(db.dir, scratchFolder)
 	if err := os.MkdirAll(parent, 0o700); err != nil {

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/spf13/cobra"
 
 	"tidewatch.example/tidewatch"
@@ -42,7 +44,36 @@ func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file strin
 	if err != nil {
 		return err
 	}
-	return g.showf(client.Object{"file": file, "bytes": size}, "Wrote %s to %s.\n", terminal.Bytes(uint64(size)), file)
+	omitted, err := omissionsOf(file)
+	if err != nil {
+		return err
+	}
+	result, notes := client.Object{"file": file, "bytes": size}, ""
+	if len(omitted) > 0 {
+		result["omitted"] = omitted
+		notes = "A plain SQLite cannot have these as the schema defines them: " + strings.Join(omitted, ", ") + ".\n" +
+			"The file's table tidewatch_omitted says why, and has their definitions.\n"
+	}
+	return g.showf(result, "Wrote %s to %s.\n%s", terminal.Bytes(uint64(size)), file, notes)
+}
+
+// omissionsOf names the parts of the schema that an exported database says it lacks.
+func omissionsOf(file string) (names []string, err error) {
+	db, err := sqlite3.OpenFlags(file, sqlite3.OPEN_READONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer db.Close()
+	s, _, err := db.Prepare("SELECT name FROM tidewatch_omitted")
+	if errors.Is(err, sqlite3.ERROR) { // It has no such table.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for s.Step() {
+		names = append(names, s.ColumnText(0))
+	}
+	return names, s.Close()
 }
 
 type csvFlags struct {

@@ -52,14 +52,16 @@ const (
 // Schemas. Each is judged in the catalog of a schema change's own past, so
 // concurrent changes can add up to more: hence the room below Tables and Columns.
 const (
-	IdentifierBytes = 128  // a name in a schema
-	NumberBytes     = 64   // a numeric literal, with its sign
-	SchemaTables    = 1000 // tables
-	SchemaRoles     = 256  // roles, founder included
-	TableColumns    = 250  // columns of one table
-	TableParts      = 64   // foreign keys, indexes and policies of one table, each
-	RuleNesting     = 32   // parentheses, CASEs, NOTs and signs inside one another
-	RuleHeight      = 200  // operators chained or nested in one rule
-	StoredHeight    = 64   // the same in a generated column or an index, with the generated columns that it reads
-	RuleCost        = 8192 // tokens and pattern bytes in all of one table's rules
+	IdentifierBytes  = 128  // a name in a schema
+	NumberBytes      = 64   // a numeric literal, with its sign
+	SchemaTables     = 1000 // tables
+	SchemaRoles      = 256  // roles, founder included
+	TableColumns     = 250  // columns of one table
+	TableParts       = 64   // foreign keys, indexes and policies of one table, each
+	RuleNesting      = 32   // parentheses, CASEs, NOTs and signs inside one another
+	RuleHeight       = 200  // operators chained or nested in one rule
+	StoredHeight     = 64   // the same in a generated column or an index, with the generated columns that it reads
+	JSONPathSteps    = 64   // names and places in the path that a JSON function is given
+	ShortSearchBytes = 16   // a generated column may search or trim two longer values only if they are texts
+	RuleCost         = 8192 // tokens and pattern bytes in all of one table's rules
 )

@@ -51,7 +51,7 @@ func (c *compiler) renameTable(t *Table) {
 		t.Name = t.catalog.takeName(name.text, t.ID)
 		t.catalog.tableNames[fold(t.Name)] = t
 	})
-	c.bindForeignKeys()
+	c.bindForeignKeys(t)
 }
 
 // declaredColumn reads the name of one of the table's own columns.

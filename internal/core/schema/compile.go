@@ -93,7 +93,7 @@ func (c *compiler) flush() {
 	forEach(s.checks, c.check)
 	forEach(s.foreignKeys, c.foreignKey)
 	forEach(s.indexes, c.index)
-	c.bindForeignKeys()
+	c.bindForeignKeys(nil)
 	forEach(s.fullTexts, c.fullText)
 	forEach(s.views, c.view)
 	forEach(s.triggers, c.trigger)

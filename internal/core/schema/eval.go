@@ -64,6 +64,8 @@ type evaluator struct {
 	unknown bool
 	// failed says that SQLite would have stopped with an error. The rule is then not met.
 	failed bool
+	// inGenerated is set while a generated column is computed, whose functions fail wherever it would read NULL.
+	inGenerated bool
 }
 
 var null op.Value
@@ -104,6 +106,8 @@ func (e *evaluator) eval(n *node) op.Value {
 		return e.between(n)
 	case opIn:
 		return e.in(n)
+	case opGenerated:
+		return e.generated(n)
 	}
 	x := e.eval(n.args[0])
 	if len(n.args) > 1 {
@@ -116,12 +120,18 @@ func (e *evaluator) eval(n *node) op.Value {
 		return x
 	case n.op == opCast:
 		return n.affinity.cast(x)
-	case n.op == opGenerated:
-		return n.affinity.store(x)
 	case n.op == opIsAuthor:
 		return boolean(x.Type() == op.TypeText && spells(x.Text(), &e.author))
 	}
 	return boolean(!isTrue(x))
+}
+
+func (e *evaluator) generated(n *node) op.Value {
+	outer := e.inGenerated
+	e.inGenerated = true
+	v := e.eval(n.args[0])
+	e.inGenerated = outer
+	return n.affinity.store(v)
 }
 
 func (e *evaluator) column(p place) op.Value {
@@ -195,7 +205,7 @@ func (e *evaluator) call(n *node) op.Value {
 		return null
 	}
 	v, ok := n.function.compute(args)
-	e.failed = e.failed || !ok
+	e.failed = e.failed || !ok || e.inGenerated && isBeyondTotal(n, args, v)
 	return v
 }
 

@@ -133,6 +133,22 @@ func (c *compiler) foreignKey(d foreignKeyDecl) {
 			t.pending = append(t.pending, fk)
 		}
 	})
+	requireNullable(t, &fk.ForeignKey, at)
+	for _, ix := range t.Indexes {
+		if ix.unique && fk.Nulls() {
+			requireSoundUnique(t, &ix, cmp.Or(c.made[ix.ID], at))
+		}
+	}
+}
+
+// declaredKeys lists the table's foreign keys with those that are pending. Whatever must hold between a
+// key and the rest of its table must hold for those too, since a concurrent version may bind them.
+func (t *Table) declaredKeys() []ForeignKey {
+	keys := slices.Clone(t.ForeignKeys)
+	for _, fk := range t.pending {
+		keys = append(keys, fk.ForeignKey)
+	}
+	return keys
 }
 
 // requireUnset makes sure that a new foreign key of an old table points at nothing in
@@ -153,17 +169,28 @@ func (c *compiler) requireUnset(t *Table, columns []int, at int) {
 	}
 }
 
-// bindForeignKeys completes the pending foreign keys whose parents now exist.
-func (c *compiler) bindForeignKeys() {
+// bindForeignKeys completes the pending foreign keys whose parents now exist. Renamed is the table that has just got its name, or nil.
+//
+// Concurrent versions can make a key, and a parent that does not fit it. Such a key stays pending,
+// or no later text could be valid, not even one that drops either table.
+func (c *compiler) bindForeignKeys(renamed *Table) {
 	for _, t := range c.catalog.Tables {
 		for _, fk := range slices.Clone(t.pending) {
-			if parent := c.catalog.Table(fk.parent.text); parent != nil {
+			switch parent := c.catalog.Table(fk.parent.text); {
+			case parent == nil:
+			case c.isNew(fk.ID) || c.isNew(parent.ID) || parent == renamed:
 				c.bindForeignKey(t, parent, fk)
+			default:
+				succeeds(func() bool {
+					c.bindForeignKey(t, parent, fk)
+					return true
+				})
 			}
 		}
 	}
 }
 
+// bindForeignKey changes nothing if it refuses.
 func (c *compiler) bindForeignKey(t, parent *Table, pending pendingKey) {
 	if !c.isNew(pending.ID) { // its offsets are in another text
 		pending = pending.at(c.made[parent.ID])
@@ -187,12 +214,6 @@ func (c *compiler) bindForeignKey(t, parent *Table, pending pendingKey) {
 			t.ForeignKeys = append(t.ForeignKeys, bound)
 		}
 	})
-	requireNullable(t, &fk, at)
-	for _, ix := range t.Indexes {
-		if ix.unique && fk.Nulls() {
-			requireSoundUnique(t, &ix, cmp.Or(c.made[ix.ID], at))
-		}
-	}
 }
 
 // at gives the key with every offset at one place.
@@ -240,12 +261,12 @@ func (c *compiler) requireParents() {
 // requireNullable refuses ON DELETE SET NULL on a column that something else
 // constrains. Every replica must be able to show NULL there without judging the row again.
 func requireNullable(t *Table, added *ForeignKey, at int) {
-	for _, fk := range t.ForeignKeys {
+	for _, fk := range t.declaredKeys() {
 		isConcerned := slices.ContainsFunc(fk.ids, func(id ColumnID) bool { return slices.Contains(added.ids, id) })
 		if !fk.Nulls() || !isConcerned {
 			continue
 		}
-		for _, number := range fk.Columns {
+		for _, number := range t.numbers(fk.ids) {
 			if obstacle := t.constraintOn(number, fk.ID); obstacle != "" {
 				refuse(at, "use ON DELETE CASCADE, or leave the action out",
 					"ON DELETE SET NULL cannot clear %s, which is %s", t.Columns[number].Name, obstacle)
@@ -256,14 +277,14 @@ func requireNullable(t *Table, added *ForeignKey, at int) {
 
 // constraintOn describes what constrains a column, other than one foreign key, or returns "".
 func (t *Table) constraintOn(column int, except [16]byte) string {
-	inOtherKey := func(fk ForeignKey) bool { return fk.ID != except && slices.Contains(fk.Columns, column) }
+	inOtherKey := func(fk ForeignKey) bool { return fk.ID != except && slices.Contains(fk.ids, t.Columns[column].ID) }
 	inCheck := func(each check) bool { return slices.Contains(each.columns, t.Columns[column].ID) }
 	switch {
 	case t.inKey(column):
 		return "in the primary key"
 	case t.Columns[column].NotNull:
 		return "NOT NULL"
-	case slices.ContainsFunc(t.ForeignKeys, inOtherKey):
+	case slices.ContainsFunc(t.declaredKeys(), inOtherKey):
 		return "in another foreign key"
 	case slices.ContainsFunc(t.checks, inCheck):
 		return "in a CHECK, or in a generated column that is NOT NULL"

@@ -298,7 +298,7 @@ func (t *Table) contradicts(ix *Index) bool {
 // requireSoundUnique refuses a UNIQUE that would not hold with its table's other rules.
 func requireSoundUnique(t *Table, ix *Index, at int) {
 	nulling := 0
-	for _, fk := range t.ForeignKeys {
+	for _, fk := range t.declaredKeys() {
 		isRead := func(id ColumnID) bool { return slices.Contains(ix.mentioned(), id) }
 		if !fk.Nulls() || !slices.ContainsFunc(fk.ids, isRead) {
 			continue

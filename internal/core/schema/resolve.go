@@ -387,6 +387,9 @@ func (r *resolver) callFunction(n *node, f *function) sort {
 			r.expr.cost += len(arg.value.Text())
 		}
 	}
+	if f.hazard == parsesJSON && len(args) == 2 {
+		requireShortPath(args[1])
+	}
 	if isHazardous(f, args) {
 		r.expr.hazards = append(r.expr.hazards, n)
 	}
@@ -400,6 +403,13 @@ var exactFunctions = strings.Fields("lower upper trim ltrim rtrim replace substr
 func requireLiteral(arg *node, allowed *regexp.Regexp, f *function, call *node) {
 	if !allowed.MatchString(literalText(arg, "this argument")) {
 		refuse(arg.at, "write "+call.name+f.usage+"; docs/schema.md lists the forms", "%s() cannot take this argument in a schema", call.name)
+	}
+}
+
+// requireShortPath refuses a path on which SQLite, which recurses for each step, would run out of stack.
+func requireShortPath(path *node) {
+	if len(jsonStep.FindAllStringIndex(path.value.Text(), -1)) > limit.JSONPathSteps {
+		refuse(path.at, "shorten it", "a JSON path may have %d steps", limit.JSONPathSteps)
 	}
 }
 

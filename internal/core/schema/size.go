@@ -48,16 +48,41 @@ func (t *Table) indexWeight(ix *Index) (weight int64) {
 	return weight
 }
 
-// boundGenerated gives the generated columns equal shares of their budget, and bounds the inputs of those that need more.
+// boundGenerated shares out the budget of the generated columns. Those that a CHECK rests on come
+// first, since the CHECK might not hold of a NULL.
 func (t *Table) boundGenerated() {
-	columns := slices.DeleteFunc(slices.Clone(t.all), func(c *Column) bool { return c.generated == nil })
+	checked := t.checkedColumns()
+	others := slices.DeleteFunc(slices.Clone(t.all), func(c *Column) bool { return c.generated == nil || slices.Contains(checked, c) })
+	left := t.shareOut(checked, limit.GeneratedRowBytes)
+	t.shareOut(others, left)
+}
+
+// checkedColumns lists the generated columns that a CHECK or a NOT NULL reads, directly or through others.
+func (t *Table) checkedColumns() (columns []*Column) {
+	var add func(*expr)
+	add = func(e *expr) {
+		for _, id := range e.named() {
+			if c := t.anyColumnByID(id); c != nil && c.generated != nil && !slices.Contains(columns, c) {
+				columns = append(columns, c)
+				add(c.generated.expr)
+			}
+		}
+	}
+	for _, each := range t.checks {
+		add(each.latest().expr)
+	}
+	return columns
+}
+
+// shareOut gives generated columns equal shares of a budget, and bounds the inputs of those that need more.
+func (t *Table) shareOut(columns []*Column, budget int64) (left int64) {
 	weightOf := func(c *Column, input int) int64 { return t.weight(c.generated.expr, input, c.generated.stored) }
 	weights := make([]int64, len(columns))
 	for i, c := range columns {
 		weights[i] = weightOf(c, limit.ValueBytes)
 	}
 	share := int64(limit.ComputedBytes)
-	for sumUpTo(weights, share) > limit.GeneratedRowBytes {
+	for sumUpTo(weights, share) > budget {
 		share /= 2
 	}
 	for i, c := range columns {
@@ -73,6 +98,7 @@ func (t *Table) boundGenerated() {
 			c.inputBytes = noInput
 		}
 	}
+	return budget - sumUpTo(weights, share)
 }
 
 // sumUpTo adds up numbers, counting none for more than most.
@@ -83,10 +109,15 @@ func sumUpTo(numbers []int64, most int64) (sum int64) {
 	return sum
 }
 
-// Oversized names a generated column or an index of the table that a replica has to do without, or returns "".
+// Oversized names a generated column or an index of the table that a replica cannot compute for every row though it should, or returns "".
 func (t *Table) Oversized() string {
 	if c := t.findColumn(func(c *Column) bool { return c.inputBytes == noInput }); c != nil {
 		return "the generated column " + c.Name
+	}
+	for _, c := range t.checkedColumns() {
+		if c.inputBytes != 0 {
+			return "the generated column " + c.Name + ", which is NOT NULL or in a CHECK,"
+		}
 	}
 	for _, ix := range t.Indexes {
 		if ix.oversized {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -18,6 +19,34 @@ func (c *Catalog) SQLite() (tables, rest []Definition) {
 // row runs. Such a generated column becomes an ordinary one, and such an index is left out.
 func (c *Catalog) Export(failing [][16]byte) (tables, rest []Definition) {
 	return speller{catalog: c, dialect: exportDialect, failing: failing}.definitions()
+}
+
+// An Omission is a part of the schema that an exported database has to do without.
+type Omission struct {
+	Definition
+	Reason string
+}
+
+// Omissions lists what Export leaves out.
+func (c *Catalog) Omissions(failing [][16]byte) (omissions []Omission) {
+	for _, t := range c.Tables {
+		s := speller{catalog: c, table: t, dialect: plainDialect}
+		for _, col := range t.all {
+			if slices.Contains(failing, [16]byte(col.ID)) {
+				d := Definition{t.Name + "." + col.Name, s.column(col)}
+				omissions = append(omissions, Omission{d, "it is an ordinary column, since its expression fails on some row"})
+			}
+		}
+		for _, ix := range t.Indexes {
+			switch d := (Definition{cmp.Or(ix.Name, t.Name), s.index(ix)}); {
+			case ix.oversized:
+				omissions = append(omissions, Omission{d, "the index is left out, since it could need too much memory"})
+			case slices.Contains(failing, [16]byte(ix.ID)):
+				omissions = append(omissions, Omission{d, "the index is left out, since its expression fails on some row"})
+			}
+		}
+	}
+	return omissions
 }
 
 // ExportedColumns names the columns to which Export's table must be given values.

@@ -254,9 +254,9 @@ func (c *compiler) check(d checkDecl) {
 			t.checks = append(t.checks, added)
 		}
 	})
-	for i := range t.ForeignKeys { // They may be from an earlier run of this text.
-		if fk := &t.ForeignKeys[i]; c.isNew(fk.ID) {
-			requireNullable(t, fk, at)
+	for _, fk := range t.declaredKeys() { // They may be from an earlier run of this text.
+		if c.isNew(fk.ID) {
+			requireNullable(t, &fk, at)
 		}
 	}
 	checkCost(at, t.cost())

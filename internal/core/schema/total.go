@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A replica computes generated columns and indexes for every row that it shows, whoever wrote it.
@@ -26,6 +30,21 @@ func isHazardous(f *function, args []*node) bool {
 	}
 	isShort := func(n *node) bool { return n.op == opLiteral && len(n.value.Text()) <= shortLiteral }
 	return len(args) == 2 && !slices.ContainsFunc(args, isShort)
+}
+
+// isBeyondTotal reports whether package total gives up on a call for which SQLite's own function has that result.
+func isBeyondTotal(call *node, args arguments, result op.Value) bool {
+	if !isHazardous(call.function, call.args) {
+		return false
+	}
+	if len(result.Text()) > limit.ValueBytes {
+		return true
+	}
+	x, y := args[0], args[1]
+	areLong := min(len(x.Text()), len(y.Text())) > limit.ShortSearchBytes
+	comparesBytes := call.name == "instr" && x.Type() == op.TypeBlob && y.Type() == op.TypeBlob
+	isText := func(v op.Value) bool { return utf8.ValidString(v.Text()) && !strings.Contains(v.Text(), "\x00") }
+	return call.function.hazard == searches && areLong && !comparesBytes && !(isText(x) && isText(y))
 }
 
 // hazardsOf leaves out those that the table's CHECKs rule out, so that queries can use an index that has them.

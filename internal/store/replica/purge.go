@@ -49,48 +49,91 @@ func (r *Replica) purgeEdits(t *schema.Table, dropped [][16]byte) (byPartition m
 	}
 	defer state.Release()
 	byPartition = map[string][]merge.Edit{}
-	isDropped := func(id [16]byte) bool { return slices.Contains(dropped, id) }
 	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), t.ID, func(c merge.Conflict) bool {
-		// Without the foreign key through which it reads NULL, a row that has lost a value would be hidden.
-		wouldHide := !c.Hidden && slices.ContainsFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
-			return isDropped(fk.ID) && readsNull(t, &fk, c)
-		})
-		if !wouldHide && !slices.ContainsFunc(slices.Concat(c.Broken, c.Lost), isDropped) {
-			return true
+		if change, needed := (conflict{c, t, dropped}).purge(); needed {
+			partition, _ := t.PartitionOf(c.Key)
+			byPartition[partition] = append(byPartition[partition], merge.Edit{Change: change})
 		}
-		change := op.Change{Table: t.Number, Verb: op.Delete, Key: c.Key}
-		if !c.Hidden {
-			change.Verb, change.Sets = op.Update, nulledCells(t, c)
-		}
-		partition, _ := t.PartitionOf(c.Key)
-		byPartition[partition] = append(byPartition[partition], merge.Edit{Change: change})
 		return true
 	})
 	return byPartition, err
 }
 
-// readsNull reports whether a foreign key gives way in a row, as its parent has gone or it has lost a UNIQUE value.
-func readsNull(t *schema.Table, fk *schema.ForeignKey, c merge.Conflict) bool {
-	isInLost := func(u schema.Unique) bool {
-		return slices.Contains(c.Lost, u.ID) && slices.ContainsFunc(fk.Columns, func(n int) bool { return slices.Contains(u.Columns, n) })
-	}
-	return fk.Nulls() && (slices.Contains(c.Broken, fk.ID) || slices.ContainsFunc(t.Uniques, isInLost))
+// A conflict is a row that some constraints hide or clear, in a table that is about to lose some.
+type conflict struct {
+	merge.Conflict
+	table   *schema.Table
+	dropped [][16]byte
 }
 
-// nulledCells sets the cells in which a row that shows reads NULL, to what it shows.
-func nulledCells(t *schema.Table, c merge.Conflict) (sets []op.Set) {
-	var nulled, cells []int
-	for _, fk := range t.ForeignKeys {
-		if readsNull(t, &fk, c) {
-			nulled, cells = append(nulled, fk.Columns...), append(cells, t.Columns[fk.Columns[0]].Cell)
+// purge gives the change that does for good what the dropped constraints do to the row. What the
+// others do is left to them, since a revocation may yet undo it.
+func (c conflict) purge() (_ op.Change, needed bool) {
+	change := op.Change{Table: c.table.Number, Verb: op.Delete, Key: c.Key}
+	var hiddenCells, clearedCells, cleared []int
+	for _, e := range c.effects() {
+		switch {
+		case e.hides && e.ends:
+			return change, true
+		case e.hides:
+			hiddenCells = append(hiddenCells, c.cellOf(e.columns))
+		case e.ends:
+			clearedCells = append(clearedCells, c.cellOf(e.columns))
+			cleared = append(cleared, e.columns...)
+		default:
+			cleared = append(cleared, e.columns...)
 		}
 	}
-	for n, column := range t.Columns {
-		if slices.Contains(nulled, n) {
-			sets = append(sets, op.Set{Column: n})
-		} else if slices.Contains(cells, column.Cell) {
-			sets = append(sets, op.Set{Column: n, Value: c.Values[n]})
+	change.Verb = op.Update
+	for n, column := range c.table.Columns {
+		// To write a cell that hides the row would take its value back, or point it at a new parent.
+		if !slices.Contains(clearedCells, column.Cell) || slices.Contains(hiddenCells, column.Cell) {
+			continue
+		}
+		set := op.Set{Column: n}
+		if !slices.Contains(cleared, n) {
+			set.Value = c.Values[n]
+		}
+		change.Sets = append(change.Sets, set)
+	}
+	return change, len(change.Sets) > 0
+}
+
+// An effect is what one constraint does to a row that breaks it.
+type effect struct {
+	hides   bool  // Otherwise the columns read NULL.
+	columns []int // They are the constraint's, or those of the foreign key that gives way for it.
+	ends    bool  // The schema change would end it, or turn the NULLs into a hidden row.
+}
+
+func (c conflict) effects() (effects []effect) {
+	isDropped := func(id [16]byte) bool { return slices.Contains(c.dropped, id) }
+	for _, fk := range c.table.ForeignKeys {
+		if slices.Contains(c.Broken, fk.ID) {
+			effects = append(effects, effect{hides: !fk.Nulls(), columns: fk.Columns, ends: isDropped(fk.ID)})
 		}
 	}
-	return sets
+	for _, u := range c.table.Uniques {
+		if !slices.Contains(c.Lost, u.ID) {
+			continue
+		}
+		e := effect{hides: true, columns: u.Columns, ends: isDropped(u.ID)}
+		for _, fk := range c.table.ForeignKeys {
+			if fk.Nulls() && slices.ContainsFunc(fk.Columns, func(n int) bool { return slices.Contains(u.Columns, n) }) {
+				e = effect{columns: fk.Columns, ends: e.ends || isDropped(fk.ID)}
+				break
+			}
+		}
+		effects = append(effects, e)
+	}
+	return effects
+}
+
+// cellOf is the cell of a constraint's columns, or -1 if they are all in the key.
+func (c conflict) cellOf(columns []int) int {
+	cell := -1
+	for _, n := range columns {
+		cell = max(cell, c.table.Columns[n].Cell)
+	}
+	return cell
 }

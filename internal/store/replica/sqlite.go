@@ -31,7 +31,8 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 	}
 	tables, rest := catalog.Export(failing)
 	// The rows have passed their constraints, and a child may come before its parent.
-	script := []string{"PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA foreign_keys=OFF; PRAGMA ignore_check_constraints=ON; BEGIN"}
+	// The journal lets a statement that fails be taken back, and holds no new page.
+	script := []string{"PRAGMA journal_mode=MEMORY; PRAGMA synchronous=OFF; PRAGMA foreign_keys=OFF; PRAGMA ignore_check_constraints=ON; BEGIN"}
 	for _, table := range tables {
 		script = append(script, table.SQL)
 	}
@@ -43,14 +44,45 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, path string) (err error) {
 			return fmt.Errorf("copying %s: %w", table.Name, err)
 		}
 	}
-	script = nil // triggers come after the rows, which must not set them off
-	for _, definition := range rest {
-		script = append(script, definition.SQL)
+	omissions := catalog.Omissions(failing)
+	for _, d := range rest { // Triggers come after the rows, which must not set them off.
+		err := db.Exec(d.SQL)
+		if errors.Is(err, sqlite3.ERROR) || errors.Is(err, sqlite3.CONSTRAINT) {
+			omissions = append(omissions, schema.Omission{Definition: d, Reason: "it is left out, since SQLite refuses it: " + err.Error()})
+			continue
+		}
+		if err == nil && catalog.FullText(d.Name) != nil && strings.HasPrefix(d.SQL, "CREATE VIRTUAL") {
+			err = db.Exec(fmt.Sprintf("INSERT INTO %[1]s (%[1]s) VALUES ('rebuild')", sandbox.Quote(d.Name)))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	for _, index := range catalog.FullTexts {
-		script = append(script, fmt.Sprintf("INSERT INTO %[1]s (%[1]s) VALUES ('rebuild')", sandbox.Quote(index.Name)))
+	if err := writeOmissions(db, omissions); err != nil {
+		return err
 	}
-	return db.Exec(strings.Join(append(script, "COMMIT"), ";\n"))
+	return db.Exec("COMMIT")
+}
+
+// writeOmissions lists in the file what it lacks, if it lacks anything.
+func writeOmissions(db *sqlite3.Conn, omissions []schema.Omission) error {
+	if len(omissions) == 0 {
+		return nil
+	}
+	if err := db.Exec("CREATE TABLE tidewatch_omitted (name TEXT, reason TEXT, sql TEXT)"); err != nil {
+		return err
+	}
+	insert, _, err := db.Prepare("INSERT INTO tidewatch_omitted VALUES (?, ?, ?)")
+	if err != nil {
+		return err
+	}
+	defer insert.Close()
+	for _, o := range omissions {
+		if err := cmp.Or(insert.BindText(1, o.Name), insert.BindText(2, o.Reason), insert.BindText(3, o.SQL), insert.Exec()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // failingRisks finds the generated columns and the indexes that give NULL for some row, where a plain SQLite would fail.

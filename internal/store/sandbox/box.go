@@ -129,7 +129,7 @@ func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads
 	case <-ctx.Done():
 		return Result{}, Reads{}, fmt.Errorf("waiting for other queries: %w", ctx.Err())
 	}
-	if asksForOutline(st.SQL) {
+	if asksForOutline(v.Catalog, st.SQL) {
 		var result Result
 		err := b.describeSchema(ctx, v, st, &result)
 		return result, Reads{catalog: v.Catalog.Hash(), isOutline: true}, err

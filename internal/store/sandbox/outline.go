@@ -91,7 +91,8 @@ var (
 )
 
 // asksForOutline reports whether a statement is a pragma, or names one or sqlite_master as a table.
-func asksForOutline(sql string) bool {
+// As in SQLite, a table or a view of the app's hides the pragma that has its name.
+func asksForOutline(c *schema.Catalog, sql string) bool {
 	if !containsFold(sql, "pragma") && !containsFold(sql, "sqlite_") {
 		return false
 	}
@@ -99,6 +100,7 @@ func asksForOutline(sql string) bool {
 		name := strings.ToLower(t.name())
 		pragma, isPragma := strings.CutPrefix(name, "pragma_")
 		isPragma = isPragma && (slices.Contains(describingPragmas, pragma) || slices.Contains(fixedPragmas, pragma))
+		isPragma = isPragma && c.Table(name) == nil && c.View(name) == nil && c.FullText(name) == nil
 		if t.isName() && (isPragma || name == "sqlite_master" || name == "sqlite_schema") {
 			return true
 		}

@@ -185,7 +185,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 		return s.define(ctx, st)
 	case kind == Pragma && parsePragma(st.SQL).name == "defer_foreign_keys":
 		return s.deferForeignKeys(ctx, st, result)
-	case asksForOutline(st.SQL):
+	case asksForOutline(s.catalog, st.SQL):
 		return s.box.describeSchema(ctx, Version{s.version.Pages, s.catalog, s.version.Device}, st, result)
 	}
 	if s.shaped != s.catalog {
@@ -277,7 +277,7 @@ type Description struct {
 // Describe compiles a statement without running it.
 func (s *Scratch) Describe(ctx context.Context, sql string) (Description, error) {
 	d := Description{ReadOnly: !IsWrite(sql), Explain: firstToken(sql).is("EXPLAIN")}
-	if kind := KindOf(sql); kind != Read && kind != Write || asksForOutline(sql) {
+	if kind := KindOf(sql); kind != Read && kind != Write || asksForOutline(s.catalog, sql) {
 		return d, nil
 	}
 	if err := s.usable(); err != nil {

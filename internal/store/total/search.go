@@ -5,14 +5,12 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // SQLite's instr and trims take the product of their arguments' lengths. Where both
 // are long, they are computed here.
-
-// shortText is the length up to which an argument makes that product small.
-const shortText = 16
 
 // A search is one of those functions, for two texts that are UTF-8 without NUL.
 type search func(text, other string) op.Value
@@ -25,7 +23,7 @@ var searches = map[string]search{
 }
 
 func areLong(args []op.Value) bool {
-	return len(args) == 2 && len(args[0].Text()) > shortText && len(args[1].Text()) > shortText
+	return len(args) == 2 && min(len(args[0].Text()), len(args[1].Text())) > limit.ShortSearchBytes
 }
 
 func searchInLinearTime(name string, s search, x, y op.Value) (op.Value, error) {
