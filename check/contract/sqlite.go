@@ -133,6 +133,10 @@ func (m mirror) through(execute func(*device, []string) error) func(*fixture) er
 	return func(f *fixture) error { return f.compareWithSQLite(m, execute) }
 }
 
+// forSQLite spells a mirror's schema for SQLite. On a replica, a table with a key of two columns has no rowid. With one, SQLite would
+// update its rows in the order of their insertion, and so let another row win under OR IGNORE.
+var forSQLite = strings.NewReplacer("COUNTER", "INTEGER NOT NULL DEFAULT 0", "(person, day)) STRICT", "(person, day)) STRICT, WITHOUT ROWID")
+
 // killGap is the number of transactions after which a comparison kills its replica.
 const killGap = 97
 
@@ -148,7 +152,7 @@ func (f *fixture) compareWithSQLite(m mirror, execute func(*device, []string) er
 		return err
 	}
 	defer oracle.Close()
-	if err := oracle.Exec("PRAGMA foreign_keys = ON;" + strings.ReplaceAll(m.schema, "COUNTER", "INTEGER NOT NULL DEFAULT 0")); err != nil {
+	if err := oracle.Exec("PRAGMA foreign_keys = ON;" + forSQLite.Replace(m.schema)); err != nil {
 		return err
 	}
 	var accepted, position int
