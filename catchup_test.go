@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,4 +167,28 @@ func TestATicketIsNotHonouredUntilItsGroupHasBeenSynced(t *testing.T) {
 	if err := join(); !errors.Is(err, tidewatch.ErrTicketUsed) {
 		t.Errorf("once it is synced, a second device was told: %v", err)
 	}
+}
+
+// A lead follows every group. Its laptop is known to be a copy, and reaches only a volunteer of another group than it wrote in.
+func TestACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne(t *testing.T) {
+	c := newCounty(t)
+	outsider, _ := c.enrol("volunteer", "south")
+	laptop, dir := c.enrol("lead", "*")
+	must(0, laptop.Close())
+	backup, hub := backUp(t, dir), must(c.hub.Status()).Addrs
+	laptop = c.open(dir, tidewatch.Options{Peers: hub})
+	must(0, laptop.Ready(t.Context()))
+	await(t, c.hub, must(addTask(t, laptop, "north", "own")))
+	must(0, errors.Join(laptop.Close(), c.hub.Pause()))
+
+	laptop = c.open(backup, tidewatch.Options{Copied: true, Peers: slices.Concat(hub, must(outsider.Status()).Addrs)})
+	brief, cancel := context.WithTimeout(t.Context(), 2*limit.CatchUpPatience)
+	defer cancel()
+	if laptop.Ready(brief) == nil || !errors.Is(second(addTask(t, laptop, "north", "fork")), tidewatch.ErrCatchingUp) {
+		t.Fatal("the copy answers, though nobody has vouched for the north")
+	}
+	must(0, c.hub.Resume())
+	must(0, laptop.AddPeer(hub[0]))
+	must(0, laptop.Ready(t.Context()))
+	wantRows(t, `[["north" 2] ["south" 1]]`, tasksOf(t, laptop))
 }

@@ -60,12 +60,16 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	if h.window.rolledBack || h.Full() {
 		return 0, ErrLater
 	}
+	straySponsor, err := h.awaitVoucher(now, o, how)
+	if err != nil {
+		return 0, err
+	}
 	turn := h.turnOf(now, o, how)
 	if err := h.awaitTurn(o, parents, turn, how); err != nil {
 		return 0, err
 	}
 	w := &waiting{op: v, index: h.Len() + 1}
-	err := ledger.ErrNeedsLog
+	err = ledger.ErrNeedsLog
 	if h.mayWait(o, end) {
 		err = h.checkAhead(w, parents, end.tip)
 	}
@@ -104,6 +108,7 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 		h.recent.add(author, o.Seq, w.index)
 	}
 	h.shares.take(now, turn, visits)
+	h.strays.take(now, straySponsor)
 	if how.Paced {
 		how.Lag = 0 // Its list is stuck by this replica's choice, which does not make the replica behind.
 	}
@@ -117,12 +122,8 @@ func (h *History) Admit(now time.Time, v op.Verified, parents []Index, how Arriv
 	return w.index, nil
 }
 
-// awaitTurn returns an error if an operation must wait for a costly one, for its sponsor's share,
-// or for a peer that knows its group.
+// awaitTurn returns an error if an operation must wait for a costly one, or for its sponsor's share.
 func (h *History) awaitTurn(o *op.Op, parents []Index, t turn, how Arrival) error {
-	if h.ledger.IsStrayProof(o) && !h.isListedByFollower(how, o.Partition) {
-		return ErrPaced
-	}
 	if c := h.costlyBefore(o, parents); c != nil {
 		if !h.isVouchedFor(how, c.sponsor) {
 			return ErrPaced
@@ -134,14 +135,6 @@ func (h *History) awaitTurn(o *op.Op, parents []Index, t turn, how Arrival) erro
 		return ErrPaced
 	}
 	return nil
-}
-
-// isListedByFollower reports whether a member who may follow a group has listed an operation.
-func (h *History) isListedByFollower(how Arrival, group string) bool {
-	return how.Listers == nil || how.Listers.Any(func(k op.Key) bool {
-		access := h.ledger.Access(k)
-		return access.All || slices.Contains(access.Groups, group)
-	})
 }
 
 // findOnChain is Find for an operation whose author is known. It seldom has to search by id.

@@ -46,6 +46,7 @@ type History struct {
 	lag     lagMeter
 	timing  timing
 	shares  shares
+	strays  strays
 
 	mostHeads int // limit.ShownHeads, except in tests
 

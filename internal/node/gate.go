@@ -29,10 +29,11 @@ type gate struct {
 	rounds   int                  // how far it is from having caught up, as of the last review
 
 	// isOld is set while the disk is known to be a copy, or to have lost operations. The gate then
-	// stays shut until a member has vouched for the root, and for each group unless followsAll is set.
+	// stays shut until a member has vouched for the root and for each group. Some groups may have
+	// nobody in them, so if followsAll is set it is enough to have reached every peer that it knows of.
 	isOld, followsAll bool
 
-	// vouchedAt is when it was first synced. A member who delivers can hold
+	// vouchedAt is when it was first synced, or vouched for if its disk is old. A member who delivers can hold
 	// the gate for only so long after that. While one still does, the replica is lagging: it
 	// answers, and does not call itself synced.
 	vouchedAt time.Time
@@ -80,6 +81,8 @@ type peerWait struct {
 	vouched bool // it had itself caught up when it was done
 	refused bool
 	lists   wire.Scope
+	// expected is set if it was a peer in an earlier run.
+	expected bool
 	// provedOwn is set if it has proved that it holds an operation of this device that the replica lacks.
 	provedOwn bool
 	// rounds is its own, if the replica has all that it had and needs it to finish catching up. Otherwise it is zero.
@@ -135,21 +138,34 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 	g.held = held
 
 	unfed := g.unfed(peers)
-	if g.synced && g.vouchedAt.IsZero() {
+	isFetching := !again.IsZero() || held.ops == 0
+	missesPeer := unreached > 0 || len(g.expected) > 0 || g.hasLostExpected(peers)
+	isVouchedFor := g.synced && (len(unfed) == 0 || g.followsAll && !missesPeer)
+	mustWait := g.isOld && !isVouchedFor
+	if g.synced && !mustWait && g.vouchedAt.IsZero() {
 		g.vouchedAt = now
 	}
-	isFetching := !again.IsZero() || held.ops == 0
-	wait(g.awaitVouchers(now, peers, unfed))
-	if isFetching || g.isOld && !g.synced && (unreached > 0 || len(g.expected) > 0) {
+	wait(g.awaitVouchers(now, peers, unfed, mustWait))
+	if isFetching || mustWait && missesPeer {
 		g.rounds = wire.MaxRounds
 	}
 	g.lagsUntil = time.Time{}
-	if isVouchedFor := g.synced && (g.followsAll || len(unfed) == 0); g.isOld && !isVouchedFor {
+	if mustWait {
 		wait(now.Add(g.patience))
 	} else if g.isOverdue(now, unfed) {
 		g.lagsUntil, again = again, time.Time{}
 	}
 	return again
+}
+
+// hasLostExpected reports whether a peer of an earlier run has come, and gone again before it was caught up with.
+func (g *gate) hasLostExpected(peers []engine.PeerStatus) bool {
+	for k, w := range g.waits {
+		if w.expected && !w.done && !w.refused && !slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == k }) {
+			return true
+		}
+	}
+	return false
 }
 
 // unfed is the followed groups for which no member has vouched.
@@ -161,7 +177,7 @@ func (g *gate) unfed(peers []engine.PeerStatus) []string {
 
 // awaitVouchers works out the rounds, as they are if the replica is fetching nothing. It returns
 // until when to wait for the members that are catching up, or zero.
-func (g *gate) awaitVouchers(now time.Time, peers []engine.PeerStatus, unfed []string) (until time.Time) {
+func (g *gate) awaitVouchers(now time.Time, peers []engine.PeerStatus, unfed []string, mustWait bool) (until time.Time) {
 	least := wire.MaxRounds + 1
 	for _, p := range peers {
 		w := g.waits[p.Key]
@@ -186,11 +202,25 @@ func (g *gate) awaitVouchers(now time.Time, peers []engine.PeerStatus, unfed []s
 			greatest, until = max(greatest, w.rounds), earlier(until, due)
 		}
 	}
-	if greatest == 0 && g.isOld && !g.synced {
+	if greatest == 0 && mustWait {
 		greatest = least // It cannot give up, so it goes by whoever is nearest to finishing.
 	}
 	g.rounds = max(greatest-1, 0)
 	return until
+}
+
+// roundsOnceOpen is what a replica that answers states, and until when at most, if that is not zero. One that has
+// given up on its peers counts as offline, and vouches for what it has. But it does not while a member brings its backlog after all.
+func (g *gate) roundsOnceOpen(now time.Time) (rounds int, until time.Time) {
+	if !g.lagsUntil.IsZero() {
+		return g.rounds, g.lagsUntil
+	}
+	for _, w := range g.waits {
+		if !g.synced && w.member && !w.done && w.until.After(now) {
+			rounds, until = wire.MaxRounds, earlier(until, w.until)
+		}
+	}
+	return rounds, until
 }
 
 // isOverdue reports whether the peers that are still delivering have had their time. One that
@@ -263,9 +293,9 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 	w := g.waits[p.Key]
 	if w == nil {
 		// A latecomer gets no time until it delivers, or strangers could keep the
-		// gate shut by taking turns.
+		// gate shut by taking turns. But an old disk has been waiting for just such a member.
 		w = &peerWait{held: held}
-		if now.Before(g.reachBy) {
+		if now.Before(g.reachBy) || g.isOld && p.Member {
 			w.until = now.Add(g.patience)
 		}
 		if g.makeRoom(p) {
@@ -276,7 +306,7 @@ func (g *gate) track(now time.Time, p engine.PeerStatus, held holding) *peerWait
 		w.started, w.startedReady = true, p.Rounds == 0
 	}
 	_, isExpected := g.expected[p.Key]
-	w.known = w.known || p.Member || isExpected
+	w.known, w.expected = w.known || p.Member || isExpected, w.expected || isExpected
 	w.member, w.provedOwn, w.lists = p.Member, p.ProvedOwn, p.Lists
 	// Until the genesis comes there is nothing to serve, so no time is running.
 	if g.held.ops == 0 || g.progressed(w, p, held) && (p.ProvedOwn || !g.outwaited(now)) {

@@ -361,3 +361,39 @@ func TestStrangersCannotEndTheWaitForAPeerThatDelivers(t *testing.T) {
 		})
 	}
 }
+
+// A copy in the north has the root from a member of the south, and cannot reach its hub. Another copy in the north must not take its word.
+func TestACopyVouchesForNothingWhileOneOfItsGroupsIsInDoubt(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+	g.isOld, g.unsynced = true, []string{"north"}
+	north := wire.Scope{Groups: g.unsynced}
+	peers := []engine.PeerStatus{
+		{Key: op.Key{1}, Member: true, CaughtUp: true},
+		{Key: op.Key{2}, Member: true, CaughtUp: true, Lists: north, CaughtUpIn: north, Rounds: wire.MaxRounds},
+	}
+	for second := range 100 {
+		if g.review(start.Add(time.Duration(second)*time.Second), peers, 1, holding{ops: 1}).IsZero() || g.rounds == 0 {
+			t.Fatalf("after %d s it answers, or says that it has caught up", second)
+		}
+	}
+}
+
+// A replica has given up on its hub, and answers. The hub comes a minute later, with half a minute's backlog.
+func TestAReplicaThatGaveUpVouchesForNothingWhileItFetchesABacklog(t *testing.T) {
+	const comes, total = 60, 30_000
+	start := time.Unix(1e9, 0)
+	g := newGate(start, 5*time.Second, holding{ops: 1}, nil)
+	for second := 6; second < 100; second++ {
+		got := min(max(second-comes, 0)*1000, total)
+		var peers []engine.PeerStatus
+		if second >= comes {
+			peers = append(peers, engine.PeerStatus{Key: op.Key{1}, Member: true, CaughtUp: got == total, Behind: total - got, Fetched: uint64(got)})
+		}
+		now := start.Add(time.Duration(second) * time.Second)
+		g.review(now, peers, 1-len(peers), holding{1 + got, 100 * got})
+		if rounds, _ := g.roundsOnceOpen(now); (rounds > 0) != (0 < got && got < total) {
+			t.Fatalf("with %d of %d operations it states %d rounds", got, total, rounds)
+		}
+	}
+}

@@ -207,14 +207,11 @@ func (n *Node) reviewGate(now time.Time, peers []engine.PeerStatus, s *readyStat
 	s.ownChain = held.ops > 0 && g.holdsOwnChain(now, peers, unreached)
 
 	rounds := g.rounds
-	if s.waited && !isLagging {
-		rounds = 0
+	if s.waited {
+		rounds, again = g.roundsOnceOpen(now)
 	}
-	switch {
-	case n.engine.SetRounds(rounds):
+	if n.engine.SetRounds(rounds) {
 		return now
-	case s.waited:
-		return g.lagsUntil
 	}
 	return again
 }

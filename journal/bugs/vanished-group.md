@@ -17,6 +17,6 @@ They fail without the fix with "it did not come about within 30s that two linked
 `TestAnAllowanceCannotBeSpentInAGroupThatNobodyHasOpened` in internal/core/ledger/groups_test.go and `TestAProofInAnUnknownGroupWaitsForAPeerThatMayFollowIt` in
 internal/history/proof_test.go. Both first reproductions now pass.
 
-**Cost.** A new rule of validity. A live key with a `*` grant can make hubs store proofs against itself in invented groups, outside its allowance, until it is revoked.
+**Cost.** A new rule of validity. It let a live key with a `*` grant store proofs in invented groups, which is [self-vouched-proofs](self-vouched-proofs.md).
 
 **Attempts to break it.** None yet.

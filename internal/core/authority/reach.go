@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -256,6 +257,68 @@ func (s *State) BlameGrant(g GrantID) Cause {
 		return earlier(cause, Cause{g, g, e.by})
 	}
 	return cause
+}
+
+// Causes lists every cause that cancels an operation, of which Blame is the earliest, up to a limit.
+func (s *State) Causes(o Op, most int) []Cause {
+	search := causeSearch{State: s, most: most, seen: map[Pos]bool{}}
+	search.operation(o, 0)
+	return search.found
+}
+
+// GrantCauses is Causes for BlameGrant.
+func (s *State) GrantCauses(g GrantID, most int) []Cause {
+	search := causeSearch{State: s, most: most, seen: map[Pos]bool{}}
+	for e := range s.endings.get(g).values {
+		if !search.add(Cause{g, g, e.by}) {
+			break
+		}
+	}
+	search.maker(g, g)
+	return search.found
+}
+
+// A causeSearch goes up through the grants that an operation depends on.
+type causeSearch struct {
+	*State
+	most  int
+	seen  map[Pos]bool // the operations that made those grants
+	found []Cause
+}
+
+// add reports whether there was room for a cause.
+func (s *causeSearch) add(cause Cause) bool {
+	if len(s.found) == s.most {
+		return false
+	}
+	s.found = append(s.found, cause)
+	return true
+}
+
+// operation finds the causes of o's fate. Through is the grant that has led to o, or zero at the start.
+func (s *causeSearch) operation(o Op, through GrantID) {
+	partition := s.log.Partition(o.Chain)
+	for _, g := range o.Uses {
+		used, kept := cmp.Or(through, g), false
+		for e := range s.endings.get(g).values {
+			spared := s.sparedBy(e, partition)
+			if !s.contains(spared, o) && !s.add(Cause{used, g, e.by}) {
+				return
+			}
+			kept = kept || s.onBranch(spared, o)
+		}
+		if p := s.proof(g, partition); p.enacted && !kept {
+			s.add(Cause{used, g, p.pos})
+		}
+		s.maker(g, used)
+	}
+}
+
+func (s *causeSearch) maker(g, through GrantID) {
+	if !s.isMade(g) && !s.seen[g.Pos()] {
+		s.seen[g.Pos()] = true
+		s.operation(s.log.Op(g.Pos()), through)
+	}
 }
 
 // blame remembers its answers for the operations that made grants, which many paths reach.

@@ -126,14 +126,12 @@ func (l *Ledger) WasRevoked(k op.Key) bool {
 // noteEnded lets a key that is no member read up to the end of one of its grants. That is
 // the earliest cause, so that revoking a key again shows it nothing more.
 func (l *Ledger) noteEnded(a *Access, id authority.GrantID) {
-	if cause := l.authority.BlameGrant(id); cause.By != 0 {
-		l.extendUntil(a, cause, l.inForceAt(cause.By))
-	}
+	l.extendUntil(a, l.endOf(id))
 }
 
-func (l *Ledger) extendUntil(a *Access, cause authority.Cause, until Pos) {
-	if !a.Member && until > a.Until {
-		a.Until, a.Reason = until, l.describe(cause)
+func (l *Ledger) extendUntil(a *Access, e end) {
+	if !a.Member && e.since > a.Until {
+		a.Until, a.Reason = e.since, l.describe(e.cause)
 	}
 }
 
@@ -141,12 +139,12 @@ func (l *Ledger) extendUntil(a *Access, cause authority.Cause, until Pos) {
 func (l *Ledger) LostGroups(k op.Key) iter.Seq2[string, Pos] {
 	return func(yield func(string, Pos) bool) {
 		for id := range atMost(limit.Uses, l.authority.RevokedGrants(k)) {
-			revocation := l.authority.BlameGrant(id).By
-			if revocation == 0 {
+			e := l.endOf(id)
+			if e.since == 0 {
 				continue
 			}
-			group := l.log.PartitionOf(l.log.Entry(revocation).Author)
-			if group != schema.Root && !yield(group, l.inForceAt(revocation)) {
+			group := l.log.PartitionOf(l.log.Entry(e.cause.By).Author)
+			if group != schema.Root && !yield(group, e.since) {
 				return
 			}
 		}
@@ -282,7 +280,7 @@ func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 		grants, _ := o.Body.(op.Grants)
 		if p := l.find(o.ID); p != 0 {
 			if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == k }); i >= 0 {
-				l.noteLost(&a, l.authority.BlameGrant(authority.GrantAt(p, i)))
+				l.noteLost(&a, l.endOf(authority.GrantAt(p, i)))
 			}
 			continue
 		}
@@ -297,7 +295,7 @@ func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 		for _, g := range checked.made {
 			switch {
 			case g.Key != k:
-			case checked.ended.By != 0:
+			case checked.ended.since != 0:
 				l.noteLost(&a, checked.ended)
 			case l.source.schemas.partitioned():
 				a.admit(g.Scope)
@@ -324,30 +322,23 @@ func (l *Ledger) CheckCredentials(k op.Key, credentials []op.Verified) error {
 }
 
 // noteLost takes in what has ended a grant that a key has shown, if anything has.
-func (l *Ledger) noteLost(a *Access, cause authority.Cause) {
-	if cause.By == 0 {
+func (l *Ledger) noteLost(a *Access, e end) {
+	if e.since == 0 {
 		return
 	}
-	until := l.inForceAt(cause.By)
-	l.extendUntil(a, cause, until)
-	if group := l.source.partitionAt(cause.By); group != schema.Root {
+	l.extendUntil(a, e)
+	if group := l.source.partitionAt(e.cause.By); group != schema.Root {
 		if a.Lost == nil {
 			a.Lost = map[string]Pos{}
 		}
-		a.Lost[group] = max(a.Lost[group], until)
+		a.Lost[group] = max(a.Lost[group], e.since)
 	}
 }
 
 // shownGrants is what a credential that is not in the log would make.
 type shownGrants struct {
 	made  []authority.Grant
-	ended authority.Cause // the earliest for which it would be cancelled, if there is any
-}
-
-func (s *shownGrants) endBy(cause authority.Cause) {
-	if cause.By != 0 && (s.ended.By == 0 || cause.By < s.ended.By) {
-		s.ended = cause
-	}
+	ended end // the soonest for which it would be cancelled, if there is any
 }
 
 func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID]shownGrants) (checked shownGrants, err error) {
@@ -362,13 +353,13 @@ func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID]shownGra
 		g, ok := l.grantByRef(ref)
 		if maker := shown[ref.Op]; !ok && int(ref.Index) < len(maker.made) {
 			g, ok = maker.made[ref.Index], true
-			checked.endBy(maker.ended)
+			checked.ended = checked.ended.sooner(maker.ended)
 		} else if ok && !l.authority.WouldAllow(g.ID, o.Partition, math.MaxUint32) {
-			cause := l.whyUnusable(g.ID, o.Partition)
-			if cause.By == 0 {
+			e := l.whyUnusable(g.ID, o.Partition)
+			if e.since == 0 {
 				return checked, errors.New("it uses a grant that has ended")
 			}
-			checked.endBy(cause)
+			checked.ended = checked.ended.sooner(e)
 		}
 		if !ok || g.Key != o.Author && g.Role != schema.Founder || !g.WorksIn(o.Partition) {
 			return checked, errors.New("it uses a grant that is unknown, or not its author's")
@@ -385,10 +376,10 @@ func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID]shownGra
 }
 
 // whyUnusable says why a new operation in a partition could not use a grant.
-func (l *Ledger) whyUnusable(id authority.GrantID, partition string) authority.Cause {
-	cause := l.authority.BlameGrant(id)
-	if cause.By == 0 {
-		cause = authority.Cause{Used: id, Ended: id, By: l.authority.Proof(id, partition)}
+func (l *Ledger) whyUnusable(id authority.GrantID, partition string) end {
+	if e := l.endOf(id); e.since != 0 {
+		return e
 	}
-	return cause
+	proof := l.authority.Proof(id, partition)
+	return end{authority.Cause{Used: id, Ended: id, By: proof}, proof}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -14,6 +15,9 @@ import (
 // mostUndone is how many of the latest undone barriers are looked at. Each may have to be read.
 const mostUndone = 256
 
+// mostEnds is how many of the causes of one cancellation are looked at, beside the earliest.
+const mostEnds = 16
+
 // barrierIndex has the positions of the saved revocations and withdrawals. It is filled on demand.
 type barrierIndex struct {
 	scanned     int // of the log's control operations
@@ -25,28 +29,71 @@ type barrierIndex struct {
 	undone     []undoneBarrier
 }
 
-// An undoneBarrier is a revocation or a withdrawal that has no effect, and what has taken that away.
+// An undoneBarrier is a revocation or a withdrawal that has no effect, and all that takes that away.
 type undoneBarrier struct {
 	withdraws Pos
 	revokes   []authority.Target
 	marks     []op.Mark
-	by        Pos
+	by        []Pos // any one of which is enough
 }
 
-// inForceAt is the position by which the log shows that a standing revocation or proof is in force.
-func (l *Ledger) inForceAt(barrier Pos) Pos {
-	undone := slices.Clone(l.undoneBarriers())
-	last := barrier
-	for todo := []Pos{barrier}; len(todo) > 0 && len(undone) > 0; todo = todo[1:] {
-		relied := l.reliedOn(todo[0])
-		undone = slices.DeleteFunc(undone, func(u undoneBarrier) bool {
-			lifted := u.withdraws == todo[0] || slices.ContainsFunc(relied, func(o authority.Op) bool { return l.wouldCancel(u, o) })
-			if lifted {
-				last, todo = max(last, u.by), append(todo, u.by)
-			}
-			return lifted
-		})
+// An end is why a grant no longer counts. The zero end is that of a grant that does.
+type end struct {
+	cause authority.Cause
+	// since is the position from which that cause has been in force without a break.
+	since Pos
+}
+
+// sooner is whichever of two ends has been in force for longer.
+func (e end) sooner(other end) end {
+	if e.since == 0 || other.since != 0 && other.since < e.since {
+		return other
 	}
+	return e
+}
+
+// endOf is the end of a grant. If it has several, one that was never lifted hides the lifting of another.
+func (l *Ledger) endOf(id authority.GrantID) end {
+	earliest := l.authority.BlameGrant(id)
+	if earliest.By == 0 {
+		return end{}
+	}
+	known := map[Pos]Pos{}
+	e := end{earliest, l.inForceAt(earliest.By, known)}
+	if e.since == earliest.By {
+		return e
+	}
+	for _, cause := range l.authority.GrantCauses(id, mostEnds) {
+		if cause.By < e.since {
+			e = e.sooner(end{cause, l.inForceAt(cause.By, known)})
+		}
+	}
+	return e
+}
+
+// inForceAt is the position by which the log shows that a standing barrier is in force. Known has
+// the answers for the barriers that have been met so far.
+func (l *Ledger) inForceAt(barrier Pos, known map[Pos]Pos) Pos {
+	undone := l.undoneBarriers()
+	if known[barrier] != 0 || len(undone) == 0 || len(known) >= mostUndone {
+		return max(barrier, known[barrier])
+	}
+	known[barrier] = barrier
+	relied, last := l.reliedOn(barrier), barrier
+	for _, u := range undone {
+		lifted := u.withdraws == barrier || slices.ContainsFunc(relied, func(o authority.Op) bool { return l.wouldCancel(u, o) })
+		if !lifted {
+			continue
+		}
+		undoneAt := Pos(math.MaxUint32)
+		for _, by := range u.by {
+			if by < undoneAt {
+				undoneAt = min(undoneAt, l.inForceAt(by, known))
+			}
+		}
+		last = max(last, undoneAt)
+	}
+	known[barrier] = last
 	return last
 }
 
@@ -93,17 +140,25 @@ func (l *Ledger) undoneBarriers() []undoneBarrier {
 	}
 	x.scanned, x.generation, x.undone = len(saved), v.Generation, nil
 
-	note := func(u undoneBarrier) {
-		if u.by != 0 {
+	note := func(p Pos, u undoneBarrier) {
+		if v.Cancelled.Has(p) {
+			o := l.source.Op(p)
+			for _, cause := range append(l.authority.Causes(o, mostEnds), l.authority.Blame(o)) {
+				u.by = append(u.by, cause.By)
+			}
+		}
+		u.by = slices.DeleteFunc(u.by, func(by Pos) bool { return by == 0 })
+		if len(u.by) > 0 {
+			slices.Sort(u.by)
 			x.undone = append(x.undone, u)
 		}
 	}
-	withdrawnBy := map[Pos]Pos{} // the earliest live withdrawal of each
-	for _, p := range slices.Backward(x.withdrawals[max(len(x.withdrawals)-mostUndone, 0):]) {
+	withdrawnBy := map[Pos][]Pos{} // the live withdrawals of each
+	for _, p := range x.withdrawals[max(len(x.withdrawals)-mostUndone, 0):] {
 		if revocation := l.acts.act(&l.source, p).Withdraws; v.Cancelled.Has(p) {
-			note(undoneBarrier{withdraws: revocation, by: l.authority.Blame(l.source.Op(p)).By})
+			note(p, undoneBarrier{withdraws: revocation})
 		} else {
-			withdrawnBy[revocation] = p
+			withdrawnBy[revocation] = append(withdrawnBy[revocation], p)
 		}
 	}
 	looked := 0
@@ -112,11 +167,7 @@ func (l *Ledger) undoneBarriers() []undoneBarrier {
 			continue
 		}
 		a := l.acts.act(&l.source, p)
-		u := undoneBarrier{revokes: a.Revokes, marks: a.Marks, by: withdrawnBy[p]}
-		if v.Cancelled.Has(p) {
-			u.by = l.authority.Blame(l.source.Op(p)).By
-		}
-		note(u)
+		note(p, undoneBarrier{revokes: a.Revokes, marks: a.Marks, by: withdrawnBy[p]})
 		looked++
 		if looked == mostUndone {
 			break

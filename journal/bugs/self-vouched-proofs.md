@@ -1,0 +1,18 @@
+# self-vouched-proofs: a live key for every group could fill a hub with proofs in invented groups
+
+**Status:** fixed.
+
+**How it showed.** A coordinator with the scope `*` listed 50 proofs against itself, each in a group that it had invented. All were stored, at no cost to its allowance.
+
+**Cause.** The fix of [vanished-group](vanished-group.md) takes a proof in an unknown group from any member who may follow that group, and the accused key is one.
+
+**Fix.** The accused is no voucher. A key with the same sponsor may be its puppet, or an honest hub whose list must not stop for good, so that is believed once in 10 s.
+What remains is [stray-proofs-unbounded](stray-proofs-unbounded.md).
+
+**Test.** `TestALiveKeyCannotFillAHubWithProofsInInventedGroups` in internal/history/proof_test.go. It fails without the fix with "on the word of the accused: 50 of 50 are
+taken, want 0".
+
+**Cost.** If a key has forked in groups that have since vanished, a hub that hears of that only from the same sponsor's keys takes 10 s for each proof. One that hears of it
+only from the forked key itself is not level with that peer until another lists the proof.
+
+**Attempts to break it.** None yet.
