@@ -2,9 +2,11 @@ package tidewatch
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -183,9 +185,37 @@ func ReadProposal(file []byte) (Proposal, error) {
 	return proposalOf(replica.DescribeProposal(v)), nil
 }
 
-// Cosign adds the signature of the device whose folder is dir to a proposal.
-// It needs only the key: no network, and no copy of the database.
+// Cosign adds the signature of the device whose folder is dir to a proposal. It needs only the
+// key: no network, and no copy of the database. But only a replica can tell what a schema change,
+// or a revocation with marks, would do, so it refuses those with [ErrConstraint]. See [DB.Cosign].
 func Cosign(dir string, file []byte) (Proposal, error) {
+	signed, err := ForceCosign(dir, file)
+	if err == nil && signed.NeedsReview() {
+		return Proposal{}, wrap(fmt.Errorf("%w: nothing was signed, since only a replica can tell what this proposal would cancel or keep", schema.ErrConstraint))
+	}
+	return signed, err
+}
+
+// Cosign signs any proposal with the key in dir, which may be another device's folder. It
+// refuses, with [ErrConstraint], one of which [DB.ReviewProposal] warns.
+func (db *DB) Cosign(ctx context.Context, dir string, file []byte) (Proposal, error) {
+	effect, err := db.ReviewProposal(ctx, file)
+	if err != nil {
+		return Proposal{}, err
+	}
+	if effect.Warning != "" {
+		return Proposal{}, wrap(fmt.Errorf("%w: nothing was signed, since %s", schema.ErrConstraint, effect.Warning))
+	}
+	signed, err := ForceCosign(dir, file)
+	signed.Warning = ""
+	return signed, err
+}
+
+// NeedsReview reports whether what the proposal does depends on a history that its file does not show.
+func (p Proposal) NeedsReview() bool { return p.Schema != "" || len(p.Marks)+len(p.Spares) > 0 }
+
+// ForceCosign is [Cosign] without that refusal, for someone who has seen [DB.ReviewProposal] elsewhere.
+func ForceCosign(dir string, file []byte) (Proposal, error) {
 	signer, err := readKey(dir)
 	if err != nil {
 		return Proposal{}, wrap(err)

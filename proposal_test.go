@@ -41,8 +41,19 @@ func (c *council) open(dir string) *tidewatch.DB {
 
 // signed is a proposal's file with the signatures of the second and third founders.
 func (c *council) signed(file []byte) []byte {
-	file = must(tidewatch.Cosign(c.second, file)).File
+	file = must(tidewatch.ForceCosign(c.second, file)).File
 	return must(c.third.Cosign(must(op.Verify(must(op.Parse(file)))))).Op().Encode()
+}
+
+// wantNoSignature checks that the second founder refuses a proposal, with a replica at hand or without.
+func (c *council) wantNoSignature(file []byte) {
+	c.t.Helper()
+	if _, err := tidewatch.Cosign(c.second, file); !errors.Is(err, tidewatch.ErrConstraint) {
+		c.t.Errorf("signing it with only a key gives the error %v", err)
+	}
+	if _, err := c.hq.Cosign(c.t.Context(), c.second, file); !errors.Is(err, tidewatch.ErrConstraint) {
+		c.t.Errorf("signing it at a replica gives the error %v", err)
+	}
 }
 
 func (c *council) do(a tidewatch.Action) *op.Op {
@@ -145,6 +156,8 @@ func TestABackdatedPolicyIsFoundOutBeforeItCancelsAnything(t *testing.T) {
 	if shown := must(tidewatch.ReadProposal(backdated.File)); shown.Depth >= honest.Depth || len(shown.Parents) == 0 || shown.Warning == "" {
 		t.Errorf("a signer with no replica is shown the depth %d, the parents %v and the warning %q", shown.Depth, shown.Parents, shown.Warning)
 	}
+	c.wantNoSignature(backdated.File)
+	must(c.hq.Cosign(ctx, c.second, honest.File))
 	file := c.signed(backdated.File)
 	if _, err := c.hq.Submit(ctx, file); !errors.Is(err, tidewatch.ErrConstraint) {
 		t.Errorf("submitting it gives the error %v", err)
@@ -180,6 +193,7 @@ func TestAMarkThatNeverComesIsShownAndRefused(t *testing.T) {
 	if warning := must(c.hq.ReviewProposal(ctx, file)).Warning; !strings.Contains(warning, "can go on writing") {
 		t.Errorf("the review warns %q", warning)
 	}
+	c.wantNoSignature(file)
 	if _, err := c.hq.Submit(ctx, c.signed(file)); !errors.Is(err, tidewatch.ErrConstraint) {
 		t.Errorf("submitting it gives the error %v", err)
 	}
@@ -220,7 +234,7 @@ func TestNoBuildCosignsARulesNumberThatItLacks(t *testing.T) {
 func TestAStrangersSignatureSpoilsNoProposal(t *testing.T) {
 	c, stranger := newCouncil(t, examples.Flood), t.TempDir()
 	must(tidewatch.DeviceKey(stranger))
-	file := must(tidewatch.Cosign(stranger, must(c.hq.Propose(t.Context(), smallerReports)).File)).File
+	file := must(tidewatch.ForceCosign(stranger, must(c.hq.Propose(t.Context(), smallerReports)).File)).File
 	if _, err := c.hq.Submit(t.Context(), file); !errors.Is(err, tidewatch.ErrForbidden) {
 		t.Errorf("with one founder's signature and a stranger's, submitting gives the error %v", err)
 	}

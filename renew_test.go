@@ -129,3 +129,15 @@ func TestAnotherGroupCannotRenameAVolunteer(t *testing.T) {
 	carry(t, lead, c.hq)
 	wantName()
 }
+
+func TestAnotherGroupCannotNameAnUnnamedDevice(t *testing.T) {
+	c, ctx := newCouncil(t, examples.Flood), t.Context()
+	vera := must(tidewatch.DeviceKey(t.TempDir()))
+	c.grant(vera, "volunteer", "north")
+	thief := c.enrol("coordinator", "south")
+	must(thief.Grant(ctx, tidewatch.Grant{Key: vera, Role: "volunteer", Scope: "south", Name: "Carla Moreno"}))
+	carry(t, thief, c.hq)
+	if name := must(c.hq.Names(ctx, vera))[vera]; name != "" { // A replacement would copy it, and make it last.
+		t.Errorf("the volunteer of the north is called %q", name)
+	}
+}

@@ -1032,6 +1032,7 @@ components:
               author: {$ref: "#/components/schemas/Hex"}
               seq: {type: integer, format: int64}
               op: {$ref: "#/components/schemas/Hex"}
+        spares: {$ref: "#/components/schemas/Hexes"}
         withdraws: {$ref: "#/components/schemas/Hex"}
         schema: {type: string}
         founders: {$ref: "#/components/schemas/Hexes"}

@@ -153,3 +153,13 @@ Two changes are this section's author's own, and so want another's check.
 | --- | --- | --- |
 | `catches-up` lets a read be unsynced within 5 s of a start, if another replica was stopped between the start and the answer, and the read has all that the peers had | `TestLargeTables` failed once, with three such reads. Its first two faults end the only peer just after that has started. A replica that has caught up by then must answer, and must say that it is not synced (P36), but the judge knew of a catch-up only from an earlier synced read. That run's record was not kept, and 78 short runs did not repeat it. With the first read put off until after the kill, the old judge gave that complaint 24 times of a record that the new one passes | With no peer stopped, the rule is as it was. With one stopped, the read is held to all that a synced one is. What now passes is a replica that gives up early, in those seconds, and lacks nothing. The story "a start waits for a peer that is away" demands the whole 5 s of just such a replica, and both of the planted bugs for `catches-up` are still caught |
 | In the comparison with SQLite, SQLite's copy of `shifts` is `WITHOUT ROWID` | With the seed 7201, `UPDATE OR IGNORE` moved two rows onto one key. SQLite went by rowid, and the replica by key, so they kept different rows. [schema.md](../docs/schema.md#where-one-device-differs-from-sqlite) says that such a table has no rowid, and that the order is open | The replica's schema, the statements and the seeds are the same, and every row must still be equal. That seed now passes |
+| `catches-up` lets a read be unsynced within 5 s of a start, if another replica was stopped between the start and the answer, and the read has all that the peers had | `TestLargeTables` failed once, with three such reads. Its first fault kills the only peer about 0.1 s after the start. A replica that has caught up by then must answer, and must say that it is not synced (P36), but the judge knew of a catch-up only from an earlier synced read. That run's record was not kept, so this cause is inferred | With no peer stopped, the rule is as it was. With one stopped, the read is held to all that a synced one is. What now passes is a replica that gives up early, in those seconds, and lacks nothing. The story "a start waits for a peer that is away" demands the whole 5 s of just such a replica |
+
+## Revocations, grants and proposals
+
+A reviewer who did not make these changes read them.
+
+- `actHonestly` in the ledger's `TestRandomHistories` excuses the founder's write only if the refused parent is by the founder's own key, which the generator forks under grants that no honest founder uses. That is sound, and the older excuse became narrower. `compareMembers` and `foresee` became stricter.
+- `TestARevocationByTimeReadsEachOperationOnce` counts allocations where the first reproduction took the time. It compares 5 branches with 100, so it still catches work that grows with them.
+- names.txtar gives a key where it gave a name that the device had chosen. The refusal of that name is in lookalikes.txtar.
+- The moved reproductions of unmarked-leftovers, backdated-proposal and hidden-marks are stricter than the first ones, which passed on a warning. That of planted-grant-before-top-up checks the grant that is used, which decides the rows that the first one counted.

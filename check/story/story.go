@@ -34,7 +34,6 @@ var Open = map[string]string{
 	"a merged schema that passes a limit can still be changed":     "printed-schema-refused",
 	"a table has the name of a pragma's function":                  "table-named-pragma",
 	"a revoked member reads no more of the root":                   "revoked-reads-root",
-	"nor is one that was planted from another group":               "planted-grant-of-another-scope",
 }
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.

@@ -43,6 +43,7 @@ func Decode(data []byte) (*Op, error) {
 	case Schema:
 		o.Text = r.Text()
 		o.Marks = List(r, r.mark)
+		o.Spares = List(r, r.ID)
 	case Genesis:
 		o.Rules = r.Uint()
 		copy(o.Nonce[:], r.Take(16))

@@ -165,6 +165,7 @@ type Op struct {
 	Revokes   []Ref
 	Cut       []ID
 	Marks     []Mark // of a revocation or a schema change
+	Spares    []ID   // of a schema change
 	Withdraws ID
 	Text      string // of a schema change or a genesis
 	Rules     uint64
@@ -292,7 +293,7 @@ func (o *Op) body(b Buffer) Buffer {
 	case Withdrawal:
 		b = b.Count(o.place(o.Withdraws))
 	case Schema:
-		b = b.Text(o.Text).marks(o.Marks)
+		b = b.Text(o.Text).marks(o.Marks).IDs(o.Spares)
 	case Genesis:
 		b = append(b.Uint(o.Rules), o.Nonce[:]...).IDs(o.Founders).Uint(o.Threshold).Text(o.Text)
 	case Proof:

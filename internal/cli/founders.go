@@ -100,6 +100,9 @@ func reviewProposal(ctx context.Context, c *client.Client, file []byte) (dryRun,
 func (g *globals) vetProposal(ctx context.Context, p tidewatch.Proposal, dir string) (checked bool, _ error) {
 	if dir == "" && !holdsDatabase(g.dir) {
 		printWarning(g.notes, p.Warning)
+		if p.NeedsReview() {
+			return false, errors.New("nothing was signed; name a replica with --replica, or see submit --dry-run on a device that you trust and add --force")
+		}
 		return false, nil
 	}
 	warning, err := g.showReview(ctx, cmp.Or(dir, g.dir), p.File)
@@ -108,7 +111,7 @@ func (g *globals) vetProposal(ctx context.Context, p tidewatch.Proposal, dir str
 	}
 	// A founder's own replica is often out of date. That must not hold up a proposal whose
 	// words say all that it does, but a thief can also hold back a parent to evade the check.
-	mustCheck := dir != "" || p.Schema != "" || len(p.Marks) > 0
+	mustCheck := dir != "" || p.NeedsReview()
 	if warning != "" || err != nil && mustCheck {
 		return false, errors.New("nothing was signed, because of that warning; to sign all the same, add --force")
 	}
@@ -147,7 +150,8 @@ only the device's key: no network, and no copy of the database.
 
 What a revocation or a new policy cancels depends on what its drafter had, or pretended
 to have. So the proposal is tried out on this folder's replica, or on the one that
---replica names. With neither, run submit --dry-run on a device that you trust first.`,
+--replica names. With neither, a schema change, or a revocation that keeps work in
+groups, takes --force: run submit --dry-run on a device that you trust first.`,
 		Example: "  tidewatch cosign steward.proposal\n  tidewatch cosign policy.proposal --dir stick --replica hq",
 		Args:    takes(1, 1),
 		RunE: interruptible(func(ctx context.Context, args []string) error {
@@ -167,7 +171,7 @@ to have. So the proposal is tried out on this folder's replica, or on the one th
 			if !yes && !(terminal.CanAsk() && terminal.Ask(ctx, "Sign it?")) {
 				return errors.New("nothing was signed; answer yes, or add --yes")
 			}
-			if p, err = tidewatch.Cosign(g.dir, file); err != nil {
+			if p, err = tidewatch.ForceCosign(g.dir, file); err != nil {
 				return err
 			}
 			if checked {
@@ -181,7 +185,7 @@ to have. So the proposal is tried out on this folder's replica, or on the one th
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	cmd.Flags().StringVar(&replica, "replica", "", "the `folder` of a replica to try the proposal out on")
-	cmd.Flags().BoolVar(&force, "force", false, "sign even if that replica warns of it")
+	cmd.Flags().BoolVar(&force, "force", false, "sign even if that replica warns of it, or there is none")
 	return cmd
 }
 

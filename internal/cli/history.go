@@ -288,6 +288,9 @@ func printContent(w io.Writer, c tidewatch.Content) {
 	for _, m := range c.Marks {
 		line("in the group %q, keep through the operation %s, number %d of %s", m.Group, m.Op, m.Seq, m.Author)
 	}
+	if len(c.Spares) > 0 {
+		line("spare %s, whatever its policies say: %s", terminal.Count(len(c.Spares), "operation"), shorts(c.Spares))
+	}
 	if len(c.Revokes) > 0 && len(c.Cut)+len(c.Marks) == 0 {
 		line("keep nothing")
 	}

@@ -6,10 +6,10 @@
 
 **Cause.** What a policy change cancels depends on its parents and marks. Nothing showed those, or tried the signed operation out.
 
-**Fix.** A replica can review a proposal: it stages that very operation, reads the effect, and forgets it (`ledger/review.go`). `cosign` does so on its folder's replica or on `--replica`, and stops at a warning. With only a key it shows the parents, depth and marks, and says that nothing has checked them. `submit` makes the same check within the save, and refuses unless it is forced. A proposal that uses any grant besides the founders' is refused, since a thief could have that one suspended later.
+**Fix.** A replica can review a proposal: it stages that very operation, reads the effect, and forgets it (`ledger/review.go`). `cosign` does so on its folder's replica or on `--replica`, and stops at a warning. With only a key it shows the parents, depth and marks, and refuses to sign unless it is forced. So does `Cosign` in the Go package. `submit` makes the same check within the save, and refuses unless it is forced. A proposal that uses any grant besides the founders' is refused, since a thief could have that one suspended later.
 
 **Test.** `TestABackdatedPolicyIsFoundOutBeforeItCancelsAnything` and `TestAProposalRestsOnNoGrantButTheFounders` in proposal_test.go, and internal/cli/testdata/proposals.txtar. With the check in `SubmitProposal` switched off, the first fails with "submitting it gives the error <nil>". The first reproduction now passes.
 
-**Cost.** `/v1/proposals/submit` has `dry_run` and `force`, and a policy change needs `force` if forbidden writes have been made since it was drafted. A founder who signs with no replica at hand, against the warning, can still be misled. Whoever holds a fully signed file can put off submitting it, since no clock bears on validity.
+**Cost.** `/v1/proposals/submit` has `dry_run` and `force`, and a policy change needs `force` if forbidden writes have been made since it was drafted. A founder with no replica at hand needs `--force` for a schema change. See also [held-back-proposal](held-back-proposal.md).
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix found that a founder with only a key still signed, after a warning, and that the Go package signed with no check at all. The thief then has no need of `submit`. Both now refuse, which the first test and proposals.txtar check; nobody else has attacked that refusal yet. The reviewer also ran a signed file that was held back and imported, which still cancels later writes, and is open as held-back-proposal.

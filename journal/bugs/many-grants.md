@@ -8,7 +8,7 @@
 
 **Fix.** None yet, and none was built. The work would have to move to a copy of the authority's state, which then takes the place of the original, or grants would have to be kept by the operation and not one by one. The index that [planted-grants](planted-grants.md) added makes each grant somewhat dearer.
 
-**Test.** The benchmark above. No test asserts how long something takes.
+**Test.** `TestBugAStartReadsNoMoreForMoreGrants` and `TestBugSavingARevocationTakesNoMoreForMoreGrants` in internal/core/ledger/bug_many_grants_test.go, which are expected to fail. They count the bytes that are read and allocated, and both grow about tenfold or more with ten times the grants.
 
 **Cost.** None known.
 

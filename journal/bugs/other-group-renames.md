@@ -10,6 +10,6 @@
 
 **Test.** `TestAnotherGroupCannotRenameAVolunteer` in renew_test.go. It fails without the fix with "her own coordinator's device calls the volunteer "Carla Moreno"". The first reproduction now passes.
 
-**Cost.** A device that has no name in its first scope still takes one from another.
+**Cost.** A device that has no name in its first scope has none, whatever its other grants say.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix named a device that had no name, from another group. That worked, and by reading `replace` would have copied the name and made it last. A name now comes only from the first scope or `*`. `TestAnotherGroupCannotNameAnUnnamedDevice` fails without that; nobody else has attacked it yet.

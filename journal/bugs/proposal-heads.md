@@ -12,4 +12,4 @@
 
 **Cost.** While there are over a thousand heads, a founder with no grant of its own must wait for any member's write, or let a member draft the change. Drafting may save merges.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix only read it, with the ways in which a draft could leave out a head or a group, and found no fault.

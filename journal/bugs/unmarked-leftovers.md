@@ -6,10 +6,10 @@
 
 **Cause.** The revocation had made the task a leftover. A policy change marked or named only the history's heads, so it was concurrent with every leftover, and barred it.
 
-**Fix.** A policy change finds the leftovers that it would bar, and marks the last on each branch, or in the root names it as a parent (`ledger/migrate.go`). Leftovers that it permits stay where they are. If there are more than one operation can name, or they are on a suspended chain in the root, it spares those that arrived first, and the dry run and the answer warn of the rest.
+**Fix.** A policy change finds the leftovers that it would bar, and lists their ids in a new field (`ledger/migrate.go`). Neither it nor a change that follows it bars a listed operation. The list makes nothing wanted, so the leftovers stay out of the history. Beyond 16,384 of them, see [carried-leftovers](carried-leftovers.md).
 
-**Test.** `TestATightCutLosesNothingToALaterPolicy` in proposal_test.go, which also checks a device that joins in between, and `TestAPolicySparesTheLeftoversThatItWouldBar` in internal/core/ledger/policy_test.go. The second fails without the fix with "cancelled: [5], want []". The first reproduction now passes.
+**Test.** `TestATightCutLosesNothingToALaterPolicy` in proposal_test.go, which also checks a device that joins in between, and `TestAPolicySparesTheLeftoversThatItWouldBar` in internal/core/ledger/policy_test.go. The second fails without the fix with "cancelled: [5], want []". The first reproduction now passes. The list is held by `TestAPolicyCarriesInNoneOfWhatItSpares` and `TestAForkDoesNotPassForASparedWrite` in the same file, and by the random histories.
 
-**Cost.** The cancelled work that a policy change spares joins the history, so every follower of its partition stores it, a thief's included. That is at most what the drafter's replica already held.
+**Cost.** A schema change's encoding has a list of ids, of up to 512 KB, and its description has `spares`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix broke the first fix, which marked the leftovers or named them as parents. That made an honest write build on cancelled work, against a promise. And a replica that had never held them could not submit the proposal: it said "has not reached this replica; sync, and try again", though leftovers are never offered. The reviewer wrote the list in its place, and nobody else has attacked that yet.

@@ -176,6 +176,7 @@ export interface Explanation extends Op {
   revokes?: Id[];
   cut?: Id[];
   marks?: { group: string; author: Key; seq: number; op: Id }[];
+  spares?: Id[];
   withdraws?: Id;
   schema?: string;
   founders?: Key[];

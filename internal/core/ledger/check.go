@@ -493,7 +493,7 @@ func (l *Ledger) resolveAct(a *act, c *schema.Catalog) (managed []schema.Held, e
 }
 
 func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.Held, _ error) {
-	byKey := map[op.Key]int{}
+	byKey, scopes := map[op.Key]int{}, scopeSet{}
 	for _, ref := range r.Grants {
 		g, ok := l.grantByRef(ref)
 		if !ok {
@@ -509,6 +509,7 @@ func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.He
 		target := &a.Revokes[byKey[g.Key]]
 		target.Grants = append(target.Grants, g.ID)
 		managed = append(managed, g.Held)
+		scopes.add(g)
 	}
 	kept := map[op.Mark]int{} // by key and partition alone
 	keep := func(m op.Mark) error {
@@ -541,8 +542,27 @@ func (l *Ledger) resolveRevocation(a *act, r op.Revocation) (managed []schema.He
 		if err := keep(m); err != nil {
 			return nil, err
 		}
+		if !scopes.cover(m) {
+			return nil, fmt.Errorf("%w: it marks an operation in %s, where none of the grants that it ends could be used by that key",
+				schema.ErrForbidden, describePartition(m.Partition))
+		}
 	}
 	return managed, nil
+}
+
+// A scopeSet has the key and the scope of each grant that a revocation ends. A mark makes a whole
+// group store an operation, so the revocation may mark only where those grants work.
+type scopeSet map[keyInScope]bool
+
+type keyInScope struct {
+	key   op.Key
+	scope string
+}
+
+func (s scopeSet) add(g authority.Grant) { s[keyInScope{g.Key, g.Scope}] = true }
+
+func (s scopeSet) cover(m op.Mark) bool {
+	return s[keyInScope{m.Author, m.Partition}] || s[keyInScope{m.Author, schema.EveryScope}]
 }
 
 func errForeignCut(m op.Mark) error {

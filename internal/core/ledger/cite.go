@@ -25,7 +25,7 @@ var (
 type need struct {
 	act     *act // nil for row changes and merges
 	managed []schema.Held
-	spared  []Pos // for a schema change, the root's leftovers that it must name besides the heads
+	carried []Pos // for a schema change, the root's leftovers that it must name besides the heads
 }
 
 // liveGrants is k's live grants, in order of arrival, without the founders'.
@@ -113,11 +113,11 @@ func (l *Ledger) firstUsed(k op.Key, partition string) authority.GrantID {
 	return l.source.usualUses(chain)[0]
 }
 
-// plantedLast returns some grants, which are in order of arrival, with those of each role and scope
-// reordered among themselves. The device's own is the one that it began with, or else the first.
-// Those made by the keys that this rests on already go before the rest. So one that a thief
-// planted does not go before a later top-up, nor first at a restored device that fetched it first.
+// plantedLast reorders some grants, which are in order of arrival, so that one which a thief has
+// planted goes neither before a later top-up, nor first at a restored device that fetched it first.
+// Began is the grant that the device's chain began with.
 func (l *Ledger) plantedLast(grants []authority.Grant, began authority.GrantID) []authority.Grant {
+	grants = beganFirst(l.catalog(), grants, began)
 	places := map[schema.Held][]int{}
 	for i, g := range grants {
 		places[g.Held] = append(places[g.Held], i)
@@ -127,28 +127,65 @@ func (l *Ledger) plantedLast(grants []authority.Grant, began authority.GrantID) 
 		if len(at) == 1 {
 			continue
 		}
-		own := grants[at[0]].ID
-		if slices.ContainsFunc(at, func(i int) bool { return grants[i].ID == began }) {
-			own = began
-		}
-		above := map[op.Key]bool{}
-		for _, p := range l.credentialsOf(own) {
-			above[l.authorAt(p)] = true
-		}
-		var known, others []authority.Grant
+		isFamiliar := l.familiarTo(grants[at[0]])
+		var familiar, others []authority.Grant
 		for _, i := range at {
-			maker := grants[i].ID.Pos()
-			if above[l.authorAt(maker)] || slices.Contains(l.source.Op(maker).Uses, authority.Founders) {
-				known = append(known, grants[i])
+			if isFamiliar(grants[i]) {
+				familiar = append(familiar, grants[i])
 			} else {
 				others = append(others, grants[i])
 			}
 		}
-		for n, g := range append(known, others...) {
+		for n, g := range append(familiar, others...) {
 			ordered[at[n]] = g
 		}
 	}
+	if len(places) > 1 && len(places[ordered[0].Held]) > 1 {
+		return l.topUpsFirst(ordered)
+	}
 	return ordered
+}
+
+// beganFirst moves the grant that a chain began with ahead of every grant that includes it. The
+// device would have used one of those if it had held it then, so they are newer than they seem.
+func beganFirst(c *schema.Catalog, grants []authority.Grant, began authority.GrantID) []authority.Grant {
+	from := slices.IndexFunc(grants, func(g authority.Grant) bool { return g.ID == began })
+	for to := range max(from, 0) {
+		if includes(c, grants[to:to+1], grants[from]) {
+			return slices.Concat(grants[:to], grants[from:from+1], grants[to:from], grants[from+1:])
+		}
+	}
+	return grants
+}
+
+// topUpsFirst moves the top-ups of the first grant ahead of what strangers have granted, in any role or scope.
+func (l *Ledger) topUpsFirst(grants []authority.Grant) (ordered []authority.Grant) {
+	isFamiliar := l.familiarTo(grants[0])
+	var passed []authority.Grant
+	for _, g := range grants {
+		switch {
+		case !isFamiliar(g):
+			passed = append(passed, g)
+		case g.Held == grants[0].Held:
+			ordered = append(ordered, g)
+		default:
+			ordered = append(append(ordered, passed...), g)
+			passed = nil
+		}
+	}
+	return append(ordered, passed...)
+}
+
+// familiarTo returns a test for the grants that were made by the founders, or by a key on which own rests already.
+func (l *Ledger) familiarTo(own authority.Grant) func(authority.Grant) bool {
+	above := map[op.Key]bool{}
+	for _, p := range l.credentialsOf(own.ID) {
+		above[l.authorAt(p)] = true
+	}
+	return func(g authority.Grant) bool {
+		maker := g.ID.Pos()
+		return above[l.authorAt(maker)] || slices.Contains(l.source.Op(maker).Uses, authority.Founders)
+	}
 }
 
 func (l *Ledger) whyNoGrant(k op.Key, partition string) string {

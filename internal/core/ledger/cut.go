@@ -119,12 +119,16 @@ type markRoom struct{ marks, bytes int }
 
 // take makes room for some marks in a group, and reports whether there was any.
 func (r *markRoom) take(group string, count int) bool {
-	const (
-		markBytes = 2 + len(op.Key{}) + 5 + len(op.ID{}) // the most, besides the group's name
-		// The rest is for a schema's text or the revoked grants, the parents and the signatures.
-		mostBytes = limit.OpBytes - limit.SchemaBytes - 64<<10
-	)
-	next := markRoom{r.marks + count, r.bytes + count*(len(group)+markBytes)}
+	const markBytes = 2 + len(op.Key{}) + 5 + len(op.ID{}) // the most, besides the group's name
+	return r.growTo(markRoom{r.marks + count, r.bytes + count*(len(group)+markBytes)})
+}
+
+// takeID is take for the id of an operation that a schema change spares.
+func (r *markRoom) takeID() bool { return r.growTo(markRoom{r.marks, r.bytes + len(op.ID{})}) }
+
+func (r *markRoom) growTo(next markRoom) bool {
+	// The rest is for a schema's text or the revoked grants, the parents and the signatures.
+	const mostBytes = limit.OpBytes - limit.SchemaBytes - 64<<10
 	if next.marks > limit.Marks || next.bytes > mostBytes {
 		return false
 	}

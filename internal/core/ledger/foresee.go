@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -14,9 +16,13 @@ func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 	var barred bitmap.Set
 	for _, v := range next {
 		o := v.Op()
-		switch {
-		case v.suspends:
+		if v.suspends {
 			acts = append(acts, l.proofsAgainst(o.Author, o.Partition)...)
+		}
+		isFoundersBarrier := authority.IsBarrier(o.Body.Kind()) && slices.Equal(v.uses, []authority.GrantID{authority.Founders})
+		switch {
+		case v.suspends && !isFoundersBarrier:
+			// The proofs cancel whatever it does itself. None can suspend the founders' grant.
 		case v.version != nil:
 			barred = barred.Union(l.wouldBar(&v))
 		case v.act.Kind == op.KindProof:
@@ -56,7 +62,12 @@ func (l *Ledger) wouldBar(change *Valid) bitmap.Set {
 	}
 	e := entrant{parents: parents, act: change.act}
 	l.prepareChange(&e)
-	return l.forbiddenAmong(e.activations[0].missed, change.version)
+	spares := change.Op().Body.(op.Schema).Spares
+	var barred bitmap.Editor
+	for p := range l.forbiddenAmong(e.activations[0].missed, change.version, change.past).All() {
+		barred.Put(p, !lists(spares, l.log.ID(p)))
+	}
+	return barred.Set()
 }
 
 // foresee is the view that there would be if some live barriers followed all that is staged.

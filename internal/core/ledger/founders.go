@@ -31,7 +31,7 @@ func (l *Ledger) Propose(oneTime *op.Signer, nowMs int64, body op.Body) (op.Veri
 		return op.Verified{}, err
 	}
 	d.Uses = []op.GrantRef{{Op: l.DB()}}
-	heads := append(l.HeadsIn(schema.Root, d.Partition), n.spared...)
+	heads := append(l.HeadsIn(schema.Root, d.Partition), n.carried...)
 	if room := limit.Parents - len(d.AllParents()); len(heads) > room { // The key cannot write merges.
 		if body.Kind() == op.KindSchema {
 			return op.Verified{}, fmt.Errorf("%w: %w; have any member write something, which merges them, and propose again", op.ErrTooLarge, ErrTooManyHeads)

@@ -180,7 +180,7 @@ func (h *history) body(partition string, founder bool) op.Body {
 	revocations := h.where(func(o *op.Op) bool { return o.Body.Kind() == op.KindRevocation })
 	switch n := rng.IntN(100); {
 	case n < 20 && founder || n < 1:
-		return op.Schema{Marks: h.marks(partition, nil), Text: pick(rng, []string{
+		return op.Schema{Marks: h.marks(partition, nil), Spares: h.spares(), Text: pick(rng, []string{
 			narrow(100), narrow(300), narrow(500), "DROP POLICY manage ON reports", "DROP POLICY manage ON sites",
 			"CREATE ROLE helper GRANTED BY volunteer ALLOWANCE 1 KB", "CREATE ROLE helper GRANTED BY lead",
 			"ALTER TABLE reports ADD COLUMN pets INTEGER DEFAULT 0", "ALTER ROLE volunteer ALLOWANCE 3 KB",
@@ -248,6 +248,16 @@ func (h *history) marks(partition string, key *op.Key) (marks []op.Mark) {
 		marks = append(marks, m)
 	}
 	return marks
+}
+
+// spares is a third of the row changes so far. It draws no random number, so a seed keeps its choices.
+func (h *history) spares() (ids []op.ID) {
+	for i, o := range h.where(func(o *op.Op) bool { return o.Body.Kind() == op.KindRows }) {
+		if (i+len(h.valid))%3 == 0 {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
 }
 
 func narrow(most int) string {

@@ -334,7 +334,8 @@ func (l *Ledger) takeAct(a *act, version *schema.Version, past versionSet) {
 		a.Marks = nil // No write here descends from the raise, so none could name what it marks.
 	}
 	if version != nil {
-		l.source.schemas.add(a.Pos, version, past, a.Marks)
+		change, _ := a.body.(op.Schema)
+		l.source.schemas.add(a.Pos, version, past, a.Marks, change.Spares)
 	}
 	if a.Kind == op.KindProof {
 		l.forks.addProof(a.Pos, chainName{a.forker, a.Partition})

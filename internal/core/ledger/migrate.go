@@ -13,14 +13,14 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// A policy change bars for good the forbidden writes that it neither descends from nor marks.
+// A policy change bars for good the forbidden writes that it does not descend from, mark or list.
 // This file drafts one so that it bars nothing that its drafter holds. That includes leftovers,
 // which come back if the revocation that cancelled them is withdrawn, or falls.
 
 // A schemaDraft is a schema change with its marks.
 type schemaDraft struct {
 	op.Schema
-	spared    []Pos // leftovers in the root, which it must name as parents
+	carried   []Pos // leftovers in the root, which it must name as parents
 	forfeited bool  // it bars some leftovers, for which it has no room
 }
 
@@ -49,13 +49,31 @@ func (l *Ledger) draftSchema(change op.Schema) (schemaDraft, error) {
 		}
 		d.Marks = append(d.Marks, l.markAt(p))
 	}
-	l.spare(&d, l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v), &room)
+	every := versionSet{first: len(l.source.schemas.all)}
+	forbidden := l.forbiddenAmong(l.now.Leftover.Minus(l.now.bars.all), v, every)
+	unlisted := l.list(&d, forbidden, &room)
+	l.carry(&d, unlisted, &room)
 	return d, nil
 }
 
-// spare has a draft mark or name the last of some leftovers on each branch. Where it must choose,
-// it takes what arrived first, since a thief cannot arrive before the theft.
-func (l *Ledger) spare(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
+// list has a draft spare some leftovers by their ids, and returns those for which it has no room.
+// It takes what arrived first, since a thief cannot arrive before the theft.
+func (l *Ledger) list(d *schemaDraft, leftovers bitmap.Set, room *markRoom) bitmap.Set {
+	d.Spares = slices.Clip(d.Spares)
+	rest := leftovers.Edit()
+	for p := range leftovers.All() {
+		if len(d.Spares) == limit.Spares || !room.takeID() {
+			break
+		}
+		d.Spares = append(d.Spares, l.log.ID(p))
+		rest.Put(p, false)
+	}
+	return rest.Set()
+}
+
+// carry has a draft mark or name the last of some leftovers on each branch. That spares any number,
+// but brings them into the history, so it is only for those that would otherwise be lost.
+func (l *Ledger) carry(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
 	const mostParents = limit.Parents / 2
 	var chains []oplog.Author
 	tips := map[oplog.Author][]Pos{}
@@ -78,10 +96,10 @@ func (l *Ledger) spare(d *schemaDraft, leftovers bitmap.Set, room *markRoom) {
 	}
 	for _, chain := range chains {
 		partition, kept := l.log.PartitionOf(chain), tips[chain]
-		mayName := !l.forks.isFlagged(chain) && len(d.spared)+len(kept) <= mostParents // See the parent rule.
+		mayName := !l.forks.isFlagged(chain) && len(d.carried)+len(kept) <= mostParents // See the parent rule.
 		switch {
 		case partition == schema.Root && mayName:
-			d.spared = append(d.spared, kept...)
+			d.carried = append(d.carried, kept...)
 		case partition != schema.Root && room.take(partition, len(kept)):
 			for _, p := range kept {
 				d.Marks = append(d.Marks, l.markAt(p))

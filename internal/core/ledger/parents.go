@@ -92,6 +92,8 @@ type progress struct {
 	doubted map[searchKey]bool     // those of them that did not reach back far enough
 	search  *search                // the one that is under way, which the cache may have dropped
 	stack   []Pos                  // where that one is
+	markOf  Pos                    // the parent for which a mark is being looked for
+	unread  Pos                    // no barrier after this position has that mark and is in the past
 	askedAt uint64                 // searches.calls when the operation was last asked about
 }
 
@@ -140,14 +142,23 @@ func (q *query) hasMarkOf(p Pos) bool {
 	if mark.Partition == schema.Root {
 		return false
 	}
-	for _, barrier := range slices.Backward(l.marking) {
-		if _, fits := slices.BinarySearchFunc(l.source.act(barrier).Marks, mark, op.Mark.Compare); !fits {
-			continue
+	if q.markOf != p {
+		q.markOf, q.unread = p, l.log.Len()
+	}
+	for _, barrier := range slices.Backward(through(l.marking, q.unread)) {
+		if q.budget <= 0 {
+			return false
 		}
-		key := searchKey{chain: l.log.Entry(barrier).Author, only: barrier, base: barrier - 1}
-		if found, _ := q.find(key); found != (branches{}) {
-			return true
+		marks := l.source.act(barrier).Marks
+		if _, fits := slices.BinarySearchFunc(marks, mark, op.Mark.Compare); fits {
+			key := searchKey{chain: l.log.Entry(barrier).Author, only: barrier, base: barrier - 1}
+			if found, _ := q.find(key); found != (branches{}) || q.budget <= 0 {
+				return q.budget > 0
+			}
 		}
+		const marksPerRead = 16
+		q.budget -= 1 + len(marks)/marksPerRead
+		q.unread = barrier - 1
 	}
 	return false
 }

@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -60,4 +61,22 @@ func TestTheParentRuleFinishesWhateverElseIsAsked(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// A thief can make any number of barriers with marks, and each may have to be read.
+func TestTheSearchForAMarkIsDoneInParts(t *testing.T) {
+	g := newPartitioned()
+	forker := g.enrol(g.lead, "forker", "volunteer", "north")
+	forks := branches(in("north", forker), limit.KeyBranches+1)
+	g.ops = append(g.ops, forks...)
+	for range 2 * limit.SearchReads {
+		g.add(g.lead.Next(op.Revocation{Grants: forker.Uses, Marks: []op.Mark{{Partition: "north", Author: forker.Key(), Seq: 1}}}))
+	}
+	r := g.replica(t)
+	carrier := in("north", g.lead).Next(op.Merge{}, forks...)
+	parents, _ := r.Resolve(carrier.Op())
+	_, err := r.Check(carrier, parents)
+	wantErr(t, err, ledger.ErrUnfinished)
+	_, err = r.CheckFully(carrier, parents)
+	wantErr(t, err, schema.ErrForbidden)
 }

@@ -185,7 +185,8 @@ func (l *Ledger) missedBy(seen []Pos, matters func(partition string) bool) bitma
 }
 
 // forbiddenAmong is the writes among ps that a version which is not in the log does not permit.
-func (l *Ledger) forbiddenAmong(ps bitmap.Set, v *schema.Version) bitmap.Set {
+// It leaves out those that are spared by the versions that it follows.
+func (l *Ledger) forbiddenAmong(ps bitmap.Set, v *schema.Version, follows versionSet) bitmap.Set {
 	s, narrows := &l.source, map[versionSet]bool{}
 	candidates := func(yield func(Pos) bool) {
 		for p, e := range s.entries(ps.All()) {
@@ -195,7 +196,7 @@ func (l *Ledger) forbiddenAmong(ps bitmap.Set, v *schema.Version) bitmap.Set {
 			}
 			// A write that lacks other versions may also be forbidden by what v inherits from those.
 			mayBeForbidden := narrows[past] || !s.schemas.hasAll(past)
-			if e.Kind == op.KindRows && mayBeForbidden && !yield(p) {
+			if e.Kind == op.KindRows && mayBeForbidden && !s.isSpared(p, follows) && !yield(p) {
 				return
 			}
 		}
@@ -349,7 +350,8 @@ func (j *policyJudge) concurrent(p Pos, partition string, past versionSet) (chan
 		if c.marks[partition] != nil {
 			since = bar.since[partition]
 		}
-		if since != 0 && (p > since || bar.missed.Has(p)) {
+		unseen := since != 0 && (p > since || bar.missed.Has(p))
+		if unseen && !j.source.isSpared(p, c.past) {
 			changes = append(changes, c)
 		}
 	}

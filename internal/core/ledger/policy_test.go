@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
@@ -244,4 +245,59 @@ func TestSpendingLeavesOutBarredWrites(t *testing.T) {
 	if after := r.View().Spent(id); after != before || before == 0 {
 		t.Errorf("the grant had spent %d, and with a barred leftover has spent %d", before, after)
 	}
+}
+
+// withLeftovers is a replica that holds that many cancelled reports of 400 arrivals, and the revocation that cancels them.
+func withLeftovers(t *testing.T, count int) (g *group, r *ledgertest.Replica, revocation op.Verified) {
+	g = newGroup()
+	g.add(g.founder.Next(op.Schema{Text: "ALTER ROLE volunteer ALLOWANCE 8 MB"}))
+	g.add(g.volunteer.Next(op.Merge{}, g.last()))
+	for range count {
+		g.add(g.volunteer.Next(report("a", "1", 400)))
+	}
+	revocation = g.add(g.coordinator.Revoke(g.volunteer, g.ops[5]))
+	return g, g.replica(t), revocation
+}
+
+// offered is the operations that a replica gives its peers.
+func offered(r *ledgertest.Replica) []op.Verified {
+	return slices.DeleteFunc(r.Ops(), func(v op.Verified) bool { return r.IsLeftover(r.Pos(v)) })
+}
+
+func TestAPolicyCarriesInNoneOfWhatItSpares(t *testing.T) {
+	g, r, revocation := withLeftovers(t, 3)
+	late := ledgertest.New(t, offered(r)...)
+	proposal := must(r.Propose(signer("once"), r.Now, op.Schema{Text: tighten(100)}))
+	if _, _, err := late.SubmitProposal(must(g.founder.Cosign(proposal)), false); err != nil {
+		t.Fatalf("a replica that never had the cancelled work refuses the change: %v", err)
+	}
+	late.Save()
+	late.Do(g.founder.Signer, op.Schema{Text: tighten(50)}) // This one spares it too, without knowing of it.
+	r.Add(late.Ops()...)
+	if n := r.View().Leftover.Len(); n != 3 {
+		t.Errorf("%d of 3 cancelled writes are left out of the history", n)
+	}
+
+	r.Do(g.coordinator.Signer, withdraw(revocation))
+	(&group{ops: r.Ops()}).cancels(t)
+	r.Restart()
+	wantCancelled(t, r)
+}
+
+func TestAPolicySparesMoreLeftoversThanItCanList(t *testing.T) {
+	t.Parallel()
+	g, r, revocation := withLeftovers(t, limit.Spares+1)
+	r.Do(g.founder.Signer, op.Schema{Text: tighten(100)})
+	r.Do(g.coordinator.Signer, withdraw(revocation))
+	wantCancelled(t, r)
+}
+
+// Only the listed writes are spared, and not others that the key signs in their places.
+func TestAForkDoesNotPassForASparedWrite(t *testing.T) {
+	g, r, revocation := withLeftovers(t, 1)
+	r.Do(g.founder.Signer, op.Schema{Text: tighten(100)})
+	r.Do(g.coordinator.Signer, withdraw(revocation))
+	fork := in(schema.Root, g.volunteer).Next(report("a", "1", 401))
+	r.Add(fork)
+	wantCancelled(t, r, fork)
 }

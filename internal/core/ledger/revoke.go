@@ -278,6 +278,7 @@ func (p *planner) pack(grants []authority.Grant, b *batch) {
 	slices.SortFunc(keeps.Marks, op.Mark.Compare)
 	for len(grants) > 0 {
 		r, parents, count := keeps, len(keeps.Cut), 0
+		scopes := scopeSet{}
 		for ; count < min(len(grants), limit.Grants); count++ {
 			if count == 0 || grants[count].ID.Pos() != grants[count-1].ID.Pos() {
 				parents++
@@ -286,7 +287,9 @@ func (p *planner) pack(grants []authority.Grant, b *batch) {
 				break
 			}
 			r.Grants = append(r.Grants, p.l.ref(grants[count].ID))
+			scopes.add(grants[count])
 		}
+		r.Marks = slices.DeleteFunc(slices.Clone(r.Marks), func(m op.Mark) bool { return !scopes.cover(m) })
 		p.revocations = append(p.revocations, r)
 		grants = grants[count:]
 	}

@@ -17,6 +17,7 @@ type schemaOp struct {
 	version *schema.Version
 	past    versionSet           // with itself
 	marks   map[string][]op.Mark // by group
+	spares  []op.ID              // ascending
 }
 
 // schemas is every version of the schema in a log. A View keeps a copy of it.
@@ -37,8 +38,8 @@ type schemas struct {
 }
 
 // add records a version, whose past is given without itself.
-func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark) {
-	added := &schemaOp{number: len(s.all), pos: p, version: v, marks: byGroup(marks)}
+func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark, spares []op.ID) {
+	added := &schemaOp{number: len(s.all), pos: p, version: v, marks: byGroup(marks), spares: spares}
 	added.past = past.with(added.number)
 	versions := []*schema.Version{v}
 	for _, other := range s.all {
@@ -52,6 +53,18 @@ func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark
 	}
 	s.all = append(slices.Clip(s.all), added)
 	s.latest = schema.Merge(versions)
+}
+
+// isSpared reports whether a version in a set lists the operation at p as spared.
+func (s *source) isSpared(p Pos, set versionSet) bool {
+	return slices.ContainsFunc(s.schemas.all, func(change *schemaOp) bool {
+		return len(change.spares) > 0 && set.has(change.number) && lists(change.spares, s.log.ID(p))
+	})
+}
+
+func lists(ascending []op.ID, id op.ID) bool {
+	_, found := slices.BinarySearchFunc(ascending, id, op.ID.Compare)
+	return found
 }
 
 func (s *schemas) partitioned() bool { return s.latest != nil && s.latest.Partitioned() }

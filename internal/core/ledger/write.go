@@ -75,7 +75,7 @@ func (l *Ledger) write(s *op.Signer, nowMs int64, body op.Body, depth uint32, me
 	}
 	var heads []Pos
 	if err == nil {
-		heads = append(l.HeadsIn(schema.Root, d.Partition), need.spared...)
+		heads = append(l.HeadsIn(schema.Root, d.Partition), need.carried...)
 		if d.Partition == schema.Root {
 			heads = l.deepened(heads, depth)
 		}
@@ -118,7 +118,7 @@ func (l *Ledger) draft(nowMs int64, body op.Body) (d op.Draft, n need, err error
 	case op.Schema:
 		var change schemaDraft
 		change, err = l.draftSchema(body)
-		d.Body, n.spared = change.Schema, change.spared
+		d.Body, n.carried = change.Schema, change.carried
 	default:
 		err = fmt.Errorf("%w: nobody writes a %s", schema.ErrConstraint, body.Kind())
 	}

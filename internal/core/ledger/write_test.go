@@ -416,11 +416,7 @@ func TestATopUpIsUsedBeforeAGrantThatAThiefPlanted(t *testing.T) {
 		r.Do(g.lead.Signer, grant("thief", "coordinator", "a"))
 		r.Do(signer("thief"), grant("volunteer", "volunteer", "a"))
 		topUp := r.Do(topper.Signer, grant("volunteer", "volunteer", "a"))
-		var last op.Verified
-		for range 7 { // of 0.7 MB each, where one grant has 4 MB
-			last = r.Do(g.volunteer.Signer, slices.Repeat(report("a", strings.Repeat("x", 200), 1), 2900))
-		}
-		wantUses(t, last, topUp)
+		wantUses(t, spendOneAllowance(r, g.volunteer.Signer), topUp)
 	}
 }
 

@@ -156,7 +156,7 @@ func (d *decoder) tail(o *Draft) {
 	case KindWithdrawal:
 		o.Body = Withdrawal{d.id(d.parent())}
 	case KindSchema:
-		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length"), d.marks()}
+		o.Body = Schema{d.text(limit.SchemaBytes, "the schema's length"), d.marks(), d.spares()}
 	case KindGenesis:
 		o.Body = d.genesis()
 	case KindProof:
@@ -303,6 +303,18 @@ func (d *decoder) revocation() Revocation {
 	}
 	r.Marks = d.marks()
 	return r
+}
+
+func (d *decoder) spares() (ids []ID) {
+	for i := range d.Count(limit.Spares, len(ID{}), "the number of spared operations") {
+		var id ID
+		d.Fill(id[:])
+		if i > 0 && ids[i-1].Compare(id) >= 0 {
+			d.Failf("spared operations out of order")
+		}
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 func (d *decoder) genesis() Genesis {

@@ -110,7 +110,7 @@ func (d Draft) normalized() Draft {
 	case Withdrawal:
 		parents = append(parents, body.Revocation)
 	case Schema:
-		d.Body = Schema{body.Text, sortedSet(body.Marks, Mark.Compare)}
+		d.Body = Schema{body.Text, sortedSet(body.Marks, Mark.Compare), sortedSet(body.Spares, ID.Compare)}
 	case Genesis:
 		d.Depth = 1
 		body.Rules = cmp.Or(body.Rules, limit.Rules)
@@ -186,7 +186,12 @@ func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {
 }
 
 func (s Schema) appendTo(b []byte, _ []ID) []byte {
-	return appendMarks(codec.AppendBytes(b, s.Text), s.Marks)
+	b = appendMarks(codec.AppendBytes(b, s.Text), s.Marks)
+	b = codec.AppendInt(b, len(s.Spares))
+	for _, id := range s.Spares {
+		b = append(b, id[:]...)
+	}
+	return b
 }
 
 func (g Genesis) appendTo(b []byte, _ []ID) []byte {

@@ -214,6 +214,9 @@ type Withdrawal struct{ Revocation ID }
 type Schema struct {
 	Text  string
 	Marks []Mark // the heads of each group that its author had seen
+	// Spares lists row changes that neither this nor a change that follows it may bar. Unlike a parent
+	// or a mark, an entry does not make anybody fetch the operation, so it may name a cancelled one.
+	Spares []ID
 }
 
 // A Genesis founds a database.

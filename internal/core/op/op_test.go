@@ -218,7 +218,7 @@ func malformedSamples() []sample {
 	noRules.body = "\x06\x00" + noRules.body[2:]
 	mark := func(partition, seq string) string { return partition + raw(low) + seq + raw(early) }
 	marked := func(partition string, marks ...string) byHand {
-		return byHand{partition: partition, body: "\x05\x01;" + string(rune(len(marks))) + strings.Join(marks, "")}
+		return byHand{partition: partition, body: "\x05\x01;" + string(rune(len(marks))) + strings.Join(marks, "") + "\x00"}
 	}
 	samples := malformedProofs()
 	for _, s := range []struct {
@@ -236,6 +236,7 @@ func malformedSamples() []sample {
 		{"a first operation with a prev", byHand{seq: "\x01", prev: "none"}},
 		{"a mark in the root", marked("", mark("\x00", "\x01"))},
 		{"a mark with seq 0", marked("", mark("\x01n", "\x00"))},
+		{"an operation spared twice", byHand{body: "\x05\x01;\x00\x02" + strings.Repeat("x", 64)}},
 		{"marks out of order", marked("", mark("\x01n", "\x02"), mark("\x01n", "\x01"))},
 		{"marks outside the root", marked("\x01n", mark("\x01n", "\x01"))},
 		{"a genesis of depth 500", deep},

@@ -53,6 +53,7 @@ type Content struct {
 	Revokes   []op.ID     `json:"revokes,omitempty"` // the grants' ids
 	Cut       []op.ID     `json:"cut,omitempty"`
 	Marks     []Mark      `json:"marks,omitempty"`
+	Spares    []op.ID     `json:"spares,omitempty"`
 	Withdraws *op.ID      `json:"withdraws,omitempty"`
 	Schema    string      `json:"schema,omitempty"`
 	Founders  []op.Key    `json:"founders,omitempty"`
@@ -103,7 +104,7 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c Content) {
 	case op.Withdrawal:
 		c.Withdraws = &body.Revocation
 	case op.Schema:
-		c.Schema = body.Text
+		c.Schema, c.Spares = body.Text, body.Spares
 	case op.Genesis:
 		c.Schema, c.Founders, c.Threshold = body.Schema, body.Founders, body.Threshold
 	}

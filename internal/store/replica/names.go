@@ -119,7 +119,7 @@ func (r *Replica) stampNames(now time.Time, names op.Rows) (op.Rows, error) {
 }
 
 // namesSQL picks for each key the name of a founder, or else that of one of its grants, live ones
-// first. It prefers the scope of the first grant to have arrived, and then the highest role. So
+// first. It keeps to the scope of the first grant to have arrived, and prefers the highest role. So
 // nobody can change what a device is called by granting it a role elsewhere, or a lesser one.
 const namesSQL = `SELECT value, coalesce(
 	(SELECT name FROM tidewatch_names WHERE key = value AND role = ?2),
@@ -127,7 +127,7 @@ const namesSQL = `SELECT value, coalesce(
 		SELECT g.*, (SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name,
 			first_value(scope) OVER (ORDER BY status <> 'live', local) AS home
 		FROM tidewatch_issued g WHERE key = value)
-		WHERE name IS NOT NULL ORDER BY status <> 'live', scope NOT IN (home, '*'), instr(?3, json_quote(role)), local))
+		WHERE name IS NOT NULL AND scope IN (home, '*') ORDER BY status <> 'live', instr(?3, json_quote(role)), local))
 	FROM (SELECT value FROM json_each(?1))`
 
 // Names says what each of some devices is called, if it has a name.

@@ -207,6 +207,13 @@ func (h *History) validRevocation(n *node, r op.Revocation) error {
 	}
 	for _, m := range r.Marks {
 		kept[chain{m.Author, m.Partition}]++
+		worksThere := func(ref op.GrantRef) bool {
+			g, _ := h.grant(ref)
+			return g.key == m.Author && n.catalog.Covers(g.Scope, m.Partition)
+		}
+		if !slices.ContainsFunc(r.Grants, worksThere) {
+			return errors.New("it marks an operation that none of the revoked grants covers")
+		}
 	}
 	for c, count := range kept {
 		if count > 4 {

@@ -133,13 +133,30 @@ func (c *chaos) attackGroups() {
 	case "fake marks":
 		chain := c.chainIn(g.group, *g.coordinator)
 		c.runGroupThief(g, g.coordinator, chain)
-		revocation := g.lead.Next(op.Revocation{Grants: g.coordinator.Uses, Marks: c.fakeMarks(chain)})
-		c.After(c.UpTo(3*time.Second), func() { c.runGroupThief(g, g.lead, []op.Verified{revocation}) })
+		c.revokeWithFakeMarks(g, c.fakeMarks(chain))
 	case "fake parents":
 		dealer := liar.NewDealer(c.store, time.Millisecond)
 		c.attach(c.runActor(g.coordinator, dealer), 4)
 		c.Poisson(2, c.Now().Add(5*time.Second), func() { dealer.Deal(c.fakeParents(g)...) })
 	}
+}
+
+// revokeWithFakeMarks has a gang's lead revoke its coordinator. A mark in another group makes that
+// invalid, so a liar deals such a revocation, and the lead's device has the one without those marks.
+func (c *chaos) revokeWithFakeMarks(g gang, marks []op.Mark) {
+	forger := *g.lead
+	own := slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return m.Partition != g.group })
+	revocation := g.lead.Next(op.Revocation{Grants: g.coordinator.Uses, Marks: own})
+	c.After(c.UpTo(3*time.Second), func() {
+		c.runGroupThief(g, g.lead, []op.Verified{revocation})
+		if len(own) == len(marks) {
+			return
+		}
+		invalid := forger.Next(op.Revocation{Grants: g.coordinator.Uses, Marks: marks})
+		dealer := liar.NewDealer(c.store, time.Millisecond)
+		c.attach(c.runActor(g.coordinator, dealer), 4)
+		c.After(time.Second, func() { dealer.Deal(invalid.Op()) })
+	})
 }
 
 // runGroupThief is runThief for a member of one group. Its device takes whatever it is sent.

@@ -1,0 +1,180 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// These tests attack the table of ranks in docs/guarantees.md with grants that a thief plants on others.
+
+var ranks = []string{"steward", "lead", "coordinator", "volunteer", "observer"}
+
+// rankedSchema has the flood schema's roles, and as much of its shelters as a report needs.
+const rankedSchema = `
+	CREATE ROLE steward GRANTED BY founder;
+	CREATE ROLE lead GRANTED BY steward;
+	CREATE ROLE coordinator GRANTED BY lead ALLOWANCE 512 MB%s;
+	CREATE ROLE volunteer GRANTED BY coordinator ALLOWANCE 4 MB;
+	CREATE ROLE observer GRANTED BY coordinator ALLOWANCE 256 KB;
+	CREATE TABLE shelters (org TEXT, id TEXT, name TEXT, lat REAL, lon REAL, capacity INTEGER, closed INTEGER,
+		occupancy COUNTER NOT NULL DEFAULT 0, note TEXT, PRIMARY KEY (org, id)) %s;
+	CREATE POLICY report ON shelters FOR UPDATE USING (has_role('volunteer', org));`
+
+type post struct{ role, scope string }
+
+func (p post) String() string { return p.role + " of " + p.scope }
+
+// manages reports whether the table lets p grant and revoke other.
+func (p post) manages(other post) bool {
+	isAbove := slices.Index(ranks, p.role) < slices.Index(ranks, other.role)
+	return isAbove && p.role != "volunteer" && (p.scope == "*" || p.scope == other.scope)
+}
+
+var posts = []post{
+	{"steward", "*"}, {"lead", "north"}, {"lead", "south"}, {"coordinator", "north"}, {"coordinator", "south"},
+	{"volunteer", "north"}, {"volunteer", "south"}, {"observer", "north"}, {"observer", "south"},
+}
+
+// The thief plants every role on itself and on the victim, and then revokes every grant that it can.
+// Whoever it does not outrank must keep its work and its group, and the thief must gain no right.
+func TestPlantedGrantsLetNoRankDoWhatItCannot(t *testing.T) {
+	for name, text := range map[string]string{
+		"one group": fmt.Sprintf(rankedSchema, "", ""),
+		"several":   fmt.Sprintf(rankedSchema, ", 8 MB IN ROOT", "PARTITION BY (org)"),
+	} {
+		for _, thief := range posts {
+			t.Run(fmt.Sprint(name, "/", thief), func(t *testing.T) {
+				t.Parallel()
+				for _, victim := range posts {
+					if !thief.manages(victim) {
+						attackWithPlantedGrants(t, text, thief, victim)
+					}
+				}
+			})
+		}
+	}
+}
+
+func attackWithPlantedGrants(t *testing.T, text string, thiefs, victims post) {
+	founder, thief, victim := signer("founder"), signer("thief"), signer("victim")
+	r := ledgertest.New(t, ledgertest.Genesis(text, 1, founder))
+	r.Do(founder, slices.Concat(grant("opener", "lead", "north"), grant("opener", "lead", "south")))
+	r.Do(founder, grant("thief", thiefs.role, thiefs.scope))
+	own := r.Do(founder, grant("victim", victims.role, victims.scope))
+	try := func(by *op.Signer, body op.Body) bool {
+		defer r.Save()
+		_, err := r.Write(by, r.Now, body)
+		return err == nil
+	}
+	for _, p := range posts {
+		for _, to := range []string{"thief", "victim"} {
+			if made := try(thief, grant(to, p.role, p.scope)); made != thiefs.manages(p) {
+				t.Errorf("a %v grants %v: %v", thiefs, p, made)
+			}
+		}
+	}
+	for _, scope := range []string{"north", "south"} {
+		mayReport := thiefs.role != "observer" && (thiefs.scope == "*" || thiefs.scope == scope)
+		if try(thief, report(scope, "gym", 1)) != mayReport {
+			t.Errorf("a %v reports in the %s: %v", thiefs, scope, !mayReport)
+		}
+	}
+	if try(thief, op.Schema{Text: tighten(1)}) {
+		t.Errorf("a %v changes the schema", thiefs)
+	}
+
+	home := strings.Replace(victims.scope, "*", "north", 1)
+	before := r.View().Len
+	if victims.role != "observer" {
+		r.Do(victim, report(home, "gym", 1))
+	}
+	if victims.manages(post{"volunteer", home}) {
+		recruit := r.Do(victim, grant("recruit", "volunteer", home))
+		r.Do(victim, op.Revocation{Grants: []op.GrantRef{ledgertest.Ref(recruit, 0)}})
+	}
+	after := r.View().Len
+
+	for _, g := range slices.Collect(r.View().Grants()) {
+		if g.Key == victim.Key() && try(thief, op.Revocation{Grants: []op.GrantRef{g.Ref}}) && g.Ref.Op == own.Op().ID {
+			t.Errorf("a %v revokes a %v", thiefs, victims)
+		}
+	}
+	revoke(t, r, founder, thief.Key(), ledger.Keep{None: true})
+	for p := before + 1; p <= after; p++ {
+		if r.Cancelled().Has(p) {
+			t.Errorf("a %v has cost a %v its work", thiefs, victims)
+		}
+	}
+	if access := r.Access(victim.Key()); !access.All && !slices.Contains(access.Groups, home) || r.Access(thief.Key()).Member {
+		t.Errorf("a %v is still a member, or has cut a %v off from its group", thiefs, victims)
+	}
+}
+
+// A mark makes every follower of its group store an operation, and exempts that from the parent rule.
+func TestAPlantedGrantMarksNothingInAnotherGroup(t *testing.T) {
+	g := newPartitioned()
+	thief := g.enrol(g.founder, "thief", "coordinator", "south")
+	earlier := g.enrol(g.founder, "earlier thief", "volunteer", "north")
+	cancelled := g.add(in("north", earlier).Next(op.Merge{}))
+	g.add(g.founder.Revoke(earlier))
+	planted := g.enrol(thief, "earlier thief", "observer", "south")
+	r := g.replica(t)
+	_, err := r.Submit(thief.Next(op.Revocation{Grants: planted.Uses, Marks: []op.Mark{cancelled.Op().Mark()}}))
+	r.Save()
+	if !r.IsLeftover(r.Pos(cancelled)) {
+		t.Fatal("a coordinator of the south has brought cancelled work into the history of the north")
+	}
+	wantErr(t, err, schema.ErrForbidden)
+}
+
+// The revoker is a lead in one group and a coordinator in the other, so it needs a revocation for each.
+func TestEachRevocationOfAPlanMarksOnlyItsOwnGroups(t *testing.T) {
+	g := newPartitioned()
+	north := g.enrol(g.founder, "twice", "coordinator", "north")
+	south := g.enrol(g.founder, "twice", "volunteer", "south")
+	g.enrol(g.founder, "lead", "coordinator", "south")
+	g.add(in("north", north).Next(op.Merge{}))
+	g.add(in("south", south).Next(op.Merge{}))
+	r := g.replica(t)
+	revoke(t, r, g.lead.Signer, north.Key(), ledger.Keep{})
+	wantCancelled(t, r)
+	if r.Access(north.Key()).Member {
+		t.Error("the key is still a member")
+	}
+}
+
+// spendOneAllowance has a volunteer of "a" write 4.9 MB, where one grant has 4 MB. It returns the last write.
+func spendOneAllowance(r *ledgertest.Replica, volunteer *op.Signer) (last op.Verified) {
+	for range 7 {
+		last = r.Do(volunteer, slices.Repeat(report("a", strings.Repeat("x", 200), 1), 2900))
+	}
+	return last
+}
+
+func TestATopUpIsUsedBeforeAPlantedGrantOfAnotherRoleOrScope(t *testing.T) {
+	for _, planted := range []post{{"coordinator", "a"}, {"volunteer", "*"}} {
+		g := newGroup()
+		r := g.replica(t)
+		r.Do(g.founder.Signer, grant("thief", "lead", "*"))
+		r.Do(signer("thief"), grant("volunteer", planted.role, planted.scope))
+		topUp := r.Do(g.coordinator.Signer, grant("volunteer", "volunteer", "a"))
+		wantUses(t, spendOneAllowance(r, g.volunteer.Signer), topUp)
+	}
+}
+
+func TestARestoredDeviceKeepsToItsOwnGrantThoughAHigherOneComesFirst(t *testing.T) {
+	g := newGroup()
+	thief := g.enrol(g.founder, "thief", "lead", "a")
+	g.enrol(thief, "restored", "coordinator", "a")
+	restored := g.enrol(g.coordinator, "restored", "volunteer", "a")
+	own := g.last()
+	g.add(restored.Next(report("a", "1", 1)))
+	wantUses(t, g.replica(t).Do(restored.Signer, report("a", "1", 2)), own)
+}
