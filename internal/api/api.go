@@ -49,8 +49,8 @@ type server struct {
 	Config
 	db               *tidewatch.DB
 	mux              *http.ServeMux
-	hrana            *hrana.Server
-	answers          *budget.Budget // for those that are being sent
+	writers, readers clientele
+	readersRequests  budget.Budget
 	logins           logins
 	shared           sync.Map // each open *sharedStream, by its random id
 	readOnlyToken    string
@@ -70,11 +70,10 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	answers := new(budget.Budget)
-	s := &server{Config: c, db: db, mux: http.NewServeMux(), hrana: hrana.NewServer(db, answers), answers: answers, readOnlyToken: ReadOnlyToken(c.Token)}
+	s := &server{Config: c, db: db, mux: http.NewServeMux(), writers: newClientele(db), readers: newClientele(db), readOnlyToken: ReadOnlyToken(c.Token)}
 	s.readOnlyRunToken = ReadOnlyToken(c.Run.Token)
 	for _, r := range s.readRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(r.strict)))
+		s.mux.Handle(r.pattern, s.answering(s.authorized(s.chargingReaders(r.strict))))
 	}
 	for _, r := range s.writeRoutes() {
 		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(r.strict))))
@@ -83,7 +82,7 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 		s.mux.Handle(r.pattern, s.answering(r.handle))
 	}
 	for _, r := range s.hranaRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(r.handle)))
+		s.mux.Handle(r.pattern, s.answering(s.authorized(s.chargingReaders(r.handle))))
 	}
 	s.mux.Handle("/", s.answering(s.otherPath))
 	return s.answering(s.guarded)
@@ -137,16 +136,16 @@ func (s *server) readRoutes() []route {
 
 // hranaRoutes are libSQL's, which docs/openapi.yaml leaves to libSQL's own specification.
 func (s *server) hranaRoutes() []route {
-	withAccess := func(serve func(w http.ResponseWriter, r *http.Request, readOnly bool)) handler {
-		return plain(func(w http.ResponseWriter, r *http.Request) { serve(w, r, !bears(r, s.Token)) })
+	withAccess := func(serve func(h *hrana.Server, w http.ResponseWriter, r *http.Request, readOnly bool)) handler {
+		return plain(func(w http.ResponseWriter, r *http.Request) { serve(s.clienteleOf(r).hrana, w, r, !bears(r, s.Token)) })
 	}
 	supported := plain(func(http.ResponseWriter, *http.Request) {})
 	return []route{
 		{"GET /v2", supported},
 		{"GET /v3", supported},
-		{"POST /v2/pipeline", withAccess(s.hrana.Pipeline)},
-		{"POST /v3/pipeline", withAccess(s.hrana.Pipeline)},
-		{"POST /v3/cursor", withAccess(s.hrana.Cursor)},
+		{"POST /v2/pipeline", withAccess((*hrana.Server).Pipeline)},
+		{"POST /v3/pipeline", withAccess((*hrana.Server).Pipeline)},
+		{"POST /v3/cursor", withAccess((*hrana.Server).Cursor)},
 	}
 }
 
@@ -250,6 +249,9 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 		return nil
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit.RequestBytes))
+	if refusal, ok := errors.AsType[*tidewatch.Error](err); ok {
+		return refusal // by a chargedBody
+	}
 	if err == nil {
 		err = op.CheckJSONText(body)
 	}

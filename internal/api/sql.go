@@ -118,9 +118,9 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	rows, err := s.db.Read(r.Context(), q)
-	share := s.answers.Share()
+	share := s.clienteleOf(r).answers.Share()
 	defer share.Release()
-	if !share.Hold(budget.SizeOf(rows.Columns, rows.Rows)) {
+	if !share.Hold(budget.SizeOf(rows.Columns, rows.Rows) + budget.EscapesIn(rows.Rows)) {
 		return errorf(tidewatch.ErrOverloaded, "too many large answers are still being sent; try again, or ask for fewer rows")
 	}
 	return answer(w, rows, err)

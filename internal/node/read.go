@@ -167,7 +167,8 @@ var errLiveAnswers = fmt.Errorf("%w: live queries may keep %d MB of answers toge
 // holdLast charges the subscription for what it keeps.
 func (s *Subscription) holdLast() error {
 	arguments := [][]op.Value{s.query.Params, slices.Collect(maps.Values(s.query.Named))}
-	if !s.share.Hold(len(s.query.SQL) + budget.SizeOf(nil, arguments) + budget.SizeOf(s.last.Columns, s.last.Rows)) {
+	answer := budget.SizeOf(s.last.Columns, s.last.Rows) + budget.EscapesIn(s.last.Rows) // A client may never read its JSON.
+	if !s.share.Hold(len(s.query.SQL) + budget.SizeOf(nil, arguments) + answer) {
 		s.Close()
 		return errLiveAnswers
 	}

@@ -14,8 +14,9 @@ import (
 
 // A call is one HTTP request, whose results are kept until they are all sent.
 type call struct {
-	bytes int // of those results
-	share budget.Share
+	bytes   int // of those results
+	escapes int // what their JSON takes besides
+	share   budget.Share
 	// setback is why one of its statements failed through no fault of its own, or nil.
 	setback error
 }
@@ -69,7 +70,7 @@ func (c *call) charge(bytes int, failure error) error {
 	switch {
 	case c.bytes > limit.ResultBytes:
 		c.setback = errResults
-	case !c.share.Hold(c.bytes):
+	case !c.share.Hold(c.bytes + c.escapes):
 		c.setback = errMemory
 	default:
 		return nil
@@ -88,6 +89,7 @@ func (st *stream) run(ctx context.Context, text string, keepsRows bool, args ...
 	if !keepsRows {
 		kept = nil
 	}
+	st.call.escapes += budget.EscapesIn(kept)
 	// Any other kind of statement has taken effect, and must not be called a failure.
 	if tooMuch := st.call.charge(budget.SizeOf(result.Columns, kept), err); tooMuch != nil && kind == sandbox.Read {
 		return tidewatch.StatementResult{}, tooMuch

@@ -208,9 +208,15 @@ func decode(w http.ResponseWriter, r *http.Request, into any) bool {
 	if err == nil {
 		err = cmp.Or(op.CheckJSONText(body), json.Unmarshal(body, into))
 	}
-	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+	_, isLarge := errors.AsType[*http.MaxBytesError](err)
+	switch {
+	case isLarge:
 		reply(w, http.StatusRequestEntityTooLarge, violation("a request may have %d bytes", limit.RequestBytes))
-	} else if err != nil {
+	case errors.Is(err, tidewatch.ErrTooLarge):
+		reply(w, http.StatusRequestEntityTooLarge, failureOf(err))
+	case errors.Is(err, tidewatch.ErrOverloaded):
+		reply(w, http.StatusServiceUnavailable, failureOf(err))
+	case err != nil:
 		reply(w, http.StatusBadRequest, violation("reading the request's JSON: %v", err))
 	}
 	return err == nil

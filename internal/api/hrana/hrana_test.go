@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/api/hrana"
 	"tidewatch.example/tidewatch/internal/core/budget"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
 
@@ -106,4 +107,16 @@ func TestTheWritesOfATransactionThatCouldNotBeginAreNotSaved(t *testing.T) {
 
 func TestARowWithoutAGeneratedKeyHasNoRowID(t *testing.T) {
 	apitest.Found(t).OK("POST /v3/pipeline", `{"requests": [%s]}`, execute(insert)).Want(t, "results.0.response.result.last_insert_rowid", "null")
+}
+
+func TestATextThatFindsNoRoomStopsItsTransaction(t *testing.T) {
+	a := apitest.Found(t)
+	memory := new(budget.Budget)
+	others := memory.Share()
+	others.Hold(limit.HeldBytes + limit.SmallHoldingBytes)
+	store := fmt.Sprintf(`{"type": "store_sql", "sql_id": 1, "sql": %q}`, strings.Replace(insert, "gym", "hall", 1)+strings.Repeat(" ", 100_000))
+	requests := []string{execute("BEGIN"), execute(insert), store, `{"type": "execute", "stmt": {"sql_id": 1}}`, execute("COMMIT"), `{"type": "close"}`}
+	body := strings.NewReader(`{"requests": [` + strings.Join(requests, ", ") + `]}`)
+	hrana.NewServer(a.DB, memory).Pipeline(httptest.NewRecorder(), httptest.NewRequest("POST", "/", body), false)
+	a.WantRows("[]", "SELECT id FROM shelters")
 }

@@ -101,8 +101,12 @@ func (st *stream) store(t text) error {
 		return violation("the SQL text %d is stored already", *t.SQLID)
 	}
 	bytes := st.storedBytes + len(*t.SQL)
-	if len(st.stored) >= limit.HranaTexts || bytes > limit.RequestBytes || !st.storedShare.Hold(bytes) {
+	if len(st.stored) >= limit.HranaTexts || bytes > limit.RequestBytes {
 		return &failure{"this stream has stored too many SQL texts; close some", "SQL_STORE_TOO_MANY"}
+	}
+	if !st.storedShare.Hold(bytes) {
+		st.call.setback = errMemory // A later statement may be this text.
+		return errMemory
 	}
 	st.stored[*t.SQLID] = *t.SQL
 	st.storedBytes = bytes

@@ -3,6 +3,7 @@ package budget
 
 import (
 	"sync/atomic"
+	"unicode/utf8"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -24,8 +25,9 @@ type Share struct {
 func (b *Budget) Share() Share { return Share{budget: b} }
 
 // Hold changes the share to so many bytes. If there is no room, it changes nothing and reports false.
+// A share that is larger than the whole budget has room only while nothing else is charged.
 func (s *Share) Hold(bytes int) bool {
-	charge := int64(max(0, bytes-limit.SmallHoldingBytes))
+	charge := int64(min(max(0, bytes-limit.SmallHoldingBytes), limit.HeldBytes))
 	more := charge - s.charged
 	if s.budget.spent.Add(more) > limit.HeldBytes && more > 0 {
 		s.budget.spent.Add(-more)
@@ -54,6 +56,30 @@ func SizeOf(columns []string, rows [][]op.Value) (bytes int) {
 		bytes += rowBytes
 		for _, v := range row {
 			bytes += valueBytes + len(v.Text())
+		}
+	}
+	return bytes
+}
+
+// EscapesIn is about how much longer than their texts some rows' JSON is.
+func EscapesIn(rows [][]op.Value) (bytes int) {
+	for _, row := range rows {
+		for _, v := range row {
+			if v.Type() == op.TypeText {
+				bytes += escapesIn(v.Text())
+			}
+		}
+	}
+	return bytes
+}
+
+func escapesIn(text string) (bytes int) {
+	for _, r := range text {
+		switch {
+		case r == '"' || r == '\\' || r == '\n':
+			bytes++
+		case r < ' ' || r == '<' || r == '>' || r == '&' || r == utf8.RuneError:
+			bytes += len(`\u0000`) - 1
 		}
 	}
 	return bytes

@@ -158,7 +158,7 @@ const (
 	QueuedWrites      = 4096                   // waiting for their turn
 	GroupWrites       = 256                    // sharing one fsync
 	Streams           = 4096                   // live queries and change streams
-	HeldBytes         = 256 << 20              // the answers that all live queries keep; as much again for answers that are being sent, with libSQL's stored texts
+	HeldBytes         = 256 << 20              // the answers that all live queries keep; as much again for each token's answers that are being sent, with libSQL's stored texts, and for the read-only token's requests
 	SmallHoldingBytes = 64 << 10               // of each of those, this much is not counted
 	LiveQueryRest     = 4                      // a live query rests for so many times as long as its last run took
 	WatchedChanges    = 2048                   // this device's latest row changes, of which a stream tells if they are overwritten
