@@ -256,3 +256,68 @@ func TestASlowWriteRunsAgainOnWhatArrivedMeanwhile(t *testing.T) {
 		play(t, mine, `SELECT note FROM t => [["theirs1"]]`)
 	}
 }
+
+func TestAMemberWhoKeepsWritingCannotStarveASlowWrite(t *testing.T) {
+	t.Parallel()
+	mine, theirs := twoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER); CREATE TABLE log (n INTEGER)`, `INSERT INTO t VALUES ('7', 0)`)
+	slow := request("", `INSERT INTO log SELECT n FROM t`, `DELETE FROM t WHERE `+slowly(t, mine))
+	outcome := make(chan error, 1)
+	go func() { outcome <- second(mine.Write(t.Context(), slow)) }()
+	for len(outcome) == 0 {
+		play(t, theirs, `UPDATE t SET n = n + 1`)
+		carry(t, theirs, mine)
+	}
+	if err := <-outcome; err != nil {
+		t.Fatal(err)
+	}
+	play(t, mine, `SELECT count(*), (SELECT count(*) FROM log) FROM t => [[0 1]]`)
+}
+
+// The part after the schema change is stamped while the part before it is only staged.
+func TestAnInsertAfterASchemaChangeAddsToARowThatArrivedMeanwhile(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	mine, theirs := twoFounded(t, `CREATE TABLE shelters (id TEXT PRIMARY KEY);
+		CREATE TABLE t (item TEXT PRIMARY KEY, shelter TEXT REFERENCES shelters ON DELETE CASCADE, n COUNTER);
+		CREATE POLICY members ON totals USING (has_role('member'));
+		CREATE TABLE totals (item TEXT PRIMARY KEY, n COUNTER)`, `
+		INSERT INTO shelters VALUES ('gym')
+		INSERT INTO t VALUES ('cots', 'gym', 40)`)
+	play(t, theirs, `INSERT INTO totals VALUES ('cots', 4)`)
+	tx := must(mine.Begin(ctx))
+	must(tx.Exec(ctx, `DELETE FROM shelters`))
+	must(tx.Exec(ctx, `CREATE TABLE other (v TEXT)`))
+	must(tx.Exec(ctx, `INSERT INTO totals VALUES ('cots', 3)`))
+	must(tx.Exec(ctx, `INSERT INTO t VALUES ('cots', NULL, 3)`))
+	carry(t, theirs, mine)
+	must(tx.Commit())
+	play(t, mine, `
+		SELECT n FROM totals => [[7]]
+		SELECT n FROM t => [[3]]`)
+}
+
+func TestAViewPassesOnWhatItsClientMeansOfACounter(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, n COUNTER);
+		CREATE VIEW v AS SELECT * FROM t;
+		CREATE TRIGGER saving INSTEAD OF UPDATE ON v BEGIN UPDATE t SET name = new.name, n = new.n WHERE id = old.id; END;
+		CREATE TRIGGER upserting INSTEAD OF INSERT ON v BEGIN
+			INSERT INTO t (id, n) VALUES (new.id, new.n) ON CONFLICT DO UPDATE SET n = excluded.n;
+		END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
+		{`UPDATE v SET n = 100`, `[[100]]`},
+		{`UPDATE v SET n = 100, name = 'Hall'`, `[[110]]`},
+		{`INSERT INTO v (id, n) SELECT id, 40 FROM t`, `[[40]]`},
+		{`INSERT INTO v (id, n) SELECT id, n + 1 FROM t`, refused},
+		{`INSERT INTO v (id, n) VALUES ('gym', (SELECT n FROM v) + 1)`, refused},
+	})
+}
+
+func TestATriggerCannotBeLeftUnnoticed(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER);
+		CREATE VIEW stop AS SELECT RAISE(IGNORE) AS never;
+		CREATE VIEW halt AS SELECT * FROM stop;
+		CREATE TRIGGER skip BEFORE UPDATE OF id ON t WHEN old.id = 'a' BEGIN UPDATE t SET n = 0 WHERE (SELECT never FROM halt); END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('a', 100), ('b', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
+		{`UPDATE t SET id = id, n = n + 1`, refused},
+	})
+}

@@ -127,12 +127,13 @@ func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (
 	t, found, err := db.node.Load().TicketOf(ctx, r.RequestID, r.Addrs)
 	switch {
 	case err != nil:
-		first.Warning = "the device is revoked, but its ticket could not be given again: " + err.Error()
+		first.Warning += "; the device is revoked, but its ticket could not be given again: " + err.Error()
 	case !found:
-		first.Warning = "the device is revoked, but its ticket is no longer known; invite its owner afresh"
+		first.Warning += "; the device is revoked, but its ticket is no longer known; invite its owner afresh"
 	default:
 		return first, ticketOf(t), nil
 	}
+	first.Warning = strings.TrimPrefix(first.Warning, "; ")
 	return first, Ticket{}, nil
 }
 
@@ -158,16 +159,17 @@ func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}
-	result, err := db.Do(ctx, Action{Revoke: &r.Revocation, RequestID: r.RequestID})
-	if err != nil {
+	revocation := Action{Revoke: &r.Revocation, RequestID: r.RequestID}.internal()
+	revocation.Warning = leftOut
+	result, err := n.Do(ctx, revocation)
+	if err := db.wrap(err); err != nil {
 		// After a failure of the disk, the revocation may yet turn up, and a retry needs the ticket.
 		if mayTurnUp := errors.Is(err, ErrInternal) || errors.Is(err, ErrDiskFull); !mayTurnUp || r.RequestID == "" {
 			n.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
 		}
 		return Result{}, Ticket{}, err
 	}
-	result.Warning = strings.Trim(result.Warning+"; "+leftOut, "; ")
-	return result, ticketOf(t), nil
+	return resultOf(result), ticketOf(t), nil
 }
 
 // An Enrolment is the grant that a ticket came to.

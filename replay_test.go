@@ -94,3 +94,42 @@ func TestAReplayTellsOfWritesThatALateMarkCancelled(t *testing.T) {
 	}
 	wantReplayed(t, phone, seen, write, tidewatch.Cancelled)
 }
+
+// The stream is closed while a revocation takes effect by a late mark, and while it is withdrawn.
+func TestAReplayTellsOfWritesThatALateMarkCancelledForATime(t *testing.T) {
+	c, ctx := newCounty(t), t.Context()
+	phone, _ := c.enrol("coordinator", "south")
+	outsider, _ := c.enrol("coordinator", "north")
+	writer, dir := c.enrol("coordinator", "south")
+	key := writer.Key()
+	must(0, writer.Close())
+	must(0, phone.DropPeer(c.hub.Key()))
+	must(0, phone.Pause())
+	branchFor := func(db *tidewatch.DB) tidewatch.ID {
+		copied := t.TempDir() + "/copy"
+		must(0, os.CopyFS(copied, os.DirFS(dir)))
+		twin := c.open(copied, tidewatch.Options{Offline: true})
+		written := must(addTask(t, twin, "south", copied))
+		carry(t, twin, db)
+		return *written.Op
+	}
+	write, marked := branchFor(phone), branchFor(c.hub)
+	wantAfter := func(id tidewatch.ID, want tidewatch.OpStatus) {
+		t.Helper()
+		must(phone.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{id}}))
+		if status := must(phone.Op(ctx, write)).Status; status != want {
+			t.Fatalf("the write is %s, want %s", status, want)
+		}
+	}
+
+	revocation := must(c.hub.Revoke(ctx, tidewatch.Revocation{Key: key})).Op
+	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
+	must(0, phone.Resume())
+	wantAfter(*revocation, tidewatch.Live)
+	seen := must(phone.Status()).Position
+
+	must(0, phone.AddPeer(must(c.hub.Status()).Addrs[0]))
+	wantAfter(marked, tidewatch.Cancelled)
+	wantAfter(*must(c.hub.Do(ctx, tidewatch.Action{Withdraw: revocation})).Op, tidewatch.Live)
+	wantReplayed(t, phone, seen, write, tidewatch.Live)
+}

@@ -83,3 +83,30 @@ func TestARetriedActionListsItsOperations(t *testing.T) {
 		t.Errorf("the answer was %+v, and the retry's is %+v", answers[0], answers[1])
 	}
 }
+
+func TestARetryRepeatsItsWarningAfterARestart(t *testing.T) {
+	c, ctx := newTown(t), t.Context()
+	volunteer := must(tidewatch.DeviceKey(t.TempDir()))
+	enroller, _ := c.enrol("coordinator", "north")
+	planter, _ := c.enrol("coordinator", "south")
+	lead, dir := c.enrol("lead", "north")
+	c.spread(must(enroller.Grant(ctx, tidewatch.Grant{Key: volunteer, Role: "volunteer", Scope: "north"})), planter, lead)
+	c.spread(must(planter.Grant(ctx, tidewatch.Grant{Key: volunteer, Role: "observer", Scope: "south"})), lead)
+	warnings := func() [2]string {
+		topUp := must(lead.Do(ctx, tidewatch.Action{TopUp: &volunteer, RequestID: "top-up"}))
+		replaced, _, err := lead.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: volunteer}, RequestID: "replacement"})
+		return [2]string{topUp.Warning, must(replaced, err).Warning}
+	}
+	first := warnings()
+	if first[0] == "" || first[1] == "" {
+		t.Fatalf("the first answers warn of %q", first)
+	}
+	if again := warnings(); again != first {
+		t.Errorf("a retry warns of %q, want %q", again, first)
+	}
+	must(0, lead.Close())
+	lead = c.open(dir, tidewatch.Options{})
+	if again := warnings(); again != first {
+		t.Errorf("after a restart, a retry warns of %q, want %q", again, first)
+	}
+}

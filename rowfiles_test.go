@@ -78,3 +78,15 @@ func TestTheSQLiteExportKeepsRowIDs(t *testing.T) {
 		t.Errorf("the view has %d rows in the export", query.ColumnInt(0))
 	}
 }
+
+func TestCSVWithARowThatNoOperationHoldsSavesNothing(t *testing.T) {
+	t.Parallel()
+	db := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT, b TEXT, c TEXT)`)
+	text := "id,a,b,c\nsmall,,,\nlarge" + strings.Repeat(","+strings.Repeat("x", 400<<10), 3)
+	for _, dryRun := range []bool{true, false} {
+		report, err := db.ImportCSV(t.Context(), strings.NewReader(text), tidewatch.CSVOptions{Table: "t", DryRun: dryRun})
+		if err != nil || report.Failed != 1 || report.Saved != 0 {
+			t.Errorf("%+v, %v", report, err)
+		}
+	}
+}

@@ -72,7 +72,7 @@ type Result struct {
 	Ops []ID `json:"ops,omitempty"`
 	// Results has one entry for each statement given to Exec or Write.
 	Results []StatementResult `json:"results,omitempty"`
-	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
+	// Warning says so if a revocation kept less than was asked.
 	Warning string `json:"warning,omitempty"`
 }
 

@@ -163,3 +163,16 @@ A reviewer who did not make these changes read them.
 - `TestARevocationByTimeReadsEachOperationOnce` counts allocations where the first reproduction took the time. It compares 5 branches with 100, so it still catches work that grows with them.
 - names.txtar gives a key where it gave a name that the device had chosen. The refusal of that name is in lookalikes.txtar.
 - The moved reproductions of unmarked-leftovers, backdated-proposal and hidden-marks are stricter than the first ones, which passed on a warning. That of planted-grant-before-top-up checks the grant that is used, which decides the rows that the first one counted.
+
+## Writes, retries and readers
+
+A reviewer who wrote none of these changes read each diff, and ran the first reproductions again.
+
+| change | verdict |
+| --- | --- |
+| The reproduction of unseen-overwrite became "the same cell" in `TestATransactionIsRefusedIfWhatArrivesClashesWithIt` | As strict. The first asked that the write be kept or its writer told, and stops at the refusal only because it took the commit to succeed. The new one demands the refusal, and the other writer's state hash. The first one's control, a write that arrives after the commit, is in overwritten_test.go |
+| The second case of same-recount became "a row saved back" there | As strict for what arrives during the transaction. But that statement still loses to an addition that arrives after the commit, and the new tests demanded so. That is now an open bug, with a test that is expected to fail |
+| `TestChanges` of the sandbox, and `counters` of `check`, demand a recount to the held value | Sound. They had pinned the bug. The old expectations are kept for statements that save a row back |
+| `check` and the benchmarks no longer excuse a recount that writes nothing | Stricter |
+| The reproduction of retry-reruns-sql sizes its slow query to the machine, and that of broken-pipeline-commits-half uses an endless one | As strict. The second also covers cursors |
+| A renamed field in box_test.go, and an added `after` in the tour of the API | No assertion changed |

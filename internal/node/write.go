@@ -229,20 +229,44 @@ func (n *Node) stageGroup(now time.Time, latest *replica.Snapshot) (staged group
 }
 
 // writeSlowly runs w's SQL outside any save, while no other local write is in progress.
-// It runs it again if what arrives meanwhile keeps it from being saved.
+// It runs it again if what arrives meanwhile keeps it from being saved. The last run is
+// within a save, or a member who kept writing one row could keep it out for ever.
 func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 	if err := n.writeLock.acquire(w.ctx, exclusive); err != nil {
 		return replica.Result{}, err
 	}
 	defer n.writeLock.release(exclusive)
 	began := time.Now()
-	for runs := 1; ; runs++ {
+	for runs := 1; runs < limit.SlowWriteRuns && time.Since(began) < limit.StatementTime; runs++ {
 		result, err := n.runAndSave(w)
 		isOutdated := errors.Is(err, tables.ErrOvertaken) || errors.Is(err, replica.ErrSchemaChanged)
-		if !isOutdated || runs == limit.SlowWriteRuns || time.Since(began) > limit.StatementTime {
+		if !isOutdated {
 			return result, err
 		}
 	}
+	return inTurn(w.ctx, n, func() (replica.Result, error) {
+		return n.saveAct(w.ctx, func(time.Time) (replica.Result, error) { return n.runAndStage(w) })
+	})
+}
+
+// runAndStage runs w's SQL within a save, so nothing is shown until it ends.
+func (n *Node) runAndStage(w *write) (result replica.Result, err error) {
+	err = n.projector.withTables(func(latest *replica.Snapshot) error {
+		draft, err := latest.NewDraftFor(sandbox.Writer)
+		if err != nil {
+			return err
+		}
+		defer draft.Close()
+		ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
+		defer cancel()
+		n.waitAside(func() { err = draft.RunAll(ctx, w.statements) })
+		if err != nil {
+			return err
+		}
+		result, err = draft.Stage(w.ctx, n.replica, time.Now(), w.requestID)
+		return err
+	})
+	return result, err
 }
 
 // runAndSave runs w's SQL on the latest snapshot, and saves it. The caller holds the write lock.

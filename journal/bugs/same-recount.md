@@ -1,6 +1,6 @@
 # same-recount: somebody counted 40, and every device showed 44
 
-**Status:** fixed.
+**Status:** open. It is fixed for a count that is not sent together with the rest of its row. For one that is, two promises conflict.
 
 **How it showed.** A device held 40 cots, counted 40 and saved that. Another device's earlier addition of 4 survived. So did one that arrived while
 the recount's transaction was open, though the operation descended from it.
@@ -19,4 +19,14 @@ succeed, and now stops at its refusal. The outside check and the benchmarks no l
 
 **Cost.** An app that saves back less than half of a row, with a counter in it, now recounts that counter. Such a recount must pass the policies.
 
-**Attempts to break it.** None yet.
+**What is open.** On the flood schema's supplies, `SET quantity = 40, note = 'counted'` still shows 44 after an earlier addition of 4, and so does a
+`REPLACE`. docs/guarantees.md has always promised 40 for a recount. docs/schema.md has always promised 44 for the value that the device holds, so that
+an ORM can save a whole row. The statement, its arguments and the history are the same in both cases, so no rule can keep both. Saving the recount
+would have every ORM's save erase other devices' additions, and refusing it would refuse every such save. Telling a literal from an argument would
+mend only counts that are typed as SQL. A cure needs a way for the app to say which it means.
+`TestBugARecountThatLooksLikeASavedRowLosesToAnEarlierAddition` in bug_same_recount_test.go is expected to fail.
+
+**Attempts to break it.** A reviewer who did not write the fix compared the documents with those before it. The fix had added the exception to
+docs/guarantees.md, which made that promise weaker. The row is taken out again, and the bug is open. A recount through a view fell under the exception
+even if it set nothing else: see [view-hides-counter-intent](view-hides-counter-intent.md). The refusal in the second case is right. Committing must
+either show 44 after the transaction has set 40, or erase an addition that it never read.

@@ -14,4 +14,5 @@ was lost.
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix only read the rewriting, for the order of its parameters and of its calls, and found
+nothing.

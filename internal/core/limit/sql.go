@@ -24,7 +24,7 @@ const (
 const (
 	Queries             = 8         // running at once; others wait
 	Scratches           = 32        // transactions open at once that may go on to write, and as many that only read; others are refused
-	SlowWriteRuns       = 8         // runs of a slow write that other devices' writes keep overtaking; then it is refused
+	SlowWriteRuns       = 3         // runs of a slow write that other devices' writes keep overtaking; nothing is shown during the last
 	IdleConns           = 2         // connections kept for queries, and as many for writes
 	CachedStatements    = 64        // prepared statements kept by one connection
 	CachedSQLBytes      = 4 << 10   // a longer statement is not kept

@@ -13,6 +13,8 @@ type Edit struct {
 	op.Change
 	// Prior says, for an insert, what became of the row that had its key.
 	Prior Prior
+	// RemovedEarlier says, for an insert, that the transaction removed the row before one of its schema changes.
+	RemovedEarlier bool
 	// Unchanged lists the counters that an update gave the values that they had, and so leaves out.
 	Unchanged []int
 }

@@ -43,6 +43,7 @@ type Action struct {
 
 	After     []op.ID // first wait until these are visible
 	RequestID string  // a retry with the same one gets the first answer
+	Warning   string  // what the answer must warn of, besides what the action itself does
 }
 
 // A plan is how an action is carried out: by no body if it would change nothing, and
@@ -248,8 +249,9 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if len(staged) > 0 {
 		last = staged[len(staged)-1]
 	}
-	result := r.answer(a.RequestID, last, isAction|int64(len(staged)), nil)
-	result.Ops, result.Warning = mapped(staged, r.Log.ID), plan.warning
+	warning := strings.Trim(plan.warning+"; "+a.Warning, "; ")
+	result := r.answer(a.RequestID, last, isAction|int64(len(staged)), nil, warning)
+	result.Ops = mapped(staged, r.Log.ID)
 	return result, nil
 }
 

@@ -131,9 +131,7 @@ func (r *Replica) StageProposal(v op.Verified, force bool) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	result := r.answer("", p, 0, nil)
-	result.Warning = warning
-	return result, nil
+	return r.answer("", p, 0, nil, warning), nil
 }
 
 // StageMerge stages an empty operation that descends from all the root's heads.

@@ -37,6 +37,7 @@ type answer struct {
 	rowsAffected uint32
 	inLog        Pos    // where the log holds it as a memo, if it does
 	results      string // encoded, if no operation was written; they are not saved
+	warning      string // an action's, which warningsFile keeps
 	dropped      bool   // its witness was in the log until its group was dropped, so it counts all the same
 }
 
@@ -102,6 +103,9 @@ func openRequests(folder disk.FS, capacity int, lag Pos) (*requests, error) {
 		if a, ok := decodeAnswer([answerBytes]byte(b)); ok {
 			r.remember(a)
 		}
+	}
+	if err := r.loadWarnings(); err != nil {
+		return nil, fmt.Errorf("reading request ids: %w", err)
 	}
 	return r, nil
 }
@@ -245,6 +249,9 @@ func (r *requests) beforeCommit(answers []answer, length Pos, aside func(func())
 	}
 	// A failed fsync may have lost any earlier write, so all are made again.
 	aside(func() {
+		if err = r.saveWarnings(early); err != nil {
+			return
+		}
 		if err = r.write(slices.Concat(r.unsynced, early)); err == nil {
 			err = r.file.Sync()
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -30,7 +31,7 @@ func (r *Replica) TryRows(now time.Time, rows op.Rows) error {
 }
 
 // NewTrial begins a trial. The caller must Close it. Sign calls TryRows, which is slow, and
-// so is asked only once about each combination of tables and groups that passes.
+// so is asked only once about each combination of tables and groups that passes, and about large writes.
 func (s *Snapshot) NewTrial(ctx context.Context, sign func(op.Rows) error) (*Trial, error) {
 	const sql = `SELECT DISTINCT role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live'`
 	grants, _, err := s.Query(ctx, sandbox.Statement{SQL: sql, Params: []op.Value{op.Text(s.box.key.String())}})
@@ -74,7 +75,7 @@ func (t *Trial) Try(ctx context.Context, st sandbox.Statement) (f Footprint, err
 			}
 			f.add(step.Catalog, change)
 		}
-		if err := t.checkPlaces(step); err != nil {
+		if err := t.checkPlaces(step, f); err != nil {
 			return f, err
 		}
 	}
@@ -82,8 +83,9 @@ func (t *Trial) Try(ctx context.Context, st sandbox.Statement) (f Footprint, err
 }
 
 // checkPlaces has the ledger judge where a step writes. The policies do not know whether a
-// group exists or is followed, or whether this device's grants can be used there.
-func (t *Trial) checkPlaces(step sandbox.Step) error {
+// group exists or is followed, or whether this device's grants can be used there. The
+// ledger also judges every step that may be too large for an operation.
+func (t *Trial) checkPlaces(step sandbox.Step, f Footprint) error {
 	var rows op.Rows
 	var places []string
 	for _, edit := range step.Edits {
@@ -92,7 +94,7 @@ func (t *Trial) checkPlaces(step sandbox.Step) error {
 	}
 	slices.Sort(places)
 	where := strings.Join(slices.Compact(places), " ")
-	if t.signed[where] {
+	if t.signed[where] && f.Bytes < limit.OpBytes/2 {
 		return nil
 	}
 	err := t.sign(rows)

@@ -21,7 +21,7 @@ type Result struct {
 	Results      []sandbox.Result // one for each statement of a transaction that was sent whole
 	// Ops lists the operations of an action, of which Op is the last.
 	Ops []op.ID `json:"-"`
-	// Warning says so if a revocation kept less than was asked. A retry does not repeat it.
+	// Warning says so if a revocation kept less than was asked.
 	Warning string
 }
 
@@ -97,8 +97,8 @@ func (r *Replica) resultsOf(a answer) []sandbox.Result {
 
 // answer makes the result of an action that staged the operation at p, or of any
 // write that staged none if p is zero, and has Commit remember it.
-func (r *Replica) answer(requestID string, p Pos, rowsAffected int64, results []byte) Result {
-	a := answer{wrote: p != 0, rowsAffected: uint32(rowsAffected)}
+func (r *Replica) answer(requestID string, p Pos, rowsAffected int64, results []byte, warning string) Result {
+	a := answer{wrote: p != 0, rowsAffected: uint32(rowsAffected), warning: warning}
 	if len(results) <= limit.RememberedIdleBytes {
 		a.results = string(results)
 	}
@@ -118,9 +118,9 @@ func (a answer) result() Result {
 		a.rowsAffected = 0
 	}
 	if !a.wrote {
-		return Result{RowsAffected: int64(a.rowsAffected)}
+		return Result{RowsAffected: int64(a.rowsAffected), Warning: a.warning}
 	}
-	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected)}
+	return Result{Op: &a.witness, RowsAffected: int64(a.rowsAffected), Warning: a.warning}
 }
 
 // WithResultsFor gives a retry the results that are known without having been kept: no
@@ -220,7 +220,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 			return Result{}, err
 		}
 	}
-	result = r.answer(requestID, last, d.rowsAffected, results)
+	result = r.answer(requestID, last, d.rowsAffected, results, "")
 	result.Results = d.results
 	return result, nil
 }

@@ -64,22 +64,23 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 		}
 		u.clauses[a.clause][n] = kind
 	}
-	for _, sets := range u.clauses {
-		noteRestated(t, sets)
+	for clause, sets := range u.clauses {
+		noteRestated(t, sets, w.passedOn(t, clause))
 	}
 	return u, nil
 }
 
 // noteRestated marks the counters of a clause that saves a row back. Such a clause sets at
 // least half of the other columns: an app may leave some out, or not know of the newest.
-func noteRestated(t *schema.Table, sets []setKind) {
+// Those in passedOn do not count, since the app has not set them.
+func noteRestated(t *schema.Table, sets []setKind, passedOn []int) {
 	plain, named := 0, 0
 	for n, c := range t.Columns {
 		if c.Cell < 0 || c.Counter {
 			continue
 		}
 		plain++
-		if sets[n] != untouched {
+		if sets[n] != untouched && !slices.Contains(passedOn, n) {
 			named++
 		}
 	}
@@ -91,6 +92,21 @@ func noteRestated(t *schema.Table, sets []setKind) {
 			sets[n] = restated
 		}
 	}
+}
+
+// passedOn lists the columns of t that a clause in a view's trigger sets to a field of new, though
+// the update that fires the trigger does not set that field.
+func (w *write) passedOn(t *schema.Table, clause int) (columns []int) {
+	if w.firedBy == nil || w.firedBy.inserts || !hasWord(w.trigger.Event, "INSTEAD") {
+		return nil
+	}
+	for _, a := range w.assignments {
+		isField := len(a.value) == 3 && isColumn(a.value) && strings.EqualFold(a.value[0].name(), "new")
+		if a.clause == clause && isField && w.firedBy.valueOf(a.value[2].name()) == nil {
+			columns = append(columns, t.Column(a.column))
+		}
+	}
+	return columns
 }
 
 func errUnclear(t *schema.Table, column int) error {
@@ -234,14 +250,21 @@ func (u counterUse) triggerFields(e []token) (fields []triggerField) {
 }
 
 // readsThroughView reports whether an expression in a view's trigger uses a value that the
-// view may have taken from the counter.
+// view, or an insert into it, may have taken from the counter.
 func (u counterUse) readsThroughView(e []token) bool {
 	trigger := u.write.trigger
-	if trigger == nil || hasWord(trigger.Event, "INSERT") {
+	if trigger == nil {
 		return false
 	}
 	view := u.conn.scratch.catalog.View(u.conn.scratch.catalog.Target(trigger))
-	return view != nil && slices.ContainsFunc(u.triggerFields(e), func(f triggerField) bool {
+	if view == nil {
+		return false
+	}
+	if hasWord(trigger.Event, "INSERT") {
+		by := u.write.firedBy
+		return by != nil && len(u.triggerFields(e)) > 0 && counterUse{u.conn, by, u.table, u.column}.feedsBack()
+	}
+	return slices.ContainsFunc(u.triggerFields(e), func(f triggerField) bool {
 		if by := u.write.firedBy; f.isNew && by != nil {
 			if value := by.valueOf(f.column); value != nil {
 				return u.updateReads(view, by, value)
@@ -284,19 +307,22 @@ func (u counterUse) viewReads(view *schema.View, column string) bool {
 		return false // The view has no such column.
 	}
 	defer stmt.Close()
-	if !readsAtAll || column == "*" || isCompound(c.scratch.catalog, view, map[*schema.View]bool{}) {
+	// Of a view that joins several queries' rows, SQLite gives the origins in only one of those.
+	if !readsAtAll || column == "*" || saysInViews(c.scratch.catalog, Quote(view.Name), "UNION", map[*schema.View]bool{}) {
 		return readsAtAll
 	}
 	return stmt.ColumnOriginName(0) == "" || u.isSource(stmt.ColumnTableName(0), stmt.ColumnOriginName(0))
 }
 
-// isCompound reports whether a view, or one that it names, joins several queries' rows. SQLite
-// then gives the origins of only one of those.
-func isCompound(catalog *schema.Catalog, view *schema.View, seen map[*schema.View]bool) bool {
-	seen[view] = true
-	for t := range tokens(view.Rest) {
-		inner := catalog.View(t.name())
-		if t.is("UNION") || inner != nil && !seen[inner] && isCompound(catalog, inner, seen) {
+// saysInViews reports whether a keyword is in a view that some SQL names, directly or through other views.
+func saysInViews(catalog *schema.Catalog, sql, word string, seen map[*schema.View]bool) bool {
+	for t := range tokens(sql) {
+		view := catalog.View(t.name())
+		if view == nil || seen[view] {
+			continue
+		}
+		seen[view] = true
+		if slices.Contains(Words(view.Rest), word) || saysInViews(catalog, view.Rest, word, seen) {
 			return true
 		}
 	}

@@ -27,6 +27,8 @@ type Step struct {
 	// Catalog is the schema after the step. It numbers things as the real one will, though
 	// what the transaction has made has other ids there.
 	Catalog *schema.Catalog
+
+	changes *changeSet // what Edits were made from
 }
 
 // define runs a CREATE, an ALTER or a DROP.

@@ -166,6 +166,10 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 			continue // a view, or the trigger of a full-text index
 		}
 		for _, sql := range trigger.Body {
+			// Only a trigger's own text announces that it is left: see announcingExits.
+			if slices.ContainsFunc(trigger.Body, IsWrite) && saysInViews(p.catalog, sql, "RAISE", map[*schema.View]bool{}) {
+				return fmt.Errorf("%w: the trigger %s writes, and reads a view that has RAISE; put the RAISE in the trigger", ErrSyntax, trigger.Name)
+			}
 			w := parseWrite(sql)
 			w.trigger = trigger
 			writes = append(writes, w)

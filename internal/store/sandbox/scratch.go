@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
@@ -349,5 +350,26 @@ func (s *Scratch) Steps() ([]Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(slices.Clip(s.done), Step{Edits: edits, Catalog: s.catalog}), nil
+	for i := range edits {
+		edits[i].RemovedEarlier = edits[i].Verb == op.Insert && s.wasRemovedEarlier(&edits[i].Change)
+	}
+	return append(slices.Clip(s.done), Step{Edits: edits, Catalog: s.catalog, changes: s.changes}), nil
+}
+
+// wasRemovedEarlier reports whether a step before the last schema change removed a change's row, as by a cascade.
+func (s *Scratch) wasRemovedEarlier(c *op.Change) bool {
+	for _, step := range s.done {
+		t := step.Catalog.TableByID(s.catalog.TableByNumber(c.Table).ID)
+		if step.changes == nil || t == nil {
+			continue
+		}
+		values := make([]op.Value, len(t.Columns))
+		for i, n := range t.Key {
+			values[n] = c.Key[i]
+		}
+		if r := step.changes.latest[idOf(t, values, t.Key)]; r != nil && r.verb == op.Delete {
+			return true
+		}
+	}
+	return false
 }

@@ -150,7 +150,7 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 	var cause condition
 	var hidden *loadedRow
 	if e.Verb == op.Insert && e.Prior == merge.Absent {
-		cause, hidden = s.causeOfAbsence(k, known)
+		cause, hidden = s.causeOfAbsence(k, known, e.RemovedEarlier)
 		e.Cause = s.removals.spell(cause)
 	}
 	if hidden != nil && !cause.holdsNow() && s.removals.lacksOnlyInsert(hidden) {
@@ -178,7 +178,7 @@ func (s *stamper) stamp(e merge.Edit) op.Change {
 
 // causeOfAbsence is the cause for an insert of a row that did not show when the transaction began.
 // It gives the row too, if the tables have it as it is.
-func (s *stamper) causeOfAbsence(k stampKey, known stagedRow) (condition, *loadedRow) {
+func (s *stamper) causeOfAbsence(k stampKey, known stagedRow, removedEarlier bool) (condition, *loadedRow) {
 	switch {
 	case known.deleted:
 		return never, nil // that delete ends all that there is to end
@@ -190,11 +190,11 @@ func (s *stamper) causeOfAbsence(k stampKey, known stagedRow) (condition, *loade
 		return never, nil // the table is new
 	}
 	row := s.removals.load(f.tableOf(f.catalog.TableByID(k.table)), k.key)
-	isBehind := s.tx.Basis < s.tables.Position() && len(s.tables.stamped) == 0
+	isBehind := s.tx.Basis < s.tables.Position()
 	switch {
 	case row == nil:
 		return never, nil
-	case row.Shown && isBehind:
+	case row.Shown && isBehind && !removedEarlier:
 		return never, nil // it has come meanwhile, so this is a concurrent insert
 	case row.Shown:
 		return always, nil // a cascade of this device's has removed it, which the tables do not show yet
