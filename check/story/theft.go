@@ -15,6 +15,7 @@ var theftStories = []Story{
 	{"nor is one that was planted from another group", []int{83, 92}, func(s *stage) { plantedGrant(s, "south") }},
 	{"a top-up does not make a thief's grant last", []int{83, 90}, topUpAfterATheft},
 	{"a thief's revocations and puppets fall with it", []int{81, 82, 83, 86, 88, 99, 102}, thiefsRevocations},
+	{"a key that only a thief had used is used again", []int{56, 69}, keyOfAThief},
 }
 
 const relief = `
@@ -164,4 +165,19 @@ func thiefsRevocations(s *stage) {
 	explained := founder.call("GET /v1/ops/"+lie+"/explain", nil)
 	told := explained.text("author") == puppet.key && explained.text("status") == "cancelled" && len(explained.list("changes")) == 1
 	require(told, "the puppet's write is explained as %v", explained)
+}
+
+func keyOfAThief(s *stage) {
+	founder := s.found(memberRole + `
+		CREATE TABLE sites (id INTEGER PRIMARY KEY);
+		CREATE TABLE beds (id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites ON DELETE SET NULL);` + openTo("sites"))
+	thief := founder.enrol("thief", "member", "*")
+	thief.write("INSERT INTO sites VALUES (6)")
+	founder.take(thief)
+	founder.write("INSERT INTO beds VALUES (5, 6)")
+	founder.revoke(thief, "")
+	founder.await("SELECT site FROM beds", "[[<nil>]]")
+	founder.write("INSERT INTO sites VALUES (6)")
+	s.agree(founder)
+	founder.expect("SELECT site FROM beds", "[[<nil>]]")
 }
