@@ -53,6 +53,14 @@ func (h *History) Wanted(o *op.Op) bool { return h.ledger.Takes(o) && h.ledger.W
 // CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 func (h *History) CheckSigners(o *op.Op) error { return h.ledger.CheckSigners(o) }
 
+// HasMarkOf reports whether an operation fits a mark of any barrier that is held, live or not.
+func (h *History) HasMarkOf(o *op.Op) bool { return h.ledger.HasMarkOf(o) }
+
+// CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
+func (h *History) CanRevoke(key op.Key, uses []op.GrantRef) bool {
+	return h.ledger.CanRevoke(key, uses)
+}
+
 // Live reports whether the operation at i is not cancelled, as of the last save.
 func (h *History) Live(i Index) bool {
 	p := h.PosOf(i)

@@ -53,6 +53,23 @@ func (l *Ledger) isMarked(o *op.Op) bool {
 	return marked
 }
 
+// HasMarkOf reports whether an operation fits a mark of any barrier in the log, live or not.
+func (l *Ledger) HasMarkOf(o *op.Op) bool {
+	return o.Partition != schema.Root && slices.ContainsFunc(l.marking, func(barrier Pos) bool {
+		_, fits := slices.BinarySearchFunc(l.source.act(barrier).Marks, o.Mark(), op.Mark.Compare)
+		return fits
+	})
+}
+
+// CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
+func (l *Ledger) CanRevoke(k op.Key, uses []op.GrantRef) bool {
+	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {
+		g, made := l.grantByRef(ref)
+		isAbove := func(r *schema.Role) bool { return slices.Contains(r.GrantedBy, g.Role) }
+		return made && g.Key == k && slices.ContainsFunc(l.catalog().Roles, isAbove)
+	})
+}
+
 // madeGrant finds a grant whose operation is live, without reading the log.
 func (l *Ledger) madeGrant(ref op.GrantRef) (authority.Grant, bool) {
 	id := authority.GrantAt(l.authority.Maker(ref.Op), int(ref.Index))

@@ -82,6 +82,7 @@ const (
 	BackfillIDs      = 8192                   // steps that one backward fetch remembers on its way down
 	Loans            = 16                     // branches of one key that one peer may have stored for one author's operations that are not judged yet,
 	ExemptLoans      = 256                    // and branches that may be exempt from the parent rule
+	LoanPatience     = 2 * time.Minute        // a member that has been refused for so long gets as many again, and then waits twice as long
 	Accounts         = 1024                   // keys whose debts outlast their links
 )
 

@@ -3,6 +3,7 @@ package backfill
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -30,9 +31,13 @@ var (
 // links, and each Borrower may have only so many. That holds up no other link, and any other
 // member's can go on from where it stopped.
 //
+// A valid operation may need any number of exempt parents, and must arrive. So a member is not held
+// to its quota where the exemption is proved: see isExcused. And since a proof may come too late, and
+// honest walks are abandoned too, a member's quota that stays full is raised after waits that double.
+//
 // The zero Loans has none.
 type Loans struct {
-	accounts map[account][]loan
+	accounts map[accountKey]*account
 	sweepAt  int // the number of accounts at which those that have been repaid are forgotten
 }
 
@@ -43,10 +48,18 @@ type Borrower struct {
 	Peer op.Key
 }
 
-type account struct {
+func (b Borrower) isMember() bool { return b.Peer != op.Key{} }
+
+type accountKey struct {
 	Borrower
 	chain       dag.Chain
 	mayBeExempt bool
+}
+
+type account struct {
+	loans   []loan    // one for each branch
+	raises  int       // how often its quota has been raised
+	raiseAt time.Time // when that is next due, or zero if nothing has been refused since
 }
 
 type loan struct {
@@ -60,26 +73,74 @@ type loan struct {
 const mostAccounts = 1 << 14
 
 // Allow returns ErrOverdrawn if an unwanted ancestor may not be admitted.
-func (l *Loans) Allow(history dag.Reader, b Borrower, a *Ancestor) error {
+func (l *Loans) Allow(now time.Time, history dag.Writer, b Borrower, a *Ancestor) error {
 	chain, known := history.AuthorIn(a.Op.Author, a.Op.Partition)
-	key, most := account{b, chain, a.MayBeExempt}, limit.Loans
+	ac, quota := l.accounts[accountKey{b, chain, a.MayBeExempt}], limit.Loans
 	if a.MayBeExempt {
-		most = limit.ExemptLoans
+		quota = limit.ExemptLoans
 	}
-	if !known || len(l.accounts[key]) < most {
+	if !known || ac == nil {
 		return nil
 	}
-	l.repay(history, key)
-	repays := slices.ContainsFunc(l.accounts[key], func(open loan) bool { return open.child == a.Op.ID })
-	if len(l.accounts[key]) >= most && !repays {
-		return ErrOverdrawn
+	hasRoom := func() bool { return len(ac.loans) < quota*(1+ac.raises) }
+	if hasRoom() || isExcused(history, b, a) {
+		return nil
 	}
-	return nil
+	ac.repay(history)
+	if hasRoom() || slices.ContainsFunc(ac.loans, ac.replacedBy(history, a)) {
+		return nil
+	}
+	if b.isMember() && ac.raise(now) {
+		return nil
+	}
+	return ErrOverdrawn
+}
+
+// isExcused reports whether a key that can grant or revoke has signed for an ancestor's exemption.
+// Such a key can put any number of branches in the past of one valid loan, so no quota bounds it.
+func isExcused(history dag.Writer, b Borrower, a *Ancestor) bool {
+	if !a.MayBeExempt || !b.isMember() {
+		return false
+	}
+	if kind := a.Op.Body.Kind(); kind == op.KindGrants || kind == op.KindRevocation {
+		return true // It is stored only if it is valid.
+	}
+	keeper := a.keeper()
+	return keeper != nil && history.CanRevoke(keeper.Author, keeper.Uses) || history.HasMarkOf(a.Op)
+}
+
+// raise is for an account that is full. It reports whether it has made room.
+func (ac *account) raise(now time.Time) bool {
+	if ac.raiseAt.IsZero() {
+		ac.raiseAt = now.Add(limit.LoanPatience << ac.raises)
+	}
+	if now.Before(ac.raiseAt) {
+		return false
+	}
+	ac.raises++
+	ac.raiseAt = time.Time{}
+	return true
+}
+
+// replacedBy returns a test for the loans that are in an ancestor's past, as its parents or on its branch.
+func (ac *account) replacedBy(history dag.Reader, a *Ancestor) func(loan) bool {
+	var prev dag.Index
+	if a.Op.Seq > 1 {
+		prev = history.Find(a.Op.Prev)
+	}
+	// A branch has only one loan, so a long chain needs no search.
+	mustSearch := prev != 0 && !slices.ContainsFunc(ac.loans, func(open loan) bool { return open.index == prev })
+	return func(open loan) bool {
+		if open.child == a.Op.ID || open.index == prev {
+			return true
+		}
+		return mustSearch && open.index < prev && history.Ancestor(prev, history.Entry(open.index).Seq) == open.index
+	}
 }
 
 // Add notes that a walk has had an unwanted ancestor admitted at i. It returns ErrTooManyBranches
 // if that shows the wanted operation to be invalid.
-func (l *Loans) Add(history dag.Reader, b Borrower, walk uint64, a *Ancestor, i dag.Index) error {
+func (l *Loans) Add(history dag.Writer, b Borrower, walk uint64, a *Ancestor, i dag.Index) error {
 	chain := history.Entry(i).Author
 	if !history.Forked(chain) {
 		return nil
@@ -87,27 +148,31 @@ func (l *Loans) Add(history dag.Reader, b Borrower, walk uint64, a *Ancestor, i 
 	if len(l.accounts) >= l.sweepAt {
 		l.sweep(history)
 	}
-	key := account{b, chain, a.MayBeExempt}
-	loans := slices.DeleteFunc(l.accounts[key], func(open loan) bool { return open.child == a.Op.ID })
-	l.accounts[key] = append(loans, loan{i, a.Child, walk})
-	if a.MayBeExempt || len(l.accounts[key]) <= limit.KeyBranches {
+	key := accountKey{b, chain, a.MayBeExempt}
+	if l.accounts[key] == nil {
+		l.accounts[key] = new(account)
+	}
+	ac := l.accounts[key]
+	ac.loans = slices.DeleteFunc(ac.loans, ac.replacedBy(history, a))
+	// An excuse is dear to find, and the first few need none.
+	if len(ac.loans) >= limit.Loans && isExcused(history, b, a) {
 		return nil
 	}
-	l.repay(history, key)
-	if countBranches(history, l.accounts[key], walk) > limit.KeyBranches {
+	ac.loans = append(ac.loans, loan{i, a.Child, walk})
+	if a.MayBeExempt || len(ac.loans) <= limit.KeyBranches {
+		return nil
+	}
+	ac.repay(history)
+	if ac.branchesOf(walk) > limit.KeyBranches {
 		return ErrTooManyBranches
 	}
 	return nil
 }
 
-// countBranches counts the branches that the loans of one walk are on.
-func countBranches(history dag.Reader, loans []loan, walk uint64) (count int) {
-	for _, early := range loans {
-		seq := history.Entry(early.index).Seq
-		follows := func(late loan) bool {
-			return late.walk == walk && late.index != early.index && history.Ancestor(late.index, seq) == early.index
-		}
-		if early.walk == walk && !slices.ContainsFunc(loans, follows) {
+// branchesOf counts the loans of one walk.
+func (ac *account) branchesOf(walk uint64) (count int) {
+	for _, open := range ac.loans {
+		if open.walk == walk {
 			count++
 		}
 	}
@@ -115,20 +180,20 @@ func countBranches(history dag.Reader, loans []loan, walk uint64) (count int) {
 }
 
 // repay forgets the loans whose children have been admitted, from whichever link.
-func (l *Loans) repay(history dag.Reader, key account) {
-	l.accounts[key] = slices.DeleteFunc(l.accounts[key], func(open loan) bool { return history.Find(open.child) != 0 })
-	if len(l.accounts[key]) == 0 {
-		delete(l.accounts, key)
-	}
+func (ac *account) repay(history dag.Reader) {
+	ac.loans = slices.DeleteFunc(ac.loans, func(open loan) bool { return history.Find(open.child) != 0 })
 }
 
 func (l *Loans) sweep(history dag.Reader) {
 	const leastSweep = 256
-	for key := range l.accounts {
-		l.repay(history, key)
+	for key, ac := range l.accounts {
+		ac.repay(history)
+		if len(ac.loans) == 0 {
+			delete(l.accounts, key)
+		}
 	}
 	if l.accounts == nil || len(l.accounts) > mostAccounts {
-		l.accounts = map[account][]loan{}
+		l.accounts = map[accountKey]*account{}
 	}
 	l.sweepAt = max(2*len(l.accounts), leastSweep)
 }

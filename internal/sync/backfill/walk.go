@@ -60,6 +60,23 @@ type Ancestor struct {
 	MayBeExempt bool
 	// WasAside is set if the copy is not from the Cache.
 	WasAside bool
+
+	isKept bool // it is in the child's cut
+	walk   *Walk
+}
+
+// keeper is the child, if that is a well-signed revocation that has the ancestor in its cut, and is still at hand.
+func (a *Ancestor) keeper() *op.Op {
+	w := a.walk
+	switch {
+	case !a.isKept:
+		return nil
+	case a.Child == w.wanted.Op.ID:
+		return w.wanted.Op
+	case w.Cache.has(a.Child):
+		return w.Verify([]*op.Op{w.Cache.get(a.Child)})[0].Op()
+	}
+	return w.Aside(a.Child).Op
 }
 
 // A Walk puts the missing ancestors of one operation in depth-first order, parents before children.
@@ -99,6 +116,8 @@ type parent struct {
 	id op.ID
 	// named is set if the child's body or grants name it, which may exempt it from the parent rule.
 	named bool
+	// isKept is set if it is in the child's cut.
+	isKept bool
 }
 
 // New starts the walk for a wanted operation.
@@ -195,8 +214,9 @@ func (w *Walk) descend(most int) error {
 			continue
 		}
 		if top.level > 0 {
-			next := Ancestor{Child: top.child, MayBeExempt: top.named || top.isGroups}
+			next := Ancestor{Child: top.child, isKept: top.isKept, walk: w}
 			next.Copy, next.WasAside = w.copyOf(top)
+			next.MayBeExempt = top.named || top.isGroups || slices.Contains(next.Op.Uses, op.GrantRef{Op: next.Op.DB})
 			w.ready, w.isReady[top.id] = append(w.ready, next), true
 			w.taken++
 			most -= 1 + next.Op.Bulk()
@@ -245,19 +265,22 @@ func (w *Walk) listParents(s *step) error {
 		w.listed = 0
 	}
 	named := namedBy(c.Op)
+	revocation, _ := c.Op.Body.(op.Revocation)
 	s.left = make([]parent, len(c.Others))
 	for i, id := range c.Others {
 		_, isNamed := slices.BinarySearchFunc(named, id, op.ID.Compare)
-		s.left[i] = parent{id, isNamed}
+		s.left[i] = parent{id, isNamed, isNamed && slices.Contains(revocation.Cut, id)}
 	}
 	rank := func(p parent) int {
 		switch {
 		case p.id == c.Op.Prev:
-			return 2
-		case p.named:
+			return 3
+		case p.isKept: // The revoker's grants must be held by then.
 			return 0
+		case p.named:
+			return 1
 		}
-		return 1
+		return 2
 	}
 	slices.SortFunc(s.left, func(a, b parent) int { return cmp.Or(rank(a)-rank(b), a.id.Compare(b.id)) })
 	w.listed += len(s.left)

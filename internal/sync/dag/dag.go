@@ -63,6 +63,10 @@ type Writer interface {
 	Wanted(o *op.Op) bool
 	// CheckSigners reports a copy whose co-signatures or evidence are not the ones that it needs.
 	CheckSigners(o *op.Op) error
+	// HasMarkOf reports whether an operation fits a mark of any barrier that is held, live or not.
+	HasMarkOf(o *op.Op) bool
+	// CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
+	CanRevoke(key op.Key, uses []op.GrantRef) bool
 	// Admit validates an operation, wanted or not, and returns its Index. An error that wraps
 	// ledger.ErrInvalid is a verdict. After any other, the operation may be offered again.
 	Admit(now time.Time, v op.Verified, parents []Index, how history.Arrival) (Index, error)

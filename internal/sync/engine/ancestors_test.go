@@ -250,6 +250,41 @@ func TestBranchesThatMayBeExemptComeOnlySoManyFromEachMember(t *testing.T) {
 	net.Spread(10*time.Second, last(ops), reader)
 }
 
+// No excuse is known for these branches, and the reader has only one peer.
+func TestAFullQuotaIsRaisedEverMoreSlowly(t *testing.T) {
+	thief, carrier := syncnet.NewAuthor("thief").In("north"), syncnet.NewAuthor("carrier").In("north")
+	var ops []op.Verified
+	for range limit.ExemptLoans * 5 / 2 {
+		ops = append(ops, thief.Fork().Next())
+	}
+	ops = append(ops, carrier.Next(ops...))
+	net := syncnet.New(t, syncnet.Lossless)
+	reader := net.Add()
+	reader.Cancel(thief.Key(), true)
+	net.Link(reader, net.Add(ops...))
+	net.Run(3 * limit.LoanPatience)
+	atMost(t, "operations stored", int(reader.Len()), 2*limit.ExemptLoans+2)
+	net.Spread(time.Minute, last(ops), reader)
+}
+
+// A key has forked once. A carrier names many operations of one branch, whose ids put the earliest first.
+func TestManyParentsOnOneBranchAreOneLoan(t *testing.T) {
+	thief := syncnet.NewAuthor("thief")
+	ops := []op.Verified{thief.Fork().Next()}
+	for len(ops) < 2*limit.Loans {
+		next := thief.Fork()
+		if v := next.Next(); int(v.Op().ID[0]/8) == 2*limit.Loans-len(ops) {
+			ops, thief = append(ops, v), next
+		}
+	}
+	ops = append(ops, syncnet.NewAuthor("carrier").Next(ops...))
+	net := syncnet.New(t, syncnet.Lossless)
+	reader := net.Add(ops[0])
+	reader.Cancel(thief.Key(), true)
+	net.Link(reader, net.Add(ops...))
+	net.Spread(30*time.Second, last(ops), reader)
+}
+
 // Every liar lists the write before the honest peer does, and sends none of its ancestors.
 func TestThirtySilentLiarsDelayAnAncestorFetchOnlyBySeconds(t *testing.T) {
 	thief := syncnet.NewAuthor("thief")

@@ -131,7 +131,7 @@ func (p *Pool) admitAncestor(now time.Time, wanted *arrival, next *backfill.Ance
 	s, walk := wanted.source, wanted.walk
 	isLoan := !p.History.Wanted(next.Op)
 	if isLoan {
-		if err := p.loans.Allow(p.History, walk.borrower, next); err != nil {
+		if err := p.loans.Allow(now, p.History, walk.borrower, next); err != nil {
 			return err
 		}
 	}

@@ -57,10 +57,12 @@ type world struct {
 	closed  map[engine.LinkID]error
 }
 
-func newWorld(t *testing.T, members int) *world {
+func newWorld(t *testing.T, members int) *world { return newWorldOf(t, examples.Flood, members) }
+
+func newWorldOf(t *testing.T, schema string, members int) *world {
 	signer := ledgertest.Signer("founder")
 	w := &world{t: t, now: time.Unix(1e9, 0), closed: map[engine.LinkID]error{}}
-	w.base = append(w.base, ledgertest.Genesis(examples.Flood, 1, signer))
+	w.base = append(w.base, ledgertest.Genesis(schema, 1, signer))
 	w.founder = ledgertest.Founder(signer, w.base[0])
 	for i := range members {
 		_, grant := w.founder.Enrol(ledgertest.Signer(i), "coordinator", "g")

@@ -215,6 +215,10 @@ func (h *History) Follows() ([]string, bool)      { return h.follows, h.follows 
 func (h *History) Credentials() [][]byte          { return h.Shown }
 func (h *History) Nonce() [16]byte                { return h.op(1).Body.(op.Genesis).Nonce }
 
+// This history knows of no marks, and of no roles.
+func (h *History) HasMarkOf(*op.Op) bool                { return false }
+func (h *History) CanRevoke(op.Key, []op.GrantRef) bool { return false }
+
 // CheckSigners refuses any co-signature.
 func (h *History) CheckSigners(o *op.Op) error {
 	if len(o.Cosigs) > 0 {

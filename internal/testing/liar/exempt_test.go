@@ -1,0 +1,131 @@
+package liar
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+)
+
+// In these tests nobody lies on a link. One replica holds a valid operation, behind which are more
+// exempt branches of one key than a link's quota, and its only peer must get that within 30 s.
+
+const manyBranches = limit.ExemptLoans + 64
+
+// enrol adds a member whom both replicas know.
+func (w *world) enrol(role string, name ...any) *ledgertest.Author {
+	author, grant := w.founder.Enrol(ledgertest.Signer(name...), role, "g")
+	w.base = append(w.base, grant)
+	return author
+}
+
+// forkOf returns a copy of an author, which signs another branch.
+func forkOf(a *ledgertest.Author) *ledgertest.Author {
+	fork := *a
+	a.Time += 1 << 10
+	return &fork
+}
+
+// wantToCross links a replica that has only the base to one that has some more operations too.
+func (w *world) wantToCross(more []op.Verified) {
+	w.t.Helper()
+	reader := w.honest(0)
+	w.base = append(w.base, more...)
+	w.honest(1)
+	link, last := w.link(0, 1), more[len(more)-1]
+	for end := w.now.Add(30 * time.Second); reader.Pos(last) == 0 && w.now.Before(end); {
+		w.run(StepEvery)
+	}
+	if reader.Pos(last) == 0 {
+		w.t.Errorf("after 30 s the reader holds %d operations of %d; the link was closed for: %v", reader.Log().Len(), len(w.base), w.closed[link])
+	}
+}
+
+func TestARevocationOfGrantsOnManyBranchesArrives(t *testing.T) {
+	w := newWorld(t, 2)
+	lead, thief := w.enrol("lead", "lead"), w.enrol("coordinator", "thief")
+	w.base = append(w.base, w.founder.Revoke(thief))
+	var more []op.Verified
+	var puppets []op.GrantRef
+	for i := range manyBranches {
+		_, grant := forkOf(thief).Enrol(ledgertest.Signer("puppet", i), "observer", "g")
+		more, puppets = append(more, grant), append(puppets, ledgertest.Ref(grant, 0))
+	}
+	slices.SortFunc(puppets, op.GrantRef.Compare)
+	w.wantToCross(append(more, lead.Next(op.Revocation{Grants: puppets})))
+}
+
+// Each revocation is cancelled, and keeps four branches, of which one descends from the revocation before.
+func TestCutsWithinCutsArrive(t *testing.T) {
+	w := newWorld(t, 2)
+	carrier, forker := w.enrol("observer", "carrier"), w.enrol("volunteer", "forker")
+	w.base = append(w.base, w.founder.Revoke(forker))
+	var more, before []op.Verified
+	for i := range manyBranches {
+		revoker := w.enrol("coordinator", "revoker", i)
+		w.base = append(w.base, w.founder.Revoke(revoker))
+		cut := []op.Verified{forkOf(forker).Next(op.Merge{}, before...)}
+		for range limit.KeyBranches - 1 {
+			cut = append(cut, forkOf(forker).Next(op.Merge{}))
+		}
+		before = []op.Verified{revoker.Revoke(forker, cut...)}
+		more = slices.Concat(more, cut, before)
+	}
+	w.wantToCross(append(more, carrier.Next(op.Merge{}, before...)))
+}
+
+// markedWorld has groups. Its marker signs revocations that mark many branches of a revoked key.
+func markedWorld(t *testing.T) (w *world, carrier, marker *ledgertest.Author, branches, revocations []op.Verified) {
+	w = newWorldOf(t, examples.FloodGroups, 2)
+	carrier, marker = w.enrol("observer", "carrier"), w.enrol("lead", "marker")
+	forker := w.enrol("volunteer", "forker")
+	carrier.Partition, forker.Partition = "g", "g"
+	w.base = append(w.base, w.founder.Revoke(forker))
+	for range manyBranches / limit.KeyBranches {
+		var marks []op.Mark
+		for range limit.KeyBranches {
+			branch := forkOf(forker).Next(op.Merge{})
+			branches, marks = append(branches, branch), append(marks, branch.Op().Mark())
+		}
+		slices.SortFunc(marks, op.Mark.Compare)
+		revocations = append(revocations, marker.Next(op.Revocation{Grants: forker.Uses, Marks: marks}))
+	}
+	return w, carrier, marker, branches, revocations
+}
+
+func TestBranchesThatWithdrawnRevocationsMarkArrive(t *testing.T) {
+	w, carrier, marker, branches, revocations := markedWorld(t)
+	w.base = append(w.base, revocations...)
+	for _, r := range revocations {
+		w.base = append(w.base, marker.Next(op.Withdrawal{Revocation: r.Op().ID}))
+	}
+	w.wantToCross(append(branches, carrier.Next(op.Merge{}, append(slices.Clone(branches), w.base[len(w.base)-1])...)))
+}
+
+// The carrier's operation is never judged. It claims to be a revocation, which an observer cannot make.
+func TestAForgedCutExcusesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	carrier, forker := w.enrol("observer", "carrier"), w.enrol("volunteer", "forker")
+	store := Store{}
+	store.Add(w.base[len(w.base)-2].Op(), w.base[len(w.base)-1].Op())
+	w.base = append(w.base, w.founder.Revoke(forker))
+	var cut []op.Verified
+	for range 3 * limit.ExemptLoans {
+		cut = append(cut, forkOf(forker).Next(op.Merge{}))
+		store.Add(cut[len(cut)-1].Op())
+	}
+	dealer := NewDealer(store, 0)
+	dealer.Deal(carrier.Revoke(forker, cut...).Op())
+	victim := w.honest(0)
+	held := victim.Log().Len()
+	w.actors, w.keys = append(w.actors, dealer), append(w.keys, carrier.Key())
+	w.link(0, 1)
+	w.run(30 * time.Second)
+	if stored := victim.Log().Len() - held; stored < limit.ExemptLoans || stored > limit.ExemptLoans+2 {
+		t.Errorf("the replica stores %d operations", stored)
+	}
+}
