@@ -75,7 +75,7 @@ const (
 	HeadPatience     = 500 * time.Millisecond // a list's first missing entry waits so long for a parent that is not on the list
 	DoubtTime        = 10 * time.Second       // after a link's record has failed, it is asked last and its records are checked one by one, for so long
 	AsideBytes       = 8 << 20                // memory for unwanted operations that wait for a descendant
-	AncestorsBytes   = 32 << 20               // memory for ancestors that have been fetched backwards, and wait for their own
+	AncestorsBytes   = 20 << 20               // memory for ancestors that have been fetched backwards, and wait for their own
 	BulkAncestors    = 256                    // so many cancelled ancestors of one operation are not listed, and peers fetch them backwards
 	BackfillPatience = 2 * time.Second        // a link waits so long for another that is fetching the same ancestors,
 	BackfillBytes    = 512 << 10              // or four times as long while that brings so much a second

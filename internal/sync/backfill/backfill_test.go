@@ -2,10 +2,12 @@ package backfill_test
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
@@ -107,6 +109,58 @@ func TestMoreStepsThanAreRememberedAreFoundAgain(t *testing.T) {
 	if requests := fetch(t, chain, 1, 2*wire.AncestorsBytes); requests <= len(chain) || requests > 3*len(chain) {
 		t.Errorf("it took %d requests", requests)
 	}
+}
+
+func TestOperationsOfManyAuthorsAreKeptWhole(t *testing.T) {
+	var chain []op.Verified
+	for _, author := range syncnet.Authors("puppet", 300) {
+		chain = append(chain, author.Next(chain[max(len(chain)-1, 0):]...))
+	}
+	fetch(t, chain, 100, limit.AncestorsBytes)
+}
+
+// A replica may grow by 64 MB under attack. All else takes 33 of those, and garbage adds two fifths to the cache.
+func TestALiarFillsLittleMemoryWithAncestors(t *testing.T) {
+	const most = 31e6 / 1.4
+	chain := syncnet.Weave(syncnet.Authors("liar", 1), 80_000)
+	before := flat.LiveBytes()
+	cache := backfill.NewCache(syncnet.NewHistory(syncnet.DB, syncnet.Genesis))
+	for end := len(chain); end > 0; {
+		request := cache.Request([]op.ID{chain[end-1].Op().ID}, nil, limit.AncestorsBytes)
+		start := max(end-int(request.Bytes)/chain[end-1].Op().Size(), 0)
+		if err := cache.OnAncestors(answer(chain[start:end]...)); err != nil {
+			t.Fatal(err)
+		}
+		end = start
+	}
+	if grown := flat.LiveBytes() - before; float64(grown) > most {
+		t.Errorf("the cache takes %d bytes", grown)
+	}
+	runtime.KeepAlive([]any{cache, chain})
+}
+
+// Each operation names a thousand parents that never come, and the answer never ends.
+func TestAnOpenAnswerTakesLittleMoreMemoryThanItsBytes(t *testing.T) {
+	liar, others := syncnet.NewAuthor("liar"), syncnet.Weave(syncnet.Authors("other", 1), 7000)
+	var chain []op.Verified
+	for parents := range slices.Chunk(others, 1000) {
+		chain = append(chain, liar.Next(parents...))
+	}
+	m := answer(chain...)
+	m.More = true
+	caches := make([]*backfill.Cache, 30)
+	history, before := syncnet.NewHistory(syncnet.DB, syncnet.Genesis), flat.LiveBytes()
+	for i := range caches {
+		caches[i] = backfill.NewCache(history)
+		caches[i].Request([]op.ID{chain[len(chain)-1].Op().ID}, nil, limit.AncestorsBytes)
+		if err := caches[i].OnAncestors(m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if each := (flat.LiveBytes() - before) / len(caches); each > 2*wire.AncestorsBytes {
+		t.Errorf("an answer of %d bytes takes %d", wire.AncestorsBytes, each)
+	}
+	runtime.KeepAlive([]any{caches, m, chain, others})
 }
 
 func TestNothingIsAdmittedForAChildWhosePrevIsWithheld(t *testing.T) {

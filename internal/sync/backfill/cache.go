@@ -3,7 +3,6 @@ package backfill
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
@@ -15,10 +14,7 @@ import (
 // Walk, since one answer may have the ancestors of many operations.
 type Cache struct {
 	history dag.Reader
-
-	ops   map[op.ID][]byte // the full forms
-	order []op.ID          // their ids as they came, among some that have gone
-	bytes int              // the memory that they take
+	shelf
 
 	// answer is set from a request until the last part of its answer.
 	answer *answer
@@ -36,27 +32,15 @@ type answer struct {
 	// linked has the ids to which hashes lead, and is false for those that have come. They are in found too.
 	linked map[op.ID]bool
 	found  []op.ID
+	// mostFound is how many ids are kept, prevs apart. Each takes thrice the memory that it took of the answer.
+	mostFound int
 }
 
-// entryBytes is about the memory that an operation takes in a Cache besides its bytes.
-const entryBytes = 96
+// bytesPerFound is less than the size of any operation, so an answer may link more ids than it has room to bring.
+const bytesPerFound = 192
 
 // NewCache makes an empty cache.
 func NewCache(history dag.Reader) *Cache { return &Cache{history: history} }
-
-func (c *Cache) has(id op.ID) bool { return c.ops[id] != nil }
-
-func (c *Cache) get(id op.ID) *op.Op {
-	o, _ := op.Skim(c.ops[id]) // It passed when it came.
-	return o
-}
-
-func (c *Cache) remove(id op.ID) {
-	if encoded := c.ops[id]; encoded != nil {
-		c.bytes -= len(encoded) + entryBytes
-		delete(c.ops, id)
-	}
-}
 
 // Has reports whether an operation is in the Cache, or has been asked for.
 func (c *Cache) Has(id op.ID) bool { return c.has(id) || c.answer != nil && c.answer.linked[id] }
@@ -73,15 +57,7 @@ func (c *Cache) Bytes() int {
 func (c *Cache) Awaits() bool { return c.answer != nil }
 
 // Trim drops the operations that came first, until the rest take no more than room.
-func (c *Cache) Trim(room int) {
-	for c.bytes > max(room, 0) {
-		c.remove(c.order[0])
-		c.order = c.order[1:]
-	}
-	if len(c.order) > 2*len(c.ops) {
-		c.order = slices.DeleteFunc(c.order, func(id op.ID) bool { return !c.has(id) })
-	}
-}
+func (c *Cache) Trim(room int) { c.trim(room) }
 
 // Clear drops all that the Cache has, and the rest of the answer that is coming.
 func (c *Cache) Clear() {
@@ -100,7 +76,7 @@ func (c *Cache) Request(ids, held []op.ID, room int) *wire.WantAncestors {
 	const growth = 4
 	bytes := max(min(growth*c.useful, room/2, wire.MostAncestorsBytes), wire.AncestorsBytes)
 	c.Trim(room - bytes)
-	c.answer = &answer{left: bytes, linked: map[op.ID]bool{}}
+	c.answer = &answer{left: bytes, linked: map[op.ID]bool{}, mostFound: len(ids) + bytes/bytesPerFound}
 	for _, id := range ids {
 		c.answer.link(id)
 	}
@@ -131,7 +107,7 @@ func (c *Cache) OnAncestors(m *wire.Ancestors) error {
 			return fmt.Errorf("an ancestor: %w", err)
 		}
 		if a.linked[o.ID] {
-			c.take(o, encoded)
+			c.take(o)
 		}
 	}
 	if !m.More {
@@ -140,24 +116,21 @@ func (c *Cache) OnAncestors(m *wire.Ancestors) error {
 	return nil
 }
 
-func (c *Cache) take(o *op.Op, encoded []byte) {
+func (c *Cache) take(o *op.Op) {
 	a := c.answer
 	a.linked[o.ID] = false
 	if c.history.Find(o.ID) != 0 {
 		return
 	}
 	for _, id := range o.Parents {
-		a.link(id)
+		if id == o.Prev || len(a.found) < a.mostFound {
+			a.link(id)
+		}
 	}
-	if c.has(o.ID) {
-		return
+	if !c.has(o.ID) {
+		c.add(o)
+		a.useful += o.Size()
 	}
-	if c.ops == nil {
-		c.ops = map[op.ID][]byte{}
-	}
-	c.ops[o.ID], c.order = slices.Clone(encoded), append(c.order, o.ID)
-	c.bytes += len(encoded) + entryBytes
-	a.useful += len(encoded)
 }
 
 func (c *Cache) endAnswer() {

@@ -216,7 +216,7 @@ func (w *Walk) descend(most int) error {
 		if top.level > 0 {
 			next := Ancestor{Child: top.child, isKept: top.isKept, walk: w}
 			next.Copy, next.WasAside = w.copyOf(top)
-			next.MayBeExempt = top.named || top.isGroups || slices.Contains(next.Op.Uses, op.GrantRef{Op: next.Op.DB})
+			next.MayBeExempt = top.named || top.isGroups || isFoundersInPart(next.Op)
 			w.ready, w.isReady[top.id] = append(w.ready, next), true
 			w.taken++
 			most -= 1 + next.Op.Bulk()
@@ -285,6 +285,12 @@ func (w *Walk) listParents(s *step) error {
 	slices.SortFunc(s.left, func(a, b parent) int { return cmp.Or(rank(a)-rank(b), a.id.Compare(b.id)) })
 	w.listed += len(s.left)
 	return nil
+}
+
+// isFoundersInPart reports whether an operation uses the founders' grant, which exempts it from the
+// parent rule, and also another, by which it can be cancelled.
+func isFoundersInPart(o *op.Op) bool {
+	return len(o.Uses) > 1 && slices.Contains(o.Uses, op.GrantRef{Op: o.DB})
 }
 
 // namedBy lists the parents that an operation may name in spite of the parent rule, in order.
