@@ -123,7 +123,7 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	return access
 }
 
-// Credentials is the full forms of the operations that made this device's grants, in causal order.
+// Credentials is the full forms of the operations that show this device to be a member, in causal order.
 func (h *History) Credentials() [][]byte { return h.encode(h.ledger.Credentials(h.own)) }
 
 // Granted is Credentials for a peer's grant in a group. It is nil if the grant comes before from.

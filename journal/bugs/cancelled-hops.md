@@ -8,14 +8,12 @@
 the listed operations, which earned its link no memory.
 
 **Fix.** An answer comes in parts, and may grow to 4 MiB while the last was of use. The reader names what it holds, so that answers on the way up stop there. It
-keeps 32 MiB. Operations that are passed over earn a member's link memory, and are still charged as waste. A hop now takes about eight seconds. The
+keeps 20 MiB, packed. Operations that are passed over earn a member's link memory, and are still charged as waste. A hop now takes about eight seconds. The
 hops still add up, since nothing cancelled may be passed on before its descendant has been judged, so a fourth such hop would miss 30 s.
 
 **Test.** `TestFiftyThousandCancelledAncestorsCrossThreeHops` in internal/sync/engine/ancestors_test.go. It fails without the fix with "the replicas converged
 after 1m". It is the first reproduction, under a new name, and now passes.
 
-**Cost.** Two messages have new fields. Fetched ancestors may take 32 MiB in place of 8, also at a liar's word.
-In `bench hostile --nodes 4 --rate 200 --history 20000`, on a busy machine, the victim grew by 65 MB, against the bar of 64 and 33 with 1 MiB for ancestors. The run was `ok`.
-Keeping the cache outside the collected heap should win back half of that.
+**Cost.** Two messages have new fields. Fetched ancestors may take 20 MiB in place of 8, also at a liar's word: see [ancestors-fill-memory](ancestors-fill-memory.md).
 
 **Attempts to break it.** None yet.

@@ -8,7 +8,7 @@
 gets a list that ends early instead. The newcomer rightly shows nothing to a key that it knows as revoked.
 
 **Fix.** A list that ends early is preceded by `Insider`, which has the proof, and the reader then shows its credentials. A device that was reinstated by a
-*withdrawal* has no later grant to show. That case is still open, as `withdrawn-meets-newcomer`.
+*withdrawal* has no later grant to show. That case is [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md).
 
 **Test.** `TestADeviceThatWasGrantedAgainSyncsWithANewcomer` in internal/testing/sim/opening_test.go. It fails without the fix with "after ten minutes neither
 has anything of the other's". It is the first reproduction, under a new name, and now passes.

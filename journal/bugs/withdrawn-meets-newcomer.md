@@ -1,18 +1,22 @@
-# withdrawn-meets-newcomer: a device whose revocation was withdrawn and a newcomer who has heard only of the revocation never sync with each other
+# withdrawn-meets-newcomer: a device whose revocation was withdrawn and a newcomer who had heard only of the revocation never synced with each other
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** The two are linked, and neither gets anything until a third device brings one of them the news. A revocation that has fallen with its
-author's grant should do the same.
+**How it showed.** The two were linked, and neither got anything until a third device brought one of them the news. So it was when the revocation had fallen with its
+author's grant, and when the withdrawn revocation was that of the device's granter.
 
 **Cause.** The reinstated device has no later grant to show. The newcomer shows its own to no key that it knows as revoked, since they were made after the
-revocation.
+revocation. This is what [reinstated-meets-newcomer](reinstated-meets-newcomer.md) left.
 
-**Fix.** None. This is what is left of [reinstated-meets-newcomer](reinstated-meets-newcomer.md). Credentials would have to carry the withdrawal, or the
-revocation of the revoker, and the sender would have to judge those without their ancestors. That was not built.
+**Fix.** Credentials also carry the withdrawals and revocations that lifted a revocation of the device's grant, or of one above it. The sender checks that such a one would be live and allowed,
+and then works out the key's access without the revocations that it lifts. Whoever signed it could as well have made the key a new grant, so this trusts nobody further.
+The key stays out if any other revocation stands or would come back, or if what it shows would itself cancel its grant.
+Three rare cases still wait for a third device, since the sender cannot judge them: the revoker fell by a proof, the cut of the revoker's revocation is not held, or the lifters exceed 32 operations or 256 KiB.
+So, by reading, do two devices of which each takes the other for revoked, since neither shows the other anything. None of these has a test.
 
-**Test.** `TestBugADeviceWhoseRevocationWasWithdrawnAndANewcomerNeverSync` in internal/testing/sim/bug_withdrawn_meets_newcomer_test.go is expected to fail.
+**Test.** `TestADeviceWhoseRevocationWasLiftedSyncsWithANewcomer` in internal/testing/sim/opening_test.go. Its first case is the first reproduction, with 30 s in place of a minute. Without the fix all three
+fail with "neither has anything of the other's". `TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead` in internal/core/ledger/access_test.go has eight ways in which a revoked key must stay out.
 
-**Cost.** None.
+**Cost.** A reinstated device shows those operations to any insider that refuses it, also to one of another group.
 
 **Attempts to break it.** None yet.

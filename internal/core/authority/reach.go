@@ -248,16 +248,23 @@ type Cause struct {
 
 // Blame finds the earliest cause that cancels an operation. It returns the zero Cause if
 // the operation's grants leave it live.
-func (s *State) Blame(o Op) Cause { return s.blame(o, map[Pos]Cause{}) }
+func (s *State) Blame(o Op) Cause { return s.blame(o, map[Pos]Cause{}, noRevocation) }
 
 // BlameGrant finds the earliest cause for which a grant is revoked or cancelled, if it is.
-func (s *State) BlameGrant(g GrantID) Cause {
-	cause := s.blameMaker(g, map[Pos]Cause{})
+func (s *State) BlameGrant(g GrantID) Cause { return s.BlameGrantBut(g, noRevocation) }
+
+// BlameGrantBut is BlameGrant, but passes over some of the revocations that stand.
+func (s *State) BlameGrantBut(g GrantID, ignores func(revocation Pos) bool) Cause {
+	cause := s.blameMaker(g, map[Pos]Cause{}, ignores)
 	for e := range s.endings.get(g).values {
-		return earlier(cause, Cause{g, g, e.by})
+		if !ignores(e.by) {
+			return earlier(cause, Cause{g, g, e.by})
+		}
 	}
 	return cause
 }
+
+func noRevocation(Pos) bool { return false }
 
 // Causes lists every cause that cancels an operation, of which Blame is the earliest, up to a limit.
 func (s *State) Causes(o Op, most int) []Cause {
@@ -322,12 +329,15 @@ func (s *causeSearch) maker(g, through GrantID) {
 }
 
 // blame remembers its answers for the operations that made grants, which many paths reach.
-func (s *State) blame(o Op, known map[Pos]Cause) (cause Cause) {
+func (s *State) blame(o Op, known map[Pos]Cause, ignores func(Pos) bool) (cause Cause) {
 	partition := s.log.Partition(o.Chain)
 	for _, g := range o.Uses {
-		cause = earlier(cause, s.blameMaker(g, known))
+		cause = earlier(cause, s.blameMaker(g, known, ignores))
 		kept := false
 		for e := range s.endings.get(g).values {
+			if ignores(e.by) {
+				continue
+			}
 			spared := s.sparedBy(e, partition)
 			if !s.contains(spared, o) {
 				cause = earlier(cause, Cause{g, g, e.by})
@@ -342,13 +352,13 @@ func (s *State) blame(o Op, known map[Pos]Cause) (cause Cause) {
 	return cause
 }
 
-func (s *State) blameMaker(g GrantID, known map[Pos]Cause) Cause {
+func (s *State) blameMaker(g GrantID, known map[Pos]Cause, ignores func(Pos) bool) Cause {
 	if s.isMade(g) {
 		return Cause{}
 	}
 	cause, ok := known[g.Pos()]
 	if !ok {
-		cause = s.blame(s.log.Op(g.Pos()), known)
+		cause = s.blame(s.log.Op(g.Pos()), known, ignores)
 		known[g.Pos()] = cause
 	}
 	cause.Used = g

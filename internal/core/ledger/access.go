@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -244,16 +243,16 @@ func (l *Ledger) madeUnder(g authority.Grant) (first authority.Grant, ok bool) {
 }
 
 // Credentials is the operations that show k to be a member, in causal order,
-// for a peer that holds the genesis. A founder needs none.
+// for a peer that holds the genesis. A founder needs none. They may include what lifted a revocation: see lifted.go.
 func (l *Ledger) Credentials(k op.Key) []Pos {
 	g, ok := l.someGrant(k)
 	if !ok {
 		return nil
 	}
-	return l.credentialsOf(g.ID)
+	return l.withLifters(g.ID)
 }
 
-// CredentialsIn is Credentials for a live grant of k's whose scope is that group.
+// CredentialsIn is the operations that made a live grant of k's whose scope is that group.
 func (l *Ledger) CredentialsIn(k op.Key, group string) []Pos {
 	id := l.authority.LiveGrantIn(k, group)
 	if id == 0 {
@@ -287,9 +286,21 @@ func (l *Ledger) credentialsOf(grant authority.GrantID) []Pos {
 // cut that is, so it is cancelled unless all that it uses is live. Its grantee may then read up
 // to the cause, as its maker may, which is how it learns of that.
 func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
-	a := l.Access(k)
+	a, lifters := l.accessBy(k, credentials, nil)
+	if len(lifters) > 0 {
+		a, _ = l.accessBy(k, credentials, lifters)
+	}
+	if l.log.Len() > 0 && l.failure() != nil {
+		return Access{Reason: "this replica cannot read its log"}
+	}
+	return a
+}
+
+// accessBy takes some revocations as lifted. It also returns the credentials that would lift any.
+func (l *Ledger) accessBy(k op.Key, credentials []op.Verified, by lifts) (a Access, lifters lifts) {
+	a = l.Access(k)
 	if l.log.Len() == 0 {
-		return a
+		return a, nil
 	}
 	shown := map[op.ID]shownGrants{}
 	for _, v := range credentials {
@@ -297,11 +308,17 @@ func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 		grants, _ := o.Body.(op.Grants)
 		if p := l.find(o.ID); p != 0 {
 			if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == k }); i >= 0 {
-				l.noteLost(&a, l.endOf(authority.GrantAt(p, i)))
+				l.noteHeld(&a, authority.GrantAt(p, i), by)
 			}
 			continue
 		}
-		checked, err := l.checkShown(o, grants, shown)
+		if kind := o.Body.Kind(); kind == op.KindWithdrawal || kind == op.KindRevocation {
+			if lifter, isLive := l.checkLifter(o, shown); isLive {
+				lifters = append(lifters, lifter)
+			}
+			continue
+		}
+		checked, _, err := l.checkShown(o, shown, by)
 		if err != nil {
 			if a.isNewcomer() {
 				a.Reason = fmt.Sprintf("credential %s: %v", o.ID.Short(), err)
@@ -314,17 +331,22 @@ func (l *Ledger) AccessBy(k op.Key, credentials []op.Verified) Access {
 			case g.Key != k:
 			case checked.ended.since != 0:
 				l.noteLost(&a, checked.ended)
-			case l.source.schemas.partitioned():
-				a.admit(g.Scope)
 			default:
-				a.admit(schema.EveryScope)
+				l.admitTo(&a, g.Scope)
 			}
 		}
 	}
-	if l.failure() != nil {
-		return Access{Reason: "this replica cannot read its log"}
+	return a, lifters
+}
+
+// noteHeld takes in a grant that a key has shown, and that is in the log.
+func (l *Ledger) noteHeld(a *Access, id authority.GrantID, by lifts) {
+	e := l.endOf(id)
+	if e.since == 0 || !l.wouldRevive(by, id) {
+		l.noteLost(a, e)
+	} else if g, made := l.grant(id); made {
+		l.admitTo(a, g.Scope)
 	}
-	return a
 }
 
 // CheckCredentials reports whether AccessBy shows k to be a member.
@@ -358,12 +380,15 @@ type shownGrants struct {
 	ended end // the soonest for which it would be cancelled, if there is any
 }
 
-func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID]shownGrants) (checked shownGrants, err error) {
-	if len(grants) == 0 || o.DB != l.DB() {
-		return checked, errors.New("it makes no grants in this database")
+// checkShown checks a credential that is not in the log, and returns what it would do.
+func (l *Ledger) checkShown(o *op.Op, shown map[op.ID]shownGrants, by lifts) (checked shownGrants, _ *act, err error) {
+	kind := o.Body.Kind()
+	isAct := kind == op.KindGrants || kind == op.KindWithdrawal || kind == op.KindRevocation
+	if !isAct || o.DB != l.DB() {
+		return checked, nil, errors.New("it makes no grants in this database")
 	}
 	if err := l.checkSigners(o); err != nil {
-		return checked, err
+		return checked, nil, err
 	}
 	var held []schema.Held
 	for _, ref := range o.Uses {
@@ -371,25 +396,25 @@ func (l *Ledger) checkShown(o *op.Op, grants op.Grants, shown map[op.ID]shownGra
 		if maker := shown[ref.Op]; !ok && int(ref.Index) < len(maker.made) {
 			g, ok = maker.made[ref.Index], true
 			checked.ended = checked.ended.sooner(maker.ended)
-		} else if ok && !l.authority.WouldAllow(g.ID, o.Partition, math.MaxUint32) {
+		} else if ok && !l.mayUse(by, g.ID, o.Partition) {
 			e := l.whyUnusable(g.ID, o.Partition)
 			if e.since == 0 {
-				return checked, errors.New("it uses a grant that has ended")
+				return checked, nil, errors.New("it uses a grant that has ended")
 			}
 			checked.ended = checked.ended.sooner(e)
 		}
 		if !ok || g.Key != o.Author && g.Role != schema.Founder || !g.WorksIn(o.Partition) {
-			return checked, errors.New("it uses a grant that is unknown, or not its author's")
+			return checked, nil, errors.New("it uses a grant that is unknown, or not its author's")
 		}
 		held = append(held, g.Held)
 	}
-	a := &act{Act: authority.Act{Partition: o.Partition}, body: grants}
+	a := &act{Act: authority.Act{Partition: o.Partition}, body: o.Body}
 	managed, err := l.resolveAct(a, l.catalog())
 	if err != nil {
-		return checked, err
+		return checked, nil, err
 	}
 	checked.made = a.Makes
-	return checked, allowAct(l.catalog(), op.KindGrants, managed, held)
+	return checked, a, allowAct(l.catalog(), kind, managed, held)
 }
 
 // whyUnusable says why a new operation in a partition could not use a grant.

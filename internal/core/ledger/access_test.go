@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 func TestPlantedGrantsTakeNoGroupAway(t *testing.T) {
@@ -56,5 +57,51 @@ func TestAPromotedCoordinatorSponsorsItsPuppets(t *testing.T) {
 	}
 	if r.IsIndependent(signer("relay").Key(), own) {
 		t.Error("the thief's own puppet counts as an independent member")
+	}
+}
+
+func TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead(t *testing.T) {
+	withdraw := func(by *ledgertest.Author, revocation op.Verified) op.Verified {
+		return by.Next(op.Withdrawal{Revocation: revocation.Op().ID})
+	}
+	for name, c := range map[string]struct {
+		isMember bool
+		show     func(g *group, revocation op.Verified) op.Verified
+	}{
+		"a withdrawal":       {true, func(g *group, r op.Verified) op.Verified { return withdraw(g.lead, r) }},
+		"its own withdrawal": {false, func(g *group, r op.Verified) op.Verified { return withdraw(g.volunteer, r) }},
+		"a withdrawal by an equal": {false, func(g *group, r op.Verified) op.Verified {
+			return withdraw(g.enrol(g.lead, "equal", "volunteer", "a"), r)
+		}},
+		"a withdrawal by a revoked key": {false, func(g *group, r op.Verified) op.Verified {
+			thief := g.enrol(g.lead, "thief", "coordinator", "a")
+			g.add(g.lead.Revoke(thief))
+			return withdraw(thief, r)
+		}},
+		"a withdrawal of one of two": {false, func(g *group, r op.Verified) op.Verified {
+			g.add(g.lead.Revoke(g.volunteer))
+			return withdraw(g.lead, r)
+		}},
+		"a withdrawal that revives another revocation": {false, func(g *group, r op.Verified) op.Verified {
+			return withdraw(g.lead, g.add(g.lead.Revoke(g.coordinator)))
+		}},
+		"a revocation of the revoker": {true, func(g *group, r op.Verified) op.Verified {
+			return g.lead.Revoke(g.coordinator, g.ops[3])
+		}},
+		"one that keeps the revocation": {false, func(g *group, r op.Verified) op.Verified {
+			return g.lead.Revoke(g.coordinator, r)
+		}},
+		"one whose cut is not held": {false, func(g *group, r op.Verified) op.Verified {
+			return g.lead.Revoke(g.coordinator, g.coordinator.Next(op.Merge{}))
+		}},
+		"one that cancels the grant too": {false, func(g *group, r op.Verified) op.Verified {
+			return g.lead.Revoke(g.coordinator)
+		}},
+	} {
+		g := newGroup()
+		shown := c.show(g, g.add(g.coordinator.Revoke(g.volunteer)))
+		if a := g.replica(t).AccessBy(g.volunteer.Key(), append(g.ops[1:4:4], shown)); a.Member != c.isMember {
+			t.Errorf("with %s, its access is %+v", name, a)
+		}
 	}
 }

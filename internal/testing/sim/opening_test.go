@@ -120,3 +120,43 @@ func reinstatedMeetsNewcomer(t *testing.T, wasRevoked bool) {
 		t.Errorf("after ten minutes neither has anything of the other's: one is told %q, and the other %q", a.engine.Peers()[0].Refusal, b.engine.Peers()[0].Refusal)
 	}
 }
+
+// One device was revoked, and that has since been lifted. The other was enrolled by somebody who had heard only of the
+// revocation. The first has no later grant to show, and the second shows nothing to a key that it knows as revoked.
+func TestADeviceWhoseRevocationWasLiftedSyncsWithANewcomer(t *testing.T) {
+	for _, way := range []string{"withdrawn", "its author is revoked", "its granter's is withdrawn"} {
+		t.Run(way, func(t *testing.T) {
+			w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
+			defer w.close()
+			coordinators, lead := w.enrol("coordinator", 3), w.enrol("lead", 1)[0]
+			north, south, thief := coordinators[0], coordinators[1], coordinators[2]
+			found, grant := north.Enrol(ledgertest.Signer("found again"), "volunteer", group)
+			var revocation, lifter op.Verified
+			switch way {
+			case "withdrawn":
+				revocation = north.Revoke(found)
+				lifter = north.Next(op.Withdrawal{Revocation: revocation.Op().ID})
+			case "its author is revoked":
+				revocation = thief.Revoke(found)
+				lifter = lead.Revoke(thief)
+			default:
+				revocation = lead.Next(op.Revocation{Grants: north.Uses}, grant)
+				lifter = lead.Next(op.Withdrawal{Revocation: revocation.Op().ID})
+			}
+			w.base = append(w.base, grant, revocation)
+			newcomer, firstGrant := south.Enrol(ledgertest.Signer("newcomer"), "volunteer", group, revocation)
+
+			a, b := w.newNode(found), w.newNode(newcomer)
+			a.start(slices.Concat(w.base, []op.Verified{lifter})...)
+			b.start(slices.Concat(w.base, []op.Verified{firstGrant})...)
+			w.join(a, b)
+			w.Run(30 * time.Second)
+			if w.err != nil {
+				t.Fatal(w.err)
+			}
+			if a.history.Find(firstGrant.Op().ID) == 0 || b.history.Find(lifter.Op().ID) == 0 {
+				t.Errorf("neither has anything of the other's: one is told %q, and the other %q", a.engine.Peers()[0].Refusal, b.engine.Peers()[0].Refusal)
+			}
+		})
+	}
+}
