@@ -176,3 +176,14 @@ A reviewer who wrote none of these changes read each diff, and ran the first rep
 | `check` and the benchmarks no longer excuse a recount that writes nothing | Stricter |
 | The reproduction of retry-reruns-sql sizes its slow query to the machine, and that of broken-pipeline-commits-half uses an endless one | As strict. The second also covers cursors |
 | A renamed field in box_test.go, and an added `after` in the tour of the API | No assertion changed |
+## Changes to the tests of syncing that came with the fixes after b834b71
+
+The author of this section did not make these changes.
+
+| change | verdict |
+| --- | --- |
+| The reproductions of 21 fixed bugs moved beside the tests of their subjects | As strict. Their conditions, constants and times were compared with the originals line by line, and only names differ |
+| `TestBugSlowSeeds` was replaced by `TestBugThievesTakeMostOfAPhonesUplink` | The new test is sound: it failed alike ten times, and holds the same 30 s. But it has no real thief, and the eleven seeds were lost, of which two fail again. They are back, held to 30 s, which nine miss |
+| `backfill_test.go` was rewritten, and lost three tests | Sound. Two were about seeming to deliver, on which no link waits any more. Answers that leave a goal out are among the tactics of `TestLiarsThatMixTheirTacticsStallNoHonestLink` |
+| "credentials twice" became "credentials too often" | Follows the protocol, which now allows 16, and still demands that the link be closed |
+| `mechanisms_test.go` and `wire_test.go` follow the moved code and the new fields | No mechanism was dropped, and some were added |

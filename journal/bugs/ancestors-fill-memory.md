@@ -10,7 +10,7 @@ Besides, the ids that an open answer leads to were not counted at all, and took 
 **Fix.** The cache keeps an operation without the header fields that it shares with others, under a smaller index, so 20 MiB hold as many as 28 did. An answer remembers prevs, and only so many other ids.
 
 **Test.** `TestALiarFillsLittleMemoryWithAncestors` and `TestAnOpenAnswerTakesLittleMoreMemoryThanItsBytes` in internal/sync/backfill/backfill_test.go. They fail without the fix with "the cache takes 36641760 bytes"
-and "an answer of 262144 bytes takes 896048". On a busy machine the benchmark above now gives 46.6 and 54.2 MB with seeds 1 and 2, in some order. FULL
+and "an answer of 262144 bytes takes 896048". On a busy machine the benchmark above now gives 54.2 MB on the seed that gave 63.8, and 46.6 on another. At its full size it gives 42.2, where the same seed gave 53.3.
 
 **Cost.** A longer chain of large operations is fetched twice. The 50,000 ancestors of cancelled-hops take 26.8 s, as before.
 

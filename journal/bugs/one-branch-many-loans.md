@@ -10,6 +10,7 @@ A replica with one peer never took that write. Any member could do this with a r
 **Fix.** A loan replaces any that is earlier on its branch, since that is in its past.
 
 **Test.** `TestManyParentsOnOneBranchAreOneLoan` in internal/sync/engine/ancestors_test.go. It fails without the fix with "not within 30s".
+`TestLoansOnOneBranchAreNoLie` in internal/sync/backfill/backfill_test.go has another link bring the operations in between.
 
 **Cost.** None known.
 

@@ -7,7 +7,7 @@ devices that passed nothing on.
 
 **Cause.** Readers take turns on a full uplink, and a stolen device whose key has neither forked nor been revoked gets the turns of any member.
 
-**Fix.** None. The eleven seeds now pass, but any change to the protocol deals a seed another run. Of 1,000 fresh seeds of `sim chaos --mixed`, from 9100000,
+**Fix.** None. Any change to the protocol deals a seed another run: the eleven all met the simulator's loosened bound at one commit, and two missed it at a later one, where nine took 37 s to 4 minutes. Of 1,000 fresh seeds of `sim chaos --mixed`, from 9100000,
 none failed, and 113 took over 30 s, which is the same 11% as before. The command now prints that number, and what the links had to carry.
 Giving forked and revoked readers no spare bytes, no renewed turns and one turn in nine was tried. Over 200 runs on phones' lines, 42 took over 30 s in place of
 46, and the total time fell by 7%. That was not kept, since an honest device that was once restored has forked too.
@@ -15,8 +15,8 @@ No order of serving can cure the rest. A member who reads and passes nothing on 
 the honest one may be the last, and waits for n copies.
 
 **Test.** `TestBugThievesTakeMostOfAPhonesUplink` in internal/sync/engine/bug_slow_seeds_test.go is expected to fail, with "until the last reader has it:
-1m23.73s". It replaces the list of seeds.
+1m23.73s". So is `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s.
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who had not worked on it ran the eleven seeds again, and the test that had replaced them ten times. It failed alike each time, and one reader alone takes 20 s, so the line can carry the backlog in time.

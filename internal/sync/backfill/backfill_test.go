@@ -191,6 +191,24 @@ func TestAFifthBranchBelowOneChildIsALie(t *testing.T) {
 	}
 }
 
+// Another link brings every second operation of the branch.
+func TestLoansOnOneBranchAreNoLie(t *testing.T) {
+	thief := syncnet.NewAuthor("thief")
+	h := syncnet.NewHistory(syncnet.DB, syncnet.Genesis)
+	h.Add(thief.Fork().Next())
+	var loans backfill.Loans
+	for range 2 * limit.Loans {
+		h.Add(thief.Next())
+		v := thief.Next()
+		a := &backfill.Ancestor{Copy: backfill.Copy{Op: v.Op()}, Child: op.ID{1}}
+		refused := loans.Allow(time.Time{}, h, backfill.Borrower{}, a)
+		h.Add(v)
+		if err := errors.Join(refused, loans.Add(h, backfill.Borrower{}, 1, a, h.Len())); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestALinkCanAddNothingOfItsOwn(t *testing.T) {
 	wanted, other := syncnet.NewAuthor("thief").Next(), syncnet.NewAuthor("other").Next()
 	f := start(wanted)

@@ -271,13 +271,15 @@ func TestAFullQuotaIsRaisedEverMoreSlowly(t *testing.T) {
 func TestManyParentsOnOneBranchAreOneLoan(t *testing.T) {
 	thief := syncnet.NewAuthor("thief")
 	ops := []op.Verified{thief.Fork().Next()}
-	for len(ops) < 2*limit.Loans {
+	var named []op.Verified
+	for len(named) < 31 {
 		next := thief.Fork()
-		if v := next.Next(); int(v.Op().ID[0]/8) == 2*limit.Loans-len(ops) {
-			ops, thief = append(ops, v), next
+		between := next.Next()
+		if v := next.Next(); int(v.Op().ID[0]/8) == 31-len(named) {
+			ops, named, thief = append(ops, between, v), append(named, v), next
 		}
 	}
-	ops = append(ops, syncnet.NewAuthor("carrier").Next(ops...))
+	ops = append(ops, syncnet.NewAuthor("carrier").Next(append(named, ops[0])...))
 	net := syncnet.New(t, syncnet.Lossless)
 	reader := net.Add(ops[0])
 	reader.Cancel(thief.Key(), true)

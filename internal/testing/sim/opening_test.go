@@ -143,7 +143,7 @@ func TestADeviceWhoseRevocationWasLiftedSyncsWithANewcomer(t *testing.T) {
 				revocation = lead.Next(op.Revocation{Grants: north.Uses}, grant)
 				lifter = lead.Next(op.Withdrawal{Revocation: revocation.Op().ID})
 			}
-			w.base = append(w.base, grant, revocation)
+			w.base = append(w.base, grant, found.Next(op.Merge{}), revocation)
 			newcomer, firstGrant := south.Enrol(ledgertest.Signer("newcomer"), "volunteer", group, revocation)
 
 			a, b := w.newNode(found), w.newNode(newcomer)
