@@ -12,7 +12,7 @@ revocation. This is what [reinstated-meets-newcomer](reinstated-meets-newcomer.m
 and then works out the key's access without the revocations that it lifts. Whoever signed it could as well have made the key a new grant, so this trusts nobody further.
 The key stays out if any other revocation stands or would come back, or if what it shows would itself cancel its grant.
 Three rare cases still wait for a third device, since the sender cannot judge them: the revoker fell by a proof, the cut of the revoker's revocation is not held, or the lifters exceed 32 operations or 256 KiB.
-So, by reading, do two devices of which each takes the other for revoked, since neither shows the other anything. None of these has a test.
+Those were found by reading, and have no test. They are open, with [both-seem-revoked](both-seem-revoked.md).
 
 **Test.** `TestADeviceWhoseRevocationWasLiftedSyncsWithANewcomer` in internal/testing/sim/opening_test.go. Its first case is the first reproduction, with 30 s in place of a minute. Without the fix all three
 fail with "neither has anything of the other's". `TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead` in internal/core/ledger/access_test.go has eight ways in which a revoked key must stay out.
