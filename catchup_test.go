@@ -1,6 +1,7 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -191,4 +192,38 @@ func TestACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne(t *testing.T) {
 	must(0, laptop.AddPeer(hub[0]))
 	must(0, laptop.Ready(t.Context()))
 	wantRows(t, `[["north" 2] ["south" 1]]`, tasksOf(t, laptop))
+}
+
+// The key is put in an empty folder, a backup is imported, and the replica is started while its hub is away.
+func TestADeviceThatIsRestoredFromAnExportWaitsForAPeer(t *testing.T) {
+	c := newCounty(t)
+	phone, dir := c.enrol("lead", "*")
+	must(addTask(t, phone, "north", "in the backup"))
+	var backup bytes.Buffer
+	must(0, phone.Export(t.Context(), &backup, tidewatch.Holdings{}))
+	await(t, c.hub, must(addTask(t, phone, "north", "after it")))
+	options := tidewatch.Options{Peers: must(c.hub.Status()).Addrs}
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+
+	restored := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(restored, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+	phone = c.open(restored, tidewatch.Options{Offline: true})
+	must(phone.Import(t.Context(), &backup, 0, nil))
+	must(0, phone.Close())
+	phone = c.open(restored, options)
+	brief, cancel := context.WithTimeout(t.Context(), limit.CatchUpPatience+2*time.Second)
+	defer cancel()
+	if phone.Ready(brief) == nil {
+		t.Fatal("it answers from the backup")
+	}
+	must(0, c.hub.Resume())
+	must(0, phone.AddPeer(options.Peers[0]))
+	must(0, phone.Ready(t.Context()))
+	wantRows(t, `[["north" 3] ["south" 1]]`, tasksOf(t, phone))
+
+	// From now on it is like any device that is offline.
+	must(0, errors.Join(phone.Close(), c.hub.Pause()))
+	ctx, cancel := context.WithTimeout(t.Context(), convergence)
+	defer cancel()
+	must(0, c.open(restored, options).Ready(ctx))
 }

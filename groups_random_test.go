@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 var (
@@ -70,6 +71,7 @@ type randomRun struct {
 	devices     []*randomDevice // all but the hub
 	writes      []randomWrite
 	revocations []tidewatch.ID
+	acts        []tidewatch.ID // all that may change a verdict or a right
 }
 
 func pick[T any](r *randomRun, among []T) T { return among[r.random.IntN(len(among))] }
@@ -110,6 +112,14 @@ func (r *randomRun) note(d *randomDevice, what string, result tidewatch.Result, 
 	r.t.Logf("%s: %s: %.12v %v", d.Key().Short(), what, result.Op, err)
 }
 
+func (r *randomRun) noteAct(d *randomDevice, what string, result tidewatch.Result, err error) {
+	r.note(d, what, result, err)
+	r.acts = append(r.acts, result.Ops...)
+	if result.Op != nil {
+		r.acts = append(r.acts, *result.Op)
+	}
+}
+
 // step has some device try something. Much of that is refused, which is of no interest.
 func (r *randomRun) step() {
 	ctx, actor, other := r.t.Context(), pick(r, append([]*randomDevice{r.hub}, r.devices...)), pick(r, r.devices)
@@ -119,18 +129,18 @@ func (r *randomRun) step() {
 	case choice < 10:
 		g := tidewatch.Grant{Key: other.Key(), Role: pick(r, randomRoles[1:]), Scope: pick(r, randomGroups)}
 		result, err := actor.Grant(ctx, g)
-		r.note(actor, fmt.Sprint("grant ", g.Key.Short(), " ", g.Role, " ", g.Scope), result, err)
+		r.noteAct(actor, fmt.Sprint("grant ", g.Key.Short(), " ", g.Role, " ", g.Scope), result, err)
 	case choice < 12:
 		revocation := tidewatch.Revocation{Key: other.Key(), KeepNone: r.random.IntN(2) == 0}
 		result, err := actor.Revoke(ctx, revocation)
-		r.note(actor, fmt.Sprint("revoke ", other.Key().Short(), " ", revocation.KeepNone), result, err)
+		r.noteAct(actor, fmt.Sprint("revoke ", other.Key().Short(), " ", revocation.KeepNone), result, err)
 		if err == nil && result.Op != nil {
 			r.revocations = append(r.revocations, *result.Op)
 		}
 	case choice < 14 && len(r.revocations) > 0:
 		revocation := pick(r, r.revocations)
 		result, err := actor.Do(ctx, tidewatch.Action{Withdraw: &revocation})
-		r.note(actor, "withdraw "+revocation.Short(), result, err)
+		r.noteAct(actor, "withdraw "+revocation.Short(), result, err)
 	case choice == 14:
 		r.propose(other)
 	case choice < 17:
@@ -177,7 +187,7 @@ func (r *randomRun) propose(d *randomDevice) {
 	}
 	for _, at := range []*randomDevice{r.hub, pick(r, r.devices)} {
 		result, err := at.Submit(r.t.Context(), proposal.File)
-		r.note(at, fmt.Sprint("submit ", action.Revoke), result, err)
+		r.noteAct(at, fmt.Sprint("submit ", action.Revoke), result, err)
 	}
 }
 
@@ -207,12 +217,22 @@ func (r *randomRun) restart(d *randomDevice) {
 		d.dir, d.backup, d.restored = d.backup, "", true
 	}
 	had := slices.DeleteFunc(slices.Clone(r.writes), func(w randomWrite) bool { return !r.isLiveAtHub(w.op) })
+	inFlight := slices.DeleteFunc(slices.Clone(r.acts), func(id tidewatch.ID) bool { return r.holds(r.hub, id) })
+	began := time.Now()
 	r.open(d)
 	r.note(d, fmt.Sprint("restart ", d.options.Follow, d.backup == ""), tidewatch.Result{}, nil)
 	must(0, d.Ready(r.t.Context()))
 
-	answer, status := r.read(d, `SELECT 1`), must(d.Status())
-	isServedByHub := slices.ContainsFunc(status.Peers, func(p tidewatch.Peer) bool { return p.Key == r.hub.Key() && p.Refusal == "" })
+	// A device may give up on a hub that is slow to answer, and be synced with another member.
+	mayHaveGivenUp := time.Since(began) >= limit.CatchUpPatience
+	status, answer := must(d.Status()), r.read(d, `SELECT 1`)
+	isServedByHub := slices.ContainsFunc(status.Peers, func(p tidewatch.Peer) bool {
+		return p.Key == r.hub.Key() && p.Refusal == "" && (p.CaughtUp || !mayHaveGivenUp)
+	})
+	// If the two did not agree on verdicts and rights throughout, what was live at the hub need not have been sent or wanted.
+	wasDisputed := func() bool {
+		return slices.ContainsFunc(inFlight, func(id tidewatch.ID) bool { return r.holds(d, id) || r.holds(r.hub, id) })
+	}
 	if !answer.Synced || !isServedByHub {
 		return
 	}
@@ -220,7 +240,7 @@ func (r *randomRun) restart(d *randomDevice) {
 	for _, w := range had {
 		covers := func(groups []string) bool { return slices.Contains(groups, w.group) || slices.Contains(groups, "*") }
 		isCovered := w.group == "" || covers(answer.Groups) && covers(scopes) && !slices.Contains(answer.UnsyncedGroups, w.group)
-		if isCovered && !r.holds(d, w.op) && r.isLiveAtHub(w.op) {
+		if isCovered && !r.holds(d, w.op) && r.isLiveAtHub(w.op) && !wasDisputed() {
 			r.t.Errorf("%s is synced in %v, and lacks %s in %q", d.Key().Short(), answer.Groups, w.op.Short(), w.group)
 		}
 	}

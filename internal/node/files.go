@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -143,6 +144,9 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 		if foundsAnother && n.db() == (op.ID{}) {
 			return fmt.Errorf("%w: the file says that it is of the database %s, and founds %s", op.ErrMalformed, c.db, founded)
 		}
+		if err := n.noteRestore(c.SignedBy(n.key)); err != nil {
+			return err
+		}
 		if err := n.importChunk(ctx, im, c); err != nil {
 			return err
 		}
@@ -154,6 +158,24 @@ func (n *Node) importFile(ctx context.Context, im *replica.Importer, chunks <-ch
 			return fmt.Errorf("after %d operations: %w", ops, c.err)
 		}
 	}
+}
+
+// noteRestore takes in the device's own operations that a file is about to bring. If the log lacks one, the
+// folder is being restored from a backup, which may be old. A log that was cut has its own account of what it lacks.
+func (n *Node) noteRestore(own []op.ID) error {
+	n.mu.Lock()
+	w := &n.peers
+	isLacking := func(id op.ID) bool { return n.history.Find(id) == 0 }
+	isNews := !w.restored && !n.readiness.get().isCut() && slices.ContainsFunc(own, isLacking)
+	if isNews {
+		w.restored = true
+		n.readiness.update(func(s *readyState) { s.copied = s.copied || w.knewPeers && !s.waited })
+	}
+	n.mu.Unlock()
+	if !isNews {
+		return nil
+	}
+	return n.savePeers(true)
 }
 
 func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c chunk) error {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -29,6 +30,8 @@ type savedPeers struct {
 
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
+
+	Restored bool `json:"restored,omitempty"` // see peerWatch
 }
 
 // peerWatch is the node's view of its peers over time. The step's lock guards it.
@@ -43,6 +46,12 @@ type peerWatch struct {
 	added  []transport.Addr // given to AddPeer; the key is zero until a member has answered
 	unsaid bool             // seen has changed since it was saved
 	saving chan struct{}    // wakes rememberPeers
+
+	knewPeers bool // when it started
+	// restored is set from when a file brings operations of this device's that the log lacked, until the replica has caught up.
+	restored bool
+	// writing is held while the file is written, so that the last to be made is the one that stays.
+	writing *sync.Mutex
 
 	// Showing is what must be visible before readiness changes as the last review found that it should.
 	showing milestone
@@ -82,6 +91,7 @@ func (n *Node) watchPeers(damaged bool) {
 		n.logger.Warn("cannot read the peers of the last run; waiting for any", "error", err)
 		saved.Keys, knowsPeers = []op.Key{{}}, true
 	}
+	n.peers.knewPeers, n.peers.restored, n.peers.writing = knowsPeers, saved.Restored, new(sync.Mutex)
 	patience := limit.CatchUpPatience
 	if n.config.Offline {
 		patience = 0
@@ -91,7 +101,7 @@ func (n *Node) watchPeers(damaged bool) {
 	alone := !knowsPeers && (n.replica.Log.Len() > 0 || n.config.Offline)
 	isWary := !alone && !n.config.Offline && !n.config.AcceptOldDisk
 	n.readiness.update(func(s *readyState) {
-		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, n.config.Copied
+		s.damaged, s.alone, s.wary, s.copied = damaged, alone, isWary, n.config.Copied || saved.Restored
 	})
 	n.engine.SetRounds(n.peers.gate.rounds)
 	n.busy.Go(n.rememberPeers)
@@ -140,7 +150,7 @@ func (w *peerWatch) toSave() savedPeers {
 	added := slices.DeleteFunc(slices.Clone(w.added), func(a transport.Addr) bool { return w.seen[a.Key].IsZero() })
 	return savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: added, Lost: w.lost,
-		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs,
+		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Restored: w.restored,
 	}
 }
 
@@ -173,6 +183,9 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w.changed = w.changed || !groupsShown
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		return now
+	}
+	if w.restored && next.waited && (next.caughtUp || n.config.AcceptOldDisk) {
+		w.restored, w.unsaid = false, true
 	}
 	if next.waited && next.caughtUp {
 		w.gate = nil
@@ -335,6 +348,8 @@ func (n *Node) rememberPeers() {
 }
 
 func (n *Node) savePeers(again bool) error {
+	n.peers.writing.Lock()
+	defer n.peers.writing.Unlock()
 	n.mu.Lock()
 	w := &n.peers
 	if n.mesh != nil {

@@ -71,6 +71,16 @@ func (c Checked) Wait() { c.verified() }
 // Len is the number of operations.
 func (c Checked) Len() int { return len(c.ops) }
 
+// SignedBy lists the batch's well-signed operations that a key has signed alone.
+func (c Checked) SignedBy(k op.Key) (ids []op.ID) {
+	for _, v := range c.verified() {
+		if o := v.Op(); o != nil && o.Author == k && len(o.Cosigs) == 0 {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
+}
+
 // Founds is the id of the batch's first genesis, or zero.
 func (c Checked) Founds() op.ID {
 	for _, o := range c.ops {
