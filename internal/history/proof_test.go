@@ -256,3 +256,16 @@ func TestALiveKeyCannotFillAHubWithProofsInInventedGroups(t *testing.T) {
 	}
 	want("once the sponsor is revoked", 50, r.offerProofs(50, r.coordinator, r.puppet.Key()))
 }
+
+// Settle goes through the staged operations in the order of the log.
+func TestAnOperationThatTheLedgerMadeFirstIsStagedInItsPlace(t *testing.T) {
+	var w window
+	for _, p := range []Pos{7, 9, 8} {
+		w.noteStaged(&waiting{pos: p})
+	}
+	for i, staged := range w.staged {
+		if staged.pos != Pos(7+i) {
+			t.Errorf("the operation at %d is staged in place %d", staged.pos, i)
+		}
+	}
+}
