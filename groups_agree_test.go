@@ -62,7 +62,7 @@ func TestALiveWriteSpreadsThoughTheGrantThatOpenedItsGroupIsCancelled(t *testing
 			wantSameTasks(t, c.hub, writer)
 			wantRows(t, `[["east" 1] ["north" 1] ["south" 1]]`, tasksOf(t, c.hub))
 			must(addTask(t, writer, "north", "later"))
-			within(t, convergence, "the writes are acknowledged", func() bool { return must(writer.Status()).Unacknowledged == 0 })
+			within(t, 10*time.Second, "the writes are acknowledged", func() bool { return must(writer.Status()).Unacknowledged == 0 })
 
 			must(addTask(t, c.hub, "east", "later"))
 			newcomer, _ := c.enrol("lead", "*")

@@ -187,3 +187,20 @@ The author of this section did not make these changes.
 | `backfill_test.go` was rewritten, and lost three tests | Sound. Two were about seeming to deliver, on which no link waits any more. Answers that leave a goal out are among the tactics of `TestLiarsThatMixTheirTacticsStallNoHonestLink` |
 | "credentials twice" became "credentials too often" | Follows the protocol, which now allows 16, and still demands that the link be closed |
 | `mechanisms_test.go` and `wire_test.go` follow the moved code and the new fields | No mechanism was dropped, and some were added |
+
+## Tests of catching up, and of what the status says
+
+A reviewer who did not write these changes read each against the test that it replaced.
+
+| test | verdict |
+| --- | --- |
+| `foresee`, in the ledger's random histories | Stricter: it has lost an exemption. |
+| "credentials too often" | As strict. It sends one more than the protocol now allows, and the link must close. |
+| `TestADamagedLogIsFetchedAgain`, `TestARetryDuringARepairDoesNotWriteTwice` | As strict. They relied on the bug to get a replica that answers, and now have its owner say so. The first also demands the wait. |
+| `TestEndlessBacklog` | The old times now hold for `synced`. Two cases that answered never now answer after 61 s, as [held-gate](bugs/held-gate.md) demands, and two new ones must never answer. |
+| The reproductions in groups_agree_test.go and groups_rights_test.go | Their assertions and limits were compared. One limit had grown from 10 s to 30 s, for an acknowledgement after a group had vanished, and is 10 s again. |
+| `TestAFailedSaveOfAProofLeavesTheWindowSound` | It had ceased to fail without its fix, since a later fix covers the same case. A test of the first fix alone was added. |
+
+That reviewer also changed `TestRandomRunsWithGroups`, and nobody else has checked this yet. It blamed a synced device for lacking any write that was live at the hub. By reading, that is
+wrong if a grant or a barrier was still on its way to the hub, or if the device had given up on a slow hub as it may. Those two cases are now left out. With a list that counts as level
+from its start, one of 16 seeds still fails.

@@ -15,4 +15,5 @@ follows no group".
 
 **Cost.** Only the latest 256 withdrawals, and the latest 256 revocations that do not stand, are looked at, so that a thief cannot make this dear.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran histories with two revocations, and with two causes of one cancellation, and found a leak:
+[reads-past-standing-revocation](reads-past-standing-revocation.md). The limit of 256 can be reached by one thief: [old-lifting-unheard](old-lifting-unheard.md).

@@ -16,4 +16,4 @@ after its revocation".
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran the reproduction again, which still fails, and read how credentials are judged. No cure was found that needs no new operation or message, and none was tried.
