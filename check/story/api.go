@@ -201,6 +201,15 @@ func history(s *stage) {
 	}
 	slices.Reverse(listed)
 	require(slices.Equal(listed, append([]string{lost}, others...)), "the log's pages list %d of 8 operations, or in another order", len(listed))
+	revocation := founder.revoke(phone, lost)
+	for filter, want := range map[string]int{"status=cancelled": 7, "table=beds": 10, `table=beds&row=["7f3a-01"]`: 3} {
+		got := len(founder.call("GET /v1/log?"+filter, nil).list("ops"))
+		require(got == want, "the log with %s has %d operations, and not %d", filter, got, want)
+	}
+	explained := founder.call("GET /v1/ops/"+others[0]+"/explain", nil)
+	require(explained.text("by") == revocation && strings.Contains(explained.text("chains"), phone.key), "a cancelled write is explained as %v", explained)
+	writes = founder.call(`GET /v1/history?table=beds&row=["bed%200"]`, nil).list("writes")
+	require(len(writes) == 1 && writes[0].text("status") == "cancelled" && writes[0]["won"] != true, "the history of a cancelled insert is %v", writes)
 	op := founder.call("GET /v1/ops/"+others[0], nil)
 	require(op.text("author") == phone.key && strings.Contains(op.text("parents"), lost), "an operation is described as %v", op)
 }

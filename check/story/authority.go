@@ -17,6 +17,8 @@ var authorityStories = []Story{
 	{"a lost phone is replaced", []int{23, 94, 95, 98}, replacement},
 	{"tickets expire, and are voided", []int{97, 98, 136}, tickets},
 	{"a device that nears its allowance is named", []int{40, 89, 90}, lowAllowance},
+	{"a ticket falls with its inviter", []int{97}, ticketOfARevokedInviter},
+	{"a founder co-signs with only a key", []int{93}, cosignWithOnlyAKey},
 }
 
 // propose drafts a proposal, and returns its file with the signature of one more founder.
@@ -226,4 +228,22 @@ func lowAllowance(s *stage) {
 	vera.take(founder)
 	vera.write(insert)
 	s.agree(founder, vera)
+}
+
+func ticketOfARevokedInviter(s *stage) {
+	founder := s.found(relief)
+	coordinator := founder.enrol("coordinator", "coordinator", "north")
+	ticket := coordinator.invite("volunteer", object{}).text("ticket")
+	founder.revoke(coordinator, "")
+	coordinator.take(founder)
+	vera := s.device("vera")
+	require(vera.folder.Run("join", ticket, "--wait", "3s") != nil, "the ticket of a revoked inviter works")
+	coordinator.expectLiveGrants(vera, "[]")
+}
+
+func cosignWithOnlyAKey(s *stage) {
+	second, lead := s.device("second founder"), s.device("lead")
+	first := s.found(relief, "--founder", second.key, "--threshold", "2")
+	first.call(submit, object{"file": first.propose(grantOf(lead, "lead"), second)})
+	first.expectLiveGrants(lead, "[[lead *]]")
 }

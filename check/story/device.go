@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewatch.example/tidewatch/check/replica"
 )
@@ -179,8 +180,9 @@ func transaction(statements ...string) object {
 	return object{"statements": list}
 }
 
-// write runs statements as one transaction, and returns its operation.
+// write runs statements as one transaction, and returns its operation. The story's next write is later by the clock.
 func (d *device) write(statements ...string) string {
+	defer time.Sleep(2 * time.Millisecond)
 	return d.call(execute, transaction(statements...)).text("op")
 }
 

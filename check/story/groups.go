@@ -20,6 +20,8 @@ var groupStories = []Story{
 	{"a device whose granter is revoked finds out", []int{83, 124, 125}, fallenGrant},
 	{"a phone with rows in two groups is replaced", []int{94, 123}, replacementInTwoGroups},
 	{"a revoked member reads no more of the root", []int{130}, revokedMemberAndTheRoot},
+	{"a group that has not come is called unsynced", []int{124}, unsyncedGroup},
+	{"a kill in the middle of a drop leaves the group whole or gone", []int{29, 126}, killedDrop},
 }
 
 const groups = `
@@ -238,4 +240,50 @@ func revokedMemberAndTheRoot(s *stage) {
 	former.link(north)
 	time.Sleep(3 * time.Second)
 	former.expect("SELECT id FROM sites", "[]")
+}
+
+// unsyncedGroup gives a member of two groups a peer that carries only one.
+func unsyncedGroup(s *stage) {
+	founder := s.foundGroups()
+	both := s.device("both")
+	founder.grant(both, "member", "south")
+	founder.grant(both, "member", "north")
+	north := founder.enrol("northerner", "member", "north")
+	both.startWith(founder.export())
+	founder.write(task("south", "missing"))
+	both.link(north)
+	s.eventually(func() {
+		answer := both.call(query, object{"sql": allTasks})
+		require(answer.text("unsynced_groups") == "[south]" && answer.text("synced") == "false", "with no peer for the south, the answer is %v", answer)
+	})
+	both.link(founder)
+	s.eventually(func() {
+		answer := both.call(query, object{"sql": allTasks})
+		require(answer.text("synced") == "true", "with a hub for a peer, the answer is %v", answer)
+	})
+	both.await(allTasks, "[[south missing]]")
+}
+
+func killedDrop(s *stage) {
+	founder := s.foundGroups()
+	for n := range 20 {
+		founder.write(fmt.Sprintf("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100) INSERT INTO tasks SELECT '%s', '%d-' || i, 'a' FROM n", []string{"north", "south"}[n%2], n))
+	}
+	hub := founder.enrol("hub", "member", "*")
+	for _, delay := range []time.Duration{2, 8, 20, 50, 120} {
+		hub.restart("--follow", "north", "--peer", founder.Listen)
+		running := hub.Process
+		time.AfterFunc(delay*time.Millisecond, running.Kill)
+		hub.try("DELETE /v1/groups/south", nil)
+		<-running.Exited
+		hub.launch()
+		var rows string
+		s.eventually(func() {
+			rows = hub.call(query, object{"sql": "SELECT org, count(*) FROM tasks GROUP BY org ORDER BY org", "stale": true}).text("rows")
+		})
+		require(rows == "[[north 1000]]" || rows == "[[north 1000] [south 1000]]", "after a kill %d ms into a drop, the tasks number %s", delay, rows)
+		hub.take(founder)
+	}
+	hub.restart("--peer", founder.Listen)
+	s.agree(founder, hub)
 }

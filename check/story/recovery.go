@@ -1,6 +1,8 @@
 package story
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net"
@@ -24,12 +26,34 @@ var recoveryStories = []Story{
 	{"strangers read nothing, and keep out no member", []int{8, 114, 130}, strangers},
 	{"a device that is restored from an export waits for its peers", []int{16, 30}, exportCutOff},
 	{"a write that a policy cancels does not hold up sync", []int{20, 21, 78}, cancelledLastWrite},
+	{"acknowledgements outlast a restart, and a dropped peer stays dropped", []int{19, 36, 113}, acknowledgedAndDropped},
+	{"no row, key or token is given away", []int{131, 132, 136}, secrets},
 }
 
 // A gate is a proxy to a replica, which holds connections until it is opened.
 type gate struct {
 	addr string
 	open func()
+	// heard has all that the replica has sent.
+	heard *transcript
+}
+
+// A transcript is a buffer that several connections may write to.
+type transcript struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (t *transcript) Write(data []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(data)
+}
+
+func (t *transcript) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
 }
 
 func (d *device) gate() gate {
@@ -37,6 +61,7 @@ func (d *device) gate() gate {
 	must(err)
 	opened := make(chan struct{})
 	target := d.Listen
+	heard := new(transcript)
 	pass := func(near net.Conn) {
 		defer near.Close()
 		select {
@@ -50,7 +75,7 @@ func (d *device) gate() gate {
 		}
 		defer far.Close()
 		go io.Copy(far, near)
-		io.Copy(near, far)
+		io.Copy(near, io.TeeReader(far, heard))
 	}
 	go func() {
 		<-d.ctx.Done()
@@ -65,7 +90,7 @@ func (d *device) gate() gate {
 			go pass(near)
 		}
 	}()
-	return gate{listener.Addr().String(), sync.OnceFunc(func() { close(opened) })}
+	return gate{listener.Addr().String(), sync.OnceFunc(func() { close(opened) }), heard}
 }
 
 // get asks for a path with no token.
@@ -298,4 +323,50 @@ func cancelledLastWrite(s *stage) {
 	phone.run("sync", "--peer", founder.Listen, "--wait", patience.String())
 	phone.write("INSERT INTO notes VALUES (2, 'short')")
 	founder.await("SELECT id FROM notes", "[[2]]")
+}
+
+func acknowledgedAndDropped(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	require(phone.status()["last_sync_ms"] == nil, "a device that has had no link says when it was synced")
+	phone.link(founder)
+	op := phone.write("INSERT INTO notes VALUES (1, 'a')")
+	phone.awaitStatus("unacknowledged", "0")
+	phone.awaitStatus("synced", "true")
+	phone.call("DELETE /v1/peers/"+founder.key, nil)
+	phone.awaitStatus("synced", "false")
+	require(phone.status()["last_sync_ms"] != nil, "it does not say when it was synced")
+	phone.stop()
+	phone.start()
+	acked := phone.call("GET /v1/ops/"+op, nil).text("acked_by")
+	require(acked == "["+founder.key+"]", "after a restart, acked_by is %s", acked)
+	time.Sleep(time.Second)
+	require(len(phone.status().list("peers")) == 0, "a peer that was dropped is dialled again")
+}
+
+func secrets(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	wiretap := founder.gate()
+	wiretap.open()
+	phone.call("POST /v1/peers", object{"addr": wiretap.addr})
+	const secret = "zq7Vk2xW"
+	founder.write("INSERT INTO notes VALUES (1, '" + secret + "')")
+	phone.await("SELECT body FROM notes", "[["+secret+"]]")
+	heard := wiretap.heard.String()
+	require(len(heard) > 0 && !strings.Contains(heard, secret), "a row is in the %d bytes of a link", len(heard))
+
+	spelt, err := os.ReadFile(filepath.Join(founder.folder.Dir, "key"))
+	must(err)
+	key, err := hex.DecodeString(strings.TrimSpace(string(spelt)))
+	must(err)
+	export := founder.export()
+	require(!bytes.Contains(export, key) && !bytes.Contains(export, bytes.TrimSpace(spelt)), "an export holds the key")
+
+	old := founder.API.Token
+	founder.stop()
+	must(os.Remove(filepath.Join(founder.folder.Dir, "api-token")))
+	founder.start()
+	founder.API.Token = old
+	founder.refuses("401 unauthorized", "GET /v1/status", nil)
 }

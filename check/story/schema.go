@@ -22,6 +22,8 @@ var schemaStories = []Story{
 	{"a merged schema that passes a limit can still be changed", []int{73, 77}, mergeBeyondALimit},
 	{"a view keeps its table when two tables have one name", []int{62, 77}, viewOfATwinTable},
 	{"a table has the name of a pragma's function", []int{56}, tableCalledPragma},
+	{"a dump of a schema loads, and a refusal says where", []int{79}, loadedSchemas},
+	{"a new UNIQUE hides what an older schema wrote", []int{70, 75}, uniqueUnderAnOlderWrite},
 }
 
 const memberRole = "CREATE ROLE member GRANTED BY founder;"
@@ -251,4 +253,44 @@ func tableCalledPragma(s *stage) {
 		founder.expect("SELECT id FROM pragma_table_info", "[[1]]")
 	}
 	s.agree(founder)
+}
+
+func loadedSchemas(s *stage) {
+	founder := s.found(`
+		PRAGMA foreign_keys=OFF;
+		BEGIN TRANSACTION;
+		CREATE TABLE IF NOT EXISTS "User" (
+			"id" INTEGER NOT NULL PRIMARY KEY AUTOINCREMENT,
+			"email" varchar(254) NOT NULL,
+			"active" BOOLEAN NOT NULL DEFAULT true,
+			"createdAt" DATETIME NOT NULL DEFAULT CURRENT_TIMESTAMP);
+		CREATE TABLE sqlite_sequence(name,seq);
+		CREATE TABLE "Post" (
+			"id" TEXT NOT NULL PRIMARY KEY,
+			"userId" INTEGER NOT NULL,
+			CONSTRAINT "Post_userId_fkey" FOREIGN KEY ("userId") REFERENCES "User" ("id") ON DELETE RESTRICT ON UPDATE CASCADE);
+		CREATE UNIQUE INDEX "User_email_key" ON "User"("email");
+		COMMIT;`)
+	founder.write("INSERT INTO User (email) VALUES ('a@b')", "INSERT INTO Post VALUES ('p', last_insert_rowid())")
+	_, err := founder.try(execute, transaction("CREATE TABLE bad (\n  n COUNTER CHECK (n > 0))"))
+	require(err != nil && strings.Contains(err.Error(), "line 2, column"), "a CHECK on a counter is not refused with its place: %v", err)
+	wide := func(columns int) string {
+		sql := "CREATE TABLE wide (id INTEGER PRIMARY KEY"
+		for n := 1; n < columns; n++ {
+			sql += fmt.Sprintf(", c%d INTEGER", n)
+		}
+		return sql + ")"
+	}
+	founder.rejects(wide(251))
+	founder.write(wide(250))
+	s.agree(founder)
+}
+
+func uniqueUnderAnOlderWrite(s *stage) {
+	founder := s.found(notes)
+	phone := founder.enrol("phone", "member", "*")
+	phone.write("INSERT INTO notes VALUES (1, 'offline')")
+	founder.write("CREATE UNIQUE INDEX one_of_each ON notes (body)")
+	s.agree(founder, phone)
+	phone.expect("SELECT (SELECT count(*) FROM notes), key FROM tidewatch_hidden", "[[0 [1]]]")
 }
