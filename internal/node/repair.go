@@ -300,7 +300,9 @@ func (r *repair) answersFor(ids []op.ID) iter.Seq[[][]byte] {
 		r.ask(r.search)
 		for until := time.Now().Add(limit.CatchUpPatience); r.sleep(answerGap) && time.Now().Before(until); {
 			r.mu.Lock()
-			answers, open := r.search.Answers, r.search.Open
+			r.engine.AskRest(time.Now(), r.search)
+			r.inbox.wake()
+			answers, open := r.search.Answers, r.search.Open+r.search.Unasked
 			r.search.Answers = nil
 			r.mu.Unlock()
 			for _, answer := range answers {

@@ -214,6 +214,8 @@ func TestBreakingARuleClosesTheLink(t *testing.T) {
 		"a skip of nothing":           {&wire.Skip{Count: 1}},
 		"ids unasked":                 {&wire.IDs{}},
 		"ancestors unasked":           {&wire.Ancestors{}},
+		"lost operations unasked":     {&wire.Lost{}},
+		"a confirmation unasked":      {&wire.Confirmed{Yes: true}},
 		"checkpoints unasked":         {&wire.Checkpoints{}},
 		"a start unasked":             {&wire.Start{First: 1}},
 		"a refusal unasked":           {&wire.Refuse{}},

@@ -18,6 +18,8 @@ import (
 type Question struct {
 	// Open is how many links have been asked, and have neither answered nor closed.
 	Open int
+	// Unasked is how many links the last call passed over, since they were answering another Question.
+	Unasked int
 	// Confirmed is set once a peer has said yes to a Confirmation.
 	Confirmed bool
 	// Answers has what each peer has sent for a Search: full forms, children first, that nothing has checked.
@@ -25,6 +27,7 @@ type Question struct {
 
 	message wire.Message
 	group   string // only those who may read this partition are asked
+	round   int    // counts the calls of Ask
 }
 
 // Search asks for at most wire.MaxWanted operations, and for some of their ancestors.
@@ -38,23 +41,46 @@ func Confirmation(group string, ids []op.ID) *Question {
 
 // questioning is a link's part in that.
 type questioning struct {
-	question *Question // ours, until the peer has answered
+	question   *Question // ours, until the peer has answered
+	lastAsking asking    // the last that was put to this link
 
 	// These are the peer's, and wait for their answers.
 	wantLost []op.ID
 	confirm  *wire.Confirm
 }
 
+// An asking is one round of a Question.
+type asking struct {
+	question *Question
+	round    int
+}
+
 // Ask puts a question to every linked member that is not answering one. It may be asked again.
 func (e *Engine) Ask(now time.Time, q *Question) {
+	q.round++
+	e.AskRest(now, q)
+}
+
+// AskRest puts a question to those whom the last Ask could not. Otherwise a peer
+// that is quick to answer one question could keep all slower ones from hearing the next.
+func (e *Engine) AskRest(now time.Time, q *Question) {
+	this := asking{q, q.round}
+	q.Unasked = 0
 	for _, l := range e.links {
-		if !l.greeted() || l.question != nil {
+		if l.question == q {
+			l.lastAsking = this
+		}
+		if !l.greeted() || l.lastAsking == this {
+			continue
+		}
+		if l.question != nil {
+			q.Unasked++
 			continue
 		}
 		// The link's own permit is narrowed to what this replica follows.
 		access := e.history.Access(l.peer.Key, l.hello.Rules, l.credentials)
 		if access.Member && scopeOf(access.Groups, access.All).Has(q.group) {
-			l.question = q
+			l.question, l.lastAsking = q, this
 			q.Open++
 			l.out.add(q.message)
 			l.earned += wire.AncestorsBytes // beforehand, as the answer is one frame
