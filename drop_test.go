@@ -1,6 +1,7 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -64,6 +65,25 @@ func TestAGroupIsDroppedOnlyOnceAPeerHasOthersWritesToo(t *testing.T) {
 	carry(t, writer, c.hub)
 	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
 	must(os.Stat(backup))
+}
+
+// The hub confirms that it has the write, and then does not keep it.
+func TestADropSetsTheDevicesOwnWritesAside(t *testing.T) {
+	c := newCounty(t)
+	laptop, dir := c.enrol("lead", "*")
+	other, _ := c.enrol("lead", "*")
+	must(0, other.Pause())
+	write := *must(addTask(t, laptop, "south", "evacuate")).Op
+	laptop = c.onlyNorth(laptop, dir, c.hub)
+	eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	must(0, c.hub.Close())
+
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "dropped.*.ops"))) {
+		must(other.Import(t.Context(), bytes.NewReader(must(os.ReadFile(path))), 0, nil))
+	}
+	if _, err := other.Op(t.Context(), write); err != nil {
+		t.Fatalf("the write is gone: %v", err)
+	}
 }
 
 // A proposal is signed by a key of its own, and is in the group of the grant that it revokes.

@@ -204,3 +204,17 @@ A reviewer who did not write these changes read each against the test that it re
 That reviewer also changed `TestRandomRunsWithGroups`, and nobody else has checked this yet. It blamed a synced device for lacking any write that was live at the hub. By reading, that is
 wrong if a grant or a barrier was still on its way to the hub, or if the device had given up on a slow hub as it may. Those two cases are now left out. With a list that counts as level
 from its start, one of 16 seeds still fails.
+## Repairs, restores and drops
+
+Checked by a reviewer who did not write these changes.
+
+| change | why it was made | verdict |
+| --- | --- | --- |
+| `TestOpensOnADiskThatRefusesEveryChange` no longer counts a Sync whose fsync failed | [doubtful-batch](bugs/doubtful-batch.md) | Sound, and stricter: it tries a failed Sync and a saved one, and a power cut after each. It fails without the fix |
+| `TestOwnOperationsAreSalvagedOnANearlyFullDisk` expects a log that opens for reading, and has 200 more bytes of room | [damaged-and-full](bugs/damaged-and-full.md) | Sound. It demands an untouched log, and the room still holds only the device's own operations |
+| The OpenAPI test's drop off the network gets 409 | [two-drops](bugs/two-drops.md) | Sound. The 200 is still had, with a peer |
+| The test disk has `Uncache` | The same call is in the product | Sound: it forgets only what is neither dirty nor on the disk |
+| `TestASeriesBehavesAsOneFile` first syncs the folder | The first part's name was not durable | Sound. `Open` does the same, and no assertion changed |
+| `TestARetryDuringARepairDoesNotWriteTwice` accepts an old disk | A cut log now waits for a peer | Sound. It fails without its fix |
+
+The reviewer changed one fixture: `removeCaches` in internal/store/oplog also removes the new `ops.latest`, so that its users still have nothing but the log to go by.

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
+	"reflect"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -149,6 +152,68 @@ func TestARequestIDOutlastsAPowerCutAndARepair(t *testing.T) {
 	if again := must(b.noteOnce("request", insert)); *again.Op != *first.Op {
 		t.Error("the retry wrote again")
 	}
+}
+
+// The write comes back without the results that the log had kept with it. A second cut follows the first.
+func TestTheRetryOfARepairedWriteGetsItsResults(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	b.wantNotes("early", a.note("early"))
+	b.wantNotes("earlylater", a.note("later"))
+	const insert = `INSERT INTO notes VALUES (hex(randomblob(4)), NULL) RETURNING id`
+	first := must(b.noteOnce("request", insert))
+	for _, text := range []string{"later", "early"} {
+		b.Close()
+		decay(b.fs, text)
+		b = startHost(t, b.fs, b.config)
+		b.eventually("the repair ends", func() bool { return !must(replica.NeedsRepair(b.fs)) && b.CatchingUp() == nil })
+		again := must(b.noteOnce("request", insert))
+		if len(again.Results) != 1 || !reflect.DeepEqual(again.Results[0].Rows, first.Results[0].Rows) {
+			t.Fatalf("the results were %v, and those of the retry are %v", first.Results, again.Results)
+		}
+	}
+}
+
+// The process is killed before any index names the write, of which the backup has the only other copy.
+func TestADestroyedWriteThatNoIndexNamesKeepsTheBackupFromBeingReplaced(t *testing.T) {
+	a := foundHost(t)
+	b := a.enrol()
+	must(0, b.Pause())
+	b.note("decays")
+	var backup bytes.Buffer
+	must(0, b.Export(b.ctx(), &backup, replica.Holdings{}))
+	left := b.fs.Crash(nil)
+	b.Close()
+	decay(left, "decays")
+
+	b = startHost(t, left, Config{Signer: b.config.Signer, Peers: must(a.Status()).Addrs})
+	b.eventually("it is synced", b.synced)
+	if err := b.Export(b.ctx(), io.Discard, replica.Holdings{}); !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("the write is lost, and an export gave %v", err)
+	}
+	must(b.Import(b.ctx(), &backup, 0, nil))
+	b.eventually("it gives a backup again", func() bool { return b.Export(b.ctx(), io.Discard, replica.Holdings{}) == nil })
+}
+
+// Saves fail and are rolled back while other calls end. It is for the race detector.
+func TestCallsMayEndWhileASaveIsRolledBack(t *testing.T) {
+	a := foundHost(t)
+	a.fs.SetHook(func(c disktest.Call) error {
+		if c == (disktest.Call{Kind: disktest.Sync, Name: logFile}) {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	var writer sync.WaitGroup
+	var done atomic.Bool
+	writer.Go(func() {
+		defer done.Store(true)
+		_, _ = a.tryNote("refused")
+	})
+	for !done.Load() {
+		must(0, a.replica.Damage())
+	}
+	writer.Wait()
 }
 
 func TestARetryIsNotRefusedBecauseAnIndexIsDamaged(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Test.** `TestARequestIDOutlastsAPowerCutAndARepair` in internal/node/repair_test.go. It fails without the fix with "the retry wrote again".
 
-**Cost.** Such a retry gets its operation and its count of rows, and no `results`.
+**Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix retried a write after one cut and after a second. It never wrote again, but [lacked its results](repaired-retry-lacks-results.md), which is fixed.

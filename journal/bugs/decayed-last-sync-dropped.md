@@ -10,6 +10,6 @@
 
 **Test.** `TestABadBitInALastSyncWithNoReceiptIsNotTakenForATornWrite` in internal/store/oplog/damage_test.go. It fails without the fix with "dropped in silence".
 
-**Cost.** Larger damage to such a Sync, or a bad bit in a frame's length or bounds, still cannot be told from a torn write. That would take a second fsync for every write.
+**Cost.** Damage that leaves a sector of zeros, or a length beyond the file's end, still cannot be told from a torn write. That would take a second fsync for every write.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix wrote five bad bytes at six places in such a Sync. It was dropped in silence, and its bytes were deleted. Now a frame is torn only if its end, or one of its sectors, is as the file was before: zeros, or the earlier receipt. Anything else is damage. The device's own sound operations in a Sync that does look torn go to `salvage.torn.*`. The tests are in internal/store/oplog/torn_test.go. A file system that shows stale blocks after a crash now causes a repair. That addition has not been attacked, and [one case is open](zeroed-last-save-taken-for-torn.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Such a start reads the log's end twice. Other systems have no such call here: Darwin and the BSDs are reported to discard or retry those pages, and none of them, nor Windows, has been tried.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and took out the reading back, after which `TestOpensOnADiskThatRefusesEveryChange` fails. The run of disasters, which fills the disk at an fsync, was run on fresh seeds. No real file system was tried.

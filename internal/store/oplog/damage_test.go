@@ -71,7 +71,7 @@ func expectAmong(t *testing.T, got, want []op.ID) {
 }
 
 func removeCaches(t *testing.T, folder disk.FS) {
-	check(t, errors.Join(folder.Remove(indexFile), folder.Remove(checkpointFile)))
+	check(t, errors.Join(folder.Remove(indexFile), folder.Remove(checkpointFile), folder.Remove(latestFile)))
 }
 
 func TestABadBitLosesOnlyItsFrame(t *testing.T) {
@@ -434,4 +434,39 @@ func TestAFailedReadIsNotCopiedAsZerosWhenAFileIsSetAside(t *testing.T) {
 	check(t, folder.Remove(checkpointFile))
 	l := mustOpen(t, folder, tiny)
 	expectAmong(t, salvaged(t, folder), s.survivors(l.Len(), all))
+}
+
+// The last operation's parent is too far back for the cache of ids, and no index is left.
+func TestAFailedReadOfTheScratchFileLeavesNothingOutOfTheSalvage(t *testing.T) {
+	t.Parallel()
+	h, folder, options := newHistory(1, 0), disktest.New(), Options{Inline: true}
+	l := mustOpen(t, folder, options)
+	add := func(author int, prev Pos) {
+		it := h.add(signer(author), prev, nil, op.Merge{})
+		l.Append(it.v, it.parents, Mark{}, nil)
+	}
+	for author := range 3 {
+		add(author, 0)
+		check(t, h.sync(l))
+	}
+	add(3, 0)
+	for range cachedIDs {
+		add(3, h.len())
+	}
+	add(2, 3)
+	check(t, h.sync(l))
+	decayed, _ := l.frameOf(2)
+	folder = folder.Kill()
+	folder.Flip(logFile, decayed, 0)
+	removeCaches(t, folder)
+
+	folder.SetHook(func(c disktest.Call) error {
+		if c == (disktest.Call{Kind: disktest.Read, Name: salvageIDs}) {
+			return disktest.ErrInjected
+		}
+		return nil
+	})
+	if _, err := Open(folder, options); err == nil {
+		expectAmong(t, salvaged(t, folder), []op.ID{h.op(h.len()).ID})
+	}
 }

@@ -120,6 +120,18 @@ func (f frame) hasOneBadBit(offset int64) bool {
 	return false
 }
 
+// mayLackItsEnd reports whether other bytes, in place of the zeros that end the frame at offset, would
+// make it sound. Running the CRC backwards gives the one change to the last four bytes that does so.
+func (f frame) mayLackItsEnd(offset int64) bool {
+	change := f.sum() ^ checksum(f[4:f.size()], offset)
+	for range 32 {
+		carry := change >> 31
+		change = (change^carry*crc32.Castagnoli)<<1 | carry
+	}
+	zeros := bits.LeadingZeros32(le.Uint32(f[f.size()-4:])) / 8
+	return bits.TrailingZeros32(change)/8 >= 4-zeros
+}
+
 // records yields count encoded records. Those that do not fit are empty, and
 // so fail to decode.
 func (f frame) records() iter.Seq2[Pos, []byte] {

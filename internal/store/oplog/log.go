@@ -33,6 +33,7 @@ var ErrDamaged = errors.New("the log is damaged")
 // A Log is for one goroutine at a time. Every lookup sees staged operations.
 type Log struct {
 	Reader
+	files    *store // the Reader's, which unlike that is never assigned again
 	opts     Options
 	snapshot *Reader // the Reader as of the last Sync
 	damage   *Damage
@@ -46,6 +47,7 @@ type Log struct {
 	stamps           stamps
 	controlOps       []Pos
 	ids              idIndex
+	ownTips          tipBook
 
 	undo      []chainUndo
 	refusal   error // why the next Sync must fail
@@ -77,6 +79,9 @@ type frameID struct {
 	offset int64
 	sum    uint32
 }
+
+// Err is the Reader's. Unlike the other methods, it is safe on any goroutine.
+func (l *Log) Err() error { return l.files.Err() }
 
 // Snapshot returns the saved part of the log, for use on any goroutine.
 func (l *Log) Snapshot() *Reader { return l.snapshot }
@@ -140,6 +145,7 @@ func (l *Log) append(v op.Verified, parents []Pos, mark Mark, note []byte, own b
 	}
 	if own {
 		l.lastOwn = [2]Pos{l.lastOwn[1], p}
+		l.ownTips.staged = append(l.ownTips.staged, ownTip{e.Author, p, o.ID})
 		flags, o = hasKey|hasIDs, o.WithParents(op.AppendSorted(nil, l.AppendIDs(nil, l.parents)))
 	}
 	context, isNew := l.numberContext(contextOf(o))
@@ -261,6 +267,7 @@ func (l *Log) stageEntry(e *entry, o *op.Op, parents bitmap.Sparse[Pos]) {
 // Rollback forgets the staged operations.
 func (l *Log) Rollback() {
 	l.refusal, l.openFrame = nil, 0
+	l.ownTips.staged = l.ownTips.staged[:0]
 	if l.len == l.saved {
 		return
 	}
@@ -303,5 +310,6 @@ func (l *Log) release() error {
 	l.closed = true
 	l.err.CompareAndSwap(nil, new(fmt.Errorf("use the log: %w", fs.ErrClosed)))
 	l.ids.runs.close()
+	l.ownTips.close()
 	return errors.Join(l.log.Close(), l.index.Close())
 }

@@ -23,8 +23,8 @@ type Loss struct {
 	// Kept is the length of the log just after the cut, and Had is how long it had been, at least.
 	Kept Pos `json:"kept"`
 	Had  Pos `json:"had"`
-	// Own and Others are the operations that could not be salvaged, as far as the old index
-	// named them. Own has those of the device's key. Each list has the latest, if there are many.
+	// Own and Others are the operations that could not be salvaged, as far as the old index or
+	// latestFile named them. Own has the device's own. Each list has the latest, if there are many.
 	Own    []op.ID `json:"own,omitempty"`
 	Others []op.ID `json:"others,omitempty"`
 	// Submitted is the salvaged operations that began on this device under another key.

@@ -122,6 +122,9 @@ type recovery struct {
 	old      *checkpoint   // may be nil, or another log's
 	resumed  bool          // from old; otherwise the caches are being rebuilt
 	lastSync int64         // the offset of the last Sync that was replayed, if any
+
+	oldTips     []ownTip // what latestFile held
+	hasReadTips bool     // otherwise that is not known
 }
 
 func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, error) {
@@ -133,6 +136,7 @@ func recoverLog(folder disk.FS, o Options, old *checkpoint, resume bool) (*Log, 
 		l.attached = old.attached
 	}
 	r := recovery{Log: l, old: old, resumed: resume}
+	r.oldTips, r.hasReadTips = readOwnTips(folder)
 	if err := r.run(); err != nil {
 		l.release()
 		return nil, err
@@ -153,7 +157,9 @@ func newLog(folder disk.FS, o Options) (*Log, error) {
 	s := &store{fs: folder, log: log, index: index, cacheLimit: o.CachedEntries}
 	l := &Log{
 		Reader:           Reader{store: s, end: logHeader, recentAt: logHeader},
+		files:            s,
 		opts:             o,
+		ownTips:          tipBook{folder: folder, slots: map[Author]int{}},
 		partitionNumbers: map[string]Context{},
 		contextNumbers:   map[context]Context{},
 		ids:              idIndex{runs: &runSet{}},
@@ -196,12 +202,20 @@ func (r *recovery) run() error {
 	if known > r.saved {
 		err = r.cut(known)
 	} else {
-		err = r.settle()
+		err = r.dropTorn()
 	}
 	if err == nil && r.uncut == nil {
 		r.rescueUnread()
 	}
 	return err
+}
+
+// dropTorn ends the recovery of a log that is not damaged.
+func (r *recovery) dropTorn() error {
+	if err := r.keepTorn(); err != nil {
+		return err
+	}
+	return r.settle()
 }
 
 // confirmLastSync is for a last Sync that has no receipt. It may have been killed before its
@@ -380,6 +394,7 @@ func (r *recovery) replay() error {
 		}
 		if f.isLast() {
 			r.lastSync = r.end
+			r.ownTips.commit()
 			r.commit(frameID{offset, f.sum()}, offset+f.size())
 		}
 		offset += f.size()
@@ -415,6 +430,9 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 		return false
 	}
 	r.numberContext(c)
+	if s.isStandalone() {
+		r.ownTips.staged = append(r.ownTips.staged, ownTip{e.Author, p, e.ID})
+	}
 	e.frame = frame
 	r.stageEntry(&e, o, r.sorter.Sort(s.Parents, r.len+1))
 	return true
@@ -442,6 +460,9 @@ func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
 	if r.old != nil {
 		known = max(known, r.old.len)
 	}
+	for _, t := range r.oldTips {
+		known = max(known, t.pos)
+	}
 	// Next and last follow the first Sync that is not whole, to its first bad frame and to its end.
 	next, last := r.end, r.saved+1
 	err := r.file.survivors(r.end, r.saved, func(f frame) error {
@@ -454,9 +475,11 @@ func (r *recovery) knownSaved(indexed Pos) (Pos, error) {
 	for f, ok, _ := r.file.try(next); ok && !f.isLast(); f, ok, _ = r.file.try(next) {
 		next += f.size()
 	}
-	if f, _, _ := r.file.try(next); f != nil && f.count() > 0 && f.hasOneBadBit(next) {
+	if r.hasDecayed(next) {
 		known = max(known, last)
 	}
+	// Everything has been read by now, so a further failure is no damage.
+	r.sectors.confirmed = true
 	if r.sectors.hides(r.end) { // what cannot be read is never taken for a torn write
 		known = max(known, r.saved+1)
 	}
@@ -473,6 +496,9 @@ func (r *recovery) settle() error {
 		sweepRuns(r.fs, r.ids.runs.runs)
 	}
 	if err := r.cutIndex(); err != nil {
+		return err
+	}
+	if err := r.settleOwnTips(); err != nil {
 		return err
 	}
 	if err := r.fs.Sync(); err != nil {
@@ -495,6 +521,7 @@ func (r *recovery) settle() error {
 	if r.dirtyTail {
 		return r.Err()
 	}
+	_ = r.ownTips.write() // The next Sync tries again.
 	r.writeIndex(r.saved, 1)
 	r.trimTail()
 	r.drawInterval()

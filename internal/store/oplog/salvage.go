@@ -75,7 +75,7 @@ func (r *recovery) offerOwnRecords() error {
 	var failure error
 	err := r.opts.BeforeCut(r.damage.Had, func(yield func(CutRecord) bool) {
 		more := true
-		failure = r.file.survivors(r.end, r.saved, func(f frame) error {
+		err := r.file.survivors(r.end, r.saved, func(f frame) error {
 			for p, b := range f.records() {
 				record, err := decodeRecord(b, p, f.received())
 				if !more || err != nil || !record.isStandalone() || op.Key(record.key) != r.opts.Own {
@@ -87,6 +87,7 @@ func (r *recovery) offerOwnRecords() error {
 			}
 			return nil
 		})
+		failure = cmp.Or(failure, err)
 	})
 	return cmp.Or(failure, err)
 }
@@ -121,6 +122,7 @@ type salvager struct {
 	idFile      disk.File       // nil if only the device's own operations are salvaged
 	times       *receivedWriter // nil likewise
 	idCache     []cachedID      // by position, modulo the length
+	idErr       error           // a read of idFile has failed, so operations have been passed over
 
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
@@ -128,6 +130,9 @@ type salvager struct {
 	loss  Loss
 	next  Pos // the operations before this one are salvaged, or noted as lost
 }
+
+// cachedIDs is the length of a salvager's idCache.
+const cachedIDs = 1 << 14
 
 type cachedID struct {
 	id  op.ID
@@ -160,7 +165,7 @@ func (s *salvager) saveAll() (err error) {
 	if err := s.idFile.Truncate(0); err != nil {
 		return err
 	}
-	s.idCache = make([]cachedID, 1<<14)
+	s.idCache = make([]cachedID, cachedIDs)
 	var earliest int64
 	if last, ok, _ := s.file.try(s.lastFrame.offset); ok {
 		earliest = last.received()
@@ -191,14 +196,18 @@ func (s *salvager) fill(out io.Writer) error {
 	if err := s.keepEarlier(); err != nil {
 		return err
 	}
-	return cmp.Or(s.Err(), s.writer().Close())
+	return cmp.Or(s.idErr, s.Err(), s.writer().Close())
 }
 
 // noteLost records the operations that have been passed over before a position.
 // They were received by that time, unless it is zero.
 func (s *salvager) noteLost(end Pos, received int64) {
 	for ; s.next < min(end, s.loss.Had+1); s.next++ {
-		e := s.indexed(s.next)
+		e, tip := s.indexed(s.next), s.lostTip(s.next)
+		if tip != (op.ID{}) && tip != e.ID {
+			s.loss.Own = appendLatest(s.loss.Own, tip)
+			continue
+		}
 		if e.ID == (op.ID{}) {
 			continue
 		}
@@ -206,7 +215,7 @@ func (s *salvager) noteLost(end Pos, received int64) {
 			s.times.add(s.keyOf(e.Author), e.ID, received)
 		}
 		switch {
-		case s.keyOf(e.Author) == s.opts.Own:
+		case s.keyOf(e.Author) == s.opts.Own || tip == e.ID:
 			s.loss.Own = appendLatest(s.loss.Own, e.ID)
 		case s.idFile != nil: // Otherwise the disk has no room for a long list.
 			s.loss.Others = appendLatest(s.loss.Others, e.ID)
@@ -340,7 +349,11 @@ func (s *salvager) idOf(p Pos) op.ID {
 	slot := &s.idCache[int(p)%len(s.idCache)]
 	if slot.pos != p {
 		*slot = cachedID{pos: p}
-		if n, _ := s.idFile.ReadAt(slot.id[:], s.idOffset(p)); n < idBytes || slot.id == (op.ID{}) {
+		n, err := s.idFile.ReadAt(slot.id[:], s.idOffset(p))
+		if n < idBytes && !errors.Is(err, io.EOF) {
+			s.idErr = err
+		}
+		if n < idBytes || slot.id == (op.ID{}) {
 			slot.id = s.indexed(p).ID
 		}
 	}

@@ -57,6 +57,8 @@ func (f *Flush) Save() {
 		return
 	}
 	l.writeReceipt(l.len, l.end+int64(len(f.frames)))
+	l.ownTips.commit()
+	_ = l.ownTips.write() // Like the receipt, it is allowed to fail.
 	f.checkpoint = l.checkpointer.due(l.len, l.end+int64(len(f.frames)))
 	if f.checkpoint {
 		l.writeIndex(l.len, 1)
@@ -124,9 +126,14 @@ func (l *Log) cutTail() error {
 // writeReceipt is allowed to fail. All that is lost then is the knowledge that
 // damage to the last Sync, if any comes, is not a torn write.
 func (l *Log) writeReceipt(durable Pos, end int64) {
-	l.scratch = appendFrame(l.scratch[:0], durable+1, durable)
-	frame(l.scratch).seal(end, 0, true)
+	l.scratch = appendReceipt(l.scratch[:0], durable, end)
 	_, _ = l.log.WriteAt(l.scratch, end)
+}
+
+func appendReceipt(b []byte, durable Pos, offset int64) []byte {
+	b = appendFrame(b, durable+1, durable)
+	frame(b[len(b)-frameHeader:]).seal(offset, 0, true)
+	return b
 }
 
 // commit takes the staged operations as saved, in frames that run up to end.

@@ -3,6 +3,7 @@ package oplog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -17,12 +18,15 @@ const (
 )
 
 // A sectorReader reads a sector that keeps failing as zeros, so that recovery takes
-// it for damage. If many do, or all, the fault is the device's and may pass: that
+// it for damage. If many do, or all of several, the fault is the device's and may pass: that
 // stays an error, and nothing is cut.
 type sectorReader struct {
 	file io.ReaderAt
 	size int64
 	bad  map[int64]bool // by offset
+	// readTo is how far the file has been read, which recovery does in order. A sector before there that
+	// is not bad already has been read, and must never turn to zeros: what it holds may be counted on.
+	readTo int64
 	// confirmed is set once the bad ones are settled. What fails after that has been read before, and is no damage.
 	confirmed bool
 	// failure is set once too many are bad, or a further one fails after that. Every later read fails too.
@@ -35,6 +39,7 @@ func (r *sectorReader) ReadAt(b []byte, offset int64) (int, error) {
 	}
 	if len(r.bad) == 0 {
 		if n, err := r.file.ReadAt(b, offset); err == nil || errors.Is(err, io.EOF) {
+			r.readTo = max(r.readTo, offset+int64(n))
 			return n, err
 		}
 	}
@@ -58,13 +63,19 @@ func (r *sectorReader) readSector(part []byte, at int64) (err error) {
 		var n int
 		n, err = r.file.ReadAt(part, at)
 		if n == len(part) {
+			r.readTo = max(r.readTo, at+int64(n))
 			return nil
 		}
+	}
+	if !r.bad[sector] && sector < r.readTo {
+		r.failure = fmt.Errorf("%w: %w", errReadDiffers, cmp.Or(err, io.ErrUnexpectedEOF))
+		return r.failure
 	}
 	clear(part)
 	isLate := r.confirmed && !r.bad[sector]
 	r.bad[sector] = true
-	if isLate || len(r.bad) > limit.LogBadSectors || int64(len(r.bad))*sectorBytes >= r.size {
+	areAllBad := len(r.bad) > 1 && int64(len(r.bad))*sectorBytes >= r.size
+	if isLate || areAllBad || len(r.bad) > limit.LogBadSectors {
 		r.failure = cmp.Or(err, io.ErrUnexpectedEOF)
 	}
 	return r.failure
@@ -98,8 +109,10 @@ func (r *sectorReader) confirm(file disk.File) error {
 	for r.bad[good] {
 		good += sectorBytes
 	}
-	if err := read(good); err != nil {
-		return err
+	if good < r.size { // A log of one sector has no other. It is set aside whole in any case.
+		if err := read(good); err != nil {
+			return err
+		}
 	}
 	for _, sector := range slices.Sorted(maps.Keys(r.bad)) {
 		if read(sector) == nil {

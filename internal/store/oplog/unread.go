@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -50,19 +51,54 @@ func (r *recovery) keepUnread() error {
 	for _, u := range earlier {
 		number = max(number, u.number+1)
 	}
+	var files []unreadFile
 	for _, bad := range slices.Sorted(maps.Keys(r.sectors.bad)) {
 		part := bad / r.opts.partBytes
 		if bad+sectorBytes <= r.end || part == done {
 			continue
 		}
 		done = part
-		start := part * r.opts.partBytes
 		u := unreadFile{number, r.saved + 1, bad}
-		if err := r.log.setAside(part, u.name(), io.NewSectionReader(r.sectors, start, max(r.end-start, 0))); err != nil {
+		if err := r.keepMargins(u); err != nil {
+			return err
+		}
+		files = append(files, u)
+	}
+	for _, u := range files {
+		start := r.startOf(u)
+		if err := r.log.setAside(start/r.opts.partBytes, u.name(), io.NewSectionReader(r.sectors, start, max(r.end-start, 0))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// startOf is the offset in the log at which a former part began.
+func (r *recovery) startOf(u unreadFile) int64 { return u.bad - u.bad%r.opts.partBytes }
+
+// These follow the name of an unreadFile, on copies of the bytes that came just before and after it.
+const (
+	beforeSuffix = ".before"
+	afterSuffix  = ".after"
+)
+
+// keepMargins copies as much of the neighbouring parts as a frame can reach into from this one.
+func (r *recovery) keepMargins(u unreadFile) error {
+	keep := func(suffix string, from, to int64) error {
+		if from >= to {
+			return nil
+		}
+		return disk.Replace(r.fs, u.name()+suffix, func(w io.Writer) error {
+			_, err := io.Copy(w, io.NewSectionReader(r.sectors, from, to-from))
+			return err
+		})
+	}
+	start := r.startOf(u)
+	if err := keep(beforeSuffix, max(start-int64(maxFrame), r.end), start); err != nil {
+		return err
+	}
+	end := start + r.opts.partBytes
+	return keep(afterSuffix, end, min(end+int64(maxFrame), r.sectors.size))
 }
 
 // setAside gives a part another name, and puts in its place a file with those contents.
@@ -115,9 +151,11 @@ func finishSettingAside(folder disk.FS) error {
 func (r *recovery) rescueUnread() {
 	files, _ := listUnread(r.fs)
 	for _, u := range files {
-		if r.rescueFrom(u) == nil {
-			_ = r.fs.Remove(u.name())
+		if r.rescueFrom(u) != nil || r.fs.Remove(u.name()) != nil {
+			continue
 		}
+		_ = r.fs.Remove(u.name() + beforeSuffix)
+		_ = r.fs.Remove(u.name() + afterSuffix)
 	}
 }
 
@@ -131,16 +169,25 @@ func (r *recovery) rescueFrom(u unreadFile) error {
 	if err != nil {
 		return err
 	}
-	part := shiftedReader{file, u.bad - u.bad%r.opts.partBytes}
+	part := &formerPart{file: file, start: r.startOf(u), size: size}
 	if _, err := part.ReadAt(make([]byte, 1), u.bad); err != nil {
 		return err
 	}
-	frames := frameReader{file: part, end: part.start + size}
+	if err := part.checkVersion(); err != nil {
+		return err
+	}
+	if part.before, err = readMargin(r.fs, u.name()+beforeSuffix); err != nil {
+		return err
+	}
+	if part.after, err = readMargin(r.fs, u.name()+afterSuffix); err != nil {
+		return err
+	}
+	frames := frameReader{file: part, end: part.start + size + int64(len(part.after))}
 	// The log may have been cut again or rewritten since, so the part's own beginning is the better
 	// source of its parents' ids. Whatever is rebuilt from wrong ones fails its signature.
 	var s *salvager
 	s = r.newSalvager(func(visit func(frame) error) error {
-		return frames.search(part.start, 0, 0, func(f frame) error {
+		return frames.search(part.start-int64(len(part.before)), 0, 0, func(f frame) error {
 			s.before = min(s.before, f.first()-1)
 			return visit(f)
 		})
@@ -149,12 +196,51 @@ func (r *recovery) rescueFrom(u unreadFile) error {
 	return s.saveAll()
 }
 
-// A shiftedReader reads a part of the log by the offsets of the whole.
-type shiftedReader struct {
-	part  io.ReaderAt
-	start int64
+// readMargin returns nothing if the part had no such neighbour.
+func readMargin(folder disk.FS, name string) ([]byte, error) {
+	b, err := disk.ReadFile(folder, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return b, err
 }
 
-func (r shiftedReader) ReadAt(b []byte, offset int64) (int, error) {
-	return r.part.ReadAt(b, offset-r.start)
+// A formerPart reads an unreadFile and its margins, by the offsets of the whole log.
+type formerPart struct {
+	file          io.ReaderAt
+	start, size   int64
+	before, after []byte
+}
+
+func (p *formerPart) ReadAt(b []byte, offset int64) (n int, err error) {
+	offset -= p.start
+	if offset < 0 {
+		n = copy(b, p.before[int64(len(p.before))+offset:])
+	}
+	if want := min(int64(len(b)), p.size-offset); int64(n) < want {
+		got, err := p.file.ReadAt(b[n:want], offset+int64(n))
+		n += got
+		if int64(n) < want {
+			return n, err
+		}
+	}
+	if at := offset + int64(n) - p.size; 0 <= at && at < int64(len(p.after)) {
+		n += copy(b[n:], p.after[at:])
+	}
+	if n < len(b) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// checkVersion refuses the first part of another version's log, whose header was unreadable when it was set aside.
+func (p *formerPart) checkVersion() error {
+	if p.start > 0 {
+		return nil
+	}
+	got := make([]byte, logHeader)
+	if _, err := p.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	return refuseOtherVersion(got)
 }

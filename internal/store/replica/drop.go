@@ -3,11 +3,13 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -29,6 +31,41 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		if err := ring.outlastDrop(from, group); err != nil {
 			return fmt.Errorf("saving request ids: %w", err)
 		}
+		if err := keepOwn(folder, from, own, group); err != nil {
+			return fmt.Errorf("setting this device's own operations aside: %w", err)
+		}
 		return from.CopyWithout(group, to)
+	})
+}
+
+// droppedFormat names an export file of what keepOwn has kept, by its last operation.
+const droppedFormat = "dropped.%s.ops"
+
+// keepOwn writes the operations of a group that began on this device to an export file.
+// The peer who confirmed that it has them may have lied.
+func keepOwn(folder disk.FS, l *ledger.Ledger, own op.Key, group string) error {
+	log := l.Log()
+	var kept []Pos
+	for p, e := range log.Entries(1, log.Len()) {
+		if log.PartitionOf(e.Author) == group && (log.KeyOf(e.Author) == own || l.IsLocal(p)) {
+			kept = append(kept, p)
+		}
+	}
+	if err := log.Err(); err != nil || len(kept) == 0 {
+		return err
+	}
+	name := fmt.Sprintf(droppedFormat, log.ID(kept[len(kept)-1]).Short())
+	return disk.Replace(folder, name, func(w io.Writer) error {
+		out := opfile.NewWriter(w, log.DB())
+		for _, p := range kept {
+			o, err := log.Op(p)
+			if err != nil {
+				return err
+			}
+			if err := out.Write(o); err != nil {
+				return err
+			}
+		}
+		return out.Close()
 	})
 }

@@ -223,6 +223,13 @@ func (r *requests) beforeCut(had Pos, own iter.Seq[oplog.CutRecord]) error {
 			r.recall(ledger.MemoOfCut(cut), cut.Op.ID, cut.Pos)
 		}
 	}
+	if err := r.syncRecalled(); err != nil {
+		return err
+	}
+	return r.keepMemos(own)
+}
+
+func (r *requests) syncRecalled() error {
 	if len(r.unsynced) == 0 {
 		return nil
 	}

@@ -92,6 +92,9 @@ func (r *Replica) resultsOf(a answer) []sandbox.Result {
 		return nil
 	}
 	memo := r.Ledger.Memo(p, record)
+	if len(memo) == 0 {
+		memo = r.requests.keptMemo(a.witness)
+	}
 	return readResults(memo[min(len(memo), memoBytes):])
 }
 

@@ -1,0 +1,97 @@
+package oplog
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+)
+
+// This file is about a last Sync that is not whole, and that nothing shows to have been saved.
+// Nearly always a crash has torn it. But it may have been saved, have lost its receipt to a power cut, and have decayed.
+
+// atomicBytes is the least that a disk writes whole or not at all.
+const atomicBytes = 512
+
+// tornPrefix and the id of its first operation name an export file of what keepTorn has kept.
+const tornPrefix = SalvageFile + ".torn."
+
+// hasDecayed reports whether the frame at offset is bad in a way that no torn write leaves. Such a
+// write lacks whole sectors or its end, and there the file has what it had before.
+func (r *recovery) hasDecayed(offset int64) bool {
+	f, ok, _ := r.file.try(offset) // A failure stays in r.sectors.
+	if ok {
+		return false
+	}
+	if f != nil && f.count() > 0 && f.hasOneBadBit(offset) {
+		return true
+	}
+	size := int64(frameHeader + minRecord)
+	if head, _ := r.file.peek(offset, frameHeader); head != nil && frame(head).plausible() {
+		size = max(size, frame(head).size())
+	}
+	b, _ := r.file.peek(offset, size)
+	spansParts := offset%r.opts.partBytes+size > r.opts.partBytes // and so could lack the end of either
+	if b == nil || spansParts {
+		return false
+	}
+	endsAsBefore := r.isAsBefore(b[size-1:], offset+size-1)
+	if endsAsBefore && (int64(len(f)) != size || f.mayLackItsEnd(offset)) {
+		return false
+	}
+	for len(b) > 0 {
+		sector := b[:min(int64(len(b)), atomicBytes-offset%r.opts.partBytes%atomicBytes)]
+		if r.isAsBefore(sector, offset) {
+			return false
+		}
+		b, offset = b[len(sector):], offset+int64(len(sector))
+	}
+	return true
+}
+
+// isAsBefore reports whether bytes at an offset could have been there before the last Sync, which
+// was written over zeros, or over the receipt of the one before it.
+func (r *recovery) isAsBefore(b []byte, offset int64) bool {
+	receipt := appendReceipt(nil, r.saved, r.end)
+	for i, got := range b {
+		at := offset + int64(i) - r.end
+		isReceipt := at < frameHeader && got == receipt[at]
+		if got != 0 && !isReceipt {
+			return false
+		}
+	}
+	return true
+}
+
+// keepTorn sets aside the device's own sound operations in a Sync that is about to be dropped as
+// torn. They were hardly answered, so nothing imports them. A full disk does not hold up the start.
+func (r *recovery) keepTorn() error {
+	var own []*op.Op
+	s := r.newSalvager(nil)
+	err := r.file.survivors(r.end, r.saved, func(f frame) error {
+		for p, b := range f.records() {
+			own = append(own, s.rebuild(b, p))
+		}
+		return nil
+	})
+	own = slices.DeleteFunc(own, func(o *op.Op) bool { return o == nil })
+	if err != nil || len(own) == 0 {
+		return err
+	}
+	err = disk.Replace(r.fs, tornPrefix+own[0].ID.Short(), func(out io.Writer) error {
+		w := opfile.NewWriter(out, cmp.Or(own[0].DB, own[0].ID))
+		for _, o := range own {
+			if err := w.Write(o); err != nil {
+				return err
+			}
+		}
+		return w.Close()
+	})
+	if disk.IsFull(err) {
+		return nil
+	}
+	return err
+}
