@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -117,12 +118,100 @@ func TestACheckOutlivesAColumnThatItNoLongerReads(t *testing.T) {
 
 // Rows that passed the first wording need not hold JSON, even when only the second is left.
 func TestARewordedCheckDoesNotVouchForJSON(t *testing.T) {
-	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, data TEXT, raw INTEGER, CHECK (raw OR json_valid(data)))`)
+	db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, data TEXT, raw INTEGER, CHECK (raw OR json_valid(data)))`)
+	phone := volunteerOf(t, db)
+	play(t, phone, `INSERT INTO t VALUES (1, 'not JSON', 1)`)
 	play(t, db, `
-		INSERT INTO t VALUES (1, 'not JSON', 1)
 		ALTER TABLE t ALTER CHECK (raw OR json_valid(data)) TO (json_valid(data))
-		ALTER TABLE t DROP COLUMN raw
-		CREATE INDEX by_kind ON t (data ->> 'kind') => !malformed JSON`)
+		ALTER TABLE t DROP COLUMN raw`)
+	exchange(t, db, phone)
+	play(t, db, `CREATE INDEX by_kind ON t (data ->> 'kind') => !malformed JSON`)
+}
+
+func TestACheckIsNotTightenedOverARowThatFailsIt(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, size INTEGER CHECK (size < 100))`)
+	play(t, db, `INSERT INTO t VALUES (1, 50), (2, NULL)
+		ALTER TABLE t ALTER CHECK (size < 100) TO (size < 10) => !a row of t fails CHECK (size < 10)
+		ALTER TABLE t ALTER CHECK (size < 100) TO (0) => !a row of t fails`)
+	migration := tidewatch.Action{Schema: `CREATE TABLE t (id INTEGER PRIMARY KEY, size INTEGER CHECK (size < 10))`}
+	_, err := db.Do(t.Context(), migration)
+	wantCode(t, tidewatch.ErrConstraint, err)
+	play(t, db, `UPDATE t SET size = 5 WHERE id = 1`)
+	must(db.Do(t.Context(), migration))
+}
+
+func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
+	play(t, a, `INSERT INTO one VALUES (1)`)
+	exchange(t, a, b)
+	queries := []string{
+		`SELECT due FROM due`,
+		`SELECT "due".due FROM one, main.due WHERE due.due IN due`,
+		`SELECT d.due FROM (one JOIN due d ON 1) ORDER BY id, due`,
+		`SELECT * FROM twin`,
+		`SELECT tag FROM one`,
+		`WITH due AS (SELECT tag FROM one) SELECT * FROM due`,
+	}
+	for name, db := range map[string]*tidewatch.DB{"a": a, "b": b} {
+		play(t, db, strings.ReplaceAll(`CREATE TABLE due (due TEXT)
+			CREATE VIEW twin AS SELECT '@'
+			ALTER TABLE one ADD tag TEXT DEFAULT '@'
+			CREATE TABLE inbox_@ (line TEXT)
+			CREATE TRIGGER on_@ AFTER INSERT ON inbox_@ BEGIN INSERT INTO due (due) VALUES ('?'); UPDATE OR IGNORE due SET due = new.line; END`, "@", name))
+		for i, query := range queries {
+			play(t, db, fmt.Sprintf("CREATE VIEW %s%d AS %s", name, i, query))
+		}
+	}
+	exchange(t, a, b)
+	play(t, a, "INSERT INTO inbox_a VALUES ('a')\nINSERT INTO inbox_b VALUES ('b')")
+	var transcript string
+	for i := range queries {
+		transcript += fmt.Sprintf(`SELECT * FROM a%d, b%[1]d => [["a" "b"]]`+"\n", i)
+	}
+	playEverywhere(t, a, transcript)
+}
+
+func TestAMergedSchemaCanBeGivenBackThoughNoOneTextCouldSayIt(t *testing.T) {
+	columns := func(prefix string) (text string) {
+		for i := range 130 {
+			text += fmt.Sprintf("ALTER TABLE t ADD %s%d INTEGER;", prefix, i)
+		}
+		return text
+	}
+	const parent = `ALTER TABLE t ADD z; CREATE TABLE parent (id %s PRIMARY KEY)`
+	for name, c := range map[string]struct{ a, b string }{
+		"too many columns":           {columns("a"), columns("b")},
+		"a policy on part of a cell": {`ALTER TABLE t ADD UNIQUE (x, y)`, `ALTER TABLE t ADD z; CREATE POLICY p ON t FOR UPDATE OF x USING (has_role('founder'))`},
+		"a UNIQUE without the scope": {`ALTER TABLE t ADD UNIQUE (x)`, `ALTER TABLE t ADD z; CREATE POLICY p ON t USING (has_role('founder', id))`},
+		"a parent that fits":         {fmt.Sprintf(parent, "INTEGER"), ""},
+		"a parent that does not fit": {fmt.Sprintf(parent, "TEXT"), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoFounders(t, `CREATE TABLE t (id TEXT PRIMARY KEY, x TEXT, y TEXT)`)
+			must(a.Do(t.Context(), tidewatch.Action{Schema: c.a}))
+			if c.b == "" {
+				play(t, b, `CREATE TABLE child (id INTEGER PRIMARY KEY, p INTEGER REFERENCES parent)`)
+			} else {
+				must(b.Do(t.Context(), tidewatch.Action{Schema: c.b}))
+			}
+			exchange(t, a, b)
+			printed := must(a.Schema(t.Context()))
+			if effect, err := a.DryRun(t.Context(), tidewatch.Action{Schema: printed}); err != nil || len(effect.Steps) > 0 {
+				t.Fatalf("the printed schema differs by %q, %v", effect.Steps, err)
+			}
+			for _, bad := range []string{
+				`CREATE TABLE more (x REFERENCES nothing)`,
+				`CREATE TABLE more (x INTEGER REFERENCES t)`,
+				`CREATE TABLE more (id TEXT PRIMARY KEY, x UNIQUE); CREATE POLICY p ON more USING (has_role('founder', id))`,
+			} {
+				if _, err := a.DryRun(t.Context(), tidewatch.Action{Schema: printed + bad}); err == nil {
+					t.Errorf("%s is accepted", bad)
+				}
+			}
+			must(a.Do(t.Context(), tidewatch.Action{Schema: printed + `CREATE TABLE more (x)`}))
+			play(t, a, `INSERT INTO more VALUES (1)`)
+		})
+	}
 }
 
 func TestACheckInALaterRunMayNotReadAColumnThatIsSetToNull(t *testing.T) {

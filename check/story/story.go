@@ -28,11 +28,8 @@ var All = slices.Concat(schemaStories, theftStories, authorityStories, groupStor
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{
-	"a key that only a thief had used is used again":           "reused-key-inherits-children",
-	"a view keeps its table when two tables have one name":     "view-reads-namesake",
-	"a CHECK is not tightened over rows that fail it":          "tightened-check-shows-old-rows",
-	"a merged schema that passes a limit can still be changed": "printed-schema-refused",
-	"a revoked member reads no more of the root":               "revoked-reads-root",
+	"a key that only a thief had used is used again": "reused-key-inherits-children",
+	"a revoked member reads no more of the root":     "revoked-reads-root",
 }
 
 // Run plays a story, and says how a promise was broken if one was. The seed decides the keys, and so the order of ids.

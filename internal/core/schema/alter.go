@@ -1,6 +1,10 @@
 package schema
 
-import "slices"
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
 
 // The statements here change or remove what exists. Each takes effect where it stands in
 // its text, after all that comes before it. None makes an older write invalid: a write is
@@ -238,7 +242,32 @@ func (c *compiler) alterCheck(t *Table) {
 			}
 		}
 	})
-	checkCost(at, t.cost())
+	t.checkCost(at)
+}
+
+// Rewordings lists the last wordings of the table's CHECKs that an earlier state of it lacks.
+func (t *Table) Rewordings(old *Table) (wordings []Wording) {
+	for _, each := range t.checks {
+		isOlder := func(was check) bool { return was.id == each.id && was.latest().meaning() != each.latest().meaning() }
+		if slices.ContainsFunc(old.checks, isOlder) {
+			wordings = append(wordings, Wording{speller{table: t}.expr(each.latest().expr), t.numbers(each.latest().columns), each.latest()})
+		}
+	}
+	return wordings
+}
+
+// A Wording is one condition that a CHECK has had.
+type Wording struct {
+	SQL     string
+	Columns []int // It reads these.
+	rule    rule
+}
+
+// Admits reports whether a row passes. The row is by column, and only Columns are read.
+func (w *Wording) Admits(row []op.Value) bool {
+	e := evaluator{row: row, places: w.rule.places}
+	v := e.eval(w.rule.root)
+	return !e.failed && (isTrue(v) || isNull(v))
 }
 
 func lookUpConstraint(t *Table, name token) [16]byte {

@@ -71,6 +71,10 @@ type Catalog struct {
 	keepsDropped bool            // it is the catalog that withDropped gives
 	withDropped  func() *Catalog // see Permits
 
+	// lenient is set in a catalog that is only compared with a merged one. It is not held to
+	// the rules that concurrent versions can break together. See Diff.
+	lenient bool
+
 	partitioned bool   // some table of the genesis has PARTITION BY
 	rules       uint32 // see Rules
 }

@@ -59,6 +59,20 @@ func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text stri
 		c.compileRaise(raise)
 		return c
 	}
+	c.read(text)
+	return c
+}
+
+// compileLeniently is compile for a whole schema that may be the merge of concurrent versions.
+func compileLeniently(text string) *compiler {
+	c := compile(nil, op.ID{}, 0, "")
+	c.catalog.lenient = true
+	c.read(text)
+	return c
+}
+
+// read compiles the statements of a text.
+func (c *compiler) read(text string) {
 	c.parser = parser{text: text, tokens: lex(text)}
 	for c.peek().kind != tokenEnd {
 		if c.accept(";") {
@@ -70,8 +84,9 @@ func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text stri
 		}
 	}
 	c.flush()
-	c.requireWholeCells()
-	return c
+	if !c.catalog.lenient {
+		c.requireWholeCells()
+	}
 }
 
 // flush checks the declarations that have been read. It goes kind by kind, so a statement
@@ -128,7 +143,9 @@ func (c *compiler) declare(name token, kind string, taken bool, count, most int)
 	if taken {
 		refuse(name.at, "give this "+kind+" another", "the name %s is taken: it already exists", name.text)
 	}
-	requireRoom(name.at, kind, count, most)
+	if !c.catalog.lenient {
+		requireRoom(name.at, kind, count, most)
+	}
 	id := deriveID(c.version.Op, name.at)
 	c.made[id] = name.at
 	return id

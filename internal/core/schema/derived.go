@@ -62,11 +62,14 @@ func find[T any](list []*T, matches func(*T) bool) *T {
 }
 
 // Target is the name of the table or the view that a trigger of the catalog is on.
-func (c *Catalog) Target(t *Trigger) string {
-	if table := c.tableIDs[t.target]; table != nil {
+func (c *Catalog) Target(t *Trigger) string { return c.objectName(t.target) }
+
+// objectName is the name of the table or the view with an id, or "".
+func (c *Catalog) objectName(id [16]byte) string {
+	if table := c.tableIDs[id]; table != nil {
 		return table.Name
 	}
-	if view := find(c.Views, func(v *View) bool { return v.ID == t.target }); view != nil {
+	if view := find(c.Views, func(v *View) bool { return v.ID == id }); view != nil {
 		return view.Name
 	}
 	return ""
@@ -99,7 +102,11 @@ func (p *parser) view(name token) viewDecl {
 
 func (c *compiler) view(d viewDecl) {
 	id := c.declareObject(d.name, "view", len(c.catalog.Views), limit.SchemaTables)
-	c.edit(func(c *Catalog) { c.Views = append(c.Views, &View{id, c.takeName(d.name.text, id), d.rest}) })
+	referents := c.catalog.referents("", d.rest)
+	c.edit(func(c *Catalog) {
+		rest := c.respelling(referents).apply(d.rest)
+		c.Views = append(c.Views, &View{id, c.takeName(d.name.text, id), rest})
+	})
 }
 
 type triggerDecl struct {
@@ -130,8 +137,13 @@ func (c *compiler) trigger(d triggerDecl) {
 	}
 	checkNewName(d.name)
 	trigger.ID = c.declare(d.name, "trigger", c.catalog.hasTrigger(d.name.text), len(c.catalog.Triggers), limit.SchemaTables)
+	referents := c.catalog.referents(d.table.text, append([]string{d.Event, d.When}, d.Body...)...)
 	c.edit(func(c *Catalog) {
-		added := trigger
+		added, r := trigger, c.respelling(referents)
+		added.Event, added.When, added.Body = r.apply(d.Event), r.apply(d.When), nil
+		for _, statement := range d.Body {
+			added.Body = append(added.Body, r.apply(statement))
+		}
 		added.Name = freeName(d.name.text, added.ID, c.hasTrigger)
 		if c.Target(&added) != "" {
 			c.Triggers = append(c.Triggers, &added)

@@ -29,12 +29,42 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 		compile(current, op.ID(current.hash), 0, text).requireParents()
 		return Migration{Text: text, Steps: p.outline()}, nil
 	}
-	d := differ{current: current, wanted: compile(nil, op.ID{}, 0, text), end: len(text)}
-	d.wanted.requireParents()
+	d := differ{current: current, end: len(text)}
+	if current.fitsOneText() {
+		d.wanted = compile(nil, op.ID{}, 0, text)
+		d.wanted.requireParents()
+	} else { // A merge can give what no one text may say. The difference is still held to every rule.
+		d.wanted = compileLeniently(text)
+		d.requireNoNewPendingKey()
+	}
 	d.roles()
 	d.derived()
 	d.tables()
 	return d.migration(), nil
+}
+
+// fitsOneText reports whether the catalog, as it is printed, could found a database.
+func (c *Catalog) fitsOneText() bool { return len(c.Tables) == 0 || Check(c.SQL()) == nil }
+
+// requireNoNewPendingKey refuses a wanted foreign key that has no parent that fits it, unless that is so already.
+func (d *differ) requireNoNewPendingKey() {
+	for _, t := range d.wanted.catalog.Tables {
+		for _, fk := range t.pending {
+			if !d.current.Table(t.Name).hasPending(t, fk.ForeignKey, fk.parent.text) {
+				d.wanted.bindForeignKey(t, lookUpTable(d.wanted.catalog, fk.parent), fk)
+			}
+		}
+	}
+}
+
+// hasPending reports whether the table, which may be nil, has a pending key that is spelt as one of another table.
+func (t *Table) hasPending(other *Table, fk ForeignKey, parent string) bool {
+	spell := func(t *Table, fk ForeignKey, parent string) string {
+		return speller{table: t, dialect: foldedDialect}.foreignKey(fk, fold(parent))
+	}
+	return t != nil && slices.ContainsFunc(t.pending, func(p pendingKey) bool {
+		return spell(t, p.ForeignKey, p.parent.text) == spell(other, fk, parent)
+	})
 }
 
 // outline has the first line of each statement.
@@ -249,7 +279,7 @@ func (d tableDiffer) checks() {
 		}
 		was, now := condition(d.spellOld(), missing[i]), condition(d.spell, added)
 		d.emitFirst(at, d.alter("ALTER CHECK "+was+" TO "+now),
-			"change CHECK %s on %s to %s; what the old one allowed stays valid, in rows that exist and from other devices", was, t.Name, now)
+			"change CHECK %s on %s to %s; what the old one allowed stays valid from other devices", was, t.Name, now)
 		missing = slices.Delete(missing, i, i+1)
 	}
 	for _, each := range missing {
@@ -272,6 +302,9 @@ func (d tableDiffer) foreignKeys() {
 		d.emitFirst(d.at, d.alter("DROP FOREIGN KEY ("+columns+")"), "drop the foreign key (%s) of %s, and the rows that it hides", columns, t.Name)
 	}
 	for _, fk := range missingFrom(t.ForeignKeys, d.now.boundKey, old.ForeignKeys, d.was.boundKey) {
+		if old.hasPending(t, fk, d.wanted.catalog.TableByID(fk.Parent).Name) { // Any change binds it.
+			continue
+		}
 		d.emit(d.wanted.made[fk.ID], d.alter("ADD "+d.spell.boundKey(fk)), "add %s to %s", d.spell.boundKey(fk), t.Name)
 	}
 }

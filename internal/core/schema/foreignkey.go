@@ -114,7 +114,9 @@ func (p *parser) deferral() bool {
 
 func (c *compiler) foreignKey(d foreignKeyDecl) {
 	t, at := lookUpTable(c.catalog, d.table), d.parent.at
-	requireRoom(at, "foreign key", len(t.ForeignKeys)+len(t.pending), limit.TableParts)
+	if !c.catalog.lenient {
+		requireRoom(at, "foreign key", len(t.ForeignKeys)+len(t.pending), limit.TableParts)
+	}
 	columns := lookUpColumns(t, d.columns)
 	refuseCounters(t, columns, at, "a foreign key")
 	if !c.isNew(t.ID) {
@@ -178,7 +180,7 @@ func (c *compiler) bindForeignKeys(renamed *Table) {
 		for _, fk := range slices.Clone(t.pending) {
 			switch parent := c.catalog.Table(fk.parent.text); {
 			case parent == nil:
-			case c.isNew(fk.ID) || c.isNew(parent.ID) || parent == renamed:
+			case !c.catalog.lenient && (c.isNew(fk.ID) || c.isNew(parent.ID) || parent == renamed):
 				c.bindForeignKey(t, parent, fk)
 			default:
 				succeeds(func() bool {

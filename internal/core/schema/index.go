@@ -262,7 +262,7 @@ func (c *compiler) index(d indexDecl) {
 	c.editTable(t, func(t *Table) { t.addIndex(index) })
 	if d.unique {
 		requireSoundUnique(t, &index, d.at)
-		checkCost(d.at, t.cost())
+		t.checkCost(d.at)
 	}
 }
 
@@ -297,6 +297,9 @@ func (t *Table) contradicts(ix *Index) bool {
 
 // requireSoundUnique refuses a UNIQUE that would not hold with its table's other rules.
 func requireSoundUnique(t *Table, ix *Index, at int) {
+	if t.catalog.lenient {
+		return
+	}
 	nulling := 0
 	for _, fk := range t.declaredKeys() {
 		isRead := func(id ColumnID) bool { return slices.Contains(ix.mentioned(), id) }

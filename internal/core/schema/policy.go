@@ -75,7 +75,7 @@ func (c *compiler) policies(drops []policyName, decls []policyDecl) {
 	forEach(decls, c.policy)
 	for _, d := range decls {
 		t := c.catalog.Table(d.table.text)
-		checkCost(d.name.at, t.cost())
+		t.checkCost(d.name.at)
 		for _, ix := range t.Indexes {
 			if ix.unique {
 				requireSoundUnique(t, &ix, d.name.at)
@@ -148,7 +148,7 @@ func updatableColumns(t *Table, names []token) []int {
 			refuse(names[i].at, "leave it out; changing a key is a DELETE and an INSERT", "%s is in the key, which no update writes", col.Name)
 		}
 		for _, fellow := range t.Cells[col.Cell].Columns {
-			if other := t.Columns[fellow].Name; !slices.Contains(numbers, fellow) {
+			if other := t.Columns[fellow].Name; !slices.Contains(numbers, fellow) && !t.catalog.lenient {
 				refuse(names[i].at, "list "+other+" too", "%s shares a constraint with %s, so they are always written together", col.Name, other)
 			}
 		}

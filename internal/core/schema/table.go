@@ -259,7 +259,7 @@ func (c *compiler) check(d checkDecl) {
 			requireNullable(t, &fk, at)
 		}
 	}
-	checkCost(at, t.cost())
+	t.checkCost(at)
 }
 
 // checkOldRows makes sure that rows written without knowing of a CHECK pass it.
@@ -317,6 +317,13 @@ func (e *expr) meaning() string {
 		b.WriteByte(0)
 	}
 	return b.String()
+}
+
+// checkCost refuses a table whose rules cost too much together.
+func (t *Table) checkCost(at int) {
+	if !t.catalog.lenient {
+		checkCost(at, t.cost())
+	}
 }
 
 // cost bounds the work of judging one change to t, in passes over its values.

@@ -88,7 +88,7 @@ func (s *Scratch) Migrate(ctx context.Context, text string) error {
 	if err := s.refuseRevival(steps, next); err != nil {
 		return err
 	}
-	for _, refuse := range []func(*schema.Catalog) error{s.refuseUniqueOverRows, s.refuseFailingExpressions, s.refuseRestrictedDrop} {
+	for _, refuse := range []func(*schema.Catalog) error{s.refuseUniqueOverRows, s.refuseBrokenChecks, s.refuseFailingExpressions, s.refuseRestrictedDrop} {
 		if err := s.own(ctx, func() error { return refuse(next) }); err != nil {
 			return err
 		}
@@ -220,7 +220,7 @@ func (s *Scratch) refuseUnseenRows(next *schema.Catalog) error {
 			continue
 		}
 		purges := len(old.DroppedConstraints(next)) > 0 && s.version.Device.MayDefine() == nil
-		if purges || len(uniquesOverRows(old, t)) > 0 || len(t.NewRisks(old)) > 0 {
+		if purges || len(uniquesOverRows(old, t)) > 0 || len(t.NewRisks(old)) > 0 || len(t.Rewordings(old)) > 0 {
 			return fmt.Errorf("%w: this change depends on the rows of %s in every group, and this device follows only some; "+
 				"make it on a device that follows them all, and has caught up", schema.ErrForbidden, t.Name)
 		}
@@ -269,7 +269,10 @@ func (s *Scratch) refuseUniqueOverRows(next *schema.Catalog) error {
 			continue
 		}
 		for _, u := range uniquesOverRows(old, t) {
-			found, err := s.hasValue(old, t, &u)
+			found, err := s.hasRow(old, t, u.Columns, func(row []op.Value) bool {
+				_, has := u.Value(nil, row)
+				return has
+			})
 			if err != nil {
 				return err
 			}
@@ -282,29 +285,49 @@ func (s *Scratch) refuseUniqueOverRows(next *schema.Catalog) error {
 	return nil
 }
 
-// hasValue reports whether any row of a table has a value for a Unique of its next state.
-func (s *Scratch) hasValue(old, next *schema.Table, u *schema.Unique) (found bool, err error) {
+// refuseBrokenChecks refuses a new wording of a CHECK that a row fails.
+func (s *Scratch) refuseBrokenChecks(next *schema.Catalog) error {
+	for _, t := range next.Tables {
+		old := s.catalog.TableByID(t.ID)
+		if old == nil {
+			continue
+		}
+		for _, w := range t.Rewordings(old) {
+			found, err := s.hasRow(old, t, w.Columns, func(row []op.Value) bool { return !w.Admits(row) })
+			if err != nil {
+				return err
+			}
+			if found {
+				return fmt.Errorf("%w: a row of %s fails CHECK (%s); change or delete such rows first", schema.ErrConstraint, t.Name, w.SQL)
+			}
+		}
+	}
+	return nil
+}
+
+// hasRow reports whether any row of a table matches. Each is given by the columns of the table's next state, of which only some are filled in.
+func (s *Scratch) hasRow(old, next *schema.Table, columns []int, matches func([]op.Value) bool) (found bool, err error) {
 	if err := s.reshape(); err != nil {
 		return false, err
 	}
 	var list []string
-	for _, n := range u.Columns {
+	for _, n := range columns {
 		if was := old.ColumnByID(next.Columns[n].ID); was >= 0 {
 			list = append(list, Quote(old.Columns[was].Name))
 		} else {
 			list = append(list, literal(next.Columns[n].Default))
 		}
 	}
-	stmt, _, err := s.conn.db.Prepare("SELECT " + strings.Join(list, ", ") + " FROM main." + Quote(old.Name))
+	stmt, _, err := s.conn.db.Prepare("SELECT " + strings.Join(append(list, "1"), ", ") + " FROM main." + Quote(old.Name))
 	if err != nil {
 		return false, err
 	}
 	row := make([]op.Value, len(next.Columns))
 	for !found && stmt.Step() {
-		for i, n := range u.Columns {
+		for i, n := range columns {
 			row[n] = Column(stmt, i)
 		}
-		_, found = u.Value(nil, row)
+		found = matches(row)
 	}
 	return found, stmt.Close()
 }

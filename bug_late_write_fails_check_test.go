@@ -6,8 +6,8 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugTightenedCheckShowsOldRows(t *testing.T) {
-	knownbug.Expect(t, "tightened-check-shows-old-rows")
+func TestBugLateWriteFailsCheck(t *testing.T) {
+	knownbug.Expect(t, "late-write-fails-check")
 	founder := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, cots INTEGER CHECK (cots >= 0))`)
 	phone := volunteerOf(t, founder)
 	play(t, phone, `INSERT INTO t VALUES (1, 500)`)

@@ -1,4 +1,4 @@
-# table-named-as-pragma: a table called pragma_table_info could be created, and then neither read nor written
+# table-named-pragma: a table called pragma_table_info could be created, and then neither read nor written
 
 **Status:** fixed.
 
