@@ -212,6 +212,21 @@ func TestAMigrationFailsOnARowThatAsksForTheClock(t *testing.T) {
 		ALTER TABLE t ADD COLUMN day AS (due ->> 'day') => !malformed JSON`)
 }
 
+func TestAMigrationTriesItsExpressionsOnColumnsThatItAddsOrRenames(t *testing.T) {
+	db := found(t, `CREATE TABLE t (data TEXT)`)
+	play(t, db, `INSERT INTO t VALUES ('{"due":"now"}')`)
+	for text, want := range map[string]string{
+		`ALTER TABLE t RENAME data TO doc; CREATE INDEX i ON t (date(doc ->> 'due'))`:                                           "non-deterministic",
+		`ALTER TABLE t ADD day AS (date(due)); ALTER TABLE t ADD due AS (raw || ''); ALTER TABLE t ADD raw AS (data ->> 'due')`: "non-deterministic",
+		`ALTER TABLE t ADD doc TEXT DEFAULT 'none'; CREATE INDEX i ON t (doc ->> 'due')`:                                        "malformed JSON",
+	} {
+		if _, err := db.Do(t.Context(), tidewatch.Action{Schema: text}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want an error with %q", text, err, want)
+		}
+	}
+	must(db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE t ADD due AS (data ->> 'due'); CREATE INDEX i ON t (date(due || '?'))`}))
+}
+
 func TestWhatIsComputedForARowHasABoundedSize(t *testing.T) {
 	const table = openToVolunteers + `CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT);`
 	widened := func(times int) string {
@@ -249,6 +264,7 @@ func TestATrimOfTwoLongColumnsDoesNotStallTheFold(t *testing.T) {
 	db := found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT, padding TEXT, bare AS (trim(body, padding)))`)
 	foldFile(t, db, forgedInsert(t, db, 1, op.Text(strings.Repeat("a", size)+"c"), op.Text(strings.Repeat("b", size)+"a")))
 	play(t, db, `SELECT bare FROM t => [["c"]]`)
+	must(0, db.ExportSQLite(t.Context(), new(bytes.Buffer)))
 }
 
 func TestAnIndexComparesByTheCollationThatSQLiteDoes(t *testing.T) {

@@ -218,3 +218,17 @@ Checked by a reviewer who did not write these changes.
 | `TestARetryDuringARepairDoesNotWriteTwice` accepts an old disk | A cut log now waits for a peer | Sound. It fails without its fix |
 
 The reviewer changed one fixture: `removeCaches` in internal/store/oplog also removes the new `ops.latest`, so that its users still have nothing but the log to go by.
+## Changes that came with the fixes to the fold
+
+The author of this section did not write those fixes. The first reproductions were run again, and all 26 pass as they stand.
+
+| change | verdict |
+| --- | --- |
+| The reproductions moved to fold_test.go and migration_test.go | Sound. Where one allowed a refusal or a fix, the new test demands the one that was chosen. `names-miss-following` lost its variants with a thief and with live links, which the search of full contents covers only as changes of verdict and of what is followed |
+| `everything` has `NOT NULL` on `slug`, and not on `kind` | Sound. The old text is now refused, which [generated-not-null](bugs/generated-not-null.md) records as a cost |
+| `TestDiffLoosensAndDrops` expects the column's `CHECK` to be repeated | Sound, and still exact |
+| `TestWhereSQLiteIsNoGuide` lost `abs` of the least INTEGER | Sound. That now fails as in SQLite, and another test holds it |
+| The comparison with SQLite accepts a commit that SQLite refuses after a `REPLACE` | Sound. SQLite's own `foreign_key_check` must be empty, and the results are still compared. The other two changes are to the oracle alone |
+
+One change is this section's author's own, and so wants another's check. In `TestARewordedCheckDoesNotVouchForJSON`, the row now comes from a device that is offline, since `ALTER CHECK` is
+refused over a row that fails it. The last assertion is unchanged.

@@ -147,7 +147,7 @@ func (s speller) tableBody() string {
 		lines = append(lines, s.checks()...)
 	}
 	if s.dialect == storedDialect {
-		lines = append(lines, failWith(s.indexRisks())...)
+		lines = append(lines, failWith(s.indexRisks(strictCall))...)
 	}
 	return "(\n  " + strings.Join(lines, ",\n  ") + "\n)" + s.options()
 }

@@ -34,7 +34,7 @@ func (c *Catalog) Omissions(failing [][16]byte) (omissions []Omission) {
 		for _, col := range t.all {
 			if slices.Contains(failing, [16]byte(col.ID)) {
 				d := Definition{t.Name + "." + col.Name, s.column(col)}
-				omissions = append(omissions, Omission{d, "it is an ordinary column, since its expression fails on some row"})
+				omissions = append(omissions, Omission{d, "it is an ordinary column, since its expression fails or is very slow on some row"})
 			}
 		}
 		for _, ix := range t.Indexes {
@@ -42,7 +42,7 @@ func (c *Catalog) Omissions(failing [][16]byte) (omissions []Omission) {
 			case ix.oversized:
 				omissions = append(omissions, Omission{d, "the index is left out, since it could need too much memory"})
 			case slices.Contains(failing, [16]byte(ix.ID)):
-				omissions = append(omissions, Omission{d, "the index is left out, since its expression fails on some row"})
+				omissions = append(omissions, Omission{d, "the index is left out, since its expression fails or is very slow on some row"})
 			}
 		}
 	}
@@ -221,7 +221,7 @@ func startsWith(index, columns []int) bool {
 // generatedChecks are CHECKs that only a stored table has. They come before the table's
 // own, since SQLite computes a row's columns before it looks at any constraint.
 func (s speller) generatedChecks() []string {
-	lines := failWith(s.table.columnRisks())
+	lines := failWith(s.table.columnRisks(strictCall))
 	for _, c := range s.table.all {
 		if c.generated != nil && c.NotNull {
 			lines = append(lines, "CHECK ("+s.name(c.Name)+" IS NOT NULL)")

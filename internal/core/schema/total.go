@@ -17,6 +17,7 @@ import (
 const (
 	totalCall  = "tidewatch_try"
 	strictCall = "tidewatch_must"
+	plainCall  = "tidewatch_plain"
 	tooLarge   = "tidewatch_too_large"
 )
 
@@ -130,8 +131,13 @@ type Risk struct {
 }
 
 // Risks lists those of the table.
-func (t *Table) Risks() []Risk {
-	return append(t.columnRisks(), speller{catalog: t.catalog, table: t, dialect: storedDialect}.indexRisks()...)
+func (t *Table) Risks() []Risk { return t.risks(strictCall) }
+
+// ExportRisks is Risks, with expressions that also fail where a plain SQLite would take very long.
+func (t *Table) ExportRisks() []Risk { return t.risks(plainCall) }
+
+func (t *Table) risks(wrapper string) []Risk {
+	return append(t.columnRisks(wrapper), speller{catalog: t.catalog, table: t, dialect: storedDialect}.indexRisks(wrapper)...)
 }
 
 // NewRisks leaves out those that the rows have run already, under an earlier state of the table.
@@ -142,7 +148,39 @@ func (t *Table) NewRisks(old *Table) []Risk {
 	})
 }
 
-func (t *Table) columnRisks() (risks []Risk) {
+// RowsOf spells a query that gives the rows of an earlier state of the table with this one's columns, for Risks to be tried on.
+// Literal spells a value.
+func (t *Table) RowsOf(old *Table, literal func(op.Value) string) string {
+	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
+	var list []string
+	var waiting []*Column
+	for _, c := range t.all {
+		if was := old.anyColumnByID(c.ID); was != nil {
+			list = append(list, s.name(was.Name)+" AS "+s.name(c.Name))
+		} else if c.generated == nil {
+			list = append(list, literal(c.Default)+" AS "+s.name(c.Name))
+		} else {
+			waiting = append(waiting, c)
+		}
+	}
+	query := "SELECT " + strings.Join(list, ", ") + " FROM main." + s.name(old.Name)
+	for len(waiting) > 0 { // Each round adds the new generated columns that read none that is still missing.
+		isMissing := func(id ColumnID) bool { return slices.Contains(waiting, t.anyColumnByID(id)) }
+		var later []*Column
+		list = []string{"*"}
+		for _, c := range waiting {
+			if slices.ContainsFunc(c.generated.expr.named(), isMissing) {
+				later = append(later, c)
+			} else {
+				list = append(list, s.generated(c)+" AS "+s.name(c.Name))
+			}
+		}
+		query, waiting = "SELECT "+strings.Join(list, ", ")+" FROM ("+query+")", later
+	}
+	return query
+}
+
+func (t *Table) columnRisks(wrapper string) (risks []Risk) {
 	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
 	for _, c := range t.all {
 		if c.generated == nil || c.inputBytes == 0 && len(t.hazardsOf(c.generated.expr)) == 0 {
@@ -150,18 +188,18 @@ func (t *Table) columnRisks() (risks []Risk) {
 		}
 		message := fmt.Sprintf("%s.%s could grow too large, so each value that it is computed from may have %d bytes", t.Name, c.Name, max(c.inputBytes, 0))
 		failure := tooLarge + "(" + quote(message, "'") + ")"
-		risks = append(risks, Risk{c.ID, s.bounded(c, s.through(strictCall, c.generated.expr), failure), c.inputBytes})
+		risks = append(risks, Risk{c.ID, s.bounded(c, s.through(wrapper, c.generated.expr), failure), c.inputBytes})
 	}
 	return risks
 }
 
-func (s speller) indexRisks() (risks []Risk) {
+func (s speller) indexRisks(wrapper string) (risks []Risk) {
 	for _, ix := range s.tableIndexes() {
 		for _, e := range ix.exprs() {
 			if len(s.table.hazardsOf(e)) == 0 {
 				continue
 			}
-			sql := s.through(strictCall, e)
+			sql := s.through(wrapper, e)
 			if ix.where != nil && e != ix.where {
 				sql = "CASE WHEN " + s.total(ix.where) + " THEN " + sql + " END"
 			}

@@ -85,10 +85,11 @@ func writeOmissions(db *sqlite3.Conn, omissions []schema.Omission) error {
 	return nil
 }
 
-// failingRisks finds the generated columns and the indexes that give NULL for some row, where a plain SQLite would fail.
+// failingRisks finds the generated columns and the indexes that give NULL for some row, where a plain SQLite would fail,
+// and those on which it would take very long.
 func (s *Snapshot) failingRisks(ctx context.Context) (ids [][16]byte, err error) {
 	for _, t := range s.view.Catalog.Tables {
-		for _, risk := range t.Risks() {
+		for _, risk := range t.ExportRisks() {
 			_, _, err := s.Query(ctx, sandbox.Statement{SQL: "SELECT count(" + risk.SQL + ") FROM " + sandbox.Quote(t.Name)})
 			if errors.Is(err, sandbox.ErrSyntax) {
 				ids = append(ids, risk.ID)

@@ -343,9 +343,9 @@ func (s *Scratch) refuseFailingExpressions(next *schema.Catalog) error {
 			if err := s.reshape(); err != nil {
 				return err
 			}
-			stmt, _, err := s.conn.db.Prepare("SELECT count(" + risk.SQL + ") FROM main." + Quote(old.Name))
+			stmt, _, err := s.conn.db.Prepare("SELECT count(" + risk.SQL + ") FROM (" + t.RowsOf(old, literal) + ")")
 			if err != nil {
-				continue // it reads a column that is new, or has been renamed
+				return err
 			}
 			if err := cmp.Or(stmt.Exec(), stmt.Close()); err != nil {
 				return err

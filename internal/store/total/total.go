@@ -47,6 +47,7 @@ type failure struct{ error }
 //
 //   - tidewatch_try('f', x, ...) is f(x, ...), or NULL where that fails.
 //   - tidewatch_must('f', x, ...) is the same, but fails there.
+//   - tidewatch_plain('f', x, ...) also fails where SQLite's own function would be very slow.
 //   - tidewatch_too_large('message') fails.
 //
 // The caller must Close the result when it closes the connection.
@@ -56,6 +57,7 @@ func Register(db *sqlite3.Conn) (*Functions, error) {
 	return f, errors.Join(
 		db.CreateFunction("tidewatch_try", -1, pure, f.try),
 		db.CreateFunction("tidewatch_must", -1, pure, f.must),
+		db.CreateFunction("tidewatch_plain", -1, pure, f.plain),
 		db.CreateFunction("tidewatch_too_large", 1, pure, tooLarge))
 }
 
@@ -83,6 +85,19 @@ func (f *Functions) try(ctx sqlite3.Context, args ...sqlite3.Value) {
 func (f *Functions) must(ctx sqlite3.Context, args ...sqlite3.Value) {
 	v, err := f.call(args)
 	finish(ctx, v, err)
+}
+
+// mostComparisons is how many bytes a plain SQLite is left to compare in one search.
+const mostComparisons = 1 << 20
+
+func (f *Functions) plain(ctx sqlite3.Context, args ...sqlite3.Value) {
+	size := func(i int) int64 { return int64(len(sqlvalue.Of(args[i]).Text())) }
+	isSearch := len(args) == 3 && searches[args[0].Text()] != nil
+	if isSearch && min(size(1), size(2)) > limit.ShortSearchBytes && size(1)*size(2) > mostComparisons {
+		ctx.ResultError(errors.New("SQLite's own function would be very slow on these values"))
+		return
+	}
+	f.must(ctx, args...)
 }
 
 func (f *Functions) call(raw []sqlite3.Value) (op.Value, error) {

@@ -1,0 +1,16 @@
+# tightened-check-shows-failing-rows: ALTER CHECK was saved over rows that failed the new wording
+
+**Status:** fixed.
+
+**How it showed.** `ALTER CHECK (size < 100) TO (size < 10)` was accepted, and a row with 50 went on showing.
+
+**Cause.** Nothing tried the new wording on the rows.
+
+**Fix.** The founder's device does, and refuses if one fails. For a partitioned table it must follow every group. Rows that it has not heard of are
+[late-write-fails-check](late-write-fails-check.md).
+
+**Test.** `TestACheckIsNotTightenedOverARowThatFailsIt` in migration_test.go, and the outside check's story. Without the fix the change is accepted.
+
+**Cost.** `ALTER CHECK` reads the table.
+
+**Attempts to break it.** None yet.
