@@ -213,18 +213,22 @@ func TestAMigrationFailsOnARowThatAsksForTheClock(t *testing.T) {
 }
 
 func TestAMigrationTriesItsExpressionsOnColumnsThatItAddsOrRenames(t *testing.T) {
-	db := found(t, `CREATE TABLE t (data TEXT)`)
-	play(t, db, `INSERT INTO t VALUES ('{"due":"now"}')`)
+	migrate := func(text string) error {
+		db := found(t, `CREATE TABLE t (data TEXT)`)
+		play(t, db, `INSERT INTO t VALUES ('{"due":"now"}')`)
+		_, err := db.Do(t.Context(), tidewatch.Action{Schema: text})
+		return err
+	}
 	for text, want := range map[string]string{
 		`ALTER TABLE t RENAME data TO doc; CREATE INDEX i ON t (date(doc ->> 'due'))`:                                           "non-deterministic",
 		`ALTER TABLE t ADD day AS (date(due)); ALTER TABLE t ADD due AS (raw || ''); ALTER TABLE t ADD raw AS (data ->> 'due')`: "non-deterministic",
 		`ALTER TABLE t ADD doc TEXT DEFAULT 'none'; CREATE INDEX i ON t (doc ->> 'due')`:                                        "malformed JSON",
 	} {
-		if _, err := db.Do(t.Context(), tidewatch.Action{Schema: text}); err == nil || !strings.Contains(err.Error(), want) {
+		if err := migrate(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", text, err, want)
 		}
 	}
-	must(db.Do(t.Context(), tidewatch.Action{Schema: `ALTER TABLE t ADD due AS (data ->> 'due'); CREATE INDEX i ON t (date(due || '?'))`}))
+	must(0, migrate(`ALTER TABLE t ADD due AS (data ->> 'due'); CREATE INDEX i ON t (date(due || '?'))`))
 }
 
 func TestWhatIsComputedForARowHasABoundedSize(t *testing.T) {
