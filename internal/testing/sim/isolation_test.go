@@ -74,17 +74,18 @@ func sendBeforeItsGrant(t *testing.T, drips bool) {
 // A proof's id does not cover its evidence. A liar sends a copy whose evidence is five branches of a key
 // of its own, and then lets its list lag. The true proof, which an honest peer lists, must still be taken.
 func TestAProofWithOtherEvidenceDoesNotBlockTheTrueOne(t *testing.T) {
-	t.Run("control", func(t *testing.T) { forgeAProof(t, false) })
-	t.Run("attack", func(t *testing.T) { forgeAProof(t, true) })
+	t.Run("control", func(t *testing.T) { forgeAProof(t, false, false) })
+	t.Run("attack", func(t *testing.T) { forgeAProof(t, true, false) })
+	t.Run("before its grant", func(t *testing.T) { forgeAProof(t, true, true) })
 }
 
-func forgeAProof(t *testing.T, forges bool) {
+func forgeAProof(t *testing.T, forges, isEarly bool) {
 	w := newWorld(1, simnet.Path{Delay: 50 * time.Millisecond}, simnet.FieldLine)
 	defer w.close()
 	w.costs = LaptopCosts
-	members := w.enrol("coordinator", 3)
+	members, thief := w.enrol("coordinator", 2), w.enrol("coordinator", 1)[0]
 	maker := w.base[len(w.base)-1]
-	victim, honest, thief := w.newNode(members[0]), w.newNode(members[1]), members[2]
+	victim, honest := w.newNode(members[0]), w.newNode(members[1])
 	fiveBranches := func(a *ledgertest.Author) (ops []op.Verified) {
 		for _, name := range []string{"a", "b", "c", "d", "e"} {
 			fork := *a
@@ -93,7 +94,11 @@ func forgeAProof(t *testing.T, forges bool) {
 		return ops
 	}
 	stolen := fiveBranches(thief)
-	victim.start(append(w.base, stolen[0])...)
+	if isEarly {
+		victim.start(w.base[:len(w.base)-1]...)
+	} else {
+		victim.start(append(w.base, stolen[0])...)
+	}
 	honest.start(append(w.base, stolen...)...)
 
 	var evidence []op.SignedHeader
@@ -123,7 +128,10 @@ func forgeAProof(t *testing.T, forges bool) {
 	if w.err != nil {
 		t.Fatal(w.err)
 	}
-	isLive := func(n *node) bool { return n.history.Live(n.history.Find(stolen[0].Op().ID)) }
+	isLive := func(n *node) bool {
+		i := n.history.Find(stolen[0].Op().ID)
+		return i != 0 && n.history.Live(i)
+	}
 	if victim.history.Find(forged.ID) == 0 || isLive(victim) != isLive(honest) {
 		t.Errorf("ten minutes after writes stopped, the victim lacks the proof: the thief's write is live there (%t) and not at its honest peer (%t); %v peers were dropped",
 			isLive(victim), isLive(honest), victim.metric("sync_dropped_peers_total", ""))
