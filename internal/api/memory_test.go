@@ -1,3 +1,8 @@
+//go:build !race
+
+// These tests make and encode hundreds of megabytes. Under the race detector that takes so
+// long that the statements of the tests beside them run out of time.
+
 package api_test
 
 import (
@@ -12,6 +17,65 @@ import (
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/testing/apitest"
 )
+
+// A stalledClient does not read its answer until the test ends.
+type stalledClient struct {
+	http.ResponseWriter
+	begun chan<- string // is sent the start of the answer
+	ended <-chan struct{}
+}
+
+func (c stalledClient) Write(b []byte) (int, error) {
+	select {
+	case c.begun <- string(b[:min(len(b), 300)]):
+	default:
+	}
+	<-c.ended
+	return len(b), nil
+}
+
+const megabytes = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) SELECT printf('%%.*c', 1000000, 'a') FROM n`
+
+func TestUnreadAnswersShareABoundOnMemory(t *testing.T) {
+	a := apitest.Found(t)
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	stall := func(call, format string, size int) string {
+		begun := make(chan string, 1)
+		request := a.Request(call, fmt.Sprintf(format, fmt.Sprintf(megabytes, size)))
+		calls.Go(func() {
+			a.Server.Config.Handler.ServeHTTP(stalledClient{httptest.NewRecorder(), begun, t.Context().Done()}, request)
+		})
+		return <-begun
+	}
+	const query, pipeline = `{"sql": %q}`, `{"requests": [{"type": "execute", "stmt": {"sql": %q}}]}`
+	for range 2 {
+		for _, answer := range []string{stall("POST /v1/query", query, 60), stall("POST /v3/pipeline", pipeline, 60)} {
+			if !strings.Contains(answer, "printf") {
+				t.Fatalf("an answer within the bound: %s", answer)
+			}
+		}
+	}
+	for _, answer := range []string{stall("POST /v1/query", query, 40), stall("POST /v3/pipeline", pipeline, 40)} {
+		if !strings.Contains(answer, "still being sent") {
+			t.Errorf("an answer beyond the bound: %s", answer)
+		}
+	}
+	a.WantRows("[[1]]", "SELECT 1")
+}
+
+func TestTheResultsOfAPipelineAreBounded(t *testing.T) {
+	a := apitest.Found(t)
+	statement := fmt.Sprintf(`"stmt": {"sql": %q}`, fmt.Sprintf(megabytes, 4))
+	for call, body := range map[string]string{
+		"POST /v2/pipeline": `{"requests": [` + strings.Repeat(`{"type": "execute", `+statement+`}, `, 40) + `{"type": "close"}]}`,
+		"POST /v3/cursor":   `{"batch": {"steps": [` + strings.Repeat(`{`+statement+`}, `, 40) + `{` + statement + `}]}}`,
+	} {
+		if _, answer := apitest.Send(a.Request(call, body)); len(answer) > 64<<20 || !strings.Contains(string(answer), "SQLITE_TOOBIG") {
+			t.Errorf("%s was answered with %d MB", call, len(answer)>>20)
+		}
+	}
+}
 
 // asReader puts the read-only token in place of a request's own.
 func asReader(r *http.Request) *http.Request {

@@ -10,7 +10,7 @@ clients leave unread, or on the texts that many streams store.
 **Fix.** One call's results, errors included, may have 64 MB. After that its statements fail, and a write that has taken effect is still reported as
 such. All answers that are being sent, by /v1/query too, and all stored texts share one budget of 256 MB.
 
-**Test.** `TestTheResultsOfAPipelineAreBounded` and `TestUnreadAnswersShareABoundOnMemory` in internal/api/api_test.go. Without the fix they fail with
+**Test.** `TestTheResultsOfAPipelineAreBounded` and `TestUnreadAnswersShareABoundOnMemory` in internal/api/memory_test.go. Without the fix they fail with
 "was answered with 152 MB" and "an answer beyond the bound". The first reproduction now passes.
 
 **Cost.** Availability: a batch with more than 64 MB of results must be split, and a large query is refused while other large answers wait to be read.

@@ -13,7 +13,7 @@ to its call.
 they may be decoded into (internal/api/memory.go). Answers are charged for their escapes too. A text that finds no room fails the call's later
 statements.
 
-**Test.** The four tests of internal/api/memory_test.go, and `TestATextThatFindsNoRoomStopsItsTransaction` in internal/api/hrana/hrana_test.go.
+**Test.** The last four tests of internal/api/memory_test.go, and `TestATextThatFindsNoRoomStopsItsTransaction` in internal/api/hrana/hrana_test.go.
 Without the fix they fail with "results.2.type is error", "got 200, with 58 MB", "280 MB of unfinished requests are held", "an answer beyond the
 bound" and the row `gym` saved.
 
