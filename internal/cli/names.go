@@ -108,12 +108,18 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 		return key, err
 	}
 	self, err := tidewatch.DeviceKey(g.dir)
+	if err != nil {
+		return "", err
+	}
+	readmitted, err := wasReadmitted(ctx, c, named.Key, self)
 	var doubt string
 	switch {
 	case err != nil:
 		return "", err
 	case named.Status != "live":
 		doubt = "the only device named %q has been revoked, and may be a thief's:%s"
+	case readmitted:
+		doubt = "the device named %q was revoked, and another has let it back in:%s"
 	case named.NamedBy != self:
 		doubt = "another device gave out the name %q:%s"
 	case named.Asked:
@@ -130,6 +136,15 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 		return "", errors.New("nothing was changed")
 	}
 	return key, nil
+}
+
+// wasReadmitted reports whether a key has been revoked, and has no live grant from this device. A name
+// belongs to a role and a scope, so anyone who grants those again brings the old name back with them.
+func wasReadmitted(ctx context.Context, c *client.Client, key, self tidewatch.Key) (bool, error) {
+	const sql = `SELECT 1 FROM tidewatch_grants WHERE key = ?1
+		GROUP BY key HAVING max(status = 'revoked') AND NOT max(status = 'live' AND granted_by = ?2)`
+	rows, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql, Params: []any{key.String(), self.String()}}})
+	return err == nil && len(rows.Rows) > 0, err
 }
 
 func describeNamesakes(ctx context.Context, c *client.Client, devices ...tidewatch.Namesake) (text string) {

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and found no fault in the order of the merges. The search for an exempting mark had no budget, which is fixed as [mark-search-unbounded](mark-search-unbounded.md).
+**Attempts to break it.** A reviewer who did not write the fix read it, undid it to see its test fail, and found no fault in the order of the merges. The search for an exempting mark had no budget, which is fixed as [mark-search-unbounded](mark-search-unbounded.md).

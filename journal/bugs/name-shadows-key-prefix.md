@@ -12,4 +12,4 @@
 
 **Cost.** A script must give the key of a device that named itself. The mark on such a name goes when its ticket is pruned from the book, or the book is deleted.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix only read it, for upper case, first names and prefixes of eight digits, and found no way to reach a decoy without a question.
