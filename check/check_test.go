@@ -5,6 +5,7 @@ package check
 import (
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,19 +55,28 @@ func TestStories(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// They come one after another, so as not to slow the replicas of the tests that count seconds.
+	// Most of their time is spent waiting, so a few are played at once whatever the number of cores.
+	var all sync.WaitGroup
+	slots := make(chan struct{}, 3)
 	for _, s := range story.All {
-		t.Run(s.Name, func(t *testing.T) {
-			err := s.Run(t.Context(), binary, 1)
-			switch bug, open := story.Open[s.Name]; {
-			case open && err == nil:
-				t.Errorf("the bug %s is gone: take it out of story.Open", bug)
-			case open:
-				t.Skipf("it fails as expected, with the bug %s: %v", bug, err)
-			case err != nil:
-				t.Errorf("one of the promises %v was broken: %v", s.Promises, err)
-			}
+		slots <- struct{}{}
+		all.Go(func() {
+			defer func() { <-slots }()
+			t.Run(s.Name, func(t *testing.T) { play(t, s, binary) })
 		})
+	}
+	all.Wait()
+}
+
+func play(t *testing.T, s story.Story, binary string) {
+	err := s.Run(t.Context(), binary, 1)
+	switch bug, open := story.Open[s.Name]; {
+	case open && err == nil:
+		t.Errorf("the bug %s is gone: take it out of story.Open", bug)
+	case open:
+		t.Skipf("it fails as expected, with the bug %s: %v", bug, err)
+	case err != nil:
+		t.Errorf("one of the promises %v was broken: %v", s.Promises, err)
 	}
 }
 
