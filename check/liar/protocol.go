@@ -283,7 +283,9 @@ func (s *attempt) askToRead() {
 	requests := []wire.Buffer{noTips, {tagLocate, 0}, {tagOpen, 0}, wantAncestors(grant), wantLost(grant)}
 	// The link opened with a request. The replica may be slow to answer one that asks often.
 	for i, request := range append(requests, nil) {
-		answered := func() bool { return l.count(tagRefuse, tagStart, tagCheckpoints, tagAncestors, tagLost) > i || l.hungUp() }
+		answered := func() bool {
+			return l.count(tagRefuse, tagStart, tagCheckpoints, tagAncestors, tagLost) > i || l.hungUp()
+		}
 		if !s.wait(time.Second, answered) || request == nil {
 			break
 		}
