@@ -8,7 +8,7 @@
 
 **Fix.** A schema change never leaves out a head. The drafter writes merges first, and if it holds no grant, the proposal is refused with a message that says how to get them written. A device that does not follow every group could mark nothing in the others, and is refused too. Other proposals still leave heads out, but always name the schema's versions.
 
-**Test.** `TestAProposedPolicyDescendsFromEveryHead` and `TestAPolicyIsNotDraftedWithoutEveryGroup` in proposal_test.go. The first fails without the fix with "a founder who cannot write merges drafts the change". The first reproduction now passes.
+**Test.** `TestAProposedPolicyDescendsFromEveryHead` and `TestAPolicyIsNotDraftedWithoutEveryGroup` in proposal_test.go. The first fails without the fix with "a founder who cannot write merges drafts the change". The first reproduction passes once it signs with `DB.Cosign`, since a key alone no longer signs a schema change.
 
 **Cost.** While there are over a thousand heads, a founder with no grant of its own must wait for any member's write, or let a member draft the change. Drafting may save merges.
 
