@@ -284,6 +284,11 @@ func TestADeviceLosesOneOfTwoGroupsAndDropsIt(t *testing.T) {
 	wantCode(t, tidewatch.ErrConstraint, phone.DropGroup(t.Context(), "south"))
 	wantCode(t, tidewatch.ErrNotFound, phone.DropGroup(t.Context(), "east"))
 
+	eventually(t, "the coordinator has heard of the phone's grant", func() bool {
+		query := tidewatch.Query{SQL: fmt.Sprintf(`SELECT 1 FROM tidewatch_grants WHERE key = '%v' AND scope = 'south'`, phone.Key())}
+		return len(must(coordinator.Read(t.Context(), query)).Rows) > 0
+	})
+
 	must(0, phone.Pause())
 	revoked := must(coordinator.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key()}))
 	must(c.hub.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: []tidewatch.ID{*revoked.Op}}))
