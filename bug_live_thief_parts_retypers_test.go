@@ -19,3 +19,20 @@ func TestBugALiveThiefMakesConcurrentInsertsEndOneAnother(t *testing.T) {
 	w.revoke(thief)
 	w.want(`[["water" 520]]`, selectSupplies)
 }
+
+// The same needs no thief, if one of the two devices has never had the old row.
+func TestBugAnInsertAfterACascadeEndsThatOfADeviceWhichLacksTheOldRow(t *testing.T) {
+	knownbug.Expect(t, "live-thief-parts-retypers")
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	sam, vera := w.enrol("volunteer"), w.enrol("volunteer")
+	w.exec(sam, addWater, 0)
+	w.exec(w.hq, closeShelters)
+	w.exec(w.hq, enterGym)
+	w.carry(w.hq, vera)
+	w.carry(sam, w.hq)
+	w.exec(vera, addWater, 500)
+	w.exec(w.hq, addWater, 20)
+	w.carry(vera, w.hq)
+	w.want(`[["water" 520]]`, selectSupplies)
+}

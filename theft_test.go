@@ -76,15 +76,26 @@ func (w *floodTown) carry(from *tidewatch.DB, to ...*tidewatch.DB) {
 	}
 }
 
-// send hands the founder one operation, which must be valid.
-func (w *floodTown) send(v op.Verified) {
+// send hands the founder some operations, which must be valid.
+func (w *floodTown) send(ops ...op.Verified) {
 	var file bytes.Buffer
 	out := opfile.NewWriter(&file, w.id)
-	must(0, out.Write(v.Op()))
-	must(0, out.Close())
-	if report := must(w.hq.Import(w.t.Context(), &file, 0, nil)); report.Imported != 1 {
-		w.t.Fatalf("the operation was not taken: %+v", report)
+	for _, v := range ops {
+		must(0, out.Write(v.Op()))
 	}
+	must(0, out.Close())
+	if report := must(w.hq.Import(w.t.Context(), &file, 0, nil)); int(report.Imported) != len(ops) {
+		w.t.Fatalf("an operation was not taken: %+v", report)
+	}
+}
+
+// sendMany has a thief sign the same changes many times, and hands those to the founder.
+func (w *floodTown) sendMany(thief *ledgertest.Author, times int, rows op.Rows) {
+	ops := make([]op.Verified, times)
+	for i := range ops {
+		ops[i] = thief.Next(rows)
+	}
+	w.send(ops...)
 }
 
 func (w *floodTown) exec(db *tidewatch.DB, sql string, args ...any) {
@@ -147,6 +158,52 @@ func TestConcurrentDeliveriesAddUpWhateverAThiefEntered(t *testing.T) {
 		w.send(thief.Next(forgedSupplies("north", "water")))
 		w.deliverApart(w.enrol("volunteer"), w.enrol("volunteer"))
 		w.revoke(thief.Key())
+		w.want(`[["water" 520]]`, selectSupplies)
+	})
+}
+
+// A writer reads only so many of a row's writes when it works a cause out. A thief must not be able to use that number up.
+func TestAThiefsManyWritesToARowChangeNoCause(t *testing.T) {
+	const many = 300
+	reopened := func(t *testing.T, stocked bool) *floodTown {
+		w := newFloodTown(t, examples.Flood)
+		w.exec(w.hq, enterGym)
+		if stocked {
+			w.exec(w.hq, addWater, 7)
+		}
+		w.exec(w.hq, closeShelters)
+		w.exec(w.hq, enterGym)
+		return w
+	}
+	for _, revokedFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("it plants an item, revoked first: ", revokedFirst), func(t *testing.T) {
+			w := reopened(t, false)
+			vera, thief := w.enrol("volunteer"), w.forger("volunteer", "north")
+			planted := forgedSupplies("north", "water")
+			w.send(thief.Next(planted))
+			w.sendMany(thief, many, op.Rows{{Table: 1, Verb: op.Update, Key: planted[0].Key, Sets: planted[0].Sets}})
+			if revokedFirst {
+				w.revoke(thief.Key())
+			}
+			w.exec(vera, addWater, 500)
+			w.exec(w.hq, addWater, 20)
+			w.carry(vera, w.hq)
+			if !revokedFirst {
+				w.revoke(thief.Key())
+			}
+			w.want(`[["water" 520]]`, selectSupplies)
+		})
+	}
+	t.Run("it raises the generation of the old stock", func(t *testing.T) {
+		w := reopened(t, true)
+		vera, thief := w.enrol("volunteer"), w.forger("volunteer", "north")
+		again := forgedSupplies("north", "water")
+		again[0].Generation = 3
+		w.sendMany(thief, many, again)
+		w.revoke(thief.Key())
+		w.exec(vera, addWater, 500)
+		w.exec(w.hq, addWater, 20)
+		w.carry(vera, w.hq)
 		w.want(`[["water" 520]]`, selectSupplies)
 	})
 }

@@ -183,12 +183,14 @@ type Entry struct {
 	Item
 }
 
-// Entries returns the writes, live or not, that had an effect on a slot, in no order. If there are
+// Entries returns the wanted writes that had an effect on a slot, in no order. If there are
 // over most, it may leave out those that were recorded first.
-func (r *Row) Entries(a Archive, slot int, e Effect, most int) (entries []Entry, err error) {
+func (r *Row) Entries(a Archive, slot int, e Effect, most int, isWanted func(Stamp) bool) (entries []Entry, err error) {
 	var floor Stamp
 	err = r.walk(a, laneOf(slot, e), &floor, func(write Stamp, it Item) {
-		entries = append(entries, Entry{write, it})
+		if isWanted(write) {
+			entries = append(entries, Entry{write, it})
+		}
 		if len(entries) >= most {
 			floor = Stamp{Time: math.MaxInt64, Depth: math.MaxUint32}
 		}

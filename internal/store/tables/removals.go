@@ -24,13 +24,14 @@ import (
 // nothing of how they came about, and it believes no cause apart from the write that carries it.
 // Replicas need not agree on any of this, since the result is signed.
 
-// These bound the work for one row, however much a liar has written.
+// These bound what is weighed for one row, however much a liar has written.
 const (
-	mostEntries   = 256    // of one slot's history
+	mostEntries   = 256    // of the live writes to one slot, and of the cancelled ones
 	mostPointers  = 8      // of the writes that set one foreign key
 	mostWitnesses = 4      // authors
 	mostAncestors = 10_000 // hidden rows above it
 	mostOpBytes   = 8 << 20
+	mostLongLanes = 256
 )
 
 // A removals works out the causes for one transaction.
@@ -53,6 +54,16 @@ type removals struct {
 
 	ops     map[Pos]rowsOp
 	opBytes int
+
+	// longLanes keeps what entries has had to search for, since many children may ask about one parent.
+	longLanes map[lane][]merge.Entry
+}
+
+// A lane is the writes that had one effect on one slot of a row.
+type lane struct {
+	key    string
+	slot   int
+	effect merge.Effect
 }
 
 // A loadedRow is a private copy of a row's merge state.
@@ -124,7 +135,7 @@ func (r *removals) causeFor(row *loadedRow) condition {
 	if !r.wasEverMade(row) {
 		return r.planted(row)
 	}
-	return r.outlivedDelete(row).or(r.hidden(row, r.witnesses(row)))
+	return r.outlivedDelete(row).or(r.hidden(row, r.witnesses))
 }
 
 // liveGeneration is the greatest generation that a live write to a row carries, if no child names a
@@ -136,7 +147,7 @@ func (r *removals) liveGeneration(row *loadedRow) (generation uint32, isEnough b
 			generation = max(generation, uint32(e.Value.Int()))
 		}
 	}
-	if len(entries) >= mostEntries || generation == math.MaxUint32 {
+	if r.mayLackLive(entries) || generation == math.MaxUint32 {
 		return 0, false
 	}
 	children, areMore := r.children(row, generation+1)
@@ -210,9 +221,9 @@ func (r *removals) outlivedDelete(row *loadedRow) (c condition) {
 	return whileLive(last.Pos).and(c.or(r.anyLive(children)))
 }
 
-// hidden holds while a reference or a UNIQUE value keeps a row from showing. Held is the
+// hidden holds while a reference or a UNIQUE value keeps a row from showing. Held gives the
 // condition that the row has anything to inherit, if all but its first write are cancelled.
-func (r *removals) hidden(row *loadedRow, held condition) (c condition) {
+func (r *removals) hidden(row *loadedRow, held func(*loadedRow) condition) (c condition) {
 	values := row.values()
 	for _, fk := range row.table.parents {
 		if !fk.Nulls() {
@@ -245,7 +256,7 @@ func (r *removals) stillSet(row *loadedRow, slot int) condition {
 	winner := row.Winner(slot)
 	entries := r.entries(row, slot, merge.Set)
 	isEarlier := func(e merge.Entry) bool { return e.Pos != winner.Pos && r.fold.own.Live(e.Pos) }
-	if winner.Pos != 0 && (len(entries) >= mostEntries || slices.ContainsFunc(entries, isEarlier)) {
+	if winner.Pos != 0 && (r.mayLackLive(entries) || slices.ContainsFunc(entries, isEarlier)) {
 		return whileLive(winner.Pos)
 	}
 	return always
@@ -276,7 +287,7 @@ func (r *removals) notOvertaken(row *loadedRow, slot int, over pointer) conditio
 
 // hiddenBy holds while one foreign key of a row is broken. Which parent that
 // names depends on which of the writes that set it are live.
-func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, held condition) (c condition) {
+func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, held func(*loadedRow) condition) (c condition) {
 	if !r.thorough {
 		present := presentPointer(fk, row, values)
 		c = r.isBroken(fk, present.reference).and(r.notOvertaken(row, fk.slot, present))
@@ -294,9 +305,11 @@ func (r *removals) hiddenBy(fk *foreignKey, row *loadedRow, values []op.Value, h
 		broken[i] = r.isBroken(fk, p.reference).and(r.notOvertaken(row, fk.slot, p))
 	}
 	if first := len(pointers) - 1; isAll {
-		c = held.and(broken[first])
-		if len(held)*broken[first].countHolding() > limit.CauseAlternatives/2 {
-			c = broken[first]
+		c = broken[first]
+		if len(c) > 0 {
+			if inherits := held(row); len(inherits)*c.countHolding() <= limit.CauseAlternatives/2 {
+				c = inherits.and(c)
+			}
 		}
 		pointers = pointers[:first]
 	}
@@ -330,7 +343,7 @@ func (r *removals) pointers(fk *foreignKey, row *loadedRow, values []op.Value) (
 		slot = merge.Existence
 	}
 	entries := r.entries(row, slot, merge.Set)
-	isAll = len(entries) < mostEntries
+	isAll = !r.mayLackLive(entries)
 	present := presentPointer(fk, row, values)
 	if len(entries) == 1 && row.Exists() {
 		return []pointer{present}, true
@@ -367,15 +380,20 @@ func (r *removals) pointers(fk *foreignKey, row *loadedRow, values []op.Value) (
 }
 
 // lastLiveWrite is the position of the live write that the log has last, or zero. No later operation is in its past.
-func (r *removals) lastLiveWrite(row *loadedRow) (last Pos) {
-	stamps, err := row.History(&r.fold.own.archive, mostEntries)
-	r.fold.db.ok(asDamage(err))
-	for _, s := range stamps {
-		if r.fold.own.Live(s.Pos) {
-			last = max(last, s.Pos)
+func (r *removals) lastLiveWrite(row *loadedRow) Pos { return slices.Max(append(r.liveWrites(row), 0)) }
+
+// liveWrites lists the live operations that have written to a row. It reads the whole history,
+// or else a thief could write so often that it seemed to have had honest company.
+func (r *removals) liveWrites(row *loadedRow) (writes []Pos) {
+	var previous Pos
+	err := row.Since(&r.fold.own.archive, 0, func(write merge.Stamp, _ merge.Item) {
+		if write.Pos != previous && r.fold.own.Live(write.Pos) {
+			writes = append(writes, write.Pos)
 		}
-	}
-	return last
+		previous = write.Pos
+	})
+	r.fold.db.ok(asDamage(err))
+	return writes
 }
 
 // changeOf reads a write from the log, with its table as its author had that. It gives nil after an error.
@@ -483,7 +501,7 @@ func (r *removals) hiddenAncestor(row *loadedRow) condition {
 	}
 	r.stack = append(r.stack, row.key)
 	r.heights[row.key], r.lowest = height, height
-	c := r.hidden(row, always)
+	c := r.hidden(row, func(*loadedRow) condition { return always })
 	if r.lowest == height {
 		for _, key := range r.stack[height:] {
 			r.ancestors[key] = c
@@ -548,17 +566,12 @@ func (r *removals) conditionOf(cause merge.Cause) (c condition) {
 // it, a thief could plant a row under an old generation of a parent, and so make the first true
 // inserts of that row end one another.
 func (r *removals) witnesses(row *loadedRow) condition {
-	stamps, err := row.History(&r.fold.own.archive, mostEntries)
-	r.fold.db.ok(asDamage(err))
 	writes, areMore := r.children(row, 0)
-	if len(stamps) == mostEntries || areMore {
+	if areMore {
 		return always
 	}
-	for _, s := range stamps {
-		writes = append(writes, s.Pos)
-	}
 	writes = slices.DeleteFunc(writes, func(p Pos) bool { return !r.fold.own.Live(p) })
-	firsts, _ := byAuthor(r.fold.log, writes, func(p Pos) Pos { return p })
+	firsts, _ := byAuthor(r.fold.log, append(writes, r.liveWrites(row)...), func(p Pos) Pos { return p })
 	if len(firsts) > mostWitnesses {
 		return always
 	}
@@ -629,8 +642,38 @@ func (r *removals) children(row *loadedRow, least uint32) (writes []Pos, areMore
 	return writes, areMore || len(keys) == mostEntries
 }
 
-func (r *removals) entries(row *loadedRow, slot int, e merge.Effect) []merge.Entry {
-	entries, err := row.Entries(&r.fold.own.archive, slot, e, mostEntries)
-	r.fold.db.ok(asDamage(err))
-	return entries
+// entries lists the last writes that had an effect on a slot. Cancelled ones crowd out none that is live.
+func (r *removals) entries(row *loadedRow, slot int, effect merge.Effect) []merge.Entry {
+	name := lane{row.key, slot, effect}
+	if entries, found := r.longLanes[name]; found {
+		return slices.Clone(entries)
+	}
+	search := func(isWanted func(merge.Stamp) bool) []merge.Entry {
+		entries, err := row.Entries(&r.fold.own.archive, slot, effect, mostEntries, isWanted)
+		r.fold.db.ok(asDamage(err))
+		return entries
+	}
+	entries := search(func(merge.Stamp) bool { return true })
+	if len(entries) < mostEntries || r.mayLackLive(entries) {
+		return entries
+	}
+	isLive := func(write merge.Stamp) bool { return r.fold.own.Live(write.Pos) }
+	entries = slices.DeleteFunc(entries, func(e merge.Entry) bool { return isLive(e.Stamp) })
+	entries = append(entries, search(isLive)...)
+	if r.longLanes == nil || len(r.longLanes) == mostLongLanes {
+		r.longLanes = map[lane][]merge.Entry{}
+	}
+	r.longLanes[name] = entries
+	return slices.Clone(entries)
+}
+
+// mayLackLive reports whether a result of entries has so many live writes that there may be more.
+func (r *removals) mayLackLive(entries []merge.Entry) bool {
+	live := 0
+	for _, e := range entries {
+		if r.fold.own.Live(e.Pos) {
+			live++
+		}
+	}
+	return live >= mostEntries
 }
