@@ -11,18 +11,18 @@ import (
 
 // These tests hold that a key which is used again after an honest cascade inherits nothing, whatever thieves have done.
 
-// The founder closes a shelter and opens it again, and then does not hold the delete's proof of that.
+// A coordinator's delivery, and her closing of that shelter, are both cancelled by a thief when the founder records another.
 func TestBugAThiefsRevocationMakesARetypedRowInherit(t *testing.T) {
 	knownbug.Expect(t, "retyped-row-inherits")
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
-	vera, carla := w.enrol("volunteer"), w.enrol("coordinator")
+	carla := w.enrol("coordinator")
 	w.exec(carla, addWater, 400)
 	w.exec(carla, closeShelters)
 	w.exec(carla, enterGym)
 	thief := w.enrol("lead")
 	must(thief.Revoke(t.Context(), tidewatch.Revocation{Key: carla.Key(), KeepNone: true}))
-	w.carry(thief, w.hq, vera)
+	w.carry(thief, w.hq)
 	w.carry(carla, w.hq)
 	w.exec(w.hq, addWater, 5)
 	w.revoke(thief.Key())

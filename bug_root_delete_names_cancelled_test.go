@@ -1,10 +1,13 @@
 package tidewatch_test
 
 import (
+	"bytes"
 	"testing"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
@@ -13,14 +16,19 @@ func TestBugADeleteInTheRootBuildsOnCancelledWork(t *testing.T) {
 	knownbug.Expect(t, "root-delete-names-cancelled")
 	w := newFloodTown(t, examples.FloodGroups)
 	w.carry(w.deepReference(), w.hq)
-	south := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: w.id, Offline: true, NoDiscovery: true}))
-	defer south.Close()
-	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: south.Key(), Role: "coordinator", Scope: "south"}))
-	w.carry(w.hq, south)
-	before := must(south.Status()).Cancelled
 	w.exec(w.hq, closeShelters)
-	w.carry(w.hq, south)
-	if after := must(south.Status()).Cancelled; after != before {
-		t.Errorf("a device of another group held %d cancelled operations before the delete, and holds %d now", before, after)
+
+	var file bytes.Buffer
+	must(0, w.hq.Export(t.Context(), &file, tidewatch.Holdings{}))
+	authors := map[op.ID]op.Key{}
+	var deletesParents []op.ID
+	in := opfile.NewReader(&file)
+	for o, err := in.Next(); err == nil; o, err = in.Next() {
+		authors[o.ID], deletesParents = o.Author, o.Parents
+	}
+	for _, parent := range deletesParents {
+		if authors[parent] != w.hq.Key() { // Only the founder and the thief have written in the root.
+			t.Errorf("the delete names %s, which is the revoked thief's", parent)
+		}
 	}
 }

@@ -208,6 +208,47 @@ func TestAThiefsManyWritesToARowChangeNoCause(t *testing.T) {
 	})
 }
 
+func TestAWriterHearsThatARetypedRowHasLeftItsAdditionOut(t *testing.T) {
+	for name, test := range map[string]struct {
+		knows, isLater bool // whether Vera knows that the shelter was closed, and writes after the founder
+		total          int
+	}{
+		"she adds to the old stock first":     {total: 20},
+		"she adds to the old stock later":     {isLater: true, total: 520},
+		"she enters the stock again as well":  {knows: true, total: 520},
+		"she does so after the founder's one": {knows: true, isLater: true, total: 520},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newFloodTown(t, examples.Flood)
+			w.exec(w.hq, enterGym)
+			w.exec(w.hq, addWater, 7)
+			vera := w.enrol("volunteer")
+			w.exec(w.hq, closeShelters)
+			w.exec(w.hq, enterGym)
+			if test.knows {
+				w.carry(w.hq, vera)
+			}
+			if test.isLater {
+				w.exec(w.hq, addWater, 20)
+			}
+			w.exec(vera, addWater, 400)
+			w.exec(vera, addWater, 100)
+			if !test.isLater {
+				w.exec(w.hq, addWater, 20)
+			}
+			w.carry(w.hq, vera)
+			wantRows(t, fmt.Sprintf(`[["water" %d]]`, test.total), must(vera.Query(t.Context(), selectSupplies)))
+			lost := 0
+			if test.total == 20 {
+				lost = 2
+			}
+			if told := overwrites(t, vera, 0); len(told) != lost {
+				t.Errorf("she is told of %d deliveries, and has lost %d", len(told), lost)
+			}
+		})
+	}
+}
+
 func TestConcurrentInsertsAfterADeleteAddUp(t *testing.T) {
 	for _, removal := range []string{`DELETE FROM supplies`, closeShelters} {
 		t.Run(removal, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -42,6 +43,9 @@ type rowChange struct {
 	table   schema.TableID
 	verb    op.Verb
 	columns []columnWrite
+	// generation is that of an insert which stands for a cascade, and otherwise 0. For one of this device's
+	// changes it is that of the last such insert which is known to precede it.
+	generation uint32
 }
 
 type columnWrite struct {
@@ -285,13 +289,60 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 		return beaten
 	}
 	change := decodeChange(table, raw, stamp)
+	cascade := w.cascadeBefore(raw, stamp.Pos)
 	for _, own := range owns {
-		if w.supersedes(&change, own) {
+		recounts := cascade != 0 && w.startsAfresh(&change, table, cascade, own)
+		if w.supersedes(&change, own) || recounts {
 			beaten = append(beaten, own.stamp.Pos)
 		}
 	}
 	w.sweep(string(raw.Key))
 	return beaten
+}
+
+// cascadeBefore is where in the log an insert's cause came to hold, or zero if it has none that holds.
+func (w *overwriteWatch) cascadeBefore(raw *op.RawChange, p oplog.Pos) (cascade oplog.Pos) {
+	if len(raw.Cause) == 0 {
+		return 0
+	}
+	record, err := w.log.Read(p)
+	if err != nil {
+		return 0 // the reader keeps the error
+	}
+	parents := record.Parents
+	slices.SortFunc(parents, func(a, b oplog.Pos) int { return w.log.ID(a).Compare(w.log.ID(b)) })
+	isFalse := func(term op.RawTerm) bool { return w.view.Cancelled.Has(parents[term.Parent]) != term.Cancelled }
+	for _, terms := range raw.Cause {
+		if slices.ContainsFunc(terms, isFalse) {
+			continue
+		}
+		var last oplog.Pos
+		for _, term := range terms {
+			last = max(last, parents[term.Parent])
+		}
+		last = cmp.Or(last, p)
+		cascade = min(cmp.Or(cascade, last), last)
+	}
+	return cascade
+}
+
+// startsAfresh takes from own the counts that an insert after a cascade leaves out, and reports whether there were any.
+// Inserts that stand for one cascade add up, and so does what this device added once it knew of that cascade.
+func (w *overwriteWatch) startsAfresh(c *rowChange, table *schema.Table, cascade oplog.Pos, own *ownChange) bool {
+	switch {
+	case c.table != own.table || c.generation == own.generation:
+		return false
+	case !c.stamp.After(own.stamp, idsOf{log: w.log}):
+		own.generation = max(own.generation, c.generation)
+		return false
+	case own.verb == op.Update && own.stamp.Pos > cascade:
+		return false
+	}
+	count := len(own.columns)
+	own.columns = slices.DeleteFunc(own.columns, func(mine columnWrite) bool {
+		return slices.ContainsFunc(table.Columns, func(c *schema.Column) bool { return c.ID == mine.id && c.Counter })
+	})
+	return len(own.columns) < count
 }
 
 // appendDispossessed appends the operations of this device's from whose rows a change takes a UNIQUE value.
@@ -335,6 +386,9 @@ func (w *overwriteWatch) partitionAt(p oplog.Pos) string {
 
 func decodeChange(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) rowChange {
 	change := rowChange{stamp: stamp, table: table.ID, verb: raw.Verb}
+	if len(raw.Cause) > 0 {
+		change.generation = raw.Generation
+	}
 	for set := range raw.Sets.All() {
 		if set.Add && set.Value.Int() == 0 {
 			continue

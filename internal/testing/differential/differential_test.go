@@ -17,7 +17,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -231,8 +234,11 @@ func (r *run) step() int {
 		racers.Go(func() { outcomes[i] = r.first.run(tx) })
 	}
 	racers.Wait()
+	isWronglyLarge := func(err error) bool {
+		return errors.Is(err, tidewatch.ErrTooLarge) && !r.state.isLarge() && !r.changesTooManyRows(txs)
+	}
 	for _, o := range slices.Concat(outcomes...) {
-		if errors.Is(o.err, tidewatch.ErrInternal) || errors.Is(o.err, tidewatch.ErrCatchingUp) || errors.Is(o.err, tidewatch.ErrTooLarge) && !r.state.isLarge() {
+		if errors.Is(o.err, tidewatch.ErrInternal) || errors.Is(o.err, tidewatch.ErrCatchingUp) || isWronglyLarge(o.err) {
 			r.Fatal(o.err)
 		}
 	}
@@ -249,6 +255,31 @@ func (r *run) step() int {
 		}
 	}
 	return len(txs)
+}
+
+// changesTooManyRows reports whether SQLite, in some order of the transactions, changes more rows
+// than one transaction may. Triggers that feed one another can do that to small tables.
+func (r *run) changesTooManyRows(txs []transaction) bool {
+	return slices.ContainsFunc(orders[len(txs)], func(order []int) bool {
+		o := must(newOracle(r.schema, r.state, false))
+		defer o.Close()
+		ctx, stop := context.WithCancel(r.Context())
+		defer stop()
+		o.SetInterrupt(ctx)
+		before := o.TotalChanges()
+		isOver := func() bool { return o.TotalChanges()-before > limit.Changes }
+		o.UpdateHook(func(sqlite3.AuthorizerActionCode, string, string, int64) {
+			if isOver() {
+				stop()
+			}
+		})
+		for _, i := range order {
+			for _, sql := range txs[i].statements {
+				o.run(sql)
+			}
+		}
+		return isOver()
+	})
 }
 
 var orders = map[int][][]int{1: {{0}}, 3: {{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}}
