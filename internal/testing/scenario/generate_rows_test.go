@@ -13,6 +13,9 @@ import (
 
 // migration draws on few names, so that concurrent changes clash.
 func (t *turn) migration() op.Body {
+	if len(t.catalog.Tables) == 0 {
+		return t.merge()
+	}
 	table := pick(t.rng, t.catalog.Tables...)
 	policy := "manage"
 	if len(table.Policies) > 0 {
@@ -44,6 +47,9 @@ func (t *turn) migration() op.Body {
 }
 
 func (t *turn) rows() op.Body {
+	if len(t.catalog.Tables) == 0 { // Every table has been dropped.
+		return t.merge()
+	}
 	rows := make(op.Rows, pick(t.rng, 1, 1, 2, 3))
 	for i := range rows {
 		// Now and then a change is left as it comes, whether or not it fits.

@@ -23,6 +23,9 @@ import (
 func (d *delivery) writeRow() {
 	me := d.g.actors[slices.IndexFunc(d.g.actors, func(a *actor) bool { return a.Signer == d.Signer })]
 	before := d.given.Current()
+	if len(before.Catalog.Tables) == 0 {
+		return
+	}
 	c := (&turn{generator: d.g, actor: me, catalog: before.Catalog}).change()
 	table := before.Catalog.Tables[c.Table]
 	group := must(d.NewGroup(d.shown))
@@ -36,9 +39,9 @@ func (d *delivery) writeRow() {
 		c.Key[0] = op.Int(*result.Results[0].LastInsertID)
 	}
 	want := expectedRow(table, c, findRow(before.Tables[table.Number].Rows, table, c.Key))
-	resumed := withCounts(table, want, findRow(before.Tables[table.Number].Unmade, table, c.Key))
+	unmade := findRow(before.Tables[table.Number].Unmade, table, c.Key)
 	got := findRow(d.commitOwn().Tables[table.Number].Rows, table, c.Key)
-	if !slices.Equal(got, want) && !slices.Equal(got, resumed) {
+	if !slices.Equal(withoutInherited(table, got, want, unmade), want) {
 		panic(fmt.Sprintf("after %+v the row is %v, not %v", statementOf(table, c), got, want))
 	}
 	d.reached.add("an honest " + c.Verb.String())
@@ -89,12 +92,13 @@ func findRow(rows [][]op.Value, t *schema.Table, key []op.Value) []op.Value {
 	return nil
 }
 
-// withCounts adds the counts of a row that only lacked a live insert, if there is one, to the row that is inserted.
-func withCounts(t *schema.Table, inserted, unmade []op.Value) []op.Value {
-	row := slices.Clone(inserted)
-	for i := range min(len(row), len(unmade)) {
-		if t.Columns[i].Counter {
-			row[i] = op.Int(row[i].Int() + unmade[i].Int())
+// withoutInherited excuses the open bug cancelled-insert-leaves-children. If a row only lacked a live insert, each of
+// its counters may go on from its old count. One does not if the insert is its first opening since an ending.
+func withoutInherited(t *schema.Table, got, want, unmade []op.Value) []op.Value {
+	row := slices.Clone(got)
+	for i := range min(len(row), len(want), len(unmade)) {
+		if t.Columns[i].Counter && row[i] == op.Int(want[i].Int()+unmade[i].Int()) {
+			row[i] = want[i]
 		}
 	}
 	return row

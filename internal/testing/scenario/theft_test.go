@@ -305,6 +305,7 @@ type entry struct {
 	mayLinger bool
 	// mayInherit says that an insert's writer could not see all honest work, and so was in effect
 	// concurrent with the removal. The row may then have more than it should, but never less.
+	// That is the open bug retyped-row-inherits.
 	mayInherit bool
 }
 
