@@ -232,3 +232,20 @@ The author of this section did not write those fixes. The first reproductions we
 
 One change is this section's author's own, and so wants another's check. In `TestARewordedCheckDoesNotVouchForJSON`, the row now comes from a device that is offline, since `ALTER CHECK` is
 refused over a row that fails it. The last assertion is unchanged.
+
+## Stamps and theft
+
+A reviewer who wrote none of the first five changes read them, and ran the first reproductions again.
+
+| change | verdict |
+| --- | --- |
+| `TestStamp` demands an addition and no lift after a cancelled write | Sound. It had pinned the bugs, and now checks the cause too |
+| mistaken-revocation.txt has the supplies come back with a retyped shelter | It holds the new behaviour, which breaks a promise. The old expectation is now the test of [cancelled-insert-leaves-children](bugs/cancelled-insert-leaves-children.md) |
+| `writeRow` lets an insert show the old counts of a row that lacked a live insert | Less strict, for that open bug alone, and now says so |
+| `own-writes` passes over an ancestor that was cancelled when the write was signed | Less strict. The case is now the test of [revived-write-beats-later](bugs/revived-write-beats-later.md) |
+| Generators, vectors and models follow the new form of a cause | They pass, and the slow model's rule for counters was compared with the fold by search. Their diffs were not read line by line |
+
+The reviewer made two more changes, which nobody else has checked.
+
+- `writeRow` excuses each counter by itself. Seed 70259 has a row of which one counter goes on and another starts afresh, as the protocol says.
+- The comparison with SQLite took "too large" for a fault whenever the tables were small. With seed 5073, triggers that feed one another write over 10,000 rows from a small table. The refusal is now accepted if SQLite changes that many too.

@@ -49,7 +49,22 @@ A thief's delete could keep a child from counting as something to inherit. And a
 - [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
 - [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md).
 - [unseen-child-outlasts-delete](bugs/unseen-child-outlasts-delete.md).
-- A writer from whom a thief's revocation hides honest work is in effect concurrent with that work. Its insert can then inherit the counts or the children of a row that had been removed.
-- Two thieves can make a retyped row inherit one honest child. The child names a generation of the first, who has been revoked, and the second has deleted it when the row is typed in, so the writer does not see that it must exceed that generation.
-  The judge met this in one of its last 3,000 seeds, which is 52047.
-- The writer's search is bounded, as docs/protocol.md says. A thief who writes to a row that an honest cascade had already removed, often enough to fill those bounds, can make the old children and counts come back with the retyped row.
+
+The rule also brought five bugs of its own. Each entry says why the old bug was worse.
+
+- [retyped-row-inherits](bugs/retyped-row-inherits.md), which the judge meets with seed 52047.
+- [cancelled-insert-leaves-children](bugs/cancelled-insert-leaves-children.md).
+- [revived-write-beats-later](bugs/revived-write-beats-later.md).
+- [root-delete-names-cancelled](bugs/root-delete-names-cancelled.md).
+- [many-causes-refused](bugs/many-causes-refused.md).
+
+## The review
+
+A reviewer who did not write the rule looked first for a way to split replicas, and found none, by reading or by search.
+
+SEARCHES
+
+The fold's work for a step grows with the history of the rows in it. After a thief had given one row 100,000 endings of one generation, each further one took about 50 ms on a loaded machine, and an honest addition 13 ms.
+Only the thief's allowance bounds that. From reading, back-dated recounts had a like cost before.
+
+The judge's other excuses were read too. Honest work on a row that only a thief had inserted goes with that row, as docs/guarantees.md has always said.

@@ -12,4 +12,4 @@
 
 **Cost.** A write that is revived counts as concurrent with those that were made while it was cancelled, and so beats them if its time is later.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix undid it, and saw its test fail. Withdrawing the revocation after an honest write breaks another promise: [revived-write-beats-later](revived-write-beats-later.md).

@@ -12,4 +12,6 @@ The same follows if the two hold different honest writes to the old row: when a 
 Matching the inserts by their references, or by the first operation in their causes, was reasoned about, and a thief can forge either. What would do is a generation for each alternative of a cause, so that the thief's lapses with it.
 A child would then have to name a generation that depends on verdicts too.
 
-**Test.** `TestBugALiveThiefMakesConcurrentInsertsEndOneAnother` in bug_live_thief_parts_retypers_test.go, which is expected to fail. `noteRivals` excuses such rows from the judge.
+**It is not new.** Both tests below give 20 for 520 at b834b71 too. There, any two concurrent inserts after a delete or a cascade lost the earlier one, with no thief and with the same operations on both devices.
+
+**Test.** `TestBugALiveThiefMakesConcurrentInsertsEndOneAnother` and, with no thief, `TestBugAnInsertAfterACascadeEndsThatOfADeviceWhichLacksTheOldRow` in bug_live_thief_parts_retypers_test.go, which are expected to fail. `noteRivals` excuses such rows from the judge.

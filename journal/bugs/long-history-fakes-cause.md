@@ -1,0 +1,18 @@
+# long-history-fakes-cause: a thief who wrote to a row 256 times still made honest deliveries of 500 and 20 show as 20
+
+**Status:** fixed.
+
+**How it showed.** A reviewer attacked the fix of [cancelled-write-loses-delivery](cancelled-write-loses-delivery.md) at the bounds of the writer's search. A volunteer planted an item at a shelter that had once been closed, and wrote to it 300 times.
+Two honest devices then entered that item apart, before or after the revocation, and the later insert ended the earlier for good. 300 cancelled generations brought back [retypers-end-one-another](retypers-end-one-another.md) in the same way.
+
+**Cause.** The writer read a row's last 256 writes, whoever had made them and whatever their verdicts. When there were that many, it assumed honest ones among the rest.
+
+**Fix.** It reads the whole history to find who has live writes to the row, and does so only for a row with a broken reference. In each slot, cancelled writes no longer count toward the bound on live ones.
+A thief can still fill that bound while it is live: see [retyped-row-inherits](retyped-row-inherits.md) and [live-thief-parts-retypers](live-thief-parts-retypers.md).
+From reading, a coordinator's thief can also still pass for honest company, with five keys or 256 planted children.
+
+**Test.** `TestAThiefsManyWritesToARowChangeNoCause` in theft_test.go. All three cases fail without the fix with `got [["water" 20]], want [["water" 520]]`.
+
+**Cost.** Entering a row again reads what a thief wrote to it. That took 0.15 s after 100,000 cancelled writes, on a loaded machine.
+
+**Attempts to break it.** None yet.
