@@ -53,7 +53,7 @@ A thief's delete could keep a child from counting as something to inherit. And a
 The rule also brought five bugs of its own. Each entry says why the old bug was worse.
 
 - [retyped-row-inherits](bugs/retyped-row-inherits.md), which the judge meets with seed 52047.
-- [cancelled-insert-leaves-children](bugs/cancelled-insert-leaves-children.md).
+- [reused-key-inherits-children](bugs/reused-key-inherits-children.md).
 - [revived-write-beats-later](bugs/revived-write-beats-later.md).
 - [root-delete-names-cancelled](bugs/root-delete-names-cancelled.md).
 - [many-causes-refused](bugs/many-causes-refused.md).

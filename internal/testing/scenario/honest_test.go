@@ -92,7 +92,7 @@ func findRow(rows [][]op.Value, t *schema.Table, key []op.Value) []op.Value {
 	return nil
 }
 
-// withoutInherited excuses the open bug cancelled-insert-leaves-children. If a row only lacked a live insert, each of
+// withoutInherited excuses the open bug reused-key-inherits-children. If a row only lacked a live insert, each of
 // its counters may go on from its old count. One does not if the insert is its first opening since an ending.
 func withoutInherited(t *schema.Table, got, want, unmade []op.Value) []op.Value {
 	row := slices.Clone(got)

@@ -1,9 +1,10 @@
-# cancelled-insert-leaves-children: a key whose only insert was cancelled inherits its children and counts when it is used again
+# reused-key-inherits-children: a key whose only insert was cancelled inherits its children and counts when it is used again
 
 **Status:** open.
 
 **How it showed.** A thief enters a shelter, and honest people stock it. It goes with the thief's revocation. Somebody enters another shelter under that key, and the stock shows there, though a key that is used again is promised to inherit no children.
 Honest additions to its counters come back too, so the insert shows more than it wrote. At b834b71 the stock stayed hidden.
+The outside check found the same under `ON DELETE SET NULL`, where a child that read NULL points at the new row. Its story is "a key that only a thief had used is used again".
 
 **Cause.** Under [the new rule for stamps](../stamps-and-theft.md), a row that lacks only its insert has not been ended, and the next insert ends nothing.
 
@@ -12,5 +13,5 @@ That is [cancelled-write-loses-delivery](cancelled-write-loses-delivery.md) and 
 
 **Why the fix stays.** The old bugs were worse: any volunteer could make honest rows and deliveries vanish for good. Here nothing is lost, only honest work comes back, and a delete or a recount removes it.
 
-**Test.** `TestBugAKeyWhoseOnlyInsertWasCancelledInheritsChildren` in bug_cancelled_insert_leaves_children_test.go, which is expected to fail. `withoutInherited` excuses the counts from the search against the model.
+**Test.** `TestBugAKeyWhoseOnlyInsertWasCancelledInheritsChildren` in bug_reused_key_inherits_children_test.go, which is expected to fail. `withoutInherited` excuses the counts from the search against the model.
 `TestHonestWorkOnAThiefsRowComesBackWhenTheRowIsEntered` and the story mistaken-revocation.txt hold the present behaviour, and must change with any cure.

@@ -9,7 +9,7 @@ import (
 
 // A shelter goes with the revocation of whoever entered it, and somebody uses its key for another.
 func TestBugAKeyWhoseOnlyInsertWasCancelledInheritsChildren(t *testing.T) {
-	knownbug.Expect(t, "cancelled-insert-leaves-children")
+	knownbug.Expect(t, "reused-key-inherits-children")
 	w := newFloodTown(t, examples.Flood)
 	thief := w.enrol("coordinator")
 	w.exec(thief, enterGym)
