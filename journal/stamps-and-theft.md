@@ -62,7 +62,10 @@ The rule also brought five bugs of its own. Each entry says why the old bug was 
 
 A reviewer who did not write the rule looked first for a way to split replicas, and found none, by reading or by search.
 
-SEARCHES
+- The search against the slow model, with crafted stamps, random orders, batches and restarts, ran 1,100 fresh seeds (70000 to 70499, and 71000 to 71599). No table differed from the model's.
+  Nine seeds failed for other reasons. Three were faults of the test, now mended. In six a barrier was foreseen to cancel other operations than it then did.
+  Seed 71148 still does so in some runs, for a change of policy. Its cause was not established.
+- The judge passed 2,000 fresh seeds (80000 to 81999), after the fix of [long-history-fakes-cause](bugs/long-history-fakes-cause.md). It does not write often enough to find that bug.
 
 The fold's work for a step grows with the history of the rows in it. After a thief had given one row 100,000 endings of one generation, each further one took about 50 ms on a loaded machine, and an honest addition 13 ms.
 Only the thief's allowance bounds that. From reading, back-dated recounts had a like cost before.
