@@ -3,6 +3,8 @@
 One file for each key decision: the problem, the options with their numbers and commits, and the wrong guesses. An entry
 tells how things stood when it was written. [docs/](../docs/) tells how they stand now.
 
+**Bugs.** [bugs/](bugs/README.md) has a file for each: how it showed, what caused it, how it was fixed and which test shows it.
+
 **Validity and authority**
 
 - [authority.md](authority.md): holes found by reading the rules as a thief would
