@@ -1,0 +1,27 @@
+# What the fixes of the third version cost
+
+Each file in [bugs/](bugs/README.md) says what its own fix cost. This is the sum, as three benchmarks see it: b834b71 against af30682, which had most of
+the fixes. The two ran alternately, three times each, on one otherwise idle machine of 32 cores. Every run was `ok`. All three figures are given, in the order of the runs.
+
+    tidewatch-lab bench field --nodes 100 --seconds 30 --seed 1
+    tidewatch-lab bench rejoin --seed 1
+    tidewatch-lab bench storm --seed 1
+
+| run | figure | b834b71 | af30682 |
+| --- | --- | --- | --- |
+| `field` | `p50_ms` | 1,187, 730, 738 | 1,135, 601, 1,037 |
+| | `p99_ms` | 4,816, 1,299, 1,273 | 2,965, 957, 2,591 |
+| | `commit_p99_ms` | 504, 254, 272 | 749, 236, 709 |
+| | `cpu_us_per_op` | 145, 140, 135 | 144, 136, 142 |
+| | `net_bytes_per_op` | 299, 307, 304 | 295, 308, 297 |
+| | `rss_mb` | 115, 98, 99 | 107, 103, 106 |
+| `rejoin` | `seconds` | 9.7, 9.8, 9.2 | 10.2, 9.3, 9.3 |
+| | `round_trips` | 4.5, 4.5, 5.2 | 4.5, 4.3, 4.3 |
+| | `rss_mb` | 226, 227, 223 | 229, 231, 233 |
+| `storm` | `apply_ms` | 695, 775, 749 | 832, 749, 770 |
+| | `undo_ms` | 840, 695, 805 | 811, 708, 767 |
+| | `write_max_ms` | 121, 147, 119 | 140, 119, 142 |
+| | `commit_p99_ms` | 63, 64, 65 | 80, 69, 65 |
+
+`rejoin` takes about 5 MB more, and `storm`'s commits are a few milliseconds slower. The latency of `field` cannot be judged from these runs. It leaves the machine only 6 to 10% idle,
+and its three slow runs were the three in which the virtual machine waited longest for its host (over 40 s in all, against 1 to 22 s). Its median p99 was twice as high after the fixes, and its best run was the quickest of the six.
