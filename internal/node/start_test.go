@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -48,15 +49,12 @@ func TestAFailedReadAtTheStartLosesNothing(t *testing.T) {
 	a.grantStranger("*") // which is replayed on top of the checkpoint
 	length, killed := a.shown.position(), a.fs.Kill()
 
-	for nth, reads := 1, 1; reads >= nth-1; nth++ {
+	var reads atomic.Int64 // The fold reads on several goroutines.
+	for nth := int64(1); reads.Load() >= nth-1; nth++ {
 		fs := killed.Kill()
-		reads = 0
+		reads.Store(0)
 		fs.SetHook(func(c disktest.Call) error {
-			if c.Kind != disktest.Read {
-				return nil
-			}
-			reads++
-			if reads == nth {
+			if c.Kind == disktest.Read && reads.Add(1) == nth {
 				return disktest.ErrInjected
 			}
 			return nil
