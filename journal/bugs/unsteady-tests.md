@@ -1,0 +1,19 @@
+# unsteady-tests: eight tests failed now and then
+
+**Status:** fixed.
+
+**How it showed.** `internal/transport` failed 5 of 17 runs with two copies on two cores, and the README's command failed there. Two tests of `internal/node` failed under the race detector, and two random tests on other seeds.
+
+**Cause.** Each was a fault of the test. One skipped a child's line of output, one counted a given peer against the limit on links, two starved beside a test of 50 replicas, one sent less than a whole record,
+one ran a needlessly slow statement, one let its last write grow too old, one signed the same fork twice, and one did not sync a folder.
+
+**Fix.** 444a378 changes those tests, and no product code. [replaced-tests.md](../replaced-tests.md) has a second reader's verdict on each.
+
+**Test.** The eight themselves. With the change, the review that found them saw 0 failures in 36 runs of `internal/transport`, four copies at once on two cores.
+
+**Cost.** None.
+
+**What is left.** `TestLiarsCutOffFewDevices` still passes only on some seeds, its own among them, and is unchanged. Six tests ran out of time with a fifth of a core or less, and their limits are unchanged too.
+`TestChaos` draws some seeds at random, so it can meet the open bug [slow-seeds](slow-seeds.md).
+
+**Attempts to break it.** None yet.
