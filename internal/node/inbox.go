@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type inbox struct {
 	events []event
 	bytes  int
 	byLink map[*transport.Link]int
+	calls  int           // since the last step began
+	taken  chan struct{} // closed when the next begins; nil if no call waits for that
 	closed bool
 
 	wanted time.Duration // if not zero, the next step should begin this soon after the last
@@ -83,6 +86,29 @@ func (in *inbox) put(e event) {
 	}
 }
 
+// awaitTurn holds a call back until the next step, if many have come since the last. What a link
+// has brought stays here after its slot is free again, so the slots alone do not bound it.
+func (in *inbox) awaitTurn(ctx context.Context) error {
+	in.mu.Lock()
+	in.calls++
+	if in.calls <= limit.InboxCalls {
+		in.mu.Unlock()
+		return nil
+	}
+	if in.taken == nil {
+		in.taken = make(chan struct{})
+	}
+	taken := in.taken
+	in.want(limit.LeastStep)
+	in.mu.Unlock()
+	select {
+	case <-taken:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // wake asks for a step at the usual time.
 func (in *inbox) wake() { in.wakeWithin(limit.LongestStep) }
 
@@ -115,6 +141,10 @@ func (in *inbox) take(spare []event) []event {
 	in.events, in.bytes = spare[:0], 0
 	in.wanted, in.inStep = 0, true
 	in.room.Broadcast()
+	if in.taken != nil {
+		close(in.taken)
+	}
+	in.calls, in.taken = 0, nil
 	return events
 }
 

@@ -144,6 +144,11 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 	if proto == enrolProtocol(m.config.DB) {
 		return m.answerEnrolment(ctx, p)
 	}
+	if m.config.AwaitTurn != nil {
+		if err := m.config.AwaitTurn(ctx); err != nil {
+			return err
+		}
+	}
 	_, err := m.open(p, origin{})
 	if errors.Is(err, errFull) && m.showsPass(ctx, p) {
 		_, err = m.open(p, origin{insider: true})

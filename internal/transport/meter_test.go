@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 func TestLinkOwesWhatItHasNotEarned(t *testing.T) {
@@ -53,4 +54,17 @@ func TestLinksThatEndWhileTheyWaitLeaveNoDebt(t *testing.T) {
 			t.Errorf("a second's worth took %s on the simulated clock", waited)
 		}
 	})
+}
+
+func TestALinkThatWaitsForItsAllowanceEndsWhenItIsClosed(t *testing.T) {
+	r := start(t, Config{Metered: true, Group: func(op.Key) (string, bool) { return "", false }})
+	for range 1000 { // a debt of over an hour
+		r.strangersAllowance.bucket.ReserveN(time.Now(), int(limit.StrangerBytes.Burst))
+	}
+	stranger := start(t, Config{Peers: r.Addrs()})
+	l := r.await(stranger.key)
+	stranger.await(r.key).Send(randomBytes(limit.FrameBytes))
+	eventually(t, "a wait for the allowance", l.meter.narrow.Load)
+	l.Close(nil)
+	eventually(t, "the link's end", func() bool { return r.current(stranger.key) != l })
 }

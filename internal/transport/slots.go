@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,21 @@ func (m *Mesh) Expect(k op.Key) {
 	}
 }
 
+// favourTime is how long a key that has displaced another by Expect must wait to do so again.
+// A join may be repeated at will, and each would otherwise cost an honest peer its link.
+const favourTime = time.Minute
+
+// takePromise reports whether k has been promised a slot and may have it now, and if so uses the promise up. It needs m.mu.
+func (m *Mesh) takePromise(now time.Time, k op.Key) bool {
+	maps.DeleteFunc(m.favoured, func(_ op.Key, at time.Time) bool { return now.Sub(at) >= favourTime })
+	i := slices.Index(m.expected, k)
+	if _, isTooSoon := m.favoured[k]; i < 0 || isTooSoon {
+		return false
+	}
+	m.expected = slices.Delete(m.expected, i, i+1)
+	return true
+}
+
 // takeSlot finds room for an incoming link as what its slot says, and may dismiss another for it.
 // A link that replaces one of the same key and kind takes over its slot. It needs m.mu.
 func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
@@ -41,10 +57,12 @@ func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
 	for i, other := range others {
 		holders[i] = m.holder(other)
 	}
-	if i := slices.Index(m.expected, l.Peer()); i >= 0 && l.slot.Member {
-		m.expected, l.slot.Expected = slices.Delete(m.expected, i, i+1), true
+	now := time.Now()
+	l.slot.Expected = l.slot.Member && m.takePromise(now, l.Peer())
+	ok, evict := admit(now, holders, m.holder(l))
+	if evict >= 0 && l.slot.Expected {
+		m.favoured[l.Peer()] = now
 	}
-	ok, evict := admit(time.Now(), holders, m.holder(l))
 	if evict >= 0 {
 		l.slot.Contested = true
 		others[evict].dismiss()

@@ -114,6 +114,44 @@ func TestAStrangerWhoProvesToBeAMemberNeedsAMembersSlot(t *testing.T) {
 	eventually(t, "only as many links as there are slots", func() bool { return len(r.Links()) == peering.Inbound })
 }
 
+// A member repeats its join, takes a fellow's slot, hangs up, and does it all again once that slot is filled.
+func TestARepeatedJoinDisplacesOnlyOneFellow(t *testing.T) {
+	r := start(t, Config{Discovery: true})
+	fill := func() {
+		s := op.GenerateSigner()
+		if _, err := call(t.Context(), r, s); err != nil {
+			t.Fatal(err)
+		}
+		r.await(s.Key())
+	}
+	for range peering.Inbound {
+		fill()
+	}
+	liar := op.GenerateSigner()
+	r.Expect(liar.Key())
+	p, err := call(t.Context(), r, liar)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.await(liar.Key())
+	p.close()
+	eventually(t, "its slot being free", func() bool { return r.current(liar.Key()) == nil })
+	fill()
+
+	r.Expect(liar.Key())
+	before := r.connections()
+	again := start(t, Config{Signer: liar, Peers: r.Addrs()})
+	eventually(t, "an answer", func() bool { return r.connections() > before || again.connections() > 1 })
+	if r.connections() > before {
+		t.Fatal("the same key displaced a second fellow at once")
+	}
+
+	r.mu.Lock()
+	r.favoured[liar.Key()] = time.Now().Add(-favourTime)
+	r.mu.Unlock()
+	r.await(liar.Key()) // An honest device whose first link was cut still gets its slot.
+}
+
 // A caller that does not hang up when its link is closed keeps that link lingering, with no slot.
 func TestFewClosedLinksLinger(t *testing.T) {
 	r := start(t, Config{})

@@ -69,6 +69,9 @@ type Config struct {
 	Interest func() peering.Interest
 	// Secret is known to all who hold the database, and is nil until this replica does. The same terms apply.
 	Secret func() []byte
+	// AwaitTurn, if set, may hold a call back before it becomes a link, while the handler is behind.
+	// The call keeps its place in the lobby meanwhile. An error ends it.
+	AwaitTurn func(context.Context) error
 	// Enrol answers RequestEnrolment from anyone at all, on any goroutine.
 	// Requests and replies have at most limit.EnrolBytes.
 	Enrol func(peer op.Key, request []byte) (reply []byte)
@@ -122,6 +125,8 @@ type Mesh struct {
 	dropped  map[op.Key]bool // by the user, and not linked since
 	expected []op.Key        // see Expect; oldest first
 	visits   peering.Visits  // of the strangers who were given slots
+	// favoured is when each expected key last displaced another, if that was lately.
+	favoured map[op.Key]time.Time
 }
 
 // Start listens, and begins to dial. The handler may be called before it returns.
@@ -142,6 +147,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 		log:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		links: map[op.Key]*Link{}, claimed: map[op.Key]bool{},
 		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{}, dropped: map[op.Key]bool{},
+		favoured:         map[op.Key]time.Time{},
 		membersAllowance: newAllowance(limit.UnearnedBytes), strangersAllowance: newAllowance(limit.StrangerBytes),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -198,6 +198,7 @@ const (
 	SaveWhileWriting   = 256                    // operations of peers' in one save there, or more on a slow disk
 	BulkBytes          = 256                    // of a large operation, that count as one more in a batch
 	InboxLinkBytes     = 512 << 10              // queued from one link before its reader blocks
+	InboxCalls         = 32                     // calls that are answered between two steps; further ones wait for the next
 	InboxWakeBytes     = 64 << 10               // queued from all before a step is taken early
 	InboxFrameOverhead = 64                     // what a frame is charged besides its length
 	InlineShowOps      = 512                    // a larger batch is shown on another goroutine
