@@ -7,6 +7,16 @@ import (
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 )
 
+// loseAnAnswer makes the page's next write succeed, and seem to have had no answer.
+func loseAnAnswer(page *browser.Tab) {
+	page.Eval(`((real, lost) => window.fetch = async (path, init) => {
+		const response = await real(path, init);
+		if (path !== "/v1/execute" || lost) return response;
+		lost = true;
+		throw new TypeError("Failed to fetch");
+	})(fetch, false)`)
+}
+
 // The row editor saves "and add 4", and the answer is lost on its way back. The page says that the replica does not
 // answer, and the user presses Save again. That must not add 4 again.
 func TestTheEditorSavesAnAdditionOnceAfterALostAnswer(t *testing.T) {
@@ -14,12 +24,7 @@ func TestTheEditorSavesAnAdditionOnceAfterALostAnswer(t *testing.T) {
 	r := found(t, `CREATE TABLE supplies (item TEXT PRIMARY KEY, quantity COUNTER)`)
 	r.exec(`INSERT INTO supplies VALUES ('cots', 40)`)
 	page.Open(r.link()).See("cots")
-	page.Eval(`((real, lost) => window.fetch = async (path, init) => {
-		const response = await real(path, init);
-		if (path !== "/v1/execute" || lost) return response;
-		lost = true;
-		throw new TypeError("Failed to fetch");
-	})(fetch, false)`)
+	loseAnAnswer(page)
 	page.Press("Edit")
 	page.Enter("quantity", "4")
 	page.Press("Save")
@@ -29,6 +34,28 @@ func TestTheEditorSavesAnAdditionOnceAfterALostAnswer(t *testing.T) {
 	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT quantity FROM supplies`)).Rows); got != "[[44]]" {
 		t.Errorf("40 and 4 more are %s", got)
 	}
+}
+
+// As above, but the user fills in another field before the second Save.
+func TestTheEditorDoesNotRepeatAnAdditionWithOtherValues(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE supplies (item TEXT PRIMARY KEY, quantity COUNTER, place TEXT)`)
+	r.exec(`INSERT INTO supplies VALUES ('cots', 40, 'hall')`)
+	page.Open(r.link()).See("cots")
+	loseAnAnswer(page)
+	page.Press("Edit")
+	page.Enter("quantity", "4")
+	page.Press("Save")
+	page.See("does not answer")
+	page.Enter("place", "gym")
+	page.Press("Save")
+	page.Until("closes the editor, or says why not", func() bool { return !page.Shows("Edit a row") || page.Shows("may have been saved") })
+	if got := fmt.Sprint(must(r.Query(t.Context(), `SELECT quantity FROM supplies`)).Rows); got != "[[44]]" {
+		t.Fatalf("40 and 4 more are %s", got)
+	}
+	page.Enter("place", "hall")
+	page.Press("Save")
+	page.SeeNo("Edit a row")
 }
 
 // A column with no type converts nothing, so the editor has to send its numbers as numbers, and a key digit for digit.

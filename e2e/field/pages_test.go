@@ -52,8 +52,9 @@ func TestTheGuidesAppWorks(t *testing.T) {
 
 // fifty follows 50 queries from another origin.
 const fifty = `<!doctype html><body><script type="module">
-	const { signIn } = await import(new URLSearchParams(location.hash.slice(1)).get("api") + "/tidewatch.js");
-	const db = await signIn();
+	const api = new URLSearchParams(location.hash.slice(1)).get("api"); // A real page would know its own.
+	const { signIn } = await import(api + "/tidewatch.js");
+	const db = await signIn({ apis: [api] });
 	for (let i = 0; i < 50; i++) {
 		const line = document.body.appendChild(document.createElement("p"));
 		(async () => {

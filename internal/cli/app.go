@@ -22,7 +22,8 @@ func appCommand(g *globals) *cobra.Command {
 		Use:   "app [URL]",
 		Short: "Open a web app in a browser, signed in to this replica",
 		Long: `Open the app that serve --app offers, by a link that signs in one browser, once.
-For an app that is served elsewhere, give its URL, and start serve with --allow-origin.`,
+For an app that is served elsewhere, give its URL, and start serve with --allow-origin.
+That app must list the API's address in signIn({ apis }).`,
 		Example: "  tidewatch app\n  tidewatch app http://localhost:5173\n  tidewatch app --read-only --no-open",
 		Args:    takes(0, 1),
 		RunE: interruptible(func(ctx context.Context, args []string) error {

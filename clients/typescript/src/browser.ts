@@ -8,8 +8,8 @@ export interface SignInOptions extends Omit<Connection, "url" | "token"> {
   /** Stays signed in after the tab is closed. */
   remember?: boolean;
   /**
-   * The origins that a link may name as the API's, such as `http://192.0.2.7:7401`. By default a page that a
-   * replica serves talks only to that replica, and any other page only to one on this machine.
+   * The origins that a link may name as the API's, such as `http://192.0.2.7:7401`. A page that a replica
+   * serves needs none. Any other page must list its API, since anyone can make a link.
    */
   apis?: string[];
 }
@@ -23,8 +23,6 @@ async function redeem(url: string, code: string): Promise<string> {
   if (!response.ok) throw failure(answer);
   return answer.token;
 }
-
-const isThisMachine = (url: URL) => /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(url.hostname);
 
 async function isReplica(origin: string): Promise<boolean> {
   if (!origin.startsWith("http")) return false;
@@ -40,8 +38,7 @@ async function apiOf(link: URLSearchParams, apis?: string[]): Promise<string> {
   const url = new URL(named);
   if (apis?.some((api) => new URL(api).origin === url.origin)) return url.origin;
   if (await isReplica(location.origin)) return location.origin;
-  if (!apis && isThisMachine(url)) return url.origin;
-  throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list among its APIs`);
+  throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list in signIn({ apis })`);
 }
 
 /**

@@ -82,15 +82,14 @@ test("a link cannot turn a page that a replica serves to another API", async (t)
   assert.equal((await replica.db.query("SELECT id FROM items")).rows.length, 1);
 });
 
-test("a link leads a page from elsewhere only to this machine, or to an API that the app lists", async (t) => {
+test("a link leads a page from elsewhere only to an API that the app lists", async (t) => {
   const replica = await Replica.found(t), site = await stranger(t), other = await stranger(t);
-  for (const api of ["https://stranger.example", "http://127.0.0.1.stranger.example", "http://localhost@stranger.example"]) {
+  for (const api of ["https://stranger.example", "http://127.0.0.1.stranger.example", "http://localhost@stranger.example", other.url]) {
     await assert.rejects(browser()(`${site.url}/#code=anything&api=${api}`), { code: "forbidden" });
   }
   await assert.rejects(browser()(`${site.url}/#code=anything&api=${other.url}`, { apis: [replica.url] }), { code: "forbidden" });
-  for (const options of [{}, { apis: [replica.url] }]) {
-    await (await browser()(`${site.url}/#code=${await loginCode(replica)}&api=${replica.url}`, options)).status();
-  }
+  assert.deepEqual(other.heard, []);
+  await (await browser()(`${site.url}/#code=${await loginCode(replica)}&api=${replica.url}`, { apis: [replica.url] })).status();
 });
 
 test("a page's token ends with the run of a replica that takes any port", async (t) => {

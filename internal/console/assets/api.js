@@ -16,7 +16,7 @@ function parse(json) {
 }
 
 /** stringify is JSON.stringify, but writes an Exact as a number, digit for digit. */
-function stringify(value) {
+export function stringify(value) {
   if (value instanceof Exact) return value.text;
   if (Array.isArray(value)) return `[${value.map((item) => stringify(item ?? null))}]`;
   if (value?.constructor !== Object) return JSON.stringify(value);

@@ -1,7 +1,10 @@
 // Adding, changing and deleting one row.
 
-import { Exact, quote, writer } from "./api.js";
+import { Exact, quote, stringify, writer } from "./api.js";
 import { dialog, field, fill, form, h, problem } from "./dom.js";
+
+/** The failures after which a write may turn out to be saved. */
+const mayHaveSaved = ["unreachable", "internal", "disk_full"];
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
 
@@ -55,9 +58,18 @@ export function editRow(table, values) {
   const where = `WHERE ${table.key.map((name) => `${quote(name)} = ?`).join(" AND ")}`;
   const key = values && table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)]);
   const execute = writer("/v1/execute");
+  let doubtful; // the edit whose answer was lost, as text
 
   async function write(statement) {
-    const { rows_affected: affected } = await execute({ statements: [statement] });
+    // Other values would go under another request id, and repeat an addition or an insert that was saved after all.
+    const text = stringify(statement);
+    if (doubtful && doubtful !== text) {
+      throw new Error("Your last try may have been saved. Repeat it unchanged, or close this and look at the row first.");
+    }
+    const { rows_affected: affected } = await execute({ statements: [statement] }).catch((error) => {
+      if (mayHaveSaved.includes(error.code)) doubtful = text;
+      throw error;
+    });
     if (affected === 0) throw new Error("That row is gone: another device has deleted it, or changed its key.");
     close();
   }

@@ -583,7 +583,6 @@ async function redeem(url, code) {
   if (!response.ok) throw failure(answer);
   return answer.token;
 }
-var isThisMachine = (url) => /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(url.hostname);
 async function isReplica(origin) {
   if (!origin.startsWith("http")) return false;
   const response = await fetch(new URL("/readyz", origin)).catch((cause) => Promise.reject(classify(cause)));
@@ -596,8 +595,7 @@ async function apiOf(link, apis) {
   const url = new URL(named);
   if (apis?.some((api) => new URL(api).origin === url.origin)) return url.origin;
   if (await isReplica(location.origin)) return location.origin;
-  if (!apis && isThisMachine(url)) return url.origin;
-  throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list among its APIs`);
+  throw new TidewatchError("forbidden", `this link leads to ${url.origin}, which the app does not list in signIn({ apis })`);
 }
 async function signIn({ remember, apis, ...options } = {}) {
   const storage = remember ? localStorage : sessionStorage;
