@@ -249,3 +249,25 @@ The reviewer made two more changes, which nobody else has checked.
 
 - `writeRow` excuses each counter by itself. Seed 70259 has a row of which one counter goes on and another starts afresh, as the protocol says.
 - The comparison with SQLite took "too large" for a fault whenever the tables were small. With seed 5073, triggers that feed one another write over 10,000 rows from a small table. The refusal is now accepted if SQLite changes that many too.
+## Eight tests that were steadied, the new format versions, and the tests of links
+
+A reviewer who did not write these changes read each against the test that it replaced.
+
+| change | verdict |
+| --- | --- |
+| The tests in network namespaces rewind the child's output after `listening` | As strict. The child is new, so every line that they can now match is its own |
+| `TestDiscoveryFromOneAddress` leaves the given peer out of its 30 links | Sound. That peer is extra by design, as docs/protocol.md now says, and each replica has one at most |
+| That test runs alone, for the sake of `TestIdleStrangersAreEvicted` and `TestEnrolment` | No assertion or limit changed |
+| `TestHeldFramesWaitForCollect` sends twice the bulk | As strict for what it asserts. It would miss a threshold that had drifted by less than that factor, which no promise names |
+| `TestAClientsSQLRunsOutsideTheStepsLock` uses a plain insert | As strict. With the lock kept during the SQL, it was seen to fail with "the lock was let go 1 times" |
+| `TestTwoLargeCascadesThatArriveTogetherAreBothShown` sets the time of the last write that was heard | As strict about the cascades. It cannot show that a peer's write sets that time, but on a quick machine the founder's own writes hid that before too |
+| `TestLookupsAgreeWithAPlainList` gives each fork its own time | Sound. The draws are the same, and the forks are now all distinct |
+| `TestASeriesBehavesAsOneFile` syncs the folder first | Sound. `Open` does the same |
+| The malformed "version 3" became "version 2" and "version 4", and `tw1` became `tw2` | Stricter: both neighbours of the version are tried, and older tickets, folders and exports have new tests |
+| Three answers of scenarios that follow ids | As strict. They are still exact, and differ only in an id or in which of two equals sorts first |
+| Two controls lost their marks as known bugs | Stricter. They pass, and now run |
+| `TestIncomingSlots` lets a stranger in when the members' slots are full | Sound. It had pinned [a bug](bugs/unknown-member-meets-full-peer.md), and still holds the members to 18 |
+| `TestConsoleLink` looks for the token in `api-run`; two fake fetches keep their headers; `Choose` fires `change` | As strict. No assertion changed |
+
+The reviewer changed two tests, and nobody else has checked this yet. "A link leads a page from elsewhere" now demands that an unlisted port on loopback be refused, where it demanded that one be
+followed. The page of `TestAPageFromAnotherOriginFollowsFiftyQueries` therefore lists its API, and its assertions are the same.
