@@ -19,4 +19,10 @@ fail with "neither has anything of the other's". `TestOnlyWhatWouldLiftEveryRevo
 
 **Cost.** A reinstated device shows those operations to any insider that refuses it, also to one of another group.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix compared what a shown lifter allows with what the ledger allows once it holds that operation, in
+9,604 random histories of revocations and withdrawals among six keys, without groups. Four let a revoked key read: see
+[shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md). Of the 522 in which the key was reinstated, 22 still kept it out, and 36 do with that
+fix. They wait for a third device, as in [both-seem-revoked](both-seem-revoked.md).
+
+Marks were only read. One is taken to keep all of its key's earlier operations, whatever their branch, so a forker's grant may count on a peer that has not
+heard of the forker's revocation. That peer would honour a new grant of the forker's as well.

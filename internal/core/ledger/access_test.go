@@ -88,6 +88,10 @@ func TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead(t *testing.T) {
 		"a revocation of the revoker": {true, func(g *group, r op.Verified) op.Verified {
 			return g.lead.Revoke(g.coordinator, g.ops[3])
 		}},
+		"one that cancels a withdrawal too": {false, func(g *group, r op.Verified) op.Verified {
+			g.add(withdraw(g.coordinator, g.add(g.lead.Revoke(g.volunteer))))
+			return g.lead.Revoke(g.coordinator, g.ops[3])
+		}},
 		"one that keeps the revocation": {false, func(g *group, r op.Verified) op.Verified {
 			return g.lead.Revoke(g.coordinator, r)
 		}},
@@ -103,5 +107,24 @@ func TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead(t *testing.T) {
 		if a := g.replica(t).AccessBy(g.volunteer.Key(), append(g.ops[1:4:4], shown)); a.Member != c.isMember {
 			t.Errorf("with %s, its access is %+v", name, a)
 		}
+	}
+}
+
+// The lead's revocation of the helper would stand again, and so the helper's withdrawal would not.
+func TestARevocationThatWouldComeBackAtOneRemoveKeepsAKeyOut(t *testing.T) {
+	g := newGroup()
+	other := g.enrol(g.founder, "other", "lead", "a")
+	helper := g.enrol(other, "helper", "coordinator", "a")
+	g.add(helper.Next(op.Withdrawal{Revocation: g.add(other.Revoke(g.volunteer)).Op().ID}))
+	g.add(g.lead.Revoke(helper))
+	shown := g.founder.Next(op.Withdrawal{Revocation: g.add(g.founder.Revoke(g.lead)).Op().ID})
+
+	r := g.replica(t)
+	if a := r.AccessBy(g.volunteer.Key(), append(g.ops[1:4:4], shown)); a.Member {
+		t.Errorf("with the withdrawal shown, its access is %+v", a)
+	}
+	r.Add(shown)
+	if a := r.Access(g.volunteer.Key()); a.Member {
+		t.Errorf("with the withdrawal held, its access is %+v", a)
 	}
 }

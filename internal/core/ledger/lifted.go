@@ -79,9 +79,11 @@ type lifts []undoneBarrier
 
 // isLifted reports whether they would undo a barrier that is a revocation.
 func (l *Ledger) isLifted(by lifts, barrier Pos) bool {
-	if len(by) == 0 || l.log.Entry(barrier).Kind != op.KindRevocation {
-		return false
-	}
+	return l.log.Entry(barrier).Kind == op.KindRevocation && l.wouldUndo(by, barrier)
+}
+
+// wouldUndo reports whether they would withdraw or cancel an operation.
+func (l *Ledger) wouldUndo(by lifts, barrier Pos) bool {
 	relied := l.reliedOn(barrier)
 	return slices.ContainsFunc(by, func(u undoneBarrier) bool {
 		return u.withdraws == barrier || slices.ContainsFunc(relied, func(o authority.Op) bool { return l.wouldCancel(u, o) })
@@ -89,7 +91,7 @@ func (l *Ledger) isLifted(by lifts, barrier Pos) bool {
 }
 
 // wouldRevive reports whether a grant that has ended would be live again. A revocation that is shown
-// may itself end the grant. And a lifted one may have cancelled another, which would then stand in its place.
+// may itself end the grant. And another that was undone may come back to stand in the place of the lifted one.
 func (l *Ledger) wouldRevive(by lifts, g authority.GrantID) bool {
 	isLifted := func(barrier Pos) bool { return l.isLifted(by, barrier) }
 	if len(by) == 0 || l.authority.BlameGrantBut(g, isLifted).By != 0 {
@@ -103,9 +105,28 @@ func (l *Ledger) wouldRevive(by lifts, g authority.GrantID) bool {
 		}
 		grants = append(grants, made.Uses...)
 	}
-	return !slices.ContainsFunc(l.undoneBarriers(), func(u undoneBarrier) bool {
-		return slices.ContainsFunc(grants, u.ends) && slices.ContainsFunc(u.by, isLifted)
-	})
+	return !l.mayBringBack(by, grants)
+}
+
+// mayBringBack reports whether an undone revocation of some grants might stand again, because
+// what undid it would be undone. Each barrier that comes back may bring back others in its turn.
+func (l *Ledger) mayBringBack(by lifts, grants []authority.GrantID) bool {
+	endsOne := func(u undoneBarrier) bool { return slices.ContainsFunc(grants, u.ends) }
+	for undone := l.undoneBarriers(); len(by) > 0 && slices.ContainsFunc(undone, endsOne); {
+		var back, rest []undoneBarrier
+		for _, u := range undone {
+			if slices.ContainsFunc(u.by, func(barrier Pos) bool { return l.wouldUndo(by, barrier) }) {
+				back = append(back, u)
+			} else {
+				rest = append(rest, u)
+			}
+		}
+		if slices.ContainsFunc(back, endsOne) {
+			return true
+		}
+		by, undone = back, rest
+	}
+	return false
 }
 
 // mayUse reports whether a new operation in a partition could use a grant.
