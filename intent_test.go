@@ -296,6 +296,21 @@ func TestAnInsertAfterASchemaChangeAddsToARowThatArrivedMeanwhile(t *testing.T) 
 		SELECT n FROM t => [[3]]`)
 }
 
+func TestARowThatATransactionTookBackEndsNoCount(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	mine, theirs := twoFounded(t, `CREATE TABLE t (item TEXT PRIMARY KEY, n COUNTER)`, `INSERT INTO t VALUES ('beds', 1)`)
+	play(t, theirs, `INSERT INTO t VALUES ('cots', 4)`)
+	tx := must(mine.Begin(ctx))
+	must(tx.Exec(ctx, `INSERT INTO t VALUES ('cots', 1)`))
+	must(tx.Exec(ctx, `DELETE FROM t`))
+	must(tx.Exec(ctx, `CREATE TABLE other (v TEXT)`))
+	must(tx.Exec(ctx, `INSERT INTO t VALUES ('cots', 3)`))
+	carry(t, theirs, mine)
+	must(tx.Commit())
+	play(t, mine, `SELECT n FROM t => [[7]]`)
+}
+
 func TestAViewPassesOnWhatItsClientMeansOfACounter(t *testing.T) {
 	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, n COUNTER);
 		CREATE VIEW v AS SELECT * FROM t;
@@ -309,6 +324,54 @@ func TestAViewPassesOnWhatItsClientMeansOfACounter(t *testing.T) {
 		{`INSERT INTO v (id, n) SELECT id, 40 FROM t`, `[[40]]`},
 		{`INSERT INTO v (id, n) SELECT id, n + 1 FROM t`, refused},
 		{`INSERT INTO v (id, n) VALUES ('gym', (SELECT n FROM v) + 1)`, refused},
+	})
+}
+
+func TestARecountCountsThroughAnyView(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, n COUNTER);
+		CREATE VIEW v AS SELECT * FROM t;
+		CREATE TRIGGER trimming INSTEAD OF UPDATE ON v BEGIN UPDATE t SET name = trim(new.name), n = new.n WHERE id = old.id; END;
+		CREATE VIEW w AS SELECT * FROM v;
+		CREATE TRIGGER passing INSTEAD OF UPDATE ON w BEGIN UPDATE v SET name = new.name, n = new.n WHERE id = old.id; END;
+		CREATE VIEW doors AS SELECT id, 0 AS arrived, n AS inside FROM t;
+		CREATE TRIGGER adding INSTEAD OF UPDATE OF arrived ON doors BEGIN UPDATE w SET n = n + new.arrived; END;
+		CREATE VIEW gates AS SELECT * FROM doors;
+		CREATE TRIGGER summing INSTEAD OF UPDATE ON gates BEGIN UPDATE w SET n = old.inside + new.arrived; END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
+		{`UPDATE v SET n = 100`, `[[100]]`},
+		{`UPDATE w SET n = 100`, `[[100]]`},
+		{`UPDATE w SET n = 40`, `[[40]]`},
+		{`UPDATE w SET name = 'Hall'`, `[[110]]`},
+		{`UPDATE w SET n = 100, name = 'Hall'`, `[[110]]`},
+		{`UPDATE w SET n = n + 1`, refused},
+		{`UPDATE w SET n = (SELECT n + 1 FROM t)`, refused},
+		{`UPDATE doors SET arrived = 1`, refused},
+		{`UPDATE gates SET arrived = 1`, refused},
+	})
+}
+
+func TestAnAdditionIsNotTakenForARecountThroughSeveralTriggers(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER);
+		CREATE VIEW v AS SELECT * FROM t;
+		CREATE TRIGGER upserting INSTEAD OF INSERT ON v BEGIN
+			INSERT INTO t VALUES (new.id, new.n) ON CONFLICT DO UPDATE SET n = excluded.n;
+		END;
+		CREATE VIEW w AS SELECT * FROM v;
+		CREATE TRIGGER passing INSTEAD OF INSERT ON w BEGIN INSERT INTO v VALUES (new.id, new.n); END;
+		CREATE TRIGGER bump INSTEAD OF DELETE ON w BEGIN INSERT INTO v VALUES (old.id, old.n + 1); END;
+		CREATE TABLE arrivals (id TEXT);
+		CREATE TRIGGER arrival AFTER INSERT ON arrivals BEGIN INSERT INTO w SELECT id, n + 1 FROM t WHERE id = new.id; END;
+		CREATE VIEW again AS SELECT * FROM t;
+		CREATE TRIGGER looping INSTEAD OF INSERT ON again BEGIN
+			INSERT INTO again SELECT new.id, new.n WHERE 0;
+			INSERT INTO v VALUES (new.id, new.n);
+		END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
+		{`INSERT INTO w SELECT id, 40 FROM t`, `[[40]]`},
+		{`INSERT INTO w SELECT id, n + 1 FROM t`, refused},
+		{`DELETE FROM w`, refused},
+		{`INSERT INTO arrivals VALUES ('gym')`, refused},
+		{`INSERT INTO again VALUES ('gym', 40)`, `[[40]]`},
 	})
 }
 

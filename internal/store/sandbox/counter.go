@@ -94,19 +94,32 @@ func noteRestated(t *schema.Table, sets []setKind, passedOn []int) {
 	}
 }
 
-// passedOn lists the columns of t that a clause in a view's trigger sets to a field of new, though
-// the update that fires the trigger does not set that field.
+// passedOn lists the columns of t that a clause in a view's trigger sets, though not from
+// anything that the client's update has set.
 func (w *write) passedOn(t *schema.Table, clause int) (columns []int) {
-	if w.firedBy == nil || w.firedBy.inserts || !hasWord(w.trigger.Event, "INSTEAD") {
+	if !w.updatesForView() {
 		return nil
 	}
 	for _, a := range w.assignments {
-		isField := len(a.value) == 3 && isColumn(a.value) && strings.EqualFold(a.value[0].name(), "new")
-		if a.clause == clause && isField && w.firedBy.valueOf(a.value[2].name()) == nil {
+		if a.clause == clause && !w.mayBeFromClient(a.value) {
 			columns = append(columns, t.Column(a.column))
 		}
 	}
 	return columns
+}
+
+// updatesForView reports whether a write is in a trigger that takes the place of an update of a view.
+func (w *write) updatesForView() bool {
+	return w.trigger != nil && hasWord(w.trigger.Event, "INSTEAD") && hasWord(w.trigger.Event, "UPDATE")
+}
+
+// mayBeFromClient reports whether an expression in a write may use a value that the client has set.
+func (w *write) mayBeFromClient(e []token) bool {
+	by := w.firedBy
+	return by == nil || slices.ContainsFunc(counterUse{write: w}.triggerFields(e), func(f triggerField) bool {
+		value := by.valueOf(f.column)
+		return f.isNew && value != nil && by.mayBeFromClient(value)
+	})
 }
 
 func errUnclear(t *schema.Table, column int) error {
@@ -261,8 +274,7 @@ func (u counterUse) readsThroughView(e []token) bool {
 		return false
 	}
 	if hasWord(trigger.Event, "INSERT") {
-		by := u.write.firedBy
-		return by != nil && len(u.triggerFields(e)) > 0 && counterUse{u.conn, by, u.table, u.column}.feedsBack()
+		return len(u.triggerFields(e)) > 0 && u.isFedThroughView()
 	}
 	return slices.ContainsFunc(u.triggerFields(e), func(f triggerField) bool {
 		if by := u.write.firedBy; f.isNew && by != nil {
@@ -273,6 +285,19 @@ func (u counterUse) readsThroughView(e []token) bool {
 			return u.viewReads(view, "*") // Some other trigger may have set it from any column.
 		}
 		return u.viewReads(view, Quote(f.column))
+	})
+}
+
+// isFedThroughView reports whether the rows that fire a view's trigger may be made from the counter.
+// Where triggers pass rows on from view to view, any insert on the way may have read it.
+func (u counterUse) isFedThroughView() bool {
+	if by := u.write.firedBy; by != nil {
+		return counterUse{u.conn, by, u.table, u.column}.feedsBack()
+	}
+	return slices.ContainsFunc(u.write.feeders, func(feeder *write) bool {
+		alone := *feeder
+		alone.feeders = nil // Each of those is looked at in its own turn.
+		return counterUse{u.conn, &alone, u.table, u.column}.feedsBack()
 	})
 }
 
@@ -288,6 +313,11 @@ func (w *write) valueOf(column string) []token {
 
 // updateReads reports whether a value in an update of a view may come from the counter.
 func (u counterUse) updateReads(view *schema.View, w *write, value []token) bool {
+	if w.trigger != nil { // Another view passes the update on. Only a bare field is followed back.
+		outer := counterUse{u.conn, w, u.table, u.column}
+		isField := len(value) == 3 && len(outer.triggerFields(value)) == 1
+		return !isField && u.viewReads(view, "*") || outer.readsThroughView(value)
+	}
 	hasSubquery := slices.ContainsFunc(value, func(t token) bool { return t.is("SELECT", "IN") })
 	if hasSubquery || len(w.from) > 0 {
 		return true

@@ -157,6 +157,22 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), t.When, body)
 }
 
+// soleWriter is the only statement that writes a table or a view, or nil. It must be the client's, or
+// an update by which one view's trigger passes an update on to another view.
+func soleWriter(catalog *schema.Catalog, target string, client *write, inTriggers []*write) *write {
+	writers := slices.DeleteFunc(append(slices.Clone(inTriggers), client), func(w *write) bool {
+		return !strings.EqualFold(w.table, target)
+	})
+	if len(writers) != 1 {
+		return nil
+	}
+	w := writers[0]
+	if w == client || !w.inserts && catalog.View(target) != nil && w.updatesForView() {
+		return w
+	}
+	return nil
+}
+
 // planTriggers records in a client's plan what the statements of the triggers that it may fire set.
 func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 	var writes []*write
@@ -175,12 +191,14 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 			writes = append(writes, w)
 		}
 	}
+	feeders := slices.DeleteFunc(append(slices.Clone(writes), client), func(w *write) bool {
+		return !w.inserts || p.catalog.View(w.table) == nil
+	})
 	for _, w := range writes {
-		target := p.catalog.Target(w.trigger)
-		hasTarget := func(other *write) bool { return strings.EqualFold(other.table, target) }
-		if hasTarget(client) && !slices.ContainsFunc(writes, hasTarget) {
-			w.firedBy = client
-		}
+		w.firedBy = soleWriter(p.catalog, p.catalog.Target(w.trigger), client, writes)
+		w.feeders = feeders
+	}
+	for _, w := range writes {
 		u, err := c.planUpdate(w, p.catalog.Table(w.table))
 		if err != nil {
 			return fmt.Errorf("in the trigger %s: %w", w.trigger.Name, err)

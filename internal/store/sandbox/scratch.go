@@ -357,6 +357,7 @@ func (s *Scratch) Steps() ([]Step, error) {
 }
 
 // wasRemovedEarlier reports whether a step before the last schema change removed a change's row, as by a cascade.
+// A row that the same step had inserted does not count, since nothing is saved of it.
 func (s *Scratch) wasRemovedEarlier(c *op.Change) bool {
 	for _, step := range s.done {
 		t := step.Catalog.TableByID(s.catalog.TableByNumber(c.Table).ID)
@@ -367,7 +368,7 @@ func (s *Scratch) wasRemovedEarlier(c *op.Change) bool {
 		for i, n := range t.Key {
 			values[n] = c.Key[i]
 		}
-		if r := step.changes.latest[idOf(t, values, t.Key)]; r != nil && r.verb == op.Delete {
+		if r := step.changes.latest[idOf(t, values, t.Key)]; r != nil && r.existed && r.verb == op.Delete {
 			return true
 		}
 	}

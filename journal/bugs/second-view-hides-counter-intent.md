@@ -1,0 +1,20 @@
+# second-view-hides-counter-intent: through two triggers, an addition was still saved as a recount, and a recount as nothing
+
+**Status:** fixed.
+
+**How it showed.** With another device's earlier addition of 10 to 100, an insert of `n + 1` gave 101 if another trigger made it or passed it on to the view.
+`UPDATE a_view SET n = 100` gave 110 if the view passed it on to another, or if its trigger said `name = trim(new.name)`.
+
+**Cause.** The fix of [view-hides-counter-intent](view-hides-counter-intent.md) followed only the client's own statement into a trigger, and took only a bare
+`new.name` for a column that the client had not set.
+
+**Fix.** A view's rows count as a reading of the counter if any insert into a view that the statement may run reads it. An update is followed from view to view,
+where only one statement writes each. A column counts towards a row that is saved back only if its value uses something that the client has set.
+
+**Test.** `TestAnAdditionIsNotTakenForARecountThroughSeveralTriggers` and `TestARecountCountsThroughAnyView` in intent_test.go. They fail without the fix with
+"[[101]], want refused" and "[[110]], want [[100]]".
+
+**Cost.** Those inserts are refused. Where several statements that may run together update one view, its `new.n` still counts as a reading of the counter. A
+change is then refused, and the value that the device holds writes nothing, as in [same-recount](same-recount.md).
+
+**Attempts to break it.** None yet.
