@@ -159,9 +159,13 @@ func TestAnUnreadAnswerIsChargedForItsJSON(t *testing.T) {
 		stall("POST /v1/query", query, fmt.Sprintf(megabytes, 60))
 	}
 	escaped := strings.Replace(fmt.Sprintf(megabytes, 6), "'a'", "char(1)", 1)
-	for _, answer := range []string{stall("POST /v1/query", query, escaped), stall("POST /v3/pipeline", pipeline, escaped)} {
-		if !strings.Contains(answer, "still being sent") {
-			t.Errorf("an answer beyond the bound: %s", answer)
+	separators := strings.Replace(fmt.Sprintf(megabytes, 6), "'a'", "char(8232)", 1)
+	names := `SELECT ` + strings.Repeat("*, ", 599) + `* FROM (SELECT 1 AS "` + strings.Repeat("<", 10_000) + `")`
+	for _, sql := range []string{escaped, separators, names} {
+		for _, answer := range []string{stall("POST /v1/query", query, sql), stall("POST /v3/pipeline", pipeline, sql)} {
+			if !strings.Contains(answer, "still being sent") {
+				t.Errorf("an answer beyond the bound: %s", answer)
+			}
 		}
 	}
 }

@@ -47,10 +47,10 @@ const (
 	nameBytes  = 48
 )
 
-// SizeOf is about how much memory a query's answer takes.
+// SizeOf is about how much memory a query's answer takes. Its names count as JSON spells them.
 func SizeOf(columns []string, rows [][]op.Value) (bytes int) {
 	for _, name := range columns {
-		bytes += nameBytes + len(name)
+		bytes += nameBytes + len(name) + escapesIn(name)
 	}
 	for _, row := range rows {
 		bytes += rowBytes
@@ -78,6 +78,8 @@ func escapesIn(text string) (bytes int) {
 		switch {
 		case r == '"' || r == '\\' || r == '\n':
 			bytes++
+		case r == '\u2028' || r == '\u2029':
+			bytes += len(`\u2028`) - utf8.RuneLen(r)
 		case r < ' ' || r == '<' || r == '>' || r == '&' || r == utf8.RuneError:
 			bytes += len(`\u0000`) - 1
 		}
