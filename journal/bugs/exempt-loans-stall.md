@@ -21,4 +21,5 @@ They fail without the fix with "after 30 s the reader holds 264 operations of 32
 behind an operation that is never judged. It could do that before as well, in the past of a single loan: see [grant-ladder](grant-ladder.md).
 `bench equivocate --colluders 2` on six replicas stores 25 branches, as before.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix only read it, and ran no new attack. An operation of grants or a revocation cannot be empty, so a
+key that is above no role cannot make a valid one, and a mark has an id, so it excuses one operation. Nothing was found beyond the cost above.
