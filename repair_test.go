@@ -79,7 +79,7 @@ func TestDamageThatARevocationFindsIsRepaired(t *testing.T) {
 	clerk.Import(t.Context(), &file, 0, nil)
 
 	must(0, founder.Resume())
-	eventually(t, "the replica has repaired itself", func() bool {
+	within(t, 40*time.Second, "the replica has repaired itself", func() bool {
 		clerk.AddPeer(must(founder.Status()).Addrs[0])
 		clerk.Resume()
 		s, err := clerk.Status()
@@ -87,19 +87,26 @@ func TestDamageThatARevocationFindsIsRepaired(t *testing.T) {
 	})
 }
 
-// Typing in a cancelled row again asks why its operation is cancelled.
+// Typing in a cancelled row again, or having its operation explained, is the first to meet the damage.
 func TestDamageToACancelledOperationIsRepaired(t *testing.T) {
-	founder, dir := foundNotes(t)
-	thief, _ := enrolClerk(t, founder)
-	addNote(t, thief, 1, decaying)
-	carry(t, thief, founder)
-	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
-	must(0, founder.Close())
-	founder = openOffline(t, dir)
-	decay(dir, decaying)
-	eventually(t, "the replica takes the write", func() bool {
-		return second(founder.Exec(t.Context(), `INSERT OR REPLACE INTO notes VALUES (1, 'typed in again')`)) == nil
-	})
+	for _, first := range []string{"write", "explain"} {
+		t.Run(first, func(t *testing.T) {
+			founder, dir := foundNotes(t)
+			thief, _ := enrolClerk(t, founder)
+			stolen := addNote(t, thief, 1, decaying)
+			carry(t, thief, founder)
+			must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			must(0, founder.Close())
+			founder = openOffline(t, dir)
+			decay(dir, decaying)
+			if first == "explain" {
+				founder.Op(t.Context(), stolen)
+			}
+			within(t, 40*time.Second, "the replica takes the write", func() bool {
+				return second(founder.Exec(t.Context(), `INSERT OR REPLACE INTO notes VALUES (1, 'typed in again')`)) == nil
+			})
+		})
+	}
 }
 
 func TestACutLogIsNotExportedAsABackup(t *testing.T) {
@@ -122,6 +129,12 @@ func TestACutLogIsNotExportedAsABackup(t *testing.T) {
 func awaitOp(t *testing.T, db *tidewatch.DB, id tidewatch.ID) {
 	t.Helper()
 	eventually(t, "the replica has the operation", func() bool { return second(db.Op(t.Context(), id)) == nil })
+}
+
+// awaitOpWithin is awaitOp with a limit.
+func awaitOpWithin(t *testing.T, limit time.Duration, db *tidewatch.DB, id tidewatch.ID) {
+	t.Helper()
+	within(t, limit, "the replica has the operation", func() bool { return second(db.Op(t.Context(), id)) == nil })
 }
 
 // awaitRepair waits until a replica has caught up after a cut, and has tried its salvage file.
@@ -148,7 +161,7 @@ func TestARepairKeepsAnUnsentWriteInAGroupThatIsNotFollowed(t *testing.T) {
 			decay(dir, decaying)
 
 			laptop = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Follow: []string{"north"}})
-			awaitOp(t, c.hub, unsent)
+			awaitOpWithin(t, 25*time.Second, c.hub, unsent)
 			awaitRepair(t, laptop)
 			wantRows(t, fmt.Sprintf(`[["north" %d]]`, 1+strings.Count(parentGroup, "north")), tasksOf(t, laptop))
 		})
@@ -184,7 +197,7 @@ func TestARepairKeepsAnUnsentWriteWhoseGrantWasCut(t *testing.T) {
 	must(0, phone.Close())
 
 	phone = c.open(dir, tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
-	awaitOp(t, c.hub, unsent)
+	awaitOpWithin(t, 15*time.Second, c.hub, unsent)
 	eventually(t, "the repair is over", func() bool { return must(phone.Status()).Reason == "" })
 }
 
@@ -208,7 +221,7 @@ func TestARepairRecoversAWriteWhoseLostParentsAreCancelled(t *testing.T) {
 
 	phone = openOffline(t, dir)
 	link(phone, founder)
-	awaitOp(t, founder, unsent)
+	awaitOpWithin(t, 25*time.Second, founder, unsent)
 	awaitOp(t, phone, *revoked.Op)
 	eventually(t, "the salvage file is gone", func() bool { return os.IsNotExist(second(os.Stat(filepath.Join(dir, "salvage")))) })
 }

@@ -271,3 +271,20 @@ A reviewer who did not write these changes read each against the test that it re
 
 The reviewer changed two tests, and nobody else has checked this yet. "A link leads a page from elsewhere" now demands that an unlisted port on loopback be refused, where it demanded that one be
 followed. The page of `TestAPageFromAnotherOriginFollowsFiftyQueries` therefore lists its API, and its assertions are the same.
+## The gravest reproductions of lost writes
+
+A second reviewer, who wrote none of these tests, compared the twelve of rank 1 with their originals.
+
+| test | verdict |
+| --- | --- |
+| `removeCaches` also removes `ops.latest` | Sound. It takes a witness away, so its users demand more of the log alone |
+| blame-overflows-on-damage | It had ceased to fail without its fix. It now also begins with `explain`, and fails again. Its limit had grown to 2 minutes, and is 40 s again |
+| fold-panics-on-damage, repair-discards-own-writes, repair-strands-write-on-cancelled-parent | The assertions are as strict or stricter. The limits had grown to 2 minutes, and are the originals' again: 40 s, 25 s (its 10 and 15 together) and 15 s, and 25 s |
+| export-of-cut-log-replaces-backup | The Go tests hold the refusal, but none held that the command fails and leaves the earlier file alone. backup_after_decay.txtar in internal/cli now does |
+| lock-file-removed, start-deletes-foreign-files, restore-refuses-second-group | Stricter: a refusal is demanded, there are more files, and one import must do |
+| two-drops | Stricter: three orders, and the last drop must be refused |
+| submitted-proposal-counts-as-acknowledged | As strict for a group, and adds a restart and a repair. The variant with a lone founder's proposal in the root was not kept |
+| doubtful-batch | Stricter: the write must be neither shown nor answered. The peer is restarted and not killed, which the test in oplog covers |
+| passing-read-fault | Stricter: longer faults, and the log must be whole. It opens the log alone, and not a node |
+
+That reviewer's own changes, to the second, third and fourth rows, have not been checked by another.

@@ -29,6 +29,7 @@ func TestMain(m *testing.M) {
 // TestScripts runs the scripts in testdata. Each has flood.sql and groups.sql, and these commands:
 //
 //	capture NAME REGEXP        set $NAME to the group in the last output
+//	decay FILE TEXT            invert one bit of that text in a file
 //	expand FILE                put the variables' values into a file
 //	serving DIR                wait until a serve in the background answers
 //	until REGEXP COMMAND...    run a command until its output matches
@@ -38,7 +39,7 @@ func TestScripts(t *testing.T) { runScripts(t, "testdata", nil) }
 func runScripts(t *testing.T, dir string, variables map[string]string) {
 	testscript.Run(t, testscript.Params{
 		Dir:  dir,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "expand": expand, "serving": serving, "until": until},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "decay": decay, "expand": expand, "serving": serving, "until": until},
 		Setup: func(env *testscript.Env) error {
 			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
 				env.Setenv(name, os.Getenv(name))
@@ -59,6 +60,17 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("nothing matches %s", args[1])
 	}
 	ts.Setenv(args[0], found[1])
+}
+
+func decay(ts *testscript.TestScript, _ bool, args []string) {
+	contents := ts.ReadFile(args[0])
+	at := strings.Index(contents, args[1])
+	if at < 0 {
+		ts.Fatalf("%s does not hold %s", args[0], args[1])
+	}
+	damaged := []byte(contents)
+	damaged[at] ^= 1
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), damaged, 0o600))
 }
 
 func expand(ts *testscript.TestScript, _ bool, args []string) {

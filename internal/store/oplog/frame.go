@@ -102,22 +102,21 @@ func (f frame) plausible() bool {
 	return f.size() >= frameHeader && f.size() <= maxFrame && f.saved() < f.first() && f[25] <= 1
 }
 
-// hasOneBadBit reports whether inverting a single bit would make the frame at offset sound, and
-// the byte with that bit is not zero. What a torn write loses reads as zeros, so that is decay.
+// badBit returns the one bit, counted from the start, whose inversion would make the frame at offset sound.
 // A CRC is linear: what a bad bit adds to it depends only on how far that bit is from the end.
-func (f frame) hasOneBadBit(offset int64) bool {
+func (f frame) badBit(offset int64) (bit int64, found bool) {
 	syndrome := f.sum() ^ checksum(f[4:f.size()], offset)
 	if bits.OnesCount32(syndrome) == 1 { // It is in the checksum itself.
-		return f[bits.TrailingZeros32(syndrome)/8] != 0
+		return int64(bits.TrailingZeros32(syndrome)), true
 	}
 	added := uint32(crc32.Castagnoli)
 	for bit := 8*f.size() - 1; bit >= 8*4; bit-- {
 		if added == syndrome {
-			return f[bit/8] != 0
+			return bit, true
 		}
 		added = added>>1 ^ added&1*crc32.Castagnoli
 	}
-	return false
+	return 0, false
 }
 
 // mayLackItsEnd reports whether other bytes, in place of the zeros that end the frame at offset, would

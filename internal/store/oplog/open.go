@@ -123,6 +123,8 @@ type recovery struct {
 	resumed  bool          // from old; otherwise the caches are being rebuilt
 	lastSync int64         // the offset of the last Sync that was replayed, if any
 
+	endsAtBadBit bool // the frame at which the replay stopped has one
+
 	oldTips     []ownTip // what latestFile held
 	hasReadTips bool     // otherwise that is not known
 }
@@ -381,6 +383,7 @@ func (r *recovery) replay() error {
 	defer r.Rollback()
 	for offset := r.end; ; {
 		f, ok, err := r.file.try(offset)
+		r.endsAtBadBit = !ok && f != nil && r.hasOneBadBit(f, offset)
 		if !ok || f.count() == 0 || f.first() != r.len+1 || f.saved() != r.saved {
 			return cmp.Or(err, r.Err())
 		}
@@ -401,10 +404,11 @@ func (r *recovery) replay() error {
 	}
 }
 
-func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
+// assembleRecord decodes the record that follows those replayed. The operation is nil if that fails.
+func (r *recovery) assembleRecord(b []byte, p Pos) (stored, context, *op.Op) {
 	s, err := decodeRecord(b, p, 0)
 	if err != nil {
-		return false
+		return stored{}, context{}, nil
 	}
 	key := r.KeyOf(s.Author)
 	if s.key != nil {
@@ -416,6 +420,14 @@ func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
 	}
 	o, err := s.assemble(s.header(r.db, key, c), r.ID)
 	if err != nil || !known || key == (op.Key{}) {
+		return stored{}, context{}, nil
+	}
+	return s, c, o
+}
+
+func (r *recovery) replayRecord(b []byte, p Pos, frame int64) (ok bool) {
+	s, c, o := r.assembleRecord(b, p)
+	if o == nil {
 		return false
 	}
 	e, err := r.link(o, s.Parents, s.Mark)

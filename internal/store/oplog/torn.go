@@ -26,7 +26,7 @@ func (r *recovery) hasDecayed(offset int64) bool {
 	if ok {
 		return false
 	}
-	if f != nil && f.count() > 0 && f.hasOneBadBit(offset) {
+	if r.endsAtBadBit {
 		return true
 	}
 	size := int64(frameHeader + minRecord)
@@ -50,6 +50,37 @@ func (r *recovery) hasDecayed(offset int64) bool {
 		b, offset = b[len(sector):], offset+int64(len(sector))
 	}
 	return true
+}
+
+// hasOneBadBit reports whether the unsound frame at offset has one inverted bit, which no torn write
+// explains. The earlier frames of its Sync must be staged.
+func (r *recovery) hasOneBadBit(f frame, offset int64) bool {
+	if f.size() != int64(len(f)) { // Its header has read differently the second time.
+		return false
+	}
+	bit, found := f.badBit(offset)
+	if !found || f.count() == 0 || f[bit/8] == 0 { // What a torn write loses reads as zeros.
+		return false
+	}
+	firstSector := f[:min(f.size(), atomicBytes-offset%r.opts.partBytes%atomicBytes)]
+	if bit/8 < int64(len(firstSector)) && r.isAsBefore(firstSector, offset) {
+		return false // It is what is left of the earlier receipt.
+	}
+	mended := slices.Clone(f)
+	mended[bit/8] ^= 1 << (bit % 8)
+	if mended.size() != f.size() {
+		return false
+	}
+	if mended.count() > 1 {
+		return true
+	}
+	// A frame of one record may have so many bits that one fits a torn frame's checksum by chance.
+	_, _, o := r.assembleRecord(mended.record(r.len+1), r.len+1)
+	if o == nil {
+		return false
+	}
+	_, err := op.Verify(o)
+	return err == nil
 }
 
 // isAsBefore reports whether bytes at an offset could have been there before the last Sync, which

@@ -1,7 +1,9 @@
 package oplog
 
 import (
+	"bytes"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -108,5 +110,95 @@ func TestADestroyedOwnOperationIsNamedThoughNoIndexHasIt(t *testing.T) {
 		loss, _ := ReadLoss(folder)
 		equal(t, "the own operations lost after", name, loss.Own, y.own[1:])
 		equal(t, "the damage at the next start", name, mustOpen(t, folder.Crash(nil), tiny).Damage(), nil)
+	}
+}
+
+// tearNext saves one more operation, and returns the folder as a power cut during that Sync would leave
+// it, had every sector reached the disk but the one that holds an offset.
+func tearNext(t *testing.T, folder *disktest.FS, l *Log, it *item, nowMs, offset int64) *disktest.FS {
+	before, err := disk.ReadFile(folder, logFile)
+	check(t, err)
+	torn := folder.Crash(nil)
+	l.Append(it.v, it.parents, Mark{}, nil)
+	check(t, l.Sync(nowMs))
+	after, err := disk.ReadFile(folder, logFile)
+	check(t, err)
+	sector := offset - offset%atomicBytes
+	copy(after[sector:][:atomicBytes], append(before, make([]byte, len(after))...)[sector:])
+	overwrite(t, torn, 0, after[:l.end])
+	return torn
+}
+
+// The Sync begins in the last byte of a sector, which keeps the first byte of the earlier receipt.
+// The time varies the new checksum, so that the two sometimes differ in one bit.
+func TestAByteOfTheEarlierReceiptIsNotTakenForABadBit(t *testing.T) {
+	t.Parallel()
+	var h *history
+	var folder *disktest.FS
+	for size, end := 200, int64(0); end%atomicBytes != atomicBytes-1; size++ {
+		h, folder = newHistory(1, 2), disktest.New()
+		l := mustOpen(t, folder, tiny)
+		h.stage(t, l, 1)
+		it := h.add(signer(7), 0, nil, row(size))
+		l.Append(it.v, it.parents, Mark{}, nil)
+		check(t, h.sync(l))
+		end = l.end
+	}
+	it := h.add(signer(8), 0, nil, row(100))
+	for now := range int64(256) {
+		folder := folder.Kill()
+		l := mustOpen(t, folder, tiny)
+		torn := tearNext(t, folder, l, it, now, l.end)
+		equal(t, "the damage at the time", now, mustOpen(t, torn, tiny).Damage(), nil)
+	}
+}
+
+// A value holds the CRC's own polynomial, and then zeros. To lose the sector that begins with it changes the
+// checksum just as a bad bit in the byte before would. Any torn frame of 1 MiB does so once in 500 times.
+func TestALostSectorWhoseChecksumImitatesABadBitIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	polynomial := le.AppendUint32(nil, crc32.Castagnoli)
+	for _, author := range []*op.Signer{signer(1), signer(7)} {
+		var at int64
+		for padding, isAligned := 2*atomicBytes, false; !isAligned; padding += int(atomicBytes - at%atomicBytes) {
+			h, folder := newHistory(1, 1), disktest.New()
+			l := mustOpen(t, folder, tiny)
+			h.stage(t, l, 1)
+			check(t, h.sync(l))
+			value := slices.Concat(bytes.Repeat([]byte("x"), padding), polynomial, make([]byte, atomicBytes), []byte("end"))
+			it := h.add(author, 0, nil, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Blob(value)}}})
+			isAligned = at != 0
+			torn := tearNext(t, folder, l, it, 0, (at+atomicBytes-1)/atomicBytes*atomicBytes)
+			if isAligned {
+				equal(t, "the damage with a write of", author.Key(), mustOpen(t, torn, tiny).Damage(), nil)
+			}
+			log, err := disk.ReadFile(folder, logFile)
+			check(t, err)
+			at = int64(bytes.Index(log, polynomial))
+		}
+	}
+}
+
+// Only the checksum shows this to be decay, since a sector of the value is zeros. Its parent is in the same Sync.
+func TestABadBitBesideASectorOfZerosIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
+	for _, author := range []*op.Signer{signer(1), signer(7)} {
+		h, folder := newHistory(1, 1), disktest.New()
+		l := mustOpen(t, folder, tiny)
+		h.stage(t, l, 1)
+		check(t, h.sync(l))
+		value := append(make([]byte, frameBytes), "decays"...)
+		for prev := range Pos(2) {
+			it := h.add(author, 2*prev, nil, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Blob(value)}}})
+			l.Append(it.v, it.parents, Mark{}, nil)
+		}
+		check(t, h.sync(l))
+		folder = folder.Crash(nil)
+		log, err := disk.ReadFile(folder, logFile)
+		check(t, err)
+		folder.Flip(logFile, int64(bytes.LastIndex(log, []byte("decays"))), 0)
+		if mustOpen(t, folder, tiny).Damage() == nil {
+			t.Fatal("two saved writes were dropped in silence")
+		}
 	}
 }
