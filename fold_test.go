@@ -581,6 +581,25 @@ func TestAConcurrentParentThatDoesNotFitLeavesTheSchemaOpenToChange(t *testing.T
 	playEverywhere(t, a, `SELECT * FROM child => [[1 1]]`)
 }
 
+// Whichever parent sorts first gets the key, so on one founder's replica the key changes parents.
+func TestReplicasAgreeWhenTwoVersionsGiveAPendingKeyItsParent(t *testing.T) {
+	for action, want := range map[string]string{"SET NULL": "[[3 2]]", "CASCADE": "[[2 2]]", "NO ACTION": "[[2 2]]"} {
+		t.Run(action, func(t *testing.T) {
+			a, b := twoFounders(t, `CREATE TABLE other (id INTEGER PRIMARY KEY)`)
+			play(t, a, `CREATE TABLE child (id INTEGER PRIMARY KEY, p INTEGER REFERENCES parent ON DELETE `+action+`)`)
+			exchange(t, a, b)
+			const create = "CREATE TABLE parent (id INTEGER PRIMARY KEY)\n"
+			play(t, a, create+"INSERT INTO parent VALUES (1), (3)\nINSERT INTO child VALUES (1, 1), (3, 3)")
+			play(t, b, create+"INSERT INTO parent VALUES (2), (3)\nINSERT INTO child VALUES (2, 2)")
+			exchange(t, a, b)
+			const orphans = "SELECT count(*) FROM child WHERE p NOT IN parent => [[0]]\n"
+			for _, db := range []*tidewatch.DB{a, b} {
+				playEverywhere(t, db, orphans+`SELECT count(*), count(p) FROM child => `+want)
+			}
+		})
+	}
+}
+
 func TestNoJSONPathExhaustsTheStack(t *testing.T) {
 	column := func(steps int) string {
 		return `ALTER TABLE t ADD g AS (x -> '$` + strings.Repeat("[0]", steps) + `') STORED`

@@ -140,6 +140,15 @@ func TestACheckIsNotTightenedOverARowThatFailsIt(t *testing.T) {
 	must(db.Do(t.Context(), migration))
 }
 
+func TestANewCheckIsNotRewordedToFailTheDefault(t *testing.T) {
+	db := found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`)
+	play(t, db, `INSERT INTO t VALUES (1)`)
+	const text = `ALTER TABLE t ADD size INTEGER DEFAULT 5 CHECK (size < 100); ALTER TABLE t ALTER CHECK (size < 100) TO (size < %d)`
+	_, err := db.Do(t.Context(), tidewatch.Action{Schema: fmt.Sprintf(text, 5)})
+	wantCode(t, tidewatch.ErrConstraint, err)
+	must(db.Do(t.Context(), tidewatch.Action{Schema: fmt.Sprintf(text, 6)}))
+}
+
 func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
 	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
 	play(t, a, `INSERT INTO one VALUES (1)`)
@@ -169,6 +178,32 @@ func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
 		transcript += fmt.Sprintf(`SELECT * FROM a%d, b%[1]d => [["a" "b"]]`+"\n", i)
 	}
 	playEverywhere(t, a, transcript)
+}
+
+func TestAViewKeepsItsOwnHoweverItNamesIt(t *testing.T) {
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
+	queries := []string{
+		`SELECT body FROM search('word')`,
+		`SELECT highlight(search, 0, '', '') FROM search WHERE search MATCH 'word'`,
+		`SELECT body FROM 'notes' WHERE 'notes' = 'not' || 'es'`,
+		`SELECT * FROM further_down`,
+	}
+	for name, db := range map[string]*tidewatch.DB{"a": a, "b": b} {
+		text := `ALTER TABLE one ADD ` + name + `;
+			CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);
+			CREATE VIRTUAL TABLE search USING fts5(body, content = notes, content_rowid = id);`
+		for i, query := range queries {
+			text += fmt.Sprintf("CREATE VIEW %s%d AS %s;", name, i, query)
+		}
+		must(db.Do(t.Context(), tidewatch.Action{Schema: text + `CREATE VIEW further_down AS SELECT 'word ` + name + `'`}))
+		play(t, db, `INSERT INTO notes VALUES (1, 'word `+name+`')`)
+	}
+	exchange(t, a, b)
+	for i, query := range queries {
+		t.Run(query, func(t *testing.T) {
+			play(t, a, fmt.Sprintf(`SELECT * FROM a%d, b%[1]d => [["word a" "word b"]]`, i))
+		})
+	}
 }
 
 func TestAMergedSchemaCanBeGivenBackThoughNoOneTextCouldSayIt(t *testing.T) {
@@ -237,12 +272,19 @@ func TestAColumnsNewDefinitionHoldsOrIsRefused(t *testing.T) {
 		ALTER TABLE t ALTER c TO c INTEGER => !has REFERENCES
 		ALTER TABLE t ALTER c TO c INTEGER REFERENCES teams ON DELETE CASCADE => !has REFERENCES
 		ALTER TABLE t ALTER d TO d TEXT => !has UNIQUE
+		ALTER TABLE t ALTER id TO id INTEGER PRIMARY KEY AUTOINCREMENT => !has PRIMARY KEY
+		ALTER TABLE t ALTER b TO b TEXT CONSTRAINT renamed CHECK (b <> 'x') => !has a CHECK
+		ALTER TABLE t ALTER c TO c INTEGER REFERENCES teams (nothing) => !has REFERENCES
+		ALTER TABLE t ALTER c TO c INTEGER REFERENCES teams (id)
 		ALTER TABLE t ALTER b TO b TEXT DEFAULT 'b' CHECK (b <> 'x')
 		ALTER TABLE t ALTER c TO c INT REFERENCES teams
 		ALTER TABLE t ALTER d TO d TEXT UNIQUE DEFAULT 'd'
 		ALTER TABLE t ALTER e TO e TEXT DEFAULT 'e'
 		INSERT INTO t DEFAULT VALUES RETURNING a, b, d, e => [[2 "b" "d" "e"]]
 		INSERT INTO t (d) VALUES ('other') => !UNIQUE`)
+
+	const counted = `CREATE TABLE t (id INTEGER %s PRIMARY KEY AUTOINCREMENT, b %s CONSTRAINT named UNIQUE)`
+	must(found(t, fmt.Sprintf(counted, "", "TEXT")).Do(t.Context(), tidewatch.Action{Schema: fmt.Sprintf(counted, "NOT NULL", "VARCHAR(9)")}))
 
 	db := found(t, schema)
 	wanted := strings.NewReplacer("NOT NULL", "NOT NULL ON CONFLICT IGNORE", "TEXT", "VARCHAR(9)", "c INTEGER", "c INT", "PRIMARY KEY, a", "NOT NULL PRIMARY KEY, a").Replace(schema)

@@ -230,8 +230,15 @@ The author of this section did not write those fixes. The first reproductions we
 | `TestWhereSQLiteIsNoGuide` lost `abs` of the least INTEGER | Sound. That now fails as in SQLite, and another test holds it |
 | The comparison with SQLite accepts a commit that SQLite refuses after a `REPLACE` | Sound. SQLite's own `foreign_key_check` must be empty, and the results are still compared. The other two changes are to the oracle alone |
 
-One change is this section's author's own, and so wants another's check. In `TestARewordedCheckDoesNotVouchForJSON`, the row now comes from a device that is offline, since `ALTER CHECK` is
+One change is this section's author's own. In `TestARewordedCheckDoesNotVouchForJSON`, the row now comes from a device that is offline, since `ALTER CHECK` is
 refused over a row that fails it. The last assertion is unchanged.
+
+A second reviewer, who wrote neither, checked that change and one more.
+
+| change | verdict |
+| --- | --- |
+| `TestARewordedCheckDoesNotVouchForJSON` takes its row from an offline device | As strict. It still fails if a reworded `CHECK` is allowed to vouch for JSON |
+| `TestADeviceLosesOneOfTwoGroupsAndDropsIt` waits until the coordinator has the grant that it revokes | As strict. The wait is part of the setting up, and comes before the phone is paused. No assertion or limit changed |
 
 ## Stamps and theft
 

@@ -11,4 +11,7 @@ the row shows. docs/schema.md says so, but docs/guarantees.md promises that ever
 only reasoned about. To hide or cancel such rows would lose honest work. To refuse every tightening needs a proof that one condition implies another, and would
 refuse most honest loosenings too.
 
-**Test.** `TestBugLateWriteFailsCheck` in bug_late_write_fails_check_test.go is expected to fail.
+A row that is hidden when the `CHECK` is tightened is not tried, and can come back with a revocation. To try such rows would let one that a cascade removed long
+ago stop the change.
+
+**Test.** `TestBugLateWriteFailsCheck` and `TestBugRevealedRowFailsCheck` in bug_late_write_fails_check_test.go are expected to fail.

@@ -160,24 +160,32 @@ func (c *compiler) keepInlineConstraints(t *Table, col *Column, at int) {
 			refuse(at, "repeat it as it is"+drop, "the definition of %s.%s has %s, which this one leaves out or changes", t.Name, col.Name, what)
 		}
 	}
-	if t.hasInlineKey(col) {
-		require(takeFirst(&s.keys, func(d keyDecl) bool { return d.onConflict == t.keyOptions.onConflict }), "PRIMARY KEY", "")
+	keepsName := func(now, was string) bool { return now == "" || sameName(now, was) }
+	if was := t.keyOptions; t.hasInlineKey(col) {
+		isRepeat := func(d keyDecl) bool {
+			return d.onConflict == was.onConflict && d.autoincrement == was.autoincrement && keepsName(d.name, was.name)
+		}
+		require(takeFirst(&s.keys, isRepeat), "PRIMARY KEY", "")
 	}
 	for _, each := range t.inlineChecks(col) {
 		isRepeat := func(d checkDecl) bool {
 			e := &expr{root: d.expr.root.clone(), tokens: slices.Clone(d.expr.tokens)}
 			e.resolve(c.catalog, t, clauseCheck)
-			return e.meaning() == each.latest().meaning()
+			return e.meaning() == each.latest().meaning() && keepsName(d.name, each.name)
 		}
 		require(takeFirst(&s.checks, isRepeat), "a CHECK", ", or first use ALTER CHECK or DROP CHECK")
 	}
 	for _, ix := range t.inlineUniques(col) {
-		require(takeFirst(&s.indexes, func(d indexDecl) bool { return d.onConflict == ix.onConflict }), "UNIQUE", ", or first use DROP UNIQUE")
+		isRepeat := func(d indexDecl) bool { return d.onConflict == ix.onConflict && keepsName(d.Name, ix.Name) }
+		require(takeFirst(&s.indexes, isRepeat), "UNIQUE", ", or first use DROP UNIQUE")
 	}
 	for _, fk := range t.inlineForeignKeys(col) {
 		isRepeat := func(d foreignKeyDecl) bool {
 			hasActions := d.onDelete == fk.OnDelete && d.onUpdate == fk.OnUpdate && d.deferred == fk.Deferred
-			return hasActions && c.catalog.Table(d.parent.text) == c.catalog.TableByID(fk.Parent)
+			parent := c.catalog.TableByID(fk.Parent)
+			isColumn := func(name token, n int) bool { return sameName(name.text, parent.Columns[n].Name) }
+			hasKey := d.parentColumns == nil || slices.EqualFunc(d.parentColumns, parent.Key, isColumn)
+			return hasActions && hasKey && c.catalog.Table(d.parent.text) == parent && keepsName(d.name, fk.name)
 		}
 		require(takeFirst(&s.foreignKeys, isRepeat), "REFERENCES", ", or first use DROP FOREIGN KEY")
 	}
@@ -248,8 +256,8 @@ func (c *compiler) alterCheck(t *Table) {
 // Rewordings lists the last wordings of the table's CHECKs that an earlier state of it lacks.
 func (t *Table) Rewordings(old *Table) (wordings []Wording) {
 	for _, each := range t.checks {
-		isOlder := func(was check) bool { return was.id == each.id && was.latest().meaning() != each.latest().meaning() }
-		if slices.ContainsFunc(old.checks, isOlder) {
+		isSame := func(was check) bool { return was.id == each.id && was.latest().meaning() == each.latest().meaning() }
+		if each.reworded && !slices.ContainsFunc(old.checks, isSame) {
 			wordings = append(wordings, Wording{speller{table: t}.expr(each.latest().expr), t.numbers(each.latest().columns), each.latest()})
 		}
 	}

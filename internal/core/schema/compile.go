@@ -111,6 +111,7 @@ func (c *compiler) flush() {
 	c.bindForeignKeys(nil)
 	forEach(s.fullTexts, c.fullText)
 	forEach(s.views, c.view)
+	forEach(s.views, c.respellView)
 	forEach(s.triggers, c.trigger)
 	forEach(s.policies, func(d policyDecl) { lookUpTable(c.catalog, d.table).lay() })
 	c.policies(s.drops, s.policies)

@@ -64,13 +64,16 @@ func find[T any](list []*T, matches func(*T) bool) *T {
 // Target is the name of the table or the view that a trigger of the catalog is on.
 func (c *Catalog) Target(t *Trigger) string { return c.objectName(t.target) }
 
-// objectName is the name of the table or the view with an id, or "".
+// objectName is the name of the table, the view or the full-text index with an id, or "".
 func (c *Catalog) objectName(id [16]byte) string {
 	if table := c.tableIDs[id]; table != nil {
 		return table.Name
 	}
 	if view := find(c.Views, func(v *View) bool { return v.ID == id }); view != nil {
 		return view.Name
+	}
+	if index := find(c.FullTexts, func(f *FullText) bool { return f.ID == id }); index != nil {
+		return index.Name
 	}
 	return ""
 }
@@ -102,10 +105,17 @@ func (p *parser) view(name token) viewDecl {
 
 func (c *compiler) view(d viewDecl) {
 	id := c.declareObject(d.name, "view", len(c.catalog.Views), limit.SchemaTables)
-	referents := c.catalog.referents("", d.rest)
+	c.edit(func(c *Catalog) { c.Views = append(c.Views, &View{id, c.takeName(d.name.text, id), d.rest}) })
+}
+
+// respellView comes after all the views of a run are declared, since one may read another that is further down.
+func (c *compiler) respellView(d viewDecl) {
+	id := c.catalog.View(d.name.text).ID
+	// A view cannot read itself, so its own name in its text is an alias.
+	referents := slices.DeleteFunc(c.catalog.referents("", d.rest), func(r referent) bool { return r.object == id })
 	c.edit(func(c *Catalog) {
-		rest := c.respelling(referents).apply(d.rest)
-		c.Views = append(c.Views, &View{id, c.takeName(d.name.text, id), rest})
+		view := find(c.Views, func(v *View) bool { return v.ID == id })
+		view.Rest = c.respelling(referents).apply(d.rest)
 	})
 }
 

@@ -12,16 +12,18 @@ import (
 // A referent is what a name in a view or a trigger meant to its author.
 type referent struct {
 	name   string
-	object [16]byte // a table or a view
+	object [16]byte // a table, a view or a full-text index
 	column ColumnID // or the zero id, for the object itself
 }
 
-// referents lists the tables and the views that some texts may name, and the columns of those tables. Target is a trigger's, or "".
+// referents lists the tables, views and full-text indexes that some texts may name, and the columns of those tables. Target is a trigger's, or "".
 func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 	names := []string{fold(target)}
 	for _, text := range texts {
-		for _, t := range lex(text) {
-			if isName(t) {
+		tokens := lex(text)
+		isTable := tablePlaces(tokens)
+		for i, t := range tokens {
+			if isName(t) || isTable[i] && t.kind == tokenString {
 				names = append(names, fold(t.text))
 			}
 		}
@@ -34,6 +36,9 @@ func (c *Catalog) referents(target string, texts ...string) (all []referent) {
 		}
 		if view := c.View(name); view != nil {
 			all = append(all, referent{name: name, object: view.ID})
+		}
+		if index := c.FullText(name); index != nil {
+			all = append(all, referent{name: name, object: index.ID})
 		}
 		t := c.Table(name)
 		if t == nil {
@@ -60,6 +65,9 @@ func (c *Catalog) respelling(referents []referent) respelling {
 		if each.column == (ColumnID{}) {
 			if now := c.objectName(each.object); now != "" && !sameName(now, each.name) && c.hasObject(each.name) {
 				r.objects[each.name] = now
+				if c.FullText(now) != nil { // It has a hidden column with its own name.
+					r.columns[each.name] = now
+				}
 			}
 		} else if t := c.tableIDs[each.object]; t != nil {
 			if col := t.anyColumnByID(each.column); col != nil && !sameName(col.Name, each.name) && t.HasColumn(each.name) {
@@ -84,7 +92,8 @@ func (r respelling) apply(text string) string {
 		if isTable[i] {
 			now = r.objects[fold(t.text)]
 		}
-		if now == "" || !isName(t) || isTable[i] && definesCommonTable(tokens, t.text) {
+		isNamed := isName(t) || isTable[i] && t.kind == tokenString // SQLite takes a string there for a name.
+		if now == "" || !isNamed || isTable[i] && definesCommonTable(tokens, t.text) {
 			continue
 		}
 		b.WriteString(text[copied:t.at] + quote(now, `"`))

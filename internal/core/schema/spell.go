@@ -239,6 +239,9 @@ func (s speller) inlineConstraints(c *Column) (text string) {
 	t := s.table
 	if t.hasInlineKey(c) {
 		text += " PRIMARY KEY" + t.keyOptions.onConflict
+		if t.keyOptions.autoincrement {
+			text += " AUTOINCREMENT"
+		}
 	}
 	for _, each := range t.inlineChecks(c) {
 		text += " " + s.check(each)

@@ -133,9 +133,14 @@ func columnIDs(t *schema.Table) (ids [][16]byte) {
 	return ids
 }
 
+// constraintIDs identifies what decides which of a table's rows show. A foreign key's own id is not
+// enough: concurrent versions can bind a pending key differently, and the one that sorts first holds.
 func constraintIDs(t *schema.Table) (ids [][16]byte) {
 	for _, fk := range t.ForeignKeys {
-		ids = append(ids, fk.ID)
+		ids = append(ids, fk.ID, fk.Parent)
+		for _, n := range fk.Columns {
+			ids = append(ids, t.Columns[n].ID)
+		}
 	}
 	for _, u := range t.Uniques {
 		ids = append(ids, u.ID)
