@@ -295,3 +295,16 @@ A second reviewer, who wrote none of these tests, compared the twelve of rank 1 
 | passing-read-fault | Stricter: longer faults, and the log must be whole. It opens the log alone, and not a node |
 
 That reviewer's own changes, to the second, third and fourth rows, have not been checked by another.
+
+## Changes by the reviewers of syncing and of apps
+
+Checked by a reviewer who did not write these changes.
+
+| change | verdict |
+| --- | --- |
+| The API's six tests of memory are left out under the race detector | Sound, at a cost. The two that moved are unchanged, and all six run in the plain stage. Run by themselves under the detector, once, they passed in 80 s with no race. But CI's race stage no longer has many large answers held at once |
+| `TestBugSlowSeeds` is back, and also demands 30 s | Sound, and stricter. It has the same eleven seeds, and fails as expected. Stopping at the first miss hides nothing, since it passes only if all do |
+| The reproduction of `withdrawn-meets-newcomer` is a case of `TestADeviceWhoseRevocationWasLiftedSyncsWithANewcomer` | Sound. It has the same assertion, and half the time |
+| `TestAProofWithOtherEvidenceDoesNotBlockTheTrueOne` has a third case, and counts a write that is not held as not live | Sound. The victim must still hold the proof, and in the two old cases it holds that write from the start |
+
+This section's author added two queries to `TestAnUnreadAnswerIsChargedForItsJSON`, and one case to `TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead`. Their old assertions are unchanged.
