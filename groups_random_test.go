@@ -71,7 +71,7 @@ type randomRun struct {
 	devices     []*randomDevice // all but the hub
 	writes      []randomWrite
 	revocations []tidewatch.ID
-	acts        []tidewatch.ID // all that may change a verdict or a right
+	barriers    []tidewatch.ID // revocations, withdrawals and policy changes
 }
 
 func pick[T any](r *randomRun, among []T) T { return among[r.random.IntN(len(among))] }
@@ -112,11 +112,11 @@ func (r *randomRun) note(d *randomDevice, what string, result tidewatch.Result, 
 	r.t.Logf("%s: %s: %.12v %v", d.Key().Short(), what, result.Op, err)
 }
 
-func (r *randomRun) noteAct(d *randomDevice, what string, result tidewatch.Result, err error) {
+func (r *randomRun) noteBarrier(d *randomDevice, what string, result tidewatch.Result, err error) {
 	r.note(d, what, result, err)
-	r.acts = append(r.acts, result.Ops...)
+	r.barriers = append(r.barriers, result.Ops...)
 	if result.Op != nil {
-		r.acts = append(r.acts, *result.Op)
+		r.barriers = append(r.barriers, *result.Op)
 	}
 }
 
@@ -129,18 +129,18 @@ func (r *randomRun) step() {
 	case choice < 10:
 		g := tidewatch.Grant{Key: other.Key(), Role: pick(r, randomRoles[1:]), Scope: pick(r, randomGroups)}
 		result, err := actor.Grant(ctx, g)
-		r.noteAct(actor, fmt.Sprint("grant ", g.Key.Short(), " ", g.Role, " ", g.Scope), result, err)
+		r.note(actor, fmt.Sprint("grant ", g.Key.Short(), " ", g.Role, " ", g.Scope), result, err)
 	case choice < 12:
 		revocation := tidewatch.Revocation{Key: other.Key(), KeepNone: r.random.IntN(2) == 0}
 		result, err := actor.Revoke(ctx, revocation)
-		r.noteAct(actor, fmt.Sprint("revoke ", other.Key().Short(), " ", revocation.KeepNone), result, err)
+		r.noteBarrier(actor, fmt.Sprint("revoke ", other.Key().Short(), " ", revocation.KeepNone), result, err)
 		if err == nil && result.Op != nil {
 			r.revocations = append(r.revocations, *result.Op)
 		}
 	case choice < 14 && len(r.revocations) > 0:
 		revocation := pick(r, r.revocations)
 		result, err := actor.Do(ctx, tidewatch.Action{Withdraw: &revocation})
-		r.noteAct(actor, "withdraw "+revocation.Short(), result, err)
+		r.noteBarrier(actor, "withdraw "+revocation.Short(), result, err)
 	case choice == 14:
 		r.propose(other)
 	case choice < 17:
@@ -187,7 +187,7 @@ func (r *randomRun) propose(d *randomDevice) {
 	}
 	for _, at := range []*randomDevice{r.hub, pick(r, r.devices)} {
 		result, err := at.Submit(r.t.Context(), proposal.File)
-		r.noteAct(at, fmt.Sprint("submit ", action.Revoke), result, err)
+		r.noteBarrier(at, fmt.Sprint("submit ", action.Revoke), result, err)
 	}
 }
 
@@ -217,8 +217,8 @@ func (r *randomRun) restart(d *randomDevice) {
 		d.dir, d.backup, d.restored = d.backup, "", true
 	}
 	had := slices.DeleteFunc(slices.Clone(r.writes), func(w randomWrite) bool { return !r.isLiveAtHub(w.op) })
-	inFlight := slices.DeleteFunc(slices.Clone(r.acts), func(id tidewatch.ID) bool { return r.holds(r.hub, id) })
-	began := time.Now()
+	inFlight := slices.DeleteFunc(slices.Clone(r.barriers), func(id tidewatch.ID) bool { return r.holds(r.hub, id) })
+	scopesBefore, began := r.scopesOf(d), time.Now()
 	r.open(d)
 	r.note(d, fmt.Sprint("restart ", d.options.Follow, d.backup == ""), tidewatch.Result{}, nil)
 	must(0, d.Ready(r.t.Context()))
@@ -229,21 +229,36 @@ func (r *randomRun) restart(d *randomDevice) {
 	isServedByHub := slices.ContainsFunc(status.Peers, func(p tidewatch.Peer) bool {
 		return p.Key == r.hub.Key() && p.Refusal == "" && (p.CaughtUp || !mayHaveGivenUp)
 	})
-	// If the two did not agree on verdicts and rights throughout, what was live at the hub need not have been sent or wanted.
-	wasDisputed := func() bool {
-		return slices.ContainsFunc(inFlight, func(id tidewatch.ID) bool { return r.holds(d, id) || r.holds(r.hub, id) })
-	}
 	if !answer.Synced || !isServedByHub {
 		return
 	}
-	scopes := r.scopesOf(d)
 	for _, w := range had {
-		covers := func(groups []string) bool { return slices.Contains(groups, w.group) || slices.Contains(groups, "*") }
-		isCovered := w.group == "" || covers(answer.Groups) && covers(scopes) && !slices.Contains(answer.UnsyncedGroups, w.group)
-		if isCovered && !r.holds(d, w.op) && r.isLiveAtHub(w.op) && !wasDisputed() {
+		covers := func(groups []string) bool {
+			return w.group == "" || slices.Contains(groups, w.group) || slices.Contains(groups, "*")
+		}
+		isClaimed := covers(answer.Groups) && !slices.Contains(answer.UnsyncedGroups, w.group)
+		if !isClaimed || !covers(scopesBefore) || r.holds(d, w.op) {
+			continue
+		}
+		if r.hubHasSeenEveryState(d, inFlight) && covers(r.scopesOf(d)) && r.isLiveAtHub(w.op) {
 			r.t.Errorf("%s is synced in %v, and lacks %s in %q", d.Key().Short(), answer.Groups, w.op.Short(), w.group)
 		}
 	}
+}
+
+// hubHasSeenEveryState waits for the hub to get the barriers that it lacked and that d holds, since those may
+// excuse d. One barrier gives two states, before and after. With more, one may have undone another in between.
+func (r *randomRun) hubHasSeenEveryState(d *randomDevice, inFlight []tidewatch.ID) bool {
+	var arrived []tidewatch.ID
+	for _, id := range inFlight {
+		if (r.holds(d, id) || r.holds(r.hub, id)) && !slices.Contains(arrived, id) {
+			arrived = append(arrived, id)
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.t.Context(), convergence)
+	defer cancel()
+	_, _ = r.hub.Read(ctx, tidewatch.Query{SQL: `SELECT 1`, Stale: true, After: arrived}) // A cancelled one never comes.
+	return len(arrived) <= 1
 }
 
 func (r *randomRun) checkAcknowledgements() {

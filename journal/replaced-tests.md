@@ -201,7 +201,7 @@ A reviewer who did not write these changes read each against the test that it re
 | The reproductions in groups_agree_test.go and groups_rights_test.go | Their assertions and limits were compared. One limit had grown from 10 s to 30 s, for an acknowledgement after a group had vanished, and is 10 s again. |
 | `TestAFailedSaveOfAProofLeavesTheWindowSound` | It had ceased to fail without its fix, since a later fix covers the same case. A test of the first fix alone was added. |
 
-That reviewer also changed `TestRandomRunsWithGroups`, and nobody else has checked this yet. It blamed a synced device for lacking any write that was live at the hub. By reading, that is
+That reviewer also changed `TestRandomRunsWithGroups`, which is checked under "Changes that the first reviewers of authority and status made". It blamed a synced device for lacking any write that was live at the hub. By reading, that is
 wrong if a grant or a barrier was still on its way to the hub, or if the device had given up on a slow hub as it may. Those two cases are now left out. With a list that counts as level
 from its start, one of 16 seeds still fails.
 ## Repairs, restores and drops
@@ -308,3 +308,17 @@ Checked by a reviewer who did not write these changes.
 | `TestAProofWithOtherEvidenceDoesNotBlockTheTrueOne` has a third case, and counts a write that is not held as not live | Sound. The victim must still hold the proof, and in the two old cases it holds that write from the start |
 
 This section's author added two queries to `TestAnUnreadAnswerIsChargedForItsJSON`, and one case to `TestOnlyWhatWouldLiftEveryRevocationLetsARevokedKeyRead`. Their old assertions are unchanged.
+## Changes that the first reviewers of authority and status made
+
+The author of this section made none of them.
+
+| change | verdict |
+| --- | --- |
+| "Fake marks" in the simulator's groups leaves foreign marks out of the valid revocation, and has a liar deal the invalid one | It had to change, since the old revocation is no longer valid. But it was weaker: no hub had to bear a valid mark in another group, or in one that does not exist, which a grant for `*` still allows. And the liar had the key that had been revoked a second before. A roving lead now makes a valid revocation with all the drawn marks, and the liar has the lead's key. Limits, timing and seed numbers are as they were, though the added grants deal each seed another run. Seeds 1 to 60 pass, 35 of them with this fault |
+| `TestRandomRunsWithGroups` excuses a device if a grant or a barrier was on its way to the hub | The reason is sound, but the excuse was too wide: any such operation, even a grant to someone else, excused every missing write. Now a group must be covered both before and after, and grants excuse nothing else. With one barrier under way, the test waits for the hub to have it and then judges. Only two or more excuse the device, as one may have undone another. 48 seeds pass, and a link that counts as caught up from its start is caught |
+| It excuses a device that has given up on a slow hub | Sound. That needs both 5 s to have passed and the hub not to have been caught up with, and `synced` promises only some member's operations |
+| Proposals in tests are signed with `ForceCosign` or `--force` | As strict. The refusal without force is asserted besides |
+| The ledger's random schema changes list spares | Stricter, with the same random draws |
+| One answer of concurrent-schemas.txt, and a byte in op_test.go | They follow the new encoding |
+
+The first two replacements are this author's own, and only add to what is tried and demanded.

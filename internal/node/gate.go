@@ -139,7 +139,7 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 
 	unfed := g.unfed(peers)
 	isFetching := !again.IsZero() || held.ops == 0
-	missesPeer := unreached > 0 || len(g.expected) > 0 || g.hasLostExpected(peers)
+	missesPeer := unreached > 0 || len(g.expected) > 0 || g.hasUnfinishedPeer(peers, unfed)
 	isVouchedFor := g.synced && (len(unfed) == 0 || g.followsAll && !missesPeer)
 	mustWait := g.isOld && !isVouchedFor
 	if g.synced && !mustWait && g.vouchedAt.IsZero() {
@@ -158,10 +158,16 @@ func (g *gate) review(now time.Time, peers []engine.PeerStatus, unreached int, h
 	return again
 }
 
-// hasLostExpected reports whether a peer of an earlier run has come, and gone again before it was caught up with.
-func (g *gate) hasLostExpected(peers []engine.PeerStatus) bool {
+// hasUnfinishedPeer reports whether a peer has come, and has gone again or stalled before it was caught up with.
+// Only one counts that was a peer in an earlier run, or that may list an unfed group.
+func (g *gate) hasUnfinishedPeer(peers []engine.PeerStatus, unfed []string) bool {
 	for k, w := range g.waits {
-		if w.expected && !w.done && !w.refused && !slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == k }) {
+		if w.done || w.refused {
+			continue
+		}
+		isLinked := slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == k })
+		mayCarry := !w.started || slices.ContainsFunc(unfed, w.lists.Has)
+		if w.expected && (w.member || !isLinked) || isLinked && w.member && mayCarry {
 			return true
 		}
 	}

@@ -379,6 +379,39 @@ func TestACopyVouchesForNothingWhileOneOfItsGroupsIsInDoubt(t *testing.T) {
 	}
 }
 
+// A hub's copy has caught up with an outsider. The peer that has the north is linked, and delivers nothing.
+func TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls(t *testing.T) {
+	north, stalled := wire.Scope{Groups: []string{"north"}}, op.Key{2}
+	for name, test := range map[string]struct {
+		expected []op.Key
+		peer     engine.PeerStatus
+		waits    bool
+	}{
+		"a peer of the last run says nothing":   {[]op.Key{stalled}, engine.PeerStatus{Member: true}, true},
+		"a new peer lists the north, and stops": {nil, engine.PeerStatus{Member: true, Started: true, Lists: north, Behind: 1}, true},
+		"a new peer says nothing":               {nil, engine.PeerStatus{Member: true}, true},
+		"a new peer has nothing of the north":   {nil, engine.PeerStatus{Member: true, Started: true}, false},
+		"a peer of the last run is revoked":     {[]op.Key{stalled}, engine.PeerStatus{}, false},
+	} {
+		start := time.Unix(1e9, 0)
+		g := newGate(start, 5*time.Second, holding{ops: 1}, test.expected)
+		g.isOld, g.followsAll, g.unsynced = true, true, north.Groups
+		test.peer.Key = stalled
+		peers := []engine.PeerStatus{{Key: op.Key{1}, Member: true, CaughtUp: true}, test.peer}
+		waits := true
+		for second := 0; second < 100 && waits; second++ {
+			waits = !g.review(start.Add(time.Duration(second)*time.Second), peers, 0, holding{ops: 1}).IsZero()
+		}
+		if waits != test.waits {
+			t.Errorf("%s: the copy waits: %v", name, waits)
+		}
+		peers[1] = engine.PeerStatus{Key: stalled, Member: true, CaughtUp: true, Lists: north, CaughtUpIn: north}
+		if !g.review(start.Add(100*time.Second), peers, 0, holding{ops: 1}).IsZero() {
+			t.Errorf("%s: the copy still waits when that peer has delivered", name)
+		}
+	}
+}
+
 // A replica has given up on its hub, and answers. The hub comes a minute later, with half a minute's backlog.
 func TestAReplicaThatGaveUpVouchesForNothingWhileItFetchesABacklog(t *testing.T) {
 	const comes, total = 60, 30_000

@@ -15,4 +15,4 @@ taken, want 0".
 **Cost.** If a key has forked in groups that have since vanished, a hub that hears of that only from the same sponsor's keys takes 10 s for each proof. One that hears of it
 only from the forked key itself is not level with that peer until another lists the proof.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix had one thief accuse a puppet whose grant it had cancelled, so that the accused had no sponsor. Offered straight to the history, 50 of 50 such proofs passed the pacing. But by reading, a proof against a cancelled grant is not wanted, so no peer gets one that far. No new hole was found.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix ran a dry run and a proposal with a time two minutes ahead, and in the years 2400, 9999 and beyond. All were refused. The command line was not tried.

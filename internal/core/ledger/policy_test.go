@@ -301,3 +301,35 @@ func TestAForkDoesNotPassForASparedWrite(t *testing.T) {
 	r.Add(fork)
 	wantCancelled(t, r, fork)
 }
+
+// A thief who drafts the change lists a forbidden write that it has signed, and means to send later.
+func TestAReviewWarnsOfASparedWriteThatTheReplicaLacks(t *testing.T) {
+	g := newGroup()
+	r := g.replica(t)
+	hidden := g.volunteer.Next(report("a", "1", 400))
+	proposal := must(r.Propose(signer("once"), r.Now, op.Schema{Text: tighten(100), Spares: []op.ID{hidden.Op().ID}}))
+	if must(r.ReviewProposal(proposal)).Warning == "" {
+		t.Error("the signers are not warned that the policy lets in a write that they have never seen")
+	}
+
+	_, r, _ = withLeftovers(t, 3)
+	proposal = must(r.Propose(signer("once"), r.Now, op.Schema{Text: tighten(100)}))
+	if warning := must(r.ReviewProposal(proposal)).Warning; warning != "" {
+		t.Errorf("a replica that holds all that is spared warns that %s", warning)
+	}
+}
+
+// The list must outlast a restart, and count in any order of arrival, though another change is concurrent.
+func TestASparedWriteMayArriveAtAnyTime(t *testing.T) {
+	g := newGroup()
+	spared, barred := g.volunteer.Next(report("a", "1", 400)), g.volunteer.Next(report("a", "1", 401))
+	other := *g.founder
+	g.add(g.founder.Next(op.Schema{Text: tighten(100), Spares: []op.ID{spared.Op().ID}}))
+	g.add(other.Next(op.Schema{Text: tighten(450)}))
+	r := g.replica(t)
+	r.Restart()
+	r.Add(spared, barred)
+	wantCancelled(t, r, barred)
+	g.ops = append(g.ops, spared, barred)
+	g.cancels(t, barred)
+}

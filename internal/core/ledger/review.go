@@ -41,7 +41,7 @@ func (l *Ledger) ReviewProposal(v op.Verified) (Review, error) {
 	before := l.now
 	l.Append(valid)
 	l.settle()
-	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act))
+	warnings := slices.Concat(l.doubtsAbout(valid.act, &before), l.survivorsOf(valid.act), l.unseenSpares(v.Op()))
 	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
 }
 
@@ -102,6 +102,18 @@ func (l *Ledger) doubtsAbout(a *act, before *View) (doubts []string) {
 		doubts = append(doubts, "this device does not follow every group, and cannot tell what it would cancel in the others")
 	}
 	return doubts
+}
+
+// unseenSpares warns of the writes that a schema change spares and that the log lacks. Its drafter may have signed
+// them in advance. Peers do not offer honest leftovers either, so this stops a signer, but not a submitter.
+func (l *Ledger) unseenSpares(o *op.Op) []string {
+	change, _ := o.Body.(op.Schema)
+	absent := slices.DeleteFunc(slices.Clone(change.Spares), func(id op.ID) bool { return l.log.Find(id) != 0 })
+	if len(absent) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("this replica lacks %d of the operations that it spares, such as %s, and those would stand whatever its policies say",
+		len(absent), absent[0].Short())}
 }
 
 // survivorsOf warns of a key that still has a live grant after its revocation has been settled.

@@ -17,6 +17,8 @@ import (
 type gang struct {
 	group                        string
 	lead, coordinator, volunteer *ledgertest.Author
+	// These two have the scope *, and no devices. One revokes the other, with marks in any group.
+	rovingLead, rovingCoordinator *ledgertest.Author
 }
 
 // populateGroups links each group's core through its own members to a hub. The first replica
@@ -50,10 +52,12 @@ func (c *chaos) populateGroups() {
 		n := add(pick(w, w.groups), anyRole())
 		n.honest, n.relay = false, liar.NewRelay(pick(w, liar.Kinds), w.Rand.Uint64())
 	}
-	for range 8 {
+	const gangs = 8
+	rovingLeads, rovingCoordinators := w.enrolIn(schema.EveryScope, "lead", gangs), w.enrolIn(schema.EveryScope, "coordinator", gangs)
+	for i := range gangs {
 		group := pick(w, w.groups)
 		enrol := func(role string) *ledgertest.Author { return w.enrolIn(group, role, 1)[0] }
-		c.gangs = append(c.gangs, gang{group, enrol("lead"), enrol("coordinator"), enrol("volunteer")})
+		c.gangs = append(c.gangs, gang{group, enrol("lead"), enrol("coordinator"), enrol("volunteer"), rovingLeads[i], rovingCoordinators[i]})
 	}
 
 	for i, n := range w.nodes {
@@ -143,18 +147,26 @@ func (c *chaos) attackGroups() {
 
 // revokeWithFakeMarks has a gang's lead revoke its coordinator. A mark in another group makes that
 // invalid, so a liar deals such a revocation, and the lead's device has the one without those marks.
+// It also has a revocation of the roving coordinator, in which they are valid, so that hubs must bear them.
 func (c *chaos) revokeWithFakeMarks(g gang, marks []op.Mark) {
 	forger := *g.lead
 	own := slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return m.Partition != g.group })
-	revocation := g.lead.Next(op.Revocation{Grants: g.coordinator.Uses, Marks: own})
+	revocations := []op.Verified{g.lead.Next(op.Revocation{Grants: g.coordinator.Uses, Marks: own})}
+	if len(own) < len(marks) {
+		roving := slices.Clone(marks)
+		for i := range roving {
+			roving[i].Author = g.rovingCoordinator.Key()
+		}
+		revocations = append(revocations, g.rovingLead.Next(op.Revocation{Grants: g.rovingCoordinator.Uses, Marks: roving}))
+	}
 	c.After(c.UpTo(3*time.Second), func() {
-		c.runGroupThief(g, g.lead, []op.Verified{revocation})
+		c.runGroupThief(g, g.lead, revocations)
 		if len(own) == len(marks) {
 			return
 		}
 		invalid := forger.Next(op.Revocation{Grants: g.coordinator.Uses, Marks: marks})
 		dealer := liar.NewDealer(c.store, time.Millisecond)
-		c.attach(c.runActor(g.coordinator, dealer), 4)
+		c.attach(c.runActor(g.lead, dealer), 4) // By the time that it deals, the coordinator is no member.
 		c.After(time.Second, func() { dealer.Deal(invalid.Op()) })
 	})
 }
