@@ -320,5 +320,7 @@ The author of this section made none of them.
 | Proposals in tests are signed with `ForceCosign` or `--force` | As strict. The refusal without force is asserted besides |
 | The ledger's random schema changes list spares | Stricter, with the same random draws |
 | One answer of concurrent-schemas.txt, and a byte in op_test.go | They follow the new encoding |
+| `TestAFailedReadAtTheStartLosesNothing` counts reads atomically (by another author) | As strict. The loop has the same bounds, and fails each read in turn as before |
+| `TestADeviceLosesOneOfTwoGroupsAndDropsIt` waits for the coordinator to hear of a grant before it revokes that (by another author) | Sound. Nothing promised that it had heard. The wait comes before the fault, and no assertion changed |
 
 The first two replacements are this author's own, and only add to what is tried and demanded.
