@@ -252,7 +252,7 @@ A reviewer who wrote none of the first five changes read them, and ran the first
 | `own-writes` passes over an ancestor that was cancelled when the write was signed | Less strict. The case is now the test of [revived-write-beats-later](bugs/revived-write-beats-later.md) |
 | Generators, vectors and models follow the new form of a cause | They pass, and the slow model's rule for counters was compared with the fold by search. Their diffs were not read line by line |
 
-The reviewer made two more changes, which nobody else has checked.
+The reviewer made two more changes, which are checked under [Inherited counts, and transactions that are too large](#inherited-counts-and-transactions-that-are-too-large).
 
 - `writeRow` excuses each counter by itself. Seed 70259 has a row of which one counter goes on and another starts afresh, as the protocol says.
 - The comparison with SQLite took "too large" for a fault whenever the tables were small. With seed 5073, triggers that feed one another write over 10,000 rows from a small table. The refusal is now accepted if SQLite changes that many too.

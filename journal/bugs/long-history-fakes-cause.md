@@ -15,4 +15,6 @@ From reading, a coordinator's thief can also still pass for honest company, with
 
 **Cost.** Entering a row again reads what a thief wrote to it. That took 0.15 s after 100,000 cancelled writes, on a loaded machine.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix had a thief sign 1 or 600 additions to the old stock, deletes of it, or replacements of its shelter, and revoked it before or after two honest devices entered that stock apart.
+The number never changed the outcome. All gave 520 but the deletes that were still live, of which one is enough: that is [live-thief-parts-retypers](live-thief-parts-retypers.md).
+Five keys and 256 planted children were run too, and both lose honest work, which is open as [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md). Restarts and groups were not tried.

@@ -9,11 +9,11 @@ import (
 )
 
 // Foresee is what would be cancelled if all that is staged were committed, and with it
-// next, for which Revises must be true. It changes nothing.
+// next, for which Revises must be true, and which may have one policy change at most. It changes nothing.
 func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 	l.settle()
 	var acts []*act
-	var barred bitmap.Set
+	barred := l.now.bars
 	for _, v := range next {
 		o := v.Op()
 		if v.suspends {
@@ -24,14 +24,16 @@ func (l *Ledger) Foresee(next ...Valid) bitmap.Set {
 		case v.suspends && !isFoundersBarrier:
 			// The proofs cancel whatever it does itself. None can suspend the founders' grant.
 		case v.version != nil:
-			barred = barred.Union(l.wouldBar(&v))
+			barred = l.barsWith(&v)
 		case v.act.Kind == op.KindProof:
 			acts = l.appendProof(acts, v.act.Suspends, o.Partition)
 		case l.Wanted(o):
 			acts = append(acts, v.act)
 		}
 	}
-	return l.foresee(acts).Cancelled.Union(barred)
+	foreseen := l.foresee(acts)
+	foreseen.setVerdicts(foreseen.verdicts, barred)
+	return foreseen.Cancelled
 }
 
 // proofsAgainst stands for the proofs that one more branch of a chain would bring about.
@@ -54,20 +56,21 @@ func (l *Ledger) appendProof(acts []*act, g authority.GrantID, partition string)
 	return append(acts, &act{Act: authority.Act{Kind: op.KindProof, Partition: partition, Suspends: g}})
 }
 
-// wouldBar is the writes that a policy change which is not in the log would bar by itself.
-func (l *Ledger) wouldBar(change *Valid) bitmap.Set {
+// barsWith is what would be barred if a schema change that is not in the log were next in it. The change is
+// judged as it will be then, on copies, since with concurrent changes it may bar more than by itself, or lift a bar.
+func (l *Ledger) barsWith(change *Valid) bars {
 	parents, missing := l.Resolve(change.Op())
-	if len(missing) > 0 {
-		return bitmap.Set{}
+	if len(missing) > 0 || !change.version.IsBarrier() {
+		return l.now.bars
 	}
 	e := entrant{parents: parents, act: change.act}
+	e.Pos = l.log.Len() + 1
 	l.prepareChange(&e)
-	spares := change.Op().Body.(op.Schema).Spares
-	var barred bitmap.Editor
-	for p := range l.forbiddenAmong(e.activations[0].missed, change.version, change.past).All() {
-		barred.Put(p, !lists(spares, l.log.ID(p)))
-	}
-	return barred.Set()
+	s, policy := l.source, policyState{bars: l.now.bars}
+	s.schemas.cache = new(catalogs) // Another version may get this one's number.
+	s.schemas.add(e.Pos, change.version, change.past, change.act.Marks, change.Op().Body.(op.Schema).Spares)
+	policy.take(&e, &s.schemas)
+	return policy.settle(&s)
 }
 
 // foresee is the view that there would be if some live barriers followed all that is staged.
