@@ -324,3 +324,12 @@ The author of this section made none of them.
 | `TestADeviceLosesOneOfTwoGroupsAndDropsIt` waits for the coordinator to hear of a grant before it revokes that (by another author) | Sound. Nothing promised that it had heard. The wait comes before the fault, and no assertion changed |
 
 The first two replacements are this author's own, and only add to what is tried and demanded.
+## Inherited counts, and transactions that are too large
+
+A reviewer who did not write these changes read each against the test that it replaced.
+
+| change | verdict |
+| --- | --- |
+| `writeRow` excuses each counter by itself | Sound, since counters are opened and ended one by one. It newly accepts only a mix of the two exact values, in a row that lacked a live insert. Other columns are exact, and the row must still equal the model's. Seed 70259 passes |
+| The generator merges, and `writeRow` writes nothing, when no table is left | As strict. They could only panic there, and no draw changes while there is a table. Seeds 70061 and 71234 pass |
+| The comparison with SQLite accepts "too large" if SQLite changes over 10,000 rows too | Sound: the old test took a documented limit for a fault. It is a little wider than it need be, as it sums three racing transactions and counts changes that are rolled back. The rows must still be those of a serial order. This was only read, and seed 5073 was not run again |
