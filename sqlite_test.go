@@ -377,8 +377,8 @@ func TestViewsMayAskWhoWroteARow(t *testing.T) {
 	}
 }
 
+// This test is not parallel, since under the race detector its last query takes seconds of a statement's time.
 func TestHiddenRowsMayExceedOneResult(t *testing.T) {
-	t.Parallel()
 	db := found(t, `CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE CASCADE, body TEXT)`)
 	play(t, db, `INSERT INTO p VALUES (1)`)
 	for i := range 24 { // As JSON, each of these characters takes six bytes.

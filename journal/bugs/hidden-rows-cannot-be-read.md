@@ -6,7 +6,8 @@
 
 **Cause.** The virtual table built all its rows before SQLite filtered any.
 
-**Fix.** Its cursor keeps only the keys, and makes each row as it comes to it.
+**Fix.** Its cursor keeps only the keys, and makes each row as it comes to it. It makes the column `row` only if that is read: at first it did so for every row,
+and a mere count of 24 large ones passed the limit on a statement's time under the race detector.
 
 **Test.** `TestHiddenRowsMayExceedOneResult` in sqlite_test.go. Without the fix it fails with "too large". The first reproduction now passes.
 

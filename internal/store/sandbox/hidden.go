@@ -48,10 +48,25 @@ func (t hiddenTable) Open() (sqlite3.VTabCursor, error) { return &hiddenCursor{c
 // than one result may hold.
 type hiddenCursor struct {
 	conn *conn
-	next func() ([]op.Value, error, bool)
+	next func() (*hiddenRow, error, bool)
 	stop func()     // nil unless it is among the connection's open cursors
-	row  []op.Value // nil at the end
+	row  *hiddenRow // nil at the end
 	at   int64
+}
+
+// A hiddenRow is one row of tidewatch_hidden. Its last column can take megabytes of JSON,
+// so that is made only if the query reads it.
+type hiddenRow struct {
+	leading []op.Value // every column but the last
+	values  map[string]op.Value
+}
+
+func (r *hiddenRow) column(n int) op.Value {
+	if n < len(r.leading) {
+		return r.leading[n]
+	}
+	values, _ := json.Marshal(r.values) // no Value fails
+	return op.Text(string(values))
 }
 
 func (h *hiddenCursor) Filter(_ int, _ string, names ...sqlite3.Value) error {
@@ -71,8 +86,8 @@ func (h *hiddenCursor) Filter(_ int, _ string, names ...sqlite3.Value) error {
 }
 
 // hiddenRows yields the hidden rows of some tables, and at the end any error.
-func hiddenRows(ctx context.Context, device Device, catalog *schema.Catalog, tables []*schema.Table) iter.Seq2[[]op.Value, error] {
-	return func(yield func([]op.Value, error) bool) {
+func hiddenRows(ctx context.Context, device Device, catalog *schema.Catalog, tables []*schema.Table) iter.Seq2[*hiddenRow, error] {
+	return func(yield func(*hiddenRow, error) bool) {
 		more := true
 		for _, t := range tables {
 			err := device.Conflicts(ctx, t.ID, func(conflict merge.Conflict) bool {
@@ -89,7 +104,7 @@ func hiddenRows(ctx context.Context, device Device, catalog *schema.Catalog, tab
 	}
 }
 
-func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict) []op.Value {
+func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict) *hiddenRow {
 	var reasons []string
 	for _, id := range c.Broken {
 		for _, fk := range t.ForeignKeys {
@@ -110,12 +125,12 @@ func describeConflict(catalog *schema.Catalog, t *schema.Table, c merge.Conflict
 		row[column.Name] = c.Values[n]
 	}
 	key, _ := json.Marshal(c.Key) // no Value fails
-	values, _ := json.Marshal(row)
 	hidden := op.Int(0)
 	if c.Hidden {
 		hidden = op.Int(1)
 	}
-	return []op.Value{op.Text(t.Name), op.Text(string(key)), hidden, op.Text(strings.Join(reasons, "; ")), op.Text(string(values))}
+	leading := []op.Value{op.Text(t.Name), op.Text(string(key)), hidden, op.Text(strings.Join(reasons, "; "))}
+	return &hiddenRow{leading: leading, values: row}
 }
 
 func (h *hiddenCursor) Next() (err error) {
@@ -148,6 +163,6 @@ func (h *hiddenCursor) EOF() bool             { return h.row == nil }
 func (h *hiddenCursor) RowID() (int64, error) { return h.at, nil }
 
 func (h *hiddenCursor) Column(ctx sqlite3.Context, n int) error {
-	sqlvalue.SetResult(ctx, h.row[n])
+	sqlvalue.SetResult(ctx, h.row.column(n))
 	return nil
 }
